@@ -1,0 +1,127 @@
+package trust
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	tokenBytesMax = 2048
+	// A signature check costs more than the booking it guards, so a replica
+	// remembers this many tokens and forgets the least recently used.
+	grantsCachedMax = 4096
+)
+
+// Rights says what a caller may do. Each level includes those below it.
+type Rights uint8
+
+// The levels of rights, in rising order.
+const (
+	Crew Rights = iota + 1
+	Dispatcher
+	Admin
+)
+
+func (r Rights) String() string {
+	switch r {
+	case Crew:
+		return "crew"
+	case Dispatcher:
+		return "dispatcher"
+	case Admin:
+		return "admin"
+	}
+	return fmt.Sprintf("rights(%d)", uint8(r))
+}
+
+// ParseRights is the inverse of Rights.String.
+func ParseRights(word string) (Rights, error) {
+	for r := Crew; r <= Admin; r++ {
+		if r.String() == word {
+			return r, nil
+		}
+	}
+	return 0, fmt.Errorf("unknown rights %q: use crew, dispatcher or admin", word)
+}
+
+// A Caller is the bearer of a valid token.
+type Caller struct {
+	Name   string
+	Rights Rights
+}
+
+// ErrExpired is returned for a genuine token that is past its time.
+var ErrExpired = errors.New("the token has expired")
+
+type claims struct {
+	jwt.RegisteredClaims
+	Rights string `json:"rights"`
+}
+
+// A grant is the content of a token whose signature has been checked.
+type grant struct {
+	caller  Caller
+	expires time.Time // zero: never
+}
+
+// Token issues a JSON Web Token, signed with EdDSA, that every replica of the
+// cluster honours. With a zero expires it lasts for ever.
+func (a *Authority) Token(subject string, rights Rights, expires time.Time) (string, error) {
+	if !namePattern.MatchString(subject) {
+		return "", fmt.Errorf("%q can't be a token's subject: use 1 to 64 letters, digits, dots, dashes and underscores", subject)
+	}
+	if _, err := ParseRights(rights.String()); err != nil {
+		return "", err
+	}
+	c := claims{Rights: rights.String()}
+	c.Issuer, c.Subject = a.Cluster, subject
+	if !expires.IsZero() {
+		c.ExpiresAt = jwt.NewNumericDate(expires)
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(a.key)
+}
+
+// Verify tells who bears a token. It needs no link to anybody.
+func (i *Identity) Verify(token string) (Caller, error) {
+	g, ok := i.grants.Get(token)
+	if !ok {
+		var err error
+		if g, err = i.parseToken(token); err != nil {
+			return Caller{}, fmt.Errorf("not a token of cluster %s: %w", i.Cluster, err)
+		}
+		i.grants.Add(strings.Clone(token), g)
+	}
+	if !g.expires.IsZero() && time.Now().After(g.expires) {
+		return Caller{}, ErrExpired
+	}
+	return g.caller, nil
+}
+
+func (i *Identity) parseToken(token string) (grant, error) {
+	if len(token) > tokenBytesMax {
+		return grant{}, fmt.Errorf("longer than %d bytes", tokenBytesMax)
+	}
+	var c claims
+	_, err := jwt.ParseWithClaims(token, &c,
+		func(*jwt.Token) (any, error) { return i.authorityKey, nil },
+		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
+		jwt.WithStrictDecoding(),
+		jwt.WithoutClaimsValidation(), // Verify checks the expiry on every use
+	)
+	if err != nil {
+		return grant{}, err
+	}
+	rights, err := ParseRights(c.Rights)
+	if err != nil {
+		return grant{}, err
+	}
+	g := grant{caller: Caller{Name: c.Subject, Rights: rights}}
+	if c.ExpiresAt != nil {
+		g.expires = c.ExpiresAt.Time
+	}
+	return g, nil
+}
