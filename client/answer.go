@@ -1,0 +1,154 @@
+package client
+
+import "time"
+
+// State says whether something may still change. It also names the two views.
+type State string
+
+const (
+	Tentative State = "tentative"
+	Committed State = "committed"
+)
+
+// Outcome is what a write did.
+type Outcome string
+
+const (
+	Booked    Outcome = "booked"    // a book or an amend got its slots
+	Applied   Outcome = "applied"   // a cancel or a put_resource
+	Rejected  Outcome = "rejected"  // recorded, with no effect
+	Pending   Outcome = "pending"   // stored by a replica that is too far behind to say
+	Duplicate Outcome = "duplicate" // in the log: a later copy of a request
+	Conflict  Outcome = "conflict"  // in the log: a different write under a known id
+)
+
+// A Result is the fate of a write. Once committed, its commit, outcome and slots are final.
+type Result struct {
+	ID        string   `json:"id"`
+	State     State    `json:"state" enum:"tentative,committed"`
+	Commit    uint64   `json:"commit,omitzero" doc:"Its place in the final order; absent while tentative."`
+	Outcome   Outcome  `json:"outcome" enum:"booked,applied,rejected,pending,duplicate,conflict"`
+	Slots     []Slot   `json:"slots"`
+	Reason    string   `json:"reason,omitzero" doc:"Wording for people, which may change."`
+	Conflicts []uint64 `json:"conflicts,omitempty" doc:"Commit numbers of different writes under this id."`
+}
+
+// Results answers a Batch, in its order.
+type Results struct {
+	Results []Result `json:"results"`
+}
+
+// A Slot is what one need was given.
+type Slot struct {
+	Resource string    `json:"resource"`
+	Start    time.Time `json:"start"`
+	End      time.Time `json:"end"`
+	Choice   int       `json:"choice" doc:"0 for the wanted resource, n for the nth fallback."`
+}
+
+// BookingStatus says whether a booking holds its slots.
+type BookingStatus string
+
+const (
+	Active    BookingStatus = "active"
+	Cancelled BookingStatus = "cancelled"
+)
+
+// A Booking is what a book and the later amends and cancels of it have left.
+type Booking struct {
+	ID           string        `json:"id"`
+	Status       BookingStatus `json:"status" enum:"active,cancelled"`
+	State        State         `json:"state" enum:"tentative,committed"`
+	Slots        []Slot        `json:"slots"`
+	OutOfService bool          `json:"out_of_service" doc:"One of its resources has been taken out of service."`
+	Crew         string        `json:"crew,omitzero"`
+	Incident     string        `json:"incident,omitzero"`
+	Note         string        `json:"note,omitzero"`
+	By           string        `json:"by,omitzero" doc:"The holder of the token that it was made with."`
+}
+
+// A Listing is a resource as a view has it.
+type Listing struct {
+	Resource
+	State State `json:"state" enum:"tentative,committed"`
+}
+
+// A Hold is a booking's claim on one resource.
+type Hold struct {
+	ID    string    `json:"id"`
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	State State     `json:"state" enum:"tentative,committed"`
+}
+
+// Nearby is a free resource and its distance.
+type Nearby struct {
+	Listing
+	DistanceKM float64 `json:"distance_km"`
+}
+
+// An Entry is a place in the committed log.
+type Entry struct {
+	Commit uint64 `json:"commit"`
+	Write  *Write `json:"write,omitzero" doc:"Absent from /v1/results."`
+	Result Result `json:"result"`
+}
+
+// FleetPage is one page of the fleet, by id.
+type FleetPage struct {
+	Resources []Listing `json:"resources"`
+	Next      string    `json:"next,omitzero"`
+}
+
+// HoldsPage is one page of a resource's calendar, by start.
+type HoldsPage struct {
+	Bookings []Hold `json:"bookings"`
+	Next     string `json:"next,omitzero"`
+}
+
+// NearbyPage is one page of free resources, nearest first.
+type NearbyPage struct {
+	Resources []Nearby `json:"resources"`
+	Next      string   `json:"next,omitzero"`
+}
+
+// LogPage is a run of the committed log. Next is zero at the end of it.
+type LogPage struct {
+	Entries []Entry `json:"entries"`
+	Next    uint64  `json:"next,omitzero"`
+}
+
+// Status is a replica's account of itself.
+type Status struct {
+	Replica     string  `json:"replica"`
+	Site        string  `json:"site"`
+	Role        string  `json:"role"`
+	Commit      uint64  `json:"commit" doc:"The highest commit number served."`
+	Digest      string  `json:"digest" doc:"The same on all replicas at the same commit."`
+	Tentative   int     `json:"tentative" doc:"How many writes here await their commit."`
+	Truncated   uint64  `json:"truncated" doc:"The highest commit whose write has been dropped."`
+	Horizon     uint64  `json:"horizon" doc:"The highest commit heard of."`
+	Primary     string  `json:"primary" doc:"Empty if unknown."`
+	Ready       bool    `json:"ready" doc:"Whether reads are served."`
+	Stalled     string  `json:"stalled,omitzero" doc:"Why commits aren't arriving."`
+	Alarm       string  `json:"alarm,omitzero" doc:"A fault that needs an operator."`
+	OutOfTouchS float64 `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`
+	Links       []Link  `json:"links"`
+
+	TentativeSeen  uint64  `json:"tentative_seen"`
+	Executions     uint64  `json:"executions"`
+	Rollbacks      uint64  `json:"rollbacks"`
+	PrimaryChanges uint64  `json:"primary_changes"`
+	ReplayS        float64 `json:"replay_s"`
+}
+
+// A Link is a live connection to a peer.
+type Link struct {
+	Peer     string `json:"peer"`
+	Site     string `json:"site"`
+	Commit   uint64 `json:"commit"`
+	Parent   bool   `json:"parent" doc:"Tentative writes go this way toward the primary."`
+	Source   bool   `json:"source" doc:"Commits come from this peer."`
+	Sent     uint64 `json:"sent" doc:"Bytes."`
+	Received uint64 `json:"received" doc:"Bytes."`
+}

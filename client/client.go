@@ -1,0 +1,108 @@
+// Package client is the Go client for Emberline, and declares the JSON of its HTTP API.
+//
+// A Client keeps the session token, so it sees its own writes and never sees committed
+// state go backward, whichever replica answers. It gives every write an id before sending
+// it, which makes it safe to send again, at any replica, when an answer is lost.
+package client
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	attemptsPerReplica = 3
+	patienceDefault    = 15 * time.Second
+	idleConnectionsMax = 256 // to one replica
+	runLength          = 10  // base32 characters, so 50 bits
+)
+
+// Config describes a Client. Only URLs and Token are needed.
+type Config struct {
+	URLs  []string // replicas, the preferred one first
+	Token string   // the bearer token
+	Name  string   // starts every id that the client assigns; URL-safe
+
+	// Session continues an earlier client's session; see Client.Session.
+	Session string
+	// Attempts is how often a request is sent before its error is returned. The default
+	// is three times for each replica.
+	Attempts int
+	// Patience is how long a silent replica is given, beyond any waiting that the request
+	// asked of it, before the next is tried. The default is 15 seconds.
+	Patience time.Duration
+	// HTTP sends the requests. It should have no Timeout, which would cut event streams.
+	HTTP *http.Client
+}
+
+// A Client is one session with a cluster. It is safe for concurrent use.
+type Client struct {
+	*caller
+	urls   []string
+	failed atomic.Uint64 // counts moves to the next of urls
+}
+
+// caller is what a Client shares with those derived from it by At.
+type caller struct {
+	http     *http.Client
+	bearer   string
+	attempts int
+	patience time.Duration
+	idPrefix string
+	counter  atomic.Uint64
+	session  session
+	inFlight chan struct{}
+}
+
+var defaultHTTP = &http.Client{Transport: &http.Transport{
+	Proxy:               http.ProxyFromEnvironment,
+	MaxIdleConnsPerHost: idleConnectionsMax,
+	IdleConnTimeout:     time.Minute, // less than a replica's, so that it is we who close
+}}
+
+var errNoReplica = errors.New("client has no replica URL")
+
+// New returns a client. It does no I/O.
+func New(cfg Config) *Client {
+	// A counter that restarts would reuse ids. A random name for each run needs neither
+	// a disk nor a true clock to prevent that.
+	run := strings.ToLower(rand.Text()[:runLength])
+	shared := &caller{
+		http:     cmp.Or(cfg.HTTP, defaultHTTP),
+		bearer:   "Bearer " + cfg.Token,
+		attempts: cfg.Attempts,
+		patience: cmp.Or(cfg.Patience, patienceDefault),
+		idPrefix: cmp.Or(cfg.Name, "client") + "." + run + ":",
+		inFlight: make(chan struct{}, InFlightMax),
+	}
+	if cfg.Session != "" {
+		shared.session.tokens = strings.Split(cfg.Session, ",")
+	}
+	return shared.at(cfg.URLs)
+}
+
+// At returns a client that shares c's session and ids but talks to other replicas, as
+// when a crew drives to another camp.
+func (c *Client) At(urls ...string) *Client { return c.at(urls) }
+
+func (c *caller) at(urls []string) *Client {
+	client := &Client{caller: c}
+	for _, url := range urls {
+		client.urls = append(client.urls, strings.TrimRight(url, "/"))
+	}
+	return client
+}
+
+// NewID returns an id of the form CLIENT:COUNTER that no other run will use.
+func (c *Client) NewID() string {
+	return c.idPrefix + strconv.FormatUint(c.counter.Add(1), 10)
+}
+
+// Session returns the session so far, to be saved and given to Config.Session.
+func (c *Client) Session() string { return joinTokens(c.session.current()) }

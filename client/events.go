@@ -1,0 +1,130 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+// KeepAlive is the longest that a healthy event stream stays silent.
+const KeepAlive = 10 * time.Second
+
+const eventBytesMax = 1 << 20
+
+// EventKind says what happened to a result.
+type EventKind string
+
+const (
+	// EventCommitted comes once for each entry of the log, in order.
+	EventCommitted EventKind = "committed"
+	// EventChanged gives a tentative result that has changed. It may come more than once.
+	EventChanged EventKind = "changed"
+)
+
+// An Event tells of a result that changed or became final.
+type Event struct {
+	Kind   EventKind
+	Result Result
+	// Position resumes the stream after this event, at any replica. It is the number of
+	// the last commit that the stream has covered.
+	Position string
+}
+
+// Follow selects events.
+type Follow struct {
+	After  string // a Position, or "0" for the whole log; if empty, from now on
+	Prefix string // only writes whose id starts so, such as a client's name
+}
+
+// Events yields events until ctx ends, reconnecting and resuming as needed. It yields an
+// error only if a replica refuses the request, and then stops.
+func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		r := get("/v1/events", opts)
+		r.lastEvent = follow.After
+		if follow.Prefix != "" {
+			r.query.Set("client", follow.Prefix)
+		}
+		pause := newBackOff()
+		for {
+			err := c.atReplica(func(url string) error { return c.listen(ctx, url, r, yield) })
+			if err == nil {
+				return
+			}
+			if err == errNoReplica || refused(err) {
+				yield(Event{}, err)
+				return
+			}
+			select {
+			case <-time.After(pause.NextBackOff()):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// listen yields the events of one connection and keeps r's position. It returns nil when
+// the caller wants no more.
+func (c *Client) listen(ctx context.Context, url string, r *request, yield func(Event, error) bool) error {
+	connection, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	silence := time.AfterFunc(r.wait+c.patience, hangUp)
+	defer silence.Stop()
+	body, err := c.send(connection, url, r)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+
+	lines := bufio.NewScanner(body)
+	lines.Buffer(nil, eventBytesMax)
+	for {
+		silence.Reset(KeepAlive + c.patience)
+		event, err := readEvent(lines)
+		silence.Stop() // the caller may take its time
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if event.Position != "" {
+			r.lastEvent = event.Position
+		}
+		if event.Kind != "" && !yield(event, nil) {
+			return nil
+		}
+	}
+}
+
+// readEvent reads up to a blank line. A keep-alive has no Kind.
+func readEvent(lines *bufio.Scanner) (Event, error) {
+	var event Event
+	for lines.Scan() {
+		if len(lines.Bytes()) == 0 {
+			return event, nil
+		}
+		name, value, _ := bytes.Cut(lines.Bytes(), []byte(": "))
+		switch string(name) {
+		case "id":
+			event.Position = string(value)
+		case "event":
+			event.Kind = EventKind(value)
+		case "data":
+			if err := json.Unmarshal(value, &event.Result); err != nil {
+				return Event{}, fmt.Errorf("event: %w", err)
+			}
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return Event{}, err
+	}
+	return Event{}, io.ErrUnexpectedEOF
+}

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	answerBytesMax  = 1 << 30
+	problemBytesMax = 64 << 10
+	retryFirst      = 50 * time.Millisecond
+	retryMax        = time.Second
+)
+
+// An Option adjusts one request.
+type Option func(*request)
+
+// View reads from the given view. The default is Tentative, which includes Committed.
+func View(view State) Option {
+	return func(r *request) { r.query.Set("view", string(view)) }
+}
+
+// Timeout is how long a replica that is behind the session may take to catch up.
+func Timeout(d time.Duration) Option {
+	return func(r *request) {
+		r.wait = d
+		r.query.Set("timeout", d.String())
+	}
+}
+
+// WaitCommitted waits up to d for a final result, and then settles for the tentative one.
+func WaitCommitted(d time.Duration) Option {
+	return func(r *request) {
+		r.query.Set("wait", string(Committed))
+		Timeout(d)(r)
+	}
+}
+
+// PageSize is how many items of a list are fetched at a time.
+func PageSize(n int) Option {
+	return func(r *request) { r.query.Set("limit", strconv.Itoa(n)) }
+}
+
+type request struct {
+	method, path string
+	query        url.Values
+	body         []byte
+	wait         time.Duration // how long the replica was asked to hold its answer
+	lastEvent    string
+}
+
+func newRequest(method, path string, opts []Option) *request {
+	r := &request{method: method, path: path, query: url.Values{}}
+	for _, opt := range opts {
+		opt(r)
+	}
+	return r
+}
+
+func newBackOff() *backoff.ExponentialBackOff {
+	b := backoff.NewExponentialBackOff()
+	b.InitialInterval, b.MaxInterval = retryFirst, retryMax
+	return b
+}
+
+// call sends r until a replica answers or refuses it. Every request is safe to repeat,
+// because every write in it has an id.
+func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
+	attempt := func() (answer T, err error) {
+		err = c.atReplica(func(url string) error { return c.exchange(ctx, url, r, &answer) })
+		if err == errNoReplica || refused(err) {
+			err = backoff.Permanent(err)
+		}
+		return answer, err
+	}
+	attempts := cmp.Or(c.attempts, attemptsPerReplica*len(c.urls))
+	answer, err := backoff.Retry(ctx, attempt,
+		backoff.WithBackOff(newBackOff()), backoff.WithMaxTries(uint(attempts)), backoff.WithMaxElapsedTime(0))
+	if permanent, ok := err.(*backoff.PermanentError); ok {
+		err = permanent.Err
+	}
+	return answer, err
+}
+
+// atReplica runs try at the current replica, and moves on to the next if that one fails.
+func (c *Client) atReplica(try func(url string) error) error {
+	if len(c.urls) == 0 {
+		return errNoReplica
+	}
+	failed := c.failed.Load()
+	err := try(c.urls[failed%uint64(len(c.urls))])
+	if err != nil && !refused(err) {
+		c.failed.CompareAndSwap(failed, failed+1) // concurrent failures move on only once
+	}
+	return err
+}
+
+func (c *Client) exchange(ctx context.Context, url string, r *request, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, r.wait+c.patience)
+	defer cancel()
+	body, err := c.send(ctx, url, r)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err := json.UnmarshalRead(io.LimitReader(body, answerBytesMax), answer); err != nil {
+		return fmt.Errorf("answer from %s%s: %w", url, r.path, err)
+	}
+	return nil
+}
+
+// send makes one request within the session, and returns the body of a good answer.
+func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, r.method, url+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	req.URL.RawQuery = r.query.Encode()
+	req.Header.Set("Authorization", c.bearer)
+	if r.body != nil {
+		req.Header.Set("Content-Type", "application/json")
+	}
+	if r.lastEvent != "" {
+		req.Header.Set("Last-Event-ID", r.lastEvent)
+	}
+
+	select {
+	case c.inFlight <- struct{}{}:
+		defer func() { <-c.inFlight }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	sent := c.session.current()
+	if len(sent) > 0 {
+		req.Header.Set(SessionHeader, joinTokens(sent))
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode == http.StatusOK {
+		c.session.advance(sent, resp.Header.Get(SessionHeader))
+		return resp.Body, nil
+	}
+	defer resp.Body.Close()
+	problem := readProblem(resp)
+	// A replica of another cluster can't read our tokens, and must not replace them.
+	if resp.StatusCode != http.StatusUnauthorized && problem.Field != SessionHeader {
+		c.session.advance(sent, resp.Header.Get(SessionHeader))
+	}
+	return nil, problem
+}
+
+func readProblem(resp *http.Response) *Problem {
+	var p Problem
+	if err := json.UnmarshalRead(io.LimitReader(resp.Body, problemBytesMax), &p); err != nil {
+		p = Problem{Title: http.StatusText(resp.StatusCode), Detail: "the answer is not a problem document"}
+	}
+	p.Status = resp.StatusCode
+	return &p
+}

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"slices"
+	"strings"
+	"sync"
+)
+
+// SessionHeader carries the session token, in requests and in answers.
+const SessionHeader = "Emberline-Session"
+
+// InFlightMax is the most requests that one session has open; more wait their turn.
+// It is thereby also the most tokens in a header.
+const InFlightMax = 1024
+
+// A session holds the tokens that no later answer has superseded. Tokens are opaque, and
+// those from overlapping requests each lack the other's write, so all of them are sent
+// with the next request and the replica answers with their union.
+type session struct {
+	mu     sync.Mutex
+	tokens []string // replaced, never changed in place
+}
+
+func (s *session) current() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tokens
+}
+
+// advance replaces the tokens that a request carried with the one that answered it.
+func (s *session) advance(sent []string, answer string) {
+	if answer == "" {
+		return
+	}
+	superseded := make(map[string]bool, len(sent)+1)
+	for _, token := range sent {
+		superseded[token] = true
+	}
+	superseded[answer] = true
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	kept := slices.DeleteFunc(slices.Clone(s.tokens), func(token string) bool { return superseded[token] })
+	s.tokens = append(kept, answer)
+}
+
+func joinTokens(tokens []string) string { return strings.Join(tokens, ",") }

@@ -1,0 +1,76 @@
+package client
+
+import "time"
+
+// BatchMax is the most writes that one batch may hold.
+const BatchMax = 10_000
+
+// A Write is an id and exactly one operation.
+type Write struct {
+	ID          string    `json:"id,omitzero" doc:"Up to 128 URL-safe characters, usually CLIENT:COUNTER. Assigned if absent."`
+	Book        *Book     `json:"book,omitzero"`
+	Amend       *Amend    `json:"amend,omitzero"`
+	Cancel      *Cancel   `json:"cancel,omitzero"`
+	PutResource *Resource `json:"put_resource,omitzero"`
+}
+
+// Book makes a booking, which takes the id of its write. Its needs are filled in
+// order, all or none.
+type Book struct {
+	Needs    []Need `json:"needs"`
+	Crew     string `json:"crew,omitzero"`
+	Incident string `json:"incident,omitzero"`
+	Note     string `json:"note,omitzero"`
+}
+
+// Amend replaces a booking's needs, or is rejected and changes nothing.
+type Amend struct {
+	Booking string `json:"booking"`
+	Needs   []Need `json:"needs"`
+}
+
+// Cancel frees a booking's slots. It is always applied.
+type Cancel struct {
+	Booking string `json:"booking"`
+}
+
+// A Need asks for one resource over a half-open window of whole minutes.
+type Need struct {
+	Resource string     `json:"resource"`
+	Start    time.Time  `json:"start"`
+	End      time.Time  `json:"end"`
+	Else     []Fallback `json:"else,omitempty" doc:"Tried in order if the resource can't be had."`
+}
+
+// A Fallback names a resource, or searches by kind and distance, or neither. Any of the
+// three may shift the window.
+type Fallback struct {
+	Resource     string   `json:"resource,omitzero"`
+	Kind         string   `json:"kind,omitzero"`
+	WithinKM     float64  `json:"within_km,omitzero" doc:"Inclusive, and kept to the metre."`
+	Near         *Point   `json:"near,omitzero" doc:"Where to measure from, if not from the wanted resource."`
+	Tags         []string `json:"tags,omitempty" doc:"A candidate must have them all."`
+	Where        string   `json:"where,omitzero" doc:"A CEL condition on the candidate."`
+	ShiftMinutes int32    `json:"shift_minutes,omitzero"`
+}
+
+// A Point is a position in degrees, kept to seven decimal places.
+type Point struct {
+	Lat float64 `json:"lat"`
+	Lon float64 `json:"lon"`
+}
+
+// A Resource is an aircraft, a tender or anything else that can be booked.
+type Resource struct {
+	ID        string   `json:"id"`
+	Kind      string   `json:"kind"`
+	Lat       float64  `json:"lat"`
+	Lon       float64  `json:"lon"`
+	Tags      []string `json:"tags" required:"false"`
+	InService bool     `json:"in_service" required:"false" doc:"True if absent."`
+}
+
+// A Batch is the body of POST /v1/writes/batch.
+type Batch struct {
+	Writes []Write `json:"writes"`
+}
