@@ -1,0 +1,89 @@
+package model
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"emberline/client"
+)
+
+const earthRadiusM = 6_371_000
+
+type fleet struct {
+	resources  []client.Resource
+	positions  []vector // of resources, apart so that scanning them all is quick
+	byID       map[string]int
+	conditions conditions
+	scratch    []candidate
+}
+
+// A vector is a point on the unit sphere.
+type vector struct{ x, y, z float64 }
+
+func vectorOf(lat, lon float64) vector {
+	lat, lon = lat*math.Pi/180, lon*math.Pi/180
+	return vector{math.Cos(lat) * math.Cos(lon), math.Cos(lat) * math.Sin(lon), math.Sin(lat)}
+}
+
+func (f *fleet) put(r client.Resource) {
+	i, known := f.byID[r.ID]
+	if !known {
+		i = len(f.resources)
+		f.byID[r.ID] = i
+		f.resources = append(f.resources, r)
+		f.positions = append(f.positions, vector{})
+	}
+	f.resources[i], f.positions[i] = r, vectorOf(r.Lat, r.Lon)
+}
+
+func (f *fleet) get(id string) (*client.Resource, bool) {
+	i, known := f.byID[id]
+	if !known {
+		return nil, false
+	}
+	return &f.resources[i], true
+}
+
+type candidate struct {
+	*client.Resource
+	metres float64
+}
+
+// within yields the resources of a kind up to a distance, nearest first and ties by id.
+func (f *fleet) within(kind string, from client.Point, metres float64) iter.Seq[candidate] {
+	centre := vectorOf(from.Lat, from.Lon)
+	chordMax := 2 * math.Sin(min(metres/earthRadiusM, math.Pi)/2)
+	near := f.scratch[:0]
+	for i, p := range f.positions {
+		dx, dy, dz := p.x-centre.x, p.y-centre.y, p.z-centre.z
+		if squared := dx*dx + dy*dy + dz*dz; squared <= chordMax*chordMax && f.resources[i].Kind == kind {
+			near = append(near, candidate{&f.resources[i], 2 * earthRadiusM * math.Asin(min(1, math.Sqrt(squared)/2))})
+		}
+	}
+	f.scratch = near
+
+	// A search seldom looks past the first few, so picking them beats sorting all.
+	return func(yield func(candidate) bool) {
+		for ; len(near) > 0; near = near[1:] {
+			for i, c := range near {
+				if c.metres < near[0].metres || c.metres == near[0].metres && c.ID < near[0].ID {
+					near[0], near[i] = c, near[0]
+				}
+			}
+			if !yield(near[0]) {
+				return
+			}
+		}
+	}
+}
+
+// matches says whether r has a search's tags and meets its condition.
+func (f *fleet) matches(r *client.Resource, search client.Fallback) bool {
+	for _, tag := range search.Tags {
+		if !slices.Contains(r.Tags, tag) {
+			return false
+		}
+	}
+	return search.Where == "" || f.conditions.holds(search.Where, r)
+}

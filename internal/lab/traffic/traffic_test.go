@@ -1,0 +1,74 @@
+package traffic_test
+
+import (
+	"reflect"
+	"testing"
+
+	"emberline/client"
+	"emberline/internal/lab/model"
+	"emberline/internal/lab/traffic"
+)
+
+func stream(seed uint64) []client.Write {
+	world := traffic.NewWorld(traffic.Config{Seed: seed, Camps: 2})
+	writes := append(world.Fleet(), world.History(100)...)
+	c := world.NewClient(traffic.Office)
+	for range 1000 {
+		writes = append(writes, c.Next())
+	}
+	return writes
+}
+
+func TestSeedDecidesEverything(t *testing.T) {
+	if !reflect.DeepEqual(stream(1), stream(1)) {
+		t.Error("one seed gave two streams")
+	}
+	if reflect.DeepEqual(stream(1), stream(2)) {
+		t.Error("two seeds gave one stream")
+	}
+}
+
+// TestMix runs a fiftieth of the benchmarks' data in a fiftieth of the season,
+// which leaves the calendars as full.
+func TestMix(t *testing.T) {
+	for _, camps := range []int{3, 35} {
+		world := traffic.NewWorld(traffic.Config{Seed: 7, Camps: camps, Days: 3})
+		rules := model.New()
+		for _, w := range append(world.Fleet(), world.History(40_000)...) {
+			if r := rules.Decide(&w); r.Outcome == client.Rejected {
+				t.Fatalf("%d camps: %s of the history is rejected", camps, w.ID)
+			}
+		}
+		clients := []*traffic.Client{world.NewClient(traffic.Office)}
+		for camp := range camps {
+			clients = append(clients, world.NewClient(camp))
+		}
+		var tally traffic.Tally
+		for i := range 24_000 {
+			w := clients[i%len(clients)].Next()
+			tally.Add(&w, rules.Decide(&w))
+		}
+
+		mix := world.Mix(&tally)
+		t.Logf("%d camps: %+v", camps, mix)
+		for _, share := range []struct {
+			name           string
+			got, low, high float64
+		}{
+			{"book", mix.Book, 53, 57},
+			{"amend", mix.Amend, 19, 21},
+			{"cancel", mix.Cancel, 19, 21},
+			{"move", mix.Move, 4, 6},
+			{"uuid", mix.UUID, 4, 6},
+			{"several needs", mix.SeveralNeeds, 4, 6},
+			{"note", mix.Note, 23, 27},
+			{"hottest", mix.Hottest, 10, 100},
+			{"fallback", mix.Fallback, 25, 100},
+			{"rejected", mix.Rejected, 0, 25},
+		} {
+			if share.got < share.low || share.got > share.high {
+				t.Errorf("%d camps: %s is %v%%, want %v to %v", camps, share.name, share.got, share.low, share.high)
+			}
+		}
+	}
+}
