@@ -1,0 +1,368 @@
+package commit
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+)
+
+const (
+	simStep = 5 * time.Millisecond
+	simTick = 10 * time.Millisecond
+)
+
+// A cluster runs voters on a simulated clock, network and disks, and fails the test as
+// soon as two of them disagree about a commit.
+type cluster struct {
+	t      testing.TB
+	rand   *rand.Rand
+	now    time.Duration
+	names  []string
+	voters []*voter
+	trace  hash.Hash64 // of every message sent
+
+	latency   time.Duration // one way, at most
+	syncTime  time.Duration // at most
+	proposing bool
+	padding   int // bytes in each proposal
+
+	commits []uint64          // the one true history
+	terms   map[uint64]uint64 // of applied entries, by index
+	leaders map[uint64]string // by term
+}
+
+type disk struct {
+	group   store.GroupState
+	history []uint64
+}
+
+func (d *disk) change(c store.GroupChange) {
+	g := &d.group
+	if c.Hard != nil {
+		g.Hard = c.Hard
+	}
+	if c.Snapshot != nil {
+		g.Snapshot = c.Snapshot
+	}
+	if c.DropBefore > g.First {
+		g.Entries = g.Entries[min(c.DropBefore-g.First, uint64(len(g.Entries))):]
+		g.First = c.DropBefore
+	}
+	if c.From > 0 {
+		if len(g.Entries) == 0 {
+			g.First = c.From
+		}
+		g.Entries = slices.Concat(g.Entries[:c.From-g.First], c.Entries)
+	}
+}
+
+// A link is one end of a connection.
+type link struct {
+	epoch int     // of the connection that this end believes in; 0 if none
+	live  int     // of the connection that exists
+	inbox []event // in order
+	deaf  bool    // what the peer sends is lost
+}
+
+type event struct {
+	at    time.Duration
+	msg   []byte
+	epoch int // if msg is nil: the link has come up, or with 0 gone down
+}
+
+// A voter is the Host of a Group.
+type voter struct {
+	*cluster
+	name  string
+	index int
+	group *Group // nil while down
+	links []link // by the peer's index
+
+	paused     bool
+	noFetching bool // anti-entropy is not getting through
+	diskFrozen bool
+	forgetful  bool // has lost durable state, and not yet made up for it
+
+	disk     disk // durable
+	cache    disk // as last written
+	mark     store.Mark
+	syncing  *disk
+	syncMark store.Mark
+	syncAt   time.Duration
+}
+
+func newCluster(t testing.TB, size int, seed uint64) *cluster {
+	c := &cluster{
+		t: t, rand: rand.New(rand.NewPCG(seed, 0)), trace: fnv.New64a(),
+		latency: 15 * time.Millisecond, syncTime: 10 * time.Millisecond, proposing: true,
+		terms: make(map[uint64]uint64), leaders: make(map[uint64]string),
+	}
+	for i := range size {
+		c.names = append(c.names, fmt.Sprint("voter-", i+1))
+	}
+	for i, name := range c.names {
+		v := &voter{cluster: c, name: name, index: i, links: make([]link, size)}
+		v.disk.change(Genesis(c.names))
+		c.voters = append(c.voters, v)
+	}
+	for _, v := range c.voters {
+		v.start()
+	}
+	return c
+}
+
+func (c *cluster) upTo(d time.Duration) time.Duration {
+	return time.Duration(c.rand.Int64N(int64(d) + 1))
+}
+
+func (c *cluster) run(d time.Duration) {
+	for end := c.now + d; c.now < end; {
+		c.now += simStep
+		for _, v := range c.voters {
+			if v.group != nil && !v.paused {
+				v.step()
+			}
+		}
+	}
+}
+
+// await runs until done holds, and returns how much simulated time that took.
+func (c *cluster) await(what string, done func() bool) time.Duration {
+	c.t.Helper()
+	start := c.now
+	for !done() {
+		if c.now-start > time.Minute {
+			for _, v := range c.voters {
+				if v.group != nil {
+					c.t.Logf("%s: term %d, commit %d: %s", v.name, v.group.term, v.Commit(), v.group.Explain())
+				}
+			}
+			c.t.Fatalf("gave up waiting for %s", what)
+		}
+		c.run(simStep)
+	}
+	return c.now - start
+}
+
+// primary returns the running leader of the highest term, if any.
+func (c *cluster) primary() *voter {
+	var best *voter
+	for _, v := range c.voters {
+		if v.group != nil && !v.paused && v.group.leading() && (best == nil || v.group.term > best.group.term) {
+			best = v
+		}
+	}
+	return best
+}
+
+// settle waits until every running voter is current and has applied a new commit.
+func (c *cluster) settle() (primary *voter, followers []*voter) {
+	c.t.Helper()
+	target := bayou.CSN(len(c.commits) + 1)
+	c.await("all voters to follow new commits", func() bool {
+		return c.primary() != nil && !slices.ContainsFunc(c.voters, func(v *voter) bool {
+			return v.group != nil && !v.paused && (!v.group.Current() || v.group.Behind() || v.Commit() < target)
+		})
+	})
+	primary = c.primary()
+	return primary, slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v == primary })
+}
+
+func (v *voter) config() Config {
+	return Config{Self: v.name, Voters: v.names, Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
+}
+
+func (v *voter) start() {
+	v.cache, v.mark, v.syncMark, v.syncing = v.disk, 0, 0, nil
+	v.cache.history = slices.Clone(v.disk.history)
+	group, err := New(v.config(), v.disk.group, v, v.now)
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	v.group = group
+	for _, peer := range v.voters {
+		v.connect(peer)
+	}
+}
+
+func (v *voter) crash() {
+	for _, peer := range v.voters {
+		v.disconnect(peer)
+		v.links[peer.index].inbox, v.links[peer.index].epoch = nil, 0
+	}
+	v.group, v.paused = nil, false
+}
+
+func (v *voter) restart() {
+	v.crash()
+	v.start()
+}
+
+// restore restarts the voter from an old or empty disk.
+func (v *voter) restore(d disk) {
+	v.crash()
+	v.disk, v.forgetful = d, true
+	v.start()
+}
+
+func (v *voter) connect(peer *voter) {
+	if peer == v || v.group == nil || peer.group == nil || v.links[peer.index].live != 0 {
+		return
+	}
+	epoch := 1 + v.rand.IntN(1<<30)
+	v.setLink(peer, epoch)
+	peer.setLink(v, epoch)
+}
+
+func (v *voter) disconnect(peer *voter) {
+	if v.links[peer.index].live != 0 {
+		v.setLink(peer, 0)
+		peer.setLink(v, 0)
+	}
+}
+
+func (v *voter) setLink(peer *voter, epoch int) {
+	l := &v.links[peer.index]
+	l.live = epoch
+	l.inbox = append(l.inbox, event{at: v.now + v.upTo(v.latency), epoch: epoch})
+}
+
+// cut loses all messages between the voter and the others, without ending the links.
+func (v *voter) cut(lost bool, others ...*voter) {
+	for _, peer := range others {
+		v.links[peer.index].deaf = lost
+		peer.links[v.index].deaf = lost
+	}
+}
+
+func (v *voter) Send(to string, msg []byte) {
+	fmt.Fprint(v.trace, v.now, v.name, to)
+	v.trace.Write(msg)
+	peer := v.voters[slices.Index(v.names, to)]
+	near, far := &v.links[peer.index], &peer.links[v.index]
+	if near.live != 0 && near.epoch == near.live && !far.deaf {
+		far.inbox = append(far.inbox, event{at: v.now + v.upTo(v.latency), msg: msg})
+	}
+}
+
+func (v *voter) Save(c store.GroupChange) store.Mark {
+	v.cache.change(c)
+	v.mark++
+	return v.mark
+}
+
+func (v *voter) Commit() bayou.CSN { return bayou.CSN(len(v.cache.history)) }
+
+// A proposal names its CSNs, and a value that each of them gets.
+type testProposal struct{ First, Last, Value uint64 }
+
+func (v *voter) Apply(proposal []byte) error {
+	var p testProposal
+	if _, err := binary.Decode(proposal, binary.BigEndian, &p); err != nil {
+		return err
+	}
+	if commit := uint64(v.Commit()); p.First > commit+1 || p.Last <= commit {
+		v.t.Fatalf("%s at commit %d was given %+v", v.name, commit, p)
+	}
+	for csn := p.First; csn <= p.Last; csn++ {
+		if csn > uint64(len(v.commits)) {
+			v.commits = append(v.commits, p.Value)
+		}
+		if v.commits[csn-1] != p.Value {
+			v.t.Fatalf("fork at %v: %s commits another value as CSN %d", v.now, v.name, csn)
+		}
+	}
+	v.cache.history = append(v.cache.history, v.commits[v.Commit():p.Last]...)
+	return nil
+}
+
+func (v *voter) propose(count uint64) {
+	first := uint64(v.Commit()) + 1
+	p := testProposal{First: first, Last: first + count - 1, Value: v.rand.Uint64()}
+	data, _ := binary.Append(nil, binary.BigEndian, p)
+	v.group.Propose(bayou.CSN(p.First), bayou.CSN(p.Last), append(data, make([]byte, v.padding)...))
+}
+
+func (v *voter) step() {
+	if v.now%simTick == 0 {
+		v.group.Tick(v.now)
+	}
+	for _, peer := range v.voters {
+		v.receive(peer)
+	}
+	v.sync()
+	if v.group.Behind() || v.rand.IntN(200) == 0 {
+		v.fetch(v.voters[v.rand.IntN(len(v.voters))])
+	}
+	if v.proposing && v.group.CanPropose() {
+		v.propose(1 + v.rand.Uint64N(3))
+	}
+	v.check()
+}
+
+func (v *voter) receive(peer *voter) {
+	l := &v.links[peer.index]
+	for len(l.inbox) > 0 && l.inbox[0].at <= v.now {
+		e := l.inbox[0]
+		l.inbox = l.inbox[1:]
+		switch {
+		case e.msg != nil:
+			if err := v.group.Step(peer.name, e.msg, v.now); err != nil {
+				v.t.Fatalf("%s at %v: %v", v.name, v.now, err)
+			}
+		case e.epoch != 0:
+			l.epoch = e.epoch
+			v.group.LinkUp(peer.name, v.now)
+		default:
+			l.epoch = 0
+			v.group.LinkDown(peer.name, v.now)
+		}
+	}
+}
+
+func (v *voter) sync() {
+	if v.syncing != nil && v.now >= v.syncAt && !v.diskFrozen {
+		v.disk, v.syncing = *v.syncing, nil
+		v.group.Saved(v.syncMark)
+	}
+	if v.syncing == nil && v.mark > v.syncMark {
+		v.syncing, v.syncMark, v.syncAt = new(v.cache), v.mark, v.now+v.upTo(v.syncTime)
+	}
+}
+
+// fetch stands in for anti-entropy, which may stop in the middle of a proposal.
+func (v *voter) fetch(peer *voter) {
+	l := v.links[peer.index]
+	if l.live != 0 && !l.deaf && !v.noFetching && peer.Commit() > v.Commit() {
+		last := min(peer.Commit(), v.Commit()+1+bayou.CSN(v.rand.IntN(50)))
+		v.cache.history = append(v.cache.history, peer.cache.history[v.Commit():last]...)
+	}
+}
+
+func (v *voter) check() {
+	g := v.group
+	if g.Err() != nil {
+		v.t.Fatal(g.Err())
+	}
+	if term, ok := v.terms[g.applied.Index]; ok && term != g.applied.Term {
+		v.t.Fatalf("fork at %v: %s applied %+v, another voter term %d", v.now, v.name, g.applied, term)
+	}
+	v.terms[g.applied.Index] = g.applied.Term
+	if g.leading() {
+		if name, ok := v.leaders[g.term]; ok && name != v.name {
+			v.t.Fatalf("both %s and %s lead term %d", name, v.name, g.term)
+		}
+		v.leaders[g.term] = v.name
+	}
+	if g.recovery.held && g.durable >= g.written {
+		v.forgetful = false
+	}
+}

@@ -1,0 +1,127 @@
+package commit
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	heartbeatInterval  = 50 * time.Millisecond
+	electionTimeoutMin = 450 * time.Millisecond
+	electionTimeoutMax = 750 * time.Millisecond
+
+	// When the link to the leader ends, its successors campaign one after another.
+	takeoverDelay   = 20 * time.Millisecond
+	takeoverStagger = 40 * time.Millisecond
+)
+
+// A clock counts the time during which the voter was running. After a pause the leader's
+// heartbeats are still in the socket, and its silence means nothing.
+type clock struct {
+	now  time.Duration
+	seen time.Duration // the host's last reading
+}
+
+func (c *clock) advance(reading time.Duration) {
+	if reading > c.seen {
+		c.now += min(reading-c.seen, heartbeatInterval)
+		c.seen = reading
+	}
+}
+
+// An election holds the timers that replace the library's, which draws its timeouts from
+// global randomness. Only a leader ticks the library, so it never campaigns by itself,
+// and a follower ignores candidates until it is told to forget its leader.
+type election struct {
+	heartbeatAt time.Duration
+	forgetAt    time.Duration
+	campaignAt  time.Duration
+}
+
+func (g *Group) resetElectionTimer() {
+	spread := time.Duration(g.rand.Int64N(int64(electionTimeoutMax - electionTimeoutMin)))
+	g.election.forgetAt = g.clock.now + electionTimeoutMin
+	g.election.campaignAt = g.election.forgetAt + spread
+}
+
+func (g *Group) tickElection() {
+	now := g.clock.now
+	switch {
+	case g.diskStalled():
+		// Neither heartbeats nor campaigns: a leader can't apply what it hasn't saved.
+		must(g.node.ForgetLeader())
+	case g.leading():
+		if now >= g.election.heartbeatAt {
+			g.election.heartbeatAt = now + heartbeatInterval
+			g.node.Tick()
+		}
+	case now >= g.election.campaignAt && g.recovery.held:
+		g.campaign()
+	case now >= g.election.forgetAt && g.leader != raft.None:
+		must(g.node.ForgetLeader())
+	}
+}
+
+func (g *Group) campaign() {
+	g.resetElectionTimer()
+	must(g.node.Campaign())
+}
+
+// suspectLeader hurries the next election. If the leader is well, the voters that still
+// hear it ignore the pre-vote, and no term changes.
+func (g *Group) suspectLeader() {
+	rank := time.Duration(g.roster.rankAfter(g.leader))
+	g.election.campaignAt = g.clock.now + takeoverDelay + rank*takeoverStagger
+	must(g.node.ForgetLeader())
+}
+
+func (g *Group) stepVoteRequest(m *pb.Message) error {
+	if m.GetFrom() == g.leader && m.GetTerm() > g.term {
+		must(g.node.ForgetLeader()) // it would not campaign if it still led
+	}
+	if g.recovery.allowsVote(m.GetTerm(), position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+		return g.node.Step(m)
+	}
+	// Silence won't do: the best candidate may need this answer to learn the term.
+	refusal := &pb.Message{Type: pb.MsgVoteResp.Enum(), From: m.To, To: m.From, Term: new(g.term), Reject: new(true)}
+	if m.GetType() == pb.MsgPreVote {
+		refusal.Type = pb.MsgPreVoteResp.Enum()
+	}
+	g.route(refusal)
+	return nil
+}
+
+func (g *Group) stepResponse(m *pb.Message) error {
+	deposed := g.leading() && m.GetTerm() > g.term && m.GetType() == pb.MsgAppResp
+	if err := g.node.Step(m); err != nil {
+		return err
+	}
+	if deposed {
+		// Most likely a voter with an old disk has forced a new term, and nobody else is
+		// about to campaign.
+		g.campaign()
+	}
+	return nil
+}
+
+// observeLeader notes a change of term or leader.
+func (g *Group) observeLeader() {
+	status := g.node.BasicStatus()
+	if status.GetTerm() == g.term && status.Lead == g.leader {
+		return
+	}
+	if status.GetTerm() != g.term || g.leading() {
+		g.resetElectionTimer()
+	}
+	g.term, g.leader = status.GetTerm(), status.Lead
+	g.proposed = 0
+	clear(g.markers)
+	if g.leading() {
+		g.termStart = g.log.last().Index
+	}
+	if g.leader != raft.None {
+		g.logger.Info("primary known", "primary", g.Leader(), "term", g.term)
+	}
+}

@@ -1,0 +1,121 @@
+package commit
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+)
+
+var seeds = flag.Uint64("seeds", 30, "random fault schedules for each size of group")
+
+func TestRandomFaults(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		for seed := range *seeds {
+			t.Run(fmt.Sprintf("voters=%d/seed=%d", size, seed), func(t *testing.T) {
+				t.Parallel()
+				runFaults(t, size, seed)
+			})
+		}
+	}
+}
+
+func TestSeedReproducesRun(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		if first, second := runFaults(t, size, 1), runFaults(t, size, 1); first != second {
+			t.Errorf("%d voters sent different messages in two runs of one seed", size)
+		}
+	}
+}
+
+// runFaults injects faults, heals, demands progress, and returns a hash of all messages.
+func runFaults(t *testing.T, size int, seed uint64) uint64 {
+	c := newCluster(t, size, seed)
+	c.latency = c.upTo(40 * time.Millisecond)
+	c.syncTime = c.upTo(80 * time.Millisecond)
+	backups := make([][]disk, size)
+	for range 60 {
+		for i, v := range c.voters {
+			backups[i] = append(backups[i], v.disk)
+		}
+		v := c.voters[c.rand.IntN(size)]
+		if primary := c.primary(); primary != nil && c.rand.IntN(3) == 0 {
+			v = primary
+		}
+		v.suffer(backups[v.index])
+		c.run(c.upTo([]time.Duration{30 * time.Millisecond, 300 * time.Millisecond, 1500 * time.Millisecond}[c.rand.IntN(3)]))
+	}
+	c.heal()
+	c.settle()
+	return c.trace.Sum64()
+}
+
+func (v *voter) suffer(backups []disk) {
+	peer := v.voters[v.rand.IntN(len(v.voters))]
+	switch v.rand.IntN(16) {
+	case 0:
+		v.crash()
+	case 1:
+		v.restart()
+	case 2:
+		v.loseState(backups[v.rand.IntN(len(backups))])
+	case 3:
+		v.loseState(disk{})
+	case 4:
+		v.loseState(disk{})
+		peer.restart()
+	case 5:
+		for _, each := range v.voters {
+			each.crash()
+		}
+		v.loseState(backups[v.rand.IntN(len(backups))])
+		v.heal()
+	case 6:
+		v.paused = true
+	case 7:
+		v.links[peer.index].deaf = true
+	case 8:
+		v.cut(true, v.voters...)
+	case 9:
+		v.disconnect(peer)
+	case 10:
+		v.diskFrozen = true
+	case 11:
+		v.proposing = !v.proposing
+	case 12:
+		v.mend()
+	default:
+		v.heal()
+	}
+}
+
+// loseState keeps to the assumption that only a minority is forgetful at any moment.
+func (v *voter) loseState(d disk) {
+	forgetful := 1
+	for _, other := range v.voters {
+		if other != v && other.forgetful {
+			forgetful++
+		}
+	}
+	if forgetful <= (len(v.voters)-1)/2 {
+		v.restore(d)
+	}
+}
+
+func (v *voter) mend() {
+	v.paused, v.diskFrozen = false, false
+	v.cut(false, v.voters...)
+	if v.group == nil {
+		v.start()
+	}
+	for _, peer := range v.voters {
+		v.connect(peer)
+	}
+}
+
+func (c *cluster) heal() {
+	c.proposing = true
+	for _, v := range c.voters {
+		v.mend()
+	}
+}

@@ -1,0 +1,240 @@
+// Package commit is the group of voters whose leader is the primary. It decides which
+// proposals are final, and hands them to its host in order.
+//
+// Consensus is go.etcd.io/raft. This package adds what that library leaves out: recovery
+// of a voter whose disk may have gone back in time (recovery.go, checked in model/),
+// election timers that a seed can reproduce (election.go), and snapshots that hold only a
+// CSN, since history travels by anti-entropy (log.go).
+//
+// A Group has no goroutines, clock or randomness of its own, and is not safe for
+// concurrent use.
+package commit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+)
+
+// Config describes one voter.
+type Config struct {
+	Self   string
+	Voters []string // the same on every voter, in any order
+	// Rand must be seeded differently on every start: it tells this run of the voter
+	// from earlier ones.
+	Rand *rand.Rand
+	Log  *slog.Logger
+}
+
+// A Host is the replica around a Group. Its methods must not call the Group.
+type Host interface {
+	// Send is FIFO per link, with one live link per pair of voters. Messages are
+	// dropped while the link is down.
+	Send(to string, msg []byte)
+	// Save makes a change durable later, atomically with every proposal applied before it.
+	Save(store.GroupChange) store.Mark
+	// Apply receives a proposal that a majority holds. Its last CSN is beyond Commit,
+	// and its first is at most Commit+1.
+	Apply(proposal []byte) error
+	// Commit may also rise by anti-entropy.
+	Commit() bayou.CSN
+}
+
+// A Group is one voter's part in the commit group.
+type Group struct {
+	host   Host
+	roster roster
+	rand   *rand.Rand
+	logger *slog.Logger
+	err    error
+
+	clock clock
+	log   *raftLog
+	node  *raft.RawNode // nil until recovery has found a floor
+
+	// The library's state as of the last drain.
+	term   uint64
+	leader uint64
+
+	election election
+	recovery recovery
+	markers  map[uint64]*marker // by polling voter, while this one leads
+
+	unsaved []unsavedResponse // in order of their marks
+	written store.Mark        // of the last change that responses have to wait for
+	durable store.Mark
+
+	appliable uint64    // the highest index that is committed and on this disk
+	applied   position  // of the last entry dealt with
+	proposed  uint64    // index of the last proposal made in this term
+	termStart uint64    // index of this leader's first entry
+	wanted    bayou.CSN // what anti-entropy has to bring before a snapshot or proposal fits
+}
+
+// New starts a voter from what its host has saved, which may be old or empty. The voter
+// takes no part in the group until it has recovered. Throughout, now is monotonic.
+func New(cfg Config, saved store.GroupState, host Host, now time.Duration) (*Group, error) {
+	roster, err := newRoster(cfg.Self, cfg.Voters)
+	if err != nil {
+		return nil, err
+	}
+	log, err := loadLog(saved, roster.confState())
+	if err != nil {
+		return nil, fmt.Errorf("loading the commit group's log: %w", err)
+	}
+	g := &Group{
+		host:     host,
+		roster:   roster,
+		rand:     cfg.Rand,
+		logger:   cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		clock:    clock{seen: now},
+		log:      log,
+		recovery: newRecovery(cfg.Rand.Uint64()),
+		markers:  make(map[uint64]*marker),
+		applied:  log.base,
+	}
+	if len(roster.others) > 0 {
+		return g, nil
+	}
+	if log.empty() {
+		return nil, errors.New("the only voter has an empty data folder; a cluster has to be created explicitly")
+	}
+	g.recovery.held = true
+	g.node = g.newNode() // its election timer is already due
+	return g, nil
+}
+
+// Tick lets time pass. It is due about every 10 ms, and may be late.
+func (g *Group) Tick(now time.Duration) {
+	if g.err != nil {
+		return
+	}
+	g.clock.advance(now)
+	g.tickRecovery()
+	if g.node != nil {
+		g.tickElection()
+		g.drain()
+	}
+}
+
+// Step takes a message from another voter. After an error the host ends that link.
+func (g *Group) Step(from string, msg []byte, now time.Duration) error {
+	if g.err != nil {
+		return nil
+	}
+	g.clock.advance(now)
+	id, ok := g.roster.other(from)
+	if !ok {
+		return fmt.Errorf("%q is not another voter of this group", from)
+	}
+	if err := g.dispatch(id, msg); err != nil {
+		return fmt.Errorf("bad group message from %s: %w", from, err)
+	}
+	g.drain()
+	return nil
+}
+
+// LinkUp reports a new link to a replica, which need not be a voter.
+func (g *Group) LinkUp(name string, now time.Duration) {
+	g.clock.advance(now)
+	if id, ok := g.roster.other(name); ok && g.recovering() {
+		g.sendPoll(id)
+	}
+}
+
+// LinkDown reports that the link to a replica has ended.
+func (g *Group) LinkDown(name string, now time.Duration) {
+	g.clock.advance(now)
+	id, ok := g.roster.other(name)
+	if !ok || g.recovering() || g.err != nil {
+		return
+	}
+	g.node.ReportUnreachable(id)
+	if id == g.leader {
+		g.suspectLeader()
+	}
+	g.drain()
+}
+
+// Saved reports that every change up to m is durable.
+func (g *Group) Saved(m store.Mark) {
+	g.durable = max(g.durable, m)
+	g.drain()
+}
+
+// CanPropose reports whether this voter is the primary and its host has applied all that
+// could ever commit before a new proposal. So only one proposal is in flight at a time.
+func (g *Group) CanPropose() bool {
+	return g.err == nil && g.leading() && g.applied.Term == g.term && g.applied.Index >= g.proposed
+}
+
+// Propose offers the CSNs first to last, and may be called only while CanPropose holds.
+// The proposal comes back through Apply, or is lost along with the leadership.
+func (g *Group) Propose(first, last bayou.CSN, proposal []byte) {
+	if !g.CanPropose() || first == 0 || last < first {
+		panic(fmt.Sprintf("proposal of CSNs %d to %d out of turn in term %d", first, last, g.term))
+	}
+	g.proposed = g.appendEntry(encodeProposal(first, last, proposal))
+	g.drain()
+}
+
+// Leader returns the name of the primary, or "" if none is known.
+func (g *Group) Leader() string {
+	if g.err != nil {
+		return ""
+	}
+	return g.roster.names[g.leader]
+}
+
+// Current reports whether this voter follows a primary (or is one) and has applied all
+// that was committed before that primary's term, and before its own start.
+func (g *Group) Current() bool {
+	return g.Leader() != "" && g.applied.Term == g.term && !g.applied.before(g.recovery.floor.last)
+}
+
+// Behind reports whether the voter needs commits by anti-entropy.
+func (g *Group) Behind() bool {
+	return g.recovering() || g.host.Commit() < g.wanted
+}
+
+// Explain says in one sentence why commits are stalled here, or returns "".
+func (g *Group) Explain() string {
+	switch {
+	case g.err != nil:
+		return fmt.Sprintf("This voter has stopped: %v.", g.err)
+	case g.recovering():
+		return g.explainRecovery()
+	case g.diskStalled():
+		return "This voter's disk is not completing writes."
+	case g.Behind():
+		return fmt.Sprintf("This voter is fetching commits up to %d before it can follow the primary.", g.wanted)
+	case g.leader != raft.None:
+		return ""
+	case !g.recovery.held:
+		return "There is no primary, and this voter may vote only for one whose log is newer than its own."
+	default:
+		return fmt.Sprintf("There is no primary; electing one takes %d of the %d voters.", g.roster.majority(), len(g.roster.ids))
+	}
+}
+
+// Err returns the error from Apply that stopped the group, if any.
+func (g *Group) Err() error { return g.err }
+
+func (g *Group) leading() bool { return g.leader == g.roster.self }
+
+func (g *Group) recovering() bool { return g.node == nil }
+
+// must is for errors that the library returns only when it is misused.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("commit: %v", err))
+	}
+}

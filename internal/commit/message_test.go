@@ -1,0 +1,141 @@
+package commit
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"emberline/internal/store"
+)
+
+// forge returns a message in the receiver's term, changed by edit.
+func forge(from, to *voter, kind pb.MessageType, edit func(*pb.Message)) []byte {
+	last := to.group.log.last()
+	m := &pb.Message{
+		Type: kind.Enum(), From: new(idOf(from.name)), To: new(idOf(to.name)),
+		Term: new(to.group.term), Index: new(last.Index), LogTerm: new(last.Term),
+	}
+	if edit != nil {
+		edit(m)
+	}
+	return encodeRaft(m)
+}
+
+func withEntry(edit func(*pb.Entry)) func(*pb.Message) {
+	return func(m *pb.Message) {
+		m.Entries = []*pb.Entry{{Term: m.Term, Index: new(m.GetIndex() + 1), Data: encodeProposal(1, 1, nil)}}
+		edit(m.Entries[0])
+	}
+}
+
+func withSnapshot(voters ...string) func(*pb.Message) {
+	return func(m *pb.Message) {
+		m.Snapshot = new(pb.Snapshot)
+		must(unmarshal(Genesis(voters).Snapshot, m.Snapshot))
+		m.Snapshot.Metadata.Index = new(m.GetIndex() + 5)
+	}
+}
+
+func TestBadMessagesAreRefused(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	primary, followers := c.settle()
+	follower, far := followers[0], uint64(1000)
+	down := func(kind pb.MessageType, edit func(*pb.Message)) []byte { return forge(primary, follower, kind, edit) }
+	for name, msg := range map[string][]byte{
+		"nothing":               nil,
+		"an unknown kind":       {99},
+		"garbage":               {kindRaft, 0xff},
+		"a short poll":          {kindPoll, 1},
+		"an empty marker":       encodeFixed(kindAnswer, answer{Term: 1, Confirmed: true}),
+		"another's message":     forge(followers[1], follower, pb.MsgHeartbeat, nil),
+		"a local message":       down(pb.MsgHup, nil),
+		"a storage response":    down(pb.MsgStorageAppendResp, nil),
+		"a proposal":            down(pb.MsgProp, nil),
+		"no term":               down(pb.MsgVote, func(m *pb.Message) { m.Term = nil }),
+		"a forced vote":         down(pb.MsgVote, func(m *pb.Message) { m.Context = []byte("CampaignTransfer") }),
+		"a commit past the end": down(pb.MsgHeartbeat, func(m *pb.Message) { m.Commit = &far }),
+		"a gap in the entries":  down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Index = &far })),
+		"a change of voters":    down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Type = pb.EntryConfChange.Enum() })),
+		"a short proposal":      down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Data = []byte{1} })),
+		"no snapshot":           down(pb.MsgSnap, nil),
+		"a foreign snapshot":    down(pb.MsgSnap, withSnapshot("stranger")),
+	} {
+		if follower.group.Step(primary.name, msg, c.now) == nil {
+			t.Errorf("the follower took %s", name)
+		}
+	}
+	for name, msg := range map[string][]byte{
+		"a second leader":            forge(follower, primary, pb.MsgHeartbeat, nil),
+		"an ack of what isn't there": forge(follower, primary, pb.MsgAppResp, func(m *pb.Message) { m.Index = &far }),
+	} {
+		if primary.group.Step(follower.name, msg, c.now) == nil {
+			t.Errorf("the primary took %s", name)
+		}
+	}
+	for _, name := range []string{"stranger", follower.name} {
+		if follower.group.Step(name, encodeFixed(kindPoll, poll{}), c.now) == nil {
+			t.Errorf("took a poll from %s", name)
+		}
+	}
+	c.settle()
+}
+
+// A credulousHost applies anything, since a voter that lies can make it fork.
+type credulousHost struct{ *voter }
+
+func (credulousHost) Apply([]byte) error { return nil }
+
+// fuzzTargets returns a primary, a follower and a recovering voter, each with a peer.
+func fuzzTargets(t testing.TB) (c *cluster, pairs [3][2]*voter) {
+	c = newCluster(t, 3, 1)
+	primary, followers := c.settle()
+	followers[1].restore(disk{})
+	return c, [3][2]*voter{{followers[0], primary}, {primary, followers[0]}, {primary, followers[1]}}
+}
+
+func FuzzStep(f *testing.F) {
+	c, pairs := fuzzTargets(f)
+	for i, pair := range pairs {
+		from, to := pair[0], pair[1]
+		floor := encodeFixed(kindAnswer, answer{Poll: poll{Run: to.group.recovery.run}, Term: 2, Last: position{2, 3}, Confirmed: true})
+		f.Add(uint8(i), encodeFixed(kindPoll, poll{}), floor)
+		for kind := range pb.MsgForgetLeader {
+			f.Add(uint8(i), floor, forge(from, to, kind, func(m *pb.Message) { m.Term = new(uint64(3)) }))
+			f.Add(uint8(i), forge(from, to, kind, withEntry(func(*pb.Entry) {})), forge(from, to, kind, withSnapshot(c.names...)))
+		}
+	}
+	f.Fuzz(func(t *testing.T, target uint8, first, second []byte) {
+		c, pairs := fuzzTargets(t)
+		from, to := pairs[target%3][0], pairs[target%3][1]
+		to.group.host = credulousHost{to}
+		for _, msg := range [][]byte{first, second, first} {
+			_ = to.group.Step(from.name, msg, c.now) // an error is fine, a panic is not
+		}
+		for range 20 {
+			c.now += 50 * time.Millisecond
+			to.group.Saved(to.mark)
+			to.group.Tick(c.now)
+		}
+	})
+}
+
+func FuzzLoad(f *testing.F) {
+	c := newCluster(f, 1, 1)
+	v, _ := c.settle()
+	saved := v.disk.group
+	f.Add(saved.Hard, saved.Snapshot, saved.Entries[0], saved.Entries[1])
+	f.Fuzz(func(t *testing.T, hard, snapshot, first, second []byte) {
+		v := newCluster(t, 1, 1).voters[0]
+		v.cache.group = store.GroupState{Hard: hard, Snapshot: snapshot}
+		saved := store.GroupState{Hard: hard, Snapshot: snapshot, Entries: [][]byte{first, second}}
+		g, err := New(v.config(), saved, credulousHost{v}, 0)
+		if err != nil {
+			return
+		}
+		g.Tick(simTick)
+		for range 3 {
+			g.Saved(v.mark)
+		}
+	})
+}

@@ -1,0 +1,176 @@
+package commit
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"emberline/internal/store"
+)
+
+const (
+	appendBytesMax     = 1 << 20 // in one message, unless a single entry is larger
+	inflightAppendsMax = 64      // to one follower
+	inflightBytesMax   = 4 << 20
+
+	// With this many responses waiting for the disk, Raft messages are dropped.
+	unsavedMax = 4096
+	// A voter whose disk has been silent for this long leaves the lead to the others.
+	diskPatience = 5 * time.Second
+)
+
+// An unsavedResponse vouches for something that is not durable yet.
+type unsavedResponse struct {
+	mark    store.Mark
+	since   time.Duration
+	message *pb.Message
+}
+
+func (g *Group) newNode() *raft.RawNode {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        g.roster.self,
+		Storage:                   g.log,
+		HeartbeatTick:             1,
+		ElectionTick:              int(electionTimeoutMin / heartbeatInterval),
+		AsyncStorageWrites:        true,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             appendBytesMax,
+		MaxInflightMsgs:           inflightAppendsMax,
+		MaxInflightBytes:          inflightBytesMax,
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(g.logger.Handler(), slog.LevelDebug)},
+	})
+	must(err)
+	return node
+}
+
+// stepRaft passes a well-formed message from another voter to the library.
+func (g *Group) stepRaft(m *pb.Message) error {
+	if g.recovering() || len(g.unsaved) >= unsavedMax {
+		return nil
+	}
+	if err := g.checkInPlace(m); err != nil {
+		return err
+	}
+	switch m.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		return g.stepVoteRequest(m)
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		return g.stepFromLeader(m)
+	default:
+		return g.stepResponse(m)
+	}
+}
+
+func (g *Group) stepFromLeader(m *pb.Message) error {
+	if m.GetTerm() >= g.term {
+		g.resetElectionTimer()
+	}
+	if m.GetType() == pb.MsgSnap {
+		if csn := snapshotCSN(m.GetSnapshot()); csn > g.host.Commit() {
+			g.wanted = csn
+			return nil // the leader offers it again after every heartbeat
+		}
+	}
+	return g.node.Step(m)
+}
+
+// appendEntry adds to the leader's log and returns the entry's index.
+func (g *Group) appendEntry(data []byte) uint64 {
+	index := g.log.last().Index + 1
+	must(g.node.Propose(data))
+	return index
+}
+
+// drain does all the work that the library has ready. Every call into the library ends
+// with it, so g.log is complete whenever the Group is entered.
+func (g *Group) drain() {
+	if g.recovering() || g.err != nil {
+		return
+	}
+	for g.releaseSaved(); g.node.HasReady(); g.releaseSaved() {
+		for _, m := range g.node.Ready().Messages {
+			g.route(m)
+		}
+		g.observeLeader()
+	}
+	g.noteFloorHeld()
+	g.confirmMarkers()
+	g.apply()
+}
+
+func (g *Group) route(m *pb.Message) {
+	switch m.GetTo() {
+	case raft.LocalAppendThread:
+		g.persist(m)
+	case raft.LocalApplyThread:
+		// Entries are applied from g.log instead, where they can wait for anti-entropy.
+		g.appliable = m.GetEntries()[len(m.GetEntries())-1].GetIndex()
+		for _, response := range m.GetResponses() {
+			g.route(response)
+		}
+	case g.roster.self:
+		must(g.node.Step(m))
+	default:
+		g.send(m.GetTo(), encodeRaft(m))
+		if m.GetType() == pb.MsgSnap {
+			// A snapshot is a few bytes, so the leader repeats it until it is
+			// acknowledged, and needn't know whether it was lost or came too early.
+			g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		}
+	}
+}
+
+func (g *Group) send(to uint64, msg []byte) { g.host.Send(g.roster.names[to], msg) }
+
+func (g *Group) persist(m *pb.Message) {
+	if change, needed := g.log.write(m); needed {
+		g.written = g.host.Save(change)
+	}
+	if m.GetSnapshot() != nil {
+		g.applied = g.log.base
+	}
+	for _, response := range m.GetResponses() {
+		g.unsaved = append(g.unsaved, unsavedResponse{mark: g.written, since: g.clock.now, message: response})
+	}
+}
+
+func (g *Group) releaseSaved() {
+	n := 0
+	for ; n < len(g.unsaved) && g.unsaved[n].mark <= g.durable; n++ {
+		g.route(g.unsaved[n].message)
+	}
+	g.unsaved = slices.Delete(g.unsaved, 0, n)
+}
+
+func (g *Group) diskStalled() bool {
+	return len(g.unsaved) > 0 && g.clock.now-g.unsaved[0].since > diskPatience
+}
+
+// apply hands committed proposals to the host, up to the first that doesn't fit yet.
+func (g *Group) apply() {
+	for g.applied.Index < g.appliable {
+		e := g.log.entry(g.applied.Index + 1)
+		first, last, proposal := decodeProposal(e.GetData())
+		if first > g.host.Commit()+1 {
+			g.wanted = first - 1
+			break
+		}
+		if last > g.host.Commit() {
+			if err := g.host.Apply(proposal); err != nil {
+				g.err = fmt.Errorf("applying commits %d to %d: %w", first, last, err)
+				return
+			}
+		}
+		g.applied = position{Term: e.GetTerm(), Index: e.GetIndex()}
+		g.log.appliedBytes += len(e.GetData())
+	}
+	if change, needed := g.log.compact(g.applied.Index); needed {
+		g.host.Save(change)
+	}
+}

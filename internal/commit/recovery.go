@@ -1,0 +1,238 @@
+package commit
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Raft assumes that a disk never goes back, and a voter can't tell whether its own has.
+// So after every start it keeps out of Raft until it has learnt a floor that covers every
+// vote and acknowledgement that it may have forgotten. There are two ways to one:
+//
+//   - From a leader that has committed a marker entry made after the poll arrived. A
+//     majority without this voter then holds the marker, so no candidate that still holds a
+//     forgotten vote can win. A round of heartbeats would not show that.
+//   - From every other voter, twice in a row from the same runs. So there was one moment at
+//     which all who answered were alive, and a commit can't have slipped past the poll by
+//     moving to a voter that had already answered from one that was then wiped.
+//
+// model/README.md states the assumption under which this is safe.
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// A voter that has been below its floor and without a leader for this long polls
+	// again: the floor may have been an entry that no disk ever held.
+	floorPatience = 2 * time.Second
+)
+
+// A floor is the most that a voter can have promised before it started.
+type floor struct {
+	term uint64
+	last position
+}
+
+type recovery struct {
+	run   uint64 // random: tells this start of the voter from all others
+	floor floor
+	held  bool // the log has reached the floor, and Raft's own rules do from here on
+
+	round    uint64
+	answers  map[uint64]answer // to this round, by voter
+	runs     map[uint64]uint64 // of those who answered the round before, by voter
+	pollAt   time.Duration
+	tooEmpty bool // the last complete round found a majority of empty folders
+}
+
+func newRecovery(run uint64) recovery {
+	return recovery{run: run, answers: make(map[uint64]answer)}
+}
+
+func (r *recovery) allowsVote(term uint64, candidate position) bool {
+	return term > r.floor.term && (r.held || !candidate.before(r.floor.last))
+}
+
+func (g *Group) tickRecovery() {
+	r := &g.recovery
+	switch {
+	case r.held:
+	case g.leader != raft.None:
+		r.pollAt = g.clock.now + floorPatience
+	case g.clock.now >= r.pollAt:
+		g.pollAll()
+	}
+}
+
+// pollAll also asks those who have answered, since one of them may lead by now.
+func (g *Group) pollAll() {
+	g.recovery.pollAt = g.clock.now + pollInterval
+	for _, id := range g.roster.others {
+		g.sendPoll(id)
+	}
+}
+
+func (g *Group) sendPoll(to uint64) {
+	g.send(to, encodeFixed(kindPoll, poll{Run: g.recovery.run, Round: g.recovery.round}))
+}
+
+func (g *Group) stepAnswer(from uint64, a answer) {
+	r := &g.recovery
+	switch {
+	case a.Poll.Run != r.run || r.held:
+	case a.Confirmed:
+		if g.recovering() {
+			g.join(map[uint64]answer{from: a})
+		}
+	case a.Poll.Round == r.round:
+		r.answers[from] = a
+		if len(r.answers) == len(g.roster.others) {
+			g.finishRound()
+		}
+	}
+}
+
+func (g *Group) finishRound() {
+	r := &g.recovery
+	answers, earlierRuns := r.answers, r.runs
+	r.round++
+	r.answers = make(map[uint64]answer)
+	r.runs = make(map[uint64]uint64)
+	empty := 0
+	if g.log.empty() {
+		empty++
+	}
+	for id, a := range answers {
+		r.runs[id] = a.Run
+		if a.Last.Index == 0 {
+			empty++
+		}
+	}
+	r.tooEmpty = empty >= g.roster.majority()
+	switch {
+	case r.tooEmpty:
+	case !maps.Equal(r.runs, earlierRuns):
+		g.pollAll()
+	case g.recovering():
+		g.join(answers)
+	default:
+		// The term stays: this run has forgotten none of its own votes.
+		r.floor.last = highest(answers).last
+		r.pollAt = g.clock.now + floorPatience
+	}
+}
+
+func highest(answers map[uint64]answer) floor {
+	var f floor
+	for _, a := range answers {
+		f.term = max(f.term, a.Term)
+		if f.last.before(a.Last) {
+			f.last = a.Last
+		}
+	}
+	return f
+}
+
+// join takes the floor from answers and enters Raft.
+func (g *Group) join(answers map[uint64]answer) {
+	r := &g.recovery
+	r.floor = highest(answers)
+	r.floor.term = max(r.floor.term, g.log.hard.GetTerm())
+	r.pollAt = g.clock.now + floorPatience
+
+	// A leader never lowers its idea of what a follower holds. If that is more than this
+	// log has, only a new term makes it start afresh.
+	term := r.floor.term
+	for _, a := range answers {
+		if a.Term == r.floor.term && !g.log.holds(a.Match) {
+			term = r.floor.term + 1
+		}
+	}
+	if term > g.log.hard.GetTerm() {
+		g.written = g.host.Save(g.log.raiseTerm(term))
+	}
+	g.term = term
+	g.node = g.newNode()
+	g.resetElectionTimer()
+	g.logger.Info("voter recovered", "term", term, "floor", r.floor.last.Index, "log", g.log.last().Index, "old_disk", term > r.floor.term)
+}
+
+func (g *Group) noteFloorHeld() {
+	r := &g.recovery
+	r.held = r.held || !g.log.last().before(r.floor.last)
+}
+
+func (g *Group) explainRecovery() string {
+	if g.recovery.tooEmpty {
+		return "Most voters have empty data folders, and a cluster is never inferred from those: restore them, or create a new cluster."
+	}
+	var silent []string
+	for _, id := range g.roster.others {
+		if _, ok := g.recovery.answers[id]; !ok {
+			silent = append(silent, g.roster.names[id])
+		}
+	}
+	return fmt.Sprintf("This voter has just started, and must hear from a primary or else from %s before it may vote.", strings.Join(silent, " and "))
+}
+
+// A marker is an empty entry that a leader appended after a voter's poll.
+type marker struct {
+	poll      poll
+	index     uint64
+	confirmed bool // the voter has been told that it is committed
+}
+
+func (g *Group) stepPoll(from uint64, p poll) {
+	g.send(from, encodeFixed(kindAnswer, g.answerTo(from, p)))
+	if !g.leading() {
+		return
+	}
+	if m := g.markers[from]; m != nil && m.poll.Run == p.Run {
+		m.confirmed = false // the confirmation may have been lost
+		return
+	}
+	g.markers[from] = &marker{poll: p, index: g.appendEntry(nil)}
+}
+
+func (g *Group) confirmMarkers() {
+	for _, id := range g.roster.others {
+		m := g.markers[id]
+		if m == nil || m.confirmed || m.index > g.log.hard.GetCommit() {
+			continue
+		}
+		m.confirmed = true
+		a := g.answerTo(id, m.poll)
+		a.Confirmed = true
+		a.Last = position{Term: g.term, Index: m.index}
+		g.send(id, encodeFixed(kindAnswer, a))
+	}
+}
+
+// answerTo includes what is not durable yet, since that may have been sent to others.
+func (g *Group) answerTo(to uint64, p poll) answer {
+	a := answer{Poll: p, Run: g.recovery.run, Term: g.log.hard.GetTerm(), Last: g.log.last()}
+	if g.leading() {
+		a.Match = g.matchOf(to)
+	}
+	return a
+}
+
+// matchOf returns what the leader believes that a follower holds. Links are FIFO, so by
+// the time a poll arrives no acknowledgement from an earlier run is left to raise it.
+func (g *Group) matchOf(follower uint64) position {
+	var match position
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == follower {
+			match.Index = progress.Match
+		}
+	})
+	if match.Index >= g.termStart {
+		match.Term = g.term
+	} else if term, err := g.log.Term(match.Index); err == nil {
+		match.Term = term // otherwise it matches no entry, which at worst costs an election
+	}
+	return match
+}
