@@ -1,0 +1,184 @@
+package history
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+)
+
+// SettleLimit is the time that P7 allows.
+const SettleLimit = 60 * time.Second
+
+const (
+	// never stands for the commit number of something that did not happen.
+	never   = math.MaxUint64
+	forever = time.Duration(math.MaxInt64)
+)
+
+type checker struct {
+	report Report
+
+	requests map[string]*request
+	sent     []*request // in the order first answered, so that a record always gets the same report
+	faults   *faults
+	log      []Result // log[n-1] has commit number n
+	timeline *timeline
+	calm     time.Duration
+	settled  *Event
+
+	sessions map[int]*session
+	origins  map[string]*origin
+	digests  map[uint64]Status
+}
+
+// Check judges the record of a run that began with an empty cluster.
+//
+// It reads the record twice: first to learn what was sent and what committed, then to hold every answer
+// against that.
+func Check(record Record) (*Report, error) {
+	c := &checker{
+		report:   Report{Broken: map[Promise]int{}, Outcomes: map[string]int{}, Answers: map[string]int{}},
+		requests: map[string]*request{},
+		faults:   newFaults(),
+		timeline: newTimeline(),
+		sessions: map[int]*session{},
+		origins:  map[string]*origin{},
+		digests:  map[uint64]Status{},
+	}
+	if err := record(c.learn); err != nil {
+		return nil, err
+	}
+	c.replayLog()
+	if err := record(c.judge); err != nil {
+		return nil, err
+	}
+	c.judgeLosses()
+	c.judgeSettling()
+	return &c.report, nil
+}
+
+func (c *checker) learn(e *Event) {
+	switch {
+	case e.Op != nil && e.Op.Kind == Submit:
+		c.learnSubmit(e)
+	case e.Fault != nil && e.Fault.Action == Calm:
+		c.calm = e.At
+	case e.Fault != nil && e.Fault.Action == Exit:
+		c.fail(StaysUp, e, nil, "%s stopped by itself: %s", e.Fault.Replica, e.Fault.Detail)
+		c.faults.learn(e.At, e.Fault)
+	case e.Fault != nil:
+		c.faults.learn(e.At, e.Fault)
+	case e.Settled != nil:
+		c.settled = e
+	}
+	for _, entry := range e.Log {
+		c.log = append(c.log, entry.Result)
+		if want := uint64(len(c.log)); entry.Commit != want || entry.Result.Commit != want || entry.Result.State != Committed {
+			c.fail(OneOrder, e, ids(entry.Result.ID), "place %d of the final log holds %s", want, show(entry))
+		}
+	}
+}
+
+func (c *checker) judge(e *Event) {
+	op := e.Op
+	if op == nil {
+		return
+	}
+	c.report.Operations++
+	c.report.Answers[fmt.Sprintf("%s %d", op.Kind, op.Code)]++
+	if op.Malformed != "" {
+		c.fail(Contract, e, ids(op.Key), "%s answered a %s request wrongly: %s", op.Replica, op.Kind, op.Malformed)
+		return
+	}
+	if op.Kind == Submit {
+		c.judgeSubmit(e)
+		return
+	}
+	if !c.served(e) {
+		return
+	}
+	switch op.Kind {
+	case ReadResult:
+		c.judgeResultRead(e)
+	case ReadBooking:
+		c.judgeBooking(e)
+	case ReadCalendar:
+		c.judgeCalendar(e)
+	case ReadLog:
+		c.judgeLogPage(e)
+	case ReadStatus:
+		c.judgeStatus(e, *op.Status)
+	case ResetSession:
+		c.session(op).reset(e.At)
+	}
+}
+
+// served reports whether a read got an answer with content to judge, and judges the refusals.
+func (c *checker) served(e *Event) bool {
+	op := e.Op
+	switch {
+	case op.Code == http.StatusOK:
+		return true
+	case op.Code == http.StatusNotFound && (op.Kind == ReadResult || op.Kind == ReadBooking || op.Kind == ReadCalendar):
+		return true
+	case op.Code == http.StatusServiceUnavailable && op.Kind != ReadStatus:
+	case op.Code == http.StatusGone && op.Kind == ReadLog:
+	case op.Code == 0 && c.faults.mayBeSilent(op.Replica, op.Call, e.At):
+	default:
+		c.fail(Contract, e, ids(op.Key), "%s was running and answered a %s request with %d: %s", op.Replica, op.Kind, op.Code, op.Problem)
+	}
+	return false
+}
+
+func (c *checker) judgeStatus(e *Event, s Status) {
+	if s.Alarm != "" {
+		c.fail(OneOrder, e, nil, "%s raised an alarm: %s", s.Replica, s.Alarm)
+	}
+	if reach := c.timeline.reach(e.At); s.Commit > reach {
+		c.fail(OneOrder, e, nil, "%s was at commit %d, but only the first %d of the final log had been sent by then", s.Replica, s.Commit, reach)
+	}
+	first, ok := c.digests[s.Commit]
+	if !ok {
+		c.digests[s.Commit] = s
+	} else if first.Digest != s.Digest {
+		c.fail(OneOrder, e, nil, "at commit %d, %s has digest %s and %s had %s", s.Commit, s.Replica, s.Digest, first.Replica, first.Digest)
+	}
+}
+
+func (c *checker) judgeSettling() {
+	e := c.settled
+	if e == nil {
+		c.fail(Settles, &Event{}, nil, "the record ends before the cluster was seen to settle")
+		return
+	}
+	took := e.At - c.calm
+	c.report.QuietSeconds = took.Round(time.Millisecond).Seconds()
+	switch {
+	case !Agree(e.Settled):
+		c.fail(Settles, e, nil, "%v after the last fault and write the replicas stood at %s", took, show(e.Settled))
+	case took > SettleLimit:
+		c.fail(Settles, e, nil, "settling took %v", took)
+	case e.Settled[0].Commit != uint64(len(c.log)):
+		c.fail(Settles, e, nil, "the replicas settled at commit %d, but the final log has %d entries", e.Settled[0].Commit, len(c.log))
+	}
+	for _, s := range e.Settled {
+		if !s.Silent {
+			c.judgeStatus(e, s)
+		}
+	}
+}
+
+func (c *checker) fail(p Promise, e *Event, writes []string, format string, args ...any) {
+	c.report.add(Violation{Promise: p, What: fmt.Sprintf(format, args...), At: e.At, Op: e.Op, Writes: writes})
+}
+
+// ids lists those of its arguments that name something.
+func ids(all ...string) (named []string) {
+	for _, id := range all {
+		if id != "" {
+			named = append(named, id)
+		}
+	}
+	return named
+}

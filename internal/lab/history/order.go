@@ -1,0 +1,104 @@
+package history
+
+import (
+	"sort"
+	"time"
+)
+
+// A session is what one client's token must stand for, as far as its answers reveal.
+type session struct {
+	floor   uint64        // the client has seen the committed state at this number or a later one
+	wrote   precedent     // of its writes since resetAt
+	resetAt time.Duration // it gave up on the writes acknowledged before this
+}
+
+func (c *checker) session(op *Op) *session {
+	s := c.sessions[op.Client]
+	if s == nil {
+		s = &session{}
+		c.sessions[op.Client] = s
+	}
+	return s
+}
+
+func (s *session) see(commit uint64) { s.floor = max(s.floor, commit) }
+
+func (s *session) reset(at time.Duration) { s.wrote, s.resetAt = precedent{}, at }
+
+// owns reports whether r is among the writes that the client of op is entitled to see.
+func (c *checker) owns(op *Op, r *request) bool {
+	for _, a := range r.acks {
+		if a.client == op.Client && a.answered <= op.Call && a.answered > c.session(op).resetAt {
+			return true
+		}
+	}
+	return false
+}
+
+// A precedent is the last to commit of some set of writes. Whatever must follow them all must follow it.
+type precedent struct {
+	id     string
+	commit uint64
+}
+
+func (p precedent) raise(r *request) precedent {
+	if r.commit > p.commit {
+		return precedent{r.id, r.commit}
+	}
+	return p
+}
+
+func (c *checker) precedentAt(commit uint64) precedent {
+	if commit == 0 {
+		return precedent{}
+	}
+	return precedent{c.log[commit-1].ID, commit}
+}
+
+// judgeOrder checks that r committed after p, which its origin held when accepting it. Only a write
+// that was sent once has a known origin.
+func (c *checker) judgeOrder(e *Event, r *request, p precedent, how string) {
+	if r.commit >= p.commit || r.copies() != 1 {
+		return
+	}
+	if p.commit == never {
+		c.fail(Causality, e, ids(r.id, p.id), "%s is commit %d, but %s, %s, never committed", r.id, r.commit, p.id, how)
+		return
+	}
+	c.fail(Causality, e, ids(r.id, p.id), "%s is commit %d, but %s, %s, is commit %d", r.id, r.commit, p.id, how, p.commit)
+}
+
+// An origin follows the writes that one replica has acknowledged on its present disk.
+type origin struct {
+	replica string
+	marks   []mark // rising in time, and in precedent while the disk is the same
+}
+
+type mark struct {
+	precedent
+	call, answered time.Duration
+}
+
+func (c *checker) origin(replica string) *origin {
+	o := c.origins[replica]
+	if o == nil {
+		o = &origin{replica: replica}
+		c.origins[replica] = o
+	}
+	return o
+}
+
+func (o *origin) acknowledge(p precedent, call, answered time.Duration, f *faults) {
+	if f.keptDisk(o.replica, call, answered) && p.commit > o.held(answered, answered, f).commit {
+		o.marks = append(o.marks, mark{p, call, answered})
+	}
+}
+
+// held returns the precedent of the writes that the replica must have held all the way from from to until.
+func (o *origin) held(from, until time.Duration, f *faults) precedent {
+	n := sort.Search(len(o.marks), func(i int) bool { return o.marks[i].answered > from })
+	if n == 0 || !f.keptDisk(o.replica, o.marks[n-1].call, until) {
+		return precedent{}
+	}
+	return o.marks[n-1].precedent
+}

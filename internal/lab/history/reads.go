@@ -1,0 +1,193 @@
+package history
+
+import (
+	"net/http"
+	"slices"
+
+	"emberline/client"
+)
+
+// judgeResult checks a result that a replica gave for r to a client who had seen commit floor.
+func (c *checker) judgeResult(e *Event, r *request, got Result, floor uint64) {
+	op := e.Op
+	switch {
+	case got.ID != r.id || !wellFormed(got):
+		c.fail(Contract, e, ids(r.id), "%s is no result for %s", show(got), r.id)
+	case r.firstCall > e.At:
+		c.fail(ExactlyOnce, e, ids(r.id), "%s has a result for %s, which nobody had sent", op.Replica, r.id)
+	case got.State == Committed:
+		c.judgeCommitted(e, r, got)
+	case op.CommittedView:
+		c.fail(Final, e, ids(r.id), "the committed view of %s shows %s as tentative", op.Replica, r.id)
+	case r.commit <= floor && (op.Kind != Submit || got.Outcome != Pending):
+		c.fail(OwnWrites, e, ids(r.id), "client %d had seen commit %d, yet %s shows commit %d (%s) as tentative", op.Client, floor, op.Replica, r.commit, r.id)
+	default:
+		c.sighted(e, r)
+	}
+}
+
+func wellFormed(r Result) bool {
+	if (r.Outcome == Booked) != (len(r.Slots) > 0) {
+		return false
+	}
+	decided := r.Outcome == Booked || r.Outcome == Applied || r.Outcome == Rejected
+	if r.State == Committed {
+		return r.Commit > 0 && decided
+	}
+	return r.State == Tentative && r.Commit == 0 && (decided || r.Outcome == Pending)
+}
+
+// sighted notes that a replica holds r. Unless it dies later, r has a copy that was never destroyed.
+func (c *checker) sighted(e *Event, r *request) {
+	if r.commit == never && c.faults.keptMemory(e.Op.Replica, e.Op.Call, forever) {
+		r.witness = e.Op.Replica
+	}
+}
+
+func (c *checker) judgeCommitted(e *Event, r *request, got Result) {
+	if r.commit == never {
+		c.fail(Final, e, ids(r.id), "%s showed %s, but the final log lacks it", e.Op.Replica, show(got))
+		return
+	}
+	if want := c.log[r.commit-1]; !sameResult(got, want) {
+		c.fail(Final, e, ids(r.id), "%s showed %s, but the final log has %s", e.Op.Replica, show(got), show(want))
+		return
+	}
+	if reach := c.timeline.reach(e.At); r.commit > reach {
+		c.fail(OneOrder, e, ids(r.id, c.log[reach].ID), "%s was shown as commit %d before commit %d had been sent", r.id, r.commit, reach+1)
+		return
+	}
+	s := c.session(e.Op)
+	s.see(r.commit)
+	for _, commit := range got.Conflicts {
+		if !slices.Contains(r.conflicts, commit) {
+			c.fail(Final, e, ids(r.id), "%s lists commit %d as a conflict, and the final log does not", r.id, commit)
+			return
+		}
+		s.see(commit)
+	}
+}
+
+func sameResult(a, b Result) bool {
+	return a.ID == b.ID && a.State == b.State && a.Commit == b.Commit && a.Outcome == b.Outcome && slices.Equal(a.Slots, b.Slots)
+}
+
+func (c *checker) judgeResultRead(e *Event) {
+	op := e.Op
+	r, floor := c.request(op.Key), c.session(op).floor
+	if op.Code == http.StatusOK {
+		got := op.Results[0]
+		c.judgeResult(e, r, got, floor)
+		for _, commit := range r.conflicts {
+			if commit <= floor && !slices.Contains(got.Conflicts, commit) {
+				c.fail(ExactlyOnce, e, ids(r.id), "client %d had seen commit %d, yet %s does not list its conflict at %d", op.Client, floor, r.id, commit)
+			}
+		}
+		return
+	}
+	switch {
+	case r.commit <= floor:
+		c.fail(OwnWrites, e, ids(r.id), "client %d had seen commit %d, yet %s does not know commit %d (%s)", op.Client, floor, op.Replica, r.commit, r.id)
+	case op.CommittedView:
+	case c.owns(op, r):
+		c.fail(OwnWrites, e, ids(r.id), "client %d wrote %s, yet %s does not know it", op.Client, r.id, op.Replica)
+	case slices.ContainsFunc(r.acks, func(a ack) bool { return c.stillHolds(a, e) }):
+		c.fail(Durable, e, ids(r.id), "%s acknowledged %s and kept its disk, yet does not know it", op.Replica, r.id)
+	}
+}
+
+func (c *checker) judgeBooking(e *Event) {
+	op := e.Op
+	r, s, got := c.request(op.Key), c.session(op), op.Booking
+	if op.Code == http.StatusNotFound {
+		if len(r.versions) > 0 && r.versions[0].from <= s.floor {
+			c.fail(OwnWrites, e, ids(r.id), "client %d had seen commit %d, yet %s lacks booking %s, made by commit %d", op.Client, s.floor, op.Replica, r.id, r.commit)
+		}
+		return
+	}
+	if got.Status != Active && got.Status != Cancelled || got.State != Committed && got.State != Tentative {
+		c.fail(Contract, e, ids(r.id), "%s is no booking", show(got))
+		return
+	}
+	if got.Status == Active && !op.CommittedView && c.knowsCancelled(op, r) {
+		c.fail(OwnWrites, e, ids(r.id), "client %d cancelled %s or saw that committed, yet %s shows it active", op.Client, r.id, op.Replica)
+		return
+	}
+	if got.State == Tentative {
+		if op.CommittedView {
+			c.fail(Final, e, ids(r.id), "the committed view of %s shows booking %s as tentative", op.Replica, r.id)
+		}
+		c.sighted(e, r)
+		return
+	}
+	stale := false
+	for i, v := range r.versions {
+		if !v.matches(got) || v.from > c.timeline.reach(e.At) {
+			continue
+		}
+		if i+1 == len(r.versions) || r.versions[i+1].from > s.floor {
+			s.see(v.from)
+			return
+		}
+		stale = true
+	}
+	if stale {
+		c.fail(OwnWrites, e, ids(r.id), "client %d had seen commit %d, yet %s shows booking %s as it was before: %s", op.Client, s.floor, op.Replica, r.id, show(got))
+		return
+	}
+	c.fail(Final, e, ids(r.id), "%s shows booking %s as %s, which it had never been in the committed order", op.Replica, r.id, show(got))
+}
+
+func (v version) matches(b *Booking) bool {
+	if b.Status == Cancelled {
+		return v.cancelled
+	}
+	return !v.cancelled && slices.Equal(v.slots, b.Slots)
+}
+
+// knowsCancelled reports whether any tentative view served to the client must contain a cancel of the booking.
+func (c *checker) knowsCancelled(op *Op, booking *request) bool {
+	for _, change := range booking.changes {
+		onlyCancels := len(change.bodies) == 1 && change.bodies[0].write.Cancel != nil
+		if onlyCancels && (change.commit <= c.session(op).floor || c.owns(op, change)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *checker) judgeLogPage(e *Event) {
+	op := e.Op
+	s := c.session(op)
+	if len(op.Entries) == 0 && op.After < s.floor {
+		c.fail(OwnWrites, e, nil, "client %d had seen commit %d, yet the log of %s has nothing after %d", op.Client, s.floor, op.Replica, op.After)
+	}
+	reach := c.timeline.reach(e.At)
+	for i, got := range op.Entries {
+		commit, id := op.After+uint64(i)+1, got.Result.ID
+		switch {
+		case got.Commit != commit:
+			c.fail(OneOrder, e, ids(id), "the log of %s has commit %d where %d belongs", op.Replica, got.Commit, commit)
+		case commit > reach:
+			c.fail(OneOrder, e, ids(id), "%s has commit %d (%s), but only the first %d of the final log had been sent by then", op.Replica, commit, id, reach)
+		case !sameResult(got.Result, c.log[commit-1]):
+			c.fail(OneOrder, e, ids(id, c.log[commit-1].ID), "the log of %s has %s, but the final log has %s", op.Replica, show(got.Result), show(c.log[commit-1]))
+		case got.Write != nil && !c.request(id).mayLog(commit, got.Write):
+			c.fail(ExactlyOnce, e, ids(id), "the log of %s has a write at commit %d that does not belong there: %s", op.Replica, commit, show(got.Write))
+		default:
+			s.see(commit)
+			continue
+		}
+		return
+	}
+}
+
+// mayLog reports whether w can be the write of r's entry at the given commit.
+func (r *request) mayLog(commit uint64, w *client.Write) bool {
+	for _, b := range r.bodies {
+		if sameWrite(b.write, w) && (commit != r.commit || r.winner == nil || r.winner == b) {
+			return true
+		}
+	}
+	return false
+}

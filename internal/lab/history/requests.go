@@ -1,0 +1,217 @@
+package history
+
+import (
+	"net/http"
+	"reflect"
+	"slices"
+	"time"
+
+	"emberline/client"
+)
+
+// A request is all that is known about one write id.
+type request struct {
+	id        string
+	bodies    []*body // more than one if the id was reused
+	firstCall time.Duration
+	acks      []ack
+	changes   []*request // the amends and cancels that name it
+
+	commit    uint64 // of its first log entry, or never
+	winner    *body  // the body of that entry; nil if the result fits more than one
+	entries   int
+	conflicts []uint64
+	versions  []version // of the booking that it made
+
+	witness string // a replica that showed it and then ran undisturbed to the end
+}
+
+type body struct {
+	write     *client.Write
+	firstCall time.Duration
+	copies    int // times sent and not refused: each may have been stored
+}
+
+// An ack is a 200 for one write.
+type ack struct {
+	body           *body
+	client         int
+	replica        string
+	call, answered time.Duration
+	pending        bool
+}
+
+func (c *checker) request(id string) *request {
+	r := c.requests[id]
+	if r == nil {
+		r = &request{id: id, firstCall: forever, commit: never}
+		c.requests[id] = r
+	}
+	return r
+}
+
+func (r *request) body(w *client.Write) *body {
+	for _, b := range r.bodies {
+		if reflect.DeepEqual(b.write, w) {
+			return b
+		}
+	}
+	return nil
+}
+
+func (r *request) copies() (n int) {
+	for _, b := range r.bodies {
+		n += b.copies
+	}
+	return n
+}
+
+// target is the booking that an amend or a cancel names.
+func target(w *client.Write) string {
+	switch {
+	case w.Amend != nil:
+		return w.Amend.Booking
+	case w.Cancel != nil:
+		return w.Cancel.Booking
+	}
+	return ""
+}
+
+func (c *checker) learnSubmit(e *Event) {
+	op := e.Op
+	for i := range op.Writes {
+		r, b := c.learnWrite(&op.Writes[i], op.Call)
+		if op.Code/100 != 4 {
+			b.copies++
+		}
+		if op.Code == http.StatusOK {
+			pending := i >= len(op.Results) || op.Results[i].Outcome == Pending
+			r.acks = append(r.acks, ack{b, op.Client, op.Replica, op.Call, e.At, pending})
+		}
+	}
+}
+
+func (c *checker) learnWrite(w *client.Write, call time.Duration) (*request, *body) {
+	r := c.request(w.ID)
+	if len(r.bodies) == 0 {
+		c.sent = append(c.sent, r)
+	}
+	b := r.body(w)
+	if b == nil {
+		b = &body{write: w, firstCall: call}
+		r.bodies = append(r.bodies, b)
+		if booking := target(w); booking != "" {
+			changed := c.request(booking)
+			changed.changes = append(changed.changes, r)
+		}
+	}
+	b.firstCall = min(b.firstCall, call)
+	r.firstCall = min(r.firstCall, call)
+	return r, b
+}
+
+func (c *checker) judgeSubmit(e *Event) {
+	op := e.Op
+	switch {
+	case op.Code == http.StatusOK:
+		c.judgeAcks(e)
+	case op.Code == http.StatusConflict && c.mayClash(e):
+	case op.Code == 0 && c.faults.mayBeSilent(op.Replica, op.Call, e.At):
+	default:
+		c.fail(AlwaysWritable, e, ids(op.Writes[0].ID), "%s was running and answered a valid write with %d: %s", op.Replica, op.Code, op.Problem)
+	}
+}
+
+// mayClash reports whether some write of the op has an id under which a different one had been sent.
+func (c *checker) mayClash(e *Event) bool {
+	for i := range e.Op.Writes {
+		w := &e.Op.Writes[i]
+		r := c.request(w.ID)
+		this := r.body(w)
+		for _, other := range r.bodies {
+			if other != this && other.copies > 0 && other.firstCall < e.At {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (c *checker) judgeAcks(e *Event) {
+	op := e.Op
+	if len(op.Results) != len(op.Writes) {
+		c.fail(Contract, e, ids(op.Writes[0].ID), "%d writes got %d results", len(op.Writes), len(op.Results))
+		return
+	}
+	s := c.session(op)
+	before := *s
+	var batch precedent
+	for i, got := range op.Results {
+		r := c.request(op.Writes[i].ID)
+		if got.Outcome != Pending {
+			c.judgeBlindness(e, r, r.body(&op.Writes[i]))
+		}
+		c.judgeOrder(e, r, batch, "earlier in the same batch")
+		c.judgeOrder(e, r, c.origin(op.Replica).held(op.Call, e.At, c.faults), "acknowledged earlier by the same replica")
+		if got.Outcome != Pending {
+			c.judgeOrder(e, r, before.wrote, "in the client's session, which the replica claimed to cover")
+			c.judgeOrder(e, r, c.precedentAt(before.floor), "committed in the client's session, which the replica claimed to cover")
+		}
+		c.judgeResult(e, r, got, before.floor)
+		batch = batch.raise(r)
+		s.wrote = s.wrote.raise(r)
+	}
+	c.origin(op.Replica).acknowledge(batch, op.Call, e.At, c.faults)
+}
+
+// judgeBlindness checks that a replica which took b under a reused id could not have known better.
+func (c *checker) judgeBlindness(e *Event, r *request, b *body) {
+	if b.copies > 1 {
+		return // another copy of b may have reached the replica from a peer, making this one a retry
+	}
+	if r.commit <= c.session(e.Op).floor && r.winner != nil && r.winner != b {
+		c.fail(ExactlyOnce, e, ids(r.id), "%s took a different write under %s, which it knew as commit %d, instead of answering 409", e.Op.Replica, r.id, r.commit)
+		return
+	}
+	for _, a := range r.acks {
+		if a.body != b && c.stillHolds(a, e) {
+			c.fail(ExactlyOnce, e, ids(r.id), "%s took a second, different write under %s instead of answering 409", a.replica, r.id)
+			return
+		}
+	}
+}
+
+// stillHolds reports whether e went to the replica that had earlier executed and acknowledged a, on the same disk.
+func (c *checker) stillHolds(a ack, e *Event) bool {
+	return a.replica == e.Op.Replica && !a.pending && a.answered < e.Op.Call && c.faults.keptDisk(a.replica, a.call, e.At)
+}
+
+// judgeLosses looks for acknowledged writes that the final log lacks.
+func (c *checker) judgeLosses() {
+	for _, r := range c.sent {
+		var acked, kept []*body
+		var keeper string
+		var example ack
+		for _, a := range r.acks {
+			if !slices.Contains(acked, a.body) {
+				acked = append(acked, a.body)
+			}
+			if replica, ok := c.faults.keeper(a); ok && !slices.Contains(kept, a.body) {
+				kept, keeper, example = append(kept, a.body), replica, a
+			}
+		}
+		c.report.Acknowledged += len(acked)
+		logged := min(r.entries, 1) + len(r.conflicts)
+		switch {
+		case logged >= len(acked):
+		case logged < len(kept):
+			c.fail(Durable, &Event{At: example.answered}, ids(r.id),
+				"%s acknowledged %s and the disk of %s kept it, but the final log has %d of the %d different writes under that id",
+				example.replica, r.id, keeper, logged, len(acked))
+		case logged == 0 && r.witness != "":
+			c.fail(ExactlyOnce, &Event{At: r.acks[0].answered}, ids(r.id), "%s never committed, though %s held it and ran to the end", r.id, r.witness)
+		default:
+			c.report.Excused += len(acked) - logged
+		}
+	}
+}
