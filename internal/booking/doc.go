@@ -1,0 +1,11 @@
+// Package booking holds the rules of Emberline: the fleet, its calendars, and the dependency
+// checks and merge procedures that turn a Request into a Verdict.
+//
+// It knows nothing of logs or replicas. A verdict depends on the state and the request
+// alone, never on a clock, chance, map order or the machine's floating point, so every
+// replica that executes the same writes in the same order reaches the same verdicts.
+//
+// Requests and verdicts travel as compact canonical strings, called rows. A State either
+// executes a request tentatively, which can be undone, or applies the verdict that the
+// primary recorded for it, for which the trimmed pair is enough (see Trimmer).
+package booking

@@ -1,0 +1,75 @@
+package booking
+
+import "fmt"
+
+// Explain words the reason for a verdict on the write with this id, or returns "" if the
+// write got just what it asked for. Verdicts don't record who was in the way, so it names
+// whoever is now. A trimmed request no longer says what it first wanted.
+func (s *State) Explain(id string, r *Request, v *Verdict) string {
+	switch v.Outcome {
+	case Duplicate:
+		return "an earlier copy of this request is in the log"
+	case Conflict:
+		return "a different write came first under this id"
+	}
+	switch v.Cause {
+	case CauseNone:
+		return ""
+	case CauseUnknownBooking:
+		return "the booking to amend is unknown or was rejected"
+	case CauseCancelled:
+		if r.Op == Book {
+			return "it was cancelled before it arrived"
+		}
+		return "the booking to amend is cancelled"
+	case CauseTooCostly:
+		return "its searches took too much work; use smaller radii or simpler conditions"
+	case CauseFleetFull:
+		return fmt.Sprintf("the fleet already has %d resources", FleetMax)
+	case CauseMalformed:
+		return "the write is malformed"
+	}
+	return s.explainNeed(id, r, v)
+}
+
+func (s *State) explainNeed(id string, r *Request, v *Verdict) string {
+	wanted := "the wanted resource"
+	need := &Need{}
+	// A booked need without fallbacks has been trimmed to its slot.
+	if int(v.Need) < len(r.Needs) && (v.Outcome != Booked || len(r.Needs[v.Need].Else) > 0) {
+		need = &r.Needs[v.Need]
+		wanted = need.Resource
+	}
+	var reason string
+	switch v.Cause {
+	case CauseHeld:
+		if r.Op == Amend {
+			id = r.Booking
+		}
+		reason = wanted + s.explainHolder(need, id)
+	case CauseOutOfService:
+		reason = wanted + " is out of service"
+	case CauseUnknownResource:
+		reason = wanted + " is not in the fleet"
+	case CauseOwnNeed:
+		reason = wanted + " is taken by an earlier need of this booking"
+	default:
+		reason = "the first search found nothing free"
+	}
+	if v.Outcome == Rejected && len(need.Else) > 0 {
+		reason += ", and no fallback worked"
+	}
+	if len(r.Needs) > 1 {
+		reason = fmt.Sprintf("need %d: %s", v.Need+1, reason)
+	}
+	return reason
+}
+
+func (s *State) explainHolder(need *Need, self string) string {
+	if n, ok := s.fleet.numbers[need.Resource]; ok {
+		if holder := s.fleet.calendars[n].holder(need.Window, s.ids.find(self)); holder != noKey {
+			return " is held by " + s.ids.id(holder)
+		}
+	}
+	return " was held by another booking"
+}

@@ -1,0 +1,239 @@
+package booking
+
+import (
+	"hash/maphash"
+	"math"
+	"strconv"
+	"strings"
+)
+
+// A key stands for a write's id. Keys are dense, so they index arrays. They differ from
+// replica to replica, and so must never affect a verdict or a sum.
+type key uint32
+
+// noKey stands for no id.
+const noKey key = math.MaxUint32
+
+// An idTable gives keys to ids, for good. Keys are handed out in pages.
+//
+// Ids of the form CLIENT:COUNTER get a page for each pageSize consecutive counters, and
+// then take no space of their own. A page is opened only for an id that directly follows
+// a known one, so that sparse counters and one-off clients don't waste a page each.
+// All other ids are loose: their text is kept, and they fill pages in order of arrival.
+type idTable struct {
+	pages    []page
+	pageAt   map[pageName]uint32
+	clients  []string
+	clientAt map[string]uint32
+
+	loose     looseIDs
+	loosePage uint32 // the one being filled
+}
+
+const (
+	pageSize         = 32
+	counterDigitsMax = 18
+	looseClient      = math.MaxUint32
+)
+
+type pageName struct {
+	client uint64 // wider than it need be: without padding, a map hashes the struct in one step
+	first  uint64 // counter, or number of a loose id
+}
+
+type page struct {
+	first  uint64
+	client uint32
+	used   uint32 // a bit for each counter that has its key here; others may be loose
+}
+
+func newIDTable() *idTable {
+	return &idTable{
+		pageAt:   make(map[pageName]uint32),
+		clientAt: make(map[string]uint32),
+		loose:    looseIDs{seed: maphash.MakeSeed(), index: make([]looseEntry, 64)},
+	}
+}
+
+// splitID takes apart CLIENT:COUNTER, if the counter is written as strconv would write it.
+func splitID(id string) (client string, counter uint64, ok bool) {
+	colon := strings.LastIndexByte(id, ':')
+	digits := id[colon+1:]
+	if colon < 0 || digits == "" || len(digits) > counterDigitsMax || (digits[0] == '0' && digits != "0") {
+		return "", 0, false
+	}
+	for _, c := range []byte(digits) {
+		if c < '0' || c > '9' {
+			return "", 0, false
+		}
+		counter = counter*10 + uint64(c-'0')
+	}
+	return id[:colon], counter, true
+}
+
+func joinID(client string, counter uint64) string {
+	var digits [counterDigitsMax]byte
+	return client + ":" + string(strconv.AppendUint(digits[:0], counter, 10))
+}
+
+// paged returns the key that the counter has or would have in its page, or noKey if the
+// page isn't open.
+func (t *idTable) paged(client string, counter uint64) (k key, used bool) {
+	c, ok := t.clientAt[client]
+	if !ok {
+		return noKey, false
+	}
+	offset := counter % pageSize
+	p, ok := t.pageAt[pageName{uint64(c), counter - offset}]
+	if !ok {
+		return noKey, false
+	}
+	return key(p)*pageSize + key(offset), t.pages[p].used&(1<<offset) != 0
+}
+
+// find returns the key of id, or noKey.
+func (t *idTable) find(id string) key {
+	if client, counter, ok := splitID(id); ok {
+		if k, used := t.paged(client, counter); used {
+			return k
+		}
+	}
+	return t.loose.find(id)
+}
+
+// intern returns the key of id, which it makes if there is none.
+func (t *idTable) intern(id string) key {
+	k, used := noKey, false
+	client, counter, counted := splitID(id)
+	if counted {
+		if k, used = t.paged(client, counter); used {
+			return k
+		}
+	}
+	if loose := t.loose.find(id); loose != noKey {
+		return loose
+	}
+	if k == noKey {
+		if !counted || counter == 0 || t.find(joinID(client, counter-1)) == noKey {
+			return t.addLoose(id)
+		}
+		k = t.openPage(client, counter)
+	}
+	t.pages[k/pageSize].used |= 1 << (k % pageSize)
+	return k
+}
+
+func (t *idTable) openPage(client string, counter uint64) key {
+	c, ok := t.clientAt[client]
+	if !ok {
+		c, client = uint32(len(t.clients)), strings.Clone(client)
+		t.clients = append(t.clients, client)
+		t.clientAt[client] = c
+	}
+	offset := counter % pageSize
+	p := t.addPage(page{first: counter - offset, client: c})
+	t.pageAt[pageName{uint64(c), counter - offset}] = p
+	return key(p)*pageSize + key(offset)
+}
+
+func (t *idTable) addLoose(id string) key {
+	number := t.loose.total
+	if number%pageSize == 0 {
+		t.loosePage = t.addPage(page{first: uint64(number), client: looseClient})
+	}
+	k := key(t.loosePage)*pageSize + key(number%pageSize)
+	t.loose.add(id, k)
+	return k
+}
+
+func (t *idTable) addPage(p page) uint32 {
+	if len(t.pages) == int(noKey/pageSize) {
+		panic("booking: out of keys") // their records alone would fill 64 GB
+	}
+	t.pages = append(t.pages, p)
+	return uint32(len(t.pages) - 1)
+}
+
+// id is the inverse of intern.
+func (t *idTable) id(k key) string {
+	p := t.pages[k/pageSize]
+	n := p.first + uint64(k%pageSize)
+	if p.client == looseClient {
+		return string(t.loose.text(uint32(n)))
+	}
+	return joinID(t.clients[p.client], n)
+}
+
+// looseIDs is a map from id to key, and from number to id, without a pointer for each id
+// that the garbage collector would have to follow.
+type looseIDs struct {
+	groups []looseGroup // one for each pageSize ids, in order of arrival
+	index  []looseEntry // open addressing; a power of two long
+	seed   maphash.Seed // secret, so that nobody can choose ids that collide
+	total  uint32
+}
+
+type looseGroup struct {
+	arena []byte
+	first key
+	ends  [pageSize]uint32
+}
+
+type looseEntry struct {
+	hash   uint32 // never 0, which marks a vacancy
+	number uint32
+}
+
+func (l *looseIDs) hash(id string) uint32 { return max(uint32(maphash.String(l.seed, id)), 1) }
+
+func (l *looseIDs) text(number uint32) []byte {
+	g, i := &l.groups[number/pageSize], number%pageSize
+	if i == 0 {
+		return g.arena[:g.ends[0]]
+	}
+	return g.arena[g.ends[i-1]:g.ends[i]]
+}
+
+func (l *looseIDs) find(id string) key {
+	hash, mask := l.hash(id), uint32(len(l.index)-1)
+	for i := hash & mask; l.index[i].hash != 0; i = (i + 1) & mask {
+		if e := l.index[i]; e.hash == hash && string(l.text(e.number)) == id {
+			return l.groups[e.number/pageSize].first + key(e.number%pageSize)
+		}
+	}
+	return noKey
+}
+
+// add takes keys that are consecutive within each group.
+func (l *looseIDs) add(id string, k key) {
+	i := l.total % pageSize
+	if i == 0 {
+		l.groups = append(l.groups, looseGroup{first: k})
+	}
+	g := &l.groups[len(l.groups)-1]
+	g.arena = append(g.arena, id...)
+	g.ends[i] = uint32(len(g.arena))
+	if i == pageSize-1 {
+		g.arena = append([]byte(nil), g.arena...) // shed the room to grow
+	}
+	if int(l.total) >= len(l.index)/3*2 {
+		old := l.index
+		l.index = make([]looseEntry, 2*len(old))
+		for _, e := range old {
+			if e.hash != 0 {
+				l.insert(e)
+			}
+		}
+	}
+	l.insert(looseEntry{l.hash(id), l.total})
+	l.total++
+}
+
+func (l *looseIDs) insert(e looseEntry) {
+	mask := uint32(len(l.index) - 1)
+	i := e.hash & mask
+	for l.index[i].hash != 0 {
+		i = (i + 1) & mask
+	}
+	l.index[i] = e
+}

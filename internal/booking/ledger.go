@@ -1,0 +1,182 @@
+package booking
+
+import (
+	"slices"
+	"sort"
+)
+
+// A record is all that a State knows of one id. There are millions, hence the packing.
+type record struct {
+	order uint32 // the write's CSN, or its depth while tentative
+	print uint32
+	start Minute // of an active booking's first slot, whose end is in the calendar
+	bits  uint32 // that slot's resource and choice, then the flags
+}
+
+// Flags of a record.
+const (
+	known     = 1 << iota // a write has this id
+	tentative             // that write is tentative
+	active                // it made a booking, which holds slots
+	cancelled             // it made one that was cancelled; without known, a cancel came first
+	touched               // a tentative write made or last changed the booking
+	several               // the booking has further slots in its chunk
+	contested             // the id has conflicts in its chunk
+
+	flagBits   = iota
+	choiceBits = 5
+)
+
+func (r record) is(flags uint32) bool { return r.bits&flags == flags }
+
+// A slotRef is enough to find a slot in the calendars.
+type slotRef struct {
+	start    Minute
+	resource resourceNumber
+	choice   uint8
+}
+
+func (r record) firstSlot() slotRef {
+	return slotRef{
+		start:    r.start,
+		resource: resourceNumber(r.bits >> (flagBits + choiceBits)),
+		choice:   uint8(r.bits >> flagBits & (1<<choiceBits - 1)),
+	}
+}
+
+func (r *record) setFirstSlot(s slotRef) {
+	r.start = s.start
+	r.bits = uint32(s.resource)<<(flagBits+choiceBits) | uint32(s.choice)<<flagBits | r.bits&(1<<flagBits-1)
+}
+
+// ConflictsMax is how many conflicts are listed for one id. Later ones are only in the log.
+const ConflictsMax = 64
+
+const chunkSize = 256
+
+// A chunk holds the records of chunkSize consecutive keys, and what doesn't fit in them.
+type chunk struct {
+	records   *[chunkSize]record
+	slots     sideList[slotRef] // beyond the first
+	conflicts sideList[uint64]
+	owned     bool // otherwise a fork may see all of the above
+}
+
+// A ledger holds a record for every key, in chunks that are copied on first write.
+type ledger struct{ chunks []chunk }
+
+func (l *ledger) fork() ledger {
+	for i := range l.chunks {
+		l.chunks[i].owned = false
+	}
+	return ledger{slices.Clone(l.chunks)}
+}
+
+// get returns the zero record for a key that has none, as for noKey.
+func (l *ledger) get(k key) record {
+	if i := int(k / chunkSize); i < len(l.chunks) && l.chunks[i].records != nil {
+		return l.chunks[i].records[k%chunkSize]
+	}
+	return record{}
+}
+
+// edit returns k's record for writing.
+func (l *ledger) edit(k key) *record { return &l.own(k).records[k%chunkSize] }
+
+func (l *ledger) own(k key) *chunk {
+	for int(k/chunkSize) >= len(l.chunks) {
+		l.chunks = append(l.chunks, chunk{})
+	}
+	c := &l.chunks[k/chunkSize]
+	if !c.owned {
+		records := new([chunkSize]record)
+		if c.records != nil {
+			*records = *c.records
+		}
+		*c = chunk{records, slices.Clone(c.slots), slices.Clone(c.conflicts), true}
+	}
+	return c
+}
+
+// addSlot makes k an active booking, if it isn't one, and gives it another slot.
+func (l *ledger) addSlot(k key, s slotRef) {
+	c := l.own(k)
+	if r := &c.records[k%chunkSize]; r.is(active) {
+		r.bits |= several
+		c.slots.add(k, s)
+	} else {
+		r.bits |= active
+		r.setFirstSlot(s)
+	}
+}
+
+// dropSlots undoes every addSlot of k.
+func (l *ledger) dropSlots(k key) {
+	c := l.own(k)
+	r := &c.records[k%chunkSize]
+	if r.is(several) {
+		c.slots.drop(k)
+	}
+	r.bits &^= active | several
+}
+
+func (l *ledger) appendSlots(slots []slotRef, k key) []slotRef {
+	r := l.get(k)
+	if r.is(active) {
+		slots = append(slots, r.firstSlot())
+	}
+	if r.is(several) {
+		slots = l.chunks[k/chunkSize].slots.appendTo(slots, k)
+	}
+	return slots
+}
+
+func (l *ledger) addConflict(k key, commit uint64) {
+	c := l.own(k)
+	c.records[k%chunkSize].bits |= contested
+	if from, to := c.conflicts.span(k); to-from < ConflictsMax {
+		c.conflicts.add(k, commit)
+	}
+}
+
+func (l *ledger) conflicts(k key) []uint64 {
+	if !l.get(k).is(contested) {
+		return nil
+	}
+	return l.chunks[k/chunkSize].conflicts.appendTo(nil, k)
+}
+
+// A sideList holds a few values for a few keys: by key, then in the order of adding.
+type sideList[T any] []sideItem[T]
+
+type sideItem[T any] struct {
+	key   key
+	value T
+}
+
+func (l sideList[T]) span(k key) (from, to int) {
+	from = sort.Search(len(l), func(i int) bool { return l[i].key >= k })
+	to = from
+	for to < len(l) && l[to].key == k {
+		to++
+	}
+	return from, to
+}
+
+func (l sideList[T]) appendTo(values []T, k key) []T {
+	from, to := l.span(k)
+	for _, item := range l[from:to] {
+		values = append(values, item.value)
+	}
+	return values
+}
+
+func (l *sideList[T]) add(k key, value T) {
+	_, to := l.span(k)
+	*l = slices.Insert(*l, to, sideItem[T]{k, value})
+}
+
+func (l *sideList[T]) drop(k key) {
+	from, to := l.span(k)
+	*l = slices.Delete(*l, from, to)
+}

@@ -1,0 +1,225 @@
+package booking
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A State is the fleet, its calendars and what became of every id, after some committed
+// writes and then perhaps some tentative ones.
+//
+// A State and its forks share memory, and even reads use scratch space: all of them must
+// be used under one lock.
+type State struct {
+	ids    *idTable // shared with forks
+	ledger ledger
+	fleet  fleet
+	sum    uint64
+	undo   undoLog
+
+	// Scratch space, so that a write allocates nothing.
+	request  scratchRequest
+	verdict  Verdict
+	merge    merge
+	refs     []slotRef
+	released []grant
+}
+
+// NewState returns the state before the first write.
+func NewState() *State { return &State{ids: newIDTable(), fleet: newFleet()} }
+
+// Fork returns an independent copy, which shares memory until either side changes it.
+// Nothing tentative may be executed.
+func (s *State) Fork() *State {
+	s.requireCommitted("Fork")
+	return &State{ids: s.ids, ledger: s.ledger.fork(), fleet: s.fleet.fork(), sum: s.sum}
+}
+
+// Sum returns a hash of the fleet and its calendars that doesn't depend on how they came about.
+func (s *State) Sum() uint64 { return s.sum }
+
+func (s *State) requireCommitted(call string) {
+	if n := len(s.undo.frames); n > 0 {
+		panic(fmt.Sprintf("booking: %s with %d tentative writes executed", call, n))
+	}
+}
+
+// Apply gives a committed write its recorded effect, without running any rule. Nothing
+// tentative may be executed. A result that is malformed or can't be true of this state,
+// which no sound primary records, takes its id and has no other effect.
+func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
+	s.requireCommitted("Apply")
+	r, v := &s.request.Request, &s.verdict
+	sound := v.Decode(tverdict) == nil
+	k := s.ids.intern(id)
+	if s.ledger.get(k).is(known) {
+		if sound && v.Outcome == Conflict {
+			s.ledger.addConflict(k, commit)
+		}
+		return
+	}
+	// Memory runs out long before CSNs outgrow 32 bits; see addPage.
+	*s.ledger.edit(k) = record{order: uint32(commit), print: print, bits: known}
+	sound = sound && (v.Outcome == Booked || v.Outcome == Applied)
+	if !sound || s.request.load(tbody) != nil || !settle(r, v) {
+		return
+	}
+	switch r.Op {
+	case Book:
+		if s.merge.start(&s.fleet, noKey); s.merge.adopt(r.Needs, v.Picks) {
+			s.setSlots(k, id, s.merge.grants)
+		}
+	case Amend:
+		target := s.ids.find(r.Booking)
+		if s.merge.start(&s.fleet, target); s.ledger.get(target).is(active) && s.merge.adopt(r.Needs, v.Picks) {
+			s.setSlots(target, r.Booking, s.merge.grants)
+		}
+	case Cancel:
+		s.cancel(r.Booking)
+	case Put:
+		s.put(&r.Resource)
+	}
+}
+
+// Execute runs a write's dependency check and merge procedure and applies the result,
+// tentatively: each call is one step for Undo, whatever the verdict. It also returns an
+// estimate of its work in units of 100 ns, which is the same on every replica.
+func (s *State) Execute(id, body string) (verdict string, work int) {
+	k, print := s.ids.intern(id), Fingerprint(body)
+	before := s.ledger.get(k)
+	depth := s.undo.begin(s.sum)
+	v := &s.verdict
+	*v = Verdict{Picks: v.Picks[:0]}
+	s.merge.start(&s.fleet, noKey)
+	switch {
+	case !before.is(known):
+		s.undo.saveClaim(k, before.is(cancelled))
+		*s.ledger.edit(k) = record{order: uint32(depth), print: print, bits: known | tentative}
+		s.run(k, id, body, before.is(cancelled))
+	case before.print == print || before.print == 0:
+		v.Outcome = Duplicate
+	default:
+		v.Outcome = Conflict
+	}
+	return v.Encode(), workPerWrite + s.merge.work
+}
+
+// run executes a write whose id is new, and leaves the result in s.verdict.
+func (s *State) run(k key, id, body string, cancelledFirst bool) {
+	r, v := &s.request.Request, &s.verdict
+	if s.request.loadChecked(body) != nil {
+		v.Outcome, v.Cause = Rejected, CauseMalformed
+		return
+	}
+	switch r.Op {
+	case Book:
+		if cancelledFirst {
+			v.Outcome, v.Cause = Rejected, CauseCancelled
+		} else {
+			s.book(k, id, r.Needs)
+		}
+	case Amend:
+		target := s.ids.find(r.Booking)
+		switch booking := s.ledger.get(target); {
+		case booking.is(active):
+			s.book(target, r.Booking, r.Needs)
+		case booking.is(cancelled):
+			v.Outcome, v.Cause = Rejected, CauseCancelled
+		default:
+			v.Outcome, v.Cause = Rejected, CauseUnknownBooking
+		}
+	case Cancel:
+		v.Outcome = Applied
+		s.cancel(r.Booking)
+	case Put:
+		v.Outcome = Applied
+		if !s.put(&r.Resource) {
+			v.Outcome, v.Cause = Rejected, CauseFleetFull
+		}
+	}
+}
+
+// book gives the booking new slots for its old ones, if all needs can be filled.
+func (s *State) book(k key, id string, needs []Need) {
+	s.merge.start(&s.fleet, k)
+	if s.merge.fill(needs, &s.verdict); s.verdict.Outcome == Booked {
+		s.setSlots(k, id, s.merge.grants)
+	}
+}
+
+// cancel frees a booking's slots. An id that no write has yet is marked, so that a
+// booking which arrives under it later is rejected.
+func (s *State) cancel(id string) {
+	k := s.ids.intern(id)
+	if r := s.ledger.get(k); r.is(active) || !r.is(known) {
+		s.setSlots(k, id, nil)
+		s.ledger.edit(k).bits |= cancelled
+	}
+}
+
+// setSlots is the one way in which a write changes a booking.
+func (s *State) setSlots(k key, id string, grants []grant) {
+	before := s.ledger.get(k)
+	released := s.release(k)
+	s.occupy(k, grants)
+	s.sum += s.hashSlots(id, grants) - s.hashSlots(id, released)
+	if s.undo.recording() {
+		s.undo.saveBooking(k, before, released)
+		s.ledger.edit(k).bits |= touched
+	}
+}
+
+// release takes away the booking's slots. The result is good until the next call.
+func (s *State) release(k key) []grant {
+	s.refs, s.released = s.ledger.appendSlots(s.refs[:0], k), s.released[:0]
+	for _, ref := range s.refs {
+		w := s.fleet.calendars[ref.resource].remove(ref.start)
+		s.released = append(s.released, grant{w, ref.resource, ref.choice})
+	}
+	s.ledger.dropSlots(k)
+	return s.released
+}
+
+func (s *State) occupy(k key, grants []grant) {
+	for _, g := range grants {
+		s.fleet.calendars[g.resource].add(hold{g.Window, k})
+		s.ledger.addSlot(k, slotRef{g.Start, g.resource, g.choice})
+	}
+}
+
+func (s *State) hashSlots(id string, grants []grant) (sum uint64) {
+	for _, g := range grants {
+		var b [24]byte
+		binary.LittleEndian.PutUint64(b[0:], xxhash.Sum64String(id))
+		binary.LittleEndian.PutUint64(b[8:], s.fleet.members[g.resource].idHash)
+		binary.LittleEndian.PutUint64(b[16:], uint64(g.Start)<<32|uint64(g.End))
+		sum += xxhash.Sum64(b[:])
+	}
+	return sum
+}
+
+// put adds or replaces a resource, unless the fleet is full.
+func (s *State) put(r *Resource) bool {
+	var old member
+	n, exists := s.fleet.numbers[r.ID]
+	if exists {
+		old = s.fleet.members[n]
+	} else if len(s.fleet.members) == FleetMax {
+		return false
+	}
+	m := newMember(r, &old)
+	m.tentative = s.undo.recording()
+	s.sum += m.hash()
+	if exists {
+		s.sum -= old.hash()
+		s.fleet.replace(n, m)
+	} else {
+		s.fleet.add(m)
+	}
+	if s.undo.recording() {
+		s.undo.savePut(old, exists)
+	}
+	return true
+}

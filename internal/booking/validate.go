@@ -1,0 +1,268 @@
+package booking
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Limits on a request. Those on text count bytes.
+const (
+	BodyMax      = 8 << 10 // the whole row
+	IDMax        = 128
+	NameMax      = 128 // a resource's id, a kind, a caller's name
+	LabelMax     = 200 // crew, incident
+	NoteMax      = 1000
+	NeedsMax     = 32
+	FallbacksMax = 16 // of one need
+	TagsMax      = 32
+	TagMax       = 64
+	WhereMax     = 512
+	WithinMaxM   = 2_000_000
+	ShiftMax     = 366 * 24 * 60 // minutes, either way
+)
+
+// A FieldError says what is wrong with a request and how to put it right.
+type FieldError struct {
+	Field   string // a JSON path, such as book.needs[0].else[1].within_km
+	Problem string
+	Remedy  string
+}
+
+func (e *FieldError) Error() string { return e.Field + ": " + e.Problem + "; " + e.Remedy }
+
+// under puts a parent in front of the path. Paths are built on the way out so that a
+// valid request costs no formatting.
+func (e *FieldError) under(format string, args ...any) *FieldError {
+	parent := fmt.Sprintf(format, args...)
+	if e.Field != "" {
+		parent += "."
+	}
+	e.Field = parent + e.Field
+	return e
+}
+
+// Validate returns a *FieldError if the form or size of r is wrong. Whatever depends on
+// state, such as an unknown resource, is left to the verdict.
+func (r *Request) Validate() error {
+	if e := r.checkForm(); e != nil {
+		return e
+	}
+	if size := len(r.Append(make([]byte, 0, 512))); size > BodyMax {
+		return &FieldError{r.Op.String(), fmt.Sprintf("takes %d bytes when encoded, and the limit is %d", size, BodyMax),
+			"use fewer needs or fallbacks, or shorter conditions"}
+	}
+	for i := range r.Needs {
+		for j := range r.Needs[i].Else {
+			where := r.Needs[i].Else[j].Where
+			if where == "" {
+				continue
+			}
+			if err := conditionFor(where).err; err != nil {
+				return &FieldError{fmt.Sprintf("%s.needs[%d].else[%d].where", r.Op, i, j), err.Error(), conditionRemedy}
+			}
+		}
+	}
+	return nil
+}
+
+var checkScratch = sync.Pool{New: func() any { return new(scratchRequest) }}
+
+// Check is Validate for a body from a peer, except that it compiles no condition: one
+// that doesn't compile just fails every candidate.
+func Check(body string) error {
+	r := checkScratch.Get().(*scratchRequest)
+	defer checkScratch.Put(r)
+	return r.loadChecked(body)
+}
+
+func (s *scratchRequest) loadChecked(body string) error {
+	if err := s.load(body); err != nil {
+		return err
+	}
+	if e := s.checkForm(); e != nil {
+		return e
+	}
+	return nil
+}
+
+// ValidateID returns a *FieldError unless id can name a write.
+func ValidateID(id string) error {
+	if e := checkID("id", id); e != nil {
+		return e
+	}
+	return nil
+}
+
+func (r *Request) checkForm() *FieldError {
+	var e *FieldError
+	switch r.Op {
+	case Book:
+		e = first(checkNeeds(r.Needs), checkText("crew", r.Crew, LabelMax),
+			checkText("incident", r.Incident, LabelMax), checkText("note", r.Note, NoteMax))
+	case Amend:
+		e = first(checkID("booking", r.Booking), checkNeeds(r.Needs))
+		if e == nil && (r.Crew != "" || r.Incident != "" || r.Note != "") {
+			e = &FieldError{"", "can't change crew, incident or note", "send only booking and needs"}
+		}
+	case Cancel:
+		e = checkID("booking", r.Booking)
+	case Put:
+		e = first(checkName("id", r.Resource.ID, NameMax), checkName("kind", r.Resource.Kind, NameMax),
+			checkPoint(r.Resource.At), checkTags(r.Resource.Tags))
+	default:
+		e = &FieldError{"", "is not an operation", "use book, amend, cancel or put_resource"}
+	}
+	if e != nil {
+		return e.under("%s", r.Op)
+	}
+	return checkText("by", r.By, NameMax)
+}
+
+func first(errs ...*FieldError) *FieldError {
+	for _, e := range errs {
+		if e != nil {
+			return e
+		}
+	}
+	return nil
+}
+
+func checkNeeds(needs []Need) *FieldError {
+	if len(needs) == 0 {
+		return &FieldError{"needs", "is empty", "give at least one need"}
+	}
+	if len(needs) > NeedsMax {
+		return tooMany("needs", len(needs), NeedsMax)
+	}
+	for i := range needs {
+		if e := checkNeed(&needs[i]); e != nil {
+			return e.under("needs[%d]", i)
+		}
+	}
+	return nil
+}
+
+func checkNeed(n *Need) *FieldError {
+	if n.Resource != "" {
+		if e := checkName("resource", n.Resource, NameMax); e != nil {
+			return e
+		}
+	} else if len(n.Else) == 0 || n.Else[0].Near == nil {
+		return &FieldError{"resource", "is missing", "name a resource, or begin else with kind, within_km and near"}
+	}
+	switch {
+	case n.End <= n.Start:
+		return &FieldError{"end", "is not after start", "end the window at least a minute after it starts"}
+	case n.End > MinuteMax:
+		return &FieldError{"end", "is after the year 9999", "give an earlier time"}
+	case len(n.Else) > FallbacksMax:
+		return tooMany("else", len(n.Else), FallbacksMax)
+	}
+	for i := range n.Else {
+		if e := checkFallback(&n.Else[i], n.Resource != ""); e != nil {
+			return e.under("else[%d]", i)
+		}
+	}
+	return nil
+}
+
+func checkFallback(f *Fallback, hasWanted bool) *FieldError {
+	switch {
+	case f.Shift < -ShiftMax || f.Shift > ShiftMax:
+		return &FieldError{"shift_minutes", "is more than a year", fmt.Sprintf("shift by at most %d minutes either way", ShiftMax)}
+	case f.searches():
+		return checkSearch(f, hasWanted)
+	case f.WithinM != 0 || f.Near != nil || len(f.Tags) != 0 || f.Where != "":
+		return &FieldError{"kind", "is missing", "within_km, near, tags and where belong to a search: give its kind, or drop them"}
+	case f.Resource != "":
+		return checkName("resource", f.Resource, NameMax)
+	case f.Shift == 0:
+		return &FieldError{"", "offers nothing else", "give resource, kind with within_km, or shift_minutes"}
+	case !hasWanted:
+		return &FieldError{"shift_minutes", "has no resource to keep, as the need names none", "join it to a resource or a search"}
+	}
+	return nil
+}
+
+func checkSearch(f *Fallback, hasWanted bool) *FieldError {
+	switch {
+	case f.Resource != "":
+		return &FieldError{"kind", "can't be combined with resource", "make them two fallbacks"}
+	case f.WithinM == 0 || f.WithinM > WithinMaxM:
+		return &FieldError{"within_km", "is missing or out of range", fmt.Sprintf("give a radius from 0.001 to %d km", WithinMaxM/1000)}
+	case f.Near == nil && !hasWanted:
+		return &FieldError{"near", "is missing, and the need names no resource to measure from", "give its lat and lon"}
+	case f.Near != nil:
+		if e := checkPoint(*f.Near); e != nil {
+			return e.under("near")
+		}
+	}
+	return first(checkName("kind", f.Kind, NameMax), checkTags(f.Tags), checkText("where", f.Where, WhereMax))
+}
+
+func checkPoint(p Point) *FieldError {
+	if p.Lat < -90*degree || p.Lat > 90*degree {
+		return &FieldError{"lat", "is out of range", "give degrees from -90 to 90"}
+	}
+	if p.Lon < -180*degree || p.Lon > 180*degree {
+		return &FieldError{"lon", "is out of range", "give degrees from -180 to 180"}
+	}
+	return nil
+}
+
+func checkTags(tags []string) *FieldError {
+	if len(tags) > TagsMax {
+		return tooMany("tags", len(tags), TagsMax)
+	}
+	for i, tag := range tags {
+		if e := checkName("", tag, TagMax); e != nil {
+			return e.under("tags[%d]", i)
+		}
+	}
+	return nil
+}
+
+// idPunctuation is what a URL's path carries unescaped, less what servers and shells mangle.
+const idPunctuation = "-._~:@+="
+
+func checkID(field, id string) *FieldError {
+	for _, c := range []byte(id) {
+		plain := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+		if !plain && strings.IndexByte(idPunctuation, c) < 0 {
+			return &FieldError{field, "has a character that is not URL-safe", "use letters, digits and " + idPunctuation}
+		}
+	}
+	if id == "." || id == ".." {
+		return &FieldError{field, "can't be part of a URL", "use an id such as e41-tablet:207"}
+	}
+	return checkName(field, id, IDMax)
+}
+
+func checkName(field, name string, limit int) *FieldError {
+	if name == "" {
+		return &FieldError{field, "is missing", "give a value"}
+	}
+	for _, c := range name {
+		if unicode.IsControl(c) {
+			return &FieldError{field, "has a control character", "remove it"}
+		}
+	}
+	return checkText(field, name, limit)
+}
+
+func checkText(field, text string, limit int) *FieldError {
+	if len(text) > limit {
+		return &FieldError{field, fmt.Sprintf("is %d bytes long", len(text)), fmt.Sprintf("shorten it to %d", limit)}
+	}
+	if !utf8.ValidString(text) {
+		return &FieldError{field, "is not valid UTF-8", "send it as UTF-8"}
+	}
+	return nil
+}
+
+func tooMany(field string, count, limit int) *FieldError {
+	return &FieldError{field, fmt.Sprintf("has %d items", count), fmt.Sprintf("give at most %d", limit)}
+}
