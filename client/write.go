@@ -36,7 +36,7 @@ type Cancel struct {
 
 // A Need asks for one resource over a half-open window of whole minutes.
 type Need struct {
-	Resource string     `json:"resource"`
+	Resource string     `json:"resource,omitzero" doc:"May be absent if the first fallback is a search with near."`
 	Start    time.Time  `json:"start"`
 	End      time.Time  `json:"end"`
 	Else     []Fallback `json:"else,omitempty" doc:"Tried in order if the resource can't be had."`

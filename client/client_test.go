@@ -1,0 +1,154 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"emberline/client"
+)
+
+// These tests script the replica's failures. The tests of internal/api drive this client
+// against real replicas.
+
+var cancel = client.Write{Cancel: &client.Cancel{Booking: "b:1"}}
+
+func replica(t *testing.T, h http.HandlerFunc) string {
+	server := httptest.NewServer(h)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func idOf(t *testing.T, r *http.Request) string {
+	var w client.Write
+	if err := json.UnmarshalRead(r.Body, &w); err != nil {
+		t.Error(err)
+	}
+	return w.ID
+}
+
+func TestRetriesKeepTheIDAndMoveOn(t *testing.T) {
+	ids := make(chan string, 8)
+	urls := []string{
+		replica(t, func(_ http.ResponseWriter, r *http.Request) {
+			ids <- idOf(t, r)
+			panic(http.ErrAbortHandler)
+		}),
+		replica(t, func(_ http.ResponseWriter, r *http.Request) {
+			ids <- idOf(t, r)
+			<-r.Context().Done()
+		}),
+		replica(t, func(w http.ResponseWriter, r *http.Request) {
+			ids <- idOf(t, r)
+			w.WriteHeader(http.StatusInsufficientStorage)
+		}),
+		replica(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprintf(w, `{"id": %q}`, idOf(t, r)) }),
+	}
+	c := client.New(client.Config{URLs: urls, Name: "e41", Patience: time.Second})
+	result, err := c.Submit(t.Context(), cancel)
+	if err != nil || !strings.HasPrefix(result.ID, "e41.") {
+		t.Fatalf("got %+v, %v", result, err)
+	}
+	for range 3 {
+		if id := <-ids; id != result.ID {
+			t.Errorf("sent as %s, then as %s", id, result.ID)
+		}
+	}
+	if _, err := c.Submit(t.Context(), cancel); err != nil || len(ids) > 0 {
+		t.Errorf("the next write went to %d failed replicas: %v", len(ids), err)
+	}
+}
+
+func TestProblems(t *testing.T) {
+	for _, tc := range []struct {
+		status, attempts int
+		kind             error
+	}{
+		{400, 1, client.ErrInvalid}, {401, 1, client.ErrDenied}, {404, 1, client.ErrNotFound},
+		{409, 1, client.ErrConflict}, {410, 1, client.ErrTruncated},
+		{503, 3, client.ErrBehind}, {507, 3, client.ErrDiskFull},
+	} {
+		var attempts atomic.Int32
+		url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
+			attempts.Add(1)
+			w.WriteHeader(tc.status)
+			fmt.Fprint(w, `{"field": "id", "added_later": true}`)
+		})
+		result, err := client.New(client.Config{URLs: []string{url}}).Submit(t.Context(), cancel)
+		p, ok := err.(*client.Problem)
+		if !ok || p.Field != "id" || !errors.Is(err, tc.kind) || int(attempts.Load()) != tc.attempts || result.ID == "" {
+			t.Errorf("%d: got %+v, %v after %d attempts", tc.status, result, err, attempts.Load())
+		}
+	}
+}
+
+func TestRunsNeverShareIDs(t *testing.T) {
+	cfg := client.Config{Name: "e41"}
+	first, second := client.New(cfg), client.New(cfg)
+	if a, b, c := first.NewID(), first.At("elsewhere").NewID(), second.NewID(); a == b || a == c {
+		t.Errorf("ids repeat: %s %s %s", a, b, c)
+	}
+}
+
+// The scripted token is the set of the session's ids, joined by plus signs.
+func TestOverlappingWritesAllStayInTheSession(t *testing.T) {
+	url := replica(t, func(w http.ResponseWriter, r *http.Request) {
+		ids := strings.FieldsFunc(r.Header.Get(client.SessionHeader), func(r rune) bool { return r == ',' || r == '+' })
+		ids = append(ids, idOf(t, r))
+		slices.Sort(ids)
+		w.Header().Set(client.SessionHeader, strings.Join(slices.Compact(ids), "+"))
+		fmt.Fprint(w, "{}")
+	})
+	c := client.New(client.Config{URLs: []string{url}})
+	submit := func() {
+		if _, err := c.Submit(t.Context(), cancel); err != nil {
+			t.Error(err)
+		}
+	}
+	const writers, each = 16, 10
+	var wg sync.WaitGroup
+	for range writers {
+		wg.Go(func() {
+			for range each {
+				submit()
+			}
+		})
+	}
+	wg.Wait()
+	submit()
+	if session := c.Session(); strings.Contains(session, ",") || strings.Count(session, "+") != writers*each {
+		t.Errorf("want one token with every write, got %s", session)
+	}
+}
+
+func TestEventsResumeAtAnotherReplica(t *testing.T) {
+	urls := []string{
+		replica(t, func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, "id: 1\nevent: committed\ndata: {\"id\":\"a\"}\n\nid: 7\n\nid: 8\nevent: committed\n")
+		}),
+		replica(t, func(w http.ResponseWriter, r *http.Request) {
+			fmt.Fprintf(w, "id: 7\nevent: changed\ndata: {\"id\":\"after-%s\"}\n\n", r.Header.Get("Last-Event-ID"))
+		}),
+	}
+	var got []string
+	for event, err := range client.New(client.Config{URLs: urls}).Events(t.Context(), client.Follow{}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got = append(got, string(event.Kind)+" "+event.Result.ID); len(got) == 2 {
+			break
+		}
+	}
+	if want := []string{"committed a", "changed after-7"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
