@@ -1,0 +1,290 @@
+package bayou
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// ErrFork means that a block does not continue this replica's committed log.
+var ErrFork = errors.New("committed logs have forked")
+
+// A Point is a place in the committed log, with proof of what led there.
+type Point struct {
+	Commit CSN
+	Digest Digest
+	Sum    uint64 // of the state
+}
+
+// Counters only ever rise.
+type Counters struct {
+	TentativeSeen uint64 // writes that have been tentative here
+	Executions    uint64 // runs of a check and merge, the primary's included
+	Rollbacks     uint64
+}
+
+// A Log is one replica's writes and the state that they lead to.
+type Log[S State[S]] struct {
+	rules Rules
+	clock clock
+	own   Name // the last write accepted here
+
+	head      Point
+	state     S              // at head, under the executions of an in-place view
+	committed Vector         // at head
+	movedAt   map[Stream]CSN // a CSN by which each stream had reached its place in committed
+
+	tail tail
+	// parked are writes from disk whose predecessors this replica has lost. Those were
+	// committed, or it would still have them, so they return when it catches up.
+	parked map[Stream][]*Write
+
+	shown    *view[S] // what readers see
+	next     *view[S] // being built to replace shown; usually nil
+	changes  changeCounter
+	counters Counters
+}
+
+// NewLog returns a log at commit 0 that writes to the fresh stream own. The saved
+// writes, sorted by stream and Seq, stay parked until Unpark.
+func NewLog[S State[S]](rules Rules, empty S, own Stream, saved []*Write) *Log[S] {
+	l := &Log[S]{
+		rules:     rules,
+		own:       Name{Stream: own},
+		head:      Point{Sum: empty.Sum()},
+		state:     empty,
+		committed: Vector{},
+		movedAt:   map[Stream]CSN{},
+		tail:      newTail(),
+		parked:    map[Stream][]*Write{},
+		changes:   newChangeCounter(own),
+	}
+	l.shown = l.viewInPlace()
+	for _, w := range saved {
+		l.clock.observe(w.Stamp)
+		l.parked[w.Stream] = append(l.parked[w.Stream], w)
+	}
+	return l
+}
+
+// Head returns the end of the committed log. Readers may still be shown an older point.
+func (l *Log[S]) Head() Point { return l.head }
+
+// HeadState returns a state that holds every commit, and perhaps tentative writes too.
+func (l *Log[S]) HeadState() S { return l.state }
+
+// Counters returns the log's counters.
+func (l *Log[S]) Counters() Counters {
+	c := l.counters
+	c.TentativeSeen = l.tail.added
+	return c
+}
+
+// Held returns the highest Seq of a stream that this replica has, committed or not.
+func (l *Log[S]) Held(s Stream) uint64 {
+	if h := l.tail.last(s); h != nil {
+		return max(h.Seq, l.committed[s])
+	}
+	return l.committed[s]
+}
+
+// FindTentative returns a tentative write with this ID, or nil.
+func (l *Log[S]) FindTentative(id string) *Write {
+	if h := l.tail.byID[id]; h != nil {
+		return h.Write
+	}
+	return nil
+}
+
+// Accept makes a new tentative write, ordered after all that this replica has seen.
+func (l *Log[S]) Accept(id, body string, wall time.Time) *Write {
+	l.own.Seq++
+	w := &Write{Name: l.own, Stamp: l.clock.next(wall), ID: id, Body: body}
+	l.tail.add(w)
+	return w
+}
+
+// Receive takes tentative writes from a peer and returns those that were new, also
+// when a later one is in error.
+func (l *Log[S]) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
+	for _, w := range writes {
+		have := l.Held(w.Stream)
+		if w.Seq > have {
+			if w.Seq != have+1 || w.Stream == l.own.Stream {
+				return fresh, fmt.Errorf("write %d of stream %x does not follow %d", w.Seq, w.Stream, have)
+			}
+			if last := l.tail.last(w.Stream); last != nil && w.Stamp < last.Stamp {
+				return fresh, fmt.Errorf("write %d of stream %x is stamped before the one it follows", w.Seq, w.Stream)
+			}
+			l.clock.observe(w.Stamp)
+			l.tail.add(w)
+			fresh = append(fresh, w)
+		}
+		from.Holds(w.Name)
+	}
+	return fresh, nil
+}
+
+// Unpark moves into the tail the saved writes that now follow on from what is held.
+func (l *Log[S]) Unpark() {
+	for s, run := range l.parked {
+		for ; len(run) > 0 && run[0].Seq <= l.Held(s)+1; run = run[1:] {
+			if run[0].Seq > l.Held(s) {
+				l.tail.add(run[0])
+			}
+		}
+		if l.parked[s] = run; len(run) == 0 {
+			delete(l.parked, s)
+		}
+	}
+}
+
+// Limits on one proposed block, so that no writes, however costly, hold the primary up.
+const proposalWorkMax = 300_000
+
+// Propose is the primary's step: it executes the oldest tentative writes on the
+// committed state and returns them with their verdicts as the next block, of at most
+// about bytesMax. Nothing changes until that block comes back through Commit.
+func (l *Log[S]) Propose(bytesMax int) (Block, bool) {
+	rs := l.uncommitted()
+	if len(rs) == 0 || len(l.parked) > 0 {
+		return Block{}, false
+	}
+	l.clearHead()
+	defer l.state.Undo(0)
+
+	b := Block{First: l.head.Commit + 1}
+	work, size := 0, 0
+	for h := range rs.inOrder() {
+		size += len(h.ID) + len(h.Body)
+		if len(b.Entries) > 0 && (size > bytesMax || work > proposalWorkMax || b.Last() == b.First.RangeEnd()) {
+			break
+		}
+		verdict := l.execute(l.state, h)
+		work += h.work
+		b.Entries = append(b.Entries, Entry{Name: h.Name, ID: h.ID, Body: h.Body, Verdict: verdict})
+	}
+	trimmed, err := l.trim(b.Entries)
+	if err != nil {
+		panic(fmt.Sprintf("the rules can't trim their own verdict after commit %d: %v", l.head.Commit, err))
+	}
+	b.Digest = l.head.Digest.chain(trimmed)
+	return b, true
+}
+
+// Commit applies a block, after checking that it continues the log. It returns the
+// part that was new, with notices filled in, and the same entries trimmed. On an error
+// nothing has changed.
+func (l *Log[S]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
+	switch {
+	case b.First > l.head.Commit+1:
+		return Block{}, nil, fmt.Errorf("commit %d does not follow %d", b.First, l.head.Commit)
+	case b.Last() == l.head.Commit && b.Digest != l.head.Digest:
+		return Block{}, nil, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
+	case b.Last() <= l.head.Commit:
+		return Block{}, nil, nil
+	case b.First <= l.head.Commit:
+		b = Block{First: l.head.Commit + 1, Entries: b.Entries[l.head.Commit+1-b.First:], Digest: b.Digest}
+	}
+	moved, err := l.follow(b)
+	if err != nil {
+		return Block{}, nil, err
+	}
+	if b, err = l.fillNotices(b); err != nil {
+		return Block{}, nil, err
+	}
+	if trimmed, err = l.trim(b.Entries); err != nil {
+		return Block{}, nil, err
+	}
+	if l.head.Digest.chain(trimmed) != b.Digest {
+		return Block{}, nil, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
+	}
+
+	l.clearHead()
+	for i := range trimmed {
+		e := &trimmed[i]
+		l.state.Apply(uint64(b.First)+uint64(i), e.ID, e.Body, e.Verdict, e.Print)
+	}
+	l.head = Point{Commit: b.Last(), Digest: b.Digest, Sum: l.state.Sum()}
+	maps.Copy(l.committed, moved)
+	for s := range moved {
+		l.movedAt[s] = b.Last()
+	}
+	l.showHeadIfCheap()
+	return b, trimmed, nil
+}
+
+// follow checks that b takes each stream on without a gap or a repeat, and returns
+// where it leaves those that it moves.
+func (l *Log[S]) follow(b Block) (Vector, error) {
+	moved := Vector{}
+	for i := range b.Entries {
+		e := &b.Entries[i]
+		last, ok := moved[e.Stream]
+		if !ok {
+			last = l.committed[e.Stream]
+		}
+		if e.Seq != last+1 {
+			return nil, fmt.Errorf("%w: commit %d is write %d of a stream that stands at %d", ErrFork, b.First+CSN(i), e.Seq, last)
+		}
+		moved[e.Stream] = e.Seq
+	}
+	return moved, nil
+}
+
+func (l *Log[S]) fillNotices(b Block) (Block, error) {
+	if !slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Form == Notice }) {
+		return b, nil
+	}
+	b.Entries, b.Packed = slices.Clone(b.Entries), nil
+	for i := range b.Entries {
+		if e := &b.Entries[i]; e.Form == Notice {
+			h := l.tail.find(e.Name)
+			if h == nil {
+				return Block{}, fmt.Errorf("commit %d is a notice for a write that is not here", b.First+CSN(i))
+			}
+			e.Form, e.ID, e.Body = Full, h.ID, h.Body
+		}
+	}
+	return b, nil
+}
+
+func (l *Log[S]) trim(entries []Entry) ([]Entry, error) {
+	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Form == Full }) {
+		return entries, nil
+	}
+	trimmed := slices.Clone(entries)
+	for i := range trimmed {
+		e := &trimmed[i]
+		if e.Form != Full {
+			continue
+		}
+		body, verdict, err := l.rules.Trim(e.Body, e.Verdict)
+		if err != nil {
+			return nil, fmt.Errorf("write %q: %w", e.ID, err)
+		}
+		e.Form, e.Print, e.Body, e.Verdict = Trimmed, l.rules.Fingerprint(e.Body), body, verdict
+	}
+	return trimmed, nil
+}
+
+// uncommitted returns the writes that are tentative as of the head.
+func (l *Log[S]) uncommitted() runs {
+	return l.tail.runs(func(s Stream) uint64 { return l.committed[s] })
+}
+
+// Uncommitted counts the writes that are tentative as of the head.
+func (l *Log[S]) Uncommitted() (n int) {
+	for _, run := range l.uncommitted() {
+		n += len(run)
+	}
+	return n
+}
+
+func (l *Log[S]) execute(state S, h *held) (verdict string) {
+	l.counters.Executions++
+	verdict, h.work = state.Execute(h.ID, h.Body)
+	return verdict
+}

@@ -1,0 +1,94 @@
+package bayou
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// A Peer is what this replica knows that another holds. It is good for one connection:
+// whatever was sent counts as held, and the next connection starts by asking again.
+//
+// Only streams with tentative writes are ever named. The rest of a version vector
+// follows from the commit number.
+type Peer struct {
+	commit CSN
+	held   Vector
+}
+
+// NewPeer returns a peer that is not known to hold anything.
+func NewPeer() *Peer { return &Peer{held: Vector{}} }
+
+// Commit returns the highest CSN that the peer has, or has been sent.
+func (p *Peer) Commit() CSN { return p.commit }
+
+// Reached records that the peer has the commits up to c.
+func (p *Peer) Reached(c CSN) { p.commit = max(p.commit, c) }
+
+// Holds records that the peer has these writes, and so all before them in their streams.
+func (p *Peer) Holds(names ...Name) {
+	for _, n := range names {
+		p.held[n.Stream] = max(p.held[n.Stream], n.Seq)
+	}
+}
+
+// Held returns a copy of the vector of writes that the peer is known to hold.
+func (p *Peer) Held() Vector { return maps.Clone(p.held) }
+
+// Tips names the newest write of each stream that has tentative writes here.
+func (l *Log[S]) Tips() []Name {
+	var tips []Name
+	for _, run := range l.uncommitted() {
+		tips = append(tips, run[len(run)-1].Name)
+	}
+	slices.SortFunc(tips, func(a, b Name) int { return cmp.Compare(a.Stream, b.Stream) })
+	return tips
+}
+
+// Answer takes a peer's Tips, and says how far this replica is in each of those streams.
+func (l *Log[S]) Answer(p *Peer, tips []Name) []Name {
+	p.Holds(tips...)
+	have := make([]Name, len(tips))
+	for i, tip := range tips {
+		have[i] = Name{tip.Stream, l.Held(tip.Stream)}
+	}
+	return have
+}
+
+// Offer returns the next tentative writes that the peer lacks, within the limits, and
+// counts them as sent.
+//
+// They go in the tentative order and none is ever passed over, so whatever a write's
+// origin had seen reaches the primary before it. For the same reason nothing goes
+// while writes are parked.
+func (l *Log[S]) Offer(p *Peer, writesMax, bytesMax int) []*Write {
+	if len(l.parked) > 0 {
+		return nil
+	}
+	var offer []*Write
+	lacking := l.tail.runs(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
+	for h := range lacking.inOrder() {
+		bytesMax -= len(h.ID) + len(h.Body)
+		if len(offer) == writesMax || (bytesMax < 0 && len(offer) > 0) {
+			break
+		}
+		if p.held[h.Stream] < h.Seq-1 && p.commit < l.movedAt[h.Stream] {
+			break // the write before it is a commit that the peer has yet to get
+		}
+		offer = append(offer, h.Write)
+		p.held[h.Stream] = h.Seq
+	}
+	return offer
+}
+
+// WithNotices returns b with a commit notice in place of each write that held covers.
+// Trimmed entries stay, since their verdicts no longer fit the full body.
+func (b Block) WithNotices(held Vector) Block {
+	b.Entries, b.Packed = slices.Clone(b.Entries), nil
+	for i := range b.Entries {
+		if e := &b.Entries[i]; e.Form == Full && e.Seq <= held[e.Stream] {
+			*e = Entry{Name: e.Name, Form: Notice, Verdict: e.Verdict}
+		}
+	}
+	return b
+}

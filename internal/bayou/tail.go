@@ -1,0 +1,127 @@
+package bayou
+
+import (
+	"cmp"
+	"container/heap"
+	"iter"
+	"slices"
+)
+
+// held is a tentative write with what this replica has learnt by executing it.
+type held struct {
+	*Write
+	work      int    // what its last execution cost
+	told      string // the verdict that readers could last see
+	changedAt uint64 // the log's change counter when told last changed; 0 if it never did
+}
+
+// workGuess stands in for the cost of a write that has not been executed yet.
+const workGuess = 15
+
+// tail holds the tentative writes.
+//
+// While readers are shown an older commit than the log's head, the tail keeps the
+// writes committed since, and a stream can have a hole where commits overtook it.
+type tail struct {
+	streams map[Stream][]*held // by Seq, and so by Stamp; never empty
+	byID    map[string]*held   // the first copy of each request to arrive
+	len     int
+	added   uint64 // writes ever added, which tells a view whether it has seen them all
+}
+
+func newTail() tail {
+	return tail{streams: map[Stream][]*held{}, byID: map[string]*held{}}
+}
+
+func (t *tail) add(w *Write) {
+	h := &held{Write: w, work: workGuess}
+	t.streams[w.Stream] = append(t.streams[w.Stream], h)
+	if _, ok := t.byID[w.ID]; !ok {
+		t.byID[w.ID] = h
+	}
+	t.len++
+	t.added++
+}
+
+// last returns a stream's newest write, or nil.
+func (t *tail) last(s Stream) *held {
+	if run := t.streams[s]; len(run) > 0 {
+		return run[len(run)-1]
+	}
+	return nil
+}
+
+// find returns the named write, or nil.
+func (t *tail) find(n Name) *held {
+	if run := beyond(t.streams[n.Stream], n.Seq-1); len(run) > 0 && run[0].Seq == n.Seq {
+		return run[0]
+	}
+	return nil
+}
+
+// drop removes the writes that committed covers.
+func (t *tail) drop(committed Vector) {
+	before := t.len
+	for s, run := range t.streams {
+		rest := beyond(run, committed[s])
+		gone := run[:len(run)-len(rest)]
+		for _, h := range gone {
+			delete(t.byID, h.ID)
+		}
+		clear(gone)
+		t.len -= len(gone)
+		if t.streams[s] = rest; len(rest) == 0 {
+			delete(t.streams, s)
+		}
+	}
+	if t.len == 0 && before > 0 {
+		t.byID = map[string]*held{} // maps don't shrink, and a backlog may have passed through
+	}
+}
+
+// runs returns, for each stream that goes on from where the cursor stands, its writes
+// from there.
+func (t *tail) runs(cursor func(Stream) uint64) runs {
+	var rs runs
+	for s, run := range t.streams {
+		seq := cursor(s)
+		if run = beyond(run, seq); len(run) > 0 && run[0].Seq == seq+1 {
+			rs = append(rs, run)
+		}
+	}
+	return rs
+}
+
+// beyond returns the part of a stream's run after seq.
+func beyond(run []*held, seq uint64) []*held {
+	if len(run) == 0 || run[len(run)-1].Seq <= seq {
+		return nil
+	}
+	i, _ := slices.BinarySearchFunc(run, seq+1, func(h *held, seq uint64) int { return cmp.Compare(h.Seq, seq) })
+	return run[i:]
+}
+
+// runs are non-empty pieces of different streams, in no order.
+type runs [][]*held
+
+// inOrder merges the runs into the tentative order, using them up. A run ends at its
+// first hole.
+func (rs runs) inOrder() iter.Seq[*held] {
+	return func(yield func(*held) bool) {
+		heap.Init(&rs)
+		for len(rs) > 0 && yield(rs[0][0]) {
+			if run := rs[0]; len(run) > 1 && run[1].Seq == run[0].Seq+1 {
+				rs[0] = run[1:]
+				heap.Fix(&rs, 0)
+			} else {
+				heap.Pop(&rs)
+			}
+		}
+	}
+}
+
+func (rs runs) Len() int           { return len(rs) }
+func (rs runs) Less(i, j int) bool { return rs[i][0].Compare(rs[j][0].Write) < 0 }
+func (rs runs) Swap(i, j int)      { rs[i], rs[j] = rs[j], rs[i] }
+func (rs *runs) Push(run any)      { *rs = append(*rs, run.([]*held)) }
+func (rs *runs) Pop() any          { *rs = (*rs)[:len(*rs)-1]; return nil }

@@ -1,0 +1,220 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+)
+
+// resultPatience is how long a saved write waits for a replay to reach it, before it is
+// answered as pending.
+const resultPatience = 2 * time.Second
+
+// Submit accepts writes in order, all or none, and returns their results once they are
+// on disk. Like the reads below, it updates the session.
+func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Submission) ([]replica.Result, error) {
+	r := n.run.Load()
+	var receipt *replica.Receipt
+	var wait <-chan struct{}
+	if err := r.do(func() (err error) {
+		if receipt, err = r.replica.Submit(s, subs); err == nil && !r.replica.Durable(receipt) {
+			wait = r.flushed.next()
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+
+	var results []replica.Result
+	var deadline <-chan time.Time // set once there is an answer to fall back on
+	for {
+		if wait != nil {
+			select {
+			case <-wait:
+			case <-deadline:
+				return results, nil
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			case <-r.ctx.Done():
+				return nil, ErrStopped
+			}
+		}
+		wait = nil
+		if err := r.do(func() (err error) {
+			var soon bool
+			if !r.replica.Durable(receipt) {
+				wait = r.flushed.next()
+			} else if results, soon, err = r.replica.Results(s, receipt); soon {
+				wait = r.moved.next()
+			}
+			return err
+		}); err != nil || wait == nil {
+			return results, err
+		}
+		if results != nil && deadline == nil {
+			deadline = time.After(resultPatience)
+		}
+	}
+}
+
+// whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.
+func (n *Node) whenCaughtUp(ctx context.Context, read func(*replica.Replica) error) error {
+	for {
+		r := n.run.Load()
+		var moved <-chan struct{}
+		err := r.do(func() error {
+			err := read(r.replica)
+			if _, behind := errors.AsType[*replica.BehindError](err); behind {
+				moved = r.moved.next()
+			}
+			return err
+		})
+		if moved == nil {
+			return err
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+// Read calls read with a view that honours the session, waiting for one until ctx ends.
+// It runs under the node's lock, so it must be short and keep nothing of the state.
+func (n *Node) Read(ctx context.Context, s *replica.Session, view replica.View, read func(*booking.State)) error {
+	return n.whenCaughtUp(ctx, func(r *replica.Replica) error {
+		state, err := r.Read(s, view)
+		if err == nil {
+			read(state)
+		}
+		return err
+	})
+}
+
+// Result returns a write and its result.
+func (n *Node) Result(ctx context.Context, s *replica.Session, view replica.View, id string) (rec replica.Record, err error) {
+	n.run.Load().prefetch(func(r *replica.Replica) bayou.CSN { return r.CommitOf(id) })
+	err = n.whenCaughtUp(ctx, func(r *replica.Replica) (err error) {
+		rec, err = r.Record(s, view, id)
+		return err
+	})
+	return rec, err
+}
+
+// Log returns up to limit committed writes after a CSN. Without bodies it is never truncated.
+func (n *Node) Log(ctx context.Context, s *replica.Session, after bayou.CSN, limit int, bodies bool) ([]replica.Record, error) {
+	var records []replica.Record
+	for len(records) < limit {
+		from := after + bayou.CSN(len(records))
+		n.run.Load().prefetch(func(*replica.Replica) bayou.CSN { return from + 1 })
+		var more []replica.Record
+		err := n.whenCaughtUp(ctx, func(r *replica.Replica) (err error) {
+			more, err = r.Log(s, from, min(limit-len(records), recordsPerCall), bodies)
+			return err
+		})
+		if err != nil && len(records) == 0 {
+			return nil, err
+		}
+		if len(more) == 0 {
+			break
+		}
+		records = append(records, more...)
+	}
+	return records, nil
+}
+
+// recordsPerCall keeps a long read of the log from holding the lock for long.
+const recordsPerCall = 1024
+
+// prefetch brings a commit from the disk into the store's cache, so that the read which
+// follows doesn't do that under the lock. An error will show again there.
+func (r *run) prefetch(which func(*replica.Replica) bayou.CSN) {
+	r.mu.Lock()
+	c := which(r.replica)
+	wanted := 0 < c && c <= r.replica.Commit() && r.ctx.Err() == nil
+	if wanted {
+		r.tasks.Add(1) // the folder stays open meanwhile
+		defer r.tasks.Done()
+	}
+	r.mu.Unlock()
+	if wanted {
+		_, _ = r.folder.History.Read(c, true)
+	}
+}
+
+// AwaitCommit waits until the write with this ID is served as committed, and reports
+// whether that happened before ctx ended.
+func (n *Node) AwaitCommit(ctx context.Context, id string) bool {
+	r, committed := n.run.Load(), make(chan struct{})
+	r.tell(func() {
+		if r.replica.CommitOf(id) != 0 {
+			close(committed)
+		} else {
+			r.awaited[id] = append(r.awaited[id], committed)
+		}
+	})
+	select {
+	case <-committed:
+		return true
+	case <-ctx.Done():
+	case <-r.ctx.Done():
+	}
+	r.tell(func() {
+		if r.awaited[id] = slices.DeleteFunc(r.awaited[id], func(c chan struct{}) bool { return c == committed }); len(r.awaited[id]) == 0 {
+			delete(r.awaited, id)
+		}
+	})
+	return false
+}
+
+func (r *run) releaseAwaited() {
+	if r.awaitedAt == r.replica.Commit() {
+		return
+	}
+	r.awaitedAt = r.replica.Commit()
+	for id, waiters := range r.awaited {
+		if r.replica.CommitOf(id) != 0 {
+			for _, w := range waiters {
+				close(w)
+			}
+			delete(r.awaited, id)
+		}
+	}
+}
+
+// Changes returns the tentative results that have changed since an earlier call
+// returned the cursor, or ever if that is zero.
+func (n *Node) Changes(cursor uint64) (changed []replica.Result, next uint64) {
+	r := n.run.Load()
+	if err := r.do(func() (err error) {
+		changed, next, err = r.replica.Changes(cursor)
+		return err
+	}); err != nil {
+		return nil, cursor
+	}
+	return changed, next
+}
+
+// Moved returns a channel that is closed when a read might next give a different answer.
+func (n *Node) Moved() <-chan struct{} {
+	r := n.run.Load()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.moved.next()
+}
+
+// Status returns the replica's account of itself.
+func (n *Node) Status() replica.Status {
+	r := n.run.Load()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := r.replica.Status()
+	s.ReplayTime = r.replayTime
+	return s
+}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/partner"
+	"emberline/internal/peer"
+	"emberline/internal/replica"
+	"emberline/internal/store"
+)
+
+// A link is a connection with the two goroutines that read and write it.
+type link struct {
+	*replica.Link
+	conn *peer.Conn
+	wake signal
+}
+
+func (r *run) dial(target partner.Target) {
+	conn, err := r.transport.Dial(r.ctx, target.Addr, target.Local)
+	if err != nil {
+		r.cfg.Log.Debug("a dial failed", "addr", target.Addr, "err", err)
+		return
+	}
+	r.serve(conn, &target)
+}
+
+// serve runs a connection to its end. Whatever goes wrong on it ends only the connection.
+func (r *run) serve(conn *peer.Conn, dialed *partner.Target) {
+	defer conn.Close()
+	l := &link{conn: conn, wake: newSignal()}
+	r.tell(func() {
+		if l.Link = r.replica.Open(conn.Name, conn.Role, dialed); l.Link != nil {
+			r.links[l.Link] = l
+		}
+	})
+	if l.Link == nil {
+		return
+	}
+	conn.SetSilence(replica.SilenceAtFirst())
+
+	ctx, end := context.WithCancelCause(r.ctx)
+	context.AfterFunc(ctx, func() { conn.Close() })
+	r.tasks.Go(func() { end(r.write(ctx, l)) })
+	end(r.read(l))
+
+	r.tell(func() {
+		r.replica.Close(l.Link)
+		delete(r.links, l.Link)
+	})
+	r.cfg.Log.Info("a link ended", "peer", conn.Name, "why", context.Cause(ctx), "sent", l.Sent.Load(), "received", l.Received.Load())
+}
+
+func (r *run) read(l *link) error {
+	for {
+		m, size, err := l.conn.Receive()
+		if err != nil {
+			return err
+		}
+		l.Received.Add(uint64(size))
+		if err := r.do(func() error { return r.replica.Receive(l.Link, m) }); err != nil {
+			return err
+		}
+	}
+}
+
+// write asks the replica for more only when the connection has taken the last, so a slow
+// link sends fewer and larger messages and nothing piles up.
+func (r *run) write(ctx context.Context, l *link) error {
+	idle := time.NewTimer(0)
+	defer idle.Stop()
+	var sent bayou.CSN
+	for {
+		var out replica.Outgoing
+		if err := r.do(func() error {
+			r.replica.Sent(l.Link, sent)
+			out = r.replica.Outbox(l.Link)
+			return nil
+		}); err != nil {
+			return err
+		}
+		l.conn.SetSilence(out.Silence)
+
+		if out.Commits != nil {
+			commits, last, err := out.Commits.Message()
+			if errors.Is(err, store.ErrDamaged) {
+				r.fail(err)
+			}
+			if err != nil {
+				return err
+			}
+			out.Messages, sent = append(out.Messages, commits), last
+		}
+		if len(out.Messages) > 0 {
+			size, err := l.conn.Send(out.Messages)
+			if err != nil {
+				return err
+			}
+			l.Sent.Add(uint64(size))
+			continue
+		}
+
+		idle.Reset(out.Idle)
+		select {
+		case <-l.wake:
+		case <-idle.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

@@ -1,0 +1,169 @@
+// Package node runs a replica: it gives the state machine in package replica a disk,
+// sockets, a clock and goroutines, and makes it safe for concurrent use.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"emberline/internal/commit"
+	"emberline/internal/store"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+const (
+	// DefaultKeepLog is about a minute of the highest write rate, and days of a usual one.
+	DefaultKeepLog = 200_000
+	// DefaultReserve holds a few million of the replica's own writes.
+	DefaultReserve = 512 << 20
+)
+
+// Config says how to run a replica.
+type Config struct {
+	Dir       string
+	Identity  *trust.Identity
+	Site      string
+	Listen    string   // for peers
+	Advertise string   // where peers find it; Listen if empty
+	Join      []string // addresses of other replicas, the nearest first
+	Voters    []string // the commit group's names; for voters only
+	Proxy     string   // SOCKS5, for peers that are not known to be in this site
+
+	KeepLog int    // committed writes whose bodies are kept
+	Reserve uint64 // with fewer bytes free, only this replica's own writes are stored
+
+	Wall func() time.Time // for accept stamps; time.Now if nil
+	Log  *slog.Logger
+}
+
+// ErrStopped is the answer to calls that a node was making when it stopped.
+var ErrStopped = errors.New("the replica has stopped")
+
+// A Node is a running replica.
+type Node struct {
+	cfg     Config
+	run     atomic.Pointer[run]
+	closing chan struct{}
+	closed  atomic.Bool
+	done    chan struct{}
+	err     error // set before done is closed
+}
+
+// Found makes dir the folder of one of a new cluster's first voters. A cluster begins
+// only this way: an empty folder could as well be a lost disk.
+func Found(dir string, id *trust.Identity, voters []string) (err error) {
+	folder, err := store.Open(dir, id.Cluster, id.Name, DefaultKeepLog)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, folder.Close()) }()
+	saved, err := folder.History.LoadGroup()
+	if err != nil {
+		return err
+	}
+	if saved.Snapshot != nil {
+		return fmt.Errorf("%s already belongs to a running cluster", dir)
+	}
+	folder.History.SaveGroup(commit.Genesis(voters))
+	_, _, err = folder.History.Flush()
+	return err
+}
+
+// Start runs a replica, and returns once it accepts writes.
+func Start(cfg Config) (*Node, error) {
+	if err := cfg.complete(); err != nil {
+		return nil, err
+	}
+	n := &Node{cfg: cfg, closing: make(chan struct{}), done: make(chan struct{})}
+	r, err := startRun(cfg)
+	if err != nil {
+		r, err = n.startOver(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	n.run.Store(r)
+	go n.supervise()
+	return n, nil
+}
+
+func (c *Config) complete() error {
+	if c.Identity.Role == wire.Voter.String() && !slices.Contains(c.Voters, c.Identity.Name) {
+		return fmt.Errorf("%s is enrolled as a voter, so it must be among the voters %q", c.Identity.Name, c.Voters)
+	}
+	if c.KeepLog == 0 {
+		c.KeepLog = DefaultKeepLog
+	}
+	if c.Reserve == 0 {
+		c.Reserve = DefaultReserve
+	}
+	if c.Wall == nil {
+		c.Wall = time.Now
+	}
+	if c.Log == nil {
+		c.Log = slog.Default()
+	}
+	return nil
+}
+
+// supervise waits for the end of each run, and starts another if that would mend things.
+func (n *Node) supervise() {
+	defer close(n.done)
+	for {
+		r := n.run.Load()
+		select {
+		case <-n.closing:
+			n.err = r.stop()
+			return
+		case <-r.ctx.Done():
+		}
+		if r, n.err = n.startOver(r.stop()); n.err != nil {
+			return
+		}
+		n.run.Store(r)
+	}
+}
+
+// startOver starts a run without the committed history, if damage to that is what ended
+// the last one. The tentative writes are in a store of their own and stay; the history
+// comes back from peers. Any other cause is returned.
+func (n *Node) startOver(cause error) (*run, error) {
+	if !errors.Is(cause, store.ErrDamaged) {
+		return nil, cause
+	}
+	if len(n.cfg.Voters) == 1 {
+		return nil, fmt.Errorf("%w; the only voter has nobody to fetch it from again", cause)
+	}
+	n.cfg.Log.Error("setting damaged history aside, to fetch it again", "err", cause)
+	if err := store.SetHistoryAside(n.cfg.Dir); err != nil {
+		return nil, errors.Join(cause, err)
+	}
+	return startRun(n.cfg)
+}
+
+// Close saves what is buffered and stops the node.
+func (n *Node) Close() error {
+	if !n.closed.Swap(true) {
+		close(n.closing)
+	}
+	<-n.done
+	return n.err
+}
+
+// Done is closed when the node has stopped, because of Close or a failure.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+// Err returns the failure that stopped the node, if any.
+func (n *Node) Err() error {
+	select {
+	case <-n.done:
+		return n.err
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,276 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/peer"
+	"emberline/internal/replica"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// A run is a replica from the opening of its folder to the closing.
+type run struct {
+	cfg       Config
+	folder    *store.Folder
+	transport *peer.Transport
+
+	ctx   context.Context // ends with the run; its cause says why
+	fail  context.CancelCauseFunc
+	tasks sync.WaitGroup
+
+	flushTail, flushHistory, work signal
+
+	mu         sync.Mutex // guards the rest; never held across a write to disk or socket
+	replica    *replica.Replica
+	links      map[*replica.Link]*link
+	moved      broadcast
+	flushed    broadcast
+	awaited    map[string][]chan struct{} // by the ID whose commit closes them
+	awaitedAt  bayou.CSN
+	replayTime time.Duration
+}
+
+// loadPatience is how long a start waits for the history, so that a replica with little
+// of it never has to answer a write with "pending".
+const loadPatience = 300 * time.Millisecond
+
+func startRun(cfg Config) (_ *run, err error) {
+	role, err := wire.ParseRole(cfg.Identity.Role)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{
+		cfg: cfg, flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
+		links: map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{},
+	}
+	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Proxy); err != nil {
+		return nil, err
+	}
+	if r.folder, err = store.Open(cfg.Dir, cfg.Identity.Cluster, cfg.Identity.Name, cfg.KeepLog); err != nil {
+		return nil, err
+	}
+	listener, err := peer.Listen(cfg.Listen)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), r.folder.Close())
+	}
+
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	began := time.Now()
+	r.replica, err = replica.New(replica.Config{
+		Self:  wire.Member{Name: cfg.Identity.Name, Role: role, Site: cfg.Site, Addr: cmp.Or(cfg.Advertise, listener.Addr().String())},
+		Seeds: cfg.Join, Voters: cfg.Voters,
+		Now:  func() time.Duration { return time.Since(began) },
+		Wall: cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
+	}, r.folder.Tail, r.folder.History)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close(), r.folder.Close())
+	}
+
+	r.ctx, r.fail = context.WithCancelCause(context.Background())
+	context.AfterFunc(r.ctx, func() { listener.Close() })
+	r.checkSpace()
+	r.tasks.Go(func() { r.onSignal(r.flushTail, r.saveTail) })
+	r.tasks.Go(func() { r.onSignal(r.flushHistory, r.saveHistory) })
+	r.tasks.Go(func() { r.onSignal(r.work, r.replay) })
+	loaded := make(chan struct{})
+	r.tasks.Go(func() {
+		defer listener.Close()
+		if err := r.load(); err != nil {
+			r.fail(err)
+		}
+		close(loaded)
+		r.tasks.Go(r.tick)
+		r.answer(listener)
+	})
+	select {
+	case <-loaded:
+	case <-time.After(loadPatience):
+	}
+	if r.ctx.Err() != nil {
+		return nil, r.stop()
+	}
+	return r, nil
+}
+
+// stop ends the run and returns the failure that ended it first, if any.
+func (r *run) stop() error {
+	r.fail(ErrStopped)
+	r.mu.Lock() // a call that is still inside finishes first; later ones see that ctx has ended
+	r.moved.send()
+	r.mu.Unlock()
+	r.tasks.Wait()
+
+	cause := context.Cause(r.ctx)
+	_, err := r.folder.Tail.Flush()
+	if cause == ErrStopped {
+		_, _, cause = r.folder.History.Flush()
+	}
+	return errors.Join(cause, err, r.folder.Close())
+}
+
+// do calls the replica and carries out the effects. Damage found on the way ends the run.
+func (r *run) do(call func() error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() != nil {
+		return ErrStopped
+	}
+	err := call()
+	if errors.Is(err, store.ErrDamaged) {
+		r.fail(err)
+		return ErrStopped
+	}
+
+	e := r.replica.Effects()
+	for _, target := range e.Dial {
+		r.tasks.Go(func() { r.dial(target) })
+	}
+	for _, l := range e.Wake {
+		if l := r.links[l]; l != nil {
+			l.wake.raise()
+		}
+	}
+	for _, l := range e.HangUp {
+		if l := r.links[l]; l != nil {
+			l.conn.Close()
+		}
+	}
+	r.flushTail.raiseIf(e.FlushTail)
+	r.flushHistory.raiseIf(e.FlushHistory)
+	r.work.raiseIf(e.Work)
+	if e.Moved {
+		r.moved.send()
+		r.releaseAwaited()
+	}
+	return err
+}
+
+// tell is do for a call that can't fail, and that doesn't matter once the run has ended.
+func (r *run) tell(call func()) {
+	_ = r.do(func() error { call(); return nil })
+}
+
+func (r *run) load() error {
+	for b, err := range r.folder.History.Replay() {
+		if err == nil {
+			err = r.do(func() error { return r.replica.Restore(b) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.do(r.replica.Loaded)
+}
+
+func (r *run) tick() {
+	ticks, spaceChecks := time.NewTicker(r.replica.TickEvery()), time.NewTicker(spaceCheckEvery)
+	defer ticks.Stop()
+	defer spaceChecks.Stop()
+	for {
+		select {
+		case <-ticks.C:
+			r.tell(r.replica.Tick)
+		case <-spaceChecks.C:
+			r.checkSpace()
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+// onSignal runs the job after each signal. A job that fails ends the run: after a failed
+// sync nobody knows what the disk holds, so nothing more may be acknowledged.
+func (r *run) onSignal(s signal, job func() error) {
+	for {
+		select {
+		case <-s:
+			if err := job(); err != nil {
+				r.fail(err)
+			}
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+// saveTail syncs all the writes that arrived during the last sync, as one group.
+func (r *run) saveTail() error {
+	mark, err := r.folder.Tail.Flush()
+	if err == nil {
+		r.tell(func() { r.replica.TailFlushed(mark); r.flushed.send() })
+	}
+	return err
+}
+
+func (r *run) saveHistory() error {
+	mark, committed, err := r.folder.History.Flush()
+	if err == nil {
+		r.tell(func() { r.replica.HistoryFlushed(mark, committed); r.flushed.send() })
+	}
+	return err
+}
+
+func (r *run) replay() error {
+	r.tell(func() {
+		began := time.Now()
+		r.replica.Work()
+		r.replayTime += time.Since(began)
+	})
+	runtime.Gosched() // let those waiting for the lock have it before the next slice
+	return nil
+}
+
+const spaceCheckEvery = time.Second
+
+// checkSpace keeps the last of the disk for this replica's own writes, and the very
+// last for the store's housekeeping.
+func (r *run) checkSpace() {
+	free, err := store.FreeBytes(r.cfg.Dir)
+	space := replica.Plenty
+	switch {
+	case err != nil:
+		r.cfg.Log.Warn("can't tell how much disk is free", "err", err)
+		return
+	case free < r.cfg.Reserve/8:
+		space = replica.Full
+	case free < r.cfg.Reserve:
+		space = replica.Low
+	}
+	r.tell(func() { r.replica.SetSpace(space) })
+}
+
+// answer accepts peers' connections until the listener closes.
+func (r *run) answer(listener net.Listener) {
+	// Strangers can hold only so many handshakes open.
+	const handshakesMax = 1024
+	slots := make(chan struct{}, handshakesMax)
+	for r.ctx.Err() == nil {
+		raw, err := listener.Accept()
+		if err != nil {
+			time.Sleep(10 * time.Millisecond) // out of file descriptors, or closing
+			continue
+		}
+		slots <- struct{}{}
+		r.tasks.Go(func() {
+			conn, err := r.transport.Answer(r.ctx, raw)
+			<-slots
+			if err != nil {
+				r.cfg.Log.Debug("a handshake failed", "from", raw.RemoteAddr(), "err", err)
+				return
+			}
+			r.serve(conn, nil)
+		})
+	}
+}

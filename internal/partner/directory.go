@@ -1,0 +1,88 @@
+package partner
+
+import (
+	"cmp"
+	"slices"
+
+	"emberline/internal/wire"
+)
+
+// membersMax bounds the directory. A replica learns of every server but only of its own
+// site's laptops, so it normally knows a few dozen.
+const membersMax = 4096
+
+// A Directory is the replicas that this one has heard of.
+type Directory struct {
+	self    wire.Member
+	members []wire.Member // by rank, without self
+}
+
+// NewDirectory returns a directory that starts from what an earlier run saved. The
+// record for self is dated anew only if it changed, so a restart is news to nobody.
+func NewDirectory(self wire.Member, saved []wire.Member) *Directory {
+	d := &Directory{self: self}
+	for _, m := range saved {
+		if m.Name == self.Name && samePlace(m, self) {
+			d.self.Since = m.Since
+		}
+	}
+	d.Learn(saved)
+	return d
+}
+
+// Self returns this replica's own record.
+func (d *Directory) Self() wire.Member { return d.self }
+
+// All returns every record, with this replica's own.
+func (d *Directory) All() []wire.Member { return append(slices.Clone(d.members), d.self) }
+
+// Learn takes records at second hand and returns those that were news.
+func (d *Directory) Learn(members []wire.Member) (news []wire.Member) {
+	for _, m := range members {
+		if m.Name == d.self.Name {
+			// Our clock or our disk may be older than what others remember of us.
+			if m.Since >= d.self.Since && !samePlace(m, d.self) {
+				d.self.Since = m.Since + 1
+				news = append(news, d.self)
+			}
+			continue
+		}
+		i := slices.IndexFunc(d.members, func(known wire.Member) bool { return known.Name == m.Name })
+		switch {
+		case i >= 0 && m.Since > d.members[i].Since:
+			d.members[i] = m
+		case i < 0 && len(d.members) < membersMax && Concerns(m, d.self):
+			d.members = append(d.members, m)
+		default:
+			continue
+		}
+		news = append(news, m)
+	}
+	if len(news) > 0 {
+		slices.SortFunc(d.members, byRank)
+	}
+	return news
+}
+
+// Concerns reports whether the replica to would ever dial m.
+func Concerns(m, to wire.Member) bool { return m.Role != wire.Laptop || m.Site == to.Site }
+
+func (d *Directory) knowsAddr(addr string) bool {
+	return addr == d.self.Addr || slices.ContainsFunc(d.members, func(m wire.Member) bool { return m.Addr == addr })
+}
+
+func (d *Directory) where(keep func(wire.Member) bool) (found []wire.Member) {
+	for _, m := range d.members {
+		if keep(m) {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// byRank puts first the replica that a site should gather round.
+func byRank(a, b wire.Member) int {
+	return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
+}
+
+func samePlace(a, b wire.Member) bool { return a.Site == b.Site && a.Addr == b.Addr }

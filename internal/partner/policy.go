@@ -1,0 +1,258 @@
+// Package partner decides whom a replica dials. Any two replicas can sync; the policy
+// picks pairs that form a tree, so that each byte crosses a satellite link once:
+//
+//   - Voters link to all other voters.
+//   - Everybody else links to the best-ranked replica of its own site that answers.
+//   - Whoever finds none is the site's hub, and links to two voters: one to use and one
+//     standing by.
+//   - A replica that has lost its way to the primary also visits others at random, which
+//     repairs whatever the tree misses and lets cut-off camps trade.
+//
+// The package does no I/O, and is given its time and its randomness.
+package partner
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"emberline/internal/wire"
+)
+
+// NoRoute is the hop count of a replica that has no way to the primary.
+const NoRoute = 255
+
+const (
+	// redial is short and never backs off, because the time to settle includes it.
+	redial      = 500 * time.Millisecond
+	redialVoter = 200 * time.Millisecond
+	// redialSpare is for a link that would be good to have, while another does the job.
+	redialSpare = 3 * time.Second
+	redialSeed  = 30 * time.Second
+	// patience is how long the first choice gets before the next are tried as well.
+	patience     = 400 * time.Millisecond
+	seedPatience = time.Second
+
+	uplinksWanted = 2
+
+	visitAfter    = 3 * time.Second
+	visitLasts    = 10 * time.Second
+	visitEveryHub = 4 * time.Second
+	visitEvery    = 20 * time.Second
+)
+
+// A Link is a connection as the policy sees it.
+type Link struct {
+	Peer   wire.Member
+	Dialed bool // by this replica; the dialer alone decides when a link is surplus
+	Opened time.Duration
+	Known  bool  // the peer has answered; until then only its name and role are
+	Hops   uint8 // the peer's distance from the primary
+	InUse  bool  // commits come by it, or it is the way to the primary
+}
+
+// A Target is an address to dial.
+type Target struct {
+	Addr string
+	// Local means that the peer is expected in this site, so no proxy is needed.
+	Local bool
+}
+
+// A Policy is one replica's choice of partners.
+type Policy struct {
+	dir     *Directory
+	seeds   []string
+	rand    *rand.Rand
+	started time.Duration
+
+	dialed     map[string]time.Duration // the last attempt, by address
+	lastUpper  time.Duration            // when there last was a link to a better rank in this site
+	nextUplink time.Duration
+	nextVisit  time.Duration
+	voterTurn  int
+}
+
+// NewPolicy returns a policy that starts from the directory and, for members that it
+// doesn't know yet, from seed addresses, the nearest first.
+func NewPolicy(dir *Directory, seeds []string, rand *rand.Rand, now time.Duration) *Policy {
+	return &Policy{
+		dir: dir, seeds: seeds, rand: rand, started: now, lastUpper: now,
+		dialed: map[string]time.Duration{}, voterTurn: rand.IntN(1 << 16),
+	}
+}
+
+// A Plan says what to change.
+type Plan struct {
+	Dial []Target
+	Drop []string // names of peers
+}
+
+// planning is the state of one call to Plan.
+type planning struct {
+	*Policy
+	Plan
+	now   time.Duration
+	links []Link
+	keep  []string
+}
+
+// Plan is called every so often with the open links. outOfTouch is how long the
+// primary has been out of reach, or zero.
+func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
+	s := &planning{Policy: p, now: now, links: links}
+	s.trySeeds(outOfTouch)
+	if p.dir.self.Role == wire.Voter {
+		for _, m := range p.dir.where(isVoter) {
+			s.dial(m, redialVoter)
+		}
+		return s.Plan
+	}
+
+	upper, found := s.joinSite()
+	hub := !found && (now-p.lastUpper >= patience || len(p.dir.where(p.isUpper)) == 0)
+	if hub {
+		s.dialVoters(outOfTouch)
+	}
+	s.keepUplinks(upper, found, outOfTouch)
+	if outOfTouch >= visitAfter {
+		s.visit(hub)
+	}
+	for _, l := range links {
+		visiting := outOfTouch > 0 && now-l.Opened < visitLasts && !p.isUpper(l.Peer) && !isVoter(l.Peer)
+		if l.Dialed && l.Known && !visiting && !slices.Contains(s.keep, l.Peer.Name) {
+			s.Drop = append(s.Drop, l.Peer.Name)
+		}
+	}
+	return s.Plan
+}
+
+// trySeeds dials the addresses whose owners are unknown. Each gets a head start on the
+// next, so that a new laptop finds its camp before it tries the satellite.
+func (s *planning) trySeeds(outOfTouch time.Duration) {
+	every := redialSeed
+	if outOfTouch > 0 {
+		every = redial
+	}
+	for i, addr := range s.seeds {
+		turn := s.now-s.started >= time.Duration(i)*seedPatience || s.dir.self.Role == wire.Voter
+		if turn && !s.dir.knowsAddr(addr) {
+			s.dialAddr(Target{Addr: addr}, every)
+		}
+	}
+}
+
+// joinSite keeps the best link upward in this site, and tries for a better one.
+func (s *planning) joinSite() (upper Link, found bool) {
+	for i, m := range s.dir.where(s.isUpper) {
+		if upper, found = s.linkTo(m.Name); found {
+			s.keep = append(s.keep, m.Name)
+			s.lastUpper = s.now
+			break
+		}
+		if i == 0 || s.now-s.lastUpper >= patience/2 {
+			s.dial(m, redial)
+		}
+	}
+	return upper, found
+}
+
+// dialVoters tries the voters in turn. Attempts overlap, so that one is always about to
+// start when a link returns.
+func (s *planning) dialVoters(outOfTouch time.Duration) {
+	var voters []wire.Member
+	var linkedSites []string
+	for _, m := range s.dir.where(isVoter) {
+		if l, ok := s.linkTo(m.Name); !ok {
+			voters = append(voters, m)
+		} else if l.Hops != NoRoute {
+			linkedSites = append(linkedSites, m.Site)
+		}
+	}
+	every := redial
+	if outOfTouch == 0 && len(linkedSites) > 0 {
+		// A standby is of little use in the office that it stands by for.
+		voters = slices.DeleteFunc(voters, func(m wire.Member) bool { return slices.Contains(linkedSites, m.Site) })
+		every = redialSpare
+	}
+	if len(voters) == 0 || (outOfTouch == 0 && len(linkedSites) >= uplinksWanted) {
+		return
+	}
+	if s.now >= s.nextUplink || s.nextUplink-s.now > every { // or a spare's wait is now too long
+		s.voterTurn++
+		s.nextUplink = s.now + every
+		s.dial(voters[s.voterTurn%len(voters)], 0)
+	}
+}
+
+// keepUplinks keeps the links that lead out of the site or past the tree, unless the
+// way up through the site is as good.
+func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration) {
+	var uplinks []Link
+	for _, l := range s.links {
+		needed := !found || int(upper.Hops) > int(l.Hops)+1
+		if l.Dialed && l.Known && needed && (isVoter(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
+			uplinks = append(uplinks, l)
+		}
+	}
+	if outOfTouch == 0 {
+		slices.SortStableFunc(uplinks, func(a, b Link) int { return cmp.Compare(a.worth(), b.worth()) })
+		uplinks = uplinks[:min(len(uplinks), uplinksWanted)]
+	}
+	for _, l := range uplinks {
+		s.keep = append(s.keep, l.Peer.Name)
+	}
+}
+
+// worth is lower for the link that is more worth keeping.
+func (l Link) worth() int {
+	switch {
+	case l.InUse:
+		return 0
+	case l.Hops != NoRoute:
+		return 1
+	}
+	return 2
+}
+
+// visit dials somebody at random: a hub another camp, and any other replica anybody.
+func (s *planning) visit(hub bool) {
+	every, whom := visitEvery, func(wire.Member) bool { return true }
+	if hub {
+		every, whom = visitEveryHub, func(m wire.Member) bool { return m.Role == wire.Camp }
+	}
+	if s.now < s.nextVisit {
+		return
+	}
+	due := s.now-s.nextVisit < every // else the last outage is long over, and this one new
+	s.nextVisit = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every)))
+	if choice := s.dir.where(whom); len(choice) > 0 && (due || hub) {
+		s.dial(choice[s.rand.IntN(len(choice))], 0)
+	}
+}
+
+func (s *planning) linkTo(name string) (Link, bool) {
+	if i := slices.IndexFunc(s.links, func(l Link) bool { return l.Peer.Name == name }); i >= 0 {
+		return s.links[i], true
+	}
+	return Link{}, false
+}
+
+func (s *planning) dial(m wire.Member, every time.Duration) {
+	if _, linked := s.linkTo(m.Name); !linked {
+		s.dialAddr(Target{Addr: m.Addr, Local: m.Site == s.dir.self.Site}, every)
+	}
+}
+
+func (s *planning) dialAddr(t Target, every time.Duration) {
+	if last, ok := s.dialed[t.Addr]; !ok || s.now-last >= every {
+		s.dialed[t.Addr] = s.now
+		s.Dial = append(s.Dial, t)
+	}
+}
+
+func (p *Policy) isUpper(m wire.Member) bool {
+	return m.Site == p.dir.self.Site && byRank(m, p.dir.self) < 0
+}
+
+func isVoter(m wire.Member) bool { return m.Role == wire.Voter }

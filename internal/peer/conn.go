@@ -1,0 +1,106 @@
+// Package peer carries messages between replicas: length-prefixed frames over mutual
+// TLS over TCP. It knows nothing of what they mean.
+package peer
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"emberline/internal/wire"
+)
+
+// stallMax is how long a peer may refuse to take a frame. It is generous, because a
+// frame may be large and the link thin; a dead peer is found sooner by its silence.
+const stallMax = 2 * time.Minute
+
+// A Conn is a connection to an enrolled replica. One goroutine may Send while another
+// Receives.
+type Conn struct {
+	Name string // from its certificate
+	Role wire.Role
+
+	socket  *socket
+	tls     *tls.Conn
+	in      *bufio.Reader
+	encoder *wire.Encoder
+	decoder *wire.Decoder
+}
+
+// Send writes messages in one go, and returns their size.
+func (c *Conn) Send(messages []wire.Message) (int, error) {
+	var buf []byte
+	for _, m := range messages {
+		frame := c.encoder.Encode(m)
+		buf = append(binary.AppendUvarint(buf, uint64(len(frame))), frame...)
+	}
+	if err := c.socket.SetWriteDeadline(time.Now().Add(stallMax)); err != nil {
+		return 0, err
+	}
+	return c.tls.Write(buf)
+}
+
+// Receive returns the next message and its size.
+func (c *Conn) Receive() (wire.Message, int, error) {
+	size, err := binary.ReadUvarint(c.in)
+	if err != nil {
+		return nil, 0, err
+	}
+	if size > wire.FrameMax {
+		return nil, 0, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, wire.FrameMax)
+	}
+	frame, err := readFrame(c.in, int(size))
+	if err != nil {
+		return nil, 0, err
+	}
+	m, err := c.decoder.Decode(frame)
+	return m, len(frame), err
+}
+
+// readFrame takes a peer's word for a size only up to a point; past it, memory is
+// spent as bytes really arrive.
+func readFrame(r io.Reader, size int) ([]byte, error) {
+	const trustedMax = 256 << 10
+	if size <= trustedMax {
+		frame := make([]byte, size)
+		_, err := io.ReadFull(r, frame)
+		return frame, err
+	}
+	var frame bytes.Buffer
+	_, err := io.CopyN(&frame, r, int64(size))
+	return frame.Bytes(), err
+}
+
+// SetSilence makes Receive fail once no byte has come for this long. It counts bytes, not
+// frames, so that a long frame on a thin link is not taken for silence.
+func (c *Conn) SetSilence(d time.Duration) {
+	if time.Duration(c.socket.silence.Swap(int64(d))) != d {
+		c.socket.renewDeadline()
+	}
+}
+
+// Close ends the connection at once, without waiting to say goodbye.
+func (c *Conn) Close() error { return c.socket.Close() }
+
+// socket is a connection that fails when it falls silent.
+type socket struct {
+	net.Conn
+	silence atomic.Int64 // a time.Duration
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	s.renewDeadline()
+	return s.Conn.Read(p)
+}
+
+func (s *socket) renewDeadline() {
+	if d := time.Duration(s.silence.Load()); d > 0 {
+		_ = s.SetReadDeadline(time.Now().Add(d)) // fails only if closed, and then so does Read
+	}
+}

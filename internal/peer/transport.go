@@ -1,0 +1,130 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/proxy"
+
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+const (
+	// connectMax is short because fresh attempts keep coming, and beat an old one's back-off.
+	connectMax   = 3500 * time.Millisecond
+	handshakeMax = 10 * time.Second
+	// handshakeHeadStart is how long one handshake with an address keeps others from starting.
+	handshakeHeadStart = 2 * time.Second
+)
+
+// ErrSurplus means that another attempt at the same address got there first.
+var ErrSurplus = errors.New("already connecting")
+
+// A Transport opens connections in one replica's name. It is safe for concurrent use.
+type Transport struct {
+	client, server *tls.Config
+	direct         *net.Dialer
+	remote         proxy.ContextDialer
+
+	mu      sync.Mutex
+	shaking map[string]time.Time // when the running handshake with an address began
+}
+
+// NewTransport returns a transport. If socks is not empty, it is the address of a SOCKS5
+// proxy through which to reach other sites.
+func NewTransport(id *trust.Identity, socks string) (*Transport, error) {
+	t := &Transport{
+		client: id.ClientTLS(), server: id.ServerTLS(),
+		direct:  &net.Dialer{KeepAlive: -1, Control: tuneSocket}, // heartbeats do that job
+		shaking: map[string]time.Time{},
+	}
+	t.remote = t.direct
+	if socks != "" {
+		d, err := proxy.SOCKS5("tcp", socks, nil, t.direct)
+		if err != nil {
+			return nil, err
+		}
+		t.remote = d.(proxy.ContextDialer)
+	}
+	return t, nil
+}
+
+// Listen opens the port that peers dial.
+func Listen(addr string) (net.Listener, error) {
+	cfg := net.ListenConfig{KeepAlive: -1, Control: tuneSocket}
+	cfg.SetMultipathTCP(false) // its sockets ignore the tuning
+	return cfg.Listen(context.Background(), "tcp", addr)
+}
+
+// Dial connects to a peer, without the proxy if it is local.
+func (t *Transport) Dial(ctx context.Context, addr string, local bool) (*Conn, error) {
+	dialer := t.remote
+	if local {
+		dialer = t.direct
+	}
+	connecting, cancel := context.WithTimeout(ctx, connectMax)
+	defer cancel()
+	raw, err := dialer.DialContext(connecting, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	if !t.beginHandshake(addr) {
+		raw.Close()
+		return nil, ErrSurplus
+	}
+	defer t.endHandshake(addr)
+	s := &socket{Conn: raw}
+	return handshake(ctx, s, tls.Client(s, t.client))
+}
+
+// Answer completes a connection that a listener accepted.
+func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
+	s := &socket{Conn: raw}
+	return handshake(ctx, s, tls.Server(s, t.server))
+}
+
+// beginHandshake spares a returning link the handshakes of all the attempts that
+// were waiting for it.
+func (t *Transport) beginHandshake(addr string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.shaking[addr]) < handshakeHeadStart {
+		return false
+	}
+	t.shaking[addr] = time.Now()
+	return true
+}
+
+func (t *Transport) endHandshake(addr string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.shaking, addr)
+}
+
+func handshake(ctx context.Context, s *socket, conn *tls.Conn) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeMax)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		s.Close()
+		return nil, err
+	}
+	name, roleName := trust.PeerOf(conn.ConnectionState())
+	role, err := wire.ParseRole(roleName)
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return &Conn{
+		Name: name, Role: role, socket: s, tls: conn, in: bufio.NewReaderSize(conn, 512),
+		encoder: wire.NewEncoder(), decoder: wire.NewDecoder(),
+	}, nil
+}
+
+func tuneSocket(_, _ string, c syscall.RawConn) error { return c.Control(tune) }

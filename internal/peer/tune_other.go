@@ -1,0 +1,6 @@
+//go:build !linux
+
+package peer
+
+// tune does nothing: only Linux lets a program choose its congestion control.
+func tune(uintptr) {}

@@ -1,0 +1,248 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/partner"
+	"emberline/internal/wire"
+)
+
+// A Link is one connection to another replica. Messages on it arrive in order or not at
+// all. It opens like this, and then either side sends whatever the other lacks:
+//
+//	dialer:   Hello, Status
+//	answerer: Hello, Status, Have, Members
+//	dialer:   Have, Members
+type Link struct {
+	// Sent and Received count bytes. The shell keeps them.
+	Sent, Received atomic.Uint64
+
+	member wire.Member // until greeted, only the name and role that its certificate shows
+	dialed *partner.Target
+	opened time.Duration
+	closed bool
+
+	greeted  bool // its Hello has come
+	answered bool // its Have has come, so no write that it holds is sent again
+	far      bool // bytes are dear and slow on it
+	peer     *bayou.Peer
+	status   wire.Status // its latest
+	// What it held when the link opened, which a replica that has just started waits for.
+	horizon bayou.CSN
+	tips    []bayou.Name
+
+	outbox
+}
+
+// Peer returns the name of the replica at the other end.
+func (l *Link) Peer() string { return l.member.Name }
+
+// forkShun is how long a peer with another history is left alone.
+const forkShun = time.Minute
+
+// Open registers a connection whose peer has proved its name and role. dialed is the
+// target that led to it, or nil if the peer dialed. The result is nil if the replica
+// has no use for the connection.
+func (r *Replica) Open(name string, role wire.Role, dialed *partner.Target) *Link {
+	now := r.cfg.Now()
+	forkedAt, forked := r.forks[name]
+	if !r.loaded || name == r.cfg.Self.Name || (forked && now-forkedAt < forkShun) {
+		return nil
+	}
+	l := &Link{
+		member: wire.Member{Name: name, Role: role}, dialed: dialed, opened: now,
+		far: dialed == nil || !dialed.Local, peer: bayou.NewPeer(), status: wire.Status{Hops: partner.NoRoute},
+	}
+	// Of overlapping attempts the dialer picks one, and the answerer counts only a
+	// connection that it hears a Hello on. So both ends agree on which is the link.
+	if dialed != nil {
+		if r.linkTo(name) != nil {
+			return nil
+		}
+		r.links = append(r.links, l)
+		r.sayHello(l)
+	}
+	return l
+}
+
+// Close forgets a link whose connection has ended.
+func (r *Replica) Close(l *Link) {
+	if l.closed {
+		return
+	}
+	l.closed = true
+	r.links = slices.DeleteFunc(r.links, func(o *Link) bool { return o == l })
+	r.route.forget(l)
+	if r.inGroup(l) {
+		r.group.LinkDown(l.member.Name, r.cfg.Now())
+	}
+}
+
+func (r *Replica) hangUp(l *Link) {
+	r.Close(l)
+	r.effects.HangUp = append(r.effects.HangUp, l)
+}
+
+// Receive handles a message. After an error the shell ends the connection.
+func (r *Replica) Receive(l *Link, m wire.Message) error {
+	if l.closed {
+		return nil
+	}
+	if _, hello := m.(wire.Hello); hello == l.greeted {
+		return errors.New("a link must open with one Hello")
+	}
+	var err error
+	switch m := m.(type) {
+	case wire.Hello:
+		err = r.greet(l, m)
+	case wire.Status:
+		l.status = m
+		l.peer.Reached(m.Commit)
+		l.offering = false // look again: a write may have been waiting for the peer to get that far
+		if !l.answered {
+			l.horizon = max(m.Commit, m.Horizon)
+		}
+	case wire.Have:
+		l.peer.Holds(m.Names...)
+		l.answered = true
+		r.wake(l)
+	case wire.Members:
+		r.learn(m.List...)
+	case wire.Writes:
+		err = r.receiveWrites(l, m)
+	case wire.Commits:
+		err = r.receiveCommits(l, m.Block)
+	case wire.Group:
+		if !r.inGroup(l) {
+			return errors.New("only voters may speak in the commit group")
+		}
+		if r.voting() {
+			err = r.group.Step(l.member.Name, m, r.cfg.Now())
+		}
+	}
+	if errors.Is(err, bayou.ErrFork) {
+		r.forks[l.member.Name] = r.cfg.Now()
+		r.raiseAlarm(l.member.Name, err)
+	}
+	return err
+}
+
+func (r *Replica) sayHello(l *Link) {
+	head := r.log.Head()
+	r.enqueue(l, wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest, Tail: r.log.Tips()}, 0)
+}
+
+func (r *Replica) greet(l *Link, hello wire.Hello) error {
+	if hello.Self.Name != l.member.Name || hello.Self.Role != l.member.Role {
+		return fmt.Errorf("%s %s calls itself %s %s", l.member.Role, l.member.Name, hello.Self.Role, hello.Self.Name)
+	}
+	if head := r.log.Head(); hello.Commit == head.Commit && hello.Digest != head.Digest {
+		return fmt.Errorf("%w at or before commit %d", bayou.ErrFork, head.Commit)
+	}
+	r.learn(hello.Self)
+	local := hello.Self.Site == r.cfg.Self.Site
+	if l.dialed != nil && l.dialed.Local && !local {
+		r.hangUp(l) // it has moved, and must be reached the long way round
+		return nil
+	}
+	if l.dialed == nil {
+		if old := r.linkTo(l.member.Name); old != nil {
+			// When both dial at once, both keep the connection that the first name dialed.
+			if old.dialed != nil && r.cfg.Self.Name < l.member.Name {
+				r.hangUp(l)
+				return nil
+			}
+			r.hangUp(old)
+		}
+		r.links = append(r.links, l)
+		r.sayHello(l)
+	}
+
+	l.member, l.greeted, l.tips = hello.Self, true, hello.Tail
+	l.far = !local && !r.inGroup(l)
+	l.peer.Reached(hello.Commit)
+	l.status.Commit = hello.Commit
+	r.enqueue(l, wire.Have{Names: r.log.Answer(l.peer, hello.Tail)}, 0)
+	r.introduce(l, r.dir.All())
+	if r.inGroup(l) {
+		r.group.LinkUp(l.member.Name, r.cfg.Now())
+	}
+	return nil
+}
+
+// introduce tells the peer of the members that it might dial.
+func (r *Replica) introduce(l *Link, members []wire.Member) {
+	members = slices.DeleteFunc(slices.Clone(members), func(m wire.Member) bool {
+		return m == l.member || !partner.Concerns(m, l.member)
+	})
+	if len(members) > 0 {
+		r.enqueue(l, wire.Members{List: members}, 0)
+	}
+}
+
+func (r *Replica) receiveWrites(l *Link, writes wire.Writes) error {
+	for _, w := range writes {
+		if err := errors.Join(booking.ValidateID(w.ID), booking.Check(w.Body)); err != nil {
+			return fmt.Errorf("write %q: %w", w.ID, err)
+		}
+	}
+	fresh, err := r.log.Receive(l.peer, writes)
+	if len(fresh) > 0 {
+		r.tail.Add(fresh)
+		r.log.Unpark()
+		r.effects.Moved = true
+	}
+	return err
+}
+
+func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {
+	if !r.mayFollow(l) {
+		return errors.New("a voter takes commits from voters only")
+	}
+	l.peer.Reached(b.Last())
+	l.status.Commit = max(l.status.Commit, b.Last())
+	return r.commit(b)
+}
+
+func (r *Replica) raiseAlarm(peer string, err error) {
+	r.alarm = fmt.Sprintf("stopped following %s: %v", peer, err)
+	r.cfg.Log.Error("stopped following", "peer", peer, "err", err)
+}
+
+func (r *Replica) inGroup(l *Link) bool {
+	return r.group != nil && l.greeted && l.member.Role == wire.Voter
+}
+
+// mayFollow keeps voters from taking entries that have lost their prints on the way.
+func (r *Replica) mayFollow(l *Link) bool { return !r.isVoter() || l.member.Role == wire.Voter }
+
+func (r *Replica) linkTo(name string) *Link {
+	if i := slices.IndexFunc(r.links, func(l *Link) bool { return l.member.Name == name }); i >= 0 {
+		return r.links[i]
+	}
+	return nil
+}
+
+func (r *Replica) linksForPolicy() []partner.Link {
+	links := make([]partner.Link, len(r.links))
+	for i, l := range r.links {
+		links[i] = partner.Link{
+			Peer: l.member, Dialed: l.dialed != nil, Opened: l.opened, Known: l.answered,
+			Hops: l.status.Hops, InUse: l == r.route.parent || l == r.route.source,
+		}
+	}
+	return links
+}
+
+func (r *Replica) followPlan(plan partner.Plan) {
+	r.effects.Dial = append(r.effects.Dial, plan.Dial...)
+	for _, name := range plan.Drop {
+		r.hangUp(r.linkTo(name))
+	}
+}

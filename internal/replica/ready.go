@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"strconv"
+	"time"
+
+	"emberline/internal/wire"
+)
+
+// How long a replica looks for peers after a start, before it serves what it has. A
+// laptop's peers are close by; a server's may be a satellite handshake away.
+const (
+	aloneAfterLaptop = 2 * time.Second
+	aloneAfterServer = 4 * time.Second
+)
+
+// checkReady lets reads begin once the replica has caught up with the peers that it can
+// reach. It can't tell whether its disk is old, so it always asks first.
+func (r *Replica) checkReady() {
+	if r.ready {
+		return
+	}
+	informed := r.isVoter() && r.group.Current() && !r.group.Behind()
+	for _, l := range r.links {
+		if l.answered && !r.caughtUpWith(l) {
+			return
+		}
+		upstream := l == r.route.parent || (l.dialed != nil && !l.far)
+		informed = informed || (!r.isVoter() && l.answered && l.status.Ready && upstream)
+	}
+	if !informed && !r.givenUpLooking() {
+		return
+	}
+	if _, ok := r.log.Tentative(); !ok {
+		return
+	}
+	r.cfg.Log.Info("serving reads", "commit", r.head(), "in_touch", informed)
+	r.ready, r.effects.Moved = true, true
+	r.setEarly(r.early || r.head() == 0)
+}
+
+func (r *Replica) setEarly(early bool) {
+	if early != r.early {
+		r.early = early
+		r.tail.SetNote(noteEarly, strconv.AppendBool(nil, early))
+	}
+}
+
+func (r *Replica) caughtUpWith(l *Link) bool {
+	if r.space != Plenty {
+		return true // it can take nothing more
+	}
+	if r.mayFollow(l) && r.log.Shown().Commit < min(l.horizon, max(l.status.Commit, l.status.Horizon)) {
+		return false
+	}
+	if l.far || l.member.Role == wire.Voter {
+		return true // it won't send its tentative writes this way
+	}
+	for _, tip := range l.tips {
+		if r.log.Held(tip.Stream) < tip.Seq {
+			return r.cfg.Now()-l.opened > starveLong // they may be parked there
+		}
+	}
+	return true
+}
+
+// givenUpLooking reports whether the replica has a state of its own to serve, and has
+// waited long enough for a better one.
+func (r *Replica) givenUpLooking() bool {
+	wait := aloneAfterServer
+	if r.cfg.Self.Role == wire.Laptop {
+		wait = aloneAfterLaptop
+	}
+	for _, l := range r.links {
+		if !l.answered {
+			return false
+		}
+	}
+	return r.hasState() && r.cfg.Now()-r.started >= wait
+}
+
+// hasState is false for an empty replica, whose answers would be guesses.
+func (r *Replica) hasState() bool { return r.loaded && (r.early || r.head() > 0) }

@@ -1,0 +1,279 @@
+// Package replica is everything that one replica decides. It joins the Bayou log, the
+// booking rules, the commit group and the choice of partners into one deterministic
+// state machine, with no goroutine, socket or clock of its own.
+//
+// A shell drives it: package node in production, and the simulation in tests. The shell
+// makes one call at a time, and after each carries out the Effects.
+package replica
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/commit"
+	"emberline/internal/partner"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// Config says who a replica is, and gives it time and chance.
+type Config struct {
+	Self   wire.Member
+	Seeds  []string // addresses to learn the cluster from, the nearest first
+	Voters []string // the commit group's names; for voters only
+
+	Now  func() time.Duration // monotonic
+	Wall func() time.Time     // for accept stamps; may be wrong
+	Rand *rand.Rand           // must differ from one start to the next
+	Log  *slog.Logger
+}
+
+// Effects is what a replica asks of its shell.
+type Effects struct {
+	Dial   []partner.Target // then call Open
+	Wake   []*Link          // call Outbox until it is empty
+	HangUp []*Link          // close the connection; the replica has forgotten the link
+
+	FlushTail    bool // flush the store's tail, then call TailFlushed
+	FlushHistory bool // flush the store's history, then call HistoryFlushed
+	Work         bool // call Work soon, letting other calls in between
+	Moved        bool // a reader might now get a different answer
+}
+
+// Space is how much room is left on the disk.
+type Space uint8
+
+const (
+	Plenty Space = iota
+	Low          // what is left is kept for this replica's own writes
+	Full
+)
+
+// A Replica is not safe for concurrent use.
+type Replica struct {
+	cfg     Config
+	log     *bayou.Log[*booking.State]
+	tail    *store.Tail
+	history *store.History
+	group   *commit.Group // nil unless this is a voter that has loaded
+	dir     *partner.Directory
+	policy  *partner.Policy
+
+	links []*Link // in the order they opened
+	route route
+	forks map[string]time.Duration // when a peer was last found to be on another history
+	alarm string
+
+	started time.Duration
+	loaded  bool // all saved history has been restored
+	// early is saved by a replica that was in step with the cluster before it had saved
+	// any commit. Otherwise one with no commits is empty, or has lost them.
+	early bool
+	ready bool // it has caught up since this start, and serves reads
+	space Space
+
+	rebase       rebasePace
+	committedAt  time.Duration
+	proposedAt   time.Duration
+	plannedAt    time.Duration
+	flushedAt    time.Duration // when a lazy flush was last asked for
+	tailSaved    store.Mark
+	historySaved store.Mark
+	effects      Effects
+}
+
+// Keys of the notes that a replica keeps beside its tentative writes.
+const (
+	noteMembers = "members"
+	noteEarly   = "early"
+)
+
+// New returns a replica that accepts writes at once. The shell then passes it the saved
+// history through Restore and calls Loaded.
+func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error) {
+	saved, err := tail.Load()
+	if err != nil {
+		return nil, err
+	}
+	early, err := tail.Note(noteEarly)
+	if err != nil {
+		return nil, err
+	}
+	members, err := loadMembers(tail)
+	if err != nil {
+		return nil, err
+	}
+	now := cfg.Now()
+	cfg.Self.Since = cfg.Wall().Unix()
+	r := &Replica{
+		cfg: cfg, tail: tail, history: history,
+		log:     bayou.NewLog(new(rules), booking.NewState(), bayou.Stream(cfg.Rand.Uint64()), saved),
+		dir:     partner.NewDirectory(cfg.Self, members),
+		forks:   map[string]time.Duration{},
+		route:   route{lostAt: now, lost: true},
+		started: now, early: string(early) == "true",
+	}
+	r.policy = partner.NewPolicy(r.dir, cfg.Seeds, cfg.Rand, now)
+	return r, nil
+}
+
+// Restore applies the next block of the saved history.
+func (r *Replica) Restore(b bayou.Block) error {
+	if err := r.commit(b); err != nil {
+		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
+	}
+	return nil
+}
+
+// Loaded ends the restoring. From here on the replica looks for peers.
+func (r *Replica) Loaded() error {
+	if r.isVoter() {
+		saved, err := r.history.LoadGroup()
+		if err != nil {
+			return err
+		}
+		cfg := commit.Config{Self: r.cfg.Self.Name, Voters: r.cfg.Voters, Rand: r.cfg.Rand, Log: r.cfg.Log}
+		if r.group, err = commit.New(cfg, saved, groupHost{r}, r.cfg.Now()); err != nil {
+			return err
+		}
+	}
+	r.loaded = true
+	r.log.Unpark()
+	r.Tick()
+	return nil
+}
+
+// TickEvery returns how often the shell should call Tick.
+func (r *Replica) TickEvery() time.Duration {
+	if r.isVoter() {
+		return 10 * time.Millisecond
+	}
+	return planEvery
+}
+
+const (
+	planEvery = 100 * time.Millisecond
+	// flushEvery is how long others' writes and commits, which can be fetched again,
+	// may wait for the disk. flushBacklog bounds them by number.
+	flushEvery   = 2 * time.Second
+	flushBacklog = 8 * bayou.RangeSize
+	// flushLull saves commits as soon as they stop coming: if that is because the link
+	// has gone, they can't be fetched again for a long time.
+	flushLull = 150 * time.Millisecond
+)
+
+// Tick lets time pass.
+func (r *Replica) Tick() {
+	now := r.cfg.Now()
+	if r.voting() {
+		r.group.Tick(now)
+	}
+	if r.loaded && now-r.plannedAt >= planEvery/2 {
+		r.plannedAt = now
+		r.followPlan(r.policy.Plan(now, r.route.outOfTouch(now), r.linksForPolicy()))
+	}
+	lull := now-r.committedAt >= flushLull && r.committedAt > r.flushedAt
+	if now-r.flushedAt >= flushEvery || lull {
+		r.flushedAt = now
+		r.effects.FlushTail = r.effects.FlushTail || r.tail.Dirty()
+		r.effects.FlushHistory = r.effects.FlushHistory || r.history.Dirty()
+	}
+}
+
+// Effects draws the consequences of the calls since the last time, and returns what
+// the shell must now do.
+func (r *Replica) Effects() Effects {
+	if r.loaded {
+		r.propose()
+		r.chooseRoute()
+		r.paceRebase()
+		r.checkReady()
+		for _, l := range r.links {
+			if r.owes(l) {
+				r.wake(l)
+			}
+		}
+	}
+	e := r.effects
+	e.Work = r.loaded && r.log.Busy()
+	r.effects = Effects{}
+	return e
+}
+
+// TailFlushed reports that the tail is durable up to the mark.
+func (r *Replica) TailFlushed(m store.Mark) { r.tailSaved = m }
+
+// HistoryFlushed reports that the history is durable up to the mark. Only now may the
+// writes that it commits leave the saved tail.
+func (r *Replica) HistoryFlushed(m store.Mark, committed bayou.Vector) {
+	r.historySaved = m
+	if len(committed) > 0 {
+		r.tail.Forget(committed)
+		r.setEarly(false)
+	}
+	if r.group != nil {
+		r.group.Saved(m)
+	}
+}
+
+// SetSpace reports the room left on the disk.
+func (r *Replica) SetSpace(s Space) {
+	if s != r.space {
+		r.cfg.Log.Warn("free disk space crossed a limit", "storing_for_others", s == Plenty, "accepting_writes", s != Full)
+		r.space = s
+	}
+}
+
+// commit applies a block from a peer, from the commit group or from the disk.
+func (r *Replica) commit(b bayou.Block) error {
+	fresh, trimmed, err := r.log.Commit(b)
+	if err != nil || len(trimmed) == 0 {
+		return err
+	}
+	r.history.Append(fresh, trimmed)
+	if r.loaded {
+		r.log.Unpark()
+	}
+	r.route.progressed()
+	r.committedAt = r.cfg.Now()
+	r.effects.Moved = true
+	r.effects.FlushHistory = r.effects.FlushHistory || r.history.Backlog() >= flushBacklog
+	return nil
+}
+
+func (r *Replica) head() bayou.CSN { return r.log.Head().Commit }
+
+func (r *Replica) isVoter() bool { return r.cfg.Self.Role == wire.Voter }
+
+func loadMembers(tail *store.Tail) (members []wire.Member, err error) {
+	note, err := tail.Note(noteMembers)
+	if err == nil && note != nil {
+		err = json.Unmarshal(note, &members)
+	}
+	return members, err
+}
+
+// learn takes news of members, saves it and passes it on.
+func (r *Replica) learn(members ...wire.Member) {
+	news := r.dir.Learn(members)
+	if len(news) == 0 {
+		return
+	}
+	note, _ := json.Marshal(r.dir.All()) // strings and numbers always encode
+	r.tail.SetNote(noteMembers, note)
+	for _, l := range r.links {
+		if l.greeted {
+			r.introduce(l, news)
+		}
+	}
+}
+
+// rules lends the booking package's knowledge of bodies to the log.
+type rules struct{ booking.Trimmer }
+
+func (*rules) Fingerprint(body string) uint32 { return booking.Fingerprint(body) }

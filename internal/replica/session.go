@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// A Session is what a client has seen and done, which any replica must honour.
+type Session struct {
+	Commit bayou.CSN
+	Writes []bayou.Name // its newest write in each stream, until that is known to be committed
+}
+
+func (s *Session) saw(c bayou.CSN) { s.Commit = max(s.Commit, c) }
+
+func (s *Session) wrote(n bayou.Name) {
+	if i := slices.IndexFunc(s.Writes, func(w bayou.Name) bool { return w.Stream == n.Stream }); i >= 0 {
+		s.Writes[i].Seq = max(s.Writes[i].Seq, n.Seq)
+	} else {
+		s.Writes = append(s.Writes, n)
+	}
+}
+
+// View picks one of a replica's two states.
+type View uint8
+
+const (
+	Tentative View = iota // the committed state with the tentative writes over it
+	Committed
+)
+
+// A BehindError means that a replica can't yet answer a read without going back on
+// what the client has seen or done.
+type BehindError struct{ Missing string }
+
+func (e *BehindError) Error() string { return "this replica lacks " + e.Missing }
+
+// reading is a view that a session may be shown.
+type reading struct {
+	state     *booking.State
+	tentative bayou.Reading[*booking.State] // unset in the committed view
+}
+
+// open checks the session against the view and records that the client has seen it.
+func (r *Replica) open(s *Session, view View) (reading, error) {
+	if !r.ready {
+		return reading{}, &BehindError{"a current state: it has just started, and is catching up"}
+	}
+	v, err := r.honour(s, view)
+	if err != nil {
+		r.rebase.wanted = true
+		return reading{}, err
+	}
+	s.saw(r.log.Shown().Commit)
+	r.shorten(s)
+	return v, nil
+}
+
+// honour returns a view if it holds all that the session needs. For the committed view
+// that is a state which may also hold tentative writes, since it costs nothing.
+func (r *Replica) honour(s *Session, view View) (reading, error) {
+	if at := r.log.Shown().Commit; at < s.Commit {
+		return reading{}, &BehindError{fmt.Sprintf("commits %d to %d, which this client has seen", at+1, s.Commit)}
+	}
+	if view == Committed {
+		return reading{state: r.log.ShownState()}, nil
+	}
+	t, ok := r.log.Tentative()
+	if !ok {
+		return reading{}, &BehindError{"a tentative view: it is replaying a long backlog"}
+	}
+	for _, w := range s.Writes {
+		if !t.Has(w) {
+			return reading{}, &BehindError{fmt.Sprintf("this client's write %d of stream %016x", w.Seq, w.Stream)}
+		}
+	}
+	return reading{state: t.State(), tentative: t}, nil
+}
+
+// shorten keeps a session small: a commit number stands for all its committed writes.
+func (r *Replica) shorten(s *Session) {
+	if slices.ContainsFunc(s.Writes, r.log.ShownCommitted) {
+		s.Writes = slices.DeleteFunc(s.Writes, r.log.ShownCommitted)
+		s.saw(r.log.Shown().Commit)
+	}
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"emberline/internal/bayou"
+)
+
+// Status is a replica's account of itself.
+type Status struct {
+	Replica, Site, Role string
+
+	Commit    bayou.CSN
+	Digest    string // of the committed log and state at Commit
+	Truncated bayou.CSN
+	Horizon   bayou.CSN // the highest commit known to be on its way
+	Tentative int
+
+	Primary    string
+	Ready      bool
+	Stalled    string // why nothing commits here, if so
+	Alarm      string
+	OutOfTouch time.Duration // how long the primary has been out of reach
+	Links      []LinkStatus
+	Counters
+}
+
+// LinkStatus describes one open link.
+type LinkStatus struct {
+	Peer, Site     string
+	Commit         bayou.CSN
+	Parent, Source bool
+	Sent, Received uint64
+}
+
+// Counters only ever rise while a replica runs.
+type Counters struct {
+	bayou.Counters
+	PrimaryChanges uint64
+	ReplayTime     time.Duration // the shell measures it
+}
+
+// Status returns the replica's status.
+func (r *Replica) Status() Status {
+	self, shown := r.cfg.Self, r.log.Shown()
+	s := Status{
+		Replica: self.Name, Site: self.Site, Role: self.Role.String(),
+		Commit:    shown.Commit,
+		Digest:    bayou.Digest(sha256.Sum256(binary.LittleEndian.AppendUint64(shown.Digest[:], shown.Sum))).String(),
+		Truncated: min(r.history.Truncated(), shown.Commit),
+		Horizon:   r.horizon(),
+		Tentative: r.log.ShownTentative(),
+		Primary:   r.route.primary, Ready: r.ready, Stalled: r.stalled(), Alarm: r.alarm,
+		OutOfTouch: r.route.outOfTouch(r.cfg.Now()),
+		Counters:   Counters{Counters: r.log.Counters(), PrimaryChanges: r.route.primaryChanges},
+	}
+	for _, l := range r.links {
+		s.Links = append(s.Links, LinkStatus{
+			Peer: l.member.Name, Site: l.member.Site, Commit: l.peer.Commit(),
+			Parent: l == r.route.parent, Source: l == r.route.source,
+			Sent: l.Sent.Load(), Received: l.Received.Load(),
+		})
+	}
+	return s
+}
+
+func (r *Replica) stalled() string {
+	switch {
+	case !r.loaded:
+		return "this replica is still reading its disk"
+	case r.space != Plenty:
+		return "this replica's disk is nearly full, so it stores only its own writes"
+	case r.group != nil:
+		return r.group.Explain()
+	case len(r.links) == 0:
+		return "no other replica is in reach"
+	case r.route.lost:
+		return "none of the replicas in reach has a way to the primary"
+	}
+	return ""
+}
