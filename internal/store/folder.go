@@ -1,0 +1,167 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
+)
+
+// What a data folder holds.
+const (
+	labelName    = "emberline.json"
+	newLabelName = labelName + ".new" // in place of the label, while the folder is being made
+	lockName     = "LOCK"
+	writesName   = "writes"
+	historyName  = "history"
+	asideName    = "history.damaged"
+)
+
+// A Folder is a replica's data folder, open and locked.
+type Folder struct {
+	Tail    *Tail
+	History *History
+
+	lock   *flock.Flock
+	stores []*pebbleKV
+}
+
+// Open opens the data folder of a replica. One that is missing or empty becomes that of
+// an empty replica. One that is in use, somebody else's or damaged is left untouched; the
+// error is ErrDamaged if only its history is at fault.
+func Open(dir, cluster, replica string, keepLog int) (*Folder, error) {
+	f := &Folder{}
+	if err := f.open(dir, label{Format: folderFormat, Cluster: cluster, Replica: replica}, keepLog); err != nil {
+		_ = f.Close() // err says more
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+func (f *Folder) open(dir string, want label, keepLog int) (err error) {
+	// Look before locking, so as not to leave a lock file in a stranger's folder.
+	if _, err := checkLabel(dir, want); err != nil {
+		return err
+	}
+	if f.lock, err = lockFolder(dir); err != nil {
+		return err
+	}
+	labelled, err := checkLabel(dir, want)
+	if err != nil {
+		return err
+	}
+	if labelled {
+		err = inspect(dir)
+	} else {
+		err = beginFolder(dir, want)
+	}
+	if err != nil {
+		return err
+	}
+	if err := f.openStores(dir, keepLog); err != nil || labelled {
+		return err
+	}
+	return finishFolder(dir)
+}
+
+func lockFolder(dir string) (*flock.Flock, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(dir, lockName))
+	locked, err := lock.TryLock()
+	if err != nil {
+		return nil, err
+	}
+	if !locked {
+		return nil, errors.New("in use by another replica; stop that one, or choose another folder")
+	}
+	return lock, nil
+}
+
+// inspect checks both stores before either is opened for writing, which rewrites files.
+func inspect(dir string) error {
+	err := inspectPebble(vfs.Default, filepath.Join(dir, writesName), func(kv KV) error {
+		_, err := OpenTail(kv)
+		return err
+	})
+	if errors.Is(err, errCorrupt) {
+		return fmt.Errorf("its tentative writes are damaged (%w); keep the folder, as they may exist nowhere else, "+
+			"and start on an empty one", err)
+	}
+	if err != nil {
+		return err
+	}
+	history := filepath.Join(dir, historyName)
+	if _, err := os.Stat(history); errors.Is(err, fs.ErrNotExist) {
+		return nil // set aside
+	}
+	return asDamage(inspectPebble(vfs.Default, history, func(kv KV) error {
+		_, err := loadExtent(kv)
+		return err
+	}))
+}
+
+func (f *Folder) openStores(dir string, keepLog int) error {
+	history, err := openPebble(vfs.Default, filepath.Join(dir, historyName), readWrite)
+	if err != nil {
+		return asDamage(err)
+	}
+	f.stores = append(f.stores, history)
+	if f.History, err = OpenHistory(history, keepLog); err != nil {
+		return err
+	}
+	writes, err := openPebble(vfs.Default, filepath.Join(dir, writesName), readWrite)
+	if err != nil {
+		return err
+	}
+	f.stores = append(f.stores, writes)
+	f.Tail, err = OpenTail(writes)
+	return err
+}
+
+// Close closes the folder, and drops whatever has not been flushed.
+func (f *Folder) Close() error {
+	var err error
+	for _, kv := range f.stores {
+		err = errors.Join(err, kv.Close())
+	}
+	if err != nil || f.lock == nil {
+		return err // a store that would not close may still write, so the lock stays
+	}
+	return f.lock.Close()
+}
+
+// SetHistoryAside empties the history of a closed folder, and keeps its tentative writes.
+// The old history stays there for inspection, in place of any that was set aside before.
+func SetHistoryAside(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, labelName)); err != nil {
+		return fmt.Errorf("%s is not a data folder: %w", dir, err)
+	}
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	defer lock.Close()
+	history, aside := filepath.Join(dir, historyName), filepath.Join(dir, asideName)
+	if _, err := os.Stat(history); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := os.RemoveAll(aside); err != nil {
+		return err
+	}
+	if err := os.Rename(history, aside); err != nil {
+		return err
+	}
+	return syncDir(dir)
+}
+
+// FreeBytes returns the space left to this user on the disk that holds dir.
+func FreeBytes(dir string) (uint64, error) {
+	usage, err := vfs.Default.GetDiskUsage(dir)
+	return usage.AvailBytes, err
+}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A guard turns Pebble's fatal errors into returned ones.
+//
+// When a write or a sync fails, Pebble panics, or calls Fatalf and counts on it not to
+// return, or retries for ever; often on a goroutine of its own and with its locks held.
+// If Fatalf did return, a batch that is not on disk would be reported as committed. So
+// the guard halts the store: it parks that goroutine for good, and every call into Pebble
+// runs on a goroutine that its caller can walk away from. A halted store keeps its files
+// open until the process exits, which it should do soon.
+type guard struct {
+	mu      sync.Mutex
+	err     error // the first failure; no call starts after it
+	haltErr error
+	halted  chan struct{} // closed once haltErr is set
+}
+
+func newGuard() *guard { return &guard{halted: make(chan struct{})} }
+
+func (g *guard) fail(err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.err == nil {
+		g.err = err
+	}
+}
+
+func (g *guard) halt(cause any) {
+	err := fmt.Errorf("the store has stopped: %v", cause)
+	if cause, ok := cause.(error); ok {
+		err = fmt.Errorf("the store has stopped: %w", cause)
+	}
+	g.fail(err)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.haltErr == nil {
+		g.haltErr = err
+		close(g.halted)
+	}
+}
+
+func (g *guard) do(call func() error) error {
+	_, err := guarded(g, func() (struct{}, error) { return struct{}{}, call() })
+	return err
+}
+
+// guarded makes a call into Pebble, unless the store has failed.
+func guarded[T any](g *guard, call func() (T, error)) (zero T, err error) {
+	g.mu.Lock()
+	err = g.err
+	g.mu.Unlock()
+	if err != nil {
+		return zero, err
+	}
+	return unlessHalted(g, call)
+}
+
+// unlessHalted makes a call into Pebble, and gives up on it if the store halts.
+func unlessHalted[T any](g *guard, call func() (T, error)) (zero T, err error) {
+	select {
+	case <-g.halted:
+		return zero, g.haltErr
+	default:
+	}
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		defer func() {
+			if cause := recover(); cause != nil {
+				g.halt(cause)
+			}
+		}()
+		var err error
+		result, err = call()
+		done <- err
+	}()
+	select {
+	case <-g.halted:
+		return zero, g.haltErr
+	case err := <-done:
+		if pebble.IsCorruptionError(err) {
+			return zero, corruptf("%w", err)
+		}
+		return result, err
+	}
+}
+
+// backgroundError hears of failed flushes and compactions. Corruption fails the store
+// without halting it, so that it can be closed and set aside.
+func (g *guard) backgroundError(err error) {
+	if pebble.IsCorruptionError(err) {
+		g.fail(corruptf("%w", err))
+		return
+	}
+	g.halt(err)
+	select {}
+}
+
+// Fatalf implements pebble.Logger.
+func (g *guard) Fatalf(format string, args ...any) {
+	g.halt(fmt.Sprintf(format, args...))
+	select {}
+}
+
+// Errorf implements pebble.Logger. Errors that matter also arrive by another way.
+func (g *guard) Errorf(string, ...any) {}
+
+// Infof implements pebble.Logger.
+func (g *guard) Infof(string, ...any) {}

@@ -1,0 +1,271 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"emberline/internal/bayou"
+)
+
+// ErrDamaged reports that the History is not what was written. All of it can be fetched
+// again: see SetHistoryAside. Damage to the Tail is never ErrDamaged.
+var ErrDamaged = errors.New("the committed history is damaged")
+
+// asDamage turns corruption, as opposed to a failure to read or write, into ErrDamaged.
+func asDamage(err error) error {
+	if errors.Is(err, errCorrupt) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// The keys of a History. Ranges come first, so that the keys of a flush all sort after
+// the old ranges and compactions have no cause to rewrite those.
+const (
+	rangePrefix = 'a' // and the last and first CSN: the packed range
+	logPrefix   = 'b' // and the last and first CSN: the packed block
+	groupPrefix = 'g' // and an index: that entry of the commit group's log
+	hardKey     = "h"
+	snapshotKey = "s"
+	extentKey   = "x"
+)
+
+// An extent says what a History holds. It is written with every Flush, so that a missing
+// end is noticed like any other gap.
+type extent struct {
+	last      bayou.CSN
+	truncated bayou.CSN
+	group     groupSpan
+}
+
+func (e extent) edit() Edit {
+	return put(extentKey, appendNumbers(nil, uint64(e.last), uint64(e.truncated), e.group.first, e.group.end))
+}
+
+func loadExtent(kv KV) (e extent, err error) {
+	value, err := get(kv, extentKey)
+	if err != nil {
+		return e, err
+	}
+	if value == nil {
+		p, err := seek(kv, key(rangePrefix), extentKey)
+		if p.Key != "" {
+			return e, corruptf("the record of its extent is missing")
+		}
+		return e, err
+	}
+	err = readNumbers(value, (*uint64)(&e.last), (*uint64)(&e.truncated), &e.group.first, &e.group.end)
+	return e, err
+}
+
+// wholeRanges returns the last CSN of the last range that is complete at c.
+func wholeRanges(c bayou.CSN) bayou.CSN { return c - c%bayou.RangeSize }
+
+// A History stores the committed log in two overlapping ways. Ranges hold trimmed entries
+// and are kept for ever. The log holds blocks as they were appended, until they are both
+// truncated and in a range.
+type History struct {
+	kv      KV
+	keepLog bayou.CSN
+
+	flushing sync.Mutex // held throughout a Flush; taken before mu
+	err      error      // of the Flush that failed
+
+	mu            sync.Mutex
+	mark, flushed Mark
+	durable       extent // changed under both locks, so either will do for reading
+	last          bayou.CSN
+	truncated     bayou.CSN
+	open          []bayou.Entry // the trimmed entries after the last whole range
+	log           window        // the latest blocks, with all that are not yet durable
+	ranges        window        // the latest range, and all that are not yet durable
+	cache         cache
+	changes       []GroupChange // buffered
+}
+
+// OpenHistory returns the History in kv, which will serve the full bodies of the last
+// keepLog entries. Pass what Replay yields to Append before appending anything new.
+func OpenHistory(kv KV, keepLog int) (*History, error) {
+	e, err := loadExtent(kv)
+	if err != nil {
+		return nil, asDamage(err)
+	}
+	h := &History{kv: kv, keepLog: bayou.CSN(max(keepLog, 0)), durable: e, last: e.last, truncated: e.truncated}
+	h.truncate()
+	return h, nil
+}
+
+// Append buffers the next block, which has no notices, and keeps it. It copies trimmed,
+// the same entries in their Trimmed form. A block from Replay is not written again.
+func (h *History) Append(b bayou.Block, trimmed []bayou.Entry) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	next := wholeRanges(h.last) + bayou.CSN(len(h.open)) + 1
+	if b.Last() < next && b.Last() <= h.durable.last {
+		return // a replayed range
+	}
+	if b.First != next || b.Last() > next.RangeEnd() || len(trimmed) != len(b.Entries) {
+		panic(fmt.Sprintf("store: commits %d to %d, with %d trimmed, appended where %d is next",
+			b.First, b.Last(), len(trimmed), next))
+	}
+
+	h.log.push(b)
+	h.fillRange(b, trimmed)
+	if b.Last() > h.last {
+		h.last = b.Last()
+		for i := range b.Entries {
+			if b.Entries[i].Form != bayou.Full {
+				h.truncated = b.First + bayou.CSN(i)
+			}
+		}
+		h.truncate()
+		h.mark++
+	}
+	h.evict()
+}
+
+// fillRange adds a block's entries to the open range, and seals that when it is full.
+func (h *History) fillRange(b bayou.Block, trimmed []bayou.Entry) {
+	isFull := func(e bayou.Entry) bool { return e.Form == bayou.Full }
+	if len(b.Entries) == bayou.RangeSize && !slices.ContainsFunc(b.Entries, isFull) {
+		h.ranges.push(b) // with its packed form
+		return
+	}
+	if h.open == nil {
+		h.open = make([]bayou.Entry, 0, bayou.RangeSize)
+	}
+	h.open = appendDetached(h.open, trimmed)
+	if len(h.open) == bayou.RangeSize {
+		h.ranges.push(bayou.Block{First: b.Last() - bayou.RangeSize + 1, Entries: h.open, Digest: b.Digest})
+		h.open = nil
+	}
+}
+
+func (h *History) truncate() {
+	if h.last > h.keepLog {
+		h.truncated = max(h.truncated, h.last-h.keepLog)
+	}
+}
+
+// evict lets go of what is on disk and no longer recent, and of the blocks that will
+// never be written because a range has already replaced them.
+func (h *History) evict() {
+	h.log.dropWhile(func(u *unit) bool {
+		last := u.block.Last()
+		return last <= wholeRanges(h.truncated) || last <= h.durable.last && h.log.overBudget()
+	})
+	h.ranges.dropWhile(func(u *unit) bool {
+		last := u.block.Last()
+		return last <= h.durable.last && last < wholeRanges(h.last)
+	})
+}
+
+// Truncated returns the highest CSN whose full body is not served.
+func (h *History) Truncated() bayou.CSN {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.truncated
+}
+
+// Mark returns the mark of all that has been buffered so far.
+func (h *History) Mark() Mark {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.mark
+}
+
+// Dirty reports whether a Flush would return a higher mark than the last one did.
+func (h *History) Dirty() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.mark > h.flushed
+}
+
+// Backlog returns the number of entries that are not yet durable. They are all held in
+// memory, so the caller must stop appending when it grows large.
+func (h *History) Backlog() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return int(h.last - h.durable.last)
+}
+
+// Flush makes all that is buffered durable. It returns the mark of that, and the highest
+// seq of each stream among the entries that it made durable.
+func (h *History) Flush() (Mark, bayou.Vector, error) {
+	h.flushing.Lock()
+	defer h.flushing.Unlock()
+	if h.err != nil {
+		return 0, nil, h.err
+	}
+	batch := h.takeBatch()
+	if batch.mark == h.flushed {
+		return batch.mark, nil, nil
+	}
+	if h.err = asDamage(h.kv.Commit(batch.edits())); h.err != nil {
+		return 0, nil, h.err
+	}
+	committed := batch.vector()
+
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.flushed, h.durable = batch.mark, batch.to
+	h.evict()
+	return batch.mark, committed, nil
+}
+
+// A historyBatch is what one Flush writes, to take the disk from one extent to another.
+type historyBatch struct {
+	mark        Mark
+	from, to    extent
+	ranges, log []*unit
+	changes     []GroupChange
+}
+
+// takeBatch leaves the units where readers find them until they are durable.
+func (h *History) takeBatch() *historyBatch {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	batch := &historyBatch{
+		mark:    h.mark,
+		from:    h.durable,
+		to:      extent{last: h.last, truncated: h.truncated, group: h.durable.group},
+		ranges:  h.ranges.after(h.durable.last),
+		log:     h.log.after(h.durable.last),
+		changes: h.changes,
+	}
+	h.changes = nil
+	return batch
+}
+
+// edits encodes the batch, and completes b.to as it goes.
+func (b *historyBatch) edits() []Edit {
+	var edits []Edit
+	for _, u := range b.ranges {
+		edits = append(edits, u.edit(rangePrefix))
+	}
+	for _, u := range b.log {
+		edits = append(edits, u.edit(logPrefix))
+	}
+	// The log is cut a range at a time, which keeps deletions few.
+	if from, to := wholeRanges(b.from.truncated), wholeRanges(b.to.truncated); from < to {
+		edits = append(edits, Edit{Key: key(logPrefix, uint64(from+1)), End: key(logPrefix, uint64(to+1))})
+	}
+	for _, c := range b.changes {
+		edits = b.to.group.apply(edits, c)
+	}
+	return append(edits, b.to.edit())
+}
+
+func (b *historyBatch) vector() bayou.Vector {
+	v := bayou.Vector{}
+	seen := b.from.last
+	for _, u := range slices.Concat(b.ranges, b.log) {
+		for ; seen < u.block.Last(); seen++ {
+			e := &u.block.Entries[seen+1-u.block.First]
+			v[e.Stream] = e.Seq
+		}
+	}
+	return v
+}

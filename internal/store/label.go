@@ -1,0 +1,114 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// folderFormat numbers the layout of a folder, its keys and its values. The values are
+// packed forms, so it must also rise whenever wire.Version does.
+const folderFormat = 1
+
+const labelBytesMax = 4 << 10
+
+// A label says whose data a folder holds. It never changes.
+type label struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	Replica string `json:"replica"`
+}
+
+// harmless are the names that an otherwise empty folder may hold.
+var harmless = []string{lockName, "lost+found", ".DS_Store", "desktop.ini"}
+
+// checkLabel reports whether dir has the wanted label. If it has none, it must be
+// missing, empty or left unfinished by beginFolder.
+func checkLabel(dir string, want label) (labelled bool, err error) {
+	path := filepath.Join(dir, labelName)
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, checkUnused(dir)
+	}
+	if err != nil {
+		return false, err
+	}
+	if info.Size() > labelBytesMax {
+		return false, fmt.Errorf("its %s is damaged: it has %d bytes", labelName, info.Size())
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return false, err
+	}
+	var got label
+	switch err := json.Unmarshal(data, &got); {
+	case err != nil:
+		return false, fmt.Errorf("its %s is damaged: %w", labelName, err)
+	case got.Format != want.Format:
+		return false, fmt.Errorf("has format version %d, but this build reads %d; run the release that wrote it",
+			got.Format, want.Format)
+	case got.Cluster != want.Cluster:
+		return false, fmt.Errorf("belongs to another cluster (%q, not %q); choose another folder",
+			got.Cluster, want.Cluster)
+	case got.Replica != want.Replica:
+		return false, fmt.Errorf("belongs to another replica (%q, not %q); use its identity, or choose another folder",
+			got.Replica, want.Replica)
+	}
+	return true, nil
+}
+
+func checkUnused(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == newLabelName }) {
+		return nil
+	}
+	for _, e := range entries {
+		if !slices.Contains(harmless, e.Name()) {
+			return fmt.Errorf("not an Emberline folder: it holds %q but no %s; choose an empty folder", e.Name(), labelName)
+		}
+	}
+	return nil
+}
+
+// beginFolder prepares dir for new stores. The label gets its real name only once they
+// exist, so a labelled folder without tentative writes has lost them, and an unlabelled
+// one has never acknowledged anything.
+func beginFolder(dir string, l label) error {
+	for _, name := range []string{writesName, historyName} {
+		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	file, err := os.Create(filepath.Join(dir, newLabelName))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(l), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return syncDir(dir)
+}
+
+func finishFolder(dir string) error {
+	if err := os.Rename(filepath.Join(dir, newLabelName), filepath.Join(dir, labelName)); err != nil {
+		return err
+	}
+	return errors.Join(syncDir(dir), syncDir(filepath.Join(dir, "..")))
+}
+
+func syncDir(dir string) error {
+	d, err := vfs.Default.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}

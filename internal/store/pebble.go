@@ -1,0 +1,193 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A pebbleKV is the KV of a real replica.
+type pebbleKV struct {
+	guard *guard
+
+	closing sync.RWMutex // read-locked by every use of db
+	db      *pebble.DB   // nil once closed
+
+	committing sync.Mutex
+	batches    uint64   // committed since the store was created
+	witness    *witness // nil if the store is read-only
+}
+
+type openMode int
+
+const (
+	readOnly  openMode = iota // changes no file
+	readWrite                 // creates the store if there is none
+)
+
+// pebbleOptions suit a laptop, and a machine that runs hundreds of replicas.
+func pebbleOptions(files vfs.FS, mode openMode, g *guard) *pebble.Options {
+	o := &pebble.Options{
+		FS:       unlockedFS{files},
+		ReadOnly: mode == readOnly,
+		// Named, so that upgrading the library never upgrades a folder by accident.
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		Merger:             tallyMerger,
+		Logger:             g,
+		EventListener: &pebble.EventListener{
+			BackgroundError: g.backgroundError,
+			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // also returned to the reader
+		},
+
+		MemTableSize:                1 << 20,
+		MemTableStopWritesThreshold: 3,
+		CacheSize:                   1 << 20, // what is hot is kept decoded, above the KV
+		MaxOpenFiles:                128,
+		MaxManifestFileSize:         256 << 10,
+		LBaseMaxBytes:               16 << 20,
+		L0StopWritesThreshold:       64, // reads are rare, so bursts need not wait for compactions
+	}
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	o.Experimental.FileCacheShards = 1
+	o.Experimental.ReadSamplingMultiplier = -1
+	// The default scheduler wakes ten times a second to see if it may run more compactions
+	// at once. Our limit is fixed at one, and each compaction that ends starts the next.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	return o
+}
+
+// unlockedFS leaves locking to the Folder. Pebble's own lock rewrites its file even to
+// read a store.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// openPebble opens the store in dir, and checks that it has lost no batch.
+func openPebble(files vfs.FS, dir string, mode openMode) (*pebbleKV, error) {
+	kv := &pebbleKV{guard: newGuard()}
+	var err error
+	kv.db, err = guarded(kv.guard, func() (*pebble.DB, error) {
+		return pebble.Open(dir, pebbleOptions(files, mode, kv.guard))
+	})
+	if err != nil {
+		return nil, err
+	}
+	kv.batches, err = guarded(kv.guard, func() (uint64, error) {
+		return countBatches(kv.db, files, dir)
+	})
+	if err == nil && mode == readWrite {
+		kv.witness, err = openWitness(files, dir)
+	}
+	if err != nil {
+		_ = kv.Close() // err says more
+		return nil, err
+	}
+	return kv, nil
+}
+
+// inspectPebble runs check on the store in dir without changing it. Pebble has many ways
+// to say that a file makes no sense, so any error but the system's counts as corruption.
+func inspectPebble(files vfs.FS, dir string, check func(KV) error) error {
+	kv, err := openPebble(files, dir, readOnly)
+	if err == nil {
+		err = errors.Join(check(kv), kv.Close())
+	}
+	_, fromSystem := errors.AsType[syscall.Errno](err)
+	if err == nil || errors.Is(err, errCorrupt) || fromSystem && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return corruptf("%w", err)
+}
+
+var errClosed = errors.New("the store is closed")
+
+func (kv *pebbleKV) Scan(from, to string, limit int) ([]Pair, error) {
+	kv.closing.RLock()
+	defer kv.closing.RUnlock()
+	db := kv.db
+	if db == nil {
+		return nil, errClosed
+	}
+	return guarded(kv.guard, func() ([]Pair, error) {
+		it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte(from), UpperBound: []byte(to)})
+		if err != nil {
+			return nil, err
+		}
+		var pairs []Pair
+		for step := it.First; len(pairs) < limit && step(); step = it.Next {
+			value, err := it.ValueAndErr()
+			if err != nil {
+				break // Close returns it
+			}
+			pairs = append(pairs, Pair{string(it.Key()), bytes.Clone(value)})
+		}
+		return pairs, it.Close()
+	})
+}
+
+func (kv *pebbleKV) Commit(edits []Edit) error {
+	kv.closing.RLock()
+	defer kv.closing.RUnlock()
+	db := kv.db
+	if db == nil {
+		return errClosed
+	}
+	kv.committing.Lock()
+	defer kv.committing.Unlock()
+	number := kv.batches + 1
+	err := kv.guard.do(func() error { return commitBatch(db, number, edits) })
+	if err == nil {
+		kv.batches = number
+		err = kv.witness.record(number)
+	}
+	if err != nil {
+		kv.guard.fail(err)
+	}
+	return err
+}
+
+func commitBatch(db *pebble.DB, number uint64, edits []Edit) error {
+	batch := db.NewBatch()
+	err := batch.Merge([]byte(tallyKey), tally{count: 1, highest: number}.encode(), nil)
+	for _, e := range edits {
+		switch {
+		case err != nil:
+		case e.Value != nil:
+			err = batch.Set([]byte(e.Key), e.Value, nil)
+		case e.End != "":
+			err = batch.DeleteRange([]byte(e.Key), []byte(e.End), nil)
+		default:
+			err = batch.Delete([]byte(e.Key), nil)
+		}
+	}
+	if err == nil {
+		err = batch.Commit(pebble.Sync)
+	}
+	return errors.Join(err, batch.Close())
+}
+
+// Close releases the store. One that has halted cannot be closed, and says so.
+func (kv *pebbleKV) Close() error {
+	kv.closing.Lock()
+	defer kv.closing.Unlock()
+	db := kv.db
+	if db == nil {
+		return nil
+	}
+	kv.db = nil
+	_, err := unlessHalted(kv.guard, func() (struct{}, error) { return struct{}{}, db.Close() })
+	if kv.witness != nil {
+		err = errors.Join(err, kv.witness.close())
+	}
+	if err != nil {
+		return fmt.Errorf("closing the store: %w", err)
+	}
+	return nil
+}

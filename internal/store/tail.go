@@ -1,0 +1,253 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+)
+
+// The keys of a Tail.
+const (
+	notePrefix = 'n' // and the note's name
+	runPrefix  = 'w' // and a run's stream, last seq and first seq: its packed writes
+)
+
+// A run is consecutive writes of one stream that were flushed together. It is stored
+// under one key, and deleted when the last of them is committed.
+type run struct {
+	stream      bayou.Stream
+	last, first uint64
+}
+
+func (r run) key() string { return key(runPrefix, uint64(r.stream), r.last, r.first) }
+
+func parseRun(key string) (r run, err error) {
+	err = readNumbers([]byte(key[1:]), (*uint64)(&r.stream), &r.last, &r.first)
+	return r, err
+}
+
+// A Tail stores tentative writes, and a few notes beside them.
+type Tail struct {
+	kv KV
+
+	flushing sync.Mutex // held throughout a Flush; taken before mu
+	err      error      // of the Flush that failed
+
+	mu            sync.Mutex
+	mark, flushed Mark
+	added         map[bayou.Stream][]*bayou.Write // buffered, by seq
+	stored        map[bayou.Stream][]run          // on disk or on their way there, by last seq
+	forgotten     []run                           // to be deleted
+	notes         map[string][]byte               // all of them
+	changedNotes  map[string][]byte               // buffered
+}
+
+// OpenTail returns the Tail in kv, having verified the checksum of everything in it.
+func OpenTail(kv KV) (*Tail, error) {
+	t := &Tail{
+		kv:           kv,
+		added:        map[bayou.Stream][]*bayou.Write{},
+		stored:       map[bayou.Stream][]run{},
+		notes:        map[string][]byte{},
+		changedNotes: map[string][]byte{},
+	}
+	for p, err := range scan(kv, key(notePrefix), key(notePrefix+1)) {
+		if err != nil {
+			return nil, err
+		}
+		t.notes[p.Key[1:]] = p.Value
+	}
+	for p, err := range scan(kv, key(runPrefix), key(runPrefix+1)) {
+		if err != nil {
+			return nil, err
+		}
+		r, err := parseRun(p.Key)
+		if err != nil {
+			return nil, err
+		}
+		t.stored[r.stream] = append(t.stored[r.stream], r)
+	}
+	return t, nil
+}
+
+// Load returns the flushed writes, by stream and seq. Some may be committed already:
+// runs go only as a whole, and a crash can undo a Forget. A stream has a gap where a
+// write arrived committed and so was never added.
+func (t *Tail) Load() ([]*bayou.Write, error) {
+	t.flushing.Lock()
+	defer t.flushing.Unlock()
+	var all []*bayou.Write
+	for p, err := range scan(t.kv, key(runPrefix), key(runPrefix+1)) {
+		if err != nil {
+			return nil, err
+		}
+		ws, err := wire.UnpackWrites(p.Value)
+		if err != nil {
+			return nil, corruptf("at key %q: %w", p.Key, err)
+		}
+		all = append(all, ws...)
+	}
+	// Runs overlap if a write was added twice.
+	slices.SortFunc(all, byName)
+	return slices.CompactFunc(all, func(a, b *bayou.Write) bool { return a.Name == b.Name }), nil
+}
+
+func byName(a, b *bayou.Write) int {
+	return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Seq, b.Seq))
+}
+
+// Add buffers writes of any mix of streams. Those of one stream come in order.
+func (t *Tail) Add(ws []*bayou.Write) {
+	if len(ws) == 0 {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, w := range ws {
+		t.added[w.Stream] = append(t.added[w.Stream], w)
+	}
+	t.mark++
+}
+
+// Forget drops the writes that committed covers, which must be durable in the History.
+// It dirties the Tail only if there is something to delete from the disk.
+func (t *Tail) Forget(committed bayou.Vector) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	before := len(t.forgotten)
+	for stream, seq := range committed {
+		cutWhile(t.added, stream, func(w *bayou.Write) bool { return w.Seq <= seq })
+		t.forgotten = append(t.forgotten, cutWhile(t.stored, stream, func(r run) bool { return r.last <= seq })...)
+	}
+	if len(t.forgotten) > before {
+		t.mark++
+	}
+}
+
+// cutWhile removes and returns the leading items of a stream's queue that are done.
+func cutWhile[T any](queues map[bayou.Stream][]T, stream bayou.Stream, done func(T) bool) []T {
+	queue := queues[stream]
+	n := slices.IndexFunc(queue, func(item T) bool { return !done(item) })
+	if n < 0 {
+		delete(queues, stream)
+		return queue
+	}
+	queues[stream] = queue[n:]
+	return queue[:n]
+}
+
+// SetNote buffers a small value under a name.
+func (t *Tail) SetNote(name string, value []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	value = bytes.Clone(value)
+	t.notes[name], t.changedNotes[name] = value, value
+	t.mark++
+}
+
+// Note returns the value last set under a name, or nil.
+func (t *Tail) Note(name string) ([]byte, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return bytes.Clone(t.notes[name]), nil
+}
+
+// Mark returns the mark of all that has been buffered so far.
+func (t *Tail) Mark() Mark {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.mark
+}
+
+// Dirty reports whether a Flush would return a higher mark than the last one did.
+func (t *Tail) Dirty() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.mark > t.flushed
+}
+
+// Flush makes all that is buffered durable, and returns its mark.
+func (t *Tail) Flush() (Mark, error) {
+	t.flushing.Lock()
+	defer t.flushing.Unlock()
+	if t.err != nil {
+		return 0, t.err
+	}
+	batch := t.takeBatch()
+	if edits := batch.edits(); len(edits) > 0 {
+		if t.err = t.kv.Commit(edits); t.err != nil {
+			return 0, t.err
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.flushed = batch.mark
+	return batch.mark, nil
+}
+
+// A tailBatch is what one Flush writes.
+type tailBatch struct {
+	mark      Mark
+	forgotten []run
+	runs      [][]*bayou.Write
+	notes     map[string][]byte
+}
+
+// takeBatch empties the buffers. The new runs count as stored from here on, so that a
+// Forget during the Flush deletes them in the next.
+func (t *Tail) takeBatch() tailBatch {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	batch := tailBatch{mark: t.mark, forgotten: t.forgotten, notes: maps.Clone(t.changedNotes)}
+	for _, stream := range slices.Sorted(maps.Keys(t.added)) {
+		for ws := t.added[stream]; len(ws) > 0; {
+			n := runLength(ws)
+			r := runOf(ws[:n])
+			at, _ := slices.BinarySearchFunc(t.stored[stream], r, func(a, b run) int { return cmp.Compare(a.last, b.last) })
+			t.stored[stream] = slices.Insert(t.stored[stream], at, r)
+			batch.runs = append(batch.runs, ws[:n])
+			ws = ws[n:]
+		}
+	}
+	t.forgotten = nil
+	clear(t.added)
+	clear(t.changedNotes)
+	return batch
+}
+
+// runLength returns how many of the leading writes can be packed as one run.
+func runLength(ws []*bayou.Write) int {
+	size := 0
+	for i, w := range ws {
+		size += len(w.ID) + len(w.Body)
+		if i > 0 && (w.Seq != ws[i-1].Seq+1 || i == bayou.RangeSize || size > wire.BatchBytesMax) {
+			return i
+		}
+	}
+	return len(ws)
+}
+
+func runOf(ws []*bayou.Write) run {
+	return run{stream: ws[0].Stream, first: ws[0].Seq, last: ws[len(ws)-1].Seq}
+}
+
+// edits come in an order that owes nothing to maps, so that a simulation repeats.
+func (b tailBatch) edits() []Edit {
+	edits := make([]Edit, 0, len(b.forgotten)+len(b.runs)+len(b.notes))
+	slices.SortStableFunc(b.forgotten, func(a, b run) int { return cmp.Compare(a.stream, b.stream) })
+	for _, r := range b.forgotten {
+		edits = append(edits, Edit{Key: r.key()})
+	}
+	for _, ws := range b.runs {
+		edits = append(edits, put(runOf(ws).key(), wire.PackWrites(ws)))
+	}
+	for _, name := range slices.Sorted(maps.Keys(b.notes)) {
+		edits = append(edits, put(key(notePrefix)+name, b.notes[name]))
+	}
+	return edits
+}

@@ -1,0 +1,124 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"emberline/internal/bayou"
+)
+
+const (
+	// ListMax bounds the names in a Hello or a Have, and the list in Members.
+	ListMax = 1 << 17
+
+	controlBytesMax = 4 << 20
+	textBytesMax    = 300 // of a name, a site or an address; a host and port take up to 259
+)
+
+// Unknown keys are skipped, so a later release can add fields within one Version.
+var controlDecoder = must(cbor.DecOptions{
+	MaxArrayElements: ListMax,
+	MaxMapPairs:      32,
+	MaxNestedLevels:  4,
+	IndefLength:      cbor.IndefLengthForbidden,
+	TagsMd:           cbor.TagsForbidden,
+}.DecMode())
+
+// must unwraps the result of a call that only a bug in this package can make fail.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("wire: %v", err))
+	}
+	return v
+}
+
+// A pair is a bayou.Name as an array, without the names of its fields.
+type pair struct {
+	_      struct{} `cbor:",toarray"`
+	Stream bayou.Stream
+	Seq    uint64
+}
+
+func pairsOf(names []bayou.Name) []pair {
+	pairs := make([]pair, len(names))
+	for i, n := range names {
+		pairs[i] = pair{Stream: n.Stream, Seq: n.Seq}
+	}
+	return pairs
+}
+
+func namesOf(pairs []pair) []bayou.Name {
+	var names []bayou.Name
+	for _, p := range pairs {
+		names = append(names, bayou.Name{Stream: p.Stream, Seq: p.Seq})
+	}
+	return names
+}
+
+type helloBody struct {
+	Hello
+	Pairs []pair `cbor:"4,keyasint,omitempty"`
+}
+
+func appendControl(frame []byte, v any) []byte {
+	return append(frame, must(cbor.Marshal(v))...)
+}
+
+func decodeControl(body []byte, v any) error {
+	if len(body) > controlBytesMax {
+		return fmt.Errorf("%d bytes, of at most %d", len(body), controlBytesMax)
+	}
+	return controlDecoder.Unmarshal(body, v)
+}
+
+func checkText(texts ...string) error {
+	for _, s := range texts {
+		if len(s) > textBytesMax {
+			return fmt.Errorf("a name or address of %d bytes, of at most %d", len(s), textBytesMax)
+		}
+	}
+	return nil
+}
+
+func decodeHello(body []byte) (Hello, error) {
+	body, err := cutVersion(body)
+	if err != nil {
+		return Hello{}, err
+	}
+	var h helloBody
+	if err := decodeControl(body, &h); err != nil {
+		return Hello{}, err
+	}
+	h.Tail = namesOf(h.Pairs)
+	return h.Hello, checkText(h.Self.Name, h.Self.Site, h.Self.Addr)
+}
+
+func decodeStatus(body []byte) (Status, error) {
+	var s Status
+	if err := decodeControl(body, &s); err != nil {
+		return Status{}, err
+	}
+	return s, checkText(s.Primary)
+}
+
+func decodeHave(body []byte) (Have, error) {
+	var pairs []pair
+	if err := decodeControl(body, &pairs); err != nil {
+		return Have{}, err
+	}
+	return Have{Names: namesOf(pairs)}, nil
+}
+
+func decodeMembers(body []byte) (Members, error) {
+	var list []Member
+	if err := decodeControl(body, &list); err != nil {
+		return Members{}, err
+	}
+	for _, m := range list {
+		if err := checkText(m.Name, m.Site, m.Addr); err != nil {
+			return Members{}, err
+		}
+	}
+	return Members{List: list}, nil
+}

@@ -1,0 +1,109 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"emberline/internal/bayou"
+)
+
+// Version numbers the encodings. It leads every Hello and every packed form.
+const Version = 1
+
+// FrameMax is the size of the largest frame.
+const FrameMax = blockRowsMax + 64
+
+// ErrVersion marks input from a build with another Version.
+var ErrVersion = errors.New("format version mismatch")
+
+// cutVersion checks and removes the version that leads data.
+func cutVersion(data []byte) ([]byte, error) {
+	if len(data) == 0 {
+		return nil, errShort
+	}
+	if data[0] != Version {
+		return nil, fmt.Errorf("%w: got version %d, but this build reads %d; run the same release on every replica",
+			ErrVersion, data[0], Version)
+	}
+	return data[1:], nil
+}
+
+// An Encoder makes the frames for one direction of one connection.
+type Encoder struct{}
+
+// NewEncoder returns an Encoder for a new connection.
+func NewEncoder() *Encoder { return &Encoder{} }
+
+// Encode returns m as a new frame, without a length prefix. Commits whose Packed is set
+// go out as those bytes.
+func (e *Encoder) Encode(m Message) []byte {
+	head := []byte{byte(m.kind())}
+	switch m := m.(type) {
+	case Hello:
+		return appendControl(append(head, Version), helloBody{m, pairsOf(m.Tail)})
+	case Status:
+		return appendControl(head, m)
+	case Have:
+		return appendControl(head, pairsOf(m.Names))
+	case Members:
+		return appendControl(head, m.List)
+	case Group:
+		return slices.Concat(head, m)
+	case Writes:
+		return slices.Concat(head, PackWrites(m))
+	case Commits:
+		if m.Packed == nil {
+			m.Packed = PackBlock(m.Block)
+		}
+		return slices.Concat(head, m.Packed)
+	}
+	panic(fmt.Sprintf("wire: cannot encode a %T; messages go by value", m))
+}
+
+// A Decoder reads the frames of one Encoder, in order.
+type Decoder struct{}
+
+// NewDecoder returns a Decoder for a new connection.
+func NewDecoder() *Decoder { return &Decoder{} }
+
+// Decode returns the message in frame. It shares no memory with frame, except for the
+// Packed field of Commits.
+func (d *Decoder) Decode(frame []byte) (Message, error) {
+	if len(frame) == 0 || len(frame) > FrameMax {
+		return nil, fmt.Errorf("bad frame: %d bytes", len(frame))
+	}
+	m, err := decode(kind(frame[0]), frame[1:])
+	if err != nil {
+		return nil, fmt.Errorf("bad frame of kind %d: %w", frame[0], err)
+	}
+	return m, nil
+}
+
+func decode(k kind, body []byte) (Message, error) {
+	switch k {
+	case kindHello:
+		return decodeHello(body)
+	case kindStatus:
+		return decodeStatus(body)
+	case kindHave:
+		return decodeHave(body)
+	case kindMembers:
+		return decodeMembers(body)
+	case kindGroup:
+		return Group(bytes.Clone(body)), nil
+	case kindWrites:
+		ws, err := UnpackWrites(body)
+		return Writes(ws), err
+	case kindCommits:
+		b, err := UnpackBlock(body)
+		return Commits{b}, err
+	}
+	return nil, errors.New("unknown kind")
+}
+
+// selfContained reports whether any replica could apply the entries as they are.
+func selfContained(entries []bayou.Entry) bool {
+	return !slices.ContainsFunc(entries, func(e bayou.Entry) bool { return e.Form == bayou.Notice })
+}

@@ -1,0 +1,113 @@
+// Package wire encodes what replicas send to each other and keep on disk.
+//
+// Writes and blocks, which are nearly all of the bytes, are packed as rows and
+// compressed. A packed form stands alone, so a block is encoded once and then stored and
+// forwarded as it is. The few control messages are CBOR.
+//
+// Every decoder takes its input to be hostile: it returns an error rather than panic,
+// and bounds what it allocates.
+package wire
+
+import (
+	"fmt"
+
+	"emberline/internal/bayou"
+)
+
+// A Role is the part that a replica plays in the cluster.
+type Role uint8
+
+const (
+	Voter  Role = iota + 1 // an office server in the commit group
+	Camp                   // a camp's server, which normally holds its uplink
+	Laptop                 // any other replica
+)
+
+var roleNames = [...]string{Voter: "voter", Camp: "camp", Laptop: "laptop"}
+
+func (r Role) valid() bool { return Voter <= r && r <= Laptop }
+
+func (r Role) String() string {
+	if !r.valid() {
+		return fmt.Sprintf("Role(%d)", uint8(r))
+	}
+	return roleNames[r]
+}
+
+// ParseRole is the inverse of Role.String.
+func ParseRole(s string) (Role, error) {
+	for r := Voter; r <= Laptop; r++ {
+		if s == roleNames[r] {
+			return r, nil
+		}
+	}
+	return 0, fmt.Errorf("unknown role %q; use voter, camp or laptop", s)
+}
+
+// A Message is a Hello, Status, Have, Members, Group, Writes or Commits, by value.
+type Message interface{ kind() kind }
+
+// A Member says where a replica can be found.
+type Member struct {
+	Name  string `cbor:"1,keyasint,omitempty"`
+	Site  string `cbor:"2,keyasint,omitempty"`
+	Addr  string `cbor:"3,keyasint,omitempty"`
+	Role  Role   `cbor:"4,keyasint,omitempty"`
+	Since int64  `cbor:"5,keyasint,omitempty"` // of two records of one name, the higher wins
+}
+
+// Hello opens each direction of a connection. Its frame also carries the Version.
+type Hello struct {
+	Self   Member       `cbor:"1,keyasint"`
+	Commit bayou.CSN    `cbor:"2,keyasint,omitempty"`
+	Digest bayou.Digest `cbor:"3,keyasint"`
+	Tail   []bayou.Name `cbor:"-"` // the highest seq of each stream with tentative writes
+}
+
+// Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
+type Status struct {
+	Commit  bayou.CSN `cbor:"1,keyasint,omitempty"`
+	Horizon bayou.CSN `cbor:"2,keyasint,omitempty"`
+	Hops    uint8     `cbor:"3,keyasint,omitempty"`
+	Follow  bool      `cbor:"4,keyasint,omitempty"`
+	Ready   bool      `cbor:"5,keyasint,omitempty"`
+	Full    bool      `cbor:"6,keyasint,omitempty"`
+	Trimmed bool      `cbor:"7,keyasint,omitempty"`
+	Primary string    `cbor:"8,keyasint,omitempty"`
+}
+
+// Have answers Hello.Tail with the highest seq that the sender holds of those streams.
+type Have struct{ Names []bayou.Name }
+
+// Members passes on what the sender knows of other replicas.
+type Members struct{ List []Member }
+
+// Group is a message between voters. Only the commit group can read it.
+type Group []byte
+
+// Writes are at most bayou.RangeSize tentative writes, in tentative order.
+type Writes []*bayou.Write
+
+// Commits carries the next block of the committed log.
+type Commits struct{ bayou.Block }
+
+// A kind is the first byte of a frame. The numbers are part of the format.
+type kind byte
+
+const (
+	kindHello kind = iota + 1
+	kindStatus
+	kindHave
+	kindMembers
+	kindGroup
+	kindWrites
+	kindCommits
+)
+
+func (Hello) kind() kind   { return kindHello }
+func (Status) kind() kind  { return kindStatus }
+func (Have) kind() kind    { return kindHave }
+func (Members) kind() kind { return kindMembers }
+func (Group) kind() kind   { return kindGroup }
+func (Writes) kind() kind  { return kindWrites }
+func (Commits) kind() kind { return kindCommits }

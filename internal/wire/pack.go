@@ -1,0 +1,159 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"emberline/internal/bayou"
+)
+
+// A packed form is the Version, a method, and what that method makes of the rows.
+const (
+	methodPlain = 0 // the rows themselves
+	methodZstd  = 1 // their size, then one zstd frame
+)
+
+const (
+	// BatchBytesMax is the most IDs and bodies, in bytes, that a sender puts into one
+	// Writes or one proposed block.
+	BatchBytesMax = 1 << 20
+
+	// entryBytesMax is a row with the largest ID, body and verdict that the rules allow.
+	entryBytesMax = 13 << 10
+
+	// These bound the rows that a decoder will expand. A batch leaves room for names and
+	// lengths; a block must hold a whole range of the largest entries.
+	writeRowsMax = 2 * BatchBytesMax
+	blockRowsMax = bayou.RangeSize * entryBytesMax
+
+	// Fewer rows than this are a write or two, of which zstd saves nothing.
+	compressBytesMin = 256
+)
+
+// The coders are shared by all connections, since each costs far more memory than a
+// connection does. Every call runs on its caller's goroutine, and waits for a free coder.
+var (
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		return must(zstd.NewWriter(nil,
+			zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderLevel(zstd.SpeedDefault),
+			zstd.WithWindowSize(256<<10),
+			zstd.WithLowerEncoderMem(true),
+			zstd.WithEncoderCRC(false), // TLS and the store have their own checks
+		))
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		return must(zstd.NewReader(nil,
+			zstd.WithDecoderConcurrency(4), // history is decoded in parallel at start
+			zstd.WithDecoderLowmem(true),
+			zstd.WithDecoderMaxMemory(blockRowsMax),
+			zstd.WithDecodeAllCapLimit(true),
+		))
+	})
+	scratch = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// PackBlock encodes b, whatever b.Packed holds.
+func PackBlock(b bayou.Block) []byte {
+	return pack(func(rows []byte) []byte { return appendBlockRows(rows, b) })
+}
+
+// UnpackBlock is the inverse of PackBlock. The block's Packed is packed itself, unless
+// it has notices, which mean something only to the replica that they were sent to.
+func UnpackBlock(packed []byte) (bayou.Block, error) {
+	rows, err := unpack(packed, blockRowsMax)
+	if err != nil {
+		return bayou.Block{}, fmt.Errorf("unpacking a block: %w", err)
+	}
+	b, err := readBlockRows(rows)
+	if err != nil {
+		return bayou.Block{}, fmt.Errorf("unpacking a block: %w", err)
+	}
+	if selfContained(b.Entries) {
+		b.Packed = packed
+	}
+	return b, nil
+}
+
+// PackWrites encodes at most bayou.RangeSize writes, of at most BatchBytesMax.
+func PackWrites(ws []*bayou.Write) []byte {
+	return pack(func(rows []byte) []byte { return appendWriteRows(rows, ws) })
+}
+
+// UnpackWrites is the inverse of PackWrites.
+func UnpackWrites(packed []byte) ([]*bayou.Write, error) {
+	rows, err := unpack(packed, writeRowsMax)
+	if err != nil {
+		return nil, fmt.Errorf("unpacking writes: %w", err)
+	}
+	ws, err := readWriteRows(rows)
+	if err != nil {
+		return nil, fmt.Errorf("unpacking writes: %w", err)
+	}
+	return ws, nil
+}
+
+// pack works in a scratch buffer and returns a copy of just the right size, because
+// packed forms stay in memory for a while.
+func pack(appendRows func([]byte) []byte) []byte {
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	*buf = appendRows((*buf)[:0])
+	size := len(*buf)
+	method, payload := byte(methodPlain), *buf
+	if size >= compressBytesMin {
+		*buf = compressor().EncodeAll(payload, binary.AppendUvarint(*buf, uint64(size)))
+		if compressed := (*buf)[size:]; len(compressed) < size {
+			method, payload = methodZstd, compressed
+		}
+	}
+	return append([]byte{Version, method}, payload...)
+}
+
+// unpack returns the rows as one string, from which all IDs and bodies are then cut.
+func unpack(packed []byte, rowsMax int) (string, error) {
+	packed, err := cutVersion(packed)
+	if err != nil {
+		return "", err
+	}
+	if len(packed) == 0 {
+		return "", errShort
+	}
+	method, payload := packed[0], packed[1:]
+	if len(payload) > rowsMax {
+		return "", fmt.Errorf("%d bytes, of at most %d", len(payload), rowsMax)
+	}
+	switch method {
+	case methodPlain:
+		return string(payload), nil
+	case methodZstd:
+		return decompress(payload, rowsMax)
+	}
+	return "", fmt.Errorf("unknown method %d", method)
+}
+
+func decompress(payload []byte, rowsMax int) (string, error) {
+	size, n := binary.Uvarint(payload)
+	if n <= 0 {
+		return "", errShort
+	}
+	if size > uint64(rowsMax) {
+		return "", fmt.Errorf("expands to %d bytes, of at most %d", size, rowsMax)
+	}
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	if uint64(cap(*buf)) < size {
+		*buf = make([]byte, size)
+	}
+	rows, err := decompressor().DecodeAll(payload[n:], (*buf)[:0:size])
+	if err != nil {
+		return "", err
+	}
+	if uint64(len(rows)) != size {
+		return "", fmt.Errorf("expands to %d bytes, not the stated %d", len(rows), size)
+	}
+	return string(rows), nil
+}

@@ -1,0 +1,190 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"emberline/internal/bayou"
+)
+
+// The row layout. Streams and prints are random, so they have a fixed width; all other
+// numbers are varints, and a text is its length and its bytes.
+//
+//	writes  = count, write...
+//	write   = stream, seq, stamp less the one before, ID, body
+//	block   = first, digest, count, entry...
+//	entry   = form, stream, seq, verdict, and by its form
+//	          Full: ID, body    Trimmed: ID, body, print    Notice: nothing
+
+const (
+	rowBytesMin = 11      // the shortest row, which is a notice
+	csnMax      = 1 << 62 // keeps arithmetic on a peer's CSNs from overflowing
+)
+
+var errShort = errors.New("cut short")
+
+func appendWriteRows(rows []byte, ws []*bayou.Write) []byte {
+	rows = binary.AppendUvarint(rows, uint64(len(ws)))
+	var stamp bayou.Stamp
+	for _, w := range ws {
+		rows = appendName(rows, w.Name)
+		rows = binary.AppendUvarint(rows, uint64(w.Stamp-stamp)) // wraps around if it must
+		rows = appendText(rows, w.ID)
+		rows = appendText(rows, w.Body)
+		stamp = w.Stamp
+	}
+	return rows
+}
+
+func readWriteRows(rows string) ([]*bayou.Write, error) {
+	r := rowReader{rest: rows}
+	writes := make([]bayou.Write, r.count())
+	ws := make([]*bayou.Write, len(writes))
+	var stamp bayou.Stamp
+	for i := range writes {
+		w := &writes[i]
+		w.Name = r.name()
+		stamp += bayou.Stamp(r.uvarint())
+		w.Stamp = stamp
+		w.ID = r.text()
+		w.Body = r.text()
+		ws[i] = w
+	}
+	return ws, r.end()
+}
+
+func appendBlockRows(rows []byte, b bayou.Block) []byte {
+	rows = binary.AppendUvarint(rows, uint64(b.First))
+	rows = append(rows, b.Digest[:]...)
+	rows = binary.AppendUvarint(rows, uint64(len(b.Entries)))
+	for i := range b.Entries {
+		e := &b.Entries[i]
+		rows = append(rows, byte(e.Form))
+		rows = appendName(rows, e.Name)
+		rows = appendText(rows, e.Verdict)
+		if e.Form != bayou.Notice {
+			rows = appendText(rows, e.ID)
+			rows = appendText(rows, e.Body)
+		}
+		if e.Form == bayou.Trimmed {
+			rows = binary.BigEndian.AppendUint32(rows, e.Print)
+		}
+	}
+	return rows
+}
+
+func readBlockRows(rows string) (bayou.Block, error) {
+	r := rowReader{rest: rows}
+	b := bayou.Block{First: bayou.CSN(r.uvarint())}
+	copy(b.Digest[:], r.take(uint64(len(b.Digest))))
+	b.Entries = make([]bayou.Entry, r.count())
+	for i := range b.Entries {
+		e := &b.Entries[i]
+		e.Form = bayou.Form(r.fixed(1))
+		if e.Form > bayou.Notice {
+			return b, fmt.Errorf("unknown form %d", e.Form)
+		}
+		e.Name = r.name()
+		e.Verdict = r.text()
+		if e.Form != bayou.Notice {
+			e.ID = r.text()
+			e.Body = r.text()
+		}
+		if e.Form == bayou.Trimmed {
+			e.Print = uint32(r.fixed(4))
+		}
+	}
+	if err := r.end(); err != nil {
+		return b, err
+	}
+	return b, checkBounds(b)
+}
+
+func checkBounds(b bayou.Block) error {
+	switch {
+	case len(b.Entries) == 0:
+		return errors.New("no entries")
+	case b.First == 0 || b.First > csnMax:
+		return fmt.Errorf("starts at commit %d", b.First)
+	case b.Last() > b.First.RangeEnd():
+		return fmt.Errorf("commits %d to %d span two ranges", b.First, b.Last())
+	}
+	return nil
+}
+
+func appendName(rows []byte, n bayou.Name) []byte {
+	return binary.AppendUvarint(binary.BigEndian.AppendUint64(rows, uint64(n.Stream)), n.Seq)
+}
+
+func appendText(rows []byte, s string) []byte {
+	return append(binary.AppendUvarint(rows, uint64(len(s))), s...)
+}
+
+// A rowReader cuts fields off the front of some rows. After its first error it yields
+// zeros, so that callers check only once, with end.
+type rowReader struct {
+	rest string
+	err  error
+}
+
+func (r *rowReader) fail(err error) {
+	if r.err == nil {
+		r.rest, r.err = "", err
+	}
+}
+
+func (r *rowReader) end() error {
+	if r.rest != "" {
+		return fmt.Errorf("%d bytes after the last row", len(r.rest))
+	}
+	return r.err
+}
+
+func (r *rowReader) take(n uint64) string {
+	if n > uint64(len(r.rest)) {
+		r.fail(errShort)
+		return ""
+	}
+	s := r.rest[:n]
+	r.rest = r.rest[n:]
+	return s
+}
+
+// fixed reads a big-endian number of the given width.
+func (r *rowReader) fixed(width uint64) (v uint64) {
+	for _, b := range []byte(r.take(width)) {
+		v = v<<8 | uint64(b)
+	}
+	return v
+}
+
+func (r *rowReader) uvarint() (v uint64) {
+	for i := range min(len(r.rest), binary.MaxVarintLen64) {
+		b := r.rest[i]
+		v |= uint64(b&0x7f) << (7 * i)
+		if b < 0x80 {
+			r.rest = r.rest[i+1:]
+			return v
+		}
+	}
+	r.fail(errShort)
+	return 0
+}
+
+func (r *rowReader) text() string { return r.take(r.uvarint()) }
+
+func (r *rowReader) name() bayou.Name {
+	stream := bayou.Stream(r.fixed(8))
+	return bayou.Name{Stream: stream, Seq: r.uvarint()}
+}
+
+// count reads a number of rows that the rest could really hold.
+func (r *rowReader) count() int {
+	n := r.uvarint()
+	if n > bayou.RangeSize || n*rowBytesMin > uint64(len(r.rest)) {
+		r.fail(fmt.Errorf("%d rows in %d bytes", n, len(r.rest)))
+		return 0
+	}
+	return int(n)
+}
