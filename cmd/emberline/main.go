@@ -1,0 +1,45 @@
+// Emberline books aircraft and tenders for crews that may have no link. It runs a replica,
+// and the commands that set up and use a cluster of them.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// A command's Run method may ask for a context.Context, which ends at the first
+// interrupt, and for a *slog.Logger.
+type cli struct {
+	LogLevel  slog.Level `default:"info" help:"Log from this level up: debug, info, warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"Log as text or json."`
+
+	Serve serveCmd `cmd:"" help:"Run a replica."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second interrupt ends the process at once
+
+	var args cli
+	command := kong.Parse(&args,
+		kong.Name("emberline"),
+		kong.Description("Book aircraft and tenders at any replica, with or without a link."),
+		kong.DefaultEnvars("EMBERLINE"),
+		kong.ShortUsageOnError(),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command.FatalIfErrorf(command.Run(args.logger()))
+}
+
+func (c *cli) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

@@ -1,0 +1,92 @@
+package api
+
+import (
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+)
+
+func stateOf(tentative bool) client.State {
+	if tentative {
+		return client.Tentative
+	}
+	return client.Committed
+}
+
+func resultOf(r *replica.Result) client.Result {
+	if r.Pending {
+		return client.Result{ID: r.ID, State: client.Tentative, Outcome: client.Pending, Reason: r.Reason}
+	}
+	result := client.Result{
+		ID:      r.ID,
+		State:   stateOf(r.Commit == 0),
+		Commit:  uint64(r.Commit),
+		Outcome: client.Outcome(r.Outcome.String()),
+		Slots:   slotsOf(r.Slots),
+		Reason:  r.Reason,
+	}
+	for _, csn := range r.Conflicts {
+		result.Conflicts = append(result.Conflicts, uint64(csn))
+	}
+	return result
+}
+
+func slotsOf(slots []booking.Slot) []client.Slot {
+	out := make([]client.Slot, len(slots))
+	for i, s := range slots {
+		out[i] = client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time(), Choice: s.Choice}
+	}
+	return out
+}
+
+func resourceOf(r booking.Resource) client.Resource {
+	lat, lon := r.At.Degrees()
+	return client.Resource{ID: r.ID, Kind: r.Kind, Lat: lat, Lon: lon, Tags: r.Tags, InService: r.InService}
+}
+
+// listingOf adds to a resource whether the last write to it was tentative.
+func listingOf(state *booking.State, r booking.Resource) client.Listing {
+	_, tentative, _ := state.Resource(r.ID)
+	return client.Listing{Resource: resourceOf(r), State: stateOf(tentative)}
+}
+
+// writeOf is the inverse of requestOf.
+func writeOf(id string, r *booking.Request) *client.Write {
+	w := &client.Write{ID: id}
+	switch r.Op {
+	case booking.Book:
+		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note}
+	case booking.Amend:
+		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs)}
+	case booking.Cancel:
+		w.Cancel = &client.Cancel{Booking: r.Booking}
+	case booking.Put:
+		w.PutResource = new(resourceOf(r.Resource))
+	}
+	return w
+}
+
+func needsAsSent(needs []booking.Need) []client.Need {
+	out := make([]client.Need, len(needs))
+	for i, n := range needs {
+		out[i] = client.Need{Resource: n.Resource, Start: n.Start.Time(), End: n.End.Time(), Else: make([]client.Fallback, len(n.Else))}
+		for j := range n.Else {
+			out[i].Else[j] = fallbackAsSent(&n.Else[j])
+		}
+	}
+	return out
+}
+
+func fallbackAsSent(f *booking.Fallback) client.Fallback {
+	out := client.Fallback{
+		Resource: f.Resource, Kind: f.Kind, WithinKM: kilometresOf(f.WithinM),
+		Tags: f.Tags, Where: f.Where, ShiftMinutes: f.Shift,
+	}
+	if f.Near != nil {
+		lat, lon := f.Near.Degrees()
+		out.Near = &client.Point{Lat: lat, Lon: lon}
+	}
+	return out
+}
+
+func kilometresOf(metres uint32) float64 { return float64(metres) / 1000 }

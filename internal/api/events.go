@@ -1,0 +1,149 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/node"
+	"emberline/internal/replica"
+)
+
+const (
+	eventStream = "text/event-stream"
+
+	eventsPerRead = 1024                  // commits fetched at a time
+	eventBytesMax = 64 << 10              // buffered before they are sent
+	eventPause    = 10 * time.Millisecond // a busy replica wakes a follower no oftener
+)
+
+// A follower turns the node's log into one client's events. It pulls at the client's pace
+// and holds only two cursors, so nothing queues behind a slow reader.
+type follower struct {
+	node    *node.Node
+	prefix  string
+	view    replica.View
+	commit  bayou.CSN // the last one covered: every event's id
+	changes uint64    // the cursor for Node.Changes
+
+	w      http.ResponseWriter
+	buffer bytes.Buffer
+	sent   time.Time
+}
+
+func (s *Server) getEvents(c *call) (any, error) {
+	f := &follower{node: s.Node, prefix: c.query.text(clientParam), view: c.query.view, w: c.w}
+	last := c.r.Header.Get(lastEventParam.name)
+	resumed, err := strconv.ParseUint(cmp.Or(last, "0"), 10, 63)
+	if err != nil {
+		return nil, invalid(lastEventParam.name, quote(last)+" is not an event id", lastEventParam.doc)
+	}
+	if err := s.read(c, func(*booking.State) {}); err != nil {
+		return nil, err
+	}
+	// An id can't say which tentative results its holder has seen, least of all at another
+	// replica, so a resumed stream starts by repeating all that have changed.
+	f.commit = bayou.CSN(resumed)
+	if last == "" {
+		f.commit = s.Node.Status().Commit
+		_, f.changes = s.Node.Changes(0)
+	}
+	return stream(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", eventStream)
+		if r.Method != http.MethodHead {
+			s.Log.Debug("event stream ended", "cause", f.run(r.Context()))
+		}
+	}), nil
+}
+
+func (f *follower) run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if time.Since(f.sent) >= client.KeepAlive {
+			// This opens the stream and keeps it alive. It also moves the position past
+			// commits that the prefix has filtered out.
+			fmt.Fprintf(&f.buffer, "id: %d\n\n", f.commit)
+			if err := f.flush(); err != nil {
+				return err
+			}
+		}
+		moved := f.node.Moved() // taken first, so that nothing slips in before the wait
+		more, err := f.step(ctx)
+		if err != nil {
+			return err
+		}
+		if more {
+			continue
+		}
+		select {
+		case <-moved:
+			time.Sleep(eventPause)
+		case <-time.After(client.KeepAlive - time.Since(f.sent)):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// step sends the next commits and, if there are no more, the changed tentative results.
+// In that order no write is shown as tentative after it was shown as committed.
+func (f *follower) step(ctx context.Context) (more bool, err error) {
+	records, err := f.node.Log(ctx, &replica.Session{}, f.commit, eventsPerRead, false)
+	if err != nil {
+		return false, err
+	}
+	for i := range records {
+		f.commit = records[i].Commit
+		if err := f.add(client.EventCommitted, &records[i].Result); err != nil {
+			return false, err
+		}
+	}
+	served := f.node.Status().Commit
+	// A follower that resumed here from a replica further on may know better than we do.
+	if f.view == replica.Tentative && served >= f.commit && len(records) < eventsPerRead {
+		var changed []replica.Result
+		changed, f.changes = f.node.Changes(f.changes)
+		for i := range changed {
+			if err := f.add(client.EventChanged, &changed[i]); err != nil {
+				return false, err
+			}
+		}
+	}
+	return len(records) == eventsPerRead, f.flush()
+}
+
+func (f *follower) add(kind client.EventKind, r *replica.Result) error {
+	if !strings.HasPrefix(r.ID, f.prefix) {
+		return nil
+	}
+	fmt.Fprintf(&f.buffer, "id: %d\nevent: %s\ndata: ", f.commit, kind)
+	if err := json.MarshalWrite(&f.buffer, new(resultOf(r)), encodeOptions); err != nil {
+		return err
+	}
+	f.buffer.WriteString("\n\n")
+	if f.buffer.Len() < eventBytesMax {
+		return nil
+	}
+	return f.flush()
+}
+
+func (f *follower) flush() error {
+	if f.buffer.Len() == 0 {
+		return nil
+	}
+	allowWrite(f.w)
+	if _, err := f.buffer.WriteTo(f.w); err != nil {
+		return err
+	}
+	f.sent = time.Now()
+	return http.NewResponseController(f.w).Flush()
+}

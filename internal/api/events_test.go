@@ -1,0 +1,55 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"iter"
+	"net/http"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/node"
+)
+
+func follow(t *testing.T, s *site, f client.Follow) func() client.Event {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	next, stop := iter.Pull2(s.Events(ctx, f))
+	t.Cleanup(cancel)
+	t.Cleanup(stop)
+	return func() client.Event {
+		event, err, ok := next()
+		if err != nil || !ok {
+			t.Fatalf("no event: %v", err)
+		}
+		return event
+	}
+}
+
+func TestEventsResumeAtAnyReplica(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	laptop := c.start("laptop", "laptop", node.Config{Join: []string{office.peer}})
+	results := must(office.SubmitBatch(ctx, []client.Write{book("a:1", "T-1", 1, 2), book("b:1", "T-2", 1, 2), book("a:2", "T-3", 1, 2)}, final))
+
+	first := follow(t, office, client.Follow{After: "0", Prefix: "a:"})()
+	same(t, first, client.Event{Kind: client.EventCommitted, Result: results[0], Position: "4"})
+	next := follow(t, laptop, client.Follow{After: first.Position, Prefix: "a:"})
+	same(t, next().Result, results[2])
+	live := must(office.Submit(ctx, book("a:3", "T-1", 2, 3), final))
+	same(t, next().Result, live)
+}
+
+func TestEventStreamOpensAtOnceFromNow(t *testing.T) {
+	s := newVoter(t)
+	req := must(http.NewRequest(http.MethodGet, s.url+"/v1/events", nil))
+	req.Header.Set("Authorization", "Bearer "+s.token)
+	resp := must(http.DefaultClient.Do(req))
+	defer resp.Body.Close()
+	same(t, resp.Header.Get("Content-Type"), eventStream)
+	must(s.Submit(t.Context(), book("a:1", "T-1", 1, 2)))
+	lines := bufio.NewReader(resp.Body)
+	for _, want := range []string{"id: 3\n", "\n", "id: 4\n", "event: committed\n"} {
+		same(t, must(lines.ReadString('\n')), want)
+	}
+}

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"emberline/internal/replica"
+)
+
+func (s *Server) getMetrics(*call) (any, error) { return stream(s.metrics().ServeHTTP), nil }
+
+func newMetrics(status func() replica.Status) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collect(status(), out) }),
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// collect derives every metric from one Status, so a scrape is consistent and the node
+// needs no knowledge of Prometheus.
+func collect(st replica.Status, out chan<- prometheus.Metric) {
+	emit := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("emberline_"+name, help, nil, labels), kind, value)
+	}
+	gauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value, nil) }
+	counter := func(name, help string, value float64) { emit(prometheus.CounterValue, name, help, value, nil) }
+
+	emit(prometheus.GaugeValue, "info", "Names the replica.", 1, prometheus.Labels{"replica": st.Replica, "site": st.Site, "role": st.Role})
+	gauge("commit", "The highest commit number served.", float64(st.Commit))
+	gauge("horizon", "The highest commit number heard of.", float64(st.Horizon))
+	gauge("truncated", "The highest commit whose write has been dropped.", float64(st.Truncated))
+	gauge("tentative_writes", "Writes that await their commit.", float64(st.Tentative))
+	gauge("ready", "1 if reads are served.", oneIf(st.Ready))
+	gauge("primary", "1 if this replica is the primary.", oneIf(st.Primary == st.Replica))
+	gauge("stalled", "1 if commits are stalled; /v1/status says why.", oneIf(st.Stalled != ""))
+	gauge("alarm", "1 if an operator is needed; /v1/status says why.", oneIf(st.Alarm != ""))
+	gauge("out_of_touch_seconds", "Time since the primary was last in reach.", st.OutOfTouch.Seconds())
+	gauge("links", "Live connections to peers.", float64(len(st.Links)))
+	counter("tentative_seen_total", "Tentative writes accepted or received.", float64(st.TentativeSeen))
+	counter("executions_total", "Executions of tentative writes, replays included.", float64(st.Executions))
+	counter("rollbacks_total", "Rollbacks of tentative writes.", float64(st.Rollbacks))
+	counter("replay_seconds_total", "Time spent in rollback and replay.", st.ReplayTime.Seconds())
+	counter("primary_changes_total", "Changes of primary seen.", float64(st.PrimaryChanges))
+	for _, l := range st.Links {
+		peer := prometheus.Labels{"peer": l.Peer}
+		emit(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent over a live link.", float64(l.Sent), peer)
+		emit(prometheus.CounterValue, "link_received_bytes_total", "Bytes received over a live link.", float64(l.Received), peer)
+	}
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

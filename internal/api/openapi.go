@@ -1,0 +1,85 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"reflect"
+	"slices"
+	"strconv"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"emberline/client"
+)
+
+func (s *Server) getDocument(*call) (any, error) {
+	document, err := s.document()
+	return jsontext.Value(document), err
+}
+
+// describe has Huma derive the OpenAPI document from the routes and their Go types. Huma
+// does not serve them: it would parse each write twice, once to validate it by reflection.
+func describe(routes []route) *huma.OpenAPI {
+	schemas := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
+	document := &huma.OpenAPI{
+		OpenAPI: "3.1.0",
+		Info: &huma.Info{
+			Title:       "Emberline",
+			Version:     "1",
+			Description: "Book aircraft and tenders at any replica, with or without a link.",
+		},
+		Components: &huma.Components{
+			Schemas:         schemas,
+			SecuritySchemes: map[string]*huma.SecurityScheme{"bearer": {Type: "http", Scheme: "bearer"}},
+		},
+	}
+	for _, rt := range routes {
+		document.AddOperation(rt.operation(schemas))
+	}
+	return document
+}
+
+func (rt route) operation(schemas huma.Registry) *huma.Operation {
+	content := func(media string, value any) map[string]*huma.MediaType {
+		return map[string]*huma.MediaType{media: {Schema: schemas.Schema(reflect.TypeOf(value), true, "")}}
+	}
+	op := &huma.Operation{
+		Method: rt.method, Path: rt.path, OperationID: rt.name, Summary: rt.summary,
+		Responses: map[string]*huma.Response{},
+	}
+	respond := func(status int, media string, value any) {
+		op.Responses[strconv.Itoa(status)] = &huma.Response{
+			Description: http.StatusText(status),
+			Headers:     map[string]*huma.Param{sessionParam.name: {Description: sessionParam.doc, Schema: &sessionParam.schema}},
+			Content:     content(media, value),
+		}
+	}
+
+	params, problems := rt.params, rt.problems
+	if rt.rights != anybody {
+		op.Security = []map[string][]string{{"bearer": {}}}
+		problems = slices.Concat(problems, []int{http.StatusUnauthorized})
+	}
+	if !rt.sessionless {
+		params = slices.Concat(params, []param{sessionParam})
+		problems = slices.Concat(problems, []int{http.StatusBadRequest, http.StatusServiceUnavailable})
+	}
+	for _, p := range params {
+		op.Parameters = append(op.Parameters, &huma.Param{
+			Name: p.name, In: cmp.Or(p.in, "query"), Description: p.doc, Required: p.required, Schema: &p.schema,
+		})
+	}
+	if rt.body != nil {
+		op.RequestBody = &huma.RequestBody{Required: true, Content: content("application/json", rt.body)}
+	}
+	if rt.media != "" {
+		respond(http.StatusOK, rt.media, "")
+	} else {
+		respond(http.StatusOK, "application/json", rt.answer)
+	}
+	for _, status := range problems {
+		respond(status, problemJSON, client.Problem{})
+	}
+	return op
+}

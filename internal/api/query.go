@@ -1,0 +1,181 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+)
+
+// Larger timeouts and limits are lowered to these ceilings.
+const (
+	timeoutDefault = 2 * time.Second
+	timeoutMax     = 10 * time.Minute
+	limitDefault   = 1000
+	limitMax       = 10_000
+)
+
+// A param is a parameter of a route. Its doc is also the remedy when it is wrong.
+type param struct {
+	name, doc string
+	in        string // empty for the query
+	required  bool
+	schema    huma.Schema
+}
+
+var (
+	text    = huma.Schema{Type: huma.TypeString}
+	number  = huma.Schema{Type: huma.TypeNumber}
+	integer = huma.Schema{Type: huma.TypeInteger}
+	instant = huma.Schema{Type: huma.TypeString, Format: "date-time"}
+
+	idParam        = param{name: "id", in: "path", required: true, schema: text}
+	sessionParam   = param{name: client.SessionHeader, in: "header", schema: text, doc: "the session token: send the latest one back with each request"}
+	lastEventParam = param{name: "Last-Event-ID", in: "header", schema: text, doc: "give the id of the last event received, or 0 for the whole log"}
+
+	viewParam = param{name: "view", doc: "give tentative (the default) or committed",
+		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Tentative, client.Committed}}}
+	waitParam = param{name: "wait", doc: "give committed to wait for the final result, or leave it out",
+		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Committed}}}
+	timeoutParam = param{name: "timeout", schema: text, doc: "give the longest wait with its unit, as in 500ms or 30s; the default is 2s"}
+
+	afterParam       = param{name: "after", schema: text, doc: "give the next of the previous page, or leave it out for the first"}
+	afterCommitParam = param{name: "after", schema: integer, doc: "give a commit number, or 0 for the start"}
+	limitParam       = param{name: "limit", schema: integer, doc: "give a page size from 1 to 10000; the default is 1000"}
+	clientParam      = param{name: "client", schema: text, doc: "give the start of the ids to follow, or leave it out for all"}
+
+	kindParam   = param{name: "kind", required: true, schema: text, doc: "give a kind of resource, such as tender"}
+	latParam    = param{name: "lat", required: true, schema: number, doc: "give degrees north"}
+	lonParam    = param{name: "lon", required: true, schema: number, doc: "give degrees east"}
+	withinParam = param{name: "within_km", required: true, schema: number, doc: "give a radius in kilometres"}
+	startParam  = param{name: "start", required: true, schema: instant, doc: timeRemedy}
+	endParam    = param{name: "end", required: true, schema: instant, doc: timeRemedy}
+	fromParam   = param{name: "from", schema: instant, doc: timeRemedy}
+	toParam     = param{name: "to", schema: instant, doc: timeRemedy}
+)
+
+// A query reads parameters and keeps the first problem, so that a handler can read them
+// all and check once.
+type query struct {
+	values  url.Values
+	err     error
+	view    replica.View
+	timeout time.Duration
+	wait    bool // for the commit
+}
+
+// parse reads the parameters that most routes share.
+func (q *query) parse(raw string) error {
+	q.timeout = timeoutDefault
+	if raw == "" {
+		return nil
+	}
+	var err error
+	if q.values, err = url.ParseQuery(raw); err != nil {
+		return invalid("query", clip(err.Error()), "percent-encode the parameters")
+	}
+	switch client.State(q.text(viewParam)) {
+	case "", client.Tentative:
+	case client.Committed:
+		q.view = replica.Committed
+	default:
+		q.refuse(viewParam)
+	}
+	wait := client.State(q.text(waitParam))
+	if q.wait = wait == client.Committed; !q.wait && wait != "" {
+		q.refuse(waitParam)
+	}
+	if given := q.text(timeoutParam); given != "" {
+		timeout, err := time.ParseDuration(given)
+		if err != nil || timeout < 0 {
+			q.refuse(timeoutParam)
+		}
+		q.timeout = min(timeout, timeoutMax)
+	}
+	return q.err
+}
+
+// patience returns a context for the waiting that the client allows.
+func (c *call) patience() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(c.r.Context(), c.query.timeout)
+}
+
+func (q *query) fail(p *client.Problem) {
+	if q.err == nil && p != nil {
+		q.err = p
+	}
+}
+
+func (q *query) refuse(p param) {
+	q.fail(invalid(p.name, quote(q.text(p))+" is not valid here", p.doc))
+}
+
+func (q *query) text(p param) string {
+	value := q.values.Get(p.name)
+	if p.name == "after" {
+		value = cmp.Or(q.values.Get("next"), value) // a page's next may go back under its own name
+	}
+	if value == "" && p.required {
+		q.fail(invalid(p.name, "is missing", p.doc))
+	}
+	return value
+}
+
+// count reads a whole number that fits in the given bits; 0 if it is absent.
+func (q *query) count(p param, bits int) uint64 {
+	n, err := strconv.ParseUint(cmp.Or(q.text(p), "0"), 10, bits)
+	if err != nil {
+		q.refuse(p)
+	}
+	return n
+}
+
+func (q *query) limit() int {
+	if q.text(limitParam) == "" {
+		return limitDefault
+	}
+	limit := q.count(limitParam, 64)
+	if limit == 0 {
+		q.refuse(limitParam)
+	}
+	return int(min(limit, limitMax))
+}
+
+func (q *query) number(p param) float64 {
+	x, err := strconv.ParseFloat(q.text(p), 64)
+	if err != nil {
+		q.refuse(p)
+	}
+	return x
+}
+
+// window reads two times. One that is absent leaves its end of the window open.
+func (q *query) window(start, end param) booking.Window {
+	w := booking.Window{Start: q.minute(start, 0), End: q.minute(end, math.MaxUint32)}
+	if w.End <= w.Start {
+		q.fail(invalid(end.name, "is not after "+start.name, "give a window that ends after it starts"))
+	}
+	return w
+}
+
+func (q *query) minute(p param, absent booking.Minute) booking.Minute {
+	given := q.text(p)
+	if given == "" {
+		return absent
+	}
+	t, err := time.Parse(time.RFC3339, given)
+	if err != nil {
+		q.refuse(p)
+	}
+	minute, problem := minuteOf(p.name, t)
+	q.fail(problem)
+	return minute
+}

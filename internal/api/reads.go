@@ -1,0 +1,165 @@
+package api
+
+import (
+	"errors"
+	"strconv"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+)
+
+// read runs f on the view that the call asked for, once that view satisfies its session.
+// It holds the node's lock meanwhile. A call with a bad parameter reads nothing.
+func (s *Server) read(c *call, f func(*booking.State)) error {
+	if c.query.err != nil {
+		return c.query.err
+	}
+	ctx, cancel := c.patience()
+	defer cancel()
+	return s.Node.Read(ctx, &c.session, c.query.view, f)
+}
+
+func (s *Server) getBooking(c *call) (any, error) {
+	id := c.r.PathValue("id")
+	var b booking.Booking
+	var found bool
+	if err := s.read(c, func(state *booking.State) { b, found = state.Booking(id) }); err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, notFound("booking", id)
+	}
+	answer := &client.Booking{ID: id, Status: client.Active, State: stateOf(b.Tentative), Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
+	if b.Cancelled {
+		answer.Status = client.Cancelled
+	}
+
+	// The words stay with the write that made the booking: no rule reads them.
+	ctx, cancel := c.patience()
+	defer cancel()
+	made, err := s.Node.Result(ctx, &c.session, c.query.view, id)
+	if errors.Is(err, replica.ErrUnknown) {
+		return nil, notFound("booking", id)
+	}
+	if r := made.Request; r != nil {
+		answer.Crew, answer.Incident, answer.Note, answer.By = r.Crew, r.Incident, r.Note, r.By
+	}
+	return answer, err
+}
+
+func (s *Server) getResource(c *call) (any, error) {
+	id := c.r.PathValue("id")
+	var r booking.Resource
+	var tentative, found bool
+	if err := s.read(c, func(state *booking.State) { r, tentative, found = state.Resource(id) }); err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, notFound("resource", id)
+	}
+	return &client.Listing{Resource: resourceOf(r), State: stateOf(tentative)}, nil
+}
+
+// cut drops the extra item that was asked for to learn whether a list goes on.
+func cut[T any](items []T, limit int) (page []T, more bool) {
+	return items[:min(limit, len(items))], len(items) > limit
+}
+
+func (s *Server) listResources(c *call) (any, error) {
+	after, limit := c.query.text(afterParam), c.query.limit()
+	var page client.FleetPage
+	err := s.read(c, func(state *booking.State) {
+		resources, more := cut(state.Resources(after, limit+1), limit)
+		page.Resources = make([]client.Listing, len(resources))
+		for i, r := range resources {
+			page.Resources[i] = listingOf(state, r)
+		}
+		if more {
+			page.Next = resources[limit-1].ID
+		}
+	})
+	return &page, err
+}
+
+func (s *Server) listHolds(c *call) (any, error) {
+	id := c.r.PathValue("id")
+	window, limit := c.query.window(fromParam, toParam), c.query.limit()
+	// Holds never overlap, so the next page starts where the last hold ended.
+	window.Start = max(window.Start, booking.Minute(c.query.count(afterParam, 32)))
+	var holds []booking.Hold
+	var found bool
+	err := s.read(c, func(state *booking.State) {
+		if _, _, found = state.Resource(id); found && window.Start < window.End {
+			holds = state.Holds(id, window, limit+1)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, notFound("resource", id)
+	}
+	holds, more := cut(holds, limit)
+	page := &client.HoldsPage{Bookings: make([]client.Hold, len(holds))}
+	for i, h := range holds {
+		page.Bookings[i] = client.Hold{ID: h.Booking, Start: h.Start.Time(), End: h.End.Time(), State: stateOf(h.Tentative)}
+	}
+	if more {
+		page.Next = strconv.FormatUint(uint64(holds[limit-1].End), 10)
+	}
+	return page, nil
+}
+
+func (s *Server) listFree(c *call) (any, error) {
+	q := &c.query
+	kind := q.text(kindParam)
+	at, p := pointOf(q.number(latParam), q.number(lonParam))
+	q.fail(p)
+	metres, p := metresOf(q.number(withinParam))
+	q.fail(p)
+	window := q.window(startParam, endParam)
+	skip, limit := int(q.count(afterParam, 30)), q.limit()
+
+	var page client.NearbyPage
+	err := s.read(c, func(state *booking.State) {
+		free, more := cut(state.Free(kind, at, metres, window, skip, limit+1), limit)
+		page.Resources = make([]client.Nearby, len(free))
+		for i, f := range free {
+			page.Resources[i] = client.Nearby{Listing: listingOf(state, f.Resource), DistanceKM: kilometresOf(f.Metres)}
+		}
+		if more {
+			page.Next = strconv.Itoa(skip + limit)
+		}
+	})
+	return &page, err
+}
+
+func (s *Server) listLog(c *call) (any, error)     { return s.logPage(c, true) }
+func (s *Server) listResults(c *call) (any, error) { return s.logPage(c, false) }
+
+func (s *Server) logPage(c *call, bodies bool) (*client.LogPage, error) {
+	after, limit := bayou.CSN(c.query.count(afterCommitParam, 63)), c.query.limit()
+	if c.query.err != nil {
+		return nil, c.query.err
+	}
+	ctx, cancel := c.patience()
+	defer cancel()
+	records, err := s.Node.Log(ctx, &c.session, after, limit, bodies)
+	if err != nil {
+		return nil, err
+	}
+	page := &client.LogPage{Entries: make([]client.Entry, len(records))}
+	for i := range records {
+		r := &records[i]
+		page.Entries[i] = client.Entry{Commit: uint64(r.Commit), Result: resultOf(&r.Result)}
+		if bodies {
+			page.Entries[i].Write = writeOf(r.ID, r.Request)
+		}
+	}
+	if last := after + bayou.CSN(len(records)); last < s.Node.Status().Commit {
+		page.Next = uint64(last)
+	}
+	return page, nil
+}

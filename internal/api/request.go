@@ -1,0 +1,130 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/booking"
+)
+
+const timeRemedy = "give an RFC 3339 time in whole minutes, as in 2027-08-03T14:00:00Z"
+
+// requestOf checks a write and puts it in the terms of the booking rules. It refuses
+// what those terms can't express, and leaves the rest to Request.Validate.
+func requestOf(w *client.Write) (booking.Request, *client.Problem) {
+	var r booking.Request
+	var p *client.Problem
+	operations := 0
+	if op := w.Book; op != nil {
+		operations++
+		r = booking.Request{Op: booking.Book, Crew: op.Crew, Incident: op.Incident, Note: op.Note}
+		r.Needs, p = needsOf("book.needs", op.Needs)
+	}
+	if op := w.Amend; op != nil {
+		operations++
+		r = booking.Request{Op: booking.Amend, Booking: op.Booking}
+		r.Needs, p = needsOf("amend.needs", op.Needs)
+	}
+	if op := w.Cancel; op != nil {
+		operations++
+		r = booking.Request{Op: booking.Cancel, Booking: op.Booking}
+	}
+	if op := w.PutResource; op != nil {
+		operations++
+		r = booking.Request{Op: booking.Put, Resource: booking.Resource{ID: op.ID, Kind: op.Kind, Tags: op.Tags, InService: op.InService}}
+		if r.Resource.At, p = pointOf(op.Lat, op.Lon); p != nil {
+			p = within("put_resource", p)
+		}
+	}
+	if operations != 1 {
+		return r, invalid("", "a write has exactly one of book, amend, cancel and put_resource", "give each operation a write of its own")
+	}
+	if p != nil {
+		return r, p
+	}
+	return r, fieldProblem(r.Validate())
+}
+
+// fieldProblem words a refusal by the booking rules; nil stays nil.
+func fieldProblem(err error) *client.Problem {
+	if err == nil {
+		return nil
+	}
+	if fault, ok := errors.AsType[*booking.FieldError](err); ok {
+		return invalid(fault.Field, fault.Problem, fault.Remedy)
+	}
+	return invalid("", err.Error(), "check it against /openapi.json")
+}
+
+func needsOf(field string, given []client.Need) ([]booking.Need, *client.Problem) {
+	needs := make([]booking.Need, len(given))
+	for i := range given {
+		var p *client.Problem
+		if needs[i], p = needOf(&given[i]); p != nil {
+			return nil, within(element(field, i), p)
+		}
+	}
+	return needs, nil
+}
+
+func needOf(given *client.Need) (need booking.Need, p *client.Problem) {
+	need.Resource = given.Resource
+	if need.Start, p = minuteOf("start", given.Start); p != nil {
+		return need, p
+	}
+	if need.End, p = minuteOf("end", given.End); p != nil {
+		return need, p
+	}
+	need.Else = make([]booking.Fallback, len(given.Else))
+	for i := range given.Else {
+		if need.Else[i], p = fallbackOf(&given.Else[i]); p != nil {
+			return need, within(element("else", i), p)
+		}
+	}
+	return need, nil
+}
+
+func fallbackOf(given *client.Fallback) (f booking.Fallback, p *client.Problem) {
+	f = booking.Fallback{Resource: given.Resource, Kind: given.Kind, Tags: given.Tags, Where: given.Where, Shift: given.ShiftMinutes}
+	if given.Near != nil {
+		near, p := pointOf(given.Near.Lat, given.Near.Lon)
+		if p != nil {
+			return f, within("near", p)
+		}
+		f.Near = &near
+	}
+	f.WithinM, p = metresOf(given.WithinKM)
+	return f, p
+}
+
+func minuteOf(field string, t time.Time) (booking.Minute, *client.Problem) {
+	switch {
+	case t.IsZero():
+		return 0, invalid(field, "is missing", timeRemedy)
+	case t.Unix() < 0:
+		return 0, invalid(field, "is before 1970", timeRemedy)
+	case t.Unix()%60 != 0 || t.Nanosecond() != 0:
+		return 0, invalid(field, "is not a whole minute", timeRemedy)
+	}
+	return booking.MinuteOf(t), nil
+}
+
+func pointOf(lat, lon float64) (booking.Point, *client.Problem) {
+	switch {
+	case math.IsNaN(lat) || math.Abs(lat) > 90:
+		return booking.Point{}, invalid("lat", "is missing or out of range", "give degrees from -90 to 90")
+	case math.IsNaN(lon) || math.Abs(lon) > 180:
+		return booking.Point{}, invalid("lon", "is missing or out of range", "give degrees from -180 to 180")
+	}
+	return booking.PointAt(lat, lon), nil
+}
+
+func metresOf(km float64) (uint32, *client.Problem) {
+	if math.IsNaN(km) || km < 0 || km > booking.WithinMaxM/1000 {
+		return 0, invalid("within_km", "is out of range", fmt.Sprintf("give a radius of up to %d km", booking.WithinMaxM/1000))
+	}
+	return uint32(math.Round(km * 1000)), nil
+}

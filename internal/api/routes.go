@@ -1,0 +1,96 @@
+package api
+
+import (
+	"net/http"
+
+	"emberline/client"
+	"emberline/internal/trust"
+)
+
+// anybody marks a route that needs no bearer token.
+const anybody trust.Rights = 0
+
+// A route is an operation of the API: what serves it, and what the OpenAPI document says.
+type route struct {
+	method, path string
+	rights       trust.Rights
+	sessionless  bool // hands the session token back without heeding it
+	serve        func(*call) (answer any, err error)
+
+	name, summary string
+	params        []param
+	body, answer  any    // zero values of the JSON types
+	media         string // of the answer, if it is not JSON
+	problems      []int  // beyond those that any route may have
+}
+
+func (s *Server) routes() []route {
+	waiting := []param{waitParam, timeoutParam}
+	refusals := []int{http.StatusForbidden, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusInsufficientStorage}
+	notFound := []int{http.StatusNotFound}
+	return []route{{
+		method: http.MethodPost, path: "/v1/writes", rights: trust.Crew, serve: s.postWrite,
+		name: "submit", summary: "Accept one write, and answer once it is on disk",
+		params: waiting, body: client.Write{}, answer: client.Result{}, problems: refusals,
+	}, {
+		method: http.MethodPost, path: "/v1/writes/batch", rights: trust.Crew, serve: s.postBatch,
+		name: "submit-batch", summary: "Accept up to 10,000 writes in order, all or none",
+		params: waiting, body: client.Batch{}, answer: client.Results{}, problems: refusals,
+	}, {
+		method: http.MethodGet, path: "/v1/writes/{id}", rights: trust.Crew, serve: s.getWrite,
+		name: "get-result", summary: "A write's result now",
+		params: reading(idParam, waitParam), answer: client.Result{}, problems: notFound,
+	}, {
+		method: http.MethodGet, path: "/v1/bookings/{id}", rights: trust.Crew, serve: s.getBooking,
+		name: "get-booking", summary: "A booking now",
+		params: reading(idParam), answer: client.Booking{}, problems: notFound,
+	}, {
+		method: http.MethodGet, path: "/v1/resources", rights: trust.Crew, serve: s.listResources,
+		name: "list-resources", summary: "The fleet, by id",
+		params: reading(afterParam, limitParam), answer: client.FleetPage{},
+	}, {
+		method: http.MethodGet, path: "/v1/resources/{id}", rights: trust.Crew, serve: s.getResource,
+		name: "get-resource", summary: "One resource",
+		params: reading(idParam), answer: client.Listing{}, problems: notFound,
+	}, {
+		method: http.MethodGet, path: "/v1/resources/{id}/bookings", rights: trust.Crew, serve: s.listHolds,
+		name: "list-holds", summary: "A resource's active bookings that overlap a window, by start",
+		params: reading(idParam, fromParam, toParam, afterParam, limitParam), answer: client.HoldsPage{}, problems: notFound,
+	}, {
+		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.listFree,
+		name: "list-available", summary: "Free resources of a kind, nearest first",
+		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, afterParam, limitParam),
+		answer: client.NearbyPage{},
+	}, {
+		method: http.MethodGet, path: "/v1/log", rights: trust.Crew, serve: s.listLog,
+		name: "list-log", summary: "Committed writes and their results, in order",
+		params: []param{afterCommitParam, limitParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
+	}, {
+		method: http.MethodGet, path: "/v1/results", rights: trust.Crew, serve: s.listResults,
+		name: "list-results", summary: "Committed results, in order; never truncated",
+		params: []param{afterCommitParam, limitParam, timeoutParam}, answer: client.LogPage{},
+	}, {
+		method: http.MethodGet, path: "/v1/events", rights: trust.Crew, serve: s.getEvents,
+		name: "follow-events", summary: "Server-sent events, changed and committed, each holding a result",
+		params: reading(clientParam, lastEventParam), media: eventStream,
+	}, {
+		method: http.MethodPost, path: "/v1/session/reset", rights: trust.Crew, serve: s.resetSession,
+		name: "reset-session", summary: "Give up on the session's writes that this replica lacks",
+		params: []param{timeoutParam}, answer: resetAnswer{},
+	}, {
+		method: http.MethodGet, path: "/v1/status", rights: trust.Crew, sessionless: true, serve: s.getStatus,
+		name: "get-status", summary: "The replica's account of itself", answer: client.Status{},
+	}, {
+		method: http.MethodGet, path: "/healthz", sessionless: true, serve: s.getHealth,
+		name: "get-health", summary: "200 while the replica takes writes", answer: health{},
+	}, {
+		method: http.MethodGet, path: "/metrics", sessionless: true, serve: s.getMetrics,
+		name: "get-metrics", summary: "Prometheus metrics", media: "text/plain",
+	}, {
+		method: http.MethodGet, path: "/openapi.json", sessionless: true, serve: s.getDocument,
+		name: "get-openapi", summary: "This document", answer: map[string]any{},
+	}}
+}
+
+// reading adds the parameters of every read of a view.
+func reading(params ...param) []param { return append(params, viewParam, timeoutParam) }

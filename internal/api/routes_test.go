@@ -1,0 +1,204 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"emberline/client"
+	"emberline/internal/node"
+	"emberline/internal/trust"
+)
+
+func TestLifeOfABooking(t *testing.T) {
+	s, ctx := newVoter(t), t.Context()
+	must(s.Submit(ctx, book("h7:88", "T-1", 14, 18)))
+	w := book("e41:207", "T-1", 14, 18, client.Fallback{Kind: "tender", WithinKM: 20})
+	w.Book.Crew, w.Book.Incident, w.Book.Note = "Engine 41", "Cedar Ridge", "east flank"
+	must(s.Submit(ctx, w))
+
+	r := s.raw("GET /v1/writes/e41:207?wait=committed&timeout=20s", "")
+	const want = `{"id":"e41:207","state":"committed","commit":5,"outcome":"booked",` +
+		`"slots":[{"resource":"T-2","start":"2027-08-03T14:00:00Z","end":"2027-08-03T18:00:00Z","choice":1}],` +
+		`"reason":"T-1 is held by h7:88"}`
+	if r.text != want {
+		t.Errorf("\n got %s\nwant %s", r.text, want)
+	}
+
+	amend := &client.Amend{Booking: w.ID, Needs: book("", "T-3", 9, 10).Book.Needs}
+	same(t, must(s.Submit(ctx, client.Write{Amend: amend})).Outcome, client.Booked)
+	retire := put("T-3", 44.03)
+	retire.PutResource.InService = false
+	must(s.Submit(ctx, retire, final))
+	same(t, must(s.Booking(ctx, w.ID, client.View(client.Committed))), client.Booking{
+		ID: w.ID, Status: client.Active, State: client.Committed, OutOfService: true,
+		Slots: []client.Slot{{Resource: "T-3", Start: hour(9), End: hour(10)}},
+		Crew:  "Engine 41", Incident: "Cedar Ridge", Note: "east flank", By: "tester",
+	})
+
+	same(t, must(s.Submit(ctx, client.Write{Cancel: &client.Cancel{Booking: w.ID}})).Outcome, client.Applied)
+	same(t, must(s.Booking(ctx, w.ID)).Status, client.Cancelled)
+	same(t, must(s.Submit(ctx, book("e41:208", "T-9", 1, 2))).Outcome, client.Rejected)
+	for _, path := range []string{"writes/no:1", "bookings/e41:208", "resources/T-9", "resources/T-9/bookings"} {
+		s.raw("GET /v1/"+path, "").want(t, 404, "id")
+	}
+}
+
+func TestIDs(t *testing.T) {
+	s, ctx := newVoter(t), t.Context()
+	first := must(s.Submit(ctx, book("a:1", "T-1", 1, 2), final))
+	same(t, must(s.Submit(ctx, book("a:1", "T-1", 1, 2))), first)
+
+	if _, err := s.Submit(ctx, book("a:1", "T-2", 1, 2)); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("a different write under a known id: %v", err)
+	}
+	batch := must(json.Marshal(client.Batch{Writes: []client.Write{book("a:2", "T-2", 1, 2), book("a:1", "T-3", 1, 2)}}))
+	s.raw("POST /v1/writes/batch", string(batch)).want(t, 409, "writes[1].id")
+	s.raw("GET /v1/writes/a:2", "").want(t, 404, "id")
+
+	var assigned client.Results
+	r := s.raw("POST /v1/writes/batch", `{"writes": [{"cancel": {"booking": "a:1"}}, {"cancel": {"booking": "a:1"}}]}`)
+	if err := json.Unmarshal([]byte(r.text), &assigned); err != nil || assigned.Results[0].ID == assigned.Results[1].ID {
+		t.Fatalf("ids not assigned: %s", r.text)
+	}
+	must(s.Result(ctx, assigned.Results[1].ID))
+	same(t, s.raw("POST /v1/writes/batch", `{"writes": []}`).text, `{"results":[]}`)
+}
+
+func TestListsArePaged(t *testing.T) {
+	s, ctx := newVoter(t), t.Context()
+	must(s.SubmitBatch(ctx, []client.Write{book("a:1", "T-1", 1, 2), book("a:2", "T-1", 2, 3), book("a:3", "T-1", 5, 6)}, final))
+	for _, size := range []int{1, 2, 3, 1 << 20} {
+		paged := client.PageSize(size)
+		var got []any
+		for _, r := range must(client.Collect(s.Resources(ctx, paged))) {
+			got = append(got, r.ID)
+		}
+		for _, h := range must(client.Collect(s.Holds(ctx, "T-1", time.Time{}, time.Time{}, paged))) {
+			got = append(got, h.ID)
+		}
+		search := client.Search{Kind: "tender", Near: client.Point{Lat: 44.03, Lon: -121.31}, WithinKM: 5, Start: hour(1), End: hour(2)}
+		for _, n := range must(client.Collect(s.Available(ctx, search, paged))) {
+			got = append(got, fmt.Sprintf("%s@%.1f", n.ID, n.DistanceKM))
+		}
+		for _, e := range must(client.Collect(s.Log(ctx, 1, paged))) {
+			got = append(got, e.Commit)
+		}
+		same(t, fmt.Sprint(got), "[T-1 T-2 T-3 a:1 a:2 a:3 T-3@0.0 T-2@1.1 2 3 4 5 6]")
+	}
+	same(t, must(client.Collect(s.Holds(ctx, "T-1", hour(2), hour(5)))),
+		[]client.Hold{{ID: "a:2", Start: hour(2), End: hour(3), State: client.Committed}})
+	same(t, must(s.Resource(ctx, "T-2")), client.Listing{Resource: *put("T-2", 44.02).PutResource, State: client.Committed})
+	same(t, s.raw("GET /v1/log?after=99", "").text, `{"entries":[]}`)
+}
+
+func TestLogHoldsWritesAsSent(t *testing.T) {
+	s, ctx := newVoter(t), t.Context()
+	rich := book("a:1", "T-1", 1, 2,
+		client.Fallback{Resource: "T-2", ShiftMinutes: -30},
+		client.Fallback{Kind: "tender", WithinKM: 20.125, Near: &client.Point{Lat: 44.0612345, Lon: -121.31}, Tags: []string{"z", "a"}, Where: "true"},
+		client.Fallback{ShiftMinutes: 60})
+	rich.Book.Crew, rich.Book.Incident, rich.Book.Note = "Engine 41", "Cedar Ridge", "öst <flank>"
+	writes := []client.Write{
+		rich, put("T-4", -0.0000001),
+		{Amend: &client.Amend{Booking: "a:1", Needs: rich.Book.Needs}},
+		{Cancel: &client.Cancel{Booking: "a:1"}},
+	}
+	results := must(s.SubmitBatch(ctx, writes, final))
+	entries := must(client.Collect(s.Log(ctx, 3)))
+	for i := range writes {
+		same(t, entries[i], client.Entry{Commit: uint64(4 + i), Write: &writes[i], Result: results[i]})
+	}
+}
+
+func TestTruncationKeepsResults(t *testing.T) {
+	s, ctx := newCluster(t).voter(node.Config{KeepLog: 10}), t.Context()
+	commits := 3
+	for ; must(s.Status(ctx)).Truncated == 0; commits++ {
+		if commits > 1000 {
+			t.Fatal("the log is never truncated")
+		}
+		must(s.Submit(ctx, book("", "T-1", commits, commits+1), final))
+	}
+	s.raw("GET /v1/log", "").want(t, 410, "after")
+	results := must(client.Collect(s.Results(ctx, 0)))
+	if len(results) != commits || results[0].Write != nil {
+		t.Errorf("want %d results without writes, got %+v", commits, results)
+	}
+}
+
+func TestFullBatch(t *testing.T) {
+	s := newVoter(t)
+	writes := make([]client.Write, client.BatchMax)
+	for i := range writes {
+		writes[i] = book("", "T-1", i, i+1)
+	}
+	for i, r := range must(s.SubmitBatch(t.Context(), writes, final)) {
+		if r.ID != writes[i].ID || r.Commit != uint64(4+i) || r.Outcome != client.Booked {
+			t.Fatalf("write %d: %+v", i, r)
+		}
+	}
+}
+
+func TestRights(t *testing.T) {
+	c := newCluster(t)
+	s := c.voter(node.Config{})
+	for _, bad := range []string{"", "Bearer", "Bearer nonsense", "Basic " + s.token, "Bearer " + newCluster(t).token(trust.Admin)} {
+		r := s.raw("GET /v1/status", "", "Authorization", bad)
+		r.want(t, 401, "Authorization")
+		same(t, r.Header.Get("WWW-Authenticate"), "Bearer")
+	}
+	as := func(rights trust.Rights, request, body string) reply {
+		return s.raw(request, body, "Authorization", "Bearer "+c.token(rights))
+	}
+	const move = `{"put_resource": {"id": "T-1", "kind": "tender", "lat": 0, "lon": 0}}`
+	as(trust.Crew, "POST /v1/writes", move).want(t, 403, "put_resource")
+	as(trust.Crew, "POST /v1/writes/batch", `{"writes": [`+move+`]}`).want(t, 403, "writes[0].put_resource")
+	as(trust.Crew, "POST /v1/writes", `{"cancel": {"booking": "a:1"}}`).want(t, 200, "")
+	as(trust.Dispatcher, "POST /v1/writes?wait=committed&timeout=20s", move).want(t, 200, "")
+	same(t, must(s.Resource(t.Context(), "T-1")).InService, true)
+	as(trust.Dispatcher, "PUT /lab/clock", "{}").want(t, 403, "Authorization")
+}
+
+func TestFullDisk(t *testing.T) {
+	s := newCluster(t).start("laptop", "laptop", node.Config{Reserve: math.MaxUint64 / 2})
+	s.raw("POST /v1/writes", `{"cancel": {"booking": "a:1"}}`).want(t, 507, "")
+}
+
+func TestReplicaDescribesItself(t *testing.T) {
+	s := newVoter(t)
+	if st := must(s.Status(t.Context())); st.Replica != "voter" || st.Primary != "voter" || st.Commit != 3 || st.Digest == "" {
+		t.Errorf("status: %+v", st)
+	}
+	for path, want := range map[string]string{
+		"/healthz": "ok", "/metrics": "emberline_commit 3", "/openapi.json": `"within_km"`, "/debug/pprof/heap?debug=1": "heap profile",
+	} {
+		if r := s.raw("GET "+path, "", "Authorization", ""); !strings.Contains(r.text, want) {
+			t.Errorf("%s lacks %s: %.200s", path, want, r.text)
+		}
+	}
+	var document struct {
+		Paths map[string]map[string]any `json:"paths"`
+	}
+	if err := json.Unmarshal([]byte(s.raw("GET /openapi.json", "").text), &document); err != nil {
+		t.Fatal(err)
+	}
+	for _, rt := range s.server.routes() {
+		if document.Paths[rt.path][strings.ToLower(rt.method)] == nil {
+			t.Errorf("the document lacks %s %s", rt.method, rt.path)
+		}
+	}
+}
+
+func TestLabClock(t *testing.T) {
+	s := newVoter(t)
+	s.raw("PUT /lab/clock", `{"offset_ms": 3600000, "rate": 0}`).want(t, 200, "")
+	if shown := s.server.Lab.Now(); time.Until(shown) < 50*time.Minute || !shown.Equal(s.server.Lab.Now()) {
+		t.Errorf("want a clock that stands an hour ahead, got %v", shown)
+	}
+}

@@ -1,0 +1,229 @@
+// Package api is a replica's HTTP interface, as docs/api.md describes it.
+//
+// One table of routes yields both the router and the OpenAPI document. Around each route
+// the server reads the session token, checks the bearer, and turns the answer or error
+// into JSON. Whatever a client can get wrong becomes a problem document here, before the
+// node sees it.
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/net/netutil"
+
+	"emberline/client"
+	"emberline/internal/node"
+	"emberline/internal/replica"
+	"emberline/internal/trust"
+)
+
+// What a slow or hostile client may cost.
+const (
+	connectionsMax = 16_384 // more wait in the listen queue
+	headerTimeout  = 10 * time.Second
+	requestTimeout = time.Minute // enough for a full batch over a slow link
+	answerTimeout  = time.Minute // from when the answer is ready
+	idleTimeout    = 2 * time.Minute
+	shutdownGrace  = 2 * time.Second
+)
+
+// Config describes a Server.
+type Config struct {
+	Node     *node.Node
+	Identity *trust.Identity
+	Log      *slog.Logger
+	// Lab, if not nil, is the node's wall clock. It adds the routes of the test bench.
+	Lab *LabClock
+}
+
+// A Server answers for one replica.
+type Server struct {
+	Config
+	mux      *http.ServeMux
+	tokens   tokenCodec
+	idPrefix string
+	assigned atomic.Uint64
+	// Both are built on first use: most laptops are never asked for either.
+	document func() ([]byte, error)
+	metrics  func() http.Handler
+}
+
+// New returns a server for a running node.
+func New(cfg Config) *Server {
+	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: newTokenCodec(cfg.Identity.Cluster), idPrefix: newIDPrefix()}
+	routes := s.routes()
+	s.document = sync.OnceValues(func() ([]byte, error) { return describe(routes).MarshalJSON() })
+	s.metrics = sync.OnceValue(func() http.Handler { return newMetrics(s.Node.Status) })
+	if cfg.Lab != nil {
+		s.mount(s.labRoutes())
+	}
+	s.mount(routes)
+	return s
+}
+
+func (s *Server) mount(routes []route) {
+	for _, rt := range routes {
+		s.mux.Handle(rt.method+" "+rt.path, s.handler(rt))
+	}
+}
+
+// ServeHTTP routes a request. The router's own refusals would be plain text without a
+// session, so requests that match nothing get a route of their own.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if _, pattern := s.mux.Handler(r); pattern == "" {
+		s.handler(route{sessionless: true, serve: s.noRoute}).ServeHTTP(w, r)
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+// Serve answers on l until ctx ends. It then ends waits and event streams, and gives
+// the other requests a moment to finish.
+func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+	server := &http.Server{
+		Handler:           s,
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       requestTimeout,
+		IdleTimeout:       idleTimeout,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+	}
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(netutil.LimitListener(l, connectionsMax)) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
+	defer cancel()
+	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return nil
+}
+
+// A call is one request on its way through a route.
+type call struct {
+	w       http.ResponseWriter
+	r       *http.Request
+	query   query
+	caller  trust.Caller
+	session replica.Session
+	// unread is a token that could not be decoded, at a route that ignores tokens. It is
+	// handed back as it came.
+	unread string
+}
+
+// A stream is an answer that is not one JSON value. It writes itself, headers and all.
+type stream http.HandlerFunc
+
+func (s *Server) handler(rt route) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		c := &call{w: w, r: r}
+		var answer any
+		err := s.admit(c, rt)
+		if err == nil {
+			answer, err = rt.serve(c)
+		}
+		s.respond(c, answer, err)
+	}
+}
+
+// admit reads what all routes have in common. The session comes first, so that even a
+// refusal hands it back.
+func (s *Server) admit(c *call, rt route) error {
+	token := strings.Join(c.r.Header.Values(client.SessionHeader), ",")
+	var garbled error
+	if c.session, garbled = s.tokens.decode(token); garbled != nil && rt.sessionless {
+		c.unread, garbled = token, nil
+	}
+	if rt.rights != anybody {
+		if err := s.authorize(c, rt.rights); err != nil {
+			return err
+		}
+	}
+	if garbled != nil {
+		return invalid(client.SessionHeader, garbled.Error(), "send the header back exactly as it came, or leave it out to start a new session")
+	}
+	return c.query.parse(c.r.URL.RawQuery)
+}
+
+func (s *Server) authorize(c *call, needed trust.Rights) error {
+	scheme, token, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return problem(http.StatusUnauthorized, "Authorization", "no bearer token", "send Authorization: Bearer TOKEN")
+	}
+	var err error
+	if c.caller, err = s.Identity.Verify(strings.TrimSpace(token)); err != nil {
+		return problem(http.StatusUnauthorized, "Authorization", clip(err.Error()), "ask this cluster's administrator for a token")
+	}
+	if c.caller.Rights < needed {
+		return forbidden("Authorization", needed)
+	}
+	return nil
+}
+
+// Problems quote the client, whose bytes need not be UTF-8.
+var encodeOptions = jsontext.AllowInvalidUTF8(true)
+
+func (s *Server) respond(c *call, answer any, err error) {
+	header := c.w.Header()
+	header.Set(client.SessionHeader, cmp.Or(c.unread, s.tokens.encode(c.session)))
+	header.Set("Cache-Control", "no-store")
+	allowWrite(c.w)
+	if own, ok := answer.(stream); ok && err == nil {
+		own(c.w, c.r)
+		return
+	}
+
+	header.Set("Content-Type", "application/json")
+	if err != nil {
+		p := s.problemOf(c.r, err)
+		answer = p
+		header.Set("Content-Type", problemJSON)
+		switch p.Status {
+		case http.StatusUnauthorized:
+			header.Set("WWW-Authenticate", "Bearer")
+		case http.StatusServiceUnavailable:
+			header.Set("Retry-After", "1")
+		}
+		c.w.WriteHeader(p.Status)
+	}
+	if err := json.MarshalWrite(c.w, answer, encodeOptions); err != nil {
+		s.Log.Debug("answer not delivered", "path", c.r.URL.Path, "error", err)
+	}
+}
+
+// allowWrite gives the client answerTimeout from now to take what is written to it.
+func allowWrite(w http.ResponseWriter) {
+	// This fails only on a writer without deadlines, or on a connection that is gone.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerTimeout))
+}
+
+func (s *Server) noRoute(c *call) (any, error) {
+	const remedy = "see /openapi.json for the routes"
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut} {
+		other := c.r.WithContext(c.r.Context())
+		other.Method = method
+		if _, pattern := s.mux.Handler(other); pattern != "" {
+			c.w.Header().Add("Allow", method)
+		}
+	}
+	if c.w.Header().Get("Allow") != "" {
+		return nil, problem(http.StatusMethodNotAllowed, "method", "this path does not take "+clip(c.r.Method), remedy)
+	}
+	return nil, problem(http.StatusNotFound, "path", "no such route", remedy)
+}

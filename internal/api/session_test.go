@@ -1,0 +1,88 @@
+package api
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/node"
+	"emberline/internal/replica"
+)
+
+var briefly = client.Timeout(20 * time.Millisecond)
+
+func TestSessionOutlivesALostLaptop(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	laptop := c.start("laptop", "laptop", node.Config{}) // empty, and with nobody to talk to
+
+	stranded := must(office.At(laptop.url).Submit(ctx, book("a:1", "T-1", 1, 2), client.WaitCommitted(20*time.Millisecond)))
+	if stranded.State != client.Tentative || stranded.Outcome != client.Pending || len(stranded.Slots) > 0 {
+		t.Errorf("at an empty replica: %+v", stranded)
+	}
+	if _, err := laptop.Resource(ctx, "T-1", briefly); !errors.Is(err, client.ErrBehind) {
+		t.Errorf("an empty replica served a read: %v", err)
+	}
+
+	for _, path := range []string{"resources", "writes/a:1", "bookings/a:1", "events"} {
+		r := office.raw("GET /v1/"+path+"?timeout=20ms", "", client.SessionHeader, office.Session())
+		r.want(t, 503, "")
+		if r.Header.Get("Retry-After") == "" || r.problem.Missing == "" || r.Header.Get(client.SessionHeader) != office.Session() {
+			t.Errorf("%s: %v %s", path, r.Header, r.text)
+		}
+	}
+	must(office.Resource(ctx, "T-1", client.View(client.Committed)))
+	must(client.Collect(office.Log(ctx, 0)))
+	must(office.Status(ctx))
+	same(t, must(office.Submit(ctx, book("a:2", "T-2", 1, 2))).Outcome, client.Pending)
+	same(t, must(office.Submit(ctx, book("a:3", "T-3", 1, 2), final)).Outcome, client.Booked)
+
+	if err := office.ResetSession(ctx); err != nil {
+		t.Fatal(err)
+	}
+	must(office.Booking(ctx, "a:2"))
+	same(t, must(office.server.tokens.decode(office.Session())).Commit, 5)
+}
+
+func TestResetKeepsWhatTheReplicaHolds(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	kept := c.start("kept", "laptop", node.Config{Join: []string{office.peer}})
+	lost := c.start("lost", "laptop", node.Config{})
+	must(office.At(kept.url).Resource(ctx, "T-1", client.Timeout(20*time.Second)))
+	office.stop()
+
+	same(t, must(kept.Submit(ctx, book("a:1", "T-1", 1, 2), client.WaitCommitted(20*time.Millisecond))).State, client.Tentative)
+	same(t, must(kept.Booking(ctx, "a:1")).State, client.Tentative)
+	kept.raw("GET /v1/bookings/a:1?view=committed", "").want(t, 404, "id")
+	before := kept.Session()
+	must(kept.At(lost.url).Submit(ctx, book("a:2", "T-2", 1, 2)))
+
+	// An empty replica lacks everything, which is no reason to give up on it.
+	lost.raw("POST /v1/session/reset?timeout=0s", "", client.SessionHeader, kept.Session()).want(t, 503, "")
+	r := kept.raw("POST /v1/session/reset", "", client.SessionHeader, kept.Session())
+	same(t, r.text, `{"dropped":1}`)
+	same(t, r.Header.Get(client.SessionHeader), before)
+}
+
+func TestCommittedStateNeverGoesBack(t *testing.T) {
+	s := newVoter(t)
+	ahead := s.server.tokens.encode(replica.Session{Commit: 99})
+	for _, path := range []string{"resources?view=committed&", "log?", "results?"} {
+		s.raw("GET /v1/"+path+"timeout=0s", "", client.SessionHeader, ahead).want(t, 503, "")
+	}
+	same(t, s.raw("POST /v1/session/reset", "", client.SessionHeader, ahead).Header.Get(client.SessionHeader), ahead)
+}
+
+func TestGarbledSession(t *testing.T) {
+	s := newVoter(t)
+	for _, request := range []string{"GET /v1/resources", "POST /v1/writes", "POST /v1/session/reset"} {
+		s.raw(request, goodWrite, client.SessionHeader, "garbled").want(t, 400, client.SessionHeader)
+	}
+	for _, request := range []string{"GET /v1/status", "GET /healthz"} {
+		s.raw(request, "", client.SessionHeader, "garbled").want(t, 200, "")
+	}
+	refused := s.raw("GET /v1/resources", "", client.SessionHeader, s.Session(), "Authorization", "")
+	same(t, refused.Header.Get(client.SessionHeader), s.Session())
+}

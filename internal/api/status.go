@@ -1,0 +1,32 @@
+package api
+
+import "emberline/client"
+
+type health struct {
+	Status string `json:"status"`
+}
+
+func (s *Server) getHealth(*call) (any, error) {
+	return &health{Status: "ok"}, s.Node.Err()
+}
+
+func (s *Server) getStatus(*call) (any, error) {
+	st := s.Node.Status()
+	answer := &client.Status{
+		Replica: st.Replica, Site: st.Site, Role: st.Role,
+		Commit: uint64(st.Commit), Digest: st.Digest, Tentative: st.Tentative,
+		Truncated: uint64(st.Truncated), Horizon: uint64(st.Horizon),
+		Primary: st.Primary, Ready: st.Ready, Stalled: st.Stalled, Alarm: st.Alarm,
+		OutOfTouchS: st.OutOfTouch.Seconds(),
+
+		TentativeSeen: st.TentativeSeen, Executions: st.Executions, Rollbacks: st.Rollbacks,
+		PrimaryChanges: st.PrimaryChanges, ReplayS: st.ReplayTime.Seconds(),
+	}
+	for _, l := range st.Links {
+		answer.Links = append(answer.Links, client.Link{
+			Peer: l.Peer, Site: l.Site, Commit: uint64(l.Commit),
+			Parent: l.Parent, Source: l.Source, Sent: l.Sent, Received: l.Received,
+		})
+	}
+	return answer, nil
+}

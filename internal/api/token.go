@@ -1,0 +1,117 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"strings"
+
+	"emberline/internal/bayou"
+	"emberline/internal/replica"
+)
+
+// A session token is unpadded base64url of
+//
+//	version (1) | cluster tag (4) | commit (varint) | { stream (8) | seq (varint) }… | CRC-32 (4)
+//
+// It is not signed: a client that forges one can only delay its own reads.
+const (
+	tokenVersion  = 1
+	tagBytes      = 4
+	streamBytes   = 8
+	checksumBytes = 4
+
+	// tokenStreamsMax bounds the work that a header can cause. A real session names one
+	// stream for each replica at which it has writes that are still tentative.
+	tokenStreamsMax = 4096
+)
+
+var (
+	errGarbled = errors.New("the session token is garbled")
+	errVersion = errors.New("the session token is of an unknown version")
+	errForeign = errors.New("the session token is from another cluster")
+	errTooLong = errors.New("the session token is too long")
+
+	tokenEncoding = base64.RawURLEncoding.Strict()
+)
+
+type tokenCodec struct{ tag []byte }
+
+func newTokenCodec(cluster string) tokenCodec {
+	sum := sha256.Sum256([]byte(cluster))
+	return tokenCodec{tag: sum[:tagBytes]}
+}
+
+func (c tokenCodec) encode(s replica.Session) string {
+	b := append(make([]byte, 0, 64), tokenVersion)
+	b = append(b, c.tag...)
+	b = binary.AppendUvarint(b, uint64(s.Commit))
+	for _, w := range s.Writes {
+		b = binary.BigEndian.AppendUint64(b, uint64(w.Stream))
+		b = binary.AppendUvarint(b, w.Seq)
+	}
+	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+	return tokenEncoding.EncodeToString(b)
+}
+
+// decode returns the union of the comma-separated tokens in a header. A client whose
+// requests overlap holds several, and can't merge them itself.
+func (c tokenCodec) decode(header string) (replica.Session, error) {
+	var s replica.Session
+	for token := range strings.SplitSeq(header, ",") {
+		if token = strings.TrimSpace(token); token == "" {
+			continue
+		}
+		if err := c.add(&s, token); err != nil {
+			return replica.Session{}, err
+		}
+	}
+	// Whoever holds a write holds the earlier ones of its stream, so the last is enough.
+	slices.SortFunc(s.Writes, func(a, b bayou.Name) int {
+		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(b.Seq, a.Seq))
+	})
+	s.Writes = slices.CompactFunc(s.Writes, func(a, b bayou.Name) bool { return a.Stream == b.Stream })
+	if len(s.Writes) > tokenStreamsMax {
+		return replica.Session{}, errTooLong
+	}
+	return s, nil
+}
+
+func (c tokenCodec) add(s *replica.Session, token string) error {
+	b, err := tokenEncoding.DecodeString(token)
+	if err != nil || len(b) < 1+tagBytes+checksumBytes {
+		return errGarbled
+	}
+	b, checksum := b[:len(b)-checksumBytes], b[len(b)-checksumBytes:]
+	if crc32.ChecksumIEEE(b) != binary.BigEndian.Uint32(checksum) {
+		return errGarbled
+	}
+	if b[0] != tokenVersion {
+		return errVersion
+	}
+	b, ours := bytes.CutPrefix(b[1:], c.tag)
+	if !ours {
+		return errForeign
+	}
+	commit, n := binary.Uvarint(b)
+	if n <= 0 {
+		return errGarbled
+	}
+	s.Commit = max(s.Commit, bayou.CSN(commit))
+	for b = b[n:]; len(b) > 0; b = b[streamBytes+n:] {
+		if len(b) < streamBytes {
+			return errGarbled
+		}
+		name := bayou.Name{Stream: bayou.Stream(binary.BigEndian.Uint64(b))}
+		if name.Seq, n = binary.Uvarint(b[streamBytes:]); n <= 0 || name.Seq == 0 {
+			return errGarbled
+		}
+		s.Writes = append(s.Writes, name)
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package api
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/replica"
+)
+
+var codec = newTokenCodec("ours")
+
+func TestTokensMerge(t *testing.T) {
+	a := replica.Session{Commit: 9, Writes: []bayou.Name{{Stream: 1, Seq: 5}, {Stream: 1 << 63, Seq: 1}}}
+	b := replica.Session{Commit: 7, Writes: []bayou.Name{{Stream: 2, Seq: 1}, {Stream: 1, Seq: 6}}}
+	same(t, must(codec.decode(codec.encode(a)+", "+codec.encode(b))),
+		replica.Session{Commit: 9, Writes: []bayou.Name{{Stream: 1, Seq: 6}, {Stream: 2, Seq: 1}, {Stream: 1 << 63, Seq: 1}}})
+}
+
+func TestDamagedTokensAreRefused(t *testing.T) {
+	token := codec.encode(replica.Session{Commit: 1048211, Writes: []bayou.Name{{Stream: 77, Seq: 207}}})
+	for i := 1; i < len(token); i++ {
+		for _, damaged := range []string{token[:i], token[:i] + string(token[i]^1) + token[i+1:]} {
+			if s, err := codec.decode(damaged); err == nil {
+				t.Errorf("%s passed for %+v", damaged, s)
+			}
+		}
+	}
+	if _, err := newTokenCodec("theirs").decode(token); err != errForeign {
+		t.Errorf("at another cluster: %v", err)
+	}
+}
+
+func FuzzToken(f *testing.F) {
+	f.Add([]byte("\x05streamid\x01"))
+	f.Add([]byte(codec.encode(replica.Session{Commit: 1})))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		// Seal the data as well, or the checksum would hide the rest of the decoder.
+		sealed := append(append([]byte{tokenVersion}, codec.tag...), data...)
+		sealed = binary.BigEndian.AppendUint32(sealed, crc32.ChecksumIEEE(sealed))
+		for _, header := range []string{string(data), tokenEncoding.EncodeToString(sealed)} {
+			if s, err := codec.decode(header); err == nil {
+				same(t, must(codec.decode(codec.encode(s))), s)
+			}
+		}
+	})
+}

@@ -1,0 +1,126 @@
+package api
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+	"emberline/internal/trust"
+)
+
+// newIDPrefix starts the ids that one run of a server assigns. They have the form
+// CLIENT:COUNTER, which is cheap on the wire, and 60 random bits keep runs apart.
+func newIDPrefix() string { return "auto." + strings.ToLower(rand.Text()[:12]) + ":" }
+
+func (s *Server) postWrite(c *call) (any, error) {
+	var w client.Write
+	if err := newBody(c.r.Body).only(&w); err != nil {
+		return nil, err
+	}
+	sub, p := s.submissionOf(&w, c.caller)
+	if p != nil {
+		p.Field = cmp.Or(p.Field, "body")
+		return nil, p
+	}
+	results, err := s.submit(c, []replica.Submission{sub})
+	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
+		return nil, idTaken(conflict)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &results[0], nil
+}
+
+func (s *Server) postBatch(c *call) (any, error) {
+	var subs []replica.Submission
+	err := newBody(c.r.Body).batch(func(w *client.Write) *client.Problem {
+		sub, p := s.submissionOf(w, c.caller)
+		subs = append(subs, sub)
+		return p
+	})
+	if err != nil || len(subs) == 0 {
+		return &client.Results{}, err
+	}
+	results, err := s.submit(c, subs)
+	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
+		return nil, within(element("writes", conflict.Index), idTaken(conflict))
+	}
+	return &client.Results{Results: results}, err
+}
+
+func idTaken(conflict *replica.ConflictError) *client.Problem {
+	return problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
+		"give this write a new id; to change a booking, amend it")
+}
+
+func (s *Server) submissionOf(w *client.Write, caller trust.Caller) (replica.Submission, *client.Problem) {
+	if w.ID == "" {
+		w.ID = s.idPrefix + strconv.FormatUint(s.assigned.Add(1), 10)
+	} else if p := fieldProblem(booking.ValidateID(w.ID)); p != nil {
+		return replica.Submission{}, p
+	}
+	request, p := requestOf(w)
+	if p != nil {
+		return replica.Submission{}, p
+	}
+	if request.Op == booking.Put && caller.Rights < trust.Dispatcher {
+		return replica.Submission{}, forbidden("put_resource", trust.Dispatcher)
+	}
+	request.By = caller.Name
+	return replica.Submission{ID: w.ID, Body: request.Encode()}, nil
+}
+
+func (s *Server) submit(c *call, subs []replica.Submission) ([]client.Result, error) {
+	accepted, err := s.Node.Submit(c.r.Context(), &c.session, subs)
+	if err != nil {
+		return nil, err
+	}
+	if c.query.wait {
+		s.awaitCommits(c, accepted)
+	}
+	results := make([]client.Result, len(accepted))
+	for i := range accepted {
+		results[i] = resultOf(&accepted[i])
+	}
+	return results, nil
+}
+
+// awaitCommits brings results up to date once they are final or time has run out. It
+// can't fail: the writes are stored, and the client must be told so.
+func (s *Server) awaitCommits(c *call, results []replica.Result) {
+	ctx, cancel := c.patience()
+	defer cancel()
+	for i, result := range results {
+		if result.Commit != 0 {
+			continue
+		}
+		view := replica.Tentative
+		if s.Node.AwaitCommit(ctx, result.ID) {
+			view = replica.Committed // served even if other writes of the session are missing
+		}
+		if record, err := s.Node.Result(ctx, &c.session, view, result.ID); err == nil {
+			results[i] = record.Result
+		}
+	}
+}
+
+func (s *Server) getWrite(c *call) (any, error) {
+	ctx, cancel := c.patience()
+	defer cancel()
+	id := c.r.PathValue("id")
+	if c.query.wait {
+		s.Node.AwaitCommit(ctx, id)
+	}
+	record, err := s.Node.Result(ctx, &c.session, c.query.view, id)
+	if errors.Is(err, replica.ErrUnknown) {
+		return nil, notFound("write", id)
+	}
+	return new(resultOf(&record.Result)), err
+}
