@@ -1,0 +1,101 @@
+package booking
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestConditions(t *testing.T) {
+	r := Resource{"T-14", "tender", PointAt(44.1, -121), []string{"type1", "foam"}, true}
+	c := candidate{Resource: &r, distance: r.At.vector().distanceTo(PointAt(44, -121).vector())}
+	for source, want := range map[string]bool{
+		`"type1" in tags && kind == "tender" && in_service`:       true,
+		`resource.lat > 44 && candidate.lon == -121.0`:            true,
+		`distance_km == 11.119`:                                   true,
+		`candidate.tags.exists(t, t.startsWith("fo"))`:            true,
+		`tags.all(a, ["foam", "type1"].exists(b, a == b))`:        true,
+		`size(tags.filter(t, t.contains("o"))) == 1`:              true,
+		`id.matches("^T-[0-9]+$") && matches(kind, "(?i)TENDER")`: true,
+		`resource.id in ["T-15", "T-16"]`:                         false,
+		`tags[2] == "x"`:                                          false,
+		`!(1 / (size(tags) - 2) == 0)`:                            false,
+	} {
+		cond := conditionFor(source)
+		must(t, cond.err)
+		if got, _ := cond.admits(&c); got != want {
+			t.Errorf("%s: got %v", source, got)
+		}
+	}
+}
+
+func TestRefusedConditions(t *testing.T) {
+	for source, problem := range map[string]string{
+		`lat >`:                    "compile",
+		`resource.colour == "red"`: "compile",
+		`lat + 1.0`:                "not true or false",
+		`dyn(id)`:                  "not true or false",
+		`{"a": 1, "b": 2}.filter(k, true)[0] == "a"`:                 "map",
+		`timestamp(0).getHours("Local") == 0`:                        "time",
+		`tags.map(t, t + t) == tags`:                                 "compile",
+		`id.matches(kind)`:                                           "literal",
+		`id.matches("\\pL")`:                                         "literal",
+		`id.matches("(")`:                                            "bad pattern",
+		`id.matches("(a?){500}")`:                                    "too complex",
+		`tags.all(a, tags.all(b, tags.all(c, a != c)))`:              "nesting",
+		`tags.all(a, tags.all(b, (a + b).contains(b + a)))`:          "too long",
+		strings.Repeat("(", 100) + "true" + strings.Repeat(")", 100): "compile",
+	} {
+		if err := conditionFor(source).err; err == nil || !strings.Contains(err.Error(), problem) {
+			t.Errorf("%s: got %v, want %q", source, err, problem)
+		}
+	}
+}
+
+// wideFleet has 5,000 tenders, all within the largest radius of T-14.
+func wideFleet() *State {
+	s := NewState()
+	for i := range 5000 {
+		at := PointAt(44+float64(i%70)/100, -121+float64(i/70)/100)
+		r := Resource{fmt.Sprint("T-", i), "tender", at, []string{"type1", "foam", "4x4", "night"}, true}
+		s.Execute(fmt.Sprint("put:", i), (&Request{Op: Put, Resource: r}).Encode())
+	}
+	s.Execute("first", new(bookElse()).Encode())
+	return s
+}
+
+func TestWorkBudget(t *testing.T) {
+	s := wideFleet()
+	fruitless := searchWhere(`distance_km < 500 && tags.exists(t, t.startsWith("air"))`)
+	for i, c := range []struct {
+		searches int
+		outcome  Outcome
+		cause    Cause
+	}{{1, Booked, CauseHeld}, {FallbacksMax - 1, Rejected, CauseTooCostly}} {
+		r := bookElse(append(slices.Repeat([]Fallback{fruitless}, c.searches), Fallback{Shift: int32(60 + 60*i)})...)
+		must(t, r.Validate())
+		row, work := s.Execute(fmt.Sprint("a:", i), r.Encode())
+		var v Verdict
+		must(t, v.Decode(row))
+		if v.Outcome != c.outcome || v.Cause != c.cause || work > WorkMax*11/10 {
+			t.Errorf("%d searches: got %+v after %d of work, want %+v", c.searches, v, work, c)
+		}
+	}
+}
+
+func FuzzCondition(f *testing.F) {
+	f.Add(`tags.exists(t, t.matches("^ty")) && distance_km < 5`)
+	f.Add(`tags[int(lat)] == string(bytes(id))`)
+	r := Resource{"T-14", "tender", PointAt(44, -121), []string{"type1"}, true}
+	f.Fuzz(func(t *testing.T, source string) {
+		if len(source) > WhereMax {
+			t.Skip()
+		}
+		admitted, cost := conditionFor(source).admits(&candidate{Resource: &r})
+		again, costAgain := conditionFor(source).admits(&candidate{Resource: &r})
+		if admitted != again || cost != costAgain {
+			t.Fatalf("got %v for %d, then %v for %d", admitted, cost, again, costAgain)
+		}
+	})
+}

@@ -1,0 +1,50 @@
+package booking
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestEveryIDKeepsItsOwnKey(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 0))
+	table, keys := newIDTable(), map[string]key{}
+	for range 50_000 {
+		n := rng.IntN(3000)
+		id := oneOf(rng, fmt.Sprint("a:", n), fmt.Sprint("a:0", n), fmt.Sprint("a:b:", n), fmt.Sprint(":", n), fmt.Sprint(n),
+			fmt.Sprint("a:", 999_999_999_999_999_000+int64(n)), fmt.Sprint("a:+", n), "a:", "", fmt.Sprintf("%x", rng.Uint64()))
+		want, seen := keys[id]
+		if !seen {
+			want = noKey
+		}
+		equal(t, "key found for "+id, table.find(id), want)
+		k := table.intern(id)
+		if seen {
+			equal(t, "key interned for "+id, k, want)
+		}
+		keys[id] = k
+	}
+	for id, k := range keys {
+		equal(t, "id of a key", table.id(k), id)
+	}
+}
+
+func TestKeysStayDense(t *testing.T) {
+	const count = 10_000
+	for name, id := range map[string]func(int) string{
+		"consecutive counters": func(i int) string { return fmt.Sprintf("c%d:%d", i%4, i/4) },
+		"sparse counters":      func(i int) string { return fmt.Sprint("c:", 1000*i) },
+		"one-off clients":      func(i int) string { return fmt.Sprintf("c%d:1", i) },
+	} {
+		table := newIDTable()
+		for i := range count {
+			table.intern(id(i))
+		}
+		if keys := len(table.pages) * pageSize; keys > count*11/10 {
+			t.Errorf("%s: %d ids took %d keys", name, count, keys)
+		}
+		if name == "consecutive counters" && table.loose.total != 4 {
+			t.Errorf("%s: kept the text of %d ids, want each client's first", name, table.loose.total)
+		}
+	}
+}
