@@ -1,0 +1,24 @@
+# One deterministic state machine under one lock
+
+**The problem.** A replica does many things at once: it accepts writes, syncs two stores, talks to
+dozens of peers, takes part in Raft and replays a tail. The bugs that matter are in how those interleave,
+and we want a simulation to find them in the production code, not in a copy of its logic.
+
+**Options.** These were weighed on paper; only the last was built.
+
+1. A goroutine for each concern, with channels between them. It reads naturally, but a simulation would
+   have to control Go's scheduler, and a seed would not reproduce a run.
+2. Pure `bayou` and `booking`, with routing, readiness and the group's wiring in the shell. The simulation
+   would then have to rewrite just the parts that are most likely to be wrong.
+3. Everything that decides anything in one state machine, `replica.Replica`, which returns `Effects`.
+   The shell, `node`, only moves bytes and holds one mutex.
+
+**The choice** is 3. The cost is that one core does all the deciding, so nothing slow may happen under
+the lock. Three rules keep it so:
+
+- Disk writes, encoding, decoding and the reading of old history happen outside it.
+- Nothing is queued for a peer but small control messages. The writer asks for the next batch when its
+  socket has room, so a slow peer holds no memory and gets larger batches, which compress better.
+- Long jobs are cut into slices by counted work, not by time, so that they are deterministic too.
+
+The primary's own proposals are encoded under the lock, and so far that is the one exception.
