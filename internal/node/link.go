@@ -64,6 +64,24 @@ func (r *run) read(l *link) error {
 		if err := r.do(func() error { return r.replica.Receive(l.Link, m) }); err != nil {
 			return err
 		}
+		r.awaitDisk()
+	}
+}
+
+// unsavedMax bounds the commits that wait in memory for a slow disk.
+const unsavedMax = 32 * bayou.RangeSize
+
+// awaitDisk holds a link's reader, and so in the end its peer, while too much is unsaved.
+func (r *run) awaitDisk() {
+	for r.folder.History.Backlog() > unsavedMax && r.ctx.Err() == nil {
+		r.mu.Lock()
+		flushed := r.flushed.next()
+		r.mu.Unlock()
+		r.flushHistory.raise()
+		select {
+		case <-flushed:
+		case <-r.ctx.Done():
+		}
 	}
 }
 
