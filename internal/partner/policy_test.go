@@ -1,0 +1,115 @@
+package partner
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/wire"
+)
+
+var cast = map[string]wire.Member{}
+
+func member(name, site string, role wire.Role) wire.Member {
+	cast[name] = wire.Member{Name: name, Site: site, Addr: name, Role: role, Since: 1}
+	return cast[name]
+}
+
+var everybody = []wire.Member{
+	member("v1", "east", wire.Voter), member("v2", "east", wire.Voter), member("v3", "west", wire.Voter),
+	member("a-server", "a", wire.Camp), member("a1", "a", wire.Laptop), member("a2", "a", wire.Laptop),
+	member("b-server", "b", wire.Camp), member("b1", "b", wire.Laptop),
+}
+
+func linkTo(name string, hops uint8, inUse bool) Link {
+	return Link{Peer: cast[name], Dialed: true, Known: true, Hops: hops, InUse: inUse}
+}
+
+// run plans for a minute over fixed links, and returns whom it dialed and dropped.
+func run(p *Policy, lost bool, links []Link) (dialed, dropped []string) {
+	for now := time.Duration(0); now < time.Minute; now += 100 * time.Millisecond {
+		var outOfTouch time.Duration
+		if lost {
+			outOfTouch = now + 1
+		}
+		plan := p.Plan(now, outOfTouch, links)
+		for _, t := range plan.Dial {
+			dialed = append(dialed, t.Addr)
+		}
+		dropped = append(dropped, plan.Drop...)
+	}
+	slices.Sort(dialed)
+	slices.Sort(dropped)
+	return slices.Compact(dialed), slices.Compact(dropped)
+}
+
+func TestPlan(t *testing.T) {
+	for _, c := range []struct {
+		name, self   string
+		lost         bool
+		links        []Link
+		dials, drops []string
+	}{
+		{name: "a voter links to all voters", self: "v2", links: []Link{linkTo("v1", 0, true)}, dials: []string{"v3"}},
+		{name: "a laptop with its server needs nobody", self: "a2", links: []Link{linkTo("a-server", 2, true)}},
+		{
+			name: "a laptop makes do with a laptop, and tries for the server", self: "a2",
+			links: []Link{linkTo("a1", 2, true)}, dials: []string{"a-server"},
+		},
+		{
+			name: "a laptop that took the uplink gives it back", self: "a1",
+			links: []Link{linkTo("v1", 1, true), linkTo("a-server", 2, false)}, drops: []string{"v1"},
+		},
+		{
+			name: "but not to a server without one", self: "a1",
+			links: []Link{linkTo("v1", 1, true), linkTo("a-server", NoRoute, false)},
+		},
+		{
+			name: "a hub's standby is in another office", self: "a-server",
+			links: []Link{linkTo("v1", 1, true)}, dials: []string{"v3"},
+		},
+		{
+			name: "a hub keeps two voters, those with a way to the primary", self: "a-server",
+			links: []Link{linkTo("v1", NoRoute, false), linkTo("v2", 1, false), linkTo("v3", 0, true)}, drops: []string{"v1"},
+		},
+		{
+			name: "a hub that is cut off tries every voter and the other camps", self: "a-server", lost: true,
+			dials: []string{"b-server", "v1", "v2", "v3"},
+		},
+		{
+			name: "so does the last laptop of a camp", self: "a2", lost: true,
+			dials: []string{"a-server", "a1", "b-server", "v1", "v2", "v3"},
+		},
+		{
+			name: "a visit that leads to the primary lasts", self: "a-server",
+			links: []Link{linkTo("b-server", 2, true)}, dials: []string{"v1", "v2", "v3"},
+		},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			p := NewPolicy(NewDirectory(cast[c.self], everybody), nil, rand.New(rand.NewPCG(1, 1)), 0)
+			if dials, drops := run(p, c.lost, c.links); !slices.Equal(dials, c.dials) || !slices.Equal(drops, c.drops) {
+				t.Errorf("dialed %v and dropped %v, want %v and %v", dials, drops, c.dials, c.drops)
+			}
+		})
+	}
+}
+
+func TestANewLaptopTriesItsCampBeforeTheSatellite(t *testing.T) {
+	p := NewPolicy(NewDirectory(cast["a1"], nil), []string{"a-server", "v1"}, rand.New(rand.NewPCG(1, 1)), 0)
+	if plan := p.Plan(0, 1, nil); !slices.Equal(plan.Dial, []Target{{Addr: "a-server"}}) {
+		t.Errorf("dialed %v first", plan.Dial)
+	}
+}
+
+func TestAMovedLaptopOutdatesWhatOthersRemember(t *testing.T) {
+	moved := wire.Member{Name: "a1", Site: "b", Addr: "elsewhere", Role: wire.Laptop, Since: 0} // its clock is slow
+	d := NewDirectory(moved, nil)
+	news := d.Learn(everybody)
+	if self := d.Self(); self.Since <= cast["a1"].Since || self.Site != "b" || !slices.Contains(news, self) {
+		t.Errorf("self is %+v after news %+v", self, news)
+	}
+	if slices.Contains(d.All(), cast["a2"]) {
+		t.Error("learnt of another camp's laptop")
+	}
+}
