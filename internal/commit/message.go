@@ -38,6 +38,16 @@ type answer struct {
 	Confirmed bool
 }
 
+func (a answer) possible() bool {
+	if a.Term > counterMax || a.Match.Index > counterMax {
+		return false
+	}
+	if a.Last == (position{}) {
+		return !a.Confirmed
+	}
+	return a.Last.possible(a.Term)
+}
+
 func encodeRaft(m *pb.Message) []byte { return append([]byte{kindRaft}, marshal(m)...) }
 
 func encodeFixed[T poll | answer](kind byte, body T) []byte {
@@ -79,8 +89,8 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 		if err != nil {
 			return err
 		}
-		if a.Term > counterMax || (a.Last != position{} || a.Confirmed) && !a.Last.possible(a.Term) {
-			return errors.New("answer with an impossible term or position")
+		if !a.possible() {
+			return fmt.Errorf("impossible answer %+v", a)
 		}
 		g.stepAnswer(from, a)
 	default:
