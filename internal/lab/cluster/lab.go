@@ -1,0 +1,192 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"emberline/internal/lab/link"
+	"emberline/internal/trust"
+)
+
+// A lab is a cluster as its owning process sees it.
+type lab struct {
+	spec       Spec
+	lock       *flock.Flock
+	authority  *trust.Authority
+	token      string
+	network    *link.Network
+	voters     []string // names
+	control    *http.Server
+	controlURL string
+
+	closeOnce sync.Once
+	closeErr  error
+	done      chan struct{} // closed once nothing runs
+
+	mu      sync.Mutex
+	ports   portPool
+	proxies map[string]string // by site
+	members []*member         // voters first; only grows
+	closing bool              // no process may start
+}
+
+func startLab(ctx context.Context, spec Spec) (*lab, error) {
+	spec, err := spec.resolve()
+	if err != nil {
+		return nil, err
+	}
+	authority, err := trust.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	token, err := authority.Token("lab", trust.Admin, time.Time{})
+	if err != nil {
+		return nil, err
+	}
+	lock, err := claimFolder(spec.Dir)
+	if err != nil {
+		return nil, err
+	}
+	l := &lab{
+		spec:      spec,
+		lock:      lock,
+		authority: authority,
+		token:     token,
+		network:   link.New(),
+		control:   &http.Server{ReadHeaderTimeout: orderTimeout},
+		done:      make(chan struct{}),
+		proxies:   map[string]string{},
+	}
+	if err := l.bringUp(ctx); err != nil {
+		return nil, errors.Join(err, l.close())
+	}
+	return l, nil
+}
+
+func (l *lab) bringUp(ctx context.Context) error {
+	if err := l.serveControl(); err != nil {
+		return err
+	}
+	members, err := l.layOut()
+	if err != nil {
+		return err
+	}
+	if err := l.authority.Save(filepath.Join(l.spec.Dir, authorityDir)); err != nil {
+		return err
+	}
+	err = inParallel(ctx, members, func(ctx context.Context, m *member) error {
+		if err := l.enrol(m); err != nil {
+			return err
+		}
+		return l.start(ctx, m)
+	})
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, members, func(ctx context.Context, m *member) error {
+		return l.await(ctx, m, "serve reads and know the primary", status.inService)
+	})
+}
+
+// layOut creates the spec's sites and gives every replica its name and addresses.
+func (l *lab) layOut() ([]*member, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range l.spec.Voters {
+		name, site := fmt.Sprintf("voter-%d", i+1), l.spec.officeOf(i)
+		l.voters = append(l.voters, name)
+		if err := l.ensureSite(site, link.Office); err != nil {
+			return nil, err
+		}
+		if _, err := l.addMember(name, roleVoter, site); err != nil {
+			return nil, err
+		}
+	}
+	for i := range l.spec.Camps {
+		site := fmt.Sprintf("camp-%d", i+1)
+		if err := l.ensureSite(site, link.Camp); err != nil {
+			return nil, err
+		}
+		if _, err := l.addMember(site+"-server", roleCamp, site); err != nil {
+			return nil, err
+		}
+		for range l.spec.Laptops {
+			if _, err := l.addMember(l.nextLaptopName(site), roleLaptop, site); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return l.members, l.publish()
+}
+
+// ensureSite needs l.mu.
+func (l *lab) ensureSite(site string, kind link.Kind) error {
+	if l.proxies[site] != "" {
+		return nil
+	}
+	profile, err := l.spec.profile(kind)
+	if err != nil {
+		return err
+	}
+	l.proxies[site], err = l.network.AddSite(site, kind, profile)
+	return err
+}
+
+func (l *lab) replicas() []Replica {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.manifest().Replicas
+}
+
+// manifest needs l.mu.
+func (l *lab) manifest() manifest {
+	replicas := make([]Replica, len(l.members))
+	for i, m := range l.members {
+		replicas[i] = m.Replica
+	}
+	return manifest{Token: l.token, Replicas: replicas, Dir: l.spec.Dir, Control: l.controlURL, PID: os.Getpid()}
+}
+
+// publish brings lab.json up to date. It needs l.mu.
+func (l *lab) publish() error { return l.manifest().write() }
+
+func (l *lab) close() error {
+	l.closeOnce.Do(func() {
+		l.mu.Lock()
+		l.closing = true
+		members := l.members
+		l.mu.Unlock()
+
+		killed := inParallel(context.Background(), members, func(_ context.Context, m *member) error {
+			return l.kill(m)
+		})
+		l.network.Close()
+
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.ports.release()
+		l.closeErr = errors.Join(killed, l.publish(), l.lock.Unlock(), l.control.Close())
+		close(l.done)
+	})
+	return l.closeErr
+}
+
+// inParallel works through members in order, as many at once as the machine bears.
+func inParallel(ctx context.Context, members []*member, do func(context.Context, *member) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(2 * runtime.NumCPU())
+	for _, m := range members {
+		group.Go(func() error { return do(ctx, m) })
+	}
+	return group.Wait()
+}

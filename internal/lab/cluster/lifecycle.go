@@ -1,0 +1,160 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+)
+
+const (
+	// Generous, because a start replays all history, on a machine that may be busy.
+	awaitTimeout  = 5 * time.Minute
+	statusTimeout = 5 * time.Second
+	pollEvery     = 20 * time.Millisecond
+	logLinesShown = 10
+)
+
+// oneShot keeps no connections, which would otherwise outlive their replicas.
+var oneShot = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// start runs m unless it runs already, and waits until it takes writes.
+func (l *lab) start(ctx context.Context, m *member) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := l.launch(m); err != nil {
+		return fmt.Errorf("start %s: %w", m.Name, err)
+	}
+	return l.await(ctx, m, "take writes", func(status) bool { return true })
+}
+
+func (l *lab) launch(m *member) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.closing:
+		return errors.New("the lab is down")
+	case m.paused:
+		return errors.New("it is paused; resume it instead")
+	case m.Running:
+		return nil
+	}
+	c, err := startChild(l.spec.Binary, l.args(m), l.logPath(m), func() { l.noteExit(m) })
+	if err != nil {
+		return err
+	}
+	m.child, m.PID, m.Running = c, c.process.Pid, true
+	return l.publish()
+}
+
+func (l *lab) noteExit(m *member) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	m.Running, m.paused = false, false
+	if l.closing {
+		return // close publishes once for all
+	}
+	if err := l.publish(); err != nil {
+		slog.Error("lab.json is out of date", "replica", m.Name, "error", err)
+	}
+}
+
+func (l *lab) childOf(m *member) *child {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return m.child
+}
+
+func (l *lab) kill(m *member) error {
+	if c := l.childOf(m); c != nil {
+		return c.kill()
+	}
+	return nil
+}
+
+func (l *lab) wipe(m *member) error {
+	if err := l.kill(m); err != nil {
+		return err
+	}
+	return os.RemoveAll(m.Dir)
+}
+
+func (l *lab) setPaused(m *member, paused bool) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if m.paused == paused {
+		return nil
+	}
+	if !m.Running {
+		return fmt.Errorf("%s is not running; start it first", m.Name)
+	}
+	if err := freeze(m.child.process, paused); err != nil {
+		return fmt.Errorf("signal %s: %w", m.Name, err)
+	}
+	m.paused = paused
+	return nil
+}
+
+// status is the part of /v1/status that tells how far a start has come.
+type status struct {
+	Ready   bool   `json:"ready"`
+	Primary string `json:"primary"`
+}
+
+func (s status) inService() bool { return s.Ready && s.Primary != "" }
+
+// await polls a started replica until its status is good, and fails at once if it exits.
+func (l *lab) await(ctx context.Context, m *member, goal string, good func(status) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, awaitTimeout)
+	defer cancel()
+	c := l.childOf(m)
+	for {
+		s, err := l.statusOf(ctx, m)
+		if err == nil && good(s) {
+			return nil
+		}
+		select {
+		case <-c.exited:
+			return fmt.Errorf("%s ended (%v) before it could %s; %s", m.Name, c.state, goal, logTail(l.logPath(m)))
+		case <-ctx.Done():
+			return fmt.Errorf("waiting for %s to %s: %w; %s", m.Name, goal, ctx.Err(), logTail(l.logPath(m)))
+		case <-time.After(pollEvery):
+		}
+	}
+}
+
+func (l *lab) statusOf(ctx context.Context, m *member) (status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.URL+"/v1/status", nil)
+	if err != nil {
+		return status{}, err
+	}
+	request.Header.Set("Authorization", "Bearer "+l.token)
+	response, err := oneShot.Do(request)
+	if err != nil {
+		return status{}, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return status{}, errors.New(response.Status)
+	}
+	var s status
+	err = json.NewDecoder(response.Body).Decode(&s)
+	return s, err
+}
+
+func logTail(path string) string {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(data)), "\n")
+	return path + " ends:\n" + strings.Join(lines[max(0, len(lines)-logLinesShown):], "\n")
+}

@@ -1,0 +1,179 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"emberline/internal/node"
+)
+
+const (
+	roleVoter  = "voter"
+	roleCamp   = "camp"
+	roleLaptop = "laptop"
+)
+
+// A member is a replica with what its lab needs to run it. Name, Role, URL, Dir
+// and apiAddr never change; the lab's mutex guards the rest.
+type member struct {
+	Replica
+	apiAddr  string
+	peerAddr string
+	child    *child // its latest process, or nil
+	paused   bool
+}
+
+func (l *lab) identityDir(m *member) string { return filepath.Join(l.spec.Dir, identitiesDir, m.Name) }
+func (l *lab) logPath(m *member) string     { return filepath.Join(l.spec.Dir, logsDir, m.Name+".log") }
+
+// addMember needs l.mu.
+func (l *lab) addMember(name, role, site string) (*member, error) {
+	apiAddr, err := l.ports.take()
+	if err != nil {
+		return nil, err
+	}
+	m := &member{
+		Replica: Replica{Name: name, Role: role, URL: "http://" + apiAddr, Dir: filepath.Join(l.spec.Dir, dataDir, name)},
+		apiAddr: apiAddr,
+	}
+	if err := l.place(m, site); err != nil {
+		return nil, err
+	}
+	l.members = append(l.members, m)
+	return m, nil
+}
+
+// place gives m a new peer address in a site. Were a moved laptop to keep its
+// old one, its old neighbours would dial it directly, around the links. It needs l.mu.
+func (l *lab) place(m *member, site string) error {
+	addr, err := l.ports.take()
+	if err != nil {
+		return err
+	}
+	if err := l.network.Place(addr, site); err != nil {
+		return err
+	}
+	m.Site, m.peerAddr = site, addr
+	return nil
+}
+
+// find needs l.mu.
+func (l *lab) find(name string) *member {
+	for _, m := range l.members {
+		if m.Name == name {
+			return m
+		}
+	}
+	return nil
+}
+
+// nextLaptopName needs l.mu.
+func (l *lab) nextLaptopName(site string) string {
+	for n := 1; ; n++ {
+		if name := fmt.Sprintf("%s-laptop-%d", site, n); l.find(name) == nil {
+			return name
+		}
+	}
+}
+
+// enrol prepares the files for m's first start.
+func (l *lab) enrol(m *member) error {
+	if err := os.Remove(l.logPath(m)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	id, err := l.authority.Enrol(m.Name, m.Role)
+	if err != nil {
+		return err
+	}
+	if err := id.Save(l.identityDir(m)); err != nil {
+		return err
+	}
+	if m.Role == roleVoter {
+		return node.Found(m.Dir, id, l.voters)
+	}
+	return nil
+}
+
+// serveArgs begins the command line of the replica that keeps its data in dir.
+func serveArgs(dir string) []string { return []string{"serve", "--data", dir} }
+
+// args needs l.mu.
+func (l *lab) args(m *member) []string {
+	args := append(serveArgs(m.Dir),
+		"--identity", l.identityDir(m),
+		"--site", m.Site,
+		"--api", m.apiAddr,
+		"--listen", m.peerAddr,
+		"--proxy", l.proxies[m.Site],
+		"--lab",
+	)
+	if join := l.joinAddrs(m); len(join) > 0 {
+		args = append(args, "--join", strings.Join(join, ","))
+	}
+	if m.Role == roleVoter {
+		args = append(args, "--voters", strings.Join(l.voters, ","))
+	}
+	if l.spec.KeepLog > 0 {
+		args = append(args, "--keep-log", strconv.Itoa(l.spec.KeepLog))
+	}
+	return args
+}
+
+// joinAddrs returns whom an operator would tell m about. It needs l.mu.
+func (l *lab) joinAddrs(m *member) []string {
+	voters := l.members[:len(l.voters)]
+	turn := slices.Index(l.members, m) // spreads the others over the voters
+	contacts := voters
+	switch m.Role {
+	case roleCamp:
+		contacts = []*member{voters[turn%len(voters)], voters[(turn+1)%len(voters)]}
+	case roleLaptop:
+		contacts = []*member{l.find(m.Site + "-server"), voters[turn%len(voters)]}
+	}
+	var addrs []string
+	for _, contact := range contacts {
+		if contact != nil && contact != m { // an office has no camp server
+			addrs = append(addrs, contact.peerAddr)
+		}
+	}
+	return slices.Compact(addrs)
+}
+
+func (l *lab) addLaptop(ctx context.Context, site string) (Replica, error) {
+	l.mu.Lock()
+	m, err := l.addMember(l.nextLaptopName(site), roleLaptop, site)
+	l.mu.Unlock()
+	if err != nil {
+		return Replica{}, err
+	}
+	if err := l.enrol(m); err != nil {
+		return Replica{}, err
+	}
+	err = l.start(ctx, m)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return m.Replica, err
+}
+
+func (l *lab) move(ctx context.Context, m *member, site string) error {
+	if m.Role != roleLaptop {
+		return fmt.Errorf("%s is not a laptop, and only laptops move", m.Name)
+	}
+	l.mu.Lock()
+	err := l.place(m, site)
+	l.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	if err := l.kill(m); err != nil {
+		return err
+	}
+	return l.start(ctx, m)
+}

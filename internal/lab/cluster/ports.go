@@ -1,0 +1,60 @@
+package cluster
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// Replicas keep their ports while they are dead, so the ports must be ones that
+// nobody else takes meanwhile. They lie below every system's ephemeral range,
+// and come in blocks: a lab owns a block by listening on its first port.
+const (
+	portFirst     = 10240
+	portEnd       = 32768
+	portsPerBlock = 64
+	portBlocks    = (portEnd - portFirst) / portsPerBlock
+)
+
+type portPool struct {
+	guards    []net.Listener
+	next, end int // what is left of the newest block
+}
+
+// take returns a free loopback address that no other lab will use until release.
+func (p *portPool) take() (string, error) {
+	for {
+		if p.next == p.end {
+			if err := p.claimBlock(); err != nil {
+				return "", err
+			}
+		}
+		addr := loopback(p.next)
+		p.next++
+		if probe, err := net.Listen("tcp", addr); err == nil {
+			return addr, probe.Close()
+		}
+	}
+}
+
+func (p *portPool) claimBlock() error {
+	for _, block := range rand.Perm(portBlocks) {
+		first := portFirst + block*portsPerBlock
+		if guard, err := net.Listen("tcp", loopback(first)); err == nil {
+			p.guards = append(p.guards, guard)
+			p.next, p.end = first+1, first+portsPerBlock
+			return nil
+		}
+	}
+	return errors.New("no loopback ports are left; stop another lab")
+}
+
+func (p *portPool) release() {
+	for _, guard := range p.guards {
+		guard.Close()
+	}
+	*p = portPool{}
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -1,0 +1,94 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+
+	"emberline/internal/lab/link"
+)
+
+const (
+	officesMax  = 3
+	replicasMax = 5000 // two ports each, from a range that other labs share
+)
+
+// A Spec describes a lab.
+type Spec struct {
+	Dir     string
+	Binary  string // emberline; empty: the one beside this executable, else on PATH
+	Voters  int
+	Camps   int
+	Laptops int    // per camp
+	Link    string // the camps' profile; empty: geo
+	KeepLog int    // 0: the replicas' default
+}
+
+// resolve checks the spec, fills in its defaults and makes its paths absolute.
+func (s Spec) resolve() (Spec, error) {
+	switch {
+	case s.Dir == "":
+		return s, errors.New("a lab needs a folder")
+	case s.Voters < 1:
+		return s, errors.New("a lab needs at least one voter")
+	case min(s.Camps, s.Laptops, s.KeepLog) < 0:
+		return s, errors.New("the numbers of camps, laptops and kept writes can't be negative")
+	case max(s.Voters, s.Camps, s.Laptops, s.Voters+s.Camps*(1+s.Laptops)) > replicasMax:
+		return s, fmt.Errorf("a lab holds at most %d replicas", replicasMax)
+	}
+	s.Link = cmp.Or(s.Link, "geo")
+	_, err := link.Named(s.Link)
+	if err != nil {
+		return s, err
+	}
+	if s.Dir, err = filepath.Abs(s.Dir); err != nil {
+		return s, err
+	}
+	s.Binary, err = findBinary(s.Binary)
+	return s, err
+}
+
+// officeOf spreads voters over three offices: 1+1+1, or 2+2+1.
+func (s Spec) officeOf(voter int) string {
+	return fmt.Sprintf("office-%d", 1+voter*min(s.Voters, officesMax)/s.Voters)
+}
+
+func (s Spec) profile(kind link.Kind) (link.Profile, error) {
+	if kind == link.Office && s.Link != "lan" {
+		return link.Named("wan")
+	}
+	return link.Named(s.Link)
+}
+
+func findBinary(given string) (string, error) {
+	if self, err := os.Executable(); err == nil && given == "" {
+		if beside, err := exec.LookPath(binaryIn(filepath.Dir(self))); err == nil {
+			return beside, nil
+		}
+	}
+	found, err := exec.LookPath(cmp.Or(given, "emberline"))
+	if err != nil {
+		return "", fmt.Errorf("%w; `go build -o bin/ ./cmd/...` puts emberline beside emberlab", err)
+	}
+	return filepath.Abs(found)
+}
+
+// Build compiles emberline into dir, for tests. It must run inside the source tree.
+func Build(dir string) (binary string, err error) {
+	binary = binaryIn(dir)
+	if output, err := exec.Command("go", "build", "-o", binary, "emberline/cmd/emberline").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build emberline: %w\n%s", err, output)
+	}
+	return binary, nil
+}
+
+func binaryIn(dir string) string {
+	if runtime.GOOS == "windows" {
+		return filepath.Join(dir, "emberline.exe")
+	}
+	return filepath.Join(dir, "emberline")
+}
