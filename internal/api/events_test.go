@@ -53,3 +53,25 @@ func TestEventStreamOpensAtOnceFromNow(t *testing.T) {
 		same(t, must(lines.ReadString('\n')), want)
 	}
 }
+
+func TestEventsTellOfAChangedResult(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	camp := c.start("camp", "camp", node.Config{Join: []string{office.peer}})
+	must(office.At(camp.url).Resource(ctx, "T-1", client.Timeout(20*time.Second)))
+	office.stop()
+
+	away := node.Config{Dir: t.TempDir(), Wall: func() time.Time { return time.Now().Add(-time.Hour) }}
+	laptop := c.start("laptop", "laptop", away)
+	must(laptop.Submit(ctx, book("earlier:1", "T-1", 1, 2)))
+	laptop.stop()
+	must(camp.Submit(ctx, book("later:1", "T-1", 1, 2, client.Fallback{Resource: "T-2"})))
+
+	away.Join = []string{camp.peer}
+	c.start("laptop", "laptop", away)
+	event := follow(t, camp, client.Follow{After: "3", Prefix: "later"})()
+	same(t, event, client.Event{Kind: client.EventChanged, Position: "3", Result: client.Result{
+		ID: "later:1", State: client.Tentative, Outcome: client.Booked, Reason: "T-1 is held by earlier:1",
+		Slots: []client.Slot{{Resource: "T-2", Start: hour(1), End: hour(2), Choice: 1}},
+	}})
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -57,7 +58,7 @@ func freeAddress() string {
 }
 
 func (c *cluster) start(name, role string, cfg node.Config) *site {
-	cfg.Dir, cfg.Site, cfg.Listen = c.t.TempDir(), "office", freeAddress()
+	cfg.Dir, cfg.Site, cfg.Listen = cmp.Or(cfg.Dir, c.t.TempDir()), "office", freeAddress()
 	cfg.Identity, cfg.Log = must(c.authority.Enrol(name, role)), slog.New(slog.DiscardHandler)
 	if role == "voter" {
 		cfg.Voters = []string{name}

@@ -2,8 +2,14 @@ package api
 
 import (
 	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
 	"strings"
 	"testing"
+	"testing/iotest"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -113,7 +119,26 @@ func TestBadParameters(t *testing.T) {
 	s.raw("GET /v1/events", "", "Last-Event-ID", "x").want(t, 400, "Last-Event-ID")
 	s.raw("GET /v1/resources/%ff", "").want(t, 404, "id")
 	s.raw("GET /v2/status", "").want(t, 404, "path")
+	s.raw("GET //v1/status", "").want(t, 404, "path")
 	s.raw("DELETE /v1/writes", "").want(t, 405, "method")
+}
+
+func TestSlowConnectionsAreDropped(t *testing.T) {
+	t.Parallel()
+	s := newVoter(t)
+	conn := must(net.Dial("tcp", strings.TrimPrefix(s.url, "http://")))
+	defer conn.Close()
+	must(io.WriteString(conn, "POST /v1/writes HTTP/1.1\r\nHost: replica\r\n"))
+	s.raw("POST /v1/writes", goodWrite).want(t, 200, "")
+	defer time.AfterFunc(3*headerTimeout, func() { conn.Close() }).Stop()
+	if _, err := io.ReadAll(conn); errors.Is(err, net.ErrClosed) {
+		t.Error("the replica kept a connection that never finished its headers")
+	}
+
+	stalled := io.MultiReader(strings.NewReader(`{"cancel"`), iotest.ErrReader(os.ErrDeadlineExceeded))
+	if p, ok := newBody(stalled).only(new(client.Write)).(*client.Problem); !ok || p.Status != 408 {
+		t.Errorf("a body that stalls: %v", p)
+	}
 }
 
 // Whatever is accepted must come back from the log as a write that is accepted alike.

@@ -81,11 +81,18 @@ func (s *Server) mount(routes []route) {
 // ServeHTTP routes a request. The router's own refusals would be plain text without a
 // session, so requests that match nothing get a route of their own.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if _, pattern := s.mux.Handler(r); pattern == "" {
+	if !s.routed(r) {
 		s.handler(route{sessionless: true, serve: s.noRoute}).ServeHTTP(w, r)
 		return
 	}
 	s.mux.ServeHTTP(w, r)
+}
+
+// routed reports whether r would reach a route, and not a refusal or a redirect.
+func (s *Server) routed(r *http.Request) bool {
+	h, _ := s.mux.Handler(r)
+	_, ours := h.(routeHandler)
+	return ours
 }
 
 // Serve answers on l until ctx ends. It then ends waits and event streams, and gives
@@ -130,8 +137,10 @@ type call struct {
 // A stream is an answer that is not one JSON value. It writes itself, headers and all.
 type stream http.HandlerFunc
 
-func (s *Server) handler(rt route) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
+type routeHandler struct{ http.HandlerFunc }
+
+func (s *Server) handler(rt route) routeHandler {
+	return routeHandler{func(w http.ResponseWriter, r *http.Request) {
 		c := &call{w: w, r: r}
 		var answer any
 		err := s.admit(c, rt)
@@ -139,7 +148,7 @@ func (s *Server) handler(rt route) http.HandlerFunc {
 			answer, err = rt.serve(c)
 		}
 		s.respond(c, answer, err)
-	}
+	}}
 }
 
 // admit reads what all routes have in common. The session comes first, so that even a
@@ -218,7 +227,7 @@ func (s *Server) noRoute(c *call) (any, error) {
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut} {
 		other := c.r.WithContext(c.r.Context())
 		other.Method = method
-		if _, pattern := s.mux.Handler(other); pattern != "" {
+		if s.routed(other) {
 			c.w.Header().Add("Allow", method)
 		}
 	}

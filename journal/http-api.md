@@ -1,0 +1,41 @@
+# The HTTP API: who parses, and who merges sessions
+
+## Huma writes the document but serves no route
+
+A batch holds up to 10,000 writes and lands on a laptop. Huma's usual path holds the whole
+body, parses it into maps to validate it, and parses it again into structs. We also wanted
+every error to name a field and a remedy in the same words, whether JSON, a parameter or the
+booking rules found it.
+
+So one table of routes feeds both `net/http`'s router and Huma's OpenAPI generator, and bodies
+are read once, a write at a time, by `go-json-experiment/json` (the coming `encoding/json/v2`).
+It refuses unknown, repeated and wrongly cased fields and says where they are, which
+`encoding/json` does not. We chose this on reasoning and never measured Huma's path.
+
+What we built costs this much a write, on a 32-core machine that was busy with other work
+(`go test -bench . ./internal/api`, bookings with two fallbacks):
+
+| | |
+|-|-|
+| JSON to a validated, encoded request | 5.5 µs |
+| An entry of `/v1/log` | 5.0 to 5.6 µs, of which encoding JSON is a little over half |
+| An entry of `/v1/results` | 2.9 µs |
+
+The price is that a route's list of parameters and its handler could drift apart. They share
+the parameter values, and the schemas come from the types that are really sent.
+
+## Overlapping requests
+
+Two writes that are in flight together return two tokens, each without the other's write.
+Keeping the last one would lose a write from the session. We considered sending one request at
+a time, which puts a round trip between writes, and merging in the client, which makes the
+token's format public for good. Instead the client keeps every token that no later answer has
+superseded and sends them all, and the replica answers with their union. Tokens stay opaque,
+and there are never more of them than requests in flight.
+
+## Events have no queue
+
+A stream holds a commit number and a cursor, and pulls from the log at its reader's pace. So a
+slow reader costs the replica no growing buffer, and an event's id means the same at every
+replica. The price is that an id can't say which tentative results were seen, so a resumed
+stream repeats those that have changed.
