@@ -4,8 +4,6 @@ import (
 	"sync"
 
 	"cel.dev/cel-go/cel"
-
-	"emberline/client"
 )
 
 var conditionEnv = sync.OnceValue(func() *cel.Env {
@@ -13,6 +11,11 @@ var conditionEnv = sync.OnceValue(func() *cel.Env {
 		cel.Variable("id", cel.StringType),
 		cel.Variable("kind", cel.StringType),
 		cel.Variable("tags", cel.ListType(cel.StringType)),
+		cel.Variable("lat", cel.DoubleType),
+		cel.Variable("lon", cel.DoubleType),
+		cel.Variable("in_service", cel.BoolType),
+		cel.Variable("distance_km", cel.DoubleType),
+		cel.CrossTypeNumericComparisons(true),
 	)
 	if err != nil {
 		panic(err)
@@ -21,11 +24,12 @@ var conditionEnv = sync.OnceValue(func() *cel.Env {
 })
 
 // conditions holds compiled `where` expressions by their text; nil for one that
-// doesn't compile. The model has no cost limit, so give it only cheap ones.
+// doesn't compile. The model has no cost limit and allows no tolerance in
+// distance_km, so give it only cheap conditions that don't hang on a metre.
 type conditions map[string]cel.Program
 
 // holds is false on any error, which fails the candidate.
-func (c conditions) holds(where string, r *client.Resource) bool {
+func (c conditions) holds(where string, r candidate) bool {
 	program, known := c[where]
 	if !known {
 		program = compile(where)
@@ -34,7 +38,10 @@ func (c conditions) holds(where string, r *client.Resource) bool {
 	if program == nil {
 		return false
 	}
-	value, _, err := program.Eval(map[string]any{"id": r.ID, "kind": r.Kind, "tags": r.Tags})
+	value, _, err := program.Eval(map[string]any{
+		"id": r.ID, "kind": r.Kind, "tags": r.Tags, "lat": r.Lat, "lon": r.Lon,
+		"in_service": r.InService, "distance_km": r.metres / 1000,
+	})
 	return err == nil && value.Value() == true
 }
 

@@ -79,7 +79,7 @@ func (f *fleet) within(kind string, from client.Point, metres float64) iter.Seq[
 }
 
 // matches says whether r has a search's tags and meets its condition.
-func (f *fleet) matches(r *client.Resource, search client.Fallback) bool {
+func (f *fleet) matches(r candidate, search client.Fallback) bool {
 	for _, tag := range search.Tags {
 		if !slices.Contains(r.Tags, tag) {
 			return false

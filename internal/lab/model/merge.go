@@ -96,7 +96,7 @@ func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot
 		}
 		// Resources in the very same place tie exactly, and the lowest id came first.
 		tied := slices.ContainsFunc(passed, func(p candidate) bool { return p.Lat == c.Lat && p.Lon == c.Lon })
-		if s.resource = c.ID; !tied && m.fleet.matches(c.Resource, f) && m.passes(s, taken) {
+		if s.resource = c.ID; !tied && m.fleet.matches(c, f) && m.passes(s, taken) {
 			passed = append(passed, c)
 			found = append(found, s)
 		}

@@ -3,11 +3,9 @@ package traffic
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/url"
 	"reflect"
 	"slices"
 	"strconv"
-	"time"
 
 	"emberline/client"
 )
@@ -81,24 +79,6 @@ func (c *Client) Next() client.Write {
 		write.Book = c.book(home, write.ID)
 	}
 	return write
-}
-
-// NextRead returns the path and query of a GET that the client might send now.
-func (c *Client) NextRead() string {
-	r := c.world.resources[c.world.wanted(c.rng, c.home())]
-	start, end := c.world.window(c.rng).times()
-	switch roll := c.rng.IntN(100); {
-	case roll < 20 && c.lastID != "":
-		return "/v1/writes/" + url.PathEscape(c.lastID)
-	case roll < 40 && len(c.made) > 0:
-		return "/v1/bookings/" + url.PathEscape(c.made[len(c.made)-1].id)
-	case roll < 70:
-		return fmt.Sprintf("/v1/resources/%s/bookings?from=%s&to=%s",
-			r.id, start.Format(time.RFC3339), start.Add(24*time.Hour).Format(time.RFC3339))
-	default:
-		return fmt.Sprintf("/v1/availability?kind=%s&lat=%v&lon=%v&within_km=%v&start=%s&end=%s",
-			r.kind, r.at.Lat, r.at.Lon, oneOf(c.rng, radiiKM[r.kind]), start.Format(time.RFC3339), end.Format(time.RFC3339))
-	}
 }
 
 func (c *Client) nextID() string {

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+
+	"emberline/internal/lab/bench"
+)
+
+type benchCmd struct {
+	Settle  settleCmd  `cmd:"" help:"Time the return of a camp that was cut off for 36 hours."`
+	Surge   surgeCmd   `cmd:"" help:"Have all sites write at once, and kill the primary halfway."`
+	Ceiling ceilingCmd `cmd:"" help:"Find the highest rate that three voters commit within 250 ms."`
+}
+
+type settleCmd struct{ bench.SettleOptions }
+
+func (c *settleCmd) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	return printFigures(bench.Settle(ctx, c.SettleOptions))
+}
+
+type surgeCmd struct{ bench.SurgeOptions }
+
+func (c *surgeCmd) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	return printFigures(bench.Surge(ctx, c.SurgeOptions))
+}
+
+type ceilingCmd struct{ bench.Options }
+
+func (c *ceilingCmd) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	return printFigures(bench.Ceiling(ctx, c.Options))
+}
+
+// printFigures ends the output with one JSON object, also when the run failed.
+func printFigures(report any, failure error) error {
+	if failure != nil {
+		report = map[string]string{"error": failure.Error()}
+	}
+	if err := json.NewEncoder(os.Stdout).Encode(report); err != nil {
+		return err
+	}
+	return failure
+}

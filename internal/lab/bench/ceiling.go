@@ -1,0 +1,105 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+)
+
+const (
+	finalLimitMS = 250
+	// ceilingRequestsPerS decides the size of the batches.
+	ceilingRequestsPerS = 1000
+	ceilingStepsMax     = 12
+	// ceilingPrecision ends the search once the rate that failed is this close to the one that held.
+	ceilingPrecision = 1.1
+)
+
+// CeilingReport holds the figures of Ceiling.
+type CeilingReport struct {
+	About
+	Checked
+	Steps []CeilingStep `json:"steps"`
+	// WritesPerS is the highest rate that held, or 0.
+	WritesPerS int `json:"ceiling_writes_per_s"`
+}
+
+// A CeilingStep is one rate that was tried.
+type CeilingStep struct {
+	Rate       int     `json:"rate"`
+	Batch      int     `json:"batch"`
+	Held       bool    `json:"held"`
+	P50MS      float64 `json:"office_final_p50_ms"`
+	P99MS      float64 `json:"office_final_p99_ms"`
+	VoterCores float64 `json:"voter_cores"` // of the busiest
+	Rig
+}
+
+// Ceiling finds the highest rate of writes that three voters, with no camps,
+// commit with a p99 of 250 ms. It doubles the size's rate until that fails, and
+// then halves the difference.
+func Ceiling(ctx context.Context, opts Options) (*CeilingReport, error) {
+	size, err := opts.size()
+	if err != nil {
+		return nil, err
+	}
+	if size.rate == 0 {
+		return nil, errors.New("the search can't start from --rate 0")
+	}
+	size.voters, size.camps = 3, opts.Camps
+	return run(ctx, opts, size, func(ctx context.Context, h *harness) (*CeilingReport, error) {
+		if err := h.shape(h.link, h.camps...); err != nil {
+			return nil, err
+		}
+		report := &CeilingReport{About: h.about("ceiling")}
+		held, failed := 0, 0
+		for rate := size.rate; len(report.Steps) < ceilingStepsMax && rate > 0; {
+			step, err := h.tryRate(ctx, rate)
+			if err != nil {
+				return nil, err
+			}
+			h.say("%d a second: p99 %.0f ms to final, held %v", rate, step.P99MS, step.Held)
+			report.Steps = append(report.Steps, step)
+			if step.Held {
+				held = rate
+			} else {
+				failed = rate
+			}
+			if failed == 0 {
+				rate *= 2
+			} else if rate = (held + failed) / 2; float64(failed) <= ceilingPrecision*float64(held) {
+				break
+			}
+		}
+		audit, err := h.check(ctx)
+		if err != nil {
+			return nil, err
+		}
+		report.WritesPerS, report.Checked = held, audit.Checked
+		return report, nil
+	})
+}
+
+func (h *harness) tryRate(ctx context.Context, rate int) (CeilingStep, error) {
+	step := CeilingStep{Rate: rate, Batch: max(2, rate/ceilingRequestsPerS)}
+	local := filter(h.voters(), (*replica).local)
+	runtime.GC()
+	before := h.usage(local)
+	load := h.startLoad(ctx, livePhase, h.voters(), rate, step.Batch)
+	errSleep := sleep(ctx, h.size.step)
+	after := h.usage(local)
+	if err := errors.Join(errSleep, load.finish()); err != nil {
+		return step, err
+	}
+
+	latency := load.timings.latency()
+	step.P50MS, step.P99MS = latency.p50, latency.p99
+	// Requests that fell due and were never sent would be missing from the latencies.
+	sentAll := after.at-load.lastDue < finalLimitMS*time.Millisecond
+	step.Held = sentAll && latency.p99 <= finalLimitMS
+	step.Rig = h.rig(before, after, load.timings)
+	_, step.VoterCores = medianAndWorst(local, func(r *replica) float64 { return after.cores(before, r) })
+	_, err := h.converge(ctx, h.replicas)
+	return step, err
+}

@@ -1,0 +1,213 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"emberline/client"
+	"emberline/internal/lab/model"
+	"emberline/internal/lab/traffic"
+)
+
+const (
+	resultsPage  = 10_000
+	pagesAhead   = 12
+	calendarPage = 1000
+
+	sampledReplicas  = 6
+	sampledCalendars = 100
+)
+
+// Checked says how much was found to be right. A run with anything wrong fails.
+type Checked struct {
+	Commits    uint64      `json:"checked_commits"`
+	Duplicates int         `json:"duplicates"` // later copies of a write, in the log
+	Calendars  int         `json:"checked_calendars"`
+	Changed    int         `json:"changed_results"`
+	Mix        traffic.Mix `json:"mix"`
+}
+
+// An audit compares the ledger, the committed log and the model.
+type audit struct {
+	Checked
+	rules *model.Model
+	tally traffic.Tally
+	fates map[string]*fate // by id
+}
+
+// A fate is what became of a write.
+type fate struct {
+	first *receipt
+	verdict
+}
+
+// check verifies a finished run. All replicas must be running and in touch.
+func (h *harness) check(ctx context.Context) (*audit, error) {
+	commits, err := h.converge(ctx, h.replicas)
+	if err != nil {
+		return nil, err
+	}
+	h.say("checking %d commits against the model", commits)
+	a := newAudit(&h.ledger)
+	for page := range a.fetchLog(ctx, h.voters(), commits) {
+		if err := a.replay(<-page); err != nil {
+			return nil, err
+		}
+	}
+	if a.Commits != commits {
+		return nil, fmt.Errorf("the results end at commit %d of %d", a.Commits, commits)
+	}
+	if err := a.checkReceipts(&h.ledger); err != nil {
+		return nil, err
+	}
+	a.Mix = h.world.Mix(&a.tally)
+	if err := h.checkCalendars(ctx, a); err != nil {
+		return nil, err
+	}
+	h.say("every answer is right")
+	return a, nil
+}
+
+func newAudit(l *ledger) *audit {
+	a := &audit{rules: model.New(), fates: map[string]*fate{}}
+	for r := range l.all {
+		if a.fates[r.id] == nil {
+			a.fates[r.id] = &fate{first: r}
+		}
+	}
+	return a
+}
+
+// A logPage is a run of results, with the writes that the ledger has for them.
+type logPage struct {
+	entries []client.Entry
+	err     error
+}
+
+// fetchLog gives the pages of the log in order, and fetches ahead from the voters in turn.
+func (a *audit) fetchLog(ctx context.Context, voters []*replica, commits uint64) <-chan chan logPage {
+	pages := make(chan chan logPage, pagesAhead)
+	go func() {
+		defer close(pages)
+		for i := 0; uint64(i)*resultsPage < commits; i++ {
+			page := make(chan logPage, 1)
+			select {
+			case pages <- page:
+				go func() { page <- a.fetchPage(ctx, voters[i%len(voters)], uint64(i)*resultsPage) }()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return pages
+}
+
+func (a *audit) fetchPage(ctx context.Context, from *replica, after uint64) (page logPage) {
+	for entry, err := range from.api.Results(ctx, after, client.PageSize(resultsPage)) {
+		if err != nil {
+			return logPage{err: fmt.Errorf("results after %d at %s: %w", after, from.Name, err)}
+		}
+		if known := a.fates[entry.Result.ID]; known != nil {
+			if err := json.Unmarshal(known.first.write, &entry.Write); err != nil {
+				return logPage{err: err}
+			}
+		}
+		if page.entries = append(page.entries, entry); len(page.entries) == resultsPage {
+			break
+		}
+	}
+	return page
+}
+
+func (a *audit) replay(page logPage) error {
+	for _, entry := range page.entries {
+		if a.Commits++; entry.Commit != a.Commits || entry.Result.State != client.Committed {
+			return fmt.Errorf("in place of commit %d the log has %+v", a.Commits, entry)
+		}
+		known := a.fates[entry.Result.ID]
+		if known == nil {
+			return fmt.Errorf("commit %d is %s, which nobody sent", entry.Commit, entry.Result.ID)
+		}
+		// The model also insists that a second copy is logged as a duplicate.
+		if err := a.rules.Commit(entry.Write, entry.Result); err != nil {
+			return fmt.Errorf("%w; the write is %s", err, known.first.write)
+		}
+		if known.commit != 0 {
+			a.Duplicates++
+			continue
+		}
+		known.verdict = verdict{commit: entry.Commit, sum: verdictOf(entry.Result).sum}
+		if known.first.phase != historyPhase {
+			a.tally.Add(entry.Write, entry.Result)
+		}
+	}
+	return page.err
+}
+
+// checkReceipts compares what clients were told with the log.
+func (a *audit) checkReceipts(l *ledger) error {
+	for r := range l.all {
+		logged := a.fates[r.id]
+		switch {
+		case !r.acked:
+		case logged.commit == 0:
+			return fmt.Errorf("%s was acknowledged to a client of %s, and never committed", r.id, r.replica.Name)
+		case r.told.commit != 0 && r.told != logged.verdict:
+			return fmt.Errorf("a client of %s was given a result of %s as commit %d, which differs from commit %d of the log",
+				r.replica.Name, r.id, r.told.commit, logged.commit)
+		case r == logged.first && !r.pending && r.told.sum != logged.sum:
+			a.Changed++
+		}
+	}
+	return nil
+}
+
+// checkCalendars reads every calendar at the last replica, which in settle is one
+// that returned, and a sample at several others.
+func (h *harness) checkCalendars(ctx context.Context, a *audit) error {
+	type reading struct {
+		replica  *replica
+		resource string
+	}
+	var readings []reading
+	fleet, last := h.world.Fleet(), len(h.replicas)-1
+	for _, w := range fleet {
+		readings = append(readings, reading{h.replicas[last], w.PutResource.ID})
+	}
+	for i := range sampledReplicas {
+		for range sampledCalendars {
+			readings = append(readings, reading{h.replicas[i*last/sampledReplicas], fleet[rand.IntN(len(fleet))].PutResource.ID})
+		}
+	}
+	a.Calendars = len(readings)
+	return each(readings, func(r reading) error {
+		served, err := client.Collect(r.replica.api.Holds(ctx, r.resource, time.Time{}, time.Time{}, client.PageSize(calendarPage)))
+		if err == nil {
+			err = compareCalendar(served, a.rules.Calendar(r.resource))
+		}
+		if err != nil {
+			return fmt.Errorf("calendar of %s at %s: %w", r.resource, r.replica.Name, err)
+		}
+		return nil
+	})
+}
+
+func compareCalendar(served []client.Hold, want []model.Hold) error {
+	for i := 1; i < len(served); i++ {
+		if served[i].Start.Before(served[i-1].End) {
+			return fmt.Errorf("%+v overlaps %+v", served[i], served[i-1])
+		}
+	}
+	same := func(s client.Hold, w model.Hold) bool {
+		return s.ID == w.Booking && s.Start.Equal(w.Start) && s.End.Equal(w.End) && s.State == client.Committed
+	}
+	if !slices.EqualFunc(served, want, same) {
+		return fmt.Errorf("served %v, but the model has %v", served, want)
+	}
+	return nil
+}

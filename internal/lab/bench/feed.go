@@ -1,0 +1,187 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"emberline/client"
+	"emberline/internal/lab/link"
+)
+
+const (
+	historyBatch = 2000
+	historyLanes = 8
+	laneDepth    = 16
+	// uncommittedMax keeps untimed writes from piling up as a long tentative tail.
+	uncommittedMax = 30_000
+)
+
+// loadHistory commits the fleet and the plain bookings at the primary, and leaves
+// the camps' links unshaped for the rest of the set-up.
+func (h *harness) loadHistory(ctx context.Context) error {
+	if commit, err := h.converge(ctx, h.replicas); err != nil {
+		return err
+	} else if commit > 0 {
+		return fmt.Errorf("the cluster already has %d commits; only an empty one can be checked", commit)
+	}
+	if err := h.shape(link.Profile{}, h.camps...); err != nil {
+		return err
+	}
+	primary, err := h.primary(ctx)
+	if err != nil {
+		return err
+	}
+	h.say("loading the fleet and %d reservations", h.size.history)
+	history := h.world.History(h.size.history)
+	h.takeSeats()
+
+	loader := &seat{replica: primary, homes: slices.Repeat([]*client.Client{h.newSession(primary.URL)}, homesMax)}
+	load := func(ctx context.Context, writes []client.Write) error {
+		return h.send(ctx, loader, historyPhase, parcel{writes: writes}, func() {}, client.WaitCommitted(time.Minute))
+	}
+	if err := load(ctx, h.world.Fleet()); err != nil {
+		return err
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(historyLanes)
+	progress := h.progress("reservations", len(history))
+	for batch := range slices.Chunk(history, historyBatch) {
+		group.Go(func() error { return load(groupCtx, batch) })
+		progress(len(batch))
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	_, err = h.converge(ctx, h.replicas)
+	return err
+}
+
+// progress returns a function that counts, and now and then shows the count.
+func (h *harness) progress(what string, total int) func(more int) {
+	done, said := 0, h.now()
+	return func(more int) {
+		if done += more; h.now()-said > sayEvery {
+			said = h.now()
+			h.say("%s: %d of %d", what, done, total)
+		}
+	}
+}
+
+// A feed is untimed mixed traffic, made by the clients of some replicas. Each
+// client's writes arrive in its own order.
+type feed struct {
+	what     string
+	phase    phase
+	replicas []*replica
+	count    int
+	// batch is how many writes of one replica's clients go in a request. With 1,
+	// each client sends its own.
+	batch int
+	// admit blocks until more may be sent, given how many writes have been.
+	admit func(ctx context.Context, sent int) error
+}
+
+func (h *harness) feed(ctx context.Context, f feed) error {
+	type order struct {
+		seat *seat
+		parcel
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	lanes := map[*seat]chan order{}
+	laneOf := func(s *seat) chan<- order {
+		if lanes[s] == nil {
+			lane := make(chan order, laneDepth)
+			lanes[s] = lane
+			group.Go(func() error {
+				for o := range lane {
+					if err := h.send(ctx, o.seat, f.phase, o.parcel, func() {}); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		return lanes[s]
+	}
+
+	group.Go(func() error {
+		defer func() {
+			for _, lane := range lanes {
+				close(lane)
+			}
+		}()
+		rng, crowd, progress := h.rng(f.phase, f.replicas[0]), crowdAt(f.replicas), h.progress(f.what, f.count)
+		for sent := 0; sent < f.count; sent += f.batch {
+			if err := f.admit(ctx, sent); err != nil {
+				return err
+			}
+			sender := crowd.draw(rng)
+			authors := []*seat{sender}
+			if f.batch > 1 {
+				authors = sender.replica.seats
+			}
+			select {
+			case laneOf(authors[0]) <- order{sender, pack(rng, min(f.batch, f.count-sent), authors...)}:
+				progress(f.batch)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// atRate admits a feed's writes at a steady rate from now.
+func (h *harness) atRate(perSecond int) func(context.Context, int) error {
+	start := h.now()
+	return func(ctx context.Context, sent int) error {
+		return sleep(ctx, start+time.Duration(sent)*time.Second/time.Duration(perSecond)-h.now())
+	}
+}
+
+// asCommitted admits a feed's writes as fast as they commit, after a given commit.
+func (h *harness) asCommitted(base uint64) func(context.Context, int) error {
+	committed := 0
+	return func(ctx context.Context, sent int) error {
+		return h.await(ctx, "commits", 10*time.Millisecond, func() error {
+			if sent-committed <= uncommittedMax {
+				return nil
+			}
+			status, err := h.voters()[0].api.Status(ctx)
+			if err != nil {
+				return err
+			}
+			committed = int(status.Commit - base)
+			return fmt.Errorf("%d of %d writes have committed %s", committed, sent, status.Stalled)
+		})
+	}
+}
+
+// setClocks makes the accept stamps of replicas jump, and then run at a rate.
+func (h *harness) setClocks(ctx context.Context, replicas []*replica, jump time.Duration, rate float64) error {
+	body := fmt.Appendf(nil, `{"offset_ms": %d, "rate": %f}`, jump.Milliseconds(), rate)
+	return each(replicas, func(r *replica) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPut, r.URL+"/lab/clock", bytes.NewReader(body))
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Authorization", "Bearer "+h.token)
+		request.Header.Set("Content-Type", "application/json")
+		response, err := h.http.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("set the clock of %s: %s; is it served with --lab?", r.Name, response.Status)
+		}
+		return nil
+	})
+}

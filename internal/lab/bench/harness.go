@@ -1,0 +1,187 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/link"
+	"emberline/internal/lab/traffic"
+)
+
+const (
+	idleConnectionsMax = 4000
+	// campsOfOffices is how many camps the traffic is about when only offices run.
+	campsOfOffices = 35
+)
+
+// A harness is what all scenarios share. Only the scenario's goroutine changes
+// its fields.
+type harness struct {
+	opts    Options
+	size    size
+	link    link.Profile // of the camps
+	started time.Time
+
+	lab     deployment
+	stopLab func(failed bool) error
+	token   string
+	http    *http.Client
+
+	replicas []*replica
+	camps    []string
+	world    *traffic.World
+	ledger   ledger
+}
+
+type replica struct {
+	cluster.Replica
+	api    *client.Client // for the harness's own questions
+	seats  []*seat
+	killed bool
+	// restarted says that its counters began again from zero.
+	restarted bool
+}
+
+func (r *replica) office() bool { return r.Role == "voter" }
+
+// run gives a scenario a cluster with its history loaded, and cleans up after it.
+func run[Report any](ctx context.Context, opts Options, size size, scenario func(context.Context, *harness) (Report, error)) (report Report, err error) {
+	h := &harness{opts: opts, size: size, started: time.Now(), stopLab: func(bool) error { return nil }}
+	h.http = &http.Client{Transport: &http.Transport{
+		MaxIdleConns: idleConnectionsMax, MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: time.Minute,
+	}}
+	defer h.http.CloseIdleConnections()
+	defer func(interrupt context.Context) {
+		err = errors.Join(err, h.stopLab(err != nil && interrupt.Err() == nil))
+	}(ctx)
+	ctx, cancel := context.WithTimeoutCause(ctx, cmp.Or(opts.Timeout, time.Hour), errors.New("the run is over its --timeout"))
+	defer cancel() // also ends whatever a failed scenario leaves running
+
+	if err := h.connect(ctx); err != nil {
+		return report, err
+	}
+	if err := h.loadHistory(ctx); err != nil {
+		return report, err
+	}
+	return scenario(ctx, h)
+}
+
+func (h *harness) connect(ctx context.Context) (err error) {
+	if h.link, err = link.Named(cmp.Or(h.opts.Link, "geo")); err != nil {
+		return err
+	}
+	if h.opts.Cluster == "" {
+		if err := h.startLab(ctx); err != nil {
+			return err
+		}
+	} else {
+		remote, err := h.opts.Remote.open(ctx)
+		if err != nil {
+			return err
+		}
+		h.lab, h.token = remote, remote.token
+	}
+	for _, r := range h.lab.Replicas() {
+		h.add(r)
+	}
+	if len(h.voters()) == 0 {
+		return errors.New("the cluster lists no voter")
+	}
+	h.world = traffic.NewWorld(traffic.Config{Seed: h.opts.Seed, Camps: cmp.Or(len(h.camps), campsOfOffices), Days: h.size.days})
+	return nil
+}
+
+func (h *harness) add(listed cluster.Replica) *replica {
+	r := &replica{Replica: listed, api: h.newSession(listed.URL)}
+	h.replicas = append(h.replicas, r)
+	if !r.office() && !slices.Contains(h.camps, r.Site) {
+		h.camps = append(h.camps, r.Site)
+	}
+	return r
+}
+
+// newSession returns a client that never tries again by itself, so that no
+// refusal goes unseen.
+func (h *harness) newSession(url string) *client.Client {
+	return client.New(client.Config{URLs: []string{url}, Token: h.token, HTTP: h.http, Attempts: 1, Patience: time.Minute})
+}
+
+// now is the time since the run began.
+func (h *harness) now() time.Duration { return time.Since(h.started) }
+
+func (h *harness) say(format string, args ...any) {
+	if h.opts.Progress != nil {
+		fmt.Fprintf(h.opts.Progress, "%6.1fs  %s\n", h.now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (h *harness) running() []*replica {
+	return filter(h.replicas, func(r *replica) bool { return !r.killed })
+}
+
+func (h *harness) voters() []*replica { return filter(h.running(), (*replica).office) }
+
+func (h *harness) at(sites ...string) []*replica {
+	return filter(h.running(), func(r *replica) bool { return slices.Contains(sites, r.Site) })
+}
+
+func (h *harness) notAt(sites ...string) []*replica {
+	return filter(h.running(), func(r *replica) bool { return !slices.Contains(sites, r.Site) })
+}
+
+func (h *harness) shape(p link.Profile, sites ...string) error {
+	return each(sites, func(site string) error { return h.lab.SetLink(site, p) })
+}
+
+func (h *harness) primary(ctx context.Context) (*replica, error) {
+	for _, voter := range h.voters() {
+		if status, err := voter.api.Status(ctx); err == nil && status.Primary == voter.Name {
+			return voter, nil
+		}
+	}
+	return nil, errors.New("no voter says that it is the primary")
+}
+
+func (h *harness) kill(victims ...*replica) error {
+	for _, r := range victims {
+		h.say("killing %s", r.Name)
+		r.killed = true
+	}
+	return each(victims, func(r *replica) error { return h.lab.Kill(r.Name) })
+}
+
+// revive restarts every killed replica, which may hold the only copy of
+// acknowledged writes.
+func (h *harness) revive(ctx context.Context) error {
+	dead := filter(h.replicas, func(r *replica) bool { return r.killed })
+	for _, r := range dead {
+		h.say("starting %s again", r.Name)
+		r.killed, r.restarted = false, true
+	}
+	return each(dead, func(r *replica) error { return h.lab.Start(ctx, r.Name) })
+}
+
+// About says what was run.
+type About struct {
+	Benchmark string `json:"benchmark"`
+	Size      string `json:"size"`
+	Seed      uint64 `json:"seed"`
+	Link      string `json:"link"`
+	Replicas  int    `json:"replicas"`
+	History   int    `json:"history"`
+	Remote    bool   `json:"remote,omitzero"`
+}
+
+func (h *harness) about(benchmark string) About {
+	return About{
+		Benchmark: benchmark, Size: h.opts.Size, Seed: h.opts.Seed, Link: cmp.Or(h.opts.Link, "geo"),
+		Replicas: len(h.replicas), History: h.size.history, Remote: h.opts.Cluster != "",
+	}
+}

@@ -1,0 +1,93 @@
+package bench
+
+import (
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"emberline/client"
+)
+
+// A phase is the part of a run in which a write was sent.
+type phase uint8
+
+const (
+	historyPhase phase = iota
+	backlogPhase
+	missedPhase
+	livePhase
+	returningPhase // live writes in a camp that has just returned
+)
+
+// The ledger holds every write that was sent, and what its client was told.
+type ledger struct {
+	mu sync.Mutex
+
+	pages [][]receipt // one for each request
+}
+
+// A receipt keeps its write as JSON and its result as a hash. With millions of
+// them as structures, the garbage collector would show in the latencies.
+type receipt struct {
+	id      string
+	write   []byte
+	replica *replica
+	at      time.Duration // of the acknowledgement
+	told    verdict
+	phase   phase
+	acked   bool
+	pending bool
+}
+
+// A verdict is the part of a result that is final once committed.
+type verdict struct {
+	commit uint64 // 0 while tentative
+	sum    uint64 // of the outcome and slots
+}
+
+var sumSeed = maphash.MakeSeed()
+
+func verdictOf(r client.Result) verdict {
+	var sum maphash.Hash
+	sum.SetSeed(sumSeed)
+	sum.WriteString(string(r.Outcome))
+	for _, s := range r.Slots {
+		sum.WriteString(s.Resource)
+		maphash.WriteComparable(&sum, [3]int64{s.Start.Unix(), s.End.Unix(), int64(s.Choice)})
+	}
+	return verdict{commit: r.Commit, sum: sum.Sum64()}
+}
+
+// enter records writes with their results, or with nil if the request failed.
+func (l *ledger) enter(r *replica, phase phase, at time.Duration, writes []client.Write, results []client.Result) {
+	receipts := make([]receipt, len(writes))
+	for i := range writes {
+		encoded, err := json.Marshal(&writes[i])
+		if err != nil {
+			panic(err) // it has just been sent as JSON
+		}
+		receipts[i] = receipt{id: writes[i].ID, write: encoded, replica: r, at: at, phase: phase, acked: results != nil}
+		if results != nil {
+			receipts[i].told, receipts[i].pending = verdictOf(results[i]), results[i].Outcome == client.Pending
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pages = append(l.pages, receipts)
+}
+
+// all yields the receipts so far, in the order of the answers.
+func (l *ledger) all(yield func(*receipt) bool) {
+	l.mu.Lock()
+	pages := l.pages
+	l.mu.Unlock()
+	for _, page := range pages {
+		for i := range page {
+			if !yield(&page[i]) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,100 @@
+// Package bench measures a cluster of real replicas through its public API, and
+// checks every answer. docs/benchmarks.md defines the scenarios and their figures.
+//
+// Each scenario (settle, surge, ceiling) is a short script over one harness. The
+// harness feeds untimed writes, drives timed ones in an open loop, and keeps a
+// ledger of what clients were told and a record of what replicas reported. The
+// figures are worked out from those afterwards, so that measuring costs little.
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+)
+
+// Options are common to all scenarios. The tags make them command-line flags, and
+// a nil or zero field means what the size prescribes.
+type Options struct {
+	Size    string `default:"small" enum:"smoke,small,full" help:"One of ${enum}."`
+	Seed    uint64 `default:"1" help:"Decides all data."`
+	Link    string `placeholder:"NAME" help:"The camps' links: lan, wan, leo, geo (the default) or thin."`
+	Camps   int    `placeholder:"N" help:"Camps, instead of the size's."`
+	History *int   `placeholder:"N" help:"Reservations in the store beforehand, instead of the size's."`
+	Rate    *int   `placeholder:"N" help:"Timed writes a second, instead of the size's."`
+
+	Dir      string        `type:"existingdir" placeholder:"DIR" help:"Where the replicas' folder is made; it should be on a real disk."`
+	Keep     bool          `help:"Leave the replicas' data and logs behind."`
+	Binary   string        `placeholder:"FILE" help:"The emberline to measure, if not the one beside emberlab."`
+	Timeline string        `placeholder:"FILE" help:"Write CSV samples of one camp's link and progress."`
+	Timeout  time.Duration `placeholder:"T" help:"Give up on the whole run after this long (default 1h)."`
+
+	Remote `group:"A cluster that is already running"`
+
+	Progress io.Writer `kong:"-"`
+}
+
+// A size is a deployment and an amount of data.
+type size struct {
+	voters, camps, laptops int
+	keepLog                int // 0: the product's default
+	days                   int
+	history                int
+	missed, backlog        int
+	rate                   int
+
+	surge  time.Duration
+	thrash time.Duration
+	step   time.Duration // of the search for the ceiling
+	idle   time.Duration
+}
+
+func sizeNamed(name string) (size, error) {
+	small := size{
+		voters: 3, camps: 3, laptops: 4,
+		days: 150, history: 2_000_000, missed: 1_000_000, backlog: 200_000, rate: 3000,
+		surge: 2 * time.Minute, thrash: 30 * time.Second, step: 5 * time.Second, idle: 20 * time.Second,
+	}
+	switch name {
+	case "smoke":
+		// The season shrinks with the data, or nothing would clash.
+		return size{
+			voters: 3, camps: 2, laptops: 2, keepLog: 500,
+			days: 2, history: 20_000, missed: 10_000, backlog: 2000, rate: 450,
+			surge: 8 * time.Second, thrash: 2 * time.Second, step: time.Second, idle: 5 * time.Second,
+		}, nil
+	case "small":
+		return small, nil
+	case "full":
+		full := small
+		full.voters, full.camps, full.laptops = 5, 35, 16
+		return full, nil
+	}
+	return size{}, fmt.Errorf("unknown size %q: use smoke, small or full", name)
+}
+
+// size applies the options to the named size.
+func (o Options) size() (size, error) {
+	s, err := sizeNamed(o.Size)
+	if err != nil {
+		return s, err
+	}
+	s.camps = cmp.Or(o.Camps, s.camps)
+	s.rate = given(o.Rate, s.rate)
+	history := given(o.History, s.history)
+	if min(s.camps, s.rate, history) < 0 {
+		return s, fmt.Errorf("--camps, --rate and --history can't be negative")
+	}
+	// A longer history needs a longer season to fit in.
+	s.days = max(s.days, (s.days*history+s.history-1)/s.history)
+	s.history = history
+	return s, nil
+}
+
+func given(option *int, otherwise int) int {
+	if option != nil {
+		return *option
+	}
+	return otherwise
+}

@@ -1,0 +1,146 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"emberline/client"
+	"emberline/internal/lab/traffic"
+)
+
+const (
+	seatsPerReplica = 4
+	// officeShare is the part of all writes that is made at the offices.
+	officeShare   = 0.15
+	resendPercent = 1
+	homesMax      = 3
+	attemptsMax   = 2 * homesMax
+)
+
+// A seat is one client: its stream of requests and its session.
+type seat struct {
+	replica  *replica
+	requests *traffic.Client
+	share    float64 // of all writes
+	// homes share the session. The first is at the seat's replica, and the others
+	// are at its neighbours, for resending and for when that replica is dead.
+	homes []*client.Client
+}
+
+func (h *harness) takeSeats() {
+	for _, r := range h.replicas {
+		camp, neighbours, share := traffic.Office, h.voters(), officeShare
+		if !r.office() {
+			camp, neighbours = slices.Index(h.camps, r.Site), h.at(r.Site)
+			share = (1 - officeShare) * h.world.CampShare(camp)
+		}
+		own := slices.Index(neighbours, r)
+		for range seatsPerReplica {
+			s := &seat{replica: r, requests: h.world.NewClient(camp), share: share / float64(seatsPerReplica*len(neighbours))}
+			session := h.newSession(r.URL)
+			for i := range homesMax {
+				s.homes = append(s.homes, session.At(neighbours[(own+i)%len(neighbours)].URL))
+			}
+			r.seats = append(r.seats, s)
+		}
+	}
+}
+
+// try makes a request at one of the seat's homes, and moves on to the next only
+// if it gets no answer at all.
+func (s *seat) try(ctx context.Context, home int, request func(*client.Client) error) (err error) {
+	for attempt := range attemptsMax {
+		err = request(s.homes[(home+attempt)%homesMax])
+		if _, refused := errors.AsType[*client.Problem](err); err == nil || refused || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+// submit sends writes in one request, starting at the given home.
+func (s *seat) submit(ctx context.Context, home int, writes []client.Write, opts ...client.Option) (results []client.Result, err error) {
+	err = s.try(ctx, home, func(api *client.Client) (err error) {
+		if len(writes) > 1 {
+			results, err = api.SubmitBatch(ctx, writes, opts...)
+			return err
+		}
+		results = make([]client.Result, 1)
+		results[0], err = api.Submit(ctx, writes[0], opts...)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("write %s at %s: %w", writes[0].ID, s.replica.Name, err)
+	}
+	if !slices.EqualFunc(writes, results, func(w client.Write, r client.Result) bool { return w.ID == r.ID }) {
+		return nil, fmt.Errorf("write %s at %s: answered with the results of other writes", writes[0].ID, s.replica.Name)
+	}
+	return results, nil
+}
+
+// A crowd draws seats, each by its share.
+type crowd struct {
+	seats      []*seat
+	cumulative []float64
+}
+
+func crowdAt(replicas []*replica) crowd {
+	var c crowd
+	total := 0.0
+	for _, r := range replicas {
+		for _, s := range r.seats {
+			total += s.share
+			c.seats, c.cumulative = append(c.seats, s), append(c.cumulative, total)
+		}
+	}
+	return c
+}
+
+func (c crowd) draw(rng *rand.Rand) *seat {
+	i, _ := slices.BinarySearch(c.cumulative, rng.Float64()*c.cumulative[len(c.cumulative)-1])
+	return c.seats[i]
+}
+
+// A parcel is the writes of one request, and those of them that will be sent
+// again at another replica.
+type parcel struct {
+	writes, again []client.Write
+}
+
+// pack draws n writes from some seats.
+func pack(rng *rand.Rand, n int, seats ...*seat) parcel {
+	var p parcel
+	for range n {
+		w := seats[rng.IntN(len(seats))].requests.Next()
+		p.writes = append(p.writes, w)
+		if rng.IntN(100) < resendPercent {
+			p.again = append(p.again, w)
+		}
+	}
+	return p
+}
+
+// send submits a parcel and enters it in the ledger. It calls answered as soon as
+// the first request is, before any second one.
+func (h *harness) send(ctx context.Context, s *seat, phase phase, p parcel, answered func(), opts ...client.Option) error {
+	results, err := s.submit(ctx, 0, p.writes, opts...)
+	at := h.now()
+	if err == nil {
+		answered()
+	}
+	h.ledger.enter(s.replica, phase, at, p.writes, results)
+	if err != nil || len(p.again) == 0 {
+		return err
+	}
+	results, err = s.submit(ctx, 1, p.again)
+	h.ledger.enter(s.replica, phase, h.now(), p.again, results)
+	return err
+}
+
+// rng returns a generator of its own for each phase and replica.
+func (h *harness) rng(phase phase, r *replica) *rand.Rand {
+	return rand.New(rand.NewPCG(h.opts.Seed, uint64(phase+1)<<32|uint64(slices.Index(h.replicas, r)+1)))
+}

@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"emberline/client"
+)
+
+func (s *absenceRun) timeReturn(ctx context.Context) error {
+	if err := s.endSetUp(ctx); err != nil {
+		return err
+	}
+	before, err := s.counters(ctx)
+	if err != nil {
+		return err
+	}
+	usageBefore := s.usage(nil)
+	if err := s.heal(ctx); err != nil {
+		return err
+	}
+	if err := s.disturb(ctx); err != nil {
+		return err
+	}
+	if err := s.awaitBacklog(ctx); err != nil {
+		return err
+	}
+	usageAfter := s.usage(nil)
+	after, err := s.counters(ctx)
+	if err != nil {
+		return err
+	}
+	s.reportRedo(before, after)
+
+	s.camp.halt()
+	if err := errors.Join(s.others.finish(), s.camp.finish()); err != nil {
+		return err
+	}
+	s.report.Rig = s.rig(usageBefore, usageAfter, s.others.timings.dueIn(s.healed, usageAfter.at))
+	quiet, err := s.monitor.quiet(ctx, max(s.others.lastDue, s.camp.lastDue))
+	s.report.QuietS = seconds(quiet)
+	return errors.Join(err, s.monitor.stop())
+}
+
+// endSetUp restores the links' shapes and starts the other sites writing.
+func (s *absenceRun) endSetUp(ctx context.Context) error {
+	awayLink := s.awayLink
+	if s.variant.Thrash {
+		awayLink.UpBits = starvedBits
+	}
+	if err := errors.Join(s.awaitSilence(ctx), s.shape(s.link, s.camps...), s.shape(awayLink, s.away...)); err != nil {
+		return err
+	}
+	runtime.GC() // now, rather than in the middle of the return
+	s.monitor = s.watch(ctx, s.away...)
+	s.others = s.startLoad(ctx, livePhase, s.notAt(s.away...), s.size.rate, 1)
+	return sleep(ctx, warmUp)
+}
+
+func (s *absenceRun) heal(ctx context.Context) (err error) {
+	s.linksAtHeal = map[string]carried{}
+	for _, camp := range s.away {
+		if s.linksAtHeal[camp], err = s.carried(camp); err != nil {
+			return err
+		}
+	}
+	s.say("the link returns")
+	s.healed = s.now()
+	s.camp = s.startLoad(ctx, returningPhase, s.at(s.away...), returningRate, 1)
+	return each(s.away, s.lab.Heal)
+}
+
+// awaitBacklog keeps the load running until the return is surely over. Just when
+// it was over is worked out afterwards, from the log.
+func (s *absenceRun) awaitBacklog(ctx context.Context) error {
+	_, needed := s.monitor.commitsAt(s.voters(), s.now())
+	for _, id := range s.lastOfBacklog {
+		err := s.await(ctx, "the backlog to commit", 100*time.Millisecond, func() error {
+			result, err := s.voters()[0].api.Result(ctx, id, client.View(client.Committed))
+			if err != nil {
+				return s.standing()
+			}
+			needed = max(needed, result.Commit)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	err := s.await(ctx, "every replica to serve it", closePoll, func() error {
+		if lowest, _ := s.monitor.commitsAt(s.running(), s.now()); lowest < needed {
+			return s.standing()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return sleep(ctx, s.awayLink.RoundTrip+100*time.Millisecond)
+}
+
+// standing describes a return that is not over.
+func (s *absenceRun) standing() error {
+	lowest, _ := s.monitor.commitsAt(s.at(s.away...), s.now())
+	_, highest := s.monitor.commitsAt(s.voters(), s.now())
+	link := s.monitor.carriedAt(s.away[0], s.now()).since(s.linksAtHeal[s.away[0]])
+	return fmt.Errorf("the camp is at commit %d of %d, after %.1f MB up and %.1f MB down",
+		lowest, highest, float64(link.up)/megabyte, float64(link.down)/megabyte)
+}

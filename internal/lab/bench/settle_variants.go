@@ -1,0 +1,170 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"emberline/client"
+)
+
+const (
+	// starvedBits carries heartbeats, and hardly more writes than the camp goes on making.
+	starvedBits = 32_000
+	// restartAfter is how long a crashed camp server stays down.
+	restartAfter = time.Second
+)
+
+// ThrashReport describes the returning camp while its uplink was starved.
+type ThrashReport struct {
+	Seconds     float64 `json:"seconds"`
+	CommitsPerS float64 `json:"commits_per_s"` // landing at its slowest replica
+	Tail        int     `json:"tail"`          // the shortest, at the end
+	ReplayCores float64 `json:"replay_cores"`  // at its worst replica
+	Answers
+
+	from, to time.Duration
+}
+
+// JoinReport describes how an empty laptop caught up in an idle camp.
+type JoinReport struct {
+	Seconds   float64 `json:"seconds"`
+	LinkBytes uint64  `json:"link_bytes"` // both ways, heartbeats included
+}
+
+// disturb does to the return what the options ask for.
+func (s *absenceRun) disturb(ctx context.Context) error {
+	if s.variant.Thrash {
+		if err := s.thrash(ctx); err != nil {
+			return err
+		}
+	}
+	drops := s.variant.Drops
+	for i := range drops {
+		if err := s.awaitShare(ctx, float64(i+1)/float64(drops+1)); err != nil {
+			return err
+		}
+		if err := s.drop(ctx); err != nil {
+			return err
+		}
+	}
+	if !s.variant.CrashServer && !s.variant.KillPrimary {
+		return nil
+	}
+	if err := s.awaitShare(ctx, 0.5); err != nil {
+		return err
+	}
+	if s.variant.CrashServer {
+		servers := filter(s.at(s.away...), func(r *replica) bool { return r.Role == "camp" })
+		if err := errors.Join(s.kill(servers...), sleep(ctx, restartAfter), s.revive(ctx)); err != nil {
+			return err
+		}
+	}
+	if !s.variant.KillPrimary {
+		return nil
+	}
+	primary, err := s.primary(ctx)
+	if err != nil {
+		return err
+	}
+	return s.kill(primary)
+}
+
+// awaitShare waits until the returning camps have, on average, a share of the
+// commits that the absence calls for.
+func (s *absenceRun) awaitShare(ctx context.Context, share float64) error {
+	goal := s.position + uint64(share*float64(s.missed+s.backlog*len(s.away)))
+	return s.await(ctx, fmt.Sprintf("%.0f%% of the return", 100*share), closePoll, func() error {
+		var sum uint64
+		for _, camp := range s.away {
+			_, highest := s.monitor.commitsAt(s.at(camp), s.now())
+			sum += highest
+		}
+		if sum < goal*uint64(len(s.away)) {
+			return s.standing()
+		}
+		return nil
+	})
+}
+
+// drop cuts the link for as long as it takes to lose its connections.
+func (s *absenceRun) drop(ctx context.Context) error {
+	s.say("the link drops")
+	start := s.now()
+	if err := errors.Join(each(s.away, s.lab.Cut), s.awaitSilence(ctx)); err != nil {
+		return err
+	}
+	s.report.OutageS += seconds(s.now() - start)
+	s.say("the link returns")
+	return each(s.away, s.lab.Heal)
+}
+
+// thrash lets the camp catch up over its starved link, measures it while only
+// live commits arrive, and then gives it its uplink.
+func (s *absenceRun) thrash(ctx context.Context) error {
+	camp := s.at(s.away...)
+	_, missed := s.monitor.commitsAt(s.voters(), s.healed)
+	err := s.await(ctx, "the missed commits", closePoll, func() error {
+		if lowest, _ := s.monitor.commitsAt(camp, s.now()); lowest < missed {
+			return s.standing()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+
+	s.say("commits land ahead of the camp's tail for %v", s.size.thrash)
+	r := &ThrashReport{from: s.now(), Tail: s.backlog}
+	before, errBefore := statuses(ctx, camp)
+	errSleep := sleep(ctx, s.size.thrash)
+	after, errAfter := statuses(ctx, camp)
+	if err := errors.Join(errBefore, errSleep, errAfter); err != nil {
+		return err
+	}
+	r.to = s.now()
+	r.Seconds = seconds(r.to - r.from)
+	for i := range camp {
+		r.Tail = min(r.Tail, after[i].Tentative)
+		r.ReplayCores = max(r.ReplayCores, ratio(after[i].ReplayS-before[i].ReplayS, r.Seconds))
+	}
+	first, _ := s.monitor.commitsAt(camp, r.from)
+	last, _ := s.monitor.commitsAt(camp, r.to)
+	r.CommitsPerS = ratio(last-first, r.Seconds)
+	s.report.Thrash = r
+	return s.shape(s.awayLink, s.away...)
+}
+
+func (s *absenceRun) join(ctx context.Context) error {
+	if !s.variant.Join {
+		return nil
+	}
+	camp := s.away[len(s.away)-1]
+	commit, err := s.converge(ctx, s.running())
+	if err != nil {
+		return err
+	}
+	s.say("an empty laptop joins %s", camp)
+	before, err := s.carried(camp)
+	if err != nil {
+		return err
+	}
+	listed, err := s.lab.AddLaptop(ctx, camp)
+	if err != nil {
+		return err
+	}
+	err = s.awaitStatuses(ctx, "the new laptop", []*replica{s.add(listed)}, func(all []client.Status) error {
+		if !all[0].Ready || all[0].Commit < commit {
+			return fmt.Errorf("it is at commit %d of %d", all[0].Commit, commit)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	after, err := s.carried(camp)
+	link := after.since(before)
+	s.report.Join = &JoinReport{Seconds: seconds(link.at), LinkBytes: link.up + link.down}
+	return err
+}

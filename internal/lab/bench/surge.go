@@ -1,0 +1,215 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+)
+
+// aftermath is how long after the fault is reported apart.
+const aftermath = 10 * time.Second
+
+// SurgeOptions choose a variant of Surge.
+type SurgeOptions struct {
+	Options
+
+	Duration time.Duration `placeholder:"T" help:"How long the sites write, instead of the size's."`
+	Fault    string        `default:"kill" enum:"kill,cut,office" help:"Halfway: kill the primary, cut off its office for a while, or kill every voter in that office."`
+}
+
+// SurgeReport holds the figures of Surge.
+type SurgeReport struct {
+	About
+	Rate      int     `json:"rate"`
+	DurationS float64 `json:"duration_s"`
+	Fault     string  `json:"fault"`
+
+	Checked
+	Rig
+	AfterKill Period `json:"after_kill"`
+	Period           // before the kill
+	Footprint
+
+	// NeedlessElections counts changes of primary before the fault.
+	NeedlessElections uint64  `json:"needless_elections"`
+	IdleBytesPerS     float64 `json:"idle_bytes_per_s"`
+	QuietS            float64 `json:"quiet_s"`
+	FailoverS         float64 `json:"failover_s"`
+}
+
+// A Period describes a part of a surge.
+type Period struct {
+	CommitsPerS float64 `json:"commits_per_s"`
+	Answers
+	Finals
+}
+
+// Footprint describes the median laptop and the worst. It is zero for a cluster
+// on other machines.
+type Footprint struct {
+	Cores        float64 `json:"cores_per_replica"`
+	WorstCores   float64 `json:"worst_cores_per_replica"`
+	RSSMB        float64 `json:"rss_mb"`
+	WorstRSSMB   float64 `json:"worst_rss_mb"`
+	DiskMB       float64 `json:"disk_mb"`
+	WorstDiskMB  float64 `json:"worst_disk_mb"`
+	PrimaryCores float64 `json:"primary_cores"`
+}
+
+// A surgeRun is one run of Surge.
+type surgeRun struct {
+	*harness
+	fault    string
+	duration time.Duration
+	report   SurgeReport
+
+	monitor *monitor
+	laptops []*replica
+	cutSite string
+}
+
+// Surge has all sites write at once, and takes the primary away halfway.
+func Surge(ctx context.Context, opts SurgeOptions) (*SurgeReport, error) {
+	size, err := opts.size()
+	if err != nil {
+		return nil, err
+	}
+	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*SurgeReport, error) {
+		if len(h.camps) == 0 {
+			return nil, errors.New("the cluster lists no camp")
+		}
+		s := &surgeRun{harness: h, fault: cmp.Or(opts.Fault, "kill"), duration: cmp.Or(opts.Duration, size.surge)}
+		s.laptops = filter(h.replicas, func(r *replica) bool { return r.Role == "laptop" && r.local() })
+		s.report = SurgeReport{About: h.about("surge"), Rate: size.rate, DurationS: seconds(s.duration), Fault: s.fault}
+		for _, step := range []func(context.Context) error{s.surge, s.revive, s.idle} {
+			if err := step(ctx); err != nil {
+				return nil, err
+			}
+		}
+		audit, err := h.check(ctx)
+		if err != nil {
+			return nil, err
+		}
+		s.report.Checked = audit.Checked
+		return &s.report, nil
+	})
+}
+
+func (s *surgeRun) surge(ctx context.Context) error {
+	if err := s.shape(s.link, s.camps...); err != nil {
+		return err
+	}
+	runtime.GC() // now, rather than in the middle of the surge
+	s.say("all sites write %d a second for %v", s.size.rate, s.duration)
+	s.monitor = s.watch(ctx, s.camps[0])
+	load := s.startLoad(ctx, livePhase, s.replicas, s.size.rate, 1)
+	if err := sleep(ctx, warmUp); err != nil {
+		return err
+	}
+
+	start := s.now()
+	end := start + s.duration
+	before, after, err := s.steadyHalf(ctx, start+s.duration/2)
+	if err != nil {
+		return err
+	}
+	struck := s.now()
+	recovered := min(struck+aftermath, end)
+	if err := errors.Join(s.strike(ctx, recovered), s.runUntil(ctx, end), load.finish()); err != nil {
+		return err
+	}
+	quiet, err := s.monitor.quiet(ctx, load.lastDue)
+	if err := errors.Join(err, s.monitor.stop()); err != nil {
+		return err
+	}
+
+	// A request that was under way at the fault belongs to the time after it. A
+	// cut-off office can have no final results, and is left out then.
+	steady := load.timings.dueIn(start, struck).where(func(t timing) bool { return t.done < struck })
+	upset := load.timings.dueIn(start, recovered).where(func(t timing) bool {
+		return t.done >= struck && (t.kind != final || t.replica.Site != s.cutSite)
+	})
+	r := &s.report
+	r.Period, r.AfterKill = s.period(steady, start, struck), s.period(upset, struck, recovered)
+	r.Rig = s.rig(before, after, steady)
+	r.QuietS, r.FailoverS = seconds(quiet), seconds(s.monitor.longestGap(start, end))
+	r.RSSMB, r.WorstRSSMB = medianAndWorst(s.laptops, (*replica).residentMB)
+	r.DiskMB, r.WorstDiskMB = medianAndWorst(s.laptops, (*replica).diskMB)
+	return s.monitor.writeTimeline(s.camps[0], start, end)
+}
+
+// steadyHalf measures the cost of the load until the fault.
+func (s *surgeRun) steadyHalf(ctx context.Context, until time.Duration) (before, after usage, err error) {
+	primary, err := s.primary(ctx)
+	if err != nil {
+		return before, after, err
+	}
+	local := filter(s.replicas, (*replica).local)
+	before = s.usage(local)
+	first, errFirst := primary.api.Status(ctx)
+	errRun := s.runUntil(ctx, until)
+	last, errLast := primary.api.Status(ctx)
+	after = s.usage(local)
+
+	r := &s.report
+	r.NeedlessElections = last.PrimaryChanges - first.PrimaryChanges
+	r.Cores, r.WorstCores = medianAndWorst(s.laptops, func(r *replica) float64 { return after.cores(before, r) })
+	r.PrimaryCores = round(after.cores(before, primary))
+	return before, after, errors.Join(errFirst, errRun, errLast)
+}
+
+// strike takes the primary away. A cut lasts until the given time; the killed
+// stay dead for the rest of the surge.
+func (s *surgeRun) strike(ctx context.Context, until time.Duration) error {
+	primary, err := s.primary(ctx)
+	if err != nil {
+		return err
+	}
+	switch s.fault {
+	case "kill":
+		return s.kill(primary)
+	case "office":
+		return s.kill(s.at(primary.Site)...)
+	case "cut":
+		s.cutSite = primary.Site
+		s.say("cutting off %s", s.cutSite)
+		return errors.Join(s.lab.Cut(s.cutSite), s.runUntil(ctx, until), s.lab.Heal(s.cutSite))
+	}
+	return fmt.Errorf("unknown fault %q: use kill, cut or office", s.fault)
+}
+
+// runUntil lets the load run, and shows how it goes.
+func (s *surgeRun) runUntil(ctx context.Context, until time.Duration) error {
+	for s.now()+sayEvery < until {
+		if err := sleep(ctx, sayEvery); err != nil {
+			return err
+		}
+		lowest, highest := s.monitor.commitsAt(s.running(), s.now())
+		s.say("commit %d; the slowest replica is %d behind", highest, highest-lowest)
+	}
+	return sleep(ctx, until-s.now())
+}
+
+func (s *surgeRun) period(requests timings, from, to time.Duration) Period {
+	voters := filter(s.replicas, (*replica).office)
+	_, first := s.monitor.commitsAt(voters, from)
+	_, last := s.monitor.commitsAt(voters, to)
+	return Period{ratio(last-first, (to - from).Seconds()), requests.answers(), requests.finals()}
+}
+
+func (s *surgeRun) idle(ctx context.Context) error {
+	if _, err := s.converge(ctx, s.replicas); err != nil {
+		return err
+	}
+	s.say("nobody writes for %v", s.size.idle)
+	errSettle := sleep(ctx, 2*s.link.RoundTrip) // for the last word on the last commit
+	before, errBefore := s.carried(s.camps[0])
+	errIdle := sleep(ctx, s.size.idle)
+	after, errAfter := s.carried(s.camps[0])
+	link := after.since(before)
+	s.report.IdleBytesPerS = ratio(link.up+link.down, link.at.Seconds())
+	return errors.Join(errSettle, errBefore, errIdle, errAfter)
+}
