@@ -97,6 +97,15 @@ func (n *Node) Read(ctx context.Context, s *replica.Session, view replica.View, 
 	})
 }
 
+// Reset gives up on the session's writes that this replica lacks.
+func (n *Node) Reset(ctx context.Context, s *replica.Session) (dropped int, err error) {
+	err = n.whenCaughtUp(ctx, func(r *replica.Replica) (err error) {
+		dropped, err = r.Reset(s)
+		return err
+	})
+	return dropped, err
+}
+
 // Result returns a write and its result.
 func (n *Node) Result(ctx context.Context, s *replica.Session, view replica.View, id string) (rec replica.Record, err error) {
 	n.run.Load().prefetch(func(r *replica.Replica) bayou.CSN { return r.CommitOf(id) })

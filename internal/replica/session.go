@@ -38,6 +38,30 @@ type BehindError struct{ Missing string }
 
 func (e *BehindError) Error() string { return "this replica lacks " + e.Missing }
 
+var errNotReady = &BehindError{"a current state: it has just started, and is catching up"}
+
+// Reset gives up on those of the session's writes that this replica lacks, and returns the
+// number of their streams. The commit number stays, since commits can't be lost.
+func (r *Replica) Reset(s *Session) (dropped int, err error) {
+	if !r.ready {
+		return 0, errNotReady // it would seem to lack every write
+	}
+	var kept []bayou.Name
+	for _, w := range s.Writes {
+		if r.lacks(w) {
+			dropped++
+			w.Seq = r.log.Held(w.Stream)
+		}
+		if w.Seq > 0 {
+			kept = append(kept, w)
+		}
+	}
+	s.Writes = kept
+	return dropped, nil
+}
+
+func (r *Replica) lacks(w bayou.Name) bool { return r.log.Held(w.Stream) < w.Seq }
+
 // reading is a view that a session may be shown.
 type reading struct {
 	state     *booking.State
@@ -47,7 +71,7 @@ type reading struct {
 // open checks the session against the view and records that the client has seen it.
 func (r *Replica) open(s *Session, view View) (reading, error) {
 	if !r.ready {
-		return reading{}, &BehindError{"a current state: it has just started, and is catching up"}
+		return reading{}, errNotReady
 	}
 	v, err := r.honour(s, view)
 	if err != nil {

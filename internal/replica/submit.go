@@ -143,8 +143,7 @@ func couldHaveGiven(req *booking.Request, rec Record) bool {
 
 // holds reports whether the log has a state, and all that the session names.
 func (r *Replica) holds(s *Session) bool {
-	return r.hasState() && r.head() >= s.Commit &&
-		!slices.ContainsFunc(s.Writes, func(w bayou.Name) bool { return r.log.Held(w.Stream) < w.Seq })
+	return r.hasState() && r.head() >= s.Commit && !slices.ContainsFunc(s.Writes, r.lacks)
 }
 
 // Durable reports whether the receipt's writes would survive a crash.
