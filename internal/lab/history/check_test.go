@@ -257,6 +257,12 @@ var allowed = []struct {
 		s.commit("a", Conflict)
 		s.op(3, "x", refusal(booking("a", 9), http.StatusConflict))
 	}},
+	{"a write that was pending is answered once it has committed", 0, func(s *script) {
+		s.book(1, "x", "a", 1)
+		b := s.commit("b", Booked, slot(5))
+		s.op(1, "y", Op{Kind: Submit, Writes: []client.Write{booking("b", 5)}, Waited: true, Code: http.StatusOK, Results: []Result{b}})
+		s.commit("a", Booked, slot(1))
+	}},
 	{"a roaming client's writes swap", 0, func(s *script) {
 		bookA(s)
 		s.submit(1, "y", booking("b", 5), tentative("b", Pending))

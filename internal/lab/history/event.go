@@ -51,6 +51,7 @@ type Op struct {
 	Writes        []client.Write `json:"writes,omitempty"`
 	Key           string         `json:"key,omitempty"` // the write, booking or resource that was read
 	CommittedView bool           `json:"committed_view,omitempty"`
+	Waited        bool           `json:"waited,omitempty"` // wait=committed
 	Window        Window         `json:"window,omitzero"`
 	After         uint64         `json:"after,omitempty"`
 

@@ -148,12 +148,14 @@ func (c *checker) judgeAcks(e *Event) {
 	var batch precedent
 	for i, got := range op.Results {
 		r := c.request(op.Writes[i].ID)
-		if got.Outcome != Pending {
+		// An answer that waited for the commit doesn't tell whether the write was pending when it was accepted.
+		covered := got.Outcome != Pending && !op.Waited
+		if covered {
 			c.judgeBlindness(e, r, r.body(&op.Writes[i]))
 		}
 		c.judgeOrder(e, r, batch, "earlier in the same batch")
 		c.judgeOrder(e, r, c.origin(op.Replica).held(op.Call, e.At, c.faults), "acknowledged earlier by the same replica")
-		if got.Outcome != Pending {
+		if covered {
 			c.judgeOrder(e, r, before.wrote, "in the client's session, which the replica claimed to cover")
 			c.judgeOrder(e, r, c.precedentAt(before.floor), "committed in the client's session, which the replica claimed to cover")
 		}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/torture"
+)
+
+type tortureCmd struct {
+	Duration time.Duration `default:"1m" help:"How long to write and inject faults."`
+	Seed     uint64        `default:"1" help:"Fixes the writes and the draw of faults, though not their timing."`
+	Rate     uint          `default:"1000" help:"Writes a second, in all."`
+	Voters   int           `default:"3" help:"Office servers in the commit group."`
+	Camps    int           `default:"2" help:"Camps, each with a server."`
+	Laptops  int           `default:"2" help:"Laptops in each camp."`
+	Link     string        `default:"geo" help:"The camps' link: lan, wan, leo, geo or thin."`
+	KeepLog  int           `default:"2000" help:"Committed writes that a replica keeps; few, so that returning replicas need a state transfer."`
+	Dir      string        `type:"path" help:"Keep the record, data and logs here. Default: a temporary folder, kept only on failure."`
+	Cluster  string        `type:"existingfile" placeholder:"FILE" help:"Inject no faults, and use the running, empty cluster that this file lists as lab.json does."`
+}
+
+func (c *tortureCmd) Run(ctx context.Context) error {
+	if c.Dir != "" {
+		return c.runIn(ctx, c.Dir)
+	}
+	dir, err := os.MkdirTemp("", "emberlab-torture-")
+	if err != nil {
+		return err
+	}
+	if err := c.runIn(ctx, dir); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir)
+}
+
+func (c *tortureCmd) runIn(ctx context.Context, dir string) (err error) {
+	cfg := torture.Config{
+		Lab:      cluster.Spec{Dir: dir, Voters: c.Voters, Camps: c.Camps, Laptops: c.Laptops, Link: c.Link, KeepLog: c.KeepLog},
+		Duration: c.Duration,
+		Rate:     int(c.Rate),
+		Seed:     c.Seed,
+		Log:      slog.Default(),
+	}
+	var report *torture.Report
+	if c.Cluster != "" {
+		report, err = torture.Attend(ctx, cfg, c.Cluster)
+	} else {
+		report, err = torture.Run(ctx, cfg)
+	}
+	if err != nil {
+		err = fmt.Errorf("the run in %s went wrong: %w", dir, err)
+	}
+	if report == nil {
+		return err
+	}
+	for _, v := range report.Examples {
+		fmt.Printf("%s, at %.3fs: %s\n", v.Promise, v.At.Seconds(), v.What)
+	}
+	if report.Violations > 0 {
+		err = errors.Join(err, fmt.Errorf("%d violations; read %s, beside which lie the record and the replicas' logs",
+			report.Violations, filepath.Join(dir, torture.CounterexampleFile)))
+	}
+	return errors.Join(err, json.NewEncoder(os.Stdout).Encode(report))
+}

@@ -1,0 +1,152 @@
+package torture
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/history"
+)
+
+const (
+	pollEvery   = 100 * time.Millisecond
+	statusWait  = 2 * time.Second
+	logPageSize = 10_000
+)
+
+// A lookout keeps asking every replica for its status, on the record, so that digests are compared all
+// through the run.
+type lookout struct {
+	mu     sync.Mutex
+	latest map[string]history.Status
+}
+
+// watch polls until stop is closed. It numbers its callers downward, apart from the crews.
+func (o *lookout) watch(ctx context.Context, l *line, replicas []cluster.Replica, stop <-chan struct{}) {
+	var pollers sync.WaitGroup
+	for i, r := range replicas {
+		pollers.Go(func() {
+			c := caller{line: l, number: -1 - i}
+			for sleep(stop, pollEvery) {
+				status := history.Status{Silent: true}
+				if op := c.do(ctx, r, &history.Op{Kind: history.ReadStatus}, url.Values{}); op.Status != nil {
+					status = *op.Status
+				}
+				o.mu.Lock()
+				o.latest[r.Name] = status
+				o.mu.Unlock()
+			}
+		})
+	}
+	pollers.Wait()
+}
+
+// primary names the replica that calls itself the primary and is furthest ahead, or nobody.
+func (o *lookout) primary() (name string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for replica, s := range o.latest {
+		if s.Primary == replica && (name == "" || s.Commit > o.latest[name].Commit) {
+			name = replica
+		}
+	}
+	return name
+}
+
+// highest is the highest commit that any replica has lately reported.
+func (o *lookout) highest() (commit uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range o.latest {
+		commit = max(commit, s.Commit)
+	}
+	return commit
+}
+
+// sleep waits for d, and reports false if stop was closed first.
+func sleep(stop <-chan struct{}, d time.Duration) bool {
+	select {
+	case <-stop:
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func (l *line) status(ctx context.Context, r cluster.Replica) history.Status {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	var s history.Status
+	if err := l.get(ctx, r.URL+"/v1/status", &s); err != nil {
+		return history.Status{Replica: r.Name, Silent: true}
+	}
+	return s
+}
+
+func (l *line) statuses(ctx context.Context, replicas []cluster.Replica) []history.Status {
+	all := make([]history.Status, len(replicas))
+	var asking sync.WaitGroup
+	for i, r := range replicas {
+		asking.Go(func() { all[i] = l.status(ctx, r) })
+	}
+	asking.Wait()
+	return all
+}
+
+// await polls all replicas until their statuses satisfy done or the limit has passed, and returns the last ones.
+func (l *line) await(ctx context.Context, replicas []cluster.Replica, limit time.Duration, done func([]history.Status) bool) []history.Status {
+	for deadline := time.Now().Add(limit); ; {
+		all := l.statuses(ctx, replicas)
+		if done(all) || time.Now().After(deadline) || !sleep(ctx.Done(), pollEvery) {
+			return all
+		}
+	}
+}
+
+func allAnswer(all []history.Status) bool {
+	return !slices.ContainsFunc(all, func(s history.Status) bool { return s.Silent })
+}
+
+// copyLog records the whole committed log of the replica that is furthest ahead. It reads that of the others
+// too, and records the pages that differ, for the checker to find.
+func (l *line) copyLog(ctx context.Context, replicas []cluster.Replica, all []history.Status) error {
+	furthest := slices.MaxFunc(all, func(a, b history.Status) int { return cmp.Compare(a.Commit, b.Commit) })
+	source := slices.Index(all, furthest)
+	for after := uint64(0); ; {
+		pages := make([]page, len(replicas))
+		var reading errgroup.Group
+		for i, r := range replicas {
+			if i == source || history.Agree(all) {
+				reading.Go(func() error {
+					return l.get(ctx, fmt.Sprintf("%s%s?after=%d&limit=%d", r.URL, resultsRoute, after, logPageSize), &pages[i])
+				})
+			}
+		}
+		if err := reading.Wait(); err != nil {
+			return fmt.Errorf("read the final log: %w", err)
+		}
+		entries := pages[source].Entries
+		if len(entries) == 0 {
+			return nil
+		}
+		l.record.Add(history.Event{Log: entries})
+		for i, p := range pages {
+			if len(p.Entries) > 0 && !reflect.DeepEqual(p.Entries, entries) {
+				l.record.Add(history.Event{Op: &history.Op{
+					Replica: replicas[i].Name, Call: l.record.Now(), Kind: history.ReadLog, Key: resultsRoute,
+					After: after, Code: http.StatusOK, Entries: p.Entries,
+				}})
+			}
+		}
+		after += uint64(len(entries))
+	}
+}

@@ -1,0 +1,50 @@
+package torture
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"emberline/internal/lab/cluster"
+)
+
+func TestShortRunKeepsThePromises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs real processes")
+	}
+	binary, err := cluster.Build(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir, err := os.MkdirTemp("", "emberlab-torture-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the record and the replicas' logs are kept in %s", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+
+	report, err := Run(t.Context(), Config{
+		Lab:      cluster.Spec{Dir: dir, Binary: binary, Voters: 3, Camps: 2, Laptops: 1, Link: "leo", KeepLog: 100},
+		Duration: 15 * time.Second,
+		Rate:     200,
+		Seed:     1,
+		Log:      slog.New(slog.NewTextHandler(t.Output(), nil)),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Violations > 0 {
+		story, err := os.ReadFile(filepath.Join(dir, CounterexampleFile))
+		t.Fatalf("%d violations (%v):\n%s", report.Violations, err, story)
+	}
+	if report.Faults == 0 || report.Commits <= aircraft+tenders {
+		t.Errorf("the run tested nothing: %d faults, %d commits", report.Faults, report.Commits)
+	}
+}
