@@ -32,11 +32,8 @@ func (g *guard) fail(err error) {
 	}
 }
 
-func (g *guard) halt(cause any) {
-	err := fmt.Errorf("the store has stopped: %v", cause)
-	if cause, ok := cause.(error); ok {
-		err = fmt.Errorf("the store has stopped: %w", cause)
-	}
+func (g *guard) halt(cause error) {
+	err := fmt.Errorf("the store has stopped: %w", cause)
 	g.fail(err)
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -44,6 +41,15 @@ func (g *guard) halt(cause any) {
 		g.haltErr = err
 		close(g.halted)
 	}
+}
+
+// haltOn returns only if err is nil.
+func (g *guard) haltOn(err error) error {
+	if err != nil {
+		g.halt(err)
+		select {}
+	}
+	return nil
 }
 
 func (g *guard) do(call func() error) error {
@@ -74,7 +80,7 @@ func unlessHalted[T any](g *guard, call func() (T, error)) (zero T, err error) {
 	go func() {
 		defer func() {
 			if cause := recover(); cause != nil {
-				g.halt(cause)
+				g.halt(fmt.Errorf("panic: %v", cause))
 			}
 		}()
 		var err error
@@ -105,7 +111,7 @@ func (g *guard) backgroundError(err error) {
 
 // Fatalf implements pebble.Logger.
 func (g *guard) Fatalf(format string, args ...any) {
-	g.halt(fmt.Sprintf(format, args...))
+	g.halt(fmt.Errorf(format, args...))
 	select {}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"sync"
 	"syscall"
@@ -35,7 +34,7 @@ const (
 // pebbleOptions suit a laptop, and a machine that runs hundreds of replicas.
 func pebbleOptions(files vfs.FS, mode openMode, g *guard) *pebble.Options {
 	o := &pebble.Options{
-		FS:       unlockedFS{files},
+		FS:       guardedFS{files, g},
 		ReadOnly: mode == readOnly,
 		// Named, so that upgrading the library never upgrades a folder by accident.
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -62,12 +61,6 @@ func pebbleOptions(files vfs.FS, mode openMode, g *guard) *pebble.Options {
 	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	return o
 }
-
-// unlockedFS leaves locking to the Folder. Pebble's own lock rewrites its file even to
-// read a store.
-type unlockedFS struct{ vfs.FS }
-
-func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 // openPebble opens the store in dir, and checks that it has lost no batch.
 func openPebble(files vfs.FS, dir string, mode openMode) (*pebbleKV, error) {

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// guardedFS is the file system as Pebble sees it. A failure to write halts the store and
+// never returns, because some of Pebble's reactions to one cannot be recovered from: when
+// it fails to close a log, it panics with a mutex in a state that aborts the process.
+type guardedFS struct {
+	vfs.FS
+	guard *guard
+}
+
+// Lock leaves locking to the Folder. Pebble's own lock rewrites its file even to read.
+func (guardedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := g.FS.Create(name, category)
+	return guardedFile{file, g.guard}, g.guard.haltOn(err)
+}
+
+func (g guardedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := g.FS.ReuseForWrite(from, to, category)
+	return guardedFile{file, g.guard}, g.guard.haltOn(err)
+}
+
+// OpenDir does return its error: Pebble uses it to find out if a directory exists.
+func (g guardedFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := g.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return guardedFile{dir, g.guard}, nil
+}
+
+type guardedFile struct {
+	vfs.File
+	guard *guard
+}
+
+func (f guardedFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	return n, f.guard.haltOn(err)
+}
+
+func (f guardedFile) SyncTo(length int64) (bool, error) {
+	full, err := f.File.SyncTo(length)
+	return full, f.guard.haltOn(err)
+}
+
+func (f guardedFile) Sync() error     { return f.guard.haltOn(f.File.Sync()) }
+func (f guardedFile) SyncData() error { return f.guard.haltOn(f.File.SyncData()) }
+func (f guardedFile) Close() error    { return f.guard.haltOn(f.File.Close()) }

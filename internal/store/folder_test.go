@@ -1,0 +1,180 @@
+package store_test
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+)
+
+func open(dir string) (*store.Folder, error) { return store.Open(dir, "cascades", "voter-1", 100) }
+
+// usedFolder returns a closed folder with 3 tentative writes and 10 commits.
+func usedFolder(t *testing.T) string {
+	dir := filepath.Join(t.TempDir(), "not", "yet")
+	f := must(open(dir))
+	f.Tail.Add(writesOf(1, 1, 3))
+	must(f.Tail.Flush())
+	appendFull(f.History, 1, 10, 4)
+	flush(f.History)
+	check(f.Close())
+	return dir
+}
+
+func checkFolder(t *testing.T, dir string, writes int, commits bayou.CSN) {
+	t.Helper()
+	f := must(open(dir))
+	if ws, last := must(f.Tail.Load()), must(replay(t, f.History)); len(ws) != writes || last != commits {
+		t.Errorf("%d writes and %d commits, want %d and %d", len(ws), last, writes, commits)
+	}
+	check(f.Close())
+}
+
+// fingerprints describes every file under dir.
+func fingerprints(dir string) map[string]string {
+	files := map[string]string{}
+	check(filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
+		files[path] = ""
+		if err == nil && !e.IsDir() && e.Name() != "LOCK" { // which Windows will not let us read
+			files[path] = fmt.Sprint(must(e.Info()).ModTime(), sha256.Sum256(must(os.ReadFile(path))))
+		}
+		return err
+	}))
+	return files
+}
+
+func writeFile(dir, name, text string) {
+	check(os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+}
+
+func damageLog(dir, name string) {
+	logs := must(filepath.Glob(filepath.Join(dir, name, "*.log")))
+	path := logs[len(logs)-1]
+	data := must(os.ReadFile(path))
+	data[40] ^= 1
+	check(os.WriteFile(path, data, 0o600))
+}
+
+func TestAFolderKeepsWhatWasFlushed(t *testing.T) {
+	dir := usedFolder(t)
+	checkFolder(t, dir, 3, 10)
+	checkFolder(t, dir, 3, 10)
+	if must(store.FreeBytes(dir)) == 0 {
+		t.Error("no free bytes")
+	}
+}
+
+func TestEmptyAndUnfinishedFoldersAreEmptyReplicas(t *testing.T) {
+	checkFolder(t, t.TempDir(), 0, 0)
+
+	dir := t.TempDir()
+	writeFile(dir, "emberline.json.new", `{"form`)
+	check(os.Mkdir(filepath.Join(dir, "writes"), 0o700))
+	writeFile(dir, "writes/MANIFEST-000001", "torn")
+	checkFolder(t, dir, 0, 0)
+}
+
+func TestARefusedFolderIsLeftUntouched(t *testing.T) {
+	label := func(text string) func(*testing.T, string) {
+		return func(_ *testing.T, dir string) { writeFile(dir, "emberline.json", text) }
+	}
+	for _, c := range []struct {
+		says  string
+		spoil func(t *testing.T, dir string)
+	}{
+		{"in use", func(t *testing.T, dir string) {
+			f := must(open(dir))
+			t.Cleanup(func() { check(f.Close()) })
+			if store.SetHistoryAside(dir) == nil {
+				t.Error("set aside a history that is in use")
+			}
+		}},
+		{"another cluster", label(`{"format": 1, "cluster": "sierra", "replica": "voter-1"}`)},
+		{"another replica", label(`{"format": 1, "cluster": "cascades", "replica": "voter-2"}`)},
+		{"format version 99", label(`{"format": 99}`)},
+		{"emberline.json is damaged", label(`{"form`)},
+		{"not an Emberline folder", func(_ *testing.T, dir string) {
+			check(errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)))
+			writeFile(dir, "thesis.txt", "mine")
+		}},
+		{"no emberline.json", func(_ *testing.T, dir string) { check(os.Remove(filepath.Join(dir, "emberline.json"))) }},
+		{"tentative writes are damaged", func(_ *testing.T, dir string) { damageLog(dir, "writes") }},
+		{"tentative writes are damaged", func(_ *testing.T, dir string) { check(os.RemoveAll(filepath.Join(dir, "writes"))) }},
+		{"tentative writes are damaged", func(_ *testing.T, dir string) {
+			damageLog(dir, "writes")
+			damageLog(dir, "history")
+		}},
+		{"history is damaged", func(_ *testing.T, dir string) { damageLog(dir, "history") }},
+	} {
+		t.Run(c.says, func(t *testing.T) {
+			dir := usedFolder(t)
+			c.spoil(t, dir)
+			before := fingerprints(dir)
+			_, err := open(dir)
+			if err == nil || !strings.Contains(err.Error(), c.says) || errors.Is(err, store.ErrDamaged) != (c.says == "history is damaged") {
+				t.Errorf("got %v", err)
+			}
+			if after := fingerprints(dir); c.says != "in use" && !maps.Equal(before, after) { // its user may write
+				t.Errorf("the folder changed from %v to %v", before, after)
+			}
+		})
+	}
+}
+
+func TestSettingHistoryAsideSavesTheTentativeWrites(t *testing.T) {
+	dir := usedFolder(t)
+	for range 2 {
+		damageLog(dir, "history")
+		if _, err := open(dir); !errors.Is(err, store.ErrDamaged) {
+			t.Fatalf("got %v", err)
+		}
+		check(store.SetHistoryAside(dir))
+		checkFolder(t, dir, 3, 0)
+
+		f := must(open(dir))
+		appendFull(f.History, 1, 10, 4)
+		flush(f.History)
+		check(f.Close())
+	}
+	if copies := must(filepath.Glob(filepath.Join(dir, "history?*"))); len(copies) != 1 {
+		t.Errorf("kept %v", copies)
+	}
+}
+
+func TestAClosedFolderReturnsErrors(t *testing.T) {
+	f := must(open(usedFolder(t)))
+	check(errors.Join(f.Close(), f.Close()))
+	f.Tail.Add(writesOf(1, 4, 4))
+	if _, err := f.Tail.Flush(); err == nil {
+		t.Error("flushed")
+	}
+	if _, err := f.History.Read(1, true); err == nil || errors.Is(err, store.ErrDamaged) {
+		t.Errorf("read: %v", err)
+	}
+}
+
+// BenchmarkOpenLongTail restarts on the worst tail: 200,000 runs of one write each.
+func BenchmarkOpenLongTail(b *testing.B) {
+	dir := b.TempDir()
+	f := must(open(dir))
+	for seq := uint64(1); seq <= 1000; seq++ {
+		for stream := range bayou.Stream(200) {
+			f.Tail.Add(writesOf(stream, seq, seq))
+		}
+		must(f.Tail.Flush())
+	}
+	check(f.Close())
+	for b.Loop() {
+		f := must(open(dir))
+		must(f.Tail.Load())
+		check(f.Close())
+	}
+}

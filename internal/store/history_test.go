@@ -1,0 +1,313 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+	"emberline/internal/store/storetest"
+	"emberline/internal/wire"
+)
+
+// A model is a History that keeps everything, in the plainest way.
+type model struct {
+	blocks          []bayou.Block
+	last, truncated bayou.CSN
+	group           store.GroupState
+}
+
+func (m *model) append(b bayou.Block, trimmedTo bayou.CSN) {
+	m.blocks, m.last = append(slices.Clip(m.blocks), b), b.Last()
+	m.truncated = max(m.truncated, trimmedTo)
+}
+
+func (m *model) keep(keepLog int) {
+	m.truncated = max(m.truncated, bayou.CSN(max(0, int(m.last)-keepLog)))
+}
+
+func (m *model) read(c bayou.CSN, bodies bool) bayou.Block {
+	if end := c.RangeEnd(); end <= m.last && (!bodies || c <= m.truncated) {
+		return blockOf(end-bayou.RangeSize+1, end, end)
+	}
+	return m.blocks[slices.IndexFunc(m.blocks, func(b bayou.Block) bool { return b.Last() >= c })]
+}
+
+// changeGroup makes and returns a random change.
+func (m *model) changeGroup(rng *rand.Rand) store.GroupChange {
+	g := &m.group
+	c := store.GroupChange{Hard: fmt.Append(nil, rng.Int())}
+	g.Hard = c.Hard
+	if rng.IntN(4) > 0 {
+		c.From = uint64(max(1, int(g.First)+len(g.Entries)+rng.IntN(5)-3))
+		for range rng.IntN(6) {
+			c.Entries = append(c.Entries, fmt.Append(nil, rng.Int()))
+		}
+		if kept := int(c.From) - int(g.First); kept >= 0 && kept <= len(g.Entries) {
+			g.Entries = slices.Concat(g.Entries[:kept], c.Entries)
+		} else {
+			g.First, g.Entries = c.From, c.Entries
+		}
+	}
+	if rng.IntN(4) == 0 {
+		c.DropBefore, c.Snapshot = g.First+rng.Uint64N(5), fmt.Append(nil, rng.Int())
+		g.Snapshot = c.Snapshot
+		for ; g.First < c.DropBefore && len(g.Entries) > 0; g.First++ {
+			g.Entries = g.Entries[1:]
+		}
+	}
+	if len(g.Entries) == 0 {
+		g.First, g.Entries = 0, nil
+	}
+	return c
+}
+
+// nextBlock is small or large, packed or not, and now and then wholly or partly trimmed.
+func nextBlock(rng *rand.Rand, first bayou.CSN) (b bayou.Block, trimmedTo bayou.CSN) {
+	size := []uint64{1, 30, 900, 3 * bayou.RangeSize}[rng.IntN(4)]
+	last := min(first+bayou.CSN(rng.Uint64N(size)), first.RangeEnd())
+	if rng.IntN(5) == 0 {
+		trimmedTo = min(first+bayou.CSN(rng.Uint64N(2*size)), last)
+	}
+	b = blockOf(first, last, trimmedTo)
+	if rng.IntN(2) == 0 {
+		b.Packed = wire.PackBlock(b)
+	}
+	return b, trimmedTo
+}
+
+func sameBlock(a, b bayou.Block) bool {
+	return a.First == b.First && a.Digest == b.Digest && slices.Equal(a.Entries, b.Entries)
+}
+
+func TestHistoryAgainstModel(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			var kv store.KV = new(storetest.Memory)
+			if seed%2 == 1 {
+				real := must(store.OpenPebble(vfs.NewMem(), "history"))
+				defer real.Close()
+				kv = real
+			}
+			runHistoryModel(t, rand.New(rand.NewPCG(seed, 0)), kv)
+		})
+	}
+}
+
+func runHistoryModel(t *testing.T, rng *rand.Rand, kv store.KV) {
+	keepLogs := []int{10, 3000, 9000, 1 << 30}
+	keepLog := keepLogs[rng.IntN(len(keepLogs))]
+	h := must(store.OpenHistory(kv, keepLog))
+	var now, durable model
+	for now.last < 10*bayou.RangeSize {
+		switch n := rng.IntN(20); {
+		case n < 6:
+			b, trimmedTo := nextBlock(rng, now.last+1)
+			appendBlock(h, b)
+			now.append(b, trimmedTo)
+			now.keep(keepLog)
+		case n < 10:
+			h.SaveGroup(now.changeGroup(rng))
+		case n < 13:
+			if !h.Dirty() {
+				continue
+			}
+			checkFlush(t, h, durable.last, now.last)
+			durable = now
+		case n < 14:
+			keepLog, now = keepLogs[rng.IntN(len(keepLogs))], durable
+			now.keep(keepLog)
+			h = must(store.OpenHistory(kv, keepLog))
+			if last := must(replay(t, h)); last != now.last || h.Dirty() {
+				t.Fatalf("replayed to %d of %d; dirty: %v", last, now.last, h.Dirty())
+			}
+			if got := must(h.LoadGroup()); !reflect.DeepEqual(got, now.group) {
+				t.Fatalf("the group is %v, want %v", got, now.group)
+			}
+		case now.last > 0:
+			near := []bayou.CSN{now.truncated, now.last, bayou.CSN(rng.Uint64N(uint64(now.last)))}[rng.IntN(3)]
+			checkRead(t, h, &now, max(1, min(near+bayou.CSN(rng.IntN(2)), now.last)), rng.IntN(3) > 0)
+		}
+		if h.Truncated() != now.truncated || h.Backlog() != int(now.last-durable.last) {
+			t.Fatalf("truncated at %d with a backlog of %d, want %d and %d",
+				h.Truncated(), h.Backlog(), now.truncated, now.last-durable.last)
+		}
+	}
+}
+
+func checkFlush(t *testing.T, h *store.History, from, to bayou.CSN) {
+	want := bayou.Vector{}
+	for c := from + 1; c <= to; c++ {
+		want[nameAt(c).Stream] = nameAt(c).Seq
+	}
+	if mark, got, err := h.Flush(); err != nil || mark != h.Mark() || !maps.Equal(got, want) {
+		t.Fatalf("Flush = %d, %v, %v; want %d, %v", mark, got, err, h.Mark(), want)
+	}
+}
+
+func checkRead(t *testing.T, h *store.History, m *model, c bayou.CSN, bodies bool) {
+	want := m.read(c, bodies)
+	packed, last, err := h.ReadPacked(c, bodies)
+	if err != nil || last != want.Last() || !sameBlock(must(wire.UnpackBlock(packed)), want) {
+		t.Fatalf("ReadPacked(%d, %v) ends at %d, %v; want %d to %d", c, bodies, last, err, want.First, want.Last())
+	}
+	if got, err := h.Read(c, bodies); err != nil || !sameBlock(got, want) {
+		t.Fatalf("Read(%d, %v) = %d to %d, %v; want %d to %d", c, bodies, got.First, got.Last(), err, want.First, want.Last())
+	}
+}
+
+func TestATrimmedRangeIsStoredOnceAsItCame(t *testing.T) {
+	kv := new(storetest.Memory)
+	h := must(store.OpenHistory(kv, 1<<30))
+	b := blockOf(1, bayou.RangeSize, bayou.RangeSize)
+	b.Packed = []byte("as it came")
+	appendBlock(h, b)
+	flush(h)
+	if pairs := allPairs(kv); len(pairs) != 2 || !bytes.HasPrefix(pairs[0].Value, b.Packed) {
+		t.Fatalf("stored %d keys, want only the range and the extent", len(pairs))
+	}
+}
+
+func TestFollowersNeverTouchTheDiskAndNothingPilesUp(t *testing.T) {
+	kv := &hookedKV{KV: new(storetest.Memory)}
+	h := must(store.OpenHistory(kv, 2*bayou.RangeSize))
+	kv.onScan = func() { t.Fatal("read from disk") }
+	for last := bayou.CSN(512); last <= csnMax; last += 512 {
+		appendFull(h, last-511, last, 512)
+		flush(h)
+		behind := max(last, 2001) - 2000
+		must(h.Read(behind, true))
+		must(h.Read(behind, false))
+		if n := h.InMemory(); n > 3*bayou.RangeSize {
+			t.Fatalf("%d entries in memory at commit %d", n, last)
+		}
+	}
+	const ranges, logBlocks = csnMax / bayou.RangeSize, 2 * bayou.RangeSize / 512
+	if got := len(allPairs(kv.KV)); got != ranges+logBlocks+1 {
+		t.Errorf("%d keys are left, want %d ranges, %d blocks and the extent", got, ranges, logBlocks)
+	}
+}
+
+func TestAReadThatTruncationOvertakesGetsTheRange(t *testing.T) {
+	kv := &hookedKV{KV: new(storetest.Memory)}
+	h := must(store.OpenHistory(kv, 3*bayou.RangeSize))
+	appendFull(h, 1, 3*bayou.RangeSize, 1000)
+	flush(h)
+	kv.onScan = func() {
+		kv.onScan = nil
+		appendFull(h, 3*bayou.RangeSize+1, 4*bayou.RangeSize, 1000)
+		flush(h)
+	}
+	if got := must(h.Read(5, true)); !sameBlock(got, blockOf(1, bayou.RangeSize, bayou.RangeSize)) {
+		t.Fatalf("got commits %d to %d", got.First, got.Last())
+	}
+}
+
+func TestReadsStayRightDuringAppendsAndFlushes(t *testing.T) {
+	kv := must(store.OpenPebble(vfs.NewMem(), "history"))
+	defer kv.Close()
+	h := must(store.OpenHistory(kv, 6000))
+	appendFull(h, 1, 256, 256)
+	var last atomic.Uint64
+	last.Store(256)
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for last.Load() < csnMax {
+			flush(h)
+		}
+	})
+	for reader := range uint64(3) {
+		wg.Go(func() {
+			rng := rand.New(rand.NewPCG(reader, 0))
+			for end := last.Load(); end < csnMax; end = last.Load() {
+				c := bayou.CSN(end - rng.Uint64N(min(end, 9000)))
+				b := must(h.Read(c, true))
+				if e := b.Entries[c-b.First]; e != fullEntries[c-1] && (e != trimmedEntries[c-1] || c > h.Truncated()) {
+					t.Errorf("commit %d is %+v", c, e)
+				}
+			}
+		})
+	}
+	for c := bayou.CSN(256); c < csnMax; c += 256 {
+		appendFull(h, c+1, c+256, 64)
+		last.Add(256)
+		if h.Backlog() > 1000 {
+			flush(h)
+		}
+	}
+	wg.Wait()
+}
+
+func sampleHistory() *storetest.Memory {
+	kv := new(storetest.Memory)
+	h := must(store.OpenHistory(kv, bayou.RangeSize+100))
+	appendFull(h, 1, 2*bayou.RangeSize+100, 2048)
+	h.SaveGroup(store.GroupChange{From: 7, Entries: [][]byte{{7}, {8}, {9}}})
+	flush(h)
+	return kv
+}
+
+func TestAnyLostOrChangedKeyIsDamage(t *testing.T) {
+	sound := sampleHistory()
+	for _, p := range allPairs(sound) {
+		changed := bytes.Clone(p.Value)
+		changed[len(changed)/2] ^= 1
+		for _, value := range [][]byte{nil, {}, changed, store.Put(p.Key, []byte("nonsense")).Value} {
+			if p.Key[0] == 'g' && bytes.HasPrefix(value, []byte("nonsense")) {
+				continue // the group's entries are opaque
+			}
+			kv := sound.Clone()
+			check(kv.Commit([]store.Edit{{Key: p.Key, Value: value}}))
+			if _, _, err := readHistory(t, kv, 1<<30); !errors.Is(err, store.ErrDamaged) {
+				t.Errorf("key %q with %d of %d bytes: %v", p.Key, len(value), len(p.Value), err)
+			}
+		}
+	}
+}
+
+// FuzzStoredPair plants any pair, with a valid checksum, among sound ones.
+func FuzzStoredPair(f *testing.F) {
+	sound := new(storetest.Memory)
+	h, tail := must(store.OpenHistory(sound, 10)), must(store.OpenTail(sound))
+	appendFull(h, 1, 6, 2)
+	h.SaveGroup(store.GroupChange{Hard: []byte{1}, From: 1, Entries: [][]byte{{1}}})
+	flush(h)
+	tail.Add(writesOf(1, 1, 2))
+	must(tail.Flush())
+	for _, p := range allPairs(sound) {
+		f.Add(p.Key, p.Value[:len(p.Value)-4])
+	}
+	f.Fuzz(func(t *testing.T, key string, value []byte) {
+		kv := sound.Clone()
+		check(kv.Commit([]store.Edit{store.Put(key, value)}))
+		if tail, err := store.OpenTail(kv); err == nil {
+			if _, err := tail.Load(); errors.Is(err, store.ErrDamaged) {
+				t.Fatalf("the Tail reported %v", err)
+			}
+		}
+		h, err := store.OpenHistory(kv, 10)
+		if err != nil {
+			return
+		}
+		_, _ = h.LoadGroup()
+		_, _ = h.Read(3, true)
+		for b, err := range h.Replay() {
+			if err == nil {
+				h.Append(b, b.Entries)
+			} else if !errors.Is(err, store.ErrDamaged) {
+				t.Fatal(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,237 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+func someWrites(n int) []*bayou.Write {
+	ws := make([]*bayou.Write, n)
+	for i := range ws {
+		ws[i] = &bayou.Write{
+			Name:  bayou.Name{Stream: math.MaxUint64 - bayou.Stream(i%7), Seq: uint64(i + 1)},
+			Stamp: bayou.Stamp(1<<50 + i*i),
+			ID:    fmt.Sprint("e41-tablet:", i),
+			Body:  fmt.Sprint("book T-", i*31%4000, " for Engine 41"),
+		}
+	}
+	return ws
+}
+
+// someBlock cycles through the given forms.
+func someBlock(first bayou.CSN, n int, forms ...bayou.Form) bayou.Block {
+	b := bayou.Block{First: first, Digest: bayou.Digest{1, 2, 31: 3}}
+	for i, w := range someWrites(n) {
+		e := bayou.Entry{Name: w.Name, Form: forms[i%len(forms)], Verdict: "booked"}
+		if e.Form != bayou.Notice {
+			e.ID, e.Body = w.ID, w.Body
+		}
+		if e.Form == bayou.Trimmed {
+			e.Print = uint32(i) * 2654435761
+		}
+		b.Entries = append(b.Entries, e)
+	}
+	return b
+}
+
+func someMessages() []Message {
+	self := Member{Name: "camp-1-server", Site: "camp-1", Addr: "10.0.0.1:7400", Role: Camp, Since: -5}
+	names := []bayou.Name{{Stream: math.MaxUint64, Seq: 1}, {Stream: 2, Seq: math.MaxUint64}}
+	return []Message{
+		Hello{},
+		Hello{Self: self, Commit: 9, Digest: bayou.Digest{31: 1}, Tail: names},
+		Status{},
+		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Trimmed: true, Primary: "voter-1"},
+		Have{},
+		Have{Names: names},
+		Members{},
+		Members{List: []Member{self, {Name: "voter-1", Role: Voter}}},
+		Group("opaque"),
+		Writes{},
+		Writes{{Stamp: math.MaxUint64}, {Stamp: 1}},
+		Writes(someWrites(40)),
+		Commits{someBlock(1, 1, bayou.Full)},
+		Commits{someBlock(bayou.RangeSize-29, 30, bayou.Full, bayou.Trimmed, bayou.Notice)},
+	}
+}
+
+func withoutPacked(m Message) Message {
+	if c, ok := m.(Commits); ok {
+		c.Packed = nil
+		return c
+	}
+	return m
+}
+
+func TestMessagesRoundTripWithoutAliasing(t *testing.T) {
+	e, d := NewEncoder(), NewDecoder()
+	largest := []Message{Writes(someWrites(bayou.RangeSize)), Commits{someBlock(1, bayou.RangeSize, bayou.Trimmed)}}
+	for _, want := range append(someMessages(), largest...) {
+		frame := e.Encode(want)
+		got, err := d.Decode(frame)
+		clear(frame)
+		if err != nil || !reflect.DeepEqual(withoutPacked(got), want) {
+			t.Errorf("sent %+v, got %+v, %v", want, got, err)
+		}
+	}
+}
+
+func TestEveryCutOfAFrameIsRefused(t *testing.T) {
+	for _, m := range someMessages() {
+		frame := NewEncoder().Encode(m)
+		for n := range frame {
+			if _, err := NewDecoder().Decode(frame[:n]); err == nil && m.kind() != kindGroup {
+				t.Errorf("accepted %d of the %d bytes of %+v", n, len(frame), m)
+			}
+		}
+	}
+}
+
+func TestPackedBlocksAreForwardedAsTheyAre(t *testing.T) {
+	frame := NewEncoder().Encode(Commits{someBlock(1, 50, bayou.Full, bayou.Trimmed)})
+	m, err := NewDecoder().Decode(frame)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if again := NewEncoder().Encode(Commits{bayou.Block{Packed: m.(Commits).Packed}}); !bytes.Equal(again, frame) {
+		t.Error("the forwarded frame differs")
+	}
+	if b, err := UnpackBlock(PackBlock(someBlock(1, 2, bayou.Full, bayou.Notice))); err != nil || b.Packed != nil {
+		t.Errorf("a block with notices came with Packed %x, %v", b.Packed, err)
+	}
+}
+
+func TestHeartbeatIsTiny(t *testing.T) {
+	frame := NewEncoder().Encode(Status{Commit: 2e6, Horizon: 2e6, Hops: 1, Follow: true, Ready: true, Primary: "voter-1"})
+	if len(frame) > 32 {
+		t.Errorf("a heartbeat takes %d bytes", len(frame))
+	}
+}
+
+func TestOtherVersionsAreNamed(t *testing.T) {
+	for _, m := range []Message{Hello{}, Writes(someWrites(1)), Commits{someBlock(1, 1, bayou.Full)}} {
+		frame := NewEncoder().Encode(m)
+		frame[1] = Version + 1
+		if _, err := NewDecoder().Decode(frame); !errors.Is(err, ErrVersion) {
+			t.Errorf("%T: got %v", m, err)
+		}
+	}
+}
+
+func TestHostileFramesAreRefused(t *testing.T) {
+	encode := NewEncoder().Encode
+	zeros := func(k kind, stated uint64, size int) []byte {
+		return compressor().EncodeAll(make([]byte, size), binary.AppendUvarint([]byte{byte(k), Version, methodZstd}, stated))
+	}
+	for name, frame := range map[string][]byte{
+		"unknown kind":         {99},
+		"unknown method":       {byte(kindWrites), Version, 9, 0},
+		"unknown form":         encode(Commits{someBlock(1, 1, 7)}),
+		"empty block":          encode(Commits{bayou.Block{First: 1}}),
+		"commit 0":             encode(Commits{someBlock(0, 1, bayou.Full)}),
+		"overflowing commit":   encode(Commits{someBlock(math.MaxUint64, 1, bayou.Full)}),
+		"block across ranges":  encode(Commits{someBlock(bayou.RangeSize, 2, bayou.Full)}),
+		"too many writes":      encode(Writes(someWrites(bayou.RangeSize + 1))),
+		"too large a write":    encode(Writes{{Body: strings.Repeat("x", writeRowsMax)}}),
+		"count without rows":   binary.AppendUvarint([]byte{byte(kindWrites), Version, methodPlain}, 4000),
+		"bytes after the rows": append(encode(Writes(someWrites(1))), 0),
+		"honest bomb":          zeros(kindCommits, 1<<40, 1),
+		"lying bomb":           zeros(kindCommits, 100, 8<<20),
+		"overstated size":      zeros(kindWrites, 100, 1),
+		"absurd list":          {byte(kindHave), 0x9b, 0x7f, 0, 0, 0, 0, 0, 0, 0},
+		"too long a list":      encode(Have{Names: make([]bayou.Name, ListMax+1)}),
+		"too long a name":      encode(Members{List: []Member{{Name: strings.Repeat("x", textBytesMax+1)}}}),
+	} {
+		if _, err := NewDecoder().Decode(frame); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+// A range that did not fit could be neither sent nor read back from disk.
+func TestTheLargestRangeFits(t *testing.T) {
+	noise := make([]byte, booking.IDMax+booking.BodyMax+booking.VerdictMax)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	id, rest := string(noise[:booking.IDMax]), string(noise[booking.IDMax:])
+	b := bayou.Block{First: csnMax - bayou.RangeSize + 1, Entries: make([]bayou.Entry, bayou.RangeSize)}
+	for i := range b.Entries {
+		b.Entries[i] = bayou.Entry{
+			Name: bayou.Name{Seq: math.MaxUint64}, Form: bayou.Trimmed,
+			ID: id, Body: rest[:booking.BodyMax], Verdict: rest[booking.BodyMax:],
+		}
+	}
+	uncompressed := appendBlockRows([]byte{byte(kindCommits), Version, methodPlain}, b)
+	if _, err := NewDecoder().Decode(uncompressed); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestPackingIsSafeForConcurrentUse(t *testing.T) {
+	var wg sync.WaitGroup
+	for n := range 16 {
+		wg.Go(func() {
+			want := someWrites(n * 50)
+			for range 10 {
+				if got, err := UnpackWrites(PackWrites(want)); err != nil || !reflect.DeepEqual(got, want) {
+					t.Errorf("%d writes came back changed: %v", len(want), err)
+				}
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func TestRolesRoundTrip(t *testing.T) {
+	for r := range Role(5) {
+		if got, err := ParseRole(r.String()); (err == nil) != r.valid() || err == nil && got != r {
+			t.Errorf("%v parses as %v, %v", r, got, err)
+		}
+	}
+}
+
+// FuzzDecode reaches the packed forms too, as the bodies of Writes and Commits.
+func FuzzDecode(f *testing.F) {
+	for _, m := range someMessages() {
+		f.Add(NewEncoder().Encode(m))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		m, err := NewDecoder().Decode(frame)
+		if err != nil {
+			return
+		}
+		m = withoutPacked(m)
+		again, err := NewDecoder().Decode(NewEncoder().Encode(m))
+		if err != nil || !reflect.DeepEqual(withoutPacked(again), m) {
+			t.Fatalf("%+v came back as %+v, %v", m, again, err)
+		}
+	})
+}
+
+func BenchmarkPackRange(b *testing.B) {
+	block := someBlock(1, bayou.RangeSize, bayou.Trimmed)
+	b.ReportAllocs()
+	for b.Loop() {
+		PackBlock(block)
+	}
+}
+
+func BenchmarkUnpackRange(b *testing.B) {
+	packed := PackBlock(someBlock(1, bayou.RangeSize, bayou.Trimmed))
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := UnpackBlock(packed); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
