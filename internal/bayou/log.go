@@ -75,6 +75,9 @@ func (l *Log[S]) Head() Point { return l.head }
 // HeadState returns a state that holds every commit, and perhaps tentative writes too.
 func (l *Log[S]) HeadState() S { return l.state }
 
+// HeadVector returns a copy of the vector of committed writes.
+func (l *Log[S]) HeadVector() Vector { return maps.Clone(l.committed) }
+
 // Counters returns the log's counters.
 func (l *Log[S]) Counters() Counters {
 	c := l.counters

@@ -132,6 +132,7 @@ func (r *Replica) Restore(b bayou.Block) error {
 
 // Loaded ends the restoring. From here on the replica looks for peers.
 func (r *Replica) Loaded() error {
+	r.tail.Forget(r.log.HeadVector()) // the last run may have ended between its two flushes
 	if r.isVoter() {
 		saved, err := r.history.LoadGroup()
 		if err != nil {
