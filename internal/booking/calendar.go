@@ -3,6 +3,7 @@ package booking
 import (
 	"fmt"
 	"slices"
+	"sort"
 )
 
 // A hold is a booking's claim on a window of one resource.
@@ -14,20 +15,29 @@ type hold struct {
 // A calendar lists the holds of one resource in order of time. They never overlap.
 type calendar struct {
 	holds []hold
-	owned bool // otherwise a fork may see holds
+	span  Window // from the first hold to the last
+	owned bool   // otherwise a fork may see holds
 }
 
-// after returns the index of the first hold that ends after m.
+// after returns the index of the first hold that ends after m. Most of a write's time is
+// spent waiting for memory here, so it starts where m would be if the holds were evenly
+// spread, and takes doubling steps from there: at worst twice those of a binary search.
 func (c *calendar) after(m Minute) int {
-	from, to := 0, len(c.holds)
-	for from < to {
-		if middle := int(uint(from+to) / 2); c.holds[middle].End > m {
-			to = middle
-		} else {
-			from = middle + 1
-		}
+	if m >= c.span.End {
+		return len(c.holds)
 	}
-	return from
+	if m < c.span.Start {
+		return 0
+	}
+	guess := int(uint64(m-c.span.Start) * uint64(len(c.holds)) / uint64(c.span.End-c.span.Start))
+	from, to := guess, guess
+	for step := 4; c.holds[to].End <= m; step *= 2 {
+		from, to = to+1, min(to+step, len(c.holds)-1)
+	}
+	for step := 4; from > 0 && c.holds[from-1].End > m; step *= 2 {
+		from, to = max(from-step, 0), from-1
+	}
+	return from + sort.Search(to-from, func(i int) bool { return c.holds[from+i].End > m })
 }
 
 // holder returns the first booking other than self that holds part of w, or noKey.
@@ -62,6 +72,7 @@ func (c *calendar) add(h hold) {
 		c.reallocate()
 	}
 	c.holds = slices.Insert(c.holds, i, h)
+	c.respan(i)
 }
 
 func (c *calendar) remove(start Minute) Window {
@@ -71,7 +82,17 @@ func (c *calendar) remove(start Minute) Window {
 	}
 	w := c.holds[i].Window
 	c.holds = slices.Delete(c.holds, i, i+1)
+	c.respan(i)
 	return w
+}
+
+// respan updates the span after a change at index i.
+func (c *calendar) respan(i int) {
+	if last := len(c.holds) - 1; last < 0 {
+		c.span = Window{}
+	} else if i == 0 || i >= last {
+		c.span = Window{c.holds[0].Start, c.holds[last].End}
+	}
 }
 
 // reallocate leaves less room to grow than append would, as calendars are much of the heap.

@@ -1,8 +1,10 @@
 package booking
 
 import (
+	"cmp"
 	"hash/maphash"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -22,8 +24,7 @@ const noKey key = math.MaxUint32
 // All other ids are loose: their text is kept, and they fill pages in order of arrival.
 type idTable struct {
 	pages    []page
-	pageAt   map[pageName]uint32
-	clients  []string
+	clients  []client
 	clientAt map[string]uint32
 
 	loose     looseIDs
@@ -36,20 +37,19 @@ const (
 	looseClient      = math.MaxUint32
 )
 
-type pageName struct {
-	client uint64 // wider than it need be: without padding, a map hashes the struct in one step
-	first  uint64 // counter, or number of a loose id
+type client struct {
+	name  string
+	pages []uint32 // by counter
 }
 
 type page struct {
-	first  uint64
+	first  uint64 // counter, or number of a loose id
 	client uint32
 	used   uint32 // a bit for each counter that has its key here; others may be loose
 }
 
 func newIDTable() *idTable {
 	return &idTable{
-		pageAt:   make(map[pageName]uint32),
 		clientAt: make(map[string]uint32),
 		loose:    looseIDs{seed: maphash.MakeSeed(), index: make([]looseEntry, 64)},
 	}
@@ -83,12 +83,29 @@ func (t *idTable) paged(client string, counter uint64) (k key, used bool) {
 	if !ok {
 		return noKey, false
 	}
-	offset := counter % pageSize
-	p, ok := t.pageAt[pageName{uint64(c), counter - offset}]
+	pages, offset := t.clients[c].pages, counter%pageSize
+	i, ok := t.rank(pages, counter-offset)
 	if !ok {
 		return noKey, false
 	}
-	return key(p)*pageSize + key(offset), t.pages[p].used&(1<<offset) != 0
+	return key(pages[i])*pageSize + key(offset), t.pages[pages[i]].used&(1<<offset) != 0
+}
+
+// rank returns where the page that starts at first is, or would be, among a client's.
+func (t *idTable) rank(pages []uint32, first uint64) (int, bool) {
+	if len(pages) == 0 {
+		return 0, false
+	}
+	// A client that counts without gaps has every page up to its latest.
+	latest := len(pages) - 1
+	if behind := (t.pages[pages[latest]].first - first) / pageSize; behind <= uint64(latest) {
+		if i := latest - int(behind); t.pages[pages[i]].first == first {
+			return i, true
+		}
+	}
+	return slices.BinarySearchFunc(pages, first, func(p uint32, first uint64) int {
+		return cmp.Compare(t.pages[p].first, first)
+	})
 }
 
 // find returns the key of id, or noKey.
@@ -123,16 +140,17 @@ func (t *idTable) intern(id string) key {
 	return k
 }
 
-func (t *idTable) openPage(client string, counter uint64) key {
-	c, ok := t.clientAt[client]
+func (t *idTable) openPage(name string, counter uint64) key {
+	c, ok := t.clientAt[name]
 	if !ok {
-		c, client = uint32(len(t.clients)), strings.Clone(client)
-		t.clients = append(t.clients, client)
-		t.clientAt[client] = c
+		c, name = uint32(len(t.clients)), strings.Clone(name)
+		t.clients = append(t.clients, client{name: name})
+		t.clientAt[name] = c
 	}
 	offset := counter % pageSize
+	i, _ := t.rank(t.clients[c].pages, counter-offset)
 	p := t.addPage(page{first: counter - offset, client: c})
-	t.pageAt[pageName{uint64(c), counter - offset}] = p
+	t.clients[c].pages = slices.Insert(t.clients[c].pages, i, p)
 	return key(p)*pageSize + key(offset)
 }
 
@@ -161,7 +179,7 @@ func (t *idTable) id(k key) string {
 	if p.client == looseClient {
 		return string(t.loose.text(uint32(n)))
 	}
-	return joinID(t.clients[p.client], n)
+	return joinID(t.clients[p.client].name, n)
 }
 
 // looseIDs is a map from id to key, and from number to id, without a pointer for each id

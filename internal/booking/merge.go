@@ -6,7 +6,7 @@ import (
 )
 
 // WorkMax is the budget of one merge, in units of about 100 ns. It pays for trying an
-// ordinary condition on each of 5,000 resources several times over. A write that runs
+// ordinary condition on each of 5,000 resources, with room to spare. A write that runs
 // out is rejected with CauseTooCostly and changes nothing, whatever fallbacks it had left:
 // skipping a search would grant something that the crew ranked lower. Work is counted and
 // never timed, so all replicas agree on it.
@@ -26,7 +26,7 @@ const (
 	// Compiling is charged to the budget as if nothing were cached, which replicas can't
 	// agree on, but not reported as work, since nearly everything is.
 	workPerCompile     = 1000
-	workPerCompileByte = 40
+	workPerCompileByte = 100
 )
 
 // A grant is a slot in the terms of one State.
