@@ -19,6 +19,7 @@ type cli struct {
 	LogFormat string     `default:"text" enum:"text,json" help:"Log as text or json."`
 
 	Serve serveCmd `cmd:"" help:"Run a replica."`
+	Demo  demoCmd  `cmd:"" help:"Start a small cluster, show a clash being settled, and leave it running."`
 }
 
 func main() {

@@ -1,0 +1,81 @@
+// Package demo tells Emberline's story on a real cluster: two crews that can't
+// hear each other book the same water tender, and both end up with one.
+//
+// Nothing is staged. Every result it prints is what a replica has just answered.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"emberline/internal/lab/cluster"
+)
+
+// Config says how to run the demo.
+type Config struct {
+	Binary string // emberline
+	Out    io.Writer
+	Pace   time.Duration // the rest after each step
+}
+
+// Run starts a cluster, tells the story and leaves the cluster to the user until
+// ctx ends. Then it removes every process and file that it made.
+func Run(ctx context.Context, cfg Config) error {
+	dir, err := os.MkdirTemp("", "emberline-demo-")
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(cfg.Out, "Starting 3 office servers and 2 fire camps, each a server and 2 laptops behind a 600 ms satellite link.")
+	lab, err := cluster.Up(ctx, cluster.Spec{Dir: dir, Binary: cfg.Binary, Voters: 3, Camps: 2, Laptops: 2, Link: "geo"})
+	if err != nil {
+		return errors.Join(unlessInterrupted(ctx, err), os.RemoveAll(dir))
+	}
+	if err = newStory(cfg, lab).tell(ctx); err == nil {
+		err = handOver(cfg.Out, lab, dir)
+	}
+	if err == nil {
+		<-ctx.Done()
+	}
+	fmt.Fprintln(cfg.Out, "\nStopping the cluster.")
+	return errors.Join(unlessInterrupted(ctx, err), lab.Down(), os.RemoveAll(dir))
+}
+
+// unlessInterrupted drops an error that only says that the user has had enough.
+func unlessInterrupted(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+const invitation = `
+Try it from another terminal:
+
+  TOKEN=%[1]s
+  curl -H "Authorization: Bearer $TOKEN" %[2]s/v1/resources/T-14/bookings
+  go run ./cmd/emberlab cut --dir %[3]s camp-1    # also: heal, kill, start, pause, resume
+
+The API is described at %[2]s/openapi.json. Press Ctrl-C to stop.
+`
+
+func handOver(out io.Writer, lab *cluster.Cluster, dir string) error {
+	laptop, err := lab.Replica(engineLaptop)
+	if err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "\nThe cluster is yours.\n\n")
+	for _, r := range lab.Replicas() {
+		fmt.Fprintf(table, "  %s\t%s\t%s\n", r.Name, r.Site, r.URL)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, invitation, lab.Token, laptop.URL, dir)
+	return err
+}
