@@ -24,6 +24,7 @@ type commands struct {
 	Wipe    wipeCmd    `cmd:"" help:"Crash a replica and destroy its data."`
 	Bench   benchCmd   `cmd:"" help:"Measure a cluster, and check every answer."`
 	Torture tortureCmd `cmd:"" help:"Hurt a cluster under load, and check what its clients saw against every promise."`
+	Sim     simCmd     `cmd:"" help:"Run clusters on a simulated clock, network and disk, and check every promise."`
 	Daemon  daemonCmd  `cmd:"" hidden:"" help:"Run a cluster's links and replicas; started by up."`
 }
 

@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+)
+
+// watch is how far the checks have followed one process.
+type watch struct {
+	head, shown bayou.CSN
+	ownSeq      uint64 // of the last write that it accepted
+	viewed      bayou.CSN
+	reference   *booking.State // the ledger's state at viewed, on which to replay its tail
+}
+
+// checkStep runs after every call into a replica.
+func (p *process) checkStep() {
+	log := p.log()
+	head, shown := log.Head(), log.Shown()
+	if head.Commit != p.head {
+		p.checkCommits(head)
+	}
+	if shown.Commit < p.shown || shown.Commit > head.Commit {
+		p.violate("P5", "shows commit %d after %d, with its log at %d", shown.Commit, p.shown, head.Commit)
+	}
+	p.shown = shown.Commit
+
+	if m := p.machine; m.forgetful && p.group() != nil && p.group().Current() {
+		m.forgetful = false
+	}
+	unsaved := func(s *submission) bool { return !p.replica.Durable(s.receipt) }
+	if !p.tailFlusher.busy && !p.historyFlusher.busy && slices.ContainsFunc(p.waiting, unsaved) {
+		p.violate("P6", "keeps a client waiting for a flush that it has not asked for")
+	}
+}
+
+// checkCommits holds a replica's new commits against the ledger, or adds them to it.
+func (p *process) checkCommits(head bayou.Point) {
+	l := p.world.ledger
+	if head.Commit < p.head {
+		p.violate("P4", "has gone back from commit %d to %d", p.head, head.Commit)
+		return
+	}
+	for p.head < head.Commit {
+		b := must(p.history.Read(p.head+1, true))
+		for ; p.head < min(b.Last(), head.Commit); p.head++ {
+			c := p.head + 1
+			got := &b.Entries[c-b.First]
+			if c > l.head() {
+				if err := l.commit(got.Name); err != nil {
+					p.violate("P2", "%v", err)
+					return
+				}
+			}
+			if want := l.at(c); !want.matches(got) {
+				p.violate("P3", "has %s %v with verdict %q at commit %d, where %s %v with verdict %q belongs",
+					got.ID, got.Name, got.Verdict, c, want.ID, want.Name, want.verdict)
+				return
+			}
+		}
+	}
+	if digest, ok := l.digests[head.Commit]; ok && digest != head.Digest || head.Sum != l.sumAt(head.Commit) {
+		p.violate("P3", "has the right log up to commit %d, but another digest or state", head.Commit)
+	}
+	l.digests[head.Commit] = head.Digest
+}
+
+// checkPromised runs once a replica has read its disk.
+func (p *process) checkPromised(tail []*bayou.Write) {
+	for _, name := range namesIn(p.machine.disk.promised) {
+		saved := slices.ContainsFunc(tail, func(w *bayou.Write) bool { return w.Name == name })
+		if p.log().Held(name.Stream) < name.Seq && !saved {
+			p.violate("P1", "has lost %s %v, which it acknowledged", p.world.ledger.writes[name].ID, name)
+		}
+	}
+}
+
+// Views with more tentative writes than this are costly to check, and only sampled.
+const replayedAlwaysMax = 500
+
+// checkTentative compares the view that a client has just been shown with a plain replay,
+// in order, of the writes in it.
+func (p *process) checkTentative() {
+	w, l, at := p.world, p.world.ledger, p.log().Shown().Commit
+	view, _ := p.log().Tentative()
+	if view.Len() > replayedAlwaysMax && !w.oneIn(8) {
+		return
+	}
+	w.tally["views replayed"]++
+	if at < p.log().Head().Commit {
+		w.tally["pinned views replayed"]++
+	}
+	if p.reference == nil {
+		p.reference = booking.NewState()
+	}
+	for ; p.viewed < at; p.viewed++ {
+		l.apply(p.reference, p.viewed+1)
+	}
+	defer p.reference.Undo(0)
+
+	isCommitted := func(n bayou.Name) bool { return n.Seq == 0 || l.writes[n].commit != 0 && l.writes[n].commit <= at }
+	have := bayou.Vector{}
+	var previous *bayou.Write
+	for i := range view.Len() {
+		got, verdict := view.Execution(i)
+		want, _ := p.reference.Execute(got.ID, got.Body)
+		before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
+		switch original := l.writes[got.Name]; {
+		case original == nil || *original.Write != *got:
+			p.violate("P2", "shows %s %v, which nobody accepted like that", got.ID, got.Name)
+		case isCommitted(got.Name):
+			p.violate("P2", "shows %s %v as tentative over commit %d, which includes it", got.ID, got.Name, at)
+		case have[got.Stream] != before.Seq && !isCommitted(before):
+			p.violate("view", "shows %s %v without the write before it", got.ID, got.Name)
+		case previous != nil && previous.Compare(got) >= 0:
+			p.violate("view", "shows %s before %s, against their stamps", previous.ID, got.ID)
+		case verdict != want:
+			p.violate("view", "gives %s the verdict %q, but a plain replay gives %q", got.ID, verdict, want)
+		}
+		have[got.Stream], previous = got.Seq, got
+	}
+	if view.State().Sum() != p.reference.Sum() {
+		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
+	}
+}
+
+const holdsCheckedMax = 500
+
+var allTime = booking.Window{End: booking.MinuteMax}
+
+// checkCalendar looks for a double booking of one resource.
+func (p *process) checkCalendar(state *booking.State, resource string) {
+	holds := state.Holds(resource, allTime, holdsCheckedMax)
+	for i := 1; i < len(holds); i++ {
+		if holds[i].Start < holds[i-1].End {
+			p.violate("P8", "shows %s held by both %+v and %+v", resource, holds[i-1], holds[i])
+		}
+	}
+}
+
+// checkResult judges a result that was given for the first write with its ID.
+func (p *process) checkResult(r replica.Result) {
+	first := p.world.ledger.first[r.ID]
+	switch {
+	case r.Pending:
+	case r.Commit == 0 && first != 0 && first <= p.shown:
+		p.violate("P4", "calls %s tentative at commit %d, though it committed at %d", r.ID, p.shown, first)
+	case r.Commit != 0 && r.Commit != first:
+		p.violate("P4", "says that %s committed at %d, not at %d", r.ID, r.Commit, first)
+	case r.Commit != 0:
+		p.checkFinal(r)
+	}
+}
+
+func (p *process) checkFinal(r replica.Result) {
+	if r.Commit > p.shown {
+		p.violate("P5", "gives a result from commit %d while it shows %d", r.Commit, p.shown)
+	} else if e := p.world.ledger.at(r.Commit); r.ID != e.ID || r.Outcome != e.outcome || !slices.Equal(r.Slots, e.slots) {
+		p.violate("P4", "gives %+v, but that commit is %s, %v with %v", r, e.ID, e.outcome, e.slots)
+	}
+}
+
+// namesIn lists a vector in an order that repeats.
+func namesIn(v bayou.Vector) (names []bayou.Name) {
+	for _, s := range slices.Sorted(maps.Keys(v)) {
+		names = append(names, bayou.Name{Stream: s, Seq: v[s]})
+	}
+	return names
+}

@@ -1,0 +1,257 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/replica"
+)
+
+const (
+	clientTimeout = 3 * time.Second
+	// refusalsMax is how many reads in a row a client lets fail before it gives up on its
+	// missing writes, as after a lost laptop.
+	refusalsMax  = 10
+	ownWritesMax = 16 // the latest are looked for in every view
+	bulkBatchMax = 3000
+)
+
+// A crew is a client with a session. It makes one call at a time.
+type crew struct {
+	world   *world
+	name    string
+	at      *machine
+	roaming int // it moves before one call in so many
+	bulk    int // writes still to send in large batches
+
+	session  replica.Session
+	counter  int
+	unsure   []replica.Submission // sent without an answer, and so to be sent again
+	turn     int                  // tells the current call from those that it gave up on
+	refusals int
+
+	// What the session token should stand for, kept apart from it.
+	seen bayou.CSN
+	own  []string
+}
+
+func (w *world) startClients() {
+	for i := range w.Clients {
+		w.addClient(fmt.Sprintf("crew-%d", i+1), pick(w.chance, w.machines...), pick(w.chance, 2, 10, 100))
+	}
+	w.clients[0].at, w.clients[0].unsure = w.machines[0], w.requests.fleet()
+	if w.Bulk == 0 {
+		return
+	}
+	// A camp builds up a long tail while the offices commit far past it.
+	camp := pick(w.chance, w.camps()...)
+	w.afterFault(3*time.Second, func() {
+		w.cutFor(camp, w.between(8*time.Second, 20*time.Second))
+		tail := 9000 + w.IntN(6000)
+		w.addClient("bulk-camp", camp.server, 50).bulk = tail
+		w.addClient("bulk-office", w.machines[0], 50).bulk = w.Bulk - tail
+	})
+}
+
+func (w *world) addClient(name string, at *machine, roaming int) *crew {
+	c := &crew{world: w, name: name, at: at, roaming: roaming}
+	w.clients = append(w.clients, c)
+	c.next(w.Think)
+	return c
+}
+
+// next gives up on any call in progress after the wait, and makes another.
+func (c *crew) next(within time.Duration) {
+	w := c.world
+	c.turn++
+	turn := c.turn
+	w.after(w.between(within/4, within), func() {
+		if c.turn == turn {
+			c.act()
+		}
+	})
+}
+
+func (c *crew) act() {
+	w := c.world
+	c.next(w.Think)
+	if w.oneIn(c.roaming) || c.unsure != nil && c.bulk == 0 && w.oneIn(2) {
+		c.at = pick(w.chance, w.machines...)
+	}
+	switch p := c.at.process; {
+	case p == nil || p.paused:
+	case !w.quiet && (c.unsure != nil || w.oneIn(2)):
+		c.write(p)
+	default:
+		c.read(p)
+	}
+}
+
+func (c *crew) compose() (subs []replica.Submission) {
+	w := c.world
+	size, hours := pick(w.chance, 1, 1, 1, 2, 6), hoursContested
+	if c.bulk > 0 {
+		size, hours = min(c.bulk, 1+w.IntN(bulkBatchMax)), hoursOfBulk
+		c.bulk -= size
+	} else if w.oneIn(25) {
+		subs = append(subs, w.requests.clash())
+	}
+	for range size {
+		c.counter++
+		subs = append(subs, w.requests.draw(fmt.Sprintf("%s:%d", c.name, c.counter), hours))
+	}
+	return subs
+}
+
+func (c *crew) write(p *process) {
+	w := c.world
+	if c.unsure == nil {
+		c.unsure = c.compose()
+	}
+	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
+	c.next(clientTimeout)
+	turn := c.turn
+	err := p.submit(c.session, c.unsure, func(session replica.Session, results []replica.Result) {
+		if c.turn != turn {
+			return
+		}
+		if !w.oneIn(15) { // or else the answer is lost
+			c.answered(p, session, results)
+		}
+		c.next(c.pace())
+	})
+	if err != nil {
+		if !errors.Is(err, replica.ErrDiskFull) {
+			c.unsure = nil
+		}
+		c.next(w.Think)
+	}
+}
+
+func (c *crew) pace() time.Duration {
+	if c.bulk > 0 {
+		return min(c.world.Think, 200*ms)
+	}
+	return c.world.Think
+}
+
+func (c *crew) answered(p *process, session replica.Session, results []replica.Result) {
+	c.world.trace.detailf(c.name, "is answered %+v, with session %v", results[0], session)
+	c.session, c.unsure = session, nil
+	for _, r := range results {
+		c.own = append(c.own, r.ID)
+	}
+	c.own = c.own[max(0, len(c.own)-ownWritesMax):]
+	if !results[0].Pending {
+		c.checkSession(p, replica.Tentative)
+		p.checkTentative()
+	}
+	for _, r := range results {
+		c.seen = max(c.seen, r.Commit)
+	}
+}
+
+func (c *crew) read(p *process) {
+	w := c.world
+	view := pick(w.chance, replica.Tentative, replica.Tentative, replica.Committed)
+	var err error
+	p.do(func() {
+		switch w.IntN(4) {
+		case 0:
+			err = c.readRecord(p, view)
+		case 1:
+			err = c.readLog(p)
+		default:
+			err = c.readState(p, view)
+		}
+	})
+	w.trace.detailf(c.name, "reads at %s: %v, with session %v", p.machine.label, err, c.session)
+
+	if _, behind := errors.AsType[*replica.BehindError](err); behind {
+		if c.refusals++; c.refusals == refusalsMax {
+			c.session.Writes, c.own, c.refusals = nil, nil, 0
+		}
+		return
+	}
+	if err != nil {
+		p.violate("read", "fails %s: %v", c.name, err)
+	}
+	w.tally["reads answered"]++
+	c.refusals, c.seen = 0, max(c.seen, p.shown)
+}
+
+func (c *crew) readState(p *process, view replica.View) error {
+	state, err := p.replica.Read(&c.session, view)
+	if err != nil {
+		return err
+	}
+	c.world.trace.number(state.Sum())
+	c.checkSession(p, view)
+	p.checkCalendar(state, c.world.requests.resource())
+	if view == replica.Tentative {
+		p.checkTentative()
+	} else if state.Sum() != c.world.ledger.sumAt(p.shown) {
+		p.violate("P4", "shows a committed state that is not that of commit %d", p.shown)
+	}
+	return nil
+}
+
+func (c *crew) readRecord(p *process, view replica.View) error {
+	id, own := c.world.requests.recentID(), len(c.own) > 0 && c.world.oneIn(2)
+	if own {
+		id = pick(c.world.chance, c.own...)
+	}
+	rec, err := p.replica.Record(&c.session, view, id)
+	first := c.world.ledger.first[id]
+	switch {
+	case err == nil && view == replica.Committed && rec.Commit == 0:
+		p.violate("P4", "shows tentative %s in its committed view", id)
+	case err == nil:
+		p.checkResult(rec.Result)
+	case !errors.Is(err, replica.ErrUnknown):
+		return err
+	case own && view == replica.Tentative, first != 0 && first <= p.shown:
+		p.violate("P5", "tells %s that there is no write %s", c.name, id)
+	}
+	c.checkSession(p, replica.Committed)
+	return nil
+}
+
+func (c *crew) readLog(p *process) error {
+	w := c.world
+	after, bodies := bayou.CSN(w.IntN(int(p.shown)+1)), w.oneIn(2)
+	records, err := p.replica.Log(&c.session, after, 8, bodies)
+	if errors.Is(err, replica.ErrTruncated) && bodies {
+		err = nil
+	} else if err == nil && len(records) == 0 && after < p.shown {
+		p.violate("P3", "has no log after commit %d, though it shows %d", after, p.shown)
+	}
+	if err != nil {
+		return err
+	}
+	for i, rec := range records {
+		if rec.Commit != after+bayou.CSN(i)+1 || bodies && rec.Request.Encode() != w.ledger.at(rec.Commit).Body {
+			p.violate("P3", "gives %+v as entry %d of its log after commit %d", rec, i, after)
+		}
+		p.checkFinal(rec.Result)
+	}
+	c.checkSession(p, replica.Committed)
+	return nil
+}
+
+// checkSession runs when the client has been answered from a view.
+func (c *crew) checkSession(p *process, view replica.View) {
+	if p.shown < c.seen {
+		p.violate("P5", "answers %s from commit %d, after it saw %d", c.name, p.shown, c.seen)
+	}
+	if view == replica.Committed {
+		return
+	}
+	for _, id := range c.own {
+		if _, ok := p.log().ShownState().Lookup(id); !ok {
+			p.violate("P5", "answers %s from a view without its write %s", c.name, id)
+		}
+	}
+}

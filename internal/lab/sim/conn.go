@@ -1,0 +1,264 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/partner"
+	"emberline/internal/replica"
+	"emberline/internal/wire"
+)
+
+const (
+	// segmentBytes is how much one connection sends before others on its link get a turn.
+	segmentBytes  = 8 << 10
+	segmentHeader = 80 // of IP, TCP and TLS
+	receiveWindow = 1 << 20
+	retransmit    = 200 * ms
+)
+
+// An end is one process's side of a connection. Frames arrive in order, or from some point
+// on not at all.
+type end struct {
+	process *process
+	name    string // on its certificate
+	peer    *end
+	link    *replica.Link // nil until the handshake is done
+	closed  bool
+
+	encoder *wire.Encoder
+	writer  timer     // due while the writer is idle
+	sent    bayou.CSN // the last commit written
+	blocked bool      // the writer waits for room in the send buffer
+
+	unsent       [][]byte
+	unsentBytes  int
+	sentOfFirst  int
+	transmitting bool
+	stalledUntil time.Duration
+	lastArrival  time.Duration
+
+	decoder     *wire.Decoder
+	reader      timer
+	unread      [][]byte
+	unreadBytes int
+	peerClosed  bool
+	silence     time.Duration
+	deadline    timer
+}
+
+func newEnd(p *process) *end {
+	e := &end{process: p, name: p.machine.name, encoder: wire.NewEncoder(), decoder: wire.NewDecoder()}
+	e.writer = timer{owner: p, fire: e.write}
+	e.reader = timer{owner: p, fire: e.read}
+	e.deadline = timer{owner: p, fire: e.close}
+	p.ends = append(p.ends, e)
+	return e
+}
+
+func (e *end) open(dialed *partner.Target) {
+	p := e.process
+	p.do(func() { e.link = p.replica.Open(e.peer.name, e.peer.process.machine.role, dialed) })
+	if e.link == nil {
+		e.close()
+		return
+	}
+	p.world.trace.detailf(p.machine.label, "opens a link to %s", e.peer.name)
+	e.setSilence(replica.SilenceAtFirst())
+	e.writer.reset(p.lag())
+	e.reader.reset(p.lag())
+}
+
+// close ends the connection here. What is unsent may yet arrive, or be lost to a reset.
+func (e *end) close() {
+	p := e.process
+	if e.closed {
+		return
+	}
+	e.closed = true
+	p.ends = slices.DeleteFunc(p.ends, func(o *end) bool { return o == e })
+	if p.world.oneIn(2) {
+		e.unsent, e.unsentBytes = nil, 0
+	}
+	e.startTransmitting()
+	if e.link != nil {
+		p.world.trace.detailf(p.machine.label, "closes its link to %s", e.peer.name)
+		p.after(p.lag(), func() { p.do(func() { p.replica.Close(e.link) }) })
+	}
+}
+
+func (e *end) setSilence(d time.Duration) {
+	if d != e.silence {
+		e.silence = d
+		e.deadline.reset(d)
+	}
+}
+
+// wake does nothing to a writer that is busy, since that will look again anyway.
+func (e *end) wake() {
+	if e.writer.due != 0 {
+		e.writer.soon(e.process.lag())
+	}
+}
+
+func (e *end) write() {
+	p := e.process
+	if e.closed {
+		return
+	}
+	var out replica.Outgoing
+	p.do(func() {
+		p.replica.Sent(e.link, e.sent)
+		if out = p.replica.Outbox(e.link); out.Commits == nil && len(out.Messages) == 0 {
+			e.writer.reset(out.Idle)
+		}
+	})
+	e.setSilence(out.Silence)
+	if out.Commits == nil {
+		e.send(out.Messages)
+		return
+	}
+	// Commits are read outside the lock, so the history can move on first.
+	p.after(p.lag(), func() {
+		commits, last, err := out.Commits.Message()
+		if err != nil {
+			p.violate("P3", "can't read commits for %s: %v", e.peer.name, err)
+			return
+		}
+		e.sent = last
+		e.send(append(out.Messages, commits))
+	})
+}
+
+func (e *end) send(messages []wire.Message) {
+	if e.closed || len(messages) == 0 {
+		return
+	}
+	for _, m := range messages {
+		frame := e.encoder.Encode(m)
+		e.process.world.trace.bytes(frame)
+		e.link.Sent.Add(uint64(len(frame)))
+		e.unsent, e.unsentBytes = append(e.unsent, frame), e.unsentBytes+len(frame)
+	}
+	e.blocked = true
+	e.startTransmitting()
+	e.unblock()
+}
+
+func (e *end) unblock() {
+	if e.blocked && e.unsentBytes <= e.process.world.SendBuffer {
+		e.blocked = false
+		e.writer.reset(0)
+	}
+}
+
+func (e *end) startTransmitting() {
+	if !e.transmitting {
+		e.transmit()
+	}
+}
+
+// transmit is the kernel's part, which goes on when the process is paused or killed.
+func (e *end) transmit() {
+	w, from, to := e.process.world, e.process.machine, e.peer.process.machine
+	e.transmitting = true
+	if e.peer.closed {
+		return // the peer's own close tells this end, or else its silence does
+	}
+	if w.now < e.stalledUntil || !w.reaches(from, to) || e.peer.unreadBytes > receiveWindow {
+		w.after(w.between(retransmit, 2*retransmit), e.transmit)
+		return
+	}
+
+	frames, size := e.takeSegment()
+	last := e.closed && len(e.unsent) == 0
+	departure := w.now
+	if from.site != to.site {
+		departure = max(from.site.up.carry(w.now, size+segmentHeader, from.site.UpBits),
+			to.site.down.carry(w.now, size+segmentHeader, to.site.DownBits))
+	}
+	e.lastArrival = max(e.lastArrival, departure+w.delay(from, to))
+	w.push(e.lastArrival, nil, func() { e.peer.arrive(frames, last) })
+	e.unblock()
+
+	// A writer never has more than one segment waiting for the link.
+	if e.transmitting = len(e.unsent) > 0 || departure > w.now+ms; e.transmitting {
+		w.push(departure, nil, func() {
+			if e.transmitting = false; len(e.unsent) > 0 || e.closed && !last {
+				e.transmit()
+			}
+		})
+	}
+}
+
+// takeSegment returns the size of the next segment and the frames that end in it.
+func (e *end) takeSegment() (frames [][]byte, size int) {
+	size = min(e.unsentBytes, segmentBytes)
+	e.unsentBytes -= size
+	e.sentOfFirst += size
+	n := 0
+	for ; n < len(e.unsent) && len(e.unsent[n]) <= e.sentOfFirst; n++ {
+		e.sentOfFirst -= len(e.unsent[n])
+	}
+	frames, e.unsent = e.unsent[:n], e.unsent[n:]
+	return frames, size
+}
+
+func (e *end) arrive(frames [][]byte, last bool) {
+	if e.closed {
+		return
+	}
+	for _, frame := range frames {
+		e.unread, e.unreadBytes = append(e.unread, frame), e.unreadBytes+len(frame)
+	}
+	e.peerClosed = last
+	if e.link == nil {
+		return
+	}
+	if !e.process.paused {
+		e.deadline.reset(e.silence)
+	}
+	e.reader.soon(0)
+}
+
+// read hands the replica one message, and lets other things happen before the next.
+func (e *end) read() {
+	p := e.process
+	if e.closed {
+		return
+	}
+	if len(e.unread) == 0 {
+		if e.peerClosed {
+			e.close()
+		}
+		return
+	}
+	frame := e.unread[0]
+	e.unread, e.unreadBytes = e.unread[1:], e.unreadBytes-len(frame)
+	e.link.Received.Add(uint64(len(frame)))
+	e.deadline.reset(e.silence)
+
+	m, err := e.decoder.Decode(frame)
+	if err == nil {
+		p.world.trace.received(p.machine.label, e.peer.name, m)
+		p.do(func() { err = p.replica.Receive(e.link, m) })
+	}
+	if err != nil {
+		// Production would only end the link. But no peer here lies, so none should be refused.
+		p.violate("protocol", "refuses a message from %s: %v", e.peer.name, err)
+	}
+	if commits, ok := m.(wire.Commits); ok {
+		p.tookCommits(commits.Block)
+	}
+	if len(e.unread) > 0 || e.peerClosed {
+		e.reader.reset(p.lag() / 8)
+	}
+}
+
+func (p *process) tookCommits(b bayou.Block) {
+	if b.Entries[0].Form == bayou.Trimmed {
+		p.world.tally["trimmed blocks sent"]++
+	}
+	p.machine.passing(inCatchUp, p.world.Sync)
+}

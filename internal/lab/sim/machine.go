@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"time"
+
+	"emberline/internal/replica"
+	"emberline/internal/wire"
+)
+
+// A machine is what outlasts a replica's process.
+type machine struct {
+	world      *world
+	label      string // its name, unless it is posing as another
+	name, addr string
+	role       wire.Role
+	site       *site
+	process    *process // nil while down
+
+	disk, backup *disk
+	slowUntil    time.Duration
+	space        replica.Space
+	wallError    time.Duration
+
+	doom moment // it will crash at one of these
+	// forgetful marks a voter that has lost synced data and not recovered since.
+	forgetful bool
+}
+
+// A moment is a point in a process's life at which a crash is most likely to do harm.
+type moment string
+
+const (
+	inTailFlush    moment = "a flush of the tail"
+	inHistoryFlush moment = "a flush of the history"
+	inRestore      moment = "the restoring of history"
+	inCatchUp      moment = "the taking of commits"
+)
+
+// passing tells the machine that its process will be in a moment for a while.
+func (m *machine) passing(now moment, lasts time.Duration) {
+	w := m.world
+	if m.doom != now || !w.oneIn(3) {
+		return
+	}
+	m.doom = ""
+	w.afterFault(w.between(0, lasts), func() {
+		w.note(m.label, "crash in "+string(now))
+		m.bounce(nil)
+	})
+}
+
+// bounce crashes the machine, lets meddle at it if there is one, and starts it later.
+func (m *machine) bounce(meddle func()) {
+	m.crash()
+	if meddle != nil {
+		meddle()
+	}
+	m.world.after(m.world.roughly(20*ms, 6*time.Second), m.start)
+}
+
+// crash is either a kill, which closes the connections, or a power cut, which doesn't.
+func (m *machine) crash() {
+	p, w := m.process, m.world
+	if p == nil {
+		return
+	}
+	if len(m.disk.tail.unsynced)+len(m.disk.history.unsynced) > 0 {
+		w.tally["batches cut short"]++
+	}
+	powerCut := w.oneIn(2)
+	for len(p.ends) > 0 {
+		if powerCut {
+			p.ends[0].stalledUntil = forever
+		}
+		p.ends[0].close()
+	}
+	p.dead, m.process = true, nil
+	m.disk.crash(w.chance)
+}
+
+func (m *machine) start() {
+	if m.process == nil {
+		m.world.trace.printf(m.label, "starts in %s", m.site.name)
+		startProcess(m)
+	}
+}
+
+// seeds are the addresses that an operator would have the replica join.
+func (m *machine) seeds() (addrs []string) {
+	w := m.world
+	switch m.role {
+	case wire.Voter:
+		for _, other := range w.voters() {
+			if other != m {
+				addrs = append(addrs, other.addr)
+			}
+		}
+		return addrs
+	case wire.Laptop:
+		addrs = append(addrs, m.site.server.addr)
+	case wire.Camp:
+		addrs = append(addrs, pick(w.chance, w.voters()...).addr)
+	}
+	return append(addrs, pick(w.chance, w.voters()...).addr)
+}
+
+// epoch is when every run begins.
+var epoch = time.Date(2027, time.August, 1, 0, 0, 0, 0, time.UTC)
+
+func (m *machine) wall() time.Time {
+	return epoch.Add(m.world.now + m.world.skipped).Add(m.wallError)
+}
+
+func (m *machine) syncTime() time.Duration {
+	w := m.world
+	if w.now < m.slowUntil {
+		return w.between(0, m.slowUntil-w.now) + w.Sync
+	}
+	return w.between(w.Sync/10, w.Sync)
+}
+
+func (m *machine) setSpace(s replica.Space) {
+	m.space = s
+	if p := m.process; p != nil {
+		p.after(0, p.checkSpace)
+	}
+}

@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/commit"
+	"emberline/internal/replica"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// A process is a replica from one start to the crash that ends it. Where package node has
+// a goroutine, it has a chain of events.
+type process struct {
+	world   *world
+	machine *machine
+	replica *replica.Replica
+	history *store.History
+	space   replica.Space // as the replica was last told
+
+	loaded, paused, dead bool
+	overdue              []func() // what came due during a pause
+
+	ends    []*end
+	shaking map[string]time.Duration // until when a handshake with an address keeps others off
+	waiting []*submission
+
+	tailFlusher, historyFlusher flusher
+	tick, work, answer          timer
+
+	watch
+}
+
+func startProcess(m *machine) {
+	w := m.world
+	tail := must(store.OpenTail(m.disk.tail))
+	p := &process{
+		world: w, machine: m, shaking: map[string]time.Duration{},
+		history: must(store.OpenHistory(m.disk.history, w.KeepLog)),
+	}
+	began := w.now + w.skipped
+	cfg := replica.Config{
+		Self:  wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
+		Seeds: m.seeds(),
+		Now:   func() time.Duration { return w.now + w.skipped - began },
+		Wall:  m.wall,
+		Rand:  rand.New(rand.NewPCG(w.Uint64(), w.Uint64())),
+		Log:   w.trace.logger(m.label),
+	}
+	if m.role == wire.Voter {
+		cfg.Voters = w.voterNames()
+	}
+	p.replica = must(replica.New(cfg, tail, p.history))
+	m.process = p
+
+	p.tailFlusher = flusher{process: p, volume: m.disk.tail, moment: inTailFlush, flush: func() func() {
+		mark := must(tail.Flush())
+		return func() { p.replica.TailFlushed(mark) }
+	}}
+	p.historyFlusher = flusher{process: p, volume: m.disk.history, moment: inHistoryFlush, flush: func() func() {
+		mark, committed, err := p.history.Flush()
+		if err != nil {
+			panic(err)
+		}
+		return func() { p.replica.HistoryFlushed(mark, committed) }
+	}}
+	p.tick = timer{owner: p, fire: func() {
+		p.do(p.replica.Tick)
+		p.tick.reset(p.replica.TickEvery())
+	}}
+	p.work = timer{owner: p, fire: func() {
+		w.tally["slices of replay"]++
+		p.do(p.replica.Work)
+	}}
+	p.answer = timer{owner: p, fire: p.answerWaiting}
+	p.checkSpace()
+
+	var saved []bayou.Block
+	for b, err := range p.history.Replay() {
+		saved = append(saved, must(b, err))
+	}
+	p.restore(saved, must(tail.Load()), w.roughly(ms, time.Second)/time.Duration(len(saved)+1))
+}
+
+// restore takes its time over each block, so that writes and crashes come in between.
+func (p *process) restore(blocks []bayou.Block, tail []*bayou.Write, each time.Duration) {
+	p.machine.passing(inRestore, each)
+	p.after(each, func() {
+		var err error
+		if len(blocks) > 0 {
+			p.do(func() { err = p.replica.Restore(blocks[0]) })
+			p.restore(blocks[1:], tail, each)
+		} else {
+			p.do(func() { err = p.replica.Loaded() })
+			p.loaded = true
+			p.checkPromised(tail)
+			p.tick.reset(p.replica.TickEvery())
+		}
+		if err != nil {
+			p.violate("P1", "can't start from its own disk: %v", err)
+		}
+	})
+}
+
+func (p *process) after(d time.Duration, do func()) { p.world.push(p.world.now+d, p, do) }
+
+// lag is how long a woken goroutine takes to get going.
+func (p *process) lag() time.Duration { return p.world.between(0, p.world.Lag) }
+
+// workSlice is about how long one call of Work takes.
+const workSlice = 2 * ms
+
+// do calls the replica, carries out the effects, and checks what has come of it.
+func (p *process) do(call func()) {
+	call()
+	e := p.replica.Effects()
+	for _, target := range e.Dial {
+		p.dial(target)
+	}
+	for _, l := range e.Wake {
+		if end := p.endOf(l); end != nil {
+			end.wake()
+		}
+	}
+	for _, l := range e.HangUp {
+		if end := p.endOf(l); end != nil {
+			end.close()
+		}
+	}
+	p.tailFlusher.raiseIf(e.FlushTail)
+	p.historyFlusher.raiseIf(e.FlushHistory)
+	if e.Work {
+		p.work.soon(workSlice)
+	}
+	if e.Moved {
+		p.wakeWaiting()
+	}
+	p.checkStep()
+}
+
+func (p *process) endOf(l *replica.Link) *end {
+	if i := slices.IndexFunc(p.ends, func(e *end) bool { return e.link == l }); i >= 0 {
+		return p.ends[i]
+	}
+	return nil
+}
+
+func (p *process) checkSpace() {
+	p.space = p.machine.space
+	p.do(func() { p.replica.SetSpace(p.space) })
+}
+
+// resume lets what came due during a pause happen, in any order.
+func (p *process) resume() {
+	p.paused = false
+	for _, do := range p.overdue {
+		p.after(p.lag(), do)
+	}
+	p.overdue = nil
+}
+
+func (p *process) log() *bayou.Log[*booking.State] {
+	log, _ := p.replica.Inspect()
+	return log
+}
+
+func (p *process) group() *commit.Group {
+	_, group := p.replica.Inspect()
+	return group
+}
+
+func (p *process) violate(promise, format string, args ...any) {
+	p.world.violate(promise, p.machine.label+" "+format, args...)
+}
+
+// A flusher syncs one store, a batch at a time.
+type flusher struct {
+	process *process
+	volume  *volume
+	moment  moment
+	flush   func() (report func())
+
+	busy, raised bool
+}
+
+func (f *flusher) raiseIf(wanted bool) {
+	f.raised = f.raised || wanted
+	if f.raised && !f.busy {
+		f.busy = true
+		f.process.after(f.process.lag(), f.run)
+	}
+}
+
+func (f *flusher) run() {
+	p := f.process
+	f.raised = false
+	report, takes := f.flush(), p.machine.syncTime()
+	p.machine.passing(f.moment, takes)
+	p.after(takes, func() {
+		f.volume.sync()
+		f.busy = false
+		p.do(report)
+		p.wakeWaiting()
+	})
+}

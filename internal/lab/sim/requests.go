@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+)
+
+const (
+	fleetSize = 6
+	// Clients fight over a few hours. Bulk writes are spread over many, so that most get a slot.
+	hoursContested = 24
+	hoursOfBulk    = 20_000
+	recentIDsMax   = 32
+)
+
+// requests invents writes, and remembers each as the model wants it.
+type requests struct {
+	chance
+	writes map[replica.Submission]*client.Write
+	reused map[string]bool // IDs that more than one request was made under
+	recent []string
+}
+
+func newRequests(c chance) *requests {
+	return &requests{chance: c, writes: map[replica.Submission]*client.Write{}, reused: map[string]bool{}}
+}
+
+func resourceID(n int) string { return fmt.Sprintf("T-%d", n+1) }
+
+func (r *requests) resource() string { return resourceID(r.IntN(fleetSize)) }
+
+func (r *requests) recentID() string {
+	if len(r.recent) == 0 {
+		return "nobody:1"
+	}
+	return pick(r.chance, r.recent...)
+}
+
+// draw returns a new request, whose windows lie within so many hours.
+func (r *requests) draw(id string, hours int) replica.Submission {
+	w := &client.Write{ID: id}
+	switch n := r.IntN(20); {
+	case n == 0:
+		w.PutResource = r.place(r.resource(), !r.oneIn(4))
+	case n < 5:
+		w.Cancel = &client.Cancel{Booking: r.recentID()}
+	case n < 9:
+		w.Amend = &client.Amend{Booking: r.recentID(), Needs: r.needs(hours)}
+	default:
+		w.Book = &client.Book{Needs: r.needs(hours), Crew: pick(r.chance, "", "E-41", "H-7")}
+	}
+	if len(r.recent) == recentIDsMax {
+		r.recent[r.IntN(recentIDsMax)] = id
+	} else {
+		r.recent = append(r.recent, id)
+	}
+	return r.submission(w)
+}
+
+// clash returns a new request under an ID that is in use.
+func (r *requests) clash() replica.Submission {
+	id := r.recentID()
+	r.reused[id] = true
+	return r.draw(id, hoursContested)
+}
+
+func (r *requests) fleet() (subs []replica.Submission) {
+	for n := range fleetSize {
+		id := fmt.Sprintf("fleet:%d", n+1)
+		subs = append(subs, r.submission(&client.Write{ID: id, PutResource: r.place(resourceID(n), true)}))
+	}
+	return subs
+}
+
+// place uses sixteenths of a degree, which survive any rounding.
+func (r *requests) place(id string, inService bool) *client.Resource {
+	return &client.Resource{
+		ID: id, Kind: "tender", InService: inService,
+		Lat: 44 + float64(r.IntN(5))/16, Lon: -121 + float64(r.IntN(5))/16,
+	}
+}
+
+func (r *requests) needs(hours int) []client.Need {
+	needs := make([]client.Need, pick(r.chance, 1, 1, 1, 2, 3))
+	for i := range needs {
+		start := epoch.Add(time.Duration(r.IntN(2*hours)) * time.Hour / 2)
+		n := client.Need{Resource: r.resource(), Start: start, End: start.Add(time.Duration(1+r.IntN(3)) * time.Hour)}
+		for range r.IntN(3) {
+			n.Else = append(n.Else, r.fallback())
+		}
+		needs[i] = n
+	}
+	return needs
+}
+
+func (r *requests) fallback() client.Fallback {
+	switch r.IntN(3) {
+	case 0:
+		return client.Fallback{Resource: r.resource()}
+	case 1:
+		return client.Fallback{Kind: "tender", WithinKM: pick(r.chance, 10.0, 50.0)}
+	default:
+		return client.Fallback{ShiftMinutes: pick[int32](r.chance, -60, 60, 180)}
+	}
+}
+
+// submission does the API's work, for as much of a write as is drawn above.
+func (r *requests) submission(w *client.Write) replica.Submission {
+	var req booking.Request
+	switch {
+	case w.Book != nil:
+		req = booking.Request{Op: booking.Book, Needs: needsOf(w.Book.Needs), Crew: w.Book.Crew}
+	case w.Amend != nil:
+		req = booking.Request{Op: booking.Amend, Booking: w.Amend.Booking, Needs: needsOf(w.Amend.Needs)}
+	case w.Cancel != nil:
+		req = booking.Request{Op: booking.Cancel, Booking: w.Cancel.Booking}
+	default:
+		put := w.PutResource
+		req = booking.Request{Op: booking.Put, Resource: booking.Resource{
+			ID: put.ID, Kind: put.Kind, At: booking.PointAt(put.Lat, put.Lon), InService: put.InService,
+		}}
+	}
+	sub := must(replica.Submission{ID: w.ID, Body: req.Encode()}, req.Validate())
+	r.writes[sub] = w
+	return sub
+}
+
+func needsOf(needs []client.Need) []booking.Need {
+	out := make([]booking.Need, len(needs))
+	for i, n := range needs {
+		out[i] = booking.Need{Resource: n.Resource, Window: booking.Window{Start: booking.MinuteOf(n.Start), End: booking.MinuteOf(n.End)}}
+		for _, f := range n.Else {
+			out[i].Else = append(out[i].Else,
+				booking.Fallback{Resource: f.Resource, Kind: f.Kind, WithinM: uint32(f.WithinKM * 1000), Shift: f.ShiftMinutes})
+		}
+	}
+	return out
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/internal/commit"
+	"emberline/internal/lab/link"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// A scenario is what a seed decides before its run begins. Each leaves most faults out, so
+// that the rest come often enough to meet each other.
+type scenario struct {
+	Voters, Camps, Laptops int // Laptops is for each camp
+	KeepLog                int
+	Sync                   time.Duration // a healthy disk takes up to this long
+	Lag                    time.Duration // a woken goroutine starts within this
+	SendBuffer             int           // a writer blocks with more bytes than this unsent
+
+	Clients int
+	Think   time.Duration // a client's longest wait between calls
+	Bulk    int           // writes that come in large batches, besides
+
+	Faults   []string
+	FaultGap time.Duration // the longest wait between two
+	Stormy   time.Duration // how long faults go on
+	Isolate  bool          // afterwards one camp must agree by itself
+}
+
+const (
+	fieldVoters  = 5
+	fieldLaptops = 16
+)
+
+func drawScenario(c chance, replicas int) scenario {
+	s := scenario{
+		Voters: pick(c, 1, 3, 3, 3, 5), Camps: 1 + c.IntN(3), Laptops: c.IntN(4),
+		KeepLog:    pick(c, 1, 10, 100, 5000, 200_000),
+		Sync:       pick(c, ms, 5*ms, 40*ms),
+		Lag:        pick(c, ms/20, ms, 5*ms),
+		SendBuffer: pick(c, 0, 16<<10, 256<<10),
+		Clients:    2 + c.IntN(7),
+		Think:      pick(c, 100*ms, 400*ms, 1500*ms),
+		FaultGap:   pick(c, 500*ms, 2*time.Second, 5*time.Second),
+		Stormy:     c.between(8*time.Second, 30*time.Second),
+		Isolate:    c.oneIn(4),
+	}
+	if c.oneIn(40) {
+		s.Bulk = pick(c, 16_000, 20_000, 30_000, 60_000)
+		s.Stormy = 30 * time.Second
+	}
+	rarity := pick(c, 2, 3, 6)
+	if replicas != 0 {
+		s.Voters, s.Laptops = fieldVoters, fieldLaptops
+		s.Camps = max(1, (replicas-fieldVoters)/(1+fieldLaptops))
+		s.Clients, s.Think, s.FaultGap = 2*s.Camps, time.Second, 500*ms
+		s.Stormy, s.Isolate, rarity = time.Minute, true, 1
+	}
+	for _, f := range faults {
+		if c.oneIn(rarity) {
+			s.Faults = append(s.Faults, f.name)
+		}
+	}
+	return s
+}
+
+// build lays the cluster out as package cluster does, and starts it.
+func (w *world) build() {
+	offices := []*site{w.addSite("office-1", "wan"), w.addSite("office-2", "wan"), w.addSite("office-3", "wan")}
+	for i := range w.Voters {
+		w.addMachine(fmt.Sprintf("voter-%d", i+1), wire.Voter, offices[i%len(offices)])
+	}
+	for i := range w.Camps {
+		camp := w.addSite(fmt.Sprintf("camp-%d", i+1), pick(w.chance, "lan", "leo", "geo", "geo", "thin"))
+		camp.server = w.addMachine(camp.name+"-server", wire.Camp, camp)
+		for j := range w.Laptops {
+			w.addMachine(fmt.Sprintf("%s-laptop-%d", camp.name, j+1), wire.Laptop, camp)
+		}
+	}
+	for _, m := range w.voters() {
+		history := must(store.OpenHistory(m.disk.history, w.KeepLog))
+		history.SaveGroup(commit.Genesis(w.voterNames()))
+		if _, _, err := history.Flush(); err != nil {
+			panic(err)
+		}
+		m.disk.history.sync()
+	}
+	for _, m := range w.machines {
+		m.backup = m.disk.clone()
+		w.after(w.between(0, 300*ms), m.start)
+	}
+}
+
+func (w *world) addSite(name, profile string) *site {
+	s := &site{name: name, Profile: must(link.Named(profile))}
+	w.trace.printf(name, "has a %s link", profile)
+	w.sites = append(w.sites, s)
+	return s
+}
+
+func (w *world) addMachine(name string, role wire.Role, s *site) *machine {
+	m := &machine{world: w, label: name, name: name, addr: name, role: role, site: s, disk: newDisk()}
+	w.machines = append(w.machines, m)
+	return m
+}
+
+func (w *world) voters() []*machine { return w.machines[:w.Voters] }
+
+func (w *world) camps() []*site { return w.sites[len(w.sites)-w.Camps:] }
+
+func (w *world) voterNames() (names []string) {
+	for _, m := range w.voters() {
+		names = append(names, m.name)
+	}
+	return names
+}
+
+func (w *world) where(keep func(*machine) bool) []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !keep(m) })
+}
+
+// must is for errors that no fault of the simulation can explain.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/lab/link"
+	"emberline/internal/lab/model"
+	"emberline/internal/replica"
+)
+
+const (
+	settleMax = 60 * time.Second // P7
+	lookEvery = 250 * ms
+)
+
+// mend ends every fault but wrong clocks, which P7 doesn't ask to be set right.
+func (w *world) mend() {
+	w.calm = true
+	clear(w.cuts)
+	geo := must(link.Named("geo"))
+	for _, s := range w.sites {
+		s.cut(0)
+		if s.RoundTrip > geo.RoundTrip {
+			s.Profile = geo // P7 holds on that or better
+		}
+	}
+	for _, m := range w.machines {
+		m.doom, m.slowUntil = "", 0
+		m.setSpace(replica.Plenty)
+		if m.name != m.label { // a clone gets a certificate of its own
+			m.crash()
+			m.name = m.label
+		}
+		m.start()
+		m.process.resume()
+	}
+}
+
+// await runs until a look finds nothing amiss, and returns how long that took.
+func (w *world) await(promise string, amiss func() error) time.Duration {
+	for began := w.now; w.err == nil; w.runFor(lookEvery) {
+		err := amiss()
+		if err == nil {
+			return w.now - began
+		}
+		if w.now-began >= settleMax {
+			w.violate(promise, "after %v of calm, %v", settleMax, err)
+		}
+	}
+	return 0
+}
+
+// isolateCamp has a camp that is cut off take some more writes, and then agree on a view.
+func (w *world) isolateCamp() {
+	if w.err != nil {
+		return
+	}
+	camp := pick(w.chance, w.camps()...)
+	w.trace.printf("world", "all is mended, but %s is cut off", camp.name)
+	w.mend()
+	camp.cut(forever)
+	members := w.where(func(m *machine) bool { return m.site == camp })
+	for _, c := range w.clients {
+		c.at = pick(w.chance, members...)
+	}
+	w.runFor(2 * time.Second)
+	w.quiet = true
+	w.await("camp", func() error { return agreeing(members) })
+	w.tally["camps that agreed"]++
+}
+
+func agreeing(members []*machine) error {
+	type view struct {
+		Commit    bayou.CSN
+		Tentative int
+		Sum       uint64
+	}
+	var first view
+	for i, m := range members {
+		log := m.process.log()
+		reading, ok := log.Tentative()
+		if !m.process.loaded || !ok {
+			return fmt.Errorf("%s has no tentative view", m.label)
+		}
+		v := view{log.Shown().Commit, reading.Len(), reading.State().Sum()}
+		if i == 0 {
+			first = v
+		} else if v != first {
+			return fmt.Errorf("%s shows %+v, but %s shows %+v", members[0].label, first, m.label, v)
+		}
+	}
+	return nil
+}
+
+// settle mends all, stops the writes, and returns how long the cluster takes to converge.
+func (w *world) settle() time.Duration {
+	if w.err != nil {
+		return 0
+	}
+	w.trace.printf("world", "all is mended, and writes stop")
+	w.mend()
+	w.quiet = true
+	var held []bayou.Name
+	for _, m := range w.machines {
+		held = append(held, m.process.log().Tips()...)
+	}
+	took := w.await("P7", w.converged)
+
+	for _, m := range w.machines {
+		held = append(held, namesIn(m.disk.promised)...)
+	}
+	for _, name := range held {
+		if w.ledger.committed[name.Stream] < name.Seq {
+			w.violate("P2", "%s %v was on a surviving replica, but never committed", w.ledger.writes[name].ID, name)
+		}
+	}
+	if w.err == nil {
+		pick(w.chance, w.machines...).process.checkAgainstModel()
+	}
+	return took
+}
+
+func (w *world) converged() error {
+	for _, m := range w.machines {
+		switch s := m.process.replica.Status(); {
+		case s.Commit != w.ledger.head() || s.Tentative > 0:
+			return fmt.Errorf("%s is at commit %d of %d with %d tentative writes", m.label, s.Commit, w.ledger.head(), s.Tentative)
+		case !s.Ready:
+			return fmt.Errorf("%s serves no reads", m.label)
+		case s.Primary == "" || s.Stalled != "" || s.Alarm != "":
+			return fmt.Errorf("%s is stalled: %q %q", m.label, s.Stalled, s.Alarm)
+		case len(m.process.waiting) > 0:
+			return fmt.Errorf("%s still owes a client an answer", m.label)
+		}
+	}
+	return nil
+}
+
+// checkAgainstModel compares whole calendars. Every replica's sum has been checked, so one
+// stands for all.
+func (p *process) checkAgainstModel() {
+	l := p.world.ledger
+	state := must(p.replica.Read(&replica.Session{Commit: l.head()}, replica.Tentative))
+	same := func(got booking.Hold, want model.Hold) bool {
+		return got.Booking == want.Booking && !got.Tentative && got.Start.Time().Equal(want.Start) && got.End.Time().Equal(want.End)
+	}
+	for n := range fleetSize {
+		want := l.model.Calendar(resourceID(n))
+		if !slices.EqualFunc(state.Holds(resourceID(n), allTime, len(want)+1), want, same) {
+			p.violate("P8", "ends with a calendar for %s that is not the model's", resourceID(n))
+		}
+	}
+}

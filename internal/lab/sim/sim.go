@@ -1,0 +1,140 @@
+// Package sim runs whole clusters of the production replica, commit group included, on a
+// simulated clock, network and disk. One goroutine does everything and one seed decides
+// everything, so a seed reproduces its run exactly.
+//
+// Each seed draws a cluster and a mix of faults (scenario.go, faults.go), under which
+// clients write and read (client.go). The promises are checked after every step
+// (ledger.go, check.go). Then all is mended, and the cluster must settle (settle.go).
+//
+// process.go and conn.go stand in for packages node and peer, and must follow them.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+)
+
+// Options adjust a run. The zero value leaves all to the seed.
+type Options struct {
+	// Replicas, if not zero, asks for a cluster of the field's shape and about this size.
+	Replicas int
+	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
+	Trace io.Writer
+	// Messages adds every message and every client's call to the Trace.
+	Messages bool
+}
+
+// A Report is what came of one seed.
+type Report struct {
+	Seed    uint64
+	Err     error  // the first violation, if any
+	Hash    uint64 // of every event's time and every byte sent
+	Settled time.Duration
+	Tally   Tally
+}
+
+// A Tally counts what a run went through, by name.
+type Tally map[string]int
+
+// A world is one run.
+type world struct {
+	scenario
+	events
+	chance
+	trace *trace
+	tally Tally
+	err   error
+
+	skipped  time.Duration // time that clocks have seen pass, with nothing simulated in it
+	sites    []*site
+	machines []*machine
+	cuts     map[[2]*machine]time.Duration // until when nothing gets from one to the other
+	ledger   *ledger
+	requests *requests
+	clients  []*crew
+
+	calm  bool // no more faults
+	quiet bool // no more writes
+}
+
+// Run simulates one seed.
+func Run(seed uint64, opts Options) (report Report) {
+	w := &world{
+		chance: chance{rand.New(rand.NewPCG(seed, seed))},
+		tally:  Tally{},
+		cuts:   map[[2]*machine]time.Duration{},
+	}
+	w.trace = newTrace(opts, &w.now)
+	defer func() {
+		if p := recover(); p != nil {
+			w.violate("panic", "%v\n%s", p, debug.Stack())
+		}
+		w.tally["commits"] = len(w.ledger.entries)
+		report.Seed, report.Err, report.Hash, report.Tally = seed, w.err, w.trace.hash.Sum64(), w.tally
+	}()
+	w.requests = newRequests(w.chance)
+	w.ledger = newLedger(w.requests)
+	w.scenario = drawScenario(w.chance, opts.Replicas)
+	w.trace.printf("world", "seed %d: %+v", seed, w.scenario)
+	w.build()
+	w.startClients()
+	w.startFaults()
+
+	w.runFor(w.Stormy)
+	w.tally["commits under faults"] = len(w.ledger.entries)
+	if w.Isolate {
+		w.isolateCamp()
+	}
+	report.Settled = w.settle()
+	return report
+}
+
+// eventsPerInstantMax catches a loop that lets no time pass.
+const eventsPerInstantMax = 1_000_000
+
+// runFor carries out events for a while, or up to the first violation.
+func (w *world) runFor(d time.Duration) {
+	end, burst := w.now+d, 0
+	for w.err == nil && len(w.queue) > 0 && w.queue[0].at <= end {
+		e := w.pop()
+		if e.at > w.now {
+			w.now, burst = e.at, 0
+		}
+		if burst++; burst > eventsPerInstantMax {
+			w.violate("livelock", "time has stopped")
+		}
+		w.trace.step()
+		switch p := e.owner; {
+		case p == nil:
+			e.do()
+		case p.dead:
+		case p.paused:
+			p.overdue = append(p.overdue, e.do)
+		default:
+			e.do()
+		}
+	}
+	if w.err == nil {
+		w.now = end
+	}
+}
+
+// violate ends the run.
+func (w *world) violate(promise, format string, args ...any) {
+	if w.err == nil {
+		w.err = fmt.Errorf("%s at %.3fs: %s", promise, w.now.Seconds(), fmt.Sprintf(format, args...))
+		w.trace.printf("world", "VIOLATION of %v", w.err)
+		w.traceStatus()
+	}
+}
+
+func (w *world) traceStatus() {
+	for _, m := range w.machines {
+		if m.process != nil {
+			w.trace.printf(m.label, "%+v", m.process.replica.Status())
+		}
+	}
+}

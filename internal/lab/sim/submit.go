@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/replica"
+)
+
+// resultPatience follows package node.
+const resultPatience = 2 * time.Second
+
+// A submission is a client's call that a replica has taken and not yet answered.
+type submission struct {
+	session  replica.Session
+	receipt  *replica.Receipt
+	copies   []bayou.Name // of each request: the write that the replica will vouch for
+	deadline time.Duration
+	reply    func(replica.Session, []replica.Result)
+}
+
+// submit hands writes to the replica. If it takes them, reply comes later, unless it crashes.
+func (p *process) submit(session replica.Session, subs []replica.Submission, reply func(replica.Session, []replica.Result)) (err error) {
+	s := &submission{session: cloneSession(session), reply: reply}
+	held := p.log().Tips()
+	p.do(func() {
+		if s.receipt, err = p.replica.Submit(&s.session, subs); err == nil {
+			s.copies = p.recordAccepted(subs, held)
+			p.waiting = append(p.waiting, s)
+		}
+	})
+	p.wakeWaiting()
+
+	conflict, conflicting := errors.AsType[*replica.ConflictError](err)
+	switch {
+	case err == nil:
+	case errors.Is(err, replica.ErrDiskFull) && p.space == replica.Full:
+	case conflicting && p.world.requests.reused[conflict.ID]:
+	default:
+		p.violate("P6", "refuses valid writes: %v", err)
+	}
+	return err
+}
+
+// recordAccepted enters a replica's new writes in the ledger, and finds its copy of each
+// request, new or not.
+func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name) (copies []bayou.Name) {
+	l, log := p.world.ledger, p.log()
+	fresh := map[replica.Submission]bayou.Name{}
+	for _, w := range log.AcceptedAfter(p.ownSeq) {
+		if err := l.accept(w, held); err != nil {
+			p.violate("P2", "%v", err)
+		}
+		fresh[replica.Submission{ID: w.ID, Body: w.Body}], p.ownSeq = w.Name, w.Seq
+	}
+	for _, sub := range subs {
+		c, tentative := l.first[sub.ID], log.FindTentative(sub.ID)
+		if name, ok := fresh[sub]; ok {
+			copies = append(copies, name)
+		} else if c != 0 && c <= p.head && l.at(c).Body == sub.Body {
+			copies = append(copies, l.at(c).Name)
+		} else if tentative != nil && tentative.Body == sub.Body {
+			copies = append(copies, tentative.Name)
+		} else {
+			p.violate("P1", "takes %s without having a copy of it", sub.ID)
+		}
+	}
+	return copies
+}
+
+func (p *process) wakeWaiting() {
+	if len(p.waiting) > 0 {
+		p.answer.soon(p.lag())
+	}
+}
+
+func (p *process) answerWaiting() {
+	for _, s := range slices.Clone(p.waiting) {
+		if p.replica.Durable(s.receipt) {
+			p.do(func() { p.answerSaved(s) })
+		}
+	}
+}
+
+func (p *process) answerSaved(s *submission) {
+	now := p.world.now
+	if s.deadline == 0 {
+		s.deadline = now + resultPatience
+	}
+	switch results, soon, err := p.replica.Results(&s.session, s.receipt); {
+	case err != nil:
+		p.violate("P6", "has no results for writes that it saved: %v", err)
+	case soon && now < s.deadline:
+		p.answer.soon(s.deadline - now)
+	default:
+		p.acknowledge(s, results)
+	}
+}
+
+func (p *process) acknowledge(s *submission, results []replica.Result) {
+	p.waiting = slices.DeleteFunc(p.waiting, func(o *submission) bool { return o == s })
+	promised := p.machine.disk.promised
+	for _, name := range s.copies {
+		promised[name.Stream] = max(promised[name.Stream], name.Seq)
+	}
+	p.world.tally["writes acknowledged"] += len(results)
+	for _, r := range results {
+		p.checkResult(r)
+	}
+	s.reply(s.session, results)
+}
+
+func cloneSession(s replica.Session) replica.Session {
+	return replica.Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
+}

@@ -1,0 +1,11 @@
+package replica
+
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/commit"
+)
+
+// Inspect lends the replica's parts to a checker, which must only look. The group is nil
+// unless this is a voter that has loaded.
+func (r *Replica) Inspect() (*bayou.Log[*booking.State], *commit.Group) { return r.log, r.group }
