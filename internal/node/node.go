@@ -57,7 +57,7 @@ type Node struct {
 // Found makes dir the folder of one of a new cluster's first voters. A cluster begins
 // only this way: an empty folder could as well be a lost disk.
 func Found(dir string, id *trust.Identity, voters []string) (err error) {
-	folder, err := store.Open(dir, id.Cluster, id.Name, DefaultKeepLog)
+	folder, err := openFolder(dir, id, DefaultKeepLog)
 	if err != nil {
 		return err
 	}
@@ -72,6 +72,16 @@ func Found(dir string, id *trust.Identity, voters []string) (err error) {
 	folder.History.SaveGroup(commit.Genesis(voters))
 	_, _, err = folder.History.Flush()
 	return err
+}
+
+// openFolder lets camp servers and laptops use copies of each other's folders, which is
+// the quickest way to set one up. A voter's folder holds its votes, and is its alone.
+func openFolder(dir string, id *trust.Identity, keepLog int) (*store.Folder, error) {
+	owner := "any camp server or laptop"
+	if id.Role == wire.Voter.String() {
+		owner = id.Name
+	}
+	return store.Open(dir, id.Cluster, owner, keepLog)
 }
 
 // Start runs a replica, and returns once it accepts writes.

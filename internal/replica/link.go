@@ -33,6 +33,8 @@ type Link struct {
 	far      bool // bytes are dear and slow on it
 	peer     *bayou.Peer
 	status   wire.Status // its latest
+	// When its last message came, and when it last named another primary.
+	heardAt, newPrimaryAt time.Duration
 	// What it held when the link opened, which a replica that has just started waits for.
 	horizon bayou.CSN
 	tips    []bayou.Name
@@ -97,11 +99,15 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 	if _, hello := m.(wire.Hello); hello == l.greeted {
 		return errors.New("a link must open with one Hello")
 	}
+	l.heardAt = r.cfg.Now()
 	var err error
 	switch m := m.(type) {
 	case wire.Hello:
 		err = r.greet(l, m)
 	case wire.Status:
+		if m.Primary != l.status.Primary {
+			l.newPrimaryAt = l.heardAt
+		}
 		l.status = m
 		l.peer.Reached(m.Commit)
 		l.offering = false // look again: a write may have been waiting for the peer to get that far

@@ -22,6 +22,10 @@ var (
 )
 
 const (
+	// standbyHeartbeat tells a peer soon that there are commits which its source may be
+	// failing to bring. An idle link doesn't pay for it.
+	standbyHeartbeat = 700 * time.Millisecond
+
 	offerWritesMax = 2048
 	// A peer that lets this much pile up is not reading, and loses its link.
 	queueMessagesMax = 8192
@@ -122,6 +126,9 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 	}
 
 	out.Messages, l.queue, l.queueBytes = l.queue, nil, 0
+	if l.told.Commit != r.head() && !l.status.Follow {
+		timing.heartbeat = min(timing.heartbeat, standbyHeartbeat)
+	}
 	if s := r.statusFor(l); statusChanged(l, s) || now-l.toldAt >= timing.heartbeat {
 		at := len(out.Messages)
 		if !l.toldOnce {

@@ -78,10 +78,9 @@ type Replica struct {
 	space Space
 
 	rebase       rebasePace
-	committedAt  time.Duration
+	flush        flushPace
 	proposedAt   time.Duration
 	plannedAt    time.Duration
-	flushedAt    time.Duration // when a lazy flush was last asked for
 	tailSaved    store.Mark
 	historySaved store.Mark
 	effects      Effects
@@ -157,16 +156,7 @@ func (r *Replica) TickEvery() time.Duration {
 	return planEvery
 }
 
-const (
-	planEvery = 100 * time.Millisecond
-	// flushEvery is how long others' writes and commits, which can be fetched again,
-	// may wait for the disk. flushBacklog bounds them by number.
-	flushEvery   = 2 * time.Second
-	flushBacklog = 8 * bayou.RangeSize
-	// flushLull saves commits as soon as they stop coming: if that is because the link
-	// has gone, they can't be fetched again for a long time.
-	flushLull = 150 * time.Millisecond
-)
+const planEvery = 100 * time.Millisecond
 
 // Tick lets time pass.
 func (r *Replica) Tick() {
@@ -178,12 +168,6 @@ func (r *Replica) Tick() {
 		r.plannedAt = now
 		r.followPlan(r.policy.Plan(now, r.route.outOfTouch(now), r.linksForPolicy()))
 	}
-	lull := now-r.committedAt >= flushLull && r.committedAt > r.flushedAt
-	if now-r.flushedAt >= flushEvery || lull {
-		r.flushedAt = now
-		r.effects.FlushTail = r.effects.FlushTail || r.tail.Dirty()
-		r.effects.FlushHistory = r.effects.FlushHistory || r.history.Dirty()
-	}
 }
 
 // Effects draws the consequences of the calls since the last time, and returns what
@@ -193,6 +177,7 @@ func (r *Replica) Effects() Effects {
 		r.propose()
 		r.chooseRoute()
 		r.paceRebase()
+		r.paceFlush()
 		r.checkReady()
 		for _, l := range r.links {
 			if r.owes(l) {
@@ -204,22 +189,6 @@ func (r *Replica) Effects() Effects {
 	e.Work = r.loaded && r.log.Busy()
 	r.effects = Effects{}
 	return e
-}
-
-// TailFlushed reports that the tail is durable up to the mark.
-func (r *Replica) TailFlushed(m store.Mark) { r.tailSaved = m }
-
-// HistoryFlushed reports that the history is durable up to the mark. Only now may the
-// writes that it commits leave the saved tail.
-func (r *Replica) HistoryFlushed(m store.Mark, committed bayou.Vector) {
-	r.historySaved = m
-	if len(committed) > 0 {
-		r.tail.Forget(committed)
-		r.setEarly(false)
-	}
-	if r.group != nil {
-		r.group.Saved(m)
-	}
 }
 
 // SetSpace reports the room left on the disk.
@@ -241,9 +210,8 @@ func (r *Replica) commit(b bayou.Block) error {
 		r.log.Unpark()
 	}
 	r.route.progressed()
-	r.committedAt = r.cfg.Now()
+	r.flush.committedAt = r.cfg.Now()
 	r.effects.Moved = true
-	r.effects.FlushHistory = r.effects.FlushHistory || r.history.Backlog() >= flushBacklog
 	return nil
 }
 

@@ -34,7 +34,7 @@ const (
 
 	// A source is left for a peer that is ahead, soon if by its own account it has
 	// nothing more, and at last even if it claims to.
-	starveShort = time.Second
+	starveShort = 400 * time.Millisecond
 	starveLong  = 10 * time.Second
 
 	// catchingUpLag tells catching up from the lag that a link always has.
@@ -65,7 +65,7 @@ func (r *Replica) chooseRoute() {
 	if r.isVoter() {
 		primary = r.routeInGroup(now)
 	} else {
-		primary = r.routeByHops()
+		primary = r.routeByHops(now)
 	}
 	if lost := primary == ""; lost != t.lost {
 		t.lost, t.lostAt = lost, now
@@ -103,7 +103,7 @@ func (r *Replica) routeInGroup(now time.Duration) (primary string) {
 
 // routeByHops keeps its parent unless another is clearly nearer to the primary, since a
 // change costs a round trip and some bytes sent twice.
-func (r *Replica) routeByHops() (primary string) {
+func (r *Replica) routeByHops(now time.Duration) (primary string) {
 	t := &r.route
 	routed := func(l *Link) bool { return l != nil && l.status.Hops < hopsMax }
 	if routed(t.source) && routed(t.parent) && t.source.status.Hops <= t.parent.status.Hops+1 {
@@ -112,6 +112,11 @@ func (r *Replica) routeByHops() (primary string) {
 	for _, l := range r.links {
 		if routed(l) && (!routed(t.parent) || l.status.Hops+1 < t.parent.status.Hops) {
 			t.parent = l
+		}
+		// A parent that says nothing while the primary changes has probably gone with the old one.
+		if routed(l) && l.status.Primary != "" && l.status.Primary != t.parent.status.Primary &&
+			l.newPrimaryAt > t.parent.heardAt && now-l.newPrimaryAt >= starveShort {
+			t.parent, t.source = l, l
 		}
 	}
 	if !routed(t.parent) {

@@ -81,6 +81,9 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	}
 	// Even a retry waits for the disk: the copy that it found may have come from a peer.
 	receipt.tail = r.tail.Mark()
+	if !r.isVoter() && !r.flush.flowing(r.cfg.Now()) {
+		receipt.history = r.history.Mark() // so that a restart with no link gives the same results
+	}
 	receipt.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
 	r.effects.FlushTail = r.effects.FlushTail || receipt.tail > r.tailSaved
 	r.effects.FlushHistory = r.effects.FlushHistory || receipt.history > r.historySaved
@@ -172,8 +175,8 @@ func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon 
 			return nil, false, err
 		}
 		results[i] = rec.Result
-		s.saw(rec.Commit)
 	}
+	s.saw(r.log.Shown().Commit)
 	r.shorten(s)
 	return results, false, nil
 }
