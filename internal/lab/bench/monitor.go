@@ -30,6 +30,7 @@ func pollEvery(replicas int) time.Duration {
 // up to one poll late, so times taken from it err on the long side.
 type monitor struct {
 	h       *harness
+	watched []*replica // not those that joined later
 	halt    context.CancelFunc
 	pollers sync.WaitGroup
 
@@ -64,7 +65,7 @@ func (h *harness) carried(site string) (carried, error) {
 // watch follows the voters and some camps closely, with those camps' links, and
 // all other replicas as closely as their number allows.
 func (h *harness) watch(ctx context.Context, camps ...string) *monitor {
-	m := &monitor{h: h, progress: map[*replica][]progress{}, carried: map[string][]carried{}}
+	m := &monitor{h: h, watched: slices.Clone(h.replicas), progress: map[*replica][]progress{}, carried: map[string][]carried{}}
 	ctx, m.halt = context.WithCancel(ctx)
 	repeat := func(every time.Duration, poll func()) {
 		m.pollers.Go(func() {
@@ -221,7 +222,8 @@ func (m *monitor) writeTimeline(camp string, from, to time.Duration) error {
 		return nil
 	}
 	csv := bytes.NewBufferString("seconds,up_bytes,down_bytes,office_commit,camp_commit,camp_tentative\n")
-	voters, replicas, base := m.h.voters(), m.h.at(camp), m.carriedAt(camp, from)
+	voters, base := filter(m.watched, (*replica).office), m.carriedAt(camp, from)
+	replicas := filter(m.watched, func(r *replica) bool { return r.Site == camp })
 	for at := from; at < to+timelineStep; at += timelineStep {
 		link := m.carriedAt(camp, at).since(base)
 		_, officeCommit := m.commitsAt(voters, at)

@@ -71,7 +71,7 @@ func (s *absenceRun) reportRedo(before, after map[*replica]client.Status) {
 
 // conclude checks the run, and works out when it had settled and what that cost.
 func (s *absenceRun) conclude(ctx context.Context) error {
-	watched := filter(s.running(), func(r *replica) bool { return len(r.seats) > 0 }) // not one that joined later
+	running := filter(s.monitor.watched, func(r *replica) bool { return !r.killed })
 	if err := s.revive(ctx); err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (s *absenceRun) conclude(ctx context.Context) error {
 			needed = max(needed, audit.fates[r.id].commit)
 		}
 	}
-	settled, err := s.monitor.reached(watched, func(p progress) bool { return p.commit >= needed })
+	settled, err := s.monitor.reached(running, func(p progress) bool { return p.commit >= needed })
 	if err != nil {
 		return fmt.Errorf("settling takes commit %d: %w", needed, err)
 	}

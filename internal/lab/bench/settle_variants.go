@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"emberline/client"
@@ -95,7 +96,7 @@ func (s *absenceRun) drop(ctx context.Context) error {
 	if err := errors.Join(each(s.away, s.lab.Cut), s.awaitSilence(ctx)); err != nil {
 		return err
 	}
-	s.report.OutageS += seconds(s.now() - start)
+	s.report.OutageS = round(s.report.OutageS + (s.now() - start).Seconds())
 	s.say("the link returns")
 	return each(s.away, s.lab.Heal)
 }
@@ -116,7 +117,7 @@ func (s *absenceRun) thrash(ctx context.Context) error {
 	}
 
 	s.say("commits land ahead of the camp's tail for %v", s.size.thrash)
-	r := &ThrashReport{from: s.now(), Tail: s.backlog}
+	r := &ThrashReport{from: s.now(), Tail: math.MaxInt}
 	before, errBefore := statuses(ctx, camp)
 	errSleep := sleep(ctx, s.size.thrash)
 	after, errAfter := statuses(ctx, camp)

@@ -204,8 +204,8 @@ func (s *surgeRun) idle(ctx context.Context) error {
 	if _, err := s.converge(ctx, s.replicas); err != nil {
 		return err
 	}
-	s.say("nobody writes for %v", s.size.idle)
-	errSettle := sleep(ctx, 2*s.link.RoundTrip) // for the last word on the last commit
+	s.say("nobody writes")
+	errSettle := sleep(ctx, s.size.idle/2) // for the news of the last commit and restart to pass
 	before, errBefore := s.carried(s.camps[0])
 	errIdle := sleep(ctx, s.size.idle)
 	after, errAfter := s.carried(s.camps[0])
