@@ -7,6 +7,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/wire"
 )
 
 // watch is how far the checks have followed one process.
@@ -61,6 +62,9 @@ func (p *process) checkCommits(head bayou.Point) {
 					got.ID, got.Name, got.Verdict, c, want.ID, want.Name, want.verdict)
 				return
 			}
+			if got.Form == bayou.Trimmed && got.Print == 0 && p.machine.role == wire.Voter {
+				p.violate("P2", "is a voter, but can't tell a retry of %s from a different write", got.ID)
+			}
 		}
 	}
 	if digest, ok := l.digests[head.Commit]; ok && digest != head.Digest || head.Sum != l.sumAt(head.Commit) {
@@ -87,18 +91,22 @@ const replayedAlwaysMax = 500
 func (p *process) checkTentative() {
 	w, l, at := p.world, p.world.ledger, p.log().Shown().Commit
 	view, _ := p.log().Tentative()
-	if view.Len() > replayedAlwaysMax && !w.oneIn(8) {
+	lagging := at < p.log().Head().Commit // it is pinned, and commits have gone on beside it
+	if view.Len() > replayedAlwaysMax && !lagging && !w.oneIn(8) {
 		return
 	}
 	w.tally["views replayed"]++
-	if at < p.log().Head().Commit {
-		w.tally["pinned views replayed"]++
+	if lagging {
+		w.tally["views replayed behind the head"]++
 	}
 	if p.reference == nil {
 		p.reference = booking.NewState()
 	}
 	for ; p.viewed < at; p.viewed++ {
-		l.apply(p.reference, p.viewed+1)
+		// Prints, which checkCommits has checked, may have been left behind on a far link.
+		e := l.at(p.viewed + 1)
+		known, _ := view.State().Lookup(e.ID)
+		e.applyTo(p.reference, known.Print)
 	}
 	defer p.reference.Undo(0)
 

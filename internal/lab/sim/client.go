@@ -52,6 +52,7 @@ func (w *world) startClients() {
 		tail := 9000 + w.IntN(6000)
 		w.addClient("bulk-camp", camp.server, 50).bulk = tail
 		w.addClient("bulk-office", w.machines[0], 50).bulk = w.Bulk - tail
+		w.addClient("resident", pick(w.chance, w.membersOf(camp)...), 1000)
 	})
 }
 
@@ -97,6 +98,8 @@ func (c *crew) compose() (subs []replica.Submission) {
 		c.bulk -= size
 	} else if w.oneIn(25) {
 		subs = append(subs, w.requests.clash())
+	} else if w.oneIn(12) {
+		return []replica.Submission{w.requests.earlier()}
 	}
 	for range size {
 		c.counter++

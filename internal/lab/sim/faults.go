@@ -228,14 +228,14 @@ func (w *world) loseHistory(m *machine) bool {
 
 const clonesMax = 2
 
-// cloneLaptop starts a second laptop with the folder and the certificate of m.
+// cloneLaptop starts a second laptop with the folder of m, and perhaps its certificate too.
 func (w *world) cloneLaptop(m *machine) bool {
 	clones := len(w.machines) - w.Voters - w.Camps*(1+w.Laptops)
 	if m.role != wire.Laptop || clones == clonesMax {
 		return false
 	}
 	clone := w.addMachine(fmt.Sprintf("clone-%d", clones+1), wire.Laptop, pick(w.chance, w.camps()...))
-	clone.name, clone.disk, clone.backup = m.name, m.disk.clone(), m.backup
+	clone.name, clone.disk, clone.backup = pick(w.chance, m.name, clone.name), m.disk.clone(), m.backup
 	clone.start()
 	return true
 }

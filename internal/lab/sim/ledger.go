@@ -103,13 +103,12 @@ func (l *ledger) commit(name bayou.Name) error {
 	}
 	e.outcome, e.slots = verdict.Outcome, verdict.Slots(&req)
 	l.entries = append(l.entries, e)
-	l.apply(l.state, c)
+	e.applyTo(l.state, booking.Fingerprint(w.Body))
 	return l.model.Commit(l.requests.writes[replica.Submission{ID: w.ID, Body: w.Body}], e.result())
 }
 
-func (l *ledger) apply(s *booking.State, c bayou.CSN) {
-	e := l.at(c)
-	s.Apply(uint64(c), e.ID, e.trimmedBody, e.trimmedVerdict, booking.Fingerprint(e.Body))
+func (e *entry) applyTo(s *booking.State, print uint32) {
+	s.Apply(uint64(e.commit), e.ID, e.trimmedBody, e.trimmedVerdict, print)
 }
 
 func (e *entry) result() client.Result {

@@ -22,6 +22,7 @@ type requests struct {
 	chance
 	writes map[replica.Submission]*client.Write
 	reused map[string]bool // IDs that more than one request was made under
+	made   []replica.Submission
 	recent []string
 }
 
@@ -61,9 +62,12 @@ func (r *requests) draw(id string, hours int) replica.Submission {
 	return r.submission(w)
 }
 
+// earlier returns any request made so far, which a replica may know only in trimmed form.
+func (r *requests) earlier() replica.Submission { return pick(r.chance, r.made...) }
+
 // clash returns a new request under an ID that is in use.
 func (r *requests) clash() replica.Submission {
-	id := r.recentID()
+	id := pick(r.chance, r.recentID(), r.earlier().ID)
 	r.reused[id] = true
 	return r.draw(id, hoursContested)
 }
@@ -125,7 +129,7 @@ func (r *requests) submission(w *client.Write) replica.Submission {
 		}}
 	}
 	sub := must(replica.Submission{ID: w.ID, Body: req.Encode()}, req.Validate())
-	r.writes[sub] = w
+	r.writes[sub], r.made = w, append(r.made, sub)
 	return sub
 }
 

@@ -118,6 +118,10 @@ func (w *world) voterNames() (names []string) {
 	return names
 }
 
+func (w *world) membersOf(s *site) []*machine {
+	return w.where(func(m *machine) bool { return m.site == s })
+}
+
 func (w *world) where(keep func(*machine) bool) []*machine {
 	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !keep(m) })
 }

@@ -63,14 +63,33 @@ func (w *world) isolateCamp() {
 	w.trace.printf("world", "all is mended, but %s is cut off", camp.name)
 	w.mend()
 	camp.cut(forever)
-	members := w.where(func(m *machine) bool { return m.site == camp })
+	members := w.membersOf(camp)
 	for _, c := range w.clients {
 		c.at = pick(w.chance, members...)
 	}
 	w.runFor(2 * time.Second)
 	w.quiet = true
+	w.runFor(5 * time.Second) // for those that have just started to give up on the offices
+	if stranded(members) {
+		w.tally["camps left with no history"]++
+		return
+	}
 	w.await("camp", func() error { return agreeing(members) })
 	w.tally["camps that agreed"]++
+}
+
+// stranded reports whether a whole camp has lost its commits, but kept writes that follow
+// them. It then shows no view at all, and by design passes no write on ahead of those.
+func stranded(members []*machine) bool {
+	parked := false
+	for _, m := range members {
+		log := m.process.log()
+		if log.Head().Commit > 0 || m.process.replica.Status().Ready {
+			return false
+		}
+		parked = parked || log.ShownTentative() > log.Uncommitted()
+	}
+	return parked
 }
 
 func agreeing(members []*machine) error {
