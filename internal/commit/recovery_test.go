@@ -4,6 +4,10 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"emberline/internal/store"
 )
 
 // Two voters commit behind the back of the third, and one of the two forgets. Raft alone
@@ -13,11 +17,12 @@ func TestForgetfulVoterElectsNoStaleLog(t *testing.T) {
 		c := newCluster(t, 3, 1)
 		primary, followers := c.settle()
 		forgetful, stale := followers[0], followers[1]
-		backup := forgetful.disk
+		stale.cut(true, primary, forgetful)
+		c.run(300 * time.Millisecond)
+		backup := forgetful.disk // newer than the third voter's log, so it could win its vote
 		if empty {
 			backup = disk{}
 		}
-		stale.cut(true, primary, forgetful)
 		c.run(time.Second)
 
 		forgetful.cut(true, primary)
@@ -39,6 +44,45 @@ func TestForgetfulVoterElectsNoStaleLog(t *testing.T) {
 		c.heal()
 		c.settle()
 	}
+}
+
+// inTerm returns the disk as it would be in the given term before any vote.
+func (d disk) inTerm(term uint64) disk {
+	hard := new(pb.HardState)
+	must(unmarshal(d.group.Hard, hard))
+	d.change(store.GroupChange{Hard: marshal(&pb.HardState{Term: &term, Commit: hard.Commit})})
+	return d
+}
+
+func TestForgottenVoteIsNotCastAgain(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	primary, followers := c.settle()
+	forgetful, rival := followers[0], followers[1]
+	forgetful.restore(forgetful.disk.inTerm(primary.group.term))
+	c.settle()
+	forgetful.group.LinkDown(primary.name, c.now)
+	if err := forgetful.group.Step(rival.name, forge(rival, forgetful, pb.MsgVote, nil), c.now); err != nil {
+		t.Fatal(err)
+	}
+	if forgetful.group.log.hard.GetVote() == idOf(rival.name) {
+		t.Errorf("voted in term %d, which %s has won", forgetful.group.term, primary.name)
+	}
+}
+
+// A voter below its floor never campaigns, so only its refusals can spread its term.
+func TestRefusalTellsCandidateTheTerm(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	primary, followers := c.settle()
+	forgetful := followers[0]
+	backup := forgetful.disk.inTerm(primary.group.term + 5)
+	c.run(time.Second)
+	c.proposing = false
+	c.run(time.Second)
+	forgetful.restore(backup)
+	c.await("a floor", func() bool { return !forgetful.group.recovering() })
+	primary.crash()
+	c.proposing = true
+	c.settle()
 }
 
 func TestOldDiskCostsOneQuickElection(t *testing.T) {

@@ -1,0 +1,76 @@
+#!/usr/bin/env bash
+# Checks recovery.pml with Spin: no fork with the whole rule, and a fork without each part
+# of it. Exits non-zero on any other outcome. Needs spin and a C compiler.
+#
+#   check.sh          the cases below, about two minutes of CPU time
+#   check.sh CASE...  one case, as a line of the table; with -DNAMED it prints how a fork came about
+set -euo pipefail
+
+model=$(cd "$(dirname "$0")" && pwd)
+
+cases() {
+	grep -v '^#' <<-EOF
+		# expect without        voters terms entries restarts other
+		safe     NOTHING        3      2     2       3
+		safe     NOTHING        5      2     2       1
+		safe     NOTHING        3      2     2       2        -DUNSYNCED=1
+		safe     NOTHING        3      3     3       1
+		safe     NOTHING        5      3     3       3        -DSTAGED=1
+		safe     MARKER         3      3     3       1
+		fork     MARKER         5      2     2       1
+		fork     SECOND_ROUND   5      3     3       3        -DSTAGED=1
+		fork     RECOVERY       3      2     2       1
+		fork     FLOOR_TERM     3      3     3       1
+		fork     LATER_TERMS    3      3     3       1
+		fork     VOTE_FLOOR     3      3     3       1
+		fork     CAMPAIGN_FLOOR 3      3     3       1
+		fork     NEW_TERM       3      3     3       1
+		fork     EVERY_ANSWER   3      3     3       1
+		fork     FRESH_MARKER   3      3     3       1
+		fork     NOTHING        3      2     2       2        -DFORGETFUL=2
+	EOF
+}
+
+# outcome reads the verifier's report. A search that was cut short proves nothing.
+outcome() {
+	if grep -q 'assertion violated.*history' report; then
+		echo fork
+	elif grep -q 'errors: 0' report && ! grep -Eq 'too small|not completed|out of memory' report; then
+		echo safe
+	else
+		echo error
+	fi
+}
+
+check() {
+	local expect=$1 found states
+	scratch=$(mktemp -d)
+	trap 'rm -rf "$scratch"' EXIT
+	cd "$scratch"
+	cp "$model"/*.pml .
+	spin -DWITHOUT="$2" -DVOTERS="$3" -DTERMS="$4" -DENTRIES="$5" -DRESTARTS="$6" "${@:7}" -a recovery.pml
+	"${CC:-cc}" -O1 -w -DSAFETY -DNOREDUCE -DNOFAIR -o pan pan.c
+	./pan -n -m200000 -w23 >report || true
+	found=$(outcome)
+	states=$(awk '/states, stored/ { print $1 }' report)
+	printf '%-5s without %-14s %s voters, %s terms, %s entries, %s restarts %9s states  %s\n' \
+		"$found" "${@:2:5}" "$states" "${*:7}"
+	if [[ $found == fork && " $* " == *' -DNAMED '* ]]; then
+		./pan -r -S | grep -E '^ *[0-9] [a-z]' | uniq
+	fi
+	if [[ $found != "$expect" ]]; then
+		echo "expected $expect:" >&2
+		cat report >&2
+		exit 1
+	fi
+}
+
+if ! command -v spin >/dev/null; then
+	echo "spin is not installed; most systems have a package of that name" >&2
+	exit 1
+fi
+if (($# > 0)); then
+	check "$@"
+else
+	cases | xargs -L 1 -P "$(getconf _NPROCESSORS_ONLN)" "$model/check.sh"
+fi

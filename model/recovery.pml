@@ -1,0 +1,427 @@
+/*
+ * Raft with voters whose disks go back in time, and the recovery rule of
+ * internal/commit/recovery.go. README.md explains the abstractions; check.sh runs it.
+ *
+ * Bounds:  VOTERS, TERMS, ENTRIES, RESTARTS (0: any number), FORGETFUL (at one moment),
+ *          UNSYNCED (1: candidates and leaders send before their own disk has synced)
+ *          STAGED (1: only one family of long schedules, see MAY_RESTART)
+ * Rule:    WITHOUT names the part to leave out.
+ */
+
+#define NOTHING        0
+#define RECOVERY       1  /* the whole rule */
+#define FLOOR_TERM     2  /* start in the floor's term at least */
+#define LATER_TERMS    3  /* vote only in later terms */
+#define VOTE_FLOOR     4  /* vote only for a log at or above the floor */
+#define CAMPAIGN_FLOOR 5  /* campaign only once the floor is held */
+#define NEW_TERM       6  /* force a new term if the leader's match index is wrong */
+#define EVERY_ANSWER   7  /* hear every other voter, not just enough for a majority */
+#define SECOND_ROUND   8  /* hear them twice, from the same runs */
+#define FRESH_MARKER   9  /* the leader's committed entry was made after the poll */
+#define MARKER         10 /* a committed entry, not just a round of heartbeats */
+
+#ifndef WITHOUT
+#define WITHOUT NOTHING
+#endif
+#ifndef FORGETFUL
+#define FORGETFUL ((VOTERS - 1) / 2)
+#endif
+#ifndef UNSYNCED
+#define UNSYNCED 0
+#endif
+
+#ifndef STAGED
+#define STAGED 0
+#endif
+
+#define MAJORITY (VOTERS / 2 + 1)
+#define BIT(v)   (1 << (v))
+#define IN(set, v) (((set) >> (v)) & 1)
+#define SIZE(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3) + IN(set, 4))
+
+/*
+ * Entries form a tree, and a log is the number of its last entry. Entry 0 is the empty
+ * log. An entry's number is higher than those of all entries made before it.
+ */
+typedef Entry {
+	byte term;
+	byte index;
+	byte prefix; /* the set of entries up to and including this one */
+	byte acks;   /* the voters that its leader believes to hold it */
+	bool committed /* by its own leader */
+}
+
+#define HOLDS(log, e) ((e) == 0 || IN(entry[log].prefix, e))
+#define POSITION(e)   (entry[e].term * 16 + entry[e].index)
+
+#define FOLLOWER   0
+#define RECOVERING 1
+#define CANDIDATE  2
+#define LEADER     3
+
+typedef Voter {
+	byte role;
+	byte term = 1;
+	byte log;
+	bool voted = true;
+	byte diskTerm = 1;
+	byte diskLog;
+	bool forgetful; /* has lost synced state and does not hold a floor yet */
+	byte floor;     /* 0 once held */
+	byte made;      /* how many entries there were when it restarted */
+	byte pollTerm;  /* the highest of the answers so far */
+	byte pollLog;
+	byte heard      /* the voters that gave a candidate their vote, or a poller their answer */
+}
+
+Entry entry[ENTRIES + 1];
+Voter voter[VOTERS];
+byte entries, restarts, forgetfuls;
+byte topTerm = 1; /* the highest that any voter has been in */
+byte history; /* the longest log that anybody has committed */
+
+byte oldTerm, oldLog; /* choices within one step; zero between steps */
+hidden byte i, j, n, match, spare;
+
+inline commit(e) {
+	if
+	:: HOLDS(e, history) -> history = e
+	:: else -> assert(HOLDS(history, e)) /* FORK */
+	fi
+}
+
+/* Leaves in match the last of its own entries that leader l believes f to hold. */
+inline findMatch(l, f) {
+	match = 0;
+	for (j : 1 .. entries) {
+		if
+		:: HOLDS(voter[l].log, j) && IN(entry[j].acks, f) && entry[j].term == voter[l].term -> match = j
+		:: else
+		fi
+	}
+}
+
+inline acknowledge(l, f, last) {
+	for (j : 1 .. entries) {
+		if
+		:: HOLDS(last, j) && entry[j].term == voter[l].term ->
+			entry[j].acks = entry[j].acks | BIT(f);
+			if
+			:: SIZE(entry[j].acks) >= MAJORITY -> entry[j].committed = true; commit(j)
+			:: else
+			fi
+		:: else
+		fi
+	}
+}
+
+inline sync(v) {
+	voter[v].diskTerm = voter[v].term;
+	voter[v].diskLog = voter[v].log;
+	if
+	:: voter[v].role == CANDIDATE -> voter[v].heard = voter[v].heard | BIT(v)
+	:: voter[v].role == LEADER -> acknowledge(v, v, voter[v].log)
+	:: else
+	fi
+}
+
+inline syncSoon(v) {
+	if
+	:: !UNSYNCED -> sync(v)
+	:: else
+	fi
+}
+
+inline endPoll(v) {
+	voter[v].heard = 0;
+	voter[v].pollTerm = 0;
+	voter[v].pollLog = 0
+}
+
+/* Only forgets what can no longer matter, to keep the number of states down. */
+inline resign(v) {
+	for (j : 1 .. entries) {
+		if
+		:: voter[v].role == LEADER && HOLDS(voter[v].log, j) && entry[j].term == voter[v].term -> entry[j].acks = 0
+		:: else
+		fi
+	}
+	if
+	:: voter[v].role == CANDIDATE -> voter[v].heard = 0
+	:: else
+	fi;
+	voter[v].role = FOLLOWER
+}
+
+inline follow(v, newTerm) {
+	resign(v);
+	voter[v].voted = voter[v].voted && voter[v].term == newTerm;
+	voter[v].term = newTerm
+}
+
+inline append(l) {
+	entries++;
+	entry[entries].term = voter[l].term;
+	entry[entries].index = entry[voter[l].log].index + 1;
+	entry[entries].prefix = entry[voter[l].log].prefix | BIT(entries);
+	voter[l].log = entries;
+	syncSoon(l)
+}
+
+inline noteFloorHeld(v) {
+	if
+	:: POSITION(voter[v].log) >= POSITION(voter[v].floor) ->
+		voter[v].floor = 0;
+		forgetfuls = forgetfuls - voter[v].forgetful;
+		voter[v].forgetful = false;
+		endPoll(v)
+	:: else
+	fi
+}
+
+inline restart(v) {
+	restarts = (RESTARTS -> restarts + 1 : 0);
+	resign(v);
+	endPoll(v);
+	voter[v].term = voter[v].diskTerm;
+	voter[v].log = voter[v].diskLog;
+	voter[v].floor = 0;
+#if WITHOUT != RECOVERY
+	voter[v].role = RECOVERING;
+	voter[v].voted = false;
+	voter[v].made = entries;
+#endif
+#if WITHOUT != SECOND_ROUND
+	/* A second round that has yet to hear v will meet a new run, and not count. */
+	for (i : 0 .. VOTERS - 1) {
+		if
+		:: voter[i].role < CANDIDATE && !IN(voter[i].heard, v) -> endPoll(i)
+		:: else
+		fi
+	}
+#endif
+	skip
+}
+
+inline join(v, floorTerm, floorLog) {
+	voter[v].floor = floorLog;
+	if
+	:: WITHOUT != FLOOR_TERM && floorTerm > voter[v].term -> voter[v].term = floorTerm
+	:: else
+	fi;
+	voter[v].voted = (WITHOUT != LATER_TERMS);
+	voter[v].role = FOLLOWER;
+	voter[v].made = 0;
+	for (i : 0 .. VOTERS - 1) {
+		if
+		:: WITHOUT != NEW_TERM && voter[i].role == LEADER && voter[i].term == floorTerm && voter[v].term <= floorTerm ->
+			findMatch(i, v);
+			if
+			:: !HOLDS(voter[v].log, match) ->
+				voter[v].term = floorTerm + 1;
+				voter[v].voted = false;
+				topTerm = (floorTerm == topTerm -> topTerm + 1 : topTerm)
+			:: else
+			fi
+		:: else
+		fi
+	}
+	sync(v);
+	endPoll(v);
+	noteFloorHeld(v)
+}
+
+#include "symmetry.pml"
+
+#define me voter[self]
+#if STAGED
+/*
+ * Voters 0, 1 and 2 commit one entry. Then 1, 2 and 0 are wiped in turn, and an election
+ * may follow each of the last two. Until the end, 3 and 4 get no entries.
+ */
+#define MAY_RESTART  (restarts < RESTARTS && history != 0 && self == (restarts + 1) % 3)
+#define MAY_CAMPAIGN (restarts == 2 && self == 0 || restarts == 3 && self == 1)
+#define MAY_APPEND   (entries == 0)
+#define MAY_FOLLOW   (self < 3 || restarts == 3)
+#else
+#define MAY_RESTART  (RESTARTS == 0 || restarts < RESTARTS)
+#define MAY_CAMPAIGN true
+#define MAY_APPEND   true
+#define MAY_FOLLOW   true
+#endif
+
+/* What a voter does by itself. */
+proctype alone(byte self) {
+end:
+	do
+	:: atomic { MAY_CAMPAIGN && me.role != RECOVERING && me.term < TERMS && entries < ENTRIES &&
+		(me.floor == 0 || WITHOUT == CAMPAIGN_FLOOR) ->
+		/* It may have heard of any term in the meantime. */
+		select (oldTerm : me.term .. (topTerm < TERMS -> topTerm : TERMS - 1));
+		d_step {
+			follow(self, oldTerm + 1);
+			topTerm = (me.term > topTerm -> me.term : topTerm);
+			endPoll(self);
+			me.role = CANDIDATE;
+			me.voted = true;
+			syncSoon(self);
+			printf("%d campaigns in term %d\n", self, me.term);
+			oldTerm = 0;
+			sortVoters()
+		}
+	}
+	:: d_step { me.role == CANDIDATE && SIZE(me.heard) >= MAJORITY && entries < ENTRIES ->
+#if WITHOUT == NOTHING && FORGETFUL < MAJORITY
+		for (j : 1 .. entries) { assert(entry[j].term != me.term) } /* one leader a term */
+#endif
+		me.heard = 0;
+		me.role = LEADER;
+		append(self);
+		printf("%d wins and makes entry %d\n", self, entries);
+		sortVoters()
+	}
+	:: d_step { MAY_APPEND && me.role == LEADER && entries < ENTRIES ->
+		append(self);
+		printf("%d makes entry %d\n", self, entries);
+		sortVoters()
+	}
+	:: d_step { me.diskTerm != me.term || me.diskLog != me.log ->
+		sync(self);
+		printf("%d syncs\n", self);
+		sortVoters()
+	}
+	:: d_step { MAY_RESTART && !STAGED ->
+		restart(self);
+		printf("%d restarts\n", self);
+		sortVoters()
+	}
+	:: atomic { MAY_RESTART && (me.forgetful || forgetfuls < FORGETFUL) ->
+		/* Any log that there has been up to its term, whether or not it held that one. */
+		select (oldLog : 0 .. entries);
+		oldLog = (entry[oldLog].term <= me.diskTerm && !STAGED -> oldLog : 0);
+		select (oldTerm : (oldLog -> entry[oldLog].term : 1) .. (STAGED -> 1 : me.diskTerm));
+		d_step {
+			forgetfuls = forgetfuls + !me.forgetful;
+			me.forgetful = true;
+			me.diskTerm = oldTerm;
+			me.diskLog = oldLog;
+			me.voted = false;
+			restart(self);
+			printf("%d restarts from a disk with term %d and log %d\n", self, oldTerm, oldLog);
+			oldTerm = 0;
+			oldLog = 0;
+			sortVoters()
+		}
+	}
+	:: atomic { me.role == RECOVERING && history != 0 && WITHOUT != MARKER ->
+		/* Any entry made since the restart could be the marker. */
+		select (oldLog : 1 .. entries);
+		d_step {
+			if
+			:: entry[oldLog].committed && (oldLog > me.made || WITHOUT == FRESH_MARKER) ->
+				printf("%d recovers by the marker %d\n", self, oldLog);
+				join(self, entry[oldLog].term, oldLog)
+			:: else
+			fi;
+			oldLog = 0;
+			sortVoters()
+		}
+	}
+	od
+}
+
+#define peer voter[other]
+
+#define HEEDS (me.role != RECOVERING && me.term <= peer.term)
+#define ANSWERS (WITHOUT == EVERY_ANSWER -> MAJORITY - 1 : VOTERS - 1)
+#define CONFIRMS(v) ((v) < VOTERS && voter[(v) % VOTERS].role != RECOVERING && voter[(v) % VOTERS].term <= peer.term)
+
+/* What a voter does on hearing from one other. */
+proctype hear(byte self, other) {
+end:
+	do
+	:: d_step { peer.role == CANDIDATE && entries < ENTRIES && HEEDS && (me.term < peer.term || !me.voted) &&
+		POSITION(peer.log) >= POSITION(me.log) &&
+		(POSITION(peer.log) >= POSITION(me.floor) || WITHOUT == VOTE_FLOOR) ->
+		follow(self, peer.term);
+		me.voted = true;
+		sync(self);
+		peer.heard = peer.heard | BIT(self);
+		printf("%d votes for %d\n", self, other);
+		sortVoters()
+	}
+	:: atomic { MAY_FOLLOW && peer.role == LEADER && HEEDS ->
+		/* The leader's log up to any entry. */
+		select (oldLog : 1 .. peer.log);
+		d_step {
+			findMatch(other, self);
+#if WITHOUT == NOTHING && FORGETFUL < MAJORITY
+			assert(HOLDS(me.log, match)); /* else the library panics */
+#endif
+			if
+			:: !HOLDS(me.log, match) ->
+				/* A heartbeat commits up to the match index, unseen. */
+				for (i : 1 .. entries) {
+					if
+					:: entry[match].committed && HOLDS(me.log, i) && entry[i].index == entry[match].index ->
+						printf("%d commits entry %d on a heartbeat from %d\n", self, i, other);
+						commit(i)
+					:: else
+					fi
+				}
+			:: HOLDS(me.log, match) && HOLDS(peer.log, oldLog) ->
+				follow(self, peer.term);
+				me.log = (HOLDS(me.log, oldLog) -> me.log : oldLog);
+				sync(self);
+				noteFloorHeld(self);
+				printf("%d takes log %d from %d\n", self, oldLog, other);
+				acknowledge(other, self, oldLog)
+			:: else
+			fi;
+			oldLog = 0;
+			sortVoters()
+		}
+	}
+	:: d_step { (me.role == RECOVERING || me.role == FOLLOWER && me.floor != 0 && !STAGED) && !IN(me.heard, other) ->
+		me.heard = me.heard | BIT(other);
+		me.pollTerm = (me.role == RECOVERING && peer.term >= me.term && peer.term > me.pollTerm -> peer.term : me.pollTerm);
+		me.pollLog = ((me.role != RECOVERING || POSITION(peer.log) > POSITION(me.log)) &&
+			POSITION(peer.log) > POSITION(me.pollLog) -> peer.log : me.pollLog);
+		printf("%d is answered by %d: term %d, log %d\n", self, other, peer.term, peer.log);
+		sortVoters()
+	}
+	:: d_step { me.role < CANDIDATE && SIZE(me.heard) >= ANSWERS && IN(me.heard, other) ->
+		printf("%d takes the floor %d from its answers\n", self, me.pollLog);
+		if
+		:: me.role == RECOVERING -> join(self, me.pollTerm, me.pollLog)
+		:: else -> me.floor = me.pollLog; endPoll(self); noteFloorHeld(self)
+		fi;
+		sortVoters()
+	}
+#if WITHOUT == MARKER
+	:: d_step { me.role == RECOVERING && peer.role == LEADER && (peer.log == 0 || entry[peer.log].committed) &&
+		CONFIRMS(0) + CONFIRMS(1) + CONFIRMS(2) + CONFIRMS(3) + CONFIRMS(4) >= MAJORITY ->
+		printf("%d recovers from %d, which a majority has just confirmed\n", self, other);
+		join(self, peer.term, peer.log);
+		sortVoters()
+	}
+#endif
+	od
+}
+
+/* Voter 0 leads term 1, and nothing has been committed. */
+init {
+	byte a, b;
+	atomic {
+		voter[0].role = LEADER;
+		for (a : 0 .. VOTERS - 1) {
+			run alone(a);
+			for (b : 0 .. VOTERS - 1) {
+				if
+				:: a != b -> run hear(a, b)
+				:: else
+				fi
+			}
+		}
+	}
+}
