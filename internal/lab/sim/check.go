@@ -13,7 +13,8 @@ import (
 // watch is how far the checks have followed one process.
 type watch struct {
 	head, shown bayou.CSN
-	ownSeq      uint64 // of the last write that it accepted
+	saved       bayou.Vector // of the tentative writes that it started with, parked or not
+	ownSeq      uint64       // of the last write that it accepted
 	viewed      bayou.CSN
 	reference   *booking.State // the ledger's state at viewed, on which to replay its tail
 }
@@ -74,10 +75,9 @@ func (p *process) checkCommits(head bayou.Point) {
 }
 
 // checkPromised runs once a replica has read its disk.
-func (p *process) checkPromised(tail []*bayou.Write) {
+func (p *process) checkPromised() {
 	for _, name := range namesIn(p.machine.disk.promised) {
-		saved := slices.ContainsFunc(tail, func(w *bayou.Write) bool { return w.Name == name })
-		if p.log().Held(name.Stream) < name.Seq && !saved {
+		if max(p.log().Held(name.Stream), p.saved[name.Stream]) < name.Seq {
 			p.violate("P1", "has lost %s %v, which it acknowledged", p.world.ledger.writes[name].ID, name)
 		}
 	}
@@ -91,6 +91,9 @@ const replayedAlwaysMax = 500
 func (p *process) checkTentative() {
 	w, l, at := p.world, p.world.ledger, p.log().Shown().Commit
 	view, _ := p.log().Tentative()
+	if log := p.log(); !log.Stale() && !log.Busy() && view.Len() != log.Uncommitted() {
+		p.violate("view", "shows %d of its %d tentative writes, and has no replay due", view.Len(), log.Uncommitted())
+	}
 	lagging := at < p.log().Head().Commit // it is pinned, and commits have gone on beside it
 	if view.Len() > replayedAlwaysMax && !lagging && !w.oneIn(8) {
 		return

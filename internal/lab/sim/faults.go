@@ -91,7 +91,7 @@ func (w *world) crashOne(m *machine) bool {
 }
 
 func (w *world) doomOne(m *machine) bool {
-	if m.doom = pick(w.chance, inTailFlush, inHistoryFlush, inRestore, inCatchUp); m.doom == inRestore {
+	if m.doom = pick(w.chance, moments...); m.doom == inRestore {
 		m.bounce(nil)
 	}
 	return true

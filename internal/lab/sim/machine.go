@@ -36,6 +36,8 @@ const (
 	inCatchUp      moment = "the taking of commits"
 )
 
+var moments = []moment{inTailFlush, inHistoryFlush, inRestore, inCatchUp}
+
 // passing tells the machine that its process will be in a moment for a while.
 func (m *machine) passing(now moment, lasts time.Duration) {
 	w := m.world

@@ -79,25 +79,30 @@ func startProcess(m *machine) {
 	p.answer = timer{owner: p, fire: p.answerWaiting}
 	p.checkSpace()
 
-	var saved []bayou.Block
-	for b, err := range p.history.Replay() {
-		saved = append(saved, must(b, err))
+	writes := must(tail.Load())
+	p.saved = bayou.Vector{}
+	for _, write := range writes {
+		p.saved[write.Stream] = write.Seq
 	}
-	p.restore(saved, must(tail.Load()), w.roughly(ms, time.Second)/time.Duration(len(saved)+1))
+	var blocks []bayou.Block
+	for b, err := range p.history.Replay() {
+		blocks = append(blocks, must(b, err))
+	}
+	p.restore(blocks, w.roughly(ms, time.Second)/time.Duration(len(blocks)+1))
 }
 
 // restore takes its time over each block, so that writes and crashes come in between.
-func (p *process) restore(blocks []bayou.Block, tail []*bayou.Write, each time.Duration) {
+func (p *process) restore(blocks []bayou.Block, each time.Duration) {
 	p.machine.passing(inRestore, each)
 	p.after(each, func() {
 		var err error
 		if len(blocks) > 0 {
 			p.do(func() { err = p.replica.Restore(blocks[0]) })
-			p.restore(blocks[1:], tail, each)
+			p.restore(blocks[1:], each)
 		} else {
 			p.do(func() { err = p.replica.Loaded() })
 			p.loaded = true
-			p.checkPromised(tail)
+			p.checkPromised()
 			p.tick.reset(p.replica.TickEvery())
 		}
 		if err != nil {

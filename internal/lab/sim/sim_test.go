@@ -2,33 +2,75 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 )
 
-var seeds = flag.Int("seeds", 1000, "how many seeds TestSeeds runs; a tenth with -short")
+const seedsInFull = 1000
+
+var seeds = flag.Int("seeds", 0, "how many seeds TestSeeds runs; by default 1,000, or 25 with -short or -race")
+
+// light reports whether the tests should do less. A run has one goroutine, so the race
+// detector, which makes it ten times slower, has little to find.
+func light() bool {
+	info, ok := debug.ReadBuildInfo()
+	return testing.Short() || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
 
 func TestSeeds(t *testing.T) {
 	count := *seeds
-	if testing.Short() {
-		count /= 10
+	if count == 0 {
+		if count = seedsInFull; light() {
+			count = 25
+		}
 	}
 	s := Sweep(t.Context(), 1, count, runtime.GOMAXPROCS(0), 0)
-	t.Logf("%d seeds; the slowest settled in %v; %v", s.Seeds, s.Slowest, s.Tally)
+	t.Logf("ran %d seeds, of which the slowest settled in %v", s.Seeds, s.Slowest)
 	for _, r := range s.Failures {
-		t.Errorf("%v\nsee: emberlab sim --from %d --seeds 1", r.Err, r.Seed)
+		t.Errorf("%v\nfor a trace: emberlab sim --from %d --seeds 1", r.Err, r.Seed)
+	}
+	if count < seedsInFull {
+		return
+	}
+
+	// Passing means little if the seeds no longer reach these.
+	wanted := []string{
+		"batches cut short", "camps that agreed", "commits under faults", "reads answered",
+		"slices of replay", "trimmed blocks sent", "views replayed behind the head",
+	}
+	for _, f := range faults {
+		wanted = append(wanted, "fault: "+f.name)
+	}
+	for _, m := range moments {
+		wanted = append(wanted, "fault: crash in "+string(m))
+	}
+	for _, what := range wanted {
+		if s.Tally[what] == 0 {
+			t.Errorf("no seed got to: %s", what)
+		}
 	}
 }
 
 func TestSeedRepeatsItsRun(t *testing.T) {
-	for seed := range uint64(20) {
-		var first, second strings.Builder
-		silent := Run(seed, Options{})
-		traced := Run(seed, Options{Trace: &first, Messages: true})
-		Run(seed, Options{Trace: &second, Messages: true})
-		if silent.Hash != traced.Hash || first.String() != second.String() {
-			t.Errorf("seed %d gave different runs", seed)
-		}
+	count := uint64(40)
+	if light() {
+		count = 3
+	}
+	for seed := range count {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			var first, second strings.Builder
+			silent, traced := Run(seed, Options{}), Run(seed, Options{Trace: &first, Messages: true})
+			if silent.Hash != traced.Hash {
+				t.Errorf("the hash is %x, but %x with a trace", silent.Hash, traced.Hash)
+			}
+			if Run(seed, Options{Trace: &second, Messages: true}); first.String() != second.String() {
+				t.Error("two traces differ")
+			}
+		})
 	}
 }

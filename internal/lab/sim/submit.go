@@ -24,7 +24,7 @@ type submission struct {
 // submit hands writes to the replica. If it takes them, reply comes later, unless it crashes.
 func (p *process) submit(session replica.Session, subs []replica.Submission, reply func(replica.Session, []replica.Result)) (err error) {
 	s := &submission{session: cloneSession(session), reply: reply}
-	held := p.log().Tips()
+	held := append(p.log().Tips(), namesIn(p.saved)...)
 	p.do(func() {
 		if s.receipt, err = p.replica.Submit(&s.session, subs); err == nil {
 			s.copies = p.recordAccepted(subs, held)
