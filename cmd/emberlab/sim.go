@@ -3,45 +3,94 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"runtime"
-	"runtime/debug"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"emberline/internal/lab/sim"
 )
 
 type simCmd struct {
-	Seeds    uint   `default:"1000" help:"How many seeds to run."`
+	Seeds    uint64 `default:"1000" help:"How many seeds to run."`
 	From     uint64 `default:"1" help:"The first seed."`
 	Replicas uint   `help:"Simulate about this many replicas, in camps of 17. Default: each seed draws a small cluster."`
-	Parallel uint   `help:"Seeds to run at a time. Default: one for each core."`
+	Parallel uint64 `help:"Seeds to run at a time. Default: one for each core."`
 	Trace    bool   `help:"Run only the first seed, and print its every message."`
+	Worker   bool   `hidden:"" help:"Run the seeds in this process, and print their summary as JSON."`
 }
 
 func (c *simCmd) Run(ctx context.Context) error {
-	if c.Trace {
-		return sim.Run(c.From, sim.Options{Replicas: int(c.Replicas), Trace: os.Stdout, Messages: true}).Err
+	opts := sim.Options{Replicas: int(c.Replicas), Trace: os.Stdout, Messages: c.Trace}
+	switch {
+	case c.Trace:
+		return sim.Run(c.From, opts).Err
+	case c.Worker:
+		return json.NewEncoder(os.Stdout).Encode(sim.Sweep(c.From, int(c.Seeds), 1, opts.Replicas))
 	}
-	debug.SetGCPercent(400) // runs keep little and allocate much
+
 	began := time.Now()
-	s := sim.Sweep(ctx, c.From, int(c.Seeds), cmp.Or(int(c.Parallel), runtime.GOMAXPROCS(0)), int(c.Replicas))
-	took := time.Since(began)
+	s, err := c.sweep(ctx)
+	took := time.Since(began).Round(time.Second)
 	if len(s.Failures) > 0 {
-		sim.Run(s.Failures[0].Seed, sim.Options{Replicas: int(c.Replicas), Trace: os.Stdout})
+		first := s.Failures[0].Seed
+		sim.Run(first, opts)
+		err = errors.Join(err, fmt.Errorf("%d seeds failed; the first is traced above, and --from %d --trace adds its messages", len(s.Failures), first))
 	}
 	for _, what := range slices.Sorted(maps.Keys(s.Tally)) {
 		fmt.Printf("%12d  %s\n", s.Tally[what], what)
 	}
-	for _, r := range s.Failures {
-		fmt.Printf("seed %d: %v\n", r.Seed, r.Err)
+	for _, f := range s.Failures {
+		fmt.Printf("seed %d: %s\n", f.Seed, f.Violation)
 	}
-	fmt.Printf("%d seeds in %v; the slowest to settle was seed %d, in %v\n", s.Seeds, took.Round(time.Second), s.SlowestSeed, s.Slowest)
-	if len(s.Failures) > 0 {
-		return fmt.Errorf("%d seeds failed; the first is traced above, and --from %d --trace adds its messages", len(s.Failures), s.Failures[0].Seed)
+	fmt.Printf("%d seeds in %v; the slowest to settle was seed %d, in %v\n", s.Seeds, took, s.SlowestSeed, s.Slowest)
+	return err
+}
+
+const seedsPerWorkerMax = 50
+
+// sweep shares the seeds out among processes. Within one, all replicas of all runs would
+// queue for the one compressor that package wire keeps.
+func (c *simCmd) sweep(ctx context.Context) (total sim.Summary, err error) {
+	parallel := cmp.Or(c.Parallel, uint64(runtime.GOMAXPROCS(0)))
+	share := min(max(c.Seeds/parallel/4, 1), seedsPerWorkerMax)
+	var mu sync.Mutex
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(int(parallel))
+	for done := uint64(0); done < c.Seeds; done += share {
+		workers.Go(func() error {
+			s, err := c.runWorker(ctx, c.From+done, min(share, c.Seeds-done))
+			mu.Lock()
+			defer mu.Unlock()
+			total.Add(s)
+			return err
+		})
 	}
-	return ctx.Err()
+	err = workers.Wait()
+	return total, err
+}
+
+func (c *simCmd) runWorker(ctx context.Context, from, seeds uint64) (s sim.Summary, err error) {
+	self, err := os.Executable()
+	if err != nil {
+		return s, err
+	}
+	worker := exec.CommandContext(ctx, self, "sim", "--worker",
+		fmt.Sprint("--from=", from), fmt.Sprint("--seeds=", seeds), fmt.Sprint("--replicas=", c.Replicas))
+	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400") // a run keeps little and allocates much
+	worker.Stderr = os.Stderr
+	out, err := worker.Output()
+	if err != nil {
+		return s, fmt.Errorf("running seeds %d to %d: %w", from, from+seeds-1, err)
+	}
+	err = json.Unmarshal(out, &s)
+	return s, err
 }

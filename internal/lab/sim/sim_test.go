@@ -28,10 +28,11 @@ func TestSeeds(t *testing.T) {
 			count = 25
 		}
 	}
-	s := Sweep(t.Context(), 1, count, runtime.GOMAXPROCS(0), 0)
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a run keeps little and allocates much
+	s := Sweep(1, count, runtime.GOMAXPROCS(0), 0)
 	t.Logf("ran %d seeds, of which the slowest settled in %v", s.Seeds, s.Slowest)
 	for _, r := range s.Failures {
-		t.Errorf("%v\nfor a trace: emberlab sim --from %d --seeds 1", r.Err, r.Seed)
+		t.Errorf("%s\nfor a trace: emberlab sim --from %d --seeds 1", r.Violation, r.Seed)
 	}
 	if count < seedsInFull {
 		return

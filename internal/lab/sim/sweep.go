@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -10,44 +9,55 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// A Summary is what came of many seeds.
+// A Summary is what came of some seeds. The zero value is that of none.
 type Summary struct {
 	Seeds       int
-	Failures    []Report // by seed
+	Failures    []Failure // by seed
 	Slowest     time.Duration
 	SlowestSeed uint64 // the one that took longest to settle
 	Tally       Tally
 }
 
-// Sweep runs count seeds from the first on, so many at a time, or until ctx ends.
-func Sweep(ctx context.Context, first uint64, count, parallel, replicas int) Summary {
-	s := Summary{Tally: Tally{}}
+// A Failure is the first violation in a seed's run.
+type Failure struct {
+	Seed      uint64
+	Violation string
+}
+
+// Sweep runs count seeds from the first on, so many at a time.
+func Sweep(first uint64, count, parallel, replicas int) (s Summary) {
 	var mu sync.Mutex
 	var runs errgroup.Group
 	runs.SetLimit(parallel)
-	for i := 0; i < count && ctx.Err() == nil; i++ {
+	for i := range uint64(count) {
 		runs.Go(func() error {
-			r := Run(first+uint64(i), Options{Replicas: replicas})
+			r := Run(first+i, Options{Replicas: replicas})
+			one := Summary{Seeds: 1, Slowest: r.Settled, SlowestSeed: r.Seed, Tally: r.Tally}
+			if r.Err != nil {
+				one.Failures = []Failure{{r.Seed, r.Err.Error()}}
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			s.add(r)
+			s.Add(one)
 			return nil
 		})
 	}
 	_ = runs.Wait() // failures are in the summary
-	slices.SortFunc(s.Failures, func(a, b Report) int { return cmp.Compare(a.Seed, b.Seed) })
 	return s
 }
 
-func (s *Summary) add(r Report) {
-	s.Seeds++
-	if r.Err != nil {
-		s.Failures = append(s.Failures, r)
+// Add takes in the summary of other seeds.
+func (s *Summary) Add(o Summary) {
+	if s.Seeds == 0 || o.Slowest > s.Slowest {
+		s.Slowest, s.SlowestSeed = o.Slowest, o.SlowestSeed
 	}
-	if r.Settled > s.Slowest {
-		s.Slowest, s.SlowestSeed = r.Settled, r.Seed
+	s.Seeds += o.Seeds
+	s.Failures = append(s.Failures, o.Failures...)
+	slices.SortFunc(s.Failures, func(a, b Failure) int { return cmp.Compare(a.Seed, b.Seed) })
+	if s.Tally == nil {
+		s.Tally = Tally{}
 	}
-	for what, n := range r.Tally {
+	for what, n := range o.Tally {
 		s.Tally[what] += n
 	}
 }
