@@ -1,5 +1,5 @@
-// Emberlab is Emberline's test bench: it runs clusters of real replicas on one
-// machine, breaks them, and measures them.
+// Emberlab is Emberline's test bench: it runs clusters of real replicas,
+// breaks them, and measures them.
 package main
 
 import (
@@ -22,6 +22,8 @@ type commands struct {
 	Pause   pauseCmd   `cmd:"" help:"Freeze a replica (SIGSTOP)."`
 	Resume  resumeCmd  `cmd:"" help:"Thaw a paused replica (SIGCONT)."`
 	Wipe    wipeCmd    `cmd:"" help:"Crash a replica and destroy its data."`
+	Plan    planCmd    `cmd:"" help:"Lay out a cluster over several machines, and write DIR/lab.json."`
+	Host    hostCmd    `cmd:"" help:"Start or kill this machine's replicas of a planned cluster."`
 	Bench   benchCmd   `cmd:"" help:"Measure a cluster, and check every answer."`
 	Torture tortureCmd `cmd:"" help:"Hurt a cluster under load, and check what its clients saw against every promise."`
 	Sim     simCmd     `cmd:"" help:"Run clusters on a simulated clock, network and disk, and check every promise."`
@@ -33,7 +35,7 @@ func main() {
 	defer stop()
 	cli := kong.Parse(&commands{},
 		kong.Name("emberlab"),
-		kong.Description("Run, break and measure Emberline clusters on one machine."),
+		kong.Description("Run, break and measure Emberline clusters."),
 		kong.ShortUsageOnError(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)

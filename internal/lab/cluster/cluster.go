@@ -4,6 +4,9 @@
 // One process owns a lab. It runs the links and is the parent of every replica,
 // so it always knows which of them are alive. Up makes the caller that process;
 // Detach leaves a daemon behind for it. Others reach the owner with Open.
+//
+// A deployment on several machines has no owner and no emulated links: a Plan
+// lays it out, and on each machine a Host starts and kills its share.
 package cluster
 
 import (
@@ -21,6 +24,7 @@ type Replica struct {
 	Site    string `json:"site"`
 	Role    string `json:"role"` // voter, camp or laptop
 	URL     string `json:"url"`  // the same across restarts
+	Peer    string `json:"peer"` // where other replicas connect
 	Dir     string `json:"dir"`
 	PID     int    `json:"pid"`     // of its latest process
 	Running bool   `json:"running"` // whether that process exists, paused or not
@@ -108,6 +112,11 @@ func (c *Cluster) Resume(name string) error { return c.order(command{Verb: verbR
 
 // Wipe kills a replica and destroys its data. Start brings it back empty, under the same identity.
 func (c *Cluster) Wipe(name string) error { return c.order(command{Verb: verbWipe, Name: name}) }
+
+// SetReserve gives a replica this --reserve from its next start on; zero is the default.
+func (c *Cluster) SetReserve(name string, bytes uint64) error {
+	return c.order(command{Verb: verbSetReserve, Name: name, Bytes: bytes})
+}
 
 // Start runs a replica on its folder and returns once it takes writes.
 func (c *Cluster) Start(ctx context.Context, name string) error {

@@ -22,19 +22,20 @@ const (
 type verb string
 
 const (
-	verbCut       verb = "cut"
-	verbCutOneWay verb = "cut-one-way"
-	verbHeal      verb = "heal"
-	verbSetLink   verb = "set-link"
-	verbTraffic   verb = "traffic"
-	verbKill      verb = "kill"
-	verbStart     verb = "start"
-	verbPause     verb = "pause"
-	verbResume    verb = "resume"
-	verbWipe      verb = "wipe"
-	verbAddLaptop verb = "add-laptop"
-	verbMove      verb = "move"
-	verbDown      verb = "down"
+	verbCut        verb = "cut"
+	verbCutOneWay  verb = "cut-one-way"
+	verbHeal       verb = "heal"
+	verbSetLink    verb = "set-link"
+	verbTraffic    verb = "traffic"
+	verbKill       verb = "kill"
+	verbStart      verb = "start"
+	verbPause      verb = "pause"
+	verbResume     verb = "resume"
+	verbWipe       verb = "wipe"
+	verbSetReserve verb = "set-reserve"
+	verbAddLaptop  verb = "add-laptop"
+	verbMove       verb = "move"
+	verbDown       verb = "down"
 )
 
 // A command goes to a lab's owner, by a call or over its control socket.
@@ -44,6 +45,7 @@ type command struct {
 	Site    string
 	Up      bool
 	Profile link.Profile
+	Bytes   uint64
 }
 
 type answer struct {
@@ -90,6 +92,9 @@ func (l *lab) doToReplica(ctx context.Context, cmd command) error {
 		return l.setPaused(m, true)
 	case verbResume:
 		return l.setPaused(m, false)
+	case verbSetReserve:
+		l.setReserve(m, cmd.Bytes)
+		return nil
 	case verbWipe:
 		return l.wipe(m)
 	case verbMove:

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -25,7 +24,6 @@ type lab struct {
 	authority  *trust.Authority
 	token      string
 	network    *link.Network
-	voters     []string // names
 	control    *http.Server
 	controlURL string
 
@@ -36,8 +34,8 @@ type lab struct {
 	mu      sync.Mutex
 	ports   portPool
 	proxies map[string]string // by site
-	members []*member         // voters first; only grows
-	closing bool              // no process may start
+	roster
+	closing bool // no process may start
 }
 
 func startLab(ctx context.Context, spec Spec) (*lab, error) {
@@ -94,7 +92,7 @@ func (l *lab) bringUp(ctx context.Context) error {
 		return err
 	}
 	return inParallel(ctx, members, func(ctx context.Context, m *member) error {
-		return l.await(ctx, m, "serve reads and know the primary", status.inService)
+		return l.childOf(m).await(ctx, m.Name, m.URL, l.token, inService)
 	})
 }
 
@@ -103,7 +101,7 @@ func (l *lab) layOut() ([]*member, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i := range l.spec.Voters {
-		name, site := fmt.Sprintf("voter-%d", i+1), l.spec.officeOf(i)
+		name, site := voterName(i), l.spec.officeOf(i)
 		l.voters = append(l.voters, name)
 		if err := l.ensureSite(site, link.Office); err != nil {
 			return nil, err
@@ -113,11 +111,11 @@ func (l *lab) layOut() ([]*member, error) {
 		}
 	}
 	for i := range l.spec.Camps {
-		site := fmt.Sprintf("camp-%d", i+1)
+		site := campName(i)
 		if err := l.ensureSite(site, link.Camp); err != nil {
 			return nil, err
 		}
-		if _, err := l.addMember(site+"-server", roleCamp, site); err != nil {
+		if _, err := l.addMember(serverName(site), roleCamp, site); err != nil {
 			return nil, err
 		}
 		for range l.spec.Laptops {
@@ -182,7 +180,7 @@ func (l *lab) close() error {
 }
 
 // inParallel works through members in order, as many at once as the machine bears.
-func inParallel(ctx context.Context, members []*member, do func(context.Context, *member) error) error {
+func inParallel[M any](ctx context.Context, members []M, do func(context.Context, M) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * runtime.NumCPU())
 	for _, m := range members {

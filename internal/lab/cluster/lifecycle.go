@@ -31,7 +31,7 @@ func (l *lab) start(ctx context.Context, m *member) error {
 	if err := l.launch(m); err != nil {
 		return fmt.Errorf("start %s: %w", m.Name, err)
 	}
-	return l.await(ctx, m, "take writes", func(status) bool { return true })
+	return l.childOf(m).await(ctx, m.Name, m.URL, l.token, takesWrites)
 }
 
 func (l *lab) launch(m *member) error {
@@ -45,7 +45,7 @@ func (l *lab) launch(m *member) error {
 	case m.Running:
 		return nil
 	}
-	c, err := startChild(l.spec.Binary, l.args(m), l.logPath(m), func() { l.noteExit(m) })
+	c, err := startChild(l.spec.Binary, l.args(m), l.logPath(m), childAttributes(), func() { l.noteExit(m) })
 	if err != nil {
 		return err
 	}
@@ -107,36 +107,44 @@ type status struct {
 	Primary string `json:"primary"`
 }
 
-func (s status) inService() bool { return s.Ready && s.Primary != "" }
+// A goal is a stage of a start.
+type goal struct {
+	words   string
+	reached func(status) bool
+}
 
-// await polls a started replica until its status is good, and fails at once if it exits.
-func (l *lab) await(ctx context.Context, m *member, goal string, good func(status) bool) error {
+var (
+	takesWrites = goal{"take writes", func(status) bool { return true }}
+	inService   = goal{"serve reads and know the primary", func(s status) bool { return s.Ready && s.Primary != "" }}
+)
+
+// await polls a started replica until it reaches a goal, and fails at once if it exits.
+func (c *child) await(ctx context.Context, name, url, token string, g goal) error {
 	ctx, cancel := context.WithTimeout(ctx, awaitTimeout)
 	defer cancel()
-	c := l.childOf(m)
 	for {
-		s, err := l.statusOf(ctx, m)
-		if err == nil && good(s) {
+		s, err := statusOf(ctx, url, token)
+		if err == nil && g.reached(s) {
 			return nil
 		}
 		select {
 		case <-c.exited:
-			return fmt.Errorf("%s ended (%v) before it could %s; %s", m.Name, c.state, goal, logTail(l.logPath(m)))
+			return fmt.Errorf("%s ended (%v) before it could %s; %s", name, c.state, g.words, logTail(c.logPath))
 		case <-ctx.Done():
-			return fmt.Errorf("waiting for %s to %s: %w; %s", m.Name, goal, ctx.Err(), logTail(l.logPath(m)))
+			return fmt.Errorf("waiting for %s to %s: %w; %s", name, g.words, ctx.Err(), logTail(c.logPath))
 		case <-time.After(pollEvery):
 		}
 	}
 }
 
-func (l *lab) statusOf(ctx context.Context, m *member) (status, error) {
+func statusOf(ctx context.Context, url, token string) (status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.URL+"/v1/status", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/v1/status", nil)
 	if err != nil {
 		return status{}, err
 	}
-	request.Header.Set("Authorization", "Bearer "+l.token)
+	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := oneShot.Do(request)
 	if err != nil {
 		return status{}, err

@@ -7,9 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
-	"strings"
 
 	"emberline/internal/node"
 )
@@ -24,10 +22,10 @@ const (
 // and apiAddr never change; the lab's mutex guards the rest.
 type member struct {
 	Replica
-	apiAddr  string
-	peerAddr string
-	child    *child // its latest process, or nil
-	paused   bool
+	apiAddr string
+	reserve uint64 // 0: the default
+	child   *child // its latest process, or nil
+	paused  bool
 }
 
 func (l *lab) identityDir(m *member) string { return filepath.Join(l.spec.Dir, identitiesDir, m.Name) }
@@ -60,27 +58,8 @@ func (l *lab) place(m *member, site string) error {
 	if err := l.network.Place(addr, site); err != nil {
 		return err
 	}
-	m.Site, m.peerAddr = site, addr
+	m.Site, m.Peer = site, addr
 	return nil
-}
-
-// find needs l.mu.
-func (l *lab) find(name string) *member {
-	for _, m := range l.members {
-		if m.Name == name {
-			return m
-		}
-	}
-	return nil
-}
-
-// nextLaptopName needs l.mu.
-func (l *lab) nextLaptopName(site string) string {
-	for n := 1; ; n++ {
-		if name := fmt.Sprintf("%s-laptop-%d", site, n); l.find(name) == nil {
-			return name
-		}
-	}
 }
 
 // enrol prepares the files for m's first start.
@@ -101,49 +80,24 @@ func (l *lab) enrol(m *member) error {
 	return nil
 }
 
-// serveArgs begins the command line of the replica that keeps its data in dir.
-func serveArgs(dir string) []string { return []string{"serve", "--data", dir} }
-
 // args needs l.mu.
 func (l *lab) args(m *member) []string {
 	args := append(serveArgs(m.Dir),
 		"--identity", l.identityDir(m),
-		"--site", m.Site,
 		"--api", m.apiAddr,
-		"--listen", m.peerAddr,
+		"--listen", m.Peer,
 		"--proxy", l.proxies[m.Site],
-		"--lab",
 	)
-	if join := l.joinAddrs(m); len(join) > 0 {
-		args = append(args, "--join", strings.Join(join, ","))
+	if m.reserve > 0 {
+		args = append(args, "--reserve", strconv.FormatUint(m.reserve, 10))
 	}
-	if m.Role == roleVoter {
-		args = append(args, "--voters", strings.Join(l.voters, ","))
-	}
-	if l.spec.KeepLog > 0 {
-		args = append(args, "--keep-log", strconv.Itoa(l.spec.KeepLog))
-	}
-	return args
+	return append(args, l.flags(m, l.spec.KeepLog)...)
 }
 
-// joinAddrs returns whom an operator would tell m about. It needs l.mu.
-func (l *lab) joinAddrs(m *member) []string {
-	voters := l.members[:len(l.voters)]
-	turn := slices.Index(l.members, m) // spreads the others over the voters
-	contacts := voters
-	switch m.Role {
-	case roleCamp:
-		contacts = []*member{voters[turn%len(voters)], voters[(turn+1)%len(voters)]}
-	case roleLaptop:
-		contacts = []*member{l.find(m.Site + "-server"), voters[turn%len(voters)]}
-	}
-	var addrs []string
-	for _, contact := range contacts {
-		if contact != nil && contact != m { // an office has no camp server
-			addrs = append(addrs, contact.peerAddr)
-		}
-	}
-	return slices.Compact(addrs)
+func (l *lab) setReserve(m *member, bytes uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	m.reserve = bytes
 }
 
 func (l *lab) addLaptop(ctx context.Context, site string) (Replica, error) {

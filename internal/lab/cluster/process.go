@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
@@ -19,21 +20,22 @@ const strayTimeout = 30 * time.Second
 // it can never hit a stranger with the same pid.
 type child struct {
 	process *os.Process
+	logPath string
 	exited  chan struct{}
 	state   *os.ProcessState // set before exited is closed
 }
 
 // startChild appends the child's output to a log, and calls onExit before it closes exited.
-func startChild(binary string, args []string, logPath string, onExit func()) (*child, error) {
+func startChild(binary string, args []string, logPath string, attributes *syscall.SysProcAttr, onExit func()) (*child, error) {
 	log, err := openLog(logPath)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
 	cmd := exec.Command(binary, args...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, attributes
 
-	c := &child{exited: make(chan struct{})}
+	c := &child{logPath: logPath, exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		// Linux kills the child when the thread that started it ends, not the process.
@@ -104,5 +106,9 @@ func runsWith(p *process.Process, args []string) bool {
 		return false
 	}
 	line, err := p.CmdlineSlice()
-	return err == nil && len(line) > len(args) && slices.Equal(line[1:1+len(args)], args)
+	return err == nil && argsBegin(line, args)
+}
+
+func argsBegin(line, args []string) bool {
+	return len(line) > len(args) && slices.Equal(line[1:1+len(args)], args)
 }

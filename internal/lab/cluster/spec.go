@@ -54,7 +54,7 @@ func (s Spec) resolve() (Spec, error) {
 
 // officeOf spreads voters over three offices: 1+1+1, or 2+2+1.
 func (s Spec) officeOf(voter int) string {
-	return fmt.Sprintf("office-%d", 1+voter*min(s.Voters, officesMax)/s.Voters)
+	return officeName(voter * min(s.Voters, officesMax) / s.Voters)
 }
 
 func (s Spec) profile(kind link.Kind) (link.Profile, error) {

@@ -1,0 +1,76 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// These take an index from 0.
+func voterName(i int) string  { return fmt.Sprintf("voter-%d", i+1) }
+func officeName(i int) string { return fmt.Sprintf("office-%d", i+1) }
+func campName(i int) string   { return fmt.Sprintf("camp-%d", i+1) }
+
+func serverName(camp string) string { return camp + "-server" }
+
+// A roster lists a deployment's replicas, on one machine or on many.
+type roster struct {
+	voters  []string  // names
+	members []*member // voters first; only grows
+}
+
+func (r *roster) find(name string) *member {
+	for _, m := range r.members {
+		if m.Name == name {
+			return m
+		}
+	}
+	return nil
+}
+
+func (r *roster) nextLaptopName(site string) string {
+	for n := 1; ; n++ {
+		if name := fmt.Sprintf("%s-laptop-%d", site, n); r.find(name) == nil {
+			return name
+		}
+	}
+}
+
+// serveArgs begins the command line of the replica that keeps its data in dir.
+func serveArgs(dir string) []string { return []string{"serve", "--data", dir} }
+
+// flags is the part of m's command line that doesn't depend on its machine.
+func (r *roster) flags(m *member, keepLog int) []string {
+	flags := []string{"--site", m.Site, "--lab"}
+	if join := r.joinAddrs(m); len(join) > 0 {
+		flags = append(flags, "--join", strings.Join(join, ","))
+	}
+	if m.Role == roleVoter {
+		flags = append(flags, "--voters", strings.Join(r.voters, ","))
+	}
+	if keepLog > 0 {
+		flags = append(flags, "--keep-log", strconv.Itoa(keepLog))
+	}
+	return flags
+}
+
+// joinAddrs returns whom an operator would tell m about.
+func (r *roster) joinAddrs(m *member) []string {
+	voters := r.members[:len(r.voters)]
+	turn := slices.Index(r.members, m) // spreads the others over the voters
+	contacts := voters
+	switch m.Role {
+	case roleCamp:
+		contacts = []*member{voters[turn%len(voters)], voters[(turn+1)%len(voters)]}
+	case roleLaptop:
+		contacts = []*member{r.find(serverName(m.Site)), voters[turn%len(voters)]}
+	}
+	var addrs []string
+	for _, contact := range contacts {
+		if contact != nil && contact != m { // an office has no camp server
+			addrs = append(addrs, contact.Peer)
+		}
+	}
+	return slices.Compact(addrs)
+}
