@@ -18,7 +18,28 @@ const resultPatience = 2 * time.Second
 // Submit accepts writes in order, all or none, and returns their results once they are
 // on disk. Like the reads below, it updates the session.
 func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Submission) ([]replica.Result, error) {
-	r := n.run.Load()
+	for {
+		r := n.run.Load()
+		results, err := r.submit(ctx, s, subs)
+		if err != ErrStopped || !n.awaitSuccessor(ctx, r) {
+			return results, err
+		}
+	}
+}
+
+// awaitSuccessor reports whether a run that has ended is followed by another before ctx
+// ends. Calls are then repeated there, so that starting over costs clients only time.
+func (n *Node) awaitSuccessor(ctx context.Context, r *run) bool {
+	select {
+	case <-r.replaced:
+		return true
+	case <-n.done:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Submission) ([]replica.Result, error) {
 	var receipt *replica.Receipt
 	var wait <-chan struct{}
 	if err := r.do(func() (err error) {
@@ -74,6 +95,9 @@ func (n *Node) whenCaughtUp(ctx context.Context, read func(*replica.Replica) err
 			}
 			return err
 		})
+		if err == ErrStopped && n.awaitSuccessor(ctx, r) {
+			continue
+		}
 		if moved == nil {
 			return err
 		}
@@ -160,7 +184,17 @@ func (r *run) prefetch(which func(*replica.Replica) bayou.CSN) {
 // AwaitCommit waits until the write with this ID is served as committed, and reports
 // whether that happened before ctx ended.
 func (n *Node) AwaitCommit(ctx context.Context, id string) bool {
-	r, committed := n.run.Load(), make(chan struct{})
+	for {
+		r := n.run.Load()
+		committed := r.awaitCommit(ctx, id)
+		if committed || !n.awaitSuccessor(ctx, r) {
+			return committed
+		}
+	}
+}
+
+func (r *run) awaitCommit(ctx context.Context, id string) bool {
+	committed := make(chan struct{})
 	r.tell(func() {
 		if r.replica.CommitOf(id) != 0 {
 			close(committed)
@@ -215,6 +249,9 @@ func (n *Node) Moved() <-chan struct{} {
 	r := n.run.Load()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.ctx.Err() != nil {
+		return r.replaced
+	}
 	return r.moved.next()
 }
 

@@ -135,7 +135,7 @@ func (n *Node) supervise() {
 		if r, n.err = n.startOver(r.stop()); n.err != nil {
 			return
 		}
-		n.run.Store(r)
+		close(n.run.Swap(r).replaced)
 	}
 }
 

@@ -28,6 +28,8 @@ type run struct {
 	ctx   context.Context // ends with the run; its cause says why
 	fail  context.CancelCauseFunc
 	tasks sync.WaitGroup
+	// replaced is closed once another run has taken the place of this one.
+	replaced chan struct{}
 
 	flushTail, flushHistory, work signal
 
@@ -52,7 +54,7 @@ func startRun(cfg Config) (_ *run, err error) {
 	}
 	r := &run{
 		cfg: cfg, flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
-		links: map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{},
+		links: map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
 	}
 	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Proxy); err != nil {
 		return nil, err
@@ -222,12 +224,24 @@ func (r *run) saveHistory() error {
 	return err
 }
 
+// One costly write makes a slice of replay long. A voter rests after that for a multiple of
+// the time, or its heartbeats would wait for the lock behind one such slice after another.
+const (
+	sliceLong = 25 * time.Millisecond
+	sliceRest = 3
+)
+
 func (r *run) replay() error {
+	var took time.Duration
 	r.tell(func() {
 		began := time.Now()
 		r.replica.Work()
-		r.replayTime += time.Since(began)
+		took = time.Since(began)
+		r.replayTime += took
 	})
+	if took >= sliceLong && len(r.cfg.Voters) > 1 {
+		time.Sleep(sliceRest * took)
+	}
 	runtime.Gosched() // let those waiting for the lock have it before the next slice
 	return nil
 }
