@@ -13,6 +13,7 @@ package partner
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -49,6 +50,7 @@ type Link struct {
 	Opened time.Duration
 	Known  bool  // the peer has answered; until then only its name and role are
 	Hops   uint8 // the peer's distance from the primary
+	Full   bool  // the peer's disk has no room for others' writes, so nothing gets through it
 	InUse  bool  // commits come by it, or it is the way to the primary
 }
 
@@ -101,6 +103,7 @@ type planning struct {
 // primary has been out of reach, or zero.
 func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	s := &planning{Policy: p, now: now, links: links}
+	maps.DeleteFunc(p.dialed, func(_ string, at time.Duration) bool { return now-at >= redialSeed }) // the longest wait
 	s.trySeeds(outOfTouch)
 	if p.dir.self.Role == wire.Voter {
 		for _, m := range p.dir.where(isVoter) {
@@ -145,16 +148,18 @@ func (s *planning) trySeeds(outOfTouch time.Duration) {
 // joinSite keeps the best link upward in this site, and tries for a better one.
 func (s *planning) joinSite() (upper Link, found bool) {
 	for i, m := range s.dir.where(s.isUpper) {
-		if upper, found = s.linkTo(m.Name); found {
+		if l, linked := s.linkTo(m.Name); linked {
 			s.keep = append(s.keep, m.Name)
-			s.lastUpper = s.now
-			break
+			if !l.Full {
+				s.lastUpper = s.now
+				return l, true
+			}
 		}
 		if i == 0 || s.now-s.lastUpper >= patience/2 {
 			s.dial(m, redial)
 		}
 	}
-	return upper, found
+	return Link{}, false
 }
 
 // dialVoters tries the voters in turn. Attempts overlap, so that one is always about to

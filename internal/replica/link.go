@@ -240,7 +240,7 @@ func (r *Replica) linksForPolicy() []partner.Link {
 	for i, l := range r.links {
 		links[i] = partner.Link{
 			Peer: l.member, Dialed: l.dialed != nil, Opened: l.opened, Known: l.answered,
-			Hops: l.status.Hops, InUse: l == r.route.parent || l == r.route.source,
+			Hops: l.status.Hops, Full: l.status.Full, InUse: l == r.route.parent || l == r.route.source,
 		}
 	}
 	return links

@@ -105,7 +105,7 @@ func (r *Replica) routeInGroup(now time.Duration) (primary string) {
 // change costs a round trip and some bytes sent twice.
 func (r *Replica) routeByHops(now time.Duration) (primary string) {
 	t := &r.route
-	routed := func(l *Link) bool { return l != nil && l.status.Hops < hopsMax }
+	routed := func(l *Link) bool { return l != nil && l.status.Hops < hopsMax && !l.status.Full }
 	if routed(t.source) && routed(t.parent) && t.source.status.Hops <= t.parent.status.Hops+1 {
 		t.parent = t.source // it was chosen because the parent had gone quiet
 	}
