@@ -45,6 +45,9 @@ type Log[S State[S]] struct {
 	next     *view[S] // being built to replace shown; usually nil
 	changes  changeCounter
 	counters Counters
+	// wary counts the commits still to come before the tail that held a costly write has
+	// passed. More like it may follow, so until then readers leave all replay to Work.
+	wary int
 }
 
 // NewLog returns a log at commit 0 that writes to the fresh stream own. The saved
@@ -215,6 +218,7 @@ func (l *Log[S]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	for s := range moved {
 		l.movedAt[s] = b.Last()
 	}
+	l.wary = max(l.wary-len(trimmed), 0)
 	l.showHeadIfCheap()
 	return b, trimmed, nil
 }
@@ -289,5 +293,8 @@ func (l *Log[S]) Uncommitted() (n int) {
 func (l *Log[S]) execute(state S, h *held) (verdict string) {
 	l.counters.Executions++
 	verdict, h.work = state.Execute(h.ID, h.Body)
+	if h.costly() {
+		l.wary = l.Uncommitted()
+	}
 	return verdict
 }

@@ -18,6 +18,9 @@ type held struct {
 // workGuess stands in for the cost of a write that has not been executed yet.
 const workGuess = 15
 
+// costly reports whether the write alone takes longer than a reader should wait.
+func (h *held) costly() bool { return h.work > inPlaceWorkMax }
+
 // tail holds the tentative writes.
 //
 // While readers are shown an older commit than the log's head, the tail keeps the

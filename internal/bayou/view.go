@@ -126,20 +126,24 @@ func (l *Log[S]) advance(v *view[S], budget int) bool {
 // refresh brings the shown view as far up to date as a reader can wait for.
 func (l *Log[S]) refresh() {
 	if !l.shown.pinned {
-		if l.tail.len <= inPlaceWritesMax && l.advance(l.shown, inPlaceWorkMax-l.shown.work()) {
+		if l.wary == 0 && l.tail.len <= inPlaceWritesMax && l.advance(l.shown, inPlaceWorkMax-l.shown.work()) {
 			return
 		}
 		l.shown = l.viewPinned()
-		l.advance(l.shown, inPlaceWorkMax)
+		if l.wary == 0 {
+			l.advance(l.shown, inPlaceWorkMax)
+		}
 	}
-	l.advance(l.shown, sliceWork)
+	if l.wary == 0 {
+		l.advance(l.shown, sliceWork)
+	}
 }
 
 // showHeadIfCheap shows readers the head, unless the tail is too long to replay for
 // them. A pinned view is left only well below the limits, so that it doesn't flap.
 func (l *Log[S]) showHeadIfCheap() {
 	if l.shown.pinned {
-		if l.Uncommitted() > inPlaceWritesMax/2 {
+		if l.wary > 0 || l.Uncommitted() > inPlaceWritesMax/2 {
 			return
 		}
 		work := 0
@@ -176,7 +180,13 @@ func (l *Log[S]) Busy() bool {
 
 // Work does a few milliseconds of replay for a long tail.
 func (l *Log[S]) Work() {
-	l.refresh()
+	if l.wary == 0 {
+		l.refresh()
+	} else if !l.shown.pinned {
+		l.shown = l.viewPinned()
+	} else if !l.advance(l.shown, sliceWork) {
+		return // it may have met a costly write, and one is enough for a slice
+	}
 	if l.next == nil || !l.advance(l.next, sliceWork) {
 		return
 	}

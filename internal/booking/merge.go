@@ -3,6 +3,7 @@ package booking
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // WorkMax is the budget of one merge, in units of about 100 ns. It pays for trying an
@@ -24,7 +25,7 @@ const (
 	tagPairsPerWork  = 16
 
 	// Compiling is charged to the budget as if nothing were cached, which replicas can't
-	// agree on, but not reported as work, since nearly everything is.
+	// agree on. It is reported as work only if this State has not met the condition lately.
 	workPerCompile     = 1000
 	workPerCompileByte = 100
 )
@@ -46,12 +47,15 @@ type merge struct {
 	compiled []string // conditions that have been charged for
 	budget   int
 
+	recent    map[string]bool // conditions that are most likely still cached
+	compiling int             // the work of compiling the others
+
 	sweep     sweep
 	candidate candidate
 }
 
 func (m *merge) start(f *fleet, self key) {
-	m.fleet, m.self, m.work, m.budget = f, self, 0, WorkMax
+	m.fleet, m.self, m.work, m.compiling, m.budget = f, self, 0, 0, WorkMax
 	m.grants, m.compiled = m.grants[:0], m.compiled[:0]
 }
 
@@ -183,7 +187,15 @@ func (m *merge) hasTags(n resourceNumber, wanted []string) bool {
 func (m *merge) compile(source string) condition {
 	if !slices.Contains(m.compiled, source) {
 		m.compiled = append(m.compiled, source)
-		m.budget -= workPerCompile + workPerCompileByte*len(source)
+		cost := workPerCompile + workPerCompileByte*len(source)
+		m.budget -= cost
+		if !m.recent[source] {
+			if m.recent == nil || len(m.recent) == conditionsCachedMax/2 {
+				m.recent = map[string]bool{}
+			}
+			m.recent[strings.Clone(source)] = true
+			m.compiling += cost
+		}
 	}
 	return conditionFor(source)
 }

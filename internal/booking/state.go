@@ -85,7 +85,7 @@ func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
 
 // Execute runs a write's dependency check and merge procedure and applies the result,
 // tentatively: each call is one step for Undo, whatever the verdict. It also returns an
-// estimate of its work in units of 100 ns, which is the same on every replica.
+// estimate of its work in units of 100 ns, which is counted and never timed.
 func (s *State) Execute(id, body string) (verdict string, work int) {
 	k, print := s.ids.intern(id), Fingerprint(body)
 	before := s.ledger.get(k)
@@ -103,7 +103,7 @@ func (s *State) Execute(id, body string) (verdict string, work int) {
 	default:
 		v.Outcome = Conflict
 	}
-	return v.Encode(), workPerWrite + s.merge.work
+	return v.Encode(), workPerWrite + s.merge.work + s.merge.compiling
 }
 
 // run executes a write whose id is new, and leaves the result in s.verdict.
