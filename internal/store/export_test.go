@@ -6,12 +6,16 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 type PebbleKV = pebbleKV
 
-const WitnessName = witnessName
+const (
+	LabelName   = labelName
+	WitnessName = witnessName
+)
 
 var (
 	ErrCorrupt    = errCorrupt
 	InspectPebble = inspectPebble
 	Put           = put
+	ReadWitness   = readWitness
 )
 
 func OpenPebble(files vfs.FS, dir string) (*PebbleKV, error) {

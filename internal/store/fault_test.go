@@ -160,7 +160,10 @@ func TestNoAcknowledgedFlushIsLostInACrash(t *testing.T) {
 			next := crashes[len(crashes)*3/4]
 			files = next.files.CrashClone(vfs.CrashCloneCfg{})
 			acked.Store(int64(next.acked))
-			for _, c := range crashes {
+			for i, c := range crashes {
+				if !sample(i, 4) {
+					continue
+				}
 				if n, err := w.reopen(t, c.files); err != nil || n < c.acked {
 					t.Fatalf("step %d was acknowledged, but after a crash there is step %d, %v", c.acked, n, err)
 				}
@@ -184,6 +187,9 @@ func TestAFailingDiskNeverYieldsAFalseSuccess(t *testing.T) {
 	forEachWorkload(t, func(t *testing.T, w workload) {
 		for _, fault := range faults {
 			for nth := int64(1); nth < 16*fault.stride; nth += fault.stride {
+				if !sample(int(nth/fault.stride), 3) {
+					continue
+				}
 				var count atomic.Int64
 				files := newDisk()
 				acked, err := w.runUntilFailure(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -264,6 +270,9 @@ func withFile(files *vfs.MemFS, path string, data []byte) *vfs.MemFS {
 	return files
 }
 
+// sample reports whether to try the nth case: each in a full run, and one in so many under -short.
+func sample(n, oneIn int) bool { return !testing.Short() || n%oneIn == 0 }
+
 const flipsPerFile = 30
 
 // damaged returns data removed, cut short, and with single bits flipped. Half of the flips
@@ -295,10 +304,13 @@ func TestADamagedFileGivesAnErrorOrTheRightData(t *testing.T) {
 
 func (w workload) damageEveryFile(t *testing.T, steps int) {
 	sound, rng := w.usedDisk(t, steps), rand.New(rand.NewPCG(1, 0))
-	tried, refused := 0, 0
+	seen, tried, refused := 0, 0, 0
 	for _, name := range slices.Sorted(slices.Values(must(sound.List(dir)))) {
 		path := sound.PathJoin(dir, name)
 		for i, data := range damaged(rng, readFile(sound, path)) {
+			if seen++; !sample(seen, 11) {
+				continue
+			}
 			tried++
 			switch n, err := w.reopen(t, withFile(sound, path, data)); {
 			case errors.Is(err, store.ErrCorrupt):
@@ -308,17 +320,20 @@ func (w workload) damageEveryFile(t *testing.T, steps int) {
 			}
 		}
 	}
+	if refused == 0 {
+		t.Error("nothing was refused, so the damage never reached the store")
+	}
 	t.Logf("%d of %d damaged stores refused", refused, tried)
 }
 
-// logWithDamagedEnd flips a bit in the last batch. That need not be at the end of the
-// file, because Pebble writes its logs over old ones.
-func logWithDamagedEnd(files *vfs.MemFS, steps int) *vfs.MemFS {
+// withDamagedBatch flips a bit in one of the last batches. That need not be near the end of
+// the file, because Pebble writes its logs over old ones.
+func withDamagedBatch(files *vfs.MemFS, step int) *vfs.MemFS {
 	names := slices.Sorted(slices.Values(must(files.List(dir))))
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
 	path := files.PathJoin(dir, names[len(names)-1])
 	data := readFile(files, path)
-	data[bytes.Index(data, store.TallyOfBatch(uint64(steps)))] ^= 1
+	data[bytes.Index(data, store.TallyOfBatch(uint64(step)))] ^= 1
 	return withFile(files, path, data)
 }
 
@@ -326,12 +341,29 @@ func logWithDamagedEnd(files *vfs.MemFS, steps int) *vfs.MemFS {
 // a damaged end of the log looks like a torn one: the store opens at an earlier Flush.
 func TestOnlyTheWitnessTellsADamagedLogFromATornOne(t *testing.T) {
 	forEachWorkload(t, func(t *testing.T, w workload) {
-		files := logWithDamagedEnd(w.usedDisk(t, youngSteps), youngSteps)
-		if n, err := w.reopen(t, files); !errors.Is(err, store.ErrCorrupt) {
-			t.Errorf("with the witness: got step %d, %v", n, err)
-		}
-		if n, err := w.reopen(t, withFile(files, dir+"/"+store.WitnessName, nil)); err != nil || n != youngSteps-1 {
-			t.Errorf("without the witness: got step %d, %v", n, err)
+		const last, refused, path = youngSteps, -1, dir + "/" + store.WitnessName
+		sound := w.usedDisk(t, last)
+		current, behind := readFile(sound, path), readFile(w.usedDisk(t, last-1), path)
+		for _, c := range []struct {
+			name    string
+			files   *vfs.MemFS
+			witness []byte
+			want    int
+		}{
+			{"a sound log and no witness", sound, nil, last},
+			{"a sound log and a witness that is behind", sound, behind, last},
+			{"damage that the witness has seen", withDamagedBatch(sound, last), current, refused},
+			{"damage that a witness that is behind has seen", withDamagedBatch(sound, last-1), behind, refused},
+			{"damage after all that the witness has seen", withDamagedBatch(sound, last), behind, last - 1},
+			{"damage and no witness", withDamagedBatch(sound, last), nil, last - 1},
+		} {
+			n, err := w.reopen(t, withFile(c.files, path, c.witness))
+			if errors.Is(err, store.ErrCorrupt) {
+				n, err = refused, nil
+			}
+			if err != nil || n != c.want {
+				t.Errorf("%s: got step %d, %v; want %d", c.name, n, err, c.want)
+			}
 		}
 	})
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"emberline/internal/bayou"
 	"emberline/internal/store"
 )
@@ -177,4 +179,18 @@ func BenchmarkOpenLongTail(b *testing.B) {
 		must(f.Tail.Load())
 		check(f.Close())
 	}
+}
+
+// FuzzLabelAndWitness replaces the two files of a folder that Pebble doesn't read.
+func FuzzLabelAndWitness(f *testing.F) {
+	f.Add([]byte(`{"format":1,"cluster":"c","replica":"r"}`), store.Put(store.WitnessName, make([]byte, 8)).Value)
+	f.Fuzz(func(t *testing.T, label, witness []byte) {
+		dir := t.TempDir()
+		check(os.WriteFile(filepath.Join(dir, store.LabelName), label, 0o600))
+		check(os.WriteFile(filepath.Join(dir, store.WitnessName), witness, 0o600))
+		_, _ = store.ReadWitness(vfs.Default, dir) // must not panic
+		if _, err := store.Open(dir, "c", "r", 10); err == nil {
+			t.Fatal("a labelled folder opened without its tentative writes")
+		}
+	})
 }

@@ -92,6 +92,9 @@ func sameBlock(a, b bayou.Block) bool {
 
 func TestHistoryAgainstModel(t *testing.T) {
 	for seed := range uint64(10) {
+		if !sample(int(seed), 5) {
+			continue
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			var kv store.KV = new(storetest.Memory)
