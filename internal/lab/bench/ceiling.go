@@ -49,7 +49,7 @@ func Ceiling(ctx context.Context, opts Options) (*CeilingReport, error) {
 	}
 	size.voters, size.camps = 3, opts.Camps
 	return run(ctx, opts, size, func(ctx context.Context, h *harness) (*CeilingReport, error) {
-		if err := h.shape(h.link, h.camps...); err != nil {
+		if err := h.restoreLinks(); err != nil {
 			return nil, err
 		}
 		report := &CeilingReport{About: h.about("ceiling")}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
 
 	"emberline/client"
 	"emberline/internal/lab/model"
@@ -16,7 +17,7 @@ import (
 
 const (
 	resultsPage  = 10_000
-	pagesAhead   = 12
+	pagesAhead   = 18
 	calendarPage = 1000
 
 	sampledReplicas  = 6
@@ -53,6 +54,12 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 		return nil, err
 	}
 	h.say("checking %d commits against the model", commits)
+	var readings []*reading
+	var meanwhile errgroup.Group
+	meanwhile.Go(func() (err error) {
+		readings, err = h.readCalendars(ctx)
+		return err
+	})
 	a := newAudit(&h.ledger)
 	for page := range a.fetchLog(ctx, h.voters(), commits) {
 		if err := a.replay(<-page); err != nil {
@@ -66,7 +73,10 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 		return nil, err
 	}
 	a.Mix = h.world.Mix(&a.tally)
-	if err := h.checkCalendars(ctx, a); err != nil {
+	if err := meanwhile.Wait(); err != nil {
+		return nil, err
+	}
+	if err := a.checkCalendars(readings); err != nil {
 		return nil, err
 	}
 	h.say("every answer is right")
@@ -74,10 +84,11 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 }
 
 func newAudit(l *ledger) *audit {
-	a := &audit{rules: model.New(), fates: map[string]*fate{}}
+	a := &audit{rules: model.New(), fates: make(map[string]*fate, l.len())}
 	for r := range l.all {
-		if a.fates[r.id] == nil {
-			a.fates[r.id] = &fate{first: r}
+		if r.fate = a.fates[r.id]; r.fate == nil {
+			r.fate = &fate{first: r}
+			a.fates[r.id] = r.fate
 		}
 	}
 	return a
@@ -86,6 +97,7 @@ func newAudit(l *ledger) *audit {
 // A logPage is a run of results, with the writes that the ledger has for them.
 type logPage struct {
 	entries []client.Entry
+	fates   []*fate // one for each entry; nil if nobody sent it
 	err     error
 }
 
@@ -107,12 +119,15 @@ func (a *audit) fetchLog(ctx context.Context, voters []*replica, commits uint64)
 	return pages
 }
 
-func (a *audit) fetchPage(ctx context.Context, from *replica, after uint64) (page logPage) {
+func (a *audit) fetchPage(ctx context.Context, from *replica, after uint64) logPage {
+	page := logPage{entries: make([]client.Entry, 0, resultsPage)}
 	for entry, err := range from.api.Results(ctx, after, client.PageSize(resultsPage)) {
 		if err != nil {
 			return logPage{err: fmt.Errorf("results after %d at %s: %w", after, from.Name, err)}
 		}
-		if known := a.fates[entry.Result.ID]; known != nil {
+		known := a.fates[entry.Result.ID]
+		page.fates = append(page.fates, known)
+		if known != nil {
 			if err := json.Unmarshal(known.first.write, &entry.Write); err != nil {
 				return logPage{err: err}
 			}
@@ -125,11 +140,11 @@ func (a *audit) fetchPage(ctx context.Context, from *replica, after uint64) (pag
 }
 
 func (a *audit) replay(page logPage) error {
-	for _, entry := range page.entries {
+	for i, entry := range page.entries {
 		if a.Commits++; entry.Commit != a.Commits || entry.Result.State != client.Committed {
 			return fmt.Errorf("in place of commit %d the log has %+v", a.Commits, entry)
 		}
-		known := a.fates[entry.Result.ID]
+		known := page.fates[i]
 		if known == nil {
 			return fmt.Errorf("commit %d is %s, which nobody sent", entry.Commit, entry.Result.ID)
 		}
@@ -152,7 +167,7 @@ func (a *audit) replay(page logPage) error {
 // checkReceipts compares what clients were told with the log.
 func (a *audit) checkReceipts(l *ledger) error {
 	for r := range l.all {
-		logged := a.fates[r.id]
+		logged := r.fate
 		switch {
 		case !r.acked:
 		case logged.commit == 0:
@@ -160,6 +175,8 @@ func (a *audit) checkReceipts(l *ledger) error {
 		case r.told.commit != 0 && r.told != logged.verdict:
 			return fmt.Errorf("a client of %s was given a result of %s as commit %d, which differs from commit %d of the log",
 				r.replica.Name, r.id, r.told.commit, logged.commit)
+		case r.phase == historyPhase && !r.pending && r.told.sum != logged.sum:
+			return fmt.Errorf("%s clashes with nothing, but its result changed when it became commit %d", r.id, logged.commit)
 		case r == logged.first && !r.pending && r.told.sum != logged.sum:
 			a.Changed++
 		}
@@ -167,33 +184,44 @@ func (a *audit) checkReceipts(l *ledger) error {
 	return nil
 }
 
-// checkCalendars reads every calendar at the last replica, which in settle is one
+// A reading is one calendar as a replica serves it.
+type reading struct {
+	replica  *replica
+	resource string
+	holds    []client.Hold
+}
+
+// readCalendars reads every calendar at the last replica, which in settle is one
 // that returned, and a sample at several others.
-func (h *harness) checkCalendars(ctx context.Context, a *audit) error {
-	type reading struct {
-		replica  *replica
-		resource string
-	}
-	var readings []reading
+func (h *harness) readCalendars(ctx context.Context) ([]*reading, error) {
+	var readings []*reading
 	fleet, last := h.world.Fleet(), len(h.replicas)-1
 	for _, w := range fleet {
-		readings = append(readings, reading{h.replicas[last], w.PutResource.ID})
+		readings = append(readings, &reading{replica: h.replicas[last], resource: w.PutResource.ID})
 	}
 	for i := range sampledReplicas {
 		for range sampledCalendars {
-			readings = append(readings, reading{h.replicas[i*last/sampledReplicas], fleet[rand.IntN(len(fleet))].PutResource.ID})
+			sampled := fleet[rand.IntN(len(fleet))].PutResource.ID
+			readings = append(readings, &reading{replica: h.replicas[i*last/sampledReplicas], resource: sampled})
 		}
 	}
-	a.Calendars = len(readings)
-	return each(readings, func(r reading) error {
-		served, err := client.Collect(r.replica.api.Holds(ctx, r.resource, time.Time{}, time.Time{}, client.PageSize(calendarPage)))
-		if err == nil {
-			err = compareCalendar(served, a.rules.Calendar(r.resource))
-		}
-		if err != nil {
-			return fmt.Errorf("calendar of %s at %s: %w", r.resource, r.replica.Name, err)
-		}
+	return readings, each(readings, func(r *reading) (err error) {
+		r.holds, err = client.Collect(r.replica.api.Holds(ctx, r.resource, time.Time{}, time.Time{}, client.PageSize(calendarPage)))
+		return r.blame(err)
+	})
+}
+
+func (r *reading) blame(err error) error {
+	if err == nil {
 		return nil
+	}
+	return fmt.Errorf("calendar of %s at %s: %w", r.resource, r.replica.Name, err)
+}
+
+func (a *audit) checkCalendars(readings []*reading) error {
+	a.Calendars = len(readings)
+	return each(readings, func(r *reading) error {
+		return r.blame(compareCalendar(r.holds, a.rules.Calendar(r.resource)))
 	})
 }
 

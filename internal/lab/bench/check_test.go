@@ -36,7 +36,11 @@ func (s *story) audit() (*audit, error) {
 	var l ledger
 	l.enter(&replica{}, livePhase, time.Second, s.sent, s.told)
 	a := newAudit(&l)
-	if err := a.replay(logPage{entries: s.log}); err != nil {
+	page := logPage{entries: s.log}
+	for _, entry := range s.log {
+		page.fates = append(page.fates, a.fates[entry.Result.ID])
+	}
+	if err := a.replay(page); err != nil {
 		return a, err
 	}
 	return a, a.checkReceipts(&l)

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -15,22 +16,22 @@ import (
 )
 
 const (
-	historyBatch = 2000
-	historyLanes = 8
+	historyBatch = 4000
+	historyLanes = 6
 	laneDepth    = 16
 	// uncommittedMax keeps untimed writes from piling up as a long tentative tail.
 	uncommittedMax = 30_000
 )
 
 // loadHistory commits the fleet and the plain bookings at the primary, and leaves
-// the camps' links unshaped for the rest of the set-up.
+// the links unshaped for the rest of the set-up.
 func (h *harness) loadHistory(ctx context.Context) error {
 	if commit, err := h.converge(ctx, h.replicas); err != nil {
 		return err
 	} else if commit > 0 {
 		return fmt.Errorf("the cluster already has %d commits; only an empty one can be checked", commit)
 	}
-	if err := h.shape(link.Profile{}, h.camps...); err != nil {
+	if err := h.shape(link.Profile{}, slices.Concat(h.camps, h.offices())...); err != nil {
 		return err
 	}
 	primary, err := h.primary(ctx)
@@ -42,17 +43,21 @@ func (h *harness) loadHistory(ctx context.Context) error {
 	h.takeSeats()
 
 	loader := &seat{replica: primary, homes: slices.Repeat([]*client.Client{h.newSession(primary.URL)}, homesMax)}
-	load := func(ctx context.Context, writes []client.Write) error {
-		return h.send(ctx, loader, historyPhase, parcel{writes: writes}, func() {}, client.WaitCommitted(time.Minute))
-	}
-	if err := load(ctx, h.world.Fleet()); err != nil {
+	fleet := parcel{writes: h.world.Fleet()}
+	if err := h.send(ctx, loader, historyPhase, fleet, func() {}, client.WaitCommitted(time.Minute)); err != nil {
 		return err
 	}
+	// Waiting for each write's commit would cost the primary more than the writes do.
+	admit, progress := h.asCommitted(uint64(len(fleet.writes))), h.progress("reservations", len(history))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(historyLanes)
-	progress := h.progress("reservations", len(history))
+	sent := 0
 	for batch := range slices.Chunk(history, historyBatch) {
-		group.Go(func() error { return load(groupCtx, batch) })
+		if err := admit(groupCtx, sent); err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		group.Go(func() error { return h.send(groupCtx, loader, historyPhase, parcel{writes: batch}, func() {}) })
+		sent += len(batch)
 		progress(len(batch))
 	}
 	if err := group.Wait(); err != nil {
@@ -158,7 +163,7 @@ func (h *harness) asCommitted(base uint64) func(context.Context, int) error {
 			if err != nil {
 				return err
 			}
-			committed = int(status.Commit - base)
+			committed = int(max(status.Commit, status.Horizon) - base) // what it serves may lag behind a long tail
 			return fmt.Errorf("%d of %d writes have committed %s", committed, sent, status.Stalled)
 		})
 	}

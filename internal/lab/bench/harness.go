@@ -140,6 +140,29 @@ func (h *harness) shape(p link.Profile, sites ...string) error {
 	return each(sites, func(site string) error { return h.lab.SetLink(site, p) })
 }
 
+// offices lists those whose links are the harness's to shape: in its own lab only.
+func (h *harness) offices() (sites []string) {
+	for _, r := range h.voters() {
+		if h.opts.Cluster == "" && !slices.Contains(sites, r.Site) {
+			sites = append(sites, r.Site)
+		}
+	}
+	return sites
+}
+
+// restoreLinks ends the set-up, during which no link is shaped.
+func (h *harness) restoreLinks() error {
+	name := "wan"
+	if h.opts.Link == "lan" {
+		name = "lan"
+	}
+	office, err := link.Named(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(h.shape(office, h.offices()...), h.shape(h.link, h.camps...))
+}
+
 func (h *harness) primary(ctx context.Context) (*replica, error) {
 	for _, voter := range h.voters() {
 		if status, err := voter.api.Status(ctx); err == nil && status.Primary == voter.Name {

@@ -34,6 +34,7 @@ type receipt struct {
 	id      string
 	write   []byte
 	replica *replica
+	fate    *fate         // set by the audit
 	at      time.Duration // of the acknowledgement
 	told    verdict
 	phase   phase
@@ -76,6 +77,15 @@ func (l *ledger) enter(r *replica, phase phase, at time.Duration, writes []clien
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pages = append(l.pages, receipts)
+}
+
+func (l *ledger) len() (n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, page := range l.pages {
+		n += len(page)
+	}
+	return n
 }
 
 // all yields the receipts so far, in the order of the answers.

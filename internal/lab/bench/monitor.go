@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,6 +34,8 @@ type monitor struct {
 	watched []*replica // not those that joined later
 	halt    context.CancelFunc
 	pollers sync.WaitGroup
+	// sparing leaves the laptops alone, while their own use of the CPU is measured.
+	sparing atomic.Bool
 
 	mu       sync.Mutex
 	progress map[*replica][]progress // changes only
@@ -95,6 +98,9 @@ func (h *harness) watch(ctx context.Context, camps ...string) *monitor {
 }
 
 func (m *monitor) pollStatus(ctx context.Context, r *replica) {
+	if r.Role == "laptop" && m.sparing.Load() {
+		return
+	}
 	status, err := r.api.Status(ctx)
 	if err != nil {
 		return // killed; one that should be running is missed when all must agree

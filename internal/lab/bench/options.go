@@ -28,6 +28,7 @@ type Options struct {
 	Keep     bool          `help:"Leave the replicas' data and logs behind."`
 	Binary   string        `placeholder:"FILE" help:"The emberline to measure, if not the one beside emberlab."`
 	Timeline string        `placeholder:"FILE" help:"Write CSV samples of one camp's link and progress."`
+	Profile  string        `placeholder:"DIR" help:"Write CPU and heap profiles of four replicas during settle or surge."`
 	Timeout  time.Duration `placeholder:"T" help:"Give up on the whole run after this long (default 1h)."`
 
 	Remote `group:"A cluster that is already running"`

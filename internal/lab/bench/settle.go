@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	absence = 36 * time.Hour
-	// backlogRate is slow enough for a laptop's disk to keep, so that the stamps
-	// span about as long as planned.
-	backlogRate = 5000
-	missedBatch = 20
 	// returningRate is the writes a second of the returning camps together.
 	returningRate = 100
 	// warmUp lets a load reach its steady state before anything is timed.
@@ -71,7 +66,7 @@ func Settle(ctx context.Context, opts SettleOptions) (*SettleReport, error) {
 	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*SettleReport, error) {
 		s.harness = h
-		for _, step := range []func(context.Context) error{s.cutOff, s.writeBacklog, s.writeMissed, s.timeReturn, s.join, s.conclude} {
+		for _, step := range []func(context.Context) error{s.cutOff, s.writeApart, s.timeReturn, s.join, s.conclude} {
 			if err := step(ctx); err != nil {
 				return nil, err
 			}
@@ -93,69 +88,6 @@ func (s *absenceRun) cutOff(ctx context.Context) (err error) {
 	}
 	s.say("cutting off %v at commit %d", s.away, s.position)
 	return each(s.away, s.lab.Cut)
-}
-
-// writeBacklog runs the camps' clocks fast while they accept their writes, and
-// then moves everybody else's forward to match.
-func (s *absenceRun) writeBacklog(ctx context.Context) error {
-	if s.backlog == 0 {
-		return nil
-	}
-	s.say("each accepts %d writes", s.backlog)
-	rate := max(1, backlogRate/len(s.away))
-	speed := absence.Seconds() * float64(rate) / float64(s.backlog)
-	start := s.now()
-	if err := s.setClocks(ctx, s.at(s.away...), 0, speed); err != nil {
-		return err
-	}
-	err := each(s.away, func(camp string) error {
-		return s.feed(ctx, feed{what: camp, phase: backlogPhase, replicas: s.at(camp), count: s.backlog, batch: 1, admit: s.atRate(rate)})
-	})
-	if err != nil {
-		return err
-	}
-	if err := s.setClocks(ctx, s.at(s.away...), 0, 1); err != nil {
-		return err
-	}
-	span := time.Duration(float64(s.now()-start) * speed)
-	s.lastOfBacklog = map[*replica]string{}
-	for r := range s.ledger.all {
-		if r.phase == backlogPhase {
-			s.lastOfBacklog[r.replica] = r.id
-		}
-	}
-	s.report.BacklogSpanH = round(span.Hours())
-	if err := s.setClocks(ctx, s.notAt(s.away...), span, 1); err != nil {
-		return err
-	}
-	return s.awaitStatuses(ctx, "the backlog to spread in its camp", s.at(s.away...), func(all []client.Status) error {
-		for _, status := range all {
-			if status.Tentative < s.backlog {
-				return fmt.Errorf("%s has %d of %d writes", status.Replica, status.Tentative, s.backlog)
-			}
-		}
-		return nil
-	})
-}
-
-func (s *absenceRun) writeMissed(ctx context.Context) error {
-	s.say("everybody else commits %d writes", s.missed)
-	present := s.notAt(s.away...)
-	missed := feed{what: "missed writes", phase: missedPhase, replicas: present, count: s.missed, batch: missedBatch, admit: s.asCommitted(s.position)}
-	if err := s.feed(ctx, missed); err != nil {
-		return err
-	}
-	if _, err := s.converge(ctx, present); err != nil {
-		return err
-	}
-	// A variant that misses less needn't be truncated, and the report says whether it was.
-	return s.awaitStatuses(ctx, "truncation", present, func(all []client.Status) error {
-		i := slices.IndexFunc(all, func(status client.Status) bool { return status.Truncated <= s.position })
-		if s.report.Truncated = i < 0; i >= 0 && s.missed >= s.size.missed {
-			return fmt.Errorf("%s has truncated only to %d", all[i].Replica, all[i].Truncated)
-		}
-		return nil
-	})
 }
 
 // awaitSilence waits until both ends have given up every connection across the cut.

@@ -82,7 +82,7 @@ func (s *absenceRun) conclude(ctx context.Context) error {
 	var needed uint64
 	for r := range s.ledger.all {
 		if r.acked && r.at < s.healed {
-			needed = max(needed, audit.fates[r.id].commit)
+			needed = max(needed, r.fate.commit)
 		}
 	}
 	settled, err := s.monitor.reached(running, func(p progress) bool { return p.commit >= needed })

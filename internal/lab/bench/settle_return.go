@@ -18,6 +18,10 @@ func (s *absenceRun) timeReturn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	profiler, err := s.startProfiler(ctx, s.away[0])
+	if err != nil {
+		return err
+	}
 	usageBefore := s.usage(nil)
 	if err := s.heal(ctx); err != nil {
 		return err
@@ -29,6 +33,7 @@ func (s *absenceRun) timeReturn(ctx context.Context) error {
 		return err
 	}
 	usageAfter := s.usage(nil)
+	profiler.halt()
 	after, err := s.counters(ctx)
 	if err != nil {
 		return err
@@ -42,6 +47,7 @@ func (s *absenceRun) timeReturn(ctx context.Context) error {
 	s.report.Rig = s.rig(usageBefore, usageAfter, s.others.timings.dueIn(s.healed, usageAfter.at))
 	quiet, err := s.monitor.quiet(ctx, max(s.others.lastDue, s.camp.lastDue))
 	s.report.QuietS = seconds(quiet)
+	profiler.finish(ctx)
 	return errors.Join(err, s.monitor.stop())
 }
 
@@ -51,7 +57,7 @@ func (s *absenceRun) endSetUp(ctx context.Context) error {
 	if s.variant.Thrash {
 		awayLink.UpBits = starvedBits
 	}
-	if err := errors.Join(s.awaitSilence(ctx), s.shape(s.link, s.camps...), s.shape(awayLink, s.away...)); err != nil {
+	if err := errors.Join(s.awaitSilence(ctx), s.restoreLinks(), s.shape(awayLink, s.away...)); err != nil {
 		return err
 	}
 	runtime.GC() // now, rather than in the middle of the return

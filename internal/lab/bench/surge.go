@@ -99,7 +99,7 @@ func Surge(ctx context.Context, opts SurgeOptions) (*SurgeReport, error) {
 }
 
 func (s *surgeRun) surge(ctx context.Context) error {
-	if err := s.shape(s.link, s.camps...); err != nil {
+	if err := s.restoreLinks(); err != nil {
 		return err
 	}
 	runtime.GC() // now, rather than in the middle of the surge
@@ -110,6 +110,10 @@ func (s *surgeRun) surge(ctx context.Context) error {
 		return err
 	}
 
+	profiler, err := s.startProfiler(ctx, s.camps[0])
+	if err != nil {
+		return err
+	}
 	start := s.now()
 	end := start + s.duration
 	before, after, err := s.steadyHalf(ctx, start+s.duration/2)
@@ -121,6 +125,7 @@ func (s *surgeRun) surge(ctx context.Context) error {
 	if err := errors.Join(s.strike(ctx, recovered), s.runUntil(ctx, end), load.finish()); err != nil {
 		return err
 	}
+	profiler.halt()
 	quiet, err := s.monitor.quiet(ctx, load.lastDue)
 	if err := errors.Join(err, s.monitor.stop()); err != nil {
 		return err
@@ -138,6 +143,7 @@ func (s *surgeRun) surge(ctx context.Context) error {
 	r.QuietS, r.FailoverS = seconds(quiet), seconds(s.monitor.longestGap(start, end))
 	r.RSSMB, r.WorstRSSMB = medianAndWorst(s.laptops, (*replica).residentMB)
 	r.DiskMB, r.WorstDiskMB = medianAndWorst(s.laptops, (*replica).diskMB)
+	profiler.finish(ctx)
 	return s.monitor.writeTimeline(s.camps[0], start, end)
 }
 
@@ -148,6 +154,9 @@ func (s *surgeRun) steadyHalf(ctx context.Context, until time.Duration) (before,
 		return before, after, err
 	}
 	local := filter(s.replicas, (*replica).local)
+	// A timeline needs the laptops' progress, whatever that costs them.
+	s.monitor.sparing.Store(s.opts.Timeline == "")
+	defer s.monitor.sparing.Store(false)
 	before = s.usage(local)
 	first, errFirst := primary.api.Status(ctx)
 	errRun := s.runUntil(ctx, until)
@@ -187,8 +196,9 @@ func (s *surgeRun) runUntil(ctx context.Context, until time.Duration) error {
 		if err := sleep(ctx, sayEvery); err != nil {
 			return err
 		}
-		lowest, highest := s.monitor.commitsAt(s.running(), s.now())
-		s.say("commit %d; the slowest replica is %d behind", highest, highest-lowest)
+		servers := filter(s.running(), func(r *replica) bool { return r.Role != "laptop" })
+		lowest, highest := s.monitor.commitsAt(servers, s.now())
+		s.say("commit %d; the slowest server is %d behind", highest, highest-lowest)
 	}
 	return sleep(ctx, until-s.now())
 }

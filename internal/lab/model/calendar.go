@@ -25,11 +25,14 @@ func (w window) overlaps(other window) bool { return w.start < other.end && othe
 
 type entry struct {
 	window
-	booking string
+	booking int // in calendar.bookings; without a pointer, entries are quick to shift
 }
 
 // A calendar's entries never overlap, so they are sorted by start and by end.
-type calendar struct{ entries []entry }
+type calendar struct {
+	entries  []entry
+	bookings []string // all that were ever added
+}
 
 // after returns the index of the first entry that ends after m.
 func (c *calendar) after(m minute) int {
@@ -46,7 +49,8 @@ func (c *calendar) free(w window) bool {
 }
 
 func (c *calendar) add(booking string, w window) {
-	c.entries = slices.Insert(c.entries, c.after(w.start), entry{w, booking})
+	c.entries = slices.Insert(c.entries, c.after(w.start), entry{w, len(c.bookings)})
+	c.bookings = append(c.bookings, booking)
 }
 
 func (c *calendar) remove(w window) {

@@ -8,14 +8,30 @@ import (
 	"emberline/client"
 )
 
-const earthRadiusM = 6_371_000
+const (
+	earthRadiusM = 6_371_000
+	bandDegrees  = 0.1
+)
 
 type fleet struct {
 	resources  []client.Resource
-	positions  []vector // of resources, apart so that scanning them all is quick
+	bands      map[band][]place
 	byID       map[string]int
 	conditions conditions
 	scratch    []candidate
+}
+
+// A band holds the resources of one kind in a strip of latitude.
+type band struct {
+	kind  string
+	strip int
+}
+
+func stripOf(lat float64) int { return int(math.Floor(lat / bandDegrees)) }
+
+type place struct {
+	vector
+	resource int
 }
 
 // A vector is a point on the unit sphere.
@@ -28,13 +44,17 @@ func vectorOf(lat, lon float64) vector {
 
 func (f *fleet) put(r client.Resource) {
 	i, known := f.byID[r.ID]
-	if !known {
+	if known {
+		old := band{f.resources[i].Kind, stripOf(f.resources[i].Lat)}
+		f.bands[old] = slices.DeleteFunc(f.bands[old], func(p place) bool { return p.resource == i })
+	} else {
 		i = len(f.resources)
 		f.byID[r.ID] = i
 		f.resources = append(f.resources, r)
-		f.positions = append(f.positions, vector{})
 	}
-	f.resources[i], f.positions[i] = r, vectorOf(r.Lat, r.Lon)
+	f.resources[i] = r
+	b := band{r.Kind, stripOf(r.Lat)}
+	f.bands[b] = append(f.bands[b], place{vectorOf(r.Lat, r.Lon), i})
 }
 
 func (f *fleet) get(id string) (*client.Resource, bool) {
@@ -55,10 +75,13 @@ func (f *fleet) within(kind string, from client.Point, metres float64) iter.Seq[
 	centre := vectorOf(from.Lat, from.Lon)
 	chordMax := 2 * math.Sin(min(metres/earthRadiusM, math.Pi)/2)
 	near := f.scratch[:0]
-	for i, p := range f.positions {
-		dx, dy, dz := p.x-centre.x, p.y-centre.y, p.z-centre.z
-		if squared := dx*dx + dy*dy + dz*dz; squared <= chordMax*chordMax && f.resources[i].Kind == kind {
-			near = append(near, candidate{&f.resources[i], 2 * earthRadiusM * math.Asin(min(1, math.Sqrt(squared)/2))})
+	reach := metres/earthRadiusM*180/math.Pi + bandDegrees/100 // the margin covers rounding
+	for strip := stripOf(max(from.Lat-reach, -90)); strip <= stripOf(min(from.Lat+reach, 90)); strip++ {
+		for _, p := range f.bands[band{kind, strip}] {
+			dx, dy, dz := p.x-centre.x, p.y-centre.y, p.z-centre.z
+			if squared := dx*dx + dy*dy + dz*dz; squared <= chordMax*chordMax {
+				near = append(near, candidate{&f.resources[p.resource], 2 * earthRadiusM * math.Asin(min(1, math.Sqrt(squared)/2))})
+			}
 		}
 	}
 	f.scratch = near

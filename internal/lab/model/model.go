@@ -18,19 +18,21 @@ import (
 type Model struct {
 	fleet     fleet
 	calendars map[string]*calendar
-	writes    map[string]*client.Write // the first under each id
-	active    map[string][]slot        // by booking
-	cancelled map[string]bool          // also of bookings that are yet to commit
+	records   map[string]*record // by id
+}
+
+type record struct {
+	write     *client.Write // the first under its id; nil until that commits
+	slots     []slot        // of an active booking
+	cancelled bool          // also of a booking that is yet to commit
 }
 
 // New returns the state before the first commit.
 func New() *Model {
 	return &Model{
-		fleet:     fleet{byID: map[string]int{}, conditions: conditions{}},
+		fleet:     fleet{byID: map[string]int{}, bands: map[band][]place{}, conditions: conditions{}},
 		calendars: map[string]*calendar{},
-		writes:    map[string]*client.Write{},
-		active:    map[string][]slot{},
-		cancelled: map[string]bool{},
+		records:   map[string]*record{},
 	}
 }
 
@@ -74,33 +76,45 @@ func (m *Model) Decide(w *client.Write) client.Result {
 type chooser func(ways [][]slot) []slot
 
 func (m *Model) execute(w *client.Write, choose chooser) client.Outcome {
-	if first, known := m.writes[w.ID]; known {
-		if first == w || reflect.DeepEqual(first, w) {
+	own := m.record(w.ID)
+	if own.write != nil {
+		if own.write == w || reflect.DeepEqual(own.write, w) {
 			return client.Duplicate
 		}
 		return client.Conflict
 	}
-	m.writes[w.ID] = w
+	own.write = w
 
 	switch {
 	case w.PutResource != nil:
 		m.fleet.put(*w.PutResource)
 		return client.Applied
 	case w.Cancel != nil:
-		m.release(w.Cancel.Booking)
-		m.cancelled[w.Cancel.Booking] = true
+		booking := m.record(w.Cancel.Booking)
+		m.release(booking)
+		booking.cancelled = true
 		return client.Applied
-	case w.Book != nil && !m.cancelled[w.ID]:
-		return m.book(w.ID, w.Book.Needs, choose)
-	case w.Amend != nil && m.active[w.Amend.Booking] != nil:
-		return m.book(w.Amend.Booking, w.Amend.Needs, choose)
+	case w.Book != nil && !own.cancelled:
+		return m.book(own, w.Book.Needs, choose)
+	case w.Amend != nil && m.record(w.Amend.Booking).slots != nil:
+		return m.book(m.record(w.Amend.Booking), w.Amend.Needs, choose)
 	default:
 		return client.Rejected
 	}
 }
 
+// record returns what is known under an id, which may be nothing yet.
+func (m *Model) record(id string) *record {
+	r := m.records[id]
+	if r == nil {
+		r = &record{}
+		m.records[id] = r
+	}
+	return r
+}
+
 // book gives a booking new needs; a first booking is an amend of nothing.
-func (m *Model) book(booking string, needs []client.Need, choose chooser) client.Outcome {
+func (m *Model) book(booking *record, needs []client.Need, choose chooser) client.Outcome {
 	old := m.release(booking)
 	granted := choose(m.fill(needs, nil))
 	if granted == nil {
@@ -111,24 +125,22 @@ func (m *Model) book(booking string, needs []client.Need, choose chooser) client
 	return client.Booked
 }
 
-func (m *Model) hold(booking string, slots []slot) {
+func (m *Model) hold(booking *record, slots []slot) {
 	for _, s := range slots {
 		if m.calendars[s.resource] == nil {
 			m.calendars[s.resource] = &calendar{}
 		}
-		m.calendars[s.resource].add(booking, s.window)
+		m.calendars[s.resource].add(booking.write.ID, s.window)
 	}
-	if slots != nil {
-		m.active[booking] = slots
-	}
+	booking.slots = slots
 }
 
-func (m *Model) release(booking string) []slot {
-	slots := m.active[booking]
+func (m *Model) release(booking *record) []slot {
+	slots := booking.slots
 	for _, s := range slots {
 		m.calendars[s.resource].remove(s.window)
 	}
-	delete(m.active, booking)
+	booking.slots = nil
 	return slots
 }
 
@@ -140,7 +152,7 @@ func (m *Model) Calendar(resource string) []Hold {
 	}
 	holds := make([]Hold, len(c.entries))
 	for i, e := range c.entries {
-		holds[i] = Hold{Booking: e.booking, Start: e.start.time(), End: e.end.time()}
+		holds[i] = Hold{Booking: c.bookings[e.booking], Start: e.start.time(), End: e.end.time()}
 	}
 	return holds
 }

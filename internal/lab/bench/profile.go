@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+// profileSliceS is the length of one CPU profile. A replica must be told it
+// beforehand, and how long a return takes is known only afterwards.
+const profileSliceS = 2
+
+// A profiler fetches the profiles of --profile. One that can't be had, as from a
+// killed primary, is mentioned and doesn't fail the run.
+type profiler struct {
+	h        *harness
+	subjects map[string]*replica // by the name that their files start with
+	halt     context.CancelFunc
+	fetchers sync.WaitGroup
+}
+
+// startProfiler begins CPU profiles of the primary, of a camp's server and one of
+// its laptops, and of a laptop in another camp.
+func (h *harness) startProfiler(ctx context.Context, camp string) (*profiler, error) {
+	p := &profiler{h: h, halt: func() {}}
+	if h.opts.Profile == "" {
+		return p, nil
+	}
+	if err := os.MkdirAll(h.opts.Profile, 0o755); err != nil {
+		return nil, err
+	}
+	primary, err := h.primary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p.subjects = map[string]*replica{"primary": primary}
+	choose := func(name, role string, among []*replica) {
+		if i := slices.IndexFunc(among, func(r *replica) bool { return r.Role == role }); i >= 0 {
+			p.subjects[name] = among[i]
+		}
+	}
+	choose("camp-server", "camp", h.at(camp))
+	choose("camp-laptop", "laptop", h.at(camp))
+	choose("other-laptop", "laptop", h.notAt(camp))
+
+	wanted, halt := context.WithCancel(ctx)
+	p.halt = halt
+	for name, r := range p.subjects {
+		p.fetchers.Go(func() {
+			for i := 0; wanted.Err() == nil; i++ {
+				file := fmt.Sprintf("%s.cpu.%03d.pprof", name, i)
+				if err := p.fetch(ctx, r, fmt.Sprintf("profile?seconds=%d", profileSliceS), file); err != nil {
+					h.say("no more CPU profiles of %s: %v", r.Name, err)
+					return
+				}
+			}
+		})
+	}
+	return p, nil
+}
+
+// finish adds the heap profiles. They force a collection, so nothing may still be timed.
+func (p *profiler) finish(ctx context.Context) {
+	p.halt()
+	p.fetchers.Wait()
+	for name, r := range p.subjects {
+		if err := p.fetch(ctx, r, "heap?gc=1", name+".heap.pprof"); err != nil {
+			p.h.say("no heap profile of %s: %v", r.Name, err)
+		}
+	}
+}
+
+func (p *profiler) fetch(ctx context.Context, r *replica, path, file string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.URL+"/debug/pprof/"+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := p.h.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s; is it served with --lab?", response.Status)
+	}
+	profile, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(p.h.opts.Profile, file), profile, 0o644)
+}
