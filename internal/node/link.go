@@ -10,6 +10,7 @@ import (
 	"emberline/internal/peer"
 	"emberline/internal/replica"
 	"emberline/internal/store"
+	"emberline/internal/wire"
 )
 
 // A link is a connection with the two goroutines that read and write it.
@@ -61,10 +62,28 @@ func (r *run) read(l *link) error {
 			return err
 		}
 		l.Received.Add(uint64(size))
-		if err := r.do(func() error { return r.replica.Receive(l.Link, m) }); err != nil {
+		if err := r.deliver(l, m); err != nil {
 			return err
 		}
 		r.awaitDisk()
+	}
+}
+
+// deliver passes a message to the replica as soon as it admits it.
+func (r *run) deliver(l *link, m wire.Message) error {
+	for {
+		var moved <-chan struct{}
+		err := r.do(func() error {
+			if r.replica.Admits(l.Link, m) {
+				return r.replica.Receive(l.Link, m)
+			}
+			moved = r.moved.next()
+			return nil
+		})
+		if moved == nil {
+			return err
+		}
+		<-moved
 	}
 }
 

@@ -25,8 +25,8 @@ import (
 const NoRoute = 255
 
 const (
-	// redial is short and never backs off, because the time to settle includes it.
-	redial      = 500 * time.Millisecond
+	redial = 500 * time.Millisecond
+	// redialVoter is short and never backs off, because the time to settle includes it.
 	redialVoter = 200 * time.Millisecond
 	// redialSpare is for a link that would be good to have, while another does the job.
 	redialSpare = 3 * time.Second
@@ -174,7 +174,7 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 			linkedSites = append(linkedSites, m.Site)
 		}
 	}
-	every := redial
+	every := redialVoter
 	if outOfTouch == 0 && len(linkedSites) > 0 {
 		// A standby is of little use in the office that it stands by for.
 		voters = slices.DeleteFunc(voters, func(m wire.Member) bool { return slices.Contains(linkedSites, m.Site) })

@@ -16,7 +16,7 @@ import (
 // A Link is one connection to another replica. Messages on it arrive in order or not at
 // all. It opens like this, and then either side sends whatever the other lacks:
 //
-//	dialer:   Hello, Status
+//	dialer:   Hello, Status, and perhaps early Writes
 //	answerer: Hello, Status, Have, Members
 //	dialer:   Have, Members
 type Link struct {
@@ -33,6 +33,11 @@ type Link struct {
 	far      bool // bytes are dear and slow on it
 	peer     *bayou.Peer
 	status   wire.Status // its latest
+	// helloCommit is the commit in the Hello that this replica sent.
+	helloCommit bayou.CSN
+	// tooEarly is set if the answerer's Hello has fewer commits than the dialer's. Early
+	// writes may then not follow on from what it holds, and both ends forget them.
+	tooEarly bool
 	// When its last message came, and when it last named another primary.
 	heardAt, newPrimaryAt time.Duration
 	// What it held when the link opened, which a replica that has just started waits for.
@@ -141,6 +146,7 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 
 func (r *Replica) sayHello(l *Link) {
 	head := r.log.Head()
+	l.helloCommit = head.Commit
 	r.enqueue(l, wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest, Tail: r.log.Tips()}, 0)
 }
 
@@ -172,6 +178,11 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 
 	l.member, l.greeted, l.tips = hello.Self, true, hello.Tail
 	l.far = !local && !r.inGroup(l)
+	if l.dialed == nil {
+		l.tooEarly = l.helloCommit < hello.Commit
+	} else if hello.Commit < l.helloCommit {
+		l.peer = bayou.NewPeer()
+	}
 	l.peer.Reached(hello.Commit)
 	l.status.Commit = hello.Commit
 	r.enqueue(l, wire.Have{Names: r.log.Answer(l.peer, hello.Tail)}, 0)
@@ -193,6 +204,9 @@ func (r *Replica) introduce(l *Link, members []wire.Member) {
 }
 
 func (r *Replica) receiveWrites(l *Link, writes wire.Writes) error {
+	if l.tooEarly && !l.answered {
+		return nil
+	}
 	for _, w := range writes {
 		if err := errors.Join(booking.ValidateID(w.ID), booking.Check(w.Body)); err != nil {
 			return fmt.Errorf("write %q: %w", w.ID, err)

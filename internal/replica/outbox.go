@@ -44,6 +44,7 @@ type outbox struct {
 	toldOnce  bool
 	offerAt   time.Duration // no small offer before this
 	offeredAt uint64        // the log's TentativeSeen at the last offer that left nothing over
+	offered   int           // writes so far
 	offering  bool          // whether writes were meant to go this way at the last Outbox
 	awake     bool          // the shell will call Outbox without another Wake
 }
@@ -160,7 +161,11 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Writes {
 	if l.offering = r.offersTo(l); !l.offering {
 		return nil
 	}
+	if !l.greeted {
+		l.peer.Reached(l.helloCommit) // a guess, which its Hello may undo
+	}
 	writes := r.log.Offer(l.peer, offerWritesMax, wire.BatchBytesMax)
+	l.offered += len(writes)
 	l.offeredAt = r.log.Counters().TentativeSeen
 	if 0 < len(writes) && len(writes) < offerWritesMax {
 		l.offerAt = now + r.timing(l).offerGap

@@ -15,6 +15,24 @@ const (
 	proposeBacklog = 1024
 )
 
+// A voter takes in more of a backlog only while it has fewer than admitBelow writes waiting.
+const (
+	admitBelow = 2 * bayou.RangeSize
+	bulkWrites = offerWritesMax / 2 // a message of this many is part of a backlog
+)
+
+// Admits reports whether the shell should pass a message to Receive now, or wait until
+// something has moved and ask again.
+//
+// The primary commits the oldest stamps first, as it must to keep each write after those
+// its origin had seen. So a backlog would go ahead of every fresh booking. Leaving it in
+// its sender's connection keeps the queue short, and the camps take turns.
+func (r *Replica) Admits(l *Link, m wire.Message) bool {
+	writes, _ := m.(wire.Writes)
+	return len(writes) < bulkWrites || !r.isVoter() || r.inGroup(l) || l.closed ||
+		r.route.lost || r.log.Uncommitted() < admitBelow
+}
+
 // voting reports whether this replica takes part in the commit group just now.
 func (r *Replica) voting() bool { return r.group != nil && r.space == Plenty }
 

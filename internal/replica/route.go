@@ -37,6 +37,10 @@ const (
 	starveShort = 400 * time.Millisecond
 	starveLong  = 10 * time.Second
 
+	// earlyWritesMax is about one round trip of a satellite uplink. A returning camp sends
+	// that much before the voter has said what it holds, since the link would stand idle.
+	earlyWritesMax = 6 * offerWritesMax
+
 	// catchingUpLag tells catching up from the lag that a link always has.
 	catchingUpLag = 8 * bayou.RangeSize
 )
@@ -69,6 +73,7 @@ func (r *Replica) chooseRoute() {
 	}
 	if lost := primary == ""; lost != t.lost {
 		t.lost, t.lostAt = lost, now
+		r.effects.Moved = true
 	}
 	if primary != t.primary {
 		r.cfg.Log.Info("the primary in reach changed", "primary", primary)
@@ -200,6 +205,9 @@ func (r *Replica) nextAhead(stalled *Link) *Link {
 // around a camp, and further only while the primary is out of reach.
 func (r *Replica) offersTo(l *Link) bool {
 	t := &r.route
+	if !l.greeted {
+		return l == t.source && l.far && l.member.Role == wire.Voter && l.offered < earlyWritesMax
+	}
 	if !l.answered || l.status.Full {
 		return false
 	}
