@@ -83,32 +83,15 @@ func (s *Server) submit(c *call, subs []replica.Submission) ([]client.Result, er
 		return nil, err
 	}
 	if c.query.wait {
-		s.awaitCommits(c, accepted)
+		ctx, cancel := c.patience()
+		defer cancel()
+		s.Node.AwaitResults(ctx, &c.session, accepted)
 	}
 	results := make([]client.Result, len(accepted))
 	for i := range accepted {
 		results[i] = resultOf(&accepted[i])
 	}
 	return results, nil
-}
-
-// awaitCommits brings results up to date once they are final or time has run out. It
-// can't fail: the writes are stored, and the client must be told so.
-func (s *Server) awaitCommits(c *call, results []replica.Result) {
-	ctx, cancel := c.patience()
-	defer cancel()
-	for i, result := range results {
-		if result.Commit != 0 {
-			continue
-		}
-		view := replica.Tentative
-		if s.Node.AwaitCommit(ctx, result.ID) {
-			view = replica.Committed // served even if other writes of the session are missing
-		}
-		if record, err := s.Node.Result(ctx, &c.session, view, result.ID); err == nil {
-			results[i] = record.Result
-		}
-	}
 }
 
 func (s *Server) getWrite(c *call) (any, error) {
