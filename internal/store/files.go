@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"io"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,7 +19,16 @@ type guardedFS struct {
 // Lock leaves locking to the Folder. Pebble's own lock rewrites its file even to read.
 func (guardedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
+// Create syncs the directory before it makes a marker. Pebble syncs it only after making both
+// a manifest and the marker that names it, so a power cut could keep the marker alone.
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(g.PathBase(name), "marker.") {
+		dir, err := g.FS.OpenDir(g.PathDir(name))
+		if err == nil {
+			err = errors.Join(dir.Sync(), dir.Close())
+		}
+		_ = g.guard.haltOn(err)
+	}
 	file, err := g.FS.Create(name, category)
 	return guardedFile{file, g.guard}, g.guard.haltOn(err)
 }
