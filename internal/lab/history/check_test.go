@@ -23,6 +23,12 @@ func refusal(w client.Write, code int) Op {
 	return Op{Kind: Submit, Writes: []client.Write{w}, Code: code}
 }
 
+// await books with wait=committed, and commits the write.
+func (s *script) await(by int, at, id string, hour Minute) {
+	r := s.commit(id, Booked, slot(hour))
+	s.op(by, at, Op{Kind: Submit, Writes: []client.Write{booking(id, hour)}, Waited: true, Code: http.StatusOK, Results: []Result{r}})
+}
+
 func bookingRead(id string, b Booking) Op {
 	return Op{Kind: ReadBooking, Key: id, Code: http.StatusOK, Booking: &b}
 }
@@ -195,6 +201,19 @@ var violations = []struct {
 		bookA(s)
 		s.commit("b", Booked, slot(5))
 	}},
+	{"a write that waited overtakes one that the replica had covered", Causality, func(s *script) {
+		s.book(1, "x", "a", 1)
+		s.book(1, "y", "retried", 9)
+		s.book(2, "z", "retried", 9)
+		s.commit("retried", Booked, slot(9))
+		s.await(1, "y", "b", 5)
+		s.commit("a", Booked, slot(1))
+	}},
+	{"a write that waited is taken under an id that the replica knows", ExactlyOnce, func(s *script) {
+		a := bookA(s)
+		s.op(2, "x", Op{Kind: Submit, Writes: []client.Write{booking("a", 5)}, Waited: true, Code: http.StatusOK, Results: []Result{a}})
+		s.commit("a", Conflict)
+	}},
 	{"a read fails", Contract, func(s *script) { s.op(1, "x", Op{Kind: ReadResult, Code: http.StatusInternalServerError}) }},
 	{"a replica exits", StaysUp, func(s *script) { s.fault(Exit, "x", "panic") }},
 }
@@ -259,8 +278,7 @@ var allowed = []struct {
 	}},
 	{"a write that was pending is answered once it has committed", 0, func(s *script) {
 		s.book(1, "x", "a", 1)
-		b := s.commit("b", Booked, slot(5))
-		s.op(1, "y", Op{Kind: Submit, Writes: []client.Write{booking("b", 5)}, Waited: true, Code: http.StatusOK, Results: []Result{b}})
+		s.await(1, "y", "b", 5)
 		s.commit("a", Booked, slot(1))
 	}},
 	{"a roaming client's writes swap", 0, func(s *script) {

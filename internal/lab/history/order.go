@@ -7,15 +7,23 @@ import (
 
 // A session is what one client's token must stand for, as far as its answers reveal.
 type session struct {
-	floor   uint64        // the client has seen the committed state at this number or a later one
-	wrote   precedent     // of its writes since resetAt
-	resetAt time.Duration // it gave up on the writes acknowledged before this
+	floor   uint64           // the client has seen the committed state at this number or a later one
+	wrote   precedent        // of its writes since resetAt
+	resetAt time.Duration    // it gave up on the writes acknowledged before this
+	covers  map[string]cover // by replica
+}
+
+// A cover is as much of a session as a replica has shown that it holds.
+type cover struct {
+	floor uint64
+	wrote precedent
+	since time.Duration
 }
 
 func (c *checker) session(op *Op) *session {
 	s := c.sessions[op.Client]
 	if s == nil {
-		s = &session{}
+		s = &session{covers: map[string]cover{}}
 		c.sessions[op.Client] = s
 	}
 	return s

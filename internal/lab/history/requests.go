@@ -144,39 +144,53 @@ func (c *checker) judgeAcks(e *Event) {
 		return
 	}
 	s := c.session(op)
-	before := *s
+	before, held := *s, c.claimed(e)
 	var batch precedent
 	for i, got := range op.Results {
 		r := c.request(op.Writes[i].ID)
-		// An answer that waited for the commit doesn't tell whether the write was pending when it was accepted.
-		covered := got.Outcome != Pending && !op.Waited
-		if covered {
-			c.judgeBlindness(e, r, r.body(&op.Writes[i]))
-		}
 		c.judgeOrder(e, r, batch, "earlier in the same batch")
 		c.judgeOrder(e, r, c.origin(op.Replica).held(op.Call, e.At, c.faults), "acknowledged earlier by the same replica")
-		if covered {
-			c.judgeOrder(e, r, before.wrote, "in the client's session, which the replica claimed to cover")
-			c.judgeOrder(e, r, c.precedentAt(before.floor), "committed in the client's session, which the replica claimed to cover")
+		c.judgeOrder(e, r, c.precedentAt(before.floor), "which the client had already seen committed")
+		if got.Outcome != Pending {
+			c.judgeBlindness(e, r, r.body(&op.Writes[i]), held.floor)
+			c.judgeOrder(e, r, held.wrote, "in the client's session, which the replica claimed to cover")
 		}
 		c.judgeResult(e, r, got, before.floor)
 		batch = batch.raise(r)
 		s.wrote = s.wrote.raise(r)
 	}
 	c.origin(op.Replica).acknowledge(batch, op.Call, e.At, c.faults)
+	if !op.Waited && len(op.Results) > 0 && op.Results[0].Outcome != Pending {
+		s.covers[op.Replica] = cover{s.floor, s.wrote, op.Call}
+	}
+}
+
+// claimed returns what a replica that gives a write an outcome must have held when it accepted it.
+// That is the whole session, unless the answer waited for the commit: the write may then have been
+// pending at first, and only what the same process had covered earlier is certain.
+func (c *checker) claimed(e *Event) cover {
+	s := c.session(e.Op)
+	if !e.Op.Waited {
+		return cover{floor: s.floor, wrote: s.wrote}
+	}
+	if earlier := s.covers[e.Op.Replica]; c.faults.keptMemory(e.Op.Replica, earlier.since, e.At) {
+		return earlier
+	}
+	return cover{}
 }
 
 // judgeBlindness checks that a replica which took b under a reused id could not have known better.
-func (c *checker) judgeBlindness(e *Event, r *request, b *body) {
+func (c *checker) judgeBlindness(e *Event, r *request, b *body, floor uint64) {
 	if b.copies > 1 {
 		return // another copy of b may have reached the replica from a peer, making this one a retry
 	}
-	if r.commit <= c.session(e.Op).floor && r.winner != nil && r.winner != b {
+	if r.commit <= floor && r.winner != nil && r.winner != b {
 		c.fail(ExactlyOnce, e, ids(r.id), "%s took a different write under %s, which it knew as commit %d, instead of answering 409", e.Op.Replica, r.id, r.commit)
 		return
 	}
 	for _, a := range r.acks {
-		if a.body != b && c.stillHolds(a, e) {
+		// After a restart, a write that waited may have been accepted before the disk was read.
+		if a.body != b && c.stillHolds(a, e) && (!e.Op.Waited || c.faults.keptMemory(a.replica, a.call, e.At)) {
 			c.fail(ExactlyOnce, e, ids(r.id), "%s took a second, different write under %s instead of answering 409", a.replica, r.id)
 			return
 		}
