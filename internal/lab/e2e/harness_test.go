@@ -226,12 +226,16 @@ func (l *lab) history(name string) (lines []string, effects map[string]int) {
 		if entry.Commit != uint64(len(lines)+1) {
 			l.t.Fatalf("at %s, commit %d follows %d", name, entry.Commit, len(lines))
 		}
-		lines = append(lines, fmt.Sprint(entry.Result.ID, entry.Result.Outcome, entry.Result.Slots))
+		lines = append(lines, historyLine(entry))
 		if entry.Result.Outcome != client.Duplicate {
 			effects[entry.Result.ID]++
 		}
 	}
 	return lines, effects
+}
+
+func historyLine(e client.Entry) string {
+	return fmt.Sprint(e.Result.ID, e.Result.Outcome, e.Result.Slots)
 }
 
 // fleet has T-22 about 10 km from T-14, T-31 out of its reach, and a helicopter for bulk.

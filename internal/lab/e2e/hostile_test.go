@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+func frames(messages ...wire.Message) (data []byte) {
+	encoder := wire.NewEncoder()
+	for _, m := range messages {
+		frame := encoder.Encode(m)
+		data = append(binary.AppendUvarint(data, uint64(len(frame))), frame...)
+	}
+	return data
+}
+
+func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
+	authority, err := trust.LoadAuthority(filepath.Join(l.dir, "authority"))
+	l.must(err)
+	intruder, err := authority.Enrol("intruder", "laptop")
+	l.must(err)
+
+	hello := wire.Hello{Self: wire.Member{Name: intruder.Name, Role: wire.Laptop, Site: "nowhere"}}
+	name := bayou.Name{Stream: 7, Seq: 1}
+	next := bayou.CSN(l.status("voter-1").Commit + 1)
+	attacks := map[string][]byte{
+		"a frame of no kind":       append(frames(hello), 2, 0xff, 0xff),
+		"a frame of a terabyte":    binary.AppendUvarint(frames(hello), 1<<40),
+		"no Hello":                 frames(wire.Have{}),
+		"a second Hello":           frames(hello, hello),
+		"a voter's name":           frames(wire.Hello{Self: wire.Member{Name: "voter-3", Role: wire.Voter}}),
+		"a word in the group":      frames(hello, wire.Group{1}),
+		"a write of nonsense":      frames(hello, wire.Writes{{Name: name, ID: "x:1", Body: "\xff\xff"}}),
+		"a notice of no one write": frames(hello, wire.Commits{Block: bayou.Block{First: next, Entries: []bayou.Entry{{Name: name, Form: bayou.Notice}}}}),
+	}
+
+	primary := l.primary()
+	for _, victim := range []string{primary, "camp-1-server"} {
+		addr := l.replica(victim).Peer
+		plain, err := net.Dial("tcp", addr)
+		l.must(err)
+		l.expectHangUp(plain, "no TLS", []byte("GET / HTTP/1.1\r\n\r\n"))
+		for attack, data := range attacks {
+			conn, err := tls.Dial("tcp", addr, intruder.ClientTLS())
+			l.must(err)
+			l.expectHangUp(conn, attack, data)
+		}
+
+		log, err := os.ReadFile(filepath.Join(l.dir, "logs", victim+".log"))
+		l.must(err)
+		for line := range strings.Lines(string(log)) {
+			if strings.Contains(line, intruder.Name) && strings.Contains(line, "timeout") {
+				t.Errorf("only its silence ended a bad peer's link: %s", line)
+			}
+		}
+	}
+
+	crew := l.at("camp-1-server")
+	l.submit(crew, bookTender("e41:1"))
+	l.expect(l.final(crew, "e41:1"), "committed booked T-14/0")
+	l.expectCommittedOnce(bookTender("e41:1"))
+	if s := l.status(primary); len(l.running()) != len(l.Replicas()) || s.Primary != primary || s.Commit != uint64(next) {
+		t.Errorf("%q run, and the former primary says %+v", l.running(), s)
+	}
+}
+
+func (l *lab) expectHangUp(conn net.Conn, attack string, data []byte) {
+	l.t.Helper()
+	defer conn.Close()
+	l.must(conn.SetDeadline(time.Now().Add(patience)))
+	_, err := conn.Write(data)
+	l.must(err)
+	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		l.t.Fatalf("the connection outlived %s", attack)
+	}
+}
+
+// costlyBooking searches for a dozer again and again, under conditions that none meets.
+func costlyBooking(id string, needs int, condition func() string) client.Write {
+	book := new(client.Book)
+	for range needs {
+		// Each need ends in a fallback that works, so that the next is tried too.
+		start := afternoon.Add(time.Duration(len(book.Needs)) * time.Hour)
+		need := client.Need{Resource: "T-15", Start: start, End: start.Add(time.Hour)}
+		for range 15 {
+			need.Else = append(need.Else, client.Fallback{Kind: "dozer", WithinKM: 2000, Where: condition()})
+		}
+		need.Else = append(need.Else, client.Fallback{Resource: "H-1"})
+		book.Needs = append(book.Needs, need)
+	}
+	book.Needs[needs-1].Else[15].Resource = "T-15" // rejected, so the next write finds H-1 free
+	return client.Write{ID: id, Book: book}
+}
+
+func TestCostliestWritesNeitherStallNorUnseatThePrimary(t *testing.T) {
+	serial := 0
+	for _, c := range []struct {
+		name                  string
+		dozers, writes, needs int
+		condition             func() string
+	}{
+		{"each uses up its budget", 1000, 100, 4, func() string { return `tags.exists(a, tags.exists(b, a + b == id))` }},
+		{"no condition is ever cached", 1, 200, 16, func() string { serial++; return fmt.Sprint("lat>", 100+serial) }},
+		{"each condition is long and new", 1, 200, 1, func() string {
+			serial++
+			return fmt.Sprint(strings.Repeat("lat>99||", 60), "lat>", 100+serial)
+		}},
+	} {
+		var writes []client.Write
+		for i := range c.writes {
+			writes = append(writes, costlyBooking(fmt.Sprint("vandal:", i), c.needs, c.condition))
+		}
+		t.Run(c.name, func(t *testing.T) { submitCostly(t, c.dozers, writes) })
+	}
+}
+
+func submitCostly(t *testing.T, dozers int, costly []client.Write) {
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
+	var puts []client.Write
+	for i := range dozers {
+		puts = append(puts, client.Write{PutResource: &client.Resource{
+			ID: fmt.Sprint("D-", i), Kind: "dozer", Lat: 44, Lon: -121, Tags: strings.Split("abcdefgh", ""), InService: true,
+		}})
+	}
+	l.submitAll(l.at("voter-1"), puts)
+	l.settle()
+
+	primary := l.primary()
+	before := l.status(primary)
+	stop := l.keepWriting(primary, "desk")
+	l.submitAll(l.at("camp-1-server"), costly)
+	l.final(l.at("camp-1-server"), costly[len(costly)-1].ID)
+	l.expectCommittedOnce(slices.Concat(costly, stop())...)
+	if after := l.status(primary); after.Primary != primary || after.PrimaryChanges != before.PrimaryChanges {
+		t.Errorf("there was an election:\n%+v\n%+v", before, after)
+	}
+}

@@ -1,0 +1,236 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"emberline/client"
+	"emberline/internal/lab/cluster"
+	"emberline/internal/store"
+)
+
+// Free space on a small disk, on either side of the two limits that its reserve sets.
+const (
+	diskSize = 64 << 20
+	reserve  = 32 << 20
+
+	plenty = diskSize
+	low    = reserve / 2
+	full   = reserve / 16
+)
+
+// A disk is one replica's, with as much room as the test leaves it. Where the test may
+// mount a tmpfs, it really fills up. Elsewhere the replica is restarted with a reserve
+// that stands in the same proportion to the space that there is.
+type disk struct {
+	l       *lab
+	replica cluster.Replica
+	mounted bool
+}
+
+// smallDisk restarts a replica on a disk of its own, with the data that it had.
+func (l *lab) smallDisk(name string, reserve uint64) *disk {
+	l.t.Helper()
+	d := &disk{l: l, replica: l.replica(name)}
+	l.must(l.Kill(name))
+	backup := l.t.TempDir()
+	l.must(os.CopyFS(backup, os.DirFS(d.replica.Dir)))
+	output, err := exec.Command("mount", "-t", "tmpfs", "-o", fmt.Sprint("size=", diskSize), "tmpfs", d.replica.Dir).CombinedOutput()
+	if d.mounted = err == nil; d.mounted {
+		l.t.Cleanup(func() { l.must(errors.Join(l.Kill(name), exec.Command("umount", "-l", d.replica.Dir).Run())) })
+		l.must(os.CopyFS(d.replica.Dir, os.DirFS(backup)))
+		l.must(l.SetReserve(name, reserve))
+	} else {
+		l.t.Logf("no tmpfs: %v: %s", err, output)
+	}
+	l.start(name)
+	l.settle()
+	return d
+}
+
+// leave makes this many bytes free.
+func (d *disk) leave(bytes uint64) {
+	l := d.l
+	l.t.Helper()
+	ballast := filepath.Join(d.replica.Dir, "ballast")
+	l.must(os.RemoveAll(ballast))
+	free, err := store.FreeBytes(d.replica.Dir)
+	l.must(err)
+	switch {
+	case !d.mounted:
+		l.must(l.Kill(d.replica.Name))
+		l.must(l.SetReserve(d.replica.Name, free/bytes*reserve))
+		l.start(d.replica.Name)
+	case free > bytes:
+		if err := os.WriteFile(ballast, make([]byte, free-bytes), 0o600); bytes > 0 {
+			l.must(err)
+		}
+	}
+}
+
+func (d *disk) runLow() {
+	d.l.t.Helper()
+	d.leave(low)
+	eventually(d.l.t, func() error {
+		if s := d.l.status(d.replica.Name); !strings.Contains(s.Stalled, "disk is nearly full") {
+			return fmt.Errorf("%s says %q", s.Replica, s.Stalled)
+		}
+		return nil
+	})
+}
+
+func TestFullDiskGivesUpOthersDataBeforeItsOwnWrites(t *testing.T) {
+	const laptop = "camp-1-laptop-1"
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	d := l.smallDisk(laptop, reserve)
+	crew, server := l.at(laptop), l.at("camp-1-server")
+
+	d.runLow()
+	stoppedAt := l.status(laptop).Commit
+	l.submit(crew, bookTender("e41:1"))
+	l.awaitResult("voter-1", "e41:1", "committed booked T-14/0")
+	others := bookFlights("airbase", 500)
+	l.submitAll(server, others)
+	l.settle("voter-1", "camp-1-server")
+	if s := l.status(laptop); s.Commit != stoppedAt || s.Tentative != 1 {
+		t.Fatalf("at commit %d the laptop had only room for its one write, yet: %+v", stoppedAt, s)
+	}
+
+	d.leave(full)
+	accepted := append(others, bookTender("e41:1"))
+	var refused client.Write
+	eventually(t, func() error {
+		refused = bookTender(fmt.Sprint("late:", len(accepted)))
+		_, err := crew.Submit(t.Context(), refused)
+		if errors.Is(err, client.ErrDiskFull) {
+			return nil
+		}
+		l.must(err)
+		accepted = append(accepted, refused)
+		return errors.New("a full disk still takes writes")
+	})
+	l.expect(l.result(crew, "e41:1"), "tentative booked T-14/0")
+
+	d.leave(plenty)
+	l.expectCommittedOnce(accepted...)
+	if _, effects := l.history(laptop); effects[refused.ID] > 0 {
+		t.Errorf("%s got 507, yet was stored", refused.ID)
+	}
+	l.submit(crew, refused)
+	l.expectCommittedOnce(refused)
+}
+
+func TestPrimaryLowOnSpaceDoesNotStallTheGroup(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
+	const voter = "voter-1"
+	d := l.smallDisk(voter, reserve)
+	for primary := l.primary(); primary != voter; primary = l.primary() {
+		l.must(l.Kill(primary))
+		l.start(primary)
+	}
+
+	d.runLow()
+	crew := l.at("camp-1-server")
+	l.submit(crew, bookTender("e41:1"))
+	l.expect(l.final(crew, "e41:1"), "committed booked T-14/0")
+	l.submit(l.at(voter), bookTender("desk:1"))
+	l.awaitResult("voter-2", "desk:1", "committed booked T-22/2")
+
+	d.leave(plenty)
+	l.expectCommittedOnce(bookTender("e41:1"), bookTender("desk:1"))
+	l.expectToCount(voter)
+}
+
+// primary waits until all voters are in service under one primary, and returns that.
+func (l *lab) primary() (name string) {
+	l.t.Helper()
+	eventually(l.t, func() error {
+		name = l.status("voter-1").Primary
+		for _, r := range l.Replicas() {
+			if r.Role != "voter" {
+				continue
+			}
+			if s := l.status(r.Name); name == "" || s.Primary != name || s.Stalled != "" {
+				return fmt.Errorf("voter-1 follows %q, and: %+v", name, s)
+			}
+		}
+		return nil
+	})
+	return name
+}
+
+// expectToCount shows that one of three voters takes part, by killing another.
+func (l *lab) expectToCount(voter string) {
+	l.t.Helper()
+	l.primary()
+	others := slices.DeleteFunc([]string{"voter-1", "voter-2", "voter-3"}, func(name string) bool { return name == voter })
+	l.must(l.Kill(others[0]))
+	desk := l.at(voter)
+	l.submit(desk, bookTender("proof:1"))
+	l.final(desk, "proof:1")
+}
+
+func TestCampGoesRoundAServerThatIsLowOnSpace(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})
+	d := l.smallDisk("camp-1-server", reserve)
+	d.runLow()
+	crew := l.at("camp-1-laptop-2")
+	l.submit(crew, bookTender("e41:1"))
+	l.expect(l.final(crew, "e41:1"), "committed booked T-14/0")
+	l.awaitResult("camp-1-laptop-1", "e41:1", "committed booked T-14/0")
+
+	d.leave(plenty)
+	l.expectCommittedOnce(bookTender("e41:1"))
+}
+
+// With no reserve to warn it, the replica learns of the full disk from a failed write.
+func TestDiskThatFillsUnnoticedNeverYieldsAFalseAcknowledgement(t *testing.T) {
+	const server = "camp-1-server"
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	d := l.smallDisk(server, 1)
+	if !d.mounted {
+		t.Skip("this takes a real small disk")
+	}
+	l.must(l.Cut("camp-1"))
+	d.leave(512 << 10)
+
+	var acknowledged []client.Write
+	var err error
+	for batch := range slices.Chunk(bulkyFlights("helitack", client.BatchMax), 20) {
+		if _, err = l.at(server).SubmitBatch(t.Context(), batch); err != nil {
+			break
+		}
+		acknowledged = append(acknowledged, batch...)
+	}
+	if err == nil || len(acknowledged) == 0 {
+		t.Fatalf("%d writes were acknowledged, and then: %v", len(acknowledged), err)
+	}
+	l.expectExit(server, "no space left on device")
+
+	d.leave(plenty)
+	l.start(server)
+	l.must(l.Heal("camp-1"))
+	l.expectCommittedOnce(acknowledged...)
+}
+
+// expectExit waits for a replica to end by itself, having logged why.
+func (l *lab) expectExit(name, why string) {
+	l.t.Helper()
+	eventually(l.t, func() error {
+		if l.replica(name).Running {
+			return fmt.Errorf("%s still runs", name)
+		}
+		return nil
+	})
+	log, err := os.ReadFile(filepath.Join(l.dir, "logs", name+".log"))
+	l.must(err)
+	if !strings.Contains(string(log), why) || strings.Contains(string(log), "goroutine ") {
+		l.t.Fatalf("%s should end with %q, and without a panic", name, why)
+	}
+}
