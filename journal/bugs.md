@@ -1,0 +1,24 @@
+# Bugs in the product, and what found them
+
+| symptom | cause | found by | fixed in |
+|-|-|-|-|
+| A damaged store opened without a word, and acknowledged writes were gone | Pebble takes damage at the end of its log for a torn write; see [storage](storage.md) | the store's bit-flip test | 1e52df4 |
+| A voter took an answer with an impossible match index | it reached the Raft library unchecked | `FuzzStep` | 971d929 |
+| Saved tentative writes were never deleted | a crash between the flush of the history and that of the tail left nobody to forget them | review | 49eafe3 |
+| A laptop cloned from another's folder refused to start | every folder was labelled with its replica's name | torture | 85d0e57 |
+| Commits shown just before a crash were missing from a cut-off laptop's disk | history was synced lazily even when no flow would bring it again | end-to-end tests | 85d0e57 |
+| A write's answer didn't put the commit that it was computed on into the session | only reads recorded the commit that they had seen | end-to-end tests | 85d0e57 |
+| A camp waited 8 s on a paused primary | only silence ended the link to its parent, though the standby knew of the election | end-to-end tests | 85d0e57 |
+| Writes were refused (P6) while a running replica set damaged history aside | calls failed with the run that they had begun in; by review, `Moved` could also wait on it for ever | `TestDamagedHistoryIsFetchedAgain` | 3a9f8fc |
+| Nothing from a camp committed (P7) while its server was low on space | laptops kept as their parent a server that took none of their writes | review, then `TestCampGoesRoundAServerThatIsLowOnSpace` | 45eb26d |
+| A hundred valid but costly writes caused an election | proposals, readers and replay each ran them under the lock that heartbeats need | `TestCostliestWritesNeitherStallNorUnseatThePrimary` | 612a515 |
+| So did writes with long conditions, all different | compiling them didn't count toward the work in a block | review, then the same test | 612a515 |
+| The partner policy remembered every address that it had ever dialed | nothing removed old attempts | review | 45eb26d |
+| After a plain power cut a store could refuse to open (P1) | Pebble syncs its directory once for a new manifest and the marker that names it, so the marker could survive alone | the store's crash test, under the race detector | f6c2b0f |
+
+## Known, and not fixed
+
+- Costly writes no longer unseat the primary, but they commit in their turn, at up to about 0.1 s each, and later writes wait behind them.
+- An enrolled replica is believed. It can invent commits for a peer outside the commit group, since the chain is hashed but not signed, or give a member a wrong address.
+- When a table's checksum fails, Pebble tries every single-bit repair of the block's first 40 KB before it says so. With blocks of 440 KB on an
+  overloaded machine, finding damage took up to 46 s. A replica that is starting takes no writes meanwhile.
