@@ -120,6 +120,7 @@ func (r *run) write(ctx context.Context, l *link) error {
 			return err
 		}
 		l.conn.SetSilence(out.Silence)
+		l.conn.SetFar(out.Far)
 
 		if out.Commits != nil {
 			commits, last, err := out.Commits.Message()

@@ -46,6 +46,10 @@ func (c *Conn) Send(messages []wire.Message) (int, error) {
 	return c.tls.Write(buf)
 }
 
+// SetFar says whether Send should work harder for fewer bytes. Only the goroutine that
+// sends may call it.
+func (c *Conn) SetFar(far bool) { c.encoder.Far = far }
+
 // Receive returns the next message and its size.
 func (c *Conn) Receive() (wire.Message, int, error) {
 	size, err := binary.ReadUvarint(c.in)

@@ -58,6 +58,8 @@ type Outgoing struct {
 	Idle time.Duration
 	// Silence is how long the peer may send nothing before the link counts as dead.
 	Silence time.Duration
+	// Far is set on a link between sites, where bytes are scarcer than time to encode.
+	Far bool
 }
 
 // SilenceAtFirst is Outgoing.Silence before Outbox has said otherwise.
@@ -117,7 +119,7 @@ func (r *Replica) commitsDue(l *Link) bool {
 // depend on them.
 func (r *Replica) Outbox(l *Link) Outgoing {
 	now, timing := r.cfg.Now(), r.timing(l)
-	out := Outgoing{Silence: timing.silence}
+	out := Outgoing{Silence: timing.silence, Far: l.far}
 	if l.overflowed && !l.closed {
 		r.hangUp(l)
 	}

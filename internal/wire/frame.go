@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/wire/column"
 )
 
 // Version numbers the encodings. It leads every Hello and every packed form.
@@ -31,7 +32,13 @@ func cutVersion(data []byte) ([]byte, error) {
 }
 
 // An Encoder makes the frames for one direction of one connection.
-type Encoder struct{}
+type Encoder struct {
+	// Far spends time and memory to save bytes: writes and commits go as columns. It may
+	// change between frames.
+	Far bool
+
+	columns column.Encoder
+}
 
 // NewEncoder returns an Encoder for a new connection.
 func NewEncoder() *Encoder { return &Encoder{} }
@@ -39,6 +46,11 @@ func NewEncoder() *Encoder { return &Encoder{} }
 // Encode returns m as a new frame, without a length prefix. Commits whose Packed is set
 // go out as those bytes.
 func (e *Encoder) Encode(m Message) []byte {
+	if e.Far {
+		if frame, ok := e.asColumns(m); ok {
+			return frame
+		}
+	}
 	head := []byte{byte(m.kind())}
 	switch m := m.(type) {
 	case Hello:
@@ -63,7 +75,7 @@ func (e *Encoder) Encode(m Message) []byte {
 }
 
 // A Decoder reads the frames of one Encoder, in order.
-type Decoder struct{}
+type Decoder struct{ columns column.Decoder }
 
 // NewDecoder returns a Decoder for a new connection.
 func NewDecoder() *Decoder { return &Decoder{} }
@@ -74,14 +86,14 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 	if len(frame) == 0 || len(frame) > FrameMax {
 		return nil, fmt.Errorf("bad frame: %d bytes", len(frame))
 	}
-	m, err := decode(kind(frame[0]), frame[1:])
+	m, err := d.decode(kind(frame[0]), frame[1:])
 	if err != nil {
 		return nil, fmt.Errorf("bad frame of kind %d: %w", frame[0], err)
 	}
 	return m, nil
 }
 
-func decode(k kind, body []byte) (Message, error) {
+func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	switch k {
 	case kindHello:
 		return decodeHello(body)
@@ -99,6 +111,10 @@ func decode(k kind, body []byte) (Message, error) {
 	case kindCommits:
 		b, err := UnpackBlock(body)
 		return Commits{b}, err
+	case kindColumnWrites:
+		return d.columnWrites(body)
+	case kindColumnCommits:
+		return d.columnCommits(body)
 	}
 	return nil, errors.New("unknown kind")
 }

@@ -2,7 +2,8 @@
 //
 // Writes and blocks, which are nearly all of the bytes, are packed as rows and
 // compressed. A packed form stands alone, so a block is encoded once and then stored and
-// forwarded as it is. The few control messages are CBOR.
+// forwarded as it is. On far links they go as columns instead, which take a third of
+// the bytes but make sense only on their own connection. The few control messages are CBOR.
 //
 // Every decoder takes its input to be hostile: it returns an error rather than panic,
 // and bounds what it allocates.
@@ -102,6 +103,8 @@ const (
 	kindGroup
 	kindWrites
 	kindCommits
+	kindColumnWrites
+	kindColumnCommits
 )
 
 func (Hello) kind() kind   { return kindHello }

@@ -115,6 +115,7 @@ func (e *end) write() {
 		}
 	})
 	e.setSilence(out.Silence)
+	e.encoder.Far = out.Far
 	if out.Commits == nil {
 		e.send(out.Messages)
 		return

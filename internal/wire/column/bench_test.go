@@ -1,0 +1,71 @@
+package column_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+)
+
+// BenchmarkReturn measures what a camp's return puts on its link, as rows and as columns.
+func BenchmarkReturn(b *testing.B) {
+	b.Run("season", func(b *testing.B) { benchmarkReturn(b, season(2_000_000)) })
+	b.Run("agency", func(b *testing.B) { benchmarkReturn(b, agency(b)) })
+}
+
+func benchmarkReturn(b *testing.B, w *workload) {
+	backlog := w.writes(w.away, 200_000, 1)
+	missed := w.entries(w.writes(w.others, 1_000_000, w.run), bayou.Trimmed)
+	notices := w.entries(backlog, bayou.Notice)
+	live := w.entries(w.writes(w.others, 100_000, 1), bayou.Full)
+	for _, size := range []int{1, 512, 2048, 4096} {
+		measure(b, fmt.Sprint("backlog/", size), len(backlog), asWrites(backlog, size))
+	}
+	measure(b, "missed/4096", len(missed), asCommits(missed, 4096))
+	measure(b, "notices/512", len(notices), asCommits(notices, 512))
+	for _, size := range []int{8, 32, 128, 512} {
+		measure(b, fmt.Sprint("live/", size), len(live), asCommits(live, size))
+	}
+}
+
+func asWrites(ws []*bayou.Write, size int) (messages []wire.Message) {
+	for batch := range slices.Chunk(ws, size) {
+		messages = append(messages, wire.Writes(batch))
+	}
+	return messages
+}
+
+func asCommits(entries []bayou.Entry, size int) (messages []wire.Message) {
+	for batch := range slices.Chunk(entries, size) {
+		messages = append(messages, wire.Commits{Block: bayou.Block{First: bayou.CSN(1 + len(messages)*size), Entries: batch}})
+	}
+	return messages
+}
+
+func measure(b *testing.B, name string, entries int, messages []wire.Message) {
+	for _, encoding := range []string{"rows", "columns"} {
+		b.Run(name+"/"+encoding, func(b *testing.B) {
+			var bytes int
+			var encodeTime, decodeTime time.Duration
+			for b.Loop() {
+				e, d := &wire.Encoder{Far: encoding == "columns"}, wire.NewDecoder()
+				for _, m := range messages {
+					start := time.Now()
+					frame := e.Encode(m)
+					sent := time.Now()
+					if _, err := d.Decode(frame); err != nil {
+						b.Fatal(err)
+					}
+					bytes, encodeTime, decodeTime = bytes+len(frame), encodeTime+sent.Sub(start), decodeTime+time.Since(sent)
+				}
+			}
+			total := float64(b.N * entries)
+			b.ReportMetric(float64(bytes)/total, "B/entry")
+			b.ReportMetric(float64(encodeTime)/total, "encode-ns/entry")
+			b.ReportMetric(float64(decodeTime)/total, "decode-ns/entry")
+		})
+	}
+}

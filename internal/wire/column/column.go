@@ -1,0 +1,139 @@
+// Package column encodes writes and commits for links on which every byte counts.
+//
+// Each entry is taken apart into fields. A model, which both ends of a connection keep
+// in step, turns each field into a small number: its rank in a dictionary, or its
+// distance from a prediction. Numbers of one sort gather in a column, and a library
+// entropy-codes each column. The model learns all it knows from the connection itself.
+//
+// Every field is described once, for both directions. A method such as
+//
+//	n.Resource = m.resource(n.Resource)
+//
+// writes its argument when encoding, ignores it when decoding, and returns the value
+// either way. So the two ends can't learn differently, as long as a method decides and
+// remembers only by what such calls have returned.
+//
+// Any change to a prediction, a column or a limit is a new format: raise wire.Version.
+// journal/bytes-on-the-link.md says what each of them saves.
+package column
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"emberline/internal/bayou"
+)
+
+const (
+	// messageBytesMax bounds the IDs, bodies and verdicts that one message expands to.
+	messageBytesMax = 4 << 20
+	// learnedBytesMax bounds the dictionaries of one model. When they are full they take
+	// nothing more, and the next message starts afresh.
+	learnedBytesMax = 16 << 20
+)
+
+// An Encoder encodes the messages of one direction of one connection. Its zero value is
+// ready for use.
+//
+// Its methods report false for a message that is too large or that breaks the booking
+// rules' format. That message must then travel in some other encoding.
+type Encoder struct{ model *model }
+
+// AppendWrites appends the encoding of ws to b.
+func (e *Encoder) AppendWrites(b []byte, ws []*bayou.Write) ([]byte, bool) {
+	return e.append(b, len(ws), func(m *model) {
+		for _, w := range ws {
+			m.write(*w)
+		}
+	})
+}
+
+// AppendEntries appends the encoding of entries to b.
+func (e *Encoder) AppendEntries(b []byte, entries []bayou.Entry) ([]byte, bool) {
+	return e.append(b, len(entries), func(m *model) {
+		for i := range entries {
+			m.entry(entries[i])
+		}
+	})
+}
+
+// A message is its count of entries and whether it starts a new model, then its sheet.
+func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) {
+	if count > bayou.RangeSize {
+		return nil, false
+	}
+	header := uint64(count) << 1
+	if e.model == nil || e.model.full() {
+		e.model, header = new(model), header|1
+	}
+	s := newSheet(count, false)
+	defer s.release()
+	e.model.sheet = s
+	code(e.model)
+	if b = s.pack(binary.AppendUvarint(b, header)); s.err != nil {
+		e.model = nil // it has learned what the decoder never will
+		return nil, false
+	}
+	return b, true
+}
+
+// A Decoder reads the messages of one Encoder, in order. Its zero value is ready for
+// use. What it returns shares no memory with its input.
+type Decoder struct{ model *model }
+
+// Writes is the inverse of Encoder.AppendWrites.
+func (d *Decoder) Writes(message []byte) ([]*bayou.Write, error) {
+	var ws []*bayou.Write
+	err := d.read(message, func(m *model, count int) {
+		writes := make([]bayou.Write, count)
+		ws = make([]*bayou.Write, count)
+		for i := 0; i < count && m.err == nil; i++ {
+			writes[i] = m.write(bayou.Write{})
+			ws[i] = &writes[i]
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return ws, nil
+}
+
+// Entries is the inverse of Encoder.AppendEntries.
+func (d *Decoder) Entries(message []byte) ([]bayou.Entry, error) {
+	var entries []bayou.Entry
+	err := d.read(message, func(m *model, count int) {
+		entries = make([]bayou.Entry, count)
+		for i := 0; i < count && m.err == nil; i++ {
+			entries[i] = m.entry(bayou.Entry{})
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
+	header, n := binary.Uvarint(message)
+	if n <= 0 || header>>1 > bayou.RangeSize {
+		return errors.New("columns: bad count")
+	}
+	if header&1 != 0 {
+		d.model = new(model)
+	}
+	if d.model == nil || d.model.full() {
+		return errors.New("columns: out of step with the sender")
+	}
+	count := int(header >> 1)
+	s := newSheet(count, true)
+	defer s.release()
+	d.model.sheet = s
+	s.unpack(message[n:])
+	code(d.model, count)
+	if s.require(s.drained(), "more than the entries need"); s.err != nil {
+		d.model = nil
+		return fmt.Errorf("columns: %w", s.err)
+	}
+	return nil
+}

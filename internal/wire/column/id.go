@@ -1,0 +1,189 @@
+package column
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"strconv"
+	"strings"
+
+	"emberline/internal/booking"
+)
+
+// An idForm is how an ID is coded.
+type idForm uint8
+
+const (
+	idCounted idForm = iota // a client and a decimal counter
+	idUUID                  // in lower case
+	idCapitalUUID
+	idText
+	idRecent // a target only: one of the last IDs without a counter
+)
+
+// A parsedID is an ID as the encoder sees it.
+type parsedID struct {
+	form   idForm
+	text   string
+	client string
+	number uint64 // the counter, or for idRecent how far back it is
+	uuid   [16]byte
+}
+
+func parseID(text string) parsedID {
+	id := parsedID{text: text, form: idText}
+	if uuid, ok := parseUUID(text); ok {
+		switch lower := formatUUID(uuid); text {
+		case lower:
+			id.form, id.uuid = idUUID, uuid
+		case strings.ToUpper(lower):
+			id.form, id.uuid = idCapitalUUID, uuid
+		}
+		return id
+	}
+	end := len(text)
+	for end > 0 && isDigit(text[end-1]) {
+		end--
+	}
+	// A random ID may end in digits by chance, and would pass for a new client each time.
+	if end > 0 && isLetter(text[end-1]) && strings.ContainsAny(text[:end], "0123456789") {
+		return id
+	}
+	for end < len(text)-1 && text[end] == '0' {
+		end++
+	}
+	if counter, err := strconv.ParseUint(text[end:], 10, 64); err == nil {
+		id.form, id.client, id.number = idCounted, text[:end], counter
+	}
+	return id
+}
+
+func isDigit(c byte) bool  { return '0' <= c && c <= '9' }
+func isLetter(c byte) bool { return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' }
+
+func (m *model) parseTarget(text string) parsedID {
+	id := parseID(text)
+	if id.form == idCounted {
+		return id
+	}
+	if at, ok := m.recentIDs.positions[text]; ok {
+		return parsedID{form: idRecent, number: m.recentIDs.count - 1 - at}
+	}
+	return id
+}
+
+// id codes an entry's own ID.
+func (m *model) id(form idForm, id parsedID, from *sender) string {
+	if form != idCounted {
+		return m.uncounted(form, id)
+	}
+	c := from.key.client
+	c.memo.counter = m.near(colIDStep, c.memo.counter+1, id.number)
+	return m.counted(id, c, c.memo.counter)
+}
+
+// target codes the ID that an amend or a cancel refers to.
+func (m *model) target(form idForm, id parsedID, from *sender) string {
+	switch form {
+	case idCounted:
+		c, col := m.clients.code(m, colTargetClient, id.client, from.key.client, (*model).spell), colOtherTarget
+		if c == from.key.client {
+			col = colOwnTarget
+		}
+		return m.counted(id, c, m.near(col, c.memo.counter, id.number))
+	case idRecent:
+		text, ok := m.recentIDs.back(m.number(colRecentTarget, id.number))
+		m.require(ok, "no such recent ID")
+		return text
+	}
+	return m.uncounted(form, id)
+}
+
+func (m *model) counted(id parsedID, c *client, counter uint64) string {
+	if !m.decoding {
+		return id.text
+	}
+	m.row = strconv.AppendUint(append(m.row[:0], c.key...), counter, 10)
+	return m.keepRow()
+}
+
+func (m *model) uncounted(form idForm, id parsedID) string {
+	switch form {
+	case idUUID:
+		return formatUUID(m.uuid(id.uuid))
+	case idCapitalUUID:
+		return strings.ToUpper(formatUUID(m.uuid(id.uuid)))
+	}
+	text := m.text(id.text)
+	m.require(len(text) <= booking.IDMax, "too long an ID")
+	return text
+}
+
+// uuid puts the version and the variant into a column. The other 122 bits are noise.
+func (m *model) uuid(u [16]byte) [16]byte {
+	high, low := binary.BigEndian.Uint64(u[:8]), binary.BigEndian.Uint64(u[8:])
+	fixed := uint64(m.symbol(colUUID, u[6]>>4<<2|u[8]>>6))
+	binary.BigEndian.PutUint64(u[:8], m.bits(high>>16, 48)<<16|(fixed>>2&0xf)<<12|m.bits(high, 12))
+	binary.BigEndian.PutUint64(u[8:], fixed<<62|m.bits(low, 62))
+	return u
+}
+
+// uuidGroups gives the bytes in each group of a UUID's text.
+var uuidGroups = [...]int{4, 2, 2, 2, 6}
+
+const uuidLength = 36
+
+// parseUUID reads the digits of what looks like a UUID. Only formatting it again shows
+// whether it is one.
+func parseUUID(text string) (u [16]byte, ok bool) {
+	if len(text) != uuidLength || text[8] != '-' {
+		return u, false
+	}
+	rest := u[:]
+	for _, n := range uuidGroups {
+		if _, err := hex.Decode(rest[:n], []byte(text[:2*n])); err != nil {
+			return u, false
+		}
+		rest, text = rest[n:], text[min(2*n+1, len(text)):]
+	}
+	return u, true
+}
+
+func formatUUID(u [16]byte) string {
+	text, rest := make([]byte, 0, uuidLength+1), u[:]
+	for _, n := range uuidGroups {
+		text, rest = append(hex.AppendEncode(text, rest[:n]), '-'), rest[n:]
+	}
+	return string(text[:uuidLength])
+}
+
+const recentIDsMax = 1 << 15
+
+// recentIDs is a ring of the last bookings whose IDs have no counter.
+type recentIDs struct {
+	ring      []string
+	count     uint64
+	positions map[string]uint64 // only an encoder has it
+}
+
+func (r *recentIDs) add(id string, indexed bool) {
+	if len(r.ring) < recentIDsMax {
+		r.ring = append(r.ring, "")
+	}
+	slot := &r.ring[r.count%recentIDsMax]
+	if indexed {
+		if r.positions == nil {
+			r.positions = map[string]uint64{}
+		}
+		delete(r.positions, *slot)
+		r.positions[id] = r.count
+	}
+	*slot = id
+	r.count++
+}
+
+func (r *recentIDs) back(distance uint64) (string, bool) {
+	if distance >= uint64(len(r.ring)) {
+		return "", false
+	}
+	return r.ring[(r.count-1-distance)%recentIDsMax], true
+}

@@ -1,0 +1,142 @@
+package column
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/fse"
+	"github.com/klauspost/compress/zstd"
+)
+
+// A packed sheet is a mask of the columns in use, each of those, and then the noise.
+// A column is a varint of a size and a method, and what that method makes of it.
+const (
+	methodPlain  = iota // that many symbols
+	methodRepeat        // one symbol, which stands for that many
+	methodFSE           // that many bytes
+	methodZstd          // likewise
+	methodBits   = 2
+)
+
+const (
+	// symbolsMax bounds all columns of a message together.
+	symbolsMax = 4 << 20
+
+	// Below these sizes a method's tables cost more than it saves.
+	fseSymbolsMin  = 12
+	zstdSymbolsMin = 256
+)
+
+// Only text has repeats worth looking for, and little of it is left, so all connections
+// share one small zstd coder.
+var (
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(64<<10),
+			zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false)))
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true),
+			zstd.WithDecoderMaxMemory(symbolsMax)))
+	})
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("column: %v", err))
+	}
+	return v
+}
+
+func (s *sheet) pack(b []byte) []byte {
+	var used uint64
+	total := 0
+	for col := range columnCount {
+		if n := len(s.columns[col].symbols); n > 0 {
+			used, total = used|1<<col, total+n
+		}
+	}
+	if s.require(total <= symbolsMax, "too many symbols"); s.err != nil {
+		return nil
+	}
+	s.bits(0, 7) // pushes out the last byte
+	b = binary.AppendUvarint(slices.Grow(b, total/2+len(s.noise)), used)
+	for col := range columnCount {
+		if used&(1<<col) != 0 {
+			b = s.packColumn(b, col)
+		}
+	}
+	return append(b, s.noise...)
+}
+
+func (s *sheet) packColumn(b []byte, col column) []byte {
+	symbols := s.columns[col].symbols
+	if bytes.Count(symbols, symbols[:1]) == len(symbols) {
+		return append(binary.AppendUvarint(b, uint64(len(symbols)<<methodBits|methodRepeat)), symbols[0])
+	}
+	method, best := methodPlain, symbols
+	if len(symbols) >= fseSymbolsMin {
+		if coded, err := fse.Compress(symbols, &s.fse); err == nil { // or else it is no smaller
+			method, best = methodFSE, coded
+		}
+	}
+	if col == colText && len(symbols) >= zstdSymbolsMin {
+		if coded := compressor().EncodeAll(symbols, nil); len(coded) < len(best) {
+			method, best = methodZstd, coded
+		}
+	}
+	return append(binary.AppendUvarint(b, uint64(len(best)<<methodBits|method)), best...)
+}
+
+func (s *sheet) unpack(b []byte) {
+	used, n := binary.Uvarint(b)
+	if s.require(n > 0 && used < 1<<columnCount, "a bad mask"); s.err != nil {
+		return
+	}
+	b = b[n:]
+	room := symbolsMax
+	for col := range columnCount {
+		if used&(1<<col) == 0 {
+			continue
+		}
+		c := &s.columns[col]
+		if c.symbols, b, s.err = s.unpackColumn(c.symbols, b); s.err != nil {
+			return
+		}
+		room -= len(c.symbols)
+		if s.require(room >= 0, "too many symbols"); s.err != nil {
+			return
+		}
+	}
+	s.noise = append(s.noise, b...)
+}
+
+// unpackColumn appends the column that leads b to symbols, and returns the rest of b.
+func (s *sheet) unpackColumn(symbols, b []byte) (_, rest []byte, err error) {
+	header, n := binary.Uvarint(b)
+	if n <= 0 || header>>methodBits > symbolsMax {
+		return nil, nil, errors.New("a bad column header")
+	}
+	method, size := header&(1<<methodBits-1), int(header>>methodBits)
+	length := size
+	if method == methodRepeat {
+		length = 1
+	}
+	if length > len(b)-n {
+		return nil, nil, errors.New("a column is cut short")
+	}
+	payload, rest := b[n:n+length], b[n+length:]
+	switch method {
+	case methodRepeat:
+		payload = bytes.Repeat(payload, size)
+	case methodFSE:
+		s.fse.DecompressLimit = symbolsMax
+		payload, err = fse.Decompress(payload, &s.fse)
+	case methodZstd:
+		payload, err = decompressor().DecodeAll(payload, nil)
+	}
+	return append(symbols, payload...), rest, err
+}

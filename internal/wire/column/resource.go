@@ -1,0 +1,177 @@
+package column
+
+import (
+	"cmp"
+	"slices"
+
+	"emberline/internal/booking"
+)
+
+type (
+	resource     = term[string, resourceMemo]
+	resourceMemo struct {
+		circle *circle
+		seat   int           // in the circle
+		kind   *kind         // as last put, or else as last searched for in its stead
+		at     booking.Point // as last put; zero if it never was
+		tags   []string      // likewise
+	}
+
+	kind     = term[string, kindMemo]
+	kindMemo struct {
+		fallbacks dictionary[fallbackShape, *term[string, kindMemo]] // of needs that want this kind
+		tags      names
+	}
+)
+
+const circleMax = 256
+
+// A circle is resources that have stood in for each other, directly or through others.
+// They are likely to do so again, and to be close together.
+type circle struct {
+	members []*term[string, resourceMemo]
+	at      booking.Point // the last place given for any of them
+}
+
+func circleOf(r *resource) *circle {
+	if r.memo.circle == nil {
+		r.memo.circle = &circle{members: []*resource{r}}
+	}
+	return r.memo.circle
+}
+
+func (c *circle) merge(other *circle) {
+	if len(c.members) < len(other.members) {
+		c, other = other, c
+	}
+	if c == other || len(c.members)+len(other.members) > circleMax {
+		return
+	}
+	for _, r := range other.members {
+		r.memo.circle, r.memo.seat = c, len(c.members)
+		c.members = append(c.members, r)
+	}
+}
+
+func (m *model) resource(col column, id string, guess *resource) *resource {
+	return m.resources.code(m, col, id, guess, (*model).spell)
+}
+
+// alternative codes a resource that is named beside wanted.
+func (m *model) alternative(wanted *resource, id string) *resource {
+	c, seat := circleOf(wanted), 0 // counted from 1
+	if r := m.resources.byKey[id]; r != nil && r.memo.circle == c {
+		seat = r.memo.seat + 1
+	}
+	if seat = m.count(colSeat, seat, len(c.members)); seat > 0 {
+		return c.members[seat-1]
+	}
+	r := m.resource(colFoundResource, id, nil)
+	c.merge(circleOf(r))
+	return r
+}
+
+func (m *model) kindOf(r *resource) *kindMemo {
+	if r.memo.kind == nil {
+		return &m.noKind
+	}
+	return &r.memo.kind.memo
+}
+
+// A fallbackShape is a fallback without the parts that vary most. People and their
+// programs keep to a few of them.
+type fallbackShape struct {
+	kind                      string
+	withinM                   uint32
+	shift                     int32
+	tags                      uint8
+	named, placed, restricted bool
+}
+
+func (m *model) spellFallback(s fallbackShape) fallbackShape {
+	return fallbackShape{
+		kind:       m.label(s.kind),
+		withinM:    uint32(m.number(colRare, uint64(s.withinM))),
+		shift:      int32(m.signed(colRare, int64(s.shift))),
+		tags:       uint8(m.count(colRare, int(s.tags), booking.TagsMax)),
+		named:      m.flag(colRare, s.named),
+		placed:     m.flag(colRare, s.placed),
+		restricted: m.flag(colRare, s.restricted),
+	}
+}
+
+func (m *model) fallback(f *booking.Fallback, wanted *resource) {
+	shape := fallbackShape{f.Kind, f.WithinM, f.Shift, uint8(len(f.Tags)), f.Resource != "", f.Near != nil, f.Where != ""}
+	t := m.kindOf(wanted).fallbacks.code(m, colFallback, shape, nil, (*model).spellFallback)
+	if shape = t.key; shape.kind != "" {
+		if t.memo == nil {
+			t.memo = m.kind(shape.kind)
+		}
+		wanted.memo.kind = t.memo
+	}
+	if m.decoding {
+		*f = booking.Fallback{Kind: shape.kind, WithinM: shape.withinM, Shift: shape.shift, Tags: resize(f.Tags, int(shape.tags))}
+		if shape.placed {
+			f.Near = new(booking.Point)
+		}
+	}
+	if shape.named {
+		f.Resource = m.alternative(wanted, f.Resource).key
+	}
+	if shape.placed {
+		*f.Near = m.place(wanted, *f.Near)
+	}
+	m.tags(wanted, f.Tags)
+	if shape.restricted {
+		f.Where = m.conditions.code(m, colCondition, f.Where, nil, (*model).spell).key
+	}
+}
+
+func (m *model) kind(v string) *kind { return m.kinds.code(m, colRare, v, nil, (*model).label) }
+
+func (m *model) tags(r *resource, tags []string) {
+	for i, tag := range tags {
+		tags[i] = m.kindOf(r).tags.code(m, colTag, tag, nil, (*model).label).key
+	}
+}
+
+// What a put says of a resource, apart from its place.
+const (
+	putInService = 1 << iota
+	putAltered   // its kind and tags follow
+)
+
+func (m *model) put(p *booking.Resource) {
+	r := m.resource(colResource, p.ID, nil)
+	var flags byte
+	if p.InService {
+		flags |= putInService
+	}
+	if r.memo.kind == nil || r.memo.kind.key != p.Kind || !slices.Equal(r.memo.tags, p.Tags) {
+		flags |= putAltered
+	}
+	if flags = m.symbol(colPut, flags); flags&putAltered != 0 || r.memo.kind == nil {
+		const stringBytes = 16
+		r.memo.kind = m.kind(p.Kind)
+		p.Tags = resize(p.Tags, m.count(colRare, len(p.Tags), booking.TagsMax))
+		m.tags(r, p.Tags)
+		r.memo.tags = slices.Clone(p.Tags)
+		m.learned += stringBytes * len(p.Tags)
+	}
+	r.memo.at = m.place(r, p.At)
+	*p = booking.Resource{
+		ID: r.key, Kind: r.memo.kind.key, At: r.memo.at,
+		Tags: append(p.Tags[:0], r.memo.tags...), InService: flags&putInService != 0,
+	}
+}
+
+// place codes p by its distance from the best guess at where r is. Devices seldom give
+// the seventh decimal, so that has its own column.
+func (m *model) place(r *resource, p booking.Point) booking.Point {
+	c := circleOf(r)
+	from := cmp.Or(r.memo.at, c.at, m.lastPlace)
+	p.Lat = from.Lat + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))
+	p.Lon = from.Lon + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
+	c.at, m.lastPlace = p, p
+	return p
+}

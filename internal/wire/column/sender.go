@@ -1,0 +1,93 @@
+package column
+
+import "emberline/internal/bayou"
+
+type (
+	stream     = term[bayou.Stream, streamMemo]
+	streamMemo struct {
+		seq        uint64
+		lastSender *term[senderKey, senderMemo]
+		// A replica stands in one camp, and so hears of few crews and incidents.
+		crews, incidents names
+	}
+
+	// A client is the part of an ID before its counter.
+	client     = term[string, clientMemo]
+	clientMemo struct {
+		counter uint64
+		author  string
+	}
+
+	// A sender is a client, the author it writes as, and the replica it writes to. These
+	// seldom change, so one term names all three.
+	sender    = term[senderKey, senderMemo]
+	senderKey struct {
+		stream *term[bayou.Stream, streamMemo]
+		client *client
+		author string
+	}
+	senderMemo struct {
+		crew  *name // the one it books for most, by a running vote
+		votes int
+	}
+)
+
+func (m *model) spellStream(s bayou.Stream) bayou.Stream { return bayou.Stream(m.bits(uint64(s), 64)) }
+
+// sender codes who made the entry at hand, and sets m.lastStream.
+func (m *model) sender(h *head, s bayou.Stream, id parsedID) *sender {
+	var key senderKey
+	if !m.decoding {
+		key = m.senderOf(s, id, m.request.By)
+	}
+	from := m.senders.code(m, colSender, key, m.lastSender, func(m *model, key senderKey) senderKey {
+		return senderKey{
+			stream: m.streams.code(m, colRare, s, m.lastStream, (*model).spellStream),
+			client: m.clients.code(m, colRare, id.client, nil, (*model).spell),
+			author: m.label(key.author),
+		}
+	})
+	if from.key.stream == nil { // only after a failure
+		from.key = senderKey{stream: new(stream), client: new(client)}
+	}
+	m.lastSender, m.lastStream = from, from.key.stream
+	from.key.stream.memo.lastSender, from.key.client.memo.author = from, from.key.author
+	if m.request.By = from.key.author; h.anonymous {
+		m.request.By = ""
+	}
+	return from
+}
+
+// senderOf finds the sender that is cheapest to name. An ID without a counter fits any
+// client, and an entry that has been trimmed of its author fits any author.
+func (m *model) senderOf(s bayou.Stream, id parsedID, author string) senderKey {
+	key := senderKey{stream: m.lastStream, author: author}
+	if key.stream == nil || key.stream.key != s {
+		key.stream = m.streams.byKey[s]
+	}
+	if key.stream != nil && key.stream.memo.lastSender != nil {
+		last := key.stream.memo.lastSender.key
+		if (author == "" || author == last.author) && (id.form != idCounted || id.client == last.client.key) {
+			return last
+		}
+	}
+	if key.client = m.clients.byKey[id.client]; key.client != nil && author == "" {
+		key.author = key.client.memo.author
+	}
+	return key
+}
+
+func (m *model) crew(from *sender, crew string) string {
+	const votesMax = 8
+	memo := &from.memo
+	t := from.key.stream.memo.crews.code(m, colCrew, crew, memo.crew, (*model).label)
+	switch {
+	case t == memo.crew:
+		memo.votes = min(memo.votes+2, votesMax)
+	case memo.votes == 0:
+		memo.crew = t
+	default:
+		memo.votes--
+	}
+	return t.key
+}

@@ -1,0 +1,219 @@
+package column_test
+
+import (
+	"fmt"
+	"go/build"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/lab/traffic"
+)
+
+// A device is a client at one replica. It returns the ID of each request.
+type device struct {
+	stream bayou.Stream
+	next   func() (string, booking.Request)
+}
+
+// A workload is a deployment whose last camp is cut off.
+type workload struct {
+	rng          *rand.Rand
+	state        *booking.State
+	away, others []device
+	run          int // requests that one of the others sends at a time
+	seqs         bayou.Vector
+	commit       uint64
+	trimmer      booking.Trimmer
+}
+
+func newWorkload(run int) *workload {
+	return &workload{rng: rand.New(rand.NewPCG(1, 2)), state: booking.NewState(), run: run, seqs: bayou.Vector{}}
+}
+
+// season is the traffic of emberlab bench at size small.
+func season(history int) *workload {
+	const camps, replicas, seats = 3, 5, 4
+	w, world := newWorkload(20), traffic.NewWorld(traffic.Config{Seed: 1, Camps: camps})
+	for _, write := range slices.Concat(world.Fleet(), world.History(history)) {
+		id, r := requestOf(write)
+		w.decide(&bayou.Write{ID: id, Body: r.Encode()})
+	}
+	for camp := traffic.Office; camp < camps; camp++ {
+		for range replicas {
+			stream := bayou.Stream(w.rng.Uint64())
+			for range seats {
+				c := world.NewClient(camp)
+				w.others = append(w.others, device{stream, func() (string, booking.Request) { return requestOf(c.Next()) }})
+			}
+		}
+	}
+	w.away, w.others = w.others[len(w.others)-replicas*seats:], w.others[:len(w.others)-replicas*seats]
+	return w
+}
+
+func requestOf(w client.Write) (string, booking.Request) {
+	r := booking.Request{By: "lab"}
+	switch {
+	case w.Book != nil:
+		r.Needs, r.Crew, r.Incident, r.Note = needsOf(w.Book.Needs), w.Book.Crew, w.Book.Incident, w.Book.Note
+	case w.Amend != nil:
+		r.Op, r.Booking, r.Needs = booking.Amend, w.Amend.Booking, needsOf(w.Amend.Needs)
+	case w.Cancel != nil:
+		r.Op, r.Booking = booking.Cancel, w.Cancel.Booking
+	default:
+		p := w.PutResource
+		r.Op = booking.Put
+		r.Resource = booking.Resource{ID: p.ID, Kind: p.Kind, At: booking.PointAt(p.Lat, p.Lon), Tags: p.Tags, InService: p.InService}
+	}
+	return w.ID, r
+}
+
+func needsOf(given []client.Need) (needs []booking.Need) {
+	for _, n := range given {
+		need := booking.Need{Resource: n.Resource, Window: booking.Window{Start: booking.MinuteOf(n.Start), End: booking.MinuteOf(n.End)}}
+		for _, f := range n.Else {
+			fallback := booking.Fallback{
+				Resource: f.Resource, Kind: f.Kind, WithinM: uint32(f.WithinKM * 1000), Tags: f.Tags, Where: f.Where, Shift: f.ShiftMinutes,
+			}
+			if f.Near != nil {
+				fallback.Near = new(booking.PointAt(f.Near.Lat, f.Near.Lon))
+			}
+			need.Else = append(need.Else, fallback)
+		}
+		needs = append(needs, need)
+	}
+	return needs
+}
+
+// agency differs from season wherever it can: every ID is a UUID, every client is its own
+// author, notes are English prose, times are to the minute and near the present, places
+// have seven decimals, many writes are puts, and 2,400 clients take turns on 600 streams.
+func agency(tb testing.TB) *workload {
+	const camps, replicas, seats, resources, crews = 30, 20, 4, 200, 40
+	book, err := os.ReadFile(filepath.Join(build.Default.GOROOT, "src", "testdata", "Isaac.Newton-Opticks.txt"))
+	if err != nil {
+		tb.Skip(err)
+	}
+	w := newWorkload(1)
+	a := &agencyOffice{rng: w.rng, prose: strings.Fields(string(book)), now: booking.MinuteOf(time.Date(2031, 7, 1, 0, 0, 0, 0, time.UTC))}
+	for camp := range camps {
+		c := &agencyCamp{name: fmt.Sprintf("CA-%c%cU", 'A'+camp%26, 'K'+camp/26)}
+		for i := range resources {
+			kind := []string{"engine", "water tender", "dozer", "helicopter", "hand crew"}[i%5]
+			c.fleet = append(c.fleet, booking.Resource{
+				ID: fmt.Sprintf("%s/%s/%04d", c.name, kind[:3], a.rng.IntN(50)*resources+i), Kind: kind, InService: true,
+				At:   booking.Point{Lat: int32(35e7 + camp*3e6 + a.rng.IntN(2e6)), Lon: int32(-120e7 + a.rng.IntN(2e6))},
+				Tags: []string{fmt.Sprint("type ", 1+a.rng.IntN(6))},
+			})
+			w.decide(&bayou.Write{ID: a.uuid(), Body: (&booking.Request{Op: booking.Put, Resource: c.fleet[i]}).Encode()})
+		}
+		for range replicas {
+			stream := bayou.Stream(a.rng.Uint64())
+			for range seats {
+				author, crew := fmt.Sprintf("user%d@fire.example", a.rng.IntN(1e6)), fmt.Sprint(c.name, " strike team ", a.rng.IntN(crews))
+				w.others = append(w.others, device{stream, func() (string, booking.Request) { return a.request(c, author, crew) }})
+			}
+		}
+	}
+	w.away, w.others = w.others[:replicas*seats], w.others[replicas*seats:]
+	return w
+}
+
+type agencyOffice struct {
+	rng   *rand.Rand
+	prose []string
+	now   booking.Minute
+}
+
+type agencyCamp struct {
+	name  string
+	fleet []booking.Resource
+	ids   []string
+	needs []booking.Need
+}
+
+func (a *agencyOffice) uuid() string {
+	return fmt.Sprintf("%08x-%04x-4%03x-%04x-%012x",
+		a.rng.Uint32(), a.rng.IntN(1<<16), a.rng.IntN(1<<12), 0x8000|a.rng.IntN(1<<14), a.rng.Uint64N(1<<48))
+}
+
+func (a *agencyOffice) request(c *agencyCamp, author, crew string) (string, booking.Request) {
+	id, r, rng := a.uuid(), booking.Request{By: author}, a.rng
+	a.now += booking.Minute(rng.IntN(5) / 4)
+	resource := &c.fleet[rng.IntN(len(c.fleet))]
+	earlier := len(c.ids) - 1 - int(rng.ExpFloat64()*100)
+	switch roll := rng.IntN(100); {
+	case roll < 25:
+		resource.At.Lat += rng.Int32N(2e5) - 1e5
+		resource.At.Lon += rng.Int32N(2e5) - 1e5
+		r.Op, r.Resource = booking.Put, *resource
+	case roll < 35 && earlier >= 0:
+		r.Op, r.Booking = booking.Cancel, c.ids[earlier]
+	case roll < 50 && earlier >= 0:
+		c.needs[earlier].End += booking.Minute(rng.IntN(120))
+		r.Op, r.Booking, r.Needs = booking.Amend, c.ids[earlier], c.needs[earlier:earlier+1]
+	default:
+		start := a.now + booking.Minute(rng.IntN(3*24*60))
+		need := booking.Need{Resource: resource.ID, Window: booking.Window{Start: start, End: start + booking.Minute(20+rng.IntN(700))}}
+		if rng.IntN(2) == 0 {
+			need.Else = []booking.Fallback{{Kind: resource.Kind, WithinM: uint32(1+rng.IntN(60)) * 1609}}
+		}
+		r.Needs, r.Crew, r.Incident = []booking.Need{need}, crew, fmt.Sprint(c.name, "-00", 4100+rng.IntN(4))
+		if rng.IntN(2) == 0 {
+			r.Note = strings.Join(a.prose[rng.IntN(len(a.prose)-20):][:4+rng.IntN(16)], " ")
+		}
+		c.ids, c.needs = append(c.ids, id), append(c.needs, need)
+	}
+	return id, r
+}
+
+// writes draws n writes in runs from the devices, stamped as if they took 36 hours.
+func (w *workload) writes(devices []device, n, run int) []*bayou.Write {
+	ws := make([]*bayou.Write, n)
+	stamp, gap := bayou.Stamp(19e9)<<bayou.StampCounterBits, float64(36*time.Hour/bayou.StampTick)/float64(n)
+	var d device
+	for i := range ws {
+		if i%run == 0 {
+			d = devices[w.rng.IntN(len(devices))]
+		}
+		tick := stamp>>bayou.StampCounterBits + bayou.Stamp(w.rng.ExpFloat64()*gap+0.5)
+		stamp = max(stamp+1, tick<<bayou.StampCounterBits)
+		w.seqs[d.stream]++
+		id, r := d.next()
+		ws[i] = &bayou.Write{Name: bayou.Name{Stream: d.stream, Seq: w.seqs[d.stream]}, Stamp: stamp, ID: id, Body: r.Encode()}
+	}
+	return ws
+}
+
+// decide commits a write, and returns it in each form.
+func (w *workload) decide(write *bayou.Write) [3]bayou.Entry {
+	verdict, _ := w.state.Execute(write.ID, write.Body)
+	w.state.Undo(0)
+	tbody, tverdict, err := w.trimmer.Trim(write.Body, verdict)
+	if err != nil {
+		panic(err)
+	}
+	w.commit++
+	w.state.Apply(w.commit, write.ID, tbody, tverdict, 0)
+	return [...]bayou.Entry{
+		bayou.Full:    {Name: write.Name, Form: bayou.Full, ID: write.ID, Body: write.Body, Verdict: verdict},
+		bayou.Trimmed: {Name: write.Name, Form: bayou.Trimmed, ID: write.ID, Body: tbody, Verdict: tverdict},
+		bayou.Notice:  {Name: write.Name, Form: bayou.Notice, Verdict: verdict},
+	}
+}
+
+func (w *workload) entries(ws []*bayou.Write, form bayou.Form) []bayou.Entry {
+	entries := make([]bayou.Entry, len(ws))
+	for i, write := range ws {
+		entries[i] = w.decide(write)[form]
+	}
+	return entries
+}

@@ -1,0 +1,49 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"emberline/internal/bayou"
+)
+
+// A frame of columns is its kind and the Version, for commits the block's first CSN and
+// its digest, and then what package column makes of the entries.
+
+// asColumns reports false for a message that can't go as columns.
+func (e *Encoder) asColumns(m Message) ([]byte, bool) {
+	switch m := m.(type) {
+	case Writes:
+		return e.columns.AppendWrites([]byte{byte(kindColumnWrites), Version}, m)
+	case Commits:
+		if m.Packed == nil {
+			frame := binary.AppendUvarint([]byte{byte(kindColumnCommits), Version}, uint64(m.First))
+			return e.columns.AppendEntries(append(frame, m.Digest[:]...), m.Entries)
+		}
+	}
+	return nil, false
+}
+
+func (d *Decoder) columnWrites(body []byte) (Writes, error) {
+	body, err := cutVersion(body)
+	if err != nil {
+		return nil, err
+	}
+	return d.columns.Writes(body)
+}
+
+func (d *Decoder) columnCommits(body []byte) (Commits, error) {
+	body, err := cutVersion(body)
+	if err != nil {
+		return Commits{}, err
+	}
+	first, n := binary.Uvarint(body)
+	b := bayou.Block{First: bayou.CSN(first)}
+	if n <= 0 || len(body) < n+len(b.Digest) {
+		return Commits{}, errShort
+	}
+	n += copy(b.Digest[:], body[n:])
+	if b.Entries, err = d.columns.Entries(body[n:]); err != nil {
+		return Commits{}, err
+	}
+	return Commits{b}, checkBounds(b)
+}
