@@ -1,0 +1,76 @@
+# Deterministic simulation
+
+`internal/lab/sim` runs the production `replica.Replica`, with its real store, wire encodings and Raft, on a simulated clock,
+network and disk. Only the shell is replaced: where `node` has a goroutine, the simulation has a chain of events.
+
+    go test ./internal/lab/sim                  1,000 seeds (25 with -short or -race; -seeds N for more)
+    emberlab sim --seeds 50000                  a sweep; the first failing seed is told as a trace
+    emberlab sim --seeds 1 --replicas 600       5 voters and 35 camps of 17
+    emberlab sim --from 332 --trace             one seed, with every message
+
+## A run
+
+A seed draws the cluster, its links, the speed of its disks, and a subset of 18 kinds of fault (`faults.go`). For 8 to 30 simulated
+seconds clients roam, retry, reuse ids and fight over six tenders. One seed in 40 adds 16,000 to 60,000 writes in bulk, of which over
+9,000 in a camp that is cut off. One in four then keeps a camp cut off until it agrees by itself. Last, all is mended, and the cluster
+has 60 s to settle.
+
+| | checked |
+|-|-|
+| P1 | Each acknowledgement is noted on the disk that it relied on, and looked for at every start. The note is copied and destroyed with the disk, so nothing else excuses a loss. |
+| P2 | No name is used twice; streams commit without gap or repeat; no write commits before one that its origin held; all that any replica held at the mending commits. |
+| P3, P4 | After every call, a replica's new commits are compared with one ledger, which works out each result for itself and has `lab/model` confirm it. So is every result given to a client. |
+| P5 | Clients keep what they saw and wrote apart from their token, and look for it in every answer. |
+| P6 | A refusal needs a full disk or an id that really was reused. Nobody waits for a flush that was not asked for. |
+| P7 | Same commit, no tentative writes, reads served and a primary in reach, everywhere. |
+| P8 | A calendar at every read of the state; all of them against the model at the end. |
+| views | A tentative view is in stamp order, lacks nothing unless a replay is due, and equals a plain replay. Views of over 500 writes are sampled. |
+| protocol | No replica ever refuses a peer's message, since none here lies. |
+
+## Choices
+
+- **A flush runs at its start and is reported at its end.** The store's `Flush` blocks, and the simulation has one goroutine. So the batch
+  goes to a volume that keeps it unsynced for a drawn time, and a crash meanwhile keeps all of it or none. Torn sectors are below this
+  level, and are left to the tests of `store`.
+- **Connections send 8 KiB at a time.** Otherwise one large frame on a shared `thin` link would starve its neighbours' heartbeats, as TCP doesn't.
+- **36 hours pass in one jump** of every clock, in the middle of a 14 s cut.
+- **The checks see inside**, through `Replica.Inspect`. A client can't tell which writes a view claims to have, nor in what order.
+- **A sweep uses processes, not goroutines.** All replicas in a process share the one zstd encoder in `wire`. 600 seeds on 12 cores took
+  34 s in one process, and 13 s with an encoder for each core. That would cost every real replica memory, so the command forks instead.
+
+No nondeterminism turned up in the product: 40 seeds each give the same hash, and the same trace of every message, when run again.
+
+## Can it fail?
+
+Twelve bugs were planted, one at a time, with 300 seeds each.
+
+| planted | failing seeds, by check |
+|-|-|
+| acknowledge before the sync | P1 59 |
+| forget a tentative write before its commit is durable | P1 1 |
+| publish a CSN before the majority holds it | P3 61, P5 2 |
+| skip voter recovery | protocol 15, P3 1 |
+| answer Raft before the sync | P3 1, P7 1 |
+| ignore the session's commit | P5 198 |
+| ignore the session's writes | P5 256 |
+| skip the duplicate check | P2 174, panic 83, others 5 |
+| skip a rollback | at first only camp 6; now view 128, camp 3 |
+| rebase on the old committed vector | P2 3 |
+| don't advance the clock on a peer's write | P2 168 |
+| offer writes ahead of parked ones | **survived**; now P2 2 |
+
+The survivor showed that parked writes were not counted among those an origin holds. The skipped rollback showed that a view could leave
+writes out unnoticed. Both checks were added.
+
+## Where a check was wrong
+
+- The replay of a view said `conflict` where the replica said `duplicate`. The replica had been sent that range without prints, as designed.
+  The replay now uses the prints that the replica has, and a new check demands that voters have them all.
+- Camps whose every replica had lost its history, but kept its tail, never agreed. Their writes are parked behind the lost commits, and
+  `Offer` holds all later ones back, so as to keep the order. Such a camp serves no reads, so it shows nobody two winners; but until the
+  link returns, each new write stays on one disk. The check now leaves out exactly this case, and the tally counts it.
+
+## Not simulated
+
+`node`, `peer`, the API and Pebble themselves; failed syncs and flipped bits, beyond their effect of a lost history; peers that lie;
+processor time; more than a minority of voters losing data at once (see `voter-recovery.md`).
