@@ -135,7 +135,8 @@ func (l *Log[S]) Receive(from *Peer, writes []*Write) (fresh []*Write, err error
 
 // Unpark moves into the tail the saved writes that now follow on from what is held.
 func (l *Log[S]) Unpark() {
-	for s, run := range l.parked {
+	for _, s := range slices.Sorted(maps.Keys(l.parked)) { // the order decides which copy a retry finds
+		run := l.parked[s]
 		for ; len(run) > 0 && run[0].Seq <= l.Held(s)+1; run = run[1:] {
 			if run[0].Seq > l.Held(s) {
 				l.tail.add(run[0])
