@@ -15,6 +15,7 @@
 | So did writes with long conditions, all different | compiling them didn't count toward the work in a block | review, then the same test | 612a515 |
 | The partner policy remembered every address that it had ever dialed | nothing removed old attempts | review | 45eb26d |
 | After a plain power cut a store could refuse to open (P1) | Pebble syncs its directory once for a new manifest and the marker that names it, so the marker could survive alone | the store's crash test, under the race detector | f6c2b0f |
+| A simulation seed didn't repeat its run | saved writes re-entered the tail in map order, which decided the copy that a retry found | `TestSeedRepeatsItsRun` | 6e99b32 |
 
 ## Known, and not fixed
 
