@@ -80,13 +80,13 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (*Conn, e
 		return nil, ErrSurplus
 	}
 	defer t.endHandshake(addr)
-	s := &socket{Conn: raw}
+	s := &socket{Conn: quiet(raw)}
 	return handshake(ctx, s, tls.Client(s, t.client))
 }
 
 // Answer completes a connection that a listener accepted.
 func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
-	s := &socket{Conn: raw}
+	s := &socket{Conn: quiet(raw)}
 	return handshake(ctx, s, tls.Server(s, t.server))
 }
 
