@@ -10,6 +10,8 @@
 // application comes in through State and Rules. Nothing here is safe for concurrent use.
 package bayou
 
+import "iter"
+
 // State is the database that writes act on. S is the implementing type.
 type State[S any] interface {
 	// Execute runs a write's dependency check and merge procedure and applies the
@@ -23,6 +25,8 @@ type State[S any] interface {
 
 	// Apply makes a trimmed entry part of the state for good.
 	Apply(commit uint64, id, body, verdict string, print uint32)
+	// Prefetch is told the IDs and bodies that Apply will get next. It changes nothing.
+	Prefetch(writes iter.Seq2[string, string])
 	// Fork returns a copy that changes independently.
 	Fork() S
 	// Sum is a hash of the state.

@@ -210,10 +210,7 @@ func (l *Log[S]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	}
 
 	l.clearHead()
-	for i := range trimmed {
-		e := &trimmed[i]
-		l.state.Apply(uint64(b.First)+uint64(i), e.ID, e.Body, e.Verdict, e.Print)
-	}
+	l.apply(b.First, trimmed)
 	l.head = Point{Commit: b.Last(), Digest: b.Digest, Sum: l.state.Sum()}
 	maps.Copy(l.committed, moved)
 	for s := range moved {
@@ -222,6 +219,26 @@ func (l *Log[S]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	l.wary = max(l.wary-len(trimmed), 0)
 	l.showHeadIfCheap()
 	return b, trimmed, nil
+}
+
+// prefetchMax is the largest block that is read ahead. Larger ones come back to back, so
+// the caches are warm, and decoding each entry twice would cost more than it saves.
+const prefetchMax = 512
+
+func (l *Log[S]) apply(first CSN, trimmed []Entry) {
+	if len(trimmed) <= prefetchMax {
+		l.state.Prefetch(func(yield func(id, body string) bool) {
+			for i := range trimmed {
+				if !yield(trimmed[i].ID, trimmed[i].Body) {
+					return
+				}
+			}
+		})
+	}
+	for i := range trimmed {
+		e := &trimmed[i]
+		l.state.Apply(uint64(first)+uint64(i), e.ID, e.Body, e.Verdict, e.Print)
+	}
 }
 
 // follow checks that b takes each stream on without a gap or a repeat, and returns

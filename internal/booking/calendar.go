@@ -14,9 +14,11 @@ type hold struct {
 
 // A calendar lists the holds of one resource in order of time. They never overlap.
 type calendar struct {
-	holds []hold
-	span  Window // from the first hold to the last
-	owned bool   // otherwise a fork may see holds
+	// holds is a part of array, with room at both ends, so that a change moves only the
+	// holds on its shorter side.
+	holds, array []hold
+	span         Window // from the first hold to the last
+	owned        bool   // otherwise a fork may see holds
 }
 
 // after returns the index of the first hold that ends after m. Most of a write's time is
@@ -29,7 +31,7 @@ func (c *calendar) after(m Minute) int {
 	if m < c.span.Start {
 		return 0
 	}
-	guess := int(uint64(m-c.span.Start) * uint64(len(c.holds)) / uint64(c.span.End-c.span.Start))
+	guess := c.guess(m)
 	from, to := guess, guess
 	for step := 4; c.holds[to].End <= m; step *= 2 {
 		from, to = to+1, min(to+step, len(c.holds)-1)
@@ -38,6 +40,12 @@ func (c *calendar) after(m Minute) int {
 		from, to = max(from-step, 0), from-1
 	}
 	return from + sort.Search(to-from, func(i int) bool { return c.holds[from+i].End > m })
+}
+
+// guess returns where m would be if the holds were evenly spread.
+func (c *calendar) guess(m Minute) int {
+	into := min(max(m, c.span.Start), c.span.End) - c.span.Start
+	return int(uint64(into) * uint64(len(c.holds)) / uint64(max(c.span.End-c.span.Start, 1)))
 }
 
 // holder returns the first booking other than self that holds part of w, or noKey.
@@ -68,10 +76,17 @@ func (c *calendar) add(h hold) {
 	if i < len(c.holds) && c.holds[i].Start < h.End {
 		panic(fmt.Sprintf("booking: hold %v overlaps %v", h, c.holds[i]))
 	}
-	if !c.owned || len(c.holds) == cap(c.holds) {
+	n := len(c.holds)
+	if !c.owned || n == len(c.array) {
 		c.reallocate()
 	}
-	c.holds = slices.Insert(c.holds, i, h)
+	if room := c.roomBefore(); n == cap(c.holds) || room > 0 && i < n/2 {
+		c.holds = c.array[room-1 : room+n]
+		copy(c.holds, c.holds[1:i+1])
+		c.holds[i] = h
+	} else {
+		c.holds = slices.Insert(c.holds, i, h)
+	}
 	c.respan(i)
 }
 
@@ -81,10 +96,17 @@ func (c *calendar) remove(start Minute) Window {
 		c.reallocate()
 	}
 	w := c.holds[i].Window
-	c.holds = slices.Delete(c.holds, i, i+1)
+	if i < len(c.holds)/2 {
+		copy(c.holds[1:], c.holds[:i])
+		c.holds = c.holds[1:]
+	} else {
+		c.holds = slices.Delete(c.holds, i, i+1)
+	}
 	c.respan(i)
 	return w
 }
+
+func (c *calendar) roomBefore() int { return cap(c.array) - cap(c.holds) }
 
 // respan updates the span after a change at index i.
 func (c *calendar) respan(i int) {
@@ -98,6 +120,8 @@ func (c *calendar) respan(i int) {
 // reallocate leaves less room to grow than append would, as calendars are much of the heap.
 func (c *calendar) reallocate() {
 	room := len(c.holds)/16 + 4
-	c.holds = append(slices.Grow([]hold(nil), len(c.holds)+room), c.holds...)
-	c.owned = true
+	c.array = slices.Grow([]hold(nil), len(c.holds)+room)
+	c.array = c.array[:cap(c.array)]
+	before := (len(c.array) - len(c.holds)) / 2
+	c.holds, c.owned = append(c.array[before:before], c.holds...), true
 }

@@ -83,7 +83,11 @@ func (t *idTable) paged(client string, counter uint64) (k key, used bool) {
 	if !ok {
 		return noKey, false
 	}
-	pages, offset := t.clients[c].pages, counter%pageSize
+	return t.pagedAmong(t.clients[c].pages, counter)
+}
+
+func (t *idTable) pagedAmong(pages []uint32, counter uint64) (k key, used bool) {
+	offset := counter % pageSize
 	i, ok := t.rank(pages, counter-offset)
 	if !ok {
 		return noKey, false

@@ -25,6 +25,7 @@ type State struct {
 	merge    merge
 	refs     []slotRef
 	released []grant
+	prefetch prefetch
 }
 
 // NewState returns the state before the first write.
