@@ -6,23 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"runtime"
-	"runtime/debug"
 
 	"emberline/internal/api"
 	"emberline/internal/node"
 	"emberline/internal/trust"
-	"emberline/internal/wire"
-)
-
-const (
-	// The heap is mostly calendars without pointers, which cost the collector little to
-	// mark. Letting it double between collections, as Go does, would only waste memory.
-	gcPercent = 25
-	// Outside the commit group there is little to do in parallel, and each further
-	// processor adds idle spinning and caches of its own.
-	followerProcsMax = 4
 )
 
 type serveCmd struct {
@@ -46,7 +33,7 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return fmt.Errorf("--identity: %w", err)
 	}
 	log = log.With("replica", identity.Name)
-	tuneRuntime(identity.Role)
+	starting.engage(identity.Role)
 
 	// Listen first: if the port is taken, the data folder is left untouched.
 	listener, err := net.Listen("tcp", c.API)
@@ -76,18 +63,9 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		<-n.Done()
 		stop()
 	}()
+	go shiftGears(ctx, n, identity.Role)
 	log.Info("serving", "role", identity.Role, "site", c.Site, "api", listener.Addr())
 	err = api.New(api.Config{Node: n, Identity: identity, Log: log, Lab: clock}).Serve(ctx, listener)
 	log.Info("stopping")
 	return errors.Join(err, n.Err(), n.Close())
-}
-
-// tuneRuntime sets what the environment has left open.
-func tuneRuntime(role string) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
-	if os.Getenv("GOMAXPROCS") == "" && role != wire.Voter.String() {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), followerProcsMax))
-	}
 }

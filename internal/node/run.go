@@ -48,6 +48,7 @@ type run struct {
 const loadPatience = 300 * time.Millisecond
 
 func startRun(cfg Config) (_ *run, err error) {
+	patience := time.After(loadPatience)
 	role, err := wire.ParseRole(cfg.Identity.Role)
 	if err != nil {
 		return nil, err
@@ -98,7 +99,7 @@ func startRun(cfg Config) (_ *run, err error) {
 	})
 	select {
 	case <-loaded:
-	case <-time.After(loadPatience):
+	case <-patience:
 	}
 	if r.ctx.Err() != nil {
 		return nil, r.stop()
