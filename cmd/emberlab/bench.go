@@ -12,6 +12,7 @@ type benchCmd struct {
 	Settle  settleCmd  `cmd:"" help:"Time the return of a camp that was cut off for 36 hours."`
 	Surge   surgeCmd   `cmd:"" help:"Have all sites write at once, and kill the primary halfway."`
 	Ceiling ceilingCmd `cmd:"" help:"Find the highest rate that three voters commit within 250 ms."`
+	Restart restartCmd `cmd:"" help:"Time the start of a laptop that crashed with a long backlog."`
 }
 
 type settleCmd struct{ bench.SettleOptions }
@@ -33,6 +34,13 @@ type ceilingCmd struct{ bench.Options }
 func (c *ceilingCmd) Run(ctx context.Context) error {
 	c.Progress = os.Stderr
 	return printFigures(bench.Ceiling(ctx, c.Options))
+}
+
+type restartCmd struct{ bench.Options }
+
+func (c *restartCmd) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	return printFigures(bench.Restart(ctx, c.Options))
 }
 
 // printFigures ends the output with one JSON object, also when the run failed.

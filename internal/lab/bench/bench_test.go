@@ -60,4 +60,13 @@ func TestSmoke(t *testing.T) {
 		requireFigures(t, report, "commits_per_s", "ack_p99_ms", "camp_final_p99_ms", "office_final_p99_ms",
 			"failover_s", "cores_per_replica", "rss_mb", "disk_mb", "quiet_s")
 	})
+	t.Run("restart", func(t *testing.T) {
+		t.Parallel()
+		report, err := Restart(t.Context(), smoke(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireFigures(t, report.InCamp, "takes_writes_s", "serves_reads_s")
+		requireFigures(t, report.Alone, "takes_writes_s", "serves_reads_s")
+	})
 }
