@@ -19,6 +19,8 @@
 
 ## Known, and not fixed
 
+- A replica that has lost its history but kept its tail passes on no write until it has the lost commits again. If nobody in a cut-off camp
+  has them, the camp's tentative views differ until the link returns. Found by 7 of 50,004 seeds; see [simulation](simulation.md).
 - Costly writes no longer unseat the primary, but they commit in their turn, at up to about 0.1 s each, and later writes wait behind them.
 - An enrolled replica is believed. It can invent commits for a peer outside the commit group, since the chain is hashed but not signed, or give a member a wrong address.
 - When a table's checksum fails, Pebble tries every single-bit repair of the block's first 40 KB before it says so. With blocks of 440 KB on an

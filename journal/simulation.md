@@ -38,7 +38,20 @@ has 60 s to settle.
 - **A sweep uses processes, not goroutines.** All replicas in a process share the one zstd encoder in `wire`. 600 seeds on 12 cores took
   34 s in one process, and 13 s with an encoder for each core. That would cost every real replica memory, so the command forks instead.
 
-No nondeterminism turned up in the product: 40 seeds each give the same hash, and the same trace of every message, when run again.
+40 seeds must each give the same hash, and the same trace of every message, when run again. That has found one use of map order
+in the product, in `Unpark` (see [bugs](bugs.md)).
+
+## Results
+
+At d59d442, seeds 1 to 50,004 took 149 minutes of processor time (15 minutes on 12 busy cores): 1.4 million faults, 54,183 crashes
+of a batch in mid-sync, 67 million commits and 8.3 million views replayed. None broke P1 to P8, and the slowest settled in 11.25 s.
+The 600-replica run (seed 1; 60 s of all faults, 6,739 commits) passed, settled in 3 s, and took 41 s on one core.
+
+**Seven seeds fail the check that a cut-off camp agrees**, against 12,278 that pass it: 4285, 22181, 34533, 35319, 45860, 49437 and 49620.
+Each has lost histories among its faults, and ends with writes parked in the camp: a replica kept its tail, and nobody in reach has the commits
+before it. While anything is parked `Offer` sends nothing, so that replica's new writes, and all that it should relay, wait for the uplink.
+Letting later writes pass would mend that, but then a client's amend could commit before its own parked booking at the same replica.
+This is open, and the check stays as it is. Seed numbers hold only for that commit: any change to the protocol changes the runs.
 
 ## Can it fail?
 
@@ -68,7 +81,7 @@ writes out unnoticed. Both checks were added.
   The replay now uses the prints that the replica has, and a new check demands that voters have them all.
 - Camps whose every replica had lost its history, but kept its tail, never agreed. Their writes are parked behind the lost commits, and
   `Offer` holds all later ones back, so as to keep the order. Such a camp serves no reads, so it shows nobody two winners; but until the
-  link returns, each new write stays on one disk. The check now leaves out exactly this case, and the tally counts it.
+  link returns, each new write stays on one disk. The check now leaves out exactly this case, and the tally counts it (136 of the 50,004).
 
 ## Not simulated
 

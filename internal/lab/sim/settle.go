@@ -81,15 +81,15 @@ func (w *world) isolateCamp() {
 // stranded reports whether a whole camp has lost its commits, but kept writes that follow
 // them. It then shows no view at all, and by design passes no write on ahead of those.
 func stranded(members []*machine) bool {
-	parked := false
+	hasState := func(m *machine) bool { return m.process.head > 0 || m.process.replica.Status().Ready }
+	return !slices.ContainsFunc(members, hasState) && parkedAt(members) > 0
+}
+
+func parkedAt(members []*machine) (n int) {
 	for _, m := range members {
-		log := m.process.log()
-		if log.Head().Commit > 0 || m.process.replica.Status().Ready {
-			return false
-		}
-		parked = parked || log.ShownTentative() > log.Uncommitted()
+		n += m.process.log().ShownTentative() - m.process.log().Uncommitted()
 	}
-	return parked
+	return n
 }
 
 func agreeing(members []*machine) error {
@@ -109,7 +109,8 @@ func agreeing(members []*machine) error {
 		if i == 0 {
 			first = v
 		} else if v != first {
-			return fmt.Errorf("%s shows %+v, but %s shows %+v", members[0].label, first, m.label, v)
+			return fmt.Errorf("%s shows %+v, but %s shows %+v; %d writes are parked in the camp",
+				members[0].label, first, m.label, v, parkedAt(members))
 		}
 	}
 	return nil
