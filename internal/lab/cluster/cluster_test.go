@@ -69,6 +69,17 @@ func TestBusyPortIsSkipped(t *testing.T) {
 	}
 }
 
+func TestEphemeralPortsAreTheLastResort(t *testing.T) {
+	const low, high = 16384, 32767
+	blocks := blocksToTry(low, high)
+	if len(blocks) != portBlocks {
+		t.Fatalf("%d blocks of %d", len(blocks), portBlocks)
+	}
+	if highest := slices.Max(blocks[:(low-portFirst)/portsPerBlock]); highest+portsPerBlock > low {
+		t.Errorf("the block at %d comes before one that is safe", highest)
+	}
+}
+
 func TestOnlyAStoppedLabIsCleared(t *testing.T) {
 	dir := t.TempDir()
 	precious := filepath.Join(dir, dataDir, "precious")

@@ -2,13 +2,15 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
 // Replicas keep their ports while they are dead, so the ports must be ones that
-// nobody else takes meanwhile. They lie below every system's ephemeral range,
+// nobody else takes meanwhile. They lie below the usual ephemeral ranges,
 // and come in blocks: a lab owns a block by listening on its first port.
 const (
 	portFirst     = 10240
@@ -39,8 +41,7 @@ func (p *portPool) take() (string, error) {
 }
 
 func (p *portPool) claimBlock() error {
-	for _, block := range rand.Perm(portBlocks) {
-		first := portFirst + block*portsPerBlock
+	for _, first := range blocksToTry(ephemeralPorts()) {
 		if guard, err := net.Listen("tcp", loopback(first)); err == nil {
 			p.guards = append(p.guards, guard)
 			p.next, p.end = first+1, first+portsPerBlock
@@ -48,6 +49,31 @@ func (p *portPool) claimBlock() error {
 		}
 	}
 	return errors.New("no loopback ports are left; stop another lab")
+}
+
+// blocksToTry shuffles the blocks' first ports. Blocks that touch the ephemeral range
+// come last, since any outgoing connection may be given a dead replica's port there.
+func blocksToTry(ephemeralLow, ephemeralHigh int) []int {
+	var safe, risky []int
+	for _, block := range rand.Perm(portBlocks) {
+		first := portFirst + block*portsPerBlock
+		if first+portsPerBlock <= ephemeralLow || first > ephemeralHigh {
+			safe = append(safe, first)
+		} else {
+			risky = append(risky, first)
+		}
+	}
+	return append(safe, risky...)
+}
+
+// ephemeralPorts asks Linux, where the range is often changed. Elsewhere it returns IANA's.
+func ephemeralPorts() (low, high int) {
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		if _, err := fmt.Sscan(string(text), &low, &high); err == nil {
+			return low, high
+		}
+	}
+	return 49152, 65535
 }
 
 func (p *portPool) release() {
