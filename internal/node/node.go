@@ -39,6 +39,8 @@ type Config struct {
 
 	Wall func() time.Time // for accept stamps; time.Now if nil
 	Log  *slog.Logger
+
+	open func(dir string, id *trust.Identity, keepLog int) (*store.Folder, error) // tests bring a disk of their own
 }
 
 // ErrStopped is the answer to calls that a node was making when it stopped.
@@ -114,6 +116,9 @@ func (c *Config) complete() error {
 	}
 	if c.Wall == nil {
 		c.Wall = time.Now
+	}
+	if c.open == nil {
+		c.open = openFolder
 	}
 	if c.Log == nil {
 		c.Log = slog.Default()

@@ -60,7 +60,7 @@ func startRun(cfg Config) (_ *run, err error) {
 	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Proxy); err != nil {
 		return nil, err
 	}
-	if r.folder, err = openFolder(cfg.Dir, cfg.Identity, cfg.KeepLog); err != nil {
+	if r.folder, err = cfg.open(cfg.Dir, cfg.Identity, cfg.KeepLog); err != nil {
 		return nil, err
 	}
 	listener, err := peer.Listen(cfg.Listen)

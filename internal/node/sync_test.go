@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"emberline/internal/booking"
+	"emberline/internal/commit"
+	"emberline/internal/replica"
+	"emberline/internal/store"
+	"emberline/internal/store/storetest"
+	"emberline/internal/trust"
+)
+
+// The simulation has a shell of its own, and a killed process keeps its page cache. So
+// only these tests are sure to see this shell speak before a sync has ended.
+
+// A sound node stays silent for ever, so on a slow machine this can only hide a bug.
+const silence = 300 * time.Millisecond
+
+func TestNoAcknowledgementBeforeTheWriteIsSynced(t *testing.T) {
+	n, writes, _ := startLoneVoter(t)
+	release := writes.hold(t)
+	expectOnlyAfter(t, release, func() error { return submit(t.Context(), n, "e41:2") })
+}
+
+func TestNoCommitBeforeTheVoteIsSynced(t *testing.T) {
+	n, _, history := startLoneVoter(t)
+	release := history.hold(t)
+	if err := submit(t.Context(), n, "e41:2"); err != nil {
+		t.Fatal(err)
+	}
+	expectOnlyAfter(t, release, func() error {
+		n.AwaitCommit(t.Context(), "e41:2")
+		return t.Context().Err()
+	})
+}
+
+func expectOnlyAfter(t *testing.T, release func(), call func() error) {
+	t.Helper()
+	answered := make(chan error, 1)
+	go func() { answered <- call() }()
+	select {
+	case err := <-answered:
+		t.Fatalf("answered (error: %v) while the sync was still under way", err)
+	case <-time.After(silence):
+	}
+	release()
+	if err := <-answered; err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A slowDisk can keep its syncs from ending.
+type slowDisk struct {
+	storetest.Memory
+	gate sync.RWMutex
+}
+
+func (d *slowDisk) Commit(edits []store.Edit) error {
+	d.gate.RLock()
+	defer d.gate.RUnlock()
+	return d.Memory.Commit(edits)
+}
+
+func (d *slowDisk) hold(t *testing.T) (release func()) {
+	d.gate.Lock()
+	release = sync.OnceFunc(d.gate.Unlock)
+	t.Cleanup(release)
+	return release
+}
+
+// startLoneVoter returns a primary that has committed one write, and its two stores.
+func startLoneVoter(t *testing.T) (n *Node, writes, history *slowDisk) {
+	t.Parallel()
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	writes, history = new(slowDisk), new(slowDisk)
+	authority, err := trust.NewAuthority()
+	check(err)
+	cfg := Config{Dir: t.TempDir(), Site: "office", Listen: "127.0.0.1:0", Voters: []string{"voter"}, Log: slog.New(slog.DiscardHandler)}
+	cfg.Identity, err = authority.Enrol("voter", "voter")
+	check(err)
+
+	var folder store.Folder
+	folder.Tail, err = store.OpenTail(writes)
+	check(err)
+	folder.History, err = store.OpenHistory(history, DefaultKeepLog)
+	check(err)
+	folder.History.SaveGroup(commit.Genesis(cfg.Voters))
+	_, _, err = folder.History.Flush()
+	check(err)
+	cfg.open = func(string, *trust.Identity, int) (*store.Folder, error) { return &folder, nil }
+
+	n, err = Start(cfg)
+	check(err)
+	t.Cleanup(func() { check(n.Close()) })
+	check(submit(t.Context(), n, "e41:1"))
+	n.AwaitCommit(t.Context(), "e41:1")
+	return n, writes, history
+}
+
+func submit(ctx context.Context, n *Node, id string) error {
+	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1"}
+	_, err := n.Submit(ctx, new(replica.Session), []replica.Submission{{ID: id, Body: cancel.Encode()}})
+	return err
+}
