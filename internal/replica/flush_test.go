@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+
+	"emberline/internal/booking"
+	"emberline/internal/wire"
+)
+
+// Between the two flushes the saved tail has the only copy on this disk. The simulation
+// seldom crashes just there.
+func TestAWriteLeavesTheSavedTailOnlyOnceItsCommitIsDurable(t *testing.T) {
+	g, err := newRig(t, nil, []byte("[]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectSaved := func(want int, when string) {
+		t.Helper()
+		g.Effects()
+		_, err := g.tail.Flush()
+		g.must(err)
+		saved, err := g.tail.Load()
+		g.must(err)
+		if len(saved) != want {
+			t.Fatalf("%s, the tail has %d saved writes, want %d", when, len(saved), want)
+		}
+	}
+
+	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1"}
+	_, err = g.Submit(new(Session), []Submission{{ID: "e41:1", Body: cancel.Encode()}})
+	g.must(err)
+	expectSaved(1, "once accepted")
+
+	block, _ := g.log.Propose(wire.BatchBytesMax)
+	g.must(g.commit(block))
+	expectSaved(1, "with its commit only in memory")
+
+	mark, committed, err := g.history.Flush()
+	g.must(err)
+	g.HistoryFlushed(mark, committed)
+	expectSaved(0, "with its commit on disk")
+}
