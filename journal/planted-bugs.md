@@ -1,0 +1,62 @@
+# Planted bugs: can the checks fail?
+
+A check that has never failed proves little. We planted 15 bugs in commit `f687c65`, one at a time, and ran the same checks on each and on
+the clean tree. No plant was committed. Two got past everything, and two more were caught only narrowly; all four now have a test of their own.
+
+- **unit:** the tests of the changed packages and of `api`, and of `bayou` for a change to `booking`.
+- **sim:** seeds 1 to 300. The time is that of one core, up to the first failure.
+- **torture:** one run of `emberlab torture --duration 30s --rate 500 --seed 1 --keep-log 200`, which made 14 faults. The time is that of the first violation.
+- **e2e:** one run of `internal/lab/e2e`.
+
+Times are from a busy machine. A dash means that the check passed.
+
+| | bug | unit | sim: first seed; seeds of 300 | torture | e2e |
+|-|-|-|-|-|-|
+| 1 | acknowledge before sync, in `replica` | – | 6, in 0.6 s; 48 (P1) | – | `…SurviveACrashOfEverything`, 61 s |
+| 2 | the same in the shell | – | – | – | – |
+| 3 | the shell reports a voter's log synced too early | – | – | – | – |
+| 4 | Pebble doesn't sync | `TestNoAcknowledgedFlushIsLostInACrash` and one more, within 22 s | – | 8 s (stays up, P1) | 6 tests, from 0.5 s |
+| 5 | publish a CSN before the majority | – | 4, in 0.2 s; 63 (P3) | – | – |
+| 6 | skip voter recovery | 9 tests of `commit`, within 2 s | 29, in 2.8 s; 16 (15 bad Raft messages, 1 fork) | – | – |
+| 7 | skip the duplicate check | `TestStateAgreesWithModel`, 0.03 s | 2, in 0.1 s; 255 (P2, or a panic) | 0.5 s (stays up) | `TestRetryAtAnotherReplicaBooksOnce`, 0.8 s |
+| 8 | ignore the session token | `TestSessionOutlivesALostLaptop` hangs | 2, in 0.1 s; 266 (P5) | 0.3 s (P5) | `TestSessionHoldsAtAnotherReplica`, 0.6 s |
+| 9 | drop the tail on state transfer | – | 61, in 7 s; 8 (P2, bad messages) | 8 s (order, P1, P7) | 2 tests, 61 s |
+| 10 | skip a rollback | `TestAnyDeliveryOrderEqualsPlainReplay`, 0.01 s, and two more | 1, in 0.1 s; 138 (views) | – | see below |
+| 11 | fallbacks in map order | `TestStateAgreesWithModel`, 0.4 s, and the replay property | 2, in 0.1 s; 228 (views, rules) | 0.3 s (rules) | – |
+| 12 | ties in map order | 3 tests of `booking`, within 0.7 s | 2, in 0.1 s; 90 (rules, views) | – | – |
+| 13 | forget a write before its commit is durable | – | 178, in 47 s; **1** (P1) | – | – |
+| 14 | reuse the stream after a restart | `TestReceiveTakesOnlyTheNextWriteOfAStream`, for the guard that it removes | 1, in 0.1 s; 186 (name reused) | 26 s (order, P1, P5) | – |
+| 15 | offer writes out of stamp order | – | 74, in 14 s; 6 (order) | 16 s (order) | – |
+
+## The plants
+
+1. `Replica.Durable` returns true.
+2. `run.saveTail` passes `Tail.Mark()` to `TailFlushed` and wakes the waiters, and only then flushes.
+3. `run.saveHistory` does the same with `History.Mark()` and `HistoryFlushed`, before its usual work.
+4. `commitBatch` uses `pebble.NoSync`.
+5. `Replica.propose` calls `r.commit(b)` right after `group.Propose`.
+6. `commit.New` takes the lone voter's short cut whenever its log isn't empty.
+7. `State.Execute` treats a known id with the same print as new.
+8. `Replica.honour` begins with `s = &Session{}`.
+9. `Log.Commit`, given a trimmed block, drops every tentative write from memory and opens a new stream.
+10. `Log.advance` never lowers `keep` and counts no run as late, so writes execute as they arrive.
+11. `merge.fillNeed` ranges over a map of the fallbacks' indexes.
+12. `sweep.before` breaks a tie by ranging over a map of the two resources.
+13. `Replica.commit` calls `tail.Forget(log.HeadVector())` right after `history.Append`.
+14. The stream is a hash of the replica's name. `Accept` goes on from the highest Seq held or parked, and `Receive` takes the replica's own stream.
+15. `Log.Offer` goes stream by stream, in place of `inOrder`.
+
+## What was missing
+
+**Nothing watched the shell's syncs** (2 and 3). The simulation has a shell of its own, and a killed process keeps its page cache, so the window
+was too short to hit. `node/sync_test.go` now holds a sync open and demands silence. It caught each of 1, 2 and 3 in ten runs of ten, in under 0.1 s.
+
+**Two rules hung on a few seeds** (13 and 15). `TestAWriteLeavesTheSavedTailOnlyOnceItsCommitIsDurable` and `TestOffersFollowTheStampsAcrossStreams`
+now catch them every time.
+
+**A short torture run is weak on the commit group.** It missed 5 and 6, which need a fault at one particular moment; only the simulation saw 5.
+It doesn't judge the tentative order, so it can't see 10.
+
+**One test failed with no bug.** `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` failed under nine plants, some of which can't affect it, and then in
+four of eight runs on the clean tree. It expects the earlier of two blind writes to win. In the log that we read, the second laptop was up 40 ms after
+the first write, stamps tick every 100 ms, and within a tick the random stream decides. So we count none of its failures above, though under 10 it may have been right.
