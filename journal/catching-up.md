@@ -50,7 +50,7 @@ In MB, chunks + manifest. The empty receiver fetches all 3 million commits.
 | *ranges in columns, as far links now carry them* | 0.012 | 0.67 | 6.4 | 19.5 |
 
 The starting design guessed that ranges would be smaller for a 36-hour absence. That holds against the two natural layouts: bookings fall
-all over the season and random ids all over the key space, so a million writes dirty three quarters of even the smallest chunks.
+all over the season and random ids all over the key space, so a million writes dirty most of even the smallest chunks.
 It is wrong against the third, which is nearly ranges itself. That one wins by leaving out each write's name and each put's resource,
 and by pointing at commits where ranges spell out an id.
 

@@ -15,7 +15,7 @@ Times are from a busy machine. A dash means that the check passed.
 | 1 | acknowledge before sync, in `replica` | – | 6, in 0.6 s; 48 (P1) | – | `…SurviveACrashOfEverything`, 61 s |
 | 2 | the same in the shell | – | – | – | – |
 | 3 | the shell reports a voter's log synced too early | – | – | – | – |
-| 4 | Pebble doesn't sync | `TestNoAcknowledgedFlushIsLostInACrash` and one more, within 22 s | – | 8 s (stays up, P1) | 6 tests, from 0.5 s |
+| 4 | Pebble doesn't sync | `TestNoAcknowledgedFlushIsLostInACrash` and one more, within 22 s | – | 8 s (stays up, P1) | 5 tests, from 0.5 s |
 | 5 | publish a CSN before the majority | – | 4, in 0.2 s; 63 (P3) | – | – |
 | 6 | skip voter recovery | 9 tests of `commit`, within 2 s | 29, in 2.8 s; 16 (15 bad Raft messages, 1 fork) | – | – |
 | 7 | skip the duplicate check | `TestStateAgreesWithModel`, 0.03 s | 2, in 0.1 s; 255 (P2, or a panic) | 0.5 s (stays up) | `TestRetryAtAnotherReplicaBooksOnce`, 0.8 s |
@@ -59,4 +59,4 @@ It doesn't judge the tentative order, so it can't see 10.
 
 **One test failed with no bug.** `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` failed under nine plants, some of which can't affect it, and then in
 four of eight runs on the clean tree. It expects the earlier of two blind writes to win. In the log that we read, the second laptop was up 40 ms after
-the first write, stamps tick every 100 ms, and within a tick the random stream decides. So we count none of its failures above, though under 10 it may have been right.
+the first write, stamps tick every 100 ms, and within a tick the random stream decides. So we count none of its failures above, though under 4 and 10 it may have been right.
