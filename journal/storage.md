@@ -16,8 +16,8 @@ damaged table would put both in doubt. Apart, a damaged history is renamed and r
 and an order: a write leaves `writes` only after the block that commits it is durable in `history`. The commit group's
 log shares the history's batches, so a snapshot never names a commit that the disk lacks.
 
-**Rows and zstd** are the plain first encoding: nothing else has been tried yet. `internal/wire/rows.go` is all that a
-column encoding has to replace.
+**Rows and zstd** are the encoding on disk. Columns are smaller but slower to read, so only far links use them: see
+[bytes-on-the-link.md](bytes-on-the-link.md).
 
 ## Three things that Pebble does not do for us
 

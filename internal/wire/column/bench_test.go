@@ -26,7 +26,7 @@ func benchmarkReturn(b *testing.B, w *workload) {
 	}
 	measure(b, "missed/4096", len(missed), asCommits(missed, 4096))
 	measure(b, "notices/512", len(notices), asCommits(notices, 512))
-	for _, size := range []int{8, 32, 128, 512} {
+	for _, size := range []int{32, 128, 512} {
 		measure(b, fmt.Sprint("live/", size), len(live), asCommits(live, size))
 	}
 }

@@ -9,37 +9,26 @@ import (
 	"emberline/internal/booking"
 )
 
-// body codes m.request, but for its author, and appends the resource that each of its
-// needs wants.
-func (m *model) body(h *head, id string, target parsedID, from *sender, wanted []*resource) []*resource {
+// body codes m.request, but for its author.
+func (m *model) body(h *head, id string, target parsedID, from *sender) {
 	r := &m.request
 	r.Op, r.Needs = h.op, resize(r.Needs, int(h.needs))
 	switch h.op {
 	case booking.Book:
-		wanted = m.needs(id, false, wanted)
+		m.needs(id, false)
 		if h.id != idCounted && h.needs > 0 {
 			m.recentIDs.add(id, !m.decoding)
 		}
-		m.labelsOf(h, from)
+		r.Crew = m.crew(from, r.Crew)
+		r.Incident = from.key.stream.memo.incidents.code(m, colIncident, r.Incident, nil, (*model).label).key
+		r.Note = m.note(h.noted, r.Note)
 	case booking.Amend:
 		r.Booking = m.target(h.target, target, from)
-		wanted = m.needs(r.Booking, true, wanted)
+		m.needs(r.Booking, true)
 	case booking.Cancel:
 		r.Booking = m.target(h.target, target, from)
 	case booking.Put:
 		m.put(&r.Resource)
-	}
-	return wanted
-}
-
-func (m *model) labelsOf(h *head, from *sender) {
-	r := &m.request
-	r.Crew = m.crew(from, r.Crew)
-	r.Incident = from.key.stream.memo.incidents.code(m, colIncident, r.Incident, nil, (*model).label).key
-	if h.noted {
-		r.Note = m.note(r.Note)
-	} else {
-		r.Note = ""
 	}
 }
 
@@ -47,7 +36,10 @@ func (m *model) labelsOf(h *head, from *sender) {
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
 // note codes a note word by word.
-func (m *model) note(note string) string {
+func (m *model) note(noted bool, note string) string {
+	if !noted {
+		return ""
+	}
 	m.row = m.row[:0]
 	for range 1 + m.count(colWordCount, strings.Count(note, " "), booking.NoteMax) {
 		var word string
@@ -77,7 +69,7 @@ var (
 
 // needs predicts the first need from what the booking asked for before, if that is
 // remembered, and further needs from the first.
-func (m *model) needs(id string, amends bool, wanted []*resource) []*resource {
+func (m *model) needs(id string, amends bool) {
 	var first ask
 	for i := range m.request.Needs {
 		n := &m.request.Needs[i]
@@ -93,9 +85,8 @@ func (m *model) needs(id string, amends bool, wanted []*resource) []*resource {
 		for j := range n.Else {
 			m.fallback(&n.Else[j], a.resource)
 		}
-		wanted = append(wanted, a.resource)
+		m.wanted = append(m.wanted, a.resource)
 	}
-	return wanted
 }
 
 func (m *model) firstAsk(n *booking.Need, idHash uint64, amends bool) (a ask) {
@@ -127,7 +118,7 @@ func (m *model) spellLength(v booking.Minute) booking.Minute {
 	return booking.Minute(m.number(colRare, uint64(v)))
 }
 
-const bookingsMax = 1 << 16
+const bookingsMax = 1 << 14
 
 // bookings remembers what recent bookings asked for, by a hash of their IDs. A collision
 // forgets one or mistakes it for another, which costs only bytes.

@@ -13,6 +13,8 @@
 // either way. So the two ends can't learn differently, as long as a method decides and
 // remembers only by what such calls have returned.
 //
+// A model costs a few megabytes. It is made for a connection's first such message.
+//
 // Any change to a prediction, a column or a limit is a new format: raise wire.Version.
 // journal/bytes-on-the-link.md says what each of them saves.
 package column
@@ -43,8 +45,8 @@ type Encoder struct{ model *model }
 // AppendWrites appends the encoding of ws to b.
 func (e *Encoder) AppendWrites(b []byte, ws []*bayou.Write) ([]byte, bool) {
 	return e.append(b, len(ws), func(m *model) {
-		for _, w := range ws {
-			m.write(*w)
+		for i := 0; i < len(ws) && m.err == nil; i++ {
+			m.write(*ws[i])
 		}
 	})
 }
@@ -52,7 +54,7 @@ func (e *Encoder) AppendWrites(b []byte, ws []*bayou.Write) ([]byte, bool) {
 // AppendEntries appends the encoding of entries to b.
 func (e *Encoder) AppendEntries(b []byte, entries []bayou.Entry) ([]byte, bool) {
 	return e.append(b, len(entries), func(m *model) {
-		for i := range entries {
+		for i := 0; i < len(entries) && m.err == nil; i++ {
 			m.entry(entries[i])
 		}
 	})
@@ -67,11 +69,11 @@ func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) 
 	if e.model == nil || e.model.full() {
 		e.model, header = new(model), header|1
 	}
-	s := newSheet(count, false)
-	defer s.release()
-	e.model.sheet = s
-	code(e.model)
-	if b = s.pack(binary.AppendUvarint(b, header)); s.err != nil {
+	m := e.model
+	m.borrowSheet(count, false)
+	defer m.returnSheet()
+	code(m)
+	if b = m.pack(binary.AppendUvarint(b, header)); m.err != nil {
 		e.model = nil // it has learned what the decoder never will
 		return nil, false
 	}
@@ -125,15 +127,14 @@ func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 	if d.model == nil || d.model.full() {
 		return errors.New("columns: out of step with the sender")
 	}
-	count := int(header >> 1)
-	s := newSheet(count, true)
-	defer s.release()
-	d.model.sheet = s
-	s.unpack(message[n:])
-	code(d.model, count)
-	if s.require(s.drained(), "more than the entries need"); s.err != nil {
+	m, count := d.model, int(header>>1)
+	m.borrowSheet(count, true)
+	defer m.returnSheet()
+	m.unpack(message[n:])
+	code(m, count)
+	if m.require(m.drained(), "more than the entries need"); m.err != nil {
 		d.model = nil
-		return fmt.Errorf("columns: %w", s.err)
+		return fmt.Errorf("columns: %w", m.err)
 	}
 	return nil
 }

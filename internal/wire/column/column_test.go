@@ -1,6 +1,7 @@
 package column_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"reflect"
@@ -161,6 +162,38 @@ func TestEveryCutOfAMessageIsRefused(t *testing.T) {
 			if _, err := new(column.Decoder).Writes(message[:cut]); err == nil {
 				t.Errorf("accepted %d of %d bytes", cut, len(message))
 			}
+		}
+	}
+}
+
+func TestHostileMessagesAreRefused(t *testing.T) {
+	const oneEntry, fresh, repeat = 2, 1, 1
+	repeated := func(n uint64) []byte { return append(binary.AppendUvarint(nil, n<<2|repeat), 0) }
+	for name, message := range map[string][]byte{
+		"no model yet":       {0, 0},
+		"too many entries":   append(binary.AppendUvarint(nil, (bayou.RangeSize+1)<<1|fresh), 0),
+		"unknown column":     binary.AppendUvarint([]byte{fresh}, 1<<63),
+		"unknown term":       {oneEntry | fresh, 1, 1 << 2, 9},
+		"spare symbols":      slices.Concat([]byte{fresh, 1}, repeated(1)),
+		"spare bits":         {fresh, 0, 0},
+		"a huge column":      slices.Concat([]byte{fresh, 1}, repeated(1<<40)),
+		"many large columns": slices.Concat([]byte{fresh, 0x7f}, slices.Repeat(repeated(3<<20), 7)),
+	} {
+		if _, err := new(column.Decoder).Entries(message); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+// Damage reaches deeper than random input does, since most of the message still fits.
+func TestDamagedMessagesDoNotPanic(t *testing.T) {
+	w := season(0)
+	for _, n := range []int{16, 128} {
+		frame := (&wire.Encoder{Far: true}).Encode(w.mixed(n, n)[1])
+		for range 1000 {
+			damaged := slices.Clone(frame)
+			damaged[w.rng.IntN(len(damaged))] ^= 1 << w.rng.IntN(8)
+			_, _ = wire.NewDecoder().Decode(damaged) // a flip in a name is no error
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package column
 
 import (
+	"slices"
 	"strings"
 
 	"emberline/internal/bayou"
@@ -35,6 +36,7 @@ type model struct {
 	// The entry at hand, and room to build its rows.
 	request booking.Request
 	verdict booking.Verdict
+	wanted  []*resource // by each of its needs
 	row     []byte
 	chunk   strings.Builder
 }
@@ -106,16 +108,15 @@ func (m *model) outline(e *bayou.Entry) (h head, id, target parsedID) {
 
 // markFound returns row, which is m.verdict, without the resources that searches found.
 func (m *model) markFound(row string) string {
-	var picks [booking.NeedsMax]booking.Pick
-	marked, found := m.verdict, false
-	marked.Picks = picks[:copy(picks[:], marked.Picks)]
+	if !slices.ContainsFunc(m.verdict.Picks, func(p booking.Pick) bool { return p.Resource != "" }) {
+		return row
+	}
+	marked := m.verdict
+	marked.Picks = slices.Clone(marked.Picks)
 	for i := range marked.Picks {
 		if p := &marked.Picks[i]; p.Resource != "" {
-			p.Resource, found = foundMark, true
+			p.Resource = foundMark
 		}
-	}
-	if !found {
-		return row
 	}
 	return marked.Encode()
 }
@@ -143,6 +144,8 @@ func (m *model) stamp(s bayou.Stamp, previous *stream) bayou.Stamp {
 	return m.lastStamp
 }
 
+// entry codes an entry, or a write as an entry without a verdict. An encoder has no use
+// for the result, and isn't given a faithful one.
 func (m *model) entry(e bayou.Entry) bayou.Entry {
 	var h head
 	var id, target parsedID
@@ -152,14 +155,13 @@ func (m *model) entry(e bayou.Entry) bayou.Entry {
 	h = m.heads.code(m, colHead, h, nil, (*model).spellHead).key
 	e.Form = h.form
 
-	var wanted []*resource
-	var room [booking.NeedsMax]*resource
+	m.wanted = m.wanted[:0]
 	if h.form == bayou.Notice {
 		m.lastStream = m.streams.code(m, colNoticeStream, e.Stream, m.lastStream, (*model).spellStream)
 	} else {
 		from := m.sender(&h, e.Stream, id)
 		e.ID = m.id(h.id, id, from)
-		wanted = m.body(&h, e.ID, target, from, room[:0])
+		m.body(&h, e.ID, target, from)
 		if m.decoding {
 			m.row = m.request.Append(m.row[:0])
 			e.Body = m.keepRow()
@@ -169,7 +171,7 @@ func (m *model) entry(e bayou.Entry) bayou.Entry {
 	s.memo.seq = m.near(colSeq, s.memo.seq+1, e.Seq)
 	e.Name = bayou.Name{Stream: s.key, Seq: s.memo.seq}
 	if h.verdict != "" {
-		e.Verdict = m.found(h.verdict, wanted)
+		e.Verdict = m.found(h.verdict)
 	}
 	if h.printed {
 		m.require(h.form == bayou.Trimmed, "a print beside a body")
@@ -181,7 +183,7 @@ func (m *model) entry(e bayou.Entry) bayou.Entry {
 }
 
 // found codes the resources that markFound took out, and when decoding puts them back.
-func (m *model) found(marked string, wanted []*resource) string {
+func (m *model) found(marked string) string {
 	if !strings.Contains(marked, foundMark) {
 		return marked
 	}
@@ -191,8 +193,8 @@ func (m *model) found(marked string, wanted []*resource) string {
 	for i := range m.verdict.Picks {
 		switch p := &m.verdict.Picks[i]; {
 		case p.Resource == "":
-		case i < len(wanted):
-			p.Resource = m.alternative(wanted[i], p.Resource).key
+		case i < len(m.wanted):
+			p.Resource = m.alternative(m.wanted[i], p.Resource).key
 		default:
 			p.Resource = m.resource(colFoundResource, p.Resource, nil).key
 		}

@@ -67,7 +67,9 @@ func (m *model) alternative(wanted *resource, id string) *resource {
 		return c.members[seat-1]
 	}
 	r := m.resource(colFoundResource, id, nil)
-	c.merge(circleOf(r))
+	if !m.full() { // or else circles would keep what the dictionary has turned away
+		c.merge(circleOf(r))
+	}
 	return r
 }
 

@@ -12,6 +12,7 @@ import (
 )
 
 // A column gathers symbols that are spread alike, so that one table codes them all.
+// Their order is part of the format.
 type column uint8
 
 const (
@@ -59,7 +60,7 @@ const (
 
 const (
 	// Fewer entries than this share one column, since headers would outweigh any gain.
-	columnEntriesMin = 10
+	columnEntriesMin = 24
 	// textBytesMax fits the longest field that the rules allow.
 	textBytesMax = booking.NoteMax
 )
@@ -87,7 +88,7 @@ type sheet struct {
 // Sheets are shared, since a connection needs one only while it codes a message.
 var sheets = sync.Pool{New: func() any { return new(sheet) }}
 
-func newSheet(entries int, decoding bool) *sheet {
+func (m *model) borrowSheet(entries int, decoding bool) {
 	s := sheets.Get().(*sheet)
 	s.decoding, s.narrow, s.err, s.carried = decoding, entries < columnEntriesMin, nil, 0
 	for i := range s.columns {
@@ -95,14 +96,15 @@ func newSheet(entries int, decoding bool) *sheet {
 		c.symbols, c.read = c.symbols[:0], 0
 	}
 	s.noise, s.noiseRead, s.pending, s.pendingN = s.noise[:0], 0, 0, 0
-	return s
+	m.sheet = s
 }
 
-// release keeps for reuse only a sheet that no failure may have bloated.
-func (s *sheet) release() {
-	if s.err == nil {
-		sheets.Put(s)
+// returnSheet keeps for reuse only a sheet that no failure may have bloated.
+func (m *model) returnSheet() {
+	if m.err == nil {
+		sheets.Put(m.sheet)
 	}
+	m.sheet = nil
 }
 
 func (s *sheet) require(ok bool, problem string) {
@@ -165,7 +167,7 @@ func (s *sheet) bits(v uint64, n int) uint64 {
 // A number is coded like a float: its length and leading bits make a bucket, which goes
 // into a column, and the remaining bits are noise.
 const (
-	leadingBits = 2   // after the first one
+	leadingBits = 1   // after the first one
 	bucketHuge  = 127 // all 64 bits follow
 )
 

@@ -1,0 +1,84 @@
+# Bytes on the link: rows or columns
+
+A returning camp sends 200,000 writes up a 2 Mbit/s link, so each byte of a write is 0.8 s of waiting. At tag `baseline`
+(`252374d`), rows with zstd cost 36.9 bytes a write up and 30.2 down in `emberlab bench settle`, against targets of 16
+and 13. The link alone then needed 29.7 of the 32.2 s.
+
+**The choice:** columns with dictionaries (`internal/wire/column`) on links between sites. Rows with zstd stay on disk,
+in the Raft log and inside a site, and as the escape for any message that columns refuse.
+
+## The two, measured
+
+`go test ./internal/wire/column -run - -bench Return -benchtime 1x` repeats this. It counts frames, without TLS and TCP,
+on a new connection for each line. The row format is still that of `baseline`. Times are from one run on a busy machine.
+
+*Season* is the benchmark's traffic. *Agency* is made to differ from it: every ID a UUID, notes in real English (Newton's
+*Opticks*), times to the minute, seven decimals, a quarter of all writes puts, 2,400 authors on 600 streams.
+
+| an entry | season: rows | columns | agency: rows | columns | season, µs to encode + decode: rows | columns |
+|-|-|-|-|-|-|-|
+| backlog, 2,048 a message | 34.6 B | **9.6** | 57.0 | **24.9** | 1.2 + 0.3 | 1.5 + 1.0 |
+| missed commits, trimmed, 4,096 | 23.9 | **6.4** | 62.5 | **24.8** | 0.7 + 0.2 | 1.0 + 0.6 |
+| notices, 512 | 5.3 | 1.6 | 5.6 | 1.2 | 0.2 + 0.1 | 0.4 + 0.2 |
+| live commits, 512 | 40.5 | 11.5 | 74.7 | 27.6 | 1.0 + 0.3 | 2.0 + 1.2 |
+| live commits, 32 | 60.5 | 17.6 | 89.1 | 33.1 | 1.7 + 0.6 | 2.8 + 1.7 |
+| one write alone | 104 | 26 | 159 | 41 | 0.4 + 0.3 | 4.2 + 2.1 |
+
+An agency that uses only random UUIDs can't meet the targets with any encoding: 15.25 of its bytes are the ID's 122 random
+bits. The rest of its write takes 9.6. It is also slower: 2.3 to 4.8 µs to encode in those batches.
+
+Columns cost about 1,450 lines, and memory at each end of each direction that carries entries: 2 to 4 MB for season, 3 to
+8 for agency. Dictionaries stop at 16 MiB by their own count, and then start afresh.
+
+**Why not everywhere.** A block on disk must stand alone. With a new model for each message, a range takes 9.1 bytes an
+entry rather than 23.9, but a block of 128 takes 32 rather than 48, and every replica decodes all of history at each
+start, where columns take about three times as long. Inside a site, a packed block is passed on with no encoding at all.
+
+## Where the 9.6 bytes go
+
+Windows 1.6, resources 1.4, notes 1.3, fallbacks 1.2, the 5% of IDs that are UUIDs 0.8, targets of amends and cancels 0.6,
+sender 0.6, stamp 0.5, places 0.5, crew and incident 0.5, outline 0.35. Sequence numbers and ID counters cost next to nothing.
+
+## What each idea saves
+
+Bytes an entry that are added when that one idea is taken out. These were measured on the first version, which took 9.66
+up and 6.44 down for season, and 24.84 and 24.78 for agency.
+
+| | season up | down | agency up | down |
+|-|-|-|-|-|
+| one model for the whole connection, not one a message | 4.20 | 2.63 | 4.98 | 13.79 |
+| FSE for each column, not zstd | 3.87 | 1.78 | 3.96 | 2.90 |
+| notes as words from a dictionary | 1.57 | 1.30 | 2.90 | 2.50 |
+| UUIDs as bits, not text | 0.23 | 0.22 | 3.64 | 3.51 |
+| a target as a reference to a recent UUID | 0.20 | 0.16 | 3.55 | 2.96 |
+| ranks by frequency, not by first sight | 0.37 | 0.19 | 0.30 | 0.38 |
+| times as hours and minutes, which finds any grid | 0.35 | 0.30 | 0 | 0 |
+| circles of resources that stand in for each other | 0.30 | 0 | 0 | 0 |
+| an amend beside its booking's earlier need | 0.23 | 0.10 | 0.36 | 0.38 |
+| "the same sender again" | -0.01 | 0.66 | 0 | 0 |
+| a place beside the resource's last one | 0.07 | 0.03 | 0.29 | 0.47 |
+| a put's kind and tags "as before" | 0.03 | 0.04 | 0.22 | 0.21 |
+| the seventh decimal in its own column | 0.08 | 0.04 | 0 | 0 |
+| fallbacks ranked by the wanted resource's kind | 0.06 | 0 | 0.10 | 0 |
+| a sender's usual crew | 0.05 | 0.01 | 0.13 | 0.11 |
+| crews and incidents ranked by stream | 0.01 | 0.05 | 0 | 0.29 |
+| starts beside a slow average, not the last start | 0.05 | 0.04 | 0.04 | 0.04 |
+| zstd on new text, where it beats FSE | 0 | 0 | 0.02 | 0.06 |
+
+The last stays although it hardly pays here: it is all that finds repeats in IDs, conditions and notes that don't split
+into counters and words.
+
+## What didn't pay
+
+- **Finer buckets for numbers.** The first guess kept two bits after a number's leading one in its column. One is better
+  (9.59 against 9.66, and 13.2 against 13.7 in messages of 128), three worse (10.03), none 9.67. Tables cost more than precision gains.
+- **Huffman rather than FSE:** 0.1 more in large messages, 0.2 less in small ones. Trying both saves 0.04 of the
+  backlog, and codes every column twice. Trying zstd on every column saves 0.01 at most.
+- **Resources ranked by stream:** 0.03 worse for season, and 0.43 worse for agency's 600 streams, which each learn too slowly.
+- **A column of fallbacks for each kind:** 0.01 worse. Circles of 1,024 rather than 256: no gain.
+- **Remembering 65,536 bookings** rather than 16,384 saves 0.03, for 1.2 MB at each end. We keep the smaller.
+- **Batches of 4,096 writes** rather than 2,048 save 0.11 bytes, which is 0.09 s. The first and last batch would each
+  spend 0.08 s longer on the link, so the batch stays.
+
+Not tried: the time in a version 7 UUID, which is sent as if it were random; and keeping FSE tables from one message to
+the next, which is where small messages lose most, but which the library doesn't offer.
