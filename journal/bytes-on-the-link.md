@@ -24,6 +24,9 @@ on a new connection for each line. The row format is still that of `baseline`. T
 | live commits, 32 | 60.5 | 17.6 | 89.1 | 33.1 | 1.7 + 0.6 | 2.8 + 1.7 |
 | one write alone | 104 | 26 | 159 | 41 | 0.4 + 0.3 | 4.2 + 2.1 |
 
+A new connection pays for learning: the first 20,000 writes take 10.7 bytes each. Figures for whole runs, with handshakes,
+TLS, TCP and notices counted in, are higher still: see [docs/performance.md](../docs/performance.md).
+
 An agency that uses only random UUIDs can't meet the targets with any encoding: 15.25 of its bytes are the ID's 122 random
 bits. The rest of its write takes 9.6. It is also slower: 2.3 to 4.8 µs to encode in those batches.
 
