@@ -27,7 +27,7 @@ var (
 	working = gear{gcPercent: 25, procsMax: 4}
 	// A laptop that only keeps up sleeps between messages. A second processor would be
 	// woken for each of them, and find nothing to do.
-	cruising = gear{gcPercent: 10, procsMax: 1}
+	cruising = gear{gcPercent: 15, procsMax: 1}
 )
 
 const (

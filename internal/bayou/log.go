@@ -205,7 +205,8 @@ func (l *Log[S]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	if trimmed, err = l.trim(b.Entries); err != nil {
 		return Block{}, nil, err
 	}
-	if l.head.Digest.chain(trimmed) != b.Digest {
+	verified := b.follows != nil && *b.follows == l.head.Digest
+	if !verified && l.head.Digest.chain(trimmed) != b.Digest {
 		return Block{}, nil, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
 	}
 
@@ -219,6 +220,17 @@ func (l *Log[S]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	l.wary = max(l.wary-len(trimmed), 0)
 	l.showHeadIfCheap()
 	return b, trimmed, nil
+}
+
+// SkipTo takes a log without commits to the head of another, which is not used again.
+func (l *Log[S]) SkipTo(other *Log[S]) {
+	if l.head.Commit != 0 {
+		panic(fmt.Sprintf("bayou: skipping from commit %d", l.head.Commit))
+	}
+	l.clearHead()
+	l.state, l.committed, l.movedAt = other.state, other.committed, other.movedAt
+	l.head = Point{Commit: other.head.Commit, Digest: other.head.Digest, Sum: l.state.Sum()}
+	l.showHeadIfCheap()
 }
 
 // prefetchMax is the largest block that is read ahead. Larger ones come back to back, so

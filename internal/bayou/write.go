@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 )
 
 // A Stream is one replica's run of writes between a start and a stop. It is drawn at
@@ -75,10 +76,22 @@ type Block struct {
 	// Packed is the block's self-contained encoding, if it is at hand, so that it can be
 	// stored and passed on without being encoded again.
 	Packed []byte
+
+	follows *Digest // what Verify has found the entries to continue
 }
 
 // Last returns the CSN of the block's last entry.
 func (b Block) Last() CSN { return b.First + CSN(len(b.Entries)) - 1 }
+
+// Verify does ahead of Commit, and on any goroutine, the hashing that shows a trimmed block
+// to continue the log with the given digest. Any other block is left for Commit to judge.
+func (b Block) Verify(before Digest) Block {
+	trimmed := !slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Form != Trimmed })
+	if trimmed && before.chain(b.Entries) == b.Digest {
+		b.follows = &before
+	}
+	return b
+}
 
 // A Digest is a link in the hash chain over the committed log.
 type Digest [sha256.Size]byte

@@ -72,13 +72,19 @@ func (c *calendar) index(start Minute) int {
 
 // add takes a hold whose window is free.
 func (c *calendar) add(h hold) {
+	if !c.addIfFree(h) {
+		panic(fmt.Sprintf("booking: hold %v overlaps %v", h, c.holds[c.after(h.Start)]))
+	}
+}
+
+func (c *calendar) addIfFree(h hold) bool {
 	i := c.after(h.Start)
 	if i < len(c.holds) && c.holds[i].Start < h.End {
-		panic(fmt.Sprintf("booking: hold %v overlaps %v", h, c.holds[i]))
+		return false
 	}
 	n := len(c.holds)
 	if !c.owned || n == len(c.array) {
-		c.reallocate()
+		c.reallocate(0)
 	}
 	if room := c.roomBefore(); n == cap(c.holds) || room > 0 && i < n/2 {
 		c.holds = c.array[room-1 : room+n]
@@ -88,12 +94,13 @@ func (c *calendar) add(h hold) {
 		c.holds = slices.Insert(c.holds, i, h)
 	}
 	c.respan(i)
+	return true
 }
 
 func (c *calendar) remove(start Minute) Window {
 	i := c.index(start)
 	if !c.owned {
-		c.reallocate()
+		c.reallocate(0)
 	}
 	w := c.holds[i].Window
 	if i < len(c.holds)/2 {
@@ -118,8 +125,8 @@ func (c *calendar) respan(i int) {
 }
 
 // reallocate leaves less room to grow than append would, as calendars are much of the heap.
-func (c *calendar) reallocate() {
-	room := len(c.holds)/16 + 4
+func (c *calendar) reallocate(roomMin int) {
+	room := max(len(c.holds)/16+4, roomMin)
 	c.array = slices.Grow([]hold(nil), len(c.holds)+room)
 	c.array = c.array[:cap(c.array)]
 	before := (len(c.array) - len(c.holds)) / 2

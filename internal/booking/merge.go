@@ -208,11 +208,12 @@ func (m *merge) satisfies(n neighbour, where condition) bool {
 }
 
 // adopt grants the settled needs of a recorded verdict. It asks only that the calendars
-// can take them: whether the rules allowed them was for the primary to say.
-func (m *merge) adopt(needs []Need, picks []Pick) bool {
+// can take them: whether the rules allowed them was for the primary to say. Without
+// check, even that is left to the caller.
+func (m *merge) adopt(needs []Need, picks []Pick, check bool) bool {
 	for i := range needs {
 		n, ok := m.fleet.numbers[needs[i].Resource]
-		if !ok || m.clash(n, needs[i].Window) != CauseNone {
+		if !ok || check && m.clash(n, needs[i].Window) != CauseNone {
 			return false
 		}
 		m.grants = append(m.grants, grant{needs[i].Window, n, picks[i].Choice})

@@ -18,6 +18,7 @@ type State struct {
 	fleet  fleet
 	sum    uint64
 	undo   undoLog
+	bulk   *bulk // between BeginBulk and EndBulk
 
 	// Scratch space, so that a write allocates nothing.
 	request  scratchRequest
@@ -69,12 +70,12 @@ func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
 	}
 	switch r.Op {
 	case Book:
-		if s.merge.start(&s.fleet, noKey); s.merge.adopt(r.Needs, v.Picks) {
+		if s.merge.start(&s.fleet, noKey); s.merge.adopt(r.Needs, v.Picks, s.bulk == nil) {
 			s.setSlots(k, id, s.merge.grants)
 		}
 	case Amend:
 		target := s.ids.find(r.Booking)
-		if s.merge.start(&s.fleet, target); s.ledger.get(target).is(active) && s.merge.adopt(r.Needs, v.Picks) {
+		if s.merge.start(&s.fleet, target); s.ledger.get(target).is(active) && s.merge.adopt(r.Needs, v.Picks, s.bulk == nil) {
 			s.setSlots(target, r.Booking, s.merge.grants)
 		}
 	case Cancel:
@@ -162,6 +163,10 @@ func (s *State) cancel(id string) {
 
 // setSlots is the one way in which a write changes a booking.
 func (s *State) setSlots(k key, id string, grants []grant) {
+	if s.bulk != nil {
+		s.setSlotsInBulk(k, id, grants)
+		return
+	}
 	before := s.ledger.get(k)
 	released := s.release(k)
 	s.occupy(k, grants)
@@ -192,13 +197,17 @@ func (s *State) occupy(k key, grants []grant) {
 
 func (s *State) hashSlots(id string, grants []grant) (sum uint64) {
 	for _, g := range grants {
-		var b [24]byte
-		binary.LittleEndian.PutUint64(b[0:], xxhash.Sum64String(id))
-		binary.LittleEndian.PutUint64(b[8:], s.fleet.members[g.resource].idHash)
-		binary.LittleEndian.PutUint64(b[16:], uint64(g.Start)<<32|uint64(g.End))
-		sum += xxhash.Sum64(b[:])
+		sum += s.hashSlot(xxhash.Sum64String(id), g.resource, g.Window)
 	}
 	return sum
+}
+
+func (s *State) hashSlot(idHash uint64, n resourceNumber, w Window) uint64 {
+	var b [24]byte
+	binary.LittleEndian.PutUint64(b[0:], idHash)
+	binary.LittleEndian.PutUint64(b[8:], s.fleet.members[n].idHash)
+	binary.LittleEndian.PutUint64(b[16:], uint64(w.Start)<<32|uint64(w.End))
+	return xxhash.Sum64(b[:])
 }
 
 // put adds or replaces a resource, unless the fleet is full.

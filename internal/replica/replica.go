@@ -8,7 +8,6 @@ package replica
 
 import (
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -58,6 +57,7 @@ const (
 type Replica struct {
 	cfg     Config
 	log     *bayou.Log[*booking.State]
+	bulk    *bayou.Log[*booking.State] // nil except while ranges are restored
 	tail    *store.Tail
 	history *store.History
 	group   *commit.Group // nil unless this is a voter that has loaded
@@ -121,16 +121,11 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	return r, nil
 }
 
-// Restore applies the next block of the saved history.
-func (r *Replica) Restore(b bayou.Block) error {
-	if err := r.commit(b); err != nil {
-		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
-	}
-	return nil
-}
-
 // Loaded ends the restoring. From here on the replica looks for peers.
 func (r *Replica) Loaded() error {
+	if err := r.endBulk(); err != nil {
+		return err
+	}
 	r.tail.Forget(r.log.HeadVector()) // the last run may have ended between its two flushes
 	if r.isVoter() {
 		saved, err := r.history.LoadGroup()

@@ -115,8 +115,9 @@ func (r record) decode() (bayou.Block, error) {
 func (h *History) Replay() iter.Seq2[bayou.Block, error] {
 	return func(yield func(bayou.Block, error) bool) {
 		h.mu.Lock()
-		r := replay{kv: h.kv, last: h.durable.last}
+		r := replay{kv: h.kv, last: h.durable.last, digest: make(chan bayou.Digest, 1)}
 		h.mu.Unlock()
+		r.digest <- bayou.Digest{}
 		for r.readAhead(); len(r.ahead) > 0; r.readAhead() {
 			d := <-r.ahead[0]
 			r.ahead = r.ahead[1:]
@@ -127,12 +128,13 @@ func (h *History) Replay() iter.Seq2[bayou.Block, error] {
 	}
 }
 
-// A replay reads in order on its caller's goroutine, and only decodes on others, so a
-// simulated disk sees the same calls on every run.
+// A replay reads in order on its caller's goroutine, and only decodes and hashes on
+// others, so a simulated disk sees the same calls on every run.
 type replay struct {
 	kv         KV
 	read, last bayou.CSN
 	ahead      []chan decoded
+	digest     chan bayou.Digest // of the log up to read, once that is decoded
 }
 
 type decoded struct {
@@ -151,9 +153,12 @@ func (r *replay) readAhead() {
 			return
 		}
 		r.read = rec.last
+		before, after := r.digest, make(chan bayou.Digest, 1)
+		r.digest = after
 		go func() {
 			b, err := rec.decode()
-			result <- decoded{b, err}
+			after <- b.Digest
+			result <- decoded{b.Verify(<-before), err}
 		}()
 	}
 }

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"fmt"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/store"
+)
+
+// Restore applies the next block of the saved history.
+//
+// The whole ranges, which come first, are applied in bulk. A state can't be trusted in
+// the middle of that, so they go to a log of their own, which nobody sees until it is done.
+func (r *Replica) Restore(b bayou.Block) error {
+	if len(b.Entries) < bayou.RangeSize {
+		if err := r.endBulk(); err != nil {
+			return err
+		}
+		return asDamage(r.commit(b))
+	}
+	if r.bulk == nil {
+		r.bulk = bayou.NewLog(new(rules), booking.NewState(), 0, nil)
+		r.bulk.HeadState().BeginBulk()
+	}
+	_, _, err := r.bulk.Commit(b)
+	return asDamage(err)
+}
+
+func (r *Replica) endBulk() error {
+	bulk := r.bulk
+	if bulk == nil {
+		return nil
+	}
+	r.bulk = nil
+	if bulk.HeadState().EndBulk() {
+		r.log.SkipTo(bulk)
+		return nil
+	}
+	r.cfg.Log.Warn("the history holds results that clash; applying it again, one write at a time")
+	for r.head() < bulk.Head().Commit {
+		b, err := r.history.Read(r.head()+1, false)
+		if err == nil {
+			err = asDamage(r.commit(b))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func asDamage(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
+	}
+	return nil
+}

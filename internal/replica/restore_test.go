@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/store"
+	"emberline/internal/store/storetest"
+	"emberline/internal/wire"
+)
+
+// careless is the state of a primary that grants every request its first choice.
+type careless struct{ *booking.State }
+
+func (c careless) Fork() careless { return careless{c.State.Fork()} }
+
+func (c careless) Execute(id, body string) (verdict string, work int) {
+	verdict, work = c.State.Execute(id, body)
+	var v booking.Verdict
+	if v.Decode(verdict) == nil && v.Cause == booking.CauseHeld {
+		v = booking.Verdict{Outcome: booking.Booked, Picks: []booking.Pick{{}}}
+	}
+	return v.Encode(), work
+}
+
+func TestRestoreInBulkGivesTheSameState(t *testing.T) {
+	t.Run("sound", func(t *testing.T) { testRestore(t, booking.NewState()) })
+	t.Run("with results that clash", func(t *testing.T) { testRestore(t, careless{booking.NewState()}) })
+}
+
+func testRestore[S bayou.State[S]](t *testing.T, empty S) {
+	g, disk := &rig{t: t}, new(storetest.Memory)
+	history, err := store.OpenHistory(disk, 10)
+	g.must(err)
+	primary, rng := bayou.NewLog(new(rules), empty, 1, nil), rand.New(rand.NewPCG(1, 2))
+	for i := range 3*bayou.RangeSize + 100 {
+		primary.Accept(fmt.Sprint("a:", i), randomRequest(rng, i).Encode(), time.Unix(1e9, 0))
+		b, _ := primary.Propose(wire.BatchBytesMax)
+		b, trimmed, err := primary.Commit(b)
+		g.must(err)
+		history.Append(b, trimmed)
+	}
+	_, _, err = history.Flush()
+	g.must(err)
+
+	history, err = store.OpenHistory(disk, 10)
+	g.must(err)
+	tail, err := store.OpenTail(new(storetest.Memory))
+	g.must(err)
+	r, err := New(Config{
+		Self: wire.Member{Name: "self", Role: wire.Laptop},
+		Now:  func() time.Duration { return 0 }, Wall: time.Now, Rand: rng, Log: slog.New(slog.DiscardHandler),
+	}, tail, history)
+	g.must(err)
+	for b, err := range history.Replay() {
+		g.must(err)
+		g.must(r.Restore(b))
+	}
+	if got, want := r.log.Head(), primary.Head(); got != want {
+		t.Errorf("restored to %+v, not %+v", got, want)
+	}
+}
+
+// randomRequest returns the i-th request of a client whose IDs are a:0, a:1 and so on.
+func randomRequest(rng *rand.Rand, i int) *booking.Request {
+	const tenders = 5
+	if i < tenders {
+		return &booking.Request{Op: booking.Put, Resource: booking.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", InService: true}}
+	}
+	start := booking.Minute(30_000_000 + rng.IntN(200_000))
+	needs := []booking.Need{{Resource: fmt.Sprint("T-", rng.IntN(tenders)), Window: booking.Window{Start: start, End: start + 90}}}
+	switch earlier := fmt.Sprint("a:", rng.IntN(i)); rng.IntN(4) {
+	case 0:
+		return &booking.Request{Op: booking.Cancel, Booking: earlier}
+	case 1:
+		return &booking.Request{Op: booking.Amend, Booking: earlier, Needs: needs}
+	}
+	return &booking.Request{Op: booking.Book, Needs: needs, Crew: "crew"}
+}
