@@ -16,11 +16,11 @@
 | The partner policy remembered every address that it had ever dialed | nothing removed old attempts | review | 45eb26d |
 | After a plain power cut a store could refuse to open (P1) | Pebble syncs its directory once for a new manifest and the marker that names it, so the marker could survive alone | the store's crash test, under the race detector | f6c2b0f |
 | A simulation seed didn't repeat its run | saved writes re-entered the tail in map order, which decided the copy that a retry found | `TestSeedRepeatsItsRun` | 6e99b32 |
+| A cut-off camp's tentative views differed until the link returned, and new writes stayed on one disk | a replica with parked writes passed nothing on; now those travel ahead of the rest, and only the way to the voters is held | 7 of 50,004 simulation seeds | "replica: parked writes travel round a cut-off camp" |
+| Of two blind bookings made 20 ms apart, the later one won tentatively half the time | stamps had a grain of 100 ms, to save bytes; now they tell milliseconds apart until a backlog builds up | `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` | the same |
 
 ## Known, and not fixed
 
-- A replica that has lost its history but kept its tail passes on no write until it has the lost commits again. If nobody in a cut-off camp
-  has them, the camp's tentative views differ until the link returns. Found by 7 of 50,004 seeds; see [simulation](simulation.md).
 - Costly writes no longer unseat the primary, but they commit in their turn, at up to about 0.1 s each, and later writes wait behind them.
 - An enrolled replica is believed. It can invent commits for a peer outside the commit group, since the chain is hashed but not signed, or give a member a wrong address.
 - When a table's checksum fails, Pebble tries every single-bit repair of the block's first 40 KB before it says so. With blocks of 440 KB on an

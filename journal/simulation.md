@@ -51,7 +51,8 @@ The 600-replica run (seed 1; 60 s of all faults, 6,739 commits) passed, settled 
 Each has lost histories among its faults, and ends with writes parked in the camp: a replica kept its tail, and nobody in reach has the commits
 before it. While anything is parked `Offer` sends nothing, so that replica's new writes, and all that it should relay, wait for the uplink.
 Letting later writes pass would mend that, but then a client's amend could commit before its own parked booking at the same replica.
-This is open, and the check stays as it is. Seed numbers hold only for that commit: any change to the protocol changes the runs.
+So parked writes now travel too, ahead of the rest, and whoever holds one offers nothing to a voter (`bayou/parked.go`).
+The check stayed as it was. Seed numbers hold only for that commit: any change to the protocol changes the runs.
 
 ## Can it fail?
 
@@ -81,7 +82,8 @@ writes out unnoticed. Both checks were added.
   The replay now uses the prints that the replica has, and a new check demands that voters have them all.
 - Camps whose every replica had lost its history, but kept its tail, never agreed. Their writes are parked behind the lost commits, and
   `Offer` holds all later ones back, so as to keep the order. Such a camp serves no reads, so it shows nobody two winners; but until the
-  link returns, each new write stays on one disk. The check now leaves out exactly this case, and the tally counts it (136 of the 50,004).
+  link returns, each new write stays on one disk. The check left this case out for a while (136 of the 50,004). That was wrong: it was the
+  same bug as the seven seeds above, and the exemption went when that was fixed.
 
 ## Not simulated
 

@@ -7,12 +7,10 @@ import "time"
 type Stamp uint64
 
 const (
-	// StampTick is as fine as people can tell who was first. Every halving would
-	// cost one more bit per write on a camp's uplink.
-	StampTick        = 100 * time.Millisecond
+	StampTick        = time.Second
 	StampCounterBits = 20
 
-	// wallTicksMax is in the year 5454, and leaves the counter 2^63 steps to climb.
+	// wallTicksMax is in the year 36812, and leaves the counter 2^63 steps to climb.
 	wallTicksMax = 1 << 40
 	stampMax     = ^Stamp(0)
 )
@@ -22,13 +20,21 @@ type clock struct{ last Stamp }
 
 func (c *clock) observe(s Stamp) { c.last = max(c.last, s) }
 
+// preciseBelow is the length of tail up to which stamps tell milliseconds apart. Those
+// are ten bits of noise for an uplink to carry, and by the time a backlog has built up,
+// clocks that have had no link are a second out anyway.
+const preciseBelow = 1024
+
 // next returns a stamp above every one observed. Should a broken peer have pushed the
 // clock to its end, it stays there, and names alone order the writes.
-func (c *clock) next(wall time.Time) Stamp {
+func (c *clock) next(wall time.Time, precise bool) Stamp {
 	if c.last < stampMax {
 		c.last++
 	}
-	ticks := min(max(wall.UnixMilli()/StampTick.Milliseconds(), 0), wallTicksMax)
-	c.observe(Stamp(ticks) << StampCounterBits)
+	now := Stamp(min(max(wall.Unix(), 0), wallTicksMax)) << StampCounterBits
+	if precise {
+		now += Stamp(wall.Nanosecond() / 1e6)
+	}
+	c.observe(now)
 	return c.last
 }

@@ -36,10 +36,8 @@ type Log[S State[S]] struct {
 	committed Vector         // at head
 	movedAt   map[Stream]CSN // a CSN by which each stream had reached its place in committed
 
-	tail tail
-	// parked are writes from disk whose predecessors this replica has lost. Those were
-	// committed, or it would still have them, so they return when it catches up.
-	parked map[Stream][]*Write
+	tail   tail
+	parked map[Stream][]*Write // by Seq; see parked.go
 
 	shown    *view[S] // what readers see
 	next     *view[S] // being built to replace shown; usually nil
@@ -65,10 +63,7 @@ func NewLog[S State[S]](rules Rules, empty S, own Stream, saved []*Write) *Log[S
 		changes:   newChangeCounter(own),
 	}
 	l.shown = l.viewInPlace()
-	for _, w := range saved {
-		l.clock.observe(w.Stamp)
-		l.parked[w.Stream] = append(l.parked[w.Stream], w)
-	}
+	l.Park(saved)
 	return l
 }
 
@@ -107,7 +102,7 @@ func (l *Log[S]) FindTentative(id string) *Write {
 // Accept makes a new tentative write, ordered after all that this replica has seen.
 func (l *Log[S]) Accept(id, body string, wall time.Time) *Write {
 	l.own.Seq++
-	w := &Write{Name: l.own, Stamp: l.clock.next(wall), ID: id, Body: body}
+	w := &Write{Name: l.own, Stamp: l.clock.next(wall, l.tail.len < preciseBelow), ID: id, Body: body}
 	l.tail.add(w)
 	return w
 }
@@ -131,21 +126,6 @@ func (l *Log[S]) Receive(from *Peer, writes []*Write) (fresh []*Write, err error
 		from.Holds(w.Name)
 	}
 	return fresh, nil
-}
-
-// Unpark moves into the tail the saved writes that now follow on from what is held.
-func (l *Log[S]) Unpark() {
-	for _, s := range slices.Sorted(maps.Keys(l.parked)) { // the order decides which copy a retry finds
-		run := l.parked[s]
-		for ; len(run) > 0 && run[0].Seq <= l.Held(s)+1; run = run[1:] {
-			if run[0].Seq > l.Held(s) {
-				l.tail.add(run[0])
-			}
-		}
-		if l.parked[s] = run; len(run) == 0 {
-			delete(l.parked, s)
-		}
-	}
 }
 
 // Limits on one proposed block, so that no writes, however costly, hold the primary up.

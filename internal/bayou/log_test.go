@@ -294,8 +294,12 @@ func TestSavedWritesWaitForTheCommitsBeforeThem(t *testing.T) {
 	restarted := newSite(2, 1, saved)
 	restarted.Unpark()
 	later := restarted.accept("a:3", getT14, noon.Add(-time.Hour))
-	if offer := restarted.Offer(bayou.NewPeer(), 10, 1<<20); len(offer) > 0 {
-		t.Fatalf("offered %s ahead of a parked write", offer[0].ID)
+	if b, ok := restarted.Propose(1 << 20); ok {
+		t.Fatalf("proposed %s ahead of a parked write", b.Entries[0].ID)
+	}
+	neighbour := newSite(3, 1)
+	if neighbour.Park(restarted.OfferParked(bayou.NewPeer(), 10, 1<<20)); !neighbour.HasParked() {
+		t.Fatal("the parked write did not reach a neighbour")
 	}
 	restarted.commit(t, lost)
 	restarted.Unpark()

@@ -14,10 +14,11 @@ import (
 type Peer struct {
 	commit CSN
 	held   Vector
+	parked map[Name]bool // sent while parked here
 }
 
 // NewPeer returns a peer that is not known to hold anything.
-func NewPeer() *Peer { return &Peer{held: Vector{}} }
+func NewPeer() *Peer { return &Peer{held: Vector{}, parked: map[Name]bool{}} }
 
 // Commit returns the highest CSN that the peer has, or has been sent.
 func (p *Peer) Commit() CSN { return p.commit }
@@ -59,12 +60,8 @@ func (l *Log[S]) Answer(p *Peer, tips []Name) []Name {
 // counts them as sent.
 //
 // They go in the tentative order and none is ever passed over, so whatever a write's
-// origin had seen reaches the primary before it. For the same reason nothing goes
-// while writes are parked.
+// origin had seen reaches the primary before it. The caller sees to parked writes.
 func (l *Log[S]) Offer(p *Peer, writesMax, bytesMax int) []*Write {
-	if len(l.parked) > 0 {
-		return nil
-	}
 	var offer []*Write
 	lacking := l.tail.runs(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
 	for h := range lacking.inOrder() {

@@ -121,6 +121,7 @@ func hostileMessages(from wire.Member) []wire.Message {
 		wire.Members{List: []wire.Member{{Name: "self", Since: math.MaxInt64}, {}, {Name: "bystander", Site: "here", Role: 9, Since: 1}}},
 		wire.Writes{{Name: w.Name, Stamp: most, ID: "x", Body: cancelBody}, {Name: bayou.Name{Stream: 7, Seq: 2}, ID: "x", Body: cancelBody}},
 		wire.Writes{{ID: "x", Body: cancelBody}},
+		wire.Parked{{Name: bayou.Name{Stream: 7, Seq: 3}, ID: "x", Body: cancelBody}},
 		entries(1, bayou.Entry{Name: w.Name, Form: bayou.Notice, Verdict: "\xff"}),
 		entries(1, bayou.Entry{Name: w.Name, Form: bayou.Trimmed}, bayou.Entry{Name: w.Name}),
 		entries(2, bayou.Entry{Name: w.Name, ID: "x", Body: cancelBody}),

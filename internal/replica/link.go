@@ -127,6 +127,8 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 		r.learn(m.List...)
 	case wire.Writes:
 		err = r.receiveWrites(l, m)
+	case wire.Parked:
+		err = r.receiveParked(m)
 	case wire.Commits:
 		err = r.receiveCommits(l, m.Block)
 	case wire.Group:
@@ -207,18 +209,40 @@ func (r *Replica) receiveWrites(l *Link, writes wire.Writes) error {
 	if l.tooEarly && !l.answered {
 		return nil
 	}
+	if err := checkWrites(writes); err != nil {
+		return err
+	}
+	fresh, err := r.log.Receive(l.peer, writes)
+	r.keep(fresh)
+	return err
+}
+
+func (r *Replica) receiveParked(writes wire.Parked) error {
+	if r.isVoter() {
+		return errors.New("a voter takes no parked writes, which would hold the primary up")
+	}
+	if err := checkWrites(writes); err != nil {
+		return err
+	}
+	r.keep(r.log.Park(writes))
+	return nil
+}
+
+func checkWrites(writes []*bayou.Write) error {
 	for _, w := range writes {
 		if err := errors.Join(booking.ValidateID(w.ID), booking.Check(w.Body)); err != nil {
 			return fmt.Errorf("write %q: %w", w.ID, err)
 		}
 	}
-	fresh, err := r.log.Receive(l.peer, writes)
+	return nil
+}
+
+func (r *Replica) keep(fresh []*bayou.Write) {
 	if len(fresh) > 0 {
 		r.tail.Add(fresh)
 		r.log.Unpark()
 		r.effects.Moved = true
 	}
-	return err
 }
 
 func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {

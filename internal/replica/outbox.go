@@ -142,7 +142,7 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 	}
 	if r.commitsDue(l) {
 		out.Commits = r.nextCommits(l)
-	} else if writes := r.offer(l, now); len(writes) > 0 {
+	} else if writes := r.offer(l, now); writes != nil {
 		out.Messages = append(out.Messages, writes)
 	}
 
@@ -155,7 +155,7 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 	return out
 }
 
-func (r *Replica) offer(l *Link, now time.Duration) wire.Writes {
+func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 	if now < l.offerAt {
 		return nil
 	}
@@ -163,16 +163,22 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Writes {
 	if l.offering = r.offersTo(l); !l.offering {
 		return nil
 	}
+	if parked := r.log.OfferParked(l.peer, offerWritesMax, wire.BatchBytesMax); len(parked) > 0 {
+		return wire.Parked(parked)
+	}
 	if !l.greeted {
 		l.peer.Reached(l.helloCommit) // a guess, which its Hello may undo
 	}
 	writes := r.log.Offer(l.peer, offerWritesMax, wire.BatchBytesMax)
 	l.offered += len(writes)
 	l.offeredAt = r.log.Counters().TentativeSeen
-	if 0 < len(writes) && len(writes) < offerWritesMax {
+	if len(writes) == 0 {
+		return nil
+	}
+	if len(writes) < offerWritesMax {
 		l.offerAt = now + r.timing(l).offerGap
 	}
-	return writes
+	return wire.Writes(writes)
 }
 
 // CommitsDue is commits that a peer is to be sent. They may have to come from the disk,

@@ -205,6 +205,9 @@ func (r *Replica) nextAhead(stalled *Link) *Link {
 // around a camp, and further only while the primary is out of reach.
 func (r *Replica) offersTo(l *Link) bool {
 	t := &r.route
+	if r.log.HasParked() && (r.isVoter() || l.member.Role == wire.Voter) && !r.longCaughtUp() {
+		return false // what goes now could commit before a parked write that it depends on
+	}
 	if !l.greeted {
 		return l == t.source && l.far && l.member.Role == wire.Voter && l.offered < earlyWritesMax
 	}
@@ -213,6 +216,13 @@ func (r *Replica) offersTo(l *Link) bool {
 	}
 	inCamp := !r.isVoter() && !l.far
 	return l == t.parent || inCamp || t.outOfTouch(r.cfg.Now()) >= spreadAfter
+}
+
+// longCaughtUp reports whether the replica has every commit that a parked write could be
+// waiting for. One that is still parked then is a broken peer's, and holds nothing up.
+func (r *Replica) longCaughtUp() bool {
+	const long = 30 * time.Second
+	return !r.route.lost && r.cfg.Now()-r.route.lostAt >= long && r.head() >= r.horizon()
 }
 
 // horizon is the highest commit that this replica can expect to get.

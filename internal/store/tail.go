@@ -101,7 +101,7 @@ func byName(a, b *bayou.Write) int {
 	return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Seq, b.Seq))
 }
 
-// Add buffers writes of any mix of streams. Those of one stream come in order.
+// Add buffers writes of any mix of streams.
 func (t *Tail) Add(ws []*bayou.Write) {
 	if len(ws) == 0 {
 		return

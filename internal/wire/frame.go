@@ -65,6 +65,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		return slices.Concat(head, m)
 	case Writes:
 		return slices.Concat(head, PackWrites(m))
+	case Parked:
+		return slices.Concat(head, PackWrites(m))
 	case Commits:
 		if m.Packed == nil {
 			m.Packed = PackBlock(m.Block)
@@ -108,6 +110,9 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindWrites:
 		ws, err := UnpackWrites(body)
 		return Writes(ws), err
+	case kindParked:
+		ws, err := UnpackWrites(body)
+		return Parked(ws), err
 	case kindCommits:
 		b, err := UnpackBlock(body)
 		return Commits{b}, err

@@ -45,7 +45,7 @@ func ParseRole(s string) (Role, error) {
 	return 0, fmt.Errorf("unknown role %q; use voter, camp or laptop", s)
 }
 
-// A Message is a Hello, Status, Have, Members, Group, Writes or Commits, by value.
+// A Message is a Hello, Status, Have, Members, Group, Writes, Parked or Commits, by value.
 type Message interface{ kind() kind }
 
 // A Member says where a replica can be found.
@@ -89,6 +89,9 @@ type Group []byte
 // Writes are at most bayou.RangeSize tentative writes, in tentative order.
 type Writes []*bayou.Write
 
+// Parked are like Writes, but need not follow on from what the receiver holds.
+type Parked []*bayou.Write
+
 // Commits carries the next block of the committed log.
 type Commits struct{ bayou.Block }
 
@@ -105,6 +108,7 @@ const (
 	kindCommits
 	kindColumnWrites
 	kindColumnCommits
+	kindParked
 )
 
 func (Hello) kind() kind   { return kindHello }
@@ -113,4 +117,5 @@ func (Have) kind() kind    { return kindHave }
 func (Members) kind() kind { return kindMembers }
 func (Group) kind() kind   { return kindGroup }
 func (Writes) kind() kind  { return kindWrites }
+func (Parked) kind() kind  { return kindParked }
 func (Commits) kind() kind { return kindCommits }

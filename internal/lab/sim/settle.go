@@ -70,19 +70,8 @@ func (w *world) isolateCamp() {
 	w.runFor(2 * time.Second)
 	w.quiet = true
 	w.runFor(5 * time.Second) // for those that have just started to give up on the offices
-	if stranded(members) {
-		w.tally["camps left with no history"]++
-		return
-	}
 	w.await("camp", func() error { return agreeing(members) })
 	w.tally["camps that agreed"]++
-}
-
-// stranded reports whether a whole camp has lost its commits, but kept writes that follow
-// them. It then shows no view at all, and by design passes no write on ahead of those.
-func stranded(members []*machine) bool {
-	hasState := func(m *machine) bool { return m.process.head > 0 || m.process.replica.Status().Ready }
-	return !slices.ContainsFunc(members, hasState) && parkedAt(members) > 0
 }
 
 func parkedAt(members []*machine) (n int) {

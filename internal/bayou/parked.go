@@ -1,0 +1,67 @@
+package bayou
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// A write is parked while the one before it in its stream is missing. That happens when a
+// replica's disk has kept a tentative write but lost some commits, so the missing write is
+// committed and comes back when the replica catches up.
+//
+// Until then the parked write is in no view. Other writes may depend on it, so they must
+// not reach the primary first; among replicas that are cut off together they may travel,
+// as long as the parked writes go ahead of them.
+
+// Park keeps writes that may not follow on from what is held, and returns the new ones.
+func (l *Log[S]) Park(writes []*Write) (fresh []*Write) {
+	for _, w := range writes {
+		run := l.parked[w.Stream]
+		i, known := slices.BinarySearchFunc(run, w.Seq, func(w *Write, seq uint64) int { return cmp.Compare(w.Seq, seq) })
+		if !known && w.Seq > l.Held(w.Stream) && w.Stream != l.own.Stream {
+			l.clock.observe(w.Stamp)
+			l.parked[w.Stream] = slices.Insert(run, i, w)
+			fresh = append(fresh, w)
+		}
+	}
+	return fresh
+}
+
+// Unpark moves into the tail the parked writes that now follow on from what is held.
+func (l *Log[S]) Unpark() {
+	if !l.HasParked() {
+		return
+	}
+	for _, s := range slices.Sorted(maps.Keys(l.parked)) { // the order decides which copy a retry finds
+		run := l.parked[s]
+		for ; len(run) > 0 && run[0].Seq <= l.Held(s)+1; run = run[1:] {
+			if last := l.tail.last(s); run[0].Seq > l.Held(s) && (last == nil || last.Stamp <= run[0].Stamp) {
+				l.tail.add(run[0])
+			}
+		}
+		if l.parked[s] = run; len(run) == 0 {
+			delete(l.parked, s)
+		}
+	}
+}
+
+// HasParked reports whether any write is parked.
+func (l *Log[S]) HasParked() bool { return len(l.parked) > 0 }
+
+// OfferParked returns the next parked writes that the peer has not been sent, within the
+// limits, and counts them as sent.
+func (l *Log[S]) OfferParked(p *Peer, writesMax, bytesMax int) (offer []*Write) {
+	for _, s := range slices.Sorted(maps.Keys(l.parked)) {
+		for _, w := range l.parked[s] {
+			if p.parked[w.Name] || w.Seq <= p.held[s] {
+				continue
+			}
+			if bytesMax -= len(w.ID) + len(w.Body); len(offer) == writesMax || (bytesMax < 0 && len(offer) > 0) {
+				return offer
+			}
+			offer, p.parked[w.Name] = append(offer, w), true
+		}
+	}
+	return offer
+}
