@@ -106,16 +106,19 @@ func (r *Replica) routeInGroup(now time.Duration) (primary string) {
 	return primary
 }
 
-// routeByHops keeps its parent unless another is clearly nearer to the primary, since a
-// change costs a round trip and some bytes sent twice.
+// distance ranks ways to the primary. Any voter is as good as the primary itself, since a
+// change of parent costs a round trip and some bytes sent twice.
+func (l *Link) distance() uint8 { return max(l.status.Hops, 1) }
+
+// routeByHops keeps its parent unless another is nearer to the primary.
 func (r *Replica) routeByHops(now time.Duration) (primary string) {
 	t := &r.route
 	routed := func(l *Link) bool { return l != nil && l.status.Hops < hopsMax && !l.status.Full }
-	if routed(t.source) && routed(t.parent) && t.source.status.Hops <= t.parent.status.Hops+1 {
+	if routed(t.source) && routed(t.parent) && t.source.distance() <= t.parent.distance() {
 		t.parent = t.source // it was chosen because the parent had gone quiet
 	}
 	for _, l := range r.links {
-		if routed(l) && (!routed(t.parent) || l.status.Hops+1 < t.parent.status.Hops) {
+		if routed(l) && (!routed(t.parent) || l.distance() < t.parent.distance()) {
 			t.parent = l
 		}
 		// A parent that says nothing while the primary changes has probably gone with the old one.
@@ -162,7 +165,7 @@ func (r *Replica) chooseSource(now time.Duration) *Link {
 		}
 		// Asking before the peer has answered saves a returning camp a round trip.
 		for _, l := range r.links {
-			if l.dialed != nil && !l.greeted && !r.isVoter() {
+			if l.dialed != nil && !l.greeted && !r.isVoter() && (!l.far || l.member.Role == wire.Voter) {
 				return l
 			}
 		}
@@ -172,6 +175,8 @@ func (r *Replica) chooseSource(now time.Duration) *Link {
 	switch {
 	case ahead != nil && t.source.far && !ahead.far && ahead.status.Commit > head+bayou.RangeSize:
 		return ahead // somebody in the site has them, and the satellite can rest
+	case t.source.far && t.source.answered && t.parent != nil && t.parent.distance() < t.source.distance() && t.parent.status.Commit > head:
+		return t.parent // rather than draw on another camp's uplink
 	case ahead != nil && ahead != t.source && spent && (now-t.starvedAt >= starveShort || t.source != t.parent):
 		return ahead
 	case ahead != nil && now-t.starvedAt >= starveLong:
@@ -213,6 +218,9 @@ func (r *Replica) offersTo(l *Link) bool {
 	}
 	if !l.answered || l.status.Full {
 		return false
+	}
+	if s := t.source; l.far && s != nil && !s.answered && s.offered > 0 && r.cfg.Now()-s.opened < spreadAfter {
+		return false // they went early on a link that is about to answer
 	}
 	inCamp := !r.isVoter() && !l.far
 	return l == t.parent || inCamp || t.outOfTouch(r.cfg.Now()) >= spreadAfter
