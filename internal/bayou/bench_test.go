@@ -1,0 +1,204 @@
+package bayou_test
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+)
+
+const (
+	tick     = time.Second / 30 // between blocks
+	longTail = 200_000
+)
+
+// A camp drives a log as a replica does, on a clock that skips idle time, and measures it.
+type camp struct {
+	*realLog
+	now, busy, pause time.Duration
+	waiting          []time.Duration // when the looks came that have not been answered
+	waits            []time.Duration
+	unshown          []arrival
+	staleness        time.Duration
+
+	rebaseGapMin, restingSince, rebaseBegan, rebaseTook time.Duration
+
+	executed uint64 // before the measurement
+}
+
+type arrival struct {
+	commit bayou.CSN
+	at     time.Duration
+}
+
+// call makes a call that is due at some time, once the earlier ones have returned.
+func (c *camp) call(due time.Duration, f func()) {
+	for c.paceRebase(); c.now < due && c.Busy(); c.paceRebase() {
+		rebasing := c.Rebasing()
+		if c.timed(func() { c.Work() }); rebasing && !c.Rebasing() {
+			c.rebaseTook = c.now - c.rebaseBegan
+		}
+	}
+	c.now = max(c.now, due)
+	c.timed(f)
+}
+
+func (c *camp) timed(f func()) {
+	began := time.Now()
+	f()
+	answered := false
+	if len(c.waiting) > 0 {
+		_, answered = c.Tentative()
+	}
+	took := time.Since(began)
+	c.now, c.busy, c.pause = c.now+took, c.busy+took, max(c.pause, took)
+	for ; answered && len(c.waiting) > 0; c.waiting = c.waiting[1:] {
+		c.waits = append(c.waits, c.now-c.waiting[0])
+	}
+	for ; len(c.unshown) > 0; c.unshown = c.unshown[1:] {
+		if c.staleness = max(c.staleness, c.now-c.unshown[0].at); c.unshown[0].commit > c.Shown().Commit {
+			break
+		}
+	}
+}
+
+// paceRebase follows replica/rebase.go.
+func (c *camp) paceRebase() {
+	if !c.Stale() {
+		c.restingSince = c.now
+	} else if c.now-c.restingSince >= max(c.rebaseGapMin, 7*c.rebaseTook) {
+		c.rebaseBegan = c.now
+		c.timed(c.Rebase)
+	}
+}
+
+func (c *camp) look(due time.Duration) { c.call(due, func() { c.waiting = append(c.waiting, due) }) }
+
+func (c *camp) commit(due time.Duration, b bayou.Block) {
+	c.call(due, func() {
+		mustCommit(c.realLog, b)
+		c.unshown = append(c.unshown, arrival{b.Last(), due})
+	})
+}
+
+func (c *camp) report(b *testing.B) {
+	slices.Sort(c.waits)
+	counters := c.Counters()
+	b.ReportMetric(100*c.busy.Seconds()/c.now.Seconds(), "%core")
+	b.ReportMetric(c.busy.Seconds(), "busy-s")
+	b.ReportMetric(float64(counters.Executions-c.executed)/float64(counters.TentativeSeen), "redo")
+	b.ReportMetric(c.staleness.Seconds()*1000, "stale-ms")
+	b.ReportMetric(c.pause.Seconds()*1000, "pause-ms")
+	b.ReportMetric(c.waits[len(c.waits)*99/100].Seconds()*1000, "look-p99-ms")
+	b.ReportMetric(0, "ns/op")
+}
+
+func liveHeapMB() float64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return float64(m.HeapAlloc) / 1e6
+}
+
+// elsewhere returns a function that commits n writes of the other camps.
+func elsewhere(s *season, primary *realLog, but int) func(n int) []bayou.Block {
+	var turns []func(*realLog, time.Duration) *bayou.Write
+	for other := range seasonCamps {
+		if other != but {
+			turns = append(turns, slices.Repeat(append(turns[:0:0], s.crews(other, 16)), 1+int(200*s.CampShare(other)))...)
+		}
+	}
+	turn := 0
+	return func(n int) []bayou.Block {
+		for range n {
+			turn += 7919 // a prime, to spread each camp's turns out
+			turns[turn%len(turns)](primary, 0)
+		}
+		return commitAll(primary)
+	}
+}
+
+// BenchmarkConnected is a camp that makes 1,500 writes a second and looks at each. They
+// commit 700 ms later, among as many from elsewhere. Run these with -benchtime 1x.
+func BenchmarkConnected(b *testing.B) {
+	const perTick, ticksAway = 50, 21
+	s := theSeason()
+	primary, c := s.replica(2), &camp{realLog: s.replica(3)}
+	own, others, link := s.crews(0, 64), elsewhere(s, primary, 0), bayou.NewPeer()
+	var underWay [][]bayou.Block
+	for now := time.Duration(0); now < 20*time.Second; now += tick {
+		var writes []*bayou.Write
+		for i := range time.Duration(perTick) {
+			writes = append(writes, own(c.realLog, now))
+			c.look(now + i*tick/perTick)
+		}
+		if _, err := primary.Receive(link, writes); err != nil {
+			b.Fatal(err)
+		}
+		if underWay = append(underWay, others(perTick)); len(underWay) > ticksAway {
+			for _, block := range underWay[0] {
+				c.commit(now+tick, block)
+			}
+			underWay = underWay[1:]
+		}
+	}
+	c.report(b)
+}
+
+// withLongTail runs a case for the busiest camp and for a middling one, each back from
+// a long time away.
+func withLongTail(b *testing.B, run func(c *camp, write func(), others func(int) []bayou.Block)) {
+	for _, home := range []int{0, 9} {
+		b.Run(fmt.Sprint("camp=", home), func(b *testing.B) {
+			s := theSeason()
+			c, own := &camp{realLog: s.replica(3), rebaseGapMin: 250 * time.Millisecond}, s.crews(home, 64)
+			for range longTail {
+				own(c.realLog, 0)
+			}
+			heap, began := liveHeapMB(), time.Now()
+			for c.Busy() {
+				c.Work()
+			}
+			c.rebaseTook, c.executed = time.Since(began), c.Counters().Executions
+			b.ReportMetric(c.rebaseTook.Seconds(), "build-s")
+			b.ReportMetric(liveHeapMB()-heap, "view-MB")
+			run(c, func() { own(c.realLog, c.now) }, elsewhere(s, s.replica(2), home))
+			c.report(b)
+		})
+	}
+}
+
+// BenchmarkThrash lands 3,000 commits a second ahead of a long tail.
+func BenchmarkThrash(b *testing.B) {
+	withLongTail(b, func(c *camp, write func(), others func(int) []bayou.Block) {
+		for now := time.Duration(0); now < 60*time.Second; now += tick {
+			for _, block := range others(100) {
+				c.commit(now, block)
+			}
+			for i := range time.Duration(3) {
+				write()
+				c.look(now + i*tick/3)
+			}
+		}
+	})
+}
+
+// BenchmarkCatchUp lands a million commits in 7 s, and goes on until readers see them.
+func BenchmarkCatchUp(b *testing.B) {
+	withLongTail(b, func(c *camp, write func(), others func(int) []bayou.Block) {
+		blocks := others(1_000_000)
+		c.rebaseGapMin = 15 * time.Second
+		for i, block := range blocks {
+			now := 7 * time.Second * time.Duration(i) / time.Duration(len(blocks))
+			c.commit(now, block)
+			write()
+			c.look(now)
+		}
+		for c.rebaseGapMin = 0; len(c.unshown) > 0; {
+			c.look(c.now + tick)
+		}
+	})
+}
