@@ -45,7 +45,7 @@ func resourceOf(r booking.Resource) client.Resource {
 }
 
 // listingOf adds to a resource whether the last write to it was tentative.
-func listingOf(state *booking.State, r booking.Resource) client.Listing {
+func listingOf(state booking.View, r booking.Resource) client.Listing {
 	_, tentative, _ := state.Resource(r.ID)
 	return client.Listing{Resource: resourceOf(r), State: stateOf(tentative)}
 }

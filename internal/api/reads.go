@@ -12,7 +12,7 @@ import (
 
 // read runs f on the view that the call asked for, once that view satisfies its session.
 // It holds the node's lock meanwhile. A call with a bad parameter reads nothing.
-func (s *Server) read(c *call, f func(*booking.State)) error {
+func (s *Server) read(c *call, f func(booking.View)) error {
 	if c.query.err != nil {
 		return c.query.err
 	}
@@ -25,7 +25,7 @@ func (s *Server) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	var b booking.Booking
 	var found bool
-	if err := s.read(c, func(state *booking.State) { b, found = state.Booking(id) }); err != nil {
+	if err := s.read(c, func(state booking.View) { b, found = state.Booking(id) }); err != nil {
 		return nil, err
 	}
 	if !found {
@@ -53,7 +53,7 @@ func (s *Server) getResource(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	var r booking.Resource
 	var tentative, found bool
-	if err := s.read(c, func(state *booking.State) { r, tentative, found = state.Resource(id) }); err != nil {
+	if err := s.read(c, func(state booking.View) { r, tentative, found = state.Resource(id) }); err != nil {
 		return nil, err
 	}
 	if !found {
@@ -70,7 +70,7 @@ func cut[T any](items []T, limit int) (page []T, more bool) {
 func (s *Server) listResources(c *call) (any, error) {
 	after, limit := c.query.text(afterParam), c.query.limit()
 	var page client.FleetPage
-	err := s.read(c, func(state *booking.State) {
+	err := s.read(c, func(state booking.View) {
 		resources, more := cut(state.Resources(after, limit+1), limit)
 		page.Resources = make([]client.Listing, len(resources))
 		for i, r := range resources {
@@ -90,7 +90,7 @@ func (s *Server) listHolds(c *call) (any, error) {
 	window.Start = max(window.Start, booking.Minute(c.query.count(afterParam, 32)))
 	var holds []booking.Hold
 	var found bool
-	err := s.read(c, func(state *booking.State) {
+	err := s.read(c, func(state booking.View) {
 		if _, _, found = state.Resource(id); found && window.Start < window.End {
 			holds = state.Holds(id, window, limit+1)
 		}
@@ -123,7 +123,7 @@ func (s *Server) listFree(c *call) (any, error) {
 	skip, limit := int(q.count(afterParam, 30)), q.limit()
 
 	var page client.NearbyPage
-	err := s.read(c, func(state *booking.State) {
+	err := s.read(c, func(state booking.View) {
 		free, more := cut(state.Free(kind, at, metres, window, skip, limit+1), limit)
 		page.Resources = make([]client.Nearby, len(free))
 		for i, f := range free {

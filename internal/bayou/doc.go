@@ -2,18 +2,18 @@
 // (SOSP 1997): committed writes in the order that a primary gave them, then a tail of
 // tentative writes in the order of their accept stamps.
 //
-// A Log accepts writes, applies commits, and rolls its tentative writes back and
-// replays them (view.go). A Peer tracks what one other replica holds, so that
+// A Log accepts writes, applies commits, and runs again the tentative writes that either
+// has touched (view.go). A Peer tracks what one other replica holds, so that
 // anti-entropy sends it only what it lacks (peer.go).
 //
 // The package does no I/O, reads no clock, and never looks inside a write: the
-// application comes in through State and Rules. Nothing here is safe for concurrent use.
+// application comes in through State, Layer and Rules. Nothing here is safe for concurrent use.
 package bayou
 
 import "iter"
 
-// State is the database that writes act on. S is the implementing type.
-type State[S any] interface {
+// State is the database that writes act on. S is the implementing type, and L its Layer.
+type State[S, L any] interface {
 	// Execute runs a write's dependency check and merge procedure and applies the
 	// outcome so that it can be undone. It is deterministic, and so is the work it
 	// reports, in units of about 100 ns.
@@ -31,6 +31,29 @@ type State[S any] interface {
 	Fork() S
 	// Sum is a hash of the state.
 	Sum() uint64
+	// Layer returns an empty layer over the state.
+	Layer() L
+}
+
+// A Layer holds tentative writes over a state, which they leave alone. Once no write is
+// touched, it is as if the state had executed them all in order.
+type Layer[S any] interface {
+	// Add executes a write at its position, and may touch later ones.
+	Add(at Position, id, body string) (verdict string, work int)
+	// Apply applies a commit to the state underneath, and may touch any write.
+	Apply(commit uint64, id, body, verdict string, print uint32) (work int)
+	// Remove takes a write out, and may touch later ones.
+	Remove(at Position, id string) (work int)
+
+	// Touched returns the first write whose verdict is in doubt, if there is one.
+	Touched() (Position, bool)
+	// Redo executes that write again, and may touch later ones.
+	Redo() (verdict string, work int)
+	// Verdict returns the result of a write's last execution.
+	Verdict(at Position, id string) string
+
+	// MoveTo stands the layer on a fork of its state.
+	MoveTo(fork S)
 }
 
 // Rules is what the log must know about bodies apart from any state.

@@ -20,27 +20,29 @@ type Point struct {
 
 // Counters only ever rise.
 type Counters struct {
-	TentativeSeen uint64 // writes that have been tentative here
-	Executions    uint64 // runs of a check and merge, the primary's included
-	Rollbacks     uint64
+	TentativeSeen uint64        // writes that have been tentative here
+	Executions    uint64        // runs of a check and merge, the primary's included
+	Rollbacks     uint64        // runs that were taken back because a change touched what they read
+	ReplayTime    time.Duration // spent on tentative views, whether a reader, a commit or Work asked
 }
 
 // A Log is one replica's writes and the state that they lead to.
-type Log[S State[S]] struct {
+type Log[S State[S, L], L Layer[S]] struct {
 	rules Rules
+	now   func() time.Duration
 	clock clock
 	own   Name // the last write accepted here
 
 	head      Point
-	state     S              // at head, under the executions of an in-place view
+	state     S              // at head
 	committed Vector         // at head
 	movedAt   map[Stream]CSN // a CSN by which each stream had reached its place in committed
 
 	tail   tail
 	parked map[Stream][]*Write // by Seq; see parked.go
 
-	shown    *view[S] // what readers see
-	next     *view[S] // being built to replace shown; usually nil
+	shown    *view[S, L] // what readers see
+	next     *view[S, L] // being built to replace shown; usually nil
 	changes  changeCounter
 	counters Counters
 	// wary counts the commits still to come before the tail that held a costly write has
@@ -49,9 +51,11 @@ type Log[S State[S]] struct {
 }
 
 // NewLog returns a log at commit 0 that writes to the fresh stream own. The saved
-// writes, sorted by stream and Seq, stay parked until Unpark.
-func NewLog[S State[S]](rules Rules, empty S, own Stream, saved []*Write) *Log[S] {
-	l := &Log[S]{
+// writes, sorted by stream and Seq, stay parked until Unpark. The monotonic clock now
+// decides nothing: it times the replay of tentative views.
+func NewLog[S State[S, L], L Layer[S]](rules Rules, empty S, own Stream, saved []*Write, now func() time.Duration) *Log[S, L] {
+	l := &Log[S, L]{
+		now:       now,
 		rules:     rules,
 		own:       Name{Stream: own},
 		head:      Point{Sum: empty.Sum()},
@@ -62,29 +66,29 @@ func NewLog[S State[S]](rules Rules, empty S, own Stream, saved []*Write) *Log[S
 		parked:    map[Stream][]*Write{},
 		changes:   newChangeCounter(own),
 	}
-	l.shown = l.viewInPlace()
+	l.shown = l.viewOfHead()
 	l.Park(saved)
 	return l
 }
 
 // Head returns the end of the committed log. Readers may still be shown an older point.
-func (l *Log[S]) Head() Point { return l.head }
+func (l *Log[S, L]) Head() Point { return l.head }
 
-// HeadState returns a state that holds every commit, and perhaps tentative writes too.
-func (l *Log[S]) HeadState() S { return l.state }
+// HeadState returns the state after every commit.
+func (l *Log[S, L]) HeadState() S { return l.state }
 
 // HeadVector returns a copy of the vector of committed writes.
-func (l *Log[S]) HeadVector() Vector { return maps.Clone(l.committed) }
+func (l *Log[S, L]) HeadVector() Vector { return maps.Clone(l.committed) }
 
 // Counters returns the log's counters.
-func (l *Log[S]) Counters() Counters {
+func (l *Log[S, L]) Counters() Counters {
 	c := l.counters
 	c.TentativeSeen = l.tail.added
 	return c
 }
 
 // Held returns the highest Seq of a stream that this replica has, committed or not.
-func (l *Log[S]) Held(s Stream) uint64 {
+func (l *Log[S, L]) Held(s Stream) uint64 {
 	if h := l.tail.last(s); h != nil {
 		return max(h.Seq, l.committed[s])
 	}
@@ -92,7 +96,7 @@ func (l *Log[S]) Held(s Stream) uint64 {
 }
 
 // FindTentative returns a tentative write with this ID, or nil.
-func (l *Log[S]) FindTentative(id string) *Write {
+func (l *Log[S, L]) FindTentative(id string) *Write {
 	if h := l.tail.byID[id]; h != nil {
 		return h.Write
 	}
@@ -100,7 +104,7 @@ func (l *Log[S]) FindTentative(id string) *Write {
 }
 
 // Accept makes a new tentative write, ordered after all that this replica has seen.
-func (l *Log[S]) Accept(id, body string, wall time.Time) *Write {
+func (l *Log[S, L]) Accept(id, body string, wall time.Time) *Write {
 	l.own.Seq++
 	w := &Write{Name: l.own, Stamp: l.clock.next(wall, l.tail.len < preciseBelow), ID: id, Body: body}
 	l.tail.add(w)
@@ -109,7 +113,7 @@ func (l *Log[S]) Accept(id, body string, wall time.Time) *Write {
 
 // Receive takes tentative writes from a peer and returns those that were new, also
 // when a later one is in error.
-func (l *Log[S]) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
+func (l *Log[S, L]) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 	for _, w := range writes {
 		have := l.Held(w.Stream)
 		if w.Seq > have {
@@ -134,12 +138,11 @@ const proposalWorkMax = 300_000
 // Propose is the primary's step: it executes the oldest tentative writes on the
 // committed state and returns them with their verdicts as the next block, of at most
 // about bytesMax. Nothing changes until that block comes back through Commit.
-func (l *Log[S]) Propose(bytesMax int) (Block, bool) {
+func (l *Log[S, L]) Propose(bytesMax int) (Block, bool) {
 	rs := l.uncommitted()
 	if len(rs) == 0 || len(l.parked) > 0 {
 		return Block{}, false
 	}
-	l.clearHead()
 	defer l.state.Undo(0)
 
 	b := Block{First: l.head.Commit + 1}
@@ -149,8 +152,9 @@ func (l *Log[S]) Propose(bytesMax int) (Block, bool) {
 		if len(b.Entries) > 0 && (size > bytesMax || work > proposalWorkMax || b.Last() == b.First.RangeEnd()) {
 			break
 		}
-		verdict := l.execute(l.state, h)
-		work += h.work
+		verdict, spent := l.state.Execute(h.ID, h.Body)
+		l.executed(h, spent)
+		work += spent
 		b.Entries = append(b.Entries, Entry{Name: h.Name, ID: h.ID, Body: h.Body, Verdict: verdict})
 	}
 	trimmed, err := l.trim(b.Entries)
@@ -164,7 +168,7 @@ func (l *Log[S]) Propose(bytesMax int) (Block, bool) {
 // Commit applies a block, after checking that it continues the log. It returns the
 // part that was new, with notices filled in, and the same entries trimmed. On an error
 // nothing has changed.
-func (l *Log[S]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
+func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	switch {
 	case b.First > l.head.Commit+1:
 		return Block{}, nil, fmt.Errorf("commit %d does not follow %d", b.First, l.head.Commit)
@@ -190,7 +194,6 @@ func (l *Log[S]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 		return Block{}, nil, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
 	}
 
-	l.clearHead()
 	l.apply(b.First, trimmed)
 	l.head = Point{Commit: b.Last(), Digest: b.Digest, Sum: l.state.Sum()}
 	maps.Copy(l.committed, moved)
@@ -203,13 +206,15 @@ func (l *Log[S]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 }
 
 // SkipTo takes a log without commits to the head of another, which is not used again.
-func (l *Log[S]) SkipTo(other *Log[S]) {
+func (l *Log[S, L]) SkipTo(other *Log[S, L]) {
 	if l.head.Commit != 0 {
 		panic(fmt.Sprintf("bayou: skipping from commit %d", l.head.Commit))
 	}
-	l.clearHead()
 	l.state, l.committed, l.movedAt = other.state, other.committed, other.movedAt
 	l.head = Point{Commit: other.head.Commit, Digest: other.head.Digest, Sum: l.state.Sum()}
+	if v := l.follower(); v != nil {
+		*v = *l.viewOfHead()
+	}
 	l.showHeadIfCheap()
 }
 
@@ -217,7 +222,7 @@ func (l *Log[S]) SkipTo(other *Log[S]) {
 // the caches are warm, and decoding each entry twice would cost more than it saves.
 const prefetchMax = 512
 
-func (l *Log[S]) apply(first CSN, trimmed []Entry) {
+func (l *Log[S, L]) apply(first CSN, trimmed []Entry) {
 	if len(trimmed) <= prefetchMax {
 		l.state.Prefetch(func(yield func(id, body string) bool) {
 			for i := range trimmed {
@@ -227,7 +232,8 @@ func (l *Log[S]) apply(first CSN, trimmed []Entry) {
 			}
 		})
 	}
-	for i := range trimmed {
+	n := l.applyIfFollowed(first, trimmed)
+	for i := n; i < len(trimmed); i++ {
 		e := &trimmed[i]
 		l.state.Apply(uint64(first)+uint64(i), e.ID, e.Body, e.Verdict, e.Print)
 	}
@@ -235,7 +241,7 @@ func (l *Log[S]) apply(first CSN, trimmed []Entry) {
 
 // follow checks that b takes each stream on without a gap or a repeat, and returns
 // where it leaves those that it moves.
-func (l *Log[S]) follow(b Block) (Vector, error) {
+func (l *Log[S, L]) follow(b Block) (Vector, error) {
 	moved := Vector{}
 	for i := range b.Entries {
 		e := &b.Entries[i]
@@ -251,7 +257,7 @@ func (l *Log[S]) follow(b Block) (Vector, error) {
 	return moved, nil
 }
 
-func (l *Log[S]) fillNotices(b Block) (Block, error) {
+func (l *Log[S, L]) fillNotices(b Block) (Block, error) {
 	if !slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Form == Notice }) {
 		return b, nil
 	}
@@ -268,7 +274,7 @@ func (l *Log[S]) fillNotices(b Block) (Block, error) {
 	return b, nil
 }
 
-func (l *Log[S]) trim(entries []Entry) ([]Entry, error) {
+func (l *Log[S, L]) trim(entries []Entry) ([]Entry, error) {
 	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Form == Full }) {
 		return entries, nil
 	}
@@ -288,23 +294,23 @@ func (l *Log[S]) trim(entries []Entry) ([]Entry, error) {
 }
 
 // uncommitted returns the writes that are tentative as of the head.
-func (l *Log[S]) uncommitted() runs {
+func (l *Log[S, L]) uncommitted() runs {
 	return l.tail.runs(func(s Stream) uint64 { return l.committed[s] })
 }
 
 // Uncommitted counts the writes that are tentative as of the head.
-func (l *Log[S]) Uncommitted() (n int) {
+func (l *Log[S, L]) Uncommitted() (n int) {
 	for _, run := range l.uncommitted() {
 		n += len(run)
 	}
 	return n
 }
 
-func (l *Log[S]) execute(state S, h *held) (verdict string) {
+func (l *Log[S, L]) executed(h *held, work int) {
 	l.counters.Executions++
-	verdict, h.work = state.Execute(h.ID, h.Body)
-	if h.costly() {
+	if h.work = work; h.costly() {
 		l.wary = l.Uncommitted()
 	}
-	return verdict
 }
+
+func (l *Log[S, L]) timeReplay(began time.Duration) { l.counters.ReplayTime += l.now() - began }

@@ -26,13 +26,38 @@ func (w weighted) Execute(id, body string) (string, int) {
 	return verdict, work * w.factor
 }
 
+func (w weighted) Layer() weightedLayer { return weightedLayer{w.State.Layer(), w.factor} }
+
+type weightedLayer struct {
+	*booking.Layer
+	factor int
+}
+
+func (w weightedLayer) MoveTo(fork weighted) { w.Layer.MoveTo(fork.State) }
+
+func (w weightedLayer) Add(at bayou.Position, id, body string) (string, int) {
+	verdict, work := w.Layer.Add(at, id, body)
+	return verdict, work * w.factor
+}
+
+func (w weightedLayer) Redo() (string, int) {
+	verdict, work := w.Layer.Redo()
+	return verdict, work * w.factor
+}
+
+func (w weightedLayer) Remove(at bayou.Position, id string) int {
+	return (1 + w.Layer.Remove(at, id)) * w.factor * w.factor
+}
+
+func stopped() time.Duration { return 0 }
+
 type rules struct{ booking.Trimmer }
 
 func (*rules) Fingerprint(body string) uint32 { return booking.Fingerprint(body) }
 
 // A site is a log with the blocks that it has applied and all the writes that it has had.
 type site struct {
-	*bayou.Log[weighted]
+	*bayou.Log[weighted, weightedLayer]
 	blocks []bayou.Block
 	writes map[bayou.Name]*bayou.Write
 	peers  map[*site]*bayou.Peer
@@ -40,7 +65,7 @@ type site struct {
 
 func newSite(stream bayou.Stream, factor int, saved ...*bayou.Write) *site {
 	return &site{
-		Log:    bayou.NewLog(new(rules), weighted{booking.NewState(), factor}, stream, saved),
+		Log:    bayou.NewLog(new(rules), weighted{booking.NewState(), factor}, stream, saved, stopped),
 		writes: map[bayou.Name]*bayou.Write{}, peers: map[*site]*bayou.Peer{},
 	}
 }
@@ -105,7 +130,15 @@ func (s *site) finishReplay() {
 // execute the shown commits and then the tentative writes that the view claims to have.
 func (s *site) checkView(t *testing.T, wantAll bool) {
 	t.Helper()
-	view, _ := s.Tentative()
+	view, ok := s.Tentative()
+	executions, clean := s.Executions()
+	for ; !clean; executions, clean = s.Executions() {
+		if ok || wantAll || !s.Busy() {
+			t.Fatalf("the view is not clean; shown: %v, busy: %v", ok, s.Busy())
+		}
+		s.Work()
+		view, ok = s.Tentative()
+	}
 	plain := booking.NewState()
 	for _, b := range s.blocks {
 		for i, e := range b.Entries {
@@ -130,13 +163,16 @@ func (s *site) checkView(t *testing.T, wantAll bool) {
 		}
 	}
 	slices.SortFunc(tail, (*bayou.Write).Compare)
+	if len(executions) != len(tail) || view.Len() != len(tail) {
+		t.Fatalf("the view lists %d writes and counts %d, but claims to have %d", len(executions), view.Len(), len(tail))
+	}
 	for i, want := range tail {
 		wantVerdict, _ := plain.Execute(want.ID, want.Body)
-		if got, verdict := view.Execution(i); got != want || verdict != wantVerdict {
-			t.Fatalf("tentative write %d is %s with %q, want %s with %q", i, got.ID, verdict, want.ID, wantVerdict)
+		if got := executions[i]; got.Write != want || got.Verdict != wantVerdict {
+			t.Fatalf("tentative write %d is %s with %q, want %s with %q", i, got.ID, got.Verdict, want.ID, wantVerdict)
 		}
 	}
-	if plain.Sum() != view.State().Sum() {
+	if plain.Sum() != view.Layer().Sum() {
 		t.Fatal("the tentative state differs from a plain replay")
 	}
 }
@@ -169,11 +205,11 @@ func randomRequest(rng *rand.Rand, ids int) booking.Request {
 }
 
 func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(500) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))
-			factor, commitOdds := []int{1, 200, 1500}[seed%3], 2+rng.IntN(40)
+			factor, commitOdds := []int{1, 5, 50, 200, 1500}[seed%5], 2+rng.IntN(40)
 			var sites []*site
 			for range 4 {
 				sites = append(sites, newSite(bayou.Stream(rng.Uint64()), factor))

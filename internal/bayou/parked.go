@@ -15,7 +15,7 @@ import (
 // as long as the parked writes go ahead of them.
 
 // Park keeps writes that may not follow on from what is held, and returns the new ones.
-func (l *Log[S]) Park(writes []*Write) (fresh []*Write) {
+func (l *Log[S, L]) Park(writes []*Write) (fresh []*Write) {
 	for _, w := range writes {
 		run := l.parked[w.Stream]
 		i, known := slices.BinarySearchFunc(run, w.Seq, func(w *Write, seq uint64) int { return cmp.Compare(w.Seq, seq) })
@@ -29,7 +29,7 @@ func (l *Log[S]) Park(writes []*Write) (fresh []*Write) {
 }
 
 // Unpark moves into the tail the parked writes that now follow on from what is held.
-func (l *Log[S]) Unpark() {
+func (l *Log[S, L]) Unpark() {
 	if !l.HasParked() {
 		return
 	}
@@ -47,11 +47,11 @@ func (l *Log[S]) Unpark() {
 }
 
 // HasParked reports whether any write is parked.
-func (l *Log[S]) HasParked() bool { return len(l.parked) > 0 }
+func (l *Log[S, L]) HasParked() bool { return len(l.parked) > 0 }
 
 // OfferParked returns the next parked writes that the peer has not been sent, within the
 // limits, and counts them as sent.
-func (l *Log[S]) OfferParked(p *Peer, writesMax, bytesMax int) (offer []*Write) {
+func (l *Log[S, L]) OfferParked(p *Peer, writesMax, bytesMax int) (offer []*Write) {
 	for _, s := range slices.Sorted(maps.Keys(l.parked)) {
 		for _, w := range l.parked[s] {
 			if p.parked[w.Name] || w.Seq <= p.held[s] {

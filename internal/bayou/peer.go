@@ -37,7 +37,7 @@ func (p *Peer) Holds(names ...Name) {
 func (p *Peer) Held() Vector { return maps.Clone(p.held) }
 
 // Tips names the newest write of each stream that has tentative writes here.
-func (l *Log[S]) Tips() []Name {
+func (l *Log[S, L]) Tips() []Name {
 	var tips []Name
 	for _, run := range l.uncommitted() {
 		tips = append(tips, run[len(run)-1].Name)
@@ -47,7 +47,7 @@ func (l *Log[S]) Tips() []Name {
 }
 
 // Answer takes a peer's Tips, and says how far this replica is in each of those streams.
-func (l *Log[S]) Answer(p *Peer, tips []Name) []Name {
+func (l *Log[S, L]) Answer(p *Peer, tips []Name) []Name {
 	p.Holds(tips...)
 	have := make([]Name, len(tips))
 	for i, tip := range tips {
@@ -61,7 +61,7 @@ func (l *Log[S]) Answer(p *Peer, tips []Name) []Name {
 //
 // They go in the tentative order and none is ever passed over, so whatever a write's
 // origin had seen reaches the primary before it. The caller sees to parked writes.
-func (l *Log[S]) Offer(p *Peer, writesMax, bytesMax int) []*Write {
+func (l *Log[S, L]) Offer(p *Peer, writesMax, bytesMax int) []*Write {
 	var offer []*Write
 	lacking := l.tail.runs(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
 	for h := range lacking.inOrder() {

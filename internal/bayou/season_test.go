@@ -17,7 +17,7 @@ const (
 	seasonBookings = 2_000_000
 )
 
-type realLog = bayou.Log[*booking.State]
+type realLog = bayou.Log[*booking.State, *booking.Layer]
 
 // A season is the benchmarks' world, with the blocks of its history.
 type season struct {
@@ -37,7 +37,7 @@ var theSeason = sync.OnceValue(func() *season {
 
 // replica returns a log that holds the history.
 func (s *season) replica(stream bayou.Stream) *realLog {
-	l := bayou.NewLog(new(rules), booking.NewState(), stream, nil)
+	l := bayou.NewLog(new(rules), booking.NewState(), stream, nil, stopped)
 	for _, b := range s.history {
 		mustCommit(l, b)
 	}

@@ -19,7 +19,7 @@ type held struct {
 const workGuess = 15
 
 // costly reports whether the write alone takes longer than a reader should wait.
-func (h *held) costly() bool { return h.work > inPlaceWorkMax }
+func (h *held) costly() bool { return h.work > lookWorkMax }
 
 // tail holds the tentative writes.
 //

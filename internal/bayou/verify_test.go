@@ -10,7 +10,7 @@ import (
 func TestVerifyExcusesNoFork(t *testing.T) {
 	entries := []Entry{{Name: Name{Stream: 1, Seq: 1}, Form: Trimmed, ID: "a:1"}}
 	commit := func(b Block) error {
-		_, _, err := NewLog(nil, booking.NewState(), 2, nil).Commit(b) // trimmed entries need no rules
+		_, _, err := NewLog(nil, booking.NewState(), 2, nil, nil).Commit(b) // trimmed entries need no rules
 		return err
 	}
 	var start Digest

@@ -39,6 +39,13 @@ func (w *Write) Compare(o *Write) int {
 	return cmp.Or(cmp.Compare(w.Stamp, o.Stamp), cmp.Compare(w.Stream, o.Stream), cmp.Compare(w.Seq, o.Seq))
 }
 
+// A Position is a write's place in the tentative order, most significant word first.
+type Position = [3]uint64
+
+func (w *Write) position() Position { return Position{uint64(w.Stamp), uint64(w.Stream), w.Seq} }
+
+func nameAt(p Position) Name { return Name{Stream(p[1]), p[2]} }
+
 // Form says how much of its write an Entry carries.
 type Form uint8
 

@@ -72,9 +72,9 @@ func (s *State) catchUp(n resourceNumber) {
 		switch {
 		case b.clashed:
 		case change.removes:
-			s.sum -= s.hashSlot(change.idHash, n, c.remove(change.Start))
+			s.sum -= s.fleet.hashSlot(change.idHash, n, c.remove(change.Start))
 		case change.Start < change.End && c.addIfFree(change.hold):
-			s.sum += s.hashSlot(change.idHash, n, change.Window)
+			s.sum += s.fleet.hashSlot(change.idHash, n, change.Window)
 		default:
 			b.clashed = true
 		}

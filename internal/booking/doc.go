@@ -6,6 +6,7 @@
 // replica that executes the same writes in the same order reaches the same verdicts.
 //
 // Requests and verdicts travel as compact canonical strings, called rows. A State either
-// executes a request tentatively, which can be undone, or applies the verdict that the
-// primary recorded for it, for which the trimmed pair is enough (see Trimmer).
+// executes a request in place, which can be undone, or applies the verdict that the
+// primary recorded for it, for which the trimmed pair is enough (see Trimmer). A Layer
+// keeps tentative writes over a State, and runs again only those that a change touches.
 package booking

@@ -5,7 +5,14 @@ import "fmt"
 // Explain words the reason for a verdict on the write with this id, or returns "" if the
 // write got just what it asked for. Verdicts don't record who was in the way, so it names
 // whoever is now. A trimmed request no longer says what it first wanted.
-func (s *State) Explain(id string, r *Request, v *Verdict) string {
+func (s *State) Explain(id string, r *Request, v *Verdict) string { return explain(s, id, r, v) }
+
+// holders can name the first booking other than self that holds part of a need, or "".
+type holders interface {
+	holderOf(need *Need, self string) string
+}
+
+func explain(h holders, id string, r *Request, v *Verdict) string {
 	switch v.Outcome {
 	case Duplicate:
 		return "an earlier copy of this request is in the log"
@@ -29,10 +36,10 @@ func (s *State) Explain(id string, r *Request, v *Verdict) string {
 	case CauseMalformed:
 		return "the write is malformed"
 	}
-	return s.explainNeed(id, r, v)
+	return explainNeed(h, id, r, v)
 }
 
-func (s *State) explainNeed(id string, r *Request, v *Verdict) string {
+func explainNeed(h holders, id string, r *Request, v *Verdict) string {
 	wanted := "the wanted resource"
 	need := &Need{}
 	// A booked need without fallbacks has been trimmed to its slot.
@@ -46,7 +53,10 @@ func (s *State) explainNeed(id string, r *Request, v *Verdict) string {
 		if r.Op == Amend {
 			id = r.Booking
 		}
-		reason = wanted + s.explainHolder(need, id)
+		reason = wanted + " was held by another booking"
+		if holder := h.holderOf(need, id); holder != "" {
+			reason = wanted + " is held by " + holder
+		}
 	case CauseOutOfService:
 		reason = wanted + " is out of service"
 	case CauseUnknownResource:
@@ -65,11 +75,11 @@ func (s *State) explainNeed(id string, r *Request, v *Verdict) string {
 	return reason
 }
 
-func (s *State) explainHolder(need *Need, self string) string {
+func (s *State) holderOf(need *Need, self string) string {
 	if n, ok := s.fleet.numbers[need.Resource]; ok {
 		if holder := s.fleet.calendars[n].holder(need.Window, s.ids.find(self)); holder != noKey {
-			return " is held by " + s.ids.id(holder)
+			return s.ids.id(holder)
 		}
 	}
-	return " was held by another booking"
+	return ""
 }

@@ -40,11 +40,15 @@ func (f *fleet) fork() fleet {
 	for i := range f.calendars {
 		f.calendars[i].owned = false
 	}
+	return fleet{slices.Clone(f.members), slices.Clone(f.calendars), maps.Clone(f.numbers), slices.Clone(f.byID), f.cloneKinds()}
+}
+
+func (f *fleet) cloneKinds() map[string]places {
 	kinds := make(map[string]places, len(f.kinds))
 	for kind, p := range f.kinds {
 		kinds[kind] = slices.Clone(p)
 	}
-	return fleet{slices.Clone(f.members), slices.Clone(f.calendars), maps.Clone(f.numbers), slices.Clone(f.byID), kinds}
+	return kinds
 }
 
 // newMember copies r out of the buffer that it was decoded from. It shares what it can

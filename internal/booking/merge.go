@@ -39,9 +39,11 @@ type grant struct {
 
 // A merge looks for slots for one request's needs. It changes nothing in the fleet.
 type merge struct {
-	fleet  *fleet
-	self   key // the booking being amended, whose slots count as free
-	grants []grant
+	scene    scene
+	fleet    *fleet // set by a search
+	self     key    // the booking being amended, whose slots count as free
+	grants   []grant
+	searched []area
 
 	work     int
 	compiled []string // conditions that have been charged for
@@ -54,10 +56,13 @@ type merge struct {
 	candidate candidate
 }
 
-func (m *merge) start(f *fleet, self key) {
-	m.fleet, m.self, m.work, m.compiling, m.budget = f, self, 0, 0, WorkMax
-	m.grants, m.compiled = m.grants[:0], m.compiled[:0]
+func (m *merge) start(s scene, self key) {
+	m.scene, m.self, m.work, m.compiling, m.budget = s, self, 0, 0, WorkMax
+	m.grants, m.searched, m.compiled = m.grants[:0], m.searched[:0], m.compiled[:0]
 }
+
+// spent returns the work to report.
+func (m *merge) spent() int { return workPerWrite + m.work + m.compiling }
 
 func (m *merge) exhausted() bool { return m.work > m.budget }
 
@@ -116,11 +121,11 @@ func (m *merge) tryFallback(n *Need, choice uint8) (Pick, bool) {
 
 // tryNamed runs the dependency check, and grants the slot if it passes.
 func (m *merge) tryNamed(id string, w Window, choice uint8) Cause {
-	n, ok := m.fleet.numbers[id]
-	if !ok {
+	n, member := m.scene.named(id)
+	if member == nil {
 		return CauseUnknownResource
 	}
-	if !m.fleet.members[n].InService {
+	if !m.scene.inService(n, member) {
 		return CauseOutOfService
 	}
 	cause := m.clash(n, w)
@@ -132,7 +137,7 @@ func (m *merge) tryNamed(id string, w Window, choice uint8) Cause {
 
 func (m *merge) clash(n resourceNumber, w Window) Cause {
 	m.work += workPerCheck
-	if m.fleet.calendars[n].holder(w, m.self) != noKey {
+	if m.scene.holder(n, w, m.self) != noKey {
 		return CauseHeld
 	}
 	for _, g := range m.grants {
@@ -145,22 +150,24 @@ func (m *merge) clash(n resourceNumber, w Window) Cause {
 
 // search finds the nearest resource that f accepts and that is free for w.
 func (m *merge) search(f *Fallback, wanted string, w Window) (found resourceNumber, ok bool) {
-	var centre vector
+	a := area{kind: f.Kind, anchor: noAnchor}
 	if f.Near != nil {
-		centre = f.Near.vector()
-	} else if n, known := m.fleet.numbers[wanted]; known {
-		centre = m.fleet.members[n].vector
+		a.centre = f.Near.vector()
+	} else if n, member := m.scene.named(wanted); member != nil {
+		a.centre, a.anchor = member.vector, n
 	} else {
 		return 0, false
 	}
 	var where condition // compiled when a candidate first gets that far
-	m.sweep.start(m.fleet, f.Kind, centre, f.WithinM)
+	m.fleet = m.scene.forSearch()
+	m.sweep.start(m.fleet, f.Kind, a.centre, f.WithinM)
 	for !ok && !m.exhausted() {
 		n, more := m.sweep.next()
 		if !more {
+			a.radius = m.sweep.reach
 			break
 		}
-		found = n.resource
+		found, a.radius = n.resource, n.distance
 		ok = m.hasTags(found, f.Tags) && m.clash(found, w) == CauseNone
 		if ok && f.Where != "" {
 			if where == (condition{}) {
@@ -169,6 +176,7 @@ func (m *merge) search(f *Fallback, wanted string, w Window) (found resourceNumb
 			ok = m.satisfies(n, where)
 		}
 	}
+	m.searched = append(m.searched, a)
 	m.work += workPerSearch + m.sweep.width()/placesPerWork
 	return found, ok && !m.exhausted()
 }
@@ -212,8 +220,8 @@ func (m *merge) satisfies(n neighbour, where condition) bool {
 // check, even that is left to the caller.
 func (m *merge) adopt(needs []Need, picks []Pick, check bool) bool {
 	for i := range needs {
-		n, ok := m.fleet.numbers[needs[i].Resource]
-		if !ok || check && m.clash(n, needs[i].Window) != CauseNone {
+		n, member := m.scene.named(needs[i].Resource)
+		if member == nil || check && m.clash(n, needs[i].Window) != CauseNone {
 			return false
 		}
 		m.grants = append(m.grants, grant{needs[i].Window, n, picks[i].Choice})

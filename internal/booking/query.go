@@ -1,9 +1,20 @@
 package booking
 
+// A View answers readers: a State, or a Layer over one. See State for the methods.
+type View interface {
+	Lookup(id string) (Known, bool)
+	Booking(id string) (Booking, bool)
+	Resource(id string) (r Resource, tentative, ok bool)
+	Resources(after string, limit int) []Resource
+	Holds(resource string, w Window, limit int) []Hold
+	Free(kind string, at Point, withinM uint32, w Window, skip, limit int) []Nearby
+	Explain(id string, r *Request, v *Verdict) string
+	Sum() uint64
+}
+
 // Known says where in the log an id was first used.
 type Known struct {
 	Commit    uint64   // 0 while tentative
-	Depth     int      // while tentative: the number of executions before it
 	Print     uint32   // the Fingerprint of its body, or 0 if that is lost
 	Conflicts []uint64 // CSNs of different writes under the same id, up to ConflictsMax
 }
@@ -19,9 +30,6 @@ func (s *State) Lookup(id string) (Known, bool) {
 
 func (s *State) known(k key) Known {
 	r := s.ledger.get(k)
-	if r.is(tentative) {
-		return Known{Depth: int(r.order), Print: r.print}
-	}
 	return Known{Commit: uint64(r.order), Print: r.print, Conflicts: s.ledger.conflicts(k)}
 }
 
@@ -64,16 +72,23 @@ func (s *State) Resource(id string) (r Resource, tentative, ok bool) {
 
 // Resources returns up to limit resources whose ids follow after, in order of id.
 func (s *State) Resources(after string, limit int) []Resource {
-	from, found := s.fleet.rank(after)
+	return s.fleet.page(after, limit, func(n resourceNumber) *member { return &s.fleet.members[n] })
+}
+
+// page lists the versions that show picks, leaving out the resources for which it has none.
+func (f *fleet) page(after string, limit int, show func(resourceNumber) *member) []Resource {
+	from, found := f.rank(after)
 	if found {
 		from++
 	}
 	var resources []Resource
-	for _, n := range s.fleet.byID[from:] {
+	for _, n := range f.byID[from:] {
 		if len(resources) >= limit {
 			break
 		}
-		resources = append(resources, s.fleet.members[n].export())
+		if m := show(n); m != nil {
+			resources = append(resources, m.export())
+		}
 	}
 	return resources
 }
@@ -111,22 +126,25 @@ type Nearby struct {
 // Free returns resources of a kind that could be booked for w, in the order in which a
 // search would try them. It leaves out the first skip and returns at most limit.
 func (s *State) Free(kind string, at Point, withinM uint32, w Window, skip, limit int) []Nearby {
+	s.merge.sweep.start(&s.fleet, kind, at.vector(), withinM)
+	return s.merge.sweep.collect(skip, limit, func(n resourceNumber) bool { return s.fleet.holder(n, w, noKey) == noKey })
+}
+
+func (s *sweep) collect(skip, limit int, isFree func(resourceNumber) bool) []Nearby {
 	var free []Nearby
-	sweep := &s.merge.sweep
-	sweep.start(&s.fleet, kind, at.vector(), withinM)
 	for len(free) < limit {
-		n, ok := sweep.next()
+		n, ok := s.next()
 		if !ok {
 			break
 		}
-		if s.fleet.calendars[n.resource].holder(w, noKey) != noKey {
+		if !isFree(n.resource) {
 			continue
 		}
 		if skip > 0 {
 			skip--
 			continue
 		}
-		free = append(free, Nearby{s.fleet.members[n.resource].export(), n.distance.metres()})
+		free = append(free, Nearby{s.members[n.resource].export(), n.distance.metres()})
 	}
 	return free
 }

@@ -159,6 +159,13 @@ func (r *Request) decode(body string, spare []Point) error {
 	return nil
 }
 
+// opOf returns the Op of a body, if it decodes, without reading on.
+func opOf(body string) Op {
+	in := reader{rest: body}
+	in.text()
+	return Op(in.byte())
+}
+
 // A scratchRequest decodes one body after another, in the usual case without allocating.
 type scratchRequest struct {
 	Request

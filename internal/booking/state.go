@@ -91,71 +91,45 @@ func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
 func (s *State) Execute(id, body string) (verdict string, work int) {
 	k, print := s.ids.intern(id), Fingerprint(body)
 	before := s.ledger.get(k)
-	depth := s.undo.begin(s.sum)
+	s.undo.begin(s.sum)
 	v := &s.verdict
 	*v = Verdict{Picks: v.Picks[:0]}
 	s.merge.start(&s.fleet, noKey)
-	switch {
-	case !before.is(known):
+	if before.is(known) {
+		v.Outcome = repeated(before.print, print)
+	} else {
 		s.undo.saveClaim(k, before.is(cancelled))
-		*s.ledger.edit(k) = record{order: uint32(depth), print: print, bits: known | tentative}
-		s.run(k, id, body, before.is(cancelled))
-	case before.print == print || before.print == 0:
-		v.Outcome = Duplicate
-	default:
-		v.Outcome = Conflict
+		*s.ledger.edit(k) = record{print: print, bits: known}
+		s.run(k, id, body, before)
 	}
-	return v.Encode(), workPerWrite + s.merge.work + s.merge.compiling
+	return v.Encode(), s.merge.spent()
 }
 
 // run executes a write whose id is new, and leaves the result in s.verdict.
-func (s *State) run(k key, id, body string, cancelledFirst bool) {
+func (s *State) run(k key, id, body string, before record) {
 	r, v := &s.request.Request, &s.verdict
 	if s.request.loadChecked(body) != nil {
 		v.Outcome, v.Cause = Rejected, CauseMalformed
 		return
 	}
-	switch r.Op {
-	case Book:
-		if cancelledFirst {
-			v.Outcome, v.Cause = Rejected, CauseCancelled
-		} else {
-			s.book(k, id, r.Needs)
-		}
-	case Amend:
-		target := s.ids.find(r.Booking)
-		switch booking := s.ledger.get(target); {
-		case booking.is(active):
-			s.book(target, r.Booking, r.Needs)
-		case booking.is(cancelled):
-			v.Outcome, v.Cause = Rejected, CauseCancelled
-		default:
-			v.Outcome, v.Cause = Rejected, CauseUnknownBooking
-		}
-	case Cancel:
-		v.Outcome = Applied
-		s.cancel(r.Booking)
-	case Put:
-		v.Outcome = Applied
-		if !s.put(&r.Resource) {
-			v.Outcome, v.Cause = Rejected, CauseFleetFull
-		}
+	if r.Op == Amend {
+		k, id = s.ids.find(r.Booking), r.Booking
+		before = s.ledger.get(k)
 	}
-}
-
-// book gives the booking new slots for its old ones, if all needs can be filled.
-func (s *State) book(k key, id string, needs []Need) {
-	s.merge.start(&s.fleet, k)
-	if s.merge.fill(needs, &s.verdict); s.verdict.Outcome == Booked {
+	switch s.merge.judge(r, k, before.bits, v); {
+	case v.Outcome == Booked:
 		s.setSlots(k, id, s.merge.grants)
+	case v.Outcome == Applied && r.Op == Cancel:
+		s.cancel(r.Booking)
+	case v.Outcome == Applied:
+		s.put(&r.Resource)
 	}
 }
 
-// cancel frees a booking's slots. An id that no write has yet is marked, so that a
-// booking which arrives under it later is rejected.
+// cancel frees a booking's slots.
 func (s *State) cancel(id string) {
 	k := s.ids.intern(id)
-	if r := s.ledger.get(k); r.is(active) || !r.is(known) {
+	if cancellable(s.ledger.get(k).bits) {
 		s.setSlots(k, id, nil)
 		s.ledger.edit(k).bits |= cancelled
 	}
@@ -170,7 +144,7 @@ func (s *State) setSlots(k key, id string, grants []grant) {
 	before := s.ledger.get(k)
 	released := s.release(k)
 	s.occupy(k, grants)
-	s.sum += s.hashSlots(id, grants) - s.hashSlots(id, released)
+	s.sum += s.fleet.hashSlots(id, grants) - s.fleet.hashSlots(id, released)
 	if s.undo.recording() {
 		s.undo.saveBooking(k, before, released)
 		s.ledger.edit(k).bits |= touched
@@ -195,29 +169,29 @@ func (s *State) occupy(k key, grants []grant) {
 	}
 }
 
-func (s *State) hashSlots(id string, grants []grant) (sum uint64) {
+func (f *fleet) hashSlots(id string, grants []grant) (sum uint64) {
 	for _, g := range grants {
-		sum += s.hashSlot(xxhash.Sum64String(id), g.resource, g.Window)
+		sum += f.hashSlot(xxhash.Sum64String(id), g.resource, g.Window)
 	}
 	return sum
 }
 
-func (s *State) hashSlot(idHash uint64, n resourceNumber, w Window) uint64 {
+func (f *fleet) hashSlot(idHash uint64, n resourceNumber, w Window) uint64 {
 	var b [24]byte
 	binary.LittleEndian.PutUint64(b[0:], idHash)
-	binary.LittleEndian.PutUint64(b[8:], s.fleet.members[n].idHash)
+	binary.LittleEndian.PutUint64(b[8:], f.members[n].idHash)
 	binary.LittleEndian.PutUint64(b[16:], uint64(w.Start)<<32|uint64(w.End))
 	return xxhash.Sum64(b[:])
 }
 
 // put adds or replaces a resource, unless the fleet is full.
-func (s *State) put(r *Resource) bool {
+func (s *State) put(r *Resource) {
 	var old member
 	n, exists := s.fleet.numbers[r.ID]
 	if exists {
 		old = s.fleet.members[n]
 	} else if len(s.fleet.members) == FleetMax {
-		return false
+		return
 	}
 	m := newMember(r, &old)
 	m.tentative = s.undo.recording()
@@ -231,5 +205,4 @@ func (s *State) put(r *Resource) bool {
 	if s.undo.recording() {
 		s.undo.savePut(old, exists)
 	}
-	return true
 }

@@ -38,9 +38,8 @@ func (u *undoLog) recording() bool { return len(u.frames) > 0 }
 
 func (u *undoLog) top() *frame { return &u.frames[len(u.frames)-1] }
 
-func (u *undoLog) begin(sum uint64) (depth int) {
+func (u *undoLog) begin(sum uint64) {
 	u.frames = append(u.frames, frame{sum: sum, claimed: noKey})
-	return len(u.frames) - 1
 }
 
 func (u *undoLog) saveClaim(k key, cancelledFirst bool) {

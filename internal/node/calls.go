@@ -111,7 +111,7 @@ func (n *Node) whenCaughtUp(ctx context.Context, read func(*replica.Replica) err
 
 // Read calls read with a view that honours the session, waiting for one until ctx ends.
 // It runs under the node's lock, so it must be short and keep nothing of the state.
-func (n *Node) Read(ctx context.Context, s *replica.Session, view replica.View, read func(*booking.State)) error {
+func (n *Node) Read(ctx context.Context, s *replica.Session, view replica.View, read func(booking.View)) error {
 	return n.whenCaughtUp(ctx, func(r *replica.Replica) error {
 		state, err := r.Read(s, view)
 		if err == nil {
@@ -296,6 +296,5 @@ func (n *Node) Status() replica.Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.replica.Status()
-	s.ReplayTime = r.replayTime
 	return s
 }

@@ -33,14 +33,13 @@ type run struct {
 
 	flushTail, flushHistory, work signal
 
-	mu         sync.Mutex // guards the rest; never held across a write to disk or socket
-	replica    *replica.Replica
-	links      map[*replica.Link]*link
-	moved      broadcast
-	flushed    broadcast
-	awaited    map[string][]chan struct{} // by the ID whose commit closes them
-	awaitedAt  bayou.CSN
-	replayTime time.Duration
+	mu        sync.Mutex // guards the rest; never held across a write to disk or socket
+	replica   *replica.Replica
+	links     map[*replica.Link]*link
+	moved     broadcast
+	flushed   broadcast
+	awaited   map[string][]chan struct{} // by the ID whose commit closes them
+	awaitedAt bayou.CSN
 }
 
 // loadPatience is how long a start waits for the history, so that a replica with little
@@ -238,7 +237,6 @@ func (r *run) replay() error {
 		began := time.Now()
 		r.replica.Work()
 		took = time.Since(began)
-		r.replayTime += took
 	})
 	if took >= sliceLong && len(r.cfg.Voters) > 1 {
 		time.Sleep(sliceRest * took)

@@ -104,7 +104,7 @@ var cancelBody = (&booking.Request{Op: booking.Cancel, Booking: "e41:1"}).Encode
 // hostileMessages are a sound exchange, and then messages at the edges of what decodes.
 func hostileMessages(from wire.Member) []wire.Message {
 	const most = math.MaxUint64
-	primary := bayou.NewLog(new(rules), booking.NewState(), 7, nil)
+	primary := bayou.NewLog(new(rules), booking.NewState(), 7, nil, nil)
 	w := primary.Accept("peer:1", cancelBody, time.Unix(1e9, 0))
 	block, _ := primary.Propose(wire.BatchBytesMax)
 	entries := func(first bayou.CSN, e ...bayou.Entry) wire.Commits {

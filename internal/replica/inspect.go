@@ -8,4 +8,6 @@ import (
 
 // Inspect lends the replica's parts to a checker, which must only look. The group is nil
 // unless this is a voter that has loaded.
-func (r *Replica) Inspect() (*bayou.Log[*booking.State], *commit.Group) { return r.log, r.group }
+func (r *Replica) Inspect() (*bayou.Log[*booking.State, *booking.Layer], *commit.Group) {
+	return r.log, r.group
+}

@@ -35,11 +35,8 @@ type Record struct {
 }
 
 // Read returns a view of the state, which is good until the next call.
-func (r *Replica) Read(s *Session, view View) (*booking.State, error) {
+func (r *Replica) Read(s *Session, view View) (booking.View, error) {
 	v, err := r.open(s, view)
-	if err == nil && view == Committed {
-		v.state = r.log.Committed()
-	}
 	return v.state, err
 }
 
@@ -52,7 +49,7 @@ func (r *Replica) Record(s *Session, view View, id string) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	return r.record(v, id, view)
+	return r.record(v, id)
 }
 
 // Commit returns the highest CSN that readers see.
@@ -60,18 +57,18 @@ func (r *Replica) Commit() bayou.CSN { return r.log.Shown().Commit }
 
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
 func (r *Replica) CommitOf(id string) bayou.CSN {
-	k, _ := r.log.ShownState().Lookup(id)
+	k, _ := r.log.Committed().Lookup(id)
 	return bayou.CSN(k.Commit)
 }
 
-func (r *Replica) record(v reading, id string, view View) (rec Record, err error) {
+func (r *Replica) record(v reading, id string) (rec Record, err error) {
 	k, ok := v.state.Lookup(id)
 	switch {
-	case !ok, k.Commit == 0 && view == Committed:
+	case !ok:
 		return Record{}, ErrUnknown
 	case k.Commit == 0:
-		w, verdict := v.tentative.Execution(k.Depth)
-		return describe(v.state, 0, bayou.Entry{ID: id, Body: w.Body, Verdict: verdict})
+		body, verdict, _ := v.layer.Tentative(id)
+		return describe(v.state, 0, bayou.Entry{ID: id, Body: body, Verdict: verdict})
 	}
 	rec, err = r.committedRecord(bayou.CSN(k.Commit), true)
 	for _, c := range k.Conflicts {
@@ -85,7 +82,7 @@ func (r *Replica) committedRecord(c bayou.CSN, bodies bool) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	return describe(r.log.ShownState(), c, b.Entries[c-b.First])
+	return describe(r.log.Committed(), c, b.Entries[c-b.First])
 }
 
 // Log returns committed writes from after on: at most limit, and no more than one read
@@ -126,7 +123,7 @@ func (r *Replica) Changes(cursor uint64) (changed []Result, next uint64, err err
 	}
 	ids, next := r.log.Changed(cursor)
 	for _, id := range ids {
-		rec, err := r.record(v, id, Tentative)
+		rec, err := r.record(v, id)
 		if err != nil {
 			return nil, cursor, err
 		}
@@ -136,7 +133,7 @@ func (r *Replica) Changes(cursor uint64) (changed []Result, next uint64, err err
 }
 
 // describe spells an entry out. The state lends names to the reason.
-func describe(state *booking.State, c bayou.CSN, e bayou.Entry) (Record, error) {
+func describe(state booking.View, c bayou.CSN, e bayou.Entry) (Record, error) {
 	req, verdict := new(booking.Request), new(booking.Verdict)
 	if err := errors.Join(req.Decode(e.Body), verdict.Decode(e.Verdict)); err != nil {
 		return Record{}, fmt.Errorf("%w: write %q: %w", store.ErrDamaged, e.ID, err)

@@ -2,7 +2,7 @@ package replica
 
 import "time"
 
-// rebasePace keeps the replay of a long tail from thrashing: after each one, the replica
+// rebasePace keeps the replay of a pinned view from thrashing: after each one, the replica
 // rests for a multiple of the time that it took, and answers from the last view meanwhile.
 type rebasePace struct {
 	restingSince time.Duration // when the view was last built, or last up to date
@@ -40,11 +40,8 @@ func (r *Replica) paceRebase() {
 // Work does a few milliseconds of replay.
 func (r *Replica) Work() {
 	rebasing := r.log.Rebasing()
-	r.log.Work()
-	if !r.log.Rebasing() {
-		r.effects.Moved = true
-		if rebasing {
-			r.rebase.took = r.cfg.Now() - r.rebase.began
-		}
+	r.effects.Moved = r.log.Work() || r.effects.Moved
+	if rebasing && !r.log.Rebasing() {
+		r.rebase.took = r.cfg.Now() - r.rebase.began
 	}
 }

@@ -56,8 +56,8 @@ const (
 // A Replica is not safe for concurrent use.
 type Replica struct {
 	cfg     Config
-	log     *bayou.Log[*booking.State]
-	bulk    *bayou.Log[*booking.State] // nil except while ranges are restored
+	log     *bayou.Log[*booking.State, *booking.Layer]
+	bulk    *bayou.Log[*booking.State, *booking.Layer] // nil except while ranges are restored
 	tail    *store.Tail
 	history *store.History
 	group   *commit.Group // nil unless this is a voter that has loaded
@@ -111,7 +111,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	cfg.Self.Since = cfg.Wall().Unix()
 	r := &Replica{
 		cfg: cfg, tail: tail, history: history,
-		log:     bayou.NewLog(new(rules), booking.NewState(), bayou.Stream(cfg.Rand.Uint64()), saved),
+		log:     bayou.NewLog(new(rules), booking.NewState(), bayou.Stream(cfg.Rand.Uint64()), saved, cfg.Now),
 		dir:     partner.NewDirectory(cfg.Self, members),
 		forks:   map[string]time.Duration{},
 		route:   route{lostAt: now, lost: true},

@@ -20,7 +20,7 @@ func (r *Replica) Restore(b bayou.Block) error {
 		return asDamage(r.commit(b))
 	}
 	if r.bulk == nil {
-		r.bulk = bayou.NewLog(new(rules), booking.NewState(), 0, nil)
+		r.bulk = bayou.NewLog(new(rules), booking.NewState(), 0, nil, r.cfg.Now)
 		r.bulk.HeadState().BeginBulk()
 	}
 	_, _, err := r.bulk.Commit(b)

@@ -33,11 +33,11 @@ func TestRestoreInBulkGivesTheSameState(t *testing.T) {
 	t.Run("with results that clash", func(t *testing.T) { testRestore(t, careless{booking.NewState()}) })
 }
 
-func testRestore[S bayou.State[S]](t *testing.T, empty S) {
+func testRestore[S bayou.State[S, L], L bayou.Layer[S]](t *testing.T, empty S) {
 	g, disk := &rig{t: t}, new(storetest.Memory)
 	history, err := store.OpenHistory(disk, 10)
 	g.must(err)
-	primary, rng := bayou.NewLog(new(rules), empty, 1, nil), rand.New(rand.NewPCG(1, 2))
+	primary, rng := bayou.NewLog(new(rules), empty, 1, nil, nil), rand.New(rand.NewPCG(1, 2))
 	for i := range 3*bayou.RangeSize + 100 {
 		primary.Accept(fmt.Sprint("a:", i), randomRequest(rng, i).Encode(), time.Unix(1e9, 0))
 		b, _ := primary.Propose(wire.BatchBytesMax)
@@ -82,3 +82,9 @@ func randomRequest(rng *rand.Rand, i int) *booking.Request {
 	}
 	return &booking.Request{Op: booking.Book, Needs: needs, Crew: "crew"}
 }
+
+type carelessLayer struct{ *booking.Layer }
+
+func (c careless) Layer() carelessLayer { return carelessLayer{c.State.Layer()} }
+
+func (c carelessLayer) MoveTo(fork careless) { c.Layer.MoveTo(fork.State) }

@@ -64,8 +64,8 @@ func (r *Replica) lacks(w bayou.Name) bool { return r.log.Held(w.Stream) < w.Seq
 
 // reading is a view that a session may be shown.
 type reading struct {
-	state     *booking.State
-	tentative bayou.Reading[*booking.State] // unset in the committed view
+	state booking.View
+	layer *booking.Layer // nil in the committed view
 }
 
 // open checks the session against the view and records that the client has seen it.
@@ -83,14 +83,13 @@ func (r *Replica) open(s *Session, view View) (reading, error) {
 	return v, nil
 }
 
-// honour returns a view if it holds all that the session needs. For the committed view
-// that is a state which may also hold tentative writes, since it costs nothing.
+// honour returns a view if it holds all that the session needs.
 func (r *Replica) honour(s *Session, view View) (reading, error) {
 	if at := r.log.Shown().Commit; at < s.Commit {
 		return reading{}, &BehindError{fmt.Sprintf("commits %d to %d, which this client has seen", at+1, s.Commit)}
 	}
 	if view == Committed {
-		return reading{state: r.log.ShownState()}, nil
+		return reading{state: r.log.Committed()}, nil
 	}
 	t, ok := r.log.Tentative()
 	if !ok {
@@ -101,7 +100,7 @@ func (r *Replica) honour(s *Session, view View) (reading, error) {
 			return reading{}, &BehindError{fmt.Sprintf("this client's write %d of stream %016x", w.Seq, w.Stream)}
 		}
 	}
-	return reading{state: t.State(), tentative: t}, nil
+	return reading{state: t.Layer(), layer: t.Layer()}, nil
 }
 
 // shorten keeps a session small: a commit number stands for all its committed writes.

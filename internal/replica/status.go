@@ -39,7 +39,6 @@ type LinkStatus struct {
 type Counters struct {
 	bayou.Counters
 	PrimaryChanges uint64
-	ReplayTime     time.Duration // the shell measures it
 }
 
 // Status returns the replica's status.

@@ -99,7 +99,7 @@ type priorCopy struct {
 }
 
 func (r *Replica) priorCopy(sub Submission, print uint32) (priorCopy, error) {
-	if k, ok := r.log.HeadState().Lookup(sub.ID); ok && k.Commit != 0 {
+	if k, ok := r.log.HeadState().Lookup(sub.ID); ok {
 		prior := priorCopy{commit: bayou.CSN(k.Commit), same: k.Print == print, differs: k.Print != print}
 		if k.Print != 0 {
 			return prior, nil
@@ -170,7 +170,7 @@ func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon 
 		return results, !receipt.blind, nil
 	}
 	for i, id := range receipt.ids {
-		rec, err := r.record(v, id, Tentative)
+		rec, err := r.record(v, id)
 		if err != nil {
 			return nil, false, err
 		}

@@ -90,7 +90,12 @@ const replayedAlwaysMax = 500
 // in order, of the writes in it.
 func (p *process) checkTentative() {
 	w, l, at := p.world, p.world.ledger, p.log().Shown().Commit
-	view, _ := p.log().Tentative()
+	view := p.log().LastReading()
+	executions, clean := p.log().Executions()
+	if !clean {
+		p.violate("view", "shows a view with writes that have yet to run again")
+		return
+	}
 	if log := p.log(); !log.Stale() && !log.Busy() && view.Len() != log.Uncommitted() {
 		p.violate("view", "shows %d of its %d tentative writes, and has no replay due", view.Len(), log.Uncommitted())
 	}
@@ -108,7 +113,7 @@ func (p *process) checkTentative() {
 	for ; p.viewed < at; p.viewed++ {
 		// Prints, which checkCommits has checked, may have been left behind on a far link.
 		e := l.at(p.viewed + 1)
-		known, _ := view.State().Lookup(e.ID)
+		known, _ := view.Layer().Lookup(e.ID)
 		e.applyTo(p.reference, known.Print)
 	}
 	defer p.reference.Undo(0)
@@ -116,8 +121,8 @@ func (p *process) checkTentative() {
 	isCommitted := func(n bayou.Name) bool { return n.Seq == 0 || l.writes[n].commit != 0 && l.writes[n].commit <= at }
 	have := bayou.Vector{}
 	var previous *bayou.Write
-	for i := range view.Len() {
-		got, verdict := view.Execution(i)
+	for _, e := range executions {
+		got, verdict := e.Write, e.Verdict
 		want, _ := p.reference.Execute(got.ID, got.Body)
 		before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
 		switch original := l.writes[got.Name]; {
@@ -134,7 +139,7 @@ func (p *process) checkTentative() {
 		}
 		have[got.Stream], previous = got.Seq, got
 	}
-	if view.State().Sum() != p.reference.Sum() {
+	if view.Layer().Sum() != p.reference.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
 	}
 }
@@ -144,7 +149,7 @@ const holdsCheckedMax = 500
 var allTime = booking.Window{End: booking.MinuteMax}
 
 // checkCalendar looks for a double booking of one resource.
-func (p *process) checkCalendar(state *booking.State, resource string) {
+func (p *process) checkCalendar(state booking.View, resource string) {
 	holds := state.Holds(resource, allTime, holdsCheckedMax)
 	for i := 1; i < len(holds); i++ {
 		if holds[i].Start < holds[i-1].End {

@@ -253,7 +253,7 @@ func (c *crew) checkSession(p *process, view replica.View) {
 		return
 	}
 	for _, id := range c.own {
-		if _, ok := p.log().ShownState().Lookup(id); !ok {
+		if _, ok := p.log().LastReading().Layer().Lookup(id); !ok {
 			p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 		}
 	}

@@ -168,7 +168,7 @@ func (p *process) resume() {
 	p.overdue = nil
 }
 
-func (p *process) log() *bayou.Log[*booking.State] {
+func (p *process) log() *bayou.Log[*booking.State, *booking.Layer] {
 	log, _ := p.replica.Inspect()
 	return log
 }

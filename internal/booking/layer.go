@@ -1,0 +1,288 @@
+package booking
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+)
+
+// A Position is a tentative write's place in the order, most significant word first.
+// No write has the lowest or the highest.
+type Position = [3]uint64
+
+var (
+	beginning = Position{}
+	end       = Position{math.MaxUint64, math.MaxUint64, math.MaxUint64}
+)
+
+func precedes(a, b Position) bool {
+	if a[0] != b[0] {
+		return a[0] < b[0]
+	}
+	return a[1] < b[1] || a[1] == b[1] && a[2] < b[2]
+}
+
+// A stretch is the positions that see one version of something: those after its
+// writer, up to and including the next writer.
+type stretch struct{ after, upTo Position }
+
+func (s stretch) has(p Position) bool { return precedes(s.after, p) && !precedes(s.upTo, p) }
+
+// A Layer holds tentative writes over a committed State, which they leave alone.
+//
+// It keeps every version that they make of an id's record (layer_ids.go) and of a
+// resource (layer_fleet.go), so a write can run at any position and sees just what plain
+// execution in order would show it. It also keeps what each write read. When a write is
+// added or removed, or a commit is applied, those whose reads no longer hold are touched.
+// Once Redo has run them all again, in order, the layer is clean and may be read.
+type Layer struct {
+	base *State
+
+	chains map[key]chain
+	layerFleet
+	pages   []*draftPage
+	touched draftHeap
+	drafts  int
+	last    Position // no draft is later
+
+	running *draft
+	steps   int // through the indexes, since the work was last reported
+	request scratchRequest
+	verdict Verdict
+	merge   merge
+}
+
+// A draft is a tentative write in a layer, with the result of its last run.
+type draft struct {
+	at            Position
+	body, verdict string
+	own, target   use     // of its id, and of the booking that it amends or cancels
+	slots         []grant // never modified
+	put           *member
+	marks         []markRef
+	page          *draftPage
+	resource      resourceNumber // that it put
+	run           uint32
+	queued        int32 // its index among the touched, plus one
+	searched      bool
+}
+
+// The layer's own costs, in the units of WorkMax. They are reported but never charged to a merge.
+const (
+	workPerDraft = 15
+	stepsPerWork = 16
+)
+
+// Layer returns an empty layer over s. From then on s must take its commits through the
+// layer, and have nothing executed in place whenever the layer is used.
+func (s *State) Layer() *Layer {
+	return &Layer{base: s, chains: map[key]chain{}, layerFleet: newLayerFleet(&s.fleet)}
+}
+
+// MoveTo stands the layer on a fork of its state, so that the state can go on without it.
+func (l *Layer) MoveTo(fork *State) { l.base = fork }
+
+// Add runs a new write at its position. Like Execute, it returns the verdict and its work.
+func (l *Layer) Add(at Position, id, body string) (verdict string, work int) {
+	d := &draft{at: at, body: body}
+	l.link(&d.own, d, l.base.ids.intern(id))
+	l.enpage(d)
+	l.drafts++
+	if precedes(l.last, at) {
+		l.last = at
+	}
+	return l.run(d)
+}
+
+// Touched returns the position of the first write that must run again, unless the layer is clean.
+func (l *Layer) Touched() (Position, bool) {
+	if len(l.touched) == 0 {
+		return Position{}, false
+	}
+	return l.touched[0].at, true
+}
+
+// Redo runs the first touched write again.
+func (l *Layer) Redo() (verdict string, work int) { return l.run(heap.Pop(&l.touched).(*draft)) }
+
+// Verdict returns the result of the last run of a write that is in the layer.
+func (l *Layer) Verdict(at Position, id string) string { return l.find(at, id).verdict }
+
+// Remove takes out a write that is in the layer. If its commit has just been applied,
+// and went as the layer had it, nothing is touched.
+func (l *Layer) Remove(at Position, id string) (work int) {
+	d := l.find(at, id)
+	l.forgetRun(d)
+	l.publish(d, effect{})
+	l.unlink(&d.own)
+	l.unlink(&d.target)
+	l.unpage(d)
+	if d.queued > 0 {
+		heap.Remove(&l.touched, int(d.queued-1))
+	}
+	if l.drafts--; l.drafts == 0 {
+		l.chains = map[key]chain{} // maps don't shrink, and a backlog may have passed through
+		l.last = beginning
+	}
+	return l.takeWork()
+}
+
+// Apply is State.Apply, and touches the writes that the commit may have disturbed.
+func (l *Layer) Apply(commit uint64, id, tbody, tverdict string, print uint32) (work int) {
+	r := &l.request.Request
+	if l.drafts == 0 && opOf(tbody) != Put {
+		l.base.Apply(commit, id, tbody, tverdict, print)
+		return 0
+	}
+	if l.request.load(tbody) != nil {
+		r.Op, r.Booking = Book, ""
+	}
+	own, target := l.base.ids.intern(id), noKey
+	if r.Booking != "" && r.Booking != id {
+		target = l.base.ids.intern(r.Booking)
+	}
+	ownBefore, targetBefore := l.committedVersion(own), l.committedVersion(target)
+	l.base.Apply(commit, id, tbody, tverdict, print)
+	l.spread(l.chains[own].first, beginning, ownBefore, l.committedVersion(own))
+	if target != noKey {
+		l.spread(l.chains[target].first, beginning, targetBefore, l.committedVersion(target))
+	}
+	if r.Op == Put {
+		l.adoptMember(r.Resource.ID)
+	}
+	return l.takeWork()
+}
+
+func (l *Layer) takeWork() int {
+	work := l.steps / stepsPerWork
+	l.steps %= stepsPerWork
+	return work
+}
+
+// An effect is what one run of a draft writes. A zero entry is not written.
+type effect struct {
+	own, target entry
+	slots       []grant // of the one that is active
+	put         *member
+}
+
+func (l *Layer) run(d *draft) (verdict string, work int) {
+	l.forgetRun(d)
+	l.running = d
+	l.verdict = Verdict{Picks: l.verdict.Picks[:0]}
+	l.merge.start(l, noKey)
+	e := l.decide(d)
+	l.keepSearches(d)
+	l.publish(d, e)
+	d.verdict = l.verdict.Encode()
+	return d.verdict, workPerDraft + l.merge.spent() + l.takeWork()
+}
+
+// decide is Execute without the changes in place.
+func (l *Layer) decide(d *draft) (e effect) {
+	r, v := &l.request.Request, &l.verdict
+	own, print := l.entryBefore(&d.own), Fingerprint(d.body)
+	if own.is(known) {
+		v.Outcome = repeated(own.print, print)
+		return e
+	}
+	e.own = entry{known, print}
+	if l.request.loadChecked(d.body) != nil {
+		v.Outcome, v.Cause = Rejected, CauseMalformed
+		return e
+	}
+	subject, before := d.own.key, own
+	if r.Op == Amend || r.Op == Cancel {
+		if subject, before = l.base.ids.intern(r.Booking), e.own; subject != d.own.key {
+			l.link(&d.target, d, subject)
+			before = l.entryBefore(&d.target)
+		}
+	}
+	l.merge.judge(r, subject, before.flags, v)
+	switch {
+	case v.Outcome == Rejected:
+	case r.Op == Book:
+		e.own.flags, e.slots = known|active, slices.Clone(l.merge.grants)
+	case r.Op == Amend:
+		e.target, e.slots = before, slices.Clone(l.merge.grants)
+	case r.Op == Cancel && cancellable(before.flags):
+		e.target = entry{before.flags&^active | cancelled, before.print}
+	case r.Op == Put:
+		e.put = l.memberFor(d, &r.Resource)
+	}
+	return e
+}
+
+// publish replaces what the draft wrote, and touches those to whom that makes a difference.
+func (l *Layer) publish(d *draft, e effect) {
+	if precedes(d.at, l.last) {
+		own, target := l.versionAfter(&d.own), l.versionAfter(&d.target)
+		d.own.entry, d.target.entry, d.slots = e.own, e.target, e.slots
+		l.spread(d.own.next, d.at, own, l.versionAfter(&d.own))
+		l.spread(d.target.next, d.at, target, l.versionAfter(&d.target))
+	} else {
+		d.own.entry, d.target.entry, d.slots = e.own, e.target, e.slots
+	}
+	for _, g := range d.slots {
+		l.resources[g.resource].holds.add(g.Window, d)
+	}
+	l.setPut(d, e.put)
+}
+
+// forgetRun drops what the draft's last run left in the indexes.
+func (l *Layer) forgetRun(d *draft) {
+	d.run++
+	for _, m := range d.marks {
+		m.retire()
+	}
+	d.marks = d.marks[:0]
+	l.dropSearches(d)
+}
+
+func (l *Layer) touch(d *draft) {
+	if d.queued == 0 {
+		heap.Push(&l.touched, d)
+	}
+}
+
+func (l *Layer) touchAll() {
+	for _, c := range l.chains {
+		for u := c.first; u != nil; u = u.next {
+			l.touch(u.draft)
+		}
+	}
+	l.steps += l.drafts * stepsPerWork
+}
+
+// touchReaders touches the drafts within s that have marked some of w.
+func (l *Layer) touchReaders(t *timeline, w Window, s stretch) {
+	for m := range t.overlapping(w, &l.steps) {
+		if s.has(m.draft.at) {
+			l.touch(m.draft)
+		}
+	}
+}
+
+// A draftHeap has the earliest draft on top.
+type draftHeap []*draft
+
+func (h draftHeap) Len() int           { return len(h) }
+func (h draftHeap) Less(i, j int) bool { return precedes(h[i].at, h[j].at) }
+
+func (h draftHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].queued, h[j].queued = int32(i+1), int32(j+1)
+}
+
+func (h *draftHeap) Push(d any) {
+	*h = append(*h, d.(*draft))
+	d.(*draft).queued = int32(len(*h))
+}
+
+func (h *draftHeap) Pop() any {
+	last := len(*h) - 1
+	d := (*h)[last]
+	(*h)[last], d.queued = nil, 0
+	*h = (*h)[:last]
+	return d
+}

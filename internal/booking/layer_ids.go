@@ -1,0 +1,210 @@
+package booking
+
+import (
+	"fmt"
+	"slices"
+)
+
+// An entry is as much of a record as a verdict can depend on.
+type entry struct {
+	flags uint32 // known, active and cancelled
+	print uint32
+}
+
+func (e entry) is(flags uint32) bool { return e.flags&flags == flags }
+
+func (r record) entry() entry { return entry{r.bits & (known | active | cancelled), r.print} }
+
+// A version is what an id stands for at some position.
+type version struct {
+	entry
+	slots []grant
+}
+
+// A use is a draft's reading of one id's record, and what it wrote there, if anything.
+type use struct {
+	entry
+	draft      *draft // nil if it is in no chain
+	prev, next *use
+	key        key
+}
+
+func (u *use) wrote() bool { return u.flags != 0 }
+
+// A chain lists the uses of one id by position.
+type chain struct{ first, last *use }
+
+func (l *Layer) link(u *use, d *draft, k key) {
+	if u.draft != nil {
+		return // by an earlier run
+	}
+	c := l.chains[k]
+	*u = use{draft: d, key: k, prev: c.last}
+	for ; u.prev != nil && precedes(d.at, u.prev.draft.at); l.steps += stepsPerWork {
+		u.prev, u.next = u.prev.prev, u.prev
+	}
+	c.join(u.prev, u)
+	c.join(u, u.next)
+	l.chains[k] = c
+}
+
+func (l *Layer) unlink(u *use) {
+	if u.draft == nil {
+		return
+	}
+	c := l.chains[u.key]
+	if c.join(u.prev, u.next); c.first == nil {
+		delete(l.chains, u.key)
+	} else {
+		l.chains[u.key] = c
+	}
+	u.prev, u.next = nil, nil // a past mark may keep the draft alive, but not its neighbours
+}
+
+// join makes two uses neighbours. Nil stands for an end of the chain.
+func (c *chain) join(a, b *use) {
+	if a == nil {
+		c.first = b
+	} else {
+		a.next = b
+	}
+	if b == nil {
+		c.last = a
+	} else {
+		b.prev = a
+	}
+}
+
+func (l *Layer) find(at Position, id string) *draft {
+	for u := l.chains[l.base.ids.find(id)].first; u != nil; u = u.next {
+		if u.draft.at == at {
+			return u.draft
+		}
+		l.steps += stepsPerWork
+	}
+	panic(fmt.Sprintf("booking: the layer has no write %q at %v", id, at))
+}
+
+// writer returns the last use up to u that wrote, or nil.
+func (l *Layer) writer(u *use) *use {
+	for ; u != nil && !u.wrote(); u = u.prev {
+		l.steps += stepsPerWork
+	}
+	return u
+}
+
+// outlasts reports whether none of the uses from u on writes before p.
+func (l *Layer) outlasts(u *use, p Position) bool {
+	for ; u != nil && precedes(u.draft.at, p); u = u.next {
+		if l.steps += stepsPerWork; u.wrote() {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Layer) entryBefore(u *use) entry {
+	if w := l.writer(u.prev); w != nil {
+		return w.entry
+	}
+	return l.base.ledger.get(u.key).entry()
+}
+
+func (l *Layer) versionAfter(u *use) version {
+	if u == nil || u.draft == nil {
+		return version{}
+	}
+	switch w := l.writer(u); {
+	case w == nil:
+		return l.committedVersion(u.key)
+	case w.is(active):
+		return version{w.entry, w.draft.slots}
+	default:
+		return version{entry: w.entry}
+	}
+}
+
+func (l *Layer) committedVersion(k key) version {
+	s := l.base
+	v := version{entry: s.ledger.get(k).entry()}
+	s.refs = s.ledger.appendSlots(s.refs[:0], k)
+	for _, ref := range s.refs {
+		c := &s.fleet.calendars[ref.resource]
+		v.slots = append(v.slots, grant{c.holds[c.index(ref.start)].Window, l.fromBase[ref.resource], ref.choice})
+	}
+	return v
+}
+
+// spread touches the drafts that saw one version of an id where there now is another.
+// It was written at from, and next is the first use after that.
+func (l *Layer) spread(next *use, from Position, was, is version) {
+	if was.entry == is.entry && slices.Equal(was.slots, is.slots) {
+		return
+	}
+	seen := stretch{from, end}
+	for u := next; u != nil; u = u.next {
+		if l.steps += stepsPerWork; was.entry != is.entry {
+			l.touch(u.draft)
+		}
+		if u.wrote() {
+			seen.upTo = u.draft.at
+			break
+		}
+	}
+	for _, g := range was.slots {
+		if !slices.ContainsFunc(is.slots, g.sameSlot) {
+			l.touchReaders(&l.resources[g.resource].foundHeld, g.Window, seen)
+		}
+	}
+	for _, g := range is.slots {
+		if !slices.ContainsFunc(was.slots, g.sameSlot) {
+			l.touchReaders(&l.resources[g.resource].foundFree, g.Window, seen)
+		}
+	}
+}
+
+func (g grant) sameSlot(o grant) bool { return g.resource == o.resource && g.Window == o.Window }
+
+// holdsAt yields the holds on a resource that overlap w and are there at p: first the
+// committed ones in order of time, then the tentative ones in no order.
+func (l *Layer) holdsAt(p Position, n resourceNumber, w Window, yield func(h hold, tentative bool) bool) {
+	r := l.resources[n]
+	if r.committed != nil {
+		c := &l.base.fleet.calendars[r.base]
+		for _, h := range c.holds[c.after(w.Start):] {
+			if h.Start >= w.End {
+				break
+			}
+			if l.outlasts(l.chains[h.booking].first, p) && !yield(h, false) {
+				return
+			}
+		}
+	}
+	for m := range r.holds.overlapping(w, &l.steps) {
+		u := &m.draft.own
+		if !u.is(active) {
+			u = &m.draft.target
+		}
+		if precedes(m.draft.at, p) && l.outlasts(u.next, p) && !yield(hold{m.Window, u.key}, true) {
+			return
+		}
+	}
+}
+
+// holder implements scene. One hold is enough to fail a check, so a failed check depends
+// on that hold alone, and is marked with the first minute that the two share.
+func (l *Layer) holder(n resourceNumber, w Window, self key) key {
+	d, holder := l.running, noKey
+	l.holdsAt(d.at, n, w, func(h hold, _ bool) bool {
+		if h.booking != self {
+			holder, w.Start = h.booking, max(w.Start, h.Start)
+		}
+		return holder == noKey
+	})
+	if holder == noKey {
+		l.resources[n].foundFree.add(w, d)
+	} else {
+		l.resources[n].foundHeld.add(Window{w.Start, w.Start + 1}, d)
+	}
+	return holder
+}
