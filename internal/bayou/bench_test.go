@@ -148,18 +148,17 @@ func BenchmarkConnected(b *testing.B) {
 	c.report(b)
 }
 
-// withLongTail runs a case for the busiest camp and for a middling one, each back from
-// a long time away.
-func withLongTail(b *testing.B, run func(c *camp, write func(), others func(int) []bayou.Block)) {
+// withTail runs a case for the busiest camp and for a middling one, each back from some time away.
+func withTail(b *testing.B, tail int, run func(c *camp, write func(), others func(int) []bayou.Block)) {
 	for _, home := range []int{0, 9} {
 		b.Run(fmt.Sprint("camp=", home), func(b *testing.B) {
 			s := theSeason()
 			c, own := &camp{realLog: s.replica(3), rebaseGapMin: 250 * time.Millisecond}, s.crews(home, 64)
-			for range longTail {
+			for range tail {
 				own(c.realLog, 0)
 			}
 			heap, began := liveHeapMB(), time.Now()
-			for c.Busy() {
+			for c.Tentative(); c.Busy(); {
 				c.Work()
 			}
 			c.rebaseTook, c.executed = time.Since(began), c.Counters().Executions
@@ -172,8 +171,13 @@ func withLongTail(b *testing.B, run func(c *camp, write func(), others func(int)
 }
 
 // BenchmarkThrash lands 3,000 commits a second ahead of a long tail.
-func BenchmarkThrash(b *testing.B) {
-	withLongTail(b, func(c *camp, write func(), others func(int) []bayou.Block) {
+func BenchmarkThrash(b *testing.B) { thrash(b, longTail) }
+
+// BenchmarkThrashShort does the same to about the longest tail that a layer holds.
+func BenchmarkThrashShort(b *testing.B) { thrash(b, 10_000) }
+
+func thrash(b *testing.B, tail int) {
+	withTail(b, tail, func(c *camp, write func(), others func(int) []bayou.Block) {
 		for now := time.Duration(0); now < 60*time.Second; now += tick {
 			for _, block := range others(100) {
 				c.commit(now, block)
@@ -188,7 +192,7 @@ func BenchmarkThrash(b *testing.B) {
 
 // BenchmarkCatchUp lands a million commits in 7 s, and goes on until readers see them.
 func BenchmarkCatchUp(b *testing.B) {
-	withLongTail(b, func(c *camp, write func(), others func(int) []bayou.Block) {
+	withTail(b, longTail, func(c *camp, write func(), others func(int) []bayou.Block) {
 		blocks := others(1_000_000)
 		c.rebaseGapMin = 15 * time.Second
 		for i, block := range blocks {

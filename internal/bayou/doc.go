@@ -2,8 +2,9 @@
 // (SOSP 1997): committed writes in the order that a primary gave them, then a tail of
 // tentative writes in the order of their accept stamps.
 //
-// A Log accepts writes, applies commits, and runs again the tentative writes that either
-// has touched (view.go). A Peer tracks what one other replica holds, so that
+// A Log accepts writes, applies commits, and replays its tentative writes: a short tail
+// only where it was touched, and a long one in full, now and then (view.go).
+// A Peer tracks what one other replica holds, so that
 // anti-entropy sends it only what it lacks (peer.go).
 //
 // The package does no I/O, reads no clock, and never looks inside a write: the
@@ -37,7 +38,7 @@ type State[S, L any] interface {
 
 // A Layer holds tentative writes over a state, which they leave alone. Once no write is
 // touched, it is as if the state had executed them all in order.
-type Layer[S any] interface {
+type Layer interface {
 	// Add executes a write at its position, and may touch later ones.
 	Add(at Position, id, body string) (verdict string, work int)
 	// Apply applies a commit to the state underneath, and may touch any write.
@@ -51,9 +52,6 @@ type Layer[S any] interface {
 	Redo() (verdict string, work int)
 	// Verdict returns the result of a write's last execution.
 	Verdict(at Position, id string) string
-
-	// MoveTo stands the layer on a fork of its state.
-	MoveTo(fork S)
 }
 
 // Rules is what the log must know about bodies apart from any state.

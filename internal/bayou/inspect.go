@@ -10,11 +10,13 @@ func (l *Log[S, L]) AcceptedAfter(seq uint64) (writes []*Write) {
 	return writes
 }
 
-// LastReading returns the tentative view as the last reader left it, with no more replay.
-func (l *Log[S, L]) LastReading() Reading[S, L] { return Reading[S, L]{l.shown} }
-
 // Len returns the number of tentative writes in the view.
-func (r Reading[S, L]) Len() int { return r.v.len }
+func (r Reading[S, L]) Len() int {
+	if r.l.pinned != nil {
+		return len(r.l.pinned.done)
+	}
+	return r.l.follower.len
+}
 
 // An Execution is a tentative write with its verdict.
 type Execution struct {
@@ -22,14 +24,19 @@ type Execution struct {
 	Verdict string
 }
 
-// Executions returns the tentative writes of the shown view, in order. It returns false
-// if some are still to be run, or run again, before anybody can be shown the view.
-func (l *Log[S, L]) Executions() (all []Execution, clean bool) {
-	if !l.shown.laid || l.touched(l.shown) != nil {
+// Executions returns the tentative writes of the view, in order. It returns false if some
+// must run again before anybody is shown the view.
+func (r Reading[S, L]) Executions() (all []Execution, clean bool) {
+	layer, layered := r.Layer()
+	if layered && r.l.touched() != nil {
 		return nil, false
 	}
-	for _, h := range l.inView(func(*held) bool { return true }) {
-		all = append(all, Execution{h.Write, l.shown.layer.Verdict(h.position(), h.ID)})
+	for h := range r.l.shownWrites() {
+		if layered {
+			all = append(all, Execution{h.Write, layer.Verdict(h.position(), h.ID)})
+		} else {
+			all = append(all, Execution{h.Write, r.l.pinned.done[len(all)].verdict})
+		}
 	}
 	return all, true
 }

@@ -22,12 +22,12 @@ type Point struct {
 type Counters struct {
 	TentativeSeen uint64        // writes that have been tentative here
 	Executions    uint64        // runs of a check and merge, the primary's included
-	Rollbacks     uint64        // runs that were taken back because a change touched what they read
+	Rollbacks     uint64        // of a touched write, or of the end of a pinned view
 	ReplayTime    time.Duration // spent on tentative views, whether a reader, a commit or Work asked
 }
 
 // A Log is one replica's writes and the state that they lead to.
-type Log[S State[S, L], L Layer[S]] struct {
+type Log[S State[S, L], L Layer] struct {
 	rules Rules
 	now   func() time.Duration
 	clock clock
@@ -41,8 +41,12 @@ type Log[S State[S, L], L Layer[S]] struct {
 	tail   tail
 	parked map[Stream][]*Write // by Seq; see parked.go
 
-	shown    *view[S, L] // what readers see
-	next     *view[S, L] // being built to replace shown; usually nil
+	// Readers see pinned if it is set, and else the head. Follower is nil while they are
+	// pinned, and until one of them looks.
+	follower *follower[L]
+	pinned   *pinnedView[S]
+	next     *pinnedView[S] // being built to replace pinned; usually nil
+
 	changes  changeCounter
 	counters Counters
 	// wary counts the commits still to come before the tail that held a costly write has
@@ -53,7 +57,7 @@ type Log[S State[S, L], L Layer[S]] struct {
 // NewLog returns a log at commit 0 that writes to the fresh stream own. The saved
 // writes, sorted by stream and Seq, stay parked until Unpark. The monotonic clock now
 // decides nothing: it times the replay of tentative views.
-func NewLog[S State[S, L], L Layer[S]](rules Rules, empty S, own Stream, saved []*Write, now func() time.Duration) *Log[S, L] {
+func NewLog[S State[S, L], L Layer](rules Rules, empty S, own Stream, saved []*Write, now func() time.Duration) *Log[S, L] {
 	l := &Log[S, L]{
 		now:       now,
 		rules:     rules,
@@ -66,7 +70,6 @@ func NewLog[S State[S, L], L Layer[S]](rules Rules, empty S, own Stream, saved [
 		parked:    map[Stream][]*Write{},
 		changes:   newChangeCounter(own),
 	}
-	l.shown = l.viewOfHead()
 	l.Park(saved)
 	return l
 }
@@ -212,9 +215,7 @@ func (l *Log[S, L]) SkipTo(other *Log[S, L]) {
 	}
 	l.state, l.committed, l.movedAt = other.state, other.committed, other.movedAt
 	l.head = Point{Commit: other.head.Commit, Digest: other.head.Digest, Sum: l.state.Sum()}
-	if v := l.follower(); v != nil {
-		*v = *l.viewOfHead()
-	}
+	l.follower = nil // it stands on the old state
 	l.showHeadIfCheap()
 }
 
@@ -232,8 +233,11 @@ func (l *Log[S, L]) apply(first CSN, trimmed []Entry) {
 			}
 		})
 	}
-	n := l.applyIfFollowed(first, trimmed)
-	for i := n; i < len(trimmed); i++ {
+	applied := 0
+	if l.follower != nil {
+		applied = l.applyFollowed(first, trimmed)
+	}
+	for i := applied; i < len(trimmed); i++ {
 		e := &trimmed[i]
 		l.state.Apply(uint64(first)+uint64(i), e.ID, e.Body, e.Verdict, e.Print)
 	}

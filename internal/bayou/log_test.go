@@ -33,8 +33,6 @@ type weightedLayer struct {
 	factor int
 }
 
-func (w weightedLayer) MoveTo(fork weighted) { w.Layer.MoveTo(fork.State) }
-
 func (w weightedLayer) Add(at bayou.Position, id, body string) (string, int) {
 	verdict, work := w.Layer.Add(at, id, body)
 	return verdict, work * w.factor
@@ -131,8 +129,8 @@ func (s *site) finishReplay() {
 func (s *site) checkView(t *testing.T, wantAll bool) {
 	t.Helper()
 	view, ok := s.Tentative()
-	executions, clean := s.Executions()
-	for ; !clean; executions, clean = s.Executions() {
+	executions, clean := view.Executions()
+	for ; !clean; executions, clean = view.Executions() {
 		if ok || wantAll || !s.Busy() {
 			t.Fatalf("the view is not clean; shown: %v, busy: %v", ok, s.Busy())
 		}
@@ -172,7 +170,13 @@ func (s *site) checkView(t *testing.T, wantAll bool) {
 			t.Fatalf("tentative write %d is %s with %q, want %s with %q", i, got.ID, got.Verdict, want.ID, wantVerdict)
 		}
 	}
-	if plain.Sum() != view.Layer().Sum() {
+	var sum uint64
+	if layer, ok := view.Layer(); ok {
+		sum = layer.Sum()
+	} else {
+		sum = view.State().Sum()
+	}
+	if plain.Sum() != sum {
 		t.Fatal("the tentative state differs from a plain replay")
 	}
 }

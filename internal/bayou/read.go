@@ -1,12 +1,25 @@
 package bayou
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // Shown returns the point that readers see. It never goes back.
-func (l *Log[S, L]) Shown() Point { return l.shown.at }
+func (l *Log[S, L]) Shown() Point {
+	if l.pinned != nil {
+		return l.pinned.at
+	}
+	return l.head
+}
 
 // ShownCommitted reports whether readers see the named write as committed.
-func (l *Log[S, L]) ShownCommitted(n Name) bool { return l.shown.committed[n.Stream] >= n.Seq }
+func (l *Log[S, L]) ShownCommitted(n Name) bool {
+	if l.pinned != nil {
+		return l.pinned.committed[n.Stream] >= n.Seq
+	}
+	return l.committed[n.Stream] >= n.Seq
+}
 
 // ShownTentative counts the writes that are tentative at the shown point.
 func (l *Log[S, L]) ShownTentative() int {
@@ -18,30 +31,47 @@ func (l *Log[S, L]) ShownTentative() int {
 }
 
 // Committed returns the state at the shown point. Like a Reading, it is good until the next call.
-func (l *Log[S, L]) Committed() S { return l.shown.base }
+func (l *Log[S, L]) Committed() S {
+	if l.pinned != nil {
+		return l.pinned.base
+	}
+	return l.state
+}
 
 // A Reading is the tentative view: the shown commits and the tail executed over them.
-type Reading[S, L any] struct{ v *view[S, L] }
+// It is held either by a layer or by a state.
+type Reading[S State[S, L], L Layer] struct{ l *Log[S, L] }
 
 // Tentative returns the tentative view, or false if it needs more replay than a reader
 // can wait for. Work then carries on with it.
 func (l *Log[S, L]) Tentative() (Reading[S, L], bool) {
-	v := l.shown
-	switch {
-	case l.wary > 0:
-	case v.behind:
-		l.refresh(sliceWork)
-	default:
-		l.refresh(lookWorkMax)
+	if l.refresh(); l.pinned != nil {
+		return Reading[S, L]{l}, l.pinned.filled
 	}
-	return Reading[S, L]{v}, v.filled && l.touched(v) == nil
+	return Reading[S, L]{l}, l.follower.filled && l.touched() == nil
 }
 
-// Layer returns the layer that holds the view.
-func (r Reading[S, L]) Layer() L { return r.v.layer }
+// LastReading returns the view that Tentative or Changed has just found, with no more replay.
+func (l *Log[S, L]) LastReading() Reading[S, L] { return Reading[S, L]{l} }
 
 // Has reports whether the view includes the named write.
-func (r Reading[S, L]) Has(n Name) bool { return r.v.cursor(n.Stream) >= n.Seq }
+func (r Reading[S, L]) Has(n Name) bool { return r.l.cursor(n.Stream) >= n.Seq }
+
+// Layer returns the layer that holds the view, if one does.
+func (r Reading[S, L]) Layer() (layer L, ok bool) {
+	if r.l.follower == nil {
+		return layer, false
+	}
+	return r.l.follower.layer, true
+}
+
+// State returns the state that holds the view, if no layer does.
+func (r Reading[S, L]) State() S { return r.l.pinned.state }
+
+// Execution returns the nth write that State has executed, from 0, and its verdict.
+func (r Reading[S, L]) Execution(n int) (*Write, string) {
+	return r.l.pinned.done[n].Write, r.l.pinned.done[n].verdict
+}
 
 // changeCounter numbers the changes to tentative verdicts. It starts at a random
 // value, so that a cursor from another replica or an earlier start is seen for what it is.
@@ -68,23 +98,29 @@ func (l *Log[S, L]) Changed(cursor uint64) (ids []string, next uint64) {
 		return nil, cursor
 	}
 	foreign := cursor != 0 && (cursor < l.changes.first || cursor > l.changes.last)
-	changed := l.inView(func(h *held) bool { return foreign || h.changedAt > cursor })
-	for _, h := range changed {
-		ids = append(ids, h.ID)
+	for h := range l.shownWrites() {
+		if foreign || h.changedAt > cursor {
+			ids = append(ids, h.ID)
+		}
 	}
 	return slices.Clip(ids), l.changes.last
 }
 
-// inView returns the tentative writes of the shown view that pass a test, in order.
-func (l *Log[S, L]) inView(wanted func(*held) bool) (writes []*held) {
-	for s, have := range l.shown.have {
-		run := l.tail.streams[s]
-		for _, h := range run[:len(run)-len(beyond(run, have))] {
-			if wanted(h) {
-				writes = append(writes, h)
+// shownWrites yields the tentative writes of the shown view, in order.
+func (l *Log[S, L]) shownWrites() iter.Seq[*held] {
+	return func(yield func(*held) bool) {
+		if l.pinned != nil {
+			for _, s := range l.pinned.done {
+				if !yield(s.held) {
+					return
+				}
+			}
+			return
+		}
+		for h := range l.uncommitted().inOrder() {
+			if h.Seq <= l.cursor(h.Stream) && !yield(h) {
+				return
 			}
 		}
 	}
-	slices.SortFunc(writes, func(a, b *held) int { return a.Compare(b.Write) })
-	return writes
 }

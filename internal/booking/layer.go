@@ -79,9 +79,6 @@ func (s *State) Layer() *Layer {
 	return &Layer{base: s, chains: map[key]chain{}, layerFleet: newLayerFleet(&s.fleet)}
 }
 
-// MoveTo stands the layer on a fork of its state, so that the state can go on without it.
-func (l *Layer) MoveTo(fork *State) { l.base = fork }
-
 // Add runs a new write at its position. Like Execute, it returns the verdict and its work.
 func (l *Layer) Add(at Position, id, body string) (verdict string, work int) {
 	d := &draft{at: at, body: body}

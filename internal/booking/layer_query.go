@@ -19,14 +19,14 @@ func (l *Layer) Lookup(id string) (Known, bool) {
 	return Known{Print: w.print}, true
 }
 
-// Tentative returns the tentative write that has the id, and its verdict.
-func (l *Layer) Tentative(id string) (body, verdict string, ok bool) {
+// Tentative returns the tentative write that has the id, and its verdict, or empty strings.
+func (l *Layer) Tentative(id string) (body, verdict string) {
 	for u := l.chains[l.base.ids.find(id)].first; u != nil; u = u.next {
 		if d := u.draft; u == &d.own && u.wrote() {
-			return d.body, d.verdict, true
+			return d.body, d.verdict
 		}
 	}
-	return "", "", false
+	return "", ""
 }
 
 // Booking implements View.

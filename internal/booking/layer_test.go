@@ -65,7 +65,11 @@ func (p *pair) compare(t *testing.T, read func(got, want View)) {
 	p.clean()
 	defer p.plain.Undo(0)
 	for _, w := range p.tail {
+		_, taken := p.plain.Lookup(w.id)
 		want, _ := p.plain.Execute(w.id, w.body)
+		if body, verdict := p.layer.Tentative(w.id); !taken && (body != w.body || verdict != want) {
+			t.Fatalf("the layer gives the id %s to another write", w.id)
+		}
 		equal(t, "verdict of "+w.id, p.layer.Verdict(w.at, w.id), want)
 	}
 	equal(t, "sum", p.layer.Sum(), p.plain.Sum())
@@ -78,9 +82,10 @@ func (c *crowd) readAll(t *testing.T, got, want View) {
 	t.Helper()
 	id, resource, at, w, limit := c.target(), c.resource(), c.point(), c.window(), oneOf(c.Rand, 2, 1000)
 	answers := func(v View) (all []any) {
-		for _, id := range c.ids[max(0, len(c.ids)-60):] {
+		for _, id := range append([]string{id}, c.ids[max(0, len(c.ids)-60):]...) {
 			known, isKnown := v.Lookup(id)
 			booking, isBooking := v.Booking(id)
+			known.Depth, booking.Made.Depth = 0, 0
 			all = append(all, known, isKnown, booking, isBooking)
 		}
 		r, tentative, ok := v.Resource(resource)
@@ -108,9 +113,6 @@ func TestLayerEqualsPlainExecution(t *testing.T) {
 				}
 				if len(p.tail) > 0 && c.IntN(commitOdds) == 0 {
 					p.commitOwn(t, oneOf(c.Rand, 0, c.IntN(len(p.tail))))
-				}
-				if c.IntN(50) == 0 {
-					p.layer.MoveTo(p.layer.base.Fork())
 				}
 				if c.IntN(lookOdds) == 0 {
 					p.compare(t, func(got, want View) { c.readAll(t, got, want) })

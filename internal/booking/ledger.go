@@ -7,7 +7,7 @@ import (
 
 // A record is all that a State knows of one id. There are millions, hence the packing.
 type record struct {
-	order uint32 // the write's CSN; 0 while tentative
+	order uint32 // the write's CSN, or its depth while tentative
 	print uint32
 	start Minute // of an active booking's first slot, whose end is in the calendar
 	bits  uint32 // that slot's resource and choice, then the flags
@@ -16,6 +16,7 @@ type record struct {
 // Flags of a record.
 const (
 	known     = 1 << iota // a write has this id
+	tentative             // that write is tentative
 	active                // it made a booking, which holds slots
 	cancelled             // it made one that was cancelled; without known, a cancel came first
 	touched               // a tentative write made or last changed the booking

@@ -220,7 +220,7 @@ func TestStateAgreesWithModel(t *testing.T) {
 					fork := &branch{b.state.Fork(), []*model{b.models[0]}, slices.Clone(b.commits)}
 					branches = []*branch{b, fork}
 				default:
-					_, m := b.execute(t, id, &r, Known{})
+					_, m := b.execute(t, id, &r, Known{Depth: len(b.models) - 1})
 					b.models = append(b.models, m)
 				}
 				if c.IntN(20) == 0 {

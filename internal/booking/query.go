@@ -15,6 +15,7 @@ type View interface {
 // Known says where in the log an id was first used.
 type Known struct {
 	Commit    uint64   // 0 while tentative
+	Depth     int      // while tentative in a State: the number of executions before it
 	Print     uint32   // the Fingerprint of its body, or 0 if that is lost
 	Conflicts []uint64 // CSNs of different writes under the same id, up to ConflictsMax
 }
@@ -30,6 +31,9 @@ func (s *State) Lookup(id string) (Known, bool) {
 
 func (s *State) known(k key) Known {
 	r := s.ledger.get(k)
+	if r.is(tentative) {
+		return Known{Depth: int(r.order), Print: r.print}
+	}
 	return Known{Commit: uint64(r.order), Print: r.print, Conflicts: s.ledger.conflicts(k)}
 }
 

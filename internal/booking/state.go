@@ -91,7 +91,7 @@ func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
 func (s *State) Execute(id, body string) (verdict string, work int) {
 	k, print := s.ids.intern(id), Fingerprint(body)
 	before := s.ledger.get(k)
-	s.undo.begin(s.sum)
+	depth := s.undo.begin(s.sum)
 	v := &s.verdict
 	*v = Verdict{Picks: v.Picks[:0]}
 	s.merge.start(&s.fleet, noKey)
@@ -99,7 +99,7 @@ func (s *State) Execute(id, body string) (verdict string, work int) {
 		v.Outcome = repeated(before.print, print)
 	} else {
 		s.undo.saveClaim(k, before.is(cancelled))
-		*s.ledger.edit(k) = record{print: print, bits: known}
+		*s.ledger.edit(k) = record{order: uint32(depth), print: print, bits: known | tentative}
 		s.run(k, id, body, before)
 	}
 	return v.Encode(), s.merge.spent()

@@ -38,8 +38,9 @@ func (u *undoLog) recording() bool { return len(u.frames) > 0 }
 
 func (u *undoLog) top() *frame { return &u.frames[len(u.frames)-1] }
 
-func (u *undoLog) begin(sum uint64) {
+func (u *undoLog) begin(sum uint64) (depth int) {
 	u.frames = append(u.frames, frame{sum: sum, claimed: noKey})
+	return len(u.frames) - 1
 }
 
 func (u *undoLog) saveClaim(k key, cancelledFirst bool) {

@@ -67,7 +67,7 @@ func (r *Replica) record(v reading, id string) (rec Record, err error) {
 	case !ok:
 		return Record{}, ErrUnknown
 	case k.Commit == 0:
-		body, verdict, _ := v.layer.Tentative(id)
+		body, verdict := v.execution(id, k)
 		return describe(v.state, 0, bayou.Entry{ID: id, Body: body, Verdict: verdict})
 	}
 	rec, err = r.committedRecord(bayou.CSN(k.Commit), true)
@@ -117,11 +117,15 @@ func (r *Replica) Log(s *Session, after bayou.CSN, limit int, bodies bool) ([]Re
 // Changes returns the tentative results that have changed since the cursor; see
 // bayou.Log.Changed.
 func (r *Replica) Changes(cursor uint64) (changed []Result, next uint64, err error) {
-	v, behind := r.open(&Session{}, Tentative)
-	if behind != nil {
+	if !r.ready {
 		return nil, cursor, nil
 	}
 	ids, next := r.log.Changed(cursor)
+	if len(ids) == 0 {
+		return nil, next, nil
+	}
+	t := r.log.LastReading() // a second look could move the view on
+	v := reading{state: ViewOf(t), tentative: t}
 	for _, id := range ids {
 		rec, err := r.record(v, id)
 		if err != nil {

@@ -34,6 +34,7 @@ func (r *Replica) paceRebase() {
 	if now-p.restingSince >= gap {
 		p.began, p.wanted = now, false
 		r.log.Rebase()
+		r.effects.Moved = r.effects.Moved || !r.log.Rebasing()
 	}
 }
 

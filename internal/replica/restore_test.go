@@ -33,7 +33,7 @@ func TestRestoreInBulkGivesTheSameState(t *testing.T) {
 	t.Run("with results that clash", func(t *testing.T) { testRestore(t, careless{booking.NewState()}) })
 }
 
-func testRestore[S bayou.State[S, L], L bayou.Layer[S]](t *testing.T, empty S) {
+func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
 	g, disk := &rig{t: t}, new(storetest.Memory)
 	history, err := store.OpenHistory(disk, 10)
 	g.must(err)
@@ -82,9 +82,3 @@ func randomRequest(rng *rand.Rand, i int) *booking.Request {
 	}
 	return &booking.Request{Op: booking.Book, Needs: needs, Crew: "crew"}
 }
-
-type carelessLayer struct{ *booking.Layer }
-
-func (c careless) Layer() carelessLayer { return carelessLayer{c.State.Layer()} }
-
-func (c carelessLayer) MoveTo(fork careless) { c.Layer.MoveTo(fork.State) }

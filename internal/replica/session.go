@@ -64,8 +64,28 @@ func (r *Replica) lacks(w bayou.Name) bool { return r.log.Held(w.Stream) < w.Seq
 
 // reading is a view that a session may be shown.
 type reading struct {
-	state booking.View
-	layer *booking.Layer // nil in the committed view
+	state     booking.View
+	tentative Reading // unset in the committed view
+}
+
+// A Reading is the log's tentative view.
+type Reading = bayou.Reading[*booking.State, *booking.Layer]
+
+// ViewOf returns whatever holds a Reading.
+func ViewOf(t Reading) booking.View {
+	if layer, ok := t.Layer(); ok {
+		return layer
+	}
+	return t.State()
+}
+
+// execution returns the body and verdict of the tentative write that has an ID.
+func (v reading) execution(id string, k booking.Known) (body, verdict string) {
+	if layer, ok := v.tentative.Layer(); ok {
+		return layer.Tentative(id)
+	}
+	w, verdict := v.tentative.Execution(k.Depth)
+	return w.Body, verdict
 }
 
 // open checks the session against the view and records that the client has seen it.
@@ -100,7 +120,7 @@ func (r *Replica) honour(s *Session, view View) (reading, error) {
 			return reading{}, &BehindError{fmt.Sprintf("this client's write %d of stream %016x", w.Seq, w.Stream)}
 		}
 	}
-	return reading{state: t.Layer(), layer: t.Layer()}, nil
+	return reading{state: ViewOf(t), tentative: t}, nil
 }
 
 // shorten keeps a session small: a commit number stands for all its committed writes.

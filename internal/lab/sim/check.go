@@ -91,7 +91,7 @@ const replayedAlwaysMax = 500
 func (p *process) checkTentative() {
 	w, l, at := p.world, p.world.ledger, p.log().Shown().Commit
 	view := p.log().LastReading()
-	executions, clean := p.log().Executions()
+	executions, clean := view.Executions()
 	if !clean {
 		p.violate("view", "shows a view with writes that have yet to run again")
 		return
@@ -113,7 +113,7 @@ func (p *process) checkTentative() {
 	for ; p.viewed < at; p.viewed++ {
 		// Prints, which checkCommits has checked, may have been left behind on a far link.
 		e := l.at(p.viewed + 1)
-		known, _ := view.Layer().Lookup(e.ID)
+		known, _ := replica.ViewOf(view).Lookup(e.ID)
 		e.applyTo(p.reference, known.Print)
 	}
 	defer p.reference.Undo(0)
@@ -139,7 +139,7 @@ func (p *process) checkTentative() {
 		}
 		have[got.Stream], previous = got.Seq, got
 	}
-	if view.Layer().Sum() != p.reference.Sum() {
+	if replica.ViewOf(view).Sum() != p.reference.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
 	}
 }

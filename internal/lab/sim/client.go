@@ -49,7 +49,7 @@ func (w *world) startClients() {
 	camp := pick(w.chance, w.camps()...)
 	w.afterFault(3*time.Second, func() {
 		w.cutFor(camp, w.between(8*time.Second, 20*time.Second))
-		tail := 9000 + w.IntN(6000)
+		tail := 14_000 + w.IntN(9000) // mostly too long for a layer
 		w.addClient("bulk-camp", camp.server, 50).bulk = tail
 		w.addClient("bulk-office", w.machines[0], 50).bulk = w.Bulk - tail
 		w.addClient("resident", pick(w.chance, w.membersOf(camp)...), 1000)
@@ -253,7 +253,7 @@ func (c *crew) checkSession(p *process, view replica.View) {
 		return
 	}
 	for _, id := range c.own {
-		if _, ok := p.log().LastReading().Layer().Lookup(id); !ok {
+		if _, ok := replica.ViewOf(p.log().LastReading()).Lookup(id); !ok {
 			p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 		}
 	}

@@ -49,7 +49,7 @@ func drawScenario(c chance, replicas int) scenario {
 		Isolate:    c.oneIn(4),
 	}
 	if c.oneIn(40) {
-		s.Bulk = pick(c, 16_000, 20_000, 30_000, 60_000)
+		s.Bulk = pick(c, 24_000, 28_000, 38_000, 68_000)
 		s.Stormy = 30 * time.Second
 	}
 	rarity := pick(c, 2, 3, 6)

@@ -94,7 +94,7 @@ func agreeing(members []*machine) error {
 		if !m.process.loaded || !ok {
 			return fmt.Errorf("%s has no tentative view", m.label)
 		}
-		v := view{log.Shown().Commit, reading.Len(), reading.Layer().Sum()}
+		v := view{log.Shown().Commit, reading.Len(), replica.ViewOf(reading).Sum()}
 		if i == 0 {
 			first = v
 		} else if v != first {
