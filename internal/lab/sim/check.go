@@ -15,6 +15,7 @@ type watch struct {
 	head, shown bayou.CSN
 	saved       bayou.Vector // of the tentative writes that it started with, parked or not
 	ownSeq      uint64       // of the last write that it accepted
+	prints      []uint32     // that it should know, by CSN less one
 	viewed      bayou.CSN
 	reference   *booking.State // the ledger's state at viewed, on which to replay its tail
 }
@@ -63,15 +64,29 @@ func (p *process) checkCommits(head bayou.Point) {
 					got.ID, got.Name, got.Verdict, c, want.ID, want.Name, want.verdict)
 				return
 			}
-			if got.Form == bayou.Trimmed && got.Print == 0 && p.machine.role == wire.Voter {
-				p.violate("P2", "is a voter, but can't tell a retry of %s from a different write", got.ID)
-			}
+			p.checkPrint(c, got)
 		}
 	}
 	if digest, ok := l.digests[head.Commit]; ok && digest != head.Digest || head.Sum != l.sumAt(head.Commit) {
 		p.violate("P3", "has the right log up to commit %d, but another digest or state", head.Commit)
 	}
 	l.digests[head.Commit] = head.Digest
+}
+
+// checkPrint holds the state to the print in the history. Only a replica that is no voter
+// may lack one, as it may have been left behind on a far link.
+func (p *process) checkPrint(c bayou.CSN, got *bayou.Entry) {
+	l := p.world.ledger
+	want := booking.Fingerprint(l.at(c).Body)
+	if got.Form == bayou.Trimmed && got.Print == 0 {
+		if want = 0; p.machine.role == wire.Voter {
+			p.violate("P2", "is a voter, but can't tell a retry of %s from a different write", got.ID)
+		}
+	}
+	p.prints = append(p.prints, want)
+	if known, _ := p.log().HeadState().Lookup(got.ID); l.first[got.ID] == c && known.Print != want {
+		p.violate("P2", "has print %x for %s in its state, but %x in its history", known.Print, got.ID, want)
+	}
 }
 
 // checkPromised runs once a replica has read its disk.
@@ -111,10 +126,7 @@ func (p *process) checkTentative() {
 		p.reference = booking.NewState()
 	}
 	for ; p.viewed < at; p.viewed++ {
-		// Prints, which checkCommits has checked, may have been left behind on a far link.
-		e := l.at(p.viewed + 1)
-		known, _ := replica.ViewOf(view).Lookup(e.ID)
-		e.applyTo(p.reference, known.Print)
+		l.at(p.viewed+1).applyTo(p.reference, p.prints[p.viewed])
 	}
 	defer p.reference.Undo(0)
 
