@@ -195,7 +195,8 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration) {
 	var uplinks []Link
 	for _, l := range s.links {
-		needed := !found || int(upper.Hops) > int(l.Hops)+1
+		// Any voter counts as the primary, or a laptop that chanced on it would keep its own uplink.
+		needed := !found || int(upper.Hops) > int(max(l.Hops, 1))+1
 		if l.Dialed && l.Known && needed && (isVoter(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
 			uplinks = append(uplinks, l)
 		}

@@ -131,7 +131,7 @@ func (r *Replica) routeByHops(now time.Duration) (primary string) {
 		t.parent, t.hops = nil, partner.NoRoute
 		return ""
 	}
-	t.hops = t.parent.status.Hops + 1
+	t.hops = t.parent.distance() + 1 // so that no hub passes for a voter
 	if t.parent.status.Primary == "" {
 		return t.primary // an election is under way
 	}

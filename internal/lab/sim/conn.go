@@ -243,6 +243,9 @@ func (e *end) read() {
 	m, err := e.decoder.Decode(frame)
 	if err == nil {
 		p.world.trace.received(p.machine.label, e.peer.name, m)
+		if overhear := p.world.overhear; overhear != nil {
+			overhear(e.peer.process.machine, p.machine, m)
+		}
 		p.do(func() { err = p.replica.Receive(e.link, m) })
 	}
 	if err != nil {

@@ -14,6 +14,7 @@ type machine struct {
 	name, addr string
 	role       wire.Role
 	site       *site
+	joins      []string // if set, the only addresses that it is given
 	process    *process // nil while down
 
 	disk, backup *disk
@@ -89,6 +90,9 @@ func (m *machine) start() {
 
 // seeds are the addresses that an operator would have the replica join.
 func (m *machine) seeds() (addrs []string) {
+	if m.joins != nil {
+		return m.joins
+	}
 	w := m.world
 	switch m.role {
 	case wire.Voter:

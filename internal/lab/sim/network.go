@@ -20,10 +20,12 @@ type site struct {
 type pipe struct {
 	freeAt   time.Duration
 	cutUntil time.Duration
+	carried  int // bytes, with their packets' headers
 }
 
 // carry queues bytes, and returns when the last of them is through.
 func (p *pipe) carry(now time.Duration, bytes int, bitsPerSecond int64) time.Duration {
+	p.carried += bytes
 	if bitsPerSecond == 0 {
 		return now
 	}

@@ -112,12 +112,12 @@ func (r *requests) fallback() client.Fallback {
 	}
 }
 
-// submission does the API's work, for as much of a write as is drawn above.
+// submission does the API's work, for a write that is known to be valid.
 func (r *requests) submission(w *client.Write) replica.Submission {
 	var req booking.Request
 	switch {
 	case w.Book != nil:
-		req = booking.Request{Op: booking.Book, Needs: needsOf(w.Book.Needs), Crew: w.Book.Crew}
+		req = booking.Request{Op: booking.Book, Needs: needsOf(w.Book.Needs), Crew: w.Book.Crew, Incident: w.Book.Incident, Note: w.Book.Note}
 	case w.Amend != nil:
 		req = booking.Request{Op: booking.Amend, Booking: w.Amend.Booking, Needs: needsOf(w.Amend.Needs)}
 	case w.Cancel != nil:
@@ -125,7 +125,7 @@ func (r *requests) submission(w *client.Write) replica.Submission {
 	default:
 		put := w.PutResource
 		req = booking.Request{Op: booking.Put, Resource: booking.Resource{
-			ID: put.ID, Kind: put.Kind, At: booking.PointAt(put.Lat, put.Lon), InService: put.InService,
+			ID: put.ID, Kind: put.Kind, At: booking.PointAt(put.Lat, put.Lon), Tags: put.Tags, InService: put.InService,
 		}}
 	}
 	sub := must(replica.Submission{ID: w.ID, Body: req.Encode()}, req.Validate())
@@ -138,9 +138,19 @@ func needsOf(needs []client.Need) []booking.Need {
 	for i, n := range needs {
 		out[i] = booking.Need{Resource: n.Resource, Window: booking.Window{Start: booking.MinuteOf(n.Start), End: booking.MinuteOf(n.End)}}
 		for _, f := range n.Else {
-			out[i].Else = append(out[i].Else,
-				booking.Fallback{Resource: f.Resource, Kind: f.Kind, WithinM: uint32(f.WithinKM * 1000), Shift: f.ShiftMinutes})
+			out[i].Else = append(out[i].Else, fallbackOf(f))
 		}
+	}
+	return out
+}
+
+func fallbackOf(f client.Fallback) booking.Fallback {
+	out := booking.Fallback{
+		Resource: f.Resource, Kind: f.Kind, WithinM: uint32(f.WithinKM * 1000),
+		Tags: f.Tags, Where: f.Where, Shift: f.ShiftMinutes,
+	}
+	if f.Near != nil {
+		out.Near = new(booking.PointAt(f.Near.Lat, f.Near.Lon))
 	}
 	return out
 }

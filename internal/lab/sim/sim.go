@@ -15,6 +15,8 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
+
+	"emberline/internal/wire"
 )
 
 // Options adjust a run. The zero value leaves all to the seed.
@@ -55,19 +57,27 @@ type world struct {
 	ledger   *ledger
 	requests *requests
 	clients  []*crew
+	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
 
 	calm  bool // no more faults
 	quiet bool // no more writes
 }
 
-// Run simulates one seed.
-func Run(seed uint64, opts Options) (report Report) {
+func newWorld(seed uint64, opts Options) *world {
 	w := &world{
 		chance: chance{rand.New(rand.NewPCG(seed, seed))},
 		tally:  Tally{},
 		cuts:   map[[2]*machine]time.Duration{},
 	}
 	w.trace = newTrace(opts, &w.now)
+	w.requests = newRequests(w.chance)
+	w.ledger = newLedger(w.requests)
+	return w
+}
+
+// Run simulates one seed.
+func Run(seed uint64, opts Options) (report Report) {
+	w := newWorld(seed, opts)
 	defer func() {
 		if p := recover(); p != nil {
 			w.violate("panic", "%v\n%s", p, debug.Stack())
@@ -75,8 +85,6 @@ func Run(seed uint64, opts Options) (report Report) {
 		w.tally["commits"] = len(w.ledger.entries)
 		report.Seed, report.Err, report.Hash, report.Tally = seed, w.err, w.trace.hash.Sum64(), w.tally
 	}()
-	w.requests = newRequests(w.chance)
-	w.ledger = newLedger(w.requests)
 	w.scenario = drawScenario(w.chance, opts.Replicas)
 	w.trace.printf("world", "seed %d: %+v", seed, w.scenario)
 	w.build()
