@@ -100,7 +100,7 @@ func (s *site) send(t *testing.T, to *site, messages int) {
 	p.Reached(to.Head().Commit)
 	for _, b := range s.blocks {
 		if b.Last() > p.Commit() && messages > 0 {
-			to.commit(t, b.WithNotices(p.Held()))
+			to.commit(t, b.WithNotices(s.HeldBy(p)))
 			p.Reached(b.Last())
 			messages--
 		}

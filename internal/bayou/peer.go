@@ -33,8 +33,20 @@ func (p *Peer) Holds(names ...Name) {
 	}
 }
 
-// Held returns a copy of the vector of writes that the peer is known to hold.
-func (p *Peer) Held() Vector { return maps.Clone(p.held) }
+// HeldBy returns a copy of the vector of writes that the peer is known to hold beyond its
+// commits. It forgets the rest, or a link would remember every stream that ever passed.
+func (l *Log[S, L]) HeldBy(p *Peer) Vector {
+	beyond := Vector{}
+	for s, seq := range p.held {
+		if seq > l.committed[s] || l.movedAt[s] > p.commit {
+			beyond[s] = seq
+		}
+	}
+	if len(p.held) > 2*len(beyond)+streamsSlack {
+		p.held = maps.Clone(beyond)
+	}
+	return beyond
+}
 
 // Tips names the newest write of each stream that has tentative writes here.
 func (l *Log[S, L]) Tips() []Name {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"iter"
+	"maps"
 	"slices"
 )
 
@@ -28,6 +29,7 @@ func (h *held) costly() bool { return h.work > lookWorkMax }
 type tail struct {
 	streams map[Stream][]*held // by Seq, and so by Stamp; never empty
 	byID    map[string]*held   // the first copy of each request to arrive
+	widest  int                // the most streams that the map has had
 	len     int
 	added   uint64 // writes ever added, which tells a view whether it has seen them all
 }
@@ -62,9 +64,13 @@ func (t *tail) find(n Name) *held {
 	return nil
 }
 
+// streamsSlack keeps the ordinary coming and going of streams from rebuilding their map.
+const streamsSlack = 256
+
 // drop removes the writes that committed covers.
 func (t *tail) drop(committed Vector) {
 	before := t.len
+	t.widest = max(t.widest, len(t.streams))
 	for s, run := range t.streams {
 		rest := beyond(run, committed[s])
 		gone := run[:len(run)-len(rest)]
@@ -76,6 +82,10 @@ func (t *tail) drop(committed Vector) {
 		if t.streams[s] = rest; len(rest) == 0 {
 			delete(t.streams, s)
 		}
+	}
+	if t.widest > 4*len(t.streams)+streamsSlack {
+		// Every step walks this map, at a cost that follows its largest size.
+		t.streams, t.widest = maps.Collect(maps.All(t.streams)), 0
 	}
 	if t.len == 0 && before > 0 {
 		t.byID = map[string]*held{} // maps don't shrink, and a backlog may have passed through

@@ -197,7 +197,7 @@ func (r *Replica) nextCommits(l *Link) *CommitsDue {
 	// A peer that has already lost its log to truncation has no use for old bodies.
 	due.bodies = !l.status.Trimmed || due.upTo-due.after <= 2*bayou.RangeSize
 	if l.far {
-		due.held = l.peer.Held()
+		due.held = r.log.HeldBy(l.peer)
 	}
 	return due
 }
