@@ -16,6 +16,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"emberline/internal/replica"
 	"emberline/internal/wire"
 )
 
@@ -57,6 +58,7 @@ type world struct {
 	ledger   *ledger
 	requests *requests
 	clients  []*crew
+	gossip   *replica.Gossip
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
 
 	calm  bool // no more faults
