@@ -45,7 +45,6 @@ type Link struct {
 	tips    []bayou.Name
 
 	outbox
-	meeting
 }
 
 // Peer returns the name of the replica at the other end.
@@ -198,9 +197,6 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 
 // introduce tells the peer of the members that it might dial.
 func (r *Replica) introduce(l *Link, members []wire.Member) {
-	if r.gossipsOn(l) {
-		return
-	}
 	members = slices.DeleteFunc(slices.Clone(members), func(m wire.Member) bool {
 		return m == l.member || !partner.Concerns(m, l.member)
 	})

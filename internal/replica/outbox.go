@@ -171,7 +171,6 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 	}
 	writes := r.log.Offer(l.peer, offerWritesMax, wire.BatchBytesMax)
 	l.offered += len(writes)
-	l.meeting = meeting{offeredAll: len(writes) < offerWritesMax, offeredBy: now}
 	l.offeredAt = r.log.Counters().TentativeSeen
 	if len(writes) == 0 {
 		return nil

@@ -25,7 +25,6 @@ type Config struct {
 	Self   wire.Member
 	Seeds  []string // addresses to learn the cluster from, the nearest first
 	Voters []string // the commit group's names; for voters only
-	Gossip *Gossip  // if set, it replaces the policy of package partner
 
 	Now  func() time.Duration // monotonic
 	Wall func() time.Time     // for accept stamps; may be wrong
@@ -81,7 +80,6 @@ type Replica struct {
 	rebase       rebasePace
 	flush        flushPace
 	proposedAt   time.Duration
-	gossipAt     time.Duration
 	plannedAt    time.Duration
 	tailSaved    store.Mark
 	historySaved store.Mark
@@ -160,11 +158,6 @@ func (r *Replica) Tick() {
 	now := r.cfg.Now()
 	if r.voting() {
 		r.group.Tick(now)
-	}
-	if r.loaded && r.cfg.Gossip != nil {
-		if r.gossip(now); !r.isVoter() {
-			return
-		}
 	}
 	if r.loaded && now-r.plannedAt >= planEvery/2 {
 		r.plannedAt = now

@@ -68,7 +68,7 @@ func (r *Replica) chooseRoute() {
 	primary := ""
 	if r.isVoter() {
 		primary = r.routeInGroup(now)
-	} else if r.cfg.Gossip == nil {
+	} else {
 		primary = r.routeByHops(now)
 	}
 	if lost := primary == ""; lost != t.lost {
@@ -141,9 +141,6 @@ func (r *Replica) routeByHops(now time.Duration) (primary string) {
 // chooseSource picks the one link that is asked for commits, so that none comes twice.
 func (r *Replica) chooseSource(now time.Duration) *Link {
 	t, head := &r.route, r.head()
-	if r.cfg.Gossip != nil && !r.isVoter() {
-		return r.gossipSource()
-	}
 	if r.space != Plenty || (r.isVoter() && r.group.Current() && !r.group.Behind()) {
 		return nil
 	}
@@ -215,9 +212,6 @@ func (r *Replica) offersTo(l *Link) bool {
 	t := &r.route
 	if r.log.HasParked() && (r.isVoter() || l.member.Role == wire.Voter) && !r.longCaughtUp() {
 		return false // what goes now could commit before a parked write that it depends on
-	}
-	if r.gossipsOn(l) {
-		return r.gossipOffers(l)
 	}
 	if !l.greeted {
 		return l == t.source && l.far && l.member.Role == wire.Voter && l.offered < earlyWritesMax

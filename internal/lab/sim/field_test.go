@@ -19,7 +19,6 @@ import (
 type field struct {
 	*world
 	t       *testing.T
-	reading bool
 	traffic *traffic.World
 	devices map[*machine]*traffic.Client
 	open    []booked        // not yet final where they were made
@@ -149,11 +148,6 @@ func (f *field) write(m *machine) string {
 // second, since a replica executes tentative writes only when somebody looks.
 func (f *field) load(at []*machine, perSecond int, d time.Duration) {
 	f.t.Helper()
-	f.schedule(at, perSecond, d)
-	f.run(d)
-}
-
-func (f *field) schedule(at []*machine, perSecond int, d time.Duration) {
 	for range perSecond * int(d/time.Second) {
 		f.after(f.between(0, d), func() { f.write(pick(f.chance, at...)) })
 	}
@@ -163,6 +157,7 @@ func (f *field) schedule(at []*machine, perSecond int, d time.Duration) {
 			p.do(func() { p.log().Tentative() })
 		})
 	}
+	f.run(d)
 }
 
 // takeFinals returns the median and 99th percentile of the time to final since the last call.

@@ -44,13 +44,12 @@ func startProcess(m *machine) {
 	}
 	began := w.now + w.skipped
 	cfg := replica.Config{
-		Self:   wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
-		Seeds:  m.seeds(),
-		Now:    func() time.Duration { return w.now + w.skipped - began },
-		Gossip: w.gossip,
-		Wall:   m.wall,
-		Rand:   rand.New(rand.NewPCG(w.Uint64(), w.Uint64())),
-		Log:    w.trace.logger(m.label),
+		Self:  wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
+		Seeds: m.seeds(),
+		Now:   func() time.Duration { return w.now + w.skipped - began },
+		Wall:  m.wall,
+		Rand:  rand.New(rand.NewPCG(w.Uint64(), w.Uint64())),
+		Log:   w.trace.logger(m.label),
 	}
 	if m.role == wire.Voter {
 		cfg.Voters = w.voterNames()

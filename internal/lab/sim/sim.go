@@ -16,7 +16,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"emberline/internal/replica"
 	"emberline/internal/wire"
 )
 
@@ -58,7 +57,6 @@ type world struct {
 	ledger   *ledger
 	requests *requests
 	clients  []*crew
-	gossip   *replica.Gossip
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
 
 	calm  bool // no more faults
