@@ -215,7 +215,7 @@ func (t *Tail) takeBatch() tailBatch {
 		}
 	}
 	t.forgotten = nil
-	clear(t.added)
+	t.added = map[bayou.Stream][]*bayou.Write{} // a cleared map would stay as slow to walk as its largest size
 	clear(t.changedNotes)
 	return batch
 }
