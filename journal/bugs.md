@@ -18,6 +18,7 @@
 | A simulation seed didn't repeat its run | saved writes re-entered the tail in map order, which decided the copy that a retry found | `TestSeedRepeatsItsRun` | 6e99b32 |
 | A cut-off camp's tentative views differed until the link returned, and new writes stayed on one disk | a replica with parked writes passed nothing on; now those travel ahead of the rest, and only the way to the voters is held | 7 of 50,004 simulation seeds | "replica: parked writes travel round a cut-off camp" |
 | Of two blind bookings made 20 ms apart, the later one won tentatively half the time | stamps had a grain of 100 ms, to save bytes; now they tell milliseconds apart until a backlog builds up | `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` | the same |
+| Several replicas of a camp kept uplinks for good, so writes crossed the satellite up to four times | a link to the primary counted as shorter than one to another voter | `TestEachWriteCrossesACampsLinkOnce`, `TestOneAddressIsEnough` | f335f5e |
 
 ## Known, and not fixed
 

@@ -80,6 +80,8 @@ writes out unnoticed. Both checks were added.
 
 - The replay of a view said `conflict` where the replica said `duplicate`. The replica had been sent that range without prints, as designed.
   The replay now uses the prints that the replica has, and a new check demands that voters have them all.
+  Review found that too lax: the replay took the prints from the replica's state, but only those in its history were checked, so a state with a
+  wrong or missing print would have excused itself. Now the state's prints must be the history's, and the replay works out its own.
 - Camps whose every replica had lost its history, but kept its tail, never agreed. Their writes are parked behind the lost commits, and
   `Offer` holds all later ones back, so as to keep the order. Such a camp serves no reads, so it shows nobody two winners; but until the
   link returns, each new write stays on one disk. The check left this case out for a while (136 of the 50,004). That was wrong: it was the
