@@ -21,4 +21,4 @@ the lock. Three rules keep it so:
   socket has room, so a slow peer holds no memory and gets larger batches, which compress better.
 - Long jobs are cut into slices by counted work, not by time, so that they are deterministic too.
 
-The primary's own proposals are encoded under the lock, and so far that is the one exception.
+The one exception is that the primary encodes its own proposals under the lock.

@@ -1,15 +1,40 @@
-# The primary is a Raft leader that proposes one block at a time
+# The primary is a Raft leader that proposes results
 
-## Stop and wait
+## One block at a time, or a pipeline
 
 A proposal is a block of writes with their results and CSNs already worked out. The other voters apply the recorded results and never run a merge, so
 two versions of the program can't disagree.
 
-Results depend on all that came before. So the leader proposes only when it has applied an entry of its own term and its previous proposal: its committed state is then exactly
-the state that the new block will follow. If it is deposed, the block is either committed as it stands or dropped, and there is nothing to undo.
+Results depend on all that came before, so a new leader proposes nothing until it has applied an entry of its own term.
 
-The alternative is a pipeline, with each block computed on top of uncommitted ones. That needs a speculative state in the primary and a way to unwind it. We did not build it or measure it.
-Stop and wait costs latency rather than throughput: whatever arrives during one round trip and sync goes into the next block.
+**Stop and wait** (until commit `5eb7ea6`). The leader also waited for its previous proposal, executed the next block on its committed state and undid it again.
+We reasoned that this costs latency and not throughput, since whatever arrives during one round trip goes into the next block. That was wrong
+twice over. A round is 35 ms of network and disk plus about 17 µs for each write in it, and nothing overlaps. And a block may not span two
+ranges, so near 25,000 writes a second every other round was a short one. Once the column encoding let a camp upload that fast, the primary was saturated.
+
+**A pipeline** (on main). The leader keeps a *draft*: a fork of the state on which it executes each block for good. Up to 8 blocks of up to 1,024 writes are in
+flight. If the leader is deposed, Raft commits a prefix of them, and the draft is thrown away. The cost is a second copy of the state on one machine.
+
+Each row is one run of `bench settle --size small`. The machine was busy, less so in the last row, so the size of the last step is not all the pipeline's.
+
+| | `settle_s` | `office_final_p99_ms` | `camp_final_p99_ms` |
+|-|-|-|-|
+| stop and wait, with the column encoding | 12.7 | 2,953 | 2,136 |
+| a layer for short tails, so that voters don't pin their view ([replay](replay.md)) | 12.7 | 798 | 1,452 |
+| voters put off executing a backlog that is passing through, and admit less of it | 11.0 | 406 | 1,027 |
+| the pipeline | 9.9 | 174 | 814 |
+
+The third row came from a profile: a third of the primary's time under its lock went on executing the camp's backlog *tentatively*, to answer office
+clients, a few milliseconds before it executed the same writes for good. Our first try simply left those writes out of the view. The simulation
+objected that a view lacked writes with no replay due, and it was right: if commits stall they must appear. Now they do, 250 ms after the last commit.
+
+## Fairness without a fair queue
+
+The plan was for the primary to take its peers' writes in turn. But a write must commit after those that its origin had seen, and they may have come by
+another peer, so the only safe order at hand is that of the stamps, in which an old backlog beats every fresh booking. So the queue is kept short instead:
+a voter with 6,144 writes waiting stops reading backlogs from its connections (`Replica.Admits`), and the camps take turns there. Small messages always pass.
+
+## Snapshots
 
 Raft's snapshots hold only a CSN. History already travels by anti-entropy, in resumable pieces, so a voter ignores a snapshot until its own history has reached
 that CSN, and the leader repeats those few bytes after each heartbeat. The log is cut seldom and by half, so that a voter which takes a snapshot finds the next entries still there.

@@ -21,6 +21,9 @@ type State[S, L any] interface {
 	Execute(id, body string) (verdict string, work int)
 	// Undo rolls executions back, newest first, until keep of them remain.
 	Undo(keep int)
+	// Keep gives up the means to undo the executions so far. The state is then good for
+	// nothing but more of them.
+	Keep()
 
 	// The rest are called only while no execution remains.
 

@@ -1,5 +1,7 @@
 package bayou
 
+import "slices"
+
 // A follower is the tentative view of a short tail: a layer over the head. Each commit
 // goes through the layer, and only the writes whose reads it touches run again. Nothing
 // runs until somebody looks.
@@ -12,6 +14,7 @@ type follower[L any] struct {
 
 	seen   uint64 // tail.added when the layer last had every write
 	filled bool   // that has happened at least once
+	putOff bool   // it has all but a passing backlog
 	behind bool   // it has more to do than the last reader could wait for
 }
 
@@ -29,6 +32,19 @@ const (
 	blockAllowance = 40_000
 	debtMax        = 500_000
 )
+
+// passingMin is how many writes at once count as a backlog on its way through.
+const passingMin = 512
+
+// SetPassing says whether writes that arrive here are being committed within moments. If
+// so, other replicas' backlogs are put off: executing them would only delay their commit.
+func (l *Log[S, L]) SetPassing(passing bool) { l.passing = passing }
+
+// PuttingOff reports whether all that keeps the log Busy is a backlog that is passing.
+func (l *Log[S, L]) PuttingOff() bool {
+	f := l.follower
+	return l.passing && f != nil && f.putOff && !l.mustPin() && l.touched() == nil
+}
 
 // replayWorkMax is the most that so many writes may cost for readers to be left waiting
 // for them, as they are when a change touches them all.
@@ -69,15 +85,21 @@ func (l *Log[S, L]) advanceFollower(budget int) {
 	for budget += sliceWork; budget > 0 && l.touched() != nil; {
 		budget -= l.redo()
 	}
-	if all {
-		f.seen, f.filled = l.tail.added, true
+	if f.filled = f.filled || all; all && !f.putOff {
+		f.seen = l.tail.added
 	}
 	f.behind = !l.followed()
 }
 
 func (l *Log[S, L]) addLacking(budget *int) (all bool) {
 	f := l.follower
-	for h := range l.tail.runs(l.cursor).inOrder() {
+	lacking := l.tail.runs(l.cursor)
+	passing := l.passing && lacking.writes() > passingMin
+	f.putOff = false
+	if passing {
+		lacking = slices.DeleteFunc(lacking, func(run []*held) bool { return run[0].Stream != l.own.Stream })
+	}
+	for h := range lacking.inOrder() {
 		for t := l.touched(); *budget > 0 && t != nil && t.Compare(h.Write) < 0; t = l.touched() {
 			*budget -= l.redo()
 		}
@@ -91,6 +113,7 @@ func (l *Log[S, L]) addLacking(budget *int) (all bool) {
 		l.changes.tell(h, verdict)
 		*budget -= work
 	}
+	f.putOff = passing
 	return true
 }
 

@@ -47,6 +47,10 @@ type Log[S State[S, L], L Layer] struct {
 	pinned   *pinnedView[S]
 	next     *pinnedView[S] // being built to replace pinned; usually nil
 
+	passing bool // see SetPassing
+
+	draft *draft[S] // on the primary
+
 	changes  changeCounter
 	counters Counters
 	// wary counts the commits still to come before the tail that held a costly write has
@@ -133,39 +137,6 @@ func (l *Log[S, L]) Receive(from *Peer, writes []*Write) (fresh []*Write, err er
 		from.Holds(w.Name)
 	}
 	return fresh, nil
-}
-
-// Limits on one proposed block, so that no writes, however costly, hold the primary up.
-const proposalWorkMax = 300_000
-
-// Propose is the primary's step: it executes the oldest tentative writes on the
-// committed state and returns them with their verdicts as the next block, of at most
-// about bytesMax. Nothing changes until that block comes back through Commit.
-func (l *Log[S, L]) Propose(bytesMax int) (Block, bool) {
-	rs := l.uncommitted()
-	if len(rs) == 0 || len(l.parked) > 0 {
-		return Block{}, false
-	}
-	defer l.state.Undo(0)
-
-	b := Block{First: l.head.Commit + 1}
-	work, size := 0, 0
-	for h := range rs.inOrder() {
-		size += len(h.ID) + len(h.Body)
-		if len(b.Entries) > 0 && (size > bytesMax || work > proposalWorkMax || b.Last() == b.First.RangeEnd()) {
-			break
-		}
-		verdict, spent := l.state.Execute(h.ID, h.Body)
-		l.executed(h, spent)
-		work += spent
-		b.Entries = append(b.Entries, Entry{Name: h.Name, ID: h.ID, Body: h.Body, Verdict: verdict})
-	}
-	trimmed, err := l.trim(b.Entries)
-	if err != nil {
-		panic(fmt.Sprintf("the rules can't trim their own verdict after commit %d: %v", l.head.Commit, err))
-	}
-	b.Digest = l.head.Digest.chain(trimmed)
-	return b, true
 }
 
 // Commit applies a block, after checking that it continues the log. It returns the
@@ -303,12 +274,7 @@ func (l *Log[S, L]) uncommitted() runs {
 }
 
 // Uncommitted counts the writes that are tentative as of the head.
-func (l *Log[S, L]) Uncommitted() (n int) {
-	for _, run := range l.uncommitted() {
-		n += len(run)
-	}
-	return n
-}
+func (l *Log[S, L]) Uncommitted() int { return l.uncommitted().writes() }
 
 func (l *Log[S, L]) executed(h *held, work int) {
 	l.counters.Executions++

@@ -219,10 +219,18 @@ func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
 				sites = append(sites, newSite(bayou.Stream(rng.Uint64()), factor))
 			}
 			primary, ids := sites[0], 0
+			var inFlight []bayou.Block
 			propose := func(bytesMax int) bool {
 				b, ok := primary.Propose(bytesMax)
 				if ok {
-					primary.commit(t, b)
+					inFlight = append(inFlight, b)
+				}
+				for ; len(inFlight) > 0 && (!ok || rng.IntN(3) > 0); inFlight = inFlight[1:] {
+					primary.commit(t, inFlight[0])
+				}
+				if ok && rng.IntN(10) == 0 { // it loses the lead, and wins it back
+					inFlight = nil
+					primary.Resign()
 				}
 				return ok
 			}

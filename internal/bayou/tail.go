@@ -117,6 +117,13 @@ func beyond(run []*held, seq uint64) []*held {
 // runs are non-empty pieces of different streams, in no order.
 type runs [][]*held
 
+func (rs runs) writes() (n int) {
+	for _, run := range rs {
+		n += len(run)
+	}
+	return n
+}
+
 // inOrder merges the runs into the tentative order, using them up. A run ends at its
 // first hole.
 func (rs runs) inOrder() iter.Seq[*held] {

@@ -36,7 +36,7 @@ func (l *Log[S, L]) refresh() {
 	case l.mustPin():
 		l.pin()
 		budget = lookWorkMax
-	case l.pinned == nil && (l.follower == nil || !l.follower.behind):
+	case l.pinned == nil && (l.follower == nil || !l.follower.behind || l.follower.putOff):
 		budget = lookWorkMax
 	}
 	if l.pinned == nil {

@@ -75,6 +75,12 @@ func (s *State) Undo(keep int) {
 	}
 }
 
+// Keep frees the undo log and leaves the executions in place. They still read as tentative.
+func (s *State) Keep() {
+	u := &s.undo
+	u.frames, u.slots, u.members = u.frames[:0], u.slots[:0], u.members[:0]
+}
+
 func (s *State) undoLast() {
 	u := &s.undo
 	f := u.top()

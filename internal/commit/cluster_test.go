@@ -91,6 +91,8 @@ type voter struct {
 	diskFrozen bool
 	forgetful  bool // has lost durable state, and not yet made up for it
 
+	leadTerm, proposed uint64 // the last CSN that it has proposed in that term
+
 	disk     disk // durable
 	cache    disk // as last written
 	mark     store.Mark
@@ -285,8 +287,11 @@ func (v *voter) Apply(proposal []byte) error {
 }
 
 func (v *voter) propose(count uint64) {
-	first := uint64(v.Commit()) + 1
-	p := testProposal{First: first, Last: first + count - 1, Value: v.rand.Uint64()}
+	if term := v.group.LeadTerm(); term != v.leadTerm {
+		v.leadTerm, v.proposed = term, uint64(v.Commit())
+	}
+	p := testProposal{First: v.proposed + 1, Last: v.proposed + count, Value: v.rand.Uint64()}
+	v.proposed = p.Last
 	data, _ := binary.Append(nil, binary.BigEndian, p)
 	v.group.Propose(bayou.CSN(p.First), bayou.CSN(p.Last), append(data, make([]byte, v.padding)...))
 }

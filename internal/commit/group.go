@@ -170,10 +170,22 @@ func (g *Group) Saved(m store.Mark) {
 	g.drain()
 }
 
-// CanPropose reports whether this voter is the primary and its host has applied all that
-// could ever commit before a new proposal. So only one proposal is in flight at a time.
+// inFlightMax bounds the entries that a leader has appended and not applied.
+const inFlightMax = 8
+
+// LeadTerm returns the term in which this voter is the primary, or zero. It is the primary
+// once its host has applied all that earlier leaders could ever commit. From then on its
+// proposals commit in order, up to some point, for as long as the term lasts.
+func (g *Group) LeadTerm() uint64 {
+	if g.err == nil && g.leading() && g.applied.Term == g.term {
+		return g.term
+	}
+	return 0
+}
+
+// CanPropose reports whether this voter is the primary, and has room for another proposal.
 func (g *Group) CanPropose() bool {
-	return g.err == nil && g.leading() && g.applied.Term == g.term && g.applied.Index >= g.proposed
+	return g.LeadTerm() != 0 && g.proposed < g.applied.Index+inFlightMax
 }
 
 // Propose offers the CSNs first to last, and may be called only while CanPropose holds.

@@ -22,9 +22,9 @@ var (
 )
 
 const (
-	// standbyHeartbeat tells a peer soon that there are commits which its source may be
-	// failing to bring. An idle link doesn't pay for it.
-	standbyHeartbeat = 700 * time.Millisecond
+	// laggingHeartbeat keeps a peer told of commits that it is not getting yet, because it
+	// is catching up or has another source, which may have failed. An idle link doesn't pay.
+	laggingHeartbeat = 400 * time.Millisecond
 
 	offerWritesMax = 2048
 	// A peer that lets this much pile up is not reading, and loses its link.
@@ -129,8 +129,8 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 	}
 
 	out.Messages, l.queue, l.queueBytes = l.queue, nil, 0
-	if l.told.Commit != r.head() && !l.status.Follow {
-		timing.heartbeat = min(timing.heartbeat, standbyHeartbeat)
+	if l.told.Commit != r.head() && (!l.status.Follow || l.peer.Commit()+bayou.RangeSize < r.head()) {
+		timing.heartbeat = min(timing.heartbeat, laggingHeartbeat)
 	}
 	if s := r.statusFor(l); statusChanged(l, s) || now-l.toldAt >= timing.heartbeat {
 		at := len(out.Messages)

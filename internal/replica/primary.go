@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"emberline/internal/bayou"
@@ -15,9 +17,12 @@ const (
 	proposeBacklog = 1024
 )
 
+// passingGapMax is how long after a commit a voter still counts on the next coming soon.
+const passingGapMax = 250 * time.Millisecond
+
 // A voter takes in more of a backlog only while it has fewer than admitBelow writes waiting.
 const (
-	admitBelow = 2 * bayou.RangeSize
+	admitBelow = 3 * offerWritesMax
 	bulkWrites = offerWritesMax / 2 // a message of this many is part of a backlog
 )
 
@@ -36,19 +41,42 @@ func (r *Replica) Admits(l *Link, m wire.Message) bool {
 // voting reports whether this replica takes part in the commit group just now.
 func (r *Replica) voting() bool { return r.group != nil && r.space == Plenty }
 
+// lead is what a voter keeps while it is the primary.
+type lead struct {
+	term       uint64 // zero while it is not
+	proposedAt time.Duration
+	inFlight   []bayou.Block
+}
+
 // propose has the primary give the oldest tentative writes their place and their results.
 func (r *Replica) propose() {
-	if !r.voting() || !r.group.CanPropose() {
+	if r.group == nil {
 		return
 	}
+	if term := r.group.LeadTerm(); term != r.lead.term {
+		r.lead = lead{term: term}
+		r.log.Resign()
+	}
 	now := r.cfg.Now()
-	if now-r.proposedAt < proposeGap && r.log.Uncommitted() < proposeBacklog {
+	if !r.voting() || !r.group.CanPropose() || (now-r.lead.proposedAt < proposeGap && r.log.Unproposed() < proposeBacklog) {
 		return
 	}
 	if b, ok := r.log.Propose(wire.BatchBytesMax); ok {
-		r.proposedAt = now
-		r.group.Propose(b.First, b.Last(), wire.PackBlock(b))
+		b.Packed = wire.PackBlock(b)
+		r.lead.proposedAt, r.lead.inFlight = now, append(r.lead.inFlight, b)
+		r.group.Propose(b.First, b.Last(), b.Packed)
 	}
+}
+
+// unpack spares the primary the decoding and hashing of a block that it made itself.
+func (l *lead) unpack(proposal []byte) (bayou.Block, error) {
+	i := slices.IndexFunc(l.inFlight, func(b bayou.Block) bool { return bytes.Equal(b.Packed, proposal) })
+	if i < 0 {
+		return wire.UnpackBlock(proposal)
+	}
+	b := l.inFlight[i]
+	l.inFlight = slices.Delete(l.inFlight, 0, i+1)
+	return b, nil
 }
 
 // groupHost is the replica as the commit group sees it.
@@ -68,7 +96,7 @@ func (h groupHost) Save(change store.GroupChange) store.Mark {
 }
 
 func (h groupHost) Apply(proposal []byte) error {
-	b, err := wire.UnpackBlock(proposal)
+	b, err := h.r.lead.unpack(proposal)
 	if err == nil {
 		err = h.r.commit(b)
 	}

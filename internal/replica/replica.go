@@ -79,7 +79,7 @@ type Replica struct {
 
 	rebase       rebasePace
 	flush        flushPace
-	proposedAt   time.Duration
+	lead         lead
 	plannedAt    time.Duration
 	tailSaved    store.Mark
 	historySaved store.Mark
@@ -171,6 +171,7 @@ func (r *Replica) Effects() Effects {
 	if r.loaded {
 		r.propose()
 		r.chooseRoute()
+		r.log.SetPassing(r.isVoter() && r.cfg.Now()-r.flush.committedAt < passingGapMax)
 		r.paceRebase()
 		r.paceFlush()
 		r.checkReady()
@@ -181,7 +182,7 @@ func (r *Replica) Effects() Effects {
 		}
 	}
 	e := r.effects
-	e.Work = r.loaded && r.log.Busy()
+	e.Work = r.loaded && r.log.Busy() && !r.log.PuttingOff()
 	r.effects = Effects{}
 	return e
 }
