@@ -22,6 +22,7 @@
 
 ## Known, and not fixed
 
+- Long torture runs nearly stop committing, build tails of a million writes, and then need 63 to 70 s to settle (P7): see [fault runs](fault-runs.md).
 - Costly writes no longer unseat the primary, but they commit in their turn, at up to about 0.1 s each, and later writes wait behind them.
 - An enrolled replica is believed. It can invent commits for a peer outside the commit group, since the chain is hashed but not signed, or give a member a wrong address.
 - When a table's checksum fails, Pebble tries every single-bit repair of the block's first 40 KB before it says so. With blocks of 440 KB on an

@@ -1,0 +1,48 @@
+# Long fault runs, and real power loss
+
+[`emberlab torture`](../docs/promises.md) judged every run: 3 voters and 2 camps of 3 replicas, `--keep-log 2000`.
+
+| run | commit | writes/s | operations | faults | violations | acknowledged | excused |
+|-|-|-|-|-|-|-|-|
+| torture, 60 s, seed 1 | 2d455d7 | 3,000 | 276,244 | 30 | 0 | 195,684 | 641 |
+| torture, 30 min, seed 7 | 2d455d7 | 3,000 | 7,931,843 | 1,030 | **1 of P7**, 24 of "stays up" | 5,845,853 | 1,745,540 |
+| torture, 15 min, seed 7 | 1c391bb | 3,000 | 3,965,237 | 505 | **1 of P7** | 2,923,967 | 281,390 |
+| power loss, 9 min | f687c65 | 2,000 | 1,630,621 | 46 power cuts, 4 partitions | 0 | 1,155,252 | 0 |
+| power loss, 170 s | 1c391bb | 3,000 | 765,042 | 28 power cuts | 0 | 550,145 | 0 |
+| the same without syncs, 30 s | 1c391bb, altered | 3,000 | 136,877 | 2 power cuts | 67,587, as it should | 97,479 | 0 |
+
+## The long runs failed
+
+Each had one 8-core VM for all nine replicas and the load. Neither showed a wrong answer, a fork or a refused write.
+Both missed P7, and **that is not fixed**.
+
+**Commits nearly stop under this many faults.** A start replays all history, and a restarted voter needs a primary or all the
+other voters. Torture killed all voters about every 30 s, and single ones in between. The first run committed about 467,000 writes
+in its last 11 minutes of faults, and the second about 20,000 in its last 5, of 3,000 offered a second. When we looked at the first,
+its VM had no idle time and all three voters were reading their disks. Tails grew to a million writes.
+
+- **30 min.** Eight replicas agreed at commit 4,141,835 within 42 s. `camp-1-server` began 2.7 million commits behind,
+  and at 60 s stood at 3,715,072. It was taking about 48,000 a second, and needed about 70 s in all. We don't know why it
+  stayed so far behind its own laptops.
+- **15 min.** A primary was elected within 2 s, and the voters held 1.15 million tentative writes. Committing them took nearly the whole
+  minute; all replicas agreed within 63 s.
+
+**Little can be said about P1 from them.** While nothing commits, wipes and restores in the camps keep destroying tentative writes, and
+30% and 10% of the acknowledged writes were excused. A real loss could hide among those. The power-loss runs excuse nothing.
+
+**The 24 were the lab's fault.** Twelve starts of one voter failed with "address already in use", and each counts twice. That VM gave
+outgoing connections ports from 16384 to 32767, where the lab also put its replicas. Since 1c391bb it avoids the system's range.
+
+## Power loss
+
+Seven 2-core VMs held the replicas ([`emberlab plan`](../docs/lab.md#on-several-machines)) and an eighth the load, with 600 ms
+between camp and office and 30 ms between voters. A power cut ends the processes and drops whatever was written without a sync.
+
+The 46 cuts hit the primary alone at least 6 times, all voters at once 10 times, a whole camp that was cut off 3 times, and once every
+machine within a second. For the last 30 the disks were slowed to 300 operations a second, to widen the gap before a sync.
+Of the 28, 8 hit all voters and 9 every camp machine. Every replica started again by itself, and none logged a warning.
+
+To see that this test can fail, we built the store with `pebble.NoSync`. Two cuts broke P1 40,758 times and P3 5,024 times.
+
+Not covered: no 4 KiB block was ever half written, and any sync saved all creations and renames. The store's crash test and the
+simulation have to stand in for those.
