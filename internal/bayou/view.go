@@ -69,6 +69,9 @@ func (l *Log[S, L]) showHead() {
 	l.tail.drop(l.committed)
 }
 
+// Pinned reports whether readers see new commits only after a Rebase.
+func (l *Log[S, L]) Pinned() bool { return l.pinned != nil }
+
 // Stale reports whether only a Rebase can show readers all that the log holds.
 func (l *Log[S, L]) Stale() bool {
 	v := l.pinned

@@ -12,13 +12,15 @@ import (
 type linkTiming struct {
 	heartbeat time.Duration
 	silence   time.Duration // after this long without a byte, the link is dead
-	offerGap  time.Duration // between small batches of writes, so that they gather
+	// Small batches are spaced out, so that they gather. Each block that crosses to a camp
+	// wakes all its laptops.
+	offerGap, commitGap time.Duration
 }
 
 var (
 	groupTiming = linkTiming{heartbeat: 100 * time.Millisecond, silence: 2500 * time.Millisecond, offerGap: 2 * time.Millisecond}
 	nearTiming  = linkTiming{heartbeat: 700 * time.Millisecond, silence: 2500 * time.Millisecond, offerGap: 10 * time.Millisecond}
-	farTiming   = linkTiming{heartbeat: 3 * time.Second, silence: 8 * time.Second, offerGap: 20 * time.Millisecond}
+	farTiming   = linkTiming{heartbeat: 3 * time.Second, silence: 8 * time.Second, offerGap: 20 * time.Millisecond, commitGap: 60 * time.Millisecond}
 )
 
 const (
@@ -42,6 +44,7 @@ type outbox struct {
 	told      wire.Status
 	toldAt    time.Duration
 	toldOnce  bool
+	commitsAt time.Duration // no small block before this
 	offerAt   time.Duration // no small offer before this
 	offeredAt uint64        // the log's TentativeSeen at the last offer that left nothing over
 	offered   int           // writes so far
@@ -97,7 +100,7 @@ func (r *Replica) owes(l *Link) bool {
 		return false
 	}
 	offers := r.offersTo(l)
-	return r.commitsDue(l) || statusChanged(l, r.statusFor(l)) ||
+	return r.commitsDue(l) && l.commitsAt == 0 || statusChanged(l, r.statusFor(l)) ||
 		offers && (!l.offering || l.offeredAt != r.log.Counters().TentativeSeen) && l.offerAt == 0
 }
 
@@ -140,16 +143,24 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 		out.Messages = append(out.Messages[:at:at], append([]wire.Message{s}, out.Messages[at:]...)...)
 		l.told, l.toldAt, l.toldOnce = s, now, true
 	}
-	if r.commitsDue(l) {
+	if now >= l.commitsAt {
+		l.commitsAt = 0
+	}
+	if r.commitsDue(l) && l.commitsAt == 0 {
 		out.Commits = r.nextCommits(l)
+		if timing.commitGap > 0 && r.head() <= (l.peer.Commit()+1).RangeEnd() {
+			l.commitsAt = now + timing.commitGap
+		}
 	} else if writes := r.offer(l, now); writes != nil {
 		out.Messages = append(out.Messages, writes)
 	}
 
 	if l.awake = len(out.Messages) > 0 || out.Commits != nil; !l.awake {
 		out.Idle = l.toldAt + timing.heartbeat - now
-		if l.offerAt != 0 {
-			out.Idle = min(out.Idle, l.offerAt-now)
+		for _, at := range [...]time.Duration{l.offerAt, l.commitsAt} {
+			if at != 0 {
+				out.Idle = min(out.Idle, at-now)
+			}
 		}
 	}
 	return out
@@ -171,6 +182,9 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 	}
 	writes := r.log.Offer(l.peer, offerWritesMax, wire.BatchBytesMax)
 	l.offered += len(writes)
+	if l.answered && l.member.Role == wire.Voter && len(writes) > 0 {
+		r.route.uploading = len(writes) == offerWritesMax || r.log.Uncommitted() >= earlyWritesMax
+	}
 	l.offeredAt = r.log.Counters().TentativeSeen
 	if len(writes) == 0 {
 		return nil

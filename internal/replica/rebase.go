@@ -1,19 +1,30 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"emberline/internal/bayou"
+)
 
 // rebasePace keeps the replay of a pinned view from thrashing: after each one, the replica
 // rests for a multiple of the time that it took, and answers from the last view meanwhile.
+//
+// A camp rebases in step, at the commit that its hub names. Otherwise each replica would
+// show another commit, and a client that had been to one would wait at most of the others.
 type rebasePace struct {
 	restingSince time.Duration // when the view was last built, or last up to date
 	began, took  time.Duration
-	wanted       bool // a reader is waiting for a newer view
+	at           bayou.CSN // the head when the last one began
+	wanted       bool      // a reader is waiting for a newer view
 }
 
 const (
 	rebaseRest       = 7 // so replay takes an eighth of a core
 	rebaseRestWanted = 1
 	rebaseGapMin     = 250 * time.Millisecond
+	// rebaseGuess is the cost of one write. It keeps the first commits after an absence
+	// from starting a replay of a backlog that is about to commit.
+	rebaseGuess = 5 * time.Microsecond
 	// While catching up, a view is out of date as soon as it is built.
 	rebaseGapCatchingUp = 15 * time.Second
 )
@@ -24,18 +35,43 @@ func (r *Replica) paceRebase() {
 		p.restingSince, p.wanted = now, p.wanted && r.log.Rebasing()
 		return
 	}
-	gap := max(rebaseGapMin, rebaseRest*p.took)
-	switch catchingUp := r.horizon() > r.head()+catchingUpLag; {
-	case p.wanted, !r.ready && !catchingUp:
-		gap = rebaseRestWanted * p.took
-	case catchingUp:
-		gap = max(gap, rebaseGapCatchingUp)
+	var hubAt bayou.CSN
+	if hub := r.route.source; hub != nil && !hub.far {
+		hubAt = hub.status.RebasedAt
 	}
-	if now-p.restingSince >= gap {
-		p.began, p.wanted = now, false
+	inStep := r.log.Shown().Commit < hubAt && hubAt <= r.head()
+	if inStep || now-p.restingSince >= r.rebaseGap(hubAt != 0) {
+		p.began, p.at, p.wanted = now, r.head(), false
 		r.log.Rebase()
 		r.effects.Moved = r.effects.Moved || !r.log.Rebasing()
 	}
+}
+
+func (r *Replica) rebaseGap(led bool) time.Duration {
+	p, catchingUp := &r.rebase, r.horizon() > r.head()+catchingUpLag
+	if p.wanted || (!r.ready && !catchingUp) {
+		return rebaseRestWanted * p.took
+	}
+	gap := max(rebaseGapMin, rebaseRest*p.took)
+	if r.log.Shown().Commit == r.head() {
+		return gap // only late writes are missing
+	}
+	gap = max(gap, rebaseRest*rebaseGuess*time.Duration(r.log.Uncommitted()))
+	if catchingUp {
+		gap = max(gap, rebaseGapCatchingUp)
+	}
+	if led {
+		gap *= 2 // the hub should come first
+	}
+	return gap
+}
+
+// rebasedAt is the commit for the rest of the camp to rebase at, or zero with a short tail.
+func (r *Replica) rebasedAt() bayou.CSN {
+	if r.isVoter() || !r.log.Pinned() {
+		return 0
+	}
+	return max(r.rebase.at, r.log.Shown().Commit, 1)
 }
 
 // Work does a few milliseconds of replay.

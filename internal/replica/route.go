@@ -19,6 +19,10 @@ type route struct {
 	lost   bool // the primary is out of reach
 	lostAt time.Duration
 
+	// uploading is set once a voter has been sent part of the present backlog. Writes
+	// sent early on a later link would then most likely be ones that it has.
+	uploading bool
+
 	starving  bool // some peer is ahead, and no commit has come
 	starvedAt time.Duration
 }
@@ -214,7 +218,7 @@ func (r *Replica) offersTo(l *Link) bool {
 		return false // what goes now could commit before a parked write that it depends on
 	}
 	if !l.greeted {
-		return l == t.source && l.far && l.member.Role == wire.Voter && l.offered < earlyWritesMax
+		return l == t.source && l.far && l.member.Role == wire.Voter && l.offered < earlyWritesMax && !t.uploading
 	}
 	if !l.answered || l.status.Full {
 		return false
@@ -252,6 +256,9 @@ func (r *Replica) statusFor(l *Link) wire.Status {
 		s.Hops = partner.NoRoute // the parent must not think that there is a way through here
 	} else {
 		s.Primary = t.primary
+	}
+	if !l.far && l.status.Follow {
+		s.RebasedAt = r.rebasedAt()
 	}
 	if h := r.horizon(); h > head {
 		s.Horizon = h

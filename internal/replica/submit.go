@@ -166,8 +166,9 @@ func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon 
 		for i, id := range receipt.ids {
 			results[i] = Result{ID: id, Pending: true}
 		}
+		// A whole rebase is too long for an acknowledgement to wait.
 		r.rebase.wanted = r.rebase.wanted || !receipt.blind
-		return results, !receipt.blind, nil
+		return results, !receipt.blind && r.log.Shown().Commit >= receipt.needs.Commit, nil
 	}
 	for i, id := range receipt.ids {
 		rec, err := r.record(v, id)
