@@ -13,18 +13,19 @@ import (
 )
 
 type serveCmd struct {
-	Data      string   `required:"" type:"path" placeholder:"DIR" help:"The data folder. An empty one catches up from its peers."`
-	Identity  string   `required:"" type:"path" placeholder:"DIR" help:"The replica's certificate and key, which give its name and role. Keep them outside the data folder."`
-	Site      string   `required:"" help:"The camp or office that it is in."`
-	API       string   `default:"127.0.0.1:7400" help:"Where clients connect."`
-	Listen    string   `default:":7401" help:"Where peers connect."`
-	Advertise string   `placeholder:"HOST:PORT" help:"The address that peers should dial, if it is not --listen."`
-	Join      []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
-	Voters    []string `placeholder:"NAME" help:"All voters of the commit group. For voters only."`
-	Proxy     string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
-	KeepLog   uint32   `placeholder:"N" help:"Keep about this many committed writes in full. Results are always kept."`
-	Reserve   uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
-	Lab       bool     `help:"Add the test bench's routes: a clock that can be set, and profiles without a token."`
+	Data       string   `required:"" type:"path" placeholder:"DIR" help:"The data folder. An empty one catches up from its peers."`
+	Identity   string   `required:"" type:"path" placeholder:"DIR" help:"The replica's certificate and key, which give its name and role. Keep them outside the data folder."`
+	Site       string   `required:"" help:"The camp or office that it is in."`
+	API        string   `default:"127.0.0.1:7400" help:"Where clients connect."`
+	Listen     string   `default:":7401" help:"Where peers connect."`
+	Advertise  string   `placeholder:"HOST:PORT" help:"The address that peers should dial, if it is not --listen."`
+	Join       []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
+	Voters     []string `placeholder:"NAME" help:"All voters of the commit group. For voters only."`
+	Proxy      string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
+	Congestion string   `default:"bbr" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user; \"system\" leaves it alone. Default: bbr."`
+	KeepLog    uint32   `placeholder:"N" help:"Keep about this many committed writes in full. Results are always kept."`
+	Reserve    uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
+	Lab        bool     `help:"Add the test bench's routes: a clock that can be set, and profiles without a token."`
 }
 
 func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
@@ -45,7 +46,7 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 	cfg := node.Config{
 		Dir: c.Data, Identity: identity, Site: c.Site,
 		Listen: c.Listen, Advertise: c.Advertise, Join: c.Join, Voters: c.Voters, Proxy: c.Proxy,
-		KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,
+		Congestion: c.Congestion, KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,
 	}
 	var clock *api.LabClock
 	if c.Lab {

@@ -34,6 +34,8 @@ type Config struct {
 	Voters    []string // the commit group's names; for voters only
 	Proxy     string   // SOCKS5, for peers that are not known to be in this site
 
+	Congestion string // TCP's congestion control between peers; peer.DefaultCongestion if empty
+
 	KeepLog int    // committed writes whose bodies are kept
 	Reserve uint64 // with fewer bytes free, only this replica's own writes are stored
 

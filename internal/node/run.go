@@ -56,13 +56,13 @@ func startRun(cfg Config) (_ *run, err error) {
 		cfg: cfg, flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
 		links: map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
 	}
-	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Proxy); err != nil {
+	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Proxy, cfg.Congestion); err != nil {
 		return nil, err
 	}
 	if r.folder, err = cfg.open(cfg.Dir, cfg.Identity, cfg.KeepLog); err != nil {
 		return nil, err
 	}
-	listener, err := peer.Listen(cfg.Listen)
+	listener, err := peer.Listen(cfg.Listen, cfg.Congestion)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), r.folder.Close())
 	}

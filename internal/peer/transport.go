@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -24,6 +25,14 @@ const (
 	handshakeHeadStart = 2 * time.Second
 )
 
+// Congestion controls go by the kernel's names for them.
+const (
+	// DefaultCongestion, unlike CUBIC, doesn't take a satellite's random loss for congestion.
+	DefaultCongestion = "bbr"
+	// SystemCongestion leaves the choice to the system.
+	SystemCongestion = "system"
+)
+
 // ErrSurplus means that another attempt at the same address got there first.
 var ErrSurplus = errors.New("already connecting")
 
@@ -38,11 +47,11 @@ type Transport struct {
 }
 
 // NewTransport returns a transport. If socks is not empty, it is the address of a SOCKS5
-// proxy through which to reach other sites.
-func NewTransport(id *trust.Identity, socks string) (*Transport, error) {
+// proxy through which to reach other sites. An empty congestion means DefaultCongestion.
+func NewTransport(id *trust.Identity, socks, congestion string) (*Transport, error) {
 	t := &Transport{
 		client: id.ClientTLS(), server: id.ServerTLS(),
-		direct:  &net.Dialer{KeepAlive: -1, Control: tuneSocket}, // heartbeats do that job
+		direct:  &net.Dialer{KeepAlive: -1, Control: tuner(congestion)}, // heartbeats do that job
 		shaking: map[string]time.Time{},
 	}
 	t.remote = t.direct
@@ -56,9 +65,9 @@ func NewTransport(id *trust.Identity, socks string) (*Transport, error) {
 	return t, nil
 }
 
-// Listen opens the port that peers dial.
-func Listen(addr string) (net.Listener, error) {
-	cfg := net.ListenConfig{KeepAlive: -1, Control: tuneSocket}
+// Listen opens the port that peers dial. An empty congestion means DefaultCongestion.
+func Listen(addr, congestion string) (net.Listener, error) {
+	cfg := net.ListenConfig{KeepAlive: -1, Control: tuner(congestion)}
 	cfg.SetMultipathTCP(false) // its sockets ignore the tuning
 	return cfg.Listen(context.Background(), "tcp", addr)
 }
@@ -127,4 +136,9 @@ func handshake(ctx context.Context, s *socket, conn *tls.Conn) (*Conn, error) {
 	}, nil
 }
 
-func tuneSocket(_, _ string, c syscall.RawConn) error { return c.Control(tune) }
+func tuner(congestion string) func(network, addr string, c syscall.RawConn) error {
+	congestion = cmp.Or(congestion, DefaultCongestion)
+	return func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) { tune(fd, congestion) })
+	}
+}

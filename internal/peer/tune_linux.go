@@ -6,9 +6,10 @@ import "golang.org/x/sys/unix"
 // it could be neither overtaken by a heartbeat nor packed with what comes after it.
 const unsentMax = 64 << 10
 
-// tune asks for BBR, which unlike CUBIC doesn't take a satellite's random loss for
-// congestion. The link works without either setting, so failures are ignored.
-func tune(fd uintptr) {
-	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+// tune ignores failures: the link works without either setting.
+func tune(fd uintptr, congestion string) {
+	if congestion != SystemCongestion {
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestion)
+	}
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentMax)
 }
