@@ -21,4 +21,5 @@ the lock. Three rules keep it so:
   socket has room, so a slow peer holds no memory and gets larger batches, which compress better.
 - Long jobs are cut into slices by counted work, not by time, so that they are deterministic too.
 
-The one exception is that the primary encodes its own proposals under the lock.
+At first the primary executed and encoded its proposals under the lock too. That became the limit on the commit rate;
+see [the primary](primary.md).

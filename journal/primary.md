@@ -28,11 +28,15 @@ The third row came from a profile: a third of the primary's time under its lock 
 clients, a few milliseconds before it executed the same writes for good. Our first try simply left those writes out of the view. The simulation
 objected that a view lacked writes with no replay due, and it was right: if commits stall they must appear. Now they do, 250 ms after the last commit.
 
+**Three stages.** With a `lan` link the pipeline was limited by the replica's lock: 70,000 writes a second, of which executing took 5 µs each,
+encoding 3.3 and applying 3.5. The draft shares nothing that changes with the log, so executing and encoding now each have a goroutine of
+their own, and only applying is under the lock. It also means that a costly write no longer holds up the primary's heartbeats.
+
 ## Fairness without a fair queue
 
 The plan was for the primary to take its peers' writes in turn. But a write must commit after those that its origin had seen, and they may have come by
 another peer, so the only safe order at hand is that of the stamps, in which an old backlog beats every fresh booking. So the queue is kept short instead:
-a voter with 6,144 writes waiting stops reading backlogs from its connections (`Replica.Admits`), and the camps take turns there. Small messages always pass.
+a voter with 8,192 writes waiting stops reading backlogs from its connections (`Replica.Admits`), and the camps take turns there. Small messages always pass.
 
 ## Snapshots
 

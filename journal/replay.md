@@ -84,8 +84,8 @@ second at 7 µs each, and readers keep their view while it does.
 The layer serves short tails, where it is a fifth of the cost and shows commits at once. The limit
 has room for a backlog passing through a voter; we did not search for the exact crossing point. A
 short tail is also pinned if its writes are costly, or if redoing them overdraws the allowance.
-The primary still proposes with Execute and Undo, which pinned views need anyway, and which give the
-property tests a plain algorithm to compare with. Both paths share one set of rules (`judge.go`).
+Pinned views and the primary use plain Execute, which also gives the property tests an algorithm to
+compare with. Both paths share one set of rules (`judge.go`).
 The price is some 1,200 lines of code.
 
 **Not solved:** readers of a 200,000-write tail under thrash see commits up to 13 s late, and each
@@ -97,3 +97,14 @@ A write that runs out of `WorkMax` is rejected, and a search's work counts resou
 latitude that are far outside its sphere. So a write is taken to depend on every resource of the
 kind if the widest possible sweeps could use up its budget. A test moves far resources into the band
 until the verdict turns, and compares with plain execution on the way.
+
+## A camp must rebase in step
+
+In one process the pinned view looked fine. On a real cluster `bench settle --thrash` gave an
+acknowledgement p99 of 1,190 ms and 26% of a core. Each replica rebased on its own timer, so each showed
+another commit. One write in a hundred is sent again at another replica; that client then carried a
+token that its own replica's view was behind, waited, and forced an early rebase.
+
+Now a camp's hub names the commit at which it rebases, and its laptops rebase at the same one. And an
+acknowledgement no longer waits for a rebase: it says `pending`. The same run then gave 37 ms and
+12.4% (one run each, on a busy machine).

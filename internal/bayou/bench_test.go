@@ -112,12 +112,13 @@ func elsewhere(s *season, primary *realLog, but int) func(n int) []bayou.Block {
 		}
 	}
 	turn := 0
+	draft := primary.NewDraft(new(rules))
 	return func(n int) []bayou.Block {
 		for range n {
 			turn += 7919 // a prime, to spread each camp's turns out
 			turns[turn%len(turns)](primary, 0)
 		}
-		return commitAll(primary)
+		return commitAll(primary, draft)
 	}
 }
 

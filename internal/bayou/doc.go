@@ -33,6 +33,8 @@ type State[S, L any] interface {
 	Prefetch(writes iter.Seq2[string, string])
 	// Fork returns a copy that changes independently.
 	Fork() S
+	// Detach returns a fork that another goroutine may use.
+	Detach() S
 	// Sum is a hash of the state.
 	Sum() uint64
 	// Layer returns an empty layer over the state.

@@ -49,8 +49,6 @@ type Log[S State[S, L], L Layer] struct {
 
 	passing bool // see SetPassing
 
-	draft *draft[S] // on the primary
-
 	changes  changeCounter
 	counters Counters
 	// wary counts the commits still to come before the tail that held a costly write has
@@ -160,7 +158,7 @@ func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	if b, err = l.fillNotices(b); err != nil {
 		return Block{}, nil, err
 	}
-	if trimmed, err = l.trim(b.Entries); err != nil {
+	if trimmed, err = trim(l.rules, b.Entries); err != nil {
 		return Block{}, nil, err
 	}
 	verified := b.follows != nil && *b.follows == l.head.Digest
@@ -249,7 +247,7 @@ func (l *Log[S, L]) fillNotices(b Block) (Block, error) {
 	return b, nil
 }
 
-func (l *Log[S, L]) trim(entries []Entry) ([]Entry, error) {
+func trim(rules Rules, entries []Entry) ([]Entry, error) {
 	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Form == Full }) {
 		return entries, nil
 	}
@@ -259,11 +257,11 @@ func (l *Log[S, L]) trim(entries []Entry) ([]Entry, error) {
 		if e.Form != Full {
 			continue
 		}
-		body, verdict, err := l.rules.Trim(e.Body, e.Verdict)
+		body, verdict, err := rules.Trim(e.Body, e.Verdict)
 		if err != nil {
 			return nil, fmt.Errorf("write %q: %w", e.ID, err)
 		}
-		e.Form, e.Print, e.Body, e.Verdict = Trimmed, l.rules.Fingerprint(e.Body), body, verdict
+		e.Form, e.Print, e.Body, e.Verdict = Trimmed, rules.Fingerprint(e.Body), body, verdict
 	}
 	return trimmed, nil
 }

@@ -21,6 +21,8 @@ type weighted struct {
 
 func (w weighted) Fork() weighted { return weighted{w.State.Fork(), w.factor} }
 
+func (w weighted) Detach() weighted { return weighted{w.State.Detach(), w.factor} }
+
 func (w weighted) Execute(id, body string) (string, int) {
 	verdict, work := w.State.Execute(id, body)
 	return verdict, work * w.factor
@@ -219,18 +221,16 @@ func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
 				sites = append(sites, newSite(bayou.Stream(rng.Uint64()), factor))
 			}
 			primary, ids := sites[0], 0
-			var inFlight []bayou.Block
+			draft, inFlight := primary.NewDraft(new(rules)), []bayou.Block{}
 			propose := func(bytesMax int) bool {
-				b, ok := primary.Propose(bytesMax)
-				if ok {
-					inFlight = append(inFlight, b)
-				}
+				writes := primary.Take(draft, bytesMax)
+				ok := len(writes) > 0
+				inFlight = slices.AppendSeq(inFlight, draft.Execute(writes))
 				for ; len(inFlight) > 0 && (!ok || rng.IntN(3) > 0); inFlight = inFlight[1:] {
 					primary.commit(t, inFlight[0])
 				}
 				if ok && rng.IntN(10) == 0 { // it loses the lead, and wins it back
-					inFlight = nil
-					primary.Resign()
+					draft, inFlight = primary.NewDraft(new(rules)), nil
 				}
 				return ok
 			}
@@ -294,12 +294,13 @@ var (
 
 func mustPropose(t *testing.T, s *site) bayou.Block {
 	t.Helper()
-	b, ok := s.Propose(1 << 20)
-	if !ok {
-		t.Fatal("nothing to propose")
+	draft := s.NewDraft(new(rules))
+	blocks := slices.Collect(draft.Execute(s.Take(draft, 1<<20)))
+	if len(blocks) != 1 {
+		t.Fatalf("proposed %d blocks", len(blocks))
 	}
-	s.commit(t, b)
-	return b
+	s.commit(t, blocks[0])
+	return blocks[0]
 }
 
 func TestForkIsRefusedAndChangesNothing(t *testing.T) {
@@ -342,8 +343,8 @@ func TestSavedWritesWaitForTheCommitsBeforeThem(t *testing.T) {
 	restarted := newSite(2, 1, saved)
 	restarted.Unpark()
 	later := restarted.accept("a:3", getT14, noon.Add(-time.Hour))
-	if b, ok := restarted.Propose(1 << 20); ok {
-		t.Fatalf("proposed %s ahead of a parked write", b.Entries[0].ID)
+	if taken := restarted.Take(restarted.NewDraft(new(rules)), 1<<20); len(taken) > 0 {
+		t.Fatalf("proposed %s ahead of a parked write", taken[0].ID)
 	}
 	neighbour := newSite(3, 1)
 	if neighbour.Park(restarted.OfferParked(bayou.NewPeer(), 10, 1<<20)); !neighbour.HasParked() {

@@ -2,70 +2,101 @@ package bayou
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 )
 
-// A draft is the primary's log as it will be once all that it has proposed is committed.
-// It has a fork of the state to itself, so that the next block needn't wait for the last.
-type draft[S any] struct {
-	state    S
-	commit   CSN
-	digest   Digest
-	proposed Vector
+// A Draft is the primary's log as it will be once all that it has proposed is committed.
+// It has a copy of the state to itself, so the next block waits neither for the last to
+// commit nor for anything else that the log is doing. A primary that is deposed throws
+// its draft away.
+type Draft struct {
+	taken Vector // the log's side; the rest is Execute's
+	last  CSN    // that the writes taken so far will get
+
+	rules Rules
+	state interface {
+		Execute(id, body string) (verdict string, work int)
+		Keep()
+	}
+	commit CSN
+	digest Digest
 }
 
-// Limits on one block, so that no writes, however many or costly, hold the primary up.
 const (
-	proposalWritesMax = 1024
-	proposalWorkMax   = 300_000
+	takeWritesMax = 1024
+	// blockWorkMax ends a block early, so that cheap writes don't wait for costly ones after them.
+	blockWorkMax = 300_000
 )
 
-// Propose is the primary's step: it executes the oldest writes that it has not proposed
-// yet, and returns them with their verdicts as the next block, of at most about bytesMax.
-// Readers see nothing of it until it comes back through Commit.
-func (l *Log[S, L]) Propose(bytesMax int) (Block, bool) {
-	rs := l.unproposed()
-	if len(rs) == 0 || l.HasParked() {
-		return Block{}, false
+// NewDraft returns a draft that starts at the head. Nothing else may use its rules.
+func (l *Log[S, L]) NewDraft(rules Rules) *Draft {
+	return &Draft{
+		taken: maps.Clone(l.committed), last: l.head.Commit,
+		rules: rules, state: l.state.Detach(), commit: l.head.Commit, digest: l.head.Digest,
 	}
-	if l.draft == nil {
-		l.draft = &draft[S]{l.state.Fork(), l.head.Commit, l.head.Digest, maps.Clone(l.committed)}
+}
+
+// Last returns the CSN of the last write that was taken into the draft.
+func (d *Draft) Last() CSN { return d.last }
+
+// Untaken counts the writes that Take could give the draft.
+func (l *Log[S, L]) Untaken(d *Draft) int { return l.untaken(d).writes() }
+
+func (l *Log[S, L]) untaken(d *Draft) runs {
+	if l.HasParked() {
+		return nil
 	}
-	d := l.draft
-	b := Block{First: d.commit + 1, follows: new(d.digest)}
-	last, work, size := min(d.commit+proposalWritesMax, b.First.RangeEnd()), 0, 0
-	for h := range rs.inOrder() {
-		size += len(h.ID) + len(h.Body)
-		if len(b.Entries) > 0 && (size > bytesMax || work > proposalWorkMax || b.Last() == last) {
+	return l.tail.runs(func(s Stream) uint64 { return d.taken[s] })
+}
+
+// Take is the step that decides the final order: it returns the oldest writes that the
+// draft lacks, of at most about bytesMax. They must all be passed to Execute.
+func (l *Log[S, L]) Take(d *Draft, bytesMax int) (writes []*Write) {
+	for h := range l.untaken(d).inOrder() {
+		bytesMax -= len(h.ID) + len(h.Body)
+		if len(writes) == takeWritesMax || (bytesMax < 0 && len(writes) > 0) {
 			break
 		}
-		verdict, spent := d.state.Execute(h.ID, h.Body)
-		l.executed(h, spent)
-		work += spent
-		d.proposed[h.Stream] = h.Seq
-		b.Entries = append(b.Entries, Entry{Name: h.Name, ID: h.ID, Body: h.Body, Verdict: verdict})
+		writes = append(writes, h.Write)
+		d.taken[h.Stream] = h.Seq
+	}
+	d.last += CSN(len(writes))
+	l.counters.Executions += uint64(len(writes))
+	return writes
+}
+
+// Execute runs writes from Take, and yields them with their verdicts as the next blocks.
+// Readers see nothing of a block until it comes back through Commit. Execute may run
+// alongside the log's methods.
+func (d *Draft) Execute(writes []*Write) iter.Seq[Block] {
+	return func(yield func(Block) bool) {
+		for len(writes) > 0 {
+			b := d.nextBlock(writes)
+			if writes = writes[len(b.Entries):]; !yield(b) {
+				return
+			}
+		}
+	}
+}
+
+func (d *Draft) nextBlock(writes []*Write) Block {
+	b := Block{First: d.commit + 1, Entries: make([]Entry, 0, len(writes)), follows: new(d.digest)}
+	work := 0
+	for _, w := range writes {
+		verdict, spent := d.state.Execute(w.ID, w.Body)
+		b.Entries = append(b.Entries, Entry{Name: w.Name, ID: w.ID, Body: w.Body, Verdict: verdict})
+		if work += spent; work > blockWorkMax || b.Last() == b.First.RangeEnd() {
+			break
+		}
 	}
 	d.state.Keep()
 
-	trimmed, err := l.trim(b.Entries)
+	trimmed, err := trim(d.rules, b.Entries)
 	if err != nil {
 		panic(fmt.Sprintf("the rules can't trim their own verdict after commit %d: %v", d.commit, err))
 	}
 	b.Digest = d.digest.chain(trimmed)
 	d.commit, d.digest = b.Last(), b.Digest
-	return b, true
-}
-
-// Resign forgets what has been proposed and not committed. The next proposal, if this
-// replica becomes the primary again, follows the head.
-func (l *Log[S, L]) Resign() { l.draft = nil }
-
-// Unproposed counts the writes that Propose has yet to return.
-func (l *Log[S, L]) Unproposed() int { return l.unproposed().writes() }
-
-func (l *Log[S, L]) unproposed() runs {
-	if l.draft == nil {
-		return l.uncommitted()
-	}
-	return l.tail.runs(func(s Stream) uint64 { return l.draft.proposed[s] })
+	return b
 }

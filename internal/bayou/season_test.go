@@ -31,7 +31,7 @@ var theSeason = sync.OnceValue(func() *season {
 	for _, w := range append(s.Fleet(), s.History(seasonBookings)...) {
 		primary.Accept(w.ID, bodyOf(w), noon)
 	}
-	s.history = commitAll(primary)
+	s.history = commitAll(primary, primary.NewDraft(new(rules)))
 	return s
 })
 
@@ -58,14 +58,13 @@ func (s *season) crews(camp, clients int) func(*realLog, time.Duration) *bayou.W
 	}
 }
 
-func commitAll(primary *realLog) (blocks []bayou.Block) {
-	for {
-		b, ok := primary.Propose(wire.BatchBytesMax)
-		if !ok {
-			return blocks
+func commitAll(primary *realLog, draft *bayou.Draft) (blocks []bayou.Block) {
+	for primary.Untaken(draft) > 0 {
+		for b := range draft.Execute(primary.Take(draft, wire.BatchBytesMax)) {
+			blocks = append(blocks, mustCommit(primary, b))
 		}
-		blocks = append(blocks, mustCommit(primary, b))
 	}
+	return blocks
 }
 
 // mustCommit returns the block trimmed.

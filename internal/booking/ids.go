@@ -3,6 +3,7 @@ package booking
 import (
 	"cmp"
 	"hash/maphash"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -53,6 +54,19 @@ func newIDTable() *idTable {
 		clientAt: make(map[string]uint32),
 		loose:    looseIDs{seed: maphash.MakeSeed(), index: make([]looseEntry, 64)},
 	}
+}
+
+func (t *idTable) clone() *idTable {
+	c := *t
+	c.pages, c.clients, c.clientAt = slices.Clone(t.pages), slices.Clone(t.clients), maps.Clone(t.clientAt)
+	for i := range c.clients {
+		c.clients[i].pages = slices.Clone(c.clients[i].pages)
+	}
+	c.loose.groups, c.loose.index = slices.Clone(t.loose.groups), slices.Clone(t.loose.index)
+	if n := len(c.loose.groups); n > 0 { // only the last still grows
+		c.loose.groups[n-1].arena = slices.Clone(c.loose.groups[n-1].arena)
+	}
+	return &c
 }
 
 // splitID takes apart CLIENT:COUNTER, if the counter is written as strconv would write it.

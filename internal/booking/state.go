@@ -39,6 +39,14 @@ func (s *State) Fork() *State {
 	return &State{ids: s.ids, ledger: s.ledger.fork(), fleet: s.fleet.fork(), sum: s.sum}
 }
 
+// Detach returns a fork that needs no lock in common with s: it has its own id table, and
+// neither side ever writes to what they still share.
+func (s *State) Detach() *State {
+	fork := s.Fork()
+	fork.ids = s.ids.clone()
+	return fork
+}
+
 // Sum returns a hash of the fleet and its calendars that doesn't depend on how they came about.
 func (s *State) Sum() uint64 { return s.sum }
 

@@ -31,7 +31,8 @@ type run struct {
 	// replaced is closed once another run has taken the place of this one.
 	replaced chan struct{}
 
-	flushTail, flushHistory, work signal
+	flushTail, flushHistory, work, batchDue signal
+	drafted                                 chan *replica.Proposal
 
 	mu        sync.Mutex // guards the rest; never held across a write to disk or socket
 	replica   *replica.Replica
@@ -54,6 +55,7 @@ func startRun(cfg Config) (_ *run, err error) {
 	}
 	r := &run{
 		cfg: cfg, flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
+		batchDue: newSignal(), drafted: make(chan *replica.Proposal, 2),
 		links: map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
 	}
 	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Proxy, cfg.Congestion); err != nil {
@@ -86,6 +88,8 @@ func startRun(cfg Config) (_ *run, err error) {
 	r.tasks.Go(func() { r.onSignal(r.flushTail, r.saveTail) })
 	r.tasks.Go(func() { r.onSignal(r.flushHistory, r.saveHistory) })
 	r.tasks.Go(func() { r.onSignal(r.work, r.replay) })
+	r.tasks.Go(func() { r.onSignal(r.batchDue, r.draft) })
+	r.tasks.Go(r.pack)
 	loaded := make(chan struct{})
 	r.tasks.Go(func() {
 		defer listener.Close()
@@ -152,6 +156,7 @@ func (r *run) do(call func() error) error {
 	r.flushTail.raiseIf(e.FlushTail)
 	r.flushHistory.raiseIf(e.FlushHistory)
 	r.work.raiseIf(e.Work)
+	r.batchDue.raiseIf(e.Draft)
 	if e.Moved {
 		r.moved.send()
 		r.releaseAwaited()

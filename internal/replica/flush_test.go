@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/wire"
 )
@@ -31,7 +33,7 @@ func TestAWriteLeavesTheSavedTailOnlyOnceItsCommitIsDurable(t *testing.T) {
 	g.must(err)
 	expectSaved(1, "once accepted")
 
-	block, _ := g.log.Propose(wire.BatchBytesMax)
+	block := nextBlock(g.log)
 	g.must(g.commit(block))
 	expectSaved(1, "with its commit only in memory")
 
@@ -39,4 +41,10 @@ func TestAWriteLeavesTheSavedTailOnlyOnceItsCommitIsDurable(t *testing.T) {
 	g.must(err)
 	g.HistoryFlushed(mark, committed)
 	expectSaved(0, "with its commit on disk")
+}
+
+// nextBlock returns what a new primary with this log would propose first.
+func nextBlock(l *bayou.Log[*booking.State, *booking.Layer]) bayou.Block {
+	draft := l.NewDraft(new(rules))
+	return slices.Collect(draft.Execute(l.Take(draft, wire.BatchBytesMax)))[0]
 }

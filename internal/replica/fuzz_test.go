@@ -64,6 +64,13 @@ func (g *rig) run() {
 		if g.Effects().Work {
 			g.Work()
 		}
+		if batch := g.TakeBatch(); batch != nil {
+			for p := range batch.Execute() {
+				p.Pack()
+				g.Propose(p)
+			}
+			g.Effects()
+		}
 		mark, committed, err := g.history.Flush()
 		g.must(err)
 		g.HistoryFlushed(mark, committed)
@@ -106,7 +113,7 @@ func hostileMessages(from wire.Member) []wire.Message {
 	const most = math.MaxUint64
 	primary := bayou.NewLog(new(rules), booking.NewState(), 7, nil, nil)
 	w := primary.Accept("peer:1", cancelBody, time.Unix(1e9, 0))
-	block, _ := primary.Propose(wire.BatchBytesMax)
+	block := nextBlock(primary)
 	entries := func(first bayou.CSN, e ...bayou.Entry) wire.Commits {
 		return wire.Commits{Block: bayou.Block{First: first, Entries: e}}
 	}

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"bytes"
+	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"emberline/internal/bayou"
@@ -15,6 +17,8 @@ const (
 	// write that finds the primary idle doesn't wait, and nor does a backlog.
 	proposeGap     = 25 * time.Millisecond
 	proposeBacklog = 1024
+	// draftedMax bounds the writes that have their place and are not yet committed.
+	draftedMax = 2 * bayou.RangeSize
 )
 
 // passingGapMax is how long after a commit a voter still counts on the next coming soon.
@@ -22,7 +26,7 @@ const passingGapMax = 250 * time.Millisecond
 
 // A voter takes in more of a backlog only while it has fewer than admitBelow writes waiting.
 const (
-	admitBelow = 3 * offerWritesMax
+	admitBelow = draftedMax
 	bulkWrites = offerWritesMax / 2 // a message of this many is part of a backlog
 )
 
@@ -43,40 +47,93 @@ func (r *Replica) voting() bool { return r.group != nil && r.space == Plenty }
 
 // lead is what a voter keeps while it is the primary.
 type lead struct {
-	term       uint64 // zero while it is not
-	proposedAt time.Duration
-	inFlight   []bayou.Block
+	term     uint64
+	draft    *bayou.Draft
+	over     atomic.Bool
+	takenAt  time.Duration
+	waiting  []bayou.Block // for room in the commit group
+	inFlight []bayou.Block
 }
 
-// propose has the primary give the oldest tentative writes their place and their results.
-func (r *Replica) propose() {
+// followLead starts and ends this voter's time as the primary, and proposes what is waiting.
+func (r *Replica) followLead() {
 	if r.group == nil {
 		return
 	}
-	if term := r.group.LeadTerm(); term != r.lead.term {
-		r.lead = lead{term: term}
-		r.log.Resign()
+	term := r.group.LeadTerm()
+	if r.lead != nil && r.lead.term != term {
+		r.lead.over.Store(true)
+		r.lead = nil
 	}
-	now := r.cfg.Now()
-	if !r.voting() || !r.group.CanPropose() || (now-r.lead.proposedAt < proposeGap && r.log.Unproposed() < proposeBacklog) {
-		return
+	if r.lead == nil && term != 0 {
+		r.lead = &lead{term: term, draft: r.log.NewDraft(new(rules))}
 	}
-	if b, ok := r.log.Propose(wire.BatchBytesMax); ok {
-		b.Packed = wire.PackBlock(b)
-		r.lead.proposedAt, r.lead.inFlight = now, append(r.lead.inFlight, b)
+	for l := r.lead; l != nil && len(l.waiting) > 0 && r.voting() && r.group.CanPropose(); {
+		b := l.waiting[0]
+		l.waiting, l.inFlight = slices.Delete(l.waiting, 0, 1), append(l.inFlight, b)
 		r.group.Propose(b.First, b.Last(), b.Packed)
 	}
 }
 
+func (r *Replica) batchDue() bool {
+	l := r.lead
+	if l == nil || !r.voting() || !r.group.CanPropose() || l.draft.Last() >= r.head()+draftedMax {
+		return false
+	}
+	n := r.log.Untaken(l.draft)
+	return n >= proposeBacklog || n > 0 && r.cfg.Now()-l.takenAt >= proposeGap
+}
+
+// A Batch is writes that have their place in the final order, and need their results.
+// That takes long, so the shell does it outside the replica: it calls Execute, and for
+// each Proposal in turn Pack and then Propose. Batches are executed one after another.
+type Batch struct {
+	lead   *lead
+	writes []*bayou.Write
+}
+
+// A Proposal is a block on its way to the commit group.
+type Proposal struct {
+	lead  *lead
+	block bayou.Block
+}
+
+// TakeBatch returns the primary's next batch, or nil if none is due.
+func (r *Replica) TakeBatch() *Batch {
+	if !r.batchDue() {
+		return nil
+	}
+	r.lead.takenAt = r.cfg.Now()
+	return &Batch{r.lead, r.log.Take(r.lead.draft, wire.BatchBytesMax)}
+}
+
+// Execute is safe to call alongside the replica's methods.
+func (b *Batch) Execute() iter.Seq[*Proposal] {
+	return func(yield func(*Proposal) bool) {
+		for block := range b.lead.draft.Execute(b.writes) {
+			if b.lead.over.Load() || !yield(&Proposal{b.lead, block}) {
+				return
+			}
+		}
+	}
+}
+
+// Pack is safe to call alongside the replica's methods, and alongside Execute.
+func (p *Proposal) Pack() { p.block.Packed = wire.PackBlock(p.block) }
+
+// Propose offers a block to the commit group, unless the lead has been lost meanwhile.
+func (r *Replica) Propose(p *Proposal) { p.lead.waiting = append(p.lead.waiting, p.block) }
+
 // unpack spares the primary the decoding and hashing of a block that it made itself.
 func (l *lead) unpack(proposal []byte) (bayou.Block, error) {
-	i := slices.IndexFunc(l.inFlight, func(b bayou.Block) bool { return bytes.Equal(b.Packed, proposal) })
-	if i < 0 {
-		return wire.UnpackBlock(proposal)
+	if l != nil {
+		if i := slices.IndexFunc(l.inFlight, func(b bayou.Block) bool { return bytes.Equal(b.Packed, proposal) }); i >= 0 {
+			b := l.inFlight[i]
+			l.inFlight = slices.Delete(l.inFlight, 0, i+1)
+			return b, nil
+		}
 	}
-	b := l.inFlight[i]
-	l.inFlight = slices.Delete(l.inFlight, 0, i+1)
-	return b, nil
+	return wire.UnpackBlock(proposal)
 }
 
 // groupHost is the replica as the commit group sees it.

@@ -40,6 +40,7 @@ type Effects struct {
 
 	FlushTail    bool // flush the store's tail, then call TailFlushed
 	FlushHistory bool // flush the store's history, then call HistoryFlushed
+	Draft        bool // call TakeBatch
 	Work         bool // call Work soon, letting other calls in between
 	Moved        bool // a reader might now get a different answer
 }
@@ -79,7 +80,7 @@ type Replica struct {
 
 	rebase       rebasePace
 	flush        flushPace
-	lead         lead
+	lead         *lead // nil unless this is the primary
 	plannedAt    time.Duration
 	tailSaved    store.Mark
 	historySaved store.Mark
@@ -169,7 +170,7 @@ func (r *Replica) Tick() {
 // the shell must now do.
 func (r *Replica) Effects() Effects {
 	if r.loaded {
-		r.propose()
+		r.followLead()
 		r.chooseRoute()
 		r.log.SetPassing(r.isVoter() && r.cfg.Now()-r.flush.committedAt < passingGapMax)
 		r.paceRebase()
@@ -182,6 +183,7 @@ func (r *Replica) Effects() Effects {
 		}
 	}
 	e := r.effects
+	e.Draft = r.batchDue()
 	e.Work = r.loaded && r.log.Busy() && !r.log.PuttingOff()
 	r.effects = Effects{}
 	return e

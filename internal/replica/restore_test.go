@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 type careless struct{ *booking.State }
 
 func (c careless) Fork() careless { return careless{c.State.Fork()} }
+
+func (c careless) Detach() careless { return careless{c.State.Detach()} }
 
 func (c careless) Execute(id, body string) (verdict string, work int) {
 	verdict, work = c.State.Execute(id, body)
@@ -38,9 +41,10 @@ func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
 	history, err := store.OpenHistory(disk, 10)
 	g.must(err)
 	primary, rng := bayou.NewLog(new(rules), empty, 1, nil, nil), rand.New(rand.NewPCG(1, 2))
+	draft := primary.NewDraft(new(rules))
 	for i := range 3*bayou.RangeSize + 100 {
 		primary.Accept(fmt.Sprint("a:", i), randomRequest(rng, i).Encode(), time.Unix(1e9, 0))
-		b, _ := primary.Propose(wire.BatchBytesMax)
+		b := slices.Collect(draft.Execute(primary.Take(draft, wire.BatchBytesMax)))[0]
 		b, trimmed, err := primary.Commit(b)
 		g.must(err)
 		history.Append(b, trimmed)

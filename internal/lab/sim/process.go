@@ -31,6 +31,8 @@ type process struct {
 
 	tailFlusher, historyFlusher flusher
 	tick, work, answer          timer
+	drafter                     timer
+	batch                       *replica.Batch // being executed
 
 	watch
 }
@@ -76,6 +78,7 @@ func startProcess(m *machine) {
 		w.tally["slices of replay"]++
 		p.do(p.replica.Work)
 	}}
+	p.drafter = timer{owner: p, fire: p.draft}
 	p.answer = timer{owner: p, fire: p.answerWaiting}
 	p.checkSpace()
 
@@ -138,6 +141,9 @@ func (p *process) do(call func()) {
 	}
 	p.tailFlusher.raiseIf(e.FlushTail)
 	p.historyFlusher.raiseIf(e.FlushHistory)
+	if e.Draft {
+		p.drafter.soon(p.lag())
+	}
 	if e.Work {
 		p.work.soon(workSlice)
 	}
@@ -145,6 +151,24 @@ func (p *process) do(call func()) {
 		p.wakeWaiting()
 	}
 	p.checkStep()
+}
+
+// draft takes a batch, or else proposes the one that it took a moment ago. Anything may
+// have happened in between.
+func (p *process) draft() {
+	batch := p.batch
+	if p.batch = nil; batch == nil {
+		p.do(func() { p.batch = p.replica.TakeBatch() })
+		if p.batch != nil {
+			p.drafter.soon(p.lag())
+		}
+		return
+	}
+	for proposal := range batch.Execute() {
+		proposal.Pack()
+		p.do(func() { p.replica.Propose(proposal) })
+	}
+	p.do(func() {})
 }
 
 func (p *process) endOf(l *replica.Link) *end {
