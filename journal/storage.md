@@ -69,3 +69,23 @@ One run each, on a busy 32-core machine. The entries were synthetic, with bodies
 | checking, opening and loading 200,000 runs of one write (`BenchmarkOpenLongTail`) | 490 ms |
 
 At ten flushes a second the store alone takes half of a laptop's 0.02 cores, so the rate of flushes is the thing to watch.
+
+## 600 replicas on one disk
+
+The first run at size `full` crawled at 4,000 writes a second while the machine wrote 1 GB/s. Each table
+that Pebble flushed spanned the whole log, from the deletion at its start to the newest block, so every
+compaction rewrote all 200,000 kept writes. For 1.2 million commits, which are 103 MB of blocks and ranges
+and so at least 206 MB with the write-ahead log:
+
+| | MB written | MB on disk |
+|-|-|-|
+| as it was | 719 | 48 |
+| tables split every 65,536 commits, so that they don't overlap | 281 | 102 |
+| values in blob files, rewritten at 20% garbage | 223 | 63 |
+| both | 204 | 101 |
+| blob files at 5% garbage, and a single level | 229 | 50 |
+| **split tables, compacted at once into a single level** | 242 | 47 |
+
+Splitting alone doubled the disk, because deletions sat in tables of their own that nothing hurried to compact.
+So we chose blob files, and the bit-flip test at once crashed the process: Pebble 2.1.7 panics when it meets a
+damaged blob file while rewriting it. We went back to splitting, and made it compact eagerly.

@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"sync"
 	"syscall"
 
@@ -62,12 +64,33 @@ func pebbleOptions(files vfs.FS, mode openMode, g *guard) *pebble.Options {
 	return o
 }
 
+// tuneForHistory keeps compactions from rewriting the log. A flush holds new ranges, a
+// deletion at the log's start and blocks at its end. As one table it would overlap the
+// whole log; cut into pieces, most overlap nothing and are simply moved down.
+func tuneForHistory(o *pebble.Options) {
+	const stretch = 1 << 16 // commits
+	o.L0CompactionThreshold, o.LBaseMaxBytes = 1, 1<<30
+	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		switch {
+		case len(start) == 0 || start[0] < logPrefix:
+			end = []byte{logPrefix}
+		case start[0] == logPrefix && len(start) > 8:
+			end = []byte(key(logPrefix, (binary.BigEndian.Uint64(start[1:])/stretch+1)*stretch))
+		}
+		return pebble.SpanPolicy{}, end, nil
+	}
+}
+
 // openPebble opens the store in dir, and checks that it has lost no batch.
 func openPebble(files vfs.FS, dir string, mode openMode) (*pebbleKV, error) {
 	kv := &pebbleKV{guard: newGuard()}
 	var err error
 	kv.db, err = guarded(kv.guard, func() (*pebble.DB, error) {
-		return pebble.Open(dir, pebbleOptions(files, mode, kv.guard))
+		o := pebbleOptions(files, mode, kv.guard)
+		if filepath.Base(dir) == historyName {
+			tuneForHistory(o)
+		}
+		return pebble.Open(dir, o)
 	})
 	if err != nil {
 		return nil, err

@@ -41,6 +41,10 @@ func (h *harness) loadHistory(ctx context.Context) error {
 	h.say("loading the fleet and %d reservations", h.size.history)
 	history := h.world.History(h.size.history)
 	h.takeSeats()
+	clones := h.toBeCloned()
+	if err := h.stop(clones); err != nil {
+		return err
+	}
 
 	loader := &seat{replica: primary, homes: slices.Repeat([]*client.Client{h.newSession(primary.URL)}, homesMax)}
 	fleet := parcel{writes: h.world.Fleet()}
@@ -63,8 +67,10 @@ func (h *harness) loadHistory(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	_, err = h.converge(ctx, h.replicas)
-	return err
+	if _, err = h.converge(ctx, h.running()); err != nil || len(clones) == 0 {
+		return err
+	}
+	return h.clone(ctx, clones)
 }
 
 // progress returns a function that counts, and now and then shows the count.

@@ -175,9 +175,8 @@ func (h *harness) primary(ctx context.Context) (*replica, error) {
 func (h *harness) kill(victims ...*replica) error {
 	for _, r := range victims {
 		h.say("killing %s", r.Name)
-		r.killed = true
 	}
-	return each(victims, func(r *replica) error { return h.lab.Kill(r.Name) })
+	return h.stop(victims)
 }
 
 // revive restarts every killed replica, which may hold the only copy of
