@@ -13,8 +13,9 @@ import (
 )
 
 // A command's Run method may ask for a context.Context, which ends at the first
-// interrupt, and for a *slog.Logger.
+// interrupt, for a *slog.Logger and for the home.
 type cli struct {
+	Home      string     `default:"${home}" type:"path" placeholder:"DIR" help:"This machine's folder: emberline.toml, which may set any flag, and identity, data and token. Default: ${home}."`
 	LogLevel  slog.Level `default:"info" help:"Log from this level up: debug, info, warn or error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"Log as text or json."`
 
@@ -31,6 +32,7 @@ func main() {
 		kong.Name("emberline"),
 		kong.Description("Book aircraft and tenders at any replica, with or without a link."),
 		kong.DefaultEnvars("EMBERLINE"),
+		kong.Vars{"home": defaultHome()},
 		kong.ShortUsageOnError(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)

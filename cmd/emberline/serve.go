@@ -13,8 +13,8 @@ import (
 )
 
 type serveCmd struct {
-	Data       string   `required:"" type:"path" placeholder:"DIR" help:"The data folder. An empty one catches up from its peers."`
-	Identity   string   `required:"" type:"path" placeholder:"DIR" help:"The replica's certificate and key, which give its name and role. Keep them outside the data folder."`
+	Data       string   `type:"path" placeholder:"DIR" help:"The data folder. An empty one catches up from its peers. Default: data in the home."`
+	Identity   string   `type:"path" placeholder:"DIR" help:"The replica's certificate and key, which give its name and role. Keep them outside the data folder. Default: identity in the home."`
 	Site       string   `required:"" help:"The camp or office that it is in."`
 	API        string   `default:"127.0.0.1:7400" help:"Where clients connect."`
 	Listen     string   `default:":7401" help:"Where peers connect."`

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/BurntSushi/toml"
+	"github.com/alecthomas/kong"
+)
+
+// A home is the folder that holds all that one machine keeps. A command's Run method may
+// ask for it.
+type home string
+
+// What a home holds.
+const (
+	settingsFile = "emberline.toml"
+	identityDir  = "identity"
+	dataDir      = "data"
+	tokenFile    = "token"
+)
+
+func (h home) path(name string) string { return filepath.Join(string(h), name) }
+
+func defaultHome() string {
+	dir, err := os.UserConfigDir()
+	if err != nil {
+		return "emberline-home" // a service without $HOME
+	}
+	return filepath.Join(dir, "emberline")
+}
+
+// BeforeResolve lets the home fill in the flags that neither the command line nor the
+// environment gave.
+func (c *cli) BeforeResolve(ctx *kong.Context) error {
+	flags := ctx.Model.Flags
+	flag := flags[slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == "home" })]
+	s := settings{home: home(ctx.FlagValue(flag).(string))}
+	if _, err := toml.DecodeFile(s.home.path(settingsFile), &s.values); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", s.home.path(settingsFile), err)
+	}
+	ctx.Bind(s.home)
+	ctx.AddResolver(s)
+	return nil
+}
+
+// settings is the content of emberline.toml. A key is a flag's name. At the top it holds
+// for every command with that flag, and in a table such as [serve] for that command alone.
+type settings struct {
+	home   home
+	values map[string]any
+}
+
+func (s settings) Resolve(_ *kong.Context, parent *kong.Path, flag *kong.Flag) (any, error) {
+	if slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+		return nil, nil
+	}
+	if table, ok := s.values[parent.Node().Name].(map[string]any); ok && table[flag.Name] != nil {
+		return table[flag.Name], nil
+	}
+	value := s.values[flag.Name]
+	if _, table := value.(map[string]any); value != nil && !table {
+		return value, nil
+	}
+	if flag.Name == identityDir || flag.Name == dataDir {
+		return s.home.path(flag.Name), nil
+	}
+	return nil, nil
+}
+
+// Validate refuses a misspelt key, which would otherwise be a setting silently not made.
+func (s settings) Validate(app *kong.Application) error {
+	if err := checkKeys(app.Node, s.values); err != nil {
+		return fmt.Errorf("%s: %w", s.home.path(settingsFile), err)
+	}
+	return nil
+}
+
+func checkKeys(command *kong.Node, values map[string]any) error {
+	for key, value := range values {
+		table, isTable := value.(map[string]any)
+		if !isTable {
+			if !hasFlag(command, key) {
+				return fmt.Errorf("%s has no flag --%s", command.Name, key)
+			}
+			continue
+		}
+		i := slices.IndexFunc(command.Children, func(c *kong.Node) bool { return c.Name == key })
+		if i < 0 {
+			return fmt.Errorf("[%s] is not a command", key)
+		}
+		if err := checkKeys(command.Children[i], table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasFlag(command *kong.Node, name string) bool {
+	return slices.ContainsFunc(command.Flags, func(f *kong.Flag) bool { return f.Name == name }) ||
+		slices.ContainsFunc(command.Children, func(c *kong.Node) bool { return hasFlag(c, name) })
+}
