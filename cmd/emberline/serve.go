@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/api"
 	"emberline/internal/node"
+	"emberline/internal/peer"
 	"emberline/internal/trust"
 )
 
@@ -23,6 +24,7 @@ type serveCmd struct {
 	Voters     []string `placeholder:"NAME" help:"All voters of the commit group. For voters only."`
 	Proxy      string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
 	Congestion string   `default:"bbr" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user; \"system\" leaves it alone. Default: bbr."`
+	UplinkKbit uint32   `placeholder:"N" help:"The rate of this site's uplink, in kbit/s. Knowing it speeds a camp's return over a satellite. Linux only."`
 	KeepLog    uint32   `placeholder:"N" help:"Keep about this many committed writes in full. Results are always kept."`
 	Reserve    uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
 	Lab        bool     `help:"Add the test bench's routes: a clock that can be set, and profiles without a token."`
@@ -45,8 +47,9 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 
 	cfg := node.Config{
 		Dir: c.Data, Identity: identity, Site: c.Site,
-		Listen: c.Listen, Advertise: c.Advertise, Join: c.Join, Voters: c.Voters, Proxy: c.Proxy,
-		Congestion: c.Congestion, KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,
+		Listen: c.Listen, Advertise: c.Advertise, Join: c.Join, Voters: c.Voters,
+		Network: peer.Options{Proxy: c.Proxy, Congestion: c.Congestion, UplinkKbit: c.UplinkKbit},
+		KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,
 	}
 	var clock *api.LabClock
 	if c.Lab {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"emberline/internal/commit"
+	"emberline/internal/peer"
 	"emberline/internal/store"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -32,9 +33,7 @@ type Config struct {
 	Advertise string   // where peers find it; Listen if empty
 	Join      []string // addresses of other replicas, the nearest first
 	Voters    []string // the commit group's names; for voters only
-	Proxy     string   // SOCKS5, for peers that are not known to be in this site
-
-	Congestion string // TCP's congestion control between peers; peer.DefaultCongestion if empty
+	Network   peer.Options
 
 	KeepLog int    // committed writes whose bodies are kept
 	Reserve uint64 // with fewer bytes free, only this replica's own writes are stored

@@ -58,13 +58,13 @@ func startRun(cfg Config) (_ *run, err error) {
 		batchDue: newSignal(), drafted: make(chan *replica.Proposal, 2),
 		links: map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
 	}
-	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Proxy, cfg.Congestion); err != nil {
+	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Network); err != nil {
 		return nil, err
 	}
 	if r.folder, err = cfg.open(cfg.Dir, cfg.Identity, cfg.KeepLog); err != nil {
 		return nil, err
 	}
-	listener, err := peer.Listen(cfg.Listen, cfg.Congestion)
+	listener, err := peer.Listen(cfg.Listen, cfg.Network.Congestion)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), r.folder.Close())
 	}

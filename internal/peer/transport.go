@@ -46,17 +46,29 @@ type Transport struct {
 	shaking map[string]time.Time // when the running handshake with an address began
 }
 
-// NewTransport returns a transport. If socks is not empty, it is the address of a SOCKS5
-// proxy through which to reach other sites. An empty congestion means DefaultCongestion.
-func NewTransport(id *trust.Identity, socks, congestion string) (*Transport, error) {
+// Options say how to use the network. Only Linux heeds the last two.
+type Options struct {
+	Proxy      string // SOCKS5, for peers that are not known to be in this site
+	Congestion string // DefaultCongestion if empty
+	// UplinkKbit is the rate of the site's uplink, if known. Sending a little slower keeps
+	// its queue empty, and so the acknowledgements of the download moving.
+	UplinkKbit uint32
+}
+
+// uplinkPercent leaves room for headers and for those acknowledgements.
+const uplinkPercent = 88
+
+// NewTransport returns a transport.
+func NewTransport(id *trust.Identity, o Options) (*Transport, error) {
 	t := &Transport{
 		client: id.ClientTLS(), server: id.ServerTLS(),
-		direct:  &net.Dialer{KeepAlive: -1, Control: tuner(congestion)}, // heartbeats do that job
+		direct:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
 		shaking: map[string]time.Time{},
 	}
-	t.remote = t.direct
-	if socks != "" {
-		d, err := proxy.SOCKS5("tcp", socks, nil, t.direct)
+	paced := &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, int(o.UplinkKbit)*1000/8*uplinkPercent/100)}
+	t.remote = paced
+	if o.Proxy != "" {
+		d, err := proxy.SOCKS5("tcp", o.Proxy, nil, paced)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +79,7 @@ func NewTransport(id *trust.Identity, socks, congestion string) (*Transport, err
 
 // Listen opens the port that peers dial. An empty congestion means DefaultCongestion.
 func Listen(addr, congestion string) (net.Listener, error) {
-	cfg := net.ListenConfig{KeepAlive: -1, Control: tuner(congestion)}
+	cfg := net.ListenConfig{KeepAlive: -1, Control: tuner(congestion, 0)}
 	cfg.SetMultipathTCP(false) // its sockets ignore the tuning
 	return cfg.Listen(context.Background(), "tcp", addr)
 }
@@ -136,9 +148,9 @@ func handshake(ctx context.Context, s *socket, conn *tls.Conn) (*Conn, error) {
 	}, nil
 }
 
-func tuner(congestion string) func(network, addr string, c syscall.RawConn) error {
+func tuner(congestion string, bytesPerSecond int) func(network, addr string, c syscall.RawConn) error {
 	congestion = cmp.Or(congestion, DefaultCongestion)
 	return func(_, _ string, c syscall.RawConn) error {
-		return c.Control(func(fd uintptr) { tune(fd, congestion) })
+		return c.Control(func(fd uintptr) { tune(fd, congestion, bytesPerSecond) })
 	}
 }

@@ -6,8 +6,11 @@ import "golang.org/x/sys/unix"
 // it could be neither overtaken by a heartbeat nor packed with what comes after it.
 const unsentMax = 64 << 10
 
-// tune ignores failures: the link works without either setting.
-func tune(fd uintptr, congestion string) {
+// tune ignores failures: the link works without these settings.
+func tune(fd uintptr, congestion string, bytesPerSecond int) {
+	if bytesPerSecond > 0 {
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
+	}
 	if congestion != SystemCongestion {
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestion)
 	}

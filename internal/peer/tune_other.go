@@ -3,4 +3,4 @@
 package peer
 
 // tune does nothing: only Linux lets a program choose its congestion control.
-func tune(uintptr, string) {}
+func tune(uintptr, string, int) {}
