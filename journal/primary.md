@@ -37,6 +37,7 @@ their own, and only applying is under the lock. It also means that a costly writ
 The plan was for the primary to take its peers' writes in turn. But a write must commit after those that its origin had seen, and they may have come by
 another peer, so the only safe order at hand is that of the stamps, in which an old backlog beats every fresh booking. So the queue is kept short instead:
 a voter with 8,192 writes waiting stops reading backlogs from its connections (`Replica.Admits`), and the camps take turns there. Small messages always pass.
+Raising that to 12,288 did not speed a `lan` return up (2.7 s against 2.6), and took the office's p99 from 0.55 s to 2.1.
 
 ## Snapshots
 

@@ -24,7 +24,10 @@ func (l *Log[S, L]) cursor(s Stream) uint64 {
 }
 
 func (l *Log[S, L]) mustPin() bool {
-	return l.pinned == nil && (l.wary > 0 || l.tail.len > followedMax || l.follower != nil && l.follower.tooDear())
+	if f := l.follower; f != nil && (f.len > followedMax || f.tooDear()) {
+		return true
+	}
+	return l.pinned == nil && (l.wary > 0 || l.tail.len > followedMax && !l.passing)
 }
 
 func (l *Log[S, L]) pin() { l.pinned, l.follower = l.viewOnFork(), nil }

@@ -20,8 +20,11 @@ type flushPace struct {
 const (
 	flushEvery = 2 * time.Second
 	flushBurst = 16
-	// flushLull is the longest gap between blocks that still counts as a flow.
-	flushLull = 80 * time.Millisecond
+	// flushLull is the longest gap between blocks that still counts as a flow. It is well
+	// above a far link's spacing, or a little jitter would cost a sync for every block.
+	flushLull = 400 * time.Millisecond
+	// flushLullWriting is the same for a write, which waits for a sync anyway.
+	flushLullWriting = 150 * time.Millisecond
 	// flushBacklog bounds the unsaved commits by number.
 	flushBacklog = 8 * bayou.RangeSize
 )
@@ -31,13 +34,13 @@ func (p *flushPace) affordable(now time.Duration) bool {
 }
 
 // flowing reports whether commits come too steadily to be synced as they do.
-func (p *flushPace) flowing(now time.Duration) bool {
-	return now-p.committedAt < flushLull && p.spentUntil-now > (flushBurst-1)*flushEvery
+func (p *flushPace) flowing(now, lull time.Duration) bool {
+	return now-p.committedAt < lull && p.spentUntil-now > (flushBurst-1)*flushEvery
 }
 
 func (r *Replica) paceFlush() {
 	p, now := &r.flush, r.cfg.Now()
-	if mark := r.history.Mark(); mark > p.asked && (p.affordable(now) || !p.flowing(now) || r.history.Backlog() >= flushBacklog) {
+	if mark := r.history.Mark(); mark > p.asked && (p.affordable(now) || !p.flowing(now, flushLull) || r.history.Backlog() >= flushBacklog) {
 		p.spentUntil = min(max(p.spentUntil, now)+flushEvery, now+(flushBurst+1)*flushEvery)
 		p.asked, r.effects.FlushHistory = mark, true
 	}

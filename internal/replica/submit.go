@@ -81,7 +81,7 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	}
 	// Even a retry waits for the disk: the copy that it found may have come from a peer.
 	receipt.tail = r.tail.Mark()
-	if !r.isVoter() && !r.flush.flowing(r.cfg.Now()) {
+	if !r.isVoter() && !r.flush.flowing(r.cfg.Now(), flushLullWriting) {
 		receipt.history = r.history.Mark() // so that a restart with no link gives the same results
 	}
 	receipt.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}

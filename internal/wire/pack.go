@@ -33,18 +33,35 @@ const (
 	compressBytesMin = 256
 )
 
+func newCompressor() *zstd.Encoder {
+	return must(zstd.NewWriter(nil,
+		zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderLevel(zstd.SpeedDefault),
+		zstd.WithWindowSize(256<<10),
+		zstd.WithLowerEncoderMem(true),
+		zstd.WithEncoderCRC(false), // TLS and the store have their own checks
+	))
+}
+
+// compress keeps one coder, which is all that a laptop needs. A busy server borrows more
+// for as long as it is busy, so that a proposal never waits for a range to be sealed.
+func compress(dst, rows []byte) []byte {
+	if compressing.TryLock() {
+		defer compressing.Unlock()
+		return compressor().EncodeAll(rows, dst)
+	}
+	spare := spareCompressors.Get().(*zstd.Encoder)
+	defer spareCompressors.Put(spare)
+	return spare.EncodeAll(rows, dst)
+}
+
 // The coders are shared by all connections, since each costs far more memory than a
-// connection does. Every call runs on its caller's goroutine, and waits for a free coder.
+// connection does. Every call runs on its caller's goroutine.
 var (
-	compressor = sync.OnceValue(func() *zstd.Encoder {
-		return must(zstd.NewWriter(nil,
-			zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderLevel(zstd.SpeedDefault),
-			zstd.WithWindowSize(256<<10),
-			zstd.WithLowerEncoderMem(true),
-			zstd.WithEncoderCRC(false), // TLS and the store have their own checks
-		))
-	})
+	compressor       = sync.OnceValue(newCompressor)
+	compressing      sync.Mutex
+	spareCompressors = sync.Pool{New: func() any { return newCompressor() }}
+
 	decompressor = sync.OnceValue(func() *zstd.Decoder {
 		return must(zstd.NewReader(nil,
 			zstd.WithDecoderConcurrency(4), // history is decoded in parallel at start
@@ -105,7 +122,7 @@ func pack(appendRows func([]byte) []byte) []byte {
 	size := len(*buf)
 	method, payload := byte(methodPlain), *buf
 	if size >= compressBytesMin {
-		*buf = compressor().EncodeAll(payload, binary.AppendUvarint(*buf, uint64(size)))
+		*buf = compress(binary.AppendUvarint(*buf, uint64(size)), payload)
 		if compressed := (*buf)[size:]; len(compressed) < size {
 			method, payload = methodZstd, compressed
 		}
