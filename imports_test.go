@@ -13,7 +13,7 @@ import (
 var layers = [][]string{
 	{"cmd"},
 	{"internal/lab"},
-	{"internal/api"},
+	{"internal/api", "internal/enrol"},
 	{"internal/node"},
 	{"internal/replica"},
 	{"internal/commit", "internal/peer", "internal/partner"},

@@ -34,6 +34,7 @@ type Config struct {
 	Join      []string // addresses of other replicas, the nearest first
 	Voters    []string // the commit group's names; for voters only
 	Network   peer.Options
+	Guests    *peer.Guests // serves those who come to the peers' port to enrol; may be nil
 
 	KeepLog int    // committed writes whose bodies are kept
 	Reserve uint64 // with fewer bytes free, only this replica's own writes are stored

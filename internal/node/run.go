@@ -61,6 +61,7 @@ func startRun(cfg Config) (_ *run, err error) {
 	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Network); err != nil {
 		return nil, err
 	}
+	r.transport.Admit(cfg.Guests)
 	if r.folder, err = cfg.open(cfg.Dir, cfg.Identity, cfg.KeepLog); err != nil {
 		return nil, err
 	}
@@ -285,7 +286,7 @@ func (r *run) answer(listener net.Listener) {
 			conn, err := r.transport.Answer(r.ctx, raw)
 			<-slots
 			if err != nil {
-				r.cfg.Log.Debug("a handshake failed", "from", raw.RemoteAddr(), "err", err)
+				r.cfg.Log.Debug("a connection did not become a link", "from", raw.RemoteAddr(), "err", err)
 				return
 			}
 			r.serve(conn, nil)

@@ -39,6 +39,7 @@ var ErrSurplus = errors.New("already connecting")
 // A Transport opens connections in one replica's name. It is safe for concurrent use.
 type Transport struct {
 	client, server *tls.Config
+	guests         *Guests
 	direct         *net.Dialer
 	remote         proxy.ContextDialer
 
@@ -102,13 +103,27 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (*Conn, e
 	}
 	defer t.endHandshake(addr)
 	s := &socket{Conn: quiet(raw)}
-	return handshake(ctx, s, tls.Client(s, t.client))
+	conn := tls.Client(s, t.client)
+	if err := handshake(ctx, s, conn); err != nil {
+		return nil, err
+	}
+	return newConn(s, conn)
 }
 
-// Answer completes a connection that a listener accepted.
+// Answer completes a connection that a listener accepted. A guest's it serves to the end,
+// and then returns ErrGuest.
 func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
 	s := &socket{Conn: quiet(raw)}
-	return handshake(ctx, s, tls.Server(s, t.server))
+	config, guest := t.sortGuests()
+	conn := tls.Server(s, config)
+	if err := handshake(ctx, s, conn); err != nil {
+		return nil, err
+	}
+	if *guest {
+		t.guests.serve(ctx, s, conn)
+		return nil, ErrGuest
+	}
+	return newConn(s, conn)
 }
 
 // beginHandshake spares a returning link the handshakes of all the attempts that
@@ -129,13 +144,17 @@ func (t *Transport) endHandshake(addr string) {
 	delete(t.shaking, addr)
 }
 
-func handshake(ctx context.Context, s *socket, conn *tls.Conn) (*Conn, error) {
+func handshake(ctx context.Context, s *socket, conn *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeMax)
 	defer cancel()
-	if err := conn.HandshakeContext(ctx); err != nil {
+	err := conn.HandshakeContext(ctx)
+	if err != nil {
 		s.Close()
-		return nil, err
 	}
+	return err
+}
+
+func newConn(s *socket, conn *tls.Conn) (*Conn, error) {
 	name, roleName := trust.PeerOf(conn.ConnectionState())
 	role, err := wire.ParseRole(roleName)
 	if err != nil {

@@ -4,6 +4,10 @@
 // replica and a token for each client. A replica holds only its own Identity
 // and the authority's public certificate, which is enough to check peers and
 // clients in a camp with no link.
+//
+// Voters and camp servers are also the authority's deputies, so that such a camp can
+// take in new laptops. What a deputy signs is honoured only within narrow limits, which
+// every replica checks for itself: see chain.go.
 package trust
 
 import (
@@ -15,7 +19,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"path/filepath"
-	"regexp"
 	"time"
 )
 
@@ -26,16 +29,14 @@ var (
 	validUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC) // "no expiry" in RFC 5280
 )
 
-// Names end up in logs, paths and comma-separated flags.
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
-
-// An Authority enrols replicas and issues tokens.
+// An Authority enrols replicas and issues tokens. It is the cluster's own, or a deputy.
 type Authority struct {
 	// Cluster names the cluster. It is derived from the authority's key.
 	Cluster string
 
-	cert *x509.Certificate
-	key  ed25519.PrivateKey
+	key    ed25519.PrivateKey
+	root   *x509.Certificate
+	deputy *x509.Certificate // nil if key is the root's
 }
 
 // NewAuthority creates the authority of a new cluster.
@@ -52,18 +53,18 @@ func NewAuthority() (*Authority, error) {
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
-		MaxPathLenZero:        true,
+		MaxPathLen:            1,
 	}
 	cert, err := sign(template, template, public, key)
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{Cluster: cluster, cert: cert, key: key}, nil
+	return &Authority{Cluster: cluster, root: cert, key: key}, nil
 }
 
 // Save writes the authority, with its secret key, into dir.
 func (a *Authority) Save(dir string) error {
-	return writeBundle(filepath.Join(dir, authorityFile), a.key, a.cert)
+	return writeBundle(filepath.Join(dir, authorityFile), a.key, a.root)
 }
 
 // LoadAuthority reads what Save wrote.
@@ -72,33 +73,45 @@ func LoadAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load authority: %w", err)
 	}
-	return &Authority{Cluster: clusterOf(key.Public().(ed25519.PublicKey)), cert: certs[0], key: key}, nil
+	return &Authority{Cluster: clusterOf(key.Public().(ed25519.PublicKey)), root: certs[0], key: key}, nil
 }
 
-// Enrol makes the identity of a replica. Peers learn its name and role from
-// the certificate, so a laptop can't pass for a voter.
+// Enrol makes a key and the identity of a replica that is nobody's deputy.
 func (a *Authority) Enrol(name, role string) (*Identity, error) {
-	for _, word := range []string{name, role} {
-		if !namePattern.MatchString(word) {
-			return nil, fmt.Errorf("%q can't be a name or role: use 1 to 64 letters, digits, dots, dashes and underscores", word)
-		}
-	}
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{role}},
-		NotBefore:   validFrom,
-		NotAfter:    validUntil,
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
-	cert, err := sign(template, a.cert, public, a.key)
+	chain, err := a.Certify(Subject{Name: name, Role: role}, public)
 	if err != nil {
 		return nil, err
 	}
-	return newIdentity(key, cert, a.cert)
+	return NewIdentity(key, chain)
+}
+
+// Certify enrols the holder of a key. It returns the new certificate and its issuers, in
+// DER. Peers learn a replica's name and role from these, so a laptop can't pass for a voter.
+func (a *Authority) Certify(s Subject, public ed25519.PublicKey) ([][]byte, error) {
+	if err := a.MayEnrol(s); err != nil {
+		return nil, err
+	}
+	issuers := []*x509.Certificate{a.root}
+	if a.deputy != nil {
+		issuers = []*x509.Certificate{a.deputy, a.root}
+	}
+	cert, err := sign(s.template(), issuers[0], public, a.key)
+	if err != nil {
+		return nil, err
+	}
+	return append([][]byte{cert.Raw}, rawOf(issuers)...), nil
+}
+
+// MayEnrol tells beforehand whether Certify would refuse.
+func (a *Authority) MayEnrol(s Subject) error {
+	if err := s.validate(); err != nil || a.deputy == nil {
+		return err
+	}
+	return subjectOf(a.deputy).mayEnrol(s)
 }
 
 func sign(template, issuer *x509.Certificate, public ed25519.PublicKey, key ed25519.PrivateKey) (*x509.Certificate, error) {

@@ -9,9 +9,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
-// A bundle is one PEM file: a secret key, its certificate, then the issuer's.
+// A bundle is one PEM file: a secret key, its certificate, then the issuers'.
 // Being one file, it is never half old and half new.
 const (
 	authorityFile  = "authority.pem"
@@ -19,17 +20,21 @@ const (
 	bundleBytesMax = 64 << 10
 )
 
-// writeBundle replaces the file atomically, readable by its owner alone.
 func writeBundle(path string, key ed25519.PrivateKey, certs ...*x509.Certificate) error {
 	data, err := encodeBundle(key, certs...)
 	if err != nil {
 		return err
 	}
+	return WriteSecret(path, data)
+}
+
+// WriteSecret replaces a file atomically and durably, readable by its owner alone.
+func WriteSecret(path string, data []byte) error {
 	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(dir, ".bundle-*")
+	f, err := os.CreateTemp(dir, ".new-*")
 	if err != nil {
 		return err
 	}
@@ -38,10 +43,25 @@ func writeBundle(path string, key ed25519.PrivateKey, certs ...*x509.Certificate
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(f.Name(), path)
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return SyncDir(dir)
 }
 
-func readBundle(path string, certCount int) (ed25519.PrivateKey, []*x509.Certificate, error) {
+// SyncDir makes it durable that files have come to a folder or left it.
+func SyncDir(dir string) error {
+	if runtime.GOOS == "windows" {
+		return nil // it can't sync a folder
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func readBundle(path string, certsMin int) (ed25519.PrivateKey, []*x509.Certificate, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, nil, err
@@ -51,7 +71,7 @@ func readBundle(path string, certCount int) (ed25519.PrivateKey, []*x509.Certifi
 	if err != nil {
 		return nil, nil, err
 	}
-	key, certs, err := decodeBundle(data, certCount)
+	key, certs, err := decodeBundle(data, certsMin)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -70,7 +90,7 @@ func encodeBundle(key ed25519.PrivateKey, certs ...*x509.Certificate) ([]byte, e
 	return data, nil
 }
 
-func decodeBundle(data []byte, certCount int) (ed25519.PrivateKey, []*x509.Certificate, error) {
+func decodeBundle(data []byte, certsMin int) (ed25519.PrivateKey, []*x509.Certificate, error) {
 	block, data := pem.Decode(data)
 	if block == nil {
 		return nil, nil, errors.New("no secret key")
@@ -83,14 +103,16 @@ func decodeBundle(data []byte, certCount int) (ed25519.PrivateKey, []*x509.Certi
 	if !ok {
 		return nil, nil, errors.New("the secret key is not ed25519")
 	}
-	certs := make([]*x509.Certificate, certCount)
-	for n := range certs {
-		if block, data = pem.Decode(data); block == nil {
-			return nil, nil, fmt.Errorf("%d certificates, want %d", n, certCount)
+	var certs []*x509.Certificate
+	for block, data = pem.Decode(data); block != nil; block, data = pem.Decode(data) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, nil, fmt.Errorf("certificate %d: %w", len(certs)+1, err)
 		}
-		if certs[n], err = x509.ParseCertificate(block.Bytes); err != nil {
-			return nil, nil, fmt.Errorf("certificate %d: %w", n+1, err)
-		}
+		certs = append(certs, cert)
+	}
+	if len(certs) < certsMin {
+		return nil, nil, fmt.Errorf("%d certificates, want at least %d", len(certs), certsMin)
 	}
 	if !key.Public().(ed25519.PublicKey).Equal(certs[0].PublicKey) {
 		return nil, nil, errors.New("the certificate belongs to another key")

@@ -6,7 +6,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 )
@@ -17,13 +19,29 @@ type Identity struct {
 	Cluster, Name, Role string
 
 	key          ed25519.PrivateKey
-	cert         *x509.Certificate
+	chain        []*x509.Certificate // its own certificate, then that of the deputy who signed it, if one did
 	authority    *x509.Certificate
 	authorityKey ed25519.PublicKey
 	grants       *lru.Cache[string, grant] // by token; only those with a good signature
 }
 
-func newIdentity(key ed25519.PrivateKey, cert, authority *x509.Certificate) (*Identity, error) {
+// NewIdentity joins a key to the certificates that Certify gave for it.
+func NewIdentity(key ed25519.PrivateKey, chain [][]byte) (*Identity, error) {
+	certs := make([]*x509.Certificate, len(chain))
+	for n, der := range chain {
+		var err error
+		if certs[n], err = x509.ParseCertificate(der); err != nil {
+			return nil, fmt.Errorf("certificate %d: %w", n+1, err)
+		}
+	}
+	return newIdentity(key, certs)
+}
+
+func newIdentity(key ed25519.PrivateKey, certs []*x509.Certificate) (*Identity, error) {
+	if len(certs) < 2 || !key.Public().(ed25519.PublicKey).Equal(certs[0].PublicKey) {
+		return nil, errors.New("the certificates are not those of this key and its issuers")
+	}
+	authority := certs[len(certs)-1]
 	authorityKey, ok := authority.PublicKey.(ed25519.PublicKey)
 	if !ok {
 		return nil, errors.New("the authority's key is not ed25519")
@@ -32,24 +50,42 @@ func newIdentity(key ed25519.PrivateKey, cert, authority *x509.Certificate) (*Id
 	if err != nil {
 		return nil, err
 	}
+	self := subjectOf(certs[0])
 	id := &Identity{
-		Cluster:      clusterOf(authorityKey),
+		Cluster: clusterOf(authorityKey), Name: self.Name, Role: self.Role,
 		key:          key,
-		cert:         cert,
+		chain:        slices.Clip(certs[:len(certs)-1]),
 		authority:    authority,
 		authorityKey: authorityKey,
 		grants:       grants,
 	}
-	id.Name, id.Role = subjectOf(cert)
-	if err := id.checkMember(cert); err != nil {
+	if err := id.checkMember(id.chain); err != nil {
 		return nil, err
 	}
 	return id, nil
 }
 
+// Authority returns what this replica may sign with: the cluster's authority if that is
+// kept in dir, and otherwise its own key as a deputy.
+func (i *Identity) Authority(dir string) (*Authority, error) {
+	switch a, err := LoadAuthority(dir); {
+	case err == nil && a.Cluster != i.Cluster:
+		return nil, fmt.Errorf("the authority in %s is that of cluster %s, not %s", dir, a.Cluster, i.Cluster)
+	case !errors.Is(err, fs.ErrNotExist):
+		return a, err
+	}
+	if err := i.checkDeputy(i.chain[0]); err != nil {
+		return nil, err
+	}
+	return &Authority{Cluster: i.Cluster, key: i.key, root: i.authority, deputy: i.chain[0]}, nil
+}
+
+// PublicKey returns the key that this replica proves to hold in a handshake.
+func (i *Identity) PublicKey() ed25519.PublicKey { return i.key.Public().(ed25519.PublicKey) }
+
 // Save writes the identity, with its secret key, into dir.
 func (i *Identity) Save(dir string) error {
-	return writeBundle(filepath.Join(dir, identityFile), i.key, i.cert, i.authority)
+	return writeBundle(filepath.Join(dir, identityFile), i.key, append(i.chain, i.authority)...)
 }
 
 // LoadIdentity reads what Save wrote.
@@ -59,7 +95,7 @@ func LoadIdentity(dir string) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load identity: %w", err)
 	}
-	id, err := newIdentity(key, certs[0], certs[1])
+	id, err := newIdentity(key, certs)
 	if err != nil {
 		return nil, fmt.Errorf("load identity: %s: %w", path, err)
 	}
@@ -86,26 +122,11 @@ func (i *Identity) ClientTLS() *tls.Config {
 func (i *Identity) mutualTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{i.cert.Raw}, PrivateKey: i.key, Leaf: i.cert}},
+		Certificates: []tls.Certificate{{Certificate: rawOf(i.chain), PrivateKey: i.key, Leaf: i.chain[0]}},
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 {
-				return errors.New("the peer showed no certificate")
-			}
-			return i.checkMember(state.PeerCertificates[0])
+			return i.checkMember(state.PeerCertificates)
 		},
 	}
-}
-
-// checkMember reads no clock: see validFrom.
-func (i *Identity) checkMember(cert *x509.Certificate) error {
-	name, role := subjectOf(cert)
-	if err := cert.CheckSignatureFrom(i.authority); err != nil {
-		return fmt.Errorf("%q is not enrolled in cluster %s: %w", name, i.Cluster, err)
-	}
-	if name == "" || role == "" {
-		return fmt.Errorf("the certificate of %q is not that of a replica", name)
-	}
-	return nil
 }
 
 // PeerOf returns the enrolled name and role of the other end of a connection
@@ -114,12 +135,6 @@ func PeerOf(state tls.ConnectionState) (name, role string) {
 	if len(state.PeerCertificates) == 0 {
 		return "", ""
 	}
-	return subjectOf(state.PeerCertificates[0])
-}
-
-func subjectOf(cert *x509.Certificate) (name, role string) {
-	if units := cert.Subject.OrganizationalUnit; len(units) == 1 {
-		role = units[0]
-	}
-	return cert.Subject.CommonName, role
+	peer := subjectOf(state.PeerCertificates[0])
+	return peer.Name, peer.Role
 }

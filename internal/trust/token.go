@@ -1,6 +1,8 @@
 package trust
 
 import (
+	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,6 +13,8 @@ import (
 
 const (
 	tokenBytesMax = 2048
+	// A deputy's token carries the deputy's certificate in this header, as in RFC 7515.
+	signerHeader = "x5c"
 	// A signature check costs more than the booking it guards, so a replica
 	// remembers this many tokens and forgets the least recently used.
 	grantsCachedMax = 4096
@@ -71,8 +75,8 @@ type grant struct {
 // Token issues a JSON Web Token, signed with EdDSA, that every replica of the
 // cluster honours. With a zero expires it lasts for ever.
 func (a *Authority) Token(subject string, rights Rights, expires time.Time) (string, error) {
-	if !namePattern.MatchString(subject) {
-		return "", fmt.Errorf("%q can't be a token's subject: use 1 to 64 letters, digits, dots, dashes and underscores", subject)
+	if err := validateName(subject); err != nil {
+		return "", err
 	}
 	if _, err := ParseRights(rights.String()); err != nil {
 		return "", err
@@ -82,7 +86,14 @@ func (a *Authority) Token(subject string, rights Rights, expires time.Time) (str
 	if !expires.IsZero() {
 		c.ExpiresAt = jwt.NewNumericDate(expires)
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(a.key)
+	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c)
+	if a.deputy != nil {
+		if err := subjectOf(a.deputy).mayGrant(subject, c.Rights); err != nil {
+			return "", err
+		}
+		token.Header[signerHeader] = [][]byte{a.deputy.Raw}
+	}
+	return token.SignedString(a.key)
 }
 
 // Verify tells who bears a token. It needs no link to anybody.
@@ -107,7 +118,7 @@ func (i *Identity) parseToken(token string) (grant, error) {
 	}
 	var c claims
 	_, err := jwt.ParseWithClaims(token, &c,
-		func(*jwt.Token) (any, error) { return i.authorityKey, nil },
+		func(t *jwt.Token) (any, error) { return i.signerOf(t, &c) },
 		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
 		jwt.WithStrictDecoding(),
 		jwt.WithoutClaimsValidation(), // Verify checks the expiry on every use
@@ -124,4 +135,25 @@ func (i *Identity) parseToken(token string) (grant, error) {
 		g.expires = c.ExpiresAt.Time
 	}
 	return g, nil
+}
+
+// signerOf returns the key that must have signed a token with these claims.
+func (i *Identity) signerOf(token *jwt.Token, c *claims) (any, error) {
+	signers, _ := token.Header[signerHeader].([]any)
+	if len(signers) == 0 {
+		return i.authorityKey, nil
+	}
+	text, _ := signers[0].(string)
+	der, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		return nil, err
+	}
+	deputy, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, err
+	}
+	if err := i.checkDeputy(deputy); err != nil {
+		return nil, err
+	}
+	return deputy.PublicKey, subjectOf(deputy).mayGrant(c.Subject, c.Rights)
 }

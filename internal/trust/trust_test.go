@@ -60,7 +60,7 @@ func TestStrangersAreRefused(t *testing.T) {
 	strangeClient, strangeServer := stranger.ClientTLS(), stranger.ServerTLS()
 	strangeClient.VerifyConnection, strangeServer.VerifyConnection = nil, nil
 	stolenCert := strangeClient.Clone()
-	stolenCert.Certificates = []tls.Certificate{{Certificate: [][]byte{member.cert.Raw}, PrivateKey: stranger.key}}
+	stolenCert.Certificates = []tls.Certificate{{Certificate: [][]byte{member.chain[0].Raw}, PrivateKey: stranger.key}}
 
 	for name, ends := range map[string][2]*tls.Config{
 		"client of another cluster": {strangeClient, member.ServerTLS()},
@@ -138,10 +138,10 @@ func FuzzVerify(f *testing.F) {
 
 func FuzzDecodeBundle(f *testing.F) {
 	id := must(must(NewAuthority()).Enrol("voter-1", "voter"))
-	f.Add(must(encodeBundle(id.key, id.cert, id.authority)))
+	f.Add(must(encodeBundle(id.key, id.chain[0], id.authority)))
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		if key, certs, err := decodeBundle(data, 2); err == nil {
-			_, _ = newIdentity(key, certs[0], certs[1]) // must not panic
+			_, _ = newIdentity(key, certs) // must not panic
 		}
 	})
 }

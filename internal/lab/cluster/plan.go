@@ -104,7 +104,7 @@ func (p Plan) layOut() planManifest {
 		placed = append(placed, Placement{
 			Name: name, Site: site, Role: role, Host: host, URL: "http://" + net.JoinHostPort(host, api),
 			// All interfaces: a machine often resolves its own name to loopback.
-			Flags: []string{"--api", ":" + api, "--listen", ":" + peer, "--advertise", m.Peer},
+			Flags: []string{"--api", ":" + api, "--plain-http", "--listen", ":" + peer, "--advertise", m.Peer},
 		})
 	}
 	for i, hosts := range p.Offices {

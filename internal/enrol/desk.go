@@ -1,0 +1,191 @@
+package enrol
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"emberline/internal/trust"
+)
+
+// LifeMax is the longest that an invitation may last.
+const LifeMax = 24 * time.Hour
+
+const (
+	invitationsDir = "invitations"
+	// The seats are a file for each first voter that has yet to join.
+	seatsDir = "seats"
+)
+
+// A Desk is the inviter's side. Its state is all in files, since one process invites and
+// another, the running replica, enrols.
+type Desk struct {
+	Dir      string // the identity's folder
+	Identity *trust.Identity
+	Voters   []string // if this replica is one
+
+	// The rest is for Serve.
+	Peers []string    // addresses to pass on, for when this replica is away
+	Begun func() bool // whether this replica has ever known a primary
+	Log   *slog.Logger
+
+	mu sync.Mutex // one redemption at a time
+}
+
+type invitation struct {
+	Subject          trust.Subject
+	Created, Expires time.Time
+}
+
+// ReserveSeats lets each of the other voters of a new cluster join as a founder, once.
+func (d *Desk) ReserveSeats() error {
+	for _, name := range d.Voters {
+		if name == d.Identity.Name {
+			continue
+		}
+		if err := trust.WriteSecret(filepath.Join(d.Dir, seatsDir, name), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Invite records an invitation, and returns its code. addr is this replica's peer port.
+func (d *Desk) Invite(s trust.Subject, addr string, life time.Duration) (Code, error) {
+	if life <= 0 || life > LifeMax {
+		return Code{}, fmt.Errorf("an invitation must last more than nothing and at most %v, not %v", LifeMax, life)
+	}
+	if _, err := d.authorityFor(s); err != nil {
+		return Code{}, err
+	}
+	d.sweep()
+	code := Code{addr: addr, pin: pinOf(d.Identity.PublicKey())}
+	rand.Read(code.secret[:])
+	now := time.Now()
+	data, err := json.Marshal(invitation{Subject: s, Created: now, Expires: now.Add(life)})
+	if err != nil {
+		return Code{}, err
+	}
+	return code, trust.WriteSecret(d.pathOf(code.secret), data)
+}
+
+// authorityFor returns who signs for s here, if anybody may.
+func (d *Desk) authorityFor(s trust.Subject) (*trust.Authority, error) {
+	authority, err := d.Identity.Authority(d.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := authority.MayEnrol(s); err != nil {
+		return nil, err
+	}
+	switch listed := slices.Contains(d.Voters, s.Name); {
+	case s.Name == d.Identity.Name:
+		return nil, fmt.Errorf("%s is this replica's own name", s.Name)
+	case s.Role == trust.Voter && !listed:
+		return nil, fmt.Errorf("%s is not among the voters %q, which were fixed when the cluster was made", s.Name, d.Voters)
+	case s.Role != trust.Voter && listed:
+		return nil, fmt.Errorf("%s is the name of a voter", s.Name)
+	}
+	return authority, nil
+}
+
+func (d *Desk) pathOf(s secret) string {
+	sum := sha256.Sum256(s[:])
+	return filepath.Join(d.Dir, invitationsDir, hex.EncodeToString(sum[:]))
+}
+
+// sweep deletes the invitations that nobody came for. It is only tidying, so errors pass.
+func (d *Desk) sweep() {
+	dir := filepath.Join(d.Dir, invitationsDir)
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > 2*LifeMax {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
+}
+
+// Serve answers one newcomer, who may be anybody. The caller bounds the time.
+func (d *Desk) Serve(conn io.ReadWriter) {
+	var req request
+	if _, err := io.ReadFull(conn, req[:]); err != nil {
+		return
+	}
+	w, err := d.redeem(secret(req[:]), ed25519.PublicKey(req[secretBytes:]))
+	if err != nil {
+		d.Log.Warn("refused an enrolment", "why", err)
+		w = welcome{Refusal: err.Error()}
+	}
+	if err := json.NewEncoder(conn).Encode(w); err != nil {
+		d.Log.Warn("a newcomer left before its answer", "err", err)
+	}
+}
+
+func (d *Desk) redeem(s secret, key ed25519.PublicKey) (welcome, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	inv, err := d.takeInvitation(s)
+	if err != nil {
+		return welcome{}, err
+	}
+	subject := inv.Subject
+	authority, err := d.authorityFor(subject)
+	if err != nil {
+		return welcome{}, err
+	}
+	w := welcome{Terms: Terms{Site: subject.Site, Peers: d.Peers}}
+	if w.Chain, err = authority.Certify(subject, key); err != nil {
+		return welcome{}, err
+	}
+	if w.Token, err = authority.Token(subject.Name, trust.Crew, time.Time{}); err != nil {
+		return welcome{}, err
+	}
+	if subject.Role == trust.Voter {
+		w.Voters = d.Voters
+		// No primary is elected until every voter has run. So if there has been one, this
+		// voter has run before, whatever a seat restored from a backup may say.
+		w.Founder = take(filepath.Join(d.Dir, seatsDir, subject.Name)) == nil && !d.Begun()
+	}
+	d.Log.Info("enrolled a replica", "name", subject.Name, "role", subject.Role, "site", subject.Site, "founder", w.Founder)
+	return w, nil
+}
+
+// takeInvitation uses an invitation up before anything is given for it, so that a crash
+// can waste a code but never let it work twice.
+func (d *Desk) takeInvitation(s secret) (inv invitation, err error) {
+	data, err := os.ReadFile(d.pathOf(s))
+	if errors.Is(err, fs.ErrNotExist) {
+		return inv, errors.New("this code has been used, or was never issued; ask for another")
+	}
+	if err := errors.Join(err, json.Unmarshal(data, &inv), take(d.pathOf(s))); err != nil {
+		return inv, err
+	}
+	// Only the inviter's clock counts. If that has gone back, the code's age is unknown.
+	switch now := time.Now(); {
+	case now.After(inv.Expires):
+		return inv, fmt.Errorf("this code expired %v ago; ask for another", now.Sub(inv.Expires).Round(time.Second))
+	case now.Before(inv.Created):
+		return inv, errors.New("the inviter's clock has gone back since it made this code; ask for another")
+	}
+	return inv, nil
+}
+
+// take deletes a file durably, and fails if it wasn't there.
+func take(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return trust.SyncDir(filepath.Dir(path))
+}

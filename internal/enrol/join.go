@@ -1,0 +1,100 @@
+package enrol
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"emberline/internal/trust"
+)
+
+// Protocol is what a newcomer asks for in its TLS handshake.
+const Protocol = "emberline-enrol/1"
+
+const (
+	joinTimeout     = 30 * time.Second
+	welcomeBytesMax = 64 << 10
+)
+
+// A request is the secret and then the newcomer's public key. Having one size, it leaves
+// a stranger nothing to have parsed.
+type request [secretBytes + ed25519.PublicKeySize]byte
+
+// A welcome is the inviter's answer, in JSON.
+type welcome struct {
+	Refusal string
+	Chain   [][]byte
+	Terms
+}
+
+// Terms are what a new replica must know besides its identity.
+type Terms struct {
+	Site   string
+	Peers  []string // addresses to start from, the nearest first
+	Token  string   // for the machine's user
+	Voters []string // for a voter only
+	// Founder means that no voter of this name has ever run. Any other voter must start
+	// with an empty folder, which tells the rest that it may have forgotten something.
+	Founder bool
+}
+
+// Join redeems a code. The new identity's key never leaves this machine.
+func Join(ctx context.Context, code Code) (*trust.Identity, Terms, error) {
+	public, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, Terms{}, err
+	}
+	w, err := exchange(ctx, code, request(slices.Concat(code.secret[:], public)))
+	if err != nil {
+		return nil, Terms{}, err
+	}
+	if w.Refusal != "" {
+		return nil, Terms{}, fmt.Errorf("%s refused: %s", code.addr, w.Refusal)
+	}
+	id, err := trust.NewIdentity(key, w.Chain)
+	w.Peers = slices.Insert(w.Peers, 0, code.addr)
+	return id, w.Terms, err
+}
+
+func exchange(ctx context.Context, code Code, req request) (w welcome, err error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	dialer := tls.Dialer{Config: code.clientTLS()}
+	conn, err := dialer.DialContext(ctx, "tcp", code.addr)
+	if errors.Is(err, errImpostor) {
+		return w, fmt.Errorf("%s: %w", code.addr, err)
+	} else if err != nil {
+		return w, fmt.Errorf("can't reach the inviter, where `emberline serve` must be running: %w", err)
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+
+	if _, err = conn.Write(req[:]); err == nil {
+		err = json.NewDecoder(io.LimitReader(conn, welcomeBytesMax)).Decode(&w)
+	}
+	if err != nil {
+		return w, fmt.Errorf("no answer from %s, and the code may be used up: %w", code.addr, err)
+	}
+	return w, nil
+}
+
+var errImpostor = errors.New("this is not the replica that made the code, so the code was not sent")
+
+func (c Code) clientTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		NextProtos:         []string{Protocol},
+		InsecureSkipVerify: true, // the newcomer knows no authority yet; the pin stands in
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); !ok || pinOf(key) != c.pin {
+				return errImpostor
+			}
+			return nil
+		},
+	}
+}

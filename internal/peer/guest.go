@@ -1,0 +1,50 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"slices"
+	"time"
+)
+
+// guestStayMax is all the time that a guest has after its handshake.
+const guestStayMax = 10 * time.Second
+
+// ErrGuest means that a connection was a guest's, and has ended.
+var ErrGuest = errors.New("a guest came and went")
+
+// Guests are those who have no certificate yet. They use the peers' port, so that a
+// firewall needs no other, and are told apart by the protocol that they ask for in TLS.
+type Guests struct {
+	Protocol string
+	Serve    func(conn io.ReadWriter)
+}
+
+// Admit makes Answer serve guests, unless they are nil. It must be called before Answer.
+func (t *Transport) Admit(guests *Guests) { t.guests = guests }
+
+// sortGuests returns the settings for one handshake. The very step that waives the
+// certificate sets guest, so no connection can have the waiver and become a link.
+func (t *Transport) sortGuests() (config *tls.Config, guest *bool) {
+	config, guest = t.server.Clone(), new(bool)
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if t.guests == nil || !slices.Contains(hello.SupportedProtos, t.guests.Protocol) {
+			return nil, nil
+		}
+		*guest = true
+		open := t.server.Clone()
+		open.ClientAuth, open.VerifyConnection = tls.NoClientCert, nil
+		open.NextProtos = []string{t.guests.Protocol}
+		return open, nil
+	}
+	return config, guest
+}
+
+func (g *Guests) serve(ctx context.Context, s *socket, conn *tls.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, guestStayMax)
+	defer cancel()
+	context.AfterFunc(ctx, func() { s.Close() })
+	g.Serve(conn)
+}
