@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,13 +41,22 @@ func defaultHome() string {
 func (c *cli) BeforeResolve(ctx *kong.Context) error {
 	flags := ctx.Model.Flags
 	flag := flags[slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == "home" })]
-	s := settings{home: home(ctx.FlagValue(flag).(string))}
-	if _, err := toml.DecodeFile(s.home.path(settingsFile), &s.values); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", s.home.path(settingsFile), err)
+	h := home(ctx.FlagValue(flag).(string))
+	values, err := h.readSettings()
+	if err != nil {
+		return err
 	}
-	ctx.Bind(s.home)
-	ctx.AddResolver(s)
+	ctx.Bind(h)
+	ctx.AddResolver(settings{home: h, values: values})
 	return nil
+}
+
+func (h home) readSettings() (map[string]any, error) {
+	values := map[string]any{}
+	if _, err := toml.DecodeFile(h.path(settingsFile), &values); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", h.path(settingsFile), err)
+	}
+	return values, nil
 }
 
 // settings is the content of emberline.toml. A key is a flag's name. At the top it holds
@@ -66,10 +77,21 @@ func (s settings) Resolve(_ *kong.Context, parent *kong.Path, flag *kong.Flag) (
 	if _, table := value.(map[string]any); value != nil && !table {
 		return value, nil
 	}
-	if flag.Name == identityDir || flag.Name == dataDir {
-		return s.home.path(flag.Name), nil
+	return s.implied(flag.Name), nil
+}
+
+// implied returns what follows for a flag from the home and its other settings, or nil.
+func (s settings) implied(flag string) any {
+	switch flag {
+	case identityDir, dataDir:
+		return s.home.path(flag)
+	case "url":
+		api, _ := s.values["api"].(string)
+		if host, port, err := net.SplitHostPort(api); err == nil && s.values["tls-cert"] == nil {
+			return "http://" + net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)
+		}
 	}
-	return nil, nil
+	return nil
 }
 
 // Validate refuses a misspelt key, which would otherwise be a setting silently not made.

@@ -19,8 +19,13 @@ type cli struct {
 	LogLevel  slog.Level `default:"info" help:"Log from this level up: debug, info, warn or error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"Log as text or json."`
 
-	Serve serveCmd `cmd:"" help:"Run a replica."`
-	Demo  demoCmd  `cmd:"" help:"Start a small cluster, show a clash being settled, and leave it running."`
+	Init   initCmd   `cmd:"" help:"Make a new cluster, with this machine as its first voter."`
+	Invite inviteCmd `cmd:"" help:"Print a short-lived code that enrols one machine."`
+	Join   joinCmd   `cmd:"" help:"Enrol this machine with a code."`
+	Token  tokenCmd  `cmd:"" help:"Print a token for a crew, a dispatcher or an administrator."`
+	Serve  serveCmd  `cmd:"" help:"Run a replica."`
+	Retire retireCmd `cmd:"" help:"Make sure that a stopped replica's writes are committed, so that its folder can go."`
+	Demo   demoCmd   `cmd:"" help:"Start a small cluster, show a clash being settled, and leave it running."`
 }
 
 func main() {

@@ -4,22 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
+	"sync/atomic"
 
 	"emberline/internal/api"
+	"emberline/internal/enrol"
 	"emberline/internal/node"
 	"emberline/internal/peer"
 	"emberline/internal/trust"
 )
 
-type serveCmd struct {
-	Data       string   `type:"path" placeholder:"DIR" help:"The data folder. An empty one catches up from its peers. Default: data in the home."`
-	Identity   string   `type:"path" placeholder:"DIR" help:"The replica's certificate and key, which give its name and role. Keep them outside the data folder. Default: identity in the home."`
-	Site       string   `required:"" help:"The camp or office that it is in."`
-	API        string   `default:"127.0.0.1:7400" help:"Where clients connect."`
-	Listen     string   `default:":7401" help:"Where peers connect."`
-	Advertise  string   `placeholder:"HOST:PORT" help:"The address that peers should dial, if it is not --listen."`
+// replicaFlags are those of every command that runs a replica.
+type replicaFlags struct {
+	Data     string `type:"path" placeholder:"DIR" help:"The data folder. An empty one catches up from its peers. Default: data in the home."`
+	Identity string `type:"path" placeholder:"DIR" help:"The replica's certificate and key, which give its name and role. Keep them outside the data folder. Default: identity in the home."`
+	Site     string `help:"The camp or office that it is in. init and join save it in the home."`
+	peerAddress
 	Join       []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
 	Voters     []string `placeholder:"NAME" help:"All voters of the commit group. For voters only."`
 	Proxy      string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
@@ -27,15 +29,46 @@ type serveCmd struct {
 	UplinkKbit uint32   `placeholder:"N" help:"The rate of this site's uplink, in kbit/s. Knowing it speeds a camp's return over a satellite. Linux only."`
 	KeepLog    uint32   `placeholder:"N" help:"Keep about this many committed writes in full. Results are always kept."`
 	Reserve    uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
-	Lab        bool     `help:"Add the test bench's routes: a clock that can be set, and profiles without a token."`
+}
+
+func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {
+	identity, err := loadIdentity(c.Identity)
+	if err != nil {
+		return node.Config{}, err
+	}
+	if c.Site == "" {
+		return node.Config{}, errors.New("give --site, the camp or office that this replica is in")
+	}
+	log = log.With("replica", identity.Name)
+	return node.Config{
+		Dir: c.Data, Identity: identity, Site: c.Site,
+		Listen: c.Listen, Advertise: c.advertised(c.Join), Join: c.Join, Voters: c.Voters,
+		Network: peer.Options{Proxy: c.Proxy, Congestion: c.Congestion, UplinkKbit: c.UplinkKbit},
+		KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,
+	}, nil
+}
+
+func loadIdentity(dir string) (*trust.Identity, error) {
+	identity, err := trust.LoadIdentity(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no identity; run `emberline init` or `emberline join` first, or give the right --home", dir)
+	}
+	return identity, err
+}
+
+type serveCmd struct {
+	replicaFlags
+	API string `default:"127.0.0.1:7400" help:"Where clients connect."`
+	apiSecurity
+	Lab bool `help:"Add the test bench's routes: a clock that can be set, and profiles without a token."`
 }
 
 func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
-	identity, err := trust.LoadIdentity(c.Identity)
+	cfg, err := c.config(log)
 	if err != nil {
-		return fmt.Errorf("--identity: %w", err)
+		return err
 	}
-	log = log.With("replica", identity.Name)
+	identity, log := cfg.Identity, cfg.Log
 	starting.engage(identity.Role)
 
 	// Listen first: if the port is taken, the data folder is left untouched.
@@ -44,13 +77,13 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return fmt.Errorf("--api: %w", err)
 	}
 	defer listener.Close()
-
-	cfg := node.Config{
-		Dir: c.Data, Identity: identity, Site: c.Site,
-		Listen: c.Listen, Advertise: c.Advertise, Join: c.Join, Voters: c.Voters,
-		Network: peer.Options{Proxy: c.Proxy, Congestion: c.Congestion, UplinkKbit: c.UplinkKbit},
-		KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,
+	apiTLS, err := c.tlsFor(listener.Addr())
+	if err != nil {
+		return err
 	}
+
+	var running atomic.Pointer[node.Node]
+	cfg.Guests = c.guests(cfg, running.Load)
 	var clock *api.LabClock
 	if c.Lab {
 		clock = new(api.LabClock)
@@ -60,6 +93,7 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	running.Store(n)
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -69,7 +103,24 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}()
 	go shiftGears(ctx, n, identity.Role)
 	log.Info("serving", "role", identity.Role, "site", c.Site, "api", listener.Addr())
-	err = api.New(api.Config{Node: n, Identity: identity, Log: log, Lab: clock}).Serve(ctx, listener)
+	err = api.New(api.Config{Node: n, Identity: identity, Log: log, TLS: apiTLS, Lab: clock}).Serve(ctx, listener)
 	log.Info("stopping")
 	return errors.Join(err, n.Err(), n.Close())
+}
+
+// guests lets a server enrol those whom it has invited. running is nil until it has started.
+func (c *serveCmd) guests(cfg node.Config, running func() *node.Node) *peer.Guests {
+	if cfg.Identity.Role == trust.Laptop {
+		return nil
+	}
+	desk := &enrol.Desk{Dir: c.Identity, Identity: cfg.Identity, Voters: c.Voters, Peers: c.Join, Log: cfg.Log}
+	desk.Begun = func() bool {
+		n := running()
+		if n == nil {
+			return true // the safe guess
+		}
+		status := n.Status()
+		return status.Commit > 0 || status.PrimaryChanges > 0
+	}
+	return &peer.Guests{Protocol: enrol.Protocol, Serve: desk.Serve}
 }

@@ -159,7 +159,8 @@ func TestRights(t *testing.T) {
 	const move = `{"put_resource": {"id": "T-1", "kind": "tender", "lat": 0, "lon": 0}}`
 	as(trust.Crew, "POST /v1/writes", move).want(t, 403, "put_resource")
 	as(trust.Crew, "POST /v1/writes/batch", `{"writes": [`+move+`]}`).want(t, 403, "writes[0].put_resource")
-	as(trust.Crew, "POST /v1/writes", `{"cancel": {"booking": "a:1"}}`).want(t, 200, "")
+	as(trust.Crew, "POST /v1/writes", `{"cancel": {"booking": "a:1"}}`).want(t, 403, "cancel.booking")
+	as(trust.Dispatcher, "POST /v1/writes", `{"cancel": {"booking": "a:1"}}`).want(t, 200, "")
 	as(trust.Dispatcher, "POST /v1/writes?wait=committed&timeout=20s", move).want(t, 200, "")
 	same(t, must(s.Resource(t.Context(), "T-1")).InService, true)
 	as(trust.Dispatcher, "PUT /lab/clock", "{}").want(t, 403, "Authorization")

@@ -9,6 +9,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -43,6 +44,8 @@ type Config struct {
 	Node     *node.Node
 	Identity *trust.Identity
 	Log      *slog.Logger
+	// TLS, if not nil, is what Serve speaks.
+	TLS *tls.Config
 	// Lab, if not nil, is the node's wall clock. It adds the routes of the test bench.
 	Lab *LabClock
 }
@@ -108,7 +111,10 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(netutil.LimitListener(l, connectionsMax)) }()
+	if l = netutil.LimitListener(l, connectionsMax); s.TLS != nil {
+		l = tls.NewListener(l, s.TLS)
+	}
+	go func() { failed <- server.Serve(l) }()
 	select {
 	case err := <-failed:
 		return err

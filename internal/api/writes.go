@@ -28,7 +28,11 @@ func (s *Server) postWrite(c *call) (any, error) {
 		p.Field = cmp.Or(p.Field, "body")
 		return nil, p
 	}
-	results, err := s.submit(c, []replica.Submission{sub})
+	subs := []replica.Submission{sub}
+	if _, p := s.checkOwner(c, subs); p != nil {
+		return nil, p
+	}
+	results, err := s.submit(c, subs)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
 		return nil, idTaken(conflict)
 	}
@@ -47,6 +51,9 @@ func (s *Server) postBatch(c *call) (any, error) {
 	})
 	if err != nil || len(subs) == 0 {
 		return &client.Results{}, err
+	}
+	if i, p := s.checkOwner(c, subs); p != nil {
+		return nil, within(element("writes", i), p)
 	}
 	results, err := s.submit(c, subs)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {

@@ -76,13 +76,18 @@ func LoadAuthority(dir string) (*Authority, error) {
 	return &Authority{Cluster: clusterOf(key.Public().(ed25519.PublicKey)), root: certs[0], key: key}, nil
 }
 
-// Enrol makes a key and the identity of a replica that is nobody's deputy.
+// Enrol makes the identity of a replica that has no site, and so is no deputy.
 func (a *Authority) Enrol(name, role string) (*Identity, error) {
+	return a.EnrolAt(Subject{Name: name, Role: role})
+}
+
+// EnrolAt makes a key here and certifies it.
+func (a *Authority) EnrolAt(s Subject) (*Identity, error) {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	chain, err := a.Certify(Subject{Name: name, Role: role}, public)
+	chain, err := a.Certify(s, public)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +117,14 @@ func (a *Authority) MayEnrol(s Subject) error {
 		return err
 	}
 	return subjectOf(a.deputy).mayEnrol(s)
+}
+
+// Qualify adds a deputy's site to a name that has none. The cluster's authority needs no such limit.
+func (a *Authority) Qualify(name string) string {
+	if a.deputy == nil {
+		return name
+	}
+	return NameAt(name, subjectOf(a.deputy).Site)
 }
 
 func sign(template, issuer *x509.Certificate, public ed25519.PublicKey, key ed25519.PrivateKey) (*x509.Certificate, error) {

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"emberline/internal/enrol"
+	"emberline/internal/trust"
+)
+
+type joinCmd struct {
+	Code string `arg:"" help:"The code from emberline invite; or file:PATH, or - for standard input, which keep it out of the list of processes."`
+	newHome
+}
+
+func (c *joinCmd) Run(ctx context.Context, h home) error {
+	code, err := c.readCode()
+	if err != nil {
+		return err
+	}
+	if err := c.check(h); err != nil {
+		return err
+	}
+	id, terms, err := enrol.Join(ctx, code)
+	if err != nil {
+		return err
+	}
+	if err := c.settle(h, id, terms); err != nil {
+		return fmt.Errorf("%w; the code is used up, so ask for another", err)
+	}
+	fmt.Printf("Joined cluster %s as %s %s, in %s.\n", id.Cluster, id.Role, id.Name, h)
+	if id.Role == trust.Voter && !terms.Founder {
+		fmt.Println("It replaces an earlier voter of that name, and votes once it has caught up with the others.")
+	}
+	fmt.Println("Start it with `emberline serve`.")
+	return nil
+}
+
+func (c *joinCmd) readCode() (enrol.Code, error) {
+	var from io.Reader = strings.NewReader(c.Code)
+	if path, inFile := strings.CutPrefix(c.Code, "file:"); inFile {
+		f, err := os.Open(path)
+		if err != nil {
+			return enrol.Code{}, err
+		}
+		defer f.Close()
+		from = f
+	} else if c.Code == "-" {
+		from = os.Stdin
+	}
+	text, err := io.ReadAll(io.LimitReader(from, enrol.CodeBytesMax+1))
+	if err != nil {
+		return enrol.Code{}, err
+	}
+	return enrol.ParseCode(string(text))
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"emberline/internal/node"
+)
+
+type retireCmd struct {
+	Wait time.Duration `default:"1m" help:"How long to wait for the commits."`
+	replicaFlags
+}
+
+func (c *retireCmd) Run(ctx context.Context, h home, log *slog.Logger) error {
+	cfg, err := c.config(log)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(c.Data); err != nil {
+		return fmt.Errorf("there is no data folder to vouch for: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Wait)
+	defer cancel()
+	left, err := node.Retire(ctx, cfg)
+	if err != nil {
+		return fmt.Errorf("not retired: %w", err)
+	}
+	if left > 0 {
+		return fmt.Errorf("not retired: %d of the writes here are not known to be committed; keep the folder, and try again with a link to the primary", left)
+	}
+	fmt.Printf("Every write that %s held is committed by the voters, so %s can go.\n", cfg.Identity.Name, c.Data)
+	fmt.Printf("Don't start it again. Delete %s as well: its key and token can't be revoked.\n", h)
+	return nil
+}
