@@ -179,11 +179,19 @@ func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 
 // SkipTo takes a log without commits to the head of another, which is not used again.
 func (l *Log[S, L]) SkipTo(other *Log[S, L]) {
+	l.ResumeAt(other.state, other.head.Commit, other.head.Digest, other.committed)
+	l.movedAt = other.movedAt
+}
+
+// ResumeAt gives a log without commits the state, digest and vector that some have led to.
+func (l *Log[S, L]) ResumeAt(state S, commit CSN, digest Digest, committed Vector) {
 	if l.head.Commit != 0 {
 		panic(fmt.Sprintf("bayou: skipping from commit %d", l.head.Commit))
 	}
-	l.state, l.committed, l.movedAt = other.state, other.committed, other.movedAt
-	l.head = Point{Commit: other.head.Commit, Digest: other.head.Digest, Sum: l.state.Sum()}
+	l.state, l.committed, l.head = state, committed, Point{commit, digest, state.Sum()}
+	for s := range committed {
+		l.movedAt[s] = commit
+	}
 	l.follower = nil // it stands on the old state
 	l.showHeadIfCheap()
 }

@@ -32,6 +32,7 @@ type run struct {
 	replaced chan struct{}
 
 	flushTail, flushHistory, work, batchDue signal
+	snapshotting                            sync.Mutex
 	drafted                                 chan *replica.Proposal
 
 	mu        sync.Mutex // guards the rest; never held across a write to disk or socket
@@ -154,6 +155,9 @@ func (r *run) do(call func() error) error {
 			l.conn.Close()
 		}
 	}
+	if e.Snapshot != nil {
+		r.tasks.Go(func() { r.saveSnapshot(e.Snapshot) })
+	}
 	r.flushTail.raiseIf(e.FlushTail)
 	r.flushHistory.raiseIf(e.FlushHistory)
 	r.work.raiseIf(e.Work)
@@ -171,7 +175,7 @@ func (r *run) tell(call func()) {
 }
 
 func (r *run) load() error {
-	for b, err := range r.folder.History.Replay() {
+	for b, err := range r.folder.History.ReplayAfter(r.resume()) {
 		if err == nil {
 			err = r.do(func() error { return r.replica.Restore(b) })
 		}

@@ -26,6 +26,8 @@ type Config struct {
 	Seeds  []string // addresses to learn the cluster from, the nearest first
 	Voters []string // the commit group's names; for voters only
 
+	SnapshotEvery bayou.CSN // commits between a voter's snapshots; zero for the default
+
 	Now  func() time.Duration // monotonic
 	Wall func() time.Time     // for accept stamps; may be wrong
 	Rand *rand.Rand           // must differ from one start to the next
@@ -37,6 +39,8 @@ type Effects struct {
 	Dial   []partner.Target // then call Open
 	Wake   []*Link          // call Outbox until it is empty
 	HangUp []*Link          // close the connection; the replica has forgotten the link
+
+	Snapshot *Snapshot // save it, to pass to Resume at the next start
 
 	FlushTail    bool // flush the store's tail, then call TailFlushed
 	FlushHistory bool // flush the store's history, then call HistoryFlushed
@@ -82,6 +86,7 @@ type Replica struct {
 	flush        flushPace
 	lead         *lead // nil unless this is the primary
 	plannedAt    time.Duration
+	snapshotAt   bayou.CSN
 	tailSaved    store.Mark
 	historySaved store.Mark
 	effects      Effects
@@ -206,6 +211,7 @@ func (r *Replica) commit(b bayou.Block) error {
 	r.history.Append(fresh, trimmed)
 	if r.loaded {
 		r.log.Unpark()
+		r.snapshotIfDue()
 	}
 	r.route.progressed()
 	r.flush.committedAt = r.cfg.Now()

@@ -13,7 +13,7 @@ import (
 // The whole ranges, which come first, are applied in bulk. A state can't be trusted in
 // the middle of that, so they go to a log of their own, which nobody sees until it is done.
 func (r *Replica) Restore(b bayou.Block) error {
-	if len(b.Entries) < bayou.RangeSize {
+	if len(b.Entries) < bayou.RangeSize || r.snapshotAt > 0 {
 		if err := r.endBulk(); err != nil {
 			return err
 		}

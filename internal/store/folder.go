@@ -26,6 +26,7 @@ type Folder struct {
 	Tail    *Tail
 	History *History
 
+	dir    string
 	lock   *flock.Flock
 	stores []*pebbleKV
 }
@@ -34,7 +35,7 @@ type Folder struct {
 // an empty replica. One that is in use, somebody else's or damaged is left untouched; the
 // error is ErrDamaged if only its history is at fault.
 func Open(dir, cluster, replica string, keepLog int) (*Folder, error) {
-	f := &Folder{}
+	f := &Folder{dir: dir}
 	if err := f.open(dir, label{Format: folderFormat, Cluster: cluster, Replica: replica}, keepLog); err != nil {
 		_ = f.Close() // err says more
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)

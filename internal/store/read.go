@@ -112,12 +112,15 @@ func (r record) decode() (bayou.Block, error) {
 
 // Replay yields all that is durable: the ranges, then the blocks after the last of them.
 // An error ends it. Nothing new may be appended meanwhile.
-func (h *History) Replay() iter.Seq2[bayou.Block, error] {
+func (h *History) Replay() iter.Seq2[bayou.Block, error] { return h.ReplayAfter(0, bayou.Digest{}) }
+
+// ReplayAfter is Replay from the end of a range on, given the digest there.
+func (h *History) ReplayAfter(end bayou.CSN, digest bayou.Digest) iter.Seq2[bayou.Block, error] {
 	return func(yield func(bayou.Block, error) bool) {
 		h.mu.Lock()
-		r := replay{kv: h.kv, last: h.durable.last, digest: make(chan bayou.Digest, 1)}
+		r := replay{kv: h.kv, read: end, last: h.durable.last, digest: make(chan bayou.Digest, 1)}
 		h.mu.Unlock()
-		r.digest <- bayou.Digest{}
+		r.digest <- digest
 		for r.readAhead(); len(r.ahead) > 0; r.readAhead() {
 			d := <-r.ahead[0]
 			r.ahead = r.ahead[1:]

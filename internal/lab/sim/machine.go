@@ -9,6 +9,8 @@ import (
 
 // A machine is what outlasts a replica's process.
 type machine struct {
+	snapshot []byte // outlives every fault of the disk, so that it often doesn't fit
+
 	world      *world
 	label      string // its name, unless it is posing as another
 	name, addr string

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -46,12 +47,13 @@ func startProcess(m *machine) {
 	}
 	began := w.now + w.skipped
 	cfg := replica.Config{
-		Self:  wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
-		Seeds: m.seeds(),
-		Now:   func() time.Duration { return w.now + w.skipped - began },
-		Wall:  m.wall,
-		Rand:  rand.New(rand.NewPCG(w.Uint64(), w.Uint64())),
-		Log:   w.trace.logger(m.label),
+		SnapshotEvery: bayou.RangeSize,
+		Self:          wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
+		Seeds:         m.seeds(),
+		Now:           func() time.Duration { return w.now + w.skipped - began },
+		Wall:          m.wall,
+		Rand:          rand.New(rand.NewPCG(w.Uint64(), w.Uint64())),
+		Log:           w.trace.logger(m.label),
 	}
 	if m.role == wire.Voter {
 		cfg.Voters = w.voterNames()
@@ -88,7 +90,13 @@ func startProcess(m *machine) {
 		p.saved[write.Stream] = write.Seq
 	}
 	var blocks []bayou.Block
-	for b, err := range p.history.Replay() {
+	var after bayou.CSN
+	var digest bayou.Digest
+	if data := p.machine.snapshot; data != nil {
+		p.do(func() { after, digest = p.replica.Resume(must(replica.DecodeSnapshot(data))) })
+		w.tally[fmt.Sprint("starts with a snapshot that fits: ", after > 0)]++
+	}
+	for b, err := range p.history.ReplayAfter(after, digest) {
 		blocks = append(blocks, must(b, err))
 	}
 	p.restore(blocks, w.roughly(ms, time.Second)/time.Duration(len(blocks)+1))
@@ -141,6 +149,9 @@ func (p *process) do(call func()) {
 	}
 	p.tailFlusher.raiseIf(e.FlushTail)
 	p.historyFlusher.raiseIf(e.FlushHistory)
+	if e.Snapshot != nil {
+		p.after(p.lag(), func() { p.machine.snapshot = e.Snapshot.Encode() })
+	}
 	if e.Draft {
 		p.drafter.soon(p.lag())
 	}

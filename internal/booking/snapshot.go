@@ -1,0 +1,191 @@
+package booking
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// snapshotVersion must rise with any change to what is written here, a record's bits included.
+const snapshotVersion = 1
+
+var errSnapshot = errors.New("booking: malformed snapshot, or one of another version")
+
+// AppendSnapshot appends a copy of the state's memory, which only LoadSnapshot can read.
+// Nothing tentative may be executed.
+func (s *State) AppendSnapshot(b []byte) []byte {
+	s.requireCommitted("AppendSnapshot")
+	t := &tape{data: b}
+	t.state(s)
+	return t.data
+}
+
+// LoadSnapshot returns the state that AppendSnapshot was given. It is bounded, but doesn't
+// check that the parts fit together: the caller guards the bytes with a checksum.
+func LoadSnapshot(data []byte) (*State, error) {
+	s, t := NewState(), &tape{data: data, loading: true}
+	if t.state(s); t.failed || len(t.data) > 0 {
+		return nil, errSnapshot
+	}
+	return s, nil
+}
+
+// A tape writes values or reads them, so that one description of the state serves both ways.
+type tape struct {
+	data            []byte
+	loading, failed bool
+}
+
+func (t *tape) state(s *State) {
+	version := uint32(snapshotVersion)
+	if word(t, &version); version != snapshotVersion {
+		t.fail()
+	}
+	t.long(&s.sum)
+	t.ids(s.ids)
+	list(t, &s.ledger.chunks, t.chunk)
+
+	resources := uint32(len(s.fleet.members))
+	word(t, &resources)
+	for n := 0; n < int(min(resources, FleetMax)) && !t.failed; n++ {
+		if t.resource(&s.fleet, n); !t.failed {
+			t.calendar(&s.fleet.calendars[n])
+		}
+	}
+}
+
+func (t *tape) ids(ids *idTable) {
+	list(t, &ids.pages, func(p *page) {
+		t.long(&p.first)
+		word(t, &p.client)
+		word(t, &p.used)
+	})
+	list(t, &ids.clients, func(c *client) {
+		t.text(&c.name)
+		list(t, &c.pages, func(p *uint32) { word(t, p) })
+	})
+	word(t, &ids.loosePage)
+	if t.loading {
+		for i, c := range ids.clients {
+			ids.clientAt[c.name] = uint32(i)
+		}
+	}
+
+	// The index of loose ids depends on this process's seed, so they are added afresh.
+	loose, total := &ids.loose, ids.loose.total
+	word(t, &total)
+	for n := uint32(0); n < total && !t.failed; n++ {
+		var id string
+		var k key
+		if !t.loading {
+			id, k = string(loose.text(n)), loose.groups[n/pageSize].first+key(n%pageSize)
+		}
+		t.text(&id)
+		if word(t, &k); t.loading {
+			loose.add(id, k)
+		}
+	}
+}
+
+func (t *tape) chunk(c *chunk) {
+	var records []record
+	if c.records != nil {
+		records = c.records[:]
+	}
+	list(t, &records, func(r *record) {
+		word(t, &r.order)
+		word(t, &r.print)
+		word(t, &r.start)
+		word(t, &r.bits)
+	})
+	if t.loading && len(records) == chunkSize {
+		c.records, c.owned = (*[chunkSize]record)(records), true
+	}
+	list(t, &c.slots, func(s *sideItem[slotRef]) {
+		choice := uint32(s.value.choice)
+		word(t, &s.key)
+		word(t, &s.value.start)
+		word(t, &s.value.resource)
+		if word(t, &choice); t.loading {
+			s.value.choice = uint8(choice)
+		}
+	})
+	list(t, &c.conflicts, func(s *sideItem[uint64]) {
+		word(t, &s.key)
+		t.long(&s.value)
+	})
+}
+
+func (t *tape) resource(f *fleet, n int) {
+	if !t.loading {
+		t.text(new(string(appendResource(nil, &f.members[n].Resource))))
+		return
+	}
+	var in reader
+	var r Resource
+	t.text(&in.rest)
+	in.resource(&r)
+	if _, twice := f.numbers[r.ID]; in.failed || twice {
+		t.fail()
+		return
+	}
+	f.add(newMember(&r, &member{}))
+}
+
+func (t *tape) calendar(c *calendar) {
+	list(t, &c.holds, func(h *hold) {
+		word(t, &h.Start)
+		word(t, &h.End)
+		word(t, &h.booking)
+	})
+	if n := len(c.holds); t.loading && n > 0 {
+		c.array, c.span, c.owned = c.holds, Window{c.holds[0].Start, c.holds[n-1].End}, true
+	}
+}
+
+func (t *tape) fail() { t.data, t.failed = nil, true }
+
+func word[T ~uint32](t *tape, v *T) {
+	switch {
+	case !t.loading:
+		t.data = binary.LittleEndian.AppendUint32(t.data, uint32(*v))
+	case len(t.data) < 4:
+		t.fail()
+	default:
+		*v, t.data = T(binary.LittleEndian.Uint32(t.data)), t.data[4:]
+	}
+}
+
+func (t *tape) long(v *uint64) {
+	low, high := uint32(*v), uint32(*v>>32)
+	word(t, &low)
+	if word(t, &high); t.loading {
+		*v = uint64(high)<<32 | uint64(low)
+	}
+}
+
+// count passes a length, which when loading can't be more than the bytes that are left.
+func (t *tape) count(n, bytesEach int) int {
+	count := uint32(n)
+	if word(t, &count); t.loading && int(count) > len(t.data)/bytesEach {
+		t.fail()
+		return 0
+	}
+	return int(count)
+}
+
+func (t *tape) text(s *string) {
+	if n := t.count(len(*s), 1); t.loading {
+		*s, t.data = string(t.data[:n]), t.data[n:]
+	} else {
+		t.data = append(t.data, *s...)
+	}
+}
+
+func list[S ~[]T, T any](t *tape, items *S, each func(*T)) {
+	if n := t.count(len(*items), 4); t.loading && n > 0 {
+		*items = make(S, n)
+	}
+	for i := range *items {
+		each(&(*items)[i])
+	}
+}

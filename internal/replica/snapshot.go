@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// A Snapshot is a voter's state at the end of a range. It only shortens a start, during
+// which the commit group is a voter short: the history is the truth, and a snapshot that
+// doesn't match it is ignored. Other replicas would rather have the disk space.
+type Snapshot struct {
+	state  *booking.State
+	commit bayou.CSN
+	digest bayou.Digest
+	vector bayou.Vector
+}
+
+// defaultSnapshotEvery commits take about as long to apply as a snapshot does to load.
+const defaultSnapshotEvery = 32 * bayou.RangeSize
+
+// snapshotIfDue takes them further apart as they grow, so that the cost per commit doesn't.
+func (r *Replica) snapshotIfDue() {
+	head := r.log.Head()
+	every := max(cmp.Or(r.cfg.SnapshotEvery, defaultSnapshotEvery), head.Commit/16)
+	if !r.isVoter() || head.Commit%bayou.RangeSize != 0 || head.Commit < r.snapshotAt+every ||
+		r.space != Plenty || r.horizon() > head.Commit+catchingUpLag {
+		return
+	}
+	r.snapshotAt = head.Commit
+	r.effects.Snapshot = &Snapshot{r.log.HeadState().Detach(), head.Commit, head.Digest, r.log.HeadVector()}
+}
+
+// Resume starts the restoring from a snapshot, if it is one of the saved history. It returns
+// the point after which Restore must be given the blocks.
+func (r *Replica) Resume(s *Snapshot) (after bayou.CSN, digest bayou.Digest) {
+	b, err := r.history.Read(s.commit, false)
+	if err != nil || b.Last() != s.commit || b.Digest != s.digest || s.commit%bayou.RangeSize != 0 {
+		r.cfg.Log.Warn("ignoring a snapshot that doesn't match the history", "commit", s.commit)
+		return 0, bayou.Digest{}
+	}
+	r.log.ResumeAt(s.state, s.commit, s.digest, s.vector)
+	r.snapshotAt = s.commit
+	return s.commit, s.digest
+}
+
+type snapshotHeader struct {
+	Commit  bayou.CSN
+	Digest  bayou.Digest
+	Streams uint32
+}
+
+// Encode is safe to call alongside the replica's methods.
+func (s *Snapshot) Encode() []byte {
+	var tips []bayou.Name
+	for _, stream := range slices.Sorted(maps.Keys(s.vector)) {
+		tips = append(tips, bayou.Name{Stream: stream, Seq: s.vector[stream]})
+	}
+	// Both are of fixed size, and so always encode.
+	data, _ := binary.Append(nil, binary.LittleEndian, snapshotHeader{s.commit, s.digest, uint32(len(tips))})
+	data, _ = binary.Append(data, binary.LittleEndian, tips)
+	return s.state.AppendSnapshot(data)
+}
+
+// DecodeSnapshot is the inverse of Encode.
+func DecodeSnapshot(data []byte) (*Snapshot, error) {
+	var h snapshotHeader
+	n, err := binary.Decode(data, binary.LittleEndian, &h)
+	if data = data[n:]; err != nil || int(h.Streams) > len(data)/binary.Size(bayou.Name{}) {
+		return nil, errors.New("the snapshot is cut short")
+	}
+	tips := make([]bayou.Name, h.Streams)
+	if n, err = binary.Decode(data, binary.LittleEndian, tips); err != nil {
+		return nil, err
+	}
+	s := &Snapshot{commit: h.Commit, digest: h.Digest, vector: bayou.Vector{}}
+	for _, tip := range tips {
+		s.vector[tip.Stream] = tip.Seq
+	}
+	s.state, err = booking.LoadSnapshot(data[n:])
+	return s, err
+}

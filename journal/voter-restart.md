@@ -1,0 +1,26 @@
+# A voter starts from a snapshot
+
+**The problem.** We chose to keep no checkpoint: the state is the fold of the history, and a start replays
+all of it. That is simple, and costs about a second for each million commits on a quiet machine. The long
+[torture runs](fault-runs.md) showed what it costs a voter. On a saturated VM the median time from a voter's
+start to its first read grew from 1.8 s at 0.6 million commits to 8.2 s at 2.7 million. Torture hits some voter
+about every 5 s, so from there on two voters were seldom up together, commits nearly stopped, and backlogs of a
+million writes then took longer than P7's minute to settle. Our first guess had been the primary's speed. A faster
+primary only moved the point at which it happened.
+
+**Options.**
+
+1. Replay faster. Applying in bulk had already halved it ([laptop cost](laptop-cost.md)), and it still grows with history.
+2. Let a voter vote and append before it has a state. Somebody still has to load before anything commits, which after
+   a power cut in all offices is everybody. Not built.
+3. Save the state's memory now and then.
+
+**The choice** is 3, for voters only: a laptop's 100 MB of disk has no room for it. At the end of a range, every 131,072
+commits or a sixteenth of the history, the state is forked and written to one file outside the lock. It is a cache. It
+counts only if its checksum holds and its digest is the history's at that commit; otherwise the start is the slow one.
+The simulation lets snapshots outlive wipes and restores, so that both cases come up.
+
+With 2 million reservations the file is 61 MB, and a killed voter served reads again 0.4 s after it opened its port (one run, on a busy machine).
+
+**The cost** is the file, a second copy of what changes while it is written, and that a voter no longer reads its old ranges at
+each start, so it finds damage there only when somebody asks for them.
