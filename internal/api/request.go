@@ -128,3 +128,12 @@ func metresOf(km float64) (uint32, *client.Problem) {
 	}
 	return uint32(math.Round(km * 1000)), nil
 }
+
+// RequestOf puts a write in the terms of the booking rules, as a replica does to accept it.
+func RequestOf(w *client.Write) (booking.Request, error) {
+	r, p := requestOf(w)
+	if p != nil {
+		return r, p
+	}
+	return r, nil
+}

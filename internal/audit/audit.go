@@ -1,0 +1,89 @@
+// Package audit checks the results that a replica serves against its writes.
+//
+// Replicas apply the results that the primary recorded and never run the rules on them, so a
+// primary with a fault or other rules would go unnoticed. An audit runs this program's rules
+// over the log from its start and compares.
+//
+// That takes every write. A result alone doesn't say which resource was put or which booking
+// was amended or cancelled, so no state can be rebuilt across truncated writes. From the first
+// of those on, an audit checks only what needs no state, and its report says how far each
+// kind of check went.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"emberline/client"
+)
+
+const pageSize = 10_000
+
+// A Report says how each commit was checked. The three counts add up to Commits, unless a
+// Mismatch ended the audit.
+type Report struct {
+	Commits uint64 `json:"commits"`
+	// Executed writes gave their recorded results when they were run again.
+	Executed uint64 `json:"executed"`
+	// Fitted writes have results that they could have had in some state.
+	Fitted uint64 `json:"fitted"`
+	// Truncated writes are gone. Their results are in order, and their ids took effect once.
+	Truncated uint64 `json:"truncated"`
+	Mismatch  string `json:"mismatch,omitzero"`
+}
+
+// Complete reports whether every commit was executed again.
+func (r Report) Complete() bool { return r.Executed == r.Commits }
+
+// Run audits a replica's log up to a commit, and calls step after each entry. An error means
+// that the log couldn't be read; what is wrong with it is in the report.
+func Run(ctx context.Context, c *client.Client, upTo uint64, step func()) (Report, error) {
+	report, check := Report{Commits: upTo}, newChecker()
+	for entry, err := range entries(ctx, c, upTo) {
+		if err != nil {
+			return report, err
+		}
+		if err := check.next(entry, &report); err != nil {
+			report.Mismatch = fmt.Sprintf("commit %d, %s: %v", entry.Commit, entry.Result.ID, err)
+			break
+		}
+		step()
+	}
+	return report, nil
+}
+
+// entries yields the log with its writes wherever the replica still has them, which may
+// change while it is being read.
+func entries(ctx context.Context, c *client.Client, upTo uint64) iter.Seq2[client.Entry, error] {
+	return func(yield func(client.Entry, error) bool) {
+		var read uint64
+		stopped := false
+		pass := func(list iter.Seq2[client.Entry, error], end uint64) error {
+			for entry, err := range list {
+				if err != nil {
+					return err
+				}
+				read++
+				if stopped = !yield(entry, nil); stopped || read >= end {
+					return nil
+				}
+			}
+			return fmt.Errorf("the log ends at commit %d, before %d", read, end)
+		}
+		for read < upTo && !stopped {
+			err := pass(c.Log(ctx, read, client.PageSize(pageSize)), upTo)
+			if errors.Is(err, client.ErrTruncated) {
+				var status client.Status
+				if status, err = c.Status(ctx); err == nil {
+					err = pass(c.Results(ctx, read, client.PageSize(pageSize)), min(status.Truncated, upTo))
+				}
+			}
+			if err != nil {
+				yield(client.Entry{}, err)
+				return
+			}
+		}
+	}
+}

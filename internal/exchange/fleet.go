@@ -1,0 +1,91 @@
+// Package exchange reads and writes the files that dispatch offices already have: a fleet
+// comes in as CSV or GeoJSON, and bookings go out as CSV or iCalendar.
+package exchange
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"emberline/client"
+	"emberline/internal/booking"
+)
+
+const (
+	fileBytesMax = 64 << 20
+	faultsMax    = 50 // that are listed; the rest are counted
+)
+
+// ReadFleet reads a whole fleet, as GeoJSON if it starts with a brace and otherwise as CSV.
+// If any row is bad it returns no resources, and an error with a line for each such row.
+func ReadFleet(r io.Reader) ([]client.Resource, error) {
+	data, err := io.ReadAll(io.LimitReader(r, fileBytesMax+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > fileBytesMax {
+		return nil, fmt.Errorf("the file is over %d MiB", fileBytesMax>>20)
+	}
+	data = bytes.TrimPrefix(data, []byte("\uFEFF")) // spreadsheets begin with this mark
+
+	f := &fleet{lines: map[string]int{}}
+	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) {
+		f.readGeoJSON(data)
+	} else {
+		f.readCSV(data)
+	}
+	switch {
+	case f.faultCount > faultsMax:
+		return nil, fmt.Errorf("%w\nand %d more", errors.Join(f.faults...), f.faultCount-faultsMax)
+	case f.faultCount > 0:
+		return nil, errors.Join(f.faults...)
+	case len(f.resources) == 0:
+		return nil, errors.New("the file holds no resources")
+	}
+	return f.resources, nil
+}
+
+// A fleet gathers the rows of a file and what is wrong with them.
+type fleet struct {
+	resources  []client.Resource
+	lines      map[string]int // where each id was first seen
+	faults     []error
+	faultCount int
+}
+
+func (f *fleet) refuse(line int, err error) {
+	if f.faultCount++; f.faultCount <= faultsMax {
+		f.faults = append(f.faults, fmt.Errorf("line %d: %w", line, err))
+	}
+}
+
+// add holds a row to the rules that a replica will, so that none is refused part-way.
+func (f *fleet) add(line int, r client.Resource) {
+	request := booking.Request{Op: booking.Put, Resource: booking.Resource{
+		ID: r.ID, Kind: r.Kind, At: booking.PointAt(r.Lat, r.Lon), Tags: r.Tags,
+	}}
+	if fault, ok := errors.AsType[*booking.FieldError](request.Validate()); ok {
+		fault.Field = strings.TrimPrefix(fault.Field, booking.Put.String()+".")
+		f.refuse(line, fault)
+		return
+	}
+	if first, seen := f.lines[r.ID]; seen {
+		f.refuse(line, fmt.Errorf("id: %s is already on line %d", r.ID, first))
+		return
+	}
+	f.lines[r.ID] = line
+	f.resources = append(f.resources, r)
+}
+
+// splitTags reads a list as it is typed into one cell.
+func splitTags(cell string) []string {
+	var tags []string
+	for tag := range strings.FieldsFuncSeq(cell, func(c rune) bool { return c == ';' || c == ',' }) {
+		if tag = strings.TrimSpace(tag); tag != "" {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}

@@ -1,0 +1,97 @@
+package phrase
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"emberline/client"
+)
+
+const kmPerMile = 1.609344
+
+var search = regexp.MustCompile(`^(.+):(\d+(?:\.\d+)?)(km|mi)$`)
+
+// ParseSearch reads KIND:RADIUS, as in tender:20km, and reports whether text is one.
+func ParseSearch(text string) (kind string, withinKM float64, ok bool) {
+	parts := search.FindStringSubmatch(text)
+	if parts == nil {
+		return "", 0, false
+	}
+	withinKM, err := strconv.ParseFloat(parts[2], 64)
+	if parts[3] == "mi" {
+		withinKM *= kmPerMile
+	}
+	return parts[1], withinKM, err == nil
+}
+
+// ParsePoint reads LAT,LON in degrees, and reports whether text is that.
+func ParsePoint(text string) (client.Point, bool) {
+	north, east, _ := strings.Cut(text, ",")
+	lat, latErr := strconv.ParseFloat(strings.TrimSpace(north), 64)
+	lon, lonErr := strconv.ParseFloat(strings.TrimSpace(east), 64)
+	return client.Point{Lat: lat, Lon: lon}, latErr == nil && lonErr == nil
+}
+
+// ParseFallback reads a resource, a search or a shift, and then after commas a search's
+// tags, a shift, and last a search's condition: tender:20km,4x4,+1h,where=lat > 44.
+func ParseFallback(text string) (client.Fallback, error) {
+	var f client.Fallback
+	rest, where, _ := strings.Cut(text, ",where=")
+	f.Where = where
+	for i, part := range strings.Split(rest, ",") {
+		kind, withinKM, searches := ParseSearch(part)
+		switch {
+		case strings.HasPrefix(part, "+"), strings.HasPrefix(part, "-"):
+			shift, err := parseMinutes(part)
+			if err != nil {
+				return f, fmt.Errorf("%q: %w", text, err)
+			}
+			f.ShiftMinutes = int32(shift / time.Minute)
+		case i == 0 && searches:
+			f.Kind, f.WithinKM = kind, withinKM
+		case i == 0 && unitless.MatchString(part):
+			return f, fmt.Errorf("%q: a radius needs its unit, as in %skm", text, part)
+		case i == 0 && part != "":
+			f.Resource = part
+		case f.Kind != "" && part != "":
+			f.Tags = append(f.Tags, part)
+		default:
+			return f, fmt.Errorf("%q: write one choice, such as T-15, tender:20km, tender:20km,4x4 or +1h", text)
+		}
+	}
+	return f, nil
+}
+
+// unitless is a search that would otherwise pass for a resource, and quietly never match.
+var unitless = regexp.MustCompile(`^[a-z_-]+:[\d.]+$`)
+
+// Needs makes a need of each wanted resource or search, all with the same window and
+// fallbacks. Searches measure from near, or if that is nil from the wanted resource.
+func Needs(wanted, fallbacks []string, w Window, near *client.Point) ([]client.Need, error) {
+	var needs []client.Need
+	for _, text := range wanted {
+		need := client.Need{Start: w.Start, End: w.End}
+		choices := slices.Concat([]string{text}, fallbacks)
+		if first, err := ParseFallback(text); err != nil || first.Kind == "" {
+			need.Resource, choices = text, fallbacks
+		} else if near == nil {
+			return nil, fmt.Errorf("%s needs a place to measure from; add --near LAT,LON or --near RESOURCE", text)
+		}
+		for _, choice := range choices {
+			f, err := ParseFallback(choice)
+			if err != nil {
+				return nil, err
+			}
+			if f.Kind != "" {
+				f.Near = near
+			}
+			need.Else = append(need.Else, f)
+		}
+		needs = append(needs, need)
+	}
+	return needs, nil
+}

@@ -1,0 +1,67 @@
+package phrase
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"emberline/client"
+)
+
+// State words a state so that the two can't be mistaken for each other without colour.
+func State(s client.State) string {
+	if s == client.Committed {
+		return "final"
+	}
+	return "TENTATIVE"
+}
+
+// Result words a result in one line.
+func Result(r client.Result, zone *time.Location) string {
+	line := fmt.Sprintf("%s  %s  %s", r.ID, State(r.State), Outcome(r, zone))
+	if r.Reason != "" {
+		line += " (" + r.Reason + ")"
+	}
+	return Plain(line)
+}
+
+// Outcome words what a write did and got.
+func Outcome(r client.Result, zone *time.Location) string {
+	var slots []string
+	for _, s := range r.Slots {
+		slots = append(slots, s.Resource+" "+Window{s.Start, s.End}.In(zone))
+	}
+	return strings.TrimSpace(string(r.Outcome) + " " + strings.Join(slots, ", "))
+}
+
+// Changed reports whether two results of a write would send a crew to different places.
+func Changed(before, after client.Result) bool {
+	same := func(a, b client.Slot) bool {
+		return a.Resource == b.Resource && a.Start.Equal(b.Start) && a.End.Equal(b.End)
+	}
+	return before.Outcome != after.Outcome || !slices.EqualFunc(before.Slots, after.Slots, same)
+}
+
+// Plain blanks control characters, so that another crew's text can't drive the terminal.
+func Plain(text string) string {
+	return strings.Map(func(c rune) rune {
+		if unicode.IsControl(c) {
+			return ' '
+		}
+		return c
+	}, text)
+}
+
+// Health says in a sentence whether writes are becoming final at a replica, and if not, why.
+func Health(s client.Status) string {
+	switch {
+	case s.Stalled != "":
+		return "Commits are stalled: " + s.Stalled + ". Bookings are still taken, and stay tentative."
+	case !s.Ready || s.Horizon > s.Commit:
+		return fmt.Sprintf("Catching up: this replica has %d of %d known commits.", s.Commit, max(s.Commit, s.Horizon))
+	default:
+		return "Commits are flowing."
+	}
+}
