@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/phrase"
+)
+
+type bookCmd struct {
+	needArgs
+	Crew     string `help:"Who it is for."`
+	Incident string `help:"Which fire it is for."`
+	Note     string `help:"Anything else."`
+	writeFlags
+}
+
+func (*bookCmd) Help() string {
+	return `Examples:
+  emberline book T-14 14:00-18:00 --else tender:20km
+  emberline book T-14 H-1 "tomorrow 06:00-18:00" --else +1h --wait
+  emberline book tender:20km now+4h --near 44.06,-121.31 --count 3`
+}
+
+func (c *bookCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		needs, err := c.needs(ctx, d)
+		if err != nil {
+			return err
+		}
+		return c.submit(ctx, d, client.Write{Book: &client.Book{Needs: needs, Crew: c.Crew, Incident: c.Incident, Note: c.Note}})
+	})
+}
+
+// needArgs say what a booking needs.
+type needArgs struct {
+	Words []string `arg:"" name:"resource... window" predictor:"resource" help:"Resources such as T-14 or searches such as tender:20km, booked all or none, and then the window in local time."`
+	Else  []string `sep:"none" placeholder:"CHOICE" predictor:"resource" help:"A fallback: T-15, tender:20km, tender:20km,4x4 or +1h. Repeat it for more, best first."`
+	Near  string   `placeholder:"PLACE" predictor:"resource" help:"Where searches measure from, as LAT,LON or a resource. Default: the wanted resource."`
+	Count int      `default:"1" help:"Book this many of each."`
+}
+
+func (a *needArgs) needs(ctx context.Context, d *desk) ([]client.Need, error) {
+	last := len(a.Words) - 1
+	if last < 1 {
+		return nil, exitError{exitInvalid, errors.New("give a resource and then a window, as in T-14 14:00-18:00")}
+	}
+	if a.Count < 1 || a.Count > booking.NeedsMax {
+		return nil, exitError{exitInvalid, fmt.Errorf("--count: give a number from 1 to %d", booking.NeedsMax)}
+	}
+	window, err := parseWindow(a.Words[last])
+	if err != nil {
+		return nil, err
+	}
+	var near *client.Point
+	if a.Near != "" {
+		if near, err = locate(ctx, d, a.Near); err != nil {
+			return nil, err
+		}
+	}
+	needs, err := phrase.Needs(slices.Repeat(a.Words[:last], a.Count), a.Else, window, near)
+	if err != nil {
+		return nil, exitError{exitInvalid, err}
+	}
+	return needs, nil
+}
+
+func parseWindow(text string) (phrase.Window, error) {
+	window, err := phrase.ParseWindow(text, time.Now())
+	if err != nil {
+		return window, exitError{exitInvalid, err}
+	}
+	return window, nil
+}
+
+// locate reads a place: coordinates, or a resource for where that is now.
+func locate(ctx context.Context, d *desk, place string) (*client.Point, error) {
+	if point, ok := phrase.ParsePoint(place); ok {
+		return &point, nil
+	}
+	r, err := d.Resource(ctx, place)
+	if err != nil {
+		return nil, fmt.Errorf("--near: %w", err)
+	}
+	return &client.Point{Lat: r.Lat, Lon: r.Lon}, nil
+}

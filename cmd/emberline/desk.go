@@ -1,0 +1,100 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+
+	"emberline/client"
+	"emberline/internal/profile"
+)
+
+const sessionFile = "session"
+
+// clientFlags are shared by the commands that are clients of a replica.
+type clientFlags struct {
+	URL   []string `default:"http://127.0.0.1:7400" help:"The replica to ask. Give several to try them in turn."`
+	Token string   `help:"The bearer token. Default: the one in the home folder."`
+	Name  string   `name:"client" placeholder:"NAME" help:"Starts the ids of your writes. Default: this machine's name."`
+}
+
+// A desk is a user's place at a cluster, for the length of one command.
+type desk struct {
+	*client.Client
+	name    string
+	file    profile.File
+	profile profile.Profile // as the command found it
+}
+
+// at runs a command at its desk, and saves the session even if the command fails.
+func (f *clientFlags) at(h home, command func(*desk) error) error {
+	d, err := f.open(h)
+	if err != nil {
+		return err
+	}
+	err = command(d)
+	d.remember(func(p *profile.Profile) { p.Advance(d.profile.Session, d.Session()) })
+	return withExitCode(err)
+}
+
+func (f *clientFlags) open(h home) (*desk, error) {
+	token := f.Token
+	if token == "" {
+		saved, err := os.ReadFile(h.path(tokenFile))
+		if err != nil {
+			return nil, exitError{exitDenied, fmt.Errorf("no token: give --token or set EMBERLINE_TOKEN (%w)", err)}
+		}
+		token = strings.TrimSpace(string(saved))
+	}
+	d := &desk{name: f.Name, file: profile.File{Path: h.path(sessionFile), Bearer: token}}
+	if d.name == "" {
+		d.name = machineName()
+	}
+	var err error
+	if d.profile, err = d.file.Load(); err != nil {
+		return nil, err
+	}
+	d.Client = client.New(client.Config{URLs: f.URL, Token: token, Name: d.name, Session: strings.Join(d.profile.Session, ",")})
+	return d, nil
+}
+
+var hostLabel = regexp.MustCompile(`^[\w-]{1,24}`)
+
+func machineName() string {
+	host, _ := os.Hostname() // without one, the name below will do
+	return cmp.Or(hostLabel.FindString(host), "cli")
+}
+
+// remember only warns if it fails: a full disk must not pass for a booking that failed.
+func (d *desk) remember(change func(*profile.Profile)) {
+	if err := d.file.Update(change); err != nil {
+		fmt.Fprintln(os.Stderr, "emberline: warning: the session was not saved:", err)
+	}
+}
+
+// told notes that the user has been shown a result.
+func (d *desk) told(r client.Result) {
+	d.remember(func(p *profile.Profile) {
+		if w := p.Find(r.ID); w != nil {
+			w.Told = r
+		}
+	})
+}
+
+// viewFlag chooses between the two views.
+type viewFlag struct {
+	Final bool `help:"Leave out whatever is still tentative."`
+}
+
+func (f viewFlag) view() client.Option {
+	if f.Final {
+		return client.View(client.Committed)
+	}
+	return client.View(client.Tentative)
+}
+
+// absent reports whether err only says that the view has no such thing.
+func absent(err error) bool { return errors.Is(err, client.ErrNotFound) }

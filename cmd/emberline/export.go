@@ -1,0 +1,52 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/natefinch/atomic"
+
+	"emberline/client"
+	"emberline/internal/exchange"
+)
+
+type exportCmd struct {
+	File     string   `arg:"" optional:"" predictor:"file" help:"Where to write. Default: standard output."`
+	Format   string   `enum:"auto,csv,ics" default:"auto" help:"csv or ics. Default: ics for a file named so, otherwise csv."`
+	Resource []string `xor:"whose" predictor:"resource" help:"Only the bookings of these resources."`
+	Mine     bool     `xor:"whose" help:"Only the bookings that were made from this machine."`
+	selectionFlags
+	clientFlags
+}
+
+func (c *exportCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) (err error) {
+		var bookings []client.Booking
+		if c.Mine {
+			bookings, err = c.ownBookings(ctx, d)
+		} else {
+			bookings, err = c.bookingsOf(ctx, d, c.Resource)
+		}
+		if err != nil {
+			return err
+		}
+		var content bytes.Buffer
+		if c.Format == "ics" || c.Format == "auto" && strings.EqualFold(filepath.Ext(c.File), ".ics") {
+			err = exchange.WriteCalendar(&content, bookings, time.Now())
+		} else {
+			err = exchange.WriteCSV(&content, bookings)
+		}
+		if err != nil {
+			return err
+		}
+		if c.File == "" || c.File == "-" {
+			_, err = content.WriteTo(os.Stdout)
+			return err
+		}
+		return atomic.WriteFile(c.File, &content)
+	})
+}

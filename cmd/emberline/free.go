@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+type freeCmd struct {
+	Search string `arg:"" help:"A kind and a radius, such as tender:20km."`
+	Window string `arg:"" optional:"" default:"now+1h" help:"When, in local time. Default: ${default}."`
+	Near   string `required:"" placeholder:"PLACE" predictor:"resource" help:"Where to measure from, as LAT,LON or a resource."`
+	viewFlag
+	jsonFlag
+	clientFlags
+}
+
+func (c *freeCmd) Run(ctx context.Context, h home) error {
+	kind, withinKM, ok := phrase.ParseSearch(c.Search)
+	if !ok {
+		return exitError{exitInvalid, fmt.Errorf("%q: give a kind and a radius, such as tender:20km", c.Search)}
+	}
+	window, err := parseWindow(c.Window)
+	if err != nil {
+		return err
+	}
+	return c.at(h, func(d *desk) error {
+		near, err := locate(ctx, d, c.Near)
+		if err != nil {
+			return err
+		}
+		search := client.Search{Kind: kind, Near: *near, WithinKM: withinKM, Start: window.Start, End: window.End}
+		free, err := client.Collect(d.Available(ctx, search, c.view()))
+		if err != nil {
+			return err
+		}
+		rows := [][]string{
+			{fmt.Sprintf("%d free %s", len(free), window.In(time.Local))},
+			append([]string{"KM"}, fleetHeader()...),
+		}
+		for _, r := range free {
+			rows = append(rows, append([]string{fmt.Sprintf("%.1f", r.DistanceKM)}, fleetRow(r.Listing)...))
+		}
+		return c.print(free, rows...)
+	})
+}

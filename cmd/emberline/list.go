@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+type listCmd struct {
+	Resources []string `arg:"" optional:"" predictor:"resource" help:"List the bookings of these resources instead."`
+	All       bool     `xor:"what" help:"List everybody's bookings."`
+	Fleet     bool     `xor:"what" help:"List the resources."`
+	selectionFlags
+	jsonFlag
+	clientFlags
+}
+
+func (c *listCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) (err error) {
+		if c.Fleet {
+			return c.listFleet(ctx, d)
+		}
+		var bookings []client.Booking
+		if c.All || len(c.Resources) > 0 {
+			bookings, err = c.bookingsOf(ctx, d, c.Resources)
+		} else {
+			bookings, err = c.ownBookings(ctx, d)
+		}
+		if err != nil {
+			return err
+		}
+		rows := [][]string{{"BOOKING", "STATE", "STATUS", "RESOURCE", "WHEN", "CREW"}}
+		for _, b := range bookings {
+			if len(b.Slots) == 0 {
+				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), "-", "-", b.Crew})
+			}
+			for _, s := range b.Slots {
+				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), s.Resource, slotWindow(s), b.Crew})
+			}
+		}
+		return c.print(bookings, rows...)
+	})
+}
+
+func (c *listCmd) listFleet(ctx context.Context, d *desk) error {
+	fleet, err := client.Collect(d.Resources(ctx, c.view()))
+	if err != nil {
+		return err
+	}
+	rows := [][]string{fleetHeader()}
+	for _, r := range fleet {
+		rows = append(rows, fleetRow(r))
+	}
+	return c.print(fleet, rows...)
+}
+
+func fleetHeader() []string { return []string{"RESOURCE", "KIND", "PLACE", "SERVICE", "STATE", "TAGS"} }
+
+func fleetRow(r client.Listing) []string {
+	service := "in"
+	if !r.InService {
+		service = "OUT"
+	}
+	return []string{r.ID, r.Kind, fmt.Sprintf("%.4f,%.4f", r.Lat, r.Lon), service, phrase.State(r.State), strings.Join(r.Tags, ",")}
+}

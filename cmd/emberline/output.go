@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
+	"emberline/internal/phrase"
+)
+
+// jsonFlag chooses between output for people and for scripts.
+type jsonFlag struct {
+	JSON bool `help:"Print JSON, in the shapes of the HTTP API."`
+}
+
+// print writes value as a line of JSON, or else the rows as a table.
+func (f jsonFlag) print(value any, rows ...[]string) error {
+	if f.JSON {
+		line, err := json.Marshal(value)
+		if err == nil {
+			_, err = fmt.Printf("%s\n", line)
+		}
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		for i := range row {
+			row[i] = phrase.Plain(row[i])
+		}
+		fmt.Fprintln(table, strings.Join(row, "\t"))
+	}
+	return table.Flush()
+}
+
+// newProgress returns a bar with the time left, which is drawn only on a terminal.
+func newProgress(what string, total int) *progressbar.ProgressBar {
+	out := io.Discard
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		out = os.Stderr
+	}
+	return progressbar.NewOptions(max(total, 1),
+		progressbar.OptionSetWriter(out), progressbar.OptionSetDescription(what), progressbar.OptionShowCount(),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
+}

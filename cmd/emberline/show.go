@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+type showCmd struct {
+	ID string `arg:"" predictor:"booking" help:"The id of a booking, another write or a resource."`
+	viewFlag
+	waitFlags
+	jsonFlag
+	clientFlags
+}
+
+// shown is all that goes by an id.
+type shown struct {
+	Result   *client.Result  `json:"result,omitzero"`
+	Booking  *client.Booking `json:"booking,omitzero"`
+	Resource *client.Listing `json:"resource,omitzero"`
+}
+
+func (c *showCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		view := c.view()
+		if c.Wait {
+			view = client.View(client.Tentative) // or there would be nothing to wait for
+		}
+		result, err := d.Result(ctx, c.ID, view)
+		if absent(err) {
+			return c.showResource(ctx, d)
+		}
+		if err == nil && c.Wait {
+			result, err = c.await(ctx, d, result)
+		}
+		if err != nil {
+			return err
+		}
+		answer := shown{Result: &result}
+		rows := [][]string{{"Write", phrase.Result(result, time.Local)}}
+		if b, err := d.Booking(ctx, c.ID, c.view()); err == nil {
+			answer.Booking, rows = &b, append(rows, bookingDetails(b)...)
+		} else if !absent(err) {
+			return err
+		}
+		return errors.Join(c.print(answer, rows...), c.verdict(result))
+	})
+}
+
+func (c *showCmd) showResource(ctx context.Context, d *desk) error {
+	r, err := d.Resource(ctx, c.ID, c.view())
+	if absent(err) {
+		return exitError{exitNotFound, fmt.Errorf("no write or resource %q here; one made elsewhere may not have arrived yet", c.ID)}
+	} else if err != nil {
+		return err
+	}
+	return c.print(shown{Resource: &r}, fleetHeader(), fleetRow(r))
+}
+
+func bookingDetails(b client.Booking) [][]string {
+	rows := [][]string{{"Booking", bookingStatus(b) + ", " + phrase.State(b.State)}}
+	for _, s := range b.Slots {
+		rows = append(rows, []string{"Holds", s.Resource + " " + slotWindow(s)})
+	}
+	for _, row := range [][]string{{"Crew", b.Crew}, {"Incident", b.Incident}, {"Note", b.Note}, {"By", b.By}} {
+		if strings.TrimSpace(row[1]) != "" {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+func bookingStatus(b client.Booking) string {
+	if b.OutOfService {
+		return "OUT OF SERVICE"
+	}
+	return string(b.Status)
+}
+
+func slotWindow(s client.Slot) string { return phrase.Window{Start: s.Start, End: s.End}.In(time.Local) }

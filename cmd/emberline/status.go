@@ -1,0 +1,50 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+type statusCmd struct {
+	jsonFlag
+	clientFlags
+}
+
+func (c *statusCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		s, err := d.Status(ctx)
+		if err != nil {
+			return err
+		}
+		return c.print(s, statusRows(s)...)
+	})
+}
+
+func statusRows(s client.Status) [][]string {
+	primary := cmp.Or(s.Primary, "unknown")
+	if s.OutOfTouchS > 0 {
+		primary += ", out of reach for " + (time.Duration(s.OutOfTouchS) * time.Second).String()
+	}
+	var peers []string
+	for _, l := range s.Links {
+		peers = append(peers, fmt.Sprintf("%s (commit %d)", l.Peer, l.Commit))
+	}
+	rows := [][]string{
+		{phrase.Health(s)},
+		{"Replica", fmt.Sprintf("%s, a %s at %s", s.Replica, s.Role, s.Site)},
+		{"Primary", primary},
+		{"Final", fmt.Sprintf("%d writes, digest %.16s", s.Commit, s.Digest)},
+		{"Tentative", fmt.Sprintf("%d writes", s.Tentative)},
+		{"Linked to", cmp.Or(strings.Join(peers, ", "), "nobody")},
+	}
+	if s.Alarm != "" {
+		rows = append(rows, []string{"ALARM", s.Alarm})
+	}
+	return rows
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+	"emberline/internal/profile"
+)
+
+// waitFlags are shared by the commands that can wait for a commit.
+type waitFlags struct {
+	Wait    bool          `help:"Wait for the final result."`
+	Timeout time.Duration `default:"2m" help:"The longest that --wait waits. Default: ${default}."`
+}
+
+// await returns a write's final result, or its tentative one once the time is up.
+func (f waitFlags) await(ctx context.Context, d *desk, r client.Result) (client.Result, error) {
+	// A replica holds an answer for a limited time, so a long wait takes several.
+	for deadline := time.Now().Add(f.Timeout); r.State != client.Committed && time.Now().Before(deadline); {
+		next, err := d.Result(ctx, r.ID, client.WaitCommitted(max(time.Until(deadline), 0)))
+		if err != nil {
+			return r, err
+		}
+		r = next
+	}
+	return r, nil
+}
+
+// verdict turns a result into the command's exit code.
+func (f waitFlags) verdict(r client.Result) error {
+	switch {
+	case f.Wait && r.State != client.Committed:
+		return exitError{exitTentative, fmt.Errorf("%s is stored, but not final after %s; see `emberline status`", r.ID, f.Timeout)}
+	case r.Outcome != client.Rejected:
+		return nil
+	case r.State == client.Committed:
+		return exitError{exitRejected, errors.New("rejected")}
+	}
+	return exitError{exitRejected, errors.New("rejected for now; it is stored, and could yet succeed when it commits")}
+}
+
+// writeFlags are shared by the commands that make one write.
+type writeFlags struct {
+	ID string `env:"-" help:"The write's id. Repeating a command with the same id takes effect once."`
+	waitFlags
+	jsonFlag
+	clientFlags
+}
+
+// submit sends a write and reports its result.
+func (f *writeFlags) submit(ctx context.Context, d *desk, w client.Write) error {
+	w.ID = f.ID
+	r, err := d.Submit(ctx, w)
+	if err != nil {
+		if p, answered := errors.AsType[*client.Problem](err); !answered || errors.Is(p, client.ErrBehind) {
+			fmt.Fprintf(os.Stderr, "The write may have been stored. To be sure of one copy, repeat the command with --id %s\n", r.ID)
+		}
+		return err
+	}
+	d.remember(func(p *profile.Profile) { p.Add(profile.Write{Books: w.Book != nil, Told: r}) })
+	if f.Wait && r.State != client.Committed {
+		fmt.Fprintln(os.Stderr, phrase.Result(r, time.Local), "- waiting for the final result")
+		if r, err = f.await(ctx, d, r); err != nil {
+			return err
+		}
+		d.told(r)
+	}
+	if err := f.print(r, []string{phrase.Result(r, time.Local)}); err != nil {
+		return err
+	}
+	if r.State != client.Committed && !f.JSON {
+		fmt.Fprintln(os.Stderr, "This may still change. `emberline watch` tells you if it does, and when it is final.")
+	}
+	return f.verdict(r)
+}
