@@ -13,6 +13,7 @@ import (
 var layers = [][]string{
 	{"cmd"},
 	{"internal/lab"},
+	{"internal/audit", "internal/exchange", "internal/phrase", "internal/profile"},
 	{"internal/api", "internal/enrol"},
 	{"internal/node"},
 	{"internal/replica"},

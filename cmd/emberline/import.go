@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 
-
 	"emberline/client"
 	"emberline/internal/exchange"
 	"emberline/internal/phrase"

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
 )
 
 // A command's Run method may ask for a context.Context, which ends at the first
@@ -26,6 +27,20 @@ type cli struct {
 	Serve  serveCmd  `cmd:"" help:"Run a replica."`
 	Retire retireCmd `cmd:"" help:"Make sure that a stopped replica's writes are committed, so that its folder can go."`
 	Demo   demoCmd   `cmd:"" help:"Start a small cluster, show a clash being settled, and leave it running."`
+
+	Book         bookCmd                      `cmd:"" group:"Booking:" help:"Book one or more resources, all or none."`
+	Amend        amendCmd                     `cmd:"" group:"Booking:" help:"Replace what a booking holds, or leave it as it is."`
+	Cancel       cancelCmd                    `cmd:"" group:"Booking:" help:"Cancel a booking."`
+	Show         showCmd                      `cmd:"" group:"Booking:" help:"Show a booking, a write or a resource."`
+	List         listCmd                      `cmd:"" group:"Booking:" help:"List your bookings, others' or the fleet."`
+	Free         freeCmd                      `cmd:"" group:"Booking:" help:"Find what is free nearby."`
+	Watch        watchCmd                     `cmd:"" group:"Booking:" help:"Tell of results that change or become final."`
+	Status       statusCmd                    `cmd:"" group:"Booking:" help:"Say whether commits are flowing, and why not."`
+	Import       importCmd                    `cmd:"" group:"Booking:" help:"Import a fleet from CSV or GeoJSON."`
+	Export       exportCmd                    `cmd:"" group:"Booking:" help:"Export bookings as CSV or iCalendar."`
+	Audit        auditCmd                     `cmd:"" group:"Booking:" help:"Execute the log again, and compare with the recorded results."`
+	ResetSession resetSessionCmd              `cmd:"" group:"Booking:" help:"Give up on your writes that were lost with a laptop."`
+	Completion   kongplete.InstallCompletions `cmd:"" group:"Booking:" help:"Print the line that sets up completion in your shell."`
 }
 
 func main() {
@@ -33,7 +48,7 @@ func main() {
 	context.AfterFunc(ctx, stop) // a second interrupt ends the process at once
 
 	var args cli
-	command := kong.Parse(&args,
+	parser := kong.Must(&args,
 		kong.Name("emberline"),
 		kong.Description("Book aircraft and tenders at any replica, with or without a link."),
 		kong.DefaultEnvars("EMBERLINE"),
@@ -41,6 +56,11 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+	completeIfAsked(parser, &args)
+	command, err := parser.Parse(os.Args[1:])
+	if err != nil {
+		parser.FatalIfErrorf(exitError{exitInvalid, err})
+	}
 	command.FatalIfErrorf(command.Run(args.logger()))
 }
 

@@ -83,4 +83,6 @@ func bookingStatus(b client.Booking) string {
 	return string(b.Status)
 }
 
-func slotWindow(s client.Slot) string { return phrase.Window{Start: s.Start, End: s.End}.In(time.Local) }
+func slotWindow(s client.Slot) string {
+	return phrase.Window{Start: s.Start, End: s.End}.In(time.Local)
+}

@@ -56,8 +56,9 @@ func unlessInterrupted(ctx context.Context, err error) error {
 const invitation = `
 Try it from another terminal:
 
-  TOKEN=%[1]s
-  curl -H "Authorization: Bearer $TOKEN" %[2]s/v1/resources/T-14/bookings
+  export EMBERLINE_URL=%[2]s
+  export EMBERLINE_TOKEN=%[1]s
+  go run ./cmd/emberline book T-14 14:00-18:00 --else tender:20km    # also: list, watch, status
   go run ./cmd/emberlab cut --dir %[3]s camp-1    # also: heal, kill, start, pause, resume
 
 The API is described at %[2]s/openapi.json. Press Ctrl-C to stop.

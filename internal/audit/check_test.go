@@ -1,0 +1,55 @@
+package audit
+
+import (
+	"testing"
+	"time"
+
+	"emberline/client"
+)
+
+// clash is a true log: two tenders, two bookings of the first, and a copy of one of those.
+func clash() []client.Entry {
+	start := time.Date(2027, 8, 3, 14, 0, 0, 0, time.UTC)
+	end := start.Add(time.Hour)
+	book := &client.Book{Needs: []client.Need{{Resource: "T-1", Start: start, End: end, Else: []client.Fallback{{Resource: "T-2"}}}}}
+	var log []client.Entry
+	add := func(w client.Write, outcome client.Outcome, slots ...client.Slot) {
+		commit := uint64(len(log) + 1)
+		log = append(log, client.Entry{Commit: commit, Write: &w, Result: client.Result{ID: w.ID, Commit: commit, Outcome: outcome, Slots: slots}})
+	}
+	add(client.Write{ID: "p:1", PutResource: &client.Resource{ID: "T-1", Kind: "tender", InService: true}}, client.Applied)
+	add(client.Write{ID: "p:2", PutResource: &client.Resource{ID: "T-2", Kind: "tender", InService: true}}, client.Applied)
+	add(client.Write{ID: "a:1", Book: book}, client.Booked, client.Slot{Resource: "T-1", Start: start, End: end})
+	add(client.Write{ID: "b:1", Book: book}, client.Booked, client.Slot{Resource: "T-2", Start: start, End: end, Choice: 1})
+	add(client.Write{ID: "b:1", Book: book}, client.Duplicate)
+	return log
+}
+
+func TestWhatEachKindOfCheckCatches(t *testing.T) {
+	for _, c := range []struct {
+		name             string
+		forge            func([]client.Entry)
+		whole, truncated bool // whether it is caught in such a log
+	}{
+		{"nothing", func([]client.Entry) {}, false, false},
+		{"a double booking", func(log []client.Entry) { log[3].Result.Slots = log[2].Result.Slots }, true, false},
+		{"a slot not asked for", func(log []client.Entry) { log[3].Result.Slots[0].Resource = "T-9" }, true, true},
+		{"a copy with an effect", func(log []client.Entry) { log[4].Result.Outcome = client.Rejected }, true, true},
+		{"a gap", func(log []client.Entry) { log[4].Commit++ }, true, true},
+	} {
+		for truncated, want := range map[bool]bool{false: c.whole, true: c.truncated} {
+			log, check := clash(), newChecker()
+			c.forge(log)
+			if truncated {
+				log[0].Write = nil
+			}
+			var err error
+			for i := 0; i < len(log) && err == nil; i++ {
+				err = check.next(log[i], new(Report))
+			}
+			if (err != nil) != want {
+				t.Errorf("%s, truncated %t: got %v", c.name, truncated, err)
+			}
+		}
+	}
+}
