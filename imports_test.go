@@ -15,7 +15,7 @@ var layers = [][]string{
 	{"internal/lab"},
 	{"internal/audit", "internal/exchange", "internal/phrase", "internal/profile"},
 	{"internal/api", "internal/enrol"},
-	{"internal/node"},
+	{"internal/node", "internal/web"},
 	{"internal/replica"},
 	{"internal/commit", "internal/peer", "internal/partner"},
 	{"internal/store"},

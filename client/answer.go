@@ -106,6 +106,18 @@ type HoldsPage struct {
 	Next     string `json:"next,omitzero"`
 }
 
+// A Timeline is the calendars of several resources at one moment.
+type Timeline struct {
+	Rows []TimelineRow `json:"rows"`
+}
+
+// A TimelineRow is one resource's bookings, by start.
+type TimelineRow struct {
+	Resource Listing `json:"resource"`
+	Bookings []Hold  `json:"bookings"`
+	More     bool    `json:"more" doc:"Later bookings in the window were left out."`
+}
+
 // NearbyPage is one page of free resources, nearest first.
 type NearbyPage struct {
 	Resources []Nearby `json:"resources"`
@@ -135,11 +147,24 @@ type Status struct {
 	OutOfTouchS float64 `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`
 	Links       []Link  `json:"links"`
 
+	Cluster  string `json:"cluster"`
+	Uncopied int    `json:"uncopied" doc:"Tentative writes that no peer in reach has confirmed receiving."`
+	Sites    []Site `json:"sites,omitempty" doc:"At a voter: the other sites, by name."`
+
 	TentativeSeen  uint64  `json:"tentative_seen"`
 	Executions     uint64  `json:"executions"`
 	Rollbacks      uint64  `json:"rollbacks"`
 	PrimaryChanges uint64  `json:"primary_changes"`
 	ReplayS        float64 `json:"replay_s"`
+}
+
+// A Site is what the voters last heard from a camp or an office.
+type Site struct {
+	Site    string  `json:"site"`
+	Heard   bool    `json:"heard" doc:"False if there is no word of it since this voter started; the numbers are then 0."`
+	SilentS float64 `json:"silent_s" doc:"Since the last contact."`
+	Lag     uint64  `json:"lag" doc:"Commits made since the highest that it reported."`
+	Backlog int     `json:"backlog" doc:"Its tentative writes at the last contact."`
 }
 
 // A Link is a live connection to a peer.

@@ -39,6 +39,14 @@ func slotsOf(slots []booking.Slot) []client.Slot {
 	return out
 }
 
+func holdsOf(holds []booking.Hold) []client.Hold {
+	out := make([]client.Hold, len(holds))
+	for i, h := range holds {
+		out[i] = client.Hold{ID: h.Booking, Start: h.Start.Time(), End: h.End.Time(), State: stateOf(h.Tentative)}
+	}
+	return out
+}
+
 func resourceOf(r booking.Resource) client.Resource {
 	lat, lon := r.At.Degrees()
 	return client.Resource{ID: r.ID, Kind: r.Kind, Lat: lat, Lon: lon, Tags: r.Tags, InService: r.InService}

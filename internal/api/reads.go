@@ -102,10 +102,7 @@ func (s *Server) listHolds(c *call) (any, error) {
 		return nil, notFound("resource", id)
 	}
 	holds, more := cut(holds, limit)
-	page := &client.HoldsPage{Bookings: make([]client.Hold, len(holds))}
-	for i, h := range holds {
-		page.Bookings[i] = client.Hold{ID: h.Booking, Start: h.Start.Time(), End: h.End.Time(), State: stateOf(h.Tentative)}
-	}
+	page := &client.HoldsPage{Bookings: holdsOf(holds)}
 	if more {
 		page.Next = strconv.FormatUint(uint64(holds[limit-1].End), 10)
 	}

@@ -57,6 +57,10 @@ func (s *Server) routes() []route {
 		name: "list-holds", summary: "A resource's active bookings that overlap a window, by start",
 		params: reading(idParam, fromParam, toParam, afterParam, limitParam), answer: client.HoldsPage{}, problems: notFound,
 	}, {
+		method: http.MethodGet, path: "/v1/timeline", rights: trust.Crew, serve: s.getTimeline,
+		name: "get-timeline", summary: "The calendars of up to 50 resources, at one moment",
+		params: reading(resourcesParam, fromParam, toParam), answer: client.Timeline{},
+	}, {
 		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.listFree,
 		name: "list-available", summary: "Free resources of a kind, nearest first",
 		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, afterParam, limitParam),

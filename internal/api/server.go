@@ -72,6 +72,7 @@ func New(cfg Config) *Server {
 		s.mount(s.labRoutes())
 	}
 	s.mount(routes)
+	s.mount(pageRoutes())
 	return s
 }
 

@@ -28,5 +28,12 @@ func (s *Server) getStatus(*call) (any, error) {
 			Parent: l.Parent, Source: l.Source, Sent: l.Sent, Received: l.Received,
 		})
 	}
+	overview := s.Node.Overview()
+	answer.Cluster, answer.Uncopied = s.Identity.Cluster, overview.Uncopied
+	for _, site := range overview.Sites {
+		answer.Sites = append(answer.Sites, client.Site{
+			Site: site.Name, Heard: site.Heard, SilentS: site.Silent.Seconds(), Lag: uint64(site.Lag), Backlog: site.Backlog,
+		})
+	}
 	return answer, nil
 }

@@ -58,6 +58,17 @@ func (l *Log[S, L]) Tips() []Name {
 	return tips
 }
 
+// Beyond counts the tentative writes that a holder of the vector lacks. Parked ones always count.
+func (l *Log[S, L]) Beyond(held Vector) (n int) {
+	for _, run := range l.uncommitted() {
+		n += len(beyond(run, held[run[0].Stream]))
+	}
+	for _, run := range l.parked {
+		n += len(run)
+	}
+	return n
+}
+
 // Answer takes a peer's Tips, and says how far this replica is in each of those streams.
 func (l *Log[S, L]) Answer(p *Peer, tips []Name) []Name {
 	p.Holds(tips...)

@@ -298,3 +298,11 @@ func (n *Node) Status() replica.Status {
 	s := r.replica.Status()
 	return s
 }
+
+// Overview returns what the replica knows of copies and of other sites.
+func (n *Node) Overview() replica.Overview {
+	r := n.run.Load()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.replica.Overview()
+}

@@ -43,6 +43,8 @@ type Link struct {
 	// What it held when the link opened, which a replica that has just started waits for.
 	horizon bayou.CSN
 	tips    []bayou.Name
+	// receipt is its latest Have. Unlike peer, it leaves out what is only on its way.
+	receipt []bayou.Name
 
 	outbox
 }
@@ -121,10 +123,15 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 		}
 	case wire.Have:
 		l.peer.Holds(m.Names...)
-		l.answered = true
+		l.answered, l.receipt = true, m.Names
 		r.wake(l)
 	case wire.Members:
 		r.learn(m.List...)
+	case wire.Sites:
+		if !r.inGroup(l) {
+			return errors.New("only voters may report on sites")
+		}
+		r.hearOfSites(m)
 	case wire.Writes:
 		err = r.receiveWrites(l, m)
 	case wire.Parked:

@@ -110,7 +110,7 @@ func statusChanged(l *Link, s wire.Status) bool {
 	if !l.toldOnce || wasCatchingUp != (s.Horizon > s.Commit+catchingUpLag) {
 		return true
 	}
-	s.Commit, s.Horizon = l.told.Commit, l.told.Horizon
+	s.Commit, s.Horizon, s.Waiting = l.told.Commit, l.told.Horizon, l.told.Waiting
 	return s != l.told
 }
 
@@ -136,6 +136,9 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 		timing.heartbeat = min(timing.heartbeat, laggingHeartbeat)
 	}
 	if s := r.statusFor(l); statusChanged(l, s) || now-l.toldAt >= timing.heartbeat {
+		if l.member.Role == wire.Voter {
+			s.Waiting = uint32(r.log.Uncommitted()) // too dear for statusFor, which runs after every call
+		}
 		at := len(out.Messages)
 		if !l.toldOnce {
 			at = 1 // right after the Hello, so that the peer has it before it acts on the rest

@@ -69,10 +69,11 @@ type Replica struct {
 	dir     *partner.Directory
 	policy  *partner.Policy
 
-	links []*Link // in the order they opened
-	route route
-	forks map[string]time.Duration // when a peer was last found to be on another history
-	alarm string
+	links   []*Link // in the order they opened
+	route   route
+	forks   map[string]time.Duration // when a peer was last found to be on another history
+	alarm   string
+	reports reports
 
 	started time.Duration
 	loaded  bool // all saved history has been restored
@@ -168,6 +169,7 @@ func (r *Replica) Tick() {
 	if r.loaded && now-r.plannedAt >= planEvery/2 {
 		r.plannedAt = now
 		r.followPlan(r.policy.Plan(now, r.route.outOfTouch(now), r.linksForPolicy()))
+		r.report(now)
 	}
 }
 

@@ -122,3 +122,16 @@ func decodeMembers(body []byte) (Members, error) {
 	}
 	return Members{List: list}, nil
 }
+
+func decodeSites(body []byte) (Sites, error) {
+	var sites Sites
+	if err := decodeControl(body, &sites); err != nil {
+		return nil, err
+	}
+	for _, s := range sites {
+		if err := checkText(s.Name); err != nil {
+			return nil, err
+		}
+	}
+	return sites, nil
+}

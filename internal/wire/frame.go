@@ -61,6 +61,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, pairsOf(m.Names))
 	case Members:
 		return appendControl(head, m.List)
+	case Sites:
+		return appendControl(head, m)
 	case Group:
 		return slices.Concat(head, m)
 	case Writes:
@@ -105,6 +107,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeHave(body)
 	case kindMembers:
 		return decodeMembers(body)
+	case kindSites:
+		return decodeSites(body)
 	case kindGroup:
 		return Group(bytes.Clone(body)), nil
 	case kindWrites:

@@ -11,6 +11,7 @@ package wire
 
 import (
 	"fmt"
+	"time"
 
 	"emberline/internal/bayou"
 )
@@ -45,7 +46,7 @@ func ParseRole(s string) (Role, error) {
 	return 0, fmt.Errorf("unknown role %q; use voter, camp or laptop", s)
 }
 
-// A Message is a Hello, Status, Have, Members, Group, Writes, Parked or Commits, by value.
+// A Message is a Hello, Status, Have, Members, Sites, Group, Writes, Parked or Commits, by value.
 type Message interface{ kind() kind }
 
 // A Member says where a replica can be found.
@@ -76,13 +77,26 @@ type Status struct {
 	Trimmed   bool      `cbor:"7,keyasint,omitempty"`
 	Primary   string    `cbor:"8,keyasint,omitempty"`
 	RebasedAt bayou.CSN `cbor:"9,keyasint,omitempty"`
+	Waiting   uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
 }
 
 // Have answers Hello.Tail with the highest seq that the sender holds of those streams.
+// Later ones are receipts, and name all streams with tentative writes.
 type Have struct{ Names []bayou.Name }
 
 // Members passes on what the sender knows of other replicas.
 type Members struct{ List []Member }
+
+// Sites tells a voter which sites another voter has heard from.
+type Sites []Site
+
+// A Site is what a replica of that site said last, and how long ago.
+type Site struct {
+	Name    string        `cbor:"1,keyasint,omitempty"`
+	Commit  bayou.CSN     `cbor:"2,keyasint,omitempty"`
+	Waiting uint32        `cbor:"3,keyasint,omitempty"`
+	Ago     time.Duration `cbor:"4,keyasint,omitempty"`
+}
 
 // Group is a message between voters. Only the commit group can read it.
 type Group []byte
@@ -110,12 +124,14 @@ const (
 	kindColumnWrites
 	kindColumnCommits
 	kindParked
+	kindSites
 )
 
 func (Hello) kind() kind   { return kindHello }
 func (Status) kind() kind  { return kindStatus }
 func (Have) kind() kind    { return kindHave }
 func (Members) kind() kind { return kindMembers }
+func (Sites) kind() kind   { return kindSites }
 func (Group) kind() kind   { return kindGroup }
 func (Writes) kind() kind  { return kindWrites }
 func (Parked) kind() kind  { return kindParked }

@@ -36,10 +36,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return errors.Join(unlessInterrupted(ctx, err), os.RemoveAll(dir))
 	}
 	if err = newStory(cfg, lab).tell(ctx); err == nil {
-		err = handOver(cfg.Out, lab, dir)
-	}
-	if err == nil {
-		<-ctx.Done()
+		err = stay(ctx, cfg.Out, lab, dir)
 	}
 	fmt.Fprintln(cfg.Out, "\nStopping the cluster.")
 	return errors.Join(unlessInterrupted(ctx, err), lab.Down(), os.RemoveAll(dir))
@@ -51,6 +48,24 @@ func unlessInterrupted(ctx context.Context, err error) error {
 		return nil
 	}
 	return err
+}
+
+// stay leaves the cluster to the user until ctx ends.
+func stay(ctx context.Context, out io.Writer, lab *cluster.Cluster, dir string) error {
+	board, err := openSwitchboard(lab)
+	if err != nil {
+		return err
+	}
+	defer board.close()
+	if err := handOver(out, lab, dir); err != nil {
+		return err
+	}
+	fmt.Fprint(out, "\nOr cause a clash yourself. Open these in a browser; each has the switches and the steps:\n")
+	for _, p := range board.pages {
+		fmt.Fprintf(out, "\n  %s\n  %s\n", p.Title, p.URL)
+	}
+	<-ctx.Done()
+	return nil
 }
 
 const invitation = `

@@ -1,0 +1,45 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/web"
+)
+
+// pageRoutes serve the web page. Its files hold no data, so they need no token.
+func pageRoutes() []route {
+	serve := func(*call) (any, error) { return stream(web.Serve), nil }
+	return []route{
+		{method: http.MethodGet, path: "/{$}", sessionless: true, serve: serve},
+		{method: http.MethodGet, path: "/page/{file}", sessionless: true, serve: serve},
+	}
+}
+
+// These bound the time for which a timeline holds the node's lock.
+const (
+	timelineRowsMax  = 50
+	timelineHoldsMax = 200 // in a row
+)
+
+var resourcesParam = param{name: "resources", required: true, schema: text, doc: "give up to 50 ids, separated by commas"}
+
+func (s *Server) getTimeline(c *call) (any, error) {
+	ids := strings.SplitN(c.query.text(resourcesParam), ",", timelineRowsMax+1)
+	if len(ids) > timelineRowsMax {
+		c.query.refuse(resourcesParam)
+	}
+	window := c.query.window(fromParam, toParam)
+	var timeline client.Timeline
+	err := s.read(c, func(state booking.View) {
+		for _, id := range ids {
+			if r, _, found := state.Resource(id); found {
+				holds, more := cut(state.Holds(id, window, timelineHoldsMax+1), timelineHoldsMax)
+				timeline.Rows = append(timeline.Rows, client.TimelineRow{Resource: listingOf(state, r), Bookings: holdsOf(holds), More: more})
+			}
+		}
+	})
+	return &timeline, err
+}

@@ -1,0 +1,73 @@
+// The fleet, kept in the page for names, kinds and places. Calendars never are.
+import { get } from './api.js';
+import { $, fill, h } from './dom.js';
+
+const PAGE = 1000;
+const SUGGESTIONS_MAX = 20;
+const KM_PER_DEGREE = 6371 * Math.PI / 180;
+
+export let fleet = new Map();
+
+export async function loadFleet() {
+  const resources = [];
+  let after = '';
+  do {
+    const page = await get('/v1/resources', { after, limit: PAGE });
+    resources.push(...page.resources);
+    after = page.next;
+  } while (after);
+  fleet = new Map(resources.map((r) => [r.id, r]));
+  offerKinds(document);
+}
+
+// offerKinds fills the selects that list kinds. Their data-kinds labels the empty choice.
+export function offerKinds(within) {
+  const sizes = new Map();
+  for (const { kind } of fleet.values()) sizes.set(kind, (sizes.get(kind) ?? 0) + 1);
+  const kinds = [...sizes.keys()].sort((a, b) => sizes.get(b) - sizes.get(a));
+  for (const select of within.querySelectorAll('[data-kinds]')) {
+    const { value, dataset } = select;
+    fill(select, kinds.join(), dataset.kinds && h('option', { value: '' }, dataset.kinds),
+      kinds.map((kind) => h('option', { value: kind, selected: kind === value }, dataset.prefix, kind)));
+  }
+}
+
+export function matching(text, kind) {
+  const part = text.trim().toLowerCase();
+  return [...fleet.values()].filter((r) => (!kind || r.kind === kind) && r.id.toLowerCase().includes(part));
+}
+
+// suggest offers a few names for what is being typed: a list of thousands would be slow.
+export function suggest({ target }) {
+  if (target.list?.id !== 'units') return;
+  const some = matching(target.value).slice(0, SUGGESTIONS_MAX);
+  fill($('#units'), some.map((r) => r.id).join(), some.map((r) => h('option', { value: r.id }, r.kind)));
+}
+
+const lookUp = (text) => fleet.get(text.trim()) ?? matching(text).find((r) => r.id.length === text.trim().length);
+
+// unitNamed forgives the case, but not a name that nobody has.
+export function unitNamed(text) {
+  const unit = lookUp(text);
+  if (!unit) throw new Error(`There is no unit called “${text}”. Pick one from the list.`);
+  return unit;
+}
+
+export function placeNamed(text) {
+  const degrees = text.match(/^\s*(-?\d+\.?\d*)[\s,]+(-?\d+\.?\d*)\s*$/);
+  const place = degrees ? { lat: Number(degrees[1]), lon: Number(degrees[2]) } : lookUp(text);
+  if (!place) throw new Error('Give the place as a unit’s name, or as latitude and longitude: 44.06, -121.31');
+  return { lat: place.lat, lon: place.lon };
+}
+
+// offset returns how far one place is from another along the sphere, and how much of
+// that is east and north.
+export function offset(from, to) {
+  const { sin, cos, atan2, hypot, PI } = Math;
+  const [a, b, turn] = [from.lat, to.lat, to.lon - from.lon].map((degrees) => degrees * PI / 180);
+  const x = cos(b) * sin(turn);
+  const y = cos(a) * sin(b) - sin(a) * cos(b) * cos(turn);
+  const km = atan2(hypot(x, y), sin(a) * sin(b) + cos(a) * cos(b) * cos(turn)) * 180 / PI * KM_PER_DEGREE;
+  const bearing = atan2(x, y);
+  return { km, east: km * sin(bearing), north: km * cos(bearing) };
+}

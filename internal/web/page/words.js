@@ -1,0 +1,37 @@
+// Times, amounts and states in plain words. All times are the browser's local time.
+
+export const HOUR_MS = 3_600_000;
+
+export const clock = (time) => new Date(time).toLocaleTimeString([], { hour: '2-digit', minute: '2-digit', hourCycle: 'h23' });
+export const day = (time) => new Date(time).toLocaleDateString([], { weekday: 'short', day: 'numeric', month: 'short' });
+export const moment = (time) => (day(time) === day(Date.now()) ? clock(time) : `${day(time)} ${clock(time)}`);
+
+export function span({ start, end }) {
+  if (day(start) === day(end)) return `${day(start)}, ${clock(start)}–${clock(end)}`;
+  return `${day(start)} ${clock(start)} to ${day(end)} ${clock(end)}`;
+}
+
+export const count = (n, thing) => `${n.toLocaleString()} ${thing}${n === 1 ? '' : 's'}`;
+export const list = (items) => new Intl.ListFormat('en').format(items);
+export const distance = (km) => `${km < 1 ? 'under 1' : Math.round(km)} km`;
+
+export function duration(seconds) {
+  if (seconds < 90) return count(Math.round(seconds), 'second');
+  if (seconds < 90 * 60) return count(Math.round(seconds / 60), 'minute');
+  if (seconds < 48 * 3600) return count(Math.round(seconds / 3600), 'hour');
+  return count(Math.round(seconds / 86_400), 'day');
+}
+
+// toInput and fromInput convert to and from the value of a datetime-local input.
+export function toInput(time) {
+  const date = new Date(time);
+  return new Date(date - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
+}
+
+export const fromInput = (value) => new Date(value).toISOString();
+
+// nextShift is the window that forms start with: four hours from the next full hour.
+export function nextShift() {
+  const start = new Date().setMinutes(60, 0, 0);
+  return { start, end: start + 4 * HOUR_MS };
+}
