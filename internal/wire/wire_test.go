@@ -55,6 +55,7 @@ func someMessages() []Message {
 		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Trimmed: true, Primary: "voter-1"},
 		Have{},
 		Have{Names: names},
+		Sites{{Name: "camp-1", Commit: 7, Waiting: 3, Ago: 1500}},
 		Members{},
 		Members{List: []Member{self, {Name: "voter-1", Role: Voter}}},
 		Group("opaque"),

@@ -112,7 +112,7 @@ func TestClashInBrowser(t *testing.T) {
 	engine.sees("#mine .card.over", "Cancelled")
 	engine.sees("#inbox", "^$")
 
-	// A write is not called copied while the machines that were sent it can't answer.
+	// With the rest of the camp gone, nobody can confirm a copy.
 	for _, name := range []string{"camp-1-server", engineNeighbour} {
 		if err := s.lab.Kill(name); err != nil {
 			t.Fatal(err)
