@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"internal/node", "internal/web"},
 	{"internal/replica"},
 	{"internal/commit", "internal/peer", "internal/partner"},
-	{"internal/store"},
+	{"internal/store", "internal/parcel"},
 	{"internal/wire", "internal/trust"},
 	{"internal/booking", "internal/bayou", "client"},
 }

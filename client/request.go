@@ -55,6 +55,7 @@ type request struct {
 	method, path string
 	query        url.Values
 	body         []byte
+	file         io.Reader     // sent in place of body
 	wait         time.Duration // how long the replica was asked to hold its answer
 	lastEvent    string
 }
@@ -121,7 +122,7 @@ func (c *Client) exchange(ctx context.Context, url string, r *request, answer an
 
 // send makes one request within the session, and returns the body of a good answer.
 func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadCloser, error) {
-	req, err := http.NewRequestWithContext(ctx, r.method, url+r.path, bytes.NewReader(r.body))
+	req, err := http.NewRequestWithContext(ctx, r.method, url+r.path, cmp.Or[io.Reader](r.file, bytes.NewReader(r.body)))
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,10 @@ type cli struct {
 	Retire retireCmd `cmd:"" help:"Make sure that a stopped replica's writes are committed, so that its folder can go."`
 	Demo   demoCmd   `cmd:"" help:"Start a small cluster, show a clash being settled, and leave it running."`
 
+	Carry   carryCmd   `cmd:"" group:"Operations:" help:"Settle a site that has no link, with files on a USB stick."`
+	Backup  backupCmd  `cmd:"" group:"Operations:" help:"Write a backup of a running replica to a file."`
+	Restore restoreCmd `cmd:"" group:"Operations:" help:"Make a data folder from a backup."`
+
 	Book         bookCmd                      `cmd:"" group:"Booking:" help:"Book one or more resources, all or none."`
 	Amend        amendCmd                     `cmd:"" group:"Booking:" help:"Replace what a booking holds, or leave it as it is."`
 	Cancel       cancelCmd                    `cmd:"" group:"Booking:" help:"Cancel a booking."`

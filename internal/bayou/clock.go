@@ -15,6 +15,10 @@ const (
 	stampMax     = ^Stamp(0)
 )
 
+// Time returns the second in which a write was accepted, by the fastest clock that its
+// replica had heard of.
+func (s Stamp) Time() time.Time { return time.Unix(int64(s>>StampCounterBits), 0) }
+
 // clock is a hybrid logical clock. A wrong wall clock costs fairness, never safety.
 type clock struct{ last Stamp }
 

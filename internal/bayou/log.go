@@ -282,6 +282,14 @@ func (l *Log[S, L]) uncommitted() runs {
 // Uncommitted counts the writes that are tentative as of the head.
 func (l *Log[S, L]) Uncommitted() int { return l.uncommitted().writes() }
 
+// Oldest returns the lowest stamp among the writes that are tentative as of the head.
+func (l *Log[S, L]) Oldest() (Stamp, bool) {
+	for h := range l.uncommitted().inOrder() {
+		return h.Stamp, true
+	}
+	return 0, false
+}
+
 func (l *Log[S, L]) executed(h *held, work int) {
 	l.counters.Executions++
 	if h.work = work; h.costly() {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,8 @@ type Node struct {
 	closed  atomic.Bool
 	done    chan struct{}
 	err     error // set before done is closed
+
+	carrying sync.Mutex // held while a carried file is read
 }
 
 // Found makes dir the folder of one of a new cluster's first voters. A cluster begins
@@ -78,14 +81,17 @@ func Found(dir string, id *trust.Identity, voters []string) (err error) {
 	return err
 }
 
-// openFolder lets camp servers and laptops use copies of each other's folders, which is
-// the quickest way to set one up. A voter's folder holds its votes, and is its alone.
 func openFolder(dir string, id *trust.Identity, keepLog int) (*store.Folder, error) {
-	owner := "any camp server or laptop"
+	return store.Open(dir, id.Cluster, folderOwner(id), keepLog)
+}
+
+// folderOwner lets camp servers and laptops use copies of each other's folders, which is
+// the quickest way to set one up. A voter's folder holds its votes, and is its alone.
+func folderOwner(id *trust.Identity) string {
 	if id.Role == wire.Voter.String() {
-		owner = id.Name
+		return id.Name
 	}
-	return store.Open(dir, id.Cluster, owner, keepLog)
+	return "any camp server or laptop"
 }
 
 // Start runs a replica, and returns once it accepts writes.

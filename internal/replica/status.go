@@ -12,14 +12,16 @@ import (
 type Status struct {
 	Replica, Site, Role string
 
-	Commit    bayou.CSN
-	Digest    string // of the committed log and state at Commit
-	Truncated bayou.CSN
-	Horizon   bayou.CSN // the highest commit known to be on its way
-	Tentative int
+	Commit          bayou.CSN
+	Digest          string // of the committed log and state at Commit
+	Truncated       bayou.CSN
+	Horizon         bayou.CSN // the highest commit known to be on its way
+	Tentative       int
+	OldestTentative time.Duration // the age of the oldest uncommitted write, by the wall clocks
 
 	Primary    string
 	Ready      bool
+	DiskLow    bool
 	Stalled    string // why nothing commits here, if so
 	Alarm      string
 	OutOfTouch time.Duration // how long the primary has been out of reach
@@ -51,9 +53,12 @@ func (r *Replica) Status() Status {
 		Truncated: min(r.history.Truncated(), shown.Commit),
 		Horizon:   r.horizon(),
 		Tentative: r.log.ShownTentative(),
-		Primary:   r.route.primary, Ready: r.ready, Stalled: r.stalled(), Alarm: r.alarm,
+		Primary:   r.route.primary, Ready: r.ready, DiskLow: r.space != Plenty, Stalled: r.stalled(), Alarm: r.alarm,
 		OutOfTouch: r.route.outOfTouch(r.cfg.Now()),
 		Counters:   Counters{Counters: r.log.Counters(), PrimaryChanges: r.route.primaryChanges},
+	}
+	if stamp, ok := r.log.Oldest(); ok {
+		s.OldestTentative = max(r.cfg.Wall().Sub(stamp.Time()), 0)
 	}
 	for _, l := range r.links {
 		s.Links = append(s.Links, LinkStatus{

@@ -27,6 +27,7 @@ type Folder struct {
 	History *History
 
 	dir    string
+	label  label
 	lock   *flock.Flock
 	stores []*pebbleKV
 }
@@ -35,8 +36,8 @@ type Folder struct {
 // an empty replica. One that is in use, somebody else's or damaged is left untouched; the
 // error is ErrDamaged if only its history is at fault.
 func Open(dir, cluster, replica string, keepLog int) (*Folder, error) {
-	f := &Folder{dir: dir}
-	if err := f.open(dir, label{Format: folderFormat, Cluster: cluster, Replica: replica}, keepLog); err != nil {
+	f := &Folder{dir: dir, label: label{Format: folderFormat, Cluster: cluster, Replica: replica}}
+	if err := f.open(dir, f.label, keepLog); err != nil {
 		_ = f.Close() // err says more
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}

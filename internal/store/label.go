@@ -46,21 +46,26 @@ func checkLabel(dir string, want label) (labelled bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	err = want.check(data)
+	return err == nil, err
+}
+
+func (want label) check(data []byte) error {
 	var got label
 	switch err := json.Unmarshal(data, &got); {
 	case err != nil:
-		return false, fmt.Errorf("its %s is damaged: %w", labelName, err)
+		return fmt.Errorf("its %s is damaged: %w", labelName, err)
 	case got.Format != want.Format:
-		return false, fmt.Errorf("has format version %d, but this build reads %d; run the release that wrote it",
+		return fmt.Errorf("has format version %d, but this build reads %d; run the release that wrote it",
 			got.Format, want.Format)
 	case got.Cluster != want.Cluster:
-		return false, fmt.Errorf("belongs to another cluster (%q, not %q); choose another folder",
+		return fmt.Errorf("belongs to another cluster (%q, not %q); choose another folder",
 			got.Cluster, want.Cluster)
 	case got.Replica != want.Replica:
-		return false, fmt.Errorf("belongs to another replica (%q, not %q); use its identity, or choose another folder",
+		return fmt.Errorf("belongs to another replica (%q, not %q); use its identity, or choose another folder",
 			got.Replica, want.Replica)
 	}
-	return true, nil
+	return nil
 }
 
 func checkUnused(dir string) error {
@@ -88,6 +93,10 @@ func beginFolder(dir string, l label) error {
 			return err
 		}
 	}
+	return writeNewLabel(dir, l)
+}
+
+func writeNewLabel(dir string, l label) error {
 	file, err := os.Create(filepath.Join(dir, newLabelName))
 	if err != nil {
 		return err

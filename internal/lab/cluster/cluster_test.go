@@ -36,11 +36,11 @@ func TestLabsThatStartTogetherShareNoPort(t *testing.T) {
 	taken := make([][]string, labs)
 	var group sync.WaitGroup
 	for i := range labs {
-		var pool portPool
-		defer pool.release()
+		var pool PortPool
+		defer pool.Release()
 		group.Go(func() {
 			for range portsEach {
-				addr, err := pool.take()
+				addr, err := pool.Take()
 				if err != nil {
 					t.Error(err)
 				}
@@ -57,14 +57,14 @@ func TestLabsThatStartTogetherShareNoPort(t *testing.T) {
 }
 
 func TestBusyPortIsSkipped(t *testing.T) {
-	var pool portPool
-	defer pool.release()
+	var pool PortPool
+	defer pool.Release()
 	check(t, pool.claimBlock())
 	busy := loopback(pool.next)
 	if other, err := net.Listen("tcp", busy); err == nil {
 		defer other.Close()
 	}
-	if addr, err := pool.take(); err != nil || addr == busy {
+	if addr, err := pool.Take(); err != nil || addr == busy {
 		t.Errorf("took %s, %v", addr, err)
 	}
 }

@@ -32,7 +32,7 @@ type lab struct {
 	done      chan struct{} // closed once nothing runs
 
 	mu      sync.Mutex
-	ports   portPool
+	ports   PortPool
 	proxies map[string]string // by site
 	roster
 	closing bool // no process may start
@@ -172,7 +172,7 @@ func (l *lab) close() error {
 
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.ports.release()
+		l.ports.Release()
 		l.closeErr = errors.Join(killed, l.publish(), l.lock.Unlock(), l.control.Close())
 		close(l.done)
 	})

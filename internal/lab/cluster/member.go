@@ -33,7 +33,7 @@ func (l *lab) logPath(m *member) string     { return filepath.Join(l.spec.Dir, l
 
 // addMember needs l.mu.
 func (l *lab) addMember(name, role, site string) (*member, error) {
-	apiAddr, err := l.ports.take()
+	apiAddr, err := l.ports.Take()
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (l *lab) addMember(name, role, site string) (*member, error) {
 // place gives m a new peer address in a site. Were a moved laptop to keep its
 // old one, its old neighbours would dial it directly, around the links. It needs l.mu.
 func (l *lab) place(m *member, site string) error {
-	addr, err := l.ports.take()
+	addr, err := l.ports.Take()
 	if err != nil {
 		return err
 	}

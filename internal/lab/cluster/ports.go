@@ -19,13 +19,14 @@ const (
 	portBlocks    = (portEnd - portFirst) / portsPerBlock
 )
 
-type portPool struct {
+// A PortPool gives out loopback addresses for replicas. The zero value is ready to use.
+type PortPool struct {
 	guards    []net.Listener
 	next, end int // what is left of the newest block
 }
 
-// take returns a free loopback address that no other lab will use until release.
-func (p *portPool) take() (string, error) {
+// Take returns a free loopback address that no other lab will use until Release.
+func (p *PortPool) Take() (string, error) {
 	for {
 		if p.next == p.end {
 			if err := p.claimBlock(); err != nil {
@@ -40,7 +41,7 @@ func (p *portPool) take() (string, error) {
 	}
 }
 
-func (p *portPool) claimBlock() error {
+func (p *PortPool) claimBlock() error {
 	for _, first := range blocksToTry(ephemeralPorts()) {
 		if guard, err := net.Listen("tcp", loopback(first)); err == nil {
 			p.guards = append(p.guards, guard)
@@ -76,11 +77,12 @@ func ephemeralPorts() (low, high int) {
 	return 49152, 65535
 }
 
-func (p *portPool) release() {
+// Release gives all the addresses back.
+func (p *PortPool) Release() {
 	for _, guard := range p.guards {
 		guard.Close()
 	}
-	*p = portPool{}
+	*p = PortPool{}
 }
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"emberline/internal/node"
+)
+
+type backupCmd struct {
+	clientFlags
+	File string `arg:"" type:"path" predictor:"file" help:"The file to write. It holds every booking, but no key."`
+}
+
+func (c *backupCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		return saveFile(c.File, func(w io.Writer) error { return d.Backup(ctx, w) })
+	})
+}
+
+type restoreCmd struct {
+	File     *os.File `arg:"" predictor:"file" help:"A file from \"emberline backup\"."`
+	Data     string   `type:"path" placeholder:"DIR" help:"The data folder to make, which must be missing or empty. Default: data in the home."`
+	Identity string   `type:"path" placeholder:"DIR" help:"The keys of the replica that will use it. Default: identity in the home."`
+}
+
+func (c *restoreCmd) Run() error {
+	defer c.File.Close()
+	identity, err := loadIdentity(c.Identity)
+	if err != nil {
+		return err
+	}
+	from, err := node.Restore(c.Data, identity, c.File)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File.Name(), err)
+	}
+	fmt.Printf("Restored the backup of %s into %s. Start the replica, and it will catch up.\n", from, c.Data)
+	return nil
+}

@@ -1,0 +1,59 @@
+# Example Prometheus alerts. docs/operations.md says what to do about each.
+#
+# Scrape /metrics of the voters and camp servers as the job "emberline". A camp without a
+# link is ordinary, so no alert fires merely because one can't be scraped.
+groups:
+  - name: emberline
+    rules:
+      - alert: EmberlineNoPrimary
+        expr: (sum(emberline_primary) or vector(0)) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No voter is the primary, so bookings stay tentative. See "Lost majority".
+
+      - alert: EmberlineAlarm
+        expr: emberline_alarm == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has met a history that differs from its own. /v1/status says whose."
+
+      - alert: EmberlineDiskLow
+        expr: emberline_disk_low == 1
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} stores only its own writes. See "Full disk".'
+
+      - alert: EmberlineVoterDown
+        expr: up{job="emberline"} == 0 and on (instance) last_over_time(emberline_info{role="voter"}[1d])
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is down. Restart no other voter until it is back."
+
+      - alert: EmberlinePrimaryFlapping
+        expr: increase(emberline_primary_changes_total[15m]) > 5 and on (instance) emberline_info{role="voter"}
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps seeing new primaries. Check the voters' disks and links."
+
+      - alert: EmberlineCommitLag
+        expr: emberline_commit_lag > 50000
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} commits behind its peers."
+
+      - alert: EmberlineWritesNotSettling
+        expr: emberline_oldest_tentative_age_seconds > 3600
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.instance }} has had a write tentative for over an hour. See "No link at all".'
+
+      - alert: EmberlineReplayHeavy
+        expr: rate(emberline_replay_seconds_total[10m]) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} spends half a core on rollback and replay."

@@ -1,0 +1,108 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/parcel"
+	"emberline/internal/replica"
+	"emberline/internal/trust"
+)
+
+const octetStream = "application/octet-stream"
+
+var (
+	carryForParam   = param{name: "for", schema: text, doc: "give a site whose file has been read here, to include the commits that it lacked"}
+	carryAfterParam = param{name: "after", schema: integer, doc: "give a commit number, to include the commits after it"}
+)
+
+// fileRoutes move whole files. A deadline holds for each piece of one, not for all of it.
+func (s *Server) fileRoutes() []route {
+	return []route{{
+		method: http.MethodGet, path: "/v1/carry", rights: trust.Dispatcher, sessionless: true, serve: s.getCarry,
+		name: "write-carried", summary: "A sealed file of what another site lacks",
+		params: []param{carryForParam, carryAfterParam}, media: octetStream,
+		problems: []int{http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable},
+	}, {
+		method: http.MethodPost, path: "/v1/carry", rights: trust.Dispatcher, sessionless: true, serve: s.postCarry,
+		name: "read-carried", summary: "Check and apply the carried file that is the request's body", answer: client.Carried{},
+		problems: []int{http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable},
+	}, {
+		method: http.MethodGet, path: "/v1/backup", rights: trust.Admin, sessionless: true, serve: s.getBackup,
+		name: "backup", summary: "A sealed copy of the replica's data folder", media: octetStream,
+		problems: []int{http.StatusForbidden, http.StatusServiceUnavailable},
+	}}
+}
+
+func (s *Server) getCarry(c *call) (any, error) {
+	site := c.query.text(carryForParam)
+	var after *bayou.CSN
+	if c.query.text(carryAfterParam) != "" {
+		after = new(bayou.CSN(c.query.count(carryAfterParam, 63)))
+	}
+	if c.query.err != nil {
+		return nil, c.query.err
+	}
+	return s.download(c, func(w io.Writer) error { return s.Node.WriteCarried(w, site, after) }), nil
+}
+
+func (s *Server) getBackup(c *call) (any, error) { return s.download(c, s.Node.Backup), nil }
+
+func (s *Server) postCarry(c *call) (any, error) {
+	carried, err := s.Node.ReadCarried(c.r.Context(), upload{c})
+	if err != nil {
+		return nil, fileProblem(err)
+	}
+	return &client.Carried{
+		From: carried.From.Name, Site: carried.From.Site, Commit: uint64(carried.Stated),
+		NewCommits: carried.NewCommits, Writes: carried.Writes, NewWrites: carried.NewWrites, Awaiting: carried.Awaiting,
+	}, nil
+}
+
+func fileProblem(err error) error {
+	switch {
+	case errors.Is(err, parcel.ErrRefused):
+		return invalid("", err.Error(), "copy the file again, or have a new one written")
+	case errors.Is(err, replica.ErrCarry):
+		return problem(http.StatusConflict, "", err.Error(), "")
+	}
+	return err
+}
+
+// download answers with a file. A failure after its first byte breaks the connection, so
+// that the client can't take a part for the whole.
+func (s *Server) download(c *call, write func(io.Writer) error) stream {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", octetStream)
+		out := &pacedWriter{w: w}
+		switch err := write(out); {
+		case err != nil && !out.begun:
+			s.respond(c, nil, fileProblem(err))
+		case err != nil:
+			s.Log.Warn("a file was cut short", "path", r.URL.Path, "error", err)
+			panic(http.ErrAbortHandler)
+		}
+	}
+}
+
+type pacedWriter struct {
+	w     http.ResponseWriter
+	begun bool
+}
+
+func (p *pacedWriter) Write(b []byte) (int, error) {
+	p.begun = true
+	allowWrite(p.w)
+	return p.w.Write(b)
+}
+
+type upload struct{ *call }
+
+func (u upload) Read(b []byte) (int, error) {
+	_ = http.NewResponseController(u.w).SetReadDeadline(time.Now().Add(requestTimeout)) // as in allowWrite
+	return u.r.Body.Read(b)
+}

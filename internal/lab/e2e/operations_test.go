@@ -1,0 +1,157 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"emberline/internal/lab/cluster"
+)
+
+var (
+	consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```|<!-- (.*?) -->")
+	prompt       = regexp.MustCompile(`(?m)^(\w+)\$ (.*)\n((?:[^$\n]*\n)*)`)
+)
+
+// TestOperationsGuide types every command of docs/operations.md. The lines under a command
+// must be in its output, and the page's comments say which disaster happens where.
+func TestOperationsGuide(t *testing.T) {
+	t.Parallel()
+	guide, err := os.ReadFile("../../../docs/operations.md")
+	a := &agency{lab: &lab{t: t, dir: t.TempDir()}, machines: map[string]*machine{}}
+	a.must(err)
+	t.Cleanup(a.close)
+	for _, block := range consoleBlock.FindAllStringSubmatch(string(guide), -1) {
+		if words := strings.Fields(block[2]); len(words) > 0 {
+			a.befall(words[0], words[1:])
+		}
+		for _, step := range prompt.FindAllStringSubmatch(block[1], -1) {
+			t.Logf("%s$ %s", step[1], step[2])
+			a.enter(a.machine(step[1]), step[2], step[3])
+		}
+	}
+}
+
+// An agency is machines with a home each, whose commands run in one folder: the USB stick.
+type agency struct {
+	*lab
+	machines map[string]*machine
+	ports    cluster.PortPool
+	secret   string // what the last invite or token printed
+}
+
+type machine struct {
+	env     []string
+	url     string
+	cut     bool
+	service *exec.Cmd // nil while stopped
+	log     bytes.Buffer
+}
+
+func (a *agency) machine(name string) *machine {
+	if a.machines[name] == nil {
+		api := a.freeAddress()
+		a.machines[name] = &machine{url: "http://" + api, env: append(os.Environ(),
+			"PATH="+filepath.Dir(emberline)+":"+os.Getenv("PATH"), "EMBERLINE_HOME="+filepath.Join(a.dir, name),
+			"EMBERLINE_API="+api, "EMBERLINE_URL=http://"+api, "EMBERLINE_LISTEN="+a.freeAddress())}
+	}
+	return a.machines[name]
+}
+
+func (a *agency) freeAddress() string {
+	addr, err := a.ports.Take()
+	a.must(err)
+	return addr
+}
+
+func (a *agency) enter(m *machine, line, want string) {
+	switch line {
+	case "systemctl start emberline":
+		a.startService(m)
+	case "systemctl stop emberline":
+		a.must(m.stop(syscall.SIGTERM))
+	case "emberline status": // as an operator would, until it says what it should
+		eventually(a.t, func() error { return a.shell(m, line, want) })
+	default:
+		a.must(a.shell(m, line, want))
+	}
+}
+
+func (a *agency) shell(m *machine, line, want string) error {
+	ctx, cancel := context.WithTimeout(a.t.Context(), 2*patience)
+	defer cancel()
+	var complaints bytes.Buffer
+	cmd := exec.CommandContext(ctx, "sh", "-c", strings.NewReplacer("CODE", a.secret, "TOKEN", a.secret).Replace(line))
+	cmd.Dir, cmd.Env, cmd.Stderr = a.dir, m.env, &complaints
+	output, err := cmd.Output()
+	if err != nil {
+		return fmt.Errorf("%s: %w\n%s%s", line, err, output, &complaints)
+	}
+	told := strings.Join(strings.Fields(string(output)), " ")
+	if strings.HasPrefix(line, "emberline invite") || strings.HasPrefix(line, "emberline token") {
+		a.secret = told
+	}
+	for words := range strings.Lines(want) {
+		if !strings.Contains(told, strings.TrimSpace(words)) {
+			return fmt.Errorf("%s: the output lacks %q:\n%s", line, words, output)
+		}
+	}
+	return nil
+}
+
+func (a *agency) startService(m *machine) {
+	m.service = exec.Command(emberline, "serve", "--log-format", "json")
+	if m.cut {
+		m.service.Args = append(m.service.Args, "--proxy", "127.0.0.1:1") // where nothing answers
+	}
+	m.service.Env, m.service.Stderr = m.env, &m.log
+	a.must(m.service.Start())
+	eventually(a.t, func() error {
+		resp, err := http.Get(m.url + "/healthz")
+		if err != nil {
+			return err
+		}
+		return resp.Body.Close()
+	})
+}
+
+func (m *machine) stop(signal syscall.Signal) error {
+	service := m.service
+	if m.service = nil; service == nil {
+		return nil
+	}
+	_ = service.Process.Signal(signal) // if it has ended by itself, Wait says how
+	return service.Wait()
+}
+
+func (a *agency) befall(event string, names []string) {
+	for _, name := range names {
+		_ = a.machine(name).stop(syscall.SIGKILL) // which Wait reports as an error
+	}
+	for _, name := range names {
+		if m := a.machine(name); event != "lose" {
+			m.cut = event == "cut"
+			a.startService(m)
+		}
+	}
+}
+
+func (a *agency) close() {
+	defer a.ports.Release()
+	for name, m := range a.machines {
+		_ = m.stop(syscall.SIGKILL)
+		if log := m.log.Bytes(); a.t.Failed() {
+			a.t.Logf("%s:\n%s", name, log[max(0, len(log)-2000):])
+		}
+	}
+}

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"io"
+
+	"emberline/internal/parcel"
+	"emberline/internal/store"
+	"emberline/internal/trust"
+)
+
+// Backup writes a sealed file with every write that the replica had acknowledged when the
+// call began. The replica serves meanwhile, and needs no free disk for it.
+func (n *Node) Backup(w io.Writer) error {
+	r := n.run.Load()
+	return r.writeParcel(w, parcel.Backup, r.folder.Backup)
+}
+
+// Restore makes an unused dir the data folder that a backup was taken of, and returns the
+// name of the replica that took it. A replica started there is one with an old disk.
+func Restore(dir string, id *trust.Identity, backup io.ReadSeeker) (from string, err error) {
+	file, err := parcel.Open(backup, parcel.Backup, id)
+	if err != nil {
+		return "", err
+	}
+	return file.Signer.Name, store.Restore(dir, id.Cluster, folderOwner(id), file.Next)
+}

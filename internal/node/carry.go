@@ -1,0 +1,201 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/parcel"
+	"emberline/internal/replica"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+const (
+	// spoolName is where a carried file waits, in the data folder, while its seal is checked.
+	spoolName  = "carry.tmp"
+	carriedMax = 16 << 30 // bytes
+	// settlePatience is how long a read waits for the file's writes to commit, so that the
+	// answering file can be written at once.
+	settlePatience = time.Minute
+	settlePoll     = 50 * time.Millisecond
+)
+
+// WriteCarried writes a sealed file of what another site lacks; see replica.Ship.
+func (n *Node) WriteCarried(w io.Writer, site string, after *bayou.CSN) error {
+	r := n.run.Load()
+	var shipment *replica.Shipment
+	if err := r.do(func() (err error) {
+		shipment, err = r.replica.Ship(site, after)
+		return err
+	}); err != nil {
+		return err
+	}
+	return r.writeParcel(w, parcel.Carry, func(add func([]byte) error) error {
+		encoder := &wire.Encoder{Far: true}
+		for m, err := range shipment.Messages() {
+			if err == nil {
+				err = add(encoder.Encode(m))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// writeParcel keeps the folder open while fill reads it, outside the lock.
+func (r *run) writeParcel(w io.Writer, kind parcel.Kind, fill func(add func([]byte) error) error) error {
+	if err := r.do(func() error { r.tasks.Add(1); return nil }); err != nil {
+		return err
+	}
+	defer r.tasks.Done()
+	file := parcel.NewWriter(w, kind, r.cfg.Identity)
+	err := fill(func(frame []byte) error {
+		if r.ctx.Err() != nil {
+			return ErrStopped
+		}
+		return file.Add(frame)
+	})
+	if errors.Is(err, store.ErrDamaged) {
+		r.fail(err)
+	}
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// Carried tells what came of reading a file.
+type Carried struct {
+	*replica.Delivery
+	Awaiting int // the file's writes that are still tentative
+}
+
+// ReadCarried checks a whole file, applies it and returns once that is on disk. After an
+// error, what was applied stays: it is a prefix, as on a link that broke.
+func (n *Node) ReadCarried(ctx context.Context, body io.Reader) (Carried, error) {
+	if !n.carrying.TryLock() {
+		return Carried{}, fmt.Errorf("%w: another file is being read; wait for that to end", replica.ErrCarry)
+	}
+	defer n.carrying.Unlock()
+	spool, err := os.Create(filepath.Join(n.cfg.Dir, spoolName))
+	if err != nil {
+		return Carried{}, err
+	}
+	defer os.Remove(spool.Name())
+	defer spool.Close()
+	if err := n.fill(spool, body); err != nil {
+		return Carried{}, err
+	}
+	file, err := parcel.Open(spool, parcel.Carry, n.cfg.Identity)
+	if err != nil {
+		return Carried{}, err
+	}
+	r := n.run.Load()
+	d, err := r.unload(ctx, file)
+	if err != nil {
+		return Carried{}, err
+	}
+	r.cfg.Log.Info("read a carried file", "from", d.From.Name, "new_writes", d.NewWrites, "new_commits", d.NewCommits)
+	return r.settle(ctx, d)
+}
+
+// fill copies body to the spool, as long as that leaves the disk's reserve alone.
+func (n *Node) fill(spool *os.File, body io.Reader) error {
+	free, err := store.FreeBytes(n.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	room := int64(min(free-min(free, n.cfg.Reserve), carriedMax))
+	size, err := io.Copy(spool, io.LimitReader(body, room+1))
+	if err != nil {
+		return err
+	}
+	if size > room {
+		return fmt.Errorf("%w: this replica has room for a file of only %d bytes", replica.ErrCarry, room)
+	}
+	_, err = spool.Seek(0, io.SeekStart)
+	return err
+}
+
+// unload passes a file's messages to the replica.
+func (r *run) unload(ctx context.Context, file *parcel.Reader) (d *replica.Delivery, err error) {
+	decoder := wire.NewDecoder()
+	for {
+		frame, err := file.Next()
+		if err == io.EOF && d != nil {
+			return d, nil
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", parcel.ErrRefused, err)
+		}
+		m, err := decoder.Decode(frame)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", parcel.ErrRefused, err)
+		}
+		if err := r.until(ctx, &r.moved, func() (taken bool, err error) {
+			if d != nil {
+				return r.replica.Deliver(d, m)
+			}
+			d, err = r.replica.BeginDelivery(file.Signer.Name, file.Signer.Role, m)
+			return true, err
+		}); err != nil {
+			return nil, err
+		}
+		r.awaitDisk()
+	}
+}
+
+// settle waits until a delivery is on disk and, with the primary in reach, committed.
+func (r *run) settle(ctx context.Context, d *replica.Delivery) (Carried, error) {
+	var receipt *replica.Receipt
+	err := r.do(func() (err error) {
+		receipt, err = r.replica.EndDelivery(d)
+		return err
+	})
+	if err == nil {
+		err = r.until(ctx, &r.flushed, func() (bool, error) { return r.replica.Durable(receipt), nil })
+	}
+	carried := Carried{Delivery: d}
+	for deadline := time.Now().Add(settlePatience); err == nil; time.Sleep(settlePoll) {
+		var inReach bool
+		err = r.do(func() error {
+			carried.Awaiting, inReach = r.replica.Awaiting(d)
+			return ctx.Err()
+		})
+		if carried.Awaiting == 0 || !inReach || time.Now().After(deadline) {
+			break
+		}
+	}
+	return carried, err
+}
+
+// until repeats a call, after each broadcast, until it is done or fails.
+func (r *run) until(ctx context.Context, b *broadcast, call func() (done bool, err error)) error {
+	for {
+		var next <-chan struct{}
+		if err := r.do(func() error {
+			done, err := call()
+			if !done {
+				next = b.next()
+			}
+			return err
+		}); err != nil || next == nil {
+			return err
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.ctx.Done():
+			return ErrStopped
+		}
+	}
+}

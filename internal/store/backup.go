@@ -1,0 +1,192 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A backup is a run of frames: the folder's label, then one for each pair, which holds the
+// number of its store, the length of its key, the key and the value.
+//
+// It is not a Pebble checkpoint, because that is written through the store's own file system,
+// where any failure to write halts the store. A full backup disk must not stop a replica.
+
+// The stores, as Folder.stores and a backup number them.
+const (
+	historyStore = iota
+	writesStore
+)
+
+var storeNames = [...]string{historyStore: historyName, writesStore: writesName}
+
+const restoreBatchBytes = 4 << 20
+
+// Backup passes add the frames of all that is durable, while the folder stays in use.
+func (f *Folder) Backup(add func(frame []byte) error) error {
+	// A write leaves the tail only once its commit is durable. So with the tail frozen
+	// first, every acknowledged write is in at least one of the two.
+	writes, err := f.stores[writesStore].freeze()
+	if err != nil {
+		return err
+	}
+	defer writes.release()
+	history, err := f.stores[historyStore].freeze()
+	if err != nil {
+		return asDamage(err)
+	}
+	defer history.release()
+
+	label, _ := json.Marshal(f.label) // strings and numbers always encode
+	if err := add(label); err != nil {
+		return err
+	}
+	if err := writes.emit(writesStore, add); err != nil {
+		return err
+	}
+	return asDamage(history.emit(historyStore, add))
+}
+
+// frozen is a store as it was at one moment. The store can't close until it is released.
+type frozen struct {
+	kv *pebbleKV
+	it *pebble.Iterator
+}
+
+func (kv *pebbleKV) freeze() (frozen, error) {
+	kv.closing.RLock()
+	db := kv.db
+	it, err := guarded(kv.guard, func() (*pebble.Iterator, error) {
+		if db == nil {
+			return nil, errClosed
+		}
+		return db.NewIter(&pebble.IterOptions{UpperBound: []byte(tallyKey)})
+	})
+	if err != nil {
+		kv.closing.RUnlock()
+	}
+	return frozen{kv, it}, err
+}
+
+func (z frozen) release() {
+	_, _ = unlessHalted(z.kv.guard, func() (struct{}, error) { return struct{}{}, z.it.Close() }) // emit has told
+	z.kv.closing.RUnlock()
+}
+
+func (z frozen) emit(store byte, add func([]byte) error) error {
+	for step := z.it.First; ; step = z.it.Next {
+		frame, err := guarded(z.kv.guard, func() ([]byte, error) {
+			if !step() {
+				return nil, z.it.Error()
+			}
+			value, err := z.it.ValueAndErr()
+			if err == nil {
+				_, err = verify(Pair{string(z.it.Key()), value})
+			}
+			frame := binary.AppendUvarint([]byte{store}, uint64(len(z.it.Key())))
+			return append(append(frame, z.it.Key()...), value...), err
+		})
+		if err != nil || frame == nil {
+			return err
+		}
+		if err := add(frame); err != nil {
+			return err
+		}
+	}
+}
+
+// Restore makes a data folder in dir, which must be unused, from the frames that next
+// returns until io.EOF.
+func Restore(dir, cluster, replica string, next func() ([]byte, error)) error {
+	want := label{Format: folderFormat, Cluster: cluster, Replica: replica}
+	first, err := next()
+	if err != nil {
+		return err
+	}
+	if err := want.check(first); err != nil {
+		return fmt.Errorf("the folder in the backup %w", err)
+	}
+	if err := checkRestorable(dir); err != nil {
+		return err
+	}
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	defer lock.Close()
+	// The label comes last, so a restore that is cut short leaves a folder that no replica opens.
+	if err := restoreStores(dir, next); err != nil {
+		return fmt.Errorf("%w; empty %s before you try again", err, dir)
+	}
+	if err := inspect(dir); err != nil {
+		return err
+	}
+	if err := writeNewLabel(dir, want); err != nil {
+		return err
+	}
+	return finishFolder(dir)
+}
+
+func checkRestorable(dir string) error {
+	for _, name := range []string{labelName, newLabelName} {
+		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+			return fmt.Errorf("%s is already a data folder, and may hold writes that exist nowhere else; move it aside", dir)
+		}
+	}
+	return checkUnused(dir)
+}
+
+func restoreStores(dir string, next func() ([]byte, error)) (err error) {
+	var stores [len(storeNames)]*pebbleKV
+	for i, name := range storeNames {
+		if stores[i], err = openPebble(vfs.Default, filepath.Join(dir, name), readWrite); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, stores[i].Close()) }()
+	}
+	var batches [len(stores)][]Edit
+	commit := func() error {
+		defer clear(batches[:])
+		return errors.Join(stores[historyStore].Commit(batches[historyStore]), stores[writesStore].Commit(batches[writesStore]))
+	}
+	for size := 0; ; {
+		frame, err := next()
+		if err == io.EOF {
+			return commit()
+		}
+		if err != nil {
+			return err
+		}
+		store, edit, err := readPair(frame)
+		if err != nil {
+			return err
+		}
+		batches[store] = append(batches[store], edit)
+		if size += len(frame); size >= restoreBatchBytes {
+			if size, err = 0, commit(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func readPair(frame []byte) (store byte, e Edit, err error) {
+	in := bytes.NewBuffer(frame)
+	store, _ = in.ReadByte() // without it there is no length either
+	size, err := binary.ReadUvarint(in)
+	if err != nil || int(store) >= len(storeNames) || size >= uint64(in.Len()) {
+		return 0, Edit{}, errors.New("the backup holds a frame that is no pair")
+	}
+	e.Key = string(in.Next(int(size)))
+	e.Value = in.Bytes()
+	_, err = verify(Pair{e.Key, e.Value})
+	return store, e, err
+}
