@@ -1,0 +1,173 @@
+package enrol
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"emberline/internal/peer"
+	"emberline/internal/trust"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// An office is voter a of three, with the cluster's authority, answering on its peer port.
+type office struct {
+	*Desk
+	addr  string
+	begun atomic.Bool
+	links atomic.Int32 // connections that became links
+}
+
+func newOffice(t *testing.T) *office {
+	authority := must(trust.NewAuthority())
+	o := &office{Desk: &Desk{
+		Dir: t.TempDir(), Voters: []string{"a", "b", "c"}, Log: slog.New(slog.DiscardHandler),
+		Identity: must(authority.EnrolAt(trust.Subject{Name: "a", Role: trust.Voter, Site: "office"})),
+	}}
+	o.Begun = o.begun.Load
+	must(0, authority.Save(o.Dir))
+	must(0, o.ReserveSeats())
+
+	transport := must(peer.NewTransport(o.Identity, peer.Options{}))
+	transport.Admit(&peer.Guests{Protocol: Protocol, Serve: o.Serve})
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	o.addr = listener.Addr().String()
+	go func() {
+		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
+			go func() {
+				if conn, err := transport.Answer(t.Context(), raw); err == nil {
+					o.links.Add(1)
+					conn.Close()
+				}
+			}()
+		}
+	}()
+	return o
+}
+
+func (o *office) invite(name, role string) Code {
+	return must(o.Invite(trust.Subject{Name: name, Role: role, Site: "office"}, o.addr, time.Hour))
+}
+
+func wantRefusal(t *testing.T, code Code, why string) {
+	t.Helper()
+	if _, _, err := Join(t.Context(), code); err == nil || !strings.Contains(err.Error(), why) {
+		t.Errorf("Join gives %v, want %q", err, why)
+	}
+}
+
+func TestCodeWorksOnceHoweverManyRace(t *testing.T) {
+	o := newOffice(t)
+	code := must(ParseCode(" " + strings.ToUpper(o.invite("h7@office", trust.Laptop).Text()) + "\r\n"))
+	var joined atomic.Int32
+	var racers sync.WaitGroup
+	for range 20 {
+		racers.Go(func() {
+			if _, _, err := Join(t.Context(), code); err == nil {
+				joined.Add(1)
+			}
+		})
+	}
+	racers.Wait()
+	if joined.Load() != 1 {
+		t.Errorf("%d joined with one code", joined.Load())
+	}
+	wantRefusal(t, code, "has been used")
+}
+
+func TestBadCodes(t *testing.T) {
+	o := newOffice(t)
+	code := o.invite("h7@office", trust.Laptop)
+	guessed, diverted := code, code
+	guessed.secret[0]++
+	wantRefusal(t, guessed, "never issued")
+	diverted.addr = newOffice(t).addr
+	wantRefusal(t, diverted, "not the replica that made the code")
+	if _, _, err := Join(t.Context(), code); err != nil {
+		t.Errorf("the attempts spoiled the real code: %v", err)
+	}
+
+	for why, age := range map[string]time.Duration{"expired": 2 * time.Hour, "clock has gone back": -time.Hour} {
+		code := o.invite("h8@office", trust.Laptop)
+		var inv invitation
+		must(0, json.Unmarshal(must(os.ReadFile(o.pathOf(code.secret))), &inv))
+		inv.Created, inv.Expires = inv.Created.Add(-age), inv.Expires.Add(-age)
+		must(0, os.WriteFile(o.pathOf(code.secret), must(json.Marshal(inv)), 0o600))
+		wantRefusal(t, code, why)
+	}
+
+	text := code.Text()
+	for _, garbled := range []string{"", text[:len(text)-4], text[len(codePrefix):], text[:20] + text[21:]} {
+		if _, err := ParseCode(garbled); err == nil {
+			t.Errorf("%q parses", garbled)
+		}
+	}
+}
+
+func TestVoterIsFounderOnlyOnce(t *testing.T) {
+	o := newOffice(t)
+	founder := func(code Code) bool {
+		_, terms, err := Join(t.Context(), code)
+		if err != nil || !slices.Equal(terms.Voters, o.Voters) {
+			t.Fatalf("Join gives %v, %v", terms, err)
+		}
+		return terms.Founder
+	}
+	first, second := o.invite("b", trust.Voter), o.invite("b", trust.Voter)
+	if !founder(first) || founder(second) || founder(o.invite("b", trust.Voter)) {
+		t.Error("of three voters named b, not just the first is a founder")
+	}
+
+	o.begun.Store(true)
+	must(0, o.ReserveSeats()) // as if from a backup
+	if founder(o.invite("b", trust.Voter)) {
+		t.Error("a founder joined a group that has had a primary")
+	}
+
+	for _, s := range []trust.Subject{{Name: "d", Role: trust.Voter}, {Name: "a", Role: trust.Voter}, {Name: "b", Role: trust.Camp}} {
+		if _, err := o.Invite(s, o.addr, time.Hour); err == nil {
+			t.Errorf("invited %v", s)
+		}
+	}
+}
+
+func TestGuestNeverBecomesALink(t *testing.T) {
+	o := newOffice(t)
+	stranger := must(must(trust.NewAuthority()).Enrol("b", trust.Voter)).ClientTLS()
+	stranger.VerifyConnection = nil
+	for _, protocols := range [][]string{{Protocol}, {"other", Protocol}, {"other"}, nil} {
+		stranger.NextProtos = protocols
+		if conn, err := tls.Dial("tcp", o.addr, stranger); err == nil {
+			_, _ = conn.Write(make([]byte, 1<<20)) // it may be cut short
+			_, _ = conn.Read(make([]byte, 1))
+			conn.Close()
+		}
+	}
+	if o.links.Load() != 0 {
+		t.Error("a stranger got a link")
+	}
+}
+
+func FuzzParseCode(f *testing.F) {
+	f.Add(Code{addr: "camp-1:7401"}.Text())
+	f.Fuzz(func(t *testing.T, text string) {
+		if code, err := ParseCode(text); err == nil && must(ParseCode(code.Text())) != code {
+			t.Errorf("%q doesn't survive a round trip", text)
+		}
+	})
+}
