@@ -1,0 +1,54 @@
+# Enrolling a machine where there is no link
+
+## The problem
+
+A laptop turns up in a camp whose satellite is down. It needs a certificate that the voters will honour days later, and its crew
+needs a token. But the camp server may be stolen, so it can't hold the cluster's key. The options below were weighed by argument;
+only the chosen ones were built. `docs/security.md` describes the result.
+
+## Deputies, held in by names
+
+A server's own certificate is also an intermediate one. A second key would sit in the same folder, and be stolen with the first. The three
+things that the key signs (TLS transcripts, certificates and tokens) begin differently, so no signature does for another.
+
+Limiting a deputy's *role* to laptops is not enough. Links are kept by name, and a new link replaces the old one, so a "laptop" named
+`voter-1` could keep cutting the real one off. A deputy knows nothing of other sites' names, and nor does a peer that checks it offline.
+So the name carries the proof: a deputy signs only `NAME@SITE`, with its own site, and no server's name has an `@`. Crew tokens follow the same
+rule, since their name is what owns a booking.
+
+X.509 name constraints cover host names, and the stock verifier that applies them insists on a clock. Our rule is a few lines in `trust/chain.go`.
+The price: a laptop that a deputy enrolled sends a second certificate in each handshake, and a deputy's token carries one. One such
+token was 960 bytes. Nothing is added to writes or commits between replicas.
+
+## The code
+
+It holds a 128-bit secret and a pin, and was 86 characters for a loopback address. A short one would need a password-authenticated key exchange,
+which Go's library lacks. Enrolment uses the peers' port under its own ALPN name, so that a firewall needs no third port, and the API can stay on loopback.
+Invitations are files, so that `invite` needs no token and they outlive a restart.
+
+## Who is a founder
+
+[A voter can't tell that its disk is old](voter-recovery.md), but it can see an empty one, and the group refuses to start when a majority is empty.
+So the other first voters can't just join empty: two empty of three never start. Nor can every invited voter be given a founder's folder. Two
+replaced voters would then look like a young cluster, and go on from whatever the third happens to hold, without a word.
+
+A flag on `invite` would leave that to an operator in an emergency. Instead `init` writes a *seat* for each other voter, and the first
+enrolment under that name deletes it before answering. Only that one founds. A seat could come back with a backup, so it is also void once the inviter
+has known a primary or holds a commit: no primary is elected until every voter has run. A crash at the wrong moment makes a true founder start empty, which is
+the safe mistake.
+
+What is left: if the inviter's seats *and* data are restored from before the others joined, it is as it was then, and founds again.
+
+## Ownership is checked at accept
+
+Checking at commit is the right way, and is not done. The state keeps no owner, a laptop's memory is at its limit, and a write would have to say
+whether its author was a crew. Checking at accept costs dispatchers nothing, and changes no result.
+
+That leaves a booking that the replica hasn't heard of. Letting the write through would let a crew cancel anything by picking a replica that is behind, or
+cancel a predictable id in advance. So it is refused. Asking that the booking be *committed* would close the remaining gap, but a cut-off
+crew could then not cancel what it had just booked, which is the point of the product. We tried that gap on real processes (book under the victim's id at a replica that lacks it, then cancel), and it works.
+
+## Retiring
+
+`retire` runs the stopped replica itself, without an API, so that no write can slip in after the check. It doesn't wait for a tentative count of zero, which
+a busy camp never shows and which leaves out parked writes. It lists what is on the disk, and waits for those commits. A copy at the camp server doesn't count.
