@@ -42,8 +42,8 @@ func (c *initCmd) Run(h home) error {
 	if _, err := trust.LoadAuthority(c.Identity); err == nil {
 		return fmt.Errorf("%s holds a cluster's authority, which a new cluster would replace; move it away first", c.Identity)
 	}
-	desk := enrol.Desk{Dir: c.Identity, Identity: id, Voters: c.Voters}
-	if err := errors.Join(authority.Save(c.Identity), desk.ReserveSeats()); err != nil {
+	inviter := enrol.Inviter{Dir: c.Identity, Identity: id, Voters: c.Voters}
+	if err := errors.Join(authority.Save(c.Identity), inviter.ReserveSeats()); err != nil {
 		return err
 	}
 	if err := c.settle(h, id, enrol.Terms{Site: c.Site, Token: token, Voters: c.Voters, Founder: true}); err != nil {

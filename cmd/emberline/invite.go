@@ -29,9 +29,9 @@ func (c *inviteCmd) Run() error {
 	if c.Role == trust.Laptop {
 		c.Name = trust.NameAt(c.Name, c.Site)
 	}
-	desk := enrol.Desk{Dir: c.Identity, Identity: id, Voters: c.Voters}
+	inviter := enrol.Inviter{Dir: c.Identity, Identity: id, Voters: c.Voters}
 	addr := c.advertised(c.Join)
-	code, err := desk.Invite(trust.Subject{Name: c.Name, Role: c.Role, Site: c.Site}, addr, c.Expires)
+	code, err := inviter.Invite(trust.Subject{Name: c.Name, Role: c.Role, Site: c.Site}, addr, c.Expires)
 	if err != nil {
 		return err
 	}

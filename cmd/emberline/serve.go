@@ -113,8 +113,8 @@ func (c *serveCmd) guests(cfg node.Config, running func() *node.Node) *peer.Gues
 	if cfg.Identity.Role == trust.Laptop {
 		return nil
 	}
-	desk := &enrol.Desk{Dir: c.Identity, Identity: cfg.Identity, Voters: c.Voters, Peers: c.Join, Log: cfg.Log}
-	desk.Begun = func() bool {
+	inviter := &enrol.Inviter{Dir: c.Identity, Identity: cfg.Identity, Voters: c.Voters, Peers: c.Join, Log: cfg.Log}
+	inviter.Begun = func() bool {
 		n := running()
 		if n == nil {
 			return true // the safe guess
@@ -122,5 +122,5 @@ func (c *serveCmd) guests(cfg node.Config, running func() *node.Node) *peer.Gues
 		status := n.Status()
 		return status.Commit > 0 || status.PrimaryChanges > 0
 	}
-	return &peer.Guests{Protocol: enrol.Protocol, Serve: desk.Serve}
+	return &peer.Guests{Protocol: enrol.Protocol, Serve: inviter.Serve}
 }

@@ -26,7 +26,7 @@ func must[T any](v T, err error) T {
 
 // An office is voter a of three, with the cluster's authority, answering on its peer port.
 type office struct {
-	*Desk
+	*Inviter
 	addr  string
 	begun atomic.Bool
 	links atomic.Int32 // connections that became links
@@ -34,7 +34,7 @@ type office struct {
 
 func newOffice(t *testing.T) *office {
 	authority := must(trust.NewAuthority())
-	o := &office{Desk: &Desk{
+	o := &office{Inviter: &Inviter{
 		Dir: t.TempDir(), Voters: []string{"a", "b", "c"}, Log: slog.New(slog.DiscardHandler),
 		Identity: must(authority.EnrolAt(trust.Subject{Name: "a", Role: trust.Voter, Site: "office"})),
 	}}

@@ -29,9 +29,9 @@ const (
 	seatsDir = "seats"
 )
 
-// A Desk is the inviter's side. Its state is all in files, since one process invites and
+// An Inviter makes codes and redeems them. Its state is all in files, since one process invites and
 // another, the running replica, enrols.
-type Desk struct {
+type Inviter struct {
 	Dir      string // the identity's folder
 	Identity *trust.Identity
 	Voters   []string // if this replica is one
@@ -50,12 +50,12 @@ type invitation struct {
 }
 
 // ReserveSeats lets each of the other voters of a new cluster join as a founder, once.
-func (d *Desk) ReserveSeats() error {
-	for _, name := range d.Voters {
-		if name == d.Identity.Name {
+func (in *Inviter) ReserveSeats() error {
+	for _, name := range in.Voters {
+		if name == in.Identity.Name {
 			continue
 		}
-		if err := trust.WriteSecret(filepath.Join(d.Dir, seatsDir, name), nil); err != nil {
+		if err := trust.WriteSecret(filepath.Join(in.Dir, seatsDir, name), nil); err != nil {
 			return err
 		}
 	}
@@ -63,52 +63,52 @@ func (d *Desk) ReserveSeats() error {
 }
 
 // Invite records an invitation, and returns its code. addr is this replica's peer port.
-func (d *Desk) Invite(s trust.Subject, addr string, life time.Duration) (Code, error) {
+func (in *Inviter) Invite(s trust.Subject, addr string, life time.Duration) (Code, error) {
 	if life <= 0 || life > LifeMax {
 		return Code{}, fmt.Errorf("an invitation must last more than nothing and at most %v, not %v", LifeMax, life)
 	}
-	if _, err := d.authorityFor(s); err != nil {
+	if _, err := in.authorityFor(s); err != nil {
 		return Code{}, err
 	}
-	d.sweep()
-	code := Code{addr: addr, pin: pinOf(d.Identity.PublicKey())}
+	in.sweep()
+	code := Code{addr: addr, pin: pinOf(in.Identity.PublicKey())}
 	rand.Read(code.secret[:])
 	now := time.Now()
 	data, err := json.Marshal(invitation{Subject: s, Created: now, Expires: now.Add(life)})
 	if err != nil {
 		return Code{}, err
 	}
-	return code, trust.WriteSecret(d.pathOf(code.secret), data)
+	return code, trust.WriteSecret(in.pathOf(code.secret), data)
 }
 
 // authorityFor returns who signs for s here, if anybody may.
-func (d *Desk) authorityFor(s trust.Subject) (*trust.Authority, error) {
-	authority, err := d.Identity.Authority(d.Dir)
+func (in *Inviter) authorityFor(s trust.Subject) (*trust.Authority, error) {
+	authority, err := in.Identity.Authority(in.Dir)
 	if err != nil {
 		return nil, err
 	}
 	if err := authority.MayEnrol(s); err != nil {
 		return nil, err
 	}
-	switch listed := slices.Contains(d.Voters, s.Name); {
-	case s.Name == d.Identity.Name:
+	switch listed := slices.Contains(in.Voters, s.Name); {
+	case s.Name == in.Identity.Name:
 		return nil, fmt.Errorf("%s is this replica's own name", s.Name)
 	case s.Role == trust.Voter && !listed:
-		return nil, fmt.Errorf("%s is not among the voters %q, which were fixed when the cluster was made", s.Name, d.Voters)
+		return nil, fmt.Errorf("%s is not among the voters %q, which were fixed when the cluster was made", s.Name, in.Voters)
 	case s.Role != trust.Voter && listed:
 		return nil, fmt.Errorf("%s is the name of a voter", s.Name)
 	}
 	return authority, nil
 }
 
-func (d *Desk) pathOf(s secret) string {
+func (in *Inviter) pathOf(s secret) string {
 	sum := sha256.Sum256(s[:])
-	return filepath.Join(d.Dir, invitationsDir, hex.EncodeToString(sum[:]))
+	return filepath.Join(in.Dir, invitationsDir, hex.EncodeToString(sum[:]))
 }
 
 // sweep deletes the invitations that nobody came for. It is only tidying, so errors pass.
-func (d *Desk) sweep() {
-	dir := filepath.Join(d.Dir, invitationsDir)
+func (in *Inviter) sweep() {
+	dir := filepath.Join(in.Dir, invitationsDir)
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > 2*LifeMax {
@@ -118,34 +118,34 @@ func (d *Desk) sweep() {
 }
 
 // Serve answers one newcomer, who may be anybody. The caller bounds the time.
-func (d *Desk) Serve(conn io.ReadWriter) {
+func (in *Inviter) Serve(conn io.ReadWriter) {
 	var req request
 	if _, err := io.ReadFull(conn, req[:]); err != nil {
 		return
 	}
-	w, err := d.redeem(secret(req[:]), ed25519.PublicKey(req[secretBytes:]))
+	w, err := in.redeem(secret(req[:]), ed25519.PublicKey(req[secretBytes:]))
 	if err != nil {
-		d.Log.Warn("refused an enrolment", "why", err)
+		in.Log.Warn("refused an enrolment", "why", err)
 		w = welcome{Refusal: err.Error()}
 	}
 	if err := json.NewEncoder(conn).Encode(w); err != nil {
-		d.Log.Warn("a newcomer left before its answer", "err", err)
+		in.Log.Warn("a newcomer left before its answer", "err", err)
 	}
 }
 
-func (d *Desk) redeem(s secret, key ed25519.PublicKey) (welcome, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	inv, err := d.takeInvitation(s)
+func (in *Inviter) redeem(s secret, key ed25519.PublicKey) (welcome, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	inv, err := in.takeInvitation(s)
 	if err != nil {
 		return welcome{}, err
 	}
 	subject := inv.Subject
-	authority, err := d.authorityFor(subject)
+	authority, err := in.authorityFor(subject)
 	if err != nil {
 		return welcome{}, err
 	}
-	w := welcome{Terms: Terms{Site: subject.Site, Peers: d.Peers}}
+	w := welcome{Terms: Terms{Site: subject.Site, Peers: in.Peers}}
 	if w.Chain, err = authority.Certify(subject, key); err != nil {
 		return welcome{}, err
 	}
@@ -153,23 +153,23 @@ func (d *Desk) redeem(s secret, key ed25519.PublicKey) (welcome, error) {
 		return welcome{}, err
 	}
 	if subject.Role == trust.Voter {
-		w.Voters = d.Voters
+		w.Voters = in.Voters
 		// No primary is elected until every voter has run. So if there has been one, this
 		// voter has run before, whatever a seat restored from a backup may say.
-		w.Founder = take(filepath.Join(d.Dir, seatsDir, subject.Name)) == nil && !d.Begun()
+		w.Founder = take(filepath.Join(in.Dir, seatsDir, subject.Name)) == nil && !in.Begun()
 	}
-	d.Log.Info("enrolled a replica", "name", subject.Name, "role", subject.Role, "site", subject.Site, "founder", w.Founder)
+	in.Log.Info("enrolled a replica", "name", subject.Name, "role", subject.Role, "site", subject.Site, "founder", w.Founder)
 	return w, nil
 }
 
 // takeInvitation uses an invitation up before anything is given for it, so that a crash
 // can waste a code but never let it work twice.
-func (d *Desk) takeInvitation(s secret) (inv invitation, err error) {
-	data, err := os.ReadFile(d.pathOf(s))
+func (in *Inviter) takeInvitation(s secret) (inv invitation, err error) {
+	data, err := os.ReadFile(in.pathOf(s))
 	if errors.Is(err, fs.ErrNotExist) {
 		return inv, errors.New("this code has been used, or was never issued; ask for another")
 	}
-	if err := errors.Join(err, json.Unmarshal(data, &inv), take(d.pathOf(s))); err != nil {
+	if err := errors.Join(err, json.Unmarshal(data, &inv), take(in.pathOf(s))); err != nil {
 		return inv, err
 	}
 	// Only the inviter's clock counts. If that has gone back, the code's age is unknown.
