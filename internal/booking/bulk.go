@@ -1,83 +1,233 @@
 package booking
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"slices"
 
-// bulkBatch is how many changes gather for one calendar before it is brought into the
-// processor's cache to take them all.
-const bulkBatch = 64
+	"github.com/cespare/xxhash/v2"
+)
 
-// A bulk holds the changes that the calendars have yet to take. Writes in the order of
-// their commits jump between thousands of calendars, and wait for memory at each.
+// A long history is applied by a pipeline. A State has four parts that a write changes one
+// after another: the fleet, the id table, the ledger and the calendars. Each stage owns one
+// of them and takes the writes in their order, so the result owes nothing to the scheduler.
+
+const (
+	bulkStageCount  = 4
+	bulkBatchWrites = 8192
+	// calendarBatch is how many changes gather for one calendar before it is brought into
+	// the processor's cache to take them all. Writes jump between thousands of calendars.
+	calendarBatch = 64
+)
+
+var bulkStages = [bulkStageCount]func(*bulk, *bulkBatch){(*bulk).read, (*bulk).name, (*bulk).record, (*bulk).book}
+
 type bulk struct {
-	waiting [][]calendarChange // by resource, oldest first
-	clashed bool
+	filling *bulkBatch
+	passing []*bulkBatch // oldest first; at most one more than there are stages
+
+	state       *State // the first three stages each have a part of it
+	putRepeated bool   // record met a put that read should not have made
+	calendars   []bulkCalendar
+}
+
+// A bulkBatch goes through all stages on one goroutine, behind the batch before it.
+type bulkBatch struct {
+	writes    []bulkWrite
+	grants    []grant
+	resources []uint64 // the hashes of those that it adds to the fleet
+	changes   []calendarChange
+	passed    [bulkStageCount]chan struct{}
+}
+
+type bulkWrite struct {
+	commit            uint64
+	id, body, verdict string
+	print             uint32
+
+	conflict, takesEffect bool
+	op                    Op
+	booking               string // that it makes or changes
+	grants                []grant
+
+	key, bookingKey key
 }
 
 // A calendarChange adds a hold, or removes the one that starts at hold.Start.
 type calendarChange struct {
 	hold
-	removes bool
-	idHash  uint64 // of the booking
+	resource resourceNumber
+	removes  bool
+	idHash   uint64 // of the booking
 }
 
-// BeginBulk makes Apply about twice as fast, for loading a long history into an empty
-// state. The calendars and the sum lag behind until EndBulk, so nothing but Apply
-// gives a sound result meanwhile.
-func (s *State) BeginBulk() { s.bulk = new(bulk) }
+type bulkCalendar struct {
+	calendar
+	resourceHash uint64
+	waiting      []calendarChange // oldest first
+	sum          uint64           // of its holds
+	clashed      bool
+}
 
-// EndBulk brings the calendars up to date. It fails if some result clashed with another,
-// which no sound primary records. Apply should have ignored that result, and it is too
-// late now: the state is of no use, and the history must be applied to a new one.
+// BeginBulk makes Apply several times as fast, for loading a long history into an empty
+// state. The state shows none of it until EndBulk.
+func (s *State) BeginBulk() { s.bulk = &bulk{state: NewState(), filling: new(bulkBatch)} }
+
+// EndBulk completes the state. It fails if some result could not be true, which no sound
+// primary records. Apply should have ignored that result, and it is too late now: the
+// history must be applied to a new state.
 func (s *State) EndBulk() (ok bool) {
-	for n := range s.bulk.waiting {
-		s.catchUp(resourceNumber(n))
-		s.fleet.calendars[n].reallocate(0) // side by side, and without the room to spare
+	b := s.bulk
+	b.launch()
+	b.passing[len(b.passing)-1].wait()
+	*s, ok = State{ids: b.state.ids, ledger: b.state.ledger, fleet: b.state.fleet, sum: b.state.sum}, !b.putRepeated
+	for n := range b.calendars {
+		c := &b.calendars[n]
+		c.catchUp()
+		c.reallocate(0) // side by side, and without the room to spare
+		s.fleet.calendars[n], s.sum, ok = c.calendar, s.sum+c.sum, ok && !c.clashed
 	}
-	ok, s.bulk = !s.bulk.clashed, nil
 	return ok
 }
 
-// setSlotsInBulk is setSlots for grants that have not been checked.
-func (s *State) setSlotsInBulk(k key, id string, grants []grant) {
-	idHash := xxhash.Sum64String(id)
-	s.refs = s.ledger.appendSlots(s.refs[:0], k)
-	for _, ref := range s.refs {
-		s.postpone(ref.resource, calendarChange{hold{Window{Start: ref.start}, k}, true, idHash})
-	}
-	s.ledger.dropSlots(k)
-	for _, g := range grants {
-		s.postpone(g.resource, calendarChange{hold{g.Window, k}, false, idHash})
-		s.ledger.addSlot(k, slotRef{g.Start, g.resource, g.choice})
+func (b *bulk) add(w bulkWrite) {
+	if b.filling.writes = append(b.filling.writes, w); len(b.filling.writes) == bulkBatchWrites {
+		b.launch()
 	}
 }
 
-func (s *State) postpone(n resourceNumber, c calendarChange) {
-	b := s.bulk
-	for int(n) >= len(b.waiting) {
-		b.waiting = append(b.waiting, nil)
+// launch sends the batch that was filling on its way, and waits if the pipeline is full.
+func (b *bulk) launch() {
+	batch := b.filling
+	var ahead [bulkStageCount]chan struct{}
+	if n := len(b.passing); n > 0 {
+		ahead = b.passing[n-1].passed
 	}
-	if b.waiting[n] = append(b.waiting[n], c); len(b.waiting[n]) == bulkBatch {
-		s.catchUp(n)
+	for i := range batch.passed {
+		batch.passed[i] = make(chan struct{})
+	}
+	go func() {
+		for i, stage := range bulkStages {
+			if ahead[i] != nil {
+				<-ahead[i]
+			}
+			stage(b, batch)
+			close(batch.passed[i])
+		}
+	}()
+
+	b.passing, b.filling = append(b.passing, batch), new(bulkBatch)
+	if old := b.passing[0]; len(b.passing) > bulkStageCount {
+		old.wait()
+		b.passing = slices.Delete(b.passing, 0, 1)
+		*b.filling = bulkBatch{writes: old.writes[:0], grants: old.grants[:0], changes: old.changes[:0]}
 	}
 }
 
-// catchUp makes a calendar's changes in their order, so it finds every clash that Apply
-// would have.
-func (s *State) catchUp(n resourceNumber) {
-	b, c := s.bulk, &s.fleet.calendars[n]
-	if len(c.holds)+len(b.waiting[n]) > len(c.array) {
-		c.reallocate(len(c.holds)/4 + len(b.waiting[n]))
-	}
-	for _, change := range b.waiting[n] {
-		switch {
-		case b.clashed:
-		case change.removes:
-			s.sum -= s.fleet.hashSlot(change.idHash, n, c.remove(change.Start))
-		case change.Start < change.End && c.addIfFree(change.hold):
-			s.sum += s.fleet.hashSlot(change.idHash, n, change.Window)
-		default:
-			b.clashed = true
+func (batch *bulkBatch) wait() { <-batch.passed[bulkStageCount-1] }
+
+// read decodes the writes, makes the puts, and finds the resources that the others name.
+func (b *bulk) read(batch *bulkBatch) {
+	s := b.state
+	r, v, before := &s.request.Request, &s.verdict, len(s.fleet.members)
+	for i := range batch.writes {
+		w := &batch.writes[i]
+		if v.Decode(w.verdict) != nil {
+			continue
+		}
+		if w.conflict = v.Outcome == Conflict; !s.loadEffect(w.body) {
+			continue
+		}
+		w.op, w.booking, w.takesEffect = r.Op, r.Booking, true
+		switch r.Op {
+		case Book, Amend:
+			s.merge.start(&s.fleet, noKey)
+			w.takesEffect = s.merge.adopt(r.Needs, v.Picks, false)
+			batch.grants = append(batch.grants, s.merge.grants...)
+			w.grants = batch.grants[len(batch.grants)-len(s.merge.grants):]
+		case Put:
+			s.put(&r.Resource)
 		}
 	}
-	b.waiting[n] = b.waiting[n][:0]
+	for _, m := range s.fleet.members[before:] {
+		batch.resources = append(batch.resources, m.idHash)
+	}
+}
+
+// name gives the ids their keys.
+func (b *bulk) name(batch *bulkBatch) {
+	ids := b.state.ids
+	for i := range batch.writes {
+		w := &batch.writes[i]
+		switch w.key = ids.intern(w.id); {
+		case !w.takesEffect:
+		case w.op == Book:
+			w.booking, w.bookingKey = w.id, w.key
+		case w.op == Amend:
+			w.bookingKey = ids.find(w.booking)
+		case w.op == Cancel:
+			w.bookingKey = ids.intern(w.booking)
+		}
+	}
+}
+
+// record enters the writes in the ledger, and lists what they do to the calendars.
+func (b *bulk) record(batch *bulkBatch) {
+	l := &b.state.ledger
+	for i := range batch.writes {
+		w := &batch.writes[i]
+		fresh := l.enter(w.key, w.commit, w.print, w.conflict)
+		switch {
+		case !w.takesEffect:
+		case !fresh:
+			b.putRepeated = b.putRepeated || w.op == Put
+		case w.op == Book, w.op == Amend && l.get(w.bookingKey).is(active):
+			batch.setSlots(l, w)
+		case w.op == Cancel && cancellable(l.get(w.bookingKey).bits):
+			batch.setSlots(l, w)
+			l.edit(w.bookingKey).bits |= cancelled
+		}
+	}
+}
+
+func (batch *bulkBatch) setSlots(l *ledger, w *bulkWrite) {
+	k, idHash := w.bookingKey, xxhash.Sum64String(w.booking)
+	for _, ref := range l.appendSlots(make([]slotRef, 0, NeedsMax), k) {
+		batch.changes = append(batch.changes, calendarChange{hold{Window{Start: ref.start}, k}, ref.resource, true, idHash})
+	}
+	l.dropSlots(k)
+	for _, g := range w.grants {
+		batch.changes = append(batch.changes, calendarChange{hold{g.Window, k}, g.resource, false, idHash})
+		l.addSlot(k, slotRef{g.Start, g.resource, g.choice})
+	}
+}
+
+// book passes the changes to their calendars.
+func (b *bulk) book(batch *bulkBatch) {
+	for _, hash := range batch.resources {
+		b.calendars = append(b.calendars, bulkCalendar{resourceHash: hash})
+	}
+	for _, change := range batch.changes {
+		c := &b.calendars[change.resource]
+		if c.waiting = append(c.waiting, change); len(c.waiting) == calendarBatch {
+			c.catchUp()
+		}
+	}
+}
+
+// catchUp makes the changes in their order, so it finds every clash that Apply would have.
+func (c *bulkCalendar) catchUp() {
+	if len(c.holds)+len(c.waiting) > len(c.array) {
+		c.reallocate(len(c.holds)/4 + len(c.waiting))
+	}
+	for _, change := range c.waiting {
+		switch {
+		case c.clashed:
+		case change.removes:
+			c.sum -= hashSlot(change.idHash, c.resourceHash, c.remove(change.Start))
+		case change.Start < change.End && c.addIfFree(change.hold):
+			c.sum += hashSlot(change.idHash, c.resourceHash, change.Window)
+		default:
+			c.clashed = true
+		}
+	}
+	c.waiting = c.waiting[:0]
 }

@@ -98,6 +98,20 @@ func (l *ledger) own(k key) *chunk {
 	return c
 }
 
+// enter gives k to a committed write, and reports whether it was free. If not, it notes
+// only a conflict.
+func (l *ledger) enter(k key, commit uint64, print uint32, conflict bool) (fresh bool) {
+	if l.get(k).is(known) {
+		if conflict {
+			l.addConflict(k, commit)
+		}
+		return false
+	}
+	// Memory runs out long before CSNs outgrow 32 bits; see addPage.
+	*l.edit(k) = record{order: uint32(commit), print: print, bits: known}
+	return true
+}
+
 // addSlot makes k an active booking, if it isn't one, and gives it another slot.
 func (l *ledger) addSlot(k key, s slotRef) {
 	c := l.own(k)

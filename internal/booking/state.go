@@ -61,29 +61,24 @@ func (s *State) requireCommitted(call string) {
 // which no sound primary records, takes its id and has no other effect.
 func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
 	s.requireCommitted("Apply")
+	if s.bulk != nil {
+		s.bulk.add(bulkWrite{commit: commit, id: id, body: tbody, verdict: tverdict, print: print})
+		return
+	}
 	r, v := &s.request.Request, &s.verdict
 	sound := v.Decode(tverdict) == nil
 	k := s.ids.intern(id)
-	if s.ledger.get(k).is(known) {
-		if sound && v.Outcome == Conflict {
-			s.ledger.addConflict(k, commit)
-		}
-		return
-	}
-	// Memory runs out long before CSNs outgrow 32 bits; see addPage.
-	*s.ledger.edit(k) = record{order: uint32(commit), print: print, bits: known}
-	sound = sound && (v.Outcome == Booked || v.Outcome == Applied)
-	if !sound || s.request.load(tbody) != nil || !settle(r, v) {
+	if !s.ledger.enter(k, commit, print, sound && v.Outcome == Conflict) || !sound || !s.loadEffect(tbody) {
 		return
 	}
 	switch r.Op {
 	case Book:
-		if s.merge.start(&s.fleet, noKey); s.merge.adopt(r.Needs, v.Picks, s.bulk == nil) {
+		if s.merge.start(&s.fleet, noKey); s.merge.adopt(r.Needs, v.Picks, true) {
 			s.setSlots(k, id, s.merge.grants)
 		}
 	case Amend:
 		target := s.ids.find(r.Booking)
-		if s.merge.start(&s.fleet, target); s.ledger.get(target).is(active) && s.merge.adopt(r.Needs, v.Picks, s.bulk == nil) {
+		if s.merge.start(&s.fleet, target); s.ledger.get(target).is(active) && s.merge.adopt(r.Needs, v.Picks, true) {
 			s.setSlots(target, r.Booking, s.merge.grants)
 		}
 	case Cancel:
@@ -91,6 +86,13 @@ func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
 	case Put:
 		s.put(&r.Resource)
 	}
+}
+
+// loadEffect reports whether the verdict in s.verdict has an effect and fits the body. If
+// so, it leaves the request in s.request, with its needs settled.
+func (s *State) loadEffect(tbody string) bool {
+	v := &s.verdict
+	return (v.Outcome == Booked || v.Outcome == Applied) && s.request.load(tbody) == nil && settle(&s.request.Request, v)
 }
 
 // Execute runs a write's dependency check and merge procedure and applies the result,
@@ -145,10 +147,6 @@ func (s *State) cancel(id string) {
 
 // setSlots is the one way in which a write changes a booking.
 func (s *State) setSlots(k key, id string, grants []grant) {
-	if s.bulk != nil {
-		s.setSlotsInBulk(k, id, grants)
-		return
-	}
 	before := s.ledger.get(k)
 	released := s.release(k)
 	s.occupy(k, grants)
@@ -179,15 +177,15 @@ func (s *State) occupy(k key, grants []grant) {
 
 func (f *fleet) hashSlots(id string, grants []grant) (sum uint64) {
 	for _, g := range grants {
-		sum += f.hashSlot(xxhash.Sum64String(id), g.resource, g.Window)
+		sum += hashSlot(xxhash.Sum64String(id), f.members[g.resource].idHash, g.Window)
 	}
 	return sum
 }
 
-func (f *fleet) hashSlot(idHash uint64, n resourceNumber, w Window) uint64 {
+func hashSlot(idHash, resourceHash uint64, w Window) uint64 {
 	var b [24]byte
 	binary.LittleEndian.PutUint64(b[0:], idHash)
-	binary.LittleEndian.PutUint64(b[8:], f.members[n].idHash)
+	binary.LittleEndian.PutUint64(b[8:], resourceHash)
 	binary.LittleEndian.PutUint64(b[16:], uint64(w.Start)<<32|uint64(w.End))
 	return xxhash.Sum64(b[:])
 }

@@ -10,7 +10,7 @@ import (
 
 // Restore applies the next block of the saved history.
 //
-// The whole ranges, which come first, are applied in bulk. A state can't be trusted in
+// The whole ranges, which come first, are applied in bulk. A state shows nothing in
 // the middle of that, so they go to a log of their own, which nobody sees until it is done.
 func (r *Replica) Restore(b bayou.Block) error {
 	if len(b.Entries) < bayou.RangeSize || r.snapshotAt > 0 {
