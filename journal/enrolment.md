@@ -8,8 +8,8 @@ only the chosen ones were built. `docs/security.md` describes the result.
 
 ## Deputies, held in by names
 
-A server's own certificate is also an intermediate one. A second key would sit in the same folder, and be stolen with the first. The three
-things that the key signs (TLS transcripts, certificates and tokens) begin differently, so no signature does for another.
+A server's own certificate is also an intermediate one. A second key would sit in the same folder, and be stolen with the first. TLS
+transcripts, certificates and tokens all begin differently, so no signature of one does for another.
 
 Limiting a deputy's *role* to laptops is not enough. Links are kept by name, and a new link replaces the old one, so a "laptop" named
 `voter-1` could keep cutting the real one off. A deputy knows nothing of other sites' names, and nor does a peer that checks it offline.
