@@ -1,6 +1,12 @@
 package client
 
-import "time"
+import (
+	"errors"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
 
 // BatchMax is the most writes that one batch may hold.
 const BatchMax = 10_000
@@ -52,6 +58,18 @@ type Fallback struct {
 	Tags         []string `json:"tags,omitempty" doc:"A candidate must have them all."`
 	Where        string   `json:"where,omitzero" doc:"A CEL condition on the candidate."`
 	ShiftMinutes int32    `json:"shift_minutes,omitzero"`
+}
+
+// MarshalJSONTo spells out a search's radius of zero, which asks for the very same place.
+func (f *Fallback) MarshalJSONTo(e *jsontext.Encoder) error {
+	if f.Kind == "" || f.WithinKM != 0 {
+		return errors.ErrUnsupported // encode as usual
+	}
+	type Fields Fallback // without this method
+	return json.MarshalEncode(e, struct {
+		Fields
+		WithinKM float64 `json:"within_km"`
+	}{Fields: Fields(*f)})
 }
 
 // A Point is a position in degrees, kept to seven decimal places.

@@ -179,8 +179,16 @@ func pathOf(pointer jsontext.Pointer) string {
 	return clip(cmp.Or(strings.TrimPrefix(path.String(), "."), "body"))
 }
 
-// Latitude 0 is a real place, so a coordinate that is absent must not pass for it. It is
-// left as NaN, which JSON can't express and pointOf refuses.
+// refuseNull keeps null from passing for zero or false.
+func refuseNull[T any](d *jsontext.Decoder, _ *T) error {
+	if d.PeekKind() == 'n' {
+		return errors.New("null")
+	}
+	return errors.ErrUnsupported
+}
+
+// Latitude 0 is a real place and 0 km a real radius, so a number that is absent must not
+// pass for them. It is left as NaN, which JSON can't express and requestOf refuses.
 var decodeOptions = json.JoinOptions(
 	json.RejectUnknownMembers(true),
 	json.WithUnmarshalers(json.JoinUnmarshalers(
@@ -188,6 +196,12 @@ var decodeOptions = json.JoinOptions(
 			*p = client.Point{Lat: math.NaN(), Lon: math.NaN()}
 			return errors.ErrUnsupported // decode over these defaults as usual
 		}),
+		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, f *client.Fallback) error {
+			*f = client.Fallback{WithinKM: math.NaN()}
+			return errors.ErrUnsupported
+		}),
+		json.UnmarshalFromFunc(refuseNull[float64]),
+		json.UnmarshalFromFunc(refuseNull[bool]),
 		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, r *client.Resource) error {
 			*r = client.Resource{Lat: math.NaN(), Lon: math.NaN(), InService: true}
 			return errors.ErrUnsupported

@@ -17,8 +17,11 @@ const octetStream = "application/octet-stream"
 
 var (
 	carryForParam   = param{name: "for", schema: text, doc: "give a site whose file has been read here, to include the commits that it lacked"}
-	carryAfterParam = param{name: "after", schema: integer, doc: "give a commit number, to include the commits after it"}
+	carryAfterParam = param{name: "after", schema: afterCommitParam.schema, doc: "give a commit number, to include the commits after it"}
 )
+
+// A file is a request body that is not JSON.
+type file struct{}
 
 // fileRoutes move whole files. A deadline holds for each piece of one, not for all of it.
 func (s *Server) fileRoutes() []route {
@@ -26,11 +29,12 @@ func (s *Server) fileRoutes() []route {
 		method: http.MethodGet, path: "/v1/carry", rights: trust.Dispatcher, sessionless: true, serve: s.getCarry,
 		name: "write-carried", summary: "A sealed file of what another site lacks",
 		params: []param{carryForParam, carryAfterParam}, media: octetStream,
-		problems: []int{http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable},
+		problems: []int{http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable},
 	}, {
 		method: http.MethodPost, path: "/v1/carry", rights: trust.Dispatcher, sessionless: true, serve: s.postCarry,
-		name: "read-carried", summary: "Check and apply the carried file that is the request's body", answer: client.Carried{},
-		problems: []int{http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable},
+		name: "read-carried", summary: "Check and apply the carried file that is the request's body",
+		body: file{}, answer: client.Carried{},
+		problems: []int{http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable},
 	}, {
 		method: http.MethodGet, path: "/v1/backup", rights: trust.Admin, sessionless: true, serve: s.getBackup,
 		name: "backup", summary: "A sealed copy of the replica's data folder", media: octetStream,

@@ -67,6 +67,8 @@ var badWrites = []struct {
 	{withElse(`{"kind": "tender", "within_km": 1e9}`), 400, "book.needs[0].else[0].within_km"},
 	{withElse(`{"kind": "tender", "within_km": 1e999}`), 400, "book.needs[0].else[0].within_km"},
 	{withElse(`{"kind": "tender", "within_km": -1}`), 400, "book.needs[0].else[0].within_km"},
+	{withElse(`{"kind": "tender", "within_km": null}`), 400, "book.needs[0].else[0].within_km"},
+	{withElse(`{"kind": "tender", "within_km": 5, "near": {"lat": null, "lon": 1}}`), 400, "book.needs[0].else[0].near.lat"},
 	{withElse(`{"kind": "tender"}`), 400, "book.needs[0].else[0].within_km"},
 	{withElse(`{"kind": "tender", "within_km": 5, "near": {"lat": 44}}`), 400, "book.needs[0].else[0].near.lon"},
 	{withElse(`{"kind": "tender", "within_km": 5, "where": "1 +"}`), 400, "book.needs[0].else[0].where"},

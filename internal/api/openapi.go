@@ -37,6 +37,7 @@ func describe(routes []route) *huma.OpenAPI {
 	for _, rt := range routes {
 		document.AddOperation(rt.operation(schemas))
 	}
+	constrain(schemas.Map())
 	return document
 }
 
@@ -56,21 +57,26 @@ func (rt route) operation(schemas huma.Registry) *huma.Operation {
 		}
 	}
 
-	params, problems := rt.params, rt.problems
+	params, problems := rt.params, slices.Concat(rt.problems, []int{http.StatusBadRequest})
 	if rt.rights != anybody {
 		op.Security = []map[string][]string{{"bearer": {}}}
 		problems = slices.Concat(problems, []int{http.StatusUnauthorized})
 	}
 	if !rt.sessionless {
 		params = slices.Concat(params, []param{sessionParam})
-		problems = slices.Concat(problems, []int{http.StatusBadRequest, http.StatusServiceUnavailable})
+		problems = slices.Concat(problems, []int{http.StatusServiceUnavailable})
 	}
 	for _, p := range params {
 		op.Parameters = append(op.Parameters, &huma.Param{
 			Name: p.name, In: cmp.Or(p.in, "query"), Description: p.doc, Required: p.required, Schema: &p.schema,
+			AllowEmptyValue: p.in == "" && !p.required, // it counts as absent
 		})
 	}
-	if rt.body != nil {
+	switch rt.body.(type) {
+	case nil:
+	case file:
+		op.RequestBody = &huma.RequestBody{Required: true, Content: content(octetStream, "")}
+	default:
 		op.RequestBody = &huma.RequestBody{Required: true, Content: content("application/json", rt.body)}
 	}
 	if rt.media != "" {

@@ -24,7 +24,7 @@ const (
 	timelineHoldsMax = 200 // in a row
 )
 
-var resourcesParam = param{name: "resources", required: true, schema: text, doc: "give up to 50 ids, separated by commas"}
+var resourcesParam = param{name: "resources", required: true, schema: filled, doc: "give up to 50 ids, separated by commas"}
 
 func (s *Server) getTimeline(c *call) (any, error) {
 	ids := strings.SplitN(c.query.text(resourcesParam), ",", timelineRowsMax+1)

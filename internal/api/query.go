@@ -32,30 +32,32 @@ type param struct {
 }
 
 var (
-	text    = huma.Schema{Type: huma.TypeString}
-	number  = huma.Schema{Type: huma.TypeNumber}
-	integer = huma.Schema{Type: huma.TypeInteger}
-	instant = huma.Schema{Type: huma.TypeString, Format: "date-time"}
+	text     = huma.Schema{Type: huma.TypeString}
+	filled   = huma.Schema{Type: huma.TypeString, MinLength: new(1)}
+	digits   = huma.Schema{Type: huma.TypeString, Pattern: `^[0-9]*$`}
+	duration = huma.Schema{Type: huma.TypeString, Pattern: `^(\+?(0|(([0-9]+\.?[0-9]*|\.[0-9]+)(ns|us|µs|μs|ms|s|m|h))+))?$`}
+	instant  = huma.Schema{Type: huma.TypeString, Format: "date-time", Pattern: minutePattern}
 
-	idParam        = param{name: "id", in: "path", required: true, schema: text}
+	idParam        = param{name: "id", in: "path", required: true, schema: filled}
 	sessionParam   = param{name: client.SessionHeader, in: "header", schema: text, doc: "the session token: send the latest one back with each request"}
-	lastEventParam = param{name: "Last-Event-ID", in: "header", schema: text, doc: "give the id of the last event received, or 0 for the whole log"}
+	lastEventParam = param{name: "Last-Event-ID", in: "header", schema: digits, doc: "give the id of the last event received, or 0 for the whole log"}
 
 	viewParam = param{name: "view", doc: "give tentative (the default) or committed",
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Tentative, client.Committed}}}
 	waitParam = param{name: "wait", doc: "give committed to wait for the final result, or leave it out",
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Committed}}}
-	timeoutParam = param{name: "timeout", schema: text, doc: "give the longest wait with its unit, as in 500ms or 30s; the default is 2s"}
+	timeoutParam = param{name: "timeout", schema: duration, doc: "give the longest wait with its unit, as in 500ms or 30s; the default is 2s"}
 
 	afterParam       = param{name: "after", schema: text, doc: "give the next of the previous page, or leave it out for the first"}
-	afterCommitParam = param{name: "after", schema: integer, doc: "give a commit number, or 0 for the start"}
-	limitParam       = param{name: "limit", schema: integer, doc: "give a page size from 1 to 10000; the default is 1000"}
+	afterCommitParam = param{name: "after", schema: huma.Schema{Type: huma.TypeInteger, Format: "int64", Minimum: new(0.0)}, doc: "give a commit number, or 0 for the start"}
+	limitParam       = param{name: "limit", schema: huma.Schema{Type: huma.TypeInteger, Minimum: new(1.0)}, doc: "give a page size from 1 to 10000; the default is 1000"}
+	afterNumberParam = param{name: "after", schema: digits, doc: afterParam.doc}
 	clientParam      = param{name: "client", schema: text, doc: "give the start of the ids to follow, or leave it out for all"}
 
-	kindParam   = param{name: "kind", required: true, schema: text, doc: "give a kind of resource, such as tender"}
-	latParam    = param{name: "lat", required: true, schema: number, doc: "give degrees north"}
-	lonParam    = param{name: "lon", required: true, schema: number, doc: "give degrees east"}
-	withinParam = param{name: "within_km", required: true, schema: number, doc: "give a radius in kilometres"}
+	kindParam   = param{name: "kind", required: true, schema: filled, doc: "give a kind of resource, such as tender"}
+	latParam    = param{name: "lat", required: true, schema: latitude, doc: "give degrees north"}
+	lonParam    = param{name: "lon", required: true, schema: longitude, doc: "give degrees east"}
+	withinParam = param{name: "within_km", required: true, schema: radius, doc: "give a radius in kilometres"}
 	startParam  = param{name: "start", required: true, schema: instant, doc: timeRemedy}
 	endParam    = param{name: "end", required: true, schema: instant, doc: timeRemedy}
 	fromParam   = param{name: "from", schema: instant, doc: timeRemedy}
@@ -142,7 +144,7 @@ func (q *query) limit() int {
 	if q.text(limitParam) == "" {
 		return limitDefault
 	}
-	limit := q.count(limitParam, 64)
+	limit, _ := strconv.ParseUint(q.text(limitParam), 10, 64) // 0 if malformed, and the most if too long
 	if limit == 0 {
 		q.refuse(limitParam)
 	}

@@ -87,7 +87,7 @@ func (s *Server) listHolds(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	window, limit := c.query.window(fromParam, toParam), c.query.limit()
 	// Holds never overlap, so the next page starts where the last hold ended.
-	window.Start = max(window.Start, booking.Minute(c.query.count(afterParam, 32)))
+	window.Start = max(window.Start, booking.Minute(c.query.count(afterNumberParam, 32)))
 	var holds []booking.Hold
 	var found bool
 	err := s.read(c, func(state booking.View) {
@@ -117,7 +117,7 @@ func (s *Server) listFree(c *call) (any, error) {
 	metres, p := metresOf(q.number(withinParam))
 	q.fail(p)
 	window := q.window(startParam, endParam)
-	skip, limit := int(q.count(afterParam, 30)), q.limit()
+	skip, limit := int(q.count(afterNumberParam, 30)), q.limit()
 
 	var page client.NearbyPage
 	err := s.read(c, func(state booking.View) {

@@ -96,7 +96,9 @@ func fallbackOf(given *client.Fallback) (f booking.Fallback, p *client.Problem) 
 		}
 		f.Near = &near
 	}
-	f.WithinM, p = metresOf(given.WithinKM)
+	if given.Kind != "" || !math.IsNaN(given.WithinKM) {
+		f.WithinM, p = metresOf(given.WithinKM)
+	}
 	return f, p
 }
 
@@ -124,7 +126,7 @@ func pointOf(lat, lon float64) (booking.Point, *client.Problem) {
 
 func metresOf(km float64) (uint32, *client.Problem) {
 	if math.IsNaN(km) || km < 0 || km > booking.WithinMaxM/1000 {
-		return 0, invalid("within_km", "is out of range", fmt.Sprintf("give a radius of up to %d km", booking.WithinMaxM/1000))
+		return 0, invalid("within_km", "is missing or out of range", fmt.Sprintf("give a radius of up to %d km", booking.WithinMaxM/1000))
 	}
 	return uint32(math.Round(km * 1000)), nil
 }

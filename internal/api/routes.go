@@ -15,6 +15,7 @@ type route struct {
 	method, path string
 	rights       trust.Rights
 	sessionless  bool // hands the session token back without heeding it
+	writes       bool // takes a token that it can't read as a new session, and so never refuses for one
 	serve        func(*call) (answer any, err error)
 
 	name, summary string
@@ -26,14 +27,14 @@ type route struct {
 
 func (s *Server) routes() []route {
 	waiting := []param{waitParam, timeoutParam}
-	refusals := []int{http.StatusForbidden, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusInsufficientStorage}
+	refusals := []int{http.StatusForbidden, http.StatusRequestTimeout, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusInsufficientStorage}
 	notFound := []int{http.StatusNotFound}
 	return []route{{
-		method: http.MethodPost, path: "/v1/writes", rights: trust.Crew, serve: s.postWrite,
+		method: http.MethodPost, path: "/v1/writes", rights: trust.Crew, writes: true, serve: s.postWrite,
 		name: "submit", summary: "Accept one write, and answer once it is on disk",
 		params: waiting, body: client.Write{}, answer: client.Result{}, problems: refusals,
 	}, {
-		method: http.MethodPost, path: "/v1/writes/batch", rights: trust.Crew, serve: s.postBatch,
+		method: http.MethodPost, path: "/v1/writes/batch", rights: trust.Crew, writes: true, serve: s.postBatch,
 		name: "submit-batch", summary: "Accept up to 10,000 writes in order, all or none",
 		params: waiting, body: client.Batch{}, answer: client.Results{}, problems: refusals,
 	}, {
@@ -55,7 +56,7 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/resources/{id}/bookings", rights: trust.Crew, serve: s.listHolds,
 		name: "list-holds", summary: "A resource's active bookings that overlap a window, by start",
-		params: reading(idParam, fromParam, toParam, afterParam, limitParam), answer: client.HoldsPage{}, problems: notFound,
+		params: reading(idParam, fromParam, toParam, afterNumberParam, limitParam), answer: client.HoldsPage{}, problems: notFound,
 	}, {
 		method: http.MethodGet, path: "/v1/timeline", rights: trust.Crew, serve: s.getTimeline,
 		name: "get-timeline", summary: "The calendars of up to 50 resources, at one moment",
@@ -63,7 +64,7 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.listFree,
 		name: "list-available", summary: "Free resources of a kind, nearest first",
-		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, afterParam, limitParam),
+		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, afterNumberParam, limitParam),
 		answer: client.NearbyPage{},
 	}, {
 		method: http.MethodGet, path: "/v1/log", rights: trust.Crew, serve: s.listLog,

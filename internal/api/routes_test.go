@@ -203,3 +203,23 @@ func TestLabClock(t *testing.T) {
 		t.Errorf("want a clock that stands an hour ahead, got %v", shown)
 	}
 }
+
+func TestRadiusFromNothingToAnywhere(t *testing.T) {
+	s, ctx := newVoter(t), t.Context()
+	for id, lon := range map[string]float64{"D-1": 10, "D-2": 10, "D-3": -170} {
+		must(s.Submit(ctx, client.Write{PutResource: &client.Resource{ID: id, Kind: "dozer", Lon: lon, InService: true}}))
+	}
+	search := func(id string, km float64) client.Result {
+		w := book(id, "D-1", 1, 2)
+		w.Book.Needs[0].Else = []client.Fallback{{Kind: "dozer", WithinKM: km}}
+		return must(s.Submit(ctx, w, final))
+	}
+	first := search("a:1", 0)
+	same(t, search("a:2", 0).Slots[0].Resource, "D-2")
+	same(t, search("a:3", 0).Outcome, client.Rejected)
+	same(t, search("a:4", 20_015.08).Outcome, client.Rejected)
+	same(t, search("a:5", 50_000).Slots[0].Resource, "D-3")
+	if log := s.raw(fmt.Sprintf("GET /v1/log?limit=1&after=%d", first.Commit-1), ""); !strings.Contains(log.text, `"within_km":0`) {
+		t.Errorf("the log lost the radius: %s", log.text)
+	}
+}

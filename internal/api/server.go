@@ -171,7 +171,7 @@ func (s *Server) admit(c *call, rt route) error {
 			return err
 		}
 	}
-	if garbled != nil {
+	if garbled != nil && !rt.writes {
 		return invalid(client.SessionHeader, garbled.Error(), "send the header back exactly as it came, or leave it out to start a new session")
 	}
 	return c.query.parse(c.r.URL.RawQuery)
@@ -231,14 +231,22 @@ func allowWrite(w http.ResponseWriter) {
 
 func (s *Server) noRoute(c *call) (any, error) {
 	const remedy = "see /openapi.json for the routes"
+	var literal, wildcard []string
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut} {
 		other := c.r.WithContext(c.r.Context())
 		other.Method = method
-		if s.routed(other) {
-			c.w.Header().Add("Allow", method)
+		if !s.routed(other) {
+			continue
+		}
+		// As in OpenAPI, a literal path such as /v1/writes/batch hides one with a wildcard.
+		if _, pattern := s.mux.Handler(other); strings.HasSuffix(pattern, "}") {
+			wildcard = append(wildcard, method)
+		} else {
+			literal = append(literal, method)
 		}
 	}
-	if c.w.Header().Get("Allow") != "" {
+	if allowed := cmp.Or(strings.Join(literal, ", "), strings.Join(wildcard, ", ")); allowed != "" {
+		c.w.Header().Set("Allow", allowed)
 		return nil, problem(http.StatusMethodNotAllowed, "method", "this path does not take "+clip(c.r.Method), remedy)
 	}
 	return nil, problem(http.StatusNotFound, "path", "no such route", remedy)

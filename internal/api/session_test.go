@@ -77,11 +77,11 @@ func TestCommittedStateNeverGoesBack(t *testing.T) {
 
 func TestGarbledSession(t *testing.T) {
 	s := newVoter(t)
-	for _, request := range []string{"GET /v1/resources", "POST /v1/writes", "POST /v1/session/reset"} {
+	for _, request := range []string{"GET /v1/resources", "POST /v1/session/reset"} {
 		s.raw(request, goodWrite, client.SessionHeader, "garbled").want(t, 400, client.SessionHeader)
 	}
-	for _, request := range []string{"GET /v1/status", "GET /healthz"} {
-		s.raw(request, "", client.SessionHeader, "garbled").want(t, 200, "")
+	for _, request := range []string{"GET /v1/status", "GET /healthz", "POST /v1/writes"} {
+		s.raw(request, goodWrite, client.SessionHeader, "garbled").want(t, 200, "")
 	}
 	refused := s.raw("GET /v1/resources", "", client.SessionHeader, s.Session(), "Authorization", "")
 	same(t, refused.Header.Get(client.SessionHeader), s.Session())

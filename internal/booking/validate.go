@@ -20,7 +20,7 @@ const (
 	TagsMax      = 32
 	TagMax       = 64
 	WhereMax     = 512
-	WithinMaxM   = 2_000_000
+	WithinMaxM   = 100_000_000   // more than the Earth, for those who mean "anywhere"
 	ShiftMax     = 366 * 24 * 60 // minutes, either way
 )
 
@@ -191,8 +191,8 @@ func checkSearch(f *Fallback, hasWanted bool) *FieldError {
 	switch {
 	case f.Resource != "":
 		return &FieldError{"kind", "can't be combined with resource", "make them two fallbacks"}
-	case f.WithinM == 0 || f.WithinM > WithinMaxM:
-		return &FieldError{"within_km", "is missing or out of range", fmt.Sprintf("give a radius from 0.001 to %d km", WithinMaxM/1000)}
+	case f.WithinM > WithinMaxM:
+		return &FieldError{"within_km", "is out of range", fmt.Sprintf("give a radius of up to %d km", WithinMaxM/1000)}
 	case f.Near == nil && !hasWanted:
 		return &FieldError{"near", "is missing, and the need names no resource to measure from", "give its lat and lon"}
 	case f.Near != nil:

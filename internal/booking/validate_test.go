@@ -41,7 +41,7 @@ func TestValidateNamesTheField(t *testing.T) {
 		{"book.needs[0].else[0]", bookElse(Fallback{})},
 		{"book.needs[0].else[0].kind", bookElse(Fallback{WithinM: 5})},
 		{"book.needs[0].else[0].kind", bookElse(Fallback{Resource: "T-15", Kind: "tender", WithinM: 5})},
-		{"book.needs[0].else[1].within_km", bookElse(here, Fallback{Kind: "tender"})},
+		{"book.needs[0].else[1].within_km", bookElse(here, Fallback{Kind: "tender", WithinM: WithinMaxM + 1})},
 		{"book.needs[0].else[0].within_km", bookElse(Fallback{Kind: "tender", WithinM: WithinMaxM + 1})},
 		{"book.needs[0].else[0].near.lon", bookElse(Fallback{Kind: "tender", WithinM: 5, Near: new(PointAt(0, 1e9))})},
 		{"book.needs[0].else[0].tags[1]", bookElse(Fallback{Kind: "tender", WithinM: 5, Tags: []string{"a", ""}})},

@@ -1,0 +1,100 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"emberline/client"
+	"emberline/internal/booking"
+)
+
+const (
+	idPattern     = `^[A-Za-z0-9._~:@+=-]*$`
+	namePattern   = `^[^\x00-\x1f\x7f-\x9f]*$`
+	minutePattern = `^(19[7-9][0-9]|[2-9][0-9]{3})-(0[1-9]|1[0-2])-(0[1-9]|[12][0-9]|3[01])T` + clockPattern + `:00(\.0+)?(Z|[+-]` + clockPattern + `)$`
+	clockPattern  = `([01][0-9]|2[0-3]):[0-5][0-9]`
+)
+
+var (
+	latitude  = between(huma.TypeNumber, -90, 90)
+	longitude = between(huma.TypeNumber, -180, 180)
+	radius    = between(huma.TypeNumber, 0, booking.WithinMaxM/1000)
+)
+
+func between(kind string, least, most float64) huma.Schema {
+	return huma.Schema{Type: kind, Minimum: &least, Maximum: &most}
+}
+
+// A rule narrows the schema of one field.
+type rule func(*huma.Schema)
+
+func textOf(pattern string, least, most int) rule {
+	return func(s *huma.Schema) { s.Pattern, s.MinLength, s.MaxLength = pattern, &least, &most }
+}
+
+func listOf(least, most int) rule {
+	return func(s *huma.Schema) { s.MinItems, s.MaxItems = &least, &most }
+}
+
+func rangeOf(limits huma.Schema) rule {
+	return func(s *huma.Schema) { s.Minimum, s.Maximum = limits.Minimum, limits.Maximum }
+}
+
+// writeRules are the limits of the booking rules, as far as JSON Schema can say them. It
+// can't compare a window's ends, count bytes or compile a condition.
+func writeRules() map[string]map[string]rule {
+	var (
+		target       = textOf(idPattern, 1, booking.IDMax)
+		name         = textOf(namePattern, 1, booking.NameMax)
+		optionalName = textOf(namePattern, 0, booking.NameMax)
+		label        = textOf("", 0, booking.LabelMax)
+		needs        = listOf(1, booking.NeedsMax)
+	)
+	minute := func(s *huma.Schema) { s.Pattern = minutePattern }
+	tags := func(s *huma.Schema) {
+		listOf(0, booking.TagsMax)(s)
+		textOf(namePattern, 1, booking.TagMax)(s.Items)
+	}
+	return map[string]map[string]rule{
+		"Batch":    {"writes": listOf(0, client.BatchMax)},
+		"Write":    {"id": textOf(idPattern, 0, booking.IDMax)},
+		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
+		"Amend":    {"booking": target, "needs": needs},
+		"Cancel":   {"booking": target},
+		"Need":     {"resource": optionalName, "start": minute, "end": minute, "else": listOf(0, booking.FallbacksMax)},
+		"Point":    {"lat": rangeOf(latitude), "lon": rangeOf(longitude)},
+		"Resource": {"id": name, "kind": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude), "tags": tags},
+		"Fallback": {
+			"resource": optionalName, "kind": optionalName, "within_km": rangeOf(radius), "tags": tags,
+			"where":         textOf("", 0, booking.WhereMax),
+			"shift_minutes": rangeOf(between(huma.TypeInteger, -booking.ShiftMax, booking.ShiftMax)),
+		},
+	}
+}
+
+// constrain adds to the schemas of a write what the Go types don't say.
+func constrain(schemas map[string]*huma.Schema) {
+	for name, rules := range writeRules() {
+		object := schemas[name]
+		for field, narrow := range rules {
+			narrow(object.Properties[field])
+		}
+		for field, s := range object.Properties {
+			// Null is absent, except where refuseNull says otherwise.
+			nullable := !slices.Contains(object.Required, field) && s.Type != huma.TypeNumber && s.Type != huma.TypeBoolean
+			if s.Ref == "" {
+				s.Nullable = nullable
+			} else if nullable {
+				object.Properties[field] = &huma.Schema{Description: s.Description, AnyOf: []*huma.Schema{{Ref: s.Ref}, {Type: "null"}}}
+			}
+		}
+	}
+	write := schemas["Write"]
+	for _, op := range []booking.Op{booking.Book, booking.Amend, booking.Cancel, booking.Put} {
+		write.OneOf = append(write.OneOf, &huma.Schema{
+			Required:   []string{op.String()},
+			Properties: map[string]*huma.Schema{op.String(): {Type: huma.TypeObject}},
+		})
+	}
+}
