@@ -39,3 +39,17 @@ A stream holds a commit number and a cursor, and pulls from the log at its reade
 slow reader costs the replica no growing buffer, and an event's id means the same at every
 replica. The price is that an id can't say which tentative results were seen, so a resumed
 stream repeats those that have changed.
+
+## Holding the document to the server
+
+The first Schemathesis run found no 5xx, and 12 mismatches. Eleven were requests that fitted
+`/openapi.json` and were refused, because it gave types and no limits. The document now takes its
+limits from the constants of the booking rules. Some rules are beyond JSON Schema: a window's end
+after its start, a condition that compiles, an opaque token. We could have turned that check off.
+Instead `.ci/schemathesis.toml` allows a 400 on just the operations with such rules, and pins the
+session token and the timeout.
+
+Reading our contract again beside the code found what no fuzzer would, since document and server
+agreed: a radius of zero was taken for a missing one, one over 2,000 km was refused though the
+geometry holds to the antipode, a garbled session token stopped a write, and `"lat": null` meant
+the equator.
