@@ -164,6 +164,11 @@ func TestRights(t *testing.T) {
 	as(trust.Dispatcher, "POST /v1/writes?wait=committed&timeout=20s", move).want(t, 200, "")
 	same(t, must(s.Resource(t.Context(), "T-1")).InService, true)
 	as(trust.Dispatcher, "PUT /lab/clock", "{}").want(t, 403, "Authorization")
+	as(trust.Crew, "GET /v1/carry", "").want(t, 403, "Authorization")
+	as(trust.Crew, "POST /v1/carry", "").want(t, 403, "Authorization")
+	as(trust.Dispatcher, "POST /v1/carry", "junk").want(t, 400, "")
+	as(trust.Dispatcher, "GET /v1/carry?for=nowhere", "").want(t, 409, "")
+	as(trust.Dispatcher, "GET /v1/backup", "").want(t, 403, "Authorization")
 }
 
 func TestFullDisk(t *testing.T) {

@@ -139,7 +139,9 @@ func (a *agency) befall(event string, names []string) {
 		_ = a.machine(name).stop(syscall.SIGKILL) // which Wait reports as an error
 	}
 	for _, name := range names {
-		if m := a.machine(name); event != "lose" {
+		if m := a.machine(name); event == "lose" {
+			a.must(os.RemoveAll(filepath.Join(a.dir, name)))
+		} else {
 			m.cut = event == "cut"
 			a.startService(m)
 		}
