@@ -72,7 +72,7 @@ func fileProblem(err error) error {
 	case errors.Is(err, parcel.ErrRefused):
 		return invalid("", err.Error(), "copy the file again, or have a new one written")
 	case errors.Is(err, replica.ErrCarry):
-		return problem(http.StatusConflict, "", err.Error(), "")
+		return problem(http.StatusConflict, "", err.Error(), "it is safe to try again")
 	}
 	return err
 }
