@@ -16,6 +16,8 @@ export async function loadFleet() {
     resources.push(...page.resources);
     after = page.next;
   } while (after);
+  const { compare } = new Intl.Collator([], { numeric: true }); // T-9 before T-10
+  resources.sort((a, b) => compare(a.id, b.id));
   fleet = new Map(resources.map((r) => [r.id, r]));
   offerKinds(document);
 }

@@ -8,7 +8,8 @@ import { distance, fromInput, nextShift, toInput } from './words.js';
 const DOTS_MAX = 200;
 const LISTED_MAX = 15;
 const RADIUS = 90; // of the outer ring, in a picture 200 wide
-const LABEL = { width: 36, height: 7 };
+const DOT = 2;
+const LETTER = { width: 3.8, height: 7 };
 
 const form = $('#map-form');
 const fields = form.elements;
@@ -26,21 +27,29 @@ async function load() {
   return { centre, km, window, free: page.resources, more: Boolean(page.next) };
 }
 
-// marks places the units, nearest first. One that would cover a name is counted under that name.
+// marks places the units, nearest first. Those on one spot share a name, and a name
+// that would cover another is left out.
 function marks({ centre, km, free }) {
-  const dots = [];
-  const labels = [];
+  const spots = [];
   for (const unit of free) {
     const { east, north } = offset(centre, unit);
     const [x, y] = [east * RADIUS / km, -north * RADIUS / km];
-    dots.push(svg('circle', { class: 'dot', cx: x, cy: y, r: 2 }, svg('title', {}, unit.id)));
-    const near = labels.find((label) => Math.abs(label.x - x) < LABEL.width && Math.abs(label.y - y) < LABEL.height);
-    if (!near) labels.push({ x, y, id: unit.id, others: 0 });
-    else if (Math.hypot(near.x - x, near.y - y) < 2) near.others++;
+    const spot = spots.find((s) => Math.hypot(s.x - x, s.y - y) < DOT);
+    if (spot) spot.ids.push(unit.id);
+    else spots.push({ x, y, ids: [unit.id] });
   }
-  return [dots, labels.map(({ x, y, id, others }) =>
-    svg('text', { class: 'name', x: x > RADIUS / 2 ? x - 4 : x + 4, y: y + 2, 'text-anchor': x > RADIUS / 2 ? 'end' : 'start' },
-      id, others > 0 && ` +${others}`))];
+  const labels = [];
+  for (const { x, y, ids } of spots) {
+    const text = ids.length > 1 ? `${ids[0]} +${ids.length - 1}` : ids[0];
+    const width = text.length * LETTER.width;
+    const left = x + width > RADIUS ? x - 2 * DOT - width : x + 2 * DOT;
+    const covers = (other) => Math.abs(other.y - y) < LETTER.height && other.left < left + width && left < other.left + other.width;
+    if (!labels.some(covers)) labels.push({ text, left, width, y });
+  }
+  return [
+    spots.map(({ x, y, ids }) => svg('circle', { class: 'dot', cx: x, cy: y, r: DOT }, svg('title', {}, ids.join(', ')))),
+    labels.map(({ text, left, y }) => svg('text', { class: 'name', x: left, y: y + DOT }, text)),
+  ];
 }
 
 function chart(answer) {

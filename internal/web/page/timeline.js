@@ -54,7 +54,8 @@ function draw(answer) {
   const bar = (resource, hold) => {
     const [left, right] = [hold.start, hold.end].map((time) => percent(Date.parse(time)));
     const final = hold.state === 'committed';
-    return button(`${final ? '✓' : '?'} ${clock(hold.start)}–${clock(hold.end)}`, () => showHolder(resource, hold).catch(report), {
+    const label = [final ? '✓' : '?', h('span', {}, ` ${clock(hold.start)}–${clock(hold.end)}`)];
+    return button(label, () => showHolder(resource, hold).catch(report), {
       class: `bar ${final ? 'final' : 'tentative'}`, style: { left: `${left}%`, width: `${right - left}%` },
       'aria-label': `${resource}, ${final ? 'final' : 'tentative'}, ${span(hold)}`, 'data-key': `${resource} ${hold.start}`,
     });

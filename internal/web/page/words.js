@@ -2,8 +2,12 @@
 
 export const HOUR_MS = 3_600_000;
 
-export const clock = (time) => new Date(time).toLocaleTimeString([], { hour: '2-digit', minute: '2-digit', hourCycle: 'h23' });
-export const day = (time) => new Date(time).toLocaleDateString([], { weekday: 'short', day: 'numeric', month: 'short' });
+// Making a formatter costs far more than using one, and a timeline has hundreds of bars.
+const clockFormat = new Intl.DateTimeFormat([], { hour: '2-digit', minute: '2-digit', hourCycle: 'h23' });
+const dayFormat = new Intl.DateTimeFormat([], { weekday: 'short', day: 'numeric', month: 'short' });
+
+export const clock = (time) => clockFormat.format(new Date(time));
+export const day = (time) => dayFormat.format(new Date(time));
 export const moment = (time) => (day(time) === day(Date.now()) ? clock(time) : `${day(time)} ${clock(time)}`);
 
 export function span({ start, end }) {
