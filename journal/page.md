@@ -24,3 +24,14 @@ content security policy makes Chromium refuse any string used as markup.
 
 **Pictures found what assertions did not.** The first run passed its check that nothing sticks out at
 375 px, because the menu had broken its words in two: "Ma" over "p".
+
+**Only what is on show is fetched:** 25 rows of the timeline, or the 200 nearest free units. With 4,900
+resources and 2.0 million bookings, from input to the next frame, in single runs on a busy machine:
+
+| | at first | with date formatters made once |
+|-|-|-|
+| A day of the timeline | 85 ms | 15 ms |
+| A week | 329 ms | 32 ms |
+| The map | 9–27 ms | 11–31 ms |
+
+The page opened in 0.3 s, the whole fleet included.
