@@ -1,10 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/store"
 	"emberline/internal/wire"
 )
 
@@ -28,7 +28,6 @@ const (
 	// is catching up or has another source, which may have failed. An idle link doesn't pay.
 	laggingHeartbeat = 400 * time.Millisecond
 
-	offerWritesMax = 2048
 	// A peer that lets this much pile up is not reading, and loses its link.
 	queueMessagesMax = 8192
 	queueBytesMax    = 64 << 20
@@ -40,16 +39,19 @@ type outbox struct {
 	queue      []wire.Message
 	queueBytes int
 	overflowed bool
+	awake      bool // the shell will call Outbox without another Wake
 
-	told      wire.Status
-	toldAt    time.Duration
-	toldOnce  bool
-	commitsAt time.Duration // no small block before this
-	offerAt   time.Duration // no small offer before this
-	offeredAt uint64        // the log's TentativeSeen at the last offer that left nothing over
-	offered   int           // writes so far
-	offering  bool          // whether writes were meant to go this way at the last Outbox
-	awake     bool          // the shell will call Outbox without another Wake
+	// The last Status that was sent.
+	told     wire.Status
+	toldAt   time.Duration
+	toldOnce bool
+
+	// No small block, and no small offer, goes before these times. Zero means no pause.
+	commitsAt, offerAt time.Duration
+
+	offering    bool   // whether writes were meant to go this way at the last Outbox
+	offered     int    // writes so far
+	seenAtOffer uint64 // the log's TentativeSeen at the last offer
 }
 
 // Outgoing is the next thing to send on a link.
@@ -99,9 +101,7 @@ func (r *Replica) owes(l *Link) bool {
 	if l.awake {
 		return false
 	}
-	offers := r.offersTo(l)
-	return r.commitsDue(l) && l.commitsAt == 0 || statusChanged(l, r.statusFor(l)) ||
-		offers && (!l.offering || l.offeredAt != r.log.Counters().TentativeSeen) && l.offerAt == 0
+	return r.commitsDue(l) || statusChanged(l, r.statusFor(l)) || r.offerDue(l)
 }
 
 // statusChanged leaves out the numbers that move all the time. Heartbeats carry those.
@@ -115,7 +115,12 @@ func statusChanged(l *Link, s wire.Status) bool {
 }
 
 func (r *Replica) commitsDue(l *Link) bool {
-	return l.greeted && l.status.Follow && l.peer.Commit() < r.head()
+	return l.commitsAt == 0 && l.greeted && l.status.Follow && l.peer.Commit() < r.head()
+}
+
+func (r *Replica) offerDue(l *Link) bool {
+	news := !l.offering || l.seenAtOffer != r.log.Counters().TentativeSeen
+	return l.offerAt == 0 && news && r.offersTo(l)
 }
 
 // Outbox returns what to send next. Commits go before tentative writes, which may
@@ -136,20 +141,12 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 		timing.heartbeat = min(timing.heartbeat, laggingHeartbeat)
 	}
 	if s := r.statusFor(l); statusChanged(l, s) || now-l.toldAt >= timing.heartbeat {
-		if l.member.Role == wire.Voter {
-			s.Waiting = uint32(r.log.Uncommitted()) // too dear for statusFor, which runs after every call
-		}
-		at := len(out.Messages)
-		if !l.toldOnce {
-			at = 1 // right after the Hello, so that the peer has it before it acts on the rest
-		}
-		out.Messages = append(out.Messages[:at:at], append([]wire.Message{s}, out.Messages[at:]...)...)
-		l.told, l.toldAt, l.toldOnce = s, now, true
+		out.Messages = r.addStatus(l, out.Messages, s, now)
 	}
 	if now >= l.commitsAt {
 		l.commitsAt = 0
 	}
-	if r.commitsDue(l) && l.commitsAt == 0 {
+	if r.commitsDue(l) {
 		out.Commits = r.nextCommits(l)
 		if timing.commitGap > 0 && r.head() <= (l.peer.Commit()+1).RangeEnd() {
 			l.commitsAt = now + timing.commitGap
@@ -159,99 +156,30 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 	}
 
 	if l.awake = len(out.Messages) > 0 || out.Commits != nil; !l.awake {
-		out.Idle = l.toldAt + timing.heartbeat - now
-		for _, at := range [...]time.Duration{l.offerAt, l.commitsAt} {
-			if at != 0 {
-				out.Idle = min(out.Idle, at-now)
-			}
-		}
+		out.Idle = l.nextDue(timing.heartbeat) - now
 	}
 	return out
 }
 
-func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
-	if now < l.offerAt {
-		return nil
+func (r *Replica) addStatus(l *Link, messages []wire.Message, s wire.Status, now time.Duration) []wire.Message {
+	if l.member.Role == wire.Voter {
+		s.Waiting = uint32(r.log.Uncommitted()) // too dear for statusFor, which runs after every call
 	}
-	l.offerAt = 0
-	if l.offering = r.offersTo(l); !l.offering {
-		return nil
+	at := len(messages)
+	if !l.toldOnce {
+		at = 1 // right after the Hello, so that the peer has it before it acts on the rest
 	}
-	if parked := r.log.OfferParked(l.peer, offerWritesMax, wire.BatchBytesMax); len(parked) > 0 {
-		return wire.Parked(parked)
-	}
-	if !l.greeted {
-		l.peer.Reached(l.helloCommit) // a guess, which its Hello may undo
-	}
-	writes := r.log.Offer(l.peer, offerWritesMax, wire.BatchBytesMax)
-	l.offered += len(writes)
-	if l.answered && l.member.Role == wire.Voter && len(writes) > 0 {
-		r.route.uploading = len(writes) == offerWritesMax || r.log.Uncommitted() >= earlyWritesMax
-	}
-	l.offeredAt = r.log.Counters().TentativeSeen
-	if len(writes) == 0 {
-		return nil
-	}
-	if len(writes) < offerWritesMax {
-		l.offerAt = now + r.timing(l).offerGap
-	}
-	return wire.Writes(writes)
+	l.told, l.toldAt, l.toldOnce = s, now, true
+	return slices.Insert(messages, at, wire.Message(s))
 }
 
-// CommitsDue is commits that a peer is to be sent. They may have to come from the disk,
-// so the shell calls Message outside the replica, and then Sent.
-type CommitsDue struct {
-	history *store.History
-	after   bayou.CSN
-	upTo    bayou.CSN
-	bodies  bool
-	far     bool
-	held    bayou.Vector
-}
-
-func (r *Replica) nextCommits(l *Link) *CommitsDue {
-	due := &CommitsDue{history: r.history, after: l.peer.Commit(), upTo: r.head(), far: l.far}
-	// A peer that has already lost its log to truncation has no use for old bodies.
-	due.bodies = !l.status.Trimmed || due.upTo-due.after <= 2*bayou.RangeSize
-	if l.far {
-		due.held = r.log.HeldBy(l.peer)
+// nextDue returns the time of the next heartbeat, or of the end of a pause if that is sooner.
+func (o *outbox) nextDue(heartbeat time.Duration) time.Duration {
+	due := o.toldAt + heartbeat
+	for _, at := range [...]time.Duration{o.offerAt, o.commitsAt} {
+		if at != 0 {
+			due = min(due, at)
+		}
 	}
 	return due
 }
-
-// Message reads the commits and returns them with the last CSN among them. It is safe to
-// call alongside the replica's methods.
-func (d *CommitsDue) Message() (wire.Commits, bayou.CSN, error) {
-	if !d.far {
-		packed, last, err := d.history.ReadPacked(d.after+1, d.bodies)
-		return wire.Commits{Block: bayou.Block{Packed: packed}}, last, err
-	}
-	// On a far link, send no entry twice, no body that the peer holds, and as much in one
-	// message as possible, since longer runs compress better.
-	joined := bayou.Block{First: d.after + 1}
-	for size := 0; joined.Last() < min(d.upTo, joined.First.RangeEnd()) && size < wire.BatchBytesMax; {
-		b, err := d.history.Read(joined.Last()+1, d.bodies)
-		if err != nil {
-			return wire.Commits{}, 0, err
-		}
-		entries := b.Entries[joined.Last()+1-b.First:]
-		for i := range entries {
-			size += len(entries[i].ID) + len(entries[i].Body)
-		}
-		joined.Entries, joined.Digest = append(joined.Entries, entries...), b.Digest
-	}
-	joined = joined.WithNotices(d.held)
-	if d.upTo-d.after > printsLagMax {
-		for i := range joined.Entries {
-			joined.Entries[i].Print = 0
-		}
-	}
-	return wire.Commits{Block: joined}, joined.Last(), nil
-}
-
-// printsLagMax is how far behind a peer may be and still be sent prints. They don't
-// compress, and only the commit group can't do without them.
-const printsLagMax = 2 * bayou.RangeSize
-
-// Sent records that the commits up to last are on their way.
-func (r *Replica) Sent(l *Link, last bayou.CSN) { l.peer.Reached(last) }

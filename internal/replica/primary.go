@@ -121,7 +121,8 @@ func (b *Batch) Execute() iter.Seq[*Proposal] {
 // Pack is safe to call alongside the replica's methods, and alongside Execute.
 func (p *Proposal) Pack() { p.block.Packed = wire.PackBlock(p.block) }
 
-// Propose offers a block to the commit group, unless the lead has been lost meanwhile.
+// Propose queues a block for the commit group. If the lead has been lost meanwhile,
+// nobody reads that queue again.
 func (r *Replica) Propose(p *Proposal) { p.lead.waiting = append(p.lead.waiting, p.block) }
 
 // unpack spares the primary the decoding and hashing of a block that it made itself.

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// CommitsDue is commits that a peer is to be sent. They may have to come from the disk,
+// so the shell calls Message outside the replica, and then Sent.
+type CommitsDue struct {
+	history *store.History
+	after   bayou.CSN
+	upTo    bayou.CSN
+	bodies  bool
+	far     bool
+	held    bayou.Vector
+}
+
+func (r *Replica) nextCommits(l *Link) *CommitsDue {
+	due := &CommitsDue{history: r.history, after: l.peer.Commit(), upTo: r.head(), far: l.far}
+	// A peer that has already lost its log to truncation has no use for old bodies.
+	due.bodies = !l.status.Trimmed || due.upTo-due.after <= 2*bayou.RangeSize
+	if l.far {
+		due.held = r.log.HeldBy(l.peer)
+	}
+	return due
+}
+
+// Message reads the commits and returns them with the last CSN among them. It is safe to
+// call alongside the replica's methods.
+func (d *CommitsDue) Message() (wire.Commits, bayou.CSN, error) {
+	if !d.far {
+		packed, last, err := d.history.ReadPacked(d.after+1, d.bodies)
+		return wire.Commits{Block: bayou.Block{Packed: packed}}, last, err
+	}
+	// On a far link, send no entry twice, no body that the peer holds, and as much in one
+	// message as possible, since longer runs compress better.
+	joined := bayou.Block{First: d.after + 1}
+	for size := 0; joined.Last() < min(d.upTo, joined.First.RangeEnd()) && size < wire.BatchBytesMax; {
+		b, err := d.history.Read(joined.Last()+1, d.bodies)
+		if err != nil {
+			return wire.Commits{}, 0, err
+		}
+		entries := b.Entries[joined.Last()+1-b.First:]
+		for i := range entries {
+			size += len(entries[i].ID) + len(entries[i].Body)
+		}
+		joined.Entries, joined.Digest = append(joined.Entries, entries...), b.Digest
+	}
+	joined = joined.WithNotices(d.held)
+	if d.upTo-d.after > printsLagMax {
+		for i := range joined.Entries {
+			joined.Entries[i].Print = 0
+		}
+	}
+	return wire.Commits{Block: joined}, joined.Last(), nil
+}
+
+// printsLagMax is how far behind a peer may be and still be sent prints. They don't
+// compress, and only the commit group can't do without them.
+const printsLagMax = 2 * bayou.RangeSize
+
+// Sent records that the commits up to last are on their way.
+func (r *Replica) Sent(l *Link, last bayou.CSN) { l.peer.Reached(last) }

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"time"
+
+	"emberline/internal/wire"
+)
+
+const (
+	offerWritesMax = 2048
+	// earlyWritesMax is about one round trip of a satellite uplink. A returning camp sends
+	// that much before the voter has said what it holds, since the link would stand idle.
+	earlyWritesMax = 6 * offerWritesMax
+
+	// spreadAfter is how long the primary is out of reach before tentative writes are
+	// offered to anybody in the same plight.
+	spreadAfter = 2 * time.Second
+)
+
+// offersTo reports whether tentative writes should go to this peer: toward the primary,
+// around a camp, and further only while the primary is out of reach.
+func (r *Replica) offersTo(l *Link) bool {
+	switch {
+	case r.waitsForParked(l):
+		return false
+	case !l.greeted:
+		return r.offersEarly(l)
+	case !l.answered, l.status.Full, l.far && r.earlyOfferPending():
+		return false
+	}
+	inCamp := !r.isVoter() && !l.far
+	return l == r.route.parent || inCamp || r.route.outOfTouch(r.cfg.Now()) >= spreadAfter
+}
+
+// waitsForParked reports whether a write sent on this link now could commit before a
+// parked write that it depends on.
+func (r *Replica) waitsForParked(l *Link) bool {
+	return r.log.HasParked() && (r.isVoter() || l.member.Role == wire.Voter) && !r.longCaughtUp()
+}
+
+// longCaughtUp reports whether the replica has every commit that a parked write could be
+// waiting for. One that is still parked then is a broken peer's, and holds nothing up.
+func (r *Replica) longCaughtUp() bool {
+	const long = 30 * time.Second
+	return !r.route.lost && r.cfg.Now()-r.route.lostAt >= long && r.head() >= r.horizon()
+}
+
+// offersEarly reports whether writes should go to a peer that has not said Hello yet.
+func (r *Replica) offersEarly(l *Link) bool {
+	return l == r.route.source && l.far && l.member.Role == wire.Voter && l.offered < earlyWritesMax && !r.route.uploading
+}
+
+// earlyOfferPending reports whether writes went early on a link that is about to answer.
+func (r *Replica) earlyOfferPending() bool {
+	s := r.route.source
+	return s != nil && !s.answered && s.offered > 0 && r.cfg.Now()-s.opened < spreadAfter
+}
+
+// offer returns the next tentative writes for a link, or nil if none is to go now.
+func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
+	if now < l.offerAt {
+		return nil
+	}
+	l.offerAt = 0
+	if l.offering = r.offersTo(l); !l.offering {
+		return nil
+	}
+	if parked := r.log.OfferParked(l.peer, offerWritesMax, wire.BatchBytesMax); len(parked) > 0 {
+		return wire.Parked(parked)
+	}
+	if !l.greeted {
+		l.peer.Reached(l.helloCommit) // a guess, which its Hello may undo
+	}
+	writes := r.log.Offer(l.peer, offerWritesMax, wire.BatchBytesMax)
+	l.offered += len(writes)
+	if l.answered && l.member.Role == wire.Voter && len(writes) > 0 {
+		r.route.uploading = len(writes) == offerWritesMax || r.log.Uncommitted() >= earlyWritesMax
+	}
+	l.seenAtOffer = r.log.Counters().TentativeSeen
+	if len(writes) == 0 {
+		return nil
+	}
+	if len(writes) < offerWritesMax {
+		l.offerAt = now + r.timing(l).offerGap
+	}
+	return wire.Writes(writes)
+}
