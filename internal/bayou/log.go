@@ -51,9 +51,7 @@ type Log[S State[S, L], L Layer] struct {
 
 	changes  changeCounter
 	counters Counters
-	// wary counts the commits still to come before the tail that held a costly write has
-	// passed. More like it may follow, so until then readers leave all replay to Work.
-	wary int
+	waryFor  int // commits still to come; see wary
 }
 
 // NewLog returns a log at commit 0 that writes to the fresh stream own. The saved
@@ -172,7 +170,7 @@ func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	for s := range moved {
 		l.movedAt[s] = b.Last()
 	}
-	l.wary = max(l.wary-len(trimmed), 0)
+	l.waryFor = max(l.waryFor-len(trimmed), 0)
 	l.showHeadIfCheap()
 	return b, trimmed, nil
 }
@@ -293,7 +291,7 @@ func (l *Log[S, L]) Oldest() (Stamp, bool) {
 func (l *Log[S, L]) executed(h *held, work int) {
 	l.counters.Executions++
 	if h.work = work; h.costly() {
-		l.wary = l.Uncommitted()
+		l.waryFor = l.Uncommitted()
 	}
 }
 
