@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// A model follows API.md in the plainest way: maps, full scans and floating point.
+// A model follows docs/api.md in the plainest way: maps, full scans and floating point.
 type model struct {
 	fleet    map[string]Resource
 	writes   map[string]Known

@@ -1,0 +1,43 @@
+# Journal
+
+Why Emberline is built as it is: each problem, the options, what was measured and what we guessed wrong.
+A figure here belongs to the commit beside it. [docs/performance.md](../docs/performance.md) has the present ones.
+
+## The shape of a replica
+
+- [deterministic-core](deterministic-core.md): one state machine under one lock.
+- [state-in-memory](state-in-memory.md): two million reservations in a laptop's memory.
+- [storage](storage.md): what goes on disk, and how we know that it is still there.
+- [replay](replay.md): running every tentative write again, or only those that a commit touched.
+
+## The commit group
+
+- [primary](primary.md): a Raft leader that proposes results, in a pipeline.
+- [voter-recovery](voter-recovery.md): a voter can't tell that its disk is old.
+- [voter-restart](voter-restart.md): why voters, and only they, start from a snapshot.
+
+## Between replicas
+
+- [partners](partners.md): who syncs with whom.
+- [bytes-on-the-link](bytes-on-the-link.md): rows or columns.
+- [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
+- [carry](carry.md): a link that is a USB stick.
+
+## For those who use it
+
+- [http-api](http-api.md): who parses, and who merges sessions.
+- [page](page.md): how the web page keeps a changed result from going unnoticed.
+- [enrolment](enrolment.md): enrolling a machine where there is no link.
+
+## Measuring
+
+- [baseline](baseline.md): the plain first version, against which every gain is measured.
+- [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the targets that were missed.
+- [link-emulation](link-emulation.md): a satellite link without root.
+
+## Finding bugs
+
+- [simulation](simulation.md): the production code on a simulated clock, network and disk.
+- [fault-runs](fault-runs.md): long fault runs, and real power loss.
+- [planted-bugs](planted-bugs.md): whether the checks can fail.
+- [bugs](bugs.md): bugs in the product, and what found each.
