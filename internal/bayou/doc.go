@@ -4,11 +4,12 @@
 //
 // A Log accepts writes, applies commits, and replays its tentative writes: a short tail
 // only where it was touched, and a long one in full, now and then (view.go).
-// A Peer tracks what one other replica holds, so that
-// anti-entropy sends it only what it lacks (peer.go).
+// A Peer tracks what one other replica holds, so that anti-entropy sends it only what
+// it lacks (peer.go). A Draft is where the primary gives writes their final order (propose.go).
 //
-// The package does no I/O, reads no clock, and never looks inside a write: the
-// application comes in through State, Layer and Rules. Nothing here is safe for concurrent use.
+// The package does no I/O, is handed its time, and never looks inside a write: the
+// application comes in through State, Layer and Rules. Only Draft.Execute may run
+// alongside other calls.
 package bayou
 
 import "iter"

@@ -3,29 +3,11 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
-	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
 )
-
-// resultPatience is how long a saved write waits for a replay to reach it, before it is
-// answered as pending.
-const resultPatience = 2 * time.Second
-
-// Submit accepts writes in order, all or none, and returns their results once they are
-// on disk. Like the reads below, it updates the session.
-func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Submission) ([]replica.Result, error) {
-	for {
-		r := n.run.Load()
-		results, err := r.submit(ctx, s, subs)
-		if err != ErrStopped || !n.awaitSuccessor(ctx, r) {
-			return results, err
-		}
-	}
-}
 
 // awaitSuccessor reports whether a run that has ended is followed by another before ctx
 // ends. Calls are then repeated there, so that starting over costs clients only time.
@@ -37,50 +19,6 @@ func (n *Node) awaitSuccessor(ctx context.Context, r *run) bool {
 	case <-ctx.Done():
 	}
 	return false
-}
-
-func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Submission) ([]replica.Result, error) {
-	var receipt *replica.Receipt
-	var wait <-chan struct{}
-	if err := r.do(func() (err error) {
-		if receipt, err = r.replica.Submit(s, subs); err == nil && !r.replica.Durable(receipt) {
-			wait = r.flushed.next()
-		}
-		return err
-	}); err != nil {
-		return nil, err
-	}
-
-	var results []replica.Result
-	var deadline <-chan time.Time // set once there is an answer to fall back on
-	for {
-		if wait != nil {
-			select {
-			case <-wait:
-			case <-deadline:
-				return results, nil
-			case <-ctx.Done():
-				return nil, ctx.Err()
-			case <-r.ctx.Done():
-				return nil, ErrStopped
-			}
-		}
-		wait = nil
-		if err := r.do(func() (err error) {
-			var soon bool
-			if !r.replica.Durable(receipt) {
-				wait = r.flushed.next()
-			} else if results, soon, err = r.replica.Results(s, receipt); soon {
-				wait = r.moved.next()
-			}
-			return err
-		}); err != nil || wait == nil {
-			return results, err
-		}
-		if results != nil && deadline == nil {
-			deadline = time.After(resultPatience)
-		}
-	}
 }
 
 // whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.
@@ -181,91 +119,6 @@ func (r *run) prefetch(which func(*replica.Replica) bayou.CSN) {
 	}
 }
 
-// AwaitResults brings results up to date once they are all final or ctx has ended. It
-// can't fail: the writes are stored, and the client must be told so.
-func (n *Node) AwaitResults(ctx context.Context, s *replica.Session, results []replica.Result) {
-	for part := range slices.Chunk(results, recordsPerCall) {
-		// New writes commit in the order of the batch, so one wait usually does for all.
-		for i := len(part) - 1; i >= 0 && ctx.Err() == nil; i-- {
-			if part[i].Commit == 0 && n.AwaitCommit(ctx, part[i].ID) {
-				n.updateResults(ctx, s, replica.Committed, part)
-			}
-		}
-		n.updateResults(ctx, s, replica.Tentative, part)
-	}
-}
-
-// updateResults looks up again those results that are not final. What the view can't
-// give stays as it was.
-func (n *Node) updateResults(ctx context.Context, s *replica.Session, view replica.View, results []replica.Result) {
-	if !slices.ContainsFunc(results, func(r replica.Result) bool { return r.Commit == 0 }) {
-		return
-	}
-	_ = n.whenCaughtUp(ctx, func(r *replica.Replica) error {
-		for i := range results {
-			if results[i].Commit != 0 {
-				continue
-			}
-			if rec, err := r.Record(s, view, results[i].ID); err == nil {
-				results[i] = rec.Result
-			} else if !errors.Is(err, replica.ErrUnknown) {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// AwaitCommit waits until the write with this ID is served as committed, and reports
-// whether that happened before ctx ended.
-func (n *Node) AwaitCommit(ctx context.Context, id string) bool {
-	for {
-		r := n.run.Load()
-		committed := r.awaitCommit(ctx, id)
-		if committed || !n.awaitSuccessor(ctx, r) {
-			return committed
-		}
-	}
-}
-
-func (r *run) awaitCommit(ctx context.Context, id string) bool {
-	committed := make(chan struct{})
-	r.tell(func() {
-		if r.replica.CommitOf(id) != 0 {
-			close(committed)
-		} else {
-			r.awaited[id] = append(r.awaited[id], committed)
-		}
-	})
-	select {
-	case <-committed:
-		return true
-	case <-ctx.Done():
-	case <-r.ctx.Done():
-	}
-	r.tell(func() {
-		if r.awaited[id] = slices.DeleteFunc(r.awaited[id], func(c chan struct{}) bool { return c == committed }); len(r.awaited[id]) == 0 {
-			delete(r.awaited, id)
-		}
-	})
-	return false
-}
-
-func (r *run) releaseAwaited() {
-	if r.awaitedAt == r.replica.Commit() {
-		return
-	}
-	r.awaitedAt = r.replica.Commit()
-	for id, waiters := range r.awaited {
-		if r.replica.CommitOf(id) != 0 {
-			for _, w := range waiters {
-				close(w)
-			}
-			delete(r.awaited, id)
-		}
-	}
-}
-
 // Changes returns the tentative results that have changed since an earlier call
 // returned the cursor, or ever if that is zero.
 func (n *Node) Changes(cursor uint64) (changed []replica.Result, next uint64) {
@@ -295,8 +148,7 @@ func (n *Node) Status() replica.Status {
 	r := n.run.Load()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := r.replica.Status()
-	return s
+	return r.replica.Status()
 }
 
 // Overview returns what the replica knows of copies and of other sites.
