@@ -2,22 +2,24 @@
 
 The targets, with 2 million reservations and 3,000 commits a second: 0.02 cores, 150 MB of memory and
 100 MB of disk; and with 200,000 tentative writes, a restart that takes writes in 1 s and serves reads
-in 3 s. We met the disk's target and, narrowly, that for writes. **CPU, memory and reads are missed.**
+in 3 s. After two rounds the disk's target and both of a restart are met. **CPU and memory are missed.**
 
-| | before | after | target |
-|-|-|-|-|
-| cores | 0.055 to 0.074 | 0.042 to 0.055 | 0.02 |
-| resident MB at 2.1 million writes | 149 to 152 | 147 to 154 | |
-| resident MB at 2.4 million | not measured | 156 to 159 | 150 |
-| disk MB at 2.4 million | not measured | 83 to 88 | 100 |
-| takes writes, s | 1.5 to 1.6 | 0.7 to 1.0 | 1 |
-| serves reads, s | 5.9 to 7.2 | 3.3 to 4.5 | 3 |
+| | before | first round | second round | target |
+|-|-|-|-|-|
+| cores | 0.055 to 0.074 | 0.042 to 0.055 | 0.041 to 0.051 | 0.02 |
+| resident MB at 2.1 million writes | 149 to 152 | 147 to 154 | 155 to 160, at 2.2 | |
+| resident MB at 2.4 million | not measured | 156 to 159 | 167 | 150 |
+| disk MB at 2.4 million | not measured | 83 to 88 | 89 | 100 |
+| takes writes, s | 1.5 to 1.6 | 0.7 to 1.0 | 0.4 to 0.5 | 1 |
+| serves reads, s | 5.9 to 7.2 | 3.3 to 4.5 | 2.4 to 2.7 | 3 |
 
-All figures come from a busy 32-core virtual machine, with a load between 20 and 90. So old and new
-builds ran side by side, as five laptops of one camp that each took 5 writes and 1 read a second.
-Restarts were alone, with the folder in the file cache and each tentative write saved by itself. They
-were timed from the process's log. `emberlab bench restart` now times them through the API, but has
-been run only at size `smoke`.
+The second round changed only how history is restored. Its other rows are fresh measurements: writes are
+taken sooner because the machine was quieter, and we have not found out why memory has grown.
+
+All figures come from a busy 32-core virtual machine, with a load between 20 and 90 in the first round and
+mostly under 40 in the second. So old and new builds ran side by side, as five laptops of one camp that each
+took 5 writes and 1 read a second. Restarts were alone, with the folder in the file cache, and were timed from
+the process's log. `emberlab bench restart` times them through the API.
 
 ## Keeping up
 
@@ -49,8 +51,49 @@ What gained too little to keep:
 
 The profile is now flat: applying 18 to 24%, compressing ranges 11%, compactions up to 10%, waking 14 to
 17%, decoding 5 to 7%. With 10 blocks a second and 100 ms between offers a laptop took 0.042 to 0.045 cores,
-and 0.049 to 0.051 in the next run without. Not tried: having the camp server hand out sealed ranges, and
-keeping recent blocks where compactions don't rewrite them.
+and 0.049 to 0.051 in the next run without.
+
+### Other designs
+
+Each was a rough prototype, run beside an unchanged laptop for 45 to 140 s. Identical laptops differed by
+1 to 2%, but only single runs or pairs lie behind these figures. **None was kept.**
+
+| design | cores, against unchanged | why not |
+|-|-|-|
+| the hub sends everything once in 250 ms | 0.0361, 0.0408 | see below |
+| offers ride along with blocks | 0.0393, 0.0408 | 4%, and a camp agrees up to 80 ms later |
+| 2 ticks a second, not 10 | 0.0390, 0.0408; 0.0447, 0.0463 | 4%, and a dead hub is replaced later |
+| Pebble keeps large values in files of their own | 0.0480, 0.0507; 0.0433, 0.0463 | 6%, for 6 MB of the 11 that the disk has left |
+| tables cut between ranges, deletions and new blocks | 0.0388, 0.0408; 0.0450, 0.0463 | 3 to 5%, and 6 MB again |
+| ranges sealed with S2, not zstd | 0.0488, 0.0495; 0.0425 and 0.0469, 0.0453 | little or nothing, and 2 MB more for 200,000 commits |
+| a laptop compresses nothing | 0.0647, 0.0507 | worse, and 8 MB more disk within a minute |
+| 250 ms, large values apart and 2 ticks together | 0.0372, 0.0463 | still nearly twice the target |
+
+The 12% of spacing is an upper bound, since the prototype delayed waiting clients too. A real one must
+stop for them, and by the benchmark's mix a laptop has one about two fifths of the time. A client that
+moves to the next laptop would also be answered "pending" more often.
+
+We did not build the handing out of sealed ranges. Sealing is 13% of the profile, and a laptop would still
+have to unpack and check the bytes. Even if it were free, all of the above would leave about 0.03. Checking
+and applying the commits alone is a third of the profile, or 0.013 cores. To reach 0.02, a laptop would
+probably have to stop applying every commit as it comes.
+
+## Memory
+
+At 2.2 million writes, 82 MB are live: about 29 in the ledger, 26 in calendars and 10 in ids that have no
+counter. Room for the collector, spans that are partly empty and the runtime's own tables make that 125.
+
+| design | resident MB, against unchanged | why not |
+|-|-|-|
+| less room in calendars, and smaller windows and caches in the store | 156, 158 | 7 to 10% more CPU |
+| `GOMEMLIMIT=110MiB` | 144, 158 | 15% more CPU, and a fixed limit thrashes once the history outgrows it |
+| no prints in the ledger | 147, 158 | a different write under a known id could pass for a retry |
+
+Dropping the prints is the most promising. They are also in the ranges, where `Submit` could look them up.
+But a tentative execution can't wait for the disk, and would call a conflict a duplicate until it commits.
+
+One wrong guess: without zstd, laptops showed 143 to 147 MB. The one that we then looked into had been
+shifting gears, and each shift hands memory back for a moment. Its twin had shifted less, and showed 160.
 
 ## Starting
 
@@ -66,4 +109,23 @@ each of some hundred collections marked the whole tail.
 The first bulk load ran on the replica's own log. Five of 300 simulation seeds caught it reporting a commit
 with a digest that wasn't that commit's. It now runs on a log that nobody sees.
 
-Applying is now about 1 s of a start, and replaying the tail as much again.
+In the second round, applying 2 million results took 1.6 s of a start and replaying the tail 1.2 s.
+
+- **Sharding the calendars** over four workers gained nothing: 3.2 to 3.8 s against 3.4 to 3.7. They were
+  only a fifth of the work. Finding the keys of ids took 0.6 s, and decoding and finding resources 0.4.
+- **A pipeline** took the 1.6 s to about 1. The fleet, the id table, the ledger and the calendars each belong
+  to one stage, and batches of 8,192 writes pass through them in order. It is the same on every run, so the
+  simulation uses it too. Eight processors were no better than four. The peak of a start rose by about 35 MB.
+
+`emberlab bench restart --size small`, with both builds running at once:
+
+| | before | pipeline |
+|-|-|-|
+| serves reads in its camp, s | 3.58 | 2.40 |
+| serves reads alone, s | 3.24 | 2.41 |
+| CPU, s | 4.8 | 4.8 |
+
+An earlier run of the old build gave 2.73 and 2.96, so the machine matters nearly as much. Alone, a laptop now
+spends part of its start on the 2 s for which it looks for peers. The pipeline needs idle cores: on a machine
+that has none, as in [the long fault runs](fault-runs.md), we expect no gain from it. Replaying the tail is
+still serial, since each write depends on the whole history and on those before it.
