@@ -25,7 +25,7 @@ type replicaFlags struct {
 	Join       []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
 	Voters     []string `placeholder:"NAME" help:"All voters of the commit group. For voters only."`
 	Proxy      string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
-	Congestion string   `default:"bbr" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user; \"system\" leaves it alone. Default: bbr."`
+	Congestion string   `default:"auto" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user. The default, auto, is bbr for a backlog and cubic otherwise; system leaves it alone."`
 	UplinkKbit uint32   `placeholder:"N" help:"The rate of this site's uplink, in kbit/s. Knowing it speeds a camp's return over a satellite. Linux only."`
 	KeepLog    uint32   `placeholder:"N" help:"Keep about this many committed writes in full. Results are always kept."`
 	Reserve    uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`

@@ -40,7 +40,9 @@ func (c *Conn) Send(messages []wire.Message) (int, error) {
 		frame := c.encoder.Encode(m)
 		buf = append(binary.AppendUvarint(buf, uint64(len(frame))), frame...)
 	}
-	if err := c.socket.SetWriteDeadline(time.Now().Add(stallMax)); err != nil {
+	now := time.Now()
+	c.socket.gears.sending(len(buf), now)
+	if err := c.socket.SetWriteDeadline(now.Add(stallMax)); err != nil {
 		return 0, err
 	}
 	return c.tls.Write(buf)
@@ -95,6 +97,7 @@ func (c *Conn) Close() error { return c.socket.Close() }
 // socket is a connection that fails when it falls silent.
 type socket struct {
 	net.Conn
+	gears   gearbox
 	silence atomic.Int64 // a time.Duration
 }
 

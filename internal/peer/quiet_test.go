@@ -12,7 +12,7 @@ import (
 )
 
 func quietPair(t *testing.T) (dialed, accepted net.Conn) {
-	listener, err := Listen("127.0.0.1:0", DefaultCongestion)
+	listener, err := Listen("127.0.0.1:0", AutoCongestion)
 	if err != nil {
 		t.Fatal(err)
 	}

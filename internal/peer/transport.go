@@ -25,14 +25,6 @@ const (
 	handshakeHeadStart = 2 * time.Second
 )
 
-// Congestion controls go by the kernel's names for them.
-const (
-	// DefaultCongestion, unlike CUBIC, doesn't take a satellite's random loss for congestion.
-	DefaultCongestion = "bbr"
-	// SystemCongestion leaves the choice to the system.
-	SystemCongestion = "system"
-)
-
 // ErrSurplus means that another attempt at the same address got there first.
 var ErrSurplus = errors.New("already connecting")
 
@@ -40,6 +32,7 @@ var ErrSurplus = errors.New("already connecting")
 type Transport struct {
 	client, server *tls.Config
 	guests         *Guests
+	congestion     string
 	direct         *net.Dialer
 	remote         proxy.ContextDialer
 
@@ -50,7 +43,7 @@ type Transport struct {
 // Options say how to use the network. Only Linux heeds the last two.
 type Options struct {
 	Proxy      string // SOCKS5, for peers that are not known to be in this site
-	Congestion string // DefaultCongestion if empty
+	Congestion string // AutoCongestion if empty
 	// UplinkKbit is the rate of the site's uplink, if known. Sending a little slower keeps
 	// its queue empty, and so the acknowledgements of the download moving.
 	UplinkKbit uint32
@@ -62,7 +55,7 @@ const uplinkPercent = 88
 // NewTransport returns a transport.
 func NewTransport(id *trust.Identity, o Options) (*Transport, error) {
 	t := &Transport{
-		client: id.ClientTLS(), server: id.ServerTLS(),
+		client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
 		direct:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
 		shaking: map[string]time.Time{},
 	}
@@ -78,7 +71,7 @@ func NewTransport(id *trust.Identity, o Options) (*Transport, error) {
 	return t, nil
 }
 
-// Listen opens the port that peers dial. An empty congestion means DefaultCongestion.
+// Listen opens the port that peers dial. An empty congestion means AutoCongestion.
 func Listen(addr, congestion string) (net.Listener, error) {
 	cfg := net.ListenConfig{KeepAlive: -1, Control: tuner(congestion, 0)}
 	cfg.SetMultipathTCP(false) // its sockets ignore the tuning
@@ -102,7 +95,7 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (*Conn, e
 		return nil, ErrSurplus
 	}
 	defer t.endHandshake(addr)
-	s := &socket{Conn: quiet(raw)}
+	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion)}
 	conn := tls.Client(s, t.client)
 	if err := handshake(ctx, s, conn); err != nil {
 		return nil, err
@@ -113,7 +106,7 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (*Conn, e
 // Answer completes a connection that a listener accepted. A guest's it serves to the end,
 // and then returns ErrGuest.
 func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
-	s := &socket{Conn: quiet(raw)}
+	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion)}
 	config, guest := t.sortGuests()
 	conn := tls.Server(s, config)
 	if err := handshake(ctx, s, conn); err != nil {
@@ -168,7 +161,9 @@ func newConn(s *socket, conn *tls.Conn) (*Conn, error) {
 }
 
 func tuner(congestion string, bytesPerSecond int) func(network, addr string, c syscall.RawConn) error {
-	congestion = cmp.Or(congestion, DefaultCongestion)
+	if cmp.Or(congestion, AutoCongestion) == AutoCongestion {
+		congestion = bulkCongestion
+	}
 	return func(_, _ string, c syscall.RawConn) error {
 		return c.Control(func(fd uintptr) { tune(fd, congestion, bytesPerSecond) })
 	}

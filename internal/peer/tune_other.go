@@ -4,3 +4,5 @@ package peer
 
 // tune does nothing: only Linux lets a program choose its congestion control.
 func tune(uintptr, string, int) {}
+
+func setCongestion(uintptr, string) {}
