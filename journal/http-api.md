@@ -51,5 +51,5 @@ session token and the timeout.
 
 Reading our contract again beside the code found what no fuzzer would, since document and server
 agreed: a radius of zero was taken for a missing one, one over 2,000 km was refused though the
-geometry holds to the antipode, a garbled session token stopped a write, and `"lat": null` meant
+geometry holds to the antipode, a session token from another cluster stopped a write, and `"lat": null` meant
 the equator.

@@ -223,7 +223,7 @@ func TestRadiusFromNothingToAnywhere(t *testing.T) {
 	same(t, search("a:2", 0).Slots[0].Resource, "D-2")
 	same(t, search("a:3", 0).Outcome, client.Rejected)
 	same(t, search("a:4", 20_015.08).Outcome, client.Rejected)
-	same(t, search("a:5", 50_000).Slots[0].Resource, "D-3")
+	same(t, search("a:5", 20_016).Slots[0].Resource, "D-3")
 	if log := s.raw(fmt.Sprintf("GET /v1/log?limit=1&after=%d", first.Commit-1), ""); !strings.Contains(log.text, `"within_km":0`) {
 		t.Errorf("the log lost the radius: %s", log.text)
 	}

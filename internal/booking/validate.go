@@ -20,7 +20,7 @@ const (
 	TagsMax      = 32
 	TagMax       = 64
 	WhereMax     = 512
-	WithinMaxM   = 100_000_000   // more than the Earth, for those who mean "anywhere"
+	WithinMaxM   = 20_016_000    // half way round the Earth, for those who mean "anywhere"
 	ShiftMax     = 366 * 24 * 60 // minutes, either way
 )
 
