@@ -54,24 +54,31 @@ func (l *lab) smallDisk(name string, reserve uint64) *disk {
 	return d
 }
 
-// leave makes this many bytes free.
+// leave makes this many bytes free. The ballast grows or shrinks in place: if it were gone
+// for a moment, the replica might see the room and take it.
 func (d *disk) leave(bytes uint64) {
 	l := d.l
 	l.t.Helper()
-	ballast := filepath.Join(d.replica.Dir, "ballast")
-	l.must(os.RemoveAll(ballast))
 	free, err := store.FreeBytes(d.replica.Dir)
 	l.must(err)
-	switch {
-	case !d.mounted:
+	if !d.mounted {
 		l.must(l.Kill(d.replica.Name))
 		l.must(l.SetReserve(d.replica.Name, free/bytes*reserve))
 		l.start(d.replica.Name)
-	case free > bytes:
-		if err := os.WriteFile(ballast, make([]byte, free-bytes), 0o600); bytes > 0 {
+		return
+	}
+	ballast, err := os.OpenFile(filepath.Join(d.replica.Dir, "ballast"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	l.must(err)
+	defer ballast.Close()
+	if free > bytes {
+		if _, err := ballast.Write(make([]byte, free-bytes)); bytes > 0 {
 			l.must(err)
 		}
+		return
 	}
+	info, err := ballast.Stat()
+	l.must(err)
+	l.must(ballast.Truncate(max(info.Size()-int64(bytes-free), 0)))
 }
 
 func (d *disk) runLow() {
