@@ -12,6 +12,7 @@
 | Writes were refused (P6) while a running replica set damaged history aside | calls failed with the run that they had begun in; by review, `Moved` could also wait on it for ever | `TestDamagedHistoryIsFetchedAgain` | 3a9f8fc |
 | Nothing from a camp committed (P7) while its server was low on space | laptops kept as their parent a server that took none of their writes | review, then `TestCampGoesRoundAServerThatIsLowOnSpace` | 45eb26d |
 | A hundred valid but costly writes caused an election | proposals, readers and replay each ran them under the lock that heartbeats need | `TestCostliestWritesNeitherStallNorUnseatThePrimary` | 612a515 |
+| They still did on two shared cores | the primary went on replaying them for its tentative view, under the lock: 5.7 s in all, against under 0.7 s now that it waits for their commits | the same test, pinned to two cores | `replica.commitsOutrunReplay` |
 | So did writes with long conditions, all different | compiling them didn't count toward the work in a block | review, then the same test | 612a515 |
 | The partner policy remembered every address that it had ever dialed | nothing removed old attempts | review | 45eb26d |
 | After a plain power cut a store could refuse to open (P1) | Pebble syncs its directory once for a new manifest and the marker that names it, so the marker could survive alone | the store's crash test, under the race detector | f6c2b0f |
@@ -23,7 +24,9 @@
 ## Known, and not fixed
 
 - Long torture runs nearly stop committing, build tails of a million writes, and then need 63 to 70 s to settle (P7): see [fault runs](fault-runs.md).
-- Costly writes no longer unseat the primary, but they commit in their turn, at up to about 0.1 s each, and later writes wait behind them.
+- Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
+  by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
+- Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up a voter, or the link emulator, for about half a second.
 - An enrolled replica is believed. It can invent commits for a peer outside the commit group, since the chain is hashed but not signed, or give a member a wrong address.
 - When a table's checksum fails, Pebble tries every single-bit repair of the block's first 40 KB before it says so. With blocks of 440 KB on an
   overloaded machine, finding damage took up to 46 s. A replica that is starting takes no writes meanwhile.

@@ -51,7 +51,7 @@ type Log[S State[S, L], L Layer] struct {
 
 	changes  changeCounter
 	counters Counters
-	waryFor  int // commits still to come; see wary
+	waryFor  int // commits still to come; see Wary
 }
 
 // NewLog returns a log at commit 0 that writes to the fresh stream own. The saved

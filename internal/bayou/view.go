@@ -23,16 +23,16 @@ func (l *Log[S, L]) cursor(s Stream) uint64 {
 	return l.committed[s]
 }
 
-// wary reports whether the tail that last held a costly write has yet to commit. More
+// Wary reports whether the tail that last held a costly write has yet to commit. More
 // like it may follow, so until then readers stay pinned and leave all replay to Work.
-func (l *Log[S, L]) wary() bool { return l.waryFor > 0 }
+func (l *Log[S, L]) Wary() bool { return l.waryFor > 0 }
 
 // mustPin reports whether the tail has become too long or too costly for a follower.
 func (l *Log[S, L]) mustPin() bool {
 	if f := l.follower; f != nil && (f.len > followedMax || f.tooDear()) {
 		return true
 	}
-	return l.pinned == nil && (l.wary() || l.tail.len > followedMax && !l.passing)
+	return l.pinned == nil && (l.Wary() || l.tail.len > followedMax && !l.passing)
 }
 
 func (l *Log[S, L]) pin() { l.pinned, l.follower = l.viewOnFork(), nil }
@@ -49,14 +49,14 @@ func (l *Log[S, L]) refresh() {
 	}
 	if l.pinned == nil {
 		l.advanceFollower(budget)
-	} else if !l.wary() {
+	} else if !l.Wary() {
 		l.advance(l.pinned, budget)
 	}
 }
 
 // tailWithin reports whether the tentative writes, as of the head, are within both limits.
 func (l *Log[S, L]) tailWithin(writesMax, workMax int) bool {
-	if l.wary() || l.Uncommitted() > writesMax {
+	if l.Wary() || l.Uncommitted() > writesMax {
 		return false
 	}
 	for h := range l.uncommitted().inOrder() {

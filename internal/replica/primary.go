@@ -84,6 +84,12 @@ func (r *Replica) batchDue() bool {
 	return n >= proposeBacklog || n > 0 && r.cfg.Now()-l.takenAt >= proposeGap
 }
 
+// commitsOutrunReplay reports whether this is the primary, and its tail costly. The draft
+// gets through those writes sooner than a replay would, and holds up no heartbeat.
+func (r *Replica) commitsOutrunReplay() bool {
+	return r.log.Wary() && r.lead != nil && r.voting() && !r.route.lost && !r.log.HasParked()
+}
+
 // A Batch is writes that have their place in the final order, and need their results.
 // That takes long, so the shell does it outside the replica: it calls Execute, and for
 // each Proposal in turn Pack and then Propose. Batches are executed one after another.

@@ -191,7 +191,7 @@ func (r *Replica) Effects() Effects {
 	}
 	e := r.effects
 	e.Draft = r.batchDue()
-	e.Work = r.loaded && r.log.Busy() && !r.log.PuttingOff()
+	e.Work = r.loaded && r.log.Busy() && !r.log.PuttingOff() && !r.commitsOutrunReplay()
 	r.effects = Effects{}
 	return e
 }
