@@ -1,0 +1,38 @@
+# Where the time to settle goes
+
+Single runs of `bench settle --size small`, on a busy machine and with different seeds, in the order that the work was done.
+[docs/performance.md](../docs/performance.md) has the alternating runs.
+
+| | `settle_s` | `link_floor_s` | what was in the way |
+|-|-|-|-|
+| [baseline](baseline.md) | 32.2 | 29.7 | 37 bytes a write on a 2 Mbit/s uplink |
+| [columns](bytes-on-the-link.md), and the three changes below | 12.7 | 8.3 | voters replaying the backlog for their own clients |
+| [a layer for short tails](replay.md) | 12.7 | 7.9 | the primary's lock; a replay at the camp that nobody would see |
+| voters put the backlog off; the camp is told how far behind it is | 11.0 | 7.9 | one block in flight at a time |
+| [a pipeline at the primary](primary.md) | 9.9 | 7.9 | the link |
+
+The last 2 s are nearly all round trips: up to 0.2 s until the next attempt to dial, 0.6 for TCP, 0.6 for TLS, and 0.7 for the
+last write to go up, commit and come back. We expected that once bytes were down we were done. In fact a link that carries
+25,000 writes a second moved the bottleneck to the primary three times.
+
+## Three small changes
+
+- **Upload before the answer.** The protocol has the voter say what it holds before the camp sends, which leaves the uplink idle for a round trip.
+  Now the camp sends up to 12,288 writes straight after its Hello. If the voter turns out to have fewer commits than the camp, both ends forget them.
+  The first version cost more than it saved in two cases: the same writes went out on a second link whose voter answered first, and again after each
+  drop. Now they go on one link, and once for each backlog.
+- **Dial every 200 ms**, with attempts that overlap. While the link is down that costs nothing.
+- **Stamps lose their milliseconds in a backlog.** They are up to ten bits of noise in an 80-bit write, and clocks without a link are no better than a second anyway.
+  We first made all stamps coarse, which let the later of two blind bookings win; see [bugs](bugs.md).
+
+We did not measure these three apart.
+
+## Weighed and not built
+
+- **Sending the office's dictionaries down**, where there is room, so that the camp needn't spell names out. They come to an estimated 27 KB of 2 MB.
+- **QUIC or TLS early data**, to save one round trip. Go's TLS has no early data, and quic-go only NewReno.
+- **Committing before the notes have arrived.** It would not stop the clock sooner, since every replica must serve the whole write.
+
+## What the emulated link hides
+
+With real packets the same return takes about 18 s; see [separate machines](separate-machines.md).
