@@ -7,14 +7,15 @@
 | torture, 60 s, seed 1 | 2d455d7 | 3,000 | 276,244 | 30 | 0 | 195,684 | 641 |
 | torture, 30 min, seed 7 | 2d455d7 | 3,000 | 7,931,843 | 1,030 | **1 of P7**, 24 of "stays up" | 5,845,853 | 1,745,540 |
 | torture, 15 min, seed 7 | 1c391bb | 3,000 | 3,965,237 | 505 | **1 of P7** | 2,923,967 | 281,390 |
+| torture, 30 min, seed 7 | 806e0a8 | 3,000 | 7,932,785 | 1,030 | **1 of P7** | 5,844,347 | 895,360 |
 | power loss, 9 min | f687c65 | 2,000 | 1,630,621 | 46 power cuts, 4 partitions | 0 | 1,155,252 | 0 |
 | power loss, 170 s | 1c391bb | 3,000 | 765,042 | 28 power cuts | 0 | 550,145 | 0 |
 | the same without syncs, 30 s | 1c391bb, altered | 3,000 | 136,877 | 2 power cuts | 67,587, as it should | 97,479 | 0 |
 
 ## The long runs failed
 
-Each had one 8-core VM for all nine replicas and the load. Neither showed a wrong answer, a fork or a refused write.
-Both missed P7, and **that is not fixed**.
+Each had one 8-core VM for all nine replicas and the load. None showed a wrong answer, a fork or a refused write.
+All three missed P7, and **that is not fixed**.
 
 **Commits nearly stop under this many faults.** A start replays all history, and a restarted voter needs a primary or all the
 other voters. Torture killed all voters about every 30 s, and single ones in between. The first run committed about 467,000 writes
@@ -27,11 +28,18 @@ its VM had no idle time and all three voters were reading their disks. Tails gre
 - **15 min.** A primary was elected within 2 s, and the voters held 1.15 million tentative writes. Committing them took nearly the whole
   minute; all replicas agreed within 63 s.
 
+- **30 min again**, with a pipelined primary. It kept up for 14 minutes, to commit 2.7 million, and committed nothing in the last 8.
+  A voter's start took 1.8 s at 0.6 million commits and 8 s at 2.7 million (medians, on a VM with under 10% idle), while torture hit a voter
+  every few seconds. One goroutine applying history was 60% of a start's processor time. Afterwards a primary was elected in 3 s and committed
+  1.84 million writes, and seven replicas agreed at 5,007,752 within the minute. `camp-1-server` began at 1,900,544, and it and one laptop were still
+  560,000 behind. No replica logged a warning. Later changes to the start have not had this run.
+
 **Little can be said about P1 from them.** While nothing commits, wipes and restores in the camps keep destroying tentative writes, and
-30% and 10% of the acknowledged writes were excused. A real loss could hide among those. The power-loss runs excuse nothing.
+30%, 10% and 15% of the acknowledged writes were excused. A real loss could hide among those. The power-loss runs excuse nothing.
 
 **The 24 were the lab's fault.** Twelve starts of one voter failed with "address already in use", and each counts twice. That VM gave
 outgoing connections ports from 16384 to 32767, where the lab also put its replicas. Since 1c391bb it avoids the system's range.
+A second reader found torture as strict as before: only the choice of ports changed, and a failed start still counts. The third run had none.
 
 ## Power loss
 

@@ -54,6 +54,10 @@ Letting later writes pass would mend that, but then a client's amend could commi
 So parked writes now travel too, ahead of the rest, and whoever holds one offers nothing to a voter (`bayou/parked.go`).
 The check stayed as it was. Seed numbers hold only for that commit: any change to the protocol changes the runs.
 
+At 806e0a8, seeds 1 to 50,001 all passed, in 174 minutes of processor time on three 8-core VMs: 76 million commits, 55,871 crashes in mid-sync,
+8.5 million views replayed and 12,414 cut-off camps that agreed. The slowest settled in 10.5 s. The 600-replica run (seed 1, 6,949 commits)
+passed and settled in 1 s.
+
 ## Can it fail?
 
 Twelve bugs were planted, one at a time, with 300 seeds each.

@@ -1,0 +1,72 @@
+# `settle` and `surge` on separate machines
+
+The lab's link has no slow start, no loss and no modem queue. These runs had real TCP between virtual machines
+([`emberlab plan`](../docs/lab.md#on-several-machines), `bench --cluster`). Every run that we made is here, each made once, with seed 1.
+All that finished passed the benchmark's checks.
+
+Packets had 1,500 bytes. The round trip was 600 ms from camp to office, 1,200 ms between camps and 30 ms between voters. On each camp's
+machine `tc` allowed 10 Mbit/s down and 2 up, behind FIFO queues of one bandwidth-delay product. The load generator had its own machine, off
+those links, and was at most 10 ms late at p99. Delay began 12 to 17 s before the timed part. The VMs' network uses their own cores,
+and their speeds differ: the same catch-up took 1.2 cores on one and 5 on another.
+
+## `settle --size small`: the targets for `settle_s` are met
+
+Each voter and staying camp had a 4-core VM, and the returning camp's five replicas shared one of 8 cores. Bytes are IP bytes that passed the
+queues. A drop is a silent cut until the connections are gone, about 8.6 s, with the clock running. Loss is 0.1% each way.
+
+| commit | link | `settle_s` | target | bytes a write, up / down | p99 ms: camp final | office final | ack |
+|-|-|-|-|-|-|-|-|
+| fb1ee41 | BBR | 17.5 | 25 | 10.9 / 8.9 | 1,334 | 305 | 174 |
+| aed1101 | BBR | 18.4 | 25 | 10.9 / 8.9 | 1,494 | 171 | 149 |
+| fb1ee41 | CUBIC | 18.7 | 25 | 10.8 / 8.9 | 1,879 | 205 | 25 |
+| aed1101 | CUBIC | 18.8 | 25 | 10.9 / 8.9 | 1,998 | 276 | 27 |
+| fb1ee41 | BBR, loss; **the drop came too late to count** | 18.3 | | 11.0 / 8.9 | 3,589 | 284 | 188 |
+| aed1101 | BBR, loss, drop at 12 s | 30.9 | 60 | 12.1 / 9.0 | 1,726 | 255 | 69 |
+| fb1ee41 | CUBIC, loss, drop at 25 s | 43.3 | 60 | 11.3 / 8.9 | 3,930 | 241 | 107 |
+| aed1101 | CUBIC, loss, drop at 26 s | 44.0 | 60 | 11.2 / 9.2 | 970 | 126 | 98 |
+| 465c2dc | BBR, `--uplink-kbit 2000` | 14.9 | 25 | 10.9 / 8.6 | 2,364 | 132 | 174 |
+| 465c2dc | CUBIC, `--uplink-kbit 2000` | 15.8 | 25 | 10.4 / 8.5 | 1,392 | 142 | 200 |
+
+The latency targets (2,000, 250 and 100 ms) are **missed in eight of the ten runs**. For acknowledgements the machine was a limit: they were slow
+wherever the camp's VM peaked at about 7 of its 8 cores, and fast where it peaked at 4.3. In the last two runs the staying camps shared a VM and a link.
+CUBIC's time depends on where the first loss falls, so two runs say little about its worst case.
+
+**The upload held the download back.** After 8 s only 1.4 MB of 9.4 had come down under BBR, and 0.45 MB under CUBIC. The upload filled the
+uplink's queue, the round trip grew to 1.0 to 1.3 s, 12 to 16% of the upload was sent twice, and the download's acknowledgements waited behind it.
+Paced by `--uplink-kbit`, about 4 MB had come by then, and the return was 3 s shorter. Other changes lie between those commits too.
+
+## 600 replicas
+
+The five voters had 4-core VMs, and the returning camp two of 8 cores. *Tight*: the other 34 camps shared 104 cores, up to three to a VM and its link.
+*Roomy*: 160 cores, at most two to a VM, and `--uplink-kbit 2000`. Cuts were real partitions, healed up to 1.6 s after the clock started.
+
+| `surge`, ac37431, tight | measured | target |
+|-|-|-|
+| commits a second | 3,026, none refused | 3,000 |
+| `failover_s`, needless elections, `quiet_s` | 0.28, 0, 1.5 | 1, 0 |
+| final result at a camp, p50 / p99 | 753 / **1,587 ms** | 1,000 |
+| final result at an office | 101 / **279 ms** | 250 |
+| acknowledgement | 4.5 / **73 ms** | 50 |
+| a laptop's cores, median / worst | **0.050** / 0.089 | 0.02 |
+| its memory and disk at the end, median / worst | 150 / **157 MB**; 88 / 95 MB | 150; 100 |
+
+The primary's VM was 82% busy (the process took 1.4 of its 4 cores) and the fullest camp's 76%, so the machines may have added to the latencies.
+
+| `settle` | `settle_s` (25) | `quiet_s` (5) | p99 ms: camp final | office final | ack | machines |
+|-|-|-|-|-|-|-|
+| 465c2dc, tight | **32.6** | **6.7** | 15,845 | 407 | 197 | the limit: camps' VMs up to 96% busy; the returning camp itself was done at 21 s |
+| 4e1e46a, roomy | 20.2 | 1.4 | 3,135 | 2,341 | 151 | up to 84% busy, voters' up to 78% |
+
+A returning laptop peaked at about 450 MB. In the roomy run the median time to a final result at an office was 520 ms, against 88 in the tight one.
+We don't know why.
+
+### The mass return failed
+
+At 4e1e46a, roomy, 20 camps came back with 20,000 writes each. One of a camp's two VMs was lost during the run, and a replica that never catches
+up leaves no `settle_s`. But the run had gone wrong before that:
+
+- From 7 s to 27 s after the heal the voters committed about 13,000 writes, of 60,000 offered and 400,000 waiting. The primary was killed only at 26 s.
+- The backlog was mostly committed at about 56 s, so the 60 s were at best barely in reach.
+- Commits stalled again and again afterwards, and the voters were in term 12 after 100 s.
+
+The voters' VMs were at most 70% busy over the first 18 s. We have no profile, and **the cause is not known**.
