@@ -70,3 +70,6 @@ up leaves no `settle_s`. But the run had gone wrong before that:
 - Commits stalled again and again afterwards, and the voters were in term 12 after 100 s.
 
 The voters' VMs were at most 70% busy over the first 18 s. We have no profile, and **the cause is not known**.
+The logs give a lead. Followers lost and found the primary several times while their links to it stayed up, and a first election came at 20 s, before
+the kill. Two links between voters had carried 42 and 66 MB. Heartbeats may be waiting behind that bulk, or for the replica's lock. The VMs' network,
+which manages a few hundred Mbit/s, may have made it worse.
