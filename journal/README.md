@@ -32,6 +32,7 @@ A figure here belongs to the commit beside it. [docs/performance.md](../docs/per
 ## Measuring
 
 - [baseline](baseline.md): the plain first version, against which every gain is measured.
+- [time-to-settle](time-to-settle.md): where the time goes when a camp returns.
 - [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the targets that were missed.
 - [link-emulation](link-emulation.md): a satellite link without root.
 
