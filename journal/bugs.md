@@ -20,6 +20,8 @@
 | A cut-off camp's tentative views differed until the link returned, and new writes stayed on one disk | a replica with parked writes passed nothing on; now those travel ahead of the rest, and only the way to the voters is held | 7 of 50,004 simulation seeds | "replica: parked writes travel round a cut-off camp" |
 | Of two blind bookings made 20 ms apart, the later one won tentatively half the time | stamps had a grain of 100 ms, to save bytes; now they tell milliseconds apart until a backlog builds up | `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` | the same |
 | Several replicas of a camp kept uplinks for good, so writes crossed the satellite up to four times | a link to the primary counted as shorter than one to another voter | `TestEachWriteCrossesACampsLinkOnce`, `TestOneAddressIsEnough` | f335f5e |
+| When 20 camps returned together, commits seemed to stop and the voters held election after election | see [separate machines](separate-machines.md#the-mass-return-failed) | `bench settle --returning 20` on VMs | "replica: a mass return no longer starves the commit group" |
+| A `changed` event could carry a committed result | a tentative second copy of a committed request changed its verdict | the independent check | the same |
 
 ## Known, and not fixed
 

@@ -26,7 +26,7 @@ Each row is one run of `bench settle --size small`. The machine was busy, less s
 
 The third row came from a profile: a third of the primary's time under its lock went on executing the camp's backlog *tentatively*, to answer office
 clients, a few milliseconds before it executed the same writes for good. Our first try simply left those writes out of the view. The simulation
-objected that a view lacked writes with no replay due, and it was right: if commits stall they must appear. Now they do, 250 ms after the last commit.
+objected that a view lacked writes with no replay due, and it was right: if commits stall they must appear. Now they do, 2 s after the last commit.
 
 **Three stages.** With a `lan` link the pipeline was limited by the replica's lock: 70,000 writes a second, of which executing took 5 µs each,
 encoding 3.3 and applying 3.5. The draft shares nothing that changes with the log, so executing and encoding now each have a goroutine of

@@ -73,3 +73,12 @@ The voters' VMs were at most 70% busy over the first 18 s. We have no profile, a
 The logs give a lead. Followers lost and found the primary several times while their links to it stayed up, and a first election came at 20 s, before
 the kill. Two links between voters had carried 42 and 66 MB. Heartbeats may be waiting behind that bulk, or for the replica's lock. The VMs' network,
 which manages a few hundred Mbit/s, may have made it worse.
+
+That lead was wrong. We reproduced the stall with 113 replicas on one overloaded machine, and the profile showed a loop:
+
+1. Encoding 20 catch-ups took 45% of a voter's processor time and the collector 20%, so heartbeats came late and followers forgot their leader for a moment.
+2. A voter without a leader admitted every backlog at once, and after 2 s began to offer its whole tail to every camp.
+3. With a long tail and no commit for 250 ms it pinned its view and replayed the tail. Commits went on, but it *showed* an old one, which is what looked like a stop.
+
+Now catch-ups share half a voter's cores, and voters collect at Go's usual pace. A voter waits 10 s before it acts as stranded, and leaves a pinned view
+as soon as backlogs are passing again. The same run, which had ended without a primary, then settled in 63 s with every answer right, on a machine with a load above 100.

@@ -16,7 +16,7 @@ import (
 // environment override it. journal/laptop-cost.md has the measurements.
 type gear struct {
 	gcPercent int
-	procsMax  int // outside the commit group
+	procsMax  int
 }
 
 var (
@@ -38,11 +38,11 @@ const (
 	gearCheckEvery      = 500 * time.Millisecond
 )
 
-func (g gear) engage(role string) {
+func (g gear) engage() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(g.gcPercent)
 	}
-	if os.Getenv("GOMAXPROCS") == "" && role != wire.Voter.String() {
+	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(startProcs, g.procsMax))
 	}
 }
@@ -51,6 +51,9 @@ var startProcs = runtime.GOMAXPROCS(0)
 
 // shiftGears follows the node's work until ctx ends.
 func shiftGears(ctx context.Context, n *node.Node, role string) {
+	if role == wire.Voter.String() {
+		return // an office server has memory to spare, and collecting would delay heartbeats
+	}
 	for moved := n.Moved(); !n.Status().Ready; moved = n.Moved() {
 		select {
 		case <-moved:
@@ -58,7 +61,7 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 			return
 		}
 	}
-	working.engage(role)
+	working.engage()
 	if role != wire.Laptop.String() {
 		return
 	}
@@ -74,12 +77,12 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 		now := allocatedBytes()
 		if now-before > cruiseBytesPerCheck {
 			if calm >= cruiseChecks {
-				working.engage(role)
+				working.engage()
 			}
 			calm = 0
 		} else if calm++; calm == cruiseChecks {
 			debug.FreeOSMemory()
-			cruising.engage(role)
+			cruising.engage()
 		}
 		before = now
 	}

@@ -14,6 +14,7 @@ import (
 	"emberline/internal/node"
 	"emberline/internal/peer"
 	"emberline/internal/trust"
+	"emberline/internal/wire"
 )
 
 // replicaFlags are those of every command that runs a replica.
@@ -69,7 +70,9 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	identity, log := cfg.Identity, cfg.Log
-	starting.engage(identity.Role)
+	if identity.Role != wire.Voter.String() {
+		starting.engage()
+	}
 
 	// Listen first: if the port is taken, the data folder is left untouched.
 	listener, err := net.Listen("tcp", c.API)

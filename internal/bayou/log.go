@@ -278,7 +278,12 @@ func (l *Log[S, L]) uncommitted() runs {
 }
 
 // Uncommitted counts the writes that are tentative as of the head.
-func (l *Log[S, L]) Uncommitted() int { return l.uncommitted().writes() }
+func (l *Log[S, L]) Uncommitted() int {
+	if l.pinned == nil {
+		return l.tail.len
+	}
+	return l.uncommitted().writes()
+}
 
 // Oldest returns the lowest stamp among the writes that are tentative as of the head.
 func (l *Log[S, L]) Oldest() (Stamp, bool) {

@@ -41,19 +41,20 @@ func (l *Log[S, L]) NewDraft(rules Rules) *Draft {
 func (d *Draft) Last() CSN { return d.last }
 
 // Untaken counts the writes that Take could give the draft.
-func (l *Log[S, L]) Untaken(d *Draft) int { return l.untaken(d).writes() }
-
-func (l *Log[S, L]) untaken(d *Draft) runs {
+func (l *Log[S, L]) Untaken(d *Draft) int {
 	if l.HasParked() {
-		return nil
+		return 0
 	}
-	return l.tail.runs(func(s Stream) uint64 { return d.taken[s] })
+	return l.Uncommitted() - int(d.last-min(d.last, l.head.Commit))
 }
 
 // Take is the step that decides the final order: it returns the oldest writes that the
 // draft lacks, of at most about bytesMax. They must all be passed to Execute.
 func (l *Log[S, L]) Take(d *Draft, bytesMax int) (writes []*Write) {
-	for h := range l.untaken(d).inOrder() {
+	if l.HasParked() {
+		return nil
+	}
+	for h := range l.tail.runs(func(s Stream) uint64 { return d.taken[s] }).inOrder() {
 		bytesMax -= len(h.ID) + len(h.Body)
 		if len(writes) == takeWritesMax || (bytesMax < 0 && len(writes) > 0) {
 			break

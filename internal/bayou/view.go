@@ -67,7 +67,8 @@ func (l *Log[S, L]) tailWithin(writesMax, workMax int) bool {
 
 // showHeadIfCheap ends the pinning as soon as one reader can wait for the whole tail.
 func (l *Log[S, L]) showHeadIfCheap() {
-	if l.pinned == nil || l.tailWithin(followedMax/4, lookWorkMax/2) {
+	mostlyPassing := l.passing && !l.Wary() && len(l.tail.streams[l.own.Stream]) <= passingMin && l.tail.len > followedMax/4
+	if l.pinned == nil || mostlyPassing || l.tailWithin(followedMax/4, lookWorkMax/2) {
 		l.showHead()
 	}
 }

@@ -122,22 +122,16 @@ func (r *run) write(ctx context.Context, l *link) error {
 		l.conn.SetSilence(out.Silence)
 		l.conn.SetFar(out.Far)
 
-		if out.Commits != nil {
-			commits, last, err := out.Commits.Message()
-			if errors.Is(err, store.ErrDamaged) {
-				r.fail(err)
+		if len(out.Messages) > 0 || out.Commits != nil {
+			data, last, err := r.encode(l, out)
+			if err == nil {
+				err = l.conn.Send(data)
 			}
 			if err != nil {
 				return err
 			}
-			out.Messages, sent = append(out.Messages, commits), last
-		}
-		if len(out.Messages) > 0 {
-			size, err := l.conn.Send(out.Messages)
-			if err != nil {
-				return err
-			}
-			l.Sent.Add(uint64(size))
+			sent = max(sent, last)
+			l.Sent.Add(uint64(len(data)))
 			continue
 		}
 
@@ -149,4 +143,24 @@ func (r *run) write(ctx context.Context, l *link) error {
 			return nil
 		}
 	}
+}
+
+// encode returns the bytes of out, and the last commit among them. Camps that are catching
+// up take turns at half the cores: given all, a mass return would starve the commit group.
+func (r *run) encode(l *link, out replica.Outgoing) ([]byte, bayou.CSN, error) {
+	if out.Commits == nil {
+		return l.conn.Encode(out.Messages), 0, nil
+	}
+	if out.Commits.Costly() {
+		r.catchUpCores <- struct{}{}
+		defer func() { <-r.catchUpCores }()
+	}
+	commits, last, err := out.Commits.Message()
+	if errors.Is(err, store.ErrDamaged) {
+		r.fail(err)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return l.conn.Encode(append(out.Messages, commits)), last, nil
 }

@@ -32,6 +32,7 @@ type run struct {
 	replaced chan struct{}
 
 	flushTail, flushHistory, work, batchDue signal
+	catchUpCores                            chan struct{} // a semaphore
 	snapshotting                            sync.Mutex
 	drafted                                 chan *replica.Proposal
 
@@ -56,7 +57,8 @@ func startRun(cfg Config) (_ *run, err error) {
 	}
 	r := &run{
 		cfg: cfg, flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
-		batchDue: newSignal(), drafted: make(chan *replica.Proposal, 2),
+		catchUpCores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		batchDue:     newSignal(), drafted: make(chan *replica.Proposal, 2),
 		links: map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
 	}
 	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Network); err != nil {

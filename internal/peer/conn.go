@@ -33,22 +33,27 @@ type Conn struct {
 	decoder *wire.Decoder
 }
 
-// Send writes messages in one go, and returns their size.
-func (c *Conn) Send(messages []wire.Message) (int, error) {
-	var buf []byte
+// Encode returns the bytes to Send for these messages. They must be sent, and in order.
+func (c *Conn) Encode(messages []wire.Message) (buf []byte) {
 	for _, m := range messages {
 		frame := c.encoder.Encode(m)
 		buf = append(binary.AppendUvarint(buf, uint64(len(frame))), frame...)
 	}
+	return buf
+}
+
+// Send writes what Encode returned, in one go.
+func (c *Conn) Send(buf []byte) error {
 	now := time.Now()
 	c.socket.gears.sending(len(buf), now)
 	if err := c.socket.SetWriteDeadline(now.Add(stallMax)); err != nil {
-		return 0, err
+		return err
 	}
-	return c.tls.Write(buf)
+	_, err := c.tls.Write(buf)
+	return err
 }
 
-// SetFar says whether Send should work harder for fewer bytes. Only the goroutine that
+// SetFar says whether Encode should work harder for fewer bytes. Only the goroutine that
 // sends may call it.
 func (c *Conn) SetFar(far bool) { c.encoder.Far = far }
 

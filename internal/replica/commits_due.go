@@ -27,6 +27,10 @@ func (r *Replica) nextCommits(l *Link) *CommitsDue {
 	return due
 }
 
+// Costly reports whether the message will take milliseconds to make and encode, and many
+// more like it follow.
+func (d *CommitsDue) Costly() bool { return d.far && d.upTo-d.after > 2*bayou.RangeSize }
+
 // Message reads the commits and returns them with the last CSN among them. It is safe to
 // call alongside the replica's methods.
 func (d *CommitsDue) Message() (wire.Commits, bayou.CSN, error) {

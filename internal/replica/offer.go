@@ -15,6 +15,9 @@ const (
 	// spreadAfter is how long the primary is out of reach before tentative writes are
 	// offered to anybody in the same plight.
 	spreadAfter = 2 * time.Second
+	// voterPatience is the same for a voter, and also how long it goes on holding backlogs
+	// off. It must outlast an election under load, or the flood would cause the next one.
+	voterPatience = 10 * time.Second
 )
 
 // offersTo reports whether tentative writes should go to this peer: toward the primary,
@@ -29,7 +32,15 @@ func (r *Replica) offersTo(l *Link) bool {
 		return false
 	}
 	inCamp := !r.isVoter() && !l.far
-	return l == r.route.parent || inCamp || r.route.outOfTouch(r.cfg.Now()) >= spreadAfter
+	return l == r.route.parent || inCamp || r.stranded()
+}
+
+// stranded reports whether the replica has given up waiting for the primary.
+func (r *Replica) stranded() bool {
+	if r.isVoter() {
+		return r.route.outOfTouch(r.cfg.Now()) >= voterPatience
+	}
+	return r.route.outOfTouch(r.cfg.Now()) >= spreadAfter
 }
 
 // waitsForParked reports whether a write sent on this link now could commit before a

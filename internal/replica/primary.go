@@ -22,7 +22,7 @@ const (
 )
 
 // passingGapMax is how long after a commit a voter still counts on the next coming soon.
-const passingGapMax = 250 * time.Millisecond
+const passingGapMax = 2 * time.Second
 
 // A voter takes in more of a backlog only while it has fewer than admitBelow writes waiting.
 const (
@@ -39,7 +39,7 @@ const (
 func (r *Replica) Admits(l *Link, m wire.Message) bool {
 	writes, _ := m.(wire.Writes)
 	return len(writes) < bulkWrites || !r.isVoter() || r.inGroup(l) || l.closed ||
-		r.route.lost || r.log.Uncommitted() < admitBelow
+		r.stranded() || r.log.Uncommitted() < admitBelow
 }
 
 // voting reports whether this replica takes part in the commit group just now.

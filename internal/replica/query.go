@@ -131,7 +131,9 @@ func (r *Replica) Changes(cursor uint64) (changed []Result, next uint64, err err
 		if err != nil {
 			return nil, cursor, err
 		}
-		changed = append(changed, rec.Result)
+		if rec.Commit == 0 { // else what changed was a later copy of a committed request
+			changed = append(changed, rec.Result)
+		}
 	}
 	return changed, next, nil
 }
