@@ -139,6 +139,7 @@ type Status struct {
 	Digest      string  `json:"digest" doc:"The same on all replicas at the same commit."`
 	Tentative   int     `json:"tentative" doc:"How many writes here await their commit."`
 	Truncated   uint64  `json:"truncated" doc:"The highest commit whose write has been dropped."`
+	Received    uint64  `json:"received" doc:"The highest commit that is here. With a long backlog, it is served later."`
 	Horizon     uint64  `json:"horizon" doc:"The highest commit heard of."`
 	Primary     string  `json:"primary" doc:"Empty if unknown."`
 	Ready       bool    `json:"ready" doc:"Whether reads are served."`

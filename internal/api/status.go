@@ -15,7 +15,7 @@ func (s *Server) getStatus(*call) (any, error) {
 	answer := &client.Status{
 		Replica: st.Replica, Site: st.Site, Role: st.Role,
 		Commit: uint64(st.Commit), Digest: st.Digest, Tentative: st.Tentative,
-		Truncated: uint64(st.Truncated), Horizon: uint64(st.Horizon),
+		Truncated: uint64(st.Truncated), Received: uint64(st.Received), Horizon: uint64(st.Horizon),
 		Primary: st.Primary, Ready: st.Ready, Stalled: st.Stalled, Alarm: st.Alarm,
 		OutOfTouchS: st.OutOfTouch.Seconds(),
 

@@ -12,6 +12,10 @@ const (
 	// that much before the voter has said what it holds, since the link would stand idle.
 	earlyWritesMax = 6 * offerWritesMax
 
+	// After uploadForgotten without a link, what was offered on the last one most likely went
+	// into the cut, and early writes are worth sending again.
+	uploadForgotten = 15 * time.Second
+
 	// spreadAfter is how long the primary is out of reach before tentative writes are
 	// offered to anybody in the same plight.
 	spreadAfter = 2 * time.Second

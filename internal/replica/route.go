@@ -67,6 +67,7 @@ func (r *Replica) chooseRoute() {
 		t.lost, t.lostAt = lost, now
 		r.effects.Moved = true
 	}
+	t.uploading = t.uploading && t.outOfTouch(now) < uploadForgotten
 	if primary != t.primary {
 		r.cfg.Log.Info("the primary in reach changed", "primary", primary)
 		if t.primary = primary; primary != "" {

@@ -15,6 +15,7 @@ type Status struct {
 	Commit          bayou.CSN
 	Digest          string // of the committed log and state at Commit
 	Truncated       bayou.CSN
+	Received        bayou.CSN // the highest commit that is here; readers may be pinned to an older one
 	Horizon         bayou.CSN // the highest commit known to be on its way
 	Tentative       int
 	OldestTentative time.Duration // the age of the oldest uncommitted write, by the wall clocks
@@ -51,6 +52,7 @@ func (r *Replica) Status() Status {
 		Commit:    shown.Commit,
 		Digest:    bayou.Digest(sha256.Sum256(binary.LittleEndian.AppendUint64(shown.Digest[:], shown.Sum))).String(),
 		Truncated: min(r.history.Truncated(), shown.Commit),
+		Received:  r.head(),
 		Horizon:   r.horizon(),
 		Tentative: r.log.ShownTentative(),
 		Primary:   r.route.primary, Ready: r.ready, DiskLow: r.space != Plenty, Stalled: r.stalled(), Alarm: r.alarm,

@@ -72,15 +72,18 @@ func (s *absenceRun) disturb(ctx context.Context) error {
 	return s.kill(primary)
 }
 
-// awaitShare waits until the returning camps have, on average, a share of the
+// awaitShare waits until the returning camps have received, on average, a share of the
 // commits that the absence calls for.
 func (s *absenceRun) awaitShare(ctx context.Context, share float64) error {
 	goal := s.position + uint64(share*float64(s.missed+s.backlog*len(s.away)))
 	return s.await(ctx, fmt.Sprintf("%.0f%% of the return", 100*share), closePoll, func() error {
 		var sum uint64
 		for _, camp := range s.away {
-			_, highest := s.monitor.commitsAt(s.at(camp), s.now())
-			sum += highest
+			status, err := s.at(camp)[0].api.Status(ctx)
+			if err != nil {
+				return err
+			}
+			sum += max(status.Commit, status.Received) // what it serves stands still until near the end
 		}
 		if sum < goal*uint64(len(s.away)) {
 			return s.standing()

@@ -42,7 +42,7 @@ function catchingUp(status, left) {
 
 function describe(status) {
   if (status.alarm) return { state: 'This machine needs an operator.', detail: `${status.alarm}. ${waiting(status)}` };
-  const left = Math.max(status.horizon - status.commit, status.out_of_touch_s ? 0 : status.tentative);
+  const left = Math.max(status.horizon - status.received, status.out_of_touch_s ? 0 : status.tentative);
   if (left >= BEHIND_COMMITS) return catchingUp(status, left);
   catchUp = null;
   if (!status.ready) return { state: 'Starting up.', detail: `Bookings can’t be shown yet: ${status.stalled || 'it is checking with the others'}.` };
