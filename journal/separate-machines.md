@@ -82,3 +82,35 @@ That lead was wrong. We reproduced the stall with 113 replicas on one overloaded
 
 Now catch-ups share half a voter's cores, and voters collect at Go's usual pace. A voter waits 10 s before it acts as stranded, and leaves a pinned view
 as soon as backlogs are passing again. The same run, which had ended without a primary, then settled in 63 s with every answer right, on a machine with a load above 100.
+
+## BBR for a backlog, CUBIC for live traffic
+
+We guessed that the 1,587 ms at the camps came from BBR, which all but stops every ten seconds to measure the round trip, and made
+`--congestion auto` the default before testing that. These runs, at c605842, tested it. Three `small` clusters ran side by side on 8-core VMs. Each
+had its three voters on one VM, with no delay between them, two camps sharing a second VM and its link, and the last camp on a third.
+
+`surge --history 200000 --duration 60s` ran three times, so that each setting had each cluster's machines once. The target is 1,000 ms.
+
+| `--congestion` | final result at a camp, p99 ms | the same in the 10 s after the kill | reads refused then, of about 5,950 |
+|-|-|-|-|
+| `bbr` | **1,555, 1,465, 1,560** | 1,511, 1,969, 712 | 0, 0, 119 |
+| `cubic` | 718, 722, 746 | 1,368, 1,566, 1,695 | 65, 61, 0 |
+| `auto` | 740, 778, 716 | 1,824, 1,926, 1,783 | 47, 0, 138 |
+
+The median was 669 to 690 ms throughout. So BBR alone is enough to cause the miss, and `auto` stays. We didn't trace the pauses themselves,
+or repeat the run with 600 replicas. After a kill `auto` is no better, and we don't know why reads were refused.
+
+`settle` ran with `--uplink-kbit 2000`. Its set-up has no delay, so the staying camps' connections are opened at a round trip of a few
+milliseconds, which then jumps to 600. In the later runs we cut those connections after the jump, and they were opened again.
+
+| staying camps' connections | history | `settle_s`: `auto` | `bbr` | final result at a camp, p99 ms: `auto` | `bbr` |
+|-|-|-|-|-|-|
+| kept through the jump | 2,000,000 | **32.5, 29.6** | 14.5 | 21,291, 19,665 | 2,108 |
+| opened at 600 ms | 200,000 | 14.1, 14.7 | 14.3 | 1,975, 1,145 | 1,674 |
+| opened at 600 ms | 2,000,000 | 14.0, 13.7 | | 1,866, 1,818 | |
+
+On a steady link `auto` is no worse. **After a jump in the round trip it missed the 25 s**, although the returning camp was done within 18.
+Our guess is that a socket that changes to BBR starts from the least round trip that the kernel remembers, and so sends far too little
+until it measures again. That is not confirmed or fixed. A camp that falls back from a fast link to a satellite and keeps its connections could
+meet it; `--congestion bbr` avoided it. In those two runs the load generator was also 2.3 and 0.9 s late at p99.
+In all eight, the p99 at an office was 233 to 2,320 ms (target 250), and that of acknowledgements 63 to 139 ms (target 100).
