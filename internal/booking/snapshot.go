@@ -3,6 +3,7 @@ package booking
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // snapshotVersion must rise with any change to what is written here, a record's bits included.
@@ -14,7 +15,8 @@ var errSnapshot = errors.New("booking: malformed snapshot, or one of another ver
 // Nothing tentative may be executed.
 func (s *State) AppendSnapshot(b []byte) []byte {
 	s.requireCommitted("AppendSnapshot")
-	t := &tape{data: b}
+	// Roughly its size, since growing so large a buffer step by step keeps the collector busy.
+	t := &tape{data: slices.Grow(b, len(s.ledger.chunks)*chunkSize*36)}
 	t.state(s)
 	return t.data
 }

@@ -32,7 +32,8 @@ func (r *Replica) snapshotIfDue() {
 		r.space != Plenty || r.horizon() > head.Commit+catchingUpLag {
 		return
 	}
-	r.snapshotAt = head.Commit
+	// Voters drift apart, so that a majority is seldom busy with one at the same time.
+	r.snapshotAt = head.Commit + bayou.CSN(r.cfg.Rand.Uint64N(uint64(every/4)))
 	r.effects.Snapshot = &Snapshot{r.log.HeadState().Detach(), head.Commit, head.Digest, r.log.HeadVector()}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -21,11 +22,24 @@ func (f *Folder) SaveSnapshot(data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	err = trickle(file, binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
+	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, os.Remove(draft))
 	}
 	return os.Rename(draft, f.snapshotPath())
+}
+
+// trickle syncs a piece at a time. The stores' syncs would queue behind one large one.
+func trickle(file *os.File, data []byte) error {
+	for piece := range slices.Chunk(data, 512<<10) {
+		if _, err := file.Write(piece); err != nil {
+			return err
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // LoadSnapshot returns what SaveSnapshot was last given, or fs.ErrNotExist.
