@@ -24,3 +24,10 @@ With 2 million reservations the file is 61 MB, and a killed voter served reads a
 
 **The cost** is the file, a second copy of what changes while it is written, and that a voter no longer reads its old ranges at
 each start, so it finds damage there only when somebody asks for them.
+
+## The first version stalled the voters
+
+With snapshots, `bench ceiling` fell from 45,000 writes a second to 10,500: some steps had a p99 of 300 to 400 ms. We blamed the disk, and synced the
+file in pieces, which changed nothing. Leaving out one step at a time showed that forking cost little, and that *encoding* was enough, with no write at all.
+It filled one buffer of 70 MB, and the likely reason is that the runtime can't pause a goroutine that is clearing or copying such a block, while the allocation
+itself starts a collection that needs all of them paused. The snapshot is now streamed in pieces of 512 KB, and the ceiling is 48,000.

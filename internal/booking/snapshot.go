@@ -1,9 +1,10 @@
 package booking
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
-	"slices"
+	"io"
 )
 
 // snapshotVersion must rise with any change to what is written here, a record's bits included.
@@ -11,17 +12,21 @@ const snapshotVersion = 1
 
 var errSnapshot = errors.New("booking: malformed snapshot, or one of another version")
 
-// AppendSnapshot appends a copy of the state's memory, which only LoadSnapshot can read.
+// snapshotPiece is about how much is written at a time. One buffer for it all would stall
+// the whole process, since the runtime can't pause a goroutine while it clears that.
+const snapshotPiece = 512 << 10
+
+// WriteSnapshot writes a copy of the state's memory, which only LoadSnapshot can read.
 // Nothing tentative may be executed.
-func (s *State) AppendSnapshot(b []byte) []byte {
-	s.requireCommitted("AppendSnapshot")
-	// Roughly its size, since growing so large a buffer step by step keeps the collector busy.
-	t := &tape{data: slices.Grow(b, len(s.ledger.chunks)*chunkSize*36)}
+func (s *State) WriteSnapshot(w io.Writer) error {
+	s.requireCommitted("WriteSnapshot")
+	t := &tape{out: bufio.NewWriterSize(w, snapshotPiece)}
 	t.state(s)
-	return t.data
+	t.spill()
+	return t.out.Flush()
 }
 
-// LoadSnapshot returns the state that AppendSnapshot was given. It is bounded, but doesn't
+// LoadSnapshot returns the state that WriteSnapshot was given. It is bounded, but doesn't
 // check that the parts fit together: the caller guards the bytes with a checksum.
 func LoadSnapshot(data []byte) (*State, error) {
 	s, t := NewState(), &tape{data: data, loading: true}
@@ -35,6 +40,15 @@ func LoadSnapshot(data []byte) (*State, error) {
 type tape struct {
 	data            []byte
 	loading, failed bool
+	out             *bufio.Writer // unless loading
+}
+
+// spill passes on what has been written so far. The writer keeps any error for its Flush.
+func (t *tape) spill() {
+	if !t.loading {
+		_, _ = t.out.Write(t.data)
+		t.data = t.data[:0]
+	}
 }
 
 func (t *tape) state(s *State) {
@@ -85,6 +99,7 @@ func (t *tape) ids(ids *idTable) {
 		if word(t, &k); t.loading {
 			loose.add(id, k)
 		}
+		t.spill()
 	}
 }
 
@@ -190,4 +205,5 @@ func list[S ~[]T, T any](t *tape, items *S, each func(*T)) {
 	for i := range *items {
 		each(&(*items)[i])
 	}
+	t.spill()
 }

@@ -15,7 +15,7 @@ func (r *run) saveSnapshot(s *replica.Snapshot) {
 		return
 	}
 	defer r.snapshotting.Unlock()
-	if err := r.folder.SaveSnapshot(s.Encode()); err != nil {
+	if err := r.folder.SaveSnapshot(s.Encode); err != nil {
 		r.cfg.Log.Warn("can't save a snapshot of the state", "err", err)
 	}
 }

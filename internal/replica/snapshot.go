@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 
@@ -57,7 +58,7 @@ type snapshotHeader struct {
 }
 
 // Encode is safe to call alongside the replica's methods.
-func (s *Snapshot) Encode() []byte {
+func (s *Snapshot) Encode(w io.Writer) error {
 	var tips []bayou.Name
 	for _, stream := range slices.Sorted(maps.Keys(s.vector)) {
 		tips = append(tips, bayou.Name{Stream: stream, Seq: s.vector[stream]})
@@ -65,7 +66,10 @@ func (s *Snapshot) Encode() []byte {
 	// Both are of fixed size, and so always encode.
 	data, _ := binary.Append(nil, binary.LittleEndian, snapshotHeader{s.commit, s.digest, uint32(len(tips))})
 	data, _ = binary.Append(data, binary.LittleEndian, tips)
-	return s.state.AppendSnapshot(data)
+	if _, err := w.Write(data); err != nil {
+		return err
+	}
+	return s.state.WriteSnapshot(w)
 }
 
 // DecodeSnapshot is the inverse of Encode.

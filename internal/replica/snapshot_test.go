@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -45,12 +46,20 @@ func commitTo(t testing.TB, from, n int, primary *booking.State, others ...*book
 	}
 }
 
+func encoded(t testing.TB, s *Snapshot) []byte {
+	var file bytes.Buffer
+	if err := s.Encode(&file); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
 func TestAStateFromASnapshotGoesOnLikeTheOriginal(t *testing.T) {
 	const writes = 5000
 	original := booking.NewState()
 	commitTo(t, 0, writes, original)
 	saved := &Snapshot{original.Detach(), writes, bayou.Digest{7}, bayou.Vector{1: writes - 1, 2: 1}}
-	loaded, err := DecodeSnapshot(saved.Encode())
+	loaded, err := DecodeSnapshot(encoded(t, saved))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -74,6 +83,6 @@ func TestAStateFromASnapshotGoesOnLikeTheOriginal(t *testing.T) {
 func FuzzDecodeSnapshot(f *testing.F) {
 	state := booking.NewState()
 	commitTo(f, 0, 30, state)
-	f.Add((&Snapshot{state: state, vector: bayou.Vector{1: 30}}).Encode())
+	f.Add(encoded(f, &Snapshot{state: state, vector: bayou.Vector{1: 30}}))
 	f.Fuzz(func(t *testing.T, data []byte) { _, _ = DecodeSnapshot(data) })
 }

@@ -3,9 +3,9 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -16,33 +16,31 @@ const snapshotName = "STATE"
 func (f *Folder) snapshotPath() string { return filepath.Join(f.dir, historyName, snapshotName) }
 
 // SaveSnapshot replaces the folder's snapshot of the state. A crash may lose it.
-func (f *Folder) SaveSnapshot(data []byte) error {
+func (f *Folder) SaveSnapshot(encode func(io.Writer) error) error {
 	draft := f.snapshotPath() + ".new"
 	file, err := os.Create(draft)
 	if err != nil {
 		return err
 	}
-	err = trickle(file, binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
+	sum := xxhash.New()
+	if err = encode(io.MultiWriter(synced{file}, sum)); err == nil {
+		err = binary.Write(synced{file}, binary.LittleEndian, sum.Sum64())
+	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, os.Remove(draft))
 	}
 	return os.Rename(draft, f.snapshotPath())
 }
 
-// trickle syncs a piece at a time. The stores' syncs would queue behind one large one.
-func trickle(file *os.File, data []byte) error {
-	for piece := range slices.Chunk(data, 512<<10) {
-		if _, err := file.Write(piece); err != nil {
-			return err
-		}
-		if err := file.Sync(); err != nil {
-			return err
-		}
-	}
-	return nil
+// synced syncs each piece that it writes. The stores' syncs would queue behind one large one.
+type synced struct{ file *os.File }
+
+func (s synced) Write(piece []byte) (int, error) {
+	n, err := s.file.Write(piece)
+	return n, errors.Join(err, s.file.Sync())
 }
 
-// LoadSnapshot returns what SaveSnapshot was last given, or fs.ErrNotExist.
+// LoadSnapshot returns what SaveSnapshot last wrote, or fs.ErrNotExist.
 func (f *Folder) LoadSnapshot() ([]byte, error) {
 	data, err := os.ReadFile(f.snapshotPath())
 	if err != nil {

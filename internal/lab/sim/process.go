@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -150,7 +151,10 @@ func (p *process) do(call func()) {
 	p.tailFlusher.raiseIf(e.FlushTail)
 	p.historyFlusher.raiseIf(e.FlushHistory)
 	if e.Snapshot != nil {
-		p.after(p.lag(), func() { p.machine.snapshot = e.Snapshot.Encode() })
+		p.after(p.lag(), func() {
+			var file bytes.Buffer
+			p.machine.snapshot = must(&file, e.Snapshot.Encode(&file)).Bytes()
+		})
 	}
 	if e.Draft {
 		p.drafter.soon(p.lag())

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"testing"
+)
+
+func TestSnapshotIsReadBackWholeOrNotAtAll(t *testing.T) {
+	f, err := Open(t.TempDir(), "cascades", "voter-1", 10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if _, err := f.LoadSnapshot(); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("with none saved: %v", err)
+	}
+	save := func(text string, failure error) error {
+		return f.SaveSnapshot(func(w io.Writer) error {
+			_, err := io.WriteString(w, text)
+			return errors.Join(err, failure)
+		})
+	}
+	if err := save("the state", nil); err != nil {
+		t.Fatal(err)
+	}
+	if save("half of the next", io.ErrShortWrite) == nil {
+		t.Error("a failed save reported success")
+	}
+	if data, err := f.LoadSnapshot(); string(data) != "the state" {
+		t.Fatalf("loaded %q, %v", data, err)
+	}
+
+	file, err := os.ReadFile(f.snapshotPath())
+	if err != nil {
+		t.Fatal(err)
+	}
+	file[2] ^= 1
+	if err := os.WriteFile(f.snapshotPath(), file, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if data, err := f.LoadSnapshot(); err == nil {
+		t.Errorf("loaded %q from a damaged file", data)
+	}
+}
