@@ -22,10 +22,13 @@
 | Several replicas of a camp kept uplinks for good, so writes crossed the satellite up to four times | a link to the primary counted as shorter than one to another voter | `TestEachWriteCrossesACampsLinkOnce`, `TestOneAddressIsEnough` | f335f5e |
 | When 20 camps returned together, commits seemed to stop and the voters held election after election | see [separate machines](separate-machines.md#the-mass-return-failed) | `bench settle --returning 20` on VMs | "replica: a mass return no longer starves the commit group" |
 | A `changed` event could carry a committed result | a tentative second copy of a committed request changed its verdict | the independent check | the same |
+| Long torture runs nearly stopped committing, and then needed 63 to 70 s to settle (P7) | a voter's start grew with history until two were seldom up together; see [voter restart](voter-restart.md) | three runs of `emberlab torture`, of 15 and 30 minutes | d675a28 |
+| A voter stalled for 300 ms at each snapshot | it was encoded into one buffer | `emberlab bench ceiling` | 6308424 |
 
 ## Known, and not fixed
 
-- Long torture runs nearly stop committing, build tails of a million writes, and then need 63 to 70 s to settle (P7): see [fault runs](fault-runs.md).
+- When the round trip jumps under an open connection, `--congestion auto` can slow a return to 30 s: see [separate machines](separate-machines.md).
+- Past the ceiling of about 48,000 writes a second, latency doesn't rise gradually but jumps to several seconds.
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up a voter, or the link emulator, for about half a second.

@@ -58,7 +58,7 @@ func Plain(text string) string {
 func Health(s client.Status) string {
 	switch {
 	case s.Stalled != "":
-		return "Commits are stalled: " + s.Stalled + ". Bookings are still taken, and stay tentative."
+		return "Commits are stalled: " + strings.TrimSuffix(s.Stalled, ".") + ". Bookings are still taken, and stay tentative."
 	case !s.Ready || s.Horizon > s.Commit:
 		return fmt.Sprintf("Catching up: this replica has %d of %d known commits.", s.Commit, max(s.Commit, s.Horizon))
 	default:
