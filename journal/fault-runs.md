@@ -56,3 +56,25 @@ To see that this test can fail, we built the store with `pebble.NoSync`. Two cut
 
 Not covered: no 4 KiB block was ever half written, and any sync saved all creations and renames. The store's crash test and the
 simulation have to stand in for those.
+
+## The independent check
+
+A second recorder and judge, written from the documents alone; [docs/guarantees.md](../docs/guarantees.md) has its verdicts. Its load is light,
+about 400 writes a second on 24 resources, but it also judges events, availability, 409s, `pending` and bad input. Every run under faults is here.
+
+| commit | run | faults | requests | commits | violations |
+|-|-|-|-|-|-|
+| 5d4f5e1 | one machine, `leo`, 60 s | 25 | 46,517 | 33,585 | **72** of events |
+| 5d4f5e1 | one machine, `geo`, 150 s | 63 | 85,382 | 60,911 | **828** of events |
+| 8edcb81 | one machine, `geo`, 100 s | 42 | 56,778 | 41,070 | 0 |
+| 1fef5d6 | one machine, `geo`, 150 s | 66 | 85,646 | 61,754 | 0 |
+| 1fef5d6 | five machines, 215 s | 18 power cuts, 3 partitions | 115,216 | 81,828 | 0 |
+| 1fef5d6 | `torture --cluster` beside it, 2,000 writes/s | the same | 662,693 | 460,781 | 0 |
+
+The violations were one bug: a `changed` event could carry a result that was already committed. 8edcb81 fixed it. In the first run five
+acknowledged writes never committed, all from a disk that was then wiped; no other run lost any.
+
+The five machines were 8-core VMs, set up with `init`, `invite` and `join` as [the guide](../docs/operations.md) says, but without systemd. They had 600 ms between
+camp and office, 30 ms between voters, and disks slowed to 1,000 operations a second. Torture had nine replicas of its own on them.
+The cuts hit one voter 9 times (the primary 6 times in one cluster and 4 in the other), all voters 3 times, one camp machine twice, both while cut off 3 times, and all five once.
+Every replica started again, and none logged a warning. Afterwards a voter was emptied and enrolled again under its name, as the guide says, and caught up.
