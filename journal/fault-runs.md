@@ -70,11 +70,19 @@ about 400 writes a second on 24 resources, but it also judges events, availabili
 | 1fef5d6 | one machine, `geo`, 150 s | 66 | 85,646 | 61,754 | 0 |
 | 1fef5d6 | five machines, 215 s | 18 power cuts, 3 partitions | 115,216 | 81,828 | 0 |
 | 1fef5d6 | `torture --cluster` beside it, 2,000 writes/s | the same | 662,693 | 460,781 | 0 |
+| f65786a | one machine, `geo`, 150 s | 64 | 87,583 | 63,904 | 0 |
+| f65786a | four machines, 185 s | 15 power cuts, 2 partitions | 115,253 | 84,796 | 1 reported, wrongly |
+| f65786a | `torture --cluster` beside it, 5,000 writes/s | the same | 1,354,620 | 1,006,119 | 0 |
 
-The violations were one bug: a `changed` event could carry a result that was already committed. 8edcb81 fixed it. In the first run five
-acknowledged writes never committed, all from a disk that was then wiped; no other run lost any.
+The violations of events were one bug: a `changed` event could carry a result that was already committed. 8edcb81 fixed it. Six acknowledged
+writes never committed, five in the first run and one in the last on one machine, each from a disk that was then wiped.
+
+The wrong report was of a booking with the condition `distance_km > 9.0`, which the store found false for a tender 9,000.18 m away. The API allows 2 m, and
+this judge allows nothing. We left it so, and worked the case out by hand; the other 83,866 results matched.
 
 The five machines were 8-core VMs, set up with `init`, `invite` and `join` as [the guide](../docs/operations.md) says, but without systemd. They had 600 ms between
 camp and office, 30 ms between voters, and disks slowed to 1,000 operations a second. Torture had nine replicas of its own on them.
 The cuts hit one voter 9 times (the primary 6 times in one cluster and 4 in the other), all voters 3 times, one camp machine twice, both while cut off 3 times, and all five once.
 Every replica started again, and none logged a warning. Afterwards a voter was emptied and enrolled again under its name, as the guide says, and caught up.
+
+The four machines repeated this after snapshots were changed, laid out by `emberlab plan` and with disks at full speed. Five of the cuts hit all voters, and two the camp while it was cut off.
