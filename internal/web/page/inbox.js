@@ -15,6 +15,7 @@ const STATUS_NEWS = {
   pending: 'Your request is saved, but this machine can’t tell yet what you will get.',
   unknown: 'This machine no longer knows of the booking. Ask the office before you count on it.',
 };
+const NOT_ALL_FREE = 'You have nothing: it was all or none, and not all were free. Book something else.';
 
 // cause says who or what has taken a slot, as far as the replica can tell now.
 async function cause(id, { resource, start, end }) {
@@ -56,7 +57,8 @@ async function story({ id, needs, seen, now }) {
   } else if (seen?.outOfService && now.status === 'active' && !lost.length) {
     told.push(`Back in service: ${list(now.slots.map(wanted))}.`);
   }
-  return [...told, STATUS_NEWS[now.status]].filter(Boolean).join(' ');
+  const news = now.status === 'rejected' && needs.length > 1 ? NOT_ALL_FREE : STATUS_NEWS[now.status];
+  return [...told, news].filter(Boolean).join(' ');
 }
 
 function card(entry, text) {
