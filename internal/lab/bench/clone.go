@@ -58,6 +58,9 @@ func (h *harness) clone(ctx context.Context, clones []*replica) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	for i, listed := range h.lab.Replicas() {
+		h.replicas[i].PID = listed.PID // by which their cores and memory are measured
+	}
 	_, err := h.converge(ctx, h.replicas)
 	return err
 }
