@@ -73,9 +73,10 @@ about 400 writes a second on 24 resources, but it also judges events, availabili
 | f65786a | one machine, `geo`, 150 s | 64 | 87,583 | 63,904 | 0 |
 | f65786a | four machines, 185 s | 15 power cuts, 2 partitions | 115,253 | 84,796 | 1 reported, wrongly |
 | f65786a | `torture --cluster` beside it, 5,000 writes/s | the same | 1,354,620 | 1,006,119 | 0 |
+| a9604e2 | one machine, `geo`, 55 s | 26 | 31,546 | 22,784 | 0 |
 
-The violations of events were one bug: a `changed` event could carry a result that was already committed. 8edcb81 fixed it. Six acknowledged
-writes never committed, five in the first run and one in the last on one machine, each from a disk that was then wiped.
+The violations of events were one bug: a `changed` event could carry a result that was already committed. 8edcb81 fixed it. In three runs on one machine
+some acknowledged writes never committed (5, 1 and 169), each from a disk that was then wiped.
 
 The wrong report was of a booking with the condition `distance_km > 9.0`, which the store found false for a tender 9,000.18 m away. The API allows 2 m, and
 this judge allows nothing. We left it so, and worked the case out by hand; the other 83,866 results matched.
