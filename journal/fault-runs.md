@@ -9,6 +9,7 @@
 | torture, 15 min, seed 7 | 1c391bb | 3,000 | 3,965,237 | 505 | **1 of P7** | 2,923,967 | 281,390 |
 | torture, 30 min, seed 7 | 806e0a8 | 3,000 | 7,932,785 | 1,030 | **1 of P7** | 5,844,347 | 895,360 |
 | torture, 30 min, seed 7, on the 32-core machine | 4e1e46a | 3,000 | 7,916,780 | 1,029 | 0 | 5,849,020 | 58,095 |
+| torture, 30 min, seed 7, on the 8-core VM again | 7518ac1 | 3,000 | 7,938,152 | 1,030 | 0 | 5,845,056 | 209,441 |
 | power loss, 9 min | f687c65 | 2,000 | 1,630,621 | 46 power cuts, 4 partitions | 0 | 1,155,252 | 0 |
 | power loss, 170 s | 1c391bb | 3,000 | 765,042 | 28 power cuts | 0 | 550,145 | 0 |
 | the same without syncs, 30 s | 1c391bb, altered | 3,000 | 136,877 | 2 power cuts | 67,587, as it should | 97,479 | 0 |
@@ -17,7 +18,8 @@
 
 Each had one 8-core VM for all nine replicas and the load. None showed a wrong answer, a fork or a refused write.
 All three missed P7. That led to [snapshots for voters](voter-restart.md). With them the same run kept up to the end and
-settled in 11 s, though on a larger machine, which was busy with other work.
+settled in 11 s, though on a larger machine, which was busy with other work. Back on an 8-core VM it settled in 16 s.
+There commits still paused often, and 3.6% of the acknowledged writes were excused, so the power-loss runs remain the better evidence for P1.
 
 **Commits nearly stop under this many faults.** A start replays all history, and a restarted voter needs a primary or all the
 other voters. Torture killed all voters about every 30 s, and single ones in between. The first run committed about 467,000 writes
