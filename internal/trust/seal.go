@@ -25,6 +25,7 @@ func (i *Identity) Seal(sum []byte) ([]byte, error) { return i.key.Sign(nil, sum
 // A Signer is a replica of this cluster, as its certificate shows it.
 type Signer struct {
 	Name, Role string
+	cluster    string
 	key        ed25519.PublicKey
 }
 
@@ -42,7 +43,7 @@ func (i *Identity) Signer(certificates []byte) (Signer, error) {
 		return Signer{}, errors.New("the certificate's key is not ed25519")
 	}
 	subject := subjectOf(chain[0])
-	return Signer{Name: subject.Name, Role: subject.Role, key: key}, nil
+	return Signer{Name: subject.Name, Role: subject.Role, cluster: i.Cluster, key: key}, nil
 }
 
 // Sealed reports whether the signer made this seal for this sum.

@@ -1,0 +1,52 @@
+package trust
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+)
+
+// SignatureSize is the length of what Sign returns.
+const SignatureSize = ed25519.SignatureSize
+
+// A KeyID is a short name for a public key: the start of its SHA-256. It says which key to
+// try, and proves nothing.
+type KeyID [8]byte
+
+// KeyIDOf names a public key.
+func KeyIDOf(key ed25519.PublicKey) KeyID {
+	sum := sha256.Sum256(key)
+	return KeyID(sum[:len(KeyID{})])
+}
+
+func (id KeyID) String() string { return hex.EncodeToString(id[:]) }
+
+// KeyID names this replica's key.
+func (i *Identity) KeyID() KeyID { return KeyIDOf(i.PublicKey()) }
+
+// KeyID names the signer's key.
+func (s Signer) KeyID() KeyID { return KeyIDOf(s.key) }
+
+// PublicKey returns the key in the signer's certificate.
+func (s Signer) PublicKey() ed25519.PublicKey { return s.key }
+
+// signing is Ed25519ctx (RFC 8032). With the purpose and the cluster in its context, a
+// signature can't pass for one of another kind, of another cluster, or of TLS.
+func signing(cluster, purpose string) *ed25519.Options {
+	return &ed25519.Options{Context: "emberline " + cluster + " " + purpose}
+}
+
+// Sign signs a message for one purpose, which is a short constant such as "commits".
+func (i *Identity) Sign(purpose string, message []byte) [SignatureSize]byte {
+	signature, err := i.key.Sign(nil, message, signing(i.Cluster, purpose))
+	if err != nil {
+		panic(fmt.Sprintf("sign for %q: %v", purpose, err)) // only a context that is too long
+	}
+	return [SignatureSize]byte(signature)
+}
+
+// Signed reports whether the signer signed this message for this purpose.
+func (s Signer) Signed(purpose string, message []byte, signature [SignatureSize]byte) bool {
+	return ed25519.VerifyWithOptions(s.key, message, signature[:], signing(s.cluster, purpose)) == nil
+}
