@@ -16,6 +16,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"emberline/client"
+	lab "emberline/internal/lab/cluster"
 	"emberline/internal/node"
 	"emberline/internal/trust"
 )
@@ -51,14 +52,14 @@ func (c *cluster) token(rights trust.Rights) string {
 	return must(c.authority.Token("tester", rights, time.Time{}))
 }
 
-func freeAddress() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer l.Close()
-	return l.Addr().String()
+func freeAddress(t testing.TB) string {
+	var ports lab.PortPool
+	t.Cleanup(ports.Release)
+	return must(ports.Take())
 }
 
 func (c *cluster) start(name, role string, cfg node.Config) *site {
-	cfg.Dir, cfg.Site, cfg.Listen = cmp.Or(cfg.Dir, c.t.TempDir()), "office", freeAddress()
+	cfg.Dir, cfg.Site, cfg.Listen = cmp.Or(cfg.Dir, c.t.TempDir()), "office", freeAddress(c.t)
 	cfg.Identity, cfg.Log = must(c.authority.Enrol(name, role)), slog.New(slog.DiscardHandler)
 	if role == "voter" {
 		cfg.Voters = []string{name}

@@ -21,6 +21,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/enrol"
+	"emberline/internal/lab/cluster"
 )
 
 // A computer is a home folder that is set up by the commands alone, as in the field. Of
@@ -33,11 +34,12 @@ type computer struct {
 
 func newComputer(t *testing.T) *computer {
 	c := &computer{lab: &lab{t: t}, home: t.TempDir()}
+	var ports cluster.PortPool
+	t.Cleanup(ports.Release)
 	for _, addr := range []*string{&c.api, &c.peer} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		var err error
+		*addr, err = ports.Take()
 		c.must(err)
-		defer listener.Close()
-		*addr = listener.Addr().String()
 	}
 	t.Cleanup(c.switchOff)
 	return c
