@@ -34,7 +34,7 @@ func (r *run) serve(conn *peer.Conn, dialed *partner.Target) {
 	defer conn.Close()
 	l := &link{conn: conn, wake: newSignal()}
 	r.tell(func() {
-		if l.Link = r.replica.Open(conn.Name, conn.Role, dialed); l.Link != nil {
+		if l.Link = r.replica.Open(conn.Name, conn.Role, conn.Key, dialed); l.Link != nil {
 			r.links[l.Link] = l
 		}
 	})

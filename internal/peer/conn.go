@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -25,6 +26,7 @@ const stallMax = 2 * time.Minute
 type Conn struct {
 	Name string // from its certificate
 	Role wire.Role
+	Key  trust.KeyID
 
 	socket  *socket
 	tls     *tls.Conn

@@ -13,6 +13,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -48,6 +49,8 @@ func newRig(t testing.TB, voters []string, members []byte) (*rig, error) {
 	g.must(g.Loaded())
 	return g, nil
 }
+
+func keyOf(name string) trust.KeyID { return trust.KeyIDOf([]byte(name)) }
 
 func (g *rig) must(err error) {
 	g.t.Helper()
@@ -88,7 +91,7 @@ func (g *rig) run() {
 }
 
 func (g *rig) greeted(m wire.Member) *Link {
-	l := g.Open(m.Name, m.Role, nil)
+	l := g.Open(m.Name, m.Role, keyOf(m.Name), nil)
 	for _, opening := range []wire.Message{wire.Hello{Self: m}, wire.Status{Follow: true, Hops: 3}, wire.Have{}} {
 		g.must(g.Receive(l, opening))
 	}
@@ -166,7 +169,7 @@ func FuzzReceive(f *testing.F) {
 			t.Fatal(err)
 		}
 		bystander := g.greeted(wire.Member{Name: "bystander", Role: wire.Laptop, Site: "here"})
-		hostile, decoder := g.Open("peer", s.role, nil), wire.NewDecoder()
+		hostile, decoder := g.Open("peer", s.role, keyOf("peer"), nil), wire.NewDecoder()
 		for i, frame := range [][]byte{a, b, c, d} {
 			m, err := decoder.Decode(frame)
 			if err == nil && g.Receive(hostile, m) != nil {

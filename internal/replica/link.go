@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/partner"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -24,6 +25,7 @@ type Link struct {
 	Sent, Received atomic.Uint64
 
 	member wire.Member // until greeted, only the name and role that its certificate shows
+	key    trust.KeyID
 	dialed *partner.Target
 	opened time.Duration
 	closed bool
@@ -52,20 +54,23 @@ type Link struct {
 // Peer returns the name of the replica at the other end.
 func (l *Link) Peer() string { return l.member.Name }
 
+// Key names the key that the replica at the other end has proved to hold.
+func (l *Link) Key() trust.KeyID { return l.key }
+
 // forkShun is how long a peer with another history is left alone.
 const forkShun = time.Minute
 
-// Open registers a connection whose peer has proved its name and role. dialed is the
+// Open registers a connection whose peer has proved its name, role and key. dialed is the
 // target that led to it, or nil if the peer dialed. The result is nil if the replica
 // has no use for the connection.
-func (r *Replica) Open(name string, role wire.Role, dialed *partner.Target) *Link {
+func (r *Replica) Open(name string, role wire.Role, key trust.KeyID, dialed *partner.Target) *Link {
 	now := r.cfg.Now()
 	forkedAt, forked := r.forks[name]
 	if !r.loaded || name == r.cfg.Self.Name || (forked && now-forkedAt < forkShun) {
 		return nil
 	}
 	l := &Link{
-		member: wire.Member{Name: name, Role: role}, dialed: dialed, opened: now,
+		member: wire.Member{Name: name, Role: role}, key: key, dialed: dialed, opened: now,
 		far: dialed == nil || !dialed.Local, peer: bayou.NewPeer(), status: wire.Status{Hops: partner.NoRoute},
 	}
 	// Of overlapping attempts the dialer picks one, and the answerer counts only a

@@ -138,3 +138,9 @@ func PeerOf(state tls.ConnectionState) (name, role string) {
 	peer := subjectOf(state.PeerCertificates[0])
 	return peer.Name, peer.Role
 }
+
+// KeyOfPeer names the key of the other end of such a connection.
+func KeyOfPeer(state tls.ConnectionState) KeyID {
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey) // nothing else is ever certified
+	return KeyIDOf(key)
+}

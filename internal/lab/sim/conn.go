@@ -59,7 +59,9 @@ func newEnd(p *process) *end {
 
 func (e *end) open(dialed *partner.Target) {
 	p := e.process
-	p.do(func() { e.link = p.replica.Open(e.peer.name, e.peer.process.machine.role, dialed) })
+	p.do(func() {
+		e.link = p.replica.Open(e.peer.name, e.peer.process.machine.role, e.peer.process.machine.key, dialed)
+	})
 	if e.link == nil {
 		e.close()
 		return

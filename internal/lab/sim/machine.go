@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"emberline/internal/replica"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -15,6 +16,7 @@ type machine struct {
 	label      string // its name, unless it is posing as another
 	name, addr string
 	role       wire.Role
+	key        trust.KeyID
 	site       *site
 	joins      []string // if set, the only addresses that it is given
 	process    *process // nil while down

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/lab/link"
 	"emberline/internal/store"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -102,7 +103,7 @@ func (w *world) addSite(name, profile string) *site {
 }
 
 func (w *world) addMachine(name string, role wire.Role, s *site) *machine {
-	m := &machine{world: w, label: name, name: name, addr: name, role: role, site: s, disk: newDisk()}
+	m := &machine{world: w, label: name, name: name, addr: name, role: role, key: trust.KeyIDOf([]byte(name)), site: s, disk: newDisk()}
 	w.machines = append(w.machines, m)
 	return m
 }
