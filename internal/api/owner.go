@@ -58,7 +58,7 @@ func (s *Server) checkTarget(ctx context.Context, c *call, field, id string, inB
 		return s.problemOf(c.r, err)
 	case made.Commit != 0 && made.Outcome == booking.Rejected:
 		return nil // it keeps no owner, and there is no booking to harm
-	case made.Request.By != c.caller.Name:
+	case made.Request.By.Name != c.caller.Name:
 		return problem(http.StatusForbidden, field, quote(id)+" was not made by "+c.caller.Name, "ask whoever made it, or a dispatcher")
 	}
 	return nil

@@ -44,7 +44,7 @@ func (s *Server) getBooking(c *call) (any, error) {
 		return nil, notFound("booking", id)
 	}
 	if r := made.Request; r != nil {
-		answer.Crew, answer.Incident, answer.Note, answer.By = r.Crew, r.Incident, r.Note, r.By
+		answer.Crew, answer.Incident, answer.Note, answer.By = r.Crew, r.Incident, r.Note, r.By.Name
 	}
 	return answer, err
 }

@@ -14,7 +14,7 @@ const timeRemedy = "give an RFC 3339 time in whole minutes, as in 2027-08-03T14:
 
 // requestOf checks a write and puts it in the terms of the booking rules. It refuses
 // what those terms can't express, and leaves the rest to Request.Validate.
-func requestOf(w *client.Write) (booking.Request, *client.Problem) {
+func requestOf(w *client.Write, by booking.Author) (booking.Request, *client.Problem) {
 	var r booking.Request
 	var p *client.Problem
 	operations := 0
@@ -45,6 +45,7 @@ func requestOf(w *client.Write) (booking.Request, *client.Problem) {
 	if p != nil {
 		return r, p
 	}
+	r.By = by
 	return r, fieldProblem(r.Validate())
 }
 
@@ -133,7 +134,7 @@ func metresOf(km float64) (uint32, *client.Problem) {
 
 // RequestOf puts a write in the terms of the booking rules, as a replica does to accept it.
 func RequestOf(w *client.Write) (booking.Request, error) {
-	r, p := requestOf(w)
+	r, p := requestOf(w, booking.Author{})
 	if p != nil {
 		return r, p
 	}

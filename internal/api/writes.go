@@ -73,14 +73,13 @@ func (s *Server) submissionOf(w *client.Write, caller trust.Caller) (replica.Sub
 	} else if p := fieldProblem(booking.ValidateID(w.ID)); p != nil {
 		return replica.Submission{}, p
 	}
-	request, p := requestOf(w)
+	request, p := requestOf(w, s.Identity.Author(caller))
 	if p != nil {
 		return replica.Submission{}, p
 	}
 	if request.Op == booking.Put && caller.Rights < trust.Dispatcher {
 		return replica.Submission{}, forbidden("put_resource", trust.Dispatcher)
 	}
-	request.By = caller.Name
 	return replica.Submission{ID: w.ID, Body: request.Encode()}, nil
 }
 

@@ -183,6 +183,8 @@ func (s *site) checkView(t *testing.T, wantAll bool) {
 	}
 }
 
+var dispatcher = booking.Author{Name: "dispatch", Rights: booking.Dispatcher}
+
 // randomRequest fights over a few tenders and hours, so that order nearly always matters.
 func randomRequest(rng *rand.Rand, ids int) booking.Request {
 	tender := func() string { return fmt.Sprint("T-", rng.IntN(8)) }
@@ -201,7 +203,7 @@ func randomRequest(rng *rand.Rand, ids int) booking.Request {
 	case 0, 1:
 		at := booking.PointAt(44+rng.Float64()/3, -121+rng.Float64()/3)
 		kind := []string{"tender", "tender", "tender", "dozer"}[rng.IntN(4)]
-		return booking.Request{Op: booking.Put, Resource: booking.Resource{ID: tender(), Kind: kind, At: at, InService: rng.IntN(8) > 0}}
+		return booking.Request{Op: booking.Put, By: dispatcher, Resource: booking.Resource{ID: tender(), Kind: kind, At: at, InService: rng.IntN(8) > 0}}
 	case 2:
 		return booking.Request{Op: booking.Cancel, Booking: target}
 	case 3:
@@ -288,7 +290,7 @@ func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
 
 var (
 	noon   = time.Date(2027, 8, 3, 12, 0, 0, 0, time.UTC)
-	putT14 = booking.Request{Op: booking.Put, Resource: booking.Resource{ID: "T-14", Kind: "tender", InService: true}}
+	putT14 = booking.Request{Op: booking.Put, By: dispatcher, Resource: booking.Resource{ID: "T-14", Kind: "tender", InService: true}}
 	getT14 = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: booking.Window{Start: 600, End: 660}}}}
 )
 

@@ -91,6 +91,7 @@ func bodyOf(w client.Write) string {
 			ID: p.ID, Kind: p.Kind, At: booking.PointAt(p.Lat, p.Lon), Tags: p.Tags, InService: p.InService,
 		}}
 	}
+	r.By = dispatcher
 	return r.Encode()
 }
 

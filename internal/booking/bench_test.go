@@ -100,7 +100,7 @@ func (s *season) needs() []Need {
 }
 
 func (s *season) book() Request {
-	return Request{Op: Book, Needs: s.needs(), Crew: "Engine 41", Incident: "Cedar Ridge", By: "dispatch"}
+	return Request{Op: Book, Needs: s.needs(), Crew: "Engine 41", Incident: "Cedar Ridge", By: dispatcher}
 }
 
 func (s *season) mixed() Request {

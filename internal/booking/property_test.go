@@ -99,7 +99,7 @@ func (c *crowd) next() (id string, r Request) {
 		c.counters[client] += oneOf(c.Rand, 1, 1, 1, 1, 2, 40)
 		id = fmt.Sprintf("c%d:%d", client, c.counters[client])
 	}
-	r.By = oneOf(c.Rand, "ana", "ben")
+	r.By = oneOf(c.Rand, ana, dispatcher)
 	c.ids, c.sent = append(c.ids, id), append(c.sent, r)
 	return id, r
 }

@@ -116,5 +116,5 @@ type Request struct {
 	Needs                []Need   // Book, Amend
 	Crew, Incident, Note string   // Book
 	Resource             Resource // Put
-	By                   string   // who made it; not in the fingerprint
+	By                   Author
 }

@@ -38,7 +38,7 @@ func (r *Request) Encode() string { return string(r.Append(make([]byte, 0, 256))
 
 // Append appends the row of r to b.
 func (r *Request) Append(b []byte) []byte {
-	b = append(appendText(b, r.By), byte(r.Op))
+	b = append(appendAuthor(b, &r.By), byte(r.Op))
 	switch r.Op {
 	case Book:
 		b = appendNeeds(b, r.Needs)
@@ -137,7 +137,7 @@ func (r *Request) decode(body string, spare []Point) error {
 	in := reader{rest: body, spare: spare}
 	in.require(len(body) <= BodyMax)
 	*r = Request{Needs: r.Needs[:0], Resource: Resource{Tags: r.Resource.Tags[:0]}}
-	r.By = in.text()
+	in.author(&r.By)
 	r.Op = Op(in.byte())
 	switch r.Op {
 	case Book:
@@ -161,8 +161,7 @@ func (r *Request) decode(body string, spare []Point) error {
 
 // opOf returns the Op of a body, if it decodes, without reading on.
 func opOf(body string) Op {
-	in := reader{rest: body}
-	in.text()
+	in := reader{rest: anonymous(body)}
 	return Op(in.byte())
 }
 
@@ -177,11 +176,7 @@ func (s *scratchRequest) load(body string) error { return s.decode(body, s.point
 // Fingerprint tells a retry from a different request under the same id. It ignores who
 // sent the request, and is never zero.
 func Fingerprint(body string) uint32 {
-	in := reader{rest: body}
-	if in.text(); !in.failed {
-		body = in.rest
-	}
-	return max(uint32(xxhash.Sum64String(body)), 1)
+	return max(uint32(xxhash.Sum64String(anonymous(body))), 1)
 }
 
 // A reader takes a row apart. After a failure it yields zeros, so callers check once.

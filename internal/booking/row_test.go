@@ -5,6 +5,11 @@ import (
 	"testing"
 )
 
+var (
+	ana        = Author{Name: "ana", Rights: Crew, Issued: 100, Token: Credential{KeyID{0xa1}, KeyID{0xca}}, Via: Credential{KeyID{0x1a}, KeyID{0xca}}}
+	dispatcher = Author{Name: "dispatch", Rights: Dispatcher, Issued: 50, Token: Credential{ID: KeyID{7: 0xd1}}, Via: Credential{ID: KeyID{7: 0x0f}}}
+)
+
 func TestRowsRoundTrip(t *testing.T) {
 	c := newCrowd(1)
 	var reused scratchRequest
@@ -27,25 +32,25 @@ func TestRowsRoundTrip(t *testing.T) {
 // Rows and their hashes are stored, and compared between replicas of different versions.
 func TestRowsDoNotChange(t *testing.T) {
 	r := bookElse(Fallback{Kind: "tender", WithinM: 20_000, Shift: -60})
-	r.By, r.Crew = "ana", "E41"
-	equal(t, "body", r.Encode(), "\x03ana\x00\x01\x04T-14\x3c\x3c\x01\x46\x06tender\xa0\x9c\x01\x77\x03E41\x00\x00")
+	r.By, r.Crew = Author{Name: "ana", Rights: Crew, Issued: 5, Token: Credential{ID: KeyID{7}}}, "E41"
+	equal(t, "body", r.Encode(), "\x03ana\x06\x01\x05\x00\x00\x00\x07\x00\x01\x04T-14\x3c\x3c\x01\x46\x06tender\xa0\x9c\x01\x77\x03E41\x00\x00")
 	equal(t, "fingerprint", Fingerprint(r.Encode()), 2553397889)
 	v := Verdict{Outcome: Booked, Cause: CauseHeld, Picks: []Pick{{1, "T-22"}}}
 	equal(t, "verdict", v.Encode(), "\x08\x00\x81\x04T-22")
 }
 
 func TestFingerprintIgnoresOnlyTheSender(t *testing.T) {
-	print := func(by, note string) uint32 {
+	print := func(by Author, note string) uint32 {
 		return Fingerprint((&Request{Needs: bookElse().Needs, By: by, Note: note}).Encode())
 	}
-	if print("ana", "east") != print("benjamin", "east") || print("ana", "east") == print("ana", "west") {
+	if print(ana, "east") != print(dispatcher, "east") || print(ana, "east") == print(ana, "west") {
 		t.Error("the fingerprint must depend on the note and not on the sender")
 	}
 }
 
 func TestTrim(t *testing.T) {
 	r := bookElse(Fallback{Resource: "T-15"}, Fallback{Kind: "tender", WithinM: 5, Shift: 60})
-	r.Note, r.By = "east flank", "ana"
+	r.Note, r.By = "east flank", ana
 	var trimmer Trimmer
 	trim := func(v Verdict) (Request, error) {
 		var trimmed Request
@@ -57,7 +62,7 @@ func TestTrim(t *testing.T) {
 	}
 	got, err := trim(Verdict{Picks: []Pick{{2, "T-22"}}})
 	must(t, err)
-	equal(t, "booked", got, Request{Needs: []Need{{"T-22", Window{120, 180}, nil}}, Note: r.Note, By: r.By})
+	equal(t, "booked", got, Request{Needs: []Need{{"T-22", Window{120, 180}, nil}}, Note: r.Note, By: Author{Name: "ana"}})
 	got, err = trim(Verdict{Outcome: Rejected, Cause: CauseHeld})
 	must(t, err)
 	equal(t, "rejected", got, Request{})

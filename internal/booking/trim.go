@@ -21,8 +21,9 @@ type Trimmer struct {
 }
 
 // Trim returns the least body and verdict that still apply and report the result. Needs
-// become the slots that they were granted, and a write without effect keeps only its Op.
-// Trimming a trimmed pair changes nothing, and whatever Execute returns can be trimmed.
+// become the slots that they were granted, the author becomes its name, and a write without
+// effect keeps only its Op. Trimming a trimmed pair changes nothing, and whatever Execute
+// returns can be trimmed.
 func (t *Trimmer) Trim(body, verdict string) (tbody, tverdict string, err error) {
 	r, v := &t.request.Request, &t.verdict
 	if err := v.Decode(verdict); err != nil {
@@ -39,6 +40,7 @@ func (t *Trimmer) Trim(body, verdict string) (tbody, tverdict string, err error)
 		if !settle(r, v) {
 			return "", "", errMismatch
 		}
+		r.By = Author{Name: r.By.Name}
 	default:
 		r = &Request{Op: r.Op}
 	}

@@ -118,7 +118,10 @@ func (r *Request) checkForm() *FieldError {
 	if e != nil {
 		return e.under("%s", r.Op)
 	}
-	return checkText("by", r.By, NameMax)
+	if r.By.Name == "" {
+		return nil
+	}
+	return checkName("by", r.By.Name, NameMax)
 }
 
 func first(errs ...*FieldError) *FieldError {

@@ -74,7 +74,7 @@ func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
 func randomRequest(rng *rand.Rand, i int) *booking.Request {
 	const tenders = 5
 	if i < tenders {
-		return &booking.Request{Op: booking.Put, Resource: booking.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", InService: true}}
+		return &booking.Request{Op: booking.Put, By: booking.Author{Rights: booking.Dispatcher}, Resource: booking.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", InService: true}}
 	}
 	start := booking.Minute(30_000_000 + rng.IntN(200_000))
 	needs := []booking.Need{{Resource: fmt.Sprint("T-", rng.IntN(tenders)), Window: booking.Window{Start: start, End: start + 90}}}

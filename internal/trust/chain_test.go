@@ -26,7 +26,7 @@ func TestDeputyEnrolsItsOwnSite(t *testing.T) {
 		t.Errorf("the voter sees %s, a %s: %v", name, role, err)
 	}
 	token := must(deputy.Token(deputy.Qualify("e41"), Crew, time.Time{}))
-	if got, err := voter.Verify(token); err != nil || got != (Caller{"e41@camp-1", Crew}) {
+	if got, err := voter.Verify(token); err != nil || got.Name != "e41@camp-1" || got.Rights != Crew || got.Token.Issuer != laptop.Credential().Issuer {
 		t.Errorf("Verify = %v, %v", got, err)
 	}
 	if _, err := laptop.Authority(dir); err == nil {

@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"emberline/internal/booking"
 )
 
 // An Identity is one replica's proof of membership, and its means to check
@@ -20,6 +22,7 @@ type Identity struct {
 
 	key          ed25519.PrivateKey
 	chain        []*x509.Certificate // its own certificate, then that of the deputy who signed it, if one did
+	credential   booking.Credential
 	authority    *x509.Certificate
 	authorityKey ed25519.PublicKey
 	grants       *lru.Cache[string, grant] // by token; only those with a good signature
@@ -62,6 +65,7 @@ func newIdentity(key ed25519.PrivateKey, certs []*x509.Certificate) (*Identity, 
 	if err := id.checkMember(id.chain); err != nil {
 		return nil, err
 	}
+	id.credential = credentialOf(id.chain)
 	return id, nil
 }
 

@@ -3,24 +3,22 @@ package trust
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
+
+	"emberline/internal/booking"
 )
 
 // SignatureSize is the length of what Sign returns.
 const SignatureSize = ed25519.SignatureSize
 
-// A KeyID is a short name for a public key: the start of its SHA-256. It says which key to
-// try, and proves nothing.
-type KeyID [8]byte
+// A KeyID says which key to try, and is what a revocation names.
+type KeyID = booking.KeyID
 
 // KeyIDOf names a public key.
 func KeyIDOf(key ed25519.PublicKey) KeyID {
 	sum := sha256.Sum256(key)
 	return KeyID(sum[:len(KeyID{})])
 }
-
-func (id KeyID) String() string { return hex.EncodeToString(id[:]) }
 
 // KeyID names this replica's key.
 func (i *Identity) KeyID() KeyID { return KeyIDOf(i.PublicKey()) }

@@ -1,14 +1,18 @@
 package trust
 
 import (
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"emberline/internal/booking"
 )
 
 const (
@@ -20,27 +24,15 @@ const (
 	grantsCachedMax = 4096
 )
 
-// Rights says what a caller may do. Each level includes those below it.
-type Rights uint8
+// Rights says what a caller may do. The booking rules judge most of that.
+type Rights = booking.Rights
 
 // The levels of rights, in rising order.
 const (
-	Crew Rights = iota + 1
-	Dispatcher
-	Admin
+	Crew       = booking.Crew
+	Dispatcher = booking.Dispatcher
+	Admin      = booking.Admin
 )
-
-func (r Rights) String() string {
-	switch r {
-	case Crew:
-		return "crew"
-	case Dispatcher:
-		return "dispatcher"
-	case Admin:
-		return "admin"
-	}
-	return fmt.Sprintf("rights(%d)", uint8(r))
-}
 
 // ParseRights is the inverse of Rights.String.
 func ParseRights(word string) (Rights, error) {
@@ -56,6 +48,8 @@ func ParseRights(word string) (Rights, error) {
 type Caller struct {
 	Name   string
 	Rights Rights
+	Token  booking.Credential
+	Issued uint32 // in seconds since 1970, by the issuer's clock
 }
 
 // ErrExpired is returned for a genuine token that is past its time.
@@ -82,7 +76,7 @@ func (a *Authority) Token(subject string, rights Rights, expires time.Time) (str
 		return "", err
 	}
 	c := claims{Rights: rights.String()}
-	c.Issuer, c.Subject = a.Cluster, subject
+	c.Issuer, c.Subject, c.ID, c.IssuedAt = a.Cluster, subject, rand.Text(), jwt.NewNumericDate(time.Now())
 	if !expires.IsZero() {
 		c.ExpiresAt = jwt.NewNumericDate(expires)
 	}
@@ -117,8 +111,12 @@ func (i *Identity) parseToken(token string) (grant, error) {
 		return grant{}, fmt.Errorf("longer than %d bytes", tokenBytesMax)
 	}
 	var c claims
+	var signer any
 	_, err := jwt.ParseWithClaims(token, &c,
-		func(t *jwt.Token) (any, error) { return i.signerOf(t, &c) },
+		func(t *jwt.Token) (_ any, err error) {
+			signer, err = i.signerOf(t, &c)
+			return signer, err
+		},
 		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
 		jwt.WithStrictDecoding(),
 		jwt.WithoutClaimsValidation(), // Verify checks the expiry on every use
@@ -131,6 +129,14 @@ func (i *Identity) parseToken(token string) (grant, error) {
 		return grant{}, err
 	}
 	g := grant{caller: Caller{Name: c.Subject, Rights: rights}}
+	// The id covers all that was signed, so that no issuer can give a token another's.
+	g.caller.Token.ID = KeyIDOf([]byte(token[:strings.LastIndexByte(token, '.')]))
+	if !i.authorityKey.Equal(signer) {
+		g.caller.Token.Issuer = certifiedID(signer)
+	}
+	if c.IssuedAt != nil {
+		g.caller.Issued = uint32(min(max(c.IssuedAt.Unix(), 0), math.MaxUint32-1))
+	}
 	if c.ExpiresAt != nil {
 		g.expires = c.ExpiresAt.Time
 	}

@@ -85,7 +85,7 @@ func TestSaveAndLoad(t *testing.T) {
 		t.Errorf("loaded %s, a %s in %s", id.Name, id.Role, id.Cluster)
 	}
 	token := must(must(LoadAuthority(dir)).Token("e41", Dispatcher, time.Time{}))
-	if got, err := id.Verify(token); err != nil || got != (Caller{"e41", Dispatcher}) {
+	if got, err := id.Verify(token); err != nil || got.Name != "e41" || got.Rights != Dispatcher || got.Token.Issuer != (KeyID{}) {
 		t.Errorf("Verify = %v, %v", got, err)
 	}
 

@@ -128,6 +128,7 @@ func (r *requests) submission(w *client.Write) replica.Submission {
 			ID: put.ID, Kind: put.Kind, At: booking.PointAt(put.Lat, put.Lon), Tags: put.Tags, InService: put.InService,
 		}}
 	}
+	req.By = booking.Author{Name: "sim", Rights: booking.Admin}
 	sub := must(replica.Submission{ID: w.ID, Body: req.Encode()}, req.Validate())
 	r.writes[sub], r.made = w, append(r.made, sub)
 	return sub

@@ -93,10 +93,14 @@ func oddRequests(id string) []booking.Request {
 	}
 	return []booking.Request{
 		{},
-		{Needs: needs, Note: " two  spaces ", By: id},
+		{Needs: needs, Note: " two  spaces ", By: booking.Author{Name: id}},
 		{Needs: needs[1:], Note: strings.Repeat(" ", booking.NoteMax), Crew: id},
 		{Op: booking.Amend, Booking: id, Needs: needs},
-		{Op: booking.Cancel, Booking: id, By: "someone"},
+		{Op: booking.Cancel, Booking: id, By: booking.Author{Name: "someone"}},
+		{Op: booking.Cancel, Booking: id, By: booking.Author{
+			Name: "someone", Rights: booking.Admin, Issued: 1 << 31,
+			Token: booking.Credential{ID: booking.KeyID{7: 1}, Issuer: booking.KeyID{2}}, Via: booking.Credential{ID: booking.KeyID{3}, Issuer: booking.KeyID{2}},
+		}},
 		{Op: booking.Put},
 		{Op: booking.Put, Resource: booking.Resource{ID: "?", Kind: id, At: far, Tags: []string{id}}},
 	}

@@ -17,10 +17,12 @@ type model struct {
 	streams    dictionary[bayou.Stream, streamMemo]
 	senders    dictionary[senderKey, senderMemo]
 	clients    dictionary[string, clientMemo]
+	authors    dictionary[booking.Author, struct{}]
+	keys       dictionary[booking.KeyID, struct{}]
 	resources  dictionary[string, resourceMemo]
 	kinds      dictionary[string, kindMemo]
 	lengths    dictionary[booking.Minute, struct{}]
-	labels     names // authors, crews, incidents, kinds and tags
+	labels     names // names, crews, incidents, kinds and tags
 	conditions names
 	words      names
 
@@ -58,30 +60,30 @@ func (m *model) label(v string) string {
 // A head is the outline of an entry. Its parts go together and few combinations occur,
 // so it is coded as one term.
 type head struct {
-	verdict   string // with foundMark for each resource that a search found; empty for a write
-	form      bayou.Form
-	op        booking.Op
-	needs     uint8
-	id        idForm
-	target    idForm
-	anonymous bool
-	noted     bool
-	printed   bool
+	verdict string // with foundMark for each resource that a search found; empty for a write
+	form    bayou.Form
+	op      booking.Op
+	needs   uint8
+	id      idForm
+	target  idForm
+	author  authorForm
+	noted   bool
+	printed bool
 }
 
 const foundMark = "?"
 
 func (m *model) spellHead(h head) head {
 	return head{
-		verdict:   m.spell(h.verdict),
-		form:      bayou.Form(m.count(colRare, int(h.form), int(bayou.Notice))),
-		op:        booking.Op(m.count(colRare, int(h.op), int(booking.Put))),
-		needs:     uint8(m.count(colRare, int(h.needs), booking.NeedsMax)),
-		id:        idForm(m.count(colRare, int(h.id), int(idText))),
-		target:    idForm(m.count(colRare, int(h.target), int(idRecent))),
-		anonymous: m.flag(colRare, h.anonymous),
-		noted:     m.flag(colRare, h.noted),
-		printed:   m.flag(colRare, h.printed),
+		verdict: m.spell(h.verdict),
+		form:    bayou.Form(m.count(colRare, int(h.form), int(bayou.Notice))),
+		op:      booking.Op(m.count(colRare, int(h.op), int(booking.Put))),
+		needs:   uint8(m.count(colRare, int(h.needs), booking.NeedsMax)),
+		id:      idForm(m.count(colRare, int(h.id), int(idText))),
+		target:  idForm(m.count(colRare, int(h.target), int(idRecent))),
+		author:  authorForm(m.count(colRare, int(h.author), int(authorAbsent))),
+		noted:   m.flag(colRare, h.noted),
+		printed: m.flag(colRare, h.printed),
 	}
 }
 
@@ -102,7 +104,7 @@ func (m *model) outline(e *bayou.Entry) (h head, id, target parsedID) {
 		target = m.parseTarget(r.Booking)
 	}
 	h.op, h.needs, h.id, h.target = r.Op, uint8(len(r.Needs)), id.form, target.form
-	h.anonymous, h.noted = r.By == "", r.Note != ""
+	h.author, h.noted = formOf(r.By), r.Note != ""
 	return h, id, target
 }
 

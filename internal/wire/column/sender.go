@@ -15,7 +15,7 @@ type (
 	client     = term[string, clientMemo]
 	clientMemo struct {
 		counter uint64
-		author  string
+		author  *author
 	}
 
 	// A sender is a client, the author it writes as, and the replica it writes to. These
@@ -24,7 +24,7 @@ type (
 	senderKey struct {
 		stream *term[bayou.Stream, streamMemo]
 		client *client
-		author string
+		author *author
 	}
 	senderMemo struct {
 		crew  *name // the one it books for most, by a running vote
@@ -38,41 +38,46 @@ func (m *model) spellStream(s bayou.Stream) bayou.Stream { return bayou.Stream(m
 func (m *model) sender(h *head, s bayou.Stream, id parsedID) *sender {
 	var key senderKey
 	if !m.decoding {
-		key = m.senderOf(s, id, m.request.By)
+		key = m.senderOf(s, id, h.author)
 	}
 	from := m.senders.code(m, colSender, key, m.lastSender, func(m *model, key senderKey) senderKey {
 		return senderKey{
 			stream: m.streams.code(m, colRare, s, m.lastStream, (*model).spellStream),
 			client: m.clients.code(m, colRare, id.client, nil, (*model).spell),
-			author: m.label(key.author),
+			author: m.author(key.author),
 		}
 	})
 	if from.key.stream == nil { // only after a failure
-		from.key = senderKey{stream: new(stream), client: new(client)}
+		from.key = senderKey{stream: new(stream), client: new(client), author: new(author)}
 	}
 	m.lastSender, m.lastStream = from, from.key.stream
 	from.key.stream.memo.lastSender, from.key.client.memo.author = from, from.key.author
-	if m.request.By = from.key.author; h.anonymous {
-		m.request.By = ""
-	}
+	m.request.By = h.author.of(from.key.author.key)
 	return from
 }
 
 // senderOf finds the sender that is cheapest to name. An ID without a counter fits any
-// client, and an entry that has been trimmed of its author fits any author.
-func (m *model) senderOf(s bayou.Stream, id parsedID, author string) senderKey {
-	key := senderKey{stream: m.lastStream, author: author}
+// client, and an author that has been trimmed fits any that it could have been.
+func (m *model) senderOf(s bayou.Stream, id parsedID, form authorForm) senderKey {
+	key := senderKey{stream: m.lastStream}
 	if key.stream == nil || key.stream.key != s {
 		key.stream = m.streams.byKey[s]
 	}
+	fits := func(a *author) bool { return a != nil && form.of(a.key) == m.request.By }
 	if key.stream != nil && key.stream.memo.lastSender != nil {
 		last := key.stream.memo.lastSender.key
-		if (author == "" || author == last.author) && (id.form != idCounted || id.client == last.client.key) {
-			return last
+		if fits(last.author) {
+			if id.form != idCounted || id.client == last.client.key {
+				return last
+			}
+			key.author = last.author
 		}
 	}
-	if key.client = m.clients.byKey[id.client]; key.client != nil && author == "" {
+	if key.client = m.clients.byKey[id.client]; key.client != nil && fits(key.client.memo.author) {
 		key.author = key.client.memo.author
+	}
+	if key.author == nil {
+		key.author = m.authors.byKey[m.request.By]
 	}
 	return key
 }

@@ -60,7 +60,7 @@ func season(history int) *workload {
 }
 
 func requestOf(w client.Write) (string, booking.Request) {
-	r := booking.Request{By: "lab"}
+	r := booking.Request{By: booking.Author{Name: "lab", Rights: booking.Admin}}
 	switch {
 	case w.Book != nil:
 		r.Needs, r.Crew, r.Incident, r.Note = needsOf(w.Book.Needs), w.Book.Crew, w.Book.Incident, w.Book.Note
@@ -113,7 +113,7 @@ func agency(tb testing.TB) *workload {
 				At:   booking.Point{Lat: int32(35e7 + camp*3e6 + a.rng.IntN(2e6)), Lon: int32(-120e7 + a.rng.IntN(2e6))},
 				Tags: []string{fmt.Sprint("type ", 1+a.rng.IntN(6))},
 			})
-			w.decide(&bayou.Write{ID: a.uuid(), Body: (&booking.Request{Op: booking.Put, Resource: c.fleet[i]}).Encode()})
+			w.decide(&bayou.Write{ID: a.uuid(), Body: (&booking.Request{Op: booking.Put, Resource: c.fleet[i], By: booking.Author{Rights: booking.Dispatcher}}).Encode()})
 		}
 		for range replicas {
 			stream := bayou.Stream(a.rng.Uint64())
@@ -146,7 +146,7 @@ func (a *agencyOffice) uuid() string {
 }
 
 func (a *agencyOffice) request(c *agencyCamp, author, crew string) (string, booking.Request) {
-	id, r, rng := a.uuid(), booking.Request{By: author}, a.rng
+	id, r, rng := a.uuid(), booking.Request{By: booking.Author{Name: author, Rights: booking.Dispatcher}}, a.rng
 	a.now += booking.Minute(rng.IntN(5) / 4)
 	resource := &c.fleet[rng.IntN(len(c.fleet))]
 	earlier := len(c.ids) - 1 - int(rng.ExpFloat64()*100)

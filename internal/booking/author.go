@@ -1,0 +1,114 @@
+package booking
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+)
+
+// Rights says what a caller may do. Each level includes those below it.
+type Rights uint8
+
+// The levels of rights, in rising order. The rules treat anything lower as Crew.
+const (
+	Crew Rights = iota + 1
+	Dispatcher
+	Admin
+)
+
+func (r Rights) String() string {
+	switch r {
+	case Crew:
+		return "crew"
+	case Dispatcher:
+		return "dispatcher"
+	case Admin:
+		return "admin"
+	}
+	return fmt.Sprintf("rights(%d)", uint8(r))
+}
+
+// A KeyID is a short name for a replica's key or for a token: the start of a SHA-256. It
+// proves nothing. The zero KeyID names nothing.
+type KeyID [8]byte
+
+// String returns 16 hexadecimal digits, or none for zero.
+func (id KeyID) String() string {
+	if id == (KeyID{}) {
+		return ""
+	}
+	return hex.EncodeToString(id[:])
+}
+
+// ParseKeyID is the inverse of KeyID.String.
+func ParseKeyID(text string) (id KeyID, ok bool) {
+	b, _ := hex.DecodeString(text) // a failure shows in the comparison
+	copy(id[:], b)
+	return id, id.String() == text
+}
+
+// A Credential is a token or a replica's certificate, as far as a revocation can name it.
+type Credential struct {
+	ID     KeyID
+	Issuer KeyID // the deputy that signed it; zero for the cluster's authority
+}
+
+// An Author is who made a write, by what right, and where. The rules take it as true.
+// It is not in the fingerprint, so a retry may be made with any token at any replica.
+type Author struct {
+	Name   string // in the token; the owner of what it books
+	Rights Rights
+	Token  Credential
+	Issued uint32     // when the token was, in seconds since 1970 by its issuer's clock
+	Via    Credential // the replica that accepted the write
+}
+
+// The row of an author is its name, and the rest as one text: fixed fields, less any zeros
+// at their end. So it is quick to read, and a name alone takes one byte more.
+const standingBytes = 1 + 4 + 4*len(KeyID{})
+
+func appendAuthor(b []byte, a *Author) []byte {
+	b = appendText(b, a.Name)
+	if *a == (Author{Name: a.Name}) {
+		return append(b, 0)
+	}
+	standing := append(make([]byte, 0, standingBytes), byte(a.Rights))
+	standing = binary.LittleEndian.AppendUint32(standing, a.Issued)
+	for _, k := range [...]KeyID{a.Token.ID, a.Via.ID, a.Via.Issuer, a.Token.Issuer} {
+		standing = append(standing, k[:]...)
+	}
+	standing = bytes.TrimRight(standing, "\x00")
+	return append(append(b, byte(len(standing))), standing...)
+}
+
+func (in *reader) author(a *Author) {
+	*a = Author{Name: in.text()}
+	text := in.text()
+	if text == "" {
+		return
+	}
+	var standing [standingBytes]byte
+	copy(standing[:], text)
+	in.require(len(text) <= standingBytes && text[len(text)-1] != 0 && Rights(text[0]) <= Admin)
+	a.Rights, a.Issued = Rights(standing[0]), binary.LittleEndian.Uint32(standing[1:])
+	key := func(n int) KeyID { return KeyID(standing[5+8*n:]) }
+	a.Token.ID, a.Via.ID, a.Via.Issuer, a.Token.Issuer = key(0), key(1), key(2), key(3)
+}
+
+// AuthorOf returns the author of a body that passes Check, without reading on.
+func AuthorOf(body string) (a Author) {
+	in := reader{rest: body}
+	in.author(&a)
+	return a
+}
+
+// anonymous returns what follows the author in a body, or all of one that has none.
+func anonymous(body string) string {
+	in := reader{rest: body}
+	in.text()
+	if in.text(); in.failed {
+		return body
+	}
+	return in.rest
+}

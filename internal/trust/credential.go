@@ -1,0 +1,30 @@
+package trust
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+
+	"emberline/internal/booking"
+)
+
+// Credential returns what a revocation would name this replica by.
+func (i *Identity) Credential() booking.Credential { return i.credential }
+
+// Author returns the author of the writes that this replica accepts from a caller.
+func (i *Identity) Author(c Caller) booking.Author {
+	return booking.Author{Name: c.Name, Rights: c.Rights, Token: c.Token, Issued: c.Issued, Via: i.credential}
+}
+
+// credentialOf takes a chain that has passed checkMember.
+func credentialOf(chain []*x509.Certificate) booking.Credential {
+	c := booking.Credential{ID: certifiedID(chain[0].PublicKey)}
+	if len(chain) > 1 {
+		c.Issuer = certifiedID(chain[1].PublicKey)
+	}
+	return c
+}
+
+func certifiedID(public any) KeyID {
+	key, _ := public.(ed25519.PublicKey) // keys of other sorts, which no issuer signs, share one id
+	return KeyIDOf(key)
+}
