@@ -38,6 +38,7 @@ type SettleOptions struct {
 type absenceRun struct {
 	*harness
 	variant         SettleOptions
+	overstay        time.Duration // how much longer the link stays down, once the others write
 	missed, backlog int
 	away            []string // the camps that are cut off
 	awayLink        link.Profile
@@ -53,11 +54,19 @@ type absenceRun struct {
 
 // Settle cuts camps off, lets both sides write, and times their return.
 func Settle(ctx context.Context, opts SettleOptions) (*SettleReport, error) {
+	report, err := settleOnce(ctx, opts, 0)
+	if err != nil || !opts.disturbed() || opts.Cluster != "" { // only an empty cluster can be used
+		return report, err
+	}
+	return report, report.compareWithUndisturbed(ctx, opts)
+}
+
+func settleOnce(ctx context.Context, opts SettleOptions, overstay time.Duration) (*SettleReport, error) {
 	size, err := opts.size()
 	if err != nil {
 		return nil, err
 	}
-	s := &absenceRun{variant: opts, missed: given(opts.Missed, size.missed), backlog: given(opts.Backlog, size.backlog)}
+	s := &absenceRun{variant: opts, overstay: overstay, missed: given(opts.Missed, size.missed), backlog: given(opts.Backlog, size.backlog)}
 	if min(s.missed, s.backlog, opts.Returning, opts.Drops) < 0 {
 		return nil, errors.New("--missed, --backlog, --returning and --drops can't be negative")
 	}

@@ -27,6 +27,7 @@ type SettleReport struct {
 	Thrash  *ThrashReport `json:"thrash,omitzero"`
 	Join    *JoinReport   `json:"join,omitzero"`
 	OutageS float64       `json:"outage_s,omitzero"` // the part of settle_s that drops took
+	*Resent
 
 	RedoPerWrite     float64 `json:"redo_per_write"`
 	RedoWorstAt      string  `json:"redo_worst_at"`

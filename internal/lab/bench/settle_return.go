@@ -63,7 +63,7 @@ func (s *absenceRun) endSetUp(ctx context.Context) error {
 	runtime.GC() // now, rather than in the middle of the return
 	s.monitor = s.watch(ctx, s.away...)
 	s.others = s.startLoad(ctx, livePhase, s.notAt(s.away...), s.size.rate, 1)
-	return sleep(ctx, warmUp)
+	return sleep(ctx, warmUp+s.overstay)
 }
 
 func (s *absenceRun) heal(ctx context.Context) (err error) {

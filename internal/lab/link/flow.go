@@ -38,7 +38,12 @@ type flow struct {
 
 	upAfter, downAfter time.Time     // no packet enters that wire earlier
 	backoff            time.Duration // the last wait for a retransmission; 0 once a packet gets through
+	// allowed limits the packets under way since a loss; 0 before the first. TCP then starts
+	// again from one, so a peer that has given the connection up costs next to nothing.
+	allowed int
 }
+
+func (f *flow) throttled() bool { return f.allowed > 0 && len(f.crossing)+len(f.flying) >= f.allowed }
 
 func (f *flow) hasRoom() bool {
 	return len(f.waiting) < waitingPacketsMax && f.held < f.path.windowBytes()
@@ -52,7 +57,7 @@ func (f *flow) push(p packet) {
 // arrival brings the flow up to now and returns the next packet that has reached the far end.
 func (f *flow) arrival(now time.Time) (packet, bool) {
 	f.retransmitLost(now)
-	for len(f.waiting) > 0 && !f.nextUp().After(now) {
+	for len(f.waiting) > 0 && !f.throttled() && !f.nextUp().After(now) {
 		sent := f.nextUp()
 		p := pop(&f.waiting)
 		f.upAfter = f.path.carryUp(len(p.data), sent)
@@ -66,6 +71,12 @@ func (f *flow) arrival(now time.Time) (packet, bool) {
 	}
 	if len(f.flying) == 0 || f.flying[0].ready.After(now) {
 		return packet{}, false
+	}
+	if f.throttled() {
+		f.upAfter = later(f.upAfter, f.flying[0].ready)
+	}
+	if f.allowed > 0 {
+		f.allowed++
 	}
 	p := pop(&f.flying)
 	f.held -= len(p.data)
@@ -82,7 +93,7 @@ func (f *flow) retransmitLost(now time.Time) {
 			return
 		}
 		f.waiting = slices.Concat(f.flying, f.crossing, f.waiting)
-		f.flying, f.crossing = nil, nil
+		f.flying, f.crossing, f.allowed = nil, nil, 1
 		f.backoff = min(max(2*f.backoff, f.path.roundTrip()+retransmitMin), retransmitMax)
 		f.upAfter = sent.Add(f.backoff)
 		f.waiting[0].ready = f.upAfter
@@ -105,7 +116,7 @@ func (f *flow) oldestSent() (time.Time, bool) {
 // due returns when arrival next has work to do, unless the flow is empty.
 func (f *flow) due() (time.Time, bool) {
 	times := make([]time.Time, 0, 3)
-	if len(f.waiting) > 0 {
+	if len(f.waiting) > 0 && !f.throttled() {
 		times = append(times, f.nextUp())
 	}
 	if len(f.crossing) > 0 {

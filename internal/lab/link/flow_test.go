@@ -157,6 +157,26 @@ func TestCutStallsUntilTheNextRetransmission(t *testing.T) {
 	}
 }
 
+func TestAfterACutOnePacketTriesTheWay(t *testing.T) {
+	camp := newSite(Camp, "geo")
+	f := newFlow(camp, newSite(Office, "wan"))
+	for range waitingPacketsMax {
+		f.push(packet{data: make([]byte, segmentBytes), ready: start})
+	}
+	f.arrival(start.Add(200 * time.Millisecond))
+	camp.up.cut = true
+	camp.up.heal(start.Add(250 * time.Millisecond))
+	lost := camp.up.carried
+
+	nextArrival(t, f)
+	if again := camp.up.carried - lost; again != segmentBytes+headerBytes {
+		t.Errorf("%d bytes were sent again before any had arrived, want one packet", again)
+	}
+	for range waitingPacketsMax - 1 {
+		nextArrival(t, f)
+	}
+}
+
 func TestIdleConnectionDoesNotNoticeACut(t *testing.T) {
 	camp := newSite(Camp, "geo")
 	f := newFlow(camp, newSite(Office, "wan"))
