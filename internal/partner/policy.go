@@ -32,8 +32,12 @@ const (
 	redialSpare = 3 * time.Second
 	redialSeed  = 30 * time.Second
 	// patience is how long the first choice gets before the next are tried as well.
-	patience     = 400 * time.Millisecond
-	seedPatience = time.Second
+	patience       = 400 * time.Millisecond
+	seedPatience   = time.Second
+	answerPatience = time.Second
+	// doubtAfter is two missed heartbeats. A satellite handshake takes so long that it must
+	// begin before the link upward is given up.
+	doubtAfter = 1500 * time.Millisecond
 
 	uplinksWanted = 2
 
@@ -48,10 +52,11 @@ type Link struct {
 	Peer   wire.Member
 	Dialed bool // by this replica; the dialer alone decides when a link is surplus
 	Opened time.Duration
-	Known  bool  // the peer has answered; until then only its name and role are
-	Hops   uint8 // the peer's distance from the primary
-	Full   bool  // the peer's disk has no room for others' writes, so nothing gets through it
-	InUse  bool  // commits come by it, or it is the way to the primary
+	Quiet  time.Duration // since its last message
+	Known  bool          // the peer has answered; until then only its name and role are
+	Hops   uint8         // the peer's distance from the primary
+	Full   bool          // the peer's disk has no room for others' writes, so nothing gets through it
+	InUse  bool          // commits come by it, or it is the way to the primary
 }
 
 // A Target is an address to dial.
@@ -150,7 +155,7 @@ func (s *planning) joinSite() (upper Link, found bool) {
 	for i, m := range s.dir.where(s.isUpper) {
 		if l, linked := s.linkTo(m.Name); linked {
 			s.keep = append(s.keep, m.Name)
-			if !l.Full {
+			if !l.Full && l.Quiet < doubtAfter {
 				s.lastUpper = s.now
 				return l, true
 			}
@@ -172,10 +177,12 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 			voters = append(voters, m)
 		} else if l.Hops != NoRoute {
 			linkedSites = append(linkedSites, m.Site)
+		} else if !l.Known && s.now-l.Opened < answerPatience {
+			return // it is about to answer, and later attempts are already on their way
 		}
 	}
 	every := redialVoter
-	if outOfTouch == 0 && len(linkedSites) > 0 {
+	if outOfTouch == 0 {
 		// A standby is of little use in the office that it stands by for.
 		voters = slices.DeleteFunc(voters, func(m wire.Member) bool { return slices.Contains(linkedSites, m.Site) })
 		every = redialSpare

@@ -58,6 +58,10 @@ func TestPlan(t *testing.T) {
 			links: []Link{linkTo("a1", 2, true)}, dials: []string{"a-server"},
 		},
 		{
+			name: "a laptop looks further as soon as its server falls quiet", self: "a1",
+			links: []Link{{Peer: cast["a-server"], Dialed: true, Known: true, Hops: 2, Quiet: doubtAfter}}, dials: []string{"v1", "v2", "v3"},
+		},
+		{
 			name: "a laptop that took the uplink gives it back", self: "a1",
 			links: []Link{linkTo("v1", 1, true), linkTo("a-server", 2, false)}, drops: []string{"v1"},
 		},

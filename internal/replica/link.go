@@ -199,7 +199,9 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	}
 	l.peer.Reached(hello.Commit)
 	l.status.Commit = hello.Commit
-	r.enqueue(l, wire.Have{Names: r.log.Answer(l.peer, hello.Tail)}, 0)
+	have := r.log.Answer(l.peer, hello.Tail)
+	l.progress = sumOfSeqs(have)
+	r.enqueue(l, wire.Have{Names: have}, 0)
 	r.introduce(l, r.dir.All())
 	if r.inGroup(l) {
 		r.group.LinkUp(l.member.Name, r.cfg.Now())
@@ -289,7 +291,7 @@ func (r *Replica) linksForPolicy() []partner.Link {
 	links := make([]partner.Link, len(r.links))
 	for i, l := range r.links {
 		links[i] = partner.Link{
-			Peer: l.member, Dialed: l.dialed != nil, Opened: l.opened, Known: l.answered,
+			Peer: l.member, Dialed: l.dialed != nil, Opened: l.opened, Known: l.answered, Quiet: r.cfg.Now() - max(l.heardAt, l.opened),
 			Hops: l.status.Hops, Full: l.status.Full, InUse: l == r.route.parent || l == r.route.source,
 		}
 	}

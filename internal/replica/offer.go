@@ -28,7 +28,7 @@ const (
 // around a camp, and further only while the primary is out of reach.
 func (r *Replica) offersTo(l *Link) bool {
 	switch {
-	case r.waitsForParked(l):
+	case r.waitsForParked(l), r.heldBack(l):
 		return false
 	case !l.greeted:
 		return r.offersEarly(l)

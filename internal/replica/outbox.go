@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"emberline/internal/bayou"
 	"emberline/internal/wire"
 )
 
@@ -24,10 +23,6 @@ var (
 )
 
 const (
-	// laggingHeartbeat keeps a peer told of commits that it is not getting yet, because it
-	// is catching up or has another source, which may have failed. An idle link doesn't pay.
-	laggingHeartbeat = 400 * time.Millisecond
-
 	// A peer that lets this much pile up is not reading, and loses its link.
 	queueMessagesMax = 8192
 	queueBytesMax    = 64 << 20
@@ -52,6 +47,8 @@ type outbox struct {
 	offering    bool   // whether writes were meant to go this way at the last Outbox
 	offered     int    // writes so far
 	seenAtOffer uint64 // the log's TentativeSeen at the last offer
+
+	progress uint64 // the sum of the last Have that told a standby how its backlog is doing
 }
 
 // Outgoing is the next thing to send on a link.
@@ -101,7 +98,7 @@ func (r *Replica) owes(l *Link) bool {
 	if l.awake {
 		return false
 	}
-	return r.commitsDue(l) || statusChanged(l, r.statusFor(l)) || r.offerDue(l)
+	return r.commitsDue(l) || statusChanged(l, r.statusFor(l)) || r.offerDue(l) || r.newsDue(l)
 }
 
 // statusChanged leaves out the numbers that move all the time. Heartbeats carry those.
@@ -137,11 +134,11 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 	}
 
 	out.Messages, l.queue, l.queueBytes = l.queue, nil, 0
-	if l.told.Commit != r.head() && (!l.status.Follow || l.peer.Commit()+bayou.RangeSize < r.head()) {
-		timing.heartbeat = min(timing.heartbeat, laggingHeartbeat)
+	if r.lagging(l) {
+		timing.heartbeat = min(timing.heartbeat, r.laggingHeartbeat(now))
 	}
 	if s := r.statusFor(l); statusChanged(l, s) || now-l.toldAt >= timing.heartbeat {
-		out.Messages = r.addStatus(l, out.Messages, s, now)
+		out.Messages = r.addProgress(l, r.addStatus(l, out.Messages, s, now))
 	}
 	if now >= l.commitsAt {
 		l.commitsAt = 0

@@ -15,6 +15,7 @@ type route struct {
 	hops           uint8
 	primary        string
 	primaryChanges uint64
+	primaryAt      time.Duration // when that last changed
 
 	lost   bool // the primary is out of reach
 	lostAt time.Duration
@@ -22,6 +23,10 @@ type route struct {
 	// uploading is set once a voter has been sent part of the present backlog. Writes
 	// sent early on a later link would then most likely be ones that it has.
 	uploading bool
+	// haulingUntil is a little after the last sign of a backlog on this replica's uplink.
+	haulingUntil time.Duration
+	// yielding is set while a neighbour hauls.
+	yielding bool
 
 	starving  bool // some peer is ahead, and no commit has come
 	starvedAt time.Duration
@@ -58,6 +63,7 @@ func (t *route) forget(l *Link) {
 func (r *Replica) chooseRoute() {
 	now, t := r.cfg.Now(), &r.route
 	primary := ""
+	r.watchHauls(now)
 	if r.isVoter() {
 		primary = r.routeInGroup(now)
 	} else {
@@ -70,7 +76,7 @@ func (r *Replica) chooseRoute() {
 	t.uploading = t.uploading && t.outOfTouch(now) < uploadForgotten
 	if primary != t.primary {
 		r.cfg.Log.Info("the primary in reach changed", "primary", primary)
-		if t.primary = primary; primary != "" {
+		if t.primary, t.primaryAt = primary, now; primary != "" {
 			t.primaryChanges++
 		}
 	}
@@ -106,7 +112,7 @@ func (l *Link) distance() uint8 { return max(l.status.Hops, 1) }
 // routeByHops keeps its parent unless another is nearer to the primary.
 func (r *Replica) routeByHops(now time.Duration) (primary string) {
 	t := &r.route
-	routed := func(l *Link) bool { return l != nil && l.status.Hops < hopsMax && !l.status.Full }
+	routed := func(l *Link) bool { return l != nil && l.status.Hops < hopsMax && !l.status.Full && !r.heldBack(l) }
 	if routed(t.source) && routed(t.parent) && t.source.distance() <= t.parent.distance() {
 		t.parent = t.source // it was chosen because the parent had gone quiet
 	}
@@ -154,6 +160,7 @@ func (r *Replica) statusFor(l *Link) wire.Status {
 	if !l.far && l.status.Follow {
 		s.RebasedAt = r.rebasedAt()
 	}
+	s.Hauling = !l.far && r.hauling()
 	if h := r.horizon(); h > head {
 		s.Horizon = h
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"emberline/internal/bayou"
@@ -41,7 +42,7 @@ func (r *Replica) chooseSource(now time.Duration) *Link {
 func (r *Replica) bestAhead() (best *Link) {
 	head := r.head()
 	for _, l := range r.links {
-		if r.mayFollow(l) && l.status.Commit > head && (best == nil || betterSource(l, best, head)) {
+		if r.mayFollow(l) && !r.heldBack(l) && l.status.Commit > head && (best == nil || betterSource(l, best, head)) {
 			best = l
 		}
 	}
@@ -56,9 +57,14 @@ func (r *Replica) firstSource(ahead *Link) *Link {
 	if ahead != nil {
 		return ahead
 	}
-	// Asking before the peer has answered saves a returning camp a round trip.
+	return r.newcomer()
+}
+
+// newcomer returns a link whose peer has yet to answer, or nil. Asking it already saves a
+// returning camp a round trip.
+func (r *Replica) newcomer() *Link {
 	for _, l := range r.links {
-		if l.dialed != nil && !l.greeted && !r.isVoter() && (!l.far || l.member.Role == wire.Voter) {
+		if l.dialed != nil && !l.greeted && !r.isVoter() && !r.heldBack(l) && (!l.far || l.member.Role == wire.Voter) {
 			return l
 		}
 	}
@@ -93,6 +99,8 @@ func (r *Replica) sourceUnlessDry(ahead *Link, starved time.Duration) *Link {
 		return parent
 	case spent && source.dialed == nil:
 		return nil
+	case spent:
+		return cmp.Or(r.newcomer(), source)
 	}
 	return source
 }
@@ -107,7 +115,7 @@ func betterSource(l, than *Link, head bayou.CSN) bool {
 // nextAhead returns another link than the stalled one that is ahead, if there is one.
 func (r *Replica) nextAhead(stalled *Link) *Link {
 	for _, l := range r.links {
-		if l != stalled && r.mayFollow(l) && l.status.Commit > r.head() {
+		if l != stalled && r.mayFollow(l) && !r.heldBack(l) && l.status.Commit > r.head() {
 			return l
 		}
 	}

@@ -78,6 +78,7 @@ type Status struct {
 	Primary   string    `cbor:"8,keyasint,omitempty"`
 	RebasedAt bayou.CSN `cbor:"9,keyasint,omitempty"`
 	Waiting   uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
+	Hauling   bool      `cbor:"16,keyasint,omitempty"` // a backlog is crossing its uplink; told in its own site only
 }
 
 // Have answers Hello.Tail with the highest seq that the sender holds of those streams.

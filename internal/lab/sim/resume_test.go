@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/lab/link"
+	"emberline/internal/lab/traffic"
+	"emberline/internal/wire"
+)
+
+// returning has both sides of a cut write, and then lets the camp's link return. The link is
+// slow, so that a short backlog takes long enough to be interrupted.
+func returning(t *testing.T, seed uint64, backlog, missed int) (*field, *site) {
+	if light() {
+		t.Skip("a backlog takes too long")
+	}
+	f := newField(t, seed, 1, 2).begin()
+	camp := f.camps()[0]
+	camp.Profile = link.Profile{RoundTrip: camp.RoundTrip, UpBits: 160_000, DownBits: 240_000}
+	camp.cut(forever)
+	f.run(20 * time.Second)
+	f.writeMany(camp.server, 0, backlog)
+	f.writeMany(f.voters()[0], traffic.Office, missed)
+	f.run(5 * time.Second)
+	clear(f.bodies)
+	camp.cut(0)
+	return f, camp
+}
+
+func (f *field) writeMany(m *machine, camp, count int) {
+	const batch = 1000
+	device := f.traffic.NewClient(camp)
+	for range count / batch {
+		writes := make([]client.Write, batch)
+		for i := range writes {
+			writes[i] = device.Next()
+		}
+		f.submit(m, writes...)
+		f.open = nil // looking at each of them after every step would take most of the time
+		f.run(100 * ms)
+	}
+}
+
+func kill(m *machine) {
+	for len(m.process.ends) > 0 {
+		m.process.ends[0].close()
+	}
+	m.crash()
+}
+
+func TestRestartedServerLeavesTheUplinkToTheLaptopThatHauls(t *testing.T) {
+	t.Parallel()
+	f, camp := returning(t, 1, 0, 30_000)
+	f.until("part of the download", time.Minute, func() bool { return f.bodies[&camp.down] > 4000 })
+	kill(camp.server)
+	f.run(time.Second)
+	camp.server.start()
+
+	toServer := 0
+	f.overhear = func(from, to *machine, m wire.Message) {
+		if commits, ok := m.(wire.Commits); ok && to == camp.server && from.site != camp {
+			toServer += len(commits.Entries)
+		}
+	}
+	f.drain()
+	if toServer > 0 {
+		t.Errorf("the server fetched %d commits over the link itself", toServer)
+	}
+	f.until("the server to take the uplink back", 10*time.Second, func() bool {
+		hubs := f.hubsOf(camp)
+		return len(hubs) == 1 && hubs[0] == camp.server
+	})
+}
+
+func TestStandbyIsNotSentWhatWentUpBefore(t *testing.T) {
+	t.Parallel()
+	const backlog = 16_000
+	f, camp := returning(t, 1, backlog, 30_000)
+	f.until("most of the upload", time.Minute, func() bool { return f.bodies[&camp.up] > backlog*3/4 })
+	f.run(time.Second)
+	kill(f.parentVoterOf(camp))
+	f.until("the backlog to be final", time.Minute, func() bool { return camp.server.process.log().Uncommitted() == 0 })
+	if up := f.bodies[&camp.up]; up > backlog*5/4 {
+		t.Errorf("%d writes went up, for a backlog of %d", up, backlog)
+	}
+}
