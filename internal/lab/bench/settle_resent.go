@@ -20,7 +20,8 @@ func (o SettleOptions) disturbed() bool { return o.Drops > 0 || o.CrashServer ||
 // later by the length of the drops, so that much the same writes have to cross it.
 func (r *SettleReport) compareWithUndisturbed(ctx context.Context, opts SettleOptions) error {
 	if opts.Progress != nil {
-		fmt.Fprintln(opts.Progress, "the same again, undisturbed, to learn how many bytes it needs")
+		fmt.Fprintf(opts.Progress, "that took %.1f s, and %d bytes up for %d writes and %d down for %d; now the same undisturbed\n",
+			r.SettleS, r.UpBytes, r.UpWrites, r.DownBytes, r.DownWrites)
 	}
 	opts.Drops, opts.CrashServer, opts.KillPrimary = 0, false, false
 	opts.Join, opts.Timeline, opts.Profile = false, "", ""
