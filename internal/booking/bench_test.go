@@ -121,7 +121,7 @@ func (s *season) mixed() Request {
 func (s *season) load() *State {
 	state := NewState()
 	for i, w := range s.history {
-		state.Apply(uint64(i+1), w.id, w.body, w.verdict, 1)
+		state.Apply(uint64(i+1), w.id, w.body, w.verdict, uint32(i)*0x9e3779b1|1)
 	}
 	return state
 }

@@ -183,7 +183,7 @@ func (b *bulk) record(batch *bulkBatch) {
 			batch.setSlots(l, w)
 		case w.op == Cancel && cancellable(l.get(w.bookingKey).bits):
 			batch.setSlots(l, w)
-			l.edit(w.bookingKey).bits |= cancelled
+			l.flag(w.bookingKey, cancelled)
 		}
 	}
 }
@@ -215,8 +215,8 @@ func (b *bulk) book(batch *bulkBatch) {
 
 // catchUp makes the changes in their order, so it finds every clash that Apply would have.
 func (c *bulkCalendar) catchUp() {
-	if len(c.holds)+len(c.waiting) > len(c.array) {
-		c.reallocate(len(c.holds)/4 + len(c.waiting))
+	if !c.hasRoom(len(c.waiting)) {
+		c.reallocate(c.count()/4 + len(c.waiting))
 	}
 	for _, change := range c.waiting {
 		switch {

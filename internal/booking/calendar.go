@@ -2,8 +2,8 @@ package booking
 
 import (
 	"fmt"
+	"iter"
 	"slices"
-	"sort"
 )
 
 // A hold is a booking's claim on a window of one resource.
@@ -12,13 +12,56 @@ type hold struct {
 	booking key
 }
 
+// The columns of a calendar.
+const (
+	holdEnd = iota
+	holdLength
+	holdBooking
+	holdColumns
+)
+
+func (h hold) values() [holdColumns]uint32 {
+	return [...]uint32{holdEnd: uint32(h.End), holdLength: uint32(h.End - h.Start), holdBooking: uint32(h.booking)}
+}
+
 // A calendar lists the holds of one resource in order of time. They never overlap.
 type calendar struct {
-	// holds is a part of array, with room at both ends, so that a change moves only the
-	// holds on its shorter side.
-	holds, array []hold
-	span         Window // from the first hold to the last
-	owned        bool   // otherwise a fork may see holds
+	// rows has room at both ends, so that a change moves only the holds on its shorter side.
+	rows       []byte
+	first, len int32  // the rows in use
+	span       Window // from the first hold to the last
+	columns    [holdColumns]column
+	rowBytes   uint8
+	owned      bool // otherwise a fork may see rows
+}
+
+// from returns the rows from that of hold i on.
+func (c *calendar) from(i int) []byte { return c.rows[c.bytes(int(c.first)+i):] }
+
+func (c *calendar) bytes(rows int) int { return rows * int(c.rowBytes) }
+
+func (c *calendar) count() int { return int(c.len) }
+
+func (c *calendar) at(i int) hold {
+	row := c.from(i)
+	end := Minute(c.columns[holdEnd].get(row))
+	return hold{Window{end - Minute(c.columns[holdLength].get(row)), end}, key(c.columns[holdBooking].get(row))}
+}
+
+func (c *calendar) set(i int, h hold) {
+	row := c.from(i)
+	for j, v := range h.values() {
+		c.columns[j].set(row, v)
+	}
+}
+
+func (c *calendar) fits(h hold) bool {
+	for j, v := range h.values() {
+		if !c.columns[j].fits(v) {
+			return false
+		}
+	}
+	return true
 }
 
 // after returns the index of the first hold that ends after m. Most of a write's time is
@@ -26,34 +69,51 @@ type calendar struct {
 // spread, and takes doubling steps from there: at worst twice those of a binary search.
 func (c *calendar) after(m Minute) int {
 	if m >= c.span.End {
-		return len(c.holds)
+		return c.count()
 	}
 	if m < c.span.Start {
 		return 0
 	}
+	rows, rowBytes, column := c.from(0), c.bytes(1), c.columns[holdEnd]
+	end := func(i int) Minute { return Minute(column.get(rows[i*rowBytes:])) }
 	guess := c.guess(m)
 	from, to := guess, guess
-	for step := 4; c.holds[to].End <= m; step *= 2 {
-		from, to = to+1, min(to+step, len(c.holds)-1)
+	for step := 4; end(to) <= m; step *= 2 {
+		from, to = to+1, min(to+step, c.count()-1)
 	}
-	for step := 4; from > 0 && c.holds[from-1].End > m; step *= 2 {
+	for step := 4; from > 0 && end(from-1) > m; step *= 2 {
 		from, to = max(from-step, 0), from-1
 	}
-	return from + sort.Search(to-from, func(i int) bool { return c.holds[from+i].End > m })
+	for from < to {
+		if middle := int(uint(from+to) / 2); end(middle) > m {
+			to = middle
+		} else {
+			from = middle + 1
+		}
+	}
+	return from
 }
 
 // guess returns where m would be if the holds were evenly spread.
 func (c *calendar) guess(m Minute) int {
 	into := min(max(m, c.span.Start), c.span.End) - c.span.Start
-	return int(uint64(into) * uint64(len(c.holds)) / uint64(max(c.span.End-c.span.Start, 1)))
+	return int(uint64(into) * uint64(c.len) / uint64(max(c.span.End-c.span.Start, 1)))
+}
+
+// during yields the holds that overlap w, in order.
+func (c *calendar) during(w Window) iter.Seq[hold] {
+	return func(yield func(hold) bool) {
+		for i := c.after(w.Start); i < c.count(); i++ {
+			if h := c.at(i); h.Start >= w.End || !yield(h) {
+				return
+			}
+		}
+	}
 }
 
 // holder returns the first booking other than self that holds part of w, or noKey.
 func (c *calendar) holder(w Window, self key) key {
-	for _, h := range c.holds[c.after(w.Start):] {
-		if h.Start >= w.End {
-			break
-		}
+	for h := range c.during(w) {
 		if h.booking != self {
 			return h.booking
 		}
@@ -61,74 +121,102 @@ func (c *calendar) holder(w Window, self key) key {
 	return noKey
 }
 
-// index finds a hold that must exist.
-func (c *calendar) index(start Minute) int {
-	i := c.after(start)
-	if i == len(c.holds) || c.holds[i].Start != start {
-		panic(fmt.Sprintf("booking: no hold starts at minute %d", start))
+// find returns a hold that must exist, and its index.
+func (c *calendar) find(start Minute) (hold, int) {
+	if i := c.after(start); i < c.count() {
+		if h := c.at(i); h.Start == start {
+			return h, i
+		}
 	}
-	return i
+	panic(fmt.Sprintf("booking: no hold starts at minute %d", start))
 }
 
 // add takes a hold whose window is free.
 func (c *calendar) add(h hold) {
 	if !c.addIfFree(h) {
-		panic(fmt.Sprintf("booking: hold %v overlaps %v", h, c.holds[c.after(h.Start)]))
+		panic(fmt.Sprintf("booking: hold %v overlaps %v", h, c.at(c.after(h.Start))))
 	}
 }
 
 func (c *calendar) addIfFree(h hold) bool {
-	i := c.after(h.Start)
-	if i < len(c.holds) && c.holds[i].Start < h.End {
+	i, n := c.after(h.Start), c.count()
+	if i < n && c.at(i).Start < h.End {
 		return false
 	}
-	n := len(c.holds)
-	if !c.owned || n == len(c.array) {
+	if !c.fits(h) {
+		c.layOutFor(h)
+	} else if !c.owned || !c.hasRoom(1) {
 		c.reallocate(0)
 	}
-	if room := c.roomBefore(); n == cap(c.holds) || room > 0 && i < n/2 {
-		c.holds = c.array[room-1 : room+n]
-		copy(c.holds, c.holds[1:i+1])
-		c.holds[i] = h
+	if fullAtEnd := len(c.from(n)) < c.bytes(1); fullAtEnd || c.first > 0 && i < n/2 {
+		c.first--
+		copy(c.from(0), c.from(1)[:c.bytes(i)])
 	} else {
-		c.holds = slices.Insert(c.holds, i, h)
+		copy(c.from(i+1), c.from(i)[:c.bytes(n-i)])
 	}
+	c.len++
+	c.set(i, h)
 	c.respan(i)
 	return true
 }
 
 func (c *calendar) remove(start Minute) Window {
-	i := c.index(start)
+	h, i := c.find(start)
 	if !c.owned {
 		c.reallocate(0)
 	}
-	w := c.holds[i].Window
-	if i < len(c.holds)/2 {
-		copy(c.holds[1:], c.holds[:i])
-		c.holds = c.holds[1:]
+	if c.len--; i < c.count()/2 {
+		copy(c.from(1), c.from(0)[:c.bytes(i)])
+		c.first++
 	} else {
-		c.holds = slices.Delete(c.holds, i, i+1)
+		copy(c.from(i), c.from(i + 1)[:c.bytes(c.count()-i)])
 	}
 	c.respan(i)
-	return w
+	return h.Window
 }
-
-func (c *calendar) roomBefore() int { return cap(c.array) - cap(c.holds) }
 
 // respan updates the span after a change at index i.
 func (c *calendar) respan(i int) {
-	if last := len(c.holds) - 1; last < 0 {
+	if last := c.count() - 1; last < 0 {
 		c.span = Window{}
 	} else if i == 0 || i >= last {
-		c.span = Window{c.holds[0].Start, c.holds[last].End}
+		c.span = Window{c.at(0).Start, c.at(last).End}
 	}
 }
 
-// reallocate leaves less room to grow than append would, as calendars are much of the heap.
+func (c *calendar) hasRoom(holds int) bool { return c.bytes(c.count()+holds) <= len(c.rows) }
+
+// allocate gives the calendar new rows, all zero. It leaves less room to grow than append
+// would, as calendars are much of the heap.
+func (c *calendar) allocate(roomMin int) {
+	c.rowBytes = max(c.rowBytes, rowBytesMin)
+	c.rows = slices.Grow([]byte(nil), c.bytes(c.count()+max(c.count()/16+4, roomMin)))
+	c.rows = c.rows[:cap(c.rows)]
+	c.first, c.owned = int32((len(c.rows)/c.bytes(1)-c.count())/2), true
+}
+
 func (c *calendar) reallocate(roomMin int) {
-	room := max(len(c.holds)/16+4, roomMin)
-	c.array = slices.Grow([]hold(nil), len(c.holds)+room)
-	c.array = c.array[:cap(c.array)]
-	before := (len(c.array) - len(c.holds)) / 2
-	c.holds, c.owned = append(c.array[before:before], c.holds...), true
+	old := c.from(0)[:c.bytes(c.count())]
+	c.allocate(roomMin)
+	copy(c.from(0), old)
+}
+
+// layOutFor moves the holds to rows that can also take h.
+func (c *calendar) layOutFor(h hold) {
+	var extents [holdColumns]extent
+	take := func(h hold) {
+		for j, v := range h.values() {
+			extents[j].take(v)
+		}
+	}
+	take(h)
+	for i := range c.count() {
+		take(c.at(i))
+	}
+	old := *c
+	c.rowBytes = layOut(c.columns[:], extents[:])
+	c.allocate(0)
+	for i := range c.count() {
+		c.set(i, old.at(i))
+	}
 }

@@ -129,8 +129,8 @@ func (l *Layer) committedVersion(k key) version {
 	v := version{entry: s.ledger.get(k).entry()}
 	s.refs = s.ledger.appendSlots(s.refs[:0], k)
 	for _, ref := range s.refs {
-		c := &s.fleet.calendars[ref.resource]
-		v.slots = append(v.slots, grant{c.holds[c.index(ref.start)].Window, l.fromBase[ref.resource], ref.choice})
+		h, _ := s.fleet.calendars[ref.resource].find(ref.start)
+		v.slots = append(v.slots, grant{h.Window, l.fromBase[ref.resource], ref.choice})
 	}
 	return v
 }
@@ -170,11 +170,7 @@ func (g grant) sameSlot(o grant) bool { return g.resource == o.resource && g.Win
 func (l *Layer) holdsAt(p Position, n resourceNumber, w Window, yield func(h hold, tentative bool) bool) {
 	r := l.resources[n]
 	if r.committed != nil {
-		c := &l.base.fleet.calendars[r.base]
-		for _, h := range c.holds[c.after(w.Start):] {
-			if h.Start >= w.End {
-				break
-			}
+		for h := range l.base.fleet.calendars[r.base].during(w) {
 			if l.outlasts(l.chains[h.booking].first, p) && !yield(h, false) {
 				return
 			}

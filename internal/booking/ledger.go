@@ -52,15 +52,9 @@ func (r *record) setFirstSlot(s slotRef) {
 // ConflictsMax is how many conflicts are listed for one id. Later ones are only in the log.
 const ConflictsMax = 64
 
-const chunkSize = 256
-
-// A chunk holds the records of chunkSize consecutive keys, and what doesn't fit in them.
-type chunk struct {
-	records   *[chunkSize]record
-	slots     sideList[slotRef] // beyond the first
-	conflicts sideList[uint64]
-	owned     bool // otherwise a fork may see all of the above
-}
+// plainChunks is how many of the newest chunks are left unpacked. Most of their keys are
+// used by the time that so many more have been handed out.
+const plainChunks = 256
 
 // A ledger holds a record for every key, in chunks that are copied on first write.
 type ledger struct{ chunks []chunk }
@@ -74,28 +68,37 @@ func (l *ledger) fork() ledger {
 
 // get returns the zero record for a key that has none, as for noKey.
 func (l *ledger) get(k key) record {
-	if i := int(k / chunkSize); i < len(l.chunks) && l.chunks[i].records != nil {
-		return l.chunks[i].records[k%chunkSize]
+	if i := int(k / chunkSize); i < len(l.chunks) {
+		return l.chunks[i].get(k % chunkSize)
 	}
 	return record{}
 }
 
-// edit returns k's record for writing.
-func (l *ledger) edit(k key) *record { return &l.own(k).records[k%chunkSize] }
+func (l *ledger) set(k key, r record) { l.own(k).set(k%chunkSize, r) }
+
+// flag sets flags in k's record.
+func (l *ledger) flag(k key, flags uint32) {
+	r := l.get(k)
+	r.bits |= flags
+	l.set(k, r)
+}
 
 func (l *ledger) own(k key) *chunk {
 	for int(k/chunkSize) >= len(l.chunks) {
-		l.chunks = append(l.chunks, chunk{})
+		l.grow()
 	}
 	c := &l.chunks[k/chunkSize]
 	if !c.owned {
-		records := new([chunkSize]record)
-		if c.records != nil {
-			*records = *c.records
-		}
-		*c = chunk{records, slices.Clone(c.slots), slices.Clone(c.conflicts), true}
+		c.own()
 	}
 	return c
+}
+
+func (l *ledger) grow() {
+	l.chunks = append(l.chunks, chunk{})
+	if old := len(l.chunks) - 1 - plainChunks; old >= 0 && l.chunks[old].plain != nil {
+		l.chunks[old].pack(l.chunks[old].plain)
+	}
 }
 
 // enter gives k to a committed write, and reports whether it was free. If not, it notes
@@ -108,30 +111,33 @@ func (l *ledger) enter(k key, commit uint64, print uint32, conflict bool) (fresh
 		return false
 	}
 	// Memory runs out long before CSNs outgrow 32 bits; see addPage.
-	*l.edit(k) = record{order: uint32(commit), print: print, bits: known}
+	l.set(k, record{order: uint32(commit), print: print, bits: known})
 	return true
 }
 
 // addSlot makes k an active booking, if it isn't one, and gives it another slot.
 func (l *ledger) addSlot(k key, s slotRef) {
-	c := l.own(k)
-	if r := &c.records[k%chunkSize]; r.is(active) {
+	r := l.get(k)
+	if r.is(active) {
 		r.bits |= several
-		c.slots.add(k, s)
+		l.own(k).slots.add(k, s)
 	} else {
 		r.bits |= active
 		r.setFirstSlot(s)
 	}
+	l.set(k, r)
 }
 
 // dropSlots undoes every addSlot of k.
 func (l *ledger) dropSlots(k key) {
-	c := l.own(k)
-	r := &c.records[k%chunkSize]
+	r := l.get(k)
 	if r.is(several) {
-		c.slots.drop(k)
+		l.own(k).slots.drop(k)
 	}
-	r.bits &^= active | several
+	if r.is(active) {
+		r.bits &^= active | several
+		l.set(k, r)
+	}
 }
 
 func (l *ledger) appendSlots(slots []slotRef, k key) []slotRef {
@@ -146,8 +152,8 @@ func (l *ledger) appendSlots(slots []slotRef, k key) []slotRef {
 }
 
 func (l *ledger) addConflict(k key, commit uint64) {
+	l.flag(k, contested)
 	c := l.own(k)
-	c.records[k%chunkSize].bits |= contested
 	if from, to := c.conflicts.span(k); to-from < ConflictsMax {
 		c.conflicts.add(k, commit)
 	}

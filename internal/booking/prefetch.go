@@ -100,7 +100,7 @@ func (p *prefetch) touchRecords(l *ledger) {
 }
 
 func (p *prefetch) touchCalendars(f *fleet) {
-	const holdsPerLine = 5 // of the cache
+	const holdsPerLine = 8 // of the cache
 	for i := range p.slots {
 		n := p.slots[i].resource
 		p.touched += f.members[n].idHash + uint64(f.calendars[n].span.End)
@@ -110,10 +110,10 @@ func (p *prefetch) touchCalendars(f *fleet) {
 		a.at = f.calendars[a.resource].guess(a.start)
 	}
 	for i := range p.slots {
-		holds, at := f.calendars[p.slots[i].resource].holds, p.slots[i].at
-		if last := len(holds) - 1; last >= 0 {
+		c, at := &f.calendars[p.slots[i].resource], p.slots[i].at
+		if last := c.count() - 1; last >= 0 {
 			for step := -2 * holdsPerLine; step <= 2*holdsPerLine; step += holdsPerLine {
-				p.touched += uint64(holds[min(max(at+step, 0), last)].End)
+				p.touched += uint64(c.from(min(max(at+step, 0), last))[0])
 			}
 		}
 	}

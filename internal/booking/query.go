@@ -57,8 +57,9 @@ func (s *State) Booking(id string) (Booking, bool) {
 	b := Booking{ID: id, Cancelled: r.is(cancelled), Tentative: r.is(touched), Made: s.known(k)}
 	s.refs = s.ledger.appendSlots(s.refs[:0], k)
 	for _, ref := range s.refs {
-		m, c := &s.fleet.members[ref.resource], &s.fleet.calendars[ref.resource]
-		b.Slots = append(b.Slots, Slot{m.ID, c.holds[c.index(ref.start)].Window, int(ref.choice)})
+		m := &s.fleet.members[ref.resource]
+		h, _ := s.fleet.calendars[ref.resource].find(ref.start)
+		b.Slots = append(b.Slots, Slot{m.ID, h.Window, int(ref.choice)})
 		b.OutOfService = b.OutOfService || !m.InService
 	}
 	return b, true
@@ -111,9 +112,8 @@ func (s *State) Holds(resource string, w Window, limit int) []Hold {
 		return nil
 	}
 	var holds []Hold
-	c := &s.fleet.calendars[n]
-	for _, h := range c.holds[c.after(w.Start):] {
-		if h.Start >= w.End || len(holds) >= limit {
+	for h := range s.fleet.calendars[n].during(w) {
+		if len(holds) >= limit {
 			break
 		}
 		holds = append(holds, Hold{s.ids.id(h.booking), h.Window, s.ledger.get(h.booking).is(touched)})

@@ -130,9 +130,9 @@ func FuzzApply(f *testing.F) {
 		s := base.Fork()
 		s.Apply(1000, id, body, verdict, 0)
 		for _, c := range s.fleet.calendars {
-			for i := 1; i < len(c.holds); i++ {
-				if c.holds[i-1].End > c.holds[i].Start {
-					t.Fatalf("holds overlap: %v", c.holds)
+			for i := 1; i < c.count(); i++ {
+				if c.at(i-1).End > c.at(i).Start {
+					t.Fatalf("holds overlap: %v and %v", c.at(i-1), c.at(i))
 				}
 			}
 		}

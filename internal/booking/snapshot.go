@@ -2,13 +2,14 @@ package booking
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
 )
 
 // snapshotVersion must rise with any change to what is written here, a record's bits included.
-const snapshotVersion = 1
+const snapshotVersion = 2
 
 var errSnapshot = errors.New("booking: malformed snapshot, or one of another version")
 
@@ -105,8 +106,8 @@ func (t *tape) ids(ids *idTable) {
 
 func (t *tape) chunk(c *chunk) {
 	var records []record
-	if c.records != nil {
-		records = c.records[:]
+	if c.plain != nil {
+		records = c.plain[:]
 	}
 	list(t, &records, func(r *record) {
 		word(t, &r.order)
@@ -115,16 +116,16 @@ func (t *tape) chunk(c *chunk) {
 		word(t, &r.bits)
 	})
 	if t.loading && len(records) == chunkSize {
-		c.records, c.owned = (*[chunkSize]record)(records), true
+		c.plain = (*[chunkSize]record)(records)
+	}
+	if t.rows(&c.rows, &c.rowBytes, c.columns[:]); t.loading {
+		c.owned = c.plain != nil || c.rows != nil
 	}
 	list(t, &c.slots, func(s *sideItem[slotRef]) {
-		choice := uint32(s.value.choice)
 		word(t, &s.key)
 		word(t, &s.value.start)
 		word(t, &s.value.resource)
-		if word(t, &choice); t.loading {
-			s.value.choice = uint8(choice)
-		}
+		word(t, &s.value.choice)
 	})
 	list(t, &c.conflicts, func(s *sideItem[uint64]) {
 		word(t, &s.key)
@@ -149,19 +150,35 @@ func (t *tape) resource(f *fleet, n int) {
 }
 
 func (t *tape) calendar(c *calendar) {
-	list(t, &c.holds, func(h *hold) {
-		word(t, &h.Start)
-		word(t, &h.End)
-		word(t, &h.booking)
-	})
-	if n := len(c.holds); t.loading && n > 0 {
-		c.array, c.span, c.owned = c.holds, Window{c.holds[0].Start, c.holds[n-1].End}, true
+	if t.rows(&c.rows, &c.rowBytes, c.columns[:]); t.loading {
+		c.owned = true
 	}
+	word(t, &c.first)
+	word(t, &c.len)
+	word(t, &c.span.Start)
+	word(t, &c.span.End)
+}
+
+func (t *tape) rows(rows *[]byte, rowBytes *uint8, columns []column) {
+	if n := t.count(len(*rows), 1); !t.loading {
+		t.data = append(t.data, *rows...)
+	} else if n > 0 {
+		*rows, t.data = bytes.Clone(t.data[:n]), t.data[n:]
+	}
+	word(t, rowBytes)
+	for i := range columns {
+		c := &columns[i]
+		word(t, &c.base)
+		word(t, &c.at)
+		word(t, &c.shift)
+		word(t, &c.width)
+	}
+	t.spill()
 }
 
 func (t *tape) fail() { t.data, t.failed = nil, true }
 
-func word[T ~uint32](t *tape, v *T) {
+func word[T ~uint8 | ~int32 | ~uint32](t *tape, v *T) {
 	switch {
 	case !t.loading:
 		t.data = binary.LittleEndian.AppendUint32(t.data, uint32(*v))

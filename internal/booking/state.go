@@ -109,7 +109,7 @@ func (s *State) Execute(id, body string) (verdict string, work int) {
 		v.Outcome = repeated(before.print, print)
 	} else {
 		s.undo.saveClaim(k, before.is(cancelled))
-		*s.ledger.edit(k) = record{order: uint32(depth), print: print, bits: known | tentative}
+		s.ledger.set(k, record{order: uint32(depth), print: print, bits: known | tentative})
 		s.run(k, id, body, before)
 	}
 	return v.Encode(), s.merge.spent()
@@ -141,7 +141,7 @@ func (s *State) cancel(id string) {
 	k := s.ids.intern(id)
 	if cancellable(s.ledger.get(k).bits) {
 		s.setSlots(k, id, nil)
-		s.ledger.edit(k).bits |= cancelled
+		s.ledger.flag(k, cancelled)
 	}
 }
 
@@ -153,7 +153,7 @@ func (s *State) setSlots(k key, id string, grants []grant) {
 	s.sum += s.fleet.hashSlots(id, grants) - s.fleet.hashSlots(id, released)
 	if s.undo.recording() {
 		s.undo.saveBooking(k, before, released)
-		s.ledger.edit(k).bits |= touched
+		s.ledger.flag(k, touched)
 	}
 }
 

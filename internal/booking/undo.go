@@ -89,7 +89,7 @@ func (s *State) undoLast() {
 		from := len(u.slots) - int(f.slots)
 		s.release(f.booking)
 		s.occupy(f.booking, u.slots[from:])
-		*s.ledger.edit(f.booking) = f.before
+		s.ledger.set(f.booking, f.before)
 		u.slots = u.slots[:from]
 	case addedResource:
 		s.fleet.removeLast()
@@ -99,10 +99,11 @@ func (s *State) undoLast() {
 		u.members = u.members[:len(u.members)-1]
 	}
 	if f.claimed != noKey {
-		r := s.ledger.edit(f.claimed)
-		if *r = (record{}); f.cancelledFirst {
+		var r record
+		if f.cancelledFirst {
 			r.bits = cancelled
 		}
+		s.ledger.set(f.claimed, r)
 	}
 	s.sum = f.sum
 	u.frames = u.frames[:len(u.frames)-1]
