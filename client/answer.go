@@ -15,11 +15,21 @@ type Outcome string
 
 const (
 	Booked    Outcome = "booked"    // a book or an amend got its slots
-	Applied   Outcome = "applied"   // a cancel or a put_resource
+	Applied   Outcome = "applied"   // a cancel, a put_resource or a revoke
 	Rejected  Outcome = "rejected"  // recorded, with no effect
 	Pending   Outcome = "pending"   // stored by a replica that is too far behind to say
 	Duplicate Outcome = "duplicate" // in the log: a later copy of a request
 	Conflict  Outcome = "conflict"  // in the log: a different write under a known id
+)
+
+// A Denial says why a write's author was not allowed to make it.
+type Denial string
+
+const (
+	DeniedRights  Denial = "rights" // the operation takes more
+	DeniedOwner   Denial = "owner"  // the booking is another's
+	DeniedToken   Denial = "revoked_token"
+	DeniedReplica Denial = "revoked_replica" // the one that accepted the write
 )
 
 // A Result is the fate of a write. Once committed, its commit, outcome and slots are final.
@@ -30,6 +40,7 @@ type Result struct {
 	Outcome   Outcome  `json:"outcome" enum:"booked,applied,rejected,pending,duplicate,conflict"`
 	Slots     []Slot   `json:"slots"`
 	Reason    string   `json:"reason,omitzero" doc:"Wording for people, which may change."`
+	Denied    Denial   `json:"denied,omitzero" enum:"rights,owner,revoked_token,revoked_replica" doc:"Present if it was rejected because of who made it."`
 	Conflicts []uint64 `json:"conflicts,omitempty" doc:"Commit numbers of different writes under this id."`
 }
 
@@ -89,9 +100,10 @@ type Nearby struct {
 
 // An Entry is a place in the committed log.
 type Entry struct {
-	Commit uint64 `json:"commit"`
-	Write  *Write `json:"write,omitzero" doc:"Absent from /v1/results."`
-	Result Result `json:"result"`
+	Commit uint64  `json:"commit"`
+	Write  *Write  `json:"write,omitzero" doc:"Absent from /v1/results."`
+	By     *Author `json:"by,omitzero" doc:"Absent from /v1/results."`
+	Result Result  `json:"result"`
 }
 
 // FleetPage is one page of the fleet, by id.

@@ -9,7 +9,7 @@ import (
 // The kinds of Problem, for errors.Is.
 var (
 	ErrInvalid   = errors.New("invalid request")
-	ErrDenied    = errors.New("token missing, wrong or without the rights")
+	ErrDenied    = errors.New("token missing, wrong, revoked or without the rights")
 	ErrNotFound  = errors.New("not found")
 	ErrConflict  = errors.New("a different write has this id")
 	ErrTruncated = errors.New("log truncated")

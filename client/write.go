@@ -18,6 +18,7 @@ type Write struct {
 	Amend       *Amend    `json:"amend,omitzero"`
 	Cancel      *Cancel   `json:"cancel,omitzero"`
 	PutResource *Resource `json:"put_resource,omitzero"`
+	Revoke      *Revoke   `json:"revoke,omitzero"`
 }
 
 // Book makes a booking, which takes the id of its write. Its needs are filled in
@@ -35,7 +36,7 @@ type Amend struct {
 	Needs   []Need `json:"needs"`
 }
 
-// Cancel frees a booking's slots. It is always applied.
+// Cancel frees a booking's slots. It is applied, unless its author may not make it.
 type Cancel struct {
 	Booking string `json:"booking"`
 }

@@ -9,7 +9,7 @@ import (
 
 type cancelCmd struct {
 	Booking string `arg:"" predictor:"booking" help:"The booking's id."`
-	Force   bool   `help:"Cancel it even if this replica hasn't heard of it yet. For dispatchers."`
+	Force   bool   `help:"Cancel it even if this replica hasn't heard of it yet."`
 	writeFlags
 }
 

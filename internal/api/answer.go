@@ -13,6 +13,13 @@ func stateOf(tentative bool) client.State {
 	return client.Committed
 }
 
+var denials = map[booking.Cause]client.Denial{
+	booking.CauseNoRights:       client.DeniedRights,
+	booking.CauseNotOwner:       client.DeniedOwner,
+	booking.CauseTokenRevoked:   client.DeniedToken,
+	booking.CauseReplicaRevoked: client.DeniedReplica,
+}
+
 func resultOf(r *replica.Result) client.Result {
 	if r.Pending {
 		return client.Result{ID: r.ID, State: client.Tentative, Outcome: client.Pending, Reason: r.Reason}
@@ -24,6 +31,7 @@ func resultOf(r *replica.Result) client.Result {
 		Outcome: client.Outcome(r.Outcome.String()),
 		Slots:   slotsOf(r.Slots),
 		Reason:  r.Reason,
+		Denied:  denials[r.Cause],
 	}
 	for _, csn := range r.Conflicts {
 		result.Conflicts = append(result.Conflicts, uint64(csn))
@@ -70,6 +78,8 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		w.Cancel = &client.Cancel{Booking: r.Booking}
 	case booking.Put:
 		w.PutResource = new(resourceOf(r.Resource))
+	case booking.Revoke:
+		w.Revoke = new(revokeOf(r.Revocation, r.Note))
 	}
 	return w
 }

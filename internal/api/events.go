@@ -31,6 +31,7 @@ const (
 // and holds only two cursors, so nothing queues behind a slow reader.
 type follower struct {
 	node    *node.Node
+	allowed func() error // fails once the client's token is revoked
 	prefix  string
 	view    replica.View
 	commit  bayou.CSN // the last one covered: every event's id
@@ -43,6 +44,7 @@ type follower struct {
 
 func (s *Server) getEvents(c *call) (any, error) {
 	f := &follower{node: s.Node, prefix: c.query.text(clientParam), view: c.query.view, w: c.w}
+	f.allowed = func() error { return s.refuseRevoked(c.caller) }
 	last := c.r.Header.Get(lastEventParam.name)
 	resumed, err := strconv.ParseUint(cmp.Or(last, "0"), 10, 63)
 	if err != nil {
@@ -137,8 +139,8 @@ func (f *follower) add(kind client.EventKind, r *replica.Result) error {
 }
 
 func (f *follower) flush() error {
-	if f.buffer.Len() == 0 {
-		return nil
+	if err := f.allowed(); err != nil || f.buffer.Len() == 0 {
+		return err
 	}
 	allowWrite(f.w)
 	if _, err := f.buffer.WriteTo(f.w); err != nil {

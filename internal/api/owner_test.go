@@ -27,7 +27,9 @@ func TestCrewChangesOnlyItsOwnBookings(t *testing.T) {
 	as("e41", "", books("e41:1", "T-1")).want(t, 200, "")
 	as("h7", "", amends("e41:1")).want(t, 403, "amend.booking")
 	as("h7", "", cancels("e41:1")).want(t, 403, "cancel.booking")
-	as("h7", "", cancels("e41:2")).want(t, 403, "cancel.booking") // not made yet
+	as("h7", "", cancels("e41:2")).want(t, 200, "") // not made yet, so it is for the rules to judge
+	as("e41", "", books("e41:2", "T-3")).want(t, 200, "")
+	same(t, must(s.Booking(t.Context(), "e41:2")).Status, client.Active)
 	// Repeating another's write counts as a retry, and must not make it one's own.
 	as("h7", "/batch", batch(books("e41:1", "T-1"), cancels("e41:1"))).want(t, 403, "writes[1].cancel.booking")
 	as("h7", "/batch", batch(books("h7:1", "T-2"), cancels("h7:1"))).want(t, 200, "")

@@ -152,7 +152,7 @@ func (s *Server) logPage(c *call, bodies bool) (*client.LogPage, error) {
 		r := &records[i]
 		page.Entries[i] = client.Entry{Commit: uint64(r.Commit), Result: resultOf(&r.Result)}
 		if bodies {
-			page.Entries[i].Write = writeOf(r.ID, r.Request)
+			page.Entries[i].Write, page.Entries[i].By = writeOf(r.ID, r.Request), authorAsSent(r.Request.By)
 		}
 	}
 	if last := after + bayou.CSN(len(records)); last < s.Node.Status().Commit {

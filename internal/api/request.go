@@ -39,8 +39,15 @@ func requestOf(w *client.Write, by booking.Author) (booking.Request, *client.Pro
 			p = within("put_resource", p)
 		}
 	}
+	if op := w.Revoke; op != nil {
+		operations++
+		r = booking.Request{Op: booking.Revoke, Note: op.Note}
+		if r.Revocation, p = revocationOf(op); p != nil {
+			p = within("revoke", p)
+		}
+	}
 	if operations != 1 {
-		return r, invalid("", "a write has exactly one of book, amend, cancel and put_resource", "give each operation a write of its own")
+		return r, invalid("", "a write has exactly one of book, amend, cancel, put_resource and revoke", "give each operation a write of its own")
 	}
 	if p != nil {
 		return r, p
@@ -133,8 +140,12 @@ func metresOf(km float64) (uint32, *client.Problem) {
 }
 
 // RequestOf puts a write in the terms of the booking rules, as a replica does to accept it.
-func RequestOf(w *client.Write) (booking.Request, error) {
-	r, p := requestOf(w, booking.Author{})
+func RequestOf(w *client.Write, by client.Author) (booking.Request, error) {
+	author, err := authorOf(by)
+	if err != nil {
+		return booking.Request{}, err
+	}
+	r, p := requestOf(w, author)
 	if p != nil {
 		return r, p
 	}

@@ -108,11 +108,15 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 		rich, put("T-4", -0.0000001),
 		{Amend: &client.Amend{Booking: "a:1", Needs: rich.Book.Needs}},
 		{Cancel: &client.Cancel{Booking: "a:1"}},
+		{Revoke: &client.Revoke{Replica: "00000000000000a1", Issued: true, Note: "stolen"}},
+		{Revoke: &client.Revoke{Name: "e41", IssuedBefore: hour(1).Add(time.Second)}},
 	}
 	results := must(s.SubmitBatch(ctx, writes, final))
 	entries := must(client.Collect(s.Log(ctx, 3)))
+	caller, self := must(s.server.Identity.Verify(s.token)), s.server.Identity
+	by := &client.Author{Name: "tester", Rights: "admin", Token: caller.Token.ID.String(), Issued: secondOf(caller.Issued), Replica: self.KeyID().String()}
 	for i := range writes {
-		same(t, entries[i], client.Entry{Commit: uint64(4 + i), Write: &writes[i], Result: results[i]})
+		same(t, entries[i], client.Entry{Commit: uint64(4 + i), Write: &writes[i], By: by, Result: results[i]})
 	}
 }
 
@@ -159,7 +163,7 @@ func TestRights(t *testing.T) {
 	const move = `{"put_resource": {"id": "T-1", "kind": "tender", "lat": 0, "lon": 0}}`
 	as(trust.Crew, "POST /v1/writes", move).want(t, 403, "put_resource")
 	as(trust.Crew, "POST /v1/writes/batch", `{"writes": [`+move+`]}`).want(t, 403, "writes[0].put_resource")
-	as(trust.Crew, "POST /v1/writes", `{"cancel": {"booking": "a:1"}}`).want(t, 403, "cancel.booking")
+	as(trust.Dispatcher, "POST /v1/writes", `{"revoke": {"token": "00000000000000a1"}}`).want(t, 403, "revoke")
 	as(trust.Dispatcher, "POST /v1/writes", `{"cancel": {"booking": "a:1"}}`).want(t, 200, "")
 	as(trust.Dispatcher, "POST /v1/writes?wait=committed&timeout=20s", move).want(t, 200, "")
 	same(t, must(s.Resource(t.Context(), "T-1")).InService, true)

@@ -11,6 +11,7 @@ import (
 
 const (
 	idPattern     = `^[A-Za-z0-9._~:@+=-]*$`
+	keyPattern    = `^([0-9a-f]{16})?$`
 	namePattern   = `^[^\x00-\x1f\x7f-\x9f]*$`
 	minutePattern = `^(19[7-9][0-9]|[2-9][0-9]{3})-(0[1-9]|1[0-2])-(0[1-9]|[12][0-9]|3[01])T` + clockPattern + `:00(\.0+)?(Z|[+-]` + clockPattern + `)$`
 	clockPattern  = `([01][0-9]|2[0-3]):[0-5][0-9]`
@@ -49,6 +50,7 @@ func writeRules() map[string]map[string]rule {
 		name         = textOf(namePattern, 1, booking.NameMax)
 		optionalName = textOf(namePattern, 0, booking.NameMax)
 		label        = textOf("", 0, booking.LabelMax)
+		key          = textOf(keyPattern, 0, 2*len(booking.KeyID{}))
 		needs        = listOf(1, booking.NeedsMax)
 	)
 	minute := func(s *huma.Schema) { s.Pattern = minutePattern }
@@ -62,6 +64,7 @@ func writeRules() map[string]map[string]rule {
 		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
 		"Amend":    {"booking": target, "needs": needs},
 		"Cancel":   {"booking": target},
+		"Revoke":   {"replica": key, "token": key, "name": optionalName, "note": textOf("", 0, booking.NoteMax)},
 		"Need":     {"resource": optionalName, "start": minute, "end": minute, "else": listOf(0, booking.FallbacksMax)},
 		"Point":    {"lat": rangeOf(latitude), "lon": rangeOf(longitude)},
 		"Resource": {"id": name, "kind": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude), "tags": tags},
@@ -91,7 +94,7 @@ func constrain(schemas map[string]*huma.Schema) {
 		}
 	}
 	write := schemas["Write"]
-	for _, op := range []booking.Op{booking.Book, booking.Amend, booking.Cancel, booking.Put} {
+	for _, op := range []booking.Op{booking.Book, booking.Amend, booking.Cancel, booking.Put, booking.Revoke} {
 		write.OneOf = append(write.OneOf, &huma.Schema{
 			Required:   []string{op.String()},
 			Properties: map[string]*huma.Schema{op.String(): {Type: huma.TypeObject}},

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -65,7 +66,7 @@ type Server struct {
 // New returns a server for a running node.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: newTokenCodec(cfg.Identity.Cluster), idPrefix: newIDPrefix()}
-	routes := append(s.routes(), s.fileRoutes()...)
+	routes := slices.Concat(s.routes(), s.revocationRoutes(), s.fileRoutes())
 	s.document = sync.OnceValues(func() ([]byte, error) { return describe(routes).MarshalJSON() })
 	s.metrics = sync.OnceValue(func() http.Handler { return newMetrics(s.Node.Status) })
 	if cfg.Lab != nil {
@@ -154,6 +155,9 @@ func (s *Server) handler(rt route) routeHandler {
 		if err == nil {
 			answer, err = rt.serve(c)
 		}
+		if err == nil && rt.rights != anybody && rt.method == http.MethodGet {
+			err = s.refuseRevoked(c.caller) // what it waited for may have been its own revocation
+		}
 		s.respond(c, answer, err)
 	}}
 }
@@ -186,6 +190,9 @@ func (s *Server) authorize(c *call, needed trust.Rights) error {
 	var err error
 	if c.caller, err = s.Identity.Verify(strings.TrimSpace(token)); err != nil {
 		return problem(http.StatusUnauthorized, "Authorization", clip(err.Error()), "ask this cluster's administrator for a token")
+	}
+	if err := s.refuseRevoked(c.caller); err != nil {
+		return err
 	}
 	if c.caller.Rights < needed {
 		return forbidden("Authorization", needed)

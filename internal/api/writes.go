@@ -77,8 +77,8 @@ func (s *Server) submissionOf(w *client.Write, caller trust.Caller) (replica.Sub
 	if p != nil {
 		return replica.Submission{}, p
 	}
-	if request.Op == booking.Put && caller.Rights < trust.Dispatcher {
-		return replica.Submission{}, forbidden("put_resource", trust.Dispatcher)
+	if needed := request.Op.Needs(); caller.Rights < needed {
+		return replica.Submission{}, forbidden(request.Op.String(), needed)
 	}
 	return replica.Submission{ID: w.ID, Body: request.Encode()}, nil
 }

@@ -34,7 +34,7 @@ func (c *checker) next(e client.Entry, report *Report) error {
 		c.state = nil
 		report.Truncated++
 	case c.state == nil:
-		if err := fit(e.Write, e.Result); err != nil {
+		if err := errors.Join(fit(e.Write, e.Result), entitled(e)); err != nil {
 			return err
 		}
 		report.Fitted++
@@ -70,7 +70,7 @@ func isCopy(r client.Result) bool {
 
 // execute does what the primary did: it runs the write, and then applies the trimmed result.
 func (c *checker) execute(e client.Entry) error {
-	request, err := api.RequestOf(e.Write)
+	request, err := requestOf(e)
 	if err != nil {
 		return err
 	}
@@ -104,8 +104,8 @@ func sameSlot(a, b client.Slot) bool {
 func fit(w *client.Write, r client.Result) error {
 	var needs []client.Need
 	switch {
-	case isCopy(r) || r.Outcome == client.Rejected && w.Cancel == nil:
-	case r.Outcome == client.Applied && (w.Cancel != nil || w.PutResource != nil):
+	case isCopy(r) || r.Outcome == client.Rejected:
+	case r.Outcome == client.Applied && (w.Cancel != nil || w.PutResource != nil || w.Revoke != nil):
 	case r.Outcome == client.Booked && w.Book != nil:
 		needs = w.Book.Needs
 	case r.Outcome == client.Booked && w.Amend != nil:
@@ -117,6 +117,25 @@ func fit(w *client.Write, r client.Result) error {
 		return errors.New("has slots that it didn't ask for")
 	}
 	return nil
+}
+
+// entitled checks that a write which took effect had the rights that its operation takes.
+func entitled(e client.Entry) error {
+	if e.Result.Outcome != client.Applied {
+		return nil
+	}
+	request, err := requestOf(e)
+	if err == nil && request.By.Rights < request.Op.Needs() {
+		return fmt.Errorf("is applied, but was made with the rights of a %s", request.By.Rights)
+	}
+	return err
+}
+
+func requestOf(e client.Entry) (booking.Request, error) {
+	if e.By == nil {
+		return booking.Request{}, errors.New("has no author")
+	}
+	return api.RequestOf(e.Write, *e.By)
 }
 
 // offers reports whether a slot is the choice of the need that it claims to be.

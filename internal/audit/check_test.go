@@ -15,7 +15,10 @@ func clash() []client.Entry {
 	var log []client.Entry
 	add := func(w client.Write, outcome client.Outcome, slots ...client.Slot) {
 		commit := uint64(len(log) + 1)
-		log = append(log, client.Entry{Commit: commit, Write: &w, Result: client.Result{ID: w.ID, Commit: commit, Outcome: outcome, Slots: slots}})
+		log = append(log, client.Entry{
+			Commit: commit, Write: &w, By: &client.Author{Name: "desk", Rights: "dispatcher"},
+			Result: client.Result{ID: w.ID, Commit: commit, Outcome: outcome, Slots: slots},
+		})
 	}
 	add(client.Write{ID: "p:1", PutResource: &client.Resource{ID: "T-1", Kind: "tender", InService: true}}, client.Applied)
 	add(client.Write{ID: "p:2", PutResource: &client.Resource{ID: "T-2", Kind: "tender", InService: true}}, client.Applied)
@@ -35,6 +38,7 @@ func TestWhatEachKindOfCheckCatches(t *testing.T) {
 		{"a double booking", func(log []client.Entry) { log[3].Result.Slots = log[2].Result.Slots }, true, false},
 		{"a slot not asked for", func(log []client.Entry) { log[3].Result.Slots[0].Resource = "T-9" }, true, true},
 		{"a copy with an effect", func(log []client.Entry) { log[4].Result.Outcome = client.Rejected }, true, true},
+		{"a put by a crew", func(log []client.Entry) { log[1].By.Rights = "crew" }, true, true},
 		{"a gap", func(log []client.Entry) { log[4].Commit++ }, true, true},
 	} {
 		for truncated, want := range map[bool]bool{false: c.whole, true: c.truncated} {

@@ -57,7 +57,7 @@ var theSeason = sync.OnceValue(func() *season {
 		at := PointAt(fire[0]+0.1*s.NormFloat64(), fire[1]+0.14*s.NormFloat64())
 		kind := oneOf(s.Rand, "aircraft", "tender", "tender", "tender", "tender")
 		s.fleet = append(s.fleet, Resource{fmt.Sprint("T-", i), kind, at, []string{"type1"}, true})
-		commit(Request{Op: Put, Resource: s.fleet[i]})
+		commit(Request{Op: Put, By: dispatcher, Resource: s.fleet[i]})
 	}
 	for len(s.booked) < seasonBookings {
 		commit(s.book())
@@ -115,7 +115,7 @@ func (s *season) mixed() Request {
 	}
 	r := oneOf(s.Rand, s.fleet...)
 	r.At.Lat += s.Int32N(degree/10) - degree/20
-	return Request{Op: Put, Resource: r}
+	return Request{Op: Put, By: dispatcher, Resource: r}
 }
 
 func (s *season) load() *State {

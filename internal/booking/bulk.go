@@ -24,9 +24,9 @@ type bulk struct {
 	filling *bulkBatch
 	passing []*bulkBatch // oldest first; at most one more than there are stages
 
-	state       *State // the first three stages each have a part of it
-	putRepeated bool   // record met a put that read should not have made
-	calendars   []bulkCalendar
+	state      *State // the first three stages each have a part of it
+	idRepeated bool   // record met a put or a revoke that read should not have made
+	calendars  []bulkCalendar
 }
 
 // A bulkBatch goes through all stages on one goroutine, behind the batch before it.
@@ -45,6 +45,8 @@ type bulkWrite struct {
 
 	conflict, takesEffect bool
 	op                    Op
+	cause                 Cause
+	by                    string
 	booking               string // that it makes or changes
 	grants                []grant
 
@@ -78,7 +80,8 @@ func (s *State) EndBulk() (ok bool) {
 	b := s.bulk
 	b.launch()
 	b.passing[len(b.passing)-1].wait()
-	*s, ok = State{ids: b.state.ids, ledger: b.state.ledger, fleet: b.state.fleet, sum: b.state.sum}, !b.putRepeated
+	*s = State{ids: b.state.ids, ledger: b.state.ledger, fleet: b.state.fleet, revoked: b.state.revoked, sum: b.state.sum}
+	ok = !b.idRepeated
 	for n := range b.calendars {
 		c := &b.calendars[n]
 		c.catchUp()
@@ -124,7 +127,7 @@ func (b *bulk) launch() {
 
 func (batch *bulkBatch) wait() { <-batch.passed[bulkStageCount-1] }
 
-// read decodes the writes, makes the puts, and finds the resources that the others name.
+// read decodes the writes, makes the puts and revokes, and finds the resources that the others name.
 func (b *bulk) read(batch *bulkBatch) {
 	s := b.state
 	r, v, before := &s.request.Request, &s.verdict, len(s.fleet.members)
@@ -136,7 +139,7 @@ func (b *bulk) read(batch *bulkBatch) {
 		if w.conflict = v.Outcome == Conflict; !s.loadEffect(w.body) {
 			continue
 		}
-		w.op, w.booking, w.takesEffect = r.Op, r.Booking, true
+		w.op, w.cause, w.by, w.booking, w.takesEffect = r.Op, v.Cause, r.By.Name, r.Booking, true
 		switch r.Op {
 		case Book, Amend:
 			s.merge.start(&s.fleet, noKey)
@@ -145,6 +148,8 @@ func (b *bulk) read(batch *bulkBatch) {
 			w.grants = batch.grants[len(batch.grants)-len(s.merge.grants):]
 		case Put:
 			s.put(&r.Resource)
+		case Revoke:
+			s.revoke(w.id, r)
 		}
 	}
 	for _, m := range s.fleet.members[before:] {
@@ -178,12 +183,15 @@ func (b *bulk) record(batch *bulkBatch) {
 		switch {
 		case !w.takesEffect:
 		case !fresh:
-			b.putRepeated = b.putRepeated || w.op == Put
-		case w.op == Book, w.op == Amend && l.get(w.bookingKey).is(active):
+			b.idRepeated = b.idRepeated || w.op == Put || w.op == Revoke
+		case w.op == Book:
+			batch.setSlots(l, w)
+			l.setOwner(w.key, w.by)
+		case w.op == Amend && l.get(w.bookingKey).is(active):
 			batch.setSlots(l, w)
 		case w.op == Cancel && cancellable(l.get(w.bookingKey).bits):
 			batch.setSlots(l, w)
-			l.flag(w.bookingKey, cancelled)
+			l.markCancelled(w.bookingKey, w.by, w.cause)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 )
@@ -38,17 +39,43 @@ func TestBulkAgreesWithApply(t *testing.T) {
 			history, want := crowdHistory(t, c, n)
 			got, ok := applyInBulk(history)
 			equal(t, "sound", ok, true)
-			equal(t, "sum", got.Sum(), want.Sum())
-			equal(t, "fleet", got.Resources("", FleetMax), want.Resources("", FleetMax))
-			for _, id := range c.ids {
-				gotKnown, _ := got.Lookup(id)
-				wantKnown, _ := want.Lookup(id)
-				equal(t, id, gotKnown, wantKnown)
-				gotBooking, _ := got.Booking(id)
-				wantBooking, _ := want.Booking(id)
-				equal(t, id, gotBooking, wantBooking)
-			}
+			sameState(t, c, got, want)
 		})
+	}
+}
+
+func TestSnapshotAgreesWithApply(t *testing.T) {
+	c := newCrowd(1)
+	_, want := crowdHistory(t, c, 2000)
+	sameState(t, c, throughSnapshot(t, want), want)
+}
+
+func throughSnapshot(t *testing.T, s *State) *State {
+	var file bytes.Buffer
+	must(t, s.WriteSnapshot(&file))
+	loaded, err := LoadSnapshot(file.Bytes())
+	must(t, err)
+	return loaded
+}
+
+func sameState(t *testing.T, c *crowd, got, want *State) {
+	t.Helper()
+	equal(t, "sum", got.Sum(), want.Sum())
+	equal(t, "fleet", got.Resources("", FleetMax), want.Resources("", FleetMax))
+	equal(t, "revocations", got.Revocations(), want.Revocations())
+	answers := func(s *State, id string) []any {
+		known, _ := s.Lookup(id)
+		booking, _ := s.Booking(id)
+		var names string
+		if o := s.ledger.entry(s.ids.find(id)).owner; o != anybody {
+			names = s.ledger.names.names[o-1]
+		}
+		return []any{known, booking, names}
+	}
+	for i, id := range c.ids {
+		for _, id := range []string{id, c.sent[i].Booking} {
+			equal(t, id, answers(got, id), answers(want, id))
+		}
 	}
 }
 

@@ -10,11 +10,14 @@ const (
 	recordPrint
 	recordStart
 	recordBits
+	recordOwner
 	recordColumns
 )
 
 func (r record) values() [recordColumns]uint32 {
-	return [...]uint32{recordOrder: r.order, recordPrint: r.print, recordStart: uint32(r.start), recordBits: r.bits}
+	return [...]uint32{
+		recordOrder: r.order, recordPrint: r.print, recordStart: uint32(r.start), recordBits: r.bits, recordOwner: uint32(r.owner),
+	}
 }
 
 // A chunk holds the records of chunkSize consecutive keys, and what doesn't fit in them.
@@ -45,6 +48,7 @@ func (c *chunk) get(i key) record {
 		print: c.columns[recordPrint].get(row),
 		start: Minute(c.columns[recordStart].get(row)),
 		bits:  c.columns[recordBits].get(row),
+		owner: owner(c.columns[recordOwner].get(row)),
 	}
 }
 

@@ -59,7 +59,7 @@ func wideFleet() *State {
 	for i := range 5000 {
 		at := PointAt(44+float64(i%70)/100, -121+float64(i/70)/100)
 		r := Resource{fmt.Sprint("T-", i), "tender", at, []string{"type1", "foam", "4x4", "night"}, true}
-		s.Execute(fmt.Sprint("put:", i), (&Request{Op: Put, Resource: r}).Encode())
+		s.Execute(fmt.Sprint("put:", i), (&Request{Op: Put, By: dispatcher, Resource: r}).Encode())
 	}
 	s.Execute("first", new(bookElse()).Encode())
 	return s

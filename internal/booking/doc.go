@@ -5,6 +5,9 @@
 // alone, never on a clock, chance, map order or the machine's floating point, so every
 // replica that executes the same writes in the same order reaches the same verdicts.
 //
+// The rules also judge a request's Author: its rights, whose booking it names, and whether
+// its token or replica has been revoked.
+//
 // Requests and verdicts travel as compact canonical strings, called rows. A State either
 // executes a request in place, which can be undone, or applies the verdict that the
 // primary recorded for it, for which the trimmed pair is enough (see Trimmer). A Layer

@@ -35,6 +35,18 @@ func explain(h holders, id string, r *Request, v *Verdict) string {
 		return fmt.Sprintf("the fleet already has %d resources", FleetMax)
 	case CauseMalformed:
 		return "the write is malformed"
+	case CauseNoRights:
+		return "its token lacks the rights for " + r.Op.String()
+	case CauseNotOwner:
+		return "the booking is somebody else's; ask whoever made it, or a dispatcher"
+	case CauseIfOwn:
+		return "the booking had not arrived, so this holds only if it was made under the same name"
+	case CauseCancelsAhead:
+		return "the booking had not arrived, and too many others had cancelled it already; cancel it again once it has"
+	case CauseTokenRevoked:
+		return "the token that it was made with has been revoked; make it anew with another token"
+	case CauseReplicaRevoked:
+		return "the replica that accepted it has been revoked; make it anew at another replica"
 	}
 	return explainNeed(h, id, r, v)
 }

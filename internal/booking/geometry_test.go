@@ -49,7 +49,7 @@ func TestFreeIsNearestFirstInACrowd(t *testing.T) {
 		s, fleet := NewState(), map[string]Point{}
 		for i := range 2000 {
 			r := Resource{ID: fmt.Sprint("T-", rng.IntN(500)), Kind: "tender", At: near(), InService: true}
-			s.Execute(fmt.Sprint("put:", i), (&Request{Op: Put, Resource: r}).Encode())
+			s.Execute(fmt.Sprint("put:", i), (&Request{Op: Put, By: dispatcher, Resource: r}).Encode())
 			fleet[r.ID] = r.At
 		}
 		for range 20 {

@@ -1,6 +1,9 @@
 package booking
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // A scene is the fleet and its calendars as one write finds them. A fleet is its own
 // scene. A Layer shows each write the versions at its position, and notes what it asks.
@@ -54,24 +57,56 @@ func repeated(first, print uint32) Outcome {
 }
 
 // cancellable reports whether a cancel changes a record. An id that no write has yet is
-// marked, so that a booking which arrives under it later is rejected.
+// marked, so that a booking which arrives under it later is rejected: any booking after a
+// dispatcher's cancel, and after a crew's only its own.
 func cancellable(flags uint32) bool { return flags&active != 0 || flags&known == 0 }
 
+// A subject is the booking that a request would make or change, as the request finds it.
+type subject struct {
+	entry
+	key   key
+	names *ownerTable
+}
+
+// rightsFor gives the least rights that an operation takes. Anybody may ask for the others.
+var rightsFor = [...]Rights{Put: Dispatcher, Revoke: Admin}
+
+// Needs returns the least rights with which the operation can have an effect.
+func (o Op) Needs() Rights { return max(rightsFor[o], Crew) }
+
 // judge gives the verdict on a request whose id is new, and leaves its slots in m.grants.
-// The subject is the booking that it would make or change, with the flags of its record.
-func (m *merge) judge(r *Request, subject key, flags uint32, v *Verdict) {
-	books := r.Op == Book || r.Op == Amend
-	switch {
-	case books && flags&cancelled != 0:
-		v.Outcome, v.Cause = Rejected, CauseCancelled
-	case r.Op == Amend && flags&active == 0:
-		v.Outcome, v.Cause = Rejected, CauseUnknownBooking
-	case books:
-		m.self = subject
-		m.fill(r.Needs, v)
-	case r.Op == Put && !m.scene.hasRoomFor(r.Resource.ID):
-		v.Outcome, v.Cause = Rejected, CauseFleetFull
-	default:
-		v.Outcome = Applied
+// barred is what the revocations before it say of its author.
+func (m *merge) judge(r *Request, s subject, barred Cause, v *Verdict) {
+	if v.Cause = cmp.Or(barred, m.objection(r, s)); v.Cause != CauseNone {
+		v.Outcome = Rejected
+		return
 	}
+	if r.Op == Book || r.Op == Amend {
+		m.self = s.key
+		m.fill(r.Needs, v)
+		return
+	}
+	if v.Outcome = Applied; r.Op == Cancel && r.By.Rights < Dispatcher && !s.is(known) {
+		v.Cause = CauseIfOwn // recorded, since Trim drops the rights
+	}
+}
+
+// objection returns what rejects a request before any of its needs is tried.
+func (m *merge) objection(r *Request, s subject) Cause {
+	crew, changes := r.By.Rights < Dispatcher, r.Op == Amend || r.Op == Cancel
+	switch {
+	case r.By.Rights < rightsFor[r.Op]:
+		return CauseNoRights
+	case r.Op == Book && s.is(cancelled) && s.names.includes(s.owner, r.By.Name), r.Op == Amend && s.is(cancelled):
+		return CauseCancelled
+	case r.Op == Amend && !s.is(active):
+		return CauseUnknownBooking
+	case changes && crew && s.is(active) && !s.names.includes(s.owner, r.By.Name):
+		return CauseNotOwner
+	case r.Op == Cancel && crew && s.flags == cancelled && !s.names.hasRoomFor(s.owner, r.By.Name):
+		return CauseCancelsAhead
+	case r.Op == Put && !m.scene.hasRoomFor(r.Resource.ID):
+		return CauseFleetFull
+	}
+	return CauseNone
 }

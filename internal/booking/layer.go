@@ -40,10 +40,11 @@ type Layer struct {
 
 	chains map[key]chain
 	layerFleet
-	pages   []*draftPage
-	touched draftHeap
-	drafts  int
-	last    Position // no draft is later
+	pages       []*draftPage
+	revocations []draftRevocation
+	touched     draftHeap
+	drafts      int
+	last        Position // no draft is later
 
 	running *draft
 	steps   int // through the indexes, since the work was last reported
@@ -65,6 +66,8 @@ type draft struct {
 	run           uint32
 	queued        int32 // its index among the touched, plus one
 	searched      bool
+	revokes       bool  // it is among the layer's revocations
+	barred        Cause // by those before it
 }
 
 // The layer's own costs, in the units of WorkMax. They are reported but never charged to a merge.
@@ -127,7 +130,7 @@ func (l *Layer) Remove(at Position, id string) (work int) {
 // Apply is State.Apply, and touches the writes that the commit may have disturbed.
 func (l *Layer) Apply(commit uint64, id, tbody, tverdict string, print uint32) (work int) {
 	r := &l.request.Request
-	if l.drafts == 0 && opOf(tbody) != Put {
+	if l.drafts == 0 && OpOf(tbody) != Put {
 		l.base.Apply(commit, id, tbody, tverdict, print)
 		return 0
 	}
@@ -147,6 +150,9 @@ func (l *Layer) Apply(commit uint64, id, tbody, tverdict string, print uint32) (
 	if r.Op == Put {
 		l.adoptMember(r.Resource.ID)
 	}
+	if r.Op == Revoke {
+		l.touchBarred(&r.Revocation)
+	}
 	return l.takeWork()
 }
 
@@ -161,11 +167,12 @@ type effect struct {
 	own, target entry
 	slots       []grant // of the one that is active
 	put         *member
+	revocation  *Revocation
 }
 
 func (l *Layer) run(d *draft) (verdict string, work int) {
 	l.forgetRun(d)
-	l.running = d
+	l.running, d.barred = d, l.bars(d)
 	l.verdict = Verdict{Picks: l.verdict.Picks[:0]}
 	l.merge.start(l, noKey)
 	e := l.decide(d)
@@ -183,29 +190,31 @@ func (l *Layer) decide(d *draft) (e effect) {
 		v.Outcome = repeated(own.print, print)
 		return e
 	}
-	e.own = entry{known, print}
+	e.own = entry{flags: known, print: print}
 	if l.request.loadChecked(d.body) != nil {
 		v.Outcome, v.Cause = Rejected, CauseMalformed
 		return e
 	}
-	subject, before := d.own.key, own
+	s := subject{own, d.own.key, l.base.ledger.names}
 	if r.Op == Amend || r.Op == Cancel {
-		if subject, before = l.base.ids.intern(r.Booking), e.own; subject != d.own.key {
-			l.link(&d.target, d, subject)
-			before = l.entryBefore(&d.target)
+		if s.key, s.entry = l.base.ids.intern(r.Booking), e.own; s.key != d.own.key {
+			l.link(&d.target, d, s.key)
+			s.entry = l.entryBefore(&d.target)
 		}
 	}
-	l.merge.judge(r, subject, before.flags, v)
+	l.merge.judge(r, s, d.barred, v)
 	switch {
 	case v.Outcome == Rejected:
 	case r.Op == Book:
-		e.own.flags, e.slots = known|active, slices.Clone(l.merge.grants)
+		e.own.flags, e.own.owner, e.slots = known|active, s.names.intern(r.By.Name), slices.Clone(l.merge.grants)
 	case r.Op == Amend:
-		e.target, e.slots = before, slices.Clone(l.merge.grants)
-	case r.Op == Cancel && cancellable(before.flags):
-		e.target = entry{before.flags&^active | cancelled, before.print}
+		e.target, e.slots = s.entry, slices.Clone(l.merge.grants)
+	case r.Op == Cancel && cancellable(s.flags):
+		e.target = s.names.afterCancel(s.entry, r.By.Name, v.Cause)
 	case r.Op == Put:
 		e.put = l.memberFor(d, &r.Resource)
+	case r.Op == Revoke:
+		e.revocation = &r.Revocation
 	}
 	return e
 }
@@ -224,6 +233,7 @@ func (l *Layer) publish(d *draft, e effect) {
 		l.resources[g.resource].holds.add(g.Window, d)
 	}
 	l.setPut(d, e.put)
+	l.setRevocation(d, e.revocation)
 }
 
 // forgetRun drops what the draft's last run left in the indexes.

@@ -9,11 +9,10 @@ import (
 type entry struct {
 	flags uint32 // known, active and cancelled
 	print uint32
+	owner owner
 }
 
 func (e entry) is(flags uint32) bool { return e.flags&flags == flags }
-
-func (r record) entry() entry { return entry{r.bits & (known | active | cancelled), r.print} }
 
 // A version is what an id stands for at some position.
 type version struct {
@@ -107,7 +106,7 @@ func (l *Layer) entryBefore(u *use) entry {
 	if w := l.writer(u.prev); w != nil {
 		return w.entry
 	}
-	return l.base.ledger.get(u.key).entry()
+	return l.base.ledger.entry(u.key)
 }
 
 func (l *Layer) versionAfter(u *use) version {
@@ -126,7 +125,7 @@ func (l *Layer) versionAfter(u *use) version {
 
 func (l *Layer) committedVersion(k key) version {
 	s := l.base
-	v := version{entry: s.ledger.get(k).entry()}
+	v := version{entry: s.ledger.entry(k)}
 	s.refs = s.ledger.appendSlots(s.refs[:0], k)
 	for _, ref := range s.refs {
 		h, _ := s.fleet.calendars[ref.resource].find(ref.start)

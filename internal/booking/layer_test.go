@@ -126,13 +126,13 @@ func TestLayerEqualsPlainExecution(t *testing.T) {
 			for _, r := range p.layer.resources {
 				equal(t, "marks left", len(r.holds.periods)+len(r.foundFree.periods)+len(r.foundHeld.periods)+len(r.foundOut.periods), 0)
 			}
-			equal(t, "puts and pages left", len(p.layer.puts)+len(p.layer.pages), 0)
+			equal(t, "puts, pages and revocations left", len(p.layer.puts)+len(p.layer.pages)+len(p.layer.revocations), 0)
 		})
 	}
 }
 
 func putAt(id, kind string, lat, lon float64) Request {
-	return Request{Op: Put, Resource: Resource{ID: id, Kind: kind, At: PointAt(lat, lon), InService: true}}
+	return Request{Op: Put, By: dispatcher, Resource: Resource{ID: id, Kind: kind, At: PointAt(lat, lon), InService: true}}
 }
 
 func TestLayerRedoesOnlyWhatWasTouched(t *testing.T) {

@@ -11,6 +11,7 @@ type record struct {
 	print uint32
 	start Minute // of an active booking's first slot, whose end is in the calendar
 	bits  uint32 // that slot's resource and choice, then the flags
+	owner owner
 }
 
 // Flags of a record.
@@ -57,13 +58,16 @@ const ConflictsMax = 64
 const plainChunks = 256
 
 // A ledger holds a record for every key, in chunks that are copied on first write.
-type ledger struct{ chunks []chunk }
+type ledger struct {
+	chunks []chunk
+	names  *ownerTable // shared with forks
+}
 
 func (l *ledger) fork() ledger {
 	for i := range l.chunks {
 		l.chunks[i].owned = false
 	}
-	return ledger{slices.Clone(l.chunks)}
+	return ledger{slices.Clone(l.chunks), l.names}
 }
 
 // get returns the zero record for a key that has none, as for noKey.

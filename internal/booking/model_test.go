@@ -12,16 +12,36 @@ type model struct {
 	fleet    map[string]Resource
 	writes   map[string]Known
 	bookings map[string]Booking
-	doomed   map[string]bool // cancelled before they came
-	putLate  map[string]bool // resources that a tentative write put
+	owners   map[string]string
+	doomed   map[string][]string // who cancelled them before they came; "" is a dispatcher
+	putLate  map[string]bool     // resources that a tentative write put
+	revoked  []Revocation
 }
 
 func newModel() *model {
-	return &model{map[string]Resource{}, map[string]Known{}, map[string]Booking{}, map[string]bool{}, map[string]bool{}}
+	return &model{
+		fleet: map[string]Resource{}, writes: map[string]Known{}, bookings: map[string]Booking{},
+		owners: map[string]string{}, doomed: map[string][]string{}, putLate: map[string]bool{},
+	}
 }
 
 func (m *model) clone() *model {
-	return &model{maps.Clone(m.fleet), maps.Clone(m.writes), maps.Clone(m.bookings), maps.Clone(m.doomed), maps.Clone(m.putLate)}
+	return &model{
+		maps.Clone(m.fleet), maps.Clone(m.writes), maps.Clone(m.bookings),
+		maps.Clone(m.owners), maps.Clone(m.doomed), maps.Clone(m.putLate), slices.Clone(m.revoked),
+	}
+}
+
+func (m *model) bars(a Author) bool {
+	return slices.ContainsFunc(m.revoked, func(r Revocation) bool {
+		switch {
+		case r.Name != "":
+			return r.Name == a.Name && a.Issued < r.Before
+		case r.Token != KeyID{}:
+			return r.Token == a.Token.ID
+		}
+		return r.Replica == a.Via.ID || r.Issued && (r.Replica == a.Via.Issuer || r.Replica == a.Token.Issuer)
+	})
 }
 
 // modelConditions are the conditions that the model understands.
@@ -53,20 +73,33 @@ func (m *model) execute(id string, r *Request, at Known) (Outcome, []Slot) {
 	}
 	m.writes[id] = at
 	target, exists := m.bookings[r.Booking]
+	crew := ""
+	if r.By.Rights == Crew {
+		crew = r.By.Name
+	}
 	switch {
+	case m.bars(r.By), r.Op == Put && crew != "", r.Op == Revoke && r.By.Rights != Admin,
+		crew != "" && exists && !target.Cancelled && m.owners[r.Booking] != crew:
+		return Rejected, nil
+	case r.Op == Revoke:
+		m.revoked = append(m.revoked, r.Revocation)
+		return Applied, nil
 	case r.Op == Put:
 		m.fleet[r.Resource.ID], m.putLate[r.Resource.ID] = r.Resource, at.Commit == 0
 		return Applied, nil
 	case r.Op == Cancel:
-		m.doomed[r.Booking] = true
+		m.doomed[r.Booking] = append(slices.Clone(m.doomed[r.Booking]), crew)
 		if exists && !target.Cancelled {
 			m.bookings[r.Booking] = Booking{ID: r.Booking, Cancelled: true, Tentative: at.Commit == 0}
 		}
 		return Applied, nil
-	case r.Op == Book && m.doomed[id], r.Op == Amend && (!exists || target.Cancelled):
+	case r.Op == Book && (slices.Contains(m.doomed[id], "") || slices.Contains(m.doomed[id], r.By.Name)),
+		r.Op == Amend && (!exists || target.Cancelled):
 		return Rejected, nil
 	case r.Op == Amend:
 		id = r.Booking
+	default:
+		m.owners[id] = r.By.Name
 	}
 	var slots []Slot
 	for _, n := range r.Needs {

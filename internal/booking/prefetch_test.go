@@ -8,7 +8,7 @@ import (
 // Prefetch reads ahead of any check, so it must stand whatever a block holds.
 func FuzzPrefetch(f *testing.F) {
 	need := []Need{{Resource: "T-1", Window: Window{60, 120}}}
-	put := (&Request{Op: Put, Resource: Resource{ID: "T-1", Kind: "tender", InService: true}}).Encode()
+	put := (&Request{Op: Put, By: dispatcher, Resource: Resource{ID: "T-1", Kind: "tender", InService: true}}).Encode()
 	book := (&Request{Op: Book, Needs: need}).Encode()
 	f.Add("a:3", book)
 	f.Add("a:99", (&Request{Op: Amend, Booking: "a:2", Needs: need}).Encode())

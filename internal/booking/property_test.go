@@ -75,10 +75,33 @@ func (c *crowd) fallback() Fallback {
 	}
 }
 
+// credential is one of the few that are current. They turn over, or all would soon be revoked.
+func (c *crowd) credential() KeyID {
+	n := len(c.ids)/8 + c.IntN(16)
+	return KeyID{1, byte(n), byte(n >> 8)}
+}
+
+// author mostly has the rights that are needed.
+func (c *crowd) author(needed Rights) Author {
+	return Author{
+		Name: oneOf(c.Rand, "ana", "ana", "ben", "cy"), Issued: uint32(len(c.ids) + c.IntN(50)),
+		Rights: oneOf(c.Rand, needed, needed, needed, Admin, Crew+Rights(c.IntN(3))),
+		Token:  Credential{c.credential(), oneOf(c.Rand, KeyID{}, c.credential())},
+		Via:    Credential{c.credential(), oneOf(c.Rand, KeyID{}, c.credential())},
+	}
+}
+
+func (c *crowd) revocation() Revocation {
+	return oneOf(c.Rand, Revocation{Token: c.credential()}, Revocation{Replica: c.credential(), Issued: c.IntN(2) == 0},
+		Revocation{Name: oneOf(c.Rand, "ana", "ben"), Before: uint32(len(c.ids) + c.IntN(50))})
+}
+
 func (c *crowd) next() (id string, r Request) {
 	switch n := c.IntN(20); {
 	case n < 3 || len(c.ids) < 10:
 		r = Request{Op: Put, Resource: Resource{c.resource(), c.kind(), c.point(), c.tags(), c.IntN(8) > 0}}
+	case n == 3 && c.IntN(2) == 0:
+		r = Request{Op: Revoke, Revocation: c.revocation(), Note: oneOf(c.Rand, "", "lost")}
 	case n < 12:
 		r = Request{Op: Book, Needs: c.needs(), Crew: "Engine 41", Note: oneOf(c.Rand, "", "east flank")}
 	case n < 16:
@@ -99,7 +122,7 @@ func (c *crowd) next() (id string, r Request) {
 		c.counters[client] += oneOf(c.Rand, 1, 1, 1, 1, 2, 40)
 		id = fmt.Sprintf("c%d:%d", client, c.counters[client])
 	}
-	r.By = oneOf(c.Rand, ana, dispatcher)
+	r.By = c.author(r.Op.Needs())
 	c.ids, c.sent = append(c.ids, id), append(c.sent, r)
 	return id, r
 }

@@ -97,9 +97,10 @@ const (
 	Amend
 	Cancel
 	Put
+	Revoke
 )
 
-var opNames = [...]string{Book: "book", Amend: "amend", Cancel: "cancel", Put: "put_resource"}
+var opNames = [...]string{Book: "book", Amend: "amend", Cancel: "cancel", Put: "put_resource", Revoke: "revoke"}
 
 // String returns the operation's name in the HTTP API.
 func (o Op) String() string {
@@ -112,9 +113,10 @@ func (o Op) String() string {
 // A Request is the body of a write. Fields that its Op doesn't use are not encoded.
 type Request struct {
 	Op                   Op
-	Booking              string   // Amend, Cancel: the target
-	Needs                []Need   // Book, Amend
-	Crew, Incident, Note string   // Book
-	Resource             Resource // Put
+	Booking              string     // Amend, Cancel: the target
+	Needs                []Need     // Book, Amend
+	Crew, Incident, Note string     // Book; the note is also for Revoke
+	Resource             Resource   // Put
+	Revocation           Revocation // Revoke
 	By                   Author
 }

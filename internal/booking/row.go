@@ -15,6 +15,7 @@ import (
 //	Amend   booking, needs
 //	Cancel  booking
 //	Put     id, kind, point, tags, in service
+//	Revoke  replica, token, name, before, issued, note
 //
 // Numbers are varints, and texts and lists follow their length. A request has exactly
 // one row, so rows can be hashed, and can be rebuilt from another encoding on the wire.
@@ -52,6 +53,8 @@ func (r *Request) Append(b []byte) []byte {
 		b = appendText(b, r.Booking)
 	case Put:
 		b = appendResource(b, &r.Resource)
+	case Revoke:
+		b = appendText(appendRevocation(b, &r.Revocation), r.Note)
 	}
 	return b
 }
@@ -104,8 +107,11 @@ func appendResource(b []byte, r *Resource) []byte {
 	b = appendText(b, r.ID)
 	b = appendText(b, r.Kind)
 	b = appendPoint(b, r.At)
-	b = appendTags(b, r.Tags)
-	if r.InService {
+	return appendFlag(appendTags(b, r.Tags), r.InService)
+}
+
+func appendFlag(b []byte, set bool) []byte {
+	if set {
 		return append(b, 1)
 	}
 	return append(b, 0)
@@ -150,6 +156,9 @@ func (r *Request) decode(body string, spare []Point) error {
 		r.Booking = in.text()
 	case Put:
 		in.resource(&r.Resource)
+	case Revoke:
+		in.revocation(&r.Revocation)
+		r.Note = in.text()
 	default:
 		return errBody
 	}
@@ -159,8 +168,8 @@ func (r *Request) decode(body string, spare []Point) error {
 	return nil
 }
 
-// opOf returns the Op of a body, if it decodes, without reading on.
-func opOf(body string) Op {
+// OpOf returns the Op of a body, if it decodes, without reading on.
+func OpOf(body string) Op {
 	in := reader{rest: anonymous(body)}
 	return Op(in.byte())
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // snapshotVersion must rise with any change to what is written here, a record's bits included.
-const snapshotVersion = 2
+const snapshotVersion = 3
 
 var errSnapshot = errors.New("booking: malformed snapshot, or one of another version")
 
@@ -60,6 +60,8 @@ func (t *tape) state(s *State) {
 	t.long(&s.sum)
 	t.ids(s.ids)
 	list(t, &s.ledger.chunks, t.chunk)
+	t.owners(s.ledger.names)
+	t.revocations(&s.revoked)
 
 	resources := uint32(len(s.fleet.members))
 	word(t, &resources)
@@ -114,6 +116,7 @@ func (t *tape) chunk(c *chunk) {
 		word(t, &r.print)
 		word(t, &r.start)
 		word(t, &r.bits)
+		word(t, &r.owner)
 	})
 	if t.loading && len(records) == chunkSize {
 		c.plain = (*[chunkSize]record)(records)
@@ -130,6 +133,28 @@ func (t *tape) chunk(c *chunk) {
 	list(t, &c.conflicts, func(s *sideItem[uint64]) {
 		word(t, &s.key)
 		t.long(&s.value)
+	})
+}
+
+func (t *tape) owners(table *ownerTable) {
+	if list(t, &table.names, t.text); t.loading {
+		for i, name := range table.names {
+			table.numbers[name] = owner(i + 1)
+		}
+	}
+}
+
+func (t *tape) revocations(rs *Revocations) {
+	all := rs.list
+	list(t, &all, func(r *Revoked) {
+		in := reader{rest: string(appendRevocation(nil, &r.Revocation))}
+		for _, text := range [...]*string{&in.rest, &r.ID, &r.By, &r.Note} {
+			t.text(text)
+		}
+		if t.loading {
+			in.revocation(&r.Revocation)
+			rs.Add(*r)
+		}
 	})
 }
 

@@ -13,12 +13,13 @@ import (
 // A State and its forks share memory, and even reads use scratch space: all of them must
 // be used under one lock.
 type State struct {
-	ids    *idTable // shared with forks
-	ledger ledger
-	fleet  fleet
-	sum    uint64
-	undo   undoLog
-	bulk   *bulk // between BeginBulk and EndBulk
+	ids     *idTable // shared with forks
+	ledger  ledger
+	fleet   fleet
+	revoked Revocations
+	sum     uint64
+	undo    undoLog
+	bulk    *bulk // between BeginBulk and EndBulk
 
 	// Scratch space, so that a write allocates nothing.
 	request  scratchRequest
@@ -30,20 +31,22 @@ type State struct {
 }
 
 // NewState returns the state before the first write.
-func NewState() *State { return &State{ids: newIDTable(), fleet: newFleet()} }
+func NewState() *State {
+	return &State{ids: newIDTable(), ledger: ledger{names: newOwnerTable()}, fleet: newFleet()}
+}
 
 // Fork returns an independent copy, which shares memory until either side changes it.
 // Nothing tentative may be executed.
 func (s *State) Fork() *State {
 	s.requireCommitted("Fork")
-	return &State{ids: s.ids, ledger: s.ledger.fork(), fleet: s.fleet.fork(), sum: s.sum}
+	return &State{ids: s.ids, ledger: s.ledger.fork(), fleet: s.fleet.fork(), revoked: s.revoked.Fork(), sum: s.sum}
 }
 
-// Detach returns a fork that needs no lock in common with s: it has its own id table, and
+// Detach returns a fork that needs no lock in common with s: it has its own tables, and
 // neither side ever writes to what they still share.
 func (s *State) Detach() *State {
 	fork := s.Fork()
-	fork.ids = s.ids.clone()
+	fork.ids, fork.ledger.names = s.ids.clone(), s.ledger.names.clone()
 	return fork
 }
 
@@ -74,7 +77,7 @@ func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
 	switch r.Op {
 	case Book:
 		if s.merge.start(&s.fleet, noKey); s.merge.adopt(r.Needs, v.Picks, true) {
-			s.setSlots(k, id, s.merge.grants)
+			s.book(k, id, r.By.Name)
 		}
 	case Amend:
 		target := s.ids.find(r.Booking)
@@ -82,9 +85,11 @@ func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
 			s.setSlots(target, r.Booking, s.merge.grants)
 		}
 	case Cancel:
-		s.cancel(r.Booking)
+		s.cancel(r, v.Cause)
 	case Put:
 		s.put(&r.Resource)
+	case Revoke:
+		s.revoke(id, r)
 	}
 }
 
@@ -100,7 +105,7 @@ func (s *State) loadEffect(tbody string) bool {
 // estimate of its work in units of 100 ns, which is counted and never timed.
 func (s *State) Execute(id, body string) (verdict string, work int) {
 	k, print := s.ids.intern(id), Fingerprint(body)
-	before := s.ledger.get(k)
+	before := s.ledger.entry(k)
 	depth := s.undo.begin(s.sum)
 	v := &s.verdict
 	*v = Verdict{Picks: v.Picks[:0]}
@@ -108,7 +113,7 @@ func (s *State) Execute(id, body string) (verdict string, work int) {
 	if before.is(known) {
 		v.Outcome = repeated(before.print, print)
 	} else {
-		s.undo.saveClaim(k, before.is(cancelled))
+		s.undo.saveClaim(k, before)
 		s.ledger.set(k, record{order: uint32(depth), print: print, bits: known | tentative})
 		s.run(k, id, body, before)
 	}
@@ -116,32 +121,44 @@ func (s *State) Execute(id, body string) (verdict string, work int) {
 }
 
 // run executes a write whose id is new, and leaves the result in s.verdict.
-func (s *State) run(k key, id, body string, before record) {
+func (s *State) run(k key, id, body string, before entry) {
 	r, v := &s.request.Request, &s.verdict
 	if s.request.loadChecked(body) != nil {
 		v.Outcome, v.Cause = Rejected, CauseMalformed
 		return
 	}
-	if r.Op == Amend {
-		k, id = s.ids.find(r.Booking), r.Booking
-		before = s.ledger.get(k)
+	if r.Op == Amend || r.Op == Cancel {
+		k = s.ids.find(r.Booking)
+		before = s.ledger.entry(k)
 	}
-	switch s.merge.judge(r, k, before.bits, v); {
-	case v.Outcome == Booked:
-		s.setSlots(k, id, s.merge.grants)
-	case v.Outcome == Applied && r.Op == Cancel:
-		s.cancel(r.Booking)
-	case v.Outcome == Applied:
+	s.merge.judge(r, subject{before, k, s.ledger.names}, s.revoked.Bars(&r.By), v)
+	switch {
+	case v.Outcome == Rejected:
+	case r.Op == Book:
+		s.book(k, id, r.By.Name)
+	case r.Op == Amend:
+		s.setSlots(k, r.Booking, s.merge.grants)
+	case r.Op == Cancel:
+		s.cancel(r, v.Cause)
+	case r.Op == Put:
 		s.put(&r.Resource)
+	case r.Op == Revoke:
+		s.revoke(id, r)
 	}
 }
 
+// book makes a booking of the slots that the merge has granted.
+func (s *State) book(k key, id, name string) {
+	s.setSlots(k, id, s.merge.grants)
+	s.ledger.setOwner(k, name)
+}
+
 // cancel frees a booking's slots.
-func (s *State) cancel(id string) {
-	k := s.ids.intern(id)
+func (s *State) cancel(r *Request, cause Cause) {
+	k := s.ids.intern(r.Booking)
 	if cancellable(s.ledger.get(k).bits) {
-		s.setSlots(k, id, nil)
-		s.ledger.flag(k, cancelled)
+		s.setSlots(k, r.Booking, nil)
+		s.ledger.markCancelled(k, r.By.Name, cause)
 	}
 }
 

@@ -18,6 +18,8 @@ var rewrite = flag.Bool("rewrite", false, "replace the answers in testdata with 
 //	book ID NEED [and NEED]
 //	amend ID BOOKING NEED [and NEED]
 //	cancel ID BOOKING
+//	revoke ID replica|issuer|token|name WORD
+//	as NAME RIGHTS [REPLICA [ISSUER]]
 //	show BOOKING
 //	undo COUNT
 //
@@ -33,7 +35,7 @@ func TestTranscripts(t *testing.T) {
 			text, err := os.ReadFile(path)
 			must(t, err)
 			want := strings.ReplaceAll(string(text), "\r\n", "\n")
-			got := (&script{T: t, state: NewState()}).run(want)
+			got := (&script{T: t, state: NewState(), by: dispatcher}).run(want)
 			if *rewrite {
 				must(t, os.WriteFile(path, []byte(got), 0o644))
 			} else if got != want {
@@ -54,6 +56,7 @@ type script struct {
 	*testing.T
 	state *State
 	depth int
+	by    Author
 }
 
 func (s *script) run(text string) string {
@@ -82,13 +85,26 @@ func (s *script) command(verb, id string, args []string) string {
 				r.Tags = append(r.Tags, tag)
 			}
 		}
-		s.write(fmt.Sprint("put:", s.depth), Request{Op: Put, Resource: r})
+		if answer := s.write(fmt.Sprint("put:", s.depth), Request{Op: Put, Resource: r}); answer != "applied" {
+			return answer
+		}
 	case "book":
 		return s.write(id, Request{Op: Book, Needs: s.needs(args)})
 	case "amend":
 		return s.write(id, Request{Op: Amend, Booking: args[0], Needs: s.needs(args[1:])})
 	case "cancel":
 		return s.write(id, Request{Op: Cancel, Booking: args[0]})
+	case "revoke":
+		return s.write(id, Request{Op: Revoke, Revocation: map[string]Revocation{
+			"replica": {Replica: keyOf(args[1])}, "issuer": {Replica: keyOf(args[1]), Issued: true},
+			"token": {Token: keyOf(args[1])}, "name": {Name: args[1], Before: uint32(s.depth)},
+		}[args[0]]})
+	case "as":
+		args = append(args, "", "")
+		s.by = Author{
+			Name: id, Rights: map[string]Rights{"crew": Crew, "dispatcher": Dispatcher, "admin": Admin}[args[0]],
+			Token: Credential{ID: keyOf(id)}, Issued: uint32(s.depth), Via: Credential{keyOf(args[1]), keyOf(args[2])},
+		}
 	case "show":
 		return s.show(id)
 	case "undo":
@@ -100,7 +116,13 @@ func (s *script) command(verb, id string, args []string) string {
 	return ""
 }
 
+func keyOf(word string) (id KeyID) {
+	copy(id[:], word)
+	return id
+}
+
 func (s *script) write(id string, r Request) string {
+	r.By = s.by
 	must(s, r.Validate())
 	row, _ := s.state.Execute(id, r.Encode())
 	s.depth++

@@ -21,11 +21,13 @@ const (
 	changedBooking
 	addedResource
 	replacedResource
+	addedRevocation
 )
 
 type frame struct {
 	sum            uint64
-	claimed        key // noKey if the id was known
+	claimed        key   // noKey if the id was known
+	cancellers     owner // of that id, with cancelledFirst
 	booking        key
 	before         record // of booking
 	slots          uint8  // that it held
@@ -43,9 +45,9 @@ func (u *undoLog) begin(sum uint64) (depth int) {
 	return len(u.frames) - 1
 }
 
-func (u *undoLog) saveClaim(k key, cancelledFirst bool) {
+func (u *undoLog) saveClaim(k key, before entry) {
 	f := u.top()
-	f.claimed, f.cancelledFirst = k, cancelledFirst
+	f.claimed, f.cancelledFirst, f.cancellers = k, before.is(cancelled), before.owner
 }
 
 func (u *undoLog) saveBooking(k key, before record, slots []grant) {
@@ -93,6 +95,8 @@ func (s *State) undoLast() {
 		u.slots = u.slots[:from]
 	case addedResource:
 		s.fleet.removeLast()
+	case addedRevocation:
+		s.revoked.removeLast()
 	case replacedResource:
 		old := u.members[len(u.members)-1]
 		s.fleet.replace(s.fleet.numbers[old.ID], old)
@@ -101,7 +105,7 @@ func (s *State) undoLast() {
 	if f.claimed != noKey {
 		var r record
 		if f.cancelledFirst {
-			r.bits = cancelled
+			r.bits, r.owner = cancelled, f.cancellers
 		}
 		s.ledger.set(f.claimed, r)
 	}

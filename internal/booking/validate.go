@@ -112,8 +112,10 @@ func (r *Request) checkForm() *FieldError {
 	case Put:
 		e = first(checkName("id", r.Resource.ID, NameMax), checkName("kind", r.Resource.Kind, NameMax),
 			checkPoint(r.Resource.At), checkTags(r.Resource.Tags))
+	case Revoke:
+		e = first(checkRevocation(&r.Revocation), checkText("note", r.Note, NoteMax))
 	default:
-		e = &FieldError{"", "is not an operation", "use book, amend, cancel or put_resource"}
+		e = &FieldError{"", "is not an operation", "use book, amend, cancel, put_resource or revoke"}
 	}
 	if e != nil {
 		return e.under("%s", r.Op)

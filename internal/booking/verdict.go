@@ -11,7 +11,7 @@ type Outcome uint8
 
 const (
 	Booked    Outcome = iota // a book or an amend got all its slots
-	Applied                  // a cancel or a put
+	Applied                  // a cancel, a put or a revoke
 	Rejected                 // nothing changed; the Cause says why
 	Duplicate                // a later copy of a request
 	Conflict                 // a different request under an id that was taken
@@ -27,7 +27,7 @@ func (o Outcome) String() string {
 	return fmt.Sprintf("outcome(%d)", uint8(o))
 }
 
-// A Cause says why a first choice failed or a write was rejected. The numbers are stored.
+// A Cause says why a write got less than it asked for. The numbers are stored.
 type Cause uint8
 
 const (
@@ -42,6 +42,12 @@ const (
 	CauseTooCostly             // the merge ran out of its budget; see WorkMax
 	CauseFleetFull             // a put would exceed FleetMax
 	CauseMalformed             // the body fails Check
+	CauseNoRights              // the author's token doesn't allow the operation
+	CauseNotOwner              // a crew named another's booking
+	CauseIfOwn                 // a crew's cancel came ahead of the booking, and holds only if that is its own
+	CauseCancelsAhead          // such a cancel would exceed CancelsAheadMax
+	CauseTokenRevoked          // the author's token had been revoked
+	CauseReplicaRevoked        // the replica that accepted the write had been
 	causeCount
 )
 

@@ -99,6 +99,9 @@ func (n *Node) ReadCarried(ctx context.Context, body io.Reader) (Carried, error)
 		return Carried{}, err
 	}
 	r := n.run.Load()
+	if err := r.refuseFile(file.Signer); err != nil {
+		return Carried{}, err
+	}
 	d, err := r.unload(ctx, file)
 	if err != nil {
 		return Carried{}, err

@@ -33,11 +33,19 @@ func (r *run) dial(target partner.Target) {
 func (r *run) serve(conn *peer.Conn, dialed *partner.Target) {
 	defer conn.Close()
 	l := &link{conn: conn, wake: newSignal()}
+	var revoked bool
 	r.tell(func() {
+		if revoked = r.shutsOut(keyOfPeer(conn)); revoked {
+			return
+		}
+		r.replica.Meet(keyOfPeer(conn))
 		if l.Link = r.replica.Open(conn.Name, conn.Role, conn.Key, dialed); l.Link != nil {
 			r.links[l.Link] = l
 		}
 	})
+	if revoked {
+		r.turnAway(conn)
+	}
 	if l.Link == nil {
 		return
 	}
@@ -60,6 +68,10 @@ func (r *run) read(l *link) error {
 		m, size, err := l.conn.Receive()
 		if err != nil {
 			return err
+		}
+		if _, revoked := m.(wire.Revoked); revoked {
+			r.turnedAway.Store(&turnedAway{l.conn.Name, time.Now()})
+			return errTurnedAway
 		}
 		l.Received.Add(uint64(size))
 		if err := r.deliver(l, m); err != nil {

@@ -148,7 +148,9 @@ func (n *Node) Status() replica.Status {
 	r := n.run.Load()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.replica.Status()
+	status := r.replica.Status()
+	r.explainRevoked(&status)
+	return status
 }
 
 // Overview returns what the replica knows of copies and of other sites.

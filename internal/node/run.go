@@ -10,6 +10,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"emberline/internal/bayou"
@@ -35,6 +36,9 @@ type run struct {
 	catchUpCores                            chan struct{} // a semaphore
 	snapshotting                            sync.Mutex
 	drafted                                 chan *replica.Proposal
+
+	barred     atomic.Pointer[replica.Barred]
+	turnedAway atomic.Pointer[turnedAway]
 
 	mu        sync.Mutex // guards the rest; never held across a write to disk or socket
 	replica   *replica.Replica
@@ -86,6 +90,8 @@ func startRun(cfg Config) (_ *run, err error) {
 		return nil, errors.Join(err, listener.Close(), r.folder.Close())
 	}
 
+	r.barred.Store(r.replica.Barred())
+	r.replica.Meet(keyOf(cfg.Identity.Self()))
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	context.AfterFunc(r.ctx, func() { listener.Close() })
 	r.checkSpace()
@@ -156,6 +162,9 @@ func (r *run) do(call func() error) error {
 		if l := r.links[l]; l != nil {
 			l.conn.Close()
 		}
+	}
+	if e.Barred != nil {
+		r.bar(e.Barred)
 	}
 	if e.Snapshot != nil {
 		r.tasks.Go(func() { r.saveSnapshot(e.Snapshot) })

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"emberline/internal/booking"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -27,6 +28,8 @@ type Conn struct {
 	Name string // from its certificate
 	Role wire.Role
 	Key  trust.KeyID
+	// Credential is that key with its issuer's.
+	Credential booking.Credential
 
 	socket  *socket
 	tls     *tls.Conn

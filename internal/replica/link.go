@@ -254,6 +254,7 @@ func checkWrites(writes []*bayou.Write) error {
 func (r *Replica) keep(fresh []*bayou.Write) {
 	if len(fresh) > 0 {
 		r.tail.Add(fresh)
+		r.revocations.notice(fresh)
 		r.log.Unpark()
 		r.effects.Moved = true
 	}

@@ -22,6 +22,7 @@ type Result struct {
 	Commit    bayou.CSN // zero while tentative
 	Pending   bool      // no outcome can be given yet
 	Outcome   booking.Outcome
+	Cause     booking.Cause
 	Slots     []booking.Slot
 	Reason    string
 	Conflicts []bayou.CSN // different writes that were accepted blind under the same ID
@@ -146,7 +147,7 @@ func describe(state booking.View, c bayou.CSN, e bayou.Entry) (Record, error) {
 	}
 	return Record{
 		Result: Result{
-			ID: e.ID, Commit: c, Outcome: verdict.Outcome,
+			ID: e.ID, Commit: c, Outcome: verdict.Outcome, Cause: verdict.Cause,
 			Slots: verdict.Slots(req), Reason: state.Explain(e.ID, req, verdict),
 		},
 		Request: req, Trimmed: e.Form == bayou.Trimmed,

@@ -40,6 +40,7 @@ type Effects struct {
 	Wake   []*Link          // call Outbox until it is empty
 	HangUp []*Link          // close the connection; the replica has forgotten the link
 
+	Barred   *Barred   // if it has changed: drop the links to those whom it shuts out
 	Snapshot *Snapshot // save it, to pass to Resume at the next start
 
 	FlushTail    bool // flush the store's tail, then call TailFlushed
@@ -74,6 +75,9 @@ type Replica struct {
 	forks   map[string]time.Duration // when a peer was last found to be on another history
 	alarm   string
 	reports reports
+
+	keys        []Key // in the order that they were met
+	revocations revocationWatch
 
 	started time.Duration
 	loaded  bool // all saved history has been restored
@@ -123,6 +127,12 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 		forks:   map[string]time.Duration{},
 		route:   route{lostAt: now, lost: true},
 		started: now, early: string(early) == "true",
+	}
+	if r.keys, err = loadKeys(tail); err != nil {
+		return nil, err
+	}
+	if err := r.revocations.load(tail, saved); err != nil {
+		return nil, err
 	}
 	r.policy = partner.NewPolicy(r.dir, cfg.Seeds, cfg.Rand, now)
 	return r, nil
@@ -190,6 +200,7 @@ func (r *Replica) Effects() Effects {
 			}
 		}
 	}
+	r.watchRevocations()
 	e := r.effects
 	e.Draft = r.batchDue()
 	e.Work = r.loaded && r.log.Busy() && !r.log.PuttingOff() && !r.commitsOutrunReplay()

@@ -77,6 +77,7 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	}
 	if len(accepted) > 0 {
 		r.tail.Add(accepted)
+		r.revocations.notice(accepted)
 		r.effects.Moved = true
 	}
 	// Even a retry waits for the disk: the copy that it found may have come from a peer.
@@ -129,7 +130,8 @@ func couldHaveGiven(req *booking.Request, rec Record) bool {
 	case rec.Outcome == booking.Rejected:
 		return true // nothing else was kept
 	case req.Booking != kept.Booking, req.Crew != kept.Crew, req.Incident != kept.Incident, req.Note != kept.Note,
-		req.Resource.ID != kept.Resource.ID, req.Resource.At != kept.Resource.At, len(req.Needs) != len(rec.Slots):
+		req.Resource.ID != kept.Resource.ID, req.Resource.At != kept.Resource.At, req.Revocation != kept.Revocation,
+		len(req.Needs) != len(rec.Slots):
 		return false
 	}
 	for i, slot := range rec.Slots {

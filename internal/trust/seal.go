@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"emberline/internal/booking"
 )
 
 // SealSize is the length of what Seal returns.
@@ -25,6 +27,7 @@ func (i *Identity) Seal(sum []byte) ([]byte, error) { return i.key.Sign(nil, sum
 // A Signer is a replica of this cluster, as its certificate shows it.
 type Signer struct {
 	Name, Role string
+	Credential booking.Credential
 	cluster    string
 	key        ed25519.PublicKey
 }
@@ -43,7 +46,7 @@ func (i *Identity) Signer(certificates []byte) (Signer, error) {
 		return Signer{}, errors.New("the certificate's key is not ed25519")
 	}
 	subject := subjectOf(chain[0])
-	return Signer{Name: subject.Name, Role: subject.Role, cluster: i.Cluster, key: key}, nil
+	return Signer{Name: subject.Name, Role: subject.Role, Credential: credentialOf(chain), cluster: i.Cluster, key: key}, nil
 }
 
 // Sealed reports whether the signer made this seal for this sum.

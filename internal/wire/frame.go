@@ -63,6 +63,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, m.List)
 	case Sites:
 		return appendControl(head, m)
+	case Revoked:
+		return head
 	case Group:
 		return slices.Concat(head, m)
 	case Writes:
@@ -109,6 +111,11 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeMembers(body)
 	case kindSites:
 		return decodeSites(body)
+	case kindRevoked:
+		if len(body) > 0 {
+			return nil, errors.New("it should be empty")
+		}
+		return Revoked{}, nil
 	case kindGroup:
 		return Group(bytes.Clone(body)), nil
 	case kindWrites:

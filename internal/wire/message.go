@@ -46,7 +46,7 @@ func ParseRole(s string) (Role, error) {
 	return 0, fmt.Errorf("unknown role %q; use voter, camp or laptop", s)
 }
 
-// A Message is a Hello, Status, Have, Members, Sites, Group, Writes, Parked or Commits, by value.
+// A Message is a Hello, Status, Have, Members, Sites, Group, Writes, Parked, Commits or Revoked, by value.
 type Message interface{ kind() kind }
 
 // A Member says where a replica can be found.
@@ -99,6 +99,9 @@ type Site struct {
 	Ago     time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
+// Revoked takes the place of a Hello, to tell a peer why it gets no link.
+type Revoked struct{}
+
 // Group is a message between voters. Only the commit group can read it.
 type Group []byte
 
@@ -128,6 +131,9 @@ const (
 	kindSites
 )
 
+const kindRevoked kind = 21
+
+func (Revoked) kind() kind { return kindRevoked }
 func (Hello) kind() kind   { return kindHello }
 func (Status) kind() kind  { return kindStatus }
 func (Have) kind() kind    { return kindHave }

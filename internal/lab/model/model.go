@@ -19,12 +19,15 @@ type Model struct {
 	fleet     fleet
 	calendars map[string]*calendar
 	records   map[string]*record // by id
+	revoked   []*client.Revoke
 }
 
 type record struct {
-	write     *client.Write // the first under its id; nil until that commits
-	slots     []slot        // of an active booking
-	cancelled bool          // also of a booking that is yet to commit
+	write       *client.Write // the first under its id; nil until that commits
+	slots       []slot        // of an active booking
+	cancelled   bool          // also of a booking that is yet to commit
+	owner       string        // who made the booking
+	cancelledBy []string      // crews that cancelled it before it committed
 }
 
 // New returns the state before the first commit.
@@ -36,13 +39,18 @@ func New() *Model {
 	}
 }
 
-// Commit applies the next write of the committed order and returns an error if
+// Commit is CommitBy for a log that an administrator made.
+func (m *Model) Commit(w *client.Write, recorded client.Result) error {
+	return m.CommitBy(administrator, w, recorded)
+}
+
+// CommitBy applies the next write of the committed order and returns an error if
 // the rules don't allow its recorded result. After an error the model no longer
 // follows the log. It keeps w, which must not change afterwards.
-func (m *Model) Commit(w *client.Write, recorded client.Result) error {
+func (m *Model) CommitBy(by client.Author, w *client.Write, recorded client.Result) error {
 	granted := slotsOf(recorded)
 	var instead [][]slot
-	outcome := m.execute(w, func(ways [][]slot) []slot {
+	outcome := m.execute(by, w, func(ways [][]slot) []slot {
 		if slices.ContainsFunc(ways, func(way []slot) bool { return slices.Equal(way, granted) }) {
 			return granted
 		}
@@ -62,7 +70,7 @@ func (m *Model) Commit(w *client.Write, recorded client.Result) error {
 // Decide applies the next write, as Commit does, and returns a right result for it.
 func (m *Model) Decide(w *client.Write) client.Result {
 	result := client.Result{ID: w.ID, State: client.Committed}
-	result.Outcome = m.execute(w, func(ways [][]slot) []slot {
+	result.Outcome = m.execute(administrator, w, func(ways [][]slot) []slot {
 		for _, s := range ways[0] {
 			result.Slots = append(result.Slots,
 				client.Slot{Resource: s.resource, Start: s.start.time(), End: s.end.time(), Choice: s.choice})
@@ -75,7 +83,7 @@ func (m *Model) Decide(w *client.Write) client.Result {
 // A chooser picks one of the allowed ways to fill a write's needs.
 type chooser func(ways [][]slot) []slot
 
-func (m *Model) execute(w *client.Write, choose chooser) client.Outcome {
+func (m *Model) execute(by client.Author, w *client.Write, choose chooser) client.Outcome {
 	own := m.record(w.ID)
 	if own.write != nil {
 		if own.write == w || reflect.DeepEqual(own.write, w) {
@@ -86,15 +94,19 @@ func (m *Model) execute(w *client.Write, choose chooser) client.Outcome {
 	own.write = w
 
 	switch {
+	case !m.allows(by, w):
+		return client.Rejected
+	case w.Revoke != nil:
+		m.revoked = append(m.revoked, w.Revoke)
+		return client.Applied
 	case w.PutResource != nil:
 		m.fleet.put(*w.PutResource)
 		return client.Applied
 	case w.Cancel != nil:
-		booking := m.record(w.Cancel.Booking)
-		m.release(booking)
-		booking.cancelled = true
+		m.cancel(by, m.record(w.Cancel.Booking))
 		return client.Applied
-	case w.Book != nil && !own.cancelled:
+	case w.Book != nil && !own.cancelled && !slices.Contains(own.cancelledBy, by.Name):
+		own.owner = by.Name
 		return m.book(own, w.Book.Needs, choose)
 	case w.Amend != nil && m.record(w.Amend.Booking).slots != nil:
 		return m.book(m.record(w.Amend.Booking), w.Amend.Needs, choose)

@@ -104,7 +104,8 @@ func (l *ledger) commit(name bayou.Name) error {
 	e.outcome, e.slots = verdict.Outcome, verdict.Slots(&req)
 	l.entries = append(l.entries, e)
 	e.applyTo(l.state, booking.Fingerprint(w.Body))
-	return l.model.Commit(l.requests.writes[replica.Submission{ID: w.ID, Body: w.Body}], e.result())
+	sent := l.requests.writes[replica.Submission{ID: w.ID, Body: w.Body}]
+	return l.model.CommitBy(sent.by, sent.Write, e.result())
 }
 
 func (e *entry) applyTo(s *booking.State, print uint32) {

@@ -20,14 +20,19 @@ const (
 // requests invents writes, and remembers each as the model wants it.
 type requests struct {
 	chance
-	writes map[replica.Submission]*client.Write
+	writes map[replica.Submission]authored
 	reused map[string]bool // IDs that more than one request was made under
 	made   []replica.Submission
 	recent []string
 }
 
+type authored struct {
+	*client.Write
+	by client.Author
+}
+
 func newRequests(c chance) *requests {
-	return &requests{chance: c, writes: map[replica.Submission]*client.Write{}, reused: map[string]bool{}}
+	return &requests{chance: c, writes: map[replica.Submission]authored{}, reused: map[string]bool{}}
 }
 
 func resourceID(n int) string { return fmt.Sprintf("T-%d", n+1) }
@@ -54,12 +59,15 @@ func (r *requests) draw(id string, hours int) replica.Submission {
 	default:
 		w.Book = &client.Book{Needs: r.needs(hours), Crew: pick(r.chance, "", "E-41", "H-7")}
 	}
+	if revoke := revokeFor(id); revoke != nil {
+		w = &client.Write{ID: id, Revoke: revoke}
+	}
 	if len(r.recent) == recentIDsMax {
 		r.recent[r.IntN(recentIDsMax)] = id
 	} else {
 		r.recent = append(r.recent, id)
 	}
-	return r.submission(w)
+	return r.submissionBy(authorOf(id), w)
 }
 
 // earlier returns any request made so far, which a replica may know only in trimmed form.
@@ -112,8 +120,13 @@ func (r *requests) fallback() client.Fallback {
 	}
 }
 
-// submission does the API's work, for a write that is known to be valid.
 func (r *requests) submission(w *client.Write) replica.Submission {
+	return r.submissionBy(administrator, w)
+}
+
+// submissionBy does the API's work, for a write that is known to be valid. Like a changed
+// program, it leaves the author's rights to the rules.
+func (r *requests) submissionBy(by client.Author, w *client.Write) replica.Submission {
 	var req booking.Request
 	switch {
 	case w.Book != nil:
@@ -122,15 +135,18 @@ func (r *requests) submission(w *client.Write) replica.Submission {
 		req = booking.Request{Op: booking.Amend, Booking: w.Amend.Booking, Needs: needsOf(w.Amend.Needs)}
 	case w.Cancel != nil:
 		req = booking.Request{Op: booking.Cancel, Booking: w.Cancel.Booking}
+	case w.Revoke != nil:
+		revocation := booking.Revocation{Token: keyID(w.Revoke.Token), Name: w.Revoke.Name, Before: second(w.Revoke.IssuedBefore)}
+		req = booking.Request{Op: booking.Revoke, Revocation: revocation}
 	default:
 		put := w.PutResource
 		req = booking.Request{Op: booking.Put, Resource: booking.Resource{
 			ID: put.ID, Kind: put.Kind, At: booking.PointAt(put.Lat, put.Lon), Tags: put.Tags, InService: put.InService,
 		}}
 	}
-	req.By = booking.Author{Name: "sim", Rights: booking.Admin}
+	req.By = authorFor(by)
 	sub := must(replica.Submission{ID: w.ID, Body: req.Encode()}, req.Validate())
-	r.writes[sub], r.made = w, append(r.made, sub)
+	r.writes[sub], r.made = authored{w, by}, append(r.made, sub)
 	return sub
 }
 

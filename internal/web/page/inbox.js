@@ -47,7 +47,8 @@ async function story({ id, needs, seen, now }) {
   const told = [];
   if (seen?.status === 'cancelled' && now.status === 'active') told.push('Your cancellation has not taken effect.');
   if (lost.length) told.push(`You ${had ? 'had' : 'asked for'} ${list(lost.map(wanted))}.`);
-  if (now.status === 'active' || now.status === 'rejected') {
+  if (now.denied) told.push(`${now.status === 'rejected' ? 'The booking' : 'Your change'} was not allowed: ${now.denied}.`);
+  else if (now.status === 'active' || now.status === 'rejected') {
     const causes = lost.filter((slot) => slot.resource).map((slot) => cause(id, slot).catch(() => ''));
     told.push(...new Set(await Promise.all(causes)));
   }
@@ -57,6 +58,7 @@ async function story({ id, needs, seen, now }) {
   } else if (seen?.outOfService && now.status === 'active' && !lost.length) {
     told.push(`Back in service: ${list(now.slots.map(wanted))}.`);
   }
+  if (now.denied && now.status === 'rejected') return [...told, 'You have nothing.'].join(' ');
   const news = now.status === 'rejected' && needs.length > 1 ? NOT_ALL_FREE : STATUS_NEWS[now.status];
   return [...told, news].filter(Boolean).join(' ');
 }

@@ -3,7 +3,8 @@
 //   needs, crew, incident, note  what was asked for
 //   unsent   a write that the replica has yet to acknowledge
 //   changing the ids of amends and cancels that are not final
-//   now      how it stands: {status, final, slots, outOfService, reason}
+//   now      how it stands: {status, final, slots, outOfService, reason, denied}
+//   denied   why the last final amend or cancel was not allowed, if it wasn't
 //   seen     how it stood when the user last made or acknowledged it
 //
 // The inbox is wherever now and seen differ, so it needs no event to have been heard.
@@ -41,22 +42,29 @@ export function forget(id) {
   onChange();
 }
 
-const essence = ({ status, slots, outOfService }) =>
-  JSON.stringify([status, outOfService, slots.map((s) => [s.resource, s.start, s.end])]);
+const essence = ({ status, slots, outOfService, denied }) =>
+  JSON.stringify([status, outOfService, denied, slots.map((s) => [s.resource, s.start, s.end])]);
 
 export const hasChanged = ({ now, seen }) => Boolean(now) && (!seen || essence(now) !== essence(seen));
 
 // acknowledge takes the state that the user was shown, which may no longer be the latest.
 export const acknowledge = ({ id, now }) => update(id, { seen: now });
 
+const whyDenied = (result) => (result?.denied ? result.reason : undefined);
+
 async function look(entry) {
   const changing = [];
+  let { denied } = entry;
+  let change;
   for (const id of entry.changing) {
-    if ((await find('writes', id))?.state !== 'committed') changing.push(id);
+    change = await find('writes', id);
+    if (change?.state === 'committed') denied = whyDenied(change);
+    else changing.push(id);
   }
   const result = await find('writes', entry.id);
   const booking = await find('bookings', entry.id);
   const now = { status: 'unknown', final: false, slots: [], outOfService: false, reason: result?.reason };
+  now.denied = whyDenied(result) ?? (changing.length ? whyDenied(change) : denied);
   if (booking) {
     now.final = booking.state === 'committed' && changing.length === 0;
     Object.assign(now, { status: booking.status, slots: booking.slots, outOfService: booking.out_of_service });
@@ -65,7 +73,7 @@ async function look(entry) {
     now.status = result.outcome === 'rejected' ? 'rejected' : 'pending';
     now.final = result.state === 'committed' && now.status === 'rejected';
   }
-  return { now, changing };
+  return { now, changing, denied };
 }
 
 // Work on the entries goes one job at a time, so that no old answer overwrites a new one.

@@ -61,6 +61,13 @@ func (m *model) spellAuthor(a booking.Author) booking.Author {
 	}
 }
 
+func (m *model) revocation(r booking.Revocation) booking.Revocation {
+	return booking.Revocation{
+		Replica: m.keyID(r.Replica), Issued: m.flag(colRare, r.Issued), Token: m.keyID(r.Token),
+		Name: m.label(r.Name), Before: uint32(m.number(colRare, uint64(r.Before))),
+	}
+}
+
 func (m *model) credential(c booking.Credential) booking.Credential {
 	return booking.Credential{ID: m.keyID(c.ID), Issuer: m.keyID(c.Issuer)}
 }

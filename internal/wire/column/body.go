@@ -29,6 +29,8 @@ func (m *model) body(h *head, id string, target parsedID, from *sender) {
 		r.Booking = m.target(h.target, target, from)
 	case booking.Put:
 		m.put(&r.Resource)
+	case booking.Revoke:
+		r.Revocation, r.Note = m.revocation(r.Revocation), m.note(h.noted, r.Note)
 	}
 }
 

@@ -96,6 +96,8 @@ func oddRequests(id string) []booking.Request {
 		{Needs: needs, Note: " two  spaces ", By: booking.Author{Name: id}},
 		{Needs: needs[1:], Note: strings.Repeat(" ", booking.NoteMax), Crew: id},
 		{Op: booking.Amend, Booking: id, Needs: needs},
+		{Op: booking.Revoke, Revocation: booking.Revocation{Replica: booking.KeyID{3}, Issued: true}, Note: "left on a truck"},
+		{Op: booking.Revoke, Revocation: booking.Revocation{Token: booking.KeyID{4}, Name: id, Before: 1 << 31}},
 		{Op: booking.Cancel, Booking: id, By: booking.Author{Name: "someone"}},
 		{Op: booking.Cancel, Booking: id, By: booking.Author{
 			Name: "someone", Rights: booking.Admin, Issued: 1 << 31,

@@ -77,7 +77,7 @@ func (m *model) spellHead(h head) head {
 	return head{
 		verdict: m.spell(h.verdict),
 		form:    bayou.Form(m.count(colRare, int(h.form), int(bayou.Notice))),
-		op:      booking.Op(m.count(colRare, int(h.op), int(booking.Put))),
+		op:      booking.Op(m.count(colRare, int(h.op), int(booking.Revoke))),
 		needs:   uint8(m.count(colRare, int(h.needs), booking.NeedsMax)),
 		id:      idForm(m.count(colRare, int(h.id), int(idText))),
 		target:  idForm(m.count(colRare, int(h.target), int(idRecent))),

@@ -1,0 +1,122 @@
+package api
+
+import (
+	"math"
+	"net/http"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+	"emberline/internal/trust"
+)
+
+func (s *Server) revocationRoutes() []route {
+	return []route{{
+		method: http.MethodGet, path: "/v1/revocations", rights: trust.Crew, serve: s.listRevocations,
+		name: "list-revocations", summary: "The replicas and tokens that are revoked, in order",
+		params: reading(), answer: client.Revocations{},
+	}, {
+		method: http.MethodGet, path: "/v1/keys", rights: trust.Crew, sessionless: true, serve: s.listKeys,
+		name: "list-keys", summary: "The replicas that this one knows of, with the keys that it has seen", answer: client.Keys{},
+	}}
+}
+
+// refuseRevoked is asked before a call, and again by whatever may have waited since.
+func (s *Server) refuseRevoked(caller trust.Caller) error {
+	if s.Node.Barred().Token(s.Identity.Author(caller)) {
+		return problem(http.StatusUnauthorized, "Authorization", "the token has been revoked", "ask this cluster's administrator for another")
+	}
+	return nil
+}
+
+func (s *Server) listRevocations(c *call) (any, error) {
+	if err := s.read(c, func(booking.View) {}); err != nil {
+		return nil, err
+	}
+	var answer client.Revocations
+	add := func(list []booking.Revoked, state client.State) {
+		for _, r := range list {
+			answer.Revocations = append(answer.Revocations, client.Revocation{ID: r.ID, State: state, By: r.By, Revoke: revokeOf(r.Revocation, r.Note)})
+		}
+	}
+	barred := s.Node.Barred()
+	if add(barred.Final(), client.Committed); c.query.view == replica.Tentative {
+		add(barred.Tentative(), client.Tentative)
+	}
+	return &answer, nil
+}
+
+func (s *Server) listKeys(*call) (any, error) {
+	var answer client.Keys
+	for _, k := range s.Node.Keys() {
+		answer.Keys = append(answer.Keys, client.Key{
+			Name: k.Name, Role: k.Role.String(), Key: k.ID.String(), Issuer: k.Issuer.String(), Linked: k.Linked, Revoked: k.Revoked,
+		})
+	}
+	return &answer, nil
+}
+
+func revocationOf(given *client.Revoke) (r booking.Revocation, p *client.Problem) {
+	r = booking.Revocation{Issued: given.Issued, Name: given.Name}
+	if r.Replica, p = keyIDOf("replica", given.Replica); p != nil {
+		return r, p
+	}
+	if r.Token, p = keyIDOf("token", given.Token); p != nil {
+		return r, p
+	}
+	if t := given.IssuedBefore; !t.IsZero() {
+		if t.Unix() <= 0 || t.Unix() > math.MaxUint32 || t.Nanosecond() != 0 {
+			return r, invalid("issued_before", "is out of range, or not a whole second", "give an RFC 3339 time from 1970 to 2105")
+		}
+		r.Before = uint32(t.Unix())
+	}
+	return r, nil
+}
+
+func keyIDOf(field, text string) (booking.KeyID, *client.Problem) {
+	id, ok := booking.ParseKeyID(text)
+	if !ok {
+		return id, invalid(field, "is not a key's id", "give the 16 hexadecimal digits that /v1/keys or /v1/log shows")
+	}
+	return id, nil
+}
+
+// revokeOf is the inverse of revocationOf.
+func revokeOf(r booking.Revocation, note string) client.Revoke {
+	return client.Revoke{
+		Replica: r.Replica.String(), Issued: r.Issued, Token: r.Token.String(), Name: r.Name, IssuedBefore: secondOf(r.Before), Note: note,
+	}
+}
+
+func secondOf(unix uint32) time.Time {
+	if unix == 0 {
+		return time.Time{}
+	}
+	return time.Unix(int64(unix), 0).UTC()
+}
+
+func authorAsSent(a booking.Author) *client.Author {
+	return &client.Author{
+		Name: a.Name, Rights: a.Rights.String(), Issued: secondOf(a.Issued),
+		Token: a.Token.ID.String(), TokenIssuer: a.Token.Issuer.String(), Replica: a.Via.ID.String(), ReplicaIssuer: a.Via.Issuer.String(),
+	}
+}
+
+// authorOf is the inverse of authorAsSent.
+func authorOf(given client.Author) (booking.Author, error) {
+	rights, err := trust.ParseRights(given.Rights)
+	key := func(text string) booking.KeyID {
+		id, p := keyIDOf("by", text)
+		if p != nil {
+			err = p
+		}
+		return id
+	}
+	a := booking.Author{
+		Name: given.Name, Rights: rights, Issued: uint32(max(given.Issued.Unix(), 0)),
+		Token: booking.Credential{ID: key(given.Token), Issuer: key(given.TokenIssuer)},
+		Via:   booking.Credential{ID: key(given.Replica), Issuer: key(given.ReplicaIssuer)},
+	}
+	return a, err
+}

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"emberline/client"
+	"emberline/internal/booking"
+)
+
+// tokensEach is enough that a run revokes only some of a name's tokens.
+const tokensEach = 4
+
+var administrator = client.Author{Name: "sim", Rights: "admin"}
+
+// authorOf depends on the id alone. Two draws of one request are then one submission, and
+// authors take nothing from a seed's chance.
+func authorOf(id string) client.Author {
+	n := xxhash.Sum64String(id)
+	names := []struct{ name, rights string }{
+		{"e41", "crew"}, {"e41", "crew"}, {"h7", "crew"}, {"desk", "dispatcher"}, {"desk", "dispatcher"}, {"ada", "admin"}, {"bo", "admin"}, {"bo", "admin"},
+	}
+	who, serial := names[n%uint64(len(names))], n>>8%tokensEach
+	return client.Author{
+		Name: who.name, Rights: who.rights, Issued: epoch.Add(time.Duration(serial) * time.Second),
+		Token: fmt.Sprintf("%016x", xxhash.Sum64String(who.name)+serial),
+	}
+}
+
+// revokeFor returns what the write with this id revokes, if it is one of the few that do.
+func revokeFor(id string) *client.Revoke {
+	victim := authorOf("victim of " + id)
+	switch xxhash.Sum64String(id) >> 16 % 400 {
+	case 0, 1:
+		return &client.Revoke{Token: victim.Token}
+	case 2:
+		return &client.Revoke{Name: victim.Name, IssuedBefore: epoch.Add(time.Second)}
+	}
+	return nil
+}
+
+func keyID(text string) booking.KeyID {
+	id, _ := booking.ParseKeyID(text) // authorOf made it
+	return id
+}
+
+func authorFor(by client.Author) booking.Author {
+	rights := map[string]booking.Rights{"crew": booking.Crew, "dispatcher": booking.Dispatcher, "admin": booking.Admin}
+	return booking.Author{Name: by.Name, Rights: rights[by.Rights], Issued: second(by.Issued), Token: booking.Credential{ID: keyID(by.Token)}}
+}
+
+func second(t time.Time) uint32 { return uint32(max(t.Unix(), 0)) }

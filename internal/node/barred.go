@@ -1,0 +1,102 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"emberline/internal/peer"
+	"emberline/internal/replica"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+const (
+	// turnAwayLinger lets a refusal arrive before the reset that closing may cause.
+	turnAwayLinger = 500 * time.Millisecond
+	// turnedAwayMemory outlasts the longest pause between dials.
+	turnedAwayMemory = 2 * time.Minute
+)
+
+var errTurnedAway = errors.New("it says that this replica has been revoked")
+
+// A turnedAway is a peer's word that this replica has been revoked. Any peer can say so,
+// so it only explains why nothing commits, and decides nothing.
+type turnedAway struct {
+	by string
+	at time.Time
+}
+
+// Barred returns whom the replica shuts out. It takes no lock.
+func (n *Node) Barred() *replica.Barred { return n.run.Load().barred.Load() }
+
+// Keys lists the replicas that this one knows of.
+func (n *Node) Keys() []replica.KeyStatus {
+	r := n.run.Load()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.replica.Keys()
+}
+
+// Enrolled notes a key that has just been certified here.
+func (n *Node) Enrolled(s trust.Signer) {
+	r := n.run.Load()
+	r.tell(func() { r.replica.Meet(keyOf(s)) })
+}
+
+// keyOf takes a signer whose chain has been checked, and whose role is therefore valid.
+func keyOf(s trust.Signer) replica.Key {
+	role, _ := wire.ParseRole(s.Role)
+	return replica.Key{Name: s.Name, Role: role, Credential: s.Credential}
+}
+
+func keyOfPeer(conn *peer.Conn) replica.Key {
+	return replica.Key{Name: conn.Name, Role: conn.Role, Credential: conn.Credential}
+}
+
+// shutsOut must be called under the lock.
+func (r *run) shutsOut(k replica.Key) bool { return r.replica.Barred().Replica(k.Credential, k.Role) }
+
+// bar takes a change of whom to shut out, and drops the links to them.
+func (r *run) bar(barred *replica.Barred) {
+	r.barred.Store(barred)
+	for _, l := range r.links {
+		if r.shutsOut(keyOfPeer(l.conn)) {
+			r.cfg.Log.Warn("dropping a link to a revoked replica", "peer", l.conn.Name, "key", l.conn.Credential.ID)
+			r.replica.Close(l.Link) // it ignores whatever is still on its way
+			l.conn.Close()
+		}
+	}
+}
+
+// turnAway tells a revoked peer why it gets no link. It reads nothing of what the peer sends.
+func (r *run) turnAway(conn *peer.Conn) {
+	r.cfg.Log.Debug("turned a revoked replica away", "peer", conn.Name, "key", conn.Credential.ID)
+	if conn.Send(conn.Encode([]wire.Message{wire.Revoked{}})) == nil {
+		select {
+		case <-time.After(turnAwayLinger):
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// refuseFile keeps out what a revoked replica has sealed.
+func (r *run) refuseFile(s trust.Signer) error {
+	return r.do(func() error {
+		if r.shutsOut(keyOf(s)) {
+			return fmt.Errorf("%w: %s, which wrote it, has been revoked (key %s)", replica.ErrCarry, s.Name, s.Credential.ID)
+		}
+		return nil
+	})
+}
+
+// explainRevoked tells a revoked replica's users what is wrong. It must be called under the lock.
+func (r *run) explainRevoked(s *replica.Status) {
+	const remedy = "its writes will be rejected; keep its data folder, and enrol it again"
+	switch t := r.turnedAway.Load(); {
+	case r.shutsOut(keyOf(r.cfg.Identity.Self())):
+		s.Stalled = "this replica has been revoked, and " + remedy
+	case t != nil && s.Stalled != "" && time.Since(t.at) < turnedAwayMemory:
+		s.Stalled = fmt.Sprintf("%s says that this replica has been revoked; if so, %s", t.by, remedy)
+	}
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"encoding/json"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// The rules reject a write whose author was revoked earlier in the order. That settles what
+// counts; this file settles who is let in meanwhile. It doesn't ask the tentative view, whose
+// order a thief can choose by backdating: every revocation that might yet commit shuts its
+// target out, so two administrators who revoke each other are both shut out until one has won.
+
+// noteRevoked keeps the committed revocations. A replica so knows them from the moment that
+// it starts, and while it fetches a history that it has lost.
+const noteRevoked = "revoked"
+
+// Barred is whom a replica shuts out. It is immutable.
+type Barred struct {
+	final booking.Revocations
+	all   booking.Revocations // the final ones, and then the tentative
+}
+
+// Final lists the committed revocations.
+func (b *Barred) Final() []booking.Revoked { return b.final.All() }
+
+// Tentative lists the revocations that have yet to commit.
+func (b *Barred) Tentative() []booking.Revoked { return b.all.All()[len(b.Final()):] }
+
+// Token reports whether a's token is to be refused.
+func (b *Barred) Token(a booking.Author) bool {
+	a.Via = booking.Credential{}
+	return b.all.Bars(&a) != booking.CauseNone
+}
+
+// Replica reports whether a peer's links and files are to be refused. A voter's are only
+// once that is final, or a revocation could close the way to the group that must judge it.
+func (b *Barred) Replica(c booking.Credential, role wire.Role) bool {
+	list := &b.all
+	if role == wire.Voter {
+		list = &b.final
+	}
+	return list.Bars(&booking.Author{Via: c}) != booking.CauseNone
+}
+
+// A revocationWatch keeps Barred up to date.
+type revocationWatch struct {
+	barred  *Barred
+	final   booking.Revocations
+	finalID map[string]bool
+	inHead  int // how many revocations the head had at the last look
+	pending []pendingRevocation
+	fresh   bool // pending has grown since then
+}
+
+type pendingRevocation struct {
+	booking.Revoked
+	by booking.Author
+}
+
+func (w *revocationWatch) load(tail *store.Tail, saved []*bayou.Write) error {
+	var final []booking.Revoked
+	note, err := tail.Note(noteRevoked)
+	if err == nil && note != nil {
+		err = json.Unmarshal(note, &final)
+	}
+	w.finalID = map[string]bool{}
+	w.addFinal(final)
+	w.notice(saved)
+	w.publish()
+	return err
+}
+
+func (w *revocationWatch) addFinal(list []booking.Revoked) (news []booking.Revoked) {
+	for _, revoked := range list {
+		if !w.finalID[revoked.ID] {
+			w.finalID[revoked.ID] = true
+			w.final.Add(revoked)
+			news = append(news, revoked)
+		}
+	}
+	return news
+}
+
+// notice must be shown every tentative write that the replica takes.
+func (w *revocationWatch) notice(writes []*bayou.Write) {
+	for _, write := range writes {
+		if booking.OpOf(write.Body) != booking.Revoke {
+			continue
+		}
+		if r := new(booking.Request); r.Decode(write.Body) == nil && r.By.Rights >= booking.Revoke.Needs() {
+			w.pending, w.fresh = append(w.pending, pendingRevocation{booking.RevokedBy(write.ID, r), r.By}), true
+		}
+	}
+}
+
+func (w *revocationWatch) publish() {
+	// What a token or replica does after its revocation is final can only be rejected.
+	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
+		return w.finalID[p.ID] || w.final.Bars(&p.by) != booking.CauseNone
+	})
+	w.barred, w.fresh = &Barred{final: w.final.Fork(), all: w.final.Fork()}, false
+	for _, p := range w.pending {
+		w.barred.all.Add(p.Revoked)
+	}
+}
+
+// Barred returns whom the replica shuts out now. Effects tells of changes.
+func (r *Replica) Barred() *Barred { return r.revocations.barred }
+
+func (r *Replica) watchRevocations() {
+	w, head := &r.revocations, r.log.HeadState()
+	committed, pending := head.Revocations(), len(w.pending)
+	news := w.addFinal(committed.All()[w.inHead:])
+	w.inHead = len(committed.All())
+	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
+		_, decided := head.Lookup(p.ID)
+		return decided
+	})
+	if len(news) > 0 {
+		note, _ := json.Marshal(w.final.All()) // strings and numbers always encode
+		r.tail.SetNote(noteRevoked, note)
+	}
+	for _, n := range news {
+		r.cfg.Log.Info("a revocation is final", "id", n.ID, "by", n.By, "key", n.Replica, "token", n.Token, "name", n.Name)
+	}
+	if len(news) > 0 || w.fresh || len(w.pending) < pending {
+		w.publish()
+		r.effects.Barred, r.effects.Moved = w.barred, true
+	}
+}

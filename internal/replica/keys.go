@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"emberline/internal/booking"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// To revoke a laptop that is gone, somebody must remember its key. A replica remembers those
+// that it has seen for itself, in a handshake or an enrolment. It takes no peer's word for
+// one, or a thief could have another's key revoked in place of its own.
+
+const (
+	noteKeys = "keys"
+	keysMax  = 4096 // beyond that, the first to be met are forgotten
+)
+
+// A Key is a replica as its certificate shows it.
+type Key struct {
+	Name string
+	Role wire.Role
+	booking.Credential
+}
+
+// KeyStatus is a key and what this replica makes of it.
+type KeyStatus struct {
+	Key
+	Linked, Revoked bool
+}
+
+func loadKeys(tail *store.Tail) (keys []Key, err error) {
+	note, err := tail.Note(noteKeys)
+	if err == nil && note != nil {
+		err = json.Unmarshal(note, &keys)
+	}
+	return keys, err
+}
+
+// Meet remembers a key that has been proved or certified here.
+func (r *Replica) Meet(k Key) {
+	if slices.Contains(r.keys, k) {
+		return
+	}
+	r.keys = append(r.keys[max(len(r.keys)+1-keysMax, 0):], k)
+	note, _ := json.Marshal(r.keys) // strings and numbers always encode
+	r.tail.SetNote(noteKeys, note)
+}
+
+// Keys lists by name the keys that this replica has met, and with no key the members that
+// it has only heard of.
+func (r *Replica) Keys() (keys []KeyStatus) {
+	met, linked := map[string]bool{}, map[booking.KeyID]bool{}
+	for _, l := range r.links {
+		linked[l.key] = true
+	}
+	for _, k := range r.keys {
+		met[k.Name] = true
+		keys = append(keys, KeyStatus{k, linked[k.ID], r.Barred().Replica(k.Credential, k.Role)})
+	}
+	for _, m := range r.dir.All() {
+		if !met[m.Name] {
+			keys = append(keys, KeyStatus{Key: Key{Name: m.Name, Role: m.Role}})
+		}
+	}
+	slices.SortStableFunc(keys, func(a, b KeyStatus) int { return cmp.Compare(a.Name, b.Name) })
+	return keys
+}
