@@ -17,7 +17,7 @@ var layers = [][]string{
 	{"internal/api", "internal/enrol"},
 	{"internal/node", "internal/web"},
 	{"internal/replica"},
-	{"internal/commit", "internal/peer", "internal/partner"},
+	{"internal/commit", "internal/peer", "internal/partner", "internal/origin"},
 	{"internal/store", "internal/parcel"},
 	{"internal/wire", "internal/trust"},
 	{"internal/booking", "internal/bayou", "client"},
@@ -31,7 +31,7 @@ var bans = []struct {
 	why               string
 }{
 	{
-		[]string{"internal/bayou", "internal/booking", "internal/partner", "internal/commit", "internal/replica"}, effects,
+		[]string{"internal/bayou", "internal/booking", "internal/partner", "internal/commit", "internal/origin", "internal/replica"}, effects,
 		"the simulation runs this code, so its I/O and randomness must be passed in",
 	},
 	{

@@ -135,6 +135,7 @@ type call struct {
 	w       http.ResponseWriter
 	r       *http.Request
 	query   query
+	token   string
 	caller  trust.Caller
 	session replica.Session
 	// unread is a token that could not be decoded, at a route that ignores tokens. It is
@@ -188,7 +189,8 @@ func (s *Server) authorize(c *call, needed trust.Rights) error {
 		return problem(http.StatusUnauthorized, "Authorization", "no bearer token", "send Authorization: Bearer TOKEN")
 	}
 	var err error
-	if c.caller, err = s.Identity.Verify(strings.TrimSpace(token)); err != nil {
+	c.token = strings.TrimSpace(token)
+	if c.caller, err = s.Identity.Verify(c.token); err != nil {
 		return problem(http.StatusUnauthorized, "Authorization", clip(err.Error()), "ask this cluster's administrator for a token")
 	}
 	if err := s.refuseRevoked(c.caller); err != nil {

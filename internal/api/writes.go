@@ -84,6 +84,9 @@ func (s *Server) submissionOf(w *client.Write, caller trust.Caller) (replica.Sub
 }
 
 func (s *Server) submit(c *call, subs []replica.Submission) ([]client.Result, error) {
+	for i := range subs {
+		subs[i].Token = c.token
+	}
 	accepted, err := s.Node.Submit(c.r.Context(), &c.session, subs)
 	if err != nil {
 		return nil, err

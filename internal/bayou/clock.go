@@ -10,9 +10,9 @@ const (
 	StampTick        = time.Second
 	StampCounterBits = 20
 
-	// wallTicksMax is in the year 36812, and leaves the counter 2^63 steps to climb.
-	wallTicksMax = 1 << 40
-	stampMax     = ^Stamp(0)
+	wallTicksMax = 1 << 40 // in the year 36812
+	// leadMax is how far ahead of the wall a clock follows others. No wrong wall clock gets there.
+	leadMax = 1 << 62
 )
 
 // Time returns the second in which a write was accepted, by the fastest clock that its
@@ -20,25 +20,22 @@ const (
 func (s Stamp) Time() time.Time { return time.Unix(int64(s>>StampCounterBits), 0) }
 
 // clock is a hybrid logical clock. A wrong wall clock costs fairness, never safety.
-type clock struct{ last Stamp }
+type clock struct{ last, observed Stamp }
 
-func (c *clock) observe(s Stamp) { c.last = max(c.last, s) }
+func (c *clock) observe(s Stamp) { c.observed = max(c.observed, s) }
 
 // preciseBelow is the length of tail up to which stamps tell milliseconds apart. Those
 // are ten bits of noise for an uplink to carry, and by the time a backlog has built up,
 // clocks that have had no link are a second out anyway.
 const preciseBelow = 1024
 
-// next returns a stamp above every one observed. Should a broken peer have pushed the
-// clock to its end, it stays there, and names alone order the writes.
+// next returns a stamp above every one observed. But a hostile peer could push the clock
+// to its end, where names alone would order writes. Past leadMax, wall clocks order them.
 func (c *clock) next(wall time.Time, precise bool) Stamp {
-	if c.last < stampMax {
-		c.last++
-	}
 	now := Stamp(min(max(wall.Unix(), 0), wallTicksMax)) << StampCounterBits
 	if precise {
 		now += Stamp(wall.Nanosecond() / 1e6)
 	}
-	c.observe(now)
+	c.last = max(c.last+1, min(c.observed, now+leadMax)+1, now)
 	return c.last
 }

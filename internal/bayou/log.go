@@ -108,23 +108,38 @@ func (l *Log[S, L]) FindTentative(id string) *Write {
 
 // Accept makes a new tentative write, ordered after all that this replica has seen.
 func (l *Log[S, L]) Accept(id, body string, wall time.Time) *Write {
+	return l.accept(id, body, l.clock.next(wall, l.tail.len < preciseBelow))
+}
+
+// AcceptAlong makes a new tentative write in the same run as the one just accepted.
+func (l *Log[S, L]) AcceptAlong(id, body string) *Write { return l.accept(id, body, l.clock.last) }
+
+func (l *Log[S, L]) accept(id, body string, stamp Stamp) *Write {
 	l.own.Seq++
-	w := &Write{Name: l.own, Stamp: l.clock.next(wall, l.tail.len < preciseBelow), ID: id, Body: body}
+	w := &Write{Name: l.own, Stamp: stamp, ID: id, Body: body}
 	l.tail.add(w)
 	return w
 }
 
 // Receive takes tentative writes from a peer and returns those that were new, also
 // when a later one is in error.
+//
+// A dishonest origin can sign two versions of its stream, so that an honest peer's next
+// write is stamped before the last one here. That must not end the link. A write that needs
+// no proof gets the later stamp. Otherwise the stream goes no further on this link.
 func (l *Log[S, L]) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 	for _, w := range writes {
 		have := l.Held(w.Stream)
-		if w.Seq > have {
+		if w.Seq > have && !from.diverged[w.Stream] {
 			if w.Seq != have+1 || w.Stream == l.own.Stream {
 				return fresh, fmt.Errorf("write %d of stream %x does not follow %d", w.Seq, w.Stream, have)
 			}
 			if last := l.tail.last(w.Stream); last != nil && w.Stamp < last.Stamp {
-				return fresh, fmt.Errorf("write %d of stream %x is stamped before the one it follows", w.Seq, w.Stream)
+				if w.Proof != nil {
+					from.diverged[w.Stream] = true
+					continue
+				}
+				w = &Write{Name: w.Name, Stamp: last.Stamp, ID: w.ID, Body: w.Body}
 			}
 			l.clock.observe(w.Stamp)
 			l.tail.add(w)

@@ -327,7 +327,7 @@ func TestReceiveTakesOnlyTheNextWriteOfAStream(t *testing.T) {
 		return &bayou.Write{Name: bayou.Name{Stream: stream, Seq: seq}, Stamp: stamp, ID: "x", Body: putT14.Encode()}
 	}
 	for name, bad := range map[string]*bayou.Write{
-		"a gap": write(2, 3, 9), "an earlier stamp": write(2, 2, 4), "the receiver's own stream": write(1, 1, 9),
+		"a gap": write(2, 3, 9), "the receiver's own stream": write(1, 1, 9),
 	} {
 		fresh, err := newSite(1, 1).Receive(bayou.NewPeer(), []*bayou.Write{write(2, 1, 5), write(2, 1, 5), bad})
 		if err == nil || len(fresh) != 1 {

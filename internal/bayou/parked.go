@@ -16,16 +16,37 @@ import (
 
 // Park keeps writes that may not follow on from what is held, and returns the new ones.
 func (l *Log[S, L]) Park(writes []*Write) (fresh []*Write) {
-	for _, w := range writes {
-		run := l.parked[w.Stream]
-		i, known := slices.BinarySearchFunc(run, w.Seq, func(w *Write, seq uint64) int { return cmp.Compare(w.Seq, seq) })
-		if !known && w.Seq > l.Held(w.Stream) && w.Stream != l.own.Stream {
+	for _, w := range l.unparkedEnds(writes) {
+		if i, known := l.findParked(w.Name); !known && w.Seq > l.Held(w.Stream) && w.Stream != l.own.Stream {
 			l.clock.observe(w.Stamp)
-			l.parked[w.Stream] = slices.Insert(run, i, w)
+			l.parked[w.Stream] = slices.Insert(l.parked[w.Stream], i, w)
 			fresh = append(fresh, w)
 		}
 	}
 	return fresh
+}
+
+// unparkedEnds returns what each run has after the last of its writes that is parked already.
+// The rest can't be proved without that write, whose proof here may be another's. It is
+// committed in any case, or that write would not have come without it.
+func (l *Log[S, L]) unparkedEnds(writes []*Write) []*Write {
+	if !l.HasParked() {
+		return writes
+	}
+	var ends []*Write
+	cut := false
+	for _, w := range slices.Backward(writes) {
+		_, known := l.findParked(w.Name)
+		if cut = known || cut && !w.EndsRun(); !cut {
+			ends = append(ends, w)
+		}
+	}
+	slices.Reverse(ends)
+	return ends
+}
+
+func (l *Log[S, L]) findParked(n Name) (at int, known bool) {
+	return slices.BinarySearchFunc(l.parked[n.Stream], n.Seq, func(w *Write, seq uint64) int { return cmp.Compare(w.Seq, seq) })
 }
 
 // Unpark moves into the tail the parked writes that now follow on from what is held.
@@ -52,12 +73,13 @@ func (l *Log[S, L]) HasParked() bool { return len(l.parked) > 0 }
 // OfferParked returns the next parked writes that the peer has not been sent, within the
 // limits, and counts them as sent.
 func (l *Log[S, L]) OfferParked(p *Peer, writesMax, bytesMax int) (offer []*Write) {
+	quota := Quota{Writes: writesMax, Bytes: bytesMax}
 	for _, s := range slices.Sorted(maps.Keys(l.parked)) {
 		for _, w := range l.parked[s] {
 			if p.parked[w.Name] || w.Seq <= p.held[s] {
 				continue
 			}
-			if bytesMax -= len(w.ID) + len(w.Body); len(offer) == writesMax || (bytesMax < 0 && len(offer) > 0) {
+			if !quota.Admit(w) {
 				return offer
 			}
 			offer, p.parked[w.Name] = append(offer, w), true

@@ -15,10 +15,14 @@ type Peer struct {
 	commit CSN
 	held   Vector
 	parked map[Name]bool // sent while parked here
+
+	diverged map[Stream]bool // its version doesn't fit the one here; see Receive
 }
 
 // NewPeer returns a peer that is not known to hold anything.
-func NewPeer() *Peer { return &Peer{held: Vector{}, parked: map[Name]bool{}} }
+func NewPeer() *Peer {
+	return &Peer{held: Vector{}, parked: map[Name]bool{}, diverged: map[Stream]bool{}}
+}
 
 // Commit returns the highest CSN that the peer has, or has been sent.
 func (p *Peer) Commit() CSN { return p.commit }
@@ -79,17 +83,17 @@ func (l *Log[S, L]) Answer(p *Peer, tips []Name) []Name {
 	return have
 }
 
-// Offer returns the next tentative writes that the peer lacks, within the limits, and
-// counts them as sent.
+// Offer returns the next tentative writes that the peer lacks, up to the end of the run
+// that reaches a limit, and counts them as sent.
 //
 // They go in the tentative order and none is ever passed over, so whatever a write's
 // origin had seen reaches the primary before it. The caller sees to parked writes.
 func (l *Log[S, L]) Offer(p *Peer, writesMax, bytesMax int) []*Write {
 	var offer []*Write
+	quota := Quota{Writes: writesMax, Bytes: bytesMax}
 	lacking := l.tail.runs(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
 	for h := range lacking.inOrder() {
-		bytesMax -= len(h.ID) + len(h.Body)
-		if len(offer) == writesMax || (bytesMax < 0 && len(offer) > 0) {
+		if !quota.Admit(h.Write) {
 			break
 		}
 		if p.held[h.Stream] < h.Seq-1 && p.commit < l.movedAt[h.Stream] {

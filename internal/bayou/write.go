@@ -8,8 +8,8 @@ import (
 	"slices"
 )
 
-// A Stream is one replica's run of writes between a start and a stop. It is drawn at
-// random on every start, so a restored or cloned disk never reuses a write's name.
+// A Stream is one replica's writes between a start and a stop. It is drawn afresh on every
+// start, so a restored or cloned disk never reuses a write's name.
 type Stream uint64
 
 // A Name identifies a write. Seq counts from 1 without gaps.
@@ -31,6 +31,7 @@ type Write struct {
 	Stamp Stamp
 	ID    string // chosen by the client; several writes may be copies of one request
 	Body  string // only the Rules can read it
+	Proof *Proof // nil at a voter, whose word is enough
 }
 
 // Compare gives the tentative order. It never depends on arrival, so replicas that

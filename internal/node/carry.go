@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/origin"
 	"emberline/internal/parcel"
 	"emberline/internal/replica"
 	"emberline/internal/store"
@@ -37,10 +38,10 @@ func (n *Node) WriteCarried(w io.Writer, site string, after *bayou.CSN) error {
 		return err
 	}
 	return r.writeParcel(w, parcel.Carry, func(add func([]byte) error) error {
-		encoder := &wire.Encoder{Far: true}
+		encoder, sender := &wire.Encoder{Far: true}, r.newSender(wire.Laptop) // any replica may read it
 		for m, err := range shipment.Messages() {
 			if err == nil {
-				err = add(encoder.Encode(m))
+				err = add(encoder.Encode(sender.Prove(m)))
 			}
 			if err != nil {
 				return err
@@ -102,12 +103,22 @@ func (n *Node) ReadCarried(ctx context.Context, body io.Reader) (Carried, error)
 	if err := r.refuseFile(file.Signer); err != nil {
 		return Carried{}, err
 	}
-	d, err := r.unload(ctx, file)
+	role, err := wire.ParseRole(file.Signer.Role)
+	if err != nil {
+		return Carried{}, err
+	}
+	checker := r.newChecker(wire.Member{Name: file.Signer.Name, Role: role})
+	d, err := r.unload(ctx, file, checker)
 	if err != nil {
 		return Carried{}, err
 	}
 	r.cfg.Log.Info("read a carried file", "from", d.From.Name, "new_writes", d.NewWrites, "new_commits", d.NewCommits)
-	return r.settle(ctx, d)
+	carried, err := r.settle(ctx, d)
+	if err == nil && checker.Barred() > 0 {
+		err = fmt.Errorf("%w: the writes of %d streams are not as their origins signed them; the rest of the file from %s was taken",
+			replica.ErrCarry, checker.Barred(), d.From.Name)
+	}
+	return carried, err
 }
 
 // fill copies body to the spool, as long as that leaves the disk's reserve alone.
@@ -129,7 +140,7 @@ func (n *Node) fill(spool *os.File, body io.Reader) error {
 }
 
 // unload passes a file's messages to the replica.
-func (r *run) unload(ctx context.Context, file *parcel.Reader) (d *replica.Delivery, err error) {
+func (r *run) unload(ctx context.Context, file *parcel.Reader, checker *origin.Checker) (d *replica.Delivery, err error) {
 	decoder := wire.NewDecoder()
 	for {
 		frame, err := file.Next()
@@ -140,6 +151,9 @@ func (r *run) unload(ctx context.Context, file *parcel.Reader) (d *replica.Deliv
 			return nil, fmt.Errorf("%w: %w", parcel.ErrRefused, err)
 		}
 		m, err := decoder.Decode(frame)
+		if err == nil {
+			m, err = checker.Check(m)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", parcel.ErrRefused, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/origin"
 	"emberline/internal/partner"
 	"emberline/internal/peer"
 	"emberline/internal/replica"
@@ -18,6 +19,9 @@ type link struct {
 	*replica.Link
 	conn *peer.Conn
 	wake signal
+
+	sender  *origin.Sender
+	checker *origin.Checker
 }
 
 func (r *run) dial(target partner.Target) {
@@ -32,7 +36,8 @@ func (r *run) dial(target partner.Target) {
 // serve runs a connection to its end. Whatever goes wrong on it ends only the connection.
 func (r *run) serve(conn *peer.Conn, dialed *partner.Target) {
 	defer conn.Close()
-	l := &link{conn: conn, wake: newSignal()}
+	l := &link{conn: conn, wake: newSignal(), sender: r.newSender(conn.Role)}
+	l.checker = r.newChecker(wire.Member{Name: conn.Name, Role: conn.Role, Site: conn.Site})
 	var revoked bool
 	r.tell(func() {
 		if revoked = r.shutsOut(keyOfPeer(conn)); revoked {
@@ -74,6 +79,9 @@ func (r *run) read(l *link) error {
 			return errTurnedAway
 		}
 		l.Received.Add(uint64(size))
+		if m, err = l.checker.Check(m); err != nil {
+			return err
+		}
 		if err := r.deliver(l, m); err != nil {
 			return err
 		}
@@ -160,6 +168,9 @@ func (r *run) write(ctx context.Context, l *link) error {
 // encode returns the bytes of out, and the last commit among them. Camps that are catching
 // up take turns at half the cores: given all, a mass return would starve the commit group.
 func (r *run) encode(l *link, out replica.Outgoing) ([]byte, bayou.CSN, error) {
+	for i, m := range out.Messages {
+		out.Messages[i] = l.sender.Prove(m)
+	}
 	if out.Commits == nil {
 		return l.conn.Encode(out.Messages), 0, nil
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/origin"
 	"emberline/internal/peer"
 	"emberline/internal/replica"
 	"emberline/internal/store"
@@ -23,6 +24,8 @@ import (
 // A run is a replica from the opening of its folder to the closing.
 type run struct {
 	cfg       Config
+	self      wire.Member
+	keys      origin.Keys
 	folder    *store.Folder
 	transport *peer.Transport
 
@@ -80,8 +83,10 @@ func startRun(cfg Config) (_ *run, err error) {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	began := time.Now()
+	r.self = wire.Member{Name: cfg.Identity.Name, Role: role, Site: cfg.Site, Addr: cmp.Or(cfg.Advertise, listener.Addr().String())}
+	r.keys = origin.KeysOf(cfg.Identity)
 	r.replica, err = replica.New(replica.Config{
-		Self:  wire.Member{Name: cfg.Identity.Name, Role: role, Site: cfg.Site, Addr: cmp.Or(cfg.Advertise, listener.Addr().String())},
+		Self: r.self, Keys: r.keys,
 		Seeds: cfg.Join, Voters: cfg.Voters,
 		Now:  func() time.Duration { return time.Since(began) },
 		Wall: cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,

@@ -28,6 +28,7 @@ type Conn struct {
 	Name string // from its certificate
 	Role wire.Role
 	Key  trust.KeyID
+	Site string // empty unless it is a deputy
 	// Credential is that key with its issuer's.
 	Credential booking.Credential
 

@@ -155,8 +155,9 @@ func newConn(s *socket, conn *tls.Conn) (*Conn, error) {
 		return nil, err
 	}
 	return &Conn{
-		Name: name, Role: role, Key: trust.KeyOfPeer(conn.ConnectionState()), Credential: trust.CredentialOfPeer(conn.ConnectionState()),
-		socket: s, tls: conn, in: bufio.NewReaderSize(conn, 512),
+		Name: name, Role: role, Key: trust.KeyOfPeer(conn.ConnectionState()), Site: trust.SiteOfPeer(conn.ConnectionState()),
+		Credential: trust.CredentialOfPeer(conn.ConnectionState()),
+		socket:     s, tls: conn, in: bufio.NewReaderSize(conn, 512),
 		encoder: wire.NewEncoder(), decoder: wire.NewDecoder(),
 	}, nil
 }

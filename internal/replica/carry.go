@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/wire"
@@ -100,19 +101,15 @@ func (s *Shipment) Messages() iter.Seq2[wire.Message, error] {
 // batches cuts writes to the size of a message.
 func batches(writes []*bayou.Write) iter.Seq[[]*bayou.Write] {
 	return func(yield func([]*bayou.Write) bool) {
-		start, size := 0, 0
-		for i, w := range writes {
-			row := len(w.ID) + len(w.Body)
-			if i-start == offerWritesMax || size+row > wire.BatchBytesMax {
-				if !yield(writes[start:i]) {
-					return
-				}
-				start, size = i, 0
+		for rest := writes; len(rest) > 0; {
+			n, quota := 0, bayou.Quota{Writes: offerWritesMax, Bytes: wire.BatchBytesMax}
+			for n < len(rest) && quota.Admit(rest[n]) {
+				n++
 			}
-			size += row
-		}
-		if start < len(writes) {
-			yield(writes[start:])
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
 		}
 	}
 }
@@ -182,6 +179,9 @@ func (r *Replica) deliver(d *Delivery, m wire.Message) error {
 		}
 		return r.receiveCommits(d.link, m.Block)
 	case wire.Parked:
+		if r.isVoter() && r.waitInVain(m) {
+			return nil
+		}
 		if r.isVoter() {
 			return fmt.Errorf("%s has lost commits that its writes follow; carry a file for %s to it, and then a new one back",
 				d.From.Name, d.From.Site)
@@ -198,6 +198,13 @@ func (r *Replica) deliver(d *Delivery, m wire.Message) error {
 		return r.receiveWrites(d.link, m)
 	}
 	return fmt.Errorf("a carried file may not hold a %T", m)
+}
+
+// waitInVain reports whether parked writes follow nothing that was ever committed. A thief
+// can leave such writes in a camp, and they must not spoil every file from there.
+func (r *Replica) waitInVain(parked wire.Parked) bool {
+	follows := func(w *bayou.Write) bool { return w.Seq <= r.log.Held(w.Stream)+1 }
+	return !r.route.lost && r.head() >= r.horizon() && !slices.ContainsFunc(parked, follows)
 }
 
 func (r *Replica) lacking(upTo bayou.CSN) error {

@@ -79,3 +79,18 @@ func FuzzDeliver(f *testing.F) {
 		}
 	})
 }
+
+func TestParkedWritesThatFollowNothingDoNotSpoilAFile(t *testing.T) {
+	voter, _ := newRig(t, []string{"self"}, nil)
+	voter.write("own:1")
+	write := func(stream bayou.Stream, seq uint64) *bayou.Write {
+		return &bayou.Write{Name: bayou.Name{Stream: stream, Seq: seq}, ID: "peer:1", Body: cancelBody}
+	}
+	voter.must(voter.carry(wire.Hello{Self: carrier}, wire.Parked{write(6, 9)}, wire.Writes{write(7, 1)}))
+	if voter.run(); voter.head() != 2 || voter.log.HasParked() {
+		t.Errorf("the voter is at commit %d; with parked writes: %v", voter.head(), voter.log.HasParked())
+	}
+	if err := voter.carry(wire.Hello{Self: carrier}, wire.Parked{write(7, 2)}); !errors.Is(err, ErrCarry) {
+		t.Errorf("a write that is parked for a real commit: %v", err)
+	}
+}

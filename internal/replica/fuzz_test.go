@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/origin/origintest"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/trust"
@@ -32,6 +33,7 @@ func newRig(t testing.TB, voters []string, members []byte) (*rig, error) {
 	g := &rig{t: t}
 	cfg := Config{
 		Self: wire.Member{Name: "self", Site: "here", Role: wire.Laptop}, Voters: voters,
+		Keys: origintest.Keys{Name: "self"},
 		Now:  func() time.Duration { return g.now },
 		Wall: func() time.Time { return time.Unix(1e9, 0) },
 		Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),

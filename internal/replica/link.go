@@ -103,7 +103,8 @@ func (r *Replica) hangUp(l *Link) {
 	r.effects.HangUp = append(r.effects.HangUp, l)
 }
 
-// Receive handles a message. After an error the shell ends the connection.
+// Receive handles a message that has passed the link's origin.Checker. After an error the
+// shell ends the connection.
 func (r *Replica) Receive(l *Link, m wire.Message) error {
 	if l.closed {
 		return nil

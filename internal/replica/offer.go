@@ -89,7 +89,7 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 	writes := r.log.Offer(l.peer, offerWritesMax, wire.BatchBytesMax)
 	l.offered += len(writes)
 	if l.answered && l.member.Role == wire.Voter && len(writes) > 0 {
-		r.route.uploading = len(writes) == offerWritesMax || r.log.Uncommitted() >= earlyWritesMax
+		r.route.uploading = len(writes) >= offerWritesMax || r.log.Uncommitted() >= earlyWritesMax
 	}
 	l.seenAtOffer = r.log.Counters().TentativeSeen
 	if len(writes) == 0 {

@@ -15,6 +15,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/origin"
 	"emberline/internal/partner"
 	"emberline/internal/store"
 	"emberline/internal/wire"
@@ -25,6 +26,8 @@ type Config struct {
 	Self   wire.Member
 	Seeds  []string // addresses to learn the cluster from, the nearest first
 	Voters []string // the commit group's names; for voters only
+
+	Keys origin.Keys // to sign its own writes
 
 	SnapshotEvery bayou.CSN // commits between a voter's snapshots; zero for the default
 
@@ -64,6 +67,7 @@ type Replica struct {
 	cfg     Config
 	log     *bayou.Log[*booking.State, *booking.Layer]
 	bulk    *bayou.Log[*booking.State, *booking.Layer] // nil except while ranges are restored
+	signer  *origin.Signer
 	tail    *store.Tail
 	history *store.History
 	group   *commit.Group // nil unless this is a voter that has loaded
@@ -120,9 +124,10 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	}
 	now := cfg.Now()
 	cfg.Self.Since = cfg.Wall().Unix()
+	signer := origin.NewSigner(cfg.Keys, cfg.Rand.Uint64(), cfg.Self.Role == wire.Voter)
 	r := &Replica{
-		cfg: cfg, tail: tail, history: history,
-		log:     bayou.NewLog(new(rules), booking.NewState(), bayou.Stream(cfg.Rand.Uint64()), saved, cfg.Now),
+		cfg: cfg, signer: signer, tail: tail, history: history,
+		log:     bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
 		dir:     partner.NewDirectory(cfg.Self, members),
 		forks:   map[string]time.Duration{},
 		route:   route{lostAt: now, lost: true},

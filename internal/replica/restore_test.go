@@ -10,6 +10,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/origin/origintest"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/wire"
@@ -57,6 +58,7 @@ func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
 	tail, err := store.OpenTail(new(storetest.Memory))
 	g.must(err)
 	r, err := New(Config{
+		Keys: origintest.Keys{Name: "self"},
 		Self: wire.Member{Name: "self", Role: wire.Laptop},
 		Now:  func() time.Duration { return 0 }, Wall: time.Now, Rand: rng, Log: slog.New(slog.DiscardHandler),
 	}, tail, history)

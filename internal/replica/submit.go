@@ -11,7 +11,10 @@ import (
 )
 
 // A Submission is a valid request, encoded.
-type Submission struct{ ID, Body string }
+type Submission struct {
+	ID, Body string
+	Token    string // of the body's author
+}
 
 // ErrDiskFull is the only refusal that a valid new write can meet.
 var ErrDiskFull = errors.New("the disk is full")
@@ -59,7 +62,7 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	}
 
 	receipt := &Receipt{ids: make([]string, len(subs)), blind: !r.holds(s)}
-	var accepted []*bayou.Write
+	fresh := make([]Submission, 0, len(subs))
 	for i, sub := range subs {
 		receipt.ids[i] = sub.ID
 		if c := known[i].commit; c != 0 {
@@ -70,13 +73,15 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 			s.wrote(w.Name)
 		}
 		if !known[i].same {
-			w := r.log.Accept(sub.ID, sub.Body, r.cfg.Wall())
-			accepted = append(accepted, w)
-			s.wrote(w.Name)
+			fresh = append(fresh, sub)
 		}
 	}
-	if len(accepted) > 0 {
-		r.tail.Add(accepted)
+	if len(fresh) > 0 {
+		accepted, err := r.accept(fresh)
+		if err != nil {
+			return nil, err
+		}
+		s.wrote(accepted[len(accepted)-1].Name)
 		r.revocations.notice(accepted)
 		r.effects.Moved = true
 	}

@@ -38,3 +38,5 @@ func (h *History) InMemory() int {
 
 // TallyOfBatch returns bytes that occur only in the batch with that number.
 func TallyOfBatch(number uint64) []byte { return tally{count: 1, highest: number}.encode() }
+
+var PackRun, UnpackRun = packRun, unpackRun

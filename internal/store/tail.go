@@ -13,8 +13,9 @@ import (
 
 // The keys of a Tail.
 const (
-	notePrefix = 'n' // and the note's name
-	runPrefix  = 'w' // and a run's stream, last seq and first seq: its packed writes
+	notePrefix   = 'n' // and the note's name
+	papersPrefix = 'p' // and their stream and ID: the text of papers
+	runPrefix    = 'w' // and a run's stream, last seq and first seq: its proofs and packed writes
 )
 
 // A run is consecutive writes of one stream that were flushed together. It is stored
@@ -43,8 +44,9 @@ type Tail struct {
 	added         map[bayou.Stream][]*bayou.Write // buffered, by seq
 	stored        map[bayou.Stream][]run          // on disk or on their way there, by last seq
 	forgotten     []run                           // to be deleted
-	notes         map[string][]byte               // all of them
-	changedNotes  map[string][]byte               // buffered
+	papers        storedPapers
+	notes         map[string][]byte // all of them
+	changedNotes  map[string][]byte // buffered
 }
 
 // OpenTail returns the Tail in kv, having verified the checksum of everything in it.
@@ -53,6 +55,7 @@ func OpenTail(kv KV) (*Tail, error) {
 		kv:           kv,
 		added:        map[bayou.Stream][]*bayou.Write{},
 		stored:       map[bayou.Stream][]run{},
+		papers:       storedPapers{},
 		notes:        map[string][]byte{},
 		changedNotes: map[string][]byte{},
 	}
@@ -72,6 +75,13 @@ func OpenTail(kv KV) (*Tail, error) {
 		}
 		t.stored[r.stream] = append(t.stored[r.stream], r)
 	}
+	papers, err := loadPapers(kv)
+	if err != nil {
+		return nil, err
+	}
+	for id := range papers {
+		t.papers.add(id)
+	}
 	return t, nil
 }
 
@@ -81,20 +91,33 @@ func OpenTail(kv KV) (*Tail, error) {
 func (t *Tail) Load() ([]*bayou.Write, error) {
 	t.flushing.Lock()
 	defer t.flushing.Unlock()
-	var all []*bayou.Write
+	papers, err := loadPapers(t.kv)
+	if err != nil {
+		return nil, err
+	}
+	var runs [][]*bayou.Write
 	for p, err := range scan(t.kv, key(runPrefix), key(runPrefix+1)) {
 		if err != nil {
 			return nil, err
 		}
-		ws, err := wire.UnpackWrites(p.Value)
+		ws, err := unpackRun(p.Value, papers)
 		if err != nil {
 			return nil, corruptf("at key %q: %w", p.Key, err)
 		}
-		all = append(all, ws...)
+		runs = append(runs, ws)
 	}
-	// Runs overlap if a write was added twice.
-	slices.SortFunc(all, byName)
-	return slices.CompactFunc(all, func(a, b *bayou.Write) bool { return a.Name == b.Name }), nil
+	// Runs overlap if a write was added twice. Only the start of one may be left out, since
+	// its proofs lead to a signature at its end.
+	slices.SortStableFunc(runs, func(a, b []*bayou.Write) int { return byName(a[0], b[0]) })
+	var all []*bayou.Write
+	for _, ws := range runs {
+		for _, w := range ws {
+			if len(all) == 0 || byName(all[len(all)-1], w) < 0 {
+				all = append(all, w)
+			}
+		}
+	}
+	return all, nil
 }
 
 func byName(a, b *bayou.Write) int {
@@ -196,6 +219,9 @@ type tailBatch struct {
 	forgotten []run
 	runs      [][]*bayou.Write
 	notes     map[string][]byte
+
+	newPapers []*bayou.Papers
+	oldPapers []string // their keys
 }
 
 // takeBatch empties the buffers. The new runs count as stored from here on, so that a
@@ -211,7 +237,13 @@ func (t *Tail) takeBatch() tailBatch {
 			at, _ := slices.BinarySearchFunc(t.stored[stream], r, func(a, b run) int { return cmp.Compare(a.last, b.last) })
 			t.stored[stream] = slices.Insert(t.stored[stream], at, r)
 			batch.runs = append(batch.runs, ws[:n])
+			batch.newPapers = append(batch.newPapers, t.papers.addThoseOf(ws[:n])...)
 			ws = ws[n:]
+		}
+	}
+	for _, r := range t.forgotten {
+		if len(t.stored[r.stream]) == 0 {
+			batch.oldPapers = append(batch.oldPapers, t.papers.remove(r.stream)...)
 		}
 	}
 	t.forgotten = nil
@@ -243,8 +275,15 @@ func (b tailBatch) edits() []Edit {
 	for _, r := range b.forgotten {
 		edits = append(edits, Edit{Key: r.key()})
 	}
+	slices.Sort(b.oldPapers)
+	for _, key := range b.oldPapers {
+		edits = append(edits, Edit{Key: key})
+	}
+	for _, p := range b.newPapers {
+		edits = append(edits, put(papersKey(p.ID), []byte(p.Text)))
+	}
 	for _, ws := range b.runs {
-		edits = append(edits, put(runOf(ws).key(), wire.PackWrites(ws)))
+		edits = append(edits, put(runOf(ws).key(), packRun(ws)))
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.notes)) {
 		edits = append(edits, put(key(notePrefix)+name, b.notes[name]))

@@ -87,11 +87,11 @@ func TestStolenKeysMintNothingMore(t *testing.T) {
 	}
 
 	token := func(signer, shown *Identity, subject string, rights Rights) string {
-		c := claims{Rights: rights.String()}
+		c := claims{Rights: rights.String(), Key: shown.PublicKey()}
 		c.Subject = subject
 		token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c)
 		token.Header[signerHeader] = rawOf(shown.chain)[:1]
-		return must(token.SignedString(signer.key))
+		return joinToken(must(token.SignedString(signer.key)), shown.key)
 	}
 	must(honest.Verify(token(camp, camp, "e41@camp-1", Crew)))
 	for name, token := range map[string]string{

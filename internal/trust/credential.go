@@ -22,8 +22,10 @@ func CredentialOfPeer(state tls.ConnectionState) booking.Credential {
 }
 
 // Author returns the author of the writes that this replica accepts from a caller.
-func (i *Identity) Author(c Caller) booking.Author {
-	return booking.Author{Name: c.Name, Rights: c.Rights, Token: c.Token, Issued: c.Issued, Via: i.credential}
+func (i *Identity) Author(c Caller) booking.Author { return c.via(i.credential) }
+
+func (c Caller) via(replica booking.Credential) booking.Author {
+	return booking.Author{Name: c.Name, Rights: c.Rights, Token: c.Token, Issued: c.Issued, Via: replica}
 }
 
 // credentialOf takes a chain that has passed checkMember.

@@ -25,7 +25,7 @@ type Identity struct {
 	credential   booking.Credential
 	authority    *x509.Certificate
 	authorityKey ed25519.PublicKey
-	grants       *lru.Cache[string, grant] // by token; only those with a good signature
+	tokens       *lru.Cache[string, *shownToken] // only genuine ones
 }
 
 // NewIdentity joins a key to the certificates that Certify gave for it.
@@ -49,7 +49,7 @@ func newIdentity(key ed25519.PrivateKey, certs []*x509.Certificate) (*Identity, 
 	if !ok {
 		return nil, errors.New("the authority's key is not ed25519")
 	}
-	grants, err := lru.New[string, grant](grantsCachedMax)
+	tokens, err := lru.New[string, *shownToken](tokensCachedMax)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func newIdentity(key ed25519.PrivateKey, certs []*x509.Certificate) (*Identity, 
 		chain:        slices.Clip(certs[:len(certs)-1]),
 		authority:    authority,
 		authorityKey: authorityKey,
-		grants:       grants,
+		tokens:       tokens,
 	}
 	if err := id.checkMember(id.chain); err != nil {
 		return nil, err
@@ -142,6 +142,9 @@ func PeerOf(state tls.ConnectionState) (name, role string) {
 	peer := subjectOf(state.PeerCertificates[0])
 	return peer.Name, peer.Role
 }
+
+// SiteOfPeer returns the site at which the other end of such a connection is a deputy, if any.
+func SiteOfPeer(state tls.ConnectionState) string { return subjectOf(state.PeerCertificates[0]).Site }
 
 // KeyOfPeer names the key of the other end of such a connection.
 func KeyOfPeer(state tls.ConnectionState) KeyID {

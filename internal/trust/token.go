@@ -1,7 +1,7 @@
 package trust
 
 import (
-	"crypto/rand"
+	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/base64"
 	"errors"
@@ -16,13 +16,16 @@ import (
 )
 
 const (
-	tokenBytesMax = 2048
+	grantBytesMax = 2048
+	seedMark      = "~"
 	// A deputy's token carries the deputy's certificate in this header, as in RFC 7515.
 	signerHeader = "x5c"
 	// A signature check costs more than the booking it guards, so a replica
 	// remembers this many tokens and forgets the least recently used.
-	grantsCachedMax = 4096
+	tokensCachedMax = 4096
 )
+
+var seedEncoding = base64.RawURLEncoding.Strict()
 
 // Rights says what a caller may do. The booking rules judge most of that.
 type Rights = booking.Rights
@@ -58,16 +61,28 @@ var ErrExpired = errors.New("the token has expired")
 type claims struct {
 	jwt.RegisteredClaims
 	Rights string `json:"rights"`
+	Key    []byte `json:"key"`
 }
 
-// A grant is the content of a token whose signature has been checked.
+// A grant is the public part of a token, with its signature checked.
 type grant struct {
+	text    string
 	caller  Caller
 	expires time.Time // zero: never
+	key     ed25519.PublicKey
 }
 
-// Token issues a JSON Web Token, signed with EdDSA, that every replica of the
-// cluster honours. With a zero expires it lasts for ever.
+// A shownToken is a grant together with the secret that makes it a token.
+type shownToken struct {
+	grant
+	secret ed25519.PrivateKey
+}
+
+// Token issues a token that every replica of the cluster honours. With a zero expires it
+// lasts for ever.
+//
+// It is a grant, which is a JSON Web Token that names a new key, and then that key's seed.
+// Relays see only the grant: see warrant.go.
 func (a *Authority) Token(subject string, rights Rights, expires time.Time) (string, error) {
 	if err := validateName(subject); err != nil {
 		return "", err
@@ -75,8 +90,12 @@ func (a *Authority) Token(subject string, rights Rights, expires time.Time) (str
 	if _, err := ParseRights(rights.String()); err != nil {
 		return "", err
 	}
-	c := claims{Rights: rights.String()}
-	c.Issuer, c.Subject, c.ID, c.IssuedAt = a.Cluster, subject, rand.Text(), jwt.NewNumericDate(time.Now())
+	public, secret, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return "", err
+	}
+	c := claims{Rights: rights.String(), Key: public}
+	c.Issuer, c.Subject, c.IssuedAt = a.Cluster, subject, jwt.NewNumericDate(time.Now())
 	if !expires.IsZero() {
 		c.ExpiresAt = jwt.NewNumericDate(expires)
 	}
@@ -87,32 +106,60 @@ func (a *Authority) Token(subject string, rights Rights, expires time.Time) (str
 		}
 		token.Header[signerHeader] = [][]byte{a.deputy.Raw}
 	}
-	return token.SignedString(a.key)
+	text, err := token.SignedString(a.key)
+	return joinToken(text, secret), err
+}
+
+func joinToken(grant string, secret ed25519.PrivateKey) string {
+	return grant + seedMark + seedEncoding.EncodeToString(secret.Seed())
 }
 
 // Verify tells who bears a token. It needs no link to anybody.
 func (i *Identity) Verify(token string) (Caller, error) {
-	g, ok := i.grants.Get(token)
-	if !ok {
-		var err error
-		if g, err = i.parseToken(token); err != nil {
-			return Caller{}, fmt.Errorf("not a token of cluster %s: %w", i.Cluster, err)
-		}
-		i.grants.Add(strings.Clone(token), g)
+	t, err := i.shown(token)
+	if err != nil {
+		return Caller{}, err
 	}
-	if !g.expires.IsZero() && time.Now().After(g.expires) {
+	if !t.expires.IsZero() && time.Now().After(t.expires) {
 		return Caller{}, ErrExpired
 	}
-	return g.caller, nil
+	return t.caller, nil
 }
 
-func (i *Identity) parseToken(token string) (grant, error) {
-	if len(token) > tokenBytesMax {
-		return grant{}, fmt.Errorf("longer than %d bytes", tokenBytesMax)
+func (i *Identity) shown(token string) (*shownToken, error) {
+	if t, ok := i.tokens.Get(token); ok {
+		return t, nil
+	}
+	token = strings.Clone(token)
+	t, err := i.parseToken(token)
+	if err != nil {
+		return nil, fmt.Errorf("not a token of cluster %s: %w", i.Cluster, err)
+	}
+	i.tokens.Add(token, t)
+	return t, nil
+}
+
+func (i *Identity) parseToken(token string) (*shownToken, error) {
+	text, seedText, _ := strings.Cut(token, seedMark)
+	g, err := i.parseGrant(text)
+	if err != nil {
+		return nil, err
+	}
+	if seed, err := seedEncoding.DecodeString(seedText); err == nil && len(seed) == ed25519.SeedSize {
+		if secret := ed25519.NewKeyFromSeed(seed); g.key.Equal(secret.Public()) {
+			return &shownToken{g, secret}, nil
+		}
+	}
+	return nil, errors.New("its end is missing or wrong")
+}
+
+func (i *Identity) parseGrant(text string) (grant, error) {
+	if len(text) > grantBytesMax {
+		return grant{}, fmt.Errorf("longer than %d bytes", grantBytesMax)
 	}
 	var c claims
 	var signer any
-	_, err := jwt.ParseWithClaims(token, &c,
+	_, err := jwt.ParseWithClaims(text, &c,
 		func(t *jwt.Token) (_ any, err error) {
 			signer, err = i.signerOf(t, &c)
 			return signer, err
@@ -128,9 +175,12 @@ func (i *Identity) parseToken(token string) (grant, error) {
 	if err != nil {
 		return grant{}, err
 	}
-	g := grant{caller: Caller{Name: c.Subject, Rights: rights}}
+	if len(c.Key) != ed25519.PublicKeySize {
+		return grant{}, errors.New("it names no key")
+	}
+	g := grant{text: text, caller: Caller{Name: c.Subject, Rights: rights}, key: c.Key}
 	// The id covers all that was signed, so that no issuer can give a token another's.
-	g.caller.Token.ID = KeyIDOf([]byte(token[:strings.LastIndexByte(token, '.')]))
+	g.caller.Token.ID = KeyIDOf([]byte(text[:strings.LastIndexByte(text, '.')]))
 	if !i.authorityKey.Equal(signer) {
 		g.caller.Token.Issuer = certifiedID(signer)
 	}

@@ -103,15 +103,18 @@ func TestBadTokens(t *testing.T) {
 	id := must(a.Enrol("voter-1", "voter"))
 	crew := strings.Split(must(a.Token("e41", Crew, time.Time{})), ".")
 	admin := strings.Split(must(a.Token("e41", Admin, time.Time{})), ".")
-	forged := claims{Rights: "admin"}
+	forged := claims{Rights: "admin", Key: id.PublicKey()}
+	grant, _, _ := strings.Cut(strings.Join(admin, "."), seedMark)
 
 	for name, token := range map[string]string{
 		"empty":           "",
 		"huge":            strings.Repeat("a", 1<<20),
 		"another cluster": must(must(NewAuthority()).Token("e41", Admin, time.Time{})),
 		"raised rights":   crew[0] + "." + admin[1] + "." + crew[2],
-		"unsigned":        must(jwt.NewWithClaims(jwt.SigningMethodNone, forged).SignedString(jwt.UnsafeAllowNoneSignatureType)),
-		"keyed by public": must(jwt.NewWithClaims(jwt.SigningMethodHS256, forged).SignedString([]byte(id.authorityKey))),
+		"unsigned":        joinToken(must(jwt.NewWithClaims(jwt.SigningMethodNone, forged).SignedString(jwt.UnsafeAllowNoneSignatureType)), id.key),
+		"keyed by public": joinToken(must(jwt.NewWithClaims(jwt.SigningMethodHS256, forged).SignedString([]byte(id.authorityKey))), id.key),
+		"a grant alone":   grant,
+		"another's seed":  joinToken(grant, id.key),
 	} {
 		if caller, err := id.Verify(token); err == nil {
 			t.Errorf("%s: accepted as %v", name, caller)

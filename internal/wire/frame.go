@@ -71,6 +71,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		return slices.Concat(head, PackWrites(m))
 	case Parked:
 		return slices.Concat(head, PackWrites(m))
+	case Signed:
+		return e.appendSigned(head, m)
 	case Commits:
 		if m.Packed == nil {
 			m.Packed = PackBlock(m.Block)
@@ -124,6 +126,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindParked:
 		ws, err := UnpackWrites(body)
 		return Parked(ws), err
+	case kindSigned:
+		return d.signed(body)
 	case kindCommits:
 		b, err := UnpackBlock(body)
 		return Commits{b}, err

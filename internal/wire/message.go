@@ -46,7 +46,7 @@ func ParseRole(s string) (Role, error) {
 	return 0, fmt.Errorf("unknown role %q; use voter, camp or laptop", s)
 }
 
-// A Message is a Hello, Status, Have, Members, Sites, Group, Writes, Parked, Commits or Revoked, by value.
+// A Message is a Hello, Status, Have, Members, Sites, Group, Writes, Parked, Signed, Commits or Revoked, by value.
 type Message interface{ kind() kind }
 
 // A Member says where a replica can be found.
@@ -129,6 +129,7 @@ const (
 	kindColumnCommits
 	kindParked
 	kindSites
+	kindSigned
 )
 
 const kindRevoked kind = 21

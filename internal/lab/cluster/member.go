@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"emberline/internal/node"
+	"emberline/internal/trust"
 )
 
 const (
@@ -67,7 +68,7 @@ func (l *lab) enrol(m *member) error {
 	if err := os.Remove(l.logPath(m)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	id, err := l.authority.Enrol(m.Name, m.Role)
+	id, err := l.authority.EnrolAt(trust.Subject{Name: m.Name, Role: m.Role, Site: m.Site})
 	if err != nil {
 		return err
 	}

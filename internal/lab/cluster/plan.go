@@ -59,7 +59,7 @@ func (p Plan) Write(dir string) ([]Placement, error) {
 		return nil, err
 	}
 	for _, r := range m.Replicas {
-		id, err := authority.Enrol(r.Name, r.Role)
+		id, err := authority.EnrolAt(trust.Subject{Name: r.Name, Role: r.Role, Site: r.Site})
 		if err != nil {
 			return nil, err
 		}

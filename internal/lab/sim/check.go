@@ -138,7 +138,7 @@ func (p *process) checkTentative() {
 		want, _ := p.reference.Execute(got.ID, got.Body)
 		before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
 		switch original := l.writes[got.Name]; {
-		case original == nil || *original.Write != *got:
+		case original == nil || unproved(original.Write) != unproved(got):
 			p.violate("P2", "shows %s %v, which nobody accepted like that", got.ID, got.Name)
 		case isCommitted(got.Name):
 			p.violate("P2", "shows %s %v as tentative over commit %d, which includes it", got.ID, got.Name, at)

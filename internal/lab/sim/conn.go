@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/origin"
 	"emberline/internal/partner"
 	"emberline/internal/replica"
 	"emberline/internal/wire"
@@ -27,6 +28,7 @@ type end struct {
 	link    *replica.Link // nil until the handshake is done
 	closed  bool
 
+	sender  *origin.Sender
 	encoder *wire.Encoder
 	writer  timer     // due while the writer is idle
 	sent    bayou.CSN // the last commit written
@@ -40,6 +42,7 @@ type end struct {
 	lastArrival  time.Duration
 
 	decoder     *wire.Decoder
+	checker     *origin.Checker
 	reader      timer
 	unread      [][]byte
 	unreadBytes int
@@ -67,6 +70,7 @@ func (e *end) open(dialed *partner.Target) {
 		return
 	}
 	p.world.trace.detailf(p.machine.label, "opens a link to %s", e.peer.name)
+	e.startProofs()
 	e.setSilence(replica.SilenceAtFirst())
 	e.writer.reset(p.lag())
 	e.reader.reset(p.lag())
@@ -139,7 +143,7 @@ func (e *end) send(messages []wire.Message) {
 		return
 	}
 	for _, m := range messages {
-		frame := e.encoder.Encode(m)
+		frame := e.encoder.Encode(e.sender.Prove(m))
 		e.process.world.trace.bytes(frame)
 		e.link.Sent.Add(uint64(len(frame)))
 		e.unsent, e.unsentBytes = append(e.unsent, frame), e.unsentBytes+len(frame)
@@ -243,6 +247,9 @@ func (e *end) read() {
 	e.deadline.reset(e.silence)
 
 	m, err := e.decoder.Decode(frame)
+	if err == nil {
+		m, err = e.checker.Check(m)
+	}
 	if err == nil {
 		p.world.trace.received(p.machine.label, e.peer.name, m)
 		if overhear := p.world.overhear; overhear != nil {

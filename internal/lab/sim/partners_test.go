@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/origin"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
@@ -254,7 +255,10 @@ func (f *field) leaveDeadStreams(m *machine, count int) {
 	tail, device := must(store.OpenTail(m.disk.tail)), f.traffic.NewClient(0)
 	for range count {
 		sub := f.requests.submission(new(device.Next()))
-		w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(f.Uint64()), Seq: 1}, Stamp: 1, ID: sub.ID, Body: sub.Body}
+		signer := origin.NewSigner(m.keys(), f.Uint64(), false)
+		w := &bayou.Write{Name: bayou.Name{Stream: signer.Stream(), Seq: 1}, Stamp: 1, ID: sub.ID, Body: sub.Body}
+		signer.Add(w, must(signer.Papers(sub.Body, sub.Token)))
+		signer.EndRun()
 		tail.Add([]*bayou.Write{w})
 		if err := f.ledger.accept(w, nil); err != nil {
 			f.t.Fatal(err)

@@ -50,6 +50,7 @@ func startProcess(m *machine) {
 	cfg := replica.Config{
 		SnapshotEvery: bayou.RangeSize,
 		Self:          wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
+		Keys:          m.keys(),
 		Seeds:         m.seeds(),
 		Now:           func() time.Duration { return w.now + w.skipped - began },
 		Wall:          m.wall,

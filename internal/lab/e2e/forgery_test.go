@@ -1,0 +1,232 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/lab/cluster"
+	"emberline/internal/origin"
+	"emberline/internal/parcel"
+	"emberline/internal/peer"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A forger is a laptop of camp-1 whose program is the test. It has a crew's token.
+type forger struct {
+	*lab
+	id     *trust.Identity
+	keys   origin.Keys
+	token  string
+	author booking.Author
+
+	nonce  uint64
+	signer *origin.Signer
+	seq    uint64
+}
+
+func (l *lab) newForger(name string) *forger {
+	authority, err := trust.LoadAuthority(filepath.Join(l.dir, "authority"))
+	l.must(err)
+	f := &forger{lab: l}
+	f.id, err = authority.Enrol(name, trust.Laptop)
+	l.must(err)
+	f.token, err = authority.Token(name, trust.Crew, time.Time{})
+	l.must(err)
+	caller, err := f.id.Verify(f.token)
+	l.must(err)
+	f.keys, f.author = origin.KeysOf(f.id), f.id.Author(caller)
+	f.begin(rand.Uint64())
+	return f
+}
+
+func (f *forger) begin(nonce uint64) {
+	f.nonce, f.signer, f.seq = nonce, origin.NewSigner(f.keys, nonce, false), 0
+}
+
+func cancelBy(author booking.Author, target string) string {
+	return (&booking.Request{Op: booking.Cancel, Booking: target, By: author}).Encode()
+}
+
+func (f *forger) papers() *bayou.Papers {
+	p, err := f.signer.Papers(cancelBy(f.author, "nothing:1"), f.token)
+	f.must(err)
+	return p
+}
+
+func (f *forger) sign(w *bayou.Write, papers *bayou.Papers) *bayou.Write {
+	f.signer.Add(w, papers)
+	f.signer.EndRun()
+	return w
+}
+
+// next returns the next write of its own stream, as an honest program would make it.
+func (f *forger) next(id string, stamp bayou.Stamp) *bayou.Write {
+	return f.sign(f.draft(id, stamp, cancelBy(f.author, "nothing:1")), f.papers())
+}
+
+func (f *forger) draft(id string, stamp bayou.Stamp, body string) *bayou.Write {
+	f.seq++
+	return &bayou.Write{Name: bayou.Name{Stream: f.signer.Stream(), Seq: f.seq}, Stamp: stamp, ID: id, Body: body}
+}
+
+func (f *forger) hello() wire.Hello {
+	return wire.Hello{Self: wire.Member{Name: f.id.Name, Role: wire.Laptop, Site: "camp-1"}}
+}
+
+// link sends messages on a new link, which stays open until the test ends or the next is made.
+func (f *forger) link(name string, messages ...wire.Message) *peer.Conn {
+	transport, err := peer.NewTransport(f.id, peer.Options{})
+	f.must(err)
+	conn, err := transport.Dial(f.t.Context(), f.replica(name).Peer, true)
+	f.must(err)
+	f.t.Cleanup(func() { conn.Close() })
+	sender := origin.NewSender(f.keys, wire.Laptop, conn.Role)
+	messages = append([]wire.Message{f.hello(), wire.Have{}}, messages...)
+	for i, m := range messages {
+		messages[i] = sender.Prove(m)
+	}
+	f.must(conn.Send(conn.Encode(messages)))
+	return conn
+}
+
+// overhear returns a replica's one tentative write, with its proof.
+func (f *forger) overhear(name string) *bayou.Write {
+	conn := f.link(name)
+	conn.SetSilence(patience)
+	checker := origin.NewChecker(f.keys, f.hello().Self, wire.Member{Role: conn.Role}, f.must)
+	for {
+		m, _, err := conn.Receive()
+		f.must(err)
+		m, err = checker.Check(m)
+		f.must(err)
+		if writes, ok := m.(wire.Writes); ok {
+			return writes[0]
+		}
+	}
+}
+
+func (l *lab) awaitWrite(name, id string) {
+	l.t.Helper()
+	eventually(l.t, func() error {
+		_, err := l.at(name).Result(l.t.Context(), id)
+		return err
+	})
+}
+
+func (l *lab) expectNoWrite(name, id, after string) {
+	l.t.Helper()
+	if r, err := l.at(name).Result(l.t.Context(), id, client.Timeout(patience)); !errors.Is(err, client.ErrNotFound) {
+		l.t.Fatalf("after %s, %s knows %s as %q: %v", after, name, id, describe(r), err)
+	}
+}
+
+// forgeries are ways to cancel the office's booking, as "forged:1", for a thief who holds
+// a real write that an administrator made at another laptop.
+func (f *forger) forgeries(real *bayou.Write) map[string]*bayou.Write {
+	admin := booking.AuthorOf(real.Body)
+	inVictimsStream := func(author booking.Author) *bayou.Write {
+		return &bayou.Write{Name: real.Name, Stamp: real.Stamp, ID: "forged:1", Body: cancelBy(author, "office:1"), Proof: real.Proof}
+	}
+	inOwnStream := func(author booking.Author, papers func() *bayou.Papers) *bayou.Write {
+		f.begin(rand.Uint64())
+		return f.sign(f.draft("forged:1", 1, cancelBy(author, "office:1")), papers())
+	}
+	warrant, err := f.keys.Warrant(origin.Own{Stream: real.Stream, Nonce: f.nonce}, f.author, f.token)
+	f.must(err)
+	renamed, promoted, elsewhere := f.author, f.author, f.author
+	renamed.Name, promoted.Rights, elsewhere.Via = admin.Name, booking.Admin, admin.Via
+	return map[string]*bayou.Write{
+		"an altered write":                inVictimsStream(admin),
+		"the victim's papers":             f.sign(inVictimsStream(admin), real.Proof.Papers),
+		"its own papers for the victim's": f.sign(inVictimsStream(f.author), warrant),
+		"a voter's sort of papers":        f.sign(inVictimsStream(admin), f.keys.Vouch(real.Stream)),
+		"another user's name":             inOwnStream(renamed, f.papers),
+		"higher rights":                   inOwnStream(promoted, f.papers),
+		"another replica's name":          inOwnStream(elsewhere, f.papers),
+		"no author":                       inOwnStream(booking.Author{}, f.papers),
+		"a borrowed warrant": inOwnStream(admin, func() *bayou.Papers {
+			return bayou.NewPapers(f.signer.Stream(), real.Proof.Papers.Text)
+		}),
+	}
+}
+
+func TestStolenLaptopWritesInNobodyElsesName(t *testing.T) {
+	const victim, neighbour, server = "camp-1-laptop-1", "camp-1-laptop-2", "camp-1-server"
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 2})
+	l.submit(l.at("voter-1"), bookTender("office:1"))
+	l.settle()
+
+	// The thief gets the victim's write before anybody else, so a forgery could take its place.
+	l.must(errors.Join(l.Cut("camp-1"), l.Kill(server), l.Kill(neighbour)))
+	l.submit(l.at(victim), bookTender("e41:1"))
+	thief, bystander := l.newForger("thief"), l.newForger("bystander")
+	real := thief.overhear(victim)
+	l.must(l.Kill(victim))
+	l.start(server, neighbour)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+
+	var relayed []client.Write
+	beside := func(forged *bayou.Write) (wire.Writes, string) {
+		bystander.begin(rand.Uint64())
+		id := fmt.Sprint("bystander:", len(relayed))
+		relayed = append(relayed, client.Write{ID: id})
+		return wire.Writes{forged, bystander.next(id, 2)}, id
+	}
+	forgeries := thief.forgeries(real)
+	for attack, forged := range forgeries {
+		for _, target := range []string{neighbour, server, "voter-2"} {
+			writes, id := beside(forged)
+			thief.link(target, writes)
+			l.awaitWrite(target, id)
+			l.expectNoWrite(target, "forged:1", attack)
+		}
+	}
+
+	writes, id := beside(forgeries["an altered write"])
+	thief.link(neighbour, wire.Parked(writes[:1]), writes[1:])
+	l.awaitWrite(neighbour, id)
+	l.expectNoWrite(neighbour, "forged:1", "a parked forgery")
+
+	writes, _ = beside(forgeries["higher rights"])
+	if _, err := l.at(server).ReadCarried(t.Context(), thief.carried(writes)); err == nil || !strings.Contains(err.Error(), "signed") {
+		t.Errorf("reading a forged file: %v", err)
+	}
+
+	// The papers that the thief has seen hold the administrator's grant, which is no token.
+	grant, _, _ := strings.Cut(l.Token, "~")
+	_, seed, _ := strings.Cut(thief.token, "~")
+	if text := real.Proof.Papers.Text; !strings.HasSuffix(text, grant) {
+		t.Errorf("the papers don't end with the grant alone: %q", text)
+	}
+	for _, token := range []string{grant, grant + "~" + seed} {
+		c := client.New(client.Config{URLs: []string{l.replica(server).URL}, Token: token, Attempts: 1})
+		if _, err := c.Submit(t.Context(), bookTender("forged:1")); err == nil {
+			t.Errorf("%q passed for a token", token)
+		}
+	}
+
+	l.start(victim)
+	l.awaitWrite("voter-1", "e41:1")
+	l.expectCommittedOnce(relayed...)
+	l.expectNoWrite("voter-1", "forged:1", "all that")
+	l.expect(l.final(l.at(neighbour), "e41:1"), "committed booked T-22/2")
+}
+
+func (f *forger) carried(writes wire.Writes) *bytes.Buffer {
+	var file bytes.Buffer
+	w, encoder := parcel.NewWriter(&file, parcel.Carry, f.id), wire.NewEncoder()
+	signed := origin.NewSender(f.keys, wire.Laptop, wire.Laptop).Prove(writes)
+	f.must(errors.Join(w.Add(encoder.Encode(f.hello())), w.Add(encoder.Encode(signed)), w.Close()))
+	return &file
+}

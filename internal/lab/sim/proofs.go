@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/origin"
+	"emberline/internal/origin/origintest"
+	"emberline/internal/wire"
+)
+
+func (m *machine) keys() origin.Keys {
+	return origintest.Keys{Name: m.name, Voter: m.role == wire.Voter}
+}
+
+// startProofs has the connection's writes signed and checked. No peer here lies, so
+// whatever one has taken, the next must take too.
+func (e *end) startProofs() {
+	p := e.process
+	self, peer := p.machine, e.peer.process.machine
+	e.sender = origin.NewSender(self.keys(), self.role, peer.role)
+	// With no sites given, a laptop checks even what its own server passes on.
+	e.checker = origin.NewChecker(self.keys(), wire.Member{Role: self.role}, wire.Member{Role: peer.role}, func(err error) {
+		p.violate("protocol", "refuses writes from %s: %v", e.peer.name, err)
+	})
+}
+
+// unproved returns a write without its proof, which is each replica's own.
+func unproved(w *bayou.Write) bayou.Write {
+	bare := *w
+	bare.Proof = nil
+	return bare
+}

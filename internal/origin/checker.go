@@ -1,0 +1,206 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/wire"
+)
+
+// rememberedMax bounds a Checker's papers, and its barred streams. An honest Sender starts
+// afresh at most one message past its own limit.
+const rememberedMax = sentPapersMax + bayou.RangeSize
+
+// A Checker checks the writes that come in on one link, or in one file.
+//
+// A stream that fails is barred from the link, and the link goes on. If it ended instead,
+// one bad write that an honest relay had somehow come by would hold up all the others.
+type Checker struct {
+	keys       Keys
+	self, peer wire.Role
+	believed   bool // the peer has verified the signatures
+	report     func(error)
+
+	streams map[bayou.Stream]*stream
+	papers  map[bayou.PapersID]*examined
+	barred  map[bayou.Stream]bool
+	claims  []claim // of the message at hand
+}
+
+type examined struct {
+	Standing
+	papers *bayou.Papers
+}
+
+// stream is what a link has shown of one.
+type stream struct {
+	chain    bayou.Digest
+	warrants map[booking.Author]*bayou.Papers
+	unsigned []*bayou.Write // since the last signature
+}
+
+// NewChecker returns the Checker for a new link. The peer's role and site are those in its
+// certificate. Report is told of each stream that is barred.
+//
+// A laptop believes its own camp's server, or all sixteen would repeat that server's work.
+func NewChecker(keys Keys, self, peer wire.Member, report func(error)) *Checker {
+	ownServer := self.Role == wire.Laptop && peer.Role == wire.Camp && peer.Site != "" && peer.Site == self.Site
+	return &Checker{
+		keys: keys, self: self.Role, peer: peer.Role, believed: ownServer || peer.Role == wire.Voter, report: report,
+		streams: map[bayou.Stream]*stream{}, papers: map[bayou.PapersID]*examined{}, barred: map[bayou.Stream]bool{},
+	}
+}
+
+// Check returns what the replica is to get in place of m: for Signed, those of its writes
+// that are proved, which may be none. After an error the link must end.
+func (c *Checker) Check(m wire.Message) (wire.Message, error) {
+	switch m := m.(type) {
+	case wire.Writes, wire.Parked:
+		if c.self != wire.Voter || c.peer != wire.Voter {
+			return nil, errors.New("only voters may send each other writes without signatures")
+		}
+	case wire.Signed:
+		writes, err := c.proved(m)
+		if m.Parked {
+			return wire.Parked(writes), err
+		}
+		return wire.Writes(writes), err
+	}
+	return m, nil
+}
+
+func (c *Checker) proved(m wire.Signed) ([]*bayou.Write, error) {
+	if m.Afresh {
+		clear(c.streams)
+		clear(c.papers)
+	}
+	if len(c.papers)+len(m.Papers) > rememberedMax || len(c.barred) > rememberedMax {
+		return nil, errors.New("too many papers, or too many streams that fail")
+	}
+	for _, p := range m.Papers {
+		c.barIf(p.ID.Stream, c.examine(p))
+	}
+	if c.self == wire.Voter {
+		thin(m) // a file has them all
+	} else {
+		c.makeProofs(m)
+	}
+	for i, w := range m.Writes {
+		if !c.barred[w.Stream] {
+			c.barIf(w.Stream, c.follow(w, m.Marks[i]))
+		}
+	}
+	for _, w := range m.Writes {
+		if s := c.streams[w.Stream]; s != nil && len(s.unsigned) > 0 {
+			c.barIf(w.Stream, errUnsigned)
+		}
+	}
+	for _, bad := range refuted(c.claims) {
+		c.barIf(bad.name.Stream, fmt.Errorf("write %d, or one before it, is not as its origin signed it", bad.name.Seq))
+	}
+	if c.claims = nil; len(c.barred) == 0 {
+		return m.Writes, nil
+	}
+	return slices.DeleteFunc(m.Writes, func(w *bayou.Write) bool { return c.barred[w.Stream] }), nil
+}
+
+// Barred counts the streams that have failed.
+func (c *Checker) Barred() int { return len(c.barred) }
+
+var errUnsigned = errors.New("a run has no signature")
+
+func (c *Checker) barIf(s bayou.Stream, err error) {
+	if err != nil && !c.barred[s] {
+		c.barred[s] = true
+		delete(c.streams, s)
+		c.report(fmt.Errorf("stream %016x: %w", s, err))
+	}
+}
+
+func (c *Checker) examine(p *bayou.Papers) error {
+	if c.barred[p.ID.Stream] {
+		return nil
+	}
+	standing, err := c.keys.Examine(p)
+	if err != nil {
+		return err
+	}
+	s := c.streams[p.ID.Stream]
+	if s == nil {
+		s = &stream{warrants: map[booking.Author]*bayou.Papers{}}
+		c.streams[p.ID.Stream] = s
+	}
+	if c.papers[p.ID] = (&examined{standing, p}); !standing.Voter {
+		s.warrants[standing.Author] = p
+	}
+	return nil
+}
+
+// makeProofs gives each write a proof for follow to fill in. A relay must be able to end a
+// message after any run, so it takes only runs that are as an honest origin makes them.
+func (c *Checker) makeProofs(m wire.Signed) {
+	proofs := make([]bayou.Proof, len(m.Writes))
+	var open run
+	for i, w := range m.Writes {
+		w.Proof = &proofs[i]
+		if open.add(w); m.Marks[i].Signature != nil {
+			open = run{}
+		} else if i+1 < len(m.Writes) && !open.takes(m.Writes[i+1]) {
+			c.barIf(w.Stream, errUnsigned)
+			open = run{}
+		}
+	}
+}
+
+// follow takes a write into its stream's chain, and ends a run if it has a signature.
+func (c *Checker) follow(w *bayou.Write, mark wire.Mark) error {
+	s := c.streams[w.Stream]
+	switch {
+	case s == nil:
+		return errors.New("it has no papers")
+	case mark.Before != nil && len(s.unsigned) > 0:
+		return errUnsigned
+	case mark.Before != nil:
+		s.chain = *mark.Before
+	}
+	if w.Proof != nil {
+		w.Proof.Before = s.chain
+	}
+	s.chain, s.unsigned = extend(s.chain, w), append(s.unsigned, w)
+	if mark.Signature == nil {
+		return nil
+	}
+
+	signer := c.papers[bayou.PapersID{Stream: w.Stream, Hash: mark.Signer}]
+	if signer == nil || *mark.Signature == (bayou.Signature{}) {
+		return errUnsigned
+	}
+	if !c.believed {
+		c.claims = append(c.claims, claim{w.Name, signer, s.chain, mark.Signature})
+	}
+	if w.Proof != nil {
+		w.Proof.Signature = *mark.Signature
+	}
+	return s.warrant(signer)
+}
+
+// warrant finds the papers for each write that the signer has just signed.
+func (s *stream) warrant(signer *examined) error {
+	for _, w := range s.unsigned {
+		papers := signer.papers
+		if author := booking.AuthorOf(w.Body); !signer.Voter && author != signer.Author {
+			if papers = s.warrants[author]; papers == nil {
+				return fmt.Errorf("write %d has no warrant for its author, %.64q", w.Seq, author.Name)
+			}
+		}
+		if w.Proof != nil {
+			w.Proof.Papers = papers
+		}
+	}
+	clear(s.unsigned)
+	s.unsigned = s.unsigned[:0]
+	return nil
+}

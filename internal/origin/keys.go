@@ -1,0 +1,90 @@
+package origin
+
+import (
+	"crypto/ed25519"
+	"crypto/pbkdf2"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/trust"
+)
+
+const chainPurpose = "writes"
+
+// streamRounds makes a stream dear to derive, at about half a millisecond. Whoever found
+// a nonce that gave one of 600 live streams could write in it, and with 64 bits that takes
+// 2^55 tries. The rounds make that 2^68 blocks of SHA-256.
+const streamRounds = 4096
+
+func streamOf(key ed25519.PublicKey, nonce uint64) bayou.Stream {
+	salt := binary.BigEndian.AppendUint64([]byte("emberline stream"), nonce)
+	derived, err := pbkdf2.Key(sha256.New, string(key), salt, streamRounds, sha256.Size)
+	if err != nil {
+		panic(fmt.Sprintf("derive a stream: %v", err)) // only for sizes out of bounds
+	}
+	return bayou.Stream(binary.BigEndian.Uint64(derived))
+}
+
+// KeysOf returns the Keys of an enrolled replica. The text of its papers is
+//
+//	nonce (8) | size of the certificates (2) | certificates | warrant
+//
+// A voter's have no nonce and no warrant.
+func KeysOf(id *trust.Identity) Keys { return identityKeys{id} }
+
+type identityKeys struct{ id *trust.Identity }
+
+const papersHeadBytes = 8 + 2
+
+func (k identityKeys) Stream(nonce uint64) bayou.Stream { return streamOf(k.id.PublicKey(), nonce) }
+
+func (k identityKeys) Sign(chain bayou.Digest) bayou.Signature {
+	return k.id.Sign(chainPurpose, chain[:])
+}
+
+func scopeOf(s bayou.Stream) []byte { return binary.BigEndian.AppendUint64(nil, uint64(s)) }
+
+func (k identityKeys) Warrant(own Own, bearer booking.Author, token string) (*bayou.Papers, error) {
+	warrant, err := k.id.Warrant(bearer, token, scopeOf(own.Stream))
+	if err != nil {
+		return nil, err
+	}
+	return k.papers(own, warrant), nil
+}
+
+func (k identityKeys) Vouch(s bayou.Stream) *bayou.Papers { return k.papers(Own{Stream: s}, nil) }
+
+func (k identityKeys) papers(own Own, warrant []byte) *bayou.Papers {
+	certificates := k.id.Certificates()
+	head := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil, own.Nonce), uint16(len(certificates)))
+	return bayou.NewPapers(own.Stream, string(slices.Concat(head, certificates, warrant)))
+}
+
+func (k identityKeys) Examine(p *bayou.Papers) (Standing, error) {
+	text := []byte(p.Text)
+	if len(text) < papersHeadBytes {
+		return Standing{}, errors.New("its papers are cut short")
+	}
+	nonce := binary.BigEndian.Uint64(text)
+	end := min(papersHeadBytes+int(binary.BigEndian.Uint16(text[8:])), len(text))
+	signer, err := k.id.Signer(text[papersHeadBytes:end])
+	if err != nil {
+		return Standing{}, err
+	}
+	s := Standing{Voter: signer.Role == trust.Voter, Signed: func(chain bayou.Digest, signature bayou.Signature) bool {
+		return signer.Signed(chainPurpose, chain[:], signature)
+	}}
+	if s.Voter {
+		return s, nil
+	}
+	if streamOf(signer.PublicKey(), nonce) != p.ID.Stream {
+		return Standing{}, fmt.Errorf("it is not a stream of %s", signer.Name)
+	}
+	s.Author, err = k.id.Warranted(signer, scopeOf(p.ID.Stream), text[end:])
+	return s, err
+}

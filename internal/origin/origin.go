@@ -1,0 +1,83 @@
+// Package origin proves who made a tentative write, however many relays it has passed.
+//
+// A stream is derived from its origin's key. The origin chains its writes by hash, and signs
+// the chain at the end of each run (signer.go). Papers name the key, and show that the
+// origin was given the author's token (keys.go). Relays keep every run's signature, but
+// send a voter only the last of each stream in a message (sender.go), and whoever gets
+// writes checks them before its replica sees them (checker.go).
+//
+// Voters are trusted. They keep no proofs, need none from each other, and sign in the
+// origin's stead what they pass to others.
+//
+// The package is deterministic. journal/signed-writes.md has its costs.
+package origin
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// Keys is a replica's cryptography. It is safe for concurrent use.
+type Keys interface {
+	// Stream returns the stream that a nonce gives this replica.
+	Stream(nonce uint64) bayou.Stream
+	// Warrant returns the papers by which its stream may hold writes of the token's bearer.
+	Warrant(own Own, bearer booking.Author, token string) (*bayou.Papers, error)
+	// Vouch returns the papers by which this replica, a voter, signs for any stream.
+	Vouch(bayou.Stream) *bayou.Papers
+	// Sign signs a chain.
+	Sign(chain bayou.Digest) bayou.Signature
+	// Examine checks papers, and says what they show.
+	Examine(*bayou.Papers) (Standing, error)
+}
+
+// Own is a replica's stream, with the nonce that gives it.
+type Own struct {
+	Stream bayou.Stream
+	Nonce  uint64
+}
+
+// A Standing is what sound papers show.
+type Standing struct {
+	Voter  bool           // the key is a voter's, and may sign for any author
+	Author booking.Author // otherwise it is the origin's, and may sign for this one
+	// Signed reports whether the key made a signature.
+	Signed func(chain bayou.Digest, signature bayou.Signature) bool
+}
+
+// extend adds a write to a chain.
+func extend(chain bayou.Digest, w *bayou.Write) bayou.Digest {
+	b := append(make([]byte, 0, 512), chain[:]...)
+	for _, n := range [...]uint64{uint64(w.Stream), w.Seq, uint64(w.Stamp)} {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	b = append(binary.AppendUvarint(b, uint64(len(w.ID))), w.ID...)
+	return sha256.Sum256(append(b, w.Body...))
+}
+
+// A run ends with the write that reaches one of these limits. No message ends inside a run,
+// so they bound how far one can be over its own.
+const (
+	runWritesMax = 256
+	runBytesMax  = 128 << 10
+)
+
+// A run measures the writes since the last signature.
+type run struct {
+	last          *bayou.Write
+	writes, bytes int
+}
+
+func (r *run) add(w *bayou.Write) {
+	r.last, r.writes, r.bytes = w, r.writes+1, r.bytes+len(w.ID)+len(w.Body)
+}
+
+func (r *run) full() bool { return r.writes >= runWritesMax || r.bytes >= runBytesMax }
+
+// takes reports whether w may be next in a run that has begun.
+func (r *run) takes(w *bayou.Write) bool {
+	return !r.full() && w.Stream == r.last.Stream && w.Seq == r.last.Seq+1 && w.Stamp == r.last.Stamp
+}

@@ -1,0 +1,116 @@
+package origin
+
+import (
+	"crypto/sha256"
+
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+)
+
+// sentPapersMax bounds what both ends of a link remember. Past it they start afresh.
+const sentPapersMax = 4096
+
+// A Sender adds the evidence to the writes that go out on one link, or into one file.
+type Sender struct {
+	keys        Keys
+	self, peer  wire.Role
+	sent        map[bayou.PapersID]bool
+	chains      map[bayou.Stream]bayou.Digest // after the last write that was sent
+	voterPapers map[bayou.Stream]*bayou.Papers
+}
+
+// NewSender returns the Sender for a new link.
+func NewSender(keys Keys, self, peer wire.Role) *Sender {
+	s := &Sender{keys: keys, self: self, peer: peer}
+	s.forget()
+	return s
+}
+
+func (s *Sender) forget() {
+	s.sent, s.chains = map[bayou.PapersID]bool{}, map[bayou.Stream]bayou.Digest{}
+	s.voterPapers = map[bayou.Stream]*bayou.Papers{}
+}
+
+// Prove returns what to send in place of m. All that it returns must be sent, in order.
+func (s *Sender) Prove(m wire.Message) wire.Message {
+	if s.self == wire.Voter && s.peer == wire.Voter {
+		return m
+	}
+	switch m := m.(type) {
+	case wire.Writes:
+		return s.sign(wire.Signed{Writes: m})
+	case wire.Parked:
+		return s.sign(wire.Signed{Writes: m, Parked: true})
+	}
+	return m
+}
+
+func (s *Sender) sign(m wire.Signed) wire.Signed {
+	if m.Afresh = len(s.sent) >= sentPapersMax; m.Afresh {
+		s.forget()
+	}
+	m.Marks = make([]wire.Mark, len(m.Writes))
+	if s.self == wire.Voter {
+		s.vouch(&m)
+	} else {
+		s.relay(&m)
+	}
+	if s.peer == wire.Voter {
+		thin(m)
+	}
+	return m
+}
+
+func (s *Sender) show(m *wire.Signed, p *bayou.Papers) {
+	if !s.sent[p.ID] {
+		s.sent[p.ID], m.Papers = true, append(m.Papers, p)
+	}
+}
+
+// relay passes on the proofs that came with the writes.
+func (s *Sender) relay(m *wire.Signed) {
+	for i, w := range m.Writes {
+		proof, mark := w.Proof, &m.Marks[i]
+		s.show(m, proof.Papers)
+		if proof.Before != s.chains[w.Stream] {
+			mark.Before = &proof.Before
+		}
+		s.chains[w.Stream] = extend(proof.Before, w)
+		if w.EndsRun() {
+			mark.Signature, mark.Signer = &proof.Signature, proof.Papers.ID.Hash
+		}
+	}
+}
+
+// vouch makes a voter's own proofs.
+func (s *Sender) vouch(m *wire.Signed) {
+	var open run
+	for i, w := range m.Writes {
+		papers, mark := s.voterPapers[w.Stream], &m.Marks[i]
+		if papers == nil {
+			papers = s.keys.Vouch(w.Stream)
+			// The origin's chain starts at zero. If a relay could join this one to it, the origin's
+			// last signature would stand for writes whose warrants the relay has never seen.
+			start := bayou.Digest(sha256.Sum256([]byte(papers.Text)))
+			s.voterPapers[w.Stream], s.chains[w.Stream], mark.Before = papers, start, &start
+			s.show(m, papers)
+		}
+		s.chains[w.Stream] = extend(s.chains[w.Stream], w)
+		if open.add(w); i+1 == len(m.Writes) || !open.takes(m.Writes[i+1]) {
+			mark.Signature, mark.Signer = new(s.keys.Sign(s.chains[w.Stream])), papers.ID.Hash
+			open = run{}
+		}
+	}
+}
+
+// thin removes each signature that a later one in the message covers.
+func thin(m wire.Signed) {
+	continued := map[bayou.Stream]bool{}
+	for i := len(m.Writes) - 1; i >= 0; i-- {
+		stream, mark := m.Writes[i].Stream, &m.Marks[i]
+		if continued[stream] {
+			mark.Signature, mark.Signer = nil, 0
+		}
+		continued[stream] = mark.Before == nil
+	}
+}

@@ -1,0 +1,70 @@
+package origin
+
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// warrantsMax bounds the papers that a Signer has at hand. It makes the same ones again.
+const warrantsMax = 4096
+
+// A Signer proves the writes of a replica's own stream.
+type Signer struct {
+	keys   Keys
+	own    Own
+	voter  bool // then it only divides the writes into runs
+	papers map[booking.Author]*bayou.Papers
+
+	chain bayou.Digest
+	run   run
+}
+
+// NewSigner begins a stream. The nonce must never have been used with these keys.
+func NewSigner(keys Keys, nonce uint64, voter bool) *Signer {
+	return &Signer{keys: keys, own: Own{keys.Stream(nonce), nonce}, voter: voter, papers: map[booking.Author]*bayou.Papers{}}
+}
+
+// Stream returns the stream that the signer signs.
+func (s *Signer) Stream() bayou.Stream { return s.own.Stream }
+
+// Papers returns what Add needs for a body that was made under the token.
+func (s *Signer) Papers(body, token string) (*bayou.Papers, error) {
+	if s.voter {
+		return nil, nil
+	}
+	author := booking.AuthorOf(body)
+	if p := s.papers[author]; p != nil {
+		return p, nil
+	}
+	p, err := s.keys.Warrant(s.own, author, token)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.papers) >= warrantsMax {
+		clear(s.papers)
+	}
+	s.papers[author] = p
+	return p, nil
+}
+
+// InRun reports whether the next write must have the stamp of the last.
+func (s *Signer) InRun() bool { return s.run.last != nil }
+
+// Add gives the stream's next write its proof. Nobody may see the write until its run has ended.
+func (s *Signer) Add(w *bayou.Write, papers *bayou.Papers) {
+	if !s.voter {
+		w.Proof = &bayou.Proof{Before: s.chain, Papers: papers}
+		s.chain = extend(s.chain, w)
+	}
+	if s.run.add(w); s.run.full() {
+		s.EndRun()
+	}
+}
+
+// EndRun signs the writes that are not signed yet.
+func (s *Signer) EndRun() {
+	if s.InRun() && !s.voter {
+		s.run.last.Proof.Signature = s.keys.Sign(s.chain)
+	}
+	s.run = run{}
+}
