@@ -44,13 +44,15 @@ type Layer struct {
 	revocations []draftRevocation
 	touched     draftHeap
 	drafts      int
-	last        Position // no draft is later
+	last        Position    // no draft is later
+	watched     resourceSet // by committed number; has every resource that a draft found free or held
 
 	running *draft
 	steps   int // through the indexes, since the work was last reported
 	request scratchRequest
 	verdict Verdict
 	merge   merge
+	was, is []grant
 }
 
 // A draft is a tentative write in a layer, with the result of its last run.
@@ -123,35 +125,6 @@ func (l *Layer) Remove(at Position, id string) (work int) {
 	if l.drafts--; l.drafts == 0 {
 		l.chains = map[key]chain{} // maps don't shrink, and a backlog may have passed through
 		l.last = beginning
-	}
-	return l.takeWork()
-}
-
-// Apply is State.Apply, and touches the writes that the commit may have disturbed.
-func (l *Layer) Apply(commit uint64, id, tbody, tverdict string, print uint32) (work int) {
-	r := &l.request.Request
-	if l.drafts == 0 && OpOf(tbody) != Put {
-		l.base.Apply(commit, id, tbody, tverdict, print)
-		return 0
-	}
-	if l.request.load(tbody) != nil {
-		r.Op, r.Booking = Book, ""
-	}
-	own, target := l.base.ids.intern(id), noKey
-	if r.Booking != "" && r.Booking != id {
-		target = l.base.ids.intern(r.Booking)
-	}
-	ownBefore, targetBefore := l.committedVersion(own), l.committedVersion(target)
-	l.base.Apply(commit, id, tbody, tverdict, print)
-	l.spread(l.chains[own].first, beginning, ownBefore, l.committedVersion(own))
-	if target != noKey {
-		l.spread(l.chains[target].first, beginning, targetBefore, l.committedVersion(target))
-	}
-	if r.Op == Put {
-		l.adoptMember(r.Resource.ID)
-	}
-	if r.Op == Revoke {
-		l.touchBarred(&r.Revocation)
 	}
 	return l.takeWork()
 }

@@ -147,6 +147,7 @@ func (l *Layer) adoptMember(id string) {
 	r, m := l.resources[n], l.base.fleet.members[base]
 	if r.committed == nil {
 		l.fromBase = append(l.fromBase, n)
+		l.watched.add(base)
 	}
 	l.spreadMember(n, r.seenFrom(beginning, 0), r.committed, &m)
 	r.committed, r.base = &m, base

@@ -196,6 +196,9 @@ func (l *Layer) holder(n resourceNumber, w Window, self key) key {
 		}
 		return holder == noKey
 	})
+	if r := l.resources[n]; r.committed != nil {
+		l.watched.add(r.base)
+	}
 	if holder == noKey {
 		l.resources[n].foundFree.add(w, d)
 	} else {

@@ -80,8 +80,9 @@ func (t *ownerTable) afterCancel(e entry, name string, cause Cause) entry {
 }
 
 // entry returns as much of k's record as a verdict can depend on.
-func (l *ledger) entry(k key) entry {
-	r := l.get(k)
+func (l *ledger) entry(k key) entry { return l.get(k).entry() }
+
+func (r record) entry() entry {
 	return entry{r.bits & (known | active | cancelled), r.print, r.owner}
 }
 

@@ -27,6 +27,7 @@ type State struct {
 	merge    merge
 	refs     []slotRef
 	released []grant
+	applied  applied
 	prefetch prefetch
 }
 
@@ -71,10 +72,11 @@ func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
 	r, v := &s.request.Request, &s.verdict
 	sound := v.Decode(tverdict) == nil
 	k := s.ids.intern(id)
+	s.applied = applied{own: k, ownBefore: s.ledger.entry(k), booking: noKey}
 	if !s.ledger.enter(k, commit, print, sound && v.Outcome == Conflict) || !sound || !s.loadEffect(tbody) {
 		return
 	}
-	switch r.Op {
+	switch s.applied.request = r; r.Op {
 	case Book:
 		if s.merge.start(&s.fleet, noKey); s.merge.adopt(r.Needs, v.Picks, true) {
 			s.book(k, id, r.By.Name)
@@ -165,7 +167,10 @@ func (s *State) cancel(r *Request, cause Cause) {
 // setSlots is the one way in which a write changes a booking.
 func (s *State) setSlots(k key, id string, grants []grant) {
 	before := s.ledger.get(k)
+	a := &s.applied
+	a.booking, a.bookingBefore = k, before.entry()
 	released := s.release(k)
+	a.released, a.granted = released, grants
 	s.occupy(k, grants)
 	s.sum += s.fleet.hashSlots(id, grants) - s.fleet.hashSlots(id, released)
 	if s.undo.recording() {
