@@ -76,7 +76,8 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 	if now < l.offerAt {
 		return nil
 	}
-	l.offerAt = 0
+	riding := l.riding
+	l.offerAt, l.riding = 0, false
 	if l.offering = r.offersTo(l); !l.offering {
 		return nil
 	}
@@ -92,11 +93,16 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 		r.route.uploading = len(writes) >= offerWritesMax || r.log.Uncommitted() >= earlyWritesMax
 	}
 	l.seenAtOffer = r.log.Counters().TentativeSeen
+	switch gap := r.timing(l).offerGap; {
+	case len(writes) == offerWritesMax:
+	case riding:
+		l.offerAt = now + rideWait
+	case len(writes) > 0 && now-l.offeredAt < 2*gap: // a lone offer needs no timer to end a pause
+		l.offerAt = now + gap
+	}
 	if len(writes) == 0 {
 		return nil
 	}
-	if len(writes) < offerWritesMax {
-		l.offerAt = now + r.timing(l).offerGap
-	}
+	l.offeredAt = now
 	return wire.Writes(writes)
 }

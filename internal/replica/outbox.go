@@ -23,6 +23,10 @@ var (
 )
 
 const (
+	// rideWait is the longest that tentative writes wait for a block to ride with, while
+	// blocks flow to a neighbour. Sent by themselves they would wake it three times as often.
+	rideWait = 150 * time.Millisecond
+
 	// A peer that lets this much pile up is not reading, and loses its link.
 	queueMessagesMax = 8192
 	queueBytesMax    = 64 << 20
@@ -43,6 +47,9 @@ type outbox struct {
 
 	// No small block, and no small offer, goes before these times. Zero means no pause.
 	commitsAt, offerAt time.Duration
+	// When a block and an offer last went.
+	fedAt, offeredAt time.Duration
+	riding           bool // the next offer follows a block, and more blocks are likely
 
 	offering    bool   // whether writes were meant to go this way at the last Outbox
 	offered     int    // writes so far
@@ -145,6 +152,10 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 	}
 	if r.commitsDue(l) {
 		out.Commits = r.nextCommits(l)
+		if l.riding = !l.far && l != r.route.parent && now-l.fedAt < rideWait; l.riding {
+			l.offerAt = 0
+		}
+		l.fedAt = now
 		if timing.commitGap > 0 && r.head() <= (l.peer.Commit()+1).RangeEnd() {
 			l.commitsAt = now + timing.commitGap
 		}
