@@ -202,18 +202,23 @@ func (r *run) load() error {
 	return r.do(r.replica.Loaded)
 }
 
+// tick has one timer for all that is periodic, since each waking costs more than the work.
 func (r *run) tick() {
-	ticks, spaceChecks := time.NewTicker(r.replica.TickEvery()), time.NewTicker(spaceCheckEvery)
-	defer ticks.Stop()
-	defer spaceChecks.Stop()
+	next, spaceCheckedAt := time.NewTimer(0), time.Now()
+	defer next.Stop()
 	for {
 		select {
-		case <-ticks.C:
-			r.tell(r.replica.Tick)
-		case <-spaceChecks.C:
-			r.checkSpace()
+		case <-next.C:
 		case <-r.ctx.Done():
 			return
+		}
+		r.tell(func() {
+			next.Reset(r.replica.TickEvery())
+			r.replica.Tick()
+		})
+		if time.Since(spaceCheckedAt) >= spaceCheckEvery {
+			spaceCheckedAt = time.Now()
+			r.checkSpace()
 		}
 	}
 }

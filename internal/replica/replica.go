@@ -165,15 +165,23 @@ func (r *Replica) Loaded() error {
 	return nil
 }
 
-// TickEvery returns how often the shell should call Tick.
+// TickEvery returns how long after a Tick the shell should call it again.
 func (r *Replica) TickEvery() time.Duration {
-	if r.isVoter() {
+	switch {
+	case r.isVoter():
 		return 10 * time.Millisecond
+	case !r.route.lost && r.ready && r.cfg.Now()-r.flush.committedAt < rideWait:
+		return planEveryFed
 	}
 	return planEvery
 }
 
-const planEvery = 100 * time.Millisecond
+const (
+	planEvery = 100 * time.Millisecond
+	// planEveryFed is for a replica that blocks keep waking anyway. It ends before flushLull
+	// does, so the end of the flow is noticed as soon as ever.
+	planEveryFed = 250 * time.Millisecond
+)
 
 // Tick lets time pass.
 func (r *Replica) Tick() {
