@@ -36,7 +36,7 @@ const (
 func newCompressor() *zstd.Encoder {
 	return must(zstd.NewWriter(nil,
 		zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderLevel(zstd.SpeedDefault),
+		zstd.WithEncoderLevel(zstd.SpeedFastest),
 		zstd.WithWindowSize(256<<10),
 		zstd.WithLowerEncoderMem(true),
 		zstd.WithEncoderCRC(false), // TLS and the store have their own checks
