@@ -155,20 +155,16 @@ func (l *Log[S, L]) Receive(from *Peer, writes []*Write) (fresh []*Write, err er
 // nothing has changed.
 func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	switch {
-	case b.First > l.head.Commit+1:
-		return Block{}, nil, fmt.Errorf("commit %d does not follow %d", b.First, l.head.Commit)
 	case b.Last() == l.head.Commit && b.Digest != l.head.Digest:
 		return Block{}, nil, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
 	case b.Last() <= l.head.Commit:
 		return Block{}, nil, nil
-	case b.First <= l.head.Commit:
-		b = Block{First: l.head.Commit + 1, Entries: b.Entries[l.head.Commit+1-b.First:], Digest: b.Digest}
+	}
+	if b, err = l.Fresh(b); err != nil {
+		return Block{}, nil, err
 	}
 	moved, err := l.follow(b)
 	if err != nil {
-		return Block{}, nil, err
-	}
-	if b, err = l.fillNotices(b); err != nil {
 		return Block{}, nil, err
 	}
 	if trimmed, err = trim(l.rules, b.Entries); err != nil {
@@ -188,6 +184,17 @@ func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	l.waryFor = max(l.waryFor-len(trimmed), 0)
 	l.showHeadIfCheap()
 	return b, trimmed, nil
+}
+
+// Fresh returns what is new in a block that ends after the head, with notices filled in.
+func (l *Log[S, L]) Fresh(b Block) (Block, error) {
+	switch next := l.head.Commit + 1; {
+	case b.First > next:
+		return Block{}, fmt.Errorf("commit %d does not follow %d", b.First, l.head.Commit)
+	case b.First < next:
+		b = Block{First: next, Entries: b.Entries[next-b.First:], Digest: b.Digest, Seal: b.Seal}
+	}
+	return l.fillNotices(b)
 }
 
 // SkipTo takes a log without commits to the head of another, which is not used again.

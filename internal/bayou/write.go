@@ -81,6 +81,7 @@ type Block struct {
 	First   CSN
 	Entries []Entry
 	Digest  Digest // of the whole log up to Last
+	Seal    Seal   // likewise
 	// Packed is the block's self-contained encoding, if it is at hand, so that it can be
 	// stored and passed on without being encoded again.
 	Packed []byte
@@ -111,13 +112,17 @@ func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 func (d Digest) chain(trimmed []Entry) Digest {
 	buf := make([]byte, 0, 256)
 	for i := range trimmed {
-		e := &trimmed[i]
-		buf = append(buf[:0], d[:]...)
-		buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Stream))
-		for _, s := range [...]string{e.ID, e.Body, e.Verdict} {
-			buf = append(binary.AppendUvarint(buf, uint64(len(s))), s...)
-		}
+		buf = trimmed[i].appendHashed(append(buf[:0], d[:]...))
 		d = sha256.Sum256(buf)
 	}
 	return d
+}
+
+// appendHashed leaves out Seq, which follows from the entries before.
+func (e *Entry) appendHashed(buf []byte) []byte {
+	buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Stream))
+	for _, s := range [...]string{e.ID, e.Body, e.Verdict} {
+		buf = append(binary.AppendUvarint(buf, uint64(len(s))), s...)
+	}
+	return buf
 }

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"fmt"
 	"io"
 
+	"emberline/internal/bayou"
 	"emberline/internal/parcel"
+	"emberline/internal/replica"
 	"emberline/internal/store"
 	"emberline/internal/trust"
 )
@@ -22,5 +25,11 @@ func Restore(dir string, id *trust.Identity, backup io.ReadSeeker) (from string,
 	if err != nil {
 		return "", err
 	}
-	return file.Signer.Name, store.Restore(dir, id.Cluster, folderOwner(id), file.Next)
+	if id.Role == trust.Voter && file.Signer.Role != trust.Voter { // no seal covers votes
+		return "", fmt.Errorf("the backup was taken by %s, a %s; a voter restores only its own", file.Signer.Name, file.Signer.Role)
+	}
+	vetter := func(certificates [][]byte) (func(bayou.Block) (bayou.Block, error), error) {
+		return replica.Vet(id.Notary(), certificates)
+	}
+	return file.Signer.Name, store.Restore(dir, id.Cluster, folderOwner(id), file.Next, vetter)
 }

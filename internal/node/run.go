@@ -87,7 +87,7 @@ func startRun(cfg Config) (_ *run, err error) {
 	r.keys = origin.KeysOf(cfg.Identity)
 	r.replica, err = replica.New(replica.Config{
 		Self: r.self, Keys: r.keys,
-		Seeds: cfg.Join, Voters: cfg.Voters,
+		Seeds: cfg.Join, Voters: cfg.Voters, Notary: cfg.Identity.Notary(),
 		Now:  func() time.Duration { return time.Since(began) },
 		Wall: cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	}, r.folder.Tail, r.folder.History)

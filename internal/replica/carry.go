@@ -12,8 +12,8 @@ import (
 	"emberline/internal/wire"
 )
 
-// A carried file is one direction of a link that never answers: a Hello, then Commits,
-// Parked and Writes. It holds every tentative write of its writer, and no notices. So it
+// A carried file is one direction of a link that never answers: a Hello, then Signers,
+// Commits, Parked and Writes. It holds every tentative write of its writer, and no notices. So it
 // depends on no earlier file, only on the commits before its first.
 
 const (
@@ -39,6 +39,7 @@ func (r *Replica) carriedPositions() (map[string]bayou.CSN, error) {
 // A Shipment is what goes into one carried file.
 type Shipment struct {
 	hello          wire.Hello
+	signers        wire.Signers
 	commits        CommitsDue
 	parked, writes []*bayou.Write
 }
@@ -65,6 +66,7 @@ func (r *Replica) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 	peer.Reached(head.Commit)
 	return &Shipment{
 		hello:   wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest},
+		signers: r.signers.certificates(),
 		commits: CommitsDue{history: r.history, after: from, upTo: head.Commit, bodies: true, far: true},
 		parked:  r.log.OfferParked(peer, math.MaxInt, math.MaxInt),
 		writes:  r.log.Offer(peer, math.MaxInt, math.MaxInt),
@@ -76,6 +78,9 @@ func (r *Replica) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 func (s *Shipment) Messages() iter.Seq2[wire.Message, error] {
 	return func(yield func(wire.Message, error) bool) {
 		if !yield(s.hello, nil) {
+			return
+		}
+		if s.commits.after < s.commits.upTo && !yield(s.signers, nil) {
 			return
 		}
 		for due := s.commits; due.after < due.upTo; {
@@ -135,8 +140,8 @@ func (r *Replica) BeginDelivery(name, role string, first wire.Message) (*Deliver
 	if err != nil {
 		return nil, err
 	}
-	if head := r.log.Head(); hello.Commit == head.Commit && hello.Digest != head.Digest {
-		return nil, fmt.Errorf("%w: %w at or before commit %d", ErrCarry, bayou.ErrFork, head.Commit)
+	if err := r.compare(hello.Commit, hello.Digest); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCarry, err)
 	}
 	// The last file wins, not the highest: a site may have been restored, and an old file
 	// only makes the next answer longer.
@@ -170,6 +175,8 @@ func (r *Replica) deliver(d *Delivery, m wire.Message) error {
 		return errors.New("this replica's disk is nearly full, so it stores only its own writes")
 	}
 	switch m := m.(type) {
+	case wire.Signers:
+		return r.learnSigners(nil, m)
 	case wire.Commits:
 		if r.isVoter() {
 			return nil // only the commit group tells a voter what is committed

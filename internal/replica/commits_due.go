@@ -21,7 +21,7 @@ func (r *Replica) nextCommits(l *Link) *CommitsDue {
 	due := &CommitsDue{history: r.history, after: l.peer.Commit(), upTo: r.head(), far: l.far}
 	// A peer that has already lost its log to truncation has no use for old bodies.
 	due.bodies = !l.status.Trimmed || due.upTo-due.after <= 2*bayou.RangeSize
-	if l.far {
+	if l.far && !l.status.Whole {
 		due.held = r.log.HeldBy(l.peer)
 	}
 	return due
@@ -47,10 +47,13 @@ func (d *CommitsDue) Message() (wire.Commits, bayou.CSN, error) {
 			return wire.Commits{}, 0, err
 		}
 		entries := b.Entries[joined.Last()+1-b.First:]
+		if len(joined.Entries) > 0 && joined.Entries[0].Form != entries[0].Form {
+			break // truncation has just got here, and a seal can't vouch for a mixture
+		}
 		for i := range entries {
 			size += len(entries[i].ID) + len(entries[i].Body)
 		}
-		joined.Entries, joined.Digest = append(joined.Entries, entries...), b.Digest
+		joined.Entries, joined.Digest, joined.Seal = append(joined.Entries, entries...), b.Digest, b.Seal
 	}
 	joined = joined.WithNotices(d.held)
 	if d.upTo-d.after > printsLagMax {

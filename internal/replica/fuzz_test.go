@@ -32,14 +32,14 @@ func newRig(t testing.TB, voters []string, members []byte) (*rig, error) {
 	tail.SetNote(noteMembers, members)
 	g := &rig{t: t}
 	cfg := Config{
-		Self: wire.Member{Name: "self", Site: "here", Role: wire.Laptop}, Voters: voters,
 		Keys: origintest.Keys{Name: "self"},
+		Self: wire.Member{Name: "self", Site: "here", Role: wire.Laptop}, Voters: voters, Notary: anyLaptop,
 		Now:  func() time.Duration { return g.now },
 		Wall: func() time.Time { return time.Unix(1e9, 0) },
 		Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	}
 	if voters != nil {
-		cfg.Self.Role = wire.Voter
+		cfg.Self.Role, cfg.Notary = wire.Voter, enrolled("self", trust.Voter)
 		history.SaveGroup(commit.Genesis(voters))
 		_, _, err := history.Flush()
 		g.must(err)
@@ -49,6 +49,7 @@ func newRig(t testing.TB, voters []string, members []byte) (*rig, error) {
 		return nil, err
 	}
 	g.must(g.Loaded())
+	g.must(g.learnSigners(nil, wire.Signers{somePrimary.Certificates()}))
 	return g, nil
 }
 
@@ -119,6 +120,7 @@ func hostileMessages(from wire.Member) []wire.Message {
 	primary := bayou.NewLog(new(rules), booking.NewState(), 7, nil, nil)
 	w := primary.Accept("peer:1", cancelBody, time.Unix(1e9, 0))
 	block := nextBlock(primary)
+	block.Seal = newTestSealer().seal(block)
 	entries := func(first bayou.CSN, e ...bayou.Entry) wire.Commits {
 		return wire.Commits{Block: bayou.Block{First: first, Entries: e}}
 	}
@@ -138,6 +140,7 @@ func hostileMessages(from wire.Member) []wire.Message {
 		entries(1, bayou.Entry{Name: w.Name, Form: bayou.Trimmed}, bayou.Entry{Name: w.Name}),
 		entries(2, bayou.Entry{Name: w.Name, ID: "x", Body: cancelBody}),
 		wire.Group{1, 2, 3},
+		wire.Signers{anyLaptop.Certificates()}, wire.Signers{{}, {0x30, 0x80}},
 	}
 }
 

@@ -18,8 +18,8 @@ import (
 // all. It opens like this, and then either side sends whatever the other lacks:
 //
 //	dialer:   Hello, Status, and perhaps early Writes
-//	answerer: Hello, Status, Have, Members
-//	dialer:   Have, Members
+//	answerer: Hello, Status, Have, Signers, Members
+//	dialer:   Have, Signers, Members
 type Link struct {
 	// Sent and Received count bytes. The shell keeps them.
 	Sent, Received atomic.Uint64
@@ -57,7 +57,7 @@ func (l *Link) Peer() string { return l.member.Name }
 // Key names the key that the replica at the other end has proved to hold.
 func (l *Link) Key() trust.KeyID { return l.key }
 
-// forkShun is how long a peer with another history is left alone.
+// forkShun is how long a peer with another history, real or forged, is left alone.
 const forkShun = time.Minute
 
 // Open registers a connection whose peer has proved its name, role and key. dialed is the
@@ -138,6 +138,8 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 			return errors.New("only voters may report on sites")
 		}
 		r.hearOfSites(m)
+	case wire.Signers:
+		err = r.learnSigners(l, m)
 	case wire.Writes:
 		err = r.receiveWrites(l, m)
 	case wire.Parked:
@@ -152,9 +154,13 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 			err = r.group.Step(l.member.Name, m, r.cfg.Now())
 		}
 	}
-	if errors.Is(err, bayou.ErrFork) {
+	switch {
+	case errors.Is(err, bayou.ErrFork):
 		r.forks[l.member.Name] = r.cfg.Now()
 		r.raiseAlarm(l.member.Name, err)
+	case errors.Is(err, errForged):
+		r.forks[l.member.Name] = r.cfg.Now()
+		r.cfg.Log.Warn("shunning a peer", "peer", l.member.Name, "err", err)
 	}
 	return err
 }
@@ -162,15 +168,16 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 func (r *Replica) sayHello(l *Link) {
 	head := r.log.Head()
 	l.helloCommit = head.Commit
-	r.enqueue(l, wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest, Tail: r.log.Tips()}, 0)
+	r.enqueue(l, wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest, Tail: r.log.Tips(), Signers: r.signers.sum}, 0)
 }
 
 func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	if hello.Self.Name != l.member.Name || hello.Self.Role != l.member.Role {
 		return fmt.Errorf("%s %s calls itself %s %s", l.member.Role, l.member.Name, hello.Self.Role, hello.Self.Name)
 	}
-	if head := r.log.Head(); hello.Commit == head.Commit && hello.Digest != head.Digest {
-		return fmt.Errorf("%w at or before commit %d", bayou.ErrFork, head.Commit)
+	// Only a voter's bare word shows a fork. Others will hear this replica's, or show a seal.
+	if err := r.compare(hello.Commit, hello.Digest); err != nil && l.member.Role == wire.Voter {
+		return err
 	}
 	r.learn(hello.Self)
 	local := hello.Self.Site == r.cfg.Self.Site
@@ -203,6 +210,9 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	have := r.log.Answer(l.peer, hello.Tail)
 	l.progress = sumOfSeqs(have)
 	r.enqueue(l, wire.Have{Names: have}, 0)
+	if hello.Signers != r.signers.sum {
+		r.enqueue(l, r.signers.certificates(), 0)
+	}
 	r.introduce(l, r.dir.All())
 	if r.inGroup(l) {
 		r.group.LinkUp(l.member.Name, r.cfg.Now())
@@ -259,15 +269,6 @@ func (r *Replica) keep(fresh []*bayou.Write) {
 		r.log.Unpark()
 		r.effects.Moved = true
 	}
-}
-
-func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {
-	if !r.mayFollow(l) {
-		return errors.New("a voter takes commits from voters only")
-	}
-	l.peer.Reached(b.Last())
-	l.status.Commit = max(l.status.Commit, b.Last())
-	return r.commit(b)
 }
 
 func (r *Replica) raiseAlarm(peer string, err error) {

@@ -49,6 +49,7 @@ func (r *Replica) voting() bool { return r.group != nil && r.space == Plenty }
 type lead struct {
 	term     uint64
 	draft    *bayou.Draft
+	sealer   sealer // Pack's
 	over     atomic.Bool
 	takenAt  time.Duration
 	waiting  []bayou.Block // for room in the commit group
@@ -66,7 +67,7 @@ func (r *Replica) followLead() {
 		r.lead = nil
 	}
 	if r.lead == nil && term != 0 {
-		r.lead = &lead{term: term, draft: r.log.NewDraft(new(rules))}
+		r.lead = &lead{term: term, draft: r.log.NewDraft(new(rules)), sealer: r.newSealer()}
 	}
 	for l := r.lead; l != nil && len(l.waiting) > 0 && r.voting() && r.group.CanPropose(); {
 		b := l.waiting[0]
@@ -124,8 +125,12 @@ func (b *Batch) Execute() iter.Seq[*Proposal] {
 	}
 }
 
-// Pack is safe to call alongside the replica's methods, and alongside Execute.
-func (p *Proposal) Pack() { p.block.Packed = wire.PackBlock(p.block) }
+// Pack seals and encodes the block, and so must take proposals in order. It is safe to
+// call alongside the replica's methods, and alongside Execute.
+func (p *Proposal) Pack() {
+	p.block.Seal = p.lead.sealer.seal(p.block)
+	p.block.Packed = wire.PackBlock(p.block)
+}
 
 // Propose queues a block for the commit group. If the lead has been lost meanwhile,
 // nobody reads that queue again.

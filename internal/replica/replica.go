@@ -26,6 +26,7 @@ type Config struct {
 	Self   wire.Member
 	Seeds  []string // addresses to learn the cluster from, the nearest first
 	Voters []string // the commit group's names; for voters only
+	Notary Notary
 
 	Keys origin.Keys // to sign its own writes
 
@@ -73,6 +74,10 @@ type Replica struct {
 	group   *commit.Group // nil unless this is a voter that has loaded
 	dir     *partner.Directory
 	policy  *partner.Policy
+
+	signers    signers
+	details    bayou.Details // at the head
+	wholeUntil time.Duration // until then it wants no notices
 
 	links   []*Link // in the order they opened
 	route   route
@@ -140,7 +145,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 		return nil, err
 	}
 	r.policy = partner.NewPolicy(r.dir, cfg.Seeds, cfg.Rand, now)
-	return r, nil
+	return r, r.loadSigners()
 }
 
 // Loaded ends the restoring. From here on the replica looks for peers.
@@ -236,6 +241,7 @@ func (r *Replica) commit(b bayou.Block) error {
 		return err
 	}
 	r.history.Append(fresh, trimmed)
+	r.details = fresh.Seal.Details
 	if r.loaded {
 		r.log.Unpark()
 		r.snapshotIfDue()

@@ -59,8 +59,8 @@ func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
 	g.must(err)
 	r, err := New(Config{
 		Keys: origintest.Keys{Name: "self"},
-		Self: wire.Member{Name: "self", Role: wire.Laptop},
-		Now:  func() time.Duration { return 0 }, Wall: time.Now, Rand: rng, Log: slog.New(slog.DiscardHandler),
+		Self: wire.Member{Name: "self", Role: wire.Laptop}, Notary: anyLaptop,
+		Now: func() time.Duration { return 0 }, Wall: time.Now, Rand: rng, Log: slog.New(slog.DiscardHandler),
 	}, tail, history)
 	g.must(err)
 	for b, err := range history.Replay() {

@@ -165,5 +165,6 @@ func (r *Replica) statusFor(l *Link) wire.Status {
 		s.Horizon = h
 	}
 	s.Trimmed = s.Follow && head > 0 && r.history.Truncated() >= head
+	s.Whole = s.Follow && r.cfg.Now() < r.wholeUntil
 	return s
 }

@@ -104,8 +104,8 @@ func (z frozen) emit(store byte, add func([]byte) error) error {
 }
 
 // Restore makes a data folder in dir, which must be unused, from the frames that next
-// returns until io.EOF.
-func Restore(dir, cluster, replica string, next func() ([]byte, error)) error {
+// returns until io.EOF. Every stored block must pass the vetter.
+func Restore(dir, cluster, replica string, next func() ([]byte, error), vetter Vetter) error {
 	want := label{Format: folderFormat, Cluster: cluster, Replica: replica}
 	first, err := next()
 	if err != nil {
@@ -123,7 +123,10 @@ func Restore(dir, cluster, replica string, next func() ([]byte, error)) error {
 	}
 	defer lock.Close()
 	// The label comes last, so a restore that is cut short leaves a folder that no replica opens.
-	if err := restoreStores(dir, next); err != nil {
+	if err = restoreStores(dir, next); err == nil {
+		err = vetHistory(dir, vetter)
+	}
+	if err != nil {
 		return fmt.Errorf("%w; empty %s before you try again", err, dir)
 	}
 	if err := inspect(dir); err != nil {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"path/filepath"
 	"testing"
+
+	"emberline/internal/bayou"
 )
 
 func TestRestoreCutShortLeavesNoDataFolder(t *testing.T) {
@@ -25,7 +27,7 @@ func TestRestoreCutShortLeavesNoDataFolder(t *testing.T) {
 			}
 			frame, rest = rest[0], rest[1:]
 			return frame, nil
-		})
+		}, func([][]byte) (func(bayou.Block) (bayou.Block, error), error) { return nil, nil })
 		restored, openErr := Open(dir, "cluster", "replica", 10)
 		if openErr == nil {
 			openErr = restored.Close()

@@ -24,12 +24,13 @@ func asDamage(err error) error {
 // The keys of a History. Ranges come first, so that the keys of a flush all sort after
 // the old ranges and compactions have no cause to rewrite those.
 const (
-	rangePrefix = 'a' // and the last and first CSN: the packed range
-	logPrefix   = 'b' // and the last and first CSN: the packed block
-	groupPrefix = 'g' // and an index: that entry of the commit group's log
-	hardKey     = "h"
-	snapshotKey = "s"
-	extentKey   = "x"
+	rangePrefix  = 'a' // and the last and first CSN: the packed range
+	logPrefix    = 'b' // and the last and first CSN: the packed block
+	groupPrefix  = 'g' // and an index: that entry of the commit group's log
+	signerPrefix = 'v' // and a hash: a voter's certificate
+	hardKey      = "h"
+	snapshotKey  = "s"
+	extentKey    = "x"
 )
 
 // An extent says what a History holds. It is written with every Flush, so that a missing
@@ -83,6 +84,7 @@ type History struct {
 	ranges        window        // the latest range, and all that are not yet durable
 	cache         cache
 	changes       []GroupChange // buffered
+	signers       []Edit        // buffered
 }
 
 // OpenHistory returns the History in kv, which will serve the full bodies of the last
@@ -138,7 +140,7 @@ func (h *History) fillRange(b bayou.Block, trimmed []bayou.Entry) {
 	}
 	h.open = appendDetached(h.open, trimmed)
 	if len(h.open) == bayou.RangeSize {
-		h.ranges.push(bayou.Block{First: b.Last() - bayou.RangeSize + 1, Entries: h.open, Digest: b.Digest})
+		h.ranges.push(bayou.Block{First: b.Last() - bayou.RangeSize + 1, Entries: h.open, Digest: b.Digest, Seal: b.Seal})
 		h.open = nil
 	}
 }
@@ -221,6 +223,7 @@ type historyBatch struct {
 	from, to    extent
 	ranges, log []*unit
 	changes     []GroupChange
+	signers     []Edit
 }
 
 // takeBatch leaves the units where readers find them until they are durable.
@@ -234,14 +237,15 @@ func (h *History) takeBatch() *historyBatch {
 		ranges:  h.ranges.after(h.durable.last),
 		log:     h.log.after(h.durable.last),
 		changes: h.changes,
+		signers: h.signers,
 	}
-	h.changes = nil
+	h.changes, h.signers = nil, nil
 	return batch
 }
 
 // edits encodes the batch, and completes b.to as it goes.
 func (b *historyBatch) edits() []Edit {
-	var edits []Edit
+	edits := b.signers
 	for _, u := range b.ranges {
 		edits = append(edits, u.edit(rangePrefix))
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// ListMax bounds the names in a Hello or a Have, and the list in Members.
 	ListMax = 1 << 17
+	// SignersMax bounds the voters' keys that a cluster has in its whole life.
+	SignersMax = 1024
 
 	controlBytesMax = 4 << 20
 	textBytesMax    = 300 // of a name, a site or an address; a host and port take up to 259
@@ -121,6 +123,17 @@ func decodeMembers(body []byte) (Members, error) {
 		}
 	}
 	return Members{List: list}, nil
+}
+
+func decodeSigners(body []byte) (Signers, error) {
+	var signers Signers
+	if err := decodeControl(body, &signers); err != nil {
+		return nil, err
+	}
+	if len(signers) > SignersMax {
+		return nil, fmt.Errorf("%d signers, of at most %d", len(signers), SignersMax)
+	}
+	return signers, nil
 }
 
 func decodeSites(body []byte) (Sites, error) {

@@ -6,8 +6,8 @@ import (
 	"emberline/internal/bayou"
 )
 
-// A frame of columns is its kind and the Version, for commits the block's first CSN and
-// its digest, and then what package column makes of the entries.
+// A frame of columns is its kind and the Version, for commits the block's first CSN,
+// digest and seal, and then what package column makes of the entries.
 
 // asColumns reports false for a message that can't go as columns.
 func (e *Encoder) asColumns(m Message) ([]byte, bool) {
@@ -17,7 +17,7 @@ func (e *Encoder) asColumns(m Message) ([]byte, bool) {
 	case Commits:
 		if m.Packed == nil {
 			frame := binary.AppendUvarint([]byte{byte(kindColumnCommits), Version}, uint64(m.First))
-			return e.columns.AppendEntries(append(frame, m.Digest[:]...), m.Entries)
+			return e.columns.AppendEntries(m.Seal.Append(append(frame, m.Digest[:]...)), m.Entries)
 		}
 	}
 	return nil, false
@@ -38,11 +38,12 @@ func (d *Decoder) columnCommits(body []byte) (Commits, error) {
 	}
 	first, n := binary.Uvarint(body)
 	b := bayou.Block{First: bayou.CSN(first)}
-	if n <= 0 || len(body) < n+len(b.Digest) {
+	if n <= 0 || len(body) < n+len(b.Digest)+bayou.SealSize {
 		return Commits{}, errShort
 	}
 	n += copy(b.Digest[:], body[n:])
-	if b.Entries, err = d.columns.Entries(body[n:]); err != nil {
+	b.Seal = bayou.DecodeSeal(body[n:])
+	if b.Entries, err = d.columns.Entries(body[n+bayou.SealSize:]); err != nil {
 		return Commits{}, err
 	}
 	return Commits{b}, checkBounds(b)

@@ -11,7 +11,7 @@ import (
 )
 
 // Version numbers the encodings. It leads every Hello and every packed form.
-const Version = 1
+const Version = 2
 
 // FrameMax is the size of the largest frame.
 const FrameMax = blockRowsMax + 64
@@ -65,6 +65,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, m)
 	case Revoked:
 		return head
+	case Signers:
+		return appendControl(head, m)
 	case Group:
 		return slices.Concat(head, m)
 	case Writes:
@@ -118,6 +120,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 			return nil, errors.New("it should be empty")
 		}
 		return Revoked{}, nil
+	case kindSigners:
+		return decodeSigners(body)
 	case kindGroup:
 		return Group(bytes.Clone(body)), nil
 	case kindWrites:

@@ -46,7 +46,7 @@ func ParseRole(s string) (Role, error) {
 	return 0, fmt.Errorf("unknown role %q; use voter, camp or laptop", s)
 }
 
-// A Message is a Hello, Status, Have, Members, Sites, Group, Writes, Parked, Signed, Commits or Revoked, by value.
+// A Message is a Hello, Status, Have, Members, Sites, Signers, Group, Writes, Parked, Signed, Commits or Revoked, by value.
 type Message interface{ kind() kind }
 
 // A Member says where a replica can be found.
@@ -64,6 +64,9 @@ type Hello struct {
 	Commit bayou.CSN    `cbor:"2,keyasint,omitempty"`
 	Digest bayou.Digest `cbor:"3,keyasint"`
 	Tail   []bayou.Name `cbor:"-"` // the highest seq of each stream with tentative writes
+	// Signers is the XOR of the keys whose certificates the sender has. If the receiver's
+	// differs, it sends all of its own.
+	Signers uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
@@ -79,6 +82,7 @@ type Status struct {
 	RebasedAt bayou.CSN `cbor:"9,keyasint,omitempty"`
 	Waiting   uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
 	Hauling   bool      `cbor:"16,keyasint,omitempty"` // a backlog is crossing its uplink; told in its own site only
+	Whole     bool      `cbor:"20,keyasint,omitempty"` // send no notices
 }
 
 // Have answers Hello.Tail with the highest seq that the sender holds of those streams.
@@ -101,6 +105,10 @@ type Site struct {
 
 // Revoked takes the place of a Hello, to tell a peer why it gets no link.
 type Revoked struct{}
+
+// Signers are certificates of voters, past or present. They go ahead of the blocks that
+// those have sealed.
+type Signers [][]byte
 
 // Group is a message between voters. Only the commit group can read it.
 type Group []byte
@@ -132,7 +140,10 @@ const (
 	kindSigned
 )
 
-const kindRevoked kind = 21
+const (
+	kindRevoked kind = 21
+	kindSigners kind = 32
+)
 
 func (Revoked) kind() kind { return kindRevoked }
 func (Hello) kind() kind   { return kindHello }
@@ -140,6 +151,7 @@ func (Status) kind() kind  { return kindStatus }
 func (Have) kind() kind    { return kindHave }
 func (Members) kind() kind { return kindMembers }
 func (Sites) kind() kind   { return kindSites }
+func (Signers) kind() kind { return kindSigners }
 func (Group) kind() kind   { return kindGroup }
 func (Writes) kind() kind  { return kindWrites }
 func (Parked) kind() kind  { return kindParked }

@@ -160,6 +160,9 @@ func decompress(payload []byte, rowsMax int) (string, error) {
 	if size > uint64(rowsMax) {
 		return "", fmt.Errorf("expands to %d bytes, of at most %d", size, rowsMax)
 	}
+	if uint64(len(payload)) >= size { // a packed block is stored and passed on as it came
+		return "", fmt.Errorf("%d bytes are padded to %d", size, len(payload))
+	}
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
 	if uint64(cap(*buf)) < size {

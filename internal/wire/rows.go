@@ -13,7 +13,7 @@ import (
 //
 //	writes  = count, write...
 //	write   = stream, seq, stamp less the one before, ID, body
-//	block   = first, digest, count, entry...
+//	block   = first, digest, seal, count, entry...
 //	entry   = form, stream, seq, verdict, and by its form
 //	          Full: ID, body    Trimmed: ID, body, print    Notice: nothing
 
@@ -56,7 +56,7 @@ func readWriteRows(rows string) ([]*bayou.Write, error) {
 
 func appendBlockRows(rows []byte, b bayou.Block) []byte {
 	rows = binary.AppendUvarint(rows, uint64(b.First))
-	rows = append(rows, b.Digest[:]...)
+	rows = b.Seal.Append(append(rows, b.Digest[:]...))
 	rows = binary.AppendUvarint(rows, uint64(len(b.Entries)))
 	for i := range b.Entries {
 		e := &b.Entries[i]
@@ -78,6 +78,7 @@ func readBlockRows(rows string) (bayou.Block, error) {
 	r := rowReader{rest: rows}
 	b := bayou.Block{First: bayou.CSN(r.uvarint())}
 	copy(b.Digest[:], r.take(uint64(len(b.Digest))))
+	b.Seal = bayou.DecodeSeal(r.take(bayou.SealSize))
 	b.Entries = make([]bayou.Entry, r.count())
 	for i := range b.Entries {
 		e := &b.Entries[i]

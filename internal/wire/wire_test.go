@@ -29,9 +29,14 @@ func someWrites(n int) []*bayou.Write {
 	return ws
 }
 
+var someSeal = bayou.Seal{
+	Signer: [8]byte{1, 7: 2}, Signature: [64]byte{3, 63: 4},
+	Details: bayou.Details{Bodies: [16]byte{5, 15: 6}, Prints: [16]byte{7, 15: 8}},
+}
+
 // someBlock cycles through the given forms.
 func someBlock(first bayou.CSN, n int, forms ...bayou.Form) bayou.Block {
-	b := bayou.Block{First: first, Digest: bayou.Digest{1, 2, 31: 3}}
+	b := bayou.Block{First: first, Digest: bayou.Digest{1, 2, 31: 3}, Seal: someSeal}
 	for i, w := range someWrites(n) {
 		e := bayou.Entry{Name: w.Name, Form: forms[i%len(forms)], Verdict: "booked"}
 		if e.Form != bayou.Notice {
@@ -50,7 +55,8 @@ func someMessages() []Message {
 	names := []bayou.Name{{Stream: math.MaxUint64, Seq: 1}, {Stream: 2, Seq: math.MaxUint64}}
 	return []Message{
 		Hello{},
-		Hello{Self: self, Commit: 9, Digest: bayou.Digest{31: 1}, Tail: names},
+		Hello{Self: self, Commit: 9, Digest: bayou.Digest{31: 1}, Tail: names, Signers: 1 << 63},
+		Signers{[]byte("a certificate"), []byte("another")},
 		Status{},
 		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Trimmed: true, Primary: "voter-1"},
 		Have{},
@@ -135,6 +141,8 @@ func TestHostileFramesAreRefused(t *testing.T) {
 	zeros := func(k kind, stated uint64, size int) []byte {
 		return compressor().EncodeAll(make([]byte, size), binary.AppendUvarint([]byte{byte(k), Version, methodZstd}, stated))
 	}
+	skippable := append([]byte{0x50, 0x2a, 0x4d, 0x18, 0, 0, 1, 0}, make([]byte, 1<<16)...) // a zstd frame
+	padded := append(encode(Commits{someBlock(1, 50, bayou.Full)}), skippable...)
 	for name, frame := range map[string][]byte{
 		"unknown kind":         {99},
 		"unknown method":       {byte(kindWrites), Version, 9, 0},
@@ -150,6 +158,8 @@ func TestHostileFramesAreRefused(t *testing.T) {
 		"honest bomb":          zeros(kindCommits, 1<<40, 1),
 		"lying bomb":           zeros(kindCommits, 100, 8<<20),
 		"overstated size":      zeros(kindWrites, 100, 1),
+		"padded rows":          padded,
+		"too many signers":     encode(make(Signers, SignersMax+1)),
 		"absurd list":          {byte(kindHave), 0x9b, 0x7f, 0, 0, 0, 0, 0, 0, 0},
 		"too long a list":      encode(Have{Names: make([]bayou.Name, ListMax+1)}),
 		"too long a name":      encode(Members{List: []Member{{Name: strings.Repeat("x", textBytesMax+1)}}}),

@@ -51,6 +51,7 @@ func startProcess(m *machine) {
 		SnapshotEvery: bayou.RangeSize,
 		Self:          wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
 		Keys:          m.keys(),
+		Notary:        newNotary(m),
 		Seeds:         m.seeds(),
 		Now:           func() time.Duration { return w.now + w.skipped - began },
 		Wall:          m.wall,

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"crypto/sha512"
+	"fmt"
+	"strings"
+
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A notary stands in for a machine's key, at a hundredth of the cost. Anybody could forge
+// its signatures, but they do show whether a seal and its certificate reach whoever needs them.
+type notary string // the certificate: a role, a name, and what tells one key of that name from the next
+
+// newNotary gives a voter a new key at each start, as if it were a replacement.
+func newNotary(m *machine) notary {
+	return notary(fmt.Sprint(m.role, " ", m.name, " ", int64(m.world.now)))
+}
+
+func (n notary) Certificates() []byte { return []byte(n) }
+
+func (n notary) Sign(statement []byte) [trust.SignatureSize]byte {
+	return sha512.Sum512(append([]byte(n), statement...))
+}
+
+func (notary) Voter(certificate []byte) (trust.VoterKey, error) {
+	name, ok := strings.CutPrefix(string(certificate), wire.Voter.String()+" ")
+	if !ok {
+		return trust.VoterKey{}, fmt.Errorf("%q is no voter", certificate)
+	}
+	id, signer := sha256.Sum256(certificate), notary(certificate)
+	return trust.VoterKey{Name: name, ID: trust.KeyID(id[:]), Signed: func(statement []byte, signature [trust.SignatureSize]byte) bool {
+		return signer.Sign(statement) == signature
+	}}, nil
+}
