@@ -30,6 +30,9 @@ func (p *Peer) Commit() CSN { return p.commit }
 // Reached records that the peer has the commits up to c.
 func (p *Peer) Reached(c CSN) { p.commit = max(p.commit, c) }
 
+// Streams counts those that the peer is known to hold writes of.
+func (p *Peer) Streams() int { return len(p.held) }
+
 // Holds records that the peer has these writes, and so all before them in their streams.
 func (p *Peer) Holds(names ...Name) {
 	for _, n := range names {

@@ -15,6 +15,7 @@ const membersMax = 4096
 type Directory struct {
 	self    wire.Member
 	members []wire.Member // by rank, without self
+	rumours []wire.Member
 }
 
 // NewDirectory returns a directory that starts from what an earlier run saved. The
@@ -33,10 +34,10 @@ func NewDirectory(self wire.Member, saved []wire.Member) *Directory {
 // Self returns this replica's own record.
 func (d *Directory) Self() wire.Member { return d.self }
 
-// All returns every record, with this replica's own.
+// All returns every record that is a fact, with this replica's own.
 func (d *Directory) All() []wire.Member { return append(slices.Clone(d.members), d.self) }
 
-// Learn takes records at second hand and returns those that were news.
+// Learn takes records, from their subjects or from servers, and returns those that were news.
 func (d *Directory) Learn(members []wire.Member) (news []wire.Member) {
 	for _, m := range members {
 		if m.Name == d.self.Name {
@@ -60,6 +61,7 @@ func (d *Directory) Learn(members []wire.Member) (news []wire.Member) {
 	}
 	if len(news) > 0 {
 		slices.SortFunc(d.members, byRank)
+		d.rumours = slices.DeleteFunc(d.rumours, d.settles)
 	}
 	return news
 }
@@ -71,11 +73,17 @@ func (d *Directory) knowsAddr(addr string) bool {
 	return addr == d.self.Addr || slices.ContainsFunc(d.members, func(m wire.Member) bool { return m.Addr == addr })
 }
 
+// where returns facts and rumours alike, by rank.
 func (d *Directory) where(keep func(wire.Member) bool) (found []wire.Member) {
-	for _, m := range d.members {
-		if keep(m) {
-			found = append(found, m)
+	for _, list := range [...][]wire.Member{d.members, d.rumours} {
+		for _, m := range list {
+			if keep(m) {
+				found = append(found, m)
+			}
 		}
+	}
+	if len(d.rumours) > 0 {
+		slices.SortStableFunc(found, byRank)
 	}
 	return found
 }

@@ -55,7 +55,7 @@ type Link struct {
 	Quiet  time.Duration // since its last message
 	Known  bool          // the peer has answered; until then only its name and role are
 	Hops   uint8         // the peer's distance from the primary
-	Full   bool          // the peer's disk has no room for others' writes, so nothing gets through it
+	Full   bool          // nothing gets through the peer: its disk is full, or it is discredited
 	InUse  bool          // commits come by it, or it is the way to the primary
 }
 
@@ -152,7 +152,8 @@ func (s *planning) trySeeds(outOfTouch time.Duration) {
 
 // joinSite keeps the best link upward in this site, and tries for a better one.
 func (s *planning) joinSite() (upper Link, found bool) {
-	for i, m := range s.dir.where(s.isUpper) {
+	first := true // of the facts: a rumour must not take the server's turn
+	for _, m := range s.dir.where(s.isUpper) {
 		if l, linked := s.linkTo(m.Name); linked {
 			s.keep = append(s.keep, m.Name)
 			if !l.Full && l.Quiet < doubtAfter {
@@ -160,9 +161,14 @@ func (s *planning) joinSite() (upper Link, found bool) {
 				return l, true
 			}
 		}
-		if i == 0 || s.now-s.lastUpper >= patience/2 {
+		rumour := slices.Contains(s.dir.rumours, m)
+		switch {
+		case first && !rumour, s.now-s.lastUpper >= patience/2:
 			s.dial(m, redial)
+		case rumour:
+			s.dial(m, redialSpare)
 		}
+		first = first && rumour
 	}
 	return Link{}, false
 }

@@ -26,7 +26,7 @@ func (r *Replica) watchHauls(now time.Duration) {
 			t.haulingUntil = now + haulLinger
 		}
 	}
-	t.yielding = !r.isVoter() && slices.ContainsFunc(r.links, func(l *Link) bool { return !l.far && l.status.Hauling })
+	t.yielding = !r.isVoter() && slices.ContainsFunc(r.links, func(l *Link) bool { return !l.far && l.status.Hauling && !l.discredited })
 	if t.yielding && !t.lost && t.parent != nil && !t.parent.far {
 		t.uploading = r.log.Uncommitted() >= earlyWritesMax
 	}

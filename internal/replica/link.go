@@ -30,11 +30,12 @@ type Link struct {
 	opened time.Duration
 	closed bool
 
-	greeted  bool // its Hello has come
-	answered bool // its Have has come, so no write that it holds is sent again
-	far      bool // bytes are dear and slow on it
-	peer     *bayou.Peer
-	status   wire.Status // its latest
+	greeted     bool // its Hello has come
+	answered    bool // its Have has come, so no write that it holds is sent again
+	far         bool // bytes are dear and slow on it
+	discredited bool // see credit.go
+	peer        *bayou.Peer
+	status      wire.Status // its latest
 	// helloCommit is the commit in the Hello that this replica sent.
 	helloCommit bayou.CSN
 	// tooEarly is set if the answerer's Hello has fewer commits than the dialer's. Early
@@ -60,6 +61,13 @@ func (l *Link) Key() trust.KeyID { return l.key }
 // forkShun is how long a peer with another history, real or forged, is left alone.
 const forkShun = time.Minute
 
+const (
+	// arrivingMax leaves room for one peer's overlapping attempts.
+	arrivingMax = 4
+	// claimedStreamsMax bounds what a link remembers of its peer's Haves.
+	claimedStreamsMax = 4 * wire.ListMax
+)
+
 // Open registers a connection whose peer has proved its name, role and key. dialed is the
 // target that led to it, or nil if the peer dialed. The result is nil if the replica
 // has no use for the connection.
@@ -70,7 +78,7 @@ func (r *Replica) Open(name string, role wire.Role, key trust.KeyID, dialed *par
 		return nil
 	}
 	l := &Link{
-		member: wire.Member{Name: name, Role: role}, key: key, dialed: dialed, opened: now,
+		member: wire.Member{Name: name, Role: role}, key: key, dialed: dialed, opened: now, discredited: r.discredited(name),
 		far: dialed == nil || !dialed.Local, peer: bayou.NewPeer(), status: wire.Status{Hops: partner.NoRoute},
 	}
 	// Of overlapping attempts the dialer picks one, and the answerer counts only a
@@ -81,8 +89,19 @@ func (r *Replica) Open(name string, role wire.Role, key trust.KeyID, dialed *par
 		}
 		r.links = append(r.links, l)
 		r.sayHello(l)
+	} else {
+		r.expectHello(l)
 	}
 	return l
+}
+
+// expectHello bounds the connections that one peer can hold open without a word.
+func (r *Replica) expectHello(l *Link) {
+	r.arriving = append(r.arriving, l)
+	same := slices.DeleteFunc(slices.Clone(r.arriving), func(o *Link) bool { return o.member.Name != l.member.Name })
+	if len(same) > arrivingMax {
+		r.hangUp(same[0])
+	}
 }
 
 // Close forgets a link whose connection has ended.
@@ -92,6 +111,7 @@ func (r *Replica) Close(l *Link) {
 	}
 	l.closed = true
 	r.links = slices.DeleteFunc(r.links, func(o *Link) bool { return o == l })
+	r.arriving = slices.DeleteFunc(r.arriving, func(o *Link) bool { return o == l })
 	r.route.forget(l)
 	if r.inGroup(l) {
 		r.group.LinkDown(l.member.Name, r.cfg.Now())
@@ -128,11 +148,13 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 			l.horizon = max(m.Commit, m.Horizon)
 		}
 	case wire.Have:
-		l.peer.Holds(m.Names...)
+		if l.peer.Holds(m.Names...); l.peer.Streams() > claimedStreamsMax {
+			return fmt.Errorf("the peer claims to hold more than %d streams", claimedStreamsMax)
+		}
 		l.answered, l.receipt = true, m.Names
 		r.wake(l)
 	case wire.Members:
-		r.learn(m.List...)
+		r.receiveMembers(l, m.List)
 	case wire.Sites:
 		if !r.inGroup(l) {
 			return errors.New("only voters may report on sites")
@@ -194,6 +216,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 			}
 			r.hangUp(old)
 		}
+		r.arriving = slices.DeleteFunc(r.arriving, func(o *Link) bool { return o == l })
 		r.links = append(r.links, l)
 		r.sayHello(l)
 	}
@@ -213,21 +236,11 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	if hello.Signers != r.signers.sum {
 		r.enqueue(l, r.signers.certificates(), 0)
 	}
-	r.introduce(l, r.dir.All())
+	r.introduce(l, r.acquaintances())
 	if r.inGroup(l) {
 		r.group.LinkUp(l.member.Name, r.cfg.Now())
 	}
 	return nil
-}
-
-// introduce tells the peer of the members that it might dial.
-func (r *Replica) introduce(l *Link, members []wire.Member) {
-	members = slices.DeleteFunc(slices.Clone(members), func(m wire.Member) bool {
-		return m == l.member || !partner.Concerns(m, l.member)
-	})
-	if len(members) > 0 {
-		r.enqueue(l, wire.Members{List: members}, 0)
-	}
 }
 
 func (r *Replica) receiveWrites(l *Link, writes wire.Writes) error {
@@ -295,7 +308,7 @@ func (r *Replica) linksForPolicy() []partner.Link {
 	for i, l := range r.links {
 		links[i] = partner.Link{
 			Peer: l.member, Dialed: l.dialed != nil, Opened: l.opened, Known: l.answered, Quiet: r.cfg.Now() - max(l.heardAt, l.opened),
-			Hops: l.status.Hops, Full: l.status.Full, InUse: l == r.route.parent || l == r.route.source,
+			Hops: l.status.Hops, Full: l.status.Full || l.discredited, InUse: l == r.route.parent || l == r.route.source,
 		}
 	}
 	return links

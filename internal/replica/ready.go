@@ -22,7 +22,7 @@ func (r *Replica) checkReady() {
 	}
 	informed := r.isVoter() && r.group.Current() && !r.group.Behind()
 	for _, l := range r.links {
-		if l.answered && !r.caughtUpWith(l) {
+		if l.answered && !r.caughtUpWith(l) && r.mayHoldReads(l) {
 			return
 		}
 		upstream := l == r.route.parent || (l.dialed != nil && !l.far)
@@ -72,7 +72,7 @@ func (r *Replica) givenUpLooking() bool {
 		wait = aloneAfterLaptop
 	}
 	for _, l := range r.links {
-		if !l.answered {
+		if !l.answered && r.mayHoldReads(l) {
 			return false
 		}
 	}

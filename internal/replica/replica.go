@@ -7,7 +7,6 @@
 package replica
 
 import (
-	"encoding/json"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -79,11 +78,13 @@ type Replica struct {
 	details    bayou.Details // at the head
 	wholeUntil time.Duration // until then it wants no notices
 
-	links   []*Link // in the order they opened
-	route   route
-	forks   map[string]time.Duration // when a peer was last found to be on another history
-	alarm   string
-	reports reports
+	links    []*Link             // in the order they opened
+	arriving []*Link             // dialed by their peers, which have yet to say Hello
+	accounts map[string]*account // of laptops
+	route    route
+	forks    map[string]time.Duration // when a peer was last found to be on another history
+	alarm    string
+	reports  reports
 
 	keys        []Key // in the order that they were met
 	revocations revocationWatch
@@ -132,11 +133,12 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	signer := origin.NewSigner(cfg.Keys, cfg.Rand.Uint64(), cfg.Self.Role == wire.Voter)
 	r := &Replica{
 		cfg: cfg, signer: signer, tail: tail, history: history,
-		log:     bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
-		dir:     partner.NewDirectory(cfg.Self, members),
-		forks:   map[string]time.Duration{},
-		route:   route{lostAt: now, lost: true},
-		started: now, early: string(early) == "true",
+		log:      bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
+		dir:      partner.NewDirectory(cfg.Self, members),
+		forks:    map[string]time.Duration{},
+		accounts: map[string]*account{},
+		route:    route{lostAt: now, lost: true},
+		started:  now, early: string(early) == "true",
 	}
 	if r.keys, err = loadKeys(tail); err != nil {
 		return nil, err
@@ -195,6 +197,7 @@ func (r *Replica) Tick() {
 		r.group.Tick(now)
 	}
 	if r.loaded && now-r.plannedAt >= planEvery/2 {
+		r.keepAccounts(now, now-r.plannedAt)
 		r.plannedAt = now
 		r.followPlan(r.policy.Plan(now, r.route.outOfTouch(now), r.linksForPolicy()))
 		r.report(now)
@@ -255,29 +258,6 @@ func (r *Replica) commit(b bayou.Block) error {
 func (r *Replica) head() bayou.CSN { return r.log.Head().Commit }
 
 func (r *Replica) isVoter() bool { return r.cfg.Self.Role == wire.Voter }
-
-func loadMembers(tail *store.Tail) (members []wire.Member, err error) {
-	note, err := tail.Note(noteMembers)
-	if err == nil && note != nil {
-		err = json.Unmarshal(note, &members)
-	}
-	return members, err
-}
-
-// learn takes news of members, saves it and passes it on.
-func (r *Replica) learn(members ...wire.Member) {
-	news := r.dir.Learn(members)
-	if len(news) == 0 {
-		return
-	}
-	note, _ := json.Marshal(r.dir.All()) // strings and numbers always encode
-	r.tail.SetNote(noteMembers, note)
-	for _, l := range r.links {
-		if l.greeted {
-			r.introduce(l, news)
-		}
-	}
-}
 
 // rules lends the booking package's knowledge of bodies to the log.
 type rules struct{ booking.Trimmer }

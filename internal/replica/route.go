@@ -80,7 +80,7 @@ func (r *Replica) chooseRoute() {
 			t.primaryChanges++
 		}
 	}
-	if source := r.chooseSource(now); source != t.source {
+	if source := r.insteadOf(r.chooseSource(now)); source != t.source {
 		t.source, t.starving = source, false
 	}
 }
@@ -107,21 +107,35 @@ func (r *Replica) routeInGroup(now time.Duration) (primary string) {
 
 // distance ranks ways to the primary. Any voter is as good as the primary itself, since a
 // change of parent costs a round trip and some bytes sent twice.
-func (l *Link) distance() uint8 { return max(l.status.Hops, 1) }
+func (l *Link) distance() uint8 {
+	switch {
+	case l.discredited:
+		return min(max(l.status.Hops, 2), partner.NoRoute-discreditHops) + discreditHops
+	case l.isLaptop():
+		return max(l.status.Hops, 2) // whatever it says, it is no voter
+	}
+	return max(l.status.Hops, 1)
+}
+
+// nearer breaks a tie in favour of the site's server.
+func (l *Link) nearer(than *Link) bool {
+	return l.distance() < than.distance() || l.distance() == than.distance() && than.isLaptop() && !l.isLaptop() && !l.far
+}
 
 // routeByHops keeps its parent unless another is nearer to the primary.
 func (r *Replica) routeByHops(now time.Duration) (primary string) {
 	t := &r.route
 	routed := func(l *Link) bool { return l != nil && l.status.Hops < hopsMax && !l.status.Full && !r.heldBack(l) }
-	if routed(t.source) && routed(t.parent) && t.source.distance() <= t.parent.distance() {
+	if routed(t.source) && routed(t.parent) && !t.parent.nearer(t.source) {
 		t.parent = t.source // it was chosen because the parent had gone quiet
 	}
 	for _, l := range r.links {
-		if routed(l) && (!routed(t.parent) || l.distance() < t.parent.distance()) {
+		if routed(l) && (!routed(t.parent) || l.nearer(t.parent)) {
 			t.parent = l
 		}
 		// A parent that says nothing while the primary changes has probably gone with the old one.
-		if routed(l) && l.status.Primary != "" && l.status.Primary != t.parent.status.Primary &&
+		believed := routed(l) && !l.discredited && (!l.isLaptop() || t.parent.isLaptop())
+		if believed && l.status.Primary != "" && l.status.Primary != t.parent.status.Primary &&
 			l.newPrimaryAt > t.parent.heardAt && now-l.newPrimaryAt >= starveShort {
 			t.parent, t.source = l, l
 		}
@@ -140,10 +154,13 @@ func (r *Replica) routeByHops(now time.Duration) (primary string) {
 // horizon is the highest commit that this replica can expect to get.
 func (r *Replica) horizon() bayou.CSN {
 	h := r.head()
-	if p := r.route.parent; p != nil {
-		h = max(h, p.status.Commit, p.status.Horizon)
+	if p := r.route.parent; p != nil && !p.discredited {
+		h = max(h, p.status.Commit)
+		if !p.isLaptop() || r.commitsFlow() { // or this replica would vouch for an empty promise
+			h = max(h, p.status.Horizon)
+		}
 	}
-	if s := r.route.source; s != nil {
+	if s := r.route.source; s != nil && !s.discredited {
 		h = max(h, s.status.Commit)
 	}
 	return h

@@ -59,6 +59,7 @@ func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {
 	} else if slices.ContainsFunc(b.Entries, func(e bayou.Entry) bool { return e.Form == bayou.Notice }) {
 		// Some origin has made two writes of one name, and the other was committed.
 		r.wholeUntil = r.cfg.Now() + noticesOff
+		r.discredit(l, "its notices don't match their seal")
 		return fmt.Errorf("commits %d to %d are not the writes held here; asking for them in full", b.First, b.Last())
 	}
 	return blame(l.member, b, err)

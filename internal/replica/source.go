@@ -106,6 +106,9 @@ func (r *Replica) sourceUnlessDry(ahead *Link, starved time.Duration) *Link {
 }
 
 func betterSource(l, than *Link, head bayou.CSN) bool {
+	if l.discredited != than.discredited {
+		return than.discredited
+	}
 	if l.far != than.far && min(l.status.Commit, than.status.Commit) > head+bayou.RangeSize {
 		return than.far
 	}
@@ -115,7 +118,7 @@ func betterSource(l, than *Link, head bayou.CSN) bool {
 // nextAhead returns another link than the stalled one that is ahead, if there is one.
 func (r *Replica) nextAhead(stalled *Link) *Link {
 	for _, l := range r.links {
-		if l != stalled && r.mayFollow(l) && !r.heldBack(l) && l.status.Commit > r.head() {
+		if l != stalled && (!l.discredited || stalled.discredited) && r.mayFollow(l) && !r.heldBack(l) && l.status.Commit > r.head() {
 			return l
 		}
 	}

@@ -1,0 +1,55 @@
+package partner
+
+import (
+	"slices"
+
+	"emberline/internal/wire"
+)
+
+// A rumour is a record that only a laptop vouches for. It is one more address to try, and
+// never displaces a fact, so a thief can't hide anybody. Rumours are not saved.
+const (
+	rumoursMax = 64 // further ones are ignored, until a server is heard from
+	// sinceMax keeps a rumour about this replica from using up the dates of its record.
+	sinceMax = 1 << 61
+)
+
+// Overhear takes rumours and returns those that were news. One that misplaces this laptop
+// is answered with its own record, dated anew.
+func (d *Directory) Overhear(members []wire.Member) (news []wire.Member) {
+	for _, m := range members {
+		if m.Name == d.self.Name {
+			if d.self.Role == wire.Laptop && m.Since < sinceMax {
+				news = append(news, d.Learn([]wire.Member{m})...)
+			}
+			continue
+		}
+		i := slices.IndexFunc(d.rumours, func(r wire.Member) bool { return r.Name == m.Name })
+		switch {
+		case i < 0 && len(d.rumours) == rumoursMax, !Concerns(m, d.self), d.settles(m):
+			continue
+		case i < 0:
+			d.rumours = append(d.rumours, m)
+		case m.Since > d.rumours[i].Since:
+			d.rumours[i] = m
+		default:
+			continue
+		}
+		news = append(news, m)
+	}
+	return news
+}
+
+// Rumours returns the rumours that no fact has settled.
+func (d *Directory) Rumours() []wire.Member { return slices.Clone(d.rumours) }
+
+// ForgetRumours is for when a server has spoken.
+func (d *Directory) ForgetRumours() { d.rumours = nil }
+
+// settles reports whether the facts leave no room for a rumour. Whoever knows of one voter
+// has been told of all, and false ones would only slow the search for a real one.
+func (d *Directory) settles(rumour wire.Member) bool {
+	return slices.ContainsFunc(d.members, func(m wire.Member) bool {
+		return m.Name == rumour.Name && m.Since >= rumour.Since || isVoter(m) && isVoter(rumour)
+	})
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+)
+
+// No signature could show that a peer will pass on what it says it has, or that it has a
+// way to the primary. Servers are believed. A laptop may be stolen, so its word is taken on
+// credit, and one that doesn't deliver is discredited: it keeps its link, but is a source or
+// a parent only for want of any other. That does an honest laptop little harm.
+const (
+	// A source has sourceCredit to deliver what is on offer, or catchingUpLag commits of it.
+	sourceCredit = 5 * time.Second
+	// A parent has parentCredit to get the waiting writes committed. While commits pour in
+	// there may be a backlog ahead of them, and it has up to creditMax.
+	parentCredit = 20 * time.Second
+	// A laptop's claims hold a new start's reads back for readsCredit. With no server to go
+	// by, they do so for up to creditMax, unless no commit has come for flowGap.
+	readsCredit = 10 * time.Second
+	flowGap     = 30 * time.Second
+	creditMax   = 10 * time.Minute
+
+	discreditLasts = 30 * time.Minute
+	discreditHops  = 4 // added to its distance
+)
+
+// An account is kept by name, so that a new link doesn't wipe it clean.
+type account struct {
+	usedAt, heldReadsAt time.Duration
+	discreditedUntil    time.Duration
+
+	owesCommit bayou.CSN
+	asSource   time.Duration // since it has owed that
+
+	owesWrites []bayou.Name
+	asParent   time.Duration // likewise
+	dry        time.Duration // as parent, since the head was at dryFrom
+	dryFrom    bayou.CSN
+}
+
+func (l *Link) isLaptop() bool { return l.member.Role == wire.Laptop }
+
+func (r *Replica) accountOf(l *Link) *account {
+	a := r.accounts[l.member.Name]
+	if a == nil {
+		a = &account{heldReadsAt: r.cfg.Now()}
+		r.accounts[l.member.Name] = a
+	}
+	a.usedAt = r.cfg.Now()
+	return a
+}
+
+func (r *Replica) discredited(name string) bool {
+	a := r.accounts[name]
+	return a != nil && r.cfg.Now() < a.discreditedUntil
+}
+
+func (r *Replica) discredit(l *Link, why string) {
+	if !l.isLaptop() || l.discredited {
+		return
+	}
+	r.cfg.Log.Warn("no longer taking a laptop at its word", "peer", l.member.Name, "why", why)
+	a := r.accountOf(l)
+	*a = account{usedAt: a.usedAt, heldReadsAt: a.heldReadsAt, discreditedUntil: a.usedAt + discreditLasts}
+	l.discredited = true
+}
+
+// keepAccounts charges the source and the parent for the time that has passed.
+func (r *Replica) keepAccounts(now, passed time.Duration) {
+	maps.DeleteFunc(r.accounts, func(_ string, a *account) bool { return now-a.usedAt > discreditLasts })
+	for _, l := range r.links {
+		l.discredited = l.discredited && r.discredited(l.member.Name)
+	}
+	if r.space != Plenty {
+		return // it takes no commits
+	}
+	passed = min(passed, 2*planEvery) // the rest was this replica's own pause
+	onCredit := func(l *Link) bool { return l != nil && l.isLaptop() && l.greeted && !l.discredited }
+	if l := r.route.source; onCredit(l) && r.sourceDefaults(l, passed) {
+		r.discredit(l, "it doesn't deliver the commits that there are")
+	}
+	if l := r.route.parent; onCredit(l) && r.parentDefaults(l, passed) {
+		r.discredit(l, "writes don't commit by way of it")
+	}
+}
+
+func (r *Replica) sourceDefaults(source *Link, passed time.Duration) bool {
+	a, head := r.accountOf(source), r.head()
+	if head < a.owesCommit {
+		a.asSource += passed
+		return a.asSource >= sourceCredit
+	}
+	onOffer := source.status.Commit
+	for _, l := range r.links {
+		if !l.isLaptop() && !r.heldBack(l) {
+			onOffer = max(onOffer, l.status.Commit)
+		}
+	}
+	a.owesCommit, a.asSource = min(onOffer, head+catchingUpLag), 0
+	return false
+}
+
+func (r *Replica) parentDefaults(parent *Link, passed time.Duration) bool {
+	a, head := r.accountOf(parent), r.head()
+	if a.owesWrites = slices.DeleteFunc(a.owesWrites, r.log.ShownCommitted); len(a.owesWrites) == 0 {
+		a.owesWrites, a.asParent, a.dry, a.dryFrom = r.log.Tips(), 0, 0, head
+		return false
+	}
+	if a.asParent, a.dry = a.asParent+passed, a.dry+passed; head >= a.dryFrom+bayou.RangeSize {
+		a.dry, a.dryFrom = 0, head
+	}
+	return a.dry >= parentCredit || a.asParent >= creditMax
+}
+
+// insteadOf returns the link to ask for commits, given one that claims to be the best.
+func (r *Replica) insteadOf(choice *Link) *Link {
+	if choice == nil || !choice.isLaptop() {
+		return choice
+	}
+	parent, head := r.route.parent, r.head()
+	if !choice.discredited {
+		sparesUplink := parent != nil && parent.far && !choice.far && choice.status.Commit > head+bayou.RangeSize
+		if r.hasServerForParent() && parent.status.Commit > head && !sparesUplink {
+			return parent
+		}
+		return choice
+	}
+	if ahead := r.bestAhead(); ahead != nil && !ahead.discredited {
+		return ahead
+	}
+	if parent != nil && !parent.discredited {
+		return parent
+	}
+	return choice
+}
+
+func (r *Replica) hasServerForParent() bool {
+	return r.route.parent != nil && !r.route.parent.isLaptop()
+}
+
+// mayHoldReads reports whether a replica that has just started still waits for what this
+// peer claims to have, or for its answer.
+func (r *Replica) mayHoldReads(l *Link) bool {
+	if !l.isLaptop() || l.discredited {
+		return !l.discredited
+	}
+	held := r.cfg.Now() - r.accountOf(l).heldReadsAt
+	return held < readsCredit || held < creditMax && r.commitsFlow() && !r.isVoter() && !r.hasServerForParent()
+}
+
+func (r *Replica) commitsFlow() bool { return r.cfg.Now()-r.flush.committedAt < flowGap }
