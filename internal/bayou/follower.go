@@ -152,6 +152,5 @@ func (l *Log[S, L]) applyFollowed(first CSN, trimmed []Entry) int {
 			}
 		}
 	}
-	f.repay(blockAllowance)
 	return len(trimmed)
 }

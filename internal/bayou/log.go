@@ -34,7 +34,8 @@ type Log[S State[S, L], L Layer] struct {
 	own   Name // the last write accepted here
 
 	head      Point
-	state     S              // at head
+	state     S // at head, but for unapplied
+	unapplied unapplied
 	committed Vector         // at head
 	movedAt   map[Stream]CSN // a CSN by which each stream had reached its place in committed
 
@@ -74,11 +75,9 @@ func NewLog[S State[S, L], L Layer](rules Rules, empty S, own Stream, saved []*W
 	return l
 }
 
-// Head returns the end of the committed log. Readers may still be shown an older point.
+// Head returns the end of the committed log. Readers may still be shown an older point,
+// and the Sum is an older one while the log is Applying.
 func (l *Log[S, L]) Head() Point { return l.head }
-
-// HeadState returns the state after every commit.
-func (l *Log[S, L]) HeadState() S { return l.state }
 
 // HeadVector returns a copy of the vector of committed writes.
 func (l *Log[S, L]) HeadVector() Vector { return maps.Clone(l.committed) }
@@ -176,7 +175,7 @@ func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	}
 
 	l.apply(b.First, trimmed)
-	l.head = Point{Commit: b.Last(), Digest: b.Digest, Sum: l.state.Sum()}
+	l.head.Commit, l.head.Digest = b.Last(), b.Digest
 	maps.Copy(l.committed, moved)
 	for s := range moved {
 		l.movedAt[s] = b.Last()
@@ -214,30 +213,6 @@ func (l *Log[S, L]) ResumeAt(state S, commit CSN, digest Digest, committed Vecto
 	}
 	l.follower = nil // it stands on the old state
 	l.showHeadIfCheap()
-}
-
-// prefetchMax is the largest block that is read ahead. Larger ones come back to back, so
-// the caches are warm, and decoding each entry twice would cost more than it saves.
-const prefetchMax = 512
-
-func (l *Log[S, L]) apply(first CSN, trimmed []Entry) {
-	if len(trimmed) <= prefetchMax {
-		l.state.Prefetch(func(yield func(id, body string) bool) {
-			for i := range trimmed {
-				if !yield(trimmed[i].ID, trimmed[i].Body) {
-					return
-				}
-			}
-		})
-	}
-	applied := 0
-	if l.follower != nil {
-		applied = l.applyFollowed(first, trimmed)
-	}
-	for i := applied; i < len(trimmed); i++ {
-		e := &trimmed[i]
-		l.state.Apply(uint64(first)+uint64(i), e.ID, e.Body, e.Verdict, e.Print)
-	}
 }
 
 // follow checks that b takes each stream on without a gap or a repeat, and returns

@@ -29,6 +29,7 @@ type step struct {
 }
 
 func (l *Log[S, L]) viewOnFork() *pinnedView[S] {
+	l.finishApplying()
 	return &pinnedView[S]{
 		at: l.head, committed: maps.Clone(l.committed),
 		base: l.state.Fork(), state: l.state.Fork(), have: Vector{},

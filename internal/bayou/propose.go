@@ -33,7 +33,7 @@ const (
 func (l *Log[S, L]) NewDraft(rules Rules) *Draft {
 	return &Draft{
 		taken: maps.Clone(l.committed), last: l.head.Commit,
-		rules: rules, state: l.state.Detach(), commit: l.head.Commit, digest: l.head.Digest,
+		rules: rules, state: l.HeadState().Detach(), commit: l.head.Commit, digest: l.head.Digest,
 	}
 }
 

@@ -74,6 +74,7 @@ func (l *Log[S, L]) showHeadIfCheap() {
 }
 
 func (l *Log[S, L]) showHead() {
+	l.finishApplying()
 	l.pinned, l.next = nil, nil
 	l.tail.drop(l.committed)
 }
@@ -103,13 +104,17 @@ func (l *Log[S, L]) Rebasing() bool { return l.next != nil }
 // Busy reports whether Work has something to do.
 func (l *Log[S, L]) Busy() bool {
 	if l.pinned != nil {
-		return l.next != nil || !l.complete(l.pinned)
+		return l.Applying() || l.next != nil || !l.complete(l.pinned)
 	}
 	return l.tail.len > followedMax || l.follower != nil && l.follower.behind
 }
 
-// Work does a few milliseconds of replay, and reports whether readers may see a difference.
+// Work does a few milliseconds of applying and replay, and reports whether readers may see
+// a difference.
 func (l *Log[S, L]) Work() (shown bool) {
+	if l.Applying() {
+		l.applyNext()
+	}
 	if l.mustPin() {
 		l.pin()
 	}

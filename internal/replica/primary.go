@@ -37,6 +37,9 @@ const (
 // its origin had seen. So a backlog would go ahead of every fresh booking. Leaving it in
 // its sender's connection keeps the queue short, and the camps take turns.
 func (r *Replica) Admits(l *Link, m wire.Message) bool {
+	if _, commits := m.(wire.Commits); commits {
+		return !r.log.Applying() // or the rest of the last block would be applied in one go
+	}
 	writes, _ := m.(wire.Writes)
 	return len(writes) < bulkWrites || !r.isVoter() || r.inGroup(l) || l.closed ||
 		r.stranded() || r.log.Uncommitted() < admitBelow

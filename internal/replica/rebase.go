@@ -16,6 +16,7 @@ type rebasePace struct {
 	began, took  time.Duration
 	at           bayou.CSN // the head when the last one began
 	wanted       bool      // a reader is waiting for a newer view
+	backlog      int       // tentative writes at restingSince
 }
 
 const (
@@ -32,8 +33,14 @@ const (
 func (r *Replica) paceRebase() {
 	p, now := &r.rebase, r.cfg.Now()
 	if !r.log.Stale() {
-		p.restingSince, p.wanted = now, p.wanted && r.log.Rebasing()
+		p.restingSince, p.wanted, p.backlog = now, p.wanted && r.log.Rebasing(), 0
 		return
+	}
+	// While the backlog commits this fast, the head will be shown sooner without a replay.
+	if left := r.log.Uncommitted(); p.backlog == 0 {
+		p.backlog = left
+	} else if left < p.backlog*3/4 && !p.wanted {
+		p.restingSince, p.backlog = now, left
 	}
 	var hubAt bayou.CSN
 	if hub := r.route.source; hub != nil && !hub.far {
@@ -76,8 +83,8 @@ func (r *Replica) rebasedAt() bayou.CSN {
 
 // Work does a few milliseconds of replay.
 func (r *Replica) Work() {
-	rebasing := r.log.Rebasing()
-	r.effects.Moved = r.log.Work() || r.effects.Moved
+	rebasing, applying := r.log.Rebasing(), r.log.Applying()
+	r.effects.Moved = r.log.Work() || applying && !r.log.Applying() || r.effects.Moved // the second is for Admits
 	if rebasing && !r.log.Rebasing() {
 		r.rebase.took = r.cfg.Now() - r.rebase.began
 	}

@@ -224,7 +224,7 @@ func (r *Replica) Effects() Effects {
 	r.watchRevocations()
 	e := r.effects
 	e.Draft = r.batchDue()
-	e.Work = r.loaded && r.log.Busy() && !r.log.PuttingOff() && !r.commitsOutrunReplay()
+	e.Work = r.log.Applying() || r.loaded && r.log.Busy() && !r.log.PuttingOff() && !r.commitsOutrunReplay()
 	r.effects = Effects{}
 	return e
 }

@@ -87,13 +87,18 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	}
 	// Even a retry waits for the disk: the copy that it found may have come from a peer.
 	receipt.tail = r.tail.Mark()
-	if !r.isVoter() && !r.flush.flowing(r.cfg.Now(), flushLullWriting) {
+	if !r.isVoter() && !r.flush.flowing(r.cfg.Now(), flushLullWriting) && r.showsUnsaved() {
 		receipt.history = r.history.Mark() // so that a restart with no link gives the same results
 	}
 	receipt.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
 	r.effects.FlushTail = r.effects.FlushTail || receipt.tail > r.tailSaved
 	r.effects.FlushHistory = r.effects.FlushHistory || receipt.history > r.historySaved
 	return receipt, nil
+}
+
+// showsUnsaved reports whether results depend on commits that a crash would lose.
+func (r *Replica) showsUnsaved() bool {
+	return r.log.Shown().Commit > r.head()-bayou.CSN(r.history.Backlog())
 }
 
 // priorCopy is what a replica knows of an ID. With neither same nor differs set, the
@@ -105,7 +110,7 @@ type priorCopy struct {
 }
 
 func (r *Replica) priorCopy(sub Submission, print uint32) (priorCopy, error) {
-	if k, ok := r.log.HeadState().Lookup(sub.ID); ok {
+	if k, ok := r.log.NewestState().Lookup(sub.ID); ok {
 		prior := priorCopy{commit: bayou.CSN(k.Commit), same: k.Print == print, differs: k.Print != print}
 		if k.Print != 0 {
 			return prior, nil

@@ -24,7 +24,9 @@ type watch struct {
 func (p *process) checkStep() {
 	log := p.log()
 	head, shown := log.Head(), log.Shown()
-	if head.Commit != p.head {
+	if log.Applying() {
+		p.world.tally["steps with commits left to apply"]++
+	} else if head.Commit != p.head {
 		p.checkCommits(head)
 	}
 	if shown.Commit < p.shown || shown.Commit > head.Commit {
