@@ -160,9 +160,10 @@ type Status struct {
 	OutOfTouchS float64 `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`
 	Links       []Link  `json:"links"`
 
-	Cluster  string `json:"cluster"`
-	Uncopied int    `json:"uncopied" doc:"Tentative writes that no peer in reach has confirmed receiving."`
-	Sites    []Site `json:"sites,omitempty" doc:"At a voter: the other sites, by name."`
+	Cluster  string  `json:"cluster"`
+	Uncopied int     `json:"uncopied" doc:"Tentative writes that no peer in reach has confirmed receiving."`
+	Sites    []Site  `json:"sites,omitempty" doc:"At a voter: the other sites, by name."`
+	Voters   []Voter `json:"voters,omitempty" doc:"The commit group, as far as it is known here."`
 
 	TentativeSeen  uint64  `json:"tentative_seen"`
 	Executions     uint64  `json:"executions"`

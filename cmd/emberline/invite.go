@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/enrol"
+	"emberline/internal/node"
 	"emberline/internal/trust"
 )
 
@@ -18,7 +19,6 @@ type inviteCmd struct {
 	peerAddress `group:"This replica's settings:"`
 	Identity    string   `type:"path" placeholder:"DIR" group:"This replica's settings:" help:"Its keys. Default: identity in the home."`
 	Join        []string `hidden:""`
-	Voters      []string `hidden:""`
 }
 
 func (c *inviteCmd) Run() error {
@@ -29,13 +29,20 @@ func (c *inviteCmd) Run() error {
 	if c.Role == trust.Laptop {
 		c.Name = trust.NameAt(c.Name, c.Site)
 	}
-	inviter := enrol.Inviter{Dir: c.Identity, Identity: id, Voters: c.Voters}
+	roster, err := node.KeptRoster(c.Identity, id)
+	if err != nil {
+		return err
+	}
+	inviter := enrol.Inviter{Dir: c.Identity, Identity: id, Voters: roster.Names()}
 	addr := c.advertised(c.Join)
 	code, err := inviter.Invite(trust.Subject{Name: c.Name, Role: c.Role, Site: c.Site}, addr, c.Expires)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "This enrols %s %s in %s, once, within %v. This replica must be serving at %s.\n", c.Role, c.Name, c.Site, c.Expires, addr)
+	if _, taken := roster.Named(c.Name); taken {
+		fmt.Fprintf(os.Stderr, "It gets no place in the commit group until `emberline voters remove %s` has taken the present one out.\n", c.Name)
+	}
 	fmt.Fprintln(os.Stderr, "On the new machine, run `emberline join` with:")
 	fmt.Println(code.Text())
 	return nil

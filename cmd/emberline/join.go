@@ -32,8 +32,8 @@ func (c *joinCmd) Run(ctx context.Context, h home) error {
 		return fmt.Errorf("%w; the code is used up, so ask for another", err)
 	}
 	fmt.Printf("Joined cluster %s as %s %s, in %s.\n", id.Cluster, id.Role, id.Name, h)
-	if id.Role == trust.Voter && !terms.Founder {
-		fmt.Println("It replaces an earlier voter of that name, and votes once it has caught up with the others.")
+	if id.Role == trust.Voter {
+		fmt.Println("Once started, it catches up as a learner. It votes when that makes the number of voters odd: see `emberline voters`.")
 	}
 	fmt.Println("Start it with `emberline serve`.")
 	return nil

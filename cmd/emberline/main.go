@@ -25,12 +25,14 @@ type cli struct {
 	Join   joinCmd   `cmd:"" help:"Enrol this machine with a code."`
 	Token  tokenCmd  `cmd:"" help:"Print a token for a crew, a dispatcher or an administrator."`
 	Serve  serveCmd  `cmd:"" help:"Run a replica."`
-	Retire retireCmd `cmd:"" help:"Make sure that a stopped replica's writes are committed, so that its folder can go."`
+	Retire retireCmd `cmd:"" help:"Make sure that a stopped replica's writes are committed, so that its folder can go. A voter leaves the commit group."`
 	Demo   demoCmd   `cmd:"" help:"Start a small cluster, show a clash being settled, and leave it running."`
 
-	Carry   carryCmd   `cmd:"" group:"Operations:" help:"Settle a site that has no link, with files on a USB stick."`
-	Backup  backupCmd  `cmd:"" group:"Operations:" help:"Write a backup of a running replica to a file."`
-	Restore restoreCmd `cmd:"" group:"Operations:" help:"Make a data folder from a backup."`
+	Voters   votersCmd   `cmd:"" group:"Operations:" help:"List the commit group, or add or remove a voter."`
+	Handover handoverCmd `cmd:"" group:"Operations:" help:"Make another voter the primary."`
+	Carry    carryCmd    `cmd:"" group:"Operations:" help:"Settle a site that has no link, with files on a USB stick."`
+	Backup   backupCmd   `cmd:"" group:"Operations:" help:"Write a backup of a running replica to a file."`
+	Restore  restoreCmd  `cmd:"" group:"Operations:" help:"Make a data folder from a backup."`
 
 	Book         bookCmd                      `cmd:"" group:"Booking:" help:"Book one or more resources, all or none."`
 	Amend        amendCmd                     `cmd:"" group:"Booking:" help:"Replace what a booking holds, or leave it as it is."`

@@ -10,7 +10,6 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"emberline/internal/enrol"
-	"emberline/internal/node"
 	"emberline/internal/trust"
 )
 
@@ -39,11 +38,6 @@ func (n *newHome) check(h home) error {
 
 // settle fills the home. The identity comes last, so that a home which has one is whole.
 func (n *newHome) settle(h home, id *trust.Identity, terms enrol.Terms) error {
-	if terms.Founder {
-		if err := node.Found(n.Data, id, terms.Voters); err != nil {
-			return err
-		}
-	}
 	if err := trust.WriteSecret(h.path(tokenFile), []byte(terms.Token+"\n")); err != nil {
 		return err
 	}
@@ -63,10 +57,8 @@ func (n *newHome) saveSettings(h home, terms enrol.Terms) error {
 	if n.Advertise != "" {
 		values["advertise"] = n.Advertise
 	}
-	for key, list := range map[string][]string{"join": terms.Peers, "voters": terms.Voters} {
-		if len(list) > 0 {
-			values[key] = list
-		}
+	if len(terms.Peers) > 0 {
+		values["join"] = terms.Peers
 	}
 	for key, dir := range map[string]string{dataDir: n.Data, identityDir: n.Identity} {
 		if dir != h.path(key) { // else the home can still be moved

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/node"
+	"emberline/internal/trust"
 )
 
 type retireCmd struct {
@@ -31,6 +32,9 @@ func (c *retireCmd) Run(ctx context.Context, h home, log *slog.Logger) error {
 	}
 	if left > 0 {
 		return fmt.Errorf("not retired: %d of the writes here are not known to be committed; keep the folder, and try again with a link to the primary", left)
+	}
+	if cfg.Identity.Role == trust.Voter {
+		fmt.Printf("%s is out of the commit group for good.\n", cfg.Identity.Name)
 	}
 	fmt.Printf("Every write that %s held is committed by the voters, so %s can go.\n", cfg.Identity.Name, c.Data)
 	fmt.Printf("Don't start it again. Delete %s as well: its key and token can't be revoked.\n", h)

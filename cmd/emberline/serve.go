@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
-	"sync/atomic"
 
 	"emberline/internal/api"
 	"emberline/internal/enrol"
@@ -24,7 +23,7 @@ type replicaFlags struct {
 	Site     string `help:"The camp or office that it is in. init and join save it in the home."`
 	peerAddress
 	Join       []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
-	Voters     []string `placeholder:"NAME" help:"All voters of the commit group. For voters only."`
+	Voters     []string `hidden:"" help:"Has no effect: the commit group's log says who is in it."`
 	Proxy      string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
 	Congestion string   `default:"auto" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user. The default, auto, is bbr for a backlog and cubic otherwise; system leaves it alone."`
 	UplinkKbit uint32   `placeholder:"N" help:"The rate of this site's uplink, in kbit/s. Knowing it speeds a camp's return over a satellite. Linux only."`
@@ -41,9 +40,12 @@ func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {
 		return node.Config{}, errors.New("give --site, the camp or office that this replica is in")
 	}
 	log = log.With("replica", identity.Name)
+	if len(c.Voters) > 0 {
+		log.Warn("--voters has no effect; `emberline voters` shows and changes the commit group")
+	}
 	return node.Config{
-		Dir: c.Data, Identity: identity, Site: c.Site,
-		Listen: c.Listen, Advertise: c.advertised(c.Join), Join: c.Join, Voters: c.Voters,
+		Dir: c.Data, Identity: identity, KeyDir: c.Identity, Site: c.Site,
+		Listen: c.Listen, Advertise: c.advertised(c.Join), Join: c.Join,
 		Network: peer.Options{Proxy: c.Proxy, Congestion: c.Congestion, UplinkKbit: c.UplinkKbit},
 		KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,
 	}, nil
@@ -85,8 +87,7 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 
-	var running atomic.Pointer[node.Node]
-	cfg.Guests = c.guests(cfg, running.Load)
+	cfg.Guests = c.guests(cfg)
 	var clock *api.LabClock
 	if c.Lab {
 		clock = new(api.LabClock)
@@ -96,7 +97,6 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	running.Store(n)
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -111,19 +111,11 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 	return errors.Join(err, n.Err(), n.Close())
 }
 
-// guests lets a server enrol those whom it has invited. running is nil until it has started.
-func (c *serveCmd) guests(cfg node.Config, running func() *node.Node) *peer.Guests {
+// guests lets a server enrol those whom it has invited.
+func (c *serveCmd) guests(cfg node.Config) *peer.Guests {
 	if cfg.Identity.Role == trust.Laptop {
 		return nil
 	}
-	inviter := &enrol.Inviter{Dir: c.Identity, Identity: cfg.Identity, Voters: c.Voters, Peers: c.Join, Log: cfg.Log}
-	inviter.Begun = func() bool {
-		n := running()
-		if n == nil {
-			return true // the safe guess
-		}
-		status := n.Status()
-		return status.Commit > 0 || status.PrimaryChanges > 0
-	}
+	inviter := &enrol.Inviter{Dir: c.Identity, Identity: cfg.Identity, Peers: c.Join, Log: cfg.Log}
 	return &peer.Guests{Protocol: enrol.Protocol, Serve: inviter.Serve}
 }

@@ -35,10 +35,18 @@ func statusRows(s client.Status) [][]string {
 	for _, l := range s.Links {
 		peers = append(peers, fmt.Sprintf("%s (commit %d)", l.Peer, l.Commit))
 	}
+	var voters []string
+	for _, v := range s.Voters {
+		if v.Standing != "primary" && v.Standing != "voter" {
+			v.Name += " (" + v.Standing + ")"
+		}
+		voters = append(voters, v.Name)
+	}
 	rows := [][]string{
 		{phrase.Health(s)},
 		{"Replica", fmt.Sprintf("%s, a %s at %s", s.Replica, s.Role, s.Site)},
 		{"Primary", primary},
+		{"Voters", cmp.Or(strings.Join(voters, ", "), "unknown")},
 		{"Final", fmt.Sprintf("%d writes, digest %.16s", s.Commit, s.Digest)},
 		{"Tentative", fmt.Sprintf("%d writes", s.Tentative)},
 		{"Linked to", cmp.Or(strings.Join(peers, ", "), "nobody")},

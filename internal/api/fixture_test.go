@@ -16,6 +16,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"emberline/client"
+	"emberline/internal/commit"
 	lab "emberline/internal/lab/cluster"
 	"emberline/internal/node"
 	"emberline/internal/trust"
@@ -62,8 +63,8 @@ func (c *cluster) start(name, role string, cfg node.Config) *site {
 	cfg.Dir, cfg.Site, cfg.Listen = cmp.Or(cfg.Dir, c.t.TempDir()), "office", freeAddress(c.t)
 	cfg.Identity, cfg.Log = must(c.authority.Enrol(name, role)), slog.New(slog.DiscardHandler)
 	if role == "voter" {
-		cfg.Voters = []string{name}
-		if err := node.Found(cfg.Dir, cfg.Identity, cfg.Voters); err != nil {
+		cfg.KeyDir = c.t.TempDir()
+		if err := node.Found(cfg.Dir, cfg.KeyDir, cfg.Identity, commit.FirstRoster(node.VoterOf(cfg.Identity))); err != nil {
 			c.t.Fatal(err)
 		}
 	}

@@ -30,6 +30,7 @@ func (s *Server) getStatus(*call) (any, error) {
 	}
 	overview := s.Node.Overview()
 	answer.Cluster, answer.Uncopied = s.Identity.Cluster, overview.Uncopied
+	answer.Voters = votersOf(overview.Voters)
 	for _, site := range overview.Sites {
 		answer.Sites = append(answer.Sites, client.Site{
 			Site: site.Name, Heard: site.Heard, SilentS: site.Silent.Seconds(), Lag: uint64(site.Lag), Backlog: site.Backlog,

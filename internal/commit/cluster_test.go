@@ -12,6 +12,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/store"
+	"emberline/internal/trust"
 )
 
 const (
@@ -22,12 +23,13 @@ const (
 // A cluster runs voters on a simulated clock, network and disks, and fails the test as
 // soon as two of them disagree about a commit.
 type cluster struct {
-	t      testing.TB
-	rand   *rand.Rand
-	now    time.Duration
-	names  []string
-	voters []*voter
-	trace  hash.Hash64 // of every message sent
+	t       testing.TB
+	rand    *rand.Rand
+	now     time.Duration
+	roster  Roster            // the newest that any voter has heard of
+	rosters map[uint64]string // all of them, by epoch
+	voters  []*voter
+	trace   hash.Hash64 // of every message sent
 
 	latency   time.Duration // one way, at most
 	syncTime  time.Duration // at most
@@ -81,7 +83,8 @@ type event struct {
 // A voter is the Host of a Group.
 type voter struct {
 	*cluster
-	name  string
+	Voter
+	name  string // tells it from an earlier voter of the same Name
 	index int
 	group *Group // nil while down
 	links []link // by the peer's index
@@ -89,12 +92,15 @@ type voter struct {
 	paused     bool
 	noFetching bool // anti-entropy is not getting through
 	diskFrozen bool
+	leaving    bool // its removal has been asked for
 	forgetful  bool // has lost durable state, and not yet made up for it
 
+	epoch              uint64 // of the last roster checked
 	leadTerm, proposed uint64 // the last CSN that it has proposed in that term
 
-	disk     disk // durable
-	cache    disk // as last written
+	kept     Roster // apart from the disk
+	disk     disk   // durable
+	cache    disk   // as last written
 	mark     store.Mark
 	syncing  *disk
 	syncMark store.Mark
@@ -105,20 +111,28 @@ func newCluster(t testing.TB, size int, seed uint64) *cluster {
 	c := &cluster{
 		t: t, rand: rand.New(rand.NewPCG(seed, 0)), trace: fnv.New64a(),
 		latency: 15 * time.Millisecond, syncTime: 10 * time.Millisecond, proposing: true,
-		terms: make(map[uint64]uint64), leaders: make(map[uint64]string),
+		terms: make(map[uint64]uint64), leaders: make(map[uint64]string), rosters: make(map[uint64]string),
 	}
+	var founders []Voter
 	for i := range size {
-		c.names = append(c.names, fmt.Sprint("voter-", i+1))
+		founders = append(founders, c.enrol(fmt.Sprint("voter-", i+1)).Voter)
 	}
-	for i, name := range c.names {
-		v := &voter{cluster: c, name: name, index: i, links: make([]link, size)}
-		v.disk.change(Genesis(c.names))
-		c.voters = append(c.voters, v)
-	}
+	c.roster = FirstRoster(founders...)
 	for _, v := range c.voters {
+		v.disk.change(Genesis(c.roster))
 		v.start()
 	}
 	return c
+}
+
+const machinesMax = 16
+
+// enrol adds a machine with a new key and an empty disk.
+func (c *cluster) enrol(name string) *voter {
+	v := &voter{cluster: c, name: fmt.Sprint(name, "/", len(c.voters)), index: len(c.voters), links: make([]link, machinesMax)}
+	v.Voter = Voter{Name: name, Key: trust.KeyIDOf([]byte(v.name))}
+	c.voters = append(c.voters, v)
+	return v
 }
 
 func (c *cluster) upTo(d time.Duration) time.Duration {
@@ -165,13 +179,13 @@ func (c *cluster) primary() *voter {
 	return best
 }
 
-// settle waits until every running voter is current and has applied a new commit.
+// settle waits until every running member is current and has applied a new commit.
 func (c *cluster) settle() (primary *voter, followers []*voter) {
 	c.t.Helper()
 	target := bayou.CSN(len(c.commits) + 1)
 	c.await("all voters to follow new commits", func() bool {
 		return c.primary() != nil && !slices.ContainsFunc(c.voters, func(v *voter) bool {
-			return v.group != nil && !v.paused && (!v.group.Current() || v.group.Behind() || v.Commit() < target)
+			return v.group != nil && !v.paused && c.roster.Has(v.Voter) && (!v.group.Current() || v.group.Behind() || v.Commit() < target)
 		})
 	})
 	primary = c.primary()
@@ -179,7 +193,7 @@ func (c *cluster) settle() (primary *voter, followers []*voter) {
 }
 
 func (v *voter) config() Config {
-	return Config{Self: v.name, Voters: v.names, Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
+	return Config{Self: v.Voter, Roster: v.kept, Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
 }
 
 func (v *voter) start() {
@@ -245,10 +259,10 @@ func (v *voter) cut(lost bool, others ...*voter) {
 	}
 }
 
-func (v *voter) Send(to string, msg []byte) {
-	fmt.Fprint(v.trace, v.now, v.name, to)
+func (v *voter) Send(to Voter, msg []byte) {
+	fmt.Fprint(v.trace, v.now, v.name, to.Name)
 	v.trace.Write(msg)
-	peer := v.voters[slices.Index(v.names, to)]
+	peer := v.voters[slices.IndexFunc(v.voters, func(o *voter) bool { return o.Voter == to })]
 	near, far := &v.links[peer.index], &peer.links[v.index]
 	if near.live != 0 && near.epoch == near.live && !far.deaf {
 		far.inbox = append(far.inbox, event{at: v.now + v.upTo(v.latency), msg: msg})
@@ -304,6 +318,7 @@ func (v *voter) step() {
 		v.receive(peer)
 	}
 	v.sync()
+	v.gossip()
 	if v.group.Behind() || v.rand.IntN(200) == 0 {
 		v.fetch(v.voters[v.rand.IntN(len(v.voters))])
 	}
@@ -320,26 +335,34 @@ func (v *voter) receive(peer *voter) {
 		l.inbox = l.inbox[1:]
 		switch {
 		case e.msg != nil:
-			if err := v.group.Step(peer.name, e.msg, v.now); err != nil {
+			if err := v.group.Step(peer.Voter, e.msg, v.now); err != nil {
 				v.t.Fatalf("%s at %v: %v", v.name, v.now, err)
 			}
 		case e.epoch != 0:
 			l.epoch = e.epoch
-			v.group.LinkUp(peer.name, v.now)
+			v.group.LinkUp(peer.Voter, v.now)
 		default:
 			l.epoch = 0
-			v.group.LinkDown(peer.name, v.now)
+			v.group.LinkDown(peer.Voter, v.now)
 		}
 	}
 }
 
 func (v *voter) sync() {
 	if v.syncing != nil && v.now >= v.syncAt && !v.diskFrozen {
-		v.disk, v.syncing = *v.syncing, nil
+		v.disk, v.syncing, v.kept = *v.syncing, nil, v.group.Roster()
 		v.group.Saved(v.syncMark)
 	}
 	if v.syncing == nil && v.mark > v.syncMark {
 		v.syncing, v.syncMark, v.syncAt = new(v.cache), v.mark, v.now+v.upTo(v.syncTime)
+	}
+}
+
+// gossip stands in for the host's passing on of rosters, and is tardier.
+func (v *voter) gossip() {
+	peer := v.voters[v.rand.IntN(len(v.voters))]
+	if l := v.links[peer.index]; l.live != 0 && !l.deaf && !peer.paused && !v.group.Roster().Bars(peer.Key) {
+		v.group.Learn(peer.group.Roster())
 	}
 }
 
@@ -366,6 +389,14 @@ func (v *voter) check() {
 			v.t.Fatalf("both %s and %s lead term %d", name, v.name, g.term)
 		}
 		v.leaders[g.term] = v.name
+	}
+	if r := g.Roster(); r.Epoch != v.epoch {
+		if other, ok := v.rosters[r.Epoch]; ok && other != string(r.Encode()) {
+			v.t.Fatalf("fork at %v: %s has another roster %d", v.now, v.name, r.Epoch)
+		}
+		if v.epoch, v.rosters[r.Epoch] = r.Epoch, string(r.Encode()); r.Epoch > v.roster.Epoch {
+			v.roster = r
+		}
 	}
 	if g.recovery.held && g.durable >= g.written {
 		v.forgetful = false

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -57,22 +58,35 @@ func (g *Group) tickElection() {
 			g.election.heartbeatAt = now + heartbeatInterval
 			g.node.Tick()
 		}
-	case now >= g.election.campaignAt && g.recovery.held:
+	case now >= g.election.campaignAt && g.mayCampaign():
 		g.campaign()
 	case now >= g.election.forgetAt && g.leader != raft.None:
 		must(g.node.ForgetLeader())
 	}
 }
 
+func (g *Group) mayCampaign() bool { return g.recovery.held && g.roster.Votes(g.self) }
+
 func (g *Group) campaign() {
 	g.resetElectionTimer()
+	g.configure(g.roster)
 	must(g.node.Campaign())
+}
+
+// stepHandOver takes the leader's word to campaign at once. The vote requests that follow
+// are heard even by those who have a leader.
+func (g *Group) stepHandOver(m *pb.Message) error {
+	if g.leading() || !g.mayCampaign() || g.diskStalled() {
+		return nil
+	}
+	g.configure(g.roster)
+	return g.node.Step(m)
 }
 
 // suspectLeader hurries the next election. If the leader is well, the voters that still
 // hear it ignore the pre-vote, and no term changes.
 func (g *Group) suspectLeader() {
-	rank := time.Duration(g.roster.rankAfter(g.leader))
+	rank := time.Duration(g.roster.rankAfter(g.leader, g.self))
 	g.election.campaignAt = g.clock.now + takeoverDelay + rank*takeoverStagger
 	must(g.node.ForgetLeader())
 }
@@ -95,10 +109,14 @@ func (g *Group) stepVoteRequest(m *pb.Message) error {
 
 func (g *Group) stepResponse(m *pb.Message) error {
 	deposed := g.leading() && m.GetTerm() > g.term && m.GetType() == pb.MsgAppResp
-	if err := g.node.Step(m); err != nil {
+	if g.leading() && m.GetTerm() == g.term {
+		g.heardAt[m.GetFrom()] = g.clock.now
+	}
+	// The library may not have been told of a new member yet.
+	if err := g.node.Step(m); err != nil && !errors.Is(err, raft.ErrStepPeerNotFound) {
 		return err
 	}
-	if deposed {
+	if deposed && g.node.BasicStatus().Lead == raft.None && g.mayCampaign() {
 		// Most likely a voter with an old disk has forced a new term, and nobody else is
 		// about to campaign.
 		g.campaign()
@@ -109,6 +127,7 @@ func (g *Group) stepResponse(m *pb.Message) error {
 // observeLeader notes a change of term or leader.
 func (g *Group) observeLeader() {
 	status := g.node.BasicStatus()
+	g.handingOver = status.LeadTransferee != raft.None
 	if status.GetTerm() == g.term && status.Lead == g.leader {
 		return
 	}
@@ -116,8 +135,9 @@ func (g *Group) observeLeader() {
 		g.resetElectionTimer()
 	}
 	g.term, g.leader = status.GetTerm(), status.Lead
-	g.proposed = 0
+	g.proposed, g.changed = 0, 0
 	clear(g.markers)
+	clear(g.heardAt)
 	if g.leading() {
 		g.termStart = g.log.last().Index
 	}

@@ -14,7 +14,18 @@ func TestRandomFaults(t *testing.T) {
 		for seed := range *seeds {
 			t.Run(fmt.Sprintf("voters=%d/seed=%d", size, seed), func(t *testing.T) {
 				t.Parallel()
-				runFaults(t, size, seed)
+				runFaults(t, size, seed, false)
+			})
+		}
+	}
+}
+
+func TestRandomChanges(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		for seed := range *seeds / 3 {
+			t.Run(fmt.Sprintf("voters=%d/seed=%d", size, seed), func(t *testing.T) {
+				t.Parallel()
+				runFaults(t, size, seed, true)
 			})
 		}
 	}
@@ -22,27 +33,30 @@ func TestRandomFaults(t *testing.T) {
 
 func TestSeedReproducesRun(t *testing.T) {
 	for _, size := range []int{3, 5} {
-		if first, second := runFaults(t, size, 1), runFaults(t, size, 1); first != second {
+		if first, second := runFaults(t, size, 1, true), runFaults(t, size, 1, true); first != second {
 			t.Errorf("%d voters sent different messages in two runs of one seed", size)
 		}
 	}
 }
 
 // runFaults injects faults, heals, demands progress, and returns a hash of all messages.
-func runFaults(t *testing.T, size int, seed uint64) uint64 {
+func runFaults(t *testing.T, size int, seed uint64, changing bool) uint64 {
 	c := newCluster(t, size, seed)
 	c.latency = c.upTo(40 * time.Millisecond)
 	c.syncTime = c.upTo(80 * time.Millisecond)
-	backups := make([][]disk, size)
+	backups := make([][]disk, machinesMax)
 	for range 60 {
 		for i, v := range c.voters {
 			backups[i] = append(backups[i], v.disk)
 		}
-		v := c.voters[c.rand.IntN(size)]
+		v := c.voters[c.rand.IntN(len(c.voters))]
 		if primary := c.primary(); primary != nil && c.rand.IntN(3) == 0 {
 			v = primary
 		}
 		v.suffer(backups[v.index])
+		if changing {
+			v.changeRoster()
+		}
 		c.run(c.upTo([]time.Duration{30 * time.Millisecond, 300 * time.Millisecond, 1500 * time.Millisecond}[c.rand.IntN(3)]))
 	}
 	c.heal()
@@ -91,15 +105,61 @@ func (v *voter) suffer(backups []disk) {
 
 // loseState keeps to the assumption that only a minority is forgetful at any moment.
 func (v *voter) loseState(d disk) {
-	forgetful := 1
-	for _, other := range v.voters {
-		if other != v && other.forgetful {
-			forgetful++
-		}
+	forgetful := v.forgetfuls()
+	if !v.forgetful {
+		forgetful++
 	}
-	if forgetful <= (len(v.voters)-1)/2 {
+	if forgetful <= v.tolerance() {
 		v.restore(d)
 	}
+}
+
+// tolerance is how many may be forgetful, even once all removals asked for have been made.
+func (c *cluster) tolerance() int {
+	staying := 0
+	for _, v := range c.voters {
+		if c.roster.Votes(v.Voter) && !v.leaving {
+			staying++
+		}
+	}
+	return max(staying-1, 0) / 2
+}
+
+func (c *cluster) forgetfuls() (n int) {
+	for _, v := range c.voters {
+		if v.forgetful && !c.roster.Bars(v.Key) {
+			n++
+		}
+	}
+	return n
+}
+
+// changeRoster starts a new machine, or an errand that v keeps up for as long as it runs.
+func (v *voter) changeRoster() {
+	other := v.voters[v.rand.IntN(len(v.voters))]
+	switch op := Op(v.rand.IntN(8)); {
+	case op == 0 && len(v.voters) < machinesMax:
+		v.enrol([]string{other.Name, fmt.Sprint("new-", len(v.voters))}[v.rand.IntN(2)]).start()
+	case op == 0 || op > HandOver || v.group == nil || v.paused:
+	case op == Remove:
+		if target, _ := v.group.Roster().Named(other.Name); target == other.Voter && other.mayLeave() {
+			_, _ = v.group.Begin(op, other.Name) // it may well be refused
+		}
+	default:
+		if e, err := v.group.Begin(op, other.Name); err == nil {
+			v.run(v.upTo(200 * time.Millisecond))
+			v.group.End(e)
+		}
+	}
+}
+
+func (v *voter) mayLeave() bool {
+	was := v.leaving
+	if v.leaving = true; v.forgetfuls() > v.tolerance() {
+		v.leaving = was
+		return false
+	}
+	return true
 }
 
 func (v *voter) mend() {

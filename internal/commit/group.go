@@ -3,8 +3,9 @@
 //
 // Consensus is go.etcd.io/raft. This package adds what that library leaves out: recovery
 // of a voter whose disk may have gone back in time (recovery.go, checked in model/),
-// election timers that a seed can reproduce (election.go), and snapshots that hold only a
-// CSN, since history travels by anti-entropy (log.go).
+// election timers that a seed can reproduce (election.go), snapshots without state, since
+// history travels by anti-entropy (log.go), and when to change the roster (membership.go,
+// errand.go).
 //
 // A Group has no goroutines, clock or randomness of its own, and is not safe for
 // concurrent use.
@@ -12,10 +13,10 @@ package commit
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -26,8 +27,8 @@ import (
 
 // Config describes one voter.
 type Config struct {
-	Self   string
-	Voters []string // the same on every voter, in any order
+	Self   Voter
+	Roster Roster // as Group.Roster was in the last run, if the host has it
 	// Rand must be seeded differently on every start: it tells this run of the voter
 	// from earlier ones.
 	Rand *rand.Rand
@@ -38,7 +39,7 @@ type Config struct {
 type Host interface {
 	// Send is FIFO per link, with one live link per pair of voters. Messages are
 	// dropped while the link is down.
-	Send(to string, msg []byte)
+	Send(to Voter, msg []byte)
 	// Save makes a change durable later, atomically with every proposal applied before it.
 	Save(store.GroupChange) store.Mark
 	// Apply receives a proposal that a majority holds. Its last CSN is beyond Commit,
@@ -51,22 +52,32 @@ type Host interface {
 // A Group is one voter's part in the commit group.
 type Group struct {
 	host   Host
-	roster roster
+	self   Voter
 	rand   *rand.Rand
 	logger *slog.Logger
 	err    error
+
+	roster     Roster
+	rosterMark store.Mark // once this is durable, the host has kept the roster
+	rosterDue  Roster     // the last that this log has committed
+	linked     []Voter    // members or not, in the order that their links came up
 
 	clock clock
 	log   *raftLog
 	node  *raft.RawNode // nil until recovery has found a floor
 
 	// The library's state as of the last drain.
-	term   uint64
-	leader uint64
+	term        uint64
+	leader      uint64
+	handingOver bool
 
 	election election
 	recovery recovery
-	markers  map[uint64]*marker // by polling voter, while this one leads
+	errands  []*Errand
+
+	// While this voter leads.
+	markers map[uint64]*marker       // by polling voter
+	heardAt map[uint64]time.Duration // by member, in this term and in its present run
 
 	unsaved []unsavedResponse // in order of their marks
 	written store.Mark        // of the last change that responses have to wait for
@@ -75,6 +86,7 @@ type Group struct {
 	appliable uint64    // the highest index that is committed and on this disk
 	applied   position  // of the last entry dealt with
 	proposed  uint64    // index of the last proposal made in this term
+	changed   uint64    // index of the last roster proposed in this term
 	termStart uint64    // index of this leader's first entry
 	wanted    bayou.CSN // what anti-entropy has to bring before a snapshot or proposal fits
 }
@@ -82,33 +94,25 @@ type Group struct {
 // New starts a voter from what its host has saved, which may be old or empty. The voter
 // takes no part in the group until it has recovered. Throughout, now is monotonic.
 func New(cfg Config, saved store.GroupState, host Host, now time.Duration) (*Group, error) {
-	roster, err := newRoster(cfg.Self, cfg.Voters)
-	if err != nil {
-		return nil, err
-	}
-	log, err := loadLog(saved, roster.confState())
+	log, roster, err := loadLog(saved, cfg.Self)
 	if err != nil {
 		return nil, fmt.Errorf("loading the commit group's log: %w", err)
 	}
 	g := &Group{
+		self:     cfg.Self,
 		host:     host,
-		roster:   roster,
+		roster:   cfg.Roster,
 		rand:     cfg.Rand,
 		logger:   cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		clock:    clock{seen: now},
 		log:      log,
 		recovery: newRecovery(cfg.Rand.Uint64()),
 		markers:  make(map[uint64]*marker),
+		heardAt:  make(map[uint64]time.Duration),
 		applied:  log.base,
 	}
-	if len(roster.others) > 0 {
-		return g, nil
-	}
-	if log.empty() {
-		return nil, errors.New("the only voter has an empty data folder; a cluster has to be created explicitly")
-	}
-	g.recovery.held = true
-	g.node = g.newNode() // its election timer is already due
+	g.learn(roster)
+	g.tickRecovery() // the only voter has nobody to wait for
 	return g, nil
 }
 
@@ -122,43 +126,50 @@ func (g *Group) Tick(now time.Duration) {
 	if g.node != nil {
 		g.tickElection()
 		g.drain()
+		g.tickErrands()
+		g.tendRoster()
+		g.drain()
 	}
 }
 
-// Step takes a message from another voter. After an error the host ends that link.
-func (g *Group) Step(from string, msg []byte, now time.Duration) error {
-	if g.err != nil {
+// Step takes a message from a linked voter. After an error the host ends that link.
+func (g *Group) Step(from Voter, msg []byte, now time.Duration) error {
+	if from.id() == g.self.id() {
+		return fmt.Errorf("%s has this voter's key", from.Name)
+	}
+	// Either of the two may have yet to hear of a roster, so this is no error.
+	if g.err != nil || !g.Seated() || !g.roster.Has(from) {
 		return nil
 	}
 	g.clock.advance(now)
-	id, ok := g.roster.other(from)
-	if !ok {
-		return fmt.Errorf("%q is not another voter of this group", from)
-	}
-	if err := g.dispatch(id, msg); err != nil {
-		return fmt.Errorf("bad group message from %s: %w", from, err)
+	if err := g.dispatch(from.id(), msg); err != nil {
+		return fmt.Errorf("bad group message from %s: %w", from.Name, err)
 	}
 	g.drain()
 	return nil
 }
 
-// LinkUp reports a new link to a replica, which need not be a voter.
-func (g *Group) LinkUp(name string, now time.Duration) {
+// LinkUp reports a new link to a voter, which need not be a member.
+func (g *Group) LinkUp(v Voter, now time.Duration) {
 	g.clock.advance(now)
-	if id, ok := g.roster.other(name); ok && g.recovering() {
-		g.sendPoll(id)
+	if !slices.Contains(g.linked, v) {
+		g.linked = append(g.linked, v)
+	}
+	if g.recovering() {
+		g.sendPoll(v.id())
 	}
 }
 
-// LinkDown reports that the link to a replica has ended.
-func (g *Group) LinkDown(name string, now time.Duration) {
+// LinkDown reports that the link to a voter has ended.
+func (g *Group) LinkDown(v Voter, now time.Duration) {
 	g.clock.advance(now)
-	id, ok := g.roster.other(name)
-	if !ok || g.recovering() || g.err != nil {
+	g.linked = slices.DeleteFunc(g.linked, func(o Voter) bool { return o == v })
+	if !g.roster.Has(v) || g.recovering() || g.err != nil {
 		return
 	}
-	g.node.ReportUnreachable(id)
-	if id == g.leader {
+	delete(g.heardAt, v.id())
+	g.node.ReportUnreachable(v.id())
+	if v.id() == g.leader {
 		g.suspectLeader()
 	}
 	g.drain()
@@ -185,7 +196,7 @@ func (g *Group) LeadTerm() uint64 {
 
 // CanPropose reports whether this voter is the primary, and has room for another proposal.
 func (g *Group) CanPropose() bool {
-	return g.LeadTerm() != 0 && g.proposed < g.applied.Index+inFlightMax
+	return g.LeadTerm() != 0 && !g.handingOver && g.proposed < g.applied.Index+inFlightMax
 }
 
 // Propose offers the CSNs first to last, and may be called only while CanPropose holds.
@@ -200,10 +211,11 @@ func (g *Group) Propose(first, last bayou.CSN, proposal []byte) {
 
 // Leader returns the name of the primary, or "" if none is known.
 func (g *Group) Leader() string {
-	if g.err != nil {
+	if g.err != nil || !g.Seated() {
 		return ""
 	}
-	return g.roster.names[g.leader]
+	leader, _ := g.roster.withID(g.leader)
+	return leader.Name
 }
 
 // Current reports whether this voter follows a primary (or is one) and has applied all
@@ -222,6 +234,8 @@ func (g *Group) Explain() string {
 	switch {
 	case g.err != nil:
 		return fmt.Sprintf("This voter has stopped: %v.", g.err)
+	case !g.Seated():
+		return g.explainUnseated()
 	case g.recovering():
 		return g.explainRecovery()
 	case g.diskStalled():
@@ -233,14 +247,21 @@ func (g *Group) Explain() string {
 	case !g.recovery.held:
 		return "There is no primary, and this voter may vote only for one whose log is newer than its own."
 	default:
-		return fmt.Sprintf("There is no primary; electing one takes %d of the %d voters.", g.roster.majority(), len(g.roster.ids))
+		return fmt.Sprintf("There is no primary; electing one takes %d of the %d voters.", g.roster.majority(), len(g.roster.Voters))
 	}
+}
+
+func (g *Group) explainUnseated() string {
+	if g.roster.Epoch == 0 {
+		return "This voter is new or has an empty data folder, and has yet to hear from the commit group."
+	}
+	return fmt.Sprintf("This voter is not in the commit group: %s.", cmp.Or(g.roster.Obstacle(g.self), "the primary has yet to admit it"))
 }
 
 // Err returns the error from Apply that stopped the group, if any.
 func (g *Group) Err() error { return g.err }
 
-func (g *Group) leading() bool { return g.leader == g.roster.self }
+func (g *Group) leading() bool { return g.leader == g.self.id() }
 
 func (g *Group) recovering() bool { return g.node == nil }
 

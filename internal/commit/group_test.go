@@ -20,16 +20,30 @@ func TestLoneVoterLeadsWithoutTimeout(t *testing.T) {
 
 func TestNewRefuses(t *testing.T) {
 	v := newCluster(t, 1, 1).voters[0]
-	var foreign disk
-	foreign.change(Genesis([]string{v.name, "stranger"}))
+	var twins disk
+	twins.change(Genesis(FirstRoster(v.Voter, Voter{Name: v.Name})))
 	for name, saved := range map[string]store.GroupState{
-		"a lone empty voter": {},
-		"other voters":       foreign.group,
-		"a damaged state":    {Hard: []byte{0xff}, Snapshot: v.disk.group.Snapshot},
-		"a damaged entry":    {Hard: v.disk.group.Hard, Snapshot: v.disk.group.Snapshot, Entries: [][]byte{{}}},
+		"two voters of one name": twins.group,
+		"a damaged state":        {Hard: []byte{0xff}, Snapshot: v.disk.group.Snapshot},
+		"a damaged entry":        {Hard: v.disk.group.Hard, Snapshot: v.disk.group.Snapshot, Entries: [][]byte{{}}},
 	} {
 		if _, err := New(v.config(), saved, v, 0); err == nil {
 			t.Errorf("started with %s", name)
+		}
+	}
+}
+
+func TestLoneEmptyVoterFoundsNoCluster(t *testing.T) {
+	for _, keepsRoster := range []bool{false, true} {
+		c := newCluster(t, 1, 1)
+		v, _ := c.settle()
+		if !keepsRoster {
+			v.kept = Roster{}
+		}
+		v.restore(disk{})
+		c.run(5 * time.Second)
+		if why := v.group.Explain(); !v.group.recovering() || !strings.Contains(why, "empty") {
+			t.Errorf("explanation: %q", why)
 		}
 	}
 }

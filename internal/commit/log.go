@@ -2,14 +2,13 @@ package commit
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"emberline/internal/bayou"
 	"emberline/internal/store"
@@ -34,17 +33,13 @@ func (p position) before(q position) bool {
 
 // Genesis returns what each founding voter saves when a cluster is created. It is what
 // tells a new voter from one that has lost its disk.
-func Genesis(voters []string) store.GroupChange {
+func Genesis(r Roster) store.GroupChange {
 	first := position{Term: 1, Index: 1}
 	return store.GroupChange{
 		Hard: marshal(&pb.HardState{Term: new(first.Term), Commit: new(first.Index)}),
 		Snapshot: marshal(&pb.Snapshot{
-			Data: encodeCSN(0),
-			Metadata: &pb.SnapshotMetadata{
-				ConfState: &pb.ConfState{Voters: idsOf(voters)},
-				Index:     new(first.Index),
-				Term:      new(first.Term),
-			},
+			Data:     encodeSnapshot(0, r),
+			Metadata: &pb.SnapshotMetadata{Index: new(first.Index), Term: new(first.Term)},
 		}),
 	}
 }
@@ -52,29 +47,46 @@ func Genesis(voters []string) store.GroupChange {
 // A raftLog is the Raft log as the disk will hold it once all changes are durable.
 type raftLog struct {
 	*raft.MemoryStorage
-	hard   *pb.HardState
-	voters *pb.ConfState
+	hard       *pb.HardState
+	self       Voter
+	configured Roster // that the library counts by
 
 	// The snapshot stands for all entries up to base. It holds only baseCSN, which the
-	// host's own history has reached.
+	// host's own history has reached, and a roster no older than that at base.
 	base    position
 	baseCSN bayou.CSN
 
 	appliedBytes int // of the applied entries after base
 }
 
-func loadLog(saved store.GroupState, voters *pb.ConfState) (*raftLog, error) {
-	l := &raftLog{MemoryStorage: raft.NewMemoryStorage(), hard: new(pb.HardState), voters: voters}
+// loadLog also returns the last roster that the log shows to be committed.
+func loadLog(saved store.GroupState, self Voter) (*raftLog, Roster, error) {
+	l := &raftLog{MemoryStorage: raft.NewMemoryStorage(), hard: new(pb.HardState), self: self}
+	if err := l.load(saved); err != nil || l.empty() {
+		return l, Roster{}, err
+	}
+	snapshot, err := l.Snapshot()
+	must(err)
+	roster := snapshotRoster(snapshot)
+	for r := range l.rosters(l.base.Index, l.hard.GetCommit()) {
+		if r.Epoch > roster.Epoch {
+			roster = r
+		}
+	}
+	return l, roster, nil
+}
+
+func (l *raftLog) load(saved store.GroupState) error {
 	if err := unmarshal(saved.Hard, l.hard); err != nil {
-		return nil, err
+		return err
 	}
 	if len(saved.Snapshot) > 0 {
 		snapshot := new(pb.Snapshot)
 		if err := unmarshal(saved.Snapshot, snapshot); err != nil {
-			return nil, err
+			return err
 		}
-		if err := l.checkSnapshot(snapshot, l.hard.GetTerm()); err != nil {
-			return nil, err
+		if err := checkSnapshot(snapshot, l.hard.GetTerm()); err != nil {
+			return err
 		}
 		l.restore(snapshot)
 	}
@@ -82,28 +94,44 @@ func loadLog(saved store.GroupState, voters *pb.ConfState) (*raftLog, error) {
 	for i, data := range saved.Entries {
 		entries[i] = new(pb.Entry)
 		if err := unmarshal(data, entries[i]); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := checkEntries(l.base, entries, l.hard.GetTerm()); err != nil {
-		return nil, err
+		return err
 	}
 	if len(entries) > 0 && l.empty() {
-		return nil, errors.New("entries without a snapshot")
+		return errors.New("entries without a snapshot")
 	}
 	must(l.Append(entries))
 	if commit := l.hard.GetCommit(); commit < l.base.Index || commit > l.last().Index {
-		return nil, fmt.Errorf("commit index %d lies outside the log, %d to %d", commit, l.base.Index, l.last().Index)
+		return fmt.Errorf("commit index %d lies outside the log, %d to %d", commit, l.base.Index, l.last().Index)
 	}
 	if l.hard.GetTerm() > counterMax {
-		return nil, fmt.Errorf("impossible term %d", l.hard.GetTerm())
+		return fmt.Errorf("impossible term %d", l.hard.GetTerm())
 	}
-	return l, nil
+	return nil
 }
 
 // InitialState names the voters even if the log is empty.
 func (l *raftLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return l.hard, l.voters, nil
+	return l.hard, l.confState(), nil
+}
+
+// confState lists this voter as a learner if it is no member, since the library takes no
+// snapshot that leaves it out.
+func (l *raftLog) confState() *pb.ConfState {
+	state := new(pb.ConfState)
+	for _, v := range l.configured.Voters {
+		state.Voters = append(state.Voters, v.id())
+	}
+	for _, v := range l.configured.Learners {
+		state.Learners = append(state.Learners, v.id())
+	}
+	if _, listed := l.configured.withID(l.self.id()); !listed {
+		state.Learners = append(state.Learners, l.self.id())
+	}
+	return state
 }
 
 // empty reports whether the voter was neither a founder nor has had a snapshot since
@@ -122,6 +150,21 @@ func (l *raftLog) entry(index uint64) *pb.Entry {
 	entries, err := l.Entries(index, index+1, math.MaxUint64)
 	must(err)
 	return entries[0]
+}
+
+// rosters yields those among the entries after one index and up to another.
+func (l *raftLog) rosters(after, upTo uint64) iter.Seq[Roster] {
+	return func(yield func(Roster) bool) {
+		for index := max(after, l.base.Index) + 1; index <= upTo; index++ {
+			if e := l.entry(index); e.GetType() == pb.EntryConfChange {
+				r, err := rosterIn(e)
+				must(err) // it was checked on its way in
+				if !yield(r) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // holds reports whether the log agrees up to p with that of a current leader.
@@ -143,8 +186,10 @@ func (l *raftLog) restore(snapshot *pb.Snapshot) {
 // raiseTerm is for use before the library runs.
 func (l *raftLog) raiseTerm(term uint64) store.GroupChange {
 	l.hard = &pb.HardState{Term: new(term), Commit: new(l.hard.GetCommit())}
-	return store.GroupChange{Hard: marshal(l.hard)}
+	return l.saveHard()
 }
+
+func (l *raftLog) saveHard() store.GroupChange { return store.GroupChange{Hard: marshal(l.hard)} }
 
 // write takes a MsgStorageAppend. A commit index that moves alone is not worth a sync:
 // it goes along with the next change.
@@ -175,57 +220,19 @@ func (l *raftLog) write(m *pb.Message) (change store.GroupChange, needed bool) {
 }
 
 // compact drops the oldest applied entries if there are too many.
-func (l *raftLog) compact(applied uint64) (change store.GroupChange, needed bool) {
+func (l *raftLog) compact(applied uint64, r Roster) (change store.GroupChange, needed bool) {
 	if applied-l.base.Index <= appliedEntriesMax && l.appliedBytes <= appliedBytesMax {
 		return change, false
 	}
 	for applied-l.base.Index > appliedEntriesMax/2 || l.appliedBytes > appliedBytesMax/2 {
 		e := l.entry(l.base.Index + 1)
-		_, last, _ := decodeProposal(e.GetData())
+		_, last, _ := proposalIn(e)
 		l.base = position{Term: e.GetTerm(), Index: e.GetIndex()}
 		l.baseCSN = max(l.baseCSN, last)
 		l.appliedBytes -= len(e.GetData())
 	}
-	snapshot, err := l.CreateSnapshot(l.base.Index, l.voters, encodeCSN(l.baseCSN))
+	snapshot, err := l.CreateSnapshot(l.base.Index, nil, encodeSnapshot(l.baseCSN, r))
 	must(err)
 	must(l.Compact(l.base.Index))
 	return store.GroupChange{Hard: marshal(l.hard), Snapshot: marshal(snapshot), DropBefore: l.base.Index + 1}, true
-}
-
-const csnSize = 8
-
-func encodeCSN(csn bayou.CSN) []byte { return binary.BigEndian.AppendUint64(nil, uint64(csn)) }
-
-func decodeCSN(data []byte) bayou.CSN { return bayou.CSN(binary.BigEndian.Uint64(data)) }
-
-func snapshotCSN(s *pb.Snapshot) bayou.CSN { return decodeCSN(s.GetData()) }
-
-func snapshotPosition(s *pb.Snapshot) position {
-	return position{Term: s.GetMetadata().GetTerm(), Index: s.GetMetadata().GetIndex()}
-}
-
-func encodeProposal(first, last bayou.CSN, proposal []byte) []byte {
-	data := append(encodeCSN(first), encodeCSN(last)...)
-	return append(data, proposal...)
-}
-
-// decodeProposal gives zeros for an entry without a proposal: a leader's first, or a marker.
-func decodeProposal(data []byte) (first, last bayou.CSN, proposal []byte) {
-	if len(data) < 2*csnSize {
-		return 0, 0, nil
-	}
-	return decodeCSN(data), decodeCSN(data[csnSize:]), data[2*csnSize:]
-}
-
-func marshal(m proto.Message) []byte {
-	data, err := proto.Marshal(m)
-	must(err)
-	return data
-}
-
-// nestingMax is the depth of the voters in a snapshot in a message.
-const nestingMax = 5
-
-func unmarshal(data []byte, m proto.Message) error {
-	return proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: nestingMax}.Unmarshal(data, m)
 }

@@ -13,12 +13,17 @@ const (
 	kindRaft byte = iota + 1
 	kindPoll
 	kindAnswer
+	kindRequest
+	kindRefusal
 )
 
 const (
 	messageBytesMax = 16 << 20
 	counterMax      = 1 << 62 // of terms and indexes, so that no sum of them overflows
 )
+
+// handOverContext is how the library marks the vote requests of a leader's chosen successor.
+const handOverContext = "CampaignTransfer"
 
 // A poll asks another voter how far the group has come.
 type poll struct {
@@ -33,6 +38,7 @@ type answer struct {
 	Term  uint64
 	Last  position // zero if the folder is empty
 	Match position // from a leader: what it believes that the poller holds
+	Epoch uint64   // of its roster; zero while that is not durable
 	// Confirmed says that the sender leads, and that Last is a marker which it made
 	// after the poll and has committed.
 	Confirmed bool
@@ -48,7 +54,9 @@ func (a answer) possible() bool {
 	return a.Last.possible(a.Term)
 }
 
-func encodeRaft(m *pb.Message) []byte { return append([]byte{kindRaft}, marshal(m)...) }
+func encodeRaft(m *pb.Message, epoch uint64) []byte {
+	return append(binary.AppendUvarint([]byte{kindRaft}, epoch), marshal(m)...)
+}
 
 func encodeFixed[T poll | answer](kind byte, body T) []byte {
 	msg, err := binary.Append([]byte{kind}, binary.BigEndian, body)
@@ -70,14 +78,18 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 	}
 	switch kind, body := msg[0], msg[1:]; kind {
 	case kindRaft:
+		epoch, n := binary.Uvarint(body)
+		if n <= 0 {
+			return errors.New("no epoch")
+		}
 		m := new(pb.Message)
-		if err := unmarshal(body, m); err != nil {
+		if err := unmarshal(body[n:], m); err != nil {
 			return err
 		}
 		if err := g.checkForm(from, m); err != nil {
 			return fmt.Errorf("%v: %w", m.GetType(), err)
 		}
-		return g.stepRaft(m)
+		return g.stepRaft(m, epoch)
 	case kindPoll:
 		p, err := decodeFixed[poll](body)
 		if err != nil {
@@ -93,6 +105,18 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 			return fmt.Errorf("impossible answer %+v", a)
 		}
 		g.stepAnswer(from, a)
+	case kindRequest:
+		var q request
+		if err := decodeCBOR(body, &q); err != nil {
+			return err
+		}
+		g.stepRequest(from, q)
+	case kindRefusal:
+		var r refusal
+		if err := decodeCBOR(body, &r); err != nil {
+			return err
+		}
+		g.stepRefusal(r)
 	default:
 		return fmt.Errorf("unknown kind %d", kind)
 	}
@@ -106,13 +130,14 @@ func (p position) possible(term uint64) bool {
 
 // checkForm refuses what no voter would send. The library trusts its peers, and panics.
 func (g *Group) checkForm(from uint64, m *pb.Message) error {
-	if m.GetFrom() != from || m.GetTo() != g.roster.self {
+	if m.GetFrom() != from || m.GetTo() != g.self.id() {
 		return fmt.Errorf("addressed from %x to %x", m.GetFrom(), m.GetTo())
 	}
 	if m.GetTerm() == 0 || m.GetTerm() > counterMax {
 		return fmt.Errorf("impossible term %d", m.GetTerm())
 	}
-	if len(m.GetContext()) > 0 || len(m.GetResponses()) > 0 {
+	handedOver := m.GetType() == pb.MsgVote && string(m.GetContext()) == handOverContext
+	if len(m.GetContext()) > 0 && !handedOver || len(m.GetResponses()) > 0 {
 		return errors.New("fields that the group never uses")
 	}
 	switch m.GetType() {
@@ -123,8 +148,8 @@ func (g *Group) checkForm(from uint64, m *pb.Message) error {
 		}
 		return checkEntries(previous, m.GetEntries(), m.GetTerm())
 	case pb.MsgSnap:
-		return g.log.checkSnapshot(m.GetSnapshot(), m.GetTerm())
-	case pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp:
+		return checkSnapshot(m.GetSnapshot(), m.GetTerm())
+	case pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgTimeoutNow:
 		return nil
 	default:
 		return errors.New("not sent between voters")
@@ -160,22 +185,29 @@ func checkEntries(previous position, entries []*pb.Entry, term uint64) error {
 		if !p.possible(term) || p.Index != previous.Index+1 || p.Term < previous.Term {
 			return fmt.Errorf("entry %+v can't follow %+v in term %d", p, previous, term)
 		}
-		first, last, _ := decodeProposal(e.GetData())
-		if e.GetType() != pb.EntryNormal || len(e.GetData()) > 0 && (first == 0 || last < first) {
-			return fmt.Errorf("entry %d holds no valid proposal", p.Index)
+		if err := checkContent(e); err != nil {
+			return fmt.Errorf("entry %d: %w", p.Index, err)
 		}
 		previous = p
 	}
 	return nil
 }
 
-func (l *raftLog) checkSnapshot(s *pb.Snapshot, term uint64) error {
-	if !snapshotPosition(s).possible(term) || len(s.GetData()) != csnSize {
-		return errors.New("malformed snapshot")
+func checkContent(e *pb.Entry) error {
+	if e.GetType() == pb.EntryConfChange {
+		_, err := rosterIn(e)
+		return err
 	}
-	voters := s.GetMetadata().GetConfState()
-	if voters == nil || l.voters.Equivalent(voters) != nil {
-		return errors.New("the cluster was created with other voters than those configured here")
+	if first, last, _ := proposalIn(e); e.GetType() != pb.EntryNormal || len(e.GetData()) > 0 && (first == 0 || last < first) {
+		return errors.New("no valid proposal")
 	}
 	return nil
+}
+
+func checkSnapshot(s *pb.Snapshot, term uint64) error {
+	if !snapshotPosition(s).possible(term) || len(s.GetData()) < csnSize {
+		return errors.New("malformed snapshot")
+	}
+	_, err := DecodeRoster(s.GetData()[csnSize:])
+	return err
 }

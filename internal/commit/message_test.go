@@ -13,13 +13,13 @@ import (
 func forge(from, to *voter, kind pb.MessageType, edit func(*pb.Message)) []byte {
 	last := to.group.log.last()
 	m := &pb.Message{
-		Type: kind.Enum(), From: new(idOf(from.name)), To: new(idOf(to.name)),
+		Type: kind.Enum(), From: new(from.id()), To: new(to.id()),
 		Term: new(to.group.term), Index: new(last.Index), LogTerm: new(last.Term),
 	}
 	if edit != nil {
 		edit(m)
 	}
-	return encodeRaft(m)
+	return encodeRaft(m, from.roster.Epoch)
 }
 
 func withEntry(edit func(*pb.Entry)) func(*pb.Message) {
@@ -29,10 +29,10 @@ func withEntry(edit func(*pb.Entry)) func(*pb.Message) {
 	}
 }
 
-func withSnapshot(voters ...string) func(*pb.Message) {
+func withSnapshot(r Roster) func(*pb.Message) {
 	return func(m *pb.Message) {
 		m.Snapshot = new(pb.Snapshot)
-		must(unmarshal(Genesis(voters).Snapshot, m.Snapshot))
+		must(unmarshal(Genesis(r).Snapshot, m.Snapshot))
 		m.Snapshot.Metadata.Index = new(m.GetIndex() + 5)
 	}
 }
@@ -43,25 +43,27 @@ func TestBadMessagesAreRefused(t *testing.T) {
 	follower, far := followers[0], uint64(1000)
 	down := func(kind pb.MessageType, edit func(*pb.Message)) []byte { return forge(primary, follower, kind, edit) }
 	for name, msg := range map[string][]byte{
-		"nothing":               nil,
-		"an unknown kind":       {99},
-		"garbage":               {kindRaft, 0xff},
-		"a short poll":          {kindPoll, 1},
-		"an empty marker":       encodeFixed(kindAnswer, answer{Term: 1, Confirmed: true}),
-		"another's message":     forge(followers[1], follower, pb.MsgHeartbeat, nil),
-		"a local message":       down(pb.MsgHup, nil),
-		"a storage response":    down(pb.MsgStorageAppendResp, nil),
-		"a proposal":            down(pb.MsgProp, nil),
-		"no term":               down(pb.MsgVote, func(m *pb.Message) { m.Term = nil }),
-		"a forced vote":         down(pb.MsgVote, func(m *pb.Message) { m.Context = []byte("CampaignTransfer") }),
-		"a commit past the end": down(pb.MsgHeartbeat, func(m *pb.Message) { m.Commit = &far }),
-		"a gap in the entries":  down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Index = &far })),
-		"a change of voters":    down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Type = pb.EntryConfChange.Enum() })),
-		"a short proposal":      down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Data = []byte{1} })),
-		"no snapshot":           down(pb.MsgSnap, nil),
-		"a foreign snapshot":    down(pb.MsgSnap, withSnapshot("stranger")),
+		"nothing":                   nil,
+		"an unknown kind":           {99},
+		"garbage":                   {kindRaft, 1, 0xff},
+		"no epoch":                  {kindRaft},
+		"a short poll":              {kindPoll, 1},
+		"an empty marker":           encodeFixed(kindAnswer, answer{Term: 1, Confirmed: true}),
+		"another's message":         forge(followers[1], follower, pb.MsgHeartbeat, nil),
+		"a local message":           down(pb.MsgHup, nil),
+		"a storage response":        down(pb.MsgStorageAppendResp, nil),
+		"a proposal":                down(pb.MsgProp, nil),
+		"no term":                   down(pb.MsgVote, func(m *pb.Message) { m.Term = nil }),
+		"a forced pre-vote":         down(pb.MsgPreVote, func(m *pb.Message) { m.Context = []byte("CampaignTransfer") }),
+		"a commit past the end":     down(pb.MsgHeartbeat, func(m *pb.Message) { m.Commit = &far }),
+		"a gap in the entries":      down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Index = &far })),
+		"a change without a roster": down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Type = pb.EntryConfChange.Enum() })),
+		"a short proposal":          down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Data = []byte{1} })),
+		"no snapshot":               down(pb.MsgSnap, nil),
+		"a snapshot without voters": down(pb.MsgSnap, withSnapshot(FirstRoster())),
+		"a short request":           {kindRequest, 0x83},
 	} {
-		if follower.group.Step(primary.name, msg, c.now) == nil {
+		if follower.group.Step(primary.Voter, msg, c.now) == nil {
 			t.Errorf("the follower took %s", name)
 		}
 	}
@@ -69,13 +71,18 @@ func TestBadMessagesAreRefused(t *testing.T) {
 		"a second leader":            forge(follower, primary, pb.MsgHeartbeat, nil),
 		"an ack of what isn't there": forge(follower, primary, pb.MsgAppResp, func(m *pb.Message) { m.Index = &far }),
 	} {
-		if primary.group.Step(follower.name, msg, c.now) == nil {
+		if primary.group.Step(follower.Voter, msg, c.now) == nil {
 			t.Errorf("the primary took %s", name)
 		}
 	}
-	for _, name := range []string{"stranger", follower.name} {
-		if follower.group.Step(name, encodeFixed(kindPoll, poll{}), c.now) == nil {
-			t.Errorf("took a poll from %s", name)
+	if follower.group.Step(follower.Voter, encodeFixed(kindPoll, poll{}), c.now) == nil {
+		t.Error("took a poll from itself")
+	}
+	term := follower.group.term
+	for _, stranger := range []*voter{c.enrol("stranger"), c.enrol(primary.Name)} {
+		usurping := forge(stranger, follower, pb.MsgHeartbeat, func(m *pb.Message) { m.Term = &far })
+		if _ = follower.group.Step(stranger.Voter, usurping, c.now); follower.group.term != term {
+			t.Errorf("followed %s, which is no member", stranger.name)
 		}
 	}
 	c.settle()
@@ -100,9 +107,12 @@ func FuzzStep(f *testing.F) {
 		from, to := pair[0], pair[1]
 		floor := encodeFixed(kindAnswer, answer{Poll: poll{Run: to.group.recovery.run}, Term: 2, Last: position{2, 3}, Confirmed: true})
 		f.Add(uint8(i), encodeFixed(kindPoll, poll{}), floor)
+		for _, op := range []Op{Promote, Remove, HandOver} {
+			f.Add(uint8(i), floor, append([]byte{kindRequest}, encodeCBOR(request{Op: op, Voter: to.Voter})...))
+		}
 		for kind := range pb.MsgForgetLeader {
 			f.Add(uint8(i), floor, forge(from, to, kind, func(m *pb.Message) { m.Term = new(uint64(3)) }))
-			f.Add(uint8(i), forge(from, to, kind, withEntry(func(*pb.Entry) {})), forge(from, to, kind, withSnapshot(c.names...)))
+			f.Add(uint8(i), forge(from, to, kind, withEntry(func(*pb.Entry) {})), forge(from, to, kind, withSnapshot(c.roster.removing(to.Voter))))
 		}
 	}
 	f.Fuzz(func(t *testing.T, target uint8, first, second []byte) {
@@ -110,7 +120,7 @@ func FuzzStep(f *testing.F) {
 		from, to := pairs[target%3][0], pairs[target%3][1]
 		to.group.host = credulousHost{to}
 		for _, msg := range [][]byte{first, second, first} {
-			_ = to.group.Step(from.name, msg, c.now) // an error is fine, a panic is not
+			_ = to.group.Step(from.Voter, msg, c.now) // an error is fine, a panic is not
 		}
 		for range 20 {
 			c.now += 50 * time.Millisecond

@@ -31,14 +31,16 @@ type unsavedResponse struct {
 }
 
 func (g *Group) newNode() *raft.RawNode {
+	g.log.configured = g.roster
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        g.roster.self,
+		ID:                        g.self.id(),
 		Storage:                   g.log,
 		HeartbeatTick:             1,
 		ElectionTick:              int(electionTimeoutMin / heartbeatInterval),
 		AsyncStorageWrites:        true,
 		PreVote:                   true,
 		CheckQuorum:               true,
+		StepDownOnRemoval:         true,
 		DisableProposalForwarding: true,
 		MaxSizePerMsg:             appendBytesMax,
 		MaxInflightMsgs:           inflightAppendsMax,
@@ -49,8 +51,9 @@ func (g *Group) newNode() *raft.RawNode {
 	return node
 }
 
-// stepRaft passes a well-formed message from another voter to the library.
-func (g *Group) stepRaft(m *pb.Message) error {
+// stepRaft passes a well-formed message from another voter to the library. epoch is that
+// of the sender's roster.
+func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
 	if g.recovering() || len(g.unsaved) >= unsavedMax {
 		return nil
 	}
@@ -59,9 +62,14 @@ func (g *Group) stepRaft(m *pb.Message) error {
 	}
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
+		if epoch > g.roster.Epoch {
+			return nil // that roster is on its way
+		}
 		return g.stepVoteRequest(m)
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		return g.stepFromLeader(m)
+	case pb.MsgTimeoutNow:
+		return g.stepHandOver(m)
 	default:
 		return g.stepResponse(m)
 	}
@@ -72,10 +80,13 @@ func (g *Group) stepFromLeader(m *pb.Message) error {
 		g.resetElectionTimer()
 	}
 	if m.GetType() == pb.MsgSnap {
-		if csn := snapshotCSN(m.GetSnapshot()); csn > g.host.Commit() {
+		snapshot := m.GetSnapshot()
+		if csn := snapshotCSN(snapshot); csn > g.host.Commit() {
 			g.wanted = csn
 			return nil // the leader offers it again after every heartbeat
 		}
+		g.learn(snapshotRoster(snapshot))
+		snapshot.Metadata.ConfState = g.log.confState() // only configure changes that
 	}
 	return g.node.Step(m)
 }
@@ -93,12 +104,13 @@ func (g *Group) drain() {
 	if g.recovering() || g.err != nil {
 		return
 	}
-	for g.releaseSaved(); g.node.HasReady(); g.releaseSaved() {
+	for g.heedDisk(); g.node.HasReady(); g.heedDisk() {
 		for _, m := range g.node.Ready().Messages {
 			g.route(m)
 		}
 		g.observeLeader()
 	}
+	g.observeLeader() // a handover begins and may end with nothing to send
 	g.noteFloorHeld()
 	g.confirmMarkers()
 	g.apply()
@@ -114,10 +126,10 @@ func (g *Group) route(m *pb.Message) {
 		for _, response := range m.GetResponses() {
 			g.route(response)
 		}
-	case g.roster.self:
+	case g.self.id():
 		must(g.node.Step(m))
 	default:
-		g.send(m.GetTo(), encodeRaft(m))
+		g.send(m.GetTo(), encodeRaft(m, g.roster.Epoch))
 		if m.GetType() == pb.MsgSnap {
 			// A snapshot is a few bytes, so the leader repeats it until it is
 			// acknowledged, and needn't know whether it was lost or came too early.
@@ -126,12 +138,18 @@ func (g *Group) route(m *pb.Message) {
 	}
 }
 
-func (g *Group) send(to uint64, msg []byte) { g.host.Send(g.roster.names[to], msg) }
+func (g *Group) send(to uint64, msg []byte) {
+	if v, member := g.roster.withID(to); member && v != g.self && g.Seated() {
+		g.host.Send(v, msg)
+	}
+}
 
 func (g *Group) persist(m *pb.Message) {
+	committed := g.log.hard.GetCommit()
 	if change, needed := g.log.write(m); needed {
 		g.written = g.host.Save(change)
 	}
+	g.commitRosters(committed) // before the responses, so that they wait until the host has kept it
 	if m.GetSnapshot() != nil {
 		g.applied = g.log.base
 	}
@@ -140,7 +158,11 @@ func (g *Group) persist(m *pb.Message) {
 	}
 }
 
-func (g *Group) releaseSaved() {
+// heedDisk does what has been waiting for a change to become durable.
+func (g *Group) heedDisk() {
+	if g.rosterKept() {
+		g.configure(g.rosterDue)
+	}
 	n := 0
 	for ; n < len(g.unsaved) && g.unsaved[n].mark <= g.durable; n++ {
 		g.route(g.unsaved[n].message)
@@ -156,7 +178,7 @@ func (g *Group) diskStalled() bool {
 func (g *Group) apply() {
 	for g.applied.Index < g.appliable {
 		e := g.log.entry(g.applied.Index + 1)
-		first, last, proposal := decodeProposal(e.GetData())
+		first, last, proposal := proposalIn(e)
 		if first > g.host.Commit()+1 {
 			g.wanted = first - 1
 			break
@@ -170,7 +192,7 @@ func (g *Group) apply() {
 		g.applied = position{Term: e.GetTerm(), Index: e.GetIndex()}
 		g.log.appliedBytes += len(e.GetData())
 	}
-	if change, needed := g.log.compact(g.applied.Index); needed {
+	if change, needed := g.log.compact(g.applied.Index, g.roster); needed {
 		g.host.Save(change)
 	}
 }

@@ -3,11 +3,11 @@ package commit
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // Raft assumes that a disk never goes back, and a voter can't tell whether its own has.
@@ -20,6 +20,11 @@ import (
 //   - From every other voter, twice in a row from the same runs. So there was one moment at
 //     which all who answered were alive, and a commit can't have slipped past the poll by
 //     moving to a voter that had already answered from one that was then wiped.
+//
+// "Every other voter" is meant of a roster that all who answer hold to be the newest. So
+// none has come into effect after it, and none of them heeds a voter that it has removed.
+// The poller starts from the roster that its host kept apart from the disk, or a voter
+// restored from the days when it was alone would ask nobody.
 //
 // model/README.md states the assumption under which this is safe.
 
@@ -52,6 +57,12 @@ func newRecovery(run uint64) recovery {
 	return recovery{run: run, answers: make(map[uint64]answer)}
 }
 
+// pollAnew voids the answers so far.
+func (r *recovery) pollAnew() {
+	r.round++
+	r.answers, r.runs = make(map[uint64]answer), nil
+}
+
 func (r *recovery) allowsVote(term uint64, candidate position) bool {
 	return term > r.floor.term && (r.held || !candidate.before(r.floor.last))
 }
@@ -59,7 +70,7 @@ func (r *recovery) allowsVote(term uint64, candidate position) bool {
 func (g *Group) tickRecovery() {
 	r := &g.recovery
 	switch {
-	case r.held:
+	case r.held || !g.Seated():
 	case g.leader != raft.None:
 		r.pollAt = g.clock.now + floorPatience
 	case g.clock.now >= r.pollAt:
@@ -70,13 +81,29 @@ func (g *Group) tickRecovery() {
 // pollAll also asks those who have answered, since one of them may lead by now.
 func (g *Group) pollAll() {
 	g.recovery.pollAt = g.clock.now + pollInterval
-	for _, id := range g.roster.others {
-		g.sendPoll(id)
+	witnesses := g.witnesses()
+	for _, v := range witnesses {
+		g.sendPoll(v.id())
+	}
+	if len(witnesses) == 0 {
+		g.finishRound()
 	}
 }
 
 func (g *Group) sendPoll(to uint64) {
 	g.send(to, encodeFixed(kindPoll, poll{Run: g.recovery.run, Round: g.recovery.round}))
+}
+
+// witnesses lists the voters whose answers a round needs.
+func (g *Group) witnesses() []Voter {
+	return slices.DeleteFunc(slices.Clone(g.roster.Voters), func(v Voter) bool { return v == g.self })
+}
+
+func (g *Group) silentWitnesses() []Voter {
+	return slices.DeleteFunc(g.witnesses(), func(v Voter) bool {
+		_, answered := g.recovery.answers[v.id()]
+		return answered
+	})
 }
 
 func (g *Group) stepAnswer(from uint64, a answer) {
@@ -87,9 +114,9 @@ func (g *Group) stepAnswer(from uint64, a answer) {
 		if g.recovering() {
 			g.join(map[uint64]answer{from: a})
 		}
-	case a.Poll.Round == r.round:
+	case a.Poll.Round == r.round && a.Epoch == g.roster.Epoch:
 		r.answers[from] = a
-		if len(r.answers) == len(g.roster.others) {
+		if len(g.silentWitnesses()) == 0 {
 			g.finishRound()
 		}
 	}
@@ -97,17 +124,15 @@ func (g *Group) stepAnswer(from uint64, a answer) {
 
 func (g *Group) finishRound() {
 	r := &g.recovery
-	answers, earlierRuns := r.answers, r.runs
-	r.round++
-	r.answers = make(map[uint64]answer)
-	r.runs = make(map[uint64]uint64)
-	empty := 0
-	if g.log.empty() {
-		empty++
+	answers, runs, earlierRuns := make(map[uint64]answer), make(map[uint64]uint64), r.runs
+	for _, v := range g.witnesses() {
+		answers[v.id()], runs[v.id()] = r.answers[v.id()], r.answers[v.id()].Run
 	}
-	for id, a := range answers {
-		r.runs[id] = a.Run
-		if a.Last.Index == 0 {
+	r.pollAnew()
+	r.runs = runs
+	empty := 0
+	for _, v := range g.roster.Voters {
+		if v == g.self && g.log.empty() || v != g.self && answers[v.id()].Last.Index == 0 {
 			empty++
 		}
 	}
@@ -156,7 +181,10 @@ func (g *Group) join(answers map[uint64]answer) {
 	}
 	g.term = term
 	g.node = g.newNode()
-	g.resetElectionTimer()
+	g.noteFloorHeld()
+	if len(answers) > 0 { // else it is alone, and campaigns at once
+		g.resetElectionTimer()
+	}
 	g.logger.Info("voter recovered", "term", term, "floor", r.floor.last.Index, "log", g.log.last().Index, "old_disk", term > r.floor.term)
 }
 
@@ -169,12 +197,7 @@ func (g *Group) explainRecovery() string {
 	if g.recovery.tooEmpty {
 		return "Most voters have empty data folders, and a cluster is never inferred from those: restore them, or create a new cluster."
 	}
-	var silent []string
-	for _, id := range g.roster.others {
-		if _, ok := g.recovery.answers[id]; !ok {
-			silent = append(silent, g.roster.names[id])
-		}
-	}
+	silent := names(g.silentWitnesses())
 	return fmt.Sprintf("This voter has just started, and must hear from a primary or else from %s before it may vote.", strings.Join(silent, " and "))
 }
 
@@ -190,15 +213,17 @@ func (g *Group) stepPoll(from uint64, p poll) {
 	if !g.leading() {
 		return
 	}
+	delete(g.heardAt, from)
 	if m := g.markers[from]; m != nil && m.poll.Run == p.Run {
 		m.confirmed = false // the confirmation may have been lost
-		return
+	} else if !g.handingOver {
+		g.markers[from] = &marker{poll: p, index: g.appendEntry(nil)}
 	}
-	g.markers[from] = &marker{poll: p, index: g.appendEntry(nil)}
 }
 
 func (g *Group) confirmMarkers() {
-	for _, id := range g.roster.others {
+	for _, v := range g.linked {
+		id := v.id()
 		m := g.markers[id]
 		if m == nil || m.confirmed || m.index > g.log.hard.GetCommit() {
 			continue
@@ -214,6 +239,9 @@ func (g *Group) confirmMarkers() {
 // answerTo includes what is not durable yet, since that may have been sent to others.
 func (g *Group) answerTo(to uint64, p poll) answer {
 	a := answer{Poll: p, Run: g.recovery.run, Term: g.log.hard.GetTerm(), Last: g.log.last()}
+	if g.rosterKept() {
+		a.Epoch = g.roster.Epoch
+	}
 	if g.leading() {
 		a.Match = g.matchOf(to)
 	}
@@ -223,12 +251,7 @@ func (g *Group) answerTo(to uint64, p poll) answer {
 // matchOf returns what the leader believes that a follower holds. Links are FIFO, so by
 // the time a poll arrives no acknowledgement from an earlier run is left to raise it.
 func (g *Group) matchOf(follower uint64) position {
-	var match position
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == follower {
-			match.Index = progress.Match
-		}
-	})
+	match := position{Index: g.match(follower)}
 	if match.Index >= g.termStart {
 		match.Term = g.term
 	} else if term, err := g.log.Term(match.Index); err == nil {

@@ -29,7 +29,7 @@ func TestForgetfulVoterElectsNoStaleLog(t *testing.T) {
 		forgetful.restore(backup)
 		stale.cut(false, forgetful)
 		c.run(5 * time.Second)
-		if why := forgetful.group.Explain(); c.primary() != nil || !strings.Contains(why, primary.name) {
+		if why := forgetful.group.Explain(); c.primary() != nil || !strings.Contains(why, primary.Name) {
 			t.Fatalf("before hearing from %s: %q", primary.name, why)
 		}
 
@@ -60,11 +60,11 @@ func TestForgottenVoteIsNotCastAgain(t *testing.T) {
 	forgetful, rival := followers[0], followers[1]
 	forgetful.restore(forgetful.disk.inTerm(primary.group.term))
 	c.settle()
-	forgetful.group.LinkDown(primary.name, c.now)
-	if err := forgetful.group.Step(rival.name, forge(rival, forgetful, pb.MsgVote, nil), c.now); err != nil {
+	forgetful.group.LinkDown(primary.Voter, c.now)
+	if err := forgetful.group.Step(rival.Voter, forge(rival, forgetful, pb.MsgVote, nil), c.now); err != nil {
 		t.Fatal(err)
 	}
-	if forgetful.group.log.hard.GetVote() == idOf(rival.name) {
+	if forgetful.group.log.hard.GetVote() == rival.id() {
 		t.Errorf("voted in term %d, which %s has won", forgetful.group.term, primary.name)
 	}
 }

@@ -1,67 +1,172 @@
 package commit
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
-	"hash/fnv"
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"github.com/fxamacker/cbor/v2"
+
+	"emberline/internal/trust"
 )
 
-// A roster names the voters and their Raft ids.
-type roster struct {
-	self   uint64
-	ids    []uint64 // sorted
-	others []uint64 // sorted
-	names  map[uint64]string
+const (
+	membersMax = 9
+	// removedMax bounds the keys that are barred for ever. A group that could come to
+	// pass it admits nobody more.
+	removedMax     = 1024
+	rosterBytesMax = 16 << 10
+)
+
+// A Voter is the holder of a voter's certificate. Another machine that is enrolled under
+// the same name has another key, and so is another Voter.
+type Voter struct {
+	_    struct{} `cbor:",toarray"`
+	Name string
+	Key  trust.KeyID
 }
 
-// idOf derives a Raft id from a name, avoiding those that the library reserves: zero and
-// the two highest.
-func idOf(name string) uint64 {
-	h := fnv.New64a()
-	h.Write([]byte(name))
-	return h.Sum64()>>1 + 1
+// id is the voter's in Raft. It avoids those that the library reserves: zero and the two highest.
+func (v Voter) id() uint64 { return binary.BigEndian.Uint64(v.Key[:])>>1 + 1 }
+
+// A Roster says who is in the group. Each is an entry in the group's log, and differs from
+// the one before in a single voter. Its slices are never changed.
+type Roster struct {
+	_        struct{} `cbor:",toarray"`
+	Epoch    uint64   // counts the rosters; zero if none is known
+	Voters   []Voter
+	Learners []Voter // are sent the log, and don't count
+	Removed  []trust.KeyID
 }
 
-func idsOf(names []string) []uint64 {
-	ids := make([]uint64, len(names))
-	for i, name := range names {
-		ids[i] = idOf(name)
-	}
-	slices.Sort(ids)
-	return ids
+// FirstRoster is that of a new cluster. Each founder must list the voters in the same order.
+func FirstRoster(voters ...Voter) Roster { return Roster{Epoch: 1, Voters: voters} }
+
+// Members lists the voters and then the learners.
+func (r Roster) Members() []Voter { return slices.Concat(r.Voters, r.Learners) }
+
+// Names lists those of the members.
+func (r Roster) Names() []string { return names(r.Members()) }
+
+// Has reports whether v is a member.
+func (r Roster) Has(v Voter) bool { return r.Votes(v) || slices.Contains(r.Learners, v) }
+
+// Votes reports whether v counts toward a majority.
+func (r Roster) Votes(v Voter) bool { return slices.Contains(r.Voters, v) }
+
+// Bars reports whether the key was a member's once, and so can never be again.
+func (r Roster) Bars(key trust.KeyID) bool { return slices.Contains(r.Removed, key) }
+
+// Named returns the member of that name.
+func (r Roster) Named(name string) (Voter, bool) {
+	return r.find(func(v Voter) bool { return v.Name == name })
 }
 
-func newRoster(self string, voters []string) (roster, error) {
-	if !slices.Contains(voters, self) {
-		return roster{}, fmt.Errorf("%q is not among the voters %q", self, voters)
-	}
-	r := roster{self: idOf(self), ids: idsOf(voters), names: make(map[uint64]string)}
-	for _, name := range voters {
-		id := idOf(name)
-		if twin, taken := r.names[id]; taken {
-			return roster{}, fmt.Errorf("the voters %q and %q can't be told apart; give each its own name", twin, name)
+func (r Roster) withID(id uint64) (Voter, bool) {
+	return r.find(func(v Voter) bool { return v.id() == id })
+}
+
+func (r Roster) find(match func(Voter) bool) (Voter, bool) {
+	for _, list := range [...][]Voter{r.Voters, r.Learners} {
+		if i := slices.IndexFunc(list, match); i >= 0 {
+			return list[i], true
 		}
-		r.names[id] = name
 	}
-	r.others = slices.DeleteFunc(slices.Clone(r.ids), func(id uint64) bool { return id == r.self })
+	return Voter{}, false
+}
+
+func (r Roster) majority() int { return len(r.Voters)/2 + 1 }
+
+// rankAfter counts the voters between leader and v, going round the list.
+func (r Roster) rankAfter(leader uint64, v Voter) int {
+	n, at := len(r.Voters), slices.IndexFunc(r.Voters, func(l Voter) bool { return l.id() == leader })
+	return (slices.Index(r.Voters, v) - at - 1 + n) % n
+}
+
+func (r Roster) next(v Voter) Roster {
+	others := func(list []Voter) []Voter {
+		return slices.DeleteFunc(slices.Clone(list), func(o Voter) bool { return o == v })
+	}
+	return Roster{Epoch: r.Epoch + 1, Voters: others(r.Voters), Learners: others(r.Learners), Removed: r.Removed}
+}
+
+func (r Roster) admitting(v Voter) Roster {
+	r = r.next(v)
+	r.Learners = append(r.Learners, v)
+	return r
+}
+
+func (r Roster) promoting(v Voter) Roster {
+	r = r.next(v)
+	r.Voters = append(r.Voters, v)
+	return r
+}
+
+func (r Roster) removing(v Voter) Roster {
+	r = r.next(v)
+	r.Removed = append(slices.Clip(r.Removed), v.Key)
+	return r
+}
+
+// Obstacle says why v, which is no member, can't become one, or returns "".
+func (r Roster) Obstacle(v Voter) string {
+	_, nameTaken := r.Named(v.Name)
+	_, idTaken := r.withID(v.id())
+	switch members := len(r.Voters) + len(r.Learners); {
+	case r.Bars(v.Key):
+		return "it has been removed, and its key can never vote again"
+	case nameTaken:
+		return fmt.Sprintf("another machine is a member under its name, until `emberline voters remove %s`", v.Name)
+	case idTaken:
+		return "its key is a member's"
+	case members >= membersMax:
+		return fmt.Sprintf("the group has %d members, which is the most", members)
+	case members+len(r.Removed) >= removedMax:
+		return fmt.Sprintf("the group has had %d members, which is the most", removedMax)
+	}
+	return ""
+}
+
+// Encode is the inverse of DecodeRoster.
+func (r Roster) Encode() []byte { return encodeCBOR(r) }
+
+// DecodeRoster refuses what no group could have agreed on.
+func DecodeRoster(data []byte) (Roster, error) {
+	var r Roster
+	if err := decodeCBOR(data, &r); err != nil {
+		return Roster{}, fmt.Errorf("roster: %w", err)
+	}
+	if err := r.Check(); err != nil {
+		return Roster{}, err
+	}
 	return r, nil
 }
 
-// other returns the id of a voter other than this one.
-func (r roster) other(name string) (id uint64, ok bool) {
-	id = idOf(name)
-	known, ok := r.names[id]
-	return id, ok && known == name && id != r.self
+// Check reports whether a group could have this roster.
+func (r Roster) Check() error {
+	if r.Epoch == 0 || r.Epoch > counterMax || len(r.Voters) == 0 {
+		return errors.New("a roster needs an epoch and a voter")
+	}
+	sofar := Roster{Removed: r.Removed}
+	for _, v := range r.Members() {
+		if why := sofar.Obstacle(v); why != "" {
+			return fmt.Errorf("%q can't be in the roster: %s", v.Name, why)
+		}
+		sofar.Voters = append(sofar.Voters, v)
+	}
+	return nil
 }
 
-func (r roster) majority() int { return len(r.ids)/2 + 1 }
-
-// rankAfter counts the voters between leader and this one, going round in order of id.
-func (r roster) rankAfter(leader uint64) int {
-	n := len(r.ids)
-	return (slices.Index(r.ids, r.self) - slices.Index(r.ids, leader) - 1 + n) % n
+func encodeCBOR(v any) []byte {
+	data, err := cbor.Marshal(v)
+	must(err)
+	return data
 }
 
-func (r roster) confState() *pb.ConfState { return &pb.ConfState{Voters: r.ids} }
+func decodeCBOR(data []byte, v any) error {
+	if len(data) > rosterBytesMax {
+		return fmt.Errorf("%d bytes, of at most %d", len(data), rosterBytesMax)
+	}
+	return cbor.Unmarshal(data, v)
+}

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,6 @@ func must[T any](v T, err error) T {
 type office struct {
 	*Inviter
 	addr  string
-	begun atomic.Bool
 	links atomic.Int32 // connections that became links
 }
 
@@ -38,9 +36,7 @@ func newOffice(t *testing.T) *office {
 		Dir: t.TempDir(), Voters: []string{"a", "b", "c"}, Log: slog.New(slog.DiscardHandler),
 		Identity: must(authority.EnrolAt(trust.Subject{Name: "a", Role: trust.Voter, Site: "office"})),
 	}}
-	o.Begun = o.begun.Load
 	must(0, authority.Save(o.Dir))
-	must(0, o.ReserveSeats())
 
 	transport := must(peer.NewTransport(o.Identity, peer.Options{}))
 	transport.Admit(&peer.Guests{Protocol: Protocol, Serve: o.Serve})
@@ -119,27 +115,9 @@ func TestBadCodes(t *testing.T) {
 	}
 }
 
-func TestVoterIsFounderOnlyOnce(t *testing.T) {
+func TestNamesInUseAreNotInvited(t *testing.T) {
 	o := newOffice(t)
-	founder := func(code Code) bool {
-		_, terms, err := Join(t.Context(), code)
-		if err != nil || !slices.Equal(terms.Voters, o.Voters) {
-			t.Fatalf("Join gives %v, %v", terms, err)
-		}
-		return terms.Founder
-	}
-	first, second := o.invite("b", trust.Voter), o.invite("b", trust.Voter)
-	if !founder(first) || founder(second) || founder(o.invite("b", trust.Voter)) {
-		t.Error("of three voters named b, not just the first is a founder")
-	}
-
-	o.begun.Store(true)
-	must(0, o.ReserveSeats()) // as if from a backup
-	if founder(o.invite("b", trust.Voter)) {
-		t.Error("a founder joined a group that has had a primary")
-	}
-
-	for _, s := range []trust.Subject{{Name: "d", Role: trust.Voter}, {Name: "a", Role: trust.Voter}, {Name: "b", Role: trust.Camp}} {
+	for _, s := range []trust.Subject{{Name: "a", Role: trust.Voter}, {Name: "b", Role: trust.Camp}} {
 		if _, err := o.Invite(s, o.addr, time.Hour); err == nil {
 			t.Errorf("invited %v", s)
 		}

@@ -23,22 +23,17 @@ import (
 // LifeMax is the longest that an invitation may last.
 const LifeMax = 24 * time.Hour
 
-const (
-	invitationsDir = "invitations"
-	// The seats are a file for each first voter that has yet to join.
-	seatsDir = "seats"
-)
+const invitationsDir = "invitations"
 
 // An Inviter makes codes and redeems them. Its state is all in files, since one process invites and
 // another, the running replica, enrols.
 type Inviter struct {
 	Dir      string // the identity's folder
 	Identity *trust.Identity
-	Voters   []string // if this replica is one
+	Voters   []string // the names in the commit group, if this replica is in it
 
 	// The rest is for Serve.
-	Peers []string    // addresses to pass on, for when this replica is away
-	Begun func() bool // whether this replica has ever known a primary
+	Peers []string // addresses to pass on, for when this replica is away
 	Log   *slog.Logger
 
 	mu sync.Mutex // one redemption at a time
@@ -47,19 +42,6 @@ type Inviter struct {
 type invitation struct {
 	Subject          trust.Subject
 	Created, Expires time.Time
-}
-
-// ReserveSeats lets each of the other voters of a new cluster join as a founder, once.
-func (in *Inviter) ReserveSeats() error {
-	for _, name := range in.Voters {
-		if name == in.Identity.Name {
-			continue
-		}
-		if err := trust.WriteSecret(filepath.Join(in.Dir, seatsDir, name), nil); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Invite records an invitation, and returns its code. addr is this replica's peer port.
@@ -90,12 +72,10 @@ func (in *Inviter) authorityFor(s trust.Subject) (*trust.Authority, error) {
 	if err := authority.MayEnrol(s); err != nil {
 		return nil, err
 	}
-	switch listed := slices.Contains(in.Voters, s.Name); {
+	switch {
 	case s.Name == in.Identity.Name:
 		return nil, fmt.Errorf("%s is this replica's own name", s.Name)
-	case s.Role == trust.Voter && !listed:
-		return nil, fmt.Errorf("%s is not among the voters %q, which were fixed when the cluster was made", s.Name, in.Voters)
-	case s.Role != trust.Voter && listed:
+	case s.Role != trust.Voter && slices.Contains(in.Voters, s.Name):
 		return nil, fmt.Errorf("%s is the name of a voter", s.Name)
 	}
 	return authority, nil
@@ -152,13 +132,7 @@ func (in *Inviter) redeem(s secret, key ed25519.PublicKey) (welcome, error) {
 	if w.Token, err = authority.Token(subject.Name, trust.Crew, time.Time{}); err != nil {
 		return welcome{}, err
 	}
-	if subject.Role == trust.Voter {
-		w.Voters = in.Voters
-		// No primary is elected until every voter has run. So if there has been one, this
-		// voter has run before, whatever a seat restored from a backup may say.
-		w.Founder = take(filepath.Join(in.Dir, seatsDir, subject.Name)) == nil && !in.Begun()
-	}
-	in.Log.Info("enrolled a replica", "name", subject.Name, "role", subject.Role, "site", subject.Site, "founder", w.Founder)
+	in.Log.Info("enrolled a replica", "name", subject.Name, "role", subject.Role, "site", subject.Site)
 	return w, nil
 }
 

@@ -35,13 +35,9 @@ type welcome struct {
 
 // Terms are what a new replica must know besides its identity.
 type Terms struct {
-	Site   string
-	Peers  []string // addresses to start from, the nearest first
-	Token  string   // for the machine's user
-	Voters []string // for a voter only
-	// Founder means that no voter of this name has ever run. Any other voter must start
-	// with an empty folder, which tells the rest that it may have forgotten something.
-	Founder bool
+	Site  string
+	Peers []string // addresses to start from, the nearest first
+	Token string   // for the machine's user
 }
 
 // Join redeems a code. The new identity's key never leaves this machine.

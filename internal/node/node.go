@@ -29,11 +29,11 @@ const (
 type Config struct {
 	Dir       string
 	Identity  *trust.Identity
+	KeyDir    string // where the identity is kept; a voter keeps the roster there
 	Site      string
 	Listen    string   // for peers
 	Advertise string   // where peers find it; Listen if empty
 	Join      []string // addresses of other replicas, the nearest first
-	Voters    []string // the commit group's names; for voters only
 	Network   peer.Options
 	Guests    *peer.Guests // serves those who come to the peers' port to enrol; may be nil
 
@@ -63,7 +63,7 @@ type Node struct {
 
 // Found makes dir the folder of one of a new cluster's first voters. A cluster begins
 // only this way: an empty folder could as well be a lost disk.
-func Found(dir string, id *trust.Identity, voters []string) (err error) {
+func Found(dir, keyDir string, id *trust.Identity, first commit.Roster) (err error) {
 	folder, err := openFolder(dir, id, DefaultKeepLog)
 	if err != nil {
 		return err
@@ -76,9 +76,11 @@ func Found(dir string, id *trust.Identity, voters []string) (err error) {
 	if saved.Snapshot != nil {
 		return fmt.Errorf("%s already belongs to a running cluster", dir)
 	}
-	folder.History.SaveGroup(commit.Genesis(voters))
-	_, _, err = folder.History.Flush()
-	return err
+	folder.History.SaveGroup(commit.Genesis(first))
+	if _, _, err = folder.History.Flush(); err != nil {
+		return err
+	}
+	return saveRoster(keyDir, id, first)
 }
 
 func openFolder(dir string, id *trust.Identity, keepLog int) (*store.Folder, error) {
@@ -112,9 +114,11 @@ func Start(cfg Config) (*Node, error) {
 	return n, nil
 }
 
+func (c *Config) isVoter() bool { return c.Identity.Role == trust.Voter }
+
 func (c *Config) complete() error {
-	if c.Identity.Role == wire.Voter.String() && !slices.Contains(c.Voters, c.Identity.Name) {
-		return fmt.Errorf("%s is enrolled as a voter, so it must be among the voters %q", c.Identity.Name, c.Voters)
+	if c.isVoter() && c.KeyDir == "" {
+		return errors.New("a voter needs a folder for its key and the roster")
 	}
 	if c.KeepLog == 0 {
 		c.KeepLog = DefaultKeepLog
@@ -141,6 +145,7 @@ func (n *Node) supervise() {
 		r := n.run.Load()
 		select {
 		case <-n.closing:
+			r.handOverIfPrimary()
 			n.err = r.stop()
 			return
 		case <-r.ctx.Done():
@@ -159,7 +164,9 @@ func (n *Node) startOver(cause error) (*run, error) {
 	if !errors.Is(cause, store.ErrDamaged) {
 		return nil, cause
 	}
-	if len(n.cfg.Voters) == 1 {
+	if roster, err := n.cfg.keptRoster(); err != nil {
+		return nil, errors.Join(cause, err)
+	} else if slices.Equal(roster.Voters, []commit.Voter{VoterOf(n.cfg.Identity)}) {
 		return nil, fmt.Errorf("%w; the only voter has nobody to fetch it from again", cause)
 	}
 	n.cfg.Log.Error("setting damaged history aside, to fetch it again", "err", cause)
@@ -169,7 +176,7 @@ func (n *Node) startOver(cause error) (*run, error) {
 	return startRun(n.cfg)
 }
 
-// Close saves what is buffered and stops the node.
+// Close hands over if this is the primary, saves what is buffered and stops the node.
 func (n *Node) Close() error {
 	if !n.closed.Swap(true) {
 		close(n.closing)

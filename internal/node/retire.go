@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/commit"
 	"emberline/internal/replica"
-	"emberline/internal/trust"
 )
 
 const retireCheckEvery = 200 * time.Millisecond
@@ -15,32 +15,51 @@ const retireCheckEvery = 200 * time.Millisecond
 // Retire runs a stopped replica, for no client, until every write in its folder is
 // committed, which means that a majority of voters has it on disk. If ctx ends first, it
 // returns how many are left. Writes that peers send meanwhile are theirs to look after.
+//
+// A voter then has itself removed from the commit group, and fails if that is refused.
 func Retire(ctx context.Context, cfg Config) (left int, err error) {
-	if cfg.Identity.Role == trust.Voter {
-		return 0, errors.New("a voter can't retire, because the set of voters is fixed; enrol another machine under its name instead")
-	}
 	names, err := savedNames(cfg)
-	if err != nil || len(names) == 0 {
+	if err != nil || len(names) == 0 && !cfg.isVoter() {
 		return 0, err
 	}
 	n, err := Start(cfg)
 	if err != nil {
 		return 0, err
 	}
+	defer func() { err = errors.Join(err, n.Close()) }()
 	checks := time.NewTicker(retireCheckEvery)
 	defer checks.Stop()
 	for left = len(names); left > 0; {
 		select {
 		case <-checks.C:
 		case <-ctx.Done():
-			return left, n.Close()
+			return left, nil
 		case <-n.Done():
-			return left, n.Close()
+			return left, nil
 		}
 		r := n.run.Load()
 		r.tell(func() { left = uncommitted(r.replica, names) })
 	}
-	return 0, n.Close()
+	if cfg.isVoter() {
+		return 0, n.run.Load().leaveGroup(ctx)
+	}
+	return 0, nil
+}
+
+func (r *run) leaveGroup(ctx context.Context) error {
+	self, removed := VoterOf(r.cfg.Identity), false
+	err := r.poll(ctx, func() (bool, error) {
+		_, group := r.replica.Inspect()
+		removed = r.replica.Roster().Bars(self.Key)
+		return removed || group != nil && group.Current(), nil
+	})
+	if err == nil && !removed {
+		err = r.changeGroup(ctx, commit.Remove, self.Name)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errors.New("the commit group was not seen to remove this voter; that takes a primary")
+	}
+	return err
 }
 
 // savedNames asks the disk, since a running replica doesn't count parked writes as tentative.

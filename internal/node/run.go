@@ -37,6 +37,7 @@ type run struct {
 
 	flushTail, flushHistory, work, batchDue signal
 	catchUpCores                            chan struct{} // a semaphore
+	rosterKept                              uint64        // the epoch in the roster's file; saveHistory's alone
 	snapshotting                            sync.Mutex
 	drafted                                 chan *replica.Proposal
 
@@ -62,8 +63,13 @@ func startRun(cfg Config) (_ *run, err error) {
 	if err != nil {
 		return nil, err
 	}
+	roster, err := cfg.keptRoster()
+	if err != nil {
+		return nil, err
+	}
 	r := &run{
-		cfg: cfg, flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
+		rosterKept: roster.Epoch,
+		cfg:        cfg, flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
 		catchUpCores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		batchDue:     newSignal(), drafted: make(chan *replica.Proposal, 2),
 		links: map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
@@ -87,7 +93,7 @@ func startRun(cfg Config) (_ *run, err error) {
 	r.keys = origin.KeysOf(cfg.Identity)
 	r.replica, err = replica.New(replica.Config{
 		Self: r.self, Keys: r.keys,
-		Seeds: cfg.Join, Voters: cfg.Voters, Notary: cfg.Identity.Notary(),
+		Seeds: cfg.Join, Notary: cfg.Identity.Notary(), Key: cfg.Identity.KeyID(), Roster: roster,
 		Now:  func() time.Duration { return time.Since(began) },
 		Wall: cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	}, r.folder.Tail, r.folder.History)
@@ -249,10 +255,10 @@ func (r *run) saveTail() error {
 
 func (r *run) saveHistory() error {
 	mark, committed, err := r.folder.History.Flush()
-	if err == nil {
-		r.tell(func() { r.replica.HistoryFlushed(mark, committed); r.flushed.send() })
+	if err != nil {
+		return err
 	}
-	return err
+	return r.withRosterKept(func() { r.replica.HistoryFlushed(mark, committed); r.flushed.send() })
 }
 
 // One costly write makes a slice of replay long. A voter rests after that for a multiple of
@@ -264,12 +270,13 @@ const (
 
 func (r *run) replay() error {
 	var took time.Duration
+	var heartbeats bool
 	r.tell(func() {
 		began := time.Now()
 		r.replica.Work()
-		took = time.Since(began)
+		took, heartbeats = time.Since(began), r.cfg.isVoter() && len(r.replica.Roster().Voters) > 1
 	})
-	if took >= sliceLong && len(r.cfg.Voters) > 1 {
+	if took >= sliceLong && heartbeats {
 		time.Sleep(sliceRest * took)
 	}
 	runtime.Gosched() // let those waiting for the lock have it before the next slice

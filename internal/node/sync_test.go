@@ -84,7 +84,7 @@ func startLoneVoter(t *testing.T) (n *Node, writes, history *slowDisk) {
 	writes, history = new(slowDisk), new(slowDisk)
 	authority, err := trust.NewAuthority()
 	check(err)
-	cfg := Config{Dir: t.TempDir(), Site: "office", Listen: "127.0.0.1:0", Voters: []string{"voter"}, Log: slog.New(slog.DiscardHandler)}
+	cfg := Config{Dir: t.TempDir(), Site: "office", Listen: "127.0.0.1:0", KeyDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
 	cfg.Identity, err = authority.Enrol("voter", "voter")
 	check(err)
 
@@ -93,7 +93,7 @@ func startLoneVoter(t *testing.T) (n *Node, writes, history *slowDisk) {
 	check(err)
 	folder.History, err = store.OpenHistory(history, DefaultKeepLog)
 	check(err)
-	folder.History.SaveGroup(commit.Genesis(cfg.Voters))
+	folder.History.SaveGroup(commit.Genesis(commit.FirstRoster(VoterOf(cfg.Identity))))
 	_, _, err = folder.History.Flush()
 	check(err)
 	cfg.open = func(string, *trust.Identity, int) (*store.Folder, error) { return &folder, nil }

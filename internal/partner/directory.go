@@ -16,6 +16,12 @@ type Directory struct {
 	self    wire.Member
 	members []wire.Member // by rank, without self
 	rumours []wire.Member
+
+	seats []string // the commit group's names; nil until they are known
+	// An outsider is a voter that is not in the group. Its name may be a member's by now,
+	// so it leaves that one's record alone, and only notes the latest in rival.
+	outsider bool
+	rival    wire.Member
 }
 
 // NewDirectory returns a directory that starts from what an earlier run saved. The
@@ -34,17 +40,22 @@ func NewDirectory(self wire.Member, saved []wire.Member) *Directory {
 // Self returns this replica's own record.
 func (d *Directory) Self() wire.Member { return d.self }
 
-// All returns every record that is a fact, with this replica's own.
-func (d *Directory) All() []wire.Member { return append(slices.Clone(d.members), d.self) }
+// All returns every record that is a fact, with this replica's own unless it has yielded its name.
+func (d *Directory) All() []wire.Member {
+	if d.outsider && d.rival.Name != "" {
+		return append(slices.Clone(d.members), d.rival)
+	}
+	return append(slices.Clone(d.members), d.self)
+}
 
 // Learn takes records, from their subjects or from servers, and returns those that were news.
 func (d *Directory) Learn(members []wire.Member) (news []wire.Member) {
 	for _, m := range members {
 		if m.Name == d.self.Name {
 			// Our clock or our disk may be older than what others remember of us.
-			if m.Since >= d.self.Since && !samePlace(m, d.self) {
-				d.self.Since = m.Since + 1
-				news = append(news, d.self)
+			if m.Since >= d.rival.Since && !samePlace(m, d.self) {
+				d.rival = m
+				news = append(news, d.outbid()...)
 			}
 			continue
 		}
@@ -65,6 +76,34 @@ func (d *Directory) Learn(members []wire.Member) (news []wire.Member) {
 	}
 	return news
 }
+
+// Seat takes the names in the commit group, and returns the records that are news for it.
+func (d *Directory) Seat(names []string, outsider bool) (news []wire.Member) {
+	d.seats, d.outsider = names, outsider
+	return d.outbid()
+}
+
+func (d *Directory) outbid() (news []wire.Member) {
+	if d.outsider || d.rival.Name == "" || d.rival.Since < d.self.Since {
+		return nil
+	}
+	d.self.Since = d.rival.Since + 1
+	return []wire.Member{d.self}
+}
+
+// SiteOf returns where the named replica is, or "".
+func (d *Directory) SiteOf(name string) string {
+	if i := slices.IndexFunc(d.members, func(m wire.Member) bool { return m.Name == name }); i >= 0 {
+		return d.members[i].Site
+	}
+	return ""
+}
+
+func (d *Directory) isSeated(m wire.Member) bool {
+	return isVoter(m) && (d.seats == nil || slices.Contains(d.seats, m.Name))
+}
+
+func (d *Directory) isUnseated(m wire.Member) bool { return isVoter(m) && !d.isSeated(m) }
 
 // Concerns reports whether the replica to would ever dial m.
 func Concerns(m, to wire.Member) bool { return m.Role != wire.Laptop || m.Site == to.Site }

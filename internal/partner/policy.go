@@ -1,7 +1,7 @@
 // Package partner decides whom a replica dials. Any two replicas can sync; the policy
 // picks pairs that form a tree, so that each byte crosses a satellite link once:
 //
-//   - Voters link to all other voters.
+//   - Voters link to all members of the commit group. Nobody relies on a voter that is none.
 //   - Everybody else links to the best-ranked replica of its own site that answers.
 //   - Whoever finds none is the site's hub, and links to two voters: one to use and one
 //     standing by.
@@ -112,7 +112,9 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	s.trySeeds(outOfTouch)
 	if p.dir.self.Role == wire.Voter {
 		for _, m := range p.dir.where(isVoter) {
-			s.dial(m, redialVoter)
+			if p.dir.isSeated(m) || outOfTouch >= visitAfter { // the roster here may be old
+				s.dial(m, redialVoter)
+			}
 		}
 		return s.Plan
 	}
@@ -127,7 +129,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 		s.visit(hub)
 	}
 	for _, l := range links {
-		visiting := outOfTouch > 0 && now-l.Opened < visitLasts && !p.isUpper(l.Peer) && !isVoter(l.Peer)
+		visiting := outOfTouch > 0 && now-l.Opened < visitLasts && !p.isUpper(l.Peer) && !p.dir.isSeated(l.Peer)
 		if l.Dialed && l.Known && !visiting && !slices.Contains(s.keep, l.Peer.Name) {
 			s.Drop = append(s.Drop, l.Peer.Name)
 		}
@@ -178,7 +180,7 @@ func (s *planning) joinSite() (upper Link, found bool) {
 func (s *planning) dialVoters(outOfTouch time.Duration) {
 	var voters []wire.Member
 	var linkedSites []string
-	for _, m := range s.dir.where(isVoter) {
+	for _, m := range s.dir.where(s.dir.isSeated) {
 		if l, ok := s.linkTo(m.Name); !ok {
 			voters = append(voters, m)
 		} else if l.Hops != NoRoute {
@@ -210,7 +212,7 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 	for _, l := range s.links {
 		// Any voter counts as the primary, or a laptop that chanced on it would keep its own uplink.
 		needed := !found || int(upper.Hops) > int(max(l.Hops, 1))+1
-		if l.Dialed && l.Known && needed && (isVoter(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
+		if l.Dialed && l.Known && needed && (s.dir.isSeated(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
 			uplinks = append(uplinks, l)
 		}
 	}
@@ -234,11 +236,12 @@ func (l Link) worth() int {
 	return 2
 }
 
-// visit dials somebody at random: a hub another camp, and any other replica anybody.
+// visit dials somebody at random: a hub another camp or a voter that may be new, and any
+// other replica anybody.
 func (s *planning) visit(hub bool) {
 	every, whom := visitEvery, func(wire.Member) bool { return true }
 	if hub {
-		every, whom = visitEveryHub, func(m wire.Member) bool { return m.Role == wire.Camp }
+		every, whom = visitEveryHub, func(m wire.Member) bool { return m.Role == wire.Camp || s.dir.isUnseated(m) }
 	}
 	if s.now < s.nextVisit {
 		return
@@ -271,7 +274,7 @@ func (s *planning) dialAddr(t Target, every time.Duration) {
 }
 
 func (p *Policy) isUpper(m wire.Member) bool {
-	return m.Site == p.dir.self.Site && byRank(m, p.dir.self) < 0
+	return m.Site == p.dir.self.Site && byRank(m, p.dir.self) < 0 && !p.dir.isUnseated(m)
 }
 
 func isVoter(m wire.Member) bool { return m.Role == wire.Voter }

@@ -33,14 +33,18 @@ func newRig(t testing.TB, voters []string, members []byte) (*rig, error) {
 	g := &rig{t: t}
 	cfg := Config{
 		Keys: origintest.Keys{Name: "self"},
-		Self: wire.Member{Name: "self", Site: "here", Role: wire.Laptop}, Voters: voters, Notary: anyLaptop,
+		Self: wire.Member{Name: "self", Site: "here", Role: wire.Laptop}, Key: keyOf("self"), Notary: anyLaptop,
 		Now:  func() time.Duration { return g.now },
 		Wall: func() time.Time { return time.Unix(1e9, 0) },
 		Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	}
 	if voters != nil {
 		cfg.Self.Role, cfg.Notary = wire.Voter, enrolled("self", trust.Voter)
-		history.SaveGroup(commit.Genesis(voters))
+		var founders []commit.Voter
+		for _, name := range voters {
+			founders = append(founders, commit.Voter{Name: name, Key: keyOf(name)})
+		}
+		history.SaveGroup(commit.Genesis(commit.FirstRoster(founders...)))
 		_, _, err := history.Flush()
 		g.must(err)
 	}

@@ -18,8 +18,8 @@ import (
 // all. It opens like this, and then either side sends whatever the other lacks:
 //
 //	dialer:   Hello, Status, and perhaps early Writes
-//	answerer: Hello, Status, Have, Signers, Members
-//	dialer:   Have, Signers, Members
+//	answerer: Hello, Status, a voter's Roster, Have, Signers, Members
+//	dialer:   a voter's Roster, Have, Signers, Members
 type Link struct {
 	// Sent and Received count bytes. The shell keeps them.
 	Sent, Received atomic.Uint64
@@ -74,7 +74,7 @@ const (
 func (r *Replica) Open(name string, role wire.Role, key trust.KeyID, dialed *partner.Target) *Link {
 	now := r.cfg.Now()
 	forkedAt, forked := r.forks[name]
-	if !r.loaded || name == r.cfg.Self.Name || (forked && now-forkedAt < forkShun) {
+	if !r.loaded || r.isSelf(name, role, key) || (forked && now-forkedAt < forkShun) {
 		return nil
 	}
 	l := &Link{
@@ -84,7 +84,7 @@ func (r *Replica) Open(name string, role wire.Role, key trust.KeyID, dialed *par
 	// Of overlapping attempts the dialer picks one, and the answerer counts only a
 	// connection that it hears a Hello on. So both ends agree on which is the link.
 	if dialed != nil {
-		if r.linkTo(name) != nil {
+		if r.twinOf(l) != nil {
 			return nil
 		}
 		r.links = append(r.links, l)
@@ -114,7 +114,7 @@ func (r *Replica) Close(l *Link) {
 	r.arriving = slices.DeleteFunc(r.arriving, func(o *Link) bool { return o == l })
 	r.route.forget(l)
 	if r.inGroup(l) {
-		r.group.LinkDown(l.member.Name, r.cfg.Now())
+		r.group.LinkDown(l.voter(), r.cfg.Now())
 	}
 }
 
@@ -155,6 +155,8 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 		r.wake(l)
 	case wire.Members:
 		r.receiveMembers(l, m.List)
+	case wire.Roster:
+		err = r.receiveRoster(l, m)
 	case wire.Sites:
 		if !r.inGroup(l) {
 			return errors.New("only voters may report on sites")
@@ -173,7 +175,7 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 			return errors.New("only voters may speak in the commit group")
 		}
 		if r.voting() {
-			err = r.group.Step(l.member.Name, m, r.cfg.Now())
+			err = r.group.Step(l.voter(), m, r.cfg.Now())
 		}
 	}
 	switch {
@@ -208,7 +210,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		return nil
 	}
 	if l.dialed == nil {
-		if old := r.linkTo(l.member.Name); old != nil {
+		if old := r.twinOf(l); old != nil {
 			// When both dial at once, both keep the connection that the first name dialed.
 			if old.dialed != nil && r.cfg.Self.Name < l.member.Name {
 				r.hangUp(l)
@@ -232,13 +234,14 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	l.status.Commit = hello.Commit
 	have := r.log.Answer(l.peer, hello.Tail)
 	l.progress = sumOfSeqs(have)
+	r.tellRoster(l)
 	r.enqueue(l, wire.Have{Names: have}, 0)
 	if hello.Signers != r.signers.sum {
 		r.enqueue(l, r.signers.certificates(), 0)
 	}
 	r.introduce(l, r.acquaintances())
 	if r.inGroup(l) {
-		r.group.LinkUp(l.member.Name, r.cfg.Now())
+		r.group.LinkUp(l.voter(), r.cfg.Now())
 	}
 	return nil
 }
@@ -297,19 +300,22 @@ func (r *Replica) inGroup(l *Link) bool {
 func (r *Replica) mayFollow(l *Link) bool { return !r.isVoter() || l.member.Role == wire.Voter }
 
 func (r *Replica) linkTo(name string) *Link {
-	if i := slices.IndexFunc(r.links, func(l *Link) bool { return l.member.Name == name }); i >= 0 {
+	if i := slices.IndexFunc(r.links, func(l *Link) bool { return l.member.Name == name && !r.superseded(l) }); i >= 0 {
 		return r.links[i]
 	}
 	return nil
 }
 
 func (r *Replica) linksForPolicy() []partner.Link {
-	links := make([]partner.Link, len(r.links))
-	for i, l := range r.links {
-		links[i] = partner.Link{
+	links := make([]partner.Link, 0, len(r.links))
+	for _, l := range r.links {
+		if r.superseded(l) {
+			continue // its successor is still to be dialed
+		}
+		links = append(links, partner.Link{
 			Peer: l.member, Dialed: l.dialed != nil, Opened: l.opened, Known: l.answered, Quiet: r.cfg.Now() - max(l.heardAt, l.opened),
 			Hops: l.status.Hops, Full: l.status.Full || l.discredited, InUse: l == r.route.parent || l == r.route.source,
-		}
+		})
 	}
 	return links
 }
@@ -319,4 +325,5 @@ func (r *Replica) followPlan(plan partner.Plan) {
 	for _, name := range plan.Drop {
 		r.hangUp(r.linkTo(name))
 	}
+	r.dropSuperseded()
 }

@@ -45,8 +45,9 @@ func (r *Replica) acquaintances() []wire.Member {
 }
 
 // learn takes news of members, saves it and passes it on.
-func (r *Replica) learn(members ...wire.Member) {
-	news := r.dir.Learn(members)
+func (r *Replica) learn(members ...wire.Member) { r.spread(r.dir.Learn(members)) }
+
+func (r *Replica) spread(news []wire.Member) {
 	if len(news) == 0 {
 		return
 	}

@@ -13,6 +13,7 @@ import (
 type Overview struct {
 	Uncopied int          // tentative writes that no linked peer has confirmed receiving
 	Sites    []SiteStatus // at a voter: the other sites, by name
+	Voters   []VoterStatus
 }
 
 // SiteStatus is the last that any voter heard from a site.
@@ -117,7 +118,7 @@ func (r *Replica) Overview() Overview {
 			confirmed[n.Stream] = max(confirmed[n.Stream], n.Seq)
 		}
 	}
-	o := Overview{Uncopied: r.log.Beyond(confirmed)}
+	o := Overview{Uncopied: r.log.Beyond(confirmed), Voters: r.voterStatuses()}
 	if r.isVoter() {
 		o.Sites = r.otherSites()
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/commit"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
@@ -156,8 +157,8 @@ type groupHost struct{ r *Replica }
 
 func (h groupHost) Commit() bayou.CSN { return h.r.head() }
 
-func (h groupHost) Send(to string, msg []byte) {
-	if l := h.r.linkTo(to); l != nil && l.greeted {
+func (h groupHost) Send(to commit.Voter, msg []byte) {
+	if l := h.r.linkToVoter(to); l != nil && l.greeted {
 		h.r.enqueue(l, wire.Group(msg), len(msg))
 	}
 }

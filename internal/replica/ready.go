@@ -26,7 +26,7 @@ func (r *Replica) checkReady() {
 			return
 		}
 		upstream := l == r.route.parent || (l.dialed != nil && !l.far)
-		informed = informed || (!r.isVoter() && l.answered && l.status.Ready && upstream)
+		informed = informed || (!r.seated() && l.answered && l.status.Ready && upstream)
 	}
 	if !informed && !r.givenUpLooking() {
 		return

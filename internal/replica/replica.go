@@ -17,6 +17,7 @@ import (
 	"emberline/internal/origin"
 	"emberline/internal/partner"
 	"emberline/internal/store"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -24,8 +25,9 @@ import (
 type Config struct {
 	Self   wire.Member
 	Seeds  []string // addresses to learn the cluster from, the nearest first
-	Voters []string // the commit group's names; for voters only
 	Notary Notary
+	Key    trust.KeyID
+	Roster commit.Roster // as a voter's shell last kept it
 
 	Keys origin.Keys // to sign its own writes
 
@@ -71,6 +73,7 @@ type Replica struct {
 	tail    *store.Tail
 	history *store.History
 	group   *commit.Group // nil unless this is a voter that has loaded
+	roster  commit.Roster // the last that adopt has seen
 	dir     *partner.Directory
 	policy  *partner.Policy
 
@@ -128,11 +131,15 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	if err != nil {
 		return nil, err
 	}
+	roster, err := loadRoster(cfg, tail)
+	if err != nil {
+		return nil, err
+	}
 	now := cfg.Now()
 	cfg.Self.Since = cfg.Wall().Unix()
 	signer := origin.NewSigner(cfg.Keys, cfg.Rand.Uint64(), cfg.Self.Role == wire.Voter)
 	r := &Replica{
-		cfg: cfg, signer: signer, tail: tail, history: history,
+		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster,
 		log:      bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
 		dir:      partner.NewDirectory(cfg.Self, members),
 		forks:    map[string]time.Duration{},
@@ -146,6 +153,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	if err := r.revocations.load(tail, saved); err != nil {
 		return nil, err
 	}
+	r.seatDirectory()
 	r.policy = partner.NewPolicy(r.dir, cfg.Seeds, cfg.Rand, now)
 	return r, r.loadSigners()
 }
@@ -161,7 +169,7 @@ func (r *Replica) Loaded() error {
 		if err != nil {
 			return err
 		}
-		cfg := commit.Config{Self: r.cfg.Self.Name, Voters: r.cfg.Voters, Rand: r.cfg.Rand, Log: r.cfg.Log}
+		cfg := commit.Config{Self: r.self(), Roster: r.roster, Rand: r.cfg.Rand, Log: r.cfg.Log}
 		if r.group, err = commit.New(cfg, saved, groupHost{r}, r.cfg.Now()); err != nil {
 			return err
 		}
@@ -209,6 +217,7 @@ func (r *Replica) Tick() {
 // the shell must now do.
 func (r *Replica) Effects() Effects {
 	if r.loaded {
+		r.adopt(r.Roster())
 		r.followLead()
 		r.chooseRoute()
 		r.log.SetPassing(r.isVoter() && r.cfg.Now()-r.flush.committedAt < passingGapMax)

@@ -64,7 +64,7 @@ func (r *Replica) chooseRoute() {
 	now, t := r.cfg.Now(), &r.route
 	primary := ""
 	r.watchHauls(now)
-	if r.isVoter() {
+	if r.seated() {
 		primary = r.routeInGroup(now)
 	} else {
 		primary = r.routeByHops(now)
@@ -90,7 +90,8 @@ func (r *Replica) routeInGroup(now time.Duration) (primary string) {
 	if r.voting() {
 		primary = r.group.Leader()
 	}
-	t.parent = r.linkTo(primary)
+	leader, _ := r.roster.Named(primary)
+	t.parent = r.linkToVoter(leader)
 	switch {
 	case primary == r.cfg.Self.Name:
 		t.hops = 0
@@ -125,7 +126,9 @@ func (l *Link) nearer(than *Link) bool {
 // routeByHops keeps its parent unless another is nearer to the primary.
 func (r *Replica) routeByHops(now time.Duration) (primary string) {
 	t := &r.route
-	routed := func(l *Link) bool { return l != nil && l.status.Hops < hopsMax && !l.status.Full && !r.heldBack(l) }
+	routed := func(l *Link) bool {
+		return l != nil && r.mayFollow(l) && l.status.Hops < hopsMax && !l.status.Full && !r.heldBack(l)
+	}
 	if routed(t.source) && routed(t.parent) && !t.parent.nearer(t.source) {
 		t.parent = t.source // it was chosen because the parent had gone quiet
 	}
@@ -169,7 +172,7 @@ func (r *Replica) horizon() bayou.CSN {
 func (r *Replica) statusFor(l *Link) wire.Status {
 	t, head := &r.route, r.head()
 	s := wire.Status{Commit: head, Hops: t.hops, Follow: l == t.source, Ready: r.ready, Full: r.space != Plenty}
-	if l == t.parent && !r.isVoter() {
+	if l == t.parent && !r.seated() {
 		s.Hops = partner.NoRoute // the parent must not think that there is a way through here
 	} else {
 		s.Primary = t.primary

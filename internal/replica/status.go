@@ -78,7 +78,7 @@ func (r *Replica) stalled() string {
 		return "this replica is still reading its disk"
 	case r.space != Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
-	case r.group != nil:
+	case r.seated(), r.group != nil && r.route.lost:
 		return r.group.Explain()
 	case len(r.links) == 0:
 		return "no other replica is in reach"

@@ -67,6 +67,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		return head
 	case Signers:
 		return appendControl(head, m)
+	case Roster:
+		return slices.Concat(head, m)
 	case Group:
 		return slices.Concat(head, m)
 	case Writes:
@@ -122,6 +124,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return Revoked{}, nil
 	case kindSigners:
 		return decodeSigners(body)
+	case kindRoster:
+		return Roster(bytes.Clone(body)), nil
 	case kindGroup:
 		return Group(bytes.Clone(body)), nil
 	case kindWrites:

@@ -46,7 +46,7 @@ func ParseRole(s string) (Role, error) {
 	return 0, fmt.Errorf("unknown role %q; use voter, camp or laptop", s)
 }
 
-// A Message is a Hello, Status, Have, Members, Sites, Signers, Group, Writes, Parked, Signed, Commits or Revoked, by value.
+// A Message is a Hello, Status, Have, Members, Sites, Signers, Roster, Group, Writes, Parked, Signed, Commits or Revoked, by value.
 type Message interface{ kind() kind }
 
 // A Member says where a replica can be found.
@@ -110,6 +110,9 @@ type Revoked struct{}
 // those have sealed.
 type Signers [][]byte
 
+// Roster is from a voter, and says who is in the commit group. Package commit encodes it.
+type Roster []byte
+
 // Group is a message between voters. Only the commit group can read it.
 type Group []byte
 
@@ -141,6 +144,7 @@ const (
 )
 
 const (
+	kindRoster  kind = 20
 	kindRevoked kind = 21
 	kindSigners kind = 32
 )
@@ -152,6 +156,7 @@ func (Have) kind() kind    { return kindHave }
 func (Members) kind() kind { return kindMembers }
 func (Sites) kind() kind   { return kindSites }
 func (Signers) kind() kind { return kindSigners }
+func (Roster) kind() kind  { return kindRoster }
 func (Group) kind() kind   { return kindGroup }
 func (Writes) kind() kind  { return kindWrites }
 func (Parked) kind() kind  { return kindParked }

@@ -11,9 +11,6 @@ import (
 	"slices"
 
 	"github.com/shirou/gopsutil/v4/process"
-
-	"emberline/internal/node"
-	"emberline/internal/trust"
 )
 
 // A Host runs one machine's share of a plan. Its replicas outlive it. It knows them by their
@@ -52,7 +49,7 @@ func (h Host) Start(ctx context.Context, names ...string) error {
 		}
 		identityDir := filepath.Join(h.Plan, identitiesDir, r.Name)
 		if r.Role == roleVoter {
-			if err := foundIfNew(r.dir, identityDir, plan.Voters); err != nil {
+			if err := foundIfNew(r.dir, filepath.Join(h.Plan, identitiesDir), r.Name, plan.Voters); err != nil {
 				return fmt.Errorf("found %s: %w", r.Name, err)
 			}
 		}
@@ -138,13 +135,9 @@ func findProcesses(replicas []hosted) error {
 }
 
 // foundIfNew founds a voter that has no folder. One whose folder is there but empty has lost its disk.
-func foundIfNew(dir, identityDir string, voters []string) error {
+func foundIfNew(dir, identities, name string, voters []string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	id, err := trust.LoadIdentity(identityDir)
-	if err != nil {
-		return err
-	}
-	return node.Found(dir, id, voters)
+	return found(dir, identities, name, voters)
 }

@@ -82,9 +82,14 @@ func (l *lab) bringUp(ctx context.Context) error {
 	if err := l.authority.Save(filepath.Join(l.spec.Dir, authorityDir)); err != nil {
 		return err
 	}
+	if err := inParallel(ctx, members, func(_ context.Context, m *member) error { return l.enrol(m) }); err != nil {
+		return err
+	}
 	err = inParallel(ctx, members, func(ctx context.Context, m *member) error {
-		if err := l.enrol(m); err != nil {
-			return err
+		if m.Role == roleVoter {
+			if err := found(m.Dir, filepath.Join(l.spec.Dir, identitiesDir), m.Name, l.voters); err != nil {
+				return err
+			}
 		}
 		return l.start(ctx, m)
 	})

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"emberline/internal/commit"
 	"emberline/internal/node"
 	"emberline/internal/trust"
 )
@@ -72,13 +73,23 @@ func (l *lab) enrol(m *member) error {
 	if err != nil {
 		return err
 	}
-	if err := id.Save(l.identityDir(m)); err != nil {
-		return err
+	return id.Save(l.identityDir(m))
+}
+
+// found makes the data folder of one of a cluster's first voters, whose identities are all in identities.
+func found(dir, identities, name string, voters []string) error {
+	var self *trust.Identity
+	var founders []commit.Voter
+	for _, voter := range voters {
+		id, err := trust.LoadIdentity(filepath.Join(identities, voter))
+		if err != nil {
+			return err
+		}
+		if founders = append(founders, node.VoterOf(id)); voter == name {
+			self = id
+		}
 	}
-	if m.Role == roleVoter {
-		return node.Found(m.Dir, id, l.voters)
-	}
-	return nil
+	return node.Found(dir, filepath.Join(identities, name), self, commit.FirstRoster(founders...))
 }
 
 // args needs l.mu.

@@ -46,9 +46,6 @@ func (r *roster) flags(m *member, keepLog int) []string {
 	if join := r.joinAddrs(m); len(join) > 0 {
 		flags = append(flags, "--join", strings.Join(join, ","))
 	}
-	if m.Role == roleVoter {
-		flags = append(flags, "--voters", strings.Join(r.voters, ","))
-	}
 	if keepLog > 0 {
 		flags = append(flags, "--keep-log", strconv.Itoa(keepLog))
 	}

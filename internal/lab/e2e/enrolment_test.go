@@ -172,31 +172,10 @@ func TestCutOffCampEnrolsAndRetiresALaptop(t *testing.T) {
 	laptop.switchOff()
 	laptop.refuses("1 of the writes", "retire", "--wait", "2s") // the camp server's copy doesn't count
 	camp.switchOff()
-	office.refuses("can't retire", "retire")
+	office.refuses("only voter", "retire")
 	office.switchOn()
 	laptop.run("retire")
 	office.expect(office.result(office.as(camp.run("token", "e41")), "h7:1"), "committed booked T-22/2")
-}
-
-func TestReplacedVotersNeverPassForFounders(t *testing.T) {
-	a := foundCluster(t, "--voters", "a,b,c")
-	b := a.enrols("b", "--role", "voter", "--site", "office-2")
-	c := a.enrols("c", "--role", "voter", "--site", "office-3")
-	a.commits(fleet()...)
-
-	b.switchOff()
-	b = a.enrols("b", "--role", "voter", "--site", "office-2")
-	b.commits(bookTender("b:1"))
-	b.await("voting", func(s client.Status) bool { return s.Ready && s.Stalled == "" })
-	c.switchOff()
-	b.commits(bookTender("b:2")) // which takes the new b's vote
-
-	b.switchOff()
-	a.switchOff()
-	a.switchOn()
-	a.enrols("b", "--role", "voter", "--site", "office-2")
-	a.enrols("c", "--role", "voter", "--site", "office-3")
-	a.await("refusing to go on", func(s client.Status) bool { return strings.Contains(s.Stalled, "empty data folders") })
 }
 
 func TestSlowGuestsHoldNobodyUp(t *testing.T) {

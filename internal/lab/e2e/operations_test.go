@@ -20,6 +20,7 @@ import (
 
 var (
 	consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```|<!-- (.*?) -->")
+	peerAddress  = regexp.MustCompile(`\w+:7401`)
 	prompt       = regexp.MustCompile(`(?m)^(\w+)\$ (.*)\n((?:[^$\n]*\n)*)`)
 )
 
@@ -51,19 +52,19 @@ type agency struct {
 }
 
 type machine struct {
-	env     []string
-	url     string
-	cut     bool
-	service *exec.Cmd // nil while stopped
-	log     bytes.Buffer
+	env       []string
+	url, peer string
+	cut       bool
+	service   *exec.Cmd // nil while stopped
+	log       bytes.Buffer
 }
 
 func (a *agency) machine(name string) *machine {
 	if a.machines[name] == nil {
-		api := a.freeAddress()
-		a.machines[name] = &machine{url: "http://" + api, env: append(os.Environ(),
+		api, peer := a.freeAddress(), a.freeAddress()
+		a.machines[name] = &machine{url: "http://" + api, peer: peer, env: append(os.Environ(),
 			"PATH="+filepath.Dir(emberline)+":"+os.Getenv("PATH"), "EMBERLINE_HOME="+filepath.Join(a.dir, name),
-			"EMBERLINE_API="+api, "EMBERLINE_URL=http://"+api, "EMBERLINE_LISTEN="+a.freeAddress())}
+			"EMBERLINE_API="+api, "EMBERLINE_URL=http://"+api, "EMBERLINE_LISTEN="+peer)}
 	}
 	return a.machines[name]
 }
@@ -80,7 +81,7 @@ func (a *agency) enter(m *machine, line, want string) {
 		a.startService(m)
 	case "systemctl stop emberline":
 		a.must(m.stop(syscall.SIGTERM))
-	case "emberline status": // as an operator would, until it says what it should
+	case "emberline status", "emberline voters": // as an operator would, until it says what it should
 		eventually(a.t, func() error { return a.shell(m, line, want) })
 	default:
 		a.must(a.shell(m, line, want))
@@ -91,6 +92,7 @@ func (a *agency) shell(m *machine, line, want string) error {
 	ctx, cancel := context.WithTimeout(a.t.Context(), 2*patience)
 	defer cancel()
 	var complaints bytes.Buffer
+	line = peerAddress.ReplaceAllStringFunc(line, func(addr string) string { return a.machine(strings.TrimSuffix(addr, ":7401")).peer })
 	cmd := exec.CommandContext(ctx, "sh", "-c", strings.NewReplacer("CODE", a.secret, "TOKEN", a.secret).Replace(line))
 	cmd.Dir, cmd.Env, cmd.Stderr = a.dir, m.env, &complaints
 	output, err := cmd.Output()

@@ -16,6 +16,7 @@ type watch struct {
 	saved       bayou.Vector // of the tentative writes that it started with, parked or not
 	ownSeq      uint64       // of the last write that it accepted
 	prints      []uint32     // that it should know, by CSN less one
+	epoch       uint64       // of its roster
 	viewed      bayou.CSN
 	reference   *booking.State // the ledger's state at viewed, on which to replay its tail
 }
@@ -33,6 +34,7 @@ func (p *process) checkStep() {
 		p.violate("P5", "shows commit %d after %d, with its log at %d", shown.Commit, p.shown, head.Commit)
 	}
 	p.shown = shown.Commit
+	p.checkRoster()
 
 	if m := p.machine; m.forgetful && p.group() != nil && p.group().Current() {
 		m.forgetful = false

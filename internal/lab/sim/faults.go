@@ -36,6 +36,11 @@ var faults = []fault{
 	{"lost history", (*world).loseHistory},
 	{"cloned laptop", (*world).cloneLaptop},
 	{"moved laptop", (*world).moveLaptop},
+	{"handover", (*world).handOver},
+	{"new voter", (*world).addVoter},
+	{"promoted learner", (*world).promoteLearner},
+	{"removed voter", (*world).removeVoter},
+	{"replaced voter", (*world).replaceVoter},
 }
 
 func (w *world) startFaults() {
@@ -199,15 +204,14 @@ func (w *world) setClock(m *machine) bool {
 	return true
 }
 
-// loseData replaces a disk. Voters may lose synced data only a minority at a time, which
-// is the assumption in model/README.md.
+// loseData replaces a disk. Voters may lose synced data only a minority at a time.
 func (w *world) loseData(m *machine, replacement func() *disk) bool {
 	if m.role == wire.Voter {
-		others := w.where(func(o *machine) bool { return o.forgetful && o != m })
-		if len(others)+1 > (w.Voters-1)/2 {
+		was := m.forgetful
+		if m.forgetful = true; !w.fewForget() {
+			m.forgetful = was
 			return false
 		}
-		m.forgetful = true
 	}
 	m.bounce(func() { m.disk = replacement() })
 	return true
@@ -230,7 +234,7 @@ const clonesMax = 2
 
 // cloneLaptop starts a second laptop with the folder of m, and perhaps its certificate too.
 func (w *world) cloneLaptop(m *machine) bool {
-	clones := len(w.machines) - w.Voters - w.Camps*(1+w.Laptops)
+	clones := len(w.machines) - len(w.voters()) - w.Camps*(1+w.Laptops)
 	if m.role != wire.Laptop || clones == clonesMax {
 		return false
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"emberline/internal/commit"
 	"emberline/internal/replica"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -13,7 +14,7 @@ type machine struct {
 	snapshot []byte // outlives every fault of the disk, so that it often doesn't fit
 
 	world      *world
-	label      string // its name, unless it is posing as another
+	label      string // its name, unless it is posing as another or replaces it
 	name, addr string
 	role       wire.Role
 	key        trust.KeyID
@@ -22,6 +23,7 @@ type machine struct {
 	process    *process // nil while down
 
 	disk, backup *disk
+	roster       commit.Roster // a voter keeps it beside its key, so it outlives the disk
 	slowUntil    time.Duration
 	space        replica.Space
 	wallError    time.Duration
@@ -29,6 +31,7 @@ type machine struct {
 	doom moment // it will crash at one of these
 	// forgetful marks a voter that has lost synced data and not recovered since.
 	forgetful bool
+	leaving   bool // its removal from the commit group has been asked for
 }
 
 // A moment is a point in a process's life at which a crash is most likely to do harm.
@@ -109,9 +112,9 @@ func (m *machine) seeds() (addrs []string) {
 	case wire.Laptop:
 		addrs = append(addrs, m.site.server.addr)
 	case wire.Camp:
-		addrs = append(addrs, pick(w.chance, w.voters()...).addr)
+		addrs = append(addrs, pick(w.chance, w.members()...).addr)
 	}
-	return append(addrs, pick(w.chance, w.voters()...).addr)
+	return append(addrs, pick(w.chance, w.members()...).addr)
 }
 
 // epoch is when every run begins.

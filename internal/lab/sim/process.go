@@ -52,14 +52,13 @@ func startProcess(m *machine) {
 		Self:          wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
 		Keys:          m.keys(),
 		Notary:        newNotary(m),
+		Key:           m.key,
+		Roster:        m.roster,
 		Seeds:         m.seeds(),
 		Now:           func() time.Duration { return w.now + w.skipped - began },
 		Wall:          m.wall,
 		Rand:          rand.New(rand.NewPCG(w.Uint64(), w.Uint64())),
 		Log:           w.trace.logger(m.label),
-	}
-	if m.role == wire.Voter {
-		cfg.Voters = w.voterNames()
 	}
 	p.replica = must(replica.New(cfg, tail, p.history))
 	m.process = p
@@ -73,7 +72,12 @@ func startProcess(m *machine) {
 		if err != nil {
 			panic(err)
 		}
-		return func() { p.replica.HistoryFlushed(mark, committed) }
+		return func() {
+			if m.role == wire.Voter {
+				m.roster = p.replica.Roster()
+			}
+			p.replica.HistoryFlushed(mark, committed)
+		}
 	}}
 	p.tick = timer{owner: p, fire: func() {
 		p.do(p.replica.Tick)

@@ -81,9 +81,15 @@ func (w *world) build() {
 			w.addMachine(fmt.Sprintf("%s-laptop-%d", camp.name, j+1), wire.Laptop, camp)
 		}
 	}
+	var founders []commit.Voter
 	for _, m := range w.voters() {
+		founders = append(founders, m.voter())
+	}
+	w.rosters = []commit.Roster{commit.FirstRoster(founders...)}
+	for _, m := range w.voters() {
+		m.roster = w.roster()
 		history := must(store.OpenHistory(m.disk.history, w.KeepLog))
-		history.SaveGroup(commit.Genesis(w.voterNames()))
+		history.SaveGroup(commit.Genesis(m.roster))
 		if _, _, err := history.Flush(); err != nil {
 			panic(err)
 		}
@@ -108,16 +114,11 @@ func (w *world) addMachine(name string, role wire.Role, s *site) *machine {
 	return m
 }
 
-func (w *world) voters() []*machine { return w.machines[:w.Voters] }
+func (w *world) voters() []*machine {
+	return w.where(func(m *machine) bool { return m.role == wire.Voter })
+}
 
 func (w *world) camps() []*site { return w.sites[len(w.sites)-w.Camps:] }
-
-func (w *world) voterNames() (names []string) {
-	for _, m := range w.voters() {
-		names = append(names, m.name)
-	}
-	return names
-}
 
 func (w *world) membersOf(s *site) []*machine {
 	return w.where(func(m *machine) bool { return m.site == s })

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
+	"emberline/internal/wire"
 )
 
 const (
@@ -31,7 +32,7 @@ func (w *world) mend() {
 	for _, m := range w.machines {
 		m.doom, m.slowUntil = "", 0
 		m.setSpace(replica.Plenty)
-		if m.name != m.label { // a clone gets a certificate of its own
+		if m.role == wire.Laptop && m.name != m.label { // a clone gets a certificate of its own
 			m.crash()
 			m.name = m.label
 		}

@@ -16,6 +16,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"emberline/internal/commit"
 	"emberline/internal/wire"
 )
 
@@ -54,6 +55,7 @@ type world struct {
 	sites    []*site
 	machines []*machine
 	cuts     map[[2]*machine]time.Duration // until when nothing gets from one to the other
+	rosters  []commit.Roster               // by epoch, less one
 	ledger   *ledger
 	requests *requests
 	clients  []*crew

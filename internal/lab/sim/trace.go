@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"emberline/internal/commit"
 	"emberline/internal/wire"
 )
 
@@ -55,6 +56,8 @@ func (t *trace) received(to, from string, m wire.Message) {
 	switch m := m.(type) {
 	case wire.Group:
 		t.printf(to, "< %s: %d bytes for the commit group", from, len(m))
+	case wire.Roster:
+		t.printf(to, "< %s: the roster %+v", from, must(commit.DecodeRoster(m)))
 	case wire.Writes:
 		t.printf(to, "< %s: %d writes, %v to %v", from, len(m), m[0].Name, m[len(m)-1].Name)
 	case wire.Parked:

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"emberline/client"
+)
+
+type votersCmd struct {
+	List   votersListCmd   `cmd:"" default:"withargs" help:"List the commit group."`
+	Add    votersAddCmd    `cmd:"" help:"Give a learner its vote now. Otherwise it gets it when that makes the number of voters odd."`
+	Remove votersRemoveCmd `cmd:"" help:"Take a voter or learner out for good. Its machine can never vote again."`
+}
+
+// groupFlags are those of the commands that end by listing the commit group.
+type groupFlags struct {
+	jsonFlag
+	clientFlags
+}
+
+func (f *groupFlags) show(h home, ask func(*desk) (client.Voters, error)) error {
+	return f.at(h, func(d *desk) error {
+		group, err := ask(d)
+		if err != nil {
+			return err
+		}
+		rows := [][]string{{"NAME", "STANDING", "SITE", "KEY", "COMMIT", ""}}
+		for _, v := range group.Voters {
+			commit := "no link"
+			if v.Linked {
+				commit = fmt.Sprint(v.Commit)
+			}
+			rows = append(rows, []string{v.Name, v.Standing, v.Site, v.Key, commit, v.Why})
+		}
+		return f.print(group, rows...)
+	})
+}
+
+type changeFlags struct {
+	Timeout time.Duration `default:"30s" help:"How long to wait for the change."`
+	groupFlags
+}
+
+type votersListCmd struct{ groupFlags }
+
+func (c *votersListCmd) Run(ctx context.Context, h home) error {
+	return c.show(h, func(d *desk) (client.Voters, error) { return d.Voters(ctx) })
+}
+
+type votersAddCmd struct {
+	Voter string `arg:"" help:"The learner's name."`
+	changeFlags
+}
+
+func (c *votersAddCmd) Run(ctx context.Context, h home) error {
+	return c.show(h, func(d *desk) (client.Voters, error) { return d.AddVoter(ctx, c.Voter, client.Timeout(c.Timeout)) })
+}
+
+type votersRemoveCmd struct {
+	Voter string `arg:"" help:"The member's name."`
+	changeFlags
+}
+
+func (c *votersRemoveCmd) Run(ctx context.Context, h home) error {
+	return c.show(h, func(d *desk) (client.Voters, error) { return d.RemoveVoter(ctx, c.Voter, client.Timeout(c.Timeout)) })
+}

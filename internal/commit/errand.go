@@ -1,0 +1,214 @@
+package commit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// An Op is something that an administrator may ask of the group.
+type Op uint8
+
+const (
+	Promote  Op = iota + 1 // make a learner a voter
+	Remove                 // take a member out, for good
+	HandOver               // make a voter the primary; with no name, any other voter
+)
+
+// ErrNoMember marks a name that is not in the roster.
+var ErrNoMember = errors.New("no such member")
+
+// A Refusal says why the group won't do what it was asked. Nothing has changed.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+const (
+	errandsMax = 16
+	askEvery   = 50 * time.Millisecond
+	// A refusal must stand for this long, since a voter that is slow, or has just started,
+	// looks for a moment like one that is gone.
+	refusalPatience = 1500 * time.Millisecond
+)
+
+// An Errand is an Op under way. Its voter asks whoever is the primary, again and again,
+// until it sees the result or is refused. It names a key, so a late repeat does no harm.
+type Errand struct {
+	request
+	from      uint64 // the leader when it began
+	askAt     time.Duration
+	refused   bool
+	refusedAt time.Duration // first
+	refusal   error         // once it has stood
+}
+
+func (e *Errand) noteRefusal(why Refusal, now time.Duration) {
+	if !e.refused {
+		e.refused, e.refusedAt = true, now
+	} else if now-e.refusedAt >= refusalPatience {
+		e.refusal = why
+	}
+}
+
+type request struct {
+	ID    uint64
+	Op    Op
+	Voter Voter
+}
+
+type refusal struct {
+	ID  uint64
+	Why Refusal
+}
+
+// Begin starts an errand. The caller watches its Outcome, and must End it.
+func (g *Group) Begin(op Op, name string) (*Errand, error) {
+	v, found := g.roster.Named(name)
+	anybody := op == HandOver && name == ""
+	switch {
+	case !g.Seated():
+		return nil, Refusal(g.self.Name + " is not in the commit group; ask at a voter that is")
+	case !found && !anybody:
+		return nil, fmt.Errorf("%w: the group has %s", ErrNoMember, strings.Join(g.roster.Names(), ", "))
+	case anybody && g.Leader() == "":
+		return nil, Refusal("there is no primary to hand over")
+	case len(g.errands) >= errandsMax:
+		return nil, Refusal("too many changes are under way")
+	}
+	e := &Errand{request: request{ID: g.rand.Uint64(), Op: op, Voter: v}, from: g.leader}
+	g.errands = append(g.errands, e)
+	return e, nil
+}
+
+// Outcome reports whether the errand is over, and its Refusal if there was one.
+func (g *Group) Outcome(e *Errand) (over bool, err error) {
+	switch {
+	case e.Op == Promote && g.roster.Votes(e.Voter), e.Op == Remove && g.roster.Bars(e.Voter.Key):
+		return true, nil
+	case e.Op == HandOver && g.handedOver(e) && g.Current():
+		return true, nil
+	case !g.Seated():
+		return true, Refusal(g.self.Name + " has been removed meanwhile")
+	}
+	return e.refusal != nil, e.refusal
+}
+
+// End stops the asking. A change that the primary has already begun may still come about.
+func (g *Group) End(e *Errand) {
+	g.errands = slices.DeleteFunc(g.errands, func(o *Errand) bool { return o == e })
+}
+
+func (g *Group) handedOver(e *Errand) bool {
+	if e.Voter == (Voter{}) {
+		return g.leader != e.from
+	}
+	return g.leader == e.Voter.id()
+}
+
+func (g *Group) tickErrands() {
+	for _, e := range g.errands {
+		if over, _ := g.Outcome(e); over || g.clock.now < e.askAt || e.Op == HandOver && g.handedOver(e) {
+			continue
+		}
+		e.askAt = g.clock.now + askEvery
+		if !g.leading() {
+			g.send(g.leader, append([]byte{kindRequest}, encodeCBOR(e.request)...))
+		} else if why := g.serve(e.request); why != "" {
+			e.noteRefusal(why, g.clock.now)
+		}
+		g.drain()
+	}
+}
+
+func (g *Group) stepRequest(from uint64, q request) {
+	if why := g.serve(q); why != "" {
+		g.send(from, append([]byte{kindRefusal}, encodeCBOR(refusal{ID: q.ID, Why: why})...))
+	}
+}
+
+func (g *Group) stepRefusal(r refusal) {
+	for _, e := range g.errands {
+		if e.ID == r.ID {
+			e.noteRefusal(r.Why, g.clock.now)
+		}
+	}
+}
+
+// serve takes the next step toward what was asked, or says why not.
+func (g *Group) serve(q request) Refusal {
+	if !g.mayChange() {
+		return ""
+	}
+	switch q.Op {
+	case Promote:
+		return g.promote(q.Voter)
+	case Remove:
+		return g.remove(q.Voter)
+	case HandOver:
+		return g.handOver(q.Voter)
+	}
+	return "the primary knows no such change"
+}
+
+func (g *Group) promote(v Voter) Refusal {
+	switch {
+	case g.roster.Votes(v):
+		return ""
+	case !g.roster.Has(v):
+		return Refusal(v.Name + " has been removed")
+	case len(g.fit([]Voter{v})) == 0:
+		return Refusal(v.Name + " is out of reach, or has yet to catch up")
+	}
+	next := g.roster.promoting(v)
+	if !g.keepsMajority(next) {
+		return g.noMajority(next)
+	}
+	g.proposeRoster(next)
+	return ""
+}
+
+func (g *Group) remove(v Voter) Refusal {
+	switch next := g.roster.removing(v); {
+	case !g.roster.Has(v):
+	case len(next.Voters) == 0:
+		return Refusal(v.Name + " is the only voter; add another first")
+	case !g.keepsMajority(next):
+		return g.noMajority(next)
+	case v == g.self:
+		return g.handOver(Voter{}) // and its successor is asked in turn
+	default:
+		g.proposeRoster(next)
+	}
+	return ""
+}
+
+func (g *Group) noMajority(r Roster) Refusal {
+	fit := g.fit(r.Voters)
+	unfit := slices.DeleteFunc(slices.Clone(r.Voters), func(v Voter) bool { return slices.Contains(fit, v) })
+	return Refusal(fmt.Sprintf("commits would stop: they would need %d of the voters %s, and the primary can't count on %s (out of reach, or catching up)",
+		r.majority(), strings.Join(names(r.Voters), ", "), strings.Join(names(unfit), " or ")))
+}
+
+// handOver has the library stop taking proposals, bring the successor's log up to date and
+// tell it to campaign. If that takes longer than an election timeout, this voter leads on.
+func (g *Group) handOver(to Voter) Refusal {
+	heirs := slices.DeleteFunc(g.fit(g.roster.Voters), func(v Voter) bool { return v == g.self })
+	switch {
+	case to == g.self:
+	case to == Voter{} && len(heirs) == 0:
+		return "no other voter is in reach and caught up"
+	case to == Voter{}:
+		best := slices.MaxFunc(heirs, func(a, b Voter) int { return cmp.Compare(g.match(a.id()), g.match(b.id())) })
+		g.node.TransferLeader(best.id())
+	case !g.roster.Votes(to):
+		return Refusal(to.Name + " does not vote, so it can't be the primary")
+	case !slices.Contains(heirs, to):
+		return Refusal(to.Name + " is out of reach, or has yet to catch up")
+	default:
+		g.node.TransferLeader(to.id())
+	}
+	return ""
+}

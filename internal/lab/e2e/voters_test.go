@@ -1,0 +1,243 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"emberline/client"
+)
+
+// A load writes at one computer without pause, and waits for each commit.
+type load struct {
+	at   *computer
+	stop func()
+
+	mu      sync.Mutex
+	finals  []client.Result
+	last    time.Time
+	longest time.Duration // between two commits, since the last call of gap
+}
+
+const loadWriters = 4
+
+func (c *computer) startLoad() *load {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var writers sync.WaitGroup
+	l := &load{at: c, last: time.Now(), stop: func() { cancel(); writers.Wait() }}
+	c.t.Cleanup(l.stop)
+	for i := range loadWriters {
+		user := c.user()
+		writers.Go(func() {
+			for n := 0; ctx.Err() == nil; n++ {
+				w := bookFlights("load", 1)[0]
+				w.ID = fmt.Sprintf("load-%d:%d", i, n)
+				r, err := user.Submit(ctx, w, client.WaitCommitted(patience))
+				if err == nil && r.State == client.Committed {
+					l.note(r)
+				} else if ctx.Err() == nil {
+					c.t.Errorf("%s: %s, %v", w.ID, describe(r), err)
+					return
+				}
+			}
+		})
+	}
+	return l
+}
+
+func (l *load) note(r client.Result) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.finals, l.longest, l.last = append(l.finals, r), max(l.longest, time.Since(l.last)), time.Now()
+}
+
+// through does something, waits until commits go on, and logs the longest gap between them.
+func (l *load) through(what string, do func()) {
+	l.at.t.Helper()
+	flows := func() {
+		count := func() int { l.mu.Lock(); defer l.mu.Unlock(); return len(l.finals) }
+		want := count() + 5*loadWriters
+		eventually(l.at.t, func() error {
+			if count() < want {
+				return fmt.Errorf("%s: nothing commits", what)
+			}
+			return nil
+		})
+	}
+	flows()
+	l.mu.Lock()
+	l.longest = 0
+	l.mu.Unlock()
+	do()
+	flows()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.at.t.Logf("%s: at most %v between commits", what, l.longest.Round(time.Millisecond))
+}
+
+// expectKept stops the load, and checks that each computer has every result that was called final.
+func (l *load) expectKept(computers ...*computer) {
+	t := l.at.t
+	t.Helper()
+	l.stop()
+	highest := slices.MaxFunc(l.finals, func(a, b client.Result) int { return int(a.Commit) - int(b.Commit) }).Commit
+	for _, c := range computers {
+		c.await("caught up", func(s client.Status) bool { return s.Ready && s.Commit >= highest && s.Alarm == "" })
+		entries, err := client.Collect(c.user().Results(t.Context(), 0, client.PageSize(10_000)))
+		c.must(err)
+		for _, r := range l.finals {
+			if got := entries[r.Commit-1].Result; got.ID != r.ID || got.Outcome != r.Outcome {
+				t.Fatalf("commit %d was %+v, and is now %+v", r.Commit, r, got)
+			}
+		}
+	}
+}
+
+// awaitGroup takes the names in order, as in "a b c:learner".
+func (c *computer) awaitGroup(want string) {
+	c.t.Helper()
+	c.await("in the group "+want, func(s client.Status) bool {
+		var names []string
+		for _, v := range s.Voters {
+			names = append(names, strings.TrimSuffix(strings.TrimSuffix(v.Name+":"+v.Standing, ":voter"), ":primary"))
+		}
+		slices.Sort(names)
+		return strings.Join(names, " ") == want && s.Primary != ""
+	})
+}
+
+func (c *computer) enrolsVoter(name string) *computer {
+	c.t.Helper()
+	return c.enrols(name, "--role", "voter", "--site", "office-"+name)
+}
+
+// makesPrimary hands over, and asks again while the heir is still catching up.
+func (c *computer) makesPrimary(name string) {
+	c.t.Helper()
+	eventually(c.t, func() error { _, err := c.try("", "handover", name); return err })
+}
+
+// removes asks again while the primary can't count on the others yet.
+func (c *computer) removes(name string) {
+	c.t.Helper()
+	eventually(c.t, func() error {
+		_, err := c.try("", "voters", "remove", name)
+		if err != nil && !strings.Contains(err.Error(), "can't count on") {
+			c.t.Fatal(err)
+		}
+		return err
+	})
+}
+
+func (c *computer) shutDown() {
+	c.t.Helper()
+	c.must(errors.Join(c.server.Process.Signal(syscall.SIGTERM), c.server.Wait()))
+	c.server = nil
+}
+
+// threeVoters returns a, which holds the authority, b and c, and a load at a camp server in the given site.
+func threeVoters(t *testing.T, site string) (a, b, c *computer, l *load) {
+	a = foundCluster(t, "--name", "a")
+	a.commits(fleet()...)
+	l = a.enrols("server", "--role", "camp", "--site", site).startLoad()
+	l.through("a learner", func() { b = a.enrolsVoter("b"); a.awaitGroup("a b:learner") })
+	l.through("growing to three", func() { c = a.enrolsVoter("c"); a.awaitGroup("a b c") })
+	return a, b, c, l
+}
+
+func TestGroupGrowsAndOutlivesItsFirstVoters(t *testing.T) {
+	a, b, c, l := threeVoters(t, "camp-1")
+	var d, e *computer
+	l.through("growing to five", func() { d, e = a.enrolsVoter("d"), a.enrolsVoter("e"); a.awaitGroup("a b c d e") })
+
+	a.makesPrimary("a")
+	l.through("removing the primary", func() { a.removes("a") })
+	a.awaitGroup("a:removed b c d e")
+	a.commits(bookTender("a:1"))
+	a.refuses("not in the commit group", "handover")
+	l.at.await("relying on the others", func(s client.Status) bool {
+		return !slices.ContainsFunc(s.Links, func(l client.Link) bool { return l.Peer == "a" })
+	})
+	a.switchOff()
+
+	l.through("retiring a voter", func() { b.shutDown(); b.run("retire") })
+	l.at.awaitGroup("c d e")
+	l.through("losing another", c.switchOff)
+	l.expectKept(d, e, l.at)
+}
+
+func TestDeadVoterIsReplaced(t *testing.T) {
+	a, b, old, l := threeVoters(t, "camp-1")
+	old.switchOff()
+	a.refuses("can't count on c", "voters", "remove", "b")
+	l.at.refuses("lacks the rights", "voters", "remove", "c")
+
+	var c *computer
+	l.through("replacing a dead voter", func() {
+		c = a.enrolsVoter("c")
+		a.awaitGroup("a b c c:waiting")
+		a.removes("c")
+		a.awaitGroup("a b c")
+	})
+	a.makesPrimary("c")
+	l.through("losing another", b.switchOff) // so the new c counts
+
+	// The old machine comes back. Its write commits, but it makes no majority with a.
+	old.switchOn()
+	old.commits(bookTender("old:1"))
+	l.expectKept(a, c, old, l.at)
+	c.switchOff()
+	user := old.user()
+	r, err := user.Submit(t.Context(), bookTender("old:2"), client.WaitCommitted(2*time.Second))
+	if err != nil || r.State == client.Committed {
+		t.Fatalf("with one voter of three: %s, %v", describe(r), err)
+	}
+	b.switchOn()
+	c.switchOn()
+	old.final(user, r.ID)
+}
+
+func TestPrimaryIsHandedOver(t *testing.T) {
+	a, b, c, l := threeVoters(t, "office-1") // a far link would hide the gaps behind its own
+	l.through("nothing", func() { time.Sleep(500 * time.Millisecond) })
+	for _, heir := range []string{"b", "c", "a", "b"} {
+		l.through("a handover to "+heir, func() { a.makesPrimary(heir) })
+		a.await("following "+heir, func(s client.Status) bool { return s.Primary == heir })
+	}
+	l.through("shutting the primary down", b.shutDown)
+	b.switchOn()
+	a.makesPrimary("c")
+	l.through("killing the primary", c.switchOff)
+	l.expectKept(a, b, l.at)
+}
+
+func TestFirstVoterRestoredFromItsDaysAloneCommitsNothingAlone(t *testing.T) {
+	a := foundCluster(t, "--name", "a")
+	a.commits(fleet()...)
+	backup := filepath.Join(t.TempDir(), "a.backup")
+	a.run("backup", backup)
+	b, c := a.enrolsVoter("b"), a.enrolsVoter("c")
+	a.awaitGroup("a b c")
+	b.commits(bookTender("b:1"))
+
+	for _, each := range []*computer{a, b, c} {
+		each.switchOff()
+	}
+	a.must(os.RemoveAll(filepath.Join(a.home, "data")))
+	a.run("restore", backup)
+	a.switchOn()
+	user := a.user()
+	a.submit(user, bookTender("a:1"))
+	a.await("waiting for the others", func(s client.Status) bool { return strings.Contains(s.Stalled, "must hear from") })
+	b.switchOn()
+	c.switchOn()
+	a.expect(a.final(user, "a:1"), "committed booked T-22/2")
+}

@@ -1,0 +1,136 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/commit"
+	"emberline/internal/trust"
+)
+
+// rosterFile lies beside a voter's key, and holds the cluster's name and the last roster.
+// A data folder may be wiped or come from a backup. This tells the voter whom to ask then.
+const rosterFile = "roster"
+
+func saveRoster(keyDir string, id *trust.Identity, r commit.Roster) error {
+	return trust.WriteSecret(filepath.Join(keyDir, rosterFile), append([]byte(id.Cluster), r.Encode()...))
+}
+
+// KeptRoster returns the last roster that a voter has saved beside its key, if any.
+func KeptRoster(keyDir string, id *trust.Identity) (commit.Roster, error) {
+	path := filepath.Join(keyDir, rosterFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return commit.Roster{}, nil
+	} else if err != nil {
+		return commit.Roster{}, err
+	}
+	data, ours := bytes.CutPrefix(data, []byte(id.Cluster))
+	if !ours {
+		return commit.Roster{}, fmt.Errorf("%s is damaged or another cluster's; replace it with another voter's", path)
+	}
+	r, err := commit.DecodeRoster(data)
+	if err != nil {
+		return r, fmt.Errorf("%s is damaged; replace it with another voter's: %w", path, err)
+	}
+	return r, nil
+}
+
+func (c *Config) keptRoster() (commit.Roster, error) {
+	if !c.isVoter() {
+		return commit.Roster{}, nil
+	}
+	return KeptRoster(c.KeyDir, c.Identity)
+}
+
+// VoterOf names the holder of an identity as a roster does.
+func VoterOf(id *trust.Identity) commit.Voter { return commit.Voter{Name: id.Name, Key: id.KeyID()} }
+
+// withRosterKept calls report under the lock, once a voter's present roster is in its file.
+func (r *run) withRosterKept(report func()) error {
+	for {
+		var unsaved commit.Roster
+		r.tell(func() {
+			if roster := r.replica.Roster(); r.cfg.isVoter() && roster.Epoch > r.rosterKept {
+				unsaved = roster
+			} else {
+				report()
+			}
+		})
+		if unsaved.Epoch == 0 {
+			return nil
+		}
+		if err := saveRoster(r.cfg.KeyDir, r.cfg.Identity, unsaved); err != nil {
+			return err
+		}
+		r.rosterKept = unsaved.Epoch
+	}
+}
+
+// ChangeGroup has the commit group promote or remove the named member, or hand the primary
+// over. A commit.Refusal means that nothing has changed. If ctx ends first, it still may.
+func (n *Node) ChangeGroup(ctx context.Context, op commit.Op, name string) error {
+	return n.run.Load().changeGroup(ctx, op, name)
+}
+
+func (r *run) changeGroup(ctx context.Context, op commit.Op, name string) error {
+	var errand *commit.Errand
+	if err := r.do(func() (err error) { errand, err = r.replica.BeginErrand(op, name); return err }); err != nil {
+		return err
+	}
+	defer r.tell(func() { r.replica.EndErrand(errand) })
+	return r.poll(ctx, func() (bool, error) { return r.replica.ErrandOutcome(errand) })
+}
+
+const lookEvery = 5 * time.Millisecond
+
+// poll looks, under the lock, until it finds what it waits for or an error.
+func (r *run) poll(ctx context.Context, look func() (found bool, err error)) error {
+	looks := time.NewTicker(lookEvery)
+	defer looks.Stop()
+	for {
+		var found bool
+		if err := r.do(func() (err error) { found, err = look(); return err }); found || err != nil {
+			return err
+		}
+		select {
+		case <-looks.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// leavePatience bounds what a handover may add to a shutdown.
+const leavePatience = 2 * time.Second
+
+// handOverIfPrimary spares the group an election, and sees the writes that were waiting here
+// committed by the successor. If that fails, stopping is no worse than a crash.
+func (r *run) handOverIfPrimary() {
+	var heirs bool
+	var waiting []bayou.Name
+	r.tell(func() {
+		log, group := r.replica.Inspect()
+		heirs = group != nil && group.LeadTerm() != 0 && len(group.Roster().Voters) > 1
+		waiting = log.Tips()
+	})
+	if !heirs {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), leavePatience)
+	defer cancel()
+	err := r.changeGroup(ctx, commit.HandOver, "")
+	if err == nil {
+		err = r.poll(ctx, func() (bool, error) { return uncommitted(r.replica, waiting) == 0, nil })
+	}
+	if err != nil {
+		r.cfg.Log.Warn("stopping without a complete handover", "err", err)
+	}
+}
