@@ -47,9 +47,21 @@ func (g *gearbox) sending(size int, now time.Time) {
 	if g.raw == nil || live == g.live {
 		return
 	}
-	name := bulkCongestion
-	if g.live = live; live {
-		name = liveCongestion
-	}
-	_ = g.raw.Control(func(fd uintptr) { setCongestion(fd, name) })
+	g.live = live
+	_ = g.raw.Control(func(fd uintptr) {
+		if !live {
+			setCongestion(fd, bulkCongestion) // even in passing, this forgets the old path's slow-start threshold
+		}
+		if live || pathLengthened(roundTrips(fd)) {
+			setCongestion(fd, liveCongestion)
+		}
+	})
+}
+
+// pathLengthened reports whether the least round trip that the kernel remembers, from the
+// last five minutes, is far below the present one. BBR would start from the former and keep
+// it for ten seconds, with a window of twice the rate times that. CUBIC has no such memory.
+func pathLengthened(least, present time.Duration) bool {
+	const delayedAck = 50 * time.Millisecond
+	return present > 2*least+delayedAck
 }

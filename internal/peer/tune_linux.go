@@ -1,6 +1,10 @@
 package peer
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // unsentMax keeps what is not yet on the wire in the log rather than in the kernel, where
 // it could be neither overtaken by a heartbeat nor packed with what comes after it.
@@ -19,4 +23,13 @@ func tune(fd uintptr, congestion string, bytesPerSecond int) {
 
 func setCongestion(fd uintptr, name string) {
 	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+}
+
+// roundTrips returns the socket's least and its smoothed round trip, or zeros.
+func roundTrips(fd uintptr) (least, present time.Duration) {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, 0
+	}
+	return time.Duration(info.Min_rtt) * time.Microsecond, time.Duration(info.Rtt) * time.Microsecond
 }

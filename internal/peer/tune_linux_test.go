@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,5 +34,26 @@ func TestCongestionControl(t *testing.T) {
 		if got != want {
 			t.Errorf("asked for %s: got %q (%v), want %q", asked, got, err, want)
 		}
+	}
+}
+
+func TestTheKernelTellsRoundTrips(t *testing.T) {
+	listener, err := Listen("127.0.0.1:0", AutoCongestion)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	var least, present time.Duration
+	_ = newGearbox(conn, AutoCongestion).raw.Control(func(fd uintptr) { least, present = roundTrips(fd) })
+	if least <= 0 || pathLengthened(least, present) {
+		t.Errorf("after a handshake the least round trip is %v, and the present one %v", least, present)
+	}
+	if !pathLengthened(least, 2*least+600*time.Millisecond) {
+		t.Error("a fall back to a satellite goes unnoticed")
 	}
 }

@@ -2,7 +2,11 @@
 
 package peer
 
+import "time"
+
 // tune does nothing: only Linux lets a program choose its congestion control.
 func tune(uintptr, string, int) {}
 
 func setCongestion(uintptr, string) {}
+
+func roundTrips(uintptr) (least, present time.Duration) { return 0, 0 }

@@ -18,6 +18,11 @@ const (
 	// write that finds the primary idle doesn't wait, and nor does a backlog.
 	proposeGap     = 25 * time.Millisecond
 	proposeBacklog = 1024
+	// The primary's own clients' writes reach no other machine until they are proposed. If it
+	// dies first, those clients can read nowhere else. So they wait less, unless so many
+	// writes come that small blocks would cost throughput.
+	proposeGapOwn = 3 * time.Millisecond
+	proposeOwnMax = 64
 	// draftedMax bounds the writes that have their place and are not yet committed.
 	draftedMax = 2 * bayou.RangeSize
 )
@@ -56,6 +61,7 @@ type lead struct {
 	sealer   sealer // Pack's
 	over     atomic.Bool
 	takenAt  time.Duration
+	ownDue   bool          // a write was accepted here since then
 	waiting  []bayou.Block // for room in the commit group
 	inFlight []bayou.Block
 }
@@ -86,7 +92,11 @@ func (r *Replica) batchDue() bool {
 		return false
 	}
 	n := r.log.Untaken(l.draft)
-	return n >= proposeBacklog || n > 0 && r.cfg.Now()-l.takenAt >= proposeGap
+	gap := proposeGap
+	if l.ownDue && n <= proposeOwnMax {
+		gap = proposeGapOwn
+	}
+	return n >= proposeBacklog || n > 0 && r.cfg.Now()-l.takenAt >= gap
 }
 
 // commitsOutrunReplay reports whether this is the primary, and its tail costly. The draft
@@ -114,7 +124,7 @@ func (r *Replica) TakeBatch() *Batch {
 	if !r.batchDue() {
 		return nil
 	}
-	r.lead.takenAt = r.cfg.Now()
+	r.lead.takenAt, r.lead.ownDue = r.cfg.Now(), false
 	return &Batch{r.lead, r.log.Take(r.lead.draft, wire.BatchBytesMax)}
 }
 

@@ -83,6 +83,9 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 		}
 		s.wrote(accepted[len(accepted)-1].Name)
 		r.revocations.notice(accepted)
+		if r.lead != nil {
+			r.lead.ownDue = true
+		}
 		r.effects.Moved = true
 	}
 	// Even a retry waits for the disk: the copy that it found may have come from a peer.
