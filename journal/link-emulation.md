@@ -18,7 +18,7 @@ claim about the product. It must also run on any developer's machine and in CI, 
 | counts payload | 52 bytes of headers per 1,448-byte segment or part, counted and charged to the rate |
 | buffers megabytes | holds at most a bandwidth-delay product plus 64 KB, behind 64 KB socket buffers |
 | closes sockets on a cut, which tells both ends | lets no byte and no close cross; what was in flight is lost and sent again |
-| resumes the moment a cut heals | resumes at the next retransmission: a round trip plus 200 ms after the loss, doubling up to 120 s |
+| resumes the moment a cut heals | resumes at the next retransmission: a round trip plus 200 ms after the loss, doubling up to 120 s; with one packet at first, and twice as many at each crossing ([why](resuming.md)) |
 | connects the moment a cut heals | connects at the next SYN, 1, 3, 7… s after the dial, if the dialler still waits |
 
 The last two matter most. After a long cut an old connection may stay silent for two minutes, so a replica settles

@@ -58,7 +58,12 @@ func (r *run) serve(conn *peer.Conn, dialed *partner.Target) {
 
 	ctx, end := context.WithCancelCause(r.ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	r.tasks.Go(func() { end(r.write(ctx, l)) })
+	r.tasks.Go(func() {
+		// What a dead peer left in the socket has crossed the link already, and is worth reading.
+		if err := r.write(ctx, l); !errors.Is(err, peer.ErrGone) {
+			end(err)
+		}
+	})
 	end(r.read(l))
 
 	r.tell(func() {

@@ -7,9 +7,11 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +23,10 @@ import (
 // stallMax is how long a peer may refuse to take a frame. It is generous, because a
 // frame may be large and the link thin; a dead peer is found sooner by its silence.
 const stallMax = 2 * time.Minute
+
+// ErrGone means that the connection has ended. Receive will fail too, but only after it has
+// returned whatever had arrived.
+var ErrGone = errors.New("the connection is gone")
 
 // A Conn is a connection to an enrolled replica. One goroutine may Send while another
 // Receives.
@@ -56,6 +62,9 @@ func (c *Conn) Send(buf []byte) error {
 		return err
 	}
 	_, err := c.tls.Write(buf)
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return fmt.Errorf("%w: %w", ErrGone, err)
+	}
 	return err
 }
 

@@ -142,7 +142,7 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 
 	out.Messages, l.queue, l.queueBytes = l.queue, nil, 0
 	if r.lagging(l) {
-		timing.heartbeat = min(timing.heartbeat, r.laggingHeartbeat(now))
+		timing.heartbeat = min(timing.heartbeat, laggingHeartbeat)
 	}
 	if s := r.statusFor(l); statusChanged(l, s) || now-l.toldAt >= timing.heartbeat {
 		out.Messages = r.addProgress(l, r.addStatus(l, out.Messages, s, now))

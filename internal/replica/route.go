@@ -15,7 +15,6 @@ type route struct {
 	hops           uint8
 	primary        string
 	primaryChanges uint64
-	primaryAt      time.Duration // when that last changed
 
 	lost   bool // the primary is out of reach
 	lostAt time.Duration
@@ -76,7 +75,7 @@ func (r *Replica) chooseRoute() {
 	t.uploading = t.uploading && t.outOfTouch(now) < uploadForgotten
 	if primary != t.primary {
 		r.cfg.Log.Info("the primary in reach changed", "primary", primary)
-		if t.primary, t.primaryAt = primary, now; primary != "" {
+		if t.primary = primary; primary != "" {
 			t.primaryChanges++
 		}
 	}

@@ -9,13 +9,7 @@ import (
 
 // A camp that turns to its standby can't wait a round trip to ask how things stand, so the
 // standby keeps it told. An idle link doesn't pay for any of this.
-const (
-	lagHeartbeat = 400 * time.Millisecond
-	// A camp offers no write until the voter is known to have the commits before it. For
-	// failoverLasts after a change of primary, that is what the camp is waiting to hear.
-	failoverHeartbeat = 50 * time.Millisecond
-	failoverLasts     = time.Second
-)
+const laggingHeartbeat = 400 * time.Millisecond
 
 // lagging reports whether the peer has yet to hear of commits that it is not getting from
 // here, because it is catching up or has another source, which may have failed.
@@ -25,18 +19,7 @@ func (r *Replica) lagging(l *Link) bool {
 
 // newsDue wakes a link that had nothing to tell when it went to sleep for a whole heartbeat.
 func (r *Replica) newsDue(l *Link) bool {
-	if !l.far || !l.greeted || !r.isVoter() || !r.lagging(l) {
-		return false
-	}
-	now := r.cfg.Now()
-	return now-l.toldAt >= r.laggingHeartbeat(now)
-}
-
-func (r *Replica) laggingHeartbeat(now time.Duration) time.Duration {
-	if r.isVoter() && now-r.route.primaryAt < failoverLasts {
-		return failoverHeartbeat
-	}
-	return lagHeartbeat
+	return l.far && l.greeted && r.isVoter() && r.lagging(l) && r.cfg.Now()-l.toldAt >= laggingHeartbeat
 }
 
 // addProgress tells a camp how much of its backlog has got here by another way. It would

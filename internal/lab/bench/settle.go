@@ -17,6 +17,8 @@ const (
 	returningRate = 100
 	// warmUp lets a load reach its steady state before anything is timed.
 	warmUp = 2 * time.Second
+	// calmBefore is how long the other sites are measured before a return on another link.
+	calmBefore = 20 * time.Second
 )
 
 // SettleOptions choose a variant of Settle.
@@ -72,6 +74,9 @@ func settleOnce(ctx context.Context, opts SettleOptions, overstay time.Duration)
 	}
 	if s.awayLink, err = link.Named(cmp.Or(opts.ReturningLink, opts.Link, "geo")); err != nil {
 		return nil, err
+	}
+	if opts.ReturningLink != "" {
+		s.overstay += calmBefore
 	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*SettleReport, error) {
 		s.harness = h

@@ -24,6 +24,7 @@ type SettleReport struct {
 	Finals  // at the other sites
 	Answers // at the returning camp
 
+	Before  *Finals       `json:"before,omitzero"` // at the other sites, while the camp was away
 	Thrash  *ThrashReport `json:"thrash,omitzero"`
 	Join    *JoinReport   `json:"join,omitzero"`
 	OutageS float64       `json:"outage_s,omitzero"` // the part of settle_s that drops took
@@ -96,6 +97,9 @@ func (s *absenceRun) conclude(ctx context.Context) error {
 	r.SettleS = seconds(settled - s.healed)
 	r.Finals = s.others.timings.dueIn(s.healed, settled).finals()
 	r.Answers = s.camp.timings.dueIn(s.healed, settled).answers()
+	if s.variant.ReturningLink != "" {
+		r.Before = new(s.others.timings.dueIn(s.healed-calmBefore, s.healed).finals())
+	}
 	if r.Thrash != nil {
 		r.Thrash.Answers = s.camp.timings.dueIn(r.Thrash.from, r.Thrash.to).answers()
 	}

@@ -3,8 +3,8 @@
 // Each site has a SOCKS5 proxy through which its replicas dial. A connection to
 // another site crosses the uplink of one and the downlink of the other, with
 // their delay, rates and cuts. It pays what TCP would for its handshake, its
-// headers and its recovery from a cut. Slow start, random loss and
-// acknowledgements are not modelled; journal/link-emulation.md says why.
+// headers and its recovery from a cut. A new connection's slow start, random
+// loss and acknowledgements are not modelled; journal/link-emulation.md says why.
 package link
 
 import (

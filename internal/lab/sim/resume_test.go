@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -85,4 +86,52 @@ func TestStandbyIsNotSentWhatWentUpBefore(t *testing.T) {
 	if up := f.bodies[&camp.up]; up > backlog*5/4 {
 		t.Errorf("%d writes went up, for a backlog of %d", up, backlog)
 	}
+}
+
+func TestThinReturnHoldsNobodyUp(t *testing.T) {
+	if light() {
+		t.Skip("a backlog takes too long")
+	}
+	t.Parallel()
+	f := newField(t, 1, 2, 1).begin()
+	thin, other := f.camps()[0], f.camps()[1]
+	thin.Profile = must(link.Named("thin"))
+	thin.cut(forever)
+	f.writeMany(thin.server, 0, 20_000)
+	f.run(10 * time.Second)
+	measure := func() time.Duration {
+		f.load(f.membersOf(other), 100, 8*time.Second)
+		f.until("the others' writes to be final", 2*time.Second, func() bool { return len(f.open) == 0 })
+		_, p99 := f.takeFinals()
+		return p99
+	}
+	before := measure()
+	thin.cut(0)
+	during := measure()
+	t.Logf("p99 to final: %v before, %v during", before, during)
+	if f.bodies[&thin.up] < 10_000 || during > before+before/10 {
+		t.Errorf("with %d writes sent up, that is more than jitter explains", f.bodies[&thin.up])
+	}
+	f.drain()
+}
+
+// Its clients can read nowhere while one of their writes is on the dead primary alone.
+func TestPrimaryDiesWithFewWritesOfItsOwn(t *testing.T) {
+	eachSeed(t, 5, func(t *testing.T, seed uint64) {
+		f := newField(t, seed, 1, 1).begin()
+		voters := f.voters()
+		primary := voters[slices.IndexFunc(voters, func(m *machine) bool { return m.process.group().Leader() == m.name })]
+		for range 300 {
+			f.write(primary)
+			f.runFor(f.between(4*ms, 8*ms))
+		}
+		acknowledged := namesIn(primary.disk.promised)
+		kill(primary)
+		f.run(2 * time.Second)
+		for _, last := range acknowledged {
+			if committed := f.ledger.committed[last.Stream]; committed+1 < last.Seq {
+				t.Errorf("it had acknowledged %d writes, of which the others got %d", last.Seq, committed)
+			}
+		}
+	})
 }
