@@ -15,6 +15,9 @@ type flushPace struct {
 	committedAt time.Duration
 	asked       store.Mark // of the history, when a sync was last asked for
 	tailAt      time.Duration
+
+	fetched     bool // it has caught up since the start
+	fetchedUpTo store.Mark
 }
 
 const (

@@ -31,12 +31,22 @@ func (r *Replica) checkReady() {
 	if !informed && !r.givenUpLooking() {
 		return
 	}
-	if _, ok := r.log.Tentative(); !ok {
+	if _, ok := r.log.Tentative(); !ok || !r.savedWhatItFetched() {
 		return
 	}
 	r.cfg.Log.Info("serving reads", "commit", r.head(), "in_touch", informed)
 	r.ready, r.effects.Moved = true, true
 	r.setEarly(r.early || r.head() == 0)
+}
+
+// savedWhatItFetched syncs, once, the writes that peers supplied since the start. A machine
+// that has crashed may well do so again, and then be alone.
+func (r *Replica) savedWhatItFetched() bool {
+	if !r.flush.fetched {
+		r.flush.fetched, r.flush.fetchedUpTo = true, r.tail.Mark()
+		r.effects.FlushTail = r.effects.FlushTail || r.tailSaved < r.flush.fetchedUpTo
+	}
+	return r.tailSaved >= r.flush.fetchedUpTo
 }
 
 func (r *Replica) setEarly(early bool) {
