@@ -85,10 +85,10 @@ func (h *harness) tryRate(ctx context.Context, rate int) (CeilingStep, error) {
 	step := CeilingStep{Rate: rate, Batch: max(2, rate/ceilingRequestsPerS)}
 	local := filter(h.voters(), (*replica).local)
 	runtime.GC()
-	before := h.usage(local)
+	before := h.usage(ctx, local)
 	load := h.startLoad(ctx, livePhase, h.voters(), rate, step.Batch)
 	errSleep := sleep(ctx, h.size.step)
-	after := h.usage(local)
+	after := h.usage(ctx, local)
 	if err := errors.Join(errSleep, load.finish()); err != nil {
 		return step, err
 	}

@@ -22,7 +22,7 @@ func (s *absenceRun) timeReturn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	usageBefore := s.usage(nil)
+	usageBefore := s.usage(ctx, nil)
 	if err := s.heal(ctx); err != nil {
 		return err
 	}
@@ -32,7 +32,7 @@ func (s *absenceRun) timeReturn(ctx context.Context) error {
 	if err := s.awaitBacklog(ctx); err != nil {
 		return err
 	}
-	usageAfter := s.usage(nil)
+	usageAfter := s.usage(ctx, nil)
 	profiler.halt()
 	after, err := s.counters(ctx)
 	if err != nil {

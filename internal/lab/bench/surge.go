@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 )
 
@@ -47,8 +48,8 @@ type Period struct {
 	Finals
 }
 
-// Footprint describes the median laptop and the worst. It is zero for a cluster
-// on other machines.
+// Footprint describes the median laptop and the worst. The disks of other
+// machines are not measured.
 type Footprint struct {
 	Cores        float64 `json:"cores_per_replica"`
 	WorstCores   float64 `json:"worst_cores_per_replica"`
@@ -82,7 +83,7 @@ func Surge(ctx context.Context, opts SurgeOptions) (*SurgeReport, error) {
 			return nil, errors.New("the cluster lists no camp")
 		}
 		s := &surgeRun{harness: h, fault: cmp.Or(opts.Fault, "kill"), duration: cmp.Or(opts.Duration, size.surge)}
-		s.laptops = filter(h.replicas, func(r *replica) bool { return r.Role == "laptop" && r.local() })
+		s.laptops = filter(h.replicas, func(r *replica) bool { return r.Role == "laptop" })
 		s.report = SurgeReport{About: h.about("surge"), Rate: size.rate, DurationS: seconds(s.duration), Fault: s.fault}
 		for _, step := range []func(context.Context) error{s.surge, s.revive, s.idle} {
 			if err := step(ctx); err != nil {
@@ -141,7 +142,8 @@ func (s *surgeRun) surge(ctx context.Context) error {
 	r.Period, r.AfterKill = s.period(steady, start, struck), s.period(upset, struck, recovered)
 	r.Rig = s.rig(before, after, steady)
 	r.QuietS, r.FailoverS = seconds(quiet), seconds(s.monitor.longestGap(start, end))
-	r.RSSMB, r.WorstRSSMB = medianAndWorst(s.laptops, (*replica).residentMB)
+	costs := s.costs(ctx, s.laptops)
+	r.RSSMB, r.WorstRSSMB = medianAndWorst(s.laptops, func(r *replica) float64 { return costs[r].residentMB })
 	r.DiskMB, r.WorstDiskMB = medianAndWorst(s.laptops, (*replica).diskMB)
 	profiler.finish(ctx)
 	return s.monitor.writeTimeline(s.camps[0], start, end)
@@ -153,15 +155,15 @@ func (s *surgeRun) steadyHalf(ctx context.Context, until time.Duration) (before,
 	if err != nil {
 		return before, after, err
 	}
-	local := filter(s.replicas, (*replica).local)
+	measured := append(slices.Clone(s.laptops), primary)
 	// A timeline needs the laptops' progress, whatever that costs them.
 	s.monitor.sparing.Store(s.opts.Timeline == "")
 	defer s.monitor.sparing.Store(false)
-	before = s.usage(local)
+	before = s.usage(ctx, measured)
 	first, errFirst := primary.api.Status(ctx)
 	errRun := s.runUntil(ctx, until)
 	last, errLast := primary.api.Status(ctx)
-	after = s.usage(local)
+	after = s.usage(ctx, measured)
 
 	r := &s.report
 	r.NeedlessElections = last.PrimaryChanges - first.PrimaryChanges

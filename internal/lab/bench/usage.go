@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,13 +23,13 @@ type usage struct {
 	replicas map[*replica]float64
 }
 
-func (h *harness) usage(replicas []*replica) usage {
+func (h *harness) usage(ctx context.Context, replicas []*replica) usage {
 	u := usage{at: h.now(), own: cpuSeconds(os.Getpid()), replicas: map[*replica]float64{}}
 	if all, err := cpu.Times(false); err == nil && len(all) > 0 {
 		u.machine = all[0].User + all[0].Nice + all[0].System + all[0].Irq + all[0].Softirq + all[0].Steal
 	}
-	for _, r := range replicas {
-		u.replicas[r] = cpuSeconds(r.PID)
+	for r, cost := range h.costs(ctx, replicas) {
+		u.replicas[r] = cost.cpuSeconds
 	}
 	return u
 }
