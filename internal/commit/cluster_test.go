@@ -32,6 +32,7 @@ type cluster struct {
 	trace   hash.Hash64 // of every message sent
 
 	latency   time.Duration // one way, at most
+	distance  time.Duration // added to that of every message
 	syncTime  time.Duration // at most
 	proposing bool
 	padding   int // bytes in each proposal
@@ -265,7 +266,7 @@ func (v *voter) Send(to Voter, msg []byte) {
 	peer := v.voters[slices.IndexFunc(v.voters, func(o *voter) bool { return o.Voter == to })]
 	near, far := &v.links[peer.index], &peer.links[v.index]
 	if near.live != 0 && near.epoch == near.live && !far.deaf {
-		far.inbox = append(far.inbox, event{at: v.now + v.upTo(v.latency), msg: msg})
+		far.inbox = append(far.inbox, event{at: v.now + v.distance + v.upTo(v.latency), msg: msg})
 	}
 }
 

@@ -13,7 +13,8 @@ const (
 	electionTimeoutMin = 450 * time.Millisecond
 	electionTimeoutMax = 750 * time.Millisecond
 
-	// When the link to the leader ends, its successors campaign one after another.
+	// When the leader falls silent or its link ends, its successors campaign one after
+	// another. Two at once may split the vote, which costs another timeout.
 	takeoverDelay   = 20 * time.Millisecond
 	takeoverStagger = 40 * time.Millisecond
 )
@@ -45,6 +46,17 @@ func (g *Group) resetElectionTimer() {
 	spread := time.Duration(g.rand.Int64N(int64(electionTimeoutMax - electionTimeoutMin)))
 	g.election.forgetAt = g.clock.now + electionTimeoutMin
 	g.election.campaignAt = g.election.forgetAt + spread
+}
+
+// heardFrom puts the election off. Followers hear the leader at about the same time, so
+// their turns keep them apart better than chance would.
+func (g *Group) heardFrom(leader uint64) {
+	g.election.forgetAt = g.clock.now + electionTimeoutMin
+	g.election.campaignAt = g.election.forgetAt + g.turnAfter(leader)
+}
+
+func (g *Group) turnAfter(leader uint64) time.Duration {
+	return takeoverDelay + time.Duration(g.roster.rankAfter(leader, g.self))*takeoverStagger
 }
 
 func (g *Group) tickElection() {
@@ -86,8 +98,7 @@ func (g *Group) stepHandOver(m *pb.Message) error {
 // suspectLeader hurries the next election. If the leader is well, the voters that still
 // hear it ignore the pre-vote, and no term changes.
 func (g *Group) suspectLeader() {
-	rank := time.Duration(g.roster.rankAfter(g.leader, g.self))
-	g.election.campaignAt = g.clock.now + takeoverDelay + rank*takeoverStagger
+	g.election.campaignAt = g.clock.now + g.turnAfter(g.leader)
 	must(g.node.ForgetLeader())
 }
 

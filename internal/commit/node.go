@@ -77,7 +77,7 @@ func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
 
 func (g *Group) stepFromLeader(m *pb.Message) error {
 	if m.GetTerm() >= g.term {
-		g.resetElectionTimer()
+		g.heardFrom(m.GetFrom())
 	}
 	if m.GetType() == pb.MsgSnap {
 		snapshot := m.GetSnapshot()
