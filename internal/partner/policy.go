@@ -195,7 +195,8 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 		voters = slices.DeleteFunc(voters, func(m wire.Member) bool { return slices.Contains(linkedSites, m.Site) })
 		every = redialSpare
 	}
-	if len(voters) == 0 || (outOfTouch == 0 && len(linkedSites) >= uplinksWanted) {
+	slices.Sort(linkedSites)
+	if len(voters) == 0 || (outOfTouch == 0 && len(slices.Compact(linkedSites)) >= uplinksWanted) {
 		return
 	}
 	if s.now >= s.nextUplink || s.nextUplink-s.now > every { // or a spare's wait is now too long
@@ -217,7 +218,7 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 		}
 	}
 	if outOfTouch == 0 {
-		slices.SortStableFunc(uplinks, func(a, b Link) int { return cmp.Compare(a.worth(), b.worth()) })
+		slices.SortStableFunc(uplinks, func(a, b Link) int { return cmp.Compare(s.worth(a), s.worth(b)) })
 		uplinks = uplinks[:min(len(uplinks), uplinksWanted)]
 	}
 	for _, l := range uplinks {
@@ -226,14 +227,16 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 }
 
 // worth is lower for the link that is more worth keeping.
-func (l Link) worth() int {
+func (s *planning) worth(l Link) int {
 	switch {
 	case l.InUse:
 		return 0
-	case l.Hops != NoRoute:
-		return 1
+	case l.Hops == NoRoute:
+		return 3
+	case slices.ContainsFunc(s.links, func(o Link) bool { return o.InUse && o.Peer.Site == l.Peer.Site }):
+		return 2 // it would be lost along with the link that it stands by for
 	}
-	return 2
+	return 1
 }
 
 // visit dials somebody at random: a hub another camp or a voter that may be new, and any

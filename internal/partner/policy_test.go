@@ -74,6 +74,14 @@ func TestPlan(t *testing.T) {
 			links: []Link{linkTo("v1", 1, true)}, dials: []string{"v3"},
 		},
 		{
+			name: "even if it began with two voters of one", self: "a-server",
+			links: []Link{linkTo("v1", 1, true), linkTo("v2", 1, false)}, dials: []string{"v3"},
+		},
+		{
+			name: "one of which it then gives up", self: "a-server",
+			links: []Link{linkTo("v1", 1, true), linkTo("v2", 1, false), linkTo("v3", 1, false)}, drops: []string{"v2"},
+		},
+		{
 			name: "a hub keeps two voters, those with a way to the primary", self: "a-server",
 			links: []Link{linkTo("v1", NoRoute, false), linkTo("v2", 1, false), linkTo("v3", 0, true)}, drops: []string{"v1"},
 		},
