@@ -39,7 +39,7 @@ func (h *harness) loadHistory(ctx context.Context) error {
 		return err
 	}
 	h.say("loading the fleet and %d reservations", h.size.history)
-	history := h.world.History(h.size.history)
+	history := h.world.HistoryWithCancels(h.size.history, h.opts.Cancelled)
 	h.takeSeats()
 	clones := h.toBeCloned()
 	if err := h.stop(clones); err != nil {
@@ -52,7 +52,7 @@ func (h *harness) loadHistory(ctx context.Context) error {
 		return err
 	}
 	// Waiting for each write's commit would cost the primary more than the writes do.
-	admit, progress := h.asCommitted(uint64(len(fleet.writes))), h.progress("reservations", len(history))
+	admit, progress := h.asCommitted(uint64(len(fleet.writes))), h.progress("history", len(history))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(historyLanes)
 	sent := 0

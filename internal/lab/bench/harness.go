@@ -198,12 +198,13 @@ type About struct {
 	Link      string `json:"link"`
 	Replicas  int    `json:"replicas"`
 	History   int    `json:"history"`
+	Cancelled int    `json:"cancelled,omitzero"`
 	Remote    bool   `json:"remote,omitzero"`
 }
 
 func (h *harness) about(benchmark string) About {
 	return About{
 		Benchmark: benchmark, Size: h.opts.Size, Seed: h.opts.Seed, Link: cmp.Or(h.opts.Link, "geo"),
-		Replicas: len(h.replicas), History: h.size.history, Remote: h.opts.Cluster != "",
+		Replicas: len(h.replicas), History: h.size.history, Cancelled: h.opts.Cancelled, Remote: h.opts.Cluster != "",
 	}
 }

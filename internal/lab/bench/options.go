@@ -17,12 +17,13 @@ import (
 // Options are common to all scenarios. The tags make them command-line flags, and
 // a nil or zero field means what the size prescribes.
 type Options struct {
-	Size    string `default:"small" enum:"smoke,small,full" help:"One of ${enum}."`
-	Seed    uint64 `default:"1" help:"Decides all data."`
-	Link    string `placeholder:"NAME" help:"The camps' links: lan, wan, leo, geo (the default) or thin."`
-	Camps   int    `placeholder:"N" help:"Camps, instead of the size's."`
-	History *int   `placeholder:"N" help:"Reservations in the store beforehand, instead of the size's."`
-	Rate    *int   `placeholder:"N" help:"Timed writes a second, instead of the size's."`
+	Size      string `default:"small" enum:"smoke,small,full" help:"One of ${enum}."`
+	Seed      uint64 `default:"1" help:"Decides all data."`
+	Link      string `placeholder:"NAME" help:"The camps' links: lan, wan, leo, geo (the default) or thin."`
+	Camps     int    `placeholder:"N" help:"Camps, instead of the size's."`
+	History   *int   `placeholder:"N" help:"Reservations in the store beforehand, instead of the size's."`
+	Cancelled int    `placeholder:"N" help:"Further bookings in the history, each with its cancel."`
+	Rate      *int   `placeholder:"N" help:"Timed writes a second, instead of the size's."`
 
 	Dir      string        `type:"existingdir" placeholder:"DIR" help:"Where the replicas' folder is made; it should be on a real disk."`
 	Keep     bool          `help:"Leave the replicas' data and logs behind."`
@@ -84,8 +85,8 @@ func (o Options) size() (size, error) {
 	s.camps = cmp.Or(o.Camps, s.camps)
 	s.rate = given(o.Rate, s.rate)
 	history := given(o.History, s.history)
-	if min(s.camps, s.rate, history) < 0 {
-		return s, fmt.Errorf("--camps, --rate and --history can't be negative")
+	if min(s.camps, s.rate, history, o.Cancelled) < 0 {
+		return s, fmt.Errorf("--camps, --rate, --history and --cancelled can't be negative")
 	}
 	// A longer history needs a longer season to fit in.
 	s.days = max(s.days, (s.days*history+s.history-1)/s.history)

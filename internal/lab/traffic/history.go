@@ -17,17 +17,21 @@ const (
 // History returns n plain bookings that don't clash, so that committing them
 // in any order leaves n reservations. Clients made afterwards amend and cancel
 // some of them. It panics if the season has no room for that many.
-func (w *World) History(n int) []client.Write {
+func (w *World) History(n int) []client.Write { return w.HistoryWithCancels(n, 0) }
+
+// HistoryWithCancels spreads further bookings evenly among those of History, each followed
+// by its cancel. A booking and its cancel are never parted by a batch of even length.
+func (w *World) HistoryWithCancels(live, cancelled int) []client.Write {
 	rng := rand.New(rand.NewPCG(w.seed, 1))
 	authors := make([]*Client, historyClientsPerCamp*len(w.camps))
 	for i := range authors {
 		authors[i] = w.NewClient(i / historyClientsPerCamp)
 	}
 	taken := make([]bool, len(w.resources)*w.steps)
-	writes := make([]client.Write, 0, n)
-	for clashes := 0; len(writes) < n; clashes++ {
+	writes := make([]client.Write, 0, live+2*cancelled)
+	for clashes := 0; live+cancelled > 0; clashes++ {
 		if clashes > clashesMax {
-			panic(fmt.Sprintf("traffic: the season is full after %d of %d bookings", len(writes), n))
+			panic(fmt.Sprintf("traffic: the season is full with %d bookings to go", live))
 		}
 		home := w.campRanks.draw(rng)
 		b := booked{resource: w.wanted(rng, home), window: w.window(rng)}
@@ -35,20 +39,31 @@ func (w *World) History(n int) []client.Write {
 		if slices.Contains(steps, true) {
 			continue
 		}
+		clashes = 0
+
+		doomed := cancelled > 0 && len(writes)%2 == 0 && rng.IntN(cancelled+live/2) < cancelled
+		author := authors[home*historyClientsPerCamp+rng.IntN(historyClientsPerCamp)]
+		b.id = author.nextID()
+		writes = append(writes, author.bookPlainly(rng, home, b))
+		if doomed {
+			cancelled--
+			writes = append(writes, client.Write{ID: author.nextID(), Cancel: &client.Cancel{Booking: b.id}})
+			continue
+		}
+		live--
 		for i := range steps {
 			steps[i] = true
 		}
-		clashes = 0
-
-		author := authors[home*historyClientsPerCamp+rng.IntN(historyClientsPerCamp)]
-		b.id = author.nextID()
 		w.camps[home].history = append(w.camps[home].history, b)
-		start, end := b.window.times()
-		writes = append(writes, client.Write{ID: b.id, Book: &client.Book{
-			Needs:    []client.Need{{Resource: w.resources[b.resource].id, Start: start, End: end}},
-			Crew:     author.crew(home),
-			Incident: w.camps[home].incidents.draw(rng),
-		}})
 	}
 	return writes
+}
+
+func (c *Client) bookPlainly(rng *rand.Rand, home int, b booked) client.Write {
+	start, end := b.window.times()
+	return client.Write{ID: b.id, Book: &client.Book{
+		Needs:    []client.Need{{Resource: c.world.resources[b.resource].id, Start: start, End: end}},
+		Crew:     c.crew(home),
+		Incident: c.world.camps[home].incidents.draw(rng),
+	}}
 }

@@ -72,3 +72,21 @@ func TestMix(t *testing.T) {
 		}
 	}
 }
+
+func TestCancelledHistoryLeavesTheLiveBookings(t *testing.T) {
+	const live, cancelled = 1001, 3000
+	world, rules := traffic.NewWorld(traffic.Config{Seed: 1, Camps: 2, Days: 3}), model.New()
+	fleet, history := world.Fleet(), world.HistoryWithCancels(live, cancelled)
+	for _, w := range append(fleet, history...) {
+		if r := rules.Decide(&w); r.Outcome == client.Rejected {
+			t.Fatalf("%s is rejected", w.ID)
+		}
+	}
+	held := 0
+	for _, w := range fleet {
+		held += len(rules.Calendar(w.PutResource.ID))
+	}
+	if held != live || len(history) != live+2*cancelled {
+		t.Errorf("%d writes leave %d reservations", len(history), held)
+	}
+}
