@@ -56,6 +56,9 @@ func (g *Group) heardFrom(leader uint64) {
 }
 
 func (g *Group) turnAfter(leader uint64) time.Duration {
+	if !g.roster.Votes(g.self) {
+		return electionTimeoutMax // it has no turn, unless it is promoted meanwhile
+	}
 	return takeoverDelay + time.Duration(g.roster.rankAfter(leader, g.self))*takeoverStagger
 }
 
