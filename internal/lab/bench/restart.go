@@ -92,8 +92,7 @@ func (h *harness) strand(ctx context.Context, camp string) error {
 }
 
 func (h *harness) timeRestart(ctx context.Context, r *replica) (times Restarted, err error) {
-	// A laptop saves others' writes lazily, but always before it acknowledges one of its own.
-	if err := errors.Join(h.writeAt(ctx, r), h.kill(r)); err != nil {
+	if err := h.kill(r); err != nil {
 		return times, err
 	}
 	began := h.now()
@@ -102,10 +101,14 @@ func (h *harness) timeRestart(ctx context.Context, r *replica) (times Restarted,
 	}
 	r.killed, r.restarted = false, true
 
-	if err := h.writeAt(ctx, r); err != nil {
-		return times, err
+	// A seat would turn to a neighbour if this replica didn't answer.
+	writes := []client.Write{r.seats[0].requests.Next()}
+	result, err := h.newSession(r.URL).Submit(ctx, writes[0])
+	if err != nil {
+		return times, fmt.Errorf("the first write at %s: %w", r.Name, err)
 	}
 	times.WritesS = round((h.now() - began).Seconds())
+	h.ledger.enter(r, backlogPhase, h.now(), writes, []client.Result{result})
 
 	err = h.await(ctx, "reads", restartPollEvery, func() error {
 		status, err := r.api.Status(ctx)
@@ -122,15 +125,4 @@ func (h *harness) timeRestart(ctx context.Context, r *replica) (times Restarted,
 	}
 	times.CPUS, times.ResidentMB = round(cpuSeconds(r.PID)), round(r.residentMB())
 	return times, err
-}
-
-// writeAt makes one write at that very replica. A seat would turn to a neighbour if it didn't answer.
-func (h *harness) writeAt(ctx context.Context, r *replica) error {
-	writes := []client.Write{r.seats[0].requests.Next()}
-	result, err := h.newSession(r.URL).Submit(ctx, writes[0])
-	if err != nil {
-		return fmt.Errorf("a write at %s: %w", r.Name, err)
-	}
-	h.ledger.enter(r, backlogPhase, h.now(), writes, []client.Result{result})
-	return nil
 }
