@@ -79,7 +79,7 @@ func (r *Replica) keepAccounts(now, passed time.Duration) {
 	if r.space != Plenty {
 		return // it takes no commits
 	}
-	passed = min(passed, 2*planEvery) // the rest was this replica's own pause
+	passed = min(passed, 2*planEveryFed) // the rest was this replica's own pause
 	onCredit := func(l *Link) bool { return l != nil && l.isLaptop() && l.greeted && !l.discredited }
 	if l := r.route.source; onCredit(l) && r.sourceDefaults(l, passed) {
 		r.discredit(l, "it doesn't deliver the commits that there are")
