@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -29,7 +30,7 @@ const (
 	discreditHops  = 4 // added to its distance
 )
 
-// An account is kept by name, so that a new link doesn't wipe it clean.
+// An account is kept by key, so that a new link doesn't wipe it clean.
 type account struct {
 	usedAt, heldReadsAt time.Duration
 	discreditedUntil    time.Duration
@@ -46,17 +47,17 @@ type account struct {
 func (l *Link) isLaptop() bool { return l.member.Role == wire.Laptop }
 
 func (r *Replica) accountOf(l *Link) *account {
-	a := r.accounts[l.member.Name]
+	a := r.accounts[l.key]
 	if a == nil {
 		a = &account{heldReadsAt: r.cfg.Now()}
-		r.accounts[l.member.Name] = a
+		r.accounts[l.key] = a
 	}
 	a.usedAt = r.cfg.Now()
 	return a
 }
 
-func (r *Replica) discredited(name string) bool {
-	a := r.accounts[name]
+func (r *Replica) discredited(key trust.KeyID) bool {
+	a := r.accounts[key]
 	return a != nil && r.cfg.Now() < a.discreditedUntil
 }
 
@@ -72,9 +73,9 @@ func (r *Replica) discredit(l *Link, why string) {
 
 // keepAccounts charges the source and the parent for the time that has passed.
 func (r *Replica) keepAccounts(now, passed time.Duration) {
-	maps.DeleteFunc(r.accounts, func(_ string, a *account) bool { return now-a.usedAt > discreditLasts })
+	maps.DeleteFunc(r.accounts, func(_ trust.KeyID, a *account) bool { return now-a.usedAt > discreditLasts })
 	for _, l := range r.links {
-		l.discredited = l.discredited && r.discredited(l.member.Name)
+		l.discredited = l.discredited && r.discredited(l.key)
 	}
 	if r.space != Plenty {
 		return // it takes no commits

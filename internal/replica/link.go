@@ -73,12 +73,12 @@ const (
 // has no use for the connection.
 func (r *Replica) Open(name string, role wire.Role, key trust.KeyID, dialed *partner.Target) *Link {
 	now := r.cfg.Now()
-	forkedAt, forked := r.forks[name]
+	forkedAt, forked := r.forks[key]
 	if !r.loaded || r.isSelf(name, role, key) || (forked && now-forkedAt < forkShun) {
 		return nil
 	}
 	l := &Link{
-		member: wire.Member{Name: name, Role: role}, key: key, dialed: dialed, opened: now, discredited: r.discredited(name),
+		member: wire.Member{Name: name, Role: role}, key: key, dialed: dialed, opened: now, discredited: r.discredited(key),
 		far: dialed == nil || !dialed.Local, peer: bayou.NewPeer(), status: wire.Status{Hops: partner.NoRoute},
 	}
 	// Of overlapping attempts the dialer picks one, and the answerer counts only a
@@ -180,10 +180,10 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 	}
 	switch {
 	case errors.Is(err, bayou.ErrFork):
-		r.forks[l.member.Name] = r.cfg.Now()
+		r.forks[l.key] = r.cfg.Now()
 		r.raiseAlarm(l.member.Name, err)
 	case errors.Is(err, errForged):
-		r.forks[l.member.Name] = r.cfg.Now()
+		r.forks[l.key] = r.cfg.Now()
 		r.cfg.Log.Warn("shunning a peer", "peer", l.member.Name, "err", err)
 	}
 	return err

@@ -81,11 +81,11 @@ type Replica struct {
 	details    bayou.Details // at the head
 	wholeUntil time.Duration // until then it wants no notices
 
-	links    []*Link             // in the order they opened
-	arriving []*Link             // dialed by their peers, which have yet to say Hello
-	accounts map[string]*account // of laptops
+	links    []*Link                  // in the order they opened
+	arriving []*Link                  // dialed by their peers, which have yet to say Hello
+	accounts map[trust.KeyID]*account // of laptops
 	route    route
-	forks    map[string]time.Duration // when a peer was last found to be on another history
+	forks    map[trust.KeyID]time.Duration // when a peer was last found to be on another history
 	alarm    string
 	reports  reports
 
@@ -142,8 +142,8 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster,
 		log:      bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
 		dir:      partner.NewDirectory(cfg.Self, members),
-		forks:    map[string]time.Duration{},
-		accounts: map[string]*account{},
+		forks:    map[trust.KeyID]time.Duration{},
+		accounts: map[trust.KeyID]*account{},
 		route:    route{lostAt: now, lost: true},
 		started:  now, early: string(early) == "true",
 	}

@@ -58,7 +58,9 @@ func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
 		l.must(err)
 		l.expectHangUp(plain, "no TLS", []byte("GET / HTTP/1.1\r\n\r\n"))
 		for attack, data := range attacks {
-			conn, err := tls.Dial("tcp", addr, intruder.ClientTLS())
+			fresh, err := authority.Enrol(intruder.Name, intruder.Role) // the last key may be shunned
+			l.must(err)
+			conn, err := tls.Dial("tcp", addr, fresh.ClientTLS())
 			l.must(err)
 			l.expectHangUp(conn, attack, data)
 		}
