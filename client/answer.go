@@ -156,6 +156,7 @@ type Status struct {
 	Primary     string  `json:"primary" doc:"Empty if unknown."`
 	Ready       bool    `json:"ready" doc:"Whether reads are served."`
 	Stalled     string  `json:"stalled,omitzero" doc:"Why commits aren't arriving."`
+	Revoked     bool    `json:"revoked,omitzero" doc:"This replica has been revoked, or is turned away by a peer that says so."`
 	Alarm       string  `json:"alarm,omitzero" doc:"A fault that needs an operator."`
 	OutOfTouchS float64 `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`
 	Links       []Link  `json:"links"`

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
+	"emberline/client"
 	"emberline/internal/enrol"
 	"emberline/internal/node"
 	"emberline/internal/trust"
@@ -14,14 +17,16 @@ type inviteCmd struct {
 	Name    string        `arg:"" help:"The new replica's name, which no running replica may have. A laptop's becomes NAME@SITE."`
 	Role    string        `default:"laptop" enum:"laptop,camp,voter" help:"laptop, camp or voter. The last two can be invited only where the cluster's authority is kept."`
 	Site    string        `required:"" help:"The camp or office that it will be in. Default: this replica's."`
+	Replace bool          `env:"-" help:"The name is in use, by a machine that is gone for good. Revoking that one makes this needless."`
 	Expires time.Duration `default:"15m" help:"How long the code lasts; at most 24h."`
 
 	peerAddress `group:"This replica's settings:"`
 	Identity    string   `type:"path" placeholder:"DIR" group:"This replica's settings:" help:"Its keys. Default: identity in the home."`
 	Join        []string `hidden:""`
+	URL         []string `default:"http://127.0.0.1:7400" hidden:""`
 }
 
-func (c *inviteCmd) Run() error {
+func (c *inviteCmd) Run(ctx context.Context, h home) error {
 	id, err := loadIdentity(c.Identity)
 	if err != nil {
 		return err
@@ -34,8 +39,9 @@ func (c *inviteCmd) Run() error {
 		return err
 	}
 	inviter := enrol.Inviter{Dir: c.Identity, Identity: id, Voters: roster.Names()}
+	inviter.Live = func(name string) bool { return c.isLive(ctx, h, name) }
 	addr := c.advertised(c.Join)
-	code, err := inviter.Invite(trust.Subject{Name: c.Name, Role: c.Role, Site: c.Site}, addr, c.Expires)
+	code, err := inviter.Invite(trust.Subject{Name: c.Name, Role: c.Role, Site: c.Site}, addr, c.Expires, c.Replace)
 	if err != nil {
 		return err
 	}
@@ -46,4 +52,17 @@ func (c *inviteCmd) Run() error {
 	fmt.Fprintln(os.Stderr, "On the new machine, run `emberline join` with:")
 	fmt.Println(code.Text())
 	return nil
+}
+
+// isLive asks the running replica. If that can't be asked, it will judge the code when it is used.
+func (c *inviteCmd) isLive(ctx context.Context, h home, name string) bool {
+	const patience = 2 * time.Second
+	d, err := (&clientFlags{URL: c.URL}).open(h)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	keys, _ := d.Keys(ctx)
+	return slices.ContainsFunc(keys, func(k client.Key) bool { return k.Name == name && !k.Revoked })
 }

@@ -31,7 +31,7 @@ func (c *joinCmd) Run(ctx context.Context, h home) error {
 	if err := c.settle(h, id, terms); err != nil {
 		return fmt.Errorf("%w; the code is used up, so ask for another", err)
 	}
-	fmt.Printf("Joined cluster %s as %s %s, in %s.\n", id.Cluster, id.Role, id.Name, h)
+	fmt.Printf("Joined cluster %s as %s %s, with key %s, in %s.\n", id.Cluster, id.Role, id.Name, id.KeyID(), h)
 	if id.Role == trust.Voter {
 		fmt.Println("Once started, it catches up as a learner. It votes when that makes the number of voters odd: see `emberline voters`.")
 	}

@@ -30,6 +30,7 @@ type cli struct {
 
 	Voters   votersCmd   `cmd:"" group:"Operations:" help:"List the commit group, or add or remove a voter."`
 	Handover handoverCmd `cmd:"" group:"Operations:" help:"Make another voter the primary."`
+	Revoke   revokeCmd   `cmd:"" group:"Operations:" help:"Shut out a lost machine or token, for good."`
 	Carry    carryCmd    `cmd:"" group:"Operations:" help:"Settle a site that has no link, with files on a USB stick."`
 	Backup   backupCmd   `cmd:"" group:"Operations:" help:"Write a backup of a running replica to a file."`
 	Restore  restoreCmd  `cmd:"" group:"Operations:" help:"Make a data folder from a backup."`

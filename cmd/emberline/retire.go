@@ -37,6 +37,6 @@ func (c *retireCmd) Run(ctx context.Context, h home, log *slog.Logger) error {
 		fmt.Printf("%s is out of the commit group for good.\n", cfg.Identity.Name)
 	}
 	fmt.Printf("Every write that %s held is committed by the voters, so %s can go.\n", cfg.Identity.Name, c.Data)
-	fmt.Printf("Don't start it again. Delete %s as well: its key and token can't be revoked.\n", h)
+	fmt.Printf("Don't start it again. Delete %s as well, and have an administrator run: emberline revoke replica %s\n", h, cfg.Identity.KeyID())
 	return nil
 }

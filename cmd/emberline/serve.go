@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"sync/atomic"
 
 	"emberline/internal/api"
 	"emberline/internal/enrol"
@@ -87,7 +88,8 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 
-	cfg.Guests = c.guests(cfg)
+	var running atomic.Pointer[node.Node]
+	cfg.Guests = c.guests(cfg, running.Load)
 	var clock *api.LabClock
 	if c.Lab {
 		clock = new(api.LabClock)
@@ -97,6 +99,7 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	running.Store(n)
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -111,11 +114,20 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 	return errors.Join(err, n.Err(), n.Close())
 }
 
-// guests lets a server enrol those whom it has invited.
-func (c *serveCmd) guests(cfg node.Config) *peer.Guests {
+// guests lets a server enrol those whom it has invited. running is nil until it has started.
+func (c *serveCmd) guests(cfg node.Config, running func() *node.Node) *peer.Guests {
 	if cfg.Identity.Role == trust.Laptop {
 		return nil
 	}
 	inviter := &enrol.Inviter{Dir: c.Identity, Identity: cfg.Identity, Peers: c.Join, Log: cfg.Log}
+	inviter.Live = func(name string) bool {
+		n := running()
+		return n != nil && n.Knows(name)
+	}
+	inviter.Enrolled = func(s trust.Signer) {
+		if n := running(); n != nil {
+			n.Enrolled(s)
+		}
+	}
 	return &peer.Guests{Protocol: enrol.Protocol, Serve: inviter.Serve}
 }

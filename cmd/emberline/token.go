@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"emberline/internal/trust"
@@ -11,7 +12,7 @@ import (
 type tokenCmd struct {
 	Name     string        `arg:"" help:"Whom it is for; writes record this. Away from the cluster's authority it becomes NAME@SITE."`
 	Rights   string        `default:"crew" enum:"crew,dispatcher,admin" help:"crew (own bookings), dispatcher (any booking, and the fleet) or admin. The last two can be issued only where the cluster's authority is kept."`
-	Expires  time.Duration `help:"How long it lasts, as in 720h. A token can't be revoked. Default: for ever."`
+	Expires  time.Duration `help:"How long it lasts, as in 720h. Default: for ever."`
 	Identity string        `type:"path" placeholder:"DIR" help:"This replica's keys. Default: identity in the home."`
 }
 
@@ -39,6 +40,11 @@ func (c *tokenCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	caller, err := id.Verify(token)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "A %s token for %s. If it is lost: emberline revoke token %s\n", rights, caller.Name, caller.Token.ID)
 	fmt.Println(token)
 	return nil
 }

@@ -16,7 +16,7 @@ func (s *Server) getStatus(*call) (any, error) {
 		Replica: st.Replica, Site: st.Site, Role: st.Role,
 		Commit: uint64(st.Commit), Digest: st.Digest, Tentative: st.Tentative,
 		Truncated: uint64(st.Truncated), Received: uint64(st.Received), Horizon: uint64(st.Horizon),
-		Primary: st.Primary, Ready: st.Ready, Stalled: st.Stalled, Alarm: st.Alarm,
+		Primary: st.Primary, Ready: st.Ready, Stalled: st.Stalled, Revoked: st.Revoked, Alarm: st.Alarm,
 		OutOfTouchS: st.OutOfTouch.Seconds(),
 
 		TentativeSeen: st.TentativeSeen, Executions: st.Executions, Rollbacks: st.Rollbacks,

@@ -36,6 +36,7 @@ func newOffice(t *testing.T) *office {
 		Dir: t.TempDir(), Voters: []string{"a", "b", "c"}, Log: slog.New(slog.DiscardHandler),
 		Identity: must(authority.EnrolAt(trust.Subject{Name: "a", Role: trust.Voter, Site: "office"})),
 	}}
+	o.Live, o.Enrolled = func(string) bool { return false }, func(trust.Signer) {}
 	must(0, authority.Save(o.Dir))
 
 	transport := must(peer.NewTransport(o.Identity, peer.Options{}))
@@ -57,7 +58,7 @@ func newOffice(t *testing.T) *office {
 }
 
 func (o *office) invite(name, role string) Code {
-	return must(o.Invite(trust.Subject{Name: name, Role: role, Site: "office"}, o.addr, time.Hour))
+	return must(o.Invite(trust.Subject{Name: name, Role: role, Site: "office"}, o.addr, time.Hour, false))
 }
 
 func wantRefusal(t *testing.T, code Code, why string) {
@@ -118,7 +119,7 @@ func TestBadCodes(t *testing.T) {
 func TestNamesInUseAreNotInvited(t *testing.T) {
 	o := newOffice(t)
 	for _, s := range []trust.Subject{{Name: "a", Role: trust.Voter}, {Name: "b", Role: trust.Camp}} {
-		if _, err := o.Invite(s, o.addr, time.Hour); err == nil {
+		if _, err := o.Invite(s, o.addr, time.Hour, false); err == nil {
 			t.Errorf("invited %v", s)
 		}
 	}

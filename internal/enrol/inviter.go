@@ -31,10 +31,13 @@ type Inviter struct {
 	Dir      string // the identity's folder
 	Identity *trust.Identity
 	Voters   []string // the names in the commit group, if this replica is in it
+	// Live reports whether a replica that is not revoked is known to have a name.
+	Live func(name string) bool
 
 	// The rest is for Serve.
-	Peers []string // addresses to pass on, for when this replica is away
-	Log   *slog.Logger
+	Enrolled func(trust.Signer)
+	Peers    []string // addresses to pass on, for when this replica is away
+	Log      *slog.Logger
 
 	mu sync.Mutex // one redemption at a time
 }
@@ -42,21 +45,25 @@ type Inviter struct {
 type invitation struct {
 	Subject          trust.Subject
 	Created, Expires time.Time
+	Replaces         bool // a machine of that name, which may not be revoked
 }
 
 // Invite records an invitation, and returns its code. addr is this replica's peer port.
-func (in *Inviter) Invite(s trust.Subject, addr string, life time.Duration) (Code, error) {
+func (in *Inviter) Invite(s trust.Subject, addr string, life time.Duration, replaces bool) (Code, error) {
 	if life <= 0 || life > LifeMax {
 		return Code{}, fmt.Errorf("an invitation must last more than nothing and at most %v, not %v", LifeMax, life)
 	}
 	if _, err := in.authorityFor(s); err != nil {
 		return Code{}, err
 	}
+	if err := in.checkVacant(s.Name, replaces); err != nil {
+		return Code{}, err
+	}
 	in.sweep()
 	code := Code{addr: addr, pin: pinOf(in.Identity.PublicKey())}
 	rand.Read(code.secret[:])
 	now := time.Now()
-	data, err := json.Marshal(invitation{Subject: s, Created: now, Expires: now.Add(life)})
+	data, err := json.Marshal(invitation{Subject: s, Created: now, Expires: now.Add(life), Replaces: replaces})
 	if err != nil {
 		return Code{}, err
 	}
@@ -79,6 +86,14 @@ func (in *Inviter) authorityFor(s trust.Subject) (*trust.Authority, error) {
 		return nil, fmt.Errorf("%s is the name of a voter", s.Name)
 	}
 	return authority, nil
+}
+
+// checkVacant is asked again when a code is used, since the name may have been taken meanwhile.
+func (in *Inviter) checkVacant(name string, replaces bool) error {
+	if !replaces && in.Live(name) {
+		return fmt.Errorf("%s is enrolled already; choose another name, or revoke that replica, or invite with --replace if it is destroyed", name)
+	}
+	return nil
 }
 
 func (in *Inviter) pathOf(s secret) string {
@@ -125,6 +140,9 @@ func (in *Inviter) redeem(s secret, key ed25519.PublicKey) (welcome, error) {
 	if err != nil {
 		return welcome{}, err
 	}
+	if err := in.checkVacant(subject.Name, inv.Replaces); err != nil {
+		return welcome{}, err
+	}
 	w := welcome{Terms: Terms{Site: subject.Site, Peers: in.Peers}}
 	if w.Chain, err = authority.Certify(subject, key); err != nil {
 		return welcome{}, err
@@ -132,7 +150,12 @@ func (in *Inviter) redeem(s secret, key ed25519.PublicKey) (welcome, error) {
 	if w.Token, err = authority.Token(subject.Name, trust.Crew, time.Time{}); err != nil {
 		return welcome{}, err
 	}
-	in.Log.Info("enrolled a replica", "name", subject.Name, "role", subject.Role, "site", subject.Site)
+	newcomer, err := in.Identity.Signer(slices.Concat(w.Chain[:len(w.Chain)-1]...))
+	if err != nil {
+		return welcome{}, err
+	}
+	in.Enrolled(newcomer)
+	in.Log.Info("enrolled a replica", "name", subject.Name, "key", newcomer.KeyID(), "role", subject.Role, "site", subject.Site)
 	return w, nil
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"emberline/internal/peer"
@@ -38,10 +39,16 @@ func (n *Node) Keys() []replica.KeyStatus {
 	return r.replica.Keys()
 }
 
+// Knows reports whether a replica has this name, and is not known to be revoked.
+func (n *Node) Knows(name string) bool {
+	return slices.ContainsFunc(n.Keys(), func(k replica.KeyStatus) bool { return k.Name == name && !k.Revoked })
+}
+
 // Enrolled notes a key that has just been certified here.
 func (n *Node) Enrolled(s trust.Signer) {
 	r := n.run.Load()
 	r.tell(func() { r.replica.Meet(keyOf(s)) })
+	r.flushTail.raise()
 }
 
 // keyOf takes a signer whose chain has been checked, and whose role is therefore valid.
@@ -55,7 +62,7 @@ func keyOfPeer(conn *peer.Conn) replica.Key {
 }
 
 // shutsOut must be called under the lock.
-func (r *run) shutsOut(k replica.Key) bool { return r.replica.Barred().Replica(k.Credential, k.Role) }
+func (r *run) shutsOut(k replica.Key) bool { return r.replica.Barred().Replica(k) }
 
 // bar takes a change of whom to shut out, and drops the links to them.
 func (r *run) bar(barred *replica.Barred) {
@@ -94,9 +101,9 @@ func (r *run) refuseFile(s trust.Signer) error {
 func (r *run) explainRevoked(s *replica.Status) {
 	const remedy = "its writes will be rejected; keep its data folder, and enrol it again"
 	switch t := r.turnedAway.Load(); {
-	case r.shutsOut(keyOf(r.cfg.Identity.Self())):
-		s.Stalled = "this replica has been revoked, and " + remedy
+	case r.replica.Barred().Revoked(keyOf(r.cfg.Identity.Self())):
+		s.Revoked, s.Stalled = true, "this replica has been revoked, and "+remedy
 	case t != nil && s.Stalled != "" && time.Since(t.at) < turnedAwayMemory:
-		s.Stalled = fmt.Sprintf("%s says that this replica has been revoked; if so, %s", t.by, remedy)
+		s.Revoked, s.Stalled = true, fmt.Sprintf("%s says that this replica has been revoked; if so, %s", t.by, remedy)
 	}
 }

@@ -36,6 +36,19 @@ func Outcome(r client.Result, zone *time.Location) string {
 	return strings.TrimSpace(string(r.Outcome) + " " + strings.Join(slots, ", "))
 }
 
+// Revoke words what a revocation shuts out.
+func Revoke(r client.Revoke, zone *time.Location) string {
+	switch {
+	case r.Name != "":
+		return fmt.Sprintf("the tokens of %s from before %s", r.Name, r.IssuedBefore.In(zone).Format(time.DateTime+" MST"))
+	case r.Token != "":
+		return "token " + r.Token
+	case r.Issued:
+		return "replica " + r.Replica + " and all that it signed"
+	}
+	return "replica " + r.Replica
+}
+
 // Changed reports whether two results of a write would send a crew to different places.
 func Changed(before, after client.Result) bool {
 	same := func(a, b client.Slot) bool {

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/commit"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
@@ -21,8 +22,9 @@ const noteRevoked = "revoked"
 
 // Barred is whom a replica shuts out. It is immutable.
 type Barred struct {
-	final booking.Revocations
-	all   booking.Revocations // the final ones, and then the tentative
+	final  booking.Revocations
+	all    booking.Revocations // the final ones, and then the tentative
+	roster commit.Roster
 }
 
 // Final lists the committed revocations.
@@ -38,13 +40,18 @@ func (b *Barred) Token(a booking.Author) bool {
 }
 
 // Replica reports whether a peer's links and files are to be refused. A voter's are only
-// once that is final, or a revocation could close the way to the group that must judge it.
-func (b *Barred) Replica(c booking.Credential, role wire.Role) bool {
-	list := &b.all
-	if role == wire.Voter {
-		list = &b.final
+// once that is final, or a revocation could close the way to the group that must judge it;
+// and only once it is out of the group, so that no write can take the majority away.
+func (b *Barred) Replica(k Key) bool {
+	if k.Role != wire.Voter {
+		return b.Revoked(k)
 	}
-	return list.Bars(&booking.Author{Via: c}) != booking.CauseNone
+	return b.final.Bars(&booking.Author{Via: k.Credential}) != booking.CauseNone && !b.roster.Has(commit.Voter{Name: k.Name, Key: k.ID})
+}
+
+// Revoked reports whether any revocation names a replica, final or not.
+func (b *Barred) Revoked(k Key) bool {
+	return b.all.Bars(&booking.Author{Via: k.Credential}) != booking.CauseNone
 }
 
 // A revocationWatch keeps Barred up to date.
@@ -71,7 +78,7 @@ func (w *revocationWatch) load(tail *store.Tail, saved []*bayou.Write) error {
 	w.finalID = map[string]bool{}
 	w.addFinal(final)
 	w.notice(saved)
-	w.publish()
+	w.publish(commit.Roster{})
 	return err
 }
 
@@ -98,12 +105,12 @@ func (w *revocationWatch) notice(writes []*bayou.Write) {
 	}
 }
 
-func (w *revocationWatch) publish() {
+func (w *revocationWatch) publish(roster commit.Roster) {
 	// What a token or replica does after its revocation is final can only be rejected.
 	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
 		return w.finalID[p.ID] || w.final.Bars(&p.by) != booking.CauseNone
 	})
-	w.barred, w.fresh = &Barred{final: w.final.Fork(), all: w.final.Fork()}, false
+	w.barred, w.fresh = &Barred{final: w.final.Fork(), all: w.final.Fork(), roster: roster}, false
 	for _, p := range w.pending {
 		w.barred.all.Add(p.Revoked)
 	}
@@ -128,8 +135,8 @@ func (r *Replica) watchRevocations() {
 	for _, n := range news {
 		r.cfg.Log.Info("a revocation is final", "id", n.ID, "by", n.By, "key", n.Replica, "token", n.Token, "name", n.Name)
 	}
-	if len(news) > 0 || w.fresh || len(w.pending) < pending {
-		w.publish()
+	if roster := r.Roster(); len(news) > 0 || w.fresh || len(w.pending) < pending || roster.Epoch != w.barred.roster.Epoch {
+		w.publish(roster)
 		r.effects.Barred, r.effects.Moved = w.barred, true
 	}
 }

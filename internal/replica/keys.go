@@ -59,7 +59,7 @@ func (r *Replica) Keys() (keys []KeyStatus) {
 	}
 	for _, k := range r.keys {
 		met[k.Name] = true
-		keys = append(keys, KeyStatus{k, linked[k.ID], r.Barred().Replica(k.Credential, k.Role)})
+		keys = append(keys, KeyStatus{k, linked[k.ID], r.Barred().Revoked(k)})
 	}
 	for _, m := range r.dir.All() {
 		if !met[m.Name] {

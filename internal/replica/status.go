@@ -24,6 +24,7 @@ type Status struct {
 	Ready      bool
 	DiskLow    bool
 	Stalled    string // why nothing commits here, if so
+	Revoked    bool   // that is the reason, by the shell's account
 	Alarm      string
 	OutOfTouch time.Duration // how long the primary has been out of reach
 	Links      []LinkStatus

@@ -114,9 +114,9 @@ func (c *computer) awaitGroup(want string) {
 	})
 }
 
-func (c *computer) enrolsVoter(name string) *computer {
+func (c *computer) enrolsVoter(name string, flags ...string) *computer {
 	c.t.Helper()
-	return c.enrols(name, "--role", "voter", "--site", "office-"+name)
+	return c.enrols(append(flags, name, "--role", "voter", "--site", "office-"+name)...)
 }
 
 // makesPrimary hands over, and asks again while the heir is still catching up.
@@ -182,7 +182,7 @@ func TestDeadVoterIsReplaced(t *testing.T) {
 
 	var c *computer
 	l.through("replacing a dead voter", func() {
-		c = a.enrolsVoter("c")
+		c = a.enrolsVoter("c", "--replace")
 		a.awaitGroup("a b c c:waiting")
 		a.removes("c")
 		a.awaitGroup("a b c")
@@ -203,6 +203,23 @@ func TestDeadVoterIsReplaced(t *testing.T) {
 	b.switchOn()
 	c.switchOn()
 	old.final(user, r.ID)
+}
+
+func TestRevokedVoterCountsUntilItIsRemoved(t *testing.T) {
+	a, b, c, l := threeVoters(t, "camp-1")
+	a.refuses("first run `emberline voters remove b`", "revoke", "replica", "b")
+	keys, err := a.user().Keys(t.Context())
+	a.must(err)
+	key := keys[slices.IndexFunc(keys, func(k client.Key) bool { return k.Name == "b" })].Key
+	a.commits(client.Write{Revoke: &client.Revoke{Replica: key}}) // as a thief with the token might
+
+	l.through("losing another", c.switchOff) // so b still counts
+	b.commits(bookTender("b:1"))
+	b.expectDenied(b.final(b.user(), "b:1"), client.DeniedReplica)
+	c.switchOn()
+	l.through("removing it", func() { a.removes("b") })
+	b.await("turned away", func(s client.Status) bool { return s.Revoked && len(s.Links) == 0 })
+	l.expectKept(a, c, l.at)
 }
 
 func TestPrimaryIsHandedOver(t *testing.T) {

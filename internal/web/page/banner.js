@@ -42,6 +42,7 @@ function catchingUp(status, left) {
 
 function describe(status) {
   if (status.alarm) return { state: 'This machine needs an operator.', detail: `${status.alarm}. ${waiting(status)}` };
+  if (status.revoked) return { state: 'Don’t book on this machine.', detail: `The reason: ${status.stalled}. ${waiting(status)}` };
   const left = Math.max(status.horizon - status.received, status.out_of_touch_s ? 0 : status.tentative);
   if (left >= BEHIND_COMMITS) return catchingUp(status, left);
   catchUp = null;

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+type revokeListCmd struct {
+	viewFlag
+	jsonFlag
+	clientFlags
+}
+
+func (c *revokeListCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		list, err := d.Revocations(ctx, c.view())
+		if err != nil {
+			return err
+		}
+		rows := [][]string{{"REVOKED", "STATE", "BY", "NOTE"}}
+		for _, r := range list {
+			rows = append(rows, []string{phrase.Revoke(r.Revoke, time.Local), phrase.State(r.State), r.By, r.Revoke.Note})
+		}
+		return c.print(client.Revocations{Revocations: list}, rows...)
+	})
+}
+
+type revokeFindCmd struct {
+	Wanted string `arg:"" name:"name" optional:"" help:"A machine or a token's holder. With one, the log is searched too."`
+	jsonFlag
+	clientFlags
+}
+
+// found is what revoke find prints as JSON.
+type found struct {
+	Keys    []client.Key    `json:"keys"`
+	Authors []client.Author `json:"authors"`
+}
+
+func (c *revokeFindCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) (err error) {
+		var f found
+		if f.Keys, err = d.Keys(ctx); err != nil {
+			return err
+		}
+		if c.Wanted != "" {
+			f.Keys = slices.DeleteFunc(f.Keys, func(k client.Key) bool { return !isCalled(k.Name, c.Wanted) && k.Key != c.Wanted })
+			if f.Authors, err = c.search(ctx, d, f.Keys); err != nil {
+				return err
+			}
+		}
+		if len(f.Keys)+len(f.Authors) == 0 {
+			return exitError{exitNotFound, fmt.Errorf("neither this replica nor its log knows %s; ask at the server that enrolled it", c.Wanted)}
+		}
+		return c.print(f, f.rows()...)
+	})
+}
+
+// search returns the authors in the log that have the wanted name, or wrote at the wanted machine.
+func (c *revokeFindCmd) search(ctx context.Context, d *desk, keys []client.Key) (authors []client.Author, err error) {
+	const pageSize = 10_000
+	status, err := d.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if status.Truncated > 0 {
+		fmt.Fprintf(os.Stderr, "Only the writes after commit %d still say where they were made.\n", status.Truncated)
+	}
+	for entry, err := range d.Log(ctx, status.Truncated, client.PageSize(pageSize)) {
+		if err != nil {
+			return nil, err
+		}
+		a := *entry.By
+		there := a.Replica == c.Wanted || slices.ContainsFunc(keys, func(k client.Key) bool { return k.Key == a.Replica })
+		if (there || isCalled(a.Name, c.Wanted)) && !slices.Contains(authors, a) {
+			authors = append(authors, a)
+		}
+	}
+	return authors, nil
+}
+
+func (f found) rows() (rows [][]string) {
+	for _, k := range f.Keys {
+		var remark string
+		switch {
+		case k.Key == "":
+			k.Key, remark = "unknown", "never met here"
+		case k.Revoked:
+			remark = "REVOKED"
+		case k.Linked:
+			remark = "linked now"
+		}
+		rows = append(rows, []string{k.Role, k.Name, "key " + k.Key, remark})
+	}
+	for _, a := range f.Authors {
+		rows = append(rows, []string{a.Rights, a.Name, "token " + a.Token, "wrote at the replica with key " + a.Replica})
+	}
+	return rows
+}

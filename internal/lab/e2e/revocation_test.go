@@ -1,0 +1,338 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+func (l *lab) authority() *trust.Authority {
+	l.t.Helper()
+	authority, err := trust.LoadAuthority(filepath.Join(l.dir, "authority"))
+	l.must(err)
+	return authority
+}
+
+// A holder is somebody with a token of their own.
+type holder struct {
+	*lab
+	name, token string
+}
+
+func (l *lab) issue(name string, rights trust.Rights) holder {
+	l.t.Helper()
+	token, err := l.authority().Token(name, rights, time.Time{})
+	l.must(err)
+	return holder{l, name, token}
+}
+
+func (h holder) at(replica string) *client.Client {
+	return client.New(client.Config{URLs: []string{h.replica(replica).URL}, Token: h.token, Attempts: 1, Patience: patience})
+}
+
+// resume takes a client's session to another replica.
+func (h holder) resume(c *client.Client, replica string) *client.Client {
+	return client.New(client.Config{URLs: []string{h.replica(replica).URL}, Token: h.token, Session: c.Session(), Attempts: 1, Patience: patience})
+}
+
+// revocation revokes all of the holder's tokens.
+func (h holder) revocation(id string) client.Write {
+	return client.Write{ID: id, Revoke: &client.Revoke{Name: h.name, IssuedBefore: time.Now().Add(time.Hour).Truncate(time.Second)}}
+}
+
+func statusOf(err error) int {
+	if p, ok := errors.AsType[*client.Problem](err); ok {
+		return p.Status
+	}
+	return 0
+}
+
+func (h holder) awaitAdmitted(replica string, admitted bool) {
+	h.t.Helper()
+	eventually(h.t, func() error {
+		_, err := h.at(replica).Status(h.t.Context())
+		if admitted && err == nil || !admitted && statusOf(err) == http.StatusUnauthorized {
+			return nil
+		}
+		return fmt.Errorf("%s gets %v at %s", h.name, err, replica)
+	})
+}
+
+func (l *lab) keyOf(name string) string {
+	l.t.Helper()
+	keys, err := l.at(name).Keys(l.t.Context())
+	l.must(err)
+	return keys[slices.IndexFunc(keys, func(k client.Key) bool { return k.Name == name })].Key
+}
+
+func (l *lab) awaitLinked(name, peer string, linked bool) {
+	l.t.Helper()
+	eventually(l.t, func() error {
+		s := l.status(name)
+		if slices.ContainsFunc(s.Links, func(link client.Link) bool { return link.Peer == peer }) != linked {
+			return fmt.Errorf("%s has the links %+v", name, s.Links)
+		}
+		return nil
+	})
+}
+
+func (l *lab) expectDenied(r client.Result, why client.Denial) {
+	l.t.Helper()
+	if l.expect(r, "committed rejected"); r.Denied != why {
+		l.t.Fatalf("%s was denied for %q (%s), want %q", r.ID, r.Denied, r.Reason, why)
+	}
+}
+
+func (l *lab) awaitTurnedAway(name string) {
+	l.t.Helper()
+	eventually(l.t, func() error {
+		if s := l.status(name); !s.Revoked || len(s.Links) > 0 {
+			return fmt.Errorf("not turned away: %+v", s)
+		}
+		return nil
+	})
+}
+
+func TestCutOffCampRevokesALaptop(t *testing.T) {
+	const server, stolen, other = "camp-1-server", "camp-1-laptop-1", "camp-1-laptop-2"
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2, KeepLog: 100})
+	saved, admin := l.issue(stolen, trust.Crew), l.user(server)
+	l.awaitLinked(server, stolen, true)
+	l.must(l.Cut("camp-1"))
+	l.submit(saved.at(stolen), bookTender("e41:1"))
+	l.awaitTentative(server, 1)
+
+	admin.expect("revoke replica nobody", 5, "never met")
+	admin.expect("revoke replica "+stolen, 0, "TENTATIVE  applied +replica "+l.keyOf(stolen), "the tokens of "+stolen)
+	l.awaitTurnedAway(stolen)
+	for _, name := range []string{server, other} {
+		saved.awaitAdmitted(name, false)
+	}
+	l.submit(l.at(stolen), bookTender("thief:1"))
+	file := l.writeCarried(stolen)
+	l.expectNotCarried(other, file, "has been revoked")
+
+	// It holds across a crash, and what was made before it stands.
+	l.must(errors.Join(l.Kill(stolen), l.Kill(server)))
+	l.start(server)
+	l.expectNotCarried(server, file, "has been revoked")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	l.expect(l.result(l.at("voter-1"), "e41:1"), "committed booked T-14/0")
+	admin.expect("revoke find "+stolen, 0, `laptop +`+stolen+` +key \w{16} +REVOKED`, `crew +`+stolen+` +token \w{16}`)
+
+	// A laptop that starts empty learns of it from history that is truncated.
+	l.must(l.Kill(other))
+	l.must(l.Wipe(other))
+	l.commitAndTruncate("voter-1", server)
+	l.start(other)
+	l.settle()
+	l.user(other).expect("revoke list --final", 0, `replica \w{16} +final +lab +`+stolen, `the tokens of `+stolen)
+	saved.awaitAdmitted(other, false)
+	l.start(stolen)
+	l.awaitTurnedAway(stolen)
+	for _, name := range []string{"voter-1", server, other} {
+		l.expectNotCarried(name, file, "has been revoked")
+		if _, err := l.at(name).Result(t.Context(), "thief:1"); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("%s has the thief's write: %v", name, err)
+		}
+	}
+}
+
+// The office can't know what the camp accepts meanwhile. All of it is recorded, and rejected.
+func TestWritesThatArriveAfterTheirRevocationAreRecorded(t *testing.T) {
+	const server, lost = "camp-1-server", "camp-1-laptop-1"
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
+	crew, office := l.issue("h7", trust.Crew), l.at("voter-2")
+	l.must(l.Cut("camp-1"))
+	stop := l.keepWriting(server, "desk")
+	flights := bookFlights("lost", 3000)
+	writer := l.at(lost)
+	l.submitAll(writer, flights)
+	l.expect(l.submit(crew.at(server), bookTender("h7:1")), "tentative booked T-14/0")
+	l.result(holder{l, "lab", l.Token}.resume(writer, server), flights[len(flights)-1].ID) // the server has them all
+
+	ended := make(chan error, 1)
+	go func() {
+		for _, err := range crew.at("voter-2").Events(t.Context(), client.Follow{After: "0"}) {
+			if ended <- err; err != nil {
+				return
+			}
+		}
+	}()
+	l.must(<-ended) // the stream is open
+	l.submitAll(office, []client.Write{{Revoke: &client.Revoke{Replica: l.keyOf(lost)}}, crew.revocation("admin:1")})
+	l.final(office, "admin:1")
+	var err error
+	for err == nil {
+		err = <-ended
+	}
+	if statusOf(err) != http.StatusUnauthorized {
+		t.Errorf("a revoked token's events end with %v", err)
+	}
+
+	l.must(errors.Join(l.Kill(lost), l.Kill(l.primary()), l.Heal("camp-1")))
+	l.expectDenied(l.final(l.at(server), "h7:1"), client.DeniedToken)
+	l.expectCommittedOnce(slices.Concat(flights, stop())...)
+	for entry, err := range l.at(server).Results(t.Context(), 0) {
+		if l.must(err); strings.HasPrefix(entry.Result.ID, "lost:") {
+			l.expectDenied(entry.Result, client.DeniedReplica)
+		}
+	}
+	l.user(server).expect("show lost:7", 3, "the replica that accepted it has been revoked")
+	l.user(server).expect("audit", 0)
+}
+
+func (l *lab) backdate(name string) {
+	l.t.Helper()
+	request, err := http.NewRequest(http.MethodPut, l.replica(name).URL+"/lab/clock", strings.NewReader(`{"offset_ms": -86400000, "rate": 1}`))
+	l.must(err)
+	request.Header.Set("Authorization", "Bearer "+l.Token)
+	response, err := http.DefaultClient.Do(request)
+	l.must(err)
+	if l.must(response.Body.Close()); response.StatusCode != http.StatusOK {
+		l.t.Fatalf("setting the clock: %s", response.Status)
+	}
+}
+
+func TestThiefWithAnAdministratorsTokenComesTooLate(t *testing.T) {
+	const server, laptop = "camp-1-server", "camp-1-laptop-1"
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	thief, ada := l.issue("thief", trust.Admin), l.issue("ada", trust.Admin)
+	l.must(l.Cut("camp-1"))
+	l.submit(ada.at("voter-1"), thief.revocation("ada:1"))
+	l.final(l.at("voter-1"), "ada:1")
+
+	// In the camp his revocations are the earliest, and they shut its own server out.
+	l.backdate(laptop)
+	attack := []client.Write{
+		ada.revocation("thief:1"),
+		{ID: "thief:2", Revoke: &client.Revoke{Replica: l.keyOf(server), Issued: true}},
+		{ID: "thief:3", Revoke: &client.Revoke{Replica: l.keyOf("voter-1")}},
+	}
+	l.submitAll(thief.at(laptop), attack)
+	ada.awaitAdmitted(laptop, false)
+	l.awaitLinked(laptop, server, false)
+
+	l.must(l.Heal("camp-1"))
+	for _, w := range attack {
+		l.expectDenied(l.final(l.at(laptop), w.ID), client.DeniedToken)
+	}
+	ada.awaitAdmitted(laptop, true)
+	thief.awaitAdmitted(laptop, false)
+	l.awaitLinked(laptop, server, true)
+	l.settle()
+}
+
+func TestAdministratorsWhoRevokeEachOther(t *testing.T) {
+	const server, laptop = "camp-1-server", "camp-1-laptop-1"
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	ada, bo := l.issue("ada", trust.Admin), l.issue("bo", trust.Admin)
+	// On a link from before the cut, the first write would wait and then arrive alone.
+	l.must(errors.Join(l.Kill(laptop), l.Kill(server), l.Cut("camp-1")))
+	l.start(server)
+	l.submit(ada.at(server), bo.revocation("ada:1"))
+	l.must(l.Kill(server))
+	l.start(laptop)
+	l.backdate(laptop)
+	l.submit(bo.at(laptop), ada.revocation("bo:1"))
+	l.start(server)
+
+	// The earlier stamp opens no door while neither is final.
+	for _, name := range []string{server, laptop} {
+		ada.awaitAdmitted(name, false)
+		bo.awaitAdmitted(name, false)
+	}
+	l.must(l.Heal("camp-1"))
+	l.expect(l.final(l.at(server), "bo:1"), "committed applied")
+	l.expectDenied(l.final(l.at(server), "ada:1"), client.DeniedToken)
+	bo.awaitAdmitted(server, true)
+	ada.awaitAdmitted(server, false)
+}
+
+func TestRevokedPeerIsToldNothing(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	thief, err := l.authority().Enrol("thief", trust.Laptop)
+	l.must(err)
+	l.submit(l.at("voter-1"), client.Write{ID: "admin:1", Revoke: &client.Revoke{Replica: thief.KeyID().String()}})
+	l.settle()
+	hello := frames(wire.Hello{Self: wire.Member{Name: thief.Name, Role: wire.Laptop}}, wire.Status{Follow: true})
+	for _, name := range l.running() {
+		conn, err := tls.Dial("tcp", l.replica(name).Peer, thief.ClientTLS())
+		l.must(err)
+		l.must(conn.SetDeadline(time.Now().Add(patience)))
+		_, err = conn.Write(hello)
+		l.must(err)
+		told, err := io.ReadAll(conn)
+		if errors.Is(err, os.ErrDeadlineExceeded) || !bytes.HasPrefix(frames(wire.Revoked{}), told) {
+			t.Errorf("%s says %q, and then: %v", name, told, err)
+		}
+		conn.Close() // which may fail to say goodbye
+	}
+}
+
+func TestLostLaptopTurnsUpAgain(t *testing.T) {
+	office := foundCluster(t)
+	office.commits(fleet()...)
+	laptop := office.enrols("h7")
+	laptop.commits(bookTender("h7:1"))
+	office.refuses("enrolled already", "invite", "h7")
+	early := office.run("invite", "h8")
+	office.enrols("h8")
+	newComputer(t).refuses("enrolled already", "join", early)
+
+	office.run("revoke", "replica", "h7", "--wait")
+	laptop.await("turned away", func(s client.Status) bool { return s.Revoked })
+	laptop.submit(laptop.user(), bookTender("h7:2"))
+	laptop.switchOff()
+
+	// Its data folder under a new key gives up what only it had. The name owns what it owned.
+	laptop.must(os.RemoveAll(filepath.Join(laptop.home, "identity")))
+	laptop.run("join", office.run("invite", "h7"), "--api", laptop.api, "--listen", laptop.peer)
+	laptop.switchOn()
+	laptop.commits(client.Write{ID: "h7:3", Cancel: &client.Cancel{Booking: "h7:1"}})
+	laptop.expectDenied(laptop.final(laptop.user(), "h7:2"), client.DeniedReplica)
+	laptop.expect(laptop.result(laptop.user(), "h7:3"), "committed applied")
+	office.refuses("has 2 keys", "revoke", "replica", "h7")
+}
+
+func TestStolenCampServerTakesWhatItSigned(t *testing.T) {
+	office := foundCluster(t)
+	office.commits(fleet()...)
+	camp := office.enrols("server", "--role", "camp", "--site", "camp-1")
+	laptop := camp.enrols("h7")
+	laptop.commits(bookTender("h7:1"))
+
+	office.run("revoke", "replica", "server", "--wait")
+	camp.switchOff()
+	laptop.commits(bookTender("h7:2"))
+	office.run("revoke", "replica", "server", "--issued", "--wait")
+	eventually(t, func() error {
+		if s, err := laptop.as(office.token()).Status(t.Context()); err != nil || !s.Revoked {
+			return fmt.Errorf("not turned away: %+v, %v", s, err)
+		}
+		return nil
+	})
+	if _, err := office.as(camp.run("token", "new")).Status(t.Context()); statusOf(err) != http.StatusUnauthorized {
+		t.Errorf("a token that the thief has made since gets %v", err)
+	}
+
+	token := office.run("token", "e41")
+	office.run("revoke", "token", token, "--wait")
+	office.refuses("revoked", "status", "--token", token)
+	office.run("status", "--token", office.run("token", "e41"))
+}
