@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/wire"
@@ -205,13 +204,6 @@ func (r *Replica) deliver(d *Delivery, m wire.Message) error {
 		return r.receiveWrites(d.link, m)
 	}
 	return fmt.Errorf("a carried file may not hold a %T", m)
-}
-
-// waitInVain reports whether parked writes follow nothing that was ever committed. A thief
-// can leave such writes in a camp, and they must not spoil every file from there.
-func (r *Replica) waitInVain(parked wire.Parked) bool {
-	follows := func(w *bayou.Write) bool { return w.Seq <= r.log.Held(w.Stream)+1 }
-	return !r.route.lost && r.head() >= r.horizon() && !slices.ContainsFunc(parked, follows)
 }
 
 func (r *Replica) lacking(upTo bayou.CSN) error {

@@ -258,17 +258,6 @@ func (r *Replica) receiveWrites(l *Link, writes wire.Writes) error {
 	return err
 }
 
-func (r *Replica) receiveParked(writes wire.Parked) error {
-	if r.isVoter() {
-		return errors.New("a voter takes no parked writes, which would hold the primary up")
-	}
-	if err := checkWrites(writes); err != nil {
-		return err
-	}
-	r.keep(r.log.Park(writes))
-	return nil
-}
-
 func checkWrites(writes []*bayou.Write) error {
 	for _, w := range writes {
 		if err := errors.Join(booking.ValidateID(w.ID), booking.Check(w.Body)); err != nil {

@@ -47,19 +47,6 @@ func (r *Replica) stranded() bool {
 	return r.route.outOfTouch(r.cfg.Now()) >= spreadAfter
 }
 
-// waitsForParked reports whether a write sent on this link now could commit before a
-// parked write that it depends on.
-func (r *Replica) waitsForParked(l *Link) bool {
-	return r.log.HasParked() && (r.isVoter() || l.member.Role == wire.Voter) && !r.longCaughtUp()
-}
-
-// longCaughtUp reports whether the replica has every commit that a parked write could be
-// waiting for. One that is still parked then is a broken peer's, and holds nothing up.
-func (r *Replica) longCaughtUp() bool {
-	const long = 30 * time.Second
-	return !r.route.lost && r.cfg.Now()-r.route.lostAt >= long && r.head() >= r.horizon()
-}
-
 // offersEarly reports whether writes should go to a peer that has not said Hello yet.
 func (r *Replica) offersEarly(l *Link) bool {
 	return l == r.route.source && l.far && l.member.Role == wire.Voter && l.offered < earlyWritesMax && !r.route.uploading

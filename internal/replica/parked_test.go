@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -53,5 +54,28 @@ func TestNothingGoesToAVoterWhileAWriteIsParked(t *testing.T) {
 	g.must(g.Receive(voter, wire.Writes{write("missing:1", 1)}))
 	if ids, want := g.offeredOn(voter), []string{"parked:1", "later:1"}; !slices.Equal(ids, want) {
 		t.Fatalf("offered %v once nothing was parked, want %v", ids, want)
+	}
+}
+
+func TestWriteParkedInVainDelaysOnlyOneReturn(t *testing.T) {
+	g, err := newRig(t, nil, []byte("[]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	thief := g.greeted(wire.Member{Name: "thief", Site: "here", Role: wire.Laptop})
+	g.must(g.Receive(thief, wire.Parked{{Name: bayou.Name{Stream: 7, Seq: 9}, ID: "parked:1", Body: cancelBody}}))
+	for id, wait := range []time.Duration{parkedPatience, 0} {
+		_, err = g.Submit(new(Session), []Submission{{ID: fmt.Sprint("own:", id), Body: cancelBody}})
+		g.must(err)
+		voter := g.greeted(wire.Member{Name: "voter", Site: "office", Role: wire.Voter})
+		g.must(g.Receive(voter, wire.Status{Primary: "voter"}))
+		g.Effects()
+		g.now += wait
+		g.Tick()
+		if ids := g.offeredOn(voter); !slices.Contains(ids, fmt.Sprint("own:", id)) {
+			t.Fatalf("offered %v after %v", ids, wait)
+		}
+		g.Close(voter)
+		g.Effects()
 	}
 }

@@ -102,6 +102,7 @@ type Replica struct {
 
 	rebase       rebasePace
 	flush        flushPace
+	parking      parking
 	lead         *lead // nil unless this is the primary
 	plannedAt    time.Duration
 	snapshotAt   bayou.CSN
@@ -209,6 +210,7 @@ func (r *Replica) Tick() {
 		r.plannedAt = now
 		r.followPlan(r.policy.Plan(now, r.route.outOfTouch(now), r.linksForPolicy()))
 		r.report(now)
+		r.judgeParked(now)
 		r.effects.Moved = r.effects.Moved || r.isVoter() && r.stranded() // for those waiting on Admits
 	}
 }

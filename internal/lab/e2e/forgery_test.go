@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -229,4 +231,32 @@ func (f *forger) carried(writes wire.Writes) *bytes.Buffer {
 	signed := origin.NewSender(f.keys, wire.Laptop, wire.Laptop).Prove(writes)
 	f.must(errors.Join(w.Add(encoder.Encode(f.hello())), w.Add(encoder.Encode(signed)), w.Close()))
 	return &file
+}
+
+// All that the thief sends here is well signed, so an honest server takes it and passes it on.
+func TestStolenLaptopBlocksNoOtherStream(t *testing.T) {
+	const laptop, server = "camp-1-laptop-1", "camp-1-server"
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
+	l.must(errors.Join(l.Cut("camp-1"), l.Kill(server))) // so that no connection outlasts the cut
+	l.start(server)
+	thief, crew := l.newForger("thief"), l.at(laptop)
+	flights := bookFlights("crew", 600)
+	l.submitAll(crew, flights[:300])
+
+	// The office gets one version of a stream, and the camp a longer one with lower stamps.
+	thief.link("voter-1", wire.Writes{thief.next("office:1", 1<<50)})
+	l.awaitWrite("voter-1", "office:1")
+	thief.begin(thief.nonce)
+	twoFaced := wire.Writes{thief.next("camp:1", 1), thief.next("camp:2", 2)}
+	// That one's chain then breaks, and its last stamp is the highest that there is.
+	thief.signer = origin.NewSigner(thief.keys, thief.nonce, false)
+	thief.link(server, slices.Concat(twoFaced, wire.Writes{thief.next("camp:3", 3), thief.next("camp:4", math.MaxUint64)}))
+	l.awaitWrite(laptop, "camp:4")
+
+	l.submitAll(crew, flights[300:])
+	l.submit(crew, bookTender("e41:1"))
+	l.awaitWrite(server, "e41:1")
+	l.must(l.Heal("camp-1"))
+	l.expect(l.final(crew, "e41:1"), "committed booked T-14/0")
+	l.expectCommittedOnce(flights...)
 }
