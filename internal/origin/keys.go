@@ -16,7 +16,7 @@ import (
 
 const chainPurpose = "writes"
 
-// streamRounds makes a stream dear to derive, at about half a millisecond. Whoever found
+// streamRounds makes a stream dear to derive, at about a millisecond. Whoever found
 // a nonce that gave one of 600 live streams could write in it, and with 64 bits that takes
 // 2^55 tries. The rounds make that 2^68 blocks of SHA-256.
 const streamRounds = 4096

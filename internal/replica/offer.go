@@ -8,6 +8,9 @@ import (
 
 const (
 	offerWritesMax = 2048
+	// relayWritesMax is for a far peer that is no voter, and so needs every signature. That many
+	// hold an uplink about as long as offerWritesMax toward a voter.
+	relayWritesMax = offerWritesMax / 8
 	// earlyWritesMax is about one round trip of a satellite uplink. A returning camp sends
 	// that much before the voter has said what it holds, since the link would stand idle.
 	earlyWritesMax = 6 * offerWritesMax
@@ -74,14 +77,18 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 	if !l.greeted {
 		l.peer.Reached(l.helloCommit) // a guess, which its Hello may undo
 	}
-	writes := r.log.Offer(l.peer, offerWritesMax, wire.BatchBytesMax)
+	writesMax := offerWritesMax
+	if l.far && l.member.Role != wire.Voter {
+		writesMax = relayWritesMax
+	}
+	writes := r.log.Offer(l.peer, writesMax, wire.BatchBytesMax)
 	l.offered += len(writes)
 	if l.answered && l.member.Role == wire.Voter && len(writes) > 0 {
 		r.route.uploading = len(writes) >= offerWritesMax || r.log.Uncommitted() >= earlyWritesMax
 	}
 	l.seenAtOffer = r.log.Counters().TentativeSeen
 	switch gap := r.timing(l).offerGap; {
-	case len(writes) == offerWritesMax:
+	case len(writes) >= writesMax:
 	case riding:
 		l.offerAt = now + rideWait
 	case len(writes) > 0 && now-l.offeredAt < 2*gap: // a lone offer needs no timer to end a pause
