@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -233,27 +232,33 @@ func (f *forger) carried(writes wire.Writes) *bytes.Buffer {
 	return &file
 }
 
-// All that the thief sends here is well signed, so an honest server takes it and passes it on.
+// All that the thief sends here is well signed, so honest replicas take it and pass it on.
 func TestStolenLaptopBlocksNoOtherStream(t *testing.T) {
 	const laptop, server = "camp-1-laptop-1", "camp-1-server"
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
-	l.must(errors.Join(l.Cut("camp-1"), l.Kill(server))) // so that no connection outlasts the cut
-	l.start(server)
-	thief, crew := l.newForger("thief"), l.at(laptop)
-	flights := bookFlights("crew", 600)
+	l.must(errors.Join(l.Cut("camp-1"), l.Kill(server)))
+	thief, crew, flights := l.newForger("thief"), l.at(laptop), bookFlights("crew", 600)
+
+	// The office and the laptop each get a version of one stream.
+	for _, name := range []string{"voter-1", laptop} {
+		thief.begin(thief.nonce)
+		thief.link(name, wire.Writes{thief.next(name+":1", 1<<50)})
+		l.awaitWrite(name, name+":1")
+	}
 	l.submitAll(crew, flights[:300])
+	l.must(l.Kill(laptop))
 
-	// The office gets one version of a stream, and the camp a longer one with lower stamps.
-	thief.link("voter-1", wire.Writes{thief.next("office:1", 1<<50)})
-	l.awaitWrite("voter-1", "office:1")
+	// The server gets a longer one with lower stamps. Its chain breaks, and it ends with the highest stamp.
+	l.start(server)
 	thief.begin(thief.nonce)
-	twoFaced := wire.Writes{thief.next("camp:1", 1), thief.next("camp:2", 2)}
-	// That one's chain then breaks, and its last stamp is the highest that there is.
+	longer := wire.Writes{thief.next("camp:1", 1), thief.next("camp:2", 2)}
 	thief.signer = origin.NewSigner(thief.keys, thief.nonce, false)
-	thief.link(server, slices.Concat(twoFaced, wire.Writes{thief.next("camp:3", 3), thief.next("camp:4", math.MaxUint64)}))
-	l.awaitWrite(laptop, "camp:4")
+	thief.link(server, append(longer, thief.next("camp:3", 3), thief.next("camp:4", math.MaxUint64)))
+	l.awaitWrite(server, "camp:4")
 
-	l.submitAll(crew, flights[300:])
+	l.submitAll(l.at(server), flights[300:])
+	l.start(laptop)
+	l.awaitWrite(laptop, flights[599].ID)
 	l.submit(crew, bookTender("e41:1"))
 	l.awaitWrite(server, "e41:1")
 	l.must(l.Heal("camp-1"))
