@@ -24,6 +24,8 @@
 | A `changed` event could carry a committed result | a tentative second copy of a committed request changed its verdict | the independent check | the same |
 | Long torture runs nearly stopped committing, and then needed 63 to 70 s to settle (P7) | a voter's start grew with history until two were seldom up together; see [voter restart](voter-restart.md) | three runs of `emberlab torture`, of 15 and 30 minutes | d675a28 |
 | A voter stalled for 300 ms at each snapshot | it was encoded into one buffer | `emberlab bench ceiling` | 6308424 |
+| One write with the highest stamp pinned every clock, so that names alone ordered later writes | a clock followed any stamp; past a limit, wall clocks now order them | review, while [signing writes](signed-writes.md) | 12b16de |
+| One parked write that followed nothing made voters refuse all its camp's carried files, and delayed each return by 30 s | a parked write was taken to wait for a real commit | the same | `replica/parked.go` |
 
 ## Known, and not fixed
 
