@@ -26,6 +26,7 @@ type bulk struct {
 
 	state      *State // the first three stages each have a part of it
 	idRepeated bool   // record met a put or a revoke that read should not have made
+	scaffold   scaffold
 	calendars  []bulkCalendar
 }
 
@@ -84,8 +85,9 @@ func (s *State) EndBulk() (ok bool) {
 	ok = !b.idRepeated
 	for n := range b.calendars {
 		c := &b.calendars[n]
-		c.catchUp()
-		c.reallocate(0) // side by side, and without the room to spare
+		if c.catchUp(&b.scaffold); c.rows != nil {
+			c.reallocate() // side by side, and without the room to spare
+		}
 		s.fleet.calendars[n], s.sum, ok = c.calendar, s.sum+c.sum, ok && !c.clashed
 	}
 	return ok
@@ -216,15 +218,15 @@ func (b *bulk) book(batch *bulkBatch) {
 	for _, change := range batch.changes {
 		c := &b.calendars[change.resource]
 		if c.waiting = append(c.waiting, change); len(c.waiting) == calendarBatch {
-			c.catchUp()
+			c.catchUp(&b.scaffold)
 		}
 	}
 }
 
 // catchUp makes the changes in their order, so it finds every clash that Apply would have.
-func (c *bulkCalendar) catchUp() {
+func (c *bulkCalendar) catchUp(s *scaffold) {
 	if !c.hasRoom(len(c.waiting)) {
-		c.reallocate(c.count()/4 + len(c.waiting))
+		c.moveTo(s.take(c.bytes(c.count() + c.count()/4 + len(c.waiting))))
 	}
 	for _, change := range c.waiting {
 		switch {
@@ -238,4 +240,18 @@ func (c *bulkCalendar) catchUp() {
 		}
 	}
 	c.waiting = c.waiting[:0]
+}
+
+// A scaffold has the rows of calendars that are still growing. Were each allocated by itself,
+// they would lie among the rows that stay, and leave the heap full of holes.
+type scaffold struct{ free []byte }
+
+const scaffoldBytes = 256 << 10
+
+func (s *scaffold) take(n int) (rows []byte) {
+	if n > len(s.free) {
+		s.free = make([]byte, max(n, scaffoldBytes))
+	}
+	rows, s.free = s.free[:n:n], s.free[n:]
+	return rows
 }

@@ -146,7 +146,7 @@ func (c *calendar) addIfFree(h hold) bool {
 	if !c.fits(h) {
 		c.layOutFor(h)
 	} else if !c.owned || !c.hasRoom(1) {
-		c.reallocate(0)
+		c.reallocate()
 	}
 	if fullAtEnd := len(c.from(n)) < c.bytes(1); fullAtEnd || c.first > 0 && i < n/2 {
 		c.first--
@@ -163,7 +163,7 @@ func (c *calendar) addIfFree(h hold) bool {
 func (c *calendar) remove(start Minute) Window {
 	h, i := c.find(start)
 	if !c.owned {
-		c.reallocate(0)
+		c.reallocate()
 	}
 	if c.len--; i < c.count()/2 {
 		copy(c.from(1), c.from(0)[:c.bytes(i)])
@@ -186,19 +186,23 @@ func (c *calendar) respan(i int) {
 
 func (c *calendar) hasRoom(holds int) bool { return c.bytes(c.count()+holds) <= len(c.rows) }
 
-// allocate gives the calendar new rows, all zero. It leaves less room to grow than append
-// would, as calendars are much of the heap.
-func (c *calendar) allocate(roomMin int) {
-	c.rowBytes = max(c.rowBytes, rowBytesMin)
-	c.rows = slices.Grow([]byte(nil), c.bytes(c.count()+max(c.count()/16+4, roomMin)))
-	c.rows = c.rows[:cap(c.rows)]
-	c.first, c.owned = int32((len(c.rows)/c.bytes(1)-c.count())/2), true
+// newRows leaves less room to grow than append would, as calendars are much of the heap.
+func (c *calendar) newRows() []byte {
+	rows := slices.Grow([]byte(nil), c.bytes(c.count()+c.count()/16+4))
+	return rows[:cap(rows)]
 }
 
-func (c *calendar) reallocate(roomMin int) {
+func (c *calendar) reallocate() { c.moveTo(c.newRows()) }
+
+// moveTo copies the holds to the middle of rows that nobody else has.
+func (c *calendar) moveTo(rows []byte) {
 	old := c.from(0)[:c.bytes(c.count())]
-	c.allocate(roomMin)
+	c.use(rows)
 	copy(c.from(0), old)
+}
+
+func (c *calendar) use(rows []byte) {
+	c.rows, c.first, c.owned = rows, int32((len(rows)/c.bytes(1)-c.count())/2), true
 }
 
 // layOutFor moves the holds to rows that can also take h.
@@ -210,12 +214,13 @@ func (c *calendar) layOutFor(h hold) {
 		}
 	}
 	take(h)
+	extents[holdBooking].take(uint32(min(4*uint64(h.booking), uint64(noKey)))) // keys only grow
 	for i := range c.count() {
 		take(c.at(i))
 	}
 	old := *c
 	c.rowBytes = layOut(c.columns[:], extents[:])
-	c.allocate(0)
+	c.use(c.newRows())
 	for i := range c.count() {
 		c.set(i, old.at(i))
 	}
