@@ -52,6 +52,17 @@ func (c *chunk) get(i key) record {
 	}
 }
 
+// touch reads a record's memory, and waits for nothing that it reads; see prefetch.go.
+func (c *chunk) touch(i key) uint64 {
+	switch {
+	case c.plain != nil:
+		return uint64(c.plain[i].bits)
+	case c.rows != nil:
+		return uint64(c.row(i)[0])
+	}
+	return 0
+}
+
 // set needs a chunk that is owned.
 func (c *chunk) set(i key, r record) {
 	if c.plain != nil {

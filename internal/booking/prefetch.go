@@ -90,7 +90,14 @@ func (p *prefetch) findKeys(t *idTable) {
 
 func (p *prefetch) touchRecords(l *ledger) {
 	for i := range p.ids {
-		p.touched += uint64(l.get(p.ids[i].key).bits)
+		if n := int(p.ids[i].key / chunkSize); n < len(l.chunks) {
+			p.touched += uint64(len(l.chunks[n].rows)) + uint64(l.chunks[n].rowBytes)
+		}
+	}
+	for i := range p.ids {
+		if k := p.ids[i].key; int(k/chunkSize) < len(l.chunks) {
+			p.touched += l.chunks[k/chunkSize].touch(k % chunkSize)
+		}
 	}
 	for i := range p.ids {
 		if r := l.get(p.ids[i].key); p.ids[i].target && r.is(active) {

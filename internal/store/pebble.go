@@ -169,8 +169,18 @@ func (kv *pebbleKV) Commit(edits []Edit) error {
 	return err
 }
 
+// What Pebble adds to an edit, and what it and the tally add to a batch.
+const (
+	editOverheadMax  = 16
+	batchOverheadMax = 64
+)
+
 func commitBatch(db *pebble.DB, number uint64, edits []Edit) error {
-	batch := db.NewBatch()
+	size := 0
+	for _, e := range edits {
+		size += len(e.Key) + len(e.End) + len(e.Value) + editOverheadMax
+	}
+	batch := db.NewBatchWithSize(size + batchOverheadMax) // or it would be copied as it doubles
 	err := batch.Merge([]byte(tallyKey), tally{count: 1, highest: number}.encode(), nil)
 	for _, e := range edits {
 		switch {
