@@ -31,6 +31,8 @@ const (
 
 	// Fewer rows than this are a write or two, of which zstd saves nothing.
 	compressBytesMin = 256
+	// Packed writes last a second and stay in their site, and a hub packs them for each link.
+	compressWritesMin = 4 << 10
 )
 
 func newCompressor() *zstd.Encoder {
@@ -75,7 +77,7 @@ var (
 
 // PackBlock encodes b, whatever b.Packed holds.
 func PackBlock(b bayou.Block) []byte {
-	return pack(func(rows []byte) []byte { return appendBlockRows(rows, b) })
+	return pack(compressBytesMin, func(rows []byte) []byte { return appendBlockRows(rows, b) })
 }
 
 // UnpackBlock is the inverse of PackBlock. The block's Packed is packed itself, unless
@@ -97,7 +99,7 @@ func UnpackBlock(packed []byte) (bayou.Block, error) {
 
 // PackWrites encodes at most bayou.RangeSize writes, of at most BatchBytesMax.
 func PackWrites(ws []*bayou.Write) []byte {
-	return pack(func(rows []byte) []byte { return appendWriteRows(rows, ws) })
+	return pack(compressWritesMin, func(rows []byte) []byte { return appendWriteRows(rows, ws) })
 }
 
 // UnpackWrites is the inverse of PackWrites.
@@ -115,13 +117,13 @@ func UnpackWrites(packed []byte) ([]*bayou.Write, error) {
 
 // pack works in a scratch buffer and returns a copy of just the right size, because
 // packed forms stay in memory for a while.
-func pack(appendRows func([]byte) []byte) []byte {
+func pack(compressMin int, appendRows func([]byte) []byte) []byte {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
 	*buf = appendRows((*buf)[:0])
 	size := len(*buf)
 	method, payload := byte(methodPlain), *buf
-	if size >= compressBytesMin {
+	if size >= compressMin {
 		*buf = compress(binary.AppendUvarint(*buf, uint64(size)), payload)
 		if compressed := (*buf)[size:]; len(compressed) < size {
 			method, payload = methodZstd, compressed

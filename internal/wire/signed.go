@@ -144,7 +144,7 @@ func (d *Decoder) signedWrites(frame []byte) (ws []*bayou.Write, parked bool, er
 }
 
 func packPapers(papers []*bayou.Papers) []byte {
-	return pack(func(rows []byte) []byte {
+	return pack(compressBytesMin, func(rows []byte) []byte {
 		rows = binary.AppendUvarint(rows, uint64(len(papers)))
 		for _, p := range papers {
 			rows = appendText(binary.BigEndian.AppendUint64(rows, uint64(p.ID.Stream)), p.Text)
