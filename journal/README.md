@@ -29,6 +29,7 @@ A figure here belongs to the commit beside it. [docs/performance.md](../docs/per
 - [http-api](http-api.md): who parses, and who merges sessions.
 - [page](page.md): how the web page keeps a changed result from going unnoticed.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.
+- [revocation](revocation.md): whose booking it is, and which of a stolen laptop's writes stand.
 
 ## Measuring
 

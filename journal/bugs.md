@@ -26,6 +26,7 @@
 | A voter stalled for 300 ms at each snapshot | it was encoded into one buffer | `emberlab bench ceiling` | 6308424 |
 | One write with the highest stamp pinned every clock, so that names alone ordered later writes | a clock followed any stamp; past a limit, wall clocks now order them | review, while [signing writes](signed-writes.md) | 12b16de |
 | One parked write that followed nothing made voters refuse all its camp's carried files, and delayed each return by 30 s | a parked write was taken to wait for a real commit | the same | `replica/parked.go` |
+| A crew could cancel another's booking through a replica that was behind | ownership was checked only where a write was accepted; see [revocation](revocation.md) | by hand, now `TestCrewGainsNothingAtALaggingReplica` | 30f4808 |
 
 ## Known, and not fixed
 

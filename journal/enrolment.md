@@ -39,7 +39,9 @@ the safe mistake.
 
 What is left: if the inviter's seats *and* data are restored from before the others joined, it is as it was then, and founds again.
 
-## Ownership is checked at accept
+## Ownership was checked at accept
+
+It is now [judged at commit](revocation.md). This is how it stood before.
 
 Checking at commit is the right way, and is not done. The state keeps no owner, a laptop's memory is at its limit, and a write would have to say
 whether its author was a crew. Checking at accept costs dispatchers nothing, and changes no result.

@@ -1,0 +1,77 @@
+# Rights and revocation, judged in the log's order
+
+## The problem
+
+Rights were checked once, by the replica that took a write. On real processes a crew cancelled another's booking: it booked under
+that id where it was unknown, and cancelled "its own". To narrow that gap, replicas refused a crew's amend of a booking that they had
+not heard of, against P6. And nothing could be revoked.
+
+The cure is Bayou's own. A body names its author, the rules judge it at execution, and a revocation is one more write. Spreading,
+truncation, catch-up and carried files then need no new code. The figures below are from a machine that was heavily loaded.
+
+## What an author costs
+
+An author is a name and up to 37 bytes, and one dictionary entry on a far link. `settle --size small --history 300000`, one run each:
+
+| | Bytes a write, up | Down | Seconds, with 30 of 32 cores busy |
+|-|-|-|-|
+| A name (b3bda17) | 9.88 | 9.28 | 21.9 |
+| An author (092f2c1) | 9.89 | 9.21 | 20.8 |
+
+The lab has one token. A further one costs a link about 15 bytes, once; that is counted, not measured.
+
+## Where the owner is kept
+
+| Option | Cost | |
+|-|-|-|
+| Read the booking's entry from the disk | no memory | Not built: the rules would wait for a disk. |
+| A 16-bit hash of the name | 2 bytes | Not built: a camp server can issue names until one collides. |
+| One owner for each page of 32 ids, with exceptions | depends on the ids | Not built: with UUIDs every booking is an exception. |
+| 16-bit numbers beside the records, and a list for those that overflow | 2 bytes | Built. It was dropped before it was merged, when records became packed rows. |
+| A number in the packed row | below | Chosen. It is exact, and has no overflow to handle. |
+
+`BenchmarkApply` (2,222,070 writes), with its authors' names varied:
+
+| | Heap | A write |
+|-|-|-|
+| No owners (bf7b9f6) | 60.2 MB | |
+| One name (30f4808) | 60.6 MB | +0.2 bytes |
+| 600 names | 64.0 MB | +1.7 bytes |
+| 100,000 names, with their text | 76.4 MB | +7.3 bytes |
+
+With 600 names, applying a write took 1.6 to 1.9 µs against 1.3 to 1.6, in four runs each. A profile puts 4.5% in setting the owner; we
+have not accounted for the rest. Executing one took 4.7 to 5.7 µs, and 5.0 to 5.7 with 1,000 revocations in the state.
+
+## A cancel ahead of its booking
+
+We first saw only two cases, one's own booking and another's. But a cancel may commit before its booking, when nobody can say whose
+that is. To honour it lets a crew doom predictable ids, and to reject it fails the crew that booked on one laptop and cancelled on the
+next. So the id remembers which crews have cancelled it, and only their booking is rejected. One name is not enough, or a vandal's
+cancel would displace the real one. The set is stored as an owner with several names, so undo and the layer needed nothing new.
+
+## Which of a revoked laptop's writes stand
+
+These were weighed, and only the last was built.
+
+- **Those stamped before the revocation.** The thief chooses his stamps.
+- **Those up to a sequence number that the revocation names.** That is fair to a cut-off camp only if the administrator can see its
+  streams, and one who can see them can revoke there.
+- **None: drop them.** An acknowledged write would vanish, and writes that follow it would wait for ever.
+- **Those that commit before it.** The rest are recorded as rejected. It is one line, the same everywhere, that no later write moves.
+  Its price is that an office which revokes during a cut rejects the laptop's honest writes too.
+
+## Who is let in meanwhile
+
+The tentative view could say who is revoked, but it is in stamp order: a thief with an administrator's token would backdate a revocation
+of his revoker, and be let back in. A laptop also builds that view only when somebody looks. So doors follow a cruder rule: *every*
+revocation that might yet commit closes one. Voters are exempt until it is final, or a revocation could bar the way to its own verdict.
+
+We weighed letting a revoked administrator still revoke the revoker, which would make a duel's result independent of order. But then a final
+revocation would not be the end of a token. So the first to commit wins. The first version of our test expected the earlier stamp
+to win, and it lost. It wins once the test leaves no link from before the cut, on which the other write can wait and arrive alone.
+
+## Finding the key
+
+A revocation names a key, since a name must be usable again and a time would rest on clocks. Keys could travel with members' addresses,
+but a thief would then give another's as his own. A replica lists only keys that it saw in a handshake or certified, and the log has
+the key behind each write. "A name's tokens so far" does rest on clocks: tokens are issued offline, so nobody has a list of them.
