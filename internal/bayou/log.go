@@ -166,13 +166,10 @@ func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	if err != nil {
 		return Block{}, nil, err
 	}
-	if trimmed, err = trim(l.rules, b.Entries); err != nil {
+	if trimmed, err = l.verify(b); err != nil {
 		return Block{}, nil, err
 	}
-	verified := b.follows != nil && *b.follows == l.head.Digest
-	if !verified && l.head.Digest.chain(trimmed) != b.Digest {
-		return Block{}, nil, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
-	}
+	b.verified = nil // the block is kept, and the trimmed entries needn't be
 
 	l.apply(b.First, trimmed)
 	l.head.Commit, l.head.Digest = b.Last(), b.Digest
@@ -183,6 +180,18 @@ func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	l.waryFor = max(l.waryFor-len(trimmed), 0)
 	l.showHeadIfCheap()
 	return b, trimmed, nil
+}
+
+// verify checks that b's digest follows from the head's, and returns its entries trimmed.
+func (l *Log[S, L]) verify(b Block) ([]Entry, error) {
+	if v := b.verified; v != nil && v.follows == l.head.Digest {
+		return v.trimmed, nil
+	}
+	trimmed, err := trim(l.rules, b.Entries)
+	if err == nil && l.head.Digest.chain(trimmed) != b.Digest {
+		err = fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
+	}
+	return trimmed, err
 }
 
 // Fresh returns what is new in a block that ends after the head, with notices filled in.

@@ -11,7 +11,9 @@ import (
 // commit nor for anything else that the log is doing. A primary that is deposed throws
 // its draft away.
 type Draft struct {
-	taken Vector // the log's side; the rest is Execute's
+	// These three are the log's side; the rest is Execute's.
+	taken Vector
+	round Vector // see Take
 	last  CSN    // that the writes taken so far will get
 
 	rules Rules
@@ -48,13 +50,17 @@ func (l *Log[S, L]) Untaken(d *Draft) int {
 	return l.Uncommitted() - int(d.last-min(d.last, l.head.Commit))
 }
 
-// Take is the step that decides the final order: it returns the oldest writes that the
-// draft lacks, of at most about bytesMax. They must all be passed to Execute.
+// Take is the step that decides the final order: it returns the next writes that the draft
+// lacks, of at most about bytesMax. They must all be passed to Execute.
+//
+// Writes are taken in rounds: all that were held when the round began, in the tentative
+// order. So a write follows whatever its origin had seen, and a backlog that keeps coming
+// can't hold up a fresh booking, for all its older stamps.
 func (l *Log[S, L]) Take(d *Draft, bytesMax int) (writes []*Write) {
 	if l.HasParked() {
 		return nil
 	}
-	for h := range l.tail.runs(func(s Stream) uint64 { return d.taken[s] }).inOrder() {
+	for h := range l.inRounds(d) {
 		bytesMax -= len(h.ID) + len(h.Body)
 		if len(writes) == takeWritesMax || (bytesMax < 0 && len(writes) > 0) {
 			break
@@ -65,6 +71,21 @@ func (l *Log[S, L]) Take(d *Draft, bytesMax int) (writes []*Write) {
 	d.last += CSN(len(writes))
 	l.counters.Executions += uint64(len(writes))
 	return writes
+}
+
+// inRounds yields the untaken writes of the draft's round, and then starts the next round.
+func (l *Log[S, L]) inRounds(d *Draft) iter.Seq[*held] {
+	untaken := func() runs { return l.tail.runs(func(s Stream) uint64 { return d.taken[s] }) }
+	return func(yield func(*held) bool) {
+		for h := range untaken().upTo(d.round).inOrder() {
+			if !yield(h) {
+				return
+			}
+		}
+		next := untaken()
+		d.round = next.tips()
+		next.inOrder()(yield)
+	}
 }
 
 // Execute runs writes from Take, and yields them with their verdicts as the next blocks.
@@ -82,7 +103,7 @@ func (d *Draft) Execute(writes []*Write) iter.Seq[Block] {
 }
 
 func (d *Draft) nextBlock(writes []*Write) Block {
-	b := Block{First: d.commit + 1, Entries: make([]Entry, 0, len(writes)), follows: new(d.digest)}
+	b := Block{First: d.commit + 1, Entries: make([]Entry, 0, len(writes))}
 	work := 0
 	for _, w := range writes {
 		verdict, spent := d.state.Execute(w.ID, w.Body)
@@ -97,7 +118,7 @@ func (d *Draft) nextBlock(writes []*Write) Block {
 	if err != nil {
 		panic(fmt.Sprintf("the rules can't trim their own verdict after commit %d: %v", d.commit, err))
 	}
-	b.Digest = d.digest.chain(trimmed)
+	b.Digest, b.verified = d.digest.chain(trimmed), &verification{d.digest, trimmed}
 	d.commit, d.digest = b.Last(), b.Digest
 	return b
 }

@@ -124,6 +124,22 @@ func (rs runs) writes() (n int) {
 	return n
 }
 
+// upTo cuts the runs off after the vector, using them up.
+func (rs runs) upTo(v Vector) runs {
+	for i, run := range rs {
+		rs[i] = run[:len(run)-len(beyond(run, v[run[0].Stream]))]
+	}
+	return slices.DeleteFunc(rs, func(run []*held) bool { return len(run) == 0 })
+}
+
+func (rs runs) tips() Vector {
+	tips := make(Vector, len(rs))
+	for _, run := range rs {
+		tips[run[0].Stream] = run[len(run)-1].Seq
+	}
+	return tips
+}
+
 // inOrder merges the runs into the tentative order, using them up. A run ends at its
 // first hole.
 func (rs runs) inOrder() iter.Seq[*held] {

@@ -86,7 +86,14 @@ type Block struct {
 	// stored and passed on without being encoded again.
 	Packed []byte
 
-	follows *Digest // what Verify has found the entries to continue
+	verified *verification // by Verify, or by the draft that made the block
+}
+
+// A verification saves Commit some work: these trimmed entries take the log from the digest
+// that they follow to their block's.
+type verification struct {
+	follows Digest
+	trimmed []Entry
 }
 
 // Last returns the CSN of the block's last entry.
@@ -97,7 +104,7 @@ func (b Block) Last() CSN { return b.First + CSN(len(b.Entries)) - 1 }
 func (b Block) Verify(before Digest) Block {
 	trimmed := !slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Form != Trimmed })
 	if trimmed && before.chain(b.Entries) == b.Digest {
-		b.follows = &before
+		b.verified = &verification{before, b.Entries}
 	}
 	return b
 }

@@ -35,11 +35,11 @@ type run struct {
 	// replaced is closed once another run has taken the place of this one.
 	replaced chan struct{}
 
-	flushTail, flushHistory, work, batchDue signal
-	catchUpCores                            chan struct{} // a semaphore
-	rosterKept                              uint64        // the epoch in the roster's file; saveHistory's alone
-	snapshotting                            sync.Mutex
-	drafted                                 chan *replica.Proposal
+	flushTail, flushHistory, work signal
+	catchUpCores                  chan struct{} // a semaphore
+	rosterKept                    uint64        // the epoch in the roster's file; saveHistory's alone
+	snapshotting                  sync.Mutex
+	stages                        stages
 
 	barred     atomic.Pointer[replica.Barred]
 	turnedAway atomic.Pointer[turnedAway]
@@ -71,8 +71,8 @@ func startRun(cfg Config) (_ *run, err error) {
 		rosterKept: roster.Epoch,
 		cfg:        cfg, flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
 		catchUpCores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		batchDue:     newSignal(), drafted: make(chan *replica.Proposal, 2),
-		links: map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
+		stages:       newStages(),
+		links:        map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
 	}
 	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Network); err != nil {
 		return nil, err
@@ -109,8 +109,9 @@ func startRun(cfg Config) (_ *run, err error) {
 	r.tasks.Go(func() { r.onSignal(r.flushTail, r.saveTail) })
 	r.tasks.Go(func() { r.onSignal(r.flushHistory, r.saveHistory) })
 	r.tasks.Go(func() { r.onSignal(r.work, r.replay) })
-	r.tasks.Go(func() { r.onSignal(r.batchDue, r.draft) })
+	r.tasks.Go(r.draft)
 	r.tasks.Go(r.pack)
+	r.tasks.Go(r.propose)
 	loaded := make(chan struct{})
 	r.tasks.Go(func() {
 		defer listener.Close()
@@ -183,7 +184,9 @@ func (r *run) do(call func() error) error {
 	r.flushTail.raiseIf(e.FlushTail)
 	r.flushHistory.raiseIf(e.FlushHistory)
 	r.work.raiseIf(e.Work)
-	r.batchDue.raiseIf(e.Draft)
+	if e.Draft {
+		r.takeBatches()
+	}
 	if e.Moved {
 		r.moved.send()
 		r.releaseAwaited()

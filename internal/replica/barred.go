@@ -120,7 +120,7 @@ func (w *revocationWatch) publish(roster commit.Roster) {
 func (r *Replica) Barred() *Barred { return r.revocations.barred }
 
 func (r *Replica) watchRevocations() {
-	w, head := &r.revocations, r.log.HeadState()
+	w, head := &r.revocations, r.log.NewestState()
 	committed, pending := head.Revocations(), len(w.pending)
 	news := w.addFinal(committed.All()[w.inHead:])
 	w.inHead = len(committed.All())

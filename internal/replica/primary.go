@@ -39,9 +39,8 @@ const (
 // Admits reports whether the shell should pass a message to Receive now, or wait until
 // something has moved and ask again.
 //
-// The primary commits the oldest stamps first, as it must to keep each write after those
-// its origin had seen. So a backlog would go ahead of every fresh booking. Leaving it in
-// its sender's connection keeps the queue short, and the camps take turns.
+// A fresh booking commits after all that the primary held before it. Leaving a backlog in
+// its sender's connection keeps that queue short, and the camps take turns.
 func (r *Replica) Admits(l *Link, m wire.Message) bool {
 	if _, commits := m.(wire.Commits); commits {
 		return !r.log.Applying() // or the rest of the last block would be applied in one go
