@@ -35,9 +35,31 @@ their own, and only applying is under the lock. It also means that a costly writ
 ## Fairness without a fair queue
 
 The plan was for the primary to take its peers' writes in turn. But a write must commit after those that its origin had seen, and they may have come by
-another peer, so the only safe order at hand is that of the stamps, in which an old backlog beats every fresh booking. So the queue is kept short instead:
+another peer, so the only safe order seemed to be that of the stamps, in which an old backlog beats every fresh booking. So the queue is kept short:
 a voter with 8,192 writes waiting stops reading backlogs from its connections (`Replica.Admits`), and the camps take turns there. Small messages always pass.
 Raising that to 12,288 did not speed a `lan` return up (2.7 s against 2.6), and took the office's p99 from 0.55 s to 2.1.
+
+That was half an answer. A fresh booking still waited until the queue happened to run empty, and with twenty camps refilling it that took 6 s. We had
+overlooked that the order of *arrival* is safe too. The primary now takes writes in **rounds**: all that it held when the round began, by stamp. In the
+`lan` return the office's p99 went from 0.4 to 1.4 s (four runs) to 0.18 and 0.29 s, and with the queue at 12,288 from over 2 s to 0.24 and 0.30.
+
+## The `lan` return: what is left in the way
+
+The target is 200,000 writes committed everywhere in 2 s. We sampled where the writes were waiting, at every tick, on a quiet 32-core machine.
+
+| | `settle_s` | untaken | being executed | in Raft |
+|-|-|-|-|-|
+| three stages, queue of 8,192 | 3.1 to 3.4 | 1,700 to 4,900 | 1,100 to 1,300 | 2,200 to 2,500 |
+| the same, with 12,288 to 32,768 | 2.7 to 3.9 | 4,400 to 20,000 | 1,300 to 1,500 | 2,400 to 3,200 |
+| stages that never wait for the lock, 8,192 (on main) | 2.7; 3.7 while profiled, on a busy host | 200 to 300 | 1,800 to 2,000 | 2,600 |
+| the same, with 12,288 to 16,384 | 2.6 to 2.8 | 100 to 300 | 2,100 to 3,200 | 3,800 to 6,600 |
+
+We had blamed the test machine, since no stage used more than half a core. But writes were waiting *before* the draft, which was idle half the time: it needed
+the lock to take each batch, and the lock was busy applying the last. Now batches are handed to it by whoever holds the lock. The primary also no longer trims
+a block twice. A longer queue still buys next to nothing, so it stays at 8,192.
+
+What is left is serial work at every replica: 1.1 to 1.4 CPU-seconds under its lock, half of it applying results, which takes about 2 s on a machine where 18 replicas
+and the load keep 22 of 32 hardware threads busy.
 
 ## Snapshots
 

@@ -45,3 +45,17 @@ so they came late and looked cheap. They are now placed by the commit that the c
 A crash of the camp server halfway costs about a fifth more bytes, against a target of a tenth. What was in flight is lost twice: once with the server,
 and once when the laptop that took over hands the uplink back a second later. Each new connection also learns its dictionaries afresh. The likely cure
 is for a returning server to leave the uplink alone until the transfer is over; we have not built it.
+
+## Acknowledgements during the return
+
+Once the link was full, the returning camp's `ack_p99_ms` had risen from the baseline's 57 to between 77 and 229, against a target of 100. We logged every
+slow acknowledgement with what it had waited for, and found three things.
+
+- **A range was applied in one go**, for 10 ms or on a busy machine 60, and a write needs the lock three times. A camp with a backlog shows its readers a pinned
+  view, so nobody looks at the head. Its state may now lag, and is brought up in slices of 512 entries, while the link's reader decodes the next range.
+  We weighed moving the head itself in slices, which would also help short tails, but a seal stands only for the end of a block.
+- **A write waited for the history to be synced**, so that a restart would give the same result. A pinned view doesn't depend on the commits that were being synced.
+- **The backlog was replayed just before it had all committed**, 0.5 executions a write that nobody saw. Now a replay is put off whenever a quarter of the tail has committed.
+
+Two alternating pairs on a quiet machine, with a million reservations: `ack_p99_ms` from 109 and 83 to 16 and 36, reads from 75 and 59 to 9 and 35,
+the camp's redo from 0.5 to 0.01, and `settle_s` unchanged. We did not measure the three apart.
