@@ -39,7 +39,7 @@ func newOffice(t *testing.T) *office {
 	o.Live, o.Enrolled = func(string) bool { return false }, func(trust.Signer) {}
 	must(0, authority.Save(o.Dir))
 
-	transport := must(peer.NewTransport(o.Identity, peer.Options{}))
+	transport := peer.NewTransport(o.Identity, peer.Options{})
 	transport.Admit(&peer.Guests{Protocol: Protocol, Serve: o.Serve})
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })

@@ -74,9 +74,7 @@ func startRun(cfg Config) (_ *run, err error) {
 		stages:       newStages(),
 		links:        map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
 	}
-	if r.transport, err = peer.NewTransport(cfg.Identity, cfg.Network); err != nil {
-		return nil, err
-	}
+	r.transport = peer.NewTransport(cfg.Identity, cfg.Network)
 	r.transport.Admit(cfg.Guests)
 	if r.folder, err = cfg.open(cfg.Dir, cfg.Identity, cfg.KeepLog); err != nil {
 		return nil, err

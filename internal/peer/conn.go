@@ -68,9 +68,14 @@ func (c *Conn) Send(buf []byte) error {
 	return err
 }
 
-// SetFar says whether Encode should work harder for fewer bytes. Only the goroutine that
-// sends may call it.
-func (c *Conn) SetFar(far bool) { c.encoder.Far = far }
+// SetFar says whether the link crosses the uplink, so that Encode should work harder for
+// fewer bytes. Only the goroutine that sends may call it.
+func (c *Conn) SetFar(far bool) {
+	if c.encoder.Far = far; !far && c.socket.pace != nil {
+		c.socket.pace.lift()
+		c.socket.pace = nil
+	}
+}
 
 // Receive returns the next message and its size.
 func (c *Conn) Receive() (wire.Message, int, error) {
@@ -118,6 +123,7 @@ func (c *Conn) Close() error { return c.socket.Close() }
 type socket struct {
 	net.Conn
 	gears   gearbox
+	pace    *pace        // nil unless it was dialed by way of the uplink
 	silence atomic.Int64 // a time.Duration
 }
 

@@ -33,8 +33,8 @@ type Transport struct {
 	client, server *tls.Config
 	guests         *Guests
 	congestion     string
-	direct         *net.Dialer
-	remote         proxy.ContextDialer
+	direct, paced  *net.Dialer
+	proxy          string
 
 	mu      sync.Mutex
 	shaking map[string]time.Time // when the running handshake with an address began
@@ -53,22 +53,14 @@ type Options struct {
 const uplinkPercent = 88
 
 // NewTransport returns a transport.
-func NewTransport(id *trust.Identity, o Options) (*Transport, error) {
-	t := &Transport{
+func NewTransport(id *trust.Identity, o Options) *Transport {
+	return &Transport{
 		client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
 		direct:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
+		paced:   &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, int(o.UplinkKbit)*1000/8*uplinkPercent/100)},
+		proxy:   o.Proxy,
 		shaking: map[string]time.Time{},
 	}
-	paced := &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, int(o.UplinkKbit)*1000/8*uplinkPercent/100)}
-	t.remote = paced
-	if o.Proxy != "" {
-		d, err := proxy.SOCKS5("tcp", o.Proxy, nil, paced)
-		if err != nil {
-			return nil, err
-		}
-		t.remote = d.(proxy.ContextDialer)
-	}
-	return t, nil
 }
 
 // Listen opens the port that peers dial. An empty congestion means AutoCongestion.
@@ -80,13 +72,7 @@ func Listen(addr, congestion string) (net.Listener, error) {
 
 // Dial connects to a peer, without the proxy if it is local.
 func (t *Transport) Dial(ctx context.Context, addr string, local bool) (*Conn, error) {
-	dialer := t.remote
-	if local {
-		dialer = t.direct
-	}
-	connecting, cancel := context.WithTimeout(ctx, connectMax)
-	defer cancel()
-	raw, err := dialer.DialContext(connecting, "tcp", addr)
+	raw, pace, err := t.connect(ctx, addr, local)
 	if err != nil {
 		return nil, err
 	}
@@ -95,12 +81,30 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (*Conn, e
 		return nil, ErrSurplus
 	}
 	defer t.endHandshake(addr)
-	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion)}
+	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion), pace: pace}
 	conn := tls.Client(s, t.client)
 	if err := handshake(ctx, s, conn); err != nil {
 		return nil, err
 	}
 	return newConn(s, conn)
+}
+
+func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn net.Conn, p *pace, err error) {
+	ctx, cancel := context.WithTimeout(ctx, connectMax)
+	defer cancel()
+	if local {
+		conn, err = t.direct.DialContext(ctx, "tcp", addr)
+		return conn, nil, err
+	}
+	p = &pace{Dialer: t.paced}
+	var dialer proxy.Dialer = p
+	if t.proxy != "" {
+		if dialer, err = proxy.SOCKS5("tcp", t.proxy, nil, p); err != nil {
+			return nil, nil, err
+		}
+	}
+	conn, err = dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", addr)
+	return conn, p, err
 }
 
 // Answer completes a connection that a listener accepted. A guest's it serves to the end,

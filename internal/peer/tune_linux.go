@@ -21,6 +21,11 @@ func tune(fd uintptr, congestion string, bytesPerSecond int) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentMax)
 }
 
+func unpace(fd uintptr) {
+	const unlimited = -1
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, unlimited)
+}
+
 func setCongestion(fd uintptr, name string) {
 	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }

@@ -7,6 +7,8 @@ import "time"
 // tune does nothing: only Linux lets a program choose its congestion control.
 func tune(uintptr, string, int) {}
 
+func unpace(uintptr) {}
+
 func setCongestion(uintptr, string) {}
 
 func roundTrips(uintptr) (least, present time.Duration) { return 0, 0 }

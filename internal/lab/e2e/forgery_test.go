@@ -86,8 +86,7 @@ func (f *forger) hello() wire.Hello {
 
 // link sends messages on a new link, which stays open until the test ends or the next is made.
 func (f *forger) link(name string, messages ...wire.Message) *peer.Conn {
-	transport, err := peer.NewTransport(f.id, peer.Options{})
-	f.must(err)
+	transport := peer.NewTransport(f.id, peer.Options{})
 	conn, err := transport.Dial(f.t.Context(), f.replica(name).Peer, true)
 	f.must(err)
 	f.t.Cleanup(func() { conn.Close() })

@@ -1,0 +1,34 @@
+package peer
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"emberline/internal/wire"
+)
+
+func TestALinkThatProvesNearIsNoLongerPaced(t *testing.T) {
+	const bytesPerSecond = 220_000
+	listener, err := Listen("127.0.0.1:0", AutoCongestion)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	transport := &Transport{paced: &net.Dialer{Control: tuner(AutoCongestion, bytesPerSecond)}}
+	raw, pace, err := transport.connect(t.Context(), listener.Addr().String(), false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer raw.Close()
+	conn := &Conn{socket: &socket{Conn: raw, pace: pace}, encoder: wire.NewEncoder()}
+	for _, far := range []bool{true, false} {
+		conn.SetFar(far)
+		var rate int
+		_ = pace.raw.Control(func(fd uintptr) { rate, err = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE) })
+		if err != nil || (rate == bytesPerSecond) != far {
+			t.Errorf("far %v: the limit is %d (%v)", far, rate, err)
+		}
+	}
+}
