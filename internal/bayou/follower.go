@@ -1,7 +1,5 @@
 package bayou
 
-import "slices"
-
 // A follower is the tentative view of a short tail: a layer over the head. Each commit
 // goes through the layer, and only the writes whose reads it touches run again. Nothing
 // runs until somebody looks.
@@ -93,11 +91,13 @@ func (l *Log[S, L]) advanceFollower(budget int) {
 
 func (l *Log[S, L]) addLacking(budget *int) (all bool) {
 	f := l.follower
-	lacking := l.tail.runs(l.cursor)
-	passing := l.passing && lacking.writes() > passingMin
+	passing := l.passing && l.tail.len-f.len > passingMin
 	f.putOff = false
-	if passing {
-		lacking = slices.DeleteFunc(lacking, func(run []*held) bool { return run[0].Stream != l.own.Stream })
+	var lacking runs
+	if passing { // every look comes this way, and a mass return has hundreds of streams
+		lacking = lacking.with(l.tail.streams[l.own.Stream], l.cursor(l.own.Stream))
+	} else {
+		lacking = l.tail.runs(l.cursor)
 	}
 	for h := range lacking.inOrder() {
 		for t := l.touched(); *budget > 0 && t != nil && t.Compare(h.Write) < 0; t = l.touched() {

@@ -97,10 +97,7 @@ func (t *tail) drop(committed Vector) {
 func (t *tail) runs(cursor func(Stream) uint64) runs {
 	var rs runs
 	for s, run := range t.streams {
-		seq := cursor(s)
-		if run = beyond(run, seq); len(run) > 0 && run[0].Seq == seq+1 {
-			rs = append(rs, run)
-		}
+		rs = rs.with(run, cursor(s))
 	}
 	return rs
 }
@@ -116,6 +113,14 @@ func beyond(run []*held, seq uint64) []*held {
 
 // runs are non-empty pieces of different streams, in no order.
 type runs [][]*held
+
+// with adds what follows seq in a stream's run, if that goes on from there.
+func (rs runs) with(run []*held, seq uint64) runs {
+	if run = beyond(run, seq); len(run) > 0 && run[0].Seq == seq+1 {
+		return append(rs, run)
+	}
+	return rs
+}
 
 func (rs runs) writes() (n int) {
 	for _, run := range rs {
