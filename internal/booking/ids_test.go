@@ -48,3 +48,18 @@ func TestKeysStayDense(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAUUIDInItsUsualSpellingIsKeptAsBytes(t *testing.T) {
+	const uuid = "0f8fad5b-d9cb-469f-a165-70867728950e"
+	bytes, _ := parseUUID(uuid)
+	ids := []string{uuid, "0F8FAD5B" + uuid[8:], uuid[:8] + "_" + uuid[9:], uuid[:35] + "g", uuid[:35], string(bytes[:])}
+	table := newIDTable()
+	for i, id := range ids {
+		equal(t, "key of "+id, table.intern(id), key(i))
+	}
+	for i, id := range ids {
+		equal(t, "key of "+id, table.find(id), key(i))
+		equal(t, "id", table.id(key(i)), id)
+	}
+	equal(t, "kept as bytes", table.loose.groups[0].uuids, 1)
+}

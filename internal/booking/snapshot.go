@@ -96,7 +96,7 @@ func (t *tape) ids(ids *idTable) {
 		var id string
 		var k key
 		if !t.loading {
-			id, k = string(loose.text(n)), loose.groups[n/pageSize].first+key(n%pageSize)
+			id, k = loose.id(n), loose.groups[n/pageSize].first+key(n%pageSize)
 		}
 		t.text(&id)
 		if word(t, &k); t.loading {

@@ -31,7 +31,7 @@ const (
 
 	// Fewer rows than this are a write or two, of which zstd saves nothing.
 	compressBytesMin = 256
-	// Packed writes last a second and stay in their site, and a hub packs them for each link.
+	// Packed writes are short-lived and stay in their site, and a hub packs them for each link.
 	compressWritesMin = 4 << 10
 )
 
