@@ -57,6 +57,7 @@ type Link struct {
 	Hops   uint8         // the peer's distance from the primary
 	Full   bool          // nothing gets through the peer: its disk is full, or it is discredited
 	InUse  bool          // commits come by it, or it is the way to the primary
+	Fed    bool          // the peer has a way through a neighbour, and waits for that one to finish a backlog
 }
 
 // A Target is an address to dial.
@@ -212,7 +213,7 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 	var uplinks []Link
 	for _, l := range s.links {
 		// Any voter counts as the primary, or a laptop that chanced on it would keep its own uplink.
-		needed := !found || int(upper.Hops) > int(max(l.Hops, 1))+1
+		needed := !found || !upper.Fed && int(upper.Hops) > int(max(l.Hops, 1))+1
 		if l.Dialed && l.Known && needed && (s.dir.isSeated(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
 			uplinks = append(uplinks, l)
 		}

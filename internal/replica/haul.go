@@ -26,7 +26,16 @@ func (r *Replica) watchHauls(now time.Duration) {
 			t.haulingUntil = now + haulLinger
 		}
 	}
-	t.yielding = !r.isVoter() && slices.ContainsFunc(r.links, func(l *Link) bool { return !l.far && l.status.Hauling && !l.discredited })
+	t.haulers, t.yielding = t.haulers[:0], false
+	for _, l := range r.links {
+		if l.far || l.discredited || r.isVoter() {
+			continue
+		}
+		if l.status.Hauling {
+			t.haulers = append(t.haulers, l)
+		}
+		t.yielding = t.yielding || l.status.Hauling || l.status.HaulNearby
+	}
 	if t.yielding && !t.lost && t.parent != nil && !t.parent.far {
 		t.uploading = r.log.Uncommitted() >= earlyWritesMax
 	}
@@ -36,6 +45,12 @@ func (r *Replica) watchHauls(now time.Duration) {
 func (r *Replica) hauling() bool {
 	t := &r.route
 	return t.source != nil && t.source.far && (t.source == t.parent || !t.source.answered) && r.cfg.Now() < t.haulingUntil
+}
+
+// haulsBeside reports whether a neighbour other than l hauls. Laptops hear of each other
+// through their server. Hearsay goes no further, so it can't circle.
+func (t *route) haulsBeside(l *Link) bool {
+	return slices.ContainsFunc(t.haulers, func(hauler *Link) bool { return hauler != l })
 }
 
 // heldBack reports whether the link must stay idle for the sake of a neighbour's haul.

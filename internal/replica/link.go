@@ -304,6 +304,7 @@ func (r *Replica) linksForPolicy() []partner.Link {
 		links = append(links, partner.Link{
 			Peer: l.member, Dialed: l.dialed != nil, Opened: l.opened, Known: l.answered, Quiet: r.cfg.Now() - max(l.heardAt, l.opened),
 			Hops: l.status.Hops, Full: l.status.Full || l.discredited, InUse: l == r.route.parent || l == r.route.source,
+			Fed: l.status.HaulNearby && l.status.Hops < hopsMax,
 		})
 	}
 	return links

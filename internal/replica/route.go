@@ -24,8 +24,8 @@ type route struct {
 	uploading bool
 	// haulingUntil is a little after the last sign of a backlog on this replica's uplink.
 	haulingUntil time.Duration
-	// yielding is set while a neighbour hauls.
-	yielding bool
+	haulers      []*Link // the neighbours that haul
+	yielding     bool    // somebody else in the site hauls
 
 	starving  bool // some peer is ahead, and no commit has come
 	starvedAt time.Duration
@@ -179,7 +179,7 @@ func (r *Replica) statusFor(l *Link) wire.Status {
 	if !l.far && l.status.Follow {
 		s.RebasedAt = r.rebasedAt()
 	}
-	s.Hauling = !l.far && r.hauling()
+	s.Hauling, s.HaulNearby = !l.far && r.hauling(), !l.far && t.haulsBeside(l)
 	if h := r.horizon(); h > head {
 		s.Horizon = h
 	}

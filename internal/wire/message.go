@@ -71,18 +71,19 @@ type Hello struct {
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
 type Status struct {
-	Commit    bayou.CSN `cbor:"1,keyasint,omitempty"`
-	Horizon   bayou.CSN `cbor:"2,keyasint,omitempty"`
-	Hops      uint8     `cbor:"3,keyasint,omitempty"`
-	Follow    bool      `cbor:"4,keyasint,omitempty"`
-	Ready     bool      `cbor:"5,keyasint,omitempty"`
-	Full      bool      `cbor:"6,keyasint,omitempty"`
-	Trimmed   bool      `cbor:"7,keyasint,omitempty"`
-	Primary   string    `cbor:"8,keyasint,omitempty"`
-	RebasedAt bayou.CSN `cbor:"9,keyasint,omitempty"`
-	Waiting   uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
-	Hauling   bool      `cbor:"16,keyasint,omitempty"` // a backlog is crossing its uplink; told in its own site only
-	Whole     bool      `cbor:"20,keyasint,omitempty"` // send no notices
+	Commit     bayou.CSN `cbor:"1,keyasint,omitempty"`
+	Horizon    bayou.CSN `cbor:"2,keyasint,omitempty"`
+	Hops       uint8     `cbor:"3,keyasint,omitempty"`
+	Follow     bool      `cbor:"4,keyasint,omitempty"`
+	Ready      bool      `cbor:"5,keyasint,omitempty"`
+	Full       bool      `cbor:"6,keyasint,omitempty"`
+	Trimmed    bool      `cbor:"7,keyasint,omitempty"`
+	Primary    string    `cbor:"8,keyasint,omitempty"`
+	RebasedAt  bayou.CSN `cbor:"9,keyasint,omitempty"`
+	Waiting    uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
+	Hauling    bool      `cbor:"16,keyasint,omitempty"` // a backlog is crossing its uplink; told in its own site only
+	HaulNearby bool      `cbor:"17,keyasint,omitempty"` // another of its neighbours says Hauling
+	Whole      bool      `cbor:"20,keyasint,omitempty"` // send no notices
 }
 
 // Have answers Hello.Tail with the highest seq that the sender holds of those streams.

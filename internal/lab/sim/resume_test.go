@@ -75,6 +75,21 @@ func TestRestartedServerLeavesTheUplinkToTheLaptopThatHauls(t *testing.T) {
 	})
 }
 
+func TestOfLaptopsThatAllTakeTheUplinkOneKeepsIt(t *testing.T) {
+	t.Parallel()
+	f, camp := returning(t, 1, 0, 30_000)
+	f.until("part of the download", time.Minute, func() bool { return f.bodies[&camp.down] > 4000 })
+	laptops := f.laptopsOf(camp)
+	f.cuts[[2]*machine{laptops[1], laptops[0]}] = forever // as if it had been too busy to answer
+	kill(camp.server)
+	f.run(time.Second)
+	camp.server.start()
+	f.run(4 * time.Second)
+	if hubs := f.hubsOf(camp); len(hubs) != 1 {
+		t.Errorf("%d replicas use the uplink, want one", len(hubs))
+	}
+}
+
 func TestStandbyIsNotSentWhatWentUpBefore(t *testing.T) {
 	t.Parallel()
 	const backlog = 16_000
