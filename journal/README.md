@@ -21,6 +21,7 @@ A figure here belongs to the commit beside it. [docs/performance.md](../docs/per
 - [partners](partners.md): who syncs with whom.
 - [bytes-on-the-link](bytes-on-the-link.md): rows or columns.
 - [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
+- [signed-commits](signed-commits.md): one seal that survives cutting, joining and trimming, and what to do about claims that can't be signed.
 - [signed-writes](signed-writes.md): signing every tentative write for under a byte each.
 - [carry](carry.md): a link that is a USB stick.
 

@@ -27,6 +27,8 @@
 | One write with the highest stamp pinned every clock, so that names alone ordered later writes | a clock followed any stamp; past a limit, wall clocks now order them | review, while [signing writes](signed-writes.md) | 12b16de |
 | One parked write that followed nothing made voters refuse all its camp's carried files, and delayed each return by 30 s | a parked write was taken to wait for a real commit | the same | `replica/parked.go` |
 | A crew could cancel another's booking through a replica that was behind | ownership was checked only where a write was accepted; see [revocation](revocation.md) | by hand, now `TestCrewGainsNothingAtALaggingReplica` | 30f4808 |
+| A member could pad a block to 52 MiB, which its peer would store and pass on | zstd skips padding frames, and a packed block is kept as it came | review | 3ad13b3 |
+| A member could hold any number of connections open, or fill a link's memory with claims | nothing counted links without a Hello, or the streams that Haves name | review | b5bb1ce |
 
 ## Known, and not fixed
 
@@ -36,6 +38,5 @@
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up a voter, or the link emulator, for about half a second.
   One of them also needs 47 s of its minute on two cores, and has run out of time there beside the simulation's tests.
-- An enrolled replica is believed. It can invent commits for a peer outside the commit group, since the chain is hashed but not signed, or give a member a wrong address.
 - When a table's checksum fails, Pebble tries every single-bit repair of the block's first 40 KB before it says so. With blocks of 440 KB on an
   overloaded machine, finding damage took up to 46 s. A replica that is starting takes no writes meanwhile.
