@@ -14,6 +14,7 @@ A figure here belongs to the commit beside it. [docs/performance.md](../docs/per
 
 - [primary](primary.md): a Raft leader that proposes results, in a pipeline.
 - [voter-recovery](voter-recovery.md): a voter can't tell that its disk is old.
+- [changing-voters](changing-voters.md): adding and removing voters, when an old disk holds an old list of them.
 - [voter-restart](voter-restart.md): why voters, and only they, start from a snapshot.
 
 ## Between replicas

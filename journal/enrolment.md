@@ -28,6 +28,8 @@ Invitations are files, so that `invite` needs no token and they outlive a restar
 
 ## Who is a founder
 
+This is how it was while the voters were fixed. Now `init` founds alone, and all others [join empty](changing-voters.md).
+
 [A voter can't tell that its disk is old](voter-recovery.md), but it can see an empty one, and the group refuses to start when a majority is empty.
 So the other first voters can't just join empty: two empty of three never start. Nor can every invited voter be given a founder's folder. Two
 replaced voters would then look like a young cluster, and go on from whatever the third happens to hold, without a word.

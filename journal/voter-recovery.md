@@ -34,7 +34,7 @@ That costs one round trip.
 ## Smaller decisions
 
 - **An empty voter keeps its Raft id.** The starting design had it rejoin as a learner under a new id. But an old disk can't be
-  recognised, so the rule has to cover a voter that has forgotten any amount, and then empty is no special case. No membership change is needed.
+  recognised, so the rule has to cover a voter that has forgotten any amount, and then empty is no special case. No membership change is needed. (A new *machine* has a new key, and since [changing-voters](changing-voters.md) a new id.)
 - **A new term instead of a lower match index.** The library never lowers what it believes a follower to hold. The leader's answer carries that position, and a voter that
   lacks it starts one term higher. The deposed leader campaigns at once, and its followers let it. In simulation (`journal/primary.md` has the conditions) the gap was
   70 ms at the median and 100 ms at most. A restart with an intact disk causes no election.

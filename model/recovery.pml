@@ -5,6 +5,7 @@
  * Bounds:  VOTERS, TERMS, ENTRIES, RESTARTS (0: any number), FORGETFUL (at one moment),
  *          UNSYNCED (1: candidates and leaders send before their own disk has synced)
  *          STAGED (1: only one family of long schedules, see MAY_RESTART)
+ *          CHANGES (of the roster), FOUNDERS (how many of the VOTERS the first roster has)
  * Rule:    WITHOUT names the part to leave out.
  */
 
@@ -19,6 +20,9 @@
 #define SECOND_ROUND   8  /* hear them twice, from the same runs */
 #define FRESH_MARKER   9  /* the leader's committed entry was made after the poll */
 #define MARKER         10 /* a committed entry, not just a round of heartbeats */
+#define KEPT_ROSTER    11 /* keep the roster apart from the disk */
+#define SAME_ROSTER    12 /* count only the answers of those who know the same roster */
+#define KEEPING_FIRST  13 /* nobody counts by a roster before a voter has kept it */
 
 #ifndef WITHOUT
 #define WITHOUT NOTHING
@@ -32,6 +36,13 @@
 
 #ifndef STAGED
 #define STAGED 0
+#endif
+
+#ifndef CHANGES
+#define CHANGES 0
+#endif
+#ifndef FOUNDERS
+#define FOUNDERS VOTERS
 #endif
 
 #define MAJORITY (VOTERS / 2 + 1)
@@ -48,7 +59,10 @@ typedef Entry {
 	byte index;
 	byte prefix; /* the set of entries up to and including this one */
 	byte acks;   /* the voters that its leader believes to hold it */
-	bool committed /* by its own leader */
+	bool committed; /* by its own leader */
+	/* Of the last roster up to here: */
+	byte voters, removed, epoch;
+	byte roster, earlier /* its entry, and that of the one before */
 }
 
 #define HOLDS(log, e) ((e) == 0 || IN(entry[log].prefix, e))
@@ -71,6 +85,8 @@ typedef Voter {
 	byte made;      /* how many entries there were when it restarted */
 	byte pollTerm;  /* the highest of the answers so far */
 	byte pollLog;
+	byte known;     /* the newest committed roster that it has heard of */
+	byte counts;    /* the roster by which a candidate or leader counts */
 	byte heard      /* the voters that gave a candidate their vote, or a poller their answer */
 }
 
@@ -82,6 +98,14 @@ byte history; /* the longest log that anybody has committed */
 
 byte oldTerm, oldLog; /* choices within one step; zero between steps */
 hidden byte i, j, n, match, spare;
+
+inline endPoll(v) {
+	voter[v].heard = 0;
+	voter[v].pollTerm = 0;
+	voter[v].pollLog = 0
+}
+
+#include "roster.pml"
 
 inline commit(e) {
 	if
@@ -101,18 +125,25 @@ inline findMatch(l, f) {
 	}
 }
 
-inline acknowledge(l, f, last) {
+inline recount(l) {
 	for (j : 1 .. entries) {
 		if
-		:: HOLDS(last, j) && entry[j].term == voter[l].term ->
-			entry[j].acks = entry[j].acks | BIT(f);
-			if
-			:: SIZE(entry[j].acks) >= MAJORITY -> entry[j].committed = true; commit(j)
-			:: else
-			fi
+		:: HOLDS(voter[l].log, j) && entry[j].term == voter[l].term && QUORUM(entry[j].acks, voter[l].counts) ->
+			entry[j].committed = true;
+			commit(j)
 		:: else
 		fi
 	}
+}
+
+inline acknowledge(l, f, last) {
+	for (j : 1 .. entries) {
+		if
+		:: HOLDS(last, j) && entry[j].term == voter[l].term -> entry[j].acks = entry[j].acks | BIT(f)
+		:: else
+		fi
+	}
+	recount(l)
 }
 
 inline sync(v) {
@@ -132,12 +163,6 @@ inline syncSoon(v) {
 	fi
 }
 
-inline endPoll(v) {
-	voter[v].heard = 0;
-	voter[v].pollTerm = 0;
-	voter[v].pollLog = 0
-}
-
 /* Only forgets what can no longer matter, to keep the number of states down. */
 inline resign(v) {
 	for (j : 1 .. entries) {
@@ -150,6 +175,7 @@ inline resign(v) {
 	:: voter[v].role == CANDIDATE -> voter[v].heard = 0
 	:: else
 	fi;
+	voter[v].counts = 0;
 	voter[v].role = FOLLOWER
 }
 
@@ -159,12 +185,17 @@ inline follow(v, newTerm) {
 	voter[v].term = newTerm
 }
 
-inline append(l) {
+inline extend(l) {
 	entries++;
 	entry[entries].term = voter[l].term;
 	entry[entries].index = entry[voter[l].log].index + 1;
 	entry[entries].prefix = entry[voter[l].log].prefix | BIT(entries);
-	voter[l].log = entries;
+	inheritRoster(entries, voter[l].log);
+	voter[l].log = entries
+}
+
+inline append(l) {
+	extend(l);
 	syncSoon(l)
 }
 
@@ -250,12 +281,19 @@ inline join(v, floorTerm, floorLog) {
 #define MAY_FOLLOW   true
 #endif
 
+#if CHANGES
+#define MAY_FORGET ALL_BEAR(FORGETFULS | BIT(self))
+#include "changes.pml"
+#else
+#define MAY_FORGET (me.forgetful || forgetfuls < FORGETFUL)
+#endif
+
 /* What a voter does by itself. */
 proctype alone(byte self) {
 end:
 	do
 	:: atomic { MAY_CAMPAIGN && me.role != RECOVERING && me.term < TERMS && entries < ENTRIES &&
-		(me.floor == 0 || WITHOUT == CAMPAIGN_FLOOR) ->
+		(me.floor == 0 || WITHOUT == CAMPAIGN_FLOOR) && IN(ROSTER(me.known), self) ->
 		/* It may have heard of any term in the meantime. */
 		select (oldTerm : me.term .. (topTerm < TERMS -> topTerm : TERMS - 1));
 		d_step {
@@ -263,6 +301,7 @@ end:
 			topTerm = (me.term > topTerm -> me.term : topTerm);
 			endPoll(self);
 			me.role = CANDIDATE;
+			me.counts = me.known;
 			me.voted = true;
 			syncSoon(self);
 			printf("%d campaigns in term %d\n", self, me.term);
@@ -270,7 +309,7 @@ end:
 			sortVoters()
 		}
 	}
-	:: d_step { me.role == CANDIDATE && SIZE(me.heard) >= MAJORITY && entries < ENTRIES ->
+	:: d_step { me.role == CANDIDATE && QUORUM(me.heard, me.counts) && entries < ENTRIES ->
 #if WITHOUT == NOTHING && FORGETFUL < MAJORITY
 		for (j : 1 .. entries) { assert(entry[j].term != me.term) } /* one leader a term */
 #endif
@@ -295,7 +334,7 @@ end:
 		printf("%d restarts\n", self);
 		sortVoters()
 	}
-	:: atomic { MAY_RESTART && (me.forgetful || forgetfuls < FORGETFUL) ->
+	:: atomic { MAY_RESTART && MAY_FORGET ->
 		/* Any log that there has been up to its term, whether or not it held that one. */
 		select (oldLog : 0 .. entries);
 		oldLog = (entry[oldLog].term <= me.diskTerm && !STAGED -> oldLog : 0);
@@ -306,6 +345,7 @@ end:
 			me.diskTerm = oldTerm;
 			me.diskLog = oldLog;
 			me.voted = false;
+			me.known = (WITHOUT == KEPT_ROSTER -> entry[oldLog].earlier : me.known);
 			restart(self);
 			printf("%d restarts from a disk with term %d and log %d\n", self, oldTerm, oldLog);
 			oldTerm = 0;
@@ -332,8 +372,9 @@ end:
 
 #define peer voter[other]
 
-#define HEEDS (me.role != RECOVERING && me.term <= peer.term)
-#define ANSWERS (WITHOUT == EVERY_ANSWER -> MAJORITY - 1 : VOTERS - 1)
+#define HEEDS (me.role != RECOVERING && me.term <= peer.term && IN_GROUP(self, other))
+#define WITNESSES (ROSTER(me.known) & ~BIT(self))
+#define ANSWERED  (WITHOUT == EVERY_ANSWER -> SIZE(me.heard) >= MAJORITY - 1 : me.heard == WITNESSES)
 #define CONFIRMS(v) ((v) < VOTERS && voter[(v) % VOTERS].role != RECOVERING && voter[(v) % VOTERS].term <= peer.term)
 
 /* What a voter does on hearing from one other. */
@@ -341,7 +382,7 @@ proctype hear(byte self, other) {
 end:
 	do
 	:: d_step { peer.role == CANDIDATE && entries < ENTRIES && HEEDS && (me.term < peer.term || !me.voted) &&
-		POSITION(peer.log) >= POSITION(me.log) &&
+		POSITION(peer.log) >= POSITION(me.log) && (!NEWER(peer.counts, me.known) || WITHOUT == KEEPING_FIRST) &&
 		(POSITION(peer.log) >= POSITION(me.floor) || WITHOUT == VOTE_FLOOR) ->
 		follow(self, peer.term);
 		me.voted = true;
@@ -372,6 +413,7 @@ end:
 			:: HOLDS(me.log, match) && HOLDS(peer.log, oldLog) ->
 				follow(self, peer.term);
 				me.log = (HOLDS(me.log, oldLog) -> me.log : oldLog);
+				learn(self, entry[me.log].earlier); /* an append tells of the commit index */
 				sync(self);
 				noteFloorHeld(self);
 				printf("%d takes log %d from %d\n", self, oldLog, other);
@@ -382,7 +424,8 @@ end:
 			sortVoters()
 		}
 	}
-	:: d_step { (me.role == RECOVERING || me.role == FOLLOWER && me.floor != 0 && !STAGED) && !IN(me.heard, other) ->
+	:: d_step { (me.role == RECOVERING || me.role == FOLLOWER && me.floor != 0 && !STAGED) && IN(WITNESSES & ~me.heard, other) &&
+		(me.known == peer.known || WITHOUT == SAME_ROSTER) ->
 		me.heard = me.heard | BIT(other);
 		me.pollTerm = (me.role == RECOVERING && peer.term >= me.term && peer.term > me.pollTerm -> peer.term : me.pollTerm);
 		me.pollLog = ((me.role != RECOVERING || POSITION(peer.log) > POSITION(me.log)) &&
@@ -390,7 +433,7 @@ end:
 		printf("%d is answered by %d: term %d, log %d\n", self, other, peer.term, peer.log);
 		sortVoters()
 	}
-	:: d_step { me.role < CANDIDATE && SIZE(me.heard) >= ANSWERS && IN(me.heard, other) ->
+	:: d_step { me.role < CANDIDATE && ANSWERED && IN(me.heard, other) ->
 		printf("%d takes the floor %d from its answers\n", self, me.pollLog);
 		if
 		:: me.role == RECOVERING -> join(self, me.pollTerm, me.pollLog)
@@ -414,9 +457,16 @@ init {
 	byte a, b;
 	atomic {
 		voter[0].role = LEADER;
+		entry[0].voters = BIT(FOUNDERS) - 1;
 		for (a : 0 .. VOTERS - 1) {
 			run alone(a);
+#if CHANGES
+			run adopt(a);
+#endif
 			for (b : 0 .. VOTERS - 1) {
+#if CHANGES
+				run change(a, b);
+#endif
 				if
 				:: a != b -> run hear(a, b)
 				:: else

@@ -12,6 +12,10 @@ inline rank(v) {
 	key[v] = ((key[v] * 5 + voter[v].made) * 5 + voter[v].pollLog) * 5 + SIZE(voter[v].heard);
 	for (j : 1 .. entries) { key[v] = key[v] * 2 + IN(entry[j].acks, v) }
 	key[v] = key[v] * 32;
+#if CHANGES
+	for (j : 0 .. entries) { key[v] = key[v] ^ (IN(ROSTER(j), v) << (26 + j)) }
+	key[v] = key[v] + 7 * voter[v].known;
+#endif
 	for (j : 0 .. VOTERS - 1) { key[v] = key[v] + IN(voter[j].heard, v) * (1 + voter[j].role * voter[j].term) }
 }
 
@@ -30,9 +34,10 @@ inline sortVoters() {
 	:: else ->
 		spareKey = key[n]; key[n] = key[n + 1]; key[n + 1] = spareKey;
 		SWAP(role); SWAP(term); SWAP(log); SWAP(voted); SWAP(diskTerm); SWAP(diskLog);
-		SWAP(forgetful); SWAP(floor); SWAP(made); SWAP(pollTerm); SWAP(pollLog); SWAP(heard);
+		SWAP(forgetful); SWAP(floor); SWAP(made); SWAP(pollTerm); SWAP(pollLog); SWAP(heard); SWAP(known); SWAP(counts);
 		for (j : 0 .. VOTERS - 1) { voter[j].heard = EXCHANGED(voter[j].heard) }
 		for (j : 1 .. entries) { entry[j].acks = EXCHANGED(entry[j].acks) }
+		for (j : 0 .. entries) { entry[j].voters = EXCHANGED(entry[j].voters); entry[j].removed = EXCHANGED(entry[j].removed) }
 		n = (n > 0 -> n - 1 : 0)
 	od;
 #endif

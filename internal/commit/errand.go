@@ -73,6 +73,8 @@ func (g *Group) Begin(op Op, name string) (*Errand, error) {
 		return nil, Refusal(g.self.Name + " is not in the commit group; ask at a voter that is")
 	case !found && !anybody:
 		return nil, fmt.Errorf("%w: the group has %s", ErrNoMember, strings.Join(g.roster.Names(), ", "))
+	case len(g.roster.Voters) == 1 && (anybody || op == Remove && g.roster.Votes(v)):
+		return nil, onlyVoter(g.roster.Voters[0]) // no waiting would change that
 	case anybody && g.Leader() == "":
 		return nil, Refusal("there is no primary to hand over")
 	case len(g.errands) >= errandsMax:
@@ -87,7 +89,7 @@ func (g *Group) Begin(op Op, name string) (*Errand, error) {
 func (g *Group) Outcome(e *Errand) (over bool, err error) {
 	switch {
 	case e.Op == Promote && g.roster.Votes(e.Voter), e.Op == Remove && g.roster.Bars(e.Voter.Key):
-		return true, nil
+		return g.rosterKept(), nil // the removed machine may be destroyed at once
 	case e.Op == HandOver && g.handedOver(e) && g.Current():
 		return true, nil
 	case !g.Seated():
@@ -174,7 +176,7 @@ func (g *Group) remove(v Voter) Refusal {
 	switch next := g.roster.removing(v); {
 	case !g.roster.Has(v):
 	case len(next.Voters) == 0:
-		return Refusal(v.Name + " is the only voter; add another first")
+		return onlyVoter(v)
 	case !g.keepsMajority(next):
 		return g.noMajority(next)
 	case v == g.self:
@@ -184,6 +186,8 @@ func (g *Group) remove(v Voter) Refusal {
 	}
 	return ""
 }
+
+func onlyVoter(v Voter) Refusal { return Refusal(v.Name + " is the only voter; add another first") }
 
 func (g *Group) noMajority(r Roster) Refusal {
 	fit := g.fit(r.Voters)

@@ -208,7 +208,7 @@ func TestNobodyCountsByARosterThatIsNotKept(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	primary, followers := c.settle()
 	primary.diskFrozen = true
-	primary.mustAsk(Remove, followers[0].Name)
+	followers[1].mustAsk(Remove, followers[0].Name)
 	if c.run(time.Second); primary.group.log.configured.Epoch != primary.kept.Epoch {
 		t.Errorf("the primary counts by %+v", primary.group.log.configured)
 	}

@@ -113,6 +113,9 @@ func (c *Cluster) Resume(name string) error { return c.order(command{Verb: verbR
 // Wipe kills a replica and destroys its data. Start brings it back empty, under the same identity.
 func (c *Cluster) Wipe(name string) error { return c.order(command{Verb: verbWipe, Name: name}) }
 
+// Reenrol is Wipe, but Start then brings a new machine of the same name, with a new key.
+func (c *Cluster) Reenrol(name string) error { return c.order(command{Verb: verbReenrol, Name: name}) }
+
 // SetReserve gives a replica this --reserve from its next start on; zero is the default.
 func (c *Cluster) SetReserve(name string, bytes uint64) error {
 	return c.order(command{Verb: verbSetReserve, Name: name, Bytes: bytes})

@@ -32,6 +32,7 @@ const (
 	verbPause      verb = "pause"
 	verbResume     verb = "resume"
 	verbWipe       verb = "wipe"
+	verbReenrol    verb = "reenrol"
 	verbSetReserve verb = "set-reserve"
 	verbAddLaptop  verb = "add-laptop"
 	verbMove       verb = "move"
@@ -97,6 +98,8 @@ func (l *lab) doToReplica(ctx context.Context, cmd command) error {
 		return nil
 	case verbWipe:
 		return l.wipe(m)
+	case verbReenrol:
+		return l.reenrol(m)
 	case verbMove:
 		return l.move(ctx, m, cmd.Site)
 	}

@@ -69,6 +69,17 @@ func (l *lab) enrol(m *member) error {
 	if err := os.Remove(l.logPath(m)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	return l.certify(m)
+}
+
+func (l *lab) reenrol(m *member) error {
+	if err := errors.Join(l.wipe(m), os.RemoveAll(l.identityDir(m))); err != nil {
+		return err
+	}
+	return l.certify(m)
+}
+
+func (l *lab) certify(m *member) error {
 	id, err := l.authority.EnrolAt(trust.Subject{Name: m.Name, Role: m.Role, Site: m.Site})
 	if err != nil {
 		return err

@@ -64,6 +64,7 @@ func TestClashInBrowser(t *testing.T) {
 	dispatch.press("Sites")
 	dispatch.sees("#site-table tr", "camp-1.*seconds ago")
 	dispatch.sees("#site-table tr", "camp-2.*In touch")
+	dispatch.sees("#site-table tr", "voter-.*The primary")
 	dispatch.fits("sites")
 
 	// The clash settles while Engine 41's page is closed, and is still there after a reload.

@@ -38,6 +38,7 @@ var faults = []fault{
 	{"moved laptop", (*world).moveLaptop},
 	{"handover", (*world).handOver},
 	{"new voter", (*world).addVoter},
+	{"founder's disk", (*world).restoreFounder},
 	{"promoted learner", (*world).promoteLearner},
 	{"removed voter", (*world).removeVoter},
 	{"replaced voter", (*world).replaceVoter},

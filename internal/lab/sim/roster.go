@@ -73,6 +73,16 @@ func (w *world) enrolVoter(name string) bool {
 	return true
 }
 
+// restoreFounder takes a voter back to the first roster, and cuts it off from the news of
+// later ones. Ordinary backups are seldom old enough for that.
+func (w *world) restoreFounder(*machine) bool {
+	m := w.machines[w.IntN(w.Voters)]
+	if w.roster().Epoch == 1 || !w.loseData(m, w.foundersDisk) {
+		return false
+	}
+	return w.cutSite(m)
+}
+
 func (w *world) promoteLearner(*machine) bool {
 	learners := w.roster().Learners
 	return len(learners) > 0 && w.askGroup(commit.Promote, pick(w.chance, learners...))

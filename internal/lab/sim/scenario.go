@@ -87,18 +87,23 @@ func (w *world) build() {
 	}
 	w.rosters = []commit.Roster{commit.FirstRoster(founders...)}
 	for _, m := range w.voters() {
-		m.roster = w.roster()
-		history := must(store.OpenHistory(m.disk.history, w.KeepLog))
-		history.SaveGroup(commit.Genesis(m.roster))
-		if _, _, err := history.Flush(); err != nil {
-			panic(err)
-		}
-		m.disk.history.sync()
+		m.roster, m.disk = w.roster(), w.foundersDisk()
 	}
 	for _, m := range w.machines {
 		m.backup = m.disk.clone()
 		w.after(w.between(0, 300*ms), m.start)
 	}
+}
+
+func (w *world) foundersDisk() *disk {
+	d := newDisk()
+	history := must(store.OpenHistory(d.history, w.KeepLog))
+	history.SaveGroup(commit.Genesis(w.rosters[0]))
+	if _, _, err := history.Flush(); err != nil {
+		panic(err)
+	}
+	d.history.sync()
+	return d
 }
 
 func (w *world) addSite(name, profile string) *site {

@@ -24,6 +24,17 @@ function office(status) {
   ]);
 }
 
+const STANDINGS = { primary: 'The primary', voter: 'Votes', learner: 'Has no vote yet', waiting: 'Waits to be admitted', removed: 'Removed' };
+
+// Only a voter links to all the others, so only there is a missing link a warning.
+function group({ role, voters }) {
+  const voterRow = ({ name, site, standing, linked }) => {
+    const missing = role === 'voter' && !linked;
+    return row(missing, name, site, STANDINGS[standing] + (missing ? ' (! out of reach)' : ''));
+  };
+  return voters ? [h('h2', {}, 'The commit group'), table(['Server', 'Site', 'Standing'], voters.map(voterRow))] : [];
+}
+
 function camp({ links }) {
   return [
     h('p', {}, 'An office server’s page lists every site. From here, these machines are in reach:'),
@@ -35,6 +46,7 @@ export function drawSites(status) {
   const content = h('div', {},
     h('h2', {}, status.primary ? `The primary is ${status.primary}` : 'No primary is in reach'),
     h('p', { class: 'quiet' }, status.stalled ? `Nothing becomes final here: ${status.stalled}.` : 'It is the server that makes bookings final.'),
-    status.role === 'voter' ? office(status) : camp(status));
+    status.role === 'voter' ? office(status) : camp(status),
+    group(status));
   fill($('#site-table'), content.textContent, content);
 }
