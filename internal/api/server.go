@@ -242,7 +242,7 @@ func allowWrite(w http.ResponseWriter) {
 func (s *Server) noRoute(c *call) (any, error) {
 	const remedy = "see /openapi.json for the routes"
 	var literal, wildcard []string
-	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut} {
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
 		other := c.r.WithContext(c.r.Context())
 		other.Method = method
 		if !s.routed(other) {

@@ -28,8 +28,10 @@ func (g *Group) Seated() bool { return g.roster.Has(g.self) }
 
 // Learn takes a committed roster from another voter.
 func (g *Group) Learn(r Roster) {
-	g.learn(r)
-	g.drain()
+	if r.Epoch > g.roster.Epoch {
+		g.learn(r)
+		g.drain()
+	}
 }
 
 func (g *Group) learn(r Roster) {

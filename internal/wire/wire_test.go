@@ -65,7 +65,6 @@ func someMessages() []Message {
 		Members{},
 		Members{List: []Member{self, {Name: "voter-1", Role: Voter}}},
 		Group("opaque"),
-		Roster("opaque"),
 		Writes{},
 		Writes{{Stamp: math.MaxUint64}, {Stamp: 1}},
 		Writes(someWrites(40)),
