@@ -21,8 +21,12 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestRandomChanges(t *testing.T) {
+	count := *seeds / 3
+	if testing.Short() {
+		count = 1 // a run has up to 16 machines and one goroutine, so the race detector is slow and finds nothing
+	}
 	for _, size := range []int{1, 3, 5} {
-		for seed := range *seeds / 3 {
+		for seed := range count {
 			t.Run(fmt.Sprintf("voters=%d/seed=%d", size, seed), func(t *testing.T) {
 				t.Parallel()
 				runFaults(t, size, seed, true)
