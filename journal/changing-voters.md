@@ -20,7 +20,7 @@ make the poll safe:
    one who knows the candidate's roster. So a poll of an old roster's voters always turns up the next.
 3. **An answer counts only if it comes from the same roster as the poller's.**
 
-The other way to a floor, a leader's marker, needed no change. Spin finds a fork without 1, and without 2; the third is there by argument. `model/README.md` has the state counts.
+The other way to a floor, a leader's marker, needed no change. Spin finds a fork without any one of the three. For the third it first said "safe", until the search was one entry deeper. `model/README.md` has the state counts.
 
 | Other options, weighed and not built | |
 |-|-|
