@@ -37,7 +37,8 @@ A figure here belongs to the commit beside it. [docs/performance.md](../docs/per
 
 - [baseline](baseline.md): the plain first version, against which every gain is measured.
 - [time-to-settle](time-to-settle.md): where the time goes when a camp returns.
-- [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the targets that were missed.
+- [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the target that was missed.
+- [packed-tables](packed-tables.md): calendars and the ledger in as few bits as their numbers need.
 - [link-emulation](link-emulation.md): a satellite link without root.
 
 ## Finding bugs

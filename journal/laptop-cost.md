@@ -2,7 +2,8 @@
 
 The targets, with 2 million reservations and 3,000 commits a second: 0.02 cores, 150 MB of memory and
 100 MB of disk; and with 200,000 tentative writes, a restart that takes writes in 1 s and serves reads
-in 3 s. After two rounds the disk's target and both of a restart are met. **CPU and memory are missed.**
+in 3 s. Two rounds met the disk's target and both of a restart, and [a third](#the-third-round) that of memory.
+**CPU is still missed, by a factor of two or more.**
 
 | | before | first round | second round | target |
 |-|-|-|-|-|
@@ -129,3 +130,62 @@ An earlier run of the old build gave 2.73 and 2.96, so the machine matters nearl
 spends part of its start on the 2 s for which it looks for peers. The pipeline needs idle cores: on a machine
 that has none, as in [the long fault runs](fault-runs.md), we expect no gain from it. Replaying the tail is
 still serial, since each write depends on the whole history and on those before it.
+
+## The third round
+
+This round had a camp of 16 laptops, which each took 5 writes and 1 read a second while 2,400 clients made
+3,000 in all. Builds were dealt round the laptops, two to eight of each, for 20 to 40 s. The machine's load was
+between 20 and 170, which slows everything through the caches: the old build took 0.050 to 0.061 cores. Only
+figures from one run compare. Signatures and owners arrived during the round, so there are two yardsticks.
+The second had a hub that already did steps 2 and 6.
+
+| | cores | resident MB | disk MB |
+|-|-|-|-|
+| before the round, at 2.3 million writes | 0.056 | 161 | 82 |
+| beside it, packed and with the first four steps below | 0.049 | 148 | 82 |
+| packed, with signatures and owners, at 2.35 million | 0.063 | 151, at most 159 | 85 |
+| beside it, with everything | 0.052 | 135, at most 143 | 86 |
+
+So memory has room, and CPU is about where it was: the steps below paid for [packing](packed-tables.md) and for
+the signatures, which are 6% of the profile, and for little more. `surge --size small --duration 60s` ended with
+134 MB at the median laptop and 139 at the worst, 80 MB of disk, and final results at a camp within 820 ms (p99).
+`restart` took writes after 0.56 s and served reads after 2.6. With its 200,000 tentative writes that laptop
+had 101 MB on disk, and about 400 MB resident just after the start.
+
+What was kept:
+
+1. **A layer is told what a commit changed.** It used to look a booking's slots up before and after each
+   commit. Now the state says, and a bit for each resource tells whether any tentative write has checked it.
+   The layer's own share of the profile went from 10% to 3%.
+2. **A camp's writes ride with its blocks.** While blocks flow, a hub offers writes only after one, or after
+   150 ms. Neighbours see a write up to 60 ms later; the way to the primary is as fast as before. 0.064 to 0.060.
+3. **Four ticks a second while blocks flow**, on one timer, and ten as soon as they stop. 0.060 to 0.053, in a
+   noisy run of two laptops each. With the last step, 500 context switches a second became 350.
+4. **zstd's fastest level**, which the first round could not tell from noise: 0.055 to 0.049, and 1 MB more disk.
+5. A flush sizes its batch beforehand, and the ledger is read ahead in two steps: 0.050 to 0.046.
+6. Fewer than 4 KB of writes are not compressed. A camp server spent 7% on encoding them for each of its links.
+
+What was built, and not kept:
+
+| design | cores, against unchanged | why not |
+|-|-|-|
+| no other site's commit is applied at all | 0.034, 0.048 | wrong answers; it only bounds what applying lazily could gain |
+| no bodies are kept, so most blocks never reach the disk | 0.048, 0.049 | 2%; it saves 11 MB of disk, but a laptop has no log to audit |
+| 10 blocks a second to a camp, not 16 | 0.0471, 0.0489; its server 0.127, 0.140 | final results come 40 ms later |
+| the hub sends blocks once in 110 ms | 0.0461, 0.0479 | the same, or more |
+| reading ahead 16, 48 or 128 writes at a time | 0.0394, 0.0388, 0.0397 and 0.0399 | 3% at best |
+| quiet sockets for clients too | 0.0477, 0.0479 | a write's sync wakes the monitor thread anyway |
+| history is synced every 5 s, not 2 | 0.056, 0.050 | worse; we have not found out why |
+| memtables of 4 MB, not 1 | 0.0475, 0.0498 | 5 MB more memory and 6 more disk |
+| huge pages for the heap | 0.0474, 0.0503 | 235 MB resident |
+| `GOGC=25`, not 15 | 0.0459, 0.0485 | 3 to 7 MB of the room that memory has |
+| a timer slack of 2 ms | 0.0471, 0.0498 | it must be set before the process starts, as systemd's `TimerSlackNSec` does |
+
+Ranges from the hub were again only weighed. Sealing is now 6% of the profile, and a laptop would have to
+unpack and compare what it was sent, since its hub may be another laptop.
+
+The second round guessed that 0.02 cores would need a laptop to stop applying every commit as it comes. That
+would not be enough. With no applying at all, seven tenths of the cost remain: waking, syncing and answering for
+its own clients, unpacking, hashing and storing everybody's commits, and collecting. So we did not build the lazy
+state, which would still have to do the work in the end. A laptop that is to take 0.02 cores on this machine must
+probably be sent less than the whole log.
