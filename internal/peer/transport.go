@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"maps"
 	"net"
 	"sync"
 	"syscall"
@@ -38,6 +39,7 @@ type Transport struct {
 
 	mu      sync.Mutex
 	shaking map[string]time.Time // when the running handshake with an address began
+	shaken  map[string]time.Time // when one ended well, if lately
 }
 
 // Options say how to use the network. Only Linux heeds the last two.
@@ -59,7 +61,7 @@ func NewTransport(id *trust.Identity, o Options) *Transport {
 		direct:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
 		paced:   &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, int(o.UplinkKbit)*1000/8*uplinkPercent/100)},
 		proxy:   o.Proxy,
-		shaking: map[string]time.Time{},
+		shaking: map[string]time.Time{}, shaken: map[string]time.Time{},
 	}
 }
 
@@ -71,16 +73,17 @@ func Listen(addr, congestion string) (net.Listener, error) {
 }
 
 // Dial connects to a peer, without the proxy if it is local.
-func (t *Transport) Dial(ctx context.Context, addr string, local bool) (*Conn, error) {
+func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn, err error) {
+	dialed := time.Now()
 	raw, pace, err := t.connect(ctx, addr, local)
 	if err != nil {
 		return nil, err
 	}
-	if !t.beginHandshake(addr) {
+	if !t.beginHandshake(addr, dialed) {
 		raw.Close()
 		return nil, ErrSurplus
 	}
-	defer t.endHandshake(addr)
+	defer func() { t.endHandshake(addr, err == nil) }()
 	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion), pace: pace}
 	conn := tls.Client(s, t.client)
 	if err := handshake(ctx, s, conn); err != nil {
@@ -125,20 +128,24 @@ func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
 
 // beginHandshake spares a returning link the handshakes of all the attempts that
 // were waiting for it.
-func (t *Transport) beginHandshake(addr string) bool {
+func (t *Transport) beginHandshake(addr string, dialed time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if time.Since(t.shaking[addr]) < handshakeHeadStart {
+	if time.Since(t.shaking[addr]) < handshakeHeadStart || dialed.Before(t.shaken[addr]) {
 		return false
 	}
 	t.shaking[addr] = time.Now()
 	return true
 }
 
-func (t *Transport) endHandshake(addr string) {
+func (t *Transport) endHandshake(addr string, well bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.shaking, addr)
+	maps.DeleteFunc(t.shaken, func(_ string, at time.Time) bool { return time.Since(at) > connectMax })
+	if well {
+		t.shaken[addr] = time.Now()
+	}
 }
 
 func handshake(ctx context.Context, s *socket, conn *tls.Conn) error {
