@@ -24,6 +24,7 @@ A figure here belongs to the commit beside it. [docs/performance.md](../docs/per
 - [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
 - [signed-commits](signed-commits.md): one seal that survives cutting, joining and trimming, and what to do about claims that can't be signed.
 - [signed-writes](signed-writes.md): signing every tentative write for under a byte each.
+- [resuming](resuming.md): what a drop, a crash or a failover costs, and who keeps the uplink.
 - [carry](carry.md): a link that is a USB stick.
 
 ## For those who use it

@@ -29,10 +29,13 @@
 | A crew could cancel another's booking through a replica that was behind | ownership was checked only where a write was accepted; see [revocation](revocation.md) | by hand, now `TestCrewGainsNothingAtALaggingReplica` | 30f4808 |
 | A member could pad a block to 52 MiB, which its peer would store and pass on | zstd skips padding frames, and a packed block is kept as it came | review | 3ad13b3 |
 | A member could hold any number of connections open, or fill a link's memory with claims | nothing counted links without a Hello, or the streams that Haves name | review | b5bb1ce |
+| A camp that turned to its standby during a return sent its backlog again | the standby said what it held only once, and its heartbeat overslept; see [resuming](resuming.md) | reading, and then `TestStandbyIsNotSentWhatWentUpBefore` | 51a103a |
+| After a server's crash, three laptops each fetched the whole return | they had missed each other, and the restarted server waited for one of them | `resent_percent` in `bench settle --crash-server` | 95fd95f |
+| A laptop that crashed twice in a row lost neighbours' writes that it had been serving | what it fetched after a start was synced only 2 s later | `TestSmoke/restart`, on a busy machine | 2e28b68 |
 
 ## Known, and not fixed
 
-- When the round trip jumps under an open connection, `--congestion auto` can slow a return to 30 s: see [separate machines](separate-machines.md).
+- When the round trip jumps under an open connection, `--congestion auto` slowed a return to 30 s. [The likely cause is removed](resuming.md#when-the-round-trip-jumps), but that is not measured.
 - Past the ceiling of about 48,000 writes a second, latency doesn't rise gradually but jumps to several seconds.
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.

@@ -72,7 +72,7 @@ What gossip does better: it is simpler, has no takeover to get wrong, and shows 
 | An idle link carries at most 200 B/s | 130 B/s, both ways with headers, at 56 and 600 replicas, and after 10,000 starts (100 real; of the rest, their streams). |
 
 The paused server leaves little room: 2.5 s of silence, 0.4 s to try the rest of the camp, and three round trips. The simulation loses no
-packets, and one lost in that handshake would break the 5 s.
+packets, and one lost in that handshake would break the 5 s. The handshake now [begins a second sooner](resuming.md#a-paused-camp-server).
 
 ## What the tests found
 

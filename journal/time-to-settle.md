@@ -42,9 +42,9 @@ With real packets the same return takes about 18 s; see [separate machines](sepa
 The benchmark first placed its drops and its crash by the commit that the camp *served*. That stands still until near the end of a return,
 so they came late and looked cheap. They are now placed by the commit that the camp has received.
 
-A crash of the camp server halfway costs about a fifth more bytes, against a target of a tenth. What was in flight is lost twice: once with the server,
-and once when the laptop that took over hands the uplink back a second later. Each new connection also learns its dictionaries afresh. The likely cure
-is for a returning server to leave the uplink alone until the transfer is over; we have not built it.
+A crash of the camp server halfway cost about a fifth more bytes, against a target of a tenth. What was in flight is lost twice: once with the server,
+and once when the laptop that took over hands the uplink back a second later. Each new connection also learns its dictionaries afresh. That was later cured: see
+[resuming](resuming.md).
 
 ## Acknowledgements during the return
 
