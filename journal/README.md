@@ -46,6 +46,6 @@ A figure here belongs to the commit beside it. [docs/performance.md](../docs/per
 
 - [simulation](simulation.md): the production code on a simulated clock, network and disk.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
-- [separate-machines](separate-machines.md): `settle` and `surge` with real packets, up to 600 replicas.
+- [separate-machines](separate-machines.md): `settle` and `surge` with real packets, up to 1,008 replicas; the mass return; cost against replicas and history.
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [bugs](bugs.md): bugs in the product, and what found each.

@@ -32,6 +32,10 @@
 | A camp that turned to its standby during a return sent its backlog again | the standby said what it held only once, and its heartbeat overslept; see [resuming](resuming.md) | reading, and then `TestStandbyIsNotSentWhatWentUpBefore` | 51a103a |
 | After a server's crash, three laptops each fetched the whole return | they had missed each other, and the restarted server waited for one of them | `resent_percent` in `bench settle --crash-server` | 95fd95f |
 | A laptop that crashed twice in a row lost neighbours' writes that it had been serving | what it fetched after a start was synced only 2 s later | `TestSmoke/restart`, on a busy machine | 2e28b68 |
+| With an office cut off, commits stopped for 1.7 s | the remaining voters split the vote; see [separate machines](separate-machines.md#surge) | `bench surge --fault cut` at 600 replicas | 11f6665 |
+| Seven camps got no commits for 9 s of that cut | their standby was in the same office as their uplink | the same run | 9a28d8a |
+| One camp of a mass return took 200 s | `--uplink-kbit` also paced a laptop's first link to its own server; see [separate machines](separate-machines.md#the-mass-return) | `bench settle --returning 20` at 600 replicas | 4becb9a |
+| Backlogs committed at a third of their rate in that run | each look at the primary walked hundreds of streams under the lock | its profile | 44f9543 |
 
 ## Known, and not fixed
 

@@ -114,3 +114,86 @@ Our guess is that a socket that changes to BBR starts from the least round trip 
 until it measures again. That is not confirmed or fixed. A camp that falls back from a fast link to a satellite and keeps its connections could
 meet it; `--congestion bbr` avoided it. In those two runs the load generator was also 2.3 and 0.9 s late at p99.
 In all eight, the p99 at an office was 233 to 2,320 ms (target 250), and that of acknowledgements 63 to 139 ms (target 100).
+
+## A machine for each camp
+
+These later runs had 41 VMs: one of 8 cores for the generator, for each voter and for the busiest camp, and one of 4 for each other camp, with a link of its own
+(from 9605566 on, the last camp had 8). Delay and rates were as above, but in force from the start; offices were 30 ms apart and not capped.
+A cut was `tc` dropping every packet at that site's machines. A camp's link returned 0.03 to 1.1 s after the clock started. Replicas had `--uplink-kbit 2000`.
+Each run was made once, with seed 1, as `emberlab bench … --size full --cluster plan/lab.json`, and all that finished passed the checks.
+The runs at b218c9c, before commits and writes were signed, had the harness of 9fe904b. The mass returns and the first `surge` ran with `--profile`.
+
+### `surge`
+
+| commit | options | replicas | p99 ms: camp final (1,000) | office final (250) | ack (50) | `failover_s` (1) | camp final p99 after the fault |
+|-|-|-|-|-|-|-|-|
+| b218c9c | | 600 | 782 | 99 | 27 | 0.21 | 2,361 |
+| b218c9c | `--fault office --duration 40s` | 1,008 | 828 | 111 | **53** | 0.24 | 4,370 |
+| b218c9c | `--fault cut --history 200000 --duration 40s` | 600 | 786 | 96 | 29 | **1.74** | 11,796 |
+| 6402b75 | the same | 600 | 770 | 89 | 25 | 0.62 | 4,139 |
+
+No run had a needless election, nor did the cut-off office cause one when it came back. At 600 the machines were not the limit: the camps' were about a quarter busy, and 68% at worst.
+At 1,008, most held two camps and were up to 86% busy. The primary took 0.75 cores, a quarter of it to encode columns, and a camp server 0.16 to 0.3, mostly to compress and send.
+An idle camp link carried 186 B/s, and 195 at worst, TCP's acknowledgements included; the emulator and the simulation count 130.
+
+The cut showed two faults.
+
+**Split votes.** With two of five voters gone, the other three must all agree. Their timeouts were drawn from 450 to 750 ms, and two campaigns that begin within about
+a round trip both fail. A shorter second timeout was only weighed: it would starve elections on slow disks. But followers all hear the leader at about the same time, so they can
+take turns, as they already did when its link ended. In the commit group's simulation, with 24 to 34 ms between voters and 1,000 seeds for each cell:
+
+| time to a new primary: median, worst, share over 1 s | one of 3 silent | one of 5 | two of 5 |
+|-|-|-|-|
+| random timeouts | 685 ms, 2.6 s, 14% | 640 ms, 1.8 s, 4% | 665 ms, 2.7 s, 17% |
+| **in turns 40 ms apart** | 610, 630 ms, none | 610, 625 ms, none | 615, 670 ms, none |
+| 70 ms apart | 605, 630 ms, none | 605, 625 ms, none | 620, 700 ms, none |
+
+**A standby in the same office.** A camp server keeps the first two voters that answer, and for 14 of the 35 those shared an office. Seven lost both links in the cut,
+and got no commits for 9 s. A server now goes on looking for a voter elsewhere. After the fix all had turned to their standby within 2 s, though a final result still took up to 4.7.
+
+### The mass return
+
+`settle --returning 20 --backlog 20000 --kill-primary`, with a target of 60 s.
+
+| commit | `settle_s` | all 400,000 committed after | p99 ms: camp final | office final | ack |
+|-|-|-|-|-|-|
+| b218c9c | 47.6 | 12 s | 30,051 | 6,072 | 422 |
+| 9605566 | **about 200**; stopped before its checks | 30 s | | | |
+| 6402b75 | 41.9 | 8 s | 19,857 | 486 | 207 |
+
+The camps' machines are the limit. A replica has a quarter of a core, and those machines were 96% busy or more for over 20 s, while no voter averaged more than 3.6 of its 8 over 4 s.
+The camps that had stayed are slowed most: they take the 400,000 commits while their own tentative writes run again and again, which was up to half of a laptop's time.
+
+The failed run had two causes.
+
+- Nineteen camps had caught up within about a minute. In the twentieth a laptop reached a voter first, and so fetched for the camp. It had dialed its server from a `--join` address, before it knew
+  that server's site, so the socket was paced by `--uplink-kbit`, and the camp got 8,000 commits a second. The limit is now lifted when a link proves near.
+- The primary spent 10 of 18 s under its lock, walking every stream of its tail for each waiting client, only to put those writes off. It now looks only at its own stream, and that work fell from 29%
+  of its time to 2%. [Taking writes in rounds](primary.md) came in between those commits too.
+
+### One camp returns
+
+`settle --history 200000` at 6402b75 took **33.0 s**, against a target of 25; the p99s were 3,355, 99 and 390 ms. The 17 returning replicas shared one VM of 8 cores and kept about 7 busy throughout,
+with the link about a quarter full, so that machine was the limit. (They had 16 cores in the run above that took 20.2 s.) About 4 s went to a replay of the backlog, which a replica that is catching up begins after 15 s.
+
+### Cost against replicas and against history
+
+[The plot](../docs/scale.svg) was first drawn from these single runs, by [these commands](../docs/benchmarks.md#cost-against-replicas-and-against-history).
+The first two are from 6308424 on one busy 32-core machine, and the others are the first two `surge` runs above.
+
+| replicas | 56 | 209 | 600 | 1,008 |
+|-|-|-|-|-|
+| the median laptop's cores | 0.123 | 0.061 | 0.048 | 0.045 |
+| its memory, MB | 156 | 156 | 152 | 145 |
+
+Nothing grows with the cluster. Cores fall because each laptop takes fewer of the 3,000 writes.
+
+History was measured at 4e57769, with eight replicas and the generator on a VM of 8 cores for each point.
+
+| million writes; of them live bookings | 1; 1 | 2; 2 | 5; 5 | 10; 10 | 6; 2 | 10; 2 |
+|-|-|-|-|-|-|-|
+| a laptop's memory, MB | 93 | 122 | 209 | 352 | 194 | 268 |
+| its disk, MB | 39 | 66 | 146 | 279 | 157 | 248 |
+
+**Memory follows live bookings only in part.** One costs 29 bytes, but a write that leaves nothing live still costs 18, since every id is remembered in memory for ever, to recognise retries.
+Only the calendars follow the bookings: they took 76 MB with 10 million live and 21 MB with 2 million. Moving old ids to disk was not tried.
