@@ -43,6 +43,18 @@ func enrol(name string, role wire.Role) *party {
 	return &party{Member: wire.Member{Name: name, Role: role}, id: id, keys: keys, signer: origin.NewSigner(keys, 1, role == wire.Voter)}
 }
 
+// standIn is a party that is quick, and the same in every process.
+func standIn(name string, role wire.Role) *party {
+	keys := origintest.Keys{Name: name, Voter: role == wire.Voter}
+	return &party{Member: wire.Member{Name: name, Role: role}, keys: keys, signer: origin.NewSigner(keys, 1, keys.Voter)}
+}
+
+// submitAs is submit for a stand-in.
+func (p *party) submitAs(name string, count int, stamp bayou.Stamp) []*bayou.Write {
+	body := (&booking.Request{Op: booking.Cancel, Booking: "e41:1", By: booking.Author{Name: name}}).Encode()
+	return p.sign(body, must(p.signer.Papers(body, "")), count, stamp)
+}
+
 func (p *party) body(token string) string {
 	return (&booking.Request{Op: booking.Cancel, Booking: "e41:1", By: p.id.Author(must(p.id.Verify(token)))}).Encode()
 }
@@ -229,14 +241,12 @@ func TestOnlyItsOwnServerIsBelievedAndOnlyByALaptop(t *testing.T) {
 }
 
 func TestLinkOutlastsMorePapersThanItRemembers(t *testing.T) {
-	keys := origintest.Keys{Name: "laptop"}
-	from := &party{Member: wire.Member{Role: wire.Laptop}, keys: keys, signer: origin.NewSigner(keys, 1, false)}
-	l := connect(from, &party{Member: wire.Member{Role: wire.Voter}, keys: keys})
+	from := standIn("laptop", wire.Laptop)
+	l := connect(from, standIn("voter", wire.Voter))
 	for message := range 6 {
 		var ws []*bayou.Write
 		for i := range 2000 {
-			body := (&booking.Request{Op: booking.Cancel, Booking: "x", By: booking.Author{Name: fmt.Sprint(i, "-", i%9*message)}}).Encode()
-			ws = append(ws, from.sign(body, must(from.signer.Papers(body, "")), 1, 1)...)
+			ws = append(ws, from.submitAs(fmt.Sprint(i, "-", i%9*message), 1, 1)...)
 		}
 		expect(t, fmt.Sprint("message ", message), l.send(ws), ws)
 	}
@@ -322,9 +332,8 @@ func BenchmarkLink(b *testing.B) {
 
 // FuzzCheck starts from real messages. Whatever a relay takes, it must be able to pass on.
 func FuzzCheck(f *testing.F) {
-	laptop, relay, voter := enrol("laptop", wire.Laptop), enrol("relay", wire.Camp), enrol("voter", wire.Voter)
-	crew := token("e41", trust.Crew)
-	ws := append(laptop.submit(crew, 2, 1), laptop.submit(crew, 1, 2)...)
+	laptop, relay, voter := standIn("laptop", wire.Laptop), standIn("relay", wire.Camp), standIn("voter", wire.Voter)
+	ws := append(laptop.submitAs("e41", 2, 1), laptop.submitAs("h7", 1, 2)...)
 	for _, l := range []*link{connect(laptop, relay), connect(laptop, voter), connect(voter, relay)} {
 		f.Add(wire.NewEncoder().Encode(l.Prove(wire.Parked(ws[:2]))), l.encoder.Encode(l.Prove(wire.Writes(ws[2:]))))
 	}
@@ -341,6 +350,18 @@ func FuzzCheck(f *testing.F) {
 			writes, _ := m.(wire.Writes)
 			parked, _ := m.(wire.Parked)
 			expect(t, "passed on", out.send(writes, parked), writes, parked)
+		}
+	})
+}
+
+func FuzzExamine(f *testing.F) {
+	laptop := enrol("laptop", wire.Laptop)
+	real := laptop.submit(token("e41", trust.Crew), 1, 1)[0].Proof.Papers
+	f.Add(real.Text)
+	f.Add("\x00\x00\x00\x00\x00\x00\x00\x01\xff\xff")
+	f.Fuzz(func(t *testing.T, text string) {
+		if _, err := laptop.keys.Examine(bayou.NewPapers(real.ID.Stream, text)); err == nil && text != real.Text {
+			t.Errorf("took %q for papers", text)
 		}
 	})
 }
