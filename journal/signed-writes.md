@@ -50,6 +50,23 @@ Measured in one process at 12b16de, on a busy machine, with one write to a run. 
 | Its disk | 21 MB more |
 | Loading them at a start, which verifies nothing | 0.20 s, against 0.24 s without proofs: no difference that we can see |
 
+Then `emberlab bench --size small --history 300000`, on a machine that other work kept busy, and unevenly so:
+
+| | Before, 30f4808 | After, 12b16de |
+|-|-|-|
+| `settle`, two runs each: bytes a write, up | 9.82, 9.84 | 10.25, 10.13 |
+| the time that the link needs for them | 7.9 s, 7.9 s | 8.3 s, 8.2 s |
+| the time to settle, which shows only how busy the machine was | 11.2 s, 19.9 s | 18.0 s, 12.8 s |
+| `restart` with 200,000 tentative writes: until it takes writes, and serves reads | 0.44 s, 1.47 s | 0.56 s, 1.54 s |
+| its CPU, memory and disk | 2.3 s, 238 MB, 29 MB | 2.4 s, 293 MB, 50 MB |
+| `surge`: cores for each replica, and for the primary | 0.238, 0.454 | 0.251, 0.465 |
+| acknowledgements at the median and 99th percentile | 1.3 ms, 13 ms | 1.8 ms, 26 ms |
+| the same after the primary's kill | 1.2 ms, 4.5 ms | 1.3 ms, 14 ms |
+| busy cores of the machine's 32 meanwhile | 13 | 21 |
+
+So bytes rose by 3 to 4%, and a restarted laptop's memory by more than twice what its proofs take. The acknowledgements need
+a quiet machine: these runs can't tell 30 µs from the other work.
+
 The bad case is a backlog between two camps that have both lost the primary, or from a voter that has: 83 bytes a write for 10.
 We found no simple way round that. A relay that got thinned writes from two sides would have no place at which to end a message.
 
