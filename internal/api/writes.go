@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/booking"
@@ -87,14 +88,13 @@ func (s *Server) submit(c *call, subs []replica.Submission) ([]client.Result, er
 	for i := range subs {
 		subs[i].Token = c.token
 	}
-	accepted, err := s.Node.Submit(c.r.Context(), &c.session, subs)
+	var patience time.Duration
+	if c.query.wait {
+		patience = c.query.timeout
+	}
+	accepted, err := s.Node.SubmitAndWait(c.r.Context(), &c.session, subs, patience)
 	if err != nil {
 		return nil, err
-	}
-	if c.query.wait {
-		ctx, cancel := c.patience()
-		defer cancel()
-		s.Node.AwaitResults(ctx, &c.session, accepted)
 	}
 	results := make([]client.Result, len(accepted))
 	for i := range accepted {

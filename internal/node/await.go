@@ -4,42 +4,43 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"emberline/internal/replica"
 )
 
-// AwaitResults brings results up to date once they are all final or ctx has ended. It
-// can't fail: the writes are stored, and the client must be told so.
-func (n *Node) AwaitResults(ctx context.Context, s *replica.Session, results []replica.Result) {
+// awaitFinal makes results final as their writes commit, and reports whether all had by the deadline.
+func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, results []replica.Result) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	for part := range slices.Chunk(results, recordsPerCall) {
 		// New writes commit in the order of the batch, so one wait usually does for all.
-		for i := len(part) - 1; i >= 0 && ctx.Err() == nil; i-- {
-			if part[i].Commit == 0 && n.AwaitCommit(ctx, part[i].ID) {
-				n.updateResults(ctx, s, replica.Committed, part)
+		for i := len(part) - 1; i >= 0; i-- {
+			if part[i].Commit == 0 && (!r.awaitCommit(ctx, part[i].ID) || r.lookUpFinal(ctx, s, part) != nil) {
+				return false
 			}
 		}
-		n.updateResults(ctx, s, replica.Tentative, part)
 	}
+	return true
 }
 
-// updateResults looks up again those results that are not final. What the view can't
-// give stays as it was.
-func (n *Node) updateResults(ctx context.Context, s *replica.Session, view replica.View, results []replica.Result) {
-	if !slices.ContainsFunc(results, func(r replica.Result) bool { return r.Commit == 0 }) {
-		return
-	}
-	_ = n.whenCaughtUp(ctx, func(r *replica.Replica) error {
+// lookUpFinal replaces those of the results that have become final.
+func (r *run) lookUpFinal(ctx context.Context, s *replica.Session, results []replica.Result) error {
+	return r.until(ctx, &r.moved, func() (done bool, err error) {
 		for i := range results {
 			if results[i].Commit != 0 {
 				continue
 			}
-			if rec, err := r.Record(s, view, results[i].ID); err == nil {
+			rec, err := r.replica.Record(s, replica.Committed, results[i].ID)
+			if _, behind := errors.AsType[*replica.BehindError](err); behind {
+				return false, nil
+			} else if err == nil {
 				results[i] = rec.Result
 			} else if !errors.Is(err, replica.ErrUnknown) {
-				return err
+				return true, err
 			}
 		}
-		return nil
+		return true, nil
 	})
 }
 

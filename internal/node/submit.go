@@ -14,55 +14,58 @@ const resultPatience = 2 * time.Second
 // Submit accepts writes in order, all or none, and returns their results once they are
 // on disk. Like a read, it updates the session.
 func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Submission) ([]replica.Result, error) {
-	for {
+	return n.SubmitAndWait(ctx, s, subs, 0)
+}
+
+// SubmitAndWait is Submit for a client that will wait some time for final results. Only if
+// that runs out are the writes executed tentatively.
+func (n *Node) SubmitAndWait(ctx context.Context, s *replica.Session, subs []replica.Submission, patience time.Duration) ([]replica.Result, error) {
+	for deadline := time.Now().Add(patience); ; {
 		r := n.run.Load()
-		results, err := r.submit(ctx, s, subs)
-		if err != ErrStopped || !n.awaitSuccessor(ctx, r) {
+		results, err := r.submit(ctx, s, subs, deadline)
+		if err != ErrStopped {
 			return results, err
 		}
+		if n.awaitSuccessor(ctx, r) {
+			continue
+		}
+		if results != nil {
+			err = nil // the writes are stored, and the client must be told so
+		}
+		return results, err
 	}
 }
 
-func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Submission) ([]replica.Result, error) {
+// submit returns some results, if only pending ones, whenever the writes are on disk.
+func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Submission, deadline time.Time) ([]replica.Result, error) {
 	var receipt *replica.Receipt
-	var wait <-chan struct{}
-	if err := r.do(func() (err error) {
-		if receipt, err = r.replica.Submit(s, subs); err == nil && !r.replica.Durable(receipt) {
-			wait = r.flushed.next()
+	err := r.until(ctx, &r.flushed, func() (done bool, err error) {
+		if receipt == nil {
+			receipt, err = r.replica.Submit(s, subs)
 		}
-		return err
-	}); err != nil {
+		return err != nil || r.replica.Durable(receipt), err
+	})
+	if err != nil {
 		return nil, err
 	}
-
-	var results []replica.Result
-	var deadline <-chan time.Time // set once there is an answer to fall back on
-	for {
-		if wait != nil {
-			select {
-			case <-wait:
-			case <-deadline:
-				return results, nil
-			case <-ctx.Done():
-				return nil, ctx.Err()
-			case <-r.ctx.Done():
-				return nil, ErrStopped
-			}
-		}
-		wait = nil
-		if err := r.do(func() (err error) {
-			var soon bool
-			if !r.replica.Durable(receipt) {
-				wait = r.flushed.next()
-			} else if results, soon, err = r.replica.Results(s, receipt); soon {
-				wait = r.moved.next()
-			}
-			return err
-		}); err != nil || wait == nil {
-			return results, err
-		}
-		if results != nil && deadline == nil {
-			deadline = time.After(resultPatience)
-		}
+	results := receipt.Pending()
+	if time.Now().Before(deadline) && r.awaitFinal(ctx, deadline, s, results) {
+		return results, nil
 	}
+
+	replay, cancel := context.WithTimeout(ctx, resultPatience)
+	defer cancel()
+	err = r.until(replay, &r.moved, func() (done bool, err error) {
+		latest, soon, err := r.replica.Results(s, receipt)
+		for i := range latest {
+			if !latest[i].Pending {
+				results[i] = latest[i]
+			}
+		}
+		return !soon, err
+	})
+	if err == replay.Err() {
+		err = nil
+	}
+	return results, err
 }

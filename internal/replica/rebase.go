@@ -26,8 +26,9 @@ const (
 	// rebaseGuess is the cost of one write. It keeps the first commits after an absence
 	// from starting a replay of a backlog that is about to commit.
 	rebaseGuess = 5 * time.Microsecond
-	// While catching up, a view is out of date as soon as it is built.
-	rebaseGapCatchingUp = 15 * time.Second
+	// While catching up, a view is out of date as soon as it is built. The gap outlasts an
+	// ordinary return, even on slow machines.
+	rebaseGapCatchingUp = time.Minute
 )
 
 func (r *Replica) paceRebase() {

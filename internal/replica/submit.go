@@ -38,6 +38,15 @@ type Receipt struct {
 	history store.Mark
 }
 
+// Pending returns a result for each of the receipt's writes, with no outcome yet.
+func (r *Receipt) Pending() []Result {
+	results := make([]Result, len(r.ids))
+	for i, id := range r.ids {
+		results[i] = Result{ID: id, Pending: true}
+	}
+	return results
+}
+
 // Submit accepts writes in order, all or none, and adds them to the session. A retry of
 // a known write adds nothing to the log. The shell waits until the receipt is Durable,
 // and then answers with its Results.
@@ -172,15 +181,12 @@ func (r *Replica) Durable(receipt *Receipt) bool {
 // Results returns the results of a receipt's writes. They are all pending if the replica
 // is behind the client; then soon is set if a replay in progress will mend that.
 func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon bool, err error) {
-	results = make([]Result, len(receipt.ids))
+	results = receipt.Pending()
 	var v reading
 	if !receipt.blind {
 		v, err = r.honour(&receipt.needs, Tentative)
 	}
 	if receipt.blind || err != nil {
-		for i, id := range receipt.ids {
-			results[i] = Result{ID: id, Pending: true}
-		}
 		// A whole rebase is too long for an acknowledgement to wait.
 		r.rebase.wanted = r.rebase.wanted || !receipt.blind
 		return results, !receipt.blind && r.log.Shown().Commit >= receipt.needs.Commit, nil
