@@ -2,6 +2,33 @@
 
 Why Emberline is built as it is: each problem, the options, what was measured and what we guessed wrong.
 A figure here belongs to the commit beside it. [docs/performance.md](../docs/performance.md) has the present ones.
+Read [the architecture](../docs/architecture.md) first.
+
+## Where to begin
+
+Follow a camp's return from 32 s to 10: [baseline](baseline.md), [bytes-on-the-link](bytes-on-the-link.md), [primary](primary.md) and
+[time-to-settle](time-to-settle.md). Then see what real packets make of it, in [separate-machines](separate-machines.md).
+For the hardest part of being correct, read [voter-recovery](voter-recovery.md) and then [changing-voters](changing-voters.md).
+For what is still wrong, read [laptop-cost](laptop-cost.md) and [the end of bugs](bugs.md#known-and-not-fixed).
+
+These rival designs were built and measured, and can be checked out:
+
+| | lost | at | to |
+|-|-|-|-|
+| [Encoding on a far link](bytes-on-the-link.md) | rows with zstd | 252374d | columns with dictionaries |
+| [Catching up](catching-up.md) | a checkpoint's changed chunks | 973ddb6 | ranges of results |
+| [Whom to sync with](partners.md) | uniform gossip | 449e54f | a tree |
+| [Replay](replay.md) | everything, always | bcd8347 | what was touched while the tail is short, else everything |
+| | only what was touched, always | e115647 | the same |
+| [Proposing](primary.md) | one block at a time | 5eb7ea6 | a pipeline |
+
+Smaller trials that were never committed have figures but no commit. An option that was only *weighed* was not built.
+
+- **P1 to P8** are [the promises](../docs/promises.md#the-promises). `settle`, `surge`, `ceiling` and `restart` are [the benchmarks](../docs/benchmarks.md),
+  and `geo`, `leo` and `thin` are [links](../docs/lab.md#links).
+- **The starting design** is the one written before any code, and the **targets** were set then too.
+- **A busy machine** was shared with other work. Trust its bytes and counts, and compare its times only within one run.
+- A camp's **hub** is the replica that has its uplink: the server, or a laptop in its stead.
 
 ## The shape of a replica
 

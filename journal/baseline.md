@@ -35,3 +35,5 @@ uplink is the slower direction. The surprise was `redo_per_write`. We had design
 returning camp, which came out at 1.2. The worst replica was a laptop in a camp that was never cut off:
 each of its writes stays tentative for a 700 ms round trip, some 20 blocks land in that time, and each
 block replays the whole tail.
+
+The bytes led to [columns](bytes-on-the-link.md), and the redo to [a layer for short tails](replay.md).

@@ -1,5 +1,7 @@
 # Bugs in the product, and what found them
 
+P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put in on purpose are in [planted bugs](planted-bugs.md).
+
 | symptom | cause | found by | fixed in |
 |-|-|-|-|
 | A damaged store opened without a word, and acknowledged writes were gone | Pebble takes damage at the end of its log for a torn write; see [storage](storage.md) | the store's bit-flip test | 1e52df4 |
@@ -12,20 +14,20 @@
 | Writes were refused (P6) while a running replica set damaged history aside | calls failed with the run that they had begun in; by review, `Moved` could also wait on it for ever | `TestDamagedHistoryIsFetchedAgain` | 3a9f8fc |
 | Nothing from a camp committed (P7) while its server was low on space | laptops kept as their parent a server that took none of their writes | review, then `TestCampGoesRoundAServerThatIsLowOnSpace` | 45eb26d |
 | A hundred valid but costly writes caused an election | proposals, readers and replay each ran them under the lock that heartbeats need | `TestCostliestWritesNeitherStallNorUnseatThePrimary` | 612a515 |
-| They still did on two shared cores | the primary went on replaying them for its tentative view, under the lock: 5.7 s in all, against under 0.7 s now that it waits for their commits | the same test, pinned to two cores | `replica.commitsOutrunReplay` |
-| So did writes with long conditions, all different | compiling them didn't count toward the work in a block | review, then the same test | 612a515 |
+| Costly writes still caused one on two shared cores | the primary went on replaying them for its tentative view, under the lock: 5.7 s in all, against under 0.7 s now that it waits for their commits | the same test, pinned to two cores | 84c7464 |
+| Writes with long conditions, all different, caused one too | compiling them didn't count toward the work in a block | review, then the same test | 612a515 |
 | The partner policy remembered every address that it had ever dialed | nothing removed old attempts | review | 45eb26d |
 | After a plain power cut a store could refuse to open (P1) | Pebble syncs its directory once for a new manifest and the marker that names it, so the marker could survive alone | the store's crash test, under the race detector | f6c2b0f |
 | A simulation seed didn't repeat its run | saved writes re-entered the tail in map order, which decided the copy that a retry found | `TestSeedRepeatsItsRun` | 6e99b32 |
-| A cut-off camp's tentative views differed until the link returned, and new writes stayed on one disk | a replica with parked writes passed nothing on; now those travel ahead of the rest, and only the way to the voters is held | 7 of 50,004 simulation seeds | "replica: parked writes travel round a cut-off camp" |
-| Of two blind bookings made 20 ms apart, the later one won tentatively half the time | stamps had a grain of 100 ms, to save bytes; now they tell milliseconds apart until a backlog builds up | `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` | the same |
+| A cut-off camp's tentative views differed until the link returned, and new writes stayed on one disk | a replica with parked writes passed nothing on; now those travel ahead of the rest, and only the way to the voters is held | 7 of 50,004 simulation seeds | 3ff1320 |
+| Of two blind bookings made 20 ms apart, the later one won tentatively half the time | stamps had a grain of 100 ms, to save bytes; now they tell milliseconds apart until a backlog builds up | `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` | 3ff1320 |
 | Several replicas of a camp kept uplinks for good, so writes crossed the satellite up to four times | a link to the primary counted as shorter than one to another voter | `TestEachWriteCrossesACampsLinkOnce`, `TestOneAddressIsEnough` | f335f5e |
-| When 20 camps returned together, commits seemed to stop and the voters held election after election | see [separate machines](separate-machines.md#the-mass-return-failed) | `bench settle --returning 20` on VMs | "replica: a mass return no longer starves the commit group" |
-| A `changed` event could carry a committed result | a tentative second copy of a committed request changed its verdict | the independent check | the same |
+| When 20 camps returned together, commits seemed to stop and the voters held election after election | see [separate machines](separate-machines.md#the-mass-return-failed) | `bench settle --returning 20` on VMs | 8edcb81 |
+| A `changed` event could carry a committed result | a tentative second copy of a committed request changed its verdict | the independent check | 8edcb81 |
 | Long torture runs nearly stopped committing, and then needed 63 to 70 s to settle (P7) | a voter's start grew with history until two were seldom up together; see [voter restart](voter-restart.md) | three runs of `emberlab torture`, of 15 and 30 minutes | d675a28 |
 | A voter stalled for 300 ms at each snapshot | it was encoded into one buffer | `emberlab bench ceiling` | 6308424 |
 | One write with the highest stamp pinned every clock, so that names alone ordered later writes | a clock followed any stamp; past a limit, wall clocks now order them | review, while [signing writes](signed-writes.md) | 12b16de |
-| One parked write that followed nothing made voters refuse all its camp's carried files, and delayed each return by 30 s | a parked write was taken to wait for a real commit | the same | `replica/parked.go` |
+| One parked write that followed nothing made voters refuse all its camp's carried files, and delayed each return by 30 s | a parked write was taken to wait for a real commit | the same review | c3b6f88 |
 | A crew could cancel another's booking through a replica that was behind | ownership was checked only where a write was accepted; see [revocation](revocation.md) | by hand, now `TestCrewGainsNothingAtALaggingReplica` | 30f4808 |
 | A member could pad a block to 52 MiB, which its peer would store and pass on | zstd skips padding frames, and a packed block is kept as it came | review | 3ad13b3 |
 | A member could hold any number of connections open, or fill a link's memory with claims | nothing counted links without a Hello, or the streams that Haves name | review | b5bb1ce |

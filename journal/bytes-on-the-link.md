@@ -4,13 +4,14 @@ A returning camp sends 200,000 writes up a 2 Mbit/s link, so each byte of a writ
 (`252374d`), rows with zstd cost 36.9 bytes a write up and 30.2 down in `emberlab bench settle`, against targets of 16
 and 13. The link alone then needed 29.7 of the 32.2 s.
 
-**The choice:** columns with dictionaries (`internal/wire/column`) on links between sites. Rows with zstd stay on disk,
+**The choice:** columns with dictionaries (`internal/wire/column`, dbb415b) on links between sites. Rows with zstd stay on disk,
 in the Raft log and inside a site, and as the escape for any message that columns refuse.
 
 ## The two, measured
 
 `go test ./internal/wire/column -run - -bench Return -benchtime 1x` repeats this. It counts frames, without TLS and TCP,
-on a new connection for each line. The row format is still that of `baseline`. Times are from one run on a busy machine.
+on a new connection for each line. The figures are from a3058bd, when rows were still as at `baseline`, and the times from one run on a busy machine.
+[Authors](revocation.md#what-an-author-costs), [seals](signed-commits.md#cost) and [signatures](signed-writes.md#what-it-costs) came later, and rows now use zstd's fastest level.
 
 *Season* is the benchmark's traffic. *Agency* is made to differ from it: every ID a UUID, notes in real English (Newton's
 *Opticks*), times to the minute, seven decimals, a quarter of all writes puts, 2,400 authors on 600 streams.
@@ -50,7 +51,7 @@ up and 6.44 down for season, and 24.84 and 24.78 for agency.
 | | season up | down | agency up | down |
 |-|-|-|-|-|
 | one model for the whole connection, not one a message | 4.20 | 2.63 | 4.98 | 13.79 |
-| FSE for each column, not zstd | 3.87 | 1.78 | 3.96 | 2.90 |
+| FSE (zstd's entropy coder, alone) for each column, not zstd | 3.87 | 1.78 | 3.96 | 2.90 |
 | notes as words from a dictionary | 1.57 | 1.30 | 2.90 | 2.50 |
 | UUIDs as bits, not text | 0.23 | 0.22 | 3.64 | 3.51 |
 | a target as a reference to a recent UUID | 0.20 | 0.16 | 3.55 | 2.96 |

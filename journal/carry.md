@@ -20,9 +20,9 @@ Three rules replace the conversation. These were chosen by argument, and the alt
 - **A site's position is what its last file said, not the highest.** A restored camp goes back. An old
   file read late only makes the next answer longer.
 
-The seal comes last, so that a file is written in one pass. The reader therefore keeps the whole file on
-disk and checks it before it decodes a frame. A seal on each frame would need no such copy, but a damaged file
-would then be half applied.
+The file's signature comes last, so that it is written in one pass. The reader therefore keeps the whole file on
+disk and checks it before it decodes a frame. A signature on each frame would need no such copy, but a damaged file
+would then be half applied. That signature shows only who wrote the file. Later, the [commits](signed-commits.md) and [writes](signed-writes.md) in it got their own.
 
 In `TestCarriedFilesSettleACamp`, 20,002 writes took about 11 KB there and 28 KB back. Those writes are
 nearly alike; [bytes-on-the-link.md](bytes-on-the-link.md) has figures for realistic ones.

@@ -8,7 +8,7 @@ either the chunks of a checkpoint that differ from the receiver's, or the trimme
 
 ## What was built
 
-The checkpoint is commit `973ddb6` (`internal/lab/checkpoint`), removed by the next. **It was never wired into a
+The checkpoint is commit `973ddb6` (`internal/lab/checkpoint`), removed in `ce557a3`. **It was never wired into a
 running replica.** It is a package that cuts a real `booking.State` and one compact result per write (with crew, incident and
 note) into content-hashed chunks, lists them in a manifest, sends those that the receiver lacks, and builds a new
 state, which it hands over whole or not at all. Every install was checked by `Sum`, and every 997th write against the sender's.
@@ -23,7 +23,7 @@ The order of the rows decides how many chunks a write dirties, so we tried three
 In the last two, results never change, so their chunks are 16 times longer, up to 4,096 rows.
 
 The data is `lab/traffic`, seed 1: 4,900 resources, 2 million bookings, then the usual mix from 72 clients on 18 streams.
-Both sides use rows and the same zstd settings, and neither carries prints. Chunks are compressed together in parcels the size of a range.
+Both sides use rows and the same zstd settings, and neither carries prints (the fingerprints that tell a retry from a different write). Chunks are compressed together in parcels the size of a range.
 
 ```
 git checkout 973ddb6
@@ -95,5 +95,5 @@ checkpoint CSNs, pinning, a second state, and a second way to commit, with its o
 it has dropped what the chain covers. Ranges are the ordinary path, and a camp that is still catching up gains from every block.
 
 **A checkpoint would win** for an empty replica: 5% fewer bytes than tight rows, and less CPU, since it applies no booking that was later moved
-or cancelled. The same goes for every start, which now folds all ranges. It would win by far if old results could be dropped, or if most writes
+or cancelled. The same goes for every start, which folds all ranges; voters later got a [local snapshot](voter-restart.md) for that. It would win by far if old results could be dropped, or if most writes
 overwrote one another, as positions reported every few seconds would. While every write keeps a result for ever, the state is as long as the history.

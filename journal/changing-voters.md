@@ -12,7 +12,7 @@ voter. Its disk says that it is alone, so it asks nobody, elects itself and give
 
 ## What we chose
 
-A **roster** (voters, learners, removed keys) is an entry in the group's log, and names each member by its key. Three things
+Since a490b82, a **roster** (voters, learners, removed keys) is an entry in the group's log, and names each member by its key. Three things
 make the poll safe:
 
 1. **A voter keeps the last committed roster beside its key**, not in its data. The key is what makes a voter, so the two are lost together.
@@ -20,7 +20,8 @@ make the poll safe:
    one who knows the candidate's roster. So a poll of an old roster's voters always turns up the next.
 3. **An answer counts only if it comes from the same roster as the poller's.**
 
-The other way to a floor, a leader's marker, needed no change. Spin finds a fork without any one of the three. For the third it first said "safe", until the search was one entry deeper. `model/README.md` has the state counts.
+Spin finds a fork without any one of the three. For the third it first said "safe", until the search was one entry deeper.
+[The model's page](../model/README.md) has the state counts. A restarted voter may also recover through a working leader, without a poll, and that needed no change.
 
 | Other options, weighed and not built | |
 |-|-|
@@ -64,7 +65,7 @@ time between two answers, as the median of seven, with the range.
 | `emberline handover` | 115 | 109–122 |
 | The primary gets SIGTERM, and hands over | 100 | 96–102 |
 | It is killed, and its sockets close | 169 | 150–174 |
-| It is frozen, as when its power or link goes (before followers took turns after a silence) | 706 | 579–1,193 |
+| It is frozen, as when its power or link goes (before followers [took turns](separate-machines.md#surge) after a silence) | 706 | 579–1,193 |
 
 The primary stops proposing and has the library transfer the lead. Blocks that it had drafted are thrown away, and the successor executes those writes again.
 

@@ -18,7 +18,8 @@ rule, since their name is what owns a booking.
 
 X.509 name constraints cover host names, and the stock verifier that applies them insists on a clock. Our rule is a few lines in `trust/chain.go`.
 The price: a laptop that a deputy enrolled sends a second certificate in each handshake, and a deputy's token carries one. One such
-token was 960 bytes. Nothing is added to writes or commits between replicas.
+token was 960 bytes. Nothing was added to writes or commits between replicas. (Now that [writes are signed](signed-writes.md), certificates also
+travel ahead of each stream, and a token has a key of its own.)
 
 ## The code
 
@@ -28,7 +29,7 @@ Invitations are files, so that `invite` needs no token and they outlive a restar
 
 ## Who is a founder
 
-This is how it was while the voters were fixed. Now `init` founds alone, and all others [join empty](changing-voters.md).
+This is how it was while the voters were fixed (0f70da4 and 22c85be). Now `init` founds alone, and all others [join empty](changing-voters.md).
 
 [A voter can't tell that its disk is old](voter-recovery.md), but it can see an empty one, and the group refuses to start when a majority is empty.
 So the other first voters can't just join empty: two empty of three never start. Nor can every invited voter be given a founder's folder. Two
@@ -45,12 +46,13 @@ What is left: if the inviter's seats *and* data are restored from before the oth
 
 It is now [judged at commit](revocation.md). This is how it stood before.
 
-Checking at commit is the right way, and is not done. The state keeps no owner, a laptop's memory is at its limit, and a write would have to say
-whether its author was a crew. Checking at accept costs dispatchers nothing, and changes no result.
+Checking at commit was the right way, and we put it off. The state kept no owner, a laptop's memory was at its limit, and a write would have had to say
+whether its author was a crew. Checking at accept cost dispatchers nothing, and changed no result.
 
-That leaves a booking that the replica hasn't heard of. Letting the write through would let a crew cancel anything by picking a replica that is behind, or
-cancel a predictable id in advance. So it is refused. Asking that the booking be *committed* would close the remaining gap, but a cut-off
-crew could then not cancel what it had just booked, which is the point of the product. We tried that gap on real processes (book under the victim's id at a replica that lacks it, then cancel), and it works.
+That left a booking that the replica hadn't heard of. Letting the write through would let a crew cancel anything by picking a replica that is behind, or
+cancel a predictable id in advance. So it was refused. One gap remained: book under the victim's id at a replica that lacks it, then cancel. We tried that
+on real processes, and it worked. Asking that the booking be *committed* would have closed it, but a cut-off crew could then not cancel what it had just
+booked, which is the point of the product.
 
 ## Retiring
 

@@ -1,6 +1,7 @@
 # Long fault runs, and real power loss
 
 [`emberlab torture`](../docs/promises.md) judged every run: 3 voters and 2 camps of 3 replicas, `--keep-log 2000`.
+An acknowledged write that never commits is [excused](../docs/promises.md#what-is-excused) if every disk that may have held it was destroyed.
 
 | run | commit | writes/s | operations | faults | violations | acknowledged | excused |
 |-|-|-|-|-|-|-|-|
@@ -21,29 +22,28 @@ All three missed P7. That led to [snapshots for voters](voter-restart.md). With 
 settled in 11 s, though on a larger machine, which was busy with other work. Back on an 8-core VM it settled in 16 s.
 There commits still paused often, and 3.6% of the acknowledged writes were excused, so the power-loss runs remain the better evidence for P1.
 
-**Commits nearly stop under this many faults.** A start replays all history, and a restarted voter needs a primary or all the
+**Commits nearly stop under this many faults.** A start then replayed all history, and a restarted voter needs a primary or all the
 other voters. Torture killed all voters about every 30 s, and single ones in between. The first run committed about 467,000 writes
 in its last 11 minutes of faults, and the second about 20,000 in its last 5, of 3,000 offered a second. When we looked at the first,
 its VM had no idle time and all three voters were reading their disks. Tails grew to a million writes.
 
-- **30 min.** Eight replicas agreed at commit 4,141,835 within 42 s. `camp-1-server` began 2.7 million commits behind,
+- **The first, of 30 min.** Eight replicas agreed at commit 4,141,835 within 42 s. `camp-1-server` began 2.7 million commits behind,
   and at 60 s stood at 3,715,072. It was taking about 48,000 a second, and needed about 70 s in all. We don't know why it
   stayed so far behind its own laptops.
-- **15 min.** A primary was elected within 2 s, and the voters held 1.15 million tentative writes. Committing them took nearly the whole
+- **The second, of 15 min.** A primary was elected within 2 s, and the voters held 1.15 million tentative writes. Committing them took nearly the whole
   minute; all replicas agreed within 63 s.
-
-- **30 min again**, with a pipelined primary. It kept up for 14 minutes, to commit 2.7 million, and committed nothing in the last 8.
+- **The third, of 30 min**, with a pipelined primary. It kept up for 14 minutes, to commit 2.7 million, and committed nothing in the last 8.
   A voter's start took 1.8 s at 0.6 million commits and 8 s at 2.7 million (medians, on a VM with under 10% idle), while torture hit a voter
   every few seconds. One goroutine applying history was 60% of a start's processor time. Afterwards a primary was elected in 3 s and committed
   1.84 million writes, and seven replicas agreed at 5,007,752 within the minute. `camp-1-server` began at 1,900,544, and it and one laptop were still
-  560,000 behind. No replica logged a warning. Later changes to the start have not had this run.
+  560,000 behind. No replica logged a warning.
 
 **Little can be said about P1 from them.** While nothing commits, wipes and restores in the camps keep destroying tentative writes, and
 30%, 10% and 15% of the acknowledged writes were excused. A real loss could hide among those. The power-loss runs excuse nothing.
 
-**The 24 were the lab's fault.** Twelve starts of one voter failed with "address already in use", and each counts twice. That VM gave
+**The 24 violations of "stays up" were the lab's fault.** Twelve starts of one voter failed with "address already in use", and each counts twice. That VM gave
 outgoing connections ports from 16384 to 32767, where the lab also put its replicas. Since 1c391bb it avoids the system's range.
-A second reader found torture as strict as before: only the choice of ports changed, and a failed start still counts. The third run had none.
+A review of that change found torture as strict as before: only the choice of ports changed, and a failed start still counts. The third run had none.
 
 ## Power loss
 
@@ -86,6 +86,7 @@ this judge allows nothing. We left it so, and worked the case out by hand; the o
 The five machines were 8-core VMs, set up with `init`, `invite` and `join` as [the guide](../docs/operations.md) says, but without systemd. They had 600 ms between
 camp and office, 30 ms between voters, and disks slowed to 1,000 operations a second. Torture had nine replicas of its own on them.
 The cuts hit one voter 9 times (the primary 6 times in one cluster and 4 in the other), all voters 3 times, one camp machine twice, both while cut off 3 times, and all five once.
-Every replica started again, and none logged a warning. Afterwards a voter was emptied and enrolled again under its name, as the guide says, and caught up.
+Every replica started again, and none logged a warning. Afterwards a voter was emptied and enrolled again under its name, as the guide then said, and caught up.
+(A voter is now [removed and replaced](changing-voters.md).)
 
 The four machines repeated this after snapshots were changed, laid out by `emberlab plan` and with disks at full speed. Five of the cuts hit all voters, and two the camp while it was cut off.

@@ -5,6 +5,8 @@ The targets, with 2 million reservations and 3,000 commits a second: 0.02 cores,
 in 3 s. Two rounds met the disk's target and both of a restart, and [a third](#the-third-round) that of memory.
 **CPU is still missed, by a factor of two or more.**
 
+Up to the third round, this page is as we wrote it after the second. The third took up some designs that the second had dropped.
+
 | | before | first round | second round | target |
 |-|-|-|-|-|
 | cores | 0.055 to 0.074 | 0.042 to 0.055 | 0.041 to 0.051 | 0.02 |
@@ -42,9 +44,9 @@ the process's log. `emberlab bench restart` times them through the API.
 - **Gears.** One processor would be too few for catching up, so a laptop drops to it, and to `GOGC=15`,
   only while it allocates little. What that does to `settle` has not been measured.
 
-What gained too little to keep:
+What gained too little to keep then:
 
-- zstd's fastest level: up to 5% more disk, and a gain that did not stand out from the noise.
+- zstd's fastest level: up to 5% more disk, and a gain that did not stand out from the noise. (The third round kept it.)
 - Fewer compactions (threshold 12, not 4): 0.0439 cores against 0.0428, and up to 6 MB more disk.
 - Collecting more often. `GOGC` of 15, 10, 7 and 5 gave 155, 152, 151 and 149 MB, for 0.043, 0.045, 0.046
   and 0.050 cores. Only 83 MB are live; 33 MB are the program's file, which replicas on a machine share.
@@ -57,7 +59,7 @@ and 0.049 to 0.051 in the next run without.
 ### Other designs
 
 Each was a rough prototype, run beside an unchanged laptop for 45 to 140 s. Identical laptops differed by
-1 to 2%, but only single runs or pairs lie behind these figures. **None was kept.**
+1 to 2%, but only single runs or pairs lie behind these figures. **None was kept** in that round; the third kept a form of the second and of the third row.
 
 | design | cores, against unchanged | why not |
 |-|-|-|
@@ -66,7 +68,7 @@ Each was a rough prototype, run beside an unchanged laptop for 45 to 140 s. Iden
 | 2 ticks a second, not 10 | 0.0390, 0.0408; 0.0447, 0.0463 | 4%, and a dead hub is replaced later |
 | Pebble keeps large values in files of their own | 0.0480, 0.0507; 0.0433, 0.0463 | 6%, for 6 MB of the 11 that the disk has left |
 | tables cut between ranges, deletions and new blocks | 0.0388, 0.0408; 0.0450, 0.0463 | 3 to 5%, and 6 MB again |
-| ranges sealed with S2, not zstd | 0.0488, 0.0495; 0.0425 and 0.0469, 0.0453 | little or nothing, and 2 MB more for 200,000 commits |
+| ranges compressed with S2, not zstd | 0.0488, 0.0495; 0.0425 and 0.0469, 0.0453 | little or nothing, and 2 MB more for 200,000 commits |
 | a laptop compresses nothing | 0.0647, 0.0507 | worse, and 8 MB more disk within a minute |
 | 250 ms, large values apart and 2 ticks together | 0.0372, 0.0463 | still nearly twice the target |
 
@@ -74,7 +76,7 @@ The 12% of spacing is an upper bound, since the prototype delayed waiting client
 stop for them, and by the benchmark's mix a laptop has one about two fifths of the time. A client that
 moves to the next laptop would also be answered "pending" more often.
 
-We did not build the handing out of sealed ranges. Sealing is 13% of the profile, and a laptop would still
+We did not build a hub that hands out finished ranges. Making its own is 13% of a laptop's profile, and a laptop would still
 have to unpack and check the bytes. Even if it were free, all of the above would leave about 0.03. Checking
 and applying the commits alone is a third of the profile, or 0.013 cores. To reach 0.02, a laptop would
 probably have to stop applying every commit as it comes.
@@ -92,6 +94,7 @@ counter. Room for the collector, spans that are partly empty and the runtime's o
 
 Dropping the prints is the most promising. They are also in the ranges, where `Submit` could look them up.
 But a tentative execution can't wait for the disk, and would call a conflict a duplicate until it commits.
+(We later [built that, and took it out](packed-tables.md#built-and-taken-out-no-old-prints).)
 
 One wrong guess: without zstd, laptops showed 143 to 147 MB. The one that we then looked into had been
 shifting gears, and each shift hands memory back for a moment. Its twin had shifted less, and showed 160.
@@ -136,8 +139,8 @@ still serial, since each write depends on the whole history and on those before 
 This round had a camp of 16 laptops, which each took 5 writes and 1 read a second while 2,400 clients made
 3,000 in all. Builds were dealt round the laptops, two to eight of each, for 20 to 40 s. The machine's load was
 between 20 and 170, which slows everything through the caches: the old build took 0.050 to 0.061 cores. Only
-figures from one run compare. Signatures and owners arrived during the round, so there are two yardsticks.
-The second had a hub that already did steps 2 and 6.
+figures from one run compare. Signatures and owners arrived during the round, so the table has two pairs: compare the first
+row with the second, and the third with the fourth. In the later pair the hub already did steps 2 and 6 below.
 
 | | cores | resident MB | disk MB |
 |-|-|-|-|
@@ -154,16 +157,16 @@ had 101 MB on disk, and about 400 MB resident just after the start.
 
 What was kept:
 
-1. **A layer is told what a commit changed.** It used to look a booking's slots up before and after each
+1. **A layer is told what a commit changed** (f045d8f). It used to look a booking's slots up before and after each
    commit. Now the state says, and a bit for each resource tells whether any tentative write has checked it.
    The layer's own share of the profile went from 10% to 3%.
-2. **A camp's writes ride with its blocks.** While blocks flow, a hub offers writes only after one, or after
+2. **A camp's writes ride with its blocks** (ba8cd96). While blocks flow, a hub offers writes only after one, or after
    150 ms. Neighbours see a write up to 60 ms later; the way to the primary is as fast as before. 0.064 to 0.060.
-3. **Four ticks a second while blocks flow**, on one timer, and ten as soon as they stop. 0.060 to 0.053, in a
+3. **Four ticks a second while blocks flow** (c10a392), on one timer, and ten as soon as they stop. 0.060 to 0.053, in a
    noisy run of two laptops each. With the last step, 500 context switches a second became 350.
-4. **zstd's fastest level**, which the first round could not tell from noise: 0.055 to 0.049, and 1 MB more disk.
-5. A flush sizes its batch beforehand, and the ledger is read ahead in two steps: 0.050 to 0.046.
-6. Fewer than 4 KB of writes are not compressed. A camp server spent 7% on encoding them for each of its links.
+4. **zstd's fastest level** (b7dfc9b), which the first round could not tell from noise: 0.055 to 0.049, and 1 MB more disk.
+5. A flush sizes its batch beforehand, and the ledger is read ahead in two steps (2b051d7): 0.050 to 0.046.
+6. Fewer than 4 KB of writes are not compressed (9a6a6ef). A camp server spent 7% on encoding them for each of its links.
 
 What was built, and not kept:
 
@@ -181,7 +184,7 @@ What was built, and not kept:
 | `GOGC=25`, not 15 | 0.0459, 0.0485 | 3 to 7 MB of the room that memory has |
 | a timer slack of 2 ms | 0.0471, 0.0498 | it must be set before the process starts, as systemd's `TimerSlackNSec` does |
 
-Ranges from the hub were again only weighed. Sealing is now 6% of the profile, and a laptop would have to
+Ranges from the hub were again only weighed. Making them is now 6% of the profile, and a laptop would have to
 unpack and compare what it was sent, since its hub may be another laptop.
 
 The second round guessed that 0.02 cores would need a laptop to stop applying every commit as it comes. That

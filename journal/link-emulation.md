@@ -46,7 +46,7 @@ including both ends.
 **Where it is still kinder than a real link.**
 
 - No slow start and no random loss. They depend on the kernel's congestion control, and a model of ours would only
-  measure our guesses. What a camp will see must be measured with real packets.
+  measure our guesses. What a camp will see must be [measured with real packets](separate-machines.md).
 - Acknowledgements are free. One for every two segments would take 9% of a `geo` uplink while its downlink is full.
 - Connections share a link equally, as behind a fair-queueing router. Behind a plain modem queue a bulk transfer would delay the others.
 - In a one-way cut the open direction keeps flowing, where TCP would soon stall for lack of acknowledgements. That

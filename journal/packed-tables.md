@@ -8,10 +8,10 @@ the heap. [Tuning had gained little](laptop-cost.md).
 ## The choice
 
 The numbers in one calendar, or in one chunk of 256 records, lie close together. So each keeps, for every
-column, a base and a width, and its rows have just those bits (`booking/packing.go`). A value that doesn't
+column, a base and a width, and its rows have just those bits (`booking/packing.go`, bf7b9f6). A value that doesn't
 fit has the rows laid out again. Nothing is assumed of the data: bookings in the year 9999 make their own
 calendar's rows wider, and no others. A hold went from 12 bytes to 8, and a record from 16 to 12. The newest
-256 chunks stay plain while they fill. A UUID is kept as its 16 bytes.
+256 chunks stay plain while they fill. A UUID is kept as its 16 bytes (6402b75).
 
 In `booking`'s benchmarks, four runs of each build at the same time on a busy machine:
 
@@ -31,11 +31,11 @@ beside 0.0538.
 We expected 23 MB less resident memory, and got 10 or 18, depending on the length of the history. The heap
 had 95 MB of spans in use for 76 MB of objects. A laptop that had followed the same history live had 70 for 65,
 so the holes came from the start: calendars that grew during the bulk load left their old rows among those
-that stayed. They now grow in slabs of their own, which all go at the end, and a restart leaves 66 for 61.
+that stayed. They now grow in slabs of their own (0c049f3), which all go at the end, and a restart leaves 66 for 61.
 
 ## Built and taken out: no old prints
 
-Prints are a third of a packed record. We let replicas outside the commit group drop them from packed chunks,
+A write's print, the fingerprint that tells its retry from a different write, is a third of a packed record. We let replicas outside the commit group drop them from packed chunks,
 and had `Submit` look them up in the history. Laptops then took 121 MB beside 154; with prints and before
 UUIDs were packed, 132 in a later run.
 

@@ -9,8 +9,9 @@ whom decides what that link carries. Nobody should have to configure it.
 writes go toward the primary and round their own camp, and commits come down. Random visits begin only when the primary is out of reach.
 
 **Uniform gossip**, as in the Bayou papers. Every T, each replica draws a peer from the whole cluster, and the two exchange commits and
-tentative writes both ways. It needs no ranks, sites or hop counts. It is in 449e54f, with the measurement, and was removed in the next commit:
+tentative writes both ways. It needs no ranks, sites or hop counts. It is in 449e54f, with the measurement, and was removed in a82d1f7:
 
+    git checkout 449e54f
     go test ./internal/lab/sim -run ComparePartners -v -camps 35 -gossip 3s
 
 Both ran as the production replica in the simulation: 5 voters, 3 or 35 camps of 17 on `geo`, and 100 writes a second of the benchmarks'
@@ -59,7 +60,7 @@ What gossip does better: it is simpler, has no takeover to get wrong, and shows 
 
 ## The promises, tested
 
-`internal/lab/sim/partners_test.go`, on `geo`, in simulated time.
+`internal/lab/sim/partners_test.go`, on `geo`, in simulated time, as it stood at 2f0e54c. With real TCP an idle link carries [186 B/s](separate-machines.md#surge).
 
 | promise | found |
 |-|-|

@@ -30,6 +30,8 @@ Times are from a busy machine. A dash means that the check passed.
 
 ## The plants
 
+The names are those of `f687c65`.
+
 1. `Replica.Durable` returns true.
 2. `run.saveTail` passes `Tail.Mark()` to `TailFlushed` and wakes the waiters, and only then flushes.
 3. `run.saveHistory` does the same with `History.Mark()` and `HistoryFlushed`, before its usual work.
@@ -57,6 +59,7 @@ now catch them every time.
 **A short torture run is weak on the commit group.** It missed 5 and 6, which need a fault at one particular moment; only the simulation saw 5.
 It doesn't judge the tentative order, so it can't see 10.
 
-**One test failed with no bug.** `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` failed under nine plants, some of which can't affect it, and then in
+**One test failed with no bug planted.** `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` failed under nine plants, some of which can't affect it, and then in
 four of eight runs on the clean tree. It expects the earlier of two blind writes to win. In the log that we read, the second laptop was up 40 ms after
 the first write, stamps tick every 100 ms, and within a tick the random stream decides. So we count none of its failures above, though under 4 and 10 it may have been right.
+The test was right about the product, too: the coarse stamps were [a bug](bugs.md), fixed in 3ff1320.

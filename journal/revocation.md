@@ -67,8 +67,8 @@ of his revoker, and be let back in. A laptop also builds that view only when som
 revocation that might yet commit closes one. Voters are exempt until it is final, or a revocation could bar the way to its own verdict.
 
 We weighed letting a revoked administrator still revoke the revoker, which would make a duel's result independent of order. But then a final
-revocation would not be the end of a token. So the first to commit wins. The first version of our test expected the earlier stamp
-to win, and it lost. It wins once the test leaves no link from before the cut, on which the other write can wait and arrive alone.
+revocation would not be the end of a token. So the first to commit wins. That need not be the earlier stamp, as the first version of our test
+assumed: the later write had waited on a link from before the cut, and reached the primary alone. The test now leaves no such link.
 
 ## Finding the key
 

@@ -2,6 +2,7 @@
 
 `internal/lab/sim` runs the production `replica.Replica`, with its real store, wire encodings and Raft, on a simulated clock,
 network and disk. Only the shell is replaced: where `node` has a goroutine, the simulation has a chain of events.
+[The core was shaped for this](deterministic-core.md).
 
     go test ./internal/lab/sim                  1,000 seeds (25 with -short or -race; -seeds N for more)
     emberlab sim --seeds 50000                  a sweep; the first failing seed is told as a trace
@@ -10,9 +11,9 @@ network and disk. Only the shell is replaced: where `node` has a goroutine, the 
 
 ## A run
 
-A seed draws the cluster, its links, the speed of its disks, and a subset of 18 kinds of fault (`faults.go`). For 8 to 30 simulated
-seconds clients roam, retry, reuse ids and fight over six tenders. One seed in 40 adds 16,000 to 60,000 writes in bulk, of which over
-9,000 in a camp that is cut off. One in four then keeps a camp cut off until it agrees by itself. Last, all is mended, and the cluster
+A seed draws the cluster, its links, the speed of its disks, and a subset of 24 kinds of fault (`faults.go`). For 8 to 30 simulated
+seconds clients roam, retry, reuse ids and fight over six tenders. One seed in 40 adds 24,000 to 68,000 writes in bulk, of which at least
+14,000 in a camp that is cut off. One in four then keeps a camp cut off until it agrees by itself. Last, all is mended, and the cluster
 has 60 s to settle.
 
 | | checked |
@@ -25,6 +26,7 @@ has 60 s to settle.
 | P7 | Same commit, no tentative writes, reads served and a primary in reach, everywhere. |
 | P8 | A calendar at every read of the state; all of them against the model at the end. |
 | views | A tentative view is in stamp order, lacks nothing unless a replay is due, and equals a plain replay. Views of over 500 writes are sampled. |
+| roster | All replicas have the same [roster](changing-voters.md) at each epoch, and no removed key returns to it. |
 | protocol | No replica ever refuses a peer's message, since none here lies. |
 
 ## Choices
@@ -43,15 +45,17 @@ in the product, in `Unpark` (see [bugs](bugs.md)).
 
 ## Results
 
+These two sweeps had 18 kinds of fault. The six that change the voters have [a sweep of their own](changing-voters.md#how-it-is-checked).
+
 At d59d442, seeds 1 to 50,004 took 149 minutes of processor time (15 minutes on 12 busy cores): 1.4 million faults, 54,183 crashes
 of a batch in mid-sync, 67 million commits and 8.3 million views replayed. None broke P1 to P8, and the slowest settled in 11.25 s.
 The 600-replica run (seed 1; 60 s of all faults, 6,739 commits) passed, settled in 3 s, and took 41 s on one core.
 
-**Seven seeds fail the check that a cut-off camp agrees**, against 12,278 that pass it: 4285, 22181, 34533, 35319, 45860, 49437 and 49620.
-Each has lost histories among its faults, and ends with writes parked in the camp: a replica kept its tail, and nobody in reach has the commits
-before it. While anything is parked `Offer` sends nothing, so that replica's new writes, and all that it should relay, wait for the uplink.
+**Seven seeds failed the check that a cut-off camp agrees**, against 12,278 that passed it: 4285, 22181, 34533, 35319, 45860, 49437 and 49620.
+Each had lost histories among its faults, and ended with writes *parked* in the camp: a replica had kept its tail, and nobody in reach had the commits
+before it. While anything was parked `Offer` sent nothing, so that replica's new writes, and all that it should relay, waited for the uplink.
 Letting later writes pass would mend that, but then a client's amend could commit before its own parked booking at the same replica.
-So parked writes now travel too, ahead of the rest, and whoever holds one offers nothing to a voter (`bayou/parked.go`).
+So parked writes now travel too, ahead of the rest, and whoever holds one offers nothing to a voter (`bayou/parked.go`, 3ff1320).
 The check stayed as it was. Seed numbers hold only for that commit: any change to the protocol changes the runs.
 
 At 806e0a8, seeds 1 to 50,001 all passed, in 174 minutes of processor time on three 8-core VMs: 76 million commits, 55,871 crashes in mid-sync,
@@ -60,7 +64,7 @@ passed and settled in 1 s.
 
 ## Can it fail?
 
-Twelve bugs were planted, one at a time, with 300 seeds each.
+Twelve bugs were planted, one at a time, with 300 seeds each. [A later round](planted-bugs.md) put fifteen to every kind of test.
 
 | planted | failing seeds, by check |
 |-|-|
@@ -86,12 +90,12 @@ writes out unnoticed. Both checks were added.
   The replay now uses the prints that the replica has, and a new check demands that voters have them all.
   Review found that too lax: the replay took the prints from the replica's state, but only those in its history were checked, so a state with a
   wrong or missing print would have excused itself. Now the state's prints must be the history's, and the replay works out its own.
-- Camps whose every replica had lost its history, but kept its tail, never agreed. Their writes are parked behind the lost commits, and
-  `Offer` holds all later ones back, so as to keep the order. Such a camp serves no reads, so it shows nobody two winners; but until the
-  link returns, each new write stays on one disk. The check left this case out for a while (136 of the 50,004). That was wrong: it was the
+- Camps whose every replica had lost its history, but kept its tail, never agreed. Their writes were parked behind the lost commits, and
+  `Offer` held all later ones back, so as to keep the order. Such a camp serves no reads, so it showed nobody two winners; but until the
+  link returned, each new write stayed on one disk. The check left this case out for a while (136 of the 50,004). That was wrong: it was the
   same bug as the seven seeds above, and the exemption went when that was fixed.
 
 ## Not simulated
 
 `node`, `peer`, the API and Pebble themselves; failed syncs and flipped bits, beyond their effect of a lost history; peers that lie;
-processor time; more than a minority of voters losing data at once (see `voter-recovery.md`).
+real signatures, for which hashes stand in; processor time; more than a minority of voters losing data at once (see [voter recovery](voter-recovery.md)).

@@ -1,5 +1,7 @@
 # The booking state in memory
 
+This is the state as of f66fe24. Its records and slots were later [packed](packed-tables.md) into 12 and 8 bytes, and gained [an owner](revocation.md#where-the-owner-is-kept).
+
 ## The problem
 
 A laptop gets 150 MB for 2 million reservations, must serve reads 3 s after a restart, and may
@@ -35,7 +37,7 @@ several needs. Windows are spread at random over 150 days, the worst case for ca
 side by side on a 32-core machine whose load average was near 29. They have not been repeated on a
 quiet machine.
 
-| | first version | now | hoped for |
+| | first version (6c6953b) | second (f66fe24) | hoped for |
 |-|-|-|-|
 | heap | 80.4 MB | 77.4 MB | 65 MB |
 | apply a recorded result | 1.36 to 1.40 µs | 1.16 to 1.18 µs | 0.5 µs |
@@ -55,8 +57,8 @@ the heap 3 MB smaller. For executing, the two rows disagree, so the gain may be 
 alone come to about 61 MB, and the long ids, the room for calendars to grow and the fleet come on
 top. The guesses for time left out cache misses. The hottest lines of the profile are first touches
 of a calendar, a record or a map's key, not arithmetic. So rebuilding the state took 2.6 s of the
-3 s that a restart may take. Calendars are independent of each other, so the next thing to try is to
-fill them in bulk, or in parallel, during a rebuild.
+3 s that a restart may take. Calendars are independent of each other, so the next thing to try was to
+fill them in bulk, or in parallel, during a rebuild: [the first helped, and the second did not](laptop-cost.md#starting).
 
 A long tail touches nearly every calendar, so a fork under it costs a second copy of them all.
 

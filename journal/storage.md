@@ -6,7 +6,7 @@ never make it acknowledge what it lost.
 
 ## The layout
 
-**A key per block, not per write.** The prototype measured 23 µs a write for SQLite rows, 8.5 for Pebble with three keys
+**A key per block, not per write.** A throwaway prototype, which is not in this repository, measured 23 µs a write for SQLite rows, 8.5 for Pebble with three keys
 a write and 0.6 for Pebble with a key a block. We did not measure these again. Tentative writes get a key per run of one
 stream, history a key per log block and per range. A value is the form that travels between replicas, so a block that
 arrives packed is stored and forwarded as it is, and Pebble's own compression is off.
@@ -51,7 +51,8 @@ tick, although Pebble offers that one for tests. Look at it again when upgrading
   at an earlier flush. A test shows this. Syncing the witness would close the gap, at two syncs an acknowledgement.
 - A disk that lies about syncing, or a whole folder put back from a backup. Both look like an honest older state. The
   protocol, not the store, makes that safe for everybody else.
-- Damage to an old log block is found only when it is read or compacted. Tentative writes and ranges are all checked at every start.
+- Damage to an old log block is found only when it is read or compacted. Tentative writes and ranges are all checked at every start,
+  but for the ranges that a voter's [snapshot](voter-restart.md) covers.
 
 A folder copied while its replica runs may be refused, because the witness can be newer than the copied log.
 
@@ -88,4 +89,4 @@ and so at least 206 MB with the write-ahead log:
 
 Splitting alone doubled the disk, because deletions sat in tables of their own that nothing hurried to compact.
 So we chose blob files, and the bit-flip test at once crashed the process: Pebble 2.1.7 panics when it meets a
-damaged blob file while rewriting it. We went back to splitting, and made it compact eagerly.
+damaged blob file while rewriting it. We went back to splitting, and made it compact eagerly (ac37431).

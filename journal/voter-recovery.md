@@ -9,8 +9,8 @@ names an entry that the follower once acknowledged and no longer has.
 
 ## What we chose
 
-Every start is treated as a possible loss. The voter stays out of Raft until it has a floor that covers whatever it may have
-promised, and then votes and campaigns only above it. `model/README.md` has the rule, its assumption (never more than a minority
+Every start is treated as a possible loss. The voter stays out of Raft until it has a *floor*: a term and a place in the log that cover whatever it may have
+promised. It learns that from a working leader, or by polling all the other voters, and then votes and campaigns only above it. [The model's page](../model/README.md) has the rule, its assumption (never more than a minority
 forgetful at one moment) and all state counts. Taking out any one of nine parts of the rule gives a fork.
 
 The price: a restarted voter needs a working primary or all the other voters. With three voters and one down, restarting
@@ -34,9 +34,10 @@ That costs one round trip.
 ## Smaller decisions
 
 - **An empty voter keeps its Raft id.** The starting design had it rejoin as a learner under a new id. But an old disk can't be
-  recognised, so the rule has to cover a voter that has forgotten any amount, and then empty is no special case. No membership change is needed. (A new *machine* has a new key, and since [changing-voters](changing-voters.md) a new id.)
+  recognised, so the rule has to cover a voter that has forgotten any amount, and then empty is no special case. No membership change is needed.
+  (A new *machine* has a new key and, now that [the voters can change](changing-voters.md), a new id.)
 - **A new term instead of a lower match index.** The library never lowers what it believes a follower to hold. The leader's answer carries that position, and a voter that
-  lacks it starts one term higher. The deposed leader campaigns at once, and its followers let it. In simulation (`journal/primary.md` has the conditions) the gap was
+  lacks it starts one term higher. The deposed leader campaigns at once, and its followers let it. In simulation ([the primary](primary.md#measured) has the conditions) the gap was
   70 ms at the median and 100 ms at most. A restart with an intact disk causes no election.
 - **A floor may be an entry that no disk ever held**, because a leader answers with what it has sent but not synced. If it then crashes,
   nobody can reach the floor. So a voter that has been below its floor and leaderless for 2 s polls again.
