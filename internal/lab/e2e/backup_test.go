@@ -17,7 +17,7 @@ func (l *lab) restore(name string, backup []byte) (output string, err error) {
 	file := filepath.Join(l.t.TempDir(), "backup")
 	l.must(os.WriteFile(file, backup, 0o600))
 	out, err := exec.Command(emberline, "--home", l.t.TempDir(), "restore", file,
-		"--data", l.replica(name).Dir, "--identity", filepath.Join(l.dir, "identities", name)).CombinedOutput()
+		"--data", l.replica(name).Dir, "--identity", l.identityDir(name)).CombinedOutput()
 	return string(out), err
 }
 

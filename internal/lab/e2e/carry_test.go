@@ -39,16 +39,6 @@ func (l *lab) expectNotCarried(name string, file []byte, words string) {
 	}
 }
 
-func (l *lab) awaitTentative(name string, count int) {
-	l.t.Helper()
-	eventually(l.t, func() error {
-		if got := l.status(name).Tentative; got != count {
-			return fmt.Errorf("%s has %d tentative writes, not %d", name, got, count)
-		}
-		return nil
-	})
-}
-
 func TestCarriedFilesSettleACamp(t *testing.T) {
 	const camp, laptop, office = "camp-1-server", "camp-1-laptop-1", "voter-2"
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1, KeepLog: 100})
@@ -85,12 +75,7 @@ func TestCarriedFilesSettleACamp(t *testing.T) {
 	l.readCarried(camp, back)
 	l.must(l.Kill(camp)) // what a read has reported is on disk
 	l.start(camp)
-	eventually(t, func() error {
-		if s := l.status(camp); !s.Ready {
-			return fmt.Errorf("not ready: %+v", s)
-		}
-		return nil
-	})
+	l.awaitStatus(camp, "ready", func(s client.Status) bool { return s.Ready })
 	for _, file := range [][]byte{later, back, there} {
 		l.readCarried(camp, file)
 	}

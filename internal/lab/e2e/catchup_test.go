@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -27,12 +26,7 @@ func (l *lab) commitAndTruncate(names ...string) []client.Write {
 	}
 	l.settle(names...)
 	for _, name := range names {
-		eventually(l.t, func() error {
-			if s := l.status(name); s.Truncated < before+missedWrites/2 {
-				return fmt.Errorf("%s keeps %d writes, yet has truncated only %d of %d", name, keepLog, s.Truncated, s.Commit)
-			}
-			return nil
-		})
+		l.awaitStatus(name, "truncated", func(s client.Status) bool { return s.Truncated >= before+missedWrites/2 })
 		if _, err := client.Collect(l.at(name).Log(l.t.Context(), before)); !errors.Is(err, client.ErrTruncated) {
 			l.t.Fatalf("reading %s's truncated log: %v", name, err)
 		}
@@ -99,12 +93,7 @@ func TestWipedVoterRejoinsAndCountsAgain(t *testing.T) {
 	l.expectCommittedOnce(missed...)
 
 	// Only if voter-2 votes again is there a majority without voter-3.
-	eventually(t, func() error {
-		if s := l.status("voter-2"); s.Stalled != "" {
-			return errors.New(s.Stalled)
-		}
-		return nil
-	})
+	l.awaitStatus("voter-2", "in service", func(s client.Status) bool { return s.Stalled == "" })
 	l.must(l.Kill("voter-3"))
 	l.submit(desk, bookTender("desk:2"))
 	l.expect(l.final(desk, "desk:2"), "committed booked T-22/2")

@@ -2,16 +2,13 @@ package e2e
 
 import (
 	"bufio"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -19,17 +16,6 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 )
-
-// bulkyFlights have notes that hardly compress, so a few thousand outgrow the store's caches.
-func bulkyFlights(crew string, count int) []client.Write {
-	flights, noise := bookFlights(crew, count), rand.NewChaCha8([32]byte{})
-	for _, w := range flights {
-		note := make([]byte, 400)
-		_, _ = noise.Read(note) // never fails
-		w.Book.Note = hex.EncodeToString(note)
-	}
-	return flights
-}
 
 // flipBits flips a bit every few kilobytes of the matching files, in place.
 func (l *lab) flipBits(pattern string) {
@@ -139,36 +125,6 @@ func (l *lab) expectRightResultsUntilDamageIsFound(r cluster.Replica, sound []st
 	})
 }
 
-// keepWriting makes one write after another until it is stopped. None may fail.
-func (l *lab) keepWriting(name, crew string) (stop func() []client.Write) {
-	c, stopped := l.at(name), make(chan struct{})
-	var made []client.Write
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		for {
-			w := bookFlights(crew, 1)[0]
-			w.ID = fmt.Sprint(crew, ":", len(made)+1)
-			if _, err := c.Submit(l.t.Context(), w); err != nil {
-				l.t.Errorf("%s refused %s: %v", name, w.ID, err)
-				return
-			}
-			made = append(made, w)
-			select {
-			case <-stopped:
-				return
-			default:
-			}
-		}
-	})
-	stop = sync.OnceValue(func() []client.Write {
-		close(stopped)
-		writer.Wait()
-		return made
-	})
-	l.t.Cleanup(func() { stop() })
-	return stop
-}
-
 func TestFolderWithDamagedTentativeWritesIsLeftUntouched(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	server := l.replica("camp-1-server")
@@ -178,7 +134,7 @@ func TestFolderWithDamagedTentativeWritesIsLeftUntouched(t *testing.T) {
 	l.flipBits(filepath.Join(server.Dir, "writes", "*.log"))
 
 	before := l.fileSums(server.Dir)
-	l.expectRefusal(server.Dir, filepath.Join(l.dir, "identities", server.Name), "tentative writes are damaged")
+	l.expectRefusal(server.Dir, l.identityDir(server.Name), "tentative writes are damaged")
 	if diff := cmp.Diff(before, l.fileSums(server.Dir)); diff != "" {
 		t.Errorf("the folder changed:\n%s", diff)
 	}

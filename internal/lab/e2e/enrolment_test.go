@@ -1,145 +1,19 @@
 package e2e
 
 import (
-	"bytes"
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
-	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
-	"time"
 
 	"emberline/client"
 	"emberline/internal/enrol"
-	"emberline/internal/lab/cluster"
 )
-
-// A computer is a home folder that is set up by the commands alone, as in the field. Of
-// the lab it has only the checks.
-type computer struct {
-	*lab
-	home, api, peer string
-	server          *exec.Cmd
-}
-
-func newComputer(t *testing.T) *computer {
-	c := &computer{lab: &lab{t: t}, home: t.TempDir()}
-	var ports cluster.PortPool
-	t.Cleanup(ports.Release)
-	for _, addr := range []*string{&c.api, &c.peer} {
-		var err error
-		*addr, err = ports.Take()
-		c.must(err)
-	}
-	t.Cleanup(c.switchOff)
-	return c
-}
-
-func (c *computer) try(stdin string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
-	defer cancel()
-	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, emberline, append(args, "--home", c.home)...)
-	command.Stdin, command.Stderr = strings.NewReader(stdin), &stderr
-	stdout, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("%v: %w: %s", args, err, &stderr)
-	}
-	return strings.TrimSpace(string(stdout)), err
-}
-
-func (c *computer) run(args ...string) string {
-	c.t.Helper()
-	stdout, err := c.try("", args...)
-	c.must(err)
-	return stdout
-}
-
-func (c *computer) refuses(why string, args ...string) {
-	c.t.Helper()
-	if _, err := c.try("", args...); err == nil || !strings.Contains(err.Error(), why) {
-		c.t.Errorf("got %v, want a refusal with %q", err, why)
-	}
-}
-
-func foundCluster(t *testing.T, flags ...string) *computer {
-	t.Parallel()
-	c := newComputer(t)
-	c.run(append([]string{"init", "--api", c.api, "--listen", c.peer}, flags...)...)
-	c.switchOn()
-	return c
-}
-
-func (c *computer) enrols(invite ...string) *computer {
-	c.t.Helper()
-	other := newComputer(c.t)
-	_, err := other.try(c.run(append([]string{"invite"}, invite...)...), "join", "-", "--api", other.api, "--listen", other.peer)
-	c.must(err)
-	other.switchOn()
-	return other
-}
-
-func (c *computer) switchOn(flags ...string) {
-	c.server = exec.Command(emberline, append([]string{"serve", "--home", c.home, "--log-level", "warn"}, flags...)...)
-	c.server.Stderr = c.t.Output()
-	c.must(c.server.Start())
-	eventually(c.t, func() error {
-		conn, err := net.Dial("tcp", c.peer)
-		if err != nil {
-			return err
-		}
-		return conn.Close()
-	})
-}
-
-func (c *computer) switchOff() {
-	if c.server != nil {
-		_, _ = c.server.Process.Kill(), c.server.Wait() // which reports the kill
-		c.server = nil
-	}
-}
-
-func (c *computer) token() string {
-	token, err := os.ReadFile(filepath.Join(c.home, "token"))
-	c.must(err)
-	return strings.TrimSpace(string(token))
-}
-
-func (c *computer) as(token string) *client.Client {
-	return client.New(client.Config{URLs: []string{"http://" + c.api}, Token: token, Attempts: 1, Patience: patience})
-}
-
-func (c *computer) user() *client.Client { return c.as(c.token()) }
-
-// commits writes here and waits until the result is final.
-func (c *computer) commits(writes ...client.Write) {
-	c.t.Helper()
-	user := c.user()
-	results, err := user.SubmitBatch(c.t.Context(), writes)
-	c.must(err)
-	c.final(user, results[len(results)-1].ID)
-}
-
-func (c *computer) await(what string, holds func(client.Status) bool) {
-	c.t.Helper()
-	eventually(c.t, func() error {
-		s, err := c.user().Status(c.t.Context())
-		if err == nil && !holds(s) {
-			err = fmt.Errorf("not %s: %+v", what, s)
-		}
-		return err
-	})
-}
 
 func TestCutOffCampEnrolsAndRetiresALaptop(t *testing.T) {
 	office := foundCluster(t)
@@ -154,7 +28,7 @@ func TestCutOffCampEnrolsAndRetiresALaptop(t *testing.T) {
 	laptop.await("ready", func(s client.Status) bool { return s.Ready && s.Replica == "h7@camp-1" })
 	laptop.expect(laptop.submit(crew, bookTender("h7:1")), "tentative booked T-22/2")
 	_, err := crew.Submit(t.Context(), client.Write{Cancel: &client.Cancel{Booking: "server:1"}})
-	if p, ok := errors.AsType[*client.Problem](err); !ok || p.Status != http.StatusForbidden {
+	if statusOf(err) != http.StatusForbidden {
 		t.Errorf("cancelling another's booking gives %v", err)
 	}
 
@@ -192,10 +66,8 @@ func TestSlowGuestsHoldNobodyUp(t *testing.T) {
 	}
 	office.enrols("h7").commits(bookTender("h7:1"))
 	for _, conn := range slow {
-		office.must(conn.SetDeadline(time.Now().Add(patience)))
-		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Fatal("a slow connection was never dropped")
-		}
+		office.limit(conn)
+		office.awaitHangUp(conn, "its unfinished request")
 		conn.Close()
 	}
 }

@@ -19,7 +19,7 @@ import (
 func TestFolderInUseIsRefused(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	server := l.replica("camp-1-server")
-	l.expectRefusal(server.Dir, filepath.Join(l.dir, "identities", server.Name), "in use")
+	l.expectRefusal(server.Dir, l.identityDir(server.Name), "in use")
 
 	crew := l.at(server.Name)
 	l.submit(crew, bookTender("e41:1"))

@@ -6,129 +6,16 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/origin"
-	"emberline/internal/parcel"
-	"emberline/internal/peer"
-	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
-
-// A forger is a laptop of camp-1 whose program is the test. It has a crew's token.
-type forger struct {
-	*lab
-	id     *trust.Identity
-	keys   origin.Keys
-	token  string
-	author booking.Author
-
-	nonce  uint64
-	signer *origin.Signer
-	seq    uint64
-}
-
-func (l *lab) newForger(name string) *forger {
-	authority, err := trust.LoadAuthority(filepath.Join(l.dir, "authority"))
-	l.must(err)
-	f := &forger{lab: l}
-	f.id, err = authority.Enrol(name, trust.Laptop)
-	l.must(err)
-	f.token, err = authority.Token(name, trust.Crew, time.Time{})
-	l.must(err)
-	caller, err := f.id.Verify(f.token)
-	l.must(err)
-	f.keys, f.author = origin.KeysOf(f.id), f.id.Author(caller)
-	f.begin(rand.Uint64())
-	return f
-}
-
-func (f *forger) begin(nonce uint64) {
-	f.nonce, f.signer, f.seq = nonce, origin.NewSigner(f.keys, nonce, false), 0
-}
-
-func cancelBy(author booking.Author, target string) string {
-	return (&booking.Request{Op: booking.Cancel, Booking: target, By: author}).Encode()
-}
-
-func (f *forger) papers() *bayou.Papers {
-	p, err := f.signer.Papers(cancelBy(f.author, "nothing:1"), f.token)
-	f.must(err)
-	return p
-}
-
-func (f *forger) sign(w *bayou.Write, papers *bayou.Papers) *bayou.Write {
-	f.signer.Add(w, papers)
-	f.signer.EndRun()
-	return w
-}
-
-// next returns the next write of its own stream, as an honest program would make it.
-func (f *forger) next(id string, stamp bayou.Stamp) *bayou.Write {
-	return f.sign(f.draft(id, stamp, cancelBy(f.author, "nothing:1")), f.papers())
-}
-
-func (f *forger) draft(id string, stamp bayou.Stamp, body string) *bayou.Write {
-	f.seq++
-	return &bayou.Write{Name: bayou.Name{Stream: f.signer.Stream(), Seq: f.seq}, Stamp: stamp, ID: id, Body: body}
-}
-
-func (f *forger) hello() wire.Hello {
-	return wire.Hello{Self: wire.Member{Name: f.id.Name, Role: wire.Laptop, Site: "camp-1"}}
-}
-
-// link sends messages on a new link, which stays open until the test ends or the next is made.
-func (f *forger) link(name string, messages ...wire.Message) *peer.Conn {
-	transport := peer.NewTransport(f.id, peer.Options{})
-	conn, err := transport.Dial(f.t.Context(), f.replica(name).Peer, true)
-	f.must(err)
-	f.t.Cleanup(func() { conn.Close() })
-	sender := origin.NewSender(f.keys, wire.Laptop, conn.Role)
-	messages = append([]wire.Message{f.hello(), wire.Have{}}, messages...)
-	for i, m := range messages {
-		messages[i] = sender.Prove(m)
-	}
-	f.must(conn.Send(conn.Encode(messages)))
-	return conn
-}
-
-// overhear returns a replica's one tentative write, with its proof.
-func (f *forger) overhear(name string) *bayou.Write {
-	conn := f.link(name)
-	conn.SetSilence(patience)
-	checker := origin.NewChecker(f.keys, f.hello().Self, wire.Member{Role: conn.Role}, f.must)
-	for {
-		m, _, err := conn.Receive()
-		f.must(err)
-		m, err = checker.Check(m)
-		f.must(err)
-		if writes, ok := m.(wire.Writes); ok {
-			return writes[0]
-		}
-	}
-}
-
-func (l *lab) awaitWrite(name, id string) {
-	l.t.Helper()
-	eventually(l.t, func() error {
-		_, err := l.at(name).Result(l.t.Context(), id)
-		return err
-	})
-}
-
-func (l *lab) expectNoWrite(name, id, after string) {
-	l.t.Helper()
-	if r, err := l.at(name).Result(l.t.Context(), id, client.Timeout(patience)); !errors.Is(err, client.ErrNotFound) {
-		l.t.Fatalf("after %s, %s knows %s as %q: %v", after, name, id, describe(r), err)
-	}
-}
 
 // forgeries are ways to cancel the office's booking, as "forged:1", for a thief who holds
 // a real write that an administrator made at another laptop.
@@ -199,7 +86,8 @@ func TestStolenLaptopWritesInNobodyElsesName(t *testing.T) {
 	l.expectNoWrite(neighbour, "forged:1", "a parked forgery")
 
 	writes, _ = beside(forgeries["higher rights"])
-	if _, err := l.at(server).ReadCarried(t.Context(), thief.carried(writes)); err == nil || !strings.Contains(err.Error(), "signed") {
+	file := l.carriedBy(thief.id, thief.hello(), origin.NewSender(thief.keys, wire.Laptop, wire.Laptop).Prove(writes))
+	if _, err := l.at(server).ReadCarried(t.Context(), bytes.NewReader(file)); err == nil || !strings.Contains(err.Error(), "signed") {
 		t.Errorf("reading a forged file: %v", err)
 	}
 
@@ -221,14 +109,6 @@ func TestStolenLaptopWritesInNobodyElsesName(t *testing.T) {
 	l.expectCommittedOnce(relayed...)
 	l.expectNoWrite("voter-1", "forged:1", "all that")
 	l.expect(l.final(l.at(neighbour), "e41:1"), "committed booked T-22/2")
-}
-
-func (f *forger) carried(writes wire.Writes) *bytes.Buffer {
-	var file bytes.Buffer
-	w, encoder := parcel.NewWriter(&file, parcel.Carry, f.id), wire.NewEncoder()
-	signed := origin.NewSender(f.keys, wire.Laptop, wire.Laptop).Prove(writes)
-	f.must(errors.Join(w.Add(encoder.Encode(f.hello())), w.Add(encoder.Encode(signed)), w.Close()))
-	return &file
 }
 
 // All that the thief sends here is well signed, so honest replicas take it and pass it on.

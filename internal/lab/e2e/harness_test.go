@@ -4,17 +4,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
 )
 
 // patience is P7's bound, and ends every other wait as well.
 const patience = time.Minute
+
+const campServer, campLaptop = "camp-1-server", "camp-1-laptop-1"
 
 var emberline string // the binary under test
 
@@ -68,7 +71,7 @@ func up(t *testing.T, spec cluster.Spec) *lab {
 func (l *lab) showLogs() {
 	const linesShown = 25
 	for _, r := range l.Replicas() {
-		log, _ := os.ReadFile(filepath.Join(l.dir, "logs", r.Name+".log"))
+		log, _ := os.ReadFile(l.logPath(r.Name))
 		lines := strings.Split(string(log), "\n")
 		l.t.Logf("%s:\n%s", r.Name, strings.Join(lines[max(0, len(lines)-linesShown):], "\n"))
 	}
@@ -91,7 +94,21 @@ func (l *lab) replica(name string) cluster.Replica {
 // at begins a new session with one replica. It never retries, so no refusal goes unseen.
 func (l *lab) at(name string) *client.Client {
 	l.t.Helper()
-	return client.New(client.Config{URLs: []string{l.replica(name).URL}, Token: l.Token, Attempts: 1, Patience: patience})
+	return client.New(configFor(l.replica(name).URL, l.Token))
+}
+
+func configFor(url, token string) client.Config {
+	return client.Config{URLs: []string{url}, Token: token, Attempts: 1, Patience: patience}
+}
+
+func (l *lab) identityDir(name string) string { return filepath.Join(l.dir, "identities", name) }
+func (l *lab) logPath(name string) string     { return filepath.Join(l.dir, "logs", name+".log") }
+
+func (l *lab) logOf(name string) string {
+	l.t.Helper()
+	log, err := os.ReadFile(l.logPath(name))
+	l.must(err)
+	return string(log)
 }
 
 func (l *lab) start(names ...string) {
@@ -139,56 +156,6 @@ func (l *lab) final(c *client.Client, id string) client.Result {
 	return r
 }
 
-// expect compares a result with words such as "committed booked T-22/2".
-func (l *lab) expect(r client.Result, want string) {
-	l.t.Helper()
-	if got := describe(r); got != want {
-		l.t.Fatalf("%s is %q (%s), want %q", r.ID, got, r.Reason, want)
-	}
-}
-
-func describe(r client.Result) string {
-	words := fmt.Sprintf("%s %s", r.State, r.Outcome)
-	for _, slot := range r.Slots {
-		words += fmt.Sprintf(" %s/%d", slot.Resource, slot.Choice)
-	}
-	return words
-}
-
-// eventually polls until check has no complaint.
-func eventually(t *testing.T, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(patience)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("after %v: %v", patience, err)
-		}
-		time.Sleep(25 * time.Millisecond)
-	}
-}
-
-// settle waits until the named replicas, or else all that run, hold the same
-// committed state and nothing tentative.
-func (l *lab) settle(names ...string) {
-	l.t.Helper()
-	if len(names) == 0 {
-		names = l.running()
-	}
-	eventually(l.t, func() error {
-		first := l.status(names[0])
-		for _, name := range names {
-			s := l.status(name)
-			if !s.Ready || s.Tentative > 0 || s.Commit != first.Commit {
-				return fmt.Errorf("not settled:\n%+v\n%+v", first, s)
-			}
-			if s.Digest != first.Digest || s.Alarm != "" {
-				l.t.Fatalf("replicas have diverged:\n%+v\n%+v", first, s)
-			}
-		}
-		return nil
-	})
-}
-
 func (l *lab) running() []string {
 	var names []string
 	for _, r := range l.Replicas() {
@@ -199,81 +166,39 @@ func (l *lab) running() []string {
 	return names
 }
 
-// expectCommittedOnce settles, then checks that every running replica lists the
-// same results without gaps, and that each of the writes took effect once.
-func (l *lab) expectCommittedOnce(writes ...client.Write) {
+func (l *lab) authority() *trust.Authority {
 	l.t.Helper()
-	l.settle()
-	names := l.running()
-	first, effects := l.history(names[0])
-	for _, w := range writes {
-		if effects[w.ID] != 1 {
-			l.t.Fatalf("%s took effect %d times", w.ID, effects[w.ID])
+	authority, err := trust.LoadAuthority(filepath.Join(l.dir, "authority"))
+	l.must(err)
+	return authority
+}
+
+// keepWriting makes one write after another until it is stopped. None may fail.
+func (l *lab) keepWriting(name, crew string) (stop func() []client.Write) {
+	c, stopped := l.at(name), make(chan struct{})
+	var made []client.Write
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for {
+			w := bookFlights(crew, 1)[0]
+			w.ID = fmt.Sprint(crew, ":", len(made)+1)
+			if _, err := c.Submit(l.t.Context(), w); err != nil {
+				l.t.Errorf("%s refused %s: %v", name, w.ID, err)
+				return
+			}
+			made = append(made, w)
+			select {
+			case <-stopped:
+				return
+			default:
+			}
 		}
-	}
-	for _, name := range names[1:] {
-		if other, _ := l.history(name); !slices.Equal(first, other) {
-			l.t.Fatalf("%s and %s list different results", names[0], name)
-		}
-	}
-}
-
-func (l *lab) history(name string) (lines []string, effects map[string]int) {
-	l.t.Helper()
-	effects = map[string]int{}
-	for entry, err := range l.at(name).Results(l.t.Context(), 0, client.PageSize(10_000), client.Timeout(patience)) {
-		l.must(err)
-		if entry.Commit != uint64(len(lines)+1) {
-			l.t.Fatalf("at %s, commit %d follows %d", name, entry.Commit, len(lines))
-		}
-		lines = append(lines, historyLine(entry))
-		if entry.Result.Outcome != client.Duplicate {
-			effects[entry.Result.ID]++
-		}
-	}
-	return lines, effects
-}
-
-func historyLine(e client.Entry) string {
-	return fmt.Sprint(e.Result.ID, e.Result.Outcome, e.Result.Slots)
-}
-
-// fleet has T-22 about 10 km from T-14, T-31 out of its reach, and a helicopter for bulk.
-func fleet() []client.Write {
-	var writes []client.Write
-	for _, r := range []client.Resource{
-		{ID: "T-14", Kind: "tender", Lat: 44.06, Lon: -121.31, InService: true},
-		{ID: "T-15", Kind: "tender", Lat: 44.06, Lon: -121.31},
-		{ID: "T-22", Kind: "tender", Lat: 44.15, Lon: -121.33, InService: true},
-		{ID: "T-31", Kind: "tender", Lat: 44.30, Lon: -121.17, InService: true},
-		{ID: "H-1", Kind: "helicopter", Lat: 44.09, Lon: -121.20, InService: true},
-	} {
-		writes = append(writes, client.Write{PutResource: &r})
-	}
-	return writes
-}
-
-var afternoon = time.Date(2027, time.August, 3, 14, 0, 0, 0, time.UTC)
-
-// bookTender always wants the same afternoon: the first gets T-14/0, the second T-22/2, the third nothing.
-func bookTender(id string) client.Write {
-	return client.Write{ID: id, Book: &client.Book{Crew: "Engine 41", Needs: []client.Need{{
-		Resource: "T-14",
-		Start:    afternoon,
-		End:      afternoon.Add(4 * time.Hour),
-		Else:     []client.Fallback{{Resource: "T-15"}, {Kind: "tender", WithinKM: 20}},
-	}}}}
-}
-
-// bookFlights books the helicopter hour after hour. Two crews that do so clash.
-func bookFlights(crew string, count int) []client.Write {
-	writes := make([]client.Write, count)
-	for i := range writes {
-		start := afternoon.Add(time.Duration(i) * time.Hour)
-		writes[i] = client.Write{ID: fmt.Sprintf("%s:%d", crew, i+1), Book: &client.Book{
-			Crew:  crew,
-			Needs: []client.Need{{Resource: "H-1", Start: start, End: start.Add(time.Hour)}},
-		}}
-	}
-	return writes
+	})
+	stop = sync.OnceValue(func() []client.Write {
+		close(stopped)
+		writer.Wait()
+		return made
+	})
+	l.t.Cleanup(func() { stop() })
+	return stop
 }

@@ -9,25 +9,18 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/node"
-	"emberline/internal/parcel"
 	"emberline/internal/replica"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
-
-func cancelOf(id, booking string) client.Write {
-	return client.Write{ID: id, Cancel: &client.Cancel{Booking: booking}}
-}
 
 func (l *lab) expectActive(name, id string) {
 	l.t.Helper()
@@ -72,9 +65,7 @@ func TestChangedProgramHasOnlyItsTokensRights(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1})
 	office := l.at("voter-1")
 	l.submit(office, bookTender("e41:1"))
-	id, err := l.authority().Enrol("stolen", trust.Laptop)
-	l.must(err)
-	token := l.issue("thief", trust.Crew).token
+	id, token := l.laptopKey("stolen"), l.issue("thief", trust.Crew).token
 	caller, err := id.Verify(token)
 	l.must(err)
 	stolen, err := node.Start(node.Config{
@@ -157,15 +148,10 @@ func TestOversizedRequestsAndBombsStoreNothing(t *testing.T) {
 		t.Errorf("a gzip bomb gets %d", status)
 	}
 
-	// A carried file's frames are, so this bomb is sealed with a stolen key.
-	thief, err := l.authority().Enrol("thief", trust.Laptop)
-	l.must(err)
-	var sealed bytes.Buffer
-	file, encoder := parcel.NewWriter(&sealed, parcel.Carry, thief), wire.NewEncoder()
-	l.must(file.Add(encoder.Encode(wire.Hello{Self: wire.Member{Name: thief.Name, Role: wire.Laptop}})))
-	l.must(file.Add(encoder.Encode(wire.Writes{{Body: strings.Repeat("x", bombBytes)}})))
-	l.must(file.Close())
-	l.expectNotCarried(victim, sealed.Bytes(), "bad frame")
+	// A carried file's frames are inflated, so this bomb is sealed with a stolen key.
+	thief := l.laptopKey("thief")
+	hello := wire.Hello{Self: wire.Member{Name: thief.Name, Role: wire.Laptop}}
+	l.expectNotCarried(victim, l.carriedBy(thief, hello, wire.Writes{{Body: strings.Repeat("x", bombBytes)}}), "bad frame")
 
 	if after := l.status(victim); after.Digest != before.Digest || after.TentativeSeen != before.TentativeSeen {
 		t.Errorf("something was stored:\n%+v\n%+v", before, after)
@@ -198,9 +184,7 @@ func TestSlowClientsHoldNobodyUp(t *testing.T) {
 	l.submit(office, bookTender("e41:1"))
 	l.expect(l.final(office, "e41:1"), "committed booked T-14/0")
 	for _, conn := range unfinished {
-		l.must(conn.SetDeadline(time.Now().Add(patience)))
-		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Fatal("a connection that never finished its headers was never dropped")
-		}
+		l.limit(conn)
+		l.awaitHangUp(conn, "its unfinished headers")
 	}
 }

@@ -1,14 +1,9 @@
 package e2e
 
 import (
-	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,25 +12,12 @@ import (
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/lab/cluster"
-	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
-func frames(messages ...wire.Message) (data []byte) {
-	encoder := wire.NewEncoder()
-	for _, m := range messages {
-		frame := encoder.Encode(m)
-		data = append(binary.AppendUvarint(data, uint64(len(frame))), frame...)
-	}
-	return data
-}
-
 func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
-	authority, err := trust.LoadAuthority(filepath.Join(l.dir, "authority"))
-	l.must(err)
-	intruder, err := authority.Enrol("intruder", "laptop")
-	l.must(err)
+	intruder := l.laptopKey("intruder")
 
 	hello := wire.Hello{Self: wire.Member{Name: intruder.Name, Role: wire.Laptop, Site: "nowhere"}}
 	name := bayou.Name{Stream: 7, Seq: 1}
@@ -53,21 +35,15 @@ func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
 
 	primary := l.primary()
 	for _, victim := range []string{primary, "camp-1-server"} {
-		addr := l.replica(victim).Peer
-		plain, err := net.Dial("tcp", addr)
+		plain, err := net.Dial("tcp", l.replica(victim).Peer)
 		l.must(err)
 		l.expectHangUp(plain, "no TLS", []byte("GET / HTTP/1.1\r\n\r\n"))
 		for attack, data := range attacks {
-			fresh, err := authority.Enrol(intruder.Name, intruder.Role) // the last key may be shunned
-			l.must(err)
-			conn, err := tls.Dial("tcp", addr, fresh.ClientTLS())
-			l.must(err)
-			l.expectHangUp(conn, attack, data)
+			fresh := l.laptopKey(intruder.Name) // the last key may be shunned
+			l.expectHangUp(l.dialAs(fresh, victim), attack, data)
 		}
 
-		log, err := os.ReadFile(filepath.Join(l.dir, "logs", victim+".log"))
-		l.must(err)
-		for line := range strings.Lines(string(log)) {
+		for line := range strings.Lines(l.logOf(victim)) {
 			if strings.Contains(line, intruder.Name) && strings.Contains(line, "timeout") {
 				t.Errorf("only its silence ended a bad peer's link: %s", line)
 			}
@@ -80,17 +56,6 @@ func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
 	l.expectCommittedOnce(bookTender("e41:1"))
 	if s := l.status(primary); len(l.running()) != len(l.Replicas()) || s.Primary != primary || s.Commit != uint64(next) {
 		t.Errorf("%q run, and the former primary says %+v", l.running(), s)
-	}
-}
-
-func (l *lab) expectHangUp(conn net.Conn, attack string, data []byte) {
-	l.t.Helper()
-	defer conn.Close()
-	l.must(conn.SetDeadline(time.Now().Add(patience)))
-	_, err := conn.Write(data)
-	l.must(err)
-	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
-		l.t.Fatalf("the connection outlived %s", attack)
 	}
 }
 

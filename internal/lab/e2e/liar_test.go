@@ -9,7 +9,6 @@ import (
 	"io"
 	"math"
 	"net"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -45,12 +44,9 @@ func (f *forger) pester(name string, opening []byte, refrain wire.Message) {
 
 func (l *lab) awaitUpstream(name, want string) {
 	l.t.Helper()
-	eventually(l.t, func() error {
-		s := l.status(name)
-		if !s.Ready || s.Horizon != s.Commit || !slices.ContainsFunc(s.Links, func(k client.Link) bool { return k.Peer == want && k.Parent && k.Source }) {
-			return fmt.Errorf("%s should follow %s, but says %+v", name, want, s)
-		}
-		return nil
+	upstream := func(k client.Link) bool { return k.Peer == want && k.Parent && k.Source }
+	l.awaitStatus(name, "following "+want, func(s client.Status) bool {
+		return s.Ready && s.Horizon == s.Commit && slices.ContainsFunc(s.Links, upstream)
 	})
 }
 
@@ -70,12 +66,7 @@ func TestLiesKeepNobodyFromThePrimary(t *testing.T) {
 		f.pester(victim, frames(hello, boast, wire.Have{Names: hello.Tail}, addresses), boast)
 	}
 	for _, victim := range l.running() {
-		eventually(t, func() error {
-			if s := l.status(victim); !slices.ContainsFunc(s.Links, func(k client.Link) bool { return k.Peer == f.id.Name }) {
-				return fmt.Errorf("the thief has no link to %s", victim)
-			}
-			return nil
-		})
+		l.awaitLinked(victim, f.id.Name, true)
 	}
 
 	writes := bookFlights("e41", 2)
@@ -90,10 +81,6 @@ func TestLiesKeepNobodyFromThePrimary(t *testing.T) {
 		}
 	}
 	l.expectCommittedOnce(writes...)
-}
-
-func framed(frame []byte) []byte {
-	return append(binary.AppendUvarint(nil, uint64(len(frame))), frame...)
 }
 
 func TestBombsEndOnlyTheirOwnConnection(t *testing.T) {
@@ -129,9 +116,7 @@ func TestBombsEndOnlyTheirOwnConnection(t *testing.T) {
 	} {
 		for _, victim := range l.running() {
 			f := l.newForger("thief")
-			conn, err := tls.Dial("tcp", l.replica(victim).Peer, f.id.ClientTLS())
-			l.must(err)
-			l.expectHangUpDespiteHeartbeats(conn, attack, append(frames(f.hello()), data...))
+			l.expectHangUpDespiteHeartbeats(l.dialAs(f.id, victim), attack, append(frames(f.hello()), data...))
 		}
 	}
 	l.submit(l.at(campServer), bookTender("e41:1"))
@@ -141,38 +126,13 @@ func TestBombsEndOnlyTheirOwnConnection(t *testing.T) {
 	}
 }
 
-// drip keeps a connection from falling silent, and reports when the replica has ended it.
-func drip(conn net.Conn, data []byte) <-chan struct{} {
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		for _, err := conn.Write(data); err == nil; time.Sleep(50 * time.Millisecond) {
-			_, err = conn.Write(data)
-		}
-	}()
-	return ended
-}
-
-func (l *lab) expectHangUpDespiteHeartbeats(conn net.Conn, attack string, data []byte) {
-	l.t.Helper()
-	defer conn.Close()
-	l.must(conn.SetDeadline(time.Now().Add(patience)))
-	if _, err := conn.Write(data); err == nil {
-		drip(conn, frames(wire.Status{}))
-	}
-	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
-		l.t.Fatalf("the connection outlived %s", attack)
-	}
-}
-
 // One thief drips endless frames into many connections, and another asks for the whole log
 // and reads none of it.
 func TestSlowMembersHoldNobodyUp(t *testing.T) {
 	const opened, keptMax = 40, 4
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	dial := func(f *forger, name string, opening []byte) net.Conn {
-		conn, err := tls.Dial("tcp", l.replica(name).Peer, f.id.ClientTLS())
-		l.must(err)
+		conn := l.dialAs(f.id, name)
 		t.Cleanup(func() { conn.Close() })
 		_, _ = conn.Write(opening) // it may have been hung up on already
 		return conn

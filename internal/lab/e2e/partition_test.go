@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -93,16 +92,4 @@ func TestSessionHoldsAtAnotherReplica(t *testing.T) {
 	l.expect(l.final(crew.At(office), "e41:1"), "committed booked T-22/2")
 	l.expect(l.result(dispatcher.At(camp), "desk:1"), "committed booked T-14/0")
 	l.expect(l.final(dispatcher, "desk:2"), "committed rejected")
-}
-
-// awaitResult waits for a replica to learn of a write by itself, with no session to tell it.
-func (l *lab) awaitResult(name, id, want string) {
-	l.t.Helper()
-	eventually(l.t, func() error {
-		r, err := l.at(name).Result(l.t.Context(), id)
-		if err != nil || describe(r) != want {
-			return fmt.Errorf("%s has %s as %q (%v), want %q", name, id, describe(r), err, want)
-		}
-		return nil
-	})
 }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -20,13 +19,6 @@ import (
 	"emberline/internal/wire"
 )
 
-func (l *lab) authority() *trust.Authority {
-	l.t.Helper()
-	authority, err := trust.LoadAuthority(filepath.Join(l.dir, "authority"))
-	l.must(err)
-	return authority
-}
-
 // A holder is somebody with a token of their own.
 type holder struct {
 	*lab
@@ -41,24 +33,19 @@ func (l *lab) issue(name string, rights trust.Rights) holder {
 }
 
 func (h holder) at(replica string) *client.Client {
-	return client.New(client.Config{URLs: []string{h.replica(replica).URL}, Token: h.token, Attempts: 1, Patience: patience})
+	return client.New(configFor(h.replica(replica).URL, h.token))
 }
 
 // resume takes a client's session to another replica.
 func (h holder) resume(c *client.Client, replica string) *client.Client {
-	return client.New(client.Config{URLs: []string{h.replica(replica).URL}, Token: h.token, Session: c.Session(), Attempts: 1, Patience: patience})
+	cfg := configFor(h.replica(replica).URL, h.token)
+	cfg.Session = c.Session()
+	return client.New(cfg)
 }
 
 // revocation revokes all of the holder's tokens.
 func (h holder) revocation(id string) client.Write {
 	return client.Write{ID: id, Revoke: &client.Revoke{Name: h.name, IssuedBefore: time.Now().Add(time.Hour).Truncate(time.Second)}}
-}
-
-func statusOf(err error) int {
-	if p, ok := errors.AsType[*client.Problem](err); ok {
-		return p.Status
-	}
-	return 0
 }
 
 func (h holder) awaitAdmitted(replica string, admitted bool) {
@@ -74,37 +61,19 @@ func (h holder) awaitAdmitted(replica string, admitted bool) {
 
 func (l *lab) keyOf(name string) string {
 	l.t.Helper()
-	keys, err := l.at(name).Keys(l.t.Context())
+	return l.keyKnownTo(l.at(name), name)
+}
+
+func (l *lab) keyKnownTo(c *client.Client, name string) string {
+	l.t.Helper()
+	keys, err := c.Keys(l.t.Context())
 	l.must(err)
 	return keys[slices.IndexFunc(keys, func(k client.Key) bool { return k.Name == name })].Key
 }
 
-func (l *lab) awaitLinked(name, peer string, linked bool) {
-	l.t.Helper()
-	eventually(l.t, func() error {
-		s := l.status(name)
-		if slices.ContainsFunc(s.Links, func(link client.Link) bool { return link.Peer == peer }) != linked {
-			return fmt.Errorf("%s has the links %+v", name, s.Links)
-		}
-		return nil
-	})
-}
-
-func (l *lab) expectDenied(r client.Result, why client.Denial) {
-	l.t.Helper()
-	if l.expect(r, "committed rejected"); r.Denied != why {
-		l.t.Fatalf("%s was denied for %q (%s), want %q", r.ID, r.Denied, r.Reason, why)
-	}
-}
-
 func (l *lab) awaitTurnedAway(name string) {
 	l.t.Helper()
-	eventually(l.t, func() error {
-		if s := l.status(name); !s.Revoked || len(s.Links) > 0 {
-			return fmt.Errorf("not turned away: %+v", s)
-		}
-		return nil
-	})
+	l.awaitStatus(name, "turned away", func(s client.Status) bool { return s.Revoked && len(s.Links) == 0 })
 }
 
 func TestCutOffCampRevokesALaptop(t *testing.T) {
@@ -266,16 +235,14 @@ func TestAdministratorsWhoRevokeEachOther(t *testing.T) {
 
 func TestRevokedPeerIsToldNothing(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
-	thief, err := l.authority().Enrol("thief", trust.Laptop)
-	l.must(err)
+	thief := l.laptopKey("thief")
 	l.submit(l.at("voter-1"), client.Write{ID: "admin:1", Revoke: &client.Revoke{Replica: thief.KeyID().String()}})
 	l.settle()
 	hello := frames(wire.Hello{Self: wire.Member{Name: thief.Name, Role: wire.Laptop}}, wire.Status{Follow: true})
 	for _, name := range l.running() {
-		conn, err := tls.Dial("tcp", l.replica(name).Peer, thief.ClientTLS())
-		l.must(err)
-		l.must(conn.SetDeadline(time.Now().Add(patience)))
-		_, err = conn.Write(hello)
+		conn := l.dialAs(thief, name)
+		l.limit(conn)
+		_, err := conn.Write(hello)
 		l.must(err)
 		told, err := io.ReadAll(conn)
 		if errors.Is(err, os.ErrDeadlineExceeded) || !bytes.HasPrefix(frames(wire.Revoked{}), told) {

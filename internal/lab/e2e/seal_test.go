@@ -3,15 +3,13 @@ package e2e
 import (
 	"bytes"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
@@ -19,8 +17,6 @@ import (
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
-
-const campServer, campLaptop = "camp-1-server", "camp-1-laptop-1"
 
 type rules struct{ booking.Trimmer }
 
@@ -69,14 +65,6 @@ func (f *forger) forge(s loot, w *bayou.Write) bayou.Block {
 	return b
 }
 
-func (f *forger) parcel(kind parcel.Kind, fill func(add func([]byte) error) error) []byte {
-	var file bytes.Buffer
-	w := parcel.NewWriter(&file, kind, f.id)
-	f.must(fill(w.Add))
-	f.must(w.Close())
-	return file.Bytes()
-}
-
 func (l *lab) expectUnmoved(name, digest, after string) {
 	l.t.Helper()
 	if s := l.status(name); s.Digest != digest || s.Alarm != "" {
@@ -111,27 +99,20 @@ func TestThiefCanCarryCommitsButNotMakeOrAlterThem(t *testing.T) {
 	}
 	for attack, messages := range attacks {
 		f := l.newForger("thief") // the last key is shunned
+		messages = append([]wire.Message{f.hello()}, messages...)
 		for _, victim := range []string{campServer, campLaptop} {
-			conn, err := tls.Dial("tcp", l.replica(victim).Peer, f.id.ClientTLS())
-			l.must(err)
-			l.expectHangUp(conn, attack, frames(append([]wire.Message{f.hello()}, messages...)...))
+			l.expectHangUp(l.dialAs(f.id, victim), attack, frames(messages...))
 			l.expectUnmoved(victim, before, attack)
 		}
-		l.expectNotCarried(campServer, f.parcel(parcel.Carry, func(add func([]byte) error) error {
-			for _, m := range append([]wire.Message{f.hello()}, messages...) {
-				l.must(add(wire.NewEncoder().Encode(m)))
-			}
-			return nil
-		}), "unproven commits")
+		l.expectNotCarried(campServer, l.carriedBy(f.id, messages...), "unproven commits")
 	}
 
 	// Nor is its word for another history any cause for alarm.
 	otherHistory := f.hello()
 	otherHistory.Commit = real.Last() - 1
-	conn, err := tls.Dial("tcp", l.replica(campServer).Peer, f.id.ClientTLS())
-	l.must(err)
+	conn := l.dialAs(f.id, campServer)
 	defer conn.Close()
-	_, err = conn.Write(frames(otherHistory, wire.Have{}, wire.Commits{Block: real}))
+	_, err := conn.Write(frames(otherHistory, wire.Have{}, wire.Commits{Block: real}))
 	l.must(err)
 	l.expect(l.final(l.at(campServer), "office:1"), "committed booked T-14/0")
 	l.settle()
@@ -151,7 +132,7 @@ func TestBackupWithForgedCommitsIsRefused(t *testing.T) {
 		}
 		_, _, err = folder.History.Flush()
 		l.must(err)
-		return f.parcel(parcel.Backup, folder.Backup)
+		return l.parcelBy(f.id, parcel.Backup, folder.Backup)
 	}
 	const anybody = "any camp server or laptop"
 	forged := backup(anybody, append(s.blocks, f.forge(s, f.next("forged:1", 1)))...)
@@ -183,7 +164,7 @@ func TestRetireTakesNoThiefsWord(t *testing.T) {
 
 	laptop, output := l.replica(campLaptop), new(bytes.Buffer)
 	retire := exec.CommandContext(t.Context(), emberline, "--home", t.TempDir(), "retire", "--wait", "5s", "--site", "camp-1",
-		"--listen", laptop.Peer, "--data", laptop.Dir, "--identity", filepath.Join(l.dir, "identities", campLaptop))
+		"--listen", laptop.Peer, "--data", laptop.Dir, "--identity", l.identityDir(campLaptop))
 	retire.Stdout, retire.Stderr = output, output
 	l.must(retire.Start())
 	var conn *tls.Conn
@@ -210,17 +191,13 @@ func TestTwinWritesRaiseNoAlarm(t *testing.T) {
 	l.awaitWrite("voter-1", "twin:2")
 	l.final(l.at("voter-1"), "twin:2")
 
-	eventually(t, func() error { // the block is already on its way in full, on the old link
-		if l.status(campServer).Primary != "" {
-			return errors.New("the camp has not noticed the cut")
-		}
-		return nil
-	})
+	// The old link must end, since the block is already on its way in full there.
+	l.awaitStatus(campServer, "aware of the cut", func(s client.Status) bool { return s.Primary == "" })
 	l.must(l.Heal("camp-1"))
 	l.settle()
 	l.expectNoWrite(campLaptop, "twin:1", "the commit of its twin")
-	if log, err := os.ReadFile(filepath.Join(l.dir, "logs", campServer+".log")); !bytes.Contains(log, []byte("asking for them in full")) {
-		t.Errorf("no notice misled the camp, so nothing was tested: %v", err)
+	if !strings.Contains(l.logOf(campServer), "asking for them in full") {
+		t.Error("no notice misled the camp, so nothing was tested")
 	}
 }
 

@@ -84,12 +84,7 @@ func (d *disk) leave(bytes uint64) {
 func (d *disk) runLow() {
 	d.l.t.Helper()
 	d.leave(low)
-	eventually(d.l.t, func() error {
-		if s := d.l.status(d.replica.Name); !strings.Contains(s.Stalled, "disk is nearly full") {
-			return fmt.Errorf("%s says %q", s.Replica, s.Stalled)
-		}
-		return nil
-	})
+	d.l.awaitStatus(d.replica.Name, "low on space", func(s client.Status) bool { return strings.Contains(s.Stalled, "disk is nearly full") })
 }
 
 func TestFullDiskGivesUpOthersDataBeforeItsOwnWrites(t *testing.T) {
@@ -154,35 +149,6 @@ func TestPrimaryLowOnSpaceDoesNotStallTheGroup(t *testing.T) {
 	l.expectToCount(voter)
 }
 
-// primary waits until all voters are in service under one primary, and returns that.
-func (l *lab) primary() (name string) {
-	l.t.Helper()
-	eventually(l.t, func() error {
-		name = l.status("voter-1").Primary
-		for _, r := range l.Replicas() {
-			if r.Role != "voter" {
-				continue
-			}
-			if s := l.status(r.Name); name == "" || s.Primary != name || s.Stalled != "" {
-				return fmt.Errorf("voter-1 follows %q, and: %+v", name, s)
-			}
-		}
-		return nil
-	})
-	return name
-}
-
-// expectToCount shows that one of three voters takes part, by killing another.
-func (l *lab) expectToCount(voter string) {
-	l.t.Helper()
-	l.primary()
-	others := slices.DeleteFunc([]string{"voter-1", "voter-2", "voter-3"}, func(name string) bool { return name == voter })
-	l.must(l.Kill(others[0]))
-	desk := l.at(voter)
-	l.submit(desk, bookTender("proof:1"))
-	l.final(desk, "proof:1")
-}
-
 func TestCampGoesRoundAServerThatIsLowOnSpace(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})
 	d := l.smallDisk("camp-1-server", reserve)
@@ -224,20 +190,4 @@ func TestDiskThatFillsUnnoticedNeverYieldsAFalseAcknowledgement(t *testing.T) {
 	l.start(server)
 	l.must(l.Heal("camp-1"))
 	l.expectCommittedOnce(acknowledged...)
-}
-
-// expectExit waits for a replica to end by itself, having logged why.
-func (l *lab) expectExit(name, why string) {
-	l.t.Helper()
-	eventually(l.t, func() error {
-		if l.replica(name).Running {
-			return fmt.Errorf("%s still runs", name)
-		}
-		return nil
-	})
-	log, err := os.ReadFile(filepath.Join(l.dir, "logs", name+".log"))
-	l.must(err)
-	if !strings.Contains(string(log), why) || strings.Contains(string(log), "goroutine ") {
-		l.t.Fatalf("%s should end with %q, and without a panic", name, why)
-	}
 }

@@ -2,14 +2,12 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -137,12 +135,6 @@ func (c *computer) removes(name string) {
 	})
 }
 
-func (c *computer) shutDown() {
-	c.t.Helper()
-	c.must(errors.Join(c.server.Process.Signal(syscall.SIGTERM), c.server.Wait()))
-	c.server = nil
-}
-
 // threeVoters returns a, which holds the authority, b and c, and a load at a camp server in the given site.
 func threeVoters(t *testing.T, site string) (a, b, c *computer, l *load) {
 	a = foundCluster(t, "--name", "a")
@@ -208,9 +200,7 @@ func TestDeadVoterIsReplaced(t *testing.T) {
 func TestRevokedVoterCountsUntilItIsRemoved(t *testing.T) {
 	a, b, c, l := threeVoters(t, "camp-1")
 	a.refuses("first run `emberline voters remove b`", "revoke", "replica", "b")
-	keys, err := a.user().Keys(t.Context())
-	a.must(err)
-	key := keys[slices.IndexFunc(keys, func(k client.Key) bool { return k.Name == "b" })].Key
+	key := a.keyKnownTo(a.user(), "b")
 	a.commits(client.Write{Revoke: &client.Revoke{Replica: key}}) // as a thief with the token might
 
 	l.through("losing another", c.switchOff) // so b still counts

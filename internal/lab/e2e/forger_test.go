@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"math/rand/v2"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/origin"
+	"emberline/internal/peer"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A forger is a laptop of camp-1 whose program is the test. It has a crew's token.
+type forger struct {
+	*lab
+	id     *trust.Identity
+	keys   origin.Keys
+	token  string
+	author booking.Author
+
+	nonce  uint64
+	signer *origin.Signer
+	seq    uint64
+}
+
+func (l *lab) newForger(name string) *forger {
+	f := &forger{lab: l, id: l.laptopKey(name), token: l.issue(name, trust.Crew).token}
+	caller, err := f.id.Verify(f.token)
+	l.must(err)
+	f.keys, f.author = origin.KeysOf(f.id), f.id.Author(caller)
+	f.begin(rand.Uint64())
+	return f
+}
+
+func (f *forger) begin(nonce uint64) {
+	f.nonce, f.signer, f.seq = nonce, origin.NewSigner(f.keys, nonce, false), 0
+}
+
+func cancelBy(author booking.Author, target string) string {
+	return (&booking.Request{Op: booking.Cancel, Booking: target, By: author}).Encode()
+}
+
+func (f *forger) papers() *bayou.Papers {
+	p, err := f.signer.Papers(cancelBy(f.author, "nothing:1"), f.token)
+	f.must(err)
+	return p
+}
+
+func (f *forger) sign(w *bayou.Write, papers *bayou.Papers) *bayou.Write {
+	f.signer.Add(w, papers)
+	f.signer.EndRun()
+	return w
+}
+
+// next returns the next write of its own stream, as an honest program would make it.
+func (f *forger) next(id string, stamp bayou.Stamp) *bayou.Write {
+	return f.sign(f.draft(id, stamp, cancelBy(f.author, "nothing:1")), f.papers())
+}
+
+func (f *forger) draft(id string, stamp bayou.Stamp, body string) *bayou.Write {
+	f.seq++
+	return &bayou.Write{Name: bayou.Name{Stream: f.signer.Stream(), Seq: f.seq}, Stamp: stamp, ID: id, Body: body}
+}
+
+func (f *forger) hello() wire.Hello {
+	return wire.Hello{Self: wire.Member{Name: f.id.Name, Role: wire.Laptop, Site: "camp-1"}}
+}
+
+// link sends messages on a new link, which stays open until the test ends or the next is made.
+func (f *forger) link(name string, messages ...wire.Message) *peer.Conn {
+	transport := peer.NewTransport(f.id, peer.Options{})
+	conn, err := transport.Dial(f.t.Context(), f.replica(name).Peer, true)
+	f.must(err)
+	f.t.Cleanup(func() { conn.Close() })
+	sender := origin.NewSender(f.keys, wire.Laptop, conn.Role)
+	messages = append([]wire.Message{f.hello(), wire.Have{}}, messages...)
+	for i, m := range messages {
+		messages[i] = sender.Prove(m)
+	}
+	f.must(conn.Send(conn.Encode(messages)))
+	return conn
+}
+
+// overhear returns a replica's one tentative write, with its proof.
+func (f *forger) overhear(name string) *bayou.Write {
+	conn := f.link(name)
+	conn.SetSilence(patience)
+	checker := origin.NewChecker(f.keys, f.hello().Self, wire.Member{Role: conn.Role}, f.must)
+	for {
+		m, _, err := conn.Receive()
+		f.must(err)
+		m, err = checker.Check(m)
+		f.must(err)
+		if writes, ok := m.(wire.Writes); ok {
+			return writes[0]
+		}
+	}
+}
