@@ -24,7 +24,6 @@ type replicaFlags struct {
 	Site     string `help:"The camp or office that it is in. init and join save it in the home."`
 	peerAddress
 	Join       []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
-	Voters     []string `hidden:"" help:"Has no effect: the commit group's log says who is in it."`
 	Proxy      string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
 	Congestion string   `default:"auto" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user. The default, auto, is bbr for a backlog and cubic otherwise; system leaves it alone."`
 	UplinkKbit uint32   `placeholder:"N" help:"The rate of this site's uplink, in kbit/s. Knowing it speeds a camp's return over a satellite. Linux only."`
@@ -41,9 +40,6 @@ func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {
 		return node.Config{}, errors.New("give --site, the camp or office that this replica is in")
 	}
 	log = log.With("replica", identity.Name)
-	if len(c.Voters) > 0 {
-		log.Warn("--voters has no effect; `emberline voters` shows and changes the commit group")
-	}
 	return node.Config{
 		Dir: c.Data, Identity: identity, KeyDir: c.Identity, Site: c.Site,
 		Listen: c.Listen, Advertise: c.advertised(c.Join), Join: c.Join,
@@ -124,9 +120,9 @@ func (c *serveCmd) guests(cfg node.Config, running func() *node.Node) *peer.Gues
 		n := running()
 		return n != nil && n.Knows(name)
 	}
-	inviter.Enrolled = func(s trust.Signer) {
+	inviter.Enrolled = func(h trust.Holder) {
 		if n := running(); n != nil {
-			n.Enrolled(s)
+			n.Enrolled(h)
 		}
 	}
 	return &peer.Guests{Protocol: enrol.Protocol, Serve: inviter.Serve}

@@ -27,7 +27,7 @@ type file struct{}
 func (s *Server) fileRoutes() []route {
 	return []route{{
 		method: http.MethodGet, path: "/v1/carry", rights: trust.Dispatcher, sessionless: true, serve: s.getCarry,
-		name: "write-carried", summary: "A sealed file of what another site lacks",
+		name: "write-carried", summary: "A signed file of what another site lacks",
 		params: []param{carryForParam, carryAfterParam}, media: octetStream,
 		problems: []int{http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable},
 	}, {
@@ -37,7 +37,7 @@ func (s *Server) fileRoutes() []route {
 		problems: []int{http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable},
 	}, {
 		method: http.MethodGet, path: "/v1/backup", rights: trust.Admin, sessionless: true, serve: s.getBackup,
-		name: "backup", summary: "A sealed copy of the replica's data folder", media: octetStream,
+		name: "backup", summary: "A signed copy of the replica's data folder", media: octetStream,
 		problems: []int{http.StatusForbidden, http.StatusServiceUnavailable},
 	}}
 }

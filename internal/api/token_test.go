@@ -36,10 +36,10 @@ func FuzzToken(f *testing.F) {
 	f.Add([]byte("\x05streamid\x01"))
 	f.Add([]byte(codec.encode(replica.Session{Commit: 1})))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		// Seal the data as well, or the checksum would hide the rest of the decoder.
-		sealed := append(append([]byte{tokenVersion}, codec.tag...), data...)
-		sealed = binary.BigEndian.AppendUint32(sealed, crc32.ChecksumIEEE(sealed))
-		for _, header := range []string{string(data), tokenEncoding.EncodeToString(sealed)} {
+		// Give the data a checksum as well, or that check would hide the rest of the decoder.
+		summed := append(append([]byte{tokenVersion}, codec.tag...), data...)
+		summed = binary.BigEndian.AppendUint32(summed, crc32.ChecksumIEEE(summed))
+		for _, header := range []string{string(data), tokenEncoding.EncodeToString(summed)} {
 			if s, err := codec.decode(header); err == nil {
 				same(t, must(codec.decode(codec.encode(s))), s)
 			}

@@ -14,7 +14,7 @@ var ErrAltered = errors.New("the entries don't match their seal")
 // A Seal is the primary's signed word on the log up to the end of a block. It says nothing
 // of where the block starts, so blocks that are cut or joined keep the seal of their end.
 type Seal struct {
-	Signer [8]byte // names the key
+	Sealer [8]byte // names the primary's key
 	Details
 	Signature [64]byte // of the block's Statement
 }
@@ -36,12 +36,12 @@ const checkSize = sha256.Size / 2
 
 // Append appends the seal's encoding.
 func (s Seal) Append(b []byte) []byte {
-	return append(b, slices.Concat(s.Signer[:], s.Bodies[:], s.Prints[:], s.Signature[:])...)
+	return append(b, slices.Concat(s.Sealer[:], s.Bodies[:], s.Prints[:], s.Signature[:])...)
 }
 
 // DecodeSeal is the inverse of Append. What data lacks of SealSize reads as zeros.
 func DecodeSeal[T string | []byte](data T) (s Seal) {
-	for _, field := range [...][]byte{s.Signer[:], s.Bodies[:], s.Prints[:], s.Signature[:]} {
+	for _, field := range [...][]byte{s.Sealer[:], s.Bodies[:], s.Prints[:], s.Signature[:]} {
 		data = data[copy(field, data):]
 	}
 	return s

@@ -362,7 +362,7 @@ func (v *voter) sync() {
 // gossip stands in for the host's passing on of rosters, and is tardier.
 func (v *voter) gossip() {
 	peer := v.voters[v.rand.IntN(len(v.voters))]
-	if l := v.links[peer.index]; l.live != 0 && !l.deaf && !peer.paused && !v.group.Roster().Bars(peer.Key) {
+	if l := v.links[peer.index]; l.live != 0 && !l.deaf && !peer.paused && !v.group.Roster().HasRemoved(peer.Key) {
 		v.group.Learn(peer.group.Roster())
 	}
 }

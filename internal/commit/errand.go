@@ -88,7 +88,7 @@ func (g *Group) Begin(op Op, name string) (*Errand, error) {
 // Outcome reports whether the errand is over, and its Refusal if there was one.
 func (g *Group) Outcome(e *Errand) (over bool, err error) {
 	switch {
-	case e.Op == Promote && g.roster.Votes(e.Voter), e.Op == Remove && g.roster.Bars(e.Voter.Key):
+	case e.Op == Promote && g.roster.Votes(e.Voter), e.Op == Remove && g.roster.HasRemoved(e.Voter.Key):
 		return g.rosterKept(), nil // the removed machine may be destroyed at once
 	case e.Op == HandOver && g.handedOver(e) && g.Current():
 		return true, nil

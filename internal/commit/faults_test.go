@@ -131,7 +131,7 @@ func (c *cluster) tolerance() int {
 
 func (c *cluster) forgetfuls() (n int) {
 	for _, v := range c.voters {
-		if v.forgetful && !c.roster.Bars(v.Key) {
+		if v.forgetful && !c.roster.HasRemoved(v.Key) {
 			n++
 		}
 	}

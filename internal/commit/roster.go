@@ -13,7 +13,7 @@ import (
 
 const (
 	membersMax = 9
-	// removedMax bounds the keys that are barred for ever. A group that could come to
+	// removedMax bounds the removed keys, which are kept for ever. A group that could come to
 	// pass it admits nobody more.
 	removedMax     = 1024
 	rosterBytesMax = 16 << 10
@@ -55,8 +55,8 @@ func (r Roster) Has(v Voter) bool { return r.Votes(v) || slices.Contains(r.Learn
 // Votes reports whether v counts toward a majority.
 func (r Roster) Votes(v Voter) bool { return slices.Contains(r.Voters, v) }
 
-// Bars reports whether the key was a member's once, and so can never be again.
-func (r Roster) Bars(key trust.KeyID) bool { return slices.Contains(r.Removed, key) }
+// HasRemoved reports whether the key was a member's once, and so can never be again.
+func (r Roster) HasRemoved(key trust.KeyID) bool { return slices.Contains(r.Removed, key) }
 
 // Named returns the member of that name.
 func (r Roster) Named(name string) (Voter, bool) {
@@ -114,7 +114,7 @@ func (r Roster) Obstacle(v Voter) string {
 	_, nameTaken := r.Named(v.Name)
 	_, idTaken := r.withID(v.id())
 	switch members := len(r.Voters) + len(r.Learners); {
-	case r.Bars(v.Key):
+	case r.HasRemoved(v.Key):
 		return "it has been removed, and its key can never vote again"
 	case nameTaken:
 		return fmt.Sprintf("another machine is a member under its name, until `emberline voters remove %s`", v.Name)

@@ -36,7 +36,7 @@ func newOffice(t *testing.T) *office {
 		Dir: t.TempDir(), Voters: []string{"a", "b", "c"}, Log: slog.New(slog.DiscardHandler),
 		Identity: must(authority.EnrolAt(trust.Subject{Name: "a", Role: trust.Voter, Site: "office"})),
 	}}
-	o.Live, o.Enrolled = func(string) bool { return false }, func(trust.Signer) {}
+	o.Live, o.Enrolled = func(string) bool { return false }, func(trust.Holder) {}
 	must(0, authority.Save(o.Dir))
 
 	transport := peer.NewTransport(o.Identity, peer.Options{})

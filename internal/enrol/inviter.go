@@ -35,7 +35,7 @@ type Inviter struct {
 	Live func(name string) bool
 
 	// The rest is for Serve.
-	Enrolled func(trust.Signer)
+	Enrolled func(trust.Holder)
 	Peers    []string // addresses to pass on, for when this replica is away
 	Log      *slog.Logger
 
@@ -150,7 +150,7 @@ func (in *Inviter) redeem(s secret, key ed25519.PublicKey) (welcome, error) {
 	if w.Token, err = authority.Token(subject.Name, trust.Crew, time.Time{}); err != nil {
 		return welcome{}, err
 	}
-	newcomer, err := in.Identity.Signer(slices.Concat(w.Chain[:len(w.Chain)-1]...))
+	newcomer, err := in.Identity.HolderOf(slices.Concat(w.Chain[:len(w.Chain)-1]...))
 	if err != nil {
 		return welcome{}, err
 	}

@@ -11,7 +11,7 @@ import (
 	"emberline/internal/trust"
 )
 
-// Backup writes a sealed file with every write that the replica had acknowledged when the
+// Backup writes a signed file with every write that the replica had acknowledged when the
 // call began. The replica serves meanwhile, and needs no free disk for it.
 func (n *Node) Backup(w io.Writer) error {
 	r := n.run.Load()

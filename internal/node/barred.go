@@ -45,16 +45,16 @@ func (n *Node) Knows(name string) bool {
 }
 
 // Enrolled notes a key that has just been certified here.
-func (n *Node) Enrolled(s trust.Signer) {
+func (n *Node) Enrolled(h trust.Holder) {
 	r := n.run.Load()
-	r.tell(func() { r.replica.Meet(keyOf(s)) })
+	r.tell(func() { r.replica.Meet(keyOf(h)) })
 	r.flushTail.raise()
 }
 
-// keyOf takes a signer whose chain has been checked, and whose role is therefore valid.
-func keyOf(s trust.Signer) replica.Key {
-	role, _ := wire.ParseRole(s.Role)
-	return replica.Key{Name: s.Name, Role: role, Credential: s.Credential}
+// keyOf takes a holder whose chain has been checked, and whose role is therefore valid.
+func keyOf(h trust.Holder) replica.Key {
+	role, _ := wire.ParseRole(h.Role)
+	return replica.Key{Name: h.Name, Role: role, Credential: h.Credential}
 }
 
 func keyOfPeer(conn *peer.Conn) replica.Key {
@@ -87,11 +87,11 @@ func (r *run) turnAway(conn *peer.Conn) {
 	}
 }
 
-// refuseFile keeps out what a revoked replica has sealed.
-func (r *run) refuseFile(s trust.Signer) error {
+// refuseFile keeps out what a revoked replica has signed.
+func (r *run) refuseFile(h trust.Holder) error {
 	return r.do(func() error {
-		if r.shutsOut(keyOf(s)) {
-			return fmt.Errorf("%w: %s, which wrote it, has been revoked (key %s)", replica.ErrCarry, s.Name, s.Credential.ID)
+		if r.shutsOut(keyOf(h)) {
+			return fmt.Errorf("%w: %s, which wrote it, has been revoked (key %s)", replica.ErrCarry, h.Name, h.Credential.ID)
 		}
 		return nil
 	})

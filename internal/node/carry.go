@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// spoolName is where a carried file waits, in the data folder, while its seal is checked.
+	// spoolName is where a carried file waits, in the data folder, while its signature is checked.
 	spoolName  = "carry.tmp"
 	carriedMax = 16 << 30 // bytes
 	// settlePatience is how long a read waits for the file's writes to commit, so that the
@@ -27,7 +27,7 @@ const (
 	settlePoll     = 50 * time.Millisecond
 )
 
-// WriteCarried writes a sealed file of what another site lacks; see replica.Ship.
+// WriteCarried writes a signed file of what another site lacks; see replica.Ship.
 func (n *Node) WriteCarried(w io.Writer, site string, after *bayou.CSN) error {
 	r := n.run.Load()
 	var shipment *replica.Shipment
@@ -114,9 +114,9 @@ func (n *Node) ReadCarried(ctx context.Context, body io.Reader) (Carried, error)
 	}
 	r.cfg.Log.Info("read a carried file", "from", d.From.Name, "new_writes", d.NewWrites, "new_commits", d.NewCommits)
 	carried, err := r.settle(ctx, d)
-	if err == nil && checker.Barred() > 0 {
+	if err == nil && checker.Refused() > 0 {
 		err = fmt.Errorf("%w: the writes of %d streams are not as their origins signed them; the rest of the file from %s was taken",
-			replica.ErrCarry, checker.Barred(), d.From.Name)
+			replica.ErrCarry, checker.Refused(), d.From.Name)
 	}
 	return carried, err
 }

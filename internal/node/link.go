@@ -44,7 +44,7 @@ func (r *run) serve(conn *peer.Conn, dialed *partner.Target) {
 			return
 		}
 		r.replica.Meet(keyOfPeer(conn))
-		if l.Link = r.replica.Open(conn.Name, conn.Role, conn.Key, dialed); l.Link != nil {
+		if l.Link = r.replica.Open(conn.Name, conn.Role, conn.Credential.ID, dialed); l.Link != nil {
 			r.links[l.Link] = l
 		}
 	})

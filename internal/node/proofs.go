@@ -9,12 +9,12 @@ import (
 // goroutines that read and write a link or a file.
 
 func (r *run) newSender(to wire.Role) *origin.Sender {
-	return origin.NewSender(r.keys, r.self.Role, to)
+	return origin.NewSender(r.proofs, r.self.Role, to)
 }
 
 // newChecker takes what the other side's certificate says.
 func (r *run) newChecker(from wire.Member) *origin.Checker {
-	return origin.NewChecker(r.keys, r.self, from, func(err error) {
+	return origin.NewChecker(r.proofs, r.self, from, func(err error) {
 		r.cfg.Log.Warn("refusing the writes of a stream", "from", from.Name, "err", err)
 	})
 }

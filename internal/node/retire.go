@@ -50,7 +50,7 @@ func (r *run) leaveGroup(ctx context.Context) error {
 	self, removed := VoterOf(r.cfg.Identity), false
 	err := r.poll(ctx, func() (bool, error) {
 		_, group := r.replica.Inspect()
-		removed = r.replica.Roster().Bars(self.Key)
+		removed = r.replica.Roster().HasRemoved(self.Key)
 		return removed || group != nil && group.Current(), nil
 	})
 	if err == nil && !removed {

@@ -25,7 +25,7 @@ import (
 type run struct {
 	cfg       Config
 	self      wire.Member
-	keys      origin.Keys
+	proofs    origin.Notary
 	folder    *store.Folder
 	transport *peer.Transport
 
@@ -88,10 +88,10 @@ func startRun(cfg Config) (_ *run, err error) {
 	cryptorand.Read(seed[:])
 	began := time.Now()
 	r.self = wire.Member{Name: cfg.Identity.Name, Role: role, Site: cfg.Site, Addr: cmp.Or(cfg.Advertise, listener.Addr().String())}
-	r.keys = origin.KeysOf(cfg.Identity)
+	r.proofs = origin.NotaryOf(cfg.Identity)
 	r.replica, err = replica.New(replica.Config{
-		Self: r.self, Keys: r.keys,
-		Seeds: cfg.Join, Notary: cfg.Identity.Notary(), Key: cfg.Identity.KeyID(), Roster: roster,
+		Self: r.self, Proofs: r.proofs,
+		Seeds: cfg.Join, Seals: cfg.Identity.Notary(), Key: cfg.Identity.KeyID(), Roster: roster,
 		Now:  func() time.Duration { return time.Since(began) },
 		Wall: cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	}, r.folder.Tail, r.folder.History)

@@ -10,28 +10,28 @@ import (
 	"emberline/internal/wire"
 )
 
-// rememberedMax bounds a Checker's papers, and its barred streams. An honest Sender starts
+// rememberedMax bounds a Checker's papers, and its refused streams. An honest Sender starts
 // afresh at most one message past its own limit.
 const rememberedMax = sentPapersMax + bayou.RangeSize
 
 // A Checker checks the writes that come in on one link, or in one file.
 //
-// A stream that fails is barred from the link, and the link goes on. If it ended instead,
+// A stream that fails is refused for the rest of the link, and the link goes on. If it ended instead,
 // one bad write that an honest relay had somehow come by would hold up all the others.
 type Checker struct {
-	keys       Keys
+	notary     Notary
 	self, peer wire.Role
 	believed   bool // the peer has verified the signatures
 	report     func(error)
 
 	streams map[bayou.Stream]*stream
 	papers  map[bayou.PapersID]*examined
-	barred  map[bayou.Stream]bool
+	refused map[bayou.Stream]bool
 	claims  []claim // of the message at hand
 }
 
 type examined struct {
-	Standing
+	Mandate
 	papers *bayou.Papers
 }
 
@@ -43,14 +43,14 @@ type stream struct {
 }
 
 // NewChecker returns the Checker for a new link. The peer's role and site are those in its
-// certificate. Report is told of each stream that is barred.
+// certificate. Report is told of each stream that is refused.
 //
 // A laptop believes its own camp's server, or all sixteen would repeat that server's work.
-func NewChecker(keys Keys, self, peer wire.Member, report func(error)) *Checker {
+func NewChecker(notary Notary, self, peer wire.Member, report func(error)) *Checker {
 	ownServer := self.Role == wire.Laptop && peer.Role == wire.Camp && peer.Site != "" && peer.Site == self.Site
 	return &Checker{
-		keys: keys, self: self.Role, peer: peer.Role, believed: ownServer || peer.Role == wire.Voter, report: report,
-		streams: map[bayou.Stream]*stream{}, papers: map[bayou.PapersID]*examined{}, barred: map[bayou.Stream]bool{},
+		notary: notary, self: self.Role, peer: peer.Role, believed: ownServer || peer.Role == wire.Voter, report: report,
+		streams: map[bayou.Stream]*stream{}, papers: map[bayou.PapersID]*examined{}, refused: map[bayou.Stream]bool{},
 	}
 }
 
@@ -77,11 +77,11 @@ func (c *Checker) proved(m wire.Signed) ([]*bayou.Write, error) {
 		clear(c.streams)
 		clear(c.papers)
 	}
-	if len(c.papers)+len(m.Papers) > rememberedMax || len(c.barred) > rememberedMax {
+	if len(c.papers)+len(m.Papers) > rememberedMax || len(c.refused) > rememberedMax {
 		return nil, errors.New("too many papers, or too many streams that fail")
 	}
 	for _, p := range m.Papers {
-		c.barIf(p.ID.Stream, c.examine(p))
+		c.refuseIf(p.ID.Stream, c.examine(p))
 	}
 	if c.self == wire.Voter {
 		thin(m) // a file has them all
@@ -89,42 +89,42 @@ func (c *Checker) proved(m wire.Signed) ([]*bayou.Write, error) {
 		c.makeProofs(m)
 	}
 	for i, w := range m.Writes {
-		if !c.barred[w.Stream] {
-			c.barIf(w.Stream, c.follow(w, m.Marks[i]))
+		if !c.refused[w.Stream] {
+			c.refuseIf(w.Stream, c.follow(w, m.Marks[i]))
 		}
 	}
 	for _, w := range m.Writes {
 		if s := c.streams[w.Stream]; s != nil && len(s.unsigned) > 0 {
-			c.barIf(w.Stream, errUnsigned)
+			c.refuseIf(w.Stream, errUnsigned)
 		}
 	}
 	for _, bad := range refuted(c.claims) {
-		c.barIf(bad.name.Stream, fmt.Errorf("write %d, or one before it, is not as its origin signed it", bad.name.Seq))
+		c.refuseIf(bad.name.Stream, fmt.Errorf("write %d, or one before it, is not as its origin signed it", bad.name.Seq))
 	}
-	if c.claims = nil; len(c.barred) == 0 {
+	if c.claims = nil; len(c.refused) == 0 {
 		return m.Writes, nil
 	}
-	return slices.DeleteFunc(m.Writes, func(w *bayou.Write) bool { return c.barred[w.Stream] }), nil
+	return slices.DeleteFunc(m.Writes, func(w *bayou.Write) bool { return c.refused[w.Stream] }), nil
 }
 
-// Barred counts the streams that have failed.
-func (c *Checker) Barred() int { return len(c.barred) }
+// Refused counts the streams that have failed.
+func (c *Checker) Refused() int { return len(c.refused) }
 
 var errUnsigned = errors.New("a run has no signature")
 
-func (c *Checker) barIf(s bayou.Stream, err error) {
-	if err != nil && !c.barred[s] {
-		c.barred[s] = true
+func (c *Checker) refuseIf(s bayou.Stream, err error) {
+	if err != nil && !c.refused[s] {
+		c.refused[s] = true
 		delete(c.streams, s)
 		c.report(fmt.Errorf("stream %016x: %w", s, err))
 	}
 }
 
 func (c *Checker) examine(p *bayou.Papers) error {
-	if c.barred[p.ID.Stream] {
+	if c.refused[p.ID.Stream] {
 		return nil
 	}
-	standing, err := c.keys.Examine(p)
+	mandate, err := c.notary.Examine(p)
 	if err != nil {
 		return err
 	}
@@ -133,8 +133,8 @@ func (c *Checker) examine(p *bayou.Papers) error {
 		s = &stream{warrants: map[booking.Author]*bayou.Papers{}}
 		c.streams[p.ID.Stream] = s
 	}
-	if c.papers[p.ID] = (&examined{standing, p}); !standing.Voter {
-		s.warrants[standing.Author] = p
+	if c.papers[p.ID] = (&examined{mandate, p}); !mandate.Voter {
+		s.warrants[mandate.Author] = p
 	}
 	return nil
 }
@@ -149,7 +149,7 @@ func (c *Checker) makeProofs(m wire.Signed) {
 		if open.add(w); m.Marks[i].Signature != nil {
 			open = run{}
 		} else if i+1 < len(m.Writes) && !open.takes(m.Writes[i+1]) {
-			c.barIf(w.Stream, errUnsigned)
+			c.refuseIf(w.Stream, errUnsigned)
 			open = run{}
 		}
 	}

@@ -2,7 +2,7 @@
 //
 // A stream is derived from its origin's key. The origin chains its writes by hash, and signs
 // the chain at the end of each run (signer.go). Papers name the key, and show that the
-// origin was given the author's token (keys.go). Relays keep every run's signature, but
+// origin was given the author's token (notary.go). Relays keep every run's signature, but
 // send a voter only the last of each stream in a message (sender.go), and whoever gets
 // writes checks them before its replica sees them (checker.go).
 //
@@ -20,8 +20,8 @@ import (
 	"emberline/internal/booking"
 )
 
-// Keys is a replica's cryptography. It is safe for concurrent use.
-type Keys interface {
+// A Notary makes and checks the signatures and papers of tentative writes. It is safe for concurrent use.
+type Notary interface {
 	// Stream returns the stream that a nonce gives this replica.
 	Stream(nonce uint64) bayou.Stream
 	// Warrant returns the papers by which its stream may hold writes of the token's bearer.
@@ -31,7 +31,7 @@ type Keys interface {
 	// Sign signs a chain.
 	Sign(chain bayou.Digest) bayou.Signature
 	// Examine checks papers, and says what they show.
-	Examine(*bayou.Papers) (Standing, error)
+	Examine(*bayou.Papers) (Mandate, error)
 }
 
 // Own is a replica's stream, with the nonce that gives it.
@@ -40,8 +40,8 @@ type Own struct {
 	Nonce  uint64
 }
 
-// A Standing is what sound papers show.
-type Standing struct {
+// A Mandate is what sound papers show: whose writes a key may sign.
+type Mandate struct {
 	Voter  bool           // the key is a voter's, and may sign for any author
 	Author booking.Author // otherwise it is the origin's, and may sign for this one
 	// Signed reports whether the key made a signature.

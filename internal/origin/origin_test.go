@@ -32,20 +32,20 @@ func token(name string, rights trust.Rights) string {
 type party struct {
 	wire.Member
 	id     *trust.Identity
-	keys   origin.Keys
+	keys   origin.Notary
 	signer *origin.Signer
 	seq    uint64
 }
 
 func enrol(name string, role wire.Role) *party {
 	id := must(authority.Enrol(name, role.String()))
-	keys := origin.KeysOf(id)
+	keys := origin.NotaryOf(id)
 	return &party{Member: wire.Member{Name: name, Role: role}, id: id, keys: keys, signer: origin.NewSigner(keys, 1, role == wire.Voter)}
 }
 
 // standIn is a party that is quick, and the same in every process.
 func standIn(name string, role wire.Role) *party {
-	keys := origintest.Keys{Name: name, Voter: role == wire.Voter}
+	keys := origintest.Notary{Name: name, Voter: role == wire.Voter}
 	return &party{Member: wire.Member{Name: name, Role: role}, keys: keys, signer: origin.NewSigner(keys, 1, keys.Voter)}
 }
 

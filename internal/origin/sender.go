@@ -12,7 +12,7 @@ const sentPapersMax = 4096
 
 // A Sender adds the evidence to the writes that go out on one link, or into one file.
 type Sender struct {
-	keys        Keys
+	notary      Notary
 	self, peer  wire.Role
 	sent        map[bayou.PapersID]bool
 	chains      map[bayou.Stream]bayou.Digest // after the last write that was sent
@@ -20,8 +20,8 @@ type Sender struct {
 }
 
 // NewSender returns the Sender for a new link.
-func NewSender(keys Keys, self, peer wire.Role) *Sender {
-	s := &Sender{keys: keys, self: self, peer: peer}
+func NewSender(notary Notary, self, peer wire.Role) *Sender {
+	s := &Sender{notary: notary, self: self, peer: peer}
 	s.forget()
 	return s
 }
@@ -88,7 +88,7 @@ func (s *Sender) vouch(m *wire.Signed) {
 	for i, w := range m.Writes {
 		papers, mark := s.voterPapers[w.Stream], &m.Marks[i]
 		if papers == nil {
-			papers = s.keys.Vouch(w.Stream)
+			papers = s.notary.Vouch(w.Stream)
 			// The origin's chain starts at zero. If a relay could join this one to it, the origin's
 			// last signature would stand for writes whose warrants the relay has never seen.
 			start := bayou.Digest(sha256.Sum256([]byte(papers.Text)))
@@ -97,7 +97,7 @@ func (s *Sender) vouch(m *wire.Signed) {
 		}
 		s.chains[w.Stream] = extend(s.chains[w.Stream], w)
 		if open.add(w); i+1 == len(m.Writes) || !open.takes(m.Writes[i+1]) {
-			mark.Signature, mark.Signer = new(s.keys.Sign(s.chains[w.Stream])), papers.ID.Hash
+			mark.Signature, mark.Signer = new(s.notary.Sign(s.chains[w.Stream])), papers.ID.Hash
 			open = run{}
 		}
 	}

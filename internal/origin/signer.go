@@ -10,7 +10,7 @@ const warrantsMax = 4096
 
 // A Signer proves the writes of a replica's own stream.
 type Signer struct {
-	keys   Keys
+	notary Notary
 	own    Own
 	voter  bool // then it only divides the writes into runs
 	papers map[booking.Author]*bayou.Papers
@@ -19,9 +19,9 @@ type Signer struct {
 	run   run
 }
 
-// NewSigner begins a stream. The nonce must never have been used with these keys.
-func NewSigner(keys Keys, nonce uint64, voter bool) *Signer {
-	return &Signer{keys: keys, own: Own{keys.Stream(nonce), nonce}, voter: voter, papers: map[booking.Author]*bayou.Papers{}}
+// NewSigner begins a stream. The nonce must never have been used with this notary.
+func NewSigner(notary Notary, nonce uint64, voter bool) *Signer {
+	return &Signer{notary: notary, own: Own{notary.Stream(nonce), nonce}, voter: voter, papers: map[booking.Author]*bayou.Papers{}}
 }
 
 // Stream returns the stream that the signer signs.
@@ -36,7 +36,7 @@ func (s *Signer) Papers(body, token string) (*bayou.Papers, error) {
 	if p := s.papers[author]; p != nil {
 		return p, nil
 	}
-	p, err := s.keys.Warrant(s.own, author, token)
+	p, err := s.notary.Warrant(s.own, author, token)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (s *Signer) Add(w *bayou.Write, papers *bayou.Papers) {
 // EndRun signs the writes that are not signed yet.
 func (s *Signer) EndRun() {
 	if s.InRun() && !s.voter {
-		s.run.last.Proof.Signature = s.keys.Sign(s.chain)
+		s.run.last.Proof.Signature = s.notary.Sign(s.chain)
 	}
 	s.run = run{}
 }

@@ -2,7 +2,7 @@
 //
 // A parcel is a line of text such as "emberline carry 1", then frames, each led by a 32-bit
 // length. The first frame is the writer's certificate and the last is empty. After them
-// comes the writer's seal of all that went before. Anybody can read a parcel, but nobody
+// comes the writer's signature of all that went before. Anybody can read a parcel, but nobody
 // outside the cluster can make or change one.
 package parcel
 
@@ -70,23 +70,23 @@ func (p *Writer) write(frame []byte) error {
 	return err
 }
 
-// Close seals the parcel.
+// Close signs the parcel.
 func (p *Writer) Close() error {
 	_ = p.write(nil)
 	if err := p.out.Flush(); err != nil {
 		return err
 	}
-	seal, err := p.id.Seal(p.sum.Sum(nil))
+	signature, err := p.id.SignFile(p.sum.Sum(nil))
 	if err != nil {
 		return err
 	}
-	_, _ = p.out.Write(seal)
+	_, _ = p.out.Write(signature)
 	return p.out.Flush()
 }
 
-// A Reader gives the frames of a parcel whose seal has been checked.
+// A Reader gives the frames of a parcel whose signature has been checked.
 type Reader struct {
-	Signer trust.Signer
+	Signer trust.Holder
 	in     io.Reader
 }
 
@@ -118,8 +118,8 @@ func (r *Reader) Next() ([]byte, error) {
 	return frame, err
 }
 
-// check returns who sealed the file, and where the frame after the certificate starts.
-func check(file *bufio.Reader, kind Kind, id *trust.Identity) (signer trust.Signer, start int64, err error) {
+// check returns who signed the file, and where the frame after the certificate starts.
+func check(file *bufio.Reader, kind Kind, id *trust.Identity) (signer trust.Holder, start int64, err error) {
 	title, err := file.ReadSlice('\n')
 	if err != nil && err != io.EOF && err != bufio.ErrBufferFull {
 		return signer, 0, err
@@ -134,17 +134,17 @@ func check(file *bufio.Reader, kind Kind, id *trust.Identity) (signer trust.Sign
 	if err != nil {
 		return signer, 0, err
 	}
-	if signer, err = id.Signer(certificate); err != nil {
+	if signer, err = id.HolderOf(certificate); err != nil {
 		return signer, 0, refusef("it is from another cluster, or damaged: %w", err)
 	}
 	if err := skipFrames(in); err != nil {
 		return signer, 0, err
 	}
-	seal, err := io.ReadAll(io.LimitReader(file, trust.SealSize+1))
+	signature, err := io.ReadAll(io.LimitReader(file, trust.SignatureSize+1))
 	if err != nil {
 		return signer, 0, err
 	}
-	if !signer.Sealed(sum.Sum(nil), seal) {
+	if !signer.SignedFile(sum.Sum(nil), signature) {
 		return signer, 0, refusef("it is damaged, or was changed after %s wrote it", signer.Name)
 	}
 	return signer, int64(len(title) + binary.Size(uint32(0)) + len(certificate)), nil

@@ -22,7 +22,7 @@ func must[T any](v T, err error) T {
 
 func enrol() *trust.Identity { return must(must(trust.NewAuthority()).Enrol("camp-1", "camp")) }
 
-func seal(t testing.TB, kind Kind, id *trust.Identity) []byte {
+func parcelOf(t testing.TB, kind Kind, id *trust.Identity) []byte {
 	var file bytes.Buffer
 	w := NewWriter(&file, kind, id)
 	for _, frame := range frames {
@@ -38,7 +38,7 @@ func seal(t testing.TB, kind Kind, id *trust.Identity) []byte {
 
 func TestFramesComeBack(t *testing.T) {
 	id := enrol()
-	r := must(Open(bytes.NewReader(seal(t, Carry, id)), Carry, id))
+	r := must(Open(bytes.NewReader(parcelOf(t, Carry, id)), Carry, id))
 	var got []string
 	for frame, err := r.Next(); err != io.EOF; frame, err = r.Next() {
 		got = append(got, string(must(frame, err)))
@@ -50,15 +50,15 @@ func TestFramesComeBack(t *testing.T) {
 
 func TestRefusals(t *testing.T) {
 	id := enrol()
-	good := seal(t, Carry, id)
+	good := parcelOf(t, Carry, id)
 	expect := func(file []byte, words string) {
 		t.Helper()
 		if _, err := Open(bytes.NewReader(file), Carry, id); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), words) {
 			t.Fatalf("got %v, want a refusal with %q", err, words)
 		}
 	}
-	expect(seal(t, Carry, enrol()), "another cluster")
-	expect(seal(t, Backup, id), "not an Emberline carry file")
+	expect(parcelOf(t, Carry, enrol()), "another cluster")
+	expect(parcelOf(t, Backup, id), "not an Emberline carry file")
 	expect(bytes.Replace(good, []byte("carry 1"), []byte("carry 2"), 1), "format version 2")
 	expect(append(slices.Clone(good), 0), "damaged")
 	for i := range good {
@@ -71,7 +71,7 @@ func TestRefusals(t *testing.T) {
 
 func FuzzOpen(f *testing.F) {
 	id := enrol()
-	good := seal(f, Carry, id)
+	good := parcelOf(f, Carry, id)
 	f.Add(good)
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if _, err := Open(bytes.NewReader(file), Carry, id); !errors.Is(err, ErrRefused) && !bytes.Equal(file, good) {

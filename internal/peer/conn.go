@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"emberline/internal/booking"
-	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -31,11 +30,10 @@ var ErrGone = errors.New("the connection is gone")
 // A Conn is a connection to an enrolled replica. One goroutine may Send while another
 // Receives.
 type Conn struct {
-	Name string // from its certificate
-	Role wire.Role
-	Key  trust.KeyID
-	Site string // empty unless it is a deputy
-	// Credential is that key with its issuer's.
+	// These are what its certificate shows.
+	Name       string
+	Role       wire.Role
+	Site       string // empty unless it is a deputy
 	Credential booking.Credential
 
 	socket  *socket

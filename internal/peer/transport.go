@@ -31,6 +31,7 @@ var ErrSurplus = errors.New("already connecting")
 
 // A Transport opens connections in one replica's name. It is safe for concurrent use.
 type Transport struct {
+	id             *trust.Identity
 	client, server *tls.Config
 	guests         *Guests
 	congestion     string
@@ -57,7 +58,7 @@ const uplinkPercent = 88
 // NewTransport returns a transport.
 func NewTransport(id *trust.Identity, o Options) *Transport {
 	return &Transport{
-		client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
+		id: id, client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
 		direct:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
 		paced:   &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, int(o.UplinkKbit)*1000/8*uplinkPercent/100)},
 		proxy:   o.Proxy,
@@ -89,7 +90,7 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 	if err := handshake(ctx, s, conn); err != nil {
 		return nil, err
 	}
-	return newConn(s, conn)
+	return t.newConn(s, conn)
 }
 
 func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn net.Conn, p *pace, err error) {
@@ -123,7 +124,7 @@ func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
 		t.guests.serve(ctx, s, conn)
 		return nil, ErrGuest
 	}
-	return newConn(s, conn)
+	return t.newConn(s, conn)
 }
 
 // beginHandshake spares a returning link the handshakes of all the attempts that
@@ -158,17 +159,16 @@ func handshake(ctx context.Context, s *socket, conn *tls.Conn) error {
 	return err
 }
 
-func newConn(s *socket, conn *tls.Conn) (*Conn, error) {
-	name, roleName := trust.PeerOf(conn.ConnectionState())
-	role, err := wire.ParseRole(roleName)
+func (t *Transport) newConn(s *socket, conn *tls.Conn) (*Conn, error) {
+	holder := t.id.PeerOf(conn.ConnectionState())
+	role, err := wire.ParseRole(holder.Role)
 	if err != nil {
 		s.Close()
 		return nil, err
 	}
 	return &Conn{
-		Name: name, Role: role, Key: trust.KeyOfPeer(conn.ConnectionState()), Site: trust.SiteOfPeer(conn.ConnectionState()),
-		Credential: trust.CredentialOfPeer(conn.ConnectionState()),
-		socket:     s, tls: conn, in: bufio.NewReaderSize(conn, 512),
+		Name: holder.Name, Role: role, Site: holder.Site, Credential: holder.Credential,
+		socket: s, tls: conn, in: bufio.NewReaderSize(conn, 512),
 		encoder: wire.NewEncoder(), decoder: wire.NewDecoder(),
 	}, nil
 }

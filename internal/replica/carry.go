@@ -11,7 +11,7 @@ import (
 	"emberline/internal/wire"
 )
 
-// A carried file is one direction of a link that never answers: a Hello, then Signers,
+// A carried file is one direction of a link that never answers: a Hello, then Sealers,
 // Commits, Parked and Writes. It holds every tentative write of its writer, and no notices. So it
 // depends on no earlier file, only on the commits before its first.
 
@@ -38,7 +38,7 @@ func (r *Replica) carriedPositions() (map[string]bayou.CSN, error) {
 // A Shipment is what goes into one carried file.
 type Shipment struct {
 	hello          wire.Hello
-	signers        wire.Signers
+	sealers        wire.Sealers
 	commits        CommitsDue
 	parked, writes []*bayou.Write
 }
@@ -65,7 +65,7 @@ func (r *Replica) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 	peer.Reached(head.Commit)
 	return &Shipment{
 		hello:   wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest},
-		signers: r.signers.certificates(),
+		sealers: r.sealers.certificates(),
 		commits: CommitsDue{history: r.history, after: from, upTo: head.Commit, bodies: true, far: true},
 		parked:  r.log.OfferParked(peer, math.MaxInt, math.MaxInt),
 		writes:  r.log.Offer(peer, math.MaxInt, math.MaxInt),
@@ -79,7 +79,7 @@ func (s *Shipment) Messages() iter.Seq2[wire.Message, error] {
 		if !yield(s.hello, nil) {
 			return
 		}
-		if s.commits.after < s.commits.upTo && !yield(s.signers, nil) {
+		if s.commits.after < s.commits.upTo && !yield(s.sealers, nil) {
 			return
 		}
 		for due := s.commits; due.after < due.upTo; {
@@ -129,7 +129,7 @@ type Delivery struct {
 	tips bayou.Vector
 }
 
-// BeginDelivery takes the first message of a file that the named replica has sealed.
+// BeginDelivery takes the first message of a file that the named replica has signed.
 func (r *Replica) BeginDelivery(name, role string, first wire.Message) (*Delivery, error) {
 	hello, ok := first.(wire.Hello)
 	if !ok || hello.Self.Name != name || hello.Self.Role.String() != role {
@@ -174,8 +174,8 @@ func (r *Replica) deliver(d *Delivery, m wire.Message) error {
 		return errors.New("this replica's disk is nearly full, so it stores only its own writes")
 	}
 	switch m := m.(type) {
-	case wire.Signers:
-		return r.learnSigners(nil, m)
+	case wire.Sealers:
+		return r.learnSealers(nil, m)
 	case wire.Commits:
 		if r.isVoter() {
 			return nil // only the commit group tells a voter what is committed

@@ -40,7 +40,7 @@ func TestCarriedWritesWaitForWhatTheyFollow(t *testing.T) {
 	}
 }
 
-// FuzzDeliver has an enrolled replica seal anything. The reader must go on taking writes,
+// FuzzDeliver has an enrolled replica sign anything. The reader must go on taking writes,
 // and be able to answer with a file of its own.
 func FuzzDeliver(f *testing.F) {
 	messages := hostileMessages(carrier)

@@ -105,7 +105,7 @@ func TestNoLaptopHoldsReadsBackForGood(t *testing.T) {
 		"commits that it has":     func(g *rig) *Link { return g.hear(thief, wire.Status{Commit: endless}) },
 		"commits that it is owed": func(g *rig) *Link { return g.hear(thief, wire.Status{Horizon: endless}) },
 		"writes that it has": func(g *rig) *Link {
-			return g.opened(wire.Hello{Self: thief, Tail: []bayou.Name{{Stream: 7, Seq: endless}}}, wire.Have{})
+			return g.opened(wire.Hello{Self: thief, Tips: []bayou.Name{{Stream: 7, Seq: endless}}}, wire.Have{})
 		},
 		"an answer that is coming": func(g *rig) *Link { return g.opened(wire.Hello{Self: thief}) },
 	} {

@@ -32,14 +32,14 @@ func newRig(t testing.TB, voters []string, members []byte) (*rig, error) {
 	tail.SetNote(noteMembers, members)
 	g := &rig{t: t}
 	cfg := Config{
-		Keys: origintest.Keys{Name: "self"},
-		Self: wire.Member{Name: "self", Site: "here", Role: wire.Laptop}, Key: keyOf("self"), Notary: anyLaptop,
+		Proofs: origintest.Notary{Name: "self"},
+		Self:   wire.Member{Name: "self", Site: "here", Role: wire.Laptop}, Key: keyOf("self"), Seals: anyLaptop,
 		Now:  func() time.Duration { return g.now },
 		Wall: func() time.Time { return time.Unix(1e9, 0) },
 		Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	}
 	if voters != nil {
-		cfg.Self.Role, cfg.Notary = wire.Voter, enrolled("self", trust.Voter)
+		cfg.Self.Role, cfg.Seals = wire.Voter, enrolled("self", trust.Voter)
 		var founders []commit.Voter
 		for _, name := range voters {
 			founders = append(founders, commit.Voter{Name: name, Key: keyOf(name)})
@@ -53,7 +53,7 @@ func newRig(t testing.TB, voters []string, members []byte) (*rig, error) {
 		return nil, err
 	}
 	g.must(g.Loaded())
-	g.must(g.learnSigners(nil, wire.Signers{somePrimary.Certificates()}))
+	g.must(g.learnSealers(nil, wire.Sealers{somePrimary.Certificates()}))
 	return g, nil
 }
 
@@ -132,7 +132,7 @@ func hostileMessages(from wire.Member) []wire.Message {
 	return []wire.Message{
 		wire.Hello{Self: from}, wire.Have{}, wire.Writes{w}, wire.Commits{Block: block.WithNotices(bayou.Vector{7: 1})},
 		wire.Commits{Block: block},
-		wire.Hello{Self: from, Commit: most, Tail: absurd},
+		wire.Hello{Self: from, Commit: most, Tips: absurd},
 		wire.Status{Commit: most, Horizon: most, Follow: true, Primary: "self"},
 		wire.Status{Follow: true, Trimmed: true, Ready: true, Hops: 11},
 		wire.Have{Names: absurd},
@@ -146,7 +146,7 @@ func hostileMessages(from wire.Member) []wire.Message {
 		wire.Group{1, 2, 3},
 		wire.Roster(commit.Roster{Epoch: 1, Voters: []commit.Voter{{Name: from.Name, Key: keyOf(from.Name)}}}.Encode()),
 		wire.Roster{0x84, 0xff},
-		wire.Signers{anyLaptop.Certificates()}, wire.Signers{{}, {0x30, 0x80}},
+		wire.Sealers{anyLaptop.Certificates()}, wire.Sealers{{}, {0x30, 0x80}},
 	}
 }
 

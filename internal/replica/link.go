@@ -18,8 +18,8 @@ import (
 // all. It opens like this, and then either side sends whatever the other lacks:
 //
 //	dialer:   Hello, Status, and perhaps early Writes
-//	answerer: Hello, Status, a voter's Roster, Have, Signers, Members
-//	dialer:   a voter's Roster, Have, Signers, Members
+//	answerer: Hello, Status, a voter's Roster, Have, Sealers, Members
+//	dialer:   a voter's Roster, Have, Sealers, Members
 type Link struct {
 	// Sent and Received count bytes. The shell keeps them.
 	Sent, Received atomic.Uint64
@@ -162,8 +162,8 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 			return errors.New("only voters may report on sites")
 		}
 		r.hearOfSites(m)
-	case wire.Signers:
-		err = r.learnSigners(l, m)
+	case wire.Sealers:
+		err = r.learnSealers(l, m)
 	case wire.Writes:
 		err = r.receiveWrites(l, m)
 	case wire.Parked:
@@ -192,7 +192,7 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 func (r *Replica) sayHello(l *Link) {
 	head := r.log.Head()
 	l.helloCommit = head.Commit
-	r.enqueue(l, wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest, Tail: r.log.Tips(), Signers: r.signers.sum}, 0)
+	r.enqueue(l, wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest, Tips: r.log.Tips(), Sealers: r.sealers.sum}, 0)
 }
 
 func (r *Replica) greet(l *Link, hello wire.Hello) error {
@@ -223,7 +223,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		r.sayHello(l)
 	}
 
-	l.member, l.greeted, l.tips = hello.Self, true, hello.Tail
+	l.member, l.greeted, l.tips = hello.Self, true, hello.Tips
 	l.far = !local && !r.inGroup(l)
 	if l.dialed == nil {
 		l.tooEarly = l.helloCommit < hello.Commit
@@ -232,12 +232,12 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	}
 	l.peer.Reached(hello.Commit)
 	l.status.Commit = hello.Commit
-	have := r.log.Answer(l.peer, hello.Tail)
+	have := r.log.Answer(l.peer, hello.Tips)
 	l.progress = sumOfSeqs(have)
 	r.tellRoster(l)
 	r.enqueue(l, wire.Have{Names: have}, 0)
-	if hello.Signers != r.signers.sum {
-		r.enqueue(l, r.signers.certificates(), 0)
+	if hello.Sealers != r.sealers.sum {
+		r.enqueue(l, r.sealers.certificates(), 0)
 	}
 	r.introduce(l, r.acquaintances())
 	if r.inGroup(l) {

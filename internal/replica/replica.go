@@ -24,12 +24,12 @@ import (
 // Config says who a replica is, and gives it time and chance.
 type Config struct {
 	Self   wire.Member
-	Seeds  []string // addresses to learn the cluster from, the nearest first
-	Notary Notary
-	Key    trust.KeyID
+	Seeds  []string      // addresses to learn the cluster from, the nearest first
 	Roster commit.Roster // as a voter's shell last kept it
 
-	Keys origin.Keys // to sign its own writes
+	Key    trust.KeyID   // names its own
+	Seals  Notary        // for commits
+	Proofs origin.Notary // for its own writes
 
 	SnapshotEvery bayou.CSN // commits between a voter's snapshots; zero for the default
 
@@ -77,7 +77,7 @@ type Replica struct {
 	dir     *partner.Directory
 	policy  *partner.Policy
 
-	signers    signers
+	sealers    sealers
 	details    bayou.Details // at the head
 	wholeUntil time.Duration // until then it wants no notices
 
@@ -138,7 +138,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	}
 	now := cfg.Now()
 	cfg.Self.Since = cfg.Wall().Unix()
-	signer := origin.NewSigner(cfg.Keys, cfg.Rand.Uint64(), cfg.Self.Role == wire.Voter)
+	signer := origin.NewSigner(cfg.Proofs, cfg.Rand.Uint64(), cfg.Self.Role == wire.Voter)
 	r := &Replica{
 		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster,
 		log:      bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
@@ -156,7 +156,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	}
 	r.seatDirectory()
 	r.policy = partner.NewPolicy(r.dir, cfg.Seeds, cfg.Rand, now)
-	return r, r.loadSigners()
+	return r, r.loadSealers()
 }
 
 // Loaded ends the restoring. From here on the replica looks for peers.

@@ -58,8 +58,8 @@ func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
 	tail, err := store.OpenTail(new(storetest.Memory))
 	g.must(err)
 	r, err := New(Config{
-		Keys: origintest.Keys{Name: "self"},
-		Self: wire.Member{Name: "self", Role: wire.Laptop}, Notary: anyLaptop,
+		Proofs: origintest.Notary{Name: "self"},
+		Self:   wire.Member{Name: "self", Role: wire.Laptop}, Seals: anyLaptop,
 		Now: func() time.Duration { return 0 }, Wall: time.Now, Rand: rng, Log: slog.New(slog.DiscardHandler),
 	}, tail, history)
 	g.must(err)

@@ -67,7 +67,7 @@ func (r *Replica) receiveRoster(l *Link, m wire.Roster) error {
 	}
 	roster, err := commit.DecodeRoster(m)
 	switch {
-	case err != nil || r.Roster().Bars(l.key):
+	case err != nil || r.Roster().HasRemoved(l.key):
 	case r.group != nil:
 		r.group.Learn(roster)
 	default:
@@ -192,7 +192,7 @@ func (r *Replica) standingOf(v commit.Voter) Standing {
 		return Voting
 	case r.roster.Has(v):
 		return Learner
-	case r.roster.Bars(v.Key):
+	case r.roster.HasRemoved(v.Key):
 		return Removed
 	}
 	return Waiting

@@ -29,12 +29,12 @@ type sealer struct {
 }
 
 func (r *Replica) newSealer() sealer {
-	return sealer{notary: r.cfg.Notary, key: r.signers.own, details: r.details}
+	return sealer{notary: r.cfg.Seals, key: r.sealers.own, details: r.details}
 }
 
 func (s *sealer) seal(b bayou.Block) bayou.Seal {
 	s.details = s.details.Extend(b, new(rules))
-	return bayou.Seal{Signer: s.key, Details: s.details, Signature: s.notary.Sign(s.details.Statement(b.Last(), b.Digest))}
+	return bayou.Seal{Sealer: s.key, Details: s.details, Signature: s.notary.Sign(s.details.Statement(b.Last(), b.Digest))}
 }
 
 // receiveCommits takes a block from a link or a carried file.
@@ -44,7 +44,7 @@ func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {
 	}
 	l.peer.Reached(b.Last())
 	l.status.Commit = max(l.status.Commit, b.Last())
-	if err := r.signers.check(b.Last(), b.Digest, b.Seal); err != nil {
+	if err := r.sealers.check(b.Last(), b.Digest, b.Seal); err != nil {
 		return err
 	}
 	if b.Last() <= r.head() {
@@ -89,7 +89,7 @@ func (r *Replica) compare(at bayou.CSN, digest bayou.Digest) error {
 // certificates that came with it. It must see each range's blocks in order. Digests are
 // left to the next start, which follows their chain anyway.
 func Vet(notary Notary, certificates [][]byte) (func(bayou.Block) (bayou.Block, error), error) {
-	known := newSigners(notary)
+	known := newSealers(notary)
 	if _, err := known.learn(certificates); err != nil {
 		return nil, err
 	}

@@ -119,8 +119,8 @@ func TestForgedCommitsEndTheLinkWithoutAlarm(t *testing.T) {
 		"a body that trims to the same": altered(bayou.Full, func(b *bayou.Block) { b.Entries[rejected].Body = cancelBody }),
 		"a full entry among trimmed":    altered(bayou.Trimmed, func(b *bayou.Block) { b.Entries[9].Form = bayou.Full }),
 		"another digest at the head":    wire.Commits{Block: bayou.Block{First: 1, Entries: oneRange.blocks[0].Entries, Seal: oneRange.blocks[0].Seal}},
-		"a laptop's certificate":        wire.Signers{anyLaptop.Certificates()},
-		"another cluster's voter":       wire.Signers{foreign.Certificates()},
+		"a laptop's certificate":        wire.Sealers{anyLaptop.Certificates()},
+		"another cluster's voter":       wire.Sealers{foreign.Certificates()},
 	} {
 		g := newLaptop(t)
 		l := g.greeted(thief)
@@ -207,7 +207,7 @@ func BenchmarkSeals(b *testing.B) {
 	}
 	g, sealer := newLaptop(b), newTestSealer()
 	perEntry("seal", full, func() { sealer.seal(full) })
-	perEntry("check the signature", full, func() { g.must(g.signers.check(full.Last(), full.Digest, full.Seal)) })
+	perEntry("check the signature", full, func() { g.must(g.sealers.check(full.Last(), full.Digest, full.Seal)) })
 	perEntry("confirm bodies", full, func() { must(bayou.Details{}.Confirm(full)) })
 	perEntry("confirm prints", trimmed, func() { must(bayou.Details{}.Confirm(trimmed)) })
 }

@@ -27,7 +27,7 @@ const (
 	rangePrefix  = 'a' // and the last and first CSN: the packed range
 	logPrefix    = 'b' // and the last and first CSN: the packed block
 	groupPrefix  = 'g' // and an index: that entry of the commit group's log
-	signerPrefix = 'v' // and a hash: a voter's certificate
+	sealerPrefix = 'v' // and a hash: a voter's certificate
 	hardKey      = "h"
 	snapshotKey  = "s"
 	extentKey    = "x"
@@ -84,7 +84,7 @@ type History struct {
 	ranges        window        // the latest range, and all that are not yet durable
 	cache         cache
 	changes       []GroupChange // buffered
-	signers       []Edit        // buffered
+	sealers       []Edit        // buffered
 }
 
 // OpenHistory returns the History in kv, which will serve the full bodies of the last
@@ -128,7 +128,7 @@ func (h *History) Append(b bayou.Block, trimmed []bayou.Entry) {
 	h.evict()
 }
 
-// fillRange adds a block's entries to the open range, and seals that when it is full.
+// fillRange adds a block's entries to the open range, and closes that when it is full.
 func (h *History) fillRange(b bayou.Block, trimmed []bayou.Entry) {
 	isFull := func(e bayou.Entry) bool { return e.Form == bayou.Full }
 	if len(b.Entries) == bayou.RangeSize && !slices.ContainsFunc(b.Entries, isFull) {
@@ -223,7 +223,7 @@ type historyBatch struct {
 	from, to    extent
 	ranges, log []*unit
 	changes     []GroupChange
-	signers     []Edit
+	sealers     []Edit
 }
 
 // takeBatch leaves the units where readers find them until they are durable.
@@ -237,15 +237,15 @@ func (h *History) takeBatch() *historyBatch {
 		ranges:  h.ranges.after(h.durable.last),
 		log:     h.log.after(h.durable.last),
 		changes: h.changes,
-		signers: h.signers,
+		sealers: h.sealers,
 	}
-	h.changes, h.signers = nil, nil
+	h.changes, h.sealers = nil, nil
 	return batch
 }
 
 // edits encodes the batch, and completes b.to as it goes.
 func (b *historyBatch) edits() []Edit {
-	edits := b.signers
+	edits := b.sealers
 	for _, u := range b.ranges {
 		edits = append(edits, u.edit(rangePrefix))
 	}

@@ -22,8 +22,8 @@ func TestDeputyEnrolsItsOwnSite(t *testing.T) {
 	}
 	laptop := must(LoadIdentity(dir))
 	_, serverEnd, err := handshake(t, laptop.ClientTLS(), voter.ServerTLS())
-	if name, role := PeerOf(serverEnd); err != nil || name != "h7@camp-1" || role != Laptop {
-		t.Errorf("the voter sees %s, a %s: %v", name, role, err)
+	if h := voter.PeerOf(serverEnd); err != nil || h.Name != "h7@camp-1" || h.Role != Laptop {
+		t.Errorf("the voter sees %s, a %s: %v", h.Name, h.Role, err)
 	}
 	token := must(deputy.Token(deputy.Qualify("e41"), Crew, time.Time{}))
 	if got, err := voter.Verify(token); err != nil || got.Name != "e41@camp-1" || got.Rights != Crew || got.Token.Issuer != laptop.Credential().Issuer {

@@ -2,7 +2,6 @@ package trust
 
 import (
 	"crypto/ed25519"
-	"crypto/tls"
 	"crypto/x509"
 
 	"emberline/internal/booking"
@@ -10,16 +9,6 @@ import (
 
 // Credential returns what a revocation would name this replica by.
 func (i *Identity) Credential() booking.Credential { return i.credential }
-
-// Self returns this replica as others see it.
-func (i *Identity) Self() Signer {
-	return Signer{Name: i.Name, Role: i.Role, Credential: i.credential, cluster: i.Cluster, key: i.PublicKey()}
-}
-
-// CredentialOfPeer is Credential for the other end of a connection; see PeerOf.
-func CredentialOfPeer(state tls.ConnectionState) booking.Credential {
-	return credentialOf(state.PeerCertificates)
-}
 
 // Author returns the author of the writes that this replica accepts from a caller.
 func (i *Identity) Author(c Caller) booking.Author { return c.via(i.credential) }

@@ -132,22 +132,3 @@ func (i *Identity) mutualTLS() *tls.Config {
 		},
 	}
 }
-
-// PeerOf returns the enrolled name and role of the other end of a connection
-// whose handshake, under ServerTLS or ClientTLS, has succeeded.
-func PeerOf(state tls.ConnectionState) (name, role string) {
-	if len(state.PeerCertificates) == 0 {
-		return "", ""
-	}
-	peer := subjectOf(state.PeerCertificates[0])
-	return peer.Name, peer.Role
-}
-
-// SiteOfPeer returns the site at which the other end of such a connection is a deputy, if any.
-func SiteOfPeer(state tls.ConnectionState) string { return subjectOf(state.PeerCertificates[0]).Site }
-
-// KeyOfPeer names the key of the other end of such a connection.
-func KeyOfPeer(state tls.ConnectionState) KeyID {
-	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey) // nothing else is ever certified
-	return KeyIDOf(key)
-}

@@ -27,7 +27,7 @@ type VoterKey struct {
 
 // Voter checks that certificates are those of a voter of this cluster, past or present.
 func (n Notary) Voter(certificates []byte) (VoterKey, error) {
-	s, err := n.id.Signer(certificates)
+	s, err := n.id.HolderOf(certificates)
 	if err != nil {
 		return VoterKey{}, err
 	}

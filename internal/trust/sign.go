@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -8,7 +9,7 @@ import (
 	"emberline/internal/booking"
 )
 
-// SignatureSize is the length of what Sign returns.
+// SignatureSize is the length of what Sign and SignFile return.
 const SignatureSize = ed25519.SignatureSize
 
 // A KeyID says which key to try, and is what a revocation names.
@@ -22,12 +23,6 @@ func KeyIDOf(key ed25519.PublicKey) KeyID {
 
 // KeyID names this replica's key.
 func (i *Identity) KeyID() KeyID { return KeyIDOf(i.PublicKey()) }
-
-// KeyID names the signer's key.
-func (s Signer) KeyID() KeyID { return KeyIDOf(s.key) }
-
-// PublicKey returns the key in the signer's certificate.
-func (s Signer) PublicKey() ed25519.PublicKey { return s.key }
 
 // signing is Ed25519ctx (RFC 8032). With the purpose and the cluster in its context, a
 // signature can't pass for one of another kind, of another cluster, or of TLS.
@@ -44,7 +39,19 @@ func (i *Identity) Sign(purpose string, message []byte) [SignatureSize]byte {
 	return [SignatureSize]byte(signature)
 }
 
-// Signed reports whether the signer signed this message for this purpose.
-func (s Signer) Signed(purpose string, message []byte, signature [SignatureSize]byte) bool {
-	return ed25519.VerifyWithOptions(s.key, message, signature[:], signing(s.cluster, purpose)) == nil
+// Signed reports whether the holder signed this message for this purpose.
+func (h Holder) Signed(purpose string, message []byte, signature [SignatureSize]byte) bool {
+	return ed25519.VerifyWithOptions(h.key, message, signature[:], signing(h.cluster, purpose)) == nil
+}
+
+// fileSigning is Ed25519ph, which needs only a file's sum. Its context keeps the signature
+// from passing for one of TLS, which the same key makes.
+var fileSigning = &ed25519.Options{Hash: crypto.SHA512, Context: "emberline file"}
+
+// SignFile signs the SHA-512 sum of a file.
+func (i *Identity) SignFile(sum []byte) ([]byte, error) { return i.key.Sign(nil, sum, fileSigning) }
+
+// SignedFile reports whether the holder signed the file with this sum.
+func (h Holder) SignedFile(sum, signature []byte) bool {
+	return ed25519.VerifyWithOptions(h.key, sum, signature, fileSigning) == nil
 }

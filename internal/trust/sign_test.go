@@ -5,7 +5,7 @@ import "testing"
 func TestSignatureIsGoodOnlyForItsKeyPurposeAndMessage(t *testing.T) {
 	a := must(NewAuthority())
 	voter, laptop := must(a.Enrol("voter-1", Voter)), must(a.Enrol("h7", Laptop))
-	signer := must(laptop.Signer(voter.Certificates()))
+	signer := must(laptop.HolderOf(voter.Certificates()))
 	message := []byte("commit 7")
 	signature := voter.Sign("commits", message)
 	if signer.KeyID() != voter.KeyID() || !signer.Signed("commits", message, signature) {

@@ -36,8 +36,8 @@ func handshake(t *testing.T, client, server *tls.Config) (clientEnd, serverEnd t
 
 func TestMembersKnowEachOtherWhateverTheirClocks(t *testing.T) {
 	a := must(NewAuthority())
-	client := must(a.Enrol("h7-laptop", "laptop")).ClientTLS()
-	server := must(a.Enrol("voter-1", "voter")).ServerTLS()
+	laptop, voter := must(a.Enrol("h7-laptop", "laptop")), must(a.Enrol("voter-1", "voter"))
+	client, server := laptop.ClientTLS(), voter.ServerTLS()
 	client.Time = func() time.Time { return time.Unix(-1e6, 0) }
 	server.Time = func() time.Time { return validUntil.Add(time.Hour) }
 
@@ -45,11 +45,11 @@ func TestMembersKnowEachOtherWhateverTheirClocks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if name, role := PeerOf(clientEnd); name != "voter-1" || role != "voter" {
-		t.Errorf("client sees %s, a %s", name, role)
+	if h := laptop.PeerOf(clientEnd); h.Name != "voter-1" || h.Role != "voter" {
+		t.Errorf("client sees %s, a %s", h.Name, h.Role)
 	}
-	if name, role := PeerOf(serverEnd); name != "h7-laptop" || role != "laptop" {
-		t.Errorf("server sees %s, a %s", name, role)
+	if h := voter.PeerOf(serverEnd); h.Name != "h7-laptop" || h.Role != "laptop" {
+		t.Errorf("server sees %s, a %s", h.Name, h.Role)
 	}
 }
 

@@ -30,7 +30,7 @@ func (i *Identity) Warrant(author booking.Author, token string, scope []byte) ([
 
 // Warranted checks that a warrant is for this holder and scope, and returns the author that
 // it lets the holder name. It can't tell when the warrant was made, so it ignores expiry.
-func (i *Identity) Warranted(holder Signer, scope, warrant []byte) (booking.Author, error) {
+func (i *Identity) Warranted(holder Holder, scope, warrant []byte) (booking.Author, error) {
 	if len(warrant) < SignatureSize {
 		return booking.Author{}, errors.New("there is no warrant")
 	}

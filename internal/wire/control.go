@@ -11,8 +11,8 @@ import (
 const (
 	// ListMax bounds the names in a Hello or a Have, and the list in Members.
 	ListMax = 1 << 17
-	// SignersMax bounds the voters' keys that a cluster has in its whole life.
-	SignersMax = 1024
+	// SealersMax bounds the voters' keys that a cluster has in its whole life.
+	SealersMax = 1024
 
 	controlBytesMax = 4 << 20
 	textBytesMax    = 300 // of a name, a site or an address; a host and port take up to 259
@@ -92,7 +92,7 @@ func decodeHello(body []byte) (Hello, error) {
 	if err := decodeControl(body, &h); err != nil {
 		return Hello{}, err
 	}
-	h.Tail = namesOf(h.Pairs)
+	h.Tips = namesOf(h.Pairs)
 	return h.Hello, checkText(h.Self.Name, h.Self.Site, h.Self.Addr)
 }
 
@@ -125,15 +125,15 @@ func decodeMembers(body []byte) (Members, error) {
 	return Members{List: list}, nil
 }
 
-func decodeSigners(body []byte) (Signers, error) {
-	var signers Signers
-	if err := decodeControl(body, &signers); err != nil {
+func decodeSealers(body []byte) (Sealers, error) {
+	var sealers Sealers
+	if err := decodeControl(body, &sealers); err != nil {
 		return nil, err
 	}
-	if len(signers) > SignersMax {
-		return nil, fmt.Errorf("%d signers, of at most %d", len(signers), SignersMax)
+	if len(sealers) > SealersMax {
+		return nil, fmt.Errorf("%d sealers, of at most %d", len(sealers), SealersMax)
 	}
-	return signers, nil
+	return sealers, nil
 }
 
 func decodeSites(body []byte) (Sites, error) {

@@ -54,7 +54,7 @@ func (e *Encoder) Encode(m Message) []byte {
 	head := []byte{byte(m.kind())}
 	switch m := m.(type) {
 	case Hello:
-		return appendControl(append(head, Version), helloBody{m, pairsOf(m.Tail)})
+		return appendControl(append(head, Version), helloBody{m, pairsOf(m.Tips)})
 	case Status:
 		return appendControl(head, m)
 	case Have:
@@ -65,7 +65,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, m)
 	case Revoked:
 		return head
-	case Signers:
+	case Sealers:
 		return appendControl(head, m)
 	case Roster:
 		return slices.Concat(head, m)
@@ -122,8 +122,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 			return nil, errors.New("it should be empty")
 		}
 		return Revoked{}, nil
-	case kindSigners:
-		return decodeSigners(body)
+	case kindSealers:
+		return decodeSealers(body)
 	case kindRoster:
 		return Roster(bytes.Clone(body)), nil
 	case kindGroup:

@@ -46,7 +46,7 @@ func ParseRole(s string) (Role, error) {
 	return 0, fmt.Errorf("unknown role %q; use voter, camp or laptop", s)
 }
 
-// A Message is a Hello, Status, Have, Members, Sites, Signers, Roster, Group, Writes, Parked, Signed, Commits or Revoked, by value.
+// A Message is a Hello, Status, Have, Members, Sites, Sealers, Roster, Group, Writes, Parked, Signed, Commits or Revoked, by value.
 type Message interface{ kind() kind }
 
 // A Member says where a replica can be found.
@@ -63,10 +63,10 @@ type Hello struct {
 	Self   Member       `cbor:"1,keyasint"`
 	Commit bayou.CSN    `cbor:"2,keyasint,omitempty"`
 	Digest bayou.Digest `cbor:"3,keyasint"`
-	Tail   []bayou.Name `cbor:"-"` // the highest seq of each stream with tentative writes
-	// Signers is the XOR of the keys whose certificates the sender has. If the receiver's
+	Tips   []bayou.Name `cbor:"-"` // the highest seq of each stream with tentative writes
+	// Sealers is the XOR of the keys whose certificates the sender has. If the receiver's
 	// differs, it sends all of its own.
-	Signers uint64 `cbor:"5,keyasint,omitempty"`
+	Sealers uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
@@ -86,7 +86,7 @@ type Status struct {
 	Whole      bool      `cbor:"20,keyasint,omitempty"` // send no notices
 }
 
-// Have answers Hello.Tail with the highest seq that the sender holds of those streams.
+// Have answers Hello.Tips with the highest seq that the sender holds of those streams.
 // Later ones are receipts, and name all streams with tentative writes.
 type Have struct{ Names []bayou.Name }
 
@@ -107,9 +107,9 @@ type Site struct {
 // Revoked takes the place of a Hello, to tell a peer why it gets no link.
 type Revoked struct{}
 
-// Signers are certificates of voters, past or present. They go ahead of the blocks that
+// Sealers are certificates of voters, past or present. They go ahead of the blocks that
 // those have sealed.
-type Signers [][]byte
+type Sealers [][]byte
 
 // Roster is from a voter, and says who is in the commit group. Package commit encodes it.
 type Roster []byte
@@ -147,7 +147,7 @@ const (
 const (
 	kindRoster  kind = 20
 	kindRevoked kind = 21
-	kindSigners kind = 32
+	kindSealers kind = 32
 )
 
 func (Revoked) kind() kind { return kindRevoked }
@@ -156,7 +156,7 @@ func (Status) kind() kind  { return kindStatus }
 func (Have) kind() kind    { return kindHave }
 func (Members) kind() kind { return kindMembers }
 func (Sites) kind() kind   { return kindSites }
-func (Signers) kind() kind { return kindSigners }
+func (Sealers) kind() kind { return kindSealers }
 func (Roster) kind() kind  { return kindRoster }
 func (Group) kind() kind   { return kindGroup }
 func (Writes) kind() kind  { return kindWrites }

@@ -46,7 +46,7 @@ func newCompressor() *zstd.Encoder {
 }
 
 // compress keeps one coder, which is all that a laptop needs. A busy server borrows more
-// for as long as it is busy, so that a proposal never waits for a range to be sealed.
+// for as long as it is busy, so that a proposal never waits for a range to be packed.
 func compress(dst, rows []byte) []byte {
 	if compressing.TryLock() {
 		defer compressing.Unlock()

@@ -30,7 +30,7 @@ func someWrites(n int) []*bayou.Write {
 }
 
 var someSeal = bayou.Seal{
-	Signer: [8]byte{1, 7: 2}, Signature: [64]byte{3, 63: 4},
+	Sealer: [8]byte{1, 7: 2}, Signature: [64]byte{3, 63: 4},
 	Details: bayou.Details{Bodies: [16]byte{5, 15: 6}, Prints: [16]byte{7, 15: 8}},
 }
 
@@ -55,8 +55,8 @@ func someMessages() []Message {
 	names := []bayou.Name{{Stream: math.MaxUint64, Seq: 1}, {Stream: 2, Seq: math.MaxUint64}}
 	return []Message{
 		Hello{},
-		Hello{Self: self, Commit: 9, Digest: bayou.Digest{31: 1}, Tail: names, Signers: 1 << 63},
-		Signers{[]byte("a certificate"), []byte("another")},
+		Hello{Self: self, Commit: 9, Digest: bayou.Digest{31: 1}, Tips: names, Sealers: 1 << 63},
+		Sealers{[]byte("a certificate"), []byte("another")},
 		Status{},
 		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Trimmed: true, Primary: "voter-1"},
 		Have{},
@@ -159,7 +159,7 @@ func TestHostileFramesAreRefused(t *testing.T) {
 		"lying bomb":           zeros(kindCommits, 100, 8<<20),
 		"overstated size":      zeros(kindWrites, 100, 1),
 		"padded rows":          padded,
-		"too many signers":     encode(make(Signers, SignersMax+1)),
+		"too many signers":     encode(make(Sealers, SealersMax+1)),
 		"absurd list":          {byte(kindHave), 0x9b, 0x7f, 0, 0, 0, 0, 0, 0, 0},
 		"too long a list":      encode(Have{Names: make([]bayou.Name, ListMax+1)}),
 		"too long a name":      encode(Members{List: []Member{{Name: strings.Repeat("x", textBytesMax+1)}}}),

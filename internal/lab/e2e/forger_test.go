@@ -15,7 +15,7 @@ import (
 type forger struct {
 	*lab
 	id     *trust.Identity
-	keys   origin.Keys
+	keys   origin.Notary
 	token  string
 	author booking.Author
 
@@ -28,7 +28,7 @@ func (l *lab) newForger(name string) *forger {
 	f := &forger{lab: l, id: l.laptopKey(name), token: l.issue(name, trust.Crew).token}
 	caller, err := f.id.Verify(f.token)
 	l.must(err)
-	f.keys, f.author = origin.KeysOf(f.id), f.id.Author(caller)
+	f.keys, f.author = origin.NotaryOf(f.id), f.id.Author(caller)
 	f.begin(rand.Uint64())
 	return f
 }

@@ -148,7 +148,7 @@ func TestOversizedRequestsAndBombsStoreNothing(t *testing.T) {
 		t.Errorf("a gzip bomb gets %d", status)
 	}
 
-	// A carried file's frames are inflated, so this bomb is sealed with a stolen key.
+	// A carried file's frames are inflated, so this bomb is signed with a stolen key.
 	thief := l.laptopKey("thief")
 	hello := wire.Hello{Self: wire.Member{Name: thief.Name, Role: wire.Laptop}}
 	l.expectNotCarried(victim, l.carriedBy(thief, hello, wire.Writes{{Body: strings.Repeat("x", bombBytes)}}), "bad frame")

@@ -24,7 +24,7 @@ func (*rules) Fingerprint(body string) uint32 { return booking.Fingerprint(body)
 
 // loot is the committed log as any member can get it.
 type loot struct {
-	signers wire.Signers
+	sealers wire.Sealers
 	blocks  []bayou.Block
 }
 
@@ -37,8 +37,8 @@ func (f *forger) follow(name string) (got loot) {
 		m, _, err := conn.Receive()
 		f.must(err)
 		switch m := m.(type) {
-		case wire.Signers:
-			got.signers = append(got.signers, m...)
+		case wire.Sealers:
+			got.sealers = append(got.sealers, m...)
 		case wire.Commits:
 			m.Packed = nil
 			got.blocks = append(got.blocks, m.Block)
@@ -60,7 +60,7 @@ func (f *forger) forge(s loot, w *bayou.Write) bayou.Block {
 	f.must(err)
 	draft := log.NewDraft(new(rules))
 	b := slices.Collect(draft.Execute(log.Take(draft, wire.BatchBytesMax)))[0]
-	b.Seal = bayou.Seal{Signer: s.last().Seal.Signer, Details: s.last().Seal.Extend(b, new(rules))}
+	b.Seal = bayou.Seal{Sealer: s.last().Seal.Sealer, Details: s.last().Seal.Extend(b, new(rules))}
 	b.Seal.Signature = f.id.Notary().Sign(b.Seal.Statement(b.Last(), b.Digest))
 	return b
 }
@@ -84,7 +84,7 @@ func TestThiefCanCarryCommitsButNotMakeOrAlterThem(t *testing.T) {
 	real := f.follow("voter-1").last()
 
 	unsealed, ownKey, misplaced, altered := forged, forged, forged, real
-	unsealed.Seal, ownKey.Seal.Signer, misplaced.Seal = bayou.Seal{}, f.id.KeyID(), real.Seal
+	unsealed.Seal, ownKey.Seal.Sealer, misplaced.Seal = bayou.Seal{}, f.id.KeyID(), real.Seal
 	altered.Entries = slices.Clone(real.Entries)
 	var r booking.Request
 	l.must(r.Decode(real.Entries[len(real.Entries)-1].Body))
@@ -93,7 +93,7 @@ func TestThiefCanCarryCommitsButNotMakeOrAlterThem(t *testing.T) {
 	attacks := map[string][]wire.Message{
 		"a block without a seal":   {wire.Commits{Block: unsealed}},
 		"a seal in a voter's name": {wire.Commits{Block: forged}},
-		"a laptop's own seal":      {wire.Signers{f.id.Certificates()}, wire.Commits{Block: ownKey}},
+		"a laptop's own seal":      {wire.Sealers{f.id.Certificates()}, wire.Commits{Block: ownKey}},
 		"another block's seal":     {wire.Commits{Block: misplaced}},
 		"an altered body":          {wire.Commits{Block: altered}},
 	}
@@ -126,7 +126,7 @@ func TestBackupWithForgedCommitsIsRefused(t *testing.T) {
 		folder, err := store.Open(t.TempDir(), f.id.Cluster, owner, 100)
 		l.must(err)
 		defer folder.Close()
-		folder.History.AddSigners(s.signers)
+		folder.History.AddSealers(s.sealers)
 		for _, b := range blocks {
 			folder.History.Append(b, b.Entries)
 		}

@@ -255,7 +255,7 @@ func (f *field) leaveDeadStreams(m *machine, count int) {
 	tail, device := must(store.OpenTail(m.disk.tail)), f.traffic.NewClient(0)
 	for range count {
 		sub := f.requests.submission(new(device.Next()))
-		signer := origin.NewSigner(m.keys(), f.Uint64(), false)
+		signer := origin.NewSigner(m.proofs(), f.Uint64(), false)
 		w := &bayou.Write{Name: bayou.Name{Stream: signer.Stream(), Seq: 1}, Stamp: 1, ID: sub.ID, Body: sub.Body}
 		signer.Add(w, must(signer.Papers(sub.Body, sub.Token)))
 		signer.EndRun()

@@ -50,8 +50,8 @@ func startProcess(m *machine) {
 	cfg := replica.Config{
 		SnapshotEvery: bayou.RangeSize,
 		Self:          wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
-		Keys:          m.keys(),
-		Notary:        newNotary(m),
+		Proofs:        m.proofs(),
+		Seals:         newNotary(m),
 		Key:           m.key,
 		Roster:        m.roster,
 		Seeds:         m.seeds(),

@@ -7,8 +7,8 @@ import (
 	"emberline/internal/wire"
 )
 
-func (m *machine) keys() origin.Keys {
-	return origintest.Keys{Name: m.name, Voter: m.role == wire.Voter}
+func (m *machine) proofs() origin.Notary {
+	return origintest.Notary{Name: m.name, Voter: m.role == wire.Voter}
 }
 
 // startProofs has the connection's writes signed and checked. No peer here lies, so
@@ -16,9 +16,9 @@ func (m *machine) keys() origin.Keys {
 func (e *end) startProofs() {
 	p := e.process
 	self, peer := p.machine, e.peer.process.machine
-	e.sender = origin.NewSender(self.keys(), self.role, peer.role)
+	e.sender = origin.NewSender(self.proofs(), self.role, peer.role)
 	// With no sites given, a laptop checks even what its own server passes on.
-	e.checker = origin.NewChecker(self.keys(), wire.Member{Role: self.role}, wire.Member{Role: peer.role}, func(err error) {
+	e.checker = origin.NewChecker(self.proofs(), wire.Member{Role: self.role}, wire.Member{Role: peer.role}, func(err error) {
 		p.violate("protocol", "refuses writes from %s: %v", e.peer.name, err)
 	})
 }

@@ -38,7 +38,7 @@ func (p *process) checkRoster() {
 		p.violate("P3", "has the roster %+v, where another has %+v", r, known)
 	}
 	for _, earlier := range w.rosters[:r.Epoch] {
-		if slices.ContainsFunc(r.Members(), func(v commit.Voter) bool { return earlier.Bars(v.Key) }) {
+		if slices.ContainsFunc(r.Members(), func(v commit.Voter) bool { return earlier.HasRemoved(v.Key) }) {
 			p.violate("roster", "has a member in %+v that was removed by %+v", r, earlier)
 		}
 	}
@@ -49,7 +49,7 @@ func (p *process) checkRoster() {
 func (w *world) fewForget() bool {
 	roster := w.roster()
 	staying := w.where(func(m *machine) bool { return roster.Votes(m.voter()) && !m.leaving })
-	forgetful := w.where(func(m *machine) bool { return m.forgetful && !roster.Bars(m.key) })
+	forgetful := w.where(func(m *machine) bool { return m.forgetful && !roster.HasRemoved(m.key) })
 	return len(forgetful) <= max(len(staying)-1, 0)/2
 }
 

@@ -30,61 +30,61 @@ func streamOf(key ed25519.PublicKey, nonce uint64) bayou.Stream {
 	return bayou.Stream(binary.BigEndian.Uint64(derived))
 }
 
-// KeysOf returns the Keys of an enrolled replica. The text of its papers is
+// NotaryOf returns the Notary of an enrolled replica. The text of its papers is
 //
 //	nonce (8) | size of the certificates (2) | certificates | warrant
 //
 // A voter's have no nonce and no warrant.
-func KeysOf(id *trust.Identity) Keys { return identityKeys{id} }
+func NotaryOf(id *trust.Identity) Notary { return identityNotary{id} }
 
-type identityKeys struct{ id *trust.Identity }
+type identityNotary struct{ id *trust.Identity }
 
 const papersHeadBytes = 8 + 2
 
-func (k identityKeys) Stream(nonce uint64) bayou.Stream { return streamOf(k.id.PublicKey(), nonce) }
+func (n identityNotary) Stream(nonce uint64) bayou.Stream { return streamOf(n.id.PublicKey(), nonce) }
 
-func (k identityKeys) Sign(chain bayou.Digest) bayou.Signature {
-	return k.id.Sign(chainPurpose, chain[:])
+func (n identityNotary) Sign(chain bayou.Digest) bayou.Signature {
+	return n.id.Sign(chainPurpose, chain[:])
 }
 
 func scopeOf(s bayou.Stream) []byte { return binary.BigEndian.AppendUint64(nil, uint64(s)) }
 
-func (k identityKeys) Warrant(own Own, bearer booking.Author, token string) (*bayou.Papers, error) {
-	warrant, err := k.id.Warrant(bearer, token, scopeOf(own.Stream))
+func (n identityNotary) Warrant(own Own, bearer booking.Author, token string) (*bayou.Papers, error) {
+	warrant, err := n.id.Warrant(bearer, token, scopeOf(own.Stream))
 	if err != nil {
 		return nil, err
 	}
-	return k.papers(own, warrant), nil
+	return n.papers(own, warrant), nil
 }
 
-func (k identityKeys) Vouch(s bayou.Stream) *bayou.Papers { return k.papers(Own{Stream: s}, nil) }
+func (n identityNotary) Vouch(s bayou.Stream) *bayou.Papers { return n.papers(Own{Stream: s}, nil) }
 
-func (k identityKeys) papers(own Own, warrant []byte) *bayou.Papers {
-	certificates := k.id.Certificates()
+func (n identityNotary) papers(own Own, warrant []byte) *bayou.Papers {
+	certificates := n.id.Certificates()
 	head := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil, own.Nonce), uint16(len(certificates)))
 	return bayou.NewPapers(own.Stream, string(slices.Concat(head, certificates, warrant)))
 }
 
-func (k identityKeys) Examine(p *bayou.Papers) (Standing, error) {
+func (n identityNotary) Examine(p *bayou.Papers) (Mandate, error) {
 	text := []byte(p.Text)
 	if len(text) < papersHeadBytes {
-		return Standing{}, errors.New("its papers are cut short")
+		return Mandate{}, errors.New("its papers are cut short")
 	}
 	nonce := binary.BigEndian.Uint64(text)
 	end := min(papersHeadBytes+int(binary.BigEndian.Uint16(text[8:])), len(text))
-	signer, err := k.id.Signer(text[papersHeadBytes:end])
+	signer, err := n.id.HolderOf(text[papersHeadBytes:end])
 	if err != nil {
-		return Standing{}, err
+		return Mandate{}, err
 	}
-	s := Standing{Voter: signer.Role == trust.Voter, Signed: func(chain bayou.Digest, signature bayou.Signature) bool {
+	s := Mandate{Voter: signer.Role == trust.Voter, Signed: func(chain bayou.Digest, signature bayou.Signature) bool {
 		return signer.Signed(chainPurpose, chain[:], signature)
 	}}
 	if s.Voter {
 		return s, nil
 	}
 	if streamOf(signer.PublicKey(), nonce) != p.ID.Stream {
-		return Standing{}, fmt.Errorf("it is not a stream of %s", signer.Name)
+		return Mandate{}, fmt.Errorf("it is not a stream of %s", signer.Name)
 	}
-	s.Author, err = k.id.Warranted(signer, scopeOf(p.ID.Stream), text[end:])
+	s.Author, err = n.id.Warranted(signer, scopeOf(p.ID.Stream), text[end:])
 	return s, err
 }

@@ -12,26 +12,26 @@ import (
 	"emberline/internal/wire"
 )
 
-// AddSigners buffers voters' certificates, which are kept for ever. They become durable
+// AddSealers buffers voters' certificates, which are kept for ever. They become durable
 // no later than the blocks that are appended after them.
-func (h *History) AddSigners(certificates [][]byte) {
+func (h *History) AddSealers(certificates [][]byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, certificate := range certificates {
 		sum := sha256.Sum256(certificate)
-		h.signers = append(h.signers, put(key(signerPrefix)+string(sum[:]), certificate))
+		h.sealers = append(h.sealers, put(key(sealerPrefix)+string(sum[:]), certificate))
 	}
 	h.mark++
 }
 
-// LoadSigners returns the certificates that are durable.
-func (h *History) LoadSigners() ([][]byte, error) {
-	certificates, err := loadSigners(h.kv)
+// LoadSealers returns the certificates that are durable.
+func (h *History) LoadSealers() ([][]byte, error) {
+	certificates, err := loadSealers(h.kv)
 	return certificates, asDamage(err)
 }
 
-func loadSigners(kv KV) (certificates [][]byte, err error) {
-	for p, err := range scan(kv, key(signerPrefix), key(signerPrefix+1)) {
+func loadSealers(kv KV) (certificates [][]byte, err error) {
+	for p, err := range scan(kv, key(sealerPrefix), key(sealerPrefix+1)) {
 		if err != nil {
 			return nil, err
 		}
@@ -51,7 +51,7 @@ func vetHistory(dir string, vetter Vetter) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, kv.Close()) }()
-	certificates, err := loadSigners(kv)
+	certificates, err := loadSealers(kv)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,59 @@
+// Package origintest stands in for cryptography where that would cost too much.
+package origintest
+
+import (
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/origin"
+)
+
+// A Notary makes signatures of the real size, which notice any change, but which anybody could
+// make. It warrants any author.
+type Notary struct {
+	Name  string
+	Voter bool
+}
+
+type papers struct {
+	Notary
+	Nonce  uint64
+	Author booking.Author
+}
+
+func (p papers) about(s bayou.Stream) *bayou.Papers {
+	text, _ := json.Marshal(p) // strings and numbers always encode
+	return bayou.NewPapers(s, string(text))
+}
+
+func (n Notary) Stream(nonce uint64) bayou.Stream {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(n.Name), nonce))
+	return bayou.Stream(binary.BigEndian.Uint64(sum[:]))
+}
+
+func (n Notary) Warrant(own origin.Own, bearer booking.Author, _ string) (*bayou.Papers, error) {
+	return papers{Notary: n, Nonce: own.Nonce, Author: bearer}.about(own.Stream), nil
+}
+
+func (n Notary) Vouch(s bayou.Stream) *bayou.Papers { return papers{Notary: n}.about(s) }
+
+func (n Notary) Sign(chain bayou.Digest) bayou.Signature {
+	return sha512.Sum512(append(chain[:], n.Name...))
+}
+
+func (Notary) Examine(shown *bayou.Papers) (origin.Mandate, error) {
+	var p papers
+	if err := json.Unmarshal([]byte(shown.Text), &p); err != nil {
+		return origin.Mandate{}, err
+	}
+	if !p.Voter && p.Stream(p.Nonce) != shown.ID.Stream {
+		return origin.Mandate{}, errors.New("the papers are those of another stream")
+	}
+	signed := func(chain bayou.Digest, signature bayou.Signature) bool { return p.Sign(chain) == signature }
+	return origin.Mandate{Voter: p.Voter, Author: p.Author, Signed: signed}, nil
+}

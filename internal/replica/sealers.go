@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A Notary makes and checks the signatures on commits. It must be safe for concurrent use.
+type Notary interface {
+	// Certificates returns this replica's own, for others to pass to Voter.
+	Certificates() []byte
+	Sign(statement []byte) [trust.SignatureSize]byte
+	// Voter returns the key in a certificate, if that is of a voter of this cluster.
+	Voter(certificates []byte) (trust.VoterKey, error)
+}
+
+// sealers are the voters whose seals a replica can check. Each voter tells its peers of
+// its own certificate, and they tell theirs, ahead of any block. So whoever holds a block
+// holds its sealer's certificate. None is ever dropped: ranges outlive their sealers.
+type sealers struct {
+	notary Notary
+	own    trust.KeyID // at a voter
+	list   []knownSealer
+	sum    uint64 // for a Hello
+}
+
+type knownSealer struct {
+	trust.VoterKey
+	certificate []byte
+}
+
+func newSealers(notary Notary) sealers { return sealers{notary: notary} }
+
+// learn returns the certificates that were news, also when a later one is in error.
+func (s *sealers) learn(certificates [][]byte) (news [][]byte, err error) {
+	for _, certificate := range certificates {
+		if slices.ContainsFunc(s.list, func(known knownSealer) bool { return bytes.Equal(known.certificate, certificate) }) {
+			continue
+		}
+		key, err := s.notary.Voter(certificate)
+		switch {
+		case err != nil:
+			return news, fmt.Errorf("%w: %w", errForged, err)
+		case s.find(key.ID) != nil:
+			continue
+		case len(s.list) == wire.SealersMax:
+			return news, fmt.Errorf("the cluster has had more than %d voters", wire.SealersMax)
+		}
+		s.list, news = append(s.list, knownSealer{key, certificate}), append(news, certificate)
+		s.sum ^= binary.BigEndian.Uint64(key.ID[:])
+	}
+	return news, nil
+}
+
+func (s *sealers) find(id trust.KeyID) *knownSealer {
+	if i := slices.IndexFunc(s.list, func(known knownSealer) bool { return known.ID == id }); i >= 0 {
+		return &s.list[i]
+	}
+	return nil
+}
+
+// check verifies a seal's signature.
+func (s *sealers) check(last bayou.CSN, digest bayou.Digest, seal bayou.Seal) error {
+	switch by := s.find(seal.Sealer); {
+	case by == nil:
+		return fmt.Errorf("%w: commit %d is sealed by key %x, which is no known voter's", errForged, last, seal.Sealer)
+	case !by.Signed(seal.Statement(last, digest), seal.Signature):
+		return fmt.Errorf("%w: the seal on commit %d is not %s's", errForged, last, by.Name)
+	}
+	return nil
+}
+
+func (s *sealers) certificates() (all wire.Sealers) {
+	for _, known := range s.list {
+		all = append(all, known.certificate)
+	}
+	return all
+}
+
+// loadSealers starts from those that were saved with the history.
+func (r *Replica) loadSealers() error {
+	saved, err := r.history.LoadSealers()
+	if err != nil {
+		return err
+	}
+	r.sealers = newSealers(r.cfg.Seals)
+	if _, err := r.sealers.learn(saved); err != nil {
+		return asDamage(err)
+	}
+	if !r.isVoter() {
+		return nil
+	}
+	certificate := r.cfg.Seals.Certificates()
+	own, err := r.cfg.Seals.Voter(certificate)
+	if err != nil {
+		return err
+	}
+	r.sealers.own = own.ID
+	return r.learnSealers(nil, wire.Sealers{certificate})
+}
+
+// learnSealers takes certificates, saves the new ones and passes them on.
+func (r *Replica) learnSealers(from *Link, certificates wire.Sealers) error {
+	news, err := r.sealers.learn(certificates)
+	if len(news) == 0 {
+		return err
+	}
+	r.history.AddSealers(news)
+	for _, l := range r.links {
+		if l.greeted && l != from {
+			r.enqueue(l, wire.Sealers(news), 0)
+		}
+	}
+	return err
+}
