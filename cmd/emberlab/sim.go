@@ -22,8 +22,8 @@ import (
 type simCmd struct {
 	Seeds    uint64 `default:"1000" help:"How many seeds to run."`
 	From     uint64 `default:"1" help:"The first seed."`
-	Replicas uint   `help:"Simulate about this many replicas, in camps of 17. Default: each seed draws a small cluster."`
-	Parallel uint64 `help:"Seeds to run at a time. Default: one for each core."`
+	Replicas uint   `placeholder:"N" help:"Simulate about this many replicas, in camps of 17. Default: each seed draws a small cluster."`
+	Parallel uint64 `placeholder:"N" help:"Seeds to run at a time. Default: one for each core."`
 	Trace    bool   `help:"Run only the first seed, and print its every message."`
 	Worker   bool   `hidden:"" help:"Run the seeds in this process, and print their summary as JSON."`
 }

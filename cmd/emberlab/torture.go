@@ -22,8 +22,8 @@ type tortureCmd struct {
 	Camps    int           `default:"2" help:"Camps, each with a server."`
 	Laptops  int           `default:"2" help:"Laptops in each camp."`
 	Link     string        `default:"geo" help:"The camps' link: lan, wan, leo, geo or thin."`
-	KeepLog  int           `default:"2000" help:"Committed writes that a replica keeps; few, so that returning replicas need a state transfer."`
-	Dir      string        `type:"path" help:"Keep the record, data and logs here. Default: a temporary folder, kept only on failure."`
+	KeepLog  int           `default:"2000" help:"Committed writes that a replica keeps; few, so that returning replicas catch up from trimmed history."`
+	Dir      string        `type:"path" placeholder:"DIR" help:"Keep the record, data and logs here. Default: a temporary folder, kept only on failure."`
 	Cluster  string        `type:"existingfile" placeholder:"FILE" help:"Inject no faults, and use the running, empty cluster that this file lists as lab.json does."`
 }
 

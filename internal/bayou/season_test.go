@@ -1,11 +1,11 @@
 package bayou_test
 
 import (
-	"math"
 	"sync"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/api"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/traffic"
@@ -77,38 +77,9 @@ func mustCommit(l *realLog, b bayou.Block) bayou.Block {
 }
 
 func bodyOf(w client.Write) string {
-	var r booking.Request
-	switch {
-	case w.Book != nil:
-		r = booking.Request{Op: booking.Book, Needs: needsOf(w.Book.Needs), Crew: w.Book.Crew, Incident: w.Book.Incident, Note: w.Book.Note}
-	case w.Amend != nil:
-		r = booking.Request{Op: booking.Amend, Booking: w.Amend.Booking, Needs: needsOf(w.Amend.Needs)}
-	case w.Cancel != nil:
-		r = booking.Request{Op: booking.Cancel, Booking: w.Cancel.Booking}
-	default:
-		p := w.PutResource
-		r = booking.Request{Op: booking.Put, Resource: booking.Resource{
-			ID: p.ID, Kind: p.Kind, At: booking.PointAt(p.Lat, p.Lon), Tags: p.Tags, InService: p.InService,
-		}}
+	r, err := api.RequestOf(&w, client.Author{Name: dispatcher.Name, Rights: "dispatcher"})
+	if err != nil {
+		panic(err)
 	}
-	r.By = dispatcher
 	return r.Encode()
-}
-
-func needsOf(given []client.Need) (needs []booking.Need) {
-	for _, n := range given {
-		need := booking.Need{Resource: n.Resource, Window: booking.Window{Start: booking.MinuteOf(n.Start), End: booking.MinuteOf(n.End)}}
-		for _, f := range n.Else {
-			fallback := booking.Fallback{
-				Resource: f.Resource, Kind: f.Kind, WithinM: uint32(math.Round(1000 * f.WithinKM)),
-				Tags: f.Tags, Where: f.Where, Shift: f.ShiftMinutes,
-			}
-			if f.Near != nil {
-				fallback.Near = new(booking.PointAt(f.Near.Lat, f.Near.Lon))
-			}
-			need.Else = append(need.Else, fallback)
-		}
-		needs = append(needs, need)
-	}
-	return needs
 }

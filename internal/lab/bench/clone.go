@@ -24,13 +24,6 @@ func (h *harness) toBeCloned() []*replica {
 	return filter(h.replicas, func(r *replica) bool { return !r.office() })[1:]
 }
 
-func (h *harness) stop(replicas []*replica) error {
-	for _, r := range replicas {
-		r.killed = true
-	}
-	return each(replicas, func(r *replica) error { return h.lab.Kill(r.Name) })
-}
-
 // clone gives stopped replicas the folder of the one that has followed, and starts them.
 func (h *harness) clone(ctx context.Context, clones []*replica) error {
 	source := filter(h.running(), func(r *replica) bool { return !r.office() })
@@ -58,9 +51,7 @@ func (h *harness) clone(ctx context.Context, clones []*replica) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for i, listed := range h.lab.Replicas() {
-		h.replicas[i].PID = listed.PID // by which their cores and memory are measured
-	}
+	h.notePIDs()
 	_, err := h.converge(ctx, h.replicas)
 	return err
 }

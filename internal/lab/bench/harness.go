@@ -179,6 +179,21 @@ func (h *harness) kill(victims ...*replica) error {
 	return h.stop(victims)
 }
 
+// stop is kill without a word for each.
+func (h *harness) stop(replicas []*replica) error {
+	for _, r := range replicas {
+		r.killed = true
+	}
+	return each(replicas, func(r *replica) error { return h.lab.Kill(r.Name) })
+}
+
+// notePIDs follows restarts, since a replica's cores and memory are measured by its pid.
+func (h *harness) notePIDs() {
+	for i, listed := range h.lab.Replicas() {
+		h.replicas[i].PID = listed.PID
+	}
+}
+
 // revive restarts every killed replica, which may hold the only copy of
 // acknowledged writes.
 func (h *harness) revive(ctx context.Context) error {

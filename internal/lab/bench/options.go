@@ -9,6 +9,7 @@ package bench
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -86,7 +87,7 @@ func (o Options) size() (size, error) {
 	s.rate = given(o.Rate, s.rate)
 	history := given(o.History, s.history)
 	if min(s.camps, s.rate, history, o.Cancelled) < 0 {
-		return s, fmt.Errorf("--camps, --rate, --history and --cancelled can't be negative")
+		return s, errors.New("--camps, --rate, --history and --cancelled can't be negative")
 	}
 	// A longer history needs a longer season to fit in.
 	s.days = max(s.days, (s.days*history+s.history-1)/s.history)

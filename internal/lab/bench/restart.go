@@ -81,14 +81,7 @@ func (h *harness) strand(ctx context.Context, camp string) error {
 	if err := h.feed(ctx, backlog); err != nil {
 		return err
 	}
-	return h.awaitStatuses(ctx, "the backlog to spread", h.at(camp), func(all []client.Status) error {
-		for _, status := range all {
-			if status.Tentative < h.size.backlog {
-				return fmt.Errorf("%s has %d of %d writes", status.Replica, status.Tentative, h.size.backlog)
-			}
-		}
-		return nil
-	})
+	return h.awaitSpread(ctx, h.at(camp), h.size.backlog)
 }
 
 func (h *harness) timeRestart(ctx context.Context, r *replica) (times Restarted, err error) {
@@ -118,11 +111,7 @@ func (h *harness) timeRestart(ctx context.Context, r *replica) (times Restarted,
 		return err
 	})
 	times.ReadsS = round((h.now() - began).Seconds())
-	for _, listed := range h.lab.Replicas() {
-		if listed.Name == r.Name {
-			r.PID = listed.PID
-		}
-	}
+	h.notePIDs()
 	times.CPUS, times.ResidentMB = round(cpuSeconds(r.PID)), round(r.residentMB())
 	return times, err
 }

@@ -85,14 +85,7 @@ func (s *absenceRun) writeBacklog(ctx context.Context, camp string) (span time.D
 	if err := setSpeed(ctx, 1); err != nil {
 		return 0, err
 	}
-	return span, s.awaitStatuses(ctx, "the backlog to spread in its camp", replicas, func(all []client.Status) error {
-		for _, status := range all {
-			if status.Tentative < s.backlog {
-				return fmt.Errorf("%s has %d of %d writes", status.Replica, status.Tentative, s.backlog)
-			}
-		}
-		return nil
-	})
+	return span, s.awaitSpread(ctx, replicas, s.backlog)
 }
 
 func (s *absenceRun) writeMissed(ctx context.Context) error {

@@ -88,6 +88,18 @@ func (h *harness) awaitStatuses(ctx context.Context, what string, replicas []*re
 	})
 }
 
+// awaitSpread waits until each replica of a camp holds its whole backlog.
+func (h *harness) awaitSpread(ctx context.Context, camp []*replica, backlog int) error {
+	return h.awaitStatuses(ctx, "the backlog to spread in its camp", camp, func(all []client.Status) error {
+		for _, status := range all {
+			if status.Tentative < backlog {
+				return fmt.Errorf("%s has %d of %d writes", status.Replica, status.Tentative, backlog)
+			}
+		}
+		return nil
+	})
+}
+
 // converge waits until replicas are at one commit with nothing tentative, checks
 // that their digests are equal, and returns that commit. No write may be under way.
 func (h *harness) converge(ctx context.Context, replicas []*replica) (uint64, error) {

@@ -43,6 +43,22 @@ func readManifest(dir string) (manifest, error) {
 	return m, nil
 }
 
+// ReadListing reads a file in the format of lab.json, for a cluster that somebody else runs.
+func ReadListing(path string) (token string, replicas []Replica, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", nil, err
+	}
+	var listed struct {
+		Token    string    `json:"token"`
+		Replicas []Replica `json:"replicas"`
+	}
+	if err := json.Unmarshal(data, &listed); err != nil {
+		return "", nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return listed.Token, listed.Replicas, nil
+}
+
 // write replaces lab.json atomically, since scripts read it at any time.
 func (m manifest) write() error {
 	data, err := json.MarshalIndent(m, "", "  ")

@@ -34,7 +34,7 @@ type lab struct {
 	mu      sync.Mutex
 	ports   PortPool
 	proxies map[string]string // by site
-	roster
+	layout
 	closing bool // no process may start
 }
 

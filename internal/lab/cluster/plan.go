@@ -94,7 +94,7 @@ func (p Plan) check() error {
 
 // layOut gives every replica its name, host and command line.
 func (p Plan) layOut() planManifest {
-	var all roster
+	var all layout
 	var placed []Placement
 	add := func(name, role, site, host string) {
 		port := p.FirstPort + 2*len(placed)

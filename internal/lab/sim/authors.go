@@ -7,7 +7,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/client"
-	"emberline/internal/booking"
 )
 
 // tokensEach is enough that a run revokes only some of a name's tokens.
@@ -40,15 +39,3 @@ func revokeFor(id string) *client.Revoke {
 	}
 	return nil
 }
-
-func keyID(text string) booking.KeyID {
-	id, _ := booking.ParseKeyID(text) // authorOf made it
-	return id
-}
-
-func authorFor(by client.Author) booking.Author {
-	rights := map[string]booking.Rights{"crew": booking.Crew, "dispatcher": booking.Dispatcher, "admin": booking.Admin}
-	return booking.Author{Name: by.Name, Rights: rights[by.Rights], Issued: second(by.Issued), Token: booking.Credential{ID: keyID(by.Token)}}
-}
-
-func second(t time.Time) uint32 { return uint32(max(t.Unix(), 0)) }

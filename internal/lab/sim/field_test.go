@@ -160,12 +160,16 @@ func (f *field) load(at []*machine, perSecond int, d time.Duration) {
 	f.run(d)
 }
 
-// takeFinals returns the median and 99th percentile of the time to final since the last call.
-func (f *field) takeFinals() (p50, p99 time.Duration) {
+// finalP99 loads some machines for a while, and returns the 99th percentile of the time to
+// final since the last call.
+func (f *field) finalP99(at []*machine, d time.Duration) time.Duration {
+	f.t.Helper()
+	f.load(at, 100, d)
+	f.until("their writes to be final", 2*time.Second, func() bool { return len(f.open) == 0 })
 	finals := f.finals
 	f.finals = nil
 	slices.Sort(finals)
-	return finals[len(finals)/2].Round(ms), finals[len(finals)*99/100].Round(ms)
+	return finals[len(finals)*99/100].Round(ms)
 }
 
 func (f *field) inCamps() []*machine { return slices.Clone(f.machines[f.Voters:]) }
@@ -211,4 +215,12 @@ func eachSeed(t *testing.T, count uint64, test func(t *testing.T, seed uint64)) 
 			test(t, seed+1)
 		})
 	}
+}
+
+// kill is a crash that is never a power cut, so the peers hear of it.
+func kill(m *machine) {
+	for len(m.process.ends) > 0 {
+		m.process.ends[0].close()
+	}
+	m.crash()
 }

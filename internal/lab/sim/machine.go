@@ -11,8 +11,6 @@ import (
 
 // A machine is what outlasts a replica's process.
 type machine struct {
-	snapshot []byte // outlives every fault of the disk, so that it often doesn't fit
-
 	world      *world
 	label      string // its name, unless it is posing as another or replaces it
 	name, addr string
@@ -24,6 +22,7 @@ type machine struct {
 
 	disk, backup *disk
 	roster       commit.Roster // a voter keeps it beside its key, so it outlives the disk
+	snapshot     []byte        // outlives every fault of the disk, so that it often doesn't fit
 	slowUntil    time.Duration
 	space        replica.Space
 	wallError    time.Duration

@@ -14,7 +14,8 @@ import (
 // its signatures, but they do show whether a seal and its certificate reach whoever needs them.
 type notary string // the certificate: a role, a name, and what tells one key of that name from the next
 
-// newNotary gives a voter a new key at each start, as if it were a replacement.
+// newNotary seals under a new key at each start, as a replacement would. The roster knows
+// the machine by m.key, which stays.
 func newNotary(m *machine) notary {
 	return notary(fmt.Sprint(m.role, " ", m.name, " ", int64(m.world.now)))
 }

@@ -61,12 +61,7 @@ func TestEachWriteCrossesACampsLinkOnce(t *testing.T) {
 
 func TestLaptopTakesTheUplinkWithinFiveSeconds(t *testing.T) {
 	deaths := map[string]func(*machine){
-		"killed": func(m *machine) {
-			for len(m.process.ends) > 0 {
-				m.process.ends[0].close()
-			}
-			m.crash()
-		},
+		"killed": kill,
 		"paused": func(m *machine) { m.process.paused = true },
 	}
 	for name, die := range deaths {
@@ -170,15 +165,10 @@ func TestStalledPeerCostsOthersNothing(t *testing.T) {
 			t.Parallel()
 			f := newField(t, 1, 3, 4).begin()
 			others := slices.Concat(f.laptopsOf(f.camps()[0])[1:], f.laptopsOf(f.camps()[1]))
-			measure := func() time.Duration {
-				f.load(others, 100, 12*time.Second) // longer than any link's silence
-				f.until("the others' writes to be final", 2*time.Second, func() bool { return len(f.open) == 0 })
-				_, p99 := f.takeFinals()
-				return p99
-			}
-			before := measure()
+			const span = 12 * time.Second // longer than any link's silence
+			before := f.finalP99(others, span)
 			stall(f, f.camps()[2])
-			after := measure()
+			after := f.finalP99(others, span)
 			t.Logf("p99 to final: %v before, %v after", before, after)
 			if after > before+before/20 {
 				t.Error("that is more than jitter explains")

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/booking"
+	"emberline/internal/api"
 	"emberline/internal/replica"
 )
 
@@ -124,50 +124,11 @@ func (r *requests) submission(w *client.Write) replica.Submission {
 	return r.submissionBy(administrator, w)
 }
 
-// submissionBy does the API's work, for a write that is known to be valid. Like a changed
-// program, it leaves the author's rights to the rules.
+// submissionBy takes a write that is known to be valid. Like a changed program, it leaves
+// the author's rights to the rules.
 func (r *requests) submissionBy(by client.Author, w *client.Write) replica.Submission {
-	var req booking.Request
-	switch {
-	case w.Book != nil:
-		req = booking.Request{Op: booking.Book, Needs: needsOf(w.Book.Needs), Crew: w.Book.Crew, Incident: w.Book.Incident, Note: w.Book.Note}
-	case w.Amend != nil:
-		req = booking.Request{Op: booking.Amend, Booking: w.Amend.Booking, Needs: needsOf(w.Amend.Needs)}
-	case w.Cancel != nil:
-		req = booking.Request{Op: booking.Cancel, Booking: w.Cancel.Booking}
-	case w.Revoke != nil:
-		revocation := booking.Revocation{Token: keyID(w.Revoke.Token), Name: w.Revoke.Name, Before: second(w.Revoke.IssuedBefore)}
-		req = booking.Request{Op: booking.Revoke, Revocation: revocation}
-	default:
-		put := w.PutResource
-		req = booking.Request{Op: booking.Put, Resource: booking.Resource{
-			ID: put.ID, Kind: put.Kind, At: booking.PointAt(put.Lat, put.Lon), Tags: put.Tags, InService: put.InService,
-		}}
-	}
-	req.By = authorFor(by)
-	sub := must(replica.Submission{ID: w.ID, Body: req.Encode()}, req.Validate())
+	req := must(api.RequestOf(w, by))
+	sub := replica.Submission{ID: w.ID, Body: req.Encode()}
 	r.writes[sub], r.made = authored{w, by}, append(r.made, sub)
 	return sub
-}
-
-func needsOf(needs []client.Need) []booking.Need {
-	out := make([]booking.Need, len(needs))
-	for i, n := range needs {
-		out[i] = booking.Need{Resource: n.Resource, Window: booking.Window{Start: booking.MinuteOf(n.Start), End: booking.MinuteOf(n.End)}}
-		for _, f := range n.Else {
-			out[i].Else = append(out[i].Else, fallbackOf(f))
-		}
-	}
-	return out
-}
-
-func fallbackOf(f client.Fallback) booking.Fallback {
-	out := booking.Fallback{
-		Resource: f.Resource, Kind: f.Kind, WithinM: uint32(f.WithinKM * 1000),
-		Tags: f.Tags, Where: f.Where, Shift: f.ShiftMinutes,
-	}
-	if f.Near != nil {
-		out.Near = new(booking.PointAt(f.Near.Lat, f.Near.Lon))
-	}
-	return out
 }

@@ -44,13 +44,6 @@ func (f *field) writeMany(m *machine, camp, count int) {
 	}
 }
 
-func kill(m *machine) {
-	for len(m.process.ends) > 0 {
-		m.process.ends[0].close()
-	}
-	m.crash()
-}
-
 func TestRestartedServerLeavesTheUplinkToTheLaptopThatHauls(t *testing.T) {
 	t.Parallel()
 	f, camp := returning(t, 1, 0, 30_000)
@@ -114,15 +107,9 @@ func TestThinReturnHoldsNobodyUp(t *testing.T) {
 	thin.cut(forever)
 	f.writeMany(thin.server, 0, 20_000)
 	f.run(10 * time.Second)
-	measure := func() time.Duration {
-		f.load(f.membersOf(other), 100, 8*time.Second)
-		f.until("the others' writes to be final", 2*time.Second, func() bool { return len(f.open) == 0 })
-		_, p99 := f.takeFinals()
-		return p99
-	}
-	before := measure()
+	before := f.finalP99(f.membersOf(other), 8*time.Second)
 	thin.cut(0)
-	during := measure()
+	during := f.finalP99(f.membersOf(other), 8*time.Second)
 	t.Logf("p99 to final: %v before, %v during", before, during)
 	if f.bodies[&thin.up] < 10_000 || during > before+before/10 {
 		t.Errorf("with %d writes sent up, that is more than jitter explains", f.bodies[&thin.up])

@@ -2,8 +2,8 @@
 // simulated clock, network and disk. One goroutine does everything and one seed decides
 // everything, so a seed reproduces its run exactly.
 //
-// Each seed draws a cluster and a mix of faults (scenario.go, faults.go), under which
-// clients write and read (client.go). The promises are checked after every step
+// Each seed draws a cluster and a mix of faults (scenario.go, faults.go, roster.go), under
+// which clients write and read (client.go). The promises are checked after every step
 // (ledger.go, check.go). Then all is mended, and the cluster must settle (settle.go).
 //
 // process.go and conn.go stand in for packages node and peer, and must follow them.
@@ -22,7 +22,7 @@ import (
 
 // Options adjust a run. The zero value leaves all to the seed.
 type Options struct {
-	// Replicas, if not zero, asks for a cluster of the field's shape and about this size.
+	// Replicas, if not zero, asks for about this many: five voters, and camps of 17.
 	Replicas int
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer

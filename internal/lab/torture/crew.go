@@ -102,7 +102,7 @@ func (c *crew) pick() client.Write {
 func (c *crew) imposter(id string) client.Write {
 	const offGrid = 7 * time.Minute
 	sum := crc32.ChecksumIEEE([]byte(id))
-	start := seasonStart.Add(time.Duration(sum%uint32(c.days*24))*time.Hour + offGrid)
+	start := traffic.SeasonStart.Add(time.Duration(sum%uint32(c.days*24))*time.Hour + offGrid)
 	need := client.Need{Resource: c.resources[sum%uint32(len(c.resources))], Start: start, End: start.Add(time.Hour)}
 	return client.Write{ID: id, Book: &client.Book{Needs: []client.Need{need}, Crew: "imposter"}}
 }

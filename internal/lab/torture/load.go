@@ -29,8 +29,6 @@ const (
 	lateMax = 5 * time.Second
 )
 
-var seasonStart = time.Date(2027, time.May, 15, 0, 0, 0, 0, time.UTC)
-
 // A load is the crews of a run and what they have in common.
 type load struct {
 	replicas  []cluster.Replica
@@ -73,7 +71,7 @@ func newLoad(cfg Config, replicas []cluster.Replica, l *line) *load {
 func (l *load) contested(rng *rand.Rand) (resource string, start time.Time) {
 	const quartersPerDay = 96
 	day := int(time.Since(l.began)/contestedDayLasts) % l.days
-	start = seasonStart.AddDate(0, 0, day).Add(time.Duration(rng.IntN(quartersPerDay)) * 15 * time.Minute)
+	start = traffic.SeasonStart.AddDate(0, 0, day).Add(time.Duration(rng.IntN(quartersPerDay)) * 15 * time.Minute)
 	return l.resources[rng.IntN(contestedCount)], start
 }
 

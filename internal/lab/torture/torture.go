@@ -4,7 +4,6 @@ package torture
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -60,24 +59,17 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 // Attend loads and judges a running, empty cluster that somebody else hurts. The file lists it as
 // lab.json does. Replicas may vanish and return, but must keep their disks: no loss is excused.
 func Attend(ctx context.Context, cfg Config, file string) (*Report, error) {
-	var listed struct {
-		Token    string            `json:"token"`
-		Replicas []cluster.Replica `json:"replicas"`
-	}
-	text, err := os.ReadFile(file)
+	token, replicas, err := cluster.ReadListing(file)
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(text, &listed); err != nil {
-		return nil, fmt.Errorf("%s: %w", file, err)
-	}
-	if len(listed.Replicas) == 0 {
+	if len(replicas) == 0 {
 		return nil, fmt.Errorf("%s lists no replicas", file)
 	}
 	if err := os.MkdirAll(cfg.Lab.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	t := &trial{Config: cfg, token: listed.Token, replicas: listed.Replicas}
+	t := &trial{Config: cfg, token: token, replicas: replicas}
 	return t.judge(t.play(ctx))
 }
 

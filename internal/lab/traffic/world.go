@@ -37,7 +37,8 @@ const (
 	aircraft = "aircraft"
 )
 
-var seasonStart = time.Date(2027, time.May, 15, 0, 0, 0, 0, time.UTC)
+// SeasonStart is the earliest start of any window.
+var SeasonStart = time.Date(2027, time.May, 15, 0, 0, 0, 0, time.UTC)
 
 // tagsOf lists the tags of each kind. A resource has one of the first two,
 // and any of the others.
@@ -188,6 +189,6 @@ func (w *World) window(rng *rand.Rand) window {
 }
 
 func (w window) times() (start, end time.Time) {
-	start = seasonStart.Add(time.Duration(w.start) * step)
+	start = SeasonStart.Add(time.Duration(w.start) * step)
 	return start, start.Add(time.Duration(w.length) * step)
 }

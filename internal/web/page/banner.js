@@ -7,7 +7,7 @@ import { count, duration, moment } from './words.js';
 const BEHIND_COMMITS = 2000;
 const RATE_KNOWN_AFTER_S = 2;
 
-let catchUp = null; // {at, done, left} when it began
+let catchUp = null; // {at, commit} when it began
 
 function waiting({ tentative, uncopied }) {
   if (!tentative) return 'Nothing is waiting to be sent.';

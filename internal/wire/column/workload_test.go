@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/api"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/traffic"
@@ -60,37 +61,11 @@ func season(history int) *workload {
 }
 
 func requestOf(w client.Write) (string, booking.Request) {
-	r := booking.Request{By: booking.Author{Name: "lab", Rights: booking.Admin}}
-	switch {
-	case w.Book != nil:
-		r.Needs, r.Crew, r.Incident, r.Note = needsOf(w.Book.Needs), w.Book.Crew, w.Book.Incident, w.Book.Note
-	case w.Amend != nil:
-		r.Op, r.Booking, r.Needs = booking.Amend, w.Amend.Booking, needsOf(w.Amend.Needs)
-	case w.Cancel != nil:
-		r.Op, r.Booking = booking.Cancel, w.Cancel.Booking
-	default:
-		p := w.PutResource
-		r.Op = booking.Put
-		r.Resource = booking.Resource{ID: p.ID, Kind: p.Kind, At: booking.PointAt(p.Lat, p.Lon), Tags: p.Tags, InService: p.InService}
+	r, err := api.RequestOf(&w, client.Author{Name: "lab", Rights: "admin"})
+	if err != nil {
+		panic(err)
 	}
 	return w.ID, r
-}
-
-func needsOf(given []client.Need) (needs []booking.Need) {
-	for _, n := range given {
-		need := booking.Need{Resource: n.Resource, Window: booking.Window{Start: booking.MinuteOf(n.Start), End: booking.MinuteOf(n.End)}}
-		for _, f := range n.Else {
-			fallback := booking.Fallback{
-				Resource: f.Resource, Kind: f.Kind, WithinM: uint32(f.WithinKM * 1000), Tags: f.Tags, Where: f.Where, Shift: f.ShiftMinutes,
-			}
-			if f.Near != nil {
-				fallback.Near = new(booking.PointAt(f.Near.Lat, f.Near.Lon))
-			}
-			need.Else = append(need.Else, fallback)
-		}
-		needs = append(needs, need)
-	}
-	return needs
 }
 
 // agency differs from season wherever it can: every ID is a UUID, every client is its own

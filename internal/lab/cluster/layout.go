@@ -14,14 +14,14 @@ func campName(i int) string   { return fmt.Sprintf("camp-%d", i+1) }
 
 func serverName(camp string) string { return camp + "-server" }
 
-// A roster lists a deployment's replicas, on one machine or on many.
-type roster struct {
+// A layout lists a deployment's replicas, on one machine or on many.
+type layout struct {
 	voters  []string  // names
 	members []*member // voters first; only grows
 }
 
-func (r *roster) find(name string) *member {
-	for _, m := range r.members {
+func (l *layout) find(name string) *member {
+	for _, m := range l.members {
 		if m.Name == name {
 			return m
 		}
@@ -29,9 +29,9 @@ func (r *roster) find(name string) *member {
 	return nil
 }
 
-func (r *roster) nextLaptopName(site string) string {
+func (l *layout) nextLaptopName(site string) string {
 	for n := 1; ; n++ {
-		if name := fmt.Sprintf("%s-laptop-%d", site, n); r.find(name) == nil {
+		if name := fmt.Sprintf("%s-laptop-%d", site, n); l.find(name) == nil {
 			return name
 		}
 	}
@@ -41,9 +41,9 @@ func (r *roster) nextLaptopName(site string) string {
 func serveArgs(dir string) []string { return []string{"serve", "--data", dir} }
 
 // flags is the part of m's command line that doesn't depend on its machine.
-func (r *roster) flags(m *member, keepLog int) []string {
+func (l *layout) flags(m *member, keepLog int) []string {
 	flags := []string{"--site", m.Site, "--lab"}
-	if join := r.joinAddrs(m); len(join) > 0 {
+	if join := l.joinAddrs(m); len(join) > 0 {
 		flags = append(flags, "--join", strings.Join(join, ","))
 	}
 	if keepLog > 0 {
@@ -53,15 +53,15 @@ func (r *roster) flags(m *member, keepLog int) []string {
 }
 
 // joinAddrs returns whom an operator would tell m about.
-func (r *roster) joinAddrs(m *member) []string {
-	voters := r.members[:len(r.voters)]
-	turn := slices.Index(r.members, m) // spreads the others over the voters
+func (l *layout) joinAddrs(m *member) []string {
+	voters := l.members[:len(l.voters)]
+	turn := slices.Index(l.members, m) // spreads the others over the voters
 	contacts := voters
 	switch m.Role {
 	case roleCamp:
 		contacts = []*member{voters[turn%len(voters)], voters[(turn+1)%len(voters)]}
 	case roleLaptop:
-		contacts = []*member{r.find(serverName(m.Site)), voters[turn%len(voters)]}
+		contacts = []*member{l.find(serverName(m.Site)), voters[turn%len(voters)]}
 	}
 	var addrs []string
 	for _, contact := range contacts {
