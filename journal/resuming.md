@@ -24,6 +24,11 @@ of `geo`'s rates at twice its round trip, with half the live writes. It holds as
 | old product, old emulator | stretched | 18.0 | |
 | with hauls (2e28b68) | stretched | 9.3 | **78** |
 | with hearsay of hauls, and signed writes | stretched | 9.9 | 7.0 |
+| with hauls, on an overloaded machine | `geo` | 6.9 | **10.1** |
+| with all of this, overloaded | `geo` | 9.2 | **10.2** |
+
+The `geo` rows are worked out by hand, from a plain run of the same build and seed. **There the crash just misses the target.** We suppose that a server which can't
+keep up with its link dies with unread commits in its socket, and with others that its laptops haven't taken yet.
 
 Two drops leave **next to no margin**, and little can be done about it. Of a return's 11.4 MB, each costs:
 
@@ -32,7 +37,7 @@ Two drops leave **next to no margin**, and little can be done about it. Of a ret
 | in the air: 300 ms each way | 450 | reckoned |
 | dictionaries learnt again | 42 up, 51 down | measured in process |
 | a message that had partly arrived | about 28 | reckoned |
-| handshakes | about 30 | from a timeline |
+| handshakes | about 30 | from a timeline; attempts that another has beaten now skip theirs |
 
 Real TCP goes on sending until its window is full, so a meter on the sender's side of the break would see twice the first line.
 
