@@ -119,16 +119,20 @@ func fit(w *client.Write, r client.Result) error {
 	return nil
 }
 
-// entitled checks that a write which took effect had the rights that its operation takes.
+// entitled checks that a write which took effect had the rights that its operation takes,
+// and that nothing but a revocation stopped a dispatcher's cancel.
 func entitled(e client.Entry) error {
-	if e.Result.Outcome != client.Applied {
-		return nil
-	}
 	request, err := requestOf(e)
-	if err == nil && request.By.Rights < request.Op.Needs() {
+	switch r := e.Result; {
+	case err != nil:
+		return err
+	case r.Outcome == client.Applied && request.By.Rights < request.Op.Needs():
 		return fmt.Errorf("is applied, but was made with the rights of a %s", request.By.Rights)
+	case r.Outcome == client.Rejected && request.Op == booking.Cancel && request.By.Rights >= booking.Dispatcher &&
+		r.Denied != client.DeniedToken && r.Denied != client.DeniedReplica:
+		return fmt.Errorf("is rejected, but a %s may cancel anything", request.By.Rights)
 	}
-	return err
+	return nil
 }
 
 func requestOf(e client.Entry) (booking.Request, error) {

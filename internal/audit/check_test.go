@@ -7,7 +7,7 @@ import (
 	"emberline/client"
 )
 
-// clash is a true log: two tenders, two bookings of the first, and a copy of one of those.
+// clash is a true log: two tenders, two bookings of the first, a copy of one of those, and a cancel.
 func clash() []client.Entry {
 	start := time.Date(2027, 8, 3, 14, 0, 0, 0, time.UTC)
 	end := start.Add(time.Hour)
@@ -25,6 +25,7 @@ func clash() []client.Entry {
 	add(client.Write{ID: "a:1", Book: book}, client.Booked, client.Slot{Resource: "T-1", Start: start, End: end})
 	add(client.Write{ID: "b:1", Book: book}, client.Booked, client.Slot{Resource: "T-2", Start: start, End: end, Choice: 1})
 	add(client.Write{ID: "b:1", Book: book}, client.Duplicate)
+	add(client.Write{ID: "a:2", Cancel: &client.Cancel{Booking: "a:1"}}, client.Applied)
 	return log
 }
 
@@ -39,6 +40,7 @@ func TestWhatEachKindOfCheckCatches(t *testing.T) {
 		{"a slot not asked for", func(log []client.Entry) { log[3].Result.Slots[0].Resource = "T-9" }, true, true},
 		{"a copy with an effect", func(log []client.Entry) { log[4].Result.Outcome = client.Rejected }, true, true},
 		{"a put by a crew", func(log []client.Entry) { log[1].By.Rights = "crew" }, true, true},
+		{"a cancel rejected for no reason", func(log []client.Entry) { log[5].Result.Outcome = client.Rejected }, true, true},
 		{"a gap", func(log []client.Entry) { log[4].Commit++ }, true, true},
 	} {
 		for truncated, want := range map[bool]bool{false: c.whole, true: c.truncated} {

@@ -65,6 +65,7 @@ func someMessages() []Message {
 		Members{},
 		Members{List: []Member{self, {Name: "voter-1", Role: Voter}}},
 		Group("opaque"),
+		Roster("opaque"),
 		Writes{},
 		Writes{{Stamp: math.MaxUint64}, {Stamp: 1}},
 		Writes(someWrites(40)),
@@ -98,7 +99,7 @@ func TestEveryCutOfAFrameIsRefused(t *testing.T) {
 	for _, m := range someMessages() {
 		frame := NewEncoder().Encode(m)
 		for n := range frame {
-			if _, err := NewDecoder().Decode(frame[:n]); err == nil && m.kind() != kindGroup {
+			if _, err := NewDecoder().Decode(frame[:n]); err == nil && m.kind() != kindGroup && m.kind() != kindRoster { // both are opaque here
 				t.Errorf("accepted %d of the %d bytes of %+v", n, len(frame), m)
 			}
 		}

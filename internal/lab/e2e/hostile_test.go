@@ -12,6 +12,7 @@ import (
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/origin"
 	"emberline/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
 		"a second Hello":           frames(hello, hello),
 		"a voter's name":           frames(wire.Hello{Self: wire.Member{Name: "voter-3", Role: wire.Voter}}),
 		"a word in the group":      frames(hello, wire.Group{1}),
-		"a write of nonsense":      frames(hello, wire.Writes{{Name: name, ID: "x:1", Body: "\xff\xff"}}),
+		"an unsigned write":        frames(hello, wire.Writes{{Name: name, ID: "x:1", Body: "\xff\xff"}}),
 		"a notice of no one write": frames(hello, wire.Commits{Block: bayou.Block{First: next, Entries: []bayou.Entry{{Name: name, Form: bayou.Notice}}}}),
 	}
 
@@ -42,6 +43,10 @@ func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
 			fresh := l.laptopKey(intruder.Name) // the last key may be shunned
 			l.expectHangUp(l.dialAs(fresh, victim), attack, data)
 		}
+		f := l.newForger(intruder.Name)
+		nonsense := f.sign(f.draft("x:1", 1, cancelBy(f.author, "nothing:1")+"\xff\xff"), f.papers())
+		signed := origin.NewSender(f.keys, wire.Laptop, wire.Laptop).Prove(wire.Writes{nonsense})
+		l.expectHangUp(l.dialAs(f.id, victim), "a signed write of nonsense", frames(hello, wire.Have{}, signed))
 
 		for line := range strings.Lines(l.logOf(victim)) {
 			if strings.Contains(line, intruder.Name) && strings.Contains(line, "timeout") {

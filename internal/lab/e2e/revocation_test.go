@@ -233,6 +233,32 @@ func TestAdministratorsWhoRevokeEachOther(t *testing.T) {
 	ada.awaitAdmitted(server, false)
 }
 
+// Here the server's link is from before the cut, so either revocation may reach the office first.
+func TestOneOfTwoAdministratorsIsLeftInEitherOrder(t *testing.T) {
+	const server, laptop = "camp-1-server", "camp-1-laptop-1"
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	winner, loser := l.issue("ada", trust.Admin), l.issue("bo", trust.Admin)
+	l.must(errors.Join(l.Kill(laptop), l.Cut("camp-1")))
+	l.submit(winner.at(server), loser.revocation("ada:1"))
+	l.must(l.Pause(server))
+	l.start(laptop)
+	l.backdate(laptop)
+	l.submit(loser.at(laptop), winner.revocation("bo:1"))
+	l.must(errors.Join(l.Resume(server), l.Heal("camp-1")))
+
+	l.awaitWrite(server, "bo:1")
+	first, second := l.final(l.at(server), "ada:1"), l.final(l.at(server), "bo:1")
+	if second.Commit < first.Commit {
+		first, second, winner, loser = second, first, loser, winner
+	}
+	l.expect(first, "committed applied")
+	l.expectDenied(second, client.DeniedToken)
+	for _, name := range l.running() {
+		winner.awaitAdmitted(name, true)
+		loser.awaitAdmitted(name, false)
+	}
+}
+
 func TestRevokedPeerIsToldNothing(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	thief := l.laptopKey("thief")

@@ -197,6 +197,32 @@ func TestDeadVoterIsReplaced(t *testing.T) {
 	old.final(user, r.ID)
 }
 
+func TestEmptyVotersMakeNoMajority(t *testing.T) {
+	a, b, c, l := threeVoters(t, "camp-1")
+	l.expectKept(a, b, c)
+	for _, each := range []*computer{a, b, c} {
+		each.switchOff()
+	}
+	a.switchOn()
+
+	// New keys under the old names have no vote.
+	heirs := []*computer{a.enrolsVoter("b", "--replace"), a.enrolsVoter("c", "--replace")}
+	r, err := a.user().Submit(t.Context(), bookTender("a:1"), client.WaitCommitted(2*time.Second))
+	if err != nil || r.State == client.Committed {
+		t.Fatalf("with one voter of three: %s, %v", describe(r), err)
+	}
+	for _, heir := range heirs {
+		heir.switchOff()
+	}
+
+	// Nor do the old keys without their data.
+	for _, each := range []*computer{b, c} {
+		each.must(os.RemoveAll(filepath.Join(each.home, "data")))
+		each.switchOn()
+	}
+	a.await("refusing to go on", func(s client.Status) bool { return strings.Contains(s.Stalled, "empty data folders") })
+}
+
 func TestRevokedVoterCountsUntilItIsRemoved(t *testing.T) {
 	a, b, c, l := threeVoters(t, "camp-1")
 	a.refuses("first run `emberline voters remove b`", "revoke", "replica", "b")

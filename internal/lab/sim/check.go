@@ -13,6 +13,7 @@ import (
 // watch is how far the checks have followed one process.
 type watch struct {
 	head, shown bayou.CSN
+	applied     bayou.CSN    // up to which its state has been checked
 	saved       bayou.Vector // of the tentative writes that it started with, parked or not
 	ownSeq      uint64       // of the last write that it accepted
 	prints      []uint32     // that it should know, by CSN less one
@@ -25,10 +26,13 @@ type watch struct {
 func (p *process) checkStep() {
 	log := p.log()
 	head, shown := log.Head(), log.Shown()
+	if head.Commit != p.head {
+		p.checkCommits(head)
+	}
 	if log.Applying() {
 		p.world.tally["steps with commits left to apply"]++
-	} else if head.Commit != p.head {
-		p.checkCommits(head)
+	} else if p.applied != p.head {
+		p.checkState(head)
 	}
 	if shown.Commit < p.shown || shown.Commit > head.Commit {
 		p.violate("P5", "shows commit %d after %d, with its log at %d", shown.Commit, p.shown, head.Commit)
@@ -71,13 +75,13 @@ func (p *process) checkCommits(head bayou.Point) {
 			p.checkPrint(c, got)
 		}
 	}
-	if digest, ok := l.digests[head.Commit]; ok && digest != head.Digest || head.Sum != l.sumAt(head.Commit) {
-		p.violate("P3", "has the right log up to commit %d, but another digest or state", head.Commit)
+	if digest, ok := l.digests[head.Commit]; ok && digest != head.Digest {
+		p.violate("P3", "has the right log up to commit %d, but another digest", head.Commit)
 	}
 	l.digests[head.Commit] = head.Digest
 }
 
-// checkPrint holds the state to the print in the history. Only a replica that is no voter
+// checkPrint notes the print that the state should know. Only a replica that is no voter
 // may lack one, as it may have been left behind on a far link.
 func (p *process) checkPrint(c bayou.CSN, got *bayou.Entry) {
 	l := p.world.ledger
@@ -88,8 +92,20 @@ func (p *process) checkPrint(c bayou.CSN, got *bayou.Entry) {
 		}
 	}
 	p.prints = append(p.prints, want)
-	if known, _ := p.log().HeadState().Lookup(got.ID); l.first[got.ID] == c && known.Print != want {
-		p.violate("P2", "has print %x for %s in its state, but %x in its history", known.Print, got.ID, want)
+}
+
+// checkState runs once the state has caught up with the log. Asking for it earlier would
+// make it catch up, and no run would then see it lag.
+func (p *process) checkState(head bayou.Point) {
+	l, state := p.world.ledger, p.log().HeadState()
+	for ; p.applied < p.head; p.applied++ {
+		id, want := l.at(p.applied+1).ID, p.prints[p.applied]
+		if known, _ := state.Lookup(id); l.first[id] == p.applied+1 && known.Print != want {
+			p.violate("P2", "has print %x for %s in its state, but %x in its history", known.Print, id, want)
+		}
+	}
+	if head.Sum != l.sumAt(p.head) {
+		p.violate("P3", "has the right log up to commit %d, but another state", p.head)
 	}
 }
 
