@@ -30,12 +30,13 @@ func (c *clock) observe(s Stamp) { c.observed = max(c.observed, s) }
 const preciseBelow = 1024
 
 // next returns a stamp above every one observed. But a hostile peer could push the clock
-// to its end, where names alone would order writes. Past leadMax, wall clocks order them.
+// to its end, where names alone would order writes. So it forgets what is past leadMax.
 func (c *clock) next(wall time.Time, precise bool) Stamp {
 	now := Stamp(min(max(wall.Unix(), 0), wallTicksMax)) << StampCounterBits
 	if precise {
 		now += Stamp(wall.Nanosecond() / 1e6)
 	}
-	c.last = max(c.last+1, min(c.observed, now+leadMax)+1, now)
+	c.observed = min(c.observed, now+leadMax)
+	c.last = max(c.last+1, c.observed+1, now)
 	return c.last
 }

@@ -97,7 +97,7 @@ func (l *Log[S, L]) Held(s Stream) uint64 {
 	return l.committed[s]
 }
 
-// FindTentative returns a tentative write with this ID, or nil.
+// FindTentative returns a tentative write with this ID, or nil. It prefers one of its own stream.
 func (l *Log[S, L]) FindTentative(id string) *Write {
 	if h := l.tail.byID[id]; h != nil {
 		return h.Write
@@ -117,6 +117,7 @@ func (l *Log[S, L]) accept(id, body string, stamp Stamp) *Write {
 	l.own.Seq++
 	w := &Write{Name: l.own, Stamp: stamp, ID: id, Body: body}
 	l.tail.add(w)
+	l.tail.byID[id] = l.tail.last(w.Stream)
 	return w
 }
 
@@ -124,8 +125,8 @@ func (l *Log[S, L]) accept(id, body string, stamp Stamp) *Write {
 // when a later one is in error.
 //
 // A dishonest origin can sign two versions of its stream, so that an honest peer's next
-// write is stamped before the last one here. That must not end the link. A write that needs
-// no proof gets the later stamp. Otherwise the stream goes no further on this link.
+// write doesn't fit the last one here. That must not end the link: only that stream goes
+// no further on it.
 func (l *Log[S, L]) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 	for _, w := range writes {
 		have := l.Held(w.Stream)
@@ -133,16 +134,14 @@ func (l *Log[S, L]) Receive(from *Peer, writes []*Write) (fresh []*Write, err er
 			if w.Seq != have+1 || w.Stream == l.own.Stream {
 				return fresh, fmt.Errorf("write %d of stream %x does not follow %d", w.Seq, w.Stream, have)
 			}
-			if last := l.tail.last(w.Stream); last != nil && w.Stamp < last.Stamp {
-				if w.Proof != nil {
-					from.diverged[w.Stream] = true
-					continue
-				}
-				w = &Write{Name: w.Name, Stamp: last.Stamp, ID: w.ID, Body: w.Body}
+			fitted := l.tail.fit(w)
+			if fitted == nil {
+				from.diverged[w.Stream] = true
+				continue
 			}
-			l.clock.observe(w.Stamp)
-			l.tail.add(w)
-			fresh = append(fresh, w)
+			l.clock.observe(fitted.Stamp)
+			l.tail.add(fitted)
+			fresh = append(fresh, fitted)
 		}
 		from.Holds(w.Name)
 	}

@@ -16,33 +16,33 @@ import (
 
 // Park keeps writes that may not follow on from what is held, and returns the new ones.
 func (l *Log[S, L]) Park(writes []*Write) (fresh []*Write) {
-	for _, w := range l.unparkedEnds(writes) {
-		if i, known := l.findParked(w.Name); !known && w.Seq > l.Held(w.Stream) && w.Stream != l.own.Stream {
-			l.clock.observe(w.Stamp)
-			l.parked[w.Stream] = slices.Insert(l.parked[w.Stream], i, w)
-			fresh = append(fresh, w)
+	for len(writes) > 0 {
+		n := 1 + slices.IndexFunc(writes, (*Write).EndsRun)
+		if n == 0 {
+			n = len(writes)
 		}
+		for _, w := range l.unparkedEnd(writes[:n]) {
+			if i, known := l.findParked(w.Name); !known && w.Seq > l.Held(w.Stream) && w.Stream != l.own.Stream {
+				l.clock.observe(w.Stamp)
+				l.parked[w.Stream] = slices.Insert(l.parked[w.Stream], i, w)
+				fresh = append(fresh, w)
+			}
+		}
+		writes = writes[n:]
 	}
 	return fresh
 }
 
-// unparkedEnds returns what each run has after the last of its writes that is parked already.
+// unparkedEnd returns what a run has after the last of its writes that is parked already.
 // The rest can't be proved without that write, whose proof here may be another's. It is
 // committed in any case, or that write would not have come without it.
-func (l *Log[S, L]) unparkedEnds(writes []*Write) []*Write {
-	if !l.HasParked() {
-		return writes
-	}
-	var ends []*Write
-	cut := false
-	for _, w := range slices.Backward(writes) {
-		_, known := l.findParked(w.Name)
-		if cut = known || cut && !w.EndsRun(); !cut {
-			ends = append(ends, w)
+func (l *Log[S, L]) unparkedEnd(run []*Write) []*Write {
+	for i, w := range slices.Backward(run) {
+		if _, known := l.findParked(w.Name); known {
+			return run[i+1:]
 		}
 	}
-	slices.Reverse(ends)
-	return ends
+	return run
 }
 
 func (l *Log[S, L]) findParked(n Name) (at int, known bool) {
@@ -57,8 +57,8 @@ func (l *Log[S, L]) Unpark() {
 	for _, s := range slices.Sorted(maps.Keys(l.parked)) { // the order decides which copy a retry finds
 		run := l.parked[s]
 		for ; len(run) > 0 && run[0].Seq <= l.Held(s)+1; run = run[1:] {
-			if last := l.tail.last(s); run[0].Seq > l.Held(s) && (last == nil || last.Stamp <= run[0].Stamp) {
-				l.tail.add(run[0])
+			if w := l.tail.fit(run[0]); w != nil && w.Seq > l.Held(s) {
+				l.tail.add(w)
 			}
 		}
 		if l.parked[s] = run; len(run) == 0 {

@@ -40,19 +40,53 @@ func NewPapers(s Stream, text string) *Papers {
 // EndsRun reports whether a message may end with this write.
 func (w *Write) EndsRun() bool { return w.Proof == nil || w.Proof.Signature != Signature{} }
 
-// A Quota is the room left in a message. A run that has begun may overdraw it.
+// A run ends with the write that reaches one of these limits. No message ends inside a run,
+// so they bound how far one can be over its own.
+const (
+	runWritesMax = 256
+	runBytesMax  = 128 << 10
+)
+
+// A Run measures the writes since the last signature. Its zero value has none.
+type Run struct {
+	Last          *Write
+	writes, bytes int
+}
+
+// Add makes w the run's last write.
+func (r *Run) Add(w *Write) {
+	r.Last, r.writes, r.bytes = w, r.writes+1, r.bytes+len(w.ID)+len(w.Body)
+}
+
+// Full reports whether the run must end.
+func (r *Run) Full() bool { return r.writes >= runWritesMax || r.bytes >= runBytesMax }
+
+// Takes reports whether the run has begun, and w may be next in it.
+func (r *Run) Takes(w *Write) bool {
+	return r.Last != nil && !r.Full() && w.Stream == r.Last.Stream && w.Seq == r.Last.Seq+1 && w.Stamp == r.Last.Stamp
+}
+
+// A Quota is the room left in a message. A run that has begun may overdraw it, but only as
+// far as an honest one could: pieces of a thief's twin streams can make one with no end.
 type Quota struct {
 	Writes, Bytes int
 
-	begun, inRun bool
+	begun bool
+	open  Run
 }
 
 // Admit reports whether w still goes into the message, and if so counts it.
 func (q *Quota) Admit(w *Write) bool {
 	size := len(w.ID) + len(w.Body)
-	if !q.inRun && (q.Writes <= 0 || q.begun && size > q.Bytes) {
-		return false
+	if !q.open.Takes(w) {
+		if q.Writes <= 0 || q.begun && size > q.Bytes {
+			return false
+		}
+		q.open = Run{}
 	}
-	q.Writes, q.Bytes, q.begun, q.inRun = q.Writes-1, q.Bytes-size, true, !w.EndsRun()
+	q.Writes, q.Bytes, q.begun = q.Writes-1, q.Bytes-size, true
+	if q.open.Add(w); w.EndsRun() {
+		q.open = Run{}
+	}
 	return true
 }

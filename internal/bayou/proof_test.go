@@ -71,3 +71,57 @@ func TestHighestStampLeavesWritesInTheOrderOfTheirClocks(t *testing.T) {
 		t.Errorf("%+v does not come before %+v", a, b)
 	}
 }
+
+func TestNoMessageParksAWriteWithoutTheEndOfItsRun(t *testing.T) {
+	s, end := newSite(1, 1), run(2, 5, 5, 8)
+	if fresh := s.Park(slices.Concat(end, run(2, 1, 5, 7))); !slices.Equal(fresh, end) {
+		t.Errorf("parked %d writes", len(fresh))
+	}
+}
+
+// A message over the limits would end the link each time, and hold up all behind it.
+func TestRunsWithoutAnEndDoNotSwellAnOffer(t *testing.T) {
+	var oneStream, manyStreams []*bayou.Write
+	for i := range uint64(bayou.RangeSize + 1) {
+		oneStream = append(oneStream, run(2, i+1, i+2, 7)[0])
+		manyStreams = append(manyStreams, run(bayou.Stream(i+2), 1, 2, 7)[0])
+	}
+	for _, unsigned := range [][]*bayou.Write{oneStream, manyStreams} {
+		s := newSite(1, 1)
+		s.receive(t, bayou.NewPeer(), unsigned)
+		if n := len(s.Offer(bayou.NewPeer(), 2048, 1<<20)); n > bayou.RangeSize {
+			t.Errorf("an offer of %d writes", n)
+		}
+	}
+}
+
+// A voter's disk can hold falling stamps, if the write before the fall was committed when
+// the next came. A crash may then lose that commit.
+func TestFallingStampsLeaveNothingParkedAtAVoter(t *testing.T) {
+	saved := slices.Concat(run(2, 1, 1, 50), run(2, 2, 2, 8), run(2, 3, 3, 9))
+	for _, w := range saved {
+		w.Proof = nil
+	}
+	s := newSite(1, 1, saved...)
+	s.Unpark()
+	if taken := s.Take(s.NewDraft(new(rules)), 1<<20); len(taken) != len(saved) {
+		t.Errorf("the primary takes %d of %d writes", len(taken), len(saved))
+	}
+}
+
+func TestWritesFollowWhatTheySawOnceTheHighestStampHasPassed(t *testing.T) {
+	const skew = 5 * time.Second
+	fast, slow := newSite(9, 1), newSite(1, 1)
+	for _, s := range []*site{fast, slow} {
+		s.receive(t, bayou.NewPeer(), run(2, 1, 1, math.MaxUint64))
+	}
+	first := fast.accept("a:1", putT14, noon)
+	slow.accept("b:1", putT14, noon.Add(-skew))
+
+	later := noon.Add(time.Minute)
+	seen := fast.accept("a:2", putT14, later)
+	slow.receive(t, bayou.NewPeer(), []*bayou.Write{first, seen})
+	if w := slow.accept("b:2", getT14, later.Add(-skew)); w.Compare(seen) <= 0 {
+		t.Errorf("%+v comes before %+v, which its replica had seen", w, seen)
+	}
+}

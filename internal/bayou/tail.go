@@ -28,7 +28,7 @@ func (h *held) costly() bool { return h.work > lookWorkMax }
 // writes committed since, and a stream can have a hole where commits overtook it.
 type tail struct {
 	streams map[Stream][]*held // by Seq, and so by Stamp; never empty
-	byID    map[string]*held   // the first copy of each request to arrive
+	byID    map[string]*held   // the copy of each request that was accepted here, or else came first
 	widest  int                // the most streams that the map has had
 	len     int
 	added   uint64 // writes ever added, which tells a view whether it has seen them all
@@ -52,6 +52,18 @@ func (t *tail) add(w *Write) {
 func (t *tail) last(s Stream) *held {
 	if run := t.streams[s]; len(run) > 0 {
 		return run[len(run)-1]
+	}
+	return nil
+}
+
+// fit returns w as it can follow its stream's newest write, since stamps never fall there.
+// One that needs no proof gets the later stamp, and for any other the result is then nil.
+func (t *tail) fit(w *Write) *Write {
+	switch last := t.last(w.Stream); {
+	case last == nil || last.Stamp <= w.Stamp:
+		return w
+	case w.Proof == nil:
+		return &Write{Name: w.Name, Stamp: last.Stamp, ID: w.ID, Body: w.Body}
 	}
 	return nil
 }

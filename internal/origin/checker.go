@@ -143,14 +143,14 @@ func (c *Checker) examine(p *bayou.Papers) error {
 // message after any run, so it takes only runs that are as an honest origin makes them.
 func (c *Checker) makeProofs(m wire.Signed) {
 	proofs := make([]bayou.Proof, len(m.Writes))
-	var open run
+	var open bayou.Run
 	for i, w := range m.Writes {
 		w.Proof = &proofs[i]
-		if open.add(w); m.Marks[i].Signature != nil {
-			open = run{}
-		} else if i+1 < len(m.Writes) && !open.takes(m.Writes[i+1]) {
+		if open.Add(w); m.Marks[i].Signature != nil {
+			open = bayou.Run{}
+		} else if i+1 < len(m.Writes) && !open.Takes(m.Writes[i+1]) {
 			c.refuseIf(w.Stream, errUnsigned)
-			open = run{}
+			open = bayou.Run{}
 		}
 	}
 }

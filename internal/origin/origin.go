@@ -57,27 +57,3 @@ func extend(chain bayou.Digest, w *bayou.Write) bayou.Digest {
 	b = append(binary.AppendUvarint(b, uint64(len(w.ID))), w.ID...)
 	return sha256.Sum256(append(b, w.Body...))
 }
-
-// A run ends with the write that reaches one of these limits. No message ends inside a run,
-// so they bound how far one can be over its own.
-const (
-	runWritesMax = 256
-	runBytesMax  = 128 << 10
-)
-
-// A run measures the writes since the last signature.
-type run struct {
-	last          *bayou.Write
-	writes, bytes int
-}
-
-func (r *run) add(w *bayou.Write) {
-	r.last, r.writes, r.bytes = w, r.writes+1, r.bytes+len(w.ID)+len(w.Body)
-}
-
-func (r *run) full() bool { return r.writes >= runWritesMax || r.bytes >= runBytesMax }
-
-// takes reports whether w may be next in a run that has begun.
-func (r *run) takes(w *bayou.Write) bool {
-	return !r.full() && w.Stream == r.last.Stream && w.Seq == r.last.Seq+1 && w.Stamp == r.last.Stamp
-}

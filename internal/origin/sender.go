@@ -84,7 +84,7 @@ func (s *Sender) relay(m *wire.Signed) {
 
 // vouch makes a voter's own proofs.
 func (s *Sender) vouch(m *wire.Signed) {
-	var open run
+	var open bayou.Run
 	for i, w := range m.Writes {
 		papers, mark := s.voterPapers[w.Stream], &m.Marks[i]
 		if papers == nil {
@@ -96,9 +96,9 @@ func (s *Sender) vouch(m *wire.Signed) {
 			s.show(m, papers)
 		}
 		s.chains[w.Stream] = extend(s.chains[w.Stream], w)
-		if open.add(w); i+1 == len(m.Writes) || !open.takes(m.Writes[i+1]) {
+		if open.Add(w); i+1 == len(m.Writes) || !open.Takes(m.Writes[i+1]) {
 			mark.Signature, mark.Signer = new(s.notary.Sign(s.chains[w.Stream])), papers.ID.Hash
-			open = run{}
+			open = bayou.Run{}
 		}
 	}
 }

@@ -16,7 +16,7 @@ type Signer struct {
 	papers map[booking.Author]*bayou.Papers
 
 	chain bayou.Digest
-	run   run
+	run   bayou.Run
 }
 
 // NewSigner begins a stream. The nonce must never have been used with this notary.
@@ -48,7 +48,7 @@ func (s *Signer) Papers(body, token string) (*bayou.Papers, error) {
 }
 
 // InRun reports whether the next write must have the stamp of the last.
-func (s *Signer) InRun() bool { return s.run.last != nil }
+func (s *Signer) InRun() bool { return s.run.Last != nil }
 
 // Add gives the stream's next write its proof. Nobody may see the write until its run has ended.
 func (s *Signer) Add(w *bayou.Write, papers *bayou.Papers) {
@@ -56,7 +56,7 @@ func (s *Signer) Add(w *bayou.Write, papers *bayou.Papers) {
 		w.Proof = &bayou.Proof{Before: s.chain, Papers: papers}
 		s.chain = extend(s.chain, w)
 	}
-	if s.run.add(w); s.run.full() {
+	if s.run.Add(w); s.run.Full() {
 		s.EndRun()
 	}
 }
@@ -64,7 +64,7 @@ func (s *Signer) Add(w *bayou.Write, papers *bayou.Papers) {
 // EndRun signs the writes that are not signed yet.
 func (s *Signer) EndRun() {
 	if s.InRun() && !s.voter {
-		s.run.last.Proof.Signature = s.notary.Sign(s.chain)
+		s.run.Last.Proof.Signature = s.notary.Sign(s.chain)
 	}
-	s.run = run{}
+	s.run = bayou.Run{}
 }

@@ -192,7 +192,14 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 func (r *Replica) sayHello(l *Link) {
 	head := r.log.Head()
 	l.helloCommit = head.Commit
-	r.enqueue(l, wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest, Tips: r.log.Tips(), Sealers: r.sealers.sum}, 0)
+	r.enqueue(l, wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest, Tips: r.listedTips(), Sealers: r.sealers.sum}, 0)
+}
+
+// listedTips is as many of the log's as a message can hold, since a thief can start any number
+// of streams. Of the rest a peer may be sent writes that it has, which does no harm.
+func (r *Replica) listedTips() []bayou.Name {
+	tips := r.log.Tips()
+	return tips[:min(len(tips), wire.ListMax)]
 }
 
 func (r *Replica) greet(l *Link, hello wire.Hello) error {

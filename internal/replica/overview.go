@@ -65,7 +65,7 @@ func (r *Replica) sendReceipts() {
 		return
 	}
 	r.reports.receipted = seen
-	receipt := wire.Have{Names: r.log.Tips()}
+	receipt := wire.Have{Names: r.listedTips()}
 	for _, l := range r.links {
 		if l.greeted && !l.far {
 			r.enqueue(l, receipt, 0)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -47,7 +49,12 @@ func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {
 	if err := r.sealers.check(b.Last(), b.Digest, b.Seal); err != nil {
 		return err
 	}
-	if b.Last() <= r.head() {
+	switch stale, disowned := b.Last() <= r.head(), l.isLaptop() && r.disowns(b.Seal.Sealer); {
+	case disowned && stale:
+		return nil
+	case disowned:
+		return fmt.Errorf("%w: commit %d is sealed by key %x, after its revocation", errForged, b.Last(), b.Seal.Sealer)
+	case stale:
 		return r.compare(b.Last(), b.Digest)
 	}
 	fresh, err := r.log.Fresh(b)
@@ -63,6 +70,17 @@ func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {
 		return fmt.Errorf("commits %d to %d are not the writes held here; asking for them in full", b.First, b.Last())
 	}
 	return blame(l.member, b, err)
+}
+
+// disowns reports whether a voter's key has been removed, and revoked at or before the head.
+// It has then sealed no later commit, unless it was revoked first and was still the primary.
+// For that case its seals stay good when a server passes them on.
+func (r *Replica) disowns(key trust.KeyID) bool {
+	if !r.Roster().HasRemoved(key) {
+		return false
+	}
+	revoked := r.log.NewestState().Revocations()
+	return revoked.Bars(&booking.Author{Via: booking.Credential{ID: key}}) != booking.CauseNone
 }
 
 // blame decides what it means that a sealed block doesn't continue the log. Either the

@@ -47,9 +47,9 @@ func (r *Receipt) Pending() []Result {
 	return results
 }
 
-// Submit accepts writes in order, all or none, and adds them to the session. A retry of
-// a known write adds nothing to the log. The shell waits until the receipt is Durable,
-// and then answers with its Results.
+// Submit accepts writes in order, all or none, and adds them to the session. A retry of a write
+// that is committed, or was accepted here, adds nothing to the log. The shell waits until
+// the receipt is Durable, and then answers with its Results.
 func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	if r.space == Full {
 		return nil, ErrDiskFull
@@ -137,8 +137,14 @@ func (r *Replica) priorCopy(sub Submission, print uint32) (priorCopy, error) {
 		return prior, err
 	}
 	if w := r.log.FindTentative(sub.ID); w != nil {
-		same := booking.Fingerprint(w.Body) == print
-		return priorCopy{tentative: w, same: same, differs: !same}, nil
+		if booking.Fingerprint(w.Body) != print {
+			return priorCopy{differs: true}, nil
+		}
+		// Another replica's copy is not enough to acknowledge: a thief can take his back, by
+		// having another write committed under its name.
+		if booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via {
+			return priorCopy{tentative: w, same: true}, nil
+		}
 	}
 	return priorCopy{}, nil
 }

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/commit"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+func cancelVia(replica string) string {
+	by := booking.Author{Via: booking.Credential{ID: keyOf(replica)}}
+	return (&booking.Request{Op: booking.Cancel, Booking: "e41:1", By: by}).Encode()
+}
+
+// A client's first try went to the thief, who passed it on and gave no answer. He then has
+// another write committed under the same name.
+func TestRetryOutlivesTheCopyThatAThiefTakesBack(t *testing.T) {
+	g, b := newLaptop(t), oneRange.span(0, 0, bayou.Full)
+	g.must(g.Receive(g.greeted(thief), wire.Writes{{Name: b.Entries[0].Name, ID: "crew:1", Body: cancelVia("thief")}}))
+	for range 3 {
+		must(g.Submit(new(Session), []Submission{{ID: "crew:1", Body: cancelVia("self")}}))
+	}
+	g.must(g.Receive(g.greeted(server), wire.Commits{Block: b}))
+	g.run()
+	if _, err := g.Record(new(Session), Tentative, "crew:1"); err != nil || g.log.Uncommitted() != 1 {
+		t.Errorf("%d writes are left, and the acknowledged one gives: %v", g.log.Uncommitted(), err)
+	}
+}
+
+func TestReplicaWithTooManyStreamsToListCanStillLink(t *testing.T) {
+	g, flood := newLaptop(t), make([]*bayou.Write, wire.ListMax+1)
+	for i := range flood {
+		flood[i] = &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(i + 1), Seq: 1}, ID: "thief:1", Body: cancelBody}
+	}
+	must(g.log.Receive(bayou.NewPeer(), flood))
+	l := g.greeted(server)
+	g.sendReceipts()
+	for _, m := range g.Outbox(l).Messages {
+		if _, err := wire.NewDecoder().Decode(wire.NewEncoder().Encode(m)); err != nil {
+			t.Errorf("its peer refuses a %T: %v", m, err)
+		}
+	}
+}
+
+func TestLaptopCannotPassOnSealsThatAVoterMadeAfterItsRevocation(t *testing.T) {
+	stolen := newTestSealer()
+	log := bayou.NewLog(new(rules), booking.NewState(), 7, nil, nil)
+	draft := log.NewDraft(new(rules))
+	sealed := func(id string, r booking.Request) (m wire.Commits) {
+		log.Accept(id, r.Encode(), time.Unix(1e9, 0))
+		for m.Block = range draft.Execute(log.Take(draft, wire.BatchBytesMax)) {
+			m.Seal = stolen.seal(m.Block)
+		}
+		return m
+	}
+	cancel := booking.Request{Op: booking.Cancel, Booking: "e41:1"}
+	old := sealed("old:1", cancel)
+	revocation := sealed("ada:1", booking.Request{
+		Op: booking.Revoke, By: booking.Author{Name: "ada", Rights: booking.Admin}, Revocation: booking.Revocation{Replica: stolen.key},
+	})
+	roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{stolen.key}}
+
+	g := newLaptop(t)
+	g.must(g.Receive(g.greeted(office), wire.Roster(roster.Encode())))
+	l := g.greeted(thief)
+	otherDigest := revocation
+	otherDigest.Digest[0]++
+	otherDigest.Seal.Signature = somePrimary.Sign(otherDigest.Seal.Statement(otherDigest.Last(), otherDigest.Digest))
+	for _, m := range []wire.Commits{old, revocation, old, otherDigest} {
+		g.must(g.Receive(l, m))
+	}
+	if err := g.Receive(l, sealed("forged:1", cancel)); !errors.Is(err, errForged) || g.head() != 2 || g.alarm != "" {
+		t.Errorf("got %v at commit %d, with the alarm %q", err, g.head(), g.alarm)
+	}
+}
