@@ -56,11 +56,28 @@ func (f *revokeFlags) submit(ctx context.Context, d *desk, revokes ...client.Rev
 		if failure == nil {
 			failure = f.verdict(r)
 		}
+		if failure == nil && f.Wait {
+			failure = checkInForce(ctx, d, r.ID, revokes[i])
+		}
 	}
 	if !f.Wait && !f.JSON {
 		fmt.Fprintln(os.Stderr, "It holds wherever it has spread, and everywhere once it is final. `emberline revoke list` tells you when.")
 	}
 	return failure
+}
+
+// checkInForce doesn't go by the result, which is that of whoever commits first under the id.
+func checkInForce(ctx context.Context, d *desk, id string, want client.Revoke) error {
+	list, err := d.Revocations(ctx, client.View(client.Committed))
+	isIt := func(r client.Revocation) bool {
+		got := r.Revoke
+		return got.Replica == want.Replica && got.Issued == want.Issued && got.Token == want.Token &&
+			got.Name == want.Name && got.IssuedBefore.Equal(want.IssuedBefore)
+	}
+	if err != nil || slices.ContainsFunc(list, isIt) {
+		return err
+	}
+	return exitError{exitRejected, fmt.Errorf("another write has taken the id %s; revoke again, and see who made it", id)}
 }
 
 // tokensSoFar waits for the next whole second. No token is then on the wrong side of it, by

@@ -329,3 +329,30 @@ func TestStolenCampServerTakesWhatItSigned(t *testing.T) {
 	office.refuses("revoked", "status", "--token", token)
 	office.run("status", "--token", office.run("token", "e41"))
 }
+
+// Ids belong to whoever commits first, and any token can read a tentative revocation's.
+func TestRevokeSaysWhenAnotherWriteHasTakenItsID(t *testing.T) {
+	const server = "camp-1-server"
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	accomplice := l.issue("accomplice", trust.Crew)
+	l.must(l.Cut("camp-1"))
+
+	var output bytes.Buffer
+	revoke := l.user(server).command("revoke name thief --wait")
+	revoke.Stdout, revoke.Stderr = &output, &output
+	l.must(revoke.Start())
+	var seen []client.Revocation
+	eventually(t, func() (err error) {
+		if seen, err = accomplice.at(server).Revocations(t.Context()); err == nil && len(seen) == 0 {
+			err = errors.New("nothing is revoked")
+		}
+		return err
+	})
+	l.submit(accomplice.at("voter-1"), bookTender(seen[0].ID))
+	l.final(l.at("voter-1"), seen[0].ID)
+	l.must(l.Heal("camp-1"))
+
+	if err := revoke.Wait(); revoke.ProcessState.ExitCode() != 3 || !strings.Contains(output.String(), "revoke again") {
+		t.Errorf("%v, after:\n%s", err, &output)
+	}
+}
