@@ -51,6 +51,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
 - [signed-commits](signed-commits.md): one seal that survives cutting, joining and trimming, and what to do about claims that can't be signed.
 - [signed-writes](signed-writes.md): signing every tentative write for under a byte each.
+- [stolen-laptop](stolen-laptop.md): what a thief could still do once everything was signed.
 - [resuming](resuming.md): what a drop, a crash or a failover costs, and who keeps the uplink.
 - [carry](carry.md): a link that is a USB stick.
 

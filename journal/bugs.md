@@ -38,9 +38,17 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | Seven camps got no commits for 9 s of that cut | their standby was in the same office as their uplink | the same run | 9a28d8a |
 | One camp of a mass return took 200 s | `--uplink-kbit` also paced a laptop's first link to its own server; see [separate machines](separate-machines.md#the-mass-return) | `bench settle --returning 20` at 600 replicas | 4becb9a |
 | Backlogs committed at a third of their rate in that run | each look at the primary walked hundreds of streams under the lock | its profile | 44f9543 |
+| A thief could make an acknowledged write vanish (P1) | a retry was acknowledged on the strength of his copy, which a twin then displaced; see [a thief at the seams](stolen-laptop.md) | review, then `TestThiefCannotTakeBackAnAcknowledgedRetry` | e213e6d |
+| After a thief's falling stamps and a crash, a voter would commit nothing whenever it led (P7) | a start dropped the write whose stamp fell, so the next stayed parked, and a primary waits for parked writes | review, then `TestFallingStampsLeaveNothingParkedAtAVoter` | e213e6d |
+| A thief could make an honest relay's offers too large for any peer (P7) | twins in one message were parked without the ends of their runs, and a run could overdraw a message without limit | review, then `TestRunsWithoutAnEndDoNotSwellAnOffer` | e213e6d |
+| With over 131,072 of a thief's streams, a replica could never link again (P7) | its Hello listed them all, and peers refused it | review, then `TestReplicaWithTooManyStreamsToListCanStillLink` | e213e6d |
+| After one write with the highest stamp, a replica with a slow clock ordered its writes before those that it had seen, until it restarted | the clock capped that stamp each time, and never forgot it | review, then `TestWritesFollowWhatTheySawOnceTheHighestStampHasPassed` | e213e6d |
+| Any laptop could pass on new commits sealed by a removed and revoked voter | a voter's key was good for ever | review | e213e6d |
+| `revoke --wait` succeeded though nothing was revoked | another write had taken the id, and its result was read | review, then `TestRevokeSaysWhenAnotherWriteHasTakenItsID` | 0d193c5 |
 
 ## Known, and not fixed
 
+- A revoked voter's key can still sign tentative writes for any stream. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - When the round trip jumps under an open connection, `--congestion auto` slowed a return to 30 s. [The likely cause is removed](resuming.md#when-the-round-trip-jumps), but that is not measured.
 - Past the ceiling of about 48,000 writes a second, latency doesn't rise gradually but jumps to several seconds.
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly

@@ -144,3 +144,21 @@ func TestStolenLaptopBlocksNoOtherStream(t *testing.T) {
 	l.expect(l.final(crew, "e41:1"), "committed booked T-14/0")
 	l.expectCommittedOnce(flights...)
 }
+
+func TestThiefCannotTakeBackAnAcknowledgedRetry(t *testing.T) {
+	const server = "camp-1-server"
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.must(l.Cut("camp-1"))
+	thief := l.newForger("thief")
+	thief.link(server, wire.Writes{thief.next("e41:1", 1)})
+	l.awaitWrite(server, "e41:1")
+	retry := client.Write{ID: "e41:1", Cancel: &client.Cancel{Booking: "nothing:1"}}
+	l.submit(l.at(server), retry)
+
+	thief.begin(thief.nonce)
+	thief.link("voter-1", wire.Writes{thief.next("twin:1", 1)})
+	l.awaitWrite("voter-1", "twin:1")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	l.expectCommittedOnce(retry)
+}
