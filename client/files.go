@@ -5,8 +5,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-
-	"github.com/go-json-experiment/json"
 )
 
 // A file can't be sent or taken twice, so the calls here make one attempt, at one replica.
@@ -40,13 +38,10 @@ func (c *Client) WriteCarried(ctx context.Context, w io.Writer, opts ...Option) 
 
 // ReadCarried has the replica check and apply a file from WriteCarried. Doing so twice is
 // harmless. It takes a dispatcher's token.
-func (c *Client) ReadCarried(ctx context.Context, file io.Reader) (carried Carried, err error) {
+func (c *Client) ReadCarried(ctx context.Context, file io.Reader) (Carried, error) {
 	r := newRequest(http.MethodPost, "/v1/carry", nil)
 	r.file = file
-	err = c.once(ctx, r, func(body io.Reader) error {
-		return json.UnmarshalRead(io.LimitReader(body, problemBytesMax), &carried)
-	})
-	return carried, err
+	return callOnce[Carried](ctx, c, r)
 }
 
 // Backup writes to w a backup of the replica. It takes an administrator's token.
@@ -58,16 +53,5 @@ func (c *Client) download(ctx context.Context, r *request, w io.Writer) error {
 	return c.once(ctx, r, func(body io.Reader) error {
 		_, err := io.Copy(w, body)
 		return err
-	})
-}
-
-func (c *Client) once(ctx context.Context, r *request, read func(body io.Reader) error) error {
-	return c.atReplica(func(url string) error {
-		body, err := c.send(ctx, url, r)
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		return read(body)
 	})
 }

@@ -74,8 +74,8 @@ func newBackOff() *backoff.ExponentialBackOff {
 	return b
 }
 
-// call sends r until a replica answers or refuses it. Every request is safe to repeat,
-// because every write in it has an id.
+// call sends r until a replica answers or refuses it. It is safe to repeat, because every
+// write in it has an id.
 func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 	attempt := func() (answer T, err error) {
 		err = c.atReplica(func(url string) error { return c.exchange(ctx, url, r, &answer) })
@@ -91,6 +91,25 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 		err = permanent.Err
 	}
 	return answer, err
+}
+
+// callOnce is call for a request that is not safe to repeat, and whose answer is short.
+func callOnce[T any](ctx context.Context, c *Client, r *request) (answer T, err error) {
+	err = c.once(ctx, r, func(body io.Reader) error {
+		return json.UnmarshalRead(io.LimitReader(body, problemBytesMax), &answer)
+	})
+	return answer, err
+}
+
+func (c *Client) once(ctx context.Context, r *request, read func(body io.Reader) error) error {
+	return c.atReplica(func(url string) error {
+		body, err := c.send(ctx, url, r)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		return read(body)
+	})
 }
 
 // atReplica runs try at the current replica, and moves on to the next if that one fails.

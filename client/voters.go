@@ -2,11 +2,8 @@ package client
 
 import (
 	"context"
-	"io"
 	"net/http"
 	"net/url"
-
-	"github.com/go-json-experiment/json"
 )
 
 // Voters lists the commit group, and at a voter also the other holders of a voter's
@@ -31,28 +28,22 @@ func (c *Client) Voters(ctx context.Context) (Voters, error) {
 	return call[Voters](ctx, c, get("/v1/voters", nil))
 }
 
+// A change is attempted once, since a second try could hit the successor of the first's target.
+
 // AddVoter gives a learner its vote without waiting for a second one. Like the other
 // changes, it takes an administrator's token, and fails with ErrConflict if it is refused.
 func (c *Client) AddVoter(ctx context.Context, name string, opts ...Option) (Voters, error) {
-	return c.changeVoters(ctx, newRequest(http.MethodPut, "/v1/voters/"+url.PathEscape(name), opts))
+	return callOnce[Voters](ctx, c, newRequest(http.MethodPut, "/v1/voters/"+url.PathEscape(name), opts))
 }
 
 // RemoveVoter takes a member out of the commit group for good.
 func (c *Client) RemoveVoter(ctx context.Context, name string, opts ...Option) (Voters, error) {
-	return c.changeVoters(ctx, newRequest(http.MethodDelete, "/v1/voters/"+url.PathEscape(name), opts))
+	return callOnce[Voters](ctx, c, newRequest(http.MethodDelete, "/v1/voters/"+url.PathEscape(name), opts))
 }
 
 // HandOver makes the named voter the primary, or with no name any other than the present one.
 func (c *Client) HandOver(ctx context.Context, to string, opts ...Option) (Voters, error) {
 	r := newRequest(http.MethodPost, "/v1/handover", opts)
 	r.query.Set("to", to)
-	return c.changeVoters(ctx, r)
-}
-
-// changeVoters makes one attempt, since a second could hit the successor of the first's target.
-func (c *Client) changeVoters(ctx context.Context, r *request) (voters Voters, err error) {
-	err = c.once(ctx, r, func(body io.Reader) error {
-		return json.UnmarshalRead(io.LimitReader(body, problemBytesMax), &voters)
-	})
-	return voters, err
+	return callOnce[Voters](ctx, c, r)
 }

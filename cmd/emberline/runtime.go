@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"emberline/internal/node"
-	"emberline/internal/wire"
+	"emberline/internal/trust"
 )
 
 // A gear is how the Go runtime trades speed for thrift. GOGC and GOMAXPROCS in the
@@ -51,7 +51,7 @@ var startProcs = runtime.GOMAXPROCS(0)
 
 // shiftGears follows the node's work until ctx ends.
 func shiftGears(ctx context.Context, n *node.Node, role string) {
-	if role == wire.Voter.String() {
+	if role == trust.Voter {
 		return // an office server has memory to spare, and collecting would delay heartbeats
 	}
 	for moved := n.Moved(); !n.Status().Ready; moved = n.Moved() {
@@ -62,7 +62,7 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 		}
 	}
 	working.engage()
-	if role != wire.Laptop.String() {
+	if role != trust.Laptop {
 		return
 	}
 

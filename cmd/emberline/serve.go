@@ -14,7 +14,6 @@ import (
 	"emberline/internal/node"
 	"emberline/internal/peer"
 	"emberline/internal/trust"
-	"emberline/internal/wire"
 )
 
 // replicaFlags are those of every command that runs a replica.
@@ -69,7 +68,7 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	identity, log := cfg.Identity, cfg.Log
-	if identity.Role != wire.Voter.String() {
+	if identity.Role != trust.Voter {
 		starting.engage()
 	}
 

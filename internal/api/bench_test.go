@@ -30,10 +30,11 @@ func reportPerWrite(b *testing.B) {
 // From a batch's JSON to what the node is given.
 func BenchmarkDecodeBatch(b *testing.B) {
 	text := string(must(json.Marshal(client.Batch{Writes: typicalWrites()})))
-	var s Server
+	s := Server{Config: Config{Identity: must(newCluster(b).authority.Enrol("laptop", trust.Laptop))}}
+	c := &call{caller: trust.Caller{Name: "tester", Rights: trust.Crew}}
 	for b.Loop() {
 		err := newBody(strings.NewReader(text)).batch(func(w *client.Write) *client.Problem {
-			_, p := s.submissionOf(w, trust.Caller{Name: "tester", Rights: trust.Crew})
+			_, p := s.submissionOf(c, w)
 			return p
 		})
 		if err != nil {

@@ -24,12 +24,12 @@ const (
 
 	eventsPerRead = 1024                  // commits fetched at a time
 	eventBytesMax = 64 << 10              // buffered before they are sent
-	eventPause    = 10 * time.Millisecond // a busy replica wakes a follower no oftener
+	eventPause    = 10 * time.Millisecond // a busy replica wakes a subscriber no oftener
 )
 
-// A follower turns the node's log into one client's events. It pulls at the client's pace
+// A subscriber turns the node's log into one client's events. It pulls at the client's pace
 // and holds only two cursors, so nothing queues behind a slow reader.
-type follower struct {
+type subscriber struct {
 	node    *node.Node
 	allowed func() error // fails once the client's token is revoked
 	prefix  string
@@ -43,8 +43,8 @@ type follower struct {
 }
 
 func (s *Server) getEvents(c *call) (any, error) {
-	f := &follower{node: s.Node, prefix: c.query.text(clientParam), view: c.query.view, w: c.w}
-	f.allowed = func() error { return s.refuseRevoked(c.caller) }
+	sub := &subscriber{node: s.Node, prefix: c.query.text(clientParam), view: c.query.view, w: c.w}
+	sub.allowed = func() error { return s.refuseRevoked(c.caller) }
 	last := c.r.Header.Get(lastEventParam.name)
 	resumed, err := strconv.ParseUint(cmp.Or(last, "0"), 10, 63)
 	if err != nil {
@@ -55,31 +55,31 @@ func (s *Server) getEvents(c *call) (any, error) {
 	}
 	// An id can't say which tentative results its holder has seen, least of all at another
 	// replica, so a resumed stream starts by repeating all that have changed.
-	f.commit = bayou.CSN(resumed)
+	sub.commit = bayou.CSN(resumed)
 	if last == "" {
-		f.commit = s.Node.Status().Commit
-		_, f.changes = s.Node.Changes(0)
+		sub.commit = s.Node.Status().Commit
+		_, sub.changes = s.Node.Changes(0)
 	}
 	return stream(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", eventStream)
 		if r.Method != http.MethodHead {
-			s.Log.Debug("event stream ended", "cause", f.run(r.Context()))
+			s.Log.Debug("event stream ended", "cause", sub.run(r.Context()))
 		}
 	}), nil
 }
 
-func (f *follower) run(ctx context.Context) error {
+func (sub *subscriber) run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if time.Since(f.sent) >= client.KeepAlive {
+		if time.Since(sub.sent) >= client.KeepAlive {
 			// This opens the stream and keeps it alive. It also moves the position past
 			// commits that the prefix has filtered out.
-			fmt.Fprintf(&f.buffer, "id: %d\n\n", f.commit)
-			if err := f.flush(); err != nil {
+			fmt.Fprintf(&sub.buffer, "id: %d\n\n", sub.commit)
+			if err := sub.flush(); err != nil {
 				return err
 			}
 		}
-		moved := f.node.Moved() // taken first, so that nothing slips in before the wait
-		more, err := f.step(ctx)
+		moved := sub.node.Moved() // taken first, so that nothing slips in before the wait
+		more, err := sub.step(ctx)
 		if err != nil {
 			return err
 		}
@@ -89,7 +89,7 @@ func (f *follower) run(ctx context.Context) error {
 		select {
 		case <-moved:
 			time.Sleep(eventPause)
-		case <-time.After(client.KeepAlive - time.Since(f.sent)):
+		case <-time.After(client.KeepAlive - time.Since(sub.sent)):
 		case <-ctx.Done():
 		}
 	}
@@ -98,54 +98,54 @@ func (f *follower) run(ctx context.Context) error {
 
 // step sends the next commits and, if there are no more, the changed tentative results.
 // In that order no write is shown as tentative after it was shown as committed.
-func (f *follower) step(ctx context.Context) (more bool, err error) {
-	records, err := f.node.Log(ctx, &replica.Session{}, f.commit, eventsPerRead, false)
+func (sub *subscriber) step(ctx context.Context) (more bool, err error) {
+	records, err := sub.node.Log(ctx, &replica.Session{}, sub.commit, eventsPerRead, false)
 	if err != nil {
 		return false, err
 	}
 	for i := range records {
-		f.commit = records[i].Commit
-		if err := f.add(client.EventCommitted, &records[i].Result); err != nil {
+		sub.commit = records[i].Commit
+		if err := sub.add(client.EventCommitted, &records[i].Result); err != nil {
 			return false, err
 		}
 	}
-	served := f.node.Status().Commit
-	// A follower that resumed here from a replica further on may know better than we do.
-	if f.view == replica.Tentative && served >= f.commit && len(records) < eventsPerRead {
+	served := sub.node.Status().Commit
+	// A subscriber that resumed here from a replica further on may know better than we do.
+	if sub.view == replica.Tentative && served >= sub.commit && len(records) < eventsPerRead {
 		var changed []replica.Result
-		changed, f.changes = f.node.Changes(f.changes)
+		changed, sub.changes = sub.node.Changes(sub.changes)
 		for i := range changed {
-			if err := f.add(client.EventChanged, &changed[i]); err != nil {
+			if err := sub.add(client.EventChanged, &changed[i]); err != nil {
 				return false, err
 			}
 		}
 	}
-	return len(records) == eventsPerRead, f.flush()
+	return len(records) == eventsPerRead, sub.flush()
 }
 
-func (f *follower) add(kind client.EventKind, r *replica.Result) error {
-	if !strings.HasPrefix(r.ID, f.prefix) {
+func (sub *subscriber) add(kind client.EventKind, r *replica.Result) error {
+	if !strings.HasPrefix(r.ID, sub.prefix) {
 		return nil
 	}
-	fmt.Fprintf(&f.buffer, "id: %d\nevent: %s\ndata: ", f.commit, kind)
-	if err := json.MarshalWrite(&f.buffer, new(resultOf(r)), encodeOptions); err != nil {
+	fmt.Fprintf(&sub.buffer, "id: %d\nevent: %s\ndata: ", sub.commit, kind)
+	if err := json.MarshalWrite(&sub.buffer, new(resultOf(r)), encodeOptions); err != nil {
 		return err
 	}
-	f.buffer.WriteString("\n\n")
-	if f.buffer.Len() < eventBytesMax {
+	sub.buffer.WriteString("\n\n")
+	if sub.buffer.Len() < eventBytesMax {
 		return nil
 	}
-	return f.flush()
+	return sub.flush()
 }
 
-func (f *follower) flush() error {
-	if err := f.allowed(); err != nil || f.buffer.Len() == 0 {
+func (sub *subscriber) flush() error {
+	if err := sub.allowed(); err != nil || sub.buffer.Len() == 0 {
 		return err
 	}
-	allowWrite(f.w)
-	if _, err := f.buffer.WriteTo(f.w); err != nil {
+	allowWrite(sub.w)
+	if _, err := sub.buffer.WriteTo(sub.w); err != nil {
 		return err
 	}
-	f.sent = time.Now()
-	return http.NewResponseController(f.w).Flush()
+	sub.sent = time.Now()
+	return http.NewResponseController(sub.w).Flush()
 }

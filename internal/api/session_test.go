@@ -2,10 +2,12 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/bayou"
 	"emberline/internal/node"
 	"emberline/internal/replica"
 )
@@ -85,4 +87,31 @@ func TestGarbledSession(t *testing.T) {
 	}
 	refused := s.raw("GET /v1/resources", "", client.SessionHeader, s.Session(), "Authorization", "")
 	same(t, refused.Header.Get(client.SessionHeader), s.Session())
+}
+
+// A session names a stream only while it has tentative writes there, so its token must not
+// grow with the number of its writes, nor with the replicas that it has been to.
+func TestSessionTokenStaysUnder1KB(t *testing.T) {
+	const promised = 1000
+	// The most that is ordinary: writes at all 17 replicas of a camp that is cut off, in three of their starts each.
+	worst := replica.Session{Commit: 1 << 32}
+	for i := range 3 * 17 {
+		worst.Writes = append(worst.Writes, bayou.Name{Stream: ^bayou.Stream(i), Seq: 1_000_000})
+	}
+	if size := len(codec.encode(worst)); size >= promised {
+		t.Errorf("a token for %d streams has %d bytes", len(worst.Writes), size)
+	}
+
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	laptop := office.At(c.start("laptop", "laptop", node.Config{Join: []string{office.peer}}).url)
+	streams := func() int { return len(must(office.server.tokens.decode(office.Session())).Writes) }
+	for i := range 20 {
+		must(laptop.Submit(ctx, book(fmt.Sprint("a:", i), "T-1", i, i+1)))
+		if streams() > 1 {
+			t.Fatalf("after %d writes at one replica, the token names %d streams", i+1, streams())
+		}
+	}
+	must(laptop.Result(ctx, "a:19", client.WaitCommitted(time.Minute)))
+	same(t, streams(), 0)
 }

@@ -12,7 +12,6 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
-	"emberline/internal/trust"
 )
 
 // newIDPrefix starts the ids that one run of a server assigns. They have the form
@@ -24,7 +23,7 @@ func (s *Server) postWrite(c *call) (any, error) {
 	if err := newBody(c.r.Body).only(&w); err != nil {
 		return nil, err
 	}
-	sub, p := s.submissionOf(&w, c.caller)
+	sub, p := s.submissionOf(c, &w)
 	if p != nil {
 		p.Field = cmp.Or(p.Field, "body")
 		return nil, p
@@ -46,7 +45,7 @@ func (s *Server) postWrite(c *call) (any, error) {
 func (s *Server) postBatch(c *call) (any, error) {
 	var subs []replica.Submission
 	err := newBody(c.r.Body).batch(func(w *client.Write) *client.Problem {
-		sub, p := s.submissionOf(w, c.caller)
+		sub, p := s.submissionOf(c, w)
 		subs = append(subs, sub)
 		return p
 	})
@@ -68,26 +67,23 @@ func idTaken(conflict *replica.ConflictError) *client.Problem {
 		"give this write a new id; to change a booking, amend it")
 }
 
-func (s *Server) submissionOf(w *client.Write, caller trust.Caller) (replica.Submission, *client.Problem) {
+func (s *Server) submissionOf(c *call, w *client.Write) (replica.Submission, *client.Problem) {
 	if w.ID == "" {
 		w.ID = s.idPrefix + strconv.FormatUint(s.assigned.Add(1), 10)
 	} else if p := fieldProblem(booking.ValidateID(w.ID)); p != nil {
 		return replica.Submission{}, p
 	}
-	request, p := requestOf(w, s.Identity.Author(caller))
+	request, p := requestOf(w, s.Identity.Author(c.caller))
 	if p != nil {
 		return replica.Submission{}, p
 	}
-	if needed := request.Op.Needs(); caller.Rights < needed {
+	if needed := request.Op.Needs(); c.caller.Rights < needed {
 		return replica.Submission{}, forbidden(request.Op.String(), needed)
 	}
-	return replica.Submission{ID: w.ID, Body: request.Encode()}, nil
+	return replica.Submission{ID: w.ID, Body: request.Encode(), Token: c.token}, nil
 }
 
 func (s *Server) submit(c *call, subs []replica.Submission) ([]client.Result, error) {
-	for i := range subs {
-		subs[i].Token = c.token
-	}
 	var patience time.Duration
 	if c.query.wait {
 		patience = c.query.timeout

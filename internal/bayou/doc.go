@@ -2,10 +2,11 @@
 // (SOSP 1997): committed writes in the order that a primary gave them, then a tail of
 // tentative writes in the order of their accept stamps.
 //
-// A Log accepts writes, applies commits, and replays its tentative writes: a short tail
-// only where it was touched, and a long one in full, now and then (view.go).
+// A Log accepts writes (log.go), applies commits (commit.go), and replays its tentative writes:
+// a short tail only where it was touched, and a long one in full, now and then (view.go).
 // A Peer tracks what one other replica holds, so that anti-entropy sends it only what
 // it lacks (peer.go). A Draft is where the primary gives writes their final order (propose.go).
+// Writes carry a Proof and blocks a Seal, whose signatures are for others to make and check.
 //
 // The package does no I/O, is handed its time, and never looks inside a write: the
 // application comes in through State, Layer and Rules. Only Draft.Execute may run

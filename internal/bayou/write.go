@@ -75,7 +75,7 @@ const RangeSize = 4096
 // RangeEnd returns the last CSN of the range that c lies in.
 func (c CSN) RangeEnd() CSN { return (c + RangeSize - 1) / RangeSize * RangeSize }
 
-// A Block is a run of one or more entries. It never spans two ranges, so the digest
+// A Block is one or more consecutive entries. It never spans two ranges, so the digest
 // at the end of every range is known to all. It is immutable.
 type Block struct {
 	First   CSN

@@ -19,8 +19,8 @@ import (
 
 const (
 	// spoolName is where a carried file waits, in the data folder, while its signature is checked.
-	spoolName  = "carry.tmp"
-	carriedMax = 16 << 30 // bytes
+	spoolName       = "carry.tmp"
+	carriedBytesMax = 16 << 30
 	// settlePatience is how long a read waits for the file's writes to commit, so that the
 	// answering file can be written at once.
 	settlePatience = time.Minute
@@ -127,7 +127,7 @@ func (n *Node) fill(spool *os.File, body io.Reader) error {
 	if err != nil {
 		return err
 	}
-	room := int64(min(free-min(free, n.cfg.Reserve), carriedMax))
+	room := int64(min(free-min(free, n.cfg.Reserve), carriedBytesMax))
 	size, err := io.Copy(spool, io.LimitReader(body, room+1))
 	if err != nil {
 		return err
@@ -192,27 +192,4 @@ func (r *run) settle(ctx context.Context, d *replica.Delivery) (Carried, error) 
 		}
 	}
 	return carried, err
-}
-
-// until repeats a call, after each broadcast, until it is done or fails.
-func (r *run) until(ctx context.Context, b *broadcast, call func() (done bool, err error)) error {
-	for {
-		var next <-chan struct{}
-		if err := r.do(func() error {
-			done, err := call()
-			if !done {
-				next = b.next()
-			}
-			return err
-		}); err != nil || next == nil {
-			return err
-		}
-		select {
-		case <-next:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-r.ctx.Done():
-			return ErrStopped
-		}
-	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net"
 	"time"
 
 	"emberline/internal/bayou"
@@ -31,6 +32,30 @@ func (r *run) dial(target partner.Target) {
 		return
 	}
 	r.serve(conn, &target)
+}
+
+// answer accepts peers' connections until the listener closes.
+func (r *run) answer(listener net.Listener) {
+	// Strangers can hold only so many handshakes open.
+	const handshakesMax = 1024
+	slots := make(chan struct{}, handshakesMax)
+	for r.ctx.Err() == nil {
+		raw, err := listener.Accept()
+		if err != nil {
+			time.Sleep(10 * time.Millisecond) // out of file descriptors, or closing
+			continue
+		}
+		slots <- struct{}{}
+		r.tasks.Go(func() {
+			conn, err := r.transport.Answer(r.ctx, raw)
+			<-slots
+			if err != nil {
+				r.cfg.Log.Debug("a connection did not become a link", "from", raw.RemoteAddr(), "err", err)
+				return
+			}
+			r.serve(conn, nil)
+		})
+	}
 }
 
 // serve runs a connection to its end. Whatever goes wrong on it ends only the connection.
@@ -96,37 +121,12 @@ func (r *run) read(l *link) error {
 
 // deliver passes a message to the replica as soon as it admits it.
 func (r *run) deliver(l *link, m wire.Message) error {
-	for {
-		var moved <-chan struct{}
-		err := r.do(func() error {
-			if r.replica.Admits(l.Link, m) {
-				return r.replica.Receive(l.Link, m)
-			}
-			moved = r.moved.next()
-			return nil
-		})
-		if moved == nil {
-			return err
+	return r.until(r.ctx, &r.moved, func() (bool, error) {
+		if !r.replica.Admits(l.Link, m) {
+			return false, nil
 		}
-		<-moved
-	}
-}
-
-// unsavedMax bounds the commits that wait in memory for a slow disk.
-const unsavedMax = 32 * bayou.RangeSize
-
-// awaitDisk holds a link's reader, and so in the end its peer, while too much is unsaved.
-func (r *run) awaitDisk() {
-	for r.folder.History.Backlog() > unsavedMax && r.ctx.Err() == nil {
-		r.mu.Lock()
-		flushed := r.flushed.next()
-		r.mu.Unlock()
-		r.flushHistory.raise()
-		select {
-		case <-flushed:
-		case <-r.ctx.Done():
-		}
-	}
+		return true, r.replica.Receive(l.Link, m)
+	})
 }
 
 // write asks the replica for more only when the connection has taken the last, so a slow

@@ -15,7 +15,6 @@ import (
 	"emberline/internal/peer"
 	"emberline/internal/store"
 	"emberline/internal/trust"
-	"emberline/internal/wire"
 )
 
 const (
@@ -90,7 +89,7 @@ func openFolder(dir string, id *trust.Identity, keepLog int) (*store.Folder, err
 // folderOwner lets camp servers and laptops use copies of each other's folders, which is
 // the quickest way to set one up. A voter's folder holds its votes, and is its alone.
 func folderOwner(id *trust.Identity) string {
-	if id.Role == wire.Voter.String() {
+	if id.Role == trust.Voter {
 		return id.Name
 	}
 	return "any camp server or laptop"

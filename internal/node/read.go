@@ -9,18 +9,6 @@ import (
 	"emberline/internal/replica"
 )
 
-// awaitSuccessor reports whether a run that has ended is followed by another before ctx
-// ends. Calls are then repeated there, so that starting over costs clients only time.
-func (n *Node) awaitSuccessor(ctx context.Context, r *run) bool {
-	select {
-	case <-r.replaced:
-		return true
-	case <-n.done:
-	case <-ctx.Done():
-	}
-	return false
-}
-
 // whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.
 func (n *Node) whenCaughtUp(ctx context.Context, read func(*replica.Replica) error) error {
 	for {

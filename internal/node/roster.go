@@ -89,25 +89,6 @@ func (r *run) changeGroup(ctx context.Context, op commit.Op, name string) error 
 	return r.poll(ctx, func() (bool, error) { return r.replica.ErrandOutcome(errand) })
 }
 
-const lookEvery = 5 * time.Millisecond
-
-// poll looks, under the lock, until it finds what it waits for or an error.
-func (r *run) poll(ctx context.Context, look func() (found bool, err error)) error {
-	looks := time.NewTicker(lookEvery)
-	defer looks.Stop()
-	for {
-		var found bool
-		if err := r.do(func() (err error) { found, err = look(); return err }); found || err != nil {
-			return err
-		}
-		select {
-		case <-looks.C:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
 // leavePatience bounds what a handover may add to a shutdown.
 const leavePatience = 2 * time.Second
 

@@ -68,8 +68,8 @@ func startRun(cfg Config) (_ *run, err error) {
 		return nil, err
 	}
 	r := &run{
-		rosterKept: roster.Epoch,
-		cfg:        cfg, flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
+		cfg: cfg, rosterKept: roster.Epoch, proofs: origin.NotaryOf(cfg.Identity),
+		flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
 		catchUpCores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		stages:       newStages(),
 		links:        map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
@@ -88,10 +88,9 @@ func startRun(cfg Config) (_ *run, err error) {
 	cryptorand.Read(seed[:])
 	began := time.Now()
 	r.self = wire.Member{Name: cfg.Identity.Name, Role: role, Site: cfg.Site, Addr: cmp.Or(cfg.Advertise, listener.Addr().String())}
-	r.proofs = origin.NotaryOf(cfg.Identity)
 	r.replica, err = replica.New(replica.Config{
-		Self: r.self, Proofs: r.proofs,
-		Seeds: cfg.Join, Seals: cfg.Identity.Notary(), Key: cfg.Identity.KeyID(), Roster: roster,
+		Self: r.self, Seeds: cfg.Join, Roster: roster,
+		Key: cfg.Identity.KeyID(), Seals: cfg.Identity.Notary(), Proofs: r.proofs,
 		Now:  func() time.Duration { return time.Since(began) },
 		Wall: cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	}, r.folder.Tail, r.folder.History)
@@ -104,6 +103,19 @@ func startRun(cfg Config) (_ *run, err error) {
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	context.AfterFunc(r.ctx, func() { listener.Close() })
 	r.checkSpace()
+	select {
+	case <-r.startTasks(listener):
+	case <-patience:
+	}
+	if r.ctx.Err() != nil {
+		return nil, r.stop()
+	}
+	return r, nil
+}
+
+// startTasks starts all goroutines but those of links. The channel is closed once the history
+// has been loaded. Clients are served before that, and peers only after.
+func (r *run) startTasks(listener net.Listener) <-chan struct{} {
 	r.tasks.Go(func() { r.onSignal(r.flushTail, r.saveTail) })
 	r.tasks.Go(func() { r.onSignal(r.flushHistory, r.saveHistory) })
 	r.tasks.Go(func() { r.onSignal(r.work, r.replay) })
@@ -120,14 +132,7 @@ func startRun(cfg Config) (_ *run, err error) {
 		r.tasks.Go(r.tick)
 		r.answer(listener)
 	})
-	select {
-	case <-loaded:
-	case <-patience:
-	}
-	if r.ctx.Err() != nil {
-		return nil, r.stop()
-	}
-	return r, nil
+	return loaded
 }
 
 // stop ends the run and returns the failure that ended it first, if any.
@@ -159,7 +164,12 @@ func (r *run) do(call func() error) error {
 		return ErrStopped
 	}
 
-	e := r.replica.Effects()
+	r.carryOut(r.replica.Effects())
+	return err
+}
+
+// carryOut runs under the lock, and so leaves whatever is slow to other goroutines.
+func (r *run) carryOut(e replica.Effects) {
 	for _, target := range e.Dial {
 		r.tasks.Go(func() { r.dial(target) })
 	}
@@ -176,8 +186,8 @@ func (r *run) do(call func() error) error {
 	if e.Barred != nil {
 		r.bar(e.Barred)
 	}
-	if e.Snapshot != nil {
-		r.tasks.Go(func() { r.saveSnapshot(e.Snapshot) })
+	if snapshot := e.Snapshot; snapshot != nil {
+		r.tasks.Go(func() { r.saveSnapshot(snapshot) })
 	}
 	r.flushTail.raiseIf(e.FlushTail)
 	r.flushHistory.raiseIf(e.FlushHistory)
@@ -189,24 +199,11 @@ func (r *run) do(call func() error) error {
 		r.moved.send()
 		r.releaseAwaited()
 	}
-	return err
 }
 
 // tell is do for a call that can't fail, and that doesn't matter once the run has ended.
 func (r *run) tell(call func()) {
 	_ = r.do(func() error { call(); return nil })
-}
-
-func (r *run) load() error {
-	for b, err := range r.folder.History.ReplayAfter(r.resume()) {
-		if err == nil {
-			err = r.do(func() error { return r.replica.Restore(b) })
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return r.do(r.replica.Loaded)
 }
 
 // tick has one timer for all that is periodic, since each waking costs more than the work.
@@ -245,23 +242,6 @@ func (r *run) onSignal(s signal, job func() error) {
 	}
 }
 
-// saveTail syncs all the writes that arrived during the last sync, as one group.
-func (r *run) saveTail() error {
-	mark, err := r.folder.Tail.Flush()
-	if err == nil {
-		r.tell(func() { r.replica.TailFlushed(mark); r.flushed.send() })
-	}
-	return err
-}
-
-func (r *run) saveHistory() error {
-	mark, committed, err := r.folder.History.Flush()
-	if err != nil {
-		return err
-	}
-	return r.withRosterKept(func() { r.replica.HistoryFlushed(mark, committed); r.flushed.send() })
-}
-
 // One costly write makes a slice of replay long. A voter rests after that for a multiple of
 // the time, or its heartbeats would wait for the lock behind one such slice after another.
 const (
@@ -282,47 +262,4 @@ func (r *run) replay() error {
 	}
 	runtime.Gosched() // let those waiting for the lock have it before the next slice
 	return nil
-}
-
-const spaceCheckEvery = time.Second
-
-// checkSpace keeps the last of the disk for this replica's own writes, and the very
-// last for the store's housekeeping.
-func (r *run) checkSpace() {
-	free, err := store.FreeBytes(r.cfg.Dir)
-	space := replica.Plenty
-	switch {
-	case err != nil:
-		r.cfg.Log.Warn("can't tell how much disk is free", "err", err)
-		return
-	case free < r.cfg.Reserve/8:
-		space = replica.Full
-	case free < r.cfg.Reserve:
-		space = replica.Low
-	}
-	r.tell(func() { r.replica.SetSpace(space) })
-}
-
-// answer accepts peers' connections until the listener closes.
-func (r *run) answer(listener net.Listener) {
-	// Strangers can hold only so many handshakes open.
-	const handshakesMax = 1024
-	slots := make(chan struct{}, handshakesMax)
-	for r.ctx.Err() == nil {
-		raw, err := listener.Accept()
-		if err != nil {
-			time.Sleep(10 * time.Millisecond) // out of file descriptors, or closing
-			continue
-		}
-		slots <- struct{}{}
-		r.tasks.Go(func() {
-			conn, err := r.transport.Answer(r.ctx, raw)
-			<-slots
-			if err != nil {
-				r.cfg.Log.Debug("a connection did not become a link", "from", raw.RemoteAddr(), "err", err)
-				return
-			}
-			r.serve(conn, nil)
-		})
-	}
 }

@@ -2,13 +2,13 @@ package replica
 
 import "emberline/internal/bayou"
 
-// accept adds new writes to the log and the tail, all or none, in signed runs.
-func (r *Replica) accept(subs []Submission) ([]*bayou.Write, error) {
+// accept adds new writes to the log and the tail, all or none, in signed runs. It returns
+// the name of the last.
+func (r *Replica) accept(subs []Submission) (last bayou.Name, err error) {
 	papers := make([]*bayou.Papers, len(subs))
 	for i, sub := range subs {
-		var err error
 		if papers[i], err = r.signer.Papers(sub.Body, sub.Token); err != nil {
-			return nil, err
+			return last, err
 		}
 	}
 	writes := make([]*bayou.Write, len(subs))
@@ -21,6 +21,16 @@ func (r *Replica) accept(subs []Submission) ([]*bayou.Write, error) {
 		r.signer.Add(writes[i], papers[i])
 	}
 	r.signer.EndRun()
-	r.tail.Add(writes)
-	return writes, nil
+	r.keep(writes)
+	if r.lead != nil {
+		r.lead.ownDue = true
+	}
+	return writes[len(writes)-1].Name, nil
+}
+
+// keep is where every write that is new to the log goes next, be it a client's or a peer's.
+func (r *Replica) keep(fresh []*bayou.Write) {
+	r.tail.Add(fresh)
+	r.revocations.notice(fresh)
+	r.effects.Moved = true
 }

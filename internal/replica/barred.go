@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/json"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -15,10 +14,6 @@ import (
 // counts; this file settles who is let in meanwhile. It doesn't ask the tentative view, whose
 // order a thief can choose by backdating: every revocation that might yet commit shuts its
 // target out, so two administrators who revoke each other are both shut out until one has won.
-
-// noteRevoked keeps the committed revocations. A replica so knows them from the moment that
-// it starts, and while it fetches a history that it has lost.
-const noteRevoked = "revoked"
 
 // Barred is whom a replica shuts out. It is immutable.
 type Barred struct {
@@ -71,10 +66,7 @@ type pendingRevocation struct {
 
 func (w *revocationWatch) load(tail *store.Tail, saved []*bayou.Write) error {
 	var final []booking.Revoked
-	note, err := tail.Note(noteRevoked)
-	if err == nil && note != nil {
-		err = json.Unmarshal(note, &final)
-	}
+	err := loadNote(tail, noteRevoked, &final)
 	w.finalID = map[string]bool{}
 	w.addFinal(final)
 	w.notice(saved)
@@ -129,8 +121,7 @@ func (r *Replica) watchRevocations() {
 		return decided
 	})
 	if len(news) > 0 {
-		note, _ := json.Marshal(w.final.All()) // strings and numbers always encode
-		r.tail.SetNote(noteRevoked, note)
+		r.saveNote(noteRevoked, w.final.All())
 	}
 	for _, n := range news {
 		r.cfg.Log.Info("a revocation is final", "id", n.ID, "by", n.By, "key", n.Replica, "token", n.Token, "name", n.Name)

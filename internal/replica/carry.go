@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -15,10 +14,7 @@ import (
 // Commits, Parked and Writes. It holds every tentative write of its writer, and no notices. So it
 // depends on no earlier file, only on the commits before its first.
 
-const (
-	noteCarried = "carried" // by site, the commit that the last file from there stated
-	carriedMax  = 1024      // sites in that note
-)
+const carriedSitesMax = 1024 // whose positions are noted
 
 // ErrCarry marks a sound file that this replica can't take, or can't write, as it stands.
 var ErrCarry = errors.New("not carried")
@@ -28,10 +24,7 @@ func (r *Replica) carriedPositions() (map[string]bayou.CSN, error) {
 		return nil, fmt.Errorf("%w: this replica is still reading its disk", ErrCarry)
 	}
 	positions := map[string]bayou.CSN{}
-	note, err := r.tail.Note(noteCarried)
-	if err == nil && note != nil {
-		err = json.Unmarshal(note, &positions)
-	}
+	err := loadNote(r.tail, noteCarried, &positions)
 	return positions, err
 }
 
@@ -144,12 +137,11 @@ func (r *Replica) BeginDelivery(name, role string, first wire.Message) (*Deliver
 	}
 	// The last file wins, not the highest: a site may have been restored, and an old file
 	// only makes the next answer longer.
-	if len(positions) >= carriedMax {
+	if len(positions) >= carriedSitesMax {
 		clear(positions)
 	}
 	positions[hello.Self.Site] = hello.Commit
-	note, _ := json.Marshal(positions) // strings and numbers always encode
-	r.tail.SetNote(noteCarried, note)
+	r.saveNote(noteCarried, positions)
 	link := &Link{member: hello.Self, peer: bayou.NewPeer()}
 	return &Delivery{From: hello.Self, Stated: hello.Commit, link: link, tips: bayou.Vector{}}, nil
 }

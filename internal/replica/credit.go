@@ -7,7 +7,6 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/trust"
-	"emberline/internal/wire"
 )
 
 // No signature could show that a peer will pass on what it says it has, or that it has a
@@ -43,8 +42,6 @@ type account struct {
 	dry        time.Duration // as parent, since the head was at dryFrom
 	dryFrom    bayou.CSN
 }
-
-func (l *Link) isLaptop() bool { return l.member.Role == wire.Laptop }
 
 func (r *Replica) accountOf(l *Link) *account {
 	a := r.accounts[l.key]

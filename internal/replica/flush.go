@@ -12,12 +12,14 @@ import (
 // are synced at once, since the link may now be gone for days.
 type flushPace struct {
 	spentUntil  time.Duration // each sync uses up flushEvery, and may draw flushBurst ahead
-	committedAt time.Duration
-	asked       store.Mark // of the history, when a sync was last asked for
-	tailAt      time.Duration
+	committedAt time.Duration // when the last block came
+	asked       store.Mark    // of the history, when a sync was last asked for
+	tailAt      time.Duration // when a sync of the tail was last asked for here
 
-	fetched     bool // it has caught up since the start
-	fetchedUpTo store.Mark
+	tailSaved, historySaved store.Mark // durable up to these
+
+	fetched     bool       // it has caught up since the start
+	fetchedUpTo store.Mark // of the tail, then
 }
 
 const (
@@ -53,15 +55,15 @@ func (r *Replica) paceFlush() {
 }
 
 // TailFlushed reports that the tail is durable up to the mark.
-func (r *Replica) TailFlushed(m store.Mark) { r.tailSaved = m }
+func (r *Replica) TailFlushed(m store.Mark) { r.flush.tailSaved = m }
 
 // HistoryFlushed reports that the history is durable up to the mark. Only now may the
 // writes that it commits leave the saved tail.
 func (r *Replica) HistoryFlushed(m store.Mark, committed bayou.Vector) {
-	r.historySaved = m
+	r.flush.historySaved = m
 	if len(committed) > 0 {
 		r.tail.Forget(committed)
-		r.setEarly(false)
+		r.setInStepAtZero(false)
 	}
 	if r.group != nil {
 		r.group.Saved(m)

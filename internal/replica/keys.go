@@ -2,11 +2,9 @@ package replica
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 
 	"emberline/internal/booking"
-	"emberline/internal/store"
 	"emberline/internal/wire"
 )
 
@@ -14,10 +12,7 @@ import (
 // that it has seen for itself, in a handshake or an enrolment. It takes no peer's word for
 // one, or a thief could have another's key revoked in place of its own.
 
-const (
-	noteKeys = "keys"
-	keysMax  = 4096 // beyond that, the first to be met are forgotten
-)
+const keysMax = 4096 // beyond that, the first to be met are forgotten
 
 // A Key is a replica as its certificate shows it.
 type Key struct {
@@ -32,22 +27,13 @@ type KeyStatus struct {
 	Linked, Revoked bool
 }
 
-func loadKeys(tail *store.Tail) (keys []Key, err error) {
-	note, err := tail.Note(noteKeys)
-	if err == nil && note != nil {
-		err = json.Unmarshal(note, &keys)
-	}
-	return keys, err
-}
-
 // Meet remembers a key that has been proved or certified here.
 func (r *Replica) Meet(k Key) {
 	if slices.Contains(r.keys, k) {
 		return
 	}
 	r.keys = append(r.keys[max(len(r.keys)+1-keysMax, 0):], k)
-	note, _ := json.Marshal(r.keys) // strings and numbers always encode
-	r.tail.SetNote(noteKeys, note)
+	r.saveNote(noteKeys, r.keys)
 }
 
 // Keys lists by name the keys that this replica has met, and with no key the members that

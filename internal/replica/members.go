@@ -1,24 +1,14 @@
 package replica
 
 import (
-	"encoding/json"
 	"slices"
 
 	"emberline/internal/partner"
-	"emberline/internal/store"
 	"emberline/internal/wire"
 )
 
 // A server's word on where others are is taken as fact, and a laptop's only as rumour.
 // So servers pass on no rumours.
-
-func loadMembers(tail *store.Tail) (members []wire.Member, err error) {
-	note, err := tail.Note(noteMembers)
-	if err == nil && note != nil {
-		err = json.Unmarshal(note, &members)
-	}
-	return members, err
-}
 
 func (r *Replica) receiveMembers(from *Link, members []wire.Member) {
 	if !from.isLaptop() {
@@ -51,8 +41,7 @@ func (r *Replica) spread(news []wire.Member) {
 	if len(news) == 0 {
 		return
 	}
-	note, _ := json.Marshal(r.dir.All()) // strings and numbers always encode
-	r.tail.SetNote(noteMembers, note)
+	r.saveNote(noteMembers, r.dir.All())
 	r.passOn(news)
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -28,7 +29,7 @@ type SiteStatus struct {
 // reports is what replicas tell each other only for the sake of the Overview.
 type reports struct {
 	sentAt    time.Duration
-	receipted uint64 // the log's TentativeSeen at the last receipt
+	confirmed uint64 // the log's TentativeSeen at the last confirmation
 	contacts  map[string]contact
 }
 
@@ -53,22 +54,22 @@ func (r *Replica) report(now time.Duration) {
 	if r.isVoter() {
 		r.shareContacts(now)
 	} else if r.route.lost {
-		r.sendReceipts()
+		r.confirmArrivals()
 	}
 }
 
-// sendReceipts tells the rest of a camp that is cut off what has arrived here. With a
-// way to the primary there is no need: the commit is the receipt.
-func (r *Replica) sendReceipts() {
+// confirmArrivals tells the rest of a camp that is cut off what has arrived here. With a
+// way to the primary there is no need: the commit confirms it.
+func (r *Replica) confirmArrivals() {
 	seen := r.log.Counters().TentativeSeen
-	if seen == r.reports.receipted {
+	if seen == r.reports.confirmed {
 		return
 	}
-	r.reports.receipted = seen
-	receipt := wire.Have{Names: r.listedTips()}
+	r.reports.confirmed = seen
+	have := wire.Have{Names: r.listedTips()}
 	for _, l := range r.links {
 		if l.greeted && !l.far {
-			r.enqueue(l, receipt, 0)
+			r.enqueue(l, have, 0)
 		}
 	}
 }
@@ -92,11 +93,15 @@ func (r *Replica) shareContacts(now time.Duration) {
 	}
 }
 
-func (r *Replica) hearOfSites(sites wire.Sites) {
+func (r *Replica) receiveSites(l *Link, sites wire.Sites) error {
+	if !r.inGroup(l) {
+		return errors.New("only voters may report on sites")
+	}
 	now := r.cfg.Now()
 	for _, s := range sites {
 		r.reports.note(s.Name, contact{at: now - max(s.Ago, 0), commit: s.Commit, waiting: s.Waiting})
 	}
+	return nil
 }
 
 // note keeps the latest contact with a site.
@@ -114,7 +119,7 @@ func (p *reports) note(site string, c contact) {
 func (r *Replica) Overview() Overview {
 	confirmed := bayou.Vector{}
 	for _, l := range r.links {
-		for _, n := range slices.Concat(l.tips, l.receipt) {
+		for _, n := range slices.Concat(l.tips, l.confirmed) {
 			confirmed[n.Stream] = max(confirmed[n.Stream], n.Seq)
 		}
 	}

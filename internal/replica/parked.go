@@ -30,7 +30,7 @@ func (r *Replica) receiveParked(writes wire.Parked) error {
 	}
 	if fresh := r.log.Park(writes); len(fresh) > 0 {
 		r.parking = parking{lastAt: r.cfg.Now()}
-		r.keep(fresh)
+		r.keepReceived(fresh)
 	}
 	return nil
 }

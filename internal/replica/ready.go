@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"strconv"
 	"time"
 
 	"emberline/internal/wire"
@@ -36,7 +35,7 @@ func (r *Replica) checkReady() {
 	}
 	r.cfg.Log.Info("serving reads", "commit", r.head(), "in_touch", informed)
 	r.ready, r.effects.Moved = true, true
-	r.setEarly(r.early || r.head() == 0)
+	r.setInStepAtZero(r.inStepAtZero || r.head() == 0)
 }
 
 // savedWhatItFetched syncs, once, the writes that peers supplied since the start. A machine
@@ -44,15 +43,15 @@ func (r *Replica) checkReady() {
 func (r *Replica) savedWhatItFetched() bool {
 	if !r.flush.fetched {
 		r.flush.fetched, r.flush.fetchedUpTo = true, r.tail.Mark()
-		r.effects.FlushTail = r.effects.FlushTail || r.tailSaved < r.flush.fetchedUpTo
+		r.effects.FlushTail = r.effects.FlushTail || r.flush.tailSaved < r.flush.fetchedUpTo
 	}
-	return r.tailSaved >= r.flush.fetchedUpTo
+	return r.flush.tailSaved >= r.flush.fetchedUpTo
 }
 
-func (r *Replica) setEarly(early bool) {
-	if early != r.early {
-		r.early = early
-		r.tail.SetNote(noteEarly, strconv.AppendBool(nil, early))
+func (r *Replica) setInStepAtZero(inStep bool) {
+	if inStep != r.inStepAtZero {
+		r.inStepAtZero = inStep
+		r.saveNote(noteInStep, inStep)
 	}
 }
 
@@ -90,4 +89,4 @@ func (r *Replica) givenUpLooking() bool {
 }
 
 // hasState is false for an empty replica, whose answers would be guesses.
-func (r *Replica) hasState() bool { return r.loaded && (r.early || r.head() > 0) }
+func (r *Replica) hasState() bool { return r.loaded && (r.inStepAtZero || r.head() > 0) }

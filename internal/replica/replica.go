@@ -4,9 +4,14 @@
 //
 // A shell drives it: package node in production, and the simulation in tests. The shell
 // makes one call at a time, and after each carries out the Effects.
+//
+// A write comes in at submit.go, or from a peer at receive.go, and goes on through outbox.go
+// and offer.go. It gets its place in primary.go. Blocks leave by commits_due.go and arrive at
+// commits.go, and readers find the results through session.go and query.go.
 package replica
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -67,68 +72,59 @@ const (
 // A Replica is not safe for concurrent use.
 type Replica struct {
 	cfg     Config
+	effects Effects // since the shell last asked
+
+	// What it holds.
 	log     *bayou.Log[*booking.State, *booking.Layer]
-	bulk    *bayou.Log[*booking.State, *booking.Layer] // nil except while ranges are restored
-	signer  *origin.Signer
 	tail    *store.Tail
 	history *store.History
-	group   *commit.Group // nil unless this is a voter that has loaded
-	roster  commit.Roster // the last that adopt has seen
-	dir     *partner.Directory
-	policy  *partner.Policy
+	space   Space
+	flush   flushPace
+	rebase  rebasePace
+	parking parking
 
+	// How far its start has come: restore.go, then ready.go.
+	started time.Duration
+	bulk    *bayou.Log[*booking.State, *booking.Layer] // nil except while ranges are restored
+	loaded  bool                                       // all saved history has been restored
+	ready   bool                                       // it has caught up, and serves reads
+	// inStepAtZero is saved by a replica that was in step with the cluster before it had saved
+	// any commit. Otherwise one with no commits is empty, or has lost them.
+	inStepAtZero bool
+
+	// Its peers.
+	dir       *partner.Directory
+	policy    *partner.Policy
+	plannedAt time.Duration
+	links     []*Link // in the order they opened
+	arriving  []*Link // dialed by their peers, which have yet to say Hello
+	route     route
+	reports   reports
+
+	// Its part in the commit group.
+	roster     commit.Roster // the last that adopt has seen
+	group      *commit.Group // nil unless this is a voter that has loaded
+	lead       *lead         // nil unless this is the primary
+	snapshotAt bayou.CSN
+
+	// What it signs, and what it checks commits by.
+	signer     *origin.Signer
 	sealers    sealers
 	details    bayou.Details // at the head
 	wholeUntil time.Duration // until then it wants no notices
 
-	links    []*Link                  // in the order they opened
-	arriving []*Link                  // dialed by their peers, which have yet to say Hello
-	accounts map[trust.KeyID]*account // of laptops
-	route    route
-	forks    map[trust.KeyID]time.Duration // when a peer was last found to be on another history
-	alarm    string
-	reports  reports
-
-	keys        []Key // in the order that they were met
-	revocations revocationWatch
-
-	started time.Duration
-	loaded  bool // all saved history has been restored
-	// early is saved by a replica that was in step with the cluster before it had saved
-	// any commit. Otherwise one with no commits is empty, or has lost them.
-	early bool
-	ready bool // it has caught up since this start, and serves reads
-	space Space
-
-	rebase       rebasePace
-	flush        flushPace
-	parking      parking
-	lead         *lead // nil unless this is the primary
-	plannedAt    time.Duration
-	snapshotAt   bayou.CSN
-	tailSaved    store.Mark
-	historySaved store.Mark
-	effects      Effects
+	// Whom it doubts or shuts out.
+	keys         []Key                    // in the order that they were met
+	accounts     map[trust.KeyID]*account // of laptops; see credit.go
+	shunnedUntil map[trust.KeyID]time.Duration
+	revocations  revocationWatch
+	alarm        string
 }
-
-// Keys of the notes that a replica keeps beside its tentative writes.
-const (
-	noteMembers = "members"
-	noteEarly   = "early"
-)
 
 // New returns a replica that accepts writes at once. The shell then passes it the saved
 // history through Restore and calls Loaded.
 func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error) {
 	saved, err := tail.Load()
-	if err != nil {
-		return nil, err
-	}
-	early, err := tail.Note(noteEarly)
-	if err != nil {
-		return nil, err
-	}
-	members, err := loadMembers(tail)
 	if err != nil {
 		return nil, err
 	}
@@ -140,79 +136,23 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	cfg.Self.Since = cfg.Wall().Unix()
 	signer := origin.NewSigner(cfg.Proofs, cfg.Rand.Uint64(), cfg.Self.Role == wire.Voter)
 	r := &Replica{
-		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster,
-		log:      bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
-		dir:      partner.NewDirectory(cfg.Self, members),
-		forks:    map[trust.KeyID]time.Duration{},
-		accounts: map[trust.KeyID]*account{},
-		route:    route{lostAt: now, lost: true},
-		started:  now, early: string(early) == "true",
+		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster, started: now,
+		log:          bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
+		route:        route{lostAt: now, lost: true},
+		accounts:     map[trust.KeyID]*account{},
+		shunnedUntil: map[trust.KeyID]time.Duration{},
 	}
-	if r.keys, err = loadKeys(tail); err != nil {
+	var members []wire.Member
+	if err := errors.Join(
+		loadNote(tail, noteMembers, &members), loadNote(tail, noteKeys, &r.keys),
+		loadNote(tail, noteInStep, &r.inStepAtZero), r.revocations.load(tail, saved),
+	); err != nil {
 		return nil, err
 	}
-	if err := r.revocations.load(tail, saved); err != nil {
-		return nil, err
-	}
+	r.dir = partner.NewDirectory(cfg.Self, members)
 	r.seatDirectory()
 	r.policy = partner.NewPolicy(r.dir, cfg.Seeds, cfg.Rand, now)
 	return r, r.loadSealers()
-}
-
-// Loaded ends the restoring. From here on the replica looks for peers.
-func (r *Replica) Loaded() error {
-	if err := r.endBulk(); err != nil {
-		return err
-	}
-	r.tail.Forget(r.log.HeadVector()) // the last run may have ended between its two flushes
-	if r.isVoter() {
-		saved, err := r.history.LoadGroup()
-		if err != nil {
-			return err
-		}
-		cfg := commit.Config{Self: r.self(), Roster: r.roster, Rand: r.cfg.Rand, Log: r.cfg.Log}
-		if r.group, err = commit.New(cfg, saved, groupHost{r}, r.cfg.Now()); err != nil {
-			return err
-		}
-	}
-	r.loaded = true
-	r.log.Unpark()
-	r.Tick()
-	return nil
-}
-
-// TickEvery returns how long after a Tick the shell should call it again.
-func (r *Replica) TickEvery() time.Duration {
-	switch {
-	case r.isVoter():
-		return 10 * time.Millisecond
-	case !r.route.lost && r.ready && r.cfg.Now()-r.flush.committedAt < rideWait:
-		return planEveryFed
-	}
-	return planEvery
-}
-
-const (
-	planEvery = 100 * time.Millisecond
-	// planEveryFed is for a replica that blocks keep waking anyway. It ends before flushLull
-	// does, so the end of the flow is noticed as soon as ever.
-	planEveryFed = 250 * time.Millisecond
-)
-
-// Tick lets time pass.
-func (r *Replica) Tick() {
-	now := r.cfg.Now()
-	if r.voting() {
-		r.group.Tick(now)
-	}
-	if r.loaded && now-r.plannedAt >= planEvery/2 {
-		r.keepAccounts(now, now-r.plannedAt)
-		r.plannedAt = now
-		r.followPlan(r.policy.Plan(now, r.route.outOfTouch(now), r.linksForPolicy()))
-		r.report(now)
-		r.judgeParked(now)
-		r.effects.Moved = r.effects.Moved || r.isVoter() && r.stranded() // for those waiting on Admits
-	}
 }
 
 // Effects draws the consequences of the calls since the last time, and returns what
@@ -246,24 +186,6 @@ func (r *Replica) SetSpace(s Space) {
 		r.cfg.Log.Warn("free disk space crossed a limit", "storing_for_others", s == Plenty, "accepting_writes", s != Full)
 		r.space = s
 	}
-}
-
-// commit applies a block from a peer, from the commit group or from the disk.
-func (r *Replica) commit(b bayou.Block) error {
-	fresh, trimmed, err := r.log.Commit(b)
-	if err != nil || len(trimmed) == 0 {
-		return err
-	}
-	r.history.Append(fresh, trimmed)
-	r.details = fresh.Seal.Details
-	if r.loaded {
-		r.log.Unpark()
-		r.snapshotIfDue()
-	}
-	r.route.progressed()
-	r.flush.committedAt = r.cfg.Now()
-	r.effects.Moved = true
-	return nil
 }
 
 func (r *Replica) head() bayou.CSN { return r.log.Head().Commit }

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/commit"
 	"emberline/internal/store"
 )
 
@@ -27,6 +28,28 @@ func (r *Replica) Restore(b bayou.Block) error {
 	return asDamage(err)
 }
 
+// Loaded ends the restoring. From here on the replica looks for peers.
+func (r *Replica) Loaded() error {
+	if err := r.endBulk(); err != nil {
+		return err
+	}
+	r.tail.Forget(r.log.HeadVector()) // the last run may have ended between its two flushes
+	if r.isVoter() {
+		saved, err := r.history.LoadGroup()
+		if err != nil {
+			return err
+		}
+		cfg := commit.Config{Self: r.self(), Roster: r.roster, Rand: r.cfg.Rand, Log: r.cfg.Log}
+		if r.group, err = commit.New(cfg, saved, groupHost{r}, r.cfg.Now()); err != nil {
+			return err
+		}
+	}
+	r.loaded = true
+	r.log.Unpark()
+	r.Tick()
+	return nil
+}
+
 func (r *Replica) endBulk() error {
 	bulk := r.bulk
 	if bulk == nil {
@@ -34,7 +57,7 @@ func (r *Replica) endBulk() error {
 	}
 	r.bulk = nil
 	if bulk.HeadState().EndBulk() {
-		r.log.SkipTo(bulk)
+		r.log.ResumeAt(bulk.Checkpoint())
 		return nil
 	}
 	r.cfg.Log.Warn("the history holds results that clash; applying it again, one write at a time")

@@ -63,7 +63,7 @@ func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
 		Now: func() time.Duration { return 0 }, Wall: time.Now, Rand: rng, Log: slog.New(slog.DiscardHandler),
 	}, tail, history)
 	g.must(err)
-	for b, err := range history.Replay() {
+	for b, err := range history.Replay(0, bayou.Digest{}) {
 		g.must(err)
 		g.must(r.Restore(b))
 	}

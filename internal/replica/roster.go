@@ -14,15 +14,11 @@ import (
 // voter that was removed finds out. Such a one keeps its certificate and its role. It only
 // has no seat: it follows the others as a camp does, and hands them its writes.
 
-// noteRoster is where a replica that is no voter keeps it.
-const noteRoster = "roster"
-
 func loadRoster(cfg Config, tail *store.Tail) (commit.Roster, error) {
-	note, err := tail.Note(noteRoster)
-	if err != nil || note == nil {
-		return cfg.Roster, err
+	if note := tail.Note(noteRoster); note != nil {
+		return commit.DecodeRoster(note)
 	}
-	return commit.DecodeRoster(note)
+	return cfg.Roster, nil
 }
 
 // Roster returns the newest that this replica has heard of. A voter's shell keeps it apart
@@ -35,8 +31,6 @@ func (r *Replica) Roster() commit.Roster {
 }
 
 func (r *Replica) self() commit.Voter { return commit.Voter{Name: r.cfg.Self.Name, Key: r.cfg.Key} }
-
-func (l *Link) voter() commit.Voter { return commit.Voter{Name: l.member.Name, Key: l.key} }
 
 func (r *Replica) seated() bool { return r.group != nil && r.group.Seated() }
 
@@ -103,22 +97,6 @@ func (r *Replica) seatDirectory() {
 	r.spread(r.dir.Seat(r.roster.Names(), r.isVoter() && r.roster.Epoch > 0 && !r.roster.Has(r.self())))
 }
 
-// twinOf returns the link that l would double. A voter's key counts too: the old
-// machine of a replaced one must be able to hand over its writes without ousting the new.
-func (r *Replica) twinOf(l *Link) *Link {
-	if l.member.Role == wire.Voter {
-		return r.linkToVoter(l.voter())
-	}
-	return r.linkTo(l.member.Name)
-}
-
-func (r *Replica) linkToVoter(v commit.Voter) *Link {
-	if i := slices.IndexFunc(r.links, func(l *Link) bool { return l.voter() == v }); i >= 0 {
-		return r.links[i]
-	}
-	return nil
-}
-
 // BeginErrand asks the commit group for a change. The shell watches ErrandOutcome, and
 // calls EndErrand.
 func (r *Replica) BeginErrand(op commit.Op, name string) (*commit.Errand, error) {
@@ -136,64 +114,3 @@ func (r *Replica) ErrandOutcome(e *commit.Errand) (over bool, err error) { retur
 
 // EndErrand forgets an errand, over or not.
 func (r *Replica) EndErrand(e *commit.Errand) { r.group.End(e) }
-
-// A Standing is what the holder of a voter's certificate is to the commit group.
-type Standing string
-
-const (
-	Primary Standing = "primary"
-	Voting  Standing = "voter"
-	Learner Standing = "learner"
-	Waiting Standing = "waiting" // to become a learner
-	Removed Standing = "removed"
-)
-
-// VoterStatus describes a member of the commit group, or another voter in reach.
-type VoterStatus struct {
-	commit.Voter
-	Site     string
-	Standing Standing
-	Obstacle string // why it is no member
-	Linked   bool   // to this replica, or it is this one
-	Commit   uint64 // if linked
-}
-
-func (r *Replica) voterStatuses() (list []VoterStatus) {
-	roster := r.roster
-	voters := roster.Members()
-	if r.isVoter() && !roster.Has(r.self()) {
-		voters = append(voters, r.self())
-	}
-	for _, l := range r.links {
-		if r.inGroup(l) && !roster.Has(l.voter()) {
-			voters = append(voters, l.voter())
-		}
-	}
-	for _, v := range voters {
-		s := VoterStatus{Voter: v, Standing: r.standingOf(v), Site: r.dir.SiteOf(v.Name)}
-		if !roster.Has(v) {
-			s.Obstacle = roster.Obstacle(v)
-		}
-		if l := r.linkToVoter(v); l != nil && l.greeted {
-			s.Linked, s.Site, s.Commit = true, l.member.Site, uint64(l.status.Commit)
-		} else if v == r.self() {
-			s.Linked, s.Site, s.Commit = true, r.cfg.Self.Site, uint64(r.head())
-		}
-		list = append(list, s)
-	}
-	return list
-}
-
-func (r *Replica) standingOf(v commit.Voter) Standing {
-	switch {
-	case r.roster.Votes(v) && v.Name == r.route.primary:
-		return Primary
-	case r.roster.Votes(v):
-		return Voting
-	case r.roster.Has(v):
-		return Learner
-	case r.roster.HasRemoved(v.Key):
-		return Removed
-	}
-	return Waiting
-}

@@ -7,18 +7,10 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
-
-// A Notary makes and checks the signatures on commits. It must be safe for concurrent use.
-type Notary interface {
-	// Certificates returns this replica's own, for others to pass to Voter.
-	Certificates() []byte
-	Sign(statement []byte) [trust.SignatureSize]byte
-	// Voter returns the key in a certificate, if that is of a voter of this cluster.
-	Voter(certificates []byte) (trust.VoterKey, error)
-}
 
 // sealers are the voters whose seals a replica can check. Each voter tells its peers of
 // its own certificate, and they tell theirs, ahead of any block. So whoever holds a block
@@ -118,4 +110,15 @@ func (r *Replica) learnSealers(from *Link, certificates wire.Sealers) error {
 		}
 	}
 	return err
+}
+
+// disowns reports whether a voter's key has been removed, and revoked at or before the head.
+// It has then sealed no later commit, unless it was revoked first and was still the primary.
+// For that case its seals stay good when a server passes them on.
+func (r *Replica) disowns(key trust.KeyID) bool {
+	if !r.Roster().HasRemoved(key) {
+		return false
+	}
+	revoked := r.log.NewestState().Revocations()
+	return revoked.Bars(&booking.Author{Via: booking.Credential{ID: key}}) != booking.CauseNone
 }

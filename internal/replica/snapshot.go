@@ -16,10 +16,7 @@ import (
 // which the commit group is a voter short: the history is the truth, and a snapshot that
 // doesn't match it is ignored. Other replicas would rather have the disk space.
 type Snapshot struct {
-	state  *booking.State
-	commit bayou.CSN
-	digest bayou.Digest
-	vector bayou.Vector
+	at bayou.Checkpoint[*booking.State]
 }
 
 // defaultSnapshotEvery commits take about as long to apply as a snapshot does to load.
@@ -35,20 +32,22 @@ func (r *Replica) snapshotIfDue() {
 	}
 	// Voters drift apart, so that a majority is seldom busy with one at the same time.
 	r.snapshotAt = head.Commit + bayou.CSN(r.cfg.Rand.Uint64N(uint64(every/4)))
-	r.effects.Snapshot = &Snapshot{r.log.HeadState().Detach(), head.Commit, head.Digest, r.log.HeadVector()}
+	at := r.log.Checkpoint()
+	at.State = at.State.Detach()
+	r.effects.Snapshot = &Snapshot{at}
 }
 
 // Resume starts the restoring from a snapshot, if it is one of the saved history. It returns
 // the point after which Restore must be given the blocks.
 func (r *Replica) Resume(s *Snapshot) (after bayou.CSN, digest bayou.Digest) {
-	b, err := r.history.Read(s.commit, false)
-	if err != nil || b.Last() != s.commit || b.Digest != s.digest || s.commit%bayou.RangeSize != 0 {
-		r.cfg.Log.Warn("ignoring a snapshot that doesn't match the history", "commit", s.commit)
+	b, err := r.history.Read(s.at.Commit, false)
+	if err != nil || b.Last() != s.at.Commit || b.Digest != s.at.Digest || s.at.Commit%bayou.RangeSize != 0 {
+		r.cfg.Log.Warn("ignoring a snapshot that doesn't match the history", "commit", s.at.Commit)
 		return 0, bayou.Digest{}
 	}
-	r.log.ResumeAt(s.state, s.commit, s.digest, s.vector)
-	r.snapshotAt = s.commit
-	return s.commit, s.digest
+	r.log.ResumeAt(s.at)
+	r.snapshotAt = s.at.Commit
+	return s.at.Commit, s.at.Digest
 }
 
 type snapshotHeader struct {
@@ -60,16 +59,16 @@ type snapshotHeader struct {
 // Encode is safe to call alongside the replica's methods.
 func (s *Snapshot) Encode(w io.Writer) error {
 	var tips []bayou.Name
-	for _, stream := range slices.Sorted(maps.Keys(s.vector)) {
-		tips = append(tips, bayou.Name{Stream: stream, Seq: s.vector[stream]})
+	for _, stream := range slices.Sorted(maps.Keys(s.at.Vector)) {
+		tips = append(tips, bayou.Name{Stream: stream, Seq: s.at.Vector[stream]})
 	}
 	// Both are of fixed size, and so always encode.
-	data, _ := binary.Append(nil, binary.LittleEndian, snapshotHeader{s.commit, s.digest, uint32(len(tips))})
+	data, _ := binary.Append(nil, binary.LittleEndian, snapshotHeader{s.at.Commit, s.at.Digest, uint32(len(tips))})
 	data, _ = binary.Append(data, binary.LittleEndian, tips)
 	if _, err := w.Write(data); err != nil {
 		return err
 	}
-	return s.state.WriteSnapshot(w)
+	return s.at.State.WriteSnapshot(w)
 }
 
 // DecodeSnapshot is the inverse of Encode.
@@ -83,10 +82,11 @@ func DecodeSnapshot(data []byte) (*Snapshot, error) {
 	if n, err = binary.Decode(data, binary.LittleEndian, tips); err != nil {
 		return nil, err
 	}
-	s := &Snapshot{commit: h.Commit, digest: h.Digest, vector: bayou.Vector{}}
+	s := new(Snapshot)
+	s.at.Commit, s.at.Digest, s.at.Vector = h.Commit, h.Digest, bayou.Vector{}
 	for _, tip := range tips {
-		s.vector[tip.Stream] = tip.Seq
+		s.at.Vector[tip.Stream] = tip.Seq
 	}
-	s.state, err = booking.LoadSnapshot(data[n:])
+	s.at.State, err = booking.LoadSnapshot(data[n:])
 	return s, err
 }

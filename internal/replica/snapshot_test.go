@@ -58,23 +58,25 @@ func TestAStateFromASnapshotGoesOnLikeTheOriginal(t *testing.T) {
 	const writes = 5000
 	original := booking.NewState()
 	commitTo(t, 0, writes, original)
-	saved := &Snapshot{original.Detach(), writes, bayou.Digest{7}, bayou.Vector{1: writes - 1, 2: 1}}
+	saved := &Snapshot{bayou.Checkpoint[*booking.State]{
+		State: original.Detach(), Commit: writes, Digest: bayou.Digest{7}, Vector: bayou.Vector{1: writes - 1, 2: 1},
+	}}
 	loaded, err := DecodeSnapshot(encoded(t, saved))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if loaded.commit != saved.commit || loaded.digest != saved.digest || !reflect.DeepEqual(loaded.vector, saved.vector) {
+	if loaded.at.Commit != saved.at.Commit || loaded.at.Digest != saved.at.Digest || !reflect.DeepEqual(loaded.at.Vector, saved.at.Vector) {
 		t.Fatalf("loaded %+v, saved %+v", loaded, saved)
 	}
 
-	commitTo(t, writes, writes, original, loaded.state)
+	commitTo(t, writes, writes, original, loaded.at.State)
 	for i := range 2 * writes {
 		view := func(s *booking.State) []any {
 			known, _ := s.Lookup(snapshotID(i))
 			booked, _ := s.Booking(snapshotID(i))
 			return []any{known, booked, s.Sum()}
 		}
-		if got, want := view(loaded.state), view(original); !reflect.DeepEqual(got, want) {
+		if got, want := view(loaded.at.State), view(original); !reflect.DeepEqual(got, want) {
 			t.Fatalf("%s: got %+v, want %+v", snapshotID(i), got, want)
 		}
 	}
@@ -83,6 +85,6 @@ func TestAStateFromASnapshotGoesOnLikeTheOriginal(t *testing.T) {
 func FuzzDecodeSnapshot(f *testing.F) {
 	state := booking.NewState()
 	commitTo(f, 0, 30, state)
-	f.Add(encoded(f, &Snapshot{state: state, vector: bayou.Vector{1: 30}}))
+	f.Add(encoded(f, &Snapshot{bayou.Checkpoint[*booking.State]{State: state, Vector: bayou.Vector{1: 30}}}))
 	f.Fuzz(func(t *testing.T, data []byte) { _, _ = DecodeSnapshot(data) })
 }

@@ -39,7 +39,7 @@ func TestReplicaWithTooManyStreamsToListCanStillLink(t *testing.T) {
 	}
 	must(g.log.Receive(bayou.NewPeer(), flood))
 	l := g.greeted(server)
-	g.sendReceipts()
+	g.confirmArrivals()
 	for _, m := range g.Outbox(l).Messages {
 		if _, err := wire.NewDecoder().Decode(wire.NewEncoder().Encode(m)); err != nil {
 			t.Errorf("its peer refuses a %T: %v", m, err)

@@ -11,22 +11,13 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A backup is a run of frames: the folder's label, then one for each pair, which holds the
+// A backup is a series of frames: the folder's label, then one for each pair, which holds the
 // number of its store, the length of its key, the key and the value.
 //
 // It is not a Pebble checkpoint, because that is written through the store's own file system,
 // where any failure to write halts the store. A full backup disk must not stop a replica.
-
-// The stores, as Folder.stores and a backup number them.
-const (
-	historyStore = iota
-	writesStore
-)
-
-var storeNames = [...]string{historyStore: historyName, writesStore: writesName}
 
 const restoreBatchBytes = 4 << 20
 
@@ -81,7 +72,7 @@ func (z frozen) release() {
 	z.kv.closing.RUnlock()
 }
 
-func (z frozen) emit(store byte, add func([]byte) error) error {
+func (z frozen) emit(store storeKind, add func([]byte) error) error {
 	for step := z.it.First; ; step = z.it.Next {
 		frame, err := guarded(z.kv.guard, func() ([]byte, error) {
 			if !step() {
@@ -91,7 +82,7 @@ func (z frozen) emit(store byte, add func([]byte) error) error {
 			if err == nil {
 				_, err = verify(Pair{string(z.it.Key()), value})
 			}
-			frame := binary.AppendUvarint([]byte{store}, uint64(len(z.it.Key())))
+			frame := binary.AppendUvarint([]byte{byte(store)}, uint64(len(z.it.Key())))
 			return append(append(frame, z.it.Key()...), value...), err
 		})
 		if err != nil || frame == nil {
@@ -148,14 +139,14 @@ func checkRestorable(dir string) error {
 }
 
 func restoreStores(dir string, next func() ([]byte, error)) (err error) {
-	var stores [len(storeNames)]*pebbleKV
-	for i, name := range storeNames {
-		if stores[i], err = openPebble(vfs.Default, filepath.Join(dir, name), readWrite); err != nil {
+	var stores [storeCount]*pebbleKV
+	for kind := range storeCount {
+		if stores[kind], err = kind.open(dir); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, stores[i].Close()) }()
+		defer func() { err = errors.Join(err, stores[kind].Close()) }()
 	}
-	var batches [len(stores)][]Edit
+	var batches [storeCount][]Edit
 	commit := func() error {
 		defer clear(batches[:])
 		return errors.Join(stores[historyStore].Commit(batches[historyStore]), stores[writesStore].Commit(batches[writesStore]))
@@ -185,7 +176,7 @@ func readPair(frame []byte) (store byte, e Edit, err error) {
 	in := bytes.NewBuffer(frame)
 	store, _ = in.ReadByte() // without it there is no length either
 	size, err := binary.ReadUvarint(in)
-	if err != nil || int(store) >= len(storeNames) || size >= uint64(in.Len()) {
+	if err != nil || storeKind(store) >= storeCount || size >= uint64(in.Len()) {
 		return 0, Edit{}, errors.New("the backup holds a frame that is no pair")
 	}
 	e.Key = string(in.Next(int(size)))

@@ -39,7 +39,7 @@ func TestRestoreCutShortLeavesNoDataFolder(t *testing.T) {
 }
 
 func FuzzReadPair(f *testing.F) {
-	f.Add(append([]byte{writesStore, 1, 'k'}, put("k", []byte("value")).Value...))
+	f.Add(append([]byte{byte(writesStore), 1, 'k'}, put("k", []byte("value")).Value...))
 	f.Add([]byte{2, 0xff})
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if store, e, err := readPair(frame); err == nil && (int(store) >= len(storeNames) || len(e.Value) == 0) {

@@ -79,7 +79,7 @@ func checkBlock(t testing.TB, b bayou.Block) {
 // replay does what a replica does at its start, and returns the last commit.
 func replay(t testing.TB, h *store.History) (last bayou.CSN, err error) {
 	t.Helper()
-	for b, err := range h.Replay() {
+	for b, err := range h.Replay(0, bayou.Digest{}) {
 		if err != nil {
 			return last, err
 		}

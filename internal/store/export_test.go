@@ -12,14 +12,21 @@ const (
 )
 
 var (
-	ErrCorrupt    = errCorrupt
-	InspectPebble = inspectPebble
-	Put           = put
-	ReadWitness   = readWitness
+	ErrCorrupt  = errCorrupt
+	Put         = put
+	ReadWitness = readWitness
 )
 
 func OpenPebble(files vfs.FS, dir string) (*PebbleKV, error) {
-	return openPebble(files, dir, readWrite)
+	return openPebble(files, dir, writesStore, readWrite)
+}
+
+func OpenHistoryPebble(files vfs.FS) (*PebbleKV, error) {
+	return openPebble(files, historyName, historyStore, readWrite)
+}
+
+func InspectPebble(files vfs.FS, dir string, check func(KV) error) error {
+	return inspectPebble(files, dir, writesStore, check)
 }
 
 // FlushMemtable moves all that is in the write-ahead log into a table.
@@ -39,4 +46,11 @@ func (h *History) InMemory() int {
 // TallyOfBatch returns bytes that occur only in the batch with that number.
 func TallyOfBatch(number uint64) []byte { return tally{count: 1, highest: number}.encode() }
 
-var PackRun, UnpackRun = packRun, unpackRun
+var PackSegment, UnpackSegment = packSegment, unpackSegment
+
+// Dirty reports whether a Flush would return a higher mark than the last one did.
+func (h *History) Dirty() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.mark > h.flushed
+}

@@ -21,6 +21,25 @@ const (
 	asideName    = "history.damaged"
 )
 
+// A storeKind is one of a folder's two stores. A backup has these numbers.
+type storeKind byte
+
+const (
+	historyStore storeKind = iota
+	writesStore
+	storeCount
+)
+
+var storeNames = [storeCount]string{historyStore: historyName, writesStore: writesName}
+
+// in returns where the store is in a data folder.
+func (k storeKind) in(dir string) string { return filepath.Join(dir, storeNames[k]) }
+
+// open opens the store of a data folder for writing.
+func (k storeKind) open(dir string) (*pebbleKV, error) {
+	return openPebble(vfs.Default, k.in(dir), k, readWrite)
+}
+
 // A Folder is a replica's data folder, open and locked.
 type Folder struct {
 	Tail    *Tail
@@ -29,7 +48,7 @@ type Folder struct {
 	dir    string
 	label  label
 	lock   *flock.Flock
-	stores []*pebbleKV
+	stores []*pebbleKV // by kind
 }
 
 // Open opens the data folder of a replica. One that is missing or empty becomes that of
@@ -37,14 +56,15 @@ type Folder struct {
 // error is ErrDamaged if only its history is at fault.
 func Open(dir, cluster, replica string, keepLog int) (*Folder, error) {
 	f := &Folder{dir: dir, label: label{Format: folderFormat, Cluster: cluster, Replica: replica}}
-	if err := f.open(dir, f.label, keepLog); err != nil {
+	if err := f.open(keepLog); err != nil {
 		_ = f.Close() // err says more
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
 	return f, nil
 }
 
-func (f *Folder) open(dir string, want label, keepLog int) (err error) {
+func (f *Folder) open(keepLog int) (err error) {
+	dir, want := f.dir, f.label
 	// Look before locking, so as not to leave a lock file in a stranger's folder.
 	if _, err := checkLabel(dir, want); err != nil {
 		return err
@@ -87,7 +107,7 @@ func lockFolder(dir string) (*flock.Flock, error) {
 
 // inspect checks both stores before either is opened for writing, which rewrites files.
 func inspect(dir string) error {
-	err := inspectPebble(vfs.Default, filepath.Join(dir, writesName), func(kv KV) error {
+	err := inspectPebble(vfs.Default, writesStore.in(dir), writesStore, func(kv KV) error {
 		_, err := OpenTail(kv)
 		return err
 	})
@@ -98,18 +118,18 @@ func inspect(dir string) error {
 	if err != nil {
 		return err
 	}
-	history := filepath.Join(dir, historyName)
+	history := historyStore.in(dir)
 	if _, err := os.Stat(history); errors.Is(err, fs.ErrNotExist) {
 		return nil // set aside
 	}
-	return asDamage(inspectPebble(vfs.Default, history, func(kv KV) error {
+	return asDamage(inspectPebble(vfs.Default, history, historyStore, func(kv KV) error {
 		_, err := loadExtent(kv)
 		return err
 	}))
 }
 
 func (f *Folder) openStores(dir string, keepLog int) error {
-	history, err := openPebble(vfs.Default, filepath.Join(dir, historyName), readWrite)
+	history, err := historyStore.open(dir)
 	if err != nil {
 		return asDamage(err)
 	}
@@ -117,7 +137,7 @@ func (f *Folder) openStores(dir string, keepLog int) error {
 	if f.History, err = OpenHistory(history, keepLog); err != nil {
 		return err
 	}
-	writes, err := openPebble(vfs.Default, filepath.Join(dir, writesName), readWrite)
+	writes, err := writesStore.open(dir)
 	if err != nil {
 		return err
 	}
@@ -149,7 +169,7 @@ func SetHistoryAside(dir string) error {
 		return fmt.Errorf("data folder %s: %w", dir, err)
 	}
 	defer lock.Close()
-	history, aside := filepath.Join(dir, historyName), filepath.Join(dir, asideName)
+	history, aside := historyStore.in(dir), filepath.Join(dir, asideName)
 	if _, err := os.Stat(history); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

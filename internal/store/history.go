@@ -178,98 +178,10 @@ func (h *History) Mark() Mark {
 	return h.mark
 }
 
-// Dirty reports whether a Flush would return a higher mark than the last one did.
-func (h *History) Dirty() bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.mark > h.flushed
-}
-
 // Backlog returns the number of entries that are not yet durable. They are all held in
 // memory, so the caller must stop appending when it grows large.
 func (h *History) Backlog() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return int(h.last - h.durable.last)
-}
-
-// Flush makes all that is buffered durable. It returns the mark of that, and the highest
-// seq of each stream among the entries that it made durable.
-func (h *History) Flush() (Mark, bayou.Vector, error) {
-	h.flushing.Lock()
-	defer h.flushing.Unlock()
-	if h.err != nil {
-		return 0, nil, h.err
-	}
-	batch := h.takeBatch()
-	if batch.mark == h.flushed {
-		return batch.mark, nil, nil
-	}
-	if h.err = asDamage(h.kv.Commit(batch.edits())); h.err != nil {
-		return 0, nil, h.err
-	}
-	committed := batch.vector()
-
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.flushed, h.durable = batch.mark, batch.to
-	h.evict()
-	return batch.mark, committed, nil
-}
-
-// A historyBatch is what one Flush writes, to take the disk from one extent to another.
-type historyBatch struct {
-	mark        Mark
-	from, to    extent
-	ranges, log []*unit
-	changes     []GroupChange
-	sealers     []Edit
-}
-
-// takeBatch leaves the units where readers find them until they are durable.
-func (h *History) takeBatch() *historyBatch {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	batch := &historyBatch{
-		mark:    h.mark,
-		from:    h.durable,
-		to:      extent{last: h.last, truncated: h.truncated, group: h.durable.group},
-		ranges:  h.ranges.after(h.durable.last),
-		log:     h.log.after(h.durable.last),
-		changes: h.changes,
-		sealers: h.sealers,
-	}
-	h.changes, h.sealers = nil, nil
-	return batch
-}
-
-// edits encodes the batch, and completes b.to as it goes.
-func (b *historyBatch) edits() []Edit {
-	edits := b.sealers
-	for _, u := range b.ranges {
-		edits = append(edits, u.edit(rangePrefix))
-	}
-	for _, u := range b.log {
-		edits = append(edits, u.edit(logPrefix))
-	}
-	// The log is cut a range at a time, which keeps deletions few.
-	if from, to := wholeRanges(b.from.truncated), wholeRanges(b.to.truncated); from < to {
-		edits = append(edits, Edit{Key: key(logPrefix, uint64(from+1)), End: key(logPrefix, uint64(to+1))})
-	}
-	for _, c := range b.changes {
-		edits = b.to.group.apply(edits, c)
-	}
-	return append(edits, b.to.edit())
-}
-
-func (b *historyBatch) vector() bayou.Vector {
-	v := bayou.Vector{}
-	seen := b.from.last
-	for _, u := range slices.Concat(b.ranges, b.log) {
-		for ; seen < u.block.Last(); seen++ {
-			e := &u.block.Entries[seen+1-u.block.First]
-			v[e.Stream] = e.Seq
-		}
-	}
-	return v
 }

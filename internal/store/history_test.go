@@ -99,7 +99,7 @@ func TestHistoryAgainstModel(t *testing.T) {
 			t.Parallel()
 			var kv store.KV = new(storetest.Memory)
 			if seed%2 == 1 {
-				real := must(store.OpenPebble(vfs.NewMem(), "history"))
+				real := must(store.OpenHistoryPebble(vfs.NewMem()))
 				defer real.Close()
 				kv = real
 			}
@@ -218,7 +218,7 @@ func TestAReadThatTruncationOvertakesGetsTheRange(t *testing.T) {
 }
 
 func TestReadsStayRightDuringAppendsAndFlushes(t *testing.T) {
-	kv := must(store.OpenPebble(vfs.NewMem(), "history"))
+	kv := must(store.OpenHistoryPebble(vfs.NewMem()))
 	defer kv.Close()
 	h := must(store.OpenHistory(kv, 6000))
 	appendFull(h, 1, 256, 256)
@@ -305,7 +305,7 @@ func FuzzStoredPair(f *testing.F) {
 		}
 		_, _ = h.LoadGroup()
 		_, _ = h.Read(3, true)
-		for b, err := range h.Replay() {
+		for b, err := range h.Replay(0, bayou.Digest{}) {
 			if err == nil {
 				h.Append(b, b.Entries)
 			} else if !errors.Is(err, store.ErrDamaged) {

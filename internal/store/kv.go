@@ -1,9 +1,9 @@
 // Package store keeps a replica's writes on disk.
 //
 // The Tail holds tentative writes, which may exist nowhere else. The History holds
-// committed ones, which can be fetched again, and a voter's part of the commit group's
-// log. Each has a key-value store of its own, so that damage to the large one never
-// endangers the precious one.
+// committed ones and their sealers' certificates, which can be fetched again, and a voter's
+// part of the commit group's log. Each has a key-value store of its own, so that damage to
+// the large one never endangers the precious one.
 //
 // Both work the same way. Changes are buffered by calls that neither encode nor wait for
 // the disk, so they can be made under the replica's lock. Flush then writes all that is

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"sync"
 	"syscall"
 
@@ -82,12 +81,12 @@ func tuneForHistory(o *pebble.Options) {
 }
 
 // openPebble opens the store in dir, and checks that it has lost no batch.
-func openPebble(files vfs.FS, dir string, mode openMode) (*pebbleKV, error) {
+func openPebble(files vfs.FS, dir string, kind storeKind, mode openMode) (*pebbleKV, error) {
 	kv := &pebbleKV{guard: newGuard()}
 	var err error
 	kv.db, err = guarded(kv.guard, func() (*pebble.DB, error) {
 		o := pebbleOptions(files, mode, kv.guard)
-		if filepath.Base(dir) == historyName {
+		if kind == historyStore {
 			tuneForHistory(o)
 		}
 		return pebble.Open(dir, o)
@@ -110,8 +109,8 @@ func openPebble(files vfs.FS, dir string, mode openMode) (*pebbleKV, error) {
 
 // inspectPebble runs check on the store in dir without changing it. Pebble has many ways
 // to say that a file makes no sense, so any error but the system's counts as corruption.
-func inspectPebble(files vfs.FS, dir string, check func(KV) error) error {
-	kv, err := openPebble(files, dir, readOnly)
+func inspectPebble(files vfs.FS, dir string, kind storeKind, check func(KV) error) error {
+	kv, err := openPebble(files, dir, kind, readOnly)
 	if err == nil {
 		err = errors.Join(check(kv), kv.Close())
 	}

@@ -47,11 +47,11 @@ func TestProofsAndPapersLastAsLongAsTheirWrites(t *testing.T) {
 	}
 }
 
-func FuzzUnpackRun(f *testing.F) {
+func FuzzUnpackSegment(f *testing.F) {
 	papers := bayou.NewPapers(7, "papers")
-	f.Add(store.PackRun(provedRun(papers, 1, 3)))
+	f.Add(store.PackSegment(provedRun(papers, 1, 3)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if ws, err := store.UnpackRun(data, map[bayou.PapersID]*bayou.Papers{papers.ID: papers}); err == nil && len(ws) == 0 {
+		if ws, err := store.UnpackSegment(data, map[bayou.PapersID]*bayou.Papers{papers.ID: papers}); err == nil && len(ws) == 0 {
 			t.Fatal("a run of no writes")
 		}
 	})

@@ -110,12 +110,10 @@ func (r record) decode() (bayou.Block, error) {
 	return b, nil
 }
 
-// Replay yields all that is durable: the ranges, then the blocks after the last of them.
-// An error ends it. Nothing new may be appended meanwhile.
-func (h *History) Replay() iter.Seq2[bayou.Block, error] { return h.ReplayAfter(0, bayou.Digest{}) }
-
-// ReplayAfter is Replay from the end of a range on, given the digest there.
-func (h *History) ReplayAfter(end bayou.CSN, digest bayou.Digest) iter.Seq2[bayou.Block, error] {
+// Replay yields what is durable after the end of a range, or after zero, given the digest
+// there: the ranges, then the blocks after the last of them. An error ends it. Nothing new
+// may be appended meanwhile.
+func (h *History) Replay(end bayou.CSN, digest bayou.Digest) iter.Seq2[bayou.Block, error] {
 	return func(yield func(bayou.Block, error) bool) {
 		h.mu.Lock()
 		r := replay{kv: h.kv, read: end, last: h.durable.last, digest: make(chan bayou.Digest, 1)}

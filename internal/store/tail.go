@@ -13,23 +13,23 @@ import (
 
 // The keys of a Tail.
 const (
-	notePrefix   = 'n' // and the note's name
-	papersPrefix = 'p' // and their stream and ID: the text of papers
-	runPrefix    = 'w' // and a run's stream, last seq and first seq: its proofs and packed writes
+	notePrefix    = 'n' // and the note's name
+	papersPrefix  = 'p' // and their stream and ID: the text of papers
+	segmentPrefix = 'w' // and a segment's stream, last seq and first seq: its proofs and packed writes
 )
 
-// A run is consecutive writes of one stream that were flushed together. It is stored
+// A segment is consecutive writes of one stream that were flushed together. It is stored
 // under one key, and deleted when the last of them is committed.
-type run struct {
+type segment struct {
 	stream      bayou.Stream
 	last, first uint64
 }
 
-func (r run) key() string { return key(runPrefix, uint64(r.stream), r.last, r.first) }
+func (seg segment) key() string { return key(segmentPrefix, uint64(seg.stream), seg.last, seg.first) }
 
-func parseRun(key string) (r run, err error) {
-	err = readNumbers([]byte(key[1:]), (*uint64)(&r.stream), &r.last, &r.first)
-	return r, err
+func parseSegment(key string) (seg segment, err error) {
+	err = readNumbers([]byte(key[1:]), (*uint64)(&seg.stream), &seg.last, &seg.first)
+	return seg, err
 }
 
 // A Tail stores tentative writes, and a few notes beside them.
@@ -42,8 +42,8 @@ type Tail struct {
 	mu            sync.Mutex
 	mark, flushed Mark
 	added         map[bayou.Stream][]*bayou.Write // buffered, by seq
-	stored        map[bayou.Stream][]run          // on disk or on their way there, by last seq
-	forgotten     []run                           // to be deleted
+	stored        map[bayou.Stream][]segment      // on disk or on their way there, by last seq
+	forgotten     []segment                       // to be deleted
 	papers        storedPapers
 	notes         map[string][]byte // all of them
 	changedNotes  map[string][]byte // buffered
@@ -54,7 +54,7 @@ func OpenTail(kv KV) (*Tail, error) {
 	t := &Tail{
 		kv:           kv,
 		added:        map[bayou.Stream][]*bayou.Write{},
-		stored:       map[bayou.Stream][]run{},
+		stored:       map[bayou.Stream][]segment{},
 		papers:       storedPapers{},
 		notes:        map[string][]byte{},
 		changedNotes: map[string][]byte{},
@@ -65,15 +65,15 @@ func OpenTail(kv KV) (*Tail, error) {
 		}
 		t.notes[p.Key[1:]] = p.Value
 	}
-	for p, err := range scan(kv, key(runPrefix), key(runPrefix+1)) {
+	for p, err := range scan(kv, key(segmentPrefix), key(segmentPrefix+1)) {
 		if err != nil {
 			return nil, err
 		}
-		r, err := parseRun(p.Key)
+		seg, err := parseSegment(p.Key)
 		if err != nil {
 			return nil, err
 		}
-		t.stored[r.stream] = append(t.stored[r.stream], r)
+		t.stored[seg.stream] = append(t.stored[seg.stream], seg)
 	}
 	papers, err := loadPapers(kv)
 	if err != nil {
@@ -86,7 +86,7 @@ func OpenTail(kv KV) (*Tail, error) {
 }
 
 // Load returns the flushed writes, by stream and seq. Some may be committed already:
-// runs go only as a whole, and a crash can undo a Forget. A stream has a gap where a
+// segments go only as a whole, and a crash can undo a Forget. A stream has a gap where a
 // write arrived committed and so was never added.
 func (t *Tail) Load() ([]*bayou.Write, error) {
 	t.flushing.Lock()
@@ -95,22 +95,22 @@ func (t *Tail) Load() ([]*bayou.Write, error) {
 	if err != nil {
 		return nil, err
 	}
-	var runs [][]*bayou.Write
-	for p, err := range scan(t.kv, key(runPrefix), key(runPrefix+1)) {
+	var segments [][]*bayou.Write
+	for p, err := range scan(t.kv, key(segmentPrefix), key(segmentPrefix+1)) {
 		if err != nil {
 			return nil, err
 		}
-		ws, err := unpackRun(p.Value, papers)
+		ws, err := unpackSegment(p.Value, papers)
 		if err != nil {
 			return nil, corruptf("at key %q: %w", p.Key, err)
 		}
-		runs = append(runs, ws)
+		segments = append(segments, ws)
 	}
-	// Runs overlap if a write was added twice. Only the start of one may be left out, since
+	// Segments overlap if a write was added twice. Only the start of one may be left out, since
 	// its proofs lead to a signature at its end.
-	slices.SortStableFunc(runs, func(a, b []*bayou.Write) int { return byName(a[0], b[0]) })
+	slices.SortStableFunc(segments, func(a, b []*bayou.Write) int { return byName(a[0], b[0]) })
 	var all []*bayou.Write
-	for _, ws := range runs {
+	for _, ws := range segments {
 		for _, w := range ws {
 			if len(all) == 0 || byName(all[len(all)-1], w) < 0 {
 				all = append(all, w)
@@ -145,7 +145,7 @@ func (t *Tail) Forget(committed bayou.Vector) {
 	before := len(t.forgotten)
 	for stream, seq := range committed {
 		cutWhile(t.added, stream, func(w *bayou.Write) bool { return w.Seq <= seq })
-		t.forgotten = append(t.forgotten, cutWhile(t.stored, stream, func(r run) bool { return r.last <= seq })...)
+		t.forgotten = append(t.forgotten, cutWhile(t.stored, stream, func(seg segment) bool { return seg.last <= seq })...)
 	}
 	if len(t.forgotten) > before {
 		t.mark++
@@ -174,10 +174,10 @@ func (t *Tail) SetNote(name string, value []byte) {
 }
 
 // Note returns the value last set under a name, or nil.
-func (t *Tail) Note(name string) ([]byte, error) {
+func (t *Tail) Note(name string) []byte {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return bytes.Clone(t.notes[name]), nil
+	return bytes.Clone(t.notes[name])
 }
 
 // Mark returns the mark of all that has been buffered so far.
@@ -216,15 +216,15 @@ func (t *Tail) Flush() (Mark, error) {
 // A tailBatch is what one Flush writes.
 type tailBatch struct {
 	mark      Mark
-	forgotten []run
-	runs      [][]*bayou.Write
+	forgotten []segment
+	segments  [][]*bayou.Write
 	notes     map[string][]byte
 
 	newPapers []*bayou.Papers
 	oldPapers []string // their keys
 }
 
-// takeBatch empties the buffers. The new runs count as stored from here on, so that a
+// takeBatch empties the buffers. The new segments count as stored from here on, so that a
 // Forget during the Flush deletes them in the next.
 func (t *Tail) takeBatch() tailBatch {
 	t.mu.Lock()
@@ -232,18 +232,18 @@ func (t *Tail) takeBatch() tailBatch {
 	batch := tailBatch{mark: t.mark, forgotten: t.forgotten, notes: maps.Clone(t.changedNotes)}
 	for _, stream := range slices.Sorted(maps.Keys(t.added)) {
 		for ws := t.added[stream]; len(ws) > 0; {
-			n := runLength(ws)
-			r := runOf(ws[:n])
-			at, _ := slices.BinarySearchFunc(t.stored[stream], r, func(a, b run) int { return cmp.Compare(a.last, b.last) })
-			t.stored[stream] = slices.Insert(t.stored[stream], at, r)
-			batch.runs = append(batch.runs, ws[:n])
+			n := segmentLength(ws)
+			seg := segmentOf(ws[:n])
+			at, _ := slices.BinarySearchFunc(t.stored[stream], seg, func(a, b segment) int { return cmp.Compare(a.last, b.last) })
+			t.stored[stream] = slices.Insert(t.stored[stream], at, seg)
+			batch.segments = append(batch.segments, ws[:n])
 			batch.newPapers = append(batch.newPapers, t.papers.addThoseOf(ws[:n])...)
 			ws = ws[n:]
 		}
 	}
-	for _, r := range t.forgotten {
-		if len(t.stored[r.stream]) == 0 {
-			batch.oldPapers = append(batch.oldPapers, t.papers.remove(r.stream)...)
+	for _, seg := range t.forgotten {
+		if len(t.stored[seg.stream]) == 0 {
+			batch.oldPapers = append(batch.oldPapers, t.papers.remove(seg.stream)...)
 		}
 	}
 	t.forgotten = nil
@@ -252,8 +252,8 @@ func (t *Tail) takeBatch() tailBatch {
 	return batch
 }
 
-// runLength returns how many of the leading writes can be packed as one run.
-func runLength(ws []*bayou.Write) int {
+// segmentLength returns how many of the leading writes can be packed as one segment.
+func segmentLength(ws []*bayou.Write) int {
 	size := 0
 	for i, w := range ws {
 		size += len(w.ID) + len(w.Body)
@@ -264,16 +264,16 @@ func runLength(ws []*bayou.Write) int {
 	return len(ws)
 }
 
-func runOf(ws []*bayou.Write) run {
-	return run{stream: ws[0].Stream, first: ws[0].Seq, last: ws[len(ws)-1].Seq}
+func segmentOf(ws []*bayou.Write) segment {
+	return segment{stream: ws[0].Stream, first: ws[0].Seq, last: ws[len(ws)-1].Seq}
 }
 
 // edits come in an order that owes nothing to maps, so that a simulation repeats.
 func (b tailBatch) edits() []Edit {
-	edits := make([]Edit, 0, len(b.forgotten)+len(b.runs)+len(b.notes))
-	slices.SortStableFunc(b.forgotten, func(a, b run) int { return cmp.Compare(a.stream, b.stream) })
-	for _, r := range b.forgotten {
-		edits = append(edits, Edit{Key: r.key()})
+	edits := make([]Edit, 0, len(b.forgotten)+len(b.segments)+len(b.notes))
+	slices.SortStableFunc(b.forgotten, func(a, b segment) int { return cmp.Compare(a.stream, b.stream) })
+	for _, seg := range b.forgotten {
+		edits = append(edits, Edit{Key: seg.key()})
 	}
 	slices.Sort(b.oldPapers)
 	for _, key := range b.oldPapers {
@@ -282,8 +282,8 @@ func (b tailBatch) edits() []Edit {
 	for _, p := range b.newPapers {
 		edits = append(edits, put(papersKey(p.ID), []byte(p.Text)))
 	}
-	for _, ws := range b.runs {
-		edits = append(edits, put(runOf(ws).key(), packRun(ws)))
+	for _, ws := range b.segments {
+		edits = append(edits, put(segmentOf(ws).key(), packSegment(ws)))
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.notes)) {
 		edits = append(edits, put(key(notePrefix)+name, b.notes[name]))

@@ -117,11 +117,11 @@ func TestNotesAreDurableOnceFlushed(t *testing.T) {
 	tail.SetNote("kept", []byte("yes"))
 	must(tail.Flush())
 	tail.SetNote("lost", []byte("no"))
-	if got := must(tail.Note("lost")); string(got) != "no" {
+	if got := tail.Note("lost"); string(got) != "no" {
 		t.Errorf("a buffered note reads %q", got)
 	}
 	tail = must(store.OpenTail(kv))
-	if kept, lost := must(tail.Note("kept")), must(tail.Note("lost")); string(kept) != "yes" || lost != nil {
+	if kept, lost := tail.Note("kept"), tail.Note("lost"); string(kept) != "yes" || lost != nil {
 		t.Errorf("after a restart the notes are %q and %q", kept, lost)
 	}
 }

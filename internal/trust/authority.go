@@ -8,6 +8,9 @@
 // Voters and camp servers are also the authority's deputies, so that such a camp can
 // take in new laptops. What a deputy signs is honoured only within narrow limits, which
 // every replica checks for itself: see chain.go.
+//
+// An identity also signs: commits (notary.go), files (sign.go) and, for package origin,
+// tentative writes and their warrants (warrant.go).
 package trust
 
 import (

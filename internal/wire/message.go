@@ -46,7 +46,7 @@ func ParseRole(s string) (Role, error) {
 	return 0, fmt.Errorf("unknown role %q; use voter, camp or laptop", s)
 }
 
-// A Message is a Hello, Status, Have, Members, Sites, Sealers, Roster, Group, Writes, Parked, Signed, Commits or Revoked, by value.
+// A Message is one of the types below, or Signed, by value.
 type Message interface{ kind() kind }
 
 // A Member says where a replica can be found.
@@ -72,14 +72,14 @@ type Hello struct {
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
 type Status struct {
 	Commit     bayou.CSN `cbor:"1,keyasint,omitempty"`
-	Horizon    bayou.CSN `cbor:"2,keyasint,omitempty"`
-	Hops       uint8     `cbor:"3,keyasint,omitempty"`
-	Follow     bool      `cbor:"4,keyasint,omitempty"`
-	Ready      bool      `cbor:"5,keyasint,omitempty"`
-	Full       bool      `cbor:"6,keyasint,omitempty"`
-	Trimmed    bool      `cbor:"7,keyasint,omitempty"`
+	Horizon    bayou.CSN `cbor:"2,keyasint,omitempty"` // the highest commit on its way to the sender, if that is higher
+	Hops       uint8     `cbor:"3,keyasint,omitempty"` // to the primary
+	Follow     bool      `cbor:"4,keyasint,omitempty"` // send commits: the receiver is its source
+	Ready      bool      `cbor:"5,keyasint,omitempty"` // it serves reads
+	Full       bool      `cbor:"6,keyasint,omitempty"` // its disk takes nothing from others
+	Trimmed    bool      `cbor:"7,keyasint,omitempty"` // it has no bodies left, so old commits may come trimmed
 	Primary    string    `cbor:"8,keyasint,omitempty"`
-	RebasedAt  bayou.CSN `cbor:"9,keyasint,omitempty"`
+	RebasedAt  bayou.CSN `cbor:"9,keyasint,omitempty"`  // the commit that the camp is to rebase at
 	Waiting    uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
 	Hauling    bool      `cbor:"16,keyasint,omitempty"` // a backlog is crossing its uplink; told in its own site only
 	HaulNearby bool      `cbor:"17,keyasint,omitempty"` // another of its neighbours says Hauling
@@ -87,7 +87,7 @@ type Status struct {
 }
 
 // Have answers Hello.Tips with the highest seq that the sender holds of those streams.
-// Later ones are receipts, and name all streams with tentative writes.
+// Later ones confirm what has arrived since.
 type Have struct{ Names []bayou.Name }
 
 // Members passes on what the sender knows of other replicas.
@@ -142,15 +142,12 @@ const (
 	kindParked
 	kindSites
 	kindSigned
-)
 
-const (
 	kindRoster  kind = 20
 	kindRevoked kind = 21
 	kindSealers kind = 32
 )
 
-func (Revoked) kind() kind { return kindRevoked }
 func (Hello) kind() kind   { return kindHello }
 func (Status) kind() kind  { return kindStatus }
 func (Have) kind() kind    { return kindHave }
@@ -162,3 +159,5 @@ func (Group) kind() kind   { return kindGroup }
 func (Writes) kind() kind  { return kindWrites }
 func (Parked) kind() kind  { return kindParked }
 func (Commits) kind() kind { return kindCommits }
+func (Signed) kind() kind  { return kindSigned }
+func (Revoked) kind() kind { return kindRevoked }

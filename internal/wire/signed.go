@@ -47,8 +47,6 @@ const (
 	flagBefore, flagSignature = 1, 2 // of a mark
 )
 
-func (Signed) kind() kind { return kindSigned }
-
 func flag(bit uint64, set bool) uint64 {
 	if set {
 		return bit

@@ -103,7 +103,7 @@ func startProcess(m *machine) {
 		p.do(func() { after, digest = p.replica.Resume(must(replica.DecodeSnapshot(data))) })
 		w.tally[fmt.Sprint("starts with a snapshot that fits: ", after > 0)]++
 	}
-	for b, err := range p.history.ReplayAfter(after, digest) {
+	for b, err := range p.history.Replay(after, digest) {
 		blocks = append(blocks, must(b, err))
 	}
 	p.restore(blocks, w.roughly(ms, time.Second)/time.Duration(len(blocks)+1))

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"encoding/json"
+
+	"emberline/internal/store"
+)
+
+// The notes that a replica keeps beside its tentative writes. They outlive a history that is
+// set aside, and reach the disk with the tail's next flush.
+const (
+	noteMembers = "members" // the directory
+	noteKeys    = "keys"    // those that it has met
+	noteRoster  = "roster"  // except at a voter, whose shell keeps it
+	noteInStep  = "early"   // see Replica.inStepAtZero
+	noteCarried = "carried" // by site, the commit that the last file from there stated
+	// noteRevoked has the committed revocations. A replica so knows them from the moment that
+	// it starts, and while it fetches a history that it has lost.
+	noteRevoked = "revoked"
+)
+
+// loadNote decodes a note into value, which stays as it is if there is none.
+func loadNote(tail *store.Tail, name string, value any) error {
+	if note := tail.Note(name); note != nil {
+		return json.Unmarshal(note, value)
+	}
+	return nil
+}
+
+func (r *Replica) saveNote(name string, value any) {
+	note, _ := json.Marshal(value) // strings and numbers always encode
+	r.tail.SetNote(name, note)
+}

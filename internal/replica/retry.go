@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"fmt"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// A ConflictError means that an ID is already in use for a different write.
+type ConflictError struct {
+	Index int // in the batch
+	ID    string
+}
+
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("a different write already has the id %q", e.ID)
+}
+
+// priorCopy is what a replica knows of an ID. With neither same nor differs set, the
+// write is new, or only the commit group can tell; either way it is accepted.
+type priorCopy struct {
+	commit        bayou.CSN
+	tentative     *bayou.Write
+	same, differs bool
+}
+
+// priorCopies looks up the IDs of a batch, which may also repeat one of its own.
+func (r *Replica) priorCopies(subs []Submission) ([]priorCopy, error) {
+	known := make([]priorCopy, len(subs))
+	inBatch := make(map[string]uint32, len(subs))
+	for i, sub := range subs {
+		print := booking.Fingerprint(sub.Body)
+		prior, err := r.priorCopy(sub, print)
+		if err != nil {
+			return nil, err
+		}
+		earlier, repeated := inBatch[sub.ID]
+		if prior.differs || (repeated && earlier != print) {
+			return nil, &ConflictError{Index: i, ID: sub.ID}
+		}
+		prior.same = prior.same || repeated
+		known[i], inBatch[sub.ID] = prior, print
+	}
+	return known, nil
+}
+
+func (r *Replica) priorCopy(sub Submission, print uint32) (priorCopy, error) {
+	if k, ok := r.log.NewestState().Lookup(sub.ID); ok {
+		prior := priorCopy{commit: bayou.CSN(k.Commit), same: k.Print == print, differs: k.Print != print}
+		if k.Print != 0 {
+			return prior, nil
+		}
+		// The print was left behind on a satellite link. Judge by what the result shows.
+		rec, err := r.committedRecord(prior.commit, false)
+		var req booking.Request
+		if err == nil {
+			err = req.Decode(sub.Body)
+		}
+		prior.differs = err == nil && !couldHaveGiven(&req, rec)
+		return prior, err
+	}
+	if w := r.log.FindTentative(sub.ID); w != nil {
+		if booking.Fingerprint(w.Body) != print {
+			return priorCopy{differs: true}, nil
+		}
+		// Another replica's copy is not enough to acknowledge: a thief can take his back, by
+		// having another write committed under its name.
+		if booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via {
+			return priorCopy{tentative: w, same: true}, nil
+		}
+	}
+	return priorCopy{}, nil
+}
+
+// couldHaveGiven reports whether a trimmed record might be the result of req.
+func couldHaveGiven(req *booking.Request, rec Record) bool {
+	kept := rec.Request
+	switch {
+	case req.Op != kept.Op:
+		return false
+	case rec.Outcome == booking.Rejected:
+		return true // nothing else was kept
+	case req.Booking != kept.Booking, req.Crew != kept.Crew, req.Incident != kept.Incident, req.Note != kept.Note,
+		req.Resource.ID != kept.Resource.ID, req.Resource.At != kept.Resource.At, req.Revocation != kept.Revocation,
+		len(req.Needs) != len(rec.Slots):
+		return false
+	}
+	for i, slot := range rec.Slots {
+		need := req.Needs[i]
+		if slot.Choice > len(need.Else) || slot.End-slot.Start != need.End-need.Start {
+			return false
+		}
+		if slot.Choice == 0 && (slot.Resource != need.Resource || slot.Start != need.Start) {
+			return false
+		}
+	}
+	return true
+}
