@@ -136,7 +136,7 @@ type NearbyPage struct {
 	Next      string   `json:"next,omitzero"`
 }
 
-// LogPage is a run of the committed log. Next is zero at the end of it.
+// LogPage is a part of the committed log. Next is zero at the end of it.
 type LogPage struct {
 	Entries []Entry `json:"entries"`
 	Next    uint64  `json:"next,omitzero"`

@@ -23,6 +23,15 @@ type Voter struct {
 	Commit   uint64 `json:"commit" doc:"Its highest commit, if it is linked."`
 }
 
+// The values of a Voter's Standing.
+const (
+	StandingPrimary = "primary"
+	StandingVoter   = "voter"
+	StandingLearner = "learner"
+	StandingWaiting = "waiting"
+	StandingRemoved = "removed"
+)
+
 // Voters returns the commit group as a replica knows it.
 func (c *Client) Voters(ctx context.Context) (Voters, error) {
 	return call[Voters](ctx, c, get("/v1/voters", nil))

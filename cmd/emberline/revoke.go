@@ -149,7 +149,7 @@ func chooseKey(keys []client.Key, wanted string) (client.Key, error) {
 func checkNotVoting(ctx context.Context, d *desk, key string) error {
 	list, err := d.Voters(ctx)
 	for _, v := range list.Voters {
-		if v.Key == key && v.Standing != "waiting" && v.Standing != "removed" {
+		if v.Key == key && v.Standing != client.StandingWaiting && v.Standing != client.StandingRemoved {
 			return exitError{exitInvalid, fmt.Errorf("%s is in the commit group; first run `emberline voters remove %[1]s` at a voter", v.Name)}
 		}
 	}

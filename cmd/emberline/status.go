@@ -37,7 +37,7 @@ func statusRows(s client.Status) [][]string {
 	}
 	var voters []string
 	for _, v := range s.Voters {
-		if v.Standing != "primary" && v.Standing != "voter" {
+		if v.Standing != client.StandingPrimary && v.Standing != client.StandingVoter {
 			v.Name += " (" + v.Standing + ")"
 		}
 		voters = append(voters, v.Name)

@@ -2,15 +2,14 @@ package bayou
 
 import "time"
 
-// A Stamp orders tentative writes: a count of ticks since 1970 in its high bits, and
+// A Stamp orders tentative writes: a count of seconds since 1970 in its high bits, and
 // a Lamport counter in its low StampCounterBits.
 type Stamp uint64
 
 const (
-	StampTick        = time.Second
 	StampCounterBits = 20
 
-	wallTicksMax = 1 << 40 // in the year 36812
+	wallSecondsMax = 1 << 40 // in the year 36812
 	// leadMax is how far ahead of the wall a clock follows others. No wrong wall clock gets there.
 	leadMax = 1 << 62
 )
@@ -32,7 +31,7 @@ const preciseBelow = 1024
 // next returns a stamp above every one observed. But a hostile peer could push the clock
 // to its end, where names alone would order writes. So it forgets what is past leadMax.
 func (c *clock) next(wall time.Time, precise bool) Stamp {
-	now := Stamp(min(max(wall.Unix(), 0), wallTicksMax)) << StampCounterBits
+	now := Stamp(min(max(wall.Unix(), 0), wallSecondsMax)) << StampCounterBits
 	if precise {
 		now += Stamp(wall.Nanosecond() / 1e6)
 	}

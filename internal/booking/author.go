@@ -66,20 +66,20 @@ type Author struct {
 
 // The row of an author is its name, and the rest as one text: fixed fields, less any zeros
 // at their end. So it is quick to read, and a name alone takes one byte more.
-const standingBytes = 1 + 4 + 4*len(KeyID{})
+const fixedBytes = 1 + 4 + 4*len(KeyID{})
 
 func appendAuthor(b []byte, a *Author) []byte {
 	b = appendText(b, a.Name)
 	if *a == (Author{Name: a.Name}) {
 		return append(b, 0)
 	}
-	standing := append(make([]byte, 0, standingBytes), byte(a.Rights))
-	standing = binary.LittleEndian.AppendUint32(standing, a.Issued)
+	fixed := append(make([]byte, 0, fixedBytes), byte(a.Rights))
+	fixed = binary.LittleEndian.AppendUint32(fixed, a.Issued)
 	for _, k := range [...]KeyID{a.Token.ID, a.Via.ID, a.Via.Issuer, a.Token.Issuer} {
-		standing = append(standing, k[:]...)
+		fixed = append(fixed, k[:]...)
 	}
-	standing = bytes.TrimRight(standing, "\x00")
-	return append(append(b, byte(len(standing))), standing...)
+	fixed = bytes.TrimRight(fixed, "\x00")
+	return append(append(b, byte(len(fixed))), fixed...)
 }
 
 func (in *reader) author(a *Author) {
@@ -88,11 +88,11 @@ func (in *reader) author(a *Author) {
 	if text == "" {
 		return
 	}
-	var standing [standingBytes]byte
-	copy(standing[:], text)
-	in.require(len(text) <= standingBytes && text[len(text)-1] != 0 && Rights(text[0]) <= Admin)
-	a.Rights, a.Issued = Rights(standing[0]), binary.LittleEndian.Uint32(standing[1:])
-	key := func(n int) KeyID { return KeyID(standing[5+8*n:]) }
+	var fixed [fixedBytes]byte
+	copy(fixed[:], text)
+	in.require(len(text) <= fixedBytes && text[len(text)-1] != 0 && Rights(text[0]) <= Admin)
+	a.Rights, a.Issued = Rights(fixed[0]), binary.LittleEndian.Uint32(fixed[1:])
+	key := func(n int) KeyID { return KeyID(fixed[5+8*n:]) }
 	a.Token.ID, a.Via.ID, a.Via.Issuer, a.Token.Issuer = key(0), key(1), key(2), key(3)
 }
 

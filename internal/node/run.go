@@ -21,7 +21,8 @@ import (
 	"emberline/internal/wire"
 )
 
-// A run is a replica from the opening of its folder to the closing.
+// A run is a replica from the opening of its folder to the closing. A node has one, and
+// then another if its history proves damaged.
 type run struct {
 	cfg       Config
 	self      wire.Member

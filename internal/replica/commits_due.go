@@ -39,7 +39,7 @@ func (d *CommitsDue) Message() (wire.Commits, bayou.CSN, error) {
 		return wire.Commits{Block: bayou.Block{Packed: packed}}, last, err
 	}
 	// On a far link, send no entry twice, no body that the peer holds, and as much in one
-	// message as possible, since longer runs compress better.
+	// message as possible, since longer ones compress better.
 	joined := bayou.Block{First: d.after + 1}
 	for size := 0; joined.Last() < min(d.upTo, joined.First.RangeEnd()) && size < wire.BatchBytesMax; {
 		b, err := d.history.Read(joined.Last()+1, d.bodies)

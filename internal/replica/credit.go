@@ -87,6 +87,7 @@ func (r *Replica) keepAccounts(now, passed time.Duration) {
 	}
 }
 
+// sourceDefaults reports whether the source has used up its credit.
 func (r *Replica) sourceDefaults(source *Link, passed time.Duration) bool {
 	a, head := r.accountOf(source), r.head()
 	if head < a.owesCommit {
@@ -103,6 +104,7 @@ func (r *Replica) sourceDefaults(source *Link, passed time.Duration) bool {
 	return false
 }
 
+// parentDefaults reports whether the parent has used up its credit.
 func (r *Replica) parentDefaults(parent *Link, passed time.Duration) bool {
 	a, head := r.accountOf(parent), r.head()
 	if a.owesWrites = slices.DeleteFunc(a.owesWrites, r.log.ShownCommitted); len(a.owesWrites) == 0 {

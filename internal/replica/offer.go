@@ -88,7 +88,7 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 	}
 	l.seenAtOffer = r.log.Counters().TentativeSeen
 	switch gap := r.timing(l).offerGap; {
-	case len(writes) >= writesMax:
+	case len(writes) >= writesMax: // a backlog goes on without a pause
 	case riding:
 		l.offerAt = now + rideWait
 	case len(writes) > 0 && now-l.offeredAt < 2*gap: // a lone offer needs no timer to end a pause

@@ -175,9 +175,13 @@ func (r *Replica) Effects() Effects {
 	r.watchRevocations()
 	e := r.effects
 	e.Draft = r.batchDue()
-	e.Work = r.log.Applying() || r.loaded && r.log.Busy() && !r.log.PuttingOff() && !r.commitsOutrunReplay()
+	e.Work = r.log.Applying() || r.replayDue()
 	r.effects = Effects{}
 	return e
+}
+
+func (r *Replica) replayDue() bool {
+	return r.loaded && r.log.Busy() && !r.log.PuttingOff() && !r.commitsOutrunReplay()
 }
 
 // SetSpace reports the room left on the disk.

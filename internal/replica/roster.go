@@ -32,6 +32,7 @@ func (r *Replica) Roster() commit.Roster {
 
 func (r *Replica) self() commit.Voter { return commit.Voter{Name: r.cfg.Self.Name, Key: r.cfg.Key} }
 
+// seated reports whether this replica is in the roster, as a voter or a learner.
 func (r *Replica) seated() bool { return r.group != nil && r.group.Seated() }
 
 // isSelf goes by the name, except that a voter may link to its successor or predecessor.

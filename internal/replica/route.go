@@ -59,6 +59,7 @@ func (t *route) forget(l *Link) {
 	}
 }
 
+// chooseRoute picks the parent, and then the source.
 func (r *Replica) chooseRoute() {
 	now, t := r.cfg.Now(), &r.route
 	primary := ""
@@ -84,6 +85,7 @@ func (r *Replica) chooseRoute() {
 	}
 }
 
+// routeInGroup is for a seated voter, whose parent is the primary itself.
 func (r *Replica) routeInGroup(now time.Duration) (primary string) {
 	t := &r.route
 	if r.voting() {

@@ -65,7 +65,7 @@ const (
 	textBytesMax = booking.NoteMax
 )
 
-// A sheet holds one message: its columns, and a run of the bits that no table would
+// A sheet holds one message: its columns, and the bits that no table would
 // shrink. After its first failure it yields zeros, so that callers check only once.
 type sheet struct {
 	decoding bool

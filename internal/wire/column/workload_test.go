@@ -153,7 +153,7 @@ func (a *agencyOffice) request(c *agencyCamp, author, crew string) (string, book
 // writes draws n writes in runs from the devices, stamped as if they took 36 hours.
 func (w *workload) writes(devices []device, n, run int) []*bayou.Write {
 	ws := make([]*bayou.Write, n)
-	stamp, gap := bayou.Stamp(19e9)<<bayou.StampCounterBits, float64(36*time.Hour/bayou.StampTick)/float64(n)
+	stamp, gap := bayou.Stamp(19e9)<<bayou.StampCounterBits, float64(36*time.Hour/time.Second)/float64(n)
 	var d device
 	for i := range ws {
 		if i%run == 0 {
