@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"time"
 
 	"emberline/client"
 	"emberline/internal/api"
+	"emberline/internal/bayou"
 	"emberline/internal/replica"
 )
 
@@ -78,6 +80,12 @@ func (r *requests) clash() replica.Submission {
 	id := pick(r.chance, r.recentID(), r.earlier().ID)
 	r.reused[id] = true
 	return r.draw(id, hoursContested)
+}
+
+// repeats reports whether sub asks just what w does. That makes it a retry, whoever sends it.
+func (r *requests) repeats(sub replica.Submission, w *bayou.Write) bool {
+	first := replica.Submission{ID: w.ID, Body: w.Body}
+	return sub == first || reflect.DeepEqual(r.writes[sub].Write, r.writes[first].Write)
 }
 
 func (r *requests) fleet() (subs []replica.Submission) {

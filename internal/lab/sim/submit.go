@@ -59,9 +59,9 @@ func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name) (
 		c, tentative := l.first[sub.ID], log.FindTentative(sub.ID)
 		if name, ok := fresh[sub]; ok {
 			copies = append(copies, name)
-		} else if c != 0 && c <= p.head && l.at(c).Body == sub.Body {
+		} else if c != 0 && c <= p.head && p.world.requests.repeats(sub, l.at(c).Write) {
 			copies = append(copies, l.at(c).Name)
-		} else if tentative != nil && tentative.Body == sub.Body {
+		} else if tentative != nil && p.world.requests.repeats(sub, tentative) {
 			copies = append(copies, tentative.Name)
 		} else {
 			p.violate("P1", "takes %s without having a copy of it", sub.ID)
