@@ -51,6 +51,12 @@ type lab struct {
 // up starts a cluster on quick links, with the fleet committed everywhere.
 func up(t *testing.T, spec cluster.Spec) *lab {
 	t.Parallel()
+	return upAlone(t, spec)
+}
+
+// upAlone is for a test that allows no election. All labs' links run in this process, which
+// another test's large allocations can stop for a second under the race detector.
+func upAlone(t *testing.T, spec cluster.Spec) *lab {
 	spec.Dir, spec.Binary, spec.Link = t.TempDir(), emberline, "leo"
 	c, err := cluster.Up(t.Context(), spec)
 	if err != nil {

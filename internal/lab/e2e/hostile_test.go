@@ -17,7 +17,7 @@ import (
 )
 
 func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
+	l := upAlone(t, cluster.Spec{Voters: 3, Camps: 1})
 	intruder := l.laptopKey("intruder")
 
 	hello := wire.Hello{Self: wire.Member{Name: intruder.Name, Role: wire.Laptop, Site: "nowhere"}}
