@@ -12,7 +12,7 @@ We reasoned that this costs latency and not throughput, since whatever arrives d
 twice over. A round is 35 ms of network and disk plus about 17 µs for each write in it, and nothing overlaps. And a block may not span two
 ranges, so near 25,000 writes a second every other round was a short one. Once the column encoding let a camp upload that fast, the primary was saturated.
 
-**A pipeline** (on main). The leader keeps a *draft*: a fork of the state on which it executes each block for good. Up to 8 blocks of up to 1,024 writes are in
+**A pipeline** (18a960e, and kept). The leader keeps a *draft*: a fork of the state on which it executes each block for good. Up to 8 blocks of up to 1,024 writes are in
 flight. If the leader is deposed, Raft commits a prefix of them, and the draft is thrown away. The cost is a second copy of the state on one machine.
 
 Each row is one run of `bench settle --size small`. The machine was busy, less so in the last row, so the size of the last step is not all the pipeline's.
@@ -28,7 +28,7 @@ The third row came from a profile: a third of the primary's time under its lock 
 clients, a few milliseconds before it executed the same writes for good. Our first try simply left those writes out of the view. The simulation
 objected that a view lacked writes with no replay due, and it was right: if commits stall they must appear. Now they do, 2 s after the last commit.
 
-**Three stages.** With a `lan` link the pipeline was limited by the replica's lock: 70,000 writes a second, of which executing took 5 µs each,
+**Three stages** (aed1101). With a `lan` link the pipeline was limited by the replica's lock: 70,000 writes a second, of which executing took 5 µs each,
 encoding 3.3 and applying 3.5. The draft shares nothing that changes with the log, so executing and encoding now each have a goroutine of
 their own, and only applying is under the lock. It also means that a costly write no longer holds up the primary's heartbeats.
 
@@ -40,7 +40,7 @@ a voter with 8,192 writes waiting stops reading backlogs from its connections (`
 Raising that to 12,288 did not speed a `lan` return up (2.7 s against 2.6), and took the office's p99 from 0.55 s to 2.1.
 
 That was half an answer. A fresh booking still waited until the queue happened to run empty, and with twenty camps refilling it that took 6 s. We had
-overlooked that the order of *arrival* is safe too. The primary now takes writes in **rounds**: all that it held when the round began, by stamp. In the
+overlooked that the order of *arrival* is safe too. The primary now takes writes in **rounds** (bdc25c1): all that it held when the round began, by stamp. In the
 `lan` return the office's p99 went from 0.4 to 1.4 s (four runs) to 0.18 and 0.29 s, and with the queue at 12,288 from over 2 s to 0.24 and 0.30.
 
 ## The `lan` return: what is left in the way
@@ -51,7 +51,7 @@ The target is 200,000 writes committed everywhere in 2 s. We sampled where the w
 |-|-|-|-|-|
 | three stages, queue of 8,192 | 3.1 to 3.4 | 1,700 to 4,900 | 1,100 to 1,300 | 2,200 to 2,500 |
 | the same, with 12,288 to 32,768 | 2.7 to 3.9 | 4,400 to 20,000 | 1,300 to 1,500 | 2,400 to 3,200 |
-| stages that never wait for the lock, 8,192 (on main) | 2.7; 3.7 while profiled, on a busy host | 200 to 300 | 1,800 to 2,000 | 2,600 |
+| stages that never wait for the lock, 8,192 (bdc25c1, kept) | 2.7; 3.7 while profiled, on a busy host | 200 to 300 | 1,800 to 2,000 | 2,600 |
 | the same, with 12,288 to 16,384 | 2.6 to 2.8 | 100 to 300 | 2,100 to 3,200 | 3,800 to 6,600 |
 
 We had blamed the test machine, since no stage used more than half a core. But writes were waiting *before* the draft, which was idle half the time: it needed
@@ -63,7 +63,7 @@ and the load keep 22 of 32 hardware threads busy.
 
 ## Snapshots
 
-Raft's snapshots hold only a CSN. History already travels by anti-entropy, in resumable pieces, so a voter ignores a snapshot until its own history has reached
+Raft's snapshots hold only a CSN, and have nothing to do with the one that [a voter starts from](voter-restart.md). History already travels by anti-entropy, in resumable pieces, so a voter ignores a snapshot until its own history has reached
 that CSN, and the leader repeats those few bytes after each heartbeat. The log is cut seldom and by half, so that a voter which takes a snapshot finds the next entries still there.
 
 ## Our own election timer
@@ -77,12 +77,13 @@ The library draws election timeouts from `crypto/rand`, so no seed could reprodu
 - **Heartbeats don't wait for the disk** (the library's asynchronous storage writes), so a slow sync causes no election. The other side of that is a leader whose disk has died and
   who would keep its post for ever; after 5 s without a sync it falls silent.
 
-Heartbeats go every 50 ms, and the timeout is 450 to 750 ms.
+Heartbeats go every 50 ms, and the timeout was drawn from 450 to 750 ms. That [split votes](separate-machines.md#surge), so since 11f6665 followers take turns after a silence too.
 
 ## Measured
 
 Simulated time in the package's test harness: up to 15 ms each way, up to 10 ms a sync, 200 seeds a row. It runs from the fault (in the last row, from the forced end of the term) until a new primary has committed an entry.
-These are not figures from real machines.
+These are not figures from real machines, and they are from before that change.
+[A handover](changing-voters.md#what-a-handover-costs) and [a cut office](separate-machines.md#surge) were timed on real processes.
 
 | | 3 voters, median / worst | 5 voters |
 |-|-|-|

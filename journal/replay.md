@@ -18,7 +18,7 @@ under thrash its readers saw commits over 10 s late.
   its position and the next version, and those run again in order. A commit that goes as foreseen
   touches nothing. In a flood, or when redoing has used up an allowance, the layer is pinned and
   rebuilt like the old view.
-- **Both**, which is on main: `1cd3067`. The layer up to 16,384 writes, full replay beyond.
+- **Both**, which we kept: `1cd3067`. The layer up to 16,384 writes, full replay beyond.
 
 ## Measurements
 
@@ -85,7 +85,7 @@ The layer serves short tails, where it is a fifth of the cost and shows commits 
 has room for a backlog passing through a voter; we did not search for the exact crossing point. A
 short tail is also pinned if its writes are costly, or if redoing them overdraws the allowance.
 Pinned views and the primary use plain Execute, which also gives the property tests an algorithm to
-compare with. Both paths share one set of rules (`judge.go`).
+compare with. Both paths share one set of rules (`booking/judge.go`).
 The price is some 1,200 lines of code.
 
 **Not solved:** readers of a 200,000-write tail under thrash see commits up to 13 s late, and each
@@ -102,9 +102,9 @@ until the verdict turns, and compares with plain execution on the way.
 
 In one process the pinned view looked fine. On a real cluster `bench settle --thrash` gave an
 acknowledgement p99 of 1,190 ms and 26% of a core. Each replica rebased on its own timer, so each showed
-another commit. One write in a hundred is sent again at another replica; that client then carried a
+a different commit. One write in a hundred is sent again at another replica; that client then carried a
 token that its own replica's view was behind, waited, and forced an early rebase.
 
-Now a camp's hub names the commit at which it rebases, and its laptops rebase at the same one. And an
+Now (330d819) a camp's hub names the commit at which it rebases, and its laptops rebase at the same one. And an
 acknowledgement no longer waits for a rebase: it says `pending`. The same run then gave 37 ms and
 12.4% (one run each, on a busy machine).

@@ -4,6 +4,8 @@ The lab's link has no slow start, no loss and no modem queue. These runs had rea
 ([`emberlab plan`](../docs/lab.md#on-several-machines), `bench --cluster`). Every run that we made is here, each made once, with seed 1.
 All that finished passed the benchmark's checks.
 
+They stand in the order in which we made them, so early ones miss targets that later ones meet. The latest are under [a machine for each camp](#a-machine-for-each-camp).
+
 Packets had 1,500 bytes. The round trip was 600 ms from camp to office, 1,200 ms between camps and 30 ms between voters. On each camp's
 machine `tc` allowed 10 Mbit/s down and 2 up, behind FIFO queues of one bandwidth-delay product. The load generator had its own machine, off
 those links, and was at most 10 ms late at p99. Delay began 12 to 17 s before the timed part. The VMs' network uses their own cores,
@@ -69,10 +71,10 @@ up leaves no `settle_s`. But the run had gone wrong before that:
 - The backlog was mostly committed at about 56 s, so the 60 s were at best barely in reach.
 - Commits stalled again and again afterwards, and the voters were in term 12 after 100 s.
 
-The voters' VMs were at most 70% busy over the first 18 s. We have no profile, and **the cause is not known**.
-The logs give a lead. Followers lost and found the primary several times while their links to it stayed up, and a first election came at 20 s, before
-the kill. Two links between voters had carried 42 and 66 MB. Heartbeats may be waiting behind that bulk, or for the replica's lock. The VMs' network,
-which manages a few hundred Mbit/s, may have made it worse.
+The voters' VMs were at most 70% busy over the first 18 s. We had no profile, and so did not know the cause.
+The logs gave a lead. Followers lost and found the primary several times while their links to it stayed up, and a first election came at 20 s, before
+the kill. Two links between voters had carried 42 and 66 MB. We guessed that heartbeats were waiting behind that bulk, or for the replica's lock, and that the VMs' network,
+which manages a few hundred Mbit/s, had made it worse.
 
 That lead was wrong. We reproduced the stall with 113 replicas on one overloaded machine, and the profile showed a loop:
 
@@ -80,8 +82,9 @@ That lead was wrong. We reproduced the stall with 113 replicas on one overloaded
 2. A voter without a leader admitted every backlog at once, and after 2 s began to offer its whole tail to every camp.
 3. With a long tail and no commit for 250 ms it pinned its view and replayed the tail. Commits went on, but it *showed* an old one, which is what looked like a stop.
 
-Now catch-ups share half a voter's cores, and voters collect at Go's usual pace. A voter waits 10 s before it acts as stranded, and leaves a pinned view
+Since 8edcb81, catch-ups share half a voter's cores, and voters collect at Go's usual pace. A voter waits 10 s before it acts as stranded, and leaves a pinned view
 as soon as backlogs are passing again. The same run, which had ended without a primary, then settled in 63 s with every answer right, on a machine with a load above 100.
+[At 600 replicas](#the-mass-return) it later met its target.
 
 ## BBR for a backlog, CUBIC for live traffic
 
@@ -98,7 +101,7 @@ had its three voters on one VM, with no delay between them, two camps sharing a 
 | `auto` | 740, 778, 716 | 1,824, 1,926, 1,783 | 47, 0, 138 |
 
 The median was 669 to 690 ms throughout. So BBR alone is enough to cause the miss, and `auto` stays. We didn't trace the pauses themselves,
-or repeat the run with 600 replicas. After a kill `auto` is no better, and we don't know why reads were refused.
+or repeat the run with 600 replicas. After a kill `auto` is no better, and we [found out only later](resuming.md#refused-reads-after-the-primary-dies) why reads were refused.
 
 `settle` ran with `--uplink-kbit 2000`. Its set-up has no delay, so the staying camps' connections are opened at a round trip of a few
 milliseconds, which then jumps to 600. In the later runs we cut those connections after the jump, and they were opened again.
@@ -111,7 +114,7 @@ milliseconds, which then jumps to 600. In the later runs we cut those connection
 
 On a steady link `auto` is no worse. **After a jump in the round trip it missed the 25 s**, although the returning camp was done within 18.
 Our guess is that a socket that changes to BBR starts from the least round trip that the kernel remembers, and so sends far too little
-until it measures again. That is not confirmed or fixed. A camp that falls back from a fast link to a satellite and keeps its connections could
+until it measures again. We have since [removed that cause](resuming.md#when-the-round-trip-jumps), but not measured again. A camp that falls back from a fast link to a satellite and keeps its connections could
 meet it; `--congestion bbr` avoided it. In those two runs the load generator was also 2.3 and 0.9 s late at p99.
 In all eight, the p99 at an office was 233 to 2,320 ms (target 250), and that of acknowledgements 63 to 139 ms (target 100).
 
@@ -174,7 +177,8 @@ The failed run had two causes.
 ### One camp returns
 
 `settle --history 200000` at 6402b75 took **33.0 s**, against a target of 25; the p99s were 3,355, 99 and 390 ms. The 17 returning replicas shared one VM of 8 cores and kept about 7 busy throughout,
-with the link about a quarter full, so that machine was the limit. (They had 16 cores in the run above that took 20.2 s.) About 4 s went to a replay of the backlog, which a replica that is catching up begins after 15 s.
+with the link about a quarter full, so that machine was the limit. (They had 16 cores in the run above that took 20.2 s.) About 4 s went to a replay of the backlog, which a replica that is catching up began after 15 s.
+Since d293740 it waits a minute.
 
 ### Cost against replicas and against history
 

@@ -35,16 +35,16 @@ We did not measure these three apart.
 
 ## What the emulated link hides
 
-With real packets the same return takes about 18 s; see [separate machines](separate-machines.md).
+With real packets the same return took about 18 s, and about 14 once the upload was paced; see [separate machines](separate-machines.md).
 
 ## Drops and crashes
 
 The benchmark first placed its drops and its crash by the commit that the camp *served*. That stands still until near the end of a return,
 so they came late and looked cheap. They are now placed by the commit that the camp has received.
 
-A crash of the camp server halfway cost about a fifth more bytes, against a target of a tenth. What was in flight is lost twice: once with the server,
-and once when the laptop that took over hands the uplink back a second later. Each new connection also learns its dictionaries afresh. That was later cured: see
-[resuming](resuming.md).
+A crash of the camp server halfway cost about a fifth more bytes, against a target of a tenth. What was in flight was lost twice: once with the server,
+and once when the laptop that took over handed the uplink back a second later. Each new connection also learnt its dictionaries afresh.
+[Resuming](resuming.md) tells how the second loss was cured, and what is left.
 
 ## Acknowledgements during the return
 
