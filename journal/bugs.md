@@ -45,6 +45,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | After one write with the highest stamp, a replica with a slow clock ordered its writes before those that it had seen, until it restarted | the clock capped that stamp each time, and never forgot it | review, then `TestWritesFollowWhatTheySawOnceTheHighestStampHasPassed` | e213e6d |
 | Any laptop could pass on new commits sealed by a removed and revoked voter | a voter's key was good for ever | review | e213e6d |
 | `revoke --wait` succeeded though nothing was revoked | another write had taken the id, and its result was read | review, then `TestRevokeSaysWhenAnotherWriteHasTakenItsID` | 0d193c5 |
+| Finding damage in the history took up to a minute, in which a starting replica accepted no writes (P6) | Pebble tries every repair of one bit before it reports a bad block; see [checking the checks](checking-the-checks.md#flakes) | the running times of `TestDamagedHistoryIsFetchedAgain` | 0997c97 |
 
 ## Known, and not fixed
 
@@ -56,5 +57,4 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up a voter, or the link emulator, for about half a second.
   One of them also needs 47 s of its minute on two cores, and has run out of time there beside the simulation's tests.
-- When a table's checksum fails, Pebble tries every single-bit repair of the block's first 40 KB before it says so. With blocks of 440 KB on an
-  overloaded machine, finding damage took up to 46 s. A replica that is starting takes no writes meanwhile.
+  So each runs alone in its process, and CI gives the simulation the lower priority.

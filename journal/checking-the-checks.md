@@ -1,0 +1,45 @@
+# Checking the checks
+
+Signatures, revocation and changes of the voters altered many existing tests and checkers. A reader who had written none of it went through
+every such change from b218c9c to 8639f33, and asked whether the new check is as strict as the old.
+
+## What had been lost
+
+| change | what it lost | now (5abe279) |
+|-|-|-|
+| The simulation's writes got authors, and some revoke tokens | A long run soon revoked most tokens. In 300 seeds 43% of the commits were rejected unread, so their order didn't matter | An eighth of the tokens can be revoked: 8% of the commits. Bookings rose from 70,000 to 126,000 |
+| The simulation put off all checks of commits while a block was being applied | Entries and digests of such a block went unchecked if the process crashed, or if the next block followed at once | Those are checked at every step again. Only the state's sum and prints wait, and `TestSeeds` demands that some do |
+| `TestBadPeerEndsOnlyItsOwnConnection` was left as it was | Its write of nonsense was now refused for having no signature, before anybody read it | It also sends one that is well signed |
+| `TestReplacedVotersNeverPassForFounders` went with the founders' seats | No real processes showed that two empty voters of three make no majority | `TestEmptyVotersMakeNoMajority`, with new keys and with the old ones |
+| `TestAdministratorsWhoRevokeEachOther` got a setup that fixes the order, after it had failed | The test was wrong, as stamps promise no order of commit. But the other order went untested | A second test leaves the order open, and demands exactly one winner |
+| `audit` allowed any cancel to be rejected, where history is truncated | A dispatcher's cancel could be lost unnoticed | Only a revocation may stop that |
+| The roster was dropped from the messages of the wire's tests | Its round trip | Restored |
+
+## What stands
+
+- The limit on forgetful voters, in the simulation and in `internal/commit`, is the old one while the roster doesn't change.
+- Forced votes are how a handover works; a forced pre-vote is still refused. A stranger's messages are ignored rather than refused, as it may be a new member,
+  and the test checks that it is not followed. A lone empty voter stalls and says why, where it refused to start; it still founds nothing.
+- A fresh key for each attack is stricter, since a shunned key would be hung up on whatever it sent. `--replace` is a new demand of the command.
+- A crew's cancel of an unknown booking gets 200 by design, and the test checks that it does the owner no harm. The log's test now compares authors too.
+  The 403 that left `TestRights` is in `TestCrewChangesOnlyItsOwnBookings`.
+- A falling stamp no longer ends a link, on purpose, and `TestAnotherVersionOfAStreamHoldsNoOtherUp` covers it.
+- The Spin model keeps every old case, with its old verdict. Torture only gained faults. Its judge and Schemathesis's exceptions are unchanged.
+
+## Flakes
+
+We repeated the tests of real processes, with and without the race detector, on 32 cores that other work kept at a load of about 100.
+
+**Damage took up to a minute to find.** `TestDamagedHistoryIsFetchedAgain` took from 7 to 61 s, and each of its waits may take 60. When a block fails its checksum, Pebble
+computes that 300,000 times more in search of a flipped bit. We had known this, and borne it. The store now checks large blocks as they are read, and twelve runs took 6.5 to 8.2 s.
+Cutting ranges into small values would have needed no knowledge of Pebble's format, but a change of ours; that was weighed and not built.
+One earlier failure, whose output was lost, had this test's cluster. It may have been this.
+
+**One election too many.** `TestBadPeerEndsOnlyItsOwnConnection` failed once, under the race detector. All voters lost touch at once, and the test's own attacks paused
+for the same 1.6 s. So the test's process had stopped, which also runs the links of every parallel test. We suspect, and have not shown, that the collector was waiting for another test's large copy.
+The test now runs alone, with the same demands.
+
+**A wrong alarm.** Simulation seed 7301746 reported a broken P1. A crew had by chance sent an administrator's very request under its id. That is a retry, by design,
+but the check compared authors too. It now compares the requests, and the seed passes unchanged.
+
+`TestIdleLinkIsQuietAfterTenThousandRestarts` is simulated, so it can't flake: it spends 8,181 of its 10,000 bytes every time. Schemathesis drew a new seed in each run, and in CI now has a fixed one.
