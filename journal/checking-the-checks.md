@@ -39,6 +39,10 @@ One earlier failure, whose output was lost, had this test's cluster. It may have
 for the same 1.6 s. So the test's process had stopped, which also runs the links of every parallel test. We suspect, and have not shown, that the collector was waiting for another test's large copy.
 The test now runs alone, with the same demands.
 
+**A crash before the sync.** `TestStolenLaptopBlocksNoOtherStream` failed once in twelve runs. It killed a server just after that had shown its first commits, and then wanted reads from it in a camp
+that was cut off. The server came back empty. Nothing promises otherwise: it begins that sync at once, but doesn't wait for it. This test and one in `restart_test.go` now wait until the commits are saved,
+and `TestLoneBlockIsSyncedAtOnce` demands the prompt sync that they had relied on.
+
 **A wrong alarm.** Simulation seed 7301746 reported a broken P1. A crew had by chance sent an administrator's very request under its id. That is a retry, by design,
 but the check compared authors too. It now compares the requests, and the seed passes unchanged.
 

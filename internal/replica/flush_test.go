@@ -43,6 +43,17 @@ func TestAWriteLeavesTheSavedTailOnlyOnceItsCommitIsDurable(t *testing.T) {
 	expectSaved(0, "with its commit on disk")
 }
 
+// The link may be gone for days after it, and the machine may crash meanwhile.
+func TestLoneBlockIsSyncedAtOnce(t *testing.T) {
+	g := newLaptop(t)
+	l := g.greeted(server)
+	g.Effects()
+	g.must(g.Receive(l, wire.Commits{Block: oneRange.span(0, 1, bayou.Full)}))
+	if !g.Effects().FlushHistory {
+		t.Error("no sync is asked for")
+	}
+}
+
 // nextBlock returns what a new primary with this log would propose first.
 func nextBlock(l *bayou.Log[*booking.State, *booking.Layer]) bayou.Block {
 	draft := l.NewDraft(new(rules))

@@ -115,6 +115,7 @@ func TestStolenLaptopWritesInNobodyElsesName(t *testing.T) {
 func TestStolenLaptopBlocksNoOtherStream(t *testing.T) {
 	const laptop, server = "camp-1-laptop-1", "camp-1-server"
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
+	l.awaitSaved(server)
 	l.must(errors.Join(l.Cut("camp-1"), l.Kill(server)))
 	thief, crew, flights := l.newForger("thief"), l.at(laptop), bookFlights("crew", 600)
 

@@ -40,6 +40,7 @@ func TestAcknowledgedWritesSurviveACrashOfEverything(t *testing.T) {
 
 func TestCutOffCampAgreesAndCarriesADeadLaptopsWrite(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})
+	l.awaitSaved("camp-1-laptop-2")
 	l.must(l.Cut("camp-1"))
 
 	// The laptops are never up together, so each books T-14 unaware of the other.
