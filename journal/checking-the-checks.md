@@ -40,10 +40,13 @@ for the same 1.6 s. So the test's process had stopped, which also runs the links
 The test now runs alone, with the same demands.
 
 **A crash before the sync.** `TestStolenLaptopBlocksNoOtherStream` failed once in twelve runs. It killed a server just after that had shown its first commits, and then wanted reads from it in a camp
-that was cut off. The server came back empty. Nothing promises otherwise: it begins that sync at once, but doesn't wait for it. This test and one in `restart_test.go` now wait until the commits are saved,
+that was cut off. By elimination, the server had come back empty. Nothing promises otherwise: it begins that sync at once, but doesn't wait for it. This test and one in `restart_test.go` now wait until the commits are saved,
 and `TestLoneBlockIsSyncedAtOnce` demands the prompt sync that they had relied on.
 
 **A wrong alarm.** Simulation seed 7301746 reported a broken P1. A crew had by chance sent an administrator's very request under its id. That is a retry, by design,
 but the check compared authors too. It now compares the requests, and the seed passes unchanged.
 
 `TestIdleLinkIsQuietAfterTenThousandRestarts` is simulated, so it can't flake: it spends 8,181 of its 10,000 bytes every time. Schemathesis drew a new seed in each run, and in CI now has a fixed one.
+
+In all the end-to-end suite ran 28 times, 10 of them under the race detector, and only those two runs failed. The simulation ran 21,000 fresh seeds, with that one alarm.
+`.ci/run` with an empty build cache takes 81 minutes of CPU time, and took 9 minutes on that busy machine.
