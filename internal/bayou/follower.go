@@ -31,11 +31,16 @@ const (
 	debtMax        = 500_000
 )
 
-// passingMin is how many writes at once count as a backlog on its way through.
-const passingMin = 512
+const (
+	// passingMin is how many writes at once count as a backlog on its way through.
+	passingMin = 512
+	// ownFollowedMax is the same for a replica's own, whose clients are waiting. To pin
+	// instead would hide the commits that are about to answer them.
+	ownFollowedMax = followedMax / 2
+)
 
 // SetPassing says whether writes that arrive here are being committed within moments. If
-// so, other replicas' backlogs are put off: executing them would only delay their commit.
+// so, backlogs are put off: executing them would only delay their commit.
 func (l *Log[S, L]) SetPassing(passing bool) { l.passing = passing }
 
 // PuttingOff reports whether all that keeps the log Busy is a backlog that is passing.
@@ -48,7 +53,9 @@ func (l *Log[S, L]) PuttingOff() bool {
 // for them, as they are when a change touches them all.
 func replayWorkMax(writes int) int { return lookWorkMax + ordinaryWorkMax*writes }
 
-func (f *follower[L]) tooDear() bool { return f.debt > debtMax || f.work > replayWorkMax(f.len) }
+func (f *follower[L]) tooDear() bool { return f.work > replayWorkMax(f.len) }
+
+func (f *follower[L]) overdrawn() bool { return f.debt > debtMax }
 
 func (f *follower[L]) repay(work int) { f.debt = max(f.debt-work, 0) }
 
@@ -94,10 +101,11 @@ func (l *Log[S, L]) addLacking(budget *int) (all bool) {
 	passing := l.passing && l.tail.len-f.len > passingMin
 	f.putOff = false
 	var lacking runs
-	if passing { // every look comes this way, and a mass return has hundreds of streams
-		lacking = lacking.with(l.tail.streams[l.own.Stream], l.cursor(l.own.Stream))
-	} else {
+	switch {
+	case !passing:
 		lacking = l.tail.runs(l.cursor)
+	case !l.ownBacklogPassing(): // every look comes this way, and a mass return has hundreds of streams
+		lacking = lacking.with(l.tail.streams[l.own.Stream], l.cursor(l.own.Stream))
 	}
 	for h := range lacking.inOrder() {
 		for t := l.touched(); *budget > 0 && t != nil && t.Compare(h.Write) < 0; t = l.touched() {
@@ -115,6 +123,14 @@ func (l *Log[S, L]) addLacking(budget *int) (all bool) {
 	}
 	f.putOff = passing
 	return true
+}
+
+func (l *Log[S, L]) ownUncommitted() int { return int(l.own.Seq - l.committed[l.own.Stream]) }
+
+// ownBacklogPassing reports whether this replica has a backlog, and recent commits have taken some.
+func (l *Log[S, L]) ownBacklogPassing() bool {
+	at, moved := l.movedAt[l.own.Stream]
+	return l.ownUncommitted() > ownFollowedMax && moved && l.head.Commit-at <= 2*followedMax
 }
 
 func (l *Log[S, L]) redo() (work int) {

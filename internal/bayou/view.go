@@ -29,7 +29,7 @@ func (l *Log[S, L]) Wary() bool { return l.waryFor > 0 }
 
 // mustPin reports whether the tail has become too long or too costly for a follower.
 func (l *Log[S, L]) mustPin() bool {
-	if f := l.follower; f != nil && (f.len > followedMax || f.tooDear()) {
+	if f := l.follower; f != nil && (f.len > followedMax || f.tooDear() || f.overdrawn() && !l.passing) {
 		return true
 	}
 	return l.pinned == nil && (l.Wary() || l.tail.len > followedMax && !l.passing)
@@ -67,7 +67,7 @@ func (l *Log[S, L]) tailWithin(writesMax, workMax int) bool {
 
 // showHeadIfCheap ends the pinning as soon as one reader can wait for the whole tail.
 func (l *Log[S, L]) showHeadIfCheap() {
-	mostlyPassing := l.passing && !l.Wary() && len(l.tail.streams[l.own.Stream]) <= passingMin && l.tail.len > followedMax/4
+	mostlyPassing := l.passing && !l.Wary() && l.ownUncommitted() <= ownFollowedMax && l.tail.len > followedMax/4
 	if l.pinned == nil || mostlyPassing || l.tailWithin(followedMax/4, lookWorkMax/2) {
 		l.showHead()
 	}
