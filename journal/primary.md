@@ -90,3 +90,23 @@ These are not figures from real machines, and they are from before that change.
 | The primary is killed, and its links close | 110 / 145 ms | 110 / 135 ms |
 | The primary is paused, and falls silent | 630 / 1,555 ms | 590 / 1,270 ms |
 | A voter returns with an old disk | 70 / 100 ms | 75 / 95 ms |
+
+## The ceiling, and the cliff behind it
+
+Three voters held 25,500 to 36,000 writes a second once signatures were in, and a little beyond that the p99 jumped from a quarter of a second to 3 to 8 s. All
+figures here are from alternating runs on a quiet 32-core machine. A profile showed half of a voter's lock going on tentative results.
+
+- **Don't work out what nobody will read.** A write with `wait=committed` was first executed tentatively, and that result was thrown away 100 ms later. Now that happens
+  only if the wait runs out. The ceiling went from 33,000, 25,500 and 36,000 (`9f800f4`) to 48,000 three times (`d293740`). The benchmark's clients nearly all wait for their commits,
+  so traffic that asks for tentative results will stay near the lower figure.
+- **Twice as many blocks in flight** was our guess for the rest, and wrong: the p99 was 245 against 213 ms at 52,000 a second, 2,735 against 3,373 at 58,000, and 284 against 2,318
+  at 64,000. But that a run at 64,000 could nearly hold showed that the cliff was no lack of capacity.
+- **A voter must not pin.** After any hiccup a voter's own tail passed 16,384 writes, and it pinned its view. That hid the very commits that its clients were waiting for, and spent
+  the lock on replaying writes that were about to commit. Now a voter whose own backlog is committing puts it off, as it already did with others'.
+
+| p99 to final, ms | 56,000 a second | 64,000 | 72,000 |
+|-|-|-|-|
+| pinning (`e118660`) | 5,515 | 4,772 | 6,346 |
+| putting off | 277 | 762 | 604 |
+
+The price is that a tentative read at such a voter lacks its newest writes for a moment, and one whose session names them waits.

@@ -62,3 +62,20 @@ func TestPinnedLogAppliesARangeInSlices(t *testing.T) {
 		t.Errorf("shows %+v, want %+v", camp.Shown(), primary.Head())
 	}
 }
+
+func TestOwnBacklogIsPutOffOnlyWhileItPasses(t *testing.T) {
+	primary := newSite(1, 1)
+	primary.SetPassing(true)
+	writes := primary.backlog(20_000, time.Unix(2e9, 0))
+	mustPropose(t, primary)
+	newest := writes[len(writes)-1].Name
+
+	if view, ok := primary.Tentative(); !ok || view.Has(newest) || primary.Pinned() || !primary.PuttingOff() {
+		t.Errorf("a passing backlog was executed, or readers were pinned or kept waiting")
+	}
+	primary.SetPassing(false)
+	primary.finishReplay()
+	if view, ok := primary.Tentative(); !ok || !view.Has(newest) {
+		t.Errorf("the view still lacks the backlog after commits have stopped")
+	}
+}
