@@ -90,3 +90,30 @@ Every replica started again, and none logged a warning. Afterwards a voter was e
 (A voter is now [removed and replaced](changing-voters.md).)
 
 The four machines repeated this after snapshots were changed, laid out by `emberlab plan` and with disks at full speed. Five of the cuts hit all voters, and two the camp while it was cut off.
+
+## The check again, with signatures
+
+A third recorder and judge, again written from the documents alone, after signatures, revocation and changing voters had been added. 36 clients with ten tokens
+sent about 1,500 writes a second on 60 resources. Three tokens were revoked in each run, and on separate machines a laptop too. Every run under faults is here.
+
+| commit | run | faults | requests | commits | settled in | violations |
+|-|-|-|-|-|-|-|
+| 17b7dc5 | six machines, 150 s | 26 power cuts | 94,656 | 255,243 | 8.0 s | 0 |
+| 17b7dc5 | six machines, 160 s | 6 power cuts, 4 partitions, 3 pauses, 7 empty or old disks, 3 handovers, 2 removals | 98,583 | 261,375 | 7.5 s | 0 |
+| 17b7dc5 | one machine, `geo`, 120 s | 38 kills, 9 cuts, 4 pauses, 12 empty or old disks, 4 handovers | 67,032 | 178,310 | 1.0 s | **1** |
+| 69d00d0 | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 75,765 | 206,225 | 2.4 s | 0 |
+| 69d00d0 | one machine, `geo`, 100 s | 28 kills, 7 cuts, 4 pauses, 9 empty or old disks, 4 handovers | 52,946 | 139,730 | 0.9 s | 0 |
+
+**The violation.** A camp server accepted a booking under an id that a cancel had taken at an office, and the client waited for the commit. It was told the cancel's
+result as its own, while its booking was logged as `conflict`. With two bookings, a script shows it every time: the loser is told `booked`, with the winner's slots.
+
+No acknowledged write was lost, but for those that the revoked laptop took from about the time of its revocation. The six machines were 2-core VMs: three voters, a learner, and
+600 ms away a camp server and a machine with two laptops. Before the load they went through all of [the guide](../docs/operations.md).
+
+The judge was corrected twice, and the first two records judged again:
+
+- It learnt of outages only by polling, missed short ones, and so reported 97 requests that a dying replica left unanswered. It is now told when each replica went down; all 97 fell at such times.
+- It expected a crew's amend or cancel of another's *cancelled* booking to be denied. The amend is rejected for the cancellation, and the cancel is `applied`. Neither changes anything, so [api.md](../docs/api.md#writes) now says so.
+
+The script also expected that a laptop revoked in a cut-off camp could get no more writes committed. It dialled the voters itself and was ahead of its revocation.
+That is within the rules, but [security.md](../docs/security.md#revocation) had said that it takes backdating.
