@@ -46,7 +46,19 @@ and `TestLoneBlockIsSyncedAtOnce` demands the prompt sync that they had relied o
 **A wrong alarm.** Simulation seed 7301746 reported a broken P1. A crew had by chance sent an administrator's very request under its id. That is a retry, by design,
 but the check compared authors too. It now compares the requests, and the seed passes unchanged.
 
-`TestIdleLinkIsQuietAfterTenThousandRestarts` is simulated, so it can't flake: it spends 8,181 of its 10,000 bytes every time. Schemathesis drew a new seed in each run, and in CI now has a fixed one.
+`TestIdleLinkIsQuietAfterTenThousandRestarts` is simulated, so it can't flake: it spends 8,181 of its 10,000 bytes every time. Schemathesis drew a new seed in each run, and in CI now takes it from the commit.
 
 In all the end-to-end suite ran 28 times, 10 of them under the race detector, and only those two runs failed. The simulation ran 21,000 fresh seeds, with that one alarm.
 `.ci/run` with an empty build cache takes 81 minutes of CPU time, and took 9 minutes on that busy machine.
+
+## A second reader
+
+Somebody who had written none of the changes above then read them, from 9f800f4 to 8a3806f.
+
+- **Seed 7301746: the checker was wrong.** Fingerprints leave the author out. The new check still fails from the first seed if a replica takes a different write for a retry.
+  The other changes to the simulation's checks, to `audit` and to the wire's tests lose nothing. But the simulation's authors name no replica, so it can't see that only a replica's own tentative copy may answer a retry.
+- **The two tests that killed a replica before its sync were wrong**, as P1 covers only acknowledged writes. `TestLoneBlockIsSyncedAtOnce` fails if that sync is put off.
+- **`TestBadPeerEndsOnlyItsOwnConnection` demands what it did, but under less load.** That the test was at fault is likely, not shown: its attacks wait for their victim, so a stalled voter would have paused them too.
+- **A fixed seed for Schemathesis was a loss**, since CI would have drawn the same requests for ever. Each commit now has its own.
+- **Starting from one packet after a cut is what TCP does** after a timeout (RFC 5681). The emulator then grows faster than TCP, doubling in half a round trip, which flatters a surviving connection's time but no count of bytes.
+  [The account of it](resuming.md) is fair. Mind its caveat: what a sender puts into a dead link, beyond what was in the air, is not counted, and would take two drops well over 10%.
