@@ -19,7 +19,7 @@ const (
 	Rejected  Outcome = "rejected"  // recorded, with no effect
 	Pending   Outcome = "pending"   // stored by a replica that is too far behind to say
 	Duplicate Outcome = "duplicate" // in the log: a later copy of a request
-	Conflict  Outcome = "conflict"  // in the log: a different write under a known id
+	Conflict  Outcome = "conflict"  // a different write came first under its id
 )
 
 // A Denial says why a write's author was not allowed to make it.

@@ -20,9 +20,20 @@ type waitFlags struct {
 
 // await returns a write's final result, or its tentative one once the time is up.
 func (f waitFlags) await(ctx context.Context, d *desk, r client.Result) (client.Result, error) {
+	return f.repeat(r, func(wait client.Option) (client.Result, error) { return d.Result(ctx, r.ID, wait) })
+}
+
+// awaitOwn is await for a write at hand. It asks by sending that again, since the id alone
+// gives the result of whichever write has come first under it.
+func (f waitFlags) awaitOwn(ctx context.Context, d *desk, w client.Write, r client.Result) (client.Result, error) {
+	w.ID = r.ID
+	return f.repeat(r, func(wait client.Option) (client.Result, error) { return d.Submit(ctx, w, wait) })
+}
+
+func (f waitFlags) repeat(r client.Result, ask func(wait client.Option) (client.Result, error)) (client.Result, error) {
 	// A replica holds an answer for a limited time, so a long wait takes several.
 	for deadline := time.Now().Add(f.Timeout); r.State != client.Committed && time.Now().Before(deadline); {
-		next, err := d.Result(ctx, r.ID, client.WaitCommitted(max(time.Until(deadline), 0)))
+		next, err := ask(client.WaitCommitted(max(time.Until(deadline), 0)))
 		if err != nil {
 			return r, err
 		}
@@ -34,6 +45,8 @@ func (f waitFlags) await(ctx context.Context, d *desk, r client.Result) (client.
 // verdict turns a result into the command's exit code.
 func (f waitFlags) verdict(r client.Result) error {
 	switch {
+	case r.Outcome == client.Conflict:
+		return exitError{exitRejected, fmt.Errorf("a different write has taken the id %s; make this one again under another", r.ID)}
 	case f.Wait && r.State != client.Committed:
 		return exitError{exitTentative, fmt.Errorf("%s is stored, but not final after %s; see `emberline status`", r.ID, f.Timeout)}
 	case r.Outcome != client.Rejected:
@@ -65,7 +78,7 @@ func (f *writeFlags) submit(ctx context.Context, d *desk, w client.Write) error 
 	d.remember(func(p *profile.Profile) { p.Add(profile.Write{Books: w.Book != nil, Told: r}) })
 	if f.Wait && r.State != client.Committed {
 		fmt.Fprintln(os.Stderr, phrase.Result(r, time.Local), "- waiting for the final result")
-		if r, err = f.await(ctx, d, r); err != nil {
+		if r, err = f.awaitOwn(ctx, d, w, r); err != nil {
 			return err
 		}
 		d.told(r)

@@ -10,13 +10,13 @@ import (
 )
 
 // awaitFinal makes results final as their writes commit, and reports whether all had by the deadline.
-func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, results []replica.Result) bool {
+func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, subs []replica.Submission, results []replica.Result) bool {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	for part := range slices.Chunk(results, recordsPerCall) {
+	for from := 0; from < len(subs); from += recordsPerCall {
 		// New writes commit in the order of the batch, so one wait usually does for all.
-		for i := len(part) - 1; i >= 0; i-- {
-			if part[i].Commit == 0 && (!r.awaitCommit(ctx, part[i].ID) || r.lookUpFinal(ctx, s, part) != nil) {
+		for i := min(from+recordsPerCall, len(subs)) - 1; i >= from; i-- {
+			if results[i].Commit == 0 && (!r.awaitCommit(ctx, subs[i].ID) || r.lookUpFinal(ctx, s, subs[from:i+1], results[from:i+1]) != nil) {
 				return false
 			}
 		}
@@ -24,23 +24,24 @@ func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Ses
 	return true
 }
 
-// lookUpFinal replaces those of the results that have become final.
-func (r *run) lookUpFinal(ctx context.Context, s *replica.Session, results []replica.Result) error {
+// lookUpFinal replaces those of the results that have become final, until the last has.
+// Its ID is committed by now, but perhaps for a different write.
+func (r *run) lookUpFinal(ctx context.Context, s *replica.Session, subs []replica.Submission, results []replica.Result) error {
 	return r.until(ctx, &r.moved, func() (done bool, err error) {
 		for i := range results {
 			if results[i].Commit != 0 {
 				continue
 			}
-			rec, err := r.replica.Record(s, replica.Committed, results[i].ID)
+			result, err := r.replica.FinalResult(s, subs[i])
 			if _, behind := errors.AsType[*replica.BehindError](err); behind {
 				return false, nil
 			} else if err == nil {
-				results[i] = rec.Result
+				results[i] = result
 			} else if !errors.Is(err, replica.ErrUnknown) {
 				return true, err
 			}
 		}
-		return true, nil
+		return results[len(results)-1].Commit != 0, nil
 	})
 }
 

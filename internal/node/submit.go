@@ -49,7 +49,7 @@ func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Sub
 		return nil, err
 	}
 	results := receipt.Pending()
-	if time.Now().Before(deadline) && r.awaitFinal(ctx, deadline, s, results) {
+	if time.Now().Before(deadline) && r.awaitFinal(ctx, deadline, s, subs, results) {
 		return results, nil
 	}
 

@@ -33,6 +33,8 @@ type Record struct {
 	Result
 	Request *booking.Request
 	Trimmed bool // Request is only what truncation has left of it
+
+	print uint32 // of its body, if it was found by its ID and that is known
 }
 
 // Read returns a view of the state, which is good until the next call.
@@ -69,9 +71,11 @@ func (r *Replica) record(v reading, id string) (rec Record, err error) {
 		return Record{}, ErrUnknown
 	case k.Commit == 0:
 		body, verdict := v.execution(id, k)
-		return describe(v.state, 0, bayou.Entry{ID: id, Body: body, Verdict: verdict})
+		rec, err = describe(v.state, 0, bayou.Entry{ID: id, Body: body, Verdict: verdict})
+	default:
+		rec, err = r.committedRecord(bayou.CSN(k.Commit), true)
 	}
-	rec, err = r.committedRecord(bayou.CSN(k.Commit), true)
+	rec.print = k.Print
 	for _, c := range k.Conflicts {
 		rec.Conflicts = append(rec.Conflicts, bayou.CSN(c))
 	}

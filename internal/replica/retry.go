@@ -73,6 +73,32 @@ func (r *Replica) priorCopy(sub Submission, print uint32) (priorCopy, error) {
 	return priorCopy{}, nil
 }
 
+// resultOf returns the result of an accepted write. That is its ID's, unless a different
+// write, which this replica had not seen, has come first under that ID.
+func (r *Replica) resultOf(v reading, sub Submission) (Result, error) {
+	rec, err := r.record(v, sub.ID)
+	if err != nil {
+		return Result{}, err
+	}
+	print := booking.Fingerprint(sub.Body)
+	req := new(booking.Request)
+	if rec.print == print || rec.print == 0 && req.Decode(sub.Body) == nil && couldHaveGiven(req, rec) {
+		return rec.Result, nil
+	}
+	lost := Result{ID: sub.ID, Outcome: booking.Conflict, Reason: v.state.Explain(sub.ID, req, &booking.Verdict{Outcome: booking.Conflict})}
+	for _, c := range rec.Conflicts {
+		b, err := r.history.Read(c, true)
+		if err != nil {
+			return Result{}, err
+		}
+		if e := b.Entries[c-b.First]; e.Print == print || e.Form == bayou.Full && booking.Fingerprint(e.Body) == print {
+			lost.Commit = c
+			break
+		}
+	}
+	return lost, nil
+}
+
 // couldHaveGiven reports whether a trimmed record might be the result of req.
 func couldHaveGiven(req *booking.Request, rec Record) bool {
 	kept := rec.Request

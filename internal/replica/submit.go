@@ -19,7 +19,7 @@ var ErrDiskFull = errors.New("the disk is full")
 
 // A Receipt stands for accepted writes that are not yet acknowledged.
 type Receipt struct {
-	ids     []string
+	subs    []Submission
 	needs   Session // what a view must hold to give their results
 	blind   bool    // the replica lacked something that the client had seen or done
 	tail    store.Mark
@@ -28,9 +28,9 @@ type Receipt struct {
 
 // Pending returns a result for each of the receipt's writes, with no outcome yet.
 func (r *Receipt) Pending() []Result {
-	results := make([]Result, len(r.ids))
-	for i, id := range r.ids {
-		results[i] = Result{ID: id, Pending: true}
+	results := make([]Result, len(r.subs))
+	for i, sub := range r.subs {
+		results[i] = Result{ID: sub.ID, Pending: true}
 	}
 	return results
 }
@@ -46,10 +46,9 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt := &Receipt{ids: make([]string, len(subs)), blind: !r.holds(s)}
+	receipt := &Receipt{subs: subs, blind: !r.holds(s)}
 	fresh := make([]Submission, 0, len(subs))
 	for i, sub := range subs {
-		receipt.ids[i] = sub.ID
 		if c := known[i].commit; c != 0 {
 			s.saw(c)
 			receipt.history = r.history.Mark()
@@ -112,14 +111,22 @@ func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon 
 		r.rebase.wanted = r.rebase.wanted || !receipt.blind
 		return results, !receipt.blind && r.log.Shown().Commit >= receipt.needs.Commit, nil
 	}
-	for i, id := range receipt.ids {
-		rec, err := r.record(v, id)
-		if err != nil {
+	for i, sub := range receipt.subs {
+		if results[i], err = r.resultOf(v, sub); err != nil {
 			return nil, false, err
 		}
-		results[i] = rec.Result
 	}
 	s.saw(r.log.Shown().Commit)
 	r.shorten(s)
 	return results, false, nil
+}
+
+// FinalResult returns what the committed view holds of an accepted write. That is ErrUnknown,
+// or a result with no Commit, until the write itself has committed.
+func (r *Replica) FinalResult(s *Session, sub Submission) (Result, error) {
+	v, err := r.open(s, Committed)
+	if err != nil {
+		return Result{}, err
+	}
+	return r.resultOf(v, sub)
 }

@@ -91,6 +91,11 @@ var violations = []struct {
 		s.book(2, "x", "a", 5)
 		s.commit("a", Conflict)
 	}},
+	{"a write is answered with its rival's result", ExactlyOnce, func(s *script) {
+		a := bookA(s)
+		s.commit("a", Conflict)
+		s.op(2, "y", Op{Kind: Submit, Writes: []client.Write{booking("a", 5)}, Waited: true, Code: http.StatusOK, Results: []Result{a}})
+	}},
 	{"a conflict goes unlisted", ExactlyOnce, func(s *script) {
 		a := bookA(s)
 		s.book(2, "y", "a", 5)
@@ -269,6 +274,11 @@ var allowed = []struct {
 		s.op(1, "y", refusal(booking("a", 1), 0))
 		bookA(s)
 		s.commit("a", Duplicate)
+	}},
+	{"a write is told that it has lost its id", 0, func(s *script) {
+		bookA(s)
+		lost := s.commit("a", Conflict)
+		s.op(2, "y", Op{Kind: Submit, Writes: []client.Write{booking("a", 5)}, Waited: true, Code: http.StatusOK, Results: []Result{lost}})
 	}},
 	{"an id is reused", 0, func(s *script) {
 		s.book(2, "y", "a", 5)

@@ -126,15 +126,15 @@ func (c *checker) judgeSubmit(e *Event) {
 func (c *checker) mayClash(e *Event) bool {
 	for i := range e.Op.Writes {
 		w := &e.Op.Writes[i]
-		r := c.request(w.ID)
-		this := r.body(w)
-		for _, other := range r.bodies {
-			if other != this && other.copies > 0 && other.firstCall < e.At {
-				return true
-			}
+		if r := c.request(w.ID); r.hadRival(r.body(w), e.At) {
+			return true
 		}
 	}
 	return false
+}
+
+func (r *request) hadRival(b *body, at time.Duration) bool {
+	return slices.ContainsFunc(r.bodies, func(other *body) bool { return other != b && other.copies > 0 && other.firstCall < at })
 }
 
 func (c *checker) judgeAcks(e *Event) {
@@ -155,13 +155,32 @@ func (c *checker) judgeAcks(e *Event) {
 			c.judgeBlindness(e, r, r.body(&op.Writes[i]), held.floor)
 			c.judgeOrder(e, r, held.wrote, "in the client's session, which the replica claimed to cover")
 		}
-		c.judgeResult(e, r, got, before.floor)
+		c.judgeAnswer(e, r, r.body(&op.Writes[i]), got, before.floor)
 		batch = batch.raise(r)
 		s.wrote = s.wrote.raise(r)
 	}
 	c.origin(op.Replica).acknowledge(batch, op.Call, e.At, c.faults)
 	if !op.Waited && len(op.Results) > 0 && op.Results[0].Outcome != Pending {
 		s.covers[op.Replica] = cover{s.floor, s.wrote, op.Call}
+	}
+}
+
+// judgeAnswer holds the answer to a write to that write, which may have lost its id to another.
+func (c *checker) judgeAnswer(e *Event, r *request, b *body, got Result, floor uint64) {
+	lost := r.winner != nil && r.winner != b
+	switch {
+	case got.Outcome != Conflict && got.State == Committed && lost:
+		c.fail(ExactlyOnce, e, ids(r.id), "%s answered a write with %s, the result of a different one", e.Op.Replica, show(got))
+	case got.Outcome != Conflict:
+		c.judgeResult(e, r, got, floor)
+	case got.ID != r.id || len(got.Slots) > 0 || (got.State == Committed) != (got.Commit > 0):
+		c.fail(Contract, e, ids(r.id), "%s is no result for %s", show(got), r.id)
+	case !r.hadRival(b, e.At):
+		c.fail(ExactlyOnce, e, ids(r.id), "%s called %s a conflict, but no different write had been sent", e.Op.Replica, r.id)
+	case got.State == Committed && (r.winner == b || !slices.Contains(r.conflicts, got.Commit)):
+		c.fail(Final, e, ids(r.id), "%s showed %s, but the final log has no such conflict", e.Op.Replica, show(got))
+	case got.State == Committed:
+		c.session(e.Op).see(got.Commit)
 	}
 }
 

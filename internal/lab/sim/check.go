@@ -204,6 +204,23 @@ func (p *process) checkResult(r replica.Result) {
 	}
 }
 
+// checkAnswer holds a result to the write that it answers, which may have lost its ID.
+func (p *process) checkAnswer(sub replica.Submission, r replica.Result) {
+	w := p.world
+	switch lost := r.Outcome == booking.Conflict; {
+	case lost && !w.requests.reused[r.ID]:
+		p.violate("P2", "calls %s a conflict, though no other write has its ID", r.ID)
+	case lost && r.Commit != 0:
+		p.checkFinal(r)
+	case !lost:
+		p.checkResult(r)
+	}
+	// Only a voter is sure to have the print that tells two writes apart.
+	if p.machine.role == wire.Voter && r.Commit != 0 && r.Commit <= p.head && !w.requests.repeats(sub, w.ledger.at(r.Commit).Write) {
+		p.violate("P2", "answers %s with the result of a different write", r.ID)
+	}
+}
+
 func (p *process) checkFinal(r replica.Result) {
 	if r.Commit > p.shown {
 		p.violate("P5", "gives a result from commit %d while it shows %d", r.Commit, p.shown)

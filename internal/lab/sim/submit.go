@@ -15,6 +15,7 @@ const resultPatience = 2 * time.Second
 // A submission is a client's call that a replica has taken and not yet answered.
 type submission struct {
 	session  replica.Session
+	subs     []replica.Submission
 	receipt  *replica.Receipt
 	copies   []bayou.Name // of each request: the write that the replica will vouch for
 	deadline time.Duration
@@ -23,7 +24,7 @@ type submission struct {
 
 // submit hands writes to the replica. If it takes them, reply comes later, unless it crashes.
 func (p *process) submit(session replica.Session, subs []replica.Submission, reply func(replica.Session, []replica.Result)) (err error) {
-	s := &submission{session: cloneSession(session), reply: reply}
+	s := &submission{session: cloneSession(session), subs: subs, reply: reply}
 	held := append(p.log().Tips(), namesIn(p.saved)...)
 	p.do(func() {
 		if s.receipt, err = p.replica.Submit(&s.session, subs); err == nil {
@@ -106,8 +107,8 @@ func (p *process) acknowledge(s *submission, results []replica.Result) {
 		promised[name.Stream] = max(promised[name.Stream], name.Seq)
 	}
 	p.world.tally["writes acknowledged"] += len(results)
-	for _, r := range results {
-		p.checkResult(r)
+	for i, r := range results {
+		p.checkAnswer(s.subs[i], r)
 	}
 	s.reply(s.session, results)
 }
