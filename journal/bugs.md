@@ -46,13 +46,14 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | Any laptop could pass on new commits sealed by a removed and revoked voter | a voter's key was good for ever | review | e213e6d |
 | `revoke --wait` succeeded though nothing was revoked | another write had taken the id, and its result was read | review, then `TestRevokeSaysWhenAnotherWriteHasTakenItsID` | 0d193c5 |
 | Finding damage in the history took up to a minute, in which a starting replica accepted no writes (P6) | Pebble tries every repair of one bit before it reports a bad block; see [checking the checks](checking-the-checks.md#flakes) | the running times of `TestDamagedHistoryIsFetchedAgain` | 0997c97 |
+| A write that lost its id was told the winner's result, as `booked` with another crew's slots (P2) | the answer was looked up by id alone. Our own checkers did the same, and now hold an answer to its write | the independent check, then `TestWriteThatLosesItsIDIsNotToldTheWinnersResult` | HASH1 |
+| A wait for a commit that ran out said `pending` though the replica had caught up; a stored write could be answered with an error if the node started over; a link could sleep through a rebase | slips in d293740 and 4e57769 | review, each with a failing test | HASH2 |
 
 ## Known, and not fixed
 
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - When the round trip jumps under an open connection, `--congestion auto` slowed a return to 30 s. [The likely cause is removed](resuming.md#when-the-round-trip-jumps), but that is not measured.
-- Past the ceiling of about 48,000 writes a second, latency doesn't rise gradually but jumps to several seconds.
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up a voter, or the link emulator, for about half a second.

@@ -20,23 +20,24 @@ func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Su
 // SubmitAndWait is Submit for a client that will wait some time for final results. Only if
 // that runs out are the writes executed tentatively.
 func (n *Node) SubmitAndWait(ctx context.Context, s *replica.Session, subs []replica.Submission, patience time.Duration) ([]replica.Result, error) {
+	var stored []replica.Result
 	for deadline := time.Now().Add(patience); ; {
 		r := n.run.Load()
 		results, err := r.submit(ctx, s, subs, deadline)
-		if err != ErrStopped {
-			return results, err
-		}
-		if n.awaitSuccessor(ctx, r) {
-			continue
-		}
 		if results != nil {
-			err = nil // the writes are stored, and the client must be told so
+			stored = results
 		}
-		return results, err
+		switch {
+		case err == ErrStopped && n.awaitSuccessor(ctx, r):
+		case stored != nil:
+			return stored, nil // whatever has gone wrong since, the client must be told of that
+		default:
+			return nil, err
+		}
 	}
 }
 
-// submit returns some results, if only pending ones, whenever the writes are on disk.
+// submit returns some results, if only pending ones and beside an error, once the writes are on disk.
 func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Submission, deadline time.Time) ([]replica.Result, error) {
 	var receipt *replica.Receipt
 	err := r.until(ctx, &r.flushed, func() (done bool, err error) {
@@ -49,8 +50,11 @@ func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Sub
 		return nil, err
 	}
 	results := receipt.Pending()
-	if time.Now().Before(deadline) && r.awaitFinal(ctx, deadline, s, subs, results) {
-		return results, nil
+	if time.Now().Before(deadline) {
+		if r.awaitFinal(ctx, deadline, s, subs, results) {
+			return results, nil
+		}
+		r.tell(func() { r.replica.LookAgain(receipt) })
 	}
 
 	replay, cancel := context.WithTimeout(ctx, resultPatience)
@@ -64,8 +68,5 @@ func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Sub
 		}
 		return !soon, err
 	})
-	if err == replay.Err() {
-		err = nil
-	}
 	return results, err
 }

@@ -50,8 +50,9 @@ func (r *Replica) paceRebase() {
 	inStep := r.log.Shown().Commit < hubAt && hubAt <= r.head()
 	if inStep || now-p.restingSince >= r.rebaseGap(hubAt != 0) {
 		p.began, p.at, p.wanted = now, r.head(), false
+		applying := r.log.Applying() // which a rebase ends, and links wait for
 		r.log.Rebase()
-		r.effects.Moved = r.effects.Moved || !r.log.Rebasing()
+		r.effects.Moved = r.effects.Moved || applying || !r.log.Rebasing()
 	}
 }
 

@@ -98,6 +98,11 @@ func (r *Replica) Durable(receipt *Receipt) bool {
 	return r.flush.tailSaved >= receipt.tail && r.flush.historySaved >= receipt.history
 }
 
+// LookAgain lets Results give outcomes if the replica has caught up with the client since.
+func (r *Replica) LookAgain(receipt *Receipt) {
+	receipt.blind = receipt.blind && !r.holds(&receipt.needs)
+}
+
 // Results returns the results of a receipt's writes. They are all pending if the replica
 // is behind the client; then soon is set if a replay in progress will mend that.
 func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon bool, err error) {
