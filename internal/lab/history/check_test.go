@@ -29,6 +29,11 @@ func (s *script) await(by int, at, id string, hour Minute) {
 	s.op(by, at, Op{Kind: Submit, Writes: []client.Write{booking(id, hour)}, Waited: true, Code: http.StatusOK, Results: []Result{r}})
 }
 
+// lose books under the id a, and is given an answer that says conflict.
+func (s *script) lose(by int, at string, hour Minute, r Result) {
+	s.op(by, at, Op{Kind: Submit, Writes: []client.Write{booking("a", hour)}, Waited: true, Code: http.StatusOK, Results: []Result{r}})
+}
+
 func bookingRead(id string, b Booking) Op {
 	return Op{Kind: ReadBooking, Key: id, Code: http.StatusOK, Booking: &b}
 }
@@ -215,8 +220,30 @@ var violations = []struct {
 		s.commit("a", Booked, slot(1))
 	}},
 	{"a write that waited is taken under an id that the replica knows", ExactlyOnce, func(s *script) {
-		a := bookA(s)
-		s.op(2, "x", Op{Kind: Submit, Writes: []client.Write{booking("a", 5)}, Waited: true, Code: http.StatusOK, Results: []Result{a}})
+		bookA(s)
+		s.lose(2, "x", 5, s.commit("a", Conflict))
+	}},
+	{"a conflict is final before an earlier commit was sent", OneOrder, func(s *script) {
+		bookA(s)
+		s.commit("b", Booked, slot(9))
+		s.lose(2, "y", 5, s.commit("a", Conflict))
+		s.book(3, "z", "b", 9)
+	}},
+	{"a write that is known to have won is called a conflict", OwnWrites, func(s *script) {
+		s.book(2, "y", "a", 5)
+		s.read(1, "x", bookA(s))
+		s.lose(1, "x", 1, tentative("a", Conflict))
+		s.commit("a", Conflict)
+	}},
+	{"a conflict lists one that never was", Final, func(s *script) {
+		bookA(s)
+		lost := s.commit("a", Conflict)
+		lost.Conflicts = []uint64{1}
+		s.lose(2, "y", 5, lost)
+	}},
+	{"a conflict has no state", Contract, func(s *script) {
+		bookA(s)
+		s.lose(2, "y", 5, Result{ID: "a", Outcome: Conflict})
 		s.commit("a", Conflict)
 	}},
 	{"a read fails", Contract, func(s *script) { s.op(1, "x", Op{Kind: ReadResult, Code: http.StatusInternalServerError}) }},
@@ -277,8 +304,7 @@ var allowed = []struct {
 	}},
 	{"a write is told that it has lost its id", 0, func(s *script) {
 		bookA(s)
-		lost := s.commit("a", Conflict)
-		s.op(2, "y", Op{Kind: Submit, Writes: []client.Write{booking("a", 5)}, Waited: true, Code: http.StatusOK, Results: []Result{lost}})
+		s.lose(2, "y", 5, s.commit("a", Conflict))
 	}},
 	{"an id is reused", 0, func(s *script) {
 		s.book(2, "y", "a", 5)

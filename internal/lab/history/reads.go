@@ -53,12 +53,17 @@ func (c *checker) judgeCommitted(e *Event, r *request, got Result) {
 		c.fail(Final, e, ids(r.id), "%s showed %s, but the final log has %s", e.Op.Replica, show(got), show(want))
 		return
 	}
-	if reach := c.timeline.reach(e.At); r.commit > reach {
-		c.fail(OneOrder, e, ids(r.id, c.log[reach].ID), "%s was shown as commit %d before commit %d had been sent", r.id, r.commit, reach+1)
+	c.seeCommitted(e, r, got)
+}
+
+// seeCommitted raises the client's floor to a result that is in the final log, if it could have been there by then.
+func (c *checker) seeCommitted(e *Event, r *request, got Result) {
+	if reach := c.timeline.reach(e.At); got.Commit > reach {
+		c.fail(OneOrder, e, ids(r.id, c.log[reach].ID), "%s was shown as commit %d before commit %d had been sent", r.id, got.Commit, reach+1)
 		return
 	}
 	s := c.session(e.Op)
-	s.see(r.commit)
+	s.see(got.Commit)
 	for _, commit := range got.Conflicts {
 		if !slices.Contains(r.conflicts, commit) {
 			c.fail(Final, e, ids(r.id), "%s lists commit %d as a conflict, and the final log does not", r.id, commit)

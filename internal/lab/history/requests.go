@@ -167,20 +167,34 @@ func (c *checker) judgeAcks(e *Event) {
 
 // judgeAnswer holds the answer to a write to that write, which may have lost its id to another.
 func (c *checker) judgeAnswer(e *Event, r *request, b *body, got Result, floor uint64) {
-	lost := r.winner != nil && r.winner != b
 	switch {
-	case got.Outcome != Conflict && got.State == Committed && lost:
+	case got.Outcome == Conflict:
+		c.judgeConflict(e, r, b, got, floor)
+	case got.State == Committed && r.winner != nil && r.winner != b:
 		c.fail(ExactlyOnce, e, ids(r.id), "%s answered a write with %s, the result of a different one", e.Op.Replica, show(got))
-	case got.Outcome != Conflict:
+	default:
 		c.judgeResult(e, r, got, floor)
-	case got.ID != r.id || len(got.Slots) > 0 || (got.State == Committed) != (got.Commit > 0):
+	}
+}
+
+// judgeConflict is judgeResult for an answer which says that b has lost its id.
+func (c *checker) judgeConflict(e *Event, r *request, b *body, got Result, floor uint64) {
+	op := e.Op
+	asRejection := got
+	asRejection.Outcome = Rejected
+	switch {
+	case got.ID != r.id || !wellFormed(asRejection):
 		c.fail(Contract, e, ids(r.id), "%s is no result for %s", show(got), r.id)
 	case !r.hadRival(b, e.At):
-		c.fail(ExactlyOnce, e, ids(r.id), "%s called %s a conflict, but no different write had been sent", e.Op.Replica, r.id)
+		c.fail(ExactlyOnce, e, ids(r.id), "%s called %s a conflict, but no different write had been sent", op.Replica, r.id)
 	case got.State == Committed && (r.winner == b || !slices.Contains(r.conflicts, got.Commit)):
-		c.fail(Final, e, ids(r.id), "%s showed %s, but the final log has no such conflict", e.Op.Replica, show(got))
+		c.fail(Final, e, ids(r.id), "%s showed %s, but the final log has no such conflict", op.Replica, show(got))
 	case got.State == Committed:
-		c.session(e.Op).see(got.Commit)
+		c.seeCommitted(e, r, got)
+	case r.commit <= floor && r.winner == b:
+		c.fail(OwnWrites, e, ids(r.id), "client %d had seen commit %d, yet %s calls commit %d (%s) a tentative conflict", op.Client, floor, op.Replica, r.commit, r.id)
+	default:
+		c.sighted(e, r)
 	}
 }
 

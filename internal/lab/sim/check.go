@@ -205,19 +205,31 @@ func (p *process) checkResult(r replica.Result) {
 }
 
 // checkAnswer holds a result to the write that it answers, which may have lost its ID.
-func (p *process) checkAnswer(sub replica.Submission, r replica.Result) {
-	w := p.world
-	switch lost := r.Outcome == booking.Conflict; {
-	case lost && !w.requests.reused[r.ID]:
-		p.violate("P2", "calls %s a conflict, though no other write has its ID", r.ID)
-	case lost && r.Commit != 0:
-		p.checkFinal(r)
+// The replica holds that write as own.
+func (p *process) checkAnswer(sub replica.Submission, own bayou.Name, r replica.Result) {
+	w, lost := p.world, r.Outcome == booking.Conflict
+	switch {
 	case !lost:
 		p.checkResult(r)
+	case !w.requests.reused[r.ID]:
+		p.violate("P2", "calls %s a conflict, though no other write has its ID", r.ID)
+	case r.Commit != 0:
+		p.checkFinal(r)
+	default:
+		p.checkTentativeConflict(sub, own)
 	}
 	// Only a voter is sure to have the print that tells two writes apart.
-	if p.machine.role == wire.Voter && r.Commit != 0 && r.Commit <= p.head && !w.requests.repeats(sub, w.ledger.at(r.Commit).Write) {
+	if (lost || p.machine.role == wire.Voter) && r.Commit != 0 && r.Commit <= p.head && !w.requests.repeats(sub, w.ledger.at(r.Commit).Write) {
 		p.violate("P2", "answers %s with the result of a different write", r.ID)
+	}
+}
+
+func (p *process) checkTentativeConflict(sub replica.Submission, own bayou.Name) {
+	l := p.world.ledger
+	if first := l.first[sub.ID]; first != 0 && first <= p.shown && p.world.requests.repeats(sub, l.at(first).Write) {
+		p.violate("P4", "calls %s a conflict at commit %d, though it won its ID at %d", sub.ID, p.shown, first)
+	} else if c := l.writes[own].commit; c != 0 && c <= p.shown {
+		p.violate("P4", "calls %s tentative at commit %d, though it committed as a conflict at %d", sub.ID, p.shown, c)
 	}
 }
 

@@ -108,7 +108,7 @@ func (p *process) acknowledge(s *submission, results []replica.Result) {
 	}
 	p.world.tally["writes acknowledged"] += len(results)
 	for i, r := range results {
-		p.checkAnswer(s.subs[i], r)
+		p.checkAnswer(s.subs[i], s.copies[i], r)
 	}
 	s.reply(s.session, results)
 }
