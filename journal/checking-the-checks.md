@@ -62,3 +62,8 @@ Somebody who had written none of the changes above then read them, from 9f800f4 
 - **A fixed seed for Schemathesis was a loss**, since CI would have drawn the same requests for ever. Each commit now has its own.
 - **Starting from one packet after a cut is what TCP does** after a timeout (RFC 5681). The emulator then grows faster than TCP, doubling in half a round trip, which flatters a surviving connection's time but no count of bytes.
   [The account of it](resuming.md) is fair. Mind its caveat: what a sender puts into a dead link, beyond what was in the air, is not counted, and would take two drops well over 10%.
+
+Another reader took c24d18e, after which a write may be answered `conflict`.
+
+- **Both checkers had become stricter for other answers, but let that one off.** Torture's judge passed four wrong answers that it used to refuse, such as a conflict that was final before an earlier commit had been sent, and the simulation any tentative conflict under a reused id. Both check these again, and the four are tests.
+- **The simulation hardly gets there:** 300 seeds gave six tentative conflicts and no final one, and missed a planted bug that kept them all tentative. It also excuses a replica without prints, which [does give a rival's result](fault-runs.md#the-check-again-with-signatures).
