@@ -4,7 +4,7 @@ The lab's link has no slow start, no loss and no modem queue. These runs had rea
 ([`emberlab plan`](../docs/lab.md#on-several-machines), `bench --cluster`). Every run that we made is here, each made once, with seed 1.
 All that finished passed the benchmark's checks.
 
-They stand in the order in which we made them, so early ones miss targets that later ones meet. The latest are under [a machine for each camp](#a-machine-for-each-camp).
+They stand in the order in which we made them, so early ones miss targets that later ones meet. The latest are [at 69d00d0](#at-69d00d0), and those before them under [a machine for each camp](#a-machine-for-each-camp).
 
 Packets had 1,500 bytes. The round trip was 600 ms from camp to office, 1,200 ms between camps and 30 ms between voters. On each camp's
 machine `tc` allowed 10 Mbit/s down and 2 up, behind FIFO queues of one bandwidth-delay product. The load generator had its own machine, off
@@ -114,8 +114,8 @@ milliseconds, which then jumps to 600. In the later runs we cut those connection
 
 On a steady link `auto` is no worse. **After a jump in the round trip it missed the 25 s**, although the returning camp was done within 18.
 Our guess is that a socket that changes to BBR starts from the least round trip that the kernel remembers, and so sends far too little
-until it measures again. We have since [removed that cause](resuming.md#when-the-round-trip-jumps), but not measured again. A camp that falls back from a fast link to a satellite and keeps its connections could
-meet it; `--congestion bbr` avoided it. In those two runs the load generator was also 2.3 and 0.9 s late at p99.
+until it measures again. We have since [removed that cause](resuming.md#when-the-round-trip-jumps), and [one later run](#real-packets-again) took 13.2 s. A camp that falls back from a fast link to a satellite and keeps its connections could
+have met it; `--congestion bbr` avoided it. In those two runs the load generator was also 2.3 and 0.9 s late at p99.
 In all eight, the p99 at an office was 233 to 2,320 ms (target 250), and that of acknowledgements 63 to 139 ms (target 100).
 
 ## A machine for each camp
@@ -182,7 +182,7 @@ Since d293740 it waits a minute.
 
 ### Cost against replicas and against history
 
-[The plot](../docs/scale.svg) was first drawn from these single runs, by [these commands](../docs/benchmarks.md#cost-against-replicas-and-against-history).
+[The plot](../docs/scale.svg), since [drawn again](#the-plot), was first drawn from these single runs, by [these commands](../docs/benchmarks.md#cost-against-replicas-and-against-history).
 The first two are from 6308424 on one busy 32-core machine, and the others are the first two `surge` runs above.
 
 | replicas | 56 | 209 | 600 | 1,008 |
@@ -201,3 +201,66 @@ History was measured at 4e57769, with eight replicas and the generator on a VM o
 
 **Memory follows live bookings only in part.** One costs 29 bytes, but a write that leaves nothing live still costs 18, since every id is remembered in memory for ever, to recognise retries.
 Only the calendars follow the bookings: they took 76 MB with 10 million live and 21 MB with 2 million. Moving old ids to disk was not tried.
+
+## At 69d00d0
+
+We wanted to repeat all of the above on 43 VMs, but could get only 18, of 8 cores each. They ran `surge` at 600 replicas, and `settle` at size `small`.
+**`settle` at 600, the mass return, the cut office, the lost office and 1,008 replicas were not repeated**, so the change to the replay in d293740 has not been timed at that size.
+Delay, rates and `--uplink-kbit 2000` were as above, but all voters were 30 ms apart. "Busy" includes time that a VM's host withheld, at times 3 of its 8 cores.
+
+### `surge` again
+
+The generator and each voter had a VM. The 35 camps shared twelve, up to three to a VM and its link, with no delay between those.
+
+| | commits a second | p99 ms: camp final | office final | ack | reads refused |
+|-|-|-|-|-|-|
+| before the kill | 3,029 | 804 | 99 | 36 | 0 of 36,157 |
+| the 10 s after it | 3,013 | 1,398 | 290 | 40 | 45 of 5,930 |
+
+`failover_s` was 0.23 and `quiet_s` 1.1, with no needless election. The median laptop took **0.046 cores** (worst 0.092), 119 MB (123) and 85 MB of disk (86); the primary 0.74 cores.
+An idle link of three camps carried 569 B/s, or 190 for each. The machines were not the limit: the camps' were 37% busy, and 61% at worst; the generator was 1.4 ms late at p99.
+We did not trace the 45 refused reads; the window for [such refusals](resuming.md#refused-reads-after-the-primary-dies) is smaller than it was, but not shut.
+
+### Real packets again
+
+Four `small` clusters ran side by side, twice. Each had a VM for its generator and one for its returning camp. Its two staying camps shared a third and its link (in the two rows marked †, they had one each),
+and all twelve voters shared five. Loss began 14 s before the return, and the drop came after 4.5 MB down, about half.
+
+| `--congestion` | link | `settle_s` | target | bytes a write, up / down | p99 ms: camp final (2,000) | office final (250) | ack (100) |
+|-|-|-|-|-|-|-|-|
+| `auto` | clean | 13.6 | 25 | 10.4 / 8.8 | 1,410 | 236 | 88 |
+| `bbr` | clean | 15.2 | 25 | 10.2 / 8.8 | **2,417** | 238 | **181** |
+| `cubic` | clean | 12.6 | 25 | 11.0 / 8.7 | 1,009 | 173 | 24 |
+| `auto` † | clean; the staying camps' round trip jumps | 13.2 | 25 | 10.2 / 8.8 | 1,211 | **533** | 63 |
+| `auto` | loss; no link from 8.5 to 17.8 s | 28.5 | 60 | 11.7 / 8.8 | 933 | 173 | 83 |
+| `cubic` | loss; from 9.0 to 17.7 s | 27.4 | 60 | 11.8 / 8.8 | 1,045 | 154 | 53 |
+| `cubic` † | loss; from 8.6 to 18.5 s | 28.8 | 60 | 11.6 / 8.8 | 814 | 133 | 52 |
+| `bbr` | loss and a drop | never timed | 60 | | | | |
+
+No read was refused, `redo_per_write` was 1.3 to 2.0, and the generators were at most 12 ms late at p99.
+The last run was lost to our own script, which stopped waiting while the camp was still taking its backlog, at a steady 1,200 writes a second, on the VM whose host withheld most.
+That VM also served the clean `bbr` run, so these runs don't rank the three settings. In the clean runs three of the voters' VMs were about 80% busy and the returning camps' peaked at 6.2 to 7.1 cores,
+so the machines may have caused the missed latencies.
+
+**The jump in the round trip no longer costs time.** The staying camps opened their connections without delay, 14 s before the return their round trip rose to 600 ms, and they kept those connections.
+`ss` showed them on CUBIC throughout, as [intended](resuming.md#when-the-round-trip-jumps). That took 13.2 s, against 32.5 and 29.6 at c605842. It is one run, and many other changes lie between.
+
+### The plot
+
+[The plot](../docs/scale.svg) now shows only 69d00d0. The point at 600 is the `surge` above. All others are single runs on one busy 32-core machine, at low priority beside other work (21 to 29 cores in use).
+
+| replicas | 56 | 209 | 600 |
+|-|-|-|-|
+| the median laptop's cores | 0.110 | 0.053 | 0.046 |
+| its memory, MB | 125 | 125 | 119 |
+| its disk, MB (the run at 600 was three times as long) | 73 | 74 | 85 |
+| an idle link, B/s (at 600 with TCP's acknowledgements) | 132 | 132 | 190 |
+
+That machine spoiled the latencies. With 56 replicas the p99s were 852, 125 and **51** ms, and `failover_s` 0.23; with 209, **1,394, 568 and 365**, and 0.71, the generator being 181 ms late at p99.
+
+| million writes; of them live bookings | 1; 1 | 2; 2 | 5; 5 | 10; 10 | 6; 2 | 10; 2 |
+|-|-|-|-|-|-|-|
+| a laptop's memory, MB | 93 | 122 | 205 | 343 | 188 | 260 |
+| its disk, MB | 40 | 66 | 146 | 279 | 157 | 248 |
+
+A live booking costs 28 bytes of memory and a write that leaves nothing live 17, much as before.
