@@ -10,13 +10,13 @@ import (
 )
 
 // awaitFinal makes results final as their writes commit, and reports whether all had by the deadline.
-func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, subs []replica.Submission, results []replica.Result) bool {
+func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, receipt *replica.Receipt, results []replica.Result) bool {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	for from := 0; from < len(subs); from += recordsPerCall {
+	for from := 0; from < len(results); from += recordsPerCall {
 		// New writes commit in the order of the batch, so one wait usually does for all.
-		for i := min(from+recordsPerCall, len(subs)) - 1; i >= from; i-- {
-			if results[i].Commit == 0 && (!r.awaitCommit(ctx, subs[i].ID) || r.lookUpFinal(ctx, s, subs[from:i+1], results[from:i+1]) != nil) {
+		for i := min(from+recordsPerCall, len(results)) - 1; i >= from; i-- {
+			if results[i].Commit == 0 && (!r.awaitCommit(ctx, results[i].ID) || r.lookUpFinal(ctx, s, receipt, results[:i+1], from) != nil) {
 				return false
 			}
 		}
@@ -24,15 +24,15 @@ func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Ses
 	return true
 }
 
-// lookUpFinal replaces those of the results that have become final, until the last has.
+// lookUpFinal replaces those of results[from:] that have become final, until the last has.
 // Its ID is committed by now, but perhaps for a different write.
-func (r *run) lookUpFinal(ctx context.Context, s *replica.Session, subs []replica.Submission, results []replica.Result) error {
+func (r *run) lookUpFinal(ctx context.Context, s *replica.Session, receipt *replica.Receipt, results []replica.Result, from int) error {
 	return r.until(ctx, &r.moved, func() (done bool, err error) {
-		for i := range results {
+		for i := from; i < len(results); i++ {
 			if results[i].Commit != 0 {
 				continue
 			}
-			result, err := r.replica.FinalResult(s, subs[i])
+			result, err := r.replica.FinalResult(s, receipt, i)
 			if _, behind := errors.AsType[*replica.BehindError](err); behind {
 				return false, nil
 			} else if err == nil {

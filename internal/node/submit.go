@@ -51,7 +51,7 @@ func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Sub
 	}
 	results := receipt.Pending()
 	if time.Now().Before(deadline) {
-		if r.awaitFinal(ctx, deadline, s, subs, results) {
+		if r.awaitFinal(ctx, deadline, s, receipt, results) {
 			return results, nil
 		}
 		r.tell(func() { r.replica.LookAgain(receipt) })

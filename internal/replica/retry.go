@@ -23,24 +23,28 @@ type priorCopy struct {
 	commit        bayou.CSN
 	tentative     *bayou.Write
 	same, differs bool
+	first         int // where its ID first comes in the batch
 }
 
 // priorCopies looks up the IDs of a batch, which may also repeat one of its own.
 func (r *Replica) priorCopies(subs []Submission) ([]priorCopy, error) {
 	known := make([]priorCopy, len(subs))
-	inBatch := make(map[string]uint32, len(subs))
+	inBatch := make(map[string]int, len(subs))
 	for i, sub := range subs {
 		print := booking.Fingerprint(sub.Body)
 		prior, err := r.priorCopy(sub, print)
 		if err != nil {
 			return nil, err
 		}
-		earlier, repeated := inBatch[sub.ID]
-		if prior.differs || (repeated && earlier != print) {
+		first, repeated := inBatch[sub.ID]
+		if !repeated {
+			first, inBatch[sub.ID] = i, i
+		}
+		if prior.differs || (repeated && booking.Fingerprint(subs[first].Body) != print) {
 			return nil, &ConflictError{Index: i, ID: sub.ID}
 		}
-		prior.same = prior.same || repeated
-		known[i], inBatch[sub.ID] = prior, print
+		prior.same, prior.first = prior.same || repeated, first
+		known[i] = prior
 	}
 	return known, nil
 }
@@ -73,30 +77,49 @@ func (r *Replica) priorCopy(sub Submission, print uint32) (priorCopy, error) {
 	return priorCopy{}, nil
 }
 
-// resultOf returns the result of an accepted write. That is its ID's, unless a different
-// write, which this replica had not seen, has come first under that ID.
-func (r *Replica) resultOf(v reading, sub Submission) (Result, error) {
+// resultOf returns the result of a receipt's ith write. That is its ID's, unless a different
+// write, which this replica had not seen or couldn't tell from it, has come first under that ID.
+func (r *Replica) resultOf(v reading, receipt *Receipt, i int) (Result, error) {
+	sub := receipt.subs[i]
 	rec, err := r.record(v, sub.ID)
-	if err != nil {
-		return Result{}, err
+	if err != nil || rec.print == booking.Fingerprint(sub.Body) {
+		return rec.Result, err
 	}
-	print := booking.Fingerprint(sub.Body)
-	req := new(booking.Request)
-	if rec.print == print || rec.print == 0 && req.Decode(sub.Body) == nil && couldHaveGiven(req, rec) {
-		return rec.Result, nil
-	}
-	lost := Result{ID: sub.ID, Outcome: booking.Conflict, Reason: v.state.Explain(sub.ID, req, &booking.Verdict{Outcome: booking.Conflict})}
+	own := receipt.copies[i]
+	lost := Result{ID: sub.ID, Outcome: booking.Conflict, Reason: v.state.Explain(sub.ID, nil, &booking.Verdict{Outcome: booking.Conflict})}
 	for _, c := range rec.Conflicts {
-		b, err := r.history.Read(c, true)
+		b, err := r.history.Read(c, false)
 		if err != nil {
 			return Result{}, err
 		}
-		if e := b.Entries[c-b.First]; e.Print == print || e.Form == bayou.Full && booking.Fingerprint(e.Body) == print {
+		if b.Entries[c-b.First].Name == own {
 			lost.Commit = c
-			break
 		}
 	}
-	return lost, nil
+	switch {
+	case rec.print != 0 || lost.Commit != 0:
+		return lost, nil
+	case r.log.ShownCommitted(own) && len(rec.Conflicts) < booking.ConflictsMax:
+		return rec.Result, nil // it was that write, or a duplicate of it
+	}
+	return Result{ID: sub.ID, Pending: true}, nil // with no print here, only the primary can tell
+}
+
+// copiesOf names the write that stands for each of a batch, whose new ones followed the given name.
+func copiesOf(known []priorCopy, before bayou.Name) []bayou.Name {
+	copies := make([]bayou.Name, len(known))
+	for i, prior := range known {
+		switch {
+		case prior.tentative != nil:
+			copies[i] = prior.tentative.Name
+		case prior.same:
+			copies[i] = copies[prior.first]
+		default:
+			before.Seq++
+			copies[i] = before
+		}
+	}
+	return copies
 }
 
 // couldHaveGiven reports whether a trimmed record might be the result of req.

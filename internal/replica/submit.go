@@ -20,8 +20,9 @@ var ErrDiskFull = errors.New("the disk is full")
 // A Receipt stands for accepted writes that are not yet acknowledged.
 type Receipt struct {
 	subs    []Submission
-	needs   Session // what a view must hold to give their results
-	blind   bool    // the replica lacked something that the client had seen or done
+	copies  []bayou.Name // the write that stands for each, unless it was known to be committed
+	needs   Session      // what a view must hold to give their results
+	blind   bool         // the replica lacked something that the client had seen or done
 	tail    store.Mark
 	history store.Mark
 }
@@ -60,13 +61,14 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 			fresh = append(fresh, sub)
 		}
 	}
+	var last bayou.Name
 	if len(fresh) > 0 {
-		last, err := r.accept(fresh)
-		if err != nil {
+		if last, err = r.accept(fresh); err != nil {
 			return nil, err
 		}
 		s.wrote(last)
 	}
+	receipt.copies = copiesOf(known, bayou.Name{Stream: last.Stream, Seq: last.Seq - uint64(len(fresh))})
 	receipt.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
 	r.flushFor(receipt)
 	return receipt, nil
@@ -116,8 +118,8 @@ func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon 
 		r.rebase.wanted = r.rebase.wanted || !receipt.blind
 		return results, !receipt.blind && r.log.Shown().Commit >= receipt.needs.Commit, nil
 	}
-	for i, sub := range receipt.subs {
-		if results[i], err = r.resultOf(v, sub); err != nil {
+	for i := range results {
+		if results[i], err = r.resultOf(v, receipt, i); err != nil {
 			return nil, false, err
 		}
 	}
@@ -126,12 +128,12 @@ func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon 
 	return results, false, nil
 }
 
-// FinalResult returns what the committed view holds of an accepted write. That is ErrUnknown,
+// FinalResult returns what the committed view holds of a receipt's ith write. That is ErrUnknown,
 // or a result with no Commit, until the write itself has committed.
-func (r *Replica) FinalResult(s *Session, sub Submission) (Result, error) {
+func (r *Replica) FinalResult(s *Session, receipt *Receipt, i int) (Result, error) {
 	v, err := r.open(s, Committed)
 	if err != nil {
 		return Result{}, err
 	}
-	return r.resultOf(v, sub)
+	return r.resultOf(v, receipt, i)
 }

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/wire"
 )
 
@@ -22,5 +24,25 @@ func TestBlindWriteHasAnOutcomeAfterAWaitInWhichTheReplicaCaughtUp(t *testing.T)
 	}
 	if g.must(g.Receive(g.greeted(server), wire.Commits{Block: block})); pending() {
 		t.Error("it is still pending")
+	}
+}
+
+func TestWriteUnderAnIDWithoutAPrintIsNotGivenThatIDsResult(t *testing.T) {
+	g, b := newLaptop(t), oneRange.span(0, 3, bayou.Trimmed)
+	for i := range b.Entries {
+		b.Entries[i].Print = 0
+	}
+	g.must(g.Receive(g.greeted(server), wire.Commits{Block: b}))
+
+	// All that is left of a rejected write is its operation, so any other might be a retry of it.
+	full := oneRange.span(0, 3, bayou.Full).Entries
+	rejected := full[slices.IndexFunc(full, func(e bayou.Entry) bool {
+		var v booking.Verdict
+		return v.Decode(e.Verdict) == nil && v.Outcome == booking.Rejected
+	})]
+	var s Session
+	results, _, err := g.Results(&s, must(g.Submit(&s, []Submission{{ID: rejected.ID, Body: rejected.Body}})))
+	if err != nil || !results[0].Pending {
+		t.Errorf("got %+v and %v, where only the primary can tell", results, err)
 	}
 }

@@ -218,8 +218,7 @@ func (p *process) checkAnswer(sub replica.Submission, own bayou.Name, r replica.
 	default:
 		p.checkTentativeConflict(sub, own)
 	}
-	// Only a voter is sure to have the print that tells two writes apart.
-	if (lost || p.machine.role == wire.Voter) && r.Commit != 0 && r.Commit <= p.head && !w.requests.repeats(sub, w.ledger.at(r.Commit).Write) {
+	if r.Commit != 0 && r.Commit <= p.head && !w.requests.repeats(sub, w.ledger.at(r.Commit).Write) {
 		p.violate("P2", "answers %s with the result of a different write", r.ID)
 	}
 }
