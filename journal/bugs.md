@@ -48,7 +48,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | Finding damage in the history took up to a minute, in which a starting replica accepted no writes (P6) | Pebble tries every repair of one bit before it reports a bad block; see [checking the checks](checking-the-checks.md#flakes) | the running times of `TestDamagedHistoryIsFetchedAgain` | 0997c97 |
 | A write that lost its id was told the winner's result, as `booked` with another crew's slots (P2) | the answer was looked up by id alone. Our own checkers did the same, and now hold an answer to its write | the independent check, then `TestWriteThatLosesItsIDIsNotToldTheWinnersResult` | c24d18e |
 | A wait for a commit that ran out said `pending` though the replica had caught up; a stored write could be answered with an error if the node started over; a link could sleep through a rebase | slips in d293740 and 4e57769 | review, each with a failing test | 6ee46f6 |
-| The same wrong answer remained at a camp that had the winner only trimmed, without its print | the first fix guessed from the result whether it was a retry. Now the answer is `pending` until the write's own copy commits, and the simulation exempts no replica | the repeated independent check | HASH |
+| The same wrong answer remained at a camp that had the winner only trimmed, without its print | the first fix guessed from the result whether it was a retry. Now the answer is `pending` until the write's own copy commits, and the simulation exempts no replica | the repeated independent check | 2608435 |
 
 ## Known, and not fixed
 
