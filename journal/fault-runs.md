@@ -106,6 +106,7 @@ sent about 1,500 writes a second on 60 resources. Three tokens were revoked in e
 | 69d00d0 | one machine, `geo`, 100 s | 28 kills, 7 cuts, 4 pauses, 9 empty or old disks, 4 handovers | 52,946 | 139,730 | 0.9 s | 0 |
 | f592ef3 | one machine, `geo`, 120 s | 37 kills, 9 cuts, 4 pauses, 12 empty or old disks, 4 handovers | 63,765 | 173,819 | 0.8 s | 0 |
 | f592ef3 | `torture --duration 4m --rate 3000 --seed 5` beside it, with its own judge | 136, of 24 kinds | 1,064,625 | 785,954 | 0.1 s | 0 |
+| f592ef3 | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 75,348 | 203,888 | 5.0 s | 0 |
 
 **The violation.** A camp server accepted a booking under an id that a cancel had taken at an office, and the client waited for the commit. It was told the cancel's
 result as its own, while its booking was logged as `conflict`. With two bookings, a script shows it every time: the loser is told `booked`, with the winner's slots.
@@ -116,7 +117,7 @@ A voter answered both with 409. The camp server, which had been sent those resul
 a booking of T-3 on 20 August was told that it had T-2 on 3 August, finally.
 
 No acknowledged write was lost, but for those that the revoked laptop took from about the time of its revocation, and 2,226 that torture [excused](../docs/promises.md#what-is-excused) with their wiped or restored disks. The six machines were 2-core VMs: three voters, a learner, and
-600 ms away a camp server and a machine with two laptops. Before the load they went through all of [the guide](../docs/operations.md).
+600 ms away a camp server and a machine with two laptops. Before the load they went through all of [the guide](../docs/operations.md), at 17b7dc5 and at f592ef3.
 
 The judge was corrected twice, and the first two records judged again:
 
