@@ -62,6 +62,9 @@ At 806e0a8, seeds 1 to 50,001 all passed, in 174 minutes of processor time on th
 8.5 million views replayed and 12,414 cut-off camps that agreed. The slowest settled in 10.5 s. The 600-replica run (seed 1, 6,949 commits)
 passed and settled in 1 s.
 
+At 69d00d0, with signatures, revocations and changes of voters, 50,000 new seeds from 9,000,001 all passed, in 30 minutes on 12 cores. The slowest settled in 11.25 s.
+The 600-replica run passed too.
+
 ## Can it fail?
 
 Twelve bugs were planted, one at a time, with 300 seeds each. [A later round](planted-bugs.md) put fifteen to every kind of test.
