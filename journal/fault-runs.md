@@ -107,17 +107,23 @@ sent about 1,500 writes a second on 60 resources. Three tokens were revoked in e
 | f592ef3 | one machine, `geo`, 120 s | 37 kills, 9 cuts, 4 pauses, 12 empty or old disks, 4 handovers | 63,765 | 173,819 | 0.8 s | 0 |
 | f592ef3 | `torture --duration 4m --rate 3000 --seed 5` beside it, with its own judge | 136, of 24 kinds | 1,064,625 | 785,954 | 0.1 s | 0 |
 | f592ef3 | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 75,348 | 203,888 | 5.0 s | 0 |
+| 2608435 | one machine, `geo`, 120 s | 38 kills, 9 cuts, 4 pauses, 12 empty or old disks, 4 handovers | 66,451 | 177,378 | 0.9 s | 0 |
+| 2608435 | the same `torture` beside it | 136, of 24 kinds | 1,062,846 | 786,482 | 2.1 s | 0 |
+| 2608435 | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 74,825 | 203,230 | 5.3 s | 0 |
 
 **The violation.** A camp server accepted a booking under an id that a cancel had taken at an office, and the client waited for the commit. It was told the cancel's
 result as its own, while its booking was logged as `conflict`. With two bookings, a script shows it every time: the loser is told `booked`, with the winner's slots.
 c24d18e answers `conflict` instead. At f592ef3 the script passes, and so does the run that had found it, with the same seed and length.
 
-**What is left of it.** Under that load the voters never truncate. So we cut a camp off until the office had dropped two bookings from its log, let it catch up, and sent it different bookings under their ids.
+**What was left of it.** Under that load the voters never truncate. So we cut a camp off until the office had dropped two bookings from its log, let it catch up, and sent it different bookings under their ids.
 A voter answered both with 409. The camp server, which had been sent those results without prints, gave the earlier results as theirs, and both were logged as `conflict`:
-a booking of T-3 on 20 August was told that it had T-2 on 3 August, finally.
+a booking of T-3 on 20 August was told that it had T-2 on 3 August, finally. At 2608435 both are told `conflict`, and true retries there still get the first result.
 
-No acknowledged write was lost, but for those that the revoked laptop took from about the time of its revocation, and 2,226 that torture [excused](../docs/promises.md#what-is-excused) with their wiped or restored disks. The six machines were 2-core VMs: three voters, a learner, and
-600 ms away a camp server and a machine with two laptops. Before the load they went through all of [the guide](../docs/operations.md), at 17b7dc5 and at f592ef3.
+**One of the script's checks failed at 2608435**, having passed before, and we did not run it again. A camp server was revoked with `issued`, and after 30 s its laptop's status still didn't say `revoked`.
+By the logs, the voters had dropped the server before the revocation reached it. The laptop stayed linked to it, and no voter turned the laptop away. That looks like a race, in code that the commit didn't touch. It is not fixed.
+
+No acknowledged write was lost, but for those that the revoked laptop took from about the time of its revocation, and those [excused](../docs/promises.md#what-is-excused) with their wiped or restored disks: 2,226 and 1,117 in torture, and 100 on one machine at 2608435. The six machines were 2-core VMs: three voters, a learner, and
+600 ms away a camp server and a machine with two laptops. Before the load they went through all of [the guide](../docs/operations.md), at 17b7dc5, f592ef3 and 2608435.
 
 The judge was corrected twice, and the first two records judged again:
 
