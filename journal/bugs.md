@@ -52,7 +52,8 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 
 ## Known, and not fixed
 
-- The laptops of a camp server that is revoked with `issued` [may not learn of it](fault-runs.md#the-check-again-with-signatures) while they stay linked to it.
+- The laptops of a camp server that is revoked with `issued` [can take a minute or more to learn of it](fault-runs.md#the-check-again-with-signatures) while they stay linked to it.
+- A camp that has an id only from truncated history answers writes under it `pending` for good, once that id has 64 conflicts.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - When the round trip jumps under an open connection, `--congestion auto` slowed a return to 30 s. [The likely cause is removed](resuming.md#when-the-round-trip-jumps), but that is not measured.

@@ -110,6 +110,8 @@ sent about 1,500 writes a second on 60 resources. Three tokens were revoked in e
 | 2608435 | one machine, `geo`, 120 s | 38 kills, 9 cuts, 4 pauses, 12 empty or old disks, 4 handovers | 66,451 | 177,378 | 0.9 s | 0 |
 | 2608435 | the same `torture` beside it | 136, of 24 kinds | 1,062,846 | 786,482 | 2.1 s | 0 |
 | 2608435 | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 74,825 | 203,230 | 5.3 s | 0 |
+| 2608435 | one machine, `geo`, 120 s, by another person | 38 kills, 9 cuts, 4 pauses, 12 empty or old disks, 4 handovers | 65,518 | 175,147 | 0.9 s | 0 |
+| 2608435 | `torture --duration 3m --rate 3000 --seed 5` | 104, of 24 kinds | 799,785 | 585,568 | 1.9 s | 0 |
 
 **The violation.** A camp server accepted a booking under an id that a cancel had taken at an office, and the client waited for the commit. It was told the cancel's
 result as its own, while its booking was logged as `conflict`. With two bookings, a script shows it every time: the loser is told `booked`, with the winner's slots.
@@ -118,11 +120,14 @@ c24d18e answers `conflict` instead. At f592ef3 the script passes, and so does th
 **What was left of it.** Under that load the voters never truncate. So we cut a camp off until the office had dropped two bookings from its log, let it catch up, and sent it different bookings under their ids.
 A voter answered both with 409. The camp server, which had been sent those results without prints, gave the earlier results as theirs, and both were logged as `conflict`:
 a booking of T-3 on 20 August was told that it had T-2 on 3 August, finally. At 2608435 both are told `conflict`, and true retries there still get the first result.
+That ends at an id with 64 conflicts, which is all that are listed: the camp then answered even the true retry `pending` until its wait ran out.
 
-**One of the script's checks failed at 2608435**, having passed before, and we did not run it again. A camp server was revoked with `issued`, and after 30 s its laptop's status still didn't say `revoked`.
-By the logs, the voters had dropped the server before the revocation reached it. The laptop stayed linked to it, and no voter turned the laptop away. That looks like a race, in code that the commit didn't touch. It is not fixed.
+**One of the script's checks failed at 2608435**, in both of its runs, having passed before. A camp server was revoked with `issued`, and after 30 s its laptop's status still didn't say `revoked`.
+By the logs, the voters had dropped the server before the revocation reached it. The laptop stayed linked to it, and no voter turned the laptop away. A laptop in that state visits a member at random every 10 to 30 s,
+and is told only if it picks a voter. With just a voter, a server and a laptop, that took 3 to 60 s at f592ef3 and 3 to 52 s at 2608435, and over 30 s in three of eight trials at each.
+So the earlier passes were luck. It is not fixed.
 
-No acknowledged write was lost, but for those that the revoked laptop took from about the time of its revocation, and those [excused](../docs/promises.md#what-is-excused) with their wiped or restored disks: 2,226 and 1,117 in torture, and 100 on one machine at 2608435. The six machines were 2-core VMs: three voters, a learner, and
+No acknowledged write was lost, but for those that the revoked laptop took from about the time of its revocation, and those [excused](../docs/promises.md#what-is-excused) with their wiped or restored disks: 2,226, 1,117 and 4,697 in torture, and 100 and 2 on one machine at 2608435. The six machines were 2-core VMs: three voters, a learner, and
 600 ms away a camp server and a machine with two laptops. Before the load they went through all of [the guide](../docs/operations.md), at 17b7dc5, f592ef3 and 2608435.
 
 The judge was corrected twice, and the first two records judged again:
