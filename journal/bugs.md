@@ -56,7 +56,6 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 - A camp that has an id only from truncated history answers writes under it `pending` for good, once that id has 64 conflicts.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
-- When the round trip jumps under an open connection, `--congestion auto` slowed a return to 30 s. [The likely cause is removed](resuming.md#when-the-round-trip-jumps), but that is not measured.
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up a voter, or the link emulator, for about half a second.

@@ -67,3 +67,5 @@ Another reader took c24d18e, after which a write may be answered `conflict`.
 
 - **Both checkers had become stricter for other answers, but let that one off.** Torture's judge passed four wrong answers that it used to refuse, such as a conflict that was final before an earlier commit had been sent, and the simulation any tentative conflict under a reused id. Both check these again, and the four are tests.
 - **The simulation hardly gets there:** 300 seeds gave six tentative conflicts and no final one, and missed a planted bug that kept them all tentative. It also excused a replica without prints, which [did give a rival's result](fault-runs.md#the-check-again-with-signatures); 2608435 ended both.
+
+The history judge's side of b107956 had a second reader too: it keeps every earlier refusal of a `conflict` answer, and adds more.

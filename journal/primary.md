@@ -110,3 +110,6 @@ figures here are from alternating runs on a quiet 32-core machine. A profile sho
 | putting off | 277 | 762 | 604 |
 
 The price is that a tentative read at such a voter lacks its newest writes for a moment, and one whose session names them waits.
+
+That cured the cliff, and did not raise the ceiling. Two whole searches at `2608435` gave 36,000 and 45,000, with a p99 of about 0.8 s at 48,000. That is below
+`d293740`'s 48,000. They were not run alternately, so we don't know whether the machine or a later change is the cause.

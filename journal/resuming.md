@@ -106,3 +106,7 @@ median, against 1.43. It is gone again. Only sending every write to two voters w
 Linux's `bbr_init` starts from the least round trip that the socket has seen in five minutes, which fits our guess in [separate machines](separate-machines.md).
 A socket whose present round trip is more than twice that now takes its backlog on CUBIC, with a fresh slow start. With real packets [one such return](separate-machines.md#real-packets-again) then took 13.2 s, down from about 30.
 Ending such connections is known to work, but a queue on the path could then cost a healthy link. Slow start itself, 8 s of a real return, we left alone.
+
+## On a quiet machine
+
+One run each at `2608435`, with `--history 300000`: `resent_percent` was 9.3 for two drops and 7.2 for a crash of the server.
