@@ -12,7 +12,7 @@ type follower[L any] struct {
 
 	seen   uint64 // tail.added when the layer last had every write
 	filled bool   // that has happened at least once
-	putOff bool   // it has all but a passing backlog
+	putOff bool   // it has all but a passing backlog; see outlook.go
 	behind bool   // it has more to do than the last reader could wait for
 }
 
@@ -30,24 +30,6 @@ const (
 	blockAllowance = 40_000
 	debtMax        = 500_000
 )
-
-const (
-	// passingMin is how many writes at once count as a backlog on its way through.
-	passingMin = 512
-	// ownFollowedMax is the same for a replica's own, whose clients are waiting. To pin
-	// instead would hide the commits that are about to answer them.
-	ownFollowedMax = followedMax / 2
-)
-
-// SetPassing says whether writes that arrive here are being committed within moments. If
-// so, backlogs are put off: executing them would only delay their commit.
-func (l *Log[S, L]) SetPassing(passing bool) { l.passing = passing }
-
-// PuttingOff reports whether all that keeps the log Busy is a backlog that is passing.
-func (l *Log[S, L]) PuttingOff() bool {
-	f := l.follower
-	return l.passing && f != nil && f.putOff && !l.mustPin() && l.touched() == nil
-}
 
 // replayWorkMax is the most that so many writes may cost for readers to be left waiting
 // for them, as they are when a change touches them all.
@@ -98,15 +80,8 @@ func (l *Log[S, L]) advanceFollower(budget int) {
 
 func (l *Log[S, L]) addLacking(budget *int) (all bool) {
 	f := l.follower
-	passing := l.passing && l.tail.len-f.len > passingMin
+	lacking, putOff := l.lacking()
 	f.putOff = false
-	var lacking runs
-	switch {
-	case !passing:
-		lacking = l.tail.runs(l.cursor)
-	case !l.ownBacklogPassing(): // every look comes this way, and a mass return has hundreds of streams
-		lacking = lacking.with(l.tail.streams[l.own.Stream], l.cursor(l.own.Stream))
-	}
 	for h := range lacking.inOrder() {
 		for t := l.touched(); *budget > 0 && t != nil && t.Compare(h.Write) < 0; t = l.touched() {
 			*budget -= l.redo()
@@ -121,16 +96,8 @@ func (l *Log[S, L]) addLacking(budget *int) (all bool) {
 		l.changes.tell(h, verdict)
 		*budget -= work
 	}
-	f.putOff = passing
+	f.putOff = putOff
 	return true
-}
-
-func (l *Log[S, L]) ownUncommitted() int { return int(l.own.Seq - l.committed[l.own.Stream]) }
-
-// ownBacklogPassing reports whether this replica has a backlog, and recent commits have taken some.
-func (l *Log[S, L]) ownBacklogPassing() bool {
-	at, moved := l.movedAt[l.own.Stream]
-	return l.ownUncommitted() > ownFollowedMax && moved && l.head.Commit-at <= 2*followedMax
 }
 
 func (l *Log[S, L]) redo() (work int) {

@@ -43,11 +43,11 @@ type Log[S State[S, L], L Layer] struct {
 	pinned   *pinnedView[S]
 	next     *pinnedView[S] // being built to replace pinned; usually nil
 
-	passing bool // see SetPassing
+	outlook Outlook
+	waryFor int // commits still to come; see wary
 
 	changes  changeCounter
 	counters Counters
-	waryFor  int // commits still to come; see Wary
 }
 
 // NewLog returns a log at commit 0 that writes to the fresh stream own. The saved

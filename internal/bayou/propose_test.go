@@ -65,15 +65,15 @@ func TestPinnedLogAppliesARangeInSlices(t *testing.T) {
 
 func TestOwnBacklogIsPutOffOnlyWhileItPasses(t *testing.T) {
 	primary := newSite(1, 1)
-	primary.SetPassing(true)
+	primary.SetOutlook(bayou.Outlook{Passing: true})
 	writes := primary.backlog(20_000, time.Unix(2e9, 0))
 	mustPropose(t, primary)
 	newest := writes[len(writes)-1].Name
 
-	if view, ok := primary.Tentative(); !ok || view.Has(newest) || primary.Pinned() || !primary.PuttingOff() {
+	if view, ok := primary.Tentative(); !ok || view.Has(newest) || primary.Pinned() || primary.ReplayDue() || !primary.Busy() {
 		t.Errorf("a passing backlog was executed, or readers were pinned or kept waiting")
 	}
-	primary.SetPassing(false)
+	primary.SetOutlook(bayou.Outlook{})
 	primary.finishReplay()
 	if view, ok := primary.Tentative(); !ok || !view.Has(newest) {
 		t.Errorf("the view still lacks the backlog after commits have stopped")

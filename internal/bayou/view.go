@@ -23,16 +23,16 @@ func (l *Log[S, L]) cursor(s Stream) uint64 {
 	return l.committed[s]
 }
 
-// Wary reports whether the tail that last held a costly write has yet to commit. More
+// wary reports whether the tail that last held a costly write has yet to commit. More
 // like it may follow, so until then readers stay pinned and leave all replay to Work.
-func (l *Log[S, L]) Wary() bool { return l.waryFor > 0 }
+func (l *Log[S, L]) wary() bool { return l.waryFor > 0 }
 
 // mustPin reports whether the tail has become too long or too costly for a follower.
 func (l *Log[S, L]) mustPin() bool {
-	if f := l.follower; f != nil && (f.len > followedMax || f.tooDear() || f.overdrawn() && !l.passing) {
+	if f := l.follower; f != nil && (f.len > followedMax || f.tooDear() || f.overdrawn() && !l.outlook.Passing) {
 		return true
 	}
-	return l.pinned == nil && (l.Wary() || l.tail.len > followedMax && !l.passing)
+	return l.pinned == nil && (l.wary() || l.tail.len > followedMax && !l.outlook.Passing)
 }
 
 func (l *Log[S, L]) pin() { l.pinned, l.follower = l.viewOnFork(), nil }
@@ -49,14 +49,14 @@ func (l *Log[S, L]) refresh() {
 	}
 	if l.pinned == nil {
 		l.advanceFollower(budget)
-	} else if !l.Wary() {
+	} else if !l.wary() {
 		l.advance(l.pinned, budget)
 	}
 }
 
 // tailWithin reports whether the tentative writes, as of the head, are within both limits.
 func (l *Log[S, L]) tailWithin(writesMax, workMax int) bool {
-	if l.Wary() || l.Uncommitted() > writesMax {
+	if l.wary() || l.Uncommitted() > writesMax {
 		return false
 	}
 	for h := range l.uncommitted().inOrder() {
@@ -67,8 +67,7 @@ func (l *Log[S, L]) tailWithin(writesMax, workMax int) bool {
 
 // showHeadIfCheap ends the pinning as soon as one reader can wait for the whole tail.
 func (l *Log[S, L]) showHeadIfCheap() {
-	mostlyPassing := l.passing && !l.Wary() && l.ownUncommitted() <= ownFollowedMax && l.tail.len > followedMax/4
-	if l.pinned == nil || mostlyPassing || l.tailWithin(followedMax/4, lookWorkMax/2) {
+	if l.pinned == nil || l.mostlyPassing() || l.tailWithin(followedMax/4, lookWorkMax/2) {
 		l.showHead()
 	}
 }

@@ -27,9 +27,6 @@ const (
 	draftedMax = 2 * bayou.RangeSize
 )
 
-// passingGapMax is how long after a commit a voter still counts on the next coming soon.
-const passingGapMax = 2 * time.Second
-
 // A voter takes in more of a backlog only while it has fewer than admitBelow writes waiting.
 const (
 	admitBelow = draftedMax
@@ -96,12 +93,6 @@ func (r *Replica) batchDue() bool {
 		gap = proposeGapOwn
 	}
 	return n >= proposeBacklog || n > 0 && r.cfg.Now()-l.takenAt >= gap
-}
-
-// commitsOutrunReplay reports whether this is the primary, and its tail costly. The draft
-// gets through those writes sooner than a replay would, and holds up no heartbeat.
-func (r *Replica) commitsOutrunReplay() bool {
-	return r.log.Wary() && r.lead != nil && r.voting() && !r.route.lost && !r.log.HasParked()
 }
 
 // A Batch is writes that have their place in the final order, and need their results.

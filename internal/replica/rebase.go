@@ -83,6 +83,16 @@ func (r *Replica) rebasedAt() bayou.CSN {
 	return max(r.rebase.at, r.log.Shown().Commit, 1)
 }
 
+// passingGapMax is how long after a commit a voter still counts on the next coming soon.
+const passingGapMax = 2 * time.Second
+
+func (r *Replica) outlook() bayou.Outlook {
+	return bayou.Outlook{
+		Passing:  r.isVoter() && r.cfg.Now()-r.flush.committedAt < passingGapMax,
+		Drafting: r.lead != nil && r.voting() && !r.route.lost,
+	}
+}
+
 // Work does a few milliseconds of replay.
 func (r *Replica) Work() {
 	rebasing, applying := r.log.Rebasing(), r.log.Applying()

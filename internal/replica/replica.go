@@ -162,7 +162,7 @@ func (r *Replica) Effects() Effects {
 		r.adopt(r.Roster())
 		r.followLead()
 		r.chooseRoute()
-		r.log.SetPassing(r.isVoter() && r.cfg.Now()-r.flush.committedAt < passingGapMax)
+		r.log.SetOutlook(r.outlook())
 		r.paceRebase()
 		r.paceFlush()
 		r.checkReady()
@@ -175,13 +175,9 @@ func (r *Replica) Effects() Effects {
 	r.watchRevocations()
 	e := r.effects
 	e.Draft = r.batchDue()
-	e.Work = r.log.Applying() || r.replayDue()
+	e.Work = r.log.Applying() || r.loaded && r.log.ReplayDue()
 	r.effects = Effects{}
 	return e
-}
-
-func (r *Replica) replayDue() bool {
-	return r.loaded && r.log.Busy() && !r.log.PuttingOff() && !r.commitsOutrunReplay()
 }
 
 // SetSpace reports the room left on the disk.
