@@ -131,6 +131,9 @@ func (v *Verdict) Append(b []byte) []byte {
 	return b
 }
 
+// IsConflict reports whether a verdict's row has that outcome, without decoding the rest.
+func IsConflict(row string) bool { return row != "" && Outcome(row[0]&(1<<outcomeBits-1)) == Conflict }
+
 // Decode sets v from a row that Append made, and accepts no other. It reuses v.Picks, and
 // the strings in them are parts of row.
 func (v *Verdict) Decode(row string) error {

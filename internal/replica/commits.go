@@ -59,6 +59,7 @@ func (r *Replica) commit(b bayou.Block) error {
 	}
 	r.history.Append(fresh, trimmed)
 	r.details = fresh.Seal.Details
+	r.conflicts = r.conflicts.extend(fresh.First, trimmed)
 	if r.loaded {
 		r.log.Unpark()
 		r.snapshotIfDue()

@@ -83,6 +83,8 @@ type Replica struct {
 	rebase  rebasePace
 	parking parking
 
+	conflicts *conflictFeed // the newest, for receipts to follow
+
 	// How far its start has come: restore.go, then ready.go.
 	started time.Duration
 	bulk    *bayou.Log[*booking.State, *booking.Layer] // nil except while ranges are restored
@@ -138,6 +140,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	r := &Replica{
 		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster, started: now,
 		log:          bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
+		conflicts:    new(conflictFeed),
 		route:        route{lostAt: now, lost: true},
 		accounts:     map[trust.KeyID]*account{},
 		shunnedUntil: map[trust.KeyID]time.Duration{},

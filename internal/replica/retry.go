@@ -87,19 +87,14 @@ func (r *Replica) resultOf(v reading, receipt *Receipt, i int) (Result, error) {
 	}
 	own := receipt.copies[i]
 	lost := Result{ID: sub.ID, Outcome: booking.Conflict, Reason: v.state.Explain(sub.ID, nil, &booking.Verdict{Outcome: booking.Conflict})}
-	for _, c := range rec.Conflicts {
-		b, err := r.history.Read(c, false)
-		if err != nil {
-			return Result{}, err
-		}
-		if b.Entries[c-b.First].Name == own {
-			lost.Commit = c
-		}
+	committed := r.log.ShownCommitted(own)
+	if committed {
+		lost.Commit = receipt.conflicts.find(own)
 	}
 	switch {
 	case rec.print != 0 || lost.Commit != 0:
 		return lost, nil
-	case r.log.ShownCommitted(own) && len(rec.Conflicts) < booking.ConflictsMax:
+	case committed:
 		return rec.Result, nil // it was that write, or a duplicate of it
 	}
 	return Result{ID: sub.ID, Pending: true}, nil // with no print here, only the primary can tell

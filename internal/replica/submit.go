@@ -19,12 +19,13 @@ var ErrDiskFull = errors.New("the disk is full")
 
 // A Receipt stands for accepted writes that are not yet acknowledged.
 type Receipt struct {
-	subs    []Submission
-	copies  []bayou.Name // the write that stands for each, unless it was known to be committed
-	needs   Session      // what a view must hold to give their results
-	blind   bool         // the replica lacked something that the client had seen or done
-	tail    store.Mark
-	history store.Mark
+	subs      []Submission
+	copies    []bayou.Name  // the write that stands for each, unless it was known to be committed
+	needs     Session       // what a view must hold to give their results
+	blind     bool          // the replica lacked something that the client had seen or done
+	conflicts *conflictFeed // from the last block on, which the state may not have had yet
+	tail      store.Mark
+	history   store.Mark
 }
 
 // Pending returns a result for each of the receipt's writes, with no outcome yet.
@@ -47,7 +48,7 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt := &Receipt{subs: subs, blind: !r.holds(s)}
+	receipt := &Receipt{subs: subs, blind: !r.holds(s), conflicts: r.conflicts}
 	fresh := make([]Submission, 0, len(subs))
 	for i, sub := range subs {
 		if c := known[i].commit; c != 0 {

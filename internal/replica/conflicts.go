@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// The state lists only the first conflicts of an ID, but any write that loses its ID must
+// be told so. Receipts therefore follow the conflicts as they commit.
+
+// conflictFeed is one block's conflicts, in a list that runs from older blocks to newer. The
+// replica holds only the newest, so the others last as long as the oldest receipt does.
+type conflictFeed struct {
+	commits map[bayou.Name]bayou.CSN
+	next    *conflictFeed
+}
+
+// extend returns the end of the list, after adding a block's conflicts if it has any.
+func (f *conflictFeed) extend(first bayou.CSN, entries []bayou.Entry) *conflictFeed {
+	end := f
+	for i := range entries {
+		if !booking.IsConflict(entries[i].Verdict) {
+			continue
+		}
+		if end == f {
+			end = &conflictFeed{commits: map[bayou.Name]bayou.CSN{}}
+			f.next = end
+		}
+		end.commits[entries[i].Name] = first + bayou.CSN(i)
+	}
+	return end
+}
+
+// find returns the CSN at which a write was a conflict, in this block or a later one, or zero.
+func (f *conflictFeed) find(n bayou.Name) bayou.CSN {
+	for ; f != nil; f = f.next {
+		if c, ok := f.commits[n]; ok {
+			return c
+		}
+	}
+	return 0
+}
