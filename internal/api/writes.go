@@ -88,7 +88,7 @@ func (s *Server) submit(c *call, subs []replica.Submission) ([]client.Result, er
 	if c.query.wait {
 		patience = c.query.timeout
 	}
-	accepted, err := s.Node.SubmitAndWait(c.r.Context(), &c.session, subs, patience)
+	accepted, err := s.Node.Submit(c.r.Context(), &c.session, subs, patience)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (s *Server) getWrite(c *call) (any, error) {
 	defer cancel()
 	id := c.r.PathValue("id")
 	if c.query.wait {
-		s.Node.AwaitCommit(ctx, id)
+		_ = s.Node.AwaitCommit(ctx, id) // failing that, the answer is the result as it stands
 	}
 	record, err := s.Node.Result(ctx, &c.session, c.query.view, id)
 	if errors.Is(err, replica.ErrUnknown) {

@@ -9,55 +9,56 @@ import (
 	"emberline/internal/replica"
 )
 
-// awaitFinal makes results final as their writes commit, and reports whether all had by the deadline.
-func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, receipt *replica.Receipt, results []replica.Result) bool {
+// awaitFinal makes results final as their writes commit, and fails if not all have by the deadline.
+func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, receipt *replica.Receipt, results []replica.Result) error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	for from := 0; from < len(results); from += recordsPerCall {
+	for first := 0; first < len(results); first += recordsPerCall {
 		// New writes commit in the order of the batch, so one wait usually does for all.
-		for i := min(from+recordsPerCall, len(results)) - 1; i >= from; i-- {
-			if results[i].Commit == 0 && (!r.awaitCommit(ctx, results[i].ID) || r.lookUpFinal(ctx, s, receipt, results[:i+1], from) != nil) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// lookUpFinal replaces those of results[from:] that have become final, until the last has.
-// Its ID is committed by now, but perhaps for a different write.
-func (r *run) lookUpFinal(ctx context.Context, s *replica.Session, receipt *replica.Receipt, results []replica.Result, from int) error {
-	return r.until(ctx, &r.moved, func() (done bool, err error) {
-		for i := from; i < len(results); i++ {
-			if results[i].Commit != 0 {
+		for last := min(first+recordsPerCall, len(results)) - 1; last >= first; last-- {
+			if results[last].Commit != 0 {
 				continue
 			}
-			result, err := r.replica.FinalResult(s, receipt, i)
-			if _, behind := errors.AsType[*replica.BehindError](err); behind {
-				return false, nil
-			} else if err == nil {
-				results[i] = result
-			} else if !errors.Is(err, replica.ErrUnknown) {
-				return true, err
+			if err := r.awaitCommit(ctx, results[last].ID); err != nil {
+				return err
+			}
+			if err := r.whenCaughtUp(ctx, func() error { return r.lookUpFinal(s, receipt, results[:last+1], first) }); err != nil {
+				return err
 			}
 		}
-		return results[len(results)-1].Commit != 0, nil
-	})
+	}
+	return nil
 }
 
-// AwaitCommit waits until the write with this ID is served as committed, and reports
-// whether that happened before ctx ended.
-func (n *Node) AwaitCommit(ctx context.Context, id string) bool {
-	for {
-		r := n.run.Load()
-		committed := r.awaitCommit(ctx, id)
-		if committed || !n.awaitSuccessor(ctx, r) {
-			return committed
+// errNotFinal stands for a write whose ID has committed for a different one.
+var errNotFinal = &replica.BehindError{Missing: "this write's commit"}
+
+// lookUpFinal replaces those of results[first:] that have become final, and fails unless the last has.
+func (r *run) lookUpFinal(s *replica.Session, receipt *replica.Receipt, results []replica.Result, first int) error {
+	for i := first; i < len(results); i++ {
+		if results[i].Commit != 0 {
+			continue
+		}
+		if result, err := r.replica.FinalResult(s, receipt, i); err == nil {
+			results[i] = result
+		} else if !errors.Is(err, replica.ErrUnknown) {
+			return err
 		}
 	}
+	if results[len(results)-1].Commit == 0 {
+		return errNotFinal
+	}
+	return nil
 }
 
-func (r *run) awaitCommit(ctx context.Context, id string) bool {
+// AwaitCommit waits until a write with this ID is served as committed.
+func (n *Node) AwaitCommit(ctx context.Context, id string) error {
+	return n.acrossRuns(ctx, func(r *run) error { return r.awaitCommit(ctx, id) })
+}
+
+// awaitCommit has a channel of its own, since thousands may wait, and a broadcast would have
+// each of them take the lock at every commit.
+func (r *run) awaitCommit(ctx context.Context, id string) error {
 	committed := make(chan struct{})
 	r.tell(func() {
 		if r.replica.CommitOf(id) != 0 {
@@ -68,16 +69,18 @@ func (r *run) awaitCommit(ctx context.Context, id string) bool {
 	})
 	select {
 	case <-committed:
-		return true
-	case <-ctx.Done():
+		return nil
 	case <-r.ctx.Done():
+		return ErrStopped
+	case <-ctx.Done():
 	}
 	r.tell(func() {
-		if r.awaited[id] = slices.DeleteFunc(r.awaited[id], func(c chan struct{}) bool { return c == committed }); len(r.awaited[id]) == 0 {
+		r.awaited[id] = slices.DeleteFunc(r.awaited[id], func(c chan struct{}) bool { return c == committed })
+		if len(r.awaited[id]) == 0 {
 			delete(r.awaited, id)
 		}
 	})
-	return false
+	return ctx.Err()
 }
 
 func (r *run) releaseAwaited() {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -11,28 +10,9 @@ import (
 
 // whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.
 func (n *Node) whenCaughtUp(ctx context.Context, read func(*replica.Replica) error) error {
-	for {
-		r := n.run.Load()
-		var moved <-chan struct{}
-		err := r.do(func() error {
-			err := read(r.replica)
-			if _, behind := errors.AsType[*replica.BehindError](err); behind {
-				moved = r.moved.next()
-			}
-			return err
-		})
-		if err == ErrStopped && n.awaitSuccessor(ctx, r) {
-			continue
-		}
-		if moved == nil {
-			return err
-		}
-		select {
-		case <-moved:
-		case <-ctx.Done():
-			return err
-		}
-	}
+	return n.acrossRuns(ctx, func(r *run) error {
+		return r.whenCaughtUp(ctx, func() error { return read(r.replica) })
+	})
 }
 
 // Read calls read with a view that honours the session, waiting for one until ctx ends.

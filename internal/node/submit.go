@@ -11,30 +11,23 @@ import (
 // answered as pending.
 const resultPatience = 2 * time.Second
 
-// Submit accepts writes in order, all or none, and returns their results once they are
-// on disk. Like a read, it updates the session.
-func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Submission) ([]replica.Result, error) {
-	return n.SubmitAndWait(ctx, s, subs, 0)
-}
-
-// SubmitAndWait is Submit for a client that will wait some time for final results. Only if
-// that runs out are the writes executed tentatively.
-func (n *Node) SubmitAndWait(ctx context.Context, s *replica.Session, subs []replica.Submission, patience time.Duration) ([]replica.Result, error) {
+// Submit accepts writes in order, all or none, and returns their results once they are on
+// disk. Like a read, it updates the session. With some patience it waits for final results,
+// and only if that runs out are the writes executed tentatively.
+func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Submission, patience time.Duration) ([]replica.Result, error) {
 	var stored []replica.Result
-	for deadline := time.Now().Add(patience); ; {
-		r := n.run.Load()
+	deadline := time.Now().Add(patience)
+	err := n.acrossRuns(ctx, func(r *run) error {
 		results, err := r.submit(ctx, s, subs, deadline)
 		if results != nil {
 			stored = results
 		}
-		switch {
-		case err == ErrStopped && n.awaitSuccessor(ctx, r):
-		case stored != nil:
-			return stored, nil // whatever has gone wrong since, the client must be told of that
-		default:
-			return nil, err
-		}
+		return err
+	})
+	if stored != nil {
+		return stored, nil // whatever has gone wrong since, the client must be told of that
 	}
+	return nil, err
 }
 
 // submit returns some results, if only pending ones and beside an error, once the writes are on disk.
@@ -51,7 +44,7 @@ func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Sub
 	}
 	results := receipt.Pending()
 	if time.Now().Before(deadline) {
-		if r.awaitFinal(ctx, deadline, s, receipt, results) {
+		if r.awaitFinal(ctx, deadline, s, receipt, results) == nil {
 			return results, nil
 		}
 		r.tell(func() { r.replica.LookAgain(receipt) })

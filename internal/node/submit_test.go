@@ -29,7 +29,7 @@ func TestStoredWriteIsNotRefusedAfterStartingOver(t *testing.T) {
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1", By: cfg.Identity.Author(caller)}
 	answered := make(chan error, 1)
 	go func() {
-		_, err := n.SubmitAndWait(t.Context(), new(replica.Session), []replica.Submission{{ID: "a:1", Body: cancel.Encode(), Token: token}}, 5*time.Second)
+		_, err := n.Submit(t.Context(), new(replica.Session), []replica.Submission{{ID: "a:1", Body: cancel.Encode(), Token: token}}, 5*time.Second)
 		answered <- err
 	}()
 	r := n.run.Load()

@@ -108,6 +108,6 @@ func startLoneVoter(t *testing.T) (n *Node, writes, history *slowDisk) {
 
 func submit(ctx context.Context, n *Node, id string) error {
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1"}
-	_, err := n.Submit(ctx, new(replica.Session), []replica.Submission{{ID: id, Body: cancel.Encode()}})
+	_, err := n.Submit(ctx, new(replica.Session), []replica.Submission{{ID: id, Body: cancel.Encode()}}, 0)
 	return err
 }

@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"emberline/internal/replica"
 )
 
 // until repeats a call, after each broadcast, until it is done or fails.
@@ -28,6 +31,23 @@ func (r *run) until(ctx context.Context, b *broadcast, call func() (done bool, e
 	}
 }
 
+// whenCaughtUp repeats a call while it fails with a BehindError. If ctx ends first, it
+// returns the last of those, which says what is missing.
+func (r *run) whenCaughtUp(ctx context.Context, call func() error) error {
+	var last error
+	err := r.until(ctx, &r.moved, func() (bool, error) {
+		last = call()
+		if _, behind := errors.AsType[*replica.BehindError](last); behind {
+			return false, nil
+		}
+		return true, last
+	})
+	if err != nil && err == ctx.Err() {
+		return last
+	}
+	return err
+}
+
 const lookEvery = 5 * time.Millisecond
 
 // poll looks, under the lock, until it finds what it waits for or an error. It is for rare
@@ -48,14 +68,20 @@ func (r *run) poll(ctx context.Context, look func() (found bool, err error)) err
 	}
 }
 
-// awaitSuccessor reports whether a run that has ended is followed by another before ctx
-// ends. Calls are then repeated there, so that starting over costs clients only time.
-func (n *Node) awaitSuccessor(ctx context.Context, r *run) bool {
-	select {
-	case <-r.replaced:
-		return true
-	case <-n.done:
-	case <-ctx.Done():
+// acrossRuns repeats a call in the next run if its own ends under it, so that starting over
+// costs clients only time.
+func (n *Node) acrossRuns(ctx context.Context, call func(*run) error) error {
+	for {
+		r := n.run.Load()
+		if err := call(r); err != ErrStopped {
+			return err
+		}
+		select {
+		case <-r.replaced:
+		case <-n.done:
+			return ErrStopped
+		case <-ctx.Done():
+			return ErrStopped
+		}
 	}
-	return false
 }

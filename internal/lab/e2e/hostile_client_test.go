@@ -85,7 +85,7 @@ func TestChangedProgramHasOnlyItsTokensRights(t *testing.T) {
 	} {
 		c.request.By = id.Author(caller)
 		sub := replica.Submission{ID: fmt.Sprint("thief:", i), Body: c.request.Encode(), Token: token}
-		_, err := stolen.Submit(t.Context(), new(replica.Session), []replica.Submission{sub})
+		_, err := stolen.Submit(t.Context(), new(replica.Session), []replica.Submission{sub}, 0)
 		l.must(err)
 		l.expectDenied(l.final(office, sub.ID), c.want)
 	}
