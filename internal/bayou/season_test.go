@@ -28,7 +28,7 @@ type season struct {
 var theSeason = sync.OnceValue(func() *season {
 	s := &season{World: traffic.NewWorld(traffic.Config{Seed: 7, Camps: seasonCamps})}
 	primary := s.replica(1)
-	for _, w := range append(s.Fleet(), s.History(seasonBookings)...) {
+	for _, w := range append(s.Fleet(), s.History(seasonBookings, 0)...) {
 		primary.Accept(w.ID, bodyOf(w), noon)
 	}
 	s.history = commitAll(primary, primary.NewDraft(new(rules)))

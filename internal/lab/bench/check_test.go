@@ -20,7 +20,7 @@ type story struct {
 // trueStory ends with a booking that got its slot.
 func trueStory() *story {
 	world := traffic.NewWorld(traffic.Config{Seed: 1, Camps: 1, Aircraft: 2, Tenders: 8})
-	s := &story{sent: append(world.Fleet(), world.History(5)...)}
+	s := &story{sent: append(world.Fleet(), world.History(5, 0)...)}
 	rules := model.New()
 	for i := range s.sent {
 		result := rules.Decide(&s.sent[i])

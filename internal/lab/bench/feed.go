@@ -39,7 +39,7 @@ func (h *harness) loadHistory(ctx context.Context) error {
 		return err
 	}
 	h.say("loading the fleet and %d reservations", h.size.history)
-	history := h.world.HistoryWithCancels(h.size.history, h.opts.Cancelled)
+	history := h.world.History(h.size.history, h.opts.Cancelled)
 	h.takeSeats()
 	clones := h.toBeCloned()
 	if err := h.stop(clones); err != nil {

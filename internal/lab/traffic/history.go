@@ -14,14 +14,13 @@ const (
 	clashesMax = 100_000
 )
 
-// History returns n plain bookings that don't clash, so that committing them
-// in any order leaves n reservations. Clients made afterwards amend and cancel
-// some of them. It panics if the season has no room for that many.
-func (w *World) History(n int) []client.Write { return w.HistoryWithCancels(n, 0) }
-
-// HistoryWithCancels spreads further bookings evenly among those of History, each followed
-// by its cancel. A booking and its cancel are never parted by a batch of even length.
-func (w *World) HistoryWithCancels(live, cancelled int) []client.Write {
+// History returns plain bookings that don't clash, so that committing them in any order
+// leaves live reservations. Clients made afterwards amend and cancel some of them. It panics
+// if the season has no room for that many.
+//
+// Spread evenly among them are cancelled further bookings, each followed by its cancel.
+// The two are never parted by a batch of even length.
+func (w *World) History(live, cancelled int) []client.Write {
 	rng := rand.New(rand.NewPCG(w.seed, 1))
 	authors := make([]*Client, historyClientsPerCamp*len(w.camps))
 	for i := range authors {

@@ -11,7 +11,7 @@ import (
 
 func stream(seed uint64) []client.Write {
 	world := traffic.NewWorld(traffic.Config{Seed: seed, Camps: 2})
-	writes := append(world.Fleet(), world.History(100)...)
+	writes := append(world.Fleet(), world.History(100, 0)...)
 	c := world.NewClient(traffic.Office)
 	for range 1000 {
 		writes = append(writes, c.Next())
@@ -34,7 +34,7 @@ func TestMix(t *testing.T) {
 	for _, camps := range []int{3, 35} {
 		world := traffic.NewWorld(traffic.Config{Seed: 7, Camps: camps, Days: 3})
 		rules := model.New()
-		for _, w := range append(world.Fleet(), world.History(40_000)...) {
+		for _, w := range append(world.Fleet(), world.History(40_000, 0)...) {
 			if r := rules.Decide(&w); r.Outcome == client.Rejected {
 				t.Fatalf("%d camps: %s of the history is rejected", camps, w.ID)
 			}
@@ -76,7 +76,7 @@ func TestMix(t *testing.T) {
 func TestCancelledHistoryLeavesTheLiveBookings(t *testing.T) {
 	const live, cancelled = 1001, 3000
 	world, rules := traffic.NewWorld(traffic.Config{Seed: 1, Camps: 2, Days: 3}), model.New()
-	fleet, history := world.Fleet(), world.HistoryWithCancels(live, cancelled)
+	fleet, history := world.Fleet(), world.History(live, cancelled)
 	for _, w := range append(fleet, history...) {
 		if r := rules.Decide(&w); r.Outcome == client.Rejected {
 			t.Fatalf("%s is rejected", w.ID)

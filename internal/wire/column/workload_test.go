@@ -43,7 +43,7 @@ func newWorkload(run int) *workload {
 func season(history int) *workload {
 	const camps, replicas, seats = 3, 5, 4
 	w, world := newWorkload(20), traffic.NewWorld(traffic.Config{Seed: 1, Camps: camps})
-	for _, write := range slices.Concat(world.Fleet(), world.History(history)) {
+	for _, write := range slices.Concat(world.Fleet(), world.History(history, 0)) {
 		id, r := requestOf(write)
 		w.decide(&bayou.Write{ID: id, Body: r.Encode()})
 	}
