@@ -1,12 +1,15 @@
 package trust
 
 import (
+	"crypto/ed25519"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"regexp"
 	"strings"
+
+	"emberline/internal/booking"
 )
 
 // The roles that a certificate can give.
@@ -18,6 +21,10 @@ const (
 
 // Names end up in logs, paths and comma-separated flags.
 var wordPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// certificateBytesMax has room for the longest names. No signature covers a certificate's
+// length, so anybody who passes one on could otherwise pad it.
+const certificateBytesMax = 1 << 10
 
 // siteMark divides the names. A deputy signs only those of the form NAME@SITE, with its
 // own site, and no server has such a name.
@@ -39,6 +46,9 @@ type Subject struct {
 }
 
 func validateName(name string) error {
+	if len(name) > booking.NameMax {
+		return fmt.Errorf("%q is too long: a name and its site may have %d bytes in all", name, booking.NameMax)
+	}
 	for _, word := range strings.SplitN(name, siteMark, 2) {
 		if err := validateWord(word); err != nil {
 			return err
@@ -134,7 +144,7 @@ func (i *Identity) checkMember(chain []*x509.Certificate) error {
 			return err
 		}
 	}
-	if err := chain[0].CheckSignatureFrom(issuer); err != nil {
+	if err := checkIssued(chain[0], issuer); err != nil {
 		return fmt.Errorf("%q is not enrolled in cluster %s: %w", member.Name, i.Cluster, err)
 	}
 	return member.validate()
@@ -142,11 +152,25 @@ func (i *Identity) checkMember(chain []*x509.Certificate) error {
 
 func (i *Identity) checkDeputy(cert *x509.Certificate) error {
 	s := subjectOf(cert)
-	if !s.isDeputy() || cert.CheckSignatureFrom(i.authority) != nil {
+	if !s.isDeputy() || checkIssued(cert, i.authority) != nil {
 		return fmt.Errorf("%q may not enrol replicas or issue tokens; ask at a camp server or a voter", s.Name)
 	}
 	return nil
 }
+
+// checkIssued also refuses what Certify would never make, since a deputy may be stolen.
+func checkIssued(cert, issuer *x509.Certificate) error {
+	if len(cert.Raw) > certificateBytesMax {
+		return fmt.Errorf("its certificate has %d bytes, of at most %d", len(cert.Raw), certificateBytesMax)
+	}
+	if cert.PublicKeyAlgorithm != x509.Ed25519 {
+		return errors.New("its key is not ed25519")
+	}
+	return cert.CheckSignatureFrom(issuer)
+}
+
+// keyOf takes a certificate that has passed checkIssued.
+func keyOf(cert *x509.Certificate) ed25519.PublicKey { return cert.PublicKey.(ed25519.PublicKey) }
 
 func rawOf(certs []*x509.Certificate) [][]byte {
 	raw := make([][]byte, len(certs))

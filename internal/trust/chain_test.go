@@ -4,10 +4,15 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"emberline/internal/booking"
 )
 
 func TestDeputyEnrolsItsOwnSite(t *testing.T) {
@@ -106,6 +111,45 @@ func TestStolenKeysMintNothingMore(t *testing.T) {
 	} {
 		if caller, err := honest.Verify(token); err == nil {
 			t.Errorf("token for %s: accepted as %v", name, caller)
+		}
+	}
+}
+
+// padded returns a certificate with junk after its signature, which package x509 ignores.
+func padded(cert *x509.Certificate, size int) []byte {
+	var outer asn1.RawValue
+	must(asn1.Unmarshal(cert.Raw, &outer))
+	outer.Bytes, outer.FullBytes = slices.Concat(outer.Bytes, make([]byte, size)), nil
+	return must(asn1.Marshal(outer))
+}
+
+// Replicas keep a voter's certificate for ever, and send all that they have in one message.
+func TestRelayCannotSwellACertificate(t *testing.T) {
+	root := must(NewAuthority())
+	voter, laptop := must(root.Enrol("voter-1", Voter)), must(root.Enrol("h7", Laptop))
+	must(laptop.Notary().Voter(padded(voter.chain[0], 0)))
+	for _, size := range []int{certificateBytesMax, 3 << 20} {
+		if _, err := laptop.Notary().Voter(padded(voter.chain[0], size)); err == nil {
+			t.Errorf("a certificate with %d bytes of padding is taken", size)
+		}
+	}
+}
+
+func TestLongestNamesCanWrite(t *testing.T) {
+	root, site := must(NewAuthority()), strings.Repeat("s", 64)
+	camp := must(root.EnrolAt(Subject{strings.Repeat("c", 64), Camp, site}))
+	deputy := must(camp.Authority(t.TempDir()))
+	longest := deputy.Qualify(strings.Repeat("n", 63))
+	laptop := must(deputy.Enrol(longest, Laptop))
+	must(camp.HolderOf(laptop.Certificates()))
+	for _, name := range []string{longest, "n" + longest} {
+		token, err := deputy.Token(name, Crew, time.Time{})
+		if err != nil && name != longest {
+			continue
+		}
+		cancel := booking.Request{Op: booking.Cancel, Booking: "b", By: laptop.Author(must(laptop.Verify(token)))}
+		if err := cancel.Validate(); err != nil {
+			t.Errorf("a token was issued to a name of %d bytes, but: %v", len(name), err)
 		}
 	}
 }

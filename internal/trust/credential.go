@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"crypto/ed25519"
 	"crypto/x509"
 
 	"emberline/internal/booking"
@@ -19,14 +18,9 @@ func (c Caller) via(replica booking.Credential) booking.Author {
 
 // credentialOf takes a chain that has passed checkMember.
 func credentialOf(chain []*x509.Certificate) booking.Credential {
-	c := booking.Credential{ID: certifiedID(chain[0].PublicKey)}
+	c := booking.Credential{ID: KeyIDOf(keyOf(chain[0]))}
 	if len(chain) > 1 {
-		c.Issuer = certifiedID(chain[1].PublicKey)
+		c.Issuer = KeyIDOf(keyOf(chain[1]))
 	}
 	return c
-}
-
-func certifiedID(public any) KeyID {
-	key, _ := public.(ed25519.PublicKey) // keys of other sorts, which no issuer signs, share one id
-	return KeyIDOf(key)
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -38,11 +37,7 @@ func (i *Identity) HolderOf(certificates []byte) (Holder, error) {
 	if err := i.checkMember(chain); err != nil {
 		return Holder{}, err
 	}
-	h := i.holderOf(chain)
-	if h.key == nil {
-		return Holder{}, errors.New("the certificate's key is not ed25519")
-	}
-	return h, nil
+	return i.holderOf(chain), nil
 }
 
 // Self returns this replica as others see it.
@@ -59,6 +54,5 @@ func (i *Identity) PeerOf(state tls.ConnectionState) Holder {
 
 // holderOf takes a chain that has passed checkMember.
 func (i *Identity) holderOf(chain []*x509.Certificate) Holder {
-	key, _ := chain[0].PublicKey.(ed25519.PublicKey)
-	return Holder{Subject: subjectOf(chain[0]), Credential: credentialOf(chain), cluster: i.Cluster, key: key}
+	return Holder{Subject: subjectOf(chain[0]), Credential: credentialOf(chain), cluster: i.Cluster, key: keyOf(chain[0])}
 }

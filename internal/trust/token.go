@@ -158,7 +158,7 @@ func (i *Identity) parseGrant(text string) (grant, error) {
 		return grant{}, fmt.Errorf("longer than %d bytes", grantBytesMax)
 	}
 	var c claims
-	var signer any
+	var signer ed25519.PublicKey
 	_, err := jwt.ParseWithClaims(text, &c,
 		func(t *jwt.Token) (_ any, err error) {
 			signer, err = i.signerOf(t, &c)
@@ -182,7 +182,7 @@ func (i *Identity) parseGrant(text string) (grant, error) {
 	// The id covers all that was signed, so that no issuer can give a token another's.
 	g.caller.Token.ID = KeyIDOf([]byte(text[:strings.LastIndexByte(text, '.')]))
 	if !i.authorityKey.Equal(signer) {
-		g.caller.Token.Issuer = certifiedID(signer)
+		g.caller.Token.Issuer = KeyIDOf(signer)
 	}
 	if c.IssuedAt != nil {
 		g.caller.Issued = uint32(min(max(c.IssuedAt.Unix(), 0), math.MaxUint32-1))
@@ -194,7 +194,7 @@ func (i *Identity) parseGrant(text string) (grant, error) {
 }
 
 // signerOf returns the key that must have signed a token with these claims.
-func (i *Identity) signerOf(token *jwt.Token, c *claims) (any, error) {
+func (i *Identity) signerOf(token *jwt.Token, c *claims) (ed25519.PublicKey, error) {
 	signers, _ := token.Header[signerHeader].([]any)
 	if len(signers) == 0 {
 		return i.authorityKey, nil
@@ -211,5 +211,5 @@ func (i *Identity) signerOf(token *jwt.Token, c *claims) (any, error) {
 	if err := i.checkDeputy(deputy); err != nil {
 		return nil, err
 	}
-	return deputy.PublicKey, subjectOf(deputy).mayGrant(c.Subject, c.Rights)
+	return keyOf(deputy), subjectOf(deputy).mayGrant(c.Subject, c.Rights)
 }
