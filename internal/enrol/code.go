@@ -4,8 +4,8 @@
 // An invitation is a file on the inviter's disk, named by the hash of a secret. The code
 // holds that secret, the inviter's address and a pin of its key. The newcomer makes a key,
 // dials the inviter's peer port, checks the pin, and only then sends the secret and its
-// public key. The inviter deletes the file and answers with certificates, settings and a
-// token. docs/security.md says what this does and doesn't protect.
+// public key, signed. The inviter deletes the file and answers with certificates, settings
+// and a token. docs/security.md says what this does and doesn't protect.
 package enrol
 
 import (

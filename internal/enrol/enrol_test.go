@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/json"
 	"log/slog"
@@ -113,6 +114,18 @@ func TestBadCodes(t *testing.T) {
 		if _, err := ParseCode(garbled); err == nil {
 			t.Errorf("%q parses", garbled)
 		}
+	}
+}
+
+// The inviter remembers the key under the newcomer's name, for `revoke replica NAME`.
+func TestNewcomerCannotEnrolAnothersKey(t *testing.T) {
+	o := newOffice(t)
+	o.Enrolled = func(h trust.Holder) { t.Errorf("%s is remembered with the key %v", h.Name, h.KeyID()) }
+	code := o.invite("h7@office", trust.Laptop)
+	req := must(newRequest(code.secret, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
+	copy(req[secretBytes:], o.Identity.PublicKey())
+	if w := must(exchange(t.Context(), code, req)); w.Refusal == "" {
+		t.Error("the newcomer is welcomed")
 	}
 }
 

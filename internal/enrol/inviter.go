@@ -1,7 +1,6 @@
 package enrol
 
 import (
-	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -118,7 +117,7 @@ func (in *Inviter) Serve(conn io.ReadWriter) {
 	if _, err := io.ReadFull(conn, req[:]); err != nil {
 		return
 	}
-	w, err := in.redeem(secret(req[:]), ed25519.PublicKey(req[secretBytes:]))
+	w, err := in.redeem(&req)
 	if err != nil {
 		in.Log.Warn("refused an enrolment", "why", err)
 		w = welcome{Refusal: err.Error()}
@@ -128,7 +127,11 @@ func (in *Inviter) Serve(conn io.ReadWriter) {
 	}
 }
 
-func (in *Inviter) redeem(s secret, key ed25519.PublicKey) (welcome, error) {
+func (in *Inviter) redeem(req *request) (welcome, error) {
+	s, key, err := req.open()
+	if err != nil {
+		return welcome{}, err
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	inv, err := in.takeInvitation(s)

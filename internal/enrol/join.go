@@ -22,9 +22,33 @@ const (
 	welcomeBytesMax = 64 << 10
 )
 
-// A request is the secret and then the newcomer's public key. Having one size, it leaves
-// a stranger nothing to have parsed.
-type request [secretBytes + ed25519.PublicKeySize]byte
+// A request is the secret, the newcomer's public key, and that key's signature of the two.
+// Having one size, it leaves a stranger nothing to have parsed.
+type request [signedBytes + ed25519.SignatureSize]byte
+
+const signedBytes = secretBytes + ed25519.PublicKeySize
+
+// requestSigning keeps any other signature by a replica's key from passing for a request's.
+var requestSigning = &ed25519.Options{Context: Protocol}
+
+func newRequest(s secret, key ed25519.PrivateKey) (request, error) {
+	signed := slices.Concat(s[:], key.Public().(ed25519.PublicKey))
+	signature, err := key.Sign(nil, signed, requestSigning)
+	if err != nil {
+		return request{}, err
+	}
+	return request(append(signed, signature...)), nil
+}
+
+// open checks that the newcomer holds the key. Otherwise it could have another replica's
+// remembered under its name, and later revoked in its place.
+func (r *request) open() (secret, ed25519.PublicKey, error) {
+	key := ed25519.PublicKey(r[secretBytes:signedBytes])
+	if ed25519.VerifyWithOptions(key, r[:signedBytes], r[signedBytes:], requestSigning) != nil {
+		return secret{}, nil, errors.New("the request is not signed by the key in it")
+	}
+	return secret(r[:]), key, nil
+}
 
 // A welcome is the inviter's answer, in JSON.
 type welcome struct {
@@ -42,11 +66,15 @@ type Terms struct {
 
 // Join redeems a code. The new identity's key never leaves this machine.
 func Join(ctx context.Context, code Code) (*trust.Identity, Terms, error) {
-	public, key, err := ed25519.GenerateKey(nil)
+	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, Terms{}, err
 	}
-	w, err := exchange(ctx, code, request(slices.Concat(code.secret[:], public)))
+	req, err := newRequest(code.secret, key)
+	if err != nil {
+		return nil, Terms{}, err
+	}
+	w, err := exchange(ctx, code, req)
 	if err != nil {
 		return nil, Terms{}, err
 	}
