@@ -48,27 +48,20 @@ func (d *Directory) All() []wire.Member {
 	return append(slices.Clone(d.members), d.self)
 }
 
-// Learn takes records, from their subjects or from servers, and returns those that were news.
+// Learn takes records, from their subjects or from servers, and returns those that were
+// news, at most one for each name.
 func (d *Directory) Learn(members []wire.Member) (news []wire.Member) {
 	for _, m := range members {
 		if m.Name == d.self.Name {
-			// Our clock or our disk may be older than what others remember of us.
-			if m.Since >= d.rival.Since && !samePlace(m, d.self) {
-				d.rival = m
-				news = append(news, d.outbid()...)
+			if d.heedRival(m) {
+				news = with(news, d.self)
 			}
 			continue
 		}
-		i := slices.IndexFunc(d.members, func(known wire.Member) bool { return known.Name == m.Name })
-		switch {
-		case i >= 0 && m.Since > d.members[i].Since:
-			d.members[i] = m
-		case i < 0 && len(d.members) < membersMax && Concerns(m, d.self):
-			d.members = append(d.members, m)
-		default:
-			continue
+		i := indexOf(d.members, m.Name)
+		if i < 0 && len(d.members) < membersMax && Concerns(m, d.self) || i >= 0 && m.Since > d.members[i].Since {
+			d.members, news = with(d.members, m), with(news, m)
 		}
-		news = append(news, m)
 	}
 	if len(news) > 0 {
 		slices.SortFunc(d.members, byRank)
@@ -79,24 +72,50 @@ func (d *Directory) Learn(members []wire.Member) (news []wire.Member) {
 
 // Seat takes the names in the commit group, and returns the records that are news for it.
 func (d *Directory) Seat(names []string, outsider bool) (news []wire.Member) {
-	d.seats, d.outsider = names, outsider
+	if d.seats, d.outsider = names, outsider; d.outbid() {
+		return []wire.Member{d.self}
+	}
+	return nil
+}
+
+// heedRival takes a record under this replica's own name, since its clock or its disk may
+// be older than what others remember of it. It reports whether self was dated anew.
+func (d *Directory) heedRival(m wire.Member) bool {
+	if m.Since < d.rival.Since || samePlace(m, d.self) {
+		return false
+	}
+	d.rival = m
 	return d.outbid()
 }
 
-func (d *Directory) outbid() (news []wire.Member) {
+// outbid dates self after its rival, and reports whether it had to.
+func (d *Directory) outbid() bool {
 	if d.outsider || d.rival.Name == "" || d.rival.Since < d.self.Since {
-		return nil
+		return false
 	}
 	d.self.Since = d.rival.Since + 1
-	return []wire.Member{d.self}
+	return true
 }
 
 // SiteOf returns where the named replica is, or "".
 func (d *Directory) SiteOf(name string) string {
-	if i := slices.IndexFunc(d.members, func(m wire.Member) bool { return m.Name == name }); i >= 0 {
+	if i := indexOf(d.members, name); i >= 0 {
 		return d.members[i].Site
 	}
 	return ""
+}
+
+func indexOf(members []wire.Member, name string) int {
+	return slices.IndexFunc(members, func(m wire.Member) bool { return m.Name == name })
+}
+
+// with puts m in place of the record that has its name, or else at the end.
+func with(members []wire.Member, m wire.Member) []wire.Member {
+	if i := indexOf(members, m.Name); i >= 0 {
+		members[i] = m
+		return members
+	}
+	return append(members, m)
 }
 
 func (d *Directory) isSeated(m wire.Member) bool {

@@ -14,28 +14,21 @@ const (
 	sinceMax = 1 << 61
 )
 
-// Overhear takes rumours and returns those that were news. One that misplaces this laptop
-// is answered with its own record, dated anew.
+// Overhear takes rumours and returns those that were news, at most one for each name. One
+// that misplaces this laptop is answered with its own record, dated anew.
 func (d *Directory) Overhear(members []wire.Member) (news []wire.Member) {
 	for _, m := range members {
 		if m.Name == d.self.Name {
-			if d.self.Role == wire.Laptop && m.Since < sinceMax {
-				news = append(news, d.Learn([]wire.Member{m})...)
+			if d.self.Role == wire.Laptop && m.Since < sinceMax && d.heedRival(m) {
+				news = with(news, d.self)
 			}
 			continue
 		}
-		i := slices.IndexFunc(d.rumours, func(r wire.Member) bool { return r.Name == m.Name })
-		switch {
-		case i < 0 && len(d.rumours) == rumoursMax, !Concerns(m, d.self), d.settles(m):
-			continue
-		case i < 0:
-			d.rumours = append(d.rumours, m)
-		case m.Since > d.rumours[i].Since:
-			d.rumours[i] = m
-		default:
-			continue
+		i := indexOf(d.rumours, m.Name)
+		fresh := i < 0 && len(d.rumours) < rumoursMax || i >= 0 && m.Since > d.rumours[i].Since
+		if fresh && Concerns(m, d.self) && !d.settles(m) {
+			d.rumours, news = with(d.rumours, m), with(news, m)
 		}
-		news = append(news, m)
 	}
 	return news
 }

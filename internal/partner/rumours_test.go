@@ -39,3 +39,17 @@ func TestRumoursAreBounded(t *testing.T) {
 		t.Errorf("%d rumours are kept", got)
 	}
 }
+
+// News is passed on, and peers hang up on a message that is too large.
+func TestNewsHasOneRecordForEachName(t *testing.T) {
+	self := cast["a2"]
+	d := NewDirectory(self, nil)
+	var flood []wire.Member
+	for i := range int64(wire.ListMax / 2) {
+		flood = append(flood, wire.Member{Name: self.Name, Since: 2*i + 1}, wire.Member{Name: "a9", Site: self.Site, Since: i})
+	}
+	news := d.Overhear(flood)
+	if want := []wire.Member{d.Self(), flood[len(flood)-1]}; !slices.Equal(news, want) {
+		t.Errorf("%d records are news, want only %v", len(news), want)
+	}
+}

@@ -60,7 +60,11 @@ func (r *Replica) introduce(l *Link, members []wire.Member) {
 	members = slices.DeleteFunc(slices.Clone(members), func(m wire.Member) bool {
 		return m == l.member || !partner.Concerns(m, l.member) || onlySelf && m != r.dir.Self()
 	})
+	size := 0
+	for _, m := range members {
+		size += len(m.Name) + len(m.Site) + len(m.Addr)
+	}
 	if len(members) > 0 {
-		r.enqueue(l, wire.Members{List: members}, 0)
+		r.enqueue(l, wire.Members{List: members}, size)
 	}
 }
