@@ -40,32 +40,32 @@ type Layer struct {
 
 	chains map[key]chain
 	layerFleet
-	pages       []*draftPage
-	revocations []draftRevocation
-	touched     draftHeap
-	drafts      int
-	last        Position    // no draft is later
-	watched     resourceSet // by committed number; has every resource that a draft found free or held
+	pages       []*writePage
+	revocations []writeRevocation
+	touched     writeHeap
+	writes      int
+	last        Position    // no write is later
+	watched     resourceSet // by committed number; has every resource that a write found free or held
 
-	running *draft
-	steps   int // through the indexes, since the work was last reported
-	request scratchRequest
-	verdict Verdict
-	merge   merge
-	was, is []grant
+	executing *tentativeWrite
+	steps     int // through the indexes, since the work was last reported
+	request   scratchRequest
+	verdict   Verdict
+	merge     merge
+	was, is   []grant
 }
 
-// A draft is a tentative write in a layer, with the result of its last run.
-type draft struct {
+// A tentativeWrite is a write in a layer, with the result of its last execution.
+type tentativeWrite struct {
 	at            Position
 	body, verdict string
 	own, target   use     // of its id, and of the booking that it amends or cancels
 	slots         []grant // never modified
 	put           *member
 	marks         []markRef
-	page          *draftPage
+	page          *writePage
 	resource      resourceNumber // that it put
-	run           uint32
+	execution     uint32
 	queued        int32 // its index among the touched, plus one
 	searched      bool
 	revokes       bool  // it is among the layer's revocations
@@ -74,8 +74,8 @@ type draft struct {
 
 // The layer's own costs, in the units of WorkMax. They are reported but never charged to a merge.
 const (
-	workPerDraft = 15
-	stepsPerWork = 16
+	workPerExecution = 15
+	stepsPerWork     = 16
 )
 
 // Layer returns an empty layer over s. From then on s must take its commits through the
@@ -86,14 +86,14 @@ func (s *State) Layer() *Layer {
 
 // Add runs a new write at its position. Like Execute, it returns the verdict and its work.
 func (l *Layer) Add(at Position, id, body string) (verdict string, work int) {
-	d := &draft{at: at, body: body}
-	l.link(&d.own, d, l.base.ids.intern(id))
-	l.enpage(d)
-	l.drafts++
+	tw := &tentativeWrite{at: at, body: body}
+	l.link(&tw.own, tw, l.base.ids.intern(id))
+	l.enpage(tw)
+	l.writes++
 	if precedes(l.last, at) {
 		l.last = at
 	}
-	return l.run(d)
+	return l.execute(tw)
 }
 
 // Touched returns the position of the first write that must run again, unless the layer is clean.
@@ -105,24 +105,26 @@ func (l *Layer) Touched() (Position, bool) {
 }
 
 // Redo runs the first touched write again.
-func (l *Layer) Redo() (verdict string, work int) { return l.run(heap.Pop(&l.touched).(*draft)) }
+func (l *Layer) Redo() (verdict string, work int) {
+	return l.execute(heap.Pop(&l.touched).(*tentativeWrite))
+}
 
-// Verdict returns the result of the last run of a write that is in the layer.
+// Verdict returns the result of the last execution of a write that is in the layer.
 func (l *Layer) Verdict(at Position, id string) string { return l.find(at, id).verdict }
 
 // Remove takes out a write that is in the layer. If its commit has just been applied,
 // and went as the layer had it, nothing is touched.
 func (l *Layer) Remove(at Position, id string) (work int) {
-	d := l.find(at, id)
-	l.forgetRun(d)
-	l.publish(d, effect{})
-	l.unlink(&d.own)
-	l.unlink(&d.target)
-	l.unpage(d)
-	if d.queued > 0 {
-		heap.Remove(&l.touched, int(d.queued-1))
+	tw := l.find(at, id)
+	l.forgetExecution(tw)
+	l.publish(tw, effect{})
+	l.unlink(&tw.own)
+	l.unlink(&tw.target)
+	l.unpage(tw)
+	if tw.queued > 0 {
+		heap.Remove(&l.touched, int(tw.queued-1))
 	}
-	if l.drafts--; l.drafts == 0 {
+	if l.writes--; l.writes == 0 {
 		l.chains = map[key]chain{} // maps don't shrink, and a backlog may have passed through
 		l.last = beginning
 	}
@@ -135,7 +137,7 @@ func (l *Layer) takeWork() int {
 	return work
 }
 
-// An effect is what one run of a draft writes. A zero entry is not written.
+// An effect is what one execution leaves behind. A zero entry is not written.
 type effect struct {
 	own, target entry
 	slots       []grant // of the one that is active
@@ -143,39 +145,39 @@ type effect struct {
 	revocation  *Revocation
 }
 
-func (l *Layer) run(d *draft) (verdict string, work int) {
-	l.forgetRun(d)
-	l.running, d.barred = d, l.bars(d)
+func (l *Layer) execute(tw *tentativeWrite) (verdict string, work int) {
+	l.forgetExecution(tw)
+	l.executing, tw.barred = tw, l.bars(tw)
 	l.verdict = Verdict{Picks: l.verdict.Picks[:0]}
 	l.merge.start(l, noKey)
-	e := l.decide(d)
-	l.keepSearches(d)
-	l.publish(d, e)
-	d.verdict = l.verdict.Encode()
-	return d.verdict, workPerDraft + l.merge.spent() + l.takeWork()
+	e := l.decide(tw)
+	l.keepSearches(tw)
+	l.publish(tw, e)
+	tw.verdict = l.verdict.Encode()
+	return tw.verdict, workPerExecution + l.merge.spent() + l.takeWork()
 }
 
 // decide is Execute without the changes in place.
-func (l *Layer) decide(d *draft) (e effect) {
+func (l *Layer) decide(tw *tentativeWrite) (e effect) {
 	r, v := &l.request.Request, &l.verdict
-	own, print := l.entryBefore(&d.own), Fingerprint(d.body)
+	own, print := l.entryBefore(&tw.own), Fingerprint(tw.body)
 	if own.is(known) {
 		v.Outcome = repeated(own.print, print)
 		return e
 	}
 	e.own = entry{flags: known, print: print}
-	if l.request.loadChecked(d.body) != nil {
+	if l.request.loadChecked(tw.body) != nil {
 		v.Outcome, v.Cause = Rejected, CauseMalformed
 		return e
 	}
-	s := subject{own, d.own.key, l.base.ledger.names}
+	s := subject{own, tw.own.key, l.base.ledger.names}
 	if r.Op == Amend || r.Op == Cancel {
-		if s.key, s.entry = l.base.ids.intern(r.Booking), e.own; s.key != d.own.key {
-			l.link(&d.target, d, s.key)
-			s.entry = l.entryBefore(&d.target)
+		if s.key, s.entry = l.base.ids.intern(r.Booking), e.own; s.key != tw.own.key {
+			l.link(&tw.target, tw, s.key)
+			s.entry = l.entryBefore(&tw.target)
 		}
 	}
-	l.merge.judge(r, s, d.barred, v)
+	l.merge.judge(r, s, tw.barred, v)
 	switch {
 	case v.Outcome == Rejected:
 	case r.Op == Book:
@@ -185,84 +187,85 @@ func (l *Layer) decide(d *draft) (e effect) {
 	case r.Op == Cancel && cancellable(s.flags):
 		e.target = s.names.afterCancel(s.entry, r.By.Name, v.Cause)
 	case r.Op == Put:
-		e.put = l.memberFor(d, &r.Resource)
+		e.put = l.memberFor(tw, &r.Resource)
 	case r.Op == Revoke:
 		e.revocation = &r.Revocation
 	}
 	return e
 }
 
-// publish replaces what the draft wrote, and touches those to whom that makes a difference.
-func (l *Layer) publish(d *draft, e effect) {
-	if precedes(d.at, l.last) {
-		own, target := l.versionAfter(&d.own), l.versionAfter(&d.target)
-		d.own.entry, d.target.entry, d.slots = e.own, e.target, e.slots
-		l.spread(d.own.next, d.at, own, l.versionAfter(&d.own))
-		l.spread(d.target.next, d.at, target, l.versionAfter(&d.target))
+// publish replaces the write's effect, and touches those to whom that makes a difference.
+func (l *Layer) publish(tw *tentativeWrite, e effect) {
+	if precedes(tw.at, l.last) {
+		own, target := l.versionAfter(&tw.own), l.versionAfter(&tw.target)
+		tw.own.entry, tw.target.entry, tw.slots = e.own, e.target, e.slots
+		l.spread(tw.own.next, tw.at, own, l.versionAfter(&tw.own))
+		l.spread(tw.target.next, tw.at, target, l.versionAfter(&tw.target))
 	} else {
-		d.own.entry, d.target.entry, d.slots = e.own, e.target, e.slots
+		tw.own.entry, tw.target.entry, tw.slots = e.own, e.target, e.slots
 	}
-	for _, g := range d.slots {
-		l.resources[g.resource].holds.add(g.Window, d)
+	for _, g := range tw.slots {
+		l.resources[g.resource].holds.add(g.Window, tw)
 	}
-	l.setPut(d, e.put)
-	l.setRevocation(d, e.revocation)
+	l.setPut(tw, e.put)
+	l.setRevocation(tw, e.revocation)
 }
 
-// forgetRun drops what the draft's last run left in the indexes.
-func (l *Layer) forgetRun(d *draft) {
-	d.run++
-	for _, m := range d.marks {
+// forgetExecution drops what the write's last execution left in the indexes.
+func (l *Layer) forgetExecution(tw *tentativeWrite) {
+	tw.execution++
+	for _, m := range tw.marks {
 		m.retire()
 	}
-	d.marks = d.marks[:0]
-	l.dropSearches(d)
+	tw.marks = tw.marks[:0]
+	l.dropSearches(tw)
 }
 
-func (l *Layer) touch(d *draft) {
-	if d.queued == 0 {
-		heap.Push(&l.touched, d)
+func (l *Layer) touch(tw *tentativeWrite) {
+	if tw.queued == 0 {
+		heap.Push(&l.touched, tw)
 	}
 }
 
 func (l *Layer) touchAll() {
 	for _, c := range l.chains {
 		for u := c.first; u != nil; u = u.next {
-			l.touch(u.draft)
+			l.touch(u.write)
 		}
 	}
-	l.steps += l.drafts * stepsPerWork
+	l.steps += l.writes * stepsPerWork
 }
 
-// touchReaders touches the drafts within s that have marked some of w.
+// touchReaders touches the writes within s that have marked some of w.
 func (l *Layer) touchReaders(t *timeline, w Window, s stretch) {
 	for m := range t.overlapping(w, &l.steps) {
-		if s.has(m.draft.at) {
-			l.touch(m.draft)
+		if s.has(m.write.at) {
+			l.touch(m.write)
 		}
 	}
 }
 
-// A draftHeap has the earliest draft on top.
-type draftHeap []*draft
+// A writeHeap has the earliest write on top.
+type writeHeap []*tentativeWrite
 
-func (h draftHeap) Len() int           { return len(h) }
-func (h draftHeap) Less(i, j int) bool { return precedes(h[i].at, h[j].at) }
+func (h writeHeap) Len() int           { return len(h) }
+func (h writeHeap) Less(i, j int) bool { return precedes(h[i].at, h[j].at) }
 
-func (h draftHeap) Swap(i, j int) {
+func (h writeHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
 	h[i].queued, h[j].queued = int32(i+1), int32(j+1)
 }
 
-func (h *draftHeap) Push(d any) {
-	*h = append(*h, d.(*draft))
-	d.(*draft).queued = int32(len(*h))
+func (h *writeHeap) Push(item any) {
+	tw := item.(*tentativeWrite)
+	*h = append(*h, tw)
+	tw.queued = int32(len(*h))
 }
 
-func (h *draftHeap) Pop() any {
+func (h *writeHeap) Pop() any {
 	last := len(*h) - 1
-	d := (*h)[last]
-	(*h)[last], d.queued = nil, 0
+	tw := (*h)[last]
+	(*h)[last], tw.queued = nil, 0
 	*h = (*h)[:last]
-	return d
+	return tw
 }

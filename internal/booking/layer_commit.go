@@ -12,7 +12,7 @@ type applied struct {
 func (l *Layer) Apply(commit uint64, id, tbody, tverdict string, print uint32) (work int) {
 	l.base.Apply(commit, id, tbody, tverdict, print)
 	a := &l.base.applied
-	if l.drafts > 0 {
+	if l.writes > 0 {
 		if a.booking == a.own {
 			a.bookingBefore = a.ownBefore
 		} else {
@@ -40,7 +40,7 @@ func (l *Layer) spreadCommitted(k key, before entry, was, is []grant) {
 }
 
 // appendWatched appends, in the layer's numbers, the committed slots on resources that some
-// draft has checked. A short tail has checked few, and a look at any other would miss the cache.
+// write has checked. A short tail has checked few, and a look at any other would miss the cache.
 func (l *Layer) appendWatched(watched, slots []grant) []grant {
 	for _, g := range slots {
 		if !l.watched.has(g.resource) {

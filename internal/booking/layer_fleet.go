@@ -6,13 +6,13 @@ import (
 	"sort"
 )
 
-// A layerFleet has every resource that is committed or that a draft puts. It numbers
-// them in its own way, since a commit can add one ahead of those that drafts have added.
+// A layerFleet has every resource that is committed or that a write puts. It numbers
+// them in its own way, since a commit can add one ahead of those that writes have added.
 type layerFleet struct {
 	resources []*resource
 	fromBase  []resourceNumber // by a resource's number in the committed state
 	puts      []putRef         // by position
-	missed    timeline         // the drafts that looked for a resource that wasn't there
+	missed    timeline         // the writes that looked for a resource that wasn't there
 
 	// index is the fleet as of cursor, for searches, which move the cursor to where they
 	// run. It has no calendars, and a resource that isn't there yet is out of service.
@@ -25,7 +25,7 @@ type layerFleet struct {
 }
 
 // A resource is all that a layer knows of one: its versions, its tentative holds, and
-// which drafts found it free, held or out of service.
+// which writes found it free, held or out of service.
 type resource struct {
 	committed *member        // nil while it is only tentative
 	base      resourceNumber // of committed
@@ -38,7 +38,7 @@ type resource struct {
 }
 
 type putRef struct {
-	*draft
+	*tentativeWrite
 	number resourceNumber
 }
 
@@ -99,34 +99,34 @@ func (l *Layer) number(id string) resourceNumber {
 	return resourceNumber(len(l.resources) - 1)
 }
 
-// memberFor returns the version that the draft puts, which is the same in every run.
-func (l *Layer) memberFor(d *draft, r *Resource) *member {
-	if d.put != nil {
-		return d.put
+// memberFor returns the version that the write puts, which is the same in every execution.
+func (l *Layer) memberFor(tw *tentativeWrite, r *Resource) *member {
+	if tw.put != nil {
+		return tw.put
 	}
-	d.resource = l.number(r.ID)
-	m := newMember(r, &l.index.members[d.resource])
+	tw.resource = l.number(r.ID)
+	m := newMember(r, &l.index.members[tw.resource])
 	m.tentative = true
 	return &m
 }
 
-// setPut makes m, or nothing, the version that the draft puts.
-func (l *Layer) setPut(d *draft, m *member) {
-	if d.put == m {
+// setPut makes m, or nothing, the version that the write puts.
+func (l *Layer) setPut(tw *tentativeWrite, m *member) {
+	if tw.put == m {
 		return
 	}
-	n, r := d.resource, l.resources[d.resource]
-	i, all := putsBefore(r.puts, d.at), putsBefore(l.puts, d.at)
-	if earlier := r.memberAt(d.at); m != nil {
-		l.spreadMember(n, r.seenFrom(d.at, i), earlier, m)
-		r.puts, l.puts = slices.Insert(r.puts, i, putRef{d, n}), slices.Insert(l.puts, all, putRef{d, n})
+	n, r := tw.resource, l.resources[tw.resource]
+	i, all := putsBefore(r.puts, tw.at), putsBefore(l.puts, tw.at)
+	if earlier := r.memberAt(tw.at); m != nil {
+		l.spreadMember(n, r.seenFrom(tw.at, i), earlier, m)
+		r.puts, l.puts = slices.Insert(r.puts, i, putRef{tw, n}), slices.Insert(l.puts, all, putRef{tw, n})
 		l.steps += len(l.puts) - all
 	} else {
-		l.spreadMember(n, r.seenFrom(d.at, i+1), d.put, earlier)
+		l.spreadMember(n, r.seenFrom(tw.at, i+1), tw.put, earlier)
 		r.puts, l.puts = withoutPut(r.puts, i), withoutPut(l.puts, all)
 		l.steps += all
 	}
-	d.put = m
+	tw.put = m
 	l.reindex(n)
 }
 
@@ -154,7 +154,7 @@ func (l *Layer) adoptMember(id string) {
 	l.reindex(n)
 }
 
-// spreadMember touches the drafts that saw one version of a resource where there now is
+// spreadMember touches the writes that saw one version of a resource where there now is
 // another. Either may be nil. A mere move disturbs only searches.
 func (l *Layer) spreadMember(n resourceNumber, seen stretch, was, is *member) {
 	cameOrWent := was == nil || is == nil
@@ -208,35 +208,35 @@ func (l *Layer) indexAt(p Position) *fleet {
 	return &l.index
 }
 
-// The rest is how the running draft sees the fleet; see scene.
+// The rest is how the executing write sees the fleet; see scene.
 
-func (l *Layer) forSearch() *fleet { return l.indexAt(l.running.at) }
+func (l *Layer) forSearch() *fleet { return l.indexAt(l.executing.at) }
 
 func (l *Layer) named(id string) (resourceNumber, *member) {
 	if n, ok := l.index.numbers[id]; ok {
-		if m := l.resources[n].memberAt(l.running.at); m != nil {
+		if m := l.resources[n].memberAt(l.executing.at); m != nil {
 			return n, m
 		}
 	}
-	l.missed.add(Window{End: 1}, l.running)
+	l.missed.add(Window{End: 1}, l.executing)
 	return 0, nil
 }
 
 func (l *Layer) inService(n resourceNumber, m *member) bool {
 	if !m.InService {
-		l.resources[n].foundOut.add(Window{End: 1}, l.running)
+		l.resources[n].foundOut.add(Window{End: 1}, l.executing)
 	}
 	return m.InService
 }
 
 func (l *Layer) hasRoomFor(id string) bool {
 	r := l.resources[l.number(id)]
-	if len(l.resources) <= FleetMax || r.memberAt(l.running.at) != nil {
+	if len(l.resources) <= FleetMax || r.memberAt(l.executing.at) != nil {
 		return true
 	}
 	size := 0
 	for _, other := range l.resources {
-		if other.memberAt(l.running.at) != nil {
+		if other.memberAt(l.executing.at) != nil {
 			size++
 		}
 	}

@@ -20,10 +20,10 @@ type version struct {
 	slots []grant
 }
 
-// A use is a draft's reading of one id's record, and what it wrote there, if anything.
+// A use is a write's reading of one id's record, and what it wrote there, if anything.
 type use struct {
 	entry
-	draft      *draft // nil if it is in no chain
+	write      *tentativeWrite // nil if it is in no chain
 	prev, next *use
 	key        key
 }
@@ -33,13 +33,13 @@ func (u *use) wrote() bool { return u.flags != 0 }
 // A chain lists the uses of one id by position.
 type chain struct{ first, last *use }
 
-func (l *Layer) link(u *use, d *draft, k key) {
-	if u.draft != nil {
-		return // by an earlier run
+func (l *Layer) link(u *use, tw *tentativeWrite, k key) {
+	if u.write != nil {
+		return // by an earlier execution
 	}
 	c := l.chains[k]
-	*u = use{draft: d, key: k, prev: c.last}
-	for ; u.prev != nil && precedes(d.at, u.prev.draft.at); l.steps += stepsPerWork {
+	*u = use{write: tw, key: k, prev: c.last}
+	for ; u.prev != nil && precedes(tw.at, u.prev.write.at); l.steps += stepsPerWork {
 		u.prev, u.next = u.prev.prev, u.prev
 	}
 	c.join(u.prev, u)
@@ -48,7 +48,7 @@ func (l *Layer) link(u *use, d *draft, k key) {
 }
 
 func (l *Layer) unlink(u *use) {
-	if u.draft == nil {
+	if u.write == nil {
 		return
 	}
 	c := l.chains[u.key]
@@ -57,7 +57,7 @@ func (l *Layer) unlink(u *use) {
 	} else {
 		l.chains[u.key] = c
 	}
-	u.prev, u.next = nil, nil // a past mark may keep the draft alive, but not its neighbours
+	u.prev, u.next = nil, nil // a past mark may keep the write alive, but not its neighbours
 }
 
 // join makes two uses neighbours. Nil stands for an end of the chain.
@@ -74,10 +74,10 @@ func (c *chain) join(a, b *use) {
 	}
 }
 
-func (l *Layer) find(at Position, id string) *draft {
+func (l *Layer) find(at Position, id string) *tentativeWrite {
 	for u := l.chains[l.base.ids.find(id)].first; u != nil; u = u.next {
-		if u.draft.at == at {
-			return u.draft
+		if u.write.at == at {
+			return u.write
 		}
 		l.steps += stepsPerWork
 	}
@@ -94,7 +94,7 @@ func (l *Layer) writer(u *use) *use {
 
 // outlasts reports whether none of the uses from u on writes before p.
 func (l *Layer) outlasts(u *use, p Position) bool {
-	for ; u != nil && precedes(u.draft.at, p); u = u.next {
+	for ; u != nil && precedes(u.write.at, p); u = u.next {
 		if l.steps += stepsPerWork; u.wrote() {
 			return false
 		}
@@ -110,14 +110,14 @@ func (l *Layer) entryBefore(u *use) entry {
 }
 
 func (l *Layer) versionAfter(u *use) version {
-	if u == nil || u.draft == nil {
+	if u == nil || u.write == nil {
 		return version{}
 	}
 	switch w := l.writer(u); {
 	case w == nil:
 		return l.committedVersion(u.key)
 	case w.is(active):
-		return version{w.entry, w.draft.slots}
+		return version{w.entry, w.write.slots}
 	default:
 		return version{entry: w.entry}
 	}
@@ -134,7 +134,7 @@ func (l *Layer) committedVersion(k key) version {
 	return v
 }
 
-// spread touches the drafts that saw one version of an id where there now is another.
+// spread touches the writes that saw one version of an id where there now is another.
 // It was written at from, and next is the first use after that.
 func (l *Layer) spread(next *use, from Position, was, is version) {
 	if was.entry == is.entry && slices.Equal(was.slots, is.slots) {
@@ -143,10 +143,10 @@ func (l *Layer) spread(next *use, from Position, was, is version) {
 	seen := stretch{from, end}
 	for u := next; u != nil; u = u.next {
 		if l.steps += stepsPerWork; was.entry != is.entry {
-			l.touch(u.draft)
+			l.touch(u.write)
 		}
 		if u.wrote() {
-			seen.upTo = u.draft.at
+			seen.upTo = u.write.at
 			break
 		}
 	}
@@ -176,11 +176,11 @@ func (l *Layer) holdsAt(p Position, n resourceNumber, w Window, yield func(h hol
 		}
 	}
 	for m := range r.holds.overlapping(w, &l.steps) {
-		u := &m.draft.own
+		u := &m.write.own
 		if !u.is(active) {
-			u = &m.draft.target
+			u = &m.write.target
 		}
-		if precedes(m.draft.at, p) && l.outlasts(u.next, p) && !yield(hold{m.Window, u.key}, true) {
+		if precedes(m.write.at, p) && l.outlasts(u.next, p) && !yield(hold{m.Window, u.key}, true) {
 			return
 		}
 	}
@@ -189,8 +189,8 @@ func (l *Layer) holdsAt(p Position, n resourceNumber, w Window, yield func(h hol
 // holder implements scene. One hold is enough to fail a check, so a failed check depends
 // on that hold alone, and is marked with the first minute that the two share.
 func (l *Layer) holder(n resourceNumber, w Window, self key) key {
-	d, holder := l.running, noKey
-	l.holdsAt(d.at, n, w, func(h hold, _ bool) bool {
+	tw, holder := l.executing, noKey
+	l.holdsAt(tw.at, n, w, func(h hold, _ bool) bool {
 		if h.booking != self {
 			holder, w.Start = h.booking, max(w.Start, h.Start)
 		}
@@ -200,9 +200,9 @@ func (l *Layer) holder(n resourceNumber, w Window, self key) key {
 		l.watched.add(r.base)
 	}
 	if holder == noKey {
-		l.resources[n].foundFree.add(w, d)
+		l.resources[n].foundFree.add(w, tw)
 	} else {
-		l.resources[n].foundHeld.add(Window{w.Start, w.Start + 1}, d)
+		l.resources[n].foundHeld.add(Window{w.Start, w.Start + 1}, tw)
 	}
 	return holder
 }

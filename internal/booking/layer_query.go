@@ -22,8 +22,8 @@ func (l *Layer) Lookup(id string) (Known, bool) {
 // Tentative returns the tentative write that has the id, and its verdict, or empty strings.
 func (l *Layer) Tentative(id string) (body, verdict string) {
 	for u := l.chains[l.base.ids.find(id)].first; u != nil; u = u.next {
-		if d := u.draft; u == &d.own && u.wrote() {
-			return d.body, d.verdict
+		if tw := u.write; u == &tw.own && u.wrote() {
+			return tw.body, tw.verdict
 		}
 	}
 	return "", ""

@@ -25,7 +25,7 @@ const nameSeparator = "\n"
 type ownerTable struct {
 	names   []string // by owner, less one
 	numbers map[string]owner
-	last    owner // writes come in runs of one author
+	last    owner // one author's writes mostly come together
 }
 
 func newOwnerTable() *ownerTable { return &ownerTable{numbers: map[string]owner{}} }

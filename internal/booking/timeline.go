@@ -6,14 +6,14 @@ import (
 	"slices"
 )
 
-// A mark is something that one run of a draft read or wrote about a window.
+// A mark is something that one execution of a write read or wrote about a window.
 type mark struct {
 	Window
-	draft *draft
-	run   uint32
+	write     *tentativeWrite
+	execution uint32
 }
 
-func (m *mark) current() bool { return m.run == m.draft.run }
+func (m *mark) current() bool { return m.execution == m.write.execution }
 
 // A timeline finds marks by their windows, which may overlap.
 type timeline struct {
@@ -23,7 +23,7 @@ type timeline struct {
 
 const periodMinutes = 2048
 
-// A period has the marks that start in it. Those of past runs are swept out once they
+// A period has the marks that start in it. Those of past executions are swept out once they
 // are the majority, so that removal is cheap even where every write wants the same slot.
 type period struct {
 	number uint32
@@ -35,30 +35,30 @@ func (t *timeline) rank(m Minute) (int, bool) {
 	return slices.BinarySearchFunc(t.periods, uint32(m/periodMinutes), func(p period, n uint32) int { return cmp.Compare(p.number, n) })
 }
 
-// add marks w for the draft's present run.
-func (t *timeline) add(w Window, d *draft) {
+// add marks w for the write's present execution.
+func (t *timeline) add(w Window, tw *tentativeWrite) {
 	i, ok := t.rank(w.Start)
 	if !ok {
 		t.periods = slices.Insert(t.periods, i, period{number: uint32(w.Start / periodMinutes)})
 	}
 	p := &t.periods[i]
-	p.marks = append(p.marks, mark{w, d, d.run})
+	p.marks = append(p.marks, mark{w, tw, tw.execution})
 	t.longest = max(t.longest, w.End-w.Start)
-	d.marks = append(d.marks, markRef{t, w.Start})
+	tw.marks = append(tw.marks, markRef{t, w.Start})
 }
 
-// A markRef is how a draft remembers where it left a mark.
+// A markRef is how a write remembers where it left a mark.
 type markRef struct {
 	timeline *timeline
 	start    Minute
 }
 
-// retire notes that the mark's run is over.
+// retire notes that the mark's execution is over.
 func (r markRef) retire() {
 	t := r.timeline
 	i, ok := t.rank(r.start)
 	if !ok {
-		return // swept out with another mark of the same run
+		return // swept out with another mark of the same execution
 	}
 	p := &t.periods[i]
 	if p.past++; 2*int(p.past) <= len(p.marks) {
