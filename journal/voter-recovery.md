@@ -26,7 +26,7 @@ marker entry first. A majority then holds an entry that the waiting candidate la
 **One answer from every other voter.** Our second guess, and wrong as well, because answers are given at different times. An entry is on P, Y and Z.
 P and Y are wiped. P hears from V and W, who never had it, and from the empty Y. Y recovers and gets the entry back from Z. Then Z is wiped,
 and tells P that it has nothing. Never were more than two of five forgetful, yet P's floor misses the entry, and P, V and W elect a leader
-without it. We saw this by argument and the model confirmed it. Now each answer names the run that gave it, and a poll needs two rounds in a row from the same runs.
+without it. We saw this by argument and the model confirmed it. Now each answer names the *incarnation* (one start of a voter) that gave it, and a poll needs two rounds in a row from the same ones.
 That costs one round trip.
 
 **Answers from a majority.** Forks with three voters: the one that answers may be the one that missed the commit.

@@ -17,7 +17,7 @@
 #define CAMPAIGN_FLOOR 5  /* campaign only once the floor is held */
 #define NEW_TERM       6  /* force a new term if the leader's match index is wrong */
 #define EVERY_ANSWER   7  /* hear every other voter, not just enough for a majority */
-#define SECOND_ROUND   8  /* hear them twice, from the same runs */
+#define SECOND_ROUND   8  /* hear them twice, from the same incarnations */
 #define FRESH_MARKER   9  /* the leader's committed entry was made after the poll */
 #define MARKER         10 /* a committed entry, not just a round of heartbeats */
 #define KEPT_ROSTER    11 /* keep the roster apart from the disk */
@@ -223,7 +223,7 @@ inline restart(v) {
 	voter[v].made = entries;
 #endif
 #if WITHOUT != SECOND_ROUND
-	/* A second round that has yet to hear v will meet a new run, and not count. */
+	/* A second round that has yet to hear v will meet a new incarnation, and not count. */
 	for (i : 0 .. VOTERS - 1) {
 		if
 		:: voter[i].role < CANDIDATE && !IN(voter[i].heard, v) -> endPoll(i)

@@ -67,16 +67,16 @@ func (g *Group) tickElection() {
 	switch {
 	case g.diskStalled():
 		// Neither heartbeats nor campaigns: a leader can't apply what it hasn't saved.
-		must(g.node.ForgetLeader())
+		must(g.raft.ForgetLeader())
 	case g.leading():
 		if now >= g.election.heartbeatAt {
 			g.election.heartbeatAt = now + heartbeatInterval
-			g.node.Tick()
+			g.raft.Tick()
 		}
 	case now >= g.election.campaignAt && g.mayCampaign():
 		g.campaign()
 	case now >= g.election.forgetAt && g.leader != raft.None:
-		must(g.node.ForgetLeader())
+		must(g.raft.ForgetLeader())
 	}
 }
 
@@ -85,7 +85,7 @@ func (g *Group) mayCampaign() bool { return g.recovery.held && g.roster.Votes(g.
 func (g *Group) campaign() {
 	g.resetElectionTimer()
 	g.configure(g.roster)
-	must(g.node.Campaign())
+	must(g.raft.Campaign())
 }
 
 // stepHandOver takes the leader's word to campaign at once. The vote requests that follow
@@ -95,22 +95,22 @@ func (g *Group) stepHandOver(m *pb.Message) error {
 		return nil
 	}
 	g.configure(g.roster)
-	return g.node.Step(m)
+	return g.raft.Step(m)
 }
 
 // suspectLeader hurries the next election. If the leader is well, the voters that still
 // hear it ignore the pre-vote, and no term changes.
 func (g *Group) suspectLeader() {
 	g.election.campaignAt = g.clock.now + g.turnAfter(g.leader)
-	must(g.node.ForgetLeader())
+	must(g.raft.ForgetLeader())
 }
 
 func (g *Group) stepVoteRequest(m *pb.Message) error {
 	if m.GetFrom() == g.leader && m.GetTerm() > g.term {
-		must(g.node.ForgetLeader()) // it would not campaign if it still led
+		must(g.raft.ForgetLeader()) // it would not campaign if it still led
 	}
 	if g.recovery.allowsVote(m.GetTerm(), position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
-		return g.node.Step(m)
+		return g.raft.Step(m)
 	}
 	// Silence won't do: the best candidate may need this answer to learn the term.
 	refusal := &pb.Message{Type: pb.MsgVoteResp.Enum(), From: m.To, To: m.From, Term: new(g.term), Reject: new(true)}
@@ -127,10 +127,10 @@ func (g *Group) stepResponse(m *pb.Message) error {
 		g.heardAt[m.GetFrom()] = g.clock.now
 	}
 	// The library may not have been told of a new member yet.
-	if err := g.node.Step(m); err != nil && !errors.Is(err, raft.ErrStepPeerNotFound) {
+	if err := g.raft.Step(m); err != nil && !errors.Is(err, raft.ErrStepPeerNotFound) {
 		return err
 	}
-	if deposed && g.node.BasicStatus().Lead == raft.None && g.mayCampaign() {
+	if deposed && g.raft.BasicStatus().Lead == raft.None && g.mayCampaign() {
 		// Most likely a voter with an old disk has forced a new term, and nobody else is
 		// about to campaign.
 		g.campaign()
@@ -140,7 +140,7 @@ func (g *Group) stepResponse(m *pb.Message) error {
 
 // observeLeader notes a change of term or leader.
 func (g *Group) observeLeader() {
-	status := g.node.BasicStatus()
+	status := g.raft.BasicStatus()
 	g.handingOver = status.LeadTransferee != raft.None
 	if status.GetTerm() == g.term && status.Lead == g.leader {
 		return

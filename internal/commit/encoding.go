@@ -2,7 +2,9 @@ package commit
 
 import (
 	"encoding/binary"
+	"fmt"
 
+	"github.com/fxamacker/cbor/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -63,4 +65,20 @@ const nestingMax = 5
 
 func unmarshal(data []byte, m proto.Message) error {
 	return proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: nestingMax}.Unmarshal(data, m)
+}
+
+// cborBytesMax has room for a roster with removedMax keys.
+const cborBytesMax = 16 << 10
+
+func encodeCBOR(v any) []byte {
+	data, err := cbor.Marshal(v)
+	must(err)
+	return data
+}
+
+func decodeCBOR(data []byte, v any) error {
+	if len(data) > cborBytesMax {
+		return fmt.Errorf("%d bytes, of at most %d", len(data), cborBytesMax)
+	}
+	return cbor.Unmarshal(data, v)
 }

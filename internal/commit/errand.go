@@ -53,13 +53,14 @@ func (e *Errand) noteRefusal(why Refusal, now time.Duration) {
 	}
 }
 
+// A request asks the primary for an errand's next step. Only a refusal is answered.
 type request struct {
 	ID    uint64
 	Op    Op
 	Voter Voter
 }
 
-type refusal struct {
+type refusalMessage struct {
 	ID  uint64
 	Why Refusal
 }
@@ -127,11 +128,11 @@ func (g *Group) tickErrands() {
 
 func (g *Group) stepRequest(from uint64, q request) {
 	if why := g.serve(q); why != "" {
-		g.send(from, append([]byte{kindRefusal}, encodeCBOR(refusal{ID: q.ID, Why: why})...))
+		g.send(from, append([]byte{kindRefusal}, encodeCBOR(refusalMessage{ID: q.ID, Why: why})...))
 	}
 }
 
-func (g *Group) stepRefusal(r refusal) {
+func (g *Group) stepRefusal(r refusalMessage) {
 	for _, e := range g.errands {
 		if e.ID == r.ID {
 			e.noteRefusal(r.Why, g.clock.now)
@@ -206,13 +207,13 @@ func (g *Group) handOver(to Voter) Refusal {
 		return "no other voter is in reach and caught up"
 	case to == Voter{}:
 		best := slices.MaxFunc(heirs, func(a, b Voter) int { return cmp.Compare(g.match(a.id()), g.match(b.id())) })
-		g.node.TransferLeader(best.id())
+		g.raft.TransferLeader(best.id())
 	case !g.roster.Votes(to):
 		return Refusal(to.Name + " does not vote, so it can't be the primary")
 	case !slices.Contains(heirs, to):
 		return Refusal(to.Name + " is out of reach, or has yet to catch up")
 	default:
-		g.node.TransferLeader(to.id())
+		g.raft.TransferLeader(to.id())
 	}
 	return ""
 }

@@ -28,9 +28,9 @@ import (
 // Config describes one voter.
 type Config struct {
 	Self   Voter
-	Roster Roster // as Group.Roster was in the last run, if the host has it
-	// Rand must be seeded differently on every start: it tells this run of the voter
-	// from earlier ones.
+	Roster Roster // as Group.Roster was before this start, if the host has it
+	// Rand must be seeded differently on every start: it tells this incarnation of the
+	// voter from earlier ones.
 	Rand *rand.Rand
 	Log  *slog.Logger
 }
@@ -64,7 +64,7 @@ type Group struct {
 
 	clock clock
 	log   *raftLog
-	node  *raft.RawNode // nil until recovery has found a floor
+	raft  *raft.RawNode // nil until recovery has found a floor
 
 	// The library's state as of the last drain.
 	term        uint64
@@ -77,7 +77,7 @@ type Group struct {
 
 	// While this voter leads.
 	markers map[uint64]*marker       // by polling voter
-	heardAt map[uint64]time.Duration // by member, in this term and in its present run
+	heardAt map[uint64]time.Duration // by member, in this term and in its present incarnation
 
 	unsaved []unsavedResponse // in order of their marks
 	written store.Mark        // of the last change that responses have to wait for
@@ -123,7 +123,7 @@ func (g *Group) Tick(now time.Duration) {
 	}
 	g.clock.advance(now)
 	g.tickRecovery()
-	if g.node != nil {
+	if g.raft != nil {
 		g.tickElection()
 		g.drain()
 		g.tickErrands()
@@ -168,7 +168,7 @@ func (g *Group) LinkDown(v Voter, now time.Duration) {
 		return
 	}
 	delete(g.heardAt, v.id())
-	g.node.ReportUnreachable(v.id())
+	g.raft.ReportUnreachable(v.id())
 	if v.id() == g.leader {
 		g.suspectLeader()
 	}
@@ -263,7 +263,7 @@ func (g *Group) Err() error { return g.err }
 
 func (g *Group) leading() bool { return g.leader == g.self.id() }
 
-func (g *Group) recovering() bool { return g.node == nil }
+func (g *Group) recovering() bool { return g.raft == nil }
 
 // must is for errors that the library returns only when it is misused.
 func must(err error) {

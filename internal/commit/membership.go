@@ -64,7 +64,7 @@ func (g *Group) configure(r Roster) {
 		return
 	}
 	change := func(kind pb.ConfChangeType, id uint64) {
-		g.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
+		g.raft.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
 	}
 	old := g.log.confState()
 	g.log.configured = r
@@ -89,7 +89,7 @@ func (g *Group) mayChange() bool {
 
 func (g *Group) proposeRoster(r Roster) {
 	g.changed = g.log.last().Index + 1
-	must(g.node.ProposeConfChange(&pb.ConfChange{Context: r.Encode()}))
+	must(g.raft.ProposeConfChange(&pb.ConfChange{Context: r.Encode()}))
 }
 
 // tendRoster makes the changes that need no administrator. A voter's certificate is leave
@@ -134,17 +134,10 @@ func (g *Group) fit(members []Voter) []Voter {
 
 // match returns the last index that the leader believes a member to hold.
 func (g *Group) match(member uint64) (index uint64) {
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == member {
 			index = progress.Match
 		}
 	})
 	return index
-}
-
-func names(voters []Voter) (names []string) {
-	for _, v := range voters {
-		names = append(names, v.Name)
-	}
-	return names
 }

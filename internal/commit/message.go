@@ -27,18 +27,18 @@ const handOverContext = "CampaignTransfer"
 
 // A poll asks another voter how far the group has come.
 type poll struct {
-	Run   uint64 // of the voter that asks
-	Round uint64
+	Incarnation uint64 // of the voter that asks
+	Round       uint64
 }
 
 // An answer replies to a poll.
 type answer struct {
-	Poll  poll
-	Run   uint64 // of the voter that answers
-	Term  uint64
-	Last  position // zero if the folder is empty
-	Match position // from a leader: what it believes that the poller holds
-	Epoch uint64   // of its roster; zero while that is not durable
+	Poll        poll
+	Incarnation uint64 // of the voter that answers
+	Term        uint64
+	Last        position // zero if the folder is empty
+	Match       position // from a leader: what it believes that the poller holds
+	Epoch       uint64   // of its roster; zero while that is not durable
 	// Confirmed says that the sender leads, and that Last is a marker which it made
 	// after the poll and has committed.
 	Confirmed bool
@@ -112,7 +112,7 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 		}
 		g.stepRequest(from, q)
 	case kindRefusal:
-		var r refusal
+		var r refusalMessage
 		if err := decodeCBOR(body, &r); err != nil {
 			return err
 		}

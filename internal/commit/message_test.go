@@ -105,7 +105,7 @@ func FuzzStep(f *testing.F) {
 	c, pairs := fuzzTargets(f)
 	for i, pair := range pairs {
 		from, to := pair[0], pair[1]
-		floor := encodeFixed(kindAnswer, answer{Poll: poll{Run: to.group.recovery.run}, Term: 2, Last: position{2, 3}, Confirmed: true})
+		floor := encodeFixed(kindAnswer, answer{Poll: poll{Incarnation: to.group.recovery.incarnation}, Term: 2, Last: position{2, 3}, Confirmed: true})
 		f.Add(uint8(i), encodeFixed(kindPoll, poll{}), floor)
 		for _, op := range []Op{Promote, Remove, HandOver} {
 			f.Add(uint8(i), floor, append([]byte{kindRequest}, encodeCBOR(request{Op: op, Voter: to.Voter})...))

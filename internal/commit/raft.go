@@ -30,7 +30,7 @@ type unsavedResponse struct {
 	message *pb.Message
 }
 
-func (g *Group) newNode() *raft.RawNode {
+func (g *Group) newRawNode() *raft.RawNode {
 	g.log.configured = g.roster
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        g.self.id(),
@@ -88,13 +88,13 @@ func (g *Group) stepFromLeader(m *pb.Message) error {
 		g.learn(snapshotRoster(snapshot))
 		snapshot.Metadata.ConfState = g.log.confState() // only configure changes that
 	}
-	return g.node.Step(m)
+	return g.raft.Step(m)
 }
 
 // appendEntry adds to the leader's log and returns the entry's index.
 func (g *Group) appendEntry(data []byte) uint64 {
 	index := g.log.last().Index + 1
-	must(g.node.Propose(data))
+	must(g.raft.Propose(data))
 	return index
 }
 
@@ -104,8 +104,8 @@ func (g *Group) drain() {
 	if g.recovering() || g.err != nil {
 		return
 	}
-	for g.heedDisk(); g.node.HasReady(); g.heedDisk() {
-		for _, m := range g.node.Ready().Messages {
+	for g.heedDisk(); g.raft.HasReady(); g.heedDisk() {
+		for _, m := range g.raft.Ready().Messages {
 			g.route(m)
 		}
 		g.observeLeader()
@@ -127,13 +127,13 @@ func (g *Group) route(m *pb.Message) {
 			g.route(response)
 		}
 	case g.self.id():
-		must(g.node.Step(m))
+		must(g.raft.Step(m))
 	default:
 		g.send(m.GetTo(), encodeRaft(m, g.roster.Epoch))
 		if m.GetType() == pb.MsgSnap {
 			// A snapshot is a few bytes, so the leader repeats it until it is
 			// acknowledged, and needn't know whether it was lost or came too early.
-			g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+			g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 		}
 	}
 }

@@ -17,9 +17,9 @@ import (
 //   - From a leader that has committed a marker entry made after the poll arrived. A
 //     majority without this voter then holds the marker, so no candidate that still holds a
 //     forgotten vote can win. A round of heartbeats would not show that.
-//   - From every other voter, twice in a row from the same runs. So there was one moment at
-//     which all who answered were alive, and a commit can't have slipped past the poll by
-//     moving to a voter that had already answered from one that was then wiped.
+//   - From every other voter, twice in a row from the same incarnations. So there was one
+//     moment at which all who answered were alive, and a commit can't have slipped past the
+//     poll by moving to a voter that had already answered from one that was then wiped.
 //
 // "Every other voter" is meant of a roster that all who answer hold to be the newest. So
 // none has come into effect after it, and none of them heeds a voter that it has removed.
@@ -42,25 +42,25 @@ type floor struct {
 }
 
 type recovery struct {
-	run   uint64 // random: tells this start of the voter from all others
-	floor floor
-	held  bool // the log has reached the floor, and Raft's own rules do from here on
+	incarnation uint64 // random: tells this start of the voter from all others
+	floor       floor
+	held        bool // the log has reached the floor, and Raft's own rules do from here on
 
-	round    uint64
-	answers  map[uint64]answer // to this round, by voter
-	runs     map[uint64]uint64 // of those who answered the round before, by voter
-	pollAt   time.Duration
-	tooEmpty bool // the last complete round found a majority of empty folders
+	round        uint64
+	answers      map[uint64]answer // to this round, by voter
+	incarnations map[uint64]uint64 // of those who answered the round before, by voter
+	pollAt       time.Duration
+	tooEmpty     bool // the last complete round found a majority of empty folders
 }
 
-func newRecovery(run uint64) recovery {
-	return recovery{run: run, answers: make(map[uint64]answer)}
+func newRecovery(incarnation uint64) recovery {
+	return recovery{incarnation: incarnation, answers: make(map[uint64]answer)}
 }
 
 // pollAnew voids the answers so far.
 func (r *recovery) pollAnew() {
 	r.round++
-	r.answers, r.runs = make(map[uint64]answer), nil
+	r.answers, r.incarnations = make(map[uint64]answer), nil
 }
 
 func (r *recovery) allowsVote(term uint64, candidate position) bool {
@@ -91,7 +91,7 @@ func (g *Group) pollAll() {
 }
 
 func (g *Group) sendPoll(to uint64) {
-	g.send(to, encodeFixed(kindPoll, poll{Run: g.recovery.run, Round: g.recovery.round}))
+	g.send(to, encodeFixed(kindPoll, poll{Incarnation: g.recovery.incarnation, Round: g.recovery.round}))
 }
 
 // witnesses lists the voters whose answers a round needs.
@@ -109,7 +109,7 @@ func (g *Group) silentWitnesses() []Voter {
 func (g *Group) stepAnswer(from uint64, a answer) {
 	r := &g.recovery
 	switch {
-	case a.Poll.Run != r.run || r.held:
+	case a.Poll.Incarnation != r.incarnation || r.held:
 	case a.Confirmed:
 		if g.recovering() {
 			g.join(map[uint64]answer{from: a})
@@ -124,30 +124,35 @@ func (g *Group) stepAnswer(from uint64, a answer) {
 
 func (g *Group) finishRound() {
 	r := &g.recovery
-	answers, runs, earlierRuns := make(map[uint64]answer), make(map[uint64]uint64), r.runs
+	answers, incarnations, earlier := make(map[uint64]answer), make(map[uint64]uint64), r.incarnations
 	for _, v := range g.witnesses() {
-		answers[v.id()], runs[v.id()] = r.answers[v.id()], r.answers[v.id()].Run
+		a := r.answers[v.id()]
+		answers[v.id()], incarnations[v.id()] = a, a.Incarnation
 	}
 	r.pollAnew()
-	r.runs = runs
-	empty := 0
+	r.incarnations = incarnations
+	r.tooEmpty = g.emptyVoters(answers) >= g.roster.majority()
+	switch {
+	case r.tooEmpty:
+	case !maps.Equal(r.incarnations, earlier):
+		g.pollAll()
+	case g.recovering():
+		g.join(answers)
+	default:
+		// The term stays: this incarnation has forgotten none of its own votes.
+		r.floor.last = highest(answers).last
+		r.pollAt = g.clock.now + floorPatience
+	}
+}
+
+// emptyVoters counts the voters with an empty folder, given the answers of all the others.
+func (g *Group) emptyVoters(answers map[uint64]answer) (empty int) {
 	for _, v := range g.roster.Voters {
 		if v == g.self && g.log.empty() || v != g.self && answers[v.id()].Last.Index == 0 {
 			empty++
 		}
 	}
-	r.tooEmpty = empty >= g.roster.majority()
-	switch {
-	case r.tooEmpty:
-	case !maps.Equal(r.runs, earlierRuns):
-		g.pollAll()
-	case g.recovering():
-		g.join(answers)
-	default:
-		// The term stays: this run has forgotten none of its own votes.
-		r.floor.last = highest(answers).last
-		r.pollAt = g.clock.now + floorPatience
-	}
+	return empty
 }
 
 func highest(answers map[uint64]answer) floor {
@@ -180,7 +185,7 @@ func (g *Group) join(answers map[uint64]answer) {
 		g.written = g.host.Save(g.log.raiseTerm(term))
 	}
 	g.term = term
-	g.node = g.newNode()
+	g.raft = g.newRawNode()
 	g.noteFloorHeld()
 	if len(answers) > 0 { // else it is alone, and campaigns at once
 		g.resetElectionTimer()
@@ -214,7 +219,7 @@ func (g *Group) stepPoll(from uint64, p poll) {
 		return
 	}
 	delete(g.heardAt, from)
-	if m := g.markers[from]; m != nil && m.poll.Run == p.Run {
+	if m := g.markers[from]; m != nil && m.poll.Incarnation == p.Incarnation {
 		m.confirmed = false // the confirmation may have been lost
 	} else if !g.handingOver {
 		g.markers[from] = &marker{poll: p, index: g.appendEntry(nil)}
@@ -238,7 +243,7 @@ func (g *Group) confirmMarkers() {
 
 // answerTo includes what is not durable yet, since that may have been sent to others.
 func (g *Group) answerTo(to uint64, p poll) answer {
-	a := answer{Poll: p, Run: g.recovery.run, Term: g.log.hard.GetTerm(), Last: g.log.last()}
+	a := answer{Poll: p, Incarnation: g.recovery.incarnation, Term: g.log.hard.GetTerm(), Last: g.log.last()}
 	if g.rosterKept() {
 		a.Epoch = g.roster.Epoch
 	}
@@ -249,7 +254,7 @@ func (g *Group) answerTo(to uint64, p poll) answer {
 }
 
 // matchOf returns what the leader believes that a follower holds. Links are FIFO, so by
-// the time a poll arrives no acknowledgement from an earlier run is left to raise it.
+// the time a poll arrives no acknowledgement from an earlier incarnation is left to raise it.
 func (g *Group) matchOf(follower uint64) position {
 	match := position{Index: g.match(follower)}
 	if match.Index >= g.termStart {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"emberline/internal/trust"
 )
 
@@ -15,8 +13,7 @@ const (
 	membersMax = 9
 	// removedMax bounds the removed keys, which are kept for ever. A group that could come to
 	// pass it admits nobody more.
-	removedMax     = 1024
-	rosterBytesMax = 16 << 10
+	removedMax = 1024
 )
 
 // A Voter is the holder of a voter's certificate. Another machine that is enrolled under
@@ -158,15 +155,9 @@ func (r Roster) Check() error {
 	return nil
 }
 
-func encodeCBOR(v any) []byte {
-	data, err := cbor.Marshal(v)
-	must(err)
-	return data
-}
-
-func decodeCBOR(data []byte, v any) error {
-	if len(data) > rosterBytesMax {
-		return fmt.Errorf("%d bytes, of at most %d", len(data), rosterBytesMax)
+func names(voters []Voter) (names []string) {
+	for _, v := range voters {
+		names = append(names, v.Name)
 	}
-	return cbor.Unmarshal(data, v)
+	return names
 }
