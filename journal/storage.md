@@ -7,7 +7,7 @@ never make it acknowledge what it lost.
 ## The layout
 
 **A key per block, not per write.** A throwaway prototype, which is not in this repository, measured 23 µs a write for SQLite rows, 8.5 for Pebble with three keys
-a write and 0.6 for Pebble with a key a block. We did not measure these again. Tentative writes get a key per run of one
+a write and 0.6 for Pebble with a key a block. We did not measure these again. Tentative writes get a key per segment of one
 stream, history a key per log block and per range. A value is the form that travels between replicas, so a block that
 arrives packed is stored and forwarded as it is, and Pebble's own compression is off.
 
@@ -36,9 +36,9 @@ The first two rows say "at least" because the test stops at a store that matches
 after each sync and is not synced itself, so it costs one small write and can never run ahead.
 
 **It does not return write errors.** It panics, or calls a `Fatalf` that must not return, or retries for ever. We first
-caught the panics and parked the goroutine in `Fatalf`. The test with failing syncs broke that at once: when closing a
+caught the panics and blocked the goroutine in `Fatalf`. The test with failing syncs broke that at once: when closing a
 log fails, Pebble's panic unlocks an unlocked mutex, which no program can recover from. Now Pebble never learns of a
-failed write. Our file system wrapper parks the goroutine that met it, and every caller gets the error. The process then
+failed write. Our file system wrapper blocks the goroutine that met it, and every caller gets the error. The process then
 has to exit, since that store cannot be closed.
 
 **It is never quite idle.** Its compaction scheduler ticks ten times a second in each store, which would be 12,000
@@ -67,7 +67,7 @@ One run each, on a busy 32-core machine. The entries were synthetic, with bodies
 | bytes written on the way, compactions included | 400 MB |
 | idle | 0.1 ms of CPU in 5 s |
 | opening that folder / and decoding all of it | 33 ms / 470 ms |
-| checking, opening and loading 200,000 runs of one write (`BenchmarkOpenLongTail`) | 490 ms |
+| checking, opening and loading 200,000 segments of one write (`BenchmarkOpenLongTail`) | 490 ms |
 
 At ten flushes a second the store alone takes half of a laptop's 0.02 cores, so the rate of flushes is the thing to watch.
 

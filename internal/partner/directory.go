@@ -24,8 +24,8 @@ type Directory struct {
 	rival    wire.Member
 }
 
-// NewDirectory returns a directory that starts from what an earlier run saved. The
-// record for self is dated anew only if it changed, so a restart is news to nobody.
+// NewDirectory returns a directory that starts from the records saved before a restart.
+// The record for self is dated anew only if it changed, so a restart is news to nobody.
 func NewDirectory(self wire.Member, saved []wire.Member) *Directory {
 	d := &Directory{self: self}
 	for _, m := range saved {

@@ -67,8 +67,9 @@ func (kv *pebbleKV) freeze() (frozen, error) {
 	return frozen{kv, it}, err
 }
 
+// release ignores the iterator's error, which emit has reported.
 func (z frozen) release() {
-	_, _ = unlessHalted(z.kv.guard, func() (struct{}, error) { return struct{}{}, z.it.Close() }) // emit has told
+	_, _ = unlessHalted(z.kv.guard, func() (struct{}, error) { return struct{}{}, z.it.Close() })
 	z.kv.closing.RUnlock()
 }
 
@@ -172,11 +173,11 @@ func restoreStores(dir string, next func() ([]byte, error)) (err error) {
 	}
 }
 
-func readPair(frame []byte) (store byte, e Edit, err error) {
+func readPair(frame []byte) (store storeKind, e Edit, err error) {
 	in := bytes.NewBuffer(frame)
-	store, _ = in.ReadByte() // without it there is no length either
+	kind, _ := in.ReadByte() // without it there is no length either
 	size, err := binary.ReadUvarint(in)
-	if err != nil || storeKind(store) >= storeCount || size >= uint64(in.Len()) {
+	if store = storeKind(kind); err != nil || store >= storeCount || size >= uint64(in.Len()) {
 		return 0, Edit{}, errors.New("the backup holds a frame that is no pair")
 	}
 	e.Key = string(in.Next(int(size)))

@@ -84,7 +84,7 @@ func (f *Folder) open(keepLog int) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := f.openStores(dir, keepLog); err != nil || labelled {
+	if err := f.openStores(keepLog); err != nil || labelled {
 		return err
 	}
 	return finishFolder(dir)
@@ -128,8 +128,8 @@ func inspect(dir string) error {
 	}))
 }
 
-func (f *Folder) openStores(dir string, keepLog int) error {
-	history, err := historyStore.open(dir)
+func (f *Folder) openStores(keepLog int) error {
+	history, err := historyStore.open(f.dir)
 	if err != nil {
 		return asDamage(err)
 	}
@@ -137,7 +137,7 @@ func (f *Folder) openStores(dir string, keepLog int) error {
 	if f.History, err = OpenHistory(history, keepLog); err != nil {
 		return err
 	}
-	writes, err := writesStore.open(dir)
+	writes, err := writesStore.open(f.dir)
 	if err != nil {
 		return err
 	}

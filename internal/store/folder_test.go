@@ -163,7 +163,7 @@ func TestAClosedFolderReturnsErrors(t *testing.T) {
 	}
 }
 
-// BenchmarkOpenLongTail restarts on the worst tail: 200,000 runs of one write each.
+// BenchmarkOpenLongTail restarts on the worst tail: 200,000 segments of one write each.
 func BenchmarkOpenLongTail(b *testing.B) {
 	dir := b.TempDir()
 	f := must(open(dir))

@@ -17,7 +17,7 @@ type GroupChange struct {
 }
 
 // SaveGroup buffers a change, and keeps its slices. The change becomes durable together
-// with every block appended before it, so a snapshot never runs ahead of the history.
+// with every block appended before it, so the group's snapshot is never ahead of the history.
 func (h *History) SaveGroup(c GroupChange) Mark {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -35,10 +35,10 @@ func (h *History) LoadGroup() (GroupState, error) {
 }
 
 func loadGroup(kv KV, span groupSpan) (s GroupState, err error) {
-	if s.Hard, err = get(kv, hardKey); err != nil {
+	if s.Hard, err = get(kv, groupHardKey); err != nil {
 		return GroupState{}, err
 	}
-	if s.Snapshot, err = get(kv, snapshotKey); err != nil {
+	if s.Snapshot, err = get(kv, groupSnapshotKey); err != nil {
 		return GroupState{}, err
 	}
 	s.First = span.first
@@ -61,10 +61,10 @@ type groupSpan struct{ first, end uint64 }
 // apply appends the edits that make the change, and moves the span to match.
 func (s *groupSpan) apply(edits []Edit, c GroupChange) []Edit {
 	if c.Hard != nil {
-		edits = append(edits, put(hardKey, c.Hard))
+		edits = append(edits, put(groupHardKey, c.Hard))
 	}
 	if c.Snapshot != nil {
-		edits = append(edits, put(snapshotKey, c.Snapshot))
+		edits = append(edits, put(groupSnapshotKey, c.Snapshot))
 	}
 	if c.From > 0 {
 		if c.From < s.first || c.From > s.end {

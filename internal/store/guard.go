@@ -12,7 +12,7 @@ import (
 // When a write or a sync fails, Pebble panics, or calls Fatalf and counts on it not to
 // return, or retries for ever; often on a goroutine of its own and with its locks held.
 // If Fatalf did return, a batch that is not on disk would be reported as committed. So
-// the guard halts the store: it parks that goroutine for good, and every call into Pebble
+// the guard halts the store: it blocks that goroutine for good, and every call into Pebble
 // runs on a goroutine that its caller can walk away from. A halted store keeps its files
 // open until the process exits, which it should do soon.
 type guard struct {
@@ -43,11 +43,16 @@ func (g *guard) halt(cause error) {
 	}
 }
 
+// haltHere halts the store, and never returns.
+func (g *guard) haltHere(cause error) {
+	g.halt(cause)
+	select {}
+}
+
 // haltOn returns only if err is nil.
 func (g *guard) haltOn(err error) error {
 	if err != nil {
-		g.halt(err)
-		select {}
+		g.haltHere(err)
 	}
 	return nil
 }
@@ -105,15 +110,11 @@ func (g *guard) backgroundError(err error) {
 		g.fail(corruptf("%w", err))
 		return
 	}
-	g.halt(err)
-	select {}
+	g.haltHere(err)
 }
 
 // Fatalf implements pebble.Logger.
-func (g *guard) Fatalf(format string, args ...any) {
-	g.halt(fmt.Errorf(format, args...))
-	select {}
-}
+func (g *guard) Fatalf(format string, args ...any) { g.haltHere(fmt.Errorf(format, args...)) }
 
 // Errorf implements pebble.Logger. Errors that matter also arrive by another way.
 func (g *guard) Errorf(string, ...any) {}

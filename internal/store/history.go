@@ -24,13 +24,13 @@ func asDamage(err error) error {
 // The keys of a History. Ranges come first, so that the keys of a flush all sort after
 // the old ranges and compactions have no cause to rewrite those.
 const (
-	rangePrefix  = 'a' // and the last and first CSN: the packed range
-	logPrefix    = 'b' // and the last and first CSN: the packed block
-	groupPrefix  = 'g' // and an index: that entry of the commit group's log
-	sealerPrefix = 'v' // and a hash: a voter's certificate
-	hardKey      = "h"
-	snapshotKey  = "s"
-	extentKey    = "x"
+	rangePrefix      = 'a' // and the last and first CSN: the packed range
+	logPrefix        = 'b' // and the last and first CSN: the packed block
+	groupPrefix      = 'g' // and an index: that entry of the commit group's log
+	sealerPrefix     = 'v' // and a hash: a voter's certificate
+	groupHardKey     = "h"
+	groupSnapshotKey = "s"
+	extentKey        = "x"
 )
 
 // An extent says what a History holds. It is written with every Flush, so that a missing

@@ -1,8 +1,6 @@
 package store
 
-import (
-	"crypto/sha256"
-)
+import "crypto/sha256"
 
 // AddSealers buffers voters' certificates, which are kept for ever. They become durable
 // no later than the blocks that are appended after them.

@@ -17,8 +17,8 @@ func (f *Folder) snapshotPath() string { return filepath.Join(f.dir, historyName
 
 // SaveSnapshot replaces the folder's snapshot of the state. A crash may lose it.
 func (f *Folder) SaveSnapshot(encode func(io.Writer) error) error {
-	draft := f.snapshotPath() + ".new"
-	file, err := os.Create(draft)
+	partial := f.snapshotPath() + ".new"
+	file, err := os.Create(partial)
 	if err != nil {
 		return err
 	}
@@ -27,9 +27,9 @@ func (f *Folder) SaveSnapshot(encode func(io.Writer) error) error {
 		err = binary.Write(synced{file}, binary.LittleEndian, sum.Sum64())
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(draft))
+		return errors.Join(err, os.Remove(partial))
 	}
-	return os.Rename(draft, f.snapshotPath())
+	return os.Rename(partial, f.snapshotPath())
 }
 
 // synced syncs each piece that it writes. The stores' syncs would queue behind one large one.

@@ -22,7 +22,7 @@ func KeyIDOf(key ed25519.PublicKey) KeyID {
 }
 
 // KeyID names this replica's key.
-func (i *Identity) KeyID() KeyID { return KeyIDOf(i.PublicKey()) }
+func (i *Identity) KeyID() KeyID { return i.credential.ID }
 
 // signing is Ed25519ctx (RFC 8032). With the purpose and the cluster in its context, a
 // signature can't pass for one of another kind, of another cluster, or of TLS.
