@@ -25,7 +25,7 @@ type commands struct {
 	Plan    planCmd    `cmd:"" help:"Lay out a cluster over several machines, and write DIR/lab.json."`
 	Host    hostCmd    `cmd:"" help:"Start or kill this machine's replicas of a planned cluster."`
 	Bench   benchCmd   `cmd:"" help:"Measure a cluster, and check every answer."`
-	Plot    plotCmd    `cmd:"" help:"Draw cost against replicas and against history from the reports of surge, as SVG."`
+	Plot    plotCmd    `cmd:"" help:"Draw what a benchmark measured, as SVG on standard output."`
 	Torture tortureCmd `cmd:"" help:"Hurt a cluster under load, and check what its clients saw against every promise."`
 	Sim     simCmd     `cmd:"" help:"Run clusters on a simulated clock, network and disk, and check every promise."`
 	Daemon  daemonCmd  `cmd:"" hidden:"" help:"Run a cluster's links and replicas; started by up."`

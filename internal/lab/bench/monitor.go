@@ -1,13 +1,11 @@
 package bench
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sort"
 	"sync"
@@ -20,7 +18,6 @@ const (
 	// pollsPerSecondMax keeps watching hundreds of replicas from becoming the load.
 	pollsPerSecondMax = 2000
 	remoteTrafficPoll = 250 * time.Millisecond // each one runs a command
-	timelineStep      = 100 * time.Millisecond
 )
 
 func pollEvery(replicas int) time.Duration {
@@ -220,25 +217,4 @@ func (m *monitor) longestGap(from, to time.Duration) time.Duration {
 		}
 	}
 	return max(longest, to-last)
-}
-
-// writeTimeline writes the file of --timeline, about one watched camp.
-func (m *monitor) writeTimeline(camp string, from, to time.Duration) error {
-	if m.h.opts.Timeline == "" {
-		return nil
-	}
-	csv := bytes.NewBufferString("seconds,up_bytes,down_bytes,office_commit,camp_commit,camp_tentative\n")
-	voters, base := filter(m.watched, (*replica).office), m.carriedAt(camp, from)
-	replicas := filter(m.watched, func(r *replica) bool { return r.Site == camp })
-	for at := from; at < to+timelineStep; at += timelineStep {
-		link := m.carriedAt(camp, at).since(base)
-		_, officeCommit := m.commitsAt(voters, at)
-		campCommit, _ := m.commitsAt(replicas, at)
-		tentative := 0
-		for _, r := range replicas {
-			tentative = max(tentative, m.progressAt(r, at).tentative)
-		}
-		fmt.Fprintf(csv, "%.1f,%d,%d,%d,%d,%d\n", (at - from).Seconds(), link.up, link.down, officeCommit, campCommit, tentative)
-	}
-	return os.WriteFile(m.h.opts.Timeline, csv.Bytes(), 0o644)
 }

@@ -1,87 +1,51 @@
-// Package chart draws the benchmarks' reports.
+// Package chart draws what the benchmarks measure, as SVG.
 package chart
 
 import (
-	"cmp"
-	"encoding/json"
-	"fmt"
 	"image/color"
 	"io"
-	"slices"
 
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
 	"gonum.org/v1/plot/vg/vgsvg"
-
-	"emberline/internal/lab/bench"
 )
 
-type report = bench.SurgeReport
-
-// ReadReports reads what runs of surge printed. It refuses the output of one that failed.
-func ReadReports(r io.Reader) (reports []report, err error) {
-	for lines := json.NewDecoder(r); lines.More(); {
-		var next report
-		if err := lines.Decode(&next); err != nil {
-			return nil, err
-		}
-		if next.Benchmark != "surge" {
-			return nil, fmt.Errorf("report %d is not that of a finished surge", len(reports)+1)
-		}
-		reports = append(reports, next)
-	}
-	return reports, nil
+// A panel is one plot of a page, with one or two series.
+type panel struct {
+	title, xLabel string
+	series        []series
+	sampled       bool // the points are too many to mark
 }
 
-// A series is one figure of some reports.
 type series struct {
-	name    string
-	reports []report
-	figure  func(report) float64
+	name   string
+	points plotter.XYs
 }
 
-// An axis is what differs between the reports.
-type axis struct {
-	label string
-	of    func(report) float64
-}
+const (
+	columns                 = 2
+	panelWidth, panelHeight = 310, 220
+	roomForLegend           = 1.3
+)
 
+// The two series of a panel differ in more than their colour.
 var (
-	replicas = axis{"replicas, at one total rate of writes", func(r report) float64 { return float64(r.Replicas) }}
-	history  = axis{"million writes in the history", func(r report) float64 { return float64(r.History+2*r.Cancelled) / 1e6 }}
-
 	colours = []color.Color{color.RGBA{0x1d, 0x4e, 0xd8, 0xff}, color.RGBA{0xc2, 0x41, 0x0c, 0xff}}
 	glyphs  = []draw.GlyphDrawer{draw.CircleGlyph{}, draw.BoxGlyph{}}
+	dashes  = [][]vg.Length{nil, {5, 2}}
 )
 
-// Scale writes a laptop's cost against replicas and against history, as SVG.
-func Scale(w io.Writer, byReplicas, byHistory []report) error {
-	medianAndWorst := func(median, worst func(report) float64) []series {
-		return []series{{"median", byReplicas, median}, {"worst", byReplicas, worst}}
-	}
-	cores, worstCores := func(r report) float64 { return r.Cores }, func(r report) float64 { return r.WorstCores }
-	memory, worstMemory := func(r report) float64 { return r.RSSMB }, func(r report) float64 { return r.WorstRSSMB }
-	disk := func(r report) float64 { return r.DiskMB }
-
-	const columns = 2
-	tiles := draw.Tiles{Rows: 2, Cols: columns, PadX: 20, PadY: 20, PadTop: 8, PadBottom: 8, PadLeft: 8, PadRight: 16}
-	canvas := vgsvg.New(620, 440)
+func writePage(w io.Writer, panels ...panel) error {
+	rows := (len(panels) + columns - 1) / columns
+	tiles := draw.Tiles{Rows: rows, Cols: columns, PadX: 20, PadY: 20, PadTop: 8, PadBottom: 8, PadLeft: 8, PadRight: 16}
+	canvas := vgsvg.New(columns*panelWidth, vg.Length(rows)*panelHeight)
 	page := draw.New(canvas)
 	page.SetColor(color.White)
 	page.Fill(page.Path())
-	for i, panel := range []struct {
-		title  string
-		axis   axis
-		series []series
-	}{
-		{"A laptop's cores", replicas, medianAndWorst(cores, worstCores)},
-		{"A laptop's memory, MB", replicas, medianAndWorst(memory, worstMemory)},
-		{"A laptop's memory, MB", history, liveAndCancelled(byHistory, memory)},
-		{"A laptop's disk, MB", history, liveAndCancelled(byHistory, disk)},
-	} {
-		p, err := newPanel(panel.title, panel.axis, panel.series)
+	for i, panel := range panels {
+		p, err := panel.plot()
 		if err != nil {
 			return err
 		}
@@ -91,41 +55,26 @@ func Scale(w io.Writer, byReplicas, byHistory []report) error {
 	return err
 }
 
-// liveAndCancelled tells histories that grow by live bookings from those that grow by
-// cancelled ones. The second series starts on the first.
-func liveAndCancelled(reports []report, figure func(report) float64) []series {
-	live := series{"all are live bookings", slices.DeleteFunc(slices.Clone(reports), hasCancels), figure}
-	i := slices.IndexFunc(reports, hasCancels)
-	if i < 0 {
-		return []series{live}
-	}
-	kept := reports[i].History
-	others := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return r.History != kept })
-	return []series{live, {fmt.Sprintf("%g million are", float64(kept)/1e6), others, figure}}
-}
-
-func hasCancels(r report) bool { return r.Cancelled > 0 }
-
-func newPanel(title string, x axis, all []series) (*plot.Plot, error) {
+func (pn panel) plot() (*plot.Plot, error) {
 	p := plot.New()
-	p.Title.Text, p.X.Label.Text, p.Legend.Top = title, x.label, true
+	p.Title.Text, p.X.Label.Text, p.Legend.Top = pn.title, pn.xLabel, true
 	p.Add(plotter.NewGrid())
-	for i, s := range all {
-		var points plotter.XYs
-		for _, r := range s.reports {
-			points = append(points, plotter.XY{X: x.of(r), Y: s.figure(r)})
-		}
-		slices.SortFunc(points, func(a, b plotter.XY) int { return cmp.Compare(a.X, b.X) })
-		line, marks, err := plotter.NewLinePoints(points)
+	for i, s := range pn.series {
+		line, marks, err := plotter.NewLinePoints(s.points)
 		if err != nil {
 			return nil, err
 		}
 		line.Color, line.Width = colours[i], vg.Points(1.5)
+		p.Add(line)
+		if pn.sampled {
+			line.Dashes = dashes[i]
+			p.Legend.Add(s.name, line)
+			continue
+		}
 		marks.Color, marks.Shape = colours[i], glyphs[i]
-		p.Add(line, marks)
+		p.Add(marks)
 		p.Legend.Add(s.name, line, marks)
 	}
-	const roomForLegend = 1.3
 	p.X.Min, p.Y.Min, p.Y.Max = 0, 0, p.Y.Max*roomForLegend
 	return p, nil
 }

@@ -3,6 +3,8 @@ package chart
 import (
 	"strings"
 	"testing"
+
+	"emberline/internal/lab/bench"
 )
 
 func TestScaleDrawsBothKindsOfHistory(t *testing.T) {
@@ -21,6 +23,21 @@ func TestScaleDrawsBothKindsOfHistory(t *testing.T) {
 		if !strings.Contains(svg.String(), label) {
 			t.Errorf("no series is called %q", label)
 		}
+	}
+}
+
+func TestReturnDrawsATimeline(t *testing.T) {
+	timeline, err := bench.ReadTimeline(strings.NewReader(`seconds,up_bytes,down_bytes,office_commit,camp_commit,camp_tentative
+0.0,0,0,1300000,300000,200000
+10.4,2000000,9000000,1550000,1549000,69
+`))
+	want := bench.Sample{Seconds: 10.4, UpBytes: 2e6, DownBytes: 9e6, OfficeCommit: 1_550_000, CampCommit: 1_549_000, CampTentative: 69}
+	if err != nil || len(timeline) != 2 || timeline[1] != want {
+		t.Fatalf("read %+v, %v", timeline, err)
+	}
+	var svg strings.Builder
+	if err := Return(&svg, timeline); err != nil || !strings.Contains(svg.String(), "behind the offices") {
+		t.Errorf("%v, after:\n%s", err, &svg)
 	}
 }
 
