@@ -90,6 +90,7 @@ type Hold struct {
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
 	State State     `json:"state" enum:"tentative,committed"`
+	Made  uint64    `json:"made,omitzero" doc:"The commit that made the booking; absent while that write is tentative."`
 }
 
 // Nearby is a free resource and its distance.

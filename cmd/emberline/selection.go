@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -48,14 +49,19 @@ func (f selectionFlags) bookingsOf(ctx context.Context, d *desk, resources []str
 	if err != nil {
 		return nil, err
 	}
-	var ids []string
-	seen := map[string]bool{}
-	for _, hold := range slices.Concat(calendars...) {
-		if !seen[hold.ID] {
-			seen[hold.ID], ids = true, append(ids, hold.ID)
-		}
+	return f.bookingsBehind(ctx, d, slices.Concat(calendars...))
+}
+
+// bookingsBehind returns the bookings of some holds, in their order, if they are still active.
+func (f selectionFlags) bookingsBehind(ctx context.Context, d *desk, holds []client.Hold) ([]client.Booking, error) {
+	first := make(map[string]int, len(holds))
+	for i, hold := range slices.Backward(holds) {
+		first[hold.ID] = i
 	}
+	// In any other order than the log's, each booking would cost the replica a read from its disk.
+	ids := slices.SortedFunc(maps.Keys(first), func(a, b string) int { return cmp.Compare(holds[first[a]].Made, holds[first[b]].Made) })
 	bookings, err := f.readBookings(ctx, d, ids)
+	slices.SortFunc(bookings, func(a, b client.Booking) int { return cmp.Compare(first[a.ID], first[b.ID]) })
 	return slices.DeleteFunc(bookings, func(b client.Booking) bool { return b.Status != client.Active }), err
 }
 

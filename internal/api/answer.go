@@ -47,10 +47,11 @@ func slotsOf(slots []booking.Slot) []client.Slot {
 	return out
 }
 
-func holdsOf(holds []booking.Hold) []client.Hold {
+func holdsOf(state booking.View, holds []booking.Hold) []client.Hold {
 	out := make([]client.Hold, len(holds))
 	for i, h := range holds {
-		out[i] = client.Hold{ID: h.Booking, Start: h.Start.Time(), End: h.End.Time(), State: stateOf(h.Tentative)}
+		made, _ := state.Lookup(h.Booking)
+		out[i] = client.Hold{ID: h.Booking, Start: h.Start.Time(), End: h.End.Time(), State: stateOf(h.Tentative), Made: made.Commit}
 	}
 	return out
 }

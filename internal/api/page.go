@@ -37,7 +37,7 @@ func (s *Server) getTimeline(c *call) (any, error) {
 		for _, id := range ids {
 			if r, _, found := state.Resource(id); found {
 				holds, more := cut(state.Holds(id, window, timelineHoldsMax+1), timelineHoldsMax)
-				timeline.Rows = append(timeline.Rows, client.TimelineRow{Resource: listingOf(state, r), Bookings: holdsOf(holds), More: more})
+				timeline.Rows = append(timeline.Rows, client.TimelineRow{Resource: listingOf(state, r), Bookings: holdsOf(state, holds), More: more})
 			}
 		}
 	})

@@ -88,25 +88,22 @@ func (s *Server) listHolds(c *call) (any, error) {
 	window, limit := c.query.window(fromParam, toParam), c.query.limit()
 	// Holds never overlap, so the next page starts where the last hold ended.
 	window.Start = max(window.Start, booking.Minute(c.query.count(afterNumberParam, 32)))
-	var holds []booking.Hold
+	var page client.HoldsPage
 	var found bool
 	err := s.read(c, func(state booking.View) {
-		if _, _, found = state.Resource(id); found && window.Start < window.End {
-			holds = state.Holds(id, window, limit+1)
+		if _, _, found = state.Resource(id); !found || window.Start >= window.End {
+			return
+		}
+		holds, more := cut(state.Holds(id, window, limit+1), limit)
+		page.Bookings = holdsOf(state, holds)
+		if more {
+			page.Next = strconv.FormatUint(uint64(holds[limit-1].End), 10)
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
-	if !found {
+	if err == nil && !found {
 		return nil, notFound("resource", id)
 	}
-	holds, more := cut(holds, limit)
-	page := &client.HoldsPage{Bookings: holdsOf(holds)}
-	if more {
-		page.Next = strconv.FormatUint(uint64(holds[limit-1].End), 10)
-	}
-	return page, nil
+	return &page, err
 }
 
 func (s *Server) listFree(c *call) (any, error) {
