@@ -20,7 +20,7 @@ const (
 	attemptsPerReplica = 3
 	patienceDefault    = 15 * time.Second
 	idleConnectionsMax = 256 // to one replica
-	runLength          = 10  // base32 characters, so 50 bits
+	idRandomLength     = 10  // base32 characters, so 50 bits
 )
 
 // Config describes a Client. Only URLs and Token are needed.
@@ -70,15 +70,15 @@ var errNoReplica = errors.New("client has no replica URL")
 
 // New returns a client. It does no I/O.
 func New(cfg Config) *Client {
-	// A counter that restarts would reuse ids. A random name for each run needs neither
+	// A counter that restarts would reuse ids. A random name for each Client needs neither
 	// a disk nor a true clock to prevent that.
-	run := strings.ToLower(rand.Text()[:runLength])
+	random := strings.ToLower(rand.Text()[:idRandomLength])
 	shared := &caller{
 		http:     cmp.Or(cfg.HTTP, defaultHTTP),
 		bearer:   "Bearer " + cfg.Token,
 		attempts: cfg.Attempts,
 		patience: cmp.Or(cfg.Patience, patienceDefault),
-		idPrefix: cmp.Or(cfg.Name, "client") + "." + run + ":",
+		idPrefix: cmp.Or(cfg.Name, "client") + "." + random + ":",
 		inFlight: make(chan struct{}, InFlightMax),
 	}
 	if cfg.Session != "" {
@@ -99,7 +99,7 @@ func (c *caller) at(urls []string) *Client {
 	return client
 }
 
-// NewID returns an id of the form CLIENT:COUNTER that no other run will use.
+// NewID returns an id of the form CLIENT:COUNTER that no other Client will use.
 func (c *Client) NewID() string {
 	return c.idPrefix + strconv.FormatUint(c.counter.Add(1), 10)
 }

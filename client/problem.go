@@ -11,7 +11,7 @@ var (
 	ErrInvalid   = errors.New("invalid request")
 	ErrDenied    = errors.New("token missing, wrong, revoked or without the rights")
 	ErrNotFound  = errors.New("not found")
-	ErrConflict  = errors.New("a different write has this id")
+	ErrConflict  = errors.New("a different write has this id, or the cluster refuses the change")
 	ErrTruncated = errors.New("log truncated")
 	ErrBehind    = errors.New("replica can't serve this session yet")
 	ErrDiskFull  = errors.New("disk full")

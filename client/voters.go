@@ -37,10 +37,9 @@ func (c *Client) Voters(ctx context.Context) (Voters, error) {
 	return call[Voters](ctx, c, get("/v1/voters", nil))
 }
 
-// A change is attempted once, since a second try could hit the successor of the first's target.
-
-// AddVoter gives a learner its vote without waiting for a second one. Like the other
-// changes, it takes an administrator's token, and fails with ErrConflict if it is refused.
+// AddVoter gives a learner its vote without waiting for a second learner. Like the other
+// changes, it takes an administrator's token and fails with ErrConflict if it is refused.
+// It is attempted once, since a second try could hit the successor of the first's target.
 func (c *Client) AddVoter(ctx context.Context, name string, opts ...Option) (Voters, error) {
 	return callOnce[Voters](ctx, c, newRequest(http.MethodPut, "/v1/voters/"+url.PathEscape(name), opts))
 }

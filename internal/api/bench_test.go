@@ -33,10 +33,8 @@ func BenchmarkDecodeBatch(b *testing.B) {
 	s := Server{Config: Config{Identity: must(newCluster(b).authority.Enrol("laptop", trust.Laptop))}}
 	c := &call{caller: trust.Caller{Name: "tester", Rights: trust.Crew}}
 	for b.Loop() {
-		err := newBody(strings.NewReader(text)).batch(func(w *client.Write) *client.Problem {
-			_, p := s.submissionOf(c, w)
-			return p
-		})
+		var in intake
+		err := newBody(strings.NewReader(text)).batch(func(w *client.Write) *client.Problem { return s.take(c, &in, w) })
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -60,7 +60,7 @@ func (s *Server) getEvents(c *call) (any, error) {
 		sub.commit = s.Node.Status().Commit
 		_, sub.changes = s.Node.Changes(0)
 	}
-	return stream(func(w http.ResponseWriter, r *http.Request) {
+	return rawAnswer(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", eventStream)
 		if r.Method != http.MethodHead {
 			s.Log.Debug("event stream ended", "cause", sub.run(r.Context()))

@@ -79,7 +79,7 @@ func fileProblem(err error) error {
 
 // download answers with a file. A failure after its first byte breaks the connection, so
 // that the client can't take a part for the whole.
-func (s *Server) download(c *call, write func(io.Writer) error) stream {
+func (s *Server) download(c *call, write func(io.Writer) error) rawAnswer {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", octetStream)
 		out := &pacedWriter{w: w}

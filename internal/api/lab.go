@@ -50,7 +50,7 @@ type clockSetting struct {
 // because go tool pprof can't send one.
 func (s *Server) labRoutes() []route {
 	profile := func(path string, h http.HandlerFunc) route {
-		serve := func(*call) (any, error) { return stream(h), nil }
+		serve := func(*call) (any, error) { return rawAnswer(h), nil }
 		return route{method: http.MethodGet, path: "/debug/pprof/" + path, sessionless: true, serve: serve}
 	}
 	return []route{

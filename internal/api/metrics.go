@@ -10,7 +10,7 @@ import (
 	"emberline/internal/replica"
 )
 
-func (s *Server) getMetrics(*call) (any, error) { return stream(s.metrics().ServeHTTP), nil }
+func (s *Server) getMetrics(*call) (any, error) { return rawAnswer(s.metrics().ServeHTTP), nil }
 
 func newMetrics(status func() replica.Status) http.Handler {
 	registry := prometheus.NewRegistry()

@@ -2,41 +2,33 @@ package api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
-	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
-	"emberline/internal/trust"
 )
 
-// checkOwner refuses a crew's amend or cancel of a booking that this replica knows to be
-// another's. With a problem it returns the index of the write at fault.
-//
-// That is a courtesy, and never waits. Whatever it lets pass, the rules judge at commit.
-func (s *Server) checkOwner(c *call, subs []replica.Submission) (int, *client.Problem) {
-	if c.caller.Rights >= trust.Dispatcher {
-		return 0, nil
-	}
-	var request booking.Request
-	for i, sub := range subs {
-		field, changes := targetFields[booking.OpOf(sub.Body)]
-		if !changes {
-			continue
-		}
-		if err := errors.Join(request.Decode(sub.Body), c.r.Context().Err()); err != nil {
-			return i, s.problemOf(c.r, err)
-		}
-		if s.isAnothers(c, request.Booking) {
-			return i, problem(http.StatusForbidden, field, quote(request.Booking)+" was not made by "+c.caller.Name,
-				"ask whoever made it, or a dispatcher")
-		}
-	}
-	return 0, nil
+// A change is an amend or a cancel.
+type change struct {
+	index   int // in its request
+	op      booking.Op
+	booking string
 }
 
-var targetFields = map[booking.Op]string{booking.Amend: "amend.booking", booking.Cancel: "cancel.booking"}
+// checkOwners refuses a crew's change to a booking that this replica knows to be another's.
+// That is a courtesy, and never waits. Whatever it lets pass, the rules judge at commit.
+func (s *Server) checkOwners(c *call, in *intake) error {
+	for _, ch := range in.changes {
+		if err := c.r.Context().Err(); err != nil {
+			return err // each look may read the disk
+		}
+		if s.isAnothers(c, ch.booking) {
+			return in.blame(ch.index, problem(http.StatusForbidden, ch.op.String()+".booking",
+				quote(ch.booking)+" was not made by "+c.caller.Name, "ask whoever made it, or a dispatcher"))
+		}
+	}
+	return nil
+}
 
 func (s *Server) isAnothers(c *call, id string) bool {
 	now, cancel := context.WithTimeout(c.r.Context(), 0)

@@ -92,7 +92,8 @@ func (q *query) parse(raw string) error {
 		q.refuse(viewParam)
 	}
 	wait := client.State(q.text(waitParam))
-	if q.wait = wait == client.Committed; !q.wait && wait != "" {
+	q.wait = wait == client.Committed
+	if !q.wait && wait != "" {
 		q.refuse(waitParam)
 	}
 	if given := q.text(timeoutParam); given != "" {

@@ -149,5 +149,5 @@ func RequestOf(w *client.Write, by client.Author) (booking.Request, error) {
 	if p != nil {
 		return r, p
 	}
-	return r, nil
+	return r, nil // not p, which as an error would not be nil
 }

@@ -41,7 +41,8 @@ func (s *Server) listRevocations(c *call) (any, error) {
 		}
 	}
 	barred := s.Node.Barred()
-	if add(barred.Final(), client.Committed); c.query.view == replica.Tentative {
+	add(barred.Final(), client.Committed)
+	if c.query.view == replica.Tentative {
 		add(barred.Tentative(), client.Tentative)
 	}
 	return &answer, nil

@@ -15,7 +15,7 @@ type route struct {
 	method, path string
 	rights       trust.Rights
 	sessionless  bool // hands the session token back without heeding it
-	writes       bool // takes a token that it can't read as a new session, and so never refuses for one
+	writes       bool // takes the session token of another cluster or version for a new session
 	serve        func(*call) (answer any, err error)
 
 	name, summary string

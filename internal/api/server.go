@@ -113,7 +113,8 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	if l = netutil.LimitListener(l, connectionsMax); s.TLS != nil {
+	l = netutil.LimitListener(l, connectionsMax)
+	if s.TLS != nil {
 		l = tls.NewListener(l, s.TLS)
 	}
 	go func() { failed <- server.Serve(l) }()
@@ -135,16 +136,16 @@ type call struct {
 	w       http.ResponseWriter
 	r       *http.Request
 	query   query
-	token   string
+	bearer  string
 	caller  trust.Caller
 	session replica.Session
-	// unread is a token that could not be decoded, at a route that ignores tokens. It is
+	// unread is a session token that could not be decoded, at a route that ignores them. It is
 	// handed back as it came.
 	unread string
 }
 
-// A stream is an answer that is not one JSON value. It writes itself, headers and all.
-type stream http.HandlerFunc
+// A rawAnswer is one that is not a JSON value. It writes itself, headers and all.
+type rawAnswer http.HandlerFunc
 
 type routeHandler struct{ http.HandlerFunc }
 
@@ -184,13 +185,13 @@ func (s *Server) admit(c *call, rt route) error {
 }
 
 func (s *Server) authorize(c *call, needed trust.Rights) error {
-	scheme, token, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
+	scheme, bearer, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return problem(http.StatusUnauthorized, "Authorization", "no bearer token", "send Authorization: Bearer TOKEN")
 	}
 	var err error
-	c.token = strings.TrimSpace(token)
-	if c.caller, err = s.Identity.Verify(c.token); err != nil {
+	c.bearer = strings.TrimSpace(bearer)
+	if c.caller, err = s.Identity.Verify(c.bearer); err != nil {
 		return problem(http.StatusUnauthorized, "Authorization", clip(err.Error()), "ask this cluster's administrator for a token")
 	}
 	if err := s.refuseRevoked(c.caller); err != nil {
@@ -210,7 +211,7 @@ func (s *Server) respond(c *call, answer any, err error) {
 	header.Set(client.SessionHeader, cmp.Or(c.unread, s.tokens.encode(c.session)))
 	header.Set("Cache-Control", "no-store")
 	allowWrite(c.w)
-	if own, ok := answer.(stream); ok && err == nil {
+	if own, ok := answer.(rawAnswer); ok && err == nil {
 		own(c.w, c.r)
 		return
 	}

@@ -56,9 +56,6 @@ func (s *Server) handOver(c *call) (any, error) {
 func (s *Server) changeGroup(c *call, op commit.Op, name string) (any, error) {
 	ctx, cancel := c.patience()
 	defer cancel()
-	if c.query.err != nil {
-		return nil, c.query.err
-	}
 	s.Log.Info("a change of the commit group was asked for", "by", c.caller.Name, "method", c.r.Method, "url", clip(c.r.URL.RequestURI()))
 	err := s.Node.ChangeGroup(ctx, op, name)
 	_, refused := errors.AsType[commit.Refusal](err)

@@ -12,30 +12,39 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/trust"
 )
 
-// newIDPrefix starts the ids that one run of a server assigns. They have the form
-// CLIENT:COUNTER, which is cheap on the wire, and 60 random bits keep runs apart.
+// newIDPrefix starts the ids that a Server assigns. They have the form
+// CLIENT:COUNTER, which is cheap on the wire, and 60 random bits keep those of two apart.
 func newIDPrefix() string { return "auto." + strings.ToLower(rand.Text()[:12]) + ":" }
+
+// An intake is the writes of one request, on their way to the node.
+type intake struct {
+	batch   bool
+	subs    []replica.Submission
+	changes []change // only a crew's
+}
+
+// blame says which write a problem is about.
+func (in *intake) blame(index int, p *client.Problem) *client.Problem {
+	if in.batch {
+		return within(element("writes", index), p)
+	}
+	return p
+}
 
 func (s *Server) postWrite(c *call) (any, error) {
 	var w client.Write
 	if err := newBody(c.r.Body).only(&w); err != nil {
 		return nil, err
 	}
-	sub, p := s.submissionOf(c, &w)
-	if p != nil {
+	var in intake
+	if p := s.take(c, &in, &w); p != nil {
 		p.Field = cmp.Or(p.Field, "body")
 		return nil, p
 	}
-	subs := []replica.Submission{sub}
-	if _, p := s.checkOwner(c, subs); p != nil {
-		return nil, p
-	}
-	results, err := s.submit(c, subs)
-	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
-		return nil, idTaken(conflict)
-	}
+	results, err := s.submit(c, &in)
 	if err != nil {
 		return nil, err
 	}
@@ -43,52 +52,49 @@ func (s *Server) postWrite(c *call) (any, error) {
 }
 
 func (s *Server) postBatch(c *call) (any, error) {
-	var subs []replica.Submission
-	err := newBody(c.r.Body).batch(func(w *client.Write) *client.Problem {
-		sub, p := s.submissionOf(c, w)
-		subs = append(subs, sub)
-		return p
-	})
-	if err != nil || len(subs) == 0 {
+	in := intake{batch: true}
+	err := newBody(c.r.Body).batch(func(w *client.Write) *client.Problem { return s.take(c, &in, w) })
+	if err != nil || len(in.subs) == 0 {
 		return &client.Results{}, err
 	}
-	if i, p := s.checkOwner(c, subs); p != nil {
-		return nil, within(element("writes", i), p)
-	}
-	results, err := s.submit(c, subs)
-	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
-		return nil, within(element("writes", conflict.Index), idTaken(conflict))
-	}
+	results, err := s.submit(c, &in)
 	return &client.Results{Results: results}, err
 }
 
-func idTaken(conflict *replica.ConflictError) *client.Problem {
-	return problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
-		"give this write a new id; to change a booking, amend it")
-}
-
-func (s *Server) submissionOf(c *call, w *client.Write) (replica.Submission, *client.Problem) {
+// take checks a write's form and the caller's rights, and adds it to the intake.
+func (s *Server) take(c *call, in *intake, w *client.Write) *client.Problem {
 	if w.ID == "" {
 		w.ID = s.idPrefix + strconv.FormatUint(s.assigned.Add(1), 10)
 	} else if p := fieldProblem(booking.ValidateID(w.ID)); p != nil {
-		return replica.Submission{}, p
+		return p
 	}
 	request, p := requestOf(w, s.Identity.Author(c.caller))
 	if p != nil {
-		return replica.Submission{}, p
+		return p
 	}
 	if needed := request.Op.Needs(); c.caller.Rights < needed {
-		return replica.Submission{}, forbidden(request.Op.String(), needed)
+		return forbidden(request.Op.String(), needed)
 	}
-	return replica.Submission{ID: w.ID, Body: request.Encode(), Token: c.token}, nil
+	if request.Booking != "" && c.caller.Rights < trust.Dispatcher {
+		in.changes = append(in.changes, change{index: len(in.subs), op: request.Op, booking: request.Booking})
+	}
+	in.subs = append(in.subs, replica.Submission{ID: w.ID, Body: request.Encode(), Token: c.bearer})
+	return nil
 }
 
-func (s *Server) submit(c *call, subs []replica.Submission) ([]client.Result, error) {
+func (s *Server) submit(c *call, in *intake) ([]client.Result, error) {
+	if err := s.checkOwners(c, in); err != nil {
+		return nil, err
+	}
 	var patience time.Duration
 	if c.query.wait {
 		patience = c.query.timeout
 	}
-	accepted, err := s.Node.Submit(c.r.Context(), &c.session, subs, patience)
+	accepted, err := s.Node.Submit(c.r.Context(), &c.session, in.subs, patience)
+	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
+		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
+			"give this write a new id; to change a booking, amend it"))
+	}
 	if err != nil {
 		return nil, err
 	}
