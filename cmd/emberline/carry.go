@@ -42,8 +42,7 @@ func (c *carryReadCmd) Run(ctx context.Context, h home) error {
 }
 
 func (c *carryReadCmd) read(ctx context.Context, d *desk) error {
-	bar := newProgress("Bytes sent, to be checked and applied", 0)
-	bar.ChangeMax(-1) // a spinner, which stays while the replica works
+	bar := newSpinner("Bytes sent, to be checked and applied") // it stays while the replica works
 	got, err := d.ReadCarried(ctx, io.TeeReader(c.File, bar))
 	bar.Finish()
 	if err != nil {

@@ -12,8 +12,6 @@ import (
 	"emberline/internal/profile"
 )
 
-const sessionFile = "session"
-
 // clientFlags are shared by the commands that are clients of a replica.
 type clientFlags struct {
 	URL   []string `default:"http://127.0.0.1:7400" help:"The replica to ask. Give several to try them in turn."`
@@ -41,6 +39,11 @@ func (f *clientFlags) at(h home, command func(*desk) error) error {
 }
 
 func (f *clientFlags) open(h home) (*desk, error) {
+	for _, url := range f.URL {
+		if !strings.Contains(url, "://") {
+			return nil, exitError{exitInvalid, fmt.Errorf("--url: %q must begin with http:// or https://", url)}
+		}
+	}
 	token := f.Token
 	if token == "" {
 		saved, err := os.ReadFile(h.path(tokenFile))
@@ -49,10 +52,7 @@ func (f *clientFlags) open(h home) (*desk, error) {
 		}
 		token = strings.TrimSpace(string(saved))
 	}
-	d := &desk{name: f.Name, file: profile.File{Path: h.path(sessionFile), Bearer: token}}
-	if d.name == "" {
-		d.name = machineName()
-	}
+	d := &desk{name: cmp.Or(f.Name, machineName()), file: profile.File{Path: h.path(sessionFile), Bearer: token}}
 	var err error
 	if d.profile, err = d.file.Load(); err != nil {
 		return nil, err

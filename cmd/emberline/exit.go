@@ -33,6 +33,7 @@ func (e exitError) Unwrap() error { return e.error }
 // withExitCode gives a replica's refusal, or its silence, the code and the next step.
 func withExitCode(err error) error {
 	_, unreachable := errors.AsType[*url.Error](err)
+	problem, answered := errors.AsType[*client.Problem](err)
 	switch {
 	case errors.Is(err, context.Canceled):
 		return err
@@ -42,9 +43,9 @@ func withExitCode(err error) error {
 		return exitError{exitNotFound, err}
 	case errors.Is(err, client.ErrDenied):
 		return exitError{exitDenied, err}
-	case errors.Is(err, client.ErrBehind):
+	case answered && problem.Missing != "": // its remedy ends with the route that resets a session
 		return exitError{exitUnavailable, fmt.Errorf("%w, as `emberline reset-session` does", err)}
-	case errors.Is(err, client.ErrDiskFull):
+	case errors.Is(err, client.ErrBehind), errors.Is(err, client.ErrDiskFull):
 		return exitError{exitUnavailable, err}
 	case unreachable:
 		return exitError{exitUnavailable, fmt.Errorf("%w; check that the replica is running, or name another with --url", err)}

@@ -24,6 +24,7 @@ const (
 	identityDir  = "identity"
 	dataDir      = "data"
 	tokenFile    = "token"
+	sessionFile  = "session"
 )
 
 func (h home) path(name string) string { return filepath.Join(string(h), name) }

@@ -44,7 +44,7 @@ func (c *importCmd) Run(ctx context.Context, h home) error {
 			return err
 		}
 		line := fmt.Sprintf("Imported %d resources: %s.", len(fleet), phrase.State(last.State))
-		return errors.Join(c.print(imported{len(fleet), last}, []string{line}), c.verdict(last))
+		return errors.Join(c.print(imported{len(fleet), last}, []string{line}), c.failureOf(last))
 	})
 }
 
@@ -63,9 +63,10 @@ func putFleet(ctx context.Context, d *desk, fleet []client.Resource) (last clien
 			return last, fmt.Errorf("%d of %d resources are known to be stored, and importing again is harmless: %w", stored, len(fleet), err)
 		}
 		for i, r := range results {
-			if last = r; r.Outcome == client.Rejected {
+			if r.Outcome == client.Rejected {
 				return r, exitError{exitRejected, fmt.Errorf("%s and perhaps those after it were rejected: %s", batch[i].ID, r.Reason)}
 			}
+			last = r
 		}
 		stored += len(batch)
 		bar.Set(stored)

@@ -17,11 +17,14 @@ type initCmd struct {
 }
 
 func (c *initCmd) Run(h home) error {
-	authority, err := trust.NewAuthority()
-	if err != nil {
+	if err := c.check(h); err != nil {
 		return err
 	}
-	if err := c.check(h); err != nil {
+	if _, err := trust.LoadAuthority(c.Identity); err == nil {
+		return fmt.Errorf("%s holds a cluster's authority, which a new cluster would replace; move it away first", c.Identity)
+	}
+	authority, err := trust.NewAuthority()
+	if err != nil {
 		return err
 	}
 	id, err := authority.EnrolAt(trust.Subject{Name: c.Name, Role: trust.Voter, Site: c.Site})
@@ -32,16 +35,13 @@ func (c *initCmd) Run(h home) error {
 	if err != nil {
 		return err
 	}
-	if _, err := trust.LoadAuthority(c.Identity); err == nil {
-		return fmt.Errorf("%s holds a cluster's authority, which a new cluster would replace; move it away first", c.Identity)
-	}
 	if err := authority.Save(c.Identity); err != nil {
 		return err
 	}
 	if err := node.Found(c.Data, c.Identity, id, commit.FirstRoster(node.VoterOf(id))); err != nil {
 		return err
 	}
-	if err := c.settle(h, id, enrol.Terms{Site: c.Site, Token: token}); err != nil {
+	if err := c.furnish(h, id, enrol.Terms{Site: c.Site, Token: token}); err != nil {
 		return err
 	}
 

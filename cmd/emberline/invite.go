@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -16,7 +17,7 @@ import (
 type inviteCmd struct {
 	Name    string        `arg:"" help:"The new replica's name, which no running replica may have. A laptop's becomes NAME@SITE."`
 	Role    string        `default:"laptop" enum:"laptop,camp,voter" help:"laptop, camp or voter. The last two can be invited only where the cluster's authority is kept."`
-	Site    string        `required:"" help:"The camp or office that it will be in. Default: this replica's."`
+	Site    string        `help:"The camp or office that it will be in. Default: this replica's."`
 	Replace bool          `env:"-" help:"The name is in use, by a machine that is gone for good. Revoking that one makes this needless."`
 	Expires time.Duration `default:"15m" help:"How long the code lasts; at most 24h."`
 
@@ -30,6 +31,9 @@ func (c *inviteCmd) Run(ctx context.Context, h home) error {
 	id, err := loadIdentity(c.Identity)
 	if err != nil {
 		return err
+	}
+	if c.Site == "" {
+		return exitError{exitInvalid, errors.New("give --site, the camp or office that the new replica will be in")}
 	}
 	if c.Role == trust.Laptop {
 		c.Name = trust.NameAt(c.Name, c.Site)

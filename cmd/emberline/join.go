@@ -28,7 +28,7 @@ func (c *joinCmd) Run(ctx context.Context, h home) error {
 	if err != nil {
 		return err
 	}
-	if err := c.settle(h, id, terms); err != nil {
+	if err := c.furnish(h, id, terms); err != nil {
 		return fmt.Errorf("%w; the code is used up, so ask for another", err)
 	}
 	fmt.Printf("Joined cluster %s as %s %s, with key %s, in %s.\n", id.Cluster, id.Role, id.Name, id.KeyID(), h)

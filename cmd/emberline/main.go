@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -16,24 +17,12 @@ import (
 // A command's Run method may ask for a context.Context, which ends at the first
 // interrupt, for a *slog.Logger and for the home.
 type cli struct {
-	Home      string     `default:"${home}" type:"path" placeholder:"DIR" help:"This machine's folder: emberline.toml, which may set any flag, and identity, data and token. Default: ${home}."`
-	LogLevel  slog.Level `default:"info" help:"Log from this level up: debug, info, warn or error."`
-	LogFormat string     `default:"text" enum:"text,json" help:"Log as text or json."`
+	Home      string           `default:"${home}" type:"path" placeholder:"DIR" help:"This machine's folder: emberline.toml, which may set any flag, and identity, data and token. Default: ${home}."`
+	LogLevel  slog.Level       `default:"info" help:"Log from this level up: debug, info, warn or error."`
+	LogFormat string           `default:"text" enum:"text,json" help:"Log as text or json."`
+	Version   kong.VersionFlag `env:"-" help:"Print the version."`
 
-	Init   initCmd   `cmd:"" help:"Make a new cluster, with this machine as its first voter."`
-	Invite inviteCmd `cmd:"" help:"Print a short-lived code that enrols one machine."`
-	Join   joinCmd   `cmd:"" help:"Enrol this machine with a code."`
-	Token  tokenCmd  `cmd:"" help:"Print a token for a crew, a dispatcher or an administrator."`
-	Serve  serveCmd  `cmd:"" help:"Run a replica."`
-	Retire retireCmd `cmd:"" help:"Make sure that a stopped replica's writes are committed, so that its folder can go. A voter leaves the commit group."`
-	Demo   demoCmd   `cmd:"" help:"Start a small cluster, show a clash being settled, and leave it running."`
-
-	Voters   votersCmd   `cmd:"" group:"Operations:" help:"List the commit group, or add or remove a voter."`
-	Handover handoverCmd `cmd:"" group:"Operations:" help:"Make another voter the primary."`
-	Revoke   revokeCmd   `cmd:"" group:"Operations:" help:"Shut out a lost machine or token, for good."`
-	Carry    carryCmd    `cmd:"" group:"Operations:" help:"Settle a site that has no link, with files on a USB stick."`
-	Backup   backupCmd   `cmd:"" group:"Operations:" help:"Write a backup of a running replica to a file."`
-	Restore  restoreCmd  `cmd:"" group:"Operations:" help:"Make a data folder from a backup."`
+	Demo demoCmd `cmd:"" help:"Start a small cluster, show a clash being settled, and leave it running."`
 
 	Book         bookCmd                      `cmd:"" group:"Booking:" help:"Book one or more resources, all or none."`
 	Amend        amendCmd                     `cmd:"" group:"Booking:" help:"Replace what a booking holds, or leave it as it is."`
@@ -48,6 +37,20 @@ type cli struct {
 	Audit        auditCmd                     `cmd:"" group:"Booking:" help:"Execute the log again, and compare with the recorded results."`
 	ResetSession resetSessionCmd              `cmd:"" group:"Booking:" help:"Give up on your writes that were lost with a laptop."`
 	Completion   kongplete.InstallCompletions `cmd:"" group:"Booking:" help:"Print the line that sets up completion in your shell."`
+
+	Init   initCmd   `cmd:"" group:"Setting up:" help:"Make a new cluster, with this machine as its first voter."`
+	Invite inviteCmd `cmd:"" group:"Setting up:" help:"Print a short-lived code that enrols one machine."`
+	Join   joinCmd   `cmd:"" group:"Setting up:" help:"Enrol this machine with a code."`
+	Token  tokenCmd  `cmd:"" group:"Setting up:" help:"Print a token for a crew, a dispatcher or an administrator."`
+	Serve  serveCmd  `cmd:"" group:"Setting up:" help:"Run a replica."`
+	Retire retireCmd `cmd:"" group:"Setting up:" help:"Make sure that a stopped replica's writes are committed, so that its folder can go. A voter leaves the commit group."`
+
+	Voters   votersCmd   `cmd:"" group:"Operations:" help:"List the commit group, or add or remove a voter."`
+	Handover handoverCmd `cmd:"" group:"Operations:" help:"Make another voter the primary."`
+	Revoke   revokeCmd   `cmd:"" group:"Operations:" help:"Shut out a lost machine or token, for good."`
+	Carry    carryCmd    `cmd:"" group:"Operations:" help:"Settle a site that has no link, with files on a USB stick."`
+	Backup   backupCmd   `cmd:"" group:"Operations:" help:"Write a backup of a running replica to a file."`
+	Restore  restoreCmd  `cmd:"" group:"Operations:" help:"Make a data folder from a backup."`
 }
 
 func main() {
@@ -59,16 +62,29 @@ func main() {
 		kong.Name("emberline"),
 		kong.Description("Book aircraft and tenders at any replica, with or without a link."),
 		kong.DefaultEnvars("EMBERLINE"),
-		kong.Vars{"home": defaultHome()},
+		kong.Vars{"home": defaultHome(), "version": version()},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	completeIfAsked(parser, &args)
-	command, err := parser.Parse(os.Args[1:])
+	words := os.Args[1:]
+	if len(words) == 0 {
+		words = []string{"--help"}
+	}
+	command, err := parser.Parse(words)
 	if err != nil {
 		parser.FatalIfErrorf(exitError{exitInvalid, err})
 	}
 	command.FatalIfErrorf(command.Run(args.logger()))
+}
+
+// version is what go build found in the repository: a tag, or the time and hash of a commit.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
 }
 
 func (c *cli) logger() *slog.Logger {

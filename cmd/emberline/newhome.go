@@ -36,8 +36,8 @@ func (n *newHome) check(h home) error {
 	return errors.Join(os.MkdirAll(string(h), 0o700), os.MkdirAll(n.Identity, 0o700))
 }
 
-// settle fills the home. The identity comes last, so that a home which has one is whole.
-func (n *newHome) settle(h home, id *trust.Identity, terms enrol.Terms) error {
+// furnish fills the home. The identity comes last, so that a home which has one is whole.
+func (n *newHome) furnish(h home, id *trust.Identity, terms enrol.Terms) error {
 	if err := trust.WriteSecret(h.path(tokenFile), []byte(terms.Token+"\n")); err != nil {
 		return err
 	}

@@ -39,13 +39,19 @@ func (f jsonFlag) print(value any, rows ...[]string) error {
 	return table.Flush()
 }
 
-// newProgress returns a bar with the time left, which is drawn only on a terminal.
-func newProgress(what string, total int) *progressbar.ProgressBar {
+// newProgress returns a bar with the time left.
+func newProgress(what string, total int) *progressbar.ProgressBar { return newBar(what, max(total, 1)) }
+
+// newSpinner returns a count whose end is not known.
+func newSpinner(what string) *progressbar.ProgressBar { return newBar(what, -1) }
+
+// newBar draws only on a terminal.
+func newBar(what string, total int) *progressbar.ProgressBar {
 	out := io.Discard
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		out = os.Stderr
 	}
-	return progressbar.NewOptions(max(total, 1),
+	return progressbar.NewOptions(total,
 		progressbar.OptionSetWriter(out), progressbar.OptionSetDescription(what), progressbar.OptionShowCount(),
 		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
 }

@@ -1,9 +1,18 @@
 package main
 
-import "context"
+import (
+	"context"
+	"fmt"
+)
 
 type resetSessionCmd struct{ clientFlags }
 
 func (c *resetSessionCmd) Run(ctx context.Context, h home) error {
-	return c.at(h, func(d *desk) error { return d.ResetSession(ctx) })
+	return c.at(h, func(d *desk) error {
+		if err := d.ResetSession(ctx); err != nil {
+			return err
+		}
+		fmt.Println("Reads no longer wait for those of your writes that this replica lacks. Make them again.")
+		return nil
+	})
 }

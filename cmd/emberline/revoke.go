@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/phrase"
-	"emberline/internal/profile"
 )
 
 type revokeCmd struct {
@@ -35,7 +35,8 @@ type revokeFlags struct {
 func (f *revokeFlags) submit(ctx context.Context, d *desk, revokes ...client.Revoke) error {
 	writes := make([]client.Write, len(revokes))
 	for i := range revokes {
-		writes[i].Revoke, revokes[i].Note = &revokes[i], f.Note
+		revokes[i].Note = f.Note
+		writes[i].Revoke = &revokes[i]
 	}
 	results, err := d.SubmitBatch(ctx, writes)
 	if err != nil {
@@ -43,41 +44,21 @@ func (f *revokeFlags) submit(ctx context.Context, d *desk, revokes ...client.Rev
 	}
 	var failure error
 	for i, r := range results {
-		d.remember(func(p *profile.Profile) { p.Add(profile.Write{Told: r}) })
-		if f.Wait {
-			if r, err = f.await(ctx, d, r); err != nil {
-				return err
-			}
-			d.told(r)
+		if r, err = f.follow(ctx, d, writes[i], r); err != nil {
+			return err
 		}
 		if err := f.print(r, []string{phrase.Result(r, time.Local), phrase.Revoke(revokes[i], time.Local)}); err != nil {
 			return err
 		}
-		if failure == nil {
-			failure = f.verdict(r)
+		if r.Outcome == client.Conflict {
+			fmt.Fprintln(os.Stderr, "Whoever took its id may be working for the thief: revoke again, and see who that was.")
 		}
-		if failure == nil && f.Wait {
-			failure = checkInForce(ctx, d, r.ID, revokes[i])
-		}
+		failure = cmp.Or(failure, f.failureOf(r))
 	}
 	if !f.Wait && !f.JSON {
 		fmt.Fprintln(os.Stderr, "It holds wherever it has spread, and everywhere once it is final. `emberline revoke list` tells you when.")
 	}
 	return failure
-}
-
-// checkInForce doesn't go by the result, which is that of whoever commits first under the id.
-func checkInForce(ctx context.Context, d *desk, id string, want client.Revoke) error {
-	list, err := d.Revocations(ctx, client.View(client.Committed))
-	isIt := func(r client.Revocation) bool {
-		got := r.Revoke
-		return got.Replica == want.Replica && got.Issued == want.Issued && got.Token == want.Token &&
-			got.Name == want.Name && got.IssuedBefore.Equal(want.IssuedBefore)
-	}
-	if err != nil || slices.ContainsFunc(list, isIt) {
-		return err
-	}
-	return exitError{exitRejected, fmt.Errorf("another write has taken the id %s; revoke again, and see who made it", id)}
 }
 
 // tokensSoFar waits for the next whole second. No token is then on the wrong side of it, by
@@ -107,9 +88,7 @@ func (c *revokeReplicaCmd) Run(ctx context.Context, h home) error {
 		if err := checkNotVoting(ctx, d, key.Key); err != nil {
 			return err
 		}
-		if c.Note == "" {
-			c.Note = key.Name
-		}
+		c.Note = cmp.Or(c.Note, key.Name)
 		revokes := []client.Revoke{{Replica: key.Key, Issued: c.Issued}}
 		successor := func(k client.Key) bool { return k.Name == key.Name && k.Key != key.Key && !k.Revoked }
 		if key.Name == "" || slices.ContainsFunc(keys, successor) {
@@ -175,9 +154,7 @@ func (c *revokeTokenCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return exitError{exitInvalid, errors.Join(errors.New("give a token's id or a valid token"), err)}
 		}
-		if c.Target = caller.Token.ID.String(); c.Note == "" {
-			c.Note = caller.Name
-		}
+		c.Target, c.Note = caller.Token.ID.String(), cmp.Or(c.Note, caller.Name)
 	}
 	return c.at(h, func(d *desk) error { return c.submit(ctx, d, client.Revoke{Token: c.Target}) })
 }

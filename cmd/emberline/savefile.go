@@ -18,8 +18,7 @@ func saveFile(path string, write func(io.Writer) error) error {
 		return err
 	}
 	defer os.Remove(file.Name())
-	bar := newProgress("Bytes written", 0)
-	bar.ChangeMax(-1) // the size is not known beforehand
+	bar := newSpinner("Bytes written")
 	err = write(io.MultiWriter(file, bar))
 	bar.Finish()
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {

@@ -49,7 +49,7 @@ func (c *showCmd) Run(ctx context.Context, h home) error {
 		} else if !absent(err) {
 			return err
 		}
-		return errors.Join(c.print(answer, rows...), c.verdict(result))
+		return errors.Join(c.print(answer, rows...), c.failureOf(result))
 	})
 }
 

@@ -27,7 +27,25 @@ func (f waitFlags) await(ctx context.Context, d *desk, r client.Result) (client.
 // gives the result of whichever write has come first under it.
 func (f waitFlags) awaitOwn(ctx context.Context, d *desk, w client.Write, r client.Result) (client.Result, error) {
 	w.ID = r.ID
-	return f.repeat(r, func(wait client.Option) (client.Result, error) { return d.Submit(ctx, w, wait) })
+	r, err := f.repeat(r, func(wait client.Option) (client.Result, error) { return d.Submit(ctx, w, wait) })
+	if errors.Is(err, client.ErrConflict) { // the other write got here between two of our requests
+		return client.Result{ID: r.ID, State: client.Tentative, Outcome: client.Conflict}, nil
+	}
+	return r, err
+}
+
+// follow remembers a write that has been stored, and returns the result to report.
+func (f waitFlags) follow(ctx context.Context, d *desk, w client.Write, r client.Result) (client.Result, error) {
+	d.remember(func(p *profile.Profile) { p.Add(profile.Write{Books: w.Book != nil, Told: r}) })
+	if !f.Wait || r.State == client.Committed {
+		return r, nil
+	}
+	fmt.Fprintln(os.Stderr, phrase.Result(r, time.Local), "- waiting for the final result")
+	r, err := f.awaitOwn(ctx, d, w, r)
+	if err == nil {
+		d.told(r)
+	}
+	return r, err
 }
 
 func (f waitFlags) repeat(r client.Result, ask func(wait client.Option) (client.Result, error)) (client.Result, error) {
@@ -42,8 +60,8 @@ func (f waitFlags) repeat(r client.Result, ask func(wait client.Option) (client.
 	return r, nil
 }
 
-// verdict turns a result into the command's exit code.
-func (f waitFlags) verdict(r client.Result) error {
+// failureOf turns a result into the command's exit code.
+func (f waitFlags) failureOf(r client.Result) error {
 	switch {
 	case r.Outcome == client.Conflict:
 		return exitError{exitRejected, fmt.Errorf("a different write has taken the id %s; make this one again under another", r.ID)}
@@ -75,13 +93,8 @@ func (f *writeFlags) submit(ctx context.Context, d *desk, w client.Write) error 
 		}
 		return err
 	}
-	d.remember(func(p *profile.Profile) { p.Add(profile.Write{Books: w.Book != nil, Told: r}) })
-	if f.Wait && r.State != client.Committed {
-		fmt.Fprintln(os.Stderr, phrase.Result(r, time.Local), "- waiting for the final result")
-		if r, err = f.awaitOwn(ctx, d, w, r); err != nil {
-			return err
-		}
-		d.told(r)
+	if r, err = f.follow(ctx, d, w, r); err != nil {
+		return err
 	}
 	if err := f.print(r, []string{phrase.Result(r, time.Local)}); err != nil {
 		return err
@@ -89,5 +102,5 @@ func (f *writeFlags) submit(ctx context.Context, d *desk, w client.Write) error 
 	if r.State != client.Committed && !f.JSON {
 		fmt.Fprintln(os.Stderr, "This may still change. `emberline watch` tells you if it does, and when it is final.")
 	}
-	return f.verdict(r)
+	return f.failureOf(r)
 }
