@@ -4,14 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
-	"regexp/syntax"
 	"strings"
 	"sync"
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/cost"
+	"cel.dev/cel-go/common/env"
+	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
@@ -23,8 +23,6 @@ const (
 	conditionEstimateMax = 50_000 // on the largest resource that could exist
 	conditionCostMax     = 5_000  // on one real candidate, which fails beyond it
 	conditionDepthMax    = 32
-	conditionLoopsMax    = 2   // nested
-	patternSizeMax       = 200 // instructions in a compiled regular expression
 	conditionsCachedMax  = 256
 )
 
@@ -41,10 +39,12 @@ var (
 )
 
 var conditionEnv = sync.OnceValues(func() (*cel.Env, error) {
+	// Without maps no type has two parts, so none can double at each step of type checking.
+	mapIndex := env.NewFunction(operators.Index, &env.Overload{ID: overloads.IndexMap})
 	options := []cel.EnvOption{
+		cel.StdLib(cel.StdLibSubset(env.NewLibrarySubset().AddExcludedFunctions(mapIndex))),
 		cel.CrossTypeNumericComparisons(true),
 		cel.ParserRecursionLimit(conditionDepthMax),
-		cel.ASTValidators(cel.ValidateComprehensionNestingLimit(conditionLoopsMax)),
 		// A chain of map() can double a value at each link, at no cost that CEL counts.
 		cel.ClearMacros(),
 		cel.Macros(cel.AllMacro, cel.ExistsMacro, cel.ExistsOneMacro, cel.FilterMacro),
@@ -54,7 +54,7 @@ var conditionEnv = sync.OnceValues(func() (*cel.Env, error) {
 			options = append(options, cel.Variable(prefix+name, typ))
 		}
 	}
-	return cel.NewEnv(options...)
+	return cel.NewCustomEnv(options...)
 })
 
 var conditionCache = sync.OnceValue(func() *lru.Cache[string, condition] {
@@ -96,73 +96,43 @@ func (cond condition) admits(c *candidate) (bool, int) {
 }
 
 func compileCondition(source string) (cel.Program, error) {
-	env, err := conditionEnv()
+	language, err := conditionEnv()
 	if err != nil {
 		return nil, err
 	}
-	checked, issues := env.Compile(source)
+	parsed, issues := language.Parse(source)
 	if issues.Err() != nil {
-		return nil, fmt.Errorf("doesn't compile: %s", issues.Errors()[0].Message)
+		return nil, compileError(issues)
+	}
+	var costs conditionCosts
+	if err := costs.inspect(ast.NavigateAST(parsed.NativeRep()), nesting{}); err != nil {
+		return nil, err
+	}
+	checked, issues := language.Check(parsed)
+	if issues.Err() != nil {
+		return nil, compileError(issues)
 	}
 	if !checked.OutputType().IsExactType(cel.BoolType) {
 		return nil, fmt.Errorf("gives a %s, not true or false", checked.OutputType())
 	}
-	var costs conditionCosts
-	ast.PreOrderVisit(checked.NativeRep().Expr(), ast.NewExprVisitor(func(e ast.Expr) {
-		if err == nil {
-			err = costs.inspect(e)
-		}
-	}))
-	if err != nil {
-		return nil, err
+	if nestsLists(checked.NativeRep()) {
+		return nil, errors.New("has a list whose items may be lists")
 	}
-	estimate, err := env.EstimateCost(checked, costs)
+	estimate, err := language.EstimateCost(checked, costs)
 	if err != nil || estimate.Max > conditionEstimateMax {
 		return nil, errors.New("could take too long to evaluate")
 	}
-	return env.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostTracking(costs), cel.CostLimit(conditionCostMax))
+	return language.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostTracking(costs), cel.CostLimit(conditionCostMax))
+}
+
+func compileError(issues *cel.Issues) error {
+	return fmt.Errorf("doesn't compile: %s", issues.Errors()[0].Message)
 }
 
 // conditionCosts tells CEL what it can't know: how large a resource may be, and that a
 // short regular expression may be a long program.
 type conditionCosts struct {
 	patternSize int // of the largest in the condition
-}
-
-// inspect refuses what could differ between machines, or has a cost that can't be counted.
-func (c *conditionCosts) inspect(e ast.Expr) error {
-	switch e.Kind() {
-	case ast.MapKind, ast.StructKind:
-		return errors.New("builds a map or a message, whose order isn't fixed")
-	case ast.CallKind:
-		switch call := e.AsCall(); call.FunctionName() {
-		case overloads.TypeConvertTimestamp, overloads.TypeConvertDuration:
-			return errors.New("uses times, which depend on each machine's time zones")
-		case overloads.Matches:
-			return c.inspectPattern(call.Args()[len(call.Args())-1])
-		}
-	}
-	return nil
-}
-
-// widePattern finds what lets a character class span Unicode, which takes milliseconds to compile.
-var widePattern = regexp.MustCompile(`\\[pPx]|[^[:ascii:]]`)
-
-func (c *conditionCosts) inspectPattern(e ast.Expr) error {
-	pattern, ok := e.AsLiteral().(types.String)
-	if !ok || widePattern.MatchString(string(pattern)) {
-		return errors.New(`matches a pattern that isn't an ASCII literal without \p or \x`)
-	}
-	parsed, err := syntax.Parse(string(pattern), syntax.Perl)
-	if err != nil {
-		return fmt.Errorf("has a bad pattern: %w", err)
-	}
-	program, err := syntax.Compile(parsed.Simplify())
-	if err != nil || len(program.Inst) > patternSizeMax {
-		return errors.New("has a pattern that is too complex")
-	}
-	c.patternSize = max(c.patternSize, len(program.Inst))
-	return nil
 }
 
 // EstimateSize implements cost.Estimator.

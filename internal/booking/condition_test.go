@@ -2,6 +2,7 @@ package booking
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -11,16 +12,17 @@ func TestConditions(t *testing.T) {
 	r := Resource{"T-14", "tender", PointAt(44.1, -121), []string{"type1", "foam"}, true}
 	c := candidate{Resource: &r, distance: r.At.vector().distanceTo(PointAt(44, -121).vector())}
 	for source, want := range map[string]bool{
-		`"type1" in tags && kind == "tender" && in_service`:       true,
-		`resource.lat > 44 && candidate.lon == -121.0`:            true,
-		`distance_km == 11.119`:                                   true,
-		`candidate.tags.exists(t, t.startsWith("fo"))`:            true,
-		`tags.all(a, ["foam", "type1"].exists(b, a == b))`:        true,
-		`size(tags.filter(t, t.contains("o"))) == 1`:              true,
-		`id.matches("^T-[0-9]+$") && matches(kind, "(?i)TENDER")`: true,
-		`resource.id in ["T-15", "T-16"]`:                         false,
-		`tags[2] == "x"`:                                          false,
-		`!(1 / (size(tags) - 2) == 0)`:                            false,
+		`"type1" in tags && kind == "tender" && in_service`:                  true,
+		`resource.lat > 44 && candidate.lon == -121.0`:                       true,
+		`distance_km == 11.119`:                                              true,
+		`candidate.tags.exists(t, t.startsWith("fo"))`:                       true,
+		`tags.all(a, ["foam", "type1"].exists(b, a == b))`:                   true,
+		`size(tags.filter(t, t.contains("o"))) == 1`:                         true,
+		`id.matches("^T-[0-9]+$") && matches(kind, "(?i)TENDER")`:            true,
+		`resource.id in ["T-15", "T-16"]`:                                    false,
+		`[44, 50.5].exists(south, lat > south) && tags[[1, 0][0]] == "foam"`: true,
+		`tags[2] == "x"`:               false,
+		`!(1 / (size(tags) - 2) == 0)`: false,
 	} {
 		cond := conditionFor(source)
 		must(t, cond.err)
@@ -41,6 +43,12 @@ func TestRefusedConditions(t *testing.T) {
 		`tags.map(t, t + t) == tags`:                                 "compile",
 		`id.matches(kind)`:                                           "literal",
 		`id.matches("\\pL")`:                                         "literal",
+		`id.matches()`:                                               "compile",
+		`[].all(a, [].all(b, [].all(c, true)))`:                      "nesting",
+		`[[[[[1]]]]] == []`:                                          "nesting",
+		`[tags, tags] == [tags]`:                                     "lists",
+		`[dyn(tags)] == []`:                                          "lists",
+		`[].all(a, a["key"] == 1)`:                                   "compile",
 		`id.matches("(")`:                                            "bad pattern",
 		`id.matches("(a?){500}")`:                                    "too complex",
 		`tags.all(a, tags.all(b, tags.all(c, a != c)))`:              "nesting",
@@ -49,6 +57,30 @@ func TestRefusedConditions(t *testing.T) {
 	} {
 		if err := conditionFor(source).err; err == nil || !strings.Contains(err.Error(), problem) {
 			t.Errorf("%s: got %v, want %q", source, err, problem)
+		}
+	}
+}
+
+// Compiling happens before any budget can stop it, at every replica that executes the write.
+// Memory stands in for time here.
+func TestCompilingIsBounded(t *testing.T) {
+	const bytesMax = 4 << 20
+	list := func(depth int, item string) string {
+		return strings.Repeat("[", depth) + item + strings.Repeat("]", depth)
+	}
+	for _, source := range []string{
+		"[1].all(a," + strings.Repeat("[{{a:a}:{a:a}}].all(a,", 7) + "true" + strings.Repeat(")", 8),
+		"[1].all(a," + strings.Repeat("[[[[[a]]]]].all(a,", 22) + "true" + strings.Repeat(")", 23),
+		list(29, "1") + ".all(a," + list(28, "a") + ".all(b,[" + strings.Repeat("b,", 150) + "b]==[]))",
+		list(conditionListsMax, "1") + ".all(a," + list(conditionListsMax, "a") + ".all(b,[" + strings.Repeat("b,", 200) + "b]==[]))",
+		`id.matches("(` + strings.Repeat("a", 480) + `){1000}")`,
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, _ = compileCondition(source)
+		runtime.ReadMemStats(&after)
+		if used := after.TotalAlloc - before.TotalAlloc; used > bytesMax {
+			t.Errorf("%s: took %d MB to compile", source, used>>20)
 		}
 	}
 }
