@@ -49,11 +49,11 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A write that lost its id was told the winner's result, as `booked` with another crew's slots (P2) | the answer was looked up by id alone. Our own checkers did the same, and now hold an answer to its write | the independent check, then `TestWriteThatLosesItsIDIsNotToldTheWinnersResult` | c24d18e |
 | A wait for a commit that ran out said `pending` though the replica had caught up; a stored write could be answered with an error if the node started over; a link could sleep through a rebase | slips in d293740 and 4e57769 | review, each with a failing test | 6ee46f6 |
 | The same wrong answer remained at a camp that had the winner only trimmed, without its print | the first fix guessed from the result whether it was a retry. Now the answer is `pending` until the write's own copy commits, and the simulation exempts no replica | the repeated independent check | 2608435 |
-| Once an id had 64 conflicts, such a camp answered `pending` for good, and no replica could tell a later loser that its `conflict` was final | a write's commit was sought in the id's list of conflicts, which ends there. Now a receipt follows the conflicts as they commit | the same check, then `TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult` | |
+| Once an id had 64 conflicts, such a camp answered `pending` for good, and no replica could tell a later loser that its `conflict` was final | a write's commit was sought in the id's list of conflicts, which ends there. Now a receipt follows the conflicts as they commit | the same check, then `TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult` | f553c79 |
+| The laptops of a revoked server learnt of it only by a random visit, and never if the server said that all was well (P7) | nobody else spoke to them; see [revocation](revocation.md#telling-a-revoked-servers-laptops) | the independent check, then `stolen_server_test.go` | |
 
 ## Known, and not fixed
 
-- The laptops of a camp server that is revoked with `issued` [can take a minute or more to learn of it](fault-runs.md#the-check-again-with-signatures) while they stay linked to it.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly

@@ -70,6 +70,27 @@ We weighed letting a revoked administrator still revoke the revoker, which would
 revocation would not be the end of a token. So the first to commit wins. That need not be the earlier stamp, as the first version of our test
 assumed: the later write had waited on a link from before the cut, and reached the primary alone. The test now leaves no such link.
 
+## Telling a revoked server's laptops
+
+Voters turn a revoked server away before it has the revocation, so its laptops saw only a camp that was cut off. They found out when a random visit reached a voter: in 3 to 60 s
+over 16 trials, with no bound. Under a stolen server that says that all is well they are never out of touch, and so never visited anybody.
+
+| Option | |
+|-|-|
+| A server that is turned away drops its laptops | Weighed. It needs the thief's help. |
+| Discredit a server by way of which nothing commits, as we do a laptop | Weighed. A stolen laptop can stall an honest server with a flood, and all sixteen would then take the satellite. |
+| Visit a voter first | Weighed. A link to a voter at once becomes the way up, so each false alarm would send the backlog a second time. |
+| Voters sign a pulse, which servers pass on | Weighed. It would bound an idle laptop's ignorance by a minute, but a thief can hoard pulses or have an accomplice fetch them. |
+| **Ask a voter, on a connection that is good for nothing else** | Built (`replica/inquiry.go`). A false alarm moves no traffic, so the reasons to ask can be crude. |
+
+An inquiry takes 2,030 bytes up and 1,973 down, without packets' headers; nearly all is the handshake. That sets the period for an idle laptop: sixteen that ask every
+3 hours add 6 B/s to a link that has 14 to spare under real TCP. They come in bursts, so an idle half minute that holds one is over 200 B/s.
+
+With a server that lies, a laptop's write committed, or its status said `revoked`, in tests that took 23 s in all; without inquiries neither happened in a minute.
+With an honest one that was revoked during a cut, all four laptops had committed a write 0.7 to 13.9 s after the link returned, in six runs on a busy machine; without inquiries, 0.8 to 32.5 s.
+
+What is left: a server's word on addresses is fact, so a thief can hide the voters. Laptops would have to keep addresses that only a voter's signature can change.
+
 ## Finding the key
 
 A revocation names a key, since a name must be usable again and a time would rest on clocks. Keys could travel with members' addresses,

@@ -22,10 +22,30 @@ const (
 var errTurnedAway = errors.New("it says that this replica has been revoked")
 
 // A turnedAway is a peer's word that this replica has been revoked. Any peer can say so,
-// so it only explains why nothing commits, and decides nothing.
+// so it decides nothing, and unless it is a voter's it only explains why nothing commits.
 type turnedAway struct {
-	by string
-	at time.Time
+	by    string
+	voter bool
+	at    time.Time
+}
+
+func (t *turnedAway) recent() bool { return t != nil && time.Since(t.at) < turnedAwayMemory }
+
+// noteReception keeps track of whether peers let this replica in, and fails if this one doesn't.
+func (r *run) noteReception(conn *peer.Conn, m wire.Message) error {
+	voter := conn.Role == wire.Voter
+	switch m.(type) {
+	case wire.Revoked:
+		if last := r.turnedAway.Load(); voter || !last.recent() || !last.voter {
+			r.turnedAway.Store(&turnedAway{conn.Name, voter, time.Now()})
+		}
+		return errTurnedAway
+	case wire.Hello, wire.Inquiry:
+		if voter {
+			r.turnedAway.Store(nil)
+		}
+	}
+	return nil
 }
 
 // Barred returns whom the replica shuts out. It takes no lock.
@@ -103,7 +123,7 @@ func (r *run) explainRevoked(s *replica.Status) {
 	switch t := r.turnedAway.Load(); {
 	case r.replica.Barred().Revoked(keyOf(r.cfg.Identity.Self())):
 		s.Revoked, s.Stalled = true, "this replica has been revoked, and "+remedy
-	case t != nil && s.Stalled != "" && time.Since(t.at) < turnedAwayMemory:
+	case t.recent() && (t.voter || s.Stalled != ""):
 		s.Revoked, s.Stalled = true, fmt.Sprintf("%s says that this replica has been revoked; if so, %s", t.by, remedy)
 	}
 }

@@ -104,9 +104,8 @@ func (r *run) read(l *link) error {
 		if err != nil {
 			return err
 		}
-		if _, revoked := m.(wire.Revoked); revoked {
-			r.turnedAway.Store(&turnedAway{l.conn.Name, time.Now()})
-			return errTurnedAway
+		if err := r.noteReception(l.conn, m); err != nil {
+			return err
 		}
 		l.Received.Add(uint64(size))
 		if m, err = l.checker.Check(m); err != nil {

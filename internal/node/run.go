@@ -174,6 +174,9 @@ func (r *run) carryOut(e replica.Effects) {
 	for _, target := range e.Dial {
 		r.tasks.Go(func() { r.dial(target) })
 	}
+	if e.Inquire != nil {
+		r.tasks.Go(func() { r.inquire(e.Inquire) })
+	}
 	for _, l := range e.Wake {
 		if l := r.links[l]; l != nil {
 			l.wake.raise()

@@ -138,6 +138,17 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	return s.Plan
 }
 
+// NextVoter returns each of the commit group's members in turn.
+func (p *Policy) NextVoter() (t Target, known bool) {
+	voters := p.dir.where(p.dir.isSeated)
+	if len(voters) == 0 {
+		return Target{}, false
+	}
+	p.voterTurn++
+	m := voters[p.voterTurn%len(voters)]
+	return Target{Addr: m.Addr, Local: m.Site == p.dir.self.Site}, true
+}
+
 // trySeeds dials the addresses whose owners are unknown. Each gets a head start on the
 // next, so that a new laptop finds its camp before it tries the satellite.
 func (s *planning) trySeeds(outOfTouch time.Duration) {

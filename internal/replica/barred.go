@@ -41,7 +41,11 @@ func (b *Barred) Replica(k Key) bool {
 	if k.Role != wire.Voter {
 		return b.Revoked(k)
 	}
-	return b.final.Bars(&booking.Author{Via: k.Credential}) != booking.CauseNone && !b.roster.Has(commit.Voter{Name: k.Name, Key: k.ID})
+	return b.finally(k.Credential) && !b.roster.Has(commit.Voter{Name: k.Name, Key: k.ID})
+}
+
+func (b *Barred) finally(c booking.Credential) bool {
+	return b.final.Bars(&booking.Author{Via: c}) != booking.CauseNone
 }
 
 // Revoked reports whether any revocation names a replica, final or not.

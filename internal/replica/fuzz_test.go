@@ -144,6 +144,7 @@ func hostileMessages(from wire.Member) []wire.Message {
 		entries(1, bayou.Entry{Name: w.Name, Form: bayou.Trimmed}, bayou.Entry{Name: w.Name}),
 		entries(2, bayou.Entry{Name: w.Name, ID: "x", Body: cancelBody}),
 		wire.Group{1, 2, 3},
+		wire.Inquiry{keyOf("self"), {}},
 		wire.Roster(commit.Roster{Epoch: 1, Voters: []commit.Voter{{Name: from.Name, Key: keyOf(from.Name)}}}.Encode()),
 		wire.Roster{0x84, 0xff},
 		wire.Sealers{anyLaptop.Certificates()}, wire.Sealers{{}, {0x30, 0x80}},

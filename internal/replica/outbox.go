@@ -135,12 +135,15 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 	if l.overflowed && !l.closed {
 		r.hangUp(l)
 	}
-	if l.closed || (l.dialed == nil && !l.greeted) {
+	if l.closed {
 		l.awake, out.Idle = false, timing.heartbeat
 		return out
 	}
-
 	out.Messages, l.queue, l.queueBytes = l.queue, nil, 0
+	if l.dialed == nil && !l.greeted { // it is sent nothing but the answer to an Inquiry
+		l.awake, out.Idle = len(out.Messages) > 0, timing.heartbeat
+		return out
+	}
 	if r.lagging(l) {
 		timing.heartbeat = min(timing.heartbeat, laggingHeartbeat)
 	}

@@ -21,6 +21,9 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 	if l.closed {
 		return nil
 	}
+	if servers, ok := m.(wire.Inquiry); ok {
+		return r.receiveInquiry(l, servers)
+	}
 	if _, hello := m.(wire.Hello); hello == l.greeted {
 		return errors.New("a link must open with one Hello")
 	}
@@ -28,10 +31,10 @@ func (r *Replica) Receive(l *Link, m wire.Message) error {
 	err := r.dispatch(l, m)
 	switch {
 	case errors.Is(err, bayou.ErrFork):
-		r.shun(l)
+		r.shun(l, shunLasts)
 		r.raiseAlarm(l.member.Name, err)
 	case errors.Is(err, errForged):
-		r.shun(l)
+		r.shun(l, shunLasts)
 		r.cfg.Log.Warn("shunning a peer", "peer", l.member.Name, "err", err)
 	}
 	return err
@@ -127,10 +130,10 @@ func (r *Replica) keepReceived(fresh []*bayou.Write) {
 // shunLasts is how long a peer with another history, real or forged, gets no link.
 const shunLasts = time.Minute
 
-func (r *Replica) shun(l *Link) {
+func (r *Replica) shun(l *Link, lasts time.Duration) {
 	now := r.cfg.Now()
 	maps.DeleteFunc(r.shunnedUntil, func(_ trust.KeyID, until time.Duration) bool { return until <= now })
-	r.shunnedUntil[l.key] = now + shunLasts
+	r.shunnedUntil[l.key] = now + lasts
 }
 
 func (r *Replica) raiseAlarm(peer string, err error) {

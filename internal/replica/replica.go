@@ -50,6 +50,7 @@ type Effects struct {
 	Wake   []*Link          // call Outbox until it is empty
 	HangUp []*Link          // close the connection; the replica has forgotten the link
 
+	Inquire  *Inquiry  // then call Answered, if a voter does answer
 	Barred   *Barred   // if it has changed: drop the links to those whom it shuts out
 	Snapshot *Snapshot // save it, to pass to Resume at the next start
 
@@ -120,6 +121,7 @@ type Replica struct {
 	accounts     map[trust.KeyID]*account // of laptops; see credit.go
 	shunnedUntil map[trust.KeyID]time.Duration
 	revocations  revocationWatch
+	inquiries    inquiries
 	alarm        string
 }
 
@@ -140,6 +142,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	r := &Replica{
 		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster, started: now,
 		log:          bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
+		inquiries:    inquiries{answeredAt: now},
 		conflicts:    new(conflictFeed),
 		route:        route{lostAt: now, lost: true},
 		accounts:     map[trust.KeyID]*account{},

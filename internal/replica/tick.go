@@ -35,6 +35,7 @@ func (r *Replica) Tick() {
 		r.plannedAt = now
 		r.followPlan(r.policy.Plan(now, r.route.outOfTouch(now), r.linksForPolicy()))
 		r.report(now)
+		r.inquireIfDue(now)
 		r.judgeParked(now)
 		r.effects.Moved = r.effects.Moved || r.isVoter() && r.stranded() // for those waiting on Admits
 	}

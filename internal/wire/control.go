@@ -13,6 +13,8 @@ const (
 	ListMax = 1 << 17
 	// SealersMax bounds the voters' keys that a cluster has in its whole life.
 	SealersMax = 1024
+	// InquiryMax bounds the keys in an Inquiry.
+	InquiryMax = 64
 
 	controlBytesMax = 4 << 20
 	textBytesMax    = 300 // of a name, a site or an address; a host and port take up to 259
@@ -147,4 +149,15 @@ func decodeSites(body []byte) (Sites, error) {
 		}
 	}
 	return sites, nil
+}
+
+func decodeInquiry(body []byte) (Inquiry, error) {
+	var keys Inquiry
+	if err := decodeControl(body, &keys); err != nil {
+		return nil, err
+	}
+	if len(keys) > InquiryMax {
+		return nil, fmt.Errorf("an inquiry about %d keys, of at most %d", len(keys), InquiryMax)
+	}
+	return keys, nil
 }

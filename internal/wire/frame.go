@@ -65,6 +65,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, m)
 	case Revoked:
 		return head
+	case Inquiry:
+		return appendControl(head, m)
 	case Sealers:
 		return appendControl(head, m)
 	case Roster:
@@ -122,6 +124,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 			return nil, errors.New("it should be empty")
 		}
 		return Revoked{}, nil
+	case kindInquiry:
+		return decodeInquiry(body)
 	case kindSealers:
 		return decodeSealers(body)
 	case kindRoster:

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 )
 
 // A Role is the part that a replica plays in the cluster.
@@ -107,6 +108,10 @@ type Site struct {
 // Revoked takes the place of a Hello, to tell a peer why it gets no link.
 type Revoked struct{}
 
+// An Inquiry takes the place of a Hello, to ask a voter about these servers' keys. The
+// answer is another, of those that have been revoked.
+type Inquiry []booking.KeyID
+
 // Sealers are certificates of voters, past or present. They go ahead of the blocks that
 // those have sealed.
 type Sealers [][]byte
@@ -145,6 +150,7 @@ const (
 
 	kindRoster  kind = 20
 	kindRevoked kind = 21
+	kindInquiry kind = 22
 	kindSealers kind = 32
 )
 
@@ -161,3 +167,4 @@ func (Parked) kind() kind  { return kindParked }
 func (Commits) kind() kind { return kindCommits }
 func (Signed) kind() kind  { return kindSigned }
 func (Revoked) kind() kind { return kindRevoked }
+func (Inquiry) kind() kind { return kindInquiry }

@@ -56,6 +56,7 @@ func someMessages() []Message {
 	return []Message{
 		Hello{},
 		Hello{Self: self, Commit: 9, Digest: bayou.Digest{31: 1}, Tips: names, Sealers: 1 << 63},
+		Inquiry{{1}, {7: 2}},
 		Sealers{[]byte("a certificate"), []byte("another")},
 		Status{},
 		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Trimmed: true, Primary: "voter-1"},
@@ -160,6 +161,7 @@ func TestHostileFramesAreRefused(t *testing.T) {
 		"lying bomb":           zeros(kindCommits, 100, 8<<20),
 		"overstated size":      zeros(kindWrites, 100, 1),
 		"padded rows":          padded,
+		"too long an inquiry":  encode(make(Inquiry, InquiryMax+1)),
 		"too many signers":     encode(make(Sealers, SealersMax+1)),
 		"absurd list":          {byte(kindHave), 0x9b, 0x7f, 0, 0, 0, 0, 0, 0, 0},
 		"too long a list":      encode(Have{Names: make([]bayou.Name, ListMax+1)}),

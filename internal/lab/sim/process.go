@@ -144,6 +144,9 @@ func (p *process) do(call func()) {
 	for _, target := range e.Dial {
 		p.dial(target)
 	}
+	if e.Inquire != nil {
+		p.inquire(e.Inquire)
+	}
 	for _, l := range e.Wake {
 		if end := p.endOf(l); end != nil {
 			end.wake()

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"emberline/internal/replica"
+	"emberline/internal/wire"
+)
+
+// inquiryMax bounds the wait for an answer. Whoever has taken a voter's address could drag it out.
+const inquiryMax = 20 * time.Second
+
+func (r *run) inquire(q *replica.Inquiry) {
+	if err := r.ask(q); err != nil {
+		r.cfg.Log.Debug("an inquiry failed", "addr", q.Voter.Addr, "err", err)
+	}
+}
+
+func (r *run) ask(q *replica.Inquiry) error {
+	ctx, cancel := context.WithTimeout(r.ctx, inquiryMax)
+	defer cancel()
+	conn, err := r.transport.Dial(ctx, q.Voter.Addr, q.Voter.Local)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if conn.Role != wire.Voter || r.barred.Load().Replica(keyOfPeer(conn)) {
+		return fmt.Errorf("%s is no voter to be believed", conn.Name)
+	}
+	if err := conn.Send(conn.Encode([]wire.Message{q.Servers})); err != nil {
+		return err
+	}
+	for {
+		m, _, err := conn.Receive()
+		if err == nil {
+			err = r.noteReception(conn, m)
+		}
+		if err != nil {
+			return err
+		}
+		if revoked, ok := m.(wire.Inquiry); ok {
+			r.tell(func() { r.replica.Answered(revoked) })
+			return nil
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/partner"
+	"emberline/internal/wire"
+)
+
+// Voters tell a revoked server nothing, and a stolen one would pass nothing on. So a laptop
+// that relies on its neighbours asks a voter itself. That opens no link and moves no traffic,
+// and only the voter's answer counts, so a needless inquiry costs a handshake and no more.
+const (
+	// A laptop inquires when it has been out of touch for inquireLost, when writes have waited
+	// for inquireStalled although it is told that all is well, and in any case after inquireAnyway.
+	inquireLost    = 6 * time.Second
+	inquireStalled = 20 * time.Second
+	inquireAnyway  = 3 * time.Hour
+
+	// Attempts are half to all of inquireEvery apart. While the trouble lasts, each answer
+	// doubles the wait for the next inquiry, up to inquireBackoffMax.
+	inquireEvery      = 20 * time.Second
+	inquireBackoffMax = 5 * time.Minute
+
+	inquiryLookEvery = time.Second
+
+	// revokedShunLasts is time enough to fetch the revocation itself by another way.
+	revokedShunLasts = 30 * time.Minute
+)
+
+// An Inquiry is to be sent to a voter, on a connection of its own.
+type Inquiry struct {
+	Voter   partner.Target
+	Servers wire.Inquiry
+}
+
+// inquiries is when a laptop has reason to ask.
+type inquiries struct {
+	lookAt, nextAt, answeredAt time.Duration
+	waiting                    []bayou.Name // tentative writes, of which some have waited since waitingAt
+	waitingAt                  time.Duration
+}
+
+func (r *Replica) inquireIfDue(now time.Duration) {
+	q := &r.inquiries
+	if r.cfg.Self.Role != wire.Laptop || now < q.lookAt {
+		return
+	}
+	q.lookAt = now + inquiryLookEvery
+	if r.route.lost {
+		q.waiting = nil // a returning camp has enough to send
+	} else if q.waiting = slices.DeleteFunc(q.waiting, r.log.ShownCommitted); len(q.waiting) == 0 {
+		q.waiting, q.waitingAt = r.log.Tips(), now
+	}
+	if now < q.nextAt || !r.reliesOnNeighbours() || !r.hasReasonToInquire(now) {
+		return
+	}
+	voter, known := r.policy.NextVoter()
+	if !known {
+		return
+	}
+	var servers wire.Inquiry
+	for _, l := range r.links {
+		if l.member.Role == wire.Camp && len(servers) < wire.InquiryMax {
+			servers = append(servers, l.key)
+		}
+	}
+	r.effects.Inquire = &Inquiry{voter, servers}
+	q.nextAt = now + inquireEvery/2 + time.Duration(r.cfg.Rand.Int64N(int64(inquireEvery/2)))
+}
+
+// reliesOnNeighbours is false of a hub, which dials voters anyway, and of whoever has a link to one.
+func (r *Replica) reliesOnNeighbours() bool {
+	return slices.ContainsFunc(r.links, func(l *Link) bool { return l.dialed != nil && !l.far }) &&
+		!slices.ContainsFunc(r.links, func(l *Link) bool { return l.member.Role == wire.Voter })
+}
+
+func (r *Replica) hasReasonToInquire(now time.Duration) bool {
+	q := &r.inquiries
+	trouble, patience := r.route.outOfTouch(now), inquireLost
+	if len(q.waiting) > 0 {
+		trouble, patience = now-q.waitingAt, inquireStalled
+	}
+	if trouble < patience {
+		return now-q.answeredAt >= inquireAnyway
+	}
+	return now-q.answeredAt >= min(trouble/2, inquireBackoffMax)
+}
+
+// Answered takes a voter's answer to an Inquiry.
+func (r *Replica) Answered(revoked wire.Inquiry) {
+	r.inquiries.answeredAt = r.cfg.Now()
+	for _, l := range slices.Clone(r.links) {
+		if l.member.Role == wire.Camp && slices.Contains(revoked, l.key) {
+			r.cfg.Log.Warn("a voter says that a server has been revoked", "peer", l.member.Name, "key", l.key)
+			r.shun(l, revokedShunLasts)
+			r.hangUp(l)
+		}
+	}
+}
+
+// receiveInquiry answers a connection that has sent one in place of a Hello.
+func (r *Replica) receiveInquiry(l *Link, servers wire.Inquiry) error {
+	if !r.isVoter() || l.greeted || l.dialed != nil {
+		return errors.New("only a voter takes inquiries, and none on a link")
+	}
+	r.enqueue(l, r.Barred().Answer(servers), 0)
+	return nil
+}
+
+// Answer returns those of the servers whose revocation is final.
+func (b *Barred) Answer(servers wire.Inquiry) wire.Inquiry {
+	return slices.DeleteFunc(servers, func(key booking.KeyID) bool { return !b.finally(booking.Credential{ID: key}) })
+}
