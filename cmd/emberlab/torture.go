@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/torture"
 )
 
@@ -18,13 +17,10 @@ type tortureCmd struct {
 	Duration time.Duration `default:"1m" help:"How long to write and inject faults."`
 	Seed     uint64        `default:"1" help:"Fixes the writes and the draw of faults, though not their timing."`
 	Rate     uint          `default:"1000" help:"Writes a second, in all."`
-	Voters   int           `default:"3" help:"Office servers in the commit group."`
-	Camps    int           `default:"2" help:"Camps, each with a server."`
-	Laptops  int           `default:"2" help:"Laptops in each camp."`
-	Link     string        `default:"geo" help:"The camps' link: lan, wan, leo, geo or thin."`
-	KeepLog  int           `default:"2000" help:"Committed writes that a replica keeps; few, so that returning replicas catch up from trimmed history."`
-	Dir      string        `type:"path" placeholder:"DIR" help:"Keep the record, data and logs here. Default: a temporary folder, kept only on failure."`
-	Cluster  string        `type:"existingfile" placeholder:"FILE" help:"Inject no faults, and use the running, empty cluster that this file lists as lab.json does."`
+	shapeFlags
+	KeepLog int    `default:"2000" help:"Committed writes that a replica keeps; few, so that returning replicas catch up from trimmed history."`
+	Dir     string `type:"path" placeholder:"DIR" help:"Keep the record, data and logs here. Default: a temporary folder, kept only on failure."`
+	Cluster string `type:"existingfile" placeholder:"FILE" help:"Inject no faults, and use the running, empty cluster that this file lists as lab.json does."`
 }
 
 func (c *tortureCmd) Run(ctx context.Context) error {
@@ -42,13 +38,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 }
 
 func (c *tortureCmd) runIn(ctx context.Context, dir string) (err error) {
-	cfg := torture.Config{
-		Lab:      cluster.Spec{Dir: dir, Voters: c.Voters, Camps: c.Camps, Laptops: c.Laptops, Link: c.Link, KeepLog: c.KeepLog},
-		Duration: c.Duration,
-		Rate:     int(c.Rate),
-		Seed:     c.Seed,
-		Log:      slog.Default(),
-	}
+	cfg := torture.Config{Lab: c.spec(dir, c.KeepLog), Duration: c.Duration, Rate: int(c.Rate), Seed: c.Seed, Log: slog.Default()}
 	var report *torture.Report
 	if c.Cluster != "" {
 		report, err = torture.Attend(ctx, cfg, c.Cluster)

@@ -23,24 +23,26 @@ func (f labFlags) apply(do func(*cluster.Cluster) error) error {
 	return do(c)
 }
 
-type upCmd struct {
-	labFlags
+// shapeFlags say what a new cluster consists of.
+type shapeFlags struct {
 	Voters  int    `default:"3" help:"Office servers in the commit group."`
 	Camps   int    `default:"2" help:"Camps, each with one server."`
 	Laptops int    `default:"2" help:"Laptops per camp."`
 	Link    string `default:"geo" enum:"lan,wan,leo,geo,thin" help:"The camps' link: ${enum}."`
-	KeepLog int    `placeholder:"N" help:"Make every replica keep only about the last N committed writes."`
+}
+
+func (f shapeFlags) spec(dir string, keepLog int) cluster.Spec {
+	return cluster.Spec{Dir: dir, Voters: f.Voters, Camps: f.Camps, Laptops: f.Laptops, Link: f.Link, KeepLog: keepLog}
+}
+
+type upCmd struct {
+	labFlags
+	shapeFlags
+	KeepLog int `placeholder:"N" help:"Make every replica keep only about the last N committed writes."`
 }
 
 func (u *upCmd) Run(ctx context.Context) error {
-	c, err := cluster.Detach(ctx, cluster.Spec{
-		Dir:     u.Dir,
-		Voters:  u.Voters,
-		Camps:   u.Camps,
-		Laptops: u.Laptops,
-		Link:    u.Link,
-		KeepLog: u.KeepLog,
-	})
+	c, err := cluster.Detach(ctx, u.spec(u.Dir, u.KeepLog))
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"testing"
 
-	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/cluster/clustertest"
 )
 
 // requireFigures checks that a report has some fields under their fixed names,
@@ -31,7 +31,7 @@ func TestSmoke(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts real replicas")
 	}
-	binary, err := cluster.Build(t.TempDir())
+	binary, err := clustertest.Build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -44,7 +44,7 @@ type audit struct {
 // A fate is what became of a write.
 type fate struct {
 	first *receipt
-	verdict
+	gist
 }
 
 // check verifies a finished run. All replicas must be running and in touch.
@@ -156,7 +156,7 @@ func (a *audit) replay(page logPage) error {
 			a.Duplicates++
 			continue
 		}
-		known.verdict = verdict{commit: entry.Commit, sum: verdictOf(entry.Result).sum}
+		known.gist = gist{commit: entry.Commit, sum: gistOf(entry.Result).sum}
 		if known.first.phase != historyPhase {
 			a.tally.Add(entry.Write, entry.Result)
 		}
@@ -172,7 +172,7 @@ func (a *audit) checkReceipts(l *ledger) error {
 		case !r.acked:
 		case logged.commit == 0:
 			return fmt.Errorf("%s was acknowledged to a client of %s, and never committed", r.id, r.replica.Name)
-		case r.told.commit != 0 && r.told != logged.verdict:
+		case r.told.commit != 0 && r.told != logged.gist:
 			return fmt.Errorf("a client of %s was given a result of %s as commit %d, which differs from commit %d of the log",
 				r.replica.Name, r.id, r.told.commit, logged.commit)
 		case r.phase == historyPhase && !r.pending && r.told.sum != logged.sum:

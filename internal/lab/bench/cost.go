@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"slices"
@@ -34,19 +35,12 @@ func (h *harness) costs(ctx context.Context, replicas []*replica) map[*replica]c
 }
 
 func (h *harness) scrapeCost(ctx context.Context, r *replica) (c cost) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.URL+"/metrics", nil)
+	metrics, err := h.ask(ctx, r, http.MethodGet, "/metrics", "")
 	if err != nil {
 		return c
 	}
-	request.Header.Set("Authorization", "Bearer "+h.token)
-	request.Header.Set("Accept-Encoding", "identity") // a compressor would show in the laptop's memory
-	response, err := h.http.Do(request)
-	if err != nil {
-		return c
-	}
-	defer response.Body.Close()
 	parser := expfmt.NewTextParser(prometheus.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(metrics))
 	if err != nil {
 		return c
 	}

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -40,14 +39,14 @@ func (h *harness) loadHistory(ctx context.Context) error {
 	}
 	h.say("loading the fleet and %d reservations", h.size.history)
 	history := h.world.History(h.size.history, h.opts.Cancelled)
-	h.takeSeats()
+	h.makeSenders()
 	clones := h.toBeCloned()
 	if err := h.stop(clones); err != nil {
 		return err
 	}
 
-	loader := &seat{replica: primary, homes: slices.Repeat([]*client.Client{h.newSession(primary.URL)}, homesMax)}
-	fleet := parcel{writes: h.world.Fleet()}
+	loader := &sender{replica: primary, homes: slices.Repeat([]*client.Client{h.newSession(primary.URL)}, homesMax)}
+	fleet := bundle{writes: h.world.Fleet()}
 	if err := h.send(ctx, loader, historyPhase, fleet, func() {}, client.WaitCommitted(time.Minute)); err != nil {
 		return err
 	}
@@ -60,7 +59,7 @@ func (h *harness) loadHistory(ctx context.Context) error {
 		if err := admit(groupCtx, sent); err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		group.Go(func() error { return h.send(groupCtx, loader, historyPhase, parcel{writes: batch}, func() {}) })
+		group.Go(func() error { return h.send(groupCtx, loader, historyPhase, bundle{writes: batch}, func() {}) })
 		sent += len(batch)
 		progress(len(batch))
 	}
@@ -100,18 +99,18 @@ type feed struct {
 
 func (h *harness) feed(ctx context.Context, f feed) error {
 	type order struct {
-		seat *seat
-		parcel
+		sender *sender
+		bundle
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	lanes := map[*seat]chan order{}
-	laneOf := func(s *seat) chan<- order {
+	lanes := map[*sender]chan order{}
+	laneOf := func(s *sender) chan<- order {
 		if lanes[s] == nil {
 			lane := make(chan order, laneDepth)
 			lanes[s] = lane
 			group.Go(func() error {
 				for o := range lane {
-					if err := h.send(ctx, o.seat, f.phase, o.parcel, func() {}); err != nil {
+					if err := h.send(ctx, o.sender, f.phase, o.bundle, func() {}); err != nil {
 						return err
 					}
 				}
@@ -132,13 +131,13 @@ func (h *harness) feed(ctx context.Context, f feed) error {
 			if err := f.admit(ctx, sent); err != nil {
 				return err
 			}
-			sender := crowd.draw(rng)
-			authors := []*seat{sender}
+			drawn := crowd.draw(rng)
+			authors := []*sender{drawn}
 			if f.batch > 1 {
-				authors = sender.replica.seats
+				authors = drawn.replica.senders
 			}
 			select {
-			case laneOf(authors[0]) <- order{sender, pack(rng, min(f.batch, f.count-sent), authors...)}:
+			case laneOf(authors[0]) <- order{drawn, pack(rng, min(f.batch, f.count-sent), authors...)}:
 				progress(f.batch)
 			case <-ctx.Done():
 				return ctx.Err()
@@ -177,22 +176,9 @@ func (h *harness) asCommitted(base uint64) func(context.Context, int) error {
 
 // setClocks makes the accept stamps of replicas jump, and then run at a rate.
 func (h *harness) setClocks(ctx context.Context, replicas []*replica, jump time.Duration, rate float64) error {
-	body := fmt.Appendf(nil, `{"offset_ms": %d, "rate": %f}`, jump.Milliseconds(), rate)
+	setting := fmt.Sprintf(`{"offset_ms": %d, "rate": %f}`, jump.Milliseconds(), rate)
 	return each(replicas, func(r *replica) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPut, r.URL+"/lab/clock", bytes.NewReader(body))
-		if err != nil {
-			return err
-		}
-		request.Header.Set("Authorization", "Bearer "+h.token)
-		request.Header.Set("Content-Type", "application/json")
-		response, err := h.http.Do(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			return fmt.Errorf("set the clock of %s: %s; is it served with --lab?", r.Name, response.Status)
-		}
-		return nil
+		_, err := h.ask(ctx, r, http.MethodPut, "/lab/clock", setting)
+		return err
 	})
 }

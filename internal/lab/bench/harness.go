@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"emberline/client"
@@ -42,9 +44,9 @@ type harness struct {
 
 type replica struct {
 	cluster.Replica
-	api    *client.Client // for the harness's own questions
-	seats  []*seat
-	killed bool
+	api     *client.Client // for the harness's own questions
+	senders []*sender
+	killed  bool
 	// restarted says that its counters began again from zero.
 	restarted bool
 }
@@ -113,6 +115,26 @@ func (h *harness) newSession(url string) *client.Client {
 	return client.New(client.Config{URLs: []string{url}, Token: h.token, HTTP: h.http, Attempts: 1, Patience: time.Minute})
 }
 
+// ask makes a request that package client has no call for, and returns the body of a good answer.
+func (h *harness) ask(ctx context.Context, r *replica, method, path, body string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, r.URL+path, strings.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+h.token)
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Accept-Encoding", "identity") // a compressor would show in a laptop's memory
+	response, err := h.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s %s at %s: %s; is it served with --lab?", method, path, r.Name, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
+
 // now is the time since the run began.
 func (h *harness) now() time.Duration { return time.Since(h.started) }
 
@@ -152,11 +174,7 @@ func (h *harness) offices() (sites []string) {
 
 // restoreLinks ends the set-up, during which no link is shaped.
 func (h *harness) restoreLinks() error {
-	name := "wan"
-	if h.opts.Link == "lan" {
-		name = "lan"
-	}
-	office, err := link.Named(name)
+	office, err := link.Named(link.OfOffices(h.opts.Link))
 	if err != nil {
 		return err
 	}

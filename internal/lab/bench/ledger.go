@@ -36,21 +36,21 @@ type receipt struct {
 	replica *replica
 	fate    *fate         // set by the audit
 	at      time.Duration // of the acknowledgement
-	told    verdict
+	told    gist
 	phase   phase
 	acked   bool
 	pending bool
 }
 
-// A verdict is the part of a result that is final once committed.
-type verdict struct {
+// A gist is the part of a result that is final once committed.
+type gist struct {
 	commit uint64 // 0 while tentative
 	sum    uint64 // of the outcome and slots
 }
 
 var sumSeed = maphash.MakeSeed()
 
-func verdictOf(r client.Result) verdict {
+func gistOf(r client.Result) gist {
 	var sum maphash.Hash
 	sum.SetSeed(sumSeed)
 	sum.WriteString(string(r.Outcome))
@@ -58,7 +58,7 @@ func verdictOf(r client.Result) verdict {
 		sum.WriteString(s.Resource)
 		maphash.WriteComparable(&sum, [3]int64{s.Start.Unix(), s.End.Unix(), int64(s.Choice)})
 	}
-	return verdict{commit: r.Commit, sum: sum.Sum64()}
+	return gist{commit: r.Commit, sum: sum.Sum64()}
 }
 
 // enter records writes with their results, or with nil if the request failed.
@@ -71,7 +71,7 @@ func (l *ledger) enter(r *replica, phase phase, at time.Duration, writes []clien
 		}
 		receipts[i] = receipt{id: writes[i].ID, write: encoded, replica: r, at: at, phase: phase, acked: results != nil}
 		if results != nil {
-			receipts[i].told, receipts[i].pending = verdictOf(results[i]), results[i].Outcome == client.Pending
+			receipts[i].told, receipts[i].pending = gistOf(results[i]), results[i].Outcome == client.Pending
 		}
 	}
 	l.mu.Lock()

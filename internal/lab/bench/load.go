@@ -74,7 +74,7 @@ func (l *load) finish() error {
 	return l.failure
 }
 
-func (l *load) write(ctx context.Context, rng *rand.Rand, s *seat, due time.Duration) {
+func (l *load) write(ctx context.Context, rng *rand.Rand, s *sender, due time.Duration) {
 	p := pack(rng, l.batch, s)
 	t := timing{kind: ack, replica: s.replica, due: due}
 	var opts []client.Option
@@ -90,7 +90,7 @@ func (l *load) write(ctx context.Context, rng *rand.Rand, s *seat, due time.Dura
 	})
 }
 
-func (l *load) read(ctx context.Context, s *seat, due time.Duration) {
+func (l *load) read(ctx context.Context, s *sender, due time.Duration) {
 	request := s.requests.NextRead()
 	l.launch(func() {
 		t := timing{kind: read, replica: s.replica, due: due, sent: l.h.now()}

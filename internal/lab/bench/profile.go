@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -76,19 +75,7 @@ func (p *profiler) finish(ctx context.Context) {
 }
 
 func (p *profiler) fetch(ctx context.Context, r *replica, path, file string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.URL+"/debug/pprof/"+path, nil)
-	if err != nil {
-		return err
-	}
-	response, err := p.h.http.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s; is it served with --lab?", response.Status)
-	}
-	profile, err := io.ReadAll(response.Body)
+	profile, err := p.h.ask(ctx, r, http.MethodGet, "/debug/pprof/"+path, "")
 	if err != nil {
 		return err
 	}

@@ -94,8 +94,8 @@ func (h *harness) timeRestart(ctx context.Context, r *replica) (times Restarted,
 	}
 	r.killed, r.restarted = false, true
 
-	// A seat would turn to a neighbour if this replica didn't answer.
-	writes := []client.Write{r.seats[0].requests.Next()}
+	// A sender would turn to a neighbour if this replica didn't answer.
+	writes := []client.Write{r.senders[0].requests.Next()}
 	result, err := h.newSession(r.URL).Submit(ctx, writes[0])
 	if err != nil {
 		return times, fmt.Errorf("the first write at %s: %w", r.Name, err)

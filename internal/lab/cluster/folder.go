@@ -30,42 +30,42 @@ type manifest struct {
 	PID      int       `json:"pid"`     // the owner's
 }
 
-func readManifest(dir string) (manifest, error) {
-	path := filepath.Join(dir, manifestFile)
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return manifest{}, fmt.Errorf("no lab in %s (start one with `emberlab up`): %w", dir, err)
-	}
-	var m manifest
-	if err := json.Unmarshal(data, &m); err != nil {
-		return manifest{}, fmt.Errorf("%s: %w", path, err)
+func readManifest(dir string) (m manifest, err error) {
+	if err := readJSON(filepath.Join(dir, manifestFile), &m); err != nil {
+		return m, fmt.Errorf("no lab in %s (start one with `emberlab up`): %w", dir, err)
 	}
 	return m, nil
 }
 
 // ReadListing reads a file in the format of lab.json, for a cluster that somebody else runs.
 func ReadListing(path string) (token string, replicas []Replica, err error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return "", nil, err
-	}
 	var listed struct {
 		Token    string    `json:"token"`
 		Replicas []Replica `json:"replicas"`
 	}
-	if err := json.Unmarshal(data, &listed); err != nil {
-		return "", nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return listed.Token, listed.Replicas, nil
+	err = readJSON(path, &listed)
+	return listed.Token, listed.Replicas, err
 }
 
-// write replaces lab.json atomically, since scripts read it at any time.
-func (m manifest) write() error {
-	data, err := json.MarshalIndent(m, "", "  ")
+func (m manifest) write() error { return writeJSON(filepath.Join(m.Dir, manifestFile), m) }
+
+func readJSON(path string, into any) error {
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(m.Dir, manifestFile)
+	if err := json.Unmarshal(data, into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// writeJSON replaces a file atomically, since scripts read it at any time.
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
 	if err := os.WriteFile(path+".new", append(data, '\n'), 0o600); err != nil {
 		return err
 	}

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"emberline/internal/trust"
+
 	"github.com/shirou/gopsutil/v4/process"
 )
 
@@ -48,7 +50,7 @@ func (h Host) Start(ctx context.Context, names ...string) error {
 			return nil
 		}
 		identityDir := filepath.Join(h.Plan, identitiesDir, r.Name)
-		if r.Role == roleVoter {
+		if r.Role == trust.Voter {
 			if err := foundIfNew(r.dir, filepath.Join(h.Plan, identitiesDir), r.Name, plan.Voters); err != nil {
 				return fmt.Errorf("found %s: %w", r.Name, err)
 			}

@@ -86,7 +86,7 @@ func (l *lab) bringUp(ctx context.Context) error {
 		return err
 	}
 	err = inParallel(ctx, members, func(ctx context.Context, m *member) error {
-		if m.Role == roleVoter {
+		if m.Role == trust.Voter {
 			if err := found(m.Dir, filepath.Join(l.spec.Dir, identitiesDir), m.Name, l.voters); err != nil {
 				return err
 			}
@@ -111,7 +111,7 @@ func (l *lab) layOut() ([]*member, error) {
 		if err := l.ensureSite(site, link.Office); err != nil {
 			return nil, err
 		}
-		if _, err := l.addMember(name, roleVoter, site); err != nil {
+		if _, err := l.addMember(name, trust.Voter, site); err != nil {
 			return nil, err
 		}
 	}
@@ -120,11 +120,11 @@ func (l *lab) layOut() ([]*member, error) {
 		if err := l.ensureSite(site, link.Camp); err != nil {
 			return nil, err
 		}
-		if _, err := l.addMember(serverName(site), roleCamp, site); err != nil {
+		if _, err := l.addMember(serverName(site), trust.Camp, site); err != nil {
 			return nil, err
 		}
 		for range l.spec.Laptops {
-			if _, err := l.addMember(l.nextLaptopName(site), roleLaptop, site); err != nil {
+			if _, err := l.addMember(l.nextLaptopName(site), trust.Laptop, site); err != nil {
 				return nil, err
 			}
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"emberline/internal/trust"
 )
 
 // These take an index from 0.
@@ -58,9 +60,9 @@ func (l *layout) joinAddrs(m *member) []string {
 	turn := slices.Index(l.members, m) // spreads the others over the voters
 	contacts := voters
 	switch m.Role {
-	case roleCamp:
+	case trust.Camp:
 		contacts = []*member{voters[turn%len(voters)], voters[(turn+1)%len(voters)]}
-	case roleLaptop:
+	case trust.Laptop:
 		contacts = []*member{l.find(serverName(m.Site)), voters[turn%len(voters)]}
 	}
 	var addrs []string

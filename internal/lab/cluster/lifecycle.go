@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,6 +9,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"emberline/client"
 )
 
 const (
@@ -101,29 +102,24 @@ func (l *lab) setPaused(m *member, paused bool) error {
 	return nil
 }
 
-// status is the part of /v1/status that tells how far a start has come.
-type status struct {
-	Ready   bool   `json:"ready"`
-	Primary string `json:"primary"`
-}
-
 // A goal is a stage of a start.
 type goal struct {
 	words   string
-	reached func(status) bool
+	reached func(client.Status) bool
 }
 
 var (
-	takesWrites = goal{"take writes", func(status) bool { return true }}
-	inService   = goal{"serve reads and know the primary", func(s status) bool { return s.Ready && s.Primary != "" }}
+	takesWrites = goal{"take writes", func(client.Status) bool { return true }}
+	inService   = goal{"serve reads and know the primary", func(s client.Status) bool { return s.Ready && s.Primary != "" }}
 )
 
 // await polls a started replica until it reaches a goal, and fails at once if it exits.
 func (c *child) await(ctx context.Context, name, url, token string, g goal) error {
 	ctx, cancel := context.WithTimeout(ctx, awaitTimeout)
 	defer cancel()
+	api := client.New(client.Config{URLs: []string{url}, Token: token, HTTP: oneShot, Attempts: 1, Patience: statusTimeout})
 	for {
-		s, err := statusOf(ctx, url, token)
+		s, err := api.Status(ctx)
 		if err == nil && g.reached(s) {
 			return nil
 		}
@@ -135,27 +131,6 @@ func (c *child) await(ctx context.Context, name, url, token string, g goal) erro
 		case <-time.After(pollEvery):
 		}
 	}
-}
-
-func statusOf(ctx context.Context, url, token string) (status, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/v1/status", nil)
-	if err != nil {
-		return status{}, err
-	}
-	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := oneShot.Do(request)
-	if err != nil {
-		return status{}, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return status{}, errors.New(response.Status)
-	}
-	var s status
-	err = json.NewDecoder(response.Body).Decode(&s)
-	return s, err
 }
 
 func logTail(path string) string {

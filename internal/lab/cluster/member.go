@@ -14,12 +14,6 @@ import (
 	"emberline/internal/trust"
 )
 
-const (
-	roleVoter  = "voter"
-	roleCamp   = "camp"
-	roleLaptop = "laptop"
-)
-
 // A member is a replica with what its lab needs to run it. Name, Role, URL, Dir
 // and apiAddr never change; the lab's mutex guards the rest.
 type member struct {
@@ -125,7 +119,7 @@ func (l *lab) setReserve(m *member, bytes uint64) {
 
 func (l *lab) addLaptop(ctx context.Context, site string) (Replica, error) {
 	l.mu.Lock()
-	m, err := l.addMember(l.nextLaptopName(site), roleLaptop, site)
+	m, err := l.addMember(l.nextLaptopName(site), trust.Laptop, site)
 	l.mu.Unlock()
 	if err != nil {
 		return Replica{}, err
@@ -140,7 +134,7 @@ func (l *lab) addLaptop(ctx context.Context, site string) (Replica, error) {
 }
 
 func (l *lab) move(ctx context.Context, m *member, site string) error {
-	if m.Role != roleLaptop {
+	if m.Role != trust.Laptop {
 		return fmt.Errorf("%s is not a laptop, and only laptops move", m.Name)
 	}
 	l.mu.Lock()

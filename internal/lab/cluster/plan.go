@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -67,11 +66,7 @@ func (p Plan) Write(dir string) ([]Placement, error) {
 			return nil, err
 		}
 	}
-	data, err := json.MarshalIndent(m, "", "  ")
-	if err != nil {
-		return nil, err
-	}
-	return m.Replicas, os.WriteFile(filepath.Join(dir, manifestFile), append(data, '\n'), 0o600)
+	return m.Replicas, writeJSON(filepath.Join(dir, manifestFile), m)
 }
 
 func (p Plan) check() error {
@@ -111,14 +106,14 @@ func (p Plan) layOut() planManifest {
 		for _, host := range hosts {
 			name := voterName(len(all.voters))
 			all.voters = append(all.voters, name)
-			add(name, roleVoter, officeName(i), host)
+			add(name, trust.Voter, officeName(i), host)
 		}
 	}
 	for i, hosts := range p.Camps {
 		site := campName(i)
-		add(serverName(site), roleCamp, site, hosts[0])
+		add(serverName(site), trust.Camp, site, hosts[0])
 		for laptop := range p.Laptops {
-			add(all.nextLaptopName(site), roleLaptop, site, hosts[(1+laptop)%len(hosts)])
+			add(all.nextLaptopName(site), trust.Laptop, site, hosts[(1+laptop)%len(hosts)])
 		}
 	}
 	for i, m := range all.members {
@@ -127,15 +122,9 @@ func (p Plan) layOut() planManifest {
 	return planManifest{Voters: all.voters, Replicas: placed}
 }
 
-func readPlan(dir string) (planManifest, error) {
-	var m planManifest
-	path := filepath.Join(dir, manifestFile)
-	data, err := os.ReadFile(path)
-	if err != nil {
+func readPlan(dir string) (m planManifest, err error) {
+	if err := readJSON(filepath.Join(dir, manifestFile), &m); err != nil {
 		return m, fmt.Errorf("no plan in %s (make one with `emberlab plan`): %w", dir, err)
-	}
-	if err := json.Unmarshal(data, &m); err != nil {
-		return m, fmt.Errorf("%s: %w", path, err)
 	}
 	return m, nil
 }

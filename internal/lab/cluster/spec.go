@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 
 	"emberline/internal/lab/link"
 )
@@ -58,15 +57,15 @@ func (s Spec) officeOf(voter int) string {
 }
 
 func (s Spec) profile(kind link.Kind) (link.Profile, error) {
-	if kind == link.Office && s.Link != "lan" {
-		return link.Named("wan")
+	if kind == link.Office {
+		return link.Named(link.OfOffices(s.Link))
 	}
 	return link.Named(s.Link)
 }
 
 func findBinary(given string) (string, error) {
 	if self, err := os.Executable(); err == nil && given == "" {
-		if beside, err := exec.LookPath(binaryIn(filepath.Dir(self))); err == nil {
+		if beside, err := exec.LookPath(filepath.Join(filepath.Dir(self), "emberline")); err == nil {
 			return beside, nil
 		}
 	}
@@ -75,20 +74,4 @@ func findBinary(given string) (string, error) {
 		return "", fmt.Errorf("%w; `go build -o bin/ ./cmd/...` puts emberline beside emberlab", err)
 	}
 	return filepath.Abs(found)
-}
-
-// Build compiles emberline into dir, for tests. It must run inside the source tree.
-func Build(dir string) (binary string, err error) {
-	binary = binaryIn(dir)
-	if output, err := exec.Command("go", "build", "-o", binary, "emberline/cmd/emberline").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build emberline: %w\n%s", err, output)
-	}
-	return binary, nil
-}
-
-func binaryIn(dir string) string {
-	if runtime.GOOS == "windows" {
-		return filepath.Join(dir, "emberline.exe")
-	}
-	return filepath.Join(dir, "emberline")
 }

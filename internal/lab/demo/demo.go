@@ -57,7 +57,7 @@ func stay(ctx context.Context, out io.Writer, lab *cluster.Cluster, dir string) 
 		return err
 	}
 	defer board.close()
-	if err := handOver(out, lab, dir); err != nil {
+	if err := invite(out, lab, dir); err != nil {
 		return err
 	}
 	fmt.Fprint(out, "\nOr cause a clash yourself. Open these in a browser; each has the switches and the steps:\n")
@@ -79,7 +79,7 @@ Try it from another terminal:
 The API is described at %[2]s/openapi.json. Press Ctrl-C to stop.
 `
 
-func handOver(out io.Writer, lab *cluster.Cluster, dir string) error {
+func invite(out io.Writer, lab *cluster.Cluster, dir string) error {
 	laptop, err := lab.Replica(engineLaptop)
 	if err != nil {
 		return err

@@ -10,10 +10,11 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/cluster/clustertest"
 )
 
 func startDemo(t *testing.T) (*story, *switchboard) {
-	binary, err := cluster.Build(t.TempDir())
+	binary, err := clustertest.Build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/cluster/clustertest"
 	"emberline/internal/trust"
 )
 
@@ -24,7 +25,7 @@ func TestRevocationInBrowser(t *testing.T) {
 		}
 	}
 	browser, dir := startBrowser(t), t.TempDir()
-	binary, err := cluster.Build(t.TempDir())
+	binary, err := clustertest.Build(t.TempDir())
 	must(err)
 	lab, err := cluster.Up(t.Context(), cluster.Spec{Dir: dir, Binary: binary, Voters: 1, Camps: 1, Laptops: 1, Link: "leo"})
 	must(err)

@@ -11,6 +11,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/cluster/clustertest"
 	"emberline/internal/trust"
 )
 
@@ -34,7 +35,7 @@ func buildAndRun(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	if emberline, err = cluster.Build(dir); err != nil {
+	if emberline, err = clustertest.Build(dir); err != nil {
 		return err
 	}
 	m.Run()

@@ -32,3 +32,11 @@ func Named(name string) (Profile, error) {
 	}
 	return Profile{}, fmt.Errorf("unknown link %q: use lan, wan, leo, geo or thin", name)
 }
+
+// OfOffices names the offices' link in a lab whose camps have the given one.
+func OfOffices(camps string) string {
+	if camps == "lan" {
+		return "lan"
+	}
+	return "wan"
+}

@@ -39,8 +39,8 @@ type load struct {
 	began     time.Time
 	crews     []*crew
 
-	rumours     [overheardMax]atomic.Pointer[client.Write] // the latest writes of all crews
-	rumourCount atomic.Uint64
+	latest      [overheardMax]atomic.Pointer[client.Write] // of all crews
+	latestCount atomic.Uint64
 }
 
 func crewsFor(rate int) int { return max(32, rate/2) }
@@ -75,11 +75,11 @@ func (l *load) contested(rng *rand.Rand) (resource string, start time.Time) {
 	return l.resources[rng.IntN(contestedCount)], start
 }
 
-func (l *load) share(w client.Write) { l.rumours[l.rumourCount.Add(1)%overheardMax].Store(&w) }
+func (l *load) share(w client.Write) { l.latest[l.latestCount.Add(1)%overheardMax].Store(&w) }
 
 // overheard returns a recent write of any crew.
 func (l *load) overheard(rng *rand.Rand) client.Write {
-	if w := l.rumours[rng.Uint64N(min(l.rumourCount.Load()+1, overheardMax))].Load(); w != nil {
+	if w := l.latest[rng.Uint64N(min(l.latestCount.Load()+1, overheardMax))].Load(); w != nil {
 		return *w
 	}
 	return l.fleet[0]

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/cluster/clustertest"
 )
 
 func TestShortRunKeepsThePromises(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs real processes")
 	}
-	binary, err := cluster.Build(t.TempDir())
+	binary, err := clustertest.Build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	seatsPerReplica = 4
+	sendersPerReplica = 4
 	// officeShare is the part of all writes that is made at the offices.
 	officeShare   = 0.15
 	resendPercent = 1
@@ -20,17 +20,17 @@ const (
 	attemptsMax   = 2 * homesMax
 )
 
-// A seat is one client: its stream of requests and its session.
-type seat struct {
+// A sender is one client: its stream of requests and its session.
+type sender struct {
 	replica  *replica
 	requests *traffic.Client
 	share    float64 // of all writes
-	// homes share the session. The first is at the seat's replica, and the others
+	// homes share the session. The first is at the sender's replica, and the others
 	// are at its neighbours, for resending and for when that replica is dead.
 	homes []*client.Client
 }
 
-func (h *harness) takeSeats() {
+func (h *harness) makeSenders() {
 	for _, r := range h.replicas {
 		camp, neighbours, share := traffic.Office, h.voters(), officeShare
 		if !r.office() {
@@ -38,20 +38,20 @@ func (h *harness) takeSeats() {
 			share = (1 - officeShare) * h.world.CampShare(camp)
 		}
 		own := slices.Index(neighbours, r)
-		for range seatsPerReplica {
-			s := &seat{replica: r, requests: h.world.NewClient(camp), share: share / float64(seatsPerReplica*len(neighbours))}
+		for range sendersPerReplica {
+			s := &sender{replica: r, requests: h.world.NewClient(camp), share: share / float64(sendersPerReplica*len(neighbours))}
 			session := h.newSession(r.URL)
 			for i := range homesMax {
 				s.homes = append(s.homes, session.At(neighbours[(own+i)%len(neighbours)].URL))
 			}
-			r.seats = append(r.seats, s)
+			r.senders = append(r.senders, s)
 		}
 	}
 }
 
-// try makes a request at one of the seat's homes, and moves on to the next only
+// try makes a request at one of the sender's homes, and moves on to the next only
 // if it gets no answer at all.
-func (s *seat) try(ctx context.Context, home int, request func(*client.Client) error) (err error) {
+func (s *sender) try(ctx context.Context, home int, request func(*client.Client) error) (err error) {
 	for attempt := range attemptsMax {
 		err = request(s.homes[(home+attempt)%homesMax])
 		if _, refused := errors.AsType[*client.Problem](err); err == nil || refused || ctx.Err() != nil {
@@ -62,7 +62,7 @@ func (s *seat) try(ctx context.Context, home int, request func(*client.Client) e
 }
 
 // submit sends writes in one request, starting at the given home.
-func (s *seat) submit(ctx context.Context, home int, writes []client.Write, opts ...client.Option) (results []client.Result, err error) {
+func (s *sender) submit(ctx context.Context, home int, writes []client.Write, opts ...client.Option) (results []client.Result, err error) {
 	err = s.try(ctx, home, func(api *client.Client) (err error) {
 		if len(writes) > 1 {
 			results, err = api.SubmitBatch(ctx, writes, opts...)
@@ -81,9 +81,9 @@ func (s *seat) submit(ctx context.Context, home int, writes []client.Write, opts
 	return results, nil
 }
 
-// A crowd draws seats, each by its share.
+// A crowd draws senders, each by its share.
 type crowd struct {
-	seats      []*seat
+	senders    []*sender
 	cumulative []float64
 }
 
@@ -91,30 +91,30 @@ func crowdAt(replicas []*replica) crowd {
 	var c crowd
 	total := 0.0
 	for _, r := range replicas {
-		for _, s := range r.seats {
+		for _, s := range r.senders {
 			total += s.share
-			c.seats, c.cumulative = append(c.seats, s), append(c.cumulative, total)
+			c.senders, c.cumulative = append(c.senders, s), append(c.cumulative, total)
 		}
 	}
 	return c
 }
 
-func (c crowd) draw(rng *rand.Rand) *seat {
+func (c crowd) draw(rng *rand.Rand) *sender {
 	i, _ := slices.BinarySearch(c.cumulative, rng.Float64()*c.cumulative[len(c.cumulative)-1])
-	return c.seats[i]
+	return c.senders[i]
 }
 
-// A parcel is the writes of one request, and those of them that will be sent
+// A bundle is the writes of one request, and those of them that will be sent
 // again at another replica.
-type parcel struct {
+type bundle struct {
 	writes, again []client.Write
 }
 
-// pack draws n writes from some seats.
-func pack(rng *rand.Rand, n int, seats ...*seat) parcel {
-	var p parcel
+// pack draws n writes from some senders.
+func pack(rng *rand.Rand, n int, senders ...*sender) bundle {
+	var p bundle
 	for range n {
-		w := seats[rng.IntN(len(seats))].requests.Next()
+		w := senders[rng.IntN(len(senders))].requests.Next()
 		p.writes = append(p.writes, w)
 		if rng.IntN(100) < resendPercent {
 			p.again = append(p.again, w)
@@ -123,9 +123,9 @@ func pack(rng *rand.Rand, n int, seats ...*seat) parcel {
 	return p
 }
 
-// send submits a parcel and enters it in the ledger. It calls answered as soon as
+// send submits a bundle and enters it in the ledger. It calls answered as soon as
 // the first request is, before any second one.
-func (h *harness) send(ctx context.Context, s *seat, phase phase, p parcel, answered func(), opts ...client.Option) error {
+func (h *harness) send(ctx context.Context, s *sender, phase phase, p bundle, answered func(), opts ...client.Option) error {
 	results, err := s.submit(ctx, 0, p.writes, opts...)
 	at := h.now()
 	if err == nil {
