@@ -12,7 +12,7 @@ import (
 )
 
 type retireCmd struct {
-	Wait time.Duration `default:"1m" help:"How long to wait for the commits."`
+	Timeout time.Duration `default:"1m" help:"How long to wait for the commits."`
 	replicaFlags
 }
 
@@ -24,7 +24,7 @@ func (c *retireCmd) Run(ctx context.Context, h home, log *slog.Logger) error {
 	if _, err := os.Stat(c.Data); err != nil {
 		return fmt.Errorf("there is no data folder to vouch for: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.Wait)
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	left, err := node.Retire(ctx, cfg)
 	if err != nil {

@@ -44,7 +44,7 @@ func TestCutOffCampEnrolsAndRetiresALaptop(t *testing.T) {
 
 	laptop.refuses("in use", "retire")
 	laptop.switchOff()
-	laptop.refuses("1 of the writes", "retire", "--wait", "2s") // the camp server's copy doesn't count
+	laptop.refuses("1 of the writes", "retire", "--timeout", "2s") // the camp server's copy doesn't count
 	camp.switchOff()
 	office.refuses("only voter", "retire")
 	office.switchOn()

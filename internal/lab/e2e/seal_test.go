@@ -163,7 +163,7 @@ func TestRetireTakesNoThiefsWord(t *testing.T) {
 	}
 
 	laptop, output := l.replica(campLaptop), new(bytes.Buffer)
-	retire := exec.CommandContext(t.Context(), emberline, "--home", t.TempDir(), "retire", "--wait", "5s", "--site", "camp-1",
+	retire := exec.CommandContext(t.Context(), emberline, "--home", t.TempDir(), "retire", "--timeout", "5s", "--site", "camp-1",
 		"--listen", laptop.Peer, "--data", laptop.Dir, "--identity", l.identityDir(campLaptop))
 	retire.Stdout, retire.Stderr = output, output
 	l.must(retire.Start())
