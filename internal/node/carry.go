@@ -21,10 +21,10 @@ const (
 	// spoolName is where a carried file waits, in the data folder, while its signature is checked.
 	spoolName       = "carry.tmp"
 	carriedBytesMax = 16 << 30
-	// settlePatience is how long a read waits for the file's writes to commit, so that the
+	// deliveryPatience is how long a read waits for the file's writes to commit, so that the
 	// answering file can be written at once.
-	settlePatience = time.Minute
-	settlePoll     = 50 * time.Millisecond
+	deliveryPatience = time.Minute
+	deliveryPoll     = 50 * time.Millisecond
 )
 
 // WriteCarried writes a signed file of what another site lacks; see replica.Ship.
@@ -92,7 +92,7 @@ func (n *Node) ReadCarried(ctx context.Context, body io.Reader) (Carried, error)
 	}
 	defer os.Remove(spool.Name())
 	defer spool.Close()
-	if err := n.fill(spool, body); err != nil {
+	if err := n.fillSpool(spool, body); err != nil {
 		return Carried{}, err
 	}
 	file, err := parcel.Open(spool, parcel.Carry, n.cfg.Identity)
@@ -113,7 +113,7 @@ func (n *Node) ReadCarried(ctx context.Context, body io.Reader) (Carried, error)
 		return Carried{}, err
 	}
 	r.cfg.Log.Info("read a carried file", "from", d.From.Name, "new_writes", d.NewWrites, "new_commits", d.NewCommits)
-	carried, err := r.settle(ctx, d)
+	carried, err := r.awaitDelivery(ctx, d)
 	if err == nil && checker.Refused() > 0 {
 		err = fmt.Errorf("%w: the writes of %d streams are not as their origins signed them; the rest of the file from %s was taken",
 			replica.ErrCarry, checker.Refused(), d.From.Name)
@@ -121,8 +121,8 @@ func (n *Node) ReadCarried(ctx context.Context, body io.Reader) (Carried, error)
 	return carried, err
 }
 
-// fill copies body to the spool, as long as that leaves the disk's reserve alone.
-func (n *Node) fill(spool *os.File, body io.Reader) error {
+// fillSpool copies body to the spool, as long as that leaves the disk's reserve alone.
+func (n *Node) fillSpool(spool *os.File, body io.Reader) error {
 	free, err := store.FreeBytes(n.cfg.Dir)
 	if err != nil {
 		return err
@@ -170,8 +170,8 @@ func (r *run) unload(ctx context.Context, file *parcel.Reader, checker *origin.C
 	}
 }
 
-// settle waits until a delivery is on disk and, with the primary in reach, committed.
-func (r *run) settle(ctx context.Context, d *replica.Delivery) (Carried, error) {
+// awaitDelivery waits until a delivery is on disk and, with the primary in reach, committed.
+func (r *run) awaitDelivery(ctx context.Context, d *replica.Delivery) (Carried, error) {
 	var receipt *replica.Receipt
 	err := r.do(func() (err error) {
 		receipt, err = r.replica.EndDelivery(d)
@@ -181,7 +181,7 @@ func (r *run) settle(ctx context.Context, d *replica.Delivery) (Carried, error) 
 		err = r.until(ctx, &r.flushed, func() (bool, error) { return r.replica.Durable(receipt), nil })
 	}
 	carried := Carried{Delivery: d}
-	for deadline := time.Now().Add(settlePatience); err == nil; time.Sleep(settlePoll) {
+	for deadline := time.Now().Add(deliveryPatience); err == nil; time.Sleep(deliveryPoll) {
 		var inReach bool
 		err = r.do(func() error {
 			carried.Awaiting, inReach = r.replica.Awaiting(d)

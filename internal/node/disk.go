@@ -8,6 +8,7 @@ import (
 	"emberline/internal/store"
 )
 
+// load rebuilds the state from the history.
 func (r *run) load() error {
 	for b, err := range r.folder.History.Replay(r.resume()) {
 		if err == nil {

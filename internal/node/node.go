@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -119,20 +120,12 @@ func (c *Config) complete() error {
 	if c.isVoter() && c.KeyDir == "" {
 		return errors.New("a voter needs a folder for its key and the roster")
 	}
-	if c.KeepLog == 0 {
-		c.KeepLog = DefaultKeepLog
-	}
-	if c.Reserve == 0 {
-		c.Reserve = DefaultReserve
-	}
+	c.KeepLog, c.Reserve, c.Log = cmp.Or(c.KeepLog, DefaultKeepLog), cmp.Or(c.Reserve, DefaultReserve), cmp.Or(c.Log, slog.Default())
 	if c.Wall == nil {
 		c.Wall = time.Now
 	}
 	if c.open == nil {
 		c.open = openFolder
-	}
-	if c.Log == nil {
-		c.Log = slog.Default()
 	}
 	return nil
 }

@@ -56,7 +56,8 @@ func (r *run) pack() {
 func (r *run) propose() {
 	for p := range receive(r, r.stages.packed) {
 		r.tell(func() {
-			for r.replica.Propose(p); len(r.stages.packed) > 0; {
+			r.replica.Propose(p)
+			for len(r.stages.packed) > 0 {
 				r.replica.Propose(<-r.stages.packed)
 			}
 		})

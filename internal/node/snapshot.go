@@ -8,7 +8,7 @@ import (
 	"emberline/internal/replica"
 )
 
-// Trouble with a snapshot is never a failure: the next start just takes longer.
+// saveSnapshot never fails: without a snapshot the next start just takes longer.
 
 func (r *run) saveSnapshot(s *replica.Snapshot) {
 	if !r.snapshotting.TryLock() {
