@@ -51,6 +51,8 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | The same wrong answer remained at a camp that had the winner only trimmed, without its print | the first fix guessed from the result whether it was a retry. Now the answer is `pending` until the write's own copy commits, and the simulation exempts no replica | the repeated independent check | 2608435 |
 | Once an id had 64 conflicts, such a camp answered `pending` for good, and no replica could tell a later loser that its `conflict` was final | a write's commit was sought in the id's list of conflicts, which ends there. Now a receipt follows the conflicts as they commit | the same check, then `TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult` | f553c79 |
 | The laptops of a revoked server learnt of it only by a random visit, and never if the server said that all was well (P7) | nobody else spoke to them; see [revocation](revocation.md#telling-a-revoked-servers-laptops) | the independent check, then `stolen_server_test.go` | |
+| The command line advised `reset-session` after any 503, also that of a `handover` which took too long | it went by the status, and not by whether the problem names something `missing` | review | e542d51 |
+| `retire` refused to start with `wait = true` in the settings | its `--wait` was a duration, and everybody else's a switch. It is now `--timeout` | review | |
 
 ## Known, and not fixed
 

@@ -40,6 +40,23 @@ slow reader costs the replica no growing buffer, and an event's id means the sam
 replica. The price is that an id can't say which tentative results were seen, so a resumed
 stream repeats those that have changed.
 
+## An export reads in the order of the log
+
+`export` lists the calendars and then asks for each booking, since crew, incident and note stay with the write on disk.
+That ran at about 1,000 bookings a second, or half an hour for a season. The requests looked like the cause, and were not.
+Calendar order is random in the log, so nearly every booking had the replica decode a whole range or block, of which it caches four.
+
+A hold now says which commit `made` its booking, and the command line asks in that order (7ce9ae0). With 300,000 bookings
+made in random order, at a laptop on a busy machine:
+
+| | in calendar order | in the log's |
+|-|-|-|
+| One day, 24,000 bookings | 21.5 and 31.6 s | 2.5 s |
+| All | not run | 23.3 s |
+
+It costs a calendar read one lookup for each hold. We only weighed a route that pages through all bookings, which would save
+the requests too but not help a narrow export, and learning the order from `/v1/results`, which reads the whole log for a single day.
+
 ## Holding the document to the server
 
 The first Schemathesis run found no 5xx, and 12 mismatches. Eleven were requests that fitted
