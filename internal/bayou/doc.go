@@ -13,8 +13,6 @@
 // alongside other calls.
 package bayou
 
-import "iter"
-
 // State is the database that writes act on. S is the implementing type, and L its Layer.
 type State[S, L any] interface {
 	// Execute runs a write's dependency check and merge procedure and applies the
@@ -31,8 +29,8 @@ type State[S, L any] interface {
 
 	// Apply makes a trimmed entry part of the state for good.
 	Apply(commit uint64, id, body, verdict string, print uint32)
-	// Prefetch is told the IDs and bodies that Apply will get next. It changes nothing.
-	Prefetch(writes iter.Seq2[string, string])
+	// Prefetch is told the n entries that Apply will get next. It changes no answer.
+	Prefetch(n int, entry func(i int) (id, body, verdict string))
 	// Fork returns a copy that changes independently.
 	Fork() S
 	// Detach returns a fork that another goroutine may use.

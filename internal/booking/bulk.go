@@ -40,18 +40,9 @@ type bulkBatch struct {
 }
 
 type bulkWrite struct {
-	commit            uint64
-	id, body, verdict string
-	print             uint32
-
-	conflict, takesEffect bool
-	op                    Op
-	cause                 Cause
-	by                    string
-	booking               string // that it makes or changes
-	grants                []grant
-
-	key, bookingKey key
+	result
+	commit uint64
+	print  uint32
 }
 
 // A calendarChange adds a hold, or removes the one that starts at hold.Start.
@@ -70,7 +61,7 @@ type bulkCalendar struct {
 	clashed      bool
 }
 
-// BeginBulk makes Apply several times as fast, for loading a long history into an empty
+// BeginBulk makes Apply use several cores, for loading a long history into an empty
 // state. The state shows none of it until EndBulk.
 func (s *State) BeginBulk() { s.bulk = &bulk{state: NewState(), filling: new(bulkBatch)} }
 
@@ -132,26 +123,15 @@ func (batch *bulkBatch) wait() { <-batch.passed[bulkStageCount-1] }
 // read decodes the writes, makes the puts and revokes, and finds the resources that the others name.
 func (b *bulk) read(batch *bulkBatch) {
 	s := b.state
-	r, v, before := &s.request.Request, &s.verdict, len(s.fleet.members)
+	r, before := &s.request.Request, len(s.fleet.members)
 	for i := range batch.writes {
-		w := &batch.writes[i]
-		if v.Decode(w.verdict) != nil {
-			continue
-		}
-		if w.conflict = v.Outcome == Conflict; !s.loadEffect(w.body) {
-			continue
-		}
-		w.op, w.cause, w.by, w.booking, w.takesEffect = r.Op, v.Cause, r.By.Name, r.Booking, true
-		switch r.Op {
-		case Book, Amend:
-			s.merge.start(&s.fleet, noKey)
-			w.takesEffect = s.merge.adopt(r.Needs, v.Picks, false)
-			batch.grants = append(batch.grants, s.merge.grants...)
-			w.grants = batch.grants[len(batch.grants)-len(s.merge.grants):]
-		case Put:
+		res := &batch.writes[i].result
+		switch s.read(res, &batch.grants); {
+		case !res.changes:
+		case res.op == Put:
 			s.put(&r.Resource)
-		case Revoke:
-			s.revoke(w.id, r)
+		case res.op == Revoke:
+			s.revoke(res.id, r)
 		}
 	}
 	for _, m := range s.fleet.members[before:] {
@@ -161,18 +141,8 @@ func (b *bulk) read(batch *bulkBatch) {
 
 // name gives the ids their keys.
 func (b *bulk) name(batch *bulkBatch) {
-	ids := b.state.ids
 	for i := range batch.writes {
-		w := &batch.writes[i]
-		switch w.key = ids.intern(w.id); {
-		case !w.takesEffect:
-		case w.op == Book:
-			w.booking, w.bookingKey = w.id, w.key
-		case w.op == Amend:
-			w.bookingKey = ids.find(w.booking)
-		case w.op == Cancel:
-			w.bookingKey = ids.intern(w.booking)
-		}
+		b.state.ids.name(&batch.writes[i].result)
 	}
 }
 
@@ -181,33 +151,30 @@ func (b *bulk) record(batch *bulkBatch) {
 	l := &b.state.ledger
 	for i := range batch.writes {
 		w := &batch.writes[i]
-		fresh := l.enter(w.key, w.commit, w.print, w.conflict)
-		switch {
-		case !w.takesEffect:
-		case !fresh:
+		repeated := l.enter(w.key, w.commit, w.print, w.conflict).is(known)
+		switch r := l.get(w.bookingKey); {
+		case !w.changes:
+		case repeated:
 			b.idRepeated = b.idRepeated || w.op == Put || w.op == Revoke
 		case w.op == Book:
-			batch.setSlots(l, w)
-			l.setOwner(w.key, w.by)
-		case w.op == Amend && l.get(w.bookingKey).is(active):
-			batch.setSlots(l, w)
-		case w.op == Cancel && cancellable(l.get(w.bookingKey).bits):
-			batch.setSlots(l, w)
-			l.markCancelled(w.bookingKey, w.by, w.cause)
+			batch.rebook(l, w, l.ownedBy(r, w.by))
+		case w.op == Amend && r.is(active):
+			batch.rebook(l, w, r)
+		case w.op == Cancel && cancellable(r.bits):
+			batch.rebook(l, w, l.cancelledBy(r, w.by, w.cause))
 		}
 	}
 }
 
-func (batch *bulkBatch) setSlots(l *ledger, w *bulkWrite) {
+func (batch *bulkBatch) rebook(l *ledger, w *bulkWrite, r record) {
 	k, idHash := w.bookingKey, xxhash.Sum64String(w.booking)
-	for _, ref := range l.appendSlots(make([]slotRef, 0, NeedsMax), k) {
+	for _, ref := range l.appendSlots(make([]slotRef, 0, NeedsMax), k, r) {
 		batch.changes = append(batch.changes, calendarChange{hold{Window{Start: ref.start}, k}, ref.resource, true, idHash})
 	}
-	l.dropSlots(k)
 	for _, g := range w.grants {
 		batch.changes = append(batch.changes, calendarChange{hold{g.Window, k}, g.resource, false, idHash})
-		l.addSlot(k, slotRef{g.Start, g.resource, g.choice})
 	}
+	l.setSlots(k, r, w.grants)
 }
 
 // book passes the changes to their calendars.

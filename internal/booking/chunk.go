@@ -91,8 +91,10 @@ func (c *chunk) all() (records [chunkSize]record) {
 // pack puts records in the place of the chunk's, in new rows.
 func (c *chunk) pack(records *[chunkSize]record) {
 	var extents [recordColumns]extent
+	var values [chunkSize][recordColumns]uint32
 	for i := range records {
-		for j, v := range records[i].values() {
+		values[i] = records[i].values()
+		for j, v := range &values[i] {
 			extents[j].take(v)
 		}
 	}
@@ -100,7 +102,7 @@ func (c *chunk) pack(records *[chunkSize]record) {
 	c.plain, c.rows = nil, make([]byte, chunkSize*int(c.rowBytes))
 	for j, column := range c.columns {
 		for i := range records {
-			column.set(c.row(key(i)), records[i].values()[j])
+			column.set(c.row(key(i)), values[i][j])
 		}
 	}
 }

@@ -145,8 +145,10 @@ func (t *idTable) intern(id string) key {
 			return k
 		}
 	}
-	if loose := t.loose.find(id); loose != noKey {
-		return loose
+	if !counted || counter < *t.loose.top(client) {
+		if loose := t.loose.find(id); loose != noKey {
+			return loose
+		}
 	}
 	if k == noKey {
 		if !counted || counter == 0 || t.find(joinID(client, counter-1)) == noKey {

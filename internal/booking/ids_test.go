@@ -51,7 +51,7 @@ func TestKeysStayDense(t *testing.T) {
 
 func TestOnlyAUUIDInItsUsualSpellingIsKeptAsBytes(t *testing.T) {
 	const uuid = "0f8fad5b-d9cb-469f-a165-70867728950e"
-	bytes, _ := parseUUID(uuid)
+	bytes, _ := ParseUUID(uuid)
 	ids := []string{uuid, "0F8FAD5B" + uuid[8:], uuid[:8] + "_" + uuid[9:], uuid[:35] + "g", uuid[:35], string(bytes[:])}
 	table := newIDTable()
 	for i, id := range ids {

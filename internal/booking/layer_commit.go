@@ -2,7 +2,7 @@ package booking
 
 // An applied is what the last Apply changed. It is good until the state is next used.
 type applied struct {
-	request                  *Request // nil if the write had no effect but to take its id
+	request                  *Request // of a put or a revoke that took effect
 	own, booking             key      // the second is noKey unless a booking changed
 	ownBefore, bookingBefore entry
 	released, granted        []grant

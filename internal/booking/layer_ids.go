@@ -126,7 +126,7 @@ func (l *Layer) versionAfter(u *use) version {
 func (l *Layer) committedVersion(k key) version {
 	s := l.base
 	v := version{entry: s.ledger.entry(k)}
-	s.refs = s.ledger.appendSlots(s.refs[:0], k)
+	s.refs = s.ledger.appendSlots(s.refs[:0], k, s.ledger.get(k))
 	for _, ref := range s.refs {
 		h, _ := s.fleet.calendars[ref.resource].find(ref.start)
 		v.slots = append(v.slots, grant{h.Window, l.fromBase[ref.resource], ref.choice})

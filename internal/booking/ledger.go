@@ -80,13 +80,6 @@ func (l *ledger) get(k key) record {
 
 func (l *ledger) set(k key, r record) { l.own(k).set(k%chunkSize, r) }
 
-// flag sets flags in k's record.
-func (l *ledger) flag(k key, flags uint32) {
-	r := l.get(k)
-	r.bits |= flags
-	l.set(k, r)
-}
-
 func (l *ledger) own(k key) *chunk {
 	for int(k/chunkSize) >= len(l.chunks) {
 		l.grow()
@@ -105,47 +98,40 @@ func (l *ledger) grow() {
 	}
 }
 
-// enter gives k to a committed write, and reports whether it was free. If not, it notes
-// only a conflict.
-func (l *ledger) enter(k key, commit uint64, print uint32, conflict bool) (fresh bool) {
-	if l.get(k).is(known) {
-		if conflict {
-			l.addConflict(k, commit)
-		}
-		return false
+// enter gives k to a committed write, and returns the record from before. If that was known,
+// it notes only a conflict.
+func (l *ledger) enter(k key, commit uint64, print uint32, conflict bool) (before record) {
+	if before = l.get(k); !before.is(known) {
+		// Memory runs out long before CSNs outgrow 32 bits; see addPage.
+		l.set(k, record{order: uint32(commit), print: print, bits: known})
+	} else if conflict {
+		l.addConflict(k, commit)
 	}
-	// Memory runs out long before CSNs outgrow 32 bits; see addPage.
-	l.set(k, record{order: uint32(commit), print: print, bits: known})
-	return true
+	return before
 }
 
-// addSlot makes k an active booking, if it isn't one, and gives it another slot.
-func (l *ledger) addSlot(k key, s slotRef) {
-	r := l.get(k)
-	if r.is(active) {
-		r.bits |= several
-		l.own(k).slots.add(k, s)
-	} else {
-		r.bits |= active
-		r.setFirstSlot(s)
-	}
-	l.set(k, r)
-}
-
-// dropSlots undoes every addSlot of k.
-func (l *ledger) dropSlots(k key) {
-	r := l.get(k)
+// setSlots makes r the record of k, with these slots in the place of those that it has.
+// The booking is active if there are any.
+func (l *ledger) setSlots(k key, r record, slots []grant) {
+	c := l.own(k)
 	if r.is(several) {
-		l.own(k).slots.drop(k)
+		c.slots.drop(k)
 	}
-	if r.is(active) {
-		r.bits &^= active | several
-		l.set(k, r)
+	r.bits &^= active | several
+	for i, g := range slots {
+		if ref := (slotRef{g.Start, g.resource, g.choice}); i == 0 {
+			r.setFirstSlot(ref)
+			r.bits |= active
+		} else {
+			c.slots.add(k, ref)
+			r.bits |= several
+		}
 	}
+	c.set(k%chunkSize, r)
 }
 
-func (l *ledger) appendSlots(slots []slotRef, k key) []slotRef {
-	r := l.get(k)
+// appendSlots appends the slots of k, whose record is r.
+func (l *ledger) appendSlots(slots []slotRef, k key, r record) []slotRef {
 	if r.is(active) {
 		slots = append(slots, r.firstSlot())
 	}
@@ -156,8 +142,9 @@ func (l *ledger) appendSlots(slots []slotRef, k key) []slotRef {
 }
 
 func (l *ledger) addConflict(k key, commit uint64) {
-	l.flag(k, contested)
-	c := l.own(k)
+	r, c := l.get(k), l.own(k)
+	r.bits |= contested
+	c.set(k%chunkSize, r)
 	if from, to := c.conflicts.span(k); to-from < ConflictsMax {
 		c.conflicts.add(k, commit)
 	}

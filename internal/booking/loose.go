@@ -1,9 +1,6 @@
 package booking
 
-import (
-	"encoding/hex"
-	"hash/maphash"
-)
+import "hash/maphash"
 
 // looseIDs is a map from id to key, and from number to id, without a pointer for each id
 // that the garbage collector would have to follow.
@@ -12,6 +9,9 @@ type looseIDs struct {
 	index  []looseEntry // open addressing; a power of two long
 	seed   maphash.Seed // secret, so that nobody can choose ids that collide
 	total  uint32
+	// tops spares most new CLIENT:COUNTER ids a look at the index, which would miss the
+	// cache. Clients share its places by hash, and each is above all their loose counters.
+	tops [1024]uint64
 }
 
 type looseGroup struct {
@@ -36,19 +36,23 @@ func (l *looseIDs) text(number uint32, buf []byte) []byte {
 		kept = kept[g.ends[i-1]:]
 	}
 	if g.uuids&(1<<i) != 0 {
-		return appendUUID(buf, kept)
+		return UUID(kept).Append(buf)
 	}
 	return kept
 }
 
 func (l *looseIDs) id(number uint32) string {
-	return string(l.text(number, make([]byte, 0, uuidLength)))
+	return string(l.text(number, make([]byte, 0, UUIDLength)))
+}
+
+func (l *looseIDs) top(client string) *uint64 {
+	return &l.tops[maphash.String(l.seed, client)%uint64(len(l.tops))]
 }
 
 func (l *looseIDs) find(id string) key {
 	hash, mask := l.hash(id), uint32(len(l.index)-1)
 	for i := hash & mask; l.index[i].hash != 0; i = (i + 1) & mask {
-		if e := l.index[i]; e.hash == hash && string(l.text(e.number, make([]byte, 0, uuidLength))) == id {
+		if e := l.index[i]; e.hash == hash && string(l.text(e.number, make([]byte, 0, UUIDLength))) == id {
 			return l.groups[e.number/pageSize].first + key(e.number%pageSize)
 		}
 	}
@@ -57,12 +61,16 @@ func (l *looseIDs) find(id string) key {
 
 // add takes keys that are consecutive within each group.
 func (l *looseIDs) add(id string, k key) {
+	if client, counter, ok := splitID(id); ok {
+		top := l.top(client)
+		*top = max(*top, counter+1)
+	}
 	i := l.total % pageSize
 	if i == 0 {
 		l.groups = append(l.groups, looseGroup{first: k})
 	}
 	g := &l.groups[len(l.groups)-1]
-	if uuid, ok := parseUUID(id); ok {
+	if uuid, ok := ParseUUID(id); ok {
 		g.arena, g.uuids = append(g.arena, uuid[:]...), g.uuids|1<<i
 	} else {
 		g.arena = append(g.arena, id...)
@@ -91,28 +99,4 @@ func (l *looseIDs) insert(e looseEntry) {
 		i = (i + 1) & mask
 	}
 	l.index[i] = e
-}
-
-const uuidLength = 36 // as text
-
-var uuidParts = [...]int{4, 2, 2, 2, 6}
-
-func appendUUID(text, uuid []byte) []byte {
-	for i, n := range uuidParts {
-		if i > 0 {
-			text = append(text, '-')
-		}
-		text, uuid = hex.AppendEncode(text, uuid[:n]), uuid[n:]
-	}
-	return text
-}
-
-// parseUUID accepts only what appendUUID writes.
-func parseUUID(id string) (uuid [16]byte, ok bool) {
-	if len(id) != uuidLength {
-		return uuid, false
-	}
-	digits := id[:8] + id[9:13] + id[14:18] + id[19:23] + id[24:]
-	_, err := hex.Decode(uuid[:], []byte(digits))
-	return uuid, err == nil && string(appendUUID(make([]byte, 0, uuidLength), uuid[:])) == id
 }

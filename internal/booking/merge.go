@@ -37,6 +37,10 @@ type grant struct {
 	choice   uint8
 }
 
+func anyOverlaps(grants []grant, n resourceNumber, w Window) bool {
+	return slices.ContainsFunc(grants, func(g grant) bool { return g.resource == n && g.Overlaps(w) })
+}
+
 // A merge looks for slots for one request's needs. It changes nothing in the fleet.
 type merge struct {
 	scene    scene
@@ -140,10 +144,8 @@ func (m *merge) clash(n resourceNumber, w Window) Cause {
 	if m.scene.holder(n, w, m.self) != noKey {
 		return CauseHeld
 	}
-	for _, g := range m.grants {
-		if g.resource == n && g.Overlaps(w) {
-			return CauseOwnNeed
-		}
+	if anyOverlaps(m.grants, n, w) {
+		return CauseOwnNeed
 	}
 	return CauseNone
 }
@@ -213,18 +215,4 @@ func (m *merge) satisfies(n neighbour, where condition) bool {
 	ok, cost := where.admits(&m.candidate)
 	m.work += workPerCondition + cost*workPerCELUnit + m.candidate.measured*workPerMeasure
 	return ok
-}
-
-// adopt grants the settled needs of a recorded verdict. It asks only that the calendars
-// can take them: whether the rules allowed them was for the primary to say. Without
-// check, even that is left to the caller.
-func (m *merge) adopt(needs []Need, picks []Pick, check bool) bool {
-	for i := range needs {
-		n, member := m.scene.named(needs[i].Resource)
-		if member == nil || check && m.clash(n, needs[i].Window) != CauseNone {
-			return false
-		}
-		m.grants = append(m.grants, grant{needs[i].Window, n, picks[i].Choice})
-	}
-	return true
 }

@@ -86,15 +86,14 @@ func (r record) entry() entry {
 	return entry{r.bits & (known | active | cancelled), r.print, r.owner}
 }
 
-func (l *ledger) setOwner(k key, name string) {
-	r := l.get(k)
+// ownedBy returns r as the record of a booking that name has made.
+func (l *ledger) ownedBy(r record, name string) record {
 	r.owner = l.names.intern(name)
-	l.set(k, r)
+	return r
 }
 
-// markCancelled records an applied cancel of k, whose slots are gone.
-func (l *ledger) markCancelled(k key, name string, cause Cause) {
-	r := l.get(k)
-	r.bits, r.owner = r.bits|cancelled, l.names.afterCancel(l.entry(k), name, cause).owner
-	l.set(k, r)
+// cancelledBy returns what an applied cancel with this cause leaves of r, but for its slots.
+func (l *ledger) cancelledBy(r record, name string, cause Cause) record {
+	r.bits, r.owner = r.bits|cancelled, l.names.afterCancel(r.entry(), name, cause).owner
+	return r
 }

@@ -1,109 +1,137 @@
 package booking
 
-import "iter"
+// Applying a write follows a few chains of pointers, some twenty links in all, and most of
+// them are in no cache. One write at a time, it would wait for each link in turn. Prefetch
+// takes the same link of many writes in one short loop, so that the processor fetches them
+// side by side. What it decodes on the way is kept for Apply.
 
-// Applying a write follows a few chains of pointers, some twenty links in all, and a
-// replica that sleeps between blocks finds none of them in a cache. One write at a time,
-// it would wait for each link in turn. Prefetch takes the same link of many writes in one
-// short loop, so that the processor fetches them side by side.
-
-// A prefetch is the scratch space of Prefetch.
+// A prefetch holds the results of the writes that are to be applied next.
 type prefetch struct {
-	ids   []idAhead
-	slots []slotAhead
+	results []result
+	next    int // those before it have been applied
+
+	grants  []grant
+	clients []uint32
+	slots   []slotAhead
 	// touched gathers what was read, or the compiler would leave the reads out.
 	touched uint64
 }
 
-type idAhead struct {
-	id, name string
-	counter  uint64
-	client   *client
-	hash     uint32
-	key      key
-	target   bool // of an amend or a cancel, so its slot will be released
-}
-
 type slotAhead struct {
-	name     string
 	resource resourceNumber
 	start    Minute
 	at       int
 }
 
-// Prefetch makes it quicker to Apply some writes next, given as ids and trimmed bodies.
-// It changes nothing. What a few hundred writes touch is all that stays in the cache.
-func (s *State) Prefetch(writes iter.Seq2[string, string]) {
-	p, r := &s.prefetch, &s.request
-	for id, body := range writes {
-		p.ids = append(p.ids, idAhead{id: id})
-		if r.load(body) != nil {
-			continue
-		}
-		if r.Booking != "" {
-			p.ids = append(p.ids, idAhead{id: r.Booking, target: true})
-		}
-		for i := range r.Needs {
-			p.slots = append(p.slots, slotAhead{name: r.Needs[i].Resource, start: r.Needs[i].Start})
+// Prefetch makes it quicker to Apply n writes next, given as ids and trimmed pairs. It changes
+// no answer. The cache keeps what about a hundred writes touch, so n should be no more.
+func (s *State) Prefetch(n int, write func(i int) (id, tbody, tverdict string)) {
+	if s.requireCommitted("Prefetch"); s.bulk != nil {
+		return
+	}
+	p := &s.prefetch
+	p.reset()
+	for i := range n {
+		res := p.add()
+		if res.id, res.body, res.verdict = write(i); !s.read(res, &p.grants) {
+			*res, p.results = result{}, p.results[:i] // a write before it may put the resource
+			break
 		}
 	}
-	for i := range p.slots {
-		p.slots[i].resource = s.fleet.numbers[p.slots[i].name]
+	p.touchIDs(s.ids)
+	for i := range p.results {
+		s.ids.name(&p.results[i])
 	}
-	p.findKeys(s.ids)
 	p.touchRecords(&s.ledger)
-	if len(s.fleet.members) > 0 {
-		p.touchCalendars(&s.fleet)
-	}
-	// The strings would keep their block alive.
-	clear(p.ids)
-	clear(p.slots)
-	p.ids, p.slots = p.ids[:0], p.slots[:0]
+	p.touchCalendars(&s.fleet)
 }
 
-// findKeys finds the key that each id has, or will most likely get.
-func (p *prefetch) findKeys(t *idTable) {
-	for i := range p.ids {
-		a := &p.ids[i]
-		a.name, a.counter, _ = splitID(a.id)
-		a.hash, a.key = t.loose.hash(a.id), noKey
+// resultOf returns the result that Prefetch has for w, or else works it out. It is good until drop.
+func (s *State) resultOf(w recorded) *result {
+	p := &s.prefetch
+	if p.next == len(p.results) || p.results[p.next].recorded != w {
+		p.reset()
+		res := p.add()
+		res.recorded = w
+		s.read(res, &p.grants)
+		s.ids.name(res)
 	}
-	for i := range p.ids {
-		p.touched += uint64(t.loose.index[int(p.ids[i].hash)&(len(t.loose.index)-1)].hash)
-	}
-	for i := range p.ids {
-		if c, ok := t.clientAt[p.ids[i].name]; ok {
-			p.ids[i].client = &t.clients[c]
-		}
-	}
-	for i := range p.ids {
-		if c := p.ids[i].client; c != nil {
-			p.touched += t.pages[c.pages[len(c.pages)-1]].first
-		}
-	}
-	for i := range p.ids {
-		if a := &p.ids[i]; a.client != nil {
-			a.key, _ = t.pagedAmong(a.client.pages, a.counter)
-		}
+	return &p.results[p.next]
+}
+
+func (p *prefetch) add() *result {
+	p.results = append(p.results, result{})
+	return &p.results[len(p.results)-1]
+}
+
+// drop moves on from a result that has been applied.
+func (p *prefetch) drop() {
+	if p.next++; p.next == len(p.results) {
+		p.reset()
 	}
 }
 
+func (p *prefetch) reset() {
+	clear(p.results) // their strings would keep a block alive
+	p.results, p.grants, p.next = p.results[:0], p.grants[:0], 0
+}
+
+func (p *prefetch) touchIDs(t *idTable) {
+	for i := range p.results {
+		res := &p.results[i]
+		p.addClient(t, res.id)
+		if res.op == Amend || res.op == Cancel {
+			p.addClient(t, res.booking)
+		}
+	}
+	for _, c := range p.clients {
+		pages := t.clients[c].pages
+		p.touched += t.pages[pages[len(pages)-1]].first
+	}
+	p.clients = p.clients[:0]
+}
+
+func (p *prefetch) addClient(t *idTable, id string) {
+	if name, _, ok := splitID(id); ok {
+		if c, ok := t.clientAt[name]; ok {
+			p.clients = append(p.clients, c)
+		}
+	}
+}
+
+// touchRecords also lists the slots that will be granted and released.
 func (p *prefetch) touchRecords(l *ledger) {
-	for i := range p.ids {
-		if n := int(p.ids[i].key / chunkSize); n < len(l.chunks) {
-			p.touched += uint64(len(l.chunks[n].rows)) + uint64(l.chunks[n].rowBytes)
+	for i := range p.results {
+		p.touched += l.touchChunk(p.results[i].key) + l.touchChunk(p.results[i].bookingKey)
+	}
+	for i := range p.results {
+		p.touched += l.touchRecord(p.results[i].key) + l.touchRecord(p.results[i].bookingKey)
+	}
+	p.slots = p.slots[:0]
+	for _, g := range p.grants {
+		p.slots = append(p.slots, slotAhead{resource: g.resource, start: g.Start})
+	}
+	for i := range p.results {
+		if res := &p.results[i]; res.bookingKey != res.key {
+			if r := l.get(res.bookingKey); r.is(active) {
+				p.slots = append(p.slots, slotAhead{resource: r.firstSlot().resource, start: r.start})
+			}
 		}
 	}
-	for i := range p.ids {
-		if k := p.ids[i].key; int(k/chunkSize) < len(l.chunks) {
-			p.touched += l.chunks[k/chunkSize].touch(k % chunkSize)
-		}
+}
+
+func (l *ledger) touchChunk(k key) uint64 {
+	if n := int(k / chunkSize); n < len(l.chunks) {
+		return uint64(len(l.chunks[n].rows)) + uint64(l.chunks[n].rowBytes)
 	}
-	for i := range p.ids {
-		if r := l.get(p.ids[i].key); p.ids[i].target && r.is(active) {
-			p.slots = append(p.slots, slotAhead{resource: r.firstSlot().resource, start: r.start})
-		}
+	return 0
+}
+
+func (l *ledger) touchRecord(k key) uint64 {
+	if n := int(k / chunkSize); n < len(l.chunks) {
+		return l.chunks[n].touch(k % chunkSize)
 	}
+	return 0
 }
 
 func (p *prefetch) touchCalendars(f *fleet) {

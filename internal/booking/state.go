@@ -60,48 +60,6 @@ func (s *State) requireCommitted(call string) {
 	}
 }
 
-// Apply gives a committed write its recorded effect, without running any rule. Nothing
-// tentative may be executed. A result that is malformed or can't be true of this state,
-// which no sound primary records, takes its id and has no other effect.
-func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
-	s.requireCommitted("Apply")
-	if s.bulk != nil {
-		s.bulk.add(bulkWrite{commit: commit, id: id, body: tbody, verdict: tverdict, print: print})
-		return
-	}
-	r, v := &s.request.Request, &s.verdict
-	sound := v.Decode(tverdict) == nil
-	k := s.ids.intern(id)
-	s.applied = applied{own: k, ownBefore: s.ledger.entry(k), booking: noKey}
-	if !s.ledger.enter(k, commit, print, sound && v.Outcome == Conflict) || !sound || !s.loadEffect(tbody) {
-		return
-	}
-	switch s.applied.request = r; r.Op {
-	case Book:
-		if s.merge.start(&s.fleet, noKey); s.merge.adopt(r.Needs, v.Picks, true) {
-			s.book(k, id, r.By.Name)
-		}
-	case Amend:
-		target := s.ids.find(r.Booking)
-		if s.merge.start(&s.fleet, target); s.ledger.get(target).is(active) && s.merge.adopt(r.Needs, v.Picks, true) {
-			s.setSlots(target, r.Booking, s.merge.grants)
-		}
-	case Cancel:
-		s.cancel(r, v.Cause)
-	case Put:
-		s.put(&r.Resource)
-	case Revoke:
-		s.revoke(id, r)
-	}
-}
-
-// loadEffect reports whether the verdict in s.verdict has an effect and fits the body. If
-// so, it leaves the request in s.request, with its needs settled.
-func (s *State) loadEffect(tbody string) bool {
-	v := &s.verdict
-	return (v.Outcome == Booked || v.Outcome == Applied) && s.request.load(tbody) == nil && settle(&s.request.Request, v)
-}
-
 // Execute runs a write's dependency check and merge procedure and applies the result,
 // tentatively: each call is one step for Undo, whatever the verdict. It also returns an
 // estimate of its work in units of 100 ns, which is counted and never timed.
@@ -137,11 +95,12 @@ func (s *State) run(k key, id, body string, before entry) {
 	switch {
 	case v.Outcome == Rejected:
 	case r.Op == Book:
-		s.book(k, id, r.By.Name)
+		s.book(k, id, r.By.Name, s.merge.grants)
 	case r.Op == Amend:
-		s.setSlots(k, r.Booking, s.merge.grants)
+		booking := s.ledger.get(k)
+		s.rebook(k, r.Booking, booking, booking, s.merge.grants)
 	case r.Op == Cancel:
-		s.cancel(r, v.Cause)
+		s.cancel(s.ids.intern(r.Booking), r.Booking, r.By.Name, v.Cause)
 	case r.Op == Put:
 		s.put(&r.Resource)
 	case r.Op == Revoke:
@@ -149,52 +108,44 @@ func (s *State) run(k key, id, body string, before entry) {
 	}
 }
 
-// book makes a booking of the slots that the merge has granted.
-func (s *State) book(k key, id, name string) {
-	s.setSlots(k, id, s.merge.grants)
-	s.ledger.setOwner(k, name)
+func (s *State) book(k key, id, by string, grants []grant) {
+	r := s.ledger.get(k)
+	s.rebook(k, id, r, s.ledger.ownedBy(r, by), grants)
 }
 
 // cancel frees a booking's slots.
-func (s *State) cancel(r *Request, cause Cause) {
-	k := s.ids.intern(r.Booking)
-	if cancellable(s.ledger.get(k).bits) {
-		s.setSlots(k, r.Booking, nil)
-		s.ledger.markCancelled(k, r.By.Name, cause)
+func (s *State) cancel(k key, id, by string, cause Cause) {
+	if r := s.ledger.get(k); cancellable(r.bits) {
+		s.rebook(k, id, r, s.ledger.cancelledBy(r, by, cause), nil)
 	}
 }
 
-// setSlots is the one way in which a write changes a booking.
-func (s *State) setSlots(k key, id string, grants []grant) {
-	before := s.ledger.get(k)
+// rebook is the one way in which a write changes a booking. It takes its record from before
+// to after, and gives it new slots.
+func (s *State) rebook(k key, id string, before, after record, grants []grant) {
+	released := s.moveHolds(k, before, grants)
 	a := &s.applied
-	a.booking, a.bookingBefore = k, before.entry()
-	released := s.release(k)
-	a.released, a.granted = released, grants
-	s.occupy(k, grants)
+	a.booking, a.bookingBefore, a.released, a.granted = k, before.entry(), released, grants
 	s.sum += s.fleet.hashSlots(id, grants) - s.fleet.hashSlots(id, released)
 	if s.undo.recording() {
 		s.undo.saveBooking(k, before, released)
-		s.ledger.flag(k, touched)
+		after.bits |= touched
 	}
+	s.ledger.setSlots(k, after, grants)
 }
 
-// release takes away the booking's slots. The result is good until the next call.
-func (s *State) release(k key) []grant {
-	s.refs, s.released = s.ledger.appendSlots(s.refs[:0], k), s.released[:0]
+// moveHolds takes the slots that k has by r out of the calendars, and puts grants in. What it
+// returns is good until the next call.
+func (s *State) moveHolds(k key, r record, grants []grant) (released []grant) {
+	s.refs, s.released = s.ledger.appendSlots(s.refs[:0], k, r), s.released[:0]
 	for _, ref := range s.refs {
 		w := s.fleet.calendars[ref.resource].remove(ref.start)
 		s.released = append(s.released, grant{w, ref.resource, ref.choice})
 	}
-	s.ledger.dropSlots(k)
-	return s.released
-}
-
-func (s *State) occupy(k key, grants []grant) {
 	for _, g := range grants {
 		s.fleet.calendars[g.resource].add(hold{g.Window, k})
-		s.ledger.addSlot(k, slotRef{g.Start, g.resource, g.choice})
 	}
+	return s.released
 }
 
 func (f *fleet) hashSlots(id string, grants []grant) (sum uint64) {

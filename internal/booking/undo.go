@@ -89,8 +89,9 @@ func (s *State) undoLast() {
 	switch f.change {
 	case changedBooking:
 		from := len(u.slots) - int(f.slots)
-		s.release(f.booking)
-		s.occupy(f.booking, u.slots[from:])
+		now := s.ledger.get(f.booking)
+		s.moveHolds(f.booking, now, u.slots[from:])
+		s.ledger.setSlots(f.booking, now, u.slots[from:])
 		s.ledger.set(f.booking, f.before)
 		u.slots = u.slots[:from]
 	case addedResource:

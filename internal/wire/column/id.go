@@ -2,7 +2,6 @@ package column
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"strconv"
 	"strings"
 
@@ -26,19 +25,21 @@ type parsedID struct {
 	text   string
 	client string
 	number uint64 // the counter, or for idRecent how far back it is
-	uuid   [16]byte
+	uuid   booking.UUID
 }
 
 func parseID(text string) parsedID {
 	id := parsedID{text: text, form: idText}
-	if uuid, ok := parseUUID(text); ok {
-		switch lower := formatUUID(uuid); text {
-		case lower:
-			id.form, id.uuid = idUUID, uuid
-		case strings.ToUpper(lower):
-			id.form, id.uuid = idCapitalUUID, uuid
+	if len(text) == booking.UUIDLength {
+		lower := strings.ToLower(text)
+		if uuid, ok := booking.ParseUUID(lower); ok {
+			if text == lower {
+				id.form, id.uuid = idUUID, uuid
+			} else if text == strings.ToUpper(lower) {
+				id.form, id.uuid = idCapitalUUID, uuid
+			}
+			return id
 		}
-		return id
 	}
 	end := len(text)
 	for end > 0 && isDigit(text[end-1]) {
@@ -109,9 +110,9 @@ func (m *model) counted(id parsedID, c *client, counter uint64) string {
 func (m *model) uncounted(form idForm, id parsedID) string {
 	switch form {
 	case idUUID:
-		return formatUUID(m.uuid(id.uuid))
+		return m.uuid(id.uuid).String()
 	case idCapitalUUID:
-		return strings.ToUpper(formatUUID(m.uuid(id.uuid)))
+		return strings.ToUpper(m.uuid(id.uuid).String())
 	}
 	text := m.text(id.text)
 	m.require(len(text) <= booking.IDMax, "too long an ID")
@@ -119,41 +120,12 @@ func (m *model) uncounted(form idForm, id parsedID) string {
 }
 
 // uuid puts the version and the variant into a column. The other 122 bits are noise.
-func (m *model) uuid(u [16]byte) [16]byte {
+func (m *model) uuid(u booking.UUID) booking.UUID {
 	high, low := binary.BigEndian.Uint64(u[:8]), binary.BigEndian.Uint64(u[8:])
 	fixed := uint64(m.symbol(colUUID, u[6]>>4<<2|u[8]>>6))
 	binary.BigEndian.PutUint64(u[:8], m.bits(high>>16, 48)<<16|(fixed>>2&0xf)<<12|m.bits(high, 12))
 	binary.BigEndian.PutUint64(u[8:], fixed<<62|m.bits(low, 62))
 	return u
-}
-
-// uuidGroups gives the bytes in each group of a UUID's text.
-var uuidGroups = [...]int{4, 2, 2, 2, 6}
-
-const uuidLength = 36
-
-// parseUUID reads the digits of what looks like a UUID. Only formatting it again shows
-// whether it is one.
-func parseUUID(text string) (u [16]byte, ok bool) {
-	if len(text) != uuidLength || text[8] != '-' {
-		return u, false
-	}
-	rest := u[:]
-	for _, n := range uuidGroups {
-		if _, err := hex.Decode(rest[:n], []byte(text[:2*n])); err != nil {
-			return u, false
-		}
-		rest, text = rest[n:], text[min(2*n+1, len(text)):]
-	}
-	return u, true
-}
-
-func formatUUID(u [16]byte) string {
-	text, rest := make([]byte, 0, uuidLength+1), u[:]
-	for _, n := range uuidGroups {
-		text, rest = append(hex.AppendEncode(text, rest[:n]), '-'), rest[n:]
-	}
-	return string(text[:uuidLength])
 }
 
 const recentIDsMax = 1 << 15
