@@ -81,16 +81,13 @@ const streamsSlack = 256
 
 // drop removes the writes that committed covers.
 func (t *tail) drop(committed Vector) {
-	before := t.len
 	t.widest = max(t.widest, len(t.streams))
+	var gone runs
 	for s, run := range t.streams {
 		rest := beyond(run, committed[s])
-		gone := run[:len(run)-len(rest)]
-		for _, h := range gone {
-			delete(t.byID, h.ID)
+		if len(rest) < len(run) {
+			gone = append(gone, run[:len(run)-len(rest)])
 		}
-		clear(gone)
-		t.len -= len(gone)
 		if t.streams[s] = rest; len(rest) == 0 {
 			delete(t.streams, s)
 		}
@@ -99,9 +96,38 @@ func (t *tail) drop(committed Vector) {
 		// Every step walks this map, at a cost that follows its largest size.
 		t.streams, t.widest = maps.Collect(maps.All(t.streams)), 0
 	}
-	if t.len == 0 && before > 0 {
-		t.byID = map[string]*held{} // maps don't shrink, and a backlog may have passed through
+	t.forget(gone)
+}
+
+// forget takes dropped writes out of the count and out of byID.
+func (t *tail) forget(gone runs) {
+	n := gone.writes()
+	if t.len -= n; n > t.len {
+		// A backlog has committed. Deleting each ID would take long, and maps don't shrink.
+		t.byID = t.stillIndexed()
+	} else {
+		for _, run := range gone {
+			for _, h := range run {
+				delete(t.byID, h.ID)
+			}
+		}
 	}
+	for _, run := range gone {
+		clear(run)
+	}
+}
+
+// stillIndexed returns the part of byID that is about writes in the tail.
+func (t *tail) stillIndexed() map[string]*held {
+	byID := make(map[string]*held, t.len)
+	for _, run := range t.streams {
+		for _, h := range run {
+			if t.byID[h.ID] == h {
+				byID[h.ID] = h
+			}
+		}
+	}
+	return byID
 }
 
 // runs returns, for each stream that goes on from where the cursor stands, its writes
