@@ -6,8 +6,8 @@ import (
 	"emberline/internal/wire"
 )
 
-// A rumour is a record that only a laptop vouches for. It is one more address to try, and
-// never displaces a fact, so a thief can't hide anybody. Rumours are not saved.
+// A rumour is a record from a peer that is not believed, such as a laptop. It is one more
+// address to try, and never displaces a fact, so a thief can't hide anybody. Rumours are not saved.
 const (
 	rumoursMax = 64 // further ones are ignored, until a server is heard from
 	// sinceMax keeps a rumour about this replica from using up the dates of its record.

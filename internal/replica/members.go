@@ -8,17 +8,18 @@ import (
 )
 
 // A server's word on where others are is taken as fact, and a laptop's only as rumour.
-// So servers pass on no rumours.
+// So servers pass on no rumours. A voter takes only voters' word, or one stolen camp server
+// could part the commit group for good.
 
 func (r *Replica) receiveMembers(from *Link, members []wire.Member) {
-	if !from.isLaptop() {
+	if from.member.Role == wire.Voter || from.member.Role == wire.Camp && !r.isVoter() {
 		r.dir.ForgetRumours()
 		r.learn(members...)
 		return
 	}
 	if i := slices.IndexFunc(members, func(m wire.Member) bool { return m.Name == from.member.Name }); i >= 0 {
 		own := members[i] // which it may have dated anew since its Hello
-		own.Role = wire.Laptop
+		own.Role = from.member.Role
 		r.learn(own)
 	}
 	if news := r.dir.Overhear(members); r.cfg.Self.Role == wire.Laptop {
