@@ -82,9 +82,9 @@ type Status struct {
 	Primary    string    `cbor:"8,keyasint,omitempty"`
 	RebasedAt  bayou.CSN `cbor:"9,keyasint,omitempty"`  // the commit that the camp is to rebase at
 	Waiting    uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
-	Hauling    bool      `cbor:"16,keyasint,omitempty"` // a backlog is crossing its uplink; told in its own site only
-	HaulNearby bool      `cbor:"17,keyasint,omitempty"` // another of its neighbours says Hauling
-	Whole      bool      `cbor:"20,keyasint,omitempty"` // send no notices
+	Hauling    bool      `cbor:"11,keyasint,omitempty"` // a backlog is crossing its uplink; told in its own site only
+	HaulNearby bool      `cbor:"12,keyasint,omitempty"` // another of its neighbours says Hauling
+	Whole      bool      `cbor:"13,keyasint,omitempty"` // send no notices
 }
 
 // Have answers Hello.Tips with the highest seq that the sender holds of those streams.
@@ -147,11 +147,10 @@ const (
 	kindParked
 	kindSites
 	kindSigned
-
-	kindRoster  kind = 20
-	kindRevoked kind = 21
-	kindInquiry kind = 22
-	kindSealers kind = 32
+	kindRoster
+	kindRevoked
+	kindInquiry
+	kindSealers
 )
 
 func (Hello) kind() kind   { return kindHello }

@@ -60,6 +60,7 @@ func someMessages() []Message {
 		Sealers{[]byte("a certificate"), []byte("another")},
 		Status{},
 		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Trimmed: true, Primary: "voter-1"},
+		Status{RebasedAt: 5, Waiting: 3, Hauling: true, HaulNearby: true, Whole: true},
 		Have{},
 		Have{Names: names},
 		Sites{{Name: "camp-1", Commit: 7, Waiting: 3, Ago: 1500}},
