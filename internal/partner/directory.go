@@ -131,6 +131,14 @@ func (d *Directory) knowsAddr(addr string) bool {
 	return addr == d.self.Addr || slices.ContainsFunc(d.members, func(m wire.Member) bool { return m.Addr == addr })
 }
 
+func (d *Directory) knowsServer() bool {
+	return d.self.Role == wire.Voter || slices.ContainsFunc(d.members, func(m wire.Member) bool { return m.Role != wire.Laptop })
+}
+
+func (d *Directory) hasVoterAt(addr string) bool {
+	return slices.ContainsFunc(d.members, func(m wire.Member) bool { return d.isSeated(m) && m.Addr == addr })
+}
+
 // where returns facts and rumours alike, by rank.
 func (d *Directory) where(keep func(wire.Member) bool) (found []wire.Member) {
 	for _, list := range [...][]wire.Member{d.members, d.rumours} {

@@ -39,6 +39,9 @@ const (
 	// begin before the link upward is given up.
 	doubtAfter = 1500 * time.Millisecond
 
+	// doubtHubEvery is long, because each such dial may race the hub's when the link returns.
+	doubtHubEvery = 20 * time.Second
+
 	uplinksWanted = 2
 
 	visitAfter    = 3 * time.Second
@@ -78,6 +81,7 @@ type Policy struct {
 	lastUpper  time.Duration            // when there last was a link to a better rank in this site
 	nextUplink time.Duration
 	nextVisit  time.Duration
+	nextDoubt  time.Duration
 	voterTurn  int
 }
 
@@ -124,6 +128,8 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	hub := !found && (now-p.lastUpper >= patience || len(p.dir.where(p.isUpper)) == 0)
 	if hub {
 		s.dialVoters(outOfTouch)
+	} else if upper.Peer.Role == wire.Laptop {
+		s.doubtHub(outOfTouch)
 	}
 	s.keepUplinks(upper, found, outOfTouch)
 	if outOfTouch >= visitAfter {
@@ -158,8 +164,11 @@ func (s *planning) trySeeds(outOfTouch time.Duration) {
 	}
 	for i, addr := range s.seeds {
 		turn := s.now-s.started >= time.Duration(i)*seedPatience || s.dir.self.Role == wire.Voter
-		if turn && !s.dir.knowsAddr(addr) {
+		switch {
+		case turn && !s.dir.knowsAddr(addr):
 			s.dialAddr(Target{Addr: addr}, every)
+		case turn && !s.dir.knowsServer(): // the address may be only a thief's claim
+			s.dialAddr(Target{Addr: addr}, redialSeed)
 		}
 	}
 }
@@ -168,14 +177,15 @@ func (s *planning) trySeeds(outOfTouch time.Duration) {
 func (s *planning) joinSite() (upper Link, found bool) {
 	first := true // of the facts: a rumour must not take the server's turn
 	for _, m := range s.dir.where(s.isUpper) {
-		if l, linked := s.linkTo(m.Name); linked {
+		rumour := slices.Contains(s.dir.rumours, m)
+		// A peer in reach has spoken for itself, and no rumour can give it a better rank.
+		if l, linked := s.linkTo(m.Name); linked && !rumour {
 			s.keep = append(s.keep, m.Name)
 			if !l.Full && l.Quiet < doubtAfter {
 				s.lastUpper = s.now
 				return l, true
 			}
 		}
-		rumour := slices.Contains(s.dir.rumours, m)
 		switch {
 		case first && !rumour, s.now-s.lastUpper >= patience/2:
 			s.dial(m, redial)
@@ -215,6 +225,17 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 		s.voterTurn++
 		s.nextUplink = s.now + every
 		s.dial(voters[s.voterTurn%len(voters)], 0)
+	}
+}
+
+// doubtHub tries a voter now and then, since a laptop that reports no way out may be lying.
+func (s *planning) doubtHub(outOfTouch time.Duration) {
+	if outOfTouch < doubtHubEvery || s.now < s.nextDoubt {
+		return
+	}
+	s.nextDoubt = s.now + doubtHubEvery/2 + time.Duration(s.rand.Int64N(int64(doubtHubEvery)))
+	if voter, known := s.NextVoter(); known {
+		s.dialAddr(voter, 0)
 	}
 }
 
@@ -276,7 +297,8 @@ func (s *planning) linkTo(name string) (Link, bool) {
 }
 
 func (s *planning) dial(m wire.Member, every time.Duration) {
-	if _, linked := s.linkTo(m.Name); !linked {
+	// A laptop's record or rumour could name a voter's address, and get in the way of real dials.
+	if _, linked := s.linkTo(m.Name); !linked && (isVoter(m) || !s.dir.hasVoterAt(m.Addr)) {
 		s.dialAddr(Target{Addr: m.Addr, Local: m.Site == s.dir.self.Site}, every)
 	}
 }

@@ -53,3 +53,41 @@ func TestNewsHasOneRecordForEachName(t *testing.T) {
 		t.Errorf("%d records are news, want only %v", len(news), want)
 	}
 }
+
+func TestRumourCannotRaiseTheRankOfALinkedLaptop(t *testing.T) {
+	link := Link{Peer: wire.Member{Name: "a-liar", Site: "a", Role: wire.Laptop}, Known: true, Hops: 2}
+	for self, wanted := range map[string]string{"a-server": "v1", "a2": "a-server"} {
+		d := NewDirectory(cast[self], everybody)
+		d.Overhear([]wire.Member{{Name: "a-liar", Site: "a", Role: wire.Camp}})
+		if dials, _ := run(NewPolicy(d, nil, rand.New(rand.NewPCG(1, 1)), 0), false, []Link{link}); !slices.Contains(dials, wanted) {
+			t.Errorf("%s dialed only %q", self, dials)
+		}
+	}
+}
+
+func TestNoNeighbourIsSoughtAtAVotersAddress(t *testing.T) {
+	d := NewDirectory(cast["a2"], everybody)
+	d.Overhear([]wire.Member{{Name: "a-ghost", Site: "a", Role: wire.Camp, Addr: "v1"}})
+	if dials, _ := run(NewPolicy(d, nil, rand.New(rand.NewPCG(1, 1)), 0), false, []Link{linkTo("a-server", 2, true)}); len(dials) > 0 {
+		t.Errorf("dialed %q", dials)
+	}
+}
+
+func TestThiefCannotClaimTheAddressThatANewLaptopJoins(t *testing.T) {
+	thief := wire.Member{Name: "a1", Site: "a", Role: wire.Laptop, Addr: "a-server"}
+	p := NewPolicy(NewDirectory(cast["a2"], []wire.Member{thief}), []string{"a-server"}, rand.New(rand.NewPCG(1, 1)), 0)
+	if dials, _ := run(p, false, []Link{{Peer: thief, Known: true, Hops: 2}}); !slices.Contains(dials, "a-server") {
+		t.Errorf("dialed only %q", dials)
+	}
+}
+
+func TestLaptopTriesAVoterItselfWhenItsHubReportsNoWayOut(t *testing.T) {
+	d := NewDirectory(cast["a2"], everybody)
+	for i := range 1000 { // so that no visit is likely to find one
+		d.Learn([]wire.Member{{Name: fmt.Sprint("a3-", i), Site: "a", Role: wire.Laptop, Addr: "a neighbour"}})
+	}
+	dials, _ := run(NewPolicy(d, nil, rand.New(rand.NewPCG(1, 1)), 0), true, []Link{linkTo("a1", NoRoute, false)})
+	if !slices.ContainsFunc(dials, func(addr string) bool { return isVoter(cast[addr]) }) {
+		t.Errorf("dialed only %q", dials)
+	}
+}

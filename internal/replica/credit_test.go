@@ -100,6 +100,26 @@ func TestALaptopLooksPastAHubThatSwallowsWrites(t *testing.T) {
 	}
 }
 
+func TestAFalseHaulDoesNotKeepTheUplinkIdle(t *testing.T) {
+	g := newLaptop(t)
+	g.hear(thief, wire.Status{Hops: partner.NoRoute, Hauling: true})
+	voter := g.hear(office, wire.Status{Hops: 1, Primary: "office"})
+	if g.route.parent != nil {
+		t.Error("it didn't yield at all")
+	}
+	if g.pass(yieldLostMax, nil); g.route.parent != voter {
+		t.Error("it still yields")
+	}
+}
+
+func TestADialWithinTheSiteMakesNoLinkToAVoterElsewhere(t *testing.T) {
+	g := newLaptop(t)
+	g.learn(office)
+	if g.Open(office.Name, office.Role, keyOf(office.Name), &partner.Target{Addr: "another name for it", Local: true}) != nil {
+		t.Error("it would take the real link's place")
+	}
+}
+
 func TestNoLaptopHoldsReadsBackForGood(t *testing.T) {
 	for name, link := range map[string]func(g *rig) *Link{
 		"commits that it has":     func(g *rig) *Link { return g.hear(thief, wire.Status{Commit: endless}) },

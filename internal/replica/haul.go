@@ -17,6 +17,9 @@ const (
 	// yieldMax counts from the opening of the idle uplink, which no neighbour can influence.
 	// After so many round trips, losing one more hardly shows.
 	yieldMax = 30 * time.Second
+	// yieldLostMax applies while no neighbour offers a way to the primary. A real hauler soon
+	// does, and is then on credit as the parent. A false one could waste every short spell of uplink.
+	yieldLostMax = 3 * time.Second
 )
 
 func (r *Replica) watchHauls(now time.Duration) {
@@ -56,5 +59,9 @@ func (t *route) haulsBeside(l *Link) bool {
 // heldBack reports whether the link must stay idle for the sake of a neighbour's haul.
 func (r *Replica) heldBack(l *Link) bool {
 	t := &r.route
-	return t.yielding && l.far && l != t.source && l != t.parent && r.cfg.Now()-l.opened < yieldMax
+	if !t.yielding || !l.far || l == t.source || l == t.parent {
+		return false
+	}
+	idle := r.cfg.Now() - l.opened
+	return idle < yieldLostMax || idle < yieldMax && !t.lost
 }

@@ -75,7 +75,7 @@ func (r *Replica) Open(name string, role wire.Role, key trust.KeyID, dialed *par
 	// Of overlapping attempts the dialer picks one, and the answerer counts only a
 	// connection that it hears a Hello on. So both ends agree on which is the link.
 	if dialed != nil {
-		if r.twinOf(l) != nil {
+		if r.twinOf(l) != nil || r.misled(l) {
 			return nil
 		}
 		r.links = append(r.links, l)
@@ -84,6 +84,13 @@ func (r *Replica) Open(name string, role wire.Role, key trust.KeyID, dialed *par
 		r.expectHello(l)
 	}
 	return l
+}
+
+// misled reports whether a dial within the site has reached a voter elsewhere. A thief can
+// bring that about, so it must not get as far as a Hello, which would oust the real link.
+func (r *Replica) misled(l *Link) bool {
+	site := r.dir.SiteOf(l.member.Name)
+	return l.dialed.Local && l.member.Role == wire.Voter && !r.isVoter() && site != "" && site != r.cfg.Self.Site
 }
 
 // Close forgets a link whose connection has ended.
