@@ -50,9 +50,10 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A wait for a commit that ran out said `pending` though the replica had caught up; a stored write could be answered with an error if the node started over; a link could sleep through a rebase | slips in d293740 and 4e57769 | review, each with a failing test | 6ee46f6 |
 | The same wrong answer remained at a camp that had the winner only trimmed, without its print | the first fix guessed from the result whether it was a retry. Now the answer is `pending` until the write's own copy commits, and the simulation exempts no replica | the repeated independent check | 2608435 |
 | Once an id had 64 conflicts, such a camp answered `pending` for good, and no replica could tell a later loser that its `conflict` was final | a write's commit was sought in the id's list of conflicts, which ends there. Now a receipt follows the conflicts as they commit | the same check, then `TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult` | f553c79 |
-| The laptops of a revoked server learnt of it only by a random visit, and never if the server said that all was well (P7) | nobody else spoke to them; see [revocation](revocation.md#telling-a-revoked-servers-laptops) | the independent check, then `stolen_server_test.go` | |
 | The command line advised `reset-session` after any 503, also that of a `handover` which took too long | it went by the status, and not by whether the problem names something `missing` | review | e542d51 |
 | `retire` refused to start with `wait = true` in the settings | its `--wait` was a duration, and everybody else's a switch. It is now `--timeout` | review | |
+| The laptops of a revoked server learnt of it only by a random visit, and never if the server said that all was well (P7) | nobody else spoke to them; see [revocation](revocation.md#telling-a-revoked-servers-laptops) | the independent check, then `stolen_server_test.go` | becc69f |
+| One parked write that followed nothing stopped its camp's upload for good (P7). We had it down as a delay of 30 s for each | when the wait ended, the write was offered to the voter, which hung up. The test of that wait had no voter to object; see [a thief at the seams](stolen-laptop.md#parked-writes-that-follow-nothing) | reading, then `TestCampOutlastsAParkedWriteThatFollowsNothing` | |
 
 ## Known, and not fixed
 

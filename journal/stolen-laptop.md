@@ -26,6 +26,18 @@ later. The API allows the other order, and a revoked primary then goes on sealin
 We found no such line for tentative writes. A voter that has lost the primary signs others' writes, and relays keep only that signature. Refusing it would block those honest
 streams wherever such a relay is the way out. So that stays in [security.md](../docs/security.md#a-stolen-voter).
 
+## Parked writes that follow nothing
+
+A replica that holds a parked write sends voters nothing, until it has been in touch for 30 s. Each new one began that wait again at the next return, and so did a restart. We set out to bound
+that, and wrote the first test of it with real processes. The camp's write was still tentative after a minute: once the wait was over, the parked write itself went to the voter, which ends the link for that.
+
+| Option | |
+|-|-|
+| One allowance for all parked writes | The thief would use it up, and honest replicas that lose their history would have no protection left. |
+| Delete those that have outlasted the wait | The verdict rests on a server's word. A wrong one would destroy an acknowledged write. |
+| Judge each write by its age | He fills the gap after 29 s, and parks another. |
+| **An allowance for each origin, which is never refilled** | Built. Streams are free, but keys are not. Only time in which no commit is missing counts, so a long catch-up costs an honest origin nothing. |
+
 ## Left as they were
 
 - **A ceiling on revocations.** A stolen administrator's token would fill one ceiling for all. One for each name would work, but is a new rule for the state, the layer and both

@@ -34,8 +34,9 @@ type Log[S State[S, L], L Layer] struct {
 	committed Vector         // at head
 	movedAt   map[Stream]CSN // a CSN by which each stream had reached its place in committed
 
-	tail   tail
-	parked map[Stream][]*Write // by Seq; see parked.go
+	tail    tail
+	parked  map[Stream][]*Write // by Seq; see parked.go
+	givenUp map[Stream]bool     // of those
 
 	// Readers see pinned if it is set, and else the head. Follower is nil while they are
 	// pinned, and until one of them looks.
@@ -63,6 +64,7 @@ func NewLog[S State[S, L], L Layer](rules Rules, empty S, own Stream, saved []*W
 		committed: Vector{},
 		movedAt:   map[Stream]CSN{},
 		tail:      newTail(),
+		givenUp:   map[Stream]bool{},
 		parked:    map[Stream][]*Write{},
 		changes:   newChangeCounter(own),
 	}

@@ -2,6 +2,7 @@ package bayou
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 )
@@ -13,6 +14,9 @@ import (
 // Until then the parked write is in no view. Other writes may depend on it, so they must
 // not reach the primary first; among replicas that are cut off together they may travel,
 // as long as the parked writes go ahead of them.
+
+// A parked stream can be given up. Its writes are kept, and still leave by Unpark, but until
+// then they hold nothing back, are not counted and go to no peer.
 
 // Park keeps writes that may not follow on from what is held, and returns the new ones.
 func (l *Log[S, L]) Park(writes []*Write) (fresh []*Write) {
@@ -51,7 +55,7 @@ func (l *Log[S, L]) findParked(n Name) (at int, known bool) {
 
 // Unpark moves into the tail the parked writes that now follow on from what is held.
 func (l *Log[S, L]) Unpark() {
-	if !l.HasParked() {
+	if len(l.parked) == 0 {
 		return
 	}
 	for _, s := range slices.Sorted(maps.Keys(l.parked)) { // the order decides which copy a retry finds
@@ -63,20 +67,50 @@ func (l *Log[S, L]) Unpark() {
 		}
 		if l.parked[s] = run; len(run) == 0 {
 			delete(l.parked, s)
+			delete(l.givenUp, s)
 		}
 	}
 }
 
-// HasParked reports whether any write is parked.
-func (l *Log[S, L]) HasParked() bool { return len(l.parked) > 0 }
+// HasParked reports whether any write is parked, and not given up.
+func (l *Log[S, L]) HasParked() bool { return len(l.parked) > len(l.givenUp) }
+
+// Parked yields the parked writes of each stream that is not given up, in order.
+func (l *Log[S, L]) Parked() iter.Seq[[]*Write] {
+	return func(yield func([]*Write) bool) {
+		if !l.HasParked() {
+			return
+		}
+		for _, s := range slices.Sorted(maps.Keys(l.parked)) {
+			if !l.givenUp[s] && !yield(l.parked[s]) {
+				return
+			}
+		}
+	}
+}
+
+// GiveUp stops waiting for what a stream's parked writes follow, if it has any.
+func (l *Log[S, L]) GiveUp(s Stream) {
+	if len(l.parked[s]) > 0 {
+		l.givenUp[s] = true
+	}
+}
+
+// GivenUp returns the named write if it is parked and given up, or else nil.
+func (l *Log[S, L]) GivenUp(n Name) *Write {
+	if i, known := l.findParked(n); known && l.givenUp[n.Stream] {
+		return l.parked[n.Stream][i]
+	}
+	return nil
+}
 
 // OfferParked returns the next parked writes that the peer has not been sent, within the
 // limits, and counts them as sent.
 func (l *Log[S, L]) OfferParked(p *Peer, writesMax, bytesMax int) (offer []*Write) {
 	quota := Quota{Writes: writesMax, Bytes: bytesMax}
-	for _, s := range slices.Sorted(maps.Keys(l.parked)) {
-		for _, w := range l.parked[s] {
-			if p.parked[w.Name] || w.Seq <= p.held[s] {
+	for run := range l.Parked() {
+		for _, w := range run {
+			if p.parked[w.Name] || w.Seq <= p.held[w.Stream] {
 				continue
 			}
 			if !quota.Admit(w) {

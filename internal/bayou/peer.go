@@ -70,7 +70,7 @@ func (l *Log[S, L]) Beyond(held Vector) (n int) {
 	for _, run := range l.uncommitted() {
 		n += len(beyond(run, held[run[0].Stream]))
 	}
-	for _, run := range l.parked {
+	for run := range l.Parked() {
 		n += len(run)
 	}
 	return n

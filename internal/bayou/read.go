@@ -24,7 +24,7 @@ func (l *Log[S, L]) ShownCommitted(n Name) bool {
 // ShownTentative counts the writes that are tentative at the shown point.
 func (l *Log[S, L]) ShownTentative() int {
 	n := l.tail.len
-	for _, run := range l.parked {
+	for run := range l.Parked() {
 		n += len(run)
 	}
 	return n

@@ -14,7 +14,8 @@ const retireCheckEvery = 200 * time.Millisecond
 
 // Retire runs a stopped replica, for no client, until every write in its folder is
 // committed, which means that a majority of voters has it on disk. If ctx ends first, it
-// returns how many are left. Writes that peers send meanwhile are theirs to look after.
+// returns how many are left. Writes that peers send meanwhile are theirs to look after, and
+// a thief's parked writes, which can never commit, are not waited for.
 //
 // A voter then has itself removed from the commit group, and fails if that is refused.
 func Retire(ctx context.Context, cfg Config) (left int, err error) {
@@ -79,7 +80,7 @@ func uncommitted(r *replica.Replica, names []bayou.Name) (count int) {
 	log, _ := r.Inspect()
 	committed := log.HeadVector()
 	for _, name := range names {
-		if name.Seq > committed[name.Stream] {
+		if name.Seq > committed[name.Stream] && !r.Bogus(name) {
 			count++
 		}
 	}

@@ -9,11 +9,12 @@ import (
 // The notes that a replica keeps beside its tentative writes. They outlive a history that is
 // set aside, and reach the disk with the tail's next flush.
 const (
-	noteMembers = "members" // the directory
-	noteKeys    = "keys"    // those that it has met
-	noteRoster  = "roster"  // except at a voter, whose shell keeps it
-	noteInStep  = "early"   // see Replica.inStepAtZero
-	noteCarried = "carried" // by site, the commit that the last file from there stated
+	noteMembers    = "members"    // the directory
+	noteKeys       = "keys"       // those that it has met
+	noteRoster     = "roster"     // except at a voter, whose shell keeps it
+	noteInStep     = "early"      // see Replica.inStepAtZero
+	noteCarried    = "carried"    // by site, the commit that the last file from there stated
+	noteDefaulters = "defaulters" // origins whose parked writes are given up
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
 	noteRevoked = "revoked"

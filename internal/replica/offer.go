@@ -71,8 +71,10 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 	if l.offering = r.offersTo(l); !l.offering {
 		return nil
 	}
-	if parked := r.log.OfferParked(l.peer, offerWritesMax, wire.BatchBytesMax); len(parked) > 0 {
-		return wire.Parked(parked)
+	if l.member.Role != wire.Voter { // which would end the link
+		if parked := r.log.OfferParked(l.peer, offerWritesMax, wire.BatchBytesMax); len(parked) > 0 {
+			return wire.Parked(parked)
+		}
 	}
 	if !l.greeted {
 		l.peer.Reached(l.helloCommit) // a guess, which its Hello may undo

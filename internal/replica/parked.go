@@ -6,20 +6,26 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
 // A parked write waits for a commit, and holds later writes back meanwhile. But a thief can
-// sign one that follows nothing, so the wait must end.
+// sign any number that follow nothing. So an origin is charged for the time that its writes
+// stay parked although no commit is missing. Once it has used up parkedPatience it is a
+// defaulter for good, and its parked writes are given up as they come.
 
-// parkedPatience is how long a replica is in touch before it gives up on parked writes.
+// parkedPatience is also how long a replica is in touch before parked writes hold nothing up.
 const parkedPatience = 30 * time.Second
 
-// parking is what a replica thinks of its parked writes.
+// parking is the accounts of the origins of parked writes. Each part holds at most keysMax.
 type parking struct {
-	lastAt time.Duration // when the newest came
-	inVain bool          // they have outlasted parkedPatience, so the next outage starts no new wait
+	charged    map[trust.KeyID]time.Duration
+	defaulters []trust.KeyID
 }
+
+func originOf(w *bayou.Write) trust.KeyID { return booking.AuthorOf(w.Body).Via.ID }
 
 func (r *Replica) receiveParked(writes wire.Parked) error {
 	if r.isVoter() {
@@ -28,9 +34,10 @@ func (r *Replica) receiveParked(writes wire.Parked) error {
 	if err := checkWrites(writes); err != nil {
 		return err
 	}
-	if fresh := r.log.Park(writes); len(fresh) > 0 {
-		r.parking = parking{lastAt: r.cfg.Now()}
-		r.keepReceived(fresh)
+	fresh := r.log.Park(writes)
+	r.keepReceived(fresh)
+	for _, w := range fresh {
+		r.giveUpIfInDefault(w)
 	}
 	return nil
 }
@@ -38,13 +45,50 @@ func (r *Replica) receiveParked(writes wire.Parked) error {
 // waitsForParked reports whether a write sent on this link now could commit before a
 // parked write that it depends on.
 func (r *Replica) waitsForParked(l *Link) bool {
-	return r.log.HasParked() && (r.isVoter() || l.member.Role == wire.Voter) && !r.parking.inVain && !r.longCaughtUp()
+	return r.log.HasParked() && (r.isVoter() || l.member.Role == wire.Voter) && !r.longCaughtUp()
 }
 
-func (r *Replica) judgeParked(now time.Duration) {
-	if r.log.HasParked() && now-r.parking.lastAt >= parkedPatience && r.longCaughtUp() {
-		r.parking.inVain = true
+// judgeParked charges origins for the time that has passed. It takes no laptop's word that
+// there are no more commits.
+func (r *Replica) judgeParked(passed time.Duration) {
+	if !r.log.HasParked() {
+		return
 	}
+	inVain, origins := r.caughtUp() && (r.seated() || r.hasServerForParent()), map[trust.KeyID]bool{}
+	for run := range r.log.Parked() {
+		if origin := originOf(run[0]); inVain && !origins[origin] {
+			origins[origin] = true
+			r.chargeForParking(origin, passed)
+		}
+		r.giveUpIfInDefault(run[0])
+	}
+}
+
+func (r *Replica) chargeForParking(origin trust.KeyID, d time.Duration) {
+	p := &r.parking
+	if len(p.charged) >= keysMax {
+		clear(p.charged)
+	}
+	p.charged[origin] += d
+	// It knows itself to be honest, so after a restart it gives its own writes another chance.
+	if p.charged[origin] >= parkedPatience && origin != r.cfg.Key && !slices.Contains(p.defaulters, origin) {
+		r.cfg.Log.Warn("giving up on a replica's parked writes, which follow nothing that was committed", "key", origin)
+		p.defaulters = append(p.defaulters[max(len(p.defaulters)+1-keysMax, 0):], origin)
+		r.saveNote(noteDefaulters, p.defaulters)
+		r.effects.FlushTail = true
+	}
+}
+
+func (r *Replica) giveUpIfInDefault(w *bayou.Write) {
+	if origin := originOf(w); r.parking.charged[origin] >= parkedPatience || slices.Contains(r.parking.defaulters, origin) {
+		r.log.GiveUp(w.Stream)
+	}
+}
+
+// Bogus reports whether the named write is another replica's, and parked in vain.
+func (r *Replica) Bogus(n bayou.Name) bool {
+	w := r.log.GivenUp(n)
+	return w != nil && originOf(w) != r.cfg.Key
 }
 
 func (r *Replica) caughtUp() bool { return !r.route.lost && r.head() >= r.horizon() }

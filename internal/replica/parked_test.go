@@ -79,3 +79,63 @@ func TestWriteParkedInVainDelaysOnlyOneReturn(t *testing.T) {
 		g.Effects()
 	}
 }
+
+func TestThiefsParkedWritesCostOneWaitInAll(t *testing.T) {
+	g := newLaptop(t)
+	park := func(origin string, stream bayou.Stream) {
+		w := &bayou.Write{Name: bayou.Name{Stream: stream, Seq: 9}, ID: "parked:1", Body: cancelVia(origin)}
+		g.must(g.Receive(g.greeted(thief), wire.Parked{w}))
+	}
+	// returnAfterParking returns how long a new write waits once the camp is in touch again.
+	returnAfterParking := func(origin string, stream bayou.Stream) time.Duration {
+		park(origin, stream)
+		own, began := fmt.Sprint("own:", stream), g.now
+		must(g.Submit(new(Session), []Submission{{ID: own, Body: cancelBody}}))
+		voter := g.greeted(office)
+		defer g.Effects()
+		defer g.Close(voter)
+		g.must(g.Receive(voter, wire.Status{Primary: office.Name}))
+		for {
+			waited := g.now - began
+			g.Effects()
+			g.Tick()
+			ids := g.offeredOn(voter)
+			if slices.Contains(ids, "parked:1") {
+				t.Fatal("a voter is sent a parked write, and will hang up")
+			}
+			if slices.Contains(ids, own) {
+				g.Tick()
+				return waited
+			}
+		}
+	}
+	if waited := returnAfterParking(thief.Name, 100); waited < parkedPatience*3/4 {
+		t.Errorf("the first was waited for for only %v", waited)
+	}
+	if waited := returnAfterParking(thief.Name, 101); waited > 0 {
+		t.Errorf("a second cost %v", waited)
+	}
+
+	must(g.tail.Flush())
+	g.Replica = must(New(g.cfg, g.tail, g.history))
+	g.must(g.Loaded())
+	if waited := returnAfterParking(thief.Name, 102); waited > 0 || !g.Bogus(bayou.Name{Stream: 100, Seq: 9}) {
+		t.Errorf("after a restart they cost %v", waited)
+	}
+	if waited := returnAfterParking("honest", 103); waited < parkedPatience*3/4 {
+		t.Errorf("another origin's was waited for for only %v", waited)
+	}
+}
+
+func TestLaptopsWordMakesNoParkedWriteBogus(t *testing.T) {
+	g, name := newLaptop(t), bayou.Name{Stream: 7, Seq: 9}
+	l := g.greeted(thief)
+	g.must(g.Receive(l, wire.Parked{{Name: name, ID: "parked:1", Body: cancelVia("honest")}}))
+	g.must(g.Receive(l, wire.Status{Hops: 2, Primary: office.Name}))
+	for g.now < 3*parkedPatience {
+		g.run()
+	}
+	if g.Bogus(name) {
+		t.Error("retire would not wait for it")
+	}
+}

@@ -143,6 +143,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster, started: now,
 		log:          bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
 		inquiries:    inquiries{answeredAt: now},
+		parking:      parking{charged: map[trust.KeyID]time.Duration{}},
 		conflicts:    new(conflictFeed),
 		route:        route{lostAt: now, lost: true},
 		accounts:     map[trust.KeyID]*account{},
@@ -151,7 +152,8 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	var members []wire.Member
 	if err := errors.Join(
 		loadNote(tail, noteMembers, &members), loadNote(tail, noteKeys, &r.keys),
-		loadNote(tail, noteInStep, &r.inStepAtZero), r.revocations.load(tail, saved),
+		loadNote(tail, noteInStep, &r.inStepAtZero), loadNote(tail, noteDefaulters, &r.parking.defaulters),
+		r.revocations.load(tail, saved),
 	); err != nil {
 		return nil, err
 	}

@@ -32,11 +32,11 @@ func (r *Replica) Tick() {
 	}
 	if r.loaded && now-r.plannedAt >= planEvery/2 {
 		r.keepAccounts(now, now-r.plannedAt)
+		r.judgeParked(now - r.plannedAt)
 		r.plannedAt = now
 		r.followPlan(r.policy.Plan(now, r.route.outOfTouch(now), r.linksForPolicy()))
 		r.report(now)
 		r.inquireIfDue(now)
-		r.judgeParked(now)
 		r.effects.Moved = r.effects.Moved || r.isVoter() && r.stranded() // for those waiting on Admits
 	}
 }
