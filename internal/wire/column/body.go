@@ -16,7 +16,12 @@ func (m *model) body(h *head, id string, target parsedID, from *sender) {
 	switch h.op {
 	case booking.Book:
 		m.needs(id, false)
-		if h.id != idCounted && h.needs > 0 {
+		switch {
+		case h.needs == 0: // it was rejected, and has been trimmed
+		case h.id == idCounted:
+			c := &from.key.client.memo
+			c.standing.add(m, c.counter)
+		default:
 			m.recentIDs.add(id, !m.decoding)
 		}
 		r.Crew = m.crew(from, r.Crew)

@@ -3,7 +3,8 @@
 // Each entry is taken apart into fields. A model, which both ends of a connection keep
 // in step, turns each field into a small number: its rank in a dictionary, or its
 // distance from a prediction. Numbers of one sort gather in a column, and a library
-// entropy-codes each column. The model learns all it knows from the connection itself.
+// entropy-codes each column, with a table that is kept for as long as it fits.
+// The model learns all it knows from the connection itself.
 //
 // Every field is described once, for both directions. A method such as
 //
@@ -46,6 +47,7 @@ type Encoder struct{ model *model }
 func (e *Encoder) AppendWrites(b []byte, ws []*bayou.Write) ([]byte, bool) {
 	return e.append(b, len(ws), func(m *model) {
 		for i := 0; i < len(ws) && m.err == nil; i++ {
+			m.earlier = ws[:i]
 			m.write(*ws[i])
 		}
 	})
@@ -91,6 +93,7 @@ func (d *Decoder) Writes(message []byte) ([]*bayou.Write, error) {
 		writes := make([]bayou.Write, count)
 		ws = make([]*bayou.Write, count)
 		for i := 0; i < count && m.err == nil; i++ {
+			m.earlier = ws[:i]
 			writes[i] = m.write(bayou.Write{})
 			ws[i] = &writes[i]
 		}

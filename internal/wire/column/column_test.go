@@ -79,6 +79,7 @@ func TestColumnsAreMuchSmallerThanRows(t *testing.T) {
 var oddIDs = []string{
 	"", "0", "00", "007", "a:0", "a:01", "a:10", "a:", "x1y2", "order12", "a:18446744073709551615", "a:18446744073709551616",
 	"123e4567-e89b-12d3-a456-426614174000", "123E4567-E89B-72D3-F456-426614174000", "123e4567-E89B-12d3-a456-426614174000",
+	"ffffffff-ffff-7fff-bfff-ffffffffffff",
 	"123e4567-e89b_12d3-a456-426614174000", "00000000-0000-0000-0000-000000000000", "\xff\x00", strings.Repeat("x", booking.IDMax),
 }
 
@@ -104,6 +105,7 @@ func oddRequests(id string) []booking.Request {
 			Token: booking.Credential{ID: booking.KeyID{7: 1}, Issuer: booking.KeyID{2}}, Via: booking.Credential{ID: booking.KeyID{3}, Issuer: booking.KeyID{2}},
 		}},
 		{Op: booking.Put},
+		{Op: booking.Put, Resource: booking.Resource{ID: id}},
 		{Op: booking.Put, Resource: booking.Resource{ID: "?", Kind: id, At: far, Tags: []string{id}}},
 	}
 }
@@ -120,6 +122,54 @@ func TestOddWritesGoAsColumns(t *testing.T) {
 		t.Error("refused")
 	}
 	new(link).carry(t, slices.Concat(asWrites(ws, len(ws)), asWrites(ws, 1))...)
+}
+
+func TestRetriesAreCheap(t *testing.T) {
+	for _, w := range []*workload{season(0), agency(t)} {
+		first := w.writes(w.away, 1000, 1)
+		var both []*bayou.Write
+		for batch := range slices.Chunk(first, 10) {
+			original := batch[0]
+			var r booking.Request
+			if err := r.Decode(original.Body); err != nil {
+				t.Fatal(err)
+			}
+			r.By = booking.Author{Name: "elsewhere"}
+			name := bayou.Name{Seq: uint64(len(both) / 11)}
+			both = append(append(both, batch...), &bayou.Write{Name: name, Stamp: batch[9].Stamp, ID: original.ID, Body: r.Encode()})
+		}
+		if more := new(link).carry(t, wire.Writes(both)) - new(link).carry(t, wire.Writes(first)); more > 100*6 {
+			t.Errorf("100 retries took %d bytes", more)
+		}
+	}
+}
+
+func TestTimesInUUIDsAreCheap(t *testing.T) {
+	size := func(version int) int {
+		ws := make(wire.Writes, 1000)
+		for i := range ws {
+			millis := 0x0190_0000_0000 + i*700
+			id := fmt.Sprintf("%08x-%04x-%d000-8000-%012x", millis>>16, millis&0xffff, version, i)
+			ws[i] = &bayou.Write{ID: id, Body: new(booking.Request).Encode()}
+		}
+		return new(link).carry(t, ws)
+	}
+	if timed, random := size(7), size(4); timed > random-4*1000 {
+		t.Errorf("%d bytes in version 7, and %d in version 4", timed, random)
+	}
+}
+
+// One client books far more than is remembered of it, and cancels old and new bookings twice.
+func TestTargetsOfABusyClientArriveUnchanged(t *testing.T) {
+	var ws []*bayou.Write
+	for i := range 30_000 {
+		r := booking.Request{Needs: []booking.Need{{Resource: "T-1"}}}
+		if i%10 >= 8 {
+			r = booking.Request{Op: booking.Cancel, Booking: fmt.Sprint("a:", i/10*7919%i)}
+		}
+		ws = append(ws, &bayou.Write{ID: fmt.Sprint("a:", i), Body: r.Encode()})
+	}
+	new(link).carry(t, asWrites(ws, 2048)...)
 }
 
 func TestWhatColumnsRefuseGoesAsRows(t *testing.T) {
@@ -173,14 +223,16 @@ func TestEveryCutOfAMessageIsRefused(t *testing.T) {
 }
 
 func TestHostileMessagesAreRefused(t *testing.T) {
-	const oneEntry, fresh, repeat = 2, 1, 1
-	repeated := func(n uint64) []byte { return append(binary.AppendUvarint(nil, n<<2|repeat), 0) }
+	const oneEntry, fresh, repeat, keptCode = 2, 1, 1, 4
+	repeated := func(n uint64) []byte { return append(binary.AppendUvarint(nil, n<<3|repeat), 0) }
 	for name, message := range map[string][]byte{
 		"no model yet":       {0, 0},
 		"too many entries":   append(binary.AppendUvarint(nil, (bayou.RangeSize+1)<<1|fresh), 0),
 		"unknown column":     binary.AppendUvarint([]byte{fresh}, 1<<63),
-		"unknown term":       {oneEntry | fresh, 1, 1 << 2, 9},
+		"unknown term":       {oneEntry | fresh, 1, 1 << 3, 9},
 		"spare symbols":      slices.Concat([]byte{fresh, 1}, repeated(1)),
+		"unknown method":     {oneEntry | fresh, 1, 1<<3 | 7, 0},
+		"no code yet":        {oneEntry | fresh, 1, 1<<3 | keptCode, 1},
 		"spare bits":         {fresh, 0, 0},
 		"a huge column":      slices.Concat([]byte{fresh, 1}, repeated(1<<40)),
 		"many large columns": slices.Concat([]byte{fresh, 0x7f}, slices.Repeat(repeated(3<<20), 7)),

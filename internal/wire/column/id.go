@@ -16,7 +16,7 @@ const (
 	idUUID                  // in lower case
 	idCapitalUUID
 	idText
-	idRecent // a target only: one of the last IDs without a counter
+	idRecent // of a target, one of the last IDs without a counter; of a write, a retry's
 )
 
 // A parsedID is an ID as the encoder sees it.
@@ -86,11 +86,13 @@ func (m *model) id(form idForm, id parsedID, from *sender) string {
 func (m *model) target(form idForm, id parsedID, from *sender) string {
 	switch form {
 	case idCounted:
-		c, col := m.clients.code(m, colTargetClient, id.client, from.key.client, (*model).spell), colOtherTarget
+		c := m.clients.code(m, colTargetClient, id.client, from.key.client, (*model).spell)
 		if c == from.key.client {
-			col = colOwnTarget
+			if counter, ok := c.memo.standing.code(m, id.number); ok {
+				return m.counted(id, c, counter)
+			}
 		}
-		return m.counted(id, c, m.near(col, c.memo.counter, id.number))
+		return m.counted(id, c, m.near(colOtherTarget, c.memo.counter, id.number))
 	case idRecent:
 		text, ok := m.recentIDs.back(m.number(colRecentTarget, id.number))
 		m.require(ok, "no such recent ID")
@@ -119,11 +121,20 @@ func (m *model) uncounted(form idForm, id parsedID) string {
 	return text
 }
 
-// uuid puts the version and the variant into a column. The other 122 bits are noise.
+// uuid puts the version and the variant into a column. The other 122 bits are noise,
+// unless the version says that the first 48 are a time.
 func (m *model) uuid(u booking.UUID) booking.UUID {
+	const timedVersion = 7
 	high, low := binary.BigEndian.Uint64(u[:8]), binary.BigEndian.Uint64(u[8:])
 	fixed := uint64(m.symbol(colUUID, u[6]>>4<<2|u[8]>>6))
-	binary.BigEndian.PutUint64(u[:8], m.bits(high>>16, 48)<<16|(fixed>>2&0xf)<<12|m.bits(high, 12))
+	first := high >> 16
+	if fixed>>2 == timedVersion {
+		first = m.near(colUUIDTime, m.lastUUIDTime, first)
+		m.lastUUIDTime = first
+	} else {
+		first = m.bits(first, 48)
+	}
+	binary.BigEndian.PutUint64(u[:8], first<<16|(fixed>>2&0xf)<<12|m.bits(high, 12))
 	binary.BigEndian.PutUint64(u[8:], fixed<<62|m.bits(low, 62))
 	return u
 }

@@ -12,6 +12,7 @@ import (
 type model struct {
 	*sheet      // the message at hand
 	learned int // bytes in dictionaries
+	tables  [columnCount]table
 
 	heads      dictionary[head, struct{}]
 	streams    dictionary[bayou.Stream, streamMemo]
@@ -23,17 +24,19 @@ type model struct {
 	kinds      dictionary[string, kindMemo]
 	lengths    dictionary[booking.Minute, struct{}]
 	labels     names // names, crews, incidents, kinds and tags
+	stems      names // resources' names, less the numbers that end them
 	conditions names
 	words      names
 
-	lastStream *stream
-	lastSender *sender
-	lastStamp  bayou.Stamp
-	lastPlace  booking.Point
-	usualStart int64    // a slow average, in minutes
-	noKind     kindMemo // for resources whose kind is not known
-	recentIDs  recentIDs
-	bookings   bookings
+	lastStream   *stream
+	lastSender   *sender
+	lastStamp    bayou.Stamp
+	lastPlace    booking.Point
+	lastUUIDTime uint64
+	usualStart   int64    // a slow average, in minutes
+	noKind       kindMemo // for resources whose kind is not known
+	recentIDs    recentIDs
+	bookings     bookings
 
 	// The entry at hand, and room to build its rows.
 	request booking.Request
@@ -79,7 +82,7 @@ func (m *model) spellHead(h head) head {
 		form:    bayou.Form(m.count(colRare, int(h.form), int(bayou.Notice))),
 		op:      booking.Op(m.count(colRare, int(h.op), int(booking.Revoke))),
 		needs:   uint8(m.count(colRare, int(h.needs), booking.NeedsMax)),
-		id:      idForm(m.count(colRare, int(h.id), int(idText))),
+		id:      idForm(m.count(colRare, int(h.id), int(idRecent))),
 		target:  idForm(m.count(colRare, int(h.target), int(idRecent))),
 		author:  authorForm(m.count(colRare, int(h.author), int(authorAbsent))),
 		noted:   m.flag(colRare, h.noted),
@@ -99,12 +102,17 @@ func (m *model) outline(e *bayou.Entry) (h head, id, target parsedID) {
 	}
 	r := &m.request
 	m.require(r.Decode(e.Body) == nil, "a malformed body")
+	h.author = formOf(r.By)
+	if back := m.findOriginal(e.ID, e.Body); back > 0 {
+		h.id = idRecent
+		return h, parsedID{form: idRecent, number: uint64(back)}, target
+	}
 	id = parseID(e.ID)
 	if r.Op == booking.Amend || r.Op == booking.Cancel {
 		target = m.parseTarget(r.Booking)
 	}
 	h.op, h.needs, h.id, h.target = r.Op, uint8(len(r.Needs)), id.form, target.form
-	h.author, h.noted = formOf(r.By), r.Note != ""
+	h.noted = r.Note != ""
 	return h, id, target
 }
 
@@ -158,9 +166,13 @@ func (m *model) entry(e bayou.Entry) bayou.Entry {
 	e.Form = h.form
 
 	m.wanted = m.wanted[:0]
-	if h.form == bayou.Notice {
+	switch {
+	case h.form == bayou.Notice:
 		m.lastStream = m.streams.code(m, colNoticeStream, e.Stream, m.lastStream, (*model).spellStream)
-	} else {
+	case h.id == idRecent:
+		m.sender(&h, e.Stream, id)
+		e.ID, e.Body = m.retry(int(id.number))
+	default:
 		from := m.sender(&h, e.Stream, id)
 		e.ID = m.id(h.id, id, from)
 		m.body(&h, e.ID, target, from)

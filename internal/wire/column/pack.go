@@ -15,11 +15,13 @@ import (
 // A packed sheet is a mask of the columns in use, each of those, and then the noise.
 // A column is a varint of a size and a method, and what that method makes of it.
 const (
-	methodPlain  = iota // that many symbols
-	methodRepeat        // one symbol, which stands for that many
-	methodFSE           // that many bytes
-	methodZstd          // likewise
-	methodBits   = 2
+	methodPlain    = iota // that many symbols
+	methodRepeat          // one symbol, which stands for that many
+	methodFSE             // that many bytes
+	methodZstd            // likewise
+	methodKeptCode        // likewise, in the Huffman code of the column's table
+	methodNewCode         // likewise, after a new code for that table
+	methodBits     = 3
 )
 
 const (
@@ -51,49 +53,51 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func (s *sheet) pack(b []byte) []byte {
+func (m *model) pack(b []byte) []byte {
 	var used uint64
 	total := 0
 	for col := range columnCount {
-		if n := len(s.columns[col].symbols); n > 0 {
+		if n := len(m.columns[col].symbols); n > 0 {
 			used, total = used|1<<col, total+n
 		}
 	}
-	if s.require(total <= symbolsMax, "too many symbols"); s.err != nil {
+	if m.require(total <= symbolsMax, "too many symbols"); m.err != nil {
 		return nil
 	}
-	s.bits(0, 7) // pushes out the last byte
-	b = binary.AppendUvarint(slices.Grow(b, total/2+len(s.noise)), used)
+	m.bits(0, 7) // pushes out the last byte
+	b = binary.AppendUvarint(slices.Grow(b, total/2+len(m.noise)), used)
 	for col := range columnCount {
 		if used&(1<<col) != 0 {
-			b = s.packColumn(b, col)
+			b = m.packColumn(b, col)
 		}
 	}
-	return append(b, s.noise...)
+	return append(b, m.noise...)
 }
 
-func (s *sheet) packColumn(b []byte, col column) []byte {
-	symbols := s.columns[col].symbols
+func (m *model) packColumn(b []byte, col column) []byte {
+	symbols := m.columns[col].symbols
 	if bytes.Count(symbols, symbols[:1]) == len(symbols) {
 		return append(binary.AppendUvarint(b, uint64(len(symbols)<<methodBits|methodRepeat)), symbols[0])
 	}
 	method, best := methodPlain, symbols
-	if len(symbols) >= fseSymbolsMin {
-		if coded, err := fse.Compress(symbols, &s.fse); err == nil { // or else it is no smaller
-			method, best = methodFSE, coded
-		}
-	}
 	if col == colText && len(symbols) >= zstdSymbolsMin {
 		if coded := compressor().EncodeAll(symbols, nil); len(coded) < len(best) {
 			method, best = methodZstd, coded
 		}
 	}
+	if coded, how := m.tables[col].compress(symbols, len(best), &m.huffman); coded != nil {
+		method, best = how, coded
+	} else if len(symbols) >= fseSymbolsMin {
+		if coded, err := fse.Compress(symbols, &m.fse); err == nil && len(coded) < len(best) {
+			method, best = methodFSE, coded
+		}
+	}
 	return append(binary.AppendUvarint(b, uint64(len(best)<<methodBits|method)), best...)
 }
 
-func (s *sheet) unpack(b []byte) {
+func (m *model) unpack(b []byte) {
 	used, n := binary.Uvarint(b)
-	if s.require(n > 0 && used < 1<<columnCount, "a bad mask"); s.err != nil {
+	if m.require(n > 0 && used < 1<<columnCount, "a bad mask"); m.err != nil {
 		return
 	}
 	b = b[n:]
@@ -102,20 +106,20 @@ func (s *sheet) unpack(b []byte) {
 		if used&(1<<col) == 0 {
 			continue
 		}
-		c := &s.columns[col]
-		if c.symbols, b, s.err = s.unpackColumn(c.symbols, b); s.err != nil {
+		c := &m.columns[col]
+		if c.symbols, b, m.err = m.unpackColumn(col, b); m.err != nil {
 			return
 		}
 		room -= len(c.symbols)
-		if s.require(room >= 0, "too many symbols"); s.err != nil {
+		if m.require(room >= 0, "too many symbols"); m.err != nil {
 			return
 		}
 	}
-	s.noise = append(s.noise, b...)
+	m.noise = append(m.noise, b...)
 }
 
-// unpackColumn appends the column that leads b to symbols, and returns the rest of b.
-func (s *sheet) unpackColumn(symbols, b []byte) (_, rest []byte, err error) {
+// unpackColumn returns the symbols of the column that leads b, and the rest of b.
+func (m *model) unpackColumn(col column, b []byte) (symbols, rest []byte, err error) {
 	header, n := binary.Uvarint(b)
 	if n <= 0 || header>>methodBits > symbolsMax {
 		return nil, nil, errors.New("a bad column header")
@@ -129,14 +133,21 @@ func (s *sheet) unpackColumn(symbols, b []byte) (_, rest []byte, err error) {
 		return nil, nil, errors.New("a column is cut short")
 	}
 	payload, rest := b[n:n+length], b[n+length:]
+	symbols = m.columns[col].symbols
 	switch method {
+	case methodPlain:
 	case methodRepeat:
 		payload = bytes.Repeat(payload, size)
 	case methodFSE:
-		s.fse.DecompressLimit = symbolsMax
-		payload, err = fse.Decompress(payload, &s.fse)
+		m.fse.DecompressLimit = symbolsMax
+		payload, err = fse.Decompress(payload, &m.fse)
 	case methodZstd:
 		payload, err = decompressor().DecodeAll(payload, nil)
+	case methodKeptCode, methodNewCode:
+		symbols, err = m.tables[col].decompress(symbols, payload, int(method), &m.huffman)
+		return symbols, rest, err
+	default:
+		err = errors.New("an unknown method")
 	}
 	return append(symbols, payload...), rest, err
 }

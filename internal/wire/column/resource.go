@@ -3,6 +3,7 @@ package column
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"emberline/internal/booking"
 )
@@ -54,7 +55,21 @@ func (c *circle) merge(other *circle) {
 }
 
 func (m *model) resource(col column, id string, guess *resource) *resource {
-	return m.resources.code(m, col, id, guess, (*model).spell)
+	return m.resources.code(m, col, id, guess, (*model).spellResource)
+}
+
+// spellResource sets apart the number that ends most names in a fleet.
+func (m *model) spellResource(name string) string {
+	stem, number := name, uint64(0) // counted from 1
+	if id := parseID(name); id.form == idCounted && id.number+1 != 0 {
+		stem, number = id.client, id.number+1
+	}
+	name = m.stems.code(m, colStem, stem, nil, (*model).spell).key
+	if number = m.number(colResourceNumber, number); number > 0 {
+		name += strconv.FormatUint(number-1, 10)
+	}
+	m.learned += len(name)
+	return name
 }
 
 // alternative codes a resource that is named beside wanted.

@@ -14,8 +14,9 @@ type (
 	// A client is the part of an ID before its counter.
 	client     = term[string, clientMemo]
 	clientMemo struct {
-		counter uint64
-		author  *author
+		counter  uint64
+		author   *author
+		standing standing
 	}
 
 	// A sender is a client, the author it writes as, and the replica it writes to. These

@@ -7,7 +7,9 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/fse"
+	"github.com/klauspost/compress/huff0"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 )
 
@@ -16,14 +18,17 @@ import (
 type column uint8
 
 const (
-	colHead column = iota
+	colNarrow column = iota // all of a short message
+	colHead
 	colSender
 	colNoticeStream
 	colSeq
 	colTick
 	colStampCounter
 	colIDStep
+	colRetry
 	colUUID
+	colUUIDTime
 	colTargetClient
 	colOwnTarget
 	colOtherTarget
@@ -31,6 +36,8 @@ const (
 	colResource
 	colAmendedResource
 	colFoundResource
+	colStem
+	colResourceNumber
 	colSeat
 	colHour
 	colMinute
@@ -69,9 +76,12 @@ const (
 // shrink. After its first failure it yields zeros, so that callers check only once.
 type sheet struct {
 	decoding bool
-	narrow   bool // everything goes into the first column
+	narrow   bool // everything goes into colNarrow
 	err      error
 	carried  int // bytes of IDs, bodies and verdicts
+
+	earlier   []*bayou.Write // those before the write at hand; nil among commits
+	originals originals
 
 	columns [columnCount]struct {
 		symbols []byte
@@ -82,7 +92,8 @@ type sheet struct {
 	pending   uint64 // bits on their way to or from noise
 	pendingN  int
 
-	fse fse.Scratch
+	fse     fse.Scratch
+	huffman huff0.Scratch
 }
 
 // Sheets are shared, since a connection needs one only while it codes a message.
@@ -101,7 +112,7 @@ func (m *model) borrowSheet(entries int, decoding bool) {
 
 // returnSheet keeps for reuse only a sheet that no failure may have bloated.
 func (m *model) returnSheet() {
-	if m.err == nil {
+	if m.earlier = nil; m.err == nil {
 		sheets.Put(m.sheet)
 	}
 	m.sheet = nil
@@ -124,7 +135,7 @@ func (s *sheet) drained() bool {
 
 func (s *sheet) symbol(col column, v byte) byte {
 	if s.narrow {
-		col = 0
+		col = colNarrow
 	}
 	c := &s.columns[col]
 	if !s.decoding {
