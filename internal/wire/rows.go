@@ -13,12 +13,12 @@ import (
 //
 //	writes  = count, write...
 //	write   = stream, seq, stamp less the one before, ID, body
-//	block   = first, digest, seal, count, entry...
-//	entry   = form, stream, seq, verdict, and by its form
-//	          Full: ID, body    Trimmed: ID, body, print    Notice: nothing
+//	block   = first, digest, seal, count, entry..., the print of each Trimmed entry
+//	entry   = form, name, verdict, and unless it is a Notice: ID, body
+//	name    = 0, stream, seq; or n, for the next write in the stream of the nth such name
 
 const (
-	rowBytesMin = 11      // the shortest row, which is a notice
+	rowBytesMin = 3       // the shortest row, which is a notice
 	csnMax      = 1 << 62 // keeps arithmetic on a peer's CSNs from overflowing
 )
 
@@ -58,16 +58,19 @@ func appendBlockRows(rows []byte, b bayou.Block) []byte {
 	rows = binary.AppendUvarint(rows, uint64(b.First))
 	rows = b.Seal.Append(append(rows, b.Digest[:]...))
 	rows = binary.AppendUvarint(rows, uint64(len(b.Entries)))
+	names := nameWriter{numbers: map[bayou.Stream]int{}}
 	for i := range b.Entries {
 		e := &b.Entries[i]
 		rows = append(rows, byte(e.Form))
-		rows = appendName(rows, e.Name)
+		rows = names.append(rows, e.Name)
 		rows = appendText(rows, e.Verdict)
 		if e.Form != bayou.Notice {
 			rows = appendText(rows, e.ID)
 			rows = appendText(rows, e.Body)
 		}
-		if e.Form == bayou.Trimmed {
+	}
+	for i := range b.Entries { // apart, or their noise would spoil the code for all other bytes
+		if e := &b.Entries[i]; e.Form == bayou.Trimmed {
 			rows = binary.BigEndian.AppendUint32(rows, e.Print)
 		}
 	}
@@ -86,13 +89,15 @@ func readBlockRows(rows string) (bayou.Block, error) {
 		if e.Form > bayou.Notice {
 			return b, fmt.Errorf("unknown form %d", e.Form)
 		}
-		e.Name = r.name()
+		e.Name = r.nextName()
 		e.Verdict = r.text()
 		if e.Form != bayou.Notice {
 			e.ID = r.text()
 			e.Body = r.text()
 		}
-		if e.Form == bayou.Trimmed {
+	}
+	for i := range b.Entries {
+		if e := &b.Entries[i]; e.Form == bayou.Trimmed {
 			e.Print = uint32(r.fixed(4))
 		}
 	}
@@ -118,6 +123,23 @@ func appendName(rows []byte, n bayou.Name) []byte {
 	return binary.AppendUvarint(binary.BigEndian.AppendUint64(rows, uint64(n.Stream)), n.Seq)
 }
 
+// A nameWriter spells each stream out once in a block. That takes fewer bytes, and less time,
+// than leaving zstd to find it again in every row.
+type nameWriter struct {
+	numbers map[bayou.Stream]int // from 1
+	seqs    []uint64             // the last of each
+}
+
+func (w *nameWriter) append(rows []byte, name bayou.Name) []byte {
+	if n := w.numbers[name.Stream]; n > 0 && w.seqs[n-1]+1 == name.Seq {
+		w.seqs[n-1]++
+		return binary.AppendUvarint(rows, uint64(n))
+	}
+	w.seqs = append(w.seqs, name.Seq)
+	w.numbers[name.Stream] = len(w.seqs)
+	return appendName(append(rows, 0), name)
+}
+
 func appendText(rows []byte, s string) []byte {
 	return append(binary.AppendUvarint(rows, uint64(len(s))), s...)
 }
@@ -125,8 +147,9 @@ func appendText(rows []byte, s string) []byte {
 // A rowReader cuts fields off the front of some rows. After its first error it yields
 // zeros, so that callers check only once, with end.
 type rowReader struct {
-	rest string
-	err  error
+	rest  string
+	err   error
+	names []bayou.Name // the last of each stream that a block has spelled out
 }
 
 func (r *rowReader) fail(err error) {
@@ -178,6 +201,20 @@ func (r *rowReader) text() string { return r.take(r.uvarint()) }
 func (r *rowReader) name() bayou.Name {
 	stream := bayou.Stream(r.fixed(8))
 	return bayou.Name{Stream: stream, Seq: r.uvarint()}
+}
+
+// nextName is the inverse of nameWriter.append.
+func (r *rowReader) nextName() bayou.Name {
+	switch n := r.uvarint(); {
+	case n == 0:
+		r.names = append(r.names, r.name())
+		return r.names[len(r.names)-1]
+	case n <= uint64(len(r.names)):
+		r.names[n-1].Seq++
+		return r.names[n-1]
+	}
+	r.fail(errors.New("a name in no known stream"))
+	return bayou.Name{}
 }
 
 // count reads a number of rows that the rest could really hold.
