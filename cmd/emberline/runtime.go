@@ -8,12 +8,14 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/node"
 	"emberline/internal/trust"
 )
 
 // A gear is how the Go runtime trades speed for thrift. GOGC and GOMAXPROCS in the
-// environment override it. journal/laptop-cost.md has the measurements.
+// environment override it. journal/laptop-cost.md and journal/applying-a-flood.md have the
+// measurements.
 type gear struct {
 	gcPercent int
 	procsMax  int
@@ -25,17 +27,24 @@ var (
 	// The heap is mostly calendars without pointers, which cost the collector little to
 	// mark. Letting it double between collections, as Go does, would only waste memory.
 	working = gear{gcPercent: 25, procsMax: 4}
+	// A long tail is all pointers, and each collection has to follow them. The further room
+	// is given back once the work is done.
+	towing = gear{gcPercent: 50, procsMax: 4}
 	// A laptop that only keeps up sleeps between messages. A second processor would be
 	// woken for each of them, and find nothing to do.
 	cruising = gear{gcPercent: 15, procsMax: 1}
 )
 
 const (
-	// A laptop cruises once it has allocated less than this for some checks in a row.
+	// A replica is calm once it has allocated less than this for some checks in a row.
 	// Catching up, long replays and eager clients all take several times as much.
-	cruiseBytesPerCheck = 8 << 20
-	cruiseChecks        = 5
+	calmBytesPerCheck = 8 << 20
+	// On a slow or crowded machine a flood allocates no faster than that, but shows in commits.
+	calmCommitsPerCheck = 4096
+	calmChecks          = 5
 	gearCheckEvery      = 500 * time.Millisecond
+	// longTailBytes of the heap have pointers in them with about 100,000 tentative writes.
+	longTailBytes = 32 << 20
 )
 
 func (g gear) engage() {
@@ -61,35 +70,82 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 			return
 		}
 	}
+	box := gearbox{laptop: role == trust.Laptop, gear: working, checked: readGauges(n)}
 	working.engage()
-	if role != trust.Laptop {
-		return
-	}
 
 	checks := time.NewTicker(gearCheckEvery)
 	defer checks.Stop()
-	for calm, before := 0, allocatedBytes(); ; {
+	// A flood sets off a collection long before the next check, and one processor would lag it.
+	for collected := nextCollection(); ; {
+		before := box.gear
 		select {
 		case <-checks.C:
+			box.check(readGauges(n))
+		case <-collected:
+			collected = nextCollection()
+			box.shiftUp(readGauges(n))
 		case <-ctx.Done():
 			return
 		}
-		now := allocatedBytes()
-		if now-before > cruiseBytesPerCheck {
-			if calm >= cruiseChecks {
-				working.engage()
-			}
-			calm = 0
-		} else if calm++; calm == cruiseChecks {
-			debug.FreeOSMemory()
-			cruising.engage()
+		if box.gear == before {
+			continue
 		}
-		before = now
+		if box.calm == calmChecks {
+			debug.FreeOSMemory()
+		}
+		box.gear.engage()
 	}
 }
 
-func allocatedBytes() uint64 {
-	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	metrics.Read(sample)
-	return sample[0].Value.Uint64()
+// A gearbox chooses the gear by the work that it sees.
+type gearbox struct {
+	laptop  bool
+	gear    gear
+	checked gauges // at the last check
+	calm    int    // checks in a row
+}
+
+func (b *gearbox) check(now gauges) {
+	if !b.shiftUp(now) {
+		b.calm = min(b.calm+1, calmChecks)
+	}
+	b.checked = now
+	switch {
+	case b.calm < calmChecks:
+	case b.laptop:
+		b.gear = cruising
+	default:
+		b.gear = working
+	}
+}
+
+// shiftUp reports whether the time since the last check has been busy, and if so takes the gear for that.
+func (b *gearbox) shiftUp(now gauges) bool {
+	if now.allocated-b.checked.allocated <= calmBytesPerCheck && now.commit <= b.checked.commit+calmCommitsPerCheck {
+		return false
+	}
+	if b.calm, b.gear = 0, working; now.withPointers >= longTailBytes {
+		b.gear = towing
+	}
+	return true
+}
+
+// gauges are what a gearbox goes by.
+type gauges struct {
+	commit       bayou.CSN
+	allocated    uint64 // bytes, ever
+	withPointers uint64 // bytes of the heap
+}
+
+func readGauges(n *node.Node) gauges {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(samples)
+	return gauges{n.Status().Received, samples[0].Value.Uint64(), samples[1].Value.Uint64()}
+}
+
+// nextCollection returns a channel that the next collection closes.
+func nextCollection() <-chan struct{} {
+	done := make(chan struct{})
+	runtime.AddCleanup(new(*byte), func(done chan struct{}) { close(done) }, done)
+	return done
 }

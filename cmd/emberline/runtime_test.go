@@ -1,0 +1,42 @@
+package main
+
+import "testing"
+
+func TestGearsFollowTheWork(t *testing.T) {
+	for laptop, atRest := range map[bool]gear{true: cruising, false: working} {
+		box, now := gearbox{laptop: laptop, gear: working}, gauges{}
+		expect := func(when string, want gear) {
+			t.Helper()
+			if box.gear != want {
+				t.Errorf("laptop %v, %s: in gear %+v, want %+v", laptop, when, box.gear, want)
+			}
+		}
+		rest := func(checks int) {
+			for range checks {
+				now.allocated += calmBytesPerCheck
+				box.shiftUp(now)
+				box.check(now)
+			}
+		}
+		flood := func() {
+			now.allocated += 2 * calmBytesPerCheck
+			box.shiftUp(now)
+		}
+
+		rest(calmChecks)
+		expect("calm", atRest)
+		flood()
+		expect("in a flood", working)
+		now.withPointers = longTailBytes
+		flood()
+		expect("in a flood, with a long tail", towing)
+		box.check(now)
+		rest(calmChecks - 1)
+		expect("in a lull", towing)
+		rest(1)
+		expect("calm, with a long tail", atRest)
+		now.commit += 2 * calmCommitsPerCheck
+		box.check(now)
+		expect("catching up slowly", towing)
+	}
+}
