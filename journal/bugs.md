@@ -53,12 +53,13 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | The command line advised `reset-session` after any 503, also that of a `handover` which took too long | it went by the status, and not by whether the problem names something `missing` | review | e542d51 |
 | `retire` refused to start with `wait = true` in the settings | its `--wait` was a duration, and everybody else's a switch. It is now `--timeout` | review | |
 | The laptops of a revoked server learnt of it only by a random visit, and never if the server said that all was well (P7) | nobody else spoke to them; see [revocation](revocation.md#telling-a-revoked-servers-laptops) | the independent check, then `stolen_server_test.go` | becc69f |
-| One parked write that followed nothing stopped its camp's upload for good (P7). We had it down as a delay of 30 s for each | when the wait ended, the write was offered to the voter, which hung up. The test of that wait had no voter to object; see [a thief at the seams](stolen-laptop.md#parked-writes-that-follow-nothing) | reading, then `TestCampOutlastsAParkedWriteThatFollowsNothing` | |
+| One parked write that followed nothing stopped its camp's upload for good (P7). We had it down as a delay of 30 s for each | when the wait ended, the write was offered to the voter, which hung up. The test of that wait had no voter to object; see [a thief at the seams](stolen-laptop.md#parked-writes-that-follow-nothing) | reading, then `TestCampOutlastsAParkedWriteThatFollowsNothing` | c8371ff |
+| With a revoked voter's key, any laptop could write in any name | a voter's signature was good for any stream, for ever; see [revocation](revocation.md#what-a-stolen-voter-has-vouched-for) | review, then `TestStolenVotersKeyVouchesForNothingThroughALaptop` | |
 
 ## Known, and not fixed
 
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
-- A revoked voter's key can still sign tentative writes for any stream. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
+- A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up a voter, or the link emulator, for about half a second.

@@ -91,6 +91,22 @@ With an honest one that was revoked during a cut, all four laptops had committed
 
 What is left: a server's word on addresses is fact, so a thief can hide the voters. Laptops would have to keep addresses that only a voter's signature can change.
 
+## What a stolen voter has vouched for
+
+A voter that has lost the primary passes others' writes on under its own signature. So its key and any laptop were enough to write as an administrator, even after its revocation. The
+trouble with refusing that signature is that an honest relay may have no other for a write, and takes no second copy of what it holds.
+
+| Option | |
+|-|-|
+| Refuse it from everybody | Weighed. Behind a camp server that holds such a write, that stream would never commit again. |
+| Take the write, and have the rules reject it | Weighed. It would still use up its place in an honest stream, and the real write would vanish. |
+| Relays drop such writes and fetch them again | Weighed. It is the whole cure, but nothing else ever leaves the tail uncommitted, and every view and link relies on that. |
+| Voters keep the origins' proofs | Weighed. They are sent one signature for each stream in a message, which is what keeps the upload [small](signed-writes.md). |
+| **Refuse it from laptops, once it is revoked with `issued`** | Built. An origin already turns from a laptop by way of which its writes don't commit. |
+
+In `TestHonestWriteGetsRoundARelayThatHasItFromAStolenVoter` the origin does so, and the test takes 24 s, of which 20 are the relay's credit. A voter that was only lost is revoked
+without `issued`, and then nothing is refused. The hole stays open through a camp server that is stolen too, or has not heard.
+
 ## Finding the key
 
 A revocation names a key, since a name must be usable again and a time would rest on clocks. Keys could travel with members' addresses,

@@ -24,7 +24,7 @@ the commit group. The log has a line already: the revocation's own commit. The c
 later. The API allows the other order, and a revoked primary then goes on sealing; so later seals are refused only from laptops, and no camp with a server can get stuck.
 
 We found no such line for tentative writes. A voter that has lost the primary signs others' writes, and relays keep only that signature. Refusing it would block those honest
-streams wherever such a relay is the way out. So that stays in [security.md](../docs/security.md#a-stolen-voter).
+streams wherever such a relay is the way out. We left it at first, and [later](revocation.md#what-a-stolen-voter-has-vouched-for) drew the same line as for seals.
 
 ## Parked writes that follow nothing
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"emberline/internal/booking"
 	"emberline/internal/origin"
 	"emberline/internal/wire"
 )
@@ -14,7 +15,13 @@ func (r *run) newSender(to wire.Role) *origin.Sender {
 
 // newChecker takes what the other side's certificate says.
 func (r *run) newChecker(from wire.Member) *origin.Checker {
-	return origin.NewChecker(r.proofs, r.self, from, func(err error) {
+	notary := r.proofs
+	// A server may hold honest writes that only a voter has signed, and be their only way out.
+	// Their origins get round a laptop by themselves.
+	if from.Role == wire.Laptop {
+		notary = origin.Distrusting(notary, func(key booking.KeyID) bool { return r.barred.Load().Signatures(key) })
+	}
+	return origin.NewChecker(notary, r.self, from, func(err error) {
 		r.cfg.Log.Warn("refusing the writes of a stream", "from", from.Name, "err", err)
 	})
 }

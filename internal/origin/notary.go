@@ -76,7 +76,7 @@ func (n identityNotary) Examine(p *bayou.Papers) (Mandate, error) {
 	if err != nil {
 		return Mandate{}, err
 	}
-	s := Mandate{Voter: signer.Role == trust.Voter, Signed: func(chain bayou.Digest, signature bayou.Signature) bool {
+	s := Mandate{Key: signer.KeyID(), Voter: signer.Role == trust.Voter, Signed: func(chain bayou.Digest, signature bayou.Signature) bool {
 		return signer.Signed(chainPurpose, chain[:], signature)
 	}}
 	if s.Voter {

@@ -42,6 +42,7 @@ type Own struct {
 
 // A Mandate is what sound papers show: whose writes a key may sign.
 type Mandate struct {
+	Key    booking.KeyID
 	Voter  bool           // the key is a voter's, and may sign for any author
 	Author booking.Author // otherwise it is the origin's, and may sign for this one
 	// Signed reports whether the key made a signature.

@@ -44,6 +44,11 @@ func (b *Barred) Replica(k Key) bool {
 	return b.finally(k.Credential) && !b.roster.Has(commit.Voter{Name: k.Name, Key: k.ID})
 }
 
+// Signatures reports whether a final revocation extends to what a key has signed.
+func (b *Barred) Signatures(key booking.KeyID) bool {
+	return b.finally(booking.Credential{Issuer: key})
+}
+
 func (b *Barred) finally(c booking.Credential) bool {
 	return b.final.Bars(&booking.Author{Via: c}) != booking.CauseNone
 }

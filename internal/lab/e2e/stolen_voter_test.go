@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/lab/cluster"
+	"emberline/internal/origin"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A formerVoter is a voter's key that has no seat.
+type formerVoter struct {
+	*lab
+	id *trust.Identity
+}
+
+func (l *lab) newFormerVoter() formerVoter {
+	id, err := l.authority().Enrol("former", trust.Voter)
+	l.must(err)
+	return formerVoter{l, id}
+}
+
+// vouch returns a write as a laptop holds it after getting it from the voter.
+func (v formerVoter) vouch(w bayou.Write) *bayou.Write {
+	keys := origin.NotaryOf(v.id)
+	w.Proof = nil
+	sent := origin.NewSender(keys, wire.Voter, wire.Laptop).Prove(wire.Writes{&w})
+	m, err := origin.NewChecker(keys, wire.Member{Role: wire.Laptop}, wire.Member{Role: wire.Voter}, v.must).Check(sent)
+	v.must(err)
+	return m.(wire.Writes)[0]
+}
+
+func (v formerVoter) revoke(id string, issued bool) {
+	office := v.at("voter-1")
+	v.submit(office, client.Write{ID: id, Revoke: &client.Revoke{Replica: v.id.KeyID().String(), Issued: issued}})
+	v.final(office, id)
+}
+
+func TestStolenVotersKeyVouchesForNothingThroughALaptop(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	voter, thief := l.newFormerVoter(), l.newForger("thief")
+	asAdmin := func(id string) *bayou.Write {
+		body := cancelBy(booking.Author{Name: "ada", Rights: booking.Admin}, "nothing:1")
+		return voter.vouch(bayou.Write{Name: bayou.Name{Stream: bayou.Stream(rand.Uint64()), Seq: 1}, Stamp: 1, ID: id, Body: body})
+	}
+	voter.revoke("admin:1", false)
+	thief.link("voter-1", wire.Writes{asAdmin("vouched:1")})
+	l.awaitWrite("voter-1", "vouched:1") // what it has signed stays good, so far
+
+	voter.revoke("admin:2", true)
+	l.settle()
+	for _, name := range l.running() {
+		thief.begin(rand.Uint64())
+		thief.link(name, wire.Writes{asAdmin("forged:1"), thief.next("after:"+name, 2)})
+		l.awaitWrite(name, "after:"+name)
+		l.expectNoWrite(name, "forged:1", "a stolen voter's word")
+	}
+}
+
+// The laptop that will hold the uplink has another's write only as the voter signed it.
+func TestHonestWriteGetsRoundARelayThatHasItFromAStolenVoter(t *testing.T) {
+	const relay, author = "camp-1-laptop-1", "camp-1-laptop-2"
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})
+	voter, courier := l.newFormerVoter(), l.newForger("courier")
+	l.must(errors.Join(l.Cut("camp-1"), l.Kill(campServer), l.Kill(relay)))
+	writes := bookFlights("e41", 2)
+	l.submit(l.at(author), writes[0])
+	vouched := voter.vouch(*courier.overhear(author))
+	l.must(l.Kill(author))
+	l.start(relay)
+	courier.link(relay, wire.Writes{vouched})
+	l.awaitWrite(relay, writes[0].ID)
+	l.start(author)
+	l.awaitLinked(author, relay, true)
+	l.submit(l.at(author), writes[1])
+
+	voter.revoke("admin:1", true)
+	l.must(l.Heal("camp-1"))
+	l.expectCommittedOnce(writes...)
+}

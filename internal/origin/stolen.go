@@ -1,0 +1,25 @@
+package origin
+
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// Distrusting returns a Notary for which no signature is good that a voter's key makes once
+// stolen reports it. That is asked each time, since a link may be older than the news.
+func Distrusting(n Notary, stolen func(booking.KeyID) bool) Notary { return distrusting{n, stolen} }
+
+type distrusting struct {
+	Notary
+	stolen func(booking.KeyID) bool
+}
+
+func (d distrusting) Examine(p *bayou.Papers) (Mandate, error) {
+	m, err := d.Notary.Examine(p)
+	if signed := m.Signed; err == nil && m.Voter {
+		m.Signed = func(chain bayou.Digest, signature bayou.Signature) bool {
+			return !d.stolen(m.Key) && signed(chain, signature)
+		}
+	}
+	return m, err
+}
