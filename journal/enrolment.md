@@ -27,6 +27,9 @@ It holds a 128-bit secret and a pin, and was 86 characters for a loopback addres
 which Go's library lacks. Enrolment uses the peers' port under its own ALPN name, so that a firewall needs no third port, and the API can stay on loopback.
 Invitations are files, so that `invite` needs no token and they outlive a restart.
 
+At first the newcomer only sent its public key, as a certificate for somebody else's key is of no use to it. That stopped being harmless when
+inviters began to [remember keys by name](revocation.md#finding-the-key). Since a4b9cf7 it signs its request.
+
 ## Who is a founder
 
 This is how it was while the voters were fixed (0f70da4 and 22c85be). Now `init` founds alone, and all others [join empty](changing-voters.md).

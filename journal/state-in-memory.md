@@ -73,4 +73,22 @@ On 5,000 resources, six kinds of write built to use up the budget took 25 to 106
 CEL's own cost limit is not enough. Conditions may not use `map()`, which can double a value at each
 link of a chain; map literals, whose order is random; or times, which depend on the machine's zones.
 A regular expression must be a small ASCII literal, and is charged by the size of its program.
-The slowest valid condition that we could write took 4.7 ms to compile, so compiling is charged too.
+The slowest valid condition that we could then write took 4.7 ms to compile, so compiling is charged too.
+
+### The type checker had no bound
+
+We had timed only conditions that pass, and applied our limits to the *checked* expression. But CEL checks types first, with no budget,
+and a map has two types in it, so `[{{a:a}:{a:a}}].all(a, …)` makes the type four times as large at each level. Fuzzing had not found it.
+One run each, on a busy machine:
+
+| Compiling | bytes | before | allocated | since a667a9d |
+|-|-|-|-|-|
+| nested maps, 5 levels | 130 | 56 ms | 8 MB | under 1 ms |
+| 6 levels | 153 | 219 ms | 45 MB | under 3 ms |
+| 7 levels; 512 bytes have room for 21 | 176 | 1,124 ms | 245 MB | under 2 ms |
+| lists over 50 deep, by way of two loops | 509 | 240 ms | 91 MB | under 2 ms |
+| a pattern of some 490 letters, repeated 1,000 times | 512 | 252 ms | 104 MB | under 1 ms |
+
+A deadline was weighed and not built: replicas would disagree on it, and the checker can't be interrupted. So a condition is now inspected as soon as it is
+parsed, and the language has no map type left to infer. Lists of lists went too. CEL charges a comparison by the outer length alone, and one
+valid write took 1.9 s on 5,000 resources. The worst that we have found since took 0.4 s, against the 0.1 s that the budget stands for.
