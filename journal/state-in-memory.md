@@ -91,4 +91,5 @@ One run each, on a busy machine:
 
 A deadline was weighed and not built: replicas would disagree on it, and the checker can't be interrupted. So a condition is now inspected as soon as it is
 parsed, and the language has no map type left to infer. Lists of lists went too. CEL charges a comparison by the outer length alone, and one
-valid write took 1.9 s on 5,000 resources. The worst that we have found since took 0.4 s, against the 0.1 s that the budget stands for.
+valid write took 1.9 s on 5,000 resources. It also joins lists lazily and for nothing, so comparing `tags + tags + …` took 1.5 s where
+resources had 32 tags. Joining and comparing now cost a unit for each item. The worst that we have found since, a pattern on a long text, took 0.1 to 0.2 s.

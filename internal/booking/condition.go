@@ -15,6 +15,7 @@ import (
 	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
 	lru "github.com/hashicorp/golang-lru/v2"
 )
 
@@ -129,8 +130,8 @@ func compileError(issues *cel.Issues) error {
 	return fmt.Errorf("doesn't compile: %s", issues.Errors()[0].Message)
 }
 
-// conditionCosts tells CEL what it can't know: how large a resource may be, and that a
-// short regular expression may be a long program.
+// conditionCosts tells CEL what it can't know: how large a resource may be, that a
+// short regular expression may be a long program, and what lists really cost.
 type conditionCosts struct {
 	patternSize int // of the largest in the condition
 }
@@ -148,15 +149,31 @@ func (conditionCosts) EstimateCallCost(_, _ string, _ *cost.AstNode, _ []cost.As
 	return nil
 }
 
-// CallCost implements cost.ActualCostEstimator.
-func (c conditionCosts) CallCost(function, _ string, args []ref.Val, _ ref.Val) *uint64 {
-	if function != overloads.Matches || len(args) == 0 {
+// CallCost implements cost.ActualCostEstimator. Nil leaves CEL's own figure.
+func (c conditionCosts) CallCost(function, _ string, args []ref.Val, result ref.Val) *uint64 {
+	if len(args) == 0 {
 		return nil
 	}
-	const instructionsPerUnit = 8
-	text, _ := args[0].(types.String)
-	units := uint64(1 + (len(text)+1)*c.patternSize/instructionsPerUnit)
-	return &units
+	switch function {
+	case overloads.Matches:
+		const instructionsPerUnit = 8
+		text, _ := args[0].(types.String)
+		return new(uint64(1 + (len(text)+1)*c.patternSize/instructionsPerUnit))
+	case operators.Add: // joins lists lazily, and then every reading of an item pays for it
+		return listCost(result)
+	case operators.Equals, operators.NotEquals:
+		return listCost(args[0])
+	}
+	return nil
+}
+
+// listCost is a unit for each item, or nil if v is no list.
+func listCost(v ref.Val) *uint64 {
+	list, ok := v.(traits.Lister)
+	if !ok {
+		return nil
+	}
+	return new(1 + uint64(list.Size().(types.Int)))
 }
 
 // A candidate is a resource as a condition sees it.

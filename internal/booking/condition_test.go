@@ -85,6 +85,19 @@ func TestCompilingIsBounded(t *testing.T) {
 	}
 }
 
+func TestListsAreChargedByTheItem(t *testing.T) {
+	c := candidate{Resource: &Resource{Tags: slices.Repeat([]string{"foam"}, TagsMax)}}
+	for source, items := range map[string]int{
+		`tags == tags`:                 TagsMax,
+		`size(tags + tags + tags) > 0`: 5 * TagsMax,
+		`tags.filter(t, true) == tags`: TagsMax,
+	} {
+		if ok, cost := conditionFor(source).admits(&c); !ok || cost < items {
+			t.Errorf("%s: got %v for %d, want true for at least %d", source, ok, cost, items)
+		}
+	}
+}
+
 // wideFleet has 5,000 tenders, all within the largest radius of T-14.
 func wideFleet() *State {
 	s := NewState()
