@@ -270,10 +270,14 @@ func segmentOf(ws []*bayou.Write) segment {
 
 // edits come in an order that owes nothing to maps, so that a simulation repeats.
 func (b tailBatch) edits() []Edit {
-	edits := make([]Edit, 0, len(b.forgotten)+len(b.segments)+len(b.notes))
+	edits := make([]Edit, 0, len(b.segments)+len(b.notes))
 	slices.SortStableFunc(b.forgotten, func(a, b segment) int { return cmp.Compare(a.stream, b.stream) })
-	for _, seg := range b.forgotten {
-		edits = append(edits, Edit{Key: seg.key()})
+	for rest := b.forgotten; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].stream == rest[0].stream {
+			n++
+		}
+		edits, rest = appendDeletions(edits, rest[:n]), rest[n:]
 	}
 	slices.Sort(b.oldPapers)
 	for _, key := range b.oldPapers {
@@ -287,6 +291,22 @@ func (b tailBatch) edits() []Edit {
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.notes)) {
 		edits = append(edits, put(key(notePrefix)+name, b.notes[name]))
+	}
+	return edits
+}
+
+// deletedSinglyMax is the most segments of a stream that are deleted one by one. A backlog
+// has tens of thousands, and so many deletions would have the store rewrite it again and again.
+const deletedSinglyMax = 16
+
+// appendDeletions takes the oldest segments of one stream: all that end by the last one's end.
+func appendDeletions(edits []Edit, oldest []segment) []Edit {
+	if n := len(oldest); n > deletedSinglyMax {
+		stream := uint64(oldest[0].stream)
+		return append(edits, Edit{Key: key(segmentPrefix, stream, oldest[0].last), End: key(segmentPrefix, stream, oldest[n-1].last+1)})
+	}
+	for _, seg := range oldest {
+		edits = append(edits, Edit{Key: seg.key()})
 	}
 	return edits
 }

@@ -95,6 +95,27 @@ func TestChangesDuringAFlushWaitForTheNext(t *testing.T) {
 	}
 }
 
+func TestABacklogIsDeletedUpToItsLastCommit(t *testing.T) {
+	kv := new(storetest.Memory)
+	tail := must(store.OpenTail(kv))
+	for seq := uint64(1); seq < 200; seq += 2 {
+		for s := range bayou.Stream(streams) {
+			tail.Add(writesOf(s, seq, seq+1))
+		}
+		must(tail.Flush())
+	}
+	committed, flushed := bayou.Vector{1: 101, 2: 200}, bayou.Vector{}
+	for s := range bayou.Stream(streams) {
+		flushed[s] = 200
+	}
+	tail.Forget(committed)
+	must(tail.Flush())
+	ws := must(readTail(t, kv))
+	if checkTail(t, 0, ws, flushed, committed); len(ws) != 200*streams-100-200 {
+		t.Errorf("%d writes are left", len(ws))
+	}
+}
+
 func TestLargeAndRepeatedAddsLoadOnce(t *testing.T) {
 	tail := must(store.OpenTail(new(storetest.Memory)))
 	ws := writesOf(1, 1, 3*bayou.RangeSize)
