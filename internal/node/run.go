@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/commit"
 	"emberline/internal/origin"
 	"emberline/internal/peer"
 	"emberline/internal/replica"
@@ -58,25 +59,13 @@ type run struct {
 // of it never has to answer a write with "pending".
 const loadPatience = 300 * time.Millisecond
 
-func startRun(cfg Config) (_ *run, err error) {
+func startRun(cfg Config) (*run, error) {
 	patience := time.After(loadPatience)
-	role, err := wire.ParseRole(cfg.Identity.Role)
-	if err != nil {
-		return nil, err
-	}
 	roster, err := cfg.keptRoster()
 	if err != nil {
 		return nil, err
 	}
-	r := &run{
-		cfg: cfg, rosterKept: roster.Epoch, proofs: origin.NotaryOf(cfg.Identity),
-		flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
-		catchUpCores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		stages:       newStages(),
-		links:        map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
-	}
-	r.transport = peer.NewTransport(cfg.Identity, cfg.Network)
-	r.transport.Admit(cfg.Guests)
+	r := newRun(cfg)
 	if r.folder, err = cfg.open(cfg.Dir, cfg.Identity, cfg.KeepLog); err != nil {
 		return nil, err
 	}
@@ -84,23 +73,9 @@ func startRun(cfg Config) (_ *run, err error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), r.folder.Close())
 	}
-
-	var seed [32]byte
-	cryptorand.Read(seed[:])
-	began := time.Now()
-	r.self = wire.Member{Name: cfg.Identity.Name, Role: role, Site: cfg.Site, Addr: cmp.Or(cfg.Advertise, listener.Addr().String())}
-	r.replica, err = replica.New(replica.Config{
-		Self: r.self, Seeds: cfg.Join, Roster: roster,
-		Key: cfg.Identity.KeyID(), Seals: cfg.Identity.Notary(), Proofs: r.proofs,
-		Now:  func() time.Duration { return time.Since(began) },
-		Wall: cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
-	}, r.folder.Tail, r.folder.History)
-	if err != nil {
+	if err := r.makeReplica(roster, cmp.Or(cfg.Advertise, listener.Addr().String())); err != nil {
 		return nil, errors.Join(err, listener.Close(), r.folder.Close())
 	}
-
-	r.barred.Store(r.replica.Barred())
-	r.replica.Meet(keyOf(cfg.Identity.Self()))
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	context.AfterFunc(r.ctx, func() { listener.Close() })
 	r.checkSpace()
@@ -112,6 +87,43 @@ func startRun(cfg Config) (_ *run, err error) {
 		return nil, r.stop()
 	}
 	return r, nil
+}
+
+func newRun(cfg Config) *run {
+	transport := peer.NewTransport(cfg.Identity, cfg.Network)
+	transport.Admit(cfg.Guests)
+	return &run{
+		cfg: cfg, proofs: origin.NotaryOf(cfg.Identity), transport: transport,
+		flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
+		catchUpCores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		stages:       newStages(),
+		links:        map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
+	}
+}
+
+// makeReplica hands the core its disk, clocks, randomness and keys.
+func (r *run) makeReplica(roster commit.Roster, addr string) error {
+	id := r.cfg.Identity
+	role, err := wire.ParseRole(id.Role)
+	if err != nil {
+		return err
+	}
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	began := time.Now()
+	r.self, r.rosterKept = wire.Member{Name: id.Name, Role: role, Site: r.cfg.Site, Addr: addr}, roster.Epoch
+	r.replica, err = replica.New(replica.Config{
+		Self: r.self, Seeds: r.cfg.Join, Roster: roster,
+		Key: id.KeyID(), Seals: id.Notary(), Proofs: r.proofs,
+		Now:  func() time.Duration { return time.Since(began) },
+		Wall: r.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: r.cfg.Log,
+	}, r.folder.Tail, r.folder.History)
+	if err != nil {
+		return err
+	}
+	r.barred.Store(r.replica.Barred())
+	r.replica.Meet(keyOf(id.Self()))
+	return nil
 }
 
 // startTasks starts all goroutines but those of links. The channel is closed once the history
