@@ -1,5 +1,13 @@
 package booking
 
+// An applied is what the last Apply changed. It is good until the state is next used.
+type applied struct {
+	request                  *Request // of a put or a revoke that took effect
+	own, booking             key      // the second is noKey unless a booking changed
+	ownBefore, bookingBefore entry
+	released, granted        []grant
+}
+
 // Apply gives a committed write its recorded effect, without running any rule. Nothing
 // tentative may be executed. A result that is malformed or can't be true of this state,
 // which no sound primary records, takes its id and has no other effect.
@@ -14,12 +22,12 @@ func (s *State) Apply(commit uint64, id, tbody, tverdict string, print uint32) {
 	before := s.ledger.enter(res.key, commit, print, res.conflict)
 	s.applied = applied{own: res.key, ownBefore: before.entry(), booking: noKey}
 	if !before.is(known) && res.changes {
-		s.change(res)
+		s.takeEffect(res)
 	}
-	s.prefetch.drop()
+	s.prefetch.advance()
 }
 
-func (s *State) change(res *result) {
+func (s *State) takeEffect(res *result) {
 	switch res.op {
 	case Book:
 		if s.fleet.canTake(res.grants, noKey) {

@@ -12,4 +12,9 @@
 // executes a request in place, which can be undone, or applies the verdict that the
 // primary recorded for it, for which the trimmed pair is enough (see Trimmer). A Layer
 // keeps tentative writes over a State, and runs again only those that a change touches.
+//
+// Executing starts in state.go, and goes through judge.go and merge.go. Applying is in
+// apply.go, and bulk.go does the same for a whole history. A State has four tables: ids.go
+// gives each id a key, ledger.go keeps a record for each key, fleet.go has the resources,
+// and calendar.go their holds.
 package booking

@@ -1,13 +1,5 @@
 package booking
 
-// An applied is what the last Apply changed. It is good until the state is next used.
-type applied struct {
-	request                  *Request // of a put or a revoke that took effect
-	own, booking             key      // the second is noKey unless a booking changed
-	ownBefore, bookingBefore entry
-	released, granted        []grant
-}
-
 // Apply is State.Apply, and touches the writes that the commit may have disturbed.
 func (l *Layer) Apply(commit uint64, id, tbody, tverdict string, print uint32) (work int) {
 	l.base.Apply(commit, id, tbody, tverdict, print)

@@ -46,7 +46,7 @@ func (s *State) Prefetch(n int, write func(i int) (id, tbody, tverdict string)) 
 	p.touchCalendars(&s.fleet)
 }
 
-// resultOf returns the result that Prefetch has for w, or else works it out. It is good until drop.
+// resultOf returns the result that Prefetch has for w, or else works it out. It is good until advance.
 func (s *State) resultOf(w recorded) *result {
 	p := &s.prefetch
 	if p.next == len(p.results) || p.results[p.next].recorded != w {
@@ -64,8 +64,8 @@ func (p *prefetch) add() *result {
 	return &p.results[len(p.results)-1]
 }
 
-// drop moves on from a result that has been applied.
-func (p *prefetch) drop() {
+// advance moves on from a result that has been applied.
+func (p *prefetch) advance() {
 	if p.next++; p.next == len(p.results) {
 		p.reset()
 	}

@@ -55,7 +55,7 @@ func (s *State) Booking(id string) (Booking, bool) {
 		return Booking{}, false
 	}
 	b := Booking{ID: id, Cancelled: r.is(cancelled), Tentative: r.is(touched), Made: s.known(k)}
-	s.refs = s.ledger.appendSlots(s.refs[:0], k, s.ledger.get(k))
+	s.refs = s.ledger.appendSlots(s.refs[:0], k, r)
 	for _, ref := range s.refs {
 		m := &s.fleet.members[ref.resource]
 		h, _ := s.fleet.calendars[ref.resource].find(ref.start)

@@ -19,9 +19,9 @@ type result struct {
 	key, bookingKey key
 }
 
-// read fills in all of res but its keys, and leaves its request in s.request. The grants are
-// appended to spare. It reports false if a resource is not in the fleet, as yet.
-func (s *State) read(res *result, spare *[]grant) (resolved bool) {
+// read fills in all of res but its keys, and leaves its request in s.request. What it is granted
+// is appended to grants. It reports false if a resource is not in the fleet, as yet.
+func (s *State) read(res *result, grants *[]grant) (resolved bool) {
 	r, v := &s.request.Request, &s.verdict
 	if v.Decode(res.verdict) != nil {
 		return true
@@ -30,15 +30,15 @@ func (s *State) read(res *result, spare *[]grant) (resolved bool) {
 	if v.Outcome != Booked && v.Outcome != Applied || s.request.load(res.body) != nil || !settle(r, v) {
 		return true
 	}
-	from := len(*spare)
+	from := len(*grants)
 	for i := range r.Needs {
 		n, ok := s.fleet.numbers[r.Needs[i].Resource]
 		if !ok {
 			return false
 		}
-		*spare = append(*spare, grant{r.Needs[i].Window, n, v.Picks[i].Choice})
+		*grants = append(*grants, grant{r.Needs[i].Window, n, v.Picks[i].Choice})
 	}
-	res.changes, res.op, res.cause, res.by, res.booking, res.grants = true, r.Op, v.Cause, r.By.Name, r.Booking, (*spare)[from:]
+	res.changes, res.op, res.cause, res.by, res.booking, res.grants = true, r.Op, v.Cause, r.By.Name, r.Booking, (*grants)[from:]
 	if r.Op == Book {
 		res.booking = res.id
 	}
