@@ -111,5 +111,18 @@ figures here are from alternating runs on a quiet 32-core machine. A profile sho
 
 The price is that a tentative read at such a voter lacks its newest writes for a moment, and one whose session names them waits.
 
-That cured the cliff, and did not raise the ceiling. Two whole searches at `2608435` gave 36,000 and 45,000, with a p99 of about 0.8 s at 48,000. That is below
-`d293740`'s 48,000. They were not run alternately, so we don't know whether the machine or a later change is the cause.
+That cured the cliff, and did not raise the ceiling. Two searches at `2608435` gave 36,000 and 45,000, and we feared that a later change had cost something. Alternating runs
+said no: 48,000 three times for `d293740`, and 48,000, 48,000 and 45,000 for `bb040d9`.
+
+**The queue settled wherever we had put the limit.** Those runs also showed something odd. Past the ceiling the median was 530 to 660 ms at any rate from 51,000 to 72,000, and only 0.8 s at 96,000.
+So the lock, which we had named as the bottleneck, had room to spare. One write in a hundred is a retry that asks for a tentative result, and to give it a voter executes all its own waiting writes.
+The more are waiting, the more each commit touches, so the queue grows until the voter starts to put them off. That was at 8,192 writes, which for three voters at 54,000 a second is half a second.
+
+| a voter puts off its own writes above | ceiling, three searches | p99 to final at 48,000, ms | at 72,000 |
+|-|-|-|-|
+| 8,192 | 48,000, 48,000, 45,000 | 234, 172, 800 | 807, 869 |
+| 2,048 | 48,000, 72,000, 48,000 | 188, 177, 188 | 266, 239, 293 |
+| **1,024** | 90,000, 78,000, 84,000 | 155, 165, 160 | 157, 180, 172 |
+
+The last two rows alternated with each other. We stopped there, because a lower limit would be reached in ordinary use: at a voter with that many writes waiting, an acknowledgement waits for the commit,
+about 100 ms, or for up to 2 s if commits have just stopped.

@@ -13,9 +13,9 @@ type Outlook struct {
 const (
 	// passingMin is how many writes at once count as a backlog on its way through.
 	passingMin = 512
-	// ownFollowedMax is the same for a replica's own, whose clients are waiting. To pin
-	// instead would hide the commits that are about to answer them.
-	ownFollowedMax = followedMax / 2
+	// ownPassingMin is the same for a replica's own, whose clients then wait for the commit.
+	// A longer queue costs more to follow, and so would only grow.
+	ownPassingMin = 2 * passingMin
 )
 
 // SetOutlook tells the log what to expect from now on.
@@ -45,12 +45,12 @@ func (l *Log[S, L]) lacking() (now runs, putOff bool) {
 // ownBacklogPassing reports whether this replica has a backlog, and recent commits have taken some.
 func (l *Log[S, L]) ownBacklogPassing() bool {
 	at, moved := l.movedAt[l.own.Stream]
-	return l.ownUncommitted() > ownFollowedMax && moved && l.head.Commit-at <= 2*followedMax
+	return l.ownUncommitted() > ownPassingMin && moved && l.head.Commit-at <= 2*followedMax
 }
 
 // mostlyPassing reports whether the tail is long only for a backlog that a follower would put off.
 func (l *Log[S, L]) mostlyPassing() bool {
-	return l.outlook.Passing && !l.wary() && l.ownUncommitted() <= ownFollowedMax && l.tail.len > followedMax/4
+	return l.outlook.Passing && !l.wary() && l.ownUncommitted() <= followedMax/2 && l.tail.len > followedMax/4
 }
 
 func (l *Log[S, L]) ownUncommitted() int { return int(l.own.Seq - l.committed[l.own.Stream]) }
