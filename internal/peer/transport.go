@@ -20,7 +20,11 @@ import (
 
 const (
 	// connectMax is short because fresh attempts keep coming, and beat an old one's back-off.
-	connectMax   = 3500 * time.Millisecond
+	connectMax = 3500 * time.Millisecond
+	// Linux starts a connection whose SYN went three times with a window of one packet, not ten.
+	// Over a satellite that costs over a second, so such an attempt gives way to the next fresh one.
+	connectStale, staleGivesWay = 2 * time.Second, 300 * time.Millisecond
+
 	handshakeMax = 10 * time.Second
 	// handshakeHeadStart is how long one handshake with an address keeps others from starting.
 	handshakeHeadStart = 2 * time.Second
@@ -107,7 +111,11 @@ func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn 
 			return nil, nil, err
 		}
 	}
+	began := time.Now()
 	conn, err = dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", addr)
+	if err == nil && time.Since(began) >= connectStale {
+		time.Sleep(staleGivesWay)
+	}
 	return conn, p, err
 }
 
