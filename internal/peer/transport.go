@@ -40,6 +40,7 @@ type Transport struct {
 	guests         *Guests
 	congestion     string
 	direct, paced  *net.Dialer
+	knowsUplink    bool // paced has a limit
 	proxy          string
 
 	mu      sync.Mutex
@@ -63,9 +64,9 @@ const uplinkPercent = 88
 func NewTransport(id *trust.Identity, o Options) *Transport {
 	return &Transport{
 		id: id, client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
-		direct:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
-		paced:   &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, int(o.UplinkKbit)*1000/8*uplinkPercent/100)},
-		proxy:   o.Proxy,
+		direct: &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
+		paced:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, int(o.UplinkKbit)*1000/8*uplinkPercent/100)},
+		proxy:  o.Proxy, knowsUplink: o.UplinkKbit > 0,
 		shaking: map[string]time.Time{}, shaken: map[string]time.Time{},
 	}
 }
@@ -89,7 +90,7 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 		return nil, ErrSurplus
 	}
 	defer func() { t.endHandshake(addr, err == nil) }()
-	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion), pace: pace}
+	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion, !local && t.knowsUplink), pace: pace}
 	conn := tls.Client(s, t.client)
 	if err := handshake(ctx, s, conn); err != nil {
 		return nil, err
@@ -122,7 +123,7 @@ func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn 
 // Answer completes a connection that a listener accepted. A guest's it serves to the end,
 // and then returns ErrGuest.
 func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
-	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion)}
+	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion, false)}
 	config, guest := t.sortGuests()
 	conn := tls.Server(s, config)
 	if err := handshake(ctx, s, conn); err != nil {

@@ -38,3 +38,12 @@ func roundTrips(fd uintptr) (least, present time.Duration) {
 	}
 	return time.Duration(info.Min_rtt) * time.Microsecond, time.Duration(info.Rtt) * time.Microsecond
 }
+
+// retransmissions counts the packets that the socket has sent again.
+func retransmissions(fd uintptr) uint32 {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return info.Total_retrans
+}

@@ -12,3 +12,5 @@ func unpace(uintptr) {}
 func setCongestion(uintptr, string) {}
 
 func roundTrips(uintptr) (least, present time.Duration) { return 0, 0 }
+
+func retransmissions(uintptr) uint32 { return 0 }
