@@ -136,9 +136,12 @@ func (r *run) write(ctx context.Context, l *link) error {
 	var sent bayou.CSN
 	for {
 		var out replica.Outgoing
+		var ahead *prelude
 		if err := r.do(func() error {
 			r.replica.Sent(l.Link, sent)
-			out = r.replica.Outbox(l.Link)
+			if out = r.replica.Outbox(l.Link); out.Cue {
+				ahead, r.prelude = r.prelude, nil
+			}
 			return nil
 		}); err != nil {
 			return err
@@ -148,6 +151,9 @@ func (r *run) write(ctx context.Context, l *link) error {
 
 		if len(out.Messages) > 0 || out.Commits != nil {
 			data, last, err := r.encode(l, out)
+			if ahead != nil {
+				data = append(data, l.cue(ahead)...)
+			}
 			if err == nil {
 				err = l.conn.Send(data)
 			}

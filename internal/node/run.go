@@ -49,6 +49,7 @@ type run struct {
 	mu        sync.Mutex // guards the rest; never held across a write to disk or socket
 	replica   *replica.Replica
 	links     map[*replica.Link]*link
+	prelude   *prelude // the last, until a link takes it
 	moved     broadcast
 	flushed   broadcast
 	awaited   map[string][]chan struct{} // by the ID whose commit closes them
@@ -188,6 +189,9 @@ func (r *run) carryOut(e replica.Effects) {
 	}
 	if e.Inquire != nil {
 		r.tasks.Go(func() { r.inquire(e.Inquire) })
+	}
+	for _, target := range e.Preludes {
+		r.tasks.Go(func() { r.sendPrelude(target) })
 	}
 	for _, l := range e.Wake {
 		if l := r.links[l]; l != nil {

@@ -68,6 +68,8 @@ type Target struct {
 	Addr string
 	// Local means that the peer is expected in this site, so no proxy is needed.
 	Local bool
+	// Uplink means that this is the site's hub, trying for a voter elsewhere.
+	Uplink bool
 }
 
 // A Policy is one replica's choice of partners.
@@ -224,7 +226,9 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 	if s.now >= s.nextUplink || s.nextUplink-s.now > every { // or a spare's wait is now too long
 		s.voterTurn++
 		s.nextUplink = s.now + every
-		s.dial(voters[s.voterTurn%len(voters)], 0)
+		voter := voters[s.voterTurn%len(voters)]
+		local := voter.Site == s.dir.self.Site
+		s.dialAddr(Target{Addr: voter.Addr, Local: local, Uplink: !local}, 0)
 	}
 }
 

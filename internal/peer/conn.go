@@ -5,6 +5,7 @@ package peer
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -41,16 +42,13 @@ type Conn struct {
 	in      *bufio.Reader
 	encoder *wire.Encoder
 	decoder *wire.Decoder
+
+	fetchPrelude func(ticket) ([]byte, error) // nil unless the peer may yet cue one
+	endFetch     context.CancelFunc
 }
 
 // Encode returns the bytes to Send for these messages. They must be sent, and in order.
-func (c *Conn) Encode(messages []wire.Message) (buf []byte) {
-	for _, m := range messages {
-		frame := c.encoder.Encode(m)
-		buf = append(binary.AppendUvarint(buf, uint64(len(frame))), frame...)
-	}
-	return buf
-}
+func (c *Conn) Encode(messages []wire.Message) []byte { return encodeFrames(c.encoder, messages) }
 
 // Send writes what Encode returned, in one go.
 func (c *Conn) Send(buf []byte) error {
@@ -77,14 +75,12 @@ func (c *Conn) SetFar(far bool) {
 
 // Receive returns the next message and its size.
 func (c *Conn) Receive() (wire.Message, int, error) {
-	size, err := binary.ReadUvarint(c.in)
-	if err != nil {
-		return nil, 0, err
+	frame, err := readFrame(c.in)
+	if err == nil && len(frame) == 0 {
+		if err = c.followCue(); err == nil {
+			frame, err = readFrame(c.in)
+		}
 	}
-	if size > wire.FrameMax {
-		return nil, 0, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, wire.FrameMax)
-	}
-	frame, err := readFrame(c.in, int(size))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -92,17 +88,34 @@ func (c *Conn) Receive() (wire.Message, int, error) {
 	return m, len(frame), err
 }
 
+func encodeFrames(e *wire.Encoder, messages []wire.Message) (buf []byte) {
+	for _, m := range messages {
+		buf = appendFrame(buf, e.Encode(m))
+	}
+	return buf
+}
+
+func appendFrame(buf, frame []byte) []byte {
+	return append(binary.AppendUvarint(buf, uint64(len(frame))), frame...)
+}
+
 // readFrame takes a peer's word for a size only up to a point; past it, memory is
 // spent as bytes really arrive.
-func readFrame(r io.Reader, size int) ([]byte, error) {
+func readFrame(r *bufio.Reader) ([]byte, error) {
 	const trustedMax = 256 << 10
-	if size <= trustedMax {
+	size, err := binary.ReadUvarint(r)
+	switch {
+	case err != nil:
+		return nil, err
+	case size > wire.FrameMax:
+		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, wire.FrameMax)
+	case size <= trustedMax:
 		frame := make([]byte, size)
 		_, err := io.ReadFull(r, frame)
 		return frame, err
 	}
 	var frame bytes.Buffer
-	_, err := io.CopyN(&frame, r, int64(size))
+	_, err = io.CopyN(&frame, r, int64(size))
 	return frame.Bytes(), err
 }
 
@@ -115,7 +128,10 @@ func (c *Conn) SetSilence(d time.Duration) {
 }
 
 // Close ends the connection at once, without waiting to say goodbye.
-func (c *Conn) Close() error { return c.socket.Close() }
+func (c *Conn) Close() error {
+	c.endFetch()
+	return c.socket.Close()
+}
 
 // socket is a connection that fails when it falls silent.
 type socket struct {
@@ -123,11 +139,27 @@ type socket struct {
 	gears   gearbox
 	pace    *pace        // nil unless it was dialed by way of the uplink
 	silence atomic.Int64 // a time.Duration
+	unread  []byte       // what Read returns first
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if len(s.unread) > 0 {
+		n := copy(p, s.unread)
+		s.unread = s.unread[n:]
+		return n, nil
+	}
 	s.renewDeadline()
 	return s.Conn.Read(p)
+}
+
+// readFirst fills p with a stranger's bytes before ctx ends, or else closes the socket.
+func (s *socket) readFirst(ctx context.Context, p []byte) error {
+	defer context.AfterFunc(ctx, func() { s.Close() })()
+	_, err := io.ReadFull(s, p)
+	if err != nil {
+		s.Close()
+	}
+	return err
 }
 
 func (s *socket) renewDeadline() {

@@ -14,9 +14,8 @@ func connReading(stream []byte) *Conn {
 	return &Conn{in: bufio.NewReader(bytes.NewReader(stream)), decoder: wire.NewDecoder()}
 }
 
-func appendFrame(stream []byte, m wire.Message) []byte {
-	frame := wire.NewEncoder().Encode(m)
-	return append(binary.AppendUvarint(stream, uint64(len(frame))), frame...)
+func appendMessage(stream []byte, m wire.Message) []byte {
+	return appendFrame(stream, wire.NewEncoder().Encode(m))
 }
 
 func TestAClaimedSizeCostsNoMemory(t *testing.T) {
@@ -30,8 +29,8 @@ func TestAClaimedSizeCostsNoMemory(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	f.Add(appendFrame(appendFrame(nil, wire.Hello{}), wire.Status{Commit: 7}))
-	f.Add(appendFrame(nil, wire.Group("opaque")))
+	f.Add(appendMessage(appendMessage(nil, wire.Hello{}), wire.Status{Commit: 7}))
+	f.Add(appendMessage(nil, wire.Group("opaque")))
 	f.Add(binary.AppendUvarint(nil, wire.FrameMax))
 	f.Add(binary.AppendUvarint(nil, 1<<63))
 	f.Fuzz(func(t *testing.T, stream []byte) {

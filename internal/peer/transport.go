@@ -43,6 +43,8 @@ type Transport struct {
 	knowsUplink    bool // paced has a limit
 	proxy          string
 
+	meetings sync.Map // of preludes and their links; see meet
+
 	mu      sync.Mutex
 	shaking map[string]time.Time // when the running handshake with an address began
 	shaken  map[string]time.Time // when one ended well, if lately
@@ -121,12 +123,22 @@ func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn 
 }
 
 // Answer completes a connection that a listener accepted. A guest's it serves to the end,
-// and then returns ErrGuest.
+// and then returns ErrGuest. A prelude's it keeps for its link, and then returns ErrPrelude.
 func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
 	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion, false)}
+	opening, cancel := context.WithTimeout(ctx, handshakeMax)
+	defer cancel()
+	first := make([]byte, 1)
+	if err := s.readFirst(opening, first); err != nil {
+		return nil, err
+	}
+	if s.unread = first; first[0] == preludeMark {
+		t.keepPrelude(opening, s)
+		return nil, ErrPrelude
+	}
 	config, guest := t.sortGuests()
 	conn := tls.Server(s, config)
-	if err := handshake(ctx, s, conn); err != nil {
+	if err := handshake(opening, s, conn); err != nil {
 		return nil, err
 	}
 	if *guest {
@@ -175,10 +187,12 @@ func (t *Transport) newConn(s *socket, conn *tls.Conn) (*Conn, error) {
 		s.Close()
 		return nil, err
 	}
+	open, closed := context.WithCancel(context.Background())
 	return &Conn{
 		Name: holder.Name, Role: role, Site: holder.Site, Credential: holder.Credential,
 		socket: s, tls: conn, in: bufio.NewReaderSize(conn, 512),
 		encoder: wire.NewEncoder(), decoder: wire.NewDecoder(),
+		fetchPrelude: func(at ticket) ([]byte, error) { return t.fetchPrelude(open, at) }, endFetch: closed,
 	}, nil
 }
 

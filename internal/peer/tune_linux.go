@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -46,4 +47,15 @@ func retransmissions(fd uintptr) uint32 {
 		return 0
 	}
 	return info.Total_retrans
+}
+
+// makeRoom enlarges the receive buffer. Asking to be woken only for so much does that, and
+// unlike SO_RCVBUF leaves the kernel free to enlarge it further.
+func makeRoom(conn net.Conn) {
+	if c, ok := conn.(*quietConn); ok {
+		_ = c.raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 512<<10)
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+		})
+	}
 }

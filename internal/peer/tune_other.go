@@ -2,7 +2,10 @@
 
 package peer
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 // tune does nothing: only Linux lets a program choose its congestion control.
 func tune(uintptr, string, int) {}
@@ -14,3 +17,5 @@ func setCongestion(uintptr, string) {}
 func roundTrips(uintptr) (least, present time.Duration) { return 0, 0 }
 
 func retransmissions(uintptr) uint32 { return 0 }
+
+func makeRoom(net.Conn) {}

@@ -15,7 +15,7 @@ import (
 // A Link is one connection to another replica. Messages on it arrive in order or not at
 // all. It opens like this, and then either side sends whatever the other lacks:
 //
-//	dialer:   Hello, Status, and perhaps early Writes
+//	dialer:   Hello, Status, and perhaps early Writes, of which the first may be a prelude
 //	answerer: Hello, Status, a voter's Roster, Have, Sealers, Members
 //	dialer:   a voter's Roster, Have, Sealers, Members
 type Link struct {
@@ -80,6 +80,7 @@ func (r *Replica) Open(name string, role wire.Role, key trust.KeyID, dialed *par
 		}
 		r.links = append(r.links, l)
 		r.sayHello(l)
+		r.takePrelude(l)
 	} else {
 		r.expectHello(l)
 	}

@@ -58,7 +58,7 @@ func (r *Replica) offersEarly(l *Link) bool {
 // earlyOfferPending reports whether writes went early on a link that is about to answer.
 func (r *Replica) earlyOfferPending() bool {
 	s := r.route.source
-	return s != nil && !s.answered && s.offered > 0 && r.cfg.Now()-s.opened < spreadAfter
+	return s != nil && !s.answered && (s.offered > 0 || s.preluded) && r.cfg.Now()-s.opened < spreadAfter
 }
 
 // offer returns the next tentative writes for a link, or nil if none is to go now.

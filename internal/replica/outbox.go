@@ -55,12 +55,17 @@ type outbox struct {
 	offered     int    // writes so far
 	seenAtOffer uint64 // the log's TentativeSeen at the last offer
 
+	// A link that has taken a prelude cues it before any other writes or commits.
+	preluded, cued bool
+
 	progress uint64 // the sum of the last Have that told a standby how its backlog is doing
 }
 
 // Outgoing is the next thing to send on a link.
 type Outgoing struct {
 	Messages []wire.Message
+	// Cue is set if the last Prelude belongs after Messages, which then hold no writes.
+	Cue bool
 	// Commits, if not nil, is sent after Messages.
 	Commits *CommitsDue
 	// Idle is set when there is nothing to send: call again after this long, or on a Wake.
@@ -153,7 +158,9 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 	if now >= l.commitsAt {
 		l.commitsAt = 0
 	}
-	if r.commitsDue(l) {
+	if l.preluded && !l.cued {
+		out.Cue, l.cued = true, true
+	} else if r.commitsDue(l) {
 		out.Commits = r.nextCommits(l)
 		if l.riding = !l.far && l != r.route.parent && now-l.fedAt < rideWait; l.riding {
 			l.offerAt = 0

@@ -46,9 +46,10 @@ type Config struct {
 
 // Effects is what a replica asks of its shell.
 type Effects struct {
-	Dial   []partner.Target // then call Open
-	Wake   []*Link          // call Outbox until it is empty
-	HangUp []*Link          // close the connection; the replica has forgotten the link
+	Dial     []partner.Target // then call Open
+	Preludes []partner.Target // some of Dial: connect a second time, then call Prelude
+	Wake     []*Link          // call Outbox until it is empty
+	HangUp   []*Link          // close the connection; the replica has forgotten the link
 
 	Inquire  *Inquiry  // then call Answered, if a voter does answer
 	Barred   *Barred   // if it has changed: drop the links to those whom it shuts out

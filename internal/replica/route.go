@@ -22,6 +22,7 @@ type route struct {
 	// uploading is set once a voter has been sent part of the present backlog. Writes
 	// sent early on a later link would then most likely be ones that it has.
 	uploading bool
+	prelude   *prelude // of the present absence, if it has had one
 	// haulingUntil is a little after the last sign of a backlog on this replica's uplink.
 	haulingUntil time.Duration
 	haulers      []*Link // the neighbours that haul
@@ -70,7 +71,7 @@ func (r *Replica) chooseRoute() {
 		primary = r.routeByHops(now)
 	}
 	if lost := primary == ""; lost != t.lost {
-		t.lost, t.lostAt = lost, now
+		t.lost, t.lostAt, t.prelude = lost, now, nil
 		r.effects.Moved = true
 	}
 	t.uploading = t.uploading && t.outOfTouch(now) < uploadForgotten

@@ -64,7 +64,8 @@ func (r *Replica) firstSource(ahead *Link) *Link {
 // returning camp a round trip.
 func (r *Replica) newcomer() *Link {
 	for _, l := range r.links {
-		if l.dialed != nil && !l.greeted && !r.isVoter() && !r.heldBack(l) && (!l.far || l.member.Role == wire.Voter) {
+		unanswered := l.dialed != nil && !l.greeted
+		if unanswered && !r.isVoter() && !r.heldBack(l) && !r.preludeElsewhere(l) && (!l.far || l.member.Role == wire.Voter) {
 			return l
 		}
 	}

@@ -58,6 +58,11 @@ func (r *Replica) linksForPolicy() []partner.Link {
 
 func (r *Replica) followPlan(plan partner.Plan) {
 	r.effects.Dial = append(r.effects.Dial, plan.Dial...)
+	for _, target := range plan.Dial {
+		if r.preludeDue(target) {
+			r.effects.Preludes = append(r.effects.Preludes, target)
+		}
+	}
 	for _, name := range plan.Drop {
 		r.hangUp(r.linkTo(name))
 	}

@@ -122,6 +122,9 @@ func (e *end) write() {
 	})
 	e.setSilence(out.Silence)
 	e.encoder.Far = out.Far
+	if out.Cue {
+		out.Messages = append(out.Messages, p.prelude...)
+	}
 	if out.Commits == nil {
 		e.send(out.Messages)
 		return

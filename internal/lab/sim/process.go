@@ -29,6 +29,7 @@ type process struct {
 
 	ends    []*end
 	shaking map[string]time.Duration // until when a handshake with an address keeps others off
+	prelude []wire.Message
 	waiting []*submission
 
 	tailFlusher, historyFlusher flusher
@@ -142,7 +143,7 @@ func (p *process) do(call func()) {
 	call()
 	e := p.replica.Effects()
 	for _, target := range e.Dial {
-		p.dial(target)
+		p.dial(target, slices.Contains(e.Preludes, target))
 	}
 	if e.Inquire != nil {
 		p.inquire(e.Inquire)

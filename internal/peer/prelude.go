@@ -1,0 +1,151 @@
+package peer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"emberline/internal/wire"
+)
+
+// A Prelude carries messages to a peer during the handshake with it, and so before anybody
+// knows who that is. They go encrypted, under a random key that is used once. If the handshake
+// shows the right peer, a cue inside TLS gives it the key and says where in the stream they
+// belong. So they are as secret and as authentic as the rest, and a copy of them is worthless.
+//
+// A prelude has a TCP connection of its own. On the same one, the end of the handshake would
+// queue behind it, for as long as a thin link or slow start takes. And the answerer need
+// buffer nothing for a stranger: it leaves that connection unread until the cue.
+//
+//	on its own connection:   preludeMark, ticket, one frame with the encrypted frames
+//	the cue, inside TLS:     an empty frame, ticket, key
+type Prelude struct {
+	conn    net.Conn
+	cue     cue
+	encoder *wire.Encoder
+}
+
+// preludeMark is a byte that no TLS record begins with.
+const preludeMark = 'P'
+
+// ErrPrelude means that a connection was a prelude's, and has been passed on or given up.
+var ErrPrelude = errors.New("it carried a prelude")
+
+// A ticket names a prelude, and is no secret.
+type ticket [16]byte
+
+// A cue is a ticket and then an AES-256 key.
+type cue [len(ticket{}) + 32]byte
+
+func (c *cue) ticket() ticket { return ticket(c[:]) }
+
+func (c *cue) cipher() cipher.AEAD {
+	block, _ := aes.NewCipher(c[len(ticket{}):]) // both fail only for another size of key
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead
+}
+
+// DialPrelude connects by way of the uplink. The caller must Close the prelude.
+func (t *Transport) DialPrelude(ctx context.Context, addr string) (*Prelude, error) {
+	conn, _, err := t.connect(ctx, addr, false)
+	if err != nil {
+		return nil, err
+	}
+	p := &Prelude{conn: conn, encoder: wire.NewEncoder()}
+	p.encoder.Far = true
+	rand.Read(p.cue[:])
+	return p, nil
+}
+
+// Encode returns the bytes to Send for all of the prelude's messages.
+func (p *Prelude) Encode(messages []wire.Message) []byte {
+	ticket, sealed := p.cue.ticket(), p.cue.cipher().Seal(nil, nil, encodeFrames(p.encoder, messages), nil)
+	return appendFrame(append([]byte{preludeMark}, ticket[:]...), sealed)
+}
+
+// Send writes what Encode returned.
+func (p *Prelude) Send(buf []byte) error {
+	if err := p.conn.SetWriteDeadline(time.Now().Add(stallMax)); err != nil {
+		return err
+	}
+	_, err := p.conn.Write(buf)
+	return err
+}
+
+// Close lets what has been sent go on its way.
+func (p *Prelude) Close() error { return p.conn.Close() }
+
+// Cue returns the bytes to Send that let the peer read an encoded prelude. The connection goes on
+// with the prelude's dictionaries, so it must not have encoded any writes or commits itself.
+func (c *Conn) Cue(p *Prelude) []byte {
+	c.encoder = p.encoder
+	return append(appendFrame(nil, nil), p.cue[:]...)
+}
+
+// keepPrelude hands the connection to the link that brings its ticket, or closes it when ctx ends.
+func (t *Transport) keepPrelude(ctx context.Context, s *socket) {
+	var head [1 + len(ticket{})]byte
+	if s.readFirst(ctx, head[:]) != nil {
+		return
+	}
+	handover, leave := t.meet(ticket(head[1:]))
+	defer leave()
+	select {
+	case handover <- s:
+	case <-ctx.Done():
+		s.Close()
+	}
+}
+
+// meet returns the channel on which a prelude and its link find each other. Either may come first.
+func (t *Transport) meet(at ticket) (handover chan *socket, leave func()) {
+	place, _ := t.meetings.LoadOrStore(at, make(chan *socket))
+	return place.(chan *socket), func() { t.meetings.CompareAndDelete(at, place) }
+}
+
+// followCue reads the rest of a cue, and puts its prelude's frames next in the stream.
+func (c *Conn) followCue() error {
+	fetch := c.fetchPrelude
+	if c.fetchPrelude = nil; fetch == nil {
+		return errors.New("a link has one prelude at most")
+	}
+	var cue cue
+	if _, err := io.ReadFull(c.in, cue[:]); err != nil {
+		return err
+	}
+	makeRoom(c.socket.Conn) // or the link's own slow start would stop while it is left unread
+	frames, err := fetch(cue.ticket())
+	if err == nil {
+		frames, err = cue.cipher().Open(nil, nil, frames, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("prelude: %w", err)
+	}
+	c.in = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(frames), c.in), c.in.Size())
+	return nil
+}
+
+// fetchPrelude reads the encrypted frames under a ticket, unless ctx ends first.
+func (t *Transport) fetchPrelude(ctx context.Context, at ticket) ([]byte, error) {
+	handover, leave := t.meet(at)
+	defer leave()
+	select {
+	case s := <-handover:
+		defer s.Close()
+		defer context.AfterFunc(ctx, func() { s.Close() })()
+		s.silence.Store(int64(handshakeMax))
+		return readFrame(bufio.NewReader(s))
+	case <-time.After(handshakeMax):
+		return nil, errors.New("it never came")
+	case <-ctx.Done():
+		return nil, net.ErrClosed
+	}
+}

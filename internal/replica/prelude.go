@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/partner"
+	"emberline/internal/wire"
+)
+
+// A prelude is the start of a backlog, sent while the handshake with a voter would leave
+// the uplink idle. The shell keeps it unreadable until a link to that voter has opened. From
+// then on it is that link's first early writes.
+//
+// There is one for each absence, so a voter that never answers costs no more than that.
+type prelude struct {
+	addr  string
+	until time.Duration // no link takes it after this
+	peer  *bayou.Peer   // counts its writes as sent; nil once a link has taken it
+}
+
+const (
+	// preludeLasts is a slow handshake, and well within the time that a voter keeps a prelude.
+	preludeLasts = 5 * time.Second
+	// preludeBytesMax keeps a prelude of long writes from outlasting the handshake by much.
+	preludeBytesMax = 2 << 20
+)
+
+// preludeDue reports whether there is a backlog of which the voters can have had nothing lately.
+func (r *Replica) preludeDue(target partner.Target) bool {
+	t := &r.route
+	return target.Uplink && t.prelude == nil && t.outOfTouch(r.cfg.Now()) >= uploadForgotten && !t.yielding &&
+		r.log.Uncommitted() >= earlyWritesMax && !r.log.HasParked() &&
+		!slices.ContainsFunc(r.links, func(l *Link) bool { return l.member.Role == wire.Voter })
+}
+
+// Prelude returns what to send ahead to one of Effects.Preludes, now that packets reach it.
+// That is nothing if another attempt has been quicker.
+func (r *Replica) Prelude(target partner.Target) (messages []wire.Message) {
+	if !r.preludeDue(target) {
+		return nil
+	}
+	peer := bayou.NewPeer()
+	peer.Reached(r.head()) // a guess, as for all early writes
+	r.route.prelude = &prelude{addr: target.Addr, until: r.cfg.Now() + preludeLasts, peer: peer}
+	const offers = earlyWritesMax / offerWritesMax
+	for range offers {
+		if writes := r.log.Offer(peer, offerWritesMax, preludeBytesMax/offers); len(writes) > 0 {
+			messages = append(messages, wire.Writes(writes))
+		}
+	}
+	return messages
+}
+
+// takePrelude gives a link that has just been dialed the prelude that went ahead of it, if any.
+func (r *Replica) takePrelude(l *Link) {
+	p := r.route.prelude
+	if p != nil && p.peer != nil && p.addr == l.dialed.Addr && l.member.Role == wire.Voter && l.opened < p.until {
+		l.peer, p.peer, l.preluded = p.peer, nil, true
+	}
+}
+
+// preludeElsewhere reports whether the upload has begun toward another voter than l's.
+func (r *Replica) preludeElsewhere(l *Link) bool {
+	p := r.route.prelude
+	return p != nil && l.far && p.addr != l.dialed.Addr && r.cfg.Now() < p.until
+}
