@@ -148,6 +148,7 @@ func (r *run) write(ctx context.Context, l *link) error {
 		}
 		l.conn.SetSilence(out.Silence)
 		l.conn.SetFar(out.Far)
+		l.conn.SetPeerKbit(out.PeerKbit)
 
 		if len(out.Messages) > 0 || out.Commits != nil {
 			data, last, err := r.encode(l, out)

@@ -114,7 +114,7 @@ func (r *run) makeReplica(roster commit.Roster, addr string) error {
 	began := time.Now()
 	r.self, r.rosterKept = wire.Member{Name: id.Name, Role: role, Site: r.cfg.Site, Addr: addr}, roster.Epoch
 	r.replica, err = replica.New(replica.Config{
-		Self: r.self, Seeds: r.cfg.Join, Roster: roster,
+		Self: r.self, Seeds: r.cfg.Join, Roster: roster, DownlinkKbit: r.cfg.DownlinkKbit,
 		Key: id.KeyID(), Seals: id.Notary(), Proofs: r.proofs,
 		Now:  func() time.Duration { return time.Since(began) },
 		Wall: r.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: r.cfg.Log,

@@ -26,26 +26,30 @@ const (
 // A gearbox changes one socket's congestion control to suit what is being sent. Sockets
 // start out set for bulk, since most begin by catching up.
 //
-// A socket that is paced to its uplink needs no BBR until it loses a packet. BBR would take
-// the download's queue for its own, and send at a third of the rate for a second to drain it.
+// A socket that is paced to its link needs no BBR until it loses a packet. BBR would take the
+// other direction's queue for its own, and send at a third of the rate for a second to drain it.
 type gearbox struct {
 	raw    syscall.RawConn // nil if the socket keeps what it has
 	live   bool
 	bulkAt time.Time
 
-	steady bool   // it is paced, and has lost nothing
-	syns   uint32 // which the kernel counts as sent again
+	steady       bool   // it is paced, and has lost nothing
+	resentBefore uint32 // such as SYNs
 }
 
-func newGearbox(conn net.Conn, congestion string, paced bool) gearbox {
+func newGearbox(conn net.Conn, congestion string) gearbox {
 	g := gearbox{bulkAt: time.Now()}
 	if tcp, ok := conn.(*net.TCPConn); ok && congestion == AutoCongestion {
 		g.raw, _ = tcp.SyscallConn()
 	}
-	if g.steady = paced && g.raw != nil; g.steady {
-		g.syns = g.resent()
-	}
 	return g
+}
+
+// paced is for a socket that has just been limited to the rate of its link.
+func (g *gearbox) paced() {
+	if g.raw != nil {
+		g.steady, g.resentBefore = true, g.resent()
+	}
 }
 
 func (g *gearbox) resent() (packets uint32) {
@@ -56,7 +60,7 @@ func (g *gearbox) resent() (packets uint32) {
 func (g *gearbox) sending(size int, now time.Time) {
 	if size >= bulkBytesMin {
 		g.bulkAt = now
-		g.steady = g.steady && g.resent() == g.syns
+		g.steady = g.steady && g.resent() == g.resentBefore
 	}
 	live := g.steady || now.Sub(g.bulkAt) >= bulkLasts
 	if g.raw == nil || live == g.live {

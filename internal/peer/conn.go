@@ -37,11 +37,12 @@ type Conn struct {
 	Site       string // empty unless it is a deputy
 	Credential booking.Credential
 
-	socket  *socket
-	tls     *tls.Conn
-	in      *bufio.Reader
-	encoder *wire.Encoder
-	decoder *wire.Decoder
+	socket   *socket
+	tls      *tls.Conn
+	in       *bufio.Reader
+	encoder  *wire.Encoder
+	decoder  *wire.Decoder
+	peerKbit uint32
 
 	fetchPrelude func(ticket) ([]byte, error) // nil unless the peer may yet cue one
 	endFetch     context.CancelFunc

@@ -59,15 +59,12 @@ type Options struct {
 	UplinkKbit uint32
 }
 
-// uplinkPercent leaves room for headers and for those acknowledgements.
-const uplinkPercent = 88
-
 // NewTransport returns a transport.
 func NewTransport(id *trust.Identity, o Options) *Transport {
 	return &Transport{
 		id: id, client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
 		direct: &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
-		paced:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, int(o.UplinkKbit)*1000/8*uplinkPercent/100)},
+		paced:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, bytesPerSecond(o.UplinkKbit, uplinkPercent))},
 		proxy:  o.Proxy, knowsUplink: o.UplinkKbit > 0,
 		shaking: map[string]time.Time{}, shaken: map[string]time.Time{},
 	}
@@ -92,7 +89,10 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 		return nil, ErrSurplus
 	}
 	defer func() { t.endHandshake(addr, err == nil) }()
-	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion, !local && t.knowsUplink), pace: pace}
+	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion), pace: pace}
+	if !local && t.knowsUplink {
+		s.gears.paced()
+	}
 	conn := tls.Client(s, t.client)
 	if err := handshake(ctx, s, conn); err != nil {
 		return nil, err
@@ -125,7 +125,7 @@ func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn 
 // Answer completes a connection that a listener accepted. A guest's it serves to the end,
 // and then returns ErrGuest. A prelude's it keeps for its link, and then returns ErrPrelude.
 func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
-	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion, false)}
+	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion)}
 	opening, cancel := context.WithTimeout(ctx, handshakeMax)
 	defer cancel()
 	first := make([]byte, 1)

@@ -49,7 +49,7 @@ func TestTheKernelTellsRoundTrips(t *testing.T) {
 	}
 	defer conn.Close()
 	var least, present time.Duration
-	_ = newGearbox(conn, AutoCongestion, false).raw.Control(func(fd uintptr) { least, present = roundTrips(fd) })
+	_ = newGearbox(conn, AutoCongestion).raw.Control(func(fd uintptr) { least, present = roundTrips(fd) })
 	if least <= 0 || pathLengthened(least, present) {
 		t.Errorf("after a handshake the least round trip is %v, and the present one %v", least, present)
 	}

@@ -23,7 +23,11 @@ func (r *Replica) expectHello(l *Link) {
 func (r *Replica) sayHello(l *Link) {
 	head := r.log.Head()
 	l.helloCommit = head.Commit
-	r.enqueue(l, wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest, Tips: r.listedTips(), Sealers: r.sealers.sum}, 0)
+	hello := wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest, Tips: r.listedTips(), Sealers: r.sealers.sum}
+	if l.dialed != nil && l.far {
+		hello.DownlinkKbit = r.cfg.DownlinkKbit
+	}
+	r.enqueue(l, hello, 0)
 }
 
 // listedTips is as many of the log's as a message can hold, since a thief can start any number
@@ -56,6 +60,9 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	l.far = !local && !r.inGroup(l)
 	if l.dialed == nil {
 		l.tooEarly = l.helloCommit < hello.Commit
+		if l.far {
+			l.peerKbit = hello.DownlinkKbit
+		}
 	} else if hello.Commit < l.helloCommit {
 		l.peer = bayou.NewPeer()
 	}

@@ -28,10 +28,11 @@ type Link struct {
 	opened time.Duration
 	closed bool
 
-	greeted     bool // its Hello has come
-	answered    bool // its Have has come, so no write that it holds is sent again
-	far         bool // bytes are dear and slow on it
-	discredited bool // see credit.go
+	greeted     bool   // its Hello has come
+	answered    bool   // its Have has come, so no write that it holds is sent again
+	far         bool   // bytes are dear and slow on it
+	discredited bool   // see credit.go
+	peerKbit    uint32 // the most that reaches it, if it has said
 	peer        *bayou.Peer
 	status      wire.Status // its latest
 	// helloCommit is the commit in the Hello that this replica sent.

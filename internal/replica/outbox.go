@@ -74,6 +74,8 @@ type Outgoing struct {
 	Silence time.Duration
 	// Far is set on a link between sites, where bytes are scarcer than time to encode.
 	Far bool
+	// PeerKbit is the rate of the peer's downlink, or zero.
+	PeerKbit uint32
 }
 
 // SilenceAtFirst is Outgoing.Silence before Outbox has said otherwise.
@@ -136,7 +138,7 @@ func (r *Replica) offerDue(l *Link) bool {
 // depend on them.
 func (r *Replica) Outbox(l *Link) Outgoing {
 	now, timing := r.cfg.Now(), r.timing(l)
-	out := Outgoing{Silence: timing.silence, Far: l.far}
+	out := Outgoing{Silence: timing.silence, Far: l.far, PeerKbit: l.peerKbit}
 	if l.overflowed && !l.closed {
 		r.hangUp(l)
 	}

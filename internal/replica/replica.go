@@ -36,6 +36,7 @@ type Config struct {
 	Seals  Notary        // for commits
 	Proofs origin.Notary // for its own writes
 
+	DownlinkKbit  uint32    // of its site; zero if unknown
 	SnapshotEvery bayou.CSN // commits between a voter's snapshots; zero for the default
 
 	Now  func() time.Duration // monotonic
