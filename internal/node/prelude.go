@@ -43,6 +43,7 @@ func (r *run) sendPrelude(target partner.Target) {
 	data := p.Encode(messages)
 	p.size = len(data)
 	close(p.encoded)
+	r.cfg.Log.Info("sending a prelude", "addr", target.Addr, "bytes", len(data))
 	if err := p.Send(data); err != nil {
 		r.cfg.Log.Debug("a prelude was cut short", "addr", target.Addr, "err", err)
 	}

@@ -30,7 +30,7 @@ const (
 // other direction's queue for its own, and send at a third of the rate for a second to drain it.
 type gearbox struct {
 	raw    syscall.RawConn // nil if the socket keeps what it has
-	live   bool
+	live   bool            // it is set to liveCongestion
 	bulkAt time.Time
 
 	steady       bool   // it is paced, and has lost nothing

@@ -3,6 +3,7 @@ package peer
 import (
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,5 +31,24 @@ func TestALinkThatProvesNearIsNoLongerPaced(t *testing.T) {
 		if err != nil || (rate == bytesPerSecond) != far {
 			t.Errorf("far %v: the limit is %d (%v)", far, rate, err)
 		}
+	}
+}
+
+func TestAPeersDownlinkPacesTheAnswerer(t *testing.T) {
+	voter := dialPreluded(t).voter
+	voter.SetPeerKbit(10_000)
+	if err := voter.Send(make([]byte, bulkBytesMin)); err != nil {
+		t.Fatal(err)
+	}
+	gears := &voter.socket.gears
+	var rate int
+	_ = gears.raw.Control(func(fd uintptr) { rate = must(unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)) })
+	if rate != 1_187_500 || !gears.live {
+		t.Errorf("the limit is %d bytes a second, and the gears are %+v", rate, gears)
+	}
+
+	gears.resentBefore-- // as if a packet had been lost
+	if gears.sending(bulkBytesMin, time.Now()); gears.live {
+		t.Error("a backlog stays on CUBIC after a loss")
 	}
 }

@@ -33,8 +33,8 @@ type Prelude struct {
 	encoder *wire.Encoder
 }
 
-// preludeMark is a byte that no TLS record begins with.
-const preludeMark = 'P'
+// preludeMark is a byte that neither TLS nor a text protocol begins with.
+const preludeMark = 0xeb
 
 // ErrPrelude means that a connection was a prelude's, and has been passed on or given up.
 var ErrPrelude = errors.New("it carried a prelude")
