@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"time"
 
 	"emberline/client"
@@ -34,7 +35,7 @@ func (s *Server) fileRoutes() []route {
 		method: http.MethodPost, path: "/v1/carry", rights: trust.Dispatcher, sessionless: true, serve: s.postCarry,
 		name: "read-carried", summary: "Check and apply the carried file that is the request's body",
 		body: file{}, answer: client.Carried{},
-		problems: []int{http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable},
+		problems: []int{http.StatusForbidden, http.StatusRequestTimeout, http.StatusConflict, http.StatusServiceUnavailable},
 	}, {
 		method: http.MethodGet, path: "/v1/backup", rights: trust.Admin, sessionless: true, serve: s.getBackup,
 		name: "backup", summary: "A signed copy of the replica's data folder", media: octetStream,
@@ -73,6 +74,8 @@ func fileProblem(err error) error {
 		return invalid("", err.Error(), "copy the file again, or have a new one written")
 	case errors.Is(err, replica.ErrCarry):
 		return problem(http.StatusConflict, "", err.Error(), "it is safe to try again")
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return problem(http.StatusRequestTimeout, "body", "stopped arriving for "+requestTimeout.String(), "it is safe to try again")
 	}
 	return err
 }
