@@ -54,7 +54,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | `retire` refused to start with `wait = true` in the settings | its `--wait` was a duration, and everybody else's a switch. It is now `--timeout` | review | |
 | The laptops of a revoked server learnt of it only by a random visit, and never if the server said that all was well (P7) | nobody else spoke to them; see [revocation](revocation.md#telling-a-revoked-servers-laptops) | the independent check, then `stolen_server_test.go` | becc69f |
 | One parked write that followed nothing stopped its camp's upload for good (P7). We had it down as a delay of 30 s for each | when the wait ended, the write was offered to the voter, which hung up. The test of that wait had no voter to object; see [a thief at the seams](stolen-laptop.md#parked-writes-that-follow-nothing) | reading, then `TestCampOutlastsAParkedWriteThatFollowsNothing` | c8371ff |
-| With a revoked voter's key, any laptop could write in any name | a voter's signature was good for any stream, for ever; see [revocation](revocation.md#what-a-stolen-voter-has-vouched-for) | review, then `TestStolenVotersKeyVouchesForNothingThroughALaptop` | |
+| With a revoked voter's key, any laptop could write in any name | a voter's signature was good for any stream, for ever; see [revocation](revocation.md#what-a-stolen-voter-has-vouched-for) | review, then `TestStolenVotersKeyVouchesForNothingThroughALaptop` | 081218c |
 | A `where` of a few hundred bytes could exhaust a replica's memory, and in a thief's signed write every primary's (P6, P7) | CEL's type checker ran before our limits did, and has none of its own; see [bounding a merge](state-in-memory.md#the-type-checker-had-no-bound) | review, then `TestCompilingIsBounded` | a667a9d |
 | A valid write took 1.9 s of a budget that stands for 0.1 s | CEL charges for comparing lists by their length, whatever is in them | the same review | a667a9d |
 | A laptop could make a new replica's list of voters' certificates too large for any peer, for good (P7) | Go's X.509 parser ignores what follows the signature, so a relay could pad a certificate | review, then `TestRelayCannotSwellACertificate` | 658f953 |

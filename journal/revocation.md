@@ -104,7 +104,7 @@ trouble with refusing that signature is that an honest relay may have no other f
 | Voters keep the origins' proofs | Weighed. They are sent one signature for each stream in a message, which is what keeps the upload [small](signed-writes.md). |
 | **Refuse it from laptops, once it is revoked with `issued`** | Built. An origin already turns from a laptop by way of which its writes don't commit. |
 
-In `TestHonestWriteGetsRoundARelayThatHasItFromAStolenVoter` the origin does so, and the test takes 24 s, of which 20 are the relay's credit. A voter that was only lost is revoked
+In `TestHonestWriteGetsRoundARelayThatHasItFromAStolenVoter` the origin does so, and the test took 24 s in three runs, of which 20 are the relay's credit. A voter that was only lost is revoked
 without `issued`, and then nothing is refused. The hole stays open through a camp server that is stolen too, or has not heard.
 
 ## Finding the key
