@@ -62,6 +62,9 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | Whoever had an invitation could have another machine's key remembered under his name, and so revoked in his place | a newcomer sent a public key, and never proved that it was its own | review, then `TestNewcomerCannotEnrolAnothersKey` | a4b9cf7 |
 | One message of rumours made a laptop pass on more than its peers would decode | each later record of one name was news again | review, then `TestNewsHasOneRecordForEachName` | fe0e243 |
 | A stolen camp server could hide the voters from each other for good (P7) | its word on their addresses was fact, and the highest date can't be outbid | review, then `TestCampServerCannotHideOneVoterFromAnother` | dba594d |
+| A thief could keep a whole camp from the voters, for as long as he liked (P7) | a rumour gave a linked laptop a server's rank, so the real server took it for its hub and stopped dialing | [the simulation's thief](stolen-laptop.md#a-thief-in-the-simulation), then `TestRumourCannotRaiseTheRankOfALinkedLaptop` | 0acbeab |
+| The same, by another way (P7) | rumours put neighbours at the voters' addresses. Those links were hung up at the Hello, having kept the real ones out | likewise, then `TestNoNeighbourIsSoughtAtAVotersAddress` | 0acbeab |
+| A false haul idled each new uplink for 30 s; a laptop hub that reported no way out was never doubted; a laptop could claim the address that a newcomer joins | none of these claims was on credit | reading, while writing that thief; a test for each | 0acbeab |
 
 ## Known, and not fixed
 

@@ -7,6 +7,7 @@ network and disk. Only the shell is replaced: where `node` has a goroutine, the 
     go test ./internal/lab/sim                  1,000 seeds (25 with -short or -race; -seeds N for more)
     emberlab sim --seeds 50000                  a sweep; the first failing seed is told as a trace
     emberlab sim --seeds 1 --replicas 600       5 voters and 35 camps of 17
+    emberlab sim --thief                        with a laptop that lies
     emberlab sim --from 332 --trace             one seed, with every message
 
 ## A run
@@ -27,7 +28,7 @@ has 60 s to settle.
 | P8 | A calendar at every read of the state; all of them against the model at the end. |
 | views | A tentative view is in stamp order, lacks nothing unless a replay is due, and equals a plain replay. Views of over 500 writes are sampled. |
 | roster | All replicas have the same [roster](changing-voters.md) at each epoch, and no removed key returns to it. |
-| protocol | No replica ever refuses a peer's message, since none here lies. |
+| protocol | No replica ever refuses a peer's message, unless [a thief](stolen-laptop.md#a-thief-in-the-simulation) is to blame. |
 
 ## Choices
 
@@ -100,5 +101,5 @@ writes out unnoticed. Both checks were added.
 
 ## Not simulated
 
-`node`, `peer`, the API and Pebble themselves; failed syncs and flipped bits, beyond their effect of a lost history; peers that lie;
+`node`, `peer`, the API and Pebble themselves; failed syncs and flipped bits, beyond their effect of a lost history; servers that lie, or two laptops at once;
 real signatures, for which hashes stand in; processor time; more than a minority of voters losing data at once (see [voter recovery](voter-recovery.md)).

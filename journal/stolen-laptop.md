@@ -44,3 +44,48 @@ that, and wrote the first test of it with real processes. The camp's write was s
   models, against a thief who can shut out every laptop anyway.
 - **"Another machine has a copy."** A proof of holding shows nothing, since a thief can delete his copy afterward. Asking for two laptops' word would leave a camp of two warned for ever.
 - **A write passed on without those that its origin had seen.** To stop that, each run would have to name them, and the budget is a byte a write.
+
+## A thief in the simulation
+
+Scripted tests try only the lies that somebody thought of. So `emberlab sim --thief` adds a laptop to each camp of a seed, and steals one. Its replica runs as ever, but all that
+it sends passes through a random subset of 15 tricks (`sim/tricks.go`): false Hellos, Statuses, Haves and rumours; withheld, reordered and replayed messages; forged writes; altered
+blocks, and blocks of his own making; and writes of his own, with twins, gaps, wild stamps and others' ids. He keeps to one false Status for seconds or for good, dials anybody, and swallows
+clients' requests. All the usual faults go on. In one seed of three his camp's server then dies, and in one of four he is revoked. He never stops lying.
+
+It is a mode of its own, so that the other seeds stay as strict; the first 100 gave the same hashes before and after. Only here do authors name the replica that accepted their write.
+The checks allow him what [security.md](../docs/security.md#what-a-thief-can-do) does:
+
+| | with a thief |
+|-|-|
+| P1 | Also, no acknowledgement may rest on a tentative write of his. |
+| P2 | Any one of his twins may commit, or none. A write may commit before one that its origin held only if he relayed it, or the other is his, was parked by him, or has a stamp over 2^62 and no lower. |
+| P7 | 130 s in place of 60. A laptop with no server, no write waiting and him for its parent may lag. |
+| a cut-off camp | Its views may differ, but all must serve reads, and hold the same commits and honest writes. |
+| protocol | Honest replicas may refuse only his messages, and each other's notices for his writes. No alarm. |
+
+**What it found.** Half of the first 200 seeds failed, because a bogus parked write was in the end offered to a voter, which hung up. After that, 4 of about 3,400 seeds failed P7, and all by rumours: a server
+took a laptop for its hub, or its dials to the voters were spoilt. We had thought of rumours as harmless extra addresses. [Bugs](bugs.md) lists these, and three more that came of reading.
+No seed lost a write, forged one or forked a log.
+
+**It also showed a promise to be false.** 12 of 400 seeds broke the order between honest writes; of ten that we looked into, nine had a stamp near the top. A clock follows others only up to 2^62 past its own wall,
+so one that is slow can't follow one that is fast. Any ceiling has an edge that a thief can push honest stamps over. One that rises with the number of writes held would shorten the effect,
+but not end it; that was weighed, and not built. He can already have an amend commit before its booking, so we corrected the document.
+
+**Can it fail?** Twelve defences were switched off, one at a time, with 300 seeds each.
+
+| switched off | failing seeds, by check |
+|-|-|
+| the signature of a seal | protocol 28, P3 19 |
+| a seal's hash of the bodies | protocol 40, P7 11, P3 7 |
+| only whole ranges are trimmed | **survived** |
+| the signature of a write | P2 5, P3 4 |
+| the warrant | P2 23 |
+| only a voter's Hello shows a fork | protocol 67 |
+| a retry takes a copy of its own | P1 97 |
+| a twin that doesn't fit stops only its stream | protocol 10 |
+| discrediting | P7 6 |
+| the 10 s for which a laptop may hold reads back | **survived** |
+| a laptop's records are only rumours | P7 3, P2 1 |
+| no rumour raises a rank | P7 1 |
+
+So it is good at safety and weak at delays: a lie must last, and meet the right fault, to be seen in 130 s. It sends no malformed bytes or carried files, and its signatures are stand-ins.

@@ -62,7 +62,7 @@ func (p *process) checkCommits(head bayou.Point) {
 			c := p.head + 1
 			got := &b.Entries[c-b.First]
 			if c > l.head() {
-				if err := l.commit(got.Name); err != nil {
+				if err := l.commit(got); err != nil {
 					p.violate("P2", "%v", err)
 					return
 				}
@@ -157,8 +157,8 @@ func (p *process) checkTentative() {
 		got, verdict := e.Write, e.Verdict
 		want, _ := p.reference.Execute(got.ID, got.Body)
 		before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
-		switch original := l.writes[got.Name]; {
-		case original == nil || unproved(original.Write) != unproved(got):
+		switch {
+		case !l.knows(got):
 			p.violate("P2", "shows %s %v, which nobody accepted like that", got.ID, got.Name)
 		case isCommitted(got.Name):
 			p.violate("P2", "shows %s %v as tentative over commit %d, which includes it", got.ID, got.Name, at)

@@ -83,6 +83,10 @@ func (c *crew) act() {
 	}
 	switch p := c.at.process; {
 	case p == nil || p.paused:
+	case c.at.stolen():
+		if !w.quiet && c.bulk == 0 {
+			c.lose()
+		}
 	case !w.quiet && (c.unsure != nil || w.oneIn(2)):
 		c.write(p)
 	default:
@@ -108,6 +112,14 @@ func (c *crew) compose() (subs []replica.Submission) {
 	return subs
 }
 
+// lose sends writes to the thief, who gives no answer. They will be tried elsewhere.
+func (c *crew) lose() {
+	if c.unsure == nil {
+		c.unsure = c.compose()
+	}
+	c.world.thief.swallow(c.unsure)
+}
+
 func (c *crew) write(p *process) {
 	w := c.world
 	if c.unsure == nil {
@@ -116,7 +128,7 @@ func (c *crew) write(p *process) {
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
 	turn := c.turn
-	err := p.submit(c.session, c.unsure, func(session replica.Session, results []replica.Result) {
+	err := p.submit(c.session, w.via(p.machine, c.unsure), func(session replica.Session, results []replica.Result) {
 		if c.turn != turn {
 			return
 		}

@@ -30,9 +30,10 @@ type end struct {
 
 	sender  *origin.Sender
 	encoder *wire.Encoder
-	writer  timer     // due while the writer is idle
-	sent    bayou.CSN // the last commit written
-	blocked bool      // the writer waits for room in the send buffer
+	writer  timer        // due while the writer is idle
+	sent    bayou.CSN    // the last commit written
+	said    *wire.Status // the last that a thief's replica gave him to send
+	blocked bool         // the writer waits for room in the send buffer
 
 	unsent       [][]byte
 	unsentBytes  int
@@ -63,7 +64,9 @@ func newEnd(p *process) *end {
 func (e *end) open(dialed *partner.Target) {
 	p := e.process
 	p.do(func() {
-		e.link = p.replica.Open(e.peer.name, e.peer.process.machine.role, e.peer.process.machine.key, dialed)
+		if peer := e.peer.process.machine; !p.bars(peer) {
+			e.link = p.replica.Open(e.peer.name, peer.role, peer.key, dialed)
+		}
 	})
 	if e.link == nil {
 		e.close()
@@ -144,6 +147,9 @@ func (e *end) write() {
 func (e *end) send(messages []wire.Message) {
 	if e.closed || len(messages) == 0 {
 		return
+	}
+	if m := e.process.machine; m.stolen() {
+		messages = m.world.thief.tamper(e, messages)
 	}
 	for _, m := range messages {
 		frame := e.encoder.Encode(e.sender.Prove(m))
@@ -258,11 +264,14 @@ func (e *end) read() {
 		if overhear := p.world.overhear; overhear != nil {
 			overhear(e.peer.process.machine, p.machine, m)
 		}
+		if p.machine.stolen() {
+			p.world.thief.hear(m)
+		}
 		p.do(func() { err = p.replica.Receive(e.link, m) })
 	}
 	if err != nil {
-		// Production would only end the link. But no peer here lies, so none should be refused.
-		p.violate("protocol", "refuses a message from %s: %v", e.peer.name, err)
+		e.refuse(m, err)
+		return
 	}
 	if commits, ok := m.(wire.Commits); ok {
 		p.tookCommits(commits.Block)
@@ -270,6 +279,17 @@ func (e *end) read() {
 	if len(e.unread) > 0 || e.peerClosed {
 		e.reader.reset(p.lag() / 8)
 	}
+}
+
+// refuse ends the link, as production does. But only a lie should lead to that.
+func (e *end) refuse(m wire.Message, err error) {
+	p := e.process
+	if !e.mayRefuse(m) || p.replica.Status().Alarm != "" {
+		p.violate("protocol", "refuses a message from %s: %v", e.peer.name, err)
+	}
+	p.world.trace.detailf(p.machine.label, "refuses a message from %s: %v", e.peer.name, err)
+	p.world.tally["messages refused"]++
+	e.close()
 }
 
 func (p *process) tookCommits(b bayou.Block) {

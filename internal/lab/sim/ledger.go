@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"emberline/client"
 	"emberline/internal/bayou"
@@ -17,7 +19,9 @@ import (
 type ledger struct {
 	requests  *requests
 	writes    map[bayou.Name]*accepted
-	entries   []entry // by CSN, less one
+	stolen    map[bayou.Stream]bool      // the thief's
+	twins     map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
+	entries   []entry                    // by CSN, less one
 	committed bayou.Vector
 	first     map[string]bayou.CSN // by ID
 	digests   map[bayou.CSN]bayou.Digest
@@ -29,8 +33,10 @@ type ledger struct {
 
 type accepted struct {
 	*bayou.Write
-	after  []bayou.Name // the tentative writes that its origin held
-	commit bayou.CSN
+	after   []bayou.Name // the tentative writes that its origin held
+	commit  bayou.CSN
+	relayed bool // the thief has passed it on, perhaps without those
+	planted bool // the thief has had it parked, so that to hold it is not to have seen it
 }
 
 type entry struct {
@@ -45,6 +51,7 @@ type entry struct {
 func newLedger(r *requests) *ledger {
 	return &ledger{
 		requests: r, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
+		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		first: map[string]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 		state: booking.NewState(), model: model.New(),
 	}
@@ -69,8 +76,41 @@ func (l *ledger) accept(w *bayou.Write, after []bayou.Name) error {
 	return nil
 }
 
-// commit gives the next CSN to the named write.
-func (l *ledger) commit(name bayou.Name) error {
+func (l *ledger) acceptStolen(w *bayou.Write) {
+	twin := &accepted{Write: w}
+	l.stolen[w.Stream], l.twins[w.Name] = true, append(l.twins[w.Name], twin)
+	l.writes[w.Name] = cmp.Or(l.writes[w.Name], twin)
+}
+
+// honest leaves out the thief's writes, which are promised nothing.
+func (l *ledger) honest(names []bayou.Name) []bayou.Name {
+	return slices.DeleteFunc(slices.Clone(names), func(n bayou.Name) bool { return l.stolen[n.Stream] })
+}
+
+// wildStamp is beyond any wall clock. Past it a slow clock can't follow a fast one.
+const wildStamp = 1 << 62
+
+// reorderable reports whether the thief could have put w before a write that its origin held.
+func (l *ledger) reorderable(earlier bayou.Name, w *accepted) bool {
+	return w.relayed || l.stolen[earlier.Stream] || l.writes[earlier].planted || l.writes[earlier].Stamp >= max(w.Stamp, wildStamp)
+}
+
+// knows reports whether a write is as it was accepted. A voter may raise a thief's stamp.
+func (l *ledger) knows(w *bayou.Write) bool {
+	if l.stolen[w.Stream] {
+		return slices.ContainsFunc(l.twins[w.Name], func(t *accepted) bool { return t.ID == w.ID && t.Body == w.Body && t.Stamp <= w.Stamp })
+	}
+	return l.writes[w.Name] != nil && unproved(l.writes[w.Name].Write) == unproved(w)
+}
+
+// commit gives the next CSN to the write that an entry names.
+func (l *ledger) commit(got *bayou.Entry) error {
+	name := got.Name
+	for _, twin := range l.twins[name] {
+		if twin.ID == got.ID && (twin.Body == got.Body || got.Form == bayou.Trimmed && booking.Fingerprint(twin.Body) == got.Print) {
+			l.writes[name] = twin
+		}
+	}
 	c, w := l.head()+1, l.writes[name]
 	switch {
 	case w == nil:
@@ -79,8 +119,9 @@ func (l *ledger) commit(name bayou.Name) error {
 		return fmt.Errorf("commits %v at %d, when its stream stands at %d", name, c, l.committed[w.Stream])
 	}
 	for _, earlier := range w.after {
-		if l.committed[earlier.Stream] < earlier.Seq {
-			return fmt.Errorf("commits %s %v at %d, before %s %v which its origin held", w.ID, name, c, l.writes[earlier].ID, earlier)
+		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) {
+			return fmt.Errorf("commits %s %v at %d, before %s %v which its origin held; their stamps are %x and %x",
+				w.ID, name, c, l.writes[earlier].ID, earlier, w.Stamp, l.writes[earlier].Stamp)
 		}
 	}
 	w.commit, l.committed[w.Stream] = c, w.Seq

@@ -50,7 +50,7 @@ func (w *world) reaches(from, to *machine) bool {
 	if from.site != to.site && w.now < max(from.site.up.cutUntil, to.site.down.cutUntil) {
 		return false
 	}
-	return w.now >= w.cuts[[2]*machine{from, to}]
+	return w.now >= w.cuts[[2]*machine{from, to}] && !from.dead() && !to.dead()
 }
 
 // These follow package peer and TCP.

@@ -154,9 +154,12 @@ func (p *process) do(call func()) {
 		}
 	}
 	for _, l := range e.HangUp {
-		if end := p.endOf(l); end != nil {
+		if end := p.endOf(l); end != nil && !p.machine.stolen() {
 			end.close()
 		}
+	}
+	if e.Barred != nil {
+		p.dropBarred()
 	}
 	p.tailFlusher.raiseIf(e.FlushTail)
 	p.historyFlusher.raiseIf(e.FlushHistory)
@@ -201,6 +204,18 @@ func (p *process) endOf(l *replica.Link) *end {
 		return p.ends[i]
 	}
 	return nil
+}
+
+func (p *process) bars(peer *machine) bool {
+	return p.replica.Barred().Replica(replica.Key{Name: peer.name, Role: peer.role, Credential: booking.Credential{ID: peer.key}})
+}
+
+func (p *process) dropBarred() {
+	for _, e := range slices.Clone(p.ends) {
+		if p.bars(e.peer.process.machine) {
+			e.close()
+		}
+	}
 }
 
 func (p *process) checkSpace() {

@@ -43,13 +43,17 @@ func (w *world) mend() {
 
 // await runs until a look finds nothing amiss, and returns how long that took.
 func (w *world) await(promise string, amiss func() error) time.Duration {
+	limit := settleMax
+	if w.thief != nil {
+		limit = thiefSettleMax
+	}
 	for began := w.now; w.err == nil; w.runFor(lookEvery) {
 		err := amiss()
 		if err == nil {
 			return w.now - began
 		}
-		if w.now-began >= settleMax {
-			w.violate(promise, "after %v of calm, %v", settleMax, err)
+		if w.now-began >= limit {
+			w.violate(promise, "after %v of calm, %v", limit, err)
 		}
 	}
 	return 0
@@ -71,7 +75,12 @@ func (w *world) isolateCamp() {
 	w.runFor(2 * time.Second)
 	w.quiet = true
 	w.runFor(5 * time.Second) // for those that have just started to give up on the offices
-	w.await("camp", func() error { return agreeing(members) })
+	w.await("camp", func() error {
+		if w.thief != nil {
+			return w.servingDespiteThief(members)
+		}
+		return agreeing(members)
+	})
 	w.tally["camps that agreed"]++
 }
 
@@ -113,14 +122,14 @@ func (w *world) settle() time.Duration {
 	}
 	w.trace.printf("world", "all is mended, and writes stop")
 	w.mend()
-	w.quiet = true
+	w.quiet, w.settling = true, true
 	var held []bayou.Name
-	for _, m := range w.machines {
-		held = append(held, m.process.log().Tips()...)
+	for _, m := range w.honest() {
+		held = append(held, w.ledger.honest(m.process.log().Tips())...)
 	}
 	took := w.await("P7", w.converged)
 
-	for _, m := range w.machines {
+	for _, m := range w.honest() {
 		held = append(held, namesIn(m.disk.promised)...)
 	}
 	for _, name := range held {
@@ -129,14 +138,19 @@ func (w *world) settle() time.Duration {
 		}
 	}
 	if w.err == nil {
-		pick(w.chance, w.machines...).process.checkAgainstModel()
+		pick(w.chance, slices.DeleteFunc(w.honest(), w.lulled)...).process.checkAgainstModel()
 	}
 	return took
 }
 
 func (w *world) converged() error {
-	for _, m := range w.machines {
-		switch s := m.process.replica.Status(); {
+	for _, m := range w.honest() {
+		s := m.process.replica.Status()
+		if w.thief != nil { // what he has parked, or twins of his, may stay
+			s.Tentative = len(w.ledger.honest(m.process.log().Tips()))
+		}
+		switch {
+		case s.Tentative == 0 && s.Ready && w.lulled(m):
 		case s.Commit != w.ledger.head() || s.Tentative > 0:
 			return fmt.Errorf("%s is at commit %d of %d with %d tentative writes", m.label, s.Commit, w.ledger.head(), s.Tentative)
 		case !s.Ready:
@@ -153,8 +167,11 @@ func (w *world) converged() error {
 // checkAgainstModel compares whole calendars. Every replica's sum has been checked, so one
 // stands for all.
 func (p *process) checkAgainstModel() {
-	l := p.world.ledger
-	state := must(p.replica.Read(&replica.Session{Commit: l.head()}, replica.Tentative))
+	l, view := p.world.ledger, replica.Tentative
+	if p.world.thief != nil {
+		view = replica.Committed
+	}
+	state := must(p.replica.Read(&replica.Session{Commit: l.head()}, view))
 	same := func(got booking.Hold, want model.Hold) bool {
 		return got.Booking == want.Booking && !got.Tentative && got.Start.Time().Equal(want.Start) && got.End.Time().Equal(want.End)
 	}

@@ -5,6 +5,7 @@
 // Each seed draws a cluster and a mix of faults (scenario.go, faults.go, roster.go), under
 // which clients write and read (client.go). The promises are checked after every step
 // (ledger.go, check.go). Then all is mended, and the cluster must settle (settle.go).
+// If asked for, one laptop is in a thief's hands throughout (thief.go, tricks.go).
 //
 // process.go and conn.go stand in for packages node and peer, and must follow them.
 package sim
@@ -24,6 +25,8 @@ import (
 type Options struct {
 	// Replicas, if not zero, asks for about this many: five voters, and camps of 17.
 	Replicas int
+	// Thief has one laptop stolen (thief.go). That makes another run of the same seed.
+	Thief bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -59,10 +62,12 @@ type world struct {
 	ledger   *ledger
 	requests *requests
 	clients  []*crew
+	thief    *thief                                  // usually nil
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
 
-	calm  bool // no more faults
-	quiet bool // no more writes
+	calm     bool // no more faults
+	quiet    bool // no more writes
+	settling bool // the last phase has begun
 }
 
 func newWorld(seed uint64, opts Options) *world {
@@ -88,10 +93,16 @@ func Run(seed uint64, opts Options) (report Report) {
 		report.Seed, report.Err, report.Hash, report.Tally = seed, w.err, w.trace.hash.Sum64(), w.tally
 	}()
 	w.scenario = drawScenario(w.chance, opts.Replicas)
+	if opts.Thief {
+		w.Laptops++
+	}
 	w.trace.printf("world", "seed %d: %+v", seed, w.scenario)
 	w.build()
 	w.startClients()
 	w.startFaults()
+	if opts.Thief {
+		w.stealLaptop()
+	}
 
 	w.runFor(w.Stormy)
 	w.tally["commits under faults"] = len(w.ledger.entries)

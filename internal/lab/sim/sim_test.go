@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-const seedsInFull = 1000
+const seedsInFull, seedsWithAThief = 1000, 100
 
 var seeds = flag.Int("seeds", 0, "how many seeds TestSeeds runs; by default 1,000, or 25 with -short or -race")
 
@@ -29,7 +29,7 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a run keeps little and allocates much
-	s := Sweep(1, count, runtime.GOMAXPROCS(0), 0)
+	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{})
 	t.Logf("ran %d seeds, of which the slowest settled in %v", s.Seeds, s.Slowest)
 	for _, r := range s.Failures {
 		t.Errorf("%s\nfor a trace: emberlab sim --from %d --seeds 1", r.Violation, r.Seed)
@@ -54,6 +54,30 @@ func TestSeeds(t *testing.T) {
 		if s.Tally[what] == 0 {
 			t.Errorf("no seed got to: %s", what)
 		}
+	}
+}
+
+func TestSeedsWithAThief(t *testing.T) {
+	count := seedsWithAThief
+	if light() {
+		count = 3
+	}
+	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{Thief: true})
+	t.Logf("ran %d seeds, of which the slowest settled in %v", s.Seeds, s.Slowest)
+	for _, r := range s.Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --thief --from %d --seeds 1", r.Violation, r.Seed)
+	}
+	wanted := []string{"fault: revoked", "messages refused", "streams refused"}
+	for _, trick := range tricks {
+		wanted = append(wanted, "thief "+trick.name)
+	}
+	for _, what := range wanted {
+		if s.Tally[what] == 0 && !light() {
+			t.Errorf("no seed got to: %s", what)
+		}
+	}
+	if first, second := Run(1, Options{Thief: true}), Run(1, Options{Thief: true}); first.Hash != second.Hash {
+		t.Error("a seed gives two different runs")
 	}
 }
 

@@ -104,6 +104,9 @@ func (p *process) acknowledge(s *submission, results []replica.Result) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(o *submission) bool { return o == s })
 	promised := p.machine.disk.promised
 	for _, name := range s.copies {
+		if l := p.world.ledger; l.stolen[name.Stream] && l.committed[name.Stream] < name.Seq {
+			p.violate("P1", "acknowledges a write on the strength of the thief's copy, %v", name)
+		}
 		promised[name.Stream] = max(promised[name.Stream], name.Seq)
 	}
 	p.world.tally["writes acknowledged"] += len(results)

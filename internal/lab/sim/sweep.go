@@ -25,13 +25,13 @@ type Failure struct {
 }
 
 // Sweep runs count seeds from the first on, so many at a time.
-func Sweep(first uint64, count, parallel, replicas int) (s Summary) {
+func Sweep(first uint64, count, parallel int, opts Options) (s Summary) {
 	var mu sync.Mutex
 	var runs errgroup.Group
 	runs.SetLimit(parallel)
 	for i := range uint64(count) {
 		runs.Go(func() error {
-			r := Run(first+i, Options{Replicas: replicas})
+			r := Run(first+i, opts)
 			one := Summary{Seeds: 1, Slowest: r.Settled, SlowestSeed: r.Seed, Tally: r.Tally}
 			if r.Err != nil {
 				one.Failures = []Failure{{r.Seed, r.Err.Error()}}

@@ -58,10 +58,10 @@ func (t *trace) received(to, from string, m wire.Message) {
 		t.printf(to, "< %s: %d bytes for the commit group", from, len(m))
 	case wire.Roster:
 		t.printf(to, "< %s: the roster %+v", from, must(commit.DecodeRoster(m)))
-	case wire.Writes:
-		t.printf(to, "< %s: %d writes, %v to %v", from, len(m), m[0].Name, m[len(m)-1].Name)
-	case wire.Parked:
-		t.printf(to, "< %s: %d parked writes, %v to %v", from, len(m), m[0].Name, m[len(m)-1].Name)
+	case wire.Writes, wire.Parked:
+		if writes := writesIn(m); len(writes) > 0 {
+			t.printf(to, "< %s: %d of %T, %v to %v", from, len(writes), m, writes[0].Name, writes[len(writes)-1].Name)
+		}
 	case wire.Commits:
 		t.printf(to, "< %s: commits %d to %d", from, m.First, m.Last())
 	default:

@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/partner"
+	"emberline/internal/replica"
+	"emberline/internal/wire"
+)
+
+// A thief has stolen one laptop. Its replica runs as ever, but no promise binds it, and all that
+// it sends goes through his tricks (tricks.go). He signs only with the laptop's key. No mending
+// stops him, except that he makes no new writes once the clients have stopped.
+//
+// This file is also where the checks allow him what docs/security.md does, and no more.
+type thief struct {
+	*machine
+	tricks []trick
+	story  wire.Status    // what he says of himself, for a spell
+	heard  []wire.Message // a sample of what he has been sent
+	nonces []uint64       // of his streams
+	ids    int
+
+	deadServer *machine // if set, his camp must do without it once all else is mended
+}
+
+const (
+	heardMax = 64
+	// thiefSettleMax adds the delays that he may cause: two laptops' credit, and a parked write.
+	thiefSettleMax = settleMax + 70*time.Second
+)
+
+func (w *world) stealLaptop() {
+	t := &thief{machine: pick(w.chance, w.where(func(m *machine) bool { return m.role == wire.Laptop })...)}
+	w.thief = t
+	rarity := pick(w.chance, 2, 3, 6)
+	for _, trick := range tricks {
+		if w.oneIn(rarity) {
+			trick.oneIn = pick(w.chance, trick.oneIn, trick.oneIn, 10*trick.oneIn)
+			t.tricks = append(t.tricks, trick)
+			w.trace.printf(t.label, "is stolen, and %s one time in %d", trick.name, trick.oneIn)
+		}
+	}
+	t.changeStory()
+	t.act()
+	if w.oneIn(3) {
+		t.deadServer = t.site.server
+	}
+	if w.oneIn(4) {
+		w.after(w.between(0, w.Stormy), t.beRevoked)
+	}
+}
+
+func (m *machine) stolen() bool { return m.world.thief != nil && m.world.thief.machine == m }
+
+func (m *machine) dead() bool {
+	return m.world.thief != nil && m.world.thief.deadServer == m && m.world.settling
+}
+
+// honest returns the machines that must settle.
+func (w *world) honest() []*machine {
+	return w.where(func(m *machine) bool { return !m.stolen() && !m.dead() })
+}
+
+// act keeps his links alive, even those that his replica has hung up on, and opens others.
+func (t *thief) act() {
+	w := t.world
+	w.after(w.between(100*ms, 700*ms), t.act)
+	p := t.process
+	if p == nil || p.paused || !p.loaded {
+		return
+	}
+	if to := pick(w.chance, w.machines...); w.oneIn(8) || to.site == t.site && w.oneIn(2) {
+		p.dial(partner.Target{Addr: to.addr, Local: to.site == t.site}, false)
+	}
+	for _, e := range slices.Clone(p.ends) {
+		if e.said != nil && !e.blocked {
+			e.send([]wire.Message{*e.said})
+		}
+	}
+}
+
+// tamper returns what he sends in place of his replica's messages.
+func (t *thief) tamper(e *end, messages []wire.Message) (sent []wire.Message) {
+	for _, m := range messages {
+		if s, ok := m.(wire.Status); ok {
+			e.said = &s
+		}
+		out := []wire.Message{m}
+		for _, trick := range t.tricks {
+			if len(out) > 0 && t.world.oneIn(trick.oneIn) {
+				if instead, ok := trick.play(t, e, out[0]); ok {
+					t.world.tally["thief "+trick.name]++
+					out = append(instead, out[1:]...)
+				}
+			}
+		}
+		sent = append(sent, out...)
+	}
+	for _, m := range sent {
+		_, parked := m.(wire.Parked)
+		for _, w := range writesIn(m) {
+			if original := t.world.ledger.writes[w.Name]; original != nil {
+				original.relayed, original.planted = true, original.planted || parked
+			}
+		}
+	}
+	return sent
+}
+
+func (t *thief) hear(m wire.Message) {
+	switch _, status := m.(wire.Status); {
+	case status:
+	case len(t.heard) < heardMax:
+		t.heard = append(t.heard, m)
+	default:
+		t.heard[t.world.IntN(heardMax)] = m
+	}
+}
+
+// swallow passes a client's writes on in a stream where a twin may displace them.
+func (t *thief) swallow(subs []replica.Submission) {
+	if ends := t.process.ends; len(ends) > 0 && len(subs) < bulkBatchMax/10 {
+		if e := pick(t.world.chance, ends...); e.said != nil {
+			e.send([]wire.Message{t.write(e, subs)})
+		}
+	}
+}
+
+// beRevoked has an administrator try until some honest replica has taken the revocation.
+func (t *thief) beRevoked() {
+	w := t.world
+	sub := w.requests.submission(&client.Write{ID: "revoke:thief", Revoke: &client.Revoke{Replica: t.key.String()}})
+	w.note(t.label, "revoked")
+	w.addClient("administrator", pick(w.chance, w.honest()...), 2).unsure = []replica.Submission{sub}
+}
+
+// via names the accepting replica in each author, as the API does. Without a thief nothing
+// rests on that.
+func (w *world) via(m *machine, subs []replica.Submission) []replica.Submission {
+	if w.thief == nil {
+		return subs
+	}
+	named := make([]replica.Submission, len(subs))
+	for i, sub := range subs {
+		sent := w.requests.writes[sub]
+		sent.by.Replica = m.key.String()
+		named[i] = w.requests.submissionBy(sent.by, sent.Write)
+	}
+	return named
+}
+
+func (e *end) touchesThief() bool {
+	return e.process.machine.stolen() || e.peer.process.machine.stolen()
+}
+
+// mayRefuse reports whether the thief could be why a message is refused. Between honest
+// replicas that takes a notice for a write of his, which may have a twin.
+func (e *end) mayRefuse(m wire.Message) bool {
+	commits, _ := m.(wire.Commits)
+	return e.touchesThief() || slices.ContainsFunc(commits.Entries, func(entry bayou.Entry) bool {
+		return entry.Form == bayou.Notice && e.process.world.ledger.stolen[entry.Stream]
+	})
+}
+
+// lulled reports whether a laptop has no server, and the thief for its way to the primary.
+// Until it has a write waiting, he can tell it that nothing has happened.
+func (w *world) lulled(m *machine) bool {
+	return m.site.server != nil && m.site.server.dead() && slices.ContainsFunc(m.process.replica.Status().Links, func(l replica.LinkStatus) bool {
+		return l.Parent && l.Peer == w.thief.name
+	})
+}
+
+// servingDespiteThief is what a cut-off camp can still promise, since twins may part its views.
+func (w *world) servingDespiteThief(members []*machine) error {
+	members = slices.DeleteFunc(slices.Clone(members), (*machine).stolen)
+	for _, m := range members {
+		if s := m.process.replica.Status(); s.Received > 0 && !s.Ready {
+			return fmt.Errorf("%s serves no reads", m.label)
+		}
+		for _, o := range members {
+			log := o.process.log()
+			if have, want := log.Head().Commit, m.process.log().Head().Commit; have < want {
+				return fmt.Errorf("%s is at commit %d, but %s at %d", o.label, have, m.label, want)
+			}
+			for _, tip := range w.ledger.honest(m.process.log().Tips()) {
+				if log.Held(tip.Stream) < tip.Seq {
+					return fmt.Errorf("%s lacks %v, which %s holds", o.label, tip, m.label)
+				}
+			}
+		}
+	}
+	return nil
+}

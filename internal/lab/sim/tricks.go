@@ -1,0 +1,297 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/origin"
+	"emberline/internal/partner"
+	"emberline/internal/replica"
+	"emberline/internal/wire"
+)
+
+// A trick returns what to send in place of a message, if it applies to that one.
+type trick struct {
+	name  string
+	oneIn int // messages; those that cost him the link come seldom
+	play  func(t *thief, e *end, m wire.Message) ([]wire.Message, bool)
+}
+
+var tricks = []trick{
+	{"lies in a Hello", 1, on((*thief).falseHello)},
+	{"lies in a Have", 1, on((*thief).falseHave)},
+	{"withholds commits", 1, on(withhold[wire.Commits])},
+	{"withholds writes", 1, on(withhold[wire.Writes])},
+	{"withholds a Have", 1, on(withhold[wire.Have])},
+	{"withholds members", 1, on(withhold[wire.Members])},
+	{"reorders writes", 2, on((*thief).reorder)},
+	{"forges writes", 2, on((*thief).forge)},
+	{"alters a block", 5, beside((*thief).pushBlock)},
+	{"commits by himself", 10, beside((*thief).commit)},
+	{"spreads rumours", 1, beside((*thief).rumours)},
+	{"replays", 2, beside((*thief).replay)},
+	{"writes", 2, beside((*thief).invent)},
+	{"speaks as a voter", 50, beside((*thief).usurp)},
+	{"lies in a Status", 1, on((*thief).falseStatus)},
+}
+
+// on plays a trick on messages of one type.
+func on[M wire.Message](play func(*thief, *end, M) wire.Message) func(*thief, *end, wire.Message) ([]wire.Message, bool) {
+	return func(t *thief, e *end, m wire.Message) (out []wire.Message, ok bool) {
+		if original, ok := m.(M); !ok {
+			return nil, false
+		} else if m = play(t, e, original); m != nil {
+			out = append(out, m)
+		}
+		return out, true
+	}
+}
+
+// beside sends an invention after a Status, so that it has a greeted link to go on.
+func beside(invent func(*thief, *end) wire.Message) func(*thief, *end, wire.Message) ([]wire.Message, bool) {
+	return func(t *thief, e *end, m wire.Message) ([]wire.Message, bool) {
+		if _, ok := m.(wire.Status); !ok {
+			return nil, false
+		}
+		extra := invent(t, e)
+		return []wire.Message{m, extra}, extra != nil
+	}
+}
+
+func withhold[M wire.Message](*thief, *end, M) wire.Message { return nil }
+
+// about returns a number that is near n, or far from it.
+func (t *thief) about(n uint64) uint64 {
+	return pick(t.world.chance, 0, n/2, n, n+1, n+10, n+100_000, 1<<60, math.MaxUint64)
+}
+
+func (t *thief) changeStory() {
+	w, head := t.world, uint64(t.world.ledger.head())
+	t.story = wire.Status{
+		Commit: bayou.CSN(t.about(head)), Horizon: bayou.CSN(t.about(head)), RebasedAt: bayou.CSN(t.about(head)),
+		Hops: pick[uint8](w.chance, 0, 1, 2, 3, 11, partner.NoRoute, partner.NoRoute), Primary: pick(w.chance, "", "voter-1", t.name),
+		Follow: w.oneIn(2), Ready: w.oneIn(2), Full: w.oneIn(8), Trimmed: w.oneIn(2), Whole: w.oneIn(2),
+		Hauling: w.oneIn(4), HaulNearby: w.oneIn(4),
+	}
+	w.after(pick(w.chance, w.spell(), w.spell(), time.Hour), t.changeStory)
+}
+
+func (t *thief) falseStatus(*end, wire.Status) wire.Message { return t.story }
+
+func (t *thief) falseHello(e *end, h wire.Hello) wire.Message {
+	w := t.world
+	switch w.IntN(4) {
+	case 0:
+		h.Commit, h.Sealers = bayou.CSN(t.about(uint64(h.Commit))), w.Uint64()
+	case 1:
+		h.Commit, h.Digest[0] = e.peer.process.log().Head().Commit, h.Digest[0]+1
+	case 2:
+		h.Self.Site, h.Self.Addr = e.peer.process.machine.site.name, pick(w.chance, w.machines...).addr
+		h.Self.Since = int64(t.about(uint64(h.Self.Since)))
+	}
+	h.Tips = t.falseNames(h.Tips)
+	return h
+}
+
+func (t *thief) falseHave(_ *end, h wire.Have) wire.Message {
+	return wire.Have{Names: t.falseNames(h.Names)}
+}
+
+func (t *thief) falseNames(names []bayou.Name) []bayou.Name {
+	names = append(slices.Clone(names), bayou.Name{Stream: bayou.Stream(t.world.Uint64())})
+	for i := range names {
+		names[i].Seq = t.about(names[i].Seq)
+	}
+	return names
+}
+
+func (t *thief) rumours(e *end) wire.Message {
+	w, list := t.world, make([]wire.Member, pick(t.world.chance, 1, 3, 3, 80))
+	for i := range list {
+		list[i] = wire.Member{
+			Name: pick(w.chance, t.name, pick(w.chance, w.machines...).name, fmt.Sprint("a-ghost-", i)),
+			Site: pick(w.chance, e.peer.process.machine.site, pick(w.chance, w.sites...)).name,
+			Addr: pick(w.chance, t.addr, pick(w.chance, w.machines...).addr, "nowhere"),
+			Role: wire.Role(w.IntN(4)), Since: int64(t.about(uint64(t.wall().Unix()))),
+		}
+	}
+	return wire.Members{List: list}
+}
+
+func (t *thief) usurp(e *end) wire.Message {
+	return pick[wire.Message](t.world.chance, wire.Group{1}, wire.Inquiry{t.key}, wire.Roster(t.world.roster().Encode()), wire.Sites{{Name: t.site.name}},
+		wire.Sealers{newNotary(t.machine).Certificates()})
+}
+
+func (t *thief) replay(e *end) wire.Message {
+	if len(t.heard) == 0 {
+		return nil
+	}
+	m := pick(t.world.chance, t.heard...)
+	if writes := writesIn(m); len(writes) > 0 {
+		return t.asWritesOrParked(writes[t.world.IntN(len(writes)):])
+	}
+	return m
+}
+
+func (t *thief) asWritesOrParked(writes []*bayou.Write) wire.Message {
+	return pick[wire.Message](t.world.chance, wire.Writes(writes), wire.Writes(writes), wire.Parked(writes))
+}
+
+// reorder leaves a stream out or sends it last, or else begins or ends in the middle.
+func (t *thief) reorder(_ *end, writes wire.Writes) wire.Message {
+	at := t.world.IntN(len(writes))
+	ofOne := func(w *bayou.Write) bool { return w.Stream == writes[at].Stream }
+	others := slices.DeleteFunc(slices.Clone(writes), ofOne)
+	one := slices.DeleteFunc(slices.Clone(writes), func(w *bayou.Write) bool { return !ofOne(w) })
+	return t.asWritesOrParked(pick(t.world.chance, one, append(others, one...), writes[at:], writes[:at+1]))
+}
+
+// forge changes a write under its proof, or signs it again himself. The ledger hears nothing
+// of that, so a replica that takes it is caught.
+func (t *thief) forge(_ *end, writes wire.Writes) wire.Message {
+	w, at := t.world, t.world.IntN(len(writes))
+	forged := *writes[at]
+	switch w.IntN(5) {
+	case 0:
+		forged.ID += "x"
+	case 1:
+		forged.Stamp++
+	case 2:
+		forged.Body = pick(w.chance, w.requests.made...).Body
+	case 3: // in another's stream
+		forged.ID += "x"
+		t.sign(w.Uint64(), forged.Body, &forged)
+		forged.Proof.Papers = bayou.NewPapers(forged.Stream, forged.Proof.Papers.Text)
+	case 4: // in his own, but another's name
+		nonce := w.Uint64()
+		forged.Name = bayou.Name{Stream: t.proofs().Stream(nonce), Seq: 1}
+		t.sign(nonce, "", &forged)
+	}
+	return wire.Writes(append(slices.Clone(writes[:at]), &forged))
+}
+
+// sign makes one run, with a warrant for the author of a body.
+func (t *thief) sign(nonce uint64, body string, run ...*bayou.Write) {
+	signer := origin.NewSigner(t.proofs(), nonce, false)
+	for _, w := range run {
+		signer.Add(w, must(signer.Papers(body, "")))
+	}
+	signer.EndRun()
+}
+
+// invent makes writes of his own, some under IDs that he has seen.
+func (t *thief) invent(e *end) wire.Message {
+	w := t.world
+	if w.quiet {
+		return nil
+	}
+	subs := make([]replica.Submission, 1+w.IntN(4))
+	for i := range subs {
+		if t.ids++; w.oneIn(4) {
+			subs[i] = w.requests.clash()
+		} else {
+			subs[i] = w.requests.draw(fmt.Sprint("thief:", t.ids), hoursContested)
+		}
+	}
+	return t.write(e, subs)
+}
+
+// write signs requests into one of his streams, about where this peer's copy of it ends.
+// So peers get twins, gaps and falling stamps.
+func (t *thief) write(e *end, subs []replica.Submission) wire.Message {
+	w := t.world
+	if len(t.nonces) == 0 || w.oneIn(10) {
+		t.nonces = append(t.nonces, w.Uint64())
+	}
+	nonce := pick(w.chance, t.nonces[max(0, len(t.nonces)-3):]...)
+	name := bayou.Name{Stream: t.proofs().Stream(nonce)}
+	held := e.peer.process.log().Held(name.Stream)
+	name.Seq = pick(w.chance, held, held, held, max(held, 1)-1, held+1, t.about(held))
+
+	signer, now := origin.NewSigner(t.proofs(), nonce, false), uint64(t.wall().Unix())<<bayou.StampCounterBits
+	var writes []*bayou.Write
+	var stamp bayou.Stamp
+	for _, sub := range w.via(t.machine, subs) {
+		if !signer.InRun() {
+			stamp = bayou.Stamp(pick(w.chance, now, now, now-w.Uint64N(1<<24), t.about(now)))
+		}
+		name.Seq++
+		write := &bayou.Write{Name: name, Stamp: stamp, ID: sub.ID, Body: sub.Body}
+		if signer.Add(write, must(signer.Papers(sub.Body, ""))); w.oneIn(2) {
+			signer.EndRun()
+		}
+		w.ledger.acceptStolen(write)
+		writes = append(writes, write)
+	}
+	signer.EndRun()
+	return t.asWritesOrParked(writes)
+}
+
+func (t *thief) alter(b bayou.Block) bayou.Block {
+	w := t.world
+	b.Entries, b.Packed = slices.Clone(b.Entries), nil
+	at := w.IntN(len(b.Entries))
+	switch e, other := &b.Entries[at], pick(w.chance, b.Entries...); w.IntN(8) {
+	case 0:
+		e.Verdict = other.Verdict
+	case 1:
+		e.Body = pick(w.chance, w.requests.made...).Body
+	case 2:
+		e.Seq, e.Print = e.Seq+w.Uint64N(2), e.Print/2
+	case 3:
+		*e = bayou.Entry{Name: pick(w.chance, e.Name, other.Name), Form: bayou.Notice, Verdict: e.Verdict}
+	case 4:
+		b.Entries = b.Entries[:at+1]
+	case 5:
+		b.First, b.Entries = b.First+bayou.CSN(at), b.Entries[at:]
+	case 6:
+		b.Digest[0]++
+	case 7: // trimmed before its time
+		for i := range b.Entries {
+			real := w.ledger.at(b.First + bayou.CSN(i))
+			b.Entries[i] = bayou.Entry{Name: real.Name, Form: bayou.Trimmed, ID: real.ID, Body: real.trimmedBody, Verdict: real.trimmedVerdict}
+		}
+	}
+	return b
+}
+
+// pushBlock sends the block that the peer needs next, or else the last. Any voter would give it to him.
+func (t *thief) pushBlock(e *end) wire.Message {
+	from := pick(t.world.chance, t.world.voters()...).process
+	if from == nil || from.head == 0 {
+		return nil
+	}
+	return wire.Commits{Block: t.alter(must(from.history.Read(min(e.peer.process.head+1, from.head), true)))}
+}
+
+// commit plays the primary. Nothing is wrong with his block but the signature.
+func (t *thief) commit(*end) wire.Message {
+	p := t.process
+	if p.head == 0 {
+		return nil
+	}
+	draft, last := p.log().NewDraft(new(rules)), must(p.history.Read(p.head, true)).Seal
+	for b := range draft.Execute(p.log().Take(draft, segmentBytes)) {
+		b.Seal = bayou.Seal{Sealer: pick(t.world.chance, last.Sealer, t.key), Details: last.Extend(b, new(rules))}
+		b.Seal.Signature = newNotary(t.machine).Sign(b.Seal.Statement(b.Last(), b.Digest))
+		return wire.Commits{Block: b}
+	}
+	return nil
+}
+
+type rules struct{ booking.Trimmer }
+
+func (*rules) Fingerprint(body string) uint32 { return booking.Fingerprint(body) }
+
+func writesIn(m wire.Message) []*bayou.Write {
+	if parked, ok := m.(wire.Parked); ok {
+		return parked
+	}
+	writes, _ := m.(wire.Writes)
+	return writes
+}
