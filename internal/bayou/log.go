@@ -35,6 +35,7 @@ type Log[S State[S, L], L Layer] struct {
 	movedAt   map[Stream]CSN // a CSN by which each stream had reached its place in committed
 
 	tail    tail
+	counted tailCount
 	parked  map[Stream][]*Write // by Seq; see parked.go
 	givenUp map[Stream]bool     // of those
 
@@ -155,7 +156,18 @@ func (l *Log[S, L]) Uncommitted() int {
 	if l.pinned == nil {
 		return l.tail.len
 	}
-	return l.uncommitted().writes()
+	// The replica asks after every call, and counting searches each stream.
+	if c := &l.counted; c.commit != l.head.Commit || c.added != l.tail.added {
+		*c = tailCount{l.head.Commit, l.tail.added, l.uncommitted().writes()}
+	}
+	return l.counted.uncommitted
+}
+
+// A tailCount holds until the next commit or write.
+type tailCount struct {
+	commit      CSN
+	added       uint64
+	uncommitted int
 }
 
 // Oldest returns the lowest stamp among the writes that are tentative as of the head.
