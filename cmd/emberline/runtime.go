@@ -39,8 +39,9 @@ const (
 	// A replica is calm once it has allocated less than this for some checks in a row.
 	// Catching up, long replays and eager clients all take several times as much.
 	calmBytesPerCheck = 8 << 20
-	// On a slow or crowded machine a flood allocates no faster than that, but shows in commits.
-	calmCommitsPerCheck = 4096
+	// On a slow or crowded machine, catching up on ranges allocates no faster than that, but
+	// shows in commits. The rush after a failover stays below this.
+	calmCommitsPerCheck = 8000
 	calmChecks          = 5
 	gearCheckEvery      = 500 * time.Millisecond
 	// longTailBytes of the heap have pointers in them with about 100,000 tentative writes.
