@@ -68,6 +68,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [time-to-settle](time-to-settle.md): where the time goes when a camp returns.
 - [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the target that was missed.
 - [packed-tables](packed-tables.md): calendars and the ledger in as few bits as their numbers need.
+- [applying-a-flood](applying-a-flood.md): what commits cost when they come back to back.
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.
 - [link-emulation](link-emulation.md): a satellite link without root.
 

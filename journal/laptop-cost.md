@@ -40,7 +40,7 @@ the process's log. `emberlab bench restart` times them through the API.
   Peers' sockets never block, so on Linux they use raw calls. Its share fell to 8%.
 - **Prefetching.** A result that applies in 1 µs in a loop took 5 µs here, as a laptop wakes to cold
   caches. Following the same pointer for all writes of a block took that from 15 to 10 ms a second. On
-  whole ranges it gained nothing in a benchmark and slowed a restart, so large blocks go without.
+  whole ranges it gained nothing in a benchmark and slowed a restart, so large blocks went without, [until later](applying-a-flood.md).
 - **Gears.** One processor would be too few for catching up, so a laptop drops to it, and to `GOGC=15`,
   only while it allocates little. What that does to `settle` has not been measured.
 
