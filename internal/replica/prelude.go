@@ -13,7 +13,8 @@ import (
 // the uplink idle. The shell keeps it unreadable until a link to that voter has opened. From
 // then on it is that link's first early writes.
 //
-// There is one for each absence, so a voter that never answers costs no more than that.
+// There is one for each backlog. It counts only if all of it arrives, and the link waits behind
+// it, so spells of uplink that were each too short for one would otherwise move nothing.
 type prelude struct {
 	addr  string
 	until time.Duration // no link takes it after this

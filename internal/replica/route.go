@@ -22,7 +22,7 @@ type route struct {
 	// uploading is set once a voter has been sent part of the present backlog. Writes
 	// sent early on a later link would then most likely be ones that it has.
 	uploading bool
-	prelude   *prelude // of the present absence, if it has had one
+	prelude   *prelude // of the present backlog, if it has had one
 	// haulingUntil is a little after the last sign of a backlog on this replica's uplink.
 	haulingUntil time.Duration
 	haulers      []*Link // the neighbours that haul
@@ -71,10 +71,13 @@ func (r *Replica) chooseRoute() {
 		primary = r.routeByHops(now)
 	}
 	if lost := primary == ""; lost != t.lost {
-		t.lost, t.lostAt, t.prelude = lost, now, nil
+		t.lost, t.lostAt = lost, now
 		r.effects.Moved = true
 	}
 	t.uploading = t.uploading && t.outOfTouch(now) < uploadForgotten
+	if t.prelude != nil && r.log.Uncommitted() < earlyWritesMax {
+		t.prelude = nil
+	}
 	if primary != t.primary {
 		r.cfg.Log.Info("the primary in reach changed", "primary", primary)
 		if t.primary = primary; primary != "" {

@@ -33,3 +33,25 @@ func TestPreludeToAVoterThatDiesLosesNothing(t *testing.T) {
 	kill(voters[slices.IndexFunc(voters, func(m *machine) bool { return f.now < camp.server.process.shaking[m.addr] })])
 	f.until("the backlog to be final", time.Minute, func() bool { return camp.server.process.log().Uncommitted() == 0 })
 }
+
+// A prelude that is cut short brings nothing. With one in every spell, a backlog might never move.
+func TestBacklogThatOutlastsASpellHasNoSecondPrelude(t *testing.T) {
+	t.Parallel()
+	f, camp := awaitPrelude(t, 1)
+	server := camp.server.process
+	f.until("a way to the primary", 10*time.Second, func() bool { return f.parentOf(camp.server) != nil })
+	camp.cut(forever)
+	f.run(30 * time.Second)
+	server.prelude = nil
+	camp.cut(0)
+	f.until("the backlog to be final", time.Minute, func() bool { return server.log().Uncommitted() == 0 })
+	if server.prelude != nil {
+		t.Fatal("the same backlog had a second prelude")
+	}
+
+	camp.cut(forever)
+	f.writeMany(camp.server, 0, preludeBacklog)
+	f.run(30 * time.Second)
+	camp.cut(0)
+	f.until("the next backlog's prelude", 10*time.Second, func() bool { return server.prelude != nil })
+}
