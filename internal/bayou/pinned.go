@@ -20,6 +20,7 @@ type pinnedView[S any] struct {
 	seen    uint64 // tail.added when the view last had nothing left to execute
 	filled  bool   // that has happened at least once
 	skipped bool   // some writes belong too far back to be fitted in
+	awaited bool   // a reader was left waiting, and Work must wake it even if another has done the rest
 }
 
 type step struct {

@@ -49,8 +49,8 @@ func (l *Log[S, L]) refresh() {
 	}
 	if l.pinned == nil {
 		l.advanceFollower(budget)
-	} else if !l.wary() {
-		l.advance(l.pinned, budget)
+	} else if !l.wary() && !l.advance(l.pinned, budget) {
+		l.pinned.awaited = true
 	}
 }
 
@@ -121,7 +121,8 @@ func (l *Log[S, L]) Work() (shown bool) {
 		l.advanceFollower(sliceWork)
 		return true
 	}
-	if shown = !l.complete(l.pinned); !l.advance(l.pinned, sliceWork) {
+	shown, l.pinned.awaited = l.pinned.awaited || !l.complete(l.pinned), false
+	if !l.advance(l.pinned, sliceWork) {
 		return true // it may have met a costly write, and one is enough for a slice
 	}
 	if l.next == nil || !l.advance(l.next, sliceWork) {
