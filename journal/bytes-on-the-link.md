@@ -12,6 +12,7 @@ in the Raft log and inside a site, and as the escape for any message that column
 `go test ./internal/wire/column -run - -bench Return -benchtime 1x` repeats this. It counts frames, without TLS and TCP,
 on a new connection for each line. The figures are from a3058bd, when rows were still as at `baseline`, and the times from one run on a busy machine.
 [Authors](revocation.md#what-an-author-costs), [seals](signed-commits.md#cost) and [signatures](signed-writes.md#what-it-costs) came later, and rows now use zstd's fastest level.
+[A second round](#a-second-round) has the latest figures for columns.
 
 *Season* is the benchmark's traffic. *Agency* is made to differ from it: every ID a UUID, notes in real English (Newton's
 *Opticks*), times to the minute, seven decimals, a quarter of all writes puts, 2,400 authors on 600 streams.
@@ -84,5 +85,69 @@ into counters and words.
 - **Batches of 4,096 writes** rather than 2,048 save 0.11 bytes, which is 0.09 s. The first and last batch would each
   spend 0.08 s longer on the link, so the batch stays.
 
-Not tried: the time in a version 7 UUID, which is sent as if it were random; and keeping FSE tables from one message to
-the next, which is where small messages lose most, but which the library doesn't offer.
+## Every byte of a return
+
+At bb040d9 a return took 10.1 bytes a write up and 8.5 down, where `BenchmarkReturn` said 9.3 and 6.4. We recorded the frames of
+one `settle --size small`, and decoded them again.
+
+| Up | bytes a write |
+|-|-|
+| columns: bits that go as they are | 4.42 |
+| columns: symbols, at their entropy within each message | 4.61 |
+| columns: FSE's tables, states and rounding, and headers | 0.26 |
+| signatures, five a message, and papers | 0.19 |
+| counting: the benchmark divides by 200,994 writes, but 202,752 crossed, 1,922 of them retries | 0.08 |
+| TCP and IP, 52 bytes in 1,500 | 0.34 |
+| the rest: dials, handshakes, TLS records, and fresh writes in small messages once the backlog has gone | 0.19 |
+
+No write crossed twice, and no chain value at all: both ends know those already. The standby link and every status came to under 3 KB.
+
+Down, an entry took 6.8 bytes. That is more than 6.4 because four clients take turns within each request. The rest of the gap is the camp's own
+writes, which the benchmark doesn't count in that direction: 146,000 of them came back trimmed, at 7 bytes, because they were committed
+while the camp was still catching up. Only the last 56,000 came as notices. TCP adds 0.3.
+
+So there was little slack. Working the generator's entropy out by hand, column by column, we found the windows, resources, fallbacks, crews
+and words each within about 0.05 bytes of it. Targets were 0.13 above, and senders with stamps about 0.1.
+
+## A second round
+
+Bytes an entry, without signatures, as each idea was added. *Recorded* is that return; the downward figures are for the first 400,000 commits.
+
+| | recorded up | down | season up | live, 128 | agency up | down | live, 128 |
+|-|-|-|-|-|-|-|-|
+| before | 9.28 | 7.04 | 9.34 | 14.02 | 24.57 | 25.08 | 29.97 |
+| a Huffman code that is kept between messages, where it beats FSE | 9.20 | 7.00 | 9.25 | 12.56 | 24.51 | 25.06 | 28.83 |
+| a retry as a step back to its original | 9.12 | 7.00 | 9.25 | 12.56 | 24.51 | 25.06 | 28.83 |
+| a resource's name as a stem and a number | 9.07 | 6.97 | 9.20 | 12.46 | 24.51 | 25.01 | 28.53 |
+| a target by its place among its client's standing bookings | **9.02** | **6.95** | 9.15 | 12.44 | 24.51 | 25.01 | 28.52 |
+
+Only the recording has retries. Small messages gain most: one write alone takes 18.8 bytes rather than 25.6 (agency: 34.7 and 40.6), and live commits in
+32s take 17.2 rather than 20.8. The time in a version 7 UUID is now coded too: with such IDs, agency's backlog takes 19.5.
+
+It cost about 280 lines, and up to 13% more CPU to encode and 16% to decode, 8% for the recorded backlog (the best of 15 runs, on a busy machine).
+
+In `settle --size small` at 0ce1fc7, bytes up fell from 10.09 to 9.86, and `link_floor_s` from 8.12 to 7.93. That is one run each, on a machine too busy
+to compare times. Bytes down rose from 8.51 to 8.63 although each entry is smaller: the later a camp catches up, the more of its own writes come trimmed.
+We had hoped for a whole byte, and guessed that chain values were being repeated.
+
+Built and taken out again, with what each saved on the recording:
+
+| | saves | why not |
+|-|-|-|
+| An adaptive binary arithmetic coder (kanzi) in place of FSE | 0.19; 1.66 in messages of 128 | 2.2 µs a write to encode, at eight decisions a symbol, against FSE's 0.16 |
+| `huff0`'s own reuse of its last table, or FSE if smaller | 0.08; 0.89 in messages of 128 | codes every column twice. Alone it loses 0.06 |
+| Messages of 3,840 in the middle of a backlog, and of 1,024 at its end | 0.05 if all are that long, and by arithmetic 0.08 of signatures (0.29 with 17 streams) | see below |
+| Remembering 65,536 or 131,072 bookings | 0.03, 0.04 | 1.2 or 2.7 MB at each end |
+| A column of seconds for each order of two streams | 0.01 | |
+| A place beside the mean of its circle | nothing; agency loses up to 0.07 | |
+| Guessing that a word is followed as it was twice before | nothing; agency 0.16 | agency quotes one book several times over, so that may be the workload's doing |
+| Two bits after the leading one, now that tables are kept | nothing; agency 0.05 | |
+
+Longer messages are the largest gain left, about 0.1 s. But a fresh booking commits after all that the primary holds, and 1,800 more writes are some
+40 ms at its ceiling, where `office_final_p99_ms` has 26 to spare. A drop would also lose more. The machine was too busy to measure either, so the size stays.
+
+Weighed and not built:
+
+- **Notices for the camp's own writes while it catches up.** They would save 0.8 of the 8.8 MB that go down. But a range can't mix notices with trimmed
+  entries, so the camp would have to trim them itself, and at the link's full rate the download still ends first. It does so narrowly, and not on a busy machine: this is the next thing to try.
+- **An amend of an old booking beside its committed window**, an estimated 0.1. Both ends would have to look it up as of one commit, and a model now knows only its connection.
