@@ -148,7 +148,7 @@ func TestTimesInUUIDsAreCheap(t *testing.T) {
 	size := func(version int) int {
 		ws := make(wire.Writes, 1000)
 		for i := range ws {
-			millis := 0x0190_0000_0000 + i*700
+			millis := 0x0190_0000_0000 + int64(i)*700
 			id := fmt.Sprintf("%08x-%04x-%d000-8000-%012x", millis>>16, millis&0xffff, version, i)
 			ws[i] = &bayou.Write{ID: id, Body: new(booking.Request).Encode()}
 		}
