@@ -85,7 +85,11 @@ but not end it; that was weighed, and not built. He can already have an amend co
 | a twin that doesn't fit stops only its stream | protocol 10 |
 | discrediting | P7 6 |
 | the 10 s for which a laptop may hold reads back | **survived** |
-| a laptop's records are only rumours | P7 3, P2 1 |
+| a laptop's records are only rumours | P7 3 |
 | no rumour raises a rank | P7 1 |
+
+One more seed failed P2 in these runs, through a mistake of ours: it had cloned the stolen laptop, and held the copy to be honest though the thief's lies had left gaps in its tail. That laptop is no longer cloned.
+
+At 60422fe, 4,000 seeds from 10,001 all passed, in 8.5 minutes on six busy cores. The slowest settled in 82 s. With that correction, at 8acc65a, 2,500 more passed, and 12 with `--replicas 60`.
 
 So it is good at safety and weak at delays: a lie must last, and meet the right fault, to be seen in 130 s. It sends no malformed bytes or carried files, and its signatures are stand-ins.

@@ -236,7 +236,7 @@ const clonesMax = 2
 // cloneLaptop starts a second laptop with the folder of m, and perhaps its certificate too.
 func (w *world) cloneLaptop(m *machine) bool {
 	clones := len(w.machines) - len(w.voters()) - w.Camps*(1+w.Laptops)
-	if m.role != wire.Laptop || clones == clonesMax {
+	if m.role != wire.Laptop || clones == clonesMax || m.stolen() { // its copy would be a second liar
 		return false
 	}
 	clone := w.addMachine(fmt.Sprintf("clone-%d", clones+1), wire.Laptop, pick(w.chance, w.camps()...))
