@@ -24,6 +24,8 @@ type prelude struct {
 const (
 	// preludeLasts is a slow handshake, and well within the time that a voter keeps a prelude.
 	preludeLasts = 5 * time.Second
+	// preludeOffers and the early writes after them fill a satellite uplink until the voter's answer.
+	preludeOffers = 8
 	// preludeBytesMax keeps a prelude of long writes from outlasting the handshake by much.
 	preludeBytesMax = 2 << 20
 )
@@ -45,9 +47,8 @@ func (r *Replica) Prelude(target partner.Target) (messages []wire.Message) {
 	peer := bayou.NewPeer()
 	peer.Reached(r.head()) // a guess, as for all early writes
 	r.route.prelude = &prelude{addr: target.Addr, until: r.cfg.Now() + preludeLasts, peer: peer}
-	const offers = earlyWritesMax / offerWritesMax
-	for range offers {
-		if writes := r.log.Offer(peer, offerWritesMax, preludeBytesMax/offers); len(writes) > 0 {
+	for range preludeOffers {
+		if writes := r.log.Offer(peer, offerWritesMax, preludeBytesMax/preludeOffers); len(writes) > 0 {
 			messages = append(messages, wire.Writes(writes))
 		}
 	}

@@ -21,7 +21,7 @@ func TestLongAbsenceEndsWithAPrelude(t *testing.T) {
 	l.must(l.Kill("camp-1-server")) // sooner than waiting for its link to fall silent
 	l.start("camp-1-server")
 	away := time.After(longAbsence)
-	backlog := bookFlights("helitack", 13_000)
+	backlog := bookFlights("helitack", 18_000) // more than the prelude holds
 	for batch := range slices.Chunk(backlog, 1000) {
 		l.submitAll(l.at("camp-1-server"), batch)
 	}

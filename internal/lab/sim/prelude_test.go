@@ -7,7 +7,7 @@ import (
 )
 
 // preludeBacklog is long enough for a prelude, and for early writes after it.
-const preludeBacklog = 16_000
+const preludeBacklog = 20_000
 
 // awaitPrelude returns once a camp's backlog has begun to go to a voter that is not yet linked.
 func awaitPrelude(t *testing.T, seed uint64) (*field, *site) {
