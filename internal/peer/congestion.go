@@ -25,16 +25,10 @@ const (
 
 // A gearbox changes one socket's congestion control to suit what is being sent. Sockets
 // start out set for bulk, since most begin by catching up.
-//
-// A socket that is paced to its link needs no BBR until it loses a packet. BBR would take the
-// other direction's queue for its own, and send at a third of the rate for a second to drain it.
 type gearbox struct {
 	raw    syscall.RawConn // nil if the socket keeps what it has
-	live   bool            // it is set to liveCongestion
+	live   bool
 	bulkAt time.Time
-
-	steady       bool   // it is paced, and has lost nothing
-	resentBefore uint32 // such as SYNs
 }
 
 func newGearbox(conn net.Conn, congestion string) gearbox {
@@ -45,24 +39,11 @@ func newGearbox(conn net.Conn, congestion string) gearbox {
 	return g
 }
 
-// paced is for a socket that has just been limited to the rate of its link.
-func (g *gearbox) paced() {
-	if g.raw != nil {
-		g.steady, g.resentBefore = true, g.resent()
-	}
-}
-
-func (g *gearbox) resent() (packets uint32) {
-	_ = g.raw.Control(func(fd uintptr) { packets = retransmissions(fd) })
-	return packets
-}
-
 func (g *gearbox) sending(size int, now time.Time) {
 	if size >= bulkBytesMin {
 		g.bulkAt = now
-		g.steady = g.steady && g.resent() == g.resentBefore
 	}
-	live := g.steady || now.Sub(g.bulkAt) >= bulkLasts
+	live := now.Sub(g.bulkAt) >= bulkLasts
 	if g.raw == nil || live == g.live {
 		return
 	}

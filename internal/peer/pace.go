@@ -22,7 +22,6 @@ func (c *Conn) SetPeerKbit(kbit uint32) {
 	if kbit != c.peerKbit {
 		c.peerKbit = kbit
 		limit(c.socket.Conn, bytesPerSecond(kbit, downlinkPercent))
-		c.socket.gears.paced()
 	}
 }
 

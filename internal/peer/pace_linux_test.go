@@ -3,7 +3,6 @@ package peer
 import (
 	"net"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -37,18 +36,11 @@ func TestALinkThatProvesNearIsNoLongerPaced(t *testing.T) {
 func TestAPeersDownlinkPacesTheAnswerer(t *testing.T) {
 	voter := dialPreluded(t).voter
 	voter.SetPeerKbit(10_000)
-	if err := voter.Send(make([]byte, bulkBytesMin)); err != nil {
-		t.Fatal(err)
-	}
-	gears := &voter.socket.gears
 	var rate int
-	_ = gears.raw.Control(func(fd uintptr) { rate = must(unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)) })
-	if rate != 1_187_500 || !gears.live {
-		t.Errorf("the limit is %d bytes a second, and the gears are %+v", rate, gears)
-	}
-
-	gears.resentBefore-- // as if a packet had been lost
-	if gears.sending(bulkBytesMin, time.Now()); gears.live {
-		t.Error("a backlog stays on CUBIC after a loss")
+	_ = voter.socket.gears.raw.Control(func(fd uintptr) {
+		rate = must(unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE))
+	})
+	if rate != 1_187_500 {
+		t.Errorf("the limit is %d bytes a second", rate)
 	}
 }

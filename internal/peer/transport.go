@@ -40,7 +40,6 @@ type Transport struct {
 	guests         *Guests
 	congestion     string
 	direct, paced  *net.Dialer
-	knowsUplink    bool // paced has a limit
 	proxy          string
 
 	meetings sync.Map // of preludes and their links; see meet
@@ -63,9 +62,9 @@ type Options struct {
 func NewTransport(id *trust.Identity, o Options) *Transport {
 	return &Transport{
 		id: id, client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
-		direct: &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
-		paced:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, bytesPerSecond(o.UplinkKbit, uplinkPercent))},
-		proxy:  o.Proxy, knowsUplink: o.UplinkKbit > 0,
+		direct:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
+		paced:   &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, bytesPerSecond(o.UplinkKbit, uplinkPercent))},
+		proxy:   o.Proxy,
 		shaking: map[string]time.Time{}, shaken: map[string]time.Time{},
 	}
 }
@@ -90,9 +89,6 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 	}
 	defer func() { t.endHandshake(addr, err == nil) }()
 	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion), pace: pace}
-	if !local && t.knowsUplink {
-		s.gears.paced()
-	}
 	conn := tls.Client(s, t.client)
 	if err := handshake(ctx, s, conn); err != nil {
 		return nil, err

@@ -40,15 +40,6 @@ func roundTrips(fd uintptr) (least, present time.Duration) {
 	return time.Duration(info.Min_rtt) * time.Microsecond, time.Duration(info.Rtt) * time.Microsecond
 }
 
-// retransmissions counts the packets that the socket has sent again.
-func retransmissions(fd uintptr) uint32 {
-	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return info.Total_retrans
-}
-
 // makeRoom enlarges the receive buffer. Asking to be woken only for so much does that, and
 // unlike SO_RCVBUF leaves the kernel free to enlarge it further.
 func makeRoom(conn net.Conn) { setOption(conn, unix.SO_RCVLOWAT, 512<<10, 1) }

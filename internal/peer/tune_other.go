@@ -16,8 +16,6 @@ func setCongestion(uintptr, string) {}
 
 func roundTrips(uintptr) (least, present time.Duration) { return 0, 0 }
 
-func retransmissions(uintptr) uint32 { return 0 }
-
 func makeRoom(net.Conn) {}
 
 func limit(net.Conn, int) {}
