@@ -29,6 +29,7 @@ func (l *Log[S, L]) ResumeAt(c Checkpoint[S]) {
 	l.state, l.committed, l.head = c.State, c.Vector, Point{c.Commit, c.Digest, c.State.Sum()}
 	for s := range c.Vector {
 		l.movedAt[s] = cmp.Or(c.movedAt[s], c.Commit)
+		l.stir(s)
 	}
 	l.follower = nil // it stands on the old state
 	l.showHeadIfCheap()

@@ -37,6 +37,7 @@ func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
 	maps.Copy(l.committed, moved)
 	for s := range moved {
 		l.movedAt[s] = b.Last()
+		l.stir(s)
 	}
 	l.waryFor = max(l.waryFor-len(trimmed), 0)
 	l.showHeadIfCheap()

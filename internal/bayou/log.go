@@ -38,6 +38,7 @@ type Log[S State[S, L], L Layer] struct {
 	counted tailCount
 	parked  map[Stream][]*Write // by Seq; see parked.go
 	givenUp map[Stream]bool     // of those
+	stirred map[Stream]bool     // of those, the ones that Unpark has yet to look at
 
 	// Readers see pinned if it is set, and else the head. Follower is nil while they are
 	// pinned, and until one of them looks.
@@ -66,6 +67,7 @@ func NewLog[S State[S, L], L Layer](rules Rules, empty S, own Stream, saved []*W
 		movedAt:   map[Stream]CSN{},
 		tail:      newTail(),
 		givenUp:   map[Stream]bool{},
+		stirred:   map[Stream]bool{},
 		parked:    map[Stream][]*Write{},
 		changes:   newChangeCounter(own),
 	}
@@ -139,6 +141,7 @@ func (l *Log[S, L]) Receive(from *Peer, writes []*Write) (fresh []*Write, err er
 			}
 			l.clock.observe(fitted.Stamp)
 			l.tail.add(fitted)
+			l.stir(fitted.Stream)
 			fresh = append(fresh, fitted)
 		}
 		from.Holds(w.Name)

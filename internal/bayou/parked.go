@@ -29,6 +29,7 @@ func (l *Log[S, L]) Park(writes []*Write) (fresh []*Write) {
 			if i, known := l.findParked(w.Name); !known && w.Seq > l.Held(w.Stream) && w.Stream != l.own.Stream {
 				l.clock.observe(w.Stamp)
 				l.parked[w.Stream] = slices.Insert(l.parked[w.Stream], i, w)
+				l.stir(w.Stream)
 				fresh = append(fresh, w)
 			}
 		}
@@ -53,12 +54,22 @@ func (l *Log[S, L]) findParked(n Name) (at int, known bool) {
 	return slices.BinarySearchFunc(l.parked[n.Stream], n.Seq, func(w *Write, seq uint64) int { return cmp.Compare(w.Seq, seq) })
 }
 
+// stir must be told of each stream that gets a write or a commit. Unpark looks at no others,
+// since a thief can leave any number parked for good.
+func (l *Log[S, L]) stir(s Stream) {
+	if len(l.parked[s]) > 0 {
+		l.stirred[s] = true
+	}
+}
+
 // Unpark moves into the tail the parked writes that now follow on from what is held.
 func (l *Log[S, L]) Unpark() {
-	if len(l.parked) == 0 {
+	if len(l.stirred) == 0 {
 		return
 	}
-	for _, s := range slices.Sorted(maps.Keys(l.parked)) { // the order decides which copy a retry finds
+	streams := slices.Sorted(maps.Keys(l.stirred)) // the order decides which copy a retry finds
+	l.stirred = map[Stream]bool{}
+	for _, s := range streams {
 		run := l.parked[s]
 		for ; len(run) > 0 && run[0].Seq <= l.Held(s)+1; run = run[1:] {
 			if w := l.tail.fit(run[0]); w != nil && w.Seq > l.Held(s) {
