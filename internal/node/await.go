@@ -10,7 +10,7 @@ import (
 )
 
 // awaitFinal makes results final as their writes commit, and fails if not all have by the deadline.
-func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, receipt *replica.Receipt, results []replica.Result) error {
+func (sh *shell) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, receipt *replica.Receipt, results []replica.Result) error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for first := 0; first < len(results); first += recordsPerCall {
@@ -19,10 +19,10 @@ func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Ses
 			if results[last].Commit != 0 {
 				continue
 			}
-			if err := r.awaitCommit(ctx, results[last].ID); err != nil {
+			if err := sh.awaitCommit(ctx, results[last].ID); err != nil {
 				return err
 			}
-			if err := r.whenCaughtUp(ctx, func() error { return r.lookUpFinal(s, receipt, results[:last+1], first) }); err != nil {
+			if err := sh.whenCaughtUp(ctx, func() error { return sh.lookUpFinal(s, receipt, results[:last+1], first) }); err != nil {
 				return err
 			}
 		}
@@ -34,12 +34,12 @@ func (r *run) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Ses
 var errNotFinal = &replica.BehindError{Missing: "this write's commit"}
 
 // lookUpFinal replaces those of results[first:] that have become final, and fails unless the last has.
-func (r *run) lookUpFinal(s *replica.Session, receipt *replica.Receipt, results []replica.Result, first int) error {
+func (sh *shell) lookUpFinal(s *replica.Session, receipt *replica.Receipt, results []replica.Result, first int) error {
 	for i := first; i < len(results); i++ {
 		if results[i].Commit != 0 {
 			continue
 		}
-		if result, err := r.replica.FinalResult(s, receipt, i); err == nil {
+		if result, err := sh.replica.FinalResult(s, receipt, i); err == nil {
 			results[i] = result
 		} else if !errors.Is(err, replica.ErrUnknown) {
 			return err
@@ -53,47 +53,47 @@ func (r *run) lookUpFinal(s *replica.Session, receipt *replica.Receipt, results 
 
 // AwaitCommit waits until a write with this ID is served as committed.
 func (n *Node) AwaitCommit(ctx context.Context, id string) error {
-	return n.acrossRuns(ctx, func(r *run) error { return r.awaitCommit(ctx, id) })
+	return n.acrossShells(ctx, func(sh *shell) error { return sh.awaitCommit(ctx, id) })
 }
 
 // awaitCommit has a channel of its own, since thousands may wait, and a broadcast would have
 // each of them take the lock at every commit.
-func (r *run) awaitCommit(ctx context.Context, id string) error {
+func (sh *shell) awaitCommit(ctx context.Context, id string) error {
 	committed := make(chan struct{})
-	r.tell(func() {
-		if r.replica.CommitOf(id) != 0 {
+	sh.tell(func() {
+		if sh.replica.CommitOf(id) != 0 {
 			close(committed)
 		} else {
-			r.awaited[id] = append(r.awaited[id], committed)
+			sh.awaited[id] = append(sh.awaited[id], committed)
 		}
 	})
 	select {
 	case <-committed:
 		return nil
-	case <-r.ctx.Done():
+	case <-sh.ctx.Done():
 		return ErrStopped
 	case <-ctx.Done():
 	}
-	r.tell(func() {
-		r.awaited[id] = slices.DeleteFunc(r.awaited[id], func(c chan struct{}) bool { return c == committed })
-		if len(r.awaited[id]) == 0 {
-			delete(r.awaited, id)
+	sh.tell(func() {
+		sh.awaited[id] = slices.DeleteFunc(sh.awaited[id], func(c chan struct{}) bool { return c == committed })
+		if len(sh.awaited[id]) == 0 {
+			delete(sh.awaited, id)
 		}
 	})
 	return ctx.Err()
 }
 
-func (r *run) releaseAwaited() {
-	if r.awaitedAt == r.replica.Commit() {
+func (sh *shell) releaseAwaited() {
+	if sh.awaitedAt == sh.replica.Commit() {
 		return
 	}
-	r.awaitedAt = r.replica.Commit()
-	for id, waiters := range r.awaited {
-		if r.replica.CommitOf(id) != 0 {
+	sh.awaitedAt = sh.replica.Commit()
+	for id, waiters := range sh.awaited {
+		if sh.replica.CommitOf(id) != 0 {
 			for _, w := range waiters {
 				close(w)
 			}
-			delete(r.awaited, id)
+			delete(sh.awaited, id)
 		}
 	}
 }

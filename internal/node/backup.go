@@ -14,8 +14,8 @@ import (
 // Backup writes a signed file with every write that the replica had acknowledged when the
 // call began. The replica serves meanwhile, and needs no free disk for it.
 func (n *Node) Backup(w io.Writer) error {
-	r := n.run.Load()
-	return r.writeParcel(w, parcel.Backup, r.folder.Backup)
+	sh := n.shell.Load()
+	return sh.writeParcel(w, parcel.Backup, sh.folder.Backup)
 }
 
 // Restore makes an unused dir the data folder that a backup was taken of, and returns the

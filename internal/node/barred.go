@@ -32,31 +32,31 @@ type turnedAway struct {
 func (t *turnedAway) recent() bool { return t != nil && time.Since(t.at) < turnedAwayMemory }
 
 // noteReception keeps track of whether peers let this replica in, and fails if this one doesn't.
-func (r *run) noteReception(conn *peer.Conn, m wire.Message) error {
+func (sh *shell) noteReception(conn *peer.Conn, m wire.Message) error {
 	voter := conn.Role == wire.Voter
 	switch m.(type) {
 	case wire.Revoked:
-		if last := r.turnedAway.Load(); voter || !last.recent() || !last.voter {
-			r.turnedAway.Store(&turnedAway{conn.Name, voter, time.Now()})
+		if last := sh.turnedAway.Load(); voter || !last.recent() || !last.voter {
+			sh.turnedAway.Store(&turnedAway{conn.Name, voter, time.Now()})
 		}
 		return errTurnedAway
 	case wire.Hello, wire.Inquiry:
 		if voter {
-			r.turnedAway.Store(nil)
+			sh.turnedAway.Store(nil)
 		}
 	}
 	return nil
 }
 
 // Barred returns whom the replica shuts out. It takes no lock.
-func (n *Node) Barred() *replica.Barred { return n.run.Load().barred.Load() }
+func (n *Node) Barred() *replica.Barred { return n.shell.Load().barred.Load() }
 
 // Keys lists the replicas that this one knows of.
 func (n *Node) Keys() []replica.KeyStatus {
-	r := n.run.Load()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.replica.Keys()
+	sh := n.shell.Load()
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return sh.replica.Keys()
 }
 
 // Knows reports whether a replica has this name, and is not known to be revoked.
@@ -66,9 +66,9 @@ func (n *Node) Knows(name string) bool {
 
 // Enrolled notes a key that has just been certified here.
 func (n *Node) Enrolled(h trust.Holder) {
-	r := n.run.Load()
-	r.tell(func() { r.replica.Meet(keyOf(h)) })
-	r.flushTail.raise()
+	sh := n.shell.Load()
+	sh.tell(func() { sh.replica.Meet(keyOf(h)) })
+	sh.flushTail.raise()
 }
 
 // keyOf takes a holder whose chain has been checked, and whose role is therefore valid.
@@ -82,35 +82,35 @@ func keyOfPeer(conn *peer.Conn) replica.Key {
 }
 
 // shutsOut must be called under the lock.
-func (r *run) shutsOut(k replica.Key) bool { return r.replica.Barred().Replica(k) }
+func (sh *shell) shutsOut(k replica.Key) bool { return sh.replica.Barred().Replica(k) }
 
 // bar takes a change of whom to shut out, and drops the links to them.
-func (r *run) bar(barred *replica.Barred) {
-	r.barred.Store(barred)
-	for _, l := range r.links {
-		if r.shutsOut(keyOfPeer(l.conn)) {
-			r.cfg.Log.Warn("dropping a link to a revoked replica", "peer", l.conn.Name, "key", l.conn.Credential.ID)
-			r.replica.Close(l.Link) // it ignores whatever is still on its way
+func (sh *shell) bar(barred *replica.Barred) {
+	sh.barred.Store(barred)
+	for _, l := range sh.links {
+		if sh.shutsOut(keyOfPeer(l.conn)) {
+			sh.cfg.Log.Warn("dropping a link to a revoked replica", "peer", l.conn.Name, "key", l.conn.Credential.ID)
+			sh.replica.Close(l.Link) // it ignores whatever is still on its way
 			l.conn.Close()
 		}
 	}
 }
 
 // turnAway tells a revoked peer why it gets no link. It reads nothing of what the peer sends.
-func (r *run) turnAway(conn *peer.Conn) {
-	r.cfg.Log.Debug("turned a revoked replica away", "peer", conn.Name, "key", conn.Credential.ID)
+func (sh *shell) turnAway(conn *peer.Conn) {
+	sh.cfg.Log.Debug("turned a revoked replica away", "peer", conn.Name, "key", conn.Credential.ID)
 	if conn.Send(conn.Encode([]wire.Message{wire.Revoked{}})) == nil {
 		select {
 		case <-time.After(turnAwayLinger):
-		case <-r.ctx.Done():
+		case <-sh.ctx.Done():
 		}
 	}
 }
 
 // refuseFile keeps out what a revoked replica has signed.
-func (r *run) refuseFile(h trust.Holder) error {
-	return r.do(func() error {
-		if r.shutsOut(keyOf(h)) {
+func (sh *shell) refuseFile(h trust.Holder) error {
+	return sh.do(func() error {
+		if sh.shutsOut(keyOf(h)) {
 			return fmt.Errorf("%w: %s, which wrote it, has been revoked (key %s)", replica.ErrCarry, h.Name, h.Credential.ID)
 		}
 		return nil
@@ -118,10 +118,10 @@ func (r *run) refuseFile(h trust.Holder) error {
 }
 
 // explainRevoked tells a revoked replica's users what is wrong. It must be called under the lock.
-func (r *run) explainRevoked(s *replica.Status) {
+func (sh *shell) explainRevoked(s *replica.Status) {
 	const remedy = "its writes will be rejected; keep its data folder, and enrol it again"
-	switch t := r.turnedAway.Load(); {
-	case r.replica.Barred().Revoked(keyOf(r.cfg.Identity.Self())):
+	switch t := sh.turnedAway.Load(); {
+	case sh.replica.Barred().Revoked(keyOf(sh.cfg.Identity.Self())):
 		s.Revoked, s.Stalled = true, "this replica has been revoked, and "+remedy
 	case t.recent() && (t.voter || s.Stalled != ""):
 		s.Revoked, s.Stalled = true, fmt.Sprintf("%s says that this replica has been revoked; if so, %s", t.by, remedy)

@@ -29,16 +29,16 @@ const (
 
 // WriteCarried writes a signed file of what another site lacks; see replica.Ship.
 func (n *Node) WriteCarried(w io.Writer, site string, after *bayou.CSN) error {
-	r := n.run.Load()
+	sh := n.shell.Load()
 	var shipment *replica.Shipment
-	if err := r.do(func() (err error) {
-		shipment, err = r.replica.Ship(site, after)
+	if err := sh.do(func() (err error) {
+		shipment, err = sh.replica.Ship(site, after)
 		return err
 	}); err != nil {
 		return err
 	}
-	return r.writeParcel(w, parcel.Carry, func(add func([]byte) error) error {
-		encoder, sender := &wire.Encoder{Far: true}, r.newSender(wire.Laptop) // any replica may read it
+	return sh.writeParcel(w, parcel.Carry, func(add func([]byte) error) error {
+		encoder, sender := &wire.Encoder{Far: true}, sh.newSender(wire.Laptop) // any replica may read it
 		for m, err := range shipment.Messages() {
 			if err == nil {
 				err = add(encoder.Encode(sender.Prove(m)))
@@ -52,20 +52,20 @@ func (n *Node) WriteCarried(w io.Writer, site string, after *bayou.CSN) error {
 }
 
 // writeParcel keeps the folder open while fill reads it, outside the lock.
-func (r *run) writeParcel(w io.Writer, kind parcel.Kind, fill func(add func([]byte) error) error) error {
-	if err := r.do(func() error { r.tasks.Add(1); return nil }); err != nil {
+func (sh *shell) writeParcel(w io.Writer, kind parcel.Kind, fill func(add func([]byte) error) error) error {
+	if err := sh.do(func() error { sh.tasks.Add(1); return nil }); err != nil {
 		return err
 	}
-	defer r.tasks.Done()
-	file := parcel.NewWriter(w, kind, r.cfg.Identity)
+	defer sh.tasks.Done()
+	file := parcel.NewWriter(w, kind, sh.cfg.Identity)
 	err := fill(func(frame []byte) error {
-		if r.ctx.Err() != nil {
+		if sh.ctx.Err() != nil {
 			return ErrStopped
 		}
 		return file.Add(frame)
 	})
 	if errors.Is(err, store.ErrDamaged) {
-		r.fail(err)
+		sh.fail(err)
 	}
 	if err != nil {
 		return err
@@ -99,21 +99,21 @@ func (n *Node) ReadCarried(ctx context.Context, body io.Reader) (Carried, error)
 	if err != nil {
 		return Carried{}, err
 	}
-	r := n.run.Load()
-	if err := r.refuseFile(file.Signer); err != nil {
+	sh := n.shell.Load()
+	if err := sh.refuseFile(file.Signer); err != nil {
 		return Carried{}, err
 	}
 	role, err := wire.ParseRole(file.Signer.Role)
 	if err != nil {
 		return Carried{}, err
 	}
-	checker := r.newChecker(wire.Member{Name: file.Signer.Name, Role: role})
-	d, err := r.unload(ctx, file, checker)
+	checker := sh.newChecker(wire.Member{Name: file.Signer.Name, Role: role})
+	d, err := sh.unload(ctx, file, checker)
 	if err != nil {
 		return Carried{}, err
 	}
-	r.cfg.Log.Info("read a carried file", "from", d.From.Name, "new_writes", d.NewWrites, "new_commits", d.NewCommits)
-	carried, err := r.awaitDelivery(ctx, d)
+	sh.cfg.Log.Info("read a carried file", "from", d.From.Name, "new_writes", d.NewWrites, "new_commits", d.NewCommits)
+	carried, err := sh.awaitDelivery(ctx, d)
 	if err == nil && checker.Refused() > 0 {
 		err = fmt.Errorf("%w: the writes of %d streams are not as their origins signed them; the rest of the file from %s was taken",
 			replica.ErrCarry, checker.Refused(), d.From.Name)
@@ -140,7 +140,7 @@ func (n *Node) fillSpool(spool *os.File, body io.Reader) error {
 }
 
 // unload passes a file's messages to the replica.
-func (r *run) unload(ctx context.Context, file *parcel.Reader, checker *origin.Checker) (d *replica.Delivery, err error) {
+func (sh *shell) unload(ctx context.Context, file *parcel.Reader, checker *origin.Checker) (d *replica.Delivery, err error) {
 	decoder := wire.NewDecoder()
 	for {
 		frame, err := file.Next()
@@ -157,34 +157,34 @@ func (r *run) unload(ctx context.Context, file *parcel.Reader, checker *origin.C
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", parcel.ErrRefused, err)
 		}
-		if err := r.until(ctx, &r.moved, func() (taken bool, err error) {
+		if err := sh.until(ctx, &sh.moved, func() (taken bool, err error) {
 			if d != nil {
-				return r.replica.Deliver(d, m)
+				return sh.replica.Deliver(d, m)
 			}
-			d, err = r.replica.BeginDelivery(file.Signer.Name, file.Signer.Role, m)
+			d, err = sh.replica.BeginDelivery(file.Signer.Name, file.Signer.Role, m)
 			return true, err
 		}); err != nil {
 			return nil, err
 		}
-		r.awaitDisk()
+		sh.awaitDisk()
 	}
 }
 
 // awaitDelivery waits until a delivery is on disk and, with the primary in reach, committed.
-func (r *run) awaitDelivery(ctx context.Context, d *replica.Delivery) (Carried, error) {
+func (sh *shell) awaitDelivery(ctx context.Context, d *replica.Delivery) (Carried, error) {
 	var receipt *replica.Receipt
-	err := r.do(func() (err error) {
-		receipt, err = r.replica.EndDelivery(d)
+	err := sh.do(func() (err error) {
+		receipt, err = sh.replica.EndDelivery(d)
 		return err
 	})
 	if err == nil {
-		err = r.until(ctx, &r.flushed, func() (bool, error) { return r.replica.Durable(receipt), nil })
+		err = sh.until(ctx, &sh.flushed, func() (bool, error) { return sh.replica.Durable(receipt), nil })
 	}
 	carried := Carried{Delivery: d}
 	for deadline := time.Now().Add(deliveryPatience); err == nil; time.Sleep(deliveryPoll) {
 		var inReach bool
-		err = r.do(func() error {
-			carried.Awaiting, inReach = r.replica.Awaiting(d)
+		err = sh.do(func() error {
+			carried.Awaiting, inReach = sh.replica.Awaiting(d)
 			return ctx.Err()
 		})
 		if carried.Awaiting == 0 || !inReach || time.Now().After(deadline) {

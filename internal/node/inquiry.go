@@ -12,21 +12,21 @@ import (
 // inquiryMax bounds the wait for an answer. Whoever has taken a voter's address could drag it out.
 const inquiryMax = 20 * time.Second
 
-func (r *run) inquire(q *replica.Inquiry) {
-	if err := r.ask(q); err != nil {
-		r.cfg.Log.Debug("an inquiry failed", "addr", q.Voter.Addr, "err", err)
+func (sh *shell) inquire(q *replica.Inquiry) {
+	if err := sh.ask(q); err != nil {
+		sh.cfg.Log.Debug("an inquiry failed", "addr", q.Voter.Addr, "err", err)
 	}
 }
 
-func (r *run) ask(q *replica.Inquiry) error {
-	ctx, cancel := context.WithTimeout(r.ctx, inquiryMax)
+func (sh *shell) ask(q *replica.Inquiry) error {
+	ctx, cancel := context.WithTimeout(sh.ctx, inquiryMax)
 	defer cancel()
-	conn, err := r.transport.Dial(ctx, q.Voter.Addr, q.Voter.Local)
+	conn, err := sh.transport.Dial(ctx, q.Voter.Addr, q.Voter.Local)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if conn.Role != wire.Voter || r.barred.Load().Replica(keyOfPeer(conn)) {
+	if conn.Role != wire.Voter || sh.barred.Load().Replica(keyOfPeer(conn)) {
 		return fmt.Errorf("%s is no voter to be believed", conn.Name)
 	}
 	if err := conn.Send(conn.Encode([]wire.Message{q.Servers})); err != nil {
@@ -35,13 +35,13 @@ func (r *run) ask(q *replica.Inquiry) error {
 	for {
 		m, _, err := conn.Receive()
 		if err == nil {
-			err = r.noteReception(conn, m)
+			err = sh.noteReception(conn, m)
 		}
 		if err != nil {
 			return err
 		}
 		if revoked, ok := m.(wire.Inquiry); ok {
-			r.tell(func() { r.replica.Answered(revoked) })
+			sh.tell(func() { sh.replica.Answered(revoked) })
 			return nil
 		}
 	}

@@ -25,122 +25,122 @@ type link struct {
 	checker *origin.Checker
 }
 
-func (r *run) dial(target partner.Target) {
-	conn, err := r.transport.Dial(r.ctx, target.Addr, target.Local)
+func (sh *shell) dial(target partner.Target) {
+	conn, err := sh.transport.Dial(sh.ctx, target.Addr, target.Local)
 	if err != nil {
-		r.cfg.Log.Debug("a dial failed", "addr", target.Addr, "err", err)
+		sh.cfg.Log.Debug("a dial failed", "addr", target.Addr, "err", err)
 		return
 	}
-	r.serve(conn, &target)
+	sh.serve(conn, &target)
 }
 
 // answer accepts peers' connections until the listener closes.
-func (r *run) answer(listener net.Listener) {
+func (sh *shell) answer(listener net.Listener) {
 	// Strangers can hold only so many handshakes open.
 	const handshakesMax = 1024
 	slots := make(chan struct{}, handshakesMax)
-	for r.ctx.Err() == nil {
+	for sh.ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
 			time.Sleep(10 * time.Millisecond) // out of file descriptors, or closing
 			continue
 		}
 		slots <- struct{}{}
-		r.tasks.Go(func() {
-			conn, err := r.transport.Answer(r.ctx, raw)
+		sh.tasks.Go(func() {
+			conn, err := sh.transport.Answer(sh.ctx, raw)
 			<-slots
 			if err != nil {
-				r.cfg.Log.Debug("a connection did not become a link", "from", raw.RemoteAddr(), "err", err)
+				sh.cfg.Log.Debug("a connection did not become a link", "from", raw.RemoteAddr(), "err", err)
 				return
 			}
-			r.serve(conn, nil)
+			sh.serve(conn, nil)
 		})
 	}
 }
 
 // serve runs a connection to its end. Whatever goes wrong on it ends only the connection.
-func (r *run) serve(conn *peer.Conn, dialed *partner.Target) {
+func (sh *shell) serve(conn *peer.Conn, dialed *partner.Target) {
 	defer conn.Close()
-	l := &link{conn: conn, wake: newSignal(), sender: r.newSender(conn.Role)}
-	l.checker = r.newChecker(wire.Member{Name: conn.Name, Role: conn.Role, Site: conn.Site})
+	l := &link{conn: conn, wake: newSignal(), sender: sh.newSender(conn.Role)}
+	l.checker = sh.newChecker(wire.Member{Name: conn.Name, Role: conn.Role, Site: conn.Site})
 	var revoked bool
-	r.tell(func() {
-		if revoked = r.shutsOut(keyOfPeer(conn)); revoked {
+	sh.tell(func() {
+		if revoked = sh.shutsOut(keyOfPeer(conn)); revoked {
 			return
 		}
-		r.replica.Meet(keyOfPeer(conn))
-		if l.Link = r.replica.Open(conn.Name, conn.Role, conn.Credential.ID, dialed); l.Link != nil {
-			r.links[l.Link] = l
+		sh.replica.Meet(keyOfPeer(conn))
+		if l.Link = sh.replica.Open(conn.Name, conn.Role, conn.Credential.ID, dialed); l.Link != nil {
+			sh.links[l.Link] = l
 		}
 	})
 	if revoked {
-		r.turnAway(conn)
+		sh.turnAway(conn)
 	}
 	if l.Link == nil {
 		return
 	}
 	conn.SetSilence(replica.SilenceAtFirst())
 
-	ctx, end := context.WithCancelCause(r.ctx)
+	ctx, end := context.WithCancelCause(sh.ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	r.tasks.Go(func() {
+	sh.tasks.Go(func() {
 		// What a dead peer left in the socket has crossed the link already, and is worth reading.
-		if err := r.write(ctx, l); !errors.Is(err, peer.ErrGone) {
+		if err := sh.write(ctx, l); !errors.Is(err, peer.ErrGone) {
 			end(err)
 		}
 	})
-	end(r.read(l))
+	end(sh.read(l))
 
-	r.tell(func() {
-		r.replica.Close(l.Link)
-		delete(r.links, l.Link)
+	sh.tell(func() {
+		sh.replica.Close(l.Link)
+		delete(sh.links, l.Link)
 	})
-	r.cfg.Log.Info("a link ended", "peer", conn.Name, "why", context.Cause(ctx), "sent", l.Sent.Load(), "received", l.Received.Load())
+	sh.cfg.Log.Info("a link ended", "peer", conn.Name, "why", context.Cause(ctx), "sent", l.Sent.Load(), "received", l.Received.Load())
 }
 
-func (r *run) read(l *link) error {
+func (sh *shell) read(l *link) error {
 	for {
 		m, size, err := l.conn.Receive()
 		if err != nil {
 			return err
 		}
-		if err := r.noteReception(l.conn, m); err != nil {
+		if err := sh.noteReception(l.conn, m); err != nil {
 			return err
 		}
 		l.Received.Add(uint64(size))
 		if m, err = l.checker.Check(m); err != nil {
 			return err
 		}
-		if err := r.deliver(l, m); err != nil {
+		if err := sh.deliver(l, m); err != nil {
 			return err
 		}
-		r.awaitDisk()
+		sh.awaitDisk()
 	}
 }
 
 // deliver passes a message to the replica as soon as it admits it.
-func (r *run) deliver(l *link, m wire.Message) error {
-	return r.until(r.ctx, &r.moved, func() (bool, error) {
-		if !r.replica.Admits(l.Link, m) {
+func (sh *shell) deliver(l *link, m wire.Message) error {
+	return sh.until(sh.ctx, &sh.moved, func() (bool, error) {
+		if !sh.replica.Admits(l.Link, m) {
 			return false, nil
 		}
-		return true, r.replica.Receive(l.Link, m)
+		return true, sh.replica.Receive(l.Link, m)
 	})
 }
 
 // write asks the replica for more only when the connection has taken the last, so a slow
 // link sends fewer and larger messages and nothing piles up.
-func (r *run) write(ctx context.Context, l *link) error {
+func (sh *shell) write(ctx context.Context, l *link) error {
 	idle := time.NewTimer(0)
 	defer idle.Stop()
 	var sent bayou.CSN
 	for {
 		var out replica.Outgoing
 		var ahead *prelude
-		if err := r.do(func() error {
-			r.replica.Sent(l.Link, sent)
-			if out = r.replica.Outbox(l.Link); out.Cue {
-				ahead, r.prelude = r.prelude, nil
+		if err := sh.do(func() error {
+			sh.replica.Sent(l.Link, sent)
+			if out = sh.replica.Outbox(l.Link); out.Cue {
+				ahead, sh.prelude = sh.prelude, nil
 			}
 			return nil
 		}); err != nil {
@@ -151,7 +151,7 @@ func (r *run) write(ctx context.Context, l *link) error {
 		l.conn.SetPeerKbit(out.PeerKbit)
 
 		if len(out.Messages) > 0 || out.Commits != nil {
-			data, last, err := r.encode(l, out)
+			data, last, err := sh.encode(l, out)
 			if ahead != nil {
 				data = append(data, l.cue(ahead)...)
 			}
@@ -178,7 +178,7 @@ func (r *run) write(ctx context.Context, l *link) error {
 
 // encode returns the bytes of out, and the last commit among them. Camps that are catching
 // up take turns at half the cores: given all, a mass return would starve the commit group.
-func (r *run) encode(l *link, out replica.Outgoing) ([]byte, bayou.CSN, error) {
+func (sh *shell) encode(l *link, out replica.Outgoing) ([]byte, bayou.CSN, error) {
 	for i, m := range out.Messages {
 		out.Messages[i] = l.sender.Prove(m)
 	}
@@ -186,12 +186,12 @@ func (r *run) encode(l *link, out replica.Outgoing) ([]byte, bayou.CSN, error) {
 		return l.conn.Encode(out.Messages), 0, nil
 	}
 	if out.Commits.Costly() {
-		r.catchUpCores <- struct{}{}
-		defer func() { <-r.catchUpCores }()
+		sh.catchUpCores <- struct{}{}
+		defer func() { <-sh.catchUpCores }()
 	}
 	commits, last, err := out.Commits.Message()
 	if errors.Is(err, store.ErrDamaged) {
-		r.fail(err)
+		sh.fail(err)
 	}
 	if err != nil {
 		return nil, 0, err

@@ -54,7 +54,7 @@ var ErrStopped = errors.New("the replica has stopped")
 // A Node is a running replica.
 type Node struct {
 	cfg     Config
-	run     atomic.Pointer[run]
+	shell   atomic.Pointer[shell]
 	closing chan struct{}
 	closed  atomic.Bool
 	done    chan struct{}
@@ -104,14 +104,14 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, closing: make(chan struct{}), done: make(chan struct{})}
-	r, err := startRun(cfg)
+	sh, err := startShell(cfg)
 	if err != nil {
-		r, err = n.startOver(err)
+		sh, err = n.startOver(err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	n.run.Store(r)
+	n.shell.Store(sh)
 	go n.supervise()
 	return n, nil
 }
@@ -132,29 +132,29 @@ func (c *Config) complete() error {
 	return nil
 }
 
-// supervise waits for the end of each run, and starts another if that would mend things.
+// supervise waits for the end of each shell, and starts another if that would mend things.
 func (n *Node) supervise() {
 	defer close(n.done)
 	for {
-		r := n.run.Load()
+		sh := n.shell.Load()
 		select {
 		case <-n.closing:
-			r.handOverIfPrimary()
-			n.err = r.stop()
+			sh.handOverIfPrimary()
+			n.err = sh.stop()
 			return
-		case <-r.ctx.Done():
+		case <-sh.ctx.Done():
 		}
-		if r, n.err = n.startOver(r.stop()); n.err != nil {
+		if sh, n.err = n.startOver(sh.stop()); n.err != nil {
 			return
 		}
-		close(n.run.Swap(r).replaced)
+		close(n.shell.Swap(sh).replaced)
 	}
 }
 
-// startOver starts a run without the committed history, if damage to that is what ended
+// startOver starts a shell without the committed history, if damage to that is what ended
 // the last one. The tentative writes are in a store of their own and stay; the history
 // comes back from peers. Any other cause is returned.
-func (n *Node) startOver(cause error) (*run, error) {
+func (n *Node) startOver(cause error) (*shell, error) {
 	if !errors.Is(cause, store.ErrDamaged) {
 		return nil, cause
 	}
@@ -167,7 +167,7 @@ func (n *Node) startOver(cause error) (*run, error) {
 	if err := store.SetHistoryAside(n.cfg.Dir); err != nil {
 		return nil, errors.Join(cause, err)
 	}
-	return startRun(n.cfg)
+	return startShell(n.cfg)
 }
 
 // Close hands over if this is the primary, saves what is buffered and stops the node.

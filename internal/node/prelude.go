@@ -19,19 +19,19 @@ type prelude struct {
 
 // sendPrelude runs beside the dial of the same target. If it fails after the link has taken
 // it over, the voter ends that link, and the next one does without.
-func (r *run) sendPrelude(target partner.Target) {
-	conn, err := r.transport.DialPrelude(r.ctx, target.Addr)
+func (sh *shell) sendPrelude(target partner.Target) {
+	conn, err := sh.transport.DialPrelude(sh.ctx, target.Addr)
 	if err != nil {
 		return // and so has the dial, which says why
 	}
 	defer conn.Close()
-	defer context.AfterFunc(r.ctx, func() { conn.Close() })()
+	defer context.AfterFunc(sh.ctx, func() { conn.Close() })()
 
-	p := &prelude{Prelude: conn, sender: r.newSender(wire.Voter), encoded: make(chan struct{})}
+	p := &prelude{Prelude: conn, sender: sh.newSender(wire.Voter), encoded: make(chan struct{})}
 	var messages []wire.Message
-	r.tell(func() {
-		if messages = r.replica.Prelude(target); messages != nil {
-			r.prelude = p
+	sh.tell(func() {
+		if messages = sh.replica.Prelude(target); messages != nil {
+			sh.prelude = p
 		}
 	})
 	if messages == nil {
@@ -43,9 +43,9 @@ func (r *run) sendPrelude(target partner.Target) {
 	data := p.Encode(messages)
 	p.size = len(data)
 	close(p.encoded)
-	r.cfg.Log.Info("sending a prelude", "addr", target.Addr, "bytes", len(data))
+	sh.cfg.Log.Info("sending a prelude", "addr", target.Addr, "bytes", len(data))
 	if err := p.Send(data); err != nil {
-		r.cfg.Log.Debug("a prelude was cut short", "addr", target.Addr, "err", err)
+		sh.cfg.Log.Debug("a prelude was cut short", "addr", target.Addr, "err", err)
 	}
 }
 

@@ -28,51 +28,51 @@ func newStages() stages {
 }
 
 // takeBatches runs under the lock. What finds no room is taken after a later call.
-func (r *run) takeBatches() {
-	for len(r.stages.taken) < stageQueueMax {
-		batch := r.replica.TakeBatch()
+func (sh *shell) takeBatches() {
+	for len(sh.stages.taken) < stageQueueMax {
+		batch := sh.replica.TakeBatch()
 		if batch == nil {
 			return
 		}
-		r.stages.taken <- batch
+		sh.stages.taken <- batch
 	}
 }
 
-func (r *run) draft() {
-	for batch := range receive(r, r.stages.taken) {
+func (sh *shell) draft() {
+	for batch := range receive(sh, sh.stages.taken) {
 		for p := range batch.Execute() {
-			r.pass(p, r.stages.drafted)
+			sh.pass(p, sh.stages.drafted)
 		}
 	}
 }
 
-func (r *run) pack() {
-	for p := range receive(r, r.stages.drafted) {
+func (sh *shell) pack() {
+	for p := range receive(sh, sh.stages.drafted) {
 		p.Pack()
-		r.pass(p, r.stages.packed)
+		sh.pass(p, sh.stages.packed)
 	}
 }
 
-func (r *run) propose() {
-	for p := range receive(r, r.stages.packed) {
-		r.tell(func() {
-			r.replica.Propose(p)
-			for len(r.stages.packed) > 0 {
-				r.replica.Propose(<-r.stages.packed)
+func (sh *shell) propose() {
+	for p := range receive(sh, sh.stages.packed) {
+		sh.tell(func() {
+			sh.replica.Propose(p)
+			for len(sh.stages.packed) > 0 {
+				sh.replica.Propose(<-sh.stages.packed)
 			}
 		})
 	}
 }
 
-func (r *run) pass(p *replica.Proposal, to chan<- *replica.Proposal) {
+func (sh *shell) pass(p *replica.Proposal, to chan<- *replica.Proposal) {
 	select {
 	case to <- p:
-	case <-r.ctx.Done():
+	case <-sh.ctx.Done():
 	}
 }
 
-// receive yields what comes on a queue until the run ends.
-func receive[T any](r *run, queue <-chan T) iter.Seq[T] {
+// receive yields what comes on a queue until the shell ends.
+func receive[T any](sh *shell, queue <-chan T) iter.Seq[T] {
 	return func(yield func(T) bool) {
 		for {
 			select {
@@ -80,7 +80,7 @@ func receive[T any](r *run, queue <-chan T) iter.Seq[T] {
 				if !yield(item) {
 					return
 				}
-			case <-r.ctx.Done():
+			case <-sh.ctx.Done():
 				return
 			}
 		}

@@ -9,19 +9,19 @@ import (
 // Signatures of tentative writes are checked and passed on outside the lock, by the
 // goroutines that read and write a link or a file.
 
-func (r *run) newSender(to wire.Role) *origin.Sender {
-	return origin.NewSender(r.proofs, r.self.Role, to)
+func (sh *shell) newSender(to wire.Role) *origin.Sender {
+	return origin.NewSender(sh.proofs, sh.self.Role, to)
 }
 
 // newChecker takes what the other side's certificate says.
-func (r *run) newChecker(from wire.Member) *origin.Checker {
-	notary := r.proofs
+func (sh *shell) newChecker(from wire.Member) *origin.Checker {
+	notary := sh.proofs
 	// A server may hold honest writes that only a voter has signed, and be their only way out.
 	// Their origins get round a laptop by themselves.
 	if from.Role == wire.Laptop {
-		notary = origin.Distrusting(notary, func(key booking.KeyID) bool { return r.barred.Load().Signatures(key) })
+		notary = origin.Distrusting(notary, func(key booking.KeyID) bool { return sh.barred.Load().Signatures(key) })
 	}
-	return origin.NewChecker(notary, r.self, from, func(err error) {
-		r.cfg.Log.Warn("refusing the writes of a stream", "from", from.Name, "err", err)
+	return origin.NewChecker(notary, sh.self, from, func(err error) {
+		sh.cfg.Log.Warn("refusing the writes of a stream", "from", from.Name, "err", err)
 	})
 }

@@ -10,8 +10,8 @@ import (
 
 // whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.
 func (n *Node) whenCaughtUp(ctx context.Context, read func(*replica.Replica) error) error {
-	return n.acrossRuns(ctx, func(r *run) error {
-		return r.whenCaughtUp(ctx, func() error { return read(r.replica) })
+	return n.acrossShells(ctx, func(sh *shell) error {
+		return sh.whenCaughtUp(ctx, func() error { return read(sh.replica) })
 	})
 }
 
@@ -38,7 +38,7 @@ func (n *Node) Reset(ctx context.Context, s *replica.Session) (dropped int, err 
 
 // Result returns a write and its result.
 func (n *Node) Result(ctx context.Context, s *replica.Session, view replica.View, id string) (rec replica.Record, err error) {
-	n.run.Load().prefetch(func(r *replica.Replica) bayou.CSN { return r.CommitOf(id) })
+	n.shell.Load().prefetch(func(r *replica.Replica) bayou.CSN { return r.CommitOf(id) })
 	err = n.whenCaughtUp(ctx, func(r *replica.Replica) (err error) {
 		rec, err = r.Record(s, view, id)
 		return err
@@ -51,7 +51,7 @@ func (n *Node) Log(ctx context.Context, s *replica.Session, after bayou.CSN, lim
 	var records []replica.Record
 	for len(records) < limit {
 		from := after + bayou.CSN(len(records))
-		n.run.Load().prefetch(func(*replica.Replica) bayou.CSN { return from + 1 })
+		n.shell.Load().prefetch(func(*replica.Replica) bayou.CSN { return from + 1 })
 		var more []replica.Record
 		err := n.whenCaughtUp(ctx, func(r *replica.Replica) (err error) {
 			more, err = r.Log(s, from, min(limit-len(records), recordsPerCall), bodies)
@@ -73,26 +73,26 @@ const recordsPerCall = 1024
 
 // prefetch brings a commit from the disk into the store's cache, so that the read which
 // follows doesn't do that under the lock. An error will show again there.
-func (r *run) prefetch(which func(*replica.Replica) bayou.CSN) {
-	r.mu.Lock()
-	c := which(r.replica)
-	wanted := 0 < c && c <= r.replica.Commit() && r.ctx.Err() == nil
+func (sh *shell) prefetch(which func(*replica.Replica) bayou.CSN) {
+	sh.mu.Lock()
+	c := which(sh.replica)
+	wanted := 0 < c && c <= sh.replica.Commit() && sh.ctx.Err() == nil
 	if wanted {
-		r.tasks.Add(1) // the folder stays open meanwhile
-		defer r.tasks.Done()
+		sh.tasks.Add(1) // the folder stays open meanwhile
+		defer sh.tasks.Done()
 	}
-	r.mu.Unlock()
+	sh.mu.Unlock()
 	if wanted {
-		_, _ = r.folder.History.Read(c, true)
+		_, _ = sh.folder.History.Read(c, true)
 	}
 }
 
 // Changes returns the tentative results that have changed since an earlier call
 // returned the cursor, or ever if that is zero.
 func (n *Node) Changes(cursor uint64) (changed []replica.Result, next uint64) {
-	r := n.run.Load()
-	if err := r.do(func() (err error) {
-		changed, next, err = r.replica.Changes(cursor)
+	sh := n.shell.Load()
+	if err := sh.do(func() (err error) {
+		changed, next, err = sh.replica.Changes(cursor)
 		return err
 	}); err != nil {
 		return nil, cursor
@@ -102,29 +102,29 @@ func (n *Node) Changes(cursor uint64) (changed []replica.Result, next uint64) {
 
 // Moved returns a channel that is closed when a read might next give a different answer.
 func (n *Node) Moved() <-chan struct{} {
-	r := n.run.Load()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.ctx.Err() != nil {
-		return r.replaced
+	sh := n.shell.Load()
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.ctx.Err() != nil {
+		return sh.replaced
 	}
-	return r.moved.next()
+	return sh.moved.next()
 }
 
 // Status returns the replica's account of itself.
 func (n *Node) Status() replica.Status {
-	r := n.run.Load()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	status := r.replica.Status()
-	r.explainRevoked(&status)
+	sh := n.shell.Load()
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	status := sh.replica.Status()
+	sh.explainRevoked(&status)
 	return status
 }
 
 // Overview returns what the replica knows of copies and of other sites.
 func (n *Node) Overview() replica.Overview {
-	r := n.run.Load()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.replica.Overview()
+	sh := n.shell.Load()
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return sh.replica.Overview()
 }

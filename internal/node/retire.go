@@ -38,24 +38,24 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 		case <-n.Done():
 			return left, nil
 		}
-		r := n.run.Load()
-		r.tell(func() { left = uncommitted(r.replica, names) })
+		sh := n.shell.Load()
+		sh.tell(func() { left = uncommitted(sh.replica, names) })
 	}
 	if cfg.isVoter() {
-		return 0, n.run.Load().leaveGroup(ctx)
+		return 0, n.shell.Load().leaveGroup(ctx)
 	}
 	return 0, nil
 }
 
-func (r *run) leaveGroup(ctx context.Context) error {
-	self, removed := VoterOf(r.cfg.Identity), false
-	err := r.poll(ctx, func() (bool, error) {
-		_, group := r.replica.Inspect()
-		removed = r.replica.Roster().HasRemoved(self.Key)
+func (sh *shell) leaveGroup(ctx context.Context) error {
+	self, removed := VoterOf(sh.cfg.Identity), false
+	err := sh.poll(ctx, func() (bool, error) {
+		_, group := sh.replica.Inspect()
+		removed = sh.replica.Roster().HasRemoved(self.Key)
 		return removed || group != nil && group.Current(), nil
 	})
 	if err == nil && !removed {
-		err = r.changeGroup(ctx, commit.Remove, self.Name)
+		err = sh.changeGroup(ctx, commit.Remove, self.Name)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		return errors.New("the commit group was not seen to remove this voter; that takes a primary")

@@ -54,11 +54,11 @@ func (c *Config) keptRoster() (commit.Roster, error) {
 func VoterOf(id *trust.Identity) commit.Voter { return commit.Voter{Name: id.Name, Key: id.KeyID()} }
 
 // withRosterKept calls report under the lock, once a voter's present roster is in its file.
-func (r *run) withRosterKept(report func()) error {
+func (sh *shell) withRosterKept(report func()) error {
 	for {
 		var unsaved commit.Roster
-		r.tell(func() {
-			if roster := r.replica.Roster(); r.cfg.isVoter() && roster.Epoch > r.rosterKept {
+		sh.tell(func() {
+			if roster := sh.replica.Roster(); sh.cfg.isVoter() && roster.Epoch > sh.rosterKept {
 				unsaved = roster
 			} else {
 				report()
@@ -67,26 +67,26 @@ func (r *run) withRosterKept(report func()) error {
 		if unsaved.Epoch == 0 {
 			return nil
 		}
-		if err := saveRoster(r.cfg.KeyDir, r.cfg.Identity, unsaved); err != nil {
+		if err := saveRoster(sh.cfg.KeyDir, sh.cfg.Identity, unsaved); err != nil {
 			return err
 		}
-		r.rosterKept = unsaved.Epoch
+		sh.rosterKept = unsaved.Epoch
 	}
 }
 
 // ChangeGroup has the commit group promote or remove the named member, or hand the primary
 // over. A commit.Refusal means that nothing has changed. If ctx ends first, it still may.
 func (n *Node) ChangeGroup(ctx context.Context, op commit.Op, name string) error {
-	return n.run.Load().changeGroup(ctx, op, name)
+	return n.shell.Load().changeGroup(ctx, op, name)
 }
 
-func (r *run) changeGroup(ctx context.Context, op commit.Op, name string) error {
+func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string) error {
 	var errand *commit.Errand
-	if err := r.do(func() (err error) { errand, err = r.replica.BeginErrand(op, name); return err }); err != nil {
+	if err := sh.do(func() (err error) { errand, err = sh.replica.BeginErrand(op, name); return err }); err != nil {
 		return err
 	}
-	defer r.tell(func() { r.replica.EndErrand(errand) })
-	return r.poll(ctx, func() (bool, error) { return r.replica.ErrandOutcome(errand) })
+	defer sh.tell(func() { sh.replica.EndErrand(errand) })
+	return sh.poll(ctx, func() (bool, error) { return sh.replica.ErrandOutcome(errand) })
 }
 
 // leavePatience bounds what a handover may add to a shutdown.
@@ -94,11 +94,11 @@ const leavePatience = 2 * time.Second
 
 // handOverIfPrimary spares the group an election, and sees the writes that were waiting here
 // committed by the successor. If that fails, stopping is no worse than a crash.
-func (r *run) handOverIfPrimary() {
+func (sh *shell) handOverIfPrimary() {
 	var heirs bool
 	var waiting []bayou.Name
-	r.tell(func() {
-		log, group := r.replica.Inspect()
+	sh.tell(func() {
+		log, group := sh.replica.Inspect()
 		heirs = group != nil && group.LeadTerm() != 0 && len(group.Roster().Voters) > 1
 		waiting = log.Tips()
 	})
@@ -107,11 +107,11 @@ func (r *run) handOverIfPrimary() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), leavePatience)
 	defer cancel()
-	err := r.changeGroup(ctx, commit.HandOver, "")
+	err := sh.changeGroup(ctx, commit.HandOver, "")
 	if err == nil {
-		err = r.poll(ctx, func() (bool, error) { return uncommitted(r.replica, waiting) == 0, nil })
+		err = sh.poll(ctx, func() (bool, error) { return uncommitted(sh.replica, waiting) == 0, nil })
 	}
 	if err != nil {
-		r.cfg.Log.Warn("stopping without a complete handover", "err", err)
+		sh.cfg.Log.Warn("stopping without a complete handover", "err", err)
 	}
 }

@@ -17,8 +17,8 @@ const resultPatience = 2 * time.Second
 func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Submission, patience time.Duration) ([]replica.Result, error) {
 	var stored []replica.Result
 	deadline := time.Now().Add(patience)
-	err := n.acrossRuns(ctx, func(r *run) error {
-		results, err := r.submit(ctx, s, subs, deadline)
+	err := n.acrossShells(ctx, func(sh *shell) error {
+		results, err := sh.submit(ctx, s, subs, deadline)
 		if results != nil {
 			stored = results
 		}
@@ -31,29 +31,29 @@ func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Su
 }
 
 // submit returns some results, if only pending ones and beside an error, once the writes are on disk.
-func (r *run) submit(ctx context.Context, s *replica.Session, subs []replica.Submission, deadline time.Time) ([]replica.Result, error) {
+func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.Submission, deadline time.Time) ([]replica.Result, error) {
 	var receipt *replica.Receipt
-	err := r.until(ctx, &r.flushed, func() (done bool, err error) {
+	err := sh.until(ctx, &sh.flushed, func() (done bool, err error) {
 		if receipt == nil {
-			receipt, err = r.replica.Submit(s, subs)
+			receipt, err = sh.replica.Submit(s, subs)
 		}
-		return err != nil || r.replica.Durable(receipt), err
+		return err != nil || sh.replica.Durable(receipt), err
 	})
 	if err != nil {
 		return nil, err
 	}
 	results := receipt.Pending()
 	if time.Now().Before(deadline) {
-		if r.awaitFinal(ctx, deadline, s, receipt, results) == nil {
+		if sh.awaitFinal(ctx, deadline, s, receipt, results) == nil {
 			return results, nil
 		}
-		r.tell(func() { r.replica.LookAgain(receipt) })
+		sh.tell(func() { sh.replica.LookAgain(receipt) })
 	}
 
 	replay, cancel := context.WithTimeout(ctx, resultPatience)
 	defer cancel()
-	err = r.until(replay, &r.moved, func() (done bool, err error) {
-		latest, soon, err := r.replica.Results(s, receipt)
+	err = sh.until(replay, &sh.moved, func() (done bool, err error) {
+		latest, soon, err := sh.replica.Results(s, receipt)
 		for i := range latest {
 			if !latest[i].Pending {
 				results[i] = latest[i]

@@ -32,10 +32,10 @@ func TestStoredWriteIsNotRefusedAfterStartingOver(t *testing.T) {
 		_, err := n.Submit(t.Context(), new(replica.Session), []replica.Submission{{ID: "a:1", Body: cancel.Encode(), Token: token}}, 5*time.Second)
 		answered <- err
 	}()
-	r := n.run.Load()
-	r.poll(t.Context(), func() (bool, error) { return len(r.awaited) > 0, nil }) // it is on disk now
-	n.cfg.Reserve = 1 << 62                                                      // the next run finds the disk full
-	r.fail(fmt.Errorf("%w: test", store.ErrDamaged))
+	sh := n.shell.Load()
+	sh.poll(t.Context(), func() (bool, error) { return len(sh.awaited) > 0, nil }) // it is on disk now
+	n.cfg.Reserve = 1 << 62                                                        // the next shell finds the disk full
+	sh.fail(fmt.Errorf("%w: test", store.ErrDamaged))
 	if err := <-answered; err != nil {
 		t.Fatalf("a stored write was refused: %v", err)
 	}

@@ -9,10 +9,10 @@ import (
 )
 
 // until repeats a call, after each broadcast, until it is done or fails.
-func (r *run) until(ctx context.Context, b *broadcast, call func() (done bool, err error)) error {
+func (sh *shell) until(ctx context.Context, b *broadcast, call func() (done bool, err error)) error {
 	for {
 		var next <-chan struct{}
-		if err := r.do(func() error {
+		if err := sh.do(func() error {
 			done, err := call()
 			if !done {
 				next = b.next()
@@ -25,7 +25,7 @@ func (r *run) until(ctx context.Context, b *broadcast, call func() (done bool, e
 		case <-next:
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-r.ctx.Done():
+		case <-sh.ctx.Done():
 			return ErrStopped
 		}
 	}
@@ -33,9 +33,9 @@ func (r *run) until(ctx context.Context, b *broadcast, call func() (done bool, e
 
 // whenCaughtUp repeats a call while it fails with a BehindError. If ctx ends first, it
 // returns the last of those, which says what is missing.
-func (r *run) whenCaughtUp(ctx context.Context, call func() error) error {
+func (sh *shell) whenCaughtUp(ctx context.Context, call func() error) error {
 	var last error
-	err := r.until(ctx, &r.moved, func() (bool, error) {
+	err := sh.until(ctx, &sh.moved, func() (bool, error) {
 		last = call()
 		if _, behind := errors.AsType[*replica.BehindError](last); behind {
 			return false, nil
@@ -52,12 +52,12 @@ const lookEvery = 5 * time.Millisecond
 
 // poll looks, under the lock, until it finds what it waits for or an error. It is for rare
 // waits on what no broadcast tells of.
-func (r *run) poll(ctx context.Context, look func() (found bool, err error)) error {
+func (sh *shell) poll(ctx context.Context, look func() (found bool, err error)) error {
 	looks := time.NewTicker(lookEvery)
 	defer looks.Stop()
 	for {
 		var found bool
-		if err := r.do(func() (err error) { found, err = look(); return err }); found || err != nil {
+		if err := sh.do(func() (err error) { found, err = look(); return err }); found || err != nil {
 			return err
 		}
 		select {
@@ -68,16 +68,16 @@ func (r *run) poll(ctx context.Context, look func() (found bool, err error)) err
 	}
 }
 
-// acrossRuns repeats a call in the next run if its own ends under it, so that starting over
+// acrossShells repeats a call in the next shell if its own ends under it, so that starting over
 // costs clients only time.
-func (n *Node) acrossRuns(ctx context.Context, call func(*run) error) error {
+func (n *Node) acrossShells(ctx context.Context, call func(*shell) error) error {
 	for {
-		r := n.run.Load()
-		if err := call(r); err != ErrStopped {
+		sh := n.shell.Load()
+		if err := call(sh); err != ErrStopped {
 			return err
 		}
 		select {
-		case <-r.replaced:
+		case <-sh.replaced:
 		case <-n.done:
 			return ErrStopped
 		case <-ctx.Done():

@@ -14,7 +14,7 @@ import (
 
 // folderFormat numbers the layout of a folder, its keys and its values. The values are
 // packed forms, so it must also rise whenever wire.Version does.
-const folderFormat = 2
+const folderFormat = 3
 
 const labelBytesMax = 4 << 10
 

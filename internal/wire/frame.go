@@ -11,7 +11,7 @@ import (
 )
 
 // Version numbers the encodings. It leads every Hello and every packed form.
-const Version = 2
+const Version = 3
 
 // FrameMax is the size of the largest frame.
 const FrameMax = blockRowsMax + 64

@@ -22,19 +22,19 @@ import (
 	"emberline/internal/wire"
 )
 
-// A run is a replica from the opening of its folder to the closing. A node has one, and
+// A shell drives a replica from the opening of its folder to the closing. A node has one, and
 // then another if its history proves damaged.
-type run struct {
+type shell struct {
 	cfg       Config
 	self      wire.Member
 	proofs    origin.Notary
 	folder    *store.Folder
 	transport *peer.Transport
 
-	ctx   context.Context // ends with the run; its cause says why
+	ctx   context.Context // ends with the shell; its cause says why
 	fail  context.CancelCauseFunc
 	tasks sync.WaitGroup
-	// replaced is closed once another run has taken the place of this one.
+	// replaced is closed once another shell has taken the place of this one.
 	replaced chan struct{}
 
 	flushTail, flushHistory, work signal
@@ -60,40 +60,40 @@ type run struct {
 // of it never has to answer a write with "pending".
 const loadPatience = 300 * time.Millisecond
 
-func startRun(cfg Config) (*run, error) {
+func startShell(cfg Config) (*shell, error) {
 	patience := time.After(loadPatience)
 	roster, err := cfg.keptRoster()
 	if err != nil {
 		return nil, err
 	}
-	r := newRun(cfg)
-	if r.folder, err = cfg.open(cfg.Dir, cfg.Identity, cfg.KeepLog); err != nil {
+	sh := newShell(cfg)
+	if sh.folder, err = cfg.open(cfg.Dir, cfg.Identity, cfg.KeepLog); err != nil {
 		return nil, err
 	}
 	listener, err := peer.Listen(cfg.Listen, cfg.Network.Congestion)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), r.folder.Close())
+		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), sh.folder.Close())
 	}
-	if err := r.makeReplica(roster, cmp.Or(cfg.Advertise, listener.Addr().String())); err != nil {
-		return nil, errors.Join(err, listener.Close(), r.folder.Close())
+	if err := sh.makeReplica(roster, cmp.Or(cfg.Advertise, listener.Addr().String())); err != nil {
+		return nil, errors.Join(err, listener.Close(), sh.folder.Close())
 	}
-	r.ctx, r.fail = context.WithCancelCause(context.Background())
-	context.AfterFunc(r.ctx, func() { listener.Close() })
-	r.checkSpace()
+	sh.ctx, sh.fail = context.WithCancelCause(context.Background())
+	context.AfterFunc(sh.ctx, func() { listener.Close() })
+	sh.checkSpace()
 	select {
-	case <-r.startTasks(listener):
+	case <-sh.startTasks(listener):
 	case <-patience:
 	}
-	if r.ctx.Err() != nil {
-		return nil, r.stop()
+	if sh.ctx.Err() != nil {
+		return nil, sh.stop()
 	}
-	return r, nil
+	return sh, nil
 }
 
-func newRun(cfg Config) *run {
+func newShell(cfg Config) *shell {
 	transport := peer.NewTransport(cfg.Identity, cfg.Network)
 	transport.Admit(cfg.Guests)
-	return &run{
+	return &shell{
 		cfg: cfg, proofs: origin.NotaryOf(cfg.Identity), transport: transport,
 		flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
 		catchUpCores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
@@ -103,8 +103,8 @@ func newRun(cfg Config) *run {
 }
 
 // makeReplica hands the core its disk, clocks, randomness and keys.
-func (r *run) makeReplica(roster commit.Roster, addr string) error {
-	id := r.cfg.Identity
+func (sh *shell) makeReplica(roster commit.Roster, addr string) error {
+	id := sh.cfg.Identity
 	role, err := wire.ParseRole(id.Role)
 	if err != nil {
 		return err
@@ -112,151 +112,151 @@ func (r *run) makeReplica(roster commit.Roster, addr string) error {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	began := time.Now()
-	r.self, r.rosterKept = wire.Member{Name: id.Name, Role: role, Site: r.cfg.Site, Addr: addr}, roster.Epoch
-	r.replica, err = replica.New(replica.Config{
-		Self: r.self, Seeds: r.cfg.Join, Roster: roster, DownlinkKbit: r.cfg.DownlinkKbit,
-		Key: id.KeyID(), Seals: id.Notary(), Proofs: r.proofs,
+	sh.self, sh.rosterKept = wire.Member{Name: id.Name, Role: role, Site: sh.cfg.Site, Addr: addr}, roster.Epoch
+	sh.replica, err = replica.New(replica.Config{
+		Self: sh.self, Seeds: sh.cfg.Join, Roster: roster, DownlinkKbit: sh.cfg.DownlinkKbit,
+		Key: id.KeyID(), Seals: id.Notary(), Proofs: sh.proofs,
 		Now:  func() time.Duration { return time.Since(began) },
-		Wall: r.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: r.cfg.Log,
-	}, r.folder.Tail, r.folder.History)
+		Wall: sh.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: sh.cfg.Log,
+	}, sh.folder.Tail, sh.folder.History)
 	if err != nil {
 		return err
 	}
-	r.barred.Store(r.replica.Barred())
-	r.replica.Meet(keyOf(id.Self()))
+	sh.barred.Store(sh.replica.Barred())
+	sh.replica.Meet(keyOf(id.Self()))
 	return nil
 }
 
 // startTasks starts all goroutines but those of links. The channel is closed once the history
 // has been loaded. Clients are served before that, and peers only after.
-func (r *run) startTasks(listener net.Listener) <-chan struct{} {
-	r.tasks.Go(func() { r.onSignal(r.flushTail, r.saveTail) })
-	r.tasks.Go(func() { r.onSignal(r.flushHistory, r.saveHistory) })
-	r.tasks.Go(func() { r.onSignal(r.work, r.replay) })
-	r.tasks.Go(r.draft)
-	r.tasks.Go(r.pack)
-	r.tasks.Go(r.propose)
+func (sh *shell) startTasks(listener net.Listener) <-chan struct{} {
+	sh.tasks.Go(func() { sh.onSignal(sh.flushTail, sh.saveTail) })
+	sh.tasks.Go(func() { sh.onSignal(sh.flushHistory, sh.saveHistory) })
+	sh.tasks.Go(func() { sh.onSignal(sh.work, sh.replay) })
+	sh.tasks.Go(sh.draft)
+	sh.tasks.Go(sh.pack)
+	sh.tasks.Go(sh.propose)
 	loaded := make(chan struct{})
-	r.tasks.Go(func() {
+	sh.tasks.Go(func() {
 		defer listener.Close()
-		if err := r.load(); err != nil {
-			r.fail(err)
+		if err := sh.load(); err != nil {
+			sh.fail(err)
 		}
 		close(loaded)
-		r.tasks.Go(r.tick)
-		r.answer(listener)
+		sh.tasks.Go(sh.tick)
+		sh.answer(listener)
 	})
 	return loaded
 }
 
-// stop ends the run and returns the failure that ended it first, if any.
-func (r *run) stop() error {
-	r.fail(ErrStopped)
-	r.mu.Lock() // a call that is still inside finishes first; later ones see that ctx has ended
-	r.moved.send()
-	r.mu.Unlock()
-	r.tasks.Wait()
+// stop ends the shell and returns the failure that ended it first, if any.
+func (sh *shell) stop() error {
+	sh.fail(ErrStopped)
+	sh.mu.Lock() // a call that is still inside finishes first; later ones see that ctx has ended
+	sh.moved.send()
+	sh.mu.Unlock()
+	sh.tasks.Wait()
 
-	cause := context.Cause(r.ctx)
-	_, err := r.folder.Tail.Flush()
+	cause := context.Cause(sh.ctx)
+	_, err := sh.folder.Tail.Flush()
 	if cause == ErrStopped {
-		_, _, cause = r.folder.History.Flush()
+		_, _, cause = sh.folder.History.Flush()
 	}
-	return errors.Join(cause, err, r.folder.Close())
+	return errors.Join(cause, err, sh.folder.Close())
 }
 
-// do calls the replica and carries out the effects. Damage found on the way ends the run.
-func (r *run) do(call func() error) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.ctx.Err() != nil {
+// do calls the replica and carries out the effects. Damage found on the way ends the shell.
+func (sh *shell) do(call func() error) error {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.ctx.Err() != nil {
 		return ErrStopped
 	}
 	err := call()
 	if errors.Is(err, store.ErrDamaged) {
-		r.fail(err)
+		sh.fail(err)
 		return ErrStopped
 	}
 
-	r.carryOut(r.replica.Effects())
+	sh.carryOut(sh.replica.Effects())
 	return err
 }
 
 // carryOut runs under the lock, and so leaves whatever is slow to other goroutines.
-func (r *run) carryOut(e replica.Effects) {
+func (sh *shell) carryOut(e replica.Effects) {
 	for _, target := range e.Dial {
-		r.tasks.Go(func() { r.dial(target) })
+		sh.tasks.Go(func() { sh.dial(target) })
 	}
 	if e.Inquire != nil {
-		r.tasks.Go(func() { r.inquire(e.Inquire) })
+		sh.tasks.Go(func() { sh.inquire(e.Inquire) })
 	}
 	for _, target := range e.Preludes {
-		r.tasks.Go(func() { r.sendPrelude(target) })
+		sh.tasks.Go(func() { sh.sendPrelude(target) })
 	}
 	for _, l := range e.Wake {
-		if l := r.links[l]; l != nil {
+		if l := sh.links[l]; l != nil {
 			l.wake.raise()
 		}
 	}
 	for _, l := range e.HangUp {
-		if l := r.links[l]; l != nil {
+		if l := sh.links[l]; l != nil {
 			l.conn.Close()
 		}
 	}
 	if e.Barred != nil {
-		r.bar(e.Barred)
+		sh.bar(e.Barred)
 	}
 	if snapshot := e.Snapshot; snapshot != nil {
-		r.tasks.Go(func() { r.saveSnapshot(snapshot) })
+		sh.tasks.Go(func() { sh.saveSnapshot(snapshot) })
 	}
-	r.flushTail.raiseIf(e.FlushTail)
-	r.flushHistory.raiseIf(e.FlushHistory)
-	r.work.raiseIf(e.Work)
+	sh.flushTail.raiseIf(e.FlushTail)
+	sh.flushHistory.raiseIf(e.FlushHistory)
+	sh.work.raiseIf(e.Work)
 	if e.Draft {
-		r.takeBatches()
+		sh.takeBatches()
 	}
 	if e.Moved {
-		r.moved.send()
-		r.releaseAwaited()
+		sh.moved.send()
+		sh.releaseAwaited()
 	}
 }
 
-// tell is do for a call that can't fail, and that doesn't matter once the run has ended.
-func (r *run) tell(call func()) {
-	_ = r.do(func() error { call(); return nil })
+// tell is do for a call that can't fail, and that doesn't matter once the shell has ended.
+func (sh *shell) tell(call func()) {
+	_ = sh.do(func() error { call(); return nil })
 }
 
 // tick has one timer for all that is periodic, since each waking costs more than the work.
-func (r *run) tick() {
+func (sh *shell) tick() {
 	next, spaceCheckedAt := time.NewTimer(0), time.Now()
 	defer next.Stop()
 	for {
 		select {
 		case <-next.C:
-		case <-r.ctx.Done():
+		case <-sh.ctx.Done():
 			return
 		}
-		r.tell(func() {
-			next.Reset(r.replica.TickEvery())
-			r.replica.Tick()
+		sh.tell(func() {
+			next.Reset(sh.replica.TickEvery())
+			sh.replica.Tick()
 		})
 		if time.Since(spaceCheckedAt) >= spaceCheckEvery {
 			spaceCheckedAt = time.Now()
-			r.checkSpace()
+			sh.checkSpace()
 		}
 	}
 }
 
-// onSignal runs the job after each signal. A job that fails ends the run: after a failed
+// onSignal runs the job after each signal. A job that fails ends the shell: after a failed
 // sync nobody knows what the disk holds, so nothing more may be acknowledged.
-func (r *run) onSignal(s signal, job func() error) {
+func (sh *shell) onSignal(s signal, job func() error) {
 	for {
 		select {
 		case <-s:
 			if err := job(); err != nil {
-				r.fail(err)
+				sh.fail(err)
 			}
-		case <-r.ctx.Done():
+		case <-sh.ctx.Done():
 			return
 		}
 	}
@@ -269,13 +269,13 @@ const (
 	sliceRest = 3
 )
 
-func (r *run) replay() error {
+func (sh *shell) replay() error {
 	var took time.Duration
 	var heartbeats bool
-	r.tell(func() {
+	sh.tell(func() {
 		began := time.Now()
-		r.replica.Work()
-		took, heartbeats = time.Since(began), r.cfg.isVoter() && len(r.replica.Roster().Voters) > 1
+		sh.replica.Work()
+		took, heartbeats = time.Since(began), sh.cfg.isVoter() && len(sh.replica.Roster().Voters) > 1
 	})
 	if took >= sliceLong && heartbeats {
 		time.Sleep(sliceRest * took)
