@@ -70,3 +70,7 @@ Reading our contract again beside the code found what no fuzzer would, since doc
 agreed: a radius of zero was taken for a missing one, one over 2,000 km was refused though the
 geometry holds to the antipode, a session token from another cluster stopped a write, and `"lat": null` meant
 the equator.
+
+**A garbled session token on a write** has had both answers. Two of our rules meet there: a malformed request gets a 4xx, and a write is accepted whatever its token says.
+From a3ca486 it got 400, on the reasoning that noise says nothing. Each independent check then reported that as a broken promise. The refusal protected nothing either, since all
+that a client could do was to send the write again under a new session. So the write is accepted, and only reads are refused.

@@ -177,8 +177,7 @@ func (s *Server) admit(c *call, rt route) error {
 			return err
 		}
 	}
-	// A write is accepted whatever its token says, but noise in place of one is a malformed request.
-	if garbled != nil && (!rt.writes || garbled == errGarbled) {
+	if garbled != nil && !rt.writes { // no token stops a booking: its answer starts a new session
 		return invalid(client.SessionHeader, garbled.Error(), "send the header back exactly as it came, or leave it out to start a new session")
 	}
 	return c.query.parse(c.r.URL.RawQuery)

@@ -79,10 +79,10 @@ func TestCommittedStateNeverGoesBack(t *testing.T) {
 
 func TestGarbledSession(t *testing.T) {
 	s := newVoter(t)
-	for _, request := range []string{"GET /v1/resources", "POST /v1/session/reset", "POST /v1/writes"} {
+	for _, request := range []string{"GET /v1/resources", "POST /v1/session/reset"} {
 		s.raw(request, goodWrite, client.SessionHeader, "garbled").want(t, 400, client.SessionHeader)
 	}
-	for _, request := range []string{"GET /v1/status", "GET /healthz"} {
+	for _, request := range []string{"GET /v1/status", "GET /healthz", "POST /v1/writes"} {
 		s.raw(request, goodWrite, client.SessionHeader, "garbled").want(t, 200, "")
 	}
 	refused := s.raw("GET /v1/resources", "", client.SessionHeader, s.Session(), "Authorization", "")
