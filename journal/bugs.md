@@ -65,9 +65,9 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A thief could keep a whole camp from the voters, for as long as he liked (P7) | a rumour gave a linked laptop a server's rank, so the real server took it for its hub and stopped dialing | [the simulation's thief](stolen-laptop.md#a-thief-in-the-simulation), then `TestRumourCannotRaiseTheRankOfALinkedLaptop` | 0acbeab |
 | The same, by another way (P7) | rumours put neighbours at the voters' addresses. Those links were hung up at the Hello, having kept the real ones out | likewise, then `TestNoNeighbourIsSoughtAtAVotersAddress` | 0acbeab |
 | A false haul idled each new uplink for 30 s; a laptop hub that reported no way out was never doubted; a laptop could claim the address that a newcomer joins | none of these claims was on credit | reading, while writing that thief; a test for each | 0acbeab |
-| A camp whose uplink came in short spells uploaded nothing: on a `thin` link that was up for 8 s in 34, none of 40,000 writes committed in four spells | a prelude counts only when all of it has arrived, its link waits behind it, and each absence had a new one. Now a backlog has one, and the same four spells commit 36,000 | review, a run with real processes, then `TestBacklogThatOutlastsASpellHasNoSecondPrelude` | |
-| With a long tail, a read could time out, or a write be answered `pending`, though the view had what it waited for | only a slice of replay woke waiters, and another reader's look could leave that slice nothing to do. 120 large batches, four at a time, did not hit it | review, then `TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay` | |
-| A thief's parked streams slowed a replica for good, also once given up and after his revocation: 100,000 cost 67 ms at every block, on a busy machine (P7) | each block and each message of writes had them all sorted and looked at. Now only those that have moved are | review, then `TestStreamsThatStayParkedAreNotGoneThroughAgain` | |
+| A camp whose uplink came in short spells uploaded nothing: on a `thin` link that was up for 8 s in 34, none of 40,000 writes committed in four spells | a prelude counts only when all of it has arrived, its link waits behind it, and each absence had a new one. Now a backlog has one, and the same four spells commit 36,000 | review, a run with real processes, then `TestBacklogThatOutlastsASpellHasNoSecondPrelude` | 27d87ec |
+| With a long tail, a read could time out, or a write be answered `pending`, though the view had what it waited for | only a slice of replay woke waiters, and another reader's look could leave that slice nothing to do. 120 large batches, four at a time, did not hit it | review, then `TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay` | 482fc28 |
+| A thief's parked streams slowed a replica for good, also once given up and after his revocation: 100,000 cost 67 ms at every block, on a busy machine (P7) | each block and each message of writes had them all sorted and looked at. Now only those that have moved are | review, then `TestStreamsThatStayParkedAreNotGoneThroughAgain` | 481108c |
 
 ## Known, and not fixed
 
