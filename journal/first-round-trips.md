@@ -28,9 +28,13 @@ from buffering for strangers, since it leaves the socket unread until the key co
 | 12,288 writes; three runs | 0.9 to 1.0 | 8.8 to 9.0 | |
 | the same, with [fewer bytes](bytes-on-the-link.md), `--camps 1 --missed 500000` | 0.9 | 8.8 | 9.6 |
 | **16,384 writes**, which closes the gap before the answer | 0.9 | 8.7 | 9.6 |
+| the same, with all camps and all missed commits (`--history 300000`) | | | **9.45** |
 
 In the first two rows the machine was too busy to keep up with the download, so `settle_s` (10.7 to 13.6) says nothing. We have no pair from a quiet machine.
 With real packets the prelude gained 0.5 s in one pair (11.5 against 12.0), but only once the download was no longer the limit. It cost about 320 lines.
+
+With `--drops 2 --camps 1`, `resent_percent` was **10.2**, against a target of 10, and 9.3 just before these changes (a36ca58). The first ran on a busy machine and the second on a quiet one.
+The difference was all downward, where a prelude sends nothing, but we have not shown that the machine was the cause. With half the missed commits it was 14.7, as the same loss is a share of less.
 
 What we got wrong:
 
