@@ -112,6 +112,10 @@ sent about 1,500 writes a second on 60 resources. Three tokens were revoked in e
 | 2608435 | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 74,825 | 203,230 | 5.3 s | 0 |
 | 2608435 | one machine, `geo`, 120 s, by another person | 38 kills, 9 cuts, 4 pauses, 12 empty or old disks, 4 handovers | 65,518 | 175,147 | 0.9 s | 0 |
 | 2608435 | `torture --duration 3m --rate 3000 --seed 5` | 104, of 24 kinds | 799,785 | 585,568 | 1.9 s | 0 |
+| 19a6b1d | one machine, `geo`, 120 s | 38 kills, 9 cuts, 4 pauses, 12 empty or old disks, 4 handovers | 67,151 | 178,179 | 0.7 s | 0 |
+| 19a6b1d | one machine, five voters that truncate, 150 s | 26: offices lost or cut off, 3 or 5 voters killed, full and damaged disks, clocks, backups, carried files | 91,181, and 507s | 243,440 | 1.0 s | 0 |
+| 19a6b1d | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 69,036 | 182,826 | 6.8 s | 0 |
+| 19a6b1d | six machines, 100 s | 6 power cuts, clocks from 1970 to 2046, 3 full disks, 1 partition | 57,202, and 1,222 507s | 150,600 | 3.6 s | 0 |
 
 **The violation.** A camp server accepted a booking under an id that a cancel had taken at an office, and the client waited for the commit. It was told the cancel's
 result as its own, while its booking was logged as `conflict`. With two bookings, a script shows it every time: the loser is told `booked`, with the winner's slots.
@@ -125,7 +129,7 @@ That ends at an id with 64 conflicts, which is all that are listed: the camp the
 **One of the script's checks failed at 2608435**, in both of its runs, having passed before. A camp server was revoked with `issued`, and after 30 s its laptop's status still didn't say `revoked`.
 By the logs, the voters had dropped the server before the revocation reached it. The laptop stayed linked to it, and no voter turned the laptop away. A laptop in that state visits a member at random every 10 to 30 s,
 and is told only if it picks a voter. With just a voter, a server and a laptop, that took 3 to 60 s at f592ef3 and 3 to 52 s at 2608435, and over 30 s in three of eight trials at each.
-So the earlier passes were luck. It is not fixed.
+So the earlier passes were luck. A laptop now [asks a voter](../docs/security.md#a-stolen-camp-server).
 
 No acknowledged write was lost, but for those that the revoked laptop took from about the time of its revocation, and those [excused](../docs/promises.md#what-is-excused) with their wiped or restored disks: 2,226, 1,117 and 4,697 in torture, and 100 and 2 on one machine at 2608435. The six machines were 2-core VMs: three voters, a learner, and
 600 ms away a camp server and a machine with two laptops. Before the load they went through all of [the guide](../docs/operations.md), at 17b7dc5, f592ef3 and 2608435.
@@ -137,3 +141,17 @@ The judge was corrected twice, and the first two records judged again:
 
 The script also expected that a laptop revoked in a cut-off camp could get no more writes committed. It dialled the voters itself and was ahead of its revocation.
 That is within the rules, but [security.md](../docs/security.md#revocation) had said that it takes backdating.
+
+**At 19a6b1d, the final code**, somebody new repeated the whole check once, the guide on six machines included. By then it had grown to cover the API line by line, tentative results,
+disks, clocks and hostile clients. Nothing failed, and the faults above are gone: 90 rivals for one id each got their own result, and the true retry its own. 101 writes on five voters and 1 on six machines
+were excused with their disks, and 816 and 1,965 stayed on the revoked laptop. A 507 from a disk that was full counts as never sent, so the judge objects if that write is logged. Three newer promises were tried too, on one busy machine:
+
+| | |
+|-|-|
+| 12 camp servers revoked at the office, under light load | Their 24 laptops said `revoked`, or committed again if they were not, after 3.0 to 6.9 s. With one voter silent it took 6.2 to 23.4 s. |
+| Voters with up to 24,031 writes of their own waiting: linked, cut off, with hanging followers, and during a return of 100,000 | Every answer was the result that later committed, and none was `pending`. |
+| 12 camps of 24,000 writes return over `geo`; each loses its link or its server after 0.8 to 3.2 s | 318,350 writes, each logged once and in order; settled in 4.0 s. The script failed its check of its own aim: two cuts came after the return was over. |
+| So once more, with 40,000 longer writes in each camp | All 12 faults came in mid-return. 508,700 writes, each logged once and in order; settled in 11.9 s. |
+
+Six of the newer checks had been loosened by their author after they first failed, so each was judged against the documents again. Five now ask just what the contract says: of clamping `limit` and `timeout`,
+a timeline's row, an endless carried file, an oversized write, and 507 at a full disk. The sixth had met a real limit, the [budget for searches](../docs/guarantees.md#limits).
