@@ -82,9 +82,12 @@ func TestGarbledSession(t *testing.T) {
 	for _, request := range []string{"GET /v1/resources", "POST /v1/session/reset"} {
 		s.raw(request, goodWrite, client.SessionHeader, "garbled").want(t, 400, client.SessionHeader)
 	}
-	for _, request := range []string{"GET /v1/status", "GET /healthz", "POST /v1/writes"} {
+	for _, request := range []string{"GET /v1/status", "GET /healthz"} {
 		s.raw(request, goodWrite, client.SessionHeader, "garbled").want(t, 200, "")
 	}
+	accepted := s.raw("POST /v1/writes", `{"id": "a:2", "cancel": {"booking": "a:1"}}`, client.SessionHeader, "garbled")
+	accepted.want(t, 200, "")
+	s.raw("GET /v1/writes/a:2", "", client.SessionHeader, accepted.Header.Get(client.SessionHeader)).want(t, 200, "")
 	refused := s.raw("GET /v1/resources", "", client.SessionHeader, s.Session(), "Authorization", "")
 	same(t, refused.Header.Get(client.SessionHeader), s.Session())
 }

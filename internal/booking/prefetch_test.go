@@ -41,6 +41,10 @@ func FuzzPrefetch(f *testing.F) {
 		plain, ahead := NewState(), NewState()
 		for i, w := range writes {
 			prefetchAll(ahead, writes[i:])
+			equal(t, "sum before", ahead.Sum(), plain.Sum())
+			_, got := ahead.Lookup(id)
+			_, want := plain.Lookup(id)
+			equal(t, "the id is known", got, want)
 			plain.Apply(uint64(i+1), w.id, w.body, w.verdict, 1)
 			ahead.Apply(uint64(i+1), w.id, w.body, w.verdict, 1)
 			equal(t, "sum", ahead.Sum(), plain.Sum())

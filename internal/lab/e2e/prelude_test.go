@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"errors"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -28,10 +31,17 @@ func TestLongAbsenceEndsWithAPrelude(t *testing.T) {
 	<-away
 
 	l.must(l.SetLink("camp-1", link.Profile{RoundTrip: 600 * time.Millisecond})) // a handshake worth filling
-	l.must(l.Heal("camp-1"))
+	before, _, err := l.Traffic("camp-1")
+	l.must(errors.Join(err, l.Heal("camp-1")))
 	l.expectCommittedOnce(backlog...)
-	if !strings.Contains(l.logOf("camp-1-server"), "sending a prelude") {
-		t.Error("there was no prelude")
+	sent := regexp.MustCompile(`sending a prelude.* bytes=(\d+)`).FindStringSubmatch(l.logOf("camp-1-server"))
+	if sent == nil {
+		t.Fatal("there was no prelude")
+	}
+	size, _ := strconv.ParseUint(sent[1], 10, 64)
+	after, _, err := l.Traffic("camp-1")
+	if l.must(err); after-before < size {
+		t.Errorf("the uplink has carried %d bytes, so benchmarks would miss a prelude of %d", after-before, size)
 	}
 	for _, trouble := range []string{"prelude", "bad frame", "refusing"} {
 		if strings.Contains(l.logOf("voter-1"), trouble) {

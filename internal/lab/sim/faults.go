@@ -236,8 +236,11 @@ const clonesMax = 2
 // cloneLaptop starts a second laptop with the folder of m, and perhaps its certificate too.
 func (w *world) cloneLaptop(m *machine) bool {
 	clones := len(w.machines) - len(w.voters()) - w.Camps*(1+w.Laptops)
-	if m.role != wire.Laptop || clones == clonesMax || m.stolen() { // its copy would be a second liar
+	if m.role != wire.Laptop || clones == clonesMax {
 		return false
+	}
+	if m.stolen() {
+		w.thief.beCopied()
 	}
 	clone := w.addMachine(fmt.Sprintf("clone-%d", clones+1), wire.Laptop, pick(w.chance, w.camps()...))
 	clone.name, clone.disk, clone.backup = pick(w.chance, m.name, clone.name), m.disk.clone(), m.backup

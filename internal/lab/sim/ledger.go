@@ -19,6 +19,7 @@ import (
 type ledger struct {
 	requests  *requests
 	writes    map[bayou.Name]*accepted
+	hasThief  bool
 	stolen    map[bayou.Stream]bool      // the thief's
 	twins     map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
 	entries   []entry                    // by CSN, less one
@@ -92,7 +93,8 @@ const wildStamp = 1 << 62
 
 // reorderable reports whether the thief could have put w before a write that its origin held.
 func (l *ledger) reorderable(earlier bayou.Name, w *accepted) bool {
-	return w.relayed || l.stolen[earlier.Stream] || l.writes[earlier].planted || l.writes[earlier].Stamp >= max(w.Stamp, wildStamp)
+	held := l.writes[earlier]
+	return l.hasThief && (w.relayed || l.stolen[earlier.Stream] || held.planted || held.Stamp >= max(w.Stamp, wildStamp))
 }
 
 // knows reports whether a write is as it was accepted. A voter may raise a thief's stamp.

@@ -150,15 +150,17 @@ func (w *world) converged() error {
 			s.Tentative = len(w.ledger.honest(m.process.log().Tips()))
 		}
 		switch {
+		case s.Alarm != "":
+			return fmt.Errorf("%s has raised an alarm: %q", m.label, s.Alarm)
+		case len(m.process.waiting) > 0:
+			return fmt.Errorf("%s still owes a client an answer", m.label)
 		case s.Tentative == 0 && s.Ready && w.lulled(m):
 		case s.Commit != w.ledger.head() || s.Tentative > 0:
 			return fmt.Errorf("%s is at commit %d of %d with %d tentative writes", m.label, s.Commit, w.ledger.head(), s.Tentative)
 		case !s.Ready:
 			return fmt.Errorf("%s serves no reads", m.label)
-		case s.Primary == "" || s.Stalled != "" || s.Alarm != "":
-			return fmt.Errorf("%s is stalled: %q %q", m.label, s.Stalled, s.Alarm)
-		case len(m.process.waiting) > 0:
-			return fmt.Errorf("%s still owes a client an answer", m.label)
+		case s.Primary == "" || s.Stalled != "":
+			return fmt.Errorf("%s is stalled: %q", m.label, s.Stalled)
 		}
 	}
 	return nil

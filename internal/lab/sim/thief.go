@@ -22,6 +22,7 @@ type thief struct {
 	tricks []trick
 	story  wire.Status    // what he says of himself, for a spell
 	heard  []wire.Message // a sample of what he has been sent
+	holds  []bayou.Name   // every tentative write that he has been sent
 	nonces []uint64       // of his streams
 	ids    int
 
@@ -36,7 +37,7 @@ const (
 
 func (w *world) stealLaptop() {
 	t := &thief{machine: pick(w.chance, w.where(func(m *machine) bool { return m.role == wire.Laptop })...)}
-	w.thief = t
+	w.thief, w.ledger.hasThief = t, true
 	rarity := pick(w.chance, 2, 3, 6)
 	for _, trick := range tricks {
 		if w.oneIn(rarity) {
@@ -112,7 +113,17 @@ func (t *thief) tamper(e *end, messages []wire.Message) (sent []wire.Message) {
 	return sent
 }
 
+// beCopied passes on what he holds, with the gaps that his lies have left in it.
+func (t *thief) beCopied() {
+	for _, name := range t.holds {
+		t.world.ledger.writes[name].relayed = true
+	}
+}
+
 func (t *thief) hear(m wire.Message) {
+	for _, w := range writesIn(m) {
+		t.holds = append(t.holds, w.Name)
+	}
 	switch _, status := m.(wire.Status); {
 	case status:
 	case len(t.heard) < heardMax:
@@ -168,11 +179,19 @@ func (e *end) mayRefuse(m wire.Message) bool {
 }
 
 // lulled reports whether a laptop has no server, and the thief for its way to the primary.
-// Until it has a write waiting, he can tell it that nothing has happened.
+// Until it has a write waiting, or meets a neighbour who knows better, he can tell it that
+// nothing has happened. Links to other sites it drops as surplus.
 func (w *world) lulled(m *machine) bool {
-	return m.site.server != nil && m.site.server.dead() && slices.ContainsFunc(m.process.replica.Status().Links, func(l replica.LinkStatus) bool {
-		return l.Parent && l.Peer == w.thief.name
-	})
+	if m.site.server == nil || !m.site.server.dead() {
+		return false
+	}
+	p := m.process
+	underThief := func(l replica.LinkStatus) bool { return l.Parent && l.Peer == w.thief.name }
+	knowsBetter := func(e *end) bool {
+		peer := e.peer.process
+		return !peer.machine.stolen() && peer.machine.site == m.site && peer.head > p.head
+	}
+	return slices.ContainsFunc(p.replica.Status().Links, underThief) && !slices.ContainsFunc(p.ends, knowsBetter)
 }
 
 // servingDespiteThief is what a cut-off camp can still promise, since twins may part its views.
