@@ -21,6 +21,7 @@ These rival designs were built and measured, and can be checked out:
 | [Replay](replay.md) | everything, always | bcd8347 | what was touched while the tail is short, else everything |
 | | only what was touched, always | e115647 | the same |
 | [Proposing](primary.md) | one block at a time | 5eb7ea6 | a pipeline |
+| [A backlog on a paced socket](first-round-trips.md#slow-start) | CUBIC until the first loss | 0e9bd8c | BBR |
 
 Smaller trials that were never committed have figures but no commit. An option that was only *weighed* was not built.
 

@@ -69,3 +69,25 @@ Another reader took c24d18e, after which a write may be answered `conflict`.
 - **The simulation hardly gets there:** 300 seeds gave six tentative conflicts and no final one, and missed a planted bug that kept them all tentative. It also excused a replica without prints, which [did give a rival's result](fault-runs.md#the-check-again-with-signatures); 2608435 ended both.
 
 The history judge's side of b107956 had a second reader too: it keeps every earlier refusal of a `conflict` answer, and adds more.
+
+## The thief and the prelude
+
+A reader who had written none of them took the changes from bb040d9 to 19a6b1d.
+
+| change | what it lost | now |
+|-|-|-|
+| With a thief, a write may commit before one that its origin held, if that has a stamp over 2^62 | The excuse held without a thief too, where such a stamp could only be a bug's | It needs a thief |
+| A laptop under the thief may lag | It was also let off an alarm, a client left waiting, and a neighbour that is ahead | None of these is excused |
+| The stolen laptop was no longer cloned, after a false alarm | A copy of its folder in honest hands, as when [it turns up](../docs/operations.md#lost-laptop) | It is cloned, and what it held counts as relayed by him |
+| `FuzzPrefetch` compares two states, as `Prefetch` now gives ids their keys | That it changes nothing before `Apply` | The sum, and whether the id is known, are compared then too |
+| A write with a garbled session gets 200, as the API promises | The status alone says little | The write is read back under the new token |
+
+**The false alarm was one.** With two clones of the stolen laptop forced into each of 400 seeds, 5 broke the order between writes. With what the copy held counted as relayed, none did.
+
+**Our first rule for lagging was stricter than the product.** It excused nobody with a link to any honest replica that was ahead, as security.md then said, and seed 391 of 1,200 failed. The thief's rumours had a laptop dial
+other camps again and again. It heard there of 30 commits that it lacked, but dropped each link as surplus within a round trip, for 130 s. Without the rumours it would have had no such link, and been as far behind.
+So only neighbours count, security.md says so, and [the gap is listed](bugs.md#known-and-not-fixed). Under these checks 2,000 seeds with a thief passed.
+
+**The benchmarks measure what they did.** The link emulator and the workload are unchanged. A prelude is dialed through the site's proxy, so it pays for its own handshake and shares the
+uplink's rate and delay. `TestLongAbsenceEndsWithAPrelude` now demands that its bytes are counted. In the simulation a prelude goes on the link, at its cue,
+so one that is lost or late by itself is tested only in `internal/peer`.

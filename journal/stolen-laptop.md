@@ -59,7 +59,7 @@ The checks allow him what [security.md](../docs/security.md#what-a-thief-can-do)
 |-|-|
 | P1 | Also, no acknowledgement may rest on a tentative write of his. |
 | P2 | Any one of his twins may commit, or none. A write may commit before one that its origin held only if he relayed it, or the other is his, was parked by him, or has a stamp over 2^62 and no lower. |
-| P7 | 130 s in place of 60. A laptop with no server, no write waiting and him for its parent may lag. |
+| P7 | 130 s in place of 60. A laptop may lag if it has no server, no write waiting, him for its parent and no link to an honest neighbour that is ahead. |
 | a cut-off camp | Its views may differ, but all must serve reads, and hold the same commits and honest writes. |
 | protocol | Honest replicas may refuse only his messages, and each other's notices for his writes. No alarm. |
 
@@ -88,7 +88,8 @@ but not end it; that was weighed, and not built. He can already have an amend co
 | a laptop's records are only rumours | P7 3 |
 | no rumour raises a rank | P7 1 |
 
-One more seed failed P2 in these runs, through a mistake of ours: it had cloned the stolen laptop, and held the copy to be honest though the thief's lies had left gaps in its tail. That laptop is no longer cloned.
+One more seed failed P2 in these runs, through a mistake of ours: it had cloned the stolen laptop, and held the copy to be honest though the thief's lies had left gaps in its tail. For a while that laptop was not cloned.
+It is again: what the copy holds [counts as relayed by him](checking-the-checks.md#the-thief-and-the-prelude).
 
 At 60422fe, 4,000 seeds from 10,001 all passed, in 8.5 minutes on six busy cores. The slowest settled in 82 s. With that correction, at 8acc65a, 2,500 more passed, and 12 with `--replicas 60`.
 
