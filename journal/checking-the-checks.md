@@ -91,3 +91,12 @@ So only neighbours count, security.md says so, and [the gap is listed](bugs.md#k
 **The benchmarks measure what they did.** The link emulator and the workload are unchanged. A prelude is dialed through the site's proxy, so it pays for its own handshake and shares the
 uplink's rate and delay. `TestLongAbsenceEndsWithAPrelude` now demands that its bytes are counted. In the simulation a prelude goes on the link, at its cue,
 so one that is lost or late by itself is tested only in `internal/peer`.
+
+**A second reader took that in turn.** Seeds without a thief are checked as strictly as at bb040d9. With one, a single excuse is new: once his laptop is cloned, no write that he had been sent
+need follow what its origin held, whether or not he left a gap. That touched 7 of the first 300 seeds, and up to a quarter of a seed's writes. Seed 391 still fails under the first rule for lagging:
+the product was not changed, and the promise was narrowed.
+
+Two new tests of real processes raced with time:
+
+- `TestHonestWriteGetsRoundARelayThatHasItFromAStolenVoter` was another crash before the sync. With the camp's syncs of history slowed by 1.5 s it failed. It now waits until the commits are saved, and passes so.
+- `TestLongAbsenceEndsWithAPrelude` gives the prelude one round trip in which to begin. That is now 1 s, not 600 ms. It still fails if preludes are switched off, go round the uplink, or get a wrong key.

@@ -30,7 +30,8 @@ func TestLongAbsenceEndsWithAPrelude(t *testing.T) {
 	}
 	<-away
 
-	l.must(l.SetLink("camp-1", link.Profile{RoundTrip: 600 * time.Millisecond})) // a handshake worth filling
+	// The prelude has one round trip in which to begin. A handshake of 2 s would get a rival.
+	l.must(l.SetLink("camp-1", link.Profile{RoundTrip: time.Second}))
 	before, _, err := l.Traffic("camp-1")
 	l.must(errors.Join(err, l.Heal("camp-1")))
 	l.expectCommittedOnce(backlog...)

@@ -68,6 +68,7 @@ func TestHonestWriteGetsRoundARelayThatHasItFromAStolenVoter(t *testing.T) {
 	const relay, author = "camp-1-laptop-1", "camp-1-laptop-2"
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})
 	voter, courier := l.newFormerVoter(), l.newForger("courier")
+	l.awaitSaved(relay) // it must serve reads after the crash, with nobody to catch up from
 	l.must(errors.Join(l.Cut("camp-1"), l.Kill(campServer), l.Kill(relay)))
 	writes := bookFlights("e41", 2)
 	l.submit(l.at(author), writes[0])
