@@ -136,6 +136,8 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	s.keepUplinks(upper, found, outOfTouch)
 	if outOfTouch >= visitAfter {
 		s.visit(hub)
+	} else if hub && slices.ContainsFunc(links, func(l Link) bool { return l.InUse && l.Full }) {
+		s.doubtRoster()
 	}
 	for _, l := range links {
 		visiting := outOfTouch > 0 && now-l.Opened < visitLasts && !p.isUpper(l.Peer) && !p.dir.isSeated(l.Peer)
@@ -240,6 +242,15 @@ func (s *planning) doubtHub(outOfTouch time.Duration) {
 	s.nextDoubt = s.now + doubtHubEvery/2 + time.Duration(s.rand.Int64N(int64(doubtHubEvery)))
 	if voter, known := s.NextVoter(); known {
 		s.dialAddr(voter, 0)
+	}
+}
+
+// doubtRoster tries a voter that may be new. A replica whose only way is a discredited laptop
+// seems to be in touch, but all the voters in its roster may have been replaced.
+func (s *planning) doubtRoster() {
+	if unseated := s.dir.where(s.dir.isUnseated); len(unseated) > 0 && s.now >= s.nextVisit {
+		s.nextVisit = s.now + visitEveryHub
+		s.dial(unseated[s.rand.IntN(len(unseated))], 0)
 	}
 }
 

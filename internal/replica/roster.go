@@ -47,10 +47,10 @@ func (r *Replica) superseded(l *Link) bool {
 }
 
 // dropSuperseded ends such links once there is a better way. Until then they are a way,
-// and a source of addresses.
+// and a source of addresses. Each is heard out first, since it may be the roster here that is old.
 func (r *Replica) dropSuperseded() {
 	for _, l := range slices.Clone(r.links) {
-		if t := &r.route; l.dialed != nil && r.superseded(l) && !t.lost && l != t.parent && l != t.source {
+		if t := &r.route; l.dialed != nil && l.answered && r.superseded(l) && !t.lost && l != t.parent && l != t.source {
 			r.hangUp(l)
 		}
 	}

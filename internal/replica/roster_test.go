@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"emberline/internal/commit"
 	"emberline/internal/trust"
@@ -23,6 +24,48 @@ func TestRosterIsBelievedOnlyFromVotersNotRemoved(t *testing.T) {
 		}
 		if got := g.Roster().Epoch; got != 2 {
 			t.Errorf("among the voters %q, it believes roster %d", voters, got)
+		}
+	}
+}
+
+// Only voters tell of the roster, so a laptop's may be very old when it needs one of them.
+func TestAnOldRosterDoesNotTieALaptopToALyingHub(t *testing.T) {
+	for name, successor := range map[string]wire.Member{
+		"the same name": {Name: "founder", Site: "afar", Role: wire.Voter, Addr: "new", Since: 2},
+		"another name":  {Name: "heir", Site: "afar", Role: wire.Voter, Addr: "new", Since: 2},
+	} {
+		g := newLaptop(t)
+		g.adopt(commit.Roster{Epoch: 1, Voters: []commit.Voter{{Name: "founder", Key: keyOf("gone")}}})
+		g.learn(wire.Member{Name: "founder", Site: "afar", Role: wire.Voter, Addr: "old", Since: 1})
+		g.learn(successor)
+		roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: successor.Name, Key: keyOf(successor.Name)}}}
+		claim := wire.Status{Hops: 2, Ready: true, Primary: successor.Name}
+		liar := g.hear(wire.Member{Name: "a-thief", Site: "here", Role: wire.Laptop, Addr: "thief"}, claim)
+		g.write("own:1")
+
+		var uplink *Link
+		for end := g.now + 2*parentCredit; uplink == nil && g.now < end; g.now += planEvery {
+			g.must(g.Receive(liar, claim))
+			g.Tick()
+			for _, target := range g.Effects().Dial {
+				if target.Addr == successor.Addr {
+					uplink = g.Open(successor.Name, wire.Voter, keyOf(successor.Name), &target)
+				}
+			}
+		}
+		if uplink == nil {
+			t.Errorf("%s: the laptop never tried the new voter", name)
+			continue
+		}
+		if g.pass(time.Second, nil); uplink.closed { // a round trip
+			t.Errorf("%s: it hung up before the voter could answer", name)
+			continue
+		}
+		for _, m := range []wire.Message{wire.Hello{Self: successor}, wire.Status{Primary: successor.Name}, wire.Roster(roster.Encode()), wire.Have{}} {
+			g.must(g.Receive(uplink, m))
+		}
+		if g.pass(time.Second, nil); g.route.parent != uplink {
+			t.Errorf("%s: the parent is %s", name, g.route.parent.Peer())
 		}
 	}
 }
