@@ -68,6 +68,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A camp whose uplink came in short spells uploaded nothing: on a `thin` link that was up for 8 s in 34, none of 40,000 writes committed in four spells | a prelude counts only when all of it has arrived, its link waits behind it, and each absence had a new one. Now a backlog has one, and the same four spells commit 36,000 | review, a run with real processes, then `TestBacklogThatOutlastsASpellHasNoSecondPrelude` | 27d87ec |
 | With a long tail, a read could time out, or a write be answered `pending`, though the view had what it waited for | only a slice of replay woke waiters, and another reader's look could leave that slice nothing to do. 120 large batches, four at a time, did not hit it | review, then `TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay` | 482fc28 |
 | A thief's parked streams slowed a replica for good, also once given up and after his revocation: 100,000 cost 67 ms at every block, on a busy machine (P7) | each block and each message of writes had them all sorted and looked at. Now only those that have moved are | review, then `TestStreamsThatStayParkedAreNotGoneThroughAgain` | 481108c |
+| With its server dead and its voters replaced, a camp's writes stayed behind a lying hub for good (P7) | the laptops' [roster was old](stolen-laptop.md#an-old-roster). They hung up on a new voter with an old name before it could say so, and dialled none with a new name | `sim --thief`, one seed in 8,000, then `TestAnOldRosterDoesNotTieALaptopToALyingHub` | 9bb89a7 |
 
 ## Known, and not fixed
 

@@ -12,9 +12,13 @@ An acknowledged write that never commits is [excused](../docs/promises.md#what-i
 | torture, 30 min, seed 7, on the 32-core machine | 4e1e46a | 3,000 | 7,916,780 | 1,029 | 0 | 5,849,020 | 58,095 |
 | torture, 30 min, seed 7, on the 8-core VM again | 7518ac1 | 3,000 | 7,938,152 | 1,030 | 0 | 5,845,056 | 209,441 |
 | torture, 30 min, seed 21, with signatures and changes of voters, on the 32-core machine | 69d00d0 | 3,000 | 7,911,873 | 1,046 | 0 | 5,846,261 | 46,401 |
+| torture, 30 min, seed 33, with preludes and inquiries, on the 32-core machine | 19a6b1d | 3,000 | 7,901,187 | 1,025 | 0 | 5,846,022 | 24,474 |
 | power loss, 9 min | f687c65 | 2,000 | 1,630,621 | 46 power cuts, 4 partitions | 0 | 1,155,252 | 0 |
 | power loss, 170 s | 1c391bb | 3,000 | 765,042 | 28 power cuts | 0 | 550,145 | 0 |
 | the same without syncs, 30 s | 1c391bb, altered | 3,000 | 136,877 | 2 power cuts | 67,587, as it should | 97,479 | 0 |
+
+The run at 19a6b1d settled in 10.4 s, and no replica logged a warning. The [simulation](simulation.md#results) ran beside it at the lowest priority, and over a quarter of the machine was idle whenever we looked.
+One of its seeds with a thief [broke P7](stolen-laptop.md#an-old-roster); torture was not repeated for 30 minutes after that fix.
 
 ## The first three long runs failed
 

@@ -66,6 +66,9 @@ passed and settled in 1 s.
 At 69d00d0, with signatures, revocations and changes of voters, 50,000 new seeds from 9,000,001 all passed, in 30 minutes on 12 cores. The slowest settled in 11.25 s.
 The 600-replica run passed too.
 
+At 19a6b1d, 50,000 new seeds from 11,000,001 all passed: 1.2 million faults and 74 million commits. The slowest settled in 11 s. Eight runs of 600 replicas, from seed 13,000,001, passed too.
+Of 8,000 seeds with a thief, [one failed](stolen-laptop.md#an-old-roster).
+
 ## Can it fail?
 
 Twelve bugs were planted, one at a time, with 300 seeds each. [A later round](planted-bugs.md) put fifteen to every kind of test.

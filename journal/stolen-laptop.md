@@ -94,3 +94,12 @@ It is again: what the copy holds [counts as relayed by him](checking-the-checks.
 At 60422fe, 4,000 seeds from 10,001 all passed, in 8.5 minutes on six busy cores. The slowest settled in 82 s. With that correction, at 8acc65a, 2,500 more passed, and 12 with `--replicas 60`.
 
 So it is good at safety and weak at delays: a lie must last, and meet the right fault, to be seen in 130 s. It sends no malformed bytes or carried files, and its signatures are stand-ins.
+
+### An old roster
+
+At 19a6b1d, 4,000 seeds from 12,000,001 passed. With the stricter checks of cbfa070, one of 4,000 from 14,000,001 broke P7: 14,003,495, which fails at both commits. The server was dead, the thief was the hub,
+and the others had discredited him. But only voters tell of the roster, and theirs was from before its one voter had been replaced under the same name. Every 3 s a laptop reached the new voter, took it for the old one,
+and hung up before the new roster could come, since it still seemed to have a way through the thief. Writing the test showed a second case: had the new voter had another name, nobody would have dialled it.
+
+Since 9bb89a7 such a link is heard out, and a hub whose way is a discredited laptop also tries the voters that are not in its roster.
+The same 4,000 seeds now pass, the slowest in 90 s, as do 2,000 without a thief. A laptop that has heard of no present voter, and has no server, still depends on the thief.
