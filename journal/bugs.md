@@ -75,7 +75,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
-- A stolen laptop that is its camp's hub can keep neighbours that have no write waiting on old results, [even if they hear of newer ones from another site](checking-the-checks.md#the-thief-and-the-prelude).
+- A stolen laptop that is its camp's hub can keep neighbours that have no write waiting on old results, [until they meet anybody who knows better](checking-the-checks.md#the-thief-and-the-prelude).
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up a voter, or the link emulator, for about half a second.

@@ -86,15 +86,18 @@ A reader who had written none of them took the changes from bb040d9 to 19a6b1d.
 
 **Our first rule for lagging was stricter than the product.** It excused nobody with a link to any honest replica that was ahead, as security.md then said, and seed 391 of 1,200 failed. The thief's rumours had a laptop dial
 other camps again and again. It heard there of 30 commits that it lacked, but dropped each link as surplus within a round trip, for 130 s. Without the rumours it would have had no such link, and been as far behind.
-So only neighbours count, security.md says so, and [the gap is listed](bugs.md#known-and-not-fixed). Under these checks 2,000 seeds with a thief passed.
+So for a while only neighbours counted (see below). Under these checks 2,000 seeds with a thief passed.
 
 **The benchmarks measure what they did.** The link emulator and the workload are unchanged. A prelude is dialed through the site's proxy, so it pays for its own handshake and shares the
 uplink's rate and delay. `TestLongAbsenceEndsWithAPrelude` now demands that its bytes are counted. In the simulation a prelude goes on the link, at its cue,
 so one that is lost or late by itself is tested only in `internal/peer`.
 
 **A second reader took that in turn.** Seeds without a thief are checked as strictly as at bb040d9. With one, a single excuse is new: once his laptop is cloned, no write that he had been sent
-need follow what its origin held, whether or not he left a gap. That touched 7 of the first 300 seeds, and up to a quarter of a seed's writes. Seed 391 still fails under the first rule for lagging:
-the product was not changed, and the promise was narrowed.
+need follow what its origin held, whether or not he left a gap. That touched 7 of the first 300 seeds, and up to a quarter of a seed's writes. Seed 391 still failed under the first rule for lagging:
+the product had not been changed, and the promise had been narrowed.
+
+**So the first rule is back, and the product is fixed.** Two tries at keeping such a link did nothing, because we had misread the trace: it was the other camps that dialed, misled by rumours, and they hung up at the laptop's Hello.
+But it had had theirs. It now remembers the highest commit in any server's Hello, and discredits a hub that claims a way to the primary and doesn't bring that (`hubDefaults`). Seed 391 settles in 75 s.
 
 Two new tests of real processes raced with time:
 

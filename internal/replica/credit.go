@@ -41,6 +41,8 @@ type account struct {
 	asParent   time.Duration // likewise
 	dry        time.Duration // as parent, since the head was at dryFrom
 	dryFrom    bayou.CSN
+
+	asHub time.Duration // see hubDefaults
 }
 
 func (r *Replica) accountOf(l *Link) *account {
@@ -82,6 +84,11 @@ func (r *Replica) keepAccounts(now, passed time.Duration) {
 	if l := r.route.source; onCredit(l) && r.sourceDefaults(l, passed) {
 		r.discredit(l, "it doesn't deliver the commits that there are")
 	}
+	for _, l := range r.links {
+		if onCredit(l) && l.dialed != nil && !l.far && r.hubDefaults(l, passed) {
+			r.discredit(l, "it brings none of the commits that a server has told of")
+		}
+	}
 	if l := r.route.parent; onCredit(l) && r.parentDefaults(l, passed) {
 		r.discredit(l, "writes don't commit by way of it")
 	}
@@ -102,6 +109,16 @@ func (r *Replica) sourceDefaults(source *Link, passed time.Duration) bool {
 	}
 	a.owesCommit, a.asSource = min(onOffer, head+catchingUpLag), 0
 	return false
+}
+
+// hubDefaults reports whether a neighbour claims a way to the primary, and has long failed to
+// bring commits that are known to exist. A server's word outlasts the link that it came on.
+func (r *Replica) hubDefaults(hub *Link, passed time.Duration) bool {
+	a := r.accountOf(hub)
+	if a.asHub += passed; r.head() >= r.route.toldOf || hub.status.Hops >= hopsMax || r.commitsFlow() {
+		a.asHub = 0
+	}
+	return a.asHub >= parentCredit
 }
 
 // parentDefaults reports whether the parent has used up its credit.

@@ -100,6 +100,23 @@ func TestALaptopLooksPastAHubThatSwallowsWrites(t *testing.T) {
 	}
 }
 
+func TestAHubThatHidesCommitsIsFoundOutByAServersHello(t *testing.T) {
+	g, claim := newLaptop(t), wire.Status{Hops: 2, Primary: "office"}
+	first := wire.Member{Name: "a-thief", Site: "here", Role: wire.Laptop, Addr: "thief"} // in rank
+	hub := g.Open(first.Name, first.Role, keyOf(first.Name), &partner.Target{Addr: first.Addr, Local: true})
+	g.must(g.Receive(hub, wire.Hello{Self: first}))
+	g.must(g.Receive(hub, claim))
+	g.must(g.Receive(hub, wire.Have{}))
+	g.Close(g.hear(wire.Member{Name: "neighbour", Site: "here", Role: wire.Laptop}, wire.Status{Commit: endless}))
+	if g.pass(flowGap+2*parentCredit, nil); hub.discredited {
+		t.Fatal("another laptop's word was enough")
+	}
+	g.Close(g.hear(office, wire.Status{Commit: 1}))
+	if g.pass(2*parentCredit, nil); !hub.discredited {
+		t.Error("the hub is still believed")
+	}
+}
+
 func TestAFalseHaulDoesNotKeepTheUplinkIdle(t *testing.T) {
 	g := newLaptop(t)
 	g.hear(thief, wire.Status{Hops: partner.NoRoute, Hauling: true})

@@ -47,6 +47,9 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		return err
 	}
 	r.learn(hello.Self)
+	if !l.isLaptop() {
+		r.route.toldOf = max(r.route.toldOf, hello.Commit)
+	}
 	local := hello.Self.Site == r.cfg.Self.Site
 	if l.dialed != nil && l.dialed.Local && !local {
 		r.hangUp(l) // it has moved, and must be reached the long way round

@@ -30,6 +30,7 @@ type route struct {
 
 	starving  bool // some peer is ahead, and no commit has come
 	starvedAt time.Duration
+	toldOf    bayou.CSN // the highest commit in any server's Hello
 }
 
 const (

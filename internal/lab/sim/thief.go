@@ -179,8 +179,8 @@ func (e *end) mayRefuse(m wire.Message) bool {
 }
 
 // lulled reports whether a laptop has no server, and the thief for its way to the primary.
-// Until it has a write waiting, or meets a neighbour who knows better, he can tell it that
-// nothing has happened. Links to other sites it drops as surplus.
+// Until it has a write waiting, or meets anybody who knows better, he can tell it that
+// nothing has happened.
 func (w *world) lulled(m *machine) bool {
 	if m.site.server == nil || !m.site.server.dead() {
 		return false
@@ -189,7 +189,7 @@ func (w *world) lulled(m *machine) bool {
 	underThief := func(l replica.LinkStatus) bool { return l.Parent && l.Peer == w.thief.name }
 	knowsBetter := func(e *end) bool {
 		peer := e.peer.process
-		return !peer.machine.stolen() && peer.machine.site == m.site && peer.head > p.head
+		return !peer.machine.stolen() && peer.head > p.head
 	}
 	return slices.ContainsFunc(p.replica.Status().Links, underThief) && !slices.ContainsFunc(p.ends, knowsBetter)
 }
