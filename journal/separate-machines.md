@@ -1,10 +1,10 @@
 # `settle` and `surge` on separate machines
 
 The lab's link has no slow start, no loss and no modem queue. These runs had real TCP between virtual machines
-([`emberlab plan`](../docs/lab.md#on-several-machines), `bench --cluster`). Every run that we made is here, each made once, with seed 1.
+([`emberlab plan`](../docs/lab.md#on-several-machines), `bench --cluster`). Every run that we made is here, each with seed 1 unless we say otherwise.
 All that finished passed the benchmark's checks.
 
-They stand in the order in which we made them, so early ones miss targets that later ones meet. The latest are [at 69d00d0](#at-69d00d0), and those before them under [a machine for each camp](#a-machine-for-each-camp).
+They stand in the order in which we made them, so early ones miss targets that later ones meet. The latest are [at 19a6b1d](#at-19a6b1d), and those with the most machines under [a machine for each camp](#a-machine-for-each-camp).
 
 Packets had 1,500 bytes. The round trip was 600 ms from camp to office, 1,200 ms between camps and 30 ms between voters. On each camp's
 machine `tc` allowed 10 Mbit/s down and 2 up, behind FIFO queues of one bandwidth-delay product. The load generator had its own machine, off
@@ -182,7 +182,7 @@ Since d293740 it waits a minute.
 
 ### Cost against replicas and against history
 
-[The plot](../docs/scale.svg), since [drawn again](#the-plot), was first drawn from these single runs, by [these commands](../docs/benchmarks.md#cost-against-replicas-and-against-history).
+[The plot](../docs/scale.svg), since [drawn again](#the-plot-at-19a6b1d), was first drawn from these single runs, by [these commands](../docs/benchmarks.md#cost-against-replicas-and-against-history).
 The first two are from 6308424 on one busy 32-core machine, and the others are the first two `surge` runs above.
 
 | replicas | 56 | 209 | 600 | 1,008 |
@@ -247,7 +247,7 @@ so the machines may have caused the missed latencies.
 
 ### The plot
 
-[The plot](../docs/scale.svg) now shows only 69d00d0. The point at 600 is the `surge` above. All others are single runs on one busy 32-core machine, at low priority beside other work (21 to 29 cores in use).
+The plot was then drawn from 69d00d0 alone. The point at 600 is the `surge` above. All others are single runs on one busy 32-core machine, at low priority beside other work (21 to 29 cores in use).
 
 | replicas | 56 | 209 | 600 |
 |-|-|-|-|
@@ -264,3 +264,92 @@ That machine spoiled the latencies. With 56 replicas the p99s were 852, 125 and 
 | its disk, MB | 40 | 66 | 146 | 279 | 157 | 248 |
 
 A live booking costs 28 bytes of memory and a write that leaves nothing live 17, much as before.
+
+## At 19a6b1d
+
+We again wanted a machine for each camp, and got 23, of 8 cores each. Delay and rates were as above, and in force from the start. Every camp replica had
+`--uplink-kbit 2000 --downlink-kbit 10000` unless we say otherwise, and every history was the benchmark's own. All runs finished and passed their checks, and no replica logged a warning.
+"Busy" again includes time that a VM's host withheld: 3 to 4 cores at one of the voters' VMs for most of the time, and at times 2 elsewhere.
+
+### With both rates told
+
+Up to four `small` clusters ran side by side. Each had a VM for its generator, one for its three voters, with no delay between them, and two for its returning camp, of which only the server's got its link back.
+The two staying camps shared a VM and its link, or in the rows marked † had one each. Loss began about 2 s before the return, and the drop came after 4.5 MB down.
+
+| `--congestion` | link | `settle_s` | bytes a write, up / down | p99 ms: camp final (2,000) | office final (250) | ack (100) |
+|-|-|-|-|-|-|-|
+| `auto` | clean | 12.3 | 10.4 / 8.7 | **2,191** | 58 | 24 |
+| `auto` | clean | 12.1 | 10.4 / 8.6 | **2,045** | 63 | 16 |
+| `auto` † | clean | 12.4 | 10.4 / 8.7 | 1,971 | 116 | 44 |
+| `auto` † | clean | 12.2 | 10.1 / 8.6 | **2,020** | 78 | 58 |
+| `auto` † | clean | 12.1 | 10.4 / 8.7 | **4,714** | 53 | 12 |
+| `bbr` | clean | 12.2 | 10.4 / 8.7 | 1,403 | 57 | 18 |
+| `bbr` | clean | 12.2 | 10.4 / 8.7 | 1,718 | 120 | 15 |
+| `cubic` | clean | 12.0 | 10.3 / 8.7 | 1,963 | 70 | 50 |
+| `cubic` | clean | 12.6 | 10.3 / 8.7 | 1,994 | 181 | 38 |
+| `auto`, told no rate | clean | 16.1 | 11.0 / 8.8 | **2,516** | **294** | 21 |
+| `auto`, told no rate | clean | 17.3 | 11.0 / 8.9 | **2,223** | 177 | 64 |
+| `auto` | loss; no link from 8.6 to 17.1 s | 27.6 | 10.5 / 8.9 | **2,156** | 106 | 87 |
+| `bbr` | loss; from 8.6 to 17.1 s | 25.9 | 10.9 / 8.8 | 1,768 | 46 | 45 |
+| `cubic` | loss; from 8.6 to 16.6 s | 26.4 | 11.0 / 8.9 | 1,841 | 62 | 53 |
+| `auto`, told no rate | loss; from 13.1 to 21.1 s | 32.0 | 11.4 / 9.7 | **2,670** | **257** | 64 |
+
+`redo_per_write` was 1.3 to 2.1, the generators were at most 5 ms late at p99, and one read was refused, in the last run.
+With both rates told, a clean download takes about 5.5 s to reach the link's rate and then stays near it, whichever the setting. So the link and slow start are the limit.
+Both misses at an office were on the VM whose host withheld most.
+
+**The staying camps wait longer than at 69d00d0**, where their p99 was 1,410 under `auto` and 1,009 under `cubic`. We blamed their shared link, and made the runs marked † to show it. That was wrong.
+We sampled each second. When the backlog begins to commit, a staying camp's download has to grow tenfold from 25 KB/s, which takes about 2 s, so we now suspect slow start on those connections.
+We don't know why it costs more than before, and the voters' layout has changed too.
+
+The 4,714 ms had a further cause. Both staying servers turned to their standby voter about 5 s in, and then got no commits for 1 to 3 s, with their links nearly idle and their VMs about a third busy.
+Servers changed voter in other runs too, at no such cost. We have not traced it or changed anything.
+
+### 600 replicas on 23 machines
+
+The generator had a VM, the five voters four, and the last camp three. The other 34 camps had fifteen: one had its own, and the rest were two or three to a VM and its link, with no delay between them.
+At 1,008 replicas there were two to five to a VM.
+
+| `settle` | `settle_s` | `quiet_s` | p99 ms: camp final | office final | ack | `redo_per_write` | the last camp done within | a shared VM over 90% busy for |
+|-|-|-|-|-|-|-|-|-|
+| seed 1 | 24.0 (25) | 1.9 | **11,231** | 149 | 33 | **3.3** | 12 s | 6 to 20 s |
+| seed 2 | 20.1 (25) | 1.1 | **8,245** | 183 | 23 | **3.2** | 13 s | 4 to 16 s |
+| the mass return | 52.5 (60) | 1.0 | **over 30,000** | 444 | 141 | **17.4** | 14 s | 21 to 47 s |
+
+**The shared machines were the limit in all three.** Every replica applies the whole backlog, and three camps on a VM leave each replica a sixth of a core. The slowest VM decided `settle_s`, and
+the worst redo was at a camp that shared with two others. The one staying camp with a VM of its own was within 10,000 commits of the voters again after 6, 11 and 18 s.
+With 4 cores for each camp, at 6402b75, the staying camps' p99 had been 3,355, and 19,857 in a mass return of 41.9 s. So these runs don't show whether the product has become faster or slower there.
+The returning camp, though, is no longer the limit: it sent 2.3 MB up and took under 10 down, nearly all through its server, and its VMs were under 40% busy on average.
+
+In the mass return all 400,000 writes were committed after 12 s, and the primary was killed at 21. A client waits for at most 30 s, so the true p99 is unknown; the median was 2.6 s.
+Shared links carried up to 36 MB, or 29 s of their rate. Cut-off camps on one VM could still reach each other, and exchanged their backlogs.
+
+| `surge` | replicas | `failover_s` | p99 ms: camp final / office final / ack | the same in the 10 s after the fault | reads refused then, of about 5,950 | the busiest camp VM |
+|-|-|-|-|-|-|-|
+| `--duration 40s` | 56 | 0.20 | 794 / 106 / 18 | 2,081 / 100 / 16 | 0 | 44% |
+| `--duration 40s` | 209 | 0.22 | 789 / 108 / 22 | 894 / 209 / 27 | 0 | 40% |
+| | 600 | 0.26 | 800 / 128 / 36 | 2,554 / 276 / 37 | 0 | 51% |
+| `--fault cut --duration 40s` | 600 | 0.60 | 807 / 130 / 32 | 3,069 / 649 / 34 | 143 | 56% |
+| `--fault office --duration 40s` | 1,008 | 0.20 | 904 / 100 / **79** | 3,043 / 229 / 81 | 182 | 80% |
+
+All committed over 3,000 a second before the fault, with no needless election. The office that was cut off held one voter, and the lost one two.
+In both runs at 600 the primary was on the slow VM, where it took 1.1 to 1.3 cores; at 1,008, on another, 0.83.
+A camp's p99 after a kill varies widely: at 600 it was 2,361 at b218c9c and 1,398 at 69d00d0.
+In the two-minute run the median laptop took **0.044 cores** (worst 0.095), 120 MB (132) and 79 MB of disk (87). An idle link of two camps carried 375 B/s, and one of a single camp 195, TCP's acknowledgements included.
+
+### The plot at 19a6b1d
+
+[The plot](../docs/scale.svg) shows the four runs of 40 s above. For history, each point had eight replicas and the generator on one VM, which was under a quarter busy.
+
+| replicas | 56 | 209 | 600 | 1,008 |
+|-|-|-|-|-|
+| the median laptop's cores | 0.113 | 0.058 | 0.046 | 0.045 |
+| its memory, MB | 117 | 113 | 114 | 114 |
+| its disk, MB | 64 | 61 | 64 | 64 |
+
+| million writes; of them live bookings | 1; 1 | 2; 2 | 5; 5 | 10; 10 | 6; 2 | 10; 2 |
+|-|-|-|-|-|-|-|
+| a laptop's memory, MB | 92 | 121 | 204 | 343 | 186 | 258 |
+| its disk, MB | 34 | 57 | 125 | 238 | 130 | 204 |
+
+Memory is as before, 28 bytes a live booking and 17 a dead write. Disk is 14 to 18% smaller.
