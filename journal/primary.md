@@ -61,6 +61,9 @@ a block twice. A longer queue still buys next to nothing, so it stays at 8,192.
 What is left is serial work at every replica: 1.1 to 1.4 CPU-seconds under its lock, half of it applying results, which takes about 2 s on a machine where 18 replicas
 and the load keep 22 of 32 hardware threads busy.
 
+[Several small savings](applying-a-flood.md) then brought it to the edge of the target: 1.85, 1.92 and 2.35 s at `19a6b1d`, and 2.10, 2.14 and 2.34 a little before.
+The longest stage is now the draft's, 1.2 s, of which 0.19 is trimming and hashing that the next stage could do. We have not tried that.
+
 ## Snapshots
 
 Raft's snapshots hold only a CSN, and have nothing to do with the one that [a voter starts from](voter-restart.md). History already travels by anti-entropy, in resumable pieces, so a voter ignores a snapshot until its own history has reached

@@ -10,8 +10,10 @@ Single runs of `bench settle --size small`, on a busy machine and with different
 | [a layer for short tails](replay.md) | 12.7 | 7.9 | the primary's lock; a replay at the camp that nobody would see |
 | voters put the backlog off; the camp is told how far behind it is | 11.0 | 7.9 | one block in flight at a time |
 | [a pipeline at the primary](primary.md) | 9.9 | 7.9 | the link |
+| [signatures](signed-writes.md); from here on, the median of three quiet runs | 10.3 | 8.1 | the link, and two round trips before it is used |
+| [a prelude](first-round-trips.md), and [fewer bytes](bytes-on-the-link.md) | 9.3 | 7.9 | the link; the download is now close behind the upload |
 
-The last 2 s are nearly all round trips: up to 0.2 s until the next attempt to dial, 0.6 for TCP, 0.6 for TLS, and 0.7 for the
+Before the prelude, the last 2 s were nearly all round trips: up to 0.2 s until the next attempt to dial, 0.6 for TCP, 0.6 for TLS, and 0.7 for the
 last write to go up, commit and come back. We expected that once bytes were down we were done. In fact a link that carries
 25,000 writes a second moved the bottleneck to the primary three times.
 
@@ -31,6 +33,8 @@ We did not measure these three apart.
 
 - **Sending the office's dictionaries down**, where there is room, so that the camp needn't spell names out. They come to an estimated 27 KB of 2 MB.
 - **QUIC or TLS early data**, to save one round trip. Go's TLS has no early data, and quic-go only NewReno.
+- **Notices for a camp's own writes while it catches up.** Most now come back trimmed, and notices would save about 0.8 MB down. But a seal can't vouch for a mixture, so others' writes in those ranges
+  would need their bodies, and every laptop would trim them. The upload still ends last.
 - **Committing before the notes have arrived.** It would not stop the clock sooner, since every replica must serve the whole write.
 
 ## What the emulated link hides
