@@ -98,8 +98,9 @@ the product had not been changed, and the promise had been narrowed.
 
 **So the first rule is back, and the product is fixed.** Two tries at keeping such a link did nothing, because we had misread the trace: it was the other camps that dialed, misled by rumours, and they hung up at the laptop's Hello.
 But it had had theirs. It now remembers the highest commit in any server's Hello, and discredits a hub that claims a way to the primary and doesn't bring that (`hubDefaults`). Seed 391 settles in 75 s.
+A reader of that fix found that one false Hello would discredit honest hubs until a restart, and that a full disk was no excuse. Both are mended.
 
 Two new tests of real processes raced with time:
 
 - `TestHonestWriteGetsRoundARelayThatHasItFromAStolenVoter` was another crash before the sync. With the camp's syncs of history slowed by 1.5 s it failed. It now waits until the commits are saved, and passes so.
-- `TestLongAbsenceEndsWithAPrelude` gives the prelude one round trip in which to begin. That is now 1 s, not 600 ms. It still fails if preludes are switched off, go round the uplink, or get a wrong key.
+- `TestLongAbsenceEndsWithAPrelude` gives the prelude one round trip in which to begin. We made that 1 s, and put it back to 600 ms, since the longer one would pass a prelude that is too late for `geo`. It fails if preludes are switched off, go round the uplink, or get a wrong key.

@@ -87,6 +87,7 @@ func (r *Replica) keepAccounts(now, passed time.Duration) {
 	for _, l := range r.links {
 		if onCredit(l) && l.dialed != nil && !l.far && r.hubDefaults(l, passed) {
 			r.discredit(l, "it brings none of the commits that a server has told of")
+			r.route.toldOf = 0 // a stolen server's boast must not cost hub after hub
 		}
 	}
 	if l := r.route.parent; onCredit(l) && r.parentDefaults(l, passed) {
@@ -115,7 +116,8 @@ func (r *Replica) sourceDefaults(source *Link, passed time.Duration) bool {
 // bring commits that are known to exist. A server's word outlasts the link that it came on.
 func (r *Replica) hubDefaults(hub *Link, passed time.Duration) bool {
 	a := r.accountOf(hub)
-	if a.asHub += passed; r.head() >= r.route.toldOf || hub.status.Hops >= hopsMax || r.commitsFlow() {
+	excused := hub.status.Hops >= hopsMax || hub.status.Full
+	if a.asHub += passed; excused || r.head() >= r.route.toldOf || r.commitsFlow() {
 		a.asHub = 0
 	}
 	return a.asHub >= parentCredit

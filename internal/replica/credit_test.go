@@ -112,8 +112,16 @@ func TestAHubThatHidesCommitsIsFoundOutByAServersHello(t *testing.T) {
 		t.Fatal("another laptop's word was enough")
 	}
 	g.Close(g.hear(office, wire.Status{Commit: 1}))
+	g.must(g.Receive(hub, wire.Status{Hops: 2, Primary: "office", Full: true}))
+	if g.pass(2*parentCredit, nil); hub.discredited {
+		t.Fatal("a full disk was no excuse")
+	}
+	g.must(g.Receive(hub, claim))
 	if g.pass(2*parentCredit, nil); !hub.discredited {
-		t.Error("the hub is still believed")
+		t.Fatal("the hub is still believed")
+	}
+	if g.pass(discreditLasts+2*parentCredit, nil); hub.discredited {
+		t.Error("one Hello has discredited it twice")
 	}
 }
 

@@ -50,7 +50,8 @@ func (r *Replica) superseded(l *Link) bool {
 // and a source of addresses. Each is heard out first, since it may be the roster here that is old.
 func (r *Replica) dropSuperseded() {
 	for _, l := range slices.Clone(r.links) {
-		if t := &r.route; l.dialed != nil && l.answered && r.superseded(l) && !t.lost && l != t.parent && l != t.source {
+		heardOut := l.answered || r.cfg.Now()-l.opened >= starveLong
+		if t := &r.route; l.dialed != nil && heardOut && r.superseded(l) && !t.lost && l != t.parent && l != t.source {
 			r.hangUp(l)
 		}
 	}

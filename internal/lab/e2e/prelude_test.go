@@ -30,8 +30,7 @@ func TestLongAbsenceEndsWithAPrelude(t *testing.T) {
 	}
 	<-away
 
-	// The prelude has one round trip in which to begin. A handshake of 2 s would get a rival.
-	l.must(l.SetLink("camp-1", link.Profile{RoundTrip: time.Second}))
+	l.must(l.SetLink("camp-1", link.Profile{RoundTrip: 600 * time.Millisecond})) // a handshake worth filling
 	before, _, err := l.Traffic("camp-1")
 	l.must(errors.Join(err, l.Heal("camp-1")))
 	l.expectCommittedOnce(backlog...)
