@@ -73,6 +73,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 ## Known, and not fixed
 
 - A camp that returns on a `thin` link [serves an old view for minutes](../docs/performance.md#the-hard-variants) after its backlog's commits have come, until it has nearly caught up with the offices.
+- With two of three voters revoked, a revoked server's laptop [can take over 40 s](fault-runs.md#after-the-last-fixes) to say so. The independent check allows 30.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).

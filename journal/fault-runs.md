@@ -120,6 +120,11 @@ sent about 1,500 writes a second on 60 resources. Three tokens were revoked in e
 | 19a6b1d | one machine, five voters that truncate, 150 s | 26: offices lost or cut off, 3 or 5 voters killed, full and damaged disks, clocks, backups, carried files | 91,181, and 507s | 243,440 | 1.0 s | 0 |
 | 19a6b1d | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 69,036 | 182,826 | 6.8 s | 0 |
 | 19a6b1d | six machines, 100 s | 6 power cuts, clocks from 1970 to 2046, 3 full disks, 1 partition | 57,202, and 1,222 507s | 150,600 | 3.6 s | 0 |
+| 3b46ad0 | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 71,475 | 193,292 | 2.8 s | 0 |
+| 3b46ad0 | six machines, 100 s | 6 power cuts, clocks from 1970 to 2046, 3 full disks, 1 partition | 60,143, and 1,484 507s | 159,493 | 0.9 s | 0 |
+| 6088f8c | one machine, five voters that truncate, 150 s | 26, of the same kinds as at 19a6b1d | 81,518, and 507s | 216,682 | 0.8 s | [**failed**: the check lost the log](#after-the-last-fixes) |
+| 6088f8c | `torture --duration 4m --rate 3000 --seed 47` beside it | 136, of 24 kinds | 1,058,274 | 786,506 | 1.9 s | 0 |
+| 6088f8c | one machine, `geo`, 120 s | 38 kills, 12 empty or old disks, and cuts, pauses and handovers | 65,808 | 177,452 | 1.1 s | 0 |
 
 **The violation.** A camp server accepted a booking under an id that a cancel had taken at an office, and the client waited for the commit. It was told the cancel's
 result as its own, while its booking was logged as `conflict`. With two bookings, a script shows it every time: the loser is told `booked`, with the winner's slots.
@@ -146,7 +151,7 @@ The judge was corrected twice, and the first two records judged again:
 The script also expected that a laptop revoked in a cut-off camp could get no more writes committed. It dialled the voters itself and was ahead of its revocation.
 That is within the rules, but [security.md](../docs/security.md#revocation) had said that it takes backdating.
 
-**At 19a6b1d, the final code**, somebody new repeated the whole check once, the guide on six machines included. By then it had grown to cover the API line by line, tentative results,
+**At 19a6b1d** somebody new repeated the whole check once, the guide on six machines included. By then it had grown to cover the API line by line, tentative results,
 disks, clocks and hostile clients. Nothing failed, and the faults above are gone: 90 rivals for one id each got their own result, and the true retry its own. 101 writes on five voters and 1 on six machines
 were excused with their disks, and 816 and 1,965 stayed on the revoked laptop. A 507 from a disk that was full counts as never sent, so the judge objects if that write is logged. Three newer promises were tried too, on one busy machine:
 
@@ -159,3 +164,28 @@ were excused with their disks, and 816 and 1,965 stayed on the revoked laptop. A
 
 Six of the newer checks had been loosened by their author after they first failed, so each was judged against the documents again. Five now ask just what the contract says: of clamping `limit` and `timeout`,
 a timeline's row, an endless carried file, an oversized write, and 507 at a full disk. The sixth had met a real limit, the [budget for searches](../docs/guarantees.md#limits).
+
+### After the last fixes
+
+Three small fixes to how laptops choose and doubt their partners followed 19a6b1d, so somebody new ran the unchanged check again. The guide and the power cuts on six machines ran at 3b46ad0, before the third fix,
+and passed; 687 and 1,793 writes stayed on the revoked laptop. The rest ran at 6088f8c, on a machine that torture and the newer scripts overloaded at times (a load of 67 on 32 cores).
+A start at 3b46ad0 was broken off after half a minute, with no failure, when that fix came. Torture excused 1,675 writes. **Of the 13 parts, 11 passed.** Neither failure was run again for a pass, and neither is fixed.
+
+**A revoked server's laptop didn't say `revoked` within 30 s.** At that point the script has also revoked two of the three voters, which still count. We timed that step alone:
+
+| | trials | over 30 s | slowest |
+|-|-|-|-|
+| 6088f8c | 32 | 5 | 41.9 s |
+| 19a6b1d | 32 | 2 | 45.8 s |
+| 6088f8c, with no voter revoked | 8 | 0 | 6.7 s |
+
+So it is older than these fixes, and the pass at 19a6b1d was not a sure one. Every laptop learnt in the end, within the 6 s and 20 s for each voter that [security.md](../docs/security.md#a-stolen-camp-server) allows.
+Our guess, not traced, is that a laptop spends turns on voters that it knows to be revoked.
+
+**On five voters the judge reported 266,436 violations, from a log that ended early.** No replica keeps the whole log there, so the check follows it. When a majority came back, 8,000 writes committed in 0.2 s,
+with `--keep-log 6000`, and two voters were killed in that moment. The follower stayed at commit 135,653 of 216,682, and the judge took what came later for lost or invented.
+We checked what the record still allows, against an event stream that had every commit. Its results hash to what all nine replicas ended with, 19,895 committed answers agree with it, no id took effect twice,
+and of 216,084 acknowledged ids it lacks only 2, which are excused with their disks. The booking rules and the sessions' reads went unjudged after that commit. The script's checks of each fault passed.
+
+The newer promises held. 24 laptops learnt of their server's revocation within 6.6 s, or 26.2 s with one voter silent. Voters answered all of their own waiting writes rightly.
+The broken-off returns logged 318,350 and 506,750 writes once each and in order, and settled in 4.1 and 11.9 s. The smaller script again failed its check of its own aim: one cut came after the return was over.
