@@ -125,6 +125,9 @@ sent about 1,500 writes a second on 60 resources. Three tokens were revoked in e
 | 6088f8c | one machine, five voters that truncate, 150 s | 26, of the same kinds as at 19a6b1d | 81,518, and 507s | 216,682 | 0.8 s | [**failed**: the check lost the log](#after-the-last-fixes) |
 | 6088f8c | `torture --duration 4m --rate 3000 --seed 47` beside it | 136, of 24 kinds | 1,058,274 | 786,506 | 1.9 s | 0 |
 | 6088f8c | one machine, `geo`, 120 s | 38 kills, 12 empty or old disks, and cuts, pauses and handovers | 65,808 | 177,452 | 1.1 s | 0 |
+| 6088f8c | one machine, five voters that truncate, 150 s, by another person | the same plan | 87,148, and 507s | 231,428 | 0.8 s | 0 |
+| 6088f8c | one machine, `geo`, 120 s, by that person | the same plan | 67,727 | 184,087 | 1.0 s | 0 |
+| 6088f8c | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 72,700 | 199,181 | 2.7 s | 0 |
 
 **The violation.** A camp server accepted a booking under an id that a cancel had taken at an office, and the client waited for the commit. It was told the cancel's
 result as its own, while its booking was logged as `conflict`. With two bookings, a script shows it every time: the loser is told `booked`, with the winner's slots.
@@ -169,7 +172,7 @@ a timeline's row, an endless carried file, an oversized write, and 507 at a full
 
 Three small fixes to how laptops choose and doubt their partners followed 19a6b1d, so somebody new ran the unchanged check again. The guide and the power cuts on six machines ran at 3b46ad0, before the third fix,
 and passed; 687 and 1,793 writes stayed on the revoked laptop. The rest ran at 6088f8c, on a machine that torture and the newer scripts overloaded at times (a load of 67 on 32 cores).
-A start at 3b46ad0 was broken off after half a minute, with no failure, when that fix came. Torture excused 1,675 writes. **Of the 13 parts, 11 passed.** Neither failure was run again for a pass, and neither is fixed.
+A start at 3b46ad0 was broken off after half a minute, with no failure, when that fix came. Torture excused 1,675 writes. **Of the 13 parts, 11 passed.** Neither failure is fixed.
 
 **A revoked server's laptop didn't say `revoked` within 30 s.** At that point the script has also revoked two of the three voters, which still count. We timed that step alone:
 
@@ -189,3 +192,7 @@ and of 216,084 acknowledged ids it lacks only 2, which are excused with their di
 
 The newer promises held. 24 laptops learnt of their server's revocation within 6.6 s, or 26.2 s with one voter silent. Voters answered all of their own waiting writes rightly.
 The broken-off returns logged 318,350 and 506,750 writes once each and in order, and settled in 4.1 and 11.9 s. The smaller script again failed its check of its own aim: one cut came after the return was over.
+
+**A second run at 6088f8c**, by somebody else, had been arranged before those failures were known. With the same scripts and seeds, on a busy machine, all 13 parts passed, and the five voters' record was judged in full.
+Nothing had changed in between, so both failures come and go, and both stand. On six machines the power cuts passed, with 1 write excused with its disk and 147 left on the revoked laptop, and then so did the guide.
+The run with real clocks and full disks was not repeated, for lack of time.
