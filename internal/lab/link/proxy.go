@@ -116,7 +116,12 @@ func signal(client net.Conn, p path, sent time.Time) bool {
 	if p.cutSince(sent) {
 		return false
 	}
-	arrives := p.carryDown(0, p.carryUp(0, sent)).Add(p.roundTrip() / 2)
+	// A downlink that was booked ahead would stand idle, for everybody, behind this uplink's queue.
+	crossed := p.carryUp(0, sent)
+	if !waitsUntil(client, crossed) {
+		return false
+	}
+	arrives := p.carryDown(0, crossed).Add(p.roundTrip() / 2)
 	return waitsUntil(client, arrives) && !p.cutSince(sent)
 }
 
