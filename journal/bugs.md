@@ -72,8 +72,6 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 
 ## Known, and not fixed
 
-- When a camp returns on a starved uplink (`bench settle --thrash`), the voters lose touch with each other and [hold needless elections](../docs/performance.md#the-hard-variants). Commits stall for up to 5 s, where `bb040d9` stalled for about 1.
-  We first blamed a busy machine; alternating runs showed that wrong. The prelude is the first suspect, since it is the newest change to a return's first seconds.
 - A camp that returns on a `thin` link [serves an old view for minutes](../docs/performance.md#the-hard-variants) after its backlog's commits have come, until it has nearly caught up with the offices.
 - With two of three voters revoked, a revoked server's laptop [can take over 40 s](fault-runs.md#after-the-last-fixes) to say so. The independent check allows 30.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.

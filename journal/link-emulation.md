@@ -51,3 +51,17 @@ including both ends.
 - Connections share a link equally, as behind a fair-queueing router. Behind a plain modem queue a bulk transfer would delay the others.
 - In a one-way cut the open direction keeps flowing, where TCP would soon stall for lack of acknowledgements. That
   makes it a stranger fault to test against, and no figure is measured on it.
+
+## A SYN that blocked an office
+
+Under `settle --thrash` the voters lost touch with each other and held elections, just as the starved camp came back. We blamed a busy machine, and alternating runs showed that wrong.
+Then we suspected the product, since it had become worse.
+
+| `--thrash --history 100000 --missed 250000 --seed 84` | final p99 at an office, ms | elections |
+|-|-|-|
+| `bb040d9` | 1,171, 897, 1,171 | in one run |
+| `6088f8c`; a third run was stopped at 110 s, on a host that withheld much time | 4,308, 4,661 | in both |
+| with the emulator mended (0f79a44); one run, on another machine | 117 | none |
+
+A SYN booked the far site's downlink at once, for the moment when it would have left its own uplink's queue. Behind a starved uplink that is seconds away, and the office's link stood idle for everybody until then.
+Data never had this fault. Now a SYN, too, books a wire only when it has reached it. We suppose that the prelude made it worse by adding connections, and so queueing.
