@@ -100,6 +100,17 @@ func (l *Log[S, L]) Parked() iter.Seq[[]*Write] {
 	}
 }
 
+// AfterGaps yields the first parked write of each stream, given up or not, in no order.
+func (l *Log[S, L]) AfterGaps() iter.Seq[*Write] {
+	return func(yield func(*Write) bool) {
+		for _, run := range l.parked {
+			if !yield(run[0]) {
+				return
+			}
+		}
+	}
+}
+
 // GiveUp stops waiting for what a stream's parked writes follow, if it has any.
 func (l *Log[S, L]) GiveUp(s Stream) {
 	if len(l.parked[s]) > 0 {

@@ -31,8 +31,8 @@ const (
 
 // An account is kept by key, so that a new link doesn't wipe it clean.
 type account struct {
-	usedAt, heldReadsAt time.Duration
-	discreditedUntil    time.Duration
+	usedAt, discreditedUntil time.Duration
+	heldReadsAt              time.Duration // by Replica.awake
 
 	owesCommit bayou.CSN
 	asSource   time.Duration // since it has owed that
@@ -48,7 +48,7 @@ type account struct {
 func (r *Replica) accountOf(l *Link) *account {
 	a := r.accounts[l.key]
 	if a == nil {
-		a = &account{heldReadsAt: r.cfg.Now()}
+		a = &account{heldReadsAt: r.awake}
 		r.accounts[l.key] = a
 	}
 	a.usedAt = r.cfg.Now()
@@ -79,7 +79,6 @@ func (r *Replica) keepAccounts(now, passed time.Duration) {
 	if r.space != Plenty {
 		return // it takes no commits
 	}
-	passed = min(passed, 2*planEveryFed) // the rest was this replica's own pause
 	onCredit := func(l *Link) bool { return l != nil && l.isLaptop() && l.greeted && !l.discredited }
 	if l := r.route.source; onCredit(l) && r.sourceDefaults(l, passed) {
 		r.discredit(l, "it doesn't deliver the commits that there are")
@@ -168,7 +167,7 @@ func (r *Replica) mayHoldReads(l *Link) bool {
 	if !l.isLaptop() || l.discredited {
 		return !l.discredited
 	}
-	held := r.cfg.Now() - r.accountOf(l).heldReadsAt
+	held := r.awake - r.accountOf(l).heldReadsAt
 	return held < readsCredit || held < creditMax && r.commitsFlow() && !r.isVoter() && !r.hasServerForParent()
 }
 

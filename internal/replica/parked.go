@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,15 +15,22 @@ import (
 // A parked write waits for a commit, and holds later writes back meanwhile. But a thief can
 // sign any number that follow nothing. So an origin is charged for the time that its writes
 // stay parked although no commit is missing. Once it has used up parkedPatience it is a
-// defaulter for good, and its parked writes are given up as they come.
-
-// parkedPatience is also how long a replica is in touch before parked writes hold nothing up.
-const parkedPatience = 30 * time.Second
+// defaulter, and its parked writes are given up as they come.
+//
+// A relay that withholds an honest origin's write makes a gap that looks just the same. That
+// one is filled in the end, so an origin with nothing left parked is acquitted.
+const (
+	// parkedPatience is also how long a replica is in touch before parked writes hold nothing up.
+	parkedPatience = 30 * time.Second
+	// acquitEvery is how often a thief who fills his own gaps gets a new allowance.
+	acquitEvery = 10 * time.Minute
+)
 
 // parking is the accounts of the origins of parked writes. Each part holds at most keysMax.
 type parking struct {
 	charged    map[trust.KeyID]time.Duration
 	defaulters []trust.KeyID
+	acquitAt   time.Duration // by Replica.awake
 }
 
 func originOf(w *bayou.Write) trust.KeyID { return booking.AuthorOf(w.Body).Via.ID }
@@ -48,13 +56,13 @@ func (r *Replica) waitsForParked(l *Link) bool {
 	return r.log.HasParked() && (r.isVoter() || l.member.Role == wire.Voter) && !r.longCaughtUp()
 }
 
-// judgeParked charges origins for the time that has passed. It takes no laptop's word that
-// there are no more commits.
+// judgeParked charges origins for the time that has passed.
 func (r *Replica) judgeParked(passed time.Duration) {
+	r.acquitIfDue()
 	if !r.log.HasParked() {
 		return
 	}
-	inVain, origins := r.caughtUp() && (r.seated() || r.hasServerForParent()), map[trust.KeyID]bool{}
+	inVain, origins := r.surelyCaughtUp(), map[trust.KeyID]bool{}
 	for run := range r.log.Parked() {
 		if origin := originOf(run[0]); inVain && !origins[origin] {
 			origins[origin] = true
@@ -79,6 +87,24 @@ func (r *Replica) chargeForParking(origin trust.KeyID, d time.Duration) {
 	}
 }
 
+func (r *Replica) acquitIfDue() {
+	p := &r.parking
+	if r.awake < p.acquitAt {
+		return
+	}
+	p.acquitAt = r.awake + acquitEvery
+	hasGap := map[trust.KeyID]bool{}
+	for w := range r.log.AfterGaps() {
+		hasGap[originOf(w)] = true
+	}
+	maps.DeleteFunc(p.charged, func(origin trust.KeyID, _ time.Duration) bool { return !hasGap[origin] })
+	acquitted := func(origin trust.KeyID) bool { return !hasGap[origin] }
+	if slices.ContainsFunc(p.defaulters, acquitted) {
+		p.defaulters = slices.DeleteFunc(p.defaulters, acquitted)
+		r.saveNote(noteDefaulters, p.defaulters)
+	}
+}
+
 func (r *Replica) giveUpIfInDefault(w *bayou.Write) {
 	if origin := originOf(w); r.parking.charged[origin] >= parkedPatience || slices.Contains(r.parking.defaulters, origin) {
 		r.log.GiveUp(w.Stream)
@@ -88,15 +114,20 @@ func (r *Replica) giveUpIfInDefault(w *bayou.Write) {
 // Bogus reports whether the named write is another replica's, and parked in vain.
 func (r *Replica) Bogus(n bayou.Name) bool {
 	w := r.log.GivenUp(n)
-	return w != nil && originOf(w) != r.cfg.Key
+	return w != nil && originOf(w) != r.cfg.Key && r.surelyCaughtUp()
 }
 
 func (r *Replica) caughtUp() bool { return !r.route.lost && r.head() >= r.horizon() }
 
+// surelyCaughtUp takes no laptop's word that there are no more commits.
+func (r *Replica) surelyCaughtUp() bool {
+	return r.caughtUp() && (r.seated() || r.hasServerForParent())
+}
+
 // longCaughtUp reports whether the replica has every commit that a parked write could be
 // waiting for. One that is still parked then is a broken peer's, and holds nothing up.
 func (r *Replica) longCaughtUp() bool {
-	return r.caughtUp() && r.cfg.Now()-r.route.lostAt >= parkedPatience
+	return r.caughtUp() && r.awake-r.route.foundAt >= parkedPatience
 }
 
 // waitInVain reports whether a file's parked writes follow nothing that was ever committed.

@@ -13,8 +13,7 @@ import (
 // offeredOn returns the IDs of the writes, parked or not, that a link is sent next.
 func (g *rig) offeredOn(l *Link) (ids []string) {
 	for range 4 {
-		g.now += time.Second
-		g.Effects()
+		g.pass(time.Second, nil)
 		for _, m := range g.Outbox(l).Messages {
 			writes, _ := m.(wire.Writes)
 			parked, _ := m.(wire.Parked)
@@ -70,8 +69,7 @@ func TestWriteParkedInVainDelaysOnlyOneReturn(t *testing.T) {
 		voter := g.greeted(wire.Member{Name: "voter", Site: "office", Role: wire.Voter})
 		g.must(g.Receive(voter, wire.Status{Primary: "voter"}))
 		g.Effects()
-		g.now += wait
-		g.Tick()
+		g.pass(wait, nil)
 		if ids := g.offeredOn(voter); !slices.Contains(ids, fmt.Sprint("own:", id)) {
 			t.Fatalf("offered %v after %v", ids, wait)
 		}
@@ -97,14 +95,11 @@ func TestThiefsParkedWritesCostOneWaitInAll(t *testing.T) {
 		g.must(g.Receive(voter, wire.Status{Primary: office.Name}))
 		for {
 			waited := g.now - began
-			g.Effects()
-			g.Tick()
 			ids := g.offeredOn(voter)
 			if slices.Contains(ids, "parked:1") {
 				t.Fatal("a voter is sent a parked write, and will hang up")
 			}
 			if slices.Contains(ids, own) {
-				g.Tick()
 				return waited
 			}
 		}
@@ -116,12 +111,16 @@ func TestThiefsParkedWritesCostOneWaitInAll(t *testing.T) {
 		t.Errorf("a second cost %v", waited)
 	}
 
-	must(g.tail.Flush())
-	g.Replica = must(New(g.cfg, g.tail, g.history))
-	g.must(g.Loaded())
-	if waited := returnAfterParking(thief.Name, 102); waited > 0 || !g.Bogus(bayou.Name{Stream: 100, Seq: 9}) {
+	g.restart()
+	if waited := returnAfterParking(thief.Name, 102); waited > 0 {
 		t.Errorf("after a restart they cost %v", waited)
 	}
+	voter := g.inTouch()
+	if !g.Bogus(bayou.Name{Stream: 100, Seq: 9}) {
+		t.Error("after a restart, retire would wait for the first")
+	}
+	g.Close(voter)
+	g.Effects()
 	if waited := returnAfterParking("honest", 103); waited < parkedPatience*3/4 {
 		t.Errorf("another origin's was waited for for only %v", waited)
 	}
@@ -138,4 +137,65 @@ func TestLaptopsWordMakesNoParkedWriteBogus(t *testing.T) {
 	if g.Bogus(name) {
 		t.Error("retire would not wait for it")
 	}
+}
+
+// inTouch returns a link to a voter that says that no commit is missing.
+func (g *rig) inTouch() *Link { return g.hear(office, wire.Status{Hops: 1, Primary: office.Name}) }
+
+func honestWrite(stream bayou.Stream, seq uint64) *bayou.Write {
+	return &bayou.Write{Name: bayou.Name{Stream: stream, Seq: seq}, Stamp: bayou.Stamp(seq), ID: fmt.Sprint("honest:", stream, "-", seq), Body: cancelVia("honest")}
+}
+
+func TestOwnPauseIsNoWaitForAParkedWrite(t *testing.T) {
+	g := newLaptop(t)
+	g.must(g.Receive(g.greeted(server), wire.Parked{honestWrite(7, 2)}))
+	must(g.Submit(new(Session), []Submission{{ID: "later:1", Body: cancelBody}}))
+	voter := g.inTouch()
+	g.pass(time.Second, nil)
+
+	g.now += time.Hour
+	if ids := g.offeredOn(voter); len(ids) > 0 {
+		t.Errorf("on waking it offered %v, ahead of a parked write", ids)
+	}
+	if g.pass(time.Second, nil); !g.log.HasParked() || len(g.parking.defaulters) > 0 {
+		t.Errorf("it has given the write up, and the defaulters are %v", g.parking.defaulters)
+	}
+}
+
+func TestOriginWhoseWriteWasWithheldIsAcquitted(t *testing.T) {
+	g := newLaptop(t)
+	relay, voter := g.greeted(thief), g.inTouch()
+	g.must(g.Receive(relay, wire.Parked{honestWrite(7, 2)}))
+	if g.pass(parkedPatience+acquitEvery, nil); len(g.parking.defaulters) != 1 {
+		t.Fatalf("while the gap lasts the defaulters are %v", g.parking.defaulters)
+	}
+
+	g.must(g.Receive(voter, wire.Writes{honestWrite(7, 1)}))
+	g.pass(acquitEvery, nil)
+	for _, when := range []string{"before", "after"} {
+		if g.must(g.Receive(g.greeted(server), wire.Parked{honestWrite(8, 2)})); !g.log.HasParked() {
+			t.Errorf("%s a restart, its next parked write is given up at once", when)
+		}
+		g.restart()
+	}
+}
+
+// A defaulter's write may be parked for good reason, and this may be its last copy.
+func TestNoWriteIsBogusWhileCommitsMayBeMissing(t *testing.T) {
+	g := newLaptop(t)
+	relay, voter := g.greeted(thief), g.inTouch()
+	g.must(g.Receive(relay, wire.Parked{honestWrite(7, 2)}))
+	g.pass(parkedPatience+time.Second, nil)
+
+	g.must(g.Receive(voter, wire.Status{Commit: 1, Hops: 1, Primary: office.Name}))
+	w := honestWrite(8, 2)
+	if g.must(g.Receive(relay, wire.Parked{w})); g.Bogus(w.Name) {
+		t.Error("retire would not wait for it")
+	}
+}
+
+func (g *rig) restart() {
+	must(g.tail.Flush())
+	g.Replica = must(New(g.cfg, g.tail, g.history))
+	g.must(g.Loaded())
 }

@@ -7,7 +7,8 @@ import (
 )
 
 // How long a replica looks for peers after a start, before it serves what it has. A
-// laptop's peers are close by; a server's may be a satellite handshake away.
+// laptop's peers are close by; a server's may be a satellite handshake away. It dials nobody
+// while it loads, so at least half of the time must come after that.
 const (
 	aloneAfterLaptop = 2 * time.Second
 	aloneAfterServer = 4 * time.Second
@@ -85,7 +86,7 @@ func (r *Replica) givenUpLooking() bool {
 			return false
 		}
 	}
-	return r.hasState() && r.cfg.Now()-r.started >= wait
+	return r.hasState() && r.cfg.Now()-r.started >= wait && r.awake >= wait/2
 }
 
 // hasState is false for an empty replica, whose answers would be guesses.

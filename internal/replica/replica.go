@@ -76,6 +76,9 @@ const (
 type Replica struct {
 	cfg     Config
 	effects Effects // since the shell last asked
+	// awake is how long it has run since it loaded, without its own pauses. Patience with
+	// others goes by this clock, or a suspend would use it up.
+	awake time.Duration
 
 	// What it holds.
 	log     *bayou.Log[*booking.State, *booking.Layer]

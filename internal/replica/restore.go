@@ -44,7 +44,7 @@ func (r *Replica) Loaded() error {
 			return err
 		}
 	}
-	r.loaded = true
+	r.loaded, r.plannedAt = true, r.cfg.Now()-planEvery // so that the first Tick plans
 	r.log.Unpark()
 	r.Tick()
 	return nil

@@ -16,8 +16,9 @@ type route struct {
 	primary        string
 	primaryChanges uint64
 
-	lost   bool // the primary is out of reach
-	lostAt time.Duration
+	lost    bool // the primary is out of reach
+	lostAt  time.Duration
+	foundAt time.Duration // when it last came in reach, by Replica.awake
 
 	// uploading is set once a voter has been sent part of the present backlog. Writes
 	// sent early on a later link would then most likely be ones that it has.
@@ -72,7 +73,7 @@ func (r *Replica) chooseRoute() {
 		primary = r.routeByHops(now)
 	}
 	if lost := primary == ""; lost != t.lost {
-		t.lost, t.lostAt = lost, now
+		t.lost, t.lostAt, t.foundAt = lost, now, r.awake
 		r.effects.Moved = true
 	}
 	t.uploading = t.uploading && t.outOfTouch(now) < uploadForgotten

@@ -11,6 +11,8 @@ const (
 	// planEveryFed is for a replica that blocks keep waking anyway. It ends before flushLull
 	// does, so the end of the flow is noticed as soon as ever.
 	planEveryFed = 250 * time.Millisecond
+	// Whatever lies between two plans beyond planGapMax was this replica's own pause.
+	planGapMax = 2 * planEveryFed
 )
 
 // TickEvery returns how long after a Tick the shell should call it again.
@@ -31,9 +33,10 @@ func (r *Replica) Tick() {
 		r.group.Tick(now)
 	}
 	if r.loaded && now-r.plannedAt >= planEvery/2 {
-		r.keepAccounts(now, now-r.plannedAt)
-		r.judgeParked(now - r.plannedAt)
-		r.plannedAt = now
+		passed := min(now-r.plannedAt, planGapMax)
+		r.plannedAt, r.awake = now, r.awake+passed
+		r.keepAccounts(now, passed)
+		r.judgeParked(passed)
 		r.followPlan(r.policy.Plan(now, r.route.outOfTouch(now), r.linksForPolicy()))
 		r.report(now)
 		r.inquireIfDue(now)
