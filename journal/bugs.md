@@ -69,6 +69,9 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | With a long tail, a read could time out, or a write be answered `pending`, though the view had what it waited for | only a slice of replay woke waiters, and another reader's look could leave that slice nothing to do. 120 large batches, four at a time, did not hit it | review, then `TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay` | 482fc28 |
 | A thief's parked streams slowed a replica for good, also once given up and after his revocation: 100,000 cost 67 ms at every block, on a busy machine (P7) | each block and each message of writes had them all sorted and looked at. Now only those that have moved are | review, then `TestStreamsThatStayParkedAreNotGoneThroughAgain` | 481108c |
 | With its server dead and its voters replaced, a camp's writes stayed behind a lying hub for good (P7) | the laptops' [roster was old](stolen-laptop.md#an-old-roster). They hung up on a new voter with an old name before it could say so, and dialled none with a new name | `sim --thief`, one seed in 8,000, then `TestAnOldRosterDoesNotTieALaptopToALyingHub` | 9bb89a7 |
+| After a suspend of 30 s, later writes could overtake a parked one (P2), and its honest origin was a defaulter for good | the replica's own pause counted as waiting; see [parked writes](stolen-laptop.md#parked-writes-that-follow-nothing) | reading, then `TestOwnPauseIsNoWaitForAParkedWrite` | ee818e8 |
+| A thief who withheld a write could make its origin a defaulter for good, and `retire` would then not wait for that origin's parked writes (P1) | the verdict was never reviewed, and `retire` took it for one on the write | reading, then `TestOriginWhoseWriteWasWithheldIsAcquitted`, `TestNoWriteIsBogusWhileCommitsMayBeMissing` | ee818e8 |
+| A replica whose history took over 2 s to load (a server's, 4 s) served reads from what might be an old disk, before it had dialled anybody | its search for peers was timed from the start. Now half of it must come after loading | reading, then `TestTimeSpentLoadingIsNoSearchForPeers` | ee818e8 |
 
 ## Known, and not fixed
 

@@ -38,6 +38,18 @@ that, and wrote the first test of it with real processes. The camp's write was s
 | Judge each write by its age | He fills the gap after 29 s, and parks another. |
 | **An allowance for each origin, which is never refilled** | Built. Streams are free, but keys are not. Only time in which no commit is missing counts, so a long catch-up costs an honest origin nothing. |
 
+**"Never" was wrong.** A relay that withholds an honest write leaves a gap that looks like the origin's own, so a thief could have any neighbour marked as a defaulter for good. So could a suspend of 30 s,
+which was charged to the origin. Tests showed both. They also showed the harm: when such an origin's write was later parked for good reason, later writes could overtake it, and `retire` would not wait for what might be its last copy.
+
+| Option | |
+|-|-|
+| Charge whoever handed the write over | Weighed. Honest replicas relay parked writes, so the blame would only move to another of them. |
+| Mark an origin for good only if it handed the write over itself | Weighed. An honest one with an old disk can be fed its own write, and passes it on. |
+| Acquit an origin as soon as its gap is filled | Weighed. A thief would delay every return again. |
+| **Every 10 minutes, acquit those with nothing left parked** | Built. A thief can cost 30 s in each 10 minutes, which he could already do with a flood. |
+
+`retire` now passes over a write only while a server says that no commit is missing. Pauses are left out once, in `Tick`. Looking for other users of elapsed time, we found that a start counted its loading as a search for peers.
+
 ## Left as they were
 
 - **A ceiling on revocations.** A stolen administrator's token would fill one ceiling for all. One for each name would work, but is a new rule for the state, the layer and both
