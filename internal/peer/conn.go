@@ -20,8 +20,9 @@ import (
 	"emberline/internal/wire"
 )
 
-// stallMax is how long a peer may refuse to take a frame. It is generous, because a
-// frame may be large and the link thin; a dead peer is found sooner by its silence.
+// stallMax is how long a peer may take no bytes. It is generous, because a voter leaves a backlog
+// unread until its turn; a dead peer is found sooner by its silence. A frame as a whole has no
+// limit: a range of long notes can't be sent in parts, and takes a thin link minutes.
 const stallMax = 2 * time.Minute
 
 // ErrGone means that the connection has ended. Receive will fail too, but only after it has
@@ -53,11 +54,7 @@ func (c *Conn) Encode(messages []wire.Message) []byte { return encodeFrames(c.en
 
 // Send writes what Encode returned, in one go.
 func (c *Conn) Send(buf []byte) error {
-	now := time.Now()
-	c.socket.gears.sending(len(buf), now)
-	if err := c.socket.SetWriteDeadline(now.Add(stallMax)); err != nil {
-		return err
-	}
+	c.socket.gears.sending(len(buf), time.Now())
 	_, err := c.tls.Write(buf)
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		return fmt.Errorf("%w: %w", ErrGone, err)
@@ -134,7 +131,7 @@ func (c *Conn) Close() error {
 	return c.socket.Close()
 }
 
-// socket is a connection that fails when it falls silent.
+// socket is a connection that fails when it falls silent or stalls.
 type socket struct {
 	net.Conn
 	gears   gearbox
@@ -151,6 +148,14 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	s.renewDeadline()
 	return s.Conn.Read(p)
+}
+
+// Write is given one TLS record at a time, of at most 16 KiB.
+func (s *socket) Write(p []byte) (int, error) {
+	if err := s.SetWriteDeadline(time.Now().Add(stallMax)); err != nil {
+		return 0, err
+	}
+	return s.Conn.Write(p)
 }
 
 // readFirst fills p with a stranger's bytes before ctx ends, or else closes the socket.

@@ -94,7 +94,7 @@ func (r *Replica) sourceUnlessDry(ahead *Link, starved time.Duration) *Link {
 	switch {
 	case ahead != nil && ahead != source && spent && (starved >= starveShort || source != parent):
 		return ahead
-	case ahead != nil && starved >= starveLong:
+	case ahead != nil && starved >= starveLong && !r.inLongMessage(source):
 		return r.nextAhead(source)
 	case spent && parent != nil:
 		return parent
@@ -104,6 +104,12 @@ func (r *Replica) sourceUnlessDry(ahead *Link, starved time.Duration) *Link {
 		return cmp.Or(r.newcomer(), source)
 	}
 	return source
+}
+
+// inLongMessage reports whether a voter's link has outlived its silence without a message, so
+// that bytes of one must be coming. Another source would only send the same beside them.
+func (r *Replica) inLongMessage(l *Link) bool {
+	return l.member.Role == wire.Voter && l.greeted && r.cfg.Now()-l.heardAt > r.timing(l).silence
 }
 
 func betterSource(l, than *Link, head bayou.CSN) bool {
