@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/replica"
 )
 
@@ -32,6 +33,9 @@ func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Su
 
 // submit returns some results, if only pending ones and beside an error, once the writes are on disk.
 func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.Submission, deadline time.Time) ([]replica.Result, error) {
+	if len(subs) > 1 {
+		defer sh.recallRetried(subs)()
+	}
 	var receipt *replica.Receipt
 	err := sh.until(ctx, &sh.flushed, func() (done bool, err error) {
 		if receipt == nil {
@@ -62,4 +66,20 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		return !soon, err
 	})
 	return results, err
+}
+
+// recallRetried reads the results of a batch's retries ahead. They may lie all over the history,
+// and fetching them under the lock could take longer than a primary may be silent.
+func (sh *shell) recallRetried(subs []replica.Submission) (forget func()) {
+	var commits []bayou.CSN
+	sh.tell(func() {
+		if commits = sh.replica.Retried(subs); len(commits) > 0 {
+			sh.tasks.Add(1) // the folder stays open meanwhile
+		}
+	})
+	if len(commits) == 0 {
+		return func() {}
+	}
+	defer sh.tasks.Done()
+	return sh.folder.History.Recall(commits)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,10 +55,18 @@ func expectOnlyAfter(t *testing.T, release func(), call func() error) {
 	}
 }
 
-// A slowDisk can keep its syncs from ending.
+// A slowDisk can keep its syncs and its reads from ending.
 type slowDisk struct {
 	storetest.Memory
-	gate sync.RWMutex
+	gate   sync.RWMutex
+	onRead atomic.Pointer[func()]
+}
+
+func (d *slowDisk) Scan(from, to string, limit int) ([]store.Pair, error) {
+	if f := d.onRead.Load(); f != nil {
+		(*f)()
+	}
+	return d.Memory.Scan(from, to, limit)
 }
 
 func (d *slowDisk) Commit(edits []store.Edit) error {

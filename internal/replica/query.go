@@ -73,7 +73,7 @@ func (r *Replica) record(v reading, id string) (rec Record, err error) {
 		body, verdict := v.execution(id, k)
 		rec, err = describe(v.state, 0, bayou.Entry{ID: id, Body: body, Verdict: verdict})
 	default:
-		rec, err = r.committedRecord(bayou.CSN(k.Commit), true)
+		rec, err = r.committedRecord(bayou.CSN(k.Commit))
 	}
 	rec.print = k.Print
 	for _, c := range k.Conflicts {
@@ -82,12 +82,12 @@ func (r *Replica) record(v reading, id string) (rec Record, err error) {
 	return rec, err
 }
 
-func (r *Replica) committedRecord(c bayou.CSN, bodies bool) (Record, error) {
-	b, err := r.history.Read(c, bodies)
+func (r *Replica) committedRecord(c bayou.CSN) (Record, error) {
+	e, err := r.history.Entry(c)
 	if err != nil {
 		return Record{}, err
 	}
-	return describe(r.log.Committed(), c, b.Entries[c-b.First])
+	return describe(r.log.Committed(), c, e)
 }
 
 // Log returns committed writes from after on: at most limit, and no more than one read
@@ -132,13 +132,14 @@ func (r *Replica) Changes(cursor uint64) (changed []Result, next uint64, err err
 	t := r.log.LastReading() // a second look could move the view on
 	v := reading{state: ViewOf(t), tentative: t}
 	for _, id := range ids {
+		if r.CommitOf(id) != 0 {
+			continue // what changed was a later copy of a committed request
+		}
 		rec, err := r.record(v, id)
 		if err != nil {
 			return nil, cursor, err
 		}
-		if rec.Commit == 0 { // else what changed was a later copy of a committed request
-			changed = append(changed, rec.Result)
-		}
+		changed = append(changed, rec.Result)
 	}
 	return changed, next, nil
 }

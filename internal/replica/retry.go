@@ -26,6 +26,16 @@ type priorCopy struct {
 	first         int // where its ID first comes in the batch
 }
 
+// Retried returns the commits that Submit and the results of these writes will need from the history.
+func (r *Replica) Retried(subs []Submission) (commits []bayou.CSN) {
+	for _, sub := range subs {
+		if k, ok := r.log.NewestState().Lookup(sub.ID); ok && (k.Print == 0 || k.Print == booking.Fingerprint(sub.Body)) {
+			commits = append(commits, bayou.CSN(k.Commit))
+		}
+	}
+	return commits
+}
+
 // priorCopies looks up the IDs of a batch, which may also repeat one of its own.
 func (r *Replica) priorCopies(subs []Submission) ([]priorCopy, error) {
 	known := make([]priorCopy, len(subs))
@@ -56,7 +66,7 @@ func (r *Replica) priorCopy(sub Submission, print uint32) (priorCopy, error) {
 			return prior, nil
 		}
 		// The print was left behind on a satellite link. Judge by what the result shows.
-		rec, err := r.committedRecord(prior.commit, false)
+		rec, err := r.committedRecord(prior.commit)
 		var req booking.Request
 		if err == nil {
 			err = req.Decode(sub.Body)

@@ -83,6 +83,7 @@ type History struct {
 	log           window        // the latest blocks, with all that are not yet durable
 	ranges        window        // the latest range, and all that are not yet durable
 	cache         cache
+	recalled      map[bayou.CSN]recalled
 	changes       []GroupChange // buffered
 	sealers       []Edit        // buffered
 }
@@ -95,6 +96,7 @@ func OpenHistory(kv KV, keepLog int) (*History, error) {
 		return nil, asDamage(err)
 	}
 	h := &History{kv: kv, keepLog: bayou.CSN(max(keepLog, 0)), durable: e, last: e.last, truncated: e.truncated}
+	h.recalled = map[bayou.CSN]recalled{}
 	h.truncate()
 	return h, nil
 }
