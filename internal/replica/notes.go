@@ -15,6 +15,7 @@ const (
 	noteInStep     = "early"      // see Replica.inStepAtZero
 	noteCarried    = "carried"    // by site, the commit that the last file from there stated
 	noteDefaulters = "defaulters" // origins whose parked writes are given up
+	noteTouch      = "touch"      // when the primary was last in reach
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
 	noteRevoked = "revoked"

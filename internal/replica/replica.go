@@ -108,6 +108,7 @@ type Replica struct {
 	arriving  []*Link // dialed by their peers, which have yet to say Hello
 	route     route
 	reports   reports
+	touch     lastTouch
 
 	// Its part in the commit group.
 	roster     commit.Roster // the last that adopt has seen
@@ -158,7 +159,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	if err := errors.Join(
 		loadNote(tail, noteMembers, &members), loadNote(tail, noteKeys, &r.keys),
 		loadNote(tail, noteInStep, &r.inStepAtZero), loadNote(tail, noteDefaulters, &r.parking.defaulters),
-		r.revocations.load(tail, saved),
+		loadNote(tail, noteTouch, &r.touch.at), r.revocations.load(tail, saved),
 	); err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ func (r *Replica) Status() Status {
 		Horizon:   r.horizon(),
 		Tentative: r.log.ShownTentative(),
 		Primary:   r.route.primary, Ready: r.ready, DiskLow: r.space != Plenty, Stalled: r.stalled(), Alarm: r.alarm,
-		OutOfTouch: r.route.outOfTouch(r.cfg.Now()),
+		OutOfTouch: r.age(),
 		Counters:   Counters{Counters: r.log.Counters(), PrimaryChanges: r.route.primaryChanges},
 	}
 	if stamp, ok := r.log.Oldest(); ok {

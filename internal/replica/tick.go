@@ -39,6 +39,7 @@ func (r *Replica) Tick() {
 		r.judgeParked(passed)
 		r.followPlan(r.policy.Plan(now, r.route.outOfTouch(now), r.linksForPolicy()))
 		r.report(now)
+		r.watchTouch(now)
 		r.inquireIfDue(now)
 		r.effects.Moved = r.effects.Moved || r.isVoter() && r.stranded() // for those waiting on Admits
 	}

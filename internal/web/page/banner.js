@@ -1,5 +1,4 @@
 // The banner: the state of the link, in no stronger words than the status supports.
-import { load, save } from './api.js';
 import { $, say } from './dom.js';
 import { count, duration, moment } from './words.js';
 
@@ -16,16 +15,9 @@ function waiting({ tentative, uncopied }) {
   return `${head} No other machine has confirmed a copy${uncopied < tentative ? ` of ${uncopied} of them` : ''}, so keep this one safe.`;
 }
 
-// A replica counts from its own start at the earliest, so the page remembers the cut too.
 function cutOff(status) {
-  const { commit, cluster } = status;
-  let cut = load('cut', {});
-  if (cut.commit !== commit || cut.cluster !== cluster) {
-    cut = { commit, cluster, since: Date.now() - status.out_of_touch_s * 1000, exact: status.primary_changes > 0 };
-    save('cut', cut);
-  }
   return {
-    state: `Cut off since ${moment(cut.since)}${cut.exact ? '' : ' or earlier'}.`,
+    state: `Cut off since ${moment(Date.now() - status.out_of_touch_s * 1000)}.`,
     detail: `${waiting(status)} You can still book; it stays tentative until the link is back.`,
   };
 }
@@ -48,7 +40,6 @@ function describe(status) {
   catchUp = null;
   if (!status.ready) return { state: 'Starting up.', detail: `Bookings can’t be shown yet: ${status.stalled || 'it is checking with the others'}.` };
   if (status.out_of_touch_s) return cutOff(status);
-  save('cut', {});
   if (status.stalled) return { state: 'Nothing is becoming final.', detail: `The reason: ${status.stalled}. ${waiting(status)}` };
   return { state: 'Connected.', calm: true, detail: status.tentative ? `${count(status.tentative, 'write')} not final yet.` : 'Nothing is waiting.' };
 }

@@ -1,0 +1,41 @@
+package replica
+
+import "time"
+
+// People are told how old a replica's answers are. The monotonic clock can't say: it starts
+// again with the process, and stands still while a laptop is suspended. So the last contact with
+// the primary is also kept by the wall clock, on which no decision rests.
+type lastTouch struct {
+	at, noted int64 // seconds since 1970; zero if there has been none
+
+	lookedAt int64
+	wokeAt   time.Duration // from the last suspend, which links from before take a while to notice
+}
+
+// touchNotedEvery is how much too high the age can be after a power cut.
+const touchNotedEvery = time.Minute
+
+func (r *Replica) watchTouch(now time.Duration) {
+	t, wall, silence := &r.touch, r.cfg.Wall().Unix(), farTiming.silence
+	if wall-t.lookedAt > int64(silence/time.Second) {
+		t.wokeAt = now
+	}
+	t.lookedAt = wall
+	parent, lost := r.route.parent, r.route.lost
+	if !lost && (now-t.wokeAt > silence || parent != nil && parent.opened >= t.wokeAt) {
+		t.at = wall
+	}
+	if t.at != t.noted && (lost || (time.Duration(t.at-t.noted)*time.Second).Abs() >= touchNotedEvery) {
+		t.noted = t.at
+		r.saveNote(noteTouch, t.at)
+	}
+}
+
+// age is how long the primary has been out of reach, or zero.
+func (r *Replica) age() time.Duration {
+	counted := r.route.outOfTouch(r.cfg.Now())
+	if counted == 0 || r.touch.at == 0 {
+		return counted
+	}
+	return max(counted, r.cfg.Wall().Sub(time.Unix(r.touch.at, 0)))
+}
