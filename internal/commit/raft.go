@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	appendBytesMax     = 1 << 20 // in one message, unless a single entry is larger
-	inflightAppendsMax = 64      // to one follower
+	appendBytesMax     = 256 << 10 // in one message, unless a single entry is larger
+	inflightAppendsMax = 64        // to one follower
 	inflightBytesMax   = 4 << 20
 
 	// With this many responses waiting for the disk, Raft messages are dropped.

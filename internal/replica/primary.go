@@ -23,6 +23,9 @@ const (
 	// writes come that small blocks would cost throughput.
 	proposeGapOwn = 3 * time.Millisecond
 	proposeOwnMax = 64
+	// proposeBytesMax is well above a full block of ordinary writes. Heartbeats wait behind a block,
+	// and a megabyte of long notes would outlast the election timeout on a slow office link.
+	proposeBytesMax = 256 << 10
 	// draftedMax bounds the writes that have their place and are not yet committed.
 	draftedMax = 2 * bayou.RangeSize
 )
@@ -115,7 +118,7 @@ func (r *Replica) TakeBatch() *Batch {
 		return nil
 	}
 	r.lead.takenAt, r.lead.ownDue = r.cfg.Now(), false
-	return &Batch{r.lead, r.log.Take(r.lead.draft, wire.BatchBytesMax)}
+	return &Batch{r.lead, r.log.Take(r.lead.draft, proposeBytesMax)}
 }
 
 // Execute is safe to call alongside the replica's methods.

@@ -17,8 +17,8 @@ const (
 )
 
 const (
-	// BatchBytesMax is the most IDs and bodies, in bytes, that a sender puts into one
-	// Writes or one proposed block.
+	// BatchBytesMax is how many bytes of IDs and bodies a sender puts into one Writes. Only the
+	// rest of a run may follow them.
 	BatchBytesMax = 1 << 20
 
 	// entryBytesMax is a row with the largest ID, body and verdict that the rules allow.
