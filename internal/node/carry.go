@@ -24,7 +24,6 @@ const (
 	// deliveryPatience is how long a read waits for the file's writes to commit, so that the
 	// answering file can be written at once.
 	deliveryPatience = time.Minute
-	deliveryPoll     = 50 * time.Millisecond
 )
 
 // WriteCarried writes a signed file of what another site lacks; see replica.Ship.
@@ -180,16 +179,13 @@ func (sh *shell) awaitDelivery(ctx context.Context, d *replica.Delivery) (Carrie
 	if err == nil {
 		err = sh.until(ctx, &sh.flushed, func() (bool, error) { return sh.replica.Durable(receipt), nil })
 	}
-	carried := Carried{Delivery: d}
-	for deadline := time.Now().Add(deliveryPatience); err == nil; time.Sleep(deliveryPoll) {
-		var inReach bool
-		err = sh.do(func() error {
+	carried, deadline := Carried{Delivery: d}, time.Now().Add(deliveryPatience)
+	if err == nil {
+		err = sh.poll(ctx, func() (bool, error) {
+			var inReach bool
 			carried.Awaiting, inReach = sh.replica.Awaiting(d)
-			return ctx.Err()
+			return carried.Awaiting == 0 || !inReach || time.Now().After(deadline), nil
 		})
-		if carried.Awaiting == 0 || !inReach || time.Now().After(deadline) {
-			break
-		}
 	}
 	return carried, err
 }

@@ -63,7 +63,7 @@ func (sh *shell) leaveGroup(ctx context.Context) error {
 	return err
 }
 
-// savedNames asks the disk, since a running replica doesn't count parked writes as tentative.
+// savedNames asks the disk, which has the parked writes too, and none that a peer has just sent.
 func savedNames(cfg Config) (names []bayou.Name, err error) {
 	folder, err := openFolder(cfg.Dir, cfg.Identity, DefaultKeepLog)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 )
 
 // saveSnapshot never fails: without a snapshot the next start just takes longer.
-
 func (sh *shell) saveSnapshot(s *replica.Snapshot) {
 	if !sh.snapshotting.TryLock() {
 		return

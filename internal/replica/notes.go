@@ -12,7 +12,7 @@ const (
 	noteMembers    = "members"    // the directory
 	noteKeys       = "keys"       // those that it has met
 	noteRoster     = "roster"     // except at a voter, whose shell keeps it
-	noteInStep     = "early"      // see Replica.inStepAtZero
+	noteInStep     = "in-step"    // see Replica.inStepAtZero
 	noteCarried    = "carried"    // by site, the commit that the last file from there stated
 	noteDefaulters = "defaulters" // origins whose parked writes are given up
 	noteTouch      = "touch"      // when the primary was last in reach
