@@ -75,11 +75,13 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A camp on a `thin` link never caught up with a history of long notes (P7): no commit in 500 s | a range is one frame, and a frame had two minutes. After 10 s the standby was also asked for it, and the two shared the link. Now only a pause counts against a frame, and its voter is not left | review, a run with real processes, then `TestAFrameMayTakeAnyTimeWhileItMoves` and `TestAVoterIsNotLeftInTheMidstOfALongMessage` | 1cb4f30 |
 | 10,000 retries of old writes in one batch froze a replica for 5.4 s, and cost the primary its lead (P6) | under the lock, each decoded a range of the 800,000 commits. Now each range is read once, beforehand: 0.3 s in all, on a busy machine | review, a run with real processes, then `TestRetriesOfOldWritesHoldNobodyUp` | b6591df |
 | After a restart or a suspend, a cut-off replica gave the age of its answers in seconds, however long it had been away | `out_of_touch_s` went by the monotonic clock alone | review, then `TestAgeOutlastsRestartsAndSuspends` | 8b4dded |
+| With offices on uplinks of 10 or 20 Mbit/s, a backlog of 5,000 long notes caused 5 to 11 elections, and took up to 21 s on a busy machine | heartbeats waited behind blocks of a megabyte. At a quarter of that there was no election, and it took up to 9 s. Ordinary blocks were smaller already | review, a run with real processes, then `TestLongNotesAreProposedInSmallBlocks` | 61c381a |
 
 ## Known, and not fixed
 
 - A camp that returns on a `thin` link [serves an old view for minutes](../docs/performance.md#the-hard-variants) after its backlog's commits have come, until it has nearly caught up with the offices.
 - With two of three voters revoked, a revoked server's laptop [can take over 40 s](fault-runs.md#after-the-last-fixes) to say so. The independent check allows 30.
+- A range can't be resumed. One of 4,096 long notes is 3 MB or more, and a camp catches up only in spells of uplink that are long enough for that: over a minute on `thin`.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
