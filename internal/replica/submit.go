@@ -106,6 +106,10 @@ func (r *Replica) LookAgain(receipt *Receipt) {
 	receipt.blind = receipt.blind && !r.holds(&receipt.needs)
 }
 
+// firstReplayAwaitedMax is the longest tail whose replay after a start an acknowledgement
+// waits for. It takes about 100 ms.
+const firstReplayAwaitedMax = 32_768
+
 // Results returns the results of a receipt's writes. They are all pending if the replica
 // is behind the client; then soon is set if a replay in progress will mend that.
 func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon bool, err error) {
@@ -117,7 +121,8 @@ func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon 
 	if receipt.blind || err != nil {
 		// A whole rebase is too long for an acknowledgement to wait.
 		r.rebase.wanted = r.rebase.wanted || !receipt.blind
-		return results, !receipt.blind && r.log.Shown().Commit >= receipt.needs.Commit, nil
+		starting := !r.ready && r.log.Uncommitted() > firstReplayAwaitedMax
+		return results, !receipt.blind && !starting && r.log.Shown().Commit >= receipt.needs.Commit, nil
 	}
 	for i := range results {
 		if results[i], err = r.resultOf(v, receipt, i); err != nil {
