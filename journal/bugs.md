@@ -79,7 +79,6 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 
 ## Known, and not fixed
 
-- A camp that returns on a `thin` link [serves an old view for minutes](../docs/performance.md#the-hard-variants) after its backlog's commits have come, until it has nearly caught up with the offices.
 - With two of three voters revoked, a revoked server's laptop [can take over 40 s](fault-runs.md#after-the-last-fixes) to say so. The independent check allows 30.
 - A range can't be resumed. One of 4,096 long notes is 3 MB or more, and a camp catches up only in spells of uplink that are long enough for that: over a minute on `thin`.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.

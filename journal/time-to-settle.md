@@ -59,7 +59,7 @@ slow acknowledgement with what it had waited for, and found three things.
   view, so nobody looks at the head. Its state may now lag, and is brought up in slices of 512 entries, while the link's reader decodes the next range.
   We weighed moving the head itself in slices, which would also help short tails, but a seal stands only for the end of a block.
 - **A write waited for the history to be synced**, so that a restart would give the same result. A pinned view doesn't depend on the commits that were being synced.
-- **The backlog was replayed just before it had all committed**, 0.5 executions a write that nobody saw. Now a replay is put off whenever a quarter of the tail has committed.
+- **The backlog was replayed just before it had all committed**, 0.5 executions a write that nobody saw. So a replay was put off whenever a quarter of the tail had committed, which [later went wrong on a thin link](when-to-rebase.md).
 
 Two alternating pairs on a quiet machine, with a million reservations: `ack_p99_ms` from 109 and 83 to 16 and 36, reads from 75 and 59 to 9 and 35,
 the camp's redo from 0.5 to 0.01, and `settle_s` unchanged. We did not measure the three apart.

@@ -166,6 +166,9 @@ func (l *Log[S, L]) Uncommitted() int {
 	return l.counted.uncommitted
 }
 
+// Settled counts the tail's writes that have committed since the point that readers are shown.
+func (l *Log[S, L]) Settled() int { return l.tail.len - l.Uncommitted() }
+
 // A tailCount holds until the next commit or write.
 type tailCount struct {
 	commit      CSN

@@ -15,8 +15,10 @@ type rebasePace struct {
 	restingSince time.Duration // when the view was last built, or last up to date
 	began, took  time.Duration
 	at           bayou.CSN // the head when the last one began
-	wanted       bool      // a reader is waiting for a newer view
-	backlog      int       // tentative writes at restingSince
+	wanted       bool      // a reader is waiting for what a rebase would show
+
+	shrankAt time.Duration // when the tail last lost an eighth of its writes
+	backlog  int           // how many it had then
 }
 
 const (
@@ -26,29 +28,37 @@ const (
 	// rebaseGuess is the cost of one write. It keeps the first commits after an absence
 	// from starting a replay of a backlog that is about to commit.
 	rebaseGuess = 5 * time.Microsecond
-	// While catching up, a view is out of date as soon as it is built. The gap outlasts an
-	// ordinary return, even on slow machines.
-	rebaseGapCatchingUp = time.Minute
+	// rebaseGapMax outlasts an ordinary return, even on slow machines.
+	rebaseGapMax = time.Minute
 )
+
+// staleness is how a pinned view falls short.
+type staleness struct {
+	tentative  int  // writes that a rebase would replay
+	settled    int  // writes that it shows as tentative, though they have committed
+	onlyLate   bool // it has every commit, and lacks only writes that came late
+	catchingUp bool
+	ready      bool
+	led        bool // the hub names the commits to rebase at
+}
 
 func (r *Replica) paceRebase() {
 	p, now := &r.rebase, r.cfg.Now()
 	if !r.log.Stale() {
-		p.restingSince, p.wanted, p.backlog = now, p.wanted && r.log.Rebasing(), 0
+		p.restingSince, p.wanted, p.backlog = now, false, 0 // a reader whom the next view fails will ask again
 		return
-	}
-	// While the backlog commits this fast, the head will be shown sooner without a replay.
-	if left := r.log.Uncommitted(); p.backlog == 0 {
-		p.backlog = left
-	} else if left < p.backlog*3/4 && !p.wanted {
-		p.restingSince, p.backlog = now, left
 	}
 	var hubAt bayou.CSN
 	if hub := r.route.source; hub != nil && !hub.far {
 		hubAt = hub.status.RebasedAt
 	}
-	inStep := r.log.Shown().Commit < hubAt && hubAt <= r.head()
-	if inStep || now-p.restingSince >= r.rebaseGap(hubAt != 0) {
+	shown := r.log.Shown().Commit
+	s := staleness{
+		tentative: r.log.Uncommitted(), settled: r.log.Settled(), onlyLate: shown == r.head(),
+		catchingUp: r.horizon() > r.head()+catchingUpLag, ready: r.ready, led: hubAt != 0,
+	}
+	p.watch(now, s.tentative)
+	if inStep := shown < hubAt && hubAt <= r.head(); inStep || p.due(now, s) {
 		p.began, p.at, p.wanted = now, r.head(), false
 		applying := r.log.Applying() // which a rebase ends, and links wait for
 		r.log.Rebase()
@@ -56,23 +66,34 @@ func (r *Replica) paceRebase() {
 	}
 }
 
-func (r *Replica) rebaseGap(led bool) time.Duration {
-	p, catchingUp := &r.rebase, r.horizon() > r.head()+catchingUpLag
-	if p.wanted || (!r.ready && !catchingUp) {
-		return rebaseRestWanted * p.took
+func (p *rebasePace) watch(now time.Duration, tentative int) {
+	if p.backlog == 0 {
+		p.backlog = tentative
+	} else if tentative < p.backlog*7/8 {
+		p.shrankAt, p.backlog = now, tentative
+	}
+}
+
+func (p *rebasePace) due(now time.Duration, s staleness) bool {
+	rested := now - p.restingSince
+	if p.wanted || !s.ready && !s.catchingUp {
+		return rested >= rebaseRestWanted*p.took
 	}
 	gap := max(rebaseGapMin, rebaseRest*p.took)
-	if r.log.Shown().Commit == r.head() {
-		return gap // only late writes are missing
+	if s.onlyLate {
+		return rested >= gap
 	}
-	gap = max(gap, rebaseRest*rebaseGuess*time.Duration(r.log.Uncommitted()))
-	if catchingUp {
-		gap = max(gap, rebaseGapCatchingUp)
+	patience := max(rebaseGapMin, rebaseRest*rebaseGuess*time.Duration(s.tentative))
+	gap = max(gap, patience)
+	if s.catchingUp {
+		// A new view is then out of date at once, and is good only for the results that it makes final.
+		gap = max(gap, min(gap*time.Duration(s.tentative)/time.Duration(s.settled+1), rebaseGapMax))
 	}
-	if led {
-		gap *= 2 // the hub should come first
+	if s.led {
+		gap, patience = 2*gap, 2*patience // the hub should come first
 	}
-	return gap
+	// While the tail shrinks this fast, the head will be shown sooner without a replay.
+	return rested >= gap && now-p.shrankAt >= patience
 }
 
 // rebasedAt is the commit for the rest of the camp to rebase at, or zero with a short tail.

@@ -3,12 +3,13 @@ package replica
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/wire"
 )
 
-func TestWhoeverWaitsOnAdmitsIsWokenWhenARebaseFinishesTheApplying(t *testing.T) {
+func pinnedLaptop(t *testing.T) (*rig, *Link) {
 	g := newLaptop(t)
 	l := g.greeted(server)
 	g.ready = true
@@ -18,6 +19,11 @@ func TestWhoeverWaitsOnAdmitsIsWokenWhenARebaseFinishesTheApplying(t *testing.T)
 	for g.Effects().Work {
 		g.Work()
 	}
+	return g, l
+}
+
+func TestWhoeverWaitsOnAdmitsIsWokenWhenARebaseFinishesTheApplying(t *testing.T) {
+	g, l := pinnedLaptop(t)
 	g.must(g.Receive(l, wire.Commits{Block: oneRange.span(0, 3, bayou.Full)}))
 	g.Effects()
 	if g.Admits(l, wire.Commits{}) {
@@ -30,14 +36,7 @@ func TestWhoeverWaitsOnAdmitsIsWokenWhenARebaseFinishesTheApplying(t *testing.T)
 }
 
 func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
-	g := newLaptop(t)
-	g.ready = true
-	for i := range 5 * bayou.RangeSize {
-		g.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
-	}
-	for g.Effects().Work {
-		g.Work()
-	}
+	g, _ := pinnedLaptop(t)
 	var session Session
 	for i := range 2 * bayou.RangeSize {
 		session.wrote(g.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
@@ -55,5 +54,80 @@ func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
 	g.Work() // asked for long ago, it gets its turn only now
 	if !moved && !g.Effects().Moved {
 		t.Fatal("the view has the first reader's writes, and nothing wakes it")
+	}
+}
+
+// Such a rebase would put the replica out of step with its camp, and its clients would force more.
+func TestAReaderForcesOnlyTheRebaseThatItNeeds(t *testing.T) {
+	g, l := pinnedLaptop(t)
+	g.must(g.Receive(l, wire.Commits{Block: oneRange.blocks[0]}))
+	read := func(s Session) error {
+		_, err := g.Read(&s, Tentative)
+		g.Effects()
+		return err
+	}
+	if read(Session{Commit: g.head() + 1}); g.log.Rebasing() {
+		t.Fatal("a rebase began for a commit that is not here")
+	}
+	seen := Session{Commit: g.head()}
+	if read(seen); !g.log.Rebasing() {
+		t.Fatal("no rebase began for a commit that is here")
+	}
+	g.must(g.Receive(l, wire.Commits{Block: oneRange.blocks[1]}))
+	for g.log.Rebasing() {
+		_ = read(seen)
+		g.Work()
+	}
+	if err := read(seen); err != nil || g.log.Rebasing() {
+		t.Fatalf("after the rebase, the reader gets %v, and rebasing is %v", err, g.log.Rebasing())
+	}
+}
+
+// A homecoming is a camp's tail over time, with a clock and replays that are only reckoned.
+type homecoming struct {
+	from, rate int // the backlog's commits begin to come after this many seconds, at so many a second
+	fresh      int // writes that the camp makes each second, which commit at three times that pace after the backlog
+}
+
+// play returns how long the backlog's last result stays hidden, and how many writes are replayed.
+func (h homecoming) play() (hidden time.Duration, replayed int) {
+	const backlog, tick = 200_000, 10 * time.Millisecond
+	var p rebasePace
+	from := time.Duration(h.from) * time.Second
+	end := from + backlog*time.Second/time.Duration(h.rate)
+	made := func(perSecond int, d time.Duration) int { return int(max(d, 0).Seconds() * float64(perSecond)) }
+	for now, shown := tick, 0; ; now += tick {
+		committed := min(made(h.rate, now-from), backlog) + made(3*h.fresh, now-end)
+		s := staleness{tentative: backlog + made(h.fresh, now) - committed, settled: committed - shown, catchingUp: true, ready: true}
+		if s.tentative <= bayou.RangeSize { // the head is shown
+			return max(now-end, 0), replayed
+		}
+		if p.watch(now, s.tentative); !p.due(now, s) {
+			continue
+		}
+		replayed, shown = replayed+s.tentative, committed
+		p = rebasePace{took: time.Duration(s.tentative) * rebaseGuess}
+		p.restingSince = now + p.took
+		if committed >= backlog {
+			return p.restingSince - end, replayed
+		}
+	}
+}
+
+func TestResultsAreShownSoonAfterABacklogCommitsAndAtLittleCost(t *testing.T) {
+	for name, c := range map[string]struct {
+		homecoming
+		hiddenMax   time.Duration
+		replayedMax int
+	}{
+		"a good link":              {homecoming{from: 7, rate: 100_000, fresh: 100}, 0, 0},
+		"nothing missed":           {homecoming{from: 1, rate: 25_000, fresh: 100}, 0, 0},
+		"a slow machine":           {homecoming{from: 30, rate: 10_000, fresh: 50}, 0, 0},
+		"a thin link":              {homecoming{from: 170, rate: 5_000, fresh: 100}, 5 * time.Second, 800_000},
+		"a thin link, a busy camp": {homecoming{from: 170, rate: 5_000, fresh: 500}, 20 * time.Second, 1_200_000},
+	} {
+		if hidden, replayed := c.play(); hidden > c.hiddenMax || replayed > c.replayedMax {
+			t.Errorf("%s: results were hidden for %v, and %d writes replayed", name, hidden, replayed)
+		}
 	}
 }

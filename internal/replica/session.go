@@ -95,7 +95,7 @@ func (r *Replica) open(s *Session, view View) (reading, error) {
 	}
 	v, err := r.honour(s, view)
 	if err != nil {
-		r.rebase.wanted = true
+		r.rebase.wanted = r.rebase.wanted || r.holds(s)
 		return reading{}, err
 	}
 	s.saw(r.log.Shown().Commit)
