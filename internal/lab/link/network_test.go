@@ -190,6 +190,22 @@ func TestDialDuringACutWaitsForItsNextSYN(t *testing.T) {
 	}
 }
 
+func TestSYNBehindAQueueHoldsUpNobodyElse(t *testing.T) {
+	t.Parallel()
+	camp, office := newSite(Camp, "geo"), newSite(Office, "wan")
+	camp.up.free = time.Now().Add(time.Hour)
+	client, dialler := net.Pipe()
+	dialler.Close()
+	if signal(client, newFlow(camp, office).path, time.Now()) {
+		t.Error("the SYN passed the uplink's queue")
+	}
+
+	other := newFlow(newSite(Office, "wan"), office).path
+	if crossed := other.carryDown(0, time.Now()); !crossed.Before(camp.up.free) {
+		t.Errorf("the office's downlink is booked for %v", time.Until(crossed))
+	}
+}
+
 func TestInsideASiteNothingIsCutOrCounted(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, profile("thin"))
