@@ -87,6 +87,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 - A stolen laptop that is its camp's hub can keep neighbours that have no write waiting on old results, [until they meet anybody who knows better](checking-the-checks.md#the-thief-and-the-prelude).
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
-- Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up a voter, or the link emulator, for about half a second.
+- Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up the primary, both its followers or the link emulator for about half a second,
+  which is [what should cause an election](checking-the-checks.md#two-tests-that-need-a-fair-machine).
   One of them also needs 47 s of its minute on two cores, and has run out of time there beside the simulation's tests.
   So each runs alone in its process, and CI gives the simulation the lower priority.

@@ -104,3 +104,39 @@ Two new tests of real processes raced with time:
 
 - `TestHonestWriteGetsRoundARelayThatHasItFromAStolenVoter` was another crash before the sync. With the camp's syncs of history slowed by 1.5 s it failed. It now waits until the commits are saved, and passes so.
 - `TestLongAbsenceEndsWithAPrelude` gives the prelude one round trip in which to begin. We made that 1 s, and put it back to 600 ms, since the longer one would pass a prelude that is too late for `geo`. It fails if preludes are switched off, go round the uplink, or get a wrong key.
+
+## A log that passed too quickly
+
+The independent check once [lost part of a truncating log](fault-runs.md#after-the-last-fixes). Had the replicas skipped entries, or dropped them early? We repeated that moment on a busy machine: five voters
+with `--keep-log 6000`, three killed, a backlog at the other two, and the three started again. The check's follower, which asked one voter after another and paused 40 ms after each, ran beside a new one.
+
+| backlog | load on 32 cores, at the end | rounds | in which the old follower lost entries | and the new one |
+|-|-|-|-|-|
+| 8,000, as in that run | 139 | 20 | 7 | 0 |
+| 14,000 | 200 | 25 | 21 | 2 |
+| 16,000 | 54 | 25 | 23 | 0 |
+
+**The fault was the check's.** No page had a gap, replicas agreed on each entry that several served, and every 410 was for a commit that `/v1/status` gave as truncated. But such a backlog commits so fast that its first entries
+can be read at a voter for 160 ms at most, and often for under 40. We also sampled the voters' status every 2 ms. In the second row, one sample of 51,488 showed a voter that had dropped any of the cluster's last 6,000 writes.
+It had dropped them to the end of a range, which is what a replica that falls behind its peer's truncation is sent.
+
+The new follower has a process for each of the nine replicas. Each asks every 10 ms for the first commits that none has fetched, and leaves the parsing until the run is over. It also makes the three checks above, which the old one did not.
+Two more processes for each voter, asking 3,000 and 6,000 commits ahead, ran beside it in the third row. Neither way lost anything, so they were not kept. A voter that keeps everything would be a sure witness, but would change what is tested.
+So a follower can still lose, and the check then fails. A client that needs every write should keep `--keep-log` well above the largest backlog.
+
+## Two tests that need a fair machine
+
+Is it the product's fault that two tests in `hostile_test.go` see an election on a starved machine? We stopped processes of a lab with three voters, five times for each cell, and counted the times that the primary changed.
+
+| stopped for | 0.3 s | 0.6 s | 2 s |
+|-|-|-|-|
+| one follower | 0 | 0 | 0 |
+| all voters and the links | 0 | 0 | 0 |
+| both followers | 0 | 1 | 5 |
+| the links | 0 | 1 | 5 |
+| the primary | 0 | 5 | 5 |
+
+We had written that holding up any voter would do it, and that was wrong. The last three rows can't be told from a real failure, so only a longer timeout would mend them, and every takeover after a silence would pay for that.
+
+The slow case compiles 3,000 conditions of 500 bytes, at about 3 ms each: at the camp to validate them, and then at the primary. On two cores of a busy machine it took 58 s, and passed.
+Compiling is spread over the library's parser (two fifths), type checker and planner. Its newer parser is not offered through its `cel` package. We changed neither the product nor the tests.
