@@ -72,7 +72,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | After a suspend of 30 s, later writes could overtake a parked one (P2), and its honest origin was a defaulter for good | the replica's own pause counted as waiting; see [parked writes](stolen-laptop.md#parked-writes-that-follow-nothing) | reading, then `TestOwnPauseIsNoWaitForAParkedWrite` | ee818e8 |
 | A thief who withheld a write could make its origin a defaulter for good, and `retire` would then not wait for that origin's parked writes (P1) | the verdict was never reviewed, and `retire` took it for one on the write | reading, then `TestOriginWhoseWriteWasWithheldIsAcquitted`, `TestNoWriteIsBogusWhileCommitsMayBeMissing` | ee818e8 |
 | A replica whose history took over 2 s to load (a server's, 4 s) served reads from what might be an old disk, before it had dialled anybody | its search for peers was timed from the start. Now half of it must come after loading | reading, then `TestTimeSpentLoadingIsNoSearchForPeers` | ee818e8 |
-| A camp on a `thin` link never caught up with a history of long notes (P7): no commit in 500 s | a range is one frame, and a frame had two minutes. After 10 s the standby was also asked for it, and the two shared the link. Now only a pause counts against a frame, and its voter is not left | review, a run with real processes, then `TestAFrameMayTakeAnyTimeWhileItMoves` and `TestAVoterIsNotLeftInTheMidstOfALongMessage` | 1cb4f30 |
+| A camp on a `thin` link never caught up with a history of long notes (P7): no commit in 500 s | a range is one frame, and a frame had two minutes. After 10 s the standby was also asked for it, and the two shared the link. Now only a pause counts against a frame, and its voter is not left; see [uneven traffic](uneven-traffic.md) | review, a run with real processes, then `TestAFrameMayTakeAnyTimeWhileItMoves` and `TestAVoterIsNotLeftInTheMidstOfALongMessage` | 1cb4f30 |
 | 10,000 retries of old writes in one batch froze a replica for 5.4 s, and cost the primary its lead (P6) | under the lock, each decoded a range of the 800,000 commits. Now each range is read once, beforehand: 0.3 s in all, on a busy machine | review, a run with real processes, then `TestRetriesOfOldWritesHoldNobodyUp` | b6591df |
 | After a restart or a suspend, a cut-off replica gave the age of its answers in seconds, however long it had been away | `out_of_touch_s` went by the monotonic clock alone | review, then `TestAgeOutlastsRestartsAndSuspends` | 8b4dded |
 | With offices on uplinks of 10 or 20 Mbit/s, a backlog of 5,000 long notes caused 5 to 11 elections, and took up to 21 s on a busy machine | heartbeats waited behind blocks of a megabyte. At a quarter of that there was no election, and it took up to 9 s. Ordinary blocks were smaller already | review, a run with real processes, then `TestLongNotesAreProposedInSmallBlocks` | 61c381a |
