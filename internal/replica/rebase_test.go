@@ -83,6 +83,16 @@ func TestAReaderForcesOnlyTheRebaseThatItNeeds(t *testing.T) {
 	}
 }
 
+func TestACommittedReadGetsItsRebaseThoughTheClientsWriteIsLost(t *testing.T) {
+	g, l := pinnedLaptop(t)
+	g.must(g.Receive(l, wire.Commits{Block: oneRange.blocks[0]}))
+	s := Session{Commit: g.head(), Writes: []bayou.Name{{Stream: 7, Seq: 1}}}
+	_, err := g.Read(&s, Committed)
+	if g.Effects(); !g.log.Rebasing() {
+		t.Fatalf("the reader is left with: %v", err)
+	}
+}
+
 // A homecoming is a camp's tail over time, with a clock and replays that are only reckoned.
 type homecoming struct {
 	from, rate int // the backlog's commits begin to come after this many seconds, at so many a second

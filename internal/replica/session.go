@@ -95,7 +95,8 @@ func (r *Replica) open(s *Session, view View) (reading, error) {
 	}
 	v, err := r.honour(s, view)
 	if err != nil {
-		r.rebase.wanted = r.rebase.wanted || r.holds(s)
+		here := r.holds(s) || view == Committed && r.head() >= s.Commit
+		r.rebase.wanted = r.rebase.wanted || here
 		return reading{}, err
 	}
 	s.saw(r.log.Shown().Commit)
