@@ -40,7 +40,7 @@ func (sh *shell) noteReception(conn *peer.Conn, m wire.Message) error {
 			sh.turnedAway.Store(&turnedAway{conn.Name, voter, time.Now()})
 		}
 		return errTurnedAway
-	case wire.Hello, wire.Inquiry:
+	case wire.Hello, wire.Answer:
 		if voter {
 			sh.turnedAway.Store(nil)
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,24 +14,30 @@ import (
 const inquiryMax = 20 * time.Second
 
 func (sh *shell) inquire(q *replica.Inquiry) {
-	if err := sh.ask(q); err != nil {
-		sh.cfg.Log.Debug("an inquiry failed", "addr", q.Voter.Addr, "err", err)
+	answer, err := sh.ask(q)
+	if err == nil {
+		sh.tell(func() { sh.replica.Answered(answer) })
+		return
+	}
+	sh.cfg.Log.Debug("an inquiry failed", "addr", q.Voter.Addr, "err", err)
+	if !errors.Is(err, errTurnedAway) { // the other voters would only say the same
+		sh.tell(sh.replica.Unanswered)
 	}
 }
 
-func (sh *shell) ask(q *replica.Inquiry) error {
+func (sh *shell) ask(q *replica.Inquiry) (wire.Answer, error) {
 	ctx, cancel := context.WithTimeout(sh.ctx, inquiryMax)
 	defer cancel()
 	conn, err := sh.transport.Dial(ctx, q.Voter.Addr, q.Voter.Local)
 	if err != nil {
-		return err
+		return wire.Answer{}, err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	if conn.Role != wire.Voter || sh.barred.Load().Replica(keyOfPeer(conn)) {
-		return fmt.Errorf("%s is no voter to be believed", conn.Name)
+		return wire.Answer{}, fmt.Errorf("%s is no voter to be believed", conn.Name)
 	}
 	if err := conn.Send(conn.Encode([]wire.Message{q.Servers})); err != nil {
-		return err
+		return wire.Answer{}, err
 	}
 	for {
 		m, _, err := conn.Receive()
@@ -38,11 +45,10 @@ func (sh *shell) ask(q *replica.Inquiry) error {
 			err = sh.noteReception(conn, m)
 		}
 		if err != nil {
-			return err
+			return wire.Answer{}, err
 		}
-		if revoked, ok := m.(wire.Inquiry); ok {
-			sh.tell(func() { sh.replica.Answered(revoked) })
-			return nil
+		if answer, ok := m.(wire.Answer); ok {
+			return answer, nil
 		}
 	}
 }

@@ -148,15 +148,18 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	return s.Plan
 }
 
-// NextVoter returns each of the commit group's members in turn.
-func (p *Policy) NextVoter() (t Target, known bool) {
+// NextVoter returns each of the commit group's members in turn, and how many are known.
+func (p *Policy) NextVoter() (t Target, known int) {
 	voters := p.dir.where(p.dir.isSeated)
 	if len(voters) == 0 {
-		return Target{}, false
+		return Target{}, 0
 	}
 	p.voterTurn++
-	m := voters[p.voterTurn%len(voters)]
-	return Target{Addr: m.Addr, Local: m.Site == p.dir.self.Site}, true
+	return p.targetOf(voters[p.voterTurn%len(voters)]), len(voters)
+}
+
+func (p *Policy) targetOf(m wire.Member) Target {
+	return Target{Addr: m.Addr, Local: m.Site == p.dir.self.Site}
 }
 
 // trySeeds dials the addresses whose owners are unknown. Each gets a head start on the
@@ -228,9 +231,9 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 	if s.now >= s.nextUplink || s.nextUplink-s.now > every { // or a spare's wait is now too long
 		s.voterTurn++
 		s.nextUplink = s.now + every
-		voter := voters[s.voterTurn%len(voters)]
-		local := voter.Site == s.dir.self.Site
-		s.dialAddr(Target{Addr: voter.Addr, Local: local, Uplink: !local}, 0)
+		voter := s.targetOf(voters[s.voterTurn%len(voters)])
+		voter.Uplink = !voter.Local
+		s.dialAddr(voter, 0)
 	}
 }
 
@@ -240,7 +243,7 @@ func (s *planning) doubtHub(outOfTouch time.Duration) {
 		return
 	}
 	s.nextDoubt = s.now + doubtHubEvery/2 + time.Duration(s.rand.Int64N(int64(doubtHubEvery)))
-	if voter, known := s.NextVoter(); known {
+	if voter, known := s.NextVoter(); known > 0 {
 		s.dialAddr(voter, 0)
 	}
 }
@@ -314,7 +317,7 @@ func (s *planning) linkTo(name string) (Link, bool) {
 func (s *planning) dial(m wire.Member, every time.Duration) {
 	// A laptop's record or rumour could name a voter's address, and get in the way of real dials.
 	if _, linked := s.linkTo(m.Name); !linked && (isVoter(m) || !s.dir.hasVoterAt(m.Addr)) {
-		s.dialAddr(Target{Addr: m.Addr, Local: m.Site == s.dir.self.Site}, every)
+		s.dialAddr(s.targetOf(m), every)
 	}
 }
 

@@ -86,7 +86,8 @@ func (r *Replica) keepAccounts(now, passed time.Duration) {
 	for _, l := range r.links {
 		if onCredit(l) && l.dialed != nil && !l.far && r.hubDefaults(l, passed) {
 			r.discredit(l, "it brings none of the commits that a server has told of")
-			r.route.toldOf = 0 // a stolen server's boast must not cost hub after hub
+			// A stolen server's boast must not cost hub after hub. A voter will say what the next one owes.
+			r.route.toldOf, r.inquiries.wanted = 0, true
 		}
 	}
 	if l := r.route.parent; onCredit(l) && r.parentDefaults(l, passed) {

@@ -145,6 +145,7 @@ func hostileMessages(from wire.Member) []wire.Message {
 		entries(2, bayou.Entry{Name: w.Name, ID: "x", Body: cancelBody}),
 		wire.Group{1, 2, 3},
 		wire.Inquiry{keyOf("self"), {}},
+		wire.Answer{Commit: 9},
 		wire.Roster(commit.Roster{Epoch: 1, Voters: []commit.Voter{{Name: from.Name, Key: keyOf(from.Name)}}}.Encode()),
 		wire.Roster{0x84, 0xff},
 		wire.Sealers{anyLaptop.Certificates()}, wire.Sealers{{}, {0x30, 0x80}},

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -12,8 +13,9 @@ import (
 )
 
 // Voters tell a revoked server nothing, and a stolen one would pass nothing on. So a laptop
-// that relies on its neighbours asks a voter itself. That opens no link and moves no traffic,
-// and only the voter's answer counts, so a needless inquiry costs a handshake and no more.
+// that relies on its neighbours asks a voter itself. The answer also shows up a hub that hides
+// commits. An inquiry opens no link and moves no traffic, and only the voter's answer counts,
+// so a needless one costs a handshake and no more.
 const (
 	// A laptop inquires when it has been out of touch for inquireLost, when writes have waited
 	// for inquireStalled although it is told that all is well, and in any case after inquireAnyway.
@@ -21,8 +23,8 @@ const (
 	inquireStalled = 20 * time.Second
 	inquireAnyway  = 3 * time.Hour
 
-	// Attempts are half to all of inquireEvery apart. While the trouble lasts, each answer
-	// doubles the wait for the next inquiry, up to inquireBackoffMax.
+	// Attempts are half to all of inquireEvery apart, but see Unanswered. While the trouble
+	// lasts, each answer doubles the wait for the next inquiry, up to inquireBackoffMax.
 	inquireEvery      = 20 * time.Second
 	inquireBackoffMax = 5 * time.Minute
 
@@ -43,6 +45,8 @@ type inquiries struct {
 	lookAt, nextAt, answeredAt time.Duration
 	waiting                    []bayou.Name // tentative writes, of which some have waited since waitingAt
 	waitingAt                  time.Duration
+	untried                    int  // voters, in this round of attempts
+	wanted                     bool // at once, whether or not there is trouble
 }
 
 func (r *Replica) inquireIfDue(now time.Duration) {
@@ -60,9 +64,10 @@ func (r *Replica) inquireIfDue(now time.Duration) {
 		return
 	}
 	voter, known := r.policy.NextVoter()
-	if !known {
+	if known == 0 {
 		return
 	}
+	q.untried = cmp.Or(q.untried, known) - 1
 	var servers wire.Inquiry
 	for _, l := range r.links {
 		if l.member.Role == wire.Camp && len(servers) < wire.InquiryMax {
@@ -81,6 +86,9 @@ func (r *Replica) reliesOnNeighbours() bool {
 
 func (r *Replica) hasReasonToInquire(now time.Duration) bool {
 	q := &r.inquiries
+	if q.wanted {
+		return true
+	}
 	trouble, patience := r.route.outOfTouch(now), inquireLost
 	if len(q.waiting) > 0 {
 		trouble, patience = now-q.waitingAt, inquireStalled
@@ -92,14 +100,24 @@ func (r *Replica) hasReasonToInquire(now time.Duration) bool {
 }
 
 // Answered takes a voter's answer to an Inquiry.
-func (r *Replica) Answered(revoked wire.Inquiry) {
-	r.inquiries.answeredAt = r.cfg.Now()
+func (r *Replica) Answered(a wire.Answer) {
+	q := &r.inquiries
+	q.answeredAt, q.untried, q.wanted = r.cfg.Now(), 0, false
+	r.route.toldOf = max(r.route.toldOf, a.Commit)
 	for _, l := range slices.Clone(r.links) {
-		if l.member.Role == wire.Camp && slices.Contains(revoked, l.key) {
+		if l.member.Role == wire.Camp && slices.Contains(a.Revoked, l.key) {
 			r.cfg.Log.Warn("a voter says that a server has been revoked", "peer", l.member.Name, "key", l.key)
 			r.shun(l, revokedShunLasts)
 			r.hangUp(l)
 		}
+	}
+}
+
+// Unanswered reports that an Inquiry has failed: the voter is down, or not to be believed. The
+// next is then asked without a wait, until each has had its turn.
+func (r *Replica) Unanswered() {
+	if q := &r.inquiries; q.untried > 0 {
+		q.nextAt = 0
 	}
 }
 
@@ -108,11 +126,12 @@ func (r *Replica) receiveInquiry(l *Link, servers wire.Inquiry) error {
 	if !r.isVoter() || l.greeted || l.dialed != nil {
 		return errors.New("only a voter takes inquiries, and none on a link")
 	}
-	r.enqueue(l, r.Barred().Answer(servers), 0)
+	r.enqueue(l, r.Answer(servers), 0)
 	return nil
 }
 
-// Answer returns those of the servers whose revocation is final.
-func (b *Barred) Answer(servers wire.Inquiry) wire.Inquiry {
-	return slices.DeleteFunc(servers, func(key booking.KeyID) bool { return !b.finally(booking.Credential{ID: key}) })
+// Answer is what a voter says to an Inquiry. It counts only revocations that are final.
+func (r *Replica) Answer(servers wire.Inquiry) wire.Answer {
+	good := func(key booking.KeyID) bool { return !r.Barred().finally(booking.Credential{ID: key}) }
+	return wire.Answer{Revoked: slices.DeleteFunc(servers, good), Commit: r.head()}
 }

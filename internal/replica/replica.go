@@ -52,7 +52,7 @@ type Effects struct {
 	Wake     []*Link          // call Outbox until it is empty
 	HangUp   []*Link          // close the connection; the replica has forgotten the link
 
-	Inquire  *Inquiry  // then call Answered, if a voter does answer
+	Inquire  *Inquiry  // then call Answered, or Unanswered to go on to the next voter
 	Barred   *Barred   // if it has changed: drop the links to those whom it shuts out
 	Snapshot *Snapshot // save it, to pass to Resume at the next start
 

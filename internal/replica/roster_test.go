@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/commit"
+	"emberline/internal/partner"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -67,5 +68,21 @@ func TestAnOldRosterDoesNotTieALaptopToALyingHub(t *testing.T) {
 		if g.pass(time.Second, nil); g.route.parent != uplink {
 			t.Errorf("%s: the parent is %s", name, g.route.parent.Peer())
 		}
+	}
+}
+
+func TestReplacedVoterThatNeverAnswersIsNotHeardOutForEver(t *testing.T) {
+	g := newLaptop(t)
+	g.adopt(commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: "founder", Key: keyOf("heir")}, {Name: office.Name, Key: keyOf(office.Name)}}})
+	g.inTouch()
+	replaced := g.Open("founder", wire.Voter, keyOf("gone"), &partner.Target{Addr: "old"})
+	g.must(g.Receive(replaced, wire.Hello{Self: wire.Member{Name: "founder", Site: "afar", Role: wire.Voter, Addr: "old"}}))
+	alive := func() { g.must(g.Receive(replaced, wire.Status{Hops: partner.NoRoute})) }
+
+	if g.pass(starveLong-time.Second, alive); replaced.closed {
+		t.Fatal("it hung up on a voter that might yet have told of a newer roster")
+	}
+	if g.pass(2*time.Second, alive); !replaced.closed {
+		t.Error("the link is still open")
 	}
 }

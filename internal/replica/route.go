@@ -31,7 +31,7 @@ type route struct {
 
 	starving  bool // some peer is ahead, and no commit has come
 	starvedAt time.Duration
-	toldOf    bayou.CSN // the highest commit in any server's Hello
+	toldOf    bayou.CSN // the highest commit in any server's Hello or Answer
 }
 
 const (

@@ -13,7 +13,7 @@ const (
 	ListMax = 1 << 17
 	// SealersMax bounds the voters' keys that a cluster has in its whole life.
 	SealersMax = 1024
-	// InquiryMax bounds the keys in an Inquiry.
+	// InquiryMax bounds the keys in an Inquiry, and in its Answer.
 	InquiryMax = 64
 
 	controlBytesMax = 4 << 20
@@ -160,4 +160,15 @@ func decodeInquiry(body []byte) (Inquiry, error) {
 		return nil, fmt.Errorf("an inquiry about %d keys, of at most %d", len(keys), InquiryMax)
 	}
 	return keys, nil
+}
+
+func decodeAnswer(body []byte) (Answer, error) {
+	var a Answer
+	if err := decodeControl(body, &a); err != nil {
+		return Answer{}, err
+	}
+	if len(a.Revoked) > InquiryMax {
+		return Answer{}, fmt.Errorf("an answer about %d keys, of at most %d", len(a.Revoked), InquiryMax)
+	}
+	return a, nil
 }

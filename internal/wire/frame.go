@@ -65,7 +65,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, m)
 	case Revoked:
 		return head
-	case Inquiry:
+	case Inquiry, Answer:
 		return appendControl(head, m)
 	case Sealers:
 		return appendControl(head, m)
@@ -126,6 +126,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return Revoked{}, nil
 	case kindInquiry:
 		return decodeInquiry(body)
+	case kindAnswer:
+		return decodeAnswer(body)
 	case kindSealers:
 		return decodeSealers(body)
 	case kindRoster:

@@ -110,9 +110,14 @@ type Site struct {
 // Revoked takes the place of a Hello, to tell a peer why it gets no link.
 type Revoked struct{}
 
-// An Inquiry takes the place of a Hello, to ask a voter about these servers' keys. The
-// answer is another, of those that have been revoked.
+// An Inquiry takes the place of a Hello, to ask a voter about these servers' keys.
 type Inquiry []booking.KeyID
+
+// An Answer is a voter's to an Inquiry.
+type Answer struct {
+	Revoked []booking.KeyID `cbor:"1,keyasint,omitempty"` // of those that were asked about
+	Commit  bayou.CSN       `cbor:"2,keyasint,omitempty"` // the voter's head
+}
 
 // Sealers are certificates of voters, past or present. They go ahead of the blocks that
 // those have sealed.
@@ -153,6 +158,7 @@ const (
 	kindRevoked
 	kindInquiry
 	kindSealers
+	kindAnswer
 )
 
 func (Hello) kind() kind   { return kindHello }
@@ -169,3 +175,4 @@ func (Commits) kind() kind { return kindCommits }
 func (Signed) kind() kind  { return kindSigned }
 func (Revoked) kind() kind { return kindRevoked }
 func (Inquiry) kind() kind { return kindInquiry }
+func (Answer) kind() kind  { return kindAnswer }

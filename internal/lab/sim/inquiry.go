@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/replica"
+	"emberline/internal/wire"
 )
 
 // inquire stands for a connection of its own, which takes three round trips.
@@ -15,9 +16,12 @@ func (p *process) inquire(q *replica.Inquiry) {
 	}
 	to := w.machines[i]
 	p.after(6*w.delay(from, to), func() {
-		if voter := to.process; voter != nil && !voter.paused && w.reaches(from, to) && w.reaches(to, from) {
-			w.tally["inquiries answered"]++
-			p.do(func() { p.replica.Answered(voter.replica.Barred().Answer(q.Servers)) })
+		voter := to.process
+		if voter == nil || to.role != wire.Voter || voter.paused || !w.reaches(from, to) || !w.reaches(to, from) {
+			p.do(p.replica.Unanswered)
+			return
 		}
+		w.tally["inquiries answered"]++
+		p.do(func() { p.replica.Answered(voter.replica.Answer(q.Servers)) })
 	})
 }
