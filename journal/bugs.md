@@ -76,15 +76,17 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | 10,000 retries of old writes in one batch froze a replica for 5.4 s, and cost the primary its lead (P6) | under the lock, each decoded a range of the 800,000 commits. Now each range is read once, beforehand: 0.3 s in all, on a busy machine | review, a run with real processes, then `TestRetriesOfOldWritesHoldNobodyUp` | b6591df |
 | After a restart or a suspend, a cut-off replica gave the age of its answers in seconds, however long it had been away | `out_of_touch_s` went by the monotonic clock alone | review, then `TestAgeOutlastsRestartsAndSuspends` | 8b4dded |
 | With offices on uplinks of 10 or 20 Mbit/s, a backlog of 5,000 long notes caused 5 to 11 elections, and took up to 21 s on a busy machine | heartbeats waited behind blocks of a megabyte. At a quarter of that there was no election, and it took up to 9 s. Ordinary blocks were smaller already | review, a run with real processes, then `TestLongNotesAreProposedInSmallBlocks` | 61c381a |
+| With two of three voters revoked, a revoked server's laptop could take over 40 s to say so | it waited 10 to 20 s after each voter that it [would not believe](revocation.md#voters-that-are-of-no-use) | the independent check, then `TestVotersThatAreOfNoUseDoNotHoldAnInquiryUp` | ca9c3c7 |
+| Of two laptops that hid commits from an idle neighbour, only the first was discredited (P7) | the evidence was dropped with the first, in case it was a boast; see [doubting a hub](stolen-laptop.md#one-way-to-doubt-a-hub) | reading, then `TestHubsThatHideCommitsAreFoundOutOneAfterAnother` | ca9c3c7 |
 
 ## Known, and not fixed
 
-- With two of three voters revoked, a revoked server's laptop [can take over 40 s](fault-runs.md#after-the-last-fixes) to say so. The independent check allows 30.
 - A range can't be resumed. One of 4,096 long notes is 3 MB or more, and a camp catches up only in spells of uplink that are long enough for that: over a minute on `thin`.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
-- A stolen laptop that is its camp's hub can keep neighbours that have no write waiting on old results, [until they meet anybody who knows better](checking-the-checks.md#the-thief-and-the-prelude).
+- A stolen laptop that is its camp's hub can keep neighbours that have no write waiting on old results, until they meet anybody who knows better or [ask a voter](stolen-laptop.md#one-way-to-doubt-a-hub), which they do every 3 hours.
+- A laptop that has never had a link to a voter has no roster, and so shuts out a voter that was revoked without being removed. With no server, it needs a voter that is not revoked.
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up the primary, both its followers or the link emulator for about half a second,

@@ -172,7 +172,7 @@ a timeline's row, an endless carried file, an oversized write, and 507 at a full
 
 Three small fixes to how laptops choose and doubt their partners followed 19a6b1d, so somebody new ran the unchanged check again. The guide and the power cuts on six machines ran at 3b46ad0, before the third fix,
 and passed; 687 and 1,793 writes stayed on the revoked laptop. The rest ran at 6088f8c, on a machine that torture and the newer scripts overloaded at times (a load of 67 on 32 cores).
-A start at 3b46ad0 was broken off after half a minute, with no failure, when that fix came. Torture excused 1,675 writes. **Of the 13 parts, 11 passed.** Neither failure is fixed.
+A start at 3b46ad0 was broken off after half a minute, with no failure, when that fix came. Torture excused 1,675 writes. **Of the 13 parts, 11 passed.** Neither failure was fixed then.
 
 **A revoked server's laptop didn't say `revoked` within 30 s.** At that point the script has also revoked two of the three voters, which still count. We timed that step alone:
 
@@ -183,7 +183,7 @@ A start at 3b46ad0 was broken off after half a minute, with no failure, when tha
 | 6088f8c, with no voter revoked | 8 | 0 | 6.7 s |
 
 So it is older than these fixes, and the pass at 19a6b1d was not a sure one. Every laptop learnt in the end, within the 6 s and 20 s for each voter that [security.md](../docs/security.md#a-stolen-camp-server) allows.
-Our guess, not traced, is that a laptop spends turns on voters that it knows to be revoked.
+Our guess was that a laptop spends turns on voters that it knows to be revoked. That was [later traced, and fixed](revocation.md#voters-that-are-of-no-use).
 
 **On five voters the judge reported 266,436 violations, from a log that ended early.** No replica keeps the whole log there, so the check follows it. When a majority came back, 8,000 writes committed in 0.2 s,
 with `--keep-log 6000`, and two voters were killed in that moment. The follower stayed at commit 135,653 of 216,682, and the judge took what came later for lost or invented.

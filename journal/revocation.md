@@ -91,6 +91,21 @@ With an honest one that was revoked during a cut, all four laptops had committed
 
 What is left: a server's word on addresses is fact, so a thief can hide the voters. Laptops would have to keep addresses that only a voter's signature can change.
 
+### Voters that are of no use
+
+With two of three voters revoked but not removed, the independent check saw a laptop [take over 40 s](fault-runs.md#after-the-last-fixes). We repeated that step 32 times with debug logs. The three slow trials took 28.6, 38.8 and 41.1 s,
+and each had asked both revoked voters first; none of the others had asked either. A revoked voter is to be believed while it is in the roster, but only voters tell of the roster, and this laptop had met none.
+So it refused each after the handshake, within milliseconds, and then waited its usual 10 to 20 s. A voter that was simply down would have cost the same.
+
+| Option | |
+|-|-|
+| Skip voters that are known to be revoked | Weighed; it was our first guess. A revocation names a key, and a laptop that has never met the voter knows only its name. |
+| Let servers pass the roster on | Weighed. A stolen one could seat a stolen voter, at an epoch that nobody can outbid. |
+| Ask all voters at once | Weighed. Each false alarm would cost a camp five handshakes a laptop. |
+| **After a failure ask the next at once, until each has had its turn** | Built. Rounds stay 10 to 20 s apart, and an inquiry that is answered costs what it did. |
+
+In 32 more trials, on a busy machine, the median was 6.6 s and the slowest 8.6 s. A silent voter still costs its timeout.
+
 ## What a stolen voter has vouched for
 
 A voter that has lost the primary passes others' writes on under its own signature. So its key and any laptop were enough to write as an administrator, even after its revocation. The

@@ -115,3 +115,19 @@ and hung up before the new roster could come, since it still seemed to have a wa
 
 Since 9bb89a7 such a link is heard out, and a hub whose way is a discredited laptop also tries the voters that are not in its roster.
 The same 4,000 seeds now pass, the slowest in 90 s, as do 2,000 without a thief. A laptop that has heard of no present voter, and has no server, still depends on the thief.
+
+### One way to doubt a hub
+
+By now three rules stood beside the inquiry. `doubtHub` dials a voter when the hub says that it has no way out, `doubtRoster` tries voters that the roster lacks, and `hubDefaults` discredits a hub that doesn't bring
+commits that a server has told of. The last had a hole. It forgot the server's word along with the first hub, lest a stolen server's boast cost one after another, and so a second liar escaped.
+We hoped that an answer with the voter's commit and roster could replace all three.
+
+| Option | |
+|-|-|
+| The answer replaces all three | Weighed, rule by rule, and not built. `hubDefaults` would stay, since an honest hub needs time to deliver. In place of `doubtHub`, inquiries could not back off under a laptop, and each would be followed by a second handshake. In place of `doubtRoster`, a laptop would wait out every dead voter before it reached a new one. Two functions of eight lines would go, and more than that would come. |
+| Keep a server's word until it is made good | Weighed. One boast would send every laptop of a camp to the satellite. |
+| Inquire more often when no commits come | Weighed. That is just when the link is idle, and it has 12 B/s to spare: enough for sixteen laptops to ask every 90 minutes. |
+| **The answer states the voter's commit, and a laptop asks once it has discredited a hub** | Built. A boast still costs one hub, and a voter's word then convicts or clears the next. |
+
+The inquiry that every laptop makes each 3 hours now also bounds how long a thief can keep it on old results, which nothing did before. No inquiry was added to an idle, honest camp.
+After this, 4,000 seeds with a thief passed, 2,000 from 14,002,001 and 2,000 from 15,000,001. The slowest settled in 81 s.
