@@ -168,6 +168,16 @@ func checkRead(t *testing.T, h *store.History, m *model, c bayou.CSN, bodies boo
 	if got, err := h.Read(c, bodies); err != nil || !sameBlock(got, want) {
 		t.Fatalf("Read(%d, %v) = %d to %d, %v; want %d to %d", c, bodies, got.First, got.Last(), err, want.First, want.Last())
 	}
+	upTo := min(c+1000, m.last)
+	for got, err := range h.Blocks(c, upTo, bodies) {
+		if want = m.read(c, bodies); err != nil || !sameBlock(got, want) {
+			t.Fatalf("Blocks gave %d to %d, %v; want %d to %d", got.First, got.Last(), err, want.First, want.Last())
+		}
+		c = got.Last() + 1
+	}
+	if c <= upTo {
+		t.Fatalf("Blocks stopped before %d, short of %d", c, upTo)
+	}
 }
 
 func TestATrimmedRangeIsStoredOnceAsItCame(t *testing.T) {

@@ -81,15 +81,21 @@ type record struct {
 	packed      []byte
 }
 
+func recordOf(p Pair) (record, error) {
+	r := record{prefix: p.Key[0], packed: p.Value}
+	err := readNumbers([]byte(p.Key[1:]), (*uint64)(&r.last), (*uint64)(&r.first))
+	return r, err
+}
+
 // fetch returns the record with the given prefix that holds csn, which must exist.
 func fetch(kv KV, prefix byte, csn bayou.CSN) (record, error) {
 	p, err := seek(kv, key(prefix, uint64(csn)), key(prefix+1))
 	if err != nil {
 		return record{}, err
 	}
-	r := record{prefix: prefix, packed: p.Value}
+	var r record
 	if p.Key != "" {
-		if err := readNumbers([]byte(p.Key[1:]), (*uint64)(&r.last), (*uint64)(&r.first)); err != nil {
+		if r, err = recordOf(p); err != nil {
 			return record{}, err
 		}
 	}

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"testing"
+
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// handOver sends a neighbour all the blocks, and returns the messages as they were before encoding.
+func handOver(t *testing.T, log sealedLog) (sent []wire.Commits) {
+	from, to := newLaptop(t), newLaptop(t)
+	for _, b := range log.blocks {
+		from.must(from.commit(b))
+	}
+	out, in := from.greeted(server), to.greeted(server)
+	for due := from.Outbox(out).Commits; due != nil; due = from.Outbox(out).Commits {
+		m, last, err := due.Message()
+		from.must(err)
+		from.Sent(out, last)
+		to.must(to.Receive(in, must(wire.NewDecoder().Decode(wire.NewEncoder().Encode(m)))))
+		sent = append(sent, m)
+	}
+	if to.log.Head() != from.log.Head() {
+		t.Fatalf("the neighbour is at %+v, not %+v", to.log.Head(), from.log.Head())
+	}
+	return sent
+}
+
+// Each message has a seal to check, which costs more than applying ten writes.
+func TestANeighbourThatMissedATrickleGetsItInFewMessages(t *testing.T) {
+	const commits = 1000
+	if sent := handOver(t, newSealedLog(3, commits, 1)); len(sent) > commits/store.ShortBlock {
+		t.Errorf("%d commits took %d messages", commits, len(sent))
+	}
+}
+
+func TestLongBlocksAreNotEncodedAgainForANeighbour(t *testing.T) {
+	for i, m := range handOver(t, newSealedLog(3, 8, store.ShortBlock)) {
+		if m.Packed == nil {
+			t.Errorf("message %d is not a block as it is stored", i)
+		}
+	}
+}
