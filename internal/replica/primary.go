@@ -33,7 +33,9 @@ const (
 // A voter takes in more of a backlog only while it has fewer than admitBelow writes waiting.
 const (
 	admitBelow = draftedMax
-	bulkWrites = offerWritesMax / 2 // a message of this many is part of a backlog
+	// A message that is half full, by either measure, is part of a backlog.
+	bulkWrites = offerWritesMax / 2
+	bulkBytes  = wire.BatchBytesMax / 2
 )
 
 // Admits reports whether the shell should pass a message to Receive now, or wait until
@@ -46,8 +48,16 @@ func (r *Replica) Admits(l *Link, m wire.Message) bool {
 		return !r.log.Applying() // or the rest of the last block would be applied in one go
 	}
 	writes, _ := m.(wire.Writes)
-	return len(writes) < bulkWrites || !r.isVoter() || r.inGroup(l) || l.closed ||
+	return !r.isVoter() || !isBulk(writes) || r.inGroup(l) || l.closed ||
 		r.stranded() || r.log.Uncommitted() < admitBelow
+}
+
+func isBulk(writes wire.Writes) bool {
+	size := 0
+	for _, w := range writes {
+		size += len(w.ID) + len(w.Body)
+	}
+	return len(writes) >= bulkWrites || size >= bulkBytes
 }
 
 // voting reports whether this replica takes part in the commit group just now.

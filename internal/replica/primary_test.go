@@ -3,9 +3,13 @@ package replica
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/wire"
 )
 
 // On a slow office link, the heartbeats behind a larger block would come too late.
@@ -26,6 +30,31 @@ func TestLongNotesAreProposedInSmallBlocks(t *testing.T) {
 	for p := range g.TakeBatch().Execute() {
 		if p.Pack(); len(p.block.Packed) > blockBytesMax {
 			t.Errorf("a block of %d writes has %d bytes", len(p.block.Entries), len(p.block.Packed))
+		}
+	}
+}
+
+func TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes(t *testing.T) {
+	g := must(newRig(t, []string{"self"}, nil))
+	g.run()
+	subs := make([]Submission, admitBelow)
+	for i := range subs {
+		subs[i] = Submission{ID: fmt.Sprint("e41:", i), Body: cancelBody}
+	}
+	must(g.Submit(new(Session), subs))
+	l := g.greeted(server)
+	for _, c := range []struct {
+		writes, size int
+		admitted     bool
+	}{
+		{10, 50, true},
+		{10, 8000, true},
+		{offerWritesMax, 50, false},
+		{wire.BatchBytesMax / 8000, 8000, false},
+	} {
+		m := slices.Repeat(wire.Writes{&bayou.Write{Body: strings.Repeat("x", c.size)}}, c.writes)
+		if g.Admits(l, m) != c.admitted {
+			t.Errorf("%d writes of %d bytes: admitted should be %v", c.writes, c.size, c.admitted)
 		}
 	}
 }
