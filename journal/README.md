@@ -52,6 +52,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [bytes-on-the-link](bytes-on-the-link.md): rows or columns.
 - [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
 - [uneven-traffic](uneven-traffic.md): long notes on thin links, scattered retries, and the shapes that broke nothing.
+- [a-trickle](a-trickle.md): catching up on commits that were made one to a block, and backlogs of long writes.
 - [signed-commits](signed-commits.md): one seal that survives cutting, joining and trimming, and what to do about claims that can't be signed.
 - [signed-writes](signed-writes.md): signing every tentative write for under a byte each.
 - [stolen-laptop](stolen-laptop.md): what a thief could still do once everything was signed.
