@@ -78,6 +78,8 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | With offices on uplinks of 10 or 20 Mbit/s, a backlog of 5,000 long notes caused 5 to 11 elections, and took up to 21 s on a busy machine | heartbeats waited behind blocks of a megabyte. At a quarter of that there was no election, and it took up to 9 s. Ordinary blocks were smaller already | review, a run with real processes, then `TestLongNotesAreProposedInSmallBlocks` | 61c381a |
 | With two of three voters revoked, a revoked server's laptop could take over 40 s to say so | it waited 10 to 20 s after each voter that it [would not believe](revocation.md#voters-that-are-of-no-use) | the independent check, then `TestVotersThatAreOfNoUseDoNotHoldAnInquiryUp` | ca9c3c7 |
 | Of two laptops that hid commits from an idle neighbour, only the first was discredited (P7) | the evidence was dropped with the first, in case it was a boast; see [doubting a hub](stolen-laptop.md#one-way-to-doubt-a-hub) | reading, then `TestHubsThatHideCommitsAreFoundOutOneAfterAnother` | ca9c3c7 |
+| A laptop that had missed 190,000 commits, made one at a time, took 18 s and 221 bytes a write to catch up on a LAN, and not 0.6 s and 20 | each block came alone, with a seal to check; see [a trickle](a-trickle.md) | a run with real processes, then `TestANeighbourThatMissedATrickleGetsItInFewMessages` | c743d9b |
+| Six camps that returned with long notes held an office's bookings up for 11 s, and took a voter to 900 MB | a voter knew a backlog by its count of writes alone | review, a run with real processes, then `TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes` | 84a8c4d |
 
 ## Known, and not fixed
 
