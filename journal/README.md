@@ -57,7 +57,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [signed-writes](signed-writes.md): signing every tentative write for under a byte each.
 - [stolen-laptop](stolen-laptop.md): what a thief could still do once everything was signed.
 - [resuming](resuming.md): what a drop, a crash or a failover costs, and who keeps the uplink.
-- [restart-during-a-return](restart-during-a-return.md): why a camp server that crashed mid-return refused reads, and what it waits for now.
+- [restart-during-a-return](restart-during-a-return.md): why a camp server that crashed mid-return refuses reads, and why it must.
 - [carry](carry.md): a link that is a USB stick.
 
 ## For those who use it

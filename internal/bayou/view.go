@@ -97,13 +97,6 @@ func (l *Log[S, L]) Rebase() {
 	}
 }
 
-// Repin is a Rebase that gives the pinned view up at once, finished or not. There is no
-// tentative view until Work has built the new one.
-func (l *Log[S, L]) Repin() {
-	l.showHead()
-	l.pin()
-}
-
 // Rebasing reports whether a Rebase is under way.
 func (l *Log[S, L]) Rebasing() bool { return l.next != nil }
 

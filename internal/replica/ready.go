@@ -1,11 +1,8 @@
 package replica
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
-	"emberline/internal/bayou"
 	"emberline/internal/wire"
 )
 
@@ -23,16 +20,9 @@ func (r *Replica) checkReady() {
 	if r.ready {
 		return
 	}
-	due := r.commitDue()
-	if r.log.Shown().Commit < due && due <= r.head() {
-		r.log.Repin() // no reader needs the older view meanwhile
-	}
-	if r.log.Shown().Commit < due {
-		return
-	}
 	informed := r.isVoter() && r.group.Current() && !r.group.Behind()
 	for _, l := range r.links {
-		if r.awaits(l) && r.lacksWritesOf(l) {
+		if l.answered && !r.caughtUpWith(l) && r.mayHoldReads(l) {
 			return
 		}
 		upstream := l == r.route.parent || (l.dialed != nil && !l.far)
@@ -66,38 +56,22 @@ func (r *Replica) setInStepAtZero(inStep bool) {
 	}
 }
 
-// awaits reports whether reads wait for what the peer has. A full disk can take nothing more.
-func (r *Replica) awaits(l *Link) bool { return l.answered && r.space == Plenty && r.mayHoldReads(l) }
-
-// commitDue returns the commit that the first read must see: all that any peer had, or had
-// on its way, when its link opened.
-//
-// A camp that returns with a backlog is the exception. It serves an old view until the return
-// is over, which on a thin link takes minutes, and one that starts in its midst need show no more.
-func (r *Replica) commitDue() (due bayou.CSN) {
-	inBacklog := !r.isVoter() && r.log.Pinned() && !r.log.HasParked() && slices.ContainsFunc(r.links, (*Link).servesBacklog)
-	for _, l := range r.links {
-		switch s := &l.status; {
-		case !r.awaits(l) || !r.mayFollow(l):
-		case !inBacklog:
-			due = max(due, min(l.horizon, max(s.Commit, s.Horizon)))
-		case !l.far:
-			due = max(due, min(l.horizon, cmp.Or(s.RebasedAt, s.Commit)))
+func (r *Replica) caughtUpWith(l *Link) bool {
+	if r.space != Plenty {
+		return true // it can take nothing more
+	}
+	if r.mayFollow(l) && r.log.Shown().Commit < min(l.horizon, max(l.status.Commit, l.status.Horizon)) {
+		return false
+	}
+	if l.far || l.member.Role == wire.Voter {
+		return true // it won't send its tentative writes this way
+	}
+	for _, tip := range l.tips {
+		if r.log.Held(tip.Stream) < tip.Seq {
+			return r.cfg.Now()-l.opened > starveLong // they may be parked there
 		}
 	}
-	return due
-}
-
-// servesBacklog reports whether the peer is a neighbour that answers reads from a pinned view.
-func (l *Link) servesBacklog() bool {
-	return l.answered && !l.far && !l.discredited && l.status.Ready && l.status.RebasedAt != 0
-}
-
-func (r *Replica) lacksWritesOf(l *Link) bool {
-	if l.far || l.member.Role == wire.Voter {
-		return false // it won't send its tentative writes this way
-	}
-	return slices.ContainsFunc(l.tips, r.lacks) && r.cfg.Now()-l.opened <= starveLong // they may be parked there
+	return true
 }
 
 // givenUpLooking reports whether the replica has a state of its own to serve, and has

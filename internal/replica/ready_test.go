@@ -42,38 +42,12 @@ func (g *rig) finishReplay() {
 	g.pass(planEvery, nil)
 }
 
-func TestStartDuringAReturnWaitsForWhatNeighboursShowAndNoMore(t *testing.T) {
-	const backlog = 5 * bayou.RangeSize
-	shown := oneRange.blocks[1].Last()
-	serving := wire.Status{Commit: bayou.RangeSize, Horizon: endless, RebasedAt: shown, Hops: 2, Primary: office.Name, Ready: true}
-	starting, unpinned := serving, serving
-	starting.Ready, unpinned.RebasedAt = false, 0
-	for name, c := range map[string]struct {
-		writes    int
-		neighbour wire.Status
-		another   bayou.CSN // the head of a second neighbour
-		ready     bool
-	}{
-		"beside one that serves a backlog":   {backlog, serving, 0, true},
-		"with no backlog of its own":         {1, serving, 0, false},
-		"beside one that is starting itself": {backlog, starting, 0, false},
-		"beside one that shows its head":     {backlog, unpinned, 0, false},
-		"while another shows more":           {backlog, serving, shown + 1, false},
-	} {
-		g := startedWithBacklog(t, c.writes)
-		g.hear(server, c.neighbour)
-		g.hear(office, wire.Status{Commit: endless, Hops: 4, Ready: true})
-		g.hear(wire.Member{Name: "another", Site: "here", Role: wire.Laptop}, wire.Status{Commit: c.another, Hops: 4})
-		if g.pass(planEvery, nil); g.ready {
-			t.Errorf("%s: it serves less than its neighbour", name)
-		}
-		g.must(g.commit(oneRange.blocks[1]))
-		if g.finishReplay(); g.ready != c.ready || g.ready && g.log.Shown().Commit != shown {
-			t.Errorf("%s: ready is %v, at commit %d", name, g.ready, g.log.Shown().Commit)
-		}
-		if executed := g.log.Counters().Executions; c.ready && executed > backlog*3/2 {
-			t.Errorf("%s: %d executions for %d writes", name, executed, backlog)
-		}
+func TestStartDuringAReturnServesNoReadsThoughItsNeighboursDo(t *testing.T) {
+	g := startedWithBacklog(t, 5*bayou.RangeSize)
+	g.hear(server, wire.Status{Commit: g.head(), RebasedAt: g.head(), Hops: 2, Primary: office.Name, Ready: true})
+	g.hear(office, wire.Status{Commit: endless, Hops: 4, Ready: true})
+	if g.finishReplay(); g.ready {
+		t.Error("it has not caught up with a voter that it can reach")
 	}
 }
 

@@ -184,7 +184,7 @@ func (r *Replica) statusFor(l *Link) wire.Status {
 	} else {
 		s.Primary = t.primary
 	}
-	if !l.far {
+	if !l.far && l.status.Follow {
 		s.RebasedAt = r.rebasedAt()
 	}
 	s.Hauling, s.HaulNearby = !l.far && r.hauling(), !l.far && t.haulsBeside(l)

@@ -68,26 +68,6 @@ func TestRestartedServerLeavesTheUplinkToTheLaptopThatHauls(t *testing.T) {
 	})
 }
 
-func TestReplicaThatRestartsDuringAReturnServesWhatItsCampDoes(t *testing.T) {
-	t.Parallel()
-	f, camp := returning(t, 1, 17_000, 40_000)
-	f.until("part of the download", time.Minute, func() bool { return f.bodies[&camp.down] > 4000 })
-	for _, m := range []*machine{camp.server, f.laptopsOf(camp)[1]} {
-		kill(m)
-		f.run(3 * time.Second) // a neighbour has the uplink by then, and knows how much is to come
-		shown := f.laptopsOf(camp)[0].process.shown
-		m.start()
-		f.until(m.name+" to serve reads", time.Second, func() bool { return m.process.replica.Status().Ready })
-		if m.process.shown < shown {
-			t.Errorf("%s shows commit %d, and its neighbour showed %d", m.name, m.process.shown, shown)
-		}
-	}
-	if f.bodies[&camp.down] > 35_000 {
-		t.Error("setup: the download was nearly over")
-	}
-	f.drain()
-}
-
 func TestOfLaptopsThatAllTakeTheUplinkOneKeepsIt(t *testing.T) {
 	t.Parallel()
 	f, camp := returning(t, 1, 0, 30_000)
