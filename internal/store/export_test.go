@@ -1,6 +1,10 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // The tests are outside the package, because they import storetest.
 
@@ -32,15 +36,17 @@ func InspectPebble(files vfs.FS, dir string, check func(KV) error) error {
 // FlushMemtable moves all that is in the write-ahead log into a table.
 func (kv *pebbleKV) FlushMemtable() error { return kv.guard.do(kv.db.Flush) }
 
-// InMemory returns the number of entries that h holds decoded.
-func (h *History) InMemory() int {
+// InMemory returns the number of entries that h's windows hold, and how many of them are decoded.
+func (h *History) InMemory() (all, decoded int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	n := len(h.open) + h.log.entries + h.ranges.entries
-	for _, u := range h.cache {
-		n += len(u.block.Entries)
+	all = h.open.Len()
+	for _, u := range slices.Concat(h.log.units, h.ranges.units) {
+		if all += int(u.last - u.first + 1); u.block != nil {
+			decoded += len(u.block.Entries)
+		}
 	}
-	return n
+	return all, decoded
 }
 
 // TallyOfBatch returns bytes that occur only in the batch with that number.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"emberline/internal/bayou"
+	"emberline/internal/wire"
 )
 
 // ErrDamaged reports that the History is not what was written. All of it can be fetched
@@ -79,11 +80,12 @@ type History struct {
 	durable       extent // changed under both locks, so either will do for reading
 	last          bayou.CSN
 	truncated     bayou.CSN
-	open          []bayou.Entry // the trimmed entries after the last whole range
-	log           window        // the latest blocks, with all that are not yet durable
-	ranges        window        // the latest range, and all that are not yet durable
+	open          *wire.Gatherer // the trimmed entries after the last whole range
+	log           window         // the latest blocks, with all that are not yet durable
+	ranges        window         // the latest range, and all that are not yet durable
 	cache         cache
 	recalled      map[bayou.CSN]recalled
+	moved         bayou.Vector  // by the entries that are buffered
 	changes       []GroupChange // buffered
 	sealers       []Edit        // buffered
 }
@@ -96,7 +98,7 @@ func OpenHistory(kv KV, keepLog int) (*History, error) {
 		return nil, asDamage(err)
 	}
 	h := &History{kv: kv, keepLog: bayou.CSN(max(keepLog, 0)), durable: e, last: e.last, truncated: e.truncated}
-	h.recalled = map[bayou.CSN]recalled{}
+	h.open, h.moved, h.recalled = new(wire.Gatherer), bayou.Vector{}, map[bayou.CSN]recalled{}
 	h.truncate()
 	return h, nil
 }
@@ -106,7 +108,7 @@ func OpenHistory(kv KV, keepLog int) (*History, error) {
 func (h *History) Append(b bayou.Block, trimmed []bayou.Entry) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	next := wholeRanges(h.last) + bayou.CSN(len(h.open)) + 1
+	next := wholeRanges(h.last) + bayou.CSN(h.open.Len()) + 1
 	if b.Last() < next && b.Last() <= h.durable.last {
 		return // a replayed range
 	}
@@ -115,12 +117,13 @@ func (h *History) Append(b bayou.Block, trimmed []bayou.Entry) {
 			b.First, b.Last(), len(trimmed), next))
 	}
 
-	h.log.push(b)
+	h.log.push(newUnit(b))
 	h.fillRange(b, trimmed)
 	if b.Last() > h.last {
 		h.last = b.Last()
 		for i := range b.Entries {
-			if b.Entries[i].Form != bayou.Full {
+			e := &b.Entries[i]
+			if h.moved[e.Stream] = e.Seq; e.Form != bayou.Full {
 				h.truncated = b.First + bayou.CSN(i)
 			}
 		}
@@ -134,16 +137,12 @@ func (h *History) Append(b bayou.Block, trimmed []bayou.Entry) {
 func (h *History) fillRange(b bayou.Block, trimmed []bayou.Entry) {
 	isFull := func(e bayou.Entry) bool { return e.Form == bayou.Full }
 	if len(b.Entries) == bayou.RangeSize && !slices.ContainsFunc(b.Entries, isFull) {
-		h.ranges.push(b) // with its packed form
+		h.ranges.push(newUnit(b)) // with its packed form
 		return
 	}
-	if h.open == nil {
-		h.open = make([]bayou.Entry, 0, bayou.RangeSize)
-	}
-	h.open = appendDetached(h.open, trimmed)
-	if len(h.open) == bayou.RangeSize {
-		h.ranges.push(bayou.Block{First: b.Last() - bayou.RangeSize + 1, Entries: h.open, Digest: b.Digest, Seal: b.Seal})
-		h.open = nil
+	if h.open.Add(trimmed); h.open.Len() == bayou.RangeSize {
+		h.ranges.push(gatheredRange(h.open, b))
+		h.open = h.open.Next()
 	}
 }
 
@@ -157,13 +156,9 @@ func (h *History) truncate() {
 // never be written because a range has already replaced them.
 func (h *History) evict() {
 	h.log.dropWhile(func(u *unit) bool {
-		last := u.block.Last()
-		return last <= wholeRanges(h.truncated) || last <= h.durable.last && h.log.overBudget()
+		return u.last <= wholeRanges(h.truncated) || u.last <= h.durable.last && u.block == nil
 	})
-	h.ranges.dropWhile(func(u *unit) bool {
-		last := u.block.Last()
-		return last <= h.durable.last && last < wholeRanges(h.last)
-	})
+	h.ranges.dropWhile(func(u *unit) bool { return u.last <= h.durable.last && u.last < wholeRanges(h.last) })
 }
 
 // Truncated returns the highest CSN whose full body is not served.

@@ -1,10 +1,6 @@
 package store
 
-import (
-	"slices"
-
-	"emberline/internal/bayou"
-)
+import "emberline/internal/bayou"
 
 // Flush makes all that is buffered durable. It returns the mark of that, and the highest
 // seq of each stream among the entries that it made durable.
@@ -21,13 +17,12 @@ func (h *History) Flush() (Mark, bayou.Vector, error) {
 	if h.err = asDamage(h.kv.Commit(batch.edits())); h.err != nil {
 		return 0, nil, h.err
 	}
-	committed := batch.vector()
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.flushed, h.durable = batch.mark, batch.to
 	h.evict()
-	return batch.mark, committed, nil
+	return batch.mark, batch.moved, nil
 }
 
 // A historyBatch is what one Flush writes, to take the disk from one extent to another.
@@ -35,6 +30,7 @@ type historyBatch struct {
 	mark        Mark
 	from, to    extent
 	ranges, log []*unit
+	moved       bayou.Vector
 	changes     []GroupChange
 	sealers     []Edit
 }
@@ -49,10 +45,11 @@ func (h *History) takeBatch() *historyBatch {
 		to:      extent{last: h.last, truncated: h.truncated, group: h.durable.group},
 		ranges:  h.ranges.after(h.durable.last),
 		log:     h.log.after(h.durable.last),
+		moved:   h.moved,
 		changes: h.changes,
 		sealers: h.sealers,
 	}
-	h.changes, h.sealers = nil, nil
+	h.moved, h.changes, h.sealers = bayou.Vector{}, nil, nil
 	return batch
 }
 
@@ -73,16 +70,4 @@ func (b *historyBatch) edits() []Edit {
 		edits = b.to.group.apply(edits, c)
 	}
 	return append(edits, b.to.edit())
-}
-
-func (b *historyBatch) vector() bayou.Vector {
-	v := bayou.Vector{}
-	seen := b.from.last
-	for _, u := range slices.Concat(b.ranges, b.log) {
-		for ; seen < u.block.Last(); seen++ {
-			e := &u.block.Entries[seen+1-u.block.First]
-			v[e.Stream] = e.Seq
-		}
-	}
-	return v
 }

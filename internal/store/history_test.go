@@ -192,6 +192,23 @@ func TestATrimmedRangeIsStoredOnceAsItCame(t *testing.T) {
 	}
 }
 
+func TestBlocksWaitForTheDiskPackedAndAreStillServed(t *testing.T) {
+	h, m := must(store.OpenHistory(new(storetest.Memory), 1<<30)), new(model)
+	for last := bayou.CSN(512); last <= csnMax; last += 512 {
+		b := blockOf(last-511, last, 0)
+		appendBlock(h, b)
+		m.append(b, 0)
+	}
+	if _, decoded := h.InMemory(); decoded > bayou.RangeSize {
+		t.Errorf("%d entries are decoded", decoded)
+	}
+	for c := bayou.CSN(1); c <= csnMax; c += 1500 {
+		checkRead(t, h, m, c, true)
+		checkRead(t, h, m, c, false)
+	}
+	checkFlush(t, h, 0, csnMax)
+}
+
 func TestFollowersNeverTouchTheDiskAndNothingPilesUp(t *testing.T) {
 	kv := &hookedKV{KV: new(storetest.Memory)}
 	h := must(store.OpenHistory(kv, 2*bayou.RangeSize))
@@ -202,7 +219,7 @@ func TestFollowersNeverTouchTheDiskAndNothingPilesUp(t *testing.T) {
 		behind := max(last, 2001) - 2000
 		must(h.Read(behind, true))
 		must(h.Read(behind, false))
-		if n := h.InMemory(); n > 3*bayou.RangeSize {
+		if n, _ := h.InMemory(); n > 3*bayou.RangeSize {
 			t.Fatalf("%d entries in memory at commit %d", n, last)
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 
@@ -14,37 +15,36 @@ const replayAheadMax = 4 // ranges being decoded while the caller applies one
 // its block of the log if csn is in no whole range, or if bodies are wanted and csn is
 // not truncated. Otherwise it is its range.
 func (h *History) Read(csn bayou.CSN, bodies bool) (bayou.Block, error) {
-	u, r, err := h.locate(csn, bodies)
+	u, prefix, err := h.locate(csn, bodies)
 	if err != nil {
 		return bayou.Block{}, err
 	}
-	if u != nil {
-		return u.block, nil
+	if u.block != nil {
+		return *u.block, nil
 	}
-	b, err := r.decode()
+	b, err := record{prefix, u.first, u.last, u.packed()}.decode()
 	if err != nil {
 		return bayou.Block{}, asDamage(err)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.cache.add(r.prefix, newUnit(b))
+	h.cache.add(prefix, newUnit(b))
 	return b, nil
 }
 
 // ReadPacked returns the unit that Read would, in its packed form, and its last CSN.
 func (h *History) ReadPacked(csn bayou.CSN, bodies bool) (packed []byte, last bayou.CSN, err error) {
-	u, r, err := h.locate(csn, bodies)
-	if u != nil {
-		return u.packed(), u.block.Last(), nil
+	u, _, err := h.locate(csn, bodies)
+	if err != nil {
+		return nil, 0, err
 	}
-	return r.packed, r.last, err
+	return u.packed(), u.last, nil
 }
 
 // locate finds the unit that holds csn, in memory or else on disk.
-func (h *History) locate(csn bayou.CSN, bodies bool) (*unit, record, error) {
-	u, prefix, err := h.lookUp(csn, bodies)
-	if u != nil || err != nil {
-		return u, record{}, err
+func (h *History) locate(csn bayou.CSN, bodies bool) (u *unit, prefix byte, err error) {
+	if u, prefix, err = h.lookUp(csn, bodies); u != nil || err != nil {
+		return u, prefix, err
 	}
 	r, err := fetch(h.kv, prefix, csn)
 	if err != nil {
@@ -52,11 +52,12 @@ func (h *History) locate(csn bayou.CSN, bodies bool) (*unit, record, error) {
 		if _, now, _ := h.lookUp(csn, bodies); now != prefix {
 			return h.locate(csn, bodies)
 		}
+		return nil, 0, asDamage(err)
 	}
-	return nil, r, asDamage(err)
+	return &unit{first: r.first, last: r.last, packed: func() []byte { return r.packed }}, prefix, nil
 }
 
-// lookUp says whether the log or a range serves csn, with the unit if it is in memory.
+// lookUp says whether the log or a range serves csn, with a copy of the unit if it is in memory.
 func (h *History) lookUp(csn bayou.CSN, bodies bool) (u *unit, prefix byte, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -68,8 +69,11 @@ func (h *History) lookUp(csn bayou.CSN, bodies bool) (u *unit, prefix byte, err 
 	default:
 		u, prefix = h.ranges.find(csn), rangePrefix
 	}
-	if u == nil {
-		u = h.cache.find(prefix, csn)
+	if u == nil || u.block == nil {
+		u = cmp.Or(h.cache.find(prefix, csn), u)
+	}
+	if u != nil {
+		u = new(*u)
 	}
 	return u, prefix, nil
 }

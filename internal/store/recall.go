@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 
 	"emberline/internal/bayou"
 )
@@ -39,7 +40,8 @@ func (h *History) Recall(commits []bayou.CSN) (forget func()) {
 		if err != nil {
 			break
 		}
-		e, kept = appendDetached(nil, []bayou.Entry{e})[0], append(kept, csn)
+		e.ID, e.Body, e.Verdict = strings.Clone(e.ID), strings.Clone(e.Body), strings.Clone(e.Verdict) // or they keep their block alive
+		kept = append(kept, csn)
 		h.mu.Lock()
 		h.recalled[csn] = recalled{e, h.recalled[csn].wanted + 1}
 		h.mu.Unlock()

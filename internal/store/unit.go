@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"sync"
 
 	"emberline/internal/bayou"
@@ -11,33 +10,44 @@ import (
 )
 
 const (
-	// Durable blocks stay in memory up to these sizes, for the peers and readers that
-	// follow the end of the log.
+	// Blocks stay decoded up to these sizes, for the peers and readers that follow the end of
+	// the log. Older ones wait for the disk in their packed form: entries take five times the
+	// room, and every collection would follow their pointers.
 	recentEntriesMax = bayou.RangeSize
 	recentBytesMax   = 2 << 20
 
-	cachedUnitsMax = 4 // read back from disk and decoded
+	cachedUnitsMax = 4 // decoded again
 )
 
 // A unit is what a History stores under one key: a range, or a block of the log.
 type unit struct {
-	block  bayou.Block
-	size   int           // of its IDs, bodies and verdicts
-	packed func() []byte // encodes at most once, and under no lock of the History
+	first, last bayou.CSN
+	packed      func() []byte // encodes at most once, and under no lock of the History
+
+	// These two are zero unless the unit is recent, and belong to the History's lock.
+	block *bayou.Block
+	size  int // of its IDs, bodies and verdicts
 }
 
 func newUnit(b bayou.Block) *unit {
-	return &unit{block: b, size: textSize(b.Entries), packed: sync.OnceValue(func() []byte {
-		if b.Packed != nil {
-			return b.Packed
-		}
-		return wire.PackBlock(b)
-	})}
+	u := &unit{first: b.First, last: b.Last(), block: &b, size: textSize(b.Entries)}
+	if packed := b.Packed; packed != nil {
+		u.packed = func() []byte { return packed }
+	} else {
+		u.packed = sync.OnceValue(func() []byte { return wire.PackBlock(b) })
+	}
+	return u
+}
+
+// gatheredRange returns the unit of a range whose last block is given.
+func gatheredRange(entries *wire.Gatherer, end bayou.Block) *unit {
+	first, digest, seal := end.Last()-bayou.RangeSize+1, end.Digest, end.Seal
+	return &unit{first: first, last: end.Last(), packed: sync.OnceValue(func() []byte { return entries.Pack(first, digest, seal) })}
 }
 
 // edit keys the unit by its last CSN first, so that a seek from any CSN in it finds it.
 func (u *unit) edit(prefix byte) Edit {
-	return put(key(prefix, uint64(u.block.Last()), uint64(u.block.First)), u.packed())
+	return put(key(prefix, uint64(u.last), uint64(u.first)), u.packed())
 }
 
 func textSize(entries []bayou.Entry) (size int) {
@@ -47,54 +57,41 @@ func textSize(entries []bayou.Entry) (size int) {
 	return size
 }
 
-// appendDetached appends copies of entries that share one new buffer. The originals are
-// cut from whole batches of untrimmed writes, which they would keep alive.
-func appendDetached(dst, entries []bayou.Entry) []bayou.Entry {
-	var text strings.Builder
-	text.Grow(textSize(entries))
-	detach := func(s string) string {
-		text.WriteString(s)
-		return text.String()[text.Len()-len(s):]
-	}
-	for _, e := range entries {
-		e.ID, e.Body, e.Verdict = detach(e.ID), detach(e.Body), detach(e.Verdict)
-		dst = append(dst, e)
-	}
-	return dst
-}
-
 // A window holds consecutive units in memory.
 type window struct {
 	units         []*unit
-	entries, size int
+	older         int // so many of them are no longer recent
+	entries, size int // that are decoded
 }
 
-func (w *window) push(b bayou.Block) {
-	u := newUnit(b)
-	w.units = append(w.units, u)
-	w.entries += len(b.Entries)
-	w.size += u.size
+// push always leaves the latest unit decoded, however large.
+func (w *window) push(u *unit) {
+	if w.units = append(w.units, u); u.block != nil {
+		w.entries, w.size = w.entries+len(u.block.Entries), w.size+u.size
+	}
+	for ; w.older < len(w.units)-1 && (w.entries > recentEntriesMax || w.size > recentBytesMax); w.older++ {
+		w.shed(w.units[w.older])
+	}
 }
 
-// overBudget always allows for the latest unit, however large.
-func (w *window) overBudget() bool {
-	return len(w.units) > 1 && (w.entries > recentEntriesMax || w.size > recentBytesMax)
+func (w *window) shed(u *unit) {
+	if u.block != nil {
+		w.entries, w.size = w.entries-len(u.block.Entries), w.size-u.size
+		u.block, u.size = nil, 0
+	}
 }
 
 func (w *window) dropWhile(drop func(oldest *unit) bool) {
 	for len(w.units) > 0 && drop(w.units[0]) {
-		w.entries -= len(w.units[0].block.Entries)
-		w.size -= w.units[0].size
+		w.shed(w.units[0])
 		w.units[0] = nil
-		w.units = w.units[1:]
+		w.units, w.older = w.units[1:], max(w.older-1, 0)
 	}
 }
 
 // from returns the units that end at or after csn.
 func (w *window) from(csn bayou.CSN) []*unit {
-	i, _ := slices.BinarySearchFunc(w.units, csn, func(u *unit, c bayou.CSN) int {
-		return cmp.Compare(u.block.Last(), c)
-	})
+	i, _ := slices.BinarySearchFunc(w.units, csn, func(u *unit, c bayou.CSN) int { return cmp.Compare(u.last, c) })
 	return w.units[i:]
 }
 
@@ -103,13 +100,13 @@ func (w *window) after(csn bayou.CSN) []*unit { return slices.Clone(w.from(csn +
 
 // find returns the unit that holds csn, or nil.
 func (w *window) find(csn bayou.CSN) *unit {
-	if units := w.from(csn); len(units) > 0 && units[0].block.First <= csn {
+	if units := w.from(csn); len(units) > 0 && units[0].first <= csn {
 		return units[0]
 	}
 	return nil
 }
 
-// A cache holds the units last read from disk, the most recent first. They are looked up
+// A cache holds the units last decoded, the most recent first. They are looked up
 // by any CSN in them, which rules out a map.
 type cache []cached
 
@@ -120,7 +117,7 @@ type cached struct {
 
 func (c cache) find(prefix byte, csn bayou.CSN) *unit {
 	for i, e := range c {
-		if e.prefix == prefix && e.block.First <= csn && csn <= e.block.Last() {
+		if e.prefix == prefix && e.first <= csn && csn <= e.last {
 			copy(c[1:], c[:i])
 			c[0] = e
 			return e.unit

@@ -55,12 +55,19 @@ func readWriteRows(rows string) ([]*bayou.Write, error) {
 }
 
 func appendBlockRows(rows []byte, b bayou.Block) []byte {
-	rows = binary.AppendUvarint(rows, uint64(b.First))
-	rows = b.Seal.Append(append(rows, b.Digest[:]...))
-	rows = binary.AppendUvarint(rows, uint64(len(b.Entries)))
-	names := nameWriter{numbers: map[bayou.Stream]int{}}
-	for i := range b.Entries {
-		e := &b.Entries[i]
+	var names nameWriter
+	rows = appendBlockHead(rows, b.First, len(b.Entries), b.Digest, b.Seal)
+	return appendPrints(appendEntryRows(rows, &names, b.Entries), b.Entries)
+}
+
+func appendBlockHead(rows []byte, first bayou.CSN, count int, digest bayou.Digest, seal bayou.Seal) []byte {
+	rows = binary.AppendUvarint(rows, uint64(first))
+	return binary.AppendUvarint(seal.Append(append(rows, digest[:]...)), uint64(count))
+}
+
+func appendEntryRows(rows []byte, names *nameWriter, entries []bayou.Entry) []byte {
+	for i := range entries {
+		e := &entries[i]
 		rows = append(rows, byte(e.Form))
 		rows = names.append(rows, e.Name)
 		rows = appendText(rows, e.Verdict)
@@ -69,8 +76,13 @@ func appendBlockRows(rows []byte, b bayou.Block) []byte {
 			rows = appendText(rows, e.Body)
 		}
 	}
-	for i := range b.Entries { // apart, or their noise would spoil the code for all other bytes
-		if e := &b.Entries[i]; e.Form == bayou.Trimmed {
+	return rows
+}
+
+// appendPrints keeps prints apart, or their noise would spoil the code for all other bytes.
+func appendPrints(rows []byte, entries []bayou.Entry) []byte {
+	for i := range entries {
+		if e := &entries[i]; e.Form == bayou.Trimmed {
 			rows = binary.BigEndian.AppendUint32(rows, e.Print)
 		}
 	}
@@ -134,6 +146,9 @@ func (w *nameWriter) append(rows []byte, name bayou.Name) []byte {
 	if n := w.numbers[name.Stream]; n > 0 && w.seqs[n-1]+1 == name.Seq {
 		w.seqs[n-1]++
 		return binary.AppendUvarint(rows, uint64(n))
+	}
+	if w.numbers == nil {
+		w.numbers = map[bayou.Stream]int{}
 	}
 	w.seqs = append(w.seqs, name.Seq)
 	w.numbers[name.Stream] = len(w.seqs)

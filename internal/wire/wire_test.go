@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -120,6 +121,19 @@ func TestPackedBlocksAreForwardedAsTheyAre(t *testing.T) {
 	}
 	if b, err := UnpackBlock(PackBlock(someBlock(1, 2, bayou.Full, bayou.Notice))); err != nil || b.Packed != nil {
 		t.Errorf("a block with notices came with Packed %x, %v", b.Packed, err)
+	}
+}
+
+func TestAGatheredBlockIsPackedLikeAWholeOne(t *testing.T) {
+	b, g := someBlock(1, 1000, bayou.Trimmed), new(Gatherer)
+	for range 2 {
+		for entries := range slices.Chunk(b.Entries, 77) {
+			g.Add(entries)
+		}
+		if !bytes.Equal(g.Pack(b.First, b.Digest, b.Seal), PackBlock(b)) {
+			t.Fatal("the packed forms differ")
+		}
+		g = g.Next()
 	}
 }
 
