@@ -43,10 +43,13 @@ type area struct {
 	centre vector
 	radius distance
 	kind   string
+	window Window
+	self   key            // whose slots counted as free
 	anchor resourceNumber // whose position was the centre
+	found  resourceNumber
 }
 
-const noAnchor resourceNumber = math.MaxUint32
+const noResource resourceNumber = math.MaxUint32
 
 // repeated gives the outcome of a write whose id is taken, by the prints of the two.
 func repeated(first, print uint32) Outcome {

@@ -186,10 +186,15 @@ func (l *Layer) holdsAt(p Position, n resourceNumber, w Window, yield func(h hol
 	}
 }
 
-// holder implements scene. One hold is enough to fail a check, so a failed check depends
-// on that hold alone, and is marked with the first minute that the two share.
+// holder implements scene.
 func (l *Layer) holder(n resourceNumber, w Window, self key) key {
-	tw, holder := l.executing, noKey
+	return l.holderFor(l.executing, n, w, self)
+}
+
+// holderFor makes a check on behalf of a write. One hold is enough to fail it, so a failed
+// check depends on that hold alone, and is marked with the first minute that the two share.
+func (l *Layer) holderFor(tw *tentativeWrite, n resourceNumber, w Window, self key) key {
+	holder := noKey
 	l.holdsAt(tw.at, n, w, func(h hold, _ bool) bool {
 		if h.booking != self {
 			holder, w.Start = h.booking, max(w.Start, h.Start)

@@ -19,8 +19,19 @@ type writePage struct {
 
 type writeSearch struct {
 	area
-	write *tentativeWrite
+	write  *tentativeWrite
+	passed int // resources that have been put into the area since, and found held
 }
+
+const (
+	// passedMax bounds the marks, and the work, that a search gains without running again.
+	passedMax = 32
+	// workPerPassMax is the most that a merge spends on a resource that is held.
+	workPerPassMax = workPerCheck + TagsMax*(1+TagsMax/tagPairsPerWork)
+
+	// everywhere is the radius of a search that depends on every resource of its kind.
+	everywhere distance = math.MaxUint64
+)
 
 func (l *Layer) enpage(tw *tentativeWrite) {
 	if len(l.pages) == 0 || l.pages[len(l.pages)-1].added == writesPerPage {
@@ -47,16 +58,16 @@ func (l *Layer) unpage(tw *tentativeWrite) {
 // keepSearches records the areas that the execution has searched.
 //
 // A resource outside an area can't change what is found, but it can widen the sweep, and
-// so the work. If the widest sweeps that the fleet allows might use up the budget, the
-// verdict depends on every resource of the kind.
+// so the work. So can one that is held. If the most that they may add would use up the
+// budget, the verdict depends on every resource of the kind.
 func (l *Layer) keepSearches(tw *tentativeWrite) {
 	m := &l.merge
-	nearLimit := m.work+len(m.searched)*(1+l.sizeBound/placesPerWork) > m.budget
+	nearLimit := m.work+len(m.searched)*(1+l.sizeBound/placesPerWork+passedMax*workPerPassMax) > m.budget
 	for _, a := range m.searched {
 		if nearLimit {
-			a.radius = math.MaxUint64
+			a.radius = everywhere
 		}
-		tw.page.searches, tw.searched = append(tw.page.searches, writeSearch{a, tw}), true
+		tw.page.searches, tw.searched = append(tw.page.searches, writeSearch{area: a, write: tw}), true
 	}
 }
 
@@ -67,8 +78,8 @@ func (l *Layer) dropSearches(tw *tentativeWrite) {
 	}
 }
 
-// touchSearches touches the writes that searched round a resource, or as far as either
-// of its versions.
+// touchSearches touches the writes whose searches may end otherwise, now that a resource has
+// another version. A search that had turned the old one down doesn't miss it.
 func (l *Layer) touchSearches(n resourceNumber, seen stretch, was, is *member) {
 	moved := was == nil || is == nil || was.At != is.At
 	l.steps += len(l.pages)
@@ -78,11 +89,24 @@ func (l *Layer) touchSearches(n resourceNumber, seen stretch, was, is *member) {
 		}
 		l.steps += len(p.searches)
 		for i := range p.searches {
-			s := &p.searches[i]
-			if (moved && s.anchor == n || s.reaches(was) || s.reaches(is)) && seen.has(s.write.at) {
-				l.touch(s.write)
+			switch s := &p.searches[i]; {
+			case moved && s.anchor == n || s.found == n || s.radius == everywhere && (s.reaches(was) || s.reaches(is)):
+				if seen.has(s.write.at) {
+					l.touch(s.write)
+				}
+			case s.reaches(is) && s.write.queued == 0 && seen.has(s.write.at):
+				l.consider(s, n)
 			}
 		}
+	}
+}
+
+// consider shows a search a resource that has been put into its area. The resources that move
+// most are the busiest, and one check is much cheaper than the whole merge.
+func (l *Layer) consider(s *writeSearch, n resourceNumber) {
+	l.steps += workPerCheck * stepsPerWork
+	if s.passed++; s.passed > passedMax || l.holderFor(s.write, n, s.window, s.self) == noKey {
+		l.touch(s.write)
 	}
 }
 

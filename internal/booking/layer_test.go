@@ -165,6 +165,40 @@ func TestLayerRedoesOnlyWhatWasTouched(t *testing.T) {
 	}
 }
 
+func TestASearchPassesOverHeldResourcesThatMove(t *testing.T) {
+	p := newPair()
+	commit := func(id string, r Request) (redone int) {
+		p.commit(t, id, r.Encode(), 1)
+		defer p.compare(t, nil)
+		return p.clean()
+	}
+	move := func(id string, lat float64) int {
+		return commit(fmt.Sprint("put:", p.commits), putAt(id, "tender", lat, -121))
+	}
+	book := func(resource string, fallbacks ...Fallback) Request {
+		return Request{Op: Book, By: dispatcher, Needs: []Need{{resource, Window{0, 60}, fallbacks}}}
+	}
+	move("wanted", 44)
+	move("free", 44.01)
+	move("held", 44.02)
+	commit("first", book("wanted"))
+	commit("second", book("held"))
+	p.add(1, "search", book("wanted", Fallback{Kind: "tender", WithinM: 20_000}))
+
+	equal(t, "redone as it comes nearer", move("held", 44.005), 0)
+	equal(t, "redone as it leaves", move("held", 44.02), 0)
+	redone := 0
+	for i := range passedMax {
+		redone += move("held", 44.001+0.001*float64(i%2))
+	}
+	equal(t, "redone to shed its marks", redone, 1)
+	equal(t, "redone as the one that it took moves", move("free", 44.003), 1)
+	move("held", 44.02)
+	equal(t, "redone as the one that it took moves again", move("free", 44.01), 1)
+	equal(t, "redone as it comes back", move("held", 44.005), 0)
+	equal(t, "redone as it becomes free", commit("cancel", Request{Op: Cancel, By: dispatcher, Booking: "second"}), 1)
+}
+
 // Resources far out of reach, but at the same latitude, add to a search's work.
 func TestLayerRunsOutOfWorkWherePlainExecutionDoes(t *testing.T) {
 	const searches, margin = NeedsMax * (FallbacksMax - 1), 6

@@ -152,7 +152,7 @@ func (m *merge) clash(n resourceNumber, w Window) Cause {
 
 // search finds the nearest resource that f accepts and that is free for w.
 func (m *merge) search(f *Fallback, wanted string, w Window) (found resourceNumber, ok bool) {
-	a := area{kind: f.Kind, anchor: noAnchor}
+	a := area{kind: f.Kind, window: w, self: m.self, anchor: noResource, found: noResource}
 	if f.Near != nil {
 		a.centre = f.Near.vector()
 	} else if n, member := m.scene.named(wanted); member != nil {
@@ -177,6 +177,9 @@ func (m *merge) search(f *Fallback, wanted string, w Window) (found resourceNumb
 			}
 			ok = m.satisfies(n, where)
 		}
+	}
+	if ok {
+		a.found = found
 	}
 	m.searched = append(m.searched, a)
 	m.work += workPerSearch + m.sweep.width()/placesPerWork
