@@ -74,6 +74,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the target that was missed.
 - [packed-tables](packed-tables.md): calendars and the ledger in as few bits as their numbers need.
 - [applying-a-flood](applying-a-flood.md): what commits cost when they come back to back.
+- [starved-camps](starved-camps.md): why a busy camp that lags fell further behind, and which moves need no replay.
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.
 - [link-emulation](link-emulation.md): a satellite link without root.
 

@@ -97,6 +97,7 @@ A write that runs out of `WorkMax` is rejected, and a search's work counts resou
 latitude that are far outside its sphere. So a write is taken to depend on every resource of the
 kind if the widest possible sweeps could use up its budget. A test moves far resources into the band
 until the verdict turns, and compares with plain execution on the way.
+Most moves [no longer touch a search](starved-camps.md#a-search-passes-over-what-is-held).
 
 ## A camp must rebase in step
 
