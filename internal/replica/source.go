@@ -13,6 +13,9 @@ import (
 const (
 	starveShort = 400 * time.Millisecond
 	starveLong  = 10 * time.Second
+	// starveFlooded applies while a far peer is a whole range ahead. A far source's window takes
+	// some round trips to open to such a flood, and on another link that would begin again.
+	starveFlooded = 2 * time.Second
 )
 
 // chooseSource picks the one link that is asked for commits, so that none comes twice.
@@ -92,7 +95,7 @@ func (r *Replica) sourceUnlessDry(ahead *Link, starved time.Duration) *Link {
 	source, parent := r.route.source, r.route.parent
 	spent := source.greeted && source.status.Commit <= r.head()
 	switch {
-	case ahead != nil && ahead != source && spent && (starved >= starveShort || source != parent):
+	case ahead != nil && ahead != source && spent && (starved >= r.patience(ahead) || source != parent):
 		return ahead
 	case ahead != nil && starved >= starveLong && !r.inLongMessage(source):
 		return r.nextAhead(source)
@@ -110,6 +113,14 @@ func (r *Replica) sourceUnlessDry(ahead *Link, starved time.Duration) *Link {
 // that bytes of one must be coming. Another source would only send the same beside them.
 func (r *Replica) inLongMessage(l *Link) bool {
 	return l.member.Role == wire.Voter && l.greeted && r.cfg.Now()-l.heardAt > r.timing(l).silence
+}
+
+// patience is how long a parent that seems spent may starve this replica while ahead has more.
+func (r *Replica) patience(ahead *Link) time.Duration {
+	if r.route.source.far && ahead.far && ahead.status.Commit > r.head()+bayou.RangeSize {
+		return starveFlooded
+	}
+	return starveShort
 }
 
 func betterSource(l, than *Link, head bayou.CSN) bool {
