@@ -24,7 +24,7 @@ type replicaFlags struct {
 	peerAddress
 	Join         []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
 	Proxy        string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
-	Congestion   string   `default:"auto" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user. The default, auto, is bbr for a backlog and cubic otherwise; system leaves it alone."`
+	Congestion   string   `default:"auto" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user. The default, auto, is bbr without its pauses in live traffic; system leaves it alone."`
 	UplinkKbit   uint32   `placeholder:"N" help:"The rate of this site's uplink, in kbit/s. Knowing it speeds a camp's return over a satellite. Linux only."`
 	DownlinkKbit uint32   `placeholder:"N" help:"The same for its downlink. Voters on Linux then send no faster."`
 	KeepLog      uint32   `placeholder:"N" help:"Keep about this many committed writes in full. Results are always kept."`

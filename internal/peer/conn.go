@@ -45,16 +45,21 @@ type Conn struct {
 	decoder  *wire.Decoder
 	peerKbit uint32
 
-	fetchPrelude func(ticket) ([]byte, error) // nil unless the peer may yet cue one
+	fetchPrelude func(ticket) (*socket, error) // nil unless the peer may yet cue one
 	endFetch     context.CancelFunc
 }
 
 // Encode returns the bytes to Send for these messages. They must be sent, and in order.
-func (c *Conn) Encode(messages []wire.Message) []byte { return encodeFrames(c.encoder, messages) }
+func (c *Conn) Encode(messages []wire.Message) (buf []byte) {
+	for _, m := range messages {
+		buf = appendFrame(buf, c.encoder.Encode(m))
+	}
+	return buf
+}
 
 // Send writes what Encode returned, in one go.
 func (c *Conn) Send(buf []byte) error {
-	c.socket.gears.sending(len(buf), time.Now())
+	c.socket.starter.sending(len(buf), time.Now())
 	_, err := c.tls.Write(buf)
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		return fmt.Errorf("%w: %w", ErrGone, err)
@@ -84,13 +89,6 @@ func (c *Conn) Receive() (wire.Message, int, error) {
 	}
 	m, err := c.decoder.Decode(frame)
 	return m, len(frame), err
-}
-
-func encodeFrames(e *wire.Encoder, messages []wire.Message) (buf []byte) {
-	for _, m := range messages {
-		buf = appendFrame(buf, e.Encode(m))
-	}
-	return buf
 }
 
 func appendFrame(buf, frame []byte) []byte {
@@ -134,7 +132,7 @@ func (c *Conn) Close() error {
 // socket is a connection that fails when it falls silent or stalls.
 type socket struct {
 	net.Conn
-	gears   gearbox
+	starter starter
 	pace    *pace        // nil unless it was dialed by way of the uplink
 	silence atomic.Int64 // a time.Duration
 	unread  []byte       // what Read returns first

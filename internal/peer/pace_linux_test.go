@@ -37,7 +37,7 @@ func TestAPeersDownlinkPacesTheAnswerer(t *testing.T) {
 	voter := dialPreluded(t).voter
 	voter.SetPeerKbit(10_000)
 	var rate int
-	_ = voter.socket.gears.raw.Control(func(fd uintptr) {
+	_ = voter.socket.Conn.(*quietConn).raw.Control(func(fd uintptr) {
 		rate = must(unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE))
 	})
 	if rate != 1_187_500 {

@@ -2,11 +2,11 @@ package peer
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -25,7 +25,10 @@ import (
 // queue behind it, for as long as a thin link or slow start takes. And the answerer need
 // buffer nothing for a stranger: it leaves that connection unread until the cue.
 //
-//	on its own connection:   preludeMark, ticket, one frame with the encrypted frames
+// Each message is encrypted by itself, as a numbered piece, and read as soon as it is there. Read all
+// at once, they would commit in a burst that the other camps' connections take seconds to follow.
+//
+//	on its own connection:   preludeMark, ticket, a frame for each piece, the last with no message
 //	the cue, inside TLS:     an empty frame, ticket, key
 type Prelude struct {
 	conn    net.Conn
@@ -67,9 +70,15 @@ func (t *Transport) DialPrelude(ctx context.Context, addr string) (*Prelude, err
 
 // Encode returns the bytes to Send for all of the prelude's messages.
 func (p *Prelude) Encode(messages []wire.Message) []byte {
-	ticket, sealed := p.cue.ticket(), p.cue.cipher().Seal(nil, nil, encodeFrames(p.encoder, messages), nil)
-	return appendFrame(append([]byte{preludeMark}, ticket[:]...), sealed)
+	ticket, aead := p.cue.ticket(), p.cue.cipher()
+	buf := append([]byte{preludeMark}, ticket[:]...)
+	for i, m := range messages {
+		buf = appendFrame(buf, aead.Seal(nil, nil, appendFrame(nil, p.encoder.Encode(m)), pieceNumber(i)))
+	}
+	return appendFrame(buf, aead.Seal(nil, nil, nil, pieceNumber(len(messages))))
 }
+
+func pieceNumber(i int) []byte { return binary.AppendUvarint(nil, uint64(i)) }
 
 // Send writes what Encode returned.
 func (p *Prelude) Send(buf []byte) error {
@@ -122,30 +131,57 @@ func (c *Conn) followCue() error {
 		return err
 	}
 	makeRoom(c.socket.Conn) // or the link's own slow start would stop while it is left unread
-	frames, err := fetch(cue.ticket())
-	if err == nil {
-		frames, err = cue.cipher().Open(nil, nil, frames, nil)
-	}
+	s, err := fetch(cue.ticket())
 	if err != nil {
 		return fmt.Errorf("prelude: %w", err)
 	}
-	c.in = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(frames), c.in), c.in.Size())
+	pieces := &preludeReader{socket: s, in: bufio.NewReader(s), aead: cue.cipher()}
+	c.in = bufio.NewReaderSize(io.MultiReader(pieces, c.in), c.in.Size())
 	return nil
 }
 
-// fetchPrelude reads the encrypted frames under a ticket, unless ctx ends first.
-func (t *Transport) fetchPrelude(ctx context.Context, at ticket) ([]byte, error) {
+// fetchPrelude waits for the connection under a ticket, and closes it when ctx ends.
+func (t *Transport) fetchPrelude(ctx context.Context, at ticket) (*socket, error) {
 	handover, leave := t.meet(at)
 	defer leave()
 	select {
 	case s := <-handover:
-		defer s.Close()
-		defer context.AfterFunc(ctx, func() { s.Close() })()
+		context.AfterFunc(ctx, func() { s.Close() })
 		s.silence.Store(int64(handshakeMax))
-		return readFrame(bufio.NewReader(s))
+		return s, nil
 	case <-time.After(handshakeMax):
 		return nil, errors.New("it never came")
 	case <-ctx.Done():
 		return nil, net.ErrClosed
 	}
+}
+
+// A preludeReader decrypts a prelude. Only its last piece ends it well: otherwise whoever cut that
+// connection could leave a hole in the link's stream.
+type preludeReader struct {
+	socket *socket
+	in     *bufio.Reader
+	aead   cipher.AEAD
+	pieces int
+	unread []byte
+}
+
+func (r *preludeReader) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 {
+		piece, err := readFrame(r.in)
+		if err == nil {
+			piece, err = r.aead.Open(piece[:0], nil, piece, pieceNumber(r.pieces))
+		}
+		if err != nil {
+			return 0, fmt.Errorf("prelude: %w", err) // wrapped, an EOF is not the end of a MultiReader's part
+		}
+		if len(piece) == 0 {
+			r.socket.Close()
+			return 0, io.EOF
+		}
+		r.pieces, r.unread = r.pieces+1, piece
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
 }

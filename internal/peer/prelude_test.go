@@ -1,10 +1,12 @@
 package peer
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"net"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 
@@ -90,18 +92,52 @@ func TestACueWaitsForItsPrelude(t *testing.T) {
 	p.expect(t, secret, secret)
 }
 
-func TestASpoiltPreludeEndsItsLink(t *testing.T) {
-	for name, spoil := range map[string]func([]byte) []byte{
-		"altered":   func(b []byte) []byte { b[len(b)/2] ^= 1; return b },
-		"cut short": func(b []byte) []byte { return b[:len(b)-1] },
-		"emptied":   func(b []byte) []byte { return appendFrame(b[:1+len(ticket{})], nil) },
+// pieces returns the prelude's head, and its frames: two with a message, and the last.
+func (p preluded) pieces() (head []byte, frames [3][]byte) {
+	const headSize = 1 + len(ticket{})
+	in := bufio.NewReader(bytes.NewReader(p.encoded[headSize:]))
+	for i := range frames {
+		frames[i] = appendFrame(nil, must(readFrame(in)))
+	}
+	return p.encoded[:headSize], frames
+}
+
+func TestAPreludeIsReadAsItArrives(t *testing.T) {
+	p := dialPreluded(t)
+	head, frames := p.pieces()
+	p.send(t, p.camp.Cue(p.prelude))
+	if err := p.prelude.Send(slices.Concat(head, frames[0])); err != nil {
+		t.Fatal(err)
+	}
+	p.expect(t, secret)
+}
+
+func TestASpoiltPreludeEndsItsLinkAtTheFirstBadPiece(t *testing.T) {
+	for name, c := range map[string]struct {
+		good  int
+		spoil func(f [3][]byte) []byte
+	}{
+		"altered":       {0, func(f [3][]byte) []byte { f[0][len(f[0])/2] ^= 1; return slices.Concat(f[:]...) }},
+		"emptied":       {0, func([3][]byte) []byte { return appendFrame(nil, nil) }},
+		"reordered":     {0, func(f [3][]byte) []byte { return slices.Concat(f[1], f[0], f[2]) }},
+		"repeated":      {1, func(f [3][]byte) []byte { return slices.Concat(f[0], f[0], f[2]) }},
+		"ended early":   {1, func(f [3][]byte) []byte { return slices.Concat(f[0], f[2]) }},
+		"cut in one":    {1, func(f [3][]byte) []byte { return slices.Concat(f[0], f[1][:len(f[1])-1]) }},
+		"cut after one": {1, func(f [3][]byte) []byte { return f[0] }},
+		"never ended":   {2, func(f [3][]byte) []byte { return slices.Concat(f[0], f[1]) }},
 	} {
-		p := dialPreluded(t)
-		p.sendPrelude(t, spoil(p.encoded))
-		p.send(t, p.camp.Cue(p.prelude), appendMessage(nil, wire.Status{}))
-		if m, _, err := p.voter.Receive(); err == nil {
-			t.Errorf("%s: got %v", name, m)
-		}
+		t.Run(name, func(t *testing.T) {
+			p := dialPreluded(t)
+			head, frames := p.pieces()
+			p.sendPrelude(t, slices.Concat(head, c.spoil(frames)))
+			p.send(t, p.camp.Cue(p.prelude), appendMessage(nil, wire.Status{}))
+			for range c.good {
+				p.expect(t, secret)
+			}
+			if m, _, err := p.voter.Receive(); err == nil {
+				t.Errorf("got %v", m)
+			}
+		})
 	}
 }
 

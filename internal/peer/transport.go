@@ -88,7 +88,7 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 		return nil, ErrSurplus
 	}
 	defer func() { t.endHandshake(addr, err == nil) }()
-	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion), pace: pace}
+	s := &socket{Conn: quiet(raw), starter: newStarter(raw, t.congestion), pace: pace}
 	conn := tls.Client(s, t.client)
 	if err := handshake(ctx, s, conn); err != nil {
 		return nil, err
@@ -121,7 +121,7 @@ func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn 
 // Answer completes a connection that a listener accepted. A guest's it serves to the end,
 // and then returns ErrGuest. A prelude's it keeps for its link, and then returns ErrPrelude.
 func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
-	s := &socket{Conn: quiet(raw), gears: newGearbox(raw, t.congestion)}
+	s := &socket{Conn: quiet(raw), starter: newStarter(raw, t.congestion)}
 	opening, cancel := context.WithTimeout(ctx, handshakeMax)
 	defer cancel()
 	first := make([]byte, 1)
@@ -188,13 +188,13 @@ func (t *Transport) newConn(s *socket, conn *tls.Conn) (*Conn, error) {
 		Name: holder.Name, Role: role, Site: holder.Site, Credential: holder.Credential,
 		socket: s, tls: conn, in: bufio.NewReaderSize(conn, 512),
 		encoder: wire.NewEncoder(), decoder: wire.NewDecoder(),
-		fetchPrelude: func(at ticket) ([]byte, error) { return t.fetchPrelude(open, at) }, endFetch: closed,
+		fetchPrelude: func(at ticket) (*socket, error) { return t.fetchPrelude(open, at) }, endFetch: closed,
 	}, nil
 }
 
 func tuner(congestion string, bytesPerSecond int) func(network, addr string, c syscall.RawConn) error {
 	if cmp.Or(congestion, AutoCongestion) == AutoCongestion {
-		congestion = bulkCongestion
+		congestion = bbr
 	}
 	return func(_, _ string, c syscall.RawConn) error {
 		return c.Control(func(fd uintptr) { tune(fd, congestion, bytesPerSecond) })

@@ -31,13 +31,24 @@ func setCongestion(fd uintptr, name string) {
 	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }
 
-// roundTrips returns the socket's least and its smoothed round trip, or zeros.
-func roundTrips(fd uintptr) (least, present time.Duration) {
+func congestionOf(fd uintptr) string {
+	name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	return name
+}
+
+func pathOf(fd uintptr) path {
+	const (
+		stateOpen       = 0 // TCP_CA_Open: no loss is being repaired
+		measuringWindow = 4 // packets, while BBR measures the round trip
+	)
 	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0, 0
+		return path{}
 	}
-	return time.Duration(info.Min_rtt) * time.Microsecond, time.Duration(info.Rtt) * time.Microsecond
+	return path{
+		least: time.Duration(info.Min_rtt) * time.Microsecond, present: time.Duration(info.Rtt) * time.Microsecond,
+		unsent: int(info.Notsent_bytes), narrowed: info.Ca_state != stateOpen || info.Snd_cwnd <= measuringWindow,
+	}
 }
 
 // makeRoom enlarges the receive buffer. Asking to be woken only for so much does that, and

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"net"
 	"os"
 	"strings"
@@ -37,23 +38,35 @@ func TestCongestionControl(t *testing.T) {
 	}
 }
 
-func TestTheKernelTellsRoundTrips(t *testing.T) {
-	listener, err := Listen("127.0.0.1:0", AutoCongestion)
-	if err != nil {
-		t.Fatal(err)
+// dialTuned returns a socket that a Transport could have dialed, and a way to look at it.
+func dialTuned(t *testing.T, congestion string) (net.Conn, func(func(fd uintptr)) error) {
+	listener := must(Listen("127.0.0.1:0", congestion))
+	conn := must((&net.Dialer{Control: tuner(congestion, 0)}).Dial("tcp", listener.Addr().String()))
+	t.Cleanup(func() { _ = errors.Join(conn.Close(), listener.Close()) })
+	return conn, must(conn.(*net.TCPConn).SyscallConn()).Control
+}
+
+func TestTheKernelTellsOfThePath(t *testing.T) {
+	_, control := dialTuned(t, AutoCongestion)
+	var p path
+	if _ = control(func(fd uintptr) { p = pathOf(fd) }); p.least <= 0 || p.lengthened() || p.narrowed {
+		t.Errorf("after a handshake the path is %+v", p)
 	}
-	defer listener.Close()
-	conn, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	var least, present time.Duration
-	_ = newGearbox(conn, AutoCongestion).raw.Control(func(fd uintptr) { least, present = roundTrips(fd) })
-	if least <= 0 || pathLengthened(least, present) {
-		t.Errorf("after a handshake the least round trip is %v, and the present one %v", least, present)
-	}
-	if !pathLengthened(least, 2*least+600*time.Millisecond) {
+	if p.present = 2*p.least + 600*time.Millisecond; !p.lengthened() {
 		t.Error("a fall back to a satellite goes unnoticed")
+	}
+}
+
+func TestARestartLeavesASocketWithTheControlThatItHad(t *testing.T) {
+	for _, congestion := range []string{AutoCongestion, SystemCongestion, reno} {
+		conn, control := dialTuned(t, congestion)
+		var before, after string
+		_ = control(func(fd uintptr) { before = congestionOf(fd) })
+		s, later := newStarter(conn, congestion), time.Now().Add(restartEvery)
+		s.sending(1, later)
+		_ = control(func(fd uintptr) { after = congestionOf(fd) })
+		if restarted := s.startedAt.Equal(later); after != before || restarted != (congestion == AutoCongestion && before == bbr) {
+			t.Errorf("%s: from %s to %s, restarted: %v", congestion, before, after, restarted)
+		}
 	}
 }

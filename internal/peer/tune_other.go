@@ -2,10 +2,7 @@
 
 package peer
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
 // tune does nothing: only Linux lets a program choose its congestion control.
 func tune(uintptr, string, int) {}
@@ -14,7 +11,9 @@ func unpace(uintptr) {}
 
 func setCongestion(uintptr, string) {}
 
-func roundTrips(uintptr) (least, present time.Duration) { return 0, 0 }
+func congestionOf(uintptr) string { return "" }
+
+func pathOf(uintptr) path { return path{} }
 
 func makeRoom(net.Conn) {}
 

@@ -13,8 +13,8 @@ import (
 // the uplink idle. The shell keeps it unreadable until a link to that voter has opened. From
 // then on it is that link's first early writes.
 //
-// There is one for each backlog. It counts only if all of it arrives, and the link waits behind
-// it, so spells of uplink that were each too short for one would otherwise move nothing.
+// There is one for each backlog. The link waits behind it, and ends if it is cut short, so spells
+// of uplink that were each too short for one would otherwise move little.
 type prelude struct {
 	addr  string
 	until time.Duration // no link takes it after this
