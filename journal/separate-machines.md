@@ -303,7 +303,7 @@ We sampled each second. When the backlog begins to commit, a staying camp's down
 We don't know why it costs more than before, and the voters' layout has changed too.
 
 The 4,714 ms had a further cause. Both staying servers turned to their standby voter about 5 s in, and then got no commits for 1 to 3 s, with their links nearly idle and their VMs about a third busy.
-Servers changed voter in other runs too, at no such cost. We have not traced it or changed anything.
+Servers changed voter in other runs too, at no such cost. Both have [since been traced](staying-camps.md).
 
 ### 600 replicas on 23 machines
 
