@@ -36,7 +36,7 @@ func InspectPebble(files vfs.FS, dir string, check func(KV) error) error {
 // FlushMemtable moves all that is in the write-ahead log into a table.
 func (kv *pebbleKV) FlushMemtable() error { return kv.guard.do(kv.db.Flush) }
 
-// InMemory returns the number of entries that h's windows hold, and how many of them are decoded.
+// InMemory returns the number of entries that h holds, and how many of them are decoded.
 func (h *History) InMemory() (all, decoded int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -44,6 +44,12 @@ func (h *History) InMemory() (all, decoded int) {
 	for _, u := range slices.Concat(h.log.units, h.ranges.units) {
 		if all += int(u.last - u.first + 1); u.block != nil {
 			decoded += len(u.block.Entries)
+		}
+	}
+	for _, c := range h.cache {
+		decoded += len(c.block.Entries)
+		if c.prefix == logPrefix && h.log.find(c.first) == nil || c.prefix == rangePrefix && h.ranges.find(c.first) == nil {
+			all += len(c.block.Entries)
 		}
 	}
 	return all, decoded

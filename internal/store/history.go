@@ -158,7 +158,13 @@ func (h *History) evict() {
 	h.log.dropWhile(func(u *unit) bool {
 		return u.last <= wholeRanges(h.truncated) || u.last <= h.durable.last && u.block == nil
 	})
-	h.ranges.dropWhile(func(u *unit) bool { return u.last <= h.durable.last && u.last < wholeRanges(h.last) })
+	h.ranges.dropWhile(func(u *unit) bool {
+		old := u.last <= h.durable.last && u.last < wholeRanges(h.last)
+		if old {
+			h.cache.remove(rangePrefix, u.first) // or whoever follows the log would fill the cache with ranges
+		}
+		return old
+	})
 }
 
 // Truncated returns the highest CSN whose full body is not served.

@@ -129,3 +129,7 @@ func (c cache) find(prefix byte, csn bayou.CSN) *unit {
 func (c *cache) add(prefix byte, u *unit) {
 	*c = slices.Insert((*c)[:min(len(*c), cachedUnitsMax-1)], 0, cached{prefix, u})
 }
+
+func (c *cache) remove(prefix byte, first bayou.CSN) {
+	*c = slices.DeleteFunc(*c, func(e cached) bool { return e.prefix == prefix && e.first == first })
+}
