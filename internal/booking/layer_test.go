@@ -231,4 +231,9 @@ func TestLayerRunsOutOfWorkWherePlainExecutionDoes(t *testing.T) {
 		causes = append(causes, v.Cause)
 	}
 	equal(t, "causes", slices.Compact(causes), []Cause{CauseNoneNearby, CauseTooCostly})
+
+	for i := range 4 * margin { // it turned these down, but would have had work to spare without them
+		put(putAt(fmt.Sprint("D", i), "pump", 44, -100))
+	}
+	p.compare(t, nil)
 }
