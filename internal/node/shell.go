@@ -267,6 +267,7 @@ func (sh *shell) onSignal(s signal, job func() error) {
 const (
 	sliceLong = 25 * time.Millisecond
 	sliceRest = 3
+	sliceMax  = time.Second // any more was a pause of the whole process
 )
 
 func (sh *shell) replay() error {
@@ -278,7 +279,7 @@ func (sh *shell) replay() error {
 		took, heartbeats = time.Since(began), sh.cfg.isVoter() && len(sh.replica.Roster().Voters) > 1
 	})
 	if took >= sliceLong && heartbeats {
-		time.Sleep(sliceRest * took)
+		time.Sleep(sliceRest * min(took, sliceMax))
 	}
 	runtime.Gosched() // let those waiting for the lock have it before the next slice
 	return nil

@@ -14,8 +14,9 @@ import (
 type rebasePace struct {
 	restingSince time.Duration // when the view was last built, or last up to date
 	began, took  time.Duration
-	at           bayou.CSN // the head when the last one began
-	wanted       bool      // a reader is waiting for what a rebase would show
+	beganAwake   time.Duration // by Replica.awake, which is too coarse to serve alone
+	at           bayou.CSN     // the head when the last one began
+	wanted       bool          // a reader is waiting for what a rebase would show
 
 	shrankAt time.Duration // when the tail last lost an eighth of its writes
 	backlog  int           // how many it had then
@@ -59,7 +60,7 @@ func (r *Replica) paceRebase() {
 	}
 	p.watch(now, s.tentative)
 	if inStep := shown < hubAt && hubAt <= r.head(); inStep || p.due(now, s) {
-		p.began, p.at, p.wanted = now, r.head(), false
+		p.began, p.beganAwake, p.at, p.wanted = now, r.awake, r.head(), false
 		applying := r.log.Applying() // which a rebase ends, and links wait for
 		r.log.Rebase()
 		r.effects.Moved = r.effects.Moved || applying || !r.log.Rebasing()
@@ -118,7 +119,7 @@ func (r *Replica) outlook() bayou.Outlook {
 func (r *Replica) Work() {
 	rebasing, applying := r.log.Rebasing(), r.log.Applying()
 	r.effects.Moved = r.log.Work() || applying && !r.log.Applying() || r.effects.Moved // the second is for Admits
-	if rebasing && !r.log.Rebasing() {
-		r.rebase.took = r.cfg.Now() - r.rebase.began
+	if p := &r.rebase; rebasing && !r.log.Rebasing() {
+		p.took = min(r.cfg.Now()-p.began, r.awake-p.beganAwake+planGapMax) // a pause is no work to rest from
 	}
 }

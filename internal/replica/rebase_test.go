@@ -141,3 +141,23 @@ func TestResultsAreShownSoonAfterABacklogCommitsAndAtLittleCost(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnPauseDuringARebaseEarnsNoRest(t *testing.T) {
+	g, l := pinnedLaptop(t)
+	rebasesFor := func(b bayou.Block) bool {
+		g.must(g.Receive(l, wire.Commits{Block: b}))
+		g.now += time.Second
+		_, _ = g.Read(&Session{Commit: g.head()}, Tentative)
+		g.Effects()
+		return g.log.Rebasing()
+	}
+	if !rebasesFor(oneRange.blocks[0]) {
+		t.Fatal("no rebase began")
+	}
+	for g.now += time.Hour; g.Effects().Work; {
+		g.Work()
+	}
+	if !rebasesFor(oneRange.blocks[1]) {
+		t.Fatalf("a reader must wait while it rests for %v", g.rebase.took)
+	}
+}
