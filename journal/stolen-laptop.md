@@ -131,3 +131,6 @@ We hoped that an answer with the voter's commit and roster could replace all thr
 
 The inquiry that every laptop makes each 3 hours now also bounds how long a thief can keep it on old results, which nothing did before. No inquiry was added to an idle, honest camp.
 After this, 4,000 seeds with a thief passed, 2,000 from 14,002,001 and 2,000 from 15,000,001. The slowest settled in 81 s.
+
+At first a laptop asked after every hub that it discredited. But an honest hub is silent too while [a range of long notes](uneven-traffic.md) crosses a `thin` link, and each new hub fetched the same range beside it.
+In a camp of ten laptops with no server, all ten ended up on the uplink. Now it asks only after the first, so two liars are still found out, and a third waits for the next inquiry.

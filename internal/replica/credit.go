@@ -85,9 +85,11 @@ func (r *Replica) keepAccounts(now, passed time.Duration) {
 	}
 	for _, l := range r.links {
 		if onCredit(l) && l.dialed != nil && !l.far && r.hubDefaults(l, passed) {
+			// A stolen server's boast must not cost hub after hub, so a voter is asked what the next
+			// one owes. If that defaults too, the uplink is probably slow, and each new hub would slow it more.
+			first := !slices.ContainsFunc(r.links, func(o *Link) bool { return o.discredited })
+			r.route.toldOf, r.inquiries.wanted = 0, first
 			r.discredit(l, "it brings none of the commits that a server has told of")
-			// A stolen server's boast must not cost hub after hub. A voter will say what the next one owes.
-			r.route.toldOf, r.inquiries.wanted = 0, true
 		}
 	}
 	if l := r.route.parent; onCredit(l) && r.parentDefaults(l, passed) {

@@ -98,11 +98,11 @@ func TestVotersThatAreOfNoUseDoNotHoldAnInquiryUp(t *testing.T) {
 // amongLiars runs an idle laptop whose neighbours, when dialled, all say that nothing has
 // happened. Voters answer with their head. It returns those that have been discredited.
 func (g *rig) amongLiars(d time.Duration, head bayou.CSN) (discredited []string) {
-	liars, claim := []string{"liar-1", "liar-2"}, wire.Status{Hops: 2, Ready: true, Primary: office.Name}
+	liars, claim := []string{"liar-1", "liar-2", "liar-3"}, wire.Status{Hops: 2, Ready: true, Primary: office.Name}
 	member := func(name string) wire.Member {
 		return wire.Member{Name: name, Site: "here", Role: wire.Laptop, Addr: name}
 	}
-	g.learn(office, member(liars[0]), member(liars[1]))
+	g.learn(office, member(liars[0]), member(liars[1]), member(liars[2]))
 	for end := g.now + d; g.now < end; g.now += planGapMax {
 		for _, l := range g.links {
 			g.must(g.Receive(l, claim))
@@ -132,6 +132,7 @@ func TestHubsThatHideCommitsAreFoundOutOneAfterAnother(t *testing.T) {
 		want        []string
 	}{
 		"after a server's word":  {1, 1, soon, []string{"liar-1", "liar-2"}},
+		"a slow uplink":          {1, 1, 5 * soon, []string{"liar-1", "liar-2"}}, // which makes honest hubs look the same
 		"a boast costs only one": {endless, 0, 5 * soon, []string{"liar-1"}},
 		"with no visitor":        {0, 1, inquireAnyway + soon, []string{"liar-1", "liar-2"}},
 		"nothing to hide":        {0, 0, inquireAnyway + soon, nil},
