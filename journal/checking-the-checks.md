@@ -140,3 +140,18 @@ We had written that holding up any voter would do it, and that was wrong. The la
 
 The slow case compiles 3,000 conditions of 500 bytes, at about 3 ms each: at the camp to validate them, and then at the primary. On two cores of a busy machine it took 58 s, and passed.
 Compiling is spread over the library's parser (two fifths), type checker and planner. Its newer parser is not offered through its `cel` package. We changed neither the product nor the tests.
+
+## After ba85edf
+
+A reader who had written none of them took the changes to tests since ba85edf, and the new follower. Most were judged by planting bugs under the old check and the new.
+
+| change | verdict |
+|-|-|
+| The follower reads all nine replicas | **It had lost something.** Against stand-in servers with 7 planted bugs the old one caught all, and the new one missed two: voters whose `/v1/log` fails, or stops short, since the camps filled in. The log must now come from the voters again, and the camps are only compared with them. It catches all 7, and the storm passed with it |
+| `TestFollowersNeverTouchTheDiskAndNothingPilesUp` no longer counted the cache | **That hid a regression.** The store held up to 28,160 entries, where the test allows 12,288. It counts the cache again, and the store is fixed |
+| The tests of parked writes let time pass in ticks, and `Bogus` is asked while in touch | As strict. Of 6 planted bugs both versions catch the same 5 |
+| The tests of rebases share a setup; an inquiry's answer has a type of its own | As strict: each catches its planted bug |
+| In the simulation only a voter answers an inquiry, and a failure is reported | By reading: it follows the shell more closely, and no check changed |
+| A spoilt prelude may deliver the pieces before the bad one | By reading: the three old cases remain, with five more, and each states how many pieces may pass |
+
+Searches that a move no longer reruns agreed with plain execution over 12,000 seeds. Of 5 bugs planted there the tests missed two, both near the budget of work. One is now caught. The margin for resources that a search has passed over is still untested.
