@@ -1,10 +1,43 @@
 # A restart during a return
 
 With `settle --crash-server` the returning camp refused 12 of 249 reads, and its acknowledgements took 491 ms at p99.
-The restarted server holds reads back until it has all that its peers know to be on its way, which is the rest of the return. And its acknowledgements waited for its first replay of the backlog.
+We logged every slow request with what it was waiting for, and every long hold of the lock. **Unless the machine was saturated, nearly all of it happened at the restarted server.**
+We had suspected the laptop that takes the uplink, and sessions that named what only the dead server had. Neither showed on a machine with cores to spare.
 
-It now answers writes `pending` while it replays a long backlog.
+| the server, with 200,000 tentative writes | for about | writes | reads |
+|-|-|-|-|
+| has bound its port, and opens its folder | 0.45 s, inferred from the slowest acknowledgements | wait | wait |
+| loads its history | 0.5 s | `pending` | wait |
+| moves the writes into its tail, under the lock | 0.15 s | wait | wait |
+| replays them | 0.8 s | **waited for their results; now `pending`** | wait |
+| catches up with all that its peers know to be on its way | the rest of the return | answered | wait 2 s, **and are refused** |
 
-**Built and taken out** (`ab6db5a`): a replica that starts in a camp whose views are pinned waits only for what its neighbours show. But a replica can't tell whether its disk is old, and the rule is
+## Acknowledgements
+
+A replica that is still starting no longer makes a write wait for the replay of more than 32,768 others. Alternating runs of
+`settle --size small --history 300000 --crash-server`, with the logging, on a machine that others were using:
+
+| seed | ack p99 before | after | reads refused before | after | busy cores of 32 |
+|-|-|-|-|-|-|
+| 8306 | 425 | 121 | 14 of 249 | 14 of 247 | 21; 12 |
+| 8307 | 407 | 373 | 13 of 228 | 44 of 422 | 13; **28** |
+| 8308 | 390 | 190 | 9 of 263 | 9 of 261 | 13; 14 |
+
+**That still misses 100 ms.** The twelfth-slowest write decides the figure, and the first and third steps above hold up about a dozen.
+Sizing the tail's index beforehand didn't shorten the third. We weighed binding the port last, so that clients turn to a neighbour at once. But one that has no other replica would then be refused instead of waiting.
+
+## Reads
+
+**Built and taken out** (`ab6db5a`): a replica that starts in a camp whose views are pinned waits only for what its neighbours show.
+
+| seed | reads refused without it | with it | from loaded to serving, s: without | with | busy cores |
+|-|-|-|-|-|-|
+| 8301 | 106 of 757 | 17 of 529 | 15.7 | 1.5 | 32; 29 |
+| 8302 | 18 of 246 | 0 of 247 | 4.4 | 0.8 | 14; 18 |
+| 8303 | 20 of 355 | 7 of 303 | 5.4 | 1.1 | 28; 24 |
+
+But a replica can't tell whether its disk is old, and the rule is
 that it catches up with the peers that it can reach before it answers. That server could reach a voter, and a stolen laptop's word would have been enough to make it serve early.
-So its reads are still refused, with 503, while the camp's laptops answer theirs.
+So its reads are still refused, with 503, while the camp's laptops answer theirs. On a `thin` link that would last minutes, and it holds for a laptop that restarts too.
+
+A laptop's read also waits if its client has just made a write at the server that is loading, which has no links yet. P5 demands that. On a saturated machine some of these were refused, as were reads at laptops that lagged their hub.

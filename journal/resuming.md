@@ -40,6 +40,7 @@ Two drops leave **next to no margin**, and little can be done about it. Of a ret
 | handshakes | about 30 | from a timeline; attempts that another has beaten now skip theirs |
 
 Real TCP goes on sending until its window is full, so a meter on the sender's side of the break would see twice the first line.
+By that meter two drops cost two round trips of a full link, or 16%, whatever the dictionaries do. Only a slower return could get under 10%.
 
 ## Who keeps the uplink
 
@@ -66,6 +67,14 @@ Not built:
 - **Smaller messages** could save 0.5% at most, and would cost bytes in every return.
 - **Queueing less.** What waits in a socket has not crossed the link, and costs nothing when lost. What is in the air can be had only by going slower.
 - **Outlasting a drop.** TCP already does, for 8 s. Beyond that a new connection is sooner than the old one's next retransmission.
+
+## The bytes that a joining laptop seemed to cost
+
+One run of `settle --join` counted 2,977 bytes on the camp's link in 3 s, where an idle link takes 400. We expected a handshake, and logged every dial and every message on a far link.
+The laptop sent nothing out of the camp, and the same seed gave 472 bytes in 3.5 s on a busier machine.
+
+**They were most likely retransmissions on the connections that died at the cut.** Like TCP, the emulator tries one packet again after 0.8, 2.4, 5.6, 12, 24.8 and 50.4 s. In that run the cut came at 5.4 s, and the laptop joined
+from 53.6 to 56.6, so the sixth try fell within the join. Logged in two other runs, that first try after the heal took 2,480 and 1,901 bytes. They come once after an outage, whether or not anybody joins, so we left them.
 
 ## A thin link holds nobody up
 
