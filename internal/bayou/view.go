@@ -97,6 +97,10 @@ func (l *Log[S, L]) Rebase() {
 	}
 }
 
+// Filling reports whether readers are pinned to a view that has yet to be built. Each call of
+// Tentative then costs a slice of replay.
+func (l *Log[S, L]) Filling() bool { return l.pinned != nil && !l.pinned.filled }
+
 // Rebasing reports whether a Rebase is under way.
 func (l *Log[S, L]) Rebasing() bool { return l.next != nil }
 

@@ -31,6 +31,9 @@ func (r *Replica) checkReady() {
 	if !informed && !r.givenUpLooking() {
 		return
 	}
+	if r.log.Filling() {
+		return // this follows every call, so it must leave a long replay to Work
+	}
 	if _, ok := r.log.Tentative(); !ok || !r.savedWhatItFetched() {
 		return
 	}

@@ -51,6 +51,21 @@ func TestStartDuringAReturnServesNoReadsThoughItsNeighboursDo(t *testing.T) {
 	}
 }
 
+func TestCallsDuringTheFirstReplayDoNoneOfIt(t *testing.T) {
+	g := startedWithBacklog(t, 5*bayou.RangeSize)
+	g.hear(server, wire.Status{Commit: g.head(), Hops: 2, Primary: office.Name, Ready: true})
+	before := g.log.Counters().Executions
+	if g.pass(time.Second, nil); g.log.Counters().Executions != before {
+		t.Error("every call holds the lock for a slice of replay")
+	}
+	for g.Effects().Work {
+		g.Work()
+	}
+	if g.pass(planEvery, nil); !g.ready {
+		t.Error("the replay is over, and it serves nothing")
+	}
+}
+
 func TestAcknowledgementAwaitsTheFirstReplayOfAShortBacklogOnly(t *testing.T) {
 	for writes, want := range map[int]bool{firstReplayAwaitedMax - 1: true, firstReplayAwaitedMax: false} {
 		g := startedWithBacklog(t, writes)
