@@ -11,7 +11,7 @@ import (
 )
 
 // Version numbers the encodings. It leads every Hello and every packed form.
-const Version = 3
+const Version = 4
 
 // FrameMax is the size of the largest frame.
 const FrameMax = blockRowsMax + 64
