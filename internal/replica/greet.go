@@ -60,6 +60,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	}
 
 	l.member, l.greeted, l.tips = hello.Self, true, hello.Tips
+	l.greetedAfter = r.cfg.Now() - l.opened
 	l.far = !local && !r.inGroup(l)
 	if l.dialed == nil {
 		l.tooEarly = l.helloCommit < hello.Commit

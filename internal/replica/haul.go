@@ -20,6 +20,11 @@ const (
 	// yieldLostMax applies while no neighbour offers a way to the primary. A real hauler soon
 	// does, and is then on credit as the parent. A false one could waste every short spell of uplink.
 	yieldLostMax = 3 * time.Second
+
+	// A hauler gives a voter's link up after haulSilence and haulSilenceTrips round trips. That
+	// leaves a heartbeat time to be sent again, and a slow link all its usual patience.
+	haulSilence      = 4 * time.Second
+	haulSilenceTrips = 8
 )
 
 func (r *Replica) watchHauls(now time.Duration) {
@@ -48,6 +53,15 @@ func (r *Replica) watchHauls(now time.Duration) {
 func (r *Replica) hauling() bool {
 	t := &r.route
 	return t.source != nil && t.source.far && (t.source == t.parent || !t.source.answered) && r.cfg.Now() < t.haulingUntil
+}
+
+// uplinkSilence is how long a far link may be silent. TCP doubles its wait all through a drop,
+// and would then sit out much of a short spell. Where a new link is cheap, a hauler makes one.
+func (r *Replica) uplinkSilence(l *Link) time.Duration {
+	if l.member.Role != wire.Voter || r.cfg.Now() >= r.route.haulingUntil {
+		return farTiming.silence
+	}
+	return min(farTiming.silence, haulSilence+haulSilenceTrips*l.greetedAfter)
 }
 
 // haulsBeside reports whether a neighbour other than l hauls. Laptops hear of each other

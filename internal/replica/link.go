@@ -40,6 +40,8 @@ type Link struct {
 	// tooEarly is set if the answerer's Hello has fewer commits than the dialer's. Early
 	// writes may then not follow on from what it holds, and both ends forget them.
 	tooEarly bool
+	// greetedAfter is how long its Hello took to come: for a dialer, a round trip or more.
+	greetedAfter time.Duration
 	// When its last message came, and when it last named another primary.
 	heardAt, newPrimaryAt time.Duration
 	// What it held when the link opened, which a replica that has just started waits for.

@@ -8,6 +8,9 @@ import (
 
 const (
 	offerWritesMax = 2048
+	// offerBytesMax is about one run of the longest notes. A message counts only when all of it
+	// has arrived, so a longer one might never fit into a short spell of uplink.
+	offerBytesMax = 256 << 10
 	// relayWritesMax is for a far peer that is no voter, and so needs every signature. That many
 	// hold an uplink about as long as offerWritesMax toward a voter.
 	relayWritesMax = offerWritesMax / 8
@@ -16,7 +19,8 @@ const (
 	earlyWritesMax = 6 * offerWritesMax
 
 	// After uploadForgotten without a link, what was offered on the last one most likely went
-	// into the cut, and early writes are worth sending again.
+	// into the cut, and early writes are worth sending again. But a replica that has not caught
+	// up has yet to hear of all that did arrive.
 	uploadForgotten = 15 * time.Second
 
 	// spreadAfter is how long the primary is out of reach before tentative writes are
@@ -72,7 +76,7 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 		return nil
 	}
 	if l.member.Role != wire.Voter { // which would end the link
-		if parked := r.log.OfferParked(l.peer, offerWritesMax, wire.BatchBytesMax); len(parked) > 0 {
+		if parked := r.log.OfferParked(l.peer, offerWritesMax, offerBytesMax); len(parked) > 0 {
 			return wire.Parked(parked)
 		}
 	}
@@ -83,14 +87,15 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 	if l.far && l.member.Role != wire.Voter {
 		writesMax = relayWritesMax
 	}
-	writes := r.log.Offer(l.peer, writesMax, wire.BatchBytesMax)
+	writes := r.log.Offer(l.peer, writesMax, offerBytesMax)
+	backlog := len(writes) >= writesMax || isBulk(writes)
 	l.offered += len(writes)
 	if l.answered && l.member.Role == wire.Voter && len(writes) > 0 {
-		r.route.uploading = len(writes) >= offerWritesMax || r.log.Uncommitted() >= earlyWritesMax
+		r.route.uploading = backlog || r.log.Uncommitted() >= earlyWritesMax
 	}
 	l.seenAtOffer = r.log.Counters().TentativeSeen
 	switch gap := r.timing(l).offerGap; {
-	case len(writes) >= writesMax: // a backlog goes on without a pause
+	case backlog: // it goes on without a pause
 	case riding:
 		l.offerAt = now + rideWait
 	case len(writes) > 0 && now-l.offeredAt < 2*gap: // a lone offer needs no timer to end a pause

@@ -85,8 +85,12 @@ func (r *Replica) timing(l *Link) linkTiming {
 	switch {
 	case r.inGroup(l):
 		return groupTiming
-	case l.far || !l.greeted:
+	case !l.greeted:
 		return farTiming
+	case l.far:
+		timing := farTiming
+		timing.silence = r.uplinkSilence(l)
+		return timing
 	}
 	return nearTiming
 }

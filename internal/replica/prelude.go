@@ -26,8 +26,6 @@ const (
 	preludeLasts = 5 * time.Second
 	// preludeOffers and the early writes after them fill a satellite uplink until the voter's answer.
 	preludeOffers = 8
-	// preludeBytesMax keeps a prelude of long writes from outlasting the handshake by much.
-	preludeBytesMax = 2 << 20
 )
 
 // preludeDue reports whether there is a backlog of which the voters can have had nothing lately.
@@ -48,7 +46,7 @@ func (r *Replica) Prelude(target partner.Target) (messages []wire.Message) {
 	peer.Reached(r.head()) // a guess, as for all early writes
 	r.route.prelude = &prelude{addr: target.Addr, until: r.cfg.Now() + preludeLasts, peer: peer}
 	for range preludeOffers {
-		if writes := r.log.Offer(peer, offerWritesMax, preludeBytesMax/preludeOffers); len(writes) > 0 {
+		if writes := r.log.Offer(peer, offerWritesMax, offerBytesMax); len(writes) > 0 {
 			messages = append(messages, wire.Writes(writes))
 		}
 	}

@@ -35,7 +35,7 @@ const (
 	admitBelow = draftedMax
 	// A message that is half full, by either measure, is part of a backlog.
 	bulkWrites = offerWritesMax / 2
-	bulkBytes  = wire.BatchBytesMax / 2
+	bulkBytes  = offerBytesMax / 2
 )
 
 // Admits reports whether the shell should pass a message to Receive now, or wait until

@@ -76,7 +76,7 @@ func (r *Replica) chooseRoute() {
 		t.lost, t.lostAt, t.foundAt = lost, now, r.awake
 		r.effects.Moved = true
 	}
-	t.uploading = t.uploading && t.outOfTouch(now) < uploadForgotten
+	t.uploading = t.uploading && (t.outOfTouch(now) < uploadForgotten || r.head() < t.toldOf)
 	if t.prelude != nil && r.log.Uncommitted() < earlyWritesMax {
 		t.prelude = nil
 	}
