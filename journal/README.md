@@ -77,6 +77,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [starved-camps](starved-camps.md): why a busy camp that lags fell further behind, and which moves need no replay.
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.
 - [staying-camps](staying-camps.md): why the other camps waited seconds while one returned; learning a link's rate.
+- [short-spells](short-spells.md): links that come and go or work one way, a server that keeps restarting, a laptop that drives.
 - [link-emulation](link-emulation.md): a satellite link without root.
 
 ## Finding bugs

@@ -80,10 +80,14 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | Of two laptops that hid commits from an idle neighbour, only the first was discredited (P7) | the evidence was dropped with the first, in case it was a boast; see [doubting a hub](stolen-laptop.md#one-way-to-doubt-a-hub) | reading, then `TestHubsThatHideCommitsAreFoundOutOneAfterAnother` | ca9c3c7 |
 | A laptop that had missed 190,000 commits, made one at a time, took 18 s and 221 bytes a write to catch up on a LAN, and not 0.6 s and 20 | each block came alone, with a seal to check; see [a trickle](a-trickle.md) | a run with real processes, then `TestANeighbourThatMissedATrickleGetsItInFewMessages` | c743d9b |
 | Six camps that returned with long notes held an office's bookings up for 11 s, and took a voter to 900 MB | a voter knew a backlog by its count of writes alone | review, a run with real processes, then `TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes` | 84a8c4d |
+| In short spells of uplink, a backlog of long writes never went up: none of 20,000 in five spells of 5 s on `geo` | a message could be a megabyte, and while the camp was catching up each link began with writes that the voter had; see [short spells](short-spells.md) | a run with real processes, then `TestLongWritesGoUpInShortMessagesWithoutAPause` and `TestUploadDoesNotStartOverInEachSpellOfADownload` | e6455b1 |
+| A return on a `leo` link that was up for 3 s and down for 5 moved at a tenth of the link's rate | the old connection sat out each spell in TCP's back-off, and was never silent for long enough to be given up | a run with real processes, then `TestAHaulerSoonGivesUpASilentLinkIfANewOneIsCheap` | e6455b1 |
 
 ## Known, and not fixed
 
 - A range can't be resumed. One of 4,096 long notes is 3 MB or more, and a camp catches up only in spells of uplink that are long enough for that: over a minute on `thin`.
+  With the server dead, a neighbour also discredits the silent hub, and fetches the same ranges over the same uplink: 344 s against 171. [Remedies that we weighed](short-spells.md#long-ranges-two-cases-that-stay).
+- Long writes go up in messages of about 256 KiB, and `geo` spells of 3 s can be too short for one.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
