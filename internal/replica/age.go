@@ -12,7 +12,7 @@ type lastTouch struct {
 	wokeAt   time.Duration // from the last suspend, which links from before take a while to notice
 }
 
-// touchNotedEvery is how much too high the age can be after a power cut.
+// touchNotedEvery is how much too high the age can be after a power cut, unless the disk was full.
 const touchNotedEvery = time.Minute
 
 func (r *Replica) watchTouch(now time.Duration) {
@@ -25,7 +25,8 @@ func (r *Replica) watchTouch(now time.Duration) {
 	if !lost && (now-t.wokeAt > silence || parent != nil && parent.opened >= t.wokeAt) {
 		t.at = wall
 	}
-	if t.at != t.noted && (lost || (time.Duration(t.at-t.noted)*time.Second).Abs() >= touchNotedEvery) {
+	due := t.at != t.noted && (lost || (time.Duration(t.at-t.noted)*time.Second).Abs() >= touchNotedEvery)
+	if due && r.space != Full { // a failed sync would stop the replica
 		t.noted = t.at
 		r.saveNote(noteTouch, t.at)
 	}

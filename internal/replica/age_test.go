@@ -39,3 +39,16 @@ func TestAgeOutlastsRestartsAndSuspends(t *testing.T) {
 	g.restart()
 	expect("after a power cut", night, touchNotedEvery)
 }
+
+// A sync that fails stops the replica, which could have gone on serving reads.
+func TestAgeIsNotNotedOnAFullDisk(t *testing.T) {
+	g := newLaptop(t)
+	g.cfg.Wall = func() time.Time { return time.Unix(1e9, 0).Add(g.now) }
+	g.hear(server, wire.Status{Hops: 2, Primary: "office"})
+	g.pass(time.Second, nil)
+	g.SetSpace(Full)
+	before := g.tail.Mark()
+	if g.pass(3*touchNotedEvery, nil); g.tail.Mark() != before {
+		t.Error("it goes on writing")
+	}
+}
