@@ -82,11 +82,16 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | Six camps that returned with long notes held an office's bookings up for 11 s, and took a voter to 900 MB | a voter knew a backlog by its count of writes alone | review, a run with real processes, then `TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes` | 84a8c4d |
 | In short spells of uplink, a backlog of long writes never went up: none of 20,000 in five spells of 5 s on `geo` | a message could be a megabyte, and while the camp was catching up each link began with writes that the voter had; see [short spells](short-spells.md) | a run with real processes, then `TestLongWritesGoUpInShortMessagesWithoutAPause` and `TestUploadDoesNotStartOverInEachSpellOfADownload` | e6455b1 |
 | A return on a `leo` link that was up for 3 s and down for 5 moved at a tenth of the link's rate | the old connection sat out each spell in TCP's back-off, and was never silent for long enough to be given up | a run with real processes, then `TestAHaulerSoonGivesUpASilentLinkIfANewOneIsCheap` | e6455b1 |
+| A store that was read just behind its end kept 16,384 more entries decoded than before | ranges that now wait packed were decoded into the cache, and stayed there | [a second reader of its test](checking-the-checks.md#after-ba85edf) | 56b4979 |
+| A replica with a long tail that was paused during a rebase refused reads that needed the next for as long again, and a voter put off its replay for three times the pause | the pause counted as work to rest from | review, then `TestOwnPauseDuringARebaseEarnsNoRest`; the voter's rest by reading alone | fcfda9a |
+| With no server, long notes and a `thin` link, ten idle laptops discredited one another in turn, and after 600 s two had no new commit. They now settle in 508 s | each asked a voter after [every hub](stolen-laptop.md#one-way-to-doubt-a-hub) that it gave up, and each new hub fetched the same range | review, then a run with real processes | ffa12f1 |
+| A replica wrote a note each minute, even to a full disk, where a failed sync would have stopped it | the time of its last contact was saved whatever the space | review, then `TestAgeIsNotNotedOnAFullDisk` | cb5d0e7 |
 
 ## Known, and not fixed
 
 - A range can't be resumed. One of 4,096 long notes is 3 MB or more, and a camp catches up only in spells of uplink that are long enough for that: over a minute on `thin`.
   With the server dead, a neighbour also discredits the silent hub, and fetches the same ranges over the same uplink: 344 s against 171. [Remedies that we weighed](short-spells.md#long-ranges-two-cases-that-stay).
+  If a write is waiting, that goes on until every laptop is a hub: of ten, six had no new commit after 11 minutes.
 - Long writes go up in messages of about 256 KiB, and `geo` spells of 3 s can be too short for one.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
