@@ -99,8 +99,8 @@ func TestARefusedFolderIsLeftUntouched(t *testing.T) {
 				t.Error("set aside a history that is in use")
 			}
 		}},
-		{"another cluster", label(`{"format": 3, "cluster": "sierra", "replica": "voter-1"}`)},
-		{"another replica", label(`{"format": 3, "cluster": "cascades", "replica": "voter-2"}`)},
+		{"another cluster", label(`{"format": 4, "cluster": "sierra", "replica": "voter-1"}`)},
+		{"another replica", label(`{"format": 4, "cluster": "cascades", "replica": "voter-2"}`)},
 		{"format version 99", label(`{"format": 99}`)},
 		{"emberline.json is damaged", label(`{"form`)},
 		{"not an Emberline folder", func(_ *testing.T, dir string) {
@@ -183,7 +183,7 @@ func BenchmarkOpenLongTail(b *testing.B) {
 
 // FuzzLabelAndWitness replaces the two files of a folder that Pebble doesn't read.
 func FuzzLabelAndWitness(f *testing.F) {
-	f.Add([]byte(`{"format":3,"cluster":"c","replica":"r"}`), store.Put(store.WitnessName, make([]byte, 8)).Value)
+	f.Add([]byte(`{"format":4,"cluster":"c","replica":"r"}`), store.Put(store.WitnessName, make([]byte, 8)).Value)
 	f.Fuzz(func(t *testing.T, label, witness []byte) {
 		dir := t.TempDir()
 		check(os.WriteFile(filepath.Join(dir, store.LabelName), label, 0o600))

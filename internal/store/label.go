@@ -10,11 +10,13 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"emberline/internal/wire"
 )
 
 // folderFormat numbers the layout of a folder, its keys and its values. The values are
-// packed forms, so it must also rise whenever wire.Version does.
-const folderFormat = 3
+// packed forms, so it shares the wire's number: raise that to change either.
+const folderFormat = wire.Version
 
 const labelBytesMax = 4 << 10
 
