@@ -8,6 +8,9 @@ import "time"
 type lastTouch struct {
 	at, noted int64 // seconds since 1970; zero if there has been none
 
+	via     *Link         // the parent then, until its loss has been seen
+	heardAt time.Duration // the same moment, by the monotonic clock
+
 	lookedAt int64
 	wokeAt   time.Duration // from the last suspend, which links from before take a while to notice
 }
@@ -23,13 +26,26 @@ func (r *Replica) watchTouch(now time.Duration) {
 	t.lookedAt = wall
 	parent, lost := r.route.parent, r.route.lost
 	if !lost && (now-t.wokeAt > silence || parent != nil && parent.opened >= t.wokeAt) {
-		t.at = wall
+		if t.via, t.heardAt = parent, now; parent != nil {
+			t.heardAt = parent.heardAt
+		}
+		t.at = wall - int64((now-t.heardAt)/time.Second)
+	} else if lost && t.via != nil {
+		t.at, t.via = t.at-int64(t.via.status.Unheard), nil
 	}
 	due := t.at != t.noted && (lost || (time.Duration(t.at-t.noted)*time.Second).Abs() >= touchNotedEvery)
 	if due && r.space != Full { // a failed sync would stop the replica
 		t.noted = t.at
 		r.saveNote(noteTouch, t.at)
 	}
+}
+
+// unheard is how many seconds it took to notice that the primary is out of reach.
+func (r *Replica) unheard() uint8 {
+	if !r.route.lost || r.touch.heardAt == 0 {
+		return 0
+	}
+	return uint8(min(max(r.route.lostAt-r.touch.heardAt, 0), farTiming.silence) / time.Second)
 }
 
 // age is how long the primary has been out of reach, or zero.

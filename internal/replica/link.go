@@ -44,7 +44,8 @@ type Link struct {
 	greetedAfter time.Duration
 	// When its last message came, and when it last named another primary.
 	heardAt, newPrimaryAt time.Duration
-	// What it held when the link opened, which a replica that has just started waits for.
+	// What a replica that has just started waits for: what the peer held when the link opened,
+	// and the commits that it expected then, or when it last found a way to the primary.
 	horizon bayou.CSN
 	tips    []bayou.Name
 	// confirmed is its latest Have. Unlike peer, it leaves out what is only on its way.

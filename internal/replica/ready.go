@@ -22,7 +22,8 @@ func (r *Replica) checkReady() {
 	}
 	informed := r.isVoter() && r.group.Current() && !r.group.Behind()
 	for _, l := range r.links {
-		if l.answered && !r.caughtUpWith(l) && r.mayHoldReads(l) {
+		justReached := l.dialed != nil && !l.answered && !r.seated()
+		if (justReached || l.answered && !r.caughtUpWith(l)) && r.mayHoldReads(l) {
 			return
 		}
 		upstream := l == r.route.parent || (l.dialed != nil && !l.far)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/partner"
 	"emberline/internal/wire"
 )
 
@@ -49,6 +50,43 @@ func TestStartDuringAReturnServesNoReadsThoughItsNeighboursDo(t *testing.T) {
 	if g.finishReplay(); g.ready {
 		t.Error("it has not caught up with a voter that it can reach")
 	}
+}
+
+func TestStartWaitsForWhatANeighbourLearnsOfWhenItFindsThePrimary(t *testing.T) {
+	g := newServerAt(t, oneRange.blocks[0])
+	l := g.hear(neighbour, wire.Status{Commit: g.head(), Hops: partner.NoRoute, Ready: true})
+	g.must(g.Receive(l, wire.Status{Commit: g.head(), Horizon: oneRange.blocks[1].Last(), Hops: 2, Primary: office.Name, Ready: true}))
+	if g.pass(time.Second, nil); g.ready {
+		t.Fatal("it serves reads, and knows that it is behind")
+	}
+	g.must(g.commit(oneRange.blocks[1]))
+	if g.pass(planEvery, nil); !g.ready {
+		t.Error("it has caught up, and serves nothing")
+	}
+}
+
+func TestStartWaitsForAVoterThatItHasJustReached(t *testing.T) {
+	g := newServerAt(t, oneRange.blocks[0])
+	uplink := g.Open(office.Name, office.Role, keyOf(office.Name), &partner.Target{Addr: "office:1", Uplink: true})
+	g.hear(neighbour, wire.Status{Commit: g.head(), Hops: 2, Primary: office.Name, Ready: true})
+	if g.pass(time.Second, nil); g.ready {
+		t.Fatal("it serves reads before the voter has spoken")
+	}
+	g.Close(uplink)
+	if g.pass(planEvery, nil); !g.ready {
+		t.Error("the voter is gone, and it serves nothing")
+	}
+}
+
+var neighbour = wire.Member{Name: "neighbour", Site: "here", Role: wire.Laptop}
+
+// newServerAt returns a camp server that has just started, with one block.
+func newServerAt(t *testing.T, b bayou.Block) *rig {
+	g := newLaptop(t)
+	g.cfg.Self.Role = wire.Camp
+	g.restart()
+	g.must(g.commit(b))
+	return g
 }
 
 func TestCallsDuringTheFirstReplayDoNoneOfIt(t *testing.T) {

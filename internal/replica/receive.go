@@ -72,12 +72,12 @@ func (l *Link) noteStatus(s wire.Status) {
 	if s.Primary != l.status.Primary {
 		l.newPrimaryAt = l.heardAt
 	}
+	if foundPrimary := l.status.Hops >= hopsMax && s.Hops < hopsMax; !l.answered || foundPrimary {
+		l.horizon = max(s.Commit, s.Horizon)
+	}
 	l.status = s
 	l.peer.Reached(s.Commit)
 	l.offering = false // look again: a write may have been waiting for the peer to get that far
-	if !l.answered {
-		l.horizon = max(s.Commit, s.Horizon)
-	}
 }
 
 func (r *Replica) receiveHave(l *Link, have wire.Have) error {

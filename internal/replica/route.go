@@ -187,6 +187,9 @@ func (r *Replica) statusFor(l *Link) wire.Status {
 	if !l.far && l.status.Follow {
 		s.RebasedAt = r.rebasedAt()
 	}
+	if !l.far {
+		s.Unheard = r.unheard()
+	}
 	s.Hauling, s.HaulNearby = !l.far && r.hauling(), !l.far && t.haulsBeside(l)
 	if h := r.horizon(); h > head {
 		s.Horizon = h

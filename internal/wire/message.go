@@ -87,6 +87,7 @@ type Status struct {
 	Hauling    bool      `cbor:"11,keyasint,omitempty"` // a backlog is crossing its uplink; told in its own site only
 	HaulNearby bool      `cbor:"12,keyasint,omitempty"` // another of its neighbours says Hauling
 	Whole      bool      `cbor:"13,keyasint,omitempty"` // send no notices
+	Unheard    uint8     `cbor:"14,keyasint,omitempty"` // seconds of silence before it gave its parent up; told in its own site only
 }
 
 // Have answers Hello.Tips with the highest seq that the sender holds of those streams.
