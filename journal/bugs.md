@@ -86,6 +86,8 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A replica with a long tail that was paused during a rebase refused reads that needed the next for as long again, and a voter put off its replay for three times the pause | the pause counted as work to rest from | review, then `TestOwnPauseDuringARebaseEarnsNoRest`; the voter's rest by reading alone | fcfda9a |
 | With no server, long notes and a `thin` link, ten idle laptops discredited one another in turn, and after 600 s two had no new commit. They now settle in 508 s | each asked a voter after [every hub](stolen-laptop.md#one-way-to-doubt-a-hub) that it gave up, and each new hub fetched the same range | review, then a run with real processes | ffa12f1 |
 | A replica wrote a note each minute, even to a full disk, where a failed sync would have stopped it | the time of its last contact was saved whatever the space | review, then `TestAgeIsNotNotedOnAFullDisk` | cb5d0e7 |
+| A camp server that restarted just as its link returned served reads 300,000 commits behind, in 4 of 12 tries | it waited for what its laptop had when their link opened, and took that laptop's later contact with the primary as proof. Nor did it wait for voters that it had dialed and that were about to speak | the independent check | 7bc7bdf |
+| `out_of_touch_s` was 6 or 7 s too low | it counted from when the link was given up, and not from its last word | the independent check | 7bc7bdf |
 
 ## Known, and not fixed
 
