@@ -39,6 +39,8 @@ type Log[S State[S, L], L Layer] struct {
 	parked  map[Stream][]*Write // by Seq; see parked.go
 	givenUp map[Stream]bool     // of those
 	stirred map[Stream]bool     // of those, the ones that Unpark has yet to look at
+	// lateParkings counts the writes that were parked before others of their stream.
+	lateParkings int
 
 	// Readers see pinned if it is set, and else the head. Follower is nil while they are
 	// pinned, and until one of them looks.

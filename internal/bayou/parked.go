@@ -13,7 +13,7 @@ import (
 //
 // Until then the parked write is in no view. Other writes may depend on it, so they must
 // not reach the primary first; among replicas that are cut off together they may travel,
-// as long as the parked writes go ahead of them.
+// as long as each parked write goes in its turn.
 
 // A parked stream can be given up. Its writes are kept, and still leave by Unpark, but until
 // then they hold nothing back, are not counted and go to no peer.
@@ -27,6 +27,9 @@ func (l *Log[S, L]) Park(writes []*Write) (fresh []*Write) {
 		}
 		for _, w := range l.unparkedEnd(writes[:n]) {
 			if i, known := l.findParked(w.Name); !known && w.Seq > l.Held(w.Stream) && w.Stream != l.own.Stream {
+				if i < len(l.parked[w.Stream]) {
+					l.lateParkings++
+				}
 				l.clock.observe(w.Stamp)
 				l.parked[w.Stream] = slices.Insert(l.parked[w.Stream], i, w)
 				l.stir(w.Stream)
@@ -126,20 +129,72 @@ func (l *Log[S, L]) GivenUp(n Name) *Write {
 	return nil
 }
 
-// OfferParked returns the next parked writes that the peer has not been sent, within the
-// limits, and counts them as sent.
-func (l *Log[S, L]) OfferParked(p *Peer, writesMax, bytesMax int) (offer []*Write) {
+// OfferInTurn is Offer for a peer that takes parked writes too. While some are unsent it returns
+// the next writes in the tentative order, as far as they are all parked or all not; after
+// that, none. A peer that has the missing commits passes a parked write on at once, so
+// it must have all that came before.
+func (l *Log[S, L]) OfferInTurn(p *Peer, writesMax, bytesMax int) (offer []*Write, parked bool) {
 	quota := Quota{Writes: writesMax, Bytes: bytesMax}
-	for run := range l.Parked() {
-		for _, w := range run {
-			if p.parked[w.Name] || w.Seq <= p.held[w.Stream] {
-				continue
-			}
+	if due := l.parkedDue(p, quota); len(due) > 0 {
+		for _, w := range due {
 			if !quota.Admit(w) {
-				return offer
+				break
 			}
-			offer, p.parked[w.Name] = append(offer, w), true
+			offer, p.parked[w.Stream] = append(offer, w), w.Seq
+		}
+		return offer, true
+	}
+	var first *Write
+	for run := range l.unsentParked(p) {
+		if first == nil || run[0].Compare(first) < 0 {
+			first = run[0]
 		}
 	}
-	return offer
+	if first == nil {
+		return nil, false
+	}
+	return l.offerBefore(first, p, quota), false
+}
+
+// parkedDue returns, in order, at least a quota of the unsent parked writes that come before
+// every other that the peer lacks.
+func (l *Log[S, L]) parkedDue(p *Peer, quota Quota) (due []*Write) {
+	if !l.HasParked() {
+		return nil
+	}
+	var end *Write
+	for h := range l.lackedBy(p).inOrder() {
+		end = h.Write
+		break
+	}
+	for run := range l.unsentParked(p) {
+		share := quota
+		for _, w := range run {
+			if end != nil && w.Compare(end) > 0 || !share.Admit(w) {
+				break
+			}
+			due = append(due, w)
+		}
+	}
+	slices.SortFunc(due, (*Write).Compare)
+	return due
+}
+
+// unsentParked yields what the peer lacks of each stream's parked writes, if anything.
+func (l *Log[S, L]) unsentParked(p *Peer) iter.Seq[[]*Write] {
+	return func(yield func([]*Write) bool) {
+		if p.parkedFor != l.lateParkings {
+			p.parked, p.parkedFor = Vector{}, l.lateParkings
+		}
+		for run := range l.Parked() {
+			s := run[0].Stream
+			i, sent := l.findParked(Name{s, max(p.parked[s], p.held[s])})
+			if sent {
+				i++
+			}
+			if i < len(run) && !yield(run[i:]) {
+				return
+			}
+		}
+	}
 }

@@ -14,14 +14,16 @@ import (
 type Peer struct {
 	commit CSN
 	held   Vector
-	parked map[Name]bool // sent while parked here
+
+	parked    Vector // how far each stream's parked writes have been sent
+	parkedFor int    // the log's lateParkings for which that holds
 
 	diverged map[Stream]bool // its version doesn't fit the one here; see Receive
 }
 
 // NewPeer returns a peer that is not known to hold anything.
 func NewPeer() *Peer {
-	return &Peer{held: Vector{}, parked: map[Name]bool{}, diverged: map[Stream]bool{}}
+	return &Peer{held: Vector{}, parked: Vector{}, diverged: map[Stream]bool{}}
 }
 
 // Commit returns the highest CSN that the peer has, or has been sent.
@@ -92,11 +94,17 @@ func (l *Log[S, L]) Answer(p *Peer, tips []Name) []Name {
 // They go in the tentative order and none is ever passed over, so whatever a write's
 // origin had seen reaches the primary before it. The caller sees to parked writes.
 func (l *Log[S, L]) Offer(p *Peer, writesMax, bytesMax int) []*Write {
-	var offer []*Write
-	quota := Quota{Writes: writesMax, Bytes: bytesMax}
-	lacking := l.tail.runs(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
-	for h := range lacking.inOrder() {
-		if !quota.Admit(h.Write) {
+	return l.offerBefore(nil, p, Quota{Writes: writesMax, Bytes: bytesMax})
+}
+
+func (l *Log[S, L]) lackedBy(p *Peer) runs {
+	return l.tail.runs(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
+}
+
+// offerBefore is Offer up to a write, unless that is nil.
+func (l *Log[S, L]) offerBefore(end *Write, p *Peer, quota Quota) (offer []*Write) {
+	for h := range l.lackedBy(p).inOrder() {
+		if end != nil && h.Compare(end) > 0 || !quota.Admit(h.Write) {
 			break
 		}
 		if p.held[h.Stream] < h.Seq-1 && p.commit < l.movedAt[h.Stream] {

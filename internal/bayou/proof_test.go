@@ -32,7 +32,9 @@ func TestNoOfferEndsInsideARun(t *testing.T) {
 	s, to := newSite(1, 1), bayou.NewPeer()
 	s.receive(t, bayou.NewPeer(), run(2, 1, 5, 7), run(3, 1, 1, 7), run(3, 2, 4, 8))
 	s.Park(slices.Concat(run(4, 5, 7, 9), run(4, 8, 8, 9)))
-	got := []int{len(s.Offer(to, 2, 1<<20)), len(s.Offer(to, 9, 1)), len(s.Offer(to, 9, 1)), len(s.OfferParked(to, 1, 1<<20))}
+	got := []int{len(s.Offer(to, 2, 1<<20)), len(s.Offer(to, 9, 1)), len(s.Offer(to, 9, 1))}
+	parked, _ := s.OfferInTurn(to, 1, 1<<20)
+	got = append(got, len(parked))
 	if want := []int{5, 1, 3, 3}; !slices.Equal(got, want) {
 		t.Errorf("offers of %v writes, want %v", got, want)
 	}

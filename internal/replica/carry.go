@@ -30,10 +30,11 @@ func (r *Replica) carriedPositions() (map[string]bayou.CSN, error) {
 
 // A Shipment is what goes into one carried file.
 type Shipment struct {
-	hello          wire.Hello
-	sealers        wire.Sealers
-	commits        CommitsDue
-	parked, writes []*bayou.Write
+	hello   wire.Hello
+	sealers wire.Sealers
+	commits CommitsDue
+	inTurn  []wire.Message // tentative writes, up to the last that is parked
+	writes  []*bayou.Write // the rest
 }
 
 // Ship returns the tentative writes, and the commits after a position: the one given, or else
@@ -56,11 +57,15 @@ func (r *Replica) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 	}
 	peer := bayou.NewPeer()
 	peer.Reached(head.Commit)
+	var inTurn []wire.Message
+	for m := r.offerInTurn(peer, wire.BatchBytesMax); m != nil; m = r.offerInTurn(peer, wire.BatchBytesMax) {
+		inTurn = append(inTurn, m)
+	}
 	return &Shipment{
 		hello:   wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest},
 		sealers: r.sealers.certificates(),
 		commits: CommitsDue{history: r.history, after: from, upTo: head.Commit, bodies: true, far: true},
-		parked:  r.log.OfferParked(peer, math.MaxInt, math.MaxInt),
+		inTurn:  inTurn,
 		writes:  r.log.Offer(peer, math.MaxInt, math.MaxInt),
 	}, nil
 }
@@ -82,8 +87,8 @@ func (s *Shipment) Messages() iter.Seq2[wire.Message, error] {
 			}
 			due.after = last
 		}
-		for batch := range batches(s.parked) {
-			if !yield(wire.Parked(batch), nil) {
+		for _, m := range s.inTurn {
+			if !yield(m, nil) {
 				return
 			}
 		}

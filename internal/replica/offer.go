@@ -76,8 +76,8 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 		return nil
 	}
 	if l.member.Role != wire.Voter { // which would end the link
-		if parked := r.log.OfferParked(l.peer, offerWritesMax, offerBytesMax); len(parked) > 0 {
-			return wire.Parked(parked)
+		if m := r.offerInTurn(l.peer, offerBytesMax); m != nil {
+			return m
 		}
 	}
 	if !l.greeted {

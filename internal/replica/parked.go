@@ -50,6 +50,18 @@ func (r *Replica) receiveParked(writes wire.Parked) error {
 	return nil
 }
 
+// offerInTurn returns the next writes for a peer that has yet to be sent parked ones, or nil.
+func (r *Replica) offerInTurn(p *bayou.Peer, bytesMax int) wire.Message {
+	switch writes, parked := r.log.OfferInTurn(p, offerWritesMax, bytesMax); {
+	case len(writes) == 0:
+		return nil
+	case parked:
+		return wire.Parked(writes)
+	default:
+		return wire.Writes(writes)
+	}
+}
+
 // waitsForParked reports whether a write sent on this link now could commit before a
 // parked write that it depends on.
 func (r *Replica) waitsForParked(l *Link) bool {

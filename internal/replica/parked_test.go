@@ -15,12 +15,17 @@ func (g *rig) offeredOn(l *Link) (ids []string) {
 	for range 4 {
 		g.pass(time.Second, nil)
 		for _, m := range g.Outbox(l).Messages {
-			writes, _ := m.(wire.Writes)
-			parked, _ := m.(wire.Parked)
-			for _, w := range slices.Concat([]*bayou.Write(parked), writes) {
-				ids = append(ids, w.ID)
-			}
+			ids = append(ids, idsIn(m)...)
 		}
+	}
+	return ids
+}
+
+func idsIn(m wire.Message) (ids []string) {
+	writes, _ := m.(wire.Writes)
+	parked, _ := m.(wire.Parked)
+	for _, w := range slices.Concat([]*bayou.Write(parked), writes) {
+		ids = append(ids, w.ID)
 	}
 	return ids
 }
@@ -198,4 +203,33 @@ func (g *rig) restart() {
 	must(g.tail.Flush())
 	g.Replica = must(New(g.cfg, g.tail, g.history))
 	g.must(g.Loaded())
+}
+
+// The receiver may have the missing commits, and passes each message on before it reads the next.
+func TestParkedWritesTravelInTheirTurn(t *testing.T) {
+	write := func(stream bayou.Stream, seq uint64, stamp bayou.Stamp) *bayou.Write {
+		return &bayou.Write{Name: bayou.Name{Stream: stream, Seq: seq}, Stamp: stamp, ID: fmt.Sprint(stamp), Body: cancelBody}
+	}
+	g := newLaptop(t)
+	from := g.greeted(server)
+	g.must(g.Receive(from, wire.Writes{write(7, 1, 10), write(7, 2, 40), write(7, 3, 60)}))
+	g.must(g.Receive(from, wire.Parked{write(8, 5, 30), write(8, 7, 50), write(9, 5, 20)}))
+	want := []string{"10", "20", "30", "40", "50", "60"}
+
+	to := g.greeted(neighbour)
+	if ids := slices.Concat(g.offeredOn(to), g.offeredOn(to)); !slices.Equal(ids, want) {
+		t.Errorf("a link is offered %v", ids)
+	}
+	var carried []string
+	for m, err := range must(g.Ship("", nil)).Messages() {
+		g.must(err)
+		carried = append(carried, idsIn(m)...)
+	}
+	if !slices.Equal(carried, want) {
+		t.Errorf("a file holds %v", carried)
+	}
+	g.must(g.Receive(from, wire.Parked{write(8, 6, 45)}))
+	if ids := g.offeredOn(to); !slices.Contains(ids, "45") {
+		t.Errorf("after a gap among the parked writes was filled, a link is offered %v", ids)
+	}
 }
