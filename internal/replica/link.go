@@ -45,7 +45,7 @@ type Link struct {
 	// When its last message came, and when it last named another primary.
 	heardAt, newPrimaryAt time.Duration
 	// What a replica that has just started waits for: what the peer held when the link opened,
-	// and the commits that it expected then, or when it last found a way to the primary.
+	// and the commits that it expected then, or when it last found the primary or learnt of many more.
 	horizon bayou.CSN
 	tips    []bayou.Name
 	// confirmed is its latest Have. Unlike peer, it leaves out what is only on its way.

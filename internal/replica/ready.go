@@ -22,11 +22,11 @@ func (r *Replica) checkReady() {
 	}
 	informed := r.isVoter() && r.group.Current() && !r.group.Behind()
 	for _, l := range r.links {
-		justReached := l.dialed != nil && !l.answered && !r.seated()
+		justReached := !l.answered && !r.seated()
 		if (justReached || l.answered && !r.caughtUpWith(l)) && r.mayHoldReads(l) {
 			return
 		}
-		upstream := l == r.route.parent || (l.dialed != nil && !l.far)
+		upstream := l == r.route.parent || (l.dialed != nil && !l.far && r.cfg.Self.Role == wire.Laptop)
 		informed = informed || (!r.seated() && l.answered && l.status.Ready && upstream)
 	}
 	if !informed && !r.givenUpLooking() {

@@ -52,16 +52,51 @@ func TestStartDuringAReturnServesNoReadsThoughItsNeighboursDo(t *testing.T) {
 	}
 }
 
-func TestStartWaitsForWhatANeighbourLearnsOfWhenItFindsThePrimary(t *testing.T) {
-	g := newServerAt(t, oneRange.blocks[0])
-	l := g.hear(neighbour, wire.Status{Commit: g.head(), Hops: partner.NoRoute, Ready: true})
-	g.must(g.Receive(l, wire.Status{Commit: g.head(), Horizon: oneRange.blocks[1].Last(), Hops: 2, Primary: office.Name, Ready: true}))
-	if g.pass(time.Second, nil); g.ready {
-		t.Fatal("it serves reads, and knows that it is behind")
+func TestStartWaitsForWhatANeighbourLearnsMeanwhile(t *testing.T) {
+	at, next := oneRange.blocks[0].Last(), oneRange.blocks[1].Last()
+	for name, said := range map[string][]wire.Status{
+		"on finding the primary":   {{Hops: partner.NoRoute, Ready: true}, {Hops: 2, Horizon: next, Ready: true}},
+		"from another parent":      {{Hops: 4, Ready: true}, {Hops: 2, Horizon: endless, Ready: true}},
+		"after a start of its own": {{Hops: partner.NoRoute}, {Hops: 3}, {Hops: 3, Horizon: endless, Ready: true}},
+	} {
+		g := newServerAt(t, oneRange.blocks[0])
+		said[0].Commit = at
+		l := g.hear(neighbour, said[0])
+		for _, s := range said[1:] {
+			s.Commit = at
+			g.must(g.Receive(l, s))
+		}
+		if g.pass(time.Second, nil); g.ready {
+			t.Errorf("%s: it serves reads, and knows that it is behind", name)
+		}
+		g.must(g.commit(oneRange.blocks[1]))
+		if g.pass(planEvery, nil); g.ready != (l.status.Horizon == next) {
+			t.Errorf("%s: with commit %d of %d, ready is %v", name, next, l.status.Horizon, g.ready)
+		}
 	}
-	g.must(g.commit(oneRange.blocks[1]))
-	if g.pass(planEvery, nil); !g.ready {
-		t.Error("it has caught up, and serves nothing")
+}
+
+func TestStartWaitsForAPeerThatHasJustReachedIt(t *testing.T) {
+	g := newServerAt(t, oneRange.blocks[0])
+	g.opened(wire.Hello{Self: server, Commit: endless})
+	g.hear(neighbour, wire.Status{Commit: g.head(), Hops: 2, Ready: true})
+	if g.pass(time.Second, nil); g.ready {
+		t.Error("it serves reads before that peer has answered")
+	}
+}
+
+func TestACutOffLaptopDoesNotEndAServersSearch(t *testing.T) {
+	g := newServerAt(t, oneRange.blocks[0])
+	l := g.Open(neighbour.Name, neighbour.Role, keyOf(neighbour.Name), &partner.Target{Addr: "neighbour:1", Local: true})
+	hello := wire.Hello{Self: neighbour, Commit: g.head(), Digest: g.log.Head().Digest}
+	for _, m := range []wire.Message{hello, wire.Status{Commit: g.head(), Hops: partner.NoRoute, Ready: true}, wire.Have{}} {
+		g.must(g.Receive(l, m))
+	}
+	if g.pass(time.Second, nil); g.ready {
+		t.Fatal("it serves reads before a satellite handshake could have ended")
+	}
+	if g.pass(aloneAfterServer, nil); !g.ready {
+		t.Error("it can reach nobody else, and serves nothing")
 	}
 }
 

@@ -72,8 +72,10 @@ func (l *Link) noteStatus(s wire.Status) {
 	if s.Primary != l.status.Primary {
 		l.newPrimaryAt = l.heardAt
 	}
-	if foundPrimary := l.status.Hops >= hopsMax && s.Hops < hopsMax; !l.answered || foundPrimary {
-		l.horizon = max(s.Commit, s.Horizon)
+	expected, before := max(s.Commit, s.Horizon), max(l.status.Commit, l.status.Horizon)
+	foundPrimary := l.status.Hops >= hopsMax && s.Hops < hopsMax
+	if !l.answered || foundPrimary || expected > before+catchingUpLag {
+		l.horizon = expected
 	}
 	l.status = s
 	l.peer.Reached(s.Commit)
