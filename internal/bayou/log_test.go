@@ -349,8 +349,7 @@ func TestSavedWritesWaitForTheCommitsBeforeThem(t *testing.T) {
 		t.Fatalf("proposed %s ahead of a parked write", taken[0].ID)
 	}
 	neighbour := newSite(3, 1)
-	parked, _ := restarted.OfferInTurn(bayou.NewPeer(), 10, 1<<20)
-	if neighbour.Park(parked); !neighbour.HasParked() {
+	if neighbour.Park(restarted.OfferInTurn(bayou.NewPeer(), 10, 1<<20)[0].Writes); !neighbour.HasParked() {
 		t.Fatal("the parked write did not reach a neighbour")
 	}
 	restarted.commit(t, lost)

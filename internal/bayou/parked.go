@@ -129,72 +129,57 @@ func (l *Log[S, L]) GivenUp(n Name) *Write {
 	return nil
 }
 
-// OfferInTurn is Offer for a peer that takes parked writes too. While some are unsent it returns
-// the next writes in the tentative order, as far as they are all parked or all not; after
-// that, none. A peer that has the missing commits passes a parked write on at once, so
-// it must have all that came before.
-func (l *Log[S, L]) OfferInTurn(p *Peer, writesMax, bytesMax int) (offer []*Write, parked bool) {
-	quota := Quota{Writes: writesMax, Bytes: bytesMax}
-	if due := l.parkedDue(p, quota); len(due) > 0 {
-		for _, w := range due {
-			if !quota.Admit(w) {
-				break
-			}
-			offer, p.parked[w.Stream] = append(offer, w), w.Seq
-		}
-		return offer, true
-	}
-	var first *Write
-	for run := range l.unsentParked(p) {
-		if first == nil || run[0].Compare(first) < 0 {
-			first = run[0]
-		}
-	}
-	if first == nil {
-		return nil, false
-	}
-	return l.offerBefore(first, p, quota), false
+// A Turn is a stretch of the tentative order whose writes are all parked, or all not.
+type Turn struct {
+	Writes []*Write
+	Parked bool
 }
 
-// parkedDue returns, in order, at least a quota of the unsent parked writes that come before
-// every other that the peer lacks.
-func (l *Log[S, L]) parkedDue(p *Peer, quota Quota) (due []*Write) {
-	if !l.HasParked() {
+// OfferInTurn is Offer for a peer that takes parked writes too, for as long as some are unsent.
+// A peer that has the missing commits passes a parked write on at once, so it must have all
+// that came before.
+func (l *Log[S, L]) OfferInTurn(p *Peer, writesMax, bytesMax int) (turns []Turn) {
+	quota := Quota{Writes: writesMax, Bytes: bytesMax}
+	next := l.nextParked(p, quota)
+	left := len(next)
+	if left == 0 {
 		return nil
 	}
-	var end *Write
-	for h := range l.lackedBy(p).inOrder() {
-		end = h.Write
-		break
-	}
-	for run := range l.unsentParked(p) {
-		share := quota
-		for _, w := range run {
-			if end != nil && w.Compare(end) > 0 || !share.Admit(w) {
-				break
-			}
-			due = append(due, w)
+	for h := range append(next, l.lackedBy(p)...).inOrder() {
+		_, parked := l.findParked(h.Name)
+		if left == 0 || !quota.Admit(h.Write) || !parked && l.lacksCommitBefore(p, h.Name) {
+			break
+		}
+		if len(turns) == 0 || turns[len(turns)-1].Parked != parked {
+			turns = append(turns, Turn{Parked: parked})
+		}
+		turn := &turns[len(turns)-1]
+		if turn.Writes = append(turn.Writes, h.Write); parked {
+			p.parked[h.Stream], left = h.Seq, left-1
+		} else {
+			p.held[h.Stream] = h.Seq
 		}
 	}
-	slices.SortFunc(due, (*Write).Compare)
-	return due
+	return turns
 }
 
-// unsentParked yields what the peer lacks of each stream's parked writes, if anything.
-func (l *Log[S, L]) unsentParked(p *Peer) iter.Seq[[]*Write] {
-	return func(yield func([]*Write) bool) {
-		if p.parkedFor != l.lateParkings {
-			p.parked, p.parkedFor = Vector{}, l.lateParkings
+// nextParked returns more than a quota of each stream's unsent parked writes, or all. Each is a
+// run by itself, as they may have holes between them.
+func (l *Log[S, L]) nextParked(p *Peer, quota Quota) (next runs) {
+	if p.parkedFor != l.lateParkings {
+		p.parked, p.parkedFor = Vector{}, l.lateParkings
+	}
+	for run := range l.Parked() {
+		s, share := run[0].Stream, quota
+		i, sent := l.findParked(Name{s, max(p.parked[s], p.held[s])})
+		if sent {
+			i++
 		}
-		for run := range l.Parked() {
-			s := run[0].Stream
-			i, sent := l.findParked(Name{s, max(p.parked[s], p.held[s])})
-			if sent {
-				i++
-			}
-			if i < len(run) && !yield(run[i:]) {
-				return
-			}
+		for more := true; more && i < len(run); i++ {
+			next = append(next, []*held{{Write: run[i]}})
+			falls := i+1 < len(run) && run[i+1].Stamp < run[i].Stamp // only a thief's do
+			more = share.Admit(run[i]) && !falls
 		}
 	}
+	return next
 }

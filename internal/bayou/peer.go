@@ -94,26 +94,25 @@ func (l *Log[S, L]) Answer(p *Peer, tips []Name) []Name {
 // They go in the tentative order and none is ever passed over, so whatever a write's
 // origin had seen reaches the primary before it. The caller sees to parked writes.
 func (l *Log[S, L]) Offer(p *Peer, writesMax, bytesMax int) []*Write {
-	return l.offerBefore(nil, p, Quota{Writes: writesMax, Bytes: bytesMax})
+	var offer []*Write
+	quota := Quota{Writes: writesMax, Bytes: bytesMax}
+	for h := range l.lackedBy(p).inOrder() {
+		if !quota.Admit(h.Write) || l.lacksCommitBefore(p, h.Name) {
+			break
+		}
+		offer = append(offer, h.Write)
+		p.held[h.Stream] = h.Seq
+	}
+	return offer
 }
 
 func (l *Log[S, L]) lackedBy(p *Peer) runs {
 	return l.tail.runs(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
 }
 
-// offerBefore is Offer up to a write, unless that is nil.
-func (l *Log[S, L]) offerBefore(end *Write, p *Peer, quota Quota) (offer []*Write) {
-	for h := range l.lackedBy(p).inOrder() {
-		if end != nil && h.Compare(end) > 0 || !quota.Admit(h.Write) {
-			break
-		}
-		if p.held[h.Stream] < h.Seq-1 && p.commit < l.movedAt[h.Stream] {
-			break // the write before it is a commit that the peer has yet to get
-		}
-		offer = append(offer, h.Write)
-		p.held[h.Stream] = h.Seq
-	}
-	return offer
+// lacksCommitBefore reports whether the write before n is a commit that the peer has yet to get.
+func (l *Log[S, L]) lacksCommitBefore(p *Peer, n Name) bool {
+	return p.held[n.Stream] < n.Seq-1 && p.commit < l.movedAt[n.Stream]
 }
 
 // WithNotices returns b with a commit notice in place of each write that held covers.

@@ -3,6 +3,7 @@ package bayou_test
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,10 +34,33 @@ func TestNoOfferEndsInsideARun(t *testing.T) {
 	s.receive(t, bayou.NewPeer(), run(2, 1, 5, 7), run(3, 1, 1, 7), run(3, 2, 4, 8))
 	s.Park(slices.Concat(run(4, 5, 7, 9), run(4, 8, 8, 9)))
 	got := []int{len(s.Offer(to, 2, 1<<20)), len(s.Offer(to, 9, 1)), len(s.Offer(to, 9, 1))}
-	parked, _ := s.OfferInTurn(to, 1, 1<<20)
-	got = append(got, len(parked))
+	got = append(got, len(s.OfferInTurn(to, 1, 1<<20)[0].Writes))
 	if want := []int{5, 1, 3, 3}; !slices.Equal(got, want) {
 		t.Errorf("offers of %v writes, want %v", got, want)
+	}
+}
+
+func TestParkedWritesAreOfferedOnceAndInOrderAcrossMessages(t *testing.T) {
+	write := func(s bayou.Stream, i, stamp, size int) *bayou.Write {
+		return &bayou.Write{Name: bayou.Name{Stream: s, Seq: uint64(5 + i)}, Stamp: bayou.Stamp(stamp), Body: strings.Repeat("x", size)}
+	}
+	var long, falling []*bayou.Write
+	for i := range 30 {
+		long, falling = append(long, write(8, i, 10+i, 100)), append(falling, write(8, i, 100-i, 1))
+	}
+	for name, want := range map[string][]*bayou.Write{
+		"a short write after long ones": append(long, write(9, 0, 1000, 1)),
+		"a thief's falling stamps":      falling,
+	} {
+		s, to := newSite(1, 1), bayou.NewPeer()
+		s.Park(want)
+		var got []*bayou.Write
+		for turns := s.OfferInTurn(to, 10, 450); turns != nil; turns = s.OfferInTurn(to, 10, 450) {
+			got = append(got, turns[0].Writes...)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: %d writes were offered for %d, or in another order", name, len(got), len(want))
+		}
 	}
 }
 

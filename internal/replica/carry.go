@@ -58,8 +58,9 @@ func (r *Replica) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 	peer := bayou.NewPeer()
 	peer.Reached(head.Commit)
 	var inTurn []wire.Message
-	for m := r.offerInTurn(peer, wire.BatchBytesMax); m != nil; m = r.offerInTurn(peer, wire.BatchBytesMax) {
-		inTurn = append(inTurn, m)
+	for more := true; more; {
+		next := r.offerInTurn(peer, offerWritesMax, wire.BatchBytesMax)
+		inTurn, more = append(inTurn, next...), next != nil
 	}
 	return &Shipment{
 		hello:   wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest},

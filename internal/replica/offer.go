@@ -66,7 +66,7 @@ func (r *Replica) earlyOfferPending() bool {
 }
 
 // offer returns the next tentative writes for a link, or nil if none is to go now.
-func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
+func (r *Replica) offer(l *Link, now time.Duration) []wire.Message {
 	if now < l.offerAt {
 		return nil
 	}
@@ -75,17 +75,17 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 	if l.offering = r.offersTo(l); !l.offering {
 		return nil
 	}
+	writesMax := offerWritesMax
+	if l.far && l.member.Role != wire.Voter {
+		writesMax = relayWritesMax
+	}
 	if l.member.Role != wire.Voter { // which would end the link
-		if m := r.offerInTurn(l.peer, offerBytesMax); m != nil {
-			return m
+		if turns := r.offerInTurn(l.peer, writesMax, offerBytesMax); turns != nil {
+			return turns
 		}
 	}
 	if !l.greeted {
 		l.peer.Reached(l.helloCommit) // a guess, which its Hello may undo
-	}
-	writesMax := offerWritesMax
-	if l.far && l.member.Role != wire.Voter {
-		writesMax = relayWritesMax
 	}
 	writes := r.log.Offer(l.peer, writesMax, offerBytesMax)
 	backlog := len(writes) >= writesMax || isBulk(writes)
@@ -105,5 +105,5 @@ func (r *Replica) offer(l *Link, now time.Duration) wire.Message {
 		return nil
 	}
 	l.offeredAt = now
-	return wire.Writes(writes)
+	return []wire.Message{wire.Writes(writes)}
 }

@@ -175,8 +175,8 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 		if timing.commitGap > 0 && r.head() <= (l.peer.Commit()+1).RangeEnd() {
 			l.commitsAt = now + timing.commitGap
 		}
-	} else if writes := r.offer(l, now); writes != nil {
-		out.Messages = append(out.Messages, writes)
+	} else {
+		out.Messages = append(out.Messages, r.offer(l, now)...)
 	}
 
 	if l.awake = len(out.Messages) > 0 || out.Commits != nil; !l.awake {

@@ -50,16 +50,16 @@ func (r *Replica) receiveParked(writes wire.Parked) error {
 	return nil
 }
 
-// offerInTurn returns the next writes for a peer that has yet to be sent parked ones, or nil.
-func (r *Replica) offerInTurn(p *bayou.Peer, bytesMax int) wire.Message {
-	switch writes, parked := r.log.OfferInTurn(p, offerWritesMax, bytesMax); {
-	case len(writes) == 0:
-		return nil
-	case parked:
-		return wire.Parked(writes)
-	default:
-		return wire.Writes(writes)
+// offerInTurn returns the next writes for a peer that has yet to be sent parked ones.
+func (r *Replica) offerInTurn(p *bayou.Peer, writesMax, bytesMax int) (messages []wire.Message) {
+	for _, turn := range r.log.OfferInTurn(p, writesMax, bytesMax) {
+		if turn.Parked {
+			messages = append(messages, wire.Parked(turn.Writes))
+		} else {
+			messages = append(messages, wire.Writes(turn.Writes))
+		}
 	}
+	return messages
 }
 
 // waitsForParked reports whether a write sent on this link now could commit before a
