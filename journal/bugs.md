@@ -88,6 +88,9 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A replica wrote a note each minute, even to a full disk, where a failed sync would have stopped it | the time of its last contact was saved whatever the space | review, then `TestAgeIsNotNotedOnAFullDisk` | cb5d0e7 |
 | A camp server that restarted just as its link returned served reads 300,000 commits behind, in 4 of 12 tries | it waited for what its laptop had when their link opened, and took that laptop's later contact with the primary as proof. Nor did it wait for voters that it had dialed and that were about to speak | the independent check | 7bc7bdf |
 | `out_of_touch_s` was 6 or 7 s too low | it counted from when the link was given up, and not from its last word | the independent check | 7bc7bdf |
+| A start could still answer early: when a neighbour learnt of many more commits without ever having lost the primary, when a peer had dialed it and not yet answered, or when a server had dialed a cut-off laptop | the first fix followed the one trace, and not the rule | review of that fix | 482882f |
+| A write committed before one that its origin had held (P2) | a laptop that had lost its history sent its parked writes ahead of all others. Its neighbour had the missing commits, and passed them to a voter before it read the next message. We had thought only of what depends on a parked write, and not of what that depends on | simulation seed 23002331 | d8731cd |
+| In the first fix for that, a short write could overtake long ones, and 4,000 writes in 2,000 parked streams took 3.5 s to offer | each stream was cut at the quota by itself, and every change between parked and other writes looked at all streams again. It now takes 4 ms | review of that fix | ea52eb7 |
 
 ## Known, and not fixed
 
