@@ -41,3 +41,15 @@ that it catches up with the peers that it can reach before it answers. That serv
 So its reads are still refused, with 503, while the camp's laptops answer theirs. On a `thin` link that would last minutes, and it holds for a laptop that restarts too.
 
 A laptop's read also waits if its client has just made a write at the server that is loading, which has no links yet. P5 demands that. On a saturated machine some of these were refused, as were reads at laptops that lagged their hub.
+
+## The rule had holes of its own
+
+Having kept the rule, we had it checked: servers were restarted at several moments of a return, and each first read was compared with what the voters had before the start.
+In 4 of 12 tries on `geo` the server answered after 2 s, 300,000 commits behind. The bug was older than any of the above.
+
+A start can't wait for a target that moves 3,000 times a second, so each link fixes one when it opens. The server's link to its laptop had opened while the camp was still cut off.
+Then the laptop found a voter and became the server's parent, and a parent that serves reads counts as proof of having asked. The target was still the old one.
+
+The first fix raised the target when a peer finds the primary. A review found three more ways to the same end, so it now also rises when a peer learns of over 32,768 commits at once, reads wait for
+any peer that has connected and not yet answered, and only a laptop takes a cut-off neighbour's word that there is nobody better. Waiting until the replica is level with its horizon was weighed:
+on a thin link that would add minutes, and under thrash it might never end.
