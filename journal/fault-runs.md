@@ -99,7 +99,7 @@ The four machines repeated this after snapshots were changed, laid out by `ember
 ## The check again, with signatures
 
 A third recorder and judge, again written from the documents alone, after signatures, revocation and changing voters had been added. 36 clients with ten tokens
-sent about 1,500 writes a second on 60 resources. Three tokens were revoked in each run, and on separate machines a laptop too. Every run under faults is here.
+sent about 1,500 writes a second on 60 resources. Three tokens were revoked in each run, and on separate machines a laptop too. Every run under faults is here, but for trials between 6088f8c and ae0db0e.
 
 | commit | run | faults | requests | commits | settled in | violations |
 |-|-|-|-|-|-|-|
@@ -128,6 +128,10 @@ sent about 1,500 writes a second on 60 resources. Three tokens were revoked in e
 | 6088f8c | one machine, five voters that truncate, 150 s, by another person | the same plan | 87,148, and 507s | 231,428 | 0.8 s | 0 |
 | 6088f8c | one machine, `geo`, 120 s, by that person | the same plan | 67,727 | 184,087 | 1.0 s | 0 |
 | 6088f8c | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 72,700 | 199,181 | 2.7 s | 0 |
+| ae0db0e | one machine, five voters that truncate, 150 s | 26, of the same kinds as at 19a6b1d | 86,911, and 507s | 230,425 | 0.7 s | 0 |
+| ae0db0e | one machine, `geo`, 120 s | 38 kills, 12 empty or old disks, and cuts, pauses and handovers | 66,493 | 178,605 | 0.7 s | 0 |
+| ae0db0e | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 73,878 | 199,973 | 1.1 s | 0 |
+| ae0db0e | six machines, 100 s | 6 power cuts, clocks from 1970 to 2046, 3 full disks, 1 partition | 57,226, and 1,232 507s | 150,112 | 6.7 s | 0 |
 
 **The violation.** A camp server accepted a booking under an id that a cancel had taken at an office, and the client waited for the commit. It was told the cancel's
 result as its own, while its booking was logged as `conflict`. With two bookings, a script shows it every time: the loser is told `booked`, with the winner's slots.
@@ -194,5 +198,27 @@ The newer promises held. 24 laptops learnt of their server's revocation within 6
 The broken-off returns logged 318,350 and 506,750 writes once each and in order, and settled in 4.1 and 11.9 s. The smaller script again failed its check of its own aim: one cut came after the return was over.
 
 **A second run at 6088f8c**, by somebody else, had been arranged before those failures were known. With the same scripts and seeds, on a busy machine, all 13 parts passed, and the five voters' record was judged in full.
-Nothing had changed in between, so both failures come and go, and both stand. On six machines the power cuts passed, with 1 write excused with its disk and 147 left on the revoked laptop, and then so did the guide.
+Nothing had changed in between, so both failures came and went, and both stood. On six machines the power cuts passed, with 1 write excused with its disk and 147 left on the revoked laptop, and then so did the guide.
 The run with real clocks and full disks was not repeated, for lack of time.
+
+### At ae0db0e
+
+Somebody new wrote a script for the promises that the documents had gained, from those alone, and tried it at cb5d0e7. **It found two bugs**, both [fixed](bugs.md) in 7bc7bdf.
+
+- **Early reads.** A camp returns with 30,000 writes, having missed 250,000 commits or more, and its server is restarted. Clients without a session then read there, and each answer must include
+  what every voter had before that start. Of 12 servers on `geo`, 4 answered after 2 s, about 300,000 commits behind. All four had kept their own disks, and were level with their laptops.
+  None of 4 on `thin` did. [The cause](restart-during-a-return.md#the-rule-had-holes-of-its-own).
+- **`out_of_touch_s`** was 6 or 7 s too low, where the script allows 6.
+
+The whole check then ran once at ae0db0e, with the same seeds and limits, and the [new follower](checking-the-checks.md#a-log-that-passed-too-quickly). All 17 parts for one machine passed, and so did the guide and both runs on six machines.
+100 writes on three voters and 3 on five were excused with their disks. On six machines none was, and 784 and 2,786 stayed on the revoked laptop. The rest ran on one busy machine:
+
+| | |
+|-|-|
+| 22 servers restarted in mid-return: 13 on their own disks, 5 on old ones, 4 on empty ones | No read came early, and no write was refused or lost. In each run one more server was cut off first, and the judge did see its old answers. |
+| How long those refused reads | 15 to 17 s on `thin`, after up to 110,000 missed commits. On `geo`, after up to 460,000, 50 to 63 s with three labs at once and a load of 72, which settled up to 23.5 s after the last write. That load might have hidden the bug, so the last six ran by themselves: 28 to 31 s. |
+| `out_of_touch_s` after cuts, kills and pauses | 1 s too high, or 21 s at a replica that was killed while in touch. |
+| Writes at a server that starts with 150,000 waiting | 13 of 33 were `pending`. The others were right, and all committed with the expected result. |
+| One session at 13 replicas, each started five times during a cut | Its token grew to 883 bytes, every replica showed it all its writes, and it shrank once they committed. |
+| 20 camp servers revoked at the office | Their 40 laptops learnt of it within 10.0 s, 7.2 s with one voter dead, 8.9 s with two revoked, and 16.9 s with one silent. |
+| The broken-off returns | 317,300 and 505,600 writes, each logged once and in order; settled in 4.0 and 11.8 s. **The smaller script again failed its check of its own aim**: one cut came after the return was over. |
