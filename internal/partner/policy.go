@@ -123,6 +123,9 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 				s.dial(m, redialVoter)
 			}
 		}
+		if d := p.dir; d.outsider && d.isSeated(d.rival) && outOfTouch >= visitAfter {
+			s.dial(d.rival, redialVoter) // the member that has this one's name may be the only voter
+		}
 		return s.Plan
 	}
 

@@ -125,3 +125,16 @@ func TestAMovedLaptopOutdatesWhatOthersRemember(t *testing.T) {
 		t.Error("learnt of another camp's laptop")
 	}
 }
+
+func TestVoterWithTheOnlyMembersNameDialsThatMember(t *testing.T) {
+	member := wire.Member{Name: "voter", Site: "office", Addr: "old:1", Role: wire.Voter}
+	newcomer := member
+	newcomer.Addr = "new:1"
+	dir := NewDirectory(newcomer, nil)
+	dir.Seat([]string{member.Name}, true)
+	dir.Learn([]wire.Member{member})
+	plan := NewPolicy(dir, nil, rand.New(rand.NewPCG(1, 1)), 0).Plan(time.Minute, time.Minute, nil)
+	if want := []Target{{Addr: member.Addr, Local: true}}; !slices.Equal(plan.Dial, want) {
+		t.Errorf("it dials %v", plan.Dial)
+	}
+}
