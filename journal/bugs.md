@@ -91,6 +91,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A start could still answer early: when a neighbour learnt of many more commits without ever having lost the primary, when a peer had dialed it and not yet answered, or when a server had dialed a cut-off laptop | the first fix followed the one trace, and not the rule | review of that fix | 482882f |
 | A write committed before one that its origin had held (P2) | a laptop that had lost its history sent its parked writes ahead of all others. Its neighbour had the missing commits, and passed them to a voter before it read the next message. We had thought only of what depends on a parked write, and not of what that depends on | simulation seed 23002331 | d8731cd |
 | In the first fix for that, a short write could overtake long ones, and 4,000 writes in 2,000 parked streams took 3.5 s to offer | each stream was cut at the quota by itself, and every change between parked and other writes looked at all streams again. It now takes 4 ms | review of that fix | ea52eb7 |
+| A machine enrolled under the name of a cluster's only voter had a link for 50 ms in every 30 s (P7) | a record under a replica's own name is kept apart from those that it dials, so it waited to be dialed | simulation seed 26002332, with a thief | 1ab1759 |
 
 ## Known, and not fixed
 
