@@ -13,6 +13,7 @@ An acknowledged write that never commits is [excused](../docs/promises.md#what-i
 | torture, 30 min, seed 7, on the 8-core VM again | 7518ac1 | 3,000 | 7,938,152 | 1,030 | 0 | 5,845,056 | 209,441 |
 | torture, 30 min, seed 21, with signatures and changes of voters, on the 32-core machine | 69d00d0 | 3,000 | 7,911,873 | 1,046 | 0 | 5,846,261 | 46,401 |
 | torture, 30 min, seed 33, with preludes and inquiries, on the 32-core machine | 19a6b1d | 3,000 | 7,901,187 | 1,025 | 0 | 5,846,022 | 24,474 |
+| torture, 20 min, seed 44, on the 32-core machine, beside other checks | ae0db0e | 3,000 | 5,231,802 | 664 | 0 | 3,873,311 | 37,828 |
 | power loss, 9 min | f687c65 | 2,000 | 1,630,621 | 46 power cuts, 4 partitions | 0 | 1,155,252 | 0 |
 | power loss, 170 s | 1c391bb | 3,000 | 765,042 | 28 power cuts | 0 | 550,145 | 0 |
 | the same without syncs, 30 s | 1c391bb, altered | 3,000 | 136,877 | 2 power cuts | 67,587, as it should | 97,479 | 0 |

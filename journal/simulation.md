@@ -69,6 +69,10 @@ The 600-replica run passed too.
 At 19a6b1d, 50,000 new seeds from 11,000,001 all passed: 1.2 million faults and 74 million commits. The slowest settled in 11 s. Eight runs of 600 replicas, from seed 13,000,001, passed too.
 Of 8,000 seeds with a thief, [one failed](stolen-laptop.md#an-old-roster).
 
+At ff3c4ff one of 5,000 new seeds failed: [parked writes had travelled ahead](bugs.md) of writes that they depended on. That rule is the fix described above, and three sweeps of 50,000 had passed with it since.
+The fault needs a lost history, a neighbour that has the commits, and an offer to a voter between two messages. So a clean sweep of 50,000 says less than we had thought about anything that takes three accidents.
+At ae0db0e, 25,000 new seeds from 25,000,001 all passed, and the slowest settled in 11.25 s. Of 3,000 with a thief one failed P7, for a reason that had nothing to do with him, and 1ab1759 mends it.
+
 ## Can it fail?
 
 Twelve bugs were planted, one at a time, with 300 seeds each. [A later round](planted-bugs.md) put fifteen to every kind of test.
