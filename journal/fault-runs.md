@@ -133,6 +133,8 @@ sent about 1,500 writes a second on 60 resources. Three tokens were revoked in e
 | ae0db0e | one machine, `geo`, 120 s | 38 kills, 12 empty or old disks, and cuts, pauses and handovers | 66,493 | 178,605 | 0.7 s | 0 |
 | ae0db0e | six machines, 130 s | 10 power cuts, 2 partitions, 1 pause, 4 empty or old disks, 2 handovers, 1 interrupted removal | 73,878 | 199,973 | 1.1 s | 0 |
 | ae0db0e | six machines, 100 s | 6 power cuts, clocks from 1970 to 2046, 3 full disks, 1 partition | 57,226, and 1,232 507s | 150,112 | 6.7 s | 0 |
+| f24cbf0 | one machine, five voters that truncate, 150 s | 26, of the same kinds as at 19a6b1d | 92,110, and 507s | 245,739 | 0.9 s | 0 |
+| f24cbf0 | one machine, `geo`, 120 s | 39 kills, 9 cuts, 4 pauses, 13 empty or old disks, 4 handovers | 68,870 | 186,413 | 0.9 s | 0 |
 
 **The violation.** A camp server accepted a booking under an id that a cancel had taken at an office, and the client waited for the commit. It was told the cancel's
 result as its own, while its booking was logged as `conflict`. With two bookings, a script shows it every time: the loser is told `booked`, with the winner's slots.
