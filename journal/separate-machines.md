@@ -353,3 +353,60 @@ In the two-minute run the median laptop took **0.044 cores** (worst 0.095), 120 
 | its disk, MB | 34 | 57 | 125 | 238 | 130 | 204 |
 
 Memory is as before, 28 bytes a live booking and 17 a dead write. Disk is 14 to 18% smaller.
+
+## At ae0db0e
+
+We repeated the main runs after the work on [staying camps](staying-camps.md) and [starved camps](starved-camps.md), again on 23 VMs of 8 cores, with the same delay, rates, flags and histories.
+Every run is shown. All finished and passed their checks, no read was refused, and the logs we kept hold no warning. **The cut office, the lost office, 1,008 replicas and the plot were not repeated.**
+
+### A link for each camp
+
+Each `small` cluster had five VMs: one for its generator, one for its three voters, and one with its own link for each camp. Up to four ran side by side.
+Loss was 0.1% on all three camps' links, from about 2 s before the return, and the drop came after 4.5 MB down.
+
+| `--congestion` | link | `settle_s` | bytes a write, up / down | p99 ms: camp final (2,000) | office final (250) | ack (100) |
+|-|-|-|-|-|-|-|
+| `auto` | clean | 12.1 | 10.4 / 8.7 | 791 | 48 | 24 |
+| `auto` | clean | 12.3 | 10.3 / 8.7 | 774 | 49 | 34 |
+| `auto` | clean | 12.6 | 10.1 / 8.7 | 799 | 67 | 65 |
+| `bbr` | clean | 12.1 | 10.4 / 8.7 | 1,365 | 52 | 14 |
+| `cubic` | clean | 12.1 | 10.4 / 8.7 | 894 | 65 | 15 |
+| `auto`, told no rate | clean | 16.8 | 11.4 / 8.8 | 953 | 125 | 26 |
+| `auto` | loss; no link from 8.6 to 17.1 s | 26.3 | 11.0 / 9.5 | **2,265** | 110 | 42 |
+| `auto` | loss; from 9.1 to 17.1 s | 26.0 | 11.0 / 9.4 | **2,190** | 44 | 32 |
+| `bbr` | loss; from 8.6 to 17.1 s | 26.0 | 10.9 / 8.8 | **2,003** | 66 | 37 |
+| `cubic` | loss; from 23.1 to 31.6 s | 41.4 | 11.8 / 9.3 | **2,211** | 44 | 32 |
+
+`redo_per_write` was 1.1 to 1.3, and the generators were at most 3 ms late at p99. No VM averaged more than 5.1 busy cores, so the link was the limit.
+
+**On a clean link the staying camps now meet their target**, with 0.8 s where they had 2.0 to 4.7, and `settle_s` is as it was.
+**With loss and a drop they still miss it**, in all four runs and by about as much as `auto` did at 19a6b1d (2,156). The one run with a short history that gave [1,329](staying-camps.md#what-we-changed) was not borne out. We have not traced why.
+`auto` also took 6% more bytes down in those runs than before (8.9).
+
+Under `cubic` the lossy download left slow start after about 3 s, presumably on a lost packet, and stayed under 400 KB/s until the drop. Its lossy runs at 69d00d0 and 19a6b1d took 26 to 29 s, so we take them for luck.
+
+### 600 replicas again
+
+The camps were placed as [before](#600-replicas-on-23-machines), but these were other VMs, which differ up to twofold in speed. Figures for 19a6b1d are in brackets.
+
+| `settle` | `settle_s` | `quiet_s` | p99 ms: camp final | office final | ack | `redo_per_write` | a shared VM over 90% busy for |
+|-|-|-|-|-|-|-|-|
+| seed 1 | 23.3 (24.0) | 3.3 (1.9) | **11,538** (11,231) | 164 (149) | 24 (33) | 1.7 (3.3) | 3 to 19 s |
+| seed 2 | 21.0 (20.1) | 1.1 (1.1) | **8,904** (8,245) | 126 (183) | 36 (23) | 1.8 (3.2) | 1 to 17 s |
+| the mass return | 54.4 (52.5) | 1.4 (1.0) | **26,498** (over 30,000) | **1,042** (444) | **233** (141) | 2.7 (17.4) | 20 to 47 s |
+
+**Redo is now within its target, and the median wait has nearly halved, but neither `settle_s` nor the p99 has improved.** A camp's median was 795, 789 and 1,336 ms, against 1,430 for seed 2 and 2,600 in the mass return.
+The shared machines were again the limit: the last to catch up held three camps. The returning camp was done after about 13 s. The staying camp with a VM of its own
+was within 10,000 commits of the voters after 10, 11 and 18 s (6, 11 and 18). So the fall in p99 from 11.0 to 6.7 s that [one starved camp](starved-camps.md) showed did not appear here.
+
+**The offices and acknowledgements were slower in the mass return.** The primary shared its VM with another voter, and that VM peaked at 7.2 busy cores. One run can't tell that from a change in the product.
+The 400,000 writes were committed within 15 s, and the primary was killed at 22. Cut-off camps on one VM again exchanged their backlogs.
+
+| `surge` | commits a second | p99 ms: camp final | office final | ack |
+|-|-|-|-|-|
+| before the kill | 3,027 | 777 (800) | 98 (128) | 24 (36) |
+| the 10 s after it | 3,015 | 1,569 (2,554) | 239 (276) | 33 (37) |
+
+`failover_s` was 0.20 and `quiet_s` 1.0, with no needless election. The median laptop took **0.042 cores** (worst 0.095), 118 MB (worst 126) and 78 MB of disk (worst 87); the primary 0.90 cores.
+The camps' VMs were 23% busy, and 45% at worst, so they were not the limit. **Restarting BBR every 4 s cost nothing that we can see**: those VMs had been 27% busy,
+and an idle link of two camps carried 372 B/s with TCP's acknowledgements, where it had carried 375.
