@@ -383,7 +383,7 @@ Loss was 0.1% on all three camps' links, from about 2 s before the return, and t
 **With loss and a drop they still miss it**, in all four runs and by about as much as `auto` did at 19a6b1d (2,156). The one run with a short history that gave [1,329](staying-camps.md#what-we-changed) was not borne out. We have not traced why.
 `auto` also took 6% more bytes down in those runs than before (8.9).
 
-Under `cubic` the lossy download left slow start after about 3 s, presumably on a lost packet, and stayed under 400 KB/s until the drop. Its lossy runs at 69d00d0 and 19a6b1d took 26 to 29 s, so we take them for luck.
+Under `cubic` the lossy download left slow start after about 3 s, presumably on a lost packet, and stayed under 400 KB/s until the drop. Its lossy runs at 69d00d0 and 19a6b1d took 26 to 29 s; we take it that they were lucky, and lost no packet so early.
 
 ### 600 replicas again
 

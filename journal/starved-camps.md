@@ -3,7 +3,7 @@
 At [600 replicas](separate-machines.md#600-replicas-on-23-machines) the returning camp was done in 13 s, and `settle` took 20 to 24. The rest went to the other camps, whose replicas had a sixth of a core each.
 That is over 15 µs a commit, where applying one takes about 1.5. **Such a laptop now takes a quarter less CPU, and runs its tentative writes again less than half as often.** A laptop that keeps up gains little.
 
-All figures are from a busy 32-core virtual machine, with a load of 50 to 130. They have not been repeated at 600 replicas.
+All figures are from a busy 32-core virtual machine, with a load of 50 to 130. [At 600 replicas](separate-machines.md#600-replicas-again) redo then halved, but neither `settle_s` nor the p99 improved.
 
 ## The wrong place to look
 

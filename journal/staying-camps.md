@@ -31,6 +31,7 @@ We sampled `ss -ti` at both ends, and each server's head and source, ten times a
 | **after** | **799, 844, 770** | **1,034, 988, 965** | **1,329** |
 
 `settle_s` was 12.4 to 12.6 in all twelve clean runs, and 27.3 in both with a drop. In the 20 s before that lossy return the p99 was 1,795 before and 702 after.
+**The lossy figure did not hold**: [later runs](separate-machines.md#at-ae0db0e) with the full history gave 2,190 and 2,265. The clean ones did.
 
 Earlier runs gave each staying camp only 4 cores, and restarted BBR only between floods:
 

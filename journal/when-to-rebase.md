@@ -40,3 +40,6 @@ Now a reader asks only for what the log holds, and asks again if the new view fa
 
 The floor counts what was sent until the camp settled, so it hid the fault: the link was always full. The camp is no sooner up to date than before. `quiet_s` is now 82 s and not 18,
 because writes stop earlier, with half a million commits still to fetch.
+
+The same run at `ae0db0e` gave 220 s again, and a redo of 3.8. Two alternating pairs of `--thrash --history 100000 --missed 250000`, on a machine that was nearly full, gave a redo of 5.0 and 6.9 before these changes
+and 4.0 and 3.0 after, and replay took 0.28 and 0.14 cores before and 0.17 and 0.09 after. Their latencies followed the machine's load, and say nothing.
