@@ -1,0 +1,165 @@
+package bayou
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+)
+
+// An Entry is a committed write: its name, its id, and the result that the primary recorded.
+// The result is all that a replica needs to apply the write and to report it.
+type Entry struct {
+	Name
+	ID, Result string
+}
+
+// A BodyHash tells a retry from a different write under the same id. Zero means unknown.
+type BodyHash [16]byte
+
+// A Request is what a replica still has of a committed write's body. Voters keep every
+// hash and the recent bodies. Other replicas keep only the bodies that they held as tentative.
+type Request struct {
+	Hash BodyHash
+	Body string
+}
+
+// The primary divides the log into segments. A segment is stored and sent as one block, and
+// so its size is the most that a broken connection can waste.
+const (
+	// BlockEntriesMax bounds the entries in a block, and the writes in a message.
+	BlockEntriesMax = 4096
+	// BlockBytesMax bounds the ids and results in a block.
+	BlockBytesMax = 64 << 10
+	// segmentBytes ends a segment, and leaves room for the largest entry to reach it.
+	segmentBytes = BlockBytesMax - 10<<10
+)
+
+// A Size measures consecutive entries.
+type Size struct{ Entries, Bytes int }
+
+// Plus returns the size with more entries added.
+func (s Size) Plus(entries ...Entry) Size {
+	for i := range entries {
+		s.Bytes += len(entries[i].ID) + len(entries[i].Result)
+	}
+	s.Entries += len(entries)
+	return s
+}
+
+// FitsBlock reports whether one block may be so large.
+func (s Size) FitsBlock() bool { return s.Entries <= BlockEntriesMax && s.Bytes <= BlockBytesMax }
+
+func (s Size) fillsSegment() bool { return s.Entries >= BlockEntriesMax || s.Bytes >= segmentBytes }
+
+// A Block is one or more consecutive entries of one segment. It is immutable.
+type Block struct {
+	First   CSN
+	Entries []Entry
+	Digest  Digest // of the whole log up to Last
+	Seal    Seal
+
+	// Requests is nil, or has one item for each entry. No seal covers it, so it travels only
+	// between voters.
+	Requests []Request
+
+	// Packed is the encoding of the block without its Requests, if that is at hand. It is
+	// stored and passed on without being encoded again.
+	Packed []byte
+
+	follows *Digest // set once the entries are known to lead from this digest to the block's
+}
+
+// Last returns the CSN of the block's last entry.
+func (b Block) Last() CSN { return b.First + CSN(len(b.Entries)) - 1 }
+
+// From returns the part of the block that starts at one of its commits.
+func (b Block) From(c CSN) Block {
+	if c == b.First {
+		return b
+	}
+	rest := Block{First: c, Entries: b.Entries[c-b.First:], Digest: b.Digest, Seal: b.Seal}
+	if b.Requests != nil {
+		rest.Requests = b.Requests[c-b.First:]
+	}
+	return rest
+}
+
+// Join makes one block of consecutive ones, without their Requests.
+func Join(blocks []Block) Block {
+	first, last := blocks[0], blocks[len(blocks)-1]
+	joined := Block{First: first.First, Entries: make([]Entry, 0, last.Last()-first.First+1), Digest: last.Digest, Seal: last.Seal}
+	for _, b := range blocks {
+		joined.Entries = append(joined.Entries, b.Entries...)
+	}
+	return joined
+}
+
+// Verify does the hashing that Commit would do, so that another goroutine can do it ahead.
+// A block that doesn't follow the digest is returned as it is, for Commit to refuse.
+func (b Block) Verify(before Digest) Block {
+	if before.chain(b.Entries) == b.Digest {
+		b.follows = &before
+	}
+	return b
+}
+
+func (b Block) continues(before Digest) bool {
+	return b.follows != nil && *b.follows == before || before.chain(b.Entries) == b.Digest
+}
+
+// A Seal is the primary's signature on the log up to the end of a block. It says nothing of
+// where the block starts, so a block that is cut or joined keeps the seal of its end.
+type Seal struct {
+	EndsSegment bool
+	Sealer      [8]byte   // names the primary's key
+	Signature   Signature // of the block's Statement
+}
+
+// SealSize is the length of a seal's encoding.
+const SealSize = 1 + 8 + 64
+
+// Append appends the seal's encoding.
+func (s Seal) Append(b []byte) []byte {
+	return append(append(append(b, s.flags()), s.Sealer[:]...), s.Signature[:]...)
+}
+
+// DecodeSeal is the inverse of Append. What data lacks of SealSize reads as zeros.
+func DecodeSeal[T string | []byte](data T) (s Seal) {
+	var flags [1]byte
+	for _, field := range [...][]byte{flags[:], s.Sealer[:], s.Signature[:]} {
+		data = data[copy(field, data):]
+	}
+	s.EndsSegment = flags[0] != 0
+	return s
+}
+
+func (s Seal) flags() byte {
+	if s.EndsSegment {
+		return 1
+	}
+	return 0
+}
+
+// Statement returns what the block's seal signs.
+func (b Block) Statement() []byte {
+	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(b.Last())), b.Digest[:], []byte{b.Seal.flags()})
+}
+
+// A Digest is a link in the hash chain over the committed log.
+type Digest [sha256.Size]byte
+
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// chain extends d by one step for each entry, so that block boundaries don't show in the
+// result. It leaves out Seq, which follows from the entries before.
+func (d Digest) chain(entries []Entry) Digest {
+	buf := make([]byte, 0, 256)
+	for i := range entries {
+		e := &entries[i]
+		buf = binary.LittleEndian.AppendUint64(append(buf[:0], d[:]...), uint64(e.Stream))
+		buf = append(append(binary.AppendUvarint(buf, uint64(len(e.ID))), e.ID...), e.Result...)
+		d = sha256.Sum256(buf)
+	}
+	return d
+}
