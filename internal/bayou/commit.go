@@ -3,78 +3,61 @@ package bayou
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 )
 
 // ErrFork means that a block does not continue this replica's committed log.
 var ErrFork = errors.New("committed logs have forked")
 
-// Commit applies a block, after checking that it continues the log. It returns the
-// part that was new, with notices filled in, and the same entries trimmed. On an error
-// nothing has changed.
-func (l *Log[S, L]) Commit(b Block) (fresh Block, trimmed []Entry, err error) {
+// Commit checks that a block continues the log, and applies it. It returns the part that was
+// new. If the block came without Requests, that part has the bodies which were in the tail.
+// On an error nothing has changed.
+func (l *Log) Commit(b Block) (fresh Block, err error) {
 	switch {
 	case b.Last() == l.head.Commit && b.Digest != l.head.Digest:
-		return Block{}, nil, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
+		return Block{}, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
 	case b.Last() <= l.head.Commit:
-		return Block{}, nil, nil
+		return Block{}, nil
+	case b.First > l.head.Commit+1:
+		return Block{}, fmt.Errorf("commit %d does not follow %d", b.First, l.head.Commit)
 	}
-	if b, err = l.Fresh(b); err != nil {
-		return Block{}, nil, err
-	}
+	b = b.From(l.head.Commit + 1)
 	moved, err := l.follow(b)
 	if err != nil {
-		return Block{}, nil, err
+		return Block{}, err
 	}
-	if trimmed, err = l.verify(b); err != nil {
-		return Block{}, nil, err
+	if !b.continues(l.head.Digest) {
+		return Block{}, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
 	}
-	b.verified = nil // the block is kept, and the trimmed entries needn't be
+	if b.Requests == nil {
+		b.Requests = l.heldRequests(b.Entries)
+	}
 
-	l.apply(b.First, trimmed)
-	l.head.Commit, l.head.Digest = b.Last(), b.Digest
-	maps.Copy(l.committed, moved)
-	for s := range moved {
-		l.movedAt[s] = b.Last()
-		l.stir(s)
+	if l.segment = l.segment.Plus(b.Entries...); b.Seal.EndsSegment {
+		l.segment = Size{}
 	}
-	l.waryFor = max(l.waryFor-len(trimmed), 0)
-	l.showHeadIfCheap()
-	return b, trimmed, nil
-}
-
-// Fresh returns what is new in a block that ends after the head, with notices filled in.
-func (l *Log[S, L]) Fresh(b Block) (Block, error) {
-	switch next := l.head.Commit + 1; {
-	case b.First > next:
-		return Block{}, fmt.Errorf("commit %d does not follow %d", b.First, l.head.Commit)
-	case b.First < next:
-		b = Block{First: next, Entries: b.Entries[next-b.First:], Digest: b.Digest, Seal: b.Seal}
-	}
-	return l.fillNotices(b)
-}
-
-func (l *Log[S, L]) fillNotices(b Block) (Block, error) {
-	if !slices.ContainsFunc(b.Entries, func(e Entry) bool { return e.Form == Notice }) {
-		return b, nil
-	}
-	b.Entries, b.Packed = slices.Clone(b.Entries), nil
-	for i := range b.Entries {
-		if e := &b.Entries[i]; e.Form == Notice {
-			h := l.tail.find(e.Name)
-			if h == nil {
-				return Block{}, fmt.Errorf("commit %d is a notice for a write that is not here", b.First+CSN(i))
-			}
-			e.Form, e.ID, e.Body = Full, h.ID, h.Body
+	l.advance(Point{b.Last(), b.Digest}, moved)
+	if l.stopped == nil {
+		if l.view.staysBehind() {
+			l.applied = l.applied.fork()
 		}
+		l.stopped = l.applied.apply(b, moved)
+		l.view.follow()
 	}
 	return b, nil
 }
 
+// advance moves the head, given where that leaves the streams which it moves.
+func (l *Log) advance(to Point, moved Vector) {
+	l.head = to
+	for s, seq := range moved {
+		l.committed[s], l.movedAt[s] = seq, to.Commit
+		l.stir(s)
+	}
+}
+
 // follow checks that b takes each stream on without a gap or a repeat, and returns
 // where it leaves those that it moves.
-func (l *Log[S, L]) follow(b Block) (Vector, error) {
+func (l *Log) follow(b Block) (Vector, error) {
 	moved := Vector{}
 	for i := range b.Entries {
 		e := &b.Entries[i]
@@ -90,33 +73,18 @@ func (l *Log[S, L]) follow(b Block) (Vector, error) {
 	return moved, nil
 }
 
-// verify checks that b's digest follows from the head's, and returns its entries trimmed.
-func (l *Log[S, L]) verify(b Block) ([]Entry, error) {
-	if v := b.verified; v != nil && v.follows == l.head.Digest {
-		return v.trimmed, nil
+// heldRequests returns the bodies that the tail has for these entries, or nil if it has none.
+func (l *Log) heldRequests(entries []Entry) (requests []Request) {
+	if l.tail.len == 0 {
+		return nil
 	}
-	trimmed, err := trim(l.rules, b.Entries)
-	if err == nil && l.head.Digest.chain(trimmed) != b.Digest {
-		err = fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
-	}
-	return trimmed, err
-}
-
-func trim(rules Rules, entries []Entry) ([]Entry, error) {
-	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Form == Full }) {
-		return entries, nil
-	}
-	trimmed := slices.Clone(entries)
-	for i := range trimmed {
-		e := &trimmed[i]
-		if e.Form != Full {
-			continue
+	for i := range entries {
+		if h := l.tail.find(entries[i].Name); h != nil && h.ID == entries[i].ID {
+			if requests == nil {
+				requests = make([]Request, len(entries))
+			}
+			requests[i].Body = h.Body
 		}
-		body, verdict, err := rules.Trim(e.Body, e.Verdict)
-		if err != nil {
-			return nil, fmt.Errorf("write %q: %w", e.ID, err)
-		}
-		e.Form, e.Print, e.Body, e.Verdict = Trimmed, rules.Fingerprint(e.Body), body, verdict
 	}
-	return trimmed, nil
+	return requests
 }

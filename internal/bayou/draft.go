@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"sync/atomic"
+
+	"emberline/internal/state"
 )
 
 // A Draft is the primary's log as it will be once all that it has proposed is committed.
@@ -11,71 +14,103 @@ import (
 // commit nor for anything else that the log is doing. A primary that is deposed throws
 // its draft away.
 type Draft struct {
-	// These three are the log's side; the rest is Execute's.
+	// These belong to Take.
+	log   *Log
 	taken Vector
 	round Vector // see Take
-	last  CSN    // that the writes taken so far will get
+	count CSN    // the commits so far, and the writes that have been taken since
 
-	rules Rules
-	state interface {
-		Execute(id, body string) (verdict string, work int)
-		Keep()
-	}
-	commit CSN
-	digest Digest
+	// These pass between Take and Execute.
+	putOff  atomic.Int64 // the writes that wait in turns
+	turnDue atomic.Bool  // a batch that will give a site its turn has yet to get that far
+
+	// These belong to Execute.
+	rules   Rules
+	tables  *state.Tables
+	at      Point
+	segment Size
+	hashes  []BodyHash // of the last writes up to at, as far back as the log may lack them
+	hashAt  func(CSN) (BodyHash, error)
+	turns   turns
 }
 
 const (
 	takeWritesMax = 1024
 	// blockWorkMax ends a block early, so that cheap writes don't wait for costly ones after them.
 	blockWorkMax = 300_000
+	// proposalBytesMax bounds the bodies in a block. Heartbeats wait behind a proposal, and a
+	// megabyte of long notes would outlast the election timeout on a slow office link.
+	proposalBytesMax = 256 << 10
 )
 
-// NewDraft returns a draft that starts at the head. Nothing else may use its rules.
-func (l *Log[S, L]) NewDraft(rules Rules) *Draft {
+// NewDraft returns a draft that starts at the head. Nothing else may use its rules. The function
+// hashAt gives the hash of a committed write, and is called alongside the log's methods.
+func NewDraft(l *Log, rules Rules, hashAt func(CSN) (BodyHash, error)) *Draft {
+	if l.stopped != nil {
+		panic(fmt.Sprintf("bayou: a draft of a log that has stopped at %v", l.stopped))
+	}
 	return &Draft{
-		taken: maps.Clone(l.committed), last: l.head.Commit,
-		rules: rules, state: l.HeadState().Detach(), commit: l.head.Commit, digest: l.head.Digest,
+		log: l, taken: maps.Clone(l.committed), count: l.head.Commit,
+		rules: rules, tables: l.applied.Tables.Detach(), at: l.head, segment: l.segment, hashAt: hashAt,
 	}
 }
 
-// Last returns the CSN of the last write that was taken into the draft.
-func (d *Draft) Last() CSN { return d.last }
+// Ahead counts the writes that have their place in the draft, or soon will, and are not committed.
+func (d *Draft) Ahead() int { return int(int64(d.count-d.log.head.Commit) - d.putOff.Load()) }
 
 // Untaken counts the writes that Take could give the draft.
-func (l *Log[S, L]) Untaken(d *Draft) int {
+func (d *Draft) Untaken() int {
+	l := d.log
 	if l.HasParked() {
 		return 0
 	}
-	return l.Uncommitted() - int(d.last-min(d.last, l.head.Commit))
+	n := l.Uncommitted() - int(d.count-min(d.count, l.head.Commit))
+	if l.withheld != 0 {
+		n -= int(l.own.Seq - l.withheld + 1)
+	}
+	return n
 }
 
-// Take is the step that decides the final order: it returns the next writes that the draft
-// lacks, of at most about bytesMax. They must all be passed to Execute.
+// TurnWanted reports whether writes that were put off need a batch to go on.
+func (d *Draft) TurnWanted() bool { return d.putOff.Load() > 0 && !d.turnDue.Load() }
+
+// A Batch is the next work for a draft. Batches must be executed one after another.
+type Batch struct {
+	draft  *Draft
+	writes []*Write
+	head   CSN  // of the log
+	last   bool // no other write was waiting
+	turn   bool // a site whose writes were put off goes on afterwards
+}
+
+// Take returns the next writes that the draft lacks.
 //
 // Writes are taken in rounds: all that were held when the round began, in the tentative
 // order. So a write follows whatever its origin had seen, and a backlog that keeps coming
 // can't hold up a fresh booking, for all its older stamps.
-func (l *Log[S, L]) Take(d *Draft, bytesMax int) (writes []*Write) {
-	if l.HasParked() {
-		return nil
+func (d *Draft) Take() *Batch {
+	b := &Batch{draft: d, head: d.log.head.Commit, last: true, turn: d.TurnWanted()}
+	if b.turn {
+		d.turnDue.Store(true)
 	}
-	for h := range l.inRounds(d) {
-		bytesMax -= len(h.ID) + len(h.Body)
-		if len(writes) == takeWritesMax || (bytesMax < 0 && len(writes) > 0) {
+	if d.log.HasParked() {
+		return b
+	}
+	for h := range d.inRounds() {
+		if len(b.writes) == takeWritesMax {
+			b.last = false
 			break
 		}
-		writes = append(writes, h.Write)
+		b.writes = append(b.writes, h.Write)
 		d.taken[h.Stream] = h.Seq
 	}
-	d.last += CSN(len(writes))
-	l.counters.Executions += uint64(len(writes))
-	return writes
+	d.count += CSN(len(b.writes))
+	return b
 }
 
 // inRounds yields the untaken writes of the draft's round, and then starts the next round.
-func (l *Log[S, L]) inRounds(d *Draft) iter.Seq[*held] {
-	untaken := func() runs { return l.tail.runs(func(s Stream) uint64 { return d.taken[s] }) }
+func (d *Draft) inRounds() iter.Seq[*held] {
+	untaken := func() runs { return d.log.released(func(s Stream) uint64 { return d.taken[s] }) }
 	return func(yield func(*held) bool) {
 		for h := range untaken().upTo(d.round).inOrder() {
 			if !yield(h) {
@@ -88,37 +123,118 @@ func (l *Log[S, L]) inRounds(d *Draft) iter.Seq[*held] {
 	}
 }
 
-// Execute runs writes from Take, and yields them with their verdicts as the next blocks.
-// Readers see nothing of a block until it comes back through Commit. Execute may run
-// alongside the log's methods.
-func (d *Draft) Execute(writes []*Write) iter.Seq[Block] {
-	return func(yield func(Block) bool) {
-		for len(writes) > 0 {
-			b := d.nextBlock(writes)
-			if writes = writes[len(b.Entries):]; !yield(b) {
+// Len returns the number of writes that were taken.
+func (b *Batch) Len() int { return len(b.writes) }
+
+// Execute gives writes their place and their results, and yields them as blocks that are yet to
+// be sealed. Readers see nothing of a block until it comes back through Commit. After an error,
+// or if the caller stops early, the draft is of no more use.
+//
+// Execute may run alongside the log's methods.
+func (b *Batch) Execute() iter.Seq2[Block, error] {
+	return func(yield func(Block, error) bool) {
+		d := b.draft
+		d.hashes = d.hashes[max(len(d.hashes)-int(d.at.Commit-b.head), 0):]
+		out := &blockMaker{draft: d, yield: yield, expected: len(b.writes)}
+		for _, w := range b.writes {
+			if site := d.turns.siteOf(w, d.rules); d.turns.mustWait(site) {
+				d.turns.putOff(site, w)
+				d.putOff.Add(1)
+			} else if !out.add(w, site) {
 				return
 			}
+		}
+		if out.flush() && b.turn {
+			d.turnDue.Store(false)
+			d.giveTurn(out)
+		}
+		if b.last {
+			d.turns.rest()
 		}
 	}
 }
 
-func (d *Draft) nextBlock(writes []*Write) Block {
-	b := Block{First: d.commit + 1, Entries: make([]Entry, 0, len(writes))}
-	work := 0
-	for _, w := range writes {
-		verdict, spent := d.state.Execute(w.ID, w.Body)
-		b.Entries = append(b.Entries, Entry{Name: w.Name, ID: w.ID, Body: w.Body, Verdict: verdict})
-		if work += spent; work > blockWorkMax || b.Last() == b.First.RangeEnd() {
-			break
+// giveTurn executes some of the writes that were put off, of the site that has had the least time.
+func (d *Draft) giveTurn(out *blockMaker) {
+	site := d.turns.next()
+	if site == nil {
+		return
+	}
+	out.expected = min(len(site.waiting), BlockEntriesMax)
+	for left, until := out.expected, site.spent+siteShare; left > 0 && site.spent < until; left-- {
+		d.putOff.Add(-1)
+		if !out.add(d.turns.resume(site), site) {
+			return
 		}
 	}
-	d.state.Keep()
+	out.flush()
+}
 
-	trimmed, err := trim(d.rules, b.Entries)
-	if err != nil {
-		panic(fmt.Sprintf("the rules can't trim their own verdict after commit %d: %v", d.commit, err))
+// decide gives a write the next place in the final order, and applies its result.
+func (d *Draft) decide(w *Write) (e Entry, r Request, work int, err error) {
+	e, r = Entry{Name: w.Name, ID: w.ID}, Request{d.rules.Hash(w.Body), w.Body}
+	if first, taken := d.tables.Lookup(w.ID); taken {
+		hash, err := d.hashOf(CSN(first.Commit))
+		if err != nil {
+			return e, r, 0, err
+		}
+		e.Result, work = d.rules.Repeat(w, hash == r.Hash), workPerRepeat
+	} else {
+		e.Result, work = d.rules.Decide(d.tables, w)
 	}
-	b.Digest, b.verified = d.digest.chain(trimmed), &verification{d.digest, trimmed}
-	d.commit, d.digest = b.Last(), b.Digest
-	return b
+	d.at.Commit++
+	d.hashes = append(d.hashes, r.Hash)
+	if err := d.tables.Apply(uint64(d.at.Commit), uint64(w.Stream), w.Seq, w.ID, e.Result); err != nil {
+		panic(fmt.Sprintf("bayou: the rules gave write %q a result that can't be applied: %v", w.ID, err))
+	}
+	return e, r, work, nil
+}
+
+func (d *Draft) hashOf(c CSN) (BodyHash, error) {
+	if back := int(d.at.Commit - c); back < len(d.hashes) {
+		return d.hashes[len(d.hashes)-1-back], nil
+	}
+	return d.hashAt(c)
+}
+
+// A blockMaker gathers a draft's entries into blocks. Its methods report whether to go on.
+type blockMaker struct {
+	draft    *Draft
+	yield    func(Block, error) bool
+	expected int // writes still to come, at most
+
+	block       Block
+	work, bytes int
+}
+
+func (m *blockMaker) add(w *Write, from *site) bool {
+	d, b := m.draft, &m.block
+	e, r, work, err := d.decide(w)
+	if err != nil {
+		m.yield(Block{}, err)
+		return false
+	}
+	d.turns.charge(from, work)
+	if b.Entries == nil {
+		room := min(m.expected, takeWritesMax)
+		*b = Block{First: d.at.Commit, Entries: make([]Entry, 0, room), Requests: make([]Request, 0, room)}
+	}
+	b.Entries, b.Requests = append(b.Entries, e), append(b.Requests, r)
+	m.work, m.bytes, m.expected = m.work+work, m.bytes+len(w.Body), m.expected-1
+	if d.segment = d.segment.Plus(e); d.segment.fillsSegment() {
+		b.Seal.EndsSegment, d.segment = true, Size{}
+	}
+	full := b.Seal.EndsSegment || m.work > blockWorkMax || m.bytes >= proposalBytesMax
+	return !full || m.flush()
+}
+
+func (m *blockMaker) flush() bool {
+	d, b := m.draft, m.block
+	if len(b.Entries) == 0 {
+		return true
+	}
+	b.follows = new(d.at.Digest)
+	b.Digest = d.at.Digest.chain(b.Entries)
+	d.at.Digest, m.block, m.work, m.bytes = b.Digest, Block{}, 0, 0
+	return m.yield(b, nil)
 }

@@ -4,95 +4,81 @@ import (
 	"fmt"
 	"maps"
 	"time"
+
+	"emberline/internal/state"
 )
 
 // A Point is a place in the committed log, with proof of what led there.
 type Point struct {
 	Commit CSN
 	Digest Digest
-	Sum    uint64 // of the state
 }
 
-// Counters only ever rise.
-type Counters struct {
-	TentativeSeen uint64        // writes that have been tentative here
-	Executions    uint64        // runs of a check and merge, the primary's included
-	Rollbacks     uint64        // of a touched write, or of the end of a pinned view
-	ReplayTime    time.Duration // spent on tentative views, whether a reader, a commit or Work asked
-}
-
-// A Log is one replica's writes and the state that they lead to.
-type Log[S State[S, L], L Layer] struct {
-	rules Rules
-	now   func() time.Duration
+// A Log is one replica's writes: the end of the committed ones, and the tentative tail.
+type Log struct {
 	clock clock
 	own   Name // the last write accepted here
+	// withheld is the Seq from which the writes accepted here must not leave yet, or zero.
+	withheld uint64
+	releases uint64
 
 	head      Point
-	state     S // at head, but for unapplied
-	unapplied unapplied
-	committed Vector         // at head
+	committed Vector         // at the head
 	movedAt   map[Stream]CSN // a CSN by which each stream had reached its place in committed
+	segment   Size           // of the entries since the last segment ended
+
+	applied *Checkpoint // at the head, unless stopped is set
+	stopped error       // why the entry after applied can't be applied
 
 	tail    tail
 	counted tailCount
-	parked  map[Stream][]*Write // by Seq; see parked.go
-	givenUp map[Stream]bool     // of those
-	stirred map[Stream]bool     // of those, the ones that Unpark has yet to look at
-	// lateParkings counts the writes that were parked before others of their stream.
-	lateParkings int
+	parking
 
-	// Readers see pinned if it is set, and else the head. Follower is nil while they are
-	// pinned, and until one of them looks.
-	follower *follower[L]
-	pinned   *pinnedView[S]
-	next     *pinnedView[S] // being built to replace pinned; usually nil
-
-	outlook Outlook
-	waryFor int // commits still to come; see wary
-
-	changes  changeCounter
-	counters Counters
+	view *View
 }
 
-// NewLog returns a log at commit 0 that writes to the fresh stream own. The saved
-// writes, sorted by stream and Seq, stay parked until Unpark. The monotonic clock now
-// decides nothing: it times the replay of tentative views.
-func NewLog[S State[S, L], L Layer](rules Rules, empty S, own Stream, saved []*Write, now func() time.Duration) *Log[S, L] {
-	l := &Log[S, L]{
-		now:       now,
-		rules:     rules,
+// NewLog returns a log at commit 0 that writes to the fresh stream own. The saved writes,
+// sorted by stream and Seq, stay parked until Unpark. The clock now is monotonic.
+func NewLog(rules Rules, own Stream, saved []*Write, now func() time.Duration) *Log {
+	l := &Log{
 		own:       Name{Stream: own},
-		head:      Point{Sum: empty.Sum()},
-		state:     empty,
 		committed: Vector{},
 		movedAt:   map[Stream]CSN{},
+		applied:   &Checkpoint{Vector: Vector{}, Tables: state.New()},
 		tail:      newTail(),
-		givenUp:   map[Stream]bool{},
-		stirred:   map[Stream]bool{},
-		parked:    map[Stream][]*Write{},
-		changes:   newChangeCounter(own),
+		parking:   newParking(),
 	}
+	l.view = newView(l, rules, now)
 	l.Park(saved)
 	return l
 }
 
-// Head returns the end of the committed log. Readers may still be shown an older point,
-// and the Sum is an older one while the log is Applying.
-func (l *Log[S, L]) Head() Point { return l.head }
+// View returns what readers are shown.
+func (l *Log) View() *View { return l.view }
+
+// Head returns the end of the committed log. Readers may still be shown an older point.
+func (l *Log) Head() Point { return l.head }
 
 // HeadVector returns a copy of the vector of committed writes.
-func (l *Log[S, L]) HeadVector() Vector { return maps.Clone(l.committed) }
+func (l *Log) HeadVector() Vector { return maps.Clone(l.committed) }
 
-// Counters returns the log's counters.
-func (l *Log[S, L]) Counters() Counters {
-	c := l.counters
-	c.TentativeSeen = l.tail.added
-	return c
-}
+// IsCommitted reports whether the named write is committed at the head.
+func (l *Log) IsCommitted(n Name) bool { return l.committed[n.Stream] >= n.Seq }
+
+// Tables returns the state after the last commit that was applied.
+func (l *Log) Tables() *state.Tables { return l.applied.Tables }
+
+// Stopped says why commits are no longer applied, or returns nil. The log still takes them.
+func (l *Log) Stopped() error { return l.stopped }
+
+// Seen counts the writes that have been tentative here.
+func (l *Log) Seen() uint64 { return l.tail.added }
+
+// Version rises whenever there may be more tentative writes to pass on.
+func (l *Log) Version() uint64 { return l.tail.added + l.releases }
 
 // Held returns the highest Seq of a stream that this replica has, committed or not.
-func (l *Log[S, L]) Held(s Stream) uint64 {
+func (l *Log) Held(s Stream) uint64 {
 	if h := l.tail.last(s); h != nil {
 		return max(h.Seq, l.committed[s])
 	}
@@ -100,7 +86,7 @@ func (l *Log[S, L]) Held(s Stream) uint64 {
 }
 
 // FindTentative returns a tentative write with this ID, or nil. It prefers one of its own stream.
-func (l *Log[S, L]) FindTentative(id string) *Write {
+func (l *Log) FindTentative(id string) *Write {
 	if h := l.tail.byID[id]; h != nil {
 		return h.Write
 	}
@@ -108,19 +94,39 @@ func (l *Log[S, L]) FindTentative(id string) *Write {
 }
 
 // Accept makes a new tentative write, ordered after all that this replica has seen.
-func (l *Log[S, L]) Accept(id, body string, wall time.Time) *Write {
+func (l *Log) Accept(id, body string, wall time.Time) *Write {
 	return l.accept(id, body, l.clock.next(wall, l.tail.len < preciseBelow))
 }
 
 // AcceptAlong makes a new tentative write in the same run as the one just accepted.
-func (l *Log[S, L]) AcceptAlong(id, body string) *Write { return l.accept(id, body, l.clock.last) }
+func (l *Log) AcceptAlong(id, body string) *Write { return l.accept(id, body, l.clock.last) }
 
-func (l *Log[S, L]) accept(id, body string, stamp Stamp) *Write {
+func (l *Log) accept(id, body string, stamp Stamp) *Write {
 	l.own.Seq++
 	w := &Write{Name: l.own, Stamp: stamp, ID: id, Body: body}
 	l.tail.add(w)
 	l.tail.byID[id] = l.tail.last(w.Stream)
 	return w
+}
+
+// Withhold keeps the writes accepted here, from this Seq on, from peers and from a draft.
+// Zero releases them all.
+func (l *Log) Withhold(from uint64) {
+	if from != l.withheld {
+		l.withheld = from
+		l.releases++
+	}
+}
+
+// released returns the tail's writes beyond a cursor, without those that are withheld.
+func (l *Log) released(cursor func(Stream) uint64) runs {
+	rs := l.tail.runs(cursor)
+	if l.withheld == 0 {
+		return rs
+	}
+	limit := rs.tips()
+	limit[l.own.Stream] = l.withheld - 1
+	return rs.upTo(limit)
 }
 
 // Receive takes tentative writes from a peer and returns those that were new, also
@@ -129,7 +135,7 @@ func (l *Log[S, L]) accept(id, body string, stamp Stamp) *Write {
 // A dishonest origin can sign two versions of its stream, so that an honest peer's next
 // write doesn't fit the last one here. That must not end the link: only that stream goes
 // no further on it.
-func (l *Log[S, L]) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
+func (l *Log) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 	for _, w := range writes {
 		have := l.Held(w.Stream)
 		if w.Seq > have && !from.diverged[w.Stream] {
@@ -152,24 +158,21 @@ func (l *Log[S, L]) Receive(from *Peer, writes []*Write) (fresh []*Write, err er
 }
 
 // uncommitted returns the writes that are tentative as of the head.
-func (l *Log[S, L]) uncommitted() runs {
+func (l *Log) uncommitted() runs {
 	return l.tail.runs(func(s Stream) uint64 { return l.committed[s] })
 }
 
 // Uncommitted counts the writes that are tentative as of the head.
-func (l *Log[S, L]) Uncommitted() int {
-	if l.pinned == nil {
+func (l *Log) Uncommitted() int {
+	if l.view.Point() == l.head {
 		return l.tail.len
 	}
-	// The replica asks after every call, and counting searches each stream.
+	// The replica asks after every step, and counting searches each stream.
 	if c := &l.counted; c.commit != l.head.Commit || c.added != l.tail.added {
 		*c = tailCount{l.head.Commit, l.tail.added, l.uncommitted().writes()}
 	}
 	return l.counted.uncommitted
 }
-
-// Settled counts the tail's writes that have committed since the point that readers are shown.
-func (l *Log[S, L]) Settled() int { return l.tail.len - l.Uncommitted() }
 
 // A tailCount holds until the next commit or write.
 type tailCount struct {
@@ -179,18 +182,17 @@ type tailCount struct {
 }
 
 // Oldest returns the lowest stamp among the writes that are tentative as of the head.
-func (l *Log[S, L]) Oldest() (Stamp, bool) {
+func (l *Log) Oldest() (Stamp, bool) {
 	for h := range l.uncommitted().inOrder() {
 		return h.Stamp, true
 	}
 	return 0, false
 }
 
-func (l *Log[S, L]) executed(h *held, work int) {
-	l.counters.Executions++
-	if h.work = work; h.costly() {
-		l.waryFor = l.Uncommitted()
+// AcceptedAfter returns the writes accepted here, beyond seq, that are still in the tail.
+func (l *Log) AcceptedAfter(seq uint64) (writes []*Write) {
+	for _, h := range beyond(l.tail.streams[l.own.Stream], seq) {
+		writes = append(writes, h.Write)
 	}
+	return writes
 }
-
-func (l *Log[S, L]) timeReplay(began time.Duration) { l.counters.ReplayTime += l.now() - began }

@@ -18,8 +18,27 @@ import (
 // A parked stream can be given up. Its writes are kept, and still leave by Unpark, but until
 // then they hold nothing back, are not counted and go to no peer.
 
+type parking struct {
+	parked  map[Stream][]*Write // by Seq
+	givenUp map[Stream]bool     // of those
+	stirred map[Stream]bool     // of those, the ones that Unpark has yet to look at
+	// lateParkings counts the writes that were parked before others of their stream.
+	lateParkings int
+}
+
+func newParking() parking {
+	return parking{parked: map[Stream][]*Write{}, givenUp: map[Stream]bool{}, stirred: map[Stream]bool{}}
+}
+
+func (p *parking) parkedWrites() (n int) {
+	for run := range p.Parked() {
+		n += len(run)
+	}
+	return n
+}
+
 // Park keeps writes that may not follow on from what is held, and returns the new ones.
-func (l *Log[S, L]) Park(writes []*Write) (fresh []*Write) {
+func (l *Log) Park(writes []*Write) (fresh []*Write) {
 	for len(writes) > 0 {
 		n := 1 + slices.IndexFunc(writes, (*Write).EndsRun)
 		if n == 0 {
@@ -44,7 +63,7 @@ func (l *Log[S, L]) Park(writes []*Write) (fresh []*Write) {
 // unparkedEnd returns what a run has after the last of its writes that is parked already.
 // The rest can't be proved without that write, whose proof here may be another's. It is
 // committed in any case, or that write would not have come without it.
-func (l *Log[S, L]) unparkedEnd(run []*Write) []*Write {
+func (l *Log) unparkedEnd(run []*Write) []*Write {
 	for i, w := range slices.Backward(run) {
 		if _, known := l.findParked(w.Name); known {
 			return run[i+1:]
@@ -53,20 +72,20 @@ func (l *Log[S, L]) unparkedEnd(run []*Write) []*Write {
 	return run
 }
 
-func (l *Log[S, L]) findParked(n Name) (at int, known bool) {
+func (l *Log) findParked(n Name) (at int, known bool) {
 	return slices.BinarySearchFunc(l.parked[n.Stream], n.Seq, func(w *Write, seq uint64) int { return cmp.Compare(w.Seq, seq) })
 }
 
 // stir must be told of each stream that gets a write or a commit. Unpark looks at no others,
 // since a thief can leave any number parked for good.
-func (l *Log[S, L]) stir(s Stream) {
+func (l *Log) stir(s Stream) {
 	if len(l.parked[s]) > 0 {
 		l.stirred[s] = true
 	}
 }
 
 // Unpark moves into the tail the parked writes that now follow on from what is held.
-func (l *Log[S, L]) Unpark() {
+func (l *Log) Unpark() {
 	if len(l.stirred) == 0 {
 		return
 	}
@@ -87,10 +106,10 @@ func (l *Log[S, L]) Unpark() {
 }
 
 // HasParked reports whether any write is parked, and not given up.
-func (l *Log[S, L]) HasParked() bool { return len(l.parked) > len(l.givenUp) }
+func (l *parking) HasParked() bool { return len(l.parked) > len(l.givenUp) }
 
 // Parked yields the parked writes of each stream that is not given up, in order.
-func (l *Log[S, L]) Parked() iter.Seq[[]*Write] {
+func (l *parking) Parked() iter.Seq[[]*Write] {
 	return func(yield func([]*Write) bool) {
 		if !l.HasParked() {
 			return
@@ -104,7 +123,7 @@ func (l *Log[S, L]) Parked() iter.Seq[[]*Write] {
 }
 
 // AfterGaps yields the first parked write of each stream, given up or not, in no order.
-func (l *Log[S, L]) AfterGaps() iter.Seq[*Write] {
+func (l *Log) AfterGaps() iter.Seq[*Write] {
 	return func(yield func(*Write) bool) {
 		for _, run := range l.parked {
 			if !yield(run[0]) {
@@ -115,14 +134,14 @@ func (l *Log[S, L]) AfterGaps() iter.Seq[*Write] {
 }
 
 // GiveUp stops waiting for what a stream's parked writes follow, if it has any.
-func (l *Log[S, L]) GiveUp(s Stream) {
+func (l *Log) GiveUp(s Stream) {
 	if len(l.parked[s]) > 0 {
 		l.givenUp[s] = true
 	}
 }
 
 // GivenUp returns the named write if it is parked and given up, or else nil.
-func (l *Log[S, L]) GivenUp(n Name) *Write {
+func (l *Log) GivenUp(n Name) *Write {
 	if i, known := l.findParked(n); known && l.givenUp[n.Stream] {
 		return l.parked[n.Stream][i]
 	}
@@ -138,7 +157,7 @@ type Turn struct {
 // OfferInTurn is Offer for a peer that takes parked writes too, for as long as some are unsent.
 // A peer that has the missing commits passes a parked write on at once, so it must have all
 // that came before.
-func (l *Log[S, L]) OfferInTurn(p *Peer, writesMax, bytesMax int) (turns []Turn) {
+func (l *Log) OfferInTurn(p *Peer, writesMax, bytesMax int) (turns []Turn) {
 	quota := Quota{Writes: writesMax, Bytes: bytesMax}
 	next := l.nextParked(p, quota)
 	left := len(next)
@@ -165,7 +184,7 @@ func (l *Log[S, L]) OfferInTurn(p *Peer, writesMax, bytesMax int) (turns []Turn)
 
 // nextParked returns more than a quota of each stream's unsent parked writes, or all. Each is a
 // run by itself, as they may have holes between them.
-func (l *Log[S, L]) nextParked(p *Peer, quota Quota) (next runs) {
+func (l *Log) nextParked(p *Peer, quota Quota) (next runs) {
 	if p.parkedFor != l.lateParkings {
 		p.parked, p.parkedFor = Vector{}, l.lateParkings
 	}

@@ -42,23 +42,16 @@ func (p *Peer) Holds(names ...Name) {
 	}
 }
 
-// HeldBy returns a copy of the vector of writes that the peer is known to hold beyond its
-// commits. It forgets the rest, or a link would remember every stream that ever passed.
-func (l *Log[S, L]) HeldBy(p *Peer) Vector {
-	beyond := Vector{}
-	for s, seq := range p.held {
-		if seq > l.committed[s] || l.movedAt[s] > p.commit {
-			beyond[s] = seq
-		}
+// Prune forgets the streams of which the peer holds only commits. Otherwise a link would
+// remember every stream that ever passed.
+func (l *Log) Prune(p *Peer) {
+	if len(p.held) > 2*len(l.tail.streams)+streamsSlack {
+		maps.DeleteFunc(p.held, func(s Stream, seq uint64) bool { return seq <= l.committed[s] && l.movedAt[s] <= p.commit })
 	}
-	if len(p.held) > 2*len(beyond)+streamsSlack {
-		p.held = maps.Clone(beyond)
-	}
-	return beyond
 }
 
 // Tips names the newest write of each stream that has tentative writes here.
-func (l *Log[S, L]) Tips() []Name {
+func (l *Log) Tips() []Name {
 	var tips []Name
 	for _, run := range l.uncommitted() {
 		tips = append(tips, run[len(run)-1].Name)
@@ -68,7 +61,7 @@ func (l *Log[S, L]) Tips() []Name {
 }
 
 // Beyond counts the tentative writes that a holder of the vector lacks. Parked ones always count.
-func (l *Log[S, L]) Beyond(held Vector) (n int) {
+func (l *Log) Beyond(held Vector) (n int) {
 	for _, run := range l.uncommitted() {
 		n += len(beyond(run, held[run[0].Stream]))
 	}
@@ -79,7 +72,7 @@ func (l *Log[S, L]) Beyond(held Vector) (n int) {
 }
 
 // Answer takes a peer's Tips, and says how far this replica is in each of those streams.
-func (l *Log[S, L]) Answer(p *Peer, tips []Name) []Name {
+func (l *Log) Answer(p *Peer, tips []Name) []Name {
 	p.Holds(tips...)
 	have := make([]Name, len(tips))
 	for i, tip := range tips {
@@ -93,7 +86,7 @@ func (l *Log[S, L]) Answer(p *Peer, tips []Name) []Name {
 //
 // They go in the tentative order and none is ever passed over, so whatever a write's
 // origin had seen reaches the primary before it. The caller sees to parked writes.
-func (l *Log[S, L]) Offer(p *Peer, writesMax, bytesMax int) []*Write {
+func (l *Log) Offer(p *Peer, writesMax, bytesMax int) []*Write {
 	var offer []*Write
 	quota := Quota{Writes: writesMax, Bytes: bytesMax}
 	for h := range l.lackedBy(p).inOrder() {
@@ -106,23 +99,11 @@ func (l *Log[S, L]) Offer(p *Peer, writesMax, bytesMax int) []*Write {
 	return offer
 }
 
-func (l *Log[S, L]) lackedBy(p *Peer) runs {
-	return l.tail.runs(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
+func (l *Log) lackedBy(p *Peer) runs {
+	return l.released(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
 }
 
 // lacksCommitBefore reports whether the write before n is a commit that the peer has yet to get.
-func (l *Log[S, L]) lacksCommitBefore(p *Peer, n Name) bool {
+func (l *Log) lacksCommitBefore(p *Peer, n Name) bool {
 	return p.held[n.Stream] < n.Seq-1 && p.commit < l.movedAt[n.Stream]
-}
-
-// WithNotices returns b with a commit notice in place of each write that held covers.
-// Trimmed entries stay, since their verdicts no longer fit the full body.
-func (b Block) WithNotices(held Vector) Block {
-	b.Entries, b.Packed = slices.Clone(b.Entries), nil
-	for i := range b.Entries {
-		if e := &b.Entries[i]; e.Form == Full && e.Seq <= held[e.Stream] {
-			*e = Entry{Name: e.Name, Form: Notice, Verdict: e.Verdict}
-		}
-	}
-	return b
 }

@@ -8,19 +8,13 @@ import (
 	"slices"
 )
 
-// held is a tentative write with what this replica has learnt by executing it.
+// held is a tentative write with what readers have been shown of it.
 type held struct {
 	*Write
-	work      int    // what its last execution cost
-	told      string // the verdict that readers could last see
-	changedAt uint64 // the log's change counter when told last changed; 0 if it never did
+	told string // its result, as readers could last see it
+	// The numbers in the changeLog at which it got that result, and at which it last lost another.
+	toldAt, revisedAt uint64
 }
-
-// workGuess stands in for the cost of a write that has not been executed yet.
-const workGuess = 15
-
-// costly reports whether the write alone takes longer than a reader should wait.
-func (h *held) costly() bool { return h.work > lookWorkMax }
 
 // tail holds the tentative writes.
 //
@@ -39,7 +33,7 @@ func newTail() tail {
 }
 
 func (t *tail) add(w *Write) {
-	h := &held{Write: w, work: workGuess}
+	h := &held{Write: w}
 	t.streams[w.Stream] = append(t.streams[w.Stream], h)
 	if _, ok := t.byID[w.ID]; !ok {
 		t.byID[w.ID] = h

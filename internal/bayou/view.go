@@ -1,141 +1,268 @@
 package bayou
 
-// Readers are shown one of two kinds of tentative view. While the tail is short and
-// cheap they see the head through a follower. Otherwise they are pinned to an older point,
-// and the whole tail is replayed now and then. This file chooses between the two.
+import (
+	"slices"
+	"time"
 
-const (
-	// lookWorkMax bounds the replay that a reader waits for, to some 15 ms. It also
-	// bounds how far a late write rolls a pinned view back.
-	lookWorkMax = 150_000
-	// sliceWork is how much is replayed between other jobs.
-	sliceWork = 20_000
+	"emberline/internal/state"
 )
 
-// cursor returns the highest Seq of a stream that the shown view includes.
-func (l *Log[S, L]) cursor(s Stream) uint64 {
-	switch {
-	case l.pinned != nil:
-		return l.pinned.cursor(s)
-	case l.follower != nil:
-		return max(l.follower.have[s], l.committed[s])
-	}
-	return l.committed[s]
+// A View is what readers are shown: a committed state, and the tail replayed in an overlay
+// on it. A write that comes late undoes the end of the replay, which is then redone.
+//
+// A commit makes the overlay stale, and it is built again when somebody looks. That may take
+// only a fixed share of a core. When the tail is too long for that, the view stays on an older
+// commit while the log moves on, until the tail has shrunk or Rebase is called.
+type View struct {
+	log   *Log
+	rules Rules
+	now   func() time.Duration
+
+	shown   *replay
+	next    *replay // being built to take its place; usually nil
+	awaited bool    // shown needs more replay than a reader could wait for, so Work must do it
+	ownOnly bool
+
+	credit   int // work that may be spent on replaying writes again
+	creditAt time.Duration
+	meanWork int // of a write, lately
+
+	changes  changeLog
+	counters Counters
 }
 
-// wary reports whether the tail that last held a costly write has yet to commit. More
-// like it may follow, so until then readers stay pinned and leave all replay to Work.
-func (l *Log[S, L]) wary() bool { return l.waryFor > 0 }
+// Counters only ever rise.
+type Counters struct {
+	Executions uint64
+	Rollbacks  uint64
+	ReplayTime time.Duration
+}
 
-// mustPin reports whether the tail has become too long or too costly for a follower.
-func (l *Log[S, L]) mustPin() bool {
-	if f := l.follower; f != nil && (f.len > followedMax || f.tooDear() || f.overdrawn() && !l.outlook.Passing) {
+const (
+	workUnit = 100 * time.Nanosecond
+	// lookWorkMax bounds the replay that a reader waits for. It also bounds the credit, and how
+	// far a late write rolls the view back.
+	lookWorkMax = int(15 * time.Millisecond / workUnit)
+	// sliceWork is how much Work replays at a time.
+	sliceWork = int(2 * time.Millisecond / workUnit)
+	// replayShare is the time that must pass for each unit of time spent on replaying again.
+	replayShare = 5
+	// workGuess stands in for the cost of a write until some have been executed.
+	workGuess = 15
+)
+
+func newView(l *Log, rules Rules, now func() time.Duration) *View {
+	return &View{
+		log: l, rules: rules, now: now, shown: newReplay(l.applied),
+		credit: lookWorkMax, creditAt: now(), meanWork: workGuess, changes: newChangeLog(l.own.Stream),
+	}
+}
+
+// Point returns the commit that readers see. It never goes back.
+func (v *View) Point() Point { return v.shown.base.Point }
+
+// Committed returns the state at that commit. It is good until the log next changes.
+func (v *View) Committed() *state.Tables { return v.shown.base.Tables }
+
+// IsCommitted reports whether readers see the named write as committed.
+func (v *View) IsCommitted(n Name) bool { return v.shown.base.Vector[n.Stream] >= n.Seq }
+
+// Waiting counts the writes that are tentative at the view's commit.
+func (v *View) Waiting() int { return v.log.tail.len + v.log.parkedWrites() }
+
+// Settled counts those of them that the log has seen commit since.
+func (v *View) Settled() int { return v.log.tail.len - v.log.Uncommitted() }
+
+// Counters returns the view's counters.
+func (v *View) Counters() Counters { return v.counters }
+
+// Look brings the tentative view as far up to date as a reader can wait for. It returns false
+// if the view is not fit to be shown yet. Work then carries on with it.
+func (v *View) Look() bool {
+	v.awaited = v.awaited || !v.advance(v.shown, lookWorkMax)
+	return v.shown.filled
+}
+
+// Tentative returns the state that the last Look found. It is good until the log next changes.
+func (v *View) Tentative() state.Reader { return v.shown.reader() }
+
+// Has reports whether that state includes the named write.
+func (v *View) Has(n Name) bool { return v.shown.cursor(n.Stream) >= n.Seq }
+
+// Len returns the number of tentative writes in that state.
+func (v *View) Len() int { return len(v.shown.done) }
+
+// Execution returns the nth of them, from 0, and its result.
+func (v *View) Execution(n int) (*Write, string) {
+	return v.shown.done[n].Write, v.shown.done[n].result
+}
+
+// SetOwnOnly limits the replay to the writes that were accepted here, or lifts that limit.
+// It is for a voter near the primary, where others' writes commit before anybody could use
+// their tentative results.
+func (v *View) SetOwnOnly(ownOnly bool) {
+	if ownOnly != v.ownOnly {
+		v.ownOnly, v.shown.seen = ownOnly, 0
+	}
+}
+
+// OwnOnly reports whether that limit is set.
+func (v *View) OwnOnly() bool { return v.ownOnly }
+
+// lacking returns the writes that a replay has yet to execute.
+func (v *View) lacking(r *replay) runs {
+	if own := v.log.own.Stream; v.ownOnly {
+		return runs{}.with(v.log.tail.streams[own], r.cursor(own))
+	}
+	return v.log.tail.runs(r.cursor)
+}
+
+func (v *View) complete(r *replay) bool { return r.filled && r.seen == v.log.tail.added }
+
+// advance fits into r the writes that it lacks, until the budget is spent, and reports whether
+// it got to the end. Wherever it stops, r is a valid view of fewer writes.
+func (v *View) advance(r *replay, budget int) bool {
+	if v.complete(r) {
 		return true
 	}
-	return l.pinned == nil && (l.wary() || l.tail.len > followedMax && !l.outlook.Passing)
+	defer func(began time.Duration) { v.counters.ReplayTime += v.now() - began }(v.now())
+	budget += r.work() // what is rolled back is redone on top of the budget
+	for h := range v.makeRoom(r).inOrder() {
+		if r.work() > budget {
+			return false
+		}
+		result, work := r.execute(v.rules, h)
+		v.counters.Executions++
+		v.meanWork = r.work()/len(r.done) + 1
+		if r == v.shown {
+			if h.told != "" {
+				v.credit = max(v.credit-work, 0)
+			}
+			v.changes.tell(h, result)
+		}
+	}
+	r.seen, r.filled = v.log.tail.added, true
+	return true
 }
 
-func (l *Log[S, L]) pin() { l.pinned, l.follower = l.viewOnFork(), nil }
-
-// refresh brings the shown view as far up to date as a reader can wait for.
-func (l *Log[S, L]) refresh() {
-	budget := sliceWork
-	switch {
-	case l.mustPin():
-		l.pin()
-		budget = lookWorkMax
-	case l.pinned == nil && (l.follower == nil || !l.follower.behind || l.follower.putOff):
-		budget = lookWorkMax
+// makeRoom rolls r back to the first place where it lacks a write, unless that is too far. It
+// returns the writes that can follow.
+func (v *View) makeRoom(r *replay) runs {
+	keep := len(r.done)
+	for _, run := range v.lacking(r) {
+		if i := r.place(run[0]); i < keep && r.work()-r.workBefore(i+1) <= lookWorkMax {
+			keep = i
+		}
 	}
-	if l.pinned == nil {
-		l.advanceFollower(budget)
-	} else if !l.wary() && !l.advance(l.pinned, budget) {
-		l.pinned.awaited = true
+	if keep < len(r.done) {
+		v.counters.Rollbacks++
+		r.rollBack(keep)
+	}
+	return slices.DeleteFunc(v.lacking(r), func(run []*held) bool {
+		late := r.place(run[0]) < keep
+		r.skipped = r.skipped || late
+		return late
+	})
+}
+
+// cost estimates the work of replaying the tail on the head.
+func (v *View) cost() int {
+	if own := v.log.own; v.ownOnly {
+		return int(own.Seq-v.log.committed[own.Stream]) * v.meanWork
+	}
+	return v.log.Uncommitted() * v.meanWork
+}
+
+// affordable reports whether the replay's share of time allows for that now.
+func (v *View) affordable() bool {
+	earned := (v.now() - v.creditAt) / (workUnit * replayShare)
+	v.credit, v.creditAt = int(min(int64(v.credit)+int64(earned), int64(lookWorkMax))), v.now()
+	return v.cost() <= v.credit
+}
+
+// staysBehind reports whether the applied state must be left as it is, since a replay on it
+// is to outlast the next commit.
+func (v *View) staysBehind() bool {
+	inUse := v.shown.base == v.log.applied && len(v.shown.done) > 0 || v.next != nil && v.next.base == v.log.applied
+	return inUse && !v.affordable()
+}
+
+// follow is called after each commit has been applied.
+func (v *View) follow() {
+	onHead := v.shown.base == v.log.applied || v.next != nil && v.next.base == v.log.applied
+	if onHead || v.affordable() {
+		v.showHead()
 	}
 }
 
-// tailWithin reports whether the tentative writes, as of the head, are within both limits.
-func (l *Log[S, L]) tailWithin(writesMax, workMax int) bool {
-	if l.wary() || l.Uncommitted() > writesMax {
+// CatchUp shows the head if the view is Stale and that has become affordable. It reports whether it did.
+func (v *View) CatchUp() bool {
+	if !v.Stale() || !v.affordable() {
 		return false
 	}
-	for h := range l.uncommitted().inOrder() {
-		workMax -= h.work
-	}
-	return workMax >= 0
+	v.showHead()
+	return true
 }
 
-// showHeadIfCheap ends the pinning as soon as one reader can wait for the whole tail.
-func (l *Log[S, L]) showHeadIfCheap() {
-	if l.pinned == nil || l.mostlyPassing() || l.tailWithin(followedMax/4, lookWorkMax/2) {
-		l.showHead()
-	}
-}
-
-func (l *Log[S, L]) showHead() {
-	l.finishApplying()
-	l.pinned, l.next = nil, nil
-	l.tail.drop(l.committed)
-}
-
-// Pinned reports whether readers see new commits only after a Rebase.
-func (l *Log[S, L]) Pinned() bool { return l.pinned != nil }
-
-// Stale reports whether only a Rebase can show readers all that the log holds.
-func (l *Log[S, L]) Stale() bool {
-	v := l.pinned
-	return v != nil && v.filled && l.next == nil && (v.skipped || v.at.Commit < l.head.Commit)
-}
-
-// Rebase has the whole tail of a Stale log replayed on the head. If the tail is well
-// within a follower's limits, the head is shown at once. Otherwise Work carries it out.
-func (l *Log[S, L]) Rebase() {
-	if l.tailWithin(followedMax/2, replayWorkMax(l.Uncommitted())/2) {
-		l.showHead()
+func (v *View) showHead() {
+	if v.shown.base == v.log.applied {
+		v.shown.reset()
 	} else {
-		l.next = l.viewOnFork()
+		v.shown = newReplay(v.log.applied)
 	}
+	v.next, v.awaited = nil, false
+	v.dropCommitted()
 }
 
-// Filling reports whether readers are pinned to a view that has yet to be built. Each call of
-// Tentative then costs a slice of replay.
-func (l *Log[S, L]) Filling() bool { return l.pinned != nil && !l.pinned.filled }
+// dropCommitted lets go of the writes that readers now see as committed.
+func (v *View) dropCommitted() {
+	v.log.tail.drop(v.shown.base.Vector)
+	v.changes.prune(v.log.tail.len, v.IsCommitted)
+}
+
+// Long reports whether the tail takes longer to replay than a reader can wait.
+func (v *View) Long() bool { return v.cost() > lookWorkMax }
+
+// Stale reports whether the view must be built anew to show all that the log holds.
+func (v *View) Stale() bool {
+	return v.shown.filled && v.next == nil && (v.shown.skipped || v.shown.base != v.log.applied)
+}
+
+// Rebase has the whole tail of a Stale view replayed on the head, whatever that costs. If the
+// tail is Long, Work builds the new view while the old one is shown.
+func (v *View) Rebase() {
+	if v.Long() {
+		v.next = newReplay(v.log.applied)
+	} else {
+		v.showHead()
+	}
+}
 
 // Rebasing reports whether a Rebase is under way.
-func (l *Log[S, L]) Rebasing() bool { return l.next != nil }
+func (v *View) Rebasing() bool { return v.next != nil }
 
-// Busy reports whether Work has something to do.
-func (l *Log[S, L]) Busy() bool {
-	if l.pinned != nil {
-		return l.Applying() || l.next != nil || !l.complete(l.pinned)
-	}
-	return l.tail.len > followedMax || l.follower != nil && l.follower.behind
+// Busy reports whether Work has something to do. A long tail is replayed before anybody looks.
+func (v *View) Busy() bool {
+	ahead := v.shown.base != v.log.applied || v.Long() && !v.ownOnly
+	return v.next != nil || v.awaited || ahead && !v.complete(v.shown)
 }
 
-// Work does a few milliseconds of applying and replay, and reports whether readers may see
-// a difference.
-func (l *Log[S, L]) Work() (shown bool) {
-	if l.Applying() {
-		l.applyNext()
+// Work does a few milliseconds of replay, and reports whether readers may see a difference.
+func (v *View) Work() (moved bool) {
+	if !v.Busy() {
+		return false
 	}
-	if l.mustPin() {
-		l.pin()
-	}
-	if l.pinned == nil {
-		l.advanceFollower(sliceWork)
+	moved = v.awaited || !v.complete(v.shown)
+	if v.awaited = !v.advance(v.shown, sliceWork); v.awaited {
 		return true
 	}
-	shown, l.pinned.awaited = l.pinned.awaited || !l.complete(l.pinned), false
-	if !l.advance(l.pinned, sliceWork) {
-		return true // it may have met a costly write, and one is enough for a slice
+	if v.next == nil || !v.advance(v.next, sliceWork) {
+		return moved
 	}
-	if l.next == nil || !l.advance(l.next, sliceWork) {
-		return shown
-	}
-	l.pinned, l.next = l.next, nil
-	l.tail.drop(l.pinned.committed)
-	for _, s := range l.pinned.done {
-		l.changes.tell(s.held, s.verdict)
+	v.shown, v.next = v.next, nil
+	v.dropCommitted()
+	for _, s := range v.shown.done {
+		v.changes.tell(s.held, s.result)
 	}
 	return true
 }

@@ -1,0 +1,100 @@
+package bayou
+
+import (
+	"slices"
+
+	"emberline/internal/state"
+)
+
+// A replay is tentative writes, executed in order in an overlay on some committed state.
+type replay struct {
+	base    *Checkpoint
+	overlay *state.Overlay // nil until it is first needed
+	done    []step         // in the tentative order
+	have    Vector         // the highest Seq of each stream in done
+
+	seen    uint64 // tail.added when nothing was left to execute
+	filled  bool   // that has happened at least once
+	skipped bool   // some writes belong too far back to be fitted in
+}
+
+// A step is one execution in a replay.
+type step struct {
+	*held
+	result  string
+	workSum int // of this step and those before it
+}
+
+func newReplay(base *Checkpoint) *replay { return &replay{base: base, have: Vector{}} }
+
+// keptStepsMax is the most room that an emptied replay keeps, so that one long tail doesn't
+// cost memory for ever.
+const keptStepsMax = 1 << 13
+
+// reset empties the replay after its base has changed.
+func (r *replay) reset() {
+	if cap(r.done) > keptStepsMax {
+		*r = *newReplay(r.base)
+		return
+	}
+	clear(r.done)
+	clear(r.have)
+	*r = replay{base: r.base, overlay: r.overlay, done: r.done[:0], have: r.have}
+}
+
+func (r *replay) reader() state.Reader {
+	if len(r.done) == 0 {
+		return r.base.Tables
+	}
+	return r.overlay
+}
+
+// cursor returns the highest Seq of a stream that the replay includes.
+func (r *replay) cursor(s Stream) uint64 { return max(r.have[s], r.base.Vector[s]) }
+
+func (r *replay) work() int { return r.workBefore(len(r.done)) }
+
+func (r *replay) workBefore(steps int) int {
+	if steps == 0 {
+		return 0
+	}
+	return r.done[steps-1].workSum
+}
+
+// place returns how many executed writes come before h.
+func (r *replay) place(h *held) int {
+	i, _ := slices.BinarySearchFunc(r.done, h, func(s step, h *held) int { return s.Compare(h.Write) })
+	return i
+}
+
+// rollBack undoes all but the first keep steps.
+func (r *replay) rollBack(keep int) {
+	r.overlay.Undo(keep)
+	for _, s := range slices.Backward(r.done[keep:]) {
+		r.have[s.Stream] = s.Seq - 1
+	}
+	clear(r.done[keep:])
+	r.done, r.seen = r.done[:keep], 0
+}
+
+// workPerRepeat is the cost of a write whose id is taken.
+const workPerRepeat = 2
+
+// execute adds the next write in the tentative order.
+func (r *replay) execute(rules Rules, h *held) (result string, work int) {
+	if r.overlay == nil {
+		r.overlay = r.base.Tables.Overlay()
+	} else if len(r.done) == 0 {
+		r.overlay.Reset()
+	}
+	if _, taken := r.overlay.Lookup(h.ID); taken {
+		// A repeat has no effect, and only the primary need say of which sort it is.
+		result, work = rules.Repeat(h.Write, true), workPerRepeat
+	} else {
+		result, work = rules.Decide(r.overlay, h.Write)
+	}
+	r.overlay.Apply(uint64(h.Stream), h.Seq, h.ID, result)
+	r.done = append(r.done, step{h, result, r.work() + work})
+	r.have[h.Stream] = h.Seq
+	return result, work
+}
