@@ -22,6 +22,17 @@ const (
 	Conflict  Outcome = "conflict"  // a different write came first under its id
 )
 
+// A Cause tells programs why a write got less than its first choice. docs/api.md lists them
+// all, and a later release may add more.
+type Cause string
+
+// The causes that concern the order of changes to one booking or resource.
+const (
+	Changed    Cause = "changed"     // the booking has another version than the write names
+	Superseded Cause = "superseded"  // a later write of the same session was committed first
+	NotArrived Cause = "not_arrived" // an amend was committed before its booking
+)
+
 // A Denial says why a write's author was not allowed to make it.
 type Denial string
 
@@ -39,6 +50,7 @@ type Result struct {
 	Commit    uint64   `json:"commit,omitzero" doc:"Its place in the final order; absent while tentative."`
 	Outcome   Outcome  `json:"outcome" enum:"booked,applied,rejected,pending,duplicate,conflict"`
 	Slots     []Slot   `json:"slots"`
+	Cause     Cause    `json:"cause,omitzero" doc:"Why it did not get its first choice, for programs. A later release may add values."`
 	Reason    string   `json:"reason,omitzero" doc:"Wording for people, which may change."`
 	Denied    Denial   `json:"denied,omitzero" enum:"rights,owner,revoked_token,revoked_replica" doc:"Present if it was rejected because of who made it."`
 	Conflicts []uint64 `json:"conflicts,omitempty" doc:"Commit numbers of different writes under this id."`
@@ -70,6 +82,7 @@ type Booking struct {
 	ID           string        `json:"id"`
 	Status       BookingStatus `json:"status" enum:"active,cancelled"`
 	State        State         `json:"state" enum:"tentative,committed"`
+	Version      string        `json:"version" doc:"The id of the last write that changed it. Send it as if_version."`
 	Slots        []Slot        `json:"slots"`
 	OutOfService bool          `json:"out_of_service" doc:"One of its resources has been taken out of service."`
 	Crew         string        `json:"crew,omitzero"`
@@ -99,12 +112,21 @@ type Nearby struct {
 	DistanceKM float64 `json:"distance_km"`
 }
 
+// A Position is a write's place among those that one replica accepted between a start and a stop.
+type Position struct {
+	Stream string `json:"stream" doc:"16 hexadecimal digits that name one run of the accepting replica."`
+	Seq    uint64 `json:"seq" doc:"Counts the writes of that stream."`
+}
+
 // An Entry is a place in the committed log.
 type Entry struct {
-	Commit uint64  `json:"commit"`
-	Write  *Write  `json:"write,omitzero" doc:"Absent from /v1/results."`
-	By     *Author `json:"by,omitzero" doc:"Absent from /v1/results."`
-	Result Result  `json:"result"`
+	Commit uint64 `json:"commit"`
+	Position
+	Site   string     `json:"site,omitzero" doc:"Where the write was accepted. Absent from /v1/results."`
+	After  []Position `json:"after,omitempty" doc:"The session's earlier writes that the accepting replica did not know to be committed. In /v1/results only if the write took effect."`
+	Write  *Write     `json:"write,omitzero" doc:"Absent from /v1/results."`
+	By     *Author    `json:"by,omitzero" doc:"Absent from /v1/results."`
+	Result Result     `json:"result"`
 }
 
 // FleetPage is one page of the fleet, by id.

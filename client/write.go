@@ -32,13 +32,16 @@ type Book struct {
 
 // Amend replaces a booking's needs, or is rejected and changes nothing.
 type Amend struct {
-	Booking string `json:"booking"`
-	Needs   []Need `json:"needs"`
+	Booking   string `json:"booking"`
+	Needs     []Need `json:"needs"`
+	IfVersion string `json:"if_version,omitzero" doc:"The booking's version as the caller saw it. If it has another, the write is rejected."`
 }
 
-// Cancel frees a booking's slots. It is applied, unless its author may not make it.
+// Cancel frees a booking's slots. It is applied, unless its author may not make it or the
+// booking has another version than it names.
 type Cancel struct {
-	Booking string `json:"booking"`
+	Booking   string `json:"booking"`
+	IfVersion string `json:"if_version,omitzero" doc:"The booking's version as the caller saw it. If it has another, the write is rejected."`
 }
 
 // A Need asks for one resource over a half-open window of whole minutes.

@@ -6,9 +6,15 @@ import (
 	"emberline/client"
 )
 
+// versionFlag is shared by the commands that change a booking.
+type versionFlag struct {
+	IfVersion string `env:"-" placeholder:"ID" help:"Only if the booking still has this version, as 'show' prints it."`
+}
+
 type amendCmd struct {
 	Booking string `arg:"" predictor:"booking" help:"The booking's id."`
 	needArgs
+	versionFlag
 	writeFlags
 }
 
@@ -18,6 +24,6 @@ func (c *amendCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		return c.submit(ctx, d, client.Write{Amend: &client.Amend{Booking: c.Booking, Needs: needs}})
+		return c.submit(ctx, d, client.Write{Amend: &client.Amend{Booking: c.Booking, Needs: needs, IfVersion: c.IfVersion}})
 	})
 }

@@ -10,6 +10,7 @@ import (
 type cancelCmd struct {
 	Booking string `arg:"" predictor:"booking" help:"The booking's id."`
 	Force   bool   `help:"Cancel it even if this replica hasn't heard of it yet."`
+	versionFlag
 	writeFlags
 }
 
@@ -22,6 +23,6 @@ func (c *cancelCmd) Run(ctx context.Context, h home) error {
 				return fmt.Errorf("%w, and --force cancels it unseen", err)
 			}
 		}
-		return c.submit(ctx, d, client.Write{Cancel: &client.Cancel{Booking: c.Booking}})
+		return c.submit(ctx, d, client.Write{Cancel: &client.Cancel{Booking: c.Booking, IfVersion: c.IfVersion}})
 	})
 }

@@ -68,7 +68,7 @@ func bookingDetails(b client.Booking) [][]string {
 	for _, s := range b.Slots {
 		rows = append(rows, []string{"Holds", s.Resource + " " + slotWindow(s)})
 	}
-	for _, row := range [][]string{{"Crew", b.Crew}, {"Incident", b.Incident}, {"Note", b.Note}, {"By", b.By}} {
+	for _, row := range [][]string{{"Crew", b.Crew}, {"Incident", b.Incident}, {"Note", b.Note}, {"By", b.By}, {"Version", b.Version}} {
 		if strings.TrimSpace(row[1]) != "" {
 			rows = append(rows, row)
 		}

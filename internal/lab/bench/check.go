@@ -149,7 +149,7 @@ func (a *audit) replay(page logPage) error {
 			return fmt.Errorf("commit %d is %s, which nobody sent", entry.Commit, entry.Result.ID)
 		}
 		// The model also insists that a second copy is logged as a duplicate.
-		if err := a.rules.Commit(entry.Write, entry.Result); err != nil {
+		if err := a.rules.Commit(entry); err != nil {
 			return fmt.Errorf("%w; the write is %s", err, known.first.write)
 		}
 		if known.commit != 0 {

@@ -22,7 +22,7 @@ type checker struct {
 	requests map[string]*request
 	sent     []*request // in the order first answered, so that a record always gets the same report
 	faults   *faults
-	log      []Result // log[n-1] has commit number n
+	log      []Entry // log[n-1] has commit number n
 	timeline *timeline
 	calm     time.Duration
 	settled  *Event
@@ -73,7 +73,7 @@ func (c *checker) learn(e *Event) {
 		c.settled = e
 	}
 	for _, entry := range e.Log {
-		c.log = append(c.log, entry.Result)
+		c.log = append(c.log, entry)
 		if want := uint64(len(c.log)); entry.Commit != want || entry.Result.Commit != want || entry.Result.State != Committed {
 			c.fail(OneOrder, e, ids(entry.Result.ID), "place %d of the final log holds %s", want, show(entry))
 		}

@@ -114,12 +114,13 @@ const (
 
 // A Result is what became of a write, without the wording for people.
 type Result struct {
-	ID        string   `json:"id"`
-	State     string   `json:"state"`
-	Commit    uint64   `json:"commit,omitempty"`
-	Outcome   string   `json:"outcome"`
-	Slots     []Slot   `json:"slots,omitempty"`
-	Conflicts []uint64 `json:"conflicts,omitempty"`
+	ID        string       `json:"id"`
+	State     string       `json:"state"`
+	Commit    uint64       `json:"commit,omitempty"`
+	Outcome   string       `json:"outcome"`
+	Cause     client.Cause `json:"cause,omitempty"`
+	Slots     []Slot       `json:"slots,omitempty"`
+	Conflicts []uint64     `json:"conflicts,omitempty"`
 }
 
 // A Slot is a resource granted for a window.
@@ -145,9 +146,11 @@ type Hold struct {
 
 // An Entry is one place in the committed log. Write is nil where only results were asked for.
 type Entry struct {
-	Commit uint64        `json:"commit"`
-	Write  *client.Write `json:"write,omitempty"`
-	Result Result        `json:"result"`
+	Commit uint64 `json:"commit"`
+	client.Position
+	After  []client.Position `json:"after,omitempty"`
+	Write  *client.Write     `json:"write,omitempty"`
+	Result Result            `json:"result"`
 }
 
 // A Status is a replica's account of itself.

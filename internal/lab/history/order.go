@@ -60,7 +60,7 @@ func (c *checker) precedentAt(commit uint64) precedent {
 	if commit == 0 {
 		return precedent{}
 	}
-	return precedent{c.log[commit-1].ID, commit}
+	return precedent{c.log[commit-1].Result.ID, commit}
 }
 
 // judgeOrder checks that r committed after p, which its origin held when accepting it. Only a write

@@ -49,7 +49,7 @@ func (c *checker) judgeCommitted(e *Event, r *request, got Result) {
 		c.fail(Final, e, ids(r.id), "%s showed %s, but the final log lacks it", e.Op.Replica, show(got))
 		return
 	}
-	if want := c.log[r.commit-1]; !sameResult(got, want) {
+	if want := c.log[r.commit-1].Result; !sameResult(got, want) {
 		c.fail(Final, e, ids(r.id), "%s showed %s, but the final log has %s", e.Op.Replica, show(got), show(want))
 		return
 	}
@@ -59,7 +59,7 @@ func (c *checker) judgeCommitted(e *Event, r *request, got Result) {
 // seeCommitted raises the client's floor to a result that is in the final log, if it could have been there by then.
 func (c *checker) seeCommitted(e *Event, r *request, got Result) {
 	if reach := c.timeline.reach(e.At); got.Commit > reach {
-		c.fail(OneOrder, e, ids(r.id, c.log[reach].ID), "%s was shown as commit %d before commit %d had been sent", r.id, got.Commit, reach+1)
+		c.fail(OneOrder, e, ids(r.id, c.log[reach].Result.ID), "%s was shown as commit %d before commit %d had been sent", r.id, got.Commit, reach+1)
 		return
 	}
 	s := c.session(e.Op)
@@ -175,8 +175,8 @@ func (c *checker) judgeLogPage(e *Event) {
 			c.fail(OneOrder, e, ids(id), "the log of %s has commit %d where %d belongs", op.Replica, got.Commit, commit)
 		case commit > reach:
 			c.fail(OneOrder, e, ids(id), "%s has commit %d (%s), but only the first %d of the final log had been sent by then", op.Replica, commit, id, reach)
-		case !sameResult(got.Result, c.log[commit-1]):
-			c.fail(OneOrder, e, ids(id, c.log[commit-1].ID), "the log of %s has %s, but the final log has %s", op.Replica, show(got.Result), show(c.log[commit-1]))
+		case !sameResult(got.Result, c.log[commit-1].Result):
+			c.fail(OneOrder, e, ids(id, c.log[commit-1].Result.ID), "the log of %s has %s, but the final log has %s", op.Replica, show(got.Result), show(c.log[commit-1].Result))
 		case got.Write != nil && !c.request(id).mayLog(commit, got.Write):
 			c.fail(ExactlyOnce, e, ids(id), "the log of %s has a write at commit %d that does not belong there: %s", op.Replica, commit, show(got.Write))
 		default:

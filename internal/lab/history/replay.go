@@ -16,8 +16,8 @@ import (
 func (c *checker) replayLog() {
 	rules := model.New()
 	c.report.Commits = len(c.log)
-	for i, result := range c.log {
-		commit := uint64(i + 1)
+	for i, entry := range c.log {
+		commit, result := uint64(i+1), entry.Result
 		r := c.request(result.ID)
 		c.report.Outcomes[result.Outcome]++
 		if r.entries++; r.entries == 1 {
@@ -44,7 +44,8 @@ func (c *checker) replayLog() {
 		if rules == nil {
 			continue
 		}
-		if err := rules.Commit(r.winner.write, result.forModel()); err != nil {
+		logged := client.Entry{Position: entry.Position, After: entry.After, Write: r.winner.write, Result: result.forModel()}
+		if err := rules.Commit(logged); err != nil {
 			c.fail(Rules, sent, ids(r.id, target(r.winner.write)), "%v", err)
 			rules = nil // it no longer follows the log
 		}
@@ -93,7 +94,7 @@ func fits(w *client.Write, result Result) bool {
 	case Applied:
 		return needs == nil && len(result.Slots) == 0
 	case Rejected:
-		return needs != nil && len(result.Slots) == 0
+		return (needs != nil || result.Cause == client.Superseded || result.Cause == client.Changed) && len(result.Slots) == 0
 	case Booked:
 		return needs != nil && slices.EqualFunc(needs, result.Slots, fills)
 	}
@@ -126,6 +127,7 @@ func (c *checker) apply(sent *Event, r *request, result Result) {
 	w := r.winner.write
 	booking := c.request(cmp.Or(target(w), r.id))
 	switch {
+	case result.Outcome == Rejected:
 	case w.PutResource != nil:
 		if _, known := c.timeline.enlisted[w.PutResource.ID]; !known {
 			c.timeline.enlisted[w.PutResource.ID] = r.commit
@@ -140,7 +142,7 @@ func (c *checker) apply(sent *Event, r *request, result Result) {
 }
 
 func (r Result) forModel() client.Result {
-	out := client.Result{ID: r.ID, Commit: r.Commit, Outcome: client.Outcome(r.Outcome)}
+	out := client.Result{ID: r.ID, Commit: r.Commit, Outcome: client.Outcome(r.Outcome), Cause: r.Cause}
 	for _, s := range r.Slots {
 		out.Slots = append(out.Slots, client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time(), Choice: s.Choice})
 	}

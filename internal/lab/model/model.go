@@ -7,6 +7,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -20,13 +21,15 @@ type Model struct {
 	calendars map[string]*calendar
 	records   map[string]*record // by id
 	revoked   []*client.Revoke
+	lastWords map[subject][]lastWord
 }
 
 type record struct {
 	write       *client.Write // the first under its id; nil until that commits
+	author      string        // of that write, and so the owner of what it booked
+	version     string        // of a booking; empty if the write made none
 	slots       []slot        // of an active booking
 	cancelled   bool          // also of a booking that is yet to commit
-	owner       string        // who made the booking
 	cancelledBy []string      // crews that cancelled it before it committed
 }
 
@@ -36,41 +39,44 @@ func New() *Model {
 		fleet:     fleet{byID: map[string]int{}, bands: map[band][]place{}, conditions: conditions{}},
 		calendars: map[string]*calendar{},
 		records:   map[string]*record{},
+		lastWords: map[subject][]lastWord{},
 	}
 }
 
-// Commit is CommitBy for a log that an administrator made.
-func (m *Model) Commit(w *client.Write, recorded client.Result) error {
-	return m.CommitBy(administrator, w, recorded)
+// CommitBy is Commit for a write whose session had nothing under way elsewhere.
+func (m *Model) CommitBy(by client.Author, w *client.Write, recorded client.Result) error {
+	return m.Commit(client.Entry{Write: w, By: &by, Result: recorded})
 }
 
-// CommitBy applies the next write of the committed order and returns an error if
-// the rules don't allow its recorded result. After an error the model no longer
-// follows the log. It keeps w, which must not change afterwards.
-func (m *Model) CommitBy(by client.Author, w *client.Write, recorded client.Result) error {
-	granted := slotsOf(recorded)
+// Commit applies the next entry of the committed order and returns an error if the rules
+// don't allow its recorded result. An entry without an author is an administrator's. After
+// an error the model no longer follows the log. It keeps the write, which must not change.
+func (m *Model) Commit(e client.Entry) error {
+	id, recorded, granted := e.Write.ID, e.Result, slotsOf(e.Result)
 	var instead [][]slot
-	outcome := m.execute(by, w, func(ways [][]slot) []slot {
+	outcome, causes := m.execute(&e, func(ways [][]slot) []slot {
 		if slices.ContainsFunc(ways, func(way []slot) bool { return slices.Equal(way, granted) }) {
 			return granted
 		}
 		instead = ways
 		return ways[0]
 	})
-	if instead != nil {
-		return fmt.Errorf("%s at commit %d is %s with slots %v, but the rules allow only %v",
-			w.ID, recorded.Commit, recorded.Outcome, granted, instead)
-	}
-	if outcome != recorded.Outcome {
-		return fmt.Errorf("%s at commit %d is %s, but the rules say %s", w.ID, recorded.Commit, recorded.Outcome, outcome)
+	switch {
+	case instead != nil:
+		return fmt.Errorf("%s at commit %d is %s (%s) with slots %v, but the rules allow only %v",
+			id, recorded.Commit, recorded.Outcome, recorded.Cause, granted, instead)
+	case outcome != recorded.Outcome:
+		return fmt.Errorf("%s at commit %d is %s, but the rules say %s %v", id, recorded.Commit, recorded.Outcome, outcome, causes)
+	case !explains(causes, recorded.Cause):
+		return fmt.Errorf("%s at commit %d has the cause %s, but the rules allow only %q", id, recorded.Commit, recorded.Cause, causes)
 	}
 	return nil
 }
 
-// Decide applies the next write, as Commit does, and returns a right result for it.
+// Decide applies an administrator's write, as Commit does, and returns a right result for it.
 func (m *Model) Decide(w *client.Write) client.Result {
 	result := client.Result{ID: w.ID, State: client.Committed}
-	result.Outcome = m.execute(administrator, w, func(ways [][]slot) []slot {
+	result.Outcome, _ = m.execute(&client.Entry{Write: w}, func(ways [][]slot) []slot {
 		for _, s := range ways[0] {
 			result.Slots = append(result.Slots,
 				client.Slot{Resource: s.resource, Start: s.start.time(), End: s.end.time(), Choice: s.choice})
@@ -83,36 +89,45 @@ func (m *Model) Decide(w *client.Write) client.Result {
 // A chooser picks one of the allowed ways to fill a write's needs.
 type chooser func(ways [][]slot) []slot
 
-func (m *Model) execute(by client.Author, w *client.Write, choose chooser) client.Outcome {
+// execute also returns the causes for which the write was rejected without being tried.
+func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []client.Cause) {
+	w, by := e.Write, cmp.Or(e.By, &administrator)
 	own := m.record(w.ID)
 	if own.write != nil {
-		if own.write == w || reflect.DeepEqual(own.write, w) {
-			return client.Duplicate
+		if own.author == by.Name && (own.write == w || reflect.DeepEqual(own.write, w)) {
+			return client.Duplicate, nil
 		}
-		return client.Conflict
+		return client.Conflict, nil
 	}
-	own.write = w
+	causes := m.objections(e, by)
+	own.write, own.author = w, by.Name
+	if causes != nil {
+		return client.Rejected, causes
+	}
+	outcome := m.try(*by, w, choose)
+	if outcome != client.Rejected {
+		m.noteLastWord(e, by)
+	}
+	return outcome, nil
+}
 
+// try takes a write to which there is no objection.
+func (m *Model) try(by client.Author, w *client.Write, choose chooser) client.Outcome {
 	switch {
-	case !m.allows(by, w):
-		return client.Rejected
 	case w.Revoke != nil:
 		m.revoked = append(m.revoked, w.Revoke)
-		return client.Applied
 	case w.PutResource != nil:
 		m.fleet.put(*w.PutResource)
-		return client.Applied
 	case w.Cancel != nil:
-		m.cancel(by, m.record(w.Cancel.Booking))
-		return client.Applied
-	case w.Book != nil && !own.cancelled && !slices.Contains(own.cancelledBy, by.Name):
-		own.owner = by.Name
-		return m.book(own, w.Book.Needs, choose)
-	case w.Amend != nil && m.record(w.Amend.Booking).slots != nil:
-		return m.book(m.record(w.Amend.Booking), w.Amend.Needs, choose)
+		m.cancel(by, w.ID, m.record(w.Cancel.Booking))
+	case w.Amend != nil:
+		return m.book(w.ID, m.record(w.Amend.Booking), w.Amend.Needs, choose)
+	case w.Book != nil:
+		return m.book(w.ID, m.record(w.ID), w.Book.Needs, choose)
 	default:
 		return client.Rejected
 	}
+	return client.Applied
 }
 
 // record returns what is known under an id, which may be nothing yet.
@@ -126,7 +141,7 @@ func (m *Model) record(id string) *record {
 }
 
 // book gives a booking new needs; a first booking is an amend of nothing.
-func (m *Model) book(booking *record, needs []client.Need, choose chooser) client.Outcome {
+func (m *Model) book(id string, booking *record, needs []client.Need, choose chooser) client.Outcome {
 	old := m.release(booking)
 	granted := choose(m.fill(needs, nil))
 	if granted == nil {
@@ -134,6 +149,7 @@ func (m *Model) book(booking *record, needs []client.Need, choose chooser) clien
 		return client.Rejected
 	}
 	m.hold(booking, granted)
+	booking.version = id
 	return client.Booked
 }
 

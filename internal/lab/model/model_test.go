@@ -85,12 +85,12 @@ func TestRules(t *testing.T) {
 		"other write, same name": {book("first", need("T-2", 1, 2)), results{{Outcome: client.Conflict}}, results{{Outcome: client.Duplicate}}},
 	} {
 		for _, result := range c.right {
-			if err := taken().Commit(c.write, result); err != nil {
+			if err := taken().Commit(client.Entry{Write: c.write, Result: result}); err != nil {
 				t.Errorf("%s: %v", name, err)
 			}
 		}
 		for _, result := range c.wrong {
-			if taken().Commit(c.write, result) == nil {
+			if taken().Commit(client.Entry{Write: c.write, Result: result}) == nil {
 				t.Errorf("%s: accepted %+v", name, result)
 			}
 		}

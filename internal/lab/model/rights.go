@@ -23,13 +23,13 @@ func (m *Model) allows(by client.Author, w *client.Write) bool {
 	case w.PutResource != nil:
 		return !crew
 	case w.Amend != nil && crew:
-		return m.record(w.Amend.Booking).owner == by.Name
+		return m.record(w.Amend.Booking).author == by.Name
 	case w.Cancel != nil && crew:
 		booking := m.record(w.Cancel.Booking)
 		if booking.write == nil && !booking.cancelled {
 			return len(booking.cancelledBy) < cancelsAheadMax || slices.Contains(booking.cancelledBy, by.Name)
 		}
-		return booking.slots == nil || booking.owner == by.Name
+		return booking.slots == nil || booking.author == by.Name
 	}
 	return true
 }
@@ -45,7 +45,10 @@ func covers(r *client.Revoke, by client.Author) bool {
 }
 
 // cancel takes a cancel that is allowed.
-func (m *Model) cancel(by client.Author, booking *record) {
+func (m *Model) cancel(by client.Author, id string, booking *record) {
+	if booking.slots != nil {
+		booking.version = id
+	}
 	switch {
 	case booking.write != nil || by.Rights != "crew":
 		m.release(booking)

@@ -6,34 +6,43 @@ import { needFields, readNeed } from './need.js';
 import { nextShift } from './words.js';
 
 const form = $('#booking');
-let amending = null; // the id of the booking being changed
+let amending = null; // the booking being changed, and its version when the form was opened
 
-function reset(needs = [nextShift()], id = null) {
-  amending = id;
+function reset(needs = [nextShift()], change = null) {
+  amending = change;
   $('#needs').replaceChildren(...needs.map(needFields));
-  say($('#booking-title'), id ? 'Change this booking' : 'Book');
-  say($('#send'), id ? 'Save the change' : 'Book');
+  say($('#booking-title'), change ? 'Change this booking' : 'Book');
+  say($('#send'), change ? 'Save the change' : 'Book');
   say($('#booking-problem'), '');
-  $('#stop-amending').hidden = !id;
-  $('#words').hidden = form.elements.crew.disabled = Boolean(id);
+  $('#stop-amending').hidden = !change;
+  $('#words').hidden = form.elements.crew.disabled = Boolean(change);
   form.elements.note.value = '';
 }
 
-function open(needs, id) {
-  reset(needs, id);
+function open(needs, change) {
+  reset(needs, change);
   location.hash = 'book';
   setTimeout(() => $('#booking-title').focus()); // once the view has switched
 }
 
-export const amend = (entry) => open(entry.needs, entry.id);
+// amend starts from what the booking holds now. What was first asked for would undo a
+// dispatcher's change or a fallback. A unit that was asked for keeps its fallbacks.
+export function amend({ id, needs, now }) {
+  const present = now.slots.map(({ resource, start, end }) =>
+    ({ resource, start, end, else: needs.find((need) => need.resource === resource)?.else }));
+  open(present, { booking: id, if_version: now.version });
+}
+
 export const book = (need) => open([need]);
 
 async function send() {
   const needs = [...$('#needs').children].map(readNeed);
   const id = newID();
   if (amending) {
-    const result = await submit(amending, { id, amend: { booking: amending, needs } });
-    if (result?.outcome === 'rejected') {
+    const result = await submit(amending.booking, { id, amend: { ...amending, needs } });
+    if (result?.cause === 'changed') {
+      report(new Error('The booking changed while this form was open, so your change was not made. Look at it again, and press Change if you still want to.'));
+    } else if (result?.outcome === 'rejected') {
       const caveat = result.state === 'committed' ? '' : ' If it goes through after all, you will be told here.';
       report(new Error(`The change did not work, so the booking is as it was: ${result.reason}.${caveat}`));
     }

@@ -3,7 +3,7 @@
 //   needs, crew, incident, note  what was asked for
 //   unsent   a write that the replica has yet to acknowledge
 //   changing the ids of amends and cancels that are not final
-//   now      how it stands: {status, final, slots, outOfService, reason, denied}
+//   now      how it stands: {status, final, version, slots, outOfService, reason, denied}
 //   denied   why the last final amend or cancel was not allowed, if it wasn't
 //   seen     how it stood when the user last made or acknowledged it
 //
@@ -50,7 +50,10 @@ export const hasChanged = ({ now, seen }) => Boolean(now) && (!seen || essence(n
 // acknowledge takes the state that the user was shown, which may no longer be the latest.
 export const acknowledge = ({ id, now }) => update(id, { seen: now });
 
-const whyDenied = (result) => (result?.denied ? result.reason : undefined);
+function whyDenied(result) {
+  if (result?.cause === 'changed') return 'the booking was no longer as you saw it when you made the change';
+  return result?.denied ? result.reason : undefined;
+}
 
 async function look(entry) {
   const changing = [];
@@ -67,7 +70,7 @@ async function look(entry) {
   now.denied = whyDenied(result) ?? (changing.length ? whyDenied(change) : denied);
   if (booking) {
     now.final = booking.state === 'committed' && changing.length === 0;
-    Object.assign(now, { status: booking.status, slots: booking.slots, outOfService: booking.out_of_service });
+    Object.assign(now, { status: booking.status, version: booking.version, slots: booking.slots, outOfService: booking.out_of_service });
   } else if (result) {
     // A booked result without a booking was overtaken between the two reads.
     now.status = result.outcome === 'rejected' ? 'rejected' : 'pending';
@@ -111,7 +114,7 @@ export const submit = (id, write) => inTurn(async () => {
   if (!result) return null;
   // Only what the user asked for counts as seen. A fallback or a refusal goes to the inbox.
   const asked = write.cancel || (result.outcome === 'booked' && result.slots.every((s, i) => s.choice === firstChoice(write, i)));
-  const state = { status: write.cancel ? 'cancelled' : 'active', slots: result.slots, outOfService: false, final: false };
+  const state = { status: write.cancel ? 'cancelled' : 'active', version: write.id, slots: result.slots, outOfService: false, final: false };
   if (asked) update(id, { seen: state, now: state });
   refresh();
   return result;
@@ -121,9 +124,9 @@ export const submit = (id, write) => inTurn(async () => {
 const firstChoice = (write, i) => ((write.book ?? write.amend).needs[i].resource ? 0 : 1);
 
 // follow adopts a booking that was made elsewhere.
-export function follow({ id, crew, incident, note, slots, status, state }) {
+export function follow({ id, crew, incident, note, slots, status, state, version }) {
   const needs = slots.map(({ resource, start, end }) => ({ resource, start, end }));
-  const now = { status, slots, outOfService: false, final: state === 'committed' };
+  const now = { status, version, slots, outOfService: false, final: state === 'committed' };
   if (!entryOf(id)) save(prefix + id, { id, crew, incident, note, needs, added: Date.now(), changing: [], now, seen: now });
   onChange();
 }

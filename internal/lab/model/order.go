@@ -1,0 +1,93 @@
+package model
+
+import (
+	"slices"
+
+	"emberline/client"
+)
+
+// otherCause stands for every cause that the model doesn't tell apart.
+const otherCause client.Cause = "other"
+
+// explains reports whether a recorded cause is one of those that the model found. The API
+// doesn't say which is given when several hold. A caller that leaves it out is not judged by it.
+func explains(found []client.Cause, recorded client.Cause) bool {
+	switch recorded {
+	case "":
+		return true
+	case client.Changed, client.Superseded, client.NotArrived:
+		return slices.Contains(found, recorded)
+	}
+	return found == nil || slices.Contains(found, otherCause)
+}
+
+// objections lists every cause for which a write is rejected, whatever is free.
+func (m *Model) objections(e *client.Entry, by *client.Author) (causes []client.Cause) {
+	object := func(cause client.Cause, holds bool) {
+		if holds {
+			causes = append(causes, cause)
+		}
+	}
+	w := e.Write
+	object(otherCause, !m.allows(*by, w))
+	object(client.Superseded, m.superseded(e, by))
+	switch {
+	case w.Book != nil:
+		own := m.record(w.ID)
+		object(otherCause, own.cancelled || slices.Contains(own.cancelledBy, by.Name))
+	case w.Amend != nil:
+		booking := m.record(w.Amend.Booking)
+		// Only a write that knows of earlier ones under way can be sure that its booking is among them.
+		object(otherCause, booking.slots == nil && (booking.write != nil || booking.cancelled || e.After == nil))
+		object(client.NotArrived, booking.write == nil)
+		object(client.Changed, m.changed(w.Amend.Booking, w.Amend.IfVersion))
+	case w.Cancel != nil:
+		object(client.Changed, m.changed(w.Cancel.Booking, w.Cancel.IfVersion))
+	}
+	return causes
+}
+
+// changed reports whether a booking has another version than a write names. The first
+// version of a booking is its own id, also while the booking has yet to commit.
+func (m *Model) changed(booking, ifVersion string) bool {
+	version := m.record(booking).version
+	if version == "" {
+		version = booking
+	}
+	return ifVersion != "" && ifVersion != version
+}
+
+// A subject is what a write overwrites: the slots of a booking, or a resource.
+type subject struct{ booking, resource string }
+
+func subjectOf(w *client.Write) (s subject, overwrites bool) {
+	switch {
+	case w.Amend != nil:
+		return subject{booking: w.Amend.Booking}, true
+	case w.PutResource != nil:
+		return subject{resource: w.PutResource.ID}, true
+	}
+	return subject{}, false
+}
+
+// A lastWord says that an author has changed a subject since making the writes of a stream up to a position.
+type lastWord struct {
+	author string
+	after  client.Position
+}
+
+// noteLastWord takes a write that has had its effect.
+func (m *Model) noteLastWord(e *client.Entry, by *client.Author) {
+	if s, ok := subjectOf(e.Write); ok {
+		for _, position := range e.After {
+			m.lastWords[s] = append(m.lastWords[s], lastWord{by.Name, position})
+		}
+	}
+}
+
+func (m *Model) superseded(e *client.Entry, by *client.Author) bool {
+	s, ok := subjectOf(e.Write)
+	return ok && slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool {
+		return l.author == by.Name && l.after.Stream == e.Stream && e.Seq <= l.after.Seq
+	})
+}
