@@ -9,6 +9,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/phrase"
+	"emberline/internal/trust"
 )
 
 type revokeListCmd struct {
@@ -32,7 +33,7 @@ func (c *revokeListCmd) Run(ctx context.Context, h home) error {
 }
 
 type revokeFindCmd struct {
-	Wanted string `arg:"" name:"name" optional:"" help:"A machine or a token's holder. With one, the log is searched too."`
+	Wanted string `arg:"" name:"name" optional:"" help:"A machine or a token's holder. With one, a voter's log is searched too."`
 	jsonFlag
 	clientFlags
 }
@@ -68,6 +69,10 @@ func (c *revokeFindCmd) search(ctx context.Context, d *desk, keys []client.Key) 
 	status, err := d.Status(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if status.Role != trust.Voter {
+		fmt.Fprintln(os.Stderr, "Only a voter's log says which tokens were used where. Give --url of one to search it.")
+		return nil, nil
 	}
 	if status.Truncated > 0 {
 		fmt.Fprintf(os.Stderr, "Only the writes after commit %d still say where they were made.\n", status.Truncated)

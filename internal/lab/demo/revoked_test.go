@@ -49,7 +49,7 @@ func TestRevocationInBrowser(t *testing.T) {
 	engine, day := signIn(), time.Now().AddDate(0, 0, 2).Format(time.DateOnly)
 	engine.book("T-14", "Engine 41", day)
 	engine.sees("#mine .card.final", "T-14")
-	log, err := client.Collect(s.at[engineLaptop].Log(t.Context(), uint64(len(fleet()))))
+	log, err := client.Collect(s.at[office].Log(t.Context(), uint64(len(fleet()))))
 	must(err)
 	must(lab.Cut("camp-1"))
 	engine.page.MustEval(`() => { window.confirm = () => true }`)

@@ -97,7 +97,8 @@ func TestCommandLineClash(t *testing.T) {
 	engine.expect("show e41:1", 0, "cancelled, final")
 	engine.expect("book dozer:20km"+window+"--near 44,-121 --count 2 --wait", 0, "final  booked D-2 .*, D-3")
 	engine.expect("status", 0, "Commits are flowing")
-	engine.expect("audit --json", 0, `"fitted":0,"truncated":0`)
+	engine.expect("audit", 9, "partial", "audit a voter")
+	office.expect("audit --json", 0, `"fitted":0,"truncated":0`)
 }
 
 func TestCommandLineMistakes(t *testing.T) {

@@ -57,7 +57,7 @@ func TestCrewGainsNothingAtALaggingReplica(t *testing.T) {
 	if _, err := vandal.at(camp).Submit(t.Context(), cancelOf("v:4", "e41:1")); statusOf(err) != http.StatusForbidden {
 		t.Errorf("once the camp knows, he gets %v", err)
 	}
-	l.user(camp).expect("audit", 0)
+	l.user(office).expect("audit", 0)
 }
 
 // A changed program leaves out the API's checks. It is here a node with no API before it.

@@ -102,7 +102,8 @@ func TestCutOffCampRevokesALaptop(t *testing.T) {
 	l.must(l.Heal("camp-1"))
 	l.settle()
 	l.expect(l.result(l.at("voter-1"), "e41:1"), "committed booked T-14/0")
-	admin.expect("revoke find "+stolen, 0, `laptop +`+stolen+` +key \w{16} +REVOKED`, `crew +`+stolen+` +token \w{16}`)
+	admin.expect("revoke find "+stolen, 0, `laptop +`+stolen+` +key \w{16} +REVOKED`, "Only a voter's log")
+	l.user("voter-1").expect("revoke find "+l.keyOf(stolen), 0, `crew +`+stolen+` +token \w{16}`)
 
 	// A laptop that starts empty learns of it from history that is truncated.
 	l.must(l.Kill(other))
@@ -155,6 +156,7 @@ func TestWritesThatArriveAfterTheirRevocationAreRecorded(t *testing.T) {
 	}
 
 	l.must(errors.Join(l.Kill(lost), l.Kill(l.primary()), l.Heal("camp-1")))
+	voter := l.running()[0]
 	l.expectDenied(l.final(l.at(server), "h7:1"), client.DeniedToken)
 	l.expectCommittedOnce(slices.Concat(flights, stop())...)
 	for entry, err := range l.at(server).Results(t.Context(), 0) {
@@ -163,7 +165,7 @@ func TestWritesThatArriveAfterTheirRevocationAreRecorded(t *testing.T) {
 		}
 	}
 	l.user(server).expect("show lost:7", 3, "the replica that accepted it has been revoked")
-	l.user(server).expect("audit", 0)
+	l.user(voter).expect("audit", 0)
 }
 
 func (l *lab) backdate(name string) {
