@@ -17,6 +17,8 @@ import (
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/common/types/traits"
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"emberline/internal/state"
 )
 
 // Limits on a `where` condition. Costs are in CEL's units, of about one operation each.
@@ -178,8 +180,8 @@ func listCost(v ref.Val) *uint64 {
 
 // A candidate is a resource as a condition sees it.
 type candidate struct {
-	*Resource
-	distance distance
+	*state.Resource
+	distance state.Distance
 	measured int // how often distance_km was read, which is slow enough to charge for
 }
 
@@ -201,7 +203,7 @@ func (c *candidate) ResolveName(name string) (any, bool) {
 		return types.Bool(c.InService), true
 	case "distance_km":
 		c.measured++
-		return types.Double(c.distance.metres()) / 1000, true
+		return types.Double(c.distance.Metres()) / 1000, true
 	}
 	return nil, false
 }

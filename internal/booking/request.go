@@ -2,68 +2,11 @@ package booking
 
 import (
 	"fmt"
-	"math"
-	"time"
+	"strings"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
-
-// A Minute counts from the start of 1970, UTC.
-type Minute uint32
-
-// MinuteMax is the last minute of the year 9999, the last that RFC 3339 can write.
-const MinuteMax Minute = 4223371679
-
-// MinuteOf returns the minute that t lies in. Times before 1970 give zero, and times
-// after MinuteMax give a minute that no valid window contains.
-func MinuteOf(t time.Time) Minute {
-	return Minute(min(max(t.Unix()/60, 0), math.MaxUint32))
-}
-
-// Time returns the start of the minute, in UTC.
-func (m Minute) Time() time.Time { return time.Unix(int64(m)*60, 0).UTC() }
-
-// A Window is half-open: one that ends at 18:00 doesn't clash with one that starts then.
-type Window struct{ Start, End Minute }
-
-// Overlaps reports whether the two windows share a minute.
-func (w Window) Overlaps(o Window) bool { return w.Start < o.End && o.Start < w.End }
-
-// shifted moves w, and reports whether the result is a valid window.
-func (w Window) shifted(minutes int32) (Window, bool) {
-	start, end := int64(w.Start)+int64(minutes), int64(w.End)+int64(minutes)
-	if start < 0 || start >= end || end > int64(MinuteMax) {
-		return Window{}, false
-	}
-	return Window{Minute(start), Minute(end)}, true
-}
-
-// A Point is a place on Earth, in units of 1e-7 degrees: about a centimetre.
-type Point struct{ Lat, Lon int32 }
-
-const degree = 10_000_000
-
-// PointAt rounds degrees to a Point. What is out of range stays so, for Validate to find.
-func PointAt(lat, lon float64) Point { return Point{fromDegrees(lat), fromDegrees(lon)} }
-
-func fromDegrees(d float64) int32 {
-	units := math.Round(d * degree)
-	if math.IsNaN(units) || math.Abs(units) > math.MaxInt32 {
-		return math.MaxInt32
-	}
-	return int32(units)
-}
-
-// Degrees is the inverse of PointAt.
-func (p Point) Degrees() (lat, lon float64) {
-	return float64(p.Lat) / degree, float64(p.Lon) / degree
-}
-
-// A Resource is a tender, an aircraft, or anything else that one booking holds at a time.
-type Resource struct {
-	ID, Kind  string
-	At        Point
-	Tags      []string
-	InService bool
-}
 
 // A Fallback is one step of a merge procedure: another Resource, a search for the nearest
 // of a Kind, or with neither the wanted resource again. Shift joins any of the three.
@@ -71,10 +14,10 @@ type Fallback struct {
 	Resource string
 
 	Kind    string
-	WithinM uint32   // inclusive
-	Near    *Point   // nil: the wanted resource's position
-	Tags    []string // all must be present
-	Where   string   // a CEL condition on the candidate
+	WithinM uint32       // inclusive
+	Near    *state.Point // nil: the wanted resource's position
+	Tags    []string     // all must be present
+	Where   string       // a CEL condition on the candidate
 
 	Shift int32 // minutes
 }
@@ -85,7 +28,7 @@ func (f *Fallback) searches() bool { return f.Kind != "" }
 // fallback is a search with a place of its own.
 type Need struct {
 	Resource string
-	Window
+	state.Window
 	Else []Fallback
 }
 
@@ -113,10 +56,30 @@ func (o Op) String() string {
 // A Request is the body of a write. Fields that its Op doesn't use are not encoded.
 type Request struct {
 	Op                   Op
-	Booking              string     // Amend, Cancel: the target
-	Needs                []Need     // Book, Amend
-	Crew, Incident, Note string     // Book; the note is also for Revoke
-	Resource             Resource   // Put
-	Revocation           Revocation // Revoke
-	By                   Author
+	Booking              string           // Amend, Cancel: the target
+	IfVersion            string           // Amend, Cancel: if set, the version that the target must have
+	Needs                []Need           // Book, Amend
+	Crew, Incident, Note string           // Book; the note is also for Revoke
+	Resource             state.Resource   // Put
+	Revocation           state.Revocation // Revoke
+	By                   state.Author
+
+	// The accepting replica adds these two; see Accepted. After lists the session's latest
+	// write in each other stream, unless the replica knows that it has committed.
+	Site  string
+	After []bayou.Name // Amend, Put
+
+	// Attributes are the fields of later releases, as state.AppendAttribute wrote them. Tags
+	// below ReplicaTagsFrom are for what a client sends, and the others for what a replica adds.
+	Attributes string
+}
+
+// overwrites reports whether the operation replaces what an earlier write has set.
+func (o Op) overwrites() bool { return o == Amend || o == Put }
+
+// RevokedBy returns what the write with this id revokes. It shares no memory with either.
+func RevokedBy(id string, r *Request) state.Revoked {
+	revoked := state.Revoked{Revocation: r.Revocation, ID: strings.Clone(id), By: strings.Clone(r.By.Name), Note: strings.Clone(r.Note)}
+	revoked.Name = strings.Clone(revoked.Name)
+	return revoked
 }

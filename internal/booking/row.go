@@ -3,22 +3,24 @@ package booking
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
+	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
-// The row of a request is By, the Op in one byte, and then:
+// The row of a request is By, Site, After as one text, the Op in one byte, the operation's
+// fields as one text, and the attributes. So a reader can find its way round an operation
+// that it doesn't know. The fields are:
 //
 //	Book    needs, crew, incident, note
-//	Amend   booking, needs
-//	Cancel  booking
+//	Amend   booking, if version, needs
+//	Cancel  booking, if version
 //	Put     id, kind, point, tags, in service
 //	Revoke  replica, token, name, before, issued, note
-//
-// Numbers are varints, and texts and lists follow their length. A request has exactly
-// one row, so rows can be hashed, and can be rebuilt from another encoding on the wire.
+
+// ReplicaTagsFrom is the lowest tag of an attribute that the accepting replica adds.
+const ReplicaTagsFrom = 128
 
 // A fallback's row starts with a byte that says which of its fields are not zero.
 const (
@@ -34,36 +36,59 @@ const (
 
 var errBody = errors.New("booking: malformed body")
 
+// ErrUnknownOp is the error for a well-formed body whose operation is a later release's.
+var ErrUnknownOp = errors.New("booking: the operation is unknown to this release")
+
 // Encode returns the row of r, which is the body of a write.
 func (r *Request) Encode() string { return string(r.Append(make([]byte, 0, 256))) }
 
 // Append appends the row of r to b.
 func (r *Request) Append(b []byte) []byte {
-	b = append(appendAuthor(b, &r.By), byte(r.Op))
+	b = appendAccepted(state.AppendAuthor(b, &r.By), r.Op, r.Site, r.After)
+	b, start := state.BeginText(append(b, byte(r.Op)))
 	switch r.Op {
 	case Book:
 		b = appendNeeds(b, r.Needs)
-		b = appendText(b, r.Crew)
-		b = appendText(b, r.Incident)
-		b = appendText(b, r.Note)
+		b = state.AppendText(b, r.Crew)
+		b = state.AppendText(b, r.Incident)
+		b = state.AppendText(b, r.Note)
 	case Amend:
-		b = appendText(b, r.Booking)
+		b = state.AppendText(state.AppendText(b, r.Booking), r.IfVersion)
 		b = appendNeeds(b, r.Needs)
 	case Cancel:
-		b = appendText(b, r.Booking)
+		b = state.AppendText(state.AppendText(b, r.Booking), r.IfVersion)
 	case Put:
-		b = appendResource(b, &r.Resource)
+		b = state.AppendResource(b, &r.Resource)
 	case Revoke:
-		b = appendText(appendRevocation(b, &r.Revocation), r.Note)
+		b = state.AppendText(state.AppendRevocation(b, &r.Revocation), r.Note)
 	}
-	return b
+	return append(state.EndText(b, start), r.Attributes...)
+}
+
+func appendAccepted(b []byte, op Op, site string, after []bayou.Name) []byte {
+	b, start := state.BeginText(state.AppendText(b, site))
+	if op.overwrites() {
+		for _, name := range after {
+			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(name.Stream)), name.Seq)
+		}
+	}
+	return state.EndText(b, start)
+}
+
+// Accepted returns an encoded request with what the accepting replica adds to it: its site and,
+// if the operation can overwrite another write, the first AfterMax names of after.
+func Accepted(body, site string, after []bayou.Name) string {
+	p := split(body)
+	b := append(make([]byte, 0, 512), p.author...)
+	b = appendAccepted(b, OpOf(body), site, after[:min(len(after), AfterMax)])
+	return string(append(b, p.operation...))
 }
 
 func appendNeeds(b []byte, needs []Need) []byte {
 	b = binary.AppendUvarint(b, uint64(len(needs)))
 	for i := range needs {
 		n := &needs[i]
-		b = appendText(b, n.Resource)
+		b = state.AppendText(b, n.Resource)
 		b = binary.AppendUvarint(b, uint64(n.Start))
 		b = binary.AppendUvarint(b, uint64(n.End-n.Start))
 		b = binary.AppendUvarint(b, uint64(len(n.Else)))
@@ -79,22 +104,22 @@ func appendFallback(b []byte, f *Fallback) []byte {
 	b = append(b, 0)
 	var has byte
 	if f.Resource != "" {
-		has, b = has|hasResource, appendText(b, f.Resource)
+		has, b = has|hasResource, state.AppendText(b, f.Resource)
 	}
 	if f.Kind != "" {
-		has, b = has|hasKind, appendText(b, f.Kind)
+		has, b = has|hasKind, state.AppendText(b, f.Kind)
 	}
 	if f.WithinM != 0 {
 		has, b = has|hasWithin, binary.AppendUvarint(b, uint64(f.WithinM))
 	}
 	if f.Near != nil {
-		has, b = has|hasNear, appendPoint(b, *f.Near)
+		has, b = has|hasNear, state.AppendPoint(b, *f.Near)
 	}
 	if len(f.Tags) != 0 {
-		has, b = has|hasTags, appendTags(b, f.Tags)
+		has, b = has|hasTags, state.AppendTags(b, f.Tags)
 	}
 	if f.Where != "" {
-		has, b = has|hasWhere, appendText(b, f.Where)
+		has, b = has|hasWhere, state.AppendText(b, f.Where)
 	}
 	if f.Shift != 0 {
 		has, b = has|hasShift, binary.AppendVarint(b, int64(f.Shift))
@@ -103,188 +128,118 @@ func appendFallback(b []byte, f *Fallback) []byte {
 	return b
 }
 
-func appendResource(b []byte, r *Resource) []byte {
-	b = appendText(b, r.ID)
-	b = appendText(b, r.Kind)
-	b = appendPoint(b, r.At)
-	return appendFlag(appendTags(b, r.Tags), r.InService)
-}
-
-func appendFlag(b []byte, set bool) []byte {
-	if set {
-		return append(b, 1)
-	}
-	return append(b, 0)
-}
-
-func appendPoint(b []byte, p Point) []byte {
-	b = binary.AppendVarint(b, int64(p.Lat))
-	return binary.AppendVarint(b, int64(p.Lon))
-}
-
-func appendTags(b []byte, tags []string) []byte {
-	b = binary.AppendUvarint(b, uint64(len(tags)))
-	for _, tag := range tags {
-		b = appendText(b, tag)
-	}
-	return b
-}
-
-func appendText(b []byte, s string) []byte {
-	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
-}
-
 // Decode sets r from a row that Append made, and accepts no other. It reuses r's slices,
 // and r's strings are parts of body. It bounds sizes but doesn't judge sense: see Check.
 func (r *Request) Decode(body string) error { return r.decode(body, nil) }
 
 // decode takes the points of fallbacks from spare while they last.
-func (r *Request) decode(body string, spare []Point) error {
-	in := reader{rest: body, spare: spare}
-	in.require(len(body) <= BodyMax)
-	*r = Request{Needs: r.Needs[:0], Resource: Resource{Tags: r.Resource.Tags[:0]}}
-	in.author(&r.By)
-	r.Op = Op(in.byte())
+func (r *Request) decode(body string, spare []state.Point) error {
+	*r = Request{Needs: r.Needs[:0], After: r.After[:0], Resource: state.Resource{Tags: r.Resource.Tags[:0]}}
+	row := state.ReadRow(body)
+	row.Author(&r.By)
+	size := len(body) - len(row.Rest())
+	r.Site = row.Text()
+	after := state.ReadRow(row.Text())
+	size += len(row.Rest()) + 2 // as if Site and After were empty
+	r.Op = Op(row.Byte())
+	in := reader{state.ReadRow(row.Text()), spare}
+	r.Attributes = row.Attributes()
+	for after.Rest() != "" && len(r.After) < AfterMax {
+		r.After = append(r.After, bayou.Name{Stream: bayou.Stream(after.Uint64()), Seq: after.Uint64()})
+	}
+	if !row.Done() || !after.Done() || size > BodyMax || len(r.Site) > NameMax {
+		return errBody
+	}
 	switch r.Op {
 	case Book:
 		r.Needs = in.needs(r.Needs)
-		r.Crew, r.Incident, r.Note = in.text(), in.text(), in.text()
+		r.Crew, r.Incident, r.Note = in.Text(), in.Text(), in.Text()
 	case Amend:
-		r.Booking = in.text()
+		r.Booking, r.IfVersion = in.Text(), in.Text()
 		r.Needs = in.needs(r.Needs)
 	case Cancel:
-		r.Booking = in.text()
+		r.Booking, r.IfVersion = in.Text(), in.Text()
 	case Put:
-		in.resource(&r.Resource)
+		in.Resource(&r.Resource)
 	case Revoke:
-		in.revocation(&r.Revocation)
-		r.Note = in.text()
+		in.Revocation(&r.Revocation)
+		r.Note = in.Text()
 	default:
-		return errBody
+		return ErrUnknownOp
 	}
-	if in.failed || in.rest != "" {
+	if !in.Done() || len(r.After) > 0 && !r.Op.overwrites() {
 		return errBody
 	}
 	return nil
 }
 
+// parts are the pieces of a body that can be found without decoding it.
+type parts struct {
+	name, author string // the author's name, and its whole row
+	site         string
+	operation    string // from the Op to the end
+}
+
+func split(body string) (p parts) {
+	in := state.ReadRow(body)
+	p.name, _ = in.Text(), in.Text()
+	p.author = body[:len(body)-len(in.Rest())]
+	p.site, _ = in.Text(), in.Text()
+	p.operation = in.Rest()
+	return p
+}
+
+// sent returns what the client sent: the operation, less any attributes that a replica added.
+func (p parts) sent() string {
+	in := state.ReadRow(p.operation)
+	in.Byte()
+	for in.Text(); in.Rest() != "" && in.Rest()[0] < ReplicaTagsFrom; in.Text() {
+		in.Byte()
+	}
+	return p.operation[:len(p.operation)-len(in.Rest())]
+}
+
 // OpOf returns the Op of a body, if it decodes, without reading on.
 func OpOf(body string) Op {
-	in := reader{rest: anonymous(body)}
-	return Op(in.byte())
+	in := state.ReadRow(split(body).operation)
+	return Op(in.Byte())
+}
+
+// AuthorOf returns the author of a body that passes Check, without reading on.
+func AuthorOf(body string) (a state.Author) {
+	in := state.ReadRow(body)
+	in.Author(&a)
+	return a
 }
 
 // A scratchRequest decodes one body after another, in the usual case without allocating.
 type scratchRequest struct {
 	Request
-	points [8]Point
+	points [8]state.Point
 }
 
 func (s *scratchRequest) load(body string) error { return s.decode(body, s.points[:]) }
 
-// Fingerprint tells a retry from a different request under the same id. It ignores who
-// sent the request, and is never zero.
-func Fingerprint(body string) uint32 {
-	return max(uint32(xxhash.Sum64String(anonymous(body))), 1)
-}
-
-// A reader takes a row apart. After a failure it yields zeros, so callers check once.
+// A reader takes the fields of an operation apart.
 type reader struct {
-	rest   string
-	failed bool
-	spare  []Point
-}
-
-func (in *reader) require(ok bool) {
-	if !ok {
-		in.rest, in.failed = "", true
-	}
-}
-
-func (in *reader) byte() byte {
-	if in.rest == "" {
-		in.failed = true
-		return 0
-	}
-	b := in.rest[0]
-	in.rest = in.rest[1:]
-	return b
-}
-
-// uint32 reads a varint in its shortest form.
-func (in *reader) uint32() uint32 {
-	var v uint64
-	for i := range min(len(in.rest), binary.MaxVarintLen32) {
-		b := in.rest[i]
-		v |= uint64(b&0x7f) << (7 * i)
-		if b >= 0x80 {
-			continue
-		}
-		if (b == 0 && i > 0) || v > math.MaxUint32 {
-			break
-		}
-		in.rest = in.rest[i+1:]
-		return uint32(v)
-	}
-	in.require(false)
-	return 0
-}
-
-func (in *reader) int32() int32 {
-	zigzag := in.uint32()
-	return int32(zigzag>>1) ^ -int32(zigzag&1)
-}
-
-func (in *reader) count(limit int) int {
-	n := in.uint32()
-	if uint64(n) > uint64(limit) {
-		in.require(false)
-		return 0
-	}
-	return int(n)
-}
-
-func (in *reader) text() string {
-	n := in.uint32()
-	if uint64(n) > uint64(len(in.rest)) {
-		in.require(false)
-		return ""
-	}
-	s := in.rest[:n]
-	in.rest = in.rest[n:]
-	return s
+	state.RowReader
+	spare []state.Point
 }
 
 func (in *reader) nonEmptyText() string {
-	s := in.text()
-	in.require(s != "")
+	s := in.Text()
+	in.Require(s != "")
 	return s
 }
 
-func (in *reader) point() Point { return Point{in.int32(), in.int32()} }
-
-func (in *reader) tags(tags []string) []string {
-	tags = resize(tags, in.count(TagsMax))
-	for i := range tags {
-		tags[i] = in.text()
-	}
-	return tags
-}
-
-func (in *reader) resource(r *Resource) {
-	r.ID, r.Kind, r.At = in.text(), in.text(), in.point()
-	r.Tags = in.tags(r.Tags)
-	r.InService = in.count(1) == 1
-}
-
 func (in *reader) needs(needs []Need) []Need {
-	needs = resize(needs, in.count(NeedsMax))
+	needs = resize(needs, in.Count(NeedsMax))
 	for i := range needs {
 		n := &needs[i]
-		n.Resource = in.text()
-		n.Start = Minute(in.uint32())
-		n.End = n.Start + Minute(in.uint32())
-		n.Else = resize(n.Else, in.count(FallbacksMax))
+		n.Resource = in.Text()
+		n.Start = state.Minute(in.Uint32())
+		n.End = n.Start + state.Minute(in.Uint32())
+		n.Else = resize(n.Else, in.Count(FallbacksMax))
 		for j := range n.Else {
 			in.fallback(&n.Else[j])
 		}
@@ -294,8 +249,8 @@ func (in *reader) needs(needs []Need) []Need {
 
 func (in *reader) fallback(f *Fallback) {
 	*f = Fallback{Tags: f.Tags[:0]}
-	has := in.byte()
-	in.require(has <= hasAll)
+	has := in.Byte()
+	in.Require(has <= hasAll)
 	if has&hasResource != 0 {
 		f.Resource = in.nonEmptyText()
 	}
@@ -303,26 +258,26 @@ func (in *reader) fallback(f *Fallback) {
 		f.Kind = in.nonEmptyText()
 	}
 	if has&hasWithin != 0 {
-		f.WithinM = in.uint32()
-		in.require(f.WithinM != 0)
+		f.WithinM = in.Uint32()
+		in.Require(f.WithinM != 0)
 	}
 	if has&hasNear != 0 {
 		if len(in.spare) == 0 {
-			in.spare = make([]Point, 1)
+			in.spare = make([]state.Point, 1)
 		}
 		f.Near, in.spare = &in.spare[0], in.spare[1:]
-		*f.Near = in.point()
+		*f.Near = in.Point()
 	}
 	if has&hasTags != 0 {
-		f.Tags = in.tags(f.Tags)
-		in.require(len(f.Tags) != 0)
+		f.Tags = in.Tags(f.Tags)
+		in.Require(len(f.Tags) != 0)
 	}
 	if has&hasWhere != 0 {
 		f.Where = in.nonEmptyText()
 	}
 	if has&hasShift != 0 {
-		f.Shift = in.int32()
-		in.require(f.Shift != 0)
+		f.Shift = in.Int32()
+		in.Require(f.Shift != 0)
 	}
 }
 

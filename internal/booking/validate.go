@@ -1,28 +1,35 @@
 package booking
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"sync"
 	"unicode"
 	"unicode/utf8"
+
+	"emberline/internal/state"
 )
 
 // Limits on a request. Those on text count bytes.
 const (
-	BodyMax      = 8 << 10 // the whole row
+	BodyMax      = 8 << 10 // the row as the client made it, without Site and After
+	AfterMax     = 64
 	IDMax        = 128
 	NameMax      = 128 // a resource's id, a kind, a caller's name
 	LabelMax     = 200 // crew, incident
 	NoteMax      = 1000
-	NeedsMax     = 32
+	NeedsMax     = state.SlotsMax
 	FallbacksMax = 16 // of one need
-	TagsMax      = 32
+	TagsMax      = state.TagsMax
 	TagMax       = 64
 	WhereMax     = 512
 	WithinMaxM   = 20_016_000    // half way round the Earth, for those who mean "anywhere"
 	ShiftMax     = 366 * 24 * 60 // minutes, either way
 )
+
+// AcceptedBodyMax is the most bytes in the body of a write, once Accepted has added to it.
+const AcceptedBodyMax = BodyMax + 2 + NameMax + AfterMax*2*binary.MaxVarintLen64
 
 // A FieldError says what is wrong with a request and how to put it right.
 type FieldError struct {
@@ -45,12 +52,14 @@ func (e *FieldError) under(format string, args ...any) *FieldError {
 }
 
 // Validate returns a *FieldError if the form or size of r is wrong. Whatever depends on
-// state, such as an unknown resource, is left to the verdict.
+// state, such as an unknown resource, is left to the result.
 func (r *Request) Validate() error {
 	if e := r.checkForm(); e != nil {
 		return e
 	}
-	if size := len(r.Append(make([]byte, 0, 512))); size > BodyMax {
+	sent := *r
+	sent.Site, sent.After = "", nil
+	if size := len(sent.Append(make([]byte, 0, 512))); size > BodyMax {
 		return &FieldError{r.Op.String(), fmt.Sprintf("takes %d bytes when encoded, and the limit is %d", size, BodyMax),
 			"use fewer needs or fallbacks, or shorter conditions"}
 	}
@@ -103,12 +112,12 @@ func (r *Request) checkForm() *FieldError {
 		e = first(checkNeeds(r.Needs), checkText("crew", r.Crew, LabelMax),
 			checkText("incident", r.Incident, LabelMax), checkText("note", r.Note, NoteMax))
 	case Amend:
-		e = first(checkID("booking", r.Booking), checkNeeds(r.Needs))
+		e = first(checkTarget(r), checkNeeds(r.Needs))
 		if e == nil && (r.Crew != "" || r.Incident != "" || r.Note != "") {
 			e = &FieldError{"", "can't change crew, incident or note", "send only booking and needs"}
 		}
 	case Cancel:
-		e = checkID("booking", r.Booking)
+		e = checkTarget(r)
 	case Put:
 		e = first(checkName("id", r.Resource.ID, NameMax), checkName("kind", r.Resource.Kind, NameMax),
 			checkPoint(r.Resource.At), checkTags(r.Resource.Tags))
@@ -133,6 +142,13 @@ func first(errs ...*FieldError) *FieldError {
 		}
 	}
 	return nil
+}
+
+func checkTarget(r *Request) *FieldError {
+	if e := checkID("booking", r.Booking); e != nil || r.IfVersion == "" {
+		return e
+	}
+	return checkID("if_version", r.IfVersion)
 }
 
 func checkNeeds(needs []Need) *FieldError {
@@ -208,11 +224,11 @@ func checkSearch(f *Fallback, hasWanted bool) *FieldError {
 	return first(checkName("kind", f.Kind, NameMax), checkTags(f.Tags), checkText("where", f.Where, WhereMax))
 }
 
-func checkPoint(p Point) *FieldError {
-	if p.Lat < -90*degree || p.Lat > 90*degree {
+func checkPoint(p state.Point) *FieldError {
+	if p.Lat < -90*state.Degree || p.Lat > 90*state.Degree {
 		return &FieldError{"lat", "is out of range", "give degrees from -90 to 90"}
 	}
-	if p.Lon < -180*degree || p.Lon > 180*degree {
+	if p.Lon < -180*state.Degree || p.Lon > 180*state.Degree {
 		return &FieldError{"lon", "is out of range", "give degrees from -180 to 180"}
 	}
 	return nil
@@ -270,4 +286,18 @@ func checkText(field, text string, limit int) *FieldError {
 
 func tooMany(field string, count, limit int) *FieldError {
 	return &FieldError{field, fmt.Sprintf("has %d items", count), fmt.Sprintf("give at most %d", limit)}
+}
+
+func checkRevocation(r *state.Revocation) *FieldError {
+	switch {
+	case r.Replica != state.KeyID{} && *r == state.Revocation{Replica: r.Replica, Issued: r.Issued}:
+		return nil
+	case r.Token != state.KeyID{} && *r == state.Revocation{Token: r.Token}:
+		return nil
+	case r.Name == "" || *r != state.Revocation{Name: r.Name, Before: r.Before}:
+		return &FieldError{"", "must name one thing", "give replica (and perhaps issued), or token, or name with issued_before"}
+	case r.Before == 0:
+		return &FieldError{"issued_before", "is missing", "give the time now, to revoke the tokens so far"}
+	}
+	return checkName("name", r.Name, NameMax)
 }

@@ -1,4 +1,6 @@
-package booking
+//go:build ignore
+
+package state
 
 import "fmt"
 
@@ -67,7 +69,7 @@ func (u *undoLog) savePut(old member, existed bool) {
 // Undo rolls back the latest executions until keep of them remain.
 func (s *State) Undo(keep int) {
 	if keep < 0 {
-		panic(fmt.Sprintf("booking: undo to depth %d", keep))
+		panic(fmt.Sprintf("state: undo to depth %d", keep))
 	}
 	for len(s.undo.frames) > keep {
 		s.undoLast()

@@ -1,4 +1,4 @@
-package booking
+package state
 
 import (
 	"encoding/binary"

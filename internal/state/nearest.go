@@ -1,4 +1,6 @@
-package booking
+//go:build ignore
+
+package state
 
 import (
 	"math"

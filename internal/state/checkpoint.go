@@ -1,4 +1,6 @@
-package booking
+//go:build ignore
+
+package state
 
 import (
 	"bufio"
@@ -11,7 +13,7 @@ import (
 // snapshotVersion must rise with any change to what is written here, a record's bits included.
 const snapshotVersion = 3
 
-var errSnapshot = errors.New("booking: malformed snapshot, or one of another version")
+var errSnapshot = errors.New("state: malformed snapshot, or one of another version")
 
 // snapshotPiece is about how much is written at a time. One buffer for it all would stall
 // the whole process, since the runtime can't pause a goroutine while it clears that.
@@ -147,12 +149,12 @@ func (t *tape) owners(table *ownerTable) {
 func (t *tape) revocations(rs *Revocations) {
 	all := rs.list
 	list(t, &all, func(r *Revoked) {
-		in := reader{rest: string(appendRevocation(nil, &r.Revocation))}
+		in := RowReader{rest: string(AppendRevocation(nil, &r.Revocation))}
 		for _, text := range [...]*string{&in.rest, &r.ID, &r.By, &r.Note} {
 			t.text(text)
 		}
 		if t.loading {
-			in.revocation(&r.Revocation)
+			in.Revocation(&r.Revocation)
 			rs.Add(*r)
 		}
 	})
@@ -160,13 +162,13 @@ func (t *tape) revocations(rs *Revocations) {
 
 func (t *tape) resource(f *fleet, n int) {
 	if !t.loading {
-		t.text(new(string(appendResource(nil, &f.members[n].Resource))))
+		t.text(new(string(AppendResource(nil, &f.members[n].Resource))))
 		return
 	}
-	var in reader
+	var in RowReader
 	var r Resource
 	t.text(&in.rest)
-	in.resource(&r)
+	in.Resource(&r)
 	if _, twice := f.numbers[r.ID]; in.failed || twice {
 		t.fail()
 		return

@@ -1,4 +1,4 @@
-package booking
+package state
 
 import (
 	"cmp"
@@ -186,7 +186,7 @@ func (t *idTable) addLoose(id string) key {
 
 func (t *idTable) addPage(p page) uint32 {
 	if len(t.pages) == int(noKey/pageSize) {
-		panic("booking: out of keys") // their records alone would fill 64 GB
+		panic("state: out of keys") // their records alone would fill 64 GB
 	}
 	t.pages = append(t.pages, p)
 	return uint32(len(t.pages) - 1)

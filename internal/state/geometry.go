@@ -1,4 +1,4 @@
-package booking
+package state
 
 import (
 	"math/bits"
@@ -19,7 +19,7 @@ const (
 const (
 	earthRadiusCm = 637_100_000
 	antipodeM     = 20_015_087
-	quarterTurn   = 90 * degree
+	quarterTurn   = 90 * Degree
 
 	// roundingCm is how much farther apart two places can get by being rounded to Points.
 	// A limit allows for it, so that it is inclusive for the places that the client meant.
@@ -88,14 +88,14 @@ func multiplySigned(a, b int64) int64 {
 
 func magnitude(a int64) uint64 { return uint64(max(a, -a)) }
 
-// A distance is the square of the chord between two places, which sorts as the way along
+// A Distance is the square of the chord between two places, which sorts as the way along
 // the sphere does. Its unit is about (10 cm)², far coarser than the error of a vector, so
 // that places which lie symmetrically round a third come out as a tie.
-type distance uint64
+type Distance uint64
 
 const distanceShift = 6
 
-func (v vector) distanceTo(o vector) distance {
+func (v vector) distanceTo(o vector) Distance {
 	var hi, lo uint64
 	for _, side := range [...]uint64{magnitude(v.x - o.x), magnitude(v.y - o.y), magnitude(v.z - o.z)} {
 		sideHi, sideLo := bits.Mul64(side, side)
@@ -103,30 +103,30 @@ func (v vector) distanceTo(o vector) distance {
 		lo, carry = bits.Add64(lo, sideLo, 0)
 		hi += sideHi + carry
 	}
-	return distance(hi >> distanceShift)
+	return Distance(hi >> distanceShift)
 }
 
 // distanceOfChord is also a floor under the distance of two vectors that differ by so
 // much along one axis.
-func distanceOfChord(chord uint64) distance {
+func distanceOfChord(chord uint64) Distance {
 	hi, _ := bits.Mul64(chord, chord)
-	return distance(hi >> distanceShift)
+	return Distance(hi >> distanceShift)
 }
 
-func distanceOfArc(cm uint64) distance {
+func distanceOfArc(cm uint64) Distance {
 	halfAngle := scale(one, min(cm, antipodeM*100), 2*earthRadiusCm)
 	return distanceOfChord(2 * sine(min(halfAngle, halfPi)))
 }
 
 // reach returns the greatest distance that is within so many metres.
-func reach(metres uint32) distance {
+func reach(metres uint32) Distance {
 	if metres >= antipodeM {
-		return ^distance(0)
+		return ^Distance(0)
 	}
 	return distanceOfArc(uint64(metres)*100 + roundingCm)
 }
 
-// metres returns the length along the sphere, rounded.
-func (d distance) metres() uint32 {
+// Metres returns the length along the sphere, rounded.
+func (d Distance) Metres() uint32 {
 	return uint32(sort.Search(antipodeM, func(m int) bool { return distanceOfArc(uint64(m)*100+50) > d }))
 }

@@ -1,4 +1,6 @@
-package booking
+//go:build ignore
+
+package state
 
 // Applying a write follows a few chains of pointers, some twenty links in all, and most of
 // them are in no cache. One write at a time, it would wait for each link in turn. Prefetch

@@ -1,4 +1,6 @@
-package booking
+//go:build ignore
+
+package state
 
 import (
 	"fmt"
@@ -128,13 +130,13 @@ func (c *calendar) find(start Minute) (hold, int) {
 			return h, i
 		}
 	}
-	panic(fmt.Sprintf("booking: no hold starts at minute %d", start))
+	panic(fmt.Sprintf("state: no hold starts at minute %d", start))
 }
 
 // add takes a hold whose window is free.
 func (c *calendar) add(h hold) {
 	if !c.addIfFree(h) {
-		panic(fmt.Sprintf("booking: hold %v overlaps %v", h, c.at(c.after(h.Start))))
+		panic(fmt.Sprintf("state: hold %v overlaps %v", h, c.at(c.after(h.Start))))
 	}
 }
 

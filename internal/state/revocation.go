@@ -1,10 +1,9 @@
-package booking
+package state
 
 import (
 	"encoding/binary"
 	"maps"
 	"slices"
-	"strings"
 )
 
 // A Revocation names one of three things, whose later writes are all rejected, for good.
@@ -20,7 +19,7 @@ type Revocation struct {
 }
 
 // bars returns the cause for which r rejects a's writes, if it does. Of several causes the
-// highest counts, so that the order of revocations doesn't show in a verdict.
+// highest counts, so that the order of revocations doesn't show in a result.
 func (r *Revocation) bars(a *Author) Cause {
 	switch none := (KeyID{}); {
 	case r.Replica != none && (a.Via.ID == r.Replica || r.Issued && a.Via.Issuer == r.Replica):
@@ -33,48 +32,29 @@ func (r *Revocation) bars(a *Author) Cause {
 	return CauseNone
 }
 
-func appendRevocation(b []byte, r *Revocation) []byte {
+// AppendRevocation appends all the fields of r.
+func AppendRevocation(b []byte, r *Revocation) []byte {
 	b = append(append(b, r.Replica[:]...), r.Token[:]...)
-	b = binary.AppendUvarint(appendText(b, r.Name), uint64(r.Before))
+	b = binary.AppendUvarint(AppendText(b, r.Name), uint64(r.Before))
 	return appendFlag(b, r.Issued)
 }
 
-func (in *reader) revocation(r *Revocation) {
-	*r = Revocation{Replica: in.keyID(), Token: in.keyID(), Name: in.text(), Before: in.uint32(), Issued: in.count(1) == 1}
+// Revocation reads what AppendRevocation wrote.
+func (in *RowReader) Revocation(r *Revocation) {
+	*r = Revocation{Replica: in.keyID(), Token: in.keyID(), Name: in.Text(), Before: in.Uint32(), Issued: in.Count(1) == 1}
 }
 
-func (in *reader) keyID() (id KeyID) {
+func (in *RowReader) keyID() (id KeyID) {
 	for i := range id {
-		id[i] = in.byte()
+		id[i] = in.Byte()
 	}
 	return id
-}
-
-func checkRevocation(r *Revocation) *FieldError {
-	switch {
-	case r.Replica != KeyID{} && *r == Revocation{Replica: r.Replica, Issued: r.Issued}:
-		return nil
-	case r.Token != KeyID{} && *r == Revocation{Token: r.Token}:
-		return nil
-	case r.Name == "" || *r != Revocation{Name: r.Name, Before: r.Before}:
-		return &FieldError{"", "must name one thing", "give replica (and perhaps issued), or token, or name with issued_before"}
-	case r.Before == 0:
-		return &FieldError{"issued_before", "is missing", "give the time now, to revoke the tokens so far"}
-	}
-	return checkName("name", r.Name, NameMax)
 }
 
 // Revoked is a revocation with what its write said.
 type Revoked struct {
 	Revocation
 	ID, By, Note string
-}
-
-// RevokedBy returns what the write with this id revokes. It shares no memory with either.
-func RevokedBy(id string, r *Request) Revoked {
-	revoked := Revoked{r.Revocation, strings.Clone(id), strings.Clone(r.By.Name), strings.Clone(r.Note)}
-	revoked.Name = strings.Clone(revoked.Name)
-	return revoked
 }
 
 // Revocations is a list of revocations that can quickly tell whom they bar. Its zero value
@@ -142,18 +122,4 @@ func (rs *Revocations) Bars(a *Author) (cause Cause) {
 		}
 	}
 	return cause
-}
-
-// Revocations returns a fork of what the state's writes have revoked. Nothing tentative
-// may be executed.
-func (s *State) Revocations() Revocations {
-	s.requireCommitted("Revocations")
-	return s.revoked.Fork()
-}
-
-func (s *State) revoke(id string, r *Request) {
-	s.revoked.Add(RevokedBy(id, r))
-	if s.undo.recording() {
-		s.undo.top().change = addedRevocation
-	}
 }

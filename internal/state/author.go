@@ -1,4 +1,4 @@
-package booking
+package state
 
 import (
 	"bytes"
@@ -55,7 +55,7 @@ type Credential struct {
 }
 
 // An Author is who made a write, by what right, and where. The rules take it as true.
-// It is not in the fingerprint, so a retry may be made with any token at any replica.
+// Only the name is in a body's hash, so a retry may be made with a new token or at another replica.
 type Author struct {
 	Name   string // in the token; the owner of what it books
 	Rights Rights
@@ -68,8 +68,9 @@ type Author struct {
 // at their end. So it is quick to read, and a name alone takes one byte more.
 const fixedBytes = 1 + 4 + 4*len(KeyID{})
 
-func appendAuthor(b []byte, a *Author) []byte {
-	b = appendText(b, a.Name)
+// AppendAuthor appends the row of a, which is two texts.
+func AppendAuthor(b []byte, a *Author) []byte {
+	b = AppendText(b, a.Name)
 	if *a == (Author{Name: a.Name}) {
 		return append(b, 0)
 	}
@@ -82,33 +83,17 @@ func appendAuthor(b []byte, a *Author) []byte {
 	return append(append(b, byte(len(fixed))), fixed...)
 }
 
-func (in *reader) author(a *Author) {
-	*a = Author{Name: in.text()}
-	text := in.text()
+// Author reads what AppendAuthor wrote.
+func (in *RowReader) Author(a *Author) {
+	*a = Author{Name: in.Text()}
+	text := in.Text()
 	if text == "" {
 		return
 	}
 	var fixed [fixedBytes]byte
 	copy(fixed[:], text)
-	in.require(len(text) <= fixedBytes && text[len(text)-1] != 0 && Rights(text[0]) <= Admin)
+	in.Require(len(text) <= fixedBytes && text[len(text)-1] != 0 && Rights(text[0]) <= Admin)
 	a.Rights, a.Issued = Rights(fixed[0]), binary.LittleEndian.Uint32(fixed[1:])
 	key := func(n int) KeyID { return KeyID(fixed[5+8*n:]) }
 	a.Token.ID, a.Via.ID, a.Via.Issuer, a.Token.Issuer = key(0), key(1), key(2), key(3)
-}
-
-// AuthorOf returns the author of a body that passes Check, without reading on.
-func AuthorOf(body string) (a Author) {
-	in := reader{rest: body}
-	in.author(&a)
-	return a
-}
-
-// anonymous returns what follows the author in a body, or all of one that has none.
-func anonymous(body string) string {
-	in := reader{rest: body}
-	in.text()
-	if in.text(); in.failed {
-		return body
-	}
-	return in.rest
 }

@@ -1,4 +1,6 @@
-package booking
+//go:build ignore
+
+package state
 
 // A View answers readers: a State, or a Layer over one. See State for the methods.
 type View interface {

@@ -1,4 +1,6 @@
-package booking
+//go:build ignore
+
+package state
 
 import (
 	"encoding/binary"
@@ -56,7 +58,7 @@ func (s *State) Sum() uint64 { return s.sum }
 
 func (s *State) requireCommitted(call string) {
 	if n := len(s.undo.frames); n > 0 {
-		panic(fmt.Sprintf("booking: %s with %d tentative writes executed", call, n))
+		panic(fmt.Sprintf("state: %s with %d tentative writes executed", call, n))
 	}
 }
 

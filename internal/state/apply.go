@@ -1,4 +1,6 @@
-package booking
+//go:build ignore
+
+package state
 
 // An applied is what the last Apply changed. It is good until the state is next used.
 type applied struct {

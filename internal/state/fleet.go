@@ -1,4 +1,6 @@
-package booking
+//go:build ignore
+
+package state
 
 import (
 	"maps"
@@ -72,7 +74,7 @@ func newMember(r *Resource, old *member) member {
 }
 
 func (m *member) hash() uint64 {
-	return xxhash.Sum64(appendResource(make([]byte, 0, 256), &m.Resource))
+	return xxhash.Sum64(AppendResource(make([]byte, 0, 256), &m.Resource))
 }
 
 // export returns a Resource that the caller may keep and modify.

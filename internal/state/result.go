@@ -1,0 +1,299 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// An Outcome is what became of a write.
+type Outcome uint8
+
+const (
+	Booked    Outcome = iota // a book or an amend got all its slots
+	Applied                  // a cancel, a put or a revoke
+	Rejected                 // nothing changed; the Cause says why
+	Duplicate                // a later copy of a request
+	Conflict                 // a different request under an id that was taken
+)
+
+var outcomeNames = [...]string{"booked", "applied", "rejected", "duplicate", "conflict"}
+
+// String returns the outcome's name in the HTTP API.
+func (o Outcome) String() string {
+	if int(o) < len(outcomeNames) {
+		return outcomeNames[o]
+	}
+	return fmt.Sprintf("outcome(%d)", uint8(o))
+}
+
+// A Cause says why a write got less than it asked for. The numbers are stored, and a later
+// release may add to them.
+type Cause uint8
+
+const (
+	CauseNone            Cause = iota
+	CauseHeld                  // another booking holds the wanted resource
+	CauseOutOfService          // the wanted resource is out of service
+	CauseUnknownResource       // the wanted resource is not in the fleet
+	CauseOwnNeed               // an earlier need of the same request took it
+	CauseNoneNearby            // the need names no resource, and its first search found none
+	CauseUnknownBooking        // the target of an amend was rejected, or is not a booking
+	CauseCancelled             // the booking had already been cancelled
+	CauseTooCostly             // a search ran out of work, and so that fallback failed
+	CauseFleetFull             // a put would exceed FleetMax
+	CauseMalformed             // the body is not a valid request
+	CauseNoRights              // the author's token doesn't allow the operation
+	CauseNotOwner              // a crew named another's booking
+	CauseIfOwn                 // a crew's cancel came ahead of the booking, and holds only if that is its own
+	CauseCancelsAhead          // too many crews had made such a cancel already
+	CauseTokenRevoked          // the author's token had been revoked
+	CauseReplicaRevoked        // the replica that accepted the write had been revoked
+	CauseSuperseded            // a later write of the same session had already changed the target
+	CauseNotArrived            // no write had the id of the booking to amend yet
+	CauseChanged               // the booking's version was not the one that the write asked for
+)
+
+var causeNames = [...]string{
+	"", "held", "out_of_service", "unknown_resource", "own_need", "none_nearby", "unknown_booking", "cancelled",
+	"too_costly", "fleet_full", "malformed", "no_rights", "not_owner", "if_own", "cancels_ahead", "token_revoked",
+	"replica_revoked", "superseded", "not_arrived", "changed",
+}
+
+// String returns the cause's name in the HTTP API, which is empty for CauseNone.
+func (c Cause) String() string {
+	if int(c) < len(causeNames) {
+		return causeNames[c]
+	}
+	return fmt.Sprintf("cause(%d)", uint8(c))
+}
+
+// A Result is what the rules decided about a write. It can be applied and reported without
+// the write's body.
+type Result struct {
+	Outcome Outcome
+	Cause   Cause
+	Need    uint8  // the need that Cause is about
+	By      string // the author's name
+	Effects []Effect
+
+	// Attributes are the fields of later releases, as AppendAttribute wrote them.
+	Attributes string
+}
+
+// An EffectKind is one way in which a write can change the tables. The numbers are stored.
+type EffectKind uint8
+
+const (
+	// MakeBooking makes the write's id a booking that its author owns. It uses Slots, Crew,
+	// Incident and Note.
+	MakeBooking EffectKind = iota
+	// SetSlots replaces the slots of an active booking. It uses Booking and Slots.
+	SetSlots
+	// CancelBooking frees the slots of a booking. If no write has that id yet, it marks the id
+	// as cancelled: for anybody, or with IfOwn for the author alone. It uses Booking and IfOwn.
+	CancelBooking
+	// PutResource adds or replaces a resource. It uses Resource.
+	PutResource
+	// AddRevocation bars a token or a replica. It uses Revocation and Note.
+	AddRevocation
+	// AddFence records that the author has changed a row, and that its writes up to certain
+	// positions were made before that. It uses Fence.
+	AddFence
+)
+
+// An Effect is one change to the tables. Fields that its Kind doesn't use are not encoded.
+type Effect struct {
+	Kind                 EffectKind
+	IfOwn                bool
+	Booking              string
+	Slots                []Slot
+	Crew, Incident, Note string
+	Resource             Resource
+	Revocation           Revocation
+	Fence                Fence
+}
+
+// A Slot is a resource and a window that a booking was granted.
+type Slot struct {
+	Resource string
+	Window
+	Choice int // 0 for the wanted resource, n for the nth fallback
+}
+
+// A Fence guards a row against one author's writes up to some positions.
+type Fence struct {
+	Target Target
+	UpTo   []Position
+}
+
+// A Target names a row: a booking or a resource.
+type Target struct {
+	Table Table
+	ID    string
+}
+
+// A Table is a kind of row that a fence can guard. The numbers are stored.
+type Table uint8
+
+const (
+	BookingTable Table = iota
+	ResourceTable
+)
+
+// A Position is a write's place in its stream.
+type Position struct{ Stream, Seq uint64 }
+
+// Limits on a result.
+const (
+	ResultMax    = 16 << 10 // bytes in its row
+	EffectsMax   = 64
+	SlotsMax     = 32 // of one booking
+	ChoiceMax    = 31
+	PositionsMax = 64 // of one fence
+)
+
+// ErrUnknownEffect is the error for a well-formed result with an effect of a later release.
+var ErrUnknownEffect = errors.New("state: the result has an effect that this release doesn't know")
+
+var errResult = errors.New("state: malformed result")
+
+// Slots returns the slots that the write was granted, if any. They are not a copy.
+func (r *Result) Slots() []Slot {
+	for i := range r.Effects {
+		if e := &r.Effects[i]; e.Kind == MakeBooking || e.Kind == SetSlots {
+			return e.Slots
+		}
+	}
+	return nil
+}
+
+// Add appends an empty effect and returns it. It reuses the slices of an effect that was
+// there before r.Effects was shortened.
+func (r *Result) Add(kind EffectKind) *Effect {
+	r.Effects = slices.Grow(r.Effects, 1)[:len(r.Effects)+1]
+	e := &r.Effects[len(r.Effects)-1]
+	slots, tags, upTo := e.Slots[:0], e.Resource.Tags[:0], e.Fence.UpTo[:0]
+	*e = Effect{}
+	e.Kind, e.Slots, e.Resource.Tags, e.Fence.UpTo = kind, slots, tags, upTo
+	return e
+}
+
+// OutcomeOf returns the outcome of an encoded result, without decoding the rest.
+func OutcomeOf(result string) Outcome {
+	if result == "" {
+		return Rejected
+	}
+	return Outcome(result[0])
+}
+
+// Encode returns the row of r.
+func (r *Result) Encode() string { return string(r.Append(make([]byte, 0, 256))) }
+
+// Append appends the row of r to b. That is a byte each for the outcome, the cause and the
+// need, then By, the effects and the attributes. An effect is its kind and one text.
+func (r *Result) Append(b []byte) []byte {
+	b = AppendText(append(b, byte(r.Outcome), byte(r.Cause), r.Need), r.By)
+	b = binary.AppendUvarint(b, uint64(len(r.Effects)))
+	for i := range r.Effects {
+		row, start := BeginText(append(b, byte(r.Effects[i].Kind)))
+		b = EndText(r.Effects[i].append(row), start)
+	}
+	return append(b, r.Attributes...)
+}
+
+func (e *Effect) append(b []byte) []byte {
+	switch e.Kind {
+	case MakeBooking:
+		b = AppendText(AppendText(AppendText(appendSlots(b, e.Slots), e.Crew), e.Incident), e.Note)
+	case SetSlots:
+		b = appendSlots(AppendText(b, e.Booking), e.Slots)
+	case CancelBooking:
+		b = appendFlag(AppendText(b, e.Booking), e.IfOwn)
+	case PutResource:
+		b = AppendResource(b, &e.Resource)
+	case AddRevocation:
+		b = AppendText(AppendRevocation(b, &e.Revocation), e.Note)
+	case AddFence:
+		b = AppendText(append(b, byte(e.Fence.Target.Table)), e.Fence.Target.ID)
+		b = binary.AppendUvarint(b, uint64(len(e.Fence.UpTo)))
+		for _, p := range e.Fence.UpTo {
+			b = binary.AppendUvarint(binary.AppendUvarint(b, p.Stream), p.Seq)
+		}
+	}
+	return b
+}
+
+func appendSlots(b []byte, slots []Slot) []byte {
+	b = binary.AppendUvarint(b, uint64(len(slots)))
+	for _, s := range slots {
+		b = binary.AppendUvarint(AppendText(b, s.Resource), uint64(s.Start))
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.End-s.Start)), uint64(s.Choice))
+	}
+	return b
+}
+
+// Decode sets r from a row that Append made, and accepts no other. It reuses r's slices, and
+// r's strings are parts of row. With ErrUnknownEffect r is complete, except that the unknown
+// effects have only their Kind.
+func (r *Result) Decode(row string) (err error) {
+	in := ReadRow(row)
+	in.Require(len(row) <= ResultMax)
+	r.Outcome, r.Cause, r.Need, r.By = Outcome(in.Byte()), Cause(in.Byte()), in.Byte(), in.Text()
+	r.Effects = r.Effects[:0]
+	for range in.Count(EffectsMax) {
+		e := r.Add(EffectKind(in.Byte()))
+		if fields := ReadRow(in.Text()); fields.effect(e) {
+			in.Require(fields.Done())
+		} else {
+			err = ErrUnknownEffect
+		}
+	}
+	r.Attributes = in.Attributes()
+	if !in.Done() || r.Outcome > Conflict || r.Need >= SlotsMax || r.Outcome.repeats() && len(r.Effects) > 0 {
+		return errResult
+	}
+	return err
+}
+
+// repeats reports whether the outcome is that of a write whose id was taken.
+func (o Outcome) repeats() bool { return o == Duplicate || o == Conflict }
+
+// effect reads the fields of e, and reports whether it knows e's kind.
+func (in *RowReader) effect(e *Effect) bool {
+	switch e.Kind {
+	case MakeBooking:
+		e.Slots, e.Crew, e.Incident, e.Note = in.slots(e.Slots), in.Text(), in.Text(), in.Text()
+	case SetSlots:
+		e.Booking, e.Slots = in.Text(), in.slots(e.Slots)
+	case CancelBooking:
+		e.Booking, e.IfOwn = in.Text(), in.Count(1) == 1
+	case PutResource:
+		in.Resource(&e.Resource)
+	case AddRevocation:
+		in.Revocation(&e.Revocation)
+		e.Note = in.Text()
+	case AddFence:
+		e.Fence.Target = Target{Table(in.Byte()), in.Text()}
+		e.Fence.UpTo = resize(e.Fence.UpTo, in.Count(PositionsMax))
+		for i := range e.Fence.UpTo {
+			e.Fence.UpTo[i] = Position{in.Uint64(), in.Uint64()}
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (in *RowReader) slots(slots []Slot) []Slot {
+	slots = resize(slots, in.Count(SlotsMax))
+	in.Require(len(slots) > 0)
+	for i := range slots {
+		s := &slots[i]
+		s.Resource, s.Start = in.Text(), Minute(in.Uint32())
+		s.End, s.Choice = s.Start+Minute(in.Uint32()), in.Count(ChoiceMax)
+		in.Require(s.Start < s.End && s.End <= MinuteMax)
+	}
+	return slots
+}
