@@ -104,7 +104,8 @@ func (b Block) Verify(before Digest) Block {
 	return b
 }
 
-func (b Block) continues(before Digest) bool {
+// Continues reports whether the block's entries lead from a digest to its own.
+func (b Block) Continues(before Digest) bool {
 	return b.follows != nil && *b.follows == before || before.chain(b.Entries) == b.Digest
 }
 

@@ -25,7 +25,7 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 	if err != nil {
 		return Block{}, err
 	}
-	if !b.continues(l.head.Digest) {
+	if !b.Continues(l.head.Digest) {
 		return Block{}, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
 	}
 	if b.Requests == nil {

@@ -39,7 +39,7 @@ func (sh *shell) saveHistory() error {
 }
 
 // unsavedMax bounds the commits that wait in memory for a slow disk.
-const unsavedMax = 32 * bayou.RangeSize
+const unsavedMax = 32 * bayou.BlockEntriesMax
 
 // awaitDisk holds a link's reader, and so in the end its peer, while too much is unsaved.
 func (sh *shell) awaitDisk() {

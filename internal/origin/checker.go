@@ -12,7 +12,7 @@ import (
 
 // rememberedMax bounds a Checker's papers, and its refused streams. An honest Sender starts
 // afresh at most one message past its own limit.
-const rememberedMax = sentPapersMax + bayou.RangeSize
+const rememberedMax = sentPapersMax + bayou.BlockEntriesMax
 
 // A Checker checks the writes that come in on one link, or in one file.
 //

@@ -3,11 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"emberline/internal/bayou"
-	"emberline/internal/wire"
 )
 
 // ErrDamaged reports that the History is not what was written. All of it can be fetched
@@ -22,11 +20,13 @@ func asDamage(err error) error {
 	return err
 }
 
-// The keys of a History. Ranges come first, so that the keys of a flush all sort after
-// the old ranges and compactions have no cause to rewrite those.
+// The keys of a History. Segments come first, so that the keys of a flush all sort after
+// the old segments, and compactions have no cause to rewrite those.
 const (
-	rangePrefix      = 'a' // and the last and first CSN: the packed range
-	logPrefix        = 'b' // and the last and first CSN: the packed block
+	segmentPrefix    = 'a' // and the last and first CSN: the packed segment
+	blockPrefix      = 'b' // likewise: a packed block of the open segment
+	hashesPrefix     = 'c' // likewise: the hashes of those commits' bodies
+	bodiesPrefix     = 'd' // likewise: the packed bodies
 	groupPrefix      = 'g' // and an index: that entry of the commit group's log
 	sealerPrefix     = 'v' // and a hash: a voter's certificate
 	groupHardKey     = "h"
@@ -38,12 +38,22 @@ const (
 // end is noticed like any other gap.
 type extent struct {
 	last      bayou.CSN
-	truncated bayou.CSN
+	segmented bayou.CSN // the end of the last whole segment
+	truncated bayou.CSN // every later commit has its body here
+	dropped   bayou.CSN // no commit up to here has
 	group     groupSpan
 }
 
+func (e *extent) numbers() []*uint64 {
+	return []*uint64{(*uint64)(&e.last), (*uint64)(&e.segmented), (*uint64)(&e.truncated), (*uint64)(&e.dropped), &e.group.first, &e.group.end}
+}
+
 func (e extent) edit() Edit {
-	return put(extentKey, appendNumbers(nil, uint64(e.last), uint64(e.truncated), e.group.first, e.group.end))
+	var value []byte
+	for _, n := range e.numbers() {
+		value = appendNumbers(value, *n)
+	}
+	return put(extentKey, value)
 }
 
 func loadExtent(kv KV) (e extent, err error) {
@@ -52,22 +62,19 @@ func loadExtent(kv KV) (e extent, err error) {
 		return e, err
 	}
 	if value == nil {
-		p, err := seek(kv, key(rangePrefix), extentKey)
+		p, err := seek(kv, key(segmentPrefix), extentKey)
 		if p.Key != "" {
 			return e, corruptf("the record of its extent is missing")
 		}
 		return e, err
 	}
-	err = readNumbers(value, (*uint64)(&e.last), (*uint64)(&e.truncated), &e.group.first, &e.group.end)
+	err = readNumbers(value, e.numbers()...)
 	return e, err
 }
 
-// wholeRanges returns the last CSN of the last range that is complete at c.
-func wholeRanges(c bayou.CSN) bayou.CSN { return c - c%bayou.RangeSize }
-
-// A History stores the committed log in two overlapping ways. Ranges hold trimmed entries
-// and are kept for ever. The log holds blocks as they were appended, until they are both
-// truncated and in a range.
+// A History stores the committed log. Whole segments are kept for ever, and never change.
+// The blocks after the last of them are kept until their own segment is whole. The Requests
+// that came with blocks are kept beside the log; see requests.go.
 type History struct {
 	kv      KV
 	keepLog bayou.CSN
@@ -77,101 +84,100 @@ type History struct {
 
 	mu            sync.Mutex
 	mark, flushed Mark
+	now           extent // with what is buffered; its group is unset
 	durable       extent // changed under both locks, so either will do for reading
-	last          bayou.CSN
-	truncated     bayou.CSN
-	open          *wire.Gatherer // the trimmed entries after the last whole range
-	log           window         // the latest blocks, with all that are not yet durable
-	ranges        window         // the latest range, and all that are not yet durable
+	open          []bayou.Block
+	openSize      bayou.Size
+	blocks        window // the open segment's, and a few before them for peers that are close behind
+	segments      window // the latest, and all that are not yet durable
 	cache         cache
+	requests      recentRequests
 	recalled      map[bayou.CSN]recalled
 	moved         bayou.Vector  // by the entries that are buffered
 	changes       []GroupChange // buffered
 	sealers       []Edit        // buffered
 }
 
-// OpenHistory returns the History in kv, which will serve the full bodies of the last
-// keepLog entries. Pass what Replay yields to Append before appending anything new.
+// OpenHistory returns the History in kv, which will keep bodies for keepLog commits. Pass what
+// Replay yields to Append before appending anything new.
 func OpenHistory(kv KV, keepLog int) (*History, error) {
 	e, err := loadExtent(kv)
 	if err != nil {
 		return nil, asDamage(err)
 	}
-	h := &History{kv: kv, keepLog: bayou.CSN(max(keepLog, 0)), durable: e, last: e.last, truncated: e.truncated}
-	h.open, h.moved, h.recalled = new(wire.Gatherer), bayou.Vector{}, map[bayou.CSN]recalled{}
+	h := &History{kv: kv, keepLog: bayou.CSN(max(keepLog, 0)), now: e, durable: e}
+	h.moved, h.recalled = bayou.Vector{}, map[bayou.CSN]recalled{}
 	h.truncate()
 	return h, nil
 }
 
-// Append buffers the next block, which has no notices, and keeps it. It copies trimmed,
-// the same entries in their Trimmed form. A block from Replay is not written again.
-func (h *History) Append(b bayou.Block, trimmed []bayou.Entry) {
+// Append buffers the next block, and keeps it. A block from Replay is not written again.
+func (h *History) Append(b bayou.Block) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	next := wholeRanges(h.last) + bayou.CSN(h.open.Len()) + 1
-	if b.Last() < next && b.Last() <= h.durable.last {
-		return // a replayed range
+	if b.Last() <= h.durable.segmented {
+		return
 	}
-	if b.First != next || b.Last() > next.RangeEnd() || len(trimmed) != len(b.Entries) {
-		panic(fmt.Sprintf("store: commits %d to %d, with %d trimmed, appended where %d is next",
-			b.First, b.Last(), len(trimmed), next))
+	if next := h.now.segmented + bayou.CSN(h.openSize.Entries) + 1; b.First != next {
+		panic(fmt.Sprintf("store: commits %d to %d appended where %d is next", b.First, b.Last(), next))
 	}
-
-	h.log.push(newUnit(b))
-	h.fillRange(b, trimmed)
-	if b.Last() > h.last {
-		h.last = b.Last()
+	if b.Last() > h.now.last {
+		h.now.last = b.Last()
 		for i := range b.Entries {
-			e := &b.Entries[i]
-			if h.moved[e.Stream] = e.Seq; e.Form != bayou.Full {
-				h.truncated = b.First + bayou.CSN(i)
+			if h.moved[b.Entries[i].Stream] = b.Entries[i].Seq; b.Requests == nil || b.Requests[i].Body == "" {
+				h.now.truncated = b.First + bayou.CSN(i)
 			}
 		}
+		h.requests.add(b)
 		h.truncate()
 		h.mark++
 	}
+	b.Requests = nil
+	h.fillSegment(b)
 	h.evict()
 }
 
-// fillRange adds a block's entries to the open range, and closes that when it is full.
-func (h *History) fillRange(b bayou.Block, trimmed []bayou.Entry) {
-	isFull := func(e bayou.Entry) bool { return e.Form == bayou.Full }
-	if len(b.Entries) == bayou.RangeSize && !slices.ContainsFunc(b.Entries, isFull) {
-		h.ranges.push(newUnit(b)) // with its packed form
-		return
+// fillSegment adds a block to the open segment.
+func (h *History) fillSegment(b bayou.Block) {
+	if !h.openSize.Plus(b.Entries...).FitsBlock() {
+		h.endSegment() // a dishonest relay has joined blocks across the end of one
 	}
-	if h.open.Add(trimmed); h.open.Len() == bayou.RangeSize {
-		h.ranges.push(gatheredRange(h.open, b))
-		h.open = h.open.Next()
+	h.open, h.openSize = append(h.open, b), h.openSize.Plus(b.Entries...)
+	if len(h.open) > 1 || !b.Seal.EndsSegment {
+		h.blocks.push(newUnit(b))
 	}
+	if b.Seal.EndsSegment {
+		h.endSegment()
+	}
+}
+
+func (h *History) endSegment() {
+	whole := h.open[0]
+	if len(h.open) > 1 {
+		whole = bayou.Join(h.open)
+	}
+	h.segments.push(newUnit(whole))
+	h.now.segmented, h.open, h.openSize = whole.Last(), nil, bayou.Size{}
 }
 
 func (h *History) truncate() {
-	if h.last > h.keepLog {
-		h.truncated = max(h.truncated, h.last-h.keepLog)
-	}
+	h.now.dropped = max(h.now.dropped, h.now.last-min(h.now.last, h.keepLog))
+	h.now.truncated = max(h.now.truncated, h.now.dropped)
 }
 
-// evict lets go of what is on disk and no longer recent, and of the blocks that will
-// never be written because a range has already replaced them.
+// evict lets go of what is neither recent nor waiting for the disk.
 func (h *History) evict() {
-	h.log.dropWhile(func(u *unit) bool {
-		return u.last <= wholeRanges(h.truncated) || u.last <= h.durable.last && u.block == nil
-	})
-	h.ranges.dropWhile(func(u *unit) bool {
-		old := u.last <= h.durable.last && u.last < wholeRanges(h.last)
-		if old {
-			h.cache.remove(rangePrefix, u.first) // or whoever follows the log would fill the cache with ranges
-		}
-		return old
-	})
+	old := func(last bayou.CSN) bool { return last+recentEntriesMax <= h.now.last }
+	h.blocks.dropWhile(func(u *unit) bool { return u.last <= h.now.segmented && (old(u.last) || u.block == nil) })
+	h.segments.dropWhile(func(u *unit) bool { return u.last <= h.durable.segmented && old(u.last) })
+	h.requests.dropWhile(func(last bayou.CSN) bool { return last <= h.durable.last && old(last) })
 }
 
-// Truncated returns the highest CSN whose full body is not served.
+// Truncated returns the highest CSN whose body is not here.
 func (h *History) Truncated() bayou.CSN {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.truncated
+	return h.now.truncated
 }
 
 // Mark returns the mark of all that has been buffered so far.
@@ -186,5 +192,5 @@ func (h *History) Mark() Mark {
 func (h *History) Backlog() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return int(h.last - h.durable.last)
+	return int(h.now.last - h.durable.last)
 }

@@ -27,12 +27,13 @@ func (h *History) Flush() (Mark, bayou.Vector, error) {
 
 // A historyBatch is what one Flush writes, to take the disk from one extent to another.
 type historyBatch struct {
-	mark        Mark
-	from, to    extent
-	ranges, log []*unit
-	moved       bayou.Vector
-	changes     []GroupChange
-	sealers     []Edit
+	mark             Mark
+	from, to         extent
+	segments, blocks []*unit
+	requests         []requestRecord
+	moved            bayou.Vector
+	changes          []GroupChange
+	sealers          []Edit
 }
 
 // takeBatch leaves the units where readers find them until they are durable.
@@ -40,34 +41,49 @@ func (h *History) takeBatch() *historyBatch {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	batch := &historyBatch{
-		mark:    h.mark,
-		from:    h.durable,
-		to:      extent{last: h.last, truncated: h.truncated, group: h.durable.group},
-		ranges:  h.ranges.after(h.durable.last),
-		log:     h.log.after(h.durable.last),
-		moved:   h.moved,
-		changes: h.changes,
-		sealers: h.sealers,
+		mark:     h.mark,
+		from:     h.durable,
+		to:       h.now,
+		segments: h.segments.after(h.durable.segmented),
+		blocks:   h.blocks.after(max(h.durable.last, h.now.segmented)),
+		requests: h.requests.after(h.durable.last),
+		moved:    h.moved,
+		changes:  h.changes,
+		sealers:  h.sealers,
 	}
+	batch.to.group = h.durable.group
 	h.moved, h.changes, h.sealers = bayou.Vector{}, nil, nil
 	return batch
 }
 
+// dropEvery is how many commits' bodies are deleted at a time, which keeps deletions few.
+const dropEvery = 4096
+
 // edits encodes the batch, and completes b.to as it goes.
 func (b *historyBatch) edits() []Edit {
 	edits := b.sealers
-	for _, u := range b.ranges {
-		edits = append(edits, u.edit(rangePrefix))
+	for _, u := range b.segments {
+		edits = append(edits, u.edit(segmentPrefix))
 	}
-	for _, u := range b.log {
-		edits = append(edits, u.edit(logPrefix))
+	if len(b.segments) > 0 && b.from.last > b.from.segmented {
+		edits = append(edits, dropRecords(blockPrefix, b.from.segmented, b.to.segmented))
 	}
-	// The log is cut a range at a time, which keeps deletions few.
-	if from, to := wholeRanges(b.from.truncated), wholeRanges(b.to.truncated); from < to {
-		edits = append(edits, Edit{Key: key(logPrefix, uint64(from+1)), End: key(logPrefix, uint64(to+1))})
+	for _, u := range b.blocks {
+		edits = append(edits, u.edit(blockPrefix))
+	}
+	for _, r := range b.requests {
+		edits = r.appendEdits(edits, b.to.dropped)
+	}
+	if from, to := b.from.dropped/dropEvery, b.to.dropped/dropEvery; from < to {
+		edits = append(edits, dropRecords(bodiesPrefix, from*dropEvery, to*dropEvery))
 	}
 	for _, c := range b.changes {
 		edits = b.to.group.apply(edits, c)
 	}
 	return append(edits, b.to.edit())
+}
+
+// dropRecords deletes the records that end after one commit, and no later than another.
+func dropRecords(prefix byte, after, upTo bayou.CSN) Edit {
+	return Edit{Key: key(prefix, uint64(after+1)), End: key(prefix, uint64(upTo+1))}
 }

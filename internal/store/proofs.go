@@ -9,16 +9,16 @@ import (
 	"emberline/internal/wire"
 )
 
-// A stored segment is a count, that many proofs, and then its packed writes. The count is zero
+// A stored piece is a count, that many proofs, and then its packed writes. The count is zero
 // at a voter. Proofs are stored whole, so that a start neither hashes nor verifies.
 //
 //	proof = chain before, hash of the papers, 1 and the signature or else 0
 //
-// Papers are stored once, and deleted with the last segment of their stream.
+// Papers are stored once, and deleted with the last piece of their stream.
 
 const proofBytesMin = len(bayou.Digest{}) + 8 + 1
 
-func packSegment(ws []*bayou.Write) []byte {
+func packPiece(ws []*bayou.Write) []byte {
 	if ws[0].Proof == nil {
 		return append([]byte{0}, wire.PackWrites(ws)...)
 	}
@@ -34,7 +34,7 @@ func packSegment(ws []*bayou.Write) []byte {
 	return append(b, wire.PackWrites(ws)...)
 }
 
-func unpackSegment(b []byte, papers map[bayou.PapersID]*bayou.Papers) ([]*bayou.Write, error) {
+func unpackPiece(b []byte, papers map[bayou.PapersID]*bayou.Papers) ([]*bayou.Write, error) {
 	count, n := binary.Uvarint(b)
 	if n <= 0 || count > bayou.RangeSize {
 		return nil, errors.New("a bad count of proofs")

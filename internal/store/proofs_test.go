@@ -52,7 +52,7 @@ func FuzzUnpackSegment(f *testing.F) {
 	f.Add(store.PackSegment(provedRun(papers, 1, 3)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if ws, err := store.UnpackSegment(data, map[bayou.PapersID]*bayou.Papers{papers.ID: papers}); err == nil && len(ws) == 0 {
-			t.Fatal("a segment of no writes")
+			t.Fatal("a piece of no writes")
 		}
 	})
 }

@@ -7,43 +7,45 @@ import (
 	"emberline/internal/bayou"
 )
 
-// To read one entry is to decode its whole unit, which takes milliseconds. Whoever will want
-// many that lie far apart, and under a lock, recalls them first.
+// To read one entry is to decode its whole segment. Whoever will want many that lie far apart,
+// and under a lock, recalls them first.
 
-// A recalled entry stays in memory for as long as anybody wants it.
+// A recalled commit stays in memory for as long as anybody wants it.
 type recalled struct {
-	bayou.Entry
-	wanted int
+	entry   bayou.Entry
+	request bayou.Request
+	wanted  int
 }
 
-// Entry returns one commit, with its body if that is still served.
-func (h *History) Entry(csn bayou.CSN) (bayou.Entry, error) {
+// Commit returns one entry, and what is kept of its body.
+func (h *History) Commit(csn bayou.CSN) (bayou.Entry, bayou.Request, error) {
 	h.mu.Lock()
 	r, ok := h.recalled[csn]
 	h.mu.Unlock()
 	if ok {
-		return r.Entry, nil
+		return r.entry, r.request, nil
 	}
-	b, err := h.Read(csn, true)
+	b, err := h.Read(csn)
 	if err != nil {
-		return bayou.Entry{}, err
+		return bayou.Entry{}, bayou.Request{}, err
 	}
-	return b.Entries[csn-b.First], nil
+	request, err := h.Request(csn)
+	return b.Entries[csn-b.First], request, err
 }
 
-// Recall reads commits, each unit once, and keeps them for Entry until forget is called. It
-// stops at an error, which Entry will meet again.
+// Recall reads commits, each segment once, and keeps them for Commit until forget is called. It
+// stops at an error, which Commit will meet again.
 func (h *History) Recall(commits []bayou.CSN) (forget func()) {
 	var kept []bayou.CSN
 	for _, csn := range slices.Sorted(slices.Values(commits)) {
-		e, err := h.Entry(csn)
+		e, request, err := h.Commit(csn)
 		if err != nil {
 			break
 		}
-		e.ID, e.Body, e.Verdict = strings.Clone(e.ID), strings.Clone(e.Body), strings.Clone(e.Verdict) // or they keep their block alive
+		e.ID, e.Result, request.Body = strings.Clone(e.ID), strings.Clone(e.Result), strings.Clone(request.Body) // or they keep their block alive
 		kept = append(kept, csn)
 		h.mu.Lock()
-		h.recalled[csn] = recalled{e, h.recalled[csn].wanted + 1}
+		h.recalled[csn] = recalled{e, request, h.recalled[csn].wanted + 1}
 		h.mu.Unlock()
 	}
 	return func() {
@@ -51,7 +53,7 @@ func (h *History) Recall(commits []bayou.CSN) (forget func()) {
 		defer h.mu.Unlock()
 		for _, csn := range kept {
 			if r := h.recalled[csn]; r.wanted > 1 {
-				h.recalled[csn] = recalled{r.Entry, r.wanted - 1}
+				h.recalled[csn] = recalled{r.entry, r.request, r.wanted - 1}
 			} else {
 				delete(h.recalled, csn)
 			}

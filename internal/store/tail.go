@@ -13,23 +13,23 @@ import (
 
 // The keys of a Tail.
 const (
-	notePrefix    = 'n' // and the note's name
-	papersPrefix  = 'p' // and their stream and ID: the text of papers
-	segmentPrefix = 'w' // and a segment's stream, last seq and first seq: its proofs and packed writes
+	notePrefix   = 'n' // and the note's name
+	papersPrefix = 'p' // and their stream and ID: the text of papers
+	piecePrefix  = 'w' // and a piece's stream, last seq and first seq: its proofs and packed writes
 )
 
-// A segment is consecutive writes of one stream that were flushed together. It is stored
+// A piece is consecutive writes of one stream that were flushed together. It is stored
 // under one key, and deleted when the last of them is committed.
-type segment struct {
+type piece struct {
 	stream      bayou.Stream
 	last, first uint64
 }
 
-func (seg segment) key() string { return key(segmentPrefix, uint64(seg.stream), seg.last, seg.first) }
+func (pc piece) key() string { return key(piecePrefix, uint64(pc.stream), pc.last, pc.first) }
 
-func parseSegment(key string) (seg segment, err error) {
-	err = readNumbers([]byte(key[1:]), (*uint64)(&seg.stream), &seg.last, &seg.first)
-	return seg, err
+func parsePiece(key string) (pc piece, err error) {
+	err = readNumbers([]byte(key[1:]), (*uint64)(&pc.stream), &pc.last, &pc.first)
+	return pc, err
 }
 
 // A Tail stores tentative writes, and a few notes beside them.
@@ -42,8 +42,8 @@ type Tail struct {
 	mu            sync.Mutex
 	mark, flushed Mark
 	added         map[bayou.Stream][]*bayou.Write // buffered, by seq
-	stored        map[bayou.Stream][]segment      // on disk or on their way there, by last seq
-	forgotten     []segment                       // to be deleted
+	stored        map[bayou.Stream][]piece        // on disk or on their way there, by last seq
+	forgotten     []piece                         // to be deleted
 	papers        storedPapers
 	notes         map[string][]byte // all of them
 	changedNotes  map[string][]byte // buffered
@@ -54,7 +54,7 @@ func OpenTail(kv KV) (*Tail, error) {
 	t := &Tail{
 		kv:           kv,
 		added:        map[bayou.Stream][]*bayou.Write{},
-		stored:       map[bayou.Stream][]segment{},
+		stored:       map[bayou.Stream][]piece{},
 		papers:       storedPapers{},
 		notes:        map[string][]byte{},
 		changedNotes: map[string][]byte{},
@@ -65,15 +65,15 @@ func OpenTail(kv KV) (*Tail, error) {
 		}
 		t.notes[p.Key[1:]] = p.Value
 	}
-	for p, err := range scan(kv, key(segmentPrefix), key(segmentPrefix+1)) {
+	for p, err := range scan(kv, key(piecePrefix), key(piecePrefix+1)) {
 		if err != nil {
 			return nil, err
 		}
-		seg, err := parseSegment(p.Key)
+		pc, err := parsePiece(p.Key)
 		if err != nil {
 			return nil, err
 		}
-		t.stored[seg.stream] = append(t.stored[seg.stream], seg)
+		t.stored[pc.stream] = append(t.stored[pc.stream], pc)
 	}
 	papers, err := loadPapers(kv)
 	if err != nil {
@@ -86,7 +86,7 @@ func OpenTail(kv KV) (*Tail, error) {
 }
 
 // Load returns the flushed writes, by stream and seq. Some may be committed already:
-// segments go only as a whole, and a crash can undo a Forget. A stream has a gap where a
+// pieces go only as a whole, and a crash can undo a Forget. A stream has a gap where a
 // write arrived committed and so was never added.
 func (t *Tail) Load() ([]*bayou.Write, error) {
 	t.flushing.Lock()
@@ -95,22 +95,22 @@ func (t *Tail) Load() ([]*bayou.Write, error) {
 	if err != nil {
 		return nil, err
 	}
-	var segments [][]*bayou.Write
-	for p, err := range scan(t.kv, key(segmentPrefix), key(segmentPrefix+1)) {
+	var pieces [][]*bayou.Write
+	for p, err := range scan(t.kv, key(piecePrefix), key(piecePrefix+1)) {
 		if err != nil {
 			return nil, err
 		}
-		ws, err := unpackSegment(p.Value, papers)
+		ws, err := unpackPiece(p.Value, papers)
 		if err != nil {
 			return nil, corruptf("at key %q: %w", p.Key, err)
 		}
-		segments = append(segments, ws)
+		pieces = append(pieces, ws)
 	}
-	// Segments overlap if a write was added twice. Only the start of one may be left out, since
+	// Pieces overlap if a write was added twice. Only the start of one may be left out, since
 	// its proofs lead to a signature at its end.
-	slices.SortStableFunc(segments, func(a, b []*bayou.Write) int { return byName(a[0], b[0]) })
+	slices.SortStableFunc(pieces, func(a, b []*bayou.Write) int { return byName(a[0], b[0]) })
 	var all []*bayou.Write
-	for _, ws := range segments {
+	for _, ws := range pieces {
 		for _, w := range ws {
 			if len(all) == 0 || byName(all[len(all)-1], w) < 0 {
 				all = append(all, w)
@@ -145,7 +145,7 @@ func (t *Tail) Forget(committed bayou.Vector) {
 	before := len(t.forgotten)
 	for stream, seq := range committed {
 		cutWhile(t.added, stream, func(w *bayou.Write) bool { return w.Seq <= seq })
-		t.forgotten = append(t.forgotten, cutWhile(t.stored, stream, func(seg segment) bool { return seg.last <= seq })...)
+		t.forgotten = append(t.forgotten, cutWhile(t.stored, stream, func(pc piece) bool { return pc.last <= seq })...)
 	}
 	if len(t.forgotten) > before {
 		t.mark++
@@ -216,15 +216,15 @@ func (t *Tail) Flush() (Mark, error) {
 // A tailBatch is what one Flush writes.
 type tailBatch struct {
 	mark      Mark
-	forgotten []segment
-	segments  [][]*bayou.Write
+	forgotten []piece
+	pieces    [][]*bayou.Write
 	notes     map[string][]byte
 
 	newPapers []*bayou.Papers
 	oldPapers []string // their keys
 }
 
-// takeBatch empties the buffers. The new segments count as stored from here on, so that a
+// takeBatch empties the buffers. The new pieces count as stored from here on, so that a
 // Forget during the Flush deletes them in the next.
 func (t *Tail) takeBatch() tailBatch {
 	t.mu.Lock()
@@ -232,18 +232,18 @@ func (t *Tail) takeBatch() tailBatch {
 	batch := tailBatch{mark: t.mark, forgotten: t.forgotten, notes: maps.Clone(t.changedNotes)}
 	for _, stream := range slices.Sorted(maps.Keys(t.added)) {
 		for ws := t.added[stream]; len(ws) > 0; {
-			n := segmentLength(ws)
-			seg := segmentOf(ws[:n])
-			at, _ := slices.BinarySearchFunc(t.stored[stream], seg, func(a, b segment) int { return cmp.Compare(a.last, b.last) })
-			t.stored[stream] = slices.Insert(t.stored[stream], at, seg)
-			batch.segments = append(batch.segments, ws[:n])
+			n := pieceLength(ws)
+			pc := pieceOf(ws[:n])
+			at, _ := slices.BinarySearchFunc(t.stored[stream], pc, func(a, b piece) int { return cmp.Compare(a.last, b.last) })
+			t.stored[stream] = slices.Insert(t.stored[stream], at, pc)
+			batch.pieces = append(batch.pieces, ws[:n])
 			batch.newPapers = append(batch.newPapers, t.papers.addThoseOf(ws[:n])...)
 			ws = ws[n:]
 		}
 	}
-	for _, seg := range t.forgotten {
-		if len(t.stored[seg.stream]) == 0 {
-			batch.oldPapers = append(batch.oldPapers, t.papers.remove(seg.stream)...)
+	for _, pc := range t.forgotten {
+		if len(t.stored[pc.stream]) == 0 {
+			batch.oldPapers = append(batch.oldPapers, t.papers.remove(pc.stream)...)
 		}
 	}
 	t.forgotten = nil
@@ -252,26 +252,26 @@ func (t *Tail) takeBatch() tailBatch {
 	return batch
 }
 
-// segmentLength returns how many of the leading writes can be packed as one segment.
-func segmentLength(ws []*bayou.Write) int {
+// pieceLength returns how many of the leading writes can be packed as one piece.
+func pieceLength(ws []*bayou.Write) int {
 	size := 0
 	for i, w := range ws {
 		size += len(w.ID) + len(w.Body)
-		if i > 0 && (w.Seq != ws[i-1].Seq+1 || i == bayou.RangeSize || size > wire.BatchBytesMax) {
+		if i > 0 && (w.Seq != ws[i-1].Seq+1 || i == bayou.BlockEntriesMax || size > wire.BatchBytesMax) {
 			return i
 		}
 	}
 	return len(ws)
 }
 
-func segmentOf(ws []*bayou.Write) segment {
-	return segment{stream: ws[0].Stream, first: ws[0].Seq, last: ws[len(ws)-1].Seq}
+func pieceOf(ws []*bayou.Write) piece {
+	return piece{stream: ws[0].Stream, first: ws[0].Seq, last: ws[len(ws)-1].Seq}
 }
 
 // edits come in an order that owes nothing to maps, so that a simulation repeats.
 func (b tailBatch) edits() []Edit {
-	edits := make([]Edit, 0, len(b.segments)+len(b.notes))
-	slices.SortStableFunc(b.forgotten, func(a, b segment) int { return cmp.Compare(a.stream, b.stream) })
+	edits := make([]Edit, 0, len(b.pieces)+len(b.notes))
+	slices.SortStableFunc(b.forgotten, func(a, b piece) int { return cmp.Compare(a.stream, b.stream) })
 	for rest := b.forgotten; len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n].stream == rest[0].stream {
@@ -286,8 +286,8 @@ func (b tailBatch) edits() []Edit {
 	for _, p := range b.newPapers {
 		edits = append(edits, put(papersKey(p.ID), []byte(p.Text)))
 	}
-	for _, ws := range b.segments {
-		edits = append(edits, put(segmentOf(ws).key(), packSegment(ws)))
+	for _, ws := range b.pieces {
+		edits = append(edits, put(pieceOf(ws).key(), packPiece(ws)))
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.notes)) {
 		edits = append(edits, put(key(notePrefix)+name, b.notes[name]))
@@ -295,18 +295,18 @@ func (b tailBatch) edits() []Edit {
 	return edits
 }
 
-// deletedSinglyMax is the most segments of a stream that are deleted one by one. A backlog
+// deletedSinglyMax is the most pieces of a stream that are deleted one by one. A backlog
 // has tens of thousands, and so many deletions would have the store rewrite it again and again.
 const deletedSinglyMax = 16
 
-// appendDeletions takes the oldest segments of one stream: all that end by the last one's end.
-func appendDeletions(edits []Edit, oldest []segment) []Edit {
+// appendDeletions takes the oldest pieces of one stream: all that end by the last one's end.
+func appendDeletions(edits []Edit, oldest []piece) []Edit {
 	if n := len(oldest); n > deletedSinglyMax {
 		stream := uint64(oldest[0].stream)
-		return append(edits, Edit{Key: key(segmentPrefix, stream, oldest[0].last), End: key(segmentPrefix, stream, oldest[n-1].last+1)})
+		return append(edits, Edit{Key: key(piecePrefix, stream, oldest[0].last), End: key(piecePrefix, stream, oldest[n-1].last+1)})
 	}
-	for _, seg := range oldest {
-		edits = append(edits, Edit{Key: seg.key()})
+	for _, pc := range oldest {
+		edits = append(edits, Edit{Key: pc.key()})
 	}
 	return edits
 }

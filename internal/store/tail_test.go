@@ -44,7 +44,7 @@ func TestTailAgainstModel(t *testing.T) {
 		tail.Forget(added)
 		must(tail.Flush())
 		if left := allPairs(kv); len(left) > 0 {
-			t.Fatalf("seed %d: %d segments outlived their commits", seed, len(left))
+			t.Fatalf("seed %d: %d pieces outlived their commits", seed, len(left))
 		}
 	}
 }

@@ -10,27 +10,26 @@ import (
 )
 
 const (
-	// Blocks stay decoded up to these sizes, for the peers and readers that follow the end of
-	// the log. Older ones wait for the disk in their packed form: entries take five times the
-	// room, and every collection would follow their pointers.
-	recentEntriesMax = bayou.RangeSize
-	recentBytesMax   = 2 << 20
-
-	cachedUnitsMax = 4 // decoded again
+	// So many entries stay decoded, for the peers and readers that follow the end of the log.
+	// Older ones wait for the disk in their packed form: entries take five times the room, and
+	// every collection would follow their pointers.
+	recentEntriesMax = bayou.BlockEntriesMax
+	recentBytesMax   = 8 * bayou.BlockBytesMax
+	cachedUnitsMax   = 8 // segments that were decoded again
 )
 
-// A unit is what a History stores under one key: a range, or a block of the log.
+// A unit is what a History stores under one key: a segment, or a block of the open one.
 type unit struct {
 	first, last bayou.CSN
 	packed      func() []byte // encodes at most once, and under no lock of the History
 
 	// These two are zero unless the unit is recent, and belong to the History's lock.
 	block *bayou.Block
-	size  int // of its IDs, bodies and verdicts
+	size  int // of its ids and results
 }
 
 func newUnit(b bayou.Block) *unit {
-	u := &unit{first: b.First, last: b.Last(), block: &b, size: textSize(b.Entries)}
+	u := &unit{first: b.First, last: b.Last(), block: &b, size: bayou.Size{}.Plus(b.Entries...).Bytes}
 	if packed := b.Packed; packed != nil {
 		u.packed = func() []byte { return packed }
 	} else {
@@ -39,22 +38,8 @@ func newUnit(b bayou.Block) *unit {
 	return u
 }
 
-// gatheredRange returns the unit of a range whose last block is given.
-func gatheredRange(entries *wire.Gatherer, end bayou.Block) *unit {
-	first, digest, seal := end.Last()-bayou.RangeSize+1, end.Digest, end.Seal
-	return &unit{first: first, last: end.Last(), packed: sync.OnceValue(func() []byte { return entries.Pack(first, digest, seal) })}
-}
-
-// edit keys the unit by its last CSN first, so that a seek from any CSN in it finds it.
 func (u *unit) edit(prefix byte) Edit {
-	return put(key(prefix, uint64(u.last), uint64(u.first)), u.packed())
-}
-
-func textSize(entries []bayou.Entry) (size int) {
-	for i := range entries {
-		size += len(entries[i].ID) + len(entries[i].Body) + len(entries[i].Verdict)
-	}
-	return size
+	return put(recordKey(prefix, u.first, u.last), u.packed())
 }
 
 // A window holds consecutive units in memory.
@@ -106,30 +91,19 @@ func (w *window) find(csn bayou.CSN) *unit {
 	return nil
 }
 
-// A cache holds the units last decoded, the most recent first. They are looked up
+// A cache holds the segments last decoded, the most recent first. They are looked up
 // by any CSN in them, which rules out a map.
-type cache []cached
+type cache []*unit
 
-type cached struct {
-	prefix byte
-	*unit
-}
-
-func (c cache) find(prefix byte, csn bayou.CSN) *unit {
-	for i, e := range c {
-		if e.prefix == prefix && e.first <= csn && csn <= e.last {
+func (c cache) find(csn bayou.CSN) *unit {
+	for i, u := range c {
+		if u.first <= csn && csn <= u.last {
 			copy(c[1:], c[:i])
-			c[0] = e
-			return e.unit
+			c[0] = u
+			return u
 		}
 	}
 	return nil
 }
 
-func (c *cache) add(prefix byte, u *unit) {
-	*c = slices.Insert((*c)[:min(len(*c), cachedUnitsMax-1)], 0, cached{prefix, u})
-}
-
-func (c *cache) remove(prefix byte, first bayou.CSN) {
-	*c = slices.DeleteFunc(*c, func(e cached) bool { return e.prefix == prefix && e.first == first })
-}
+func (c *cache) add(u *unit) { *c = slices.Insert((*c)[:min(len(*c), cachedUnitsMax-1)], 0, u) }

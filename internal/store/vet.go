@@ -8,11 +8,10 @@ import (
 	"emberline/internal/wire"
 )
 
-// A Vetter is given a history's certificates, and returns a check for its blocks. That
-// refuses a block or returns it, without Packed if it has changed it.
-type Vetter func(certificates [][]byte) (func(bayou.Block) (bayou.Block, error), error)
+// A Vetter is given a history's certificates, and returns a check for its blocks.
+type Vetter func(certificates [][]byte) (func(bayou.Block) error, error)
 
-// vetHistory shows a closed folder's ranges to the vetter in order, and then its log.
+// vetHistory shows a closed folder's blocks to the vetter, in order.
 func vetHistory(dir string, vetter Vetter) (err error) {
 	kv, err := historyStore.open(dir)
 	if err != nil {
@@ -27,28 +26,18 @@ func vetHistory(dir string, vetter Vetter) (err error) {
 	if err != nil {
 		return err
 	}
-	for from := key(rangePrefix); ; {
-		p, err := seek(kv, from, key(logPrefix+1))
+	for from := key(segmentPrefix); ; {
+		p, err := seek(kv, from, key(blockPrefix+1))
 		if err != nil || p.Key == "" {
 			return err
 		}
-		if err := vetUnit(kv, p, vet); err != nil {
+		b, err := wire.UnpackBlock(p.Value)
+		if err == nil {
+			err = vet(b)
+		}
+		if err != nil {
 			return fmt.Errorf("the backup is refused: %w", err)
 		}
 		from = p.Key + "\x00"
 	}
-}
-
-func vetUnit(kv KV, p Pair, vet func(bayou.Block) (bayou.Block, error)) error {
-	b, err := wire.UnpackBlock(p.Value)
-	if err != nil {
-		return err
-	}
-	if p.Key[0] == logPrefix && b.Entries[0].Form != bayou.Full { // no start would follow its digest
-		return fmt.Errorf("commit %d is trimmed, but in no range", b.First)
-	}
-	if b, err = vet(b); err != nil || b.Packed != nil {
-		return err
-	}
-	return kv.Commit([]Edit{put(p.Key, wire.PackBlock(b))})
 }

@@ -15,7 +15,7 @@ func (e *Encoder) asColumns(m Message) ([]byte, bool) {
 	case Writes:
 		return e.columns.AppendWrites([]byte{byte(kindColumnWrites), Version}, m)
 	case Commits:
-		if m.Packed == nil {
+		if m.Packed == nil && m.Requests == nil {
 			frame := binary.AppendUvarint([]byte{byte(kindColumnCommits), Version}, uint64(m.First))
 			return e.columns.AppendEntries(m.Seal.Append(append(frame, m.Digest[:]...)), m.Entries)
 		}

@@ -11,10 +11,10 @@ import (
 )
 
 // Version numbers the encodings. It leads every Hello and every packed form.
-const Version = 4
+const Version = 5
 
 // FrameMax is the size of the largest frame.
-const FrameMax = blockRowsMax + 64
+const FrameMax = blockRowsMax + requestRowsMax + 64
 
 // ErrVersion marks input from a build with another Version.
 var ErrVersion = errors.New("format version mismatch")
@@ -80,6 +80,9 @@ func (e *Encoder) Encode(m Message) []byte {
 	case Signed:
 		return e.appendSigned(head, m)
 	case Commits:
+		if m.Requests != nil {
+			return AppendWithRequests([]byte{byte(kindVoterCommits)}, m.Block)
+		}
 		if m.Packed == nil {
 			m.Packed = PackBlock(m.Block)
 		}
@@ -145,15 +148,13 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindCommits:
 		b, err := UnpackBlock(body)
 		return Commits{b}, err
+	case kindVoterCommits:
+		b, err := UnpackWithRequests(body)
+		return Commits{b}, err
 	case kindColumnWrites:
 		return d.columnWrites(body)
 	case kindColumnCommits:
 		return d.columnCommits(body)
 	}
 	return nil, errors.New("unknown kind")
-}
-
-// selfContained reports whether any replica could apply the entries as they are.
-func selfContained(entries []bayou.Entry) bool {
-	return !slices.ContainsFunc(entries, func(e bayou.Entry) bool { return e.Form == bayou.Notice })
 }

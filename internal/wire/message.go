@@ -80,13 +80,11 @@ type Status struct {
 	Follow     bool      `cbor:"4,keyasint,omitempty"` // send commits: the receiver is its source
 	Ready      bool      `cbor:"5,keyasint,omitempty"` // it serves reads
 	Full       bool      `cbor:"6,keyasint,omitempty"` // its disk takes nothing from others
-	Trimmed    bool      `cbor:"7,keyasint,omitempty"` // it has no bodies left, so old commits may come trimmed
 	Primary    string    `cbor:"8,keyasint,omitempty"`
 	RebasedAt  bayou.CSN `cbor:"9,keyasint,omitempty"`  // the commit that the camp is to rebase at
 	Waiting    uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
 	Hauling    bool      `cbor:"11,keyasint,omitempty"` // a backlog is crossing its uplink; told in its own site only
 	HaulNearby bool      `cbor:"12,keyasint,omitempty"` // another of its neighbours says Hauling
-	Whole      bool      `cbor:"13,keyasint,omitempty"` // send no notices
 	Unheard    uint8     `cbor:"14,keyasint,omitempty"` // seconds of silence before it gave its parent up; told in its own site only
 }
 
@@ -130,7 +128,7 @@ type Roster []byte
 // Group is a message between voters. Only the commit group can read it.
 type Group []byte
 
-// Writes are at most bayou.RangeSize tentative writes, in tentative order.
+// Writes are at most bayou.BlockEntriesMax tentative writes, in tentative order.
 type Writes []*bayou.Write
 
 // Parked are like Writes, but need not follow on from what the receiver holds.
@@ -160,6 +158,7 @@ const (
 	kindInquiry
 	kindSealers
 	kindAnswer
+	kindVoterCommits
 )
 
 func (Hello) kind() kind   { return kindHello }

@@ -21,13 +21,10 @@ const (
 	// rest of a run may follow them.
 	BatchBytesMax = 1 << 20
 
-	// entryBytesMax is a row with the largest ID, body and verdict that the rules allow.
-	entryBytesMax = 13 << 10
-
-	// These bound the rows that a decoder will expand. A batch leaves room for names and
-	// lengths; a block must hold a whole range of the largest entries.
-	writeRowsMax = 2 * BatchBytesMax
-	blockRowsMax = bayou.RangeSize * entryBytesMax
+	// These bound the rows that a decoder will expand, with room for names and lengths.
+	writeRowsMax   = 2 * BatchBytesMax
+	blockRowsMax   = bayou.BlockBytesMax + 32*bayou.BlockEntriesMax
+	requestRowsMax = bayou.BlockEntriesMax * (12 << 10) // the largest bodies
 
 	// Fewer rows than this are a write or two, of which zstd saves nothing.
 	compressBytesMin = 256
@@ -46,7 +43,7 @@ func newCompressor() *zstd.Encoder {
 }
 
 // compress keeps one coder, which is all that a laptop needs. A busy server borrows more
-// for as long as it is busy, so that a proposal never waits for a range to be packed.
+// for as long as it is busy, so that a proposal never waits for a segment to be packed.
 func compress(dst, rows []byte) []byte {
 	if compressing.TryLock() {
 		defer compressing.Unlock()
@@ -68,20 +65,19 @@ var (
 		return must(zstd.NewReader(nil,
 			zstd.WithDecoderConcurrency(4), // history is decoded in parallel at start
 			zstd.WithDecoderLowmem(true),
-			zstd.WithDecoderMaxMemory(blockRowsMax),
+			zstd.WithDecoderMaxMemory(requestRowsMax),
 			zstd.WithDecodeAllCapLimit(true),
 		))
 	})
 	scratch = sync.Pool{New: func() any { return new([]byte) }}
 )
 
-// PackBlock encodes b, whatever b.Packed holds.
+// PackBlock encodes b without its Requests, whatever b.Packed holds.
 func PackBlock(b bayou.Block) []byte {
 	return pack(compressBytesMin, func(rows []byte) []byte { return appendBlockRows(rows, b) })
 }
 
-// UnpackBlock is the inverse of PackBlock. The block's Packed is packed itself, unless
-// it has notices, which mean something only to the replica that they were sent to.
+// UnpackBlock is the inverse of PackBlock. The block's Packed is packed itself.
 func UnpackBlock(packed []byte) (bayou.Block, error) {
 	rows, err := unpack(packed, blockRowsMax)
 	if err != nil {
@@ -91,13 +87,54 @@ func UnpackBlock(packed []byte) (bayou.Block, error) {
 	if err != nil {
 		return bayou.Block{}, fmt.Errorf("unpacking a block: %w", err)
 	}
-	if selfContained(b.Entries) {
-		b.Packed = packed
-	}
+	b.Packed = packed
 	return b, nil
 }
 
-// PackWrites encodes at most bayou.RangeSize writes, of at most BatchBytesMax.
+// PackRequests encodes each request's body, or else its hash.
+func PackRequests(requests []bayou.Request) []byte {
+	return pack(compressBytesMin, func(rows []byte) []byte { return appendRequestRows(rows, requests) })
+}
+
+// UnpackRequests is the inverse of PackRequests. A request with a body has no hash.
+func UnpackRequests(packed []byte) (requests []bayou.Request, err error) {
+	rows, err := unpack(packed, requestRowsMax)
+	if err == nil {
+		requests, err = readRequestRows(rows)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("unpacking requests: %w", err)
+	}
+	return requests, nil
+}
+
+// AppendWithRequests appends a block with its Requests, as one voter sends it to another.
+func AppendWithRequests(data []byte, b bayou.Block) []byte {
+	if b.Packed == nil {
+		b.Packed = PackBlock(b)
+	}
+	data = append(binary.AppendUvarint(data, uint64(len(b.Packed))), b.Packed...)
+	return append(data, PackRequests(b.Requests)...)
+}
+
+// UnpackWithRequests is the inverse of AppendWithRequests.
+func UnpackWithRequests(data []byte) (bayou.Block, error) {
+	size, n := binary.Uvarint(data)
+	if n <= 0 || size > uint64(len(data)-n) {
+		return bayou.Block{}, errShort
+	}
+	end := n + int(size)
+	b, err := UnpackBlock(data[n:end:end])
+	if err != nil {
+		return bayou.Block{}, err
+	}
+	if b.Requests, err = UnpackRequests(data[end:]); err == nil && len(b.Requests) != len(b.Entries) {
+		err = fmt.Errorf("%d requests for %d entries", len(b.Requests), len(b.Entries))
+	}
+	return b, err
+}
+
+// PackWrites encodes at most bayou.BlockEntriesMax writes, of at most BatchBytesMax.
 func PackWrites(ws []*bayou.Write) []byte {
 	return pack(compressWritesMin, func(rows []byte) []byte { return appendWriteRows(rows, ws) })
 }

@@ -8,17 +8,18 @@ import (
 	"emberline/internal/bayou"
 )
 
-// The row layout. Streams and prints are random, so they have a fixed width; all other
-// numbers are varints, and a text is its length and its bytes.
+// The row layout. Streams are random, so they have a fixed width; all other numbers are
+// varints, and a text is its length and its bytes.
 //
-//	writes  = count, write...
-//	write   = stream, seq, stamp less the one before, ID, body
-//	block   = first, digest, seal, count, entry..., the print of each Trimmed entry
-//	entry   = form, name, verdict, and unless it is a Notice: ID, body
-//	name    = 0, stream, seq; or n, for the next write in the stream of the nth such name
+//	writes   = count, write...
+//	write    = stream, seq, stamp less the one before, ID, body
+//	block    = first, digest, seal, count, entry...
+//	entry    = name, ID, result
+//	name     = 0, stream, seq; or n, for the next write in the stream of the nth such name
+//	requests = count, (body as a text; or an empty text, and then the hash as one)...
 
 const (
-	rowBytesMin = 3       // the shortest row, which is a notice
+	rowBytesMin = 2       // the shortest row
 	csnMax      = 1 << 62 // keeps arithmetic on a peer's CSNs from overflowing
 )
 
@@ -55,36 +56,12 @@ func readWriteRows(rows string) ([]*bayou.Write, error) {
 }
 
 func appendBlockRows(rows []byte, b bayou.Block) []byte {
+	rows = binary.AppendUvarint(rows, uint64(b.First))
+	rows = binary.AppendUvarint(b.Seal.Append(append(rows, b.Digest[:]...)), uint64(len(b.Entries)))
 	var names nameWriter
-	rows = appendBlockHead(rows, b.First, len(b.Entries), b.Digest, b.Seal)
-	return appendPrints(appendEntryRows(rows, &names, b.Entries), b.Entries)
-}
-
-func appendBlockHead(rows []byte, first bayou.CSN, count int, digest bayou.Digest, seal bayou.Seal) []byte {
-	rows = binary.AppendUvarint(rows, uint64(first))
-	return binary.AppendUvarint(seal.Append(append(rows, digest[:]...)), uint64(count))
-}
-
-func appendEntryRows(rows []byte, names *nameWriter, entries []bayou.Entry) []byte {
-	for i := range entries {
-		e := &entries[i]
-		rows = append(rows, byte(e.Form))
-		rows = names.append(rows, e.Name)
-		rows = appendText(rows, e.Verdict)
-		if e.Form != bayou.Notice {
-			rows = appendText(rows, e.ID)
-			rows = appendText(rows, e.Body)
-		}
-	}
-	return rows
-}
-
-// appendPrints keeps prints apart, or their noise would spoil the code for all other bytes.
-func appendPrints(rows []byte, entries []bayou.Entry) []byte {
-	for i := range entries {
-		if e := &entries[i]; e.Form == bayou.Trimmed {
-			rows = binary.BigEndian.AppendUint32(rows, e.Print)
-		}
+	for i := range b.Entries {
+		e := &b.Entries[i]
+		rows = appendText(appendText(names.append(rows, e.Name), e.ID), e.Result)
 	}
 	return rows
 }
@@ -96,22 +73,7 @@ func readBlockRows(rows string) (bayou.Block, error) {
 	b.Seal = bayou.DecodeSeal(r.take(bayou.SealSize))
 	b.Entries = make([]bayou.Entry, r.count())
 	for i := range b.Entries {
-		e := &b.Entries[i]
-		e.Form = bayou.Form(r.fixed(1))
-		if e.Form > bayou.Notice {
-			return b, fmt.Errorf("unknown form %d", e.Form)
-		}
-		e.Name = r.nextName()
-		e.Verdict = r.text()
-		if e.Form != bayou.Notice {
-			e.ID = r.text()
-			e.Body = r.text()
-		}
-	}
-	for i := range b.Entries {
-		if e := &b.Entries[i]; e.Form == bayou.Trimmed {
-			e.Print = uint32(r.fixed(4))
-		}
+		b.Entries[i] = bayou.Entry{Name: r.nextName(), ID: r.text(), Result: r.text()}
 	}
 	if err := r.end(); err != nil {
 		return b, err
@@ -125,10 +87,36 @@ func checkBounds(b bayou.Block) error {
 		return errors.New("no entries")
 	case b.First == 0 || b.First > csnMax:
 		return fmt.Errorf("starts at commit %d", b.First)
-	case b.Last() > b.First.RangeEnd():
-		return fmt.Errorf("commits %d to %d span two ranges", b.First, b.Last())
+	case !bayou.Size{}.Plus(b.Entries...).FitsBlock():
+		return fmt.Errorf("commits %d to %d are too large for one block", b.First, b.Last())
 	}
 	return nil
+}
+
+// appendRequestRows leaves out the hash of a body that is there.
+func appendRequestRows(rows []byte, requests []bayou.Request) []byte {
+	rows = binary.AppendUvarint(rows, uint64(len(requests)))
+	for _, r := range requests {
+		switch rows = appendText(rows, r.Body); {
+		case r.Body != "":
+		case r.Hash == bayou.BodyHash{}:
+			rows = appendText(rows, "")
+		default:
+			rows = appendText(rows, string(r.Hash[:]))
+		}
+	}
+	return rows
+}
+
+func readRequestRows(rows string) ([]bayou.Request, error) {
+	r := rowReader{rest: rows}
+	requests := make([]bayou.Request, r.count())
+	for i := range requests {
+		if requests[i].Body = r.text(); requests[i].Body == "" {
+			copy(requests[i].Hash[:], r.text())
+		}
+	}
+	return requests, r.end()
 }
 
 func appendName(rows []byte, n bayou.Name) []byte {
@@ -235,7 +223,7 @@ func (r *rowReader) nextName() bayou.Name {
 // count reads a number of rows that the rest could really hold.
 func (r *rowReader) count() int {
 	n := r.uvarint()
-	if n > bayou.RangeSize || n*rowBytesMin > uint64(len(r.rest)) {
+	if n > bayou.BlockEntriesMax || n*rowBytesMin > uint64(len(r.rest)) {
 		r.fail(fmt.Errorf("%d rows in %d bytes", n, len(r.rest)))
 		return 0
 	}

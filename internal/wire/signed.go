@@ -39,7 +39,7 @@ type Mark struct {
 const (
 	// PapersBytesMax holds two certificates, a token with a third, and a warrant.
 	PapersBytesMax = 4 << 10
-	papersRowsMax  = bayou.RangeSize * (PapersBytesMax + 16)
+	papersRowsMax  = bayou.BlockEntriesMax * (PapersBytesMax + 16)
 
 	flagBits = 2
 
@@ -110,7 +110,7 @@ func (d *Decoder) signed(body []byte) (m Signed, err error) {
 func (r *rowReader) appendMark(marks []Mark) []Mark {
 	head := r.uvarint()
 	empty := head >> flagBits
-	if empty+uint64(len(marks)) >= bayou.RangeSize {
+	if empty+uint64(len(marks)) >= bayou.BlockEntriesMax {
 		r.fail(errors.New("too many marks"))
 		return nil
 	}

@@ -10,14 +10,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// snapshotName lies among the history's files, so that it is set aside with them.
-const snapshotName = "STATE"
+// checkpointName lies among the history's files, so that it is set aside with them.
+const checkpointName = "STATE"
 
-func (f *Folder) snapshotPath() string { return filepath.Join(f.dir, historyName, snapshotName) }
+func (f *Folder) checkpointPath() string { return filepath.Join(f.dir, historyName, checkpointName) }
 
-// SaveSnapshot replaces the folder's snapshot of the state. A crash may lose it.
-func (f *Folder) SaveSnapshot(encode func(io.Writer) error) error {
-	partial := f.snapshotPath() + ".new"
+// SaveCheckpoint replaces the folder's checkpoint of the state. A crash may lose it.
+func (f *Folder) SaveCheckpoint(encode func(io.Writer) error) error {
+	partial := f.checkpointPath() + ".new"
 	file, err := os.Create(partial)
 	if err != nil {
 		return err
@@ -29,7 +29,7 @@ func (f *Folder) SaveSnapshot(encode func(io.Writer) error) error {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, os.Remove(partial))
 	}
-	return os.Rename(partial, f.snapshotPath())
+	return os.Rename(partial, f.checkpointPath())
 }
 
 // synced syncs each piece that it writes. The stores' syncs would queue behind one large one.
@@ -40,15 +40,15 @@ func (s synced) Write(piece []byte) (int, error) {
 	return n, errors.Join(err, s.file.Sync())
 }
 
-// LoadSnapshot returns what SaveSnapshot last wrote, or fs.ErrNotExist.
-func (f *Folder) LoadSnapshot() ([]byte, error) {
-	data, err := os.ReadFile(f.snapshotPath())
+// LoadCheckpoint returns what SaveCheckpoint last wrote, or fs.ErrNotExist.
+func (f *Folder) LoadCheckpoint() ([]byte, error) {
+	data, err := os.ReadFile(f.checkpointPath())
 	if err != nil {
 		return nil, err
 	}
 	end := len(data) - 8
 	if end < 0 || binary.LittleEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]) {
-		return nil, errors.New("the snapshot's checksum is wrong")
+		return nil, errors.New("the checkpoint's checksum is wrong")
 	}
 	return data[:end], nil
 }

@@ -8,17 +8,17 @@ import (
 	"testing"
 )
 
-func TestSnapshotIsReadBackWholeOrNotAtAll(t *testing.T) {
+func TestCheckpointIsReadBackWholeOrNotAtAll(t *testing.T) {
 	f, err := Open(t.TempDir(), "cascades", "voter-1", 10)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer f.Close()
-	if _, err := f.LoadSnapshot(); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := f.LoadCheckpoint(); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("with none saved: %v", err)
 	}
 	save := func(text string, failure error) error {
-		return f.SaveSnapshot(func(w io.Writer) error {
+		return f.SaveCheckpoint(func(w io.Writer) error {
 			_, err := io.WriteString(w, text)
 			return errors.Join(err, failure)
 		})
@@ -29,19 +29,19 @@ func TestSnapshotIsReadBackWholeOrNotAtAll(t *testing.T) {
 	if save("half of the next", io.ErrShortWrite) == nil {
 		t.Error("a failed save reported success")
 	}
-	if data, err := f.LoadSnapshot(); string(data) != "the state" {
+	if data, err := f.LoadCheckpoint(); string(data) != "the state" {
 		t.Fatalf("loaded %q, %v", data, err)
 	}
 
-	file, err := os.ReadFile(f.snapshotPath())
+	file, err := os.ReadFile(f.checkpointPath())
 	if err != nil {
 		t.Fatal(err)
 	}
 	file[2] ^= 1
-	if err := os.WriteFile(f.snapshotPath(), file, 0o600); err != nil {
+	if err := os.WriteFile(f.checkpointPath(), file, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if data, err := f.LoadSnapshot(); err == nil {
+	if data, err := f.LoadCheckpoint(); err == nil {
 		t.Errorf("loaded %q from a damaged file", data)
 	}
 }
