@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"slices"
+
+	"emberline/internal/state"
 )
 
 // An Entry is a committed write: its name, its id, and the result that the primary recorded.
@@ -29,10 +31,10 @@ type Request struct {
 const (
 	// BlockEntriesMax bounds the entries in a block, and the writes in a message.
 	BlockEntriesMax = 4096
-	// BlockBytesMax bounds the ids and results in a block.
-	BlockBytesMax = 64 << 10
-	// segmentBytes ends a segment, and leaves room for the largest entry to reach it.
-	segmentBytes = BlockBytesMax - 10<<10
+	// segmentBytes of ids and results end a segment. Packed, it then takes less than 64 KiB.
+	segmentBytes = 56 << 10
+	// BlockBytesMax leaves room for the largest entry to be the last of a segment.
+	BlockBytesMax = segmentBytes + state.ResultMax + 1<<10
 )
 
 // A Size measures consecutive entries.

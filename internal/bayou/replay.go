@@ -67,6 +67,11 @@ func (r *replay) place(h *held) int {
 	return i
 }
 
+// tooFarBack reports whether a reader couldn't wait for the steps from this place on to be redone.
+func (r *replay) tooFarBack(place int) bool {
+	return place < len(r.done) && r.work()-r.workBefore(place+1) > lookWorkMax
+}
+
 // rollBack undoes all but the first keep steps.
 func (r *replay) rollBack(keep int) {
 	r.overlay.Undo(keep)

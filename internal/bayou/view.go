@@ -89,6 +89,19 @@ func (v *View) Tentative() state.Reader { return v.shown.reader() }
 // Has reports whether that state includes the named write.
 func (v *View) Has(n Name) bool { return v.shown.cursor(n.Stream) >= n.Seq }
 
+// Excludes reports whether the named write can come into the view only with a later commit or a
+// Rebase, and not by the replay that is under way.
+func (v *View) Excludes(n Name) bool {
+	switch h := v.log.tail.find(Name{n.Stream, v.shown.cursor(n.Stream) + 1}); {
+	case v.Has(n):
+		return false
+	case h == nil || v.log.tail.find(n) == nil || v.ownOnly && n.Stream != v.log.own.Stream:
+		return true
+	default:
+		return v.shown.tooFarBack(v.shown.place(h))
+	}
+}
+
 // Len returns the number of tentative writes in that state.
 func (v *View) Len() int { return len(v.shown.done) }
 
@@ -150,7 +163,7 @@ func (v *View) advance(r *replay, budget int) bool {
 func (v *View) makeRoom(r *replay) runs {
 	keep := len(r.done)
 	for _, run := range v.lacking(r) {
-		if i := r.place(run[0]); i < keep && r.work()-r.workBefore(i+1) <= lookWorkMax {
+		if i := r.place(run[0]); i < keep && !r.tooFarBack(i) {
 			keep = i
 		}
 	}

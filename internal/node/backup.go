@@ -28,7 +28,7 @@ func Restore(dir string, id *trust.Identity, backup io.ReadSeeker) (from string,
 	if id.Role == trust.Voter && file.Signer.Role != trust.Voter { // no seal covers votes
 		return "", fmt.Errorf("the backup was taken by %s, a %s; a voter restores only its own", file.Signer.Name, file.Signer.Role)
 	}
-	vetter := func(certificates [][]byte) (func(bayou.Block) (bayou.Block, error), error) {
+	vetter := func(certificates [][]byte) (func(bayou.Block) error, error) {
 		return replica.Vet(id.Notary(), certificates)
 	}
 	return file.Signer.Name, store.Restore(dir, id.Cluster, folderOwner(id), file.Next, vetter)

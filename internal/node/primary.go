@@ -40,7 +40,11 @@ func (sh *shell) takeBatches() {
 
 func (sh *shell) draft() {
 	for batch := range receive(sh, sh.stages.taken) {
-		for p := range batch.Execute() {
+		for p, err := range batch.Execute() {
+			if err != nil {
+				sh.fail(err)
+				return
+			}
 			sh.pass(p, sh.stages.drafted)
 		}
 	}

@@ -19,7 +19,7 @@ func (sh *shell) newChecker(from wire.Member) *origin.Checker {
 	// A server may hold honest writes that only a voter has signed, and be their only way out.
 	// Their origins get round a laptop by themselves.
 	if from.Role == wire.Laptop {
-		notary = origin.Distrusting(notary, func(key booking.KeyID) bool { return sh.barred.Load().Signatures(key) })
+		notary = origin.Distrusting(notary, func(key state.KeyID) bool { return sh.barred.Load().Signatures(key) })
 	}
 	return origin.NewChecker(notary, sh.self, from, func(err error) {
 		sh.cfg.Log.Warn("refusing the writes of a stream", "from", from.Name, "err", err)

@@ -17,7 +17,7 @@ func (n *Node) whenCaughtUp(ctx context.Context, read func(*replica.Replica) err
 
 // Read calls read with a view that honours the session, waiting for one until ctx ends.
 // It runs under the node's lock, so it must be short and keep nothing of the state.
-func (n *Node) Read(ctx context.Context, s *replica.Session, view replica.View, read func(booking.View)) error {
+func (n *Node) Read(ctx context.Context, s *replica.Session, view replica.View, read func(state.Reader)) error {
 	return n.whenCaughtUp(ctx, func(r *replica.Replica) error {
 		state, err := r.Read(s, view)
 		if err == nil {
@@ -83,7 +83,7 @@ func (sh *shell) prefetch(which func(*replica.Replica) bayou.CSN) {
 	}
 	sh.mu.Unlock()
 	if wanted {
-		_, _ = sh.folder.History.Read(c, true)
+		_, _, _ = sh.folder.History.Commit(c)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 func TestRetriesOfOldWritesHoldNobodyUp(t *testing.T) {
 	n, _, history := startLoneVoter(t)
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1"}
-	old := make([]replica.Submission, 4*bayou.RangeSize)
+	old := make([]replica.Submission, 4*backlogCommits)
 	for i := range old {
 		old[i] = replica.Submission{ID: fmt.Sprint("e42:", i), Body: cancel.Encode()}
 	}

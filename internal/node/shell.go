@@ -40,7 +40,7 @@ type shell struct {
 	flushTail, flushHistory, work signal
 	catchUpCores                  chan struct{} // a semaphore
 	rosterKept                    uint64        // the epoch in the roster's file; saveHistory's alone
-	snapshotting                  sync.Mutex
+	checkpointting                  sync.Mutex
 	stages                        stages
 
 	barred     atomic.Pointer[replica.Barred]
@@ -206,8 +206,8 @@ func (sh *shell) carryOut(e replica.Effects) {
 	if e.Barred != nil {
 		sh.bar(e.Barred)
 	}
-	if snapshot := e.Snapshot; snapshot != nil {
-		sh.tasks.Go(func() { sh.saveSnapshot(snapshot) })
+	if checkpoint := e.Checkpoint; checkpoint != nil {
+		sh.tasks.Go(func() { sh.saveCheckpoint(checkpoint) })
 	}
 	sh.flushTail.raiseIf(e.FlushTail)
 	sh.flushHistory.raiseIf(e.FlushHistory)

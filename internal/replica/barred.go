@@ -17,21 +17,21 @@ import (
 
 // Barred is whom a replica shuts out. It is immutable.
 type Barred struct {
-	final  booking.Revocations
-	all    booking.Revocations // the final ones, and then the tentative
+	final  state.Revocations
+	all    state.Revocations // the final ones, and then the tentative
 	roster commit.Roster
 }
 
 // Final lists the committed revocations.
-func (b *Barred) Final() []booking.Revoked { return b.final.All() }
+func (b *Barred) Final() []state.Revoked { return b.final.All() }
 
 // Tentative lists the revocations that have yet to commit.
-func (b *Barred) Tentative() []booking.Revoked { return b.all.All()[len(b.Final()):] }
+func (b *Barred) Tentative() []state.Revoked { return b.all.All()[len(b.Final()):] }
 
 // Token reports whether a's token is to be refused.
-func (b *Barred) Token(a booking.Author) bool {
-	a.Via = booking.Credential{}
-	return b.all.Bars(&a) != booking.CauseNone
+func (b *Barred) Token(a state.Author) bool {
+	a.Via = state.Credential{}
+	return b.all.Bars(&a) != state.CauseNone
 }
 
 // Replica reports whether a peer's links and files are to be refused. A voter's are only
@@ -45,23 +45,23 @@ func (b *Barred) Replica(k Key) bool {
 }
 
 // Signatures reports whether a final revocation extends to what a key has signed.
-func (b *Barred) Signatures(key booking.KeyID) bool {
-	return b.finally(booking.Credential{Issuer: key})
+func (b *Barred) Signatures(key state.KeyID) bool {
+	return b.finally(state.Credential{Issuer: key})
 }
 
-func (b *Barred) finally(c booking.Credential) bool {
-	return b.final.Bars(&booking.Author{Via: c}) != booking.CauseNone
+func (b *Barred) finally(c state.Credential) bool {
+	return b.final.Bars(&state.Author{Via: c}) != state.CauseNone
 }
 
 // Revoked reports whether any revocation names a replica, final or not.
 func (b *Barred) Revoked(k Key) bool {
-	return b.all.Bars(&booking.Author{Via: k.Credential}) != booking.CauseNone
+	return b.all.Bars(&state.Author{Via: k.Credential}) != state.CauseNone
 }
 
 // A revocationWatch keeps Barred up to date.
 type revocationWatch struct {
 	barred  *Barred
-	final   booking.Revocations
+	final   state.Revocations
 	finalID map[string]bool
 	inHead  int // how many revocations the head had at the last look
 	pending []pendingRevocation
@@ -69,12 +69,12 @@ type revocationWatch struct {
 }
 
 type pendingRevocation struct {
-	booking.Revoked
-	by booking.Author
+	state.Revoked
+	by state.Author
 }
 
 func (w *revocationWatch) load(tail *store.Tail, saved []*bayou.Write) error {
-	var final []booking.Revoked
+	var final []state.Revoked
 	err := loadNote(tail, noteRevoked, &final)
 	w.finalID = map[string]bool{}
 	w.addFinal(final)
@@ -83,7 +83,7 @@ func (w *revocationWatch) load(tail *store.Tail, saved []*bayou.Write) error {
 	return err
 }
 
-func (w *revocationWatch) addFinal(list []booking.Revoked) (news []booking.Revoked) {
+func (w *revocationWatch) addFinal(list []state.Revoked) (news []state.Revoked) {
 	for _, revoked := range list {
 		if !w.finalID[revoked.ID] {
 			w.finalID[revoked.ID] = true
@@ -109,7 +109,7 @@ func (w *revocationWatch) notice(writes []*bayou.Write) {
 func (w *revocationWatch) publish(roster commit.Roster) {
 	// What a token or replica does after its revocation is final can only be rejected.
 	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
-		return w.finalID[p.ID] || w.final.Bars(&p.by) != booking.CauseNone
+		return w.finalID[p.ID] || w.final.Bars(&p.by) != state.CauseNone
 	})
 	w.barred, w.fresh = &Barred{final: w.final.Fork(), all: w.final.Fork(), roster: roster}, false
 	for _, p := range w.pending {
@@ -121,7 +121,7 @@ func (w *revocationWatch) publish(roster commit.Roster) {
 func (r *Replica) Barred() *Barred { return r.revocations.barred }
 
 func (r *Replica) watchRevocations() {
-	w, head := &r.revocations, r.log.NewestState()
+	w, head := &r.revocations, r.log.Tables()
 	committed, pending := head.Revocations(), len(w.pending)
 	news := w.addFinal(committed.All()[w.inHead:])
 	w.inHead = len(committed.All())

@@ -11,7 +11,7 @@ import (
 )
 
 // A carried file is one direction of a link that never answers: a Hello, then Sealers,
-// Commits, Parked and Writes. It holds every tentative write of its writer, and no notices. So it
+// Commits, Parked and Writes. It holds every tentative write of its writer. So it
 // depends on no earlier file, only on the commits before its first.
 
 const carriedSitesMax = 1024 // whose positions are noted
@@ -65,7 +65,7 @@ func (r *Replica) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 	return &Shipment{
 		hello:   wire.Hello{Self: r.dir.Self(), Commit: head.Commit, Digest: head.Digest},
 		sealers: r.sealers.certificates(),
-		commits: CommitsDue{history: r.history, after: from, upTo: head.Commit, bodies: true, far: true},
+		commits: CommitsDue{history: r.history, after: from, upTo: head.Commit, far: true},
 		inTurn:  inTurn,
 		writes:  r.log.Offer(peer, math.MaxInt, math.MaxInt),
 	}, nil
@@ -158,12 +158,12 @@ func (r *Replica) Deliver(d *Delivery, m wire.Message) (taken bool, err error) {
 	if !r.Admits(d.link, m) {
 		return false, nil
 	}
-	head, seen := r.head(), r.log.Counters().TentativeSeen
+	head, seen := r.head(), r.log.Seen()
 	if err := r.deliver(d, m); err != nil {
 		return false, fmt.Errorf("%w: %w", ErrCarry, err)
 	}
 	d.NewCommits += int(r.head() - head)
-	d.NewWrites += int(r.log.Counters().TentativeSeen - seen)
+	d.NewWrites += int(r.log.Seen() - seen)
 	return true, nil
 }
 

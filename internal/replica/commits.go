@@ -14,10 +14,6 @@ import (
 // no cause for alarm: any thief can bring it about.
 var errForged = errors.New("unproven commits")
 
-// noticesOff is how long a replica asks for whole entries after a notice has misled it. That
-// costs a link, so a thief must not be able to bring it about often.
-const noticesOff = 10 * time.Minute
-
 // receiveCommits takes a block from a link or a carried file.
 func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {
 	if !r.mayFollow(l) {
@@ -25,7 +21,7 @@ func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {
 	}
 	l.peer.Reached(b.Last())
 	l.status.Commit = max(l.status.Commit, b.Last())
-	if err := r.sealers.check(b.Last(), b.Digest, b.Seal); err != nil {
+	if err := r.sealers.check(b); err != nil {
 		return err
 	}
 	switch stale, disowned := b.Last() <= r.head(), l.isLaptop() && r.disowns(b.Seal.Sealer); {
@@ -36,50 +32,51 @@ func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {
 	case stale:
 		return r.compare(b.Last(), b.Digest)
 	}
-	fresh, err := r.log.Fresh(b)
-	if err != nil {
-		return err
+	err := r.takeCommits(b)
+	if errors.Is(err, bayou.ErrFork) && l.member.Role != wire.Voter { // a voter alters nothing
+		return fmt.Errorf("%w: %d to %d were altered, or are of another history", errForged, b.First, b.Last())
 	}
-	if fresh, err = r.details.Confirm(fresh); err == nil {
-		err = r.commit(fresh)
-	} else if slices.ContainsFunc(b.Entries, func(e bayou.Entry) bool { return e.Form == bayou.Notice }) {
-		// Some origin has made two writes of one name, and the other was committed.
-		r.wholeUntil = r.cfg.Now() + noticesOff
-		r.discredit(l, "its notices don't match their seal")
-		return fmt.Errorf("commits %d to %d are not the writes held here; asking for them in full", b.First, b.Last())
-	}
-	return blame(l.member, b, err)
+	return err
 }
 
-// commit applies a block from a peer, from the commit group or from the disk, and stores it.
+// takeCommits takes a block from a peer or from the commit group. A voter gets each write's body
+// or its hash with it. Anybody else keeps only the bodies that it already had.
+func (r *Replica) takeCommits(b bayou.Block) error {
+	if !r.isVoter() {
+		b.Requests = nil
+		return r.commit(b)
+	}
+	if len(b.Requests) != len(b.Entries) || slices.Contains(b.Requests, bayou.Request{}) {
+		return fmt.Errorf("commits %d to %d came without their requests", b.First, b.Last())
+	}
+	for i := range b.Requests {
+		if request := &b.Requests[i]; request.Hash == (bayou.BodyHash{}) {
+			request.Hash = r.rules.Hash(request.Body)
+		}
+	}
+	return r.commit(b)
+}
+
+// commit applies a block and stores it.
 func (r *Replica) commit(b bayou.Block) error {
-	fresh, trimmed, err := r.log.Commit(b)
-	if err != nil || len(trimmed) == 0 {
+	stopped := r.log.Stopped()
+	fresh, err := r.log.Commit(b)
+	if err != nil || len(fresh.Entries) == 0 {
 		return err
 	}
-	r.history.Append(fresh, trimmed)
-	r.details = fresh.Seal.Details
-	r.conflicts = r.conflicts.extend(fresh.First, trimmed)
+	if err := r.log.Stopped(); err != stopped {
+		r.cfg.Log.Error("no longer applying commits", "err", err)
+	}
+	r.history.Append(fresh)
+	r.conflicts = r.conflicts.extend(fresh)
 	if r.loaded {
 		r.log.Unpark()
-		r.snapshotIfDue()
+		r.checkpointIfDue(fresh)
 	}
 	r.route.progressed()
 	r.flush.committedAt = r.cfg.Now()
 	r.effects.Moved = true
 	return nil
-}
-
-// blame decides what it means that a sealed block doesn't continue the log. Either the
-// sender changed it or the logs have forked, and a voter changes nothing.
-func blame(sender wire.Member, b bayou.Block, err error) error {
-	switch altered := errors.Is(err, bayou.ErrAltered); {
-	case sender.Role == wire.Voter && altered:
-		return fmt.Errorf("%w at or before commit %d", bayou.ErrFork, b.Last())
-	case sender.Role != wire.Voter && (altered || errors.Is(err, bayou.ErrFork)):
-		return fmt.Errorf("%w: %d to %d were altered, or are of another history", errForged, b.First, b.Last())
-	}
-	return err
 }
 
 // compare holds a peer's digest at some commit against the head.

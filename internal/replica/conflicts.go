@@ -16,17 +16,17 @@ type conflictFeed struct {
 }
 
 // extend returns the end of the list, after adding a block's conflicts if it has any.
-func (f *conflictFeed) extend(first bayou.CSN, entries []bayou.Entry) *conflictFeed {
+func (f *conflictFeed) extend(b bayou.Block) *conflictFeed {
 	end := f
-	for i := range entries {
-		if !booking.IsConflict(entries[i].Verdict) {
+	for i := range b.Entries {
+		if state.OutcomeOf(b.Entries[i].Result) != state.Conflict {
 			continue
 		}
 		if end == f {
 			end = &conflictFeed{commits: map[bayou.Name]bayou.CSN{}}
 			f.next = end
 		}
-		end.commits[entries[i].Name] = first + bayou.CSN(i)
+		end.commits[b.Entries[i].Name] = b.First + bayou.CSN(i)
 	}
 	return end
 }

@@ -128,11 +128,11 @@ func (r *Replica) hubDefaults(hub *Link, passed time.Duration) bool {
 // parentDefaults reports whether the parent has used up its credit.
 func (r *Replica) parentDefaults(parent *Link, passed time.Duration) bool {
 	a, head := r.accountOf(parent), r.head()
-	if a.owesWrites = slices.DeleteFunc(a.owesWrites, r.log.ShownCommitted); len(a.owesWrites) == 0 {
+	if a.owesWrites = slices.DeleteFunc(a.owesWrites, r.view.IsCommitted); len(a.owesWrites) == 0 {
 		a.owesWrites, a.asParent, a.dry, a.dryFrom = r.log.Tips(), 0, 0, head
 		return false
 	}
-	if a.asParent, a.dry = a.asParent+passed, a.dry+passed; head >= a.dryFrom+bayou.RangeSize {
+	if a.asParent, a.dry = a.asParent+passed, a.dry+passed; head >= a.dryFrom+backlogCommits {
 		a.dry, a.dryFrom = 0, head
 	}
 	return a.dry >= parentCredit || a.asParent >= creditMax
@@ -145,7 +145,7 @@ func (r *Replica) insteadOf(choice *Link) *Link {
 	}
 	parent, head := r.route.parent, r.head()
 	if !choice.discredited {
-		sparesUplink := parent != nil && parent.far && !choice.far && choice.status.Commit > head+bayou.RangeSize
+		sparesUplink := parent != nil && parent.far && !choice.far && choice.status.Commit > head+backlogCommits
 		if r.hasServerForParent() && parent.status.Commit > head && !sparesUplink {
 			return parent
 		}

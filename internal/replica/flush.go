@@ -31,7 +31,7 @@ const (
 	// flushLullWriting is the same for a write, which waits for a sync anyway.
 	flushLullWriting = 150 * time.Millisecond
 	// flushBacklog bounds the unsaved commits by number.
-	flushBacklog = 8 * bayou.RangeSize
+	flushBacklog = 8 * backlogCommits
 )
 
 func (p *flushPace) affordable(now time.Duration) bool {
@@ -55,7 +55,10 @@ func (r *Replica) paceFlush() {
 }
 
 // TailFlushed reports that the tail is durable up to the mark.
-func (r *Replica) TailFlushed(m store.Mark) { r.flush.tailSaved = m }
+func (r *Replica) TailFlushed(m store.Mark) {
+	r.flush.tailSaved = m
+	r.withholdUnsaved()
+}
 
 // HistoryFlushed reports that the history is durable up to the mark. Only now may the
 // writes that it commits leave the saved tail.

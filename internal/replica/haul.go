@@ -30,7 +30,7 @@ const (
 func (r *Replica) watchHauls(now time.Duration) {
 	t := &r.route
 	if s := t.source; s != nil && s.far && s.member.Role == wire.Voter && !r.isVoter() {
-		if s.status.Commit > r.head()+bayou.RangeSize || !s.answered || r.log.Uncommitted() > bayou.RangeSize {
+		if s.status.Commit > r.head()+backlogCommits || !s.answered || r.log.Uncommitted() > backlogCommits {
 			t.haulingUntil = now + haulLinger
 		}
 	}

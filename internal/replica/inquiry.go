@@ -57,7 +57,7 @@ func (r *Replica) inquireIfDue(now time.Duration) {
 	q.lookAt = now + inquiryLookEvery
 	if r.route.lost {
 		q.waiting = nil // a returning camp has enough to send
-	} else if q.waiting = slices.DeleteFunc(q.waiting, r.log.ShownCommitted); len(q.waiting) == 0 {
+	} else if q.waiting = slices.DeleteFunc(q.waiting, r.view.IsCommitted); len(q.waiting) == 0 {
 		q.waiting, q.waitingAt = r.log.Tips(), now
 	}
 	if now < q.nextAt || !r.reliesOnNeighbours() || !r.hasReasonToInquire(now) {
@@ -132,6 +132,6 @@ func (r *Replica) receiveInquiry(l *Link, servers wire.Inquiry) error {
 
 // Answer is what a voter says to an Inquiry. It counts only revocations that are final.
 func (r *Replica) Answer(servers wire.Inquiry) wire.Answer {
-	good := func(key booking.KeyID) bool { return !r.Barred().finally(booking.Credential{ID: key}) }
+	good := func(key state.KeyID) bool { return !r.Barred().finally(state.Credential{ID: key}) }
 	return wire.Answer{Revoked: slices.DeleteFunc(servers, good), Commit: r.head()}
 }

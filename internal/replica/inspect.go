@@ -8,6 +8,4 @@ import (
 
 // Inspect lends the replica's parts to the shell or a checker, which must only look. The group is nil
 // unless this is a voter that has loaded.
-func (r *Replica) Inspect() (*bayou.Log[*booking.State, *booking.Layer], *commit.Group) {
-	return r.log, r.group
-}
+func (r *Replica) Inspect() (*bayou.Log, *commit.Group) { return r.log, r.group }

@@ -18,7 +18,7 @@ const keysMax = 4096 // beyond that, the first to be met are forgotten
 type Key struct {
 	Name string
 	Role wire.Role
-	booking.Credential
+	state.Credential
 }
 
 // KeyStatus is a key and what this replica makes of it.
@@ -39,7 +39,7 @@ func (r *Replica) Meet(k Key) {
 // Keys lists by name the keys that this replica has met, and with no key the members that
 // it has only heard of.
 func (r *Replica) Keys() (keys []KeyStatus) {
-	met, linked := map[string]bool{}, map[booking.KeyID]bool{}
+	met, linked := map[string]bool{}, map[state.KeyID]bool{}
 	for _, l := range r.links {
 		linked[l.key] = true
 	}

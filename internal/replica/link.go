@@ -48,6 +48,8 @@ type Link struct {
 	// and the commits that it expected then, or when it last found the primary or learnt of many more.
 	horizon bayou.CSN
 	tips    []bayou.Name
+	// lastWrite is the last that it has sent.
+	lastWrite bayou.Name
 	// confirmed is its latest Have. Unlike peer, it leaves out what is only on its way.
 	confirmed []bayou.Name
 
@@ -126,7 +128,7 @@ func (r *Replica) inGroup(l *Link) bool {
 	return r.group != nil && l.greeted && l.member.Role == wire.Voter
 }
 
-// mayFollow keeps voters from taking entries that have lost their prints on the way.
+// mayFollow keeps voters from taking commits without the hashes of their bodies.
 func (r *Replica) mayFollow(l *Link) bool { return !r.isVoter() || l.member.Role == wire.Voter }
 
 func (r *Replica) linkTo(name string) *Link {

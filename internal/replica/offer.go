@@ -93,7 +93,7 @@ func (r *Replica) offer(l *Link, now time.Duration) []wire.Message {
 	if l.answered && l.member.Role == wire.Voter && len(writes) > 0 {
 		r.route.uploading = backlog || r.log.Uncommitted() >= earlyWritesMax
 	}
-	l.seenAtOffer = r.log.Counters().TentativeSeen
+	l.seenAtOffer = r.log.Version()
 	switch gap := r.timing(l).offerGap; {
 	case backlog: // it goes on without a pause
 	case riding:

@@ -27,6 +27,8 @@ const (
 	// blocks flow to a neighbour. Sent by themselves they would wake it three times as often.
 	rideWait = 150 * time.Millisecond
 
+	// gatheredCommitsMax is about a segment. A peer that lacks more is sent them without a pause.
+	gatheredCommitsMax = 512
 	// A peer that lets this much pile up is not reading, and loses its link.
 	queueMessagesMax = 8192
 	queueBytesMax    = 64 << 20
@@ -53,7 +55,7 @@ type outbox struct {
 
 	offering    bool   // whether writes were meant to go this way at the last Outbox
 	offered     int    // writes so far
-	seenAtOffer uint64 // the log's TentativeSeen at the last offer
+	seenAtOffer uint64 // the log's Version at the last offer
 
 	// A link that has taken a prelude cues it before any other writes or commits.
 	preluded, cued bool
@@ -134,7 +136,7 @@ func (r *Replica) commitsDue(l *Link) bool {
 }
 
 func (r *Replica) offerDue(l *Link) bool {
-	news := !l.offering || l.seenAtOffer != r.log.Counters().TentativeSeen
+	news := !l.offering || l.seenAtOffer != r.log.Version()
 	return l.offerAt == 0 && news && r.offersTo(l)
 }
 
@@ -172,7 +174,7 @@ func (r *Replica) Outbox(l *Link) Outgoing {
 			l.offerAt = 0
 		}
 		l.fedAt = now
-		if timing.commitGap > 0 && r.head() <= (l.peer.Commit()+1).RangeEnd() {
+		if timing.commitGap > 0 && r.head() <= l.peer.Commit()+gatheredCommitsMax {
 			l.commitsAt = now + timing.commitGap
 		}
 	} else {

@@ -61,7 +61,7 @@ func (r *Replica) report(now time.Duration) {
 // confirmArrivals tells the rest of a camp that is cut off what has arrived here. With a
 // way to the primary there is no need: the commit confirms it.
 func (r *Replica) confirmArrivals() {
-	seen := r.log.Counters().TentativeSeen
+	seen := r.log.Seen()
 	if seen == r.reports.confirmed {
 		return
 	}

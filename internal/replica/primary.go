@@ -23,11 +23,8 @@ const (
 	// writes come that small blocks would cost throughput.
 	proposeGapOwn = 3 * time.Millisecond
 	proposeOwnMax = 64
-	// proposeBytesMax is well above a full block of ordinary writes. Heartbeats wait behind a block,
-	// and a megabyte of long notes would outlast the election timeout on a slow office link.
-	proposeBytesMax = 256 << 10
 	// draftedMax bounds the writes that have their place and are not yet committed.
-	draftedMax = 2 * bayou.RangeSize
+	draftedMax = 2 * backlogCommits
 )
 
 // A voter takes in more of a backlog only while it has fewer than admitBelow writes waiting.
@@ -41,15 +38,13 @@ const (
 // Admits reports whether the shell should pass a message to Receive now, or wait until
 // something has moved and ask again.
 //
-// A fresh booking commits after all that the primary held before it. Leaving a backlog in
-// its sender's connection keeps that queue short, and the camps take turns.
+// Leaving a backlog in its sender's connection keeps the primary's queue short, and the camps
+// take turns. A camp whose last message has committed needn't wait for the others', which may
+// be costly ones.
 func (r *Replica) Admits(l *Link, m wire.Message) bool {
-	if _, commits := m.(wire.Commits); commits {
-		return !r.log.Applying() // or the rest of the last block would be applied in one go
-	}
 	writes, _ := m.(wire.Writes)
 	return !r.isVoter() || !isBulk(writes) || r.inGroup(l) || l.closed ||
-		r.stranded() || r.log.Uncommitted() < admitBelow
+		r.stranded() || r.log.Uncommitted() < admitBelow || r.log.IsCommitted(l.lastWrite)
 }
 
 func isBulk(writes wire.Writes) bool {
@@ -61,18 +56,19 @@ func isBulk(writes wire.Writes) bool {
 }
 
 // voting reports whether this replica takes part in the commit group just now.
-func (r *Replica) voting() bool { return r.group != nil && r.space == Plenty }
+func (r *Replica) voting() bool { return r.group != nil && r.space == Plenty && r.log.Stopped() == nil }
 
 // lead is what a voter keeps while it is the primary.
 type lead struct {
 	term     uint64
 	draft    *bayou.Draft
-	sealer   sealer // Pack's
+	notary   Notary
+	key      trust.KeyID
 	over     atomic.Bool
 	takenAt  time.Duration
-	ownDue   bool          // a write was accepted here since then
-	waiting  []bayou.Block // for room in the commit group
-	inFlight []bayou.Block
+	ownDue   bool        // a write was accepted here since then
+	waiting  []*Proposal // for room in the commit group
+	inFlight []*Proposal
 }
 
 // followLead starts and ends this voter's time as the primary, and proposes what is waiting.
@@ -85,41 +81,42 @@ func (r *Replica) followLead() {
 		r.lead.over.Store(true)
 		r.lead = nil
 	}
-	if r.lead == nil && term != 0 {
-		r.lead = &lead{term: term, draft: r.log.NewDraft(new(rules)), sealer: r.newSealer()}
+	if r.lead == nil && term != 0 && r.log.Stopped() == nil {
+		r.lead = &lead{term: term, draft: bayou.NewDraft(r.log, new(booking.Rules), r.history.Hash), notary: r.cfg.Seals, key: r.sealers.own}
 	}
 	for l := r.lead; l != nil && len(l.waiting) > 0 && r.voting() && r.group.CanPropose(); {
-		b := l.waiting[0]
-		l.waiting, l.inFlight = slices.Delete(l.waiting, 0, 1), append(l.inFlight, b)
-		r.group.Propose(b.First, b.Last(), b.Packed)
+		p := l.waiting[0]
+		l.waiting, l.inFlight = slices.Delete(l.waiting, 0, 1), append(l.inFlight, p)
+		r.group.Propose(p.block.First, p.block.Last(), p.packed)
 	}
 }
 
 func (r *Replica) batchDue() bool {
 	l := r.lead
-	if l == nil || !r.voting() || !r.group.CanPropose() || l.draft.Last() >= r.head()+draftedMax {
+	if l == nil || !r.voting() || !r.group.CanPropose() || l.draft.Ahead() >= draftedMax {
 		return false
 	}
-	n := r.log.Untaken(l.draft)
+	n := l.draft.Untaken()
 	gap := proposeGap
 	if l.ownDue && n <= proposeOwnMax {
 		gap = proposeGapOwn
 	}
-	return n >= proposeBacklog || n > 0 && r.cfg.Now()-l.takenAt >= gap
+	return n >= proposeBacklog || n > 0 && r.cfg.Now()-l.takenAt >= gap || l.draft.TurnWanted()
 }
 
-// A Batch is writes that have their place in the final order, and need their results.
-// That takes long, so the shell does it outside the replica: it calls Execute, and for
-// each Proposal in turn Pack and then Propose. Batches are executed one after another.
+// A Batch is writes that need their place in the final order, and their results. That takes
+// long, so the shell does it outside the replica: it calls Execute, and for each Proposal in
+// turn Pack and then Propose. Batches are executed one after another.
 type Batch struct {
-	lead   *lead
-	writes []*bayou.Write
+	lead  *lead
+	batch *bayou.Batch
 }
 
 // A Proposal is a block on its way to the commit group.
 type Proposal struct {
-	lead  *lead
-	block bayou.Block
+	lead   *lead
+	block  bayou.Block
+	packed []byte // with its requests
 }
 
 // TakeBatch returns the primary's next batch, or nil if none is due.
@@ -128,41 +125,46 @@ func (r *Replica) TakeBatch() *Batch {
 		return nil
 	}
 	r.lead.takenAt, r.lead.ownDue = r.cfg.Now(), false
-	return &Batch{r.lead, r.log.Take(r.lead.draft, proposeBytesMax)}
+	return &Batch{r.lead, r.lead.draft.Take()}
 }
 
-// Execute is safe to call alongside the replica's methods.
-func (b *Batch) Execute() iter.Seq[*Proposal] {
-	return func(yield func(*Proposal) bool) {
-		for block := range b.lead.draft.Execute(b.writes) {
-			if b.lead.over.Load() || !yield(&Proposal{b.lead, block}) {
+// Execute is safe to call alongside the replica's methods. An error is the disk's, and ends it.
+func (b *Batch) Execute() iter.Seq2[*Proposal, error] {
+	return func(yield func(*Proposal, error) bool) {
+		if b.lead.over.Load() {
+			return
+		}
+		for block, err := range b.batch.Execute() {
+			if b.lead.over.Load() || !yield(&Proposal{lead: b.lead, block: block}, err) {
 				return
 			}
 		}
 	}
 }
 
-// Pack seals and encodes the block, and so must take proposals in order. It is safe to
-// call alongside the replica's methods, and alongside Execute.
+// Pack seals and encodes the block. It is safe to call alongside the replica's methods, and
+// alongside Execute.
 func (p *Proposal) Pack() {
-	p.block.Seal = p.lead.sealer.seal(p.block)
-	p.block.Packed = wire.PackBlock(p.block)
+	b := &p.block
+	b.Seal.Sealer, b.Seal.Signature = p.lead.key, p.lead.notary.Sign(b.Statement())
+	b.Packed = wire.PackBlock(*b)
+	p.packed = wire.AppendWithRequests(nil, *b)
 }
 
 // Propose queues a block for the commit group. If the lead has been lost meanwhile,
 // nobody reads that queue again.
-func (r *Replica) Propose(p *Proposal) { p.lead.waiting = append(p.lead.waiting, p.block) }
+func (r *Replica) Propose(p *Proposal) { p.lead.waiting = append(p.lead.waiting, p) }
 
 // unpack spares the primary the decoding and hashing of a block that it made itself.
 func (l *lead) unpack(proposal []byte) (bayou.Block, error) {
 	if l != nil {
-		if i := slices.IndexFunc(l.inFlight, func(b bayou.Block) bool { return bytes.Equal(b.Packed, proposal) }); i >= 0 {
-			b := l.inFlight[i]
+		if i := slices.IndexFunc(l.inFlight, func(p *Proposal) bool { return bytes.Equal(p.packed, proposal) }); i >= 0 {
+			b := l.inFlight[i].block
 			l.inFlight = slices.Delete(l.inFlight, 0, i+1)
 			return b, nil
 		}
 	}
-	return wire.UnpackBlock(proposal)
+	return wire.UnpackWithRequests(proposal)
 }
 
 // groupHost is the replica as the commit group sees it.
@@ -184,7 +186,7 @@ func (h groupHost) Save(change store.GroupChange) store.Mark {
 func (h groupHost) Apply(proposal []byte) error {
 	b, err := h.r.lead.unpack(proposal)
 	if err == nil {
-		err = h.r.commit(b)
+		err = h.r.takeCommits(b)
 	}
 	if err != nil {
 		h.r.raiseAlarm("the commit group", err)

@@ -21,9 +21,9 @@ type Result struct {
 	ID        string
 	Commit    bayou.CSN // zero while tentative
 	Pending   bool      // no outcome can be given yet
-	Outcome   booking.Outcome
-	Cause     booking.Cause
-	Slots     []booking.Slot
+	Outcome   state.Outcome
+	Cause     state.Cause
+	Slots     []state.Slot
 	Reason    string
 	Conflicts []bayou.CSN // different writes that were accepted blind under the same ID
 }
@@ -31,17 +31,16 @@ type Result struct {
 // A Record is a write with its result.
 type Record struct {
 	Result
-	Request *booking.Request
-	Trimmed bool // Request is only what truncation has left of it
+	Name    bayou.Name
+	By      string
+	Effects []state.Effect
+	Request *booking.Request // nil unless its body is here
 
-	print uint32 // of its body, if it was found by its ID and that is known
+	kept bayou.Request
 }
 
 // Read returns a view of the state, which is good until the next call.
-func (r *Replica) Read(s *Session, view View) (booking.View, error) {
-	v, err := r.open(s, view)
-	return v.state, err
-}
+func (r *Replica) Read(s *Session, view View) (state.Reader, error) { return r.open(s, view) }
 
 // Record returns the write with this ID and its result in the view.
 func (r *Replica) Record(s *Session, view View, id string) (Record, error) {
@@ -56,26 +55,25 @@ func (r *Replica) Record(s *Session, view View, id string) (Record, error) {
 }
 
 // Commit returns the highest CSN that readers see.
-func (r *Replica) Commit() bayou.CSN { return r.log.Shown().Commit }
+func (r *Replica) Commit() bayou.CSN { return r.view.Point().Commit }
 
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
 func (r *Replica) CommitOf(id string) bayou.CSN {
-	k, _ := r.log.Committed().Lookup(id)
+	k, _ := r.view.Committed().Lookup(id)
 	return bayou.CSN(k.Commit)
 }
 
-func (r *Replica) record(v reading, id string) (rec Record, err error) {
-	k, ok := v.state.Lookup(id)
+func (r *Replica) record(reader state.Reader, id string) (rec Record, err error) {
+	k, ok := reader.Lookup(id)
 	switch {
 	case !ok:
 		return Record{}, ErrUnknown
 	case k.Commit == 0:
-		body, verdict := v.execution(id, k)
-		rec, err = describe(v.state, 0, bayou.Entry{ID: id, Body: body, Verdict: verdict})
+		w, result := r.view.Execution(k.Depth)
+		rec, err = describe(reader, 0, bayou.Entry{Name: w.Name, ID: id, Result: result}, bayou.Request{Body: w.Body})
 	default:
 		rec, err = r.committedRecord(bayou.CSN(k.Commit))
 	}
-	rec.print = k.Print
 	for _, c := range k.Conflicts {
 		rec.Conflicts = append(rec.Conflicts, bayou.CSN(c))
 	}
@@ -83,36 +81,46 @@ func (r *Replica) record(v reading, id string) (rec Record, err error) {
 }
 
 func (r *Replica) committedRecord(c bayou.CSN) (Record, error) {
-	e, err := r.history.Entry(c)
+	e, kept, err := r.history.Commit(c)
 	if err != nil {
 		return Record{}, err
 	}
-	return describe(r.log.Committed(), c, e)
+	return describe(r.view.Committed(), c, e, kept)
 }
 
-// Log returns committed writes from after on: at most limit, and no more than one read
-// of the history gives. It returns none at the end of the log.
+// truncated returns the highest commit whose body is not served. Only a voter serves any, since
+// nobody else has them all, or can be sure of those that it has.
+func (r *Replica) truncated() bayou.CSN {
+	if r.isVoter() {
+		return r.history.Truncated()
+	}
+	return r.head()
+}
+
+// Log returns committed writes from after on: at most limit, and no more than one block
+// of the history has. It returns none at the end of the log.
 func (r *Replica) Log(s *Session, after bayou.CSN, limit int, bodies bool) ([]Record, error) {
-	v, err := r.open(s, Committed)
-	shown := r.log.Shown().Commit
+	reader, err := r.open(s, Committed)
+	shown := r.view.Point().Commit
 	if err != nil || after >= shown {
 		return nil, err
 	}
-	if bodies && after < r.history.Truncated() {
+	if bodies && after < r.truncated() {
 		return nil, ErrTruncated
 	}
-	b, err := r.history.Read(after+1, true)
+	b, err := r.history.Read(after + 1)
 	if err != nil {
 		return nil, err
 	}
 	var records []Record
 	for c := after + 1; c <= min(b.Last(), shown) && len(records) < limit; c++ {
-		rec, err := describe(v.state, c, b.Entries[c-b.First])
+		kept, err := r.history.Request(c)
 		if err != nil {
 			return nil, err
 		}
-		if bodies && rec.Trimmed {
-			return nil, ErrTruncated
+		rec, err := describe(reader, c, b.Entries[c-b.First], kept)
+		if err != nil {
+			return nil, err
 		}
 		records = append(records, rec)
 	}
@@ -120,22 +128,20 @@ func (r *Replica) Log(s *Session, after bayou.CSN, limit int, bodies bool) ([]Re
 }
 
 // Changes returns the tentative results that have changed since the cursor; see
-// bayou.Log.Changed.
+// bayou.View.Changed.
 func (r *Replica) Changes(cursor uint64) (changed []Result, next uint64, err error) {
-	if !r.ready {
+	if !r.ready || !r.view.Look() {
 		return nil, cursor, nil
 	}
-	ids, next := r.log.Changed(cursor)
-	if len(ids) == 0 {
-		return nil, next, nil
+	if cursor == 0 {
+		return nil, r.view.Cursor(), nil
 	}
-	t := r.log.LastReading() // a second look could move the view on
-	v := reading{state: ViewOf(t), tentative: t}
-	for _, id := range ids {
-		if r.CommitOf(id) != 0 {
-			continue // what changed was a later copy of a committed request
+	changes, next := r.view.Changed(cursor)
+	for _, c := range changes {
+		if !c.Revised || r.CommitOf(c.ID) != 0 { // the second is a later copy of a committed request
+			continue
 		}
-		rec, err := r.record(v, id)
+		rec, err := r.record(r.view.Tentative(), c.ID)
 		if err != nil {
 			return nil, cursor, err
 		}
@@ -144,17 +150,21 @@ func (r *Replica) Changes(cursor uint64) (changed []Result, next uint64, err err
 	return changed, next, nil
 }
 
-// describe spells an entry out. The state lends names to the reason.
-func describe(state booking.View, c bayou.CSN, e bayou.Entry) (Record, error) {
-	req, verdict := new(booking.Request), new(booking.Verdict)
-	if err := errors.Join(req.Decode(e.Body), verdict.Decode(e.Verdict)); err != nil {
+// describe spells an entry out. The reader lends names to the reason.
+func describe(reader state.Reader, c bayou.CSN, e bayou.Entry, kept bayou.Request) (Record, error) {
+	var result state.Result
+	if err := result.Decode(e.Result); err != nil {
 		return Record{}, fmt.Errorf("%w: write %q: %w", store.ErrDamaged, e.ID, err)
+	}
+	request := new(booking.Request)
+	if request.Decode(kept.Body) != nil {
+		request = nil
 	}
 	return Record{
 		Result: Result{
-			ID: e.ID, Commit: c, Outcome: verdict.Outcome, Cause: verdict.Cause,
-			Slots: verdict.Slots(req), Reason: state.Explain(e.ID, req, verdict),
+			ID: e.ID, Commit: c, Outcome: result.Outcome, Cause: result.Cause,
+			Slots: result.Slots(), Reason: booking.Explain(reader, e.ID, request, &result),
 		},
-		Request: req, Trimmed: e.Form == bayou.Trimmed,
+		Name: e.Name, By: result.By, Effects: result.Effects, Request: request, kept: kept,
 	}, nil
 }

@@ -32,10 +32,7 @@ func (r *Replica) checkReady() {
 	if !informed && !r.givenUpLooking() {
 		return
 	}
-	if r.log.Filling() {
-		return // this follows every call, so it must leave a long replay to Work
-	}
-	if _, ok := r.log.Tentative(); !ok || !r.savedWhatItFetched() {
+	if !r.view.Look() || !r.savedWhatItFetched() {
 		return
 	}
 	r.cfg.Log.Info("serving reads", "commit", r.head(), "in_touch", informed)
@@ -64,7 +61,7 @@ func (r *Replica) caughtUpWith(l *Link) bool {
 	if r.space != Plenty {
 		return true // it can take nothing more
 	}
-	if r.mayFollow(l) && r.log.Shown().Commit < min(l.horizon, max(l.status.Commit, l.status.Horizon)) {
+	if r.mayFollow(l) && r.view.Point().Commit < min(l.horizon, max(l.status.Commit, l.status.Horizon)) {
 		return false
 	}
 	if l.far || l.member.Role == wire.Voter {

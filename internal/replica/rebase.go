@@ -6,7 +6,7 @@ import (
 	"emberline/internal/bayou"
 )
 
-// rebasePace keeps the replay of a pinned view from thrashing: after each one, the replica
+// rebasePace keeps the replay of a long tail from thrashing: after each one, the replica
 // rests for a multiple of the time that it took, and answers from the last view meanwhile.
 //
 // A camp rebases in step, at the commit that its hub names. Otherwise each replica would
@@ -33,7 +33,7 @@ const (
 	rebaseGapMax = time.Minute
 )
 
-// staleness is how a pinned view falls short.
+// staleness is how a view falls short.
 type staleness struct {
 	tentative  int  // writes that a rebase would replay
 	settled    int  // writes that it shows as tentative, though they have committed
@@ -45,7 +45,8 @@ type staleness struct {
 
 func (r *Replica) paceRebase() {
 	p, now := &r.rebase, r.cfg.Now()
-	if !r.log.Stale() {
+	r.effects.Moved = r.view.CatchUp() || r.effects.Moved
+	if !r.view.Stale() {
 		p.restingSince, p.wanted, p.backlog = now, false, 0 // a reader whom the next view fails will ask again
 		return
 	}
@@ -53,17 +54,16 @@ func (r *Replica) paceRebase() {
 	if hub := r.route.source; hub != nil && !hub.far {
 		hubAt = hub.status.RebasedAt
 	}
-	shown := r.log.Shown().Commit
+	shown := r.view.Point().Commit
 	s := staleness{
-		tentative: r.log.Uncommitted(), settled: r.log.Settled(), onlyLate: shown == r.head(),
+		tentative: r.log.Uncommitted(), settled: r.view.Settled(), onlyLate: shown == r.head(),
 		catchingUp: r.horizon() > r.head()+catchingUpLag, ready: r.ready, led: hubAt != 0,
 	}
 	p.watch(now, s.tentative)
 	if inStep := shown < hubAt && hubAt <= r.head(); inStep || p.due(now, s) {
 		p.began, p.beganAwake, p.at, p.wanted = now, r.awake, r.head(), false
-		applying := r.log.Applying() // which a rebase ends, and links wait for
-		r.log.Rebase()
-		r.effects.Moved = r.effects.Moved || applying || !r.log.Rebasing()
+		r.view.Rebase()
+		r.effects.Moved = r.effects.Moved || !r.view.Rebasing()
 	}
 }
 
@@ -99,27 +99,17 @@ func (p *rebasePace) due(now time.Duration, s staleness) bool {
 
 // rebasedAt is the commit for the rest of the camp to rebase at, or zero with a short tail.
 func (r *Replica) rebasedAt() bayou.CSN {
-	if r.isVoter() || !r.log.Pinned() {
+	if r.isVoter() || !r.view.Long() {
 		return 0
 	}
-	return max(r.rebase.at, r.log.Shown().Commit, 1)
-}
-
-// passingGapMax is how long after a commit a voter still counts on the next coming soon.
-const passingGapMax = 2 * time.Second
-
-func (r *Replica) outlook() bayou.Outlook {
-	return bayou.Outlook{
-		Passing:  r.isVoter() && r.cfg.Now()-r.flush.committedAt < passingGapMax,
-		Drafting: r.lead != nil && r.voting() && !r.route.lost,
-	}
+	return max(r.rebase.at, r.view.Point().Commit, 1)
 }
 
 // Work does a few milliseconds of replay.
 func (r *Replica) Work() {
-	rebasing, applying := r.log.Rebasing(), r.log.Applying()
-	r.effects.Moved = r.log.Work() || applying && !r.log.Applying() || r.effects.Moved // the second is for Admits
-	if p := &r.rebase; rebasing && !r.log.Rebasing() {
+	rebasing := r.view.Rebasing()
+	r.effects.Moved = r.view.Work() || r.effects.Moved
+	if p := &r.rebase; rebasing && !r.view.Rebasing() {
 		p.took = min(r.cfg.Now()-p.began, r.awake-p.beganAwake+planGapMax) // a pause is no work to rest from
 	}
 }

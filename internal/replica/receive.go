@@ -46,6 +46,7 @@ func (r *Replica) dispatch(l *Link, m wire.Message) error {
 		return r.greet(l, m)
 	case wire.Status:
 		l.noteStatus(m)
+		r.log.Prune(l.peer)
 	case wire.Have:
 		return r.receiveHave(l, m)
 	case wire.Members:
@@ -109,6 +110,9 @@ func (r *Replica) receiveWrites(l *Link, writes wire.Writes) error {
 		return err
 	}
 	fresh, err := r.log.Receive(l.peer, writes)
+	if len(writes) > 0 {
+		l.lastWrite = writes[len(writes)-1].Name
+	}
 	r.keepReceived(fresh)
 	return err
 }

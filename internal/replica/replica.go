@@ -37,7 +37,7 @@ type Config struct {
 	Proofs origin.Notary // for its own writes
 
 	DownlinkKbit  uint32    // of its site; zero if unknown
-	SnapshotEvery bayou.CSN // commits between a voter's snapshots; zero for the default
+	CheckpointEvery bayou.CSN // commits between checkpoints; zero for the default
 
 	Now  func() time.Duration // monotonic
 	Wall func() time.Time     // for accept stamps; may be wrong
@@ -54,7 +54,7 @@ type Effects struct {
 
 	Inquire  *Inquiry  // then call Answered, or Unanswered to go on to the next voter
 	Barred   *Barred   // if it has changed: drop the links to those whom it shuts out
-	Snapshot *Snapshot // save it, to pass to Resume at the next start
+	Checkpoint *Checkpoint // save it, to pass to Resume at the next start
 
 	FlushTail    bool // flush the store's tail, then call TailFlushed
 	FlushHistory bool // flush the store's history, then call HistoryFlushed
@@ -81,19 +81,21 @@ type Replica struct {
 	awake time.Duration
 
 	// What it holds.
-	log     *bayou.Log[*booking.State, *booking.Layer]
+	log *bayou.Log
+	view *bayou.View
+	rules *booking.Rules
 	tail    *store.Tail
 	history *store.History
 	space   Space
 	flush   flushPace
 	rebase  rebasePace
 	parking parking
+	batches []unsavedBatch // see accept
 
 	conflicts *conflictFeed // the newest, for receipts to follow
 
 	// How far its start has come: restore.go, then ready.go.
 	started time.Duration
-	bulk    *bayou.Log[*booking.State, *booking.Layer] // nil except while ranges are restored
 	loaded  bool                                       // all saved history has been restored
 	ready   bool                                       // it has caught up, and serves reads
 	// inStepAtZero is saved by a replica that was in step with the cluster before it had saved
@@ -114,13 +116,11 @@ type Replica struct {
 	roster     commit.Roster // the last that adopt has seen
 	group      *commit.Group // nil unless this is a voter that has loaded
 	lead       *lead         // nil unless this is the primary
-	snapshotAt bayou.CSN
+	checkpointAt bayou.CSN
 
 	// What it signs, and what it checks commits by.
 	signer     *origin.Signer
 	sealers    sealers
-	details    bayou.Details // at the head
-	wholeUntil time.Duration // until then it wants no notices
 
 	// Whom it doubts or shuts out.
 	keys         []Key                    // in the order that they were met
@@ -145,9 +145,11 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	now := cfg.Now()
 	cfg.Self.Since = cfg.Wall().Unix()
 	signer := origin.NewSigner(cfg.Proofs, cfg.Rand.Uint64(), cfg.Self.Role == wire.Voter)
+	rules := new(booking.Rules)
+	log := bayou.NewLog(rules, signer.Stream(), saved, cfg.Now)
 	r := &Replica{
 		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster, started: now,
-		log:          bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
+		log:          log, view: log.View(), rules: rules,
 		inquiries:    inquiries{answeredAt: now},
 		parking:      parking{charged: map[trust.KeyID]time.Duration{}},
 		conflicts:    new(conflictFeed),
@@ -176,7 +178,7 @@ func (r *Replica) Effects() Effects {
 		r.adopt(r.Roster())
 		r.followLead()
 		r.chooseRoute()
-		r.log.SetOutlook(r.outlook())
+		r.view.SetOwnOnly(r.isVoter() && r.route.outOfTouch(r.cfg.Now()) < electionGrace)
 		r.paceRebase()
 		r.paceFlush()
 		r.checkReady()
@@ -189,7 +191,7 @@ func (r *Replica) Effects() Effects {
 	r.watchRevocations()
 	e := r.effects
 	e.Draft = r.batchDue()
-	e.Work = r.log.Applying() || r.loaded && r.log.ReplayDue()
+	e.Work = r.loaded && r.view.Busy()
 	r.effects = Effects{}
 	return e
 }
@@ -206,7 +208,3 @@ func (r *Replica) head() bayou.CSN { return r.log.Head().Commit }
 
 func (r *Replica) isVoter() bool { return r.cfg.Self.Role == wire.Voter }
 
-// rules lends the booking package's knowledge of bodies to the log.
-type rules struct{ booking.Trimmer }
-
-func (*rules) Fingerprint(body string) uint32 { return booking.Fingerprint(body) }

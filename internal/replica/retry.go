@@ -29,7 +29,7 @@ type priorCopy struct {
 // Retried returns the commits that Submit and the results of these writes will need from the history.
 func (r *Replica) Retried(subs []Submission) (commits []bayou.CSN) {
 	for _, sub := range subs {
-		if k, ok := r.log.NewestState().Lookup(sub.ID); ok && (k.Print == 0 || k.Print == booking.Fingerprint(sub.Body)) {
+		if k, ok := r.log.Tables().Lookup(sub.ID); ok {
 			commits = append(commits, bayou.CSN(k.Commit))
 		}
 	}
@@ -41,8 +41,7 @@ func (r *Replica) priorCopies(subs []Submission) ([]priorCopy, error) {
 	known := make([]priorCopy, len(subs))
 	inBatch := make(map[string]int, len(subs))
 	for i, sub := range subs {
-		print := booking.Fingerprint(sub.Body)
-		prior, err := r.priorCopy(sub, print)
+		prior, err := r.priorCopy(sub)
 		if err != nil {
 			return nil, err
 		}
@@ -50,7 +49,7 @@ func (r *Replica) priorCopies(subs []Submission) ([]priorCopy, error) {
 		if !repeated {
 			first, inBatch[sub.ID] = i, i
 		}
-		if prior.differs || (repeated && booking.Fingerprint(subs[first].Body) != print) {
+		if prior.differs || repeated && r.rules.Hash(subs[first].Body) != r.rules.Hash(sub.Body) {
 			return nil, &ConflictError{Index: i, ID: sub.ID}
 		}
 		prior.same, prior.first = prior.same || repeated, first
@@ -59,55 +58,61 @@ func (r *Replica) priorCopies(subs []Submission) ([]priorCopy, error) {
 	return known, nil
 }
 
-func (r *Replica) priorCopy(sub Submission, print uint32) (priorCopy, error) {
-	if k, ok := r.log.NewestState().Lookup(sub.ID); ok {
-		prior := priorCopy{commit: bayou.CSN(k.Commit), same: k.Print == print, differs: k.Print != print}
-		if k.Print != 0 {
-			return prior, nil
+func (r *Replica) priorCopy(sub Submission) (prior priorCopy, err error) {
+	if k, ok := r.log.Tables().Lookup(sub.ID); ok {
+		prior.commit = bayou.CSN(k.Commit)
+		e, kept, err := r.history.Commit(prior.commit)
+		if err != nil {
+			return prior, err
 		}
-		// The print was left behind on a satellite link. Judge by what the result shows.
-		rec, err := r.committedRecord(prior.commit)
-		var req booking.Request
-		if err == nil {
-			err = req.Decode(sub.Body)
-		}
-		prior.differs = err == nil && !couldHaveGiven(&req, rec)
-		return prior, err
+		prior.same, prior.differs = r.matches(sub.Body, kept)
+		prior.differs = prior.differs || !prior.same && booking.Contradicts(sub.Body, e.Result)
+		return prior, nil
 	}
 	if w := r.log.FindTentative(sub.ID); w != nil {
-		if booking.Fingerprint(w.Body) != print {
-			return priorCopy{differs: true}, nil
-		}
+		_, prior.differs = r.matches(sub.Body, bayou.Request{Body: w.Body})
 		// Another replica's copy is not enough to acknowledge: a thief can take his back, by
 		// having another write committed under its name.
-		if booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via {
-			return priorCopy{tentative: w, same: true}, nil
+		if !prior.differs && booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via {
+			prior.tentative, prior.same = w, true
 		}
 	}
-	return priorCopy{}, nil
+	return prior, nil
+}
+
+// matches compares a body with what is kept of another. With nothing kept, it can't tell.
+func (r *Replica) matches(body string, kept bayou.Request) (same, differs bool) {
+	if kept == (bayou.Request{}) {
+		return false, false
+	}
+	if kept.Hash == (bayou.BodyHash{}) {
+		kept.Hash = r.rules.Hash(kept.Body)
+	}
+	same = kept.Hash == r.rules.Hash(body)
+	return same, !same
 }
 
 // resultOf returns the result of a receipt's ith write. That is its ID's, unless a different
 // write, which this replica had not seen or couldn't tell from it, has come first under that ID.
-func (r *Replica) resultOf(v reading, receipt *Receipt, i int) (Result, error) {
-	sub := receipt.subs[i]
-	rec, err := r.record(v, sub.ID)
-	if err != nil || rec.print == booking.Fingerprint(sub.Body) {
+func (r *Replica) resultOf(reader state.Reader, receipt *Receipt, i int) (Result, error) {
+	sub, own := receipt.subs[i], receipt.copies[i]
+	rec, err := r.record(reader, sub.ID)
+	if err != nil || rec.Name == own {
 		return rec.Result, err
 	}
-	own := receipt.copies[i]
-	lost := Result{ID: sub.ID, Outcome: booking.Conflict, Reason: v.state.Explain(sub.ID, nil, &booking.Verdict{Outcome: booking.Conflict})}
-	committed := r.log.ShownCommitted(own)
+	same, differs := r.matches(sub.Body, rec.kept)
+	lost := Result{ID: sub.ID, Outcome: state.Conflict, Reason: booking.Explain(reader, sub.ID, nil, &state.Result{Outcome: state.Conflict})}
+	committed := r.view.IsCommitted(own)
 	if committed {
 		lost.Commit = receipt.conflicts.find(own)
 	}
 	switch {
-	case rec.print != 0 || lost.Commit != 0:
+	case differs || lost.Commit != 0:
 		return lost, nil
-	case committed:
-		return rec.Result, nil // it was that write, or a duplicate of it
+	case same || committed: // the primary has found it a duplicate
+		return rec.Result, nil
 	}
-	return Result{ID: sub.ID, Pending: true}, nil // with no print here, only the primary can tell
+	return Result{ID: sub.ID, Pending: true}, nil // only the primary can tell
 }
 
 // copiesOf names the write that stands for each of a batch, whose new ones followed the given name.
@@ -127,27 +132,3 @@ func copiesOf(known []priorCopy, before bayou.Name) []bayou.Name {
 	return copies
 }
 
-// couldHaveGiven reports whether a trimmed record might be the result of req.
-func couldHaveGiven(req *booking.Request, rec Record) bool {
-	kept := rec.Request
-	switch {
-	case req.Op != kept.Op:
-		return false
-	case rec.Outcome == booking.Rejected:
-		return true // nothing else was kept
-	case req.Booking != kept.Booking, req.Crew != kept.Crew, req.Incident != kept.Incident, req.Note != kept.Note,
-		req.Resource.ID != kept.Resource.ID, req.Resource.At != kept.Resource.At, req.Revocation != kept.Revocation,
-		len(req.Needs) != len(rec.Slots):
-		return false
-	}
-	for i, slot := range rec.Slots {
-		need := req.Needs[i]
-		if slot.Choice > len(need.Else) || slot.End-slot.Start != need.End-need.Start {
-			return false
-		}
-		if slot.Choice == 0 && (slot.Resource != need.Resource || slot.Start != need.Start) {
-			return false
-		}
-	}
-	return true
-}

@@ -40,8 +40,10 @@ const (
 	// electionGrace hides an ordinary change of primary from the camps.
 	electionGrace = 1500 * time.Millisecond
 
+	// backlogCommits is more than a link has in flight while it keeps up.
+	backlogCommits = 4096
 	// catchingUpLag tells catching up from the lag that a link always has.
-	catchingUpLag = 8 * bayou.RangeSize
+	catchingUpLag = 8 * backlogCommits
 )
 
 func (t *route) outOfTouch(now time.Duration) time.Duration {
@@ -194,7 +196,5 @@ func (r *Replica) statusFor(l *Link) wire.Status {
 	if h := r.horizon(); h > head {
 		s.Horizon = h
 	}
-	s.Trimmed = s.Follow && head > 0 && r.history.Truncated() >= head
-	s.Whole = s.Follow && r.cfg.Now() < r.wholeUntil
 	return s
 }

@@ -14,7 +14,7 @@ import (
 
 // sealers are the voters whose seals a replica can check. Each voter tells its peers of
 // its own certificate, and they tell theirs, ahead of any block. So whoever holds a block
-// holds its sealer's certificate. None is ever dropped: ranges outlive their sealers.
+// holds its sealer's certificate. None is ever dropped: segments outlive their sealers.
 type sealers struct {
 	notary Notary
 	own    trust.KeyID // at a voter
@@ -58,11 +58,12 @@ func (s *sealers) find(id trust.KeyID) *knownSealer {
 }
 
 // check verifies a seal's signature.
-func (s *sealers) check(last bayou.CSN, digest bayou.Digest, seal bayou.Seal) error {
+func (s *sealers) check(b bayou.Block) error {
+	last, seal := b.Last(), b.Seal
 	switch by := s.find(seal.Sealer); {
 	case by == nil:
 		return fmt.Errorf("%w: commit %d is sealed by key %x, which is no known voter's", errForged, last, seal.Sealer)
-	case !by.Signed(seal.Statement(last, digest), seal.Signature):
+	case !by.Signed(b.Statement(), seal.Signature):
 		return fmt.Errorf("%w: the seal on commit %d is not %s's", errForged, last, by.Name)
 	}
 	return nil
@@ -119,6 +120,6 @@ func (r *Replica) disowns(key trust.KeyID) bool {
 	if !r.Roster().HasRemoved(key) {
 		return false
 	}
-	revoked := r.log.NewestState().Revocations()
-	return revoked.Bars(&booking.Author{Via: booking.Credential{ID: key}}) != booking.CauseNone
+	revoked := r.log.Tables().Revocations()
+	return revoked.Bars(&state.Author{Via: state.Credential{ID: key}}) != state.CauseNone
 }

@@ -62,72 +62,45 @@ func (r *Replica) Reset(s *Session) (dropped int, err error) {
 
 func (r *Replica) lacks(w bayou.Name) bool { return r.log.Held(w.Stream) < w.Seq }
 
-// reading is a view that a session may be shown.
-type reading struct {
-	state     booking.View
-	tentative Reading // unset in the committed view
-}
-
-// A Reading is the log's tentative view.
-type Reading = bayou.Reading[*booking.State, *booking.Layer]
-
-// ViewOf returns whatever holds a Reading.
-func ViewOf(t Reading) booking.View {
-	if layer, ok := t.Layer(); ok {
-		return layer
-	}
-	return t.State()
-}
-
-// execution returns the body and verdict of the tentative write that has an ID.
-func (v reading) execution(id string, k booking.Known) (body, verdict string) {
-	if layer, ok := v.tentative.Layer(); ok {
-		return layer.Tentative(id)
-	}
-	w, verdict := v.tentative.Execution(k.Depth)
-	return w.Body, verdict
-}
-
-// open checks the session against the view and records that the client has seen it.
-func (r *Replica) open(s *Session, view View) (reading, error) {
+// open checks the session against a view, and records that the client has seen it.
+func (r *Replica) open(s *Session, view View) (state.Reader, error) {
 	if !r.ready {
-		return reading{}, errNotReady
+		return nil, errNotReady
 	}
-	v, err := r.honour(s, view)
+	reader, err := r.honour(s, view)
 	if err != nil {
 		here := r.holds(s) || view == Committed && r.head() >= s.Commit
 		r.rebase.wanted = r.rebase.wanted || here
-		return reading{}, err
+		return nil, err
 	}
-	s.saw(r.log.Shown().Commit)
+	s.saw(r.view.Point().Commit)
 	r.shorten(s)
-	return v, nil
+	return reader, nil
 }
 
 // honour returns a view if it holds all that the session needs.
-func (r *Replica) honour(s *Session, view View) (reading, error) {
-	if at := r.log.Shown().Commit; at < s.Commit {
-		return reading{}, &BehindError{fmt.Sprintf("commits %d to %d, which this client has seen", at+1, s.Commit)}
+func (r *Replica) honour(s *Session, view View) (state.Reader, error) {
+	if at := r.view.Point().Commit; at < s.Commit {
+		return nil, &BehindError{fmt.Sprintf("commits %d to %d, which this client has seen", at+1, s.Commit)}
 	}
 	if view == Committed {
-		return reading{state: r.log.Committed()}, nil
+		return r.view.Committed(), nil
 	}
-	t, ok := r.log.Tentative()
-	if !ok {
-		return reading{}, &BehindError{"a tentative view: it is replaying a long backlog"}
+	if !r.view.Look() {
+		return nil, &BehindError{"a tentative view: it is replaying a long backlog"}
 	}
 	for _, w := range s.Writes {
-		if !t.Has(w) {
-			return reading{}, &BehindError{fmt.Sprintf("this client's write %d of stream %016x", w.Seq, w.Stream)}
+		if !r.view.Has(w) {
+			return nil, &BehindError{fmt.Sprintf("this client's write %d of stream %016x", w.Seq, w.Stream)}
 		}
 	}
-	return reading{state: ViewOf(t), tentative: t}, nil
+	return r.view.Tentative(), nil
 }
 
 // shorten keeps a session small: a commit number stands for all its committed writes.
 func (r *Replica) shorten(s *Session) {
-	if slices.ContainsFunc(s.Writes, r.log.ShownCommitted) {
-		s.Writes = slices.DeleteFunc(s.Writes, r.log.ShownCommitted)
-		s.saw(r.log.Shown().Commit)
+	if slices.ContainsFunc(s.Writes, r.view.IsCommitted) {
+		s.Writes = slices.DeleteFunc(s.Writes, r.view.IsCommitted)
+		s.saw(r.view.Point().Commit)
 	}
 }

@@ -81,7 +81,7 @@ func (r *Replica) cheaperSource(ahead *Link) *Link {
 	switch {
 	case !source.far:
 		return nil
-	case ahead != nil && !ahead.far && ahead.status.Commit > head+bayou.RangeSize:
+	case ahead != nil && !ahead.far && ahead.status.Commit > head+backlogCommits:
 		return ahead // somebody in the site has them
 	case source.answered && parent != nil && parent.distance() < source.distance() && parent.status.Commit > head:
 		return parent // rather than draw on another camp's uplink
@@ -117,7 +117,7 @@ func (r *Replica) inLongMessage(l *Link) bool {
 
 // patience is how long a parent that seems spent may starve this replica while ahead has more.
 func (r *Replica) patience(ahead *Link) time.Duration {
-	if r.route.source.far && ahead.far && ahead.status.Commit > r.head()+bayou.RangeSize {
+	if r.route.source.far && ahead.far && ahead.status.Commit > r.head()+backlogCommits {
 		return starveFlooded
 	}
 	return starveShort
@@ -127,7 +127,7 @@ func betterSource(l, than *Link, head bayou.CSN) bool {
 	if l.discredited != than.discredited {
 		return than.discredited
 	}
-	if l.far != than.far && min(l.status.Commit, than.status.Commit) > head+bayou.RangeSize {
+	if l.far != than.far && min(l.status.Commit, than.status.Commit) > head+backlogCommits {
 		return than.far
 	}
 	return l.status.Commit > than.status.Commit

@@ -14,7 +14,7 @@ const laggingHeartbeat = 400 * time.Millisecond
 // lagging reports whether the peer has yet to hear of commits that it is not getting from
 // here, because it is catching up or has another source, which may have failed.
 func (r *Replica) lagging(l *Link) bool {
-	return l.told.Commit != r.head() && (!l.status.Follow || l.peer.Commit()+bayou.RangeSize < r.head())
+	return l.told.Commit != r.head() && (!l.status.Follow || l.peer.Commit()+backlogCommits < r.head())
 }
 
 // newsDue wakes a link that had nothing to tell when it went to sleep for a whole heartbeat.

@@ -15,7 +15,7 @@ type Status struct {
 	Commit          bayou.CSN
 	Digest          string // of the committed log and state at Commit
 	Truncated       bayou.CSN
-	Received        bayou.CSN // the highest commit that is here; readers may be pinned to an older one
+	Received        bayou.CSN // the highest commit that is here; readers may be shown an older one
 	Horizon         bayou.CSN // the highest commit known to be on its way
 	Tentative       int
 	OldestTentative time.Duration // the age of the oldest uncommitted write, by the wall clocks
@@ -42,23 +42,27 @@ type LinkStatus struct {
 // Counters only ever rise while a replica runs.
 type Counters struct {
 	bayou.Counters
+	TentativeSeen uint64 // writes that have been tentative here
 	PrimaryChanges uint64
 }
 
 // Status returns the replica's status.
 func (r *Replica) Status() Status {
-	self, shown := r.cfg.Self, r.log.Shown()
+	self, shown := r.cfg.Self, r.view.Point()
 	s := Status{
 		Replica: self.Name, Site: self.Site, Role: self.Role.String(),
 		Commit:    shown.Commit,
-		Digest:    bayou.Digest(sha256.Sum256(binary.LittleEndian.AppendUint64(shown.Digest[:], shown.Sum))).String(),
-		Truncated: min(r.history.Truncated(), shown.Commit),
+		Digest:    bayou.Digest(sha256.Sum256(binary.LittleEndian.AppendUint64(shown.Digest[:], r.view.Committed().Sum()))).String(),
+		Truncated: min(r.truncated(), shown.Commit),
 		Received:  r.head(),
 		Horizon:   r.horizon(),
-		Tentative: r.log.ShownTentative(),
+		Tentative: r.view.Waiting(),
 		Primary:   r.route.primary, Ready: r.ready, DiskLow: r.space != Plenty, Stalled: r.stalled(), Alarm: r.alarm,
 		OutOfTouch: r.age(),
-		Counters:   Counters{Counters: r.log.Counters(), PrimaryChanges: r.route.primaryChanges},
+		Counters:   Counters{Counters: r.view.Counters(), TentativeSeen: r.log.Seen(), PrimaryChanges: r.route.primaryChanges},
+	}
+	if err := r.log.Stopped(); err != nil {
+		s.Alarm = explainStop(err)
 	}
 	if stamp, ok := r.log.Oldest(); ok {
 		s.OldestTentative = max(r.cfg.Wall().Sub(stamp.Time()), 0)
@@ -77,6 +81,8 @@ func (r *Replica) stalled() string {
 	switch {
 	case !r.loaded:
 		return "this replica is still reading its disk"
+	case r.log.Stopped() != nil:
+		return explainStop(r.log.Stopped())
 	case r.space != Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
 	case r.seated(), r.group != nil && r.route.lost:
@@ -87,4 +93,11 @@ func (r *Replica) stalled() string {
 		return "none of the replicas in reach has a way to the primary"
 	}
 	return ""
+}
+
+func explainStop(err error) string {
+	if errors.Is(err, state.ErrUnknownEffect) {
+		return fmt.Sprintf("upgrade needed: this replica takes and passes on writes, but shows no commits from here on (%v)", err)
+	}
+	return fmt.Sprintf("this replica can't apply a commit, and shows none from there on (%v)", err)
 }

@@ -23,7 +23,7 @@ type Receipt struct {
 	copies    []bayou.Name  // the write that stands for each, unless it was known to be committed
 	needs     Session       // what a view must hold to give their results
 	blind     bool          // the replica lacked something that the client had seen or done
-	conflicts *conflictFeed // from the last block on, which the state may not have had yet
+	conflicts *conflictFeed // from the last block on
 	tail      store.Mark
 	history   store.Mark
 }
@@ -64,7 +64,7 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	}
 	var last bayou.Name
 	if len(fresh) > 0 {
-		if last, err = r.accept(fresh); err != nil {
+		if last, err = r.accept(fresh, s); err != nil {
 			return nil, err
 		}
 		s.wrote(last)
@@ -88,7 +88,7 @@ func (r *Replica) flushFor(receipt *Receipt) {
 
 // showsUnsaved reports whether results depend on commits that a crash would lose.
 func (r *Replica) showsUnsaved() bool {
-	return r.log.Shown().Commit > r.head()-bayou.CSN(r.history.Backlog())
+	return r.view.Point().Commit > r.head()-bayou.CSN(r.history.Backlog())
 }
 
 // holds reports whether the log has a state, and all that the session names.
@@ -114,22 +114,23 @@ const firstReplayAwaitedMax = 32_768
 // is behind the client; then soon is set if a replay in progress will mend that.
 func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon bool, err error) {
 	results = receipt.Pending()
-	var v reading
-	if !receipt.blind {
-		v, err = r.honour(&receipt.needs, Tentative)
+	if receipt.blind {
+		return results, false, nil
 	}
-	if receipt.blind || err != nil {
+	v, err := r.honour(&receipt.needs, Tentative)
+	if err != nil {
 		// A whole rebase is too long for an acknowledgement to wait.
-		r.rebase.wanted = r.rebase.wanted || !receipt.blind
+		r.rebase.wanted = true
 		starting := !r.ready && r.log.Uncommitted() > firstReplayAwaitedMax
-		return results, !receipt.blind && !starting && r.log.Shown().Commit >= receipt.needs.Commit, nil
+		reachable := r.view.Point().Commit >= receipt.needs.Commit && !slices.ContainsFunc(receipt.needs.Writes, r.view.Excludes)
+		return results, reachable && !starting, nil
 	}
 	for i := range results {
 		if results[i], err = r.resultOf(v, receipt, i); err != nil {
 			return nil, false, err
 		}
 	}
-	s.saw(r.log.Shown().Commit)
+	s.saw(r.view.Point().Commit)
 	r.shorten(s)
 	return results, false, nil
 }

@@ -11,8 +11,8 @@ import (
 	"emberline/internal/booking"
 )
 
-// snapshotID gives ids of both kinds, and every so often one that is in use.
-func snapshotID(i int) string {
+// checkpointID gives ids of both kinds, and every so often one that is in use.
+func checkpointID(i int) string {
 	switch i % 10 {
 	case 0:
 		return fmt.Sprint("loose-", i)
@@ -27,7 +27,7 @@ func commitTo(t testing.TB, from, n int, primary *booking.State, others ...*book
 	rng, trimmer := rand.New(rand.NewPCG(uint64(from), 1)), new(booking.Trimmer)
 	states := append(others, primary)
 	for i := from; i < from+n; i++ {
-		id, body := snapshotID(i), randomRequest(rng, i).Encode()
+		id, body := checkpointID(i), randomRequest(rng, i).Encode()
 		verdict, _ := primary.Execute(id, body)
 		primary.Undo(0)
 		for _, s := range others {
@@ -46,7 +46,7 @@ func commitTo(t testing.TB, from, n int, primary *booking.State, others ...*book
 	}
 }
 
-func encoded(t testing.TB, s *Snapshot) []byte {
+func encoded(t testing.TB, s *Checkpoint) []byte {
 	var file bytes.Buffer
 	if err := s.Encode(&file); err != nil {
 		t.Fatal(err)
@@ -54,14 +54,14 @@ func encoded(t testing.TB, s *Snapshot) []byte {
 	return file.Bytes()
 }
 
-func TestAStateFromASnapshotGoesOnLikeTheOriginal(t *testing.T) {
+func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {
 	const writes = 5000
 	original := booking.NewState()
 	commitTo(t, 0, writes, original)
-	saved := &Snapshot{bayou.Checkpoint[*booking.State]{
+	saved := &Checkpoint{bayou.Checkpoint[*booking.State]{
 		State: original.Detach(), Commit: writes, Digest: bayou.Digest{7}, Vector: bayou.Vector{1: writes - 1, 2: 1},
 	}}
-	loaded, err := DecodeSnapshot(encoded(t, saved))
+	loaded, err := DecodeCheckpoint(encoded(t, saved))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -72,19 +72,19 @@ func TestAStateFromASnapshotGoesOnLikeTheOriginal(t *testing.T) {
 	commitTo(t, writes, writes, original, loaded.at.State)
 	for i := range 2 * writes {
 		view := func(s *booking.State) []any {
-			known, _ := s.Lookup(snapshotID(i))
-			booked, _ := s.Booking(snapshotID(i))
+			known, _ := s.Lookup(checkpointID(i))
+			booked, _ := s.Booking(checkpointID(i))
 			return []any{known, booked, s.Sum()}
 		}
 		if got, want := view(loaded.at.State), view(original); !reflect.DeepEqual(got, want) {
-			t.Fatalf("%s: got %+v, want %+v", snapshotID(i), got, want)
+			t.Fatalf("%s: got %+v, want %+v", checkpointID(i), got, want)
 		}
 	}
 }
 
-func FuzzDecodeSnapshot(f *testing.F) {
+func FuzzDecodeCheckpoint(f *testing.F) {
 	state := booking.NewState()
 	commitTo(f, 0, 30, state)
-	f.Add(encoded(f, &Snapshot{bayou.Checkpoint[*booking.State]{State: state, Vector: bayou.Vector{1: 30}}}))
-	f.Fuzz(func(t *testing.T, data []byte) { _, _ = DecodeSnapshot(data) })
+	f.Add(encoded(f, &Checkpoint{bayou.Checkpoint[*booking.State]{State: state, Vector: bayou.Vector{1: 30}}}))
+	f.Fuzz(func(t *testing.T, data []byte) { _, _ = DecodeCheckpoint(data) })
 }
