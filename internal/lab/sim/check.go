@@ -13,26 +13,19 @@ import (
 // watch is how far the checks have followed one process.
 type watch struct {
 	head, shown bayou.CSN
-	applied     bayou.CSN    // up to which its state has been checked
 	saved       bayou.Vector // of the tentative writes that it started with, parked or not
 	ownSeq      uint64       // of the last write that it accepted
-	prints      []uint32     // that it should know, by CSN less one
 	epoch       uint64       // of its roster
 	viewed      bayou.CSN
-	reference   *booking.State // the ledger's state at viewed, on which to replay its tail
+	reference   *state.Tables // the ledger's state at viewed, on which to replay its tail
 }
 
 // checkStep runs after every call into a replica.
 func (p *process) checkStep() {
 	log := p.log()
-	head, shown := log.Head(), log.Shown()
+	head, shown := log.Head(), log.View().Point()
 	if head.Commit != p.head {
 		p.checkCommits(head)
-	}
-	if log.Applying() {
-		p.world.tally["steps with commits left to apply"]++
-	} else if p.applied != p.head {
-		p.checkState(head)
 	}
 	if shown.Commit < p.shown || shown.Commit > head.Commit {
 		p.violate("P5", "shows commit %d after %d, with its log at %d", shown.Commit, p.shown, head.Commit)
@@ -57,55 +50,42 @@ func (p *process) checkCommits(head bayou.Point) {
 		return
 	}
 	for p.head < head.Commit {
-		b := must(p.history.Read(p.head+1, true))
+		b := must(p.history.Read(p.head + 1))
 		for ; p.head < min(b.Last(), head.Commit); p.head++ {
 			c := p.head + 1
-			got := &b.Entries[c-b.First]
+			got, request := &b.Entries[c-b.First], must(p.history.Request(c))
 			if c > l.head() {
-				if err := l.commit(got); err != nil {
+				if err := l.commit(got, request); err != nil {
 					p.violate("P2", "%v", err)
 					return
 				}
 			}
-			if want := l.at(c); !want.matches(got) {
-				p.violate("P3", "has %s %v with verdict %q at commit %d, where %s %v with verdict %q belongs",
-					got.ID, got.Name, got.Verdict, c, want.ID, want.Name, want.verdict)
+			if want := l.at(c); *got != (bayou.Entry{Name: want.Name, ID: want.ID, Result: want.result}) {
+				p.violate("P3", "has %s %v with result %q at commit %d, where %s %v with result %q belongs",
+					got.ID, got.Name, got.Result, c, want.ID, want.Name, want.result)
 				return
 			}
-			p.checkPrint(c, got)
+			p.checkRequest(l.at(c), request)
 		}
 	}
 	if digest, ok := l.digests[head.Commit]; ok && digest != head.Digest {
 		p.violate("P3", "has the right log up to commit %d, but another digest", head.Commit)
 	}
 	l.digests[head.Commit] = head.Digest
-}
-
-// checkPrint notes the print that the state should know. Only a replica that is no voter
-// may lack one, as it may have been left behind on a far link.
-func (p *process) checkPrint(c bayou.CSN, got *bayou.Entry) {
-	l := p.world.ledger
-	want := booking.Fingerprint(l.at(c).Body)
-	if got.Form == bayou.Trimmed && got.Print == 0 {
-		if want = 0; p.machine.role == wire.Voter {
-			p.violate("P2", "is a voter, but can't tell a retry of %s from a different write", got.ID)
-		}
-	}
-	p.prints = append(p.prints, want)
-}
-
-// checkState runs once the state has caught up with the log. Asking for it earlier would
-// make it catch up, and no run would then see it lag.
-func (p *process) checkState(head bayou.Point) {
-	l, state := p.world.ledger, p.log().HeadState()
-	for ; p.applied < p.head; p.applied++ {
-		id, want := l.at(p.applied+1).ID, p.prints[p.applied]
-		if known, _ := state.Lookup(id); l.first[id] == p.applied+1 && known.Print != want {
-			p.violate("P2", "has print %x for %s in its state, but %x in its history", known.Print, id, want)
-		}
-	}
-	if head.Sum != l.sumAt(p.head) {
+	if p.log().Tables().Sum() != l.sumAt(p.head) {
 		p.violate("P3", "has the right log up to commit %d, but another state", p.head)
+	}
+}
+
+// checkRequest judges what a replica keeps of a commit's body. A voter must have its hash.
+// Anybody else may have nothing, or a twin of a write of the thief's.
+func (p *process) checkRequest(e *entry, got bayou.Request) {
+	l, voter := p.world.ledger, p.machine.role == wire.Voter
+	switch {
+	case (voter || got.Hash != bayou.BodyHash{}) && got.Hash != l.rules.Hash(e.Body):
+		p.violate("P2", "can't tell a retry of %s from a different write", e.ID)
+	case got.Body != "" && got.Body != e.Body && (voter || !l.stolen[e.Stream]):
+		p.violate("P2", "has another body for %s", e.ID)
 	}
 }
 
@@ -124,17 +104,15 @@ const replayedAlwaysMax = 500
 // checkTentative compares the view that a client has just been shown with a plain replay,
 // in order, of the writes in it.
 func (p *process) checkTentative() {
-	w, l, at := p.world, p.world.ledger, p.log().Shown().Commit
-	view := p.log().LastReading()
-	executions, clean := view.Executions()
-	if !clean {
-		p.violate("view", "shows a view with writes that have yet to run again")
-		return
+	w, l, view := p.world, p.world.ledger, p.log().View()
+	at, due := view.Point().Commit, p.log().Uncommitted()
+	if view.OwnOnly() {
+		due = len(slices.DeleteFunc(p.log().AcceptedAfter(0), func(w *bayou.Write) bool { return p.log().IsCommitted(w.Name) }))
 	}
-	if log := p.log(); !log.Stale() && !log.Busy() && view.Len() != log.Uncommitted() {
-		p.violate("view", "shows %d of its %d tentative writes, and has no replay due", view.Len(), log.Uncommitted())
+	if !view.Stale() && !view.Busy() && (view.Len() < due || view.Len() > p.log().Uncommitted()) {
+		p.violate("view", "shows %d of its %d tentative writes, and has no replay due", view.Len(), due)
 	}
-	lagging := at < p.log().Head().Commit // it is pinned, and commits have gone on beside it
+	lagging := at < p.log().Head().Commit // commits have gone on beside it
 	if view.Len() > replayedAlwaysMax && !lagging && !w.oneIn(8) {
 		return
 	}
@@ -143,19 +121,23 @@ func (p *process) checkTentative() {
 		w.tally["views replayed behind the head"]++
 	}
 	if p.reference == nil {
-		p.reference = booking.NewState()
+		p.reference = state.New()
 	}
 	for ; p.viewed < at; p.viewed++ {
-		l.at(p.viewed+1).applyTo(p.reference, p.prints[p.viewed])
+		must(p.reference, l.at(p.viewed+1).applyTo(p.reference))
 	}
-	defer p.reference.Undo(0)
+	plain := p.reference.Fork() // and no overlay
 
 	isCommitted := func(n bayou.Name) bool { return n.Seq == 0 || l.writes[n].commit != 0 && l.writes[n].commit <= at }
 	have := bayou.Vector{}
 	var previous *bayou.Write
-	for _, e := range executions {
-		got, verdict := e.Write, e.Verdict
-		want, _ := p.reference.Execute(got.ID, got.Body)
+	for i := range view.Len() {
+		got, result := view.Execution(i)
+		want := l.rules.Repeat(got, true)
+		if _, taken := plain.Lookup(got.ID); !taken {
+			want, _ = l.rules.Decide(plain, got)
+		}
+		must(plain, plain.Apply(uint64(at)+uint64(i)+1, uint64(got.Stream), got.Seq, got.ID, want))
 		before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
 		switch {
 		case !l.knows(got):
@@ -166,23 +148,23 @@ func (p *process) checkTentative() {
 			p.violate("view", "shows %s %v without the write before it", got.ID, got.Name)
 		case previous != nil && previous.Compare(got) >= 0:
 			p.violate("view", "shows %s before %s, against their stamps", previous.ID, got.ID)
-		case verdict != want:
-			p.violate("view", "gives %s the verdict %q, but a plain replay gives %q", got.ID, verdict, want)
+		case result != want:
+			p.violate("view", "gives %s the result %q, but a plain replay gives %q", got.ID, result, want)
 		}
 		have[got.Stream], previous = got.Seq, got
 	}
-	if replica.ViewOf(view).Sum() != p.reference.Sum() {
+	if view.Tentative().Sum() != plain.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
 	}
 }
 
 const holdsCheckedMax = 500
 
-var allTime = booking.Window{End: booking.MinuteMax}
+var allTime = state.Window{End: state.MinuteMax}
 
 // checkCalendar looks for a double booking of one resource.
-func (p *process) checkCalendar(state booking.View, resource string) {
-	holds := state.Holds(resource, allTime, holdsCheckedMax)
+func (p *process) checkCalendar(reader state.Reader, resource string) {
+	holds := reader.Holds(resource, allTime, holdsCheckedMax)
 	for i := 1; i < len(holds); i++ {
 		if holds[i].Start < holds[i-1].End {
 			p.violate("P8", "shows %s held by both %+v and %+v", resource, holds[i-1], holds[i])
@@ -207,7 +189,7 @@ func (p *process) checkResult(r replica.Result) {
 // checkAnswer holds a result to the write that it answers, which may have lost its ID.
 // The replica holds that write as own.
 func (p *process) checkAnswer(sub replica.Submission, own bayou.Name, r replica.Result) {
-	w, lost := p.world, r.Outcome == booking.Conflict
+	w, lost := p.world, r.Outcome == state.Conflict
 	switch {
 	case !lost:
 		p.checkResult(r)

@@ -49,7 +49,7 @@ func (w *world) startClients() {
 	camp := pick(w.chance, w.camps()...)
 	w.afterFault(3*time.Second, func() {
 		w.cutFor(camp, w.between(8*time.Second, 20*time.Second))
-		tail := 14_000 + w.IntN(9000) // mostly too long for a layer
+		tail := 14_000 + w.IntN(9000) // too long for a reader to wait for its replay
 		w.addClient("bulk-camp", camp.server, 50).bulk = tail
 		w.addClient("bulk-office", w.machines[0], 50).bulk = w.Bulk - tail
 		w.addClient("resident", pick(w.chance, w.membersOf(camp)...), 1000)
@@ -198,16 +198,16 @@ func (c *crew) read(p *process) {
 }
 
 func (c *crew) readState(p *process, view replica.View) error {
-	state, err := p.replica.Read(&c.session, view)
+	reader, err := p.replica.Read(&c.session, view)
 	if err != nil {
 		return err
 	}
-	c.world.trace.number(state.Sum())
+	c.world.trace.number(reader.Sum())
 	c.checkSession(p, view)
-	p.checkCalendar(state, c.world.requests.resource())
+	p.checkCalendar(reader, c.world.requests.resource())
 	if view == replica.Tentative {
 		p.checkTentative()
-	} else if state.Sum() != c.world.ledger.sumAt(p.shown) {
+	} else if reader.Sum() != c.world.ledger.sumAt(p.shown) {
 		p.violate("P4", "shows a committed state that is not that of commit %d", p.shown)
 	}
 	return nil
@@ -265,7 +265,7 @@ func (c *crew) checkSession(p *process, view replica.View) {
 		return
 	}
 	for _, id := range c.own {
-		if _, ok := replica.ViewOf(p.log().LastReading()).Lookup(id); !ok {
+		if _, ok := p.log().View().Tentative().Lookup(id); !ok {
 			p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 		}
 	}

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// segmentBytes is how much one connection sends before others on its link get a turn.
-	segmentBytes  = 8 << 10
-	segmentHeader = 80 // of IP, TCP and TLS
+	// burstBytes is how much one connection sends before others on its link get a turn.
+	burstBytes  = 8 << 10
+	burstHeader = 80 // of IP, TCP and TLS
 	receiveWindow = 1 << 20
 	retransmit    = 200 * ms
 )
@@ -187,18 +187,18 @@ func (e *end) transmit() {
 		return
 	}
 
-	frames, size := e.takeSegment()
+	frames, size := e.takeBurst()
 	last := e.closed && len(e.unsent) == 0
 	departure := w.now
 	if from.site != to.site {
-		departure = max(from.site.up.carry(w.now, size+segmentHeader, from.site.UpBits),
-			to.site.down.carry(w.now, size+segmentHeader, to.site.DownBits))
+		departure = max(from.site.up.carry(w.now, size+burstHeader, from.site.UpBits),
+			to.site.down.carry(w.now, size+burstHeader, to.site.DownBits))
 	}
 	e.lastArrival = max(e.lastArrival, departure+w.delay(from, to))
 	w.push(e.lastArrival, nil, func() { e.peer.arrive(frames, last) })
 	e.unblock()
 
-	// A writer never has more than one segment waiting for the link.
+	// A writer never has more than one burst waiting for the link.
 	if e.transmitting = len(e.unsent) > 0 || departure > w.now+ms; e.transmitting {
 		w.push(departure, nil, func() {
 			if e.transmitting = false; len(e.unsent) > 0 || e.closed && !last {
@@ -208,9 +208,9 @@ func (e *end) transmit() {
 	}
 }
 
-// takeSegment returns the size of the next segment and the frames that end in it.
-func (e *end) takeSegment() (frames [][]byte, size int) {
-	size = min(e.unsentBytes, segmentBytes)
+// takeBurst returns the size of the next burst and the frames that end in it.
+func (e *end) takeBurst() (frames [][]byte, size int) {
+	size = min(e.unsentBytes, burstBytes)
 	e.unsentBytes -= size
 	e.sentOfFirst += size
 	n := 0
@@ -270,7 +270,7 @@ func (e *end) read() {
 		p.do(func() { err = p.replica.Receive(e.link, m) })
 	}
 	if err != nil {
-		e.refuse(m, err)
+		e.refuse(err)
 		return
 	}
 	if commits, ok := m.(wire.Commits); ok {
@@ -282,9 +282,9 @@ func (e *end) read() {
 }
 
 // refuse ends the link, as production does. But only a lie should lead to that.
-func (e *end) refuse(m wire.Message, err error) {
+func (e *end) refuse(err error) {
 	p := e.process
-	if !e.mayRefuse(m) || p.replica.Status().Alarm != "" {
+	if !e.touchesThief() || p.replica.Status().Alarm != "" {
 		p.violate("protocol", "refuses a message from %s: %v", e.peer.name, err)
 	}
 	p.world.trace.detailf(p.machine.label, "refuses a message from %s: %v", e.peer.name, err)
@@ -293,8 +293,11 @@ func (e *end) refuse(m wire.Message, err error) {
 }
 
 func (p *process) tookCommits(b bayou.Block) {
-	if b.Entries[0].Form == bayou.Trimmed {
-		p.world.tally["trimmed blocks sent"]++
+	if b.Seal.EndsSegment {
+		p.world.tally["ends of segments sent"]++
+	}
+	if slices.ContainsFunc(b.Requests, func(r bayou.Request) bool { return r.Body == "" }) {
+		p.world.tally["hashes sent in place of bodies"]++
 	}
 	p.machine.passing(inCatchUp, p.world.Sync)
 }

@@ -27,8 +27,8 @@ type ledger struct {
 	first     map[string]bayou.CSN // by ID
 	digests   map[bayou.CSN]bayou.Digest
 
-	state   *booking.State
-	trimmer booking.Trimmer
+	tables *state.Tables
+	rules booking.Rules
 	model   *model.Model
 }
 
@@ -42,10 +42,9 @@ type accepted struct {
 
 type entry struct {
 	*accepted
-	verdict                     string
-	trimmedBody, trimmedVerdict string
-	outcome                     booking.Outcome
-	slots                       []booking.Slot
+	result string
+	outcome                     state.Outcome
+	slots                       []state.Slot
 	sum                         uint64 // of the state after it
 }
 
@@ -54,7 +53,7 @@ func newLedger(r *requests) *ledger {
 		requests: r, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		first: map[string]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
-		state: booking.NewState(), model: model.New(),
+		tables: state.New(), model: model.New(),
 	}
 }
 
@@ -106,10 +105,10 @@ func (l *ledger) knows(w *bayou.Write) bool {
 }
 
 // commit gives the next CSN to the write that an entry names.
-func (l *ledger) commit(got *bayou.Entry) error {
+func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	name := got.Name
 	for _, twin := range l.twins[name] {
-		if twin.ID == got.ID && (twin.Body == got.Body || got.Form == bayou.Trimmed && booking.Fingerprint(twin.Body) == got.Print) {
+		if twin.ID == got.ID && (twin.Body == request.Body || request.Body == "" && l.rules.Hash(twin.Body) == request.Hash) {
 			l.writes[name] = twin
 		}
 	}
@@ -127,50 +126,37 @@ func (l *ledger) commit(got *bayou.Entry) error {
 		}
 	}
 	w.commit, l.committed[w.Stream] = c, w.Seq
-	if l.first[w.ID] == 0 {
-		l.first[w.ID] = c
-	}
-
 	e := entry{accepted: w}
-	e.verdict, _ = l.state.Execute(w.ID, w.Body)
-	e.sum = l.state.Sum()
-	l.state.Undo(0)
-	var req booking.Request
-	var verdict booking.Verdict
-	var err error
-	if e.trimmedBody, e.trimmedVerdict, err = l.trimmer.Trim(w.Body, e.verdict); err != nil {
+	if first := l.first[w.ID]; first == 0 {
+		l.first[w.ID] = c
+		e.result, _ = l.rules.Decide(l.tables, w.Write)
+	} else {
+		e.result = l.rules.Repeat(w.Write, l.requests.repeats(submissionOf(w.Write), l.at(first).Write))
+	}
+	var result state.Result
+	if err := errors.Join(result.Decode(e.result), e.applyTo(l.tables)); err != nil {
 		return err
 	}
-	if err := errors.Join(req.Decode(w.Body), verdict.Decode(e.verdict)); err != nil {
-		return err
-	}
-	e.outcome, e.slots = verdict.Outcome, verdict.Slots(&req)
+	e.outcome, e.slots, e.sum = result.Outcome, result.Slots(), l.tables.Sum()
 	l.entries = append(l.entries, e)
-	e.applyTo(l.state, booking.Fingerprint(w.Body))
-	sent := l.requests.writes[replica.Submission{ID: w.ID, Body: w.Body}]
-	return l.model.CommitBy(sent.by, sent.Write, e.result())
+	return l.model.Commit(e.forModel(l.requests.writes[submissionOf(w.Write)]))
 }
 
-func (e *entry) applyTo(s *booking.State, print uint32) {
-	s.Apply(uint64(e.commit), e.ID, e.trimmedBody, e.trimmedVerdict, print)
+func (e *entry) applyTo(t *state.Tables) error {
+	return t.Apply(uint64(e.commit), uint64(e.Stream), e.Seq, e.ID, e.result)
 }
 
-func (e *entry) result() client.Result {
-	r := client.Result{ID: e.ID, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String())}
+func (e *entry) forModel(sent authored) client.Entry {
+	position := func(n bayou.Name) client.Position {
+		return client.Position{Stream: fmt.Sprintf("%016x", n.Stream), Seq: n.Seq}
+	}
+	out := client.Entry{Commit: uint64(e.commit), Position: position(e.Name), Write: sent.Write, By: &sent.by}
+	for _, n := range requestOf(e.Write).After {
+		out.After = append(out.After, position(n))
+	}
+	out.Result = client.Result{ID: e.ID, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String())}
 	for _, s := range e.slots {
-		r.Slots = append(r.Slots, client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time(), Choice: s.Choice})
+		out.Result.Slots = append(out.Result.Slots, client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time(), Choice: s.Choice})
 	}
-	return r
-}
-
-// matches reports whether a replica's copy of the entry is right, in whichever form.
-func (e *entry) matches(got *bayou.Entry) bool {
-	if got.Name != e.Name || got.ID != e.ID {
-		return false
-	}
-	if got.Form == bayou.Full {
-		return got.Body == e.Body && got.Verdict == e.verdict
-	}
-	return got.Body == e.trimmedBody && got.Verdict == e.trimmedVerdict &&
-		(got.Print == 0 || got.Print == booking.Fingerprint(e.Body))
+	return out
 }

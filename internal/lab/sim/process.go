@@ -49,7 +49,7 @@ func startProcess(m *machine) {
 	}
 	began := w.now + w.skipped
 	cfg := replica.Config{
-		SnapshotEvery: bayou.RangeSize,
+		CheckpointEvery: 1024,
 		Self:          wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
 		Proofs:        m.proofs(),
 		Seals:         newNotary(m),
@@ -100,9 +100,9 @@ func startProcess(m *machine) {
 	var blocks []bayou.Block
 	var after bayou.CSN
 	var digest bayou.Digest
-	if data := p.machine.snapshot; data != nil {
-		p.do(func() { after, digest = p.replica.Resume(must(replica.DecodeSnapshot(data))) })
-		w.tally[fmt.Sprint("starts with a snapshot that fits: ", after > 0)]++
+	if data := p.machine.checkpoint; data != nil {
+		p.do(func() { after, digest = p.replica.Resume(must(replica.DecodeCheckpoint(data))) })
+		w.tally[fmt.Sprint("starts with a checkpoint that fits: ", after > 0)]++
 	}
 	for b, err := range p.history.Replay(after, digest) {
 		blocks = append(blocks, must(b, err))
@@ -163,10 +163,10 @@ func (p *process) do(call func()) {
 	}
 	p.tailFlusher.raiseIf(e.FlushTail)
 	p.historyFlusher.raiseIf(e.FlushHistory)
-	if e.Snapshot != nil {
+	if e.Checkpoint != nil {
 		p.after(p.lag(), func() {
 			var file bytes.Buffer
-			p.machine.snapshot = must(&file, e.Snapshot.Encode(&file)).Bytes()
+			p.machine.checkpoint = must(&file, e.Checkpoint.Encode(&file)).Bytes()
 		})
 	}
 	if e.Draft {
@@ -192,8 +192,8 @@ func (p *process) draft() {
 		}
 		return
 	}
-	for proposal := range batch.Execute() {
-		proposal.Pack()
+	for proposal, err := range batch.Execute() {
+		must(proposal, err).Pack()
 		p.do(func() { p.replica.Propose(proposal) })
 	}
 	p.do(func() {})
@@ -207,7 +207,7 @@ func (p *process) endOf(l *replica.Link) *end {
 }
 
 func (p *process) bars(peer *machine) bool {
-	return p.replica.Barred().Replica(replica.Key{Name: peer.name, Role: peer.role, Credential: booking.Credential{ID: peer.key}})
+	return p.replica.Barred().Replica(replica.Key{Name: peer.name, Role: peer.role, Credential: state.Credential{ID: peer.key}})
 }
 
 func (p *process) dropBarred() {
@@ -232,7 +232,7 @@ func (p *process) resume() {
 	p.overdue = nil
 }
 
-func (p *process) log() *bayou.Log[*booking.State, *booking.Layer] {
+func (p *process) log() *bayou.Log {
 	log, _ := p.replica.Inspect()
 	return log
 }

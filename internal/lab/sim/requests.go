@@ -72,7 +72,7 @@ func (r *requests) draw(id string, hours int) replica.Submission {
 	return r.submissionBy(authorOf(id), w)
 }
 
-// earlier returns any request made so far, which a replica may know only in trimmed form.
+// earlier returns any request made so far, which a replica may know only by its result.
 func (r *requests) earlier() replica.Submission { return pick(r.chance, r.made...) }
 
 // clash returns a new request under an ID that is in use.
@@ -82,10 +82,22 @@ func (r *requests) clash() replica.Submission {
 	return r.draw(id, hoursContested)
 }
 
-// repeats reports whether sub asks just what w does. That makes it a retry, whoever sends it.
+// repeats reports whether sub asks just what w does, in the same name. That makes it a retry.
 func (r *requests) repeats(sub replica.Submission, w *bayou.Write) bool {
-	first := replica.Submission{ID: w.ID, Body: w.Body}
-	return sub == first || reflect.DeepEqual(r.writes[sub].Write, r.writes[first].Write)
+	again, first := r.writes[sub], r.writes[submissionOf(w)]
+	return again.by.Name == first.by.Name && reflect.DeepEqual(again.Write, first.Write)
+}
+
+// submissionOf returns a write without what the accepting replica added to it.
+func submissionOf(w *bayou.Write) replica.Submission {
+	request := requestOf(w)
+	request.Site, request.After = "", nil
+	return replica.Submission{ID: w.ID, Body: request.Encode()}
+}
+
+func requestOf(w *bayou.Write) *booking.Request {
+	request := new(booking.Request)
+	return must(request, request.Decode(w.Body))
 }
 
 func (r *requests) fleet() (subs []replica.Submission) {

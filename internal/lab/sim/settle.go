@@ -86,7 +86,7 @@ func (w *world) isolateCamp() {
 
 func parkedAt(members []*machine) (n int) {
 	for _, m := range members {
-		n += m.process.log().ShownTentative() - m.process.log().Uncommitted()
+		n += m.process.log().View().Waiting() - m.process.log().Uncommitted()
 	}
 	return n
 }
@@ -99,12 +99,11 @@ func agreeing(members []*machine) error {
 	}
 	var first view
 	for i, m := range members {
-		log := m.process.log()
-		reading, ok := log.Tentative()
-		if !m.process.loaded || !ok {
+		shown := m.process.log().View()
+		if !m.process.loaded || !shown.Look() {
 			return fmt.Errorf("%s has no tentative view", m.label)
 		}
-		v := view{log.Shown().Commit, reading.Len(), replica.ViewOf(reading).Sum()}
+		v := view{shown.Point().Commit, shown.Len(), shown.Tentative().Sum()}
 		if i == 0 {
 			first = v
 		} else if v != first {
@@ -173,13 +172,13 @@ func (p *process) checkAgainstModel() {
 	if p.world.thief != nil {
 		view = replica.Committed
 	}
-	state := must(p.replica.Read(&replica.Session{Commit: l.head()}, view))
-	same := func(got booking.Hold, want model.Hold) bool {
+	reader := must(p.replica.Read(&replica.Session{Commit: l.head()}, view))
+	same := func(got state.Hold, want model.Hold) bool {
 		return got.Booking == want.Booking && !got.Tentative && got.Start.Time().Equal(want.Start) && got.End.Time().Equal(want.End)
 	}
 	for n := range fleetSize {
 		want := l.model.Calendar(resourceID(n))
-		if !slices.EqualFunc(state.Holds(resourceID(n), allTime, len(want)+1), want, same) {
+		if !slices.EqualFunc(reader.Holds(resourceID(n), allTime, len(want)+1), want, same) {
 			p.violate("P8", "ends with a calendar for %s that is not the model's", resourceID(n))
 		}
 	}

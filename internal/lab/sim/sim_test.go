@@ -41,8 +41,8 @@ func TestSeeds(t *testing.T) {
 	// Passing means little if the seeds no longer reach these.
 	wanted := []string{
 		"batches cut short", "camps that agreed", "commits under faults", "reads answered",
-		"errands done", "errands refused", "slices of replay", "steps with commits left to apply",
-		"trimmed blocks sent", "views replayed behind the head",
+		"errands done", "errands refused", "slices of replay", "ends of segments sent",
+		"hashes sent in place of bodies", "views replayed behind the head",
 	}
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)

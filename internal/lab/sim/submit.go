@@ -54,7 +54,7 @@ func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name) (
 		if err := l.accept(w, held); err != nil {
 			p.violate("P2", "%v", err)
 		}
-		fresh[replica.Submission{ID: w.ID, Body: w.Body}], p.ownSeq = w.Name, w.Seq
+		fresh[submissionOf(w)], p.ownSeq = w.Name, w.Seq
 	}
 	for _, sub := range subs {
 		c, tentative := l.first[sub.ID], log.FindTentative(sub.ID)

@@ -169,15 +169,6 @@ func (e *end) touchesThief() bool {
 	return e.process.machine.stolen() || e.peer.process.machine.stolen()
 }
 
-// mayRefuse reports whether the thief could be why a message is refused. Between honest
-// replicas that takes a notice for a write of his, which may have a twin.
-func (e *end) mayRefuse(m wire.Message) bool {
-	commits, _ := m.(wire.Commits)
-	return e.touchesThief() || slices.ContainsFunc(commits.Entries, func(entry bayou.Entry) bool {
-		return entry.Form == bayou.Notice && e.process.world.ledger.stolen[entry.Stream]
-	})
-}
-
 // lulled reports whether a laptop has no server, and the thief for its way to the primary.
 // Until it has a write waiting, or meets anybody who knows better, he can tell it that
 // nothing has happened.

@@ -74,7 +74,7 @@ func (t *thief) changeStory() {
 	t.story = wire.Status{
 		Commit: bayou.CSN(t.about(head)), Horizon: bayou.CSN(t.about(head)), RebasedAt: bayou.CSN(t.about(head)),
 		Hops: pick[uint8](w.chance, 0, 1, 2, 3, 11, partner.NoRoute, partner.NoRoute), Primary: pick(w.chance, "", "voter-1", t.name),
-		Follow: w.oneIn(2), Ready: w.oneIn(2), Full: w.oneIn(8), Trimmed: w.oneIn(2), Whole: w.oneIn(2),
+		Follow: w.oneIn(2), Ready: w.oneIn(2), Full: w.oneIn(8),
 		Hauling: w.oneIn(4), HaulNearby: w.oneIn(4),
 	}
 	w.after(pick(w.chance, w.spell(), w.spell(), time.Hour), t.changeStory)
@@ -238,23 +238,22 @@ func (t *thief) alter(b bayou.Block) bayou.Block {
 	at := w.IntN(len(b.Entries))
 	switch e, other := &b.Entries[at], pick(w.chance, b.Entries...); w.IntN(8) {
 	case 0:
-		e.Verdict = other.Verdict
+		e.Result = other.Result
 	case 1:
-		e.Body = pick(w.chance, w.requests.made...).Body
+		e.ID += "x"
 	case 2:
-		e.Seq, e.Print = e.Seq+w.Uint64N(2), e.Print/2
+		e.Seq += w.Uint64N(2)
 	case 3:
-		*e = bayou.Entry{Name: pick(w.chance, e.Name, other.Name), Form: bayou.Notice, Verdict: e.Verdict}
+		b.Seal.EndsSegment = !b.Seal.EndsSegment
 	case 4:
 		b.Entries = b.Entries[:at+1]
 	case 5:
 		b.First, b.Entries = b.First+bayou.CSN(at), b.Entries[at:]
 	case 6:
 		b.Digest[0]++
-	case 7: // trimmed before its time
-		for i := range b.Entries {
-			real := w.ledger.at(b.First + bayou.CSN(i))
-			b.Entries[i] = bayou.Entry{Name: real.Name, Form: bayou.Trimmed, ID: real.ID, Body: real.trimmedBody, Verdict: real.trimmedVerdict}
+	case 7: // with false bodies, which no seal covers
+		for range b.Entries {
+			b.Requests = append(b.Requests, bayou.Request{Body: pick(w.chance, w.requests.made...).Body})
 		}
 	}
 	return b
@@ -266,7 +265,7 @@ func (t *thief) pushBlock(e *end) wire.Message {
 	if from == nil || from.head == 0 {
 		return nil
 	}
-	return wire.Commits{Block: t.alter(must(from.history.Read(min(e.peer.process.head+1, from.head), true)))}
+	return wire.Commits{Block: t.alter(must(from.history.Read(min(e.peer.process.head+1, from.head))))}
 }
 
 // commit plays the primary. Nothing is wrong with his block but the signature.
@@ -275,18 +274,15 @@ func (t *thief) commit(*end) wire.Message {
 	if p.head == 0 {
 		return nil
 	}
-	draft, last := p.log().NewDraft(new(rules)), must(p.history.Read(p.head, true)).Seal
-	for b := range draft.Execute(p.log().Take(draft, segmentBytes)) {
-		b.Seal = bayou.Seal{Sealer: pick(t.world.chance, last.Sealer, t.key), Details: last.Extend(b, new(rules))}
-		b.Seal.Signature = newNotary(t.machine).Sign(b.Seal.Statement(b.Last(), b.Digest))
+	noHash := func(bayou.CSN) (bayou.BodyHash, error) { return bayou.BodyHash{}, nil }
+	draft, last := bayou.NewDraft(p.log(), new(booking.Rules), noHash), must(p.history.Read(p.head)).Seal
+	for b := range draft.Take().Execute() {
+		b.Seal.Sealer, b.Requests = pick(t.world.chance, last.Sealer, t.key), nil
+		b.Seal.Signature = newNotary(t.machine).Sign(b.Statement())
 		return wire.Commits{Block: b}
 	}
 	return nil
 }
-
-type rules struct{ booking.Trimmer }
-
-func (*rules) Fingerprint(body string) uint32 { return booking.Fingerprint(body) }
 
 func writesIn(m wire.Message) []*bayou.Write {
 	if parked, ok := m.(wire.Parked); ok {
