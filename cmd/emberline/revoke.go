@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/booking"
 	"emberline/internal/phrase"
+	"emberline/internal/state"
 )
 
 type revokeCmd struct {
@@ -112,7 +112,7 @@ func chooseKey(keys []client.Key, wanted string) (client.Key, error) {
 			named = append(named, k)
 		}
 	}
-	switch _, isKey := booking.ParseKeyID(wanted); {
+	switch _, isKey := state.ParseKeyID(wanted); {
 	case len(named) == 1:
 		return named[0], nil
 	case len(named) > 1:
@@ -145,7 +145,7 @@ type revokeTokenCmd struct {
 }
 
 func (c *revokeTokenCmd) Run(ctx context.Context, h home) error {
-	if _, isID := booking.ParseKeyID(c.Target); !isID {
+	if _, isID := state.ParseKeyID(c.Target); !isID {
 		id, err := loadIdentity(c.Identity)
 		if err != nil {
 			return err

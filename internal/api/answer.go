@@ -4,6 +4,7 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 func stateOf(tentative bool) client.State {
@@ -13,11 +14,11 @@ func stateOf(tentative bool) client.State {
 	return client.Committed
 }
 
-var denials = map[booking.Cause]client.Denial{
-	booking.CauseNoRights:       client.DeniedRights,
-	booking.CauseNotOwner:       client.DeniedOwner,
-	booking.CauseTokenRevoked:   client.DeniedToken,
-	booking.CauseReplicaRevoked: client.DeniedReplica,
+var denials = map[state.Cause]client.Denial{
+	state.CauseNoRights:       client.DeniedRights,
+	state.CauseNotOwner:       client.DeniedOwner,
+	state.CauseTokenRevoked:   client.DeniedToken,
+	state.CauseReplicaRevoked: client.DeniedReplica,
 }
 
 func resultOf(r *replica.Result) client.Result {
@@ -30,6 +31,7 @@ func resultOf(r *replica.Result) client.Result {
 		Commit:  uint64(r.Commit),
 		Outcome: client.Outcome(r.Outcome.String()),
 		Slots:   slotsOf(r.Slots),
+		Cause:   client.Cause(r.Cause.String()),
 		Reason:  r.Reason,
 		Denied:  denials[r.Cause],
 	}
@@ -39,7 +41,7 @@ func resultOf(r *replica.Result) client.Result {
 	return result
 }
 
-func slotsOf(slots []booking.Slot) []client.Slot {
+func slotsOf(slots []state.Slot) []client.Slot {
 	out := make([]client.Slot, len(slots))
 	for i, s := range slots {
 		out[i] = client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time(), Choice: s.Choice}
@@ -47,23 +49,23 @@ func slotsOf(slots []booking.Slot) []client.Slot {
 	return out
 }
 
-func holdsOf(state booking.View, holds []booking.Hold) []client.Hold {
+func holdsOf(view state.Reader, holds []state.Hold) []client.Hold {
 	out := make([]client.Hold, len(holds))
 	for i, h := range holds {
-		made, _ := state.Lookup(h.Booking)
+		made, _ := view.Lookup(h.Booking)
 		out[i] = client.Hold{ID: h.Booking, Start: h.Start.Time(), End: h.End.Time(), State: stateOf(h.Tentative), Made: made.Commit}
 	}
 	return out
 }
 
-func resourceOf(r booking.Resource) client.Resource {
+func resourceOf(r state.Resource) client.Resource {
 	lat, lon := r.At.Degrees()
 	return client.Resource{ID: r.ID, Kind: r.Kind, Lat: lat, Lon: lon, Tags: r.Tags, InService: r.InService}
 }
 
 // listingOf adds to a resource whether the last write to it was tentative.
-func listingOf(state booking.View, r booking.Resource) client.Listing {
-	_, tentative, _ := state.Resource(r.ID)
+func listingOf(view state.Reader, r state.Resource) client.Listing {
+	_, tentative, _ := view.Resource(r.ID)
 	return client.Listing{Resource: resourceOf(r), State: stateOf(tentative)}
 }
 
@@ -74,9 +76,9 @@ func writeOf(id string, r *booking.Request) *client.Write {
 	case booking.Book:
 		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note}
 	case booking.Amend:
-		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs)}
+		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion}
 	case booking.Cancel:
-		w.Cancel = &client.Cancel{Booking: r.Booking}
+		w.Cancel = &client.Cancel{Booking: r.Booking, IfVersion: r.IfVersion}
 	case booking.Put:
 		w.PutResource = new(resourceOf(r.Resource))
 	case booking.Revoke:

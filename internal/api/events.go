@@ -14,9 +14,9 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 const (
@@ -50,7 +50,7 @@ func (s *Server) getEvents(c *call) (any, error) {
 	if err != nil {
 		return nil, invalid(lastEventParam.name, quote(last)+" is not an event id", lastEventParam.doc)
 	}
-	if err := s.read(c, func(booking.View) {}); err != nil {
+	if err := s.read(c, func(state.Reader) {}); err != nil {
 		return nil, err
 	}
 	// An id can't say which tentative results its holder has seen, least of all at another

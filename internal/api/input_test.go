@@ -15,6 +15,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 const (
@@ -153,7 +154,7 @@ func FuzzBody(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		check := func(w *client.Write) *client.Problem {
-			request, p := requestOf(w, booking.Author{})
+			request, p := requestOf(w, state.Author{})
 			if p != nil {
 				return p
 			}
@@ -165,7 +166,7 @@ func FuzzBody(f *testing.F) {
 			if err := newBody(bytes.NewReader(must(json.Marshal(writeOf(w.ID, &stored))))).only(&logged); err != nil {
 				t.Fatal(err)
 			}
-			if again, p := requestOf(&logged, booking.Author{}); p != nil || again.Encode() != request.Encode() {
+			if again, p := requestOf(&logged, state.Author{}); p != nil || again.Encode() != request.Encode() {
 				t.Fatalf("%+v came back as %+v, %v", request, again, p)
 			}
 			return nil

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 // A change is an amend or a cancel.
@@ -34,9 +35,9 @@ func (s *Server) isAnothers(c *call, id string) bool {
 	now, cancel := context.WithTimeout(c.r.Context(), 0)
 	defer cancel()
 	made, err := s.Node.Result(now, new(replica.Session), replica.Tentative, id)
-	if err != nil || made.Outcome != booking.Booked || made.Request.By.Name == c.caller.Name {
+	if err != nil || made.Outcome != state.Booked || made.By == c.caller.Name {
 		return false
 	}
 	// While it is tentative, the caller's own write under that id may be on its way.
-	return made.Commit != 0 || s.Node.Read(now, &c.session, replica.Tentative, func(booking.View) {}) == nil
+	return made.Commit != 0 || s.Node.Read(now, &c.session, replica.Tentative, func(state.Reader) {}) == nil
 }

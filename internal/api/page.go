@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"emberline/client"
-	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/web"
 )
 
@@ -33,11 +33,11 @@ func (s *Server) getTimeline(c *call) (any, error) {
 	}
 	window := c.query.window(fromParam, toParam)
 	var timeline client.Timeline
-	err := s.read(c, func(state booking.View) {
+	err := s.read(c, func(view state.Reader) {
 		for _, id := range ids {
-			if r, _, found := state.Resource(id); found {
-				holds, more := cut(state.Holds(id, window, timelineHoldsMax+1), timelineHoldsMax)
-				timeline.Rows = append(timeline.Rows, client.TimelineRow{Resource: listingOf(state, r), Bookings: holdsOf(state, holds), More: more})
+			if r, _, found := view.Resource(id); found {
+				holds, more := cut(view.Holds(id, window, timelineHoldsMax+1), timelineHoldsMax)
+				timeline.Rows = append(timeline.Rows, client.TimelineRow{Resource: listingOf(view, r), Bookings: holdsOf(view, holds), More: more})
 			}
 		}
 	})

@@ -11,8 +11,8 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"emberline/client"
-	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 // Larger timeouts and limits are lowered to these ceilings.
@@ -161,15 +161,15 @@ func (q *query) number(p param) float64 {
 }
 
 // window reads two times. One that is absent leaves its end of the window open.
-func (q *query) window(start, end param) booking.Window {
-	w := booking.Window{Start: q.minute(start, 0), End: q.minute(end, math.MaxUint32)}
+func (q *query) window(start, end param) state.Window {
+	w := state.Window{Start: q.minute(start, 0), End: q.minute(end, math.MaxUint32)}
 	if w.End <= w.Start {
 		q.fail(invalid(end.name, "is not after "+start.name, "give a window that ends after it starts"))
 	}
 	return w
 }
 
-func (q *query) minute(p param, absent booking.Minute) booking.Minute {
+func (q *query) minute(p param, absent state.Minute) state.Minute {
 	given := q.text(p)
 	if given == "" {
 		return absent

@@ -6,13 +6,13 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 // read runs f on the view that the call asked for, once that view satisfies its session.
 // It holds the node's lock meanwhile. A call with a bad parameter reads nothing.
-func (s *Server) read(c *call, f func(booking.View)) error {
+func (s *Server) read(c *call, f func(state.Reader)) error {
 	if c.query.err != nil {
 		return c.query.err
 	}
@@ -23,37 +23,40 @@ func (s *Server) read(c *call, f func(booking.View)) error {
 
 func (s *Server) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
-	var b booking.Booking
+	var b state.Booking
 	var found bool
-	if err := s.read(c, func(state booking.View) { b, found = state.Booking(id) }); err != nil {
+	if err := s.read(c, func(view state.Reader) { b, found = view.Booking(id) }); err != nil {
 		return nil, err
 	}
 	if !found {
 		return nil, notFound("booking", id)
 	}
-	answer := &client.Booking{ID: id, Status: client.Active, State: stateOf(b.Tentative), Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
+	answer := &client.Booking{ID: id, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
 	if b.Cancelled {
 		answer.Status = client.Cancelled
 	}
 
-	// The words stay with the write that made the booking: no rule reads them.
+	// The words stay with the result that made the booking: no rule reads them.
 	ctx, cancel := c.patience()
 	defer cancel()
 	made, err := s.Node.Result(ctx, &c.session, c.query.view, id)
 	if errors.Is(err, replica.ErrUnknown) {
 		return nil, notFound("booking", id)
 	}
-	if r := made.Request; r != nil {
-		answer.Crew, answer.Incident, answer.Note, answer.By = r.Crew, r.Incident, r.Note, r.By.Name
+	answer.By = made.By
+	for i := range made.Effects {
+		if e := &made.Effects[i]; e.Kind == state.MakeBooking {
+			answer.Crew, answer.Incident, answer.Note = e.Crew, e.Incident, e.Note
+		}
 	}
 	return answer, err
 }
 
 func (s *Server) getResource(c *call) (any, error) {
 	id := c.r.PathValue("id")
-	var r booking.Resource
+	var r state.Resource
 	var tentative, found bool
-	if err := s.read(c, func(state booking.View) { r, tentative, found = state.Resource(id) }); err != nil {
+	if err := s.read(c, func(view state.Reader) { r, tentative, found = view.Resource(id) }); err != nil {
 		return nil, err
 	}
 	if !found {
@@ -70,11 +73,11 @@ func cut[T any](items []T, limit int) (page []T, more bool) {
 func (s *Server) listResources(c *call) (any, error) {
 	after, limit := c.query.text(afterParam), c.query.limit()
 	var page client.FleetPage
-	err := s.read(c, func(state booking.View) {
-		resources, more := cut(state.Resources(after, limit+1), limit)
+	err := s.read(c, func(view state.Reader) {
+		resources, more := cut(view.Resources(after, limit+1), limit)
 		page.Resources = make([]client.Listing, len(resources))
 		for i, r := range resources {
-			page.Resources[i] = listingOf(state, r)
+			page.Resources[i] = listingOf(view, r)
 		}
 		if more {
 			page.Next = resources[limit-1].ID
@@ -87,15 +90,15 @@ func (s *Server) listHolds(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	window, limit := c.query.window(fromParam, toParam), c.query.limit()
 	// Holds never overlap, so the next page starts where the last hold ended.
-	window.Start = max(window.Start, booking.Minute(c.query.count(afterNumberParam, 32)))
+	window.Start = max(window.Start, state.Minute(c.query.count(afterNumberParam, 32)))
 	var page client.HoldsPage
 	var found bool
-	err := s.read(c, func(state booking.View) {
-		if _, _, found = state.Resource(id); !found || window.Start >= window.End {
+	err := s.read(c, func(view state.Reader) {
+		if _, _, found = view.Resource(id); !found || window.Start >= window.End {
 			return
 		}
-		holds, more := cut(state.Holds(id, window, limit+1), limit)
-		page.Bookings = holdsOf(state, holds)
+		holds, more := cut(view.Holds(id, window, limit+1), limit)
+		page.Bookings = holdsOf(view, holds)
 		if more {
 			page.Next = strconv.FormatUint(uint64(holds[limit-1].End), 10)
 		}
@@ -117,11 +120,11 @@ func (s *Server) listFree(c *call) (any, error) {
 	skip, limit := int(q.count(afterNumberParam, 30)), q.limit()
 
 	var page client.NearbyPage
-	err := s.read(c, func(state booking.View) {
-		free, more := cut(state.Free(kind, at, metres, window, skip, limit+1), limit)
+	err := s.read(c, func(view state.Reader) {
+		free, more := cut(view.Free(kind, at, metres, window, skip, limit+1), limit)
 		page.Resources = make([]client.Nearby, len(free))
 		for i, f := range free {
-			page.Resources[i] = client.Nearby{Listing: listingOf(state, f.Resource), DistanceKM: kilometresOf(f.Metres)}
+			page.Resources[i] = client.Nearby{Listing: listingOf(view, f.Resource), DistanceKM: kilometresOf(f.Metres)}
 		}
 		if more {
 			page.Next = strconv.Itoa(skip + limit)
@@ -146,11 +149,7 @@ func (s *Server) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	}
 	page := &client.LogPage{Entries: make([]client.Entry, len(records))}
 	for i := range records {
-		r := &records[i]
-		page.Entries[i] = client.Entry{Commit: uint64(r.Commit), Result: resultOf(&r.Result)}
-		if bodies {
-			page.Entries[i].Write, page.Entries[i].By = writeOf(r.ID, r.Request), authorAsSent(r.Request.By)
-		}
+		page.Entries[i] = entryOf(&records[i], bodies)
 	}
 	if last := after + bayou.CSN(len(records)); last < s.Node.Status().Commit {
 		page.Next = uint64(last)

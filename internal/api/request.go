@@ -8,13 +8,14 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 const timeRemedy = "give an RFC 3339 time in whole minutes, as in 2027-08-03T14:00:00Z"
 
 // requestOf checks a write and puts it in the terms of the booking rules. It refuses
 // what those terms can't express, and leaves the rest to Request.Validate.
-func requestOf(w *client.Write, by booking.Author) (booking.Request, *client.Problem) {
+func requestOf(w *client.Write, by state.Author) (booking.Request, *client.Problem) {
 	var r booking.Request
 	var p *client.Problem
 	operations := 0
@@ -25,16 +26,16 @@ func requestOf(w *client.Write, by booking.Author) (booking.Request, *client.Pro
 	}
 	if op := w.Amend; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Amend, Booking: op.Booking}
+		r = booking.Request{Op: booking.Amend, Booking: op.Booking, IfVersion: op.IfVersion}
 		r.Needs, p = needsOf("amend.needs", op.Needs)
 	}
 	if op := w.Cancel; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Cancel, Booking: op.Booking}
+		r = booking.Request{Op: booking.Cancel, Booking: op.Booking, IfVersion: op.IfVersion}
 	}
 	if op := w.PutResource; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Put, Resource: booking.Resource{ID: op.ID, Kind: op.Kind, Tags: op.Tags, InService: op.InService}}
+		r = booking.Request{Op: booking.Put, Resource: state.Resource{ID: op.ID, Kind: op.Kind, Tags: op.Tags, InService: op.InService}}
 		if r.Resource.At, p = pointOf(op.Lat, op.Lon); p != nil {
 			p = within("put_resource", p)
 		}
@@ -110,7 +111,7 @@ func fallbackOf(given *client.Fallback) (f booking.Fallback, p *client.Problem) 
 	return f, p
 }
 
-func minuteOf(field string, t time.Time) (booking.Minute, *client.Problem) {
+func minuteOf(field string, t time.Time) (state.Minute, *client.Problem) {
 	switch {
 	case t.IsZero():
 		return 0, invalid(field, "is missing", timeRemedy)
@@ -119,17 +120,17 @@ func minuteOf(field string, t time.Time) (booking.Minute, *client.Problem) {
 	case t.Unix()%60 != 0 || t.Nanosecond() != 0:
 		return 0, invalid(field, "is not a whole minute", timeRemedy)
 	}
-	return booking.MinuteOf(t), nil
+	return state.MinuteOf(t), nil
 }
 
-func pointOf(lat, lon float64) (booking.Point, *client.Problem) {
+func pointOf(lat, lon float64) (state.Point, *client.Problem) {
 	switch {
 	case math.IsNaN(lat) || math.Abs(lat) > 90:
-		return booking.Point{}, invalid("lat", "is missing or out of range", "give degrees from -90 to 90")
+		return state.Point{}, invalid("lat", "is missing or out of range", "give degrees from -90 to 90")
 	case math.IsNaN(lon) || math.Abs(lon) > 180:
-		return booking.Point{}, invalid("lon", "is missing or out of range", "give degrees from -180 to 180")
+		return state.Point{}, invalid("lon", "is missing or out of range", "give degrees from -180 to 180")
 	}
-	return booking.PointAt(lat, lon), nil
+	return state.PointAt(lat, lon), nil
 }
 
 func metresOf(km float64) (uint32, *client.Problem) {
@@ -137,17 +138,4 @@ func metresOf(km float64) (uint32, *client.Problem) {
 		return 0, invalid("within_km", "is missing or out of range", fmt.Sprintf("give a radius of up to %d km", booking.WithinMaxM/1000))
 	}
 	return uint32(math.Round(km * 1000)), nil
-}
-
-// RequestOf puts a write in the terms of the booking rules, as a replica does to accept it.
-func RequestOf(w *client.Write, by client.Author) (booking.Request, error) {
-	author, err := authorOf(by)
-	if err != nil {
-		return booking.Request{}, err
-	}
-	r, p := requestOf(w, author)
-	if p != nil {
-		return r, p
-	}
-	return r, nil // not p, which as an error would not be nil
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 )
 
@@ -31,11 +31,11 @@ func (s *Server) refuseRevoked(caller trust.Caller) error {
 }
 
 func (s *Server) listRevocations(c *call) (any, error) {
-	if err := s.read(c, func(booking.View) {}); err != nil {
+	if err := s.read(c, func(state.Reader) {}); err != nil {
 		return nil, err
 	}
 	var answer client.Revocations
-	add := func(list []booking.Revoked, state client.State) {
+	add := func(list []state.Revoked, state client.State) {
 		for _, r := range list {
 			answer.Revocations = append(answer.Revocations, client.Revocation{ID: r.ID, State: state, By: r.By, Revoke: revokeOf(r.Revocation, r.Note)})
 		}
@@ -58,8 +58,8 @@ func (s *Server) listKeys(*call) (any, error) {
 	return &answer, nil
 }
 
-func revocationOf(given *client.Revoke) (r booking.Revocation, p *client.Problem) {
-	r = booking.Revocation{Issued: given.Issued, Name: given.Name}
+func revocationOf(given *client.Revoke) (r state.Revocation, p *client.Problem) {
+	r = state.Revocation{Issued: given.Issued, Name: given.Name}
 	if r.Replica, p = keyIDOf("replica", given.Replica); p != nil {
 		return r, p
 	}
@@ -75,8 +75,8 @@ func revocationOf(given *client.Revoke) (r booking.Revocation, p *client.Problem
 	return r, nil
 }
 
-func keyIDOf(field, text string) (booking.KeyID, *client.Problem) {
-	id, ok := booking.ParseKeyID(text)
+func keyIDOf(field, text string) (state.KeyID, *client.Problem) {
+	id, ok := state.ParseKeyID(text)
 	if !ok {
 		return id, invalid(field, "is not a key's id", "give the 16 hexadecimal digits that /v1/keys or /v1/log shows")
 	}
@@ -84,7 +84,7 @@ func keyIDOf(field, text string) (booking.KeyID, *client.Problem) {
 }
 
 // revokeOf is the inverse of revocationOf.
-func revokeOf(r booking.Revocation, note string) client.Revoke {
+func revokeOf(r state.Revocation, note string) client.Revoke {
 	return client.Revoke{
 		Replica: r.Replica.String(), Issued: r.Issued, Token: r.Token.String(), Name: r.Name, IssuedBefore: secondOf(r.Before), Note: note,
 	}
@@ -97,7 +97,7 @@ func secondOf(unix uint32) time.Time {
 	return time.Unix(int64(unix), 0).UTC()
 }
 
-func authorAsSent(a booking.Author) *client.Author {
+func authorAsSent(a state.Author) *client.Author {
 	return &client.Author{
 		Name: a.Name, Rights: a.Rights.String(), Issued: secondOf(a.Issued),
 		Token: a.Token.ID.String(), TokenIssuer: a.Token.Issuer.String(), Replica: a.Via.ID.String(), ReplicaIssuer: a.Via.Issuer.String(),
@@ -105,19 +105,19 @@ func authorAsSent(a booking.Author) *client.Author {
 }
 
 // authorOf is the inverse of authorAsSent.
-func authorOf(given client.Author) (booking.Author, error) {
+func authorOf(given client.Author) (state.Author, error) {
 	rights, err := trust.ParseRights(given.Rights)
-	key := func(text string) booking.KeyID {
+	key := func(text string) state.KeyID {
 		id, p := keyIDOf("by", text)
 		if p != nil {
 			err = p
 		}
 		return id
 	}
-	a := booking.Author{
+	a := state.Author{
 		Name: given.Name, Rights: rights, Issued: uint32(max(given.Issued.Unix(), 0)),
-		Token: booking.Credential{ID: key(given.Token), Issuer: key(given.TokenIssuer)},
-		Via:   booking.Credential{ID: key(given.Replica), Issuer: key(given.ReplicaIssuer)},
+		Token: state.Credential{ID: key(given.Token), Issuer: key(given.TokenIssuer)},
+		Via:   state.Credential{ID: key(given.Replica), Issuer: key(given.ReplicaIssuer)},
 	}
 	return a, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 const (
@@ -47,23 +48,24 @@ func rangeOf(limits huma.Schema) rule {
 func writeRules() map[string]map[string]rule {
 	var (
 		target       = textOf(idPattern, 1, booking.IDMax)
+		optionalID   = textOf(idPattern, 0, booking.IDMax)
 		name         = textOf(namePattern, 1, booking.NameMax)
 		optionalName = textOf(namePattern, 0, booking.NameMax)
 		label        = textOf("", 0, booking.LabelMax)
-		key          = textOf(keyPattern, 0, 2*len(booking.KeyID{}))
+		key          = textOf(keyPattern, 0, 2*len(state.KeyID{}))
 		needs        = listOf(1, booking.NeedsMax)
 	)
 	minute := func(s *huma.Schema) { s.Pattern = minutePattern }
 	tags := func(s *huma.Schema) {
-		listOf(0, booking.TagsMax)(s)
+		listOf(0, state.TagsMax)(s)
 		textOf(namePattern, 1, booking.TagMax)(s.Items)
 	}
 	return map[string]map[string]rule{
 		"Batch":    {"writes": listOf(0, client.BatchMax)},
-		"Write":    {"id": textOf(idPattern, 0, booking.IDMax)},
+		"Write":    {"id": optionalID},
 		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
-		"Amend":    {"booking": target, "needs": needs},
-		"Cancel":   {"booking": target},
+		"Amend":    {"booking": target, "if_version": optionalID, "needs": needs},
+		"Cancel":   {"booking": target, "if_version": optionalID},
 		"Revoke":   {"replica": key, "token": key, "name": optionalName, "note": textOf("", 0, booking.NoteMax)},
 		"Need":     {"resource": optionalName, "start": minute, "end": minute, "else": listOf(0, booking.FallbacksMax)},
 		"Point":    {"lat": rangeOf(latitude), "lon": rangeOf(longitude)},

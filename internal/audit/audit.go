@@ -4,10 +4,10 @@
 // primary with a fault or other rules would go unnoticed. An audit runs this program's rules
 // over the log from its start and compares.
 //
-// That takes every write. A result alone doesn't say which resource was put or which booking
-// was amended or cancelled, so no state can be rebuilt across truncated writes. From the first
-// of those on, an audit checks only what needs no state, and its report says how far each
-// kind of check went.
+// That takes every write, and only voters keep them. /v1/results doesn't say which resource was put
+// or which booking was amended or cancelled, so no state can be rebuilt across truncated writes.
+// From the first of those on, an audit checks only what needs no state, and its report says
+// how far each kind of check went.
 package audit
 
 import (

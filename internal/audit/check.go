@@ -9,19 +9,27 @@ import (
 
 	"emberline/client"
 	"emberline/internal/api"
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // A checker takes the entries of a log in order.
 type checker struct {
-	commit  uint64
-	owners  map[string]uint64 // the commit that took each id
-	state   *booking.State    // nil once a write was missing
-	trimmer booking.Trimmer
+	commit uint64
+	owners map[string]owner // by id
+	tables *state.Tables    // nil once a write was missing
+	rules  booking.Rules
+}
+
+// An owner is the write that took an id.
+type owner struct {
+	commit uint64
+	hash   bayou.BodyHash // if it was executed
 }
 
 func newChecker() *checker {
-	return &checker{owners: map[string]uint64{}, state: booking.NewState()}
+	return &checker{owners: map[string]owner{}, tables: state.New()}
 }
 
 // next checks an entry as closely as it can, and counts it in the report.
@@ -31,9 +39,9 @@ func (c *checker) next(e client.Entry, report *Report) error {
 	}
 	switch {
 	case e.Write == nil:
-		c.state = nil
+		c.tables = nil
 		report.Truncated++
-	case c.state == nil:
+	case c.tables == nil:
 		if err := errors.Join(fit(e.Write, e.Result), entitled(e)); err != nil {
 			return err
 		}
@@ -52,14 +60,14 @@ func (c *checker) order(e client.Entry) error {
 	if c.commit++; e.Commit != c.commit || e.Result.Commit != c.commit {
 		return fmt.Errorf("is in the place of commit %d", c.commit)
 	}
-	owner, taken := c.owners[e.Result.ID]
+	first, taken := c.owners[e.Result.ID]
 	switch {
 	case taken && !isCopy(e.Result):
-		return fmt.Errorf("is %s, but commit %d had taken its id", e.Result.Outcome, owner)
+		return fmt.Errorf("is %s, but commit %d had taken its id", e.Result.Outcome, first.commit)
 	case !taken && isCopy(e.Result):
 		return fmt.Errorf("is a %s, but is the first with its id", e.Result.Outcome)
 	case !taken:
-		c.owners[e.Result.ID] = e.Commit
+		c.owners[e.Result.ID] = owner{commit: e.Commit}
 	}
 	return nil
 }
@@ -68,32 +76,36 @@ func isCopy(r client.Result) bool {
 	return r.Outcome == client.Duplicate || r.Outcome == client.Conflict
 }
 
-// execute does what the primary did: it runs the write, and then applies the trimmed result.
+// execute does what the primary did: it decides the write, and applies the result.
 func (c *checker) execute(e client.Entry) error {
-	request, err := requestOf(e)
+	request, err := api.RequestOf(e)
 	if err != nil {
 		return err
 	}
-	body := request.Encode()
-	row, _ := c.state.Execute(e.Write.ID, body)
-	c.state.Undo(0)
-	var verdict booking.Verdict
-	if err := verdict.Decode(row); err != nil {
+	name, err := api.NameOf(e.Position)
+	if err != nil {
+		return err
+	}
+	w := &bayou.Write{Name: name, ID: e.Result.ID, Body: request.Encode()}
+	var row string
+	if first, hash := c.owners[w.ID], c.rules.Hash(w.Body); first.commit == e.Commit {
+		c.owners[w.ID] = owner{e.Commit, hash}
+		row, _ = c.rules.Decide(c.tables, w)
+	} else {
+		row = c.rules.Repeat(w, hash == first.hash)
+	}
+	var result state.Result
+	if err := result.Decode(row); err != nil {
 		return err
 	}
 	var slots []client.Slot
-	for _, s := range verdict.Slots(&request) {
+	for _, s := range result.Slots() {
 		slots = append(slots, client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time(), Choice: s.Choice})
 	}
-	if verdict.Outcome.String() != string(e.Result.Outcome) || !slices.EqualFunc(slots, e.Result.Slots, sameSlot) {
-		return fmt.Errorf("is recorded as %s %v, but the rules give %s %v", e.Result.Outcome, e.Result.Slots, verdict.Outcome, slots)
+	if r := e.Result; result.Outcome.String() != string(r.Outcome) || result.Cause.String() != string(r.Cause) || !slices.EqualFunc(slots, r.Slots, sameSlot) {
+		return fmt.Errorf("is recorded as %s %q %v, but the rules give %s %q %v", r.Outcome, r.Cause, r.Slots, result.Outcome, result.Cause, slots)
 	}
-	trimmedBody, trimmedRow, err := c.trimmer.Trim(body, row)
-	if err != nil {
-		return err
-	}
-	c.state.Apply(e.Commit, e.Write.ID, trimmedBody, trimmedRow, booking.Fingerprint(body))
-	return nil
+	return c.tables.Apply(e.Commit, uint64(name.Stream), name.Seq, w.ID, row)
 }
 
 func sameSlot(a, b client.Slot) bool {
@@ -120,26 +132,19 @@ func fit(w *client.Write, r client.Result) error {
 }
 
 // entitled checks that a write which took effect had the rights that its operation takes,
-// and that nothing but a revocation stopped a dispatcher's cancel.
+// and that nothing but a revocation or its own if_version stopped a dispatcher's cancel.
 func entitled(e client.Entry) error {
-	request, err := requestOf(e)
+	request, err := api.RequestOf(e)
 	switch r := e.Result; {
 	case err != nil:
 		return err
 	case r.Outcome == client.Applied && request.By.Rights < request.Op.Needs():
 		return fmt.Errorf("is applied, but was made with the rights of a %s", request.By.Rights)
-	case r.Outcome == client.Rejected && request.Op == booking.Cancel && request.By.Rights >= booking.Dispatcher &&
-		r.Denied != client.DeniedToken && r.Denied != client.DeniedReplica:
+	case r.Outcome == client.Rejected && request.Op == booking.Cancel && request.By.Rights >= state.Dispatcher &&
+		r.Denied != client.DeniedToken && r.Denied != client.DeniedReplica && (r.Cause != client.Changed || request.IfVersion == ""):
 		return fmt.Errorf("is rejected, but a %s may cancel anything", request.By.Rights)
 	}
 	return nil
-}
-
-func requestOf(e client.Entry) (booking.Request, error) {
-	if e.By == nil {
-		return booking.Request{}, errors.New("has no author")
-	}
-	return api.RequestOf(e.Write, *e.By)
 }
 
 // offers reports whether a slot is the choice of the need that it claims to be.

@@ -16,7 +16,7 @@ func clash() []client.Entry {
 	add := func(w client.Write, outcome client.Outcome, slots ...client.Slot) {
 		commit := uint64(len(log) + 1)
 		log = append(log, client.Entry{
-			Commit: commit, Write: &w, By: &client.Author{Name: "desk", Rights: "dispatcher"},
+			Commit: commit, Position: client.Position{Stream: "1", Seq: commit}, Write: &w, By: &client.Author{Name: "desk", Rights: "dispatcher"},
 			Result: client.Result{ID: w.ID, Commit: commit, Outcome: outcome, Slots: slots},
 		})
 	}
@@ -24,6 +24,7 @@ func clash() []client.Entry {
 	add(client.Write{ID: "p:2", PutResource: &client.Resource{ID: "T-2", Kind: "tender", InService: true}}, client.Applied)
 	add(client.Write{ID: "a:1", Book: book}, client.Booked, client.Slot{Resource: "T-1", Start: start, End: end})
 	add(client.Write{ID: "b:1", Book: book}, client.Booked, client.Slot{Resource: "T-2", Start: start, End: end, Choice: 1})
+	log[3].Result.Cause = "held"
 	add(client.Write{ID: "b:1", Book: book}, client.Duplicate)
 	add(client.Write{ID: "a:2", Cancel: &client.Cancel{Booking: "a:1"}}, client.Applied)
 	return log
@@ -39,6 +40,8 @@ func TestWhatEachKindOfCheckCatches(t *testing.T) {
 		{"a double booking", func(log []client.Entry) { log[3].Result.Slots = log[2].Result.Slots }, true, false},
 		{"a slot not asked for", func(log []client.Entry) { log[3].Result.Slots[0].Resource = "T-9" }, true, true},
 		{"a copy with an effect", func(log []client.Entry) { log[4].Result.Outcome = client.Rejected }, true, true},
+		{"another's write taken for a copy", func(log []client.Entry) { log[4].By.Name = "h7" }, true, false},
+		{"a wrong cause", func(log []client.Entry) { log[3].Result.Cause = "out_of_service" }, true, false},
 		{"a put by a crew", func(log []client.Entry) { log[1].By.Rights = "crew" }, true, true},
 		{"a cancel rejected for no reason", func(log []client.Entry) { log[5].Result.Outcome = client.Rejected }, true, true},
 		{"a gap", func(log []client.Entry) { log[4].Commit++ }, true, true},

@@ -11,6 +11,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 const (
@@ -63,8 +64,8 @@ func (f *fleet) refuse(line int, err error) {
 
 // add holds a row to the rules that a replica will, so that none is refused part-way.
 func (f *fleet) add(line int, r client.Resource) {
-	request := booking.Request{Op: booking.Put, Resource: booking.Resource{
-		ID: r.ID, Kind: r.Kind, At: booking.PointAt(r.Lat, r.Lon), Tags: r.Tags,
+	request := booking.Request{Op: booking.Put, Resource: state.Resource{
+		ID: r.ID, Kind: r.Kind, At: state.PointAt(r.Lat, r.Lon), Tags: r.Tags,
 	}}
 	if fault, ok := errors.AsType[*booking.FieldError](request.Validate()); ok {
 		fault.Field = strings.TrimPrefix(fault.Field, booking.Put.String()+".")

@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -36,7 +36,7 @@ type Conn struct {
 	Name       string
 	Role       wire.Role
 	Site       string // empty unless it is a deputy
-	Credential booking.Credential
+	Credential state.Credential
 
 	socket   *socket
 	tls      *tls.Conn

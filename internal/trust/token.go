@@ -12,7 +12,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 const (
@@ -28,13 +28,13 @@ const (
 var seedEncoding = base64.RawURLEncoding.Strict()
 
 // Rights says what a caller may do. The booking rules judge most of that.
-type Rights = booking.Rights
+type Rights = state.Rights
 
 // The levels of rights, in rising order.
 const (
-	Crew       = booking.Crew
-	Dispatcher = booking.Dispatcher
-	Admin      = booking.Admin
+	Crew       = state.Crew
+	Dispatcher = state.Dispatcher
+	Admin      = state.Admin
 )
 
 // ParseRights is the inverse of Rights.String.
@@ -51,7 +51,7 @@ func ParseRights(word string) (Rights, error) {
 type Caller struct {
 	Name   string
 	Rights Rights
-	Token  booking.Credential
+	Token  state.Credential
 	Issued uint32 // in seconds since 1970, by the issuer's clock
 }
 

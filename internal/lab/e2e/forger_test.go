@@ -7,6 +7,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/origin"
 	"emberline/internal/peer"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -17,7 +18,7 @@ type forger struct {
 	id     *trust.Identity
 	keys   origin.Notary
 	token  string
-	author booking.Author
+	author state.Author
 
 	nonce  uint64
 	signer *origin.Signer
@@ -37,7 +38,7 @@ func (f *forger) begin(nonce uint64) {
 	f.nonce, f.signer, f.seq = nonce, origin.NewSigner(f.keys, nonce, false), 0
 }
 
-func cancelBy(author booking.Author, target string) string {
+func cancelBy(author state.Author, target string) string {
 	return (&booking.Request{Op: booking.Cancel, Booking: target, By: author}).Encode()
 }
 

@@ -14,6 +14,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/origin"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -21,17 +22,17 @@ import (
 // a real write that an administrator made at another laptop.
 func (f *forger) forgeries(real *bayou.Write) map[string]*bayou.Write {
 	admin := booking.AuthorOf(real.Body)
-	inVictimsStream := func(author booking.Author) *bayou.Write {
+	inVictimsStream := func(author state.Author) *bayou.Write {
 		return &bayou.Write{Name: real.Name, Stamp: real.Stamp, ID: "forged:1", Body: cancelBy(author, "office:1"), Proof: real.Proof}
 	}
-	inOwnStream := func(author booking.Author, papers func() *bayou.Papers) *bayou.Write {
+	inOwnStream := func(author state.Author, papers func() *bayou.Papers) *bayou.Write {
 		f.begin(rand.Uint64())
 		return f.sign(f.draft("forged:1", 1, cancelBy(author, "office:1")), papers())
 	}
 	warrant, err := f.keys.Warrant(origin.Own{Stream: real.Stream, Nonce: f.nonce}, f.author, f.token)
 	f.must(err)
 	renamed, promoted, elsewhere := f.author, f.author, f.author
-	renamed.Name, promoted.Rights, elsewhere.Via = admin.Name, booking.Admin, admin.Via
+	renamed.Name, promoted.Rights, elsewhere.Via = admin.Name, state.Admin, admin.Via
 	return map[string]*bayou.Write{
 		"an altered write":                inVictimsStream(admin),
 		"the victim's papers":             f.sign(inVictimsStream(admin), real.Proof.Papers),
@@ -40,7 +41,7 @@ func (f *forger) forgeries(real *bayou.Write) map[string]*bayou.Write {
 		"another user's name":             inOwnStream(renamed, f.papers),
 		"higher rights":                   inOwnStream(promoted, f.papers),
 		"another replica's name":          inOwnStream(elsewhere, f.papers),
-		"no author":                       inOwnStream(booking.Author{}, f.papers),
+		"no author":                       inOwnStream(state.Author{}, f.papers),
 		"a borrowed warrant": inOwnStream(admin, func() *bayou.Papers {
 			return bayou.NewPapers(f.signer.Stream(), real.Proof.Papers.Text)
 		}),

@@ -18,6 +18,7 @@ import (
 	"emberline/internal/lab/cluster"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -74,14 +75,14 @@ func TestChangedProgramHasOnlyItsTokensRights(t *testing.T) {
 	l.must(err)
 	defer stolen.Close()
 
-	voter, _ := booking.ParseKeyID(l.keyOf("voter-1"))
+	voter, _ := state.ParseKeyID(l.keyOf("voter-1"))
 	for i, c := range []struct {
 		request booking.Request
 		want    client.Denial
 	}{
 		{booking.Request{Op: booking.Cancel, Booking: "e41:1"}, client.DeniedOwner},
-		{booking.Request{Op: booking.Put, Resource: booking.Resource{ID: "T-14", Kind: "scrap"}}, client.DeniedRights},
-		{booking.Request{Op: booking.Revoke, Revocation: booking.Revocation{Replica: voter}}, client.DeniedRights},
+		{booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "scrap"}}, client.DeniedRights},
+		{booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: voter}}, client.DeniedRights},
 	} {
 		c.request.By = id.Author(caller)
 		sub := replica.Submission{ID: fmt.Sprint("thief:", i), Body: c.request.Encode(), Token: token}

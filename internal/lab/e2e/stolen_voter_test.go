@@ -7,9 +7,9 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/origin"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -46,7 +46,7 @@ func TestStolenVotersKeyVouchesForNothingThroughALaptop(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
 	voter, thief := l.newFormerVoter(), l.newForger("thief")
 	asAdmin := func(id string) *bayou.Write {
-		body := cancelBy(booking.Author{Name: "ada", Rights: booking.Admin}, "nothing:1")
+		body := cancelBy(state.Author{Name: "ada", Rights: state.Admin}, "nothing:1")
 		return voter.vouch(bayou.Write{Name: bayou.Name{Stream: bayou.Stream(rand.Uint64()), Seq: 1}, Stamp: 1, ID: id, Body: body})
 	}
 	voter.revoke("admin:1", false)

@@ -18,14 +18,12 @@ func BenchmarkReturn(b *testing.B) {
 
 func benchmarkReturn(b *testing.B, w *workload) {
 	backlog := w.writes(w.away, 200_000, 1)
-	missed := w.entries(w.writes(w.others, 1_000_000, w.run), bayou.Trimmed)
-	notices := w.entries(backlog, bayou.Notice)
-	live := w.entries(w.writes(w.others, 100_000, 1), bayou.Full)
+	missed := w.entries(w.writes(w.others, 1_000_000, w.run))
+	live := w.entries(w.writes(w.others, 100_000, 1))
 	for _, size := range []int{1, 512, 2048, 4096} {
 		measure(b, fmt.Sprint("backlog/", size), len(backlog), asWrites(backlog, size))
 	}
-	measure(b, "missed/4096", len(missed), asCommits(missed, 4096))
-	measure(b, "notices/512", len(notices), asCommits(notices, 512))
+	measure(b, "missed", len(missed), asCommits(missed, bayou.BlockEntriesMax))
 	for _, size := range []int{32, 128, 512} {
 		measure(b, fmt.Sprint("live/", size), len(live), asCommits(live, size))
 	}
@@ -38,9 +36,18 @@ func asWrites(ws []*bayou.Write, size int) (messages []wire.Message) {
 	return messages
 }
 
-func asCommits(entries []bayou.Entry, size int) (messages []wire.Message) {
-	for batch := range slices.Chunk(entries, size) {
-		messages = append(messages, wire.Commits{Block: bayou.Block{First: bayou.CSN(1 + len(messages)*size), Entries: batch}})
+// asCommits makes blocks of a given number of entries, or of as many as fit.
+func asCommits(entries []bayou.Entry, most int) (messages []wire.Message) {
+	for first := 0; first < len(entries); {
+		var size bayou.Size
+		for _, e := range entries[first:min(first+most, len(entries))] {
+			if !size.Plus(e).FitsBlock() {
+				break
+			}
+			size = size.Plus(e)
+		}
+		messages = append(messages, wire.Commits{Block: bayou.Block{First: bayou.CSN(1 + first), Entries: entries[first:][:size.Entries]}})
+		first += size.Entries
 	}
 	return messages
 }

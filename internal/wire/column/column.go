@@ -1,6 +1,6 @@
 // Package column encodes writes and commits for links on which every byte counts.
 //
-// Each entry is taken apart into fields. A model, which both ends of a connection keep
+// Each write or entry is taken apart into fields. A model, which both ends of a connection keep
 // in step, turns each field into a small number: its rank in a dictionary, or its
 // distance from a prediction. Numbers of one sort gather in a column, and a library
 // entropy-codes each column, with a table that is kept for as long as it fits.
@@ -13,6 +13,9 @@
 // writes its argument when encoding, ignores it when decoding, and returns the value
 // either way. So the two ends can't learn differently, as long as a method decides and
 // remembers only by what such calls have returned.
+//
+// A body or a result that this release can't take apart, such as a later release's, travels
+// as opaque bytes among the others.
 //
 // A model costs a few megabytes. It is made for a connection's first such message.
 //
@@ -29,8 +32,11 @@ import (
 )
 
 const (
-	// messageBytesMax bounds the IDs, bodies and verdicts that one message expands to.
+	// messageBytesMax bounds the IDs and rows that one message expands to. A row is a body or a result.
 	messageBytesMax = 4 << 20
+	rowBytesMax     = bayou.BlockBytesMax
+	// parsedBytesMax bounds a row that is taken apart, and so each text in a dictionary.
+	parsedBytesMax = 4 << 10
 	// learnedBytesMax bounds the dictionaries of one model. When they are full they take
 	// nothing more, and the next message starts afresh.
 	learnedBytesMax = 16 << 20
@@ -39,8 +45,8 @@ const (
 // An Encoder encodes the messages of one direction of one connection. Its zero value is
 // ready for use.
 //
-// Its methods report false for a message that is too large or that breaks the booking
-// rules' format. That message must then travel in some other encoding.
+// Its methods report false for a message that is too large. That message must then travel
+// in some other encoding.
 type Encoder struct{ model *model }
 
 // AppendWrites appends the encoding of ws to b.
@@ -64,7 +70,7 @@ func (e *Encoder) AppendEntries(b []byte, entries []bayou.Entry) ([]byte, bool) 
 
 // A message is its count of entries and whether it starts a new model, then its sheet.
 func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) {
-	if count > bayou.RangeSize {
+	if count > bayou.BlockEntriesMax {
 		return nil, false
 	}
 	header := uint64(count) << 1
@@ -121,7 +127,7 @@ func (d *Decoder) Entries(message []byte) ([]bayou.Entry, error) {
 
 func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 	header, n := binary.Uvarint(message)
-	if n <= 0 || header>>1 > bayou.RangeSize {
+	if n <= 0 || header>>1 > bayou.BlockEntriesMax {
 		return errors.New("columns: bad count")
 	}
 	if header&1 != 0 {

@@ -11,6 +11,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 	"emberline/internal/wire/column"
 )
@@ -41,24 +42,16 @@ func (l *link) carry(t *testing.T, messages ...wire.Message) (size int) {
 	return size
 }
 
-// mixed returns n writes and then their commits in all forms, in messages of a given size.
+// mixed returns n writes and then their commits, in messages of a given size.
 func (w *workload) mixed(n, size int) []wire.Message {
 	ws := w.writes(w.away, n, 1)
-	var entries []bayou.Entry
-	for _, write := range ws {
-		e := w.decide(write)[w.rng.IntN(3)]
-		if e.Form == bayou.Trimmed && w.rng.IntN(2) == 0 {
-			e.Print = booking.Fingerprint(write.Body)
-		}
-		entries = append(entries, e)
-	}
-	return slices.Concat(asWrites(ws, size), asCommits(entries, size))
+	return slices.Concat(asWrites(ws, size), asCommits(w.entries(ws), size))
 }
 
 func TestTrafficArrivesUnchangedInMessagesOfAnySize(t *testing.T) {
 	for _, w := range []*workload{season(2000), agency(t)} {
 		var l link
-		for size := 1; size <= bayou.RangeSize; size *= 2 {
+		for size := 1; size <= bayou.BlockEntriesMax; size *= 2 {
 			l.carry(t, w.mixed(max(size, 500), size)...)
 		}
 	}
@@ -84,9 +77,9 @@ var oddIDs = []string{
 }
 
 func oddRequests(id string) []booking.Request {
-	far := booking.Point{Lat: math.MinInt32, Lon: math.MaxInt32}
+	far := state.Point{Lat: math.MinInt32, Lon: math.MaxInt32}
 	needs := []booking.Need{
-		{Window: booking.Window{Start: math.MaxUint32, End: 3}},
+		{Window: state.Window{Start: math.MaxUint32, End: 3}},
 		{Resource: "?", Else: []booking.Fallback{
 			{},
 			{Resource: "?", Kind: "k", WithinM: math.MaxUint32, Near: &far, Tags: []string{"", "t"}, Where: "w", Shift: math.MinInt32},
@@ -94,34 +87,105 @@ func oddRequests(id string) []booking.Request {
 	}
 	return []booking.Request{
 		{},
-		{Needs: needs, Note: " two  spaces ", By: booking.Author{Name: id}},
+		{Needs: needs, Note: " two  spaces ", By: state.Author{Name: id}},
 		{Needs: needs[1:], Note: strings.Repeat(" ", booking.NoteMax), Crew: id},
 		{Op: booking.Amend, Booking: id, Needs: needs},
-		{Op: booking.Revoke, Revocation: booking.Revocation{Replica: booking.KeyID{3}, Issued: true}, Note: "left on a truck"},
-		{Op: booking.Revoke, Revocation: booking.Revocation{Token: booking.KeyID{4}, Name: id, Before: 1 << 31}},
-		{Op: booking.Cancel, Booking: id, By: booking.Author{Name: "someone"}},
-		{Op: booking.Cancel, Booking: id, By: booking.Author{
-			Name: "someone", Rights: booking.Admin, Issued: 1 << 31,
-			Token: booking.Credential{ID: booking.KeyID{7: 1}, Issuer: booking.KeyID{2}}, Via: booking.Credential{ID: booking.KeyID{3}, Issuer: booking.KeyID{2}},
+		{Op: booking.Revoke, Revocation: state.Revocation{Replica: state.KeyID{3}, Issued: true}, Note: "left on a truck"},
+		{Op: booking.Revoke, Revocation: state.Revocation{Token: state.KeyID{4}, Name: id, Before: 1 << 31}},
+		{Op: booking.Cancel, Booking: id, By: state.Author{Name: "someone"}},
+		{Op: booking.Cancel, Booking: id, By: state.Author{
+			Name: "someone", Rights: state.Admin, Issued: 1 << 31,
+			Token: state.Credential{ID: state.KeyID{7: 1}, Issuer: state.KeyID{2}}, Via: state.Credential{ID: state.KeyID{3}, Issuer: state.KeyID{2}},
 		}},
-		{Op: booking.Put},
-		{Op: booking.Put, Resource: booking.Resource{ID: id}},
-		{Op: booking.Put, Resource: booking.Resource{ID: "?", Kind: id, At: far, Tags: []string{id}}},
+		{Op: booking.Amend, Booking: id, IfVersion: id, Site: id, After: []bayou.Name{{Stream: 1, Seq: math.MaxUint64}, {Stream: math.MaxUint64}}},
+		{Op: booking.Cancel, Booking: "a:1", IfVersion: id, Attributes: oddAttributes},
+		{Op: booking.Put, After: make([]bayou.Name, booking.AfterMax)},
+		{Op: booking.Put, Resource: state.Resource{ID: id}},
+		{Op: booking.Put, Resource: state.Resource{ID: "?", Kind: id, At: far, Tags: []string{id}}},
 	}
 }
 
-func TestOddWritesGoAsColumns(t *testing.T) {
+var oddAttributes = string(state.AppendAttribute(state.AppendAttribute(nil, 1, "of a later release"), 200, ""))
+
+func oddResults(id string) []state.Result {
+	slots := []state.Slot{
+		{Resource: id, Window: state.Window{End: state.MinuteMax}, Choice: state.ChoiceMax},
+		{Window: state.Window{Start: 7, End: 8}, Choice: 3},
+	}
+	fence := func(table state.Table, id string) state.Effect {
+		upTo := []state.Position{{Stream: 1, Seq: math.MaxUint64}, {Stream: math.MaxUint64}}
+		return state.Effect{Kind: state.AddFence, Fence: state.Fence{Target: state.Target{Table: table, ID: id}, UpTo: upTo}}
+	}
+	all := []state.Effect{
+		{Kind: state.MakeBooking, Slots: slots, Crew: id, Note: " two  spaces "},
+		{Kind: state.SetSlots, Booking: id, Slots: slots[1:]}, fence(state.BookingTable, id), fence(200, "another"),
+		{Kind: state.CancelBooking, Booking: id, IfOwn: true},
+		{Kind: state.PutResource, Resource: state.Resource{ID: id, Tags: []string{id}}}, fence(state.ResourceTable, id),
+		{Kind: state.AddRevocation, Revocation: state.Revocation{Token: state.KeyID{4}, Name: id}, Note: id},
+	}
+	results := []state.Result{
+		{},
+		{Outcome: state.Conflict, By: id},
+		{Outcome: state.Rejected, Cause: 200, Need: state.SlotsMax - 1, Attributes: oddAttributes},
+		{Effects: []state.Effect{{Kind: 99}}},
+		{Effects: []state.Effect{{Kind: state.MakeBooking, Slots: slots, Note: strings.Repeat("long ", 2000)}}},
+	}
+	for i := range all {
+		results = append(results, state.Result{By: "someone", Effects: all[i:]})
+	}
+	return results
+}
+
+// oddBodies adds to oddRequests what the model can't take apart.
+func oddBodies(id string) []string {
+	bodies := []string{"no request", (&booking.Request{Op: 99}).Encode(), (&booking.Request{Note: strings.Repeat("long ", 1000)}).Encode()}
+	for _, r := range oddRequests(id) {
+		bodies = append(bodies, r.Encode())
+	}
+	return bodies
+}
+
+func TestOddWritesAndResultsGoAsColumns(t *testing.T) {
 	var ws []*bayou.Write
+	var entries []bayou.Entry
+	name := func(n int) bayou.Name {
+		return bayou.Name{Stream: bayou.Stream(n % 3), Seq: uint64(n) * 0x9e3779b97f4a7c15}
+	}
 	for _, id := range oddIDs {
-		for _, r := range oddRequests(id) {
-			n := uint64(len(ws)) * 0x9e3779b97f4a7c15
-			ws = append(ws, &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(n % 3), Seq: n}, Stamp: bayou.Stamp(-n), ID: id, Body: r.Encode()})
+		for _, body := range oddBodies(id) {
+			ws = append(ws, &bayou.Write{Name: name(len(ws)), Stamp: bayou.Stamp(-name(len(ws)).Seq), ID: id, Body: body})
 		}
+		for _, r := range oddResults(id) {
+			entries = append(entries, bayou.Entry{Name: name(len(entries)), ID: id, Result: r.Encode()})
+		}
+		entries = append(entries, bayou.Entry{ID: id, Result: "no result"})
 	}
 	if _, ok := new(column.Encoder).AppendWrites(nil, ws); !ok {
-		t.Error("refused")
+		t.Error("the writes were refused")
 	}
-	new(link).carry(t, slices.Concat(asWrites(ws, len(ws)), asWrites(ws, 1))...)
+	if _, ok := new(column.Encoder).AppendEntries(nil, entries); !ok {
+		t.Error("the entries were refused")
+	}
+	new(link).carry(t, slices.Concat(asWrites(ws, len(ws)), asCommits(entries, len(entries)), asWrites(ws, 1), asCommits(entries, 1))...)
+}
+
+func TestWhatAReplicaAddsIsCheap(t *testing.T) {
+	ws := season(0)
+	plain := ws.writes(ws.away, 4000, 1)
+	size := func(site string, after ...bayou.Name) int {
+		accepted := make(wire.Writes, len(plain))
+		for i, w := range plain {
+			accepted[i] = &bayou.Write{Name: w.Name, Stamp: w.Stamp, ID: w.ID, Body: booking.Accepted(w.Body, site, after)}
+		}
+		return new(link).carry(t, accepted)
+	}
+	bare := size("")
+	if more := size("a camp with a long name") - bare; more > 40 {
+		t.Errorf("the site took %d bytes in all", more)
+	}
+	if more := size("", bayou.Name{Stream: math.MaxUint64, Seq: 123_456}) - bare; more > len(plain)/2 {
+		t.Errorf("a position in every amend and put took %d bytes in all", more)
+	}
 }
 
 func TestRetriesAreCheap(t *testing.T) {
@@ -134,7 +198,7 @@ func TestRetriesAreCheap(t *testing.T) {
 			if err := r.Decode(original.Body); err != nil {
 				t.Fatal(err)
 			}
-			r.By = booking.Author{Name: "elsewhere"}
+			r.By, r.Site = state.Author{Name: "elsewhere"}, "another camp"
 			name := bayou.Name{Seq: uint64(len(both) / 11)}
 			both = append(append(both, batch...), &bayou.Write{Name: name, Stamp: batch[9].Stamp, ID: original.ID, Body: r.Encode()})
 		}
@@ -172,22 +236,14 @@ func TestTargetsOfABusyClientArriveUnchanged(t *testing.T) {
 	new(link).carry(t, asWrites(ws, 2048)...)
 }
 
-func TestWhatColumnsRefuseGoesAsRows(t *testing.T) {
+func TestTooLargeAMessageGoesAsRows(t *testing.T) {
 	w := season(0)
-	long := (&booking.Request{Note: strings.Repeat("x", booking.NoteMax+1)}).Encode()
-	large := (&booking.Request{Note: strings.Repeat("x ", booking.NoteMax/2), Crew: strings.Repeat("x", 200)}).Encode()
-	var l link
-	for _, entries := range [][]bayou.Entry{
-		{{Body: "no request"}},
-		{{Body: long}},
-		{{Form: bayou.Notice, Verdict: "no verdict"}},
-		slices.Repeat([]bayou.Entry{{Body: large}}, bayou.RangeSize),
-	} {
-		if _, ok := new(column.Encoder).AppendEntries(nil, entries); ok {
-			t.Errorf("accepted %.80q", entries[0].Body)
-		}
-		l.carry(t, slices.Concat(w.mixed(50, 16), asCommits(entries, len(entries)), w.mixed(50, 16))...)
+	large := &bayou.Write{Body: (&booking.Request{Note: strings.Repeat("x ", booking.NoteMax/2), Crew: strings.Repeat("x", 200)}).Encode()}
+	ws := slices.Repeat([]*bayou.Write{large}, bayou.BlockEntriesMax)
+	if _, ok := new(column.Encoder).AppendWrites(nil, ws); ok {
+		t.Error("accepted")
 	}
+	new(link).carry(t, slices.Concat(w.mixed(50, 16), asWrites(ws, len(ws)), w.mixed(50, 16))...)
 }
 
 func TestFullDictionariesStartAfresh(t *testing.T) {
@@ -227,7 +283,7 @@ func TestHostileMessagesAreRefused(t *testing.T) {
 	repeated := func(n uint64) []byte { return append(binary.AppendUvarint(nil, n<<3|repeat), 0) }
 	for name, message := range map[string][]byte{
 		"no model yet":       {0, 0},
-		"too many entries":   append(binary.AppendUvarint(nil, (bayou.RangeSize+1)<<1|fresh), 0),
+		"too many entries":   append(binary.AppendUvarint(nil, (bayou.BlockEntriesMax+1)<<1|fresh), 0),
 		"unknown column":     binary.AppendUvarint([]byte{fresh}, 1<<63),
 		"unknown term":       {oneEntry | fresh, 1, 1 << 3, 9},
 		"spare symbols":      slices.Concat([]byte{fresh, 1}, repeated(1)),
@@ -281,23 +337,22 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-// FuzzRoundTrip sends two arbitrary writes, as such and as commits, several times over.
+// FuzzRoundTrip sends two arbitrary writes and a result several times over.
 func FuzzRoundTrip(f *testing.F) {
-	found := (&booking.Verdict{Picks: []booking.Pick{{Choice: 1, Resource: "T-1"}, {}}}).Encode()
 	for i, id := range oddIDs {
-		requests := oddRequests(id)
-		f.Add(id, requests[1].Encode(), oddIDs[i/2], requests[i%len(requests)].Encode(), found, uint64(i), uint8(i))
+		bodies, results := oddBodies(id), oddResults(id)
+		f.Add(id, bodies[4], oddIDs[i/2], bodies[i%len(bodies)], results[i%len(results)].Encode(), uint64(i), uint8(i))
 	}
-	f.Fuzz(func(t *testing.T, id1, body1, id2, body2, verdict string, n uint64, copies uint8) {
+	f.Fuzz(func(t *testing.T, id1, body1, id2, body2, result string, n uint64, copies uint8) {
+		if max(len(id1), len(id2)) > booking.IDMax || max(len(body1), len(body2), len(result)) > state.ResultMax {
+			t.Skip()
+		}
 		var ws []*bayou.Write
 		var entries []bayou.Entry
 		for i := range 1 + uint64(copies%32) {
 			name := bayou.Name{Stream: bayou.Stream(n >> i & 3), Seq: n * i}
 			ws = append(ws, &bayou.Write{Name: name, Stamp: bayou.Stamp(n << i), ID: id1, Body: body1}, &bayou.Write{ID: id2, Body: body2})
-			entries = append(entries,
-				bayou.Entry{Name: name, ID: id2, Body: body2, Verdict: verdict},
-				bayou.Entry{Name: name, Form: bayou.Trimmed, Print: uint32(n >> i), ID: id1, Body: body1, Verdict: verdict},
-				bayou.Entry{Form: bayou.Notice, Verdict: verdict})
+			entries = append(entries, bayou.Entry{Name: name, ID: id2, Result: result}, bayou.Entry{ID: id1, Result: result})
 		}
 		messages := slices.Concat(asWrites(ws, 32), asCommits(entries, 64))
 		new(link).carry(t, slices.Repeat(messages, 2)...)

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // An idForm is how an ID is coded.
@@ -25,14 +25,14 @@ type parsedID struct {
 	text   string
 	client string
 	number uint64 // the counter, or for idRecent how far back it is
-	uuid   booking.UUID
+	uuid   state.UUID
 }
 
 func parseID(text string) parsedID {
 	id := parsedID{text: text, form: idText}
-	if len(text) == booking.UUIDLength {
+	if len(text) == state.UUIDLength {
 		lower := strings.ToLower(text)
-		if uuid, ok := booking.ParseUUID(lower); ok {
+		if uuid, ok := state.ParseUUID(lower); ok {
 			if text == lower {
 				id.form, id.uuid = idUUID, uuid
 			} else if text == strings.ToUpper(lower) {
@@ -83,12 +83,12 @@ func (m *model) id(form idForm, id parsedID, from *sender) string {
 }
 
 // target codes the ID that an amend or a cancel refers to.
-func (m *model) target(form idForm, id parsedID, from *sender) string {
+func (m *model) target(form idForm, id parsedID, from *sender, cancels bool) string {
 	switch form {
 	case idCounted:
 		c := m.clients.code(m, colTargetClient, id.client, from.key.client, (*model).spell)
 		if c == from.key.client {
-			if counter, ok := c.memo.standing.code(m, id.number); ok {
+			if counter, ok := c.memo.standing.code(m, id.number, cancels); ok {
 				return m.counted(id, c, counter)
 			}
 		}
@@ -116,14 +116,12 @@ func (m *model) uncounted(form idForm, id parsedID) string {
 	case idCapitalUUID:
 		return strings.ToUpper(m.uuid(id.uuid).String())
 	}
-	text := m.text(id.text)
-	m.require(len(text) <= booking.IDMax, "too long an ID")
-	return text
+	return m.text(id.text, parsedBytesMax)
 }
 
 // uuid puts the version and the variant into a column. The other 122 bits are noise,
 // unless the version says that the first 48 are a time.
-func (m *model) uuid(u booking.UUID) booking.UUID {
+func (m *model) uuid(u state.UUID) state.UUID {
 	const timedVersion = 7
 	high, low := binary.BigEndian.Uint64(u[:8]), binary.BigEndian.Uint64(u[8:])
 	fixed := uint64(m.symbol(colUUID, u[6]>>4<<2|u[8]>>6))

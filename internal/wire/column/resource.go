@@ -6,16 +6,17 @@ import (
 	"strconv"
 
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 type (
 	resource     = term[string, resourceMemo]
 	resourceMemo struct {
 		circle *circle
-		seat   int           // in the circle
-		kind   *kind         // as last put, or else as last searched for in its stead
-		at     booking.Point // as last put; zero if it never was
-		tags   []string      // likewise
+		seat   int         // in the circle
+		kind   *kind       // as last put, or else as last searched for in its stead
+		at     state.Point // as last put; zero if it never was
+		tags   []string    // likewise
 	}
 
 	kind     = term[string, kindMemo]
@@ -31,7 +32,7 @@ const circleMax = 256
 // They are likely to do so again, and to be close together.
 type circle struct {
 	members []*term[string, resourceMemo]
-	at      booking.Point // the last place given for any of them
+	at      state.Point // the last place given for any of them
 }
 
 func circleOf(r *resource) *circle {
@@ -110,7 +111,7 @@ func (m *model) spellFallback(s fallbackShape) fallbackShape {
 		kind:       m.label(s.kind),
 		withinM:    uint32(m.number(colRare, uint64(s.withinM))),
 		shift:      int32(m.signed(colRare, int64(s.shift))),
-		tags:       uint8(m.count(colRare, int(s.tags), booking.TagsMax)),
+		tags:       uint8(m.count(colRare, int(s.tags), state.TagsMax)),
 		named:      m.flag(colRare, s.named),
 		placed:     m.flag(colRare, s.placed),
 		restricted: m.flag(colRare, s.restricted),
@@ -129,7 +130,7 @@ func (m *model) fallback(f *booking.Fallback, wanted *resource) {
 	if m.decoding {
 		*f = booking.Fallback{Kind: shape.kind, WithinM: shape.withinM, Shift: shape.shift, Tags: resize(f.Tags, int(shape.tags))}
 		if shape.placed {
-			f.Near = new(booking.Point)
+			f.Near = new(state.Point)
 		}
 	}
 	if shape.named {
@@ -148,7 +149,7 @@ func (m *model) kind(v string) *kind { return m.kinds.code(m, colRare, v, nil, (
 
 func (m *model) tags(r *resource, tags []string) {
 	for i, tag := range tags {
-		tags[i] = m.kindOf(r).tags.code(m, colTag, tag, nil, (*model).label).key
+		tags[i] = m.repeat(m.kindOf(r).tags.code(m, colTag, tag, nil, (*model).label).key)
 	}
 }
 
@@ -158,7 +159,7 @@ const (
 	putAltered   // its kind and tags follow
 )
 
-func (m *model) put(p *booking.Resource) {
+func (m *model) put(p *state.Resource) {
 	r := m.resource(colResource, p.ID, nil)
 	var flags byte
 	if p.InService {
@@ -170,13 +171,13 @@ func (m *model) put(p *booking.Resource) {
 	if flags = m.symbol(colPut, flags); flags&putAltered != 0 || r.memo.kind == nil {
 		const stringBytes = 16
 		r.memo.kind = m.kind(p.Kind)
-		p.Tags = resize(p.Tags, m.count(colRare, len(p.Tags), booking.TagsMax))
+		p.Tags = resize(p.Tags, m.count(colRare, len(p.Tags), state.TagsMax))
 		m.tags(r, p.Tags)
 		r.memo.tags = slices.Clone(p.Tags)
 		m.learned += stringBytes * len(p.Tags)
 	}
 	r.memo.at = m.place(r, p.At)
-	*p = booking.Resource{
+	*p = state.Resource{
 		ID: r.key, Kind: r.memo.kind.key, At: r.memo.at,
 		Tags: append(p.Tags[:0], r.memo.tags...), InService: flags&putInService != 0,
 	}
@@ -184,7 +185,7 @@ func (m *model) put(p *booking.Resource) {
 
 // place codes p by its distance from the best guess at where r is. Devices seldom give
 // the seventh decimal, so that has its own column.
-func (m *model) place(r *resource, p booking.Point) booking.Point {
+func (m *model) place(r *resource, p state.Point) state.Point {
 	c := circleOf(r)
 	from := cmp.Or(r.memo.at, c.at, m.lastPlace)
 	p.Lat = from.Lat + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))

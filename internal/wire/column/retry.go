@@ -7,8 +7,8 @@ import (
 )
 
 // A client that gets no answer sends its write again, often at another replica. The two
-// then lie close together in the tentative order, and differ only in their authors, which
-// name the replicas. So the second is coded as a step back within its message.
+// then lie close together in the tentative order, and differ only in what the replicas
+// added. So the second is coded as a step back within its message.
 
 // originals finds the writes of a message by a hash of their IDs. It gives only hints,
 // and so is never cleared.
@@ -16,13 +16,10 @@ type originals [1024]uint16
 
 // findOriginal returns how far back the write is that the one at hand repeats, or else zero.
 func (m *model) findOriginal(id, body string) int {
-	if m.earlier == nil {
-		return 0
-	}
 	slot := &m.originals[xxhash.Sum64String(id)%uint64(len(m.originals))]
 	at := int(*slot)
 	*slot = uint16(len(m.earlier))
-	if at < len(m.earlier) && m.earlier[at].ID == id && m.withAuthor(m.earlier[at].Body) == body {
+	if at < len(m.earlier) && m.earlier[at].ID == id && m.asRetried(m.earlier[at].Body) == body {
 		return len(m.earlier) - at
 	}
 	return 0
@@ -35,13 +32,16 @@ func (m *model) retry(back int) (id, body string) {
 		return "", ""
 	}
 	original := m.earlier[len(m.earlier)-back]
-	return original.ID, m.withAuthor(original.Body)
+	return original.ID, m.asRetried(original.Body)
 }
 
-// withAuthor returns body as the author of the write at hand would have sent it.
-func (m *model) withAuthor(body string) string {
+// asRetried returns body with the author, site and positions of the write at hand. It is empty
+// if the body is opaque.
+func (m *model) asRetried(body string) string {
 	var r booking.Request
-	m.require(r.Decode(body) == nil, "a malformed body")
-	r.By = m.request.By
+	if r.Decode(body) != nil {
+		return ""
+	}
+	r.By, r.Site, r.After = m.request.By, m.request.Site, m.request.After
 	return r.Encode()
 }

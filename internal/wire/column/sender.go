@@ -6,6 +6,7 @@ type (
 	stream     = term[bayou.Stream, streamMemo]
 	streamMemo struct {
 		seq        uint64
+		named      uint64 // the Seq at which another write last referred to this stream
 		lastSender *term[senderKey, senderMemo]
 		// A replica stands in one camp, and so hears of few crews and incidents.
 		crews, incidents names
@@ -36,16 +37,16 @@ type (
 func (m *model) spellStream(s bayou.Stream) bayou.Stream { return bayou.Stream(m.bits(uint64(s), 64)) }
 
 // sender codes who made the entry at hand, and sets m.lastStream.
-func (m *model) sender(h *head, s bayou.Stream, id parsedID) *sender {
+func (m *model) sender(s bayou.Stream, id *parsedID, by *byline) *sender {
 	var key senderKey
 	if !m.decoding {
-		key = m.senderOf(s, id, h.author)
+		key = m.senderOf(s, id, by)
 	}
 	from := m.senders.code(m, colSender, key, m.lastSender, func(m *model, key senderKey) senderKey {
 		return senderKey{
 			stream: m.streams.code(m, colRare, s, m.lastStream, (*model).spellStream),
 			client: m.clients.code(m, colRare, id.client, nil, (*model).spell),
-			author: m.author(key.author),
+			author: m.author(key.author, by.authorKey),
 		}
 	})
 	if from.key.stream == nil { // only after a failure
@@ -53,34 +54,39 @@ func (m *model) sender(h *head, s bayou.Stream, id parsedID) *sender {
 	}
 	m.lastSender, m.lastStream = from, from.key.stream
 	from.key.stream.memo.lastSender, from.key.client.memo.author = from, from.key.author
-	m.request.By = h.author.of(from.key.author.key)
 	return from
 }
 
 // senderOf finds the sender that is cheapest to name. An ID without a counter fits any
-// client, and an author that has been trimmed fits any that it could have been.
-func (m *model) senderOf(s bayou.Stream, id parsedID, form authorForm) senderKey {
+// client, and a byline fits any author that it could be.
+func (m *model) senderOf(s bayou.Stream, id *parsedID, by *byline) senderKey {
 	key := senderKey{stream: m.lastStream}
 	if key.stream == nil || key.stream.key != s {
 		key.stream = m.streams.byKey[s]
 	}
-	fits := func(a *author) bool { return a != nil && form.of(a.key) == m.request.By }
 	if key.stream != nil && key.stream.memo.lastSender != nil {
 		last := key.stream.memo.lastSender.key
-		if fits(last.author) {
+		if by.fits(last.author) {
 			if id.form != idCounted || id.client == last.client.key {
 				return last
 			}
 			key.author = last.author
 		}
 	}
-	if key.client = m.clients.byKey[id.client]; key.client != nil && fits(key.client.memo.author) {
+	if key.client = m.clients.byKey[id.client]; key.client != nil && by.fits(key.client.memo.author) {
 		key.author = key.client.memo.author
 	}
 	if key.author == nil {
-		key.author = m.authors.byKey[m.request.By]
+		key.author = m.authors.byKey[by.authorKey]
 	}
 	return key
+}
+
+// position codes a reference to a write of another stream. A session names the same one until it commits.
+func (m *model) position(s bayou.Stream, seq uint64) (bayou.Stream, uint64) {
+	t := m.streams.code(m, colRare, s, nil, (*model).spellStream)
+	t.memo.named = m.near(colRare, t.memo.named, seq)
+	return t.key, t.memo.named
 }
 
 func (m *model) crew(from *sender, crew string) string {

@@ -10,7 +10,6 @@ import (
 	"github.com/klauspost/compress/huff0"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 )
 
 // A column gathers symbols that are spread alike, so that one table codes them all.
@@ -21,7 +20,6 @@ const (
 	colNarrow column = iota // all of a short message
 	colHead
 	colSender
-	colNoticeStream
 	colSeq
 	colTick
 	colStampCounter
@@ -48,6 +46,7 @@ const (
 	colFurtherHour
 	colFurtherMinute
 	colFurtherLength
+	colChoice
 	colFallbackCount
 	colFallback
 	colTag
@@ -65,12 +64,8 @@ const (
 	columnCount
 )
 
-const (
-	// Fewer entries than this share one column, since headers would outweigh any gain.
-	columnEntriesMin = 24
-	// textBytesMax fits the longest field that the rules allow.
-	textBytesMax = booking.NoteMax
-)
+// Fewer entries than this share one column, since headers would outweigh any gain.
+const columnEntriesMin = 24
 
 // A sheet holds one message: its columns, and the bits that no table would
 // shrink. After its first failure it yields zeros, so that callers check only once.
@@ -78,9 +73,9 @@ type sheet struct {
 	decoding bool
 	narrow   bool // everything goes into colNarrow
 	err      error
-	carried  int // bytes of IDs, bodies and verdicts
+	carried  int // bytes of IDs and rows
 
-	earlier   []*bayou.Write // those before the write at hand; nil among commits
+	earlier   []*bayou.Write // those before the write at hand
 	originals originals
 
 	columns [columnCount]struct {
@@ -240,8 +235,8 @@ func (s *sheet) flag(col column, v bool) bool {
 }
 
 // text returns a copy, so that remembering it keeps no larger string alive.
-func (s *sheet) text(v string) string {
-	n := s.count(colTextLength, len(v), textBytesMax)
+func (s *sheet) text(v string, limit int) string {
+	n := s.count(colTextLength, len(v), limit)
 	var b strings.Builder
 	b.Grow(n)
 	for i := range n {

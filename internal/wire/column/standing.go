@@ -1,10 +1,6 @@
 package column
 
-import (
-	"slices"
-
-	"emberline/internal/booking"
-)
+import "slices"
 
 // standingMax bounds the bookings that are remembered of one client.
 const standingMax = 1 << 13
@@ -31,7 +27,7 @@ func (s *standing) add(m *model, counter uint64) {
 }
 
 // code codes a target by how far back it is among the bookings, if it is one of them.
-func (s *standing) code(m *model, counter uint64) (_ uint64, ok bool) {
+func (s *standing) code(m *model, counter uint64, cancels bool) (_ uint64, ok bool) {
 	back := 0
 	if !m.decoding {
 		if at, found := slices.BinarySearch(s.counters, counter); found {
@@ -42,7 +38,7 @@ func (s *standing) code(m *model, counter uint64) (_ uint64, ok bool) {
 		return 0, false
 	}
 	at := len(s.counters) - back
-	if counter = s.counters[at]; m.request.Op == booking.Cancel {
+	if counter = s.counters[at]; cancels {
 		s.counters = slices.Delete(s.counters, at, at+1)
 	}
 	return counter, true

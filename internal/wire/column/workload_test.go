@@ -16,10 +16,12 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/traffic"
+	"emberline/internal/state"
 )
 
 // A device is a client at one replica. It returns the ID of each request.
 type device struct {
+	site   string
 	stream bayou.Stream
 	next   func() (string, booking.Request)
 }
@@ -27,16 +29,16 @@ type device struct {
 // A workload is a deployment whose last camp is cut off.
 type workload struct {
 	rng          *rand.Rand
-	state        *booking.State
+	tables       *state.Tables
 	away, others []device
 	run          int // requests that one of the others sends at a time
 	seqs         bayou.Vector
 	commit       uint64
-	trimmer      booking.Trimmer
+	rules        booking.Rules
 }
 
 func newWorkload(run int) *workload {
-	return &workload{rng: rand.New(rand.NewPCG(1, 2)), state: booking.NewState(), run: run, seqs: bayou.Vector{}}
+	return &workload{rng: rand.New(rand.NewPCG(1, 2)), tables: state.New(), run: run, seqs: bayou.Vector{}}
 }
 
 // season is the traffic of emberlab bench at size small.
@@ -52,7 +54,7 @@ func season(history int) *workload {
 			stream := bayou.Stream(w.rng.Uint64())
 			for range seats {
 				c := world.NewClient(camp)
-				w.others = append(w.others, device{stream, func() (string, booking.Request) { return requestOf(c.Next()) }})
+				w.others = append(w.others, device{fmt.Sprint("camp-", camp), stream, func() (string, booking.Request) { return requestOf(c.Next()) }})
 			}
 		}
 	}
@@ -61,7 +63,7 @@ func season(history int) *workload {
 }
 
 func requestOf(w client.Write) (string, booking.Request) {
-	r, err := api.RequestOf(&w, client.Author{Name: "lab", Rights: "admin"})
+	r, err := api.RequestOf(client.Entry{Write: &w, By: &client.Author{Name: "lab", Rights: "admin"}})
 	if err != nil {
 		panic(err)
 	}
@@ -78,23 +80,23 @@ func agency(tb testing.TB) *workload {
 		tb.Skip(err)
 	}
 	w := newWorkload(1)
-	a := &agencyOffice{rng: w.rng, prose: strings.Fields(string(book)), now: booking.MinuteOf(time.Date(2031, 7, 1, 0, 0, 0, 0, time.UTC))}
+	a := &agencyOffice{rng: w.rng, prose: strings.Fields(string(book)), now: state.MinuteOf(time.Date(2031, 7, 1, 0, 0, 0, 0, time.UTC))}
 	for camp := range camps {
 		c := &agencyCamp{name: fmt.Sprintf("CA-%c%cU", 'A'+camp%26, 'K'+camp/26)}
 		for i := range resources {
 			kind := []string{"engine", "water tender", "dozer", "helicopter", "hand crew"}[i%5]
-			c.fleet = append(c.fleet, booking.Resource{
+			c.fleet = append(c.fleet, state.Resource{
 				ID: fmt.Sprintf("%s/%s/%04d", c.name, kind[:3], a.rng.IntN(50)*resources+i), Kind: kind, InService: true,
-				At:   booking.Point{Lat: int32(35e7 + camp*3e6 + a.rng.IntN(2e6)), Lon: int32(-120e7 + a.rng.IntN(2e6))},
+				At:   state.Point{Lat: int32(35e7 + camp*3e6 + a.rng.IntN(2e6)), Lon: int32(-120e7 + a.rng.IntN(2e6))},
 				Tags: []string{fmt.Sprint("type ", 1+a.rng.IntN(6))},
 			})
-			w.decide(&bayou.Write{ID: a.uuid(), Body: (&booking.Request{Op: booking.Put, Resource: c.fleet[i], By: booking.Author{Rights: booking.Dispatcher}}).Encode()})
+			w.decide(&bayou.Write{ID: a.uuid(), Body: (&booking.Request{Op: booking.Put, Resource: c.fleet[i], By: state.Author{Rights: state.Dispatcher}}).Encode()})
 		}
 		for range replicas {
 			stream := bayou.Stream(a.rng.Uint64())
 			for range seats {
 				author, crew := fmt.Sprintf("user%d@fire.example", a.rng.IntN(1e6)), fmt.Sprint(c.name, " strike team ", a.rng.IntN(crews))
-				w.others = append(w.others, device{stream, func() (string, booking.Request) { return a.request(c, author, crew) }})
+				w.others = append(w.others, device{c.name, stream, func() (string, booking.Request) { return a.request(c, author, crew) }})
 			}
 		}
 	}
@@ -105,12 +107,12 @@ func agency(tb testing.TB) *workload {
 type agencyOffice struct {
 	rng   *rand.Rand
 	prose []string
-	now   booking.Minute
+	now   state.Minute
 }
 
 type agencyCamp struct {
 	name  string
-	fleet []booking.Resource
+	fleet []state.Resource
 	ids   []string
 	needs []booking.Need
 }
@@ -121,8 +123,8 @@ func (a *agencyOffice) uuid() string {
 }
 
 func (a *agencyOffice) request(c *agencyCamp, author, crew string) (string, booking.Request) {
-	id, r, rng := a.uuid(), booking.Request{By: booking.Author{Name: author, Rights: booking.Dispatcher}}, a.rng
-	a.now += booking.Minute(rng.IntN(5) / 4)
+	id, r, rng := a.uuid(), booking.Request{By: state.Author{Name: author, Rights: state.Dispatcher}}, a.rng
+	a.now += state.Minute(rng.IntN(5) / 4)
 	resource := &c.fleet[rng.IntN(len(c.fleet))]
 	earlier := len(c.ids) - 1 - int(rng.ExpFloat64()*100)
 	switch roll := rng.IntN(100); {
@@ -133,11 +135,11 @@ func (a *agencyOffice) request(c *agencyCamp, author, crew string) (string, book
 	case roll < 35 && earlier >= 0:
 		r.Op, r.Booking = booking.Cancel, c.ids[earlier]
 	case roll < 50 && earlier >= 0:
-		c.needs[earlier].End += booking.Minute(rng.IntN(120))
+		c.needs[earlier].End += state.Minute(rng.IntN(120))
 		r.Op, r.Booking, r.Needs = booking.Amend, c.ids[earlier], c.needs[earlier:earlier+1]
 	default:
-		start := a.now + booking.Minute(rng.IntN(3*24*60))
-		need := booking.Need{Resource: resource.ID, Window: booking.Window{Start: start, End: start + booking.Minute(20+rng.IntN(700))}}
+		start := a.now + state.Minute(rng.IntN(3*24*60))
+		need := booking.Need{Resource: resource.ID, Window: state.Window{Start: start, End: start + state.Minute(20+rng.IntN(700))}}
 		if rng.IntN(2) == 0 {
 			need.Else = []booking.Fallback{{Kind: resource.Kind, WithinM: uint32(1+rng.IntN(60)) * 1609}}
 		}
@@ -163,32 +165,26 @@ func (w *workload) writes(devices []device, n, run int) []*bayou.Write {
 		stamp = max(stamp+1, tick<<bayou.StampCounterBits)
 		w.seqs[d.stream]++
 		id, r := d.next()
+		r.Site = d.site
 		ws[i] = &bayou.Write{Name: bayou.Name{Stream: d.stream, Seq: w.seqs[d.stream]}, Stamp: stamp, ID: id, Body: r.Encode()}
 	}
 	return ws
 }
 
-// decide commits a write, and returns it in each form.
-func (w *workload) decide(write *bayou.Write) [3]bayou.Entry {
-	verdict, _ := w.state.Execute(write.ID, write.Body)
-	w.state.Undo(0)
-	tbody, tverdict, err := w.trimmer.Trim(write.Body, verdict)
-	if err != nil {
+// decide commits a write.
+func (w *workload) decide(write *bayou.Write) bayou.Entry {
+	result, _ := w.rules.Decide(w.tables, write)
+	w.commit++
+	if err := w.tables.Apply(w.commit, uint64(write.Stream), write.Seq, write.ID, result); err != nil {
 		panic(err)
 	}
-	w.commit++
-	w.state.Apply(w.commit, write.ID, tbody, tverdict, 0)
-	return [...]bayou.Entry{
-		bayou.Full:    {Name: write.Name, Form: bayou.Full, ID: write.ID, Body: write.Body, Verdict: verdict},
-		bayou.Trimmed: {Name: write.Name, Form: bayou.Trimmed, ID: write.ID, Body: tbody, Verdict: tverdict},
-		bayou.Notice:  {Name: write.Name, Form: bayou.Notice, Verdict: verdict},
-	}
+	return bayou.Entry{Name: write.Name, ID: write.ID, Result: result}
 }
 
-func (w *workload) entries(ws []*bayou.Write, form bayou.Form) []bayou.Entry {
+func (w *workload) entries(ws []*bayou.Write) []bayou.Entry {
 	entries := make([]bayou.Entry, len(ws))
 	for i, write := range ws {
-		entries[i] = w.decide(write)[form]
+		entries[i] = w.decide(write)
 	}
 	return entries
 }

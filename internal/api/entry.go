@@ -1,0 +1,67 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+	"emberline/internal/state"
+)
+
+// entryOf spells out a committed write. A body that this release can't read is left out.
+func entryOf(r *replica.Record, withBody bool) client.Entry {
+	e := client.Entry{Commit: uint64(r.Commit), Position: positionOf(r.Name), Result: resultOf(&r.Result)}
+	if request := r.Request; withBody && request != nil {
+		e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), request.Site
+		for _, name := range request.After {
+			e.After = append(e.After, positionOf(name))
+		}
+		return e
+	}
+	for i := range r.Effects {
+		if effect := &r.Effects[i]; effect.Kind == state.AddFence {
+			for _, p := range effect.Fence.UpTo {
+				e.After = append(e.After, positionOf(bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq}))
+			}
+		}
+	}
+	return e
+}
+
+func positionOf(name bayou.Name) client.Position {
+	return client.Position{Stream: fmt.Sprintf("%016x", uint64(name.Stream)), Seq: name.Seq}
+}
+
+// NameOf returns the name of the write at a position in the log.
+func NameOf(p client.Position) (bayou.Name, error) {
+	stream, err := strconv.ParseUint(p.Stream, 16, 64)
+	return bayou.Name{Stream: bayou.Stream(stream), Seq: p.Seq}, err
+}
+
+// RequestOf puts an entry's write in the terms of the booking rules, as a replica did to accept it.
+func RequestOf(e client.Entry) (booking.Request, error) {
+	if e.By == nil {
+		return booking.Request{}, errors.New("has no author")
+	}
+	author, err := authorOf(*e.By)
+	if err != nil {
+		return booking.Request{}, err
+	}
+	r, p := requestOf(e.Write, author)
+	if p != nil {
+		return r, p
+	}
+	r.Site = e.Site
+	for _, position := range e.After {
+		name, err := NameOf(position)
+		if err != nil {
+			return r, err
+		}
+		r.After = append(r.After, name)
+	}
+	return r, nil
+}

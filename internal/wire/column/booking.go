@@ -1,0 +1,141 @@
+package column
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"emberline/internal/state"
+)
+
+// This file codes what a request for a booking and its result have in common.
+
+// resize keeps the elements that s had, so that their own slices are reused too.
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+
+// booked notes that an id is a booking's, so that later amends and cancels can refer to it cheaply.
+func (m *model) booked(form idForm, id string, from *sender) {
+	if form == idCounted {
+		c := &from.key.client.memo
+		c.standing.add(m, c.counter)
+	} else {
+		m.recentIDs.add(id, !m.decoding)
+	}
+}
+
+func (m *model) incident(from *sender, incident string) string {
+	return from.key.stream.memo.incidents.code(m, colIncident, incident, nil, (*model).label).key
+}
+
+// note codes a note word by word.
+func (m *model) note(noted bool, note string) string {
+	if !noted {
+		return ""
+	}
+	m.row = m.row[:0]
+	for range 1 + m.count(colWordCount, strings.Count(note, " "), parsedBytesMax) {
+		var word string
+		word, note, _ = strings.Cut(note, " ")
+		m.row = append(append(m.row, m.repeat(m.words.code(m, colWord, word, nil, (*model).spell).key)...), ' ')
+	}
+	if !m.decoding {
+		return ""
+	}
+	return string(m.row[:len(m.row)-1])
+}
+
+type length = term[state.Minute, struct{}]
+
+// A claim is a resource and a window: a need without its fallbacks, or a slot.
+type claim struct {
+	resource *resource
+	length   *length
+	start    state.Minute
+}
+
+func (c claim) window() state.Window {
+	return state.Window{Start: c.start, End: c.start + c.length.key}
+}
+
+// claimColumns keeps apart the windows that are predicted in different ways.
+type claimColumns struct{ hour, minute, length column }
+
+var (
+	freshColumns   = claimColumns{colHour, colMinute, colLength}
+	amendedColumns = claimColumns{colAmendedHour, colAmendedMinute, colAmendedLength}
+	furtherColumns = claimColumns{colFurtherHour, colFurtherMinute, colFurtherLength}
+)
+
+// firstClaim predicts a booking's first claim from the one that it had before, if that is remembered.
+func (m *model) firstClaim(booking string, amends bool, resource string, w state.Window) (c claim) {
+	const inertia = 32 // of usualStart, in bookings
+	hash := xxhash.Sum64String(booking)
+	if amends {
+		c = m.bookings.find(hash)
+	}
+	if c.resource != nil {
+		c = m.claim(m.resource(colAmendedResource, resource, c.resource), w, c, amendedColumns)
+	} else {
+		usual := claim{start: state.Minute(m.usualStart / 60 * 60)}
+		c = m.claim(m.resource(colResource, resource, nil), w, usual, freshColumns)
+		m.usualStart += (int64(c.start) - m.usualStart) / min(int64(m.bookings.count)+1, inertia)
+	}
+	m.bookings.remember(hash, c)
+	return c
+}
+
+// furtherClaim predicts any other claim from the first.
+func (m *model) furtherClaim(first claim, resource string, w state.Window) claim {
+	return m.claim(m.alternative(first.resource, resource), w, first, furtherColumns)
+}
+
+// claim codes a window beside that of like.
+func (m *model) claim(r *resource, w state.Window, like claim, cols claimColumns) claim {
+	return claim{
+		resource: r,
+		start:    like.start + state.Minute(m.split(cols.hour, cols.minute, 60, int64(w.Start)-int64(like.start))),
+		length:   m.lengths.code(m, cols.length, w.End-w.Start, like.length, (*model).spellLength),
+	}
+}
+
+func (m *model) spellLength(v state.Minute) state.Minute {
+	return state.Minute(m.number(colRare, uint64(v)))
+}
+
+const bookingsMax = 1 << 14
+
+// bookings remembers the first claims of recent bookings, by a hash of their IDs. A collision
+// forgets one or mistakes it for another, which costs only bytes.
+type bookings struct {
+	slots []bookingSlot // a power of two of them
+	count uint64
+}
+
+type bookingSlot struct {
+	resource *resource
+	length   *length
+	start    state.Minute
+	check    uint32
+}
+
+func (b *bookings) slot(hash uint64) *bookingSlot { return &b.slots[hash&uint64(len(b.slots)-1)] }
+
+func (b *bookings) find(hash uint64) claim {
+	if b.count > 0 {
+		if s := b.slot(hash); s.check == uint32(hash>>32) {
+			return claim{s.resource, s.length, s.start}
+		}
+	}
+	return claim{}
+}
+
+func (b *bookings) remember(hash uint64, c claim) {
+	switch b.count++; {
+	case b.slots == nil:
+		b.slots = make([]bookingSlot, 16)
+	case len(b.slots) < bookingsMax && 4*b.count > uint64(len(b.slots)):
+		b.slots = slices.Concat(b.slots, b.slots) // each is then found in one of its two places
+	}
+	*b.slot(hash) = bookingSlot{c.resource, c.length, c.start, uint32(hash >> 32)}
+}

@@ -1,0 +1,179 @@
+package column
+
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// A requestHead is the outline of a write. Its parts go together and few combinations occur,
+// so it is coded as one term.
+type requestHead struct {
+	id         idForm // idRecent for a retry, which has only after besides
+	opaque     bool
+	op         booking.Op
+	needs      uint8
+	target     idForm
+	version    versionForm
+	noted      bool
+	after      bool
+	attributes bool
+}
+
+// A versionForm says how IfVersion is coded.
+type versionForm uint8
+
+const (
+	versionNone  versionForm = iota
+	versionFirst             // it is the booking's own id
+	versionOther             // plus the idForm of the id that follows
+)
+
+func (m *model) spellRequestHead(h requestHead) requestHead {
+	return requestHead{
+		id:         small(m, h.id, idRecent),
+		opaque:     m.flag(colRare, h.opaque),
+		op:         small(m, h.op, booking.Revoke),
+		needs:      small(m, h.needs, booking.NeedsMax),
+		target:     small(m, h.target, idRecent),
+		version:    small(m, h.version, versionOther+versionForm(idRecent)),
+		noted:      m.flag(colRare, h.noted),
+		after:      m.flag(colRare, h.after),
+		attributes: m.flag(colRare, h.attributes),
+	}
+}
+
+// A parsedWrite is what an encoder has found out about a write, besides m.request.
+type parsedWrite struct {
+	head                requestHead
+	by                  byline
+	id, target, version parsedID
+}
+
+func (m *model) parseWrite(w *bayou.Write, p *parsedWrite) {
+	r, h := &m.request, &p.head
+	p.id = parseID(w.ID)
+	if h.id = p.id.form; len(w.Body) > parsedBytesMax || r.Decode(w.Body) != nil {
+		h.opaque = true
+		return
+	}
+	p.by = byline{authorKey: authorKey{r.By, r.Site}, named: true, whole: true}
+	h.after = len(r.After) > 0
+	if back := m.findOriginal(w.ID, w.Body); back > 0 {
+		h.id, p.id = idRecent, parsedID{form: idRecent, number: uint64(back)}
+		return
+	}
+	h.op, h.needs, h.noted, h.attributes = r.Op, uint8(len(r.Needs)), r.Note != "", r.Attributes != ""
+	if r.Op == booking.Amend || r.Op == booking.Cancel {
+		p.target = m.parseTarget(r.Booking)
+		h.target = p.target.form
+	}
+	switch r.IfVersion {
+	case "":
+	case r.Booking:
+		h.version = versionFirst
+	default:
+		p.version = m.parseTarget(r.IfVersion)
+		h.version = versionOther + versionForm(p.version.form)
+	}
+}
+
+// write codes a write. An encoder has no use for what it returns, and isn't given a faithful copy.
+func (m *model) write(w bayou.Write) bayou.Write {
+	var p parsedWrite
+	if !m.decoding {
+		m.parseWrite(&w, &p)
+	}
+	p.head = m.requestHeads.code(m, colHead, p.head, nil, (*model).spellRequestHead).key
+	previous, r := m.lastStream, &m.request
+	from := m.sender(w.Stream, &p.id, &p.by)
+	r.By, r.Site = from.key.author.key.Author, from.key.author.key.site
+	r.After = m.after(p.head.after, r.After)
+	switch {
+	case p.head.opaque:
+		w.ID, w.Body = m.id(p.head.id, p.id, from), m.text(w.Body, rowBytesMax)
+	case p.head.id == idRecent:
+		w.ID, w.Body = m.retry(int(p.id.number))
+	default:
+		w.ID = m.id(p.head.id, p.id, from)
+		if m.operation(&p, w.ID, from); m.decoding && m.err == nil {
+			m.row = r.Append(m.row[:0])
+			w.Body = m.keepRow()
+		}
+	}
+	w.Name = m.finish(w.Name, w.ID, w.Body)
+	w.Stamp = m.stamp(w.Stamp, previous)
+	return w
+}
+
+func (m *model) after(present bool, names []bayou.Name) []bayou.Name {
+	if !present {
+		return names[:0]
+	}
+	names = resize(names, m.count(colRare, len(names), booking.AfterMax))
+	for i := range names {
+		names[i].Stream, names[i].Seq = m.position(names[i].Stream, names[i].Seq)
+	}
+	return names
+}
+
+// operation codes the part of m.request that the client sent.
+func (m *model) operation(p *parsedWrite, id string, from *sender) {
+	r, h := &m.request, &p.head
+	r.Op, r.Needs = h.op, resize(r.Needs, int(h.needs))
+	switch h.op {
+	case booking.Book:
+		m.needs(id, false)
+		m.booked(h.id, id, from)
+		r.Crew, r.Incident, r.Note = m.crew(from, r.Crew), m.incident(from, r.Incident), m.note(h.noted, r.Note)
+	case booking.Amend, booking.Cancel:
+		r.Booking = m.target(h.target, p.target, from, h.op == booking.Cancel)
+		switch h.version {
+		case versionNone:
+			r.IfVersion = ""
+		case versionFirst:
+			r.IfVersion = r.Booking
+		default:
+			r.IfVersion = m.target(idForm(h.version-versionOther), p.version, from, false)
+		}
+		m.needs(r.Booking, true)
+	case booking.Put:
+		m.put(&r.Resource)
+	case booking.Revoke:
+		r.Revocation, r.Note = m.revocation(r.Revocation), m.note(h.noted, r.Note)
+	}
+	r.Attributes = m.attributes(h.attributes, r.Attributes)
+}
+
+func (m *model) needs(id string, amends bool) {
+	var first, c claim
+	for i := range m.request.Needs {
+		n := &m.request.Needs[i]
+		if i == 0 {
+			first = m.firstClaim(id, amends, n.Resource, n.Window)
+			c = first
+		} else {
+			c = m.furtherClaim(first, n.Resource, n.Window)
+		}
+		n.Resource, n.Window = c.resource.key, c.window()
+		n.Else = resize(n.Else, m.count(colFallbackCount, len(n.Else), booking.FallbacksMax))
+		for j := range n.Else {
+			m.fallback(&n.Else[j], c.resource)
+		}
+	}
+}
+
+// stamp predicts the least stamp that keeps the writes in tentative order.
+func (m *model) stamp(s bayou.Stamp, previous *stream) bayou.Stamp {
+	const shift = bayou.StampCounterBits
+	lastTick := uint64(m.lastStamp >> shift)
+	tick := m.near(colTick, lastTick, uint64(s>>shift))
+	least := tick << shift
+	if tick == lastTick {
+		least = uint64(m.lastStamp)
+		if previous != nil && m.lastStream.key <= previous.key {
+			least++
+		}
+	}
+	m.lastStamp = bayou.Stamp(m.near(colStampCounter, least, uint64(s)))
+	return m.lastStamp
+}

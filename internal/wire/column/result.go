@@ -1,0 +1,171 @@
+package column
+
+import (
+	"math"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// A resultHead is the outline of an entry, and is coded as one term like a requestHead.
+type resultHead struct {
+	id         idForm
+	opaque     bool
+	outcome    state.Outcome
+	cause      state.Cause
+	need       uint8
+	effects    uint8
+	attributes bool
+	first      effectHead
+}
+
+// An effectHead is the outline of an effect.
+type effectHead struct {
+	kind   state.EffectKind
+	slots  uint8
+	choice uint8 // of the first slot
+	target idForm
+	noted  bool
+	ifOwn  bool
+}
+
+func (m *model) spellResultHead(h resultHead) resultHead {
+	return resultHead{
+		id:         small(m, h.id, idText),
+		opaque:     m.flag(colRare, h.opaque),
+		outcome:    small(m, h.outcome, state.Conflict),
+		cause:      small(m, h.cause, math.MaxUint8),
+		need:       small(m, h.need, state.SlotsMax),
+		effects:    small(m, h.effects, state.EffectsMax),
+		attributes: m.flag(colRare, h.attributes),
+		first:      m.spellEffectHead(h.first),
+	}
+}
+
+func (m *model) spellEffectHead(h effectHead) effectHead {
+	return effectHead{
+		kind:   small(m, h.kind, state.AddFence),
+		slots:  small(m, h.slots, state.SlotsMax),
+		choice: small(m, h.choice, state.ChoiceMax),
+		target: small(m, h.target, idRecent),
+		noted:  m.flag(colRare, h.noted),
+		ifOwn:  m.flag(colRare, h.ifOwn),
+	}
+}
+
+// A parsedEntry is what an encoder has found out about an entry, besides m.result.
+type parsedEntry struct {
+	head       resultHead
+	by         byline
+	id, target parsedID
+}
+
+func (m *model) parseEntry(e *bayou.Entry, p *parsedEntry) {
+	r, h := &m.result, &p.head
+	p.id = parseID(e.ID)
+	if h.id = p.id.form; len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil {
+		h.opaque = true
+		return
+	}
+	p.by.Name, p.by.named = r.By, true
+	h.outcome, h.cause, h.need, h.effects, h.attributes = r.Outcome, r.Cause, r.Need, uint8(len(r.Effects)), r.Attributes != ""
+	if len(r.Effects) > 0 {
+		h.first, p.target = m.parseEffect(&r.Effects[0])
+	}
+}
+
+func (m *model) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
+	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "", ifOwn: e.IfOwn}
+	if len(e.Slots) > 0 {
+		h.choice = uint8(e.Slots[0].Choice)
+	}
+	if e.Kind == state.SetSlots || e.Kind == state.CancelBooking {
+		target = m.parseTarget(e.Booking)
+		h.target = target.form
+	}
+	return h, target
+}
+
+// entry codes an entry. An encoder has no use for what it returns, and isn't given a faithful copy.
+func (m *model) entry(e bayou.Entry) bayou.Entry {
+	var p parsedEntry
+	if !m.decoding {
+		m.parseEntry(&e, &p)
+	}
+	p.head = m.resultHeads.code(m, colHead, p.head, nil, (*model).spellResultHead).key
+	from := m.sender(e.Stream, &p.id, &p.by)
+	if e.ID = m.id(p.head.id, p.id, from); p.head.opaque {
+		e.Result = m.text(e.Result, rowBytesMax)
+	} else if m.effects(&p, e.ID, from); m.decoding && m.err == nil {
+		r, h := &m.result, &p.head
+		r.Outcome, r.Cause, r.Need, r.By = h.outcome, h.cause, h.need, from.key.author.key.Name
+		m.row = r.Append(m.row[:0])
+		e.Result = m.keepRow()
+	}
+	e.Name = m.finish(e.Name, e.ID, e.Result)
+	return e
+}
+
+// effects codes what the head leaves out of m.result.
+func (m *model) effects(p *parsedEntry, id string, from *sender) {
+	r := &m.result
+	r.Effects = resize(r.Effects, int(p.head.effects))
+	h, target := p.head.first, p.target
+	var changed state.Target // the row of the last effect, which a fence is likely to guard
+	for i := range r.Effects {
+		e := &r.Effects[i]
+		if i > 0 {
+			if !m.decoding {
+				h, target = m.parseEffect(e)
+			}
+			h = m.effectHeads.code(m, colRare, h, nil, (*model).spellEffectHead).key
+		}
+		switch e.Kind = h.kind; h.kind {
+		case state.MakeBooking:
+			m.slots(e, h, id)
+			m.booked(p.head.id, id, from)
+			e.Crew, e.Incident, e.Note = m.crew(from, e.Crew), m.incident(from, e.Incident), m.note(h.noted, e.Note)
+		case state.SetSlots:
+			e.Booking = m.target(h.target, target, from, false)
+			m.slots(e, h, e.Booking)
+			changed = state.Target{Table: state.BookingTable, ID: e.Booking}
+		case state.CancelBooking:
+			e.Booking, e.IfOwn = m.target(h.target, target, from, true), h.ifOwn
+		case state.PutResource:
+			m.put(&e.Resource)
+			changed = state.Target{Table: state.ResourceTable, ID: e.Resource.ID}
+		case state.AddRevocation:
+			e.Revocation, e.Note = m.revocation(e.Revocation), m.note(h.noted, e.Note)
+		case state.AddFence:
+			m.fence(&e.Fence, changed)
+		}
+	}
+	r.Attributes = m.attributes(p.head.attributes, r.Attributes)
+}
+
+func (m *model) slots(e *state.Effect, h effectHead, booking string) {
+	e.Slots = resize(e.Slots, int(h.slots))
+	var first claim
+	for i := range e.Slots {
+		if s := &e.Slots[i]; i == 0 {
+			first = m.firstClaim(booking, h.kind == state.SetSlots, s.Resource, s.Window)
+			*s = state.Slot{Resource: first.resource.key, Window: first.window(), Choice: int(h.choice)}
+		} else {
+			c := m.furtherClaim(first, s.Resource, s.Window)
+			*s = state.Slot{Resource: c.resource.key, Window: c.window(), Choice: m.count(colChoice, s.Choice, state.ChoiceMax)}
+		}
+	}
+}
+
+func (m *model) fence(f *state.Fence, likely state.Target) {
+	if m.flag(colRare, f.Target == likely) {
+		f.Target = likely
+	} else {
+		f.Target = state.Target{Table: small(m, f.Target.Table, math.MaxUint8), ID: m.text(f.Target.ID, parsedBytesMax)}
+	}
+	f.UpTo = resize(f.UpTo, m.count(colRare, len(f.UpTo), state.PositionsMax))
+	for i, p := range f.UpTo {
+		stream, seq := m.position(bayou.Stream(p.Stream), p.Seq)
+		f.UpTo[i] = state.Position{Stream: uint64(stream), Seq: seq}
+	}
+}
