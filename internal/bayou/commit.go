@@ -50,8 +50,8 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 func (l *Log) advance(to Point, moved Vector) {
 	l.head = to
 	for s, seq := range moved {
-		l.committed[s], l.movedAt[s] = seq, to.Commit
-		l.stir(s)
+		l.committed[s] = seq
+		l.parked.stir(s)
 	}
 }
 

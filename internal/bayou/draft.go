@@ -61,9 +61,6 @@ func (d *Draft) Ahead() int { return int(int64(d.count-d.log.head.Commit) - d.pu
 // Untaken counts the writes that Take could give the draft.
 func (d *Draft) Untaken() int {
 	l := d.log
-	if l.HasParked() {
-		return 0
-	}
 	n := l.Uncommitted() - int(d.count-min(d.count, l.head.Commit))
 	if l.withheld != 0 {
 		n -= int(l.own.Seq - l.withheld + 1)
@@ -92,9 +89,6 @@ func (d *Draft) Take() *Batch {
 	b := &Batch{draft: d, head: d.log.head.Commit, last: true, turn: d.TurnWanted()}
 	if b.turn {
 		d.turnDue.Store(true)
-	}
-	if d.log.HasParked() {
-		return b
 	}
 	for h := range d.inRounds() {
 		if len(b.writes) == takeWritesMax {

@@ -20,11 +20,9 @@ type Log struct {
 	own   Name // the last write accepted here
 	// withheld is the Seq from which the writes accepted here must not leave yet, or zero.
 	withheld uint64
-	releases uint64
 
 	head      Point
 	committed Vector         // at the head
-	movedAt   map[Stream]CSN // a CSN by which each stream had reached its place in committed
 	segment   Size           // of the entries since the last segment ended
 
 	applied *Checkpoint // at the head, unless stopped is set
@@ -32,7 +30,8 @@ type Log struct {
 
 	tail    tail
 	counted tailCount
-	parking
+	offerable uint64 // counts the times that writes were parked or released
+	parked parking
 
 	view *View
 }
@@ -43,13 +42,12 @@ func NewLog(rules Rules, own Stream, saved []*Write, now func() time.Duration) *
 	l := &Log{
 		own:       Name{Stream: own},
 		committed: Vector{},
-		movedAt:   map[Stream]CSN{},
 		applied:   &Checkpoint{Vector: Vector{}, Tables: state.New()},
 		tail:      newTail(),
-		parking:   newParking(),
+		parked: newParking(),
 	}
 	l.view = newView(l, rules, now)
-	l.Park(saved)
+	l.park(saved)
 	return l
 }
 
@@ -75,7 +73,7 @@ func (l *Log) Stopped() error { return l.stopped }
 func (l *Log) Seen() uint64 { return l.tail.added }
 
 // Version rises whenever there may be more tentative writes to pass on.
-func (l *Log) Version() uint64 { return l.tail.added + l.releases }
+func (l *Log) Version() uint64 { return l.tail.added + l.offerable }
 
 // Held returns the highest Seq of a stream that this replica has, committed or not.
 func (l *Log) Held(s Stream) uint64 {
@@ -114,7 +112,7 @@ func (l *Log) accept(id, body string, stamp Stamp) *Write {
 func (l *Log) Withhold(from uint64) {
 	if from != l.withheld {
 		l.withheld = from
-		l.releases++
+		l.offerable++
 	}
 }
 
@@ -129,32 +127,45 @@ func (l *Log) released(cursor func(Stream) uint64) runs {
 	return rs.upTo(limit)
 }
 
-// Receive takes tentative writes from a peer and returns those that were new, also
-// when a later one is in error.
+// Receive takes tentative writes from a peer and returns those that were new, also when a later
+// one is in error. Those that don't follow on from what is held are parked.
 //
 // A dishonest origin can sign two versions of its stream, so that an honest peer's next
 // write doesn't fit the last one here. That must not end the link: only that stream goes
 // no further on it.
 func (l *Log) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
+	var afterGaps []*Write
 	for _, w := range writes {
-		have := l.Held(w.Stream)
-		if w.Seq > have && !from.diverged[w.Stream] {
-			if w.Seq != have+1 || w.Stream == l.own.Stream {
-				return fresh, fmt.Errorf("write %d of stream %x does not follow %d", w.Seq, w.Stream, have)
-			}
-			fitted := l.tail.fit(w)
-			if fitted == nil {
-				from.diverged[w.Stream] = true
-				continue
-			}
-			l.clock.observe(fitted.Stamp)
-			l.tail.add(fitted)
-			l.stir(fitted.Stream)
-			fresh = append(fresh, fitted)
+		switch have := l.Held(w.Stream); {
+		case w.Seq <= have || from.diverged[w.Stream]:
+			from.Holds(w.Name)
+		case w.Stream == l.own.Stream:
+			return fresh, fmt.Errorf("write %d of this replica's own stream, which stands at %d", w.Seq, have)
+		case w.Seq > have+1:
+			afterGaps = append(afterGaps, w)
+		case l.tail.fit(w) == nil:
+			from.diverged[w.Stream] = true
+		default:
+			w = l.tail.fit(w)
+			l.clock.observe(w.Stamp)
+			l.tail.add(w)
+			l.parked.stir(w.Stream)
+			from.Holds(w.Name)
+			fresh = append(fresh, w)
 		}
-		from.Holds(w.Name)
 	}
+	fresh = append(fresh, l.park(afterGaps)...)
+	l.Unpark()
 	return fresh, nil
+}
+
+func (l *Log) park(writes []*Write) (fresh []*Write) {
+	fresh = l.parked.add(writes)
+	for _, w := range fresh {
+		l.clock.observe(w.Stamp)
+		l.offerable++
+	}
+	return fresh
 }
 
 // uncommitted returns the writes that are tentative as of the head.

@@ -16,7 +16,7 @@ type Peer struct {
 	held   Vector
 
 	parked    Vector // how far each stream's parked writes have been sent
-	parkedFor int    // the log's lateParkings for which that holds
+	reorders int // of the parked writes, when that was last true
 
 	diverged map[Stream]bool // its version doesn't fit the one here; see Receive
 }
@@ -46,7 +46,7 @@ func (p *Peer) Holds(names ...Name) {
 // remember every stream that ever passed.
 func (l *Log) Prune(p *Peer) {
 	if len(p.held) > 2*len(l.tail.streams)+streamsSlack {
-		maps.DeleteFunc(p.held, func(s Stream, seq uint64) bool { return seq <= l.committed[s] && l.movedAt[s] <= p.commit })
+		maps.DeleteFunc(p.held, func(s Stream, seq uint64) bool { return seq <= l.committed[s] })
 	}
 }
 
@@ -65,10 +65,7 @@ func (l *Log) Beyond(held Vector) (n int) {
 	for _, run := range l.uncommitted() {
 		n += len(beyond(run, held[run[0].Stream]))
 	}
-	for run := range l.Parked() {
-		n += len(run)
-	}
-	return n
+	return n + l.parked.count()
 }
 
 // Answer takes a peer's Tips, and says how far this replica is in each of those streams.
@@ -81,29 +78,24 @@ func (l *Log) Answer(p *Peer, tips []Name) []Name {
 	return have
 }
 
-// Offer returns the next tentative writes that the peer lacks, up to the end of the run
-// that reaches a limit, and counts them as sent.
+// Offer returns the next tentative writes that the peer lacks, parked ones included, up to the
+// end of the run that uses up the quota. It counts them as sent.
 //
 // They go in the tentative order and none is ever passed over, so whatever a write's
-// origin had seen reaches the primary before it. The caller sees to parked writes.
-func (l *Log) Offer(p *Peer, writesMax, bytesMax int) []*Write {
-	var offer []*Write
-	quota := Quota{Writes: writesMax, Bytes: bytesMax}
-	for h := range l.lackedBy(p).inOrder() {
-		if !quota.Admit(h.Write) || l.lacksCommitBefore(p, h.Name) {
+// origin had seen reaches the primary before it.
+func (l *Log) Offer(p *Peer, quota Quota) (offer []*Write) {
+	parked := l.parked.unsent(p, quota)
+	lacked := l.released(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
+	anyParked := len(parked) > 0
+	for h := range append(parked, lacked...).inOrder() {
+		if !quota.Admit(h.Write) {
 			break
 		}
-		offer = append(offer, h.Write)
-		p.held[h.Stream] = h.Seq
+		if offer = append(offer, h.Write); anyParked && h.Seq > l.Held(h.Stream) {
+			p.parked[h.Stream] = h.Seq
+		} else {
+			p.held[h.Stream] = h.Seq
+		}
 	}
 	return offer
-}
-
-func (l *Log) lackedBy(p *Peer) runs {
-	return l.released(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
-}
-
-// lacksCommitBefore reports whether the write before n is a commit that the peer has yet to get.
-func (l *Log) lacksCommitBefore(p *Peer, n Name) bool {
-	return p.held[n.Stream] < n.Seq-1 && p.commit < l.movedAt[n.Stream]
 }

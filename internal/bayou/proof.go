@@ -40,11 +40,19 @@ func NewPapers(s Stream, text string) *Papers {
 // EndsRun reports whether a message may end with this write.
 func (w *Write) EndsRun() bool { return w.Proof == nil || w.Proof.Signature != Signature{} }
 
+// Weight estimates the bytes that a write takes between sites. The fields of an ordinary write
+// shrink to a tenth there, but a long note or condition hardly shrinks.
+func (w *Write) Weight() int {
+	const ordinaryMax = 192
+	size := len(w.ID) + len(w.Body)
+	return min(size, ordinaryMax)/10 + max(size-ordinaryMax, 0)
+}
+
 // A run ends with the write that reaches one of these limits. No message ends inside a run,
 // so they bound how far one can be over its own.
 const (
 	runWritesMax = 256
-	runBytesMax  = 128 << 10
+	runBytesMax  = 32 << 10
 )
 
 // A Run measures the writes since the last signature. Its zero value has none.
@@ -55,7 +63,7 @@ type Run struct {
 
 // Add makes w the run's last write.
 func (r *Run) Add(w *Write) {
-	r.Last, r.writes, r.bytes = w, r.writes+1, r.bytes+len(w.ID)+len(w.Body)
+	r.Last, r.writes, r.bytes = w, r.writes+1, r.bytes+w.Weight()
 }
 
 // Full reports whether the run must end.
@@ -69,7 +77,8 @@ func (r *Run) Takes(w *Write) bool {
 // A Quota is the room left in a message. A run that has begun may overdraw it, but only as
 // far as an honest one could: pieces of a thief's twin streams can make one with no end.
 type Quota struct {
-	Writes, Bytes int
+	Writes int
+	Bytes int // by Weight
 
 	begun bool
 	open  Run
@@ -77,7 +86,7 @@ type Quota struct {
 
 // Admit reports whether w still goes into the message, and if so counts it.
 func (q *Quota) Admit(w *Write) bool {
-	size := len(w.ID) + len(w.Body)
+	size := w.Weight()
 	if !q.open.Takes(w) {
 		if q.Writes <= 0 || q.begun && size > q.Bytes {
 			return false

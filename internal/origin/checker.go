@@ -58,15 +58,12 @@ func NewChecker(notary Notary, self, peer wire.Member, report func(error)) *Chec
 // that are proved, which may be none. After an error the link must end.
 func (c *Checker) Check(m wire.Message) (wire.Message, error) {
 	switch m := m.(type) {
-	case wire.Writes, wire.Parked:
+	case wire.Writes:
 		if c.self != wire.Voter || c.peer != wire.Voter {
 			return nil, errors.New("only voters may send each other writes without signatures")
 		}
 	case wire.Signed:
 		writes, err := c.proved(m)
-		if m.Parked {
-			return wire.Parked(writes), err
-		}
 		return wire.Writes(writes), err
 	}
 	return m, nil

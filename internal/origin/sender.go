@@ -36,11 +36,8 @@ func (s *Sender) Prove(m wire.Message) wire.Message {
 	if s.self == wire.Voter && s.peer == wire.Voter {
 		return m
 	}
-	switch m := m.(type) {
-	case wire.Writes:
-		return s.sign(wire.Signed{Writes: m})
-	case wire.Parked:
-		return s.sign(wire.Signed{Writes: m, Parked: true})
+	if writes, ok := m.(wire.Writes); ok {
+		return s.sign(wire.Signed{Writes: writes})
 	}
 	return m
 }

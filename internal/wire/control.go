@@ -9,12 +9,10 @@ import (
 )
 
 const (
-	// ListMax bounds the names in a Hello or a Have, and the list in Members.
+	// ListMax bounds the names in a Hello or a Have, and the members in a Config.
 	ListMax = 1 << 17
 	// SealersMax bounds the voters' keys that a cluster has in its whole life.
 	SealersMax = 1024
-	// InquiryMax bounds the keys in an Inquiry, and in its Answer.
-	InquiryMax = 64
 
 	controlBytesMax = 4 << 20
 	textBytesMax    = 300 // of a name, a site or an address; a host and port take up to 259
@@ -114,28 +112,19 @@ func decodeHave(body []byte) (Have, error) {
 	return Have{Names: namesOf(pairs)}, nil
 }
 
-func decodeMembers(body []byte) (Members, error) {
-	var list []Member
-	if err := decodeControl(body, &list); err != nil {
-		return Members{}, err
+func decodeConfig(body []byte) (c Config, err error) {
+	if err := decodeControl(body, &c); err != nil {
+		return Config{}, err
 	}
-	for _, m := range list {
+	for _, m := range c.Members {
 		if err := checkText(m.Name, m.Site, m.Addr); err != nil {
-			return Members{}, err
+			return Config{}, err
 		}
 	}
-	return Members{List: list}, nil
-}
-
-func decodeSealers(body []byte) (Sealers, error) {
-	var sealers Sealers
-	if err := decodeControl(body, &sealers); err != nil {
-		return nil, err
+	if len(c.Sealers) > SealersMax {
+		return Config{}, fmt.Errorf("%d sealers, of at most %d", len(c.Sealers), SealersMax)
 	}
-	if len(sealers) > SealersMax {
-		return nil, fmt.Errorf("%d sealers, of at most %d", len(sealers), SealersMax)
-	}
-	return sealers, nil
+	return c, nil
 }
 
 func decodeSites(body []byte) (Sites, error) {
@@ -151,24 +140,3 @@ func decodeSites(body []byte) (Sites, error) {
 	return sites, nil
 }
 
-func decodeInquiry(body []byte) (Inquiry, error) {
-	var keys Inquiry
-	if err := decodeControl(body, &keys); err != nil {
-		return nil, err
-	}
-	if len(keys) > InquiryMax {
-		return nil, fmt.Errorf("an inquiry about %d keys, of at most %d", len(keys), InquiryMax)
-	}
-	return keys, nil
-}
-
-func decodeAnswer(body []byte) (Answer, error) {
-	var a Answer
-	if err := decodeControl(body, &a); err != nil {
-		return Answer{}, err
-	}
-	if len(a.Revoked) > InquiryMax {
-		return Answer{}, fmt.Errorf("an answer about %d keys, of at most %d", len(a.Revoked), InquiryMax)
-	}
-	return a, nil
-}

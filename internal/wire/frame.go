@@ -55,27 +55,15 @@ func (e *Encoder) Encode(m Message) []byte {
 	switch m := m.(type) {
 	case Hello:
 		return appendControl(append(head, Version), helloBody{m, pairsOf(m.Tips)})
-	case Status:
+	case Status, Config, Sites:
 		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
-	case Members:
-		return appendControl(head, m.List)
-	case Sites:
-		return appendControl(head, m)
 	case Revoked:
 		return head
-	case Inquiry, Answer:
-		return appendControl(head, m)
-	case Sealers:
-		return appendControl(head, m)
-	case Roster:
-		return slices.Concat(head, m)
 	case Group:
 		return slices.Concat(head, m)
 	case Writes:
-		return slices.Concat(head, PackWrites(m))
-	case Parked:
 		return slices.Concat(head, PackWrites(m))
 	case Signed:
 		return e.appendSigned(head, m)
@@ -118,8 +106,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeStatus(body)
 	case kindHave:
 		return decodeHave(body)
-	case kindMembers:
-		return decodeMembers(body)
+	case kindConfig:
+		return decodeConfig(body)
 	case kindSites:
 		return decodeSites(body)
 	case kindRevoked:
@@ -127,22 +115,11 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 			return nil, errors.New("it should be empty")
 		}
 		return Revoked{}, nil
-	case kindInquiry:
-		return decodeInquiry(body)
-	case kindAnswer:
-		return decodeAnswer(body)
-	case kindSealers:
-		return decodeSealers(body)
-	case kindRoster:
-		return Roster(bytes.Clone(body)), nil
 	case kindGroup:
 		return Group(bytes.Clone(body)), nil
 	case kindWrites:
 		ws, err := UnpackWrites(body)
 		return Writes(ws), err
-	case kindParked:
-		ws, err := UnpackWrites(body)
-		return Parked(ws), err
 	case kindSigned:
 		return d.signed(body)
 	case kindCommits:

@@ -83,17 +83,44 @@ type Status struct {
 	Primary    string    `cbor:"8,keyasint,omitempty"`
 	RebasedAt  bayou.CSN `cbor:"9,keyasint,omitempty"`  // the commit that the camp is to rebase at
 	Waiting    uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
-	Hauling    bool      `cbor:"11,keyasint,omitempty"` // a backlog is crossing its uplink; told in its own site only
-	HaulNearby bool      `cbor:"12,keyasint,omitempty"` // another of its neighbours says Hauling
 	Unheard    uint8     `cbor:"14,keyasint,omitempty"` // seconds of silence before it gave its parent up; told in its own site only
+	Beacon *Beacon `cbor:"15,keyasint,omitempty"` // the newest that the sender has, unless it has said so already
+}
+
+// A Beacon is the primary's signed word that it is alive, and on how far the commits have come.
+// Anybody can claim a way to the primary, but only who has one can pass on a new beacon.
+type Beacon struct {
+	_ struct{} `cbor:",toarray"`
+	Term, Count uint64 // which order the beacons of all primaries
+	Commit bayou.CSN
+	Sealer [8]byte
+	Signature bayou.Signature
+}
+
+// Statement returns what a beacon's signature covers. It is shorter than a block's, so that
+// neither can pass for the other.
+func (b *Beacon) Statement() []byte {
+	statement, _ := binary.Append(nil, binary.BigEndian, [...]uint64{b.Term, b.Count, uint64(b.Commit)}) // numbers always encode
+	return statement
+}
+
+// After reports whether b was made later than o, which may be nil.
+func (b *Beacon) After(o *Beacon) bool {
+	return o == nil || b.Term > o.Term || b.Term == o.Term && b.Count > o.Count
 }
 
 // Have answers Hello.Tips with the highest seq that the sender holds of those streams.
 // Later ones confirm what has arrived since.
 type Have struct{ Names []bayou.Name }
 
-// Members passes on what the sender knows of other replicas.
-type Members struct{ List []Member }
+// Config passes on what the sender knows of the cluster, or what is new in that.
+type Config struct {
+	Members []Member `cbor:"1,keyasint,omitempty"`
+	// Sealers are certificates of voters, past or present. They go ahead of what those have signed.
+	Sealers [][]byte `cbor:"2,keyasint,omitempty"`
+	// Roster says who is in the commit group. Only a voter may send it. Package commit encodes it.
+	Roster []byte `cbor:"3,keyasint,omitempty"`
+}
 
 // Sites tells a voter which sites another voter has heard from.
 type Sites []Site
@@ -109,30 +136,11 @@ type Site struct {
 // Revoked takes the place of a Hello, to tell a peer why it gets no link.
 type Revoked struct{}
 
-// An Inquiry takes the place of a Hello, to ask a voter about these servers' keys.
-type Inquiry []booking.KeyID
-
-// An Answer is a voter's to an Inquiry.
-type Answer struct {
-	Revoked []booking.KeyID `cbor:"1,keyasint,omitempty"` // of those that were asked about
-	Commit  bayou.CSN       `cbor:"2,keyasint,omitempty"` // the voter's head
-}
-
-// Sealers are certificates of voters, past or present. They go ahead of the blocks that
-// those have sealed.
-type Sealers [][]byte
-
-// Roster is from a voter, and says who is in the commit group. Package commit encodes it.
-type Roster []byte
-
 // Group is a message between voters. Only the commit group can read it.
 type Group []byte
 
 // Writes are at most bayou.BlockEntriesMax tentative writes, in tentative order.
 type Writes []*bayou.Write
-
-// Parked are like Writes, but need not follow on from what the receiver holds.
-type Parked []*bayou.Write
 
 // Commits carries the next block of the committed log.
 type Commits struct{ bayou.Block }
@@ -144,35 +152,25 @@ const (
 	kindHello kind = iota + 1
 	kindStatus
 	kindHave
-	kindMembers
+	kindConfig
+	kindSites
+	kindRevoked
 	kindGroup
 	kindWrites
-	kindCommits
 	kindColumnWrites
-	kindColumnCommits
-	kindParked
-	kindSites
 	kindSigned
-	kindRoster
-	kindRevoked
-	kindInquiry
-	kindSealers
-	kindAnswer
+	kindCommits
+	kindColumnCommits
 	kindVoterCommits
 )
 
 func (Hello) kind() kind   { return kindHello }
 func (Status) kind() kind  { return kindStatus }
 func (Have) kind() kind    { return kindHave }
-func (Members) kind() kind { return kindMembers }
+func (Config) kind() kind { return kindConfig }
 func (Sites) kind() kind   { return kindSites }
-func (Sealers) kind() kind { return kindSealers }
-func (Roster) kind() kind  { return kindRoster }
+func (Revoked) kind() kind { return kindRevoked }
 func (Group) kind() kind   { return kindGroup }
 func (Writes) kind() kind  { return kindWrites }
-func (Parked) kind() kind  { return kindParked }
-func (Commits) kind() kind { return kindCommits }
 func (Signed) kind() kind  { return kindSigned }
-func (Revoked) kind() kind { return kindRevoked }
-func (Inquiry) kind() kind { return kindInquiry }
-func (Answer) kind() kind  { return kindAnswer }
+func (Commits) kind() kind { return kindCommits }

@@ -9,12 +9,11 @@ import (
 	"emberline/internal/bayou"
 )
 
-// Signed is Writes or Parked with the evidence of who made them. Package origin turns one
+// Signed is Writes with the evidence of who made them. Package origin turns one
 // into the other. The writes' own Proof fields are not sent.
 type Signed struct {
 	Writes []*bayou.Write
 	Marks  []Mark // one for each write
-	Parked bool
 
 	Afresh bool            // the sender has forgotten the link's earlier papers and chains
 	Papers []*bayou.Papers // those that are new on the link
@@ -32,7 +31,7 @@ type Mark struct {
 // The layout. Only marks that aren't empty are sent, and papers are a packed form, since
 // those of one camp have much in common.
 //
-//	signed = count of marks and flags, [size, papers], mark..., a frame of Writes or Parked
+//	signed = count of marks and flags, [size, papers], mark..., a frame of Writes
 //	papers = count, (stream, text)...
 //	mark   = writes since the last mark and flags, [before], [signer, signature]
 
@@ -76,9 +75,6 @@ func (e *Encoder) appendSigned(frame []byte, m Signed) []byte {
 		frame = appendText(frame, string(packPapers(m.Papers)))
 	}
 	frame = append(frame, marks...)
-	if m.Parked {
-		return append(frame, e.Encode(Parked(m.Writes))...)
-	}
 	return append(frame, e.Encode(Writes(m.Writes))...)
 }
 
@@ -96,7 +92,7 @@ func (d *Decoder) signed(body []byte) (m Signed, err error) {
 	if r.err != nil {
 		return Signed{}, r.err
 	}
-	if m.Writes, m.Parked, err = d.signedWrites(body[len(body)-len(r.rest):]); err != nil {
+	if m.Writes, err = d.signedWrites(body[len(body)-len(r.rest):]); err != nil {
 		return Signed{}, err
 	}
 	if len(m.Marks) > len(m.Writes) {
@@ -126,19 +122,17 @@ func (r *rowReader) appendMark(marks []Mark) []Mark {
 	return append(append(marks, make([]Mark, empty)...), mark)
 }
 
-func (d *Decoder) signedWrites(frame []byte) (ws []*bayou.Write, parked bool, err error) {
+func (d *Decoder) signedWrites(frame []byte) ([]*bayou.Write, error) {
 	if len(frame) == 0 {
-		return nil, false, errShort
+		return nil, errShort
 	}
-	switch k := kind(frame[0]); k {
-	case kindWrites, kindParked:
-		ws, err = UnpackWrites(frame[1:])
-		return ws, k == kindParked, err
+	switch kind(frame[0]) {
+	case kindWrites:
+		return UnpackWrites(frame[1:])
 	case kindColumnWrites:
-		ws, err = d.columnWrites(frame[1:])
-		return ws, false, err
+		return d.columnWrites(frame[1:])
 	}
-	return nil, false, errors.New("only writes are signed")
+	return nil, errors.New("only writes are signed")
 }
 
 func packPapers(papers []*bayou.Papers) []byte {

@@ -1,0 +1,230 @@
+package antientropy
+
+import (
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+)
+
+// A Kind of link decides how it is paced, and in which form commits travel on it.
+type Kind uint8
+
+const (
+	Near  Kind = iota // within a site
+	Far               // between sites
+	Group             // between voters
+)
+
+// A Pace is the timing of one kind of link.
+type Pace struct {
+	Heartbeat time.Duration
+	Silence   time.Duration // after this long without a byte, the link is dead
+	// Small messages are spaced out, so that they gather. Each block that crosses to a camp
+	// wakes all its laptops.
+	writesGap, commitsGap time.Duration
+}
+
+// Pace returns the timing of such links.
+func (k Kind) Pace() Pace {
+	return [...]Pace{
+		Near:  {Heartbeat: 700 * time.Millisecond, Silence: 2500 * time.Millisecond, writesGap: 10 * time.Millisecond},
+		Far:   {Heartbeat: 3 * time.Second, Silence: 8 * time.Second, writesGap: 20 * time.Millisecond, commitsGap: 60 * time.Millisecond},
+		Group: {Heartbeat: 100 * time.Millisecond, Silence: 2500 * time.Millisecond, writesGap: 2 * time.Millisecond},
+	}[k]
+}
+
+// Terms are what the replica wants of a link just now.
+type Terms struct {
+	Kind     Kind
+	Status   wire.Status // to tell the peer
+	Writes   bool        // tentative writes are to go this way
+	ToVoter  bool
+	ToParent bool
+}
+
+// OfferQuota bounds a message of writes. It counts only when all of it has arrived, so a longer
+// one might never fit into a short spell of uplink.
+var OfferQuota = bayou.Quota{Writes: 2048, Bytes: 48 << 10}
+
+const (
+	// relayWritesMax is for a far peer that is no voter, and so needs every signature. That many
+	// hold an uplink about as long as a whole quota toward a voter.
+	relayWritesMax = 256
+	// RideWait is the longest that tentative writes wait for a block to ride with, while
+	// blocks flow to a neighbour. Sent by themselves they would wake it three times as often.
+	RideWait = 150 * time.Millisecond
+	// laggingHeartbeat is for a peer that isn't getting its commits from here. Its source may
+	// have failed, and it can tell only by hearing that there are more.
+	laggingHeartbeat = 400 * time.Millisecond
+	// gatheredCommitsMax is half a segment. A peer that lacks more is sent them without a pause.
+	gatheredCommitsMax = 512
+	// CatchingUpLag tells catching up from the lag that a link always has.
+	CatchingUpLag = 32 << 10
+	// A peer that lets this much pile up is not reading.
+	queueMessagesMax = 8192
+	queueBytesMax    = 64 << 20
+)
+
+// An outbox is the sending side of a session.
+type outbox struct {
+	queue      []wire.Message
+	queueBytes int
+	overflowed bool
+
+	told     wire.Status // the last that was sent, with the last beacon that was
+	toldAt   time.Duration
+	toldOnce bool
+
+	// No small block, and no small offer, goes before these times. Zero means no pause.
+	commitsAt, writesAt time.Duration
+	// When a block and an offer last went.
+	fedAt, offeredAt time.Duration
+	riding           bool   // the next offer follows a block, and more blocks are likely
+	offered          uint64 // the log's Version when nothing was left to offer, plus one
+}
+
+// Outgoing is the next thing to send on a link.
+type Outgoing struct {
+	Messages []wire.Message
+	Commits  *Commits // if not nil, it is sent after Messages
+	// Idle is set when there is nothing to send, and says when there will be at the latest.
+	Idle time.Duration
+}
+
+// Send queues a message.
+func (o *outbox) Send(m wire.Message) {
+	if o.overflowed = o.overflowed || len(o.queue) >= queueMessagesMax || o.queueBytes >= queueBytesMax; o.overflowed {
+		return
+	}
+	switch o.queue = append(o.queue, m); m := m.(type) {
+	case wire.Group:
+		o.queueBytes += len(m)
+	case wire.Have:
+		o.queueBytes += 16 * len(m.Names)
+	case wire.Config:
+		o.queueBytes += 256 * len(m.Members)
+	}
+}
+
+// Overflowed reports whether messages were dropped, so that the link must end.
+func (o *outbox) Overflowed() bool { return o.overflowed }
+
+// Due reports whether Next might have something new.
+func (s *Session) Due(now time.Duration, t Terms) bool {
+	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() ||
+		t.Writes && s.writesAt == 0 && s.offered != s.log.Version()+1 ||
+		t.Kind == Far && now-s.toldAt >= s.heartbeat(t)
+}
+
+// statusChanged leaves out the numbers that move all the time. Heartbeats carry those.
+func (o *outbox) statusChanged(s wire.Status) bool {
+	catchingUp := func(s wire.Status) bool { return s.Horizon > s.Commit+CatchingUpLag }
+	if !o.toldOnce || catchingUp(o.told) != catchingUp(s) {
+		return true
+	}
+	if s.Commit, s.Horizon, s.Waiting = o.told.Commit, o.told.Horizon, o.told.Waiting; s.Beacon == nil {
+		s.Beacon = o.told.Beacon
+	}
+	return s != o.told
+}
+
+func (s *Session) commitsDue() bool {
+	return s.commitsAt == 0 && s.following && s.peer.Commit() < s.log.Head().Commit
+}
+
+func (s *Session) heartbeat(t Terms) time.Duration {
+	head := s.log.Head().Commit
+	if s.told.Commit != head && !t.ToVoter && (!s.following || s.peer.Commit()+bayou.BlockEntriesMax < head) {
+		return min(t.Kind.Pace().Heartbeat, laggingHeartbeat)
+	}
+	return t.Kind.Pace().Heartbeat
+}
+
+// Next returns what to send now. Commits go before tentative writes, which may follow on from them.
+func (s *Session) Next(now time.Duration, t Terms) (out Outgoing) {
+	out.Messages, s.queue, s.queueBytes = s.queue, nil, 0
+	if s.statusChanged(t.Status) || now-s.toldAt >= s.heartbeat(t) {
+		out.Messages = s.addStatus(out.Messages, now, t)
+	}
+	if now >= s.commitsAt {
+		s.commitsAt = 0
+	}
+	if s.commitsDue() {
+		out.Commits = s.nextCommits(now, t)
+	} else if writes := s.nextWrites(now, t); len(writes) > 0 {
+		out.Messages = append(out.Messages, writes)
+	}
+	if len(out.Messages) == 0 && out.Commits == nil {
+		due := s.toldAt + s.heartbeat(t)
+		for _, at := range [...]time.Duration{s.writesAt, s.commitsAt} {
+			if at != 0 {
+				due = min(due, at)
+			}
+		}
+		out.Idle = max(due-now, 1)
+	}
+	return out
+}
+
+func (s *Session) addStatus(messages []wire.Message, now time.Duration, t Terms) []wire.Message {
+	status, at := t.Status, len(messages)
+	if t.ToVoter {
+		status.Waiting = uint32(s.log.Uncommitted()) // too dear for Terms, which are made at every step
+	}
+	if !s.toldOnce {
+		// This one goes right after the Hello, so that the peer has it before it acts on the rest.
+		// A beacon must wait, since the certificate to check it by may be among the rest.
+		at, status.Beacon = 1, nil
+	}
+	last := s.told.Beacon
+	s.told, s.toldAt, s.toldOnce = status, now, true
+	if status.Beacon == nil || status.Beacon == last {
+		status.Beacon, s.told.Beacon = nil, last
+	}
+	return slices.Insert(messages, at, wire.Message(status))
+}
+
+// HasBeacon reports whether the peer has been sent any beacon.
+func (o *outbox) HasBeacon() bool { return o.told.Beacon != nil }
+
+func (s *Session) nextCommits(now time.Duration, t Terms) *Commits {
+	head := s.log.Head().Commit
+	if s.riding = t.Kind == Near && !t.ToParent && now-s.fedAt < RideWait; s.riding {
+		s.writesAt = 0
+	}
+	if gap := t.Kind.Pace().commitsGap; gap > 0 && head <= s.peer.Commit()+gatheredCommitsMax {
+		s.commitsAt = now + gap
+	}
+	s.fedAt = now
+	return &Commits{History: s.history, After: s.peer.Commit(), UpTo: head, Kind: t.Kind}
+}
+
+func (s *Session) nextWrites(now time.Duration, t Terms) wire.Writes {
+	if now < s.writesAt {
+		return nil
+	}
+	riding := s.riding
+	if s.writesAt, s.riding = 0, false; !t.Writes {
+		return nil
+	}
+	quota := OfferQuota
+	if t.Kind == Far && !t.ToVoter {
+		quota.Writes = relayWritesMax
+	}
+	writes := wire.Writes(s.log.Offer(s.peer, quota))
+	switch gap := t.Kind.Pace().writesGap; {
+	case len(writes) >= quota.Writes || IsBulk(writes): // a backlog goes on without a pause
+	case riding:
+		s.writesAt = now + RideWait
+	case len(writes) > 0 && now-s.offeredAt < 2*gap: // a lone offer needs no timer to end a pause
+		s.writesAt = now + gap
+	}
+	if len(writes) == 0 {
+		s.offered = s.log.Version() + 1
+	} else {
+		s.offeredAt = now
+	}
+	return writes
+}

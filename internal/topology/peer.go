@@ -1,0 +1,104 @@
+package topology
+
+import (
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A Peer is the replica at the other end of one link, and what it claims.
+type Peer struct {
+	// Until it has greeted, the Member has only the name and role in its certificate.
+	wire.Member
+	Key    trust.KeyID
+	Dialed *Target // nil if the peer dialed
+	Opened time.Duration
+
+	greeted   bool
+	far       bool          // bytes are dear and slow on the link
+	roundTrip time.Duration // how long its Hello took to come
+	heardAt   time.Duration
+	status    wire.Status
+	backedOff bool
+}
+
+// NewPeer returns the peer of a link that has just opened.
+func NewPeer(m wire.Member, key trust.KeyID, dialed *Target, now time.Duration) *Peer {
+	return &Peer{
+		Member: m, Key: key, Dialed: dialed, Opened: now,
+		far: dialed == nil || !dialed.Local, heardAt: now, status: wire.Status{Hops: NoRoute},
+	}
+}
+
+// Greet takes the peer's Hello.
+func (p *Peer) Greet(hello wire.Hello, far bool, now time.Duration) {
+	p.Member, p.greeted, p.far, p.status.Commit = hello.Self, true, far, hello.Commit
+	p.roundTrip = min(now-p.Opened, greetingPatience)
+}
+
+// Hear takes any message from the peer.
+func (p *Peer) Hear(m wire.Message, now time.Duration) {
+	switch p.heardAt = now; m := m.(type) {
+	case wire.Status:
+		p.status = m
+	case wire.Commits:
+		p.status.Commit = max(p.status.Commit, m.Last())
+	}
+}
+
+// Greeted reports whether its Hello has come.
+func (p *Peer) Greeted() bool { return p.greeted }
+
+// Far reports whether the link leads to another site, and not from one voter to another.
+func (p *Peer) Far() bool { return p.far }
+
+// RoundTrip returns how long its Hello took to come. For the dialer that is a round trip or more.
+func (p *Peer) RoundTrip() time.Duration { return p.roundTrip }
+
+// HeardAt returns when its last message came, or else when the link opened.
+func (p *Peer) HeardAt() time.Duration { return p.heardAt }
+
+// Status returns its latest.
+func (p *Peer) Status() *wire.Status { return &p.status }
+
+// BackedOff reports whether it has failed to make progress lately, and is the last choice.
+func (p *Peer) BackedOff() bool { return p.backedOff }
+
+// IsLaptop reports whether the peer is of the kind that is easily stolen.
+func (p *Peer) IsLaptop() bool { return p.Role == wire.Laptop }
+
+func (p *Peer) routed() bool { return p != nil && p.status.Hops < HopsMax && !p.status.Full }
+
+// backOffHops is added to the distance of a peer that has been backed off.
+const backOffHops = 4
+
+// distance ranks ways to the primary. Any voter is as good as the primary itself, since a
+// change of parent costs a round trip and some bytes sent twice.
+func (p *Peer) distance() uint8 {
+	d := max(p.status.Hops, 1)
+	if p.IsLaptop() {
+		d = max(d, 2) // whatever it says, it is no voter
+	}
+	if p.backedOff {
+		return min(d, NoRoute-backOffHops) + backOffHops
+	}
+	return d
+}
+
+// nearer breaks a tie in favour of the site's server.
+func (p *Peer) nearer(than *Peer) bool {
+	return p.distance() < than.distance() || p.distance() == than.distance() && than.IsLaptop() && !p.IsLaptop() && !p.far
+}
+
+// betterSource compares two peers that have commits beyond the head.
+func (p *Peer) betterSource(than *Peer, head bayou.CSN) bool {
+	switch {
+	case p.backedOff != than.backedOff:
+		return than.backedOff
+	case p.far != than.far && min(p.status.Commit, than.status.Commit) > head+backlogCommits:
+		return than.far
+	}
+	return p.status.Commit > than.status.Commit
+}

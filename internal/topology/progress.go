@@ -1,0 +1,170 @@
+package topology
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// No signature can show that a peer will pass on what it has. So an upstream is kept while it
+// makes progress that can be verified: new beacons, commits toward the last beacon, and the
+// commits of the writes that wait here. One that doesn't is backed off. It keeps its link, but
+// is chosen only for want of any other, which does an honest peer little harm.
+
+const (
+	// BeaconEvery is how often the primary signs a beacon.
+	BeaconEvery = 8 * time.Second
+
+	// An upstream has patience to bring a new beacon, and to bring leastBytes of what it owes.
+	// The slowest link that is in use brings thirty times as much.
+	patience   = 20 * time.Second
+	leastBytes = 32 << 10
+	// A laptop is held to more, as it may be stolen. It must hand over the commits that it claims
+	// to hold as a local network would. And however fast commits come, it can't owe for ever.
+	laptopPatience   = 5 * time.Second
+	laptopLeastBytes = 1 << 20
+	laptopOwingMax   = 10 * time.Minute
+
+	serverBackOff = time.Minute
+	laptopBackOff = 30 * time.Minute
+)
+
+// An account is kept by key, so that a new link doesn't wipe it clean.
+type account struct {
+	usedAt, backedOffUntil time.Duration
+	asSource, asParent     debt
+	beaconless             time.Duration // as parent, since the last new beacon
+}
+
+// A debt is what an upstream owes, and how long it has been about it.
+type debt struct {
+	commit bayou.CSN
+	writes []bayou.Name
+
+	owing, stalled time.Duration
+	bytes          int // since stalled was last zero
+}
+
+// paid also strikes off the writes that have committed.
+func (d *debt) paid(log Log) bool {
+	d.writes = slices.DeleteFunc(d.writes, log.IsCommitted)
+	return log.Head().Commit >= d.commit && len(d.writes) == 0
+}
+
+// overdue lets time pass, and reports whether too few bytes have come for too long.
+func (d *debt) overdue(passed, patience time.Duration, leastBytes int) bool {
+	if d.owing, d.stalled = d.owing+passed, d.stalled+passed; d.bytes >= leastBytes {
+		d.stalled, d.bytes = 0, 0
+	}
+	return d.stalled >= patience
+}
+
+func (r *Router) accountOf(p *Peer, now time.Duration) *account {
+	a := r.accounts[p.Key]
+	if a == nil {
+		a = new(account)
+		r.accounts[p.Key] = a
+	}
+	a.usedAt = now
+	return a
+}
+
+func (r *Router) backedOff(key trust.KeyID, now time.Duration) bool {
+	a := r.accounts[key]
+	return a != nil && now < a.backedOffUntil
+}
+
+// BackOff makes a peer the last choice for a while.
+func (r *Router) BackOff(p *Peer, now time.Duration, why string) {
+	lasts := serverBackOff
+	if p.IsLaptop() {
+		lasts = laptopBackOff
+	}
+	r.diary.Warn("backing off from a peer", "peer", p.Name, "why", why)
+	*r.accountOf(p, now), p.backedOff = account{usedAt: now, backedOffUntil: now + lasts}, true
+}
+
+// Beacon returns the newest, or nil.
+func (r *Router) Beacon() *wire.Beacon { return r.beacon }
+
+// SetBeacon takes a beacon whose signature is good.
+func (r *Router) SetBeacon(b *wire.Beacon) {
+	r.beacon = b
+	for _, a := range r.accounts {
+		a.beaconless = 0
+	}
+}
+
+// Fed takes note of new commits: their bytes, and whether any write that waited here is among them.
+func (r *Router) Fed(bytes int, settlesWrites bool, now time.Duration) {
+	r.fedAt = now
+	if r.source != nil {
+		r.accountOf(r.source, now).asSource.bytes += bytes
+	}
+	if r.parent == nil {
+		return
+	}
+	switch d := &r.accountOf(r.parent, now).asParent; {
+	case settlesWrites:
+		d.bytes = leastBytes
+	case r.beacon != nil && r.log.Head().Commit <= r.beacon.Commit:
+		d.bytes += bytes
+	}
+}
+
+// Judge charges the upstream for the time that has passed.
+func (r *Router) Judge(now, passed time.Duration, needs Needs) {
+	maps.DeleteFunc(r.accounts, func(_ trust.KeyID, a *account) bool { return now-a.usedAt > laptopBackOff })
+	for _, p := range r.peers {
+		p.backedOff = p.backedOff && r.backedOff(p.Key, now)
+	}
+	if needs.NoCommits {
+		return
+	}
+	if p := r.source; p != nil && p.greeted && !p.backedOff && r.sourceStalls(p, now, passed) {
+		r.BackOff(p, now, "it doesn't deliver the commits that it claims to have")
+	}
+	if p := r.parent; p != nil && needs.Seat == nil && !p.backedOff {
+		if why := r.parentStalls(p, now, passed); why != "" {
+			r.BackOff(p, now, why)
+		}
+	}
+}
+
+func (r *Router) sourceStalls(p *Peer, now, passed time.Duration) bool {
+	switch d := &r.accountOf(p, now).asSource; {
+	case d.paid(r.log):
+		*d = debt{commit: p.status.Commit}
+		return false
+	case p.IsLaptop():
+		return d.overdue(passed, laptopPatience, laptopLeastBytes)
+	default:
+		return d.overdue(passed, patience, leastBytes)
+	}
+}
+
+// parentStalls returns what the parent has failed to do, if anything.
+func (r *Router) parentStalls(p *Peer, now, passed time.Duration) string {
+	a := r.accountOf(p, now)
+	d := &a.asParent
+	switch a.beaconless += passed; {
+	case a.beaconless >= patience:
+		return "it claims a way to the primary, but brings no beacon"
+	case d.paid(r.log):
+		if *d = (debt{}); r.beacon != nil {
+			d.commit = r.beacon.Commit
+		}
+		// A server isn't asked for writes, or a thief who left one here that it refuses could
+		// turn a whole camp from it.
+		if p.IsLaptop() {
+			d.writes = r.log.Tips()
+		}
+	case d.overdue(passed, patience, leastBytes) || p.IsLaptop() && d.owing >= laptopOwingMax:
+		return "commits don't come by way of it"
+	}
+	return ""
+}

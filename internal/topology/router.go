@@ -1,0 +1,263 @@
+package topology
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A Router chooses a replica's upstream among its peers. Tentative writes go up to the parent,
+// and commits come down from the source. Those are one peer, unless another has commits that
+// the parent can't bring, or can bring them without a satellite.
+//
+// It goes by what peers claim, and holds them to it: see progress.go.
+type Router struct {
+	dir   *Directory
+	log   Log
+	diary *slog.Logger
+
+	peers          []*Peer // in the order that their links opened
+	parent, source *Peer
+	fedAt          time.Duration // when a commit last came, or no peer claimed to have one
+
+	hops           uint8
+	primary        string
+	primaryChanges uint64
+	lost           bool // the primary is out of reach
+	lostAt         time.Duration
+
+	beacon   *wire.Beacon // the newest
+	accounts map[trust.KeyID]*account
+}
+
+// A Log is what a Router needs to know of its replica's.
+type Log interface {
+	Head() bayou.Point
+	Tips() []bayou.Name
+	IsCommitted(bayou.Name) bool
+}
+
+// A Seat is a replica's place in the commit group, which then decides where its writes go.
+type Seat struct {
+	Leader string // empty if there is none
+	Link   *Peer  // to the leader, if that is another voter and in reach
+	Fed    bool   // the group brings all the commits that there are
+}
+
+// Needs is what a replica asks of its upstream just now.
+type Needs struct {
+	Seat       *Seat // nil if it has none
+	VotersOnly bool  // it can take commits from no others
+	NoCommits  bool  // it has no room for any
+}
+
+const (
+	// HopsMax ends the counting up that a loop of parents would start.
+	HopsMax = 12
+	// ElectionGrace hides an ordinary change of primary from the camps.
+	ElectionGrace = 1500 * time.Millisecond
+	// backlogCommits is more than a link has in flight while it keeps up.
+	backlogCommits = 4096
+	// quietSource, and a round trip, is how long a parent may bring nothing while another peer has more.
+	quietSource = 400 * time.Millisecond
+	// greetingPatience is how long a peer that has been asked for commits may take to answer.
+	greetingPatience = 2 * time.Second
+	// holdDown is how long a replica leaves its own uplink idle while its site's hub is alive. When
+	// the site's link returns, the hub is about to have one too, and two would carry everything twice.
+	holdDown = 3 * time.Second
+)
+
+// NewRouter returns a router that has no way to the primary yet.
+func NewRouter(dir *Directory, log Log, diary *slog.Logger, now time.Duration) *Router {
+	return &Router{dir: dir, log: log, diary: diary, hops: NoRoute, lost: true, lostAt: now, accounts: map[trust.KeyID]*account{}}
+}
+
+// Add takes a peer whose link has opened.
+func (r *Router) Add(p *Peer, now time.Duration) {
+	p.backedOff = r.backedOff(p.Key, now)
+	r.peers = append(r.peers, p)
+}
+
+// Remove forgets a peer whose link has ended.
+func (r *Router) Remove(p *Peer) {
+	r.peers = slices.DeleteFunc(r.peers, func(o *Peer) bool { return o == p })
+	if r.parent == p {
+		r.parent = nil
+	}
+	if r.source == p {
+		r.source = nil
+	}
+}
+
+// Parent returns the way to the primary, or nil.
+func (r *Router) Parent() *Peer { return r.parent }
+
+// Source returns the one peer that is asked for commits, so that none comes twice. It may be nil.
+func (r *Router) Source() *Peer { return r.source }
+
+// Primary returns the name of the primary in reach, if any, and how often that has changed.
+func (r *Router) Primary() (name string, changes uint64) { return r.primary, r.primaryChanges }
+
+// Lost reports whether the primary is out of reach.
+func (r *Router) Lost() bool { return r.lost }
+
+// OutOfTouch returns for how long, or zero.
+func (r *Router) OutOfTouch(now time.Duration) time.Duration {
+	if !r.lost {
+		return 0
+	}
+	return max(now-r.lostAt, 1)
+}
+
+// Describe fills in what a Status tells a peer about the route.
+func (r *Router) Describe(s *wire.Status, to *Peer, seated bool) {
+	s.Hops, s.Primary, s.Follow = r.hops, r.primary, to == r.source
+	if to == r.parent && !seated {
+		s.Hops, s.Primary = NoRoute, "" // the parent must not think that there is a way through here
+	}
+}
+
+// Horizon returns the highest commit that this replica can expect to get. A laptop's word on
+// commits that it has yet to get itself counts only while commits are coming.
+func (r *Router) Horizon(commitsFlow bool) bayou.CSN {
+	h := r.log.Head().Commit
+	if p := r.parent; p != nil && !p.backedOff {
+		if h = max(h, p.status.Commit); !p.IsLaptop() || commitsFlow {
+			h = max(h, p.status.Horizon)
+		}
+	}
+	if s := r.source; s != nil && !s.backedOff {
+		h = max(h, s.status.Commit)
+	}
+	return h
+}
+
+// Choose picks the parent and the source. It reports whether the primary came in reach, or went.
+func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
+	usable := make([]*Peer, 0, 8)
+	for _, p := range r.peers {
+		if (!needs.VotersOnly || p.Role == wire.Voter) && !r.HeldDown(p, now) {
+			usable = append(usable, p)
+		}
+	}
+	var primary string
+	if needs.Seat != nil {
+		primary = r.routeInGroup(now, needs.Seat)
+	} else {
+		primary = r.routeByHops(now, usable)
+	}
+	if lost := primary == ""; lost != r.lost {
+		r.lost, r.lostAt, changed = lost, now, true
+	}
+	if primary != r.primary {
+		r.diary.Info("the primary in reach changed", "primary", primary)
+		if r.primary = primary; primary != "" {
+			r.primaryChanges++
+		}
+	}
+	var source *Peer
+	if !needs.NoCommits && (needs.Seat == nil || !needs.Seat.Fed) {
+		source = r.chooseSource(now, usable)
+	}
+	if source != r.source {
+		r.source, r.fedAt = source, now
+	}
+	return changed
+}
+
+// HeldDown reports whether a link that this replica has dialed out of its site must stay idle.
+func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
+	isHub := func(o *Peer) bool {
+		return o.Dialed != nil && !o.far && o.greeted && !o.backedOff && now-o.heardAt < doubtAfter && r.dir.outranks(o.Member)
+	}
+	return p.Dialed != nil && p.far && now-p.Opened < holdDown+p.roundTrip && p != r.source && p != r.parent && slices.ContainsFunc(r.peers, isHub)
+}
+
+// routeInGroup is for a seated voter, whose parent is the primary itself.
+func (r *Router) routeInGroup(now time.Duration, seat *Seat) (primary string) {
+	switch r.parent = seat.Link; {
+	case seat.Leader == r.dir.self.Name:
+		r.hops = 0
+	case r.parent != nil:
+		r.hops = 1
+	default:
+		if r.primaryChanges == 0 || r.OutOfTouch(now) > ElectionGrace {
+			r.hops = NoRoute
+		}
+		return ""
+	}
+	return seat.Leader
+}
+
+// routeByHops keeps its parent unless another peer is nearer to the primary.
+func (r *Router) routeByHops(now time.Duration, usable []*Peer) (primary string) {
+	if !r.parent.routed() || !slices.Contains(usable, r.parent) {
+		r.parent = nil
+	}
+	if s := r.source; s.routed() && slices.Contains(usable, s) && (r.parent == nil || !r.parent.nearer(s)) {
+		r.parent = s // it was chosen because the parent had gone quiet
+	}
+	for _, p := range usable {
+		if p.routed() && (r.parent == nil || p.nearer(r.parent)) && !(p.far && r.Awaiting(now)) {
+			r.parent = p
+		}
+	}
+	if r.parent == nil {
+		r.hops = NoRoute
+		return ""
+	}
+	r.hops = r.parent.distance() + 1
+	return cmp.Or(r.parent.status.Primary, r.primary) // without one, an election is under way
+}
+
+// Awaiting reports whether the source is a new link that is about to answer. Writes are on
+// their way there already.
+func (r *Router) Awaiting(now time.Duration) bool {
+	return r.source != nil && !r.source.greeted && now-r.source.Opened < greetingPatience
+}
+
+func (r *Router) chooseSource(now time.Duration, usable []*Peer) *Peer {
+	head, parent, source := r.log.Head().Commit, r.parent, r.source
+	has := func(p *Peer, more bayou.CSN) bool { return p != nil && p.status.Commit > head+more }
+	var ahead *Peer
+	for _, p := range usable {
+		if has(p, 0) && (ahead == nil || p.betterSource(ahead, head)) {
+			ahead = p
+		}
+	}
+	if ahead == nil {
+		r.fedAt = now
+	}
+	finishing := has(source, 0) && !source.backedOff && slices.Contains(usable, source)
+	switch {
+	case r.Awaiting(now) && (ahead == nil || ahead.far):
+		return source
+	case ahead == nil || ahead.backedOff && parent != nil && !parent.backedOff:
+		return cmp.Or(parent, newcomer(usable, now))
+	case !ahead.far && !ahead.backedOff && has(ahead, backlogCommits) && (parent == nil || parent.far) && !(finishing && !source.far):
+		return ahead // somebody in the site has them
+	case finishing && (!source.far && parent != nil && parent.far || !has(parent, 0) || parent.backedOff):
+		return source
+	case parent == nil || parent.backedOff && !ahead.backedOff:
+		return ahead
+	case has(parent, 0) || source != parent || now-r.fedAt < quietSource+parent.roundTrip:
+		return parent
+	}
+	return ahead
+}
+
+// newcomer returns a peer that has been dialed and has yet to answer, or nil. Asking it for
+// commits at once saves a returning camp a round trip.
+func newcomer(usable []*Peer, now time.Duration) *Peer {
+	for _, p := range usable {
+		if p.Dialed != nil && !p.greeted && !p.backedOff && now-p.Opened < greetingPatience && (!p.far || p.Role == wire.Voter) {
+			return p
+		}
+	}
+	return nil
+}
