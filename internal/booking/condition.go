@@ -71,6 +71,7 @@ var conditionCache = sync.OnceValue(func() *lru.Cache[string, condition] {
 // A condition is a compiled `where`, or the reason why it doesn't compile.
 type condition struct {
 	program cel.Program
+	reads   fields
 	err     error
 }
 
@@ -78,7 +79,7 @@ func conditionFor(source string) condition {
 	c, ok := conditionCache().Get(source)
 	if !ok {
 		source = strings.Clone(source)
-		c.program, c.err = compileCondition(source)
+		c.err = c.compile(source)
 		conditionCache().Add(source, c)
 	}
 	return c
@@ -98,34 +99,38 @@ func (cond condition) admits(c *candidate) (bool, int) {
 	return err == nil && value == types.True, spent
 }
 
-func compileCondition(source string) (cel.Program, error) {
+func (cond *condition) compile(source string) error {
 	language, err := conditionEnv()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	parsed, issues := language.Parse(source)
 	if issues.Err() != nil {
-		return nil, compileError(issues)
+		return compileError(issues)
 	}
 	var costs conditionCosts
 	if err := costs.inspect(ast.NavigateAST(parsed.NativeRep()), nesting{}); err != nil {
-		return nil, err
+		return err
 	}
 	checked, issues := language.Check(parsed)
 	if issues.Err() != nil {
-		return nil, compileError(issues)
+		return compileError(issues)
 	}
 	if !checked.OutputType().IsExactType(cel.BoolType) {
-		return nil, fmt.Errorf("gives a %s, not true or false", checked.OutputType())
+		return fmt.Errorf("gives a %s, not true or false", checked.OutputType())
 	}
 	if nestsLists(checked.NativeRep()) {
-		return nil, errors.New("has a list whose items may be lists")
+		return errors.New("has a list whose items may be lists")
 	}
 	estimate, err := language.EstimateCost(checked, costs)
 	if err != nil || estimate.Max > conditionEstimateMax {
-		return nil, errors.New("could take too long to evaluate")
+		return errors.New("could take too long to evaluate")
 	}
-	return language.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostTracking(costs), cel.CostLimit(conditionCostMax))
+	for _, reference := range checked.NativeRep().ReferenceMap() {
+		cond.reads |= fieldsByName[fieldOf(reference.Name)]
+	}
+	cond.program, err = language.Program(checked, cel.EvalOptions(cel.OptOptimize), cel.CostTracking(costs), cel.CostLimit(conditionCostMax))
+	return err
 }
 
 func compileError(issues *cel.Issues) error {
@@ -188,7 +193,7 @@ type candidate struct {
 // ResolveName implements cel.Activation.
 func (c *candidate) ResolveName(name string) (any, bool) {
 	lat, lon := c.At.Degrees()
-	switch name[strings.LastIndexByte(name, '.')+1:] {
+	switch fieldOf(name) {
 	case "id":
 		return types.String(c.ID), true
 	case "kind":
@@ -207,6 +212,9 @@ func (c *candidate) ResolveName(name string) (any, bool) {
 	}
 	return nil, false
 }
+
+// fieldOf returns a variable's name without its prefix.
+func fieldOf(name string) string { return name[strings.LastIndexByte(name, '.')+1:] }
 
 // Parent implements cel.Activation.
 func (*candidate) Parent() cel.Activation { return nil }

@@ -1,20 +1,14 @@
-// Package booking holds the rules of Emberline: the fleet, its calendars, and the dependency
-// checks and merge procedures that turn a Request into a Verdict.
+// Package booking holds the rules of Emberline: the dependency checks and merge procedures
+// that turn a Request into a state.Result. It is the only code that knows what an operation
+// means. It changes nothing itself: a result lists effects, and package state carries them out.
 //
-// It knows nothing of logs or replicas. A verdict depends on the state and the request
-// alone, never on a clock, chance, map order or the machine's floating point, so every
-// replica that executes the same writes in the same order reaches the same verdicts.
+// A result depends on the state and the write alone, never on a clock, chance, a cache, map
+// order or the machine's floating point. So every replica that decides the same writes in the
+// same order reaches the same results.
 //
-// The rules also judge a request's Author: its rights, whose booking it names, and whether
+// The rules also judge a request's author: its rights, whose booking it names, and whether
 // its token or replica has been revoked.
 //
-// Requests and verdicts travel as compact canonical strings, called rows. A State either
-// executes a request in place, which can be undone, or applies the verdict that the
-// primary recorded for it, for which the trimmed pair is enough (see Trimmer). A Layer
-// keeps tentative writes over a State, and runs again only those that a change touches.
-//
-// Executing starts in state.go, and goes through judge.go and merge.go. Applying is in
-// apply.go, and bulk.go does the same for a whole history. A State has four tables: ids.go
-// gives each id a key, ledger.go keeps a record for each key, fleet.go has the resources,
-// and calendar.go their holds.
+// Start at Rules.Decide in rules.go. It finds slots in merge.go and search.go, and
+// condition.go compiles the CEL conditions of searches. row.go encodes requests.
 package booking

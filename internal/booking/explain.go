@@ -1,99 +1,101 @@
-//go:build ignore
-
 package booking
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
 
-// Explain words the reason for a verdict on the write with this id, or returns "" if the
-// write got just what it asked for. Verdicts don't record who was in the way, so it names
-// whoever is now. A trimmed request no longer says what it first wanted.
-func (s *State) Explain(id string, r *Request, v *Verdict) string { return explain(s, id, r, v) }
+	"emberline/internal/state"
+)
 
-// holders can name the first booking other than self that holds part of a need, or "".
-type holders interface {
-	holderOf(need *Need, self string) string
-}
-
-func explain(h holders, id string, r *Request, v *Verdict) string {
-	switch v.Outcome {
-	case Duplicate:
+// Explain words the reason for the result of the write with this id, or returns "" if the
+// write got just what it asked for. Results don't record who was in the way, so it names
+// whoever is now. If the body is not at this replica, req is nil and the wording is vaguer.
+func Explain(r state.Reader, id string, req *Request, res *state.Result) string {
+	switch res.Outcome {
+	case state.Duplicate:
 		return "an earlier copy of this request is in the log"
-	case Conflict:
+	case state.Conflict:
 		return "a different write came first under this id"
 	}
-	switch v.Cause {
-	case CauseNone:
+	switch res.Cause {
+	case state.CauseNone:
 		return ""
-	case CauseUnknownBooking:
-		return "the booking to amend is unknown or was rejected"
-	case CauseCancelled:
-		if r.Op == Book {
+	case state.CauseUnknownBooking:
+		return "the write to amend was rejected, or is not a booking"
+	case state.CauseCancelled:
+		if req == nil {
+			return "the booking had already been cancelled"
+		} else if req.Op == Book {
 			return "it was cancelled before it arrived"
 		}
 		return "the booking to amend is cancelled"
-	case CauseTooCostly:
-		return "its searches took too much work; use smaller radii or simpler conditions"
-	case CauseFleetFull:
-		return fmt.Sprintf("the fleet already has %d resources", FleetMax)
-	case CauseMalformed:
+	case state.CauseHeld, state.CauseOutOfService, state.CauseUnknownResource, state.CauseOwnNeed, state.CauseNoneNearby, state.CauseTooCostly:
+		return explainNeed(r, id, req, res)
+	case state.CauseNotArrived:
+		return "the booking to amend is unknown, or had not arrived yet; if it has by now, amend it again"
+	case state.CauseSuperseded:
+		return "you changed the same thing later at another replica, and that change stands"
+	case state.CauseChanged:
+		return "the booking has changed since the version that this write names; look at it again"
+	case state.CauseFleetFull:
+		return fmt.Sprintf("the fleet already has %d resources", state.FleetMax)
+	case state.CauseMalformed:
 		return "the write is malformed"
-	case CauseNoRights:
-		return "its token lacks the rights for " + r.Op.String()
-	case CauseNotOwner:
+	case state.CauseNoRights:
+		return "its token lacks the rights for " + operation(req)
+	case state.CauseNotOwner:
 		return "the booking is somebody else's; ask whoever made it, or a dispatcher"
-	case CauseIfOwn:
+	case state.CauseIfOwn:
 		return "the booking had not arrived, so this holds only if it was made under the same name"
-	case CauseCancelsAhead:
+	case state.CauseCancelsAhead:
 		return "the booking had not arrived, and too many others had cancelled it already; cancel it again once it has"
-	case CauseTokenRevoked:
+	case state.CauseTokenRevoked:
 		return "the token that it was made with has been revoked; make it anew with another token"
-	case CauseReplicaRevoked:
+	case state.CauseReplicaRevoked:
 		return "the replica that accepted it has been revoked; make it anew at another replica"
 	}
-	return explainNeed(h, id, r, v)
+	return "the cause is " + res.Cause.String() + ", which this release doesn't know"
 }
 
-func explainNeed(h holders, id string, r *Request, v *Verdict) string {
-	wanted := "the wanted resource"
-	need := &Need{}
-	// A booked need without fallbacks has been trimmed to its slot.
-	if int(v.Need) < len(r.Needs) && (v.Outcome != Booked || len(r.Needs[v.Need].Else) > 0) {
-		need = &r.Needs[v.Need]
-		wanted = need.Resource
+func operation(req *Request) string {
+	if req == nil {
+		return "this operation"
 	}
+	return req.Op.String()
+}
+
+func explainNeed(r state.Reader, id string, req *Request, res *state.Result) string {
+	need, needs := &Need{}, max(len(res.Slots()), int(res.Need)+1)
+	if req != nil && int(res.Need) < len(req.Needs) {
+		need, needs, id = &req.Needs[res.Need], len(req.Needs), cmp.Or(req.Booking, id)
+	}
+	wanted := cmp.Or(need.Resource, "the wanted resource")
 	var reason string
-	switch v.Cause {
-	case CauseHeld:
-		if r.Op == Amend {
-			id = r.Booking
-		}
+	switch res.Cause {
+	case state.CauseHeld:
 		reason = wanted + " was held by another booking"
-		if holder := h.holderOf(need, id); holder != "" {
-			reason = wanted + " is held by " + holder
+		for _, h := range r.Holds(need.Resource, need.Window, NeedsMax+1) {
+			if h.Booking != id {
+				reason = wanted + " is held by " + h.Booking
+				break
+			}
 		}
-	case CauseOutOfService:
+	case state.CauseOutOfService:
 		reason = wanted + " is out of service"
-	case CauseUnknownResource:
+	case state.CauseUnknownResource:
 		reason = wanted + " is not in the fleet"
-	case CauseOwnNeed:
+	case state.CauseOwnNeed:
 		reason = wanted + " is taken by an earlier need of this booking"
+	case state.CauseTooCostly:
+		reason = "a search ran out of work before it had tried every resource (use a smaller radius or a simpler condition)"
 	default:
 		reason = "the first search found nothing free"
 	}
-	if v.Outcome == Rejected && len(need.Else) > 0 {
+	if res.Outcome == state.Rejected && len(need.Else) > 0 {
 		reason += ", and no fallback worked"
 	}
-	if len(r.Needs) > 1 {
-		reason = fmt.Sprintf("need %d: %s", v.Need+1, reason)
+	if needs > 1 {
+		reason = fmt.Sprintf("need %d: %s", res.Need+1, reason)
 	}
 	return reason
-}
-
-func (s *State) holderOf(need *Need, self string) string {
-	if n, ok := s.fleet.numbers[need.Resource]; ok {
-		if holder := s.fleet.calendars[n].holder(need.Window, s.ids.find(self)); holder != noKey {
-			return s.ids.id(holder)
-		}
-	}
-	return ""
 }

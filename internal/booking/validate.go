@@ -177,7 +177,7 @@ func checkNeed(n *Need) *FieldError {
 	switch {
 	case n.End <= n.Start:
 		return &FieldError{"end", "is not after start", "end the window at least a minute after it starts"}
-	case n.End > MinuteMax:
+	case n.End > state.MinuteMax:
 		return &FieldError{"end", "is after the year 9999", "give an earlier time"}
 	case len(n.Else) > FallbacksMax:
 		return tooMany("else", len(n.Else), FallbacksMax)

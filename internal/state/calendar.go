@@ -1,5 +1,3 @@
-//go:build ignore
-
 package state
 
 import (
@@ -113,6 +111,17 @@ func (c *calendar) during(w Window) iter.Seq[hold] {
 	}
 }
 
+// appendDuring appends the first limit holds that overlap w.
+func (c *calendar) appendDuring(holds []hold, w Window, limit int) []hold {
+	for h := range c.during(w) {
+		if limit--; limit < 0 {
+			break
+		}
+		holds = append(holds, h)
+	}
+	return holds
+}
+
 // holder returns the first booking other than self that holds part of w, or noKey.
 func (c *calendar) holder(w Window, self key) key {
 	for h := range c.during(w) {
@@ -135,15 +144,9 @@ func (c *calendar) find(start Minute) (hold, int) {
 
 // add takes a hold whose window is free.
 func (c *calendar) add(h hold) {
-	if !c.addIfFree(h) {
-		panic(fmt.Sprintf("state: hold %v overlaps %v", h, c.at(c.after(h.Start))))
-	}
-}
-
-func (c *calendar) addIfFree(h hold) bool {
 	i, n := c.after(h.Start), c.count()
 	if i < n && c.at(i).Start < h.End {
-		return false
+		panic(fmt.Sprintf("state: hold %v overlaps %v", h, c.at(i)))
 	}
 	if !c.fits(h) {
 		c.layOutFor(h)
@@ -159,11 +162,10 @@ func (c *calendar) addIfFree(h hold) bool {
 	c.len++
 	c.set(i, h)
 	c.respan(i)
-	return true
 }
 
-func (c *calendar) remove(start Minute) Window {
-	h, i := c.find(start)
+func (c *calendar) remove(start Minute) {
+	_, i := c.find(start)
 	if !c.owned {
 		c.reallocate()
 	}
@@ -174,7 +176,6 @@ func (c *calendar) remove(start Minute) Window {
 		copy(c.from(i), c.from(i + 1)[:c.bytes(c.count()-i)])
 	}
 	c.respan(i)
-	return h.Window
 }
 
 // respan updates the span after a change at index i.

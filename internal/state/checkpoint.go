@@ -1,40 +1,39 @@
-//go:build ignore
-
 package state
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 )
 
-// snapshotVersion must rise with any change to what is written here, a record's bits included.
-const snapshotVersion = 3
+// checkpointVersion must rise with any change to what is written here, a record's bits included.
+const checkpointVersion = 4
 
-var errSnapshot = errors.New("state: malformed snapshot, or one of another version")
+var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
-// snapshotPiece is about how much is written at a time. One buffer for it all would stall
+// checkpointPiece is about how much is written at a time. One buffer for it all would stall
 // the whole process, since the runtime can't pause a goroutine while it clears that.
-const snapshotPiece = 512 << 10
+const checkpointPiece = 512 << 10
 
-// WriteSnapshot writes a copy of the state's memory, which only LoadSnapshot can read.
-// Nothing tentative may be executed.
-func (s *State) WriteSnapshot(w io.Writer) error {
-	s.requireCommitted("WriteSnapshot")
-	t := &tape{out: bufio.NewWriterSize(w, snapshotPiece)}
-	t.state(s)
-	t.spill()
-	return t.out.Flush()
+// WriteCheckpoint writes a copy of the state's memory, which only LoadCheckpoint can read.
+func (t *Tables) WriteCheckpoint(w io.Writer) error {
+	tape := &tape{out: bufio.NewWriterSize(w, checkpointPiece)}
+	tape.state(t)
+	tape.spill()
+	return tape.out.Flush()
 }
 
-// LoadSnapshot returns the state that WriteSnapshot was given. It is bounded, but doesn't
+// LoadCheckpoint returns the state that WriteCheckpoint was given. It is bounded, but doesn't
 // check that the parts fit together: the caller guards the bytes with a checksum.
-func LoadSnapshot(data []byte) (*State, error) {
-	s, t := NewState(), &tape{data: data, loading: true}
+func LoadCheckpoint(data []byte) (*Tables, error) {
+	s, t := New(), &tape{data: data, loading: true}
 	if t.state(s); t.failed || len(t.data) > 0 {
-		return nil, errSnapshot
+		return nil, errCheckpoint
 	}
 	return s, nil
 }
@@ -54,22 +53,24 @@ func (t *tape) spill() {
 	}
 }
 
-func (t *tape) state(s *State) {
-	version := uint32(snapshotVersion)
-	if word(t, &version); version != snapshotVersion {
+func (t *tape) state(s *Tables) {
+	version := uint32(checkpointVersion)
+	if word(t, &version); version != checkpointVersion {
 		t.fail()
 	}
 	t.long(&s.sum)
-	t.ids(s.ids)
+	t.ids(s.names.ids)
 	list(t, &s.ledger.chunks, t.chunk)
-	t.owners(s.ledger.names)
+	t.owners(s.names.owners)
 	t.revocations(&s.revoked)
+	t.passed(s.passed)
+	t.fences(s.fences)
 
 	resources := uint32(len(s.fleet.members))
 	word(t, &resources)
 	for n := 0; n < int(min(resources, FleetMax)) && !t.failed; n++ {
-		if t.resource(&s.fleet, n); !t.failed {
-			t.calendar(&s.fleet.calendars[n])
+		if t.resource(s, n); !t.failed {
+			t.calendar(&s.calendars[n])
 		}
 	}
 }
@@ -115,7 +116,7 @@ func (t *tape) chunk(c *chunk) {
 	}
 	list(t, &records, func(r *record) {
 		word(t, &r.order)
-		word(t, &r.print)
+		word(t, &r.version)
 		word(t, &r.start)
 		word(t, &r.bits)
 		word(t, &r.owner)
@@ -160,7 +161,36 @@ func (t *tape) revocations(rs *Revocations) {
 	})
 }
 
-func (t *tape) resource(f *fleet, n int) {
+func (t *tape) passed(passed map[uint64]uint64) {
+	streams := slices.Sorted(maps.Keys(passed))
+	list(t, &streams, func(stream *uint64) {
+		seq := passed[*stream]
+		t.long(stream)
+		if t.long(&seq); t.loading {
+			passed[*stream] = seq
+		}
+	})
+}
+
+func (t *tape) fences(fs fences) {
+	keys := slices.SortedFunc(maps.Keys(fs.upTo), func(a, b fenceKey) int {
+		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.by, b.by),
+			cmp.Compare(a.target.Table, b.target.Table), cmp.Compare(a.target.ID, b.target.ID))
+	})
+	list(t, &keys, func(f *fenceKey) {
+		seq := fs.upTo[*f]
+		t.long(&f.stream)
+		t.text(&f.by)
+		word(t, &f.target.Table)
+		t.text(&f.target.ID)
+		if t.long(&seq); t.loading {
+			fs.raise(*f, seq)
+		}
+	})
+}
+
+func (t *tape) resource(s *Tables, n int) {
+	f := s.fleet
 	if !t.loading {
 		t.text(new(string(AppendResource(nil, &f.members[n].Resource))))
 		return
@@ -173,7 +203,7 @@ func (t *tape) resource(f *fleet, n int) {
 		t.fail()
 		return
 	}
-	f.add(newMember(&r, &member{}))
+	s.putMember(newMember(&r, &member{}, s.names.tagLists))
 }
 
 func (t *tape) calendar(c *calendar) {

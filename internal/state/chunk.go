@@ -1,5 +1,3 @@
-//go:build ignore
-
 package state
 
 import "slices"
@@ -9,7 +7,7 @@ const chunkSize = 256
 // The columns of a packed chunk.
 const (
 	recordOrder = iota
-	recordPrint
+	recordVersion
 	recordStart
 	recordBits
 	recordOwner
@@ -18,7 +16,7 @@ const (
 
 func (r record) values() [recordColumns]uint32 {
 	return [...]uint32{
-		recordOrder: r.order, recordPrint: r.print, recordStart: uint32(r.start), recordBits: r.bits, recordOwner: uint32(r.owner),
+		recordOrder: r.order, recordVersion: r.version, recordStart: uint32(r.start), recordBits: r.bits, recordOwner: uint32(r.owner),
 	}
 }
 
@@ -46,11 +44,11 @@ func (c *chunk) get(i key) record {
 	}
 	row := c.row(i)
 	return record{
-		order: c.columns[recordOrder].get(row),
-		print: c.columns[recordPrint].get(row),
-		start: Minute(c.columns[recordStart].get(row)),
-		bits:  c.columns[recordBits].get(row),
-		owner: owner(c.columns[recordOwner].get(row)),
+		order:   c.columns[recordOrder].get(row),
+		version: c.columns[recordVersion].get(row),
+		start:   Minute(c.columns[recordStart].get(row)),
+		bits:    c.columns[recordBits].get(row),
+		owner:   owner(c.columns[recordOwner].get(row)),
 	}
 }
 
@@ -99,6 +97,9 @@ func (c *chunk) pack(records *[chunkSize]record) {
 		for j, v := range &values[i] {
 			extents[j].take(v)
 		}
+	}
+	if top := extents[recordVersion].top; top > 0 { // later versions will have higher keys
+		extents[recordVersion].take(uint32(min(4*uint64(top), uint64(noKey))))
 	}
 	c.rowBytes = layOut(c.columns[:], extents[:])
 	c.plain, c.rows = nil, make([]byte, chunkSize*int(c.rowBytes))

@@ -1,5 +1,3 @@
-//go:build ignore
-
 package state
 
 import (
@@ -16,70 +14,68 @@ const FleetMax = 1 << (32 - flagBits - choiceBits)
 // A resourceNumber counts resources in the order of their first put.
 type resourceNumber uint32
 
-// A member is a resource in the fleet. Its Tags are shared, and never modified.
+// A member is one version of a resource. It never changes, so fleets can share it.
 type member struct {
+	idHash uint64
 	Resource
 	vector    vector
-	idHash    uint64
-	tentative bool // last put by a tentative write
+	tags      TagList
+	tentative bool // put by a tentative write
 }
 
-// A fleet holds the resources and their calendars. A resource never leaves it, except by undo.
+// A fleet holds the resources. One never leaves it, except by undo.
 type fleet struct {
-	members   []member
-	calendars []calendar // apart from members, so that a search touches little memory
-	numbers   map[string]resourceNumber
-	byID      []resourceNumber
-	kinds     map[string]places // of the resources in service
+	members []*member
+	kinds   map[string]places // of the resources in service
+
+	numbers map[string]resourceNumber
+	byID    []resourceNumber
+	ownsIDs bool // otherwise another fleet may see numbers and byID
 }
 
-func newFleet() fleet {
-	return fleet{numbers: make(map[string]resourceNumber), kinds: make(map[string]places)}
+func newFleet() *fleet {
+	return &fleet{numbers: map[string]resourceNumber{}, kinds: map[string]places{}}
 }
 
-// fork copies everything but the holds, which are copied when a calendar first changes.
-func (f *fleet) fork() fleet {
-	for i := range f.calendars {
-		f.calendars[i].owned = false
+func (f *fleet) fork() *fleet {
+	fork := &fleet{}
+	fork.copy(f)
+	f.ownsIDs = false
+	return fork
+}
+
+// copy makes f a copy of from, in the memory that f has. The copy is good only until from
+// gains a resource, unless from gives up its ids too.
+func (f *fleet) copy(from *fleet) {
+	kinds := make(map[string]places, len(from.kinds))
+	for kind, p := range from.kinds {
+		kinds[kind] = append(f.kinds[kind][:0], p...)
 	}
-	return fleet{slices.Clone(f.members), slices.Clone(f.calendars), maps.Clone(f.numbers), slices.Clone(f.byID), f.cloneKinds()}
-}
-
-func (f *fleet) cloneKinds() map[string]places {
-	kinds := make(map[string]places, len(f.kinds))
-	for kind, p := range f.kinds {
-		kinds[kind] = slices.Clone(p)
-	}
-	return kinds
+	*f = fleet{members: append(f.members[:0], from.members...), kinds: kinds, numbers: from.numbers, byID: from.byID}
 }
 
 // newMember copies r out of the buffer that it was decoded from. It shares what it can
 // with the member that it will replace, since most puts only move a resource.
-func newMember(r *Resource, old *member) member {
-	m := member{Resource: old.Resource, vector: r.At.vector(), idHash: xxhash.Sum64String(r.ID)}
-	m.At, m.InService = r.At, r.InService
+func newMember(r *Resource, old *member, lists *tagListTable) *member {
+	m := &member{Resource: old.Resource, vector: r.At.vector(), idHash: xxhash.Sum64String(r.ID), tags: lists.intern(r.Tags)}
+	m.At, m.Tags, m.InService = r.At, lists.lists[m.tags], r.InService
 	if m.ID != r.ID {
 		m.ID = strings.Clone(r.ID)
 	}
 	if m.Kind != r.Kind {
 		m.Kind = strings.Clone(r.Kind)
 	}
-	if !slices.Equal(m.Tags, r.Tags) {
-		m.Tags = nil
-		for _, tag := range r.Tags {
-			m.Tags = append(m.Tags, strings.Clone(tag))
-		}
-	}
 	return m
 }
+
+func (m *member) place(n resourceNumber) place { return place{m.vector, n, m.tags} }
 
 func (m *member) hash() uint64 {
 	return xxhash.Sum64(AppendResource(make([]byte, 0, 256), &m.Resource))
 }
 
-// export returns a Resource that the caller may keep and modify.
-func (m *member) export() Resource {
-	r := m.Resource
+// export returns a copy that the caller may keep and modify.
+func (r Resource) export() Resource {
 	r.Tags = slices.Clone(r.Tags)
 	return r
 }
@@ -91,12 +87,32 @@ func (f *fleet) rank(id string) (int, bool) {
 	})
 }
 
-func (f *fleet) add(m member) {
+// put adds a resource and returns nil, or replaces one and returns what it was.
+func (f *fleet) put(m *member) (old *member) {
+	n, ok := f.numbers[m.ID]
+	if !ok {
+		f.add(m)
+		return nil
+	}
+	if old = f.members[n]; old.InService && m.InService && old.Kind == m.Kind {
+		f.kinds[m.Kind].move(old.place(n), m.place(n))
+		f.members[n] = m
+		return old
+	}
+	f.unlist(n)
+	f.members[n] = m
+	f.list(n)
+	return old
+}
+
+func (f *fleet) add(m *member) {
+	if !f.ownsIDs {
+		f.numbers, f.byID, f.ownsIDs = maps.Clone(f.numbers), slices.Clone(f.byID), true
+	}
 	n := resourceNumber(len(f.members))
 	rank, _ := f.rank(m.ID)
 	f.byID = slices.Insert(f.byID, rank, n)
 	f.members = append(f.members, m)
-	f.calendars = append(f.calendars, calendar{})
 	f.numbers[m.ID] = n
 	f.list(n)
 }
@@ -108,34 +124,51 @@ func (f *fleet) removeLast() {
 	rank, _ := f.rank(f.members[n].ID)
 	f.byID = slices.Delete(f.byID, rank, rank+1)
 	delete(f.numbers, f.members[n].ID)
-	f.members, f.calendars = f.members[:n], f.calendars[:n]
-}
-
-func (f *fleet) replace(n resourceNumber, m member) {
-	if old := &f.members[n]; old.InService && m.InService && old.Kind == m.Kind {
-		f.kinds[m.Kind].move(place{old.vector, n}, m.vector)
-		*old = m
-		return
-	}
-	f.unlist(n)
-	f.members[n] = m
-	f.list(n)
+	f.members = f.members[:n]
 }
 
 func (f *fleet) list(n resourceNumber) {
-	if m := &f.members[n]; m.InService {
-		f.kinds[m.Kind] = f.kinds[m.Kind].with(place{m.vector, n})
+	if m := f.members[n]; m.InService {
+		f.kinds[m.Kind] = f.kinds[m.Kind].with(m.place(n))
 	}
 }
 
 func (f *fleet) unlist(n resourceNumber) {
-	m := &f.members[n]
+	m := f.members[n]
 	if !m.InService {
 		return
 	}
-	if rest := f.kinds[m.Kind].without(place{m.vector, n}); len(rest) > 0 {
+	if rest := f.kinds[m.Kind].without(m.place(n)); len(rest) > 0 {
 		f.kinds[m.Kind] = rest
 	} else {
 		delete(f.kinds, m.Kind)
 	}
+}
+
+// A TagList stands for one list of tags, in one order. A fleet has far fewer of them than
+// resources, so a search can judge all the resources with the same tags at once. Its number
+// means something only to the Reader that gave it.
+type TagList uint32
+
+// A tagListTable gives numbers to lists of tags, for good.
+type tagListTable struct {
+	lists   [][]string
+	numbers map[string]TagList // by row
+}
+
+func newTagListTable() *tagListTable { return &tagListTable{numbers: map[string]TagList{}} }
+
+func (t *tagListTable) clone() *tagListTable {
+	return &tagListTable{slices.Clone(t.lists), maps.Clone(t.numbers)}
+}
+
+func (t *tagListTable) intern(tags []string) TagList {
+	row := AppendTags(make([]byte, 0, 128), tags)
+	if n, ok := t.numbers[string(row)]; ok {
+		return n
+	}
+	in := ReadRow(string(row))
+	t.numbers[in.Rest()] = TagList(len(t.lists))
+	t.lists = append(t.lists, in.Tags(nil))
+	return TagList(len(t.lists) - 1)
 }

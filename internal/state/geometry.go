@@ -1,8 +1,8 @@
 package state
 
 import (
+	"math"
 	"math/bits"
-	"sort"
 )
 
 // Geometry uses integers only, because Go fuses multiply and add on some processors and
@@ -126,7 +126,17 @@ func reach(metres uint32) Distance {
 	return distanceOfArc(uint64(metres)*100 + roundingCm)
 }
 
-// Metres returns the length along the sphere, rounded.
+// Metres returns the length along the sphere, rounded. Floating point only says where to start
+// looking, so the answer is the same on every machine.
 func (d Distance) Metres() uint32 {
-	return uint32(sort.Search(antipodeM, func(m int) bool { return distanceOfArc(uint64(m)*100+50) > d }))
+	beyond := func(m uint64) bool { return m >= antipodeM || distanceOfArc(m*100+50) > d }
+	halfChord := math.Sqrt(float64(d)*(1<<distanceShift)) * (1 << 32) / one / 2
+	m := uint64(2*math.Asin(min(halfChord, 1))*earthRadiusCm/100 + 0.5)
+	for m > 0 && beyond(m-1) {
+		m--
+	}
+	for !beyond(m) {
+		m++
+	}
+	return uint32(m)
 }

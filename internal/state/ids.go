@@ -11,7 +11,7 @@ import (
 )
 
 // A key stands for a write's id. Keys are dense, so they index arrays. They differ from
-// replica to replica, and so must never affect a verdict or a sum.
+// replica to replica, and so must never affect a result or a sum.
 type key uint32
 
 // noKey stands for no id.

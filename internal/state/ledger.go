@@ -1,19 +1,18 @@
-//go:build ignore
-
 package state
 
 import (
+	"iter"
 	"slices"
 	"sort"
 )
 
-// A record is all that a State knows of one id. There are millions, hence the packing.
+// A record is all that the state knows of one id. There are millions, hence the packing.
 type record struct {
-	order uint32 // the write's CSN, or its depth while tentative
-	print uint32
-	start Minute // of an active booking's first slot, whose end is in the calendar
-	bits  uint32 // that slot's resource and choice, then the flags
-	owner owner
+	order   uint32 // the write's commit number, or its depth while tentative
+	version uint32 // 1 + the key of the last write that changed the booking, or 0 if none has
+	start   Minute // of an active booking's first slot, whose end is in the calendar
+	bits    uint32 // that slot's resource and choice, then the flags
+	owner   owner
 }
 
 // Flags of a record.
@@ -31,6 +30,8 @@ const (
 )
 
 func (r record) is(flags uint32) bool { return r.bits&flags == flags }
+
+func (r *record) setVersion(k key) { r.version = uint32(k) + 1 }
 
 // A slotRef is enough to find a slot in the calendars.
 type slotRef struct {
@@ -62,14 +63,13 @@ const plainChunks = 256
 // A ledger holds a record for every key, in chunks that are copied on first write.
 type ledger struct {
 	chunks []chunk
-	names  *ownerTable // shared with forks
 }
 
 func (l *ledger) fork() ledger {
 	for i := range l.chunks {
 		l.chunks[i].owned = false
 	}
-	return ledger{slices.Clone(l.chunks), l.names}
+	return ledger{slices.Clone(l.chunks)}
 }
 
 // get returns the zero record for a key that has none, as for noKey.
@@ -100,18 +100,6 @@ func (l *ledger) grow() {
 	}
 }
 
-// enter gives k to a committed write, and returns the record from before. If that was known,
-// it notes only a conflict.
-func (l *ledger) enter(k key, commit uint64, print uint32, conflict bool) (before record) {
-	if before = l.get(k); !before.is(known) {
-		// Memory runs out long before CSNs outgrow 32 bits; see addPage.
-		l.set(k, record{order: uint32(commit), print: print, bits: known})
-	} else if conflict {
-		l.addConflict(k, commit)
-	}
-	return before
-}
-
 // setSlots makes r the record of k, with these slots in the place of those that it has.
 // The booking is active if there are any.
 func (l *ledger) setSlots(k key, r record, slots []grant) {
@@ -132,15 +120,20 @@ func (l *ledger) setSlots(k key, r record, slots []grant) {
 	c.set(k%chunkSize, r)
 }
 
-// appendSlots appends the slots of k, whose record is r.
-func (l *ledger) appendSlots(slots []slotRef, k key, r record) []slotRef {
-	if r.is(active) {
-		slots = append(slots, r.firstSlot())
+// slots yields the slots of k, whose record is r.
+func (l *ledger) slots(k key, r record) iter.Seq[slotRef] {
+	return func(yield func(slotRef) bool) {
+		if !r.is(active) || !yield(r.firstSlot()) || !r.is(several) {
+			return
+		}
+		list := l.chunks[k/chunkSize].slots
+		from, to := list.span(k)
+		for _, item := range list[from:to] {
+			if !yield(item.value) {
+				return
+			}
+		}
 	}
-	if r.is(several) {
-		slots = l.chunks[k/chunkSize].slots.appendTo(slots, k)
-	}
-	return slots
 }
 
 func (l *ledger) addConflict(k key, commit uint64) {

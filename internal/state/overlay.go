@@ -1,117 +1,290 @@
-//go:build ignore
-
 package state
 
-import "fmt"
-
-// undoFramesKept is the most room that an empty undo log keeps, so that one long tail
-// doesn't cost memory for ever.
-const undoFramesKept = 1 << 14
-
-// An undoLog holds what tentative writes have overwritten, a frame for each.
-type undoLog struct {
-	frames  []frame
-	slots   []grant  // that bookings held, for frames with changedBooking
-	members []member // for frames with replacedResource
-}
-
-// A write takes its id and makes at most one change.
-type change uint8
-
-const (
-	changedNothing change = iota
-	changedBooking
-	addedResource
-	replacedResource
-	addedRevocation
+import (
+	"cmp"
+	"fmt"
+	"slices"
 )
 
-type frame struct {
-	sum            uint64
-	claimed        key   // noKey if the id was known
-	cancellers     owner // of that id, with cancelledFirst
-	booking        key
-	before         record // of booking
-	slots          uint8  // that it held
-	change         change
-	cancelledFirst bool // a cancel had named the claimed id
+// An Overlay is the state after some tentative writes. It holds only the rows that they have
+// set, and reads all others from the Tables below. It is good only until those change.
+type Overlay struct {
+	view
+	base *Tables
+
+	steps     []step
+	versions  []version     // of records, in the order of setting
+	latest    map[key]int32 // the index of a key's last version
+	granted   []grant       // the slots of all versions
+	calendars []*ownCalendar
+	used      []resourceNumber // those whose calendars may have something in them
+	ownFleet  fleet            // a copy, which the view uses from the first put on
+	fences    map[fenceKey]uint64
+	passed    map[uint64]uint64
+	reversals []func() // of the rarer effects
+
+	change change
 }
 
-// recording reports whether the write under way is tentative.
-func (u *undoLog) recording() bool { return len(u.frames) > 0 }
-
-func (u *undoLog) top() *frame { return &u.frames[len(u.frames)-1] }
-
-func (u *undoLog) begin(sum uint64) (depth int) {
-	u.frames = append(u.frames, frame{sum: sum, claimed: noKey})
-	return len(u.frames) - 1
+// A step is what Undo needs to know of the state before one write.
+type step struct {
+	sum                 uint64
+	before              Position // of the write's stream; Seq is 0 if the overlay had no write of it
+	versions, reversals int32
 }
 
-func (u *undoLog) saveClaim(k key, before entry) {
-	f := u.top()
-	f.claimed, f.cancelledFirst, f.cancellers = k, before.is(cancelled), before.owner
+// A version is a record and its slots as a tentative write has set them. It hides the
+// record in the tables, and any holds that the booking has there.
+type version struct {
+	record
+	key      key
+	previous int32 // the version that it replaced, or -1
+	from, to int32 // its slots in granted
 }
 
-func (u *undoLog) saveBooking(k key, before record, slots []grant) {
-	f := u.top()
-	f.change, f.booking, f.before, f.slots = changedBooking, k, before, uint8(len(slots))
-	u.slots = append(u.slots, slots...)
+// An ownCalendar has the holds that tentative writes have on one resource.
+type ownCalendar struct {
+	calendar
+	used  bool
+	hides bool // some hold in the tables may be hidden
 }
 
-func (u *undoLog) savePut(old member, existed bool) {
-	u.top().change = addedResource
-	if existed {
-		u.top().change = replacedResource
-		u.members = append(u.members, old)
+// keptStepsMax is the most room that an empty overlay keeps, so that one long tail doesn't
+// cost memory for ever.
+const keptStepsMax = 1 << 14
+
+// Overlay returns an empty overlay on t.
+func (t *Tables) Overlay() *Overlay {
+	o := &Overlay{base: t}
+	o.Reset()
+	return o
+}
+
+// Reset empties the overlay, which is then good again however the tables have changed.
+func (o *Overlay) Reset() {
+	if o.latest == nil || cap(o.steps) > keptStepsMax {
+		*o = Overlay{base: o.base, latest: map[key]int32{}, passed: map[uint64]uint64{}}
+	}
+	for i := range o.versions {
+		delete(o.latest, o.versions[i].key)
+	}
+	for _, n := range o.used {
+		c := o.calendars[n]
+		c.len, c.span, c.used, c.hides = 0, Window{}, false, false
+	}
+	clear(o.passed)
+	clear(o.reversals)
+	o.steps, o.versions, o.granted, o.used, o.reversals = o.steps[:0], o.versions[:0], o.granted[:0], o.used[:0], o.reversals[:0]
+	o.fences, o.taken = nil, takenIndex{}
+
+	t := o.base
+	o.rows, o.names, o.fleet, o.sum, o.revoked = o, t.names, t.fleet, t.sum, t.revoked
+	o.revoked.owned = false
+}
+
+// Apply carries out a result that the rules have just given on o. Each call is one step for
+// Undo, whatever the outcome.
+func (o *Overlay) Apply(stream, seq uint64, id, result string) {
+	if err := o.try(stream, seq, id, result); err != nil {
+		panic(fmt.Sprintf("state: the result of tentative write %q can't be applied: %v", id, err))
 	}
 }
 
-// Undo rolls back the latest executions until keep of them remain.
-func (s *State) Undo(keep int) {
-	if keep < 0 {
-		panic(fmt.Sprintf("state: undo to depth %d", keep))
+func (o *Overlay) try(stream, seq uint64, id, result string) error {
+	claim := record{order: uint32(len(o.steps)), bits: known | tentative}
+	o.steps = append(o.steps, step{o.sum, Position{stream, o.passed[stream]}, int32(len(o.versions)), int32(len(o.reversals))})
+	if err := o.read(&o.change, id, result); err != nil {
+		return err
 	}
-	for len(s.undo.frames) > keep {
-		s.undoLast()
-	}
-	if keep == 0 && cap(s.undo.frames) > undoFramesKept {
-		s.undo = undoLog{}
-	}
+	o.findKeys(&o.change)
+	err := o.apply(&o.change, claim)
+	o.passed[stream] = seq
+	return err
 }
 
-// Keep frees the undo log and leaves the executions in place. They still read as tentative.
-func (s *State) Keep() {
-	u := &s.undo
-	u.frames, u.slots, u.members = u.frames[:0], u.slots[:0], u.members[:0]
-}
-
-func (s *State) undoLast() {
-	u := &s.undo
-	f := u.top()
-	switch f.change {
-	case changedBooking:
-		from := len(u.slots) - int(f.slots)
-		now := s.ledger.get(f.booking)
-		s.moveHolds(f.booking, now, u.slots[from:])
-		s.ledger.setSlots(f.booking, now, u.slots[from:])
-		s.ledger.set(f.booking, f.before)
-		u.slots = u.slots[:from]
-	case addedResource:
-		s.fleet.removeLast()
-	case addedRevocation:
-		s.revoked.removeLast()
-	case replacedResource:
-		old := u.members[len(u.members)-1]
-		s.fleet.replace(s.fleet.numbers[old.ID], old)
-		u.members = u.members[:len(u.members)-1]
-	}
-	if f.claimed != noKey {
-		var r record
-		if f.cancelledFirst {
-			r.bits, r.owner = cancelled, f.cancellers
+// Undo takes back the latest writes until keep of them remain.
+func (o *Overlay) Undo(keep int) {
+	for len(o.steps) > keep {
+		s := o.steps[len(o.steps)-1]
+		for len(o.versions) > int(s.versions) {
+			o.dropVersion()
 		}
-		s.ledger.set(f.claimed, r)
+		for _, reverse := range slices.Backward(o.reversals[s.reversals:]) {
+			reverse()
+		}
+		clear(o.reversals[s.reversals:])
+		o.sum, o.passed[s.before.Stream] = s.sum, s.before.Seq
+		o.steps, o.reversals = o.steps[:len(o.steps)-1], o.reversals[:s.reversals]
 	}
-	s.sum = f.sum
-	u.frames = u.frames[:len(u.frames)-1]
+}
+
+func (o *Overlay) dropVersion() {
+	last := &o.versions[len(o.versions)-1]
+	o.taken.forget(o.slotsOf(last))
+	o.removeHolds(last)
+	if last.previous < 0 {
+		delete(o.latest, last.key)
+	} else {
+		o.latest[last.key] = last.previous
+		o.addHolds(&o.versions[last.previous])
+	}
+	o.versions, o.granted = o.versions[:len(o.versions)-1], o.granted[:last.from]
+}
+
+func (o *Overlay) slotsOf(v *version) []grant { return o.granted[v.from:v.to] }
+
+func (o *Overlay) addHolds(v *version) {
+	for _, g := range o.slotsOf(v) {
+		o.use(g.resource).add(hold{g.Window, v.key})
+	}
+}
+
+func (o *Overlay) removeHolds(v *version) {
+	for _, g := range o.slotsOf(v) {
+		o.calendars[g.resource].remove(g.Start)
+	}
+}
+
+// use returns a calendar that is about to change.
+func (o *Overlay) use(n resourceNumber) *ownCalendar {
+	if int(n) >= len(o.calendars) {
+		o.calendars = append(o.calendars, make([]*ownCalendar, len(o.fleet.members)-len(o.calendars))...)
+	}
+	if o.calendars[n] == nil {
+		o.calendars[n] = &ownCalendar{}
+	}
+	c := o.calendars[n]
+	if !c.used {
+		c.used, o.used = true, append(o.used, n)
+	}
+	return c
+}
+
+var noHolds ownCalendar
+
+// calendarsOf returns a resource's tentative holds and its committed ones, to be read.
+func (o *Overlay) calendarsOf(n resourceNumber) (own *ownCalendar, below *calendar) {
+	own, below = &noHolds, &noHolds.calendar
+	if int(n) < len(o.calendars) && o.calendars[n] != nil {
+		own = o.calendars[n]
+	}
+	if int(n) < len(o.base.calendars) {
+		below = &o.base.calendars[n]
+	}
+	return own, below
+}
+
+// version returns the last version of k, or nil. Mostly it is the one that has just been set.
+func (o *Overlay) version(k key) *version {
+	if n := len(o.versions); n > 0 && o.versions[n-1].key == k {
+		return &o.versions[n-1]
+	}
+	if i, ok := o.latest[k]; ok {
+		return &o.versions[i]
+	}
+	return nil
+}
+
+// Passed implements Reader.
+func (o *Overlay) Passed(stream uint64) uint64 { return max(o.passed[stream], o.base.passed[stream]) }
+
+func (o *Overlay) record(k key) record {
+	if v := o.version(k); v != nil {
+		return v.record
+	}
+	return o.base.record(k)
+}
+
+func (o *Overlay) conflicts(k key) []uint64 { return o.base.conflicts(k) }
+
+func (o *Overlay) appendSlots(slots []grant, k key, r record) []grant {
+	if v := o.version(k); v != nil {
+		return append(slots, o.slotsOf(v)...)
+	}
+	return o.base.appendSlots(slots, k, r)
+}
+
+func (o *Overlay) holder(n resourceNumber, w Window, self key) key {
+	own, below := o.calendarsOf(n)
+	for h := range below.during(w) {
+		if h.booking != self && (!own.hides || o.version(h.booking) == nil) {
+			return h.booking
+		}
+	}
+	return own.holder(w, self)
+}
+
+func (o *Overlay) appendHolds(holds []hold, n resourceNumber, w Window, limit int) []hold {
+	own, below := o.calendarsOf(n)
+	from := len(holds)
+	for h := range below.during(w) {
+		if len(holds)-from >= limit {
+			break
+		}
+		if !own.hides || o.version(h.booking) == nil {
+			holds = append(holds, h)
+		}
+	}
+	holds = own.appendDuring(holds, w, limit)
+	slices.SortFunc(holds[from:], func(a, b hold) int { return cmp.Compare(a.Start, b.Start) })
+	return holds[:from+min(len(holds)-from, max(limit, 0))]
+}
+
+func (o *Overlay) fence(f fenceKey) uint64 { return max(o.fences[f], o.base.fence(f)) }
+
+func (o *Overlay) setRecord(k key, r record) {
+	previous, ok := o.latest[k]
+	if !ok {
+		previous = -1
+	}
+	o.latest[k] = int32(len(o.versions))
+	o.versions = append(o.versions, version{r, k, previous, int32(len(o.granted)), int32(len(o.granted))})
+}
+
+func (o *Overlay) setBooking(k key, r record, released, granted []grant) {
+	if last := o.version(k); last != nil {
+		o.removeHolds(last)
+	} else {
+		for _, g := range released {
+			o.use(g.resource).hides = true
+		}
+	}
+	// A write has always set its own record first. A new booking needs no second version.
+	if o.versions[len(o.versions)-1].key != k {
+		o.setRecord(k, r)
+	}
+	if r.bits = r.bits&^active | touched; len(granted) > 0 {
+		r.bits |= active
+	}
+	v := &o.versions[len(o.versions)-1]
+	o.granted = append(o.granted[:v.from], granted...)
+	v.record, v.to = r, int32(len(o.granted))
+	o.addHolds(v)
+}
+
+func (o *Overlay) putMember(m *member) {
+	if o.fleet != &o.ownFleet {
+		o.ownFleet.copy(o.fleet)
+		o.fleet = &o.ownFleet
+	}
+	m.tentative = true
+	if old := o.fleet.put(m); old != nil {
+		o.reversals = append(o.reversals, func() { o.fleet.put(old) })
+	} else {
+		o.reversals = append(o.reversals, o.fleet.removeLast)
+	}
+}
+
+func (o *Overlay) addRevocation(r Revoked) {
+	o.revoked.Add(r)
+	o.reversals = append(o.reversals, o.revoked.removeLast)
+}
+
+func (o *Overlay) raiseFence(f fenceKey, seq uint64) {
+	if o.fences == nil {
+		o.fences = map[fenceKey]uint64{}
+	}
+	before := o.fences[f]
+	o.fences[f] = seq
+	o.reversals = append(o.reversals, func() { o.fences[f] = before })
 }

@@ -1,5 +1,3 @@
-//go:build ignore
-
 package state
 
 import (
@@ -10,15 +8,11 @@ import (
 
 // An owner stands for the name that made a booking. For an id that no write has
 // yet, it stands for the crews that have cancelled it ahead. Like keys, owners differ from
-// replica to replica, and only their names may affect a verdict.
+// replica to replica, and only their names may affect a result.
 type owner uint32
 
 // anybody includes every name. It is whose booking a dispatcher cancels ahead.
 const anybody owner = 0
-
-// CancelsAheadMax is how many crews may cancel one id before its booking comes. The next
-// is rejected, and can cancel again when the booking is there.
-const CancelsAheadMax = 8
 
 // nameSeparator joins the names of one owner. No name has a control character.
 const nameSeparator = "\n"
@@ -49,53 +43,23 @@ func (t *ownerTable) intern(name string) owner {
 	return t.last
 }
 
-func (t *ownerTable) includes(o owner, name string) bool {
+// name returns the names that o stands for. It is empty for anybody.
+func (t *ownerTable) name(o owner) string {
 	if o == anybody {
-		return true
+		return ""
 	}
-	for included := range strings.SplitSeq(t.names[o-1], nameSeparator) {
-		if included == name {
-			return true
-		}
-	}
-	return false
+	return t.names[o-1]
 }
 
-// hasRoomFor reports whether a crew may join those who have cancelled an id ahead.
-func (t *ownerTable) hasRoomFor(o owner, name string) bool {
-	return t.includes(o, name) || strings.Count(t.names[o-1], nameSeparator)+1 < CancelsAheadMax
-}
-
-// afterCancel returns what an applied cancel with this cause leaves of a cancellable entry.
-func (t *ownerTable) afterCancel(e entry, name string, cause Cause) entry {
+// cancellers returns for whom an id that no write has yet is cancelled, after one more cancel.
+func (t *ownerTable) cancellers(r record, name string, ifOwn bool) owner {
 	switch {
-	case e.is(known):
-	case cause != CauseIfOwn:
-		e.owner = anybody
-	case !e.is(cancelled):
-		e.owner = t.intern(name)
-	case !t.includes(e.owner, name):
-		e.owner = t.intern(t.names[e.owner-1] + nameSeparator + name)
+	case !ifOwn:
+		return anybody
+	case !r.is(cancelled):
+		return t.intern(name)
+	case r.owner == anybody || slices.Contains(strings.Split(t.name(r.owner), nameSeparator), name):
+		return r.owner
 	}
-	e.flags = e.flags&^active | cancelled
-	return e
-}
-
-// entry returns as much of k's record as a verdict can depend on.
-func (l *ledger) entry(k key) entry { return l.get(k).entry() }
-
-func (r record) entry() entry {
-	return entry{r.bits & (known | active | cancelled), r.print, r.owner}
-}
-
-// ownedBy returns r as the record of a booking that name has made.
-func (l *ledger) ownedBy(r record, name string) record {
-	r.owner = l.names.intern(name)
-	return r
-}
-
-// cancelledBy returns what an applied cancel with this cause leaves of r, but for its slots.
-func (l *ledger) cancelledBy(r record, name string, cause Cause) record {
-	r.bits, r.owner = r.bits|cancelled, l.names.afterCancel(r.entry(), name, cause).owner
-	return r
+	return t.intern(t.name(r.owner) + nameSeparator + name)
 }

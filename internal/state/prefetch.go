@@ -1,5 +1,3 @@
-//go:build ignore
-
 package state
 
 // Applying a write follows a few chains of pointers, some twenty links in all, and most of
@@ -9,10 +7,9 @@ package state
 
 // A prefetch holds the results of the writes that are to be applied next.
 type prefetch struct {
-	results []result
+	changes []change
 	next    int // those before it have been applied
 
-	grants  []grant
 	clients []uint32
 	slots   []slotAhead
 	// touched gathers what was read, or the compiler would leave the reads out.
@@ -25,65 +22,46 @@ type slotAhead struct {
 	at       int
 }
 
-// Prefetch makes it quicker to Apply n writes next, given as ids and trimmed pairs. It changes
-// no answer. The cache keeps what about a hundred writes touch, so n should be no more.
-func (s *State) Prefetch(n int, write func(i int) (id, tbody, tverdict string)) {
-	if s.requireCommitted("Prefetch"); s.bulk != nil {
-		return
-	}
-	p := &s.prefetch
-	p.reset()
-	for i := range n {
-		res := p.add()
-		if res.id, res.body, res.verdict = write(i); !s.read(res, &p.grants) {
-			*res, p.results = result{}, p.results[:i] // a write before it may put the resource
+// Prefetch makes it quicker to Apply n writes next. It changes no answer. The cache keeps what
+// about a hundred writes touch, so n should be no more.
+func (t *Tables) Prefetch(n int, entry func(i int) (id, result string)) {
+	p := &t.prefetch
+	p.changes, p.next = resize(p.changes, n), 0
+	for i := range p.changes {
+		if id, result := entry(i); t.read(&p.changes[i], id, result) != nil {
+			p.changes = p.changes[:i] // a write before it may put the resource that it lacks
 			break
 		}
 	}
-	p.touchIDs(s.ids)
-	for i := range p.results {
-		s.ids.name(&p.results[i])
+	p.touchIDs(t.names.ids)
+	for i := range p.changes {
+		t.findKeys(&p.changes[i])
 	}
-	p.touchRecords(&s.ledger)
-	p.touchCalendars(&s.fleet)
+	p.touchRecords(&t.ledger)
+	p.touchCalendars(t)
 }
 
-// resultOf returns the result that Prefetch has for w, or else works it out. It is good until advance.
-func (s *State) resultOf(w recorded) *result {
-	p := &s.prefetch
-	if p.next == len(p.results) || p.results[p.next].recorded != w {
-		p.reset()
-		res := p.add()
-		res.recorded = w
-		s.read(res, &p.grants)
-		s.ids.name(res)
+// changeFor returns what Prefetch has decoded for a write, or else decodes it.
+func (t *Tables) changeFor(id, result string) (*change, error) {
+	p := &t.prefetch
+	if p.next == len(p.changes) || p.changes[p.next].id != id || p.changes[p.next].row != result {
+		p.changes, p.next = resize(p.changes, 1), 1
+		c := &p.changes[0]
+		if err := t.read(c, id, result); err != nil {
+			return nil, err
+		}
+		t.findKeys(c)
+		return c, nil
 	}
-	return &p.results[p.next]
-}
-
-func (p *prefetch) add() *result {
-	p.results = append(p.results, result{})
-	return &p.results[len(p.results)-1]
-}
-
-// advance moves on from a result that has been applied.
-func (p *prefetch) advance() {
-	if p.next++; p.next == len(p.results) {
-		p.reset()
-	}
-}
-
-func (p *prefetch) reset() {
-	clear(p.results) // their strings would keep a block alive
-	p.results, p.grants, p.next = p.results[:0], p.grants[:0], 0
+	p.next++
+	return &p.changes[p.next-1], nil
 }
 
 func (p *prefetch) touchIDs(t *idTable) {
-	for i := range p.results {
-		res := &p.results[i]
-		p.addClient(t, res.id)
-		if res.op == Amend || res.op == Cancel {
-			p.addClient(t, res.booking)
+	for i := range p.changes {
+		c := &p.changes[i]
+		if p.addClient(t, c.id); len(c.Effects) > 0 && c.Effects[0].Booking != "" {
+			p.addClient(t, c.Effects[0].Booking)
 		}
 	}
 	for _, c := range p.clients {
@@ -103,19 +81,20 @@ func (p *prefetch) addClient(t *idTable, id string) {
 
 // touchRecords also lists the slots that will be granted and released.
 func (p *prefetch) touchRecords(l *ledger) {
-	for i := range p.results {
-		p.touched += l.touchChunk(p.results[i].key) + l.touchChunk(p.results[i].bookingKey)
+	for i := range p.changes {
+		p.touched += l.touchChunk(p.changes[i].key) + l.touchChunk(p.changes[i].booking)
 	}
-	for i := range p.results {
-		p.touched += l.touchRecord(p.results[i].key) + l.touchRecord(p.results[i].bookingKey)
+	for i := range p.changes {
+		p.touched += l.touchRecord(p.changes[i].key) + l.touchRecord(p.changes[i].booking)
 	}
 	p.slots = p.slots[:0]
-	for _, g := range p.grants {
-		p.slots = append(p.slots, slotAhead{resource: g.resource, start: g.Start})
-	}
-	for i := range p.results {
-		if res := &p.results[i]; res.bookingKey != res.key {
-			if r := l.get(res.bookingKey); r.is(active) {
+	for i := range p.changes {
+		c := &p.changes[i]
+		for _, g := range c.grants {
+			p.slots = append(p.slots, slotAhead{resource: g.resource, start: g.Start})
+		}
+		if c.booking != c.key {
+			if r := l.get(c.booking); r.is(active) {
 				p.slots = append(p.slots, slotAhead{resource: r.firstSlot().resource, start: r.start})
 			}
 		}
@@ -136,18 +115,18 @@ func (l *ledger) touchRecord(k key) uint64 {
 	return 0
 }
 
-func (p *prefetch) touchCalendars(f *fleet) {
+func (p *prefetch) touchCalendars(t *Tables) {
 	const holdsPerLine = 8 // of the cache
 	for i := range p.slots {
 		n := p.slots[i].resource
-		p.touched += f.members[n].idHash + uint64(f.calendars[n].span.End)
+		p.touched += t.fleet.members[n].idHash + uint64(t.calendars[n].span.End)
 	}
 	for i := range p.slots {
 		a := &p.slots[i]
-		a.at = f.calendars[a.resource].guess(a.start)
+		a.at = t.calendars[a.resource].guess(a.start)
 	}
 	for i := range p.slots {
-		c, at := &f.calendars[p.slots[i].resource], p.slots[i].at
+		c, at := &t.calendars[p.slots[i].resource], p.slots[i].at
 		if last := c.count() - 1; last >= 0 {
 			for step := -2 * holdsPerLine; step <= 2*holdsPerLine; step += holdsPerLine {
 				p.touched += uint64(c.from(min(max(at+step, 0), last))[0])

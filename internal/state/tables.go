@@ -1,189 +1,126 @@
-//go:build ignore
-
 package state
 
 import (
-	"encoding/binary"
-	"fmt"
-
-	"github.com/cespare/xxhash/v2"
+	"maps"
+	"slices"
 )
 
-// A State is the fleet, its calendars and what became of every id, after some committed
-// writes and then perhaps some tentative ones.
+// Tables are the state after some committed writes.
 //
-// A State and its forks share memory, and even reads use scratch space: all of them must
-// be used under one lock.
-type State struct {
-	ids     *idTable // shared with forks
-	ledger  ledger
-	fleet   fleet
-	revoked Revocations
-	sum     uint64
-	undo    undoLog
-	bulk    *bulk // between BeginBulk and EndBulk
+// Tables share memory with their forks and overlays, and even reads use scratch space. So all
+// of them must be used under one lock.
+type Tables struct {
+	view
+	ledger    ledger
+	calendars []calendar // by resource
+	fences    fences
+	passed    map[uint64]uint64 // the highest Seq of each stream
 
-	// Scratch space, so that a write allocates nothing.
-	request  scratchRequest
-	verdict  Verdict
-	merge    merge
-	refs     []slotRef
-	released []grant
-	applied  applied
 	prefetch prefetch
+	trial    *Overlay // nil until it is first needed
 }
 
-// NewState returns the state before the first write.
-func NewState() *State {
-	return &State{ids: newIDTable(), ledger: ledger{names: newOwnerTable()}, fleet: newFleet()}
+// New returns the state before the first write.
+func New() *Tables {
+	t := &Tables{fences: newFences(), passed: map[uint64]uint64{}}
+	t.view = view{rows: t, names: &names{newIDTable(), newOwnerTable(), newTagListTable()}, fleet: newFleet()}
+	return t
 }
 
 // Fork returns an independent copy, which shares memory until either side changes it.
-// Nothing tentative may be executed.
-func (s *State) Fork() *State {
-	s.requireCommitted("Fork")
-	return &State{ids: s.ids, ledger: s.ledger.fork(), fleet: s.fleet.fork(), revoked: s.revoked.Fork(), sum: s.sum}
-}
-
-// Detach returns a fork that needs no lock in common with s: it has its own tables, and
-// neither side ever writes to what they still share.
-func (s *State) Detach() *State {
-	fork := s.Fork()
-	fork.ids, fork.ledger.names = s.ids.clone(), s.ledger.names.clone()
+func (t *Tables) Fork() *Tables {
+	for i := range t.calendars {
+		t.calendars[i].owned = false
+	}
+	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), passed: maps.Clone(t.passed)}
+	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), sum: t.sum}
 	return fork
 }
 
-// Sum returns a hash of the fleet and its calendars that doesn't depend on how they came about.
-func (s *State) Sum() uint64 { return s.sum }
+// Detach returns a fork that needs no lock in common with t. It has its own names, and
+// neither side ever writes to what they still share.
+func (t *Tables) Detach() *Tables {
+	fork := t.Fork()
+	fork.names = &names{t.names.ids.clone(), t.names.owners.clone(), t.names.tagLists.clone()}
+	return fork
+}
 
-func (s *State) requireCommitted(call string) {
-	if n := len(s.undo.frames); n > 0 {
-		panic(fmt.Sprintf("state: %s with %d tentative writes executed", call, n))
+// Apply carries out the result of a committed write, without running any rule. It returns
+// ErrUnknownEffect for a result of a later release, and another error for one that is
+// malformed or can't be true of this state. After an error nothing has changed.
+func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
+	c, err := t.changeFor(id, result)
+	if err != nil {
+		return err
+	}
+	if len(c.Effects) > 1 && slices.ContainsFunc(c.Effects[1:], func(e Effect) bool { return e.Kind != AddFence }) {
+		// Whether a later effect fits depends on the earlier ones, and tables can't undo.
+		if t.trial == nil {
+			t.trial = t.Overlay()
+		}
+		t.trial.Reset()
+		if err := t.trial.try(stream, seq, id, result); err != nil {
+			return err
+		}
+	}
+	// Memory runs out long before commit numbers outgrow 32 bits; see addPage.
+	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
+		return err
+	}
+	if c.Outcome == Conflict {
+		t.ledger.addConflict(c.key, commit)
+	}
+	t.passed[stream] = seq
+	t.fences.pass(Position{stream, seq})
+	return nil
+}
+
+// Revocations returns a fork of what the committed writes have revoked.
+func (t *Tables) Revocations() Revocations { return t.revoked.Fork() }
+
+// Passed implements Reader.
+func (t *Tables) Passed(stream uint64) uint64 { return t.passed[stream] }
+
+func (t *Tables) record(k key) record { return t.ledger.get(k) }
+
+func (t *Tables) conflicts(k key) []uint64 { return t.ledger.conflicts(k) }
+
+func (t *Tables) appendSlots(slots []grant, k key, r record) []grant {
+	for ref := range t.ledger.slots(k, r) {
+		h, _ := t.calendars[ref.resource].find(ref.start)
+		slots = append(slots, grant{h.Window, ref.resource, ref.choice})
+	}
+	return slots
+}
+
+func (t *Tables) holder(n resourceNumber, w Window, self key) key {
+	return t.calendars[n].holder(w, self)
+}
+
+func (t *Tables) appendHolds(holds []hold, n resourceNumber, w Window, limit int) []hold {
+	return t.calendars[n].appendDuring(holds, w, limit)
+}
+
+func (t *Tables) fence(f fenceKey) uint64 { return t.fences.upTo[f] }
+
+func (t *Tables) setRecord(k key, r record) { t.ledger.set(k, r) }
+
+func (t *Tables) setBooking(k key, r record, released, granted []grant) {
+	for _, g := range released {
+		t.calendars[g.resource].remove(g.Start)
+	}
+	for _, g := range granted {
+		t.calendars[g.resource].add(hold{g.Window, k})
+	}
+	t.ledger.setSlots(k, r, granted)
+}
+
+func (t *Tables) putMember(m *member) {
+	if t.fleet.put(m) == nil {
+		t.calendars = append(t.calendars, calendar{})
 	}
 }
 
-// Execute runs a write's dependency check and merge procedure and applies the result,
-// tentatively: each call is one step for Undo, whatever the verdict. It also returns an
-// estimate of its work in units of 100 ns, which is counted and never timed.
-func (s *State) Execute(id, body string) (verdict string, work int) {
-	k, print := s.ids.intern(id), Fingerprint(body)
-	before := s.ledger.entry(k)
-	depth := s.undo.begin(s.sum)
-	v := &s.verdict
-	*v = Verdict{Picks: v.Picks[:0]}
-	s.merge.start(&s.fleet, noKey)
-	if before.is(known) {
-		v.Outcome = repeated(before.print, print)
-	} else {
-		s.undo.saveClaim(k, before)
-		s.ledger.set(k, record{order: uint32(depth), print: print, bits: known | tentative})
-		s.run(k, id, body, before)
-	}
-	return v.Encode(), s.merge.spent()
-}
+func (t *Tables) addRevocation(r Revoked) { t.revoked.Add(r) }
 
-// run executes a write whose id is new, and leaves the result in s.verdict.
-func (s *State) run(k key, id, body string, before entry) {
-	r, v := &s.request.Request, &s.verdict
-	if s.request.loadChecked(body) != nil {
-		v.Outcome, v.Cause = Rejected, CauseMalformed
-		return
-	}
-	if r.Op == Amend || r.Op == Cancel {
-		k = s.ids.find(r.Booking)
-		before = s.ledger.entry(k)
-	}
-	s.merge.judge(r, subject{before, k, s.ledger.names}, s.revoked.Bars(&r.By), v)
-	switch {
-	case v.Outcome == Rejected:
-	case r.Op == Book:
-		s.book(k, id, r.By.Name, s.merge.grants)
-	case r.Op == Amend:
-		booking := s.ledger.get(k)
-		s.rebook(k, r.Booking, booking, booking, s.merge.grants)
-	case r.Op == Cancel:
-		s.cancel(s.ids.intern(r.Booking), r.Booking, r.By.Name, v.Cause)
-	case r.Op == Put:
-		s.put(&r.Resource)
-	case r.Op == Revoke:
-		s.revoke(id, r)
-	}
-}
-
-func (s *State) book(k key, id, by string, grants []grant) {
-	r := s.ledger.get(k)
-	s.rebook(k, id, r, s.ledger.ownedBy(r, by), grants)
-}
-
-// cancel frees a booking's slots.
-func (s *State) cancel(k key, id, by string, cause Cause) {
-	if r := s.ledger.get(k); cancellable(r.bits) {
-		s.rebook(k, id, r, s.ledger.cancelledBy(r, by, cause), nil)
-	}
-}
-
-// rebook is the one way in which a write changes a booking. It takes its record from before
-// to after, and gives it new slots.
-func (s *State) rebook(k key, id string, before, after record, grants []grant) {
-	released := s.moveHolds(k, before, grants)
-	a := &s.applied
-	a.booking, a.bookingBefore, a.released, a.granted = k, before.entry(), released, grants
-	s.sum += s.fleet.hashSlots(id, grants) - s.fleet.hashSlots(id, released)
-	if s.undo.recording() {
-		s.undo.saveBooking(k, before, released)
-		after.bits |= touched
-	}
-	s.ledger.setSlots(k, after, grants)
-}
-
-// moveHolds takes the slots that k has by r out of the calendars, and puts grants in. What it
-// returns is good until the next call.
-func (s *State) moveHolds(k key, r record, grants []grant) (released []grant) {
-	s.refs, s.released = s.ledger.appendSlots(s.refs[:0], k, r), s.released[:0]
-	for _, ref := range s.refs {
-		w := s.fleet.calendars[ref.resource].remove(ref.start)
-		s.released = append(s.released, grant{w, ref.resource, ref.choice})
-	}
-	for _, g := range grants {
-		s.fleet.calendars[g.resource].add(hold{g.Window, k})
-	}
-	return s.released
-}
-
-func (f *fleet) hashSlots(id string, grants []grant) (sum uint64) {
-	for _, g := range grants {
-		sum += hashSlot(xxhash.Sum64String(id), f.members[g.resource].idHash, g.Window)
-	}
-	return sum
-}
-
-func hashSlot(idHash, resourceHash uint64, w Window) uint64 {
-	var b [24]byte
-	binary.LittleEndian.PutUint64(b[0:], idHash)
-	binary.LittleEndian.PutUint64(b[8:], resourceHash)
-	binary.LittleEndian.PutUint64(b[16:], uint64(w.Start)<<32|uint64(w.End))
-	return xxhash.Sum64(b[:])
-}
-
-// put adds or replaces a resource, unless the fleet is full.
-func (s *State) put(r *Resource) {
-	var old member
-	n, exists := s.fleet.numbers[r.ID]
-	if exists {
-		old = s.fleet.members[n]
-	} else if len(s.fleet.members) == FleetMax {
-		return
-	}
-	m := newMember(r, &old)
-	m.tentative = s.undo.recording()
-	s.sum += m.hash()
-	if exists {
-		s.sum -= old.hash()
-		s.fleet.replace(n, m)
-	} else {
-		s.fleet.add(m)
-	}
-	if s.undo.recording() {
-		s.undo.savePut(old, exists)
-	}
-}
+func (t *Tables) raiseFence(f fenceKey, seq uint64) { t.fences.raise(f, seq) }

@@ -1,0 +1,102 @@
+package booking
+
+import (
+	"slices"
+
+	"emberline/internal/state"
+)
+
+// WorkMax is the budget of one write's searches, in units of about 100 ns. A search that runs
+// out fails with CauseTooCostly, and the later fallbacks are still tried.
+//
+// The budget is charged what a write would cost if nothing were remembered from earlier writes.
+// So all replicas agree on it, and it bounds the real time.
+const WorkMax = 1_500_000
+
+// What the steps of a search cost, in the units of WorkMax.
+const (
+	workPerSearch    = 4
+	workPerPlace     = 3 // for each resource in the search's breadth
+	workPerCandidate = 1
+	tagPairsPerWork  = 16
+)
+
+// A budget shares WorkMax among the searches of one write. Half of it is set aside in equal
+// parts, so that a costly search can't starve the later ones. The rest goes to the first that asks.
+type budget struct {
+	left     int
+	searches int // that have yet to start
+	reserve  int // for each of them
+}
+
+func budgetFor(needs []Need) budget {
+	b := budget{left: WorkMax}
+	for i := range needs {
+		for j := range needs[i].Else {
+			if needs[i].Else[j].searches() {
+				b.searches++
+			}
+		}
+	}
+	if b.searches > 1 {
+		b.reserve = WorkMax / 2 / b.searches
+	}
+	return b
+}
+
+// spent reports whether the present search must stop.
+func (b *budget) spent() bool { return b.left <= b.searches*b.reserve }
+
+// search grants the nearest resource that f accepts. The slot names the wanted resource.
+func (m *merge) search(f *Fallback, slot state.Slot) state.Cause {
+	if m.budget.spent() {
+		return state.CauseTooCostly
+	}
+	s := m.reader.Search(state.Query{Kind: f.Kind, Near: f.Near, Around: slot.Resource, WithinM: f.WithinM, Window: slot.Window, Except: m.self})
+	cause := m.choose(s, f, slot)
+	m.budget.left -= workPerSearch + workPerPlace*s.Breadth()
+	m.work += workPerSearch + s.Work()
+	return cause
+}
+
+func (m *merge) choose(s *state.Search, f *Fallback, slot state.Slot) state.Cause {
+	var where *answers // compiled when a candidate first gets that far
+	for {
+		c, ok := s.Next()
+		if !ok {
+			return state.CauseNoneNearby
+		}
+		if m.budget.spent() {
+			return state.CauseTooCostly
+		}
+		work := workPerCandidate + len(f.Tags)*len(c.Tags)/tagPairsPerWork
+		m.charge(work, work)
+		if slices.ContainsFunc(f.Tags, func(tag string) bool { return !slices.Contains(c.Tags, tag) }) {
+			s.SkipAlike()
+			continue
+		}
+		if m.hasTaken(c.ID, slot.Window) {
+			continue
+		}
+		if f.Where != "" {
+			if where == nil {
+				where = m.conditions.find(f.Where, m)
+			}
+			if !m.conditions.admits(where, c, m) {
+				if where.reads&^(readsKind|readsTags) == 0 {
+					s.SkipAlike()
+				}
+				continue
+			}
+		}
+		slot.Resource = c.ID
+		m.slots = append(m.slots, slot)
+		return state.CauseNone
+	}
+}
+
+// charge takes cost from the budget, and counts the work that was really done.
+func (m *merge) charge(cost, work int) {
+	m.budget.left -= cost
+	m.work += work
+}

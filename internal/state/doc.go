@@ -1,0 +1,11 @@
+// Package state holds what writes have left behind: the fleet, its calendars, and what became
+// of every id. It knows a few kinds of Effect, and no operation. Package booking reads the
+// state and decides on a Result, and this package carries out that result's effects.
+//
+// Tables are the committed state. An Overlay holds tentative writes over them, and can undo
+// those. Each keeps rows in its own way, and everything else is written once for both: the
+// effects in effect.go, the queries in reader.go, and searches in search.go.
+//
+// There are millions of ids, so the tables are packed. ids.go gives each id a key, ledger.go
+// keeps a record for each key, fleet.go has the resources, and calendar.go has their holds.
+package state

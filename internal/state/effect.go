@@ -1,0 +1,227 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// rows is where Tables and an Overlay differ: how a row is found, and how it is replaced.
+type rows interface {
+	// record returns the zero record for a key that has none, as for noKey.
+	record(k key) record
+	conflicts(k key) []uint64
+	// appendSlots appends the slots of k, whose record is r.
+	appendSlots(slots []grant, k key, r record) []grant
+	// holder returns a booking other than self that holds part of w, or noKey.
+	holder(n resourceNumber, w Window, self key) key
+	// appendHolds appends the first limit holds that overlap w, in order of time.
+	appendHolds(holds []hold, n resourceNumber, w Window, limit int) []hold
+	// fence returns the highest Seq that is fenced off, or 0.
+	fence(f fenceKey) uint64
+	Passed(stream uint64) uint64
+
+	// setRecord is for a key that has no slots.
+	setRecord(k key, r record)
+	// setBooking replaces the record of k and the slots that it has.
+	setBooking(k key, r record, released, granted []grant)
+	putMember(m *member)
+	addRevocation(r Revoked)
+	raiseFence(f fenceKey, seq uint64)
+}
+
+// A view is the part of Tables and of an Overlay that is the same in both.
+type view struct {
+	rows    rows
+	names   *names
+	fleet   *fleet
+	revoked Revocations
+	sum     uint64
+	taken   takenIndex
+
+	// Scratch space, so that a write allocates nothing.
+	slots  []grant
+	search Search
+}
+
+// names gives numbers to texts, for good. Tables share theirs with their forks and overlays,
+// any of which may add to it. No answer depends on which texts have numbers.
+type names struct {
+	ids      *idTable
+	owners   *ownerTable
+	tagLists *tagListTable
+}
+
+// A grant is a slot in the numbers of one fleet.
+type grant struct {
+	Window
+	resource resourceNumber
+	choice   uint8
+}
+
+// A change is a result that has been decoded.
+type change struct {
+	id, row string
+	Result
+	key key
+
+	// These belong to the effect that was resolved last.
+	booking key
+	grants  []grant
+}
+
+// read decodes a result into c, and finds the resources of its first effect.
+func (v *view) read(c *change, id, row string) error {
+	c.id, c.row, c.grants = id, row, c.grants[:0]
+	if err := c.Decode(row); err != nil || len(c.Effects) == 0 {
+		return err
+	}
+	return v.findResources(c, &c.Effects[0])
+}
+
+func (v *view) findResources(c *change, e *Effect) error {
+	c.grants = c.grants[:0]
+	for _, s := range e.Slots {
+		n, ok := v.fleet.numbers[s.Resource]
+		if !ok {
+			return fmt.Errorf("state: resource %q is not in the fleet", s.Resource)
+		}
+		c.grants = append(c.grants, grant{s.Window, n, uint8(s.Choice)})
+	}
+	return nil
+}
+
+// findKeys finds the keys of c's id, and of the booking that its first effect changes.
+func (v *view) findKeys(c *change) {
+	if c.key, c.booking = v.names.ids.intern(c.id), noKey; len(c.Effects) > 0 {
+		v.findBooking(c, &c.Effects[0])
+	}
+}
+
+func (v *view) findBooking(c *change, e *Effect) {
+	switch e.Kind {
+	case MakeBooking:
+		c.booking = c.key
+	case SetSlots, CancelBooking:
+		c.booking = v.names.ids.intern(e.Booking)
+	}
+}
+
+// apply gives a write its id, with claim as its record, and carries out its effects. If it
+// returns an error for any but the first effect, it has changed something.
+func (v *view) apply(c *change, claim record) error {
+	if taken := v.rows.record(c.key).is(known); taken != c.Outcome.repeats() {
+		return fmt.Errorf("state: the outcome is %s, and whether the id is taken is %t", c.Outcome, taken)
+	} else if taken {
+		return nil
+	}
+	if len(c.Effects) == 0 {
+		v.rows.setRecord(c.key, claim)
+	}
+	for i := range c.Effects {
+		e := &c.Effects[i]
+		if i > 0 {
+			if err := v.findResources(c, e); err != nil {
+				return err
+			}
+			v.findBooking(c, e)
+		}
+		if err := v.check(c, e); err != nil {
+			return err
+		}
+		if i == 0 {
+			v.rows.setRecord(c.key, claim)
+		}
+		v.carryOut(c, e)
+	}
+	return nil
+}
+
+// check returns an error if an effect can't be true of this state. Whether the rules allowed
+// it was for the primary to say.
+func (v *view) check(c *change, e *Effect) error {
+	switch e.Kind {
+	case MakeBooking, SetSlots:
+		if e.Kind == SetSlots && !v.rows.record(c.booking).is(active) {
+			return fmt.Errorf("state: booking %q is not active", e.Booking)
+		}
+		for i, g := range c.grants {
+			clashes := func(o grant) bool { return o.resource == g.resource && o.Overlaps(g.Window) }
+			if v.rows.holder(g.resource, g.Window, c.booking) != noKey || slices.ContainsFunc(c.grants[:i], clashes) {
+				return fmt.Errorf("state: resource %q is already held within minutes %d to %d", e.Slots[i].Resource, g.Start, g.End)
+			}
+		}
+	case PutResource:
+		if !v.HasRoomFor(e.Resource.ID) {
+			return errors.New("state: the fleet is full")
+		}
+	}
+	return nil
+}
+
+func (v *view) carryOut(c *change, e *Effect) {
+	switch e.Kind {
+	case MakeBooking:
+		r := v.rows.record(c.key)
+		r.owner, r.bits = v.names.owners.intern(c.By), r.bits&^cancelled
+		v.rebook(c, c.id, r)
+	case SetSlots:
+		r := v.rows.record(c.booking)
+		r.setVersion(c.key)
+		v.rebook(c, e.Booking, r)
+	case CancelBooking:
+		switch r := v.rows.record(c.booking); {
+		case r.is(active):
+			r.bits |= cancelled
+			r.setVersion(c.key)
+			v.rebook(c, e.Booking, r)
+		case !r.is(known):
+			v.rows.setRecord(c.booking, record{bits: cancelled, owner: v.names.owners.cancellers(r, c.By, e.IfOwn)})
+		}
+	case PutResource:
+		old := &member{}
+		if n, ok := v.fleet.numbers[e.Resource.ID]; ok {
+			old = v.fleet.members[n]
+			v.sum -= old.hash()
+		}
+		m := newMember(&e.Resource, old, v.names.tagLists)
+		v.sum += m.hash()
+		v.rows.putMember(m)
+	case AddRevocation:
+		r := Revoked{e.Revocation, strings.Clone(c.id), strings.Clone(c.By), strings.Clone(e.Note)}
+		r.Name = strings.Clone(r.Name)
+		v.rows.addRevocation(r)
+	case AddFence:
+		f := fenceKey{by: strings.Clone(c.By), target: Target{e.Fence.Target.Table, strings.Clone(e.Fence.Target.ID)}}
+		for _, p := range e.Fence.UpTo {
+			if f.stream = p.Stream; p.Seq > max(v.rows.Passed(p.Stream), v.rows.fence(f)) {
+				v.rows.raiseFence(f, p.Seq)
+			}
+		}
+	}
+}
+
+// rebook is the one way in which slots change hands. The booking gets c.grants in the place of
+// the slots that r says it has.
+func (v *view) rebook(c *change, id string, r record) {
+	v.slots = v.rows.appendSlots(v.slots[:0], c.booking, r)
+	idHash := xxhash.Sum64String(id)
+	v.sum += v.fleet.hashSlots(idHash, c.grants) - v.fleet.hashSlots(idHash, v.slots)
+	v.taken.forget(v.slots)
+	v.rows.setBooking(c.booking, r, v.slots, c.grants)
+}
+
+func (f *fleet) hashSlots(idHash uint64, grants []grant) (sum uint64) {
+	var b [24]byte
+	binary.LittleEndian.PutUint64(b[0:], idHash)
+	for _, g := range grants {
+		binary.LittleEndian.PutUint64(b[8:], f.members[g.resource].idHash)
+		binary.LittleEndian.PutUint64(b[16:], uint64(g.Start)<<32|uint64(g.End))
+		sum += xxhash.Sum64(b[:])
+	}
+	return sum
+}

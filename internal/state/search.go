@@ -1,0 +1,232 @@
+package state
+
+import (
+	"math"
+	"sort"
+)
+
+// A Query asks for the resources of a kind that are in service, within reach and free.
+type Query struct {
+	Kind    string
+	Near    *Point
+	Around  string // if Near is nil, the resource to measure from
+	WithinM uint32
+	Window
+	Except string // a booking whose slots count as free
+}
+
+// A Candidate is a resource that a search has found. The caller must not change it.
+type Candidate struct {
+	*Resource
+	TagList  TagList
+	Distance Distance
+}
+
+// A Search yields what a Query asks for, nearest first and ties by id. It widens a band of
+// latitude only until nothing outside can beat the nearest inside. That takes a few
+// multiplications for each place, and spares a look at any calendar out of turn.
+type Search struct {
+	sweep
+	waiting []neighbour // a heap of those in the band that are yet to be yielded
+	skipped []uint64    // for each TagList, the last search that was told to skip it
+	number  uint64      // of this search
+}
+
+// A sweep is the part of a Search that starts afresh each time.
+type sweep struct {
+	view   *view
+	window Window
+	self   key
+	centre vector
+	reach  Distance
+
+	places               places
+	south, middle, north int      // the band is places[south:north], and the centre is at middle
+	reached              Distance // every nearer resource has been dealt with
+	last                 TagList  // of the last candidate
+
+	probe   probe
+	indexed bool // probe is set
+	misses  int  // calendars that were not free
+	stale   int  // neighbours that were dropped from the top of the heap since it was last sifted
+	steps   int  // of about 5 ns
+}
+
+// A neighbour is a resource within reach of a search's centre.
+type neighbour struct {
+	distance Distance
+	resource resourceNumber
+	tags     TagList
+}
+
+const (
+	// strideLength is how many places the band gains at a time.
+	strideLength = 16
+	// missesBeforeIndex is how many taken resources make a search start a tile of the index.
+	missesBeforeIndex = 32
+
+	stepsPerWork  = 20
+	stepsPerPush  = 2
+	stepsPerPop   = 10
+	stepsPerCheck = 16
+)
+
+// Search implements Reader.
+func (v *view) Search(q Query) *Search {
+	s := &v.search
+	s.sweep, s.waiting, s.number = sweep{view: v, window: q.Window, self: v.keyOf(q.Except)}, s.waiting[:0], s.number+1
+	if q.Near != nil {
+		s.centre = q.Near.vector()
+	} else if n, ok := v.fleet.numbers[q.Around]; ok {
+		s.centre = v.fleet.members[n].vector
+	} else {
+		return s
+	}
+	s.places, s.reach = v.fleet.kinds[q.Kind], reach(q.WithinM)
+	s.middle = s.places.rank(place{vector: s.centre})
+	s.south, s.north = s.middle, s.middle
+	if more := len(v.names.tagLists.lists) - len(s.skipped); more > 0 {
+		s.skipped = append(s.skipped, make([]uint64, more)...)
+	}
+	s.useIndex(false)
+	return s
+}
+
+func (s *Search) useIndex(create bool) {
+	v := s.view
+	s.indexed = v.taken.probe(&s.probe, s.window, len(v.fleet.members), create)
+	if s.indexed && s.self != noKey {
+		v.slots = v.rows.appendSlots(v.slots[:0], s.self, v.rows.record(s.self))
+		v.taken.forget(v.slots)
+	}
+}
+
+// Next returns the nearest candidate that it has not returned yet.
+func (s *Search) Next() (Candidate, bool) {
+	v := s.view
+	for s.widen(); len(s.waiting) > 0; s.widen() {
+		n := s.pop()
+		if s.steps += stepsPerPop; s.excludes(n.resource, n.tags) {
+			s.sift()
+			continue
+		}
+		if s.steps += stepsPerCheck; v.rows.holder(n.resource, s.window, s.self) == noKey {
+			s.reached, s.last = n.distance, n.tags
+			return Candidate{&v.fleet.members[n.resource].Resource, n.tags, n.distance}, true
+		}
+		if s.misses++; s.misses == missesBeforeIndex && !s.indexed {
+			s.useIndex(true)
+		}
+		if s.indexed {
+			v.taken.learn(&s.probe, v.rows, n.resource, s.self)
+			s.steps += stepsPerCheck + len(v.taken.holds)*stepsPerPush
+		}
+	}
+	s.reached = s.reach
+	return Candidate{}, false
+}
+
+// SkipAlike leaves out, from now on, all resources with the same tags as the last candidate.
+func (s *Search) SkipAlike() { s.skipped[s.last] = s.number }
+
+// Breadth counts the resources of the kind, free or not, in the band of latitude that the search
+// has had to cover. It bounds the search's work, and depends on the state alone.
+func (s *Search) Breadth() int {
+	beyond := func(i int) bool { return distanceOfChord(magnitude(s.places[i].z-s.centre.z)) > s.reached }
+	return sort.Search(s.north-s.middle, func(i int) bool { return beyond(s.middle + i) }) +
+		sort.Search(s.middle-s.south, func(i int) bool { return beyond(s.middle - 1 - i) })
+}
+
+// Work estimates what the search has really done, in units of 100 ns. It depends on what
+// earlier searches have left in the index, so no result may depend on it.
+func (s *Search) Work() int { return (s.steps + (s.north-s.south)/2) / stepsPerWork }
+
+func (s *Search) excludes(n resourceNumber, tags TagList) bool {
+	return s.skipped[tags] == s.number || s.indexed && s.probe.taken(n)
+}
+
+// widen grows the band until the top of the heap is the nearest that is left.
+func (s *Search) widen() {
+	for s.north-s.south < len(s.places) {
+		southGap, northGap := uint64(math.MaxUint64), uint64(math.MaxUint64)
+		if s.south > 0 {
+			southGap = uint64(s.centre.z - s.places[s.south-1].z)
+		}
+		if s.north < len(s.places) {
+			northGap = uint64(s.places[s.north].z - s.centre.z)
+		}
+		floor := distanceOfChord(min(southGap, northGap))
+		if floor > s.reach || (len(s.waiting) > 0 && floor > s.waiting[0].distance) {
+			return
+		}
+		var stride places
+		if southGap < northGap {
+			stride = s.places[max(s.south-strideLength, 0):s.south]
+			s.south -= len(stride)
+		} else {
+			stride = s.places[s.north:min(s.north+strideLength, len(s.places))]
+			s.north += len(stride)
+		}
+		s.measure(stride)
+	}
+}
+
+func (s *Search) measure(stride places) {
+	for i := range stride {
+		if p := &stride[i]; !s.excludes(p.resource, p.tags) {
+			if d := s.centre.distanceTo(p.vector); d <= s.reach {
+				s.push(neighbour{d, p.resource, p.tags})
+				s.steps += stepsPerPush
+			}
+		}
+	}
+}
+
+// sift takes the excluded neighbours out of the heap, once that is cheaper than popping them.
+func (s *Search) sift() {
+	if s.stale++; s.stale*stepsPerPop < len(s.waiting) {
+		return
+	}
+	all := s.waiting
+	s.waiting, s.stale, s.steps = all[:0], 0, s.steps+len(all)
+	for _, n := range all {
+		if !s.excludes(n.resource, n.tags) {
+			s.push(n)
+		}
+	}
+}
+
+func (s *Search) before(a, b neighbour) bool {
+	if a.distance != b.distance {
+		return a.distance < b.distance
+	}
+	return s.view.fleet.members[a.resource].ID < s.view.fleet.members[b.resource].ID
+}
+
+// push and pop are written out because container/heap would allocate for each neighbour.
+func (s *Search) push(n neighbour) {
+	s.waiting = append(s.waiting, n)
+	h, i := s.waiting, len(s.waiting)-1
+	for ; i > 0 && s.before(n, h[(i-1)/2]); i = (i - 1) / 2 {
+		h[i] = h[(i-1)/2]
+	}
+	h[i] = n
+}
+
+func (s *Search) pop() neighbour {
+	h, size := s.waiting, len(s.waiting)-1
+	nearest, last := h[0], h[size]
+	i := 0
+	for child := 1; child < size; child = 2*i + 1 {
+		if child+1 < size && s.before(h[child+1], h[child]) {
+			child++
+		}
+		if !s.before(h[child], last) {
+			break
+		}
+		h[i], i = h[child], child
+	}
+	h[i] = last
+	s.waiting = h[:size]
+	return nearest
+}

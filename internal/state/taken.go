@@ -1,0 +1,140 @@
+package state
+
+// When the fleet is nearly full, a search passes thousands of resources that are taken, and a
+// look at each calendar would cost it most of a millisecond. So searches remember what they have
+// found taken, as one bit for each resource and each cell of time, and later ones skip those.
+//
+// A set bit means that some hold overlaps the cell. A clear bit means nothing. So the index is
+// never built, a new hold needn't touch it, and a replica that doesn't search doesn't have one.
+
+// cellMinutes lists the lengths of cell, longest first. A window is tested against the cells
+// that lie wholly inside it, so short or unaligned windows need short cells.
+var cellMinutes = [...]uint64{240, 15, 5, 1}
+
+const (
+	tileCells = 64
+	// takenWordsMax bounds an index at 8 MiB. The oldest tile makes room for a new one.
+	takenWordsMax = 1 << 20
+	// learnedHoldsMax bounds the work of learning about one resource.
+	learnedHoldsMax = 2 * tileCells
+)
+
+// A tileID names tileCells consecutive cells of one length.
+type tileID struct{ cell, number uint64 }
+
+// window returns the time that the tile covers.
+func (id tileID) window() Window {
+	size := id.cell * tileCells
+	return Window{Minute(id.number * size), Minute((id.number + 1) * size)}
+}
+
+// cells returns the bits of those cells, from and up to the given ones, that are in the tile.
+func (id tileID) cells(from, to uint64) uint64 {
+	first := id.number * tileCells
+	if from, to = max(from, first), min(to, first+tileCells); from >= to {
+		return 0
+	}
+	return (1<<(to-from) - 1) << (from - first)
+}
+
+// touched returns the bits of the cells that overlap w.
+func (id tileID) touched(w Window) uint64 {
+	return id.cells(uint64(w.Start)/id.cell, (uint64(w.End)+id.cell-1)/id.cell)
+}
+
+// A takenIndex has a word for each resource in each of its tiles. Its zero value is empty.
+type takenIndex struct {
+	tiles map[tileID][]uint64
+	order []tileID // oldest first
+	holds []hold   // scratch
+}
+
+// A probe is the part of the index that can tell whether a resource is taken in one window.
+type probe [2]struct {
+	id    tileID
+	words []uint64
+	mask  uint64
+}
+
+// probe finds the first two tiles of w. If there are none it makes them, or else reports false.
+func (x *takenIndex) probe(p *probe, w Window, resources int, create bool) bool {
+	if len(x.order) == 0 && !create || w.Start >= w.End || w.End > MinuteMax {
+		return false
+	}
+	var cell, from, to uint64
+	for _, cell = range cellMinutes {
+		from, to = (uint64(w.Start)+cell-1)/cell, uint64(w.End)/cell
+		if from < to && 3*(to-from)*cell >= 2*uint64(w.End-w.Start) {
+			break // these cells cover most of the window
+		}
+	}
+	for i := range p {
+		id := tileID{cell, min(from/tileCells+uint64(i), (to-1)/tileCells)}
+		words, ok := x.tiles[id]
+		if !ok && !create {
+			return false
+		}
+		if !ok {
+			x.makeRoom(resources)
+			x.order = append(x.order, id)
+		}
+		if len(words) < resources {
+			words = append(words, make([]uint64, resources-len(words))...)
+			x.tiles[id] = words
+		}
+		p[i].id, p[i].words, p[i].mask = id, words, id.cells(from, to)
+	}
+	return true
+}
+
+func (x *takenIndex) makeRoom(resources int) {
+	if x.tiles == nil {
+		x.tiles = map[tileID][]uint64{}
+	}
+	// A small fleet counts as a larger one, since forget may look at every tile.
+	for len(x.order) > 1 && (len(x.order)+1)*max(resources, 1024) > takenWordsMax {
+		delete(x.tiles, x.order[0])
+		x.order = x.order[1:]
+	}
+}
+
+func (p *probe) taken(n resourceNumber) bool {
+	return p[0].words[n]&p[0].mask|p[1].words[n]&p[1].mask != 0
+}
+
+// learn copies a resource's holds, but for those of self, into the tiles of a probe.
+func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, self key) {
+	x.holds = r.appendHolds(x.holds[:0], n, Window{p[0].id.window().Start, p[1].id.window().End}, learnedHoldsMax)
+	for _, h := range x.holds {
+		if h.booking != self {
+			p[0].words[n] |= p[0].id.touched(h.Window)
+			p[1].words[n] |= p[1].id.touched(h.Window)
+		}
+	}
+}
+
+// forget must be called for every slot that stops being held.
+func (x *takenIndex) forget(slots []grant) {
+	if len(x.order) == 0 {
+		return
+	}
+	for _, g := range slots {
+		if uint64(g.End-g.Start)/tileCells > uint64(len(x.order)) {
+			for _, id := range x.order {
+				x.clear(id, g)
+			}
+			continue
+		}
+		for _, cell := range cellMinutes {
+			for n := uint64(g.Start) / cell / tileCells; n*tileCells*cell < uint64(g.End); n++ {
+				x.clear(tileID{cell, n}, g)
+			}
+		}
+	}
+}
+
+func (x *takenIndex) clear(id tileID, g grant) {
+	if words := x.tiles[id]; int(g.resource) < len(words) {
+		words[g.resource] &^= id.touched(g.Window)
+	}
+}
