@@ -47,14 +47,11 @@ func (m *Model) objections(e *client.Entry, by *client.Author) (causes []client.
 	return causes
 }
 
-// changed reports whether a booking has another version than a write names. The first
-// version of a booking is its own id, also while the booking has yet to commit.
+// changed reports whether a booking has another version than a write names. An id that
+// is no booking, or not yet, has no version that could differ.
 func (m *Model) changed(booking, ifVersion string) bool {
 	version := m.record(booking).version
-	if version == "" {
-		version = booking
-	}
-	return ifVersion != "" && ifVersion != version
+	return ifVersion != "" && version != "" && ifVersion != version
 }
 
 // A subject is what a write overwrites: the slots of a booking, or a resource.
