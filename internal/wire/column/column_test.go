@@ -236,14 +236,24 @@ func TestTargetsOfABusyClientArriveUnchanged(t *testing.T) {
 	new(link).carry(t, asWrites(ws, 2048)...)
 }
 
-func TestTooLargeAMessageGoesAsRows(t *testing.T) {
+func TestAConnectionOutlivesAMessageThatIsTooLarge(t *testing.T) {
 	w := season(0)
 	large := &bayou.Write{Body: (&booking.Request{Note: strings.Repeat("x ", booking.NoteMax/2), Crew: strings.Repeat("x", 200)}).Encode()}
 	ws := slices.Repeat([]*bayou.Write{large}, bayou.BlockEntriesMax)
-	if _, ok := new(column.Encoder).AppendWrites(nil, ws); ok {
-		t.Error("accepted")
+	var e column.Encoder
+	var d column.Decoder
+	for _, want := range [][]*bayou.Write{w.writes(w.away, 50, 1), ws, w.writes(w.away, 50, 1)} {
+		message, ok := e.AppendWrites(nil, want)
+		if ok == (len(want) == len(ws)) {
+			t.Fatalf("%d writes accepted: %t", len(want), ok)
+		}
+		if !ok {
+			continue
+		}
+		if got, err := d.Writes(message); err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("%d writes arrived changed: %v", len(want), err)
+		}
 	}
-	new(link).carry(t, slices.Concat(w.mixed(50, 16), asWrites(ws, len(ws)), w.mixed(50, 16))...)
 }
 
 func TestFullDictionariesStartAfresh(t *testing.T) {
