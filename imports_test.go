@@ -20,7 +20,9 @@ var layers = [][]string{
 	{"internal/commit", "internal/peer", "internal/partner", "internal/origin"},
 	{"internal/store", "internal/parcel"},
 	{"internal/wire", "internal/trust"},
-	{"internal/booking", "internal/bayou", "client"},
+	{"internal/booking"},
+	{"internal/bayou"},
+	{"internal/state", "client"},
 }
 
 var effects = []string{"os", "net", "net/http", "crypto/rand", "math/rand"}
@@ -31,7 +33,7 @@ var bans = []struct {
 	why               string
 }{
 	{
-		[]string{"internal/bayou", "internal/booking", "internal/partner", "internal/commit", "internal/origin", "internal/replica"}, effects,
+		[]string{"internal/state", "internal/bayou", "internal/booking", "internal/partner", "internal/commit", "internal/origin", "internal/replica"}, effects,
 		"the simulation runs this code, so its I/O and randomness must be passed in",
 	},
 	{
@@ -40,7 +42,7 @@ var bans = []struct {
 	},
 	{
 		[]string{"internal/lab/model", "internal/lab/history"},
-		[]string{"emberline/internal/booking", "emberline/internal/bayou", "emberline/internal/replica"},
+		[]string{"emberline/internal/state", "emberline/internal/booking", "emberline/internal/bayou", "emberline/internal/replica"},
 		"a checker that shares the store's logic shares its bugs",
 	},
 }

@@ -37,12 +37,12 @@ func TestCrewChangesOnlyItsOwnBookings(t *testing.T) {
 	as("h7", "", cancels("h7:2")).want(t, 200, "")
 
 	// The owner outlives the truncation of the write.
-	filler := make([]client.Write, 2*bayou.RangeSize)
+	filler := make([]client.Write, 2*bayou.BlockEntriesMax)
 	for i := range filler {
 		filler[i] = put("T-3", 44.03)
 	}
 	must(s.SubmitBatch(t.Context(), filler, final))
-	if must(s.Status(t.Context())).Truncated < bayou.RangeSize {
+	if must(s.Status(t.Context())).Truncated < bayou.BlockEntriesMax {
 		t.Fatal("nothing was truncated")
 	}
 	as("h7", "", cancels("e41:1")).want(t, 403, "cancel.booking")

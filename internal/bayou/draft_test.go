@@ -42,7 +42,7 @@ func TestABacklogThatKeepsComingDoesNotHoldUpAFreshWrite(t *testing.T) {
 
 func TestPinnedLogAppliesARangeInSlices(t *testing.T) {
 	primary, camp := newSite(1, 1), newSite(2, 1)
-	primary.backlog(bayou.RangeSize, time.Unix(2e9, 0))
+	primary.backlog(bayou.BlockEntriesMax, time.Unix(2e9, 0))
 	whole := bayou.Block{First: 1}
 	for primary.Uncommitted() > 0 {
 		b := mustPropose(t, primary)

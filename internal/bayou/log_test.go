@@ -10,6 +10,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // weighted is the real booking state with its work inflated, so that a few dozen
@@ -183,15 +184,15 @@ func (s *site) checkView(t *testing.T, wantAll bool) {
 	}
 }
 
-var dispatcher = booking.Author{Name: "dispatch", Rights: booking.Dispatcher}
+var dispatcher = state.Author{Name: "dispatch", Rights: state.Dispatcher}
 
 // randomRequest fights over a few tenders and hours, so that order nearly always matters.
 func randomRequest(rng *rand.Rand, ids int) booking.Request {
 	tender := func() string { return fmt.Sprint("T-", rng.IntN(8)) }
 	needs := make([]booking.Need, 1+rng.IntN(4)/3)
 	for i := range needs {
-		start := booking.Minute(30_000_000 + 600*rng.IntN(12))
-		needs[i] = booking.Need{Resource: tender(), Window: booking.Window{Start: start, End: start + booking.Minute(300+rng.IntN(900))}}
+		start := state.Minute(30_000_000 + 600*rng.IntN(12))
+		needs[i] = booking.Need{Resource: tender(), Window: state.Window{Start: start, End: start + state.Minute(300+rng.IntN(900))}}
 		for range rng.IntN(3) {
 			needs[i].Else = append(needs[i].Else, []booking.Fallback{
 				{Resource: tender()}, {Kind: "tender", WithinM: 20_000}, {Shift: 1200}, {Kind: "tender", WithinM: 9000, Shift: -600},
@@ -201,9 +202,9 @@ func randomRequest(rng *rand.Rand, ids int) booking.Request {
 	target := fmt.Sprint("c:", rng.IntN(ids+3))
 	switch rng.IntN(8) {
 	case 0, 1:
-		at := booking.PointAt(44+rng.Float64()/3, -121+rng.Float64()/3)
+		at := state.PointAt(44+rng.Float64()/3, -121+rng.Float64()/3)
 		kind := []string{"tender", "tender", "tender", "dozer"}[rng.IntN(4)]
-		return booking.Request{Op: booking.Put, By: dispatcher, Resource: booking.Resource{ID: tender(), Kind: kind, At: at, InService: rng.IntN(8) > 0}}
+		return booking.Request{Op: booking.Put, By: dispatcher, Resource: state.Resource{ID: tender(), Kind: kind, At: at, InService: rng.IntN(8) > 0}}
 	case 2:
 		return booking.Request{Op: booking.Cancel, Booking: target}
 	case 3:
@@ -290,8 +291,8 @@ func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
 
 var (
 	noon   = time.Date(2027, 8, 3, 12, 0, 0, 0, time.UTC)
-	putT14 = booking.Request{Op: booking.Put, By: dispatcher, Resource: booking.Resource{ID: "T-14", Kind: "tender", InService: true}}
-	getT14 = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: booking.Window{Start: 600, End: 660}}}}
+	putT14 = booking.Request{Op: booking.Put, By: dispatcher, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}}
+	getT14 = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 600, End: 660}}}}
 )
 
 func mustPropose(t *testing.T, s *site) bayou.Block {

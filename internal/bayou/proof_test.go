@@ -108,14 +108,14 @@ func TestNoMessageParksAWriteWithoutTheEndOfItsRun(t *testing.T) {
 // A message over the limits would end the link each time, and hold up all behind it.
 func TestRunsWithoutAnEndDoNotSwellAnOffer(t *testing.T) {
 	var oneStream, manyStreams []*bayou.Write
-	for i := range uint64(bayou.RangeSize + 1) {
+	for i := range uint64(bayou.BlockEntriesMax + 1) {
 		oneStream = append(oneStream, run(2, i+1, i+2, 7)[0])
 		manyStreams = append(manyStreams, run(bayou.Stream(i+2), 1, 2, 7)[0])
 	}
 	for _, unsigned := range [][]*bayou.Write{oneStream, manyStreams} {
 		s := newSite(1, 1)
 		s.receive(t, bayou.NewPeer(), unsigned)
-		if n := len(s.Offer(bayou.NewPeer(), 2048, 1<<20)); n > bayou.RangeSize {
+		if n := len(s.Offer(bayou.NewPeer(), 2048, 1<<20)); n > bayou.BlockEntriesMax {
 			t.Errorf("an offer of %d writes", n)
 		}
 	}

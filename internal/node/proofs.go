@@ -1,8 +1,8 @@
 package node
 
 import (
-	"emberline/internal/booking"
 	"emberline/internal/origin"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 // whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.

@@ -40,7 +40,7 @@ type shell struct {
 	flushTail, flushHistory, work signal
 	catchUpCores                  chan struct{} // a semaphore
 	rosterKept                    uint64        // the epoch in the roster's file; saveHistory's alone
-	checkpointting                  sync.Mutex
+	checkpointting                sync.Mutex
 	stages                        stages
 
 	barred     atomic.Pointer[replica.Barred]

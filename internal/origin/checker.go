@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -38,7 +39,7 @@ type examined struct {
 // stream is what a link has shown of one.
 type stream struct {
 	chain    bayou.Digest
-	warrants map[booking.Author]*bayou.Papers
+	warrants map[state.Author]*bayou.Papers
 	unsigned []*bayou.Write // since the last signature
 }
 
@@ -130,7 +131,7 @@ func (c *Checker) examine(p *bayou.Papers) error {
 	}
 	s := c.streams[p.ID.Stream]
 	if s == nil {
-		s = &stream{warrants: map[booking.Author]*bayou.Papers{}}
+		s = &stream{warrants: map[state.Author]*bayou.Papers{}}
 		c.streams[p.ID.Stream] = s
 	}
 	if c.papers[p.ID] = (&examined{mandate, p}); !mandate.Voter {

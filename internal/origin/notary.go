@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 )
 
@@ -49,7 +49,7 @@ func (n identityNotary) Sign(chain bayou.Digest) bayou.Signature {
 
 func scopeOf(s bayou.Stream) []byte { return binary.BigEndian.AppendUint64(nil, uint64(s)) }
 
-func (n identityNotary) Warrant(own Own, bearer booking.Author, token string) (*bayou.Papers, error) {
+func (n identityNotary) Warrant(own Own, bearer state.Author, token string) (*bayou.Papers, error) {
 	warrant, err := n.id.Warrant(bearer, token, scopeOf(own.Stream))
 	if err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ import (
 	"encoding/binary"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // A Notary makes and checks the signatures and papers of tentative writes. It is safe for concurrent use.
@@ -25,7 +25,7 @@ type Notary interface {
 	// Stream returns the stream that a nonce gives this replica.
 	Stream(nonce uint64) bayou.Stream
 	// Warrant returns the papers by which its stream may hold writes of the token's bearer.
-	Warrant(own Own, bearer booking.Author, token string) (*bayou.Papers, error)
+	Warrant(own Own, bearer state.Author, token string) (*bayou.Papers, error)
 	// Vouch returns the papers by which this replica, a voter, signs for any stream.
 	Vouch(bayou.Stream) *bayou.Papers
 	// Sign signs a chain.
@@ -42,9 +42,9 @@ type Own struct {
 
 // A Mandate is what sound papers show: whose writes a key may sign.
 type Mandate struct {
-	Key    booking.KeyID
-	Voter  bool           // the key is a voter's, and may sign for any author
-	Author booking.Author // otherwise it is the origin's, and may sign for this one
+	Key    state.KeyID
+	Voter  bool         // the key is a voter's, and may sign for any author
+	Author state.Author // otherwise it is the origin's, and may sign for this one
 	// Signed reports whether the key made a signature.
 	Signed func(chain bayou.Digest, signature bayou.Signature) bool
 }

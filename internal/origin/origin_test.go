@@ -11,6 +11,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/origin"
 	"emberline/internal/origin/origintest"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -51,7 +52,7 @@ func standIn(name string, role wire.Role) *party {
 
 // submitAs is submit for a stand-in.
 func (p *party) submitAs(name string, count int, stamp bayou.Stamp) []*bayou.Write {
-	body := (&booking.Request{Op: booking.Cancel, Booking: "e41:1", By: booking.Author{Name: name}}).Encode()
+	body := (&booking.Request{Op: booking.Cancel, Booking: "e41:1", By: state.Author{Name: name}}).Encode()
 	return p.sign(body, must(p.signer.Papers(body, "")), count, stamp)
 }
 
@@ -146,7 +147,7 @@ func TestThiefLosesOnlyTheStreamThatItMeddlesWith(t *testing.T) {
 		victim, thief *party
 		real          []*bayou.Write // the victim's two runs, as the thief holds them
 	}
-	unwarranted := func(change func(*booking.Author)) func(scene) []*bayou.Write {
+	unwarranted := func(change func(*state.Author)) func(scene) []*bayou.Write {
 		return func(s scene) []*bayou.Write {
 			r := booking.Request{Op: booking.Cancel, Booking: "e41:1", By: booking.AuthorOf(s.thief.body(crew))}
 			change(&r.By)
@@ -182,12 +183,12 @@ func TestThiefLosesOnlyTheStreamThatItMeddlesWith(t *testing.T) {
 			text = text[:8] + head + text[len(s.victim.keys.Vouch(0).Text):]
 			return s.thief.sign(s.thief.body(desk), bayou.NewPapers(s.thief.signer.Stream(), text), 1, 3)
 		},
-		"another name":      unwarranted(func(a *booking.Author) { a.Name = "desk" }),
-		"higher rights":     unwarranted(func(a *booking.Author) { a.Rights = booking.Admin }),
-		"another token":     unwarranted(func(a *booking.Author) { a.Token.ID[0]++ }),
-		"another replica":   unwarranted(func(a *booking.Author) { a.Via.ID[0]++ }),
-		"a later issue":     unwarranted(func(a *booking.Author) { a.Issued++ }),
-		"nobody in its own": unwarranted(func(a *booking.Author) { *a = booking.Author{} }),
+		"another name":      unwarranted(func(a *state.Author) { a.Name = "desk" }),
+		"higher rights":     unwarranted(func(a *state.Author) { a.Rights = state.Admin }),
+		"another token":     unwarranted(func(a *state.Author) { a.Token.ID[0]++ }),
+		"another replica":   unwarranted(func(a *state.Author) { a.Via.ID[0]++ }),
+		"a later issue":     unwarranted(func(a *state.Author) { a.Issued++ }),
+		"nobody in its own": unwarranted(func(a *state.Author) { *a = state.Author{} }),
 	}
 	for name, attack := range attacks {
 		for _, role := range []wire.Role{wire.Laptop, wire.Camp, wire.Voter} {

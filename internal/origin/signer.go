@@ -3,6 +3,7 @@ package origin
 import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // warrantsMax bounds the papers that a Signer has at hand. It makes the same ones again.
@@ -13,7 +14,7 @@ type Signer struct {
 	notary Notary
 	own    Own
 	voter  bool // then it only divides the writes into runs
-	papers map[booking.Author]*bayou.Papers
+	papers map[state.Author]*bayou.Papers
 
 	chain bayou.Digest
 	run   bayou.Run
@@ -21,7 +22,7 @@ type Signer struct {
 
 // NewSigner begins a stream. The nonce must never have been used with this notary.
 func NewSigner(notary Notary, nonce uint64, voter bool) *Signer {
-	return &Signer{notary: notary, own: Own{notary.Stream(nonce), nonce}, voter: voter, papers: map[booking.Author]*bayou.Papers{}}
+	return &Signer{notary: notary, own: Own{notary.Stream(nonce), nonce}, voter: voter, papers: map[state.Author]*bayou.Papers{}}
 }
 
 // Stream returns the stream that the signer signs.

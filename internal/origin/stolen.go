@@ -2,16 +2,16 @@ package origin
 
 import (
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // Distrusting returns a Notary for which no signature is good that a voter's key makes once
 // stolen reports it. That is asked each time, since a link may be older than the news.
-func Distrusting(n Notary, stolen func(booking.KeyID) bool) Notary { return distrusting{n, stolen} }
+func Distrusting(n Notary, stolen func(state.KeyID) bool) Notary { return distrusting{n, stolen} }
 
 type distrusting struct {
 	Notary
-	stolen func(booking.KeyID) bool
+	stolen func(state.KeyID) bool
 }
 
 func (d distrusting) Examine(p *bayou.Papers) (Mandate, error) {

@@ -6,6 +6,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // A Checkpoint is the state at the end of a segment. It only shortens a start: the history is

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/wire"

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // The state lists only the first conflicts of an ID, but any write that loses its ID must

@@ -7,25 +7,26 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
 func TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult(t *testing.T) {
-	const id, next = "e41:2", bayou.RangeSize + 1
+	const id, next = "e41:2", bayou.BlockEntriesMax + 1
 	// A crew may not put a resource, and nothing is left of a rejected write to tell it by.
 	put := func(n int) string {
-		resource := booking.Resource{ID: fmt.Sprint("T-", n), Kind: "tender"}
-		return (&booking.Request{Op: booking.Put, Resource: resource, By: booking.Author{Name: "e41", Rights: booking.Crew}}).Encode()
+		resource := state.Resource{ID: fmt.Sprint("T-", n), Kind: "tender"}
+		return (&booking.Request{Op: booking.Put, Resource: resource, By: state.Author{Name: "e41", Rights: state.Crew}}).Encode()
 	}
 	for name, c := range map[string]struct {
 		body    string
 		blind   bool // the laptop has yet to hear of the ID, and will get its print
-		outcome booking.Outcome
+		outcome state.Outcome
 		commit  bayou.CSN
 	}{
-		"retry, with no print": {put(0), false, booking.Rejected, 1},
-		"rival, with no print": {put(next), false, booking.Conflict, next},
-		"rival, blind":         {put(next), true, booking.Conflict, next},
+		"retry, with no print": {put(0), false, state.Rejected, 1},
+		"rival, with no print": {put(next), false, state.Conflict, next},
+		"rival, blind":         {put(next), true, state.Conflict, next},
 	} {
 		log, sealer := bayou.NewLog(new(rules), booking.NewState(), 7, nil, nil), newTestSealer()
 		draft := log.NewDraft(new(rules))

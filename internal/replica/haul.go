@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"emberline/internal/bayou"
 	"emberline/internal/wire"
 )
 

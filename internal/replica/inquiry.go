@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/partner"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/commit"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/store"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 

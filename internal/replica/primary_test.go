@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -19,7 +20,7 @@ func TestLongNotesAreProposedInSmallBlocks(t *testing.T) {
 	g.run()
 	subs := make([]Submission, 1000)
 	for i := range subs {
-		r := booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: booking.Window{End: 60}}}}
+		r := booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{End: 60}}}}
 		for len(r.Note) < booking.NoteMax*9/10 {
 			r.Note += rand.Text()
 		}

@@ -44,7 +44,7 @@ func (g *rig) finishReplay() {
 }
 
 func TestStartDuringAReturnServesNoReadsThoughItsNeighboursDo(t *testing.T) {
-	g := startedWithBacklog(t, 5*bayou.RangeSize)
+	g := startedWithBacklog(t, 5*bayou.BlockEntriesMax)
 	g.hear(server, wire.Status{Commit: g.head(), RebasedAt: g.head(), Hops: 2, Primary: office.Name, Ready: true})
 	g.hear(office, wire.Status{Commit: endless, Hops: 4, Ready: true})
 	if g.finishReplay(); g.ready {
@@ -125,7 +125,7 @@ func newServerAt(t *testing.T, b bayou.Block) *rig {
 }
 
 func TestCallsDuringTheFirstReplayDoNoneOfIt(t *testing.T) {
-	g := startedWithBacklog(t, 5*bayou.RangeSize)
+	g := startedWithBacklog(t, 5*bayou.BlockEntriesMax)
 	g.hear(server, wire.Status{Commit: g.head(), Hops: 2, Primary: office.Name, Ready: true})
 	before := g.log.Counters().Executions
 	if g.pass(time.Second, nil); g.log.Counters().Executions != before {

@@ -13,7 +13,7 @@ func pinnedLaptop(t *testing.T) (*rig, *Link) {
 	g := newLaptop(t)
 	l := g.greeted(server)
 	g.ready = true
-	for i := range 5 * bayou.RangeSize {
+	for i := range 5 * bayou.BlockEntriesMax {
 		g.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
 	}
 	for g.Effects().Work {
@@ -38,7 +38,7 @@ func TestWhoeverWaitsOnAdmitsIsWokenWhenARebaseFinishesTheApplying(t *testing.T)
 func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	var session Session
-	for i := range 2 * bayou.RangeSize {
+	for i := range 2 * bayou.BlockEntriesMax {
 		session.wrote(g.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
 	}
 	if _, err := g.Read(&session, Tentative); err == nil || !g.Effects().Work {
@@ -109,7 +109,7 @@ func (h homecoming) play() (hidden time.Duration, replayed int) {
 	for now, shown := tick, 0; ; now += tick {
 		committed := min(made(h.rate, now-from), backlog) + made(3*h.fresh, now-end)
 		s := staleness{tentative: backlog + made(h.fresh, now) - committed, settled: committed - shown, catchingUp: true, ready: true}
-		if s.tentative <= bayou.RangeSize { // the head is shown
+		if s.tentative <= bayou.BlockEntriesMax { // the head is shown
 			return max(now-end, 0), replayed
 		}
 		if p.watch(now, s.tentative); !p.due(now, s) {

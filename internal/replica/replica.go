@@ -36,7 +36,7 @@ type Config struct {
 	Seals  Notary        // for commits
 	Proofs origin.Notary // for its own writes
 
-	DownlinkKbit  uint32    // of its site; zero if unknown
+	DownlinkKbit    uint32    // of its site; zero if unknown
 	CheckpointEvery bayou.CSN // commits between checkpoints; zero for the default
 
 	Now  func() time.Duration // monotonic
@@ -52,8 +52,8 @@ type Effects struct {
 	Wake     []*Link          // call Outbox until it is empty
 	HangUp   []*Link          // close the connection; the replica has forgotten the link
 
-	Inquire  *Inquiry  // then call Answered, or Unanswered to go on to the next voter
-	Barred   *Barred   // if it has changed: drop the links to those whom it shuts out
+	Inquire    *Inquiry    // then call Answered, or Unanswered to go on to the next voter
+	Barred     *Barred     // if it has changed: drop the links to those whom it shuts out
 	Checkpoint *Checkpoint // save it, to pass to Resume at the next start
 
 	FlushTail    bool // flush the store's tail, then call TailFlushed
@@ -81,9 +81,9 @@ type Replica struct {
 	awake time.Duration
 
 	// What it holds.
-	log *bayou.Log
-	view *bayou.View
-	rules *booking.Rules
+	log     *bayou.Log
+	view    *bayou.View
+	rules   *booking.Rules
 	tail    *store.Tail
 	history *store.History
 	space   Space
@@ -96,8 +96,8 @@ type Replica struct {
 
 	// How far its start has come: restore.go, then ready.go.
 	started time.Duration
-	loaded  bool                                       // all saved history has been restored
-	ready   bool                                       // it has caught up, and serves reads
+	loaded  bool // all saved history has been restored
+	ready   bool // it has caught up, and serves reads
 	// inStepAtZero is saved by a replica that was in step with the cluster before it had saved
 	// any commit. Otherwise one with no commits is empty, or has lost them.
 	inStepAtZero bool
@@ -113,14 +113,14 @@ type Replica struct {
 	touch     lastTouch
 
 	// Its part in the commit group.
-	roster     commit.Roster // the last that adopt has seen
-	group      *commit.Group // nil unless this is a voter that has loaded
-	lead       *lead         // nil unless this is the primary
+	roster       commit.Roster // the last that adopt has seen
+	group        *commit.Group // nil unless this is a voter that has loaded
+	lead         *lead         // nil unless this is the primary
 	checkpointAt bayou.CSN
 
 	// What it signs, and what it checks commits by.
-	signer     *origin.Signer
-	sealers    sealers
+	signer  *origin.Signer
+	sealers sealers
 
 	// Whom it doubts or shuts out.
 	keys         []Key                    // in the order that they were met
@@ -149,7 +149,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	log := bayou.NewLog(rules, signer.Stream(), saved, cfg.Now)
 	r := &Replica{
 		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster, started: now,
-		log:          log, view: log.View(), rules: rules,
+		log: log, view: log.View(), rules: rules,
 		inquiries:    inquiries{answeredAt: now},
 		parking:      parking{charged: map[trust.KeyID]time.Duration{}},
 		conflicts:    new(conflictFeed),
@@ -207,4 +207,3 @@ func (r *Replica) SetSpace(s Space) {
 func (r *Replica) head() bayou.CSN { return r.log.Head().Commit }
 
 func (r *Replica) isVoter() bool { return r.cfg.Self.Role == wire.Voter }
-

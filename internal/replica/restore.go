@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/store"
 )

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/origin/origintest"
+	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/wire"
@@ -26,8 +27,8 @@ func (c careless) Detach() careless { return careless{c.State.Detach()} }
 func (c careless) Execute(id, body string) (verdict string, work int) {
 	verdict, work = c.State.Execute(id, body)
 	var v booking.Verdict
-	if v.Decode(verdict) == nil && v.Cause == booking.CauseHeld {
-		v = booking.Verdict{Outcome: booking.Booked, Picks: []booking.Pick{{}}}
+	if v.Decode(verdict) == nil && v.Cause == state.CauseHeld {
+		v = booking.Verdict{Outcome: state.Booked, Picks: []booking.Pick{{}}}
 	}
 	return v.Encode(), work
 }
@@ -43,7 +44,7 @@ func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
 	g.must(err)
 	primary, rng := bayou.NewLog(new(rules), empty, 1, nil, nil), rand.New(rand.NewPCG(1, 2))
 	draft := primary.NewDraft(new(rules))
-	for i := range 3*bayou.RangeSize + 100 {
+	for i := range 3*bayou.BlockEntriesMax + 100 {
 		primary.Accept(fmt.Sprint("a:", i), randomRequest(rng, i).Encode(), time.Unix(1e9, 0))
 		b := slices.Collect(draft.Execute(primary.Take(draft, wire.BatchBytesMax)))[0]
 		b, trimmed, err := primary.Commit(b)
@@ -76,10 +77,10 @@ func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
 func randomRequest(rng *rand.Rand, i int) *booking.Request {
 	const tenders = 5
 	if i < tenders {
-		return &booking.Request{Op: booking.Put, By: booking.Author{Rights: booking.Dispatcher}, Resource: booking.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", InService: true}}
+		return &booking.Request{Op: booking.Put, By: state.Author{Rights: state.Dispatcher}, Resource: state.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", InService: true}}
 	}
-	start := booking.Minute(30_000_000 + rng.IntN(200_000))
-	needs := []booking.Need{{Resource: fmt.Sprint("T-", rng.IntN(tenders)), Window: booking.Window{Start: start, End: start + 90}}}
+	start := state.Minute(30_000_000 + rng.IntN(200_000))
+	needs := []booking.Need{{Resource: fmt.Sprint("T-", rng.IntN(tenders)), Window: state.Window{Start: start, End: start + 90}}}
 	switch earlier := fmt.Sprint("a:", rng.IntN(i)); rng.IntN(4) {
 	case 0:
 		return &booking.Request{Op: booking.Cancel, Booking: earlier}

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // A ConflictError means that an ID is already in use for a different write.
@@ -131,4 +132,3 @@ func copiesOf(known []priorCopy, before bayou.Name) []bayou.Name {
 	}
 	return copies
 }
-

@@ -10,6 +10,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -72,7 +73,7 @@ func (s sealedLog) span(from, to int, form bayou.Form) bayou.Block {
 	return b
 }
 
-var oneRange = newSealedLog(1, 4, bayou.RangeSize/4)
+var oneRange = newSealedLog(1, 4, bayou.BlockEntriesMax/4)
 
 func newLaptop(t testing.TB) *rig { return must(newRig(t, nil, []byte("[]"))) }
 
@@ -82,7 +83,7 @@ func TestBlocksKeepTheirSealsWhenCutJoinedOrTrimmed(t *testing.T) {
 		l := g.greeted(thief)
 		g.must(g.Receive(l, wire.Commits{Block: oneRange.span(0, 1, bayou.Full)}))
 		g.must(g.Receive(l, wire.Commits{Block: oneRange.span(1, 3, form)}))
-		last := oneRange.trimmed[bayou.RangeSize-1]
+		last := oneRange.trimmed[bayou.BlockEntriesMax-1]
 		if known, _ := g.log.HeadState().Lookup(last.ID); known.Print != last.Print {
 			t.Errorf("%s: the last write is known as %+v", name, known)
 		}
@@ -103,7 +104,7 @@ func TestForgedCommitsEndTheLinkWithoutAlarm(t *testing.T) {
 	}
 	rejected := slices.IndexFunc(oneRange.span(1, 3, bayou.Full).Entries, func(e bayou.Entry) bool {
 		var v booking.Verdict
-		return v.Decode(e.Verdict) == nil && v.Outcome == booking.Rejected && e.Body != cancelBody
+		return v.Decode(e.Verdict) == nil && v.Outcome == state.Rejected && e.Body != cancelBody
 	})
 	signedBy := func(n trust.Notary) func(b *bayou.Block) {
 		return func(b *bayou.Block) { b.Seal.Signature = n.Sign(b.Seal.Statement(b.Last(), b.Digest)) }
@@ -147,7 +148,7 @@ func TestAlteredPrintsCountAsUnknown(t *testing.T) {
 }
 
 func TestAForkTakesAVotersWordOrASeal(t *testing.T) {
-	other := newSealedLog(2, 2, bayou.RangeSize/4)
+	other := newSealedLog(2, 2, bayou.BlockEntriesMax/4)
 	claim := func(from wire.Member) wire.Message {
 		return wire.Hello{Self: from, Commit: other.blocks[0].Last(), Digest: other.blocks[0].Digest}
 	}

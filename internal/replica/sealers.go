@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )

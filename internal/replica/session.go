@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // A Session is what a client has seen and done, which any replica must honour.

@@ -27,7 +27,7 @@ func TestAVoterIsNotLeftInTheMidstOfALongMessage(t *testing.T) {
 }
 
 func TestASilentSourceIsGivenLongerInAFlood(t *testing.T) {
-	for ahead, patience := range map[bayou.CSN]time.Duration{1000: starveShort, 4 * bayou.RangeSize: starveFlooded} {
+	for ahead, patience := range map[bayou.CSN]time.Duration{1000: starveShort, 4 * bayou.BlockEntriesMax: starveFlooded} {
 		g, status := newLaptop(t), wire.Status{Hops: 1, Primary: "primary"}
 		source := g.hear(wire.Member{Name: "source", Site: "office", Role: wire.Voter}, status)
 		standby := g.hear(wire.Member{Name: "standby", Site: "another", Role: wire.Voter}, status)

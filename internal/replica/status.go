@@ -3,9 +3,12 @@ package replica
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
 // Status is a replica's account of itself.
@@ -42,7 +45,7 @@ type LinkStatus struct {
 // Counters only ever rise while a replica runs.
 type Counters struct {
 	bayou.Counters
-	TentativeSeen uint64 // writes that have been tentative here
+	TentativeSeen  uint64 // writes that have been tentative here
 	PrimaryChanges uint64
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func TestWriteUnderAnIDWithoutAPrintIsNotGivenThatIDsResult(t *testing.T) {
 	full := oneRange.span(0, 3, bayou.Full).Entries
 	rejected := full[slices.IndexFunc(full, func(e bayou.Entry) bool {
 		var v booking.Verdict
-		return v.Decode(e.Verdict) == nil && v.Outcome == booking.Rejected
+		return v.Decode(e.Verdict) == nil && v.Outcome == state.Rejected
 	})]
 	var s Session
 	results, _, err := g.Results(&s, must(g.Submit(&s, []Submission{{ID: rejected.ID, Body: rejected.Body}})))

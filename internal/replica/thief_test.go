@@ -8,12 +8,13 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
 func cancelVia(replica string) string {
-	by := booking.Author{Via: booking.Credential{ID: keyOf(replica)}}
+	by := state.Author{Via: state.Credential{ID: keyOf(replica)}}
 	return (&booking.Request{Op: booking.Cancel, Booking: "e41:1", By: by}).Encode()
 }
 
@@ -61,7 +62,7 @@ func TestLaptopCannotPassOnSealsThatAVoterMadeAfterItsRevocation(t *testing.T) {
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e41:1"}
 	old := sealed("old:1", cancel)
 	revocation := sealed("ada:1", booking.Request{
-		Op: booking.Revoke, By: booking.Author{Name: "ada", Rights: booking.Admin}, Revocation: booking.Revocation{Replica: stolen.key},
+		Op: booking.Revoke, By: state.Author{Name: "ada", Rights: state.Admin}, Revocation: state.Revocation{Replica: stolen.key},
 	})
 	roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{stolen.key}}
 

@@ -32,7 +32,7 @@ func writesOf(stream bayou.Stream, first, last uint64) []*bayou.Write {
 }
 
 // The entries are made once, since that would otherwise be most of the tests' work.
-const csnMax = 16 * bayou.RangeSize
+const csnMax = 16 * bayou.BlockEntriesMax
 
 var fullEntries, trimmedEntries = func() (full, trimmed []bayou.Entry) {
 	for c := bayou.CSN(1); c <= csnMax; c++ {

@@ -38,7 +38,7 @@ func (m *model) keep(keepLog int) {
 
 func (m *model) read(c bayou.CSN, bodies bool) bayou.Block {
 	if end := c.RangeEnd(); end <= m.last && (!bodies || c <= m.truncated) {
-		return blockOf(end-bayou.RangeSize+1, end, end)
+		return blockOf(end-bayou.BlockEntriesMax+1, end, end)
 	}
 	return m.blocks[slices.IndexFunc(m.blocks, func(b bayou.Block) bool { return b.Last() >= c })]
 }
@@ -74,7 +74,7 @@ func (m *model) changeGroup(rng *rand.Rand) store.GroupChange {
 
 // nextBlock is small or large, packed or not, and now and then wholly or partly trimmed.
 func nextBlock(rng *rand.Rand, first bayou.CSN) (b bayou.Block, trimmedTo bayou.CSN) {
-	size := []uint64{1, 30, 900, 3 * bayou.RangeSize}[rng.IntN(4)]
+	size := []uint64{1, 30, 900, 3 * bayou.BlockEntriesMax}[rng.IntN(4)]
 	last := min(first+bayou.CSN(rng.Uint64N(size)), first.RangeEnd())
 	if rng.IntN(5) == 0 {
 		trimmedTo = min(first+bayou.CSN(rng.Uint64N(2*size)), last)
@@ -113,7 +113,7 @@ func runHistoryModel(t *testing.T, rng *rand.Rand, kv store.KV) {
 	keepLog := keepLogs[rng.IntN(len(keepLogs))]
 	h := must(store.OpenHistory(kv, keepLog))
 	var now, durable model
-	for now.last < 10*bayou.RangeSize {
+	for now.last < 10*bayou.BlockEntriesMax {
 		switch n := rng.IntN(20); {
 		case n < 6:
 			b, trimmedTo := nextBlock(rng, now.last+1)
@@ -183,7 +183,7 @@ func checkRead(t *testing.T, h *store.History, m *model, c bayou.CSN, bodies boo
 func TestATrimmedRangeIsStoredOnceAsItCame(t *testing.T) {
 	kv := new(storetest.Memory)
 	h := must(store.OpenHistory(kv, 1<<30))
-	b := blockOf(1, bayou.RangeSize, bayou.RangeSize)
+	b := blockOf(1, bayou.BlockEntriesMax, bayou.BlockEntriesMax)
 	b.Packed = []byte("as it came")
 	appendBlock(h, b)
 	flush(h)
@@ -199,7 +199,7 @@ func TestBlocksWaitForTheDiskPackedAndAreStillServed(t *testing.T) {
 		appendBlock(h, b)
 		m.append(b, 0)
 	}
-	if _, decoded := h.InMemory(); decoded > bayou.RangeSize {
+	if _, decoded := h.InMemory(); decoded > bayou.BlockEntriesMax {
 		t.Errorf("%d entries are decoded", decoded)
 	}
 	for c := bayou.CSN(1); c <= csnMax; c += 1500 {
@@ -211,7 +211,7 @@ func TestBlocksWaitForTheDiskPackedAndAreStillServed(t *testing.T) {
 
 func TestFollowersNeverTouchTheDiskAndNothingPilesUp(t *testing.T) {
 	kv := &hookedKV{KV: new(storetest.Memory)}
-	h := must(store.OpenHistory(kv, 2*bayou.RangeSize))
+	h := must(store.OpenHistory(kv, 2*bayou.BlockEntriesMax))
 	kv.onScan = func() { t.Fatal("read from disk") }
 	for last := bayou.CSN(512); last <= csnMax; last += 512 {
 		appendFull(h, last-511, last, 512)
@@ -219,11 +219,11 @@ func TestFollowersNeverTouchTheDiskAndNothingPilesUp(t *testing.T) {
 		behind := max(last, 2001) - 2000
 		must(h.Read(behind, true))
 		must(h.Read(behind, false))
-		if n, _ := h.InMemory(); n > 3*bayou.RangeSize {
+		if n, _ := h.InMemory(); n > 3*bayou.BlockEntriesMax {
 			t.Fatalf("%d entries in memory at commit %d", n, last)
 		}
 	}
-	const ranges, logBlocks = csnMax / bayou.RangeSize, 2 * bayou.RangeSize / 512
+	const ranges, logBlocks = csnMax / bayou.BlockEntriesMax, 2 * bayou.BlockEntriesMax / 512
 	if got := len(allPairs(kv.KV)); got != ranges+logBlocks+1 {
 		t.Errorf("%d keys are left, want %d ranges, %d blocks and the extent", got, ranges, logBlocks)
 	}
@@ -231,15 +231,15 @@ func TestFollowersNeverTouchTheDiskAndNothingPilesUp(t *testing.T) {
 
 func TestAReadThatTruncationOvertakesGetsTheRange(t *testing.T) {
 	kv := &hookedKV{KV: new(storetest.Memory)}
-	h := must(store.OpenHistory(kv, 3*bayou.RangeSize))
-	appendFull(h, 1, 3*bayou.RangeSize, 1000)
+	h := must(store.OpenHistory(kv, 3*bayou.BlockEntriesMax))
+	appendFull(h, 1, 3*bayou.BlockEntriesMax, 1000)
 	flush(h)
 	kv.onScan = func() {
 		kv.onScan = nil
-		appendFull(h, 3*bayou.RangeSize+1, 4*bayou.RangeSize, 1000)
+		appendFull(h, 3*bayou.BlockEntriesMax+1, 4*bayou.BlockEntriesMax, 1000)
 		flush(h)
 	}
-	if got := must(h.Read(5, true)); !sameBlock(got, blockOf(1, bayou.RangeSize, bayou.RangeSize)) {
+	if got := must(h.Read(5, true)); !sameBlock(got, blockOf(1, bayou.BlockEntriesMax, bayou.BlockEntriesMax)) {
 		t.Fatalf("got commits %d to %d", got.First, got.Last())
 	}
 }
@@ -281,8 +281,8 @@ func TestReadsStayRightDuringAppendsAndFlushes(t *testing.T) {
 
 func sampleHistory() *storetest.Memory {
 	kv := new(storetest.Memory)
-	h := must(store.OpenHistory(kv, bayou.RangeSize+100))
-	appendFull(h, 1, 2*bayou.RangeSize+100, 2048)
+	h := must(store.OpenHistory(kv, bayou.BlockEntriesMax+100))
+	appendFull(h, 1, 2*bayou.BlockEntriesMax+100, 2048)
 	h.SaveGroup(store.GroupChange{From: 7, Entries: [][]byte{{7}, {8}, {9}}})
 	flush(h)
 	return kv

@@ -63,18 +63,20 @@ func pebbleOptions(files vfs.FS, mode openMode, g *guard) *pebble.Options {
 	return o
 }
 
-// tuneForHistory keeps compactions from rewriting the log. A flush holds new ranges, a
-// deletion at the log's start and blocks at its end. As one table it would overlap the
-// whole log; cut into pieces, most overlap nothing and are simply moved down.
+// tuneForHistory keeps compactions from rewriting the log. A flush adds to the end of each kind
+// of record, and deletes the oldest bodies. As one table it would overlap the whole history; cut
+// into pieces, most overlap nothing and are simply moved down.
 func tuneForHistory(o *pebble.Options) {
 	const stretch = 1 << 16 // commits
 	o.L0CompactionThreshold, o.LBaseMaxBytes = 1, 1<<30
 	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 		switch {
-		case len(start) == 0 || start[0] < logPrefix:
-			end = []byte{logPrefix}
-		case start[0] == logPrefix && len(start) > 8:
-			end = []byte(key(logPrefix, (binary.BigEndian.Uint64(start[1:])/stretch+1)*stretch))
+		case len(start) == 0:
+			end = []byte{blockPrefix}
+		case start[0] < bodiesPrefix:
+			end = []byte{start[0] + 1}
+		case start[0] == bodiesPrefix && len(start) > 8:
+			end = []byte(key(bodiesPrefix, (binary.BigEndian.Uint64(start[1:])/stretch+1)*stretch))
 		}
 		return pebble.SpanPolicy{}, end, nil
 	}

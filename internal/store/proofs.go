@@ -36,7 +36,7 @@ func packPiece(ws []*bayou.Write) []byte {
 
 func unpackPiece(b []byte, papers map[bayou.PapersID]*bayou.Papers) ([]*bayou.Write, error) {
 	count, n := binary.Uvarint(b)
-	if n <= 0 || count > bayou.RangeSize {
+	if n <= 0 || count > bayou.BlockEntriesMax {
 		return nil, errors.New("a bad count of proofs")
 	}
 	b = b[n:]

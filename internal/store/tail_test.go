@@ -118,7 +118,7 @@ func TestABacklogIsDeletedUpToItsLastCommit(t *testing.T) {
 
 func TestLargeAndRepeatedAddsLoadOnce(t *testing.T) {
 	tail := must(store.OpenTail(new(storetest.Memory)))
-	ws := writesOf(1, 1, 3*bayou.RangeSize)
+	ws := writesOf(1, 1, 3*bayou.BlockEntriesMax)
 	for _, w := range ws[:8] {
 		w.Body = strings.Repeat("x", wire.BatchBytesMax/3)
 	}

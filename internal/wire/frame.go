@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"emberline/internal/bayou"
 	"emberline/internal/wire/column"
 )
 

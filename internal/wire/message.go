@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // A Role is the part that a replica plays in the cluster.
@@ -110,12 +110,12 @@ type Site struct {
 type Revoked struct{}
 
 // An Inquiry takes the place of a Hello, to ask a voter about these servers' keys.
-type Inquiry []booking.KeyID
+type Inquiry []state.KeyID
 
 // An Answer is a voter's to an Inquiry.
 type Answer struct {
-	Revoked []booking.KeyID `cbor:"1,keyasint,omitempty"` // of those that were asked about
-	Commit  bayou.CSN       `cbor:"2,keyasint,omitempty"` // the voter's head
+	Revoked []state.KeyID `cbor:"1,keyasint,omitempty"` // of those that were asked about
+	Commit  bayou.CSN     `cbor:"2,keyasint,omitempty"` // the voter's head
 }
 
 // Sealers are certificates of voters, past or present. They go ahead of the blocks that

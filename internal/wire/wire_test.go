@@ -74,7 +74,7 @@ func someMessages() []Message {
 		Writes{{Stamp: math.MaxUint64}, {Stamp: 1}},
 		Writes(someWrites(40)),
 		Commits{someBlock(1, 1, bayou.Full)},
-		Commits{someBlock(bayou.RangeSize-29, 30, bayou.Full, bayou.Trimmed, bayou.Notice)},
+		Commits{someBlock(bayou.BlockEntriesMax-29, 30, bayou.Full, bayou.Trimmed, bayou.Notice)},
 	}
 }
 
@@ -88,7 +88,7 @@ func withoutPacked(m Message) Message {
 
 func TestMessagesRoundTripWithoutAliasing(t *testing.T) {
 	e, d := NewEncoder(), NewDecoder()
-	largest := []Message{Writes(someWrites(bayou.RangeSize)), Commits{someBlock(1, bayou.RangeSize, bayou.Trimmed)}}
+	largest := []Message{Writes(someWrites(bayou.BlockEntriesMax)), Commits{someBlock(1, bayou.BlockEntriesMax, bayou.Trimmed)}}
 	for _, want := range append(someMessages(), largest...) {
 		frame := e.Encode(want)
 		got, err := d.Decode(frame)
@@ -168,8 +168,8 @@ func TestHostileFramesAreRefused(t *testing.T) {
 		"empty block":          encode(Commits{bayou.Block{First: 1}}),
 		"commit 0":             encode(Commits{someBlock(0, 1, bayou.Full)}),
 		"overflowing commit":   encode(Commits{someBlock(math.MaxUint64, 1, bayou.Full)}),
-		"block across ranges":  encode(Commits{someBlock(bayou.RangeSize, 2, bayou.Full)}),
-		"too many writes":      encode(Writes(someWrites(bayou.RangeSize + 1))),
+		"block across ranges":  encode(Commits{someBlock(bayou.BlockEntriesMax, 2, bayou.Full)}),
+		"too many writes":      encode(Writes(someWrites(bayou.BlockEntriesMax + 1))),
 		"too large a write":    encode(Writes{{Body: strings.Repeat("x", writeRowsMax)}}),
 		"count without rows":   binary.AppendUvarint([]byte{byte(kindWrites), Version, methodPlain}, 4000),
 		"bytes after the rows": append(encode(Writes(someWrites(1))), 0),
@@ -195,7 +195,7 @@ func TestTheLargestRangeFits(t *testing.T) {
 	noise := make([]byte, booking.IDMax+booking.BodyMax+booking.VerdictMax)
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	id, rest := string(noise[:booking.IDMax]), string(noise[booking.IDMax:])
-	b := bayou.Block{First: csnMax - bayou.RangeSize + 1, Entries: make([]bayou.Entry, bayou.RangeSize)}
+	b := bayou.Block{First: csnMax - bayou.BlockEntriesMax + 1, Entries: make([]bayou.Entry, bayou.BlockEntriesMax)}
 	for i := range b.Entries {
 		b.Entries[i] = bayou.Entry{
 			Name: bayou.Name{Seq: math.MaxUint64}, Form: bayou.Trimmed,
@@ -250,7 +250,7 @@ func FuzzDecode(f *testing.F) {
 }
 
 func BenchmarkPackRange(b *testing.B) {
-	block := someBlock(1, bayou.RangeSize, bayou.Trimmed)
+	block := someBlock(1, bayou.BlockEntriesMax, bayou.Trimmed)
 	b.ReportAllocs()
 	for b.Loop() {
 		PackBlock(block)
@@ -258,7 +258,7 @@ func BenchmarkPackRange(b *testing.B) {
 }
 
 func BenchmarkUnpackRange(b *testing.B) {
-	packed := PackBlock(someBlock(1, bayou.RangeSize, bayou.Trimmed))
+	packed := PackBlock(someBlock(1, bayou.BlockEntriesMax, bayou.Trimmed))
 	b.ReportAllocs()
 	for b.Loop() {
 		if _, err := UnpackBlock(packed); err != nil {

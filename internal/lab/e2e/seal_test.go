@@ -204,14 +204,14 @@ func TestTwinWritesRaiseNoAlarm(t *testing.T) {
 // The voter's certificate and its ranges reach the newcomer at second hand.
 func TestEmptyLaptopChecksSealsInACutOffCamp(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, KeepLog: 100})
-	flights := bookFlights("office", bayou.RangeSize+200)
+	flights := bookFlights("office", bayou.BlockEntriesMax+200)
 	l.submitAll(l.at("voter-1"), flights)
 	l.settle()
 	l.must(l.Cut("camp-1"))
 	laptop, err := l.AddLaptop(t.Context(), "camp-1")
 	l.must(err)
 	eventually(t, func() error {
-		if s, want := l.status(laptop.Name), l.status(campServer); s.Digest != want.Digest || s.Commit < bayou.RangeSize {
+		if s, want := l.status(laptop.Name), l.status(campServer); s.Digest != want.Digest || s.Commit < bayou.BlockEntriesMax {
 			return fmt.Errorf("the laptop says %+v", s)
 		}
 		return nil

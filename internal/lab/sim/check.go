@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 

@@ -13,8 +13,8 @@ import (
 
 const (
 	// burstBytes is how much one connection sends before others on its link get a turn.
-	burstBytes  = 8 << 10
-	burstHeader = 80 // of IP, TCP and TLS
+	burstBytes    = 8 << 10
+	burstHeader   = 80 // of IP, TCP and TLS
 	receiveWindow = 1 << 20
 	retransmit    = 200 * ms
 )

@@ -10,7 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
-	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 // The ledger is the truth that replicas are held to: every write that any accepted, and the
@@ -28,8 +28,8 @@ type ledger struct {
 	digests   map[bayou.CSN]bayou.Digest
 
 	tables *state.Tables
-	rules booking.Rules
-	model   *model.Model
+	rules  booking.Rules
+	model  *model.Model
 }
 
 type accepted struct {
@@ -42,10 +42,10 @@ type accepted struct {
 
 type entry struct {
 	*accepted
-	result string
-	outcome                     state.Outcome
-	slots                       []state.Slot
-	sum                         uint64 // of the state after it
+	result  string
+	outcome state.Outcome
+	slots   []state.Slot
+	sum     uint64 // of the state after it
 }
 
 func newLedger(r *requests) *ledger {

@@ -22,7 +22,7 @@ type machine struct {
 
 	disk, backup *disk
 	roster       commit.Roster // a voter keeps it beside its key, so it outlives the disk
-	checkpoint     []byte        // outlives every fault of the disk, so that it often doesn't fit
+	checkpoint   []byte        // outlives every fault of the disk, so that it often doesn't fit
 	slowUntil    time.Duration
 	space        replica.Space
 	wallError    time.Duration

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
@@ -50,16 +50,16 @@ func startProcess(m *machine) {
 	began := w.now + w.skipped
 	cfg := replica.Config{
 		CheckpointEvery: 1024,
-		Self:          wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
-		Proofs:        m.proofs(),
-		Seals:         newNotary(m),
-		Key:           m.key,
-		Roster:        m.roster,
-		Seeds:         m.seeds(),
-		Now:           func() time.Duration { return w.now + w.skipped - began },
-		Wall:          m.wall,
-		Rand:          rand.New(rand.NewPCG(w.Uint64(), w.Uint64())),
-		Log:           w.trace.logger(m.label),
+		Self:            wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
+		Proofs:          m.proofs(),
+		Seals:           newNotary(m),
+		Key:             m.key,
+		Roster:          m.roster,
+		Seeds:           m.seeds(),
+		Now:             func() time.Duration { return w.now + w.skipped - began },
+		Wall:            m.wall,
+		Rand:            rand.New(rand.NewPCG(w.Uint64(), w.Uint64())),
+		Log:             w.trace.logger(m.label),
 	}
 	p.replica = must(replica.New(cfg, tail, p.history))
 	m.process = p

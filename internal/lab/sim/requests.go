@@ -8,6 +8,7 @@ import (
 	"emberline/client"
 	"emberline/internal/api"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/replica"
 )
 
@@ -147,7 +148,7 @@ func (r *requests) submission(w *client.Write) replica.Submission {
 // submissionBy takes a write that is known to be valid. Like a changed program, it leaves
 // the author's rights to the rules.
 func (r *requests) submissionBy(by client.Author, w *client.Write) replica.Submission {
-	req := must(api.RequestOf(w, by))
+	req := must(api.RequestOf(client.Entry{Write: w, By: &by}))
 	sub := replica.Submission{ID: w.ID, Body: req.Encode()}
 	r.writes[sub], r.made = authored{w, by}, append(r.made, sub)
 	return sub

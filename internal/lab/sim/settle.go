@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 

@@ -9,8 +9,8 @@ import (
 	"errors"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/origin"
+	"emberline/internal/state"
 )
 
 // A Notary makes signatures of the real size, which notice any change, but which anybody could
@@ -23,7 +23,7 @@ type Notary struct {
 type papers struct {
 	Notary
 	Nonce  uint64
-	Author booking.Author
+	Author state.Author
 }
 
 func (p papers) about(s bayou.Stream) *bayou.Papers {
@@ -36,7 +36,7 @@ func (n Notary) Stream(nonce uint64) bayou.Stream {
 	return bayou.Stream(binary.BigEndian.Uint64(sum[:]))
 }
 
-func (n Notary) Warrant(own origin.Own, bearer booking.Author, _ string) (*bayou.Papers, error) {
+func (n Notary) Warrant(own origin.Own, bearer state.Author, _ string) (*bayou.Papers, error) {
 	return papers{Notary: n, Nonce: own.Nonce, Author: bearer}.about(own.Stream), nil
 }
 
