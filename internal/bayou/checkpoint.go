@@ -57,3 +57,42 @@ func (l *Log) ResumeAt(c Checkpoint) {
 	l.advance(c.Point, c.Vector)
 	l.view.showHead()
 }
+
+type checkpointHeader struct {
+	Point
+	Streams uint32
+}
+
+// Encode writes the checkpoint in a form that only this release need read.
+func (c Checkpoint) Encode(w io.Writer) error {
+	var tips []Name
+	for _, stream := range slices.Sorted(maps.Keys(c.Vector)) {
+		tips = append(tips, Name{Stream: stream, Seq: c.Vector[stream]})
+	}
+	// Both are of fixed size, and so always encode.
+	data, _ := binary.Append(nil, binary.LittleEndian, checkpointHeader{c.Point, uint32(len(tips))})
+	data, _ = binary.Append(data, binary.LittleEndian, tips)
+	if _, err := w.Write(data); err != nil {
+		return err
+	}
+	return c.Tables.WriteCheckpoint(w)
+}
+
+// DecodeCheckpoint is the inverse of Encode.
+func DecodeCheckpoint(data []byte) (c Checkpoint, err error) {
+	var h checkpointHeader
+	n, err := binary.Decode(data, binary.LittleEndian, &h)
+	if data = data[n:]; err != nil || int(h.Streams) > len(data)/binary.Size(Name{}) {
+		return c, errors.New("the checkpoint is cut short")
+	}
+	tips := make([]Name, h.Streams)
+	if n, err = binary.Decode(data, binary.LittleEndian, tips); err != nil {
+		return c, err
+	}
+	c.Point, c.Vector = h.Point, Vector{}
+	for _, tip := range tips {
+		c.Vector[tip.Stream] = tip.Seq
+	}
+	c.Tables, err = state.LoadCheckpoint(data[n:])
+	return c, err
+}

@@ -69,6 +69,9 @@ func (l *Log) Tables() *state.Tables { return l.applied.Tables }
 // Stopped says why commits are no longer applied, or returns nil. The log still takes them.
 func (l *Log) Stopped() error { return l.stopped }
 
+// Own names the last write that was accepted here. Before the first, its Seq is zero.
+func (l *Log) Own() Name { return l.own }
+
 // Seen counts the writes that have been tentative here.
 func (l *Log) Seen() uint64 { return l.tail.added }
 

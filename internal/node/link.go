@@ -8,7 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/peer"
 	"emberline/internal/replica"
 	"emberline/internal/store"
@@ -25,7 +25,7 @@ type link struct {
 	checker *origin.Checker
 }
 
-func (sh *shell) dial(target partner.Target) {
+func (sh *shell) dial(target topology.Target) {
 	conn, err := sh.transport.Dial(sh.ctx, target.Addr, target.Local)
 	if err != nil {
 		sh.cfg.Log.Debug("a dial failed", "addr", target.Addr, "err", err)
@@ -59,7 +59,7 @@ func (sh *shell) answer(listener net.Listener) {
 }
 
 // serve runs a connection to its end. Whatever goes wrong on it ends only the connection.
-func (sh *shell) serve(conn *peer.Conn, dialed *partner.Target) {
+func (sh *shell) serve(conn *peer.Conn, dialed *topology.Target) {
 	defer conn.Close()
 	l := &link{conn: conn, wake: newSignal(), sender: sh.newSender(conn.Role)}
 	l.checker = sh.newChecker(wire.Member{Name: conn.Name, Role: conn.Role, Site: conn.Site})

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"emberline/internal/origin"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/peer"
 	"emberline/internal/wire"
 )
@@ -19,7 +19,7 @@ type prelude struct {
 
 // sendPrelude runs beside the dial of the same target. If it fails after the link has taken
 // it over, the voter ends that link, and the next one does without.
-func (sh *shell) sendPrelude(target partner.Target) {
+func (sh *shell) sendPrelude(target topology.Target) {
 	conn, err := sh.transport.DialPrelude(sh.ctx, target.Addr)
 	if err != nil {
 		return // and so has the dial, which says why

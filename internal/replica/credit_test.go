@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -33,9 +33,9 @@ func (g *rig) pass(d time.Duration, each func()) {
 func TestASourceThatDoesNotDeliverIsLeft(t *testing.T) {
 	neighbour := wire.Member{Name: "neighbour", Site: "here", Role: wire.Laptop}
 	for name, reconnects := range map[string]bool{"on one link": false, "on link after link": true} {
-		g, boast := newLaptop(t), wire.Status{Commit: endless, Hops: partner.NoRoute}
+		g, boast := newLaptop(t), wire.Status{Commit: endless, Hops: topology.NoRoute}
 		liar := g.hear(thief, boast)
-		honest := g.hear(neighbour, wire.Status{Commit: 1, Hops: partner.NoRoute})
+		honest := g.hear(neighbour, wire.Status{Commit: 1, Hops: topology.NoRoute})
 		g.must(g.Receive(honest, wire.Commits{Block: oneRange.span(0, 0, bayou.Full)}))
 		for range 2 * sourceCredit / time.Second {
 			if g.pass(time.Second, nil); reconnects {
@@ -43,7 +43,7 @@ func TestASourceThatDoesNotDeliverIsLeft(t *testing.T) {
 				liar = g.hear(thief, boast)
 			}
 		}
-		g.must(g.Receive(honest, wire.Status{Commit: g.head() + 1, Hops: partner.NoRoute}))
+		g.must(g.Receive(honest, wire.Status{Commit: g.head() + 1, Hops: topology.NoRoute}))
 		if g.Effects(); g.route.source != honest || g.horizon() != g.head()+1 {
 			t.Errorf("%s: the source is %s, and the horizon %d", name, g.route.source.Peer(), g.horizon())
 		}
@@ -103,7 +103,7 @@ func TestALaptopLooksPastAHubThatSwallowsWrites(t *testing.T) {
 func TestAHubThatHidesCommitsIsFoundOutByAServersHello(t *testing.T) {
 	g, claim := newLaptop(t), wire.Status{Hops: 2, Primary: "office"}
 	first := wire.Member{Name: "a-thief", Site: "here", Role: wire.Laptop, Addr: "thief"} // in rank
-	hub := g.Open(first.Name, first.Role, keyOf(first.Name), &partner.Target{Addr: first.Addr, Local: true})
+	hub := g.Open(first.Name, first.Role, keyOf(first.Name), &topology.Target{Addr: first.Addr, Local: true})
 	g.must(g.Receive(hub, wire.Hello{Self: first}))
 	g.must(g.Receive(hub, claim))
 	g.must(g.Receive(hub, wire.Have{}))
@@ -127,7 +127,7 @@ func TestAHubThatHidesCommitsIsFoundOutByAServersHello(t *testing.T) {
 
 func TestAFalseHaulDoesNotKeepTheUplinkIdle(t *testing.T) {
 	g := newLaptop(t)
-	g.hear(thief, wire.Status{Hops: partner.NoRoute, Hauling: true})
+	g.hear(thief, wire.Status{Hops: topology.NoRoute, Hauling: true})
 	voter := g.hear(office, wire.Status{Hops: 1, Primary: "office"})
 	if g.route.parent != nil {
 		t.Error("it didn't yield at all")
@@ -140,7 +140,7 @@ func TestAFalseHaulDoesNotKeepTheUplinkIdle(t *testing.T) {
 func TestADialWithinTheSiteMakesNoLinkToAVoterElsewhere(t *testing.T) {
 	g := newLaptop(t)
 	g.learn(office)
-	if g.Open(office.Name, office.Role, keyOf(office.Name), &partner.Target{Addr: "another name for it", Local: true}) != nil {
+	if g.Open(office.Name, office.Role, keyOf(office.Name), &topology.Target{Addr: "another name for it", Local: true}) != nil {
 		t.Error("it would take the real link's place")
 	}
 }

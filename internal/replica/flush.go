@@ -3,24 +3,39 @@ package replica
 import (
 	"time"
 
-	"emberline/internal/bayou"
 	"emberline/internal/store"
 )
 
-// flushPace decides when to sync what other replicas also have. Commits in a steady flow
-// are synced seldom, since a crash loses nothing that the flow won't bring again. Others
-// are synced at once, since the link may now be gone for days.
-type flushPace struct {
-	spentUntil  time.Duration // each sync uses up flushEvery, and may draw flushBurst ahead
-	committedAt time.Duration // when the last block came
-	asked       store.Mark    // of the history, when a sync was last asked for
-	tailAt      time.Duration // when a sync of the tail was last asked for here
+// A flusher decides when to sync the two stores.
+//
+// A client's write is synced at once. So is a commit, since the link may now be gone for days,
+// unless it comes in a steady flow: a crash then loses nothing that the flow won't bring again.
+type flusher struct {
+	tail, history syncing
 
-	tailSaved, historySaved store.Mark // durable up to these
-
-	fetched     bool       // it has caught up since the start
-	fetchedUpTo store.Mark // of the tail, then
+	spentUntil time.Duration // each sync of the history uses up flushEvery, and may draw flushBurst ahead
+	tailAt     time.Duration // when peers' writes were last synced for their own sake
+	heldUp     bool          // commits are waiting for the next sync to make room
 }
+
+// syncing is how far one store has come.
+type syncing struct {
+	saved, wanted store.Mark
+	busy          bool
+}
+
+func (s *syncing) want(m store.Mark) { s.wanted = max(s.wanted, m) }
+
+// begin reports whether a sync is to start now.
+func (s *syncing) begin() bool {
+	if s.busy || s.wanted <= s.saved {
+		return false
+	}
+	s.busy = true
+	return true
+}
+
+func (s *syncing) end(m store.Mark) { s.saved, s.busy = m, false }
 
 const (
 	flushEvery = 2 * time.Second
@@ -31,44 +46,23 @@ const (
 	// flushLullWriting is the same for a write, which waits for a sync anyway.
 	flushLullWriting = 150 * time.Millisecond
 	// flushBacklog bounds the unsaved commits by number.
-	flushBacklog = 8 * backlogCommits
+	flushBacklog = 32 << 10
 )
 
-func (p *flushPace) affordable(now time.Duration) bool {
-	return p.spentUntil-now < flushBurst*flushEvery
-}
-
 // flowing reports whether commits come too steadily to be synced as they do.
-func (p *flushPace) flowing(now, lull time.Duration) bool {
-	return now-p.committedAt < lull && p.spentUntil-now > (flushBurst-1)*flushEvery
+func (f *flusher) flowing(now, committedAt, lull time.Duration) bool {
+	return now-committedAt < lull && f.spentUntil-now > (flushBurst-1)*flushEvery
 }
 
-func (r *Replica) paceFlush() {
-	p, now := &r.flush, r.cfg.Now()
-	if mark := r.history.Mark(); mark > p.asked && (p.affordable(now) || !p.flowing(now, flushLull) || r.history.Backlog() >= flushBacklog) {
-		p.spentUntil = min(max(p.spentUntil, now)+flushEvery, now+(flushBurst+1)*flushEvery)
-		p.asked, r.effects.FlushHistory = mark, true
+// pace asks for the syncs that nobody is waiting for.
+func (f *flusher) pace(now, committedAt time.Duration, tail *store.Tail, history *store.History) {
+	affordable := f.spentUntil-now < flushBurst*flushEvery
+	if mark := history.Mark(); mark > f.history.wanted && (affordable || !f.flowing(now, committedAt, flushLull) || history.Backlog() >= flushBacklog) {
+		f.spentUntil = min(max(f.spentUntil, now)+flushEvery, now+(flushBurst+1)*flushEvery)
+		f.history.want(mark)
 	}
-	if now-p.tailAt >= flushEvery && r.tail.Dirty() {
-		p.tailAt, r.effects.FlushTail = now, true
-	}
-}
-
-// TailFlushed reports that the tail is durable up to the mark.
-func (r *Replica) TailFlushed(m store.Mark) {
-	r.flush.tailSaved = m
-	r.withholdUnsaved()
-}
-
-// HistoryFlushed reports that the history is durable up to the mark. Only now may the
-// writes that it commits leave the saved tail.
-func (r *Replica) HistoryFlushed(m store.Mark, committed bayou.Vector) {
-	r.flush.historySaved = m
-	if len(committed) > 0 {
-		r.tail.Forget(committed)
-		r.setInStepAtZero(false)
-	}
-	if r.group != nil {
-		r.group.Saved(m)
+	if now-f.tailAt >= flushEvery && tail.Dirty() {
+		f.tailAt = now
+		f.tail.want(tail.Mark())
 	}
 }

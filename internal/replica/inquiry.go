@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -36,7 +36,7 @@ const (
 
 // An Inquiry is to be sent to a voter, on a connection of its own.
 type Inquiry struct {
-	Voter   partner.Target
+	Voter   topology.Target
 	Servers wire.Inquiry
 }
 

@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
 // underServer returns a laptop whose only link is to its server, which claims to be so far from the primary.
 func underServer(t *testing.T, hops uint8) (*rig, *Link) {
 	g := newLaptop(t)
-	l := g.Open(server.Name, server.Role, keyOf(server.Name), &partner.Target{Local: true})
+	l := g.Open(server.Name, server.Role, keyOf(server.Name), &topology.Target{Local: true})
 	status := wire.Status{Hops: hops, Ready: true, Primary: office.Name}
 	for _, m := range []wire.Message{wire.Hello{Self: server}, status, wire.Have{}, wire.Members{List: []wire.Member{office}}} {
 		g.must(g.Receive(l, m))
@@ -43,8 +43,8 @@ func TestLaptopInquiresSoonEnoughAndSeldomEnough(t *testing.T) {
 		first, gapMax    time.Duration
 		countMax         int
 	}{
-		"cut off":               {partner.NoRoute, true, false, time.Hour, inquireLost, inquireEvery, 360},
-		"with no primary":       {partner.NoRoute, false, true, time.Hour, inquireLost, inquireBackoffMax, 20},
+		"cut off":               {topology.NoRoute, true, false, time.Hour, inquireLost, inquireEvery, 360},
+		"with no primary":       {topology.NoRoute, false, true, time.Hour, inquireLost, inquireBackoffMax, 20},
 		"lied to, with a write": {2, true, true, time.Hour, inquireStalled, inquireBackoffMax, 20},
 		"idle":                  {2, false, true, 7 * time.Hour, inquireAnyway, inquireAnyway, 2},
 	} {
@@ -67,7 +67,7 @@ func TestLaptopInquiresSoonEnoughAndSeldomEnough(t *testing.T) {
 // A laptop that has heard no roster can't tell a revoked voter that still votes from a stolen
 // one, and believes neither.
 func TestVotersThatAreOfNoUseDoNotHoldAnInquiryUp(t *testing.T) {
-	g, l := underServer(t, partner.NoRoute)
+	g, l := underServer(t, topology.NoRoute)
 	for _, name := range []string{"second", "third"} {
 		g.learn(wire.Member{Name: name, Site: "afar", Role: wire.Voter, Addr: name})
 	}

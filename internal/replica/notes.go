@@ -9,13 +9,12 @@ import (
 // The notes that a replica keeps beside its tentative writes. They outlive a history that is
 // set aside, and reach the disk with the tail's next flush.
 const (
-	noteMembers    = "members"    // the directory
-	noteKeys       = "keys"       // those that it has met
-	noteRoster     = "roster"     // except at a voter, whose shell keeps it
-	noteInStep     = "in-step"    // see Replica.inStepAtZero
-	noteCarried    = "carried"    // by site, the commit that the last file from there stated
-	noteDefaulters = "defaulters" // origins whose parked writes are given up
-	noteTouch      = "touch"      // when the primary was last in reach
+	noteMembers = "members" // the directory
+	noteKeys    = "keys"    // those that it has met
+	noteRoster  = "roster"  // except at a voter, which keeps it beside its key
+	noteInStep  = "in-step" // see startup.inStepAtZero
+	noteCarried = "carried" // by site, the commit that the last file from there stated
+	noteTouch   = "touch"   // when the primary was last in reach
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
 	noteRevoked = "revoked"
@@ -29,7 +28,7 @@ func loadNote(tail *store.Tail, name string, value any) error {
 	return nil
 }
 
-func (r *Replica) saveNote(name string, value any) {
+func saveNote(tail *store.Tail, name string, value any) {
 	note, _ := json.Marshal(value) // strings and numbers always encode
-	r.tail.SetNote(name, note)
+	tail.SetNote(name, note)
 }

@@ -1,13 +1,15 @@
 package replica
 
 import (
-	"errors"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
-	"emberline/internal/wire"
+	"emberline/internal/commit"
+	"emberline/internal/trust"
 )
 
 // An Overview is what a replica can tell people about other machines. No decision rests on it.
@@ -26,126 +28,125 @@ type SiteStatus struct {
 	Backlog int
 }
 
-// reports is what replicas tell each other only for the sake of the Overview.
-type reports struct {
-	sentAt    time.Duration
-	confirmed uint64 // the log's TentativeSeen at the last confirmation
-	contacts  map[string]contact
-}
-
-type contact struct {
-	at      time.Duration
-	commit  bayou.CSN
-	waiting uint32
-	// Only a voter's own contacts are passed on. Hearsay would look fresher at each hop.
-	own bool
-}
+// A Standing is what the holder of a voter's certificate is to the commit group.
+type Standing string
 
 const (
-	reportEvery = 2 * time.Second
-	sitesMax    = 1024 // further ones are shown as never heard from
+	Primary Standing = "primary"
+	Voting  Standing = "voter"
+	Learner Standing = "learner"
+	Waiting Standing = "waiting" // to become a learner
+	Removed Standing = "removed"
 )
 
-func (r *Replica) report(now time.Duration) {
-	if now-r.reports.sentAt < reportEvery {
-		return
-	}
-	r.reports.sentAt = now
-	if r.isVoter() {
-		r.shareContacts(now)
-	} else if r.route.lost {
-		r.confirmArrivals()
-	}
-}
-
-// confirmArrivals tells the rest of a camp that is cut off what has arrived here. With a
-// way to the primary there is no need: the commit confirms it.
-func (r *Replica) confirmArrivals() {
-	seen := r.log.Seen()
-	if seen == r.reports.confirmed {
-		return
-	}
-	r.reports.confirmed = seen
-	have := wire.Have{Names: r.listedTips()}
-	for _, l := range r.links {
-		if l.greeted && !l.far {
-			r.enqueue(l, have, 0)
-		}
-	}
-}
-
-func (r *Replica) shareContacts(now time.Duration) {
-	for _, l := range r.links {
-		if l.answered {
-			r.reports.note(l.member.Site, contact{at: l.heardAt, commit: l.status.Commit, waiting: l.status.Waiting, own: true})
-		}
-	}
-	var sites wire.Sites
-	for _, name := range slices.Sorted(maps.Keys(r.reports.contacts)) {
-		if c := r.reports.contacts[name]; c.own {
-			sites = append(sites, wire.Site{Name: name, Commit: c.commit, Waiting: c.waiting, Ago: now - c.at})
-		}
-	}
-	for _, l := range r.links {
-		if r.inGroup(l) && len(sites) > 0 {
-			r.enqueue(l, sites, 0)
-		}
-	}
-}
-
-func (r *Replica) receiveSites(l *Link, sites wire.Sites) error {
-	if !r.inGroup(l) {
-		return errors.New("only voters may report on sites")
-	}
-	now := r.cfg.Now()
-	for _, s := range sites {
-		r.reports.note(s.Name, contact{at: now - max(s.Ago, 0), commit: s.Commit, waiting: s.Waiting})
-	}
-	return nil
-}
-
-// note keeps the latest contact with a site.
-func (p *reports) note(site string, c contact) {
-	if p.contacts == nil {
-		p.contacts = map[string]contact{}
-	}
-	old, known := p.contacts[site]
-	if known && c.at > old.at || !known && len(p.contacts) < sitesMax {
-		p.contacts[site] = c
-	}
+// VoterStatus describes a member of the commit group, or another voter in reach.
+type VoterStatus struct {
+	commit.Voter
+	Site     string
+	Standing Standing
+	Obstacle string // why it is no member
+	Linked   bool   // to this replica, or it is this one
+	Commit   uint64 // if linked
 }
 
 // Overview costs time for each stream and member, so it is kept apart from Status.
-func (r *Replica) Overview() Overview {
+func (r Reporter) Overview() Overview {
 	confirmed := bayou.Vector{}
-	for _, l := range r.links {
-		for _, n := range slices.Concat(l.tips, l.confirmed) {
+	for _, l := range r.links.open {
+		for _, n := range l.session.Confirmed() {
 			confirmed[n.Stream] = max(confirmed[n.Stream], n.Seq)
 		}
 	}
-	o := Overview{Uncopied: r.log.Beyond(confirmed), Voters: r.voterStatuses()}
+	o := Overview{Uncopied: r.db.log.Beyond(confirmed), Voters: r.voters()}
 	if r.isVoter() {
 		o.Sites = r.otherSites()
 	}
 	return o
 }
 
-func (r *Replica) otherSites() (sites []SiteStatus) {
-	names := slices.Collect(maps.Keys(r.reports.contacts))
-	for _, m := range r.dir.All() {
+func (r Reporter) otherSites() (sites []SiteStatus) {
+	names := slices.Collect(maps.Keys(r.contacts.sites))
+	for _, m := range r.members.dir.All() {
 		names = append(names, m.Site)
 	}
 	slices.Sort(names)
-	now, head := r.cfg.Now(), r.head()
+	now, head := r.Now(), r.db.head()
 	for _, name := range slices.Compact(names) {
-		if name == r.cfg.Self.Site {
+		if name == r.Self.Site {
 			continue
 		}
 		s := SiteStatus{Name: name}
-		if c, ok := r.reports.contacts[name]; ok {
+		if c, ok := r.contacts.sites[name]; ok {
 			s.Heard, s.Silent, s.Lag, s.Backlog = true, now-c.at, head-min(c.commit, head), int(c.waiting)
 		}
 		sites = append(sites, s)
 	}
 	return sites
+}
+
+func (r Reporter) voters() (list []VoterStatus) {
+	roster, self := r.members.roster, r.members.asVoter()
+	voters := roster.Members()
+	if r.isVoter() && !roster.Has(self) {
+		voters = append(voters, self)
+	}
+	for _, l := range r.links.open {
+		if l.inGroup() && !roster.Has(l.voter()) {
+			voters = append(voters, l.voter())
+		}
+	}
+	primary, _ := r.router.Primary()
+	for _, v := range voters {
+		s := VoterStatus{Voter: v, Standing: standingOf(v, roster, primary), Site: r.members.dir.SiteOf(v.Name)}
+		if !roster.Has(v) {
+			s.Obstacle = roster.Obstacle(v)
+		}
+		if l := r.links.toVoter(v); l != nil && l.peer.Greeted() {
+			s.Linked, s.Site, s.Commit = true, l.peer.Site, uint64(l.peer.Status().Commit)
+		} else if v == self {
+			s.Linked, s.Site, s.Commit = true, r.Self.Site, uint64(r.db.head())
+		}
+		list = append(list, s)
+	}
+	return list
+}
+
+func standingOf(v commit.Voter, roster commit.Roster, primary string) Standing {
+	switch {
+	case roster.Votes(v) && v.Name == primary:
+		return Primary
+	case roster.Votes(v):
+		return Voting
+	case roster.Has(v):
+		return Learner
+	case roster.HasRemoved(v.Key):
+		return Removed
+	}
+	return Waiting
+}
+
+// KeyStatus is a key and what this replica makes of it.
+type KeyStatus struct {
+	auth.Key
+	Linked, Revoked bool
+}
+
+// Keys lists by name the keys that this replica has met, and with no key the members that
+// it has only heard of.
+func (r Reporter) Keys() (keys []KeyStatus) {
+	met, linked := map[string]bool{}, map[trust.KeyID]bool{}
+	for _, l := range r.links.open {
+		linked[l.key.ID] = true
+	}
+	for _, k := range r.members.keys {
+		met[k.Name] = true
+		keys = append(keys, KeyStatus{k, linked[k.ID], r.db.revocations.Barred().Revoked(k)})
+	}
+	for _, m := range r.members.dir.All() {
+		if !met[m.Name] {
+			keys = append(keys, KeyStatus{Key: auth.Key{Name: m.Name, Role: m.Role}})
+		}
+	}
+	slices.SortStableFunc(keys, func(a, b KeyStatus) int { return cmp.Compare(a.Name, b.Name) })
+	return keys
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -29,7 +29,7 @@ const (
 )
 
 // preludeDue reports whether there is a backlog of which the voters can have had nothing lately.
-func (r *Replica) preludeDue(target partner.Target) bool {
+func (r *Replica) preludeDue(target topology.Target) bool {
 	t := &r.route
 	return target.Uplink && t.prelude == nil && t.outOfTouch(r.cfg.Now()) >= uploadForgotten && !t.yielding &&
 		r.log.Uncommitted() >= earlyWritesMax && !r.log.HasParked() &&
@@ -38,7 +38,7 @@ func (r *Replica) preludeDue(target partner.Target) bool {
 
 // Prelude returns what to send ahead to one of Effects.Preludes, now that packets reach it.
 // That is nothing if another attempt has been quicker.
-func (r *Replica) Prelude(target partner.Target) (messages []wire.Message) {
+func (r *Replica) Prelude(target topology.Target) (messages []wire.Message) {
 	if !r.preludeDue(target) {
 		return nil
 	}

@@ -41,39 +41,39 @@ type Record struct {
 }
 
 // Read returns a view of the state, which is good until the next call.
-func (r *Replica) Read(s *Session, view View) (state.Reader, error) { return r.open(s, view) }
+func (sv *Service) Read(s *Session, view View) (state.Reader, error) { return sv.open(s, view) }
 
 // Record returns the write with this ID and its result in the view.
-func (r *Replica) Record(s *Session, view View, id string) (Record, error) {
-	if r.CommitOf(id) != 0 && view == Tentative && len(s.Writes) == 0 {
+func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
+	if sv.CommitOf(id) != 0 && view == Tentative && len(s.Writes) == 0 {
 		view = Committed // the answer is the same, and needs no replay
 	}
-	v, err := r.open(s, view)
+	v, err := sv.open(s, view)
 	if err != nil {
 		return Record{}, err
 	}
-	return r.record(v, id)
+	return sv.record(v, id)
 }
 
 // Commit returns the highest CSN that readers see.
-func (r *Replica) Commit() bayou.CSN { return r.view.Point().Commit }
+func (sv *Service) Commit() bayou.CSN { return sv.db.view.Point().Commit }
 
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
-func (r *Replica) CommitOf(id string) bayou.CSN {
-	k, _ := r.view.Committed().Lookup(id)
+func (sv *Service) CommitOf(id string) bayou.CSN {
+	k, _ := sv.db.view.Committed().Lookup(id)
 	return bayou.CSN(k.Commit)
 }
 
-func (r *Replica) record(reader state.Reader, id string) (rec Record, err error) {
+func (sv *Service) record(reader state.Reader, id string) (rec Record, err error) {
 	k, ok := reader.Lookup(id)
 	switch {
 	case !ok:
 		return Record{}, ErrUnknown
 	case k.Commit == 0:
-		w, result := r.view.Execution(k.Depth)
+		w, result := sv.db.view.Execution(k.Depth)
 		rec, err = describe(reader, 0, bayou.Entry{Name: w.Name, ID: id, Result: result}, bayou.Request{Body: w.Body})
 	default:
-		rec, err = r.committedRecord(bayou.CSN(k.Commit))
+		rec, err = sv.committedRecord(bayou.CSN(k.Commit))
 	}
 	for _, c := range k.Conflicts {
 		rec.Conflicts = append(rec.Conflicts, bayou.CSN(c))
@@ -81,41 +81,32 @@ func (r *Replica) record(reader state.Reader, id string) (rec Record, err error)
 	return rec, err
 }
 
-func (r *Replica) committedRecord(c bayou.CSN) (Record, error) {
-	e, kept, err := r.history.Commit(c)
+func (sv *Service) committedRecord(c bayou.CSN) (Record, error) {
+	e, kept, err := sv.History.Commit(c)
 	if err != nil {
 		return Record{}, err
 	}
-	return describe(r.view.Committed(), c, e, kept)
+	return describe(sv.db.view.Committed(), c, e, kept)
 }
 
-// truncated returns the highest commit whose body is not served. Only a voter serves any, since
-// nobody else has them all, or can be sure of those that it has.
-func (r *Replica) truncated() bayou.CSN {
-	if r.isVoter() {
-		return r.history.Truncated()
-	}
-	return r.head()
-}
-
-// Log returns committed writes from after on: at most limit, and no more than one block
+// ReadLog returns committed writes from after on: at most limit, and no more than one block
 // of the history has. It returns none at the end of the log.
-func (r *Replica) Log(s *Session, after bayou.CSN, limit int, bodies bool) ([]Record, error) {
-	reader, err := r.open(s, Committed)
-	shown := r.view.Point().Commit
+func (sv *Service) ReadLog(s *Session, after bayou.CSN, limit int, bodies bool) ([]Record, error) {
+	reader, err := sv.open(s, Committed)
+	shown := sv.db.view.Point().Commit
 	if err != nil || after >= shown {
 		return nil, err
 	}
-	if bodies && after < r.truncated() {
+	if bodies && after < sv.db.truncated() {
 		return nil, ErrTruncated
 	}
-	b, err := r.history.Read(after + 1)
+	b, err := sv.History.Read(after + 1)
 	if err != nil {
 		return nil, err
 	}
 	var records []Record
 	for c := after + 1; c <= min(b.Last(), shown) && len(records) < limit; c++ {
-		kept, err := r.history.Request(c)
+		kept, err := sv.History.Request(c)
 		if err != nil {
 			return nil, err
 		}
@@ -130,19 +121,19 @@ func (r *Replica) Log(s *Session, after bayou.CSN, limit int, bodies bool) ([]Re
 
 // Changes returns the tentative results that have changed since the cursor; see
 // bayou.View.Changed.
-func (r *Replica) Changes(cursor uint64) (changed []Result, next uint64, err error) {
-	if !r.ready || !r.view.Look() {
+func (sv *Service) Changes(cursor uint64) (changed []Result, next uint64, err error) {
+	if !sv.start.ready || !sv.db.view.Look() {
 		return nil, cursor, nil
 	}
 	if cursor == 0 {
-		return nil, r.view.Cursor(), nil
+		return nil, sv.db.view.Cursor(), nil
 	}
-	changes, next := r.view.Changed(cursor)
+	changes, next := sv.db.view.Changed(cursor)
 	for _, c := range changes {
-		if !c.Revised || r.CommitOf(c.ID) != 0 { // the second is a later copy of a committed request
+		if !c.Revised || sv.CommitOf(c.ID) != 0 { // the second is a later copy of a committed request
 			continue
 		}
-		rec, err := r.record(r.view.Tentative(), c.ID)
+		rec, err := sv.record(sv.db.view.Tentative(), c.ID)
 		if err != nil {
 			return nil, cursor, err
 		}

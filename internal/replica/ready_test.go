@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -55,9 +55,9 @@ func TestStartDuringAReturnServesNoReadsThoughItsNeighboursDo(t *testing.T) {
 func TestStartWaitsForWhatANeighbourLearnsMeanwhile(t *testing.T) {
 	at, next := oneRange.blocks[0].Last(), oneRange.blocks[1].Last()
 	for name, said := range map[string][]wire.Status{
-		"on finding the primary":   {{Hops: partner.NoRoute, Ready: true}, {Hops: 2, Horizon: next, Ready: true}},
+		"on finding the primary":   {{Hops: topology.NoRoute, Ready: true}, {Hops: 2, Horizon: next, Ready: true}},
 		"from another parent":      {{Hops: 4, Ready: true}, {Hops: 2, Horizon: endless, Ready: true}},
-		"after a start of its own": {{Hops: partner.NoRoute}, {Hops: 3}, {Hops: 3, Horizon: endless, Ready: true}},
+		"after a start of its own": {{Hops: topology.NoRoute}, {Hops: 3}, {Hops: 3, Horizon: endless, Ready: true}},
 	} {
 		g := newServerAt(t, oneRange.blocks[0])
 		said[0].Commit = at
@@ -87,9 +87,9 @@ func TestStartWaitsForAPeerThatHasJustReachedIt(t *testing.T) {
 
 func TestACutOffLaptopDoesNotEndAServersSearch(t *testing.T) {
 	g := newServerAt(t, oneRange.blocks[0])
-	l := g.Open(neighbour.Name, neighbour.Role, keyOf(neighbour.Name), &partner.Target{Addr: "neighbour:1", Local: true})
+	l := g.Open(neighbour.Name, neighbour.Role, keyOf(neighbour.Name), &topology.Target{Addr: "neighbour:1", Local: true})
 	hello := wire.Hello{Self: neighbour, Commit: g.head(), Digest: g.log.Head().Digest}
-	for _, m := range []wire.Message{hello, wire.Status{Commit: g.head(), Hops: partner.NoRoute, Ready: true}, wire.Have{}} {
+	for _, m := range []wire.Message{hello, wire.Status{Commit: g.head(), Hops: topology.NoRoute, Ready: true}, wire.Have{}} {
 		g.must(g.Receive(l, m))
 	}
 	if g.pass(time.Second, nil); g.ready {
@@ -102,7 +102,7 @@ func TestACutOffLaptopDoesNotEndAServersSearch(t *testing.T) {
 
 func TestStartWaitsForAVoterThatItHasJustReached(t *testing.T) {
 	g := newServerAt(t, oneRange.blocks[0])
-	uplink := g.Open(office.Name, office.Role, keyOf(office.Name), &partner.Target{Addr: "office:1", Uplink: true})
+	uplink := g.Open(office.Name, office.Role, keyOf(office.Name), &topology.Target{Addr: "office:1", Uplink: true})
 	g.hear(neighbour, wire.Status{Commit: g.head(), Hops: 2, Primary: office.Name, Ready: true})
 	if g.pass(time.Second, nil); g.ready {
 		t.Fatal("it serves reads before the voter has spoken")

@@ -6,15 +6,21 @@ import (
 	"emberline/internal/bayou"
 )
 
-// rebasePace keeps the replay of a long tail from thrashing: after each one, the replica
+// A rebaser keeps the replay of a long tail from thrashing: after each one, the replica
 // rests for a multiple of the time that it took, and answers from the last view meanwhile.
 //
 // A camp rebases in step, at the commit that its hub names. Otherwise each replica would
 // show another commit, and a client that had been to one would wait at most of the others.
-type rebasePace struct {
+type rebaser struct {
+	*env
+	db *database
+
+	replaying bool // a job is due to replay the next slice
+	rest time.Duration // before that
+
 	restingSince time.Duration // when the view was last built, or last up to date
 	began, took  time.Duration
-	beganAwake   time.Duration // by Replica.awake, which is too coarse to serve alone
+	beganAwake   time.Duration // by the awake clock, which is too coarse to serve alone
 	at           bayou.CSN     // the head when the last one began
 	wanted       bool          // a reader is waiting for what a rebase would show
 
@@ -43,31 +49,41 @@ type staleness struct {
 	led        bool // the hub names the commits to rebase at
 }
 
-func (r *Replica) paceRebase() {
-	p, now := &r.rebase, r.cfg.Now()
-	r.effects.Moved = r.view.CatchUp() || r.effects.Moved
-	if !r.view.Stale() {
+func (p *rebaser) want() { p.wanted = true }
+
+// conclude starts a rebase if one is due, and the next slice of replay if there is any to do.
+func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats bool) {
+	view, head, now := p.db.view, p.db.head(), p.Now()
+	if p.out.Moved = view.CatchUp() || p.out.Moved; view.Stale() {
+		var hubAt bayou.CSN
+		if source != nil && !source.Far() {
+			hubAt = source.Status().RebasedAt
+		}
+		shown := view.Point().Commit
+		s := staleness{
+			tentative: p.db.log.Uncommitted(), settled: view.Settled(), onlyLate: shown == head,
+			catchingUp: catchingUp, ready: ready, led: hubAt != 0,
+		}
+		p.watch(now, s.tentative)
+		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || p.due(now, s) {
+			p.began, p.beganAwake, p.at, p.wanted = now, p.awake, head, false
+			view.Rebase()
+			p.out.Moved = p.out.Moved || !view.Rebasing()
+		}
+	} else {
 		p.restingSince, p.wanted, p.backlog = now, false, 0 // a reader whom the next view fails will ask again
-		return
 	}
-	var hubAt bayou.CSN
-	if hub := r.route.source; hub != nil && !hub.far {
-		hubAt = hub.status.RebasedAt
-	}
-	shown := r.view.Point().Commit
-	s := staleness{
-		tentative: r.log.Uncommitted(), settled: r.view.Settled(), onlyLate: shown == r.head(),
-		catchingUp: r.horizon() > r.head()+catchingUpLag, ready: r.ready, led: hubAt != 0,
-	}
-	p.watch(now, s.tentative)
-	if inStep := shown < hubAt && hubAt <= r.head(); inStep || p.due(now, s) {
-		p.began, p.beganAwake, p.at, p.wanted = now, r.awake, r.head(), false
-		r.view.Rebase()
-		r.effects.Moved = r.effects.Moved || !r.view.Rebasing()
+	if view.Busy() && !p.replaying {
+		// The replay needs the state, so the job only lets other inputs go first.
+		p.replaying = true
+		p.out.start(Job{Lane: Replaying, After: p.rest, Run: func(emit func(Input) bool) error {
+			emit(then(func(*Replica) { p.replay(heartbeats) }))
+			return nil
+		}})
 	}
 }
 
-func (p *rebasePace) watch(now time.Duration, tentative int) {
+func (p *rebaser) watch(now time.Duration, tentative int) {
 	if p.backlog == 0 {
 		p.backlog = tentative
 	} else if tentative < p.backlog*7/8 {
@@ -75,7 +91,7 @@ func (p *rebasePace) watch(now time.Duration, tentative int) {
 	}
 }
 
-func (p *rebasePace) due(now time.Duration, s staleness) bool {
+func (p *rebaser) due(now time.Duration, s staleness) bool {
 	rested := now - p.restingSince
 	if p.wanted || !s.ready && !s.catchingUp {
 		return rested >= rebaseRestWanted*p.took
@@ -97,19 +113,32 @@ func (p *rebasePace) due(now time.Duration, s staleness) bool {
 	return rested >= gap && now-p.shrankAt >= patience
 }
 
-// rebasedAt is the commit for the rest of the camp to rebase at, or zero with a short tail.
-func (r *Replica) rebasedAt() bayou.CSN {
-	if r.isVoter() || !r.view.Long() {
+// campsCommit is the commit for the rest of the camp to rebase at, or zero with a short tail.
+func (p *rebaser) campsCommit() bayou.CSN {
+	if p.isVoter() || !p.db.view.Long() {
 		return 0
 	}
-	return max(r.rebase.at, r.view.Point().Commit, 1)
+	return max(p.at, p.db.view.Point().Commit, 1)
 }
 
-// Work does a few milliseconds of replay.
-func (r *Replica) Work() {
-	rebasing := r.view.Rebasing()
-	r.effects.Moved = r.view.Work() || r.effects.Moved
-	if p := &r.rebase; rebasing && !r.view.Rebasing() {
-		p.took = min(r.cfg.Now()-p.began, r.awake-p.beganAwake+planGapMax) // a pause is no work to rest from
+// One costly write makes a slice of replay long. A voter rests after that for a multiple of
+// the time, or its heartbeats would wait behind one such slice after another.
+const (
+	sliceLong = 25 * time.Millisecond
+	sliceRest = 3
+	sliceMax  = time.Second // any more was a pause of the whole process
+)
+
+// replay does a few milliseconds of it.
+func (p *rebaser) replay(heartbeats bool) {
+	view, began := p.db.view, p.Now()
+	rebasing := view.Rebasing()
+	p.out.Moved = view.Work() || p.out.Moved
+	if rebasing && !view.Rebasing() {
+		p.took = min(p.Now()-p.began, p.awake-p.beganAwake+planGapMax) // a pause is no work to rest from
+	}
+	p.replaying, p.rest = false, 0
+	if took := p.Now() - began; took >= sliceLong && heartbeats {
+		p.rest = sliceRest * min(took, sliceMax)
 	}
 }

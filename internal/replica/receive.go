@@ -3,41 +3,60 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"time"
 
+	"emberline/internal/antientropy"
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
-	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
-// claimedStreamsMax bounds what a link remembers of its peer's Haves.
-const claimedStreamsMax = 4 * wire.ListMax
+// This file routes a peer's messages to the parts that they are for.
 
-// Receive handles a message that has passed the link's origin.Checker. After an error the
-// shell ends the connection.
-func (r *Replica) Receive(l *Link, m wire.Message) error {
+func (r *Replica) receive(l *Link, m wire.Message) error {
 	if l.closed {
 		return nil
 	}
-	if servers, ok := m.(wire.Inquiry); ok {
-		return r.receiveInquiry(l, servers)
+	if err := r.reception.hear(l.key, m, r.Now()); err != nil {
+		return err
 	}
-	if _, hello := m.(wire.Hello); hello == l.greeted {
+	if _, hello := m.(wire.Hello); hello == l.peer.Greeted() {
 		return errors.New("a link must open with one Hello")
 	}
-	l.heardAt = r.cfg.Now()
+	if !r.hasRoomFor(m, l.session) && !l.inGroup() {
+		return ErrLater
+	}
+	if s, ok := m.(wire.Status); ok {
+		l.horizon = r.start.horizonAfter(l, s)
+	}
+	l.peer.Hear(m, r.Now())
 	err := r.dispatch(l, m)
 	switch {
 	case errors.Is(err, bayou.ErrFork):
-		r.shun(l, shunLasts)
-		r.raiseAlarm(l.member.Name, err)
-	case errors.Is(err, errForged):
-		r.shun(l, shunLasts)
-		r.cfg.Log.Warn("shunning a peer", "peer", l.member.Name, "err", err)
+		r.links.refuse(l.key.ID)
+		r.db.raiseAlarm(l.key.Name, err)
+	case errors.Is(err, auth.ErrForged):
+		r.links.refuse(l.key.ID)
+		r.router.BackOff(l.peer, r.Now(), err.Error())
 	}
 	return err
+}
+
+// admitBelow is how many writes may wait at a voter while it takes in more of a backlog.
+const admitBelow = draftedMax
+
+// hasRoomFor reports whether a message is to be taken now.
+//
+// Leaving a backlog in its sender's connection keeps the primary's queue short, and the camps
+// take turns. A camp whose last message has committed needn't wait for the others', which may
+// be costly ones.
+func (r *Replica) hasRoomFor(m wire.Message, from *antientropy.Session) bool {
+	switch m := m.(type) {
+	case wire.Commits:
+		return r.db.hasRoomForCommits()
+	case wire.Writes:
+		return !r.isVoter() || r.db.log.Uncommitted() < admitBelow || !antientropy.IsBulk(m) || r.stranded() || from.Drained()
+	}
+	return true
 }
 
 func (r *Replica) dispatch(l *Link, m wire.Message) error {
@@ -45,104 +64,79 @@ func (r *Replica) dispatch(l *Link, m wire.Message) error {
 	case wire.Hello:
 		return r.greet(l, m)
 	case wire.Status:
-		l.noteStatus(m)
-		r.log.Prune(l.peer)
+		l.session.HearStatus(m)
+		return r.receiveBeacon(l, m.Beacon)
 	case wire.Have:
-		return r.receiveHave(l, m)
-	case wire.Members:
-		r.receiveMembers(l, m.List)
-	case wire.Roster:
-		return r.receiveRoster(l, m)
-	case wire.Sites:
-		return r.receiveSites(l, m)
-	case wire.Sealers:
-		return r.learnSealers(l, m)
+		return l.session.HearHave(m)
+	case wire.Config:
+		return r.members.hear(l, m, r.voter)
 	case wire.Writes:
-		return r.receiveWrites(l, m)
-	case wire.Parked:
-		return r.receiveParked(m)
+		return r.receiveWrites(l.session, m, l.peer.Far())
 	case wire.Commits:
-		return r.receiveCommits(l, m.Block)
+		l.session.Reached(m.Last())
+		return r.receiveCommits(l.key.Role, m.Block)
+	case wire.Sites:
+		if l.inGroup() {
+			r.contacts.hear(m, r.Now())
+			return nil
+		}
 	case wire.Group:
-		return r.receiveGroup(l, m)
+		if l.inGroup() {
+			return r.voter.hear(l.voter(), m)
+		}
 	}
-	return nil
+	return fmt.Errorf("only voters may send each other a %T", m)
 }
 
-func (l *Link) noteStatus(s wire.Status) {
-	if s.Primary != l.status.Primary {
-		l.newPrimaryAt = l.heardAt
-	}
-	expected, before := max(s.Commit, s.Horizon), max(l.status.Commit, l.status.Horizon)
-	foundPrimary := l.status.Hops >= hopsMax && s.Hops < hopsMax
-	if !l.answered || foundPrimary || expected > before+catchingUpLag {
-		l.horizon = expected
-	}
-	l.status = s
-	l.peer.Reached(s.Commit)
-	l.offering = false // look again: a write may have been waiting for the peer to get that far
-}
-
-func (r *Replica) receiveHave(l *Link, have wire.Have) error {
-	if l.peer.Holds(have.Names...); l.peer.Streams() > claimedStreamsMax {
-		return fmt.Errorf("the peer claims to hold more than %d streams", claimedStreamsMax)
-	}
-	l.answered, l.confirmed = true, have.Names
-	r.wake(l)
-	return nil
-}
-
-func (r *Replica) receiveGroup(l *Link, m wire.Group) error {
-	if !r.inGroup(l) {
-		return errors.New("only voters may speak in the commit group")
-	}
-	if !r.voting() {
-		return nil
-	}
-	return r.group.Step(l.voter(), m, r.cfg.Now())
-}
-
-func (r *Replica) receiveWrites(l *Link, writes wire.Writes) error {
-	if l.tooEarly && !l.answered {
-		return nil
-	}
+func (r *Replica) receiveWrites(from *antientropy.Session, writes wire.Writes, far bool) error {
 	if err := checkWrites(writes); err != nil {
 		return err
 	}
-	fresh, err := r.log.Receive(l.peer, writes)
-	if len(writes) > 0 {
-		l.lastWrite = writes[len(writes)-1].Name
-	}
-	r.keepReceived(fresh)
+	fresh, err := from.HearWrites(writes, far)
+	r.db.keep(fresh)
 	return err
 }
 
-func checkWrites(writes []*bayou.Write) error {
-	for _, w := range writes {
-		if err := errors.Join(booking.ValidateID(w.ID), booking.Check(w.Body)); err != nil {
-			return fmt.Errorf("write %q: %w", w.ID, err)
-		}
+// receiveCommits takes a block from a link or a carried file. A commit is as good from a laptop as
+// from a voter, unless a revoked voter has sealed it: a server may hold honest seals by such a key.
+func (r *Replica) receiveCommits(from wire.Role, b bayou.Block) error {
+	if r.needs().VotersOnly && from != wire.Voter {
+		return errors.New("a voter takes commits from voters only")
+	}
+	if err := r.members.sealers.CheckBlock(b); err != nil {
+		return err
+	}
+	disowned := from == wire.Laptop && auth.Disowned(b.Seal.Sealer, r.db.log.Tables(), r.members.roster)
+	switch stale := b.Last() <= r.db.head(); {
+	case disowned && stale:
+		return nil
+	case disowned:
+		return fmt.Errorf("%w: commit %d is sealed by key %x, after its revocation", auth.ErrForged, b.Last(), b.Seal.Sealer)
+	case stale:
+		return r.db.compare(b.Last(), b.Digest)
+	}
+	fresh, err := r.db.take(b, from == wire.Voter)
+	if errors.Is(err, bayou.ErrFork) && from != wire.Voter { // a voter alters nothing
+		return fmt.Errorf("%w: %d to %d were altered, or are of another history", auth.ErrForged, b.First, b.Last())
+	}
+	if err == nil {
+		r.router.Fed(bayou.Size{}.Plus(fresh.Entries...).Bytes, fresh.Requests != nil, r.Now())
+	}
+	return err
+}
+
+// receiveBeacon keeps the newest beacon. A voter that is the parent is believed even about an older
+// one, since a commit group that was restored from backups counts its terms again.
+func (r *Replica) receiveBeacon(l *Link, b *wire.Beacon) error {
+	last := r.router.Beacon()
+	if b == nil || !b.After(last) && !(l.toVoter() && l.peer == r.router.Parent() && last.Term > b.Term) {
+		return nil
+	}
+	if err := r.members.sealers.CheckBeacon(b); err != nil {
+		return err
+	}
+	if !auth.Disowned(b.Sealer, r.db.log.Tables(), r.members.roster) {
+		r.router.SetBeacon(b)
 	}
 	return nil
-}
-
-func (r *Replica) keepReceived(fresh []*bayou.Write) {
-	if len(fresh) > 0 {
-		r.keep(fresh)
-		r.log.Unpark()
-	}
-}
-
-// shunLasts is how long a peer with another history, real or forged, gets no link.
-const shunLasts = time.Minute
-
-func (r *Replica) shun(l *Link, lasts time.Duration) {
-	now := r.cfg.Now()
-	maps.DeleteFunc(r.shunnedUntil, func(_ trust.KeyID, until time.Duration) bool { return until <= now })
-	r.shunnedUntil[l.key] = now + lasts
-}
-
-func (r *Replica) raiseAlarm(peer string, err error) {
-	r.alarm = fmt.Sprintf("stopped following %s: %v", peer, err)
-	r.cfg.Log.Error("stopped following", "peer", peer, "err", err)
 }

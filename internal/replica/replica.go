@@ -1,40 +1,51 @@
-// Package replica is everything that one replica decides. It joins the Bayou log, the
-// booking rules, the commit group and the choice of partners into one deterministic
-// state machine, with no goroutine, socket or clock of its own.
+// Package replica is everything that one replica decides. It is a deterministic state machine
+// with no goroutine, socket or clock of its own.
 //
-// A shell drives it: package node in production, and the simulation in tests. The shell
-// makes one call at a time, and after each carries out the Effects.
+// A shell drives it: package node in production, and the simulation in tests. The shell passes
+// one Input at a time to Step, and carries out the Output. Slow work comes back as a Job, whose
+// results are further inputs. See step.go.
 //
-// A write comes in at submit.go, or from a peer at receive.go, and goes on through outbox.go
-// and offer.go. It gets its place in primary.go. Blocks leave by commits_due.go and arrive at
-// commits.go, and readers find the results through session.go and query.go.
+// Replica itself only routes inputs among parts, each of which owns its state:
+//
+//   - the database is the log and its copy on disk (database.go);
+//   - the Service answers clients (service.go);
+//   - links are the open connections, each with an anti-entropy session (links.go);
+//   - a topology.Router chooses the upstream among them, and a topology.Policy whom to dial;
+//   - membership is who else is in the cluster (membership.go);
+//   - a voter is the part in the commit group, and now and then the primary (voter.go);
+//   - startup decides when reads may begin (startup.go).
 package replica
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
+	"emberline/internal/antientropy"
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/origin"
-	"emberline/internal/partner"
 	"emberline/internal/store"
-	"emberline/internal/trust"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
-// Config says who a replica is, and gives it time and chance.
+// Config says who a replica is, and gives it a disk, time and chance.
 type Config struct {
-	Self   wire.Member
-	Seeds  []string      // addresses to learn the cluster from, the nearest first
-	Roster commit.Roster // as a voter's shell last kept it
+	Self       wire.Member
+	Credential state.Credential // names its key
+	Seeds      []string         // addresses to learn the cluster from, the nearest first
+	Seals      auth.Notary      // for commits
+	Proofs     origin.Notary    // for its own writes
 
-	Key    trust.KeyID   // names its own
-	Seals  Notary        // for commits
-	Proofs origin.Notary // for its own writes
+	Tail    *store.Tail
+	History *store.History
+	Files   Files
+	Roster  commit.Roster // as a voter last saved it
+	Mark    FolderMark    // as its shell last kept it
 
 	DownlinkKbit    uint32    // of its site; zero if unknown
 	CheckpointEvery bayou.CSN // commits between checkpoints; zero for the default
@@ -45,165 +56,197 @@ type Config struct {
 	Log  *slog.Logger
 }
 
-// Effects is what a replica asks of its shell.
-type Effects struct {
-	Dial     []partner.Target // then call Open
-	Preludes []partner.Target // some of Dial: connect a second time, then call Prelude
-	Wake     []*Link          // call Outbox until it is empty
-	HangUp   []*Link          // close the connection; the replica has forgotten the link
-
-	Inquire    *Inquiry    // then call Answered, or Unanswered to go on to the next voter
-	Barred     *Barred     // if it has changed: drop the links to those whom it shuts out
-	Checkpoint *Checkpoint // save it, to pass to Resume at the next start
-
-	FlushTail    bool // flush the store's tail, then call TailFlushed
-	FlushHistory bool // flush the store's history, then call HistoryFlushed
-	Draft        bool // call TakeBatch
-	Work         bool // call Work soon, letting other calls in between
-	Moved        bool // a reader might now get a different answer
+// Files are what a replica keeps beside its two stores. Only jobs use them.
+type Files interface {
+	// SaveRoster keeps a voter's roster where no restore of its data folder reaches.
+	SaveRoster(commit.Roster) error
+	SaveCheckpoint(encode func(io.Writer) error) error
+	// LoadCheckpoint returns fs.ErrNotExist if there is none.
+	LoadCheckpoint() ([]byte, error)
 }
 
-// Space is how much room is left on the disk.
-type Space uint8
+// An env is what all parts of a replica share.
+type env struct {
+	Config
+	out Output // of the step at hand
+	// awake is how long the replica has run since it loaded, without its own pauses. Patience with
+	// others goes by this clock, or a suspend would use it up.
+	awake time.Duration
+}
 
-const (
-	Plenty Space = iota
-	Low          // what is left is kept for this replica's own writes
-	Full
-)
+func (e *env) isVoter() bool { return e.Self.Role == wire.Voter }
 
 // A Replica is not safe for concurrent use.
 type Replica struct {
-	cfg     Config
-	effects Effects // since the shell last asked
-	// awake is how long it has run since it loaded, without its own pauses. Patience with
-	// others goes by this clock, or a suspend would use it up.
-	awake time.Duration
+	*env
+	db      *database
+	service *Service
+	links   *links
+	router  *topology.Router
+	policy  *topology.Policy
+	members *membership
+	voter   *voter // nil unless this is a voter that has loaded
+	start   *startup
+	rebaser *rebaser
 
-	// What it holds.
-	log     *bayou.Log
-	view    *bayou.View
-	rules   *booking.Rules
-	tail    *store.Tail
-	history *store.History
-	space   Space
-	flush   flushPace
-	rebase  rebasePace
-	parking parking
-	batches []unsavedBatch // see accept
-
-	conflicts *conflictFeed // the newest, for receipts to follow
-
-	// How far its start has come: restore.go, then ready.go.
-	started time.Duration
-	loaded  bool // all saved history has been restored
-	ready   bool // it has caught up, and serves reads
-	// inStepAtZero is saved by a replica that was in step with the cluster before it had saved
-	// any commit. Otherwise one with no commits is empty, or has lost them.
-	inStepAtZero bool
-
-	// Its peers.
-	dir       *partner.Directory
-	policy    *partner.Policy
-	plannedAt time.Duration
-	links     []*Link // in the order they opened
-	arriving  []*Link // dialed by their peers, which have yet to say Hello
-	route     route
-	reports   reports
+	// No decision rests on these. They are what the replica tells people.
+	contacts  contacts
 	touch     lastTouch
+	reception reception
 
-	// Its part in the commit group.
-	roster       commit.Roster // the last that adopt has seen
-	group        *commit.Group // nil unless this is a voter that has loaded
-	lead         *lead         // nil unless this is the primary
-	checkpointAt bayou.CSN
-
-	// What it signs, and what it checks commits by.
-	signer  *origin.Signer
-	sealers sealers
-
-	// Whom it doubts or shuts out.
-	keys         []Key                    // in the order that they were met
-	accounts     map[trust.KeyID]*account // of laptops; see credit.go
-	shunnedUntil map[trust.KeyID]time.Duration
-	revocations  revocationWatch
-	inquiries    inquiries
-	alarm        string
+	plannedAt, sweptAt time.Duration
+	sweptBeacon        *wire.Beacon
 }
 
-// New returns a replica that accepts writes at once. The shell then passes it the saved
-// history through Restore and calls Loaded.
-func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error) {
-	saved, err := tail.Load()
-	if err != nil {
-		return nil, err
-	}
-	roster, err := loadRoster(cfg, tail)
-	if err != nil {
-		return nil, err
-	}
-	now := cfg.Now()
+// New returns a replica that accepts writes at once. Its first Output has the job that reads
+// the history, after which it looks for peers.
+func New(cfg Config) (*Replica, error) {
 	cfg.Self.Since = cfg.Wall().Unix()
-	signer := origin.NewSigner(cfg.Proofs, cfg.Rand.Uint64(), cfg.Self.Role == wire.Voter)
-	rules := new(booking.Rules)
-	log := bayou.NewLog(rules, signer.Stream(), saved, cfg.Now)
-	r := &Replica{
-		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster, started: now,
-		log: log, view: log.View(), rules: rules,
-		inquiries:    inquiries{answeredAt: now},
-		parking:      parking{charged: map[trust.KeyID]time.Duration{}},
-		conflicts:    new(conflictFeed),
-		route:        route{lostAt: now, lost: true},
-		accounts:     map[trust.KeyID]*account{},
-		shunnedUntil: map[trust.KeyID]time.Duration{},
-	}
-	var members []wire.Member
-	if err := errors.Join(
-		loadNote(tail, noteMembers, &members), loadNote(tail, noteKeys, &r.keys),
-		loadNote(tail, noteInStep, &r.inStepAtZero), loadNote(tail, noteDefaulters, &r.parking.defaulters),
-		loadNote(tail, noteTouch, &r.touch.at), r.revocations.load(tail, saved),
-	); err != nil {
+	e := &env{Config: cfg}
+	signer := origin.NewSigner(cfg.Proofs, cfg.Rand.Uint64(), e.isVoter())
+	db, err := openDatabase(e, signer.Stream())
+	if err != nil {
 		return nil, err
 	}
-	r.dir = partner.NewDirectory(cfg.Self, members)
-	r.seatDirectory()
-	r.policy = partner.NewPolicy(r.dir, cfg.Seeds, cfg.Rand, now)
-	return r, r.loadSealers()
+	r := &Replica{env: e, db: db, links: newLinks(e)}
+	if r.members, err = loadMembership(e, r.links); err != nil {
+		return nil, err
+	}
+	r.router = topology.NewRouter(r.members.dir, db.log, cfg.Log, cfg.Now())
+	r.policy = topology.NewPolicy(r.members.dir, cfg.Seeds, cfg.Rand, cfg.Now())
+	r.start, r.rebaser = newStartup(e, db), &rebaser{env: e, db: db}
+	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, signer: signer}
+	e.out.start(db.loadJob())
+	return r, errors.Join(r.start.load(), loadNote(cfg.Tail, noteTouch, &r.touch.at))
 }
 
-// Effects draws the consequences of the calls since the last time, and returns what
-// the shell must now do.
-func (r *Replica) Effects() Effects {
-	if r.loaded {
-		r.adopt(r.Roster())
-		r.followLead()
-		r.chooseRoute()
-		r.view.SetOwnOnly(r.isVoter() && r.route.outOfTouch(r.cfg.Now()) < electionGrace)
-		r.paceRebase()
-		r.paceFlush()
-		r.checkReady()
-		for _, l := range r.links {
-			if r.owes(l) {
-				r.wake(l)
-			}
+// Step takes one input, and returns what the shell must now do.
+func (r *Replica) Step(in Input) Output {
+	err := r.route(in)
+	r.conclude()
+	out := r.out
+	out.Err, r.out = err, Output{}
+	return out
+}
+
+func (r *Replica) route(in Input) error {
+	switch in := in.(type) {
+	case Call:
+		return in(r.service)
+	case Tick:
+		r.tick()
+	case Space:
+		r.db.setSpace(in)
+	case Enrolled:
+		r.members.meet(auth.Key(in))
+	case Opened:
+		return r.open(in.Link)
+	case Received:
+		return r.receive(in.Link, in.Message)
+	case Writable:
+		r.send(in.Link, in.Sent)
+	case Closed:
+		r.close(in.Link)
+	case loaded:
+		return r.finishLoading()
+	case jobResult:
+		return in(r)
+	}
+	return nil
+}
+
+// conclude draws the consequences of a step, whatever its input was.
+func (r *Replica) conclude() {
+	now := r.Now()
+	if r.db.loaded {
+		if r.voter != nil {
+			r.members.adopt(r.voter.group.Roster())
+			r.voter.conclude()
+		}
+		r.out.Moved = r.router.Choose(now, r.needs()) || r.out.Moved
+		r.db.view.SetOwnOnly(r.isVoter() && r.router.OutOfTouch(now) < topology.ElectionGrace)
+		catchingUp := r.horizon() > r.db.head()+antientropy.CatchingUpLag
+		r.rebaser.conclude(r.router.Source(), catchingUp, r.start.ready, r.voter.hasHeartbeats())
+		r.start.conclude(r.links.open, r.router, r.voter)
+		r.db.checkpointIfDue(catchingUp)
+	}
+	if r.db.watchRevocations(r.members.roster) {
+		r.dropBarred()
+	}
+	r.db.conclude()
+	r.wakeLinks(now)
+}
+
+// needs says what the replica asks of its upstream.
+func (r *Replica) needs() topology.Needs {
+	return topology.Needs{Seat: r.voter.seat(), VotersOnly: r.isVoter() && !r.voter.salvaging(), NoCommits: r.db.space != Plenty}
+}
+
+// horizon is the highest commit that this replica can expect to get.
+func (r *Replica) horizon() bayou.CSN { return r.router.Horizon(r.db.commitsFlow()) }
+
+func (r *Replica) finishLoading() (err error) {
+	if r.isVoter() {
+		if r.voter, err = newVoter(r.env, r.db, r.links, r.members, r.router); err != nil {
+			return err
 		}
 	}
-	r.watchRevocations()
-	e := r.effects
-	e.Draft = r.batchDue()
-	e.Work = r.loaded && r.view.Busy()
-	r.effects = Effects{}
-	return e
+	r.db.finishLoading()
+	r.plannedAt, r.out.Loaded = r.Now()-planEvery, true // so that the first tick plans
+	r.tick()
+	return nil
 }
 
-// SetSpace reports the room left on the disk.
-func (r *Replica) SetSpace(s Space) {
-	if s != r.space {
-		r.cfg.Log.Warn("free disk space crossed a limit", "storing_for_others", s == Plenty, "accepting_writes", s != Full)
-		r.space = s
+const (
+	voterTickEvery = 10 * time.Millisecond
+	planEvery      = 100 * time.Millisecond
+	// planEveryFed is for a replica that blocks keep waking anyway. It ends before flushLull
+	// does, so the end of the flow is noticed as soon as ever.
+	planEveryFed = 250 * time.Millisecond
+	// Whatever lies between two plans beyond planGapMax was this replica's own pause.
+	planGapMax = 2 * planEveryFed
+	// sweepEvery is more than the time between beacons; see bayou.Log.Sweep.
+	sweepEvery = 15 * time.Second
+)
+
+func (r *Replica) tick() {
+	now := r.Now()
+	switch r.out.NextTick = planEvery; {
+	case r.isVoter():
+		r.out.NextTick = voterTickEvery
+	case !r.router.Lost() && r.start.ready && now-r.db.committedAt < antientropy.RideWait:
+		r.out.NextTick = planEveryFed
+	}
+	if r.voter != nil {
+		r.voter.tick(now)
+	}
+	if !r.db.loaded || now-r.plannedAt < planEvery/2 {
+		return
+	}
+	passed := min(now-r.plannedAt, planGapMax)
+	r.plannedAt, r.awake = now, r.awake+passed
+	r.router.Judge(now, passed, r.needs())
+	r.followPlan(r.policy.Plan(now, r.router.OutOfTouch(now), r.links.forPolicy(r.router, r.members.roster)))
+	r.sweepIfDue()
+	r.contacts.report(r.env, r.db, r.links, r.router)
+	r.touch.watch(r.env, r.router, r.db.space)
+	r.out.Moved = r.out.Moved || r.isVoter() && r.stranded() // for messages that have to wait
+}
+
+// sweepIfDue lets the log give up on gaps, if a new beacon shows that no commit is missing.
+func (r *Replica) sweepIfDue() {
+	b := r.router.Beacon()
+	if r.awake-r.sweptAt >= sweepEvery && !r.router.Lost() && b != r.sweptBeacon && r.db.head() >= max(b.Commit, r.horizon()) {
+		r.sweptAt, r.sweptBeacon = r.awake, b
+		r.db.log.Sweep()
 	}
 }
 
-func (r *Replica) head() bayou.CSN { return r.log.Head().Commit }
-
-func (r *Replica) isVoter() bool { return r.cfg.Self.Role == wire.Voter }
+// Inspect lends the replica's parts to the shell or a checker, which must only look. The group is nil
+// unless this is a voter that has loaded.
+func (r *Replica) Inspect() (*bayou.Log, *commit.Group) {
+	if r.voter == nil {
+		return r.db.log, nil
+	}
+	return r.db.log, r.voter.group
+}

@@ -28,9 +28,9 @@ type priorCopy struct {
 }
 
 // Retried returns the commits that Submit and the results of these writes will need from the history.
-func (r *Replica) Retried(subs []Submission) (commits []bayou.CSN) {
+func (sv *Service) Retried(subs []Submission) (commits []bayou.CSN) {
 	for _, sub := range subs {
-		if k, ok := r.log.Tables().Lookup(sub.ID); ok {
+		if k, ok := sv.db.log.Tables().Lookup(sub.ID); ok {
 			commits = append(commits, bayou.CSN(k.Commit))
 		}
 	}
@@ -38,11 +38,11 @@ func (r *Replica) Retried(subs []Submission) (commits []bayou.CSN) {
 }
 
 // priorCopies looks up the IDs of a batch, which may also repeat one of its own.
-func (r *Replica) priorCopies(subs []Submission) ([]priorCopy, error) {
+func (sv *Service) priorCopies(subs []Submission) ([]priorCopy, error) {
 	known := make([]priorCopy, len(subs))
 	inBatch := make(map[string]int, len(subs))
 	for i, sub := range subs {
-		prior, err := r.priorCopy(sub)
+		prior, err := sv.priorCopy(sub)
 		if err != nil {
 			return nil, err
 		}
@@ -50,7 +50,7 @@ func (r *Replica) priorCopies(subs []Submission) ([]priorCopy, error) {
 		if !repeated {
 			first, inBatch[sub.ID] = i, i
 		}
-		if prior.differs || repeated && r.rules.Hash(subs[first].Body) != r.rules.Hash(sub.Body) {
+		if prior.differs || repeated && sv.db.rules.Hash(subs[first].Body) != sv.db.rules.Hash(sub.Body) {
 			return nil, &ConflictError{Index: i, ID: sub.ID}
 		}
 		prior.same, prior.first = prior.same || repeated, first
@@ -59,19 +59,19 @@ func (r *Replica) priorCopies(subs []Submission) ([]priorCopy, error) {
 	return known, nil
 }
 
-func (r *Replica) priorCopy(sub Submission) (prior priorCopy, err error) {
-	if k, ok := r.log.Tables().Lookup(sub.ID); ok {
+func (sv *Service) priorCopy(sub Submission) (prior priorCopy, err error) {
+	if k, ok := sv.db.log.Tables().Lookup(sub.ID); ok {
 		prior.commit = bayou.CSN(k.Commit)
-		e, kept, err := r.history.Commit(prior.commit)
+		e, kept, err := sv.History.Commit(prior.commit)
 		if err != nil {
 			return prior, err
 		}
-		prior.same, prior.differs = r.matches(sub.Body, kept)
+		prior.same, prior.differs = sv.matches(sub.Body, kept)
 		prior.differs = prior.differs || !prior.same && booking.Contradicts(sub.Body, e.Result)
 		return prior, nil
 	}
-	if w := r.log.FindTentative(sub.ID); w != nil {
-		_, prior.differs = r.matches(sub.Body, bayou.Request{Body: w.Body})
+	if w := sv.db.log.FindTentative(sub.ID); w != nil {
+		_, prior.differs = sv.matches(sub.Body, bayou.Request{Body: w.Body})
 		// Another replica's copy is not enough to acknowledge: a thief can take his back, by
 		// having another write committed under its name.
 		if !prior.differs && booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via {
@@ -82,28 +82,28 @@ func (r *Replica) priorCopy(sub Submission) (prior priorCopy, err error) {
 }
 
 // matches compares a body with what is kept of another. With nothing kept, it can't tell.
-func (r *Replica) matches(body string, kept bayou.Request) (same, differs bool) {
+func (sv *Service) matches(body string, kept bayou.Request) (same, differs bool) {
 	if kept == (bayou.Request{}) {
 		return false, false
 	}
 	if kept.Hash == (bayou.BodyHash{}) {
-		kept.Hash = r.rules.Hash(kept.Body)
+		kept.Hash = sv.db.rules.Hash(kept.Body)
 	}
-	same = kept.Hash == r.rules.Hash(body)
+	same = kept.Hash == sv.db.rules.Hash(body)
 	return same, !same
 }
 
 // resultOf returns the result of a receipt's ith write. That is its ID's, unless a different
 // write, which this replica had not seen or couldn't tell from it, has come first under that ID.
-func (r *Replica) resultOf(reader state.Reader, receipt *Receipt, i int) (Result, error) {
+func (sv *Service) resultOf(reader state.Reader, receipt *Receipt, i int) (Result, error) {
 	sub, own := receipt.subs[i], receipt.copies[i]
-	rec, err := r.record(reader, sub.ID)
+	rec, err := sv.record(reader, sub.ID)
 	if err != nil || rec.Name == own {
 		return rec.Result, err
 	}
-	same, differs := r.matches(sub.Body, rec.kept)
+	same, differs := sv.matches(sub.Body, rec.kept)
 	lost := Result{ID: sub.ID, Outcome: state.Conflict, Reason: booking.Explain(reader, sub.ID, nil, &state.Result{Outcome: state.Conflict})}
-	committed := r.view.IsCommitted(own)
+	committed := sv.db.view.IsCommitted(own)
 	if committed {
 		lost.Commit = receipt.conflicts.find(own)
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/commit"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -75,9 +75,9 @@ func TestReplacedVoterThatNeverAnswersIsNotHeardOutForEver(t *testing.T) {
 	g := newLaptop(t)
 	g.adopt(commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: "founder", Key: keyOf("heir")}, {Name: office.Name, Key: keyOf(office.Name)}}})
 	g.inTouch()
-	replaced := g.Open("founder", wire.Voter, keyOf("gone"), &partner.Target{Addr: "old"})
+	replaced := g.Open("founder", wire.Voter, keyOf("gone"), &topology.Target{Addr: "old"})
 	g.must(g.Receive(replaced, wire.Hello{Self: wire.Member{Name: "founder", Site: "afar", Role: wire.Voter, Addr: "old"}}))
-	alive := func() { g.must(g.Receive(replaced, wire.Status{Hops: partner.NoRoute})) }
+	alive := func() { g.must(g.Receive(replaced, wire.Status{Hops: topology.NoRoute})) }
 
 	if g.pass(starveLong-time.Second, alive); replaced.closed {
 		t.Fatal("it hung up on a voter that might yet have told of a newer roster")

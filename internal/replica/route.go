@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -107,7 +107,7 @@ func (r *Replica) routeInGroup(now time.Duration) (primary string) {
 	case t.parent != nil:
 		t.hops = 1
 	case t.primaryChanges == 0 || t.outOfTouch(now) > electionGrace:
-		t.hops = partner.NoRoute
+		t.hops = topology.NoRoute
 	}
 	if t.parent == nil && primary != r.cfg.Self.Name {
 		return ""
@@ -120,7 +120,7 @@ func (r *Replica) routeInGroup(now time.Duration) (primary string) {
 func (l *Link) distance() uint8 {
 	switch {
 	case l.discredited:
-		return min(max(l.status.Hops, 2), partner.NoRoute-discreditHops) + discreditHops
+		return min(max(l.status.Hops, 2), topology.NoRoute-discreditHops) + discreditHops
 	case l.isLaptop():
 		return max(l.status.Hops, 2) // whatever it says, it is no voter
 	}
@@ -153,7 +153,7 @@ func (r *Replica) routeByHops(now time.Duration) (primary string) {
 		}
 	}
 	if !routed(t.parent) {
-		t.parent, t.hops = nil, partner.NoRoute
+		t.parent, t.hops = nil, topology.NoRoute
 		return ""
 	}
 	t.hops = t.parent.distance() + 1 // so that no hub passes for a voter
@@ -182,7 +182,7 @@ func (r *Replica) statusFor(l *Link) wire.Status {
 	t, head := &r.route, r.head()
 	s := wire.Status{Commit: head, Hops: t.hops, Follow: l == t.source, Ready: r.ready, Full: r.space != Plenty}
 	if l == t.parent && !r.seated() {
-		s.Hops = partner.NoRoute // the parent must not think that there is a way through here
+		s.Hops = topology.NoRoute // the parent must not think that there is a way through here
 	} else {
 		s.Primary = t.primary
 	}

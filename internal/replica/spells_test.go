@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -18,7 +18,7 @@ func (g *rig) backlog(writes, size int) {
 }
 
 func (g *rig) dialOffice() *Link {
-	l := g.Open(office.Name, office.Role, keyOf(office.Name), &partner.Target{Addr: "afar:1", Uplink: true})
+	l := g.Open(office.Name, office.Role, keyOf(office.Name), &topology.Target{Addr: "afar:1", Uplink: true})
 	g.Effects()
 	return l
 }

@@ -27,7 +27,8 @@ type Status struct {
 	Ready      bool
 	DiskLow    bool
 	Stalled    string // why nothing commits here, if so
-	Revoked    bool   // that is the reason, by the shell's account
+	Revoked    bool   // that is the reason
+	OldFolder  string // what the data folder lacks, if it is known to be old; no reads are served then
 	Alarm      string
 	OutOfTouch time.Duration // how long the primary has been out of reach
 	Links      []LinkStatus
@@ -49,53 +50,82 @@ type Counters struct {
 	PrimaryChanges uint64
 }
 
+// A Reporter tells people about a replica. It only looks, and so needs no Step.
+type Reporter struct{ *Replica }
+
 // Status returns the replica's status.
-func (r *Replica) Status() Status {
-	self, shown := r.cfg.Self, r.view.Point()
+func (r Reporter) Status() Status {
+	db, shown, now := r.db, r.db.view.Point(), r.Now()
 	s := Status{
-		Replica: self.Name, Site: self.Site, Role: self.Role.String(),
+		Replica: r.Self.Name, Site: r.Self.Site, Role: r.Self.Role.String(),
 		Commit:    shown.Commit,
-		Digest:    bayou.Digest(sha256.Sum256(binary.LittleEndian.AppendUint64(shown.Digest[:], r.view.Committed().Sum()))).String(),
-		Truncated: min(r.truncated(), shown.Commit),
-		Received:  r.head(),
+		Digest:    bayou.Digest(sha256.Sum256(binary.LittleEndian.AppendUint64(shown.Digest[:], db.view.Committed().Sum()))).String(),
+		Truncated: min(db.truncated(), shown.Commit),
+		Received:  db.head(),
 		Horizon:   r.horizon(),
-		Tentative: r.view.Waiting(),
-		Primary:   r.route.primary, Ready: r.ready, DiskLow: r.space != Plenty, Stalled: r.stalled(), Alarm: r.alarm,
-		OutOfTouch: r.age(),
-		Counters:   Counters{Counters: r.view.Counters(), TentativeSeen: r.log.Seen(), PrimaryChanges: r.route.primaryChanges},
+		Tentative: db.view.Waiting(),
+		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(), Alarm: db.alarm,
+		OutOfTouch: r.touch.age(r.Wall(), r.router.OutOfTouch(now)),
+		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}
-	if err := r.log.Stopped(); err != nil {
+	s.Primary, s.PrimaryChanges = r.router.Primary()
+	if err := db.log.Stopped(); err != nil {
 		s.Alarm = explainStop(err)
 	}
-	if stamp, ok := r.log.Oldest(); ok {
-		s.OldestTentative = max(r.cfg.Wall().Sub(stamp.Time()), 0)
+	if why := r.reception.explain(db.revocations.Barred().Revoked(r.members.ownKey()), s.Stalled != "", now); why != "" {
+		s.Revoked, s.Stalled = true, why
 	}
-	for _, l := range r.links {
+	if stamp, ok := db.log.Oldest(); ok {
+		s.OldestTentative = max(r.Wall().Sub(stamp.Time()), 0)
+	}
+	for _, l := range r.links.open {
 		s.Links = append(s.Links, LinkStatus{
-			Peer: l.member.Name, Site: l.member.Site, Commit: l.peer.Commit(),
-			Parent: l == r.route.parent, Source: l == r.route.source,
+			Peer: l.key.Name, Site: l.peer.Site, Commit: l.session.Commit(),
+			Parent: l.peer == r.router.Parent(), Source: l.peer == r.router.Source(),
 			Sent: l.Sent.Load(), Received: l.Received.Load(),
 		})
 	}
 	return s
 }
 
-func (r *Replica) stalled() string {
+func (r Reporter) stalled() string {
 	switch {
-	case !r.loaded:
+	case !r.db.loaded:
 		return "this replica is still reading its disk"
-	case r.log.Stopped() != nil:
-		return explainStop(r.log.Stopped())
-	case r.space != Plenty:
+	case r.db.log.Stopped() != nil:
+		return explainStop(r.db.log.Stopped())
+	case r.db.space != Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
-	case r.seated(), r.group != nil && r.route.lost:
-		return r.group.Explain()
-	case len(r.links) == 0:
+	case r.voter.seated(), r.voter != nil && r.router.Lost():
+		return r.voter.group.Explain()
+	case len(r.links.open) == 0:
 		return "no other replica is in reach"
-	case r.route.lost:
+	case r.router.Lost():
 		return "none of the replicas in reach has a way to the primary"
 	}
 	return ""
+}
+
+// Roster returns the newest that the replica has heard of.
+func (r Reporter) Roster() commit.Roster { return r.members.roster }
+
+// Bogus reports whether the named write is another replica's, and follows nothing that was ever
+// committed. It takes no laptop's word that there are no more commits.
+func (r Reporter) Bogus(n bayou.Name) bool {
+	w, parent := r.db.log.SetAside(n), r.router.Parent()
+	sure := !r.router.Lost() && r.db.head() >= r.horizon() && (r.voter.seated() || !parent.IsLaptop())
+	return w != nil && booking.AuthorOf(w.Body).Via.ID != r.Credential.ID && sure
+}
+
+// Group returns the commit group, for a Call to begin an errand with.
+func (r Reporter) Group() (*commit.Group, error) {
+	switch {
+	case !r.isVoter():
+		return nil, commit.Refusal(r.Self.Name + " is no voter; ask at one")
+	case !r.voter.voting():
+		return nil, commit.Refusal(r.stalled() + "; ask at another voter")
+	}
+	return r.voter.group, nil
 }
 
 func explainStop(err error) string {

@@ -40,20 +40,20 @@ func (r *Receipt) Pending() []Result {
 // Submit accepts writes in order, all or none, and adds them to the session. A retry of a write
 // that is committed, or was accepted here, adds nothing to the log. The shell waits until
 // the receipt is Durable, and then answers with its Results.
-func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
-	if r.space == Full {
+func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
+	if sv.db.space == Full {
 		return nil, ErrDiskFull
 	}
-	known, err := r.priorCopies(subs)
+	known, err := sv.priorCopies(subs)
 	if err != nil {
 		return nil, err
 	}
-	receipt := &Receipt{subs: subs, blind: !r.holds(s), conflicts: r.conflicts}
+	receipt := &Receipt{subs: subs, blind: !sv.holds(s), conflicts: sv.db.conflicts}
 	fresh := make([]Submission, 0, len(subs))
 	for i, sub := range subs {
 		if c := known[i].commit; c != 0 {
 			s.saw(c)
-			receipt.history = r.history.Mark()
+			receipt.history = sv.History.Mark()
 		}
 		if w := known[i].tentative; w != nil {
 			s.wrote(w.Name)
@@ -64,46 +64,71 @@ func (r *Replica) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	}
 	var last bayou.Name
 	if len(fresh) > 0 {
-		if last, err = r.accept(fresh, s); err != nil {
+		if last, err = sv.accept(fresh, s); err != nil {
 			return nil, err
 		}
 		s.wrote(last)
 	}
 	receipt.copies = copiesOf(known, bayou.Name{Stream: last.Stream, Seq: last.Seq - uint64(len(fresh))})
 	receipt.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
-	r.flushFor(receipt)
+	sv.flushFor(receipt)
 	return receipt, nil
 }
 
-// flushFor says what must be on disk before the receipt is answered, and asks for that.
-func (r *Replica) flushFor(receipt *Receipt) {
-	// Even a retry waits for the disk: the copy that it found may not be there yet.
-	receipt.tail = r.tail.Mark()
-	if !r.isVoter() && !r.flush.flowing(r.cfg.Now(), flushLullWriting) && r.showsUnsaved() {
-		receipt.history = r.history.Mark() // so that a restart with no link gives the same results
+// accept adds new writes to the log, all or none, in signed runs. It returns the name of the last.
+// Each carries the session's writes elsewhere that have yet to commit, so that those can't undo it.
+func (sv *Service) accept(subs []Submission, s *Session) (last bayou.Name, err error) {
+	log := sv.db.log
+	after := slices.DeleteFunc(slices.Clone(s.Writes), func(n bayou.Name) bool { return n.Stream == log.Own().Stream || log.IsCommitted(n) })
+	papers := make([]*bayou.Papers, len(subs))
+	for i, sub := range subs {
+		if papers[i], err = sv.signer.Papers(sub.Body, sub.Token); err != nil {
+			return last, err
+		}
 	}
-	r.effects.FlushTail = r.effects.FlushTail || receipt.tail > r.flush.tailSaved
-	r.effects.FlushHistory = r.effects.FlushHistory || receipt.history > r.flush.historySaved
+	writes := make([]*bayou.Write, len(subs))
+	for i, sub := range subs {
+		if body := booking.Accepted(sub.Body, sv.Self.Site, after); sv.signer.InRun() {
+			writes[i] = log.AcceptAlong(sub.ID, body)
+		} else {
+			writes[i] = log.Accept(sub.ID, body, sv.Wall())
+		}
+		sv.signer.Add(writes[i], papers[i])
+	}
+	sv.signer.EndRun()
+	sv.db.keepAccepted(writes)
+	return log.Own(), nil
+}
+
+// flushFor says what must be on disk before the receipt is answered, and asks for that.
+func (sv *Service) flushFor(receipt *Receipt) {
+	// Even a retry waits for the disk: the copy that it found may not be there yet.
+	receipt.tail = sv.Tail.Mark()
+	if !sv.isVoter() && !sv.db.flush.flowing(sv.Now(), sv.db.committedAt, flushLullWriting) && sv.showsUnsaved() {
+		receipt.history = sv.History.Mark() // so that a restart with no link gives the same results
+	}
+	sv.db.flush.tail.want(receipt.tail)
+	sv.db.flush.history.want(receipt.history)
 }
 
 // showsUnsaved reports whether results depend on commits that a crash would lose.
-func (r *Replica) showsUnsaved() bool {
-	return r.view.Point().Commit > r.head()-bayou.CSN(r.history.Backlog())
+func (sv *Service) showsUnsaved() bool {
+	return sv.db.view.Point().Commit > sv.db.head()-bayou.CSN(sv.History.Backlog())
 }
 
 // holds reports whether the log has a state, and all that the session names.
-func (r *Replica) holds(s *Session) bool {
-	return r.hasState() && r.head() >= s.Commit && !slices.ContainsFunc(s.Writes, r.lacks)
+func (sv *Service) holds(s *Session) bool {
+	return sv.start.hasState() && sv.db.head() >= s.Commit && !slices.ContainsFunc(s.Writes, sv.lacks)
 }
 
 // Durable reports whether the receipt's writes would survive a crash.
-func (r *Replica) Durable(receipt *Receipt) bool {
-	return r.flush.tailSaved >= receipt.tail && r.flush.historySaved >= receipt.history
+func (sv *Service) Durable(receipt *Receipt) bool {
+	return sv.db.flush.tail.saved >= receipt.tail && sv.db.flush.history.saved >= receipt.history
 }
 
 // LookAgain lets Results give outcomes if the replica has caught up with the client since.
-func (r *Replica) LookAgain(receipt *Receipt) {
-	receipt.blind = receipt.blind && !r.holds(&receipt.needs)
+func (sv *Service) LookAgain(receipt *Receipt) {
+	receipt.blind = receipt.blind && !sv.holds(&receipt.needs)
 }
 
 // firstReplayAwaitedMax is the longest tail whose replay after a start an acknowledgement
@@ -112,35 +137,35 @@ const firstReplayAwaitedMax = 32_768
 
 // Results returns the results of a receipt's writes. They are all pending if the replica
 // is behind the client; then soon is set if a replay in progress will mend that.
-func (r *Replica) Results(s *Session, receipt *Receipt) (results []Result, soon bool, err error) {
+func (sv *Service) Results(s *Session, receipt *Receipt) (results []Result, soon bool, err error) {
 	results = receipt.Pending()
 	if receipt.blind {
 		return results, false, nil
 	}
-	v, err := r.honour(&receipt.needs, Tentative)
+	v, err := sv.honour(&receipt.needs, Tentative)
 	if err != nil {
 		// A whole rebase is too long for an acknowledgement to wait.
-		r.rebase.wanted = true
-		starting := !r.ready && r.log.Uncommitted() > firstReplayAwaitedMax
-		reachable := r.view.Point().Commit >= receipt.needs.Commit && !slices.ContainsFunc(receipt.needs.Writes, r.view.Excludes)
+		sv.rebaser.want()
+		starting := !sv.start.ready && sv.db.log.Uncommitted() > firstReplayAwaitedMax
+		reachable := sv.db.view.Point().Commit >= receipt.needs.Commit && !slices.ContainsFunc(receipt.needs.Writes, sv.db.view.Excludes)
 		return results, reachable && !starting, nil
 	}
 	for i := range results {
-		if results[i], err = r.resultOf(v, receipt, i); err != nil {
+		if results[i], err = sv.resultOf(v, receipt, i); err != nil {
 			return nil, false, err
 		}
 	}
-	s.saw(r.view.Point().Commit)
-	r.shorten(s)
+	s.saw(sv.db.view.Point().Commit)
+	sv.shorten(s)
 	return results, false, nil
 }
 
 // FinalResult returns what the committed view holds of a receipt's ith write. That is ErrUnknown,
 // or a result with no Commit, until the write itself has committed.
-func (r *Replica) FinalResult(s *Session, receipt *Receipt, i int) (Result, error) {
-	v, err := r.open(s, Committed)
+func (sv *Service) FinalResult(s *Session, receipt *Receipt, i int) (Result, error) {
+	v, err := sv.open(s, Committed)
 	if err != nil {
 		return Result{}, err
 	}
-	return r.resultOf(v, receipt, i)
+	return sv.resultOf(v, receipt, i)
 }

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 )
 
 const (
@@ -45,13 +45,13 @@ func (r *Replica) Tick() {
 	}
 }
 
-func (r *Replica) linksForPolicy() []partner.Link {
-	links := make([]partner.Link, 0, len(r.links))
+func (r *Replica) linksForPolicy() []topology.Link {
+	links := make([]topology.Link, 0, len(r.links))
 	for _, l := range r.links {
 		if r.superseded(l) {
 			continue // its successor is still to be dialed
 		}
-		links = append(links, partner.Link{
+		links = append(links, topology.Link{
 			Peer: l.member, Dialed: l.dialed != nil, Opened: l.opened, Known: l.answered, Quiet: r.cfg.Now() - max(l.heardAt, l.opened),
 			Hops: l.status.Hops, Full: l.status.Full || l.discredited, InUse: l == r.route.parent || l == r.route.source,
 			Fed: l.status.HaulNearby && l.status.Hops < hopsMax,
@@ -60,7 +60,7 @@ func (r *Replica) linksForPolicy() []partner.Link {
 	return links
 }
 
-func (r *Replica) followPlan(plan partner.Plan) {
+func (r *Replica) followPlan(plan topology.Plan) {
 	r.effects.Dial = append(r.effects.Dial, plan.Dial...)
 	for _, target := range plan.Dial {
 		if r.preludeDue(target) {

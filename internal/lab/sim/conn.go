@@ -6,7 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/replica"
 	"emberline/internal/wire"
 )
@@ -61,7 +61,7 @@ func newEnd(p *process) *end {
 	return e
 }
 
-func (e *end) open(dialed *partner.Target) {
+func (e *end) open(dialed *topology.Target) {
 	p := e.process
 	p.do(func() {
 		if peer := e.peer.process.machine; !p.bars(peer) {

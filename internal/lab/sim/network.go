@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/lab/link"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 )
 
 // A site is a LAN with one link to the rest of the world, which its machines share.
@@ -60,7 +60,7 @@ const (
 	handshakeHeadStart = 2 * time.Second
 )
 
-func (p *process) dial(target partner.Target, prelude bool) {
+func (p *process) dial(target topology.Target, prelude bool) {
 	w := p.world
 	if i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.addr == target.Addr }); i >= 0 {
 		p.connect(w.machines[i], target, prelude, 0)
@@ -68,7 +68,7 @@ func (p *process) dial(target partner.Target, prelude bool) {
 }
 
 // connect is TCP's handshake, of which waited has gone by.
-func (p *process) connect(to *machine, target partner.Target, prelude bool, waited time.Duration) {
+func (p *process) connect(to *machine, target topology.Target, prelude bool, waited time.Duration) {
 	w, from := p.world, p.machine
 	if !w.reaches(from, to) || !w.reaches(to, from) {
 		if retry := waited + firstSynRetry; waited+retry < connectMax {
@@ -87,7 +87,7 @@ func (p *process) connect(to *machine, target partner.Target, prelude bool, wait
 }
 
 // composePrelude leaves the messages for the link to send at its cue, so here they save no time.
-func (p *process) composePrelude(target partner.Target) {
+func (p *process) composePrelude(target topology.Target) {
 	p.do(func() {
 		if messages := p.replica.Prelude(target); messages != nil {
 			p.prelude = messages
@@ -97,7 +97,7 @@ func (p *process) composePrelude(target partner.Target) {
 
 // shakeHands is TLS's handshake, which the dialer finishes half a round trip before the
 // answerer does.
-func (p *process) shakeHands(answerer *process, target partner.Target) {
+func (p *process) shakeHands(answerer *process, target topology.Target) {
 	w, from, to := p.world, p.machine, answerer.machine
 	if w.now < p.shaking[target.Addr] || answerer.dead {
 		return

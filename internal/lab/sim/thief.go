@@ -7,7 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/replica"
 	"emberline/internal/wire"
 )
@@ -76,7 +76,7 @@ func (t *thief) act() {
 		return
 	}
 	if to := pick(w.chance, w.machines...); w.oneIn(8) || to.site == t.site && w.oneIn(2) {
-		p.dial(partner.Target{Addr: to.addr, Local: to.site == t.site}, false)
+		p.dial(topology.Target{Addr: to.addr, Local: to.site == t.site}, false)
 	}
 	for _, e := range slices.Clone(p.ends) {
 		if e.said != nil && !e.blocked {

@@ -9,7 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/origin"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/replica"
 	"emberline/internal/wire"
 )
@@ -73,7 +73,7 @@ func (t *thief) changeStory() {
 	w, head := t.world, uint64(t.world.ledger.head())
 	t.story = wire.Status{
 		Commit: bayou.CSN(t.about(head)), Horizon: bayou.CSN(t.about(head)), RebasedAt: bayou.CSN(t.about(head)),
-		Hops: pick[uint8](w.chance, 0, 1, 2, 3, 11, partner.NoRoute, partner.NoRoute), Primary: pick(w.chance, "", "voter-1", t.name),
+		Hops: pick[uint8](w.chance, 0, 1, 2, 3, 11, topology.NoRoute, topology.NoRoute), Primary: pick(w.chance, "", "voter-1", t.name),
 		Follow: w.oneIn(2), Ready: w.oneIn(2), Full: w.oneIn(8),
 		Hauling: w.oneIn(4), HaulNearby: w.oneIn(4),
 	}

@@ -1,4 +1,4 @@
-package replica
+package auth
 
 import (
 	"slices"
@@ -59,8 +59,8 @@ func (b *Barred) Revoked(k Key) bool {
 	return b.all.Bars(&state.Author{Via: k.Credential}) != state.CauseNone
 }
 
-// A revocationWatch keeps Barred up to date.
-type revocationWatch struct {
+// A Watch keeps Barred up to date.
+type Watch struct {
 	barred  *Barred
 	final   state.Revocations
 	finalID map[string]bool
@@ -74,17 +74,16 @@ type pendingRevocation struct {
 	by state.Author
 }
 
-func (w *revocationWatch) load(tail *store.Tail, saved []*bayou.Write) error {
-	var final []state.Revoked
-	err := loadNote(tail, noteRevoked, &final)
-	w.finalID = map[string]bool{}
+// NewWatch starts from the final revocations and the tentative writes that a replica has saved.
+func NewWatch(final []state.Revoked, saved []*bayou.Write) *Watch {
+	w := &Watch{finalID: map[string]bool{}}
 	w.addFinal(final)
-	w.notice(saved)
+	w.Notice(saved)
 	w.publish(commit.Roster{})
-	return err
+	return w
 }
 
-func (w *revocationWatch) addFinal(list []state.Revoked) (news []state.Revoked) {
+func (w *Watch) addFinal(list []state.Revoked) (news []state.Revoked) {
 	for _, revoked := range list {
 		if !w.finalID[revoked.ID] {
 			w.finalID[revoked.ID] = true
@@ -95,8 +94,8 @@ func (w *revocationWatch) addFinal(list []state.Revoked) (news []state.Revoked) 
 	return news
 }
 
-// notice must be shown every tentative write that the replica takes.
-func (w *revocationWatch) notice(writes []*bayou.Write) {
+// Notice must be shown every tentative write that the replica takes.
+func (w *Watch) Notice(writes []*bayou.Write) {
 	for _, write := range writes {
 		if booking.OpOf(write.Body) != booking.Revoke {
 			continue
@@ -107,7 +106,7 @@ func (w *revocationWatch) notice(writes []*bayou.Write) {
 	}
 }
 
-func (w *revocationWatch) publish(roster commit.Roster) {
+func (w *Watch) publish(roster commit.Roster) {
 	// What a token or replica does after its revocation is final can only be rejected.
 	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
 		return w.finalID[p.ID] || w.final.Bars(&p.by) != state.CauseNone
@@ -118,26 +117,31 @@ func (w *revocationWatch) publish(roster commit.Roster) {
 	}
 }
 
-// Barred returns whom the replica shuts out now. Effects tells of changes.
-func (r *Replica) Barred() *Barred { return r.revocations.barred }
+// Barred returns whom the replica shuts out, as of the last Update.
+func (w *Watch) Barred() *Barred { return w.barred }
 
-func (r *Replica) watchRevocations() {
-	w, head := &r.revocations, r.log.Tables()
+// Update takes the committed state and the roster. It returns the revocations that have become
+// final, and reports whether Barred has changed.
+func (w *Watch) Update(head *state.Tables, roster commit.Roster) (final []state.Revoked, changed bool) {
 	committed, pending := head.Revocations(), len(w.pending)
-	news := w.addFinal(committed.All()[w.inHead:])
+	final = w.addFinal(committed.All()[w.inHead:])
 	w.inHead = len(committed.All())
 	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
 		_, decided := head.Lookup(p.ID)
 		return decided
 	})
-	if len(news) > 0 {
-		r.saveNote(noteRevoked, w.final.All())
-	}
-	for _, n := range news {
-		r.cfg.Log.Info("a revocation is final", "id", n.ID, "by", n.By, "key", n.Replica, "token", n.Token, "name", n.Name)
-	}
-	if roster := r.Roster(); len(news) > 0 || w.fresh || len(w.pending) < pending || roster.Epoch != w.barred.roster.Epoch {
+	if changed = len(final) > 0 || w.fresh || len(w.pending) < pending || roster.Epoch != w.barred.roster.Epoch; changed {
 		w.publish(roster)
-		r.effects.Barred, r.effects.Moved = w.barred, true
 	}
+	return final, changed
+}
+
+// Disowned reports whether a voter's key has been removed, and revoked at or before the head.
+// It has then sealed no later commit, unless it was revoked first and was still the primary.
+func Disowned(key trust.KeyID, head *state.Tables, roster commit.Roster) bool {
+	if !roster.HasRemoved(key) {
+		return false
+	}
+	revoked := head.Revocations()
+	return revoked.Bars(&state.Author{Via: state.Credential{ID: key}}) != state.CauseNone
 }

@@ -1,4 +1,4 @@
-package partner
+package topology
 
 import (
 	"cmp"
@@ -123,6 +123,11 @@ func (d *Directory) isSeated(m wire.Member) bool {
 }
 
 func (d *Directory) isUnseated(m wire.Member) bool { return isVoter(m) && !d.isSeated(m) }
+
+// outranks reports whether m is in this site, and one that this replica should link to.
+func (d *Directory) outranks(m wire.Member) bool {
+	return m.Site == d.self.Site && byRank(m, d.self) < 0 && !d.isUnseated(m)
+}
 
 // Concerns reports whether the replica to would ever dial m.
 func Concerns(m, to wire.Member) bool { return m.Role != wire.Laptop || m.Site == to.Site }

@@ -1,4 +1,4 @@
-package partner
+package topology
 
 import (
 	"math/rand/v2"

@@ -1,5 +1,7 @@
-// Package partner decides whom a replica dials. Any two replicas can sync; the policy
-// picks pairs that form a tree, so that each byte crosses a satellite link once:
+// Package topology decides whom a replica dials, and which of its peers is upstream.
+//
+// Any two replicas can sync. The Policy picks pairs that form a tree, so that each byte
+// crosses a satellite link once:
 //
 //   - Voters link to all members of the commit group. Nobody relies on a voter that is none.
 //   - Everybody else links to the best-ranked replica of its own site that answers.
@@ -8,8 +10,8 @@
 //   - A replica that has lost its way to the primary also visits others at random, which
 //     repairs whatever the tree misses and lets cut-off camps trade.
 //
-// The package does no I/O, and is given its time and its randomness.
-package partner
+// Over those links the Router chooses the way to the primary. The package does no I/O, and is given its time and its randomness.
+package topology
 
 import (
 	"cmp"
@@ -39,8 +41,12 @@ const (
 	// begin before the link upward is given up.
 	doubtAfter = 1500 * time.Millisecond
 
-	// doubtHubEvery is long, because each such dial may race the hub's when the link returns.
-	doubtHubEvery = 20 * time.Second
+	// A laptop that is out of touch tries a voter itself after checkAfter. It waits longer as the
+	// outage goes on, up to checkEveryMax, since each such dial costs bytes when the link returns.
+	checkAfter    = 6 * time.Second
+	checkEveryMax = 20 * time.Second
+	// checkAnyway bounds how long a thief can feed a laptop old beacons.
+	checkAnyway = 3 * time.Hour
 
 	uplinksWanted = 2
 
@@ -58,9 +64,8 @@ type Link struct {
 	Quiet  time.Duration // since its last message
 	Known  bool          // the peer has answered; until then only its name and role are
 	Hops   uint8         // the peer's distance from the primary
-	Full   bool          // nothing gets through the peer: its disk is full, or it is discredited
+	Full   bool          // nothing gets through the peer: its disk is full, or it is backed off
 	InUse  bool          // commits come by it, or it is the way to the primary
-	Fed    bool          // the peer has a way through a neighbour, and waits for that one to finish a backlog
 }
 
 // A Target is an address to dial.
@@ -68,8 +73,6 @@ type Target struct {
 	Addr string
 	// Local means that the peer is expected in this site, so no proxy is needed.
 	Local bool
-	// Uplink means that this is the site's hub, trying for a voter elsewhere.
-	Uplink bool
 }
 
 // A Policy is one replica's choice of partners.
@@ -83,7 +86,8 @@ type Policy struct {
 	lastUpper  time.Duration            // when there last was a link to a better rank in this site
 	nextUplink time.Duration
 	nextVisit  time.Duration
-	nextDoubt  time.Duration
+	nextCheck time.Duration
+	checkedAt time.Duration
 	voterTurn  int
 }
 
@@ -91,7 +95,7 @@ type Policy struct {
 // doesn't know yet, from seed addresses, the nearest first.
 func NewPolicy(dir *Directory, seeds []string, rand *rand.Rand, now time.Duration) *Policy {
 	return &Policy{
-		dir: dir, seeds: seeds, rand: rand, started: now, lastUpper: now,
+		dir: dir, seeds: seeds, rand: rand, started: now, lastUpper: now, checkedAt: now,
 		dialed: map[string]time.Duration{}, voterTurn: rand.IntN(1 << 16),
 	}
 }
@@ -116,6 +120,9 @@ type planning struct {
 func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	s := &planning{Policy: p, now: now, links: links}
 	maps.DeleteFunc(p.dialed, func(_ string, at time.Duration) bool { return now-at >= redialSeed }) // the longest wait
+	if slices.ContainsFunc(links, func(l Link) bool { return isVoter(l.Peer) && l.Known }) {
+		p.checkedAt = now
+	}
 	s.trySeeds(outOfTouch)
 	if p.dir.self.Role == wire.Voter {
 		for _, m := range p.dir.where(isVoter) {
@@ -133,8 +140,8 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	hub := !found && (now-p.lastUpper >= patience || len(p.dir.where(p.isUpper)) == 0)
 	if hub {
 		s.dialVoters(outOfTouch)
-	} else if upper.Peer.Role == wire.Laptop {
-		s.doubtHub(outOfTouch)
+	} else if found && p.dir.self.Role == wire.Laptop && !isVoter(upper.Peer) {
+		s.checkWithVoter(outOfTouch)
 	}
 	s.keepUplinks(upper, found, outOfTouch)
 	if outOfTouch >= visitAfter {
@@ -149,16 +156,6 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 		}
 	}
 	return s.Plan
-}
-
-// NextVoter returns each of the commit group's members in turn, and how many are known.
-func (p *Policy) NextVoter() (t Target, known int) {
-	voters := p.dir.where(p.dir.isSeated)
-	if len(voters) == 0 {
-		return Target{}, 0
-	}
-	p.voterTurn++
-	return p.targetOf(voters[p.voterTurn%len(voters)]), len(voters)
 }
 
 func (p *Policy) targetOf(m wire.Member) Target {
@@ -234,24 +231,27 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 	if s.now >= s.nextUplink || s.nextUplink-s.now > every { // or a spare's wait is now too long
 		s.voterTurn++
 		s.nextUplink = s.now + every
-		voter := s.targetOf(voters[s.voterTurn%len(voters)])
-		voter.Uplink = !voter.Local
-		s.dialAddr(voter, 0)
+		s.dialAddr(s.targetOf(voters[s.voterTurn%len(voters)]), 0)
 	}
 }
 
-// doubtHub tries a voter now and then, since a laptop that reports no way out may be lying.
-func (s *planning) doubtHub(outOfTouch time.Duration) {
-	if outOfTouch < doubtHubEvery || s.now < s.nextDoubt {
+// checkWithVoter dials the voters in turn, since a hub that reports no way out may be stolen, or
+// revoked and not know it. If the hub is honest, the new link is soon dropped unused.
+func (s *planning) checkWithVoter(outOfTouch time.Duration) {
+	voters := s.dir.where(s.dir.isSeated)
+	if due := outOfTouch >= checkAfter || s.now-s.checkedAt >= checkAnyway; !due || s.now < s.nextCheck || len(voters) == 0 {
 		return
 	}
-	s.nextDoubt = s.now + doubtHubEvery/2 + time.Duration(s.rand.Int64N(int64(doubtHubEvery)))
-	if voter, known := s.NextVoter(); known > 0 {
-		s.dialAddr(voter, 0)
+	if slices.ContainsFunc(s.links, func(l Link) bool { return s.dir.isSeated(l.Peer) && l.Hops != NoRoute }) {
+		return
 	}
+	every := min(max(outOfTouch, checkAfter)/2, checkEveryMax)
+	s.nextCheck = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every)))
+	s.voterTurn++
+	s.dial(voters[s.voterTurn%len(voters)], 0)
 }
 
-// doubtRoster tries a voter that may be new. A replica whose only way is a discredited laptop
+// doubtRoster tries a voter that may be new. A replica whose only way is a laptop that it has backed off
 // seems to be in touch, but all the voters in its roster may have been replaced.
 func (s *planning) doubtRoster() {
 	if unseated := s.dir.where(s.dir.isUnseated); len(unseated) > 0 && s.now >= s.nextVisit {
@@ -266,7 +266,7 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 	var uplinks []Link
 	for _, l := range s.links {
 		// Any voter counts as the primary, or a laptop that chanced on it would keep its own uplink.
-		needed := !found || !upper.Fed && int(upper.Hops) > int(max(l.Hops, 1))+1
+		needed := !found || int(upper.Hops) > int(max(l.Hops, 1))+1
 		if l.Dialed && l.Known && needed && (s.dir.isSeated(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
 			uplinks = append(uplinks, l)
 		}
@@ -331,8 +331,6 @@ func (s *planning) dialAddr(t Target, every time.Duration) {
 	}
 }
 
-func (p *Policy) isUpper(m wire.Member) bool {
-	return m.Site == p.dir.self.Site && byRank(m, p.dir.self) < 0 && !p.dir.isUnseated(m)
-}
+func (p *Policy) isUpper(m wire.Member) bool { return p.dir.outranks(m) }
 
 func isVoter(m wire.Member) bool { return m.Role == wire.Voter }

@@ -8,6 +8,16 @@ import (
 	"emberline/internal/state"
 )
 
+// A Service answers clients. It accepts writes (submit.go), tells retries from new ones (retry.go),
+// and reads (query.go), all within what each client's Session allows.
+type Service struct {
+	*env
+	db *database
+	start *startup
+	rebaser *rebaser
+	signer *origin.Signer
+}
+
 // A Session is what a client has seen and done, which any replica must honour.
 type Session struct {
 	Commit bayou.CSN
@@ -38,19 +48,18 @@ type BehindError struct{ Missing string }
 
 func (e *BehindError) Error() string { return "this replica lacks " + e.Missing }
 
-var errNotReady = &BehindError{"a current state: it has just started, and is catching up"}
 
 // Reset gives up on those of the session's writes that this replica lacks, and returns the
 // number of their streams. The commit number stays, since commits can't be lost.
-func (r *Replica) Reset(s *Session) (dropped int, err error) {
-	if !r.ready {
-		return 0, errNotReady // it would seem to lack every write
+func (sv *Service) Reset(s *Session) (dropped int, err error) {
+	if err := sv.start.check(); err != nil {
+		return 0, err // it would seem to lack every write
 	}
 	var kept []bayou.Name
 	for _, w := range s.Writes {
-		if r.lacks(w) {
+		if sv.lacks(w) {
 			dropped++
-			w.Seq = r.log.Held(w.Stream)
+			w.Seq = sv.db.log.Held(w.Stream)
 		}
 		if w.Seq > 0 {
 			kept = append(kept, w)
@@ -60,47 +69,48 @@ func (r *Replica) Reset(s *Session) (dropped int, err error) {
 	return dropped, nil
 }
 
-func (r *Replica) lacks(w bayou.Name) bool { return r.log.Held(w.Stream) < w.Seq }
+func (sv *Service) lacks(w bayou.Name) bool { return sv.db.log.Held(w.Stream) < w.Seq }
 
 // open checks the session against a view, and records that the client has seen it.
-func (r *Replica) open(s *Session, view View) (state.Reader, error) {
-	if !r.ready {
-		return nil, errNotReady
-	}
-	reader, err := r.honour(s, view)
-	if err != nil {
-		here := r.holds(s) || view == Committed && r.head() >= s.Commit
-		r.rebase.wanted = r.rebase.wanted || here
+func (sv *Service) open(s *Session, view View) (state.Reader, error) {
+	if err := sv.start.check(); err != nil {
 		return nil, err
 	}
-	s.saw(r.view.Point().Commit)
-	r.shorten(s)
+	reader, err := sv.honour(s, view)
+	if err != nil {
+		if sv.holds(s) || view == Committed && sv.db.head() >= s.Commit {
+			sv.rebaser.want()
+		}
+		return nil, err
+	}
+	s.saw(sv.db.view.Point().Commit)
+	sv.shorten(s)
 	return reader, nil
 }
 
 // honour returns a view if it holds all that the session needs.
-func (r *Replica) honour(s *Session, view View) (state.Reader, error) {
-	if at := r.view.Point().Commit; at < s.Commit {
+func (sv *Service) honour(s *Session, view View) (state.Reader, error) {
+	if at := sv.db.view.Point().Commit; at < s.Commit {
 		return nil, &BehindError{fmt.Sprintf("commits %d to %d, which this client has seen", at+1, s.Commit)}
 	}
 	if view == Committed {
-		return r.view.Committed(), nil
+		return sv.db.view.Committed(), nil
 	}
-	if !r.view.Look() {
+	if !sv.db.view.Look() {
 		return nil, &BehindError{"a tentative view: it is replaying a long backlog"}
 	}
 	for _, w := range s.Writes {
-		if !r.view.Has(w) {
+		if !sv.db.view.Has(w) {
 			return nil, &BehindError{fmt.Sprintf("this client's write %d of stream %016x", w.Seq, w.Stream)}
 		}
 	}
-	return r.view.Tentative(), nil
+	return sv.db.view.Tentative(), nil
 }
 
 // shorten keeps a session small: a commit number stands for all its committed writes.
-func (r *Replica) shorten(s *Session) {
-	if slices.ContainsFunc(s.Writes, r.view.IsCommitted) {
-		s.Writes = slices.DeleteFunc(s.Writes, r.view.IsCommitted)
-		s.saw(r.view.Point().Commit)
+func (sv *Service) shorten(s *Session) {
+	if slices.ContainsFunc(s.Writes, sv.db.view.IsCommitted) {
+		s.Writes = slices.DeleteFunc(s.Writes, sv.db.view.IsCommitted)
+		s.saw(sv.db.view.Point().Commit)
 	}
 }

@@ -1,0 +1,134 @@
+// Package auth answers two questions for a replica: whether a voter has signed a block or a
+// beacon, and who has been revoked. Package origin answers who has signed a tentative write.
+//
+// It does no I/O, and is handed its cryptography.
+package auth
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// ErrForged marks what no voter is known to stand behind. It ends a link, but is no cause for
+// alarm: any thief can bring it about.
+var ErrForged = errors.New("unproven commits")
+
+// A Notary makes and checks voters' signatures. It must be safe for concurrent use.
+type Notary interface {
+	// Certificates returns this replica's own, for others to pass to Voter.
+	Certificates() []byte
+	Sign(statement []byte) [trust.SignatureSize]byte
+	// Voter returns the key in a certificate, if that is of a voter of this cluster.
+	Voter(certificates []byte) (trust.VoterKey, error)
+}
+
+// Sealers are the voters whose signatures a replica can check.
+//
+// The primary seals each block before it proposes it. Only voters see a proposal, so a seal that
+// has reached anybody else is that of a commit. Each voter tells its peers of its own certificate,
+// and they tell theirs, ahead of any block. None is ever dropped: segments outlive their sealers.
+type Sealers struct {
+	notary Notary
+	list   []sealer
+	sum    uint64
+}
+
+type sealer struct {
+	trust.VoterKey
+	certificate []byte
+}
+
+// NewSealers returns an empty list.
+func NewSealers(notary Notary) *Sealers { return &Sealers{notary: notary} }
+
+// Learn returns the certificates that were news, also when a later one is in error.
+func (s *Sealers) Learn(certificates [][]byte) (news [][]byte, err error) {
+	for _, certificate := range certificates {
+		if slices.ContainsFunc(s.list, func(known sealer) bool { return bytes.Equal(known.certificate, certificate) }) {
+			continue
+		}
+		key, err := s.notary.Voter(certificate)
+		switch {
+		case err != nil:
+			return news, fmt.Errorf("%w: %w", ErrForged, err)
+		case s.find(key.ID) != nil:
+			continue
+		case len(s.list) == wire.SealersMax:
+			return news, fmt.Errorf("the cluster has had more than %d voters", wire.SealersMax)
+		}
+		s.list, news = append(s.list, sealer{key, certificate}), append(news, certificate)
+		s.sum ^= binary.BigEndian.Uint64(key.ID[:])
+	}
+	return news, nil
+}
+
+// Certificates returns them all.
+func (s *Sealers) Certificates() (all [][]byte) {
+	for _, known := range s.list {
+		all = append(all, known.certificate)
+	}
+	return all
+}
+
+// Sum lets two replicas see at a glance whether they know the same sealers.
+func (s *Sealers) Sum() uint64 { return s.sum }
+
+func (s *Sealers) find(id trust.KeyID) *sealer {
+	if i := slices.IndexFunc(s.list, func(known sealer) bool { return known.ID == id }); i >= 0 {
+		return &s.list[i]
+	}
+	return nil
+}
+
+// CheckBlock verifies a block's seal. Whether the entries lead to its digest is for the log to say.
+func (s *Sealers) CheckBlock(b bayou.Block) error {
+	if err := s.check(b.Seal.Sealer, b.Statement(), b.Seal.Signature); err != nil {
+		return fmt.Errorf("%w: the seal on commit %d %w", ErrForged, b.Last(), err)
+	}
+	return nil
+}
+
+// CheckBeacon verifies a beacon's signature.
+func (s *Sealers) CheckBeacon(b *wire.Beacon) error {
+	if err := s.check(b.Sealer, b.Statement(), b.Signature); err != nil {
+		return fmt.Errorf("%w: the beacon at commit %d %w", ErrForged, b.Commit, err)
+	}
+	return nil
+}
+
+func (s *Sealers) check(key trust.KeyID, statement []byte, signature bayou.Signature) error {
+	switch by := s.find(key); {
+	case by == nil:
+		return fmt.Errorf("is by key %s, which is no known voter's", key)
+	case !by.Signed(statement, signature):
+		return fmt.Errorf("is not %s's", by.Name)
+	}
+	return nil
+}
+
+// Vet returns a check for the blocks of a history that comes from elsewhere, given the
+// certificates that came with it. It must see all blocks, in order.
+func Vet(notary Notary, certificates [][]byte) (func(bayou.Block) error, error) {
+	known := NewSealers(notary)
+	if _, err := known.Learn(certificates); err != nil {
+		return nil, err
+	}
+	var before bayou.Point
+	return func(b bayou.Block) error {
+		if err := known.CheckBlock(b); err != nil {
+			return err
+		}
+		if b.First != before.Commit+1 || !b.Continues(before.Digest) {
+			return fmt.Errorf("%w: %d to %d don't match their seal", ErrForged, b.First, b.Last())
+		}
+		before = bayou.Point{Commit: b.Last(), Digest: b.Digest}
+		return nil
+	}, nil
+}

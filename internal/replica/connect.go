@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/topology"
+	"emberline/internal/wire"
+)
+
+// This file opens and ends links.
+
+func (r *Replica) open(l *Link) error {
+	if r.db.revocations.Barred().Replica(l.key) {
+		return ErrRevoked
+	}
+	r.members.meet(l.key)
+	if !r.db.loaded || r.members.isSelf(l.key) || r.links.refuses(l.key.ID) {
+		return ErrUnwanted
+	}
+	l.peer = topology.NewPeer(wire.Member{Name: l.key.Name, Role: l.key.Role}, l.key.ID, l.dialed, r.Now())
+	l.session, l.kind = antientropy.NewSession(r.db.log, r.History), antientropy.Far
+	// Of overlapping attempts the dialer picks one, and the answerer counts only a
+	// connection that it hears a Hello on. So both ends agree on which is the link.
+	switch {
+	case l.dialed == nil:
+		r.hangUp(r.links.expect(l))
+	case r.links.twinOf(l, r.members.roster) != nil || r.members.misled(l):
+		return ErrUnwanted
+	default:
+		r.sayHello(l)
+	}
+	return nil
+}
+
+// sayHello makes a link of a connection.
+func (r *Replica) sayHello(l *Link) {
+	r.links.add(l)
+	r.router.Add(l.peer, r.Now())
+	head := r.db.log.Head()
+	hello := wire.Hello{
+		Self: r.members.dir.Self(), Commit: head.Commit, Digest: head.Digest,
+		Tips: antientropy.Tips(r.db.log), Sealers: r.members.sealers.Sum(),
+	}
+	if l.dialed != nil && l.peer.Far() {
+		hello.DownlinkKbit = r.DownlinkKbit
+	}
+	l.session.Send(hello)
+}
+
+// greet takes the peer's Hello, and tells it what it needs to know before any write or commit.
+func (r *Replica) greet(l *Link, hello wire.Hello) error {
+	if hello.Self.Name != l.key.Name || hello.Self.Role != l.key.Role {
+		return fmt.Errorf("%s %s calls itself %s %s", l.key.Role, l.key.Name, hello.Self.Role, hello.Self.Name)
+	}
+	// Only a voter's bare word shows a fork. Others will hear this replica's, or show a seal.
+	if err := r.db.compare(hello.Commit, hello.Digest); err != nil && l.toVoter() {
+		return err
+	}
+	r.members.learn(hello.Self)
+	local := hello.Self.Site == r.Self.Site
+	if l.dialed != nil && l.dialed.Local && !local {
+		r.hangUp(l) // it has moved, and must be reached the long way round
+		return nil
+	}
+	if l.dialed == nil {
+		old := r.links.twinOf(l, r.members.roster)
+		// When both dial at once, both keep the connection that the first name dialed.
+		if old != nil && old.dialed != nil && r.Self.Name < l.key.Name {
+			r.hangUp(l)
+			return nil
+		}
+		r.hangUp(old)
+		r.sayHello(l)
+	}
+	switch {
+	case r.voter != nil && l.toVoter():
+		l.kind = antientropy.Group
+	case local:
+		l.kind = antientropy.Near
+	case l.dialed == nil:
+		l.peerKbit = hello.DownlinkKbit
+	}
+	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
+	r.members.welcome(l, hello)
+	l.session.Greet(hello)
+	if l.inGroup() {
+		r.voter.group.LinkUp(l.voter(), r.Now())
+	}
+	return nil
+}
+
+func (r *Replica) close(l *Link) {
+	if l.closed {
+		return
+	}
+	l.closed = true
+	r.links.remove(l)
+	r.router.Remove(l.peer)
+	if l.inGroup() {
+		r.voter.group.LinkDown(l.voter(), r.Now())
+	}
+}
+
+// hangUp ends a link, unless it is nil.
+func (r *Replica) hangUp(l *Link) {
+	if l != nil {
+		r.close(l)
+		r.out.HangUp = append(r.out.HangUp, l)
+	}
+}
+
+// dropBarred ends the links to replicas that have been revoked.
+func (r *Replica) dropBarred() {
+	for _, l := range slices.Concat(r.links.open, r.links.arriving) {
+		if r.db.revocations.Barred().Replica(l.key) {
+			r.Log.Warn("dropping a link to a revoked replica", "peer", l.key.Name, "key", l.key.ID)
+			r.hangUp(l)
+		}
+	}
+}
+
+// hearOutMax is how long a peer may take to say what it holds.
+const hearOutMax = 10 * time.Second
+
+// followPlan dials and drops links. A link to a voter that has been replaced is dropped once there
+// is a better way. Until then it is a way, and a source of addresses. It is heard out first, since
+// it may be the roster here that is old.
+func (r *Replica) followPlan(plan topology.Plan) {
+	r.out.Dial = append(r.out.Dial, plan.Dial...)
+	for _, name := range plan.Drop {
+		r.hangUp(r.links.named(name, r.members.roster))
+	}
+	for _, l := range slices.Clone(r.links.open) {
+		heardOut := l.session.Answered() || r.Now()-l.peer.Opened >= hearOutMax
+		inUse := l.peer == r.router.Parent() || l.peer == r.router.Source()
+		if l.dialed != nil && heardOut && l.supersededIn(r.members.roster) && !r.router.Lost() && !inUse {
+			r.hangUp(l)
+		}
+	}
+}

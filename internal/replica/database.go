@@ -1,0 +1,297 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/internal/auth"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/commit"
+	"emberline/internal/state"
+	"emberline/internal/store"
+)
+
+// A database is the log together with its copy on disk. Every write and every commit that is new
+// to the replica passes through it.
+type database struct {
+	*env
+	log   *bayou.Log
+	view  *bayou.View
+	rules *booking.Rules
+
+	loaded      bool // the saved history has been read
+	space       Space
+	committedAt time.Duration // when the last block came
+	alarm       string        // why an operator is needed, if one is
+
+	flush       flusher
+	batches     []unsavedBatch
+	checkpoints checkpointer
+	mark        markKeeper
+	conflicts   *conflictFeed // the newest, for receipts to follow
+	revocations *auth.Watch
+}
+
+// An unsavedBatch is several writes of one request that are not yet on disk.
+type unsavedBatch struct {
+	first uint64 // Seq
+	saved store.Mark
+}
+
+func openDatabase(e *env, own bayou.Stream) (*database, error) {
+	saved, err := e.Tail.Load()
+	if err != nil {
+		return nil, err
+	}
+	var revoked []state.Revoked
+	if err := loadNote(e.Tail, noteRevoked, &revoked); err != nil {
+		return nil, err
+	}
+	db := &database{
+		env: e, rules: new(booking.Rules), conflicts: new(conflictFeed),
+		mark: newMarkKeeper(e.Mark, e.History.Synced(), saved), revocations: auth.NewWatch(revoked, saved),
+	}
+	db.log = bayou.NewLog(db.rules, own, saved, e.Now)
+	db.view, e.out.Barred = db.log.View(), db.revocations.Barred()
+	return db, nil
+}
+
+// loadJob reads the last checkpoint, and the history after it.
+func (db *database) loadJob() Job {
+	return Job{Lane: Loading, Run: func(emit func(Input) bool) error {
+		var from bayou.Point
+		if c, ok := loadCheckpoint(db.Files, db.History, db.Log); ok {
+			from = c.Point
+			emit(then(func(*Replica) { db.log.ResumeAt(c); db.checkpoints.at = c.Commit }))
+		}
+		for b, err := range db.History.Replay(from.Commit, from.Digest) {
+			if err != nil || !emit(jobResult(func(*Replica) error { return db.restore(b) })) {
+				return err
+			}
+		}
+		emit(loaded{})
+		return nil
+	}}
+}
+
+func (db *database) restore(b bayou.Block) error {
+	_, err := db.commit(b)
+	return asDamage(err)
+}
+
+func asDamage(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
+	}
+	return nil
+}
+
+func (db *database) finishLoading() {
+	db.Tail.Forget(db.log.HeadVector()) // the last run may have ended between its two flushes
+	db.loaded = true
+	db.log.Unpark()
+	if db.isOld() {
+		db.Log.Warn("holding reads back until this replica has caught up", "lacks", db.mark.explain())
+	}
+}
+
+// isOld reports whether the data folder is known to lack what it once had. The history must have been read.
+func (db *database) isOld() bool {
+	db.mark.seekWrite(db.log.Held, false)
+	return db.mark.old()
+}
+
+func (db *database) head() bayou.CSN { return db.log.Head().Commit }
+
+// truncated returns the highest commit whose body is not served. Only a voter serves any, since
+// nobody else has them all, or can be sure of those that it has.
+func (db *database) truncated() bayou.CSN {
+	if db.isVoter() {
+		return db.History.Truncated()
+	}
+	return db.head()
+}
+
+// flowGap is how long after a commit more can still be expected.
+const flowGap = 30 * time.Second
+
+func (db *database) commitsFlow() bool { return db.Now()-db.committedAt < flowGap }
+
+func (db *database) setSpace(s Space) {
+	if s != db.space {
+		db.Log.Warn("free disk space crossed a limit", "storing_for_others", s == Plenty, "accepting_writes", s != Full)
+		db.space = s
+	}
+}
+
+func (db *database) raiseAlarm(peer string, err error) {
+	db.alarm = fmt.Sprintf("stopped following %s: %v", peer, err)
+	db.Log.Error("stopped following", "peer", peer, "err", err)
+}
+
+// keep saves writes that are new to the log, be they a client's or a peer's.
+func (db *database) keep(fresh []*bayou.Write) {
+	if len(fresh) == 0 {
+		return
+	}
+	db.Tail.Add(fresh)
+	db.mark.added(fresh[len(fresh)-1].Name, db.Tail.Mark())
+	db.revocations.Notice(fresh)
+	db.out.Moved = true
+}
+
+// keepAccepted saves the writes of one request.
+//
+// A single write may leave at once, because a crash ends its stream, so that its name is never
+// used again. A batch must be on disk first, or a crash could leave only its start to commit.
+func (db *database) keepAccepted(writes []*bayou.Write) {
+	if db.keep(writes); len(writes) > 1 {
+		db.batches = append(db.batches, unsavedBatch{writes[0].Seq, db.Tail.Mark()})
+		db.withholdUnsaved()
+	}
+}
+
+func (db *database) withholdUnsaved() {
+	db.batches = slices.DeleteFunc(db.batches, func(b unsavedBatch) bool { return b.saved <= db.flush.tail.saved })
+	if len(db.batches) == 0 {
+		db.log.Withhold(0)
+	} else {
+		db.log.Withhold(db.batches[0].first)
+	}
+}
+
+// checkWrites refuses what no honest replica would have accepted.
+func checkWrites(writes []*bayou.Write) error {
+	for _, w := range writes {
+		if err := errors.Join(booking.ValidateID(w.ID), booking.Check(w.Body)); err != nil {
+			return fmt.Errorf("write %q: %w", w.ID, err)
+		}
+	}
+	return nil
+}
+
+// take commits a block whose seal is good. A voter gets each write's body or its hash from the
+// voter that sends the block. Anybody else keeps only the bodies that it already had.
+func (db *database) take(b bayou.Block, fromVoter bool) (fresh bayou.Block, err error) {
+	switch {
+	case !db.isVoter():
+		b.Requests = nil
+	case !fromVoter:
+		b.Requests = slices.Repeat([]bayou.Request{{Hash: lostHash}}, len(b.Entries))
+	case len(b.Requests) != len(b.Entries) || slices.Contains(b.Requests, bayou.Request{}):
+		return fresh, fmt.Errorf("commits %d to %d came without their requests", b.First, b.Last())
+	}
+	for i := range b.Requests {
+		if request := &b.Requests[i]; request.Hash == (bayou.BodyHash{}) {
+			request.Hash = db.rules.Hash(request.Body)
+		}
+	}
+	return db.commit(b)
+}
+
+// commit applies a block and stores it. It returns the part that was new.
+func (db *database) commit(b bayou.Block) (fresh bayou.Block, err error) {
+	stopped := db.log.Stopped()
+	if fresh, err = db.log.Commit(b); err != nil || len(fresh.Entries) == 0 {
+		return fresh, err
+	}
+	if err := db.log.Stopped(); err != stopped {
+		db.Log.Error("no longer applying commits", "err", err)
+	}
+	db.History.Append(fresh)
+	db.conflicts = db.conflicts.extend(fresh)
+	if db.loaded {
+		db.log.Unpark()
+	}
+	db.checkpoints.atSegmentEnd = fresh.Seal.EndsSegment
+	db.committedAt, db.out.Moved = db.Now(), true
+	return fresh, nil
+}
+
+// compare holds a peer's digest at some commit against the head.
+func (db *database) compare(at bayou.CSN, digest bayou.Digest) error {
+	if head := db.log.Head(); at == head.Commit && digest != head.Digest {
+		return fmt.Errorf("%w at or before commit %d", bayou.ErrFork, at)
+	}
+	return nil
+}
+
+// watchRevocations reports whether there is a change in who is shut out.
+func (db *database) watchRevocations(roster commit.Roster) bool {
+	final, changed := db.revocations.Update(db.log.Tables(), roster)
+	if len(final) > 0 {
+		saveNote(db.Tail, noteRevoked, db.revocations.Barred().Final())
+	}
+	for _, n := range final {
+		db.Log.Info("a revocation is final", "id", n.ID, "by", n.By, "key", n.Replica, "token", n.Token, "name", n.Name)
+	}
+	if changed {
+		db.out.Barred, db.out.Moved = db.revocations.Barred(), true
+	}
+	return changed
+}
+
+// conclude starts the flushes that are due, and moves the mark on.
+func (db *database) conclude() {
+	if db.loaded {
+		db.flush.pace(db.Now(), db.committedAt, db.Tail, db.History)
+	}
+	if db.flush.tail.begin() {
+		db.out.start(Job{Lane: SavingTail, Run: db.saveTail})
+	}
+	if db.flush.history.begin() {
+		db.out.start(Job{Lane: SavingHistory, Run: db.saveHistory})
+	}
+	db.out.Mark = db.mark.advance()
+}
+
+// saveTail syncs all the writes that arrived during the last sync, as one group.
+func (db *database) saveTail(emit func(Input) bool) error {
+	mark, err := db.Tail.Flush()
+	if err == nil {
+		emit(then(func(*Replica) {
+			db.flush.tail.end(mark)
+			db.mark.tailSynced(mark)
+			db.withholdUnsaved()
+			db.out.Saved = true
+		}))
+	}
+	return err
+}
+
+func (db *database) saveHistory(emit func(Input) bool) error {
+	mark, committed, err := db.History.Flush()
+	if err == nil {
+		emit(then(func(r *Replica) {
+			// Only now may the writes that these commits cover leave the saved tail.
+			db.Tail.Forget(committed)
+			db.flush.history.end(mark)
+			db.mark.commitsSynced(db.History.Synced())
+			db.out.Saved, db.out.Moved = true, db.out.Moved || db.flush.heldUp
+			db.flush.heldUp = false
+			if len(committed) > 0 {
+				r.start.setInStepAtZero(false)
+			}
+			if r.voter != nil {
+				r.voter.saved(mark)
+			}
+		}))
+	}
+	return err
+}
+
+// unsavedMax bounds the commits that wait in memory for a slow disk.
+const unsavedMax = 128 << 10
+
+// hasRoomForCommits is false while the disk is too far behind.
+func (db *database) hasRoomForCommits() bool {
+	if db.History.Backlog() > unsavedMax {
+		db.flush.heldUp = true
+		db.flush.history.want(db.History.Mark())
+		return false
+	}
+	return true
+}

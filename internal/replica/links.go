@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/auth"
+	"emberline/internal/bayou"
+	"emberline/internal/commit"
+	"emberline/internal/topology"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A Link is one connection to another replica. Messages on it arrive in order or not at
+// all. It opens like this, and then either side sends whatever the other lacks:
+//
+//	dialer:   Hello, Status, and at once any Writes that are to go up
+//	answerer: Hello, Status, Config, Have
+//	dialer:   Config, Have
+type Link struct {
+	// Sent and Received count bytes. The shell keeps them.
+	Sent, Received atomic.Uint64
+
+	key    auth.Key
+	dialed *topology.Target
+
+	peer     *topology.Peer
+	session  *antientropy.Session
+	kind     antientropy.Kind
+	peerKbit uint32 // the most that reaches the peer, if it has said
+	awake    bool   // the shell will step Writable without another Wake
+	closed   bool
+
+	horizon bayou.CSN // the commits that a replica which has just started waits for; see startup
+}
+
+// NewLink returns the link for a connection whose peer has proved its key. The target is the one
+// that led to it, or nil if the peer dialed.
+func NewLink(key auth.Key, dialed *topology.Target) *Link { return &Link{key: key, dialed: dialed} }
+
+func (l *Link) voter() commit.Voter { return commit.Voter{Name: l.key.Name, Key: l.key.ID} }
+
+func (l *Link) toVoter() bool { return l.key.Role == wire.Voter }
+
+// inGroup reports whether the link joins two voters, seated or not.
+func (l *Link) inGroup() bool { return l.kind == antientropy.Group }
+
+// supersededIn reports whether the peer is a voter whose name is another machine's in the roster.
+func (l *Link) supersededIn(roster commit.Roster) bool {
+	holder, named := roster.Named(l.key.Name)
+	return named && l.toVoter() && holder.Key != l.key.ID
+}
+
+// links are a replica's connections.
+type links struct {
+	*env
+	open     []*Link // in the order they opened
+	arriving []*Link // dialed by their peers, which have yet to say Hello
+	refused  map[trust.KeyID]time.Duration
+}
+
+func newLinks(e *env) *links { return &links{env: e, refused: map[trust.KeyID]time.Duration{}} }
+
+// arrivingMax leaves room for one peer's overlapping attempts.
+const arrivingMax = 4
+
+// expect takes a connection that the peer has dialed. It returns an older one to hang up on if
+// that peer holds too many open without a word.
+func (ls *links) expect(l *Link) (surplus *Link) {
+	ls.arriving = append(ls.arriving, l)
+	same := slices.DeleteFunc(slices.Clone(ls.arriving), func(o *Link) bool { return o.key.Name != l.key.Name })
+	if len(same) > arrivingMax {
+		return same[0]
+	}
+	return nil
+}
+
+func (ls *links) add(l *Link) {
+	ls.remove(l)
+	ls.open = append(ls.open, l)
+}
+
+func (ls *links) remove(l *Link) {
+	is := func(o *Link) bool { return o == l }
+	ls.open, ls.arriving = slices.DeleteFunc(ls.open, is), slices.DeleteFunc(ls.arriving, is)
+}
+
+func (ls *links) find(match func(*Link) bool) *Link {
+	if i := slices.IndexFunc(ls.open, match); i >= 0 {
+		return ls.open[i]
+	}
+	return nil
+}
+
+func (ls *links) named(name string, roster commit.Roster) *Link {
+	return ls.find(func(l *Link) bool { return l.key.Name == name && !l.supersededIn(roster) })
+}
+
+func (ls *links) toVoter(v commit.Voter) *Link {
+	return ls.find(func(l *Link) bool { return l.voter() == v })
+}
+
+// twinOf returns the link that l would double. A voter's key counts too: the old
+// machine of a replaced one must be able to hand over its writes without ousting the new.
+func (ls *links) twinOf(l *Link, roster commit.Roster) *Link {
+	if l.toVoter() {
+		return ls.toVoter(l.voter())
+	}
+	return ls.named(l.key.Name, roster)
+}
+
+// greeted returns the links on which more than a Hello may be sent.
+func (ls *links) greeted() []*Link {
+	return slices.DeleteFunc(slices.Clone(ls.open), func(l *Link) bool { return !l.peer.Greeted() })
+}
+
+// refuseFor is how long a peer with another history, real or forged, gets no link.
+const refuseFor = time.Minute
+
+func (ls *links) refuse(key trust.KeyID) {
+	now := ls.Now()
+	maps.DeleteFunc(ls.refused, func(_ trust.KeyID, until time.Duration) bool { return until <= now })
+	ls.refused[key] = now + refuseFor
+}
+
+func (ls *links) refuses(key trust.KeyID) bool { return ls.Now() < ls.refused[key] }
+
+func (ls *links) forPolicy(router *topology.Router, roster commit.Roster) []topology.Link {
+	list := make([]topology.Link, 0, len(ls.open))
+	for _, l := range ls.open {
+		if p := l.peer; !l.supersededIn(roster) { // or else its successor is still to be dialed
+			list = append(list, topology.Link{
+				Peer: p.Member, Dialed: l.dialed != nil, Opened: p.Opened, Known: l.session.Answered(), Quiet: ls.Now() - p.HeardAt(),
+				Hops: p.Status().Hops, Full: p.Status().Full || p.BackedOff(), InUse: p == router.Parent() || p == router.Source(),
+			})
+		}
+	}
+	return list
+}

@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"emberline/internal/auth"
+	"emberline/internal/commit"
+	"emberline/internal/topology"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A membership is what a replica knows of the cluster: where the others are, who is in the commit
+// group, and whose seals are good. It saves all that, and passes news on as Config messages.
+type membership struct {
+	*env
+	links *links
+
+	dir     *topology.Directory
+	roster  commit.Roster
+	sealers *auth.Sealers
+	sealer  trust.KeyID // names a voter's own key in its seals
+	keys    auth.Keys
+}
+
+func loadMembership(e *env, ls *links) (*membership, error) {
+	m := &membership{env: e, links: ls, roster: e.Roster, sealers: auth.NewSealers(e.Seals)}
+	var members []wire.Member
+	err := errors.Join(loadNote(e.Tail, noteMembers, &members), loadNote(e.Tail, noteKeys, &m.keys))
+	if note := e.Tail.Note(noteRoster); note != nil && err == nil {
+		m.roster, err = commit.DecodeRoster(note)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.dir = topology.NewDirectory(e.Self, members)
+	m.seat()
+	m.meet(m.ownKey())
+	return m, m.loadSealers()
+}
+
+func (m *membership) loadSealers() error {
+	saved, err := m.History.LoadSealers()
+	if err != nil {
+		return err
+	}
+	if _, err := m.sealers.Learn(saved); err != nil || !m.isVoter() {
+		return asDamage(err)
+	}
+	certificate := m.Seals.Certificates()
+	own, err := m.Seals.Voter(certificate)
+	if err != nil {
+		return err
+	}
+	m.sealer = own.ID
+	return m.learnSealers([][]byte{certificate}, nil)
+}
+
+func (m *membership) ownKey() auth.Key {
+	return auth.Key{Name: m.Self.Name, Role: m.Self.Role, Credential: m.Credential}
+}
+
+func (m *membership) asVoter() commit.Voter { return commit.Voter{Name: m.Self.Name, Key: m.Credential.ID} }
+
+// isSelf goes by the name, except that a voter may link to its successor or predecessor.
+func (m *membership) isSelf(k auth.Key) bool {
+	return k.Name == m.Self.Name && (k.ID == m.Credential.ID || k.Role != wire.Voter || !m.isVoter())
+}
+
+// misled reports whether a dial within the site has reached a voter elsewhere. A thief can
+// bring that about, so it must not get as far as a Hello, which would oust the real link.
+func (m *membership) misled(l *Link) bool {
+	site := m.dir.SiteOf(l.key.Name)
+	return l.dialed.Local && l.toVoter() && !m.isVoter() && site != "" && site != m.Self.Site
+}
+
+// meet remembers a key that has been proved or certified here.
+func (m *membership) meet(k auth.Key) {
+	if m.keys.Meet(k) {
+		saveNote(m.Tail, noteKeys, m.keys)
+	}
+}
+
+// welcome tells a peer that has just said Hello all that it may lack.
+func (m *membership) welcome(l *Link, hello wire.Hello) {
+	c := wire.Config{Members: m.dir.All(), Roster: m.rosterToTell()}
+	if m.Self.Role == wire.Laptop {
+		c.Members = append(c.Members, m.dir.Rumours()...)
+	}
+	if hello.Sealers != m.sealers.Sum() {
+		c.Sealers = m.sealers.Certificates()
+	}
+	m.tell(l, c)
+}
+
+// tell sends a peer a Config, with only the members that it might dial.
+func (m *membership) tell(l *Link, c wire.Config) {
+	// A voter that it has dialed has no use for a laptop's rumours, and they may cross a satellite.
+	onlySelf := m.Self.Role == wire.Laptop && l.toVoter() && l.dialed != nil
+	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(o wire.Member) bool {
+		return o == l.peer.Member || !topology.Concerns(o, l.peer.Member) || onlySelf && o != m.dir.Self()
+	})
+	if len(c.Members)+len(c.Sealers)+len(c.Roster) > 0 {
+		l.session.Send(c)
+	}
+}
+
+func (m *membership) tellAll(c wire.Config, except *Link) {
+	for _, l := range m.links.greeted() {
+		if l != except {
+			m.tell(l, c)
+		}
+	}
+}
+
+// hear takes a peer's Config. The voter is nil unless this replica is one.
+func (m *membership) hear(from *Link, c wire.Config, v *voter) error {
+	if c.Roster != nil {
+		if !from.toVoter() {
+			return errors.New("only voters may tell of the roster")
+		}
+		switch roster, err := commit.DecodeRoster(c.Roster); {
+		case err != nil:
+			return err
+		case m.roster.HasRemoved(from.key.ID):
+		case v != nil:
+			v.group.Learn(roster)
+		default:
+			m.adopt(roster)
+		}
+	}
+	if len(c.Members) > 0 {
+		m.hearMembers(from.peer.Member, c.Members)
+	}
+	return m.learnSealers(c.Sealers, from)
+}
+
+// hearMembers takes a server's word on where others are as fact, and a laptop's only as rumour.
+// So servers pass on no rumours. A voter takes only voters' word, or one stolen camp server
+// could part the commit group for good.
+func (m *membership) hearMembers(from wire.Member, members []wire.Member) {
+	if from.Role == wire.Voter || from.Role == wire.Camp && !m.isVoter() {
+		m.dir.ForgetRumours()
+		m.learn(members...)
+		return
+	}
+	if i := slices.IndexFunc(members, func(o wire.Member) bool { return o.Name == from.Name }); i >= 0 {
+		own := members[i] // which it may have dated anew since its Hello
+		own.Role = from.Role
+		m.learn(own)
+	}
+	if news := m.dir.Overhear(members); m.Self.Role == wire.Laptop {
+		m.tellAll(wire.Config{Members: news}, nil)
+	}
+}
+
+// learn takes facts about members.
+func (m *membership) learn(members ...wire.Member) { m.spread(m.dir.Learn(members)) }
+
+func (m *membership) spread(news []wire.Member) {
+	if len(news) > 0 {
+		saveNote(m.Tail, noteMembers, m.dir.All())
+		m.tellAll(wire.Config{Members: news}, nil)
+	}
+}
+
+func (m *membership) learnSealers(certificates [][]byte, from *Link) error {
+	news, err := m.sealers.Learn(certificates)
+	if len(news) > 0 {
+		m.History.AddSealers(news)
+		m.tellAll(wire.Config{Sealers: news}, from)
+	}
+	return err
+}
+
+// adopt takes a roster, if it is news. Each voter tells its links of it, so that camps know whom to
+// rely on, and a voter that was removed finds out. Such a one keeps its certificate and its role. It
+// only has no seat: it follows the others as a camp does, and hands them its writes.
+func (m *membership) adopt(roster commit.Roster) {
+	if roster.Epoch <= m.roster.Epoch {
+		return
+	}
+	if m.roster = roster; !m.isVoter() {
+		m.Tail.SetNote(noteRoster, roster.Encode())
+	}
+	m.seat()
+	m.tellAll(wire.Config{Roster: m.rosterToTell()}, nil)
+}
+
+func (m *membership) rosterToTell() []byte {
+	if !m.isVoter() || m.roster.Epoch == 0 {
+		return nil
+	}
+	return m.roster.Encode()
+}
+
+func (m *membership) seat() {
+	m.spread(m.dir.Seat(m.roster.Names(), m.isVoter() && m.roster.Epoch > 0 && !m.roster.Has(m.asVoter())))
+}

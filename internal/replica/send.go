@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+)
+
+// This file sets the terms of each link's anti-entropy session.
+
+const (
+	// spreadAfter is how long the primary is out of reach before tentative writes are
+	// offered to anybody in the same plight.
+	spreadAfter = 2 * time.Second
+	// voterPatience is the same for a voter, and also how long it goes on holding backlogs
+	// off. It must outlast an election under load, or the flood would cause the next one.
+	voterPatience = 10 * time.Second
+
+	// During a return, a silent link to a voter is given up after returnSilence and so many round
+	// trips. TCP doubles its wait all through a drop, and would sit out much of a short spell.
+	returnSilence      = 4 * time.Second
+	returnSilenceTrips = 8
+)
+
+// SilenceAtFirst is Sending.Silence until a link has been told otherwise.
+func SilenceAtFirst() time.Duration { return antientropy.Far.Pace().Silence }
+
+// wakeLinks has the shell ask for what is due on links that were idle.
+func (r *Replica) wakeLinks(now time.Duration) {
+	for _, l := range r.links.open {
+		if !l.awake && l.session.Due(now, r.termsFor(l, now)) {
+			l.awake, r.out.Wake = true, append(r.out.Wake, l)
+		}
+	}
+}
+
+func (r *Replica) send(l *Link, sent bayou.CSN) {
+	pace, out := l.kind.Pace(), &r.out.Send
+	*out = Sending{Silence: pace.Silence, Far: l.peer.Far(), PeerKbit: l.peerKbit}
+	if l.session.Overflowed() && !l.closed {
+		r.hangUp(l)
+	}
+	if l.closed || l.dialed == nil && !l.peer.Greeted() {
+		l.awake, out.Idle = false, pace.Heartbeat
+		return
+	}
+	returning := l.peer.Status().Commit > r.db.head()+bayou.BlockEntriesMax || r.db.log.Uncommitted() > bayou.BlockEntriesMax
+	if l.peer.Far() && l.peer.Greeted() && l.toVoter() && returning {
+		out.Silence = min(out.Silence, returnSilence+returnSilenceTrips*l.peer.RoundTrip())
+	}
+	l.session.Reached(sent)
+	out.Outgoing = l.session.Next(r.Now(), r.termsFor(l, r.Now()))
+	l.awake = out.Idle == 0
+}
+
+func (r *Replica) termsFor(l *Link, now time.Duration) antientropy.Terms {
+	p, head := l.peer, r.db.head()
+	t := antientropy.Terms{Kind: l.kind, Writes: r.offersTo(l, now), ToVoter: l.toVoter(), ToParent: p == r.router.Parent()}
+	t.Status = wire.Status{Commit: head, Ready: r.start.ready, Full: r.db.space != Plenty}
+	r.router.Describe(&t.Status, p, r.voter.seated())
+	if h := r.horizon(); h > head {
+		t.Status.Horizon = h
+	}
+	if !p.Far() {
+		t.Status.Unheard = r.touch.unheardFor(now, r.router.OutOfTouch(now))
+		if !t.ToParent {
+			t.Status.RebasedAt = r.rebaser.campsCommit()
+		}
+	}
+	// Beacons flow down. An idle link between sites gets only one.
+	down := p.Greeted() && !t.ToParent && (!l.toVoter() || l.inGroup())
+	if down && (!p.Far() || p.Status().Follow || !l.session.HasBeacon()) {
+		t.Status.Beacon = r.router.Beacon()
+	}
+	return t
+}
+
+// offersTo reports whether tentative writes should go to a peer: toward the primary, around a
+// camp, and further only while the primary is out of reach.
+func (r *Replica) offersTo(l *Link, now time.Duration) bool {
+	p := l.peer
+	switch {
+	case p.Status().Full || r.router.HeldDown(p, now):
+		return false
+	case !l.session.Answered(): // a satellite uplink would stand idle for a round trip
+		return p == r.router.Source() && p.Far() && l.toVoter() && !r.isVoter()
+	}
+	inCamp := !r.isVoter() && !p.Far()
+	return p == r.router.Parent() || inCamp || r.stranded() && !r.router.Awaiting(now)
+}
+
+// stranded reports whether the replica has given up waiting for the primary.
+func (r *Replica) stranded() bool {
+	if r.isVoter() {
+		return r.router.OutOfTouch(r.Now()) >= voterPatience
+	}
+	return r.router.OutOfTouch(r.Now()) >= spreadAfter
+}

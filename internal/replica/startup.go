@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+	"emberline/internal/topology"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A startup holds reads back until the replica has caught up with the peers that it can reach.
+// A replica can't always tell that its disk is old, so it always asks first.
+type startup struct {
+	*env
+	db      *database
+	started time.Duration
+	ready   bool
+
+	// inStepAtZero is saved by a replica that was in step with the cluster before it had saved
+	// any commit. Otherwise one with no commits is empty, or has lost them.
+	inStepAtZero bool
+
+	heldSince map[trust.KeyID]time.Duration // by laptops' claims, on the awake clock
+	fetched   *store.Mark                   // of the tail, once the replica has caught up
+}
+
+const (
+	// How long a replica looks for peers after a start, before it serves what it has. A laptop's
+	// peers are close by; a server's may be a satellite handshake away. It dials nobody while it
+	// loads, so at least half of the time must come after that.
+	aloneAfterLaptop = 2 * time.Second
+	aloneAfterServer = 4 * time.Second
+
+	// A laptop may be stolen, so its claims hold reads back only for laptopHolds. With no server to
+	// go by, they do so for up to laptopHoldsMax, as long as commits come.
+	laptopHolds    = 10 * time.Second
+	laptopHoldsMax = 10 * time.Minute
+)
+
+func newStartup(e *env, db *database) *startup {
+	return &startup{env: e, db: db, started: e.Now(), heldSince: map[trust.KeyID]time.Duration{}}
+}
+
+func (s *startup) load() error { return loadNote(s.Tail, noteInStep, &s.inStepAtZero) }
+
+func (s *startup) setInStepAtZero(inStep bool) {
+	if inStep != s.inStepAtZero {
+		s.inStepAtZero = inStep
+		saveNote(s.Tail, noteInStep, inStep)
+	}
+}
+
+// hasState is false for an empty replica, or one with an old folder, whose answers would be guesses.
+func (s *startup) hasState() bool {
+	return s.db.loaded && !s.db.mark.old() && (s.inStepAtZero || s.db.head() > 0)
+}
+
+// oldFolder says what the data folder is known to lack, or is empty.
+func (s *startup) oldFolder() string {
+	if !s.db.loaded {
+		return ""
+	}
+	return s.db.mark.explain()
+}
+
+// check fails until reads may begin.
+func (s *startup) check() error {
+	if s.ready {
+		return nil
+	}
+	if lacks := s.oldFolder(); lacks != "" {
+		return &OldFolderError{BehindError{lacks}}
+	}
+	return &BehindError{"a current state: it has just started, and is catching up"}
+}
+
+// horizonAfter returns the commits to wait for on a link that brings a new Status. They are those
+// that the peer expected when the link opened, or when it last found the primary or learnt of many more.
+func (s *startup) horizonAfter(l *Link, next wire.Status) bayou.CSN {
+	last := l.peer.Status()
+	expected, before := max(next.Commit, next.Horizon), max(last.Commit, last.Horizon)
+	foundPrimary := last.Hops >= topology.HopsMax && next.Hops < topology.HopsMax
+	if !l.session.Answered() || foundPrimary || expected > before+antientropy.CatchingUpLag {
+		return expected
+	}
+	return l.horizon
+}
+
+// conclude lets reads begin if they may. The voter is nil unless this replica is one.
+func (s *startup) conclude(open []*Link, router *topology.Router, v *voter) {
+	if s.ready {
+		return
+	}
+	db, parent := s.db, router.Parent()
+	informed := v.fed()
+	vouched := informed // somebody that it has caught up with has a state fit to be served
+	unheard := false
+	db.mark.seekCommits(db.view.Point().Commit)
+	db.mark.seekWrite(db.log.Held, false)
+	for _, l := range open {
+		answered, usable := l.session.Answered(), !s.isVoter() || l.toVoter()
+		waits := !answered && !v.seated() || answered && !s.caughtUpWith(l, usable)
+		if (waits || !answered) && s.mayHoldReads(l.peer, parent) {
+			if unheard = true; waits {
+				return
+			}
+		}
+		upstream := l.peer == parent || l.dialed != nil && !l.peer.Far() && s.Self.Role == wire.Laptop
+		serves := answered && l.peer.Status().Ready
+		informed, vouched = informed || serves && upstream && !v.seated(), vouched || serves && usable
+	}
+	db.mark.seekWrite(db.log.Held, vouched && s.awake >= aloneAfterServer)
+	if db.mark.old() || !informed && (unheard || !s.lookedLongEnough()) || !db.view.Look() || !s.savedWhatItFetched() {
+		return
+	}
+	s.Log.Info("serving reads", "commit", db.head(), "in_touch", informed)
+	s.ready, s.heldSince, s.out.Moved = true, nil, true
+	s.setInStepAtZero(s.inStepAtZero || db.head() == 0)
+}
+
+func (s *startup) caughtUpWith(l *Link, usable bool) bool {
+	if s.db.space != Plenty {
+		return true // it can take nothing more
+	}
+	if status := l.peer.Status(); usable && s.db.log.Stopped() == nil && s.db.view.Point().Commit < min(l.horizon, max(status.Commit, status.Horizon)) {
+		return false
+	}
+	if l.peer.Far() || l.toVoter() {
+		return true // it won't send its tentative writes this way
+	}
+	for _, tip := range l.session.FirstTips() {
+		if s.db.log.Held(tip.Stream) < tip.Seq {
+			return s.Now()-l.peer.Opened > hearOutMax // they may be parked here
+		}
+	}
+	return true
+}
+
+// mayHoldReads reports whether the replica still waits for what a peer claims to have, or for its answer.
+func (s *startup) mayHoldReads(p, parent *topology.Peer) bool {
+	if !p.IsLaptop() || p.BackedOff() {
+		return !p.IsLaptop()
+	}
+	since, ok := s.heldSince[p.Key]
+	if !ok {
+		since, s.heldSince[p.Key] = s.awake, s.awake
+	}
+	serverless := !s.isVoter() && (parent == nil || parent.IsLaptop())
+	return s.awake-since < laptopHolds || s.awake-since < laptopHoldsMax && serverless && s.db.commitsFlow()
+}
+
+// lookedLongEnough reports whether the replica has a state of its own to serve, and has
+// waited long enough for a better one.
+func (s *startup) lookedLongEnough() bool {
+	wait := aloneAfterServer
+	if s.Self.Role == wire.Laptop {
+		wait = aloneAfterLaptop
+	}
+	return s.hasState() && s.Now()-s.started >= wait && s.awake >= wait/2
+}
+
+// savedWhatItFetched syncs, once, the writes that peers supplied since the start. A machine
+// that has crashed may well do so again, and then be alone.
+func (s *startup) savedWhatItFetched() bool {
+	if s.fetched == nil {
+		s.fetched = new(s.Tail.Mark())
+		s.db.flush.tail.want(*s.fetched)
+	}
+	return s.db.flush.tail.saved >= *s.fetched
+}

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/auth"
+	"emberline/internal/bayou"
+	"emberline/internal/topology"
+	"emberline/internal/wire"
+)
+
+// An Input is one of the types below, or something that a Job has emitted.
+type Input interface{ input() }
+
+type (
+	// A Call is a client's. It must keep nothing of the state that it is shown.
+	Call func(*Service) error
+
+	// A Tick lets time pass. Each Output of one says when the next is due.
+	Tick struct{}
+
+	// Space is how much room is left on the disk.
+	Space uint8
+
+	// Enrolled is a key that has just been certified at this replica.
+	Enrolled auth.Key
+
+	// Opened is a new connection. It fails with ErrRevoked or ErrUnwanted if it is to be no link.
+	Opened struct{ Link *Link }
+
+	// Received is a message that has passed the link's origin.Checker. If it fails with ErrLater,
+	// the shell tries it again once something has Moved. After any other error it ends the link.
+	Received struct {
+		Link    *Link
+		Message wire.Message
+	}
+
+	// Writable asks what to send on a link whose connection has room. The answer is Output.Send.
+	Writable struct {
+		Link *Link
+		Sent bayou.CSN // the last commit that has been written to it
+	}
+
+	// Closed is a link whose connection has ended.
+	Closed struct{ Link *Link }
+
+	// loaded follows the last block of the saved history.
+	loaded struct{}
+
+	// A jobResult hands what a job has done to the part that asked for it.
+	jobResult func(*Replica) error
+)
+
+const (
+	Plenty Space = iota
+	Low          // what is left is kept for this replica's own writes
+	Full
+)
+
+func (Call) input()      {}
+func (Tick) input()      {}
+func (Space) input()     {}
+func (Enrolled) input()  {}
+func (Opened) input()    {}
+func (Received) input()  {}
+func (Writable) input()  {}
+func (Closed) input()    {}
+func (loaded) input()    {}
+func (jobResult) input() {}
+func (Job) input()       {}
+
+var (
+	// ErrRevoked means that the peer is shut out. The shell tells it so, with wire.Revoked.
+	ErrRevoked = errors.New("the peer has been revoked")
+	// ErrUnwanted means that the replica has no use for a connection.
+	ErrUnwanted = errors.New("the connection is not wanted")
+	// ErrLater means that the replica has no room for a message just now.
+	ErrLater = errors.New("no room for the message yet")
+)
+
+// Output is what a replica asks of its shell after a step.
+type Output struct {
+	Err error // of the input
+
+	Dial   []topology.Target
+	Wake   []*Link // step Writable until there is nothing to send
+	HangUp []*Link // close the connection; the replica has forgotten the link
+	Jobs   []Job
+
+	Send     Sending       // the answer to Writable
+	NextTick time.Duration // unless it is zero
+
+	Barred *auth.Barred // whom to shut out, if that has changed
+	Mark   *FolderMark  // to keep outside the data folder, for the next start; nothing waits for that
+
+	Loaded bool // the history has been read, and peers may be let in
+	Saved  bool // more has reached the disk
+	Moved  bool // a reader might now get a different answer, or a message find room
+}
+
+// Sending is what to send on a link, and how to treat its connection.
+type Sending struct {
+	antientropy.Outgoing
+	Silence  time.Duration // for which the peer may send nothing before the link counts as dead
+	Far      bool          // bytes are scarcer than time to encode
+	PeerKbit uint32        // the rate of the peer's downlink, or zero
+}
+
+// A Job is slow work, which runs alongside Step. The jobs of one lane run one after another.
+type Job struct {
+	Lane  Lane
+	After time.Duration // a pause before it
+
+	// Run passes each of its results to emit, which reports whether to go on. The shell starts a
+	// result that is a Job, and steps any other. An error from Run, or from such a step, stops
+	// the replica: after a failed sync, nobody knows what the disk holds.
+	Run func(emit func(Input) bool) error
+}
+
+// A Lane is a kind of job.
+type Lane uint8
+
+const (
+	Loading Lane = iota
+	SavingTail
+	SavingHistory
+	SavingCheckpoint
+	Replaying
+	Drafting
+	Packing
+	LaneCount
+)
+
+func (o *Output) start(job Job) { o.Jobs = append(o.Jobs, job) }
+
+// then returns the result of a job that can't fail.
+func then(f func(*Replica)) jobResult {
+	return func(r *Replica) error { f(r); return nil }
+}

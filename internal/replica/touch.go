@@ -1,0 +1,56 @@
+package replica
+
+import "time"
+
+// People are told how old a replica's answers are. The monotonic clock can't say: it starts
+// again with the process, and stands still while a laptop is suspended. So the last contact with
+// the primary is also kept by the wall clock, on which no decision rests.
+type lastTouch struct {
+	at, noted int64          // seconds since 1970; zero if there has been none
+	via       *topology.Peer // the parent then, until its loss has been seen
+	heardAt   time.Duration  // the same moment, by the monotonic clock
+
+	lookedAt int64
+	wokeAt   time.Duration // from the last suspend, which links from before take a while to notice
+}
+
+// touchNotedEvery is how much too high the age can be after a power cut, unless the disk was full.
+const touchNotedEvery = time.Minute
+
+func (t *lastTouch) watch(e *env, router *topology.Router, space Space) {
+	now, wall, silence := e.Now(), e.Wall().Unix(), SilenceAtFirst()
+	if wall-t.lookedAt > int64(silence/time.Second) {
+		t.wokeAt = now
+	}
+	t.lookedAt = wall
+	parent, lost := router.Parent(), router.Lost()
+	if !lost && (now-t.wokeAt > silence || parent != nil && parent.Opened >= t.wokeAt) {
+		if t.via, t.heardAt = parent, now; parent != nil {
+			t.heardAt = parent.HeardAt()
+		}
+		t.at = wall - int64((now-t.heardAt)/time.Second)
+	} else if lost && t.via != nil {
+		t.at, t.via = t.at-int64(t.via.Status().Unheard), nil
+	}
+	due := t.at != t.noted && (lost || (time.Duration(t.at-t.noted)*time.Second).Abs() >= touchNotedEvery)
+	if due && space != Full { // a failed sync would stop the replica
+		t.noted = t.at
+		saveNote(e.Tail, noteTouch, t.at)
+	}
+}
+
+// unheardFor returns how many seconds it took to notice that the primary is out of reach.
+func (t *lastTouch) unheardFor(now, outOfTouch time.Duration) uint8 {
+	if outOfTouch == 0 || t.heardAt == 0 {
+		return 0
+	}
+	return uint8(min(max(now-outOfTouch-t.heardAt, 0), SilenceAtFirst()) / time.Second)
+}
+
+// age returns how long the primary has been out of reach, or zero.
+func (t *lastTouch) age(wall time.Time, outOfTouch time.Duration) time.Duration {
+	if outOfTouch == 0 || t.at == 0 {
+		return outOfTouch
+	}
+	return max(outOfTouch, wall.Sub(time.Unix(t.at, 0)))
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/commit"
+	"emberline/internal/store"
+	"emberline/internal/topology"
+	"emberline/internal/wire"
+)
+
+// A voter is a replica's part in the commit group. The methods that other parts ask about it may
+// be called on nil, which is what any other replica has.
+type voter struct {
+	*env
+	db      *database
+	links   *links
+	members *membership
+	router  *topology.Router
+
+	group      *commit.Group
+	primary    *primary // nil unless it leads
+	rosterKept uint64   // the epoch of the roster that is saved beside its key
+}
+
+func newVoter(e *env, db *database, ls *links, members *membership, router *topology.Router) (*voter, error) {
+	saved, err := e.History.LoadGroup()
+	if err != nil {
+		return nil, err
+	}
+	v := &voter{env: e, db: db, links: ls, members: members, router: router, rosterKept: e.Roster.Epoch}
+	cfg := commit.Config{Self: members.asVoter(), Roster: members.roster, Rand: e.Rand, Log: e.Log}
+	v.group, err = commit.New(cfg, saved, host{v}, e.Now())
+	return v, err
+}
+
+// voting reports whether the replica takes part in the commit group just now.
+func (v *voter) voting() bool { return v != nil && v.db.space == Plenty && v.db.log.Stopped() == nil }
+
+// seated reports whether it is in the roster, as a voter or a learner.
+func (v *voter) seated() bool { return v != nil && v.group.Seated() }
+
+// fed reports whether the commit group brings it all the commits that there are.
+func (v *voter) fed() bool { return v != nil && v.group.Current() && !v.group.Behind() }
+
+// salvaging reports whether it takes commits from anybody, as a lost voter may have had the only other copy.
+func (v *voter) salvaging() bool { return v != nil && v.group.Salvaging() }
+
+// hasHeartbeats reports whether other voters would miss it if it were silent for a moment.
+func (v *voter) hasHeartbeats() bool { return v != nil && len(v.members.roster.Voters) > 1 }
+
+// seat returns its place in the group, or nil if it has none.
+func (v *voter) seat() *topology.Seat {
+	if !v.seated() {
+		return nil
+	}
+	seat := &topology.Seat{Fed: v.fed()}
+	if v.voting() {
+		seat.Leader = v.group.Leader()
+	}
+	leader, _ := v.members.roster.Named(seat.Leader)
+	if l := v.links.toVoter(leader); l != nil {
+		seat.Link = l.peer
+	}
+	return seat
+}
+
+func (v *voter) tick(now time.Duration) {
+	if v.voting() {
+		v.group.Tick(now)
+	}
+}
+
+func (v *voter) hear(from commit.Voter, m wire.Group) error {
+	if !v.voting() {
+		return nil
+	}
+	return v.group.Step(from, m, v.Now())
+}
+
+// conclude starts and ends its time as the primary, and keeps the primary going.
+func (v *voter) conclude() {
+	term := v.group.LeadTerm()
+	if v.primary != nil && v.primary.term != term {
+		v.primary.over.Store(true)
+		v.primary = nil
+	}
+	if v.primary == nil && term != 0 && v.voting() {
+		v.primary = newPrimary(v.env, v.db, v.group, v.members.sealer)
+	}
+	if v.primary != nil && v.voting() {
+		v.primary.conclude()
+		if beacon := v.primary.beaconIfDue(); beacon != nil {
+			v.router.SetBeacon(beacon)
+		}
+	}
+}
+
+// saved tells the group that the history is durable up to a mark. The present roster must be
+// saved first, since it says whom to ask after the history is lost.
+func (v *voter) saved(mark store.Mark) {
+	roster := v.group.Roster()
+	if roster.Epoch <= v.rosterKept {
+		v.group.Saved(mark)
+		return
+	}
+	v.out.start(Job{Lane: SavingHistory, Run: func(emit func(Input) bool) error {
+		err := v.Files.SaveRoster(roster)
+		if err == nil {
+			emit(then(func(*Replica) {
+				v.rosterKept = roster.Epoch
+				v.saved(mark)
+			}))
+		}
+		return err
+	}})
+}
+
+// host is the voter as the commit group sees it.
+type host struct{ *voter }
+
+func (h host) Commit() bayou.CSN { return h.db.head() }
+
+func (h host) Send(to commit.Voter, msg []byte) {
+	if l := h.links.toVoter(to); l != nil && l.inGroup() {
+		l.session.Send(wire.Group(msg))
+	}
+}
+
+func (h host) Save(change store.GroupChange) store.Mark {
+	mark := h.History.SaveGroup(change)
+	h.db.flush.history.want(mark)
+	return mark
+}
+
+func (h host) Apply(proposal []byte) error {
+	b, err := h.primary.unpack(proposal)
+	if err == nil {
+		_, err = h.db.take(b, true)
+	}
+	if err != nil {
+		h.db.raiseAlarm("the commit group", err)
+	}
+	return err
+}
+
+// The rest is what the group asks before it goes on without a lost voter.
+
+func (h host) FolderIsOld() bool { return h.db.isOld() }
+
+// Offered leaves out a peer that has failed to deliver, or a thief could hold the voters up.
+func (h host) Offered() (highest bayou.CSN, by string) {
+	for _, l := range h.links.greeted() {
+		if claimed := l.peer.Status().Commit; claimed > highest && !(l.peer.BackedOff() && l.peer.IsLaptop()) {
+			highest, by = claimed, l.key.Name
+		}
+	}
+	return highest, by
+}
+
+// Overruled says no if it can't tell. Apply would still refuse a block that forks the log.
+func (h host) Overruled(proposal []byte) bool {
+	proposed, err := wire.UnpackWithRequests(proposal)
+	for c := proposed.First; err == nil && c <= min(proposed.Last(), h.db.head()); c++ {
+		var e bayou.Entry
+		if e, _, err = h.History.Commit(c); err == nil && e != proposed.Entries[c-proposed.First] {
+			return true
+		}
+	}
+	return false
+}
