@@ -44,8 +44,9 @@ type Config struct {
 // A Client is one session with a cluster. It is safe for concurrent use.
 type Client struct {
 	*caller
-	urls   []string
-	failed atomic.Uint64 // counts moves to the next of urls
+	urls    []string
+	failed  atomic.Uint64 // counts moves to the next of urls
+	onStale func()        // if set, stale answers are allowed
 }
 
 // caller is what a Client shares with those derived from it by At.
@@ -89,7 +90,21 @@ func New(cfg Config) *Client {
 
 // At returns a client that shares c's session and ids but talks to other replicas, as
 // when a crew drives to another camp.
-func (c *Client) At(urls ...string) *Client { return c.at(urls) }
+func (c *Client) At(urls ...string) *Client {
+	other := c.at(urls)
+	other.onStale = c.onStale
+	return other
+}
+
+// AllowStale returns a client that shares c's session, and that a replica answers even if it is
+// behind that session, where c would get ErrBehind or Pending. Such an answer may lack what the
+// session has seen or written. The client calls onStale before it returns one, on the goroutine
+// that asked. The session loses nothing, so c keeps its guarantees.
+func (c *Client) AllowStale(onStale func()) *Client {
+	other := c.at(c.urls)
+	other.onStale = onStale
+	return other
+}
 
 func (c *caller) at(urls []string) *Client {
 	client := &Client{caller: c}

@@ -32,8 +32,11 @@ type Event struct {
 	Kind   EventKind
 	Result Result
 	// Position resumes the stream after this event, at any replica. It is the number of
-	// the last commit that the stream has covered.
+	// the last commit that the stream has covered. The client adds it to its session, so
+	// that no later read goes back on the event.
 	Position string
+	// Stale is set if the replica was behind the session; see Client.AllowStale.
+	Stale bool
 }
 
 // Follow selects events.
@@ -85,6 +88,7 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 
 	lines := bufio.NewScanner(body)
 	lines.Buffer(nil, eventBytesMax)
+	var shown string // the position of the last event, which the next one covers
 	for {
 		silence.Reset(KeepAlive + c.patience)
 		event, err := readEvent(lines)
@@ -98,7 +102,12 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 		if event.Position != "" {
 			r.lastEvent = event.Position
 		}
-		if event.Kind != "" && !yield(event, nil) {
+		if event.Kind == "" {
+			continue
+		}
+		c.session.advance([]string{shown}, event.Position)
+		shown, event.Stale = event.Position, r.stale
+		if !yield(event, nil) {
 			return nil
 		}
 	}

@@ -58,6 +58,7 @@ type request struct {
 	file         io.Reader     // sent in place of body
 	wait         time.Duration // how long the replica was asked to hold its answer
 	lastEvent    string
+	stale        bool // the latest answer was
 }
 
 func newRequest(method, path string, opts []Option) *request {
@@ -145,6 +146,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	if err != nil {
 		return nil, err
 	}
+	if c.onStale != nil {
+		r.query.Set("stale", "ok")
+	}
 	req.URL.RawQuery = r.query.Encode()
 	req.Header.Set("Authorization", c.bearer)
 	if r.body != nil {
@@ -167,6 +171,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return nil, err
+	}
+	if r.stale = resp.Header.Get(StaleHeader) == "true"; r.stale && c.onStale != nil {
+		c.onStale()
 	}
 	if resp.StatusCode == http.StatusOK {
 		c.session.advance(sent, resp.Header.Get(SessionHeader))

@@ -9,6 +9,9 @@ import (
 // SessionHeader carries the session token, in requests and in answers.
 const SessionHeader = "Emberline-Session"
 
+// StaleHeader is "true" in an answer from a replica that was behind the session; see Client.AllowStale.
+const StaleHeader = "Emberline-Stale"
+
 // InFlightMax is the most requests that one session has open; more wait their turn.
 // It is thereby also the most tokens in a header.
 const InFlightMax = 1024

@@ -50,11 +50,11 @@ func (rt route) operation(schemas huma.Registry) *huma.Operation {
 		Responses: map[string]*huma.Response{},
 	}
 	respond := func(status int, media string, value any) {
-		op.Responses[strconv.Itoa(status)] = &huma.Response{
-			Description: http.StatusText(status),
-			Headers:     map[string]*huma.Param{sessionParam.name: {Description: sessionParam.doc, Schema: &sessionParam.schema}},
-			Content:     content(media, value),
+		headers := map[string]*huma.Param{sessionParam.name: {Description: sessionParam.doc, Schema: &sessionParam.schema}}
+		if slices.ContainsFunc(rt.params, func(p param) bool { return p.name == staleParam.name }) {
+			headers[client.StaleHeader] = &huma.Param{Description: "true if the replica was behind the session, and answered because of stale=ok", Schema: &text}
 		}
+		op.Responses[strconv.Itoa(status)] = &huma.Response{Description: http.StatusText(status), Headers: headers, Content: content(media, value)}
 	}
 
 	params, problems := rt.params, slices.Concat(rt.problems, []int{http.StatusBadRequest})

@@ -66,7 +66,7 @@ func (s *Server) problemOf(r *http.Request, err error) *client.Problem {
 	}
 	if behind, ok := errors.AsType[*replica.BehindError](err); ok {
 		p := problem(http.StatusServiceUnavailable, "", "this replica lacks "+behind.Missing,
-			"try again, or at another replica; if your writes were lost with their laptop, POST /v1/session/reset")
+			"try again, or at another replica, or add stale=ok to see what this one has; if your writes were lost with their laptop, POST /v1/session/reset")
 		p.Missing = behind.Missing
 		return p
 	}

@@ -46,6 +46,8 @@ var (
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Tentative, client.Committed}}}
 	waitParam = param{name: "wait", doc: "give committed to wait for the final result, or leave it out",
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Committed}}}
+	staleParam = param{name: "stale", doc: "give ok to be answered by a replica that is behind the session, or leave it out",
+		schema: huma.Schema{Type: huma.TypeString, Enum: []any{"ok"}}}
 	timeoutParam = param{name: "timeout", schema: duration, doc: "give the longest wait with its unit, as in 500ms or 30s; the default is 2s"}
 
 	afterParam       = param{name: "after", schema: text, doc: "give the next of the previous page, or leave it out for the first"}
@@ -72,6 +74,7 @@ type query struct {
 	view    replica.View
 	timeout time.Duration
 	wait    bool // for the commit
+	staleOK bool
 }
 
 // parse reads the parameters that most routes share.
@@ -95,6 +98,11 @@ func (q *query) parse(raw string) error {
 	q.wait = wait == client.Committed
 	if !q.wait && wait != "" {
 		q.refuse(waitParam)
+	}
+	stale := q.text(staleParam)
+	q.staleOK = stale == "ok"
+	if !q.staleOK && stale != "" {
+		q.refuse(staleParam)
 	}
 	if given := q.text(timeoutParam); given != "" {
 		timeout, err := time.ParseDuration(given)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"strconv"
 
@@ -18,7 +19,18 @@ func (s *Server) read(c *call, f func(booking.View)) error {
 	}
 	ctx, cancel := c.patience()
 	defer cancel()
-	return s.Node.Read(ctx, &c.session, c.query.view, f)
+	return c.inSession(ctx, func(ctx context.Context, session *replica.Session) error {
+		return s.Node.Read(ctx, session, c.query.view, f)
+	})
+}
+
+// record reads a write and its result, as read does the state.
+func (s *Server) record(ctx context.Context, c *call, id string) (record replica.Record, err error) {
+	err = c.inSession(ctx, func(ctx context.Context, session *replica.Session) (err error) {
+		record, err = s.Node.Result(ctx, session, c.query.view, id)
+		return err
+	})
+	return record, err
 }
 
 func (s *Server) getBooking(c *call) (any, error) {
@@ -39,7 +51,7 @@ func (s *Server) getBooking(c *call) (any, error) {
 	// The words stay with the write that made the booking: no rule reads them.
 	ctx, cancel := c.patience()
 	defer cancel()
-	made, err := s.Node.Result(ctx, &c.session, c.query.view, id)
+	made, err := s.record(ctx, c, id)
 	if errors.Is(err, replica.ErrUnknown) {
 		return nil, notFound("booking", id)
 	}
@@ -140,7 +152,11 @@ func (s *Server) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	}
 	ctx, cancel := c.patience()
 	defer cancel()
-	records, err := s.Node.Log(ctx, &c.session, after, limit, bodies)
+	var records []replica.Record
+	err := c.inSession(ctx, func(ctx context.Context, session *replica.Session) (err error) {
+		records, err = s.Node.Log(ctx, session, after, limit, bodies)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

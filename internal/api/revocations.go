@@ -3,6 +3,7 @@ package api
 import (
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"emberline/client"
@@ -34,18 +35,19 @@ func (s *Server) listRevocations(c *call) (any, error) {
 	if err := s.read(c, func(booking.View) {}); err != nil {
 		return nil, err
 	}
-	var answer client.Revocations
-	add := func(list []booking.Revoked, state client.State) {
-		for _, r := range list {
-			answer.Revocations = append(answer.Revocations, client.Revocation{ID: r.ID, State: state, By: r.By, Revoke: revokeOf(r.Revocation, r.Note)})
-		}
-	}
+	// A replica heeds a commit's revocation before its view shows that commit. The view
+	// decides what is listed as committed, because the session covers no more than the view.
 	barred := s.Node.Barred()
-	add(barred.Final(), client.Committed)
-	if c.query.view == replica.Tentative {
-		add(barred.Tentative(), client.Tentative)
-	}
-	return &answer, nil
+	var answer client.Revocations
+	err := s.read(c, func(state booking.View) {
+		for i, r := range slices.Concat(barred.Final(), barred.Tentative()) {
+			known, _ := state.Lookup(r.ID)
+			if final := i < len(barred.Final()) && known.Commit != 0; final || c.query.view == replica.Tentative {
+				answer.Revocations = append(answer.Revocations, client.Revocation{ID: r.ID, State: stateOf(!final), By: r.By, Revoke: revokeOf(r.Revocation, r.Note)})
+			}
+		}
+	})
+	return &answer, err
 }
 
 func (s *Server) listKeys(*call) (any, error) {

@@ -26,7 +26,7 @@ type route struct {
 }
 
 func (s *Server) routes() []route {
-	waiting := []param{waitParam, timeoutParam}
+	waiting := []param{waitParam, staleParam, timeoutParam}
 	refusals := []int{http.StatusForbidden, http.StatusRequestTimeout, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusInsufficientStorage}
 	notFound := []int{http.StatusNotFound}
 	return []route{{
@@ -69,11 +69,11 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/log", rights: trust.Crew, serve: s.listLog,
 		name: "list-log", summary: "Committed writes and their results, in order",
-		params: []param{afterCommitParam, limitParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
+		params: []param{afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodGet, path: "/v1/results", rights: trust.Crew, serve: s.listResults,
 		name: "list-results", summary: "Committed results, in order; never truncated",
-		params: []param{afterCommitParam, limitParam, timeoutParam}, answer: client.LogPage{},
+		params: []param{afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{},
 	}, {
 		method: http.MethodGet, path: "/v1/events", rights: trust.Crew, serve: s.getEvents,
 		name: "follow-events", summary: "Server-sent events, changed and committed, each holding a result",
@@ -98,4 +98,4 @@ func (s *Server) routes() []route {
 }
 
 // reading adds the parameters of every read of a view.
-func reading(params ...param) []param { return append(params, viewParam, timeoutParam) }
+func reading(params ...param) []param { return append(params, viewParam, staleParam, timeoutParam) }

@@ -139,6 +139,7 @@ type call struct {
 	bearer  string
 	caller  trust.Caller
 	session replica.Session
+	stale   bool // the answer does not honour the session
 	// unread is a session token that could not be decoded, at a route that ignores them. It is
 	// handed back as it came.
 	unread string
@@ -177,7 +178,7 @@ func (s *Server) admit(c *call, rt route) error {
 			return err
 		}
 	}
-	if garbled != nil && !rt.writes { // no token stops a booking: its answer starts a new session
+	if garbled != nil && !rt.writes { // no token stops a booking: it goes on with what could be read
 		return invalid(client.SessionHeader, garbled.Error(), "send the header back exactly as it came, or leave it out to start a new session")
 	}
 	return c.query.parse(c.r.URL.RawQuery)
@@ -208,6 +209,9 @@ var encodeOptions = jsontext.AllowInvalidUTF8(true)
 func (s *Server) respond(c *call, answer any, err error) {
 	header := c.w.Header()
 	header.Set(client.SessionHeader, cmp.Or(c.unread, s.tokens.encode(c.session)))
+	if c.stale {
+		header.Set(client.StaleHeader, "true")
+	}
 	header.Set("Cache-Control", "no-store")
 	allowWrite(c.w)
 	if own, ok := answer.(rawAnswer); ok && err == nil {

@@ -92,6 +92,39 @@ func TestGarbledSession(t *testing.T) {
 	same(t, refused.Header.Get(client.SessionHeader), s.Session())
 }
 
+func TestGarbledTokenSpoilsNoOther(t *testing.T) {
+	s := newVoter(t)
+	ahead := s.server.tokens.encode(replica.Session{Commit: 99})
+	for _, request := range []string{"GET /v1/resources", "POST /v1/writes"} {
+		kept := s.raw(request, goodWrite, client.SessionHeader, "garbled,"+ahead).Header.Get(client.SessionHeader)
+		s.raw("GET /v1/resources?timeout=0s", "", client.SessionHeader, kept).want(t, 503, "")
+	}
+}
+
+func TestEventIDIsASessionToken(t *testing.T) {
+	s := newVoter(t)
+	for header, status := range map[string]int{"3": 200, "4": 503, s.Session() + ",3": 200, s.Session() + ", 4": 503} {
+		s.raw("GET /v1/resources?timeout=0s", "", client.SessionHeader, header).want(t, status, "")
+	}
+}
+
+func TestEveryReadCanBeStale(t *testing.T) {
+	s := newVoter(t)
+	must(s.Submit(t.Context(), book("a:1", "T-1", 1, 2), final))
+	ahead := s.server.tokens.encode(replica.Session{Commit: 99, Writes: []bayou.Name{{Stream: 7, Seq: 1}}})
+	for _, path := range []string{
+		"writes/a:1?wait=committed", "bookings/a:1?", "resources?view=committed", "resources/T-1?", "resources/T-1/bookings?",
+		"timeline?resources=T-1", "log?", "results?", "revocations?",
+		"availability?kind=tender&lat=44&lon=-121&within_km=50&start=2027-08-03T14:00:00Z&end=2027-08-03T15:00:00Z",
+	} {
+		r := s.raw("GET /v1/"+path+"&stale=ok&timeout=1m", "", client.SessionHeader, ahead)
+		r.want(t, 200, "")
+		same(t, []string{path, r.Header.Get(client.StaleHeader), r.Header.Get(client.SessionHeader)}, []string{path, "true", ahead})
+		same(t, s.raw("GET /v1/"+path+"&stale=ok", "", client.SessionHeader, s.Session()).Header.Get(client.StaleHeader), "")
+	}
+	s.raw("GET /v1/resources?stale=yes", "").want(t, 400, "stale")
+}
+
 // A session names a stream only while it has tentative writes there, so its token must not
 // grow with the number of its writes, nor with the replicas that it has been to.
 func TestSessionTokenStaysUnder1KB(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
+	"strconv"
 	"strings"
 
 	"emberline/internal/bayou"
@@ -19,7 +20,11 @@ import (
 //
 //	version (1) | cluster tag (4) | commit (varint) | { stream (8) | seq (varint) }… | CRC-32 (4)
 //
-// It is not signed: a client that forges one can only delay its own reads.
+// It is not signed: a client that forges one can only delay its own reads. A client carries its
+// token between replicas of different releases, so every release must read and write this form.
+//
+// The id of an event, which is a commit number in decimal, is a token too. The other form never
+// begins with a digit.
 const (
 	tokenVersion  = 1
 	tagBytes      = 4
@@ -60,16 +65,19 @@ func (c tokenCodec) encode(s replica.Session) string {
 }
 
 // decode returns the union of the comma-separated tokens in a header. A client whose
-// requests overlap holds several, and can't merge them itself.
-func (c tokenCodec) decode(header string) (replica.Session, error) {
-	var s replica.Session
+// requests overlap holds several, and can't merge them itself. If one of them can't be read,
+// decode returns the union of the others beside the error.
+func (c tokenCodec) decode(header string) (s replica.Session, unread error) {
 	for token := range strings.SplitSeq(header, ",") {
 		if token = strings.TrimSpace(token); token == "" {
 			continue
 		}
-		if err := c.add(&s, token); err != nil {
-			return replica.Session{}, err
+		one, err := c.decodeOne(token)
+		if err != nil {
+			unread = err
+			continue
 		}
+		s.Commit, s.Writes = max(s.Commit, one.Commit), append(s.Writes, one.Writes...)
 	}
 	// Whoever holds a write holds the earlier ones of its stream, so the last is enough.
 	slices.SortFunc(s.Writes, func(a, b bayou.Name) int {
@@ -79,39 +87,42 @@ func (c tokenCodec) decode(header string) (replica.Session, error) {
 	if len(s.Writes) > tokenStreamsMax {
 		return replica.Session{}, errTooLong
 	}
-	return s, nil
+	return s, unread
 }
 
-func (c tokenCodec) add(s *replica.Session, token string) error {
+func (c tokenCodec) decodeOne(token string) (s replica.Session, err error) {
+	if commit, err := strconv.ParseUint(token, 10, 63); err == nil {
+		return replica.Session{Commit: bayou.CSN(commit)}, nil
+	}
 	b, err := tokenEncoding.DecodeString(token)
 	if err != nil || len(b) < 1+tagBytes+checksumBytes {
-		return errGarbled
+		return s, errGarbled
 	}
 	b, checksum := b[:len(b)-checksumBytes], b[len(b)-checksumBytes:]
 	if crc32.ChecksumIEEE(b) != binary.BigEndian.Uint32(checksum) {
-		return errGarbled
+		return s, errGarbled
 	}
 	if b[0] != tokenVersion {
-		return errVersion
+		return s, errVersion
 	}
 	b, ours := bytes.CutPrefix(b[1:], c.tag)
 	if !ours {
-		return errForeign
+		return s, errForeign
 	}
 	commit, n := binary.Uvarint(b)
 	if n <= 0 {
-		return errGarbled
+		return s, errGarbled
 	}
-	s.Commit = max(s.Commit, bayou.CSN(commit))
+	s.Commit = bayou.CSN(commit)
 	for b = b[n:]; len(b) > 0; b = b[streamBytes+n:] {
 		if len(b) < streamBytes {
-			return errGarbled
+			return s, errGarbled
 		}
 		name := bayou.Name{Stream: bayou.Stream(binary.BigEndian.Uint64(b))}
 		if name.Seq, n = binary.Uvarint(b[streamBytes:]); n <= 0 || name.Seq == 0 {
-			return errGarbled
+			return s, errGarbled
 		}
 		s.Writes = append(s.Writes, name)
 	}
-	return nil
+	return s, nil
 }

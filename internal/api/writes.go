@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -90,6 +91,7 @@ func (s *Server) submit(c *call, in *intake) ([]client.Result, error) {
 	if c.query.wait {
 		patience = c.query.timeout
 	}
+	sent := replica.Session{Commit: c.session.Commit, Writes: slices.Clone(c.session.Writes)}
 	accepted, err := s.Node.Submit(c.r.Context(), &c.session, in.subs, patience)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
 		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
@@ -97,6 +99,9 @@ func (s *Server) submit(c *call, in *intake) ([]client.Result, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if c.query.staleOK {
+		s.predict(c, sent, in.subs, accepted)
 	}
 	results := make([]client.Result, len(accepted))
 	for i := range accepted {
@@ -112,7 +117,7 @@ func (s *Server) getWrite(c *call) (any, error) {
 	if c.query.wait {
 		_ = s.Node.AwaitCommit(ctx, id) // failing that, the answer is the result as it stands
 	}
-	record, err := s.Node.Result(ctx, &c.session, c.query.view, id)
+	record, err := s.record(ctx, c, id)
 	if errors.Is(err, replica.ErrUnknown) {
 		return nil, notFound("write", id)
 	}

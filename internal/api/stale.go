@@ -1,0 +1,93 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+)
+
+// With stale=ok a client chooses to be answered by a replica that is behind its session.
+// The node knows nothing of that choice: it is simply asked without the session.
+
+// staleReplayMax is how long an acknowledgement waits for the view to reach its own writes.
+const staleReplayMax = 500 * time.Millisecond
+
+// noWait is a context for a read that is tried once.
+var noWait = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+func isBehind(err error) bool {
+	_, behind := errors.AsType[*replica.BehindError](err)
+	return behind
+}
+
+// inSession runs a read within the call's session, or outside it if the replica is behind and
+// the client allows that. Either way the session keeps all it had, and gains what was shown.
+func (c *call) inSession(ctx context.Context, read func(context.Context, *replica.Session) error) error {
+	if !c.query.staleOK {
+		return read(ctx, &c.session)
+	}
+	if err := read(noWait, &c.session); !isBehind(err) {
+		return err
+	}
+	var shown replica.Session
+	err := read(ctx, &shown)
+	if !isBehind(err) {
+		c.stale = true
+		c.session.Commit = max(c.session.Commit, shown.Commit)
+	}
+	return err
+}
+
+// serves reports whether the replica could answer a read in this session right now.
+func (s *Server) serves(session replica.Session, view replica.View) bool {
+	session.Writes = slices.Clone(session.Writes) // the read would change them
+	return s.Node.Read(noWait, &session, view, func(booking.View) {}) == nil
+}
+
+// predict replaces the results that are pending only because the replica is behind the session
+// that the client sent.
+func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submission, results []replica.Result) {
+	pending := func(r replica.Result) bool { return r.Pending }
+	if !slices.ContainsFunc(results, pending) || !s.Node.Status().Ready || s.serves(sent, replica.Tentative) {
+		return
+	}
+	c.stale = true
+	own := replica.Session{Writes: slices.DeleteFunc(slices.Clone(c.session.Writes), func(w bayou.Name) bool {
+		return slices.Contains(sent.Writes, w)
+	})}
+	ctx, cancel := context.WithTimeout(c.r.Context(), staleReplayMax)
+	defer cancel()
+	for i, sub := range subs {
+		if !results[i].Pending {
+			continue
+		}
+		record, err := s.Node.Result(ctx, &own, replica.Tentative, sub.ID)
+		if isBehind(err) {
+			break
+		}
+		if err == nil && isRecordOf(&record, sub) {
+			results[i] = record.Result
+		}
+	}
+	c.session.Commit = max(c.session.Commit, own.Commit)
+}
+
+// isRecordOf reports whether a record is surely that of this write, and not of a different
+// one under the same id. Without the record's whole request, nobody here can tell.
+func isRecordOf(record *replica.Record, sub replica.Submission) bool {
+	var sent booking.Request
+	if record.Request == nil || record.Trimmed || sent.Decode(sub.Body) != nil {
+		return false
+	}
+	return record.Request.By.Name == sent.By.Name && reflect.DeepEqual(writeOf(sub.ID, record.Request), writeOf(sub.ID, &sent))
+}
