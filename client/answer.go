@@ -156,6 +156,7 @@ type Status struct {
 	Horizon     uint64  `json:"horizon" doc:"The highest commit heard of."`
 	Primary     string  `json:"primary" doc:"Empty if unknown."`
 	Ready       bool    `json:"ready" doc:"Whether reads are served."`
+	OldFolder   string  `json:"old_folder,omitzero" doc:"What the replica once had and its data folder lacks. No reads are served meanwhile."`
 	Stalled     string  `json:"stalled,omitzero" doc:"Why commits aren't arriving."`
 	Revoked     bool    `json:"revoked,omitzero" doc:"This replica has been revoked, or is turned away by a peer that says so."`
 	Alarm       string  `json:"alarm,omitzero" doc:"A fault that needs an operator."`

@@ -36,6 +36,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [deterministic-core](deterministic-core.md): one state machine under one lock.
 - [state-in-memory](state-in-memory.md): two million reservations in a laptop's memory.
 - [storage](storage.md): what goes on disk, and how we know that it is still there.
+- [old-folder](old-folder.md): how a replica notices that its data folder has gone back in time.
 - [replay](replay.md): running every tentative write again, or only those that a commit touched.
 - [when-to-rebase](when-to-rebase.md): how often a long tail is worth running again.
 

@@ -36,6 +36,6 @@ func (c *restoreCmd) Run() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File.Name(), err)
 	}
-	fmt.Printf("Restored the backup of %s into %s. Start the replica, and it will catch up.\n", from, c.Data)
+	fmt.Printf("Restored the backup of %s into %s. Start the replica. It serves reads once it has caught up with what it had before.\n", from, c.Data)
 	return nil
 }

@@ -17,7 +17,7 @@ func (s *Server) getStatus(*call) (any, error) {
 		Commit: uint64(st.Commit), Digest: st.Digest, Tentative: st.Tentative,
 		Truncated: uint64(st.Truncated), Received: uint64(st.Received), Horizon: uint64(st.Horizon),
 		Primary: st.Primary, Ready: st.Ready, Stalled: st.Stalled, Revoked: st.Revoked, Alarm: st.Alarm,
-		OutOfTouchS: st.OutOfTouch.Seconds(),
+		OutOfTouchS: st.OutOfTouch.Seconds(), OldFolder: st.OldFolder,
 
 		TentativeSeen: st.TentativeSeen, Executions: st.Executions, Rollbacks: st.Rollbacks,
 		PrimaryChanges: st.PrimaryChanges, ReplayS: st.ReplayTime.Seconds(),

@@ -29,7 +29,7 @@ const (
 type Config struct {
 	Dir       string
 	Identity  *trust.Identity
-	KeyDir    string // where the identity is kept; a voter keeps the roster there
+	KeyDir    string // where the identity is kept; the mark lies there too, and a voter's roster
 	Site      string
 	Listen    string   // for peers
 	Advertise string   // where peers find it; Listen if empty

@@ -29,6 +29,7 @@ type shell struct {
 	self      wire.Member
 	proofs    origin.Notary
 	folder    *store.Folder
+	mark      *markFile
 	transport *peer.Transport
 
 	ctx   context.Context // ends with the shell; its cause says why
@@ -94,7 +95,7 @@ func newShell(cfg Config) *shell {
 	transport := peer.NewTransport(cfg.Identity, cfg.Network)
 	transport.Admit(cfg.Guests)
 	return &shell{
-		cfg: cfg, proofs: origin.NotaryOf(cfg.Identity), transport: transport,
+		cfg: cfg, proofs: origin.NotaryOf(cfg.Identity), transport: transport, mark: newMarkFile(cfg),
 		flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
 		catchUpCores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		stages:       newStages(),
@@ -114,7 +115,7 @@ func (sh *shell) makeReplica(roster commit.Roster, addr string) error {
 	began := time.Now()
 	sh.self, sh.rosterKept = wire.Member{Name: id.Name, Role: role, Site: sh.cfg.Site, Addr: addr}, roster.Epoch
 	sh.replica, err = replica.New(replica.Config{
-		Self: sh.self, Seeds: sh.cfg.Join, Roster: roster, DownlinkKbit: sh.cfg.DownlinkKbit,
+		Self: sh.self, Seeds: sh.cfg.Join, Roster: roster, Mark: sh.mark.load(), DownlinkKbit: sh.cfg.DownlinkKbit,
 		Key: id.KeyID(), Seals: id.Notary(), Proofs: sh.proofs,
 		Now:  func() time.Duration { return time.Since(began) },
 		Wall: sh.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: sh.cfg.Log,
@@ -133,6 +134,8 @@ func (sh *shell) startTasks(listener net.Listener) <-chan struct{} {
 	sh.tasks.Go(func() { sh.onSignal(sh.flushTail, sh.saveTail) })
 	sh.tasks.Go(func() { sh.onSignal(sh.flushHistory, sh.saveHistory) })
 	sh.tasks.Go(func() { sh.onSignal(sh.work, sh.replay) })
+	sh.tasks.Go(func() { sh.mark.keepWritten(sh.ctx) })
+	sh.tasks.Go(func() { sh.mark.keepSynced(sh.ctx) })
 	sh.tasks.Go(sh.draft)
 	sh.tasks.Go(sh.pack)
 	sh.tasks.Go(sh.propose)
@@ -162,6 +165,7 @@ func (sh *shell) stop() error {
 	if cause == ErrStopped {
 		_, _, cause = sh.folder.History.Flush()
 	}
+	sh.mark.close(sh.folder.History.Synced())
 	return errors.Join(cause, err, sh.folder.Close())
 }
 
@@ -208,6 +212,9 @@ func (sh *shell) carryOut(e replica.Effects) {
 	}
 	if snapshot := e.Snapshot; snapshot != nil {
 		sh.tasks.Go(func() { sh.saveSnapshot(snapshot) })
+	}
+	if e.Mark != nil {
+		sh.mark.set(e.Mark)
 	}
 	sh.flushTail.raiseIf(e.FlushTail)
 	sh.flushHistory.raiseIf(e.FlushHistory)

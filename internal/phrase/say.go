@@ -70,6 +70,8 @@ func Plain(text string) string {
 // Health says in a sentence whether writes are becoming final at a replica, and if not, why.
 func Health(s client.Status) string {
 	switch {
+	case s.OldFolder != "":
+		return "No reads are served, because this replica lacks " + s.OldFolder + ". Bookings are still taken, and answered as pending."
 	case s.Stalled != "":
 		return "Commits are stalled: " + strings.TrimSuffix(s.Stalled, ".") + ". Bookings are still taken, and stay tentative."
 	case !s.Ready || s.Horizon > s.Commit:

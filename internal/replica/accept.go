@@ -31,6 +31,9 @@ func (r *Replica) accept(subs []Submission) (last bayou.Name, err error) {
 // keep is where every write that is new to the log goes next, be it a client's or a peer's.
 func (r *Replica) keep(fresh []*bayou.Write) {
 	r.tail.Add(fresh)
+	if len(fresh) > 0 {
+		r.mark.added(fresh[len(fresh)-1].Name, r.tail.Mark())
+	}
 	r.revocations.notice(fresh)
 	r.effects.Moved = true
 }

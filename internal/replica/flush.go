@@ -55,12 +55,16 @@ func (r *Replica) paceFlush() {
 }
 
 // TailFlushed reports that the tail is durable up to the mark.
-func (r *Replica) TailFlushed(m store.Mark) { r.flush.tailSaved = m }
+func (r *Replica) TailFlushed(m store.Mark) {
+	r.flush.tailSaved = m
+	r.mark.tailSynced(m)
+}
 
 // HistoryFlushed reports that the history is durable up to the mark. Only now may the
 // writes that it commits leave the saved tail.
 func (r *Replica) HistoryFlushed(m store.Mark, committed bayou.Vector) {
 	r.flush.historySaved = m
+	r.mark.commitsSynced(r.history.Synced())
 	if len(committed) > 0 {
 		r.tail.Forget(committed)
 		r.setInStepAtZero(false)

@@ -15,12 +15,15 @@ const (
 )
 
 // checkReady lets reads begin once the replica has caught up with the peers that it can
-// reach. It can't tell whether its disk is old, so it always asks first.
+// reach. It can't always tell that its disk is old, so it always asks first.
 func (r *Replica) checkReady() {
 	if r.ready {
 		return
 	}
 	informed := r.isVoter() && r.group.Current() && !r.group.Behind()
+	vouched := informed // somebody that it has caught up with has a state fit to be served
+	r.mark.seekCommits(r.log.Shown().Commit)
+	r.mark.seekWrite(r.log.Held, false)
 	for _, l := range r.links {
 		justReached := !l.answered && !r.seated()
 		if (justReached || l.answered && !r.caughtUpWith(l)) && r.mayHoldReads(l) {
@@ -28,8 +31,10 @@ func (r *Replica) checkReady() {
 		}
 		upstream := l == r.route.parent || (l.dialed != nil && !l.far && r.cfg.Self.Role == wire.Laptop)
 		informed = informed || (!r.seated() && l.answered && l.status.Ready && upstream)
+		vouched = vouched || l.answered && l.status.Ready && r.mayFollow(l)
 	}
-	if !informed && !r.givenUpLooking() {
+	r.mark.seekWrite(r.log.Held, vouched && r.awake >= aloneAfterServer)
+	if r.mark.old() || !informed && !r.givenUpLooking() {
 		return
 	}
 	if r.log.Filling() {
@@ -41,6 +46,22 @@ func (r *Replica) checkReady() {
 	r.cfg.Log.Info("serving reads", "commit", r.head(), "in_touch", informed)
 	r.ready, r.effects.Moved = true, true
 	r.setInStepAtZero(r.inStepAtZero || r.head() == 0)
+}
+
+// oldFolder says what the data folder is known to lack, or is empty.
+func (r *Replica) oldFolder() string {
+	if !r.loaded {
+		return ""
+	}
+	return r.mark.explain()
+}
+
+// notReady is the answer to a read before checkReady has let reads begin.
+func (r *Replica) notReady() error {
+	if lacks := r.oldFolder(); lacks != "" {
+		return &OldFolderError{BehindError{lacks}}
+	}
+	return errNotReady
 }
 
 // savedWhatItFetched syncs, once, the writes that peers supplied since the start. A machine
@@ -93,5 +114,7 @@ func (r *Replica) givenUpLooking() bool {
 	return r.hasState() && r.cfg.Now()-r.started >= wait && r.awake >= wait/2
 }
 
-// hasState is false for an empty replica, whose answers would be guesses.
-func (r *Replica) hasState() bool { return r.loaded && (r.inStepAtZero || r.head() > 0) }
+// hasState is false for an empty replica, or one with an old folder, whose answers would be guesses.
+func (r *Replica) hasState() bool {
+	return r.loaded && !r.mark.old() && (r.inStepAtZero || r.head() > 0)
+}

@@ -31,6 +31,7 @@ type Config struct {
 	Self   wire.Member
 	Seeds  []string      // addresses to learn the cluster from, the nearest first
 	Roster commit.Roster // as a voter's shell last kept it
+	Mark   FolderMark    // as its shell last kept it
 
 	Key    trust.KeyID   // names its own
 	Seals  Notary        // for commits
@@ -52,9 +53,10 @@ type Effects struct {
 	Wake     []*Link          // call Outbox until it is empty
 	HangUp   []*Link          // close the connection; the replica has forgotten the link
 
-	Inquire  *Inquiry  // then call Answered, or Unanswered to go on to the next voter
-	Barred   *Barred   // if it has changed: drop the links to those whom it shuts out
-	Snapshot *Snapshot // save it, to pass to Resume at the next start
+	Inquire  *Inquiry    // then call Answered, or Unanswered to go on to the next voter
+	Barred   *Barred     // if it has changed: drop the links to those whom it shuts out
+	Snapshot *Snapshot   // save it, to pass to Resume at the next start
+	Mark     *FolderMark // keep it outside the data folder, for the next start; nothing waits for that
 
 	FlushTail    bool // flush the store's tail, then call TailFlushed
 	FlushHistory bool // flush the store's history, then call HistoryFlushed
@@ -99,6 +101,7 @@ type Replica struct {
 	// inStepAtZero is saved by a replica that was in step with the cluster before it had saved
 	// any commit. Otherwise one with no commits is empty, or has lost them.
 	inStepAtZero bool
+	mark         markKeeper // knows whether the data folder is old
 
 	// Its peers.
 	dir       *partner.Directory
@@ -148,6 +151,7 @@ func New(cfg Config, tail *store.Tail, history *store.History) (*Replica, error)
 	r := &Replica{
 		cfg: cfg, signer: signer, tail: tail, history: history, roster: roster, started: now,
 		log:          bayou.NewLog(new(rules), booking.NewState(), signer.Stream(), saved, cfg.Now),
+		mark:         newMarkKeeper(cfg.Mark, history.Synced(), saved),
 		inquiries:    inquiries{answeredAt: now},
 		parking:      parking{charged: map[trust.KeyID]time.Duration{}},
 		conflicts:    new(conflictFeed),
@@ -188,6 +192,7 @@ func (r *Replica) Effects() Effects {
 	}
 	r.watchRevocations()
 	e := r.effects
+	e.Mark = r.mark.advance()
 	e.Draft = r.batchDue()
 	e.Work = r.log.Applying() || r.loaded && r.log.ReplayDue()
 	r.effects = Effects{}

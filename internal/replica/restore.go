@@ -34,6 +34,9 @@ func (r *Replica) Loaded() error {
 		return err
 	}
 	r.tail.Forget(r.log.HeadVector()) // the last run may have ended between its two flushes
+	if r.mark.seekWrite(r.log.Held, false); r.mark.old() {
+		r.cfg.Log.Warn("holding reads back until this replica has caught up", "lacks", r.mark.explain())
+	}
 	if r.isVoter() {
 		saved, err := r.history.LoadGroup()
 		if err != nil {

@@ -44,7 +44,7 @@ var errNotReady = &BehindError{"a current state: it has just started, and is cat
 // number of their streams. The commit number stays, since commits can't be lost.
 func (r *Replica) Reset(s *Session) (dropped int, err error) {
 	if !r.ready {
-		return 0, errNotReady // it would seem to lack every write
+		return 0, r.notReady() // it would seem to lack every write
 	}
 	var kept []bayou.Name
 	for _, w := range s.Writes {
@@ -91,7 +91,7 @@ func (v reading) execution(id string, k booking.Known) (body, verdict string) {
 // open checks the session against the view and records that the client has seen it.
 func (r *Replica) open(s *Session, view View) (reading, error) {
 	if !r.ready {
-		return reading{}, errNotReady
+		return reading{}, r.notReady()
 	}
 	v, err := r.honour(s, view)
 	if err != nil {

@@ -22,6 +22,7 @@ type Status struct {
 
 	Primary    string
 	Ready      bool
+	OldFolder  string // what the data folder lacks, if it is known to be old; no reads are served then
 	DiskLow    bool
 	Stalled    string // why nothing commits here, if so
 	Revoked    bool   // that is the reason, by the shell's account
@@ -58,6 +59,7 @@ func (r *Replica) Status() Status {
 		Tentative: r.log.ShownTentative(),
 		Primary:   r.route.primary, Ready: r.ready, DiskLow: r.space != Plenty, Stalled: r.stalled(), Alarm: r.alarm,
 		OutOfTouch: r.age(),
+		OldFolder:  r.oldFolder(),
 		Counters:   Counters{Counters: r.log.Counters(), PrimaryChanges: r.route.primaryChanges},
 	}
 	if stamp, ok := r.log.Oldest(); ok {

@@ -181,6 +181,13 @@ func (h *History) Mark() Mark {
 	return h.mark
 }
 
+// Synced returns the last commit that is durable.
+func (h *History) Synced() bayou.CSN {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.durable.last
+}
+
 // Backlog returns the number of entries that are not yet durable. They are all held in
 // memory, so the caller must stop appending when it grows large.
 func (h *History) Backlog() int {

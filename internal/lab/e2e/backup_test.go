@@ -56,6 +56,7 @@ func TestBackupHoldsEveryAcknowledgedWrite(t *testing.T) {
 	l.must(l.Cut("camp-1"))
 	for i := range backups {
 		l.must(l.Wipe(camp))
+		l.must(os.Remove(l.markPath(camp))) // or it would rightly refuse to show an old backup
 		if output, err := l.restore(camp, backups[i].Bytes()); err != nil {
 			t.Fatalf("%v\n%s", err, output)
 		}

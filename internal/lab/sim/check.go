@@ -12,14 +12,16 @@ import (
 
 // watch is how far the checks have followed one process.
 type watch struct {
-	head, shown bayou.CSN
-	applied     bayou.CSN    // up to which its state has been checked
-	saved       bayou.Vector // of the tentative writes that it started with, parked or not
-	ownSeq      uint64       // of the last write that it accepted
-	prints      []uint32     // that it should know, by CSN less one
-	epoch       uint64       // of its roster
-	viewed      bayou.CSN
-	reference   *booking.State // the ledger's state at viewed, on which to replay its tail
+	head, shown  bayou.CSN
+	applied      bayou.CSN    // up to which its state has been checked
+	saved        bayou.Vector // of the tentative writes that it started with, parked or not
+	syncedCommit bayou.CSN    // the last that its disk holds
+	hadAtStart   bayou.CSN    // the last commit that its machine had synced before
+	ownSeq       uint64       // of the last write that it accepted
+	prints       []uint32     // that it should know, by CSN less one
+	epoch        uint64       // of its roster
+	viewed       bayou.CSN
+	reference    *booking.State // the ledger's state at viewed, on which to replay its tail
 }
 
 // checkStep runs after every call into a replica.

@@ -258,6 +258,7 @@ func (c *crew) readLog(p *process) error {
 
 // checkSession runs when the client has been answered from a view.
 func (c *crew) checkSession(p *process, view replica.View) {
+	p.checkNotOld()
 	if p.shown < c.seen {
 		p.violate("P5", "answers %s from commit %d, after it saw %d", c.name, p.shown, c.seen)
 	}

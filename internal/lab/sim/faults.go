@@ -214,7 +214,7 @@ func (w *world) loseData(m *machine, replacement func() *disk) bool {
 			return false
 		}
 	}
-	m.bounce(func() { m.disk = replacement() })
+	m.bounce(func() { m.disk, m.mark.lostData = replacement(), true })
 	return true
 }
 

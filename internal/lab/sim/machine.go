@@ -22,6 +22,7 @@ type machine struct {
 
 	disk, backup *disk
 	roster       commit.Roster // a voter keeps it beside its key, so it outlives the disk
+	mark         markFile      // beside the key too
 	snapshot     []byte        // outlives every fault of the disk, so that it often doesn't fit
 	slowUntil    time.Duration
 	space        replica.Space
@@ -82,6 +83,9 @@ func (m *machine) crash() {
 			p.ends[0].stalledUntil = forever
 		}
 		p.ends[0].close()
+	}
+	if powerCut {
+		m.mark.current = m.mark.synced
 	}
 	p.dead, m.process = true, nil
 	m.disk.crash(w.chance)

@@ -18,11 +18,12 @@ import (
 // A process is a replica from one start to the crash that ends it. Where package node has
 // a goroutine, it has a chain of events.
 type process struct {
-	world   *world
-	machine *machine
-	replica *replica.Replica
-	history *store.History
-	space   replica.Space // as the replica was last told
+	world           *world
+	machine         *machine
+	replica         *replica.Replica
+	history         *store.History
+	markSyncedUntil time.Duration // the mark is not synced again before then
+	space           replica.Space // as the replica was last told
 
 	loaded, paused, dead bool
 	overdue              []func() // what came due during a pause
@@ -55,6 +56,7 @@ func startProcess(m *machine) {
 		Seals:         newNotary(m),
 		Key:           m.key,
 		Roster:        m.roster,
+		Mark:          m.mark.current.FolderMark,
 		Seeds:         m.seeds(),
 		Now:           func() time.Duration { return w.now + w.skipped - began },
 		Wall:          m.wall,
@@ -77,6 +79,7 @@ func startProcess(m *machine) {
 			if m.role == wire.Voter {
 				m.roster = p.replica.Roster()
 			}
+			p.noteSyncedCommits()
 			p.replica.HistoryFlushed(mark, committed)
 		}
 	}}
@@ -90,10 +93,11 @@ func startProcess(m *machine) {
 	}}
 	p.drafter = timer{owner: p, fire: p.draft}
 	p.answer = timer{owner: p, fire: p.answerWaiting}
+	p.syncedCommit = p.history.Synced()
 	p.checkSpace()
 
 	writes := must(tail.Load())
-	p.saved = bayou.Vector{}
+	p.saved, p.hadAtStart = bayou.Vector{}, m.mark.current.hadCommit
 	for _, write := range writes {
 		p.saved[write.Stream] = write.Seq
 	}
@@ -122,6 +126,7 @@ func (p *process) restore(blocks []bayou.Block, each time.Duration) {
 			p.do(func() { err = p.replica.Loaded() })
 			p.loaded = true
 			p.checkPromised()
+			p.checkOldFolder()
 			p.tick.reset(p.replica.TickEvery())
 		}
 		if err != nil {
@@ -168,6 +173,9 @@ func (p *process) do(call func()) {
 			var file bytes.Buffer
 			p.machine.snapshot = must(&file, e.Snapshot.Encode(&file)).Bytes()
 		})
+	}
+	if e.Mark != nil {
+		p.keepMark(*e.Mark)
 	}
 	if e.Draft {
 		p.drafter.soon(p.lag())

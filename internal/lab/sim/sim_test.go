@@ -42,7 +42,7 @@ func TestSeeds(t *testing.T) {
 	wanted := []string{
 		"batches cut short", "camps that agreed", "commits under faults", "reads answered",
 		"errands done", "errands refused", "slices of replay", "steps with commits left to apply",
-		"trimmed blocks sent", "views replayed behind the head",
+		"old folders noticed", "trimmed blocks sent", "views replayed behind the head",
 	}
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)

@@ -38,6 +38,7 @@ function describe(status) {
   const left = Math.max(status.horizon - status.received, status.out_of_touch_s ? 0 : status.tentative);
   if (left >= BEHIND_COMMITS) return catchingUp(status, left);
   catchUp = null;
+  if (status.old_folder) return { state: 'Catching up.', detail: `Bookings can’t be shown, because this machine lacks ${status.old_folder}. It needs a link to one that has them.` };
   if (!status.ready) return { state: 'Starting up.', detail: `Bookings can’t be shown yet: ${status.stalled || 'it is checking with the others'}.` };
   if (status.out_of_touch_s) return cutOff(status);
   if (status.stalled) return { state: 'Nothing is becoming final.', detail: `The reason: ${status.stalled}. ${waiting(status)}` };

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+)
+
+// A FolderMark says how far a replica's data folder has come. The shell keeps it outside that
+// folder, so that a folder which was wiped, or replaced by an older copy, falls short of it.
+type FolderMark struct {
+	Commit bayou.CSN  // the last that was synced
+	Write  bayou.Name // the last tentative write that was synced, of any stream; zero if none
+}
+
+// An OldFolderError is the BehindError of a replica whose data folder falls short of its mark.
+type OldFolderError struct{ BehindError }
+
+func (e *OldFolderError) Unwrap() error { return &e.BehindError }
+
+// A markKeeper decides whether the data folder is old, and moves the mark on while it is not.
+// The mark follows only what has been synced, so a power cut never makes a folder look old.
+type markKeeper struct {
+	mark   FolderMark // as the shell was last told
+	folder FolderMark // what the folder is known to hold
+
+	// What the folder lacks of the mark. Until its commits have been read, lacksWrite may be wrong.
+	lacksCommits, lacksWrite bool
+
+	unsynced []unsyncedWrite // oldest first
+}
+
+// An unsyncedWrite is durable once the tail has been flushed up to at.
+type unsyncedWrite struct {
+	name bayou.Name
+	at   store.Mark
+}
+
+// newMarkKeeper compares the mark with the folder's last commit and its tentative writes. The
+// marked write may also be among the commits, which seekWrite finds out once they are read.
+func newMarkKeeper(mark FolderMark, last bayou.CSN, saved []*bayou.Write) markKeeper {
+	k := markKeeper{mark: mark, folder: FolderMark{Commit: last}, lacksCommits: last < mark.Commit, lacksWrite: true}
+	covers := func(w *bayou.Write) bool { return w.Stream == mark.Write.Stream && w.Seq >= mark.Write.Seq }
+	if mark.Write.Seq == 0 || slices.ContainsFunc(saved, covers) {
+		k.lacksWrite, k.folder.Write = false, mark.Write
+	}
+	return k
+}
+
+// old reports whether the folder lacks something that this replica once had on disk.
+func (k *markKeeper) old() bool { return k.lacksCommits || k.lacksWrite }
+
+// explain says what an old folder lacks. It is empty for any other.
+func (k *markKeeper) explain() string {
+	const why = "its data folder is empty or an older copy"
+	switch {
+	case k.lacksCommits:
+		return fmt.Sprintf("commits that it once had, up to number %d: %s", k.mark.Commit, why)
+	case k.lacksWrite:
+		return "tentative writes that it once had: " + why
+	}
+	return ""
+}
+
+// seekCommits ends the wait for the marked commit once readers would see it, and a crash would
+// not take it away again.
+func (k *markKeeper) seekCommits(shown bayou.CSN) {
+	k.lacksCommits = k.lacksCommits && min(shown, k.folder.Commit) < k.mark.Commit
+}
+
+// seekWrite ends the wait for the marked write if the log holds it. Unlike a commit, it may have
+// existed nowhere else, so the wait also ends when there is nobody better left to ask.
+func (k *markKeeper) seekWrite(held func(bayou.Stream) uint64, askedAround bool) {
+	k.lacksWrite = k.lacksWrite && !askedAround && held(k.mark.Write.Stream) < k.mark.Write.Seq
+}
+
+// added notes the last of some writes that have gone into the tail's buffer.
+func (k *markKeeper) added(name bayou.Name, at store.Mark) {
+	k.unsynced = append(k.unsynced, unsyncedWrite{name, at})
+}
+
+func (k *markKeeper) tailSynced(upTo store.Mark) {
+	for ; len(k.unsynced) > 0 && k.unsynced[0].at <= upTo; k.unsynced = k.unsynced[1:] {
+		k.folder.Write = k.unsynced[0].name
+	}
+}
+
+func (k *markKeeper) commitsSynced(last bayou.CSN) { k.folder.Commit = last }
+
+// advance returns a new mark for the shell to keep, or nil. The mark stands still while the
+// folder is old, so that a restart doesn't make the replica forget that.
+func (k *markKeeper) advance() *FolderMark {
+	if k.old() || k.folder == k.mark {
+		return nil
+	}
+	k.mark = k.folder
+	return new(k.mark)
+}
