@@ -62,6 +62,9 @@ func (r *Replica) withholdUnsaved() {
 // keep is where every write that is new to the log goes next, be it a client's or a peer's.
 func (r *Replica) keep(fresh []*bayou.Write) {
 	r.tail.Add(fresh)
+	if len(fresh) > 0 {
+		r.mark.added(fresh[len(fresh)-1].Name, r.tail.Mark())
+	}
 	r.revocations.notice(fresh)
 	r.effects.Moved = true
 }

@@ -57,6 +57,7 @@ func (r *Replica) paceFlush() {
 // TailFlushed reports that the tail is durable up to the mark.
 func (r *Replica) TailFlushed(m store.Mark) {
 	r.flush.tailSaved = m
+	r.mark.tailSynced(m)
 	r.withholdUnsaved()
 }
 
@@ -64,6 +65,7 @@ func (r *Replica) TailFlushed(m store.Mark) {
 // writes that it commits leave the saved tail.
 func (r *Replica) HistoryFlushed(m store.Mark, committed bayou.Vector) {
 	r.flush.historySaved = m
+	r.mark.commitsSynced(r.history.Synced())
 	if len(committed) > 0 {
 		r.tail.Forget(committed)
 		r.setInStepAtZero(false)

@@ -14,6 +14,9 @@ func (r *Replica) Restore(b bayou.Block) error { return asDamage(r.commit(b)) }
 // Loaded ends the restoring. From here on the replica looks for peers.
 func (r *Replica) Loaded() error {
 	r.tail.Forget(r.log.HeadVector()) // the last run may have ended between its two flushes
+	if r.mark.seekWrite(r.log.Held, false); r.mark.old() {
+		r.cfg.Log.Warn("holding reads back until this replica has caught up", "lacks", r.mark.explain())
+	}
 	if r.isVoter() {
 		saved, err := r.history.LoadGroup()
 		if err != nil {

@@ -44,7 +44,7 @@ var errNotReady = &BehindError{"a current state: it has just started, and is cat
 // number of their streams. The commit number stays, since commits can't be lost.
 func (r *Replica) Reset(s *Session) (dropped int, err error) {
 	if !r.ready {
-		return 0, errNotReady // it would seem to lack every write
+		return 0, r.notReady() // it would seem to lack every write
 	}
 	var kept []bayou.Name
 	for _, w := range s.Writes {
@@ -65,7 +65,7 @@ func (r *Replica) lacks(w bayou.Name) bool { return r.log.Held(w.Stream) < w.Seq
 // open checks the session against a view, and records that the client has seen it.
 func (r *Replica) open(s *Session, view View) (state.Reader, error) {
 	if !r.ready {
-		return nil, errNotReady
+		return nil, r.notReady()
 	}
 	reader, err := r.honour(s, view)
 	if err != nil {

@@ -25,6 +25,7 @@ type Status struct {
 
 	Primary    string
 	Ready      bool
+	OldFolder  string // what the data folder lacks, if it is known to be old; no reads are served then
 	DiskLow    bool
 	Stalled    string // why nothing commits here, if so
 	Revoked    bool   // that is the reason, by the shell's account
@@ -62,6 +63,7 @@ func (r *Replica) Status() Status {
 		Tentative: r.view.Waiting(),
 		Primary:   r.route.primary, Ready: r.ready, DiskLow: r.space != Plenty, Stalled: r.stalled(), Alarm: r.alarm,
 		OutOfTouch: r.age(),
+		OldFolder:  r.oldFolder(),
 		Counters:   Counters{Counters: r.view.Counters(), TentativeSeen: r.log.Seen(), PrimaryChanges: r.route.primaryChanges},
 	}
 	if err := r.log.Stopped(); err != nil {
