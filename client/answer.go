@@ -67,15 +67,16 @@ const (
 
 // A Booking is what a book and the later amends and cancels of it have left.
 type Booking struct {
-	ID           string        `json:"id"`
-	Status       BookingStatus `json:"status" enum:"active,cancelled"`
-	State        State         `json:"state" enum:"tentative,committed"`
-	Slots        []Slot        `json:"slots"`
-	OutOfService bool          `json:"out_of_service" doc:"One of its resources has been taken out of service."`
-	Crew         string        `json:"crew,omitzero"`
-	Incident     string        `json:"incident,omitzero"`
-	Note         string        `json:"note,omitzero"`
-	By           string        `json:"by,omitzero" doc:"The holder of the token that it was made with."`
+	ID               string        `json:"id"`
+	Status           BookingStatus `json:"status" enum:"active,cancelled"`
+	State            State         `json:"state" enum:"tentative,committed"`
+	Slots            []Slot        `json:"slots"`
+	OutOfService     bool          `json:"out_of_service" doc:"One of its resources has been taken out of service."`
+	ServiceTentative bool          `json:"service_tentative,omitzero" doc:"A tentative write last changed one of its resources, so out_of_service may still change."`
+	Crew             string        `json:"crew,omitzero"`
+	Incident         string        `json:"incident,omitzero"`
+	Note             string        `json:"note,omitzero"`
+	By               string        `json:"by,omitzero" doc:"The holder of the token that it was made with."`
 }
 
 // A Listing is a resource as a view has it.

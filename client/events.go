@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -15,9 +16,12 @@ import (
 // KeepAlive is the longest that a healthy event stream stays silent.
 const KeepAlive = 10 * time.Second
 
+// FollowMax is the most writes, and the most bookings, that one stream can name.
+const FollowMax = 1000
+
 const eventBytesMax = 1 << 20
 
-// EventKind says what happened to a result.
+// EventKind says what an event tells of.
 type EventKind string
 
 const (
@@ -25,12 +29,15 @@ const (
 	EventCommitted EventKind = "committed"
 	// EventChanged gives a tentative result that has changed. It may come more than once.
 	EventChanged EventKind = "changed"
+	// EventBooking gives a booking that Follow.Bookings names, without its crew, incident, note and author.
+	EventBooking EventKind = "booking"
 )
 
-// An Event tells of a result that changed or became final.
+// An Event tells of a result or a booking that changed or became final.
 type Event struct {
-	Kind   EventKind
-	Result Result
+	Kind    EventKind
+	Result  Result
+	Booking Booking // in place of the result, for EventBooking
 	// Position resumes the stream after this event, at any replica. It is the number of
 	// the last commit that the stream has covered. The client adds it to its session, so
 	// that no later read goes back on the event.
@@ -43,6 +50,13 @@ type Event struct {
 type Follow struct {
 	After  string // a Position, or "0" for the whole log; if empty, from now on
 	Prefix string // only writes whose id starts so, such as a client's name
+
+	// Writes and Bookings name all that is followed, in place of the log. The stream first says
+	// how each one stands, and again whenever that changes, whoever has changed it.
+	Writes, Bookings []string
+
+	// Interrupted, if set, is told why each time that the stream breaks or can't be opened.
+	Interrupted func(error)
 }
 
 // Events yields events until ctx ends, reconnecting and resuming as needed. It yields an
@@ -51,8 +65,12 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 	return func(yield func(Event, error) bool) {
 		r := get("/v1/events", opts)
 		r.lastEvent = follow.After
-		if follow.Prefix != "" {
-			r.query.Set("client", follow.Prefix)
+		for name, value := range map[string]string{
+			"client": follow.Prefix, "writes": strings.Join(follow.Writes, ","), "bookings": strings.Join(follow.Bookings, ","),
+		} {
+			if value != "" {
+				r.query.Set(name, value)
+			}
 		}
 		pause := newBackOff()
 		for {
@@ -63,6 +81,9 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 			if err == errNoReplica || refused(err) {
 				yield(Event{}, err)
 				return
+			}
+			if follow.Interrupted != nil && ctx.Err() == nil {
+				follow.Interrupted(err)
 			}
 			select {
 			case <-time.After(pause.NextBackOff()):
@@ -127,7 +148,11 @@ func readEvent(lines *bufio.Scanner) (Event, error) {
 		case "event":
 			event.Kind = EventKind(value)
 		case "data":
-			if err := json.Unmarshal(value, &event.Result); err != nil {
+			var data any = &event.Result
+			if event.Kind == EventBooking {
+				data = &event.Booking
+			}
+			if err := json.Unmarshal(value, data); err != nil {
 				return Event{}, fmt.Errorf("event: %w", err)
 			}
 		}

@@ -47,6 +47,20 @@ func slotsOf(slots []booking.Slot) []client.Slot {
 	return out
 }
 
+// bookingOf returns how a booking stands, without the words that it was made with.
+func bookingOf(state booking.View, id string) (client.Booking, bool) {
+	b, found := state.Booking(id)
+	answer := client.Booking{ID: id, Status: client.Active, State: stateOf(b.Tentative), Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
+	if b.Cancelled {
+		answer.Status = client.Cancelled
+	}
+	for _, slot := range b.Slots {
+		_, tentative, _ := state.Resource(slot.Resource)
+		answer.ServiceTentative = answer.ServiceTentative || tentative
+	}
+	return answer, found
+}
+
 func holdsOf(state booking.View, holds []booking.Hold) []client.Hold {
 	out := make([]client.Hold, len(holds))
 	for i, h := range holds {

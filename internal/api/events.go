@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -20,22 +20,27 @@ import (
 )
 
 const (
-	eventStream = "text/event-stream"
-
-	eventsPerRead = 1024                  // commits fetched at a time
-	eventBytesMax = 64 << 10              // buffered before they are sent
-	eventPause    = 10 * time.Millisecond // a busy replica wakes a subscriber no oftener
+	eventStream   = "text/event-stream"
+	eventBytesMax = 64 << 10 // buffered before they are sent
 )
 
-// A subscriber turns the node's log into one client's events. It pulls at the client's pace
-// and holds only two cursors, so nothing queues behind a slow reader.
-type subscriber struct {
-	node    *node.Node
-	allowed func() error // fails once the client's token is revoked
-	prefix  string
-	view    replica.View
-	commit  bayou.CSN // the last one covered: every event's id
-	changes uint64    // the cursor for Node.Changes
+var errCaughtUp = errors.New("the stream was stale, and the replica has caught up with its client")
+
+// A feed decides what one client's stream says. It is asked at the client's pace, so nothing
+// queues behind a slow reader.
+type feed interface {
+	// step sends what is new, and reports whether more is ready at once.
+	step(ctx context.Context, out *stream) (more bool, err error)
+	// pause is the least time between two steps at a busy replica.
+	pause() time.Duration
+}
+
+// A stream writes server-sent events to one client.
+type stream struct {
+	// commit is the id of the next event. No event shows anything of a later commit, which is
+	// why the id can serve as a session token.
+	commit bayou.CSN
+	ended  func() error // says why the stream must end, if it must
 
 	w      http.ResponseWriter
 	buffer bytes.Buffer
@@ -43,43 +48,76 @@ type subscriber struct {
 }
 
 func (s *Server) getEvents(c *call) (any, error) {
-	sub := &subscriber{node: s.Node, prefix: c.query.text(clientParam), view: c.query.view, w: c.w}
-	sub.allowed = func() error { return s.refuseRevoked(c.caller) }
 	last := c.r.Header.Get(lastEventParam.name)
 	resumed, err := strconv.ParseUint(cmp.Or(last, "0"), 10, 63)
 	if err != nil {
 		return nil, invalid(lastEventParam.name, quote(last)+" is not an event id", lastEventParam.doc)
 	}
+	writes, bookings := c.query.ids(writesParam), c.query.ids(bookingsParam)
+	named := len(writes)+len(bookings) > 0
+	if named && c.query.text(clientParam) != "" {
+		c.query.fail(invalid(clientParam.name, "can't be given with writes or bookings", "open a stream for each"))
+	}
+	if named {
+		c.session.Commit = max(c.session.Commit, bayou.CSN(resumed))
+	}
+	seen, awaitsResults := c.session.Commit, len(c.session.Writes) > 0
 	if err := s.read(c, func(booking.View) {}); err != nil {
 		return nil, err
 	}
-	// An id can't say which tentative results its holder has seen, least of all at another
-	// replica, so a resumed stream starts by repeating all that have changed.
-	sub.commit = bayou.CSN(resumed)
-	if last == "" {
-		sub.commit = s.Node.Status().Commit
-		_, sub.changes = s.Node.Changes(0)
+
+	out := &stream{w: c.w, commit: s.Node.Status().Commit, ended: func() error {
+		if c.stale && s.serves(c.session, c.query.view) {
+			return errCaughtUp // the client resumes, and gets a stream without the header
+		}
+		return s.refuseRevoked(c.caller)
+	}}
+	var source feed
+	if named {
+		session := c.session
+		if c.stale {
+			session = replica.Session{Commit: out.commit}
+		}
+		out.commit = session.Commit
+		source = newNamedFeed(s.Node, c.query.view, session, writes, bookings)
+	} else {
+		log := &logFeed{node: s.Node, view: c.query.view, prefix: c.query.text(clientParam), floor: out.commit, changes: everyResult}
+		switch {
+		case last != "":
+			out.commit = bayou.CSN(resumed)
+		case awaitsResults: // they may have changed or committed since they were answered
+			out.commit = min(out.commit, seen)
+		default:
+			_, log.changes = s.Node.Changes(0)
+		}
+		if !c.stale {
+			log.floor = max(log.floor, out.commit)
+		}
+		source = log
 	}
 	return rawAnswer(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", eventStream)
 		if r.Method != http.MethodHead {
-			s.Log.Debug("event stream ended", "cause", sub.run(r.Context()))
+			s.Log.Debug("event stream ended", "cause", out.run(r.Context(), s.Node, source))
 		}
 	}), nil
 }
 
-func (sub *subscriber) run(ctx context.Context) error {
+func (out *stream) run(ctx context.Context, n *node.Node, source feed) error {
 	for ctx.Err() == nil {
-		if time.Since(sub.sent) >= client.KeepAlive {
+		if time.Since(out.sent) >= client.KeepAlive {
 			// This opens the stream and keeps it alive. It also moves the position past
-			// commits that the prefix has filtered out.
-			fmt.Fprintf(&sub.buffer, "id: %d\n\n", sub.commit)
-			if err := sub.flush(); err != nil {
+			// commits that were of no concern to the client.
+			fmt.Fprintf(&out.buffer, "id: %d\n\n", out.commit)
+			if err := out.flush(); err != nil {
 				return err
 			}
 		}
-		moved := sub.node.Moved() // taken first, so that nothing slips in before the wait
-		more, err := sub.step(ctx)
+		moved := n.Moved() // taken first, so that nothing slips in before the wait
+		more, err := source.step(ctx, out)
+		if err == nil {
+			err = out.flush()
+		}
 		if err != nil {
 			return err
 		}
@@ -88,64 +126,43 @@ func (sub *subscriber) run(ctx context.Context) error {
 		}
 		select {
 		case <-moved:
-			time.Sleep(eventPause)
-		case <-time.After(client.KeepAlive - time.Since(sub.sent)):
+			time.Sleep(source.pause())
+		case <-time.After(client.KeepAlive - time.Since(out.sent)):
 		case <-ctx.Done():
 		}
 	}
 	return ctx.Err()
 }
 
-// step sends the next commits and, if there are no more, the changed tentative results.
-// In that order no write is shown as tentative after it was shown as committed.
-func (sub *subscriber) step(ctx context.Context) (more bool, err error) {
-	records, err := sub.node.Log(ctx, &replica.Session{}, sub.commit, eventsPerRead, false)
-	if err != nil {
-		return false, err
+// addResult sends a result, as the kind of event that its state calls for.
+func (out *stream) addResult(r *replica.Result) error {
+	kind := client.EventCommitted
+	if r.Commit == 0 {
+		kind = client.EventChanged
 	}
-	for i := range records {
-		sub.commit = records[i].Commit
-		if err := sub.add(client.EventCommitted, &records[i].Result); err != nil {
-			return false, err
-		}
-	}
-	served := sub.node.Status().Commit
-	// A subscriber that resumed here from a replica further on may know better than we do.
-	if sub.view == replica.Tentative && served >= sub.commit && len(records) < eventsPerRead {
-		var changed []replica.Result
-		changed, sub.changes = sub.node.Changes(sub.changes)
-		for i := range changed {
-			if err := sub.add(client.EventChanged, &changed[i]); err != nil {
-				return false, err
-			}
-		}
-	}
-	return len(records) == eventsPerRead, sub.flush()
+	return out.add(kind, new(resultOf(r)))
 }
 
-func (sub *subscriber) add(kind client.EventKind, r *replica.Result) error {
-	if !strings.HasPrefix(r.ID, sub.prefix) {
-		return nil
-	}
-	fmt.Fprintf(&sub.buffer, "id: %d\nevent: %s\ndata: ", sub.commit, kind)
-	if err := json.MarshalWrite(&sub.buffer, new(resultOf(r)), encodeOptions); err != nil {
+func (out *stream) add(kind client.EventKind, data any) error {
+	fmt.Fprintf(&out.buffer, "id: %d\nevent: %s\ndata: ", out.commit, kind)
+	if err := json.MarshalWrite(&out.buffer, data, encodeOptions); err != nil {
 		return err
 	}
-	sub.buffer.WriteString("\n\n")
-	if sub.buffer.Len() < eventBytesMax {
+	out.buffer.WriteString("\n\n")
+	if out.buffer.Len() < eventBytesMax {
 		return nil
 	}
-	return sub.flush()
+	return out.flush()
 }
 
-func (sub *subscriber) flush() error {
-	if err := sub.allowed(); err != nil || sub.buffer.Len() == 0 {
+func (out *stream) flush() error {
+	if err := out.ended(); err != nil || out.buffer.Len() == 0 {
 		return err
 	}
-	allowWrite(sub.w)
-	if _, err := sub.buffer.WriteTo(sub.w); err != nil {
+	allowWrite(out.w)
+	if _, err := out.buffer.WriteTo(out.w); err != nil {
 		return err
 	}
-	sub.sent = time.Now()
-	return http.NewResponseController(sub.w).Flush()
+	out.sent = time.Now()
+	return http.NewResponseController(out.w).Flush()
 }

@@ -67,10 +67,12 @@ func TestEventsTellOfAChangedResult(t *testing.T) {
 	laptop.stop()
 	must(camp.Submit(ctx, book("later:1", "T-1", 1, 2, client.Fallback{Resource: "T-2"})))
 
+	next := follow(t, camp, client.Follow{After: "3", Prefix: "later"})
+	same(t, next().Result.Slots[0].Resource, "T-1") // a resumed stream first repeats what is tentative
+
 	away.Join = []string{camp.peer}
 	c.start("laptop", "laptop", away)
-	event := follow(t, camp, client.Follow{After: "3", Prefix: "later"})()
-	same(t, event, client.Event{Kind: client.EventChanged, Position: "3", Result: client.Result{
+	same(t, next(), client.Event{Kind: client.EventChanged, Position: "3", Result: client.Result{
 		ID: "later:1", State: client.Tentative, Outcome: client.Booked, Reason: "T-1 is held by earlier:1",
 		Slots: []client.Slot{{Resource: "T-2", Start: hour(1), End: hour(2), Choice: 1}},
 	}})

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -55,6 +56,8 @@ var (
 	limitParam       = param{name: "limit", schema: huma.Schema{Type: huma.TypeInteger, Minimum: new(1.0)}, doc: "give a page size from 1 to 10000; the default is 1000"}
 	afterNumberParam = param{name: "after", schema: digits, doc: afterParam.doc}
 	clientParam      = param{name: "client", schema: text, doc: "give the start of the ids to follow, or leave it out for all"}
+	writesParam      = param{name: "writes", schema: text, doc: "give the ids of up to 1000 writes to follow, separated by commas"}
+	bookingsParam    = param{name: "bookings", schema: text, doc: "give the ids of up to 1000 bookings to follow, separated by commas"}
 
 	kindParam   = param{name: "kind", required: true, schema: filled, doc: "give a kind of resource, such as tender"}
 	latParam    = param{name: "lat", required: true, schema: latitude, doc: "give degrees north"}
@@ -158,6 +161,15 @@ func (q *query) limit() int {
 		q.refuse(limitParam)
 	}
 	return int(min(limit, limitMax))
+}
+
+// ids reads a list that is separated by commas.
+func (q *query) ids(p param) []string {
+	ids := strings.FieldsFunc(q.text(p), func(c rune) bool { return c == ',' })
+	if len(ids) > client.FollowMax {
+		q.refuse(p)
+	}
+	return ids
 }
 
 func (q *query) number(p param) float64 {

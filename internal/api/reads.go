@@ -35,17 +35,13 @@ func (s *Server) record(ctx context.Context, c *call, id string) (record replica
 
 func (s *Server) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
-	var b booking.Booking
+	var answer client.Booking
 	var found bool
-	if err := s.read(c, func(state booking.View) { b, found = state.Booking(id) }); err != nil {
+	if err := s.read(c, func(state booking.View) { answer, found = bookingOf(state, id) }); err != nil {
 		return nil, err
 	}
 	if !found {
 		return nil, notFound("booking", id)
-	}
-	answer := &client.Booking{ID: id, Status: client.Active, State: stateOf(b.Tentative), Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
-	if b.Cancelled {
-		answer.Status = client.Cancelled
 	}
 
 	// The words stay with the write that made the booking: no rule reads them.
@@ -58,7 +54,7 @@ func (s *Server) getBooking(c *call) (any, error) {
 	if r := made.Request; r != nil {
 		answer.Crew, answer.Incident, answer.Note, answer.By = r.Crew, r.Incident, r.Note, r.By.Name
 	}
-	return answer, err
+	return &answer, err
 }
 
 func (s *Server) getResource(c *call) (any, error) {

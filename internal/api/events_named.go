@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/node"
+	"emberline/internal/replica"
+)
+
+// A namedFeed tells how some writes and bookings stand: first all of them, and then each one
+// that differs from what it last sent. It looks at the state and not at the writes, so it makes
+// no difference who caused a change, or whether the client was connected at the time.
+type namedFeed struct {
+	node     *node.Node
+	view     replica.View
+	session  replica.Session
+	writes   []string
+	bookings []string
+
+	sentResults  map[string]client.Result
+	sentBookings map[string]client.Booking
+}
+
+func newNamedFeed(n *node.Node, view replica.View, session replica.Session, writes, bookings []string) *namedFeed {
+	return &namedFeed{
+		node: n, view: view, session: session, writes: writes, bookings: bookings,
+		sentResults: map[string]client.Result{}, sentBookings: map[string]client.Booking{},
+	}
+}
+
+// pause is long, because each step reads everything that is named.
+func (*namedFeed) pause() time.Duration { return 100 * time.Millisecond }
+
+// step sends results before bookings, so that the last word on a booking is how it stands now.
+func (f *namedFeed) step(_ context.Context, out *stream) (more bool, err error) {
+	for i := 0; i < len(f.writes) && err == nil; i++ {
+		err = f.sendResult(out, f.writes[i])
+	}
+	if err == nil {
+		err = f.sendBookings(out)
+	}
+	if isBehind(err) {
+		return false, nil // the node says when it has moved
+	}
+	return false, err
+}
+
+func (f *namedFeed) sendResult(out *stream, id string) error {
+	if f.sentResults[id].State == client.Committed {
+		return nil
+	}
+	record, err := f.node.Result(noWait, &f.session, f.view, id)
+	if errors.Is(err, replica.ErrUnknown) {
+		return nil
+	}
+	result := resultOf(&record.Result)
+	if err != nil || reflect.DeepEqual(result, f.sentResults[id]) {
+		return err
+	}
+	out.commit, f.sentResults[id] = f.session.Commit, result
+	delete(f.sentBookings, id) // later writes may have left it other than this result says
+	return out.addResult(&record.Result)
+}
+
+func (f *namedFeed) sendBookings(out *stream) error {
+	var changed []client.Booking
+	err := f.node.Read(noWait, &f.session, f.view, func(state booking.View) {
+		for _, id := range f.bookings {
+			if b, found := bookingOf(state, id); !found {
+				delete(f.sentBookings, id)
+			} else if !reflect.DeepEqual(b, f.sentBookings[id]) {
+				f.sentBookings[id], changed = b, append(changed, b)
+			}
+		}
+	})
+	for i := 0; i < len(changed) && err == nil; i++ {
+		out.commit = f.session.Commit
+		err = out.add(client.EventBooking, &changed[i])
+	}
+	return err
+}
