@@ -8,9 +8,9 @@ export const save = (key, value) => localStorage.setItem(key, JSON.stringify(val
 
 // A Problem is a refusal by the replica. Its status is 0 if there was no answer.
 export class Problem extends Error {
-  constructor(status, { detail = 'Emberline is not answering', remedy, field } = {}) {
+  constructor(status, { detail = 'Emberline is not answering', remedy, field, missing } = {}) {
     super([detail, remedy].filter(Boolean).join(': '));
-    Object.assign(this, { status, field });
+    Object.assign(this, { status, field, missing });
   }
 
   // After any other problem a write may have been stored, and must be sent again.
@@ -19,30 +19,54 @@ export class Problem extends Error {
   }
 }
 
-async function send(path, options) {
+// advance replaces some of the session's tokens with one that covers them.
+const advance = (covered, token) => save('session', [...new Set([...load('session', []).filter((t) => !covered.includes(t)), token])]);
+
+// While the replica lacks what this browser has seen or written, it either refuses reads, and
+// then `missing` says what it lacks, or gives `stale` answers because the user has allowed them.
+export const behind = { missing: null, stale: false };
+
+// allowStale holds until the replica has caught up.
+export const allowStale = () => save('staleOK', true);
+
+function noteBehind(missing, stale) {
+  if (!missing && !stale) localStorage.removeItem('staleOK');
+  if (missing === behind.missing && stale === behind.stale) return;
+  Object.assign(behind, { missing, stale });
+  dispatchEvent(new Event('behind'));
+}
+
+async function send(path, params, options) {
+  const query = new URLSearchParams({ ...params, ...(load('staleOK') && { stale: 'ok' }) });
   const sent = load('session', []);
   const headers = { Authorization: `Bearer ${load('token', '')}`, 'Emberline-Session': sent.join(',') };
-  const response = await fetch(path, { signal: AbortSignal.timeout(ANSWER_MS), ...options, headers }).catch(() => {
+  const response = await fetch(`${path}?${query}`, { signal: AbortSignal.timeout(ANSWER_MS), ...options, headers }).catch(() => {
     throw new Problem(0);
   });
   // The answer's token covers those that were sent, but not those of overlapping requests.
   const token = response.headers.get('Emberline-Session');
-  if (token) save('session', [...new Set([...load('session', []).filter((t) => !sent.includes(t)), token])]);
-  if (!response.ok) throw new Problem(response.status, await response.json().catch(() => ({})));
+  if (token) advance(sent, token);
+  const problem = !response.ok && new Problem(response.status, await response.json().catch(() => ({})));
+  // Only a read of the tentative view needs the whole session, and so shows whether the replica has it.
+  const telling = !options?.method && path !== '/v1/status' && params.view !== 'committed';
+  if (telling && (response.ok || response.status === 404 || problem.missing)) {
+    noteBehind(problem.missing ?? null, response.headers.has('Emberline-Stale'));
+  }
+  if (problem) throw problem;
   return response;
 }
 
-async function request(path, options) {
+async function request(path, params, options) {
   try {
-    return await (await send(path, options)).json();
+    return await (await send(path, params, options)).json();
   } catch (error) {
     if (error.field !== 'Emberline-Session') throw error;
-    return (await send(path, options)).json(); // the refusal brought a fresh session
+    return (await send(path, params, options)).json(); // the refusal kept what it could read of the session
   }
 }
 
-export const get = (path, params = {}) => request(`${path}?${new URLSearchParams(params)}`);
-export const post = (path, body) => request(path, { method: 'POST', body: JSON.stringify(body) });
+export const get = (path, params = {}) => request(path, params);
+export const post = (path, body) => request(path, {}, { method: 'POST', body: JSON.stringify(body) });
 
 // find reads one thing by its id, or returns null if the replica doesn't know it.
 export const find = (collection, id, params) =>
@@ -51,17 +75,25 @@ export const find = (collection, id, params) =>
     return null;
   });
 
-// listen calls back whenever the event stream for these ids says anything, until it ends.
-// EventSource would not send the bearer token.
-export async function listen(client, onEvent) {
+// listen calls back at each event about these writes and bookings, until the stream ends or is
+// stopped. EventSource would not send the bearer token.
+export async function listen({ writes, bookings }, stop, onEvent) {
   const silence = new AbortController();
-  const response = await send(`/v1/events?client=${client}`, { signal: silence.signal });
-  const reader = response.body.getReader();
+  const response = await send('/v1/events', { writes, bookings }, { signal: AbortSignal.any([silence.signal, stop]) });
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let rest = '';
+  let shown;
   for (;;) {
     const timer = setTimeout(() => silence.abort(), EVENTS_SILENCE_MS);
-    const { done } = await reader.read();
-    clearTimeout(timer);
+    const { done, value } = await reader.read().finally(() => clearTimeout(timer));
     if (done) return;
+    const events = (rest + value).split('\n\n');
+    rest = events.pop();
+    // An event's id is a session token, which covers those of the events before it.
+    const id = events.findLast((event) => event.includes('\ndata: '))?.match(/^id: (\d+)/)[1];
+    if (!id) continue;
+    advance([shown], id);
+    shown = id;
     onEvent();
   }
 }

@@ -3,18 +3,17 @@
 //   needs, crew, incident, note  what was asked for
 //   unsent   a write that the replica has yet to acknowledge
 //   changing the ids of amends and cancels that are not final
-//   now      how it stands: {status, final, slots, outOfService, reason, denied}
+//   now      how it stands: {status, final, slots, outOfService, reason, denied, stale}
 //   denied   why the last final amend or cancel was not allowed, if it wasn't
 //   seen     how it stood when the user last made or acknowledged it
 //
 // The inbox is wherever now and seen differ, so it needs no event to have been heard.
-import { find, listen, load, post, save } from './api.js';
+import { behind, find, listen, load, post, save } from './api.js';
 import { every, report } from './dom.js';
 import { HOUR_MS } from './words.js';
 
-// Events tell only of this page's own writes. Polling finds what others did to a booking.
-const POLL_MS = 4000;
-const RECONNECT_MS = 2000;
+const RETRY_MS = 2000;
+const FOLLOWED_MAX = 1000;
 const KEPT_AFTER_END_MS = 24 * HOUR_MS;
 
 const random = () => crypto.getRandomValues(new BigUint64Array(1))[0].toString(36);
@@ -66,13 +65,14 @@ async function look(entry) {
   const now = { status: 'unknown', final: false, slots: [], outOfService: false, reason: result?.reason };
   now.denied = whyDenied(result) ?? (changing.length ? whyDenied(change) : denied);
   if (booking) {
-    now.final = booking.state === 'committed' && changing.length === 0;
+    now.final = booking.state === 'committed' && changing.length === 0 && !(booking.out_of_service && booking.service_tentative);
     Object.assign(now, { status: booking.status, slots: booking.slots, outOfService: booking.out_of_service });
   } else if (result) {
     // A booked result without a booking was overtaken between the two reads.
     now.status = result.outcome === 'rejected' ? 'rejected' : 'pending';
     now.final = result.state === 'committed' && now.status === 'rejected';
   }
+  now.stale = behind.stale;
   return { now, changing, denied };
 }
 
@@ -159,11 +159,42 @@ function refresh() {
   return refreshing;
 }
 
+// followed names what the event stream is to tell of. An event only says when to look.
+function followed() {
+  const writes = entries().flatMap(({ id, changing }) => [id, ...changing]);
+  const bookings = entries().map(({ id }) => id);
+  return { writes: writes.slice(0, FOLLOWED_MAX).join(), bookings: bookings.slice(0, FOLLOWED_MAX).join() };
+}
+
+let stream = null; // {ids, stop} while one is open
+
+// keepListening opens a stream if there is none, or if the one that is open names other ids.
+function keepListening() {
+  const ids = followed();
+  if (JSON.stringify(ids) === JSON.stringify(stream?.ids)) return;
+  stream?.stop.abort();
+  const opened = stream = { ids, stop: new AbortController() };
+  if (!ids.writes) return;
+  listen(ids, opened.stop.signal, refresh).catch(() => {}).then(() => {
+    if (stream === opened) stream = null;
+  });
+}
+
+// retry does what no event will prompt: it reconnects, and repeats what has failed.
+async function retry() {
+  const deaf = !stream;
+  keepListening();
+  if (deaf || staleBecause || entries().some(({ unsent, now }) => unsent || now?.stale !== behind.stale)) await refresh();
+}
+
 export function startLedger(cluster, draw) {
   prefix = `booking/${cluster}/`;
-  onChange = draw;
-  addEventListener('storage', draw);
+  onChange = () => {
+    draw();
+    if (stream) keepListening();
+  };
+  addEventListener('storage', onChange);
+  addEventListener('behind', draw);
   draw();
-  every(POLL_MS, refresh);
-  every(RECONNECT_MS, () => listen(client, refresh));
+  every(RETRY_MS, retry);
 }

@@ -1,5 +1,5 @@
 // The list of the user's bookings.
-import { post } from './api.js';
+import { allowStale, behind, post } from './api.js';
 import { $, button, fill, h, report } from './dom.js';
 import { amend } from './form.js';
 import { forget, hasChanged, newID, staleBecause, submit } from './ledger.js';
@@ -17,7 +17,8 @@ const BADGES = {
 
 const lookOf = (now) => (!now?.final ? 'tentative' : now.status === 'active' ? 'final' : 'over');
 
-export const badge = (now) => h('span', { class: `badge ${lookOf(now)}` }, BADGES[now?.status ?? 'pending'][now?.final ? 0 : 1]);
+export const badge = (now) => h('span', { class: `badge ${lookOf(now)}` },
+  BADGES[now?.status ?? 'pending'][now?.final ? 0 : 1], now?.stale && ' (stale)');
 
 export const wanted = (need) => need.resource || `any ${need.else[0].kind}`;
 
@@ -53,15 +54,35 @@ function card(entry) {
 }
 
 function giveUp() {
-  if (confirm('Only if this machine has lost its data: go on without the bookings that it lacks?')) post('/v1/session/reset').catch(report);
+  if (confirm('Only if this machine has lost its data: go on without the bookings that it lacks?')) post('/v1/session/reset').then(() => location.reload(), report);
 }
 
+function showStale() {
+  allowStale();
+  location.reload();
+}
+
+const notice = (title, text, ...buttons) =>
+  h('div', { class: 'card' }, h('p', {}, h('strong', {}, title), ` ${text}`), h('div', { class: 'row' }, buttons));
+
 // A replica that answers can still refuse reads, while it lacks what this browser has seen.
+function staleNotice() {
+  if (behind.missing) {
+    return notice('This machine is behind you.',
+      `It lacks ${behind.missing}. It won’t show you less than you already know, and in a cut-off camp that lasts until the link is back. ` +
+      'Your bookings may be out of date. You can still book.',
+      button('Show what this machine has', showStale, { class: 'primary' }), button('Stop waiting', giveUp));
+  }
+  if (behind.stale) {
+    return notice('Everything here is stale.', 'It may lack what you have seen or booked before. This ends by itself when this machine has caught up.',
+      button('Stop waiting', giveUp));
+  }
+  return Boolean(staleBecause?.status) && notice('Your bookings may be out of date.', staleBecause.message);
+}
+
 function drawStale() {
-  const refusal = staleBecause?.status && staleBecause;
-  fill($('#stale'), refusal?.message, Boolean(refusal) && h('div', { class: 'card' },
-    h('p', {}, h('strong', {}, 'Your bookings may be out of date.'), ` ${refusal.message}`),
-    refusal.status === 503 && button('Stop waiting', giveUp)));
+  const shown = staleNotice();
+  fill($('#stale'), shown.textContent, shown);
 }
 
 export function drawMine(entries) {
