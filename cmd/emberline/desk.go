@@ -7,6 +7,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 
 	"emberline/client"
 	"emberline/internal/profile"
@@ -17,6 +18,7 @@ type clientFlags struct {
 	URL   []string `default:"http://127.0.0.1:7400" help:"The replica to ask. Give several to try them in turn."`
 	Token string   `help:"The bearer token. Default: the one in the home folder."`
 	Name  string   `name:"client" placeholder:"NAME" help:"Starts the ids of your writes. Default: this machine's name."`
+	Stale bool     `help:"Take answers from a replica that lacks what you have seen or written elsewhere, as in a cut-off camp. They are marked STALE."`
 }
 
 // A desk is a user's place at a cluster, for the length of one command.
@@ -25,6 +27,7 @@ type desk struct {
 	name    string
 	file    profile.File
 	profile profile.Profile // as the command found it
+	saved   []string        // the session tokens in the file that this desk's session covers
 }
 
 // at runs a command at its desk, and saves the session even if the command fails.
@@ -34,7 +37,7 @@ func (f *clientFlags) at(h home, command func(*desk) error) error {
 		return err
 	}
 	err = command(d)
-	d.remember(func(p *profile.Profile) { p.Advance(d.profile.Session, d.Session()) })
+	d.remember(func(*profile.Profile) {})
 	return withExitCode(err)
 }
 
@@ -58,8 +61,16 @@ func (f *clientFlags) open(h home) (*desk, error) {
 		return nil, err
 	}
 	d.Client = client.New(client.Config{URLs: f.URL, Token: token, Name: d.name, Session: strings.Join(d.profile.Session, ",")})
+	d.saved = d.profile.Session
+	if f.Stale {
+		d.Client = d.AllowStale(warnStale)
+	}
 	return d, nil
 }
+
+var warnStale = sync.OnceFunc(func() {
+	fmt.Fprintln(os.Stderr, "STALE: this replica lacks some of what you have seen or written elsewhere, so its answers may be out of date.")
+})
 
 var hostLabel = regexp.MustCompile(`^[\w-]{1,24}`)
 
@@ -68,20 +79,23 @@ func machineName() string {
 	return cmp.Or(hostLabel.FindString(host), "cli")
 }
 
-// remember only warns if it fails: a full disk must not pass for a booking that failed.
+// remember saves a change together with the session, so that no other command goes back on it.
+// It only warns if it fails: a full disk must not pass for a booking that failed.
 func (d *desk) remember(change func(*profile.Profile)) {
-	if err := d.file.Update(change); err != nil {
+	err := d.file.Update(func(p *profile.Profile) {
+		session := d.Session()
+		p.Advance(d.saved, session)
+		d.saved = strings.Split(session, ",")
+		change(p)
+	})
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "emberline: warning: the session was not saved:", err)
 	}
 }
 
 // told notes that the user has been shown a result.
 func (d *desk) told(r client.Result) {
-	d.remember(func(p *profile.Profile) {
-		if w := p.Find(r.ID); w != nil {
-			w.Told = r
-		}
-	})
+	d.remember(func(p *profile.Profile) { p.Tell(r) })
 }
 
 // viewFlag chooses between the two views.

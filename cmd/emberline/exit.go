@@ -21,6 +21,10 @@ const (
 	exitPartial     = 9
 )
 
+// behindAdvice takes the place of a replica's remedy, which speaks of HTTP.
+const behindAdvice = "It won't show you less than you have already seen or written, and in a cut-off camp that lasts until the link is back.\n" +
+	"To see what it has now, repeat the command with --stale. Only if your writes were lost with their laptop, run `emberline reset-session`."
+
 // An exitError ends the program with a code that a script can act on.
 type exitError struct {
 	code int
@@ -43,8 +47,8 @@ func withExitCode(err error) error {
 		return exitError{exitNotFound, err}
 	case errors.Is(err, client.ErrDenied):
 		return exitError{exitDenied, err}
-	case answered && problem.Missing != "": // its remedy ends with the route that resets a session
-		return exitError{exitUnavailable, fmt.Errorf("%w, as `emberline reset-session` does", err)}
+	case answered && problem.Missing != "":
+		return exitError{exitUnavailable, fmt.Errorf("this replica lacks %s. %s", problem.Missing, behindAdvice)}
 	case errors.Is(err, client.ErrBehind), errors.Is(err, client.ErrDiskFull):
 		return exitError{exitUnavailable, err}
 	case unreachable:

@@ -36,7 +36,13 @@ func (f waitFlags) awaitOwn(ctx context.Context, d *desk, w client.Write, r clie
 
 // follow remembers a write that has been stored, and returns the result to report.
 func (f waitFlags) follow(ctx context.Context, d *desk, w client.Write, r client.Result) (client.Result, error) {
-	d.remember(func(p *profile.Profile) { p.Add(profile.Write{Books: w.Book != nil, Told: r}) })
+	made := profile.Write{Books: w.Book != nil, Told: r}
+	if w.Amend != nil {
+		made.Changes = w.Amend.Booking
+	} else if w.Cancel != nil {
+		made.Changes = w.Cancel.Booking
+	}
+	d.remember(func(p *profile.Profile) { p.Add(made) })
 	if !f.Wait || r.State == client.Committed {
 		return r, nil
 	}
@@ -98,6 +104,9 @@ func (f *writeFlags) submit(ctx context.Context, d *desk, w client.Write) error 
 	}
 	if err := f.print(r, []string{phrase.Result(r, time.Local)}); err != nil {
 		return err
+	}
+	if r.Outcome == client.Pending && !f.Stale {
+		fmt.Fprintf(os.Stderr, "It is stored, but this replica is too far behind to say what it gets. For its best guess: emberline show %s --stale\n", r.ID)
 	}
 	if r.State != client.Committed && !f.JSON {
 		fmt.Fprintln(os.Stderr, "This may still change. `emberline watch` tells you if it does, and when it is final.")

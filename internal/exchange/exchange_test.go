@@ -26,9 +26,39 @@ func TestReadFleet(t *testing.T) {
 		{ID: "7", Kind: "dozer"},
 	}
 	for _, file := range []string{goodCSV, goodGeoJSON} {
-		got, err := ReadFleet(strings.NewReader(file))
+		rows, err := ReadFleet(strings.NewReader(file))
+		var got []client.Resource
+		for _, row := range rows {
+			got = append(got, row.Resource)
+		}
 		if diff := cmp.Diff(want, got); err != nil || diff != "" {
 			t.Errorf("%v\n%s", err, diff)
+		}
+	}
+}
+
+func TestRowKeepsWhatTheFileLeavesOut(t *testing.T) {
+	point := func(properties string) string {
+		return `{"type": "FeatureCollection", "features": [{"id": "A", "geometry": {"type": "Point", "coordinates": [2, 1]},
+			"properties": {"kind": "t"` + properties + `}}]}`
+	}
+	broken := client.Resource{ID: "A", Kind: "old", Tags: []string{"type1"}}
+	moved := client.Resource{ID: "A", Kind: "t", Lat: 1, Lon: 2, Tags: broken.Tags}
+	bare := client.Resource{ID: "A", Kind: "t", Lat: 1, Lon: 2, InService: true}
+	for file, want := range map[string]client.Resource{
+		"id,kind,lat,lon\nA,t,1,2\n":                      moved,
+		"id,kind,lat,lon,in_service\nA,t,1,2,\n":          moved,
+		"id,kind,lat,lon,tags,in_service\nA,t,1,2,,yes\n": bare,
+		point(""): moved,
+		point(`, "tags": null, "in_service": null`): moved,
+		point(`, "tags": "", "in_service": true`):   bare,
+	} {
+		rows, err := ReadFleet(strings.NewReader(file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if diff := cmp.Diff(want, rows[0].Over(broken)); diff != "" {
+			t.Errorf("%s\n%s", file, diff)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"emberline/client"
@@ -18,9 +19,33 @@ const (
 	faultsMax    = 50 // that are listed; the rest are counted
 )
 
+// A Row is what a file says of one resource. A position list may well say nothing of
+// tags or of service, and that must not be taken for "none" and "in service".
+type Row struct {
+	client.Resource     // as it would be if it is new: without tags and in service, unless the file says otherwise
+	HasTags, HasService bool
+}
+
+// Over returns the resource that the row makes of a known one.
+func (r Row) Over(known client.Resource) client.Resource {
+	if !r.HasTags {
+		r.Tags = known.Tags
+	}
+	if !r.HasService {
+		r.InService = known.InService
+	}
+	return r.Resource
+}
+
+// Same reports whether a replica would store two resources alike.
+func Same(a, b client.Resource) bool {
+	return a.ID == b.ID && a.Kind == b.Kind && a.InService == b.InService && slices.Equal(a.Tags, b.Tags) &&
+		booking.PointAt(a.Lat, a.Lon) == booking.PointAt(b.Lat, b.Lon)
+}
+
 // ReadFleet reads a whole fleet, as GeoJSON if it starts with a brace and otherwise as CSV.
 // If any row is bad it returns no resources, and an error with a line for each such row.
-func ReadFleet(r io.Reader) ([]client.Resource, error) {
+func ReadFleet(r io.Reader) ([]Row, error) {
 	data, err := io.ReadAll(io.LimitReader(r, fileBytesMax+1))
 	if err != nil {
 		return nil, err
@@ -49,7 +74,7 @@ func ReadFleet(r io.Reader) ([]client.Resource, error) {
 
 // A fleet gathers the rows of a file and what is wrong with them.
 type fleet struct {
-	resources  []client.Resource
+	resources  []Row
 	lines      map[string]int // where each id was first seen
 	faults     []error
 	faultCount int
@@ -62,7 +87,7 @@ func (f *fleet) refuse(line int, err error) {
 }
 
 // add holds a row to the rules that a replica will, so that none is refused part-way.
-func (f *fleet) add(line int, r client.Resource) {
+func (f *fleet) add(line int, r Row) {
 	request := booking.Request{Op: booking.Put, Resource: booking.Resource{
 		ID: r.ID, Kind: r.Kind, At: booking.PointAt(r.Lat, r.Lon), Tags: r.Tags,
 	}}

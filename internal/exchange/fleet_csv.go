@@ -84,8 +84,10 @@ func (c columns) degrees(row []string, name string) (float64, error) {
 	return x, nil
 }
 
-func (c columns) resource(row []string) (r client.Resource, err error) {
-	r = client.Resource{ID: c.cell(row, "id"), Kind: c.cell(row, "kind"), Tags: splitTags(c.cell(row, "tags"))}
+func (c columns) resource(row []string) (r Row, err error) {
+	_, r.HasTags = c["tags"]
+	r.HasService = c.cell(row, "in_service") != ""
+	r.Resource = client.Resource{ID: c.cell(row, "id"), Kind: c.cell(row, "kind"), Tags: splitTags(c.cell(row, "tags"))}
 	if r.Lat, err = c.degrees(row, "lat"); err != nil {
 		return r, err
 	}

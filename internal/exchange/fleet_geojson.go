@@ -20,10 +20,10 @@ type feature struct {
 		Coordinates jsontext.Value `json:"coordinates"`
 	} `json:"geometry"`
 	Properties struct {
-		ID        label   `json:"id"`
-		Kind      string  `json:"kind"`
-		Tags      tagList `json:"tags"`
-		InService *bool   `json:"in_service"`
+		ID        label    `json:"id"`
+		Kind      string   `json:"kind"`
+		Tags      *tagList `json:"tags"`
+		InService *bool    `json:"in_service"`
 	} `json:"properties"`
 }
 
@@ -84,19 +84,23 @@ func (f *fleet) readGeoJSON(data []byte) {
 	}
 }
 
-func resourceOf(value jsontext.Value) (client.Resource, error) {
+func resourceOf(value jsontext.Value) (Row, error) {
 	var given feature
 	if wrong, ok := errors.AsType[*json.SemanticError](json.Unmarshal(value, &given)); ok {
-		return client.Resource{}, fmt.Errorf("%s has the wrong type", cmp.Or(wrong.JSONPointer.LastToken(), "the feature"))
+		return Row{}, fmt.Errorf("%s has the wrong type", cmp.Or(wrong.JSONPointer.LastToken(), "the feature"))
 	}
 	var position []*float64 // so that null doesn't pass for zero
 	err := json.Unmarshal(given.Geometry.Coordinates, &position)
 	if err != nil || given.Geometry.Type != "Point" || len(position) < 2 || position[0] == nil || position[1] == nil {
-		return client.Resource{}, errors.New("the geometry is not a Point at [lon, lat]")
+		return Row{}, errors.New("the geometry is not a Point at [lon, lat]")
 	}
 	p := given.Properties
-	return client.Resource{
+	r := Row{HasTags: p.Tags != nil, HasService: p.InService != nil, Resource: client.Resource{
 		ID: string(cmp.Or(p.ID, given.ID)), Kind: p.Kind, Lat: *position[1], Lon: *position[0],
-		Tags: p.Tags, InService: p.InService == nil || *p.InService,
-	}, nil
+		InService: p.InService == nil || *p.InService,
+	}}
+	if r.HasTags {
+		r.Tags = *p.Tags
+	}
+	return r, nil
 }

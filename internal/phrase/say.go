@@ -2,7 +2,6 @@ package phrase
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -29,11 +28,26 @@ func Result(r client.Result, zone *time.Location) string {
 
 // Outcome words what a write did and got.
 func Outcome(r client.Result, zone *time.Location) string {
-	var slots []string
-	for _, s := range r.Slots {
-		slots = append(slots, s.Resource+" "+Window{s.Start, s.End}.In(zone))
+	return strings.TrimSpace(string(r.Outcome) + " " + slots(r.Slots, zone))
+}
+
+// Booking words how a booking stands.
+func Booking(b client.Booking, zone *time.Location) string {
+	switch {
+	case b.Status == client.Cancelled:
+		return "cancelled"
+	case b.OutOfService:
+		return "OUT OF SERVICE " + slots(b.Slots, zone)
 	}
-	return strings.TrimSpace(string(r.Outcome) + " " + strings.Join(slots, ", "))
+	return "holding " + slots(b.Slots, zone)
+}
+
+func slots(all []client.Slot, zone *time.Location) string {
+	var words []string
+	for _, s := range all {
+		words = append(words, s.Resource+" "+Window{s.Start, s.End}.In(zone))
+	}
+	return strings.Join(words, ", ")
 }
 
 // Revoke words what a revocation shuts out.
@@ -47,14 +61,6 @@ func Revoke(r client.Revoke, zone *time.Location) string {
 		return "replica " + r.Replica + " and all that it signed"
 	}
 	return "replica " + r.Replica
-}
-
-// Changed reports whether two results of a write would send a crew to different places.
-func Changed(before, after client.Result) bool {
-	same := func(a, b client.Slot) bool {
-		return a.Resource == b.Resource && a.Start.Equal(b.Start) && a.End.Equal(b.End)
-	}
-	return before.Outcome != after.Outcome || !slices.EqualFunc(before.Slots, after.Slots, same)
 }
 
 // Plain blanks control characters, so that another crew's text can't drive the terminal.

@@ -1,5 +1,5 @@
 // Package profile keeps what the command line remembers between calls: the session token,
-// and the result that the user was last told for each recent write.
+// and what the user was last told of each recent write and its booking.
 //
 // One file holds a profile for each bearer token, so that trying the demo or another
 // cluster costs the real session nothing. Calls may overlap: each change is made under a
@@ -8,6 +8,7 @@ package profile
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -39,8 +40,13 @@ type Profile struct {
 
 // A Write is one that was made from this profile.
 type Write struct {
-	Books bool          `json:"books"`
-	Told  client.Result `json:"told"`
+	Books   bool          `json:"books"`
+	Changes string        `json:"changes,omitzero"` // the booking that it amends or cancels
+	Told    client.Result `json:"told"`
+	// Holds is how the user was last told that the booking stands, if this write has made one.
+	Holds *client.Booking `json:"holds,omitzero"`
+	// Unsettled is set while the user awaits the final word on somebody else's change to the booking.
+	Unsettled bool `json:"unsettled,omitzero"`
 }
 
 // Advance replaces the session that a call began with by the one that it ended with.
@@ -56,11 +62,79 @@ func (p *Profile) Advance(began []string, ended string) {
 
 // Add remembers a write.
 func (p *Profile) Add(w Write) {
-	if known := p.Find(w.Told.ID); known != nil {
-		*known = w
+	result := w.Told
+	if p.Find(result.ID) == nil {
+		w.Told = client.Result{ID: result.ID, State: client.Tentative, Outcome: client.Pending}
+		p.Writes = append(p.Writes[max(0, len(p.Writes)+1-writesMax):], w)
+	}
+	p.Tell(result)
+}
+
+// Tell notes that the user has been shown a result, and so knows what it did to its booking.
+func (p *Profile) Tell(r client.Result) {
+	w := p.Find(r.ID)
+	if w == nil || w.Told.State == client.Committed {
 		return
 	}
-	p.Writes = append(p.Writes[max(0, len(p.Writes)+1-writesMax):], w)
+	changed := Changed(w.Told, r) || r.Outcome == client.Applied // a cancel that is final ends the booking for good
+	w.Told = r
+	made := p.Find(cmp.Or(w.Changes, r.ID))
+	if !changed || made == nil || !made.Books || p.overtaken(w, made) {
+		return
+	}
+	switch {
+	case r.Outcome == client.Booked:
+		made.Holds = &client.Booking{ID: made.Told.ID, Status: client.Active, State: r.State, Slots: r.Slots}
+	case r.Outcome == client.Applied:
+		made.Holds = &client.Booking{ID: made.Told.ID, Status: client.Cancelled, State: r.State}
+	case w == made:
+		made.Holds = nil
+	default:
+		return
+	}
+	made.Unsettled = false
+}
+
+// Changed reports whether two results of a write would send a crew to different places.
+func Changed(before, after client.Result) bool {
+	same := func(a, b client.Slot) bool {
+		return a.Resource == b.Resource && a.Start.Equal(b.Start) && a.End.Equal(b.End)
+	}
+	return before.Outcome != after.Outcome || !slices.EqualFunc(before.Slots, after.Slots, same)
+}
+
+// overtaken reports whether one of the user's writes after w has changed the booking.
+func (p *Profile) overtaken(w, made *Write) bool {
+	for i := len(p.Writes) - 1; &p.Writes[i] != w; i-- {
+		later := &p.Writes[i]
+		if later.Changes == made.Told.ID && (later.Told.Outcome == client.Booked || later.Told.Outcome == client.Applied) {
+			return true
+		}
+	}
+	return false
+}
+
+// Newest returns the id of the last write that was added, if there is one.
+func (p *Profile) Newest() string {
+	if len(p.Writes) == 0 {
+		return ""
+	}
+	return p.Writes[len(p.Writes)-1].Told.ID
+}
+
+// Open returns the ids of the writes and the bookings of which there may still be news.
+func (p *Profile) Open() (writes, bookings []string) {
+	for _, w := range p.Writes {
+		final := w.Told.State == client.Committed
+		if !final {
+			writes = append(writes, w.Told.ID)
+		}
+		cancelled := w.Holds != nil && w.Holds.Status == client.Cancelled && w.Holds.State == client.Committed
+		if w.Books && !cancelled && (!final || w.Told.Outcome == client.Booked) {
+			bookings = append(bookings, w.Told.ID)
+		}
+	}
+	return writes, bookings
 }
 
 // Find returns the remembered write with this id, or nil.

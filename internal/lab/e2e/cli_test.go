@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/client"
 	"emberline/internal/lab/cluster"
 )
 
@@ -53,6 +55,115 @@ func (u user) importDozers() {
 	u.settle()
 }
 
+// watch starts that command. Its next line of output must match the pattern that is given to next.
+func (u user) watch(flags string) (next func(pattern string), kill func()) {
+	watch := u.command("watch " + flags)
+	output, err := watch.StdoutPipe()
+	u.must(err)
+	u.must(watch.Start())
+	kill = func() { _, _ = watch.Process.Kill(), watch.Wait() }
+	timer := time.AfterFunc(patience, func() { watch.Process.Kill() })
+	u.t.Cleanup(func() { timer.Stop(); kill() })
+	lines := bufio.NewScanner(output)
+	return func(pattern string) {
+		u.t.Helper()
+		if lines.Scan(); !regexp.MustCompile(pattern).MatchString(lines.Text()) {
+			u.t.Fatalf("watch printed %q, want %s", lines.Text(), pattern)
+		}
+	}, kill
+}
+
+func TestWatchTellsWhatOthersDoToABooking(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	engine, dispatcher := l.user(campLaptop), l.user(campServer)
+	const window = " 2040-08-03T14:00-18:00 "
+	engine.expect("book T-14"+window+"--id e41:1 --wait", 0)
+	l.settle()
+	next, kill := engine.watch("")
+
+	l.must(l.Cut("camp-1"))
+	engine.expect("book T-31"+window+"--id e41:2", 0)
+	dispatcher.expect("amend e41:1 T-22"+window, 0)
+	next("^CHANGED  e41:1  TENTATIVE  holding T-22 .*; it was holding T-14")
+	l.submit(l.at(campServer), client.Write{PutResource: &client.Resource{ID: "T-31", Kind: "tender"}})
+	next("^CHANGED  e41:2  TENTATIVE  OUT OF SERVICE T-31")
+
+	// The crew's own change is no news to it, and another's is told when watch is started again.
+	engine.expect("amend e41:2 T-14"+window+"--id e41:3", 0)
+	dispatcher.expect("amend e41:1 H-1"+window, 0)
+	next("^CHANGED  e41:1  TENTATIVE  holding H-1")
+	eventually(t, func() error { // watch saves what it has told only afterwards
+		if saved, _ := os.ReadFile(filepath.Join(engine.home, "session")); !strings.Contains(string(saved), "H-1") {
+			return errors.New("the news is not saved")
+		}
+		return nil
+	})
+	kill()
+	l.must(l.Heal("camp-1"))
+	dispatcher.expect("cancel e41:1 --wait", 0)
+	l.settle()
+	next, _ = engine.watch("")
+	next("^e41:2  final  booked T-31")
+	next("^e41:3  final  booked T-14")
+	next("^CHANGED  e41:1  final  cancelled; it was holding H-1")
+
+	l.must(l.Cut("camp-1"))
+	dispatcher.expect("cancel e41:2", 0)
+	next("^CHANGED  e41:2  TENTATIVE  cancelled; it was holding T-14")
+	l.must(l.Heal("camp-1"))
+	next("^e41:2  final  cancelled$")
+}
+
+func TestCommandLineOffersStaleAnswers(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	engine, office := l.user(campServer), " --url "+l.replica("voter-1").URL
+	const window = " 2040-08-03T14:00-18:00 "
+	l.must(l.Cut("camp-1"))
+	l.user("voter-1").expect("book T-31"+window+"--id desk:1 --wait", 0)
+	engine.expect("show desk:1"+office, 0)
+
+	engine.expect("list --fleet", 7, "lacks commits", "--stale")
+	engine.expect("book T-14"+window+"--id e41:1", 0, "pending", "show e41:1 --stale")
+	next, _ := engine.watch("--stale")
+	next("^STALE  CHANGED  e41:1  TENTATIVE  booked T-14")
+	engine.expect("list --stale", 0, "STALE", "e41:1 +TENTATIVE +active +T-14")
+	engine.expect("book T-22"+window+"--stale", 0, "STALE", "TENTATIVE  booked T-22")
+	engine.expect("list", 7)
+}
+
+func TestNoCommandGoesBackOnWhatWatchHasTold(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	engine, office := l.user("voter-1"), l.user("voter-1")
+	engine.expect("book T-14 2040-08-03T14:00-18:00 --id e41:1 --wait", 0)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	next, _ := engine.watch("")
+	office.expect("amend e41:1 T-22 2040-08-03T14:00-18:00 --wait", 0)
+	next("holding T-22")
+	engine.expect("show e41:1 --url "+l.replica(campServer).URL, 7)
+}
+
+func TestImportLeavesAloneWhatTheFileLeavesOut(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, camp := l.user("voter-1"), l.user(campServer)
+	load := func(u user, file string, patterns ...string) {
+		t.Helper()
+		l.must(os.WriteFile(filepath.Join(u.home, "fleet.csv"), []byte(file), 0o600))
+		u.expect("import fleet.csv", 0, patterns...)
+	}
+	const full = "id,kind,lat,lon,tags,in_service\n"
+	load(office, full+"D-1,dozer,40,-121,d6,no\nD-2,dozer,44.05,-121,,yes\n")
+	l.settle()
+
+	// The camp has not heard that D-2 has broken down too.
+	l.must(l.Cut("camp-1"))
+	load(office, full+"D-2,dozer,44.05,-121,,no\n")
+	load(camp, dozers, "Imported 2 resources", "other 1")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	office.expect("list --fleet", 0, `D-1 +dozer +44.0000,\S+ +OUT +final +d6`, `D-2 .* OUT`, `D-3 .* in `)
+}
+
 func TestCommandLineClash(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	office, engine := l.user("voter-1"), l.user("camp-1-server")
@@ -72,20 +183,7 @@ func TestCommandLineClash(t *testing.T) {
 
 	l.must(l.Heal("camp-1"))
 	l.settle()
-	watch := engine.command("watch")
-	output, err := watch.StdoutPipe()
-	l.must(err)
-	l.must(watch.Start())
-	defer watch.Wait()
-	defer watch.Process.Kill()
-	defer time.AfterFunc(patience, func() { watch.Process.Kill() }).Stop()
-	lines := bufio.NewScanner(output)
-	next := func(pattern string) {
-		t.Helper()
-		if lines.Scan(); !regexp.MustCompile(pattern).MatchString(lines.Text()) {
-			t.Fatalf("watch printed %q, want %s", lines.Text(), pattern)
-		}
-	}
+	next, _ := engine.watch("")
 	next("CHANGED  e41:1  final  booked D-2 .*held by h7:1.*it was booked D-1")
 	engine.expect("free dozer:20km"+window+"--near D-1", 0, "1 free", `11\.1 +D-3`)
 	engine.expect("amend e41:1 D-3"+window, 0, "booked D-3")
@@ -117,7 +215,8 @@ func TestAuditOfATruncatedLog(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, KeepLog: 10})
 	u := l.user("voter-1")
 	for l.status("voter-1").Truncated == 0 {
-		u.importDozers()
+		l.submitAll(l.at("voter-1"), fleet())
+		l.settle()
 	}
 	u.expect("audit", 9, `(?m)^0 +executed again`, "partial")
 }
