@@ -35,17 +35,13 @@ func (s *Server) record(ctx context.Context, c *call, id string) (record replica
 
 func (s *Server) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
-	var b state.Booking
+	var answer client.Booking
 	var found bool
-	if err := s.read(c, func(view state.Reader) { b, found = view.Booking(id) }); err != nil {
+	if err := s.read(c, func(view state.Reader) { answer, found = bookingOf(view, id) }); err != nil {
 		return nil, err
 	}
 	if !found {
 		return nil, notFound("booking", id)
-	}
-	answer := &client.Booking{ID: id, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
-	if b.Cancelled {
-		answer.Status = client.Cancelled
 	}
 
 	// The words stay with the result that made the booking: no rule reads them.
@@ -61,7 +57,7 @@ func (s *Server) getBooking(c *call) (any, error) {
 			answer.Crew, answer.Incident, answer.Note = e.Crew, e.Incident, e.Note
 		}
 	}
-	return answer, err
+	return &answer, err
 }
 
 func (s *Server) getResource(c *call) (any, error) {

@@ -51,7 +51,7 @@ func (c *call) inSession(ctx context.Context, read func(context.Context, *replic
 // serves reports whether the replica could answer a read in this session right now.
 func (s *Server) serves(session replica.Session, view replica.View) bool {
 	session.Writes = slices.Clone(session.Writes) // the read would change them
-	return s.Node.Read(noWait, &session, view, func(booking.View) {}) == nil
+	return s.Node.Read(noWait, &session, view, func(state.Reader) {}) == nil
 }
 
 // predict replaces the results that are pending only because the replica is behind the session
@@ -83,10 +83,10 @@ func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submissio
 }
 
 // isRecordOf reports whether a record is surely that of this write, and not of a different
-// one under the same id. Without the record's whole request, nobody here can tell.
+// one under the same id. Without the record's request, nobody here can tell.
 func isRecordOf(record *replica.Record, sub replica.Submission) bool {
 	var sent booking.Request
-	if record.Request == nil || record.Trimmed || sent.Decode(sub.Body) != nil {
+	if record.Request == nil || sent.Decode(sub.Body) != nil {
 		return false
 	}
 	return record.Request.By.Name == sent.By.Name && reflect.DeepEqual(writeOf(sub.ID, record.Request), writeOf(sub.ID, &sent))

@@ -13,62 +13,55 @@ import (
 	"emberline/internal/state"
 )
 
-// weighted is the real booking state with its work inflated, so that a few dozen
+// weighted is the real booking rules with their work inflated, so that a few dozen
 // writes make a tail that counts as long.
 type weighted struct {
-	*booking.State
+	booking.Rules
 	factor int
 }
 
-func (w weighted) Fork() weighted { return weighted{w.State.Fork(), w.factor} }
-
-func (w weighted) Detach() weighted { return weighted{w.State.Detach(), w.factor} }
-
-func (w weighted) Execute(id, body string) (string, int) {
-	verdict, work := w.State.Execute(id, body)
-	return verdict, work * w.factor
+func (r *weighted) Decide(reader state.Reader, w *bayou.Write) (string, int) {
+	result, work := r.Rules.Decide(reader, w)
+	return result, work * r.factor
 }
-
-func (w weighted) Layer() weightedLayer { return weightedLayer{w.State.Layer(), w.factor} }
-
-type weightedLayer struct {
-	*booking.Layer
-	factor int
-}
-
-func (w weightedLayer) Add(at bayou.Position, id, body string) (string, int) {
-	verdict, work := w.Layer.Add(at, id, body)
-	return verdict, work * w.factor
-}
-
-func (w weightedLayer) Redo() (string, int) {
-	verdict, work := w.Layer.Redo()
-	return verdict, work * w.factor
-}
-
-func (w weightedLayer) Remove(at bayou.Position, id string) int {
-	return (1 + w.Layer.Remove(at, id)) * w.factor * w.factor
-}
-
-func stopped() time.Duration { return 0 }
-
-type rules struct{ booking.Trimmer }
-
-func (*rules) Fingerprint(body string) uint32 { return booking.Fingerprint(body) }
 
 // A site is a log with the blocks that it has applied and all the writes that it has had.
+// Its clock moves only when a test moves it.
 type site struct {
-	*bayou.Log[weighted, weightedLayer]
+	*bayou.Log
+	view   *bayou.View
+	factor int
+	now    time.Duration
 	blocks []bayou.Block
 	writes map[bayou.Name]*bayou.Write
 	peers  map[*site]*bayou.Peer
 }
 
 func newSite(stream bayou.Stream, factor int, saved ...*bayou.Write) *site {
-	return &site{
-		Log:    bayou.NewLog(new(rules), weighted{booking.NewState(), factor}, stream, saved, stopped),
-		writes: map[bayou.Name]*bayou.Write{}, peers: map[*site]*bayou.Peer{},
+	s := &site{factor: factor, writes: map[bayou.Name]*bayou.Write{}, peers: map[*site]*bayou.Peer{}}
+	s.Log = bayou.NewLog(&weighted{factor: factor}, stream, saved, func() time.Duration { return s.now })
+	s.view = s.View()
+	return s
+}
+
+// newDraft is for a site that has made all its blocks itself, and so has every hash.
+func (s *site) newDraft() *bayou.Draft {
+	return bayou.NewDraft(s.Log, &weighted{factor: s.factor}, func(c bayou.CSN, r bayou.Request) (bool, error) {
+		b := s.blocks[slices.IndexFunc(s.blocks, func(b bayou.Block) bool { return b.Last() >= c })]
+		return b.Requests[c-b.First].Hash == r.Hash, nil
+	})
+}
+
+// execute returns the blocks of a draft's next batch.
+func execute(t testing.TB, d *bayou.Draft) (blocks []bayou.Block) {
+	t.Helper()
+	for b, err := range d.Take().Execute() {
+		if err != nil {
+			t.Fatal(err)
+		}
+		blocks = append(blocks, b)
 	}
+	return blocks
 }
 
 func (s *site) accept(id string, r booking.Request, wall time.Time) *bayou.Write {
@@ -79,7 +72,7 @@ func (s *site) accept(id string, r booking.Request, wall time.Time) *bayou.Write
 
 func (s *site) commit(t *testing.T, b bayou.Block) {
 	t.Helper()
-	fresh, _, err := s.Commit(b)
+	fresh, err := s.Commit(b)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -103,7 +96,7 @@ func (s *site) send(t *testing.T, to *site, messages int) {
 	p.Reached(to.Head().Commit)
 	for _, b := range s.blocks {
 		if b.Last() > p.Commit() && messages > 0 {
-			to.commit(t, b.WithNotices(s.HeldBy(p)))
+			to.commit(t, bayou.Join([]bayou.Block{b}))
 			p.Reached(b.Last())
 			messages--
 		}
@@ -120,66 +113,73 @@ func (s *site) send(t *testing.T, to *site, messages int) {
 }
 
 func (s *site) finishReplay() {
-	for s.Tentative(); s.Busy() || s.Stale(); s.Work() {
-		if s.Stale() {
-			s.Rebase()
+	for s.view.Look(); s.view.Busy() || s.view.Stale(); s.view.Look() {
+		if s.view.Stale() {
+			s.view.Rebase()
 		}
+		s.view.Work()
 	}
+}
+
+// plainly is the plain algorithm: it decides a write on some tables, and applies the result there.
+func plainly(t *testing.T, tables *state.Tables, commit bayou.CSN, w *bayou.Write, same bool) string {
+	t.Helper()
+	var rules booking.Rules
+	result := rules.Repeat(w, same)
+	if _, taken := tables.Lookup(w.ID); !taken {
+		result, _ = rules.Decide(tables, w)
+	}
+	if err := tables.Apply(uint64(commit), uint64(w.Stream), w.Seq, w.ID, result); err != nil {
+		t.Fatal(err)
+	}
+	return result
 }
 
 // checkView compares the tentative view with the plain algorithm: from an empty state,
 // execute the shown commits and then the tentative writes that the view claims to have.
-func (s *site) checkView(t *testing.T, wantAll bool) {
+func (s *site) checkView(t *testing.T, primary *site, wantAll bool) {
 	t.Helper()
-	view, ok := s.Tentative()
-	executions, clean := view.Executions()
-	for ; !clean; executions, clean = view.Executions() {
-		if ok || wantAll || !s.Busy() {
-			t.Fatalf("the view is not clean; shown: %v, busy: %v", ok, s.Busy())
-		}
-		s.Work()
-		view, ok = s.Tentative()
+	if !s.view.Look() && (wantAll || !s.view.Busy()) {
+		t.Fatalf("the view is not fit to be shown; busy: %v", s.view.Busy())
 	}
-	plain := booking.NewState()
+	plain, at, bodies := state.New(), bayou.CSN(0), map[string]string{}
 	for _, b := range s.blocks {
-		for i, e := range b.Entries {
-			if b.First+bayou.CSN(i) > s.Shown().Commit {
+		for _, e := range b.Entries {
+			if at == s.view.Point().Commit {
 				break
 			}
-			if verdict, _ := plain.Execute(e.ID, e.Body); verdict != e.Verdict {
-				t.Fatalf("commit %d of %s is recorded as %q, but a replay gives %q", b.First+bayou.CSN(i), e.ID, e.Verdict, verdict)
+			at++
+			w := primary.writes[e.Name]
+			bodies[w.ID] = cmp.Or(bodies[w.ID], w.Body)
+			if result := plainly(t, plain, at, w, bodies[w.ID] == w.Body); result != e.Result {
+				t.Fatalf("commit %d of %s is recorded as %q, but a replay gives %q", at, e.ID, e.Result, result)
 			}
 		}
 	}
-	if plain.Sum() != s.Shown().Sum {
-		t.Fatalf("the committed state at %d differs from a plain replay", s.Shown().Commit)
+	if plain.Sum() != s.view.Committed().Sum() {
+		t.Fatalf("the committed state at %d differs from a plain replay", at)
 	}
 	var tail []*bayou.Write
 	for _, w := range s.writes {
-		if wantAll && !view.Has(w.Name) {
+		if wantAll && !s.view.Has(w.Name) {
 			t.Fatalf("the view lacks %s", w.ID)
 		}
-		if view.Has(w.Name) && !s.ShownCommitted(w.Name) {
+		if s.view.Has(w.Name) && !s.view.IsCommitted(w.Name) {
 			tail = append(tail, w)
 		}
 	}
 	slices.SortFunc(tail, (*bayou.Write).Compare)
-	if len(executions) != len(tail) || view.Len() != len(tail) {
-		t.Fatalf("the view lists %d writes and counts %d, but claims to have %d", len(executions), view.Len(), len(tail))
+	if s.view.Len() != len(tail) {
+		t.Fatalf("the view counts %d writes, but claims to have %d", s.view.Len(), len(tail))
 	}
 	for i, want := range tail {
-		wantVerdict, _ := plain.Execute(want.ID, want.Body)
-		if got := executions[i]; got.Write != want || got.Verdict != wantVerdict {
-			t.Fatalf("tentative write %d is %s with %q, want %s with %q", i, got.ID, got.Verdict, want.ID, wantVerdict)
+		at++
+		wantResult := plainly(t, plain, at, want, true)
+		if got, result := s.view.Execution(i); got != want || result != wantResult {
+			t.Fatalf("tentative write %d is %s with %q, want %s with %q", i, got.ID, result, want.ID, wantResult)
 		}
 	}
-	var sum uint64
-	if layer, ok := view.Layer(); ok {
-		sum = layer.Sum()
-	} else {
-		sum = view.State().Sum()
-	}
-	if plain.Sum() != sum {
+	if plain.Sum() != s.view.Tentative().Sum() {
 		t.Fatal("the tentative state differs from a plain replay")
 	}
 }
@@ -224,16 +224,15 @@ func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
 				sites = append(sites, newSite(bayou.Stream(rng.Uint64()), factor))
 			}
 			primary, ids := sites[0], 0
-			draft, inFlight := primary.NewDraft(new(rules)), []bayou.Block{}
-			propose := func(bytesMax int) bool {
-				writes := primary.Take(draft, bytesMax)
-				ok := len(writes) > 0
-				inFlight = slices.AppendSeq(inFlight, draft.Execute(writes))
+			draft, inFlight := primary.newDraft(), []bayou.Block{}
+			propose := func() bool {
+				ok := draft.Untaken() > 0 || draft.TurnWanted()
+				inFlight = append(inFlight, execute(t, draft)...)
 				for ; len(inFlight) > 0 && (!ok || rng.IntN(3) > 0); inFlight = inFlight[1:] {
 					primary.commit(t, inFlight[0])
 				}
 				if ok && rng.IntN(10) == 0 { // it loses the lead, and wins it back
-					draft, inFlight = primary.NewDraft(new(rules)), nil
+					draft, inFlight = primary.newDraft(), nil
 				}
 				return ok
 			}
@@ -250,22 +249,21 @@ func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
 				case n == 12:
 					delete(s.peers, other) // the link drops
 					delete(other.peers, s)
-				case n == 13 && s.Stale():
-					s.Rebase()
+				case n == 13 && s.view.Stale():
+					s.view.Rebase()
 				case n == 14:
-					s.Work()
+					s.view.Work()
 				case n == 15:
-					if s.Committed().Sum() != s.Shown().Sum {
-						t.Fatal("the committed view has a tentative write in it")
-					}
+					s.now += time.Duration(rng.IntN(100)) * time.Millisecond
+					s.view.CatchUp()
 				case n == 16:
 					s.finishReplay()
-					s.checkView(t, true)
+					s.checkView(t, primary, true)
 				default:
-					s.checkView(t, false)
+					s.checkView(t, primary, false)
 				}
 				if rng.IntN(commitOdds) == 0 {
-					propose(rng.IntN(500))
+					propose()
 				}
 			}
 
@@ -273,18 +271,18 @@ func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
 				primary.send(t, s, 1000)
 				s.send(t, primary, 1000)
 			}
-			for propose(1 << 20) {
+			for propose() {
 			}
 			for _, s := range sites[1:] {
 				primary.send(t, s, 1000)
-				if s.Shown() != primary.Shown() || s.ShownTentative() > 0 {
-					t.Fatalf("a replica ended at %v with %d tentative, the primary at %v", s.Shown(), s.ShownTentative(), primary.Shown())
+				if s.view.Point() != primary.Head() || s.view.Waiting() > 0 {
+					t.Fatalf("a replica ended at %v with %d tentative, the primary at %v", s.view.Point(), s.view.Waiting(), primary.Head())
 				}
 			}
-			if int(primary.Shown().Commit) != ids {
-				t.Fatalf("%d writes made %d commits", ids, primary.Shown().Commit)
+			if int(primary.Head().Commit) != ids {
+				t.Fatalf("%d writes made %d commits", ids, primary.Head().Commit)
 			}
-			primary.checkView(t, true)
+			primary.checkView(t, primary, true)
 		})
 	}
 }
@@ -297,8 +295,7 @@ var (
 
 func mustPropose(t *testing.T, s *site) bayou.Block {
 	t.Helper()
-	draft := s.NewDraft(new(rules))
-	blocks := slices.Collect(draft.Execute(s.Take(draft, 1<<20)))
+	blocks := execute(t, s.newDraft())
 	if len(blocks) != 1 {
 		t.Fatalf("proposed %d blocks", len(blocks))
 	}
@@ -317,7 +314,7 @@ func TestForkIsRefusedAndChangesNothing(t *testing.T) {
 
 	before := a.Head()
 	for _, block := range blocks {
-		if _, _, err := a.Commit(block); !errors.Is(err, bayou.ErrFork) || a.Head() != before {
+		if _, err := a.Commit(block); !errors.Is(err, bayou.ErrFork) || a.Head() != before {
 			t.Errorf("commit %d from another history: error %v, head %v", block.First, err, a.Head())
 		}
 	}
@@ -346,8 +343,8 @@ func TestSavedWritesWaitForTheCommitsBeforeThem(t *testing.T) {
 	restarted := newSite(2, 1, saved)
 	restarted.Unpark()
 	later := restarted.accept("a:3", getT14, noon.Add(-time.Hour))
-	if taken := restarted.Take(restarted.NewDraft(new(rules)), 1<<20); len(taken) > 0 {
-		t.Fatalf("proposed %s ahead of a parked write", taken[0].ID)
+	if restarted.newDraft().Take().Len() > 0 {
+		t.Fatal("proposed a write ahead of a parked one")
 	}
 	neighbour := newSite(3, 1)
 	if neighbour.Park(restarted.OfferInTurn(bayou.NewPeer(), 10, 1<<20)[0].Writes); !neighbour.HasParked() {
@@ -362,22 +359,34 @@ func TestSavedWritesWaitForTheCommitsBeforeThem(t *testing.T) {
 	}
 }
 
-func TestChangedReportsAVerdictThatAnEarlierWriteOverturned(t *testing.T) {
+// revised returns the ids of the writes whose results have been replaced since the cursor.
+func (s *site) revised(cursor uint64) (ids []string, next uint64) {
+	s.view.Look()
+	changes, next := s.view.Changed(cursor)
+	for _, c := range changes {
+		if c.Revised {
+			ids = append(ids, c.ID)
+		}
+	}
+	return ids, next
+}
+
+func TestChangedReportsAResultThatAnEarlierWriteOverturned(t *testing.T) {
 	early, late := newSite(1, 1), newSite(2, 1)
 	early.accept("a:1", putT14, noon)
 	early.send(t, late, 1)
 	early.accept("a:2", getT14, noon)
 	late.accept("b:1", getT14, noon.Add(time.Minute))
 
-	ids, cursor := late.Changed(0)
+	ids, cursor := late.revised(late.view.Cursor())
 	if len(ids) > 0 {
 		t.Fatalf("%v changed before anything had happened", ids)
 	}
 	early.send(t, late, 1)
-	if ids, cursor = late.Changed(cursor); !slices.Equal(ids, []string{"b:1"}) {
+	if ids, cursor = late.revised(cursor); !slices.Equal(ids, []string{"b:1"}) {
 		t.Fatalf("changed %v, want b:1", ids)
 	}
-	if ids, _ = late.Changed(cursor); len(ids) > 0 {
+	if ids, _ = late.revised(cursor); len(ids) > 0 {
 		t.Fatalf("%v reported twice", ids)
 	}
 }

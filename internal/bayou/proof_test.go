@@ -130,8 +130,8 @@ func TestFallingStampsLeaveNothingParkedAtAVoter(t *testing.T) {
 	}
 	s := newSite(1, 1, saved...)
 	s.Unpark()
-	if taken := s.Take(s.NewDraft(new(rules)), 1<<20); len(taken) != len(saved) {
-		t.Errorf("the primary takes %d of %d writes", len(taken), len(saved))
+	if taken := s.newDraft().Take().Len(); taken != len(saved) {
+		t.Errorf("the primary takes %d of %d writes", taken, len(saved))
 	}
 }
 

@@ -17,7 +17,6 @@ const (
 	seasonBookings = 2_000_000
 )
 
-type realLog = bayou.Log[*booking.State, *booking.Layer]
 
 // A season is the benchmarks' world, with the blocks of its history.
 type season struct {
@@ -27,17 +26,19 @@ type season struct {
 
 var theSeason = sync.OnceValue(func() *season {
 	s := &season{World: traffic.NewWorld(traffic.Config{Seed: 7, Camps: seasonCamps})}
-	primary := s.replica(1)
+	primary := s.replica(1, stopped)
 	for _, w := range append(s.Fleet(), s.History(seasonBookings, 0)...) {
 		primary.Accept(w.ID, bodyOf(w), noon)
 	}
-	s.history = commitAll(primary, primary.NewDraft(new(rules)))
+	s.history = commitAll(primary, bayou.NewDraft(primary, new(booking.Rules), nil))
 	return s
 })
 
+func stopped() time.Duration { return 0 }
+
 // replica returns a log that holds the history.
-func (s *season) replica(stream bayou.Stream) *realLog {
-	l := bayou.NewLog(new(rules), booking.NewState(), stream, nil, stopped)
+func (s *season) replica(stream bayou.Stream, now func() time.Duration) *bayou.Log {
+	l := bayou.NewLog(new(booking.Rules), stream, nil, now)
 	for _, b := range s.history {
 		mustCommit(l, b)
 	}
@@ -45,35 +46,37 @@ func (s *season) replica(stream bayou.Stream) *realLog {
 }
 
 // crews returns a source of writes from so many new clients of one camp.
-func (s *season) crews(camp, clients int) func(*realLog, time.Duration) *bayou.Write {
+func (s *season) crews(camp, clients int) func(*bayou.Log, time.Duration) *bayou.Write {
 	var all []*traffic.Client
 	for range clients {
 		all = append(all, s.NewClient(camp))
 	}
 	turn := 0
-	return func(l *realLog, now time.Duration) *bayou.Write {
+	return func(l *bayou.Log, now time.Duration) *bayou.Write {
 		turn++
 		w := all[turn%clients].Next()
 		return l.Accept(w.ID, bodyOf(w), noon.Add(now))
 	}
 }
 
-func commitAll(primary *realLog, draft *bayou.Draft) (blocks []bayou.Block) {
-	for primary.Untaken(draft) > 0 {
-		for b := range draft.Execute(primary.Take(draft, wire.BatchBytesMax)) {
+func commitAll(primary *bayou.Log, draft *bayou.Draft) (blocks []bayou.Block) {
+	for primary.Uncommitted() > 0 {
+		for b, err := range draft.Take().Execute() {
+			if err != nil {
+				panic(err)
+			}
 			blocks = append(blocks, mustCommit(primary, b))
 		}
 	}
 	return blocks
 }
 
-// mustCommit returns the block trimmed.
-func mustCommit(l *realLog, b bayou.Block) bayou.Block {
-	_, trimmed, err := l.Commit(b)
-	if err != nil {
+// mustCommit returns the block as a camp gets it.
+func mustCommit(l *bayou.Log, b bayou.Block) bayou.Block {
+	if _, err := l.Commit(b); err != nil {
 		panic(err)
 	}
-	return bayou.Block{First: b.First, Entries: trimmed, Digest: b.Digest}
+	return bayou.Join([]bayou.Block{b})
 }
 
 func bodyOf(w client.Write) string {

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"testing"
 
-	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 func TestVerifyExcusesNoFork(t *testing.T) {
-	entries := []Entry{{Name: Name{Stream: 1, Seq: 1}, Form: Trimmed, ID: "a:1"}}
+	entries := []Entry{{Name: Name{Stream: 1, Seq: 1}, ID: "a:1", Result: (&state.Result{Outcome: state.Rejected}).Encode()}}
 	commit := func(b Block) error {
-		_, _, err := NewLog(nil, booking.NewState(), 2, nil, nil).Commit(b) // trimmed entries need no rules
+		_, err := NewLog(nil, 2, nil, func() time.Duration { return 0 }).Commit(b) // commits need no rules
 		return err
 	}
 	var start Digest

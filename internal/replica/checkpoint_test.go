@@ -22,26 +22,21 @@ func checkpointID(i int) string {
 	return fmt.Sprint("a:", i)
 }
 
-// commitTo runs n random writes on the primary's state, and applies their results to all.
-func commitTo(t testing.TB, from, n int, primary *booking.State, others ...*booking.State) {
-	rng, trimmer := rand.New(rand.NewPCG(uint64(from), 1)), new(booking.Trimmer)
-	states := append(others, primary)
+// commitTo decides n random writes on each of the states, which must agree, and applies the results.
+func commitTo(t testing.TB, from, n int, states ...*state.Tables) {
+	rng, rules := rand.New(rand.NewPCG(uint64(from), 1)), new(booking.Rules)
 	for i := from; i < from+n; i++ {
-		id, body := checkpointID(i), randomRequest(rng, i).Encode()
-		verdict, _ := primary.Execute(id, body)
-		primary.Undo(0)
-		for _, s := range others {
-			if got, _ := s.Execute(id, body); got != verdict {
-				t.Fatalf("%s: verdict %q, want %q", id, got, verdict)
-			}
-			s.Undo(0)
-		}
-		trimmedBody, trimmedVerdict, err := trimmer.Trim(body, verdict)
-		if err != nil {
-			t.Fatal(err)
-		}
+		w := &bayou.Write{Name: bayou.Name{Stream: 1, Seq: uint64(i + 1)}, ID: checkpointID(i), Body: randomRequest(rng, i).Encode()}
+		var results []string
 		for _, s := range states {
-			s.Apply(uint64(i+1), id, trimmedBody, trimmedVerdict, booking.Fingerprint(body))
+			result := rules.Repeat(w, false)
+			if _, taken := s.Lookup(w.ID); !taken {
+				result, _ = rules.Decide(s, w)
+			}
+			results = append(results, result)
+			if err := s.Apply(w.Seq, 1, w.Seq, w.ID, result); err != nil || result != results[0] {
+				t.Fatalf("%s: the results are %q: %v", w.ID, results, err)
+			}
 		}
 	}
 }
@@ -56,10 +51,10 @@ func encoded(t testing.TB, s *Checkpoint) []byte {
 
 func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {
 	const writes = 5000
-	original := booking.NewState()
+	original := state.New()
 	commitTo(t, 0, writes, original)
-	saved := &Checkpoint{bayou.Checkpoint[*booking.State]{
-		State: original.Detach(), Commit: writes, Digest: bayou.Digest{7}, Vector: bayou.Vector{1: writes - 1, 2: 1},
+	saved := &Checkpoint{bayou.Checkpoint{
+		Tables: original.Detach(), Point: bayou.Point{Commit: writes, Digest: bayou.Digest{7}}, Vector: bayou.Vector{1: writes - 1, 2: 1},
 	}}
 	loaded, err := DecodeCheckpoint(encoded(t, saved))
 	if err != nil {
@@ -69,22 +64,22 @@ func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {
 		t.Fatalf("loaded %+v, saved %+v", loaded, saved)
 	}
 
-	commitTo(t, writes, writes, original, loaded.at.State)
+	commitTo(t, writes, writes, original, loaded.at.Tables)
 	for i := range 2 * writes {
-		view := func(s *booking.State) []any {
+		view := func(s *state.Tables) []any {
 			known, _ := s.Lookup(checkpointID(i))
 			booked, _ := s.Booking(checkpointID(i))
 			return []any{known, booked, s.Sum()}
 		}
-		if got, want := view(loaded.at.State), view(original); !reflect.DeepEqual(got, want) {
+		if got, want := view(loaded.at.Tables), view(original); !reflect.DeepEqual(got, want) {
 			t.Fatalf("%s: got %+v, want %+v", checkpointID(i), got, want)
 		}
 	}
 }
 
 func FuzzDecodeCheckpoint(f *testing.F) {
-	state := booking.NewState()
-	commitTo(f, 0, 30, state)
-	f.Add(encoded(f, &Checkpoint{bayou.Checkpoint[*booking.State]{State: state, Vector: bayou.Vector{1: 30}}}))
+	tables := state.New()
+	commitTo(f, 0, 30, tables)
+	f.Add(encoded(f, &Checkpoint{bayou.Checkpoint{Tables: tables, Vector: bayou.Vector{1: 30}}}))
 	f.Fuzz(func(t *testing.T, data []byte) { _, _ = DecodeCheckpoint(data) })
 }

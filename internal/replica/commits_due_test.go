@@ -27,16 +27,9 @@ func handOver(t *testing.T, log sealedLog) (sent []wire.Commits) {
 	return sent
 }
 
-// Each message has a seal to check, which costs more than applying ten writes.
-func TestANeighbourThatMissedATrickleGetsItInFewMessages(t *testing.T) {
-	const commits = 1000
-	if sent := handOver(t, newSealedLog(3, commits, 1)); len(sent) > commits/store.ShortBlock {
-		t.Errorf("%d commits took %d messages", commits, len(sent))
-	}
-}
 
-func TestLongBlocksAreNotEncodedAgainForANeighbour(t *testing.T) {
-	for i, m := range handOver(t, newSealedLog(3, 8, store.ShortBlock)) {
+func TestBlocksAreNotEncodedAgainForANeighbour(t *testing.T) {
+	for i, m := range handOver(t, newSealedLog(3, 8, 64)) {
 		if m.Packed == nil {
 			t.Errorf("message %d is not a block as it is stored", i)
 		}

@@ -36,7 +36,7 @@ func TestASourceThatDoesNotDeliverIsLeft(t *testing.T) {
 		g, boast := newLaptop(t), wire.Status{Commit: endless, Hops: partner.NoRoute}
 		liar := g.hear(thief, boast)
 		honest := g.hear(neighbour, wire.Status{Commit: 1, Hops: partner.NoRoute})
-		g.must(g.Receive(honest, wire.Commits{Block: oneRange.span(0, 0, bayou.Full)}))
+		g.must(g.Receive(honest, wire.Commits{Block: someLog.span(0, 0)}))
 		for range 2 * sourceCredit / time.Second {
 			if g.pass(time.Second, nil); reconnects {
 				g.Close(liar)
@@ -53,7 +53,7 @@ func TestASourceThatDoesNotDeliverIsLeft(t *testing.T) {
 func TestALaptopThatDeliversKeepsItsCredit(t *testing.T) {
 	g := newLaptop(t)
 	hub := g.hear(thief, wire.Status{Hops: 2, Primary: "primary"})
-	for _, b := range oneRange.blocks {
+	for _, b := range someLog.blocks {
 		g.must(g.Receive(hub, wire.Status{Commit: b.Last(), Hops: 2, Primary: "primary"}))
 		g.pass(sourceCredit/2, nil)
 		g.must(g.Receive(hub, wire.Commits{Block: b}))
@@ -155,7 +155,7 @@ func TestNoLaptopHoldsReadsBackForGood(t *testing.T) {
 		"an answer that is coming": func(g *rig) *Link { return g.opened(wire.Hello{Self: thief}) },
 	} {
 		g := newLaptop(t)
-		g.must(g.commit(oneRange.blocks[0]))
+		g.must(g.commit(someLog.blocks[0]))
 		l := link(g)
 		if g.pass(sourceCredit/2, nil); g.ready {
 			t.Errorf("%s: it didn't wait at all", name)

@@ -48,14 +48,16 @@ func TestLoneBlockIsSyncedAtOnce(t *testing.T) {
 	g := newLaptop(t)
 	l := g.greeted(server)
 	g.Effects()
-	g.must(g.Receive(l, wire.Commits{Block: oneRange.span(0, 1, bayou.Full)}))
+	g.must(g.Receive(l, wire.Commits{Block: someLog.span(0, 1)}))
 	if !g.Effects().FlushHistory {
 		t.Error("no sync is asked for")
 	}
 }
 
 // nextBlock returns what a new primary with this log would propose first.
-func nextBlock(l *bayou.Log[*booking.State, *booking.Layer]) bayou.Block {
-	draft := l.NewDraft(new(rules))
-	return slices.Collect(draft.Execute(l.Take(draft, wire.BatchBytesMax)))[0]
+func nextBlock(l *bayou.Log) bayou.Block {
+	for b, err := range bayou.NewDraft(l, new(booking.Rules), nil).Take().Execute() {
+		return must(b, err)
+	}
+	panic("nothing to propose")
 }

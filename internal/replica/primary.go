@@ -84,7 +84,7 @@ func (r *Replica) followLead() {
 		r.lead = nil
 	}
 	if r.lead == nil && term != 0 && r.log.Stopped() == nil {
-		r.lead = &lead{term: term, draft: bayou.NewDraft(r.log, new(booking.Rules), r.history.Hash), notary: r.cfg.Seals, key: r.sealers.own}
+		r.lead = &lead{term: term, draft: bayou.NewDraft(r.log, new(booking.Rules), repeatsIn(r.history)), notary: r.cfg.Seals, key: r.sealers.own}
 	}
 	for l := r.lead; l != nil && len(l.waiting) > 0 && r.voting() && r.group.CanPropose(); {
 		p := l.waiting[0]

@@ -28,7 +28,7 @@ func TestTimeSpentLoadingIsNoSearchForPeers(t *testing.T) {
 // startedWithBacklog returns a laptop that has one block and a long tail, and has begun to replay it.
 func startedWithBacklog(t *testing.T, writes int) *rig {
 	g := newLaptop(t)
-	g.must(g.commit(oneRange.blocks[0]))
+	g.must(g.commit(someLog.blocks[0]))
 	for i := range writes {
 		g.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
 	}
@@ -53,13 +53,13 @@ func TestStartDuringAReturnServesNoReadsThoughItsNeighboursDo(t *testing.T) {
 }
 
 func TestStartWaitsForWhatANeighbourLearnsMeanwhile(t *testing.T) {
-	at, next := oneRange.blocks[0].Last(), oneRange.blocks[1].Last()
+	at, next := someLog.blocks[0].Last(), someLog.blocks[1].Last()
 	for name, said := range map[string][]wire.Status{
 		"on finding the primary":   {{Hops: partner.NoRoute, Ready: true}, {Hops: 2, Horizon: next, Ready: true}},
 		"from another parent":      {{Hops: 4, Ready: true}, {Hops: 2, Horizon: endless, Ready: true}},
 		"after a start of its own": {{Hops: partner.NoRoute}, {Hops: 3}, {Hops: 3, Horizon: endless, Ready: true}},
 	} {
-		g := newServerAt(t, oneRange.blocks[0])
+		g := newServerAt(t, someLog.blocks[0])
 		said[0].Commit = at
 		l := g.hear(neighbour, said[0])
 		for _, s := range said[1:] {
@@ -69,7 +69,7 @@ func TestStartWaitsForWhatANeighbourLearnsMeanwhile(t *testing.T) {
 		if g.pass(time.Second, nil); g.ready {
 			t.Errorf("%s: it serves reads, and knows that it is behind", name)
 		}
-		g.must(g.commit(oneRange.blocks[1]))
+		g.must(g.commit(someLog.blocks[1]))
 		if g.pass(planEvery, nil); g.ready != (l.status.Horizon == next) {
 			t.Errorf("%s: with commit %d of %d, ready is %v", name, next, l.status.Horizon, g.ready)
 		}
@@ -77,7 +77,7 @@ func TestStartWaitsForWhatANeighbourLearnsMeanwhile(t *testing.T) {
 }
 
 func TestStartWaitsForAPeerThatHasJustReachedIt(t *testing.T) {
-	g := newServerAt(t, oneRange.blocks[0])
+	g := newServerAt(t, someLog.blocks[0])
 	g.opened(wire.Hello{Self: server, Commit: endless})
 	g.hear(neighbour, wire.Status{Commit: g.head(), Hops: 2, Ready: true})
 	if g.pass(time.Second, nil); g.ready {
@@ -86,7 +86,7 @@ func TestStartWaitsForAPeerThatHasJustReachedIt(t *testing.T) {
 }
 
 func TestACutOffLaptopDoesNotEndAServersSearch(t *testing.T) {
-	g := newServerAt(t, oneRange.blocks[0])
+	g := newServerAt(t, someLog.blocks[0])
 	l := g.Open(neighbour.Name, neighbour.Role, keyOf(neighbour.Name), &partner.Target{Addr: "neighbour:1", Local: true})
 	hello := wire.Hello{Self: neighbour, Commit: g.head(), Digest: g.log.Head().Digest}
 	for _, m := range []wire.Message{hello, wire.Status{Commit: g.head(), Hops: partner.NoRoute, Ready: true}, wire.Have{}} {
@@ -101,7 +101,7 @@ func TestACutOffLaptopDoesNotEndAServersSearch(t *testing.T) {
 }
 
 func TestStartWaitsForAVoterThatItHasJustReached(t *testing.T) {
-	g := newServerAt(t, oneRange.blocks[0])
+	g := newServerAt(t, someLog.blocks[0])
 	uplink := g.Open(office.Name, office.Role, keyOf(office.Name), &partner.Target{Addr: "office:1", Uplink: true})
 	g.hear(neighbour, wire.Status{Commit: g.head(), Hops: 2, Primary: office.Name, Ready: true})
 	if g.pass(time.Second, nil); g.ready {
@@ -127,8 +127,8 @@ func newServerAt(t *testing.T, b bayou.Block) *rig {
 func TestCallsDuringTheFirstReplayDoNoneOfIt(t *testing.T) {
 	g := startedWithBacklog(t, 5*bayou.BlockEntriesMax)
 	g.hear(server, wire.Status{Commit: g.head(), Hops: 2, Primary: office.Name, Ready: true})
-	before := g.log.Counters().Executions
-	if g.pass(time.Second, nil); g.log.Counters().Executions != before {
+	before := g.view.Counters().Executions
+	if g.pass(time.Second, nil); g.view.Counters().Executions != before {
 		t.Error("every call holds the lock for a slice of replay")
 	}
 	for g.Effects().Work {

@@ -17,39 +17,22 @@ import (
 	"emberline/internal/wire"
 )
 
-// careless is the state of a primary that grants every request its first choice.
-type careless struct{ *booking.State }
 
-func (c careless) Fork() careless { return careless{c.State.Fork()} }
 
-func (c careless) Detach() careless { return careless{c.State.Detach()} }
 
-func (c careless) Execute(id, body string) (verdict string, work int) {
-	verdict, work = c.State.Execute(id, body)
-	var v booking.Verdict
-	if v.Decode(verdict) == nil && v.Cause == state.CauseHeld {
-		v = booking.Verdict{Outcome: state.Booked, Picks: []booking.Pick{{}}}
-	}
-	return v.Encode(), work
-}
 
-func TestRestoreInBulkGivesTheSameState(t *testing.T) {
-	t.Run("sound", func(t *testing.T) { testRestore(t, booking.NewState()) })
-	t.Run("with results that clash", func(t *testing.T) { testRestore(t, careless{booking.NewState()}) })
-}
 
-func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
+func TestRestoreGivesTheSameState(t *testing.T) {
 	g, disk := &rig{t: t}, new(storetest.Memory)
 	history, err := store.OpenHistory(disk, 10)
 	g.must(err)
-	primary, rng := bayou.NewLog(new(rules), empty, 1, nil, nil), rand.New(rand.NewPCG(1, 2))
-	draft := primary.NewDraft(new(rules))
+	primary, rng := newTestPrimary(), rand.New(rand.NewPCG(1, 2))
 	for i := range 3*bayou.BlockEntriesMax + 100 {
-		primary.Accept(fmt.Sprint("a:", i), randomRequest(rng, i).Encode(), time.Unix(1e9, 0))
-		b := slices.Collect(draft.Execute(primary.Take(draft, wire.BatchBytesMax)))[0]
-		b, trimmed, err := primary.Commit(b)
-		g.must(err)
-		history.Append(b, trimmed)
+		if primary.Accept(fmt.Sprint("a:", i), randomRequest(rng, i).Encode(), time.Unix(1e9, 0)); i%4 == 3 {
+			for _, b := range primary.commitAll() {
+				history.Append(b)
+			}
+		}
 	}
 	_, _, err = history.Flush()
 	g.must(err)
@@ -68,7 +51,7 @@ func testRestore[S bayou.State[S, *booking.Layer]](t *testing.T, empty S) {
 		g.must(err)
 		g.must(r.Restore(b))
 	}
-	if got, want := r.log.Head(), primary.Head(); got != want {
+	if got, want := r.log.Head(), primary.Head(); got != want || r.log.Tables().Sum() != primary.Tables().Sum() {
 		t.Errorf("restored to %+v, not %+v", got, want)
 	}
 }

@@ -34,98 +34,101 @@ var (
 
 func enrolled(name, role string) trust.Notary { return must(authority.Enrol(name, role)).Notary() }
 
-func newTestSealer() *sealer {
-	return &sealer{notary: somePrimary, key: must(somePrimary.Voter(somePrimary.Certificates())).ID}
+// A testPrimary commits and seals whatever is in its log.
+type testPrimary struct {
+	*bayou.Log
+	draft  *bayou.Draft
+	hashes []bayou.BodyHash
 }
 
-// A sealedLog is a committed log, in blocks of a given size.
+func newTestPrimary() *testPrimary {
+	p := &testPrimary{Log: bayou.NewLog(new(booking.Rules), 7, nil, func() time.Duration { return 0 })}
+	p.draft = bayou.NewDraft(p.Log, new(booking.Rules), func(c bayou.CSN, r bayou.Request) (bool, error) {
+		return p.hashes[c-1] == r.Hash, nil
+	})
+	return p
+}
+
+var somePrimaryKey = must(somePrimary.Voter(somePrimary.Certificates())).ID
+
+// commitAll returns the new blocks as a camp would get them.
+func (p *testPrimary) commitAll() (blocks []bayou.Block) {
+	for p.Uncommitted() > 0 {
+		for b, err := range p.draft.Take().Execute() {
+			for _, r := range must(p.Commit(must(b, err))).Requests {
+				p.hashes = append(p.hashes, r.Hash)
+			}
+			b.Seal.Sealer, b.Seal.Signature = somePrimaryKey, somePrimary.Sign(b.Statement())
+			blocks = append(blocks, bayou.Join([]bayou.Block{b}))
+		}
+	}
+	return blocks
+}
+
+// A sealedLog is a committed log, in blocks of at most a given size.
 type sealedLog struct {
-	blocks  []bayou.Block
-	trimmed []bayou.Entry
+	blocks []bayou.Block
+	bodies []string
 }
 
 func newSealedLog(seed uint64, blocks, size int) (s sealedLog) {
-	log, sealer := bayou.NewLog(new(rules), booking.NewState(), 7, nil, nil), newTestSealer()
-	draft, rng := log.NewDraft(new(rules)), rand.New(rand.NewPCG(seed, 2))
+	primary, rng := newTestPrimary(), rand.New(rand.NewPCG(seed, 2))
 	for i := range blocks * size {
-		log.Accept(fmt.Sprintf("a%d:%d", seed, i), randomRequest(rng, i).Encode(), time.Unix(1e9, 0))
-		if (i+1)%size != 0 {
-			continue
-		}
-		for b := range draft.Execute(log.Take(draft, wire.BatchBytesMax)) {
-			b.Seal = sealer.seal(b)
-			_, trimmed, err := log.Commit(b)
-			s.blocks, s.trimmed = append(s.blocks, must(b, err)), append(s.trimmed, trimmed...)
+		s.bodies = append(s.bodies, randomRequest(rng, i).Encode())
+		if primary.Accept(fmt.Sprintf("a%d:%d", seed, i), s.bodies[i], time.Unix(1e9, 0)); (i+1)%size == 0 {
+			s.blocks = append(s.blocks, primary.commitAll()...)
 		}
 	}
 	return s
 }
 
 // span returns a copy of the blocks from one index to another, joined, as it comes off a link.
-func (s sealedLog) span(from, to int, form bayou.Form) bayou.Block {
-	b := bayou.Block{First: s.blocks[from].First, Digest: s.blocks[to].Digest, Seal: s.blocks[to].Seal}
-	for _, part := range s.blocks[from : to+1] {
-		b.Entries = append(b.Entries, part.Entries...)
-	}
-	if form == bayou.Trimmed {
-		b.Entries = slices.Clone(s.trimmed[b.First-1 : b.Last()])
-	}
-	return b
-}
+func (s sealedLog) span(from, to int) bayou.Block { return bayou.Join(s.blocks[from : to+1]) }
 
-var oneRange = newSealedLog(1, 4, bayou.BlockEntriesMax/4)
+var someLog = newSealedLog(1, 4, 256)
 
 func newLaptop(t testing.TB) *rig { return must(newRig(t, nil, []byte("[]"))) }
 
-func TestBlocksKeepTheirSealsWhenCutJoinedOrTrimmed(t *testing.T) {
-	for name, form := range map[string]bayou.Form{"full": bayou.Full, "trimmed": bayou.Trimmed} {
-		g := newLaptop(t)
-		l := g.greeted(thief)
-		g.must(g.Receive(l, wire.Commits{Block: oneRange.span(0, 1, bayou.Full)}))
-		g.must(g.Receive(l, wire.Commits{Block: oneRange.span(1, 3, form)}))
-		last := oneRange.trimmed[bayou.BlockEntriesMax-1]
-		if known, _ := g.log.HeadState().Lookup(last.ID); known.Print != last.Print {
-			t.Errorf("%s: the last write is known as %+v", name, known)
-		}
-		stored := must(g.history.Read(1, false))
-		next := newLaptop(t)
-		next.must(next.Receive(next.greeted(thief), wire.Commits{Block: stored}))
-		if next.log.Head() != g.log.Head() {
-			t.Errorf("%s: the range leads to %+v, not %+v", name, next.log.Head(), g.log.Head())
-		}
+func TestBlocksKeepTheirSealsWhenCutOrJoined(t *testing.T) {
+	g := newLaptop(t)
+	l := g.greeted(thief)
+	g.must(g.Receive(l, wire.Commits{Block: someLog.span(0, 1)}))
+	g.must(g.Receive(l, wire.Commits{Block: someLog.span(1, 3)}))
+	next := newLaptop(t)
+	for l = next.greeted(thief); next.head() < g.head(); {
+		next.must(next.Receive(l, wire.Commits{Block: must(g.history.Read(next.head() + 1))}))
+	}
+	if next.log.Head() != g.log.Head() || g.head() != someLog.blocks[3].Last() {
+		t.Errorf("the stored blocks lead to %+v, not %+v", next.log.Head(), g.log.Head())
 	}
 }
 
 func TestForgedCommitsEndTheLinkWithoutAlarm(t *testing.T) {
-	altered := func(form bayou.Form, alter func(b *bayou.Block)) wire.Message {
-		b := oneRange.span(1, 3, form)
+	altered := func(alter func(b *bayou.Block)) wire.Message {
+		b := someLog.span(1, 3)
 		alter(&b)
 		return wire.Commits{Block: b}
 	}
-	rejected := slices.IndexFunc(oneRange.span(1, 3, bayou.Full).Entries, func(e bayou.Entry) bool {
-		var v booking.Verdict
-		return v.Decode(e.Verdict) == nil && v.Outcome == state.Rejected && e.Body != cancelBody
-	})
 	signedBy := func(n trust.Notary) func(b *bayou.Block) {
-		return func(b *bayou.Block) { b.Seal.Signature = n.Sign(b.Seal.Statement(b.Last(), b.Digest)) }
+		return func(b *bayou.Block) { b.Seal.Signature = n.Sign(b.Statement()) }
 	}
 	foreign := must(must(trust.NewAuthority()).Enrol("primary", trust.Voter))
 	for name, m := range map[string]wire.Message{
-		"no seal":                       altered(bayou.Full, func(b *bayou.Block) { b.Seal = bayou.Seal{} }),
-		"a laptop's signature":          altered(bayou.Full, signedBy(anyLaptop)),
-		"an earlier block's seal":       altered(bayou.Full, func(b *bayou.Block) { b.Seal = oneRange.blocks[2].Seal }),
-		"an entry left off":             altered(bayou.Full, func(b *bayou.Block) { b.Entries = b.Entries[:len(b.Entries)-1] }),
-		"another id":                    altered(bayou.Trimmed, func(b *bayou.Block) { b.Entries[9].ID = "x" }),
-		"another seq":                   altered(bayou.Trimmed, func(b *bayou.Block) { b.Entries[9].Seq++ }),
-		"a body that trims to the same": altered(bayou.Full, func(b *bayou.Block) { b.Entries[rejected].Body = cancelBody }),
-		"a full entry among trimmed":    altered(bayou.Trimmed, func(b *bayou.Block) { b.Entries[9].Form = bayou.Full }),
-		"another digest at the head":    wire.Commits{Block: bayou.Block{First: 1, Entries: oneRange.blocks[0].Entries, Seal: oneRange.blocks[0].Seal}},
+		"no seal":                       altered(func(b *bayou.Block) { b.Seal = bayou.Seal{} }),
+		"a laptop's signature":          altered(signedBy(anyLaptop)),
+		"an earlier block's seal":       altered(func(b *bayou.Block) { b.Seal = someLog.blocks[2].Seal }),
+		"an entry left off":             altered(func(b *bayou.Block) { b.Entries = b.Entries[:len(b.Entries)-1] }),
+		"another id":                    altered(func(b *bayou.Block) { b.Entries[9].ID = "x" }),
+		"another seq":                   altered(func(b *bayou.Block) { b.Entries[9].Seq++ }),
+		"another result": altered(func(b *bayou.Block) { b.Entries[9].Result = (&state.Result{Outcome: state.Conflict}).Encode() }),
+		"a false end of a segment": altered(func(b *bayou.Block) { b.Seal.EndsSegment = true }),
+		"another digest at the head":    wire.Commits{Block: bayou.Block{First: 1, Entries: someLog.blocks[0].Entries, Seal: someLog.blocks[0].Seal}},
 		"a laptop's certificate":        wire.Sealers{anyLaptop.Certificates()},
 		"another cluster's voter":       wire.Sealers{foreign.Certificates()},
 	} {
 		g := newLaptop(t)
 		l := g.greeted(thief)
-		g.must(g.Receive(l, wire.Commits{Block: oneRange.span(0, 0, bayou.Full)}))
+		g.must(g.Receive(l, wire.Commits{Block: someLog.span(0, 0)}))
 		before := g.log.Head()
 		if err := g.Receive(l, m); !errors.Is(err, errForged) || g.alarm != "" || g.log.Head() != before {
 			t.Errorf("%s: got %v, with the alarm %q", name, err, g.alarm)
@@ -136,19 +139,18 @@ func TestForgedCommitsEndTheLinkWithoutAlarm(t *testing.T) {
 	}
 }
 
-func TestAlteredPrintsCountAsUnknown(t *testing.T) {
-	g, b := newLaptop(t), oneRange.span(0, 3, bayou.Trimmed)
-	b.Entries[9].Print++
-	g.must(g.Receive(g.greeted(thief), wire.Commits{Block: must(wire.UnpackBlock(wire.PackBlock(b)))}))
-	known, _ := g.log.HeadState().Lookup(b.Entries[9].ID)
-	packed, _, err := g.history.ReadPacked(1, false)
-	if passedOn := must(wire.UnpackBlock(must(packed, err))).Entries[9].Print; known.Print != 0 || passedOn != 0 {
-		t.Errorf("the state has print %x, and peers get %x", known.Print, passedOn)
+// No seal covers requests, so a relay could otherwise make a retry look like a different write.
+func TestRequestsFromARelayAreNotKept(t *testing.T) {
+	g, b := newLaptop(t), someLog.span(0, 0)
+	b.Requests = slices.Repeat([]bayou.Request{{Hash: bayou.BodyHash{1}, Body: cancelBody}}, len(b.Entries))
+	g.must(g.Receive(g.greeted(thief), wire.Commits{Block: b}))
+	if kept := must(g.history.Request(9)); kept != (bayou.Request{}) {
+		t.Errorf("kept %+v", kept)
 	}
 }
 
 func TestAForkTakesAVotersWordOrASeal(t *testing.T) {
-	other := newSealedLog(2, 2, bayou.BlockEntriesMax/4)
+	other := newSealedLog(2, 2, 256)
 	claim := func(from wire.Member) wire.Message {
 		return wire.Hello{Self: from, Commit: other.blocks[0].Last(), Digest: other.blocks[0].Digest}
 	}
@@ -159,12 +161,12 @@ func TestAForkTakesAVotersWordOrASeal(t *testing.T) {
 		alarm    bool
 	}{
 		{"a bare claim", thief, []wire.Message{claim(thief)}, false},
-		{"a sealed claim", thief, []wire.Message{claim(thief), wire.Commits{Block: other.span(0, 0, bayou.Full)}}, true},
+		{"a sealed claim", thief, []wire.Message{claim(thief), wire.Commits{Block: other.span(0, 0)}}, true},
 		{"a voter's claim", office, []wire.Message{claim(office)}, true},
-		{"a voter's block", office, []wire.Message{wire.Hello{Self: office}, wire.Commits{Block: other.span(1, 1, bayou.Full)}}, true},
+		{"a voter's block", office, []wire.Message{wire.Hello{Self: office}, wire.Commits{Block: other.span(1, 1)}}, true},
 	} {
 		g := newLaptop(t)
-		g.must(g.Receive(g.greeted(server), wire.Commits{Block: oneRange.span(0, 0, bayou.Full)}))
+		g.must(g.Receive(g.greeted(server), wire.Commits{Block: someLog.span(0, 0)}))
 		l := g.Open(c.from.Name, c.from.Role, keyOf(c.from.Name), nil)
 		var err error
 		for _, m := range c.messages {
@@ -176,39 +178,13 @@ func TestAForkTakesAVotersWordOrASeal(t *testing.T) {
 	}
 }
 
-func TestANoticeForTheWrongTwinLeadsToTheWholeBlock(t *testing.T) {
-	g, b := newLaptop(t), oneRange.span(0, 0, bayou.Full)
+func TestATwinGoesWithTheCommitOfItsName(t *testing.T) {
+	g, b := newLaptop(t), someLog.span(0, 0)
 	twin := &bayou.Write{Name: b.Entries[0].Name, ID: "twin:1", Body: cancelBody}
-	_, err := g.log.Receive(bayou.NewPeer(), []*bayou.Write{twin})
-	g.must(err)
-	l := g.greeted(office)
-	if err := g.Receive(l, wire.Commits{Block: b.WithNotices(bayou.Vector{twin.Stream: 1})}); err == nil || g.alarm != "" {
-		t.Fatalf("got %v, with the alarm %q", err, g.alarm)
-	}
-	g.Close(l)
-	l = g.greeted(office)
-	if g.Effects(); !g.statusFor(l).Whole {
-		t.Fatal("the next link is not asked for whole entries")
-	}
-	g.must(g.Receive(l, wire.Commits{Block: b}))
-	if g.run(); g.log.FindTentative(twin.ID) != nil {
-		t.Error("the twin outlives the commit of its name")
+	must(g.log.Receive(bayou.NewPeer(), []*bayou.Write{twin}))
+	g.must(g.Receive(g.greeted(office), wire.Commits{Block: b}))
+	if g.run(); g.log.FindTentative(twin.ID) != nil || must(g.history.Request(1)).Body != "" || g.alarm != "" {
+		t.Errorf("the twin outlives the commit of its name, or raises the alarm %q", g.alarm)
 	}
 }
 
-func BenchmarkSeals(b *testing.B) {
-	full, trimmed := oneRange.span(0, 0, bayou.Full), oneRange.span(0, 3, bayou.Trimmed)
-	perEntry := func(name string, block bayou.Block, do func()) {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				do()
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(block.Entries)), "ns/entry")
-		})
-	}
-	g, sealer := newLaptop(b), newTestSealer()
-	perEntry("seal", full, func() { sealer.seal(full) })
-	perEntry("check the signature", full, func() { g.must(g.sealers.check(full.Last(), full.Digest, full.Seal)) })
-	perEntry("confirm bodies", full, func() { must(bayou.Details{}.Confirm(full)) })
-	perEntry("confirm prints", trimmed, func() { must(bayou.Details{}.Confirm(trimmed)) })
-}

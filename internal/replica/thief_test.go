@@ -21,7 +21,7 @@ func cancelVia(replica string) string {
 // A client's first try went to the thief, who passed it on and gave no answer. He then has
 // another write committed under the same name.
 func TestRetryOutlivesTheCopyThatAThiefTakesBack(t *testing.T) {
-	g, b := newLaptop(t), oneRange.span(0, 0, bayou.Full)
+	g, b := newLaptop(t), someLog.span(0, 0)
 	g.must(g.Receive(g.greeted(thief), wire.Writes{{Name: b.Entries[0].Name, ID: "crew:1", Body: cancelVia("thief")}}))
 	for range 3 {
 		must(g.Submit(new(Session), []Submission{{ID: "crew:1", Body: cancelVia("self")}}))
@@ -49,29 +49,24 @@ func TestReplicaWithTooManyStreamsToListCanStillLink(t *testing.T) {
 }
 
 func TestLaptopCannotPassOnSealsThatAVoterMadeAfterItsRevocation(t *testing.T) {
-	stolen := newTestSealer()
-	log := bayou.NewLog(new(rules), booking.NewState(), 7, nil, nil)
-	draft := log.NewDraft(new(rules))
-	sealed := func(id string, r booking.Request) (m wire.Commits) {
+	log := newTestPrimary()
+	sealed := func(id string, r booking.Request) wire.Commits {
 		log.Accept(id, r.Encode(), time.Unix(1e9, 0))
-		for m.Block = range draft.Execute(log.Take(draft, wire.BatchBytesMax)) {
-			m.Seal = stolen.seal(m.Block)
-		}
-		return m
+		return wire.Commits{Block: log.commitAll()[0]}
 	}
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e41:1"}
 	old := sealed("old:1", cancel)
 	revocation := sealed("ada:1", booking.Request{
-		Op: booking.Revoke, By: state.Author{Name: "ada", Rights: state.Admin}, Revocation: state.Revocation{Replica: stolen.key},
+		Op: booking.Revoke, By: state.Author{Name: "ada", Rights: state.Admin}, Revocation: state.Revocation{Replica: somePrimaryKey},
 	})
-	roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{stolen.key}}
+	roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
 
 	g := newLaptop(t)
 	g.must(g.Receive(g.greeted(office), wire.Roster(roster.Encode())))
 	l := g.greeted(thief)
 	otherDigest := revocation
 	otherDigest.Digest[0]++
-	otherDigest.Seal.Signature = somePrimary.Sign(otherDigest.Seal.Statement(otherDigest.Last(), otherDigest.Digest))
+	otherDigest.Seal.Signature = somePrimary.Sign(otherDigest.Statement())
 	for _, m := range []wire.Commits{old, revocation, old, otherDigest} {
 		g.must(g.Receive(l, m))
 	}

@@ -34,32 +34,36 @@ func writesOf(stream bayou.Stream, first, last uint64) []*bayou.Write {
 // The entries are made once, since that would otherwise be most of the tests' work.
 const csnMax = 16 * bayou.BlockEntriesMax
 
-var fullEntries, trimmedEntries = func() (full, trimmed []bayou.Entry) {
+var entries, requests = func() (entries []bayou.Entry, requests []bayou.Request) {
 	for c := bayou.CSN(1); c <= csnMax; c++ {
 		w := writeNamed(nameAt(c))
-		full = append(full, bayou.Entry{Name: w.Name, ID: w.ID, Body: w.Body, Verdict: "booked"})
-		trimmed = append(trimmed, bayou.Entry{Name: w.Name, Form: bayou.Trimmed, Print: uint32(c), ID: w.ID, Body: w.Body[:8]})
+		entries = append(entries, bayou.Entry{Name: w.Name, ID: w.ID, Result: w.Body[5:10]})
+		requests = append(requests, bayou.Request{Hash: bayou.BodyHash([]byte(w.Body[5:])), Body: w.Body})
 	}
-	return full, trimmed
+	return entries, requests
 }()
+
+// The primary of these tests ends a segment at each multiple of segmentSize.
+const segmentSize = 2048
+
+func segmentEnd(c bayou.CSN) bayou.CSN { return (c + segmentSize - 1) / segmentSize * segmentSize }
 
 func digestAt(c bayou.CSN) bayou.Digest { return bayou.Digest{byte(c), byte(c >> 8), byte(c >> 16)} }
 
-// blockOf returns the commits from first to last, Trimmed as far as trimmedTo.
-func blockOf(first, last, trimmedTo bayou.CSN) bayou.Block {
-	split := min(max(trimmedTo, first-1), last)
-	b := bayou.Block{First: first, Digest: digestAt(last)}
-	b.Entries = append(append(b.Entries, trimmedEntries[first-1:split]...), fullEntries[split:last]...)
-	return b
+// blockOf returns the commits from first to last as a voter has them.
+func blockOf(first, last bayou.CSN) bayou.Block {
+	return bayou.Block{
+		First: first, Entries: entries[first-1 : last], Requests: requests[first-1 : last],
+		Digest: digestAt(last), Seal: bayou.Seal{EndsSegment: last == segmentEnd(last)},
+	}
 }
 
-func appendBlock(h *store.History, b bayou.Block) { h.Append(b, trimmedEntries[b.First-1:b.Last()]) }
 
 // appendFull appends the commits from first to last in blocks of up to size.
 func appendFull(h *store.History, first, last, size bayou.CSN) {
 	for first <= last {
-		end := min(first+size-1, first.RangeEnd(), last)
-		appendBlock(h, blockOf(first, end, 0))
+		end := min(first+size-1, segmentEnd(first), last)
+		h.Append(blockOf(first, end))
 		first = end + 1
 	}
 }
@@ -67,7 +71,7 @@ func appendFull(h *store.History, first, last, size bayou.CSN) {
 func checkBlock(t testing.TB, b bayou.Block) {
 	t.Helper()
 	for i, e := range b.Entries {
-		if at := int(b.First) + i - 1; e != fullEntries[at] && e != trimmedEntries[at] {
+		if at := int(b.First) + i - 1; e != entries[at] {
 			t.Fatalf("commit %d is %+v", at+1, e)
 		}
 	}
@@ -87,7 +91,7 @@ func replay(t testing.TB, h *store.History) (last bayou.CSN, err error) {
 			t.Fatalf("replayed commit %d after %d", b.First, last)
 		}
 		checkBlock(t, b)
-		appendBlock(h, b)
+		h.Append(b)
 		last = b.Last()
 	}
 	return last, nil
@@ -104,13 +108,17 @@ func readHistory(t testing.TB, kv store.KV, keepLog int) (bayou.CSN, store.Group
 	if err != nil {
 		return 0, store.GroupState{}, err
 	}
-	for c := h.Truncated() + 1; c <= last; {
-		b, err := h.Read(c, true)
+	for c := bayou.CSN(1); c <= last; c++ {
+		e, request, err := h.Commit(c)
+		if err == nil {
+			request.Hash, err = h.Hash(c)
+		}
 		if err != nil {
 			return 0, store.GroupState{}, err
 		}
-		checkBlock(t, b)
-		c = b.Last() + 1
+		if want := requests[c-1]; e != entries[c-1] || request.Hash != want.Hash || c > h.Truncated() && request != want {
+			t.Fatalf("commit %d is %+v, with %+v", c, e, request)
+		}
 	}
 	group, err := h.LoadGroup()
 	return last, group, err

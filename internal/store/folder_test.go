@@ -158,12 +158,12 @@ func TestAClosedFolderReturnsErrors(t *testing.T) {
 	if _, err := f.Tail.Flush(); err == nil {
 		t.Error("flushed")
 	}
-	if _, err := f.History.Read(1, true); err == nil || errors.Is(err, store.ErrDamaged) {
+	if _, err := f.History.Read(1); err == nil || errors.Is(err, store.ErrDamaged) {
 		t.Errorf("read: %v", err)
 	}
 }
 
-// BenchmarkOpenLongTail restarts on the worst tail: 200,000 segments of one write each.
+// BenchmarkOpenLongTail restarts on the worst tail: 200,000 pieces of one write each.
 func BenchmarkOpenLongTail(b *testing.B) {
 	dir := b.TempDir()
 	f := must(open(dir))

@@ -24,23 +24,34 @@ import (
 type model struct {
 	blocks          []bayou.Block
 	last, truncated bayou.CSN
+	dropped bayou.CSN // no body up to here may be served
 	group           store.GroupState
 }
 
-func (m *model) append(b bayou.Block, trimmedTo bayou.CSN) {
+func (m *model) append(b bayou.Block) {
 	m.blocks, m.last = append(slices.Clip(m.blocks), b), b.Last()
-	m.truncated = max(m.truncated, trimmedTo)
+	for i := range b.Entries {
+		if b.Requests == nil || b.Requests[i].Body == "" {
+			m.truncated = b.First + bayou.CSN(i)
+		}
+	}
 }
 
 func (m *model) keep(keepLog int) {
-	m.truncated = max(m.truncated, bayou.CSN(max(0, int(m.last)-keepLog)))
+	m.dropped = max(m.dropped, bayou.CSN(max(0, int(m.last)-keepLog)))
+	m.truncated = max(m.truncated, m.dropped)
 }
 
-func (m *model) read(c bayou.CSN, bodies bool) bayou.Block {
-	if end := c.RangeEnd(); end <= m.last && (!bodies || c <= m.truncated) {
-		return blockOf(end-bayou.BlockEntriesMax+1, end, end)
+// read returns the block that csn came in, and what should be kept of its request.
+func (m *model) read(c bayou.CSN) (b bayou.Block, r bayou.Request) {
+	b = m.blocks[slices.IndexFunc(m.blocks, func(b bayou.Block) bool { return b.Last() >= c })]
+	if b.Requests != nil {
+		r = b.Requests[c-b.First]
 	}
-	return m.blocks[slices.IndexFunc(m.blocks, func(b bayou.Block) bool { return b.Last() >= c })]
+	if c <= m.dropped {
+		r.Body = ""
+	}
+	return b, r
 }
 
 // changeGroup makes and returns a random change.
@@ -72,18 +83,28 @@ func (m *model) changeGroup(rng *rand.Rand) store.GroupChange {
 	return c
 }
 
-// nextBlock is small or large, packed or not, and now and then wholly or partly trimmed.
-func nextBlock(rng *rand.Rand, first bayou.CSN) (b bayou.Block, trimmedTo bayou.CSN) {
-	size := []uint64{1, 30, 900, 3 * bayou.BlockEntriesMax}[rng.IntN(4)]
-	last := min(first+bayou.CSN(rng.Uint64N(size)), first.RangeEnd())
-	if rng.IntN(5) == 0 {
-		trimmedTo = min(first+bayou.CSN(rng.Uint64N(2*size)), last)
+// nextBlock is small or large, and packed or not. At a voter it has every hash, and now and then
+// lacks the first bodies. Elsewhere it has no hashes, and some bodies or none.
+func nextBlock(rng *rand.Rand, first bayou.CSN, voter bool) bayou.Block {
+	size := []uint64{1, 30, 900, 3 * segmentSize}[rng.IntN(4)]
+	b := blockOf(first, min(first+bayou.CSN(rng.Uint64N(size)), segmentEnd(first)))
+	b.Requests = slices.Clone(b.Requests)
+	bodiless := rng.IntN(5) / 4 * rng.IntN(2*len(b.Entries))
+	for i := range b.Requests {
+		if i < bodiless || !voter && rng.IntN(2) == 0 {
+			b.Requests[i].Body = ""
+		}
+		if !voter {
+			b.Requests[i].Hash = bayou.BodyHash{}
+		}
 	}
-	b = blockOf(first, last, trimmedTo)
+	if !voter && rng.IntN(2) == 0 {
+		b.Requests = nil
+	}
 	if rng.IntN(2) == 0 {
 		b.Packed = wire.PackBlock(b)
 	}
-	return b, trimmedTo
+	return b
 }
 
 func sameBlock(a, b bayou.Block) bool {
@@ -113,12 +134,13 @@ func runHistoryModel(t *testing.T, rng *rand.Rand, kv store.KV) {
 	keepLog := keepLogs[rng.IntN(len(keepLogs))]
 	h := must(store.OpenHistory(kv, keepLog))
 	var now, durable model
+	voter := rng.IntN(2) == 0
 	for now.last < 10*bayou.BlockEntriesMax {
 		switch n := rng.IntN(20); {
 		case n < 6:
-			b, trimmedTo := nextBlock(rng, now.last+1)
-			appendBlock(h, b)
-			now.append(b, trimmedTo)
+			b := nextBlock(rng, now.last+1, voter)
+			h.Append(b)
+			now.append(b)
 			now.keep(keepLog)
 		case n < 10:
 			h.SaveGroup(now.changeGroup(rng))
@@ -140,7 +162,7 @@ func runHistoryModel(t *testing.T, rng *rand.Rand, kv store.KV) {
 			}
 		case now.last > 0:
 			near := []bayou.CSN{now.truncated, now.last, bayou.CSN(rng.Uint64N(uint64(now.last)))}[rng.IntN(3)]
-			checkRead(t, h, &now, max(1, min(near+bayou.CSN(rng.IntN(2)), now.last)), rng.IntN(3) > 0)
+			checkRead(t, h, &now, max(1, min(near+bayou.CSN(rng.IntN(2)), now.last)))
 		}
 		if h.Truncated() != now.truncated || h.Backlog() != int(now.last-durable.last) {
 			t.Fatalf("truncated at %d with a backlog of %d, want %d and %d",
@@ -159,52 +181,52 @@ func checkFlush(t *testing.T, h *store.History, from, to bayou.CSN) {
 	}
 }
 
-func checkRead(t *testing.T, h *store.History, m *model, c bayou.CSN, bodies bool) {
-	want := m.read(c, bodies)
-	packed, last, err := h.ReadPacked(c, bodies)
-	if err != nil || last != want.Last() || !sameBlock(must(wire.UnpackBlock(packed)), want) {
-		t.Fatalf("ReadPacked(%d, %v) ends at %d, %v; want %d to %d", c, bodies, last, err, want.First, want.Last())
+// checkRead accepts the block that a commit came in, or its segment once that is whole.
+func checkRead(t *testing.T, h *store.History, m *model, c bayou.CSN) {
+	came, want := m.read(c)
+	end := segmentEnd(c)
+	right := func(b bayou.Block) bool {
+		return sameBlock(b, came) || end <= m.last && sameBlock(b, blockOf(end-segmentSize+1, end))
 	}
-	if got, err := h.Read(c, bodies); err != nil || !sameBlock(got, want) {
-		t.Fatalf("Read(%d, %v) = %d to %d, %v; want %d to %d", c, bodies, got.First, got.Last(), err, want.First, want.Last())
+	packed, last, err := h.ReadPacked(c)
+	if got := must(wire.UnpackBlock(must(packed, err))); !right(got) || last != got.Last() {
+		t.Fatalf("ReadPacked(%d) = %d to %d, said to end at %d", c, got.First, got.Last(), last)
 	}
-	upTo := min(c+1000, m.last)
-	for got, err := range h.Blocks(c, upTo, bodies) {
-		if want = m.read(c, bodies); err != nil || !sameBlock(got, want) {
-			t.Fatalf("Blocks gave %d to %d, %v; want %d to %d", got.First, got.Last(), err, want.First, want.Last())
-		}
-		c = got.Last() + 1
+	if got, err := h.Read(c); err != nil || !right(got) {
+		t.Fatalf("Read(%d) = %d to %d, %v", c, got.First, got.Last(), err)
 	}
-	if c <= upTo {
-		t.Fatalf("Blocks stopped before %d, short of %d", c, upTo)
+	if e, got, err := h.Commit(c); err != nil || e != entries[c-1] || got != want {
+		t.Fatalf("Commit(%d) = %+v, %+v, %v; want the request %+v", c, e, got, err, want)
+	}
+	if want.Hash != (bayou.BodyHash{}) && must(h.Hash(c)) != want.Hash {
+		t.Fatalf("commit %d has another hash", c)
 	}
 }
 
-func TestATrimmedRangeIsStoredOnceAsItCame(t *testing.T) {
+func TestASegmentIsStoredOnceAsItCame(t *testing.T) {
 	kv := new(storetest.Memory)
 	h := must(store.OpenHistory(kv, 1<<30))
-	b := blockOf(1, bayou.BlockEntriesMax, bayou.BlockEntriesMax)
-	b.Packed = []byte("as it came")
-	appendBlock(h, b)
+	b := blockOf(1, segmentSize)
+	b.Packed, b.Requests = []byte("as it came"), nil
+	h.Append(b)
 	flush(h)
 	if pairs := allPairs(kv); len(pairs) != 2 || !bytes.HasPrefix(pairs[0].Value, b.Packed) {
-		t.Fatalf("stored %d keys, want only the range and the extent", len(pairs))
+		t.Fatalf("stored %d keys, want only the segment and the extent", len(pairs))
 	}
 }
 
 func TestBlocksWaitForTheDiskPackedAndAreStillServed(t *testing.T) {
 	h, m := must(store.OpenHistory(new(storetest.Memory), 1<<30)), new(model)
 	for last := bayou.CSN(512); last <= csnMax; last += 512 {
-		b := blockOf(last-511, last, 0)
-		appendBlock(h, b)
-		m.append(b, 0)
+		b := blockOf(last-511, last)
+		h.Append(b)
+		m.append(b)
 	}
-	if _, decoded := h.InMemory(); decoded > bayou.BlockEntriesMax {
+	if _, decoded := h.InMemory(); decoded > 2*bayou.BlockEntriesMax { // as blocks, and as segments
 		t.Errorf("%d entries are decoded", decoded)
 	}
 	for c := bayou.CSN(1); c <= csnMax; c += 1500 {
-		checkRead(t, h, m, c, true)
-		checkRead(t, h, m, c, false)
+		checkRead(t, h, m, c)
 	}
 	checkFlush(t, h, 0, csnMax)
 }
@@ -217,19 +239,19 @@ func TestFollowersNeverTouchTheDiskAndNothingPilesUp(t *testing.T) {
 		appendFull(h, last-511, last, 512)
 		flush(h)
 		behind := max(last, 2001) - 2000
-		must(h.Read(behind, true))
-		must(h.Read(behind, false))
+		must(h.Read(behind))
+		must(h.Request(behind))
 		if n, _ := h.InMemory(); n > 3*bayou.BlockEntriesMax {
 			t.Fatalf("%d entries in memory at commit %d", n, last)
 		}
 	}
-	const ranges, logBlocks = csnMax / bayou.BlockEntriesMax, 2 * bayou.BlockEntriesMax / 512
-	if got := len(allPairs(kv.KV)); got != ranges+logBlocks+1 {
-		t.Errorf("%d keys are left, want %d ranges, %d blocks and the extent", got, ranges, logBlocks)
+	const segments, hashes, bodies = csnMax / segmentSize, csnMax / 512, 2 * bayou.BlockEntriesMax / 512
+	if got := len(allPairs(kv.KV)); got != segments+hashes+bodies+1 {
+		t.Errorf("%d keys are left, want %d segments, %d of hashes, %d of bodies and the extent", got, segments, hashes, bodies)
 	}
 }
 
-func TestAReadThatTruncationOvertakesGetsTheRange(t *testing.T) {
+func TestAReadThatTruncationOvertakesGetsTheHash(t *testing.T) {
 	kv := &hookedKV{KV: new(storetest.Memory)}
 	h := must(store.OpenHistory(kv, 3*bayou.BlockEntriesMax))
 	appendFull(h, 1, 3*bayou.BlockEntriesMax, 1000)
@@ -239,8 +261,8 @@ func TestAReadThatTruncationOvertakesGetsTheRange(t *testing.T) {
 		appendFull(h, 3*bayou.BlockEntriesMax+1, 4*bayou.BlockEntriesMax, 1000)
 		flush(h)
 	}
-	if got := must(h.Read(5, true)); !sameBlock(got, blockOf(1, bayou.BlockEntriesMax, bayou.BlockEntriesMax)) {
-		t.Fatalf("got commits %d to %d", got.First, got.Last())
+	if got := must(h.Request(5)); got != (bayou.Request{Hash: requests[4].Hash}) {
+		t.Fatalf("got %+v", got)
 	}
 }
 
@@ -262,9 +284,9 @@ func TestReadsStayRightDuringAppendsAndFlushes(t *testing.T) {
 			rng := rand.New(rand.NewPCG(reader, 0))
 			for end := last.Load(); end < csnMax; end = last.Load() {
 				c := bayou.CSN(end - rng.Uint64N(min(end, 9000)))
-				b := must(h.Read(c, true))
-				if e := b.Entries[c-b.First]; e != fullEntries[c-1] && (e != trimmedEntries[c-1] || c > h.Truncated()) {
-					t.Errorf("commit %d is %+v", c, e)
+				e, r, err := h.Commit(c)
+				if want := requests[c-1]; err != nil || e != entries[c-1] || r.Hash != want.Hash || r != want && c > h.Truncated() {
+					t.Errorf("commit %d is %+v with %+v: %v", c, e, r, err)
 				}
 			}
 		})
@@ -331,10 +353,12 @@ func FuzzStoredPair(f *testing.F) {
 			return
 		}
 		_, _ = h.LoadGroup()
-		_, _ = h.Read(3, true)
+		_, _ = h.Read(3)
+_, _ = h.Request(3)
+_, _ = h.Hash(3)
 		for b, err := range h.Replay(0, bayou.Digest{}) {
 			if err == nil {
-				h.Append(b, b.Entries)
+				h.Append(b)
 			} else if !errors.Is(err, store.ErrDamaged) {
 				t.Fatal(err)
 			}

@@ -30,23 +30,20 @@ func someWrites(n int) []*bayou.Write {
 	return ws
 }
 
-var someSeal = bayou.Seal{
-	Sealer: [8]byte{1, 7: 2}, Signature: [64]byte{3, 63: 4},
-	Details: bayou.Details{Bodies: [16]byte{5, 15: 6}, Prints: [16]byte{7, 15: 8}},
-}
+var someSeal = bayou.Seal{EndsSegment: true, Sealer: [8]byte{1, 7: 2}, Signature: [64]byte{3, 63: 4}}
 
-// someBlock cycles through the given forms.
-func someBlock(first bayou.CSN, n int, forms ...bayou.Form) bayou.Block {
+func someBlock(first bayou.CSN, n int) bayou.Block {
 	b := bayou.Block{First: first, Digest: bayou.Digest{1, 2, 31: 3}, Seal: someSeal}
 	for i, w := range someWrites(n) {
-		e := bayou.Entry{Name: w.Name, Form: forms[i%len(forms)], Verdict: "booked"}
-		if e.Form != bayou.Notice {
-			e.ID, e.Body = w.ID, w.Body
-		}
-		if e.Form == bayou.Trimmed {
-			e.Print = uint32(i) * 2654435761
-		}
-		b.Entries = append(b.Entries, e)
+		b.Entries = append(b.Entries, bayou.Entry{Name: w.Name, ID: fmt.Sprint("e41:", i), Result: "booked"})
+	}
+	return b
+}
+
+// withRequests gives the entries a body, a hash and neither, in turn.
+func withRequests(b bayou.Block) bayou.Block {
+	for i := range b.Entries {
+		b.Requests = append(b.Requests, []bayou.Request{{Body: "book T-14"}, {Hash: bayou.BodyHash{1, 15: 2}}, {}}[i%3])
 	}
 	return b
 }
@@ -61,8 +58,8 @@ func someMessages() []Message {
 		Answer{Revoked: Inquiry{{7: 2}}, Commit: 9},
 		Sealers{[]byte("a certificate"), []byte("another")},
 		Status{},
-		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Trimmed: true, Primary: "voter-1"},
-		Status{RebasedAt: 5, Waiting: 3, Hauling: true, HaulNearby: true, Whole: true},
+		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Primary: "voter-1"},
+		Status{RebasedAt: 5, Waiting: 3, Hauling: true, HaulNearby: true},
 		Have{},
 		Have{Names: names},
 		Sites{{Name: "camp-1", Commit: 7, Waiting: 3, Ago: 1500}},
@@ -73,8 +70,8 @@ func someMessages() []Message {
 		Writes{},
 		Writes{{Stamp: math.MaxUint64}, {Stamp: 1}},
 		Writes(someWrites(40)),
-		Commits{someBlock(1, 1, bayou.Full)},
-		Commits{someBlock(bayou.BlockEntriesMax-29, 30, bayou.Full, bayou.Trimmed, bayou.Notice)},
+		Commits{someBlock(1, 1)},
+		Commits{withRequests(someBlock(4000, 30))},
 	}
 }
 
@@ -88,7 +85,7 @@ func withoutPacked(m Message) Message {
 
 func TestMessagesRoundTripWithoutAliasing(t *testing.T) {
 	e, d := NewEncoder(), NewDecoder()
-	largest := []Message{Writes(someWrites(bayou.BlockEntriesMax)), Commits{someBlock(1, bayou.BlockEntriesMax, bayou.Trimmed)}}
+	largest := []Message{Writes(someWrites(bayou.BlockEntriesMax)), Commits{someBlock(1, bayou.BlockEntriesMax)}}
 	for _, want := range append(someMessages(), largest...) {
 		frame := e.Encode(want)
 		got, err := d.Decode(frame)
@@ -111,7 +108,7 @@ func TestEveryCutOfAFrameIsRefused(t *testing.T) {
 }
 
 func TestPackedBlocksAreForwardedAsTheyAre(t *testing.T) {
-	frame := NewEncoder().Encode(Commits{someBlock(1, 50, bayou.Full, bayou.Trimmed)})
+	frame := NewEncoder().Encode(Commits{someBlock(1, 50)})
 	m, err := NewDecoder().Decode(frame)
 	if err != nil {
 		t.Fatal(err)
@@ -119,23 +116,8 @@ func TestPackedBlocksAreForwardedAsTheyAre(t *testing.T) {
 	if again := NewEncoder().Encode(Commits{bayou.Block{Packed: m.(Commits).Packed}}); !bytes.Equal(again, frame) {
 		t.Error("the forwarded frame differs")
 	}
-	if b, err := UnpackBlock(PackBlock(someBlock(1, 2, bayou.Full, bayou.Notice))); err != nil || b.Packed != nil {
-		t.Errorf("a block with notices came with Packed %x, %v", b.Packed, err)
-	}
 }
 
-func TestAGatheredBlockIsPackedLikeAWholeOne(t *testing.T) {
-	b, g := someBlock(1, 1000, bayou.Trimmed), new(Gatherer)
-	for range 2 {
-		for entries := range slices.Chunk(b.Entries, 77) {
-			g.Add(entries)
-		}
-		if !bytes.Equal(g.Pack(b.First, b.Digest, b.Seal), PackBlock(b)) {
-			t.Fatal("the packed forms differ")
-		}
-		g = g.Next()
-	}
-}
 
 func TestHeartbeatIsTiny(t *testing.T) {
 	frame := NewEncoder().Encode(Status{Commit: 2e6, Horizon: 2e6, Hops: 1, Follow: true, Ready: true, Primary: "voter-1"})
@@ -145,7 +127,7 @@ func TestHeartbeatIsTiny(t *testing.T) {
 }
 
 func TestOtherVersionsAreNamed(t *testing.T) {
-	for _, m := range []Message{Hello{}, Writes(someWrites(1)), Commits{someBlock(1, 1, bayou.Full)}} {
+	for _, m := range []Message{Hello{}, Writes(someWrites(1)), Commits{someBlock(1, 1)}} {
 		frame := NewEncoder().Encode(m)
 		frame[1] = Version + 1
 		if _, err := NewDecoder().Decode(frame); !errors.Is(err, ErrVersion) {
@@ -160,15 +142,15 @@ func TestHostileFramesAreRefused(t *testing.T) {
 		return compressor().EncodeAll(make([]byte, size), binary.AppendUvarint([]byte{byte(k), Version, methodZstd}, stated))
 	}
 	skippable := append([]byte{0x50, 0x2a, 0x4d, 0x18, 0, 0, 1, 0}, make([]byte, 1<<16)...) // a zstd frame
-	padded := append(encode(Commits{someBlock(1, 50, bayou.Full)}), skippable...)
+	padded := append(encode(Commits{someBlock(1, 50)}), skippable...)
 	for name, frame := range map[string][]byte{
 		"unknown kind":         {99},
 		"unknown method":       {byte(kindWrites), Version, 9, 0},
-		"unknown form":         encode(Commits{someBlock(1, 1, 7)}),
+		"too few requests": encode(Commits{bayou.Block{First: 1, Entries: someBlock(1, 2).Entries, Requests: make([]bayou.Request, 1)}}),
 		"empty block":          encode(Commits{bayou.Block{First: 1}}),
-		"commit 0":             encode(Commits{someBlock(0, 1, bayou.Full)}),
-		"overflowing commit":   encode(Commits{someBlock(math.MaxUint64, 1, bayou.Full)}),
-		"block across ranges":  encode(Commits{someBlock(bayou.BlockEntriesMax, 2, bayou.Full)}),
+		"commit 0":             encode(Commits{someBlock(0, 1)}),
+		"overflowing commit":   encode(Commits{someBlock(math.MaxUint64, 1)}),
+		"too many entries": encode(Commits{someBlock(1, bayou.BlockEntriesMax+1)}),
 		"too many writes":      encode(Writes(someWrites(bayou.BlockEntriesMax + 1))),
 		"too large a write":    encode(Writes{{Body: strings.Repeat("x", writeRowsMax)}}),
 		"count without rows":   binary.AppendUvarint([]byte{byte(kindWrites), Version, methodPlain}, 4000),
@@ -190,21 +172,23 @@ func TestHostileFramesAreRefused(t *testing.T) {
 	}
 }
 
-// A range that did not fit could be neither sent nor read back from disk.
-func TestTheLargestRangeFits(t *testing.T) {
-	noise := make([]byte, booking.IDMax+booking.BodyMax+booking.VerdictMax)
+// A block that did not fit could be neither sent nor read back from disk.
+func TestTheLargestBlockFits(t *testing.T) {
+	noise := make([]byte, booking.AcceptedBodyMax)
 	rand.NewChaCha8([32]byte{}).Read(noise)
-	id, rest := string(noise[:booking.IDMax]), string(noise[booking.IDMax:])
 	b := bayou.Block{First: csnMax - bayou.BlockEntriesMax + 1, Entries: make([]bayou.Entry, bayou.BlockEntriesMax)}
 	for i := range b.Entries {
-		b.Entries[i] = bayou.Entry{
-			Name: bayou.Name{Seq: math.MaxUint64}, Form: bayou.Trimmed,
-			ID: id, Body: rest[:booking.BodyMax], Verdict: rest[booking.BodyMax:],
-		}
+		b.Entries[i] = bayou.Entry{Name: bayou.Name{Seq: math.MaxUint64}, ID: "x", Result: string(noise[:bayou.BlockBytesMax/bayou.BlockEntriesMax-1])}
 	}
-	uncompressed := appendBlockRows([]byte{byte(kindCommits), Version, methodPlain}, b)
-	if _, err := NewDecoder().Decode(uncompressed); err != nil {
+	b.Entries[0].Result += string(noise[:bayou.BlockBytesMax%bayou.BlockEntriesMax])
+	b.Packed = appendBlockRows([]byte{Version, methodPlain}, b)
+	b.Requests = slices.Repeat([]bayou.Request{{Body: string(noise)}}, len(b.Entries))
+	if _, err := NewDecoder().Decode(NewEncoder().Encode(Commits{b})); err != nil {
 		t.Fatal(err)
+	}
+	b.Entries[0].ID += "x"
+	if _, err := UnpackBlock(PackBlock(b)); err == nil {
+		t.Error("a larger block was accepted")
 	}
 }
 
@@ -249,16 +233,16 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func BenchmarkPackRange(b *testing.B) {
-	block := someBlock(1, bayou.BlockEntriesMax, bayou.Trimmed)
+func BenchmarkPackSegment(b *testing.B) {
+	block := someBlock(1, bayou.BlockEntriesMax)
 	b.ReportAllocs()
 	for b.Loop() {
 		PackBlock(block)
 	}
 }
 
-func BenchmarkUnpackRange(b *testing.B) {
-	packed := PackBlock(someBlock(1, bayou.BlockEntriesMax, bayou.Trimmed))
+func BenchmarkUnpackSegment(b *testing.B) {
+	packed := PackBlock(someBlock(1, bayou.BlockEntriesMax))
 	b.ReportAllocs()
 	for b.Loop() {
 		if _, err := UnpackBlock(packed); err != nil {

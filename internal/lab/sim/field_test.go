@@ -23,7 +23,7 @@ type field struct {
 	devices map[*machine]*traffic.Client
 	open    []booked        // not yet final where they were made
 	finals  []time.Duration // how long the others took
-	bodies  map[*pipe]int   // writes that crossed in full, as tentative or as committed
+	bodies  map[*pipe]int   // writes that crossed, as tentative or as committed
 }
 
 type booked struct {
@@ -70,11 +70,7 @@ func (f *field) countBodies(from, to *machine, m wire.Message) {
 	case wire.Writes:
 		n = len(m)
 	case wire.Commits:
-		for _, e := range m.Entries {
-			if e.Form != bayou.Notice {
-				n++
-			}
-		}
+		n = len(m.Entries)
 	}
 	f.bodies[&from.site.up] += n
 	f.bodies[&to.site.down] += n
@@ -154,7 +150,7 @@ func (f *field) load(at []*machine, perSecond int, d time.Duration) {
 	for range len(at) * int(d/time.Second) {
 		f.after(f.between(0, d), func() {
 			p := pick(f.chance, at...).process
-			p.do(func() { p.log().Tentative() })
+			p.do(func() { p.log().View().Look() })
 		})
 	}
 	f.run(d)
