@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 // With stale=ok a client chooses to be answered by a replica that is behind its session.

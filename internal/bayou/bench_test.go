@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 )
 
 const (

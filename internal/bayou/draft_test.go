@@ -44,7 +44,6 @@ func TestABacklogThatKeepsComingDoesNotHoldUpAFreshWrite(t *testing.T) {
 	}
 }
 
-
 func TestAVoterReplaysOthersWritesOnlyWhileCommitsHaveStopped(t *testing.T) {
 	voter := newSite(1, 1)
 	voter.view.SetOwnOnly(true)

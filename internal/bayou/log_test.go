@@ -1,6 +1,7 @@
 package bayou_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"

@@ -9,14 +9,12 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/traffic"
-	"emberline/internal/wire"
 )
 
 const (
 	seasonCamps    = 35
 	seasonBookings = 2_000_000
 )
-
 
 // A season is the benchmarks' world, with the blocks of its history.
 type season struct {
@@ -80,7 +78,7 @@ func mustCommit(l *bayou.Log, b bayou.Block) bayou.Block {
 }
 
 func bodyOf(w client.Write) string {
-	r, err := api.RequestOf(&w, client.Author{Name: dispatcher.Name, Rights: "dispatcher"})
+	r, err := api.RequestOf(client.Entry{Write: &w, By: &client.Author{Name: dispatcher.Name, Rights: "dispatcher"}})
 	if err != nil {
 		panic(err)
 	}

@@ -3,6 +3,7 @@ package bayou
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"emberline/internal/state"
 )

@@ -41,7 +41,7 @@ func (r Row) Over(known client.Resource) client.Resource {
 // Same reports whether a replica would store two resources alike.
 func Same(a, b client.Resource) bool {
 	return a.ID == b.ID && a.Kind == b.Kind && a.InService == b.InService && slices.Equal(a.Tags, b.Tags) &&
-		state.PointAt(a.Lat, a.Lon) == booking.PointAt(b.Lat, b.Lon)
+		state.PointAt(a.Lat, a.Lon) == state.PointAt(b.Lat, b.Lon)
 }
 
 // ReadFleet reads a whole fleet, as GeoJSON if it starts with a brace and otherwise as CSV.

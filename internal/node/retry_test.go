@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
 )

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // checkpointID gives ids of both kinds, and every so often one that is in use.

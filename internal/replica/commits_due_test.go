@@ -3,7 +3,6 @@ package replica
 import (
 	"testing"
 
-	"emberline/internal/store"
 	"emberline/internal/wire"
 )
 
@@ -26,7 +25,6 @@ func handOver(t *testing.T, log sealedLog) (sent []wire.Commits) {
 	}
 	return sent
 }
-
 
 func TestBlocksAreNotEncodedAgainForANeighbour(t *testing.T) {
 	for i, m := range handOver(t, newSealedLog(3, 8, 64)) {

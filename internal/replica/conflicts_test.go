@@ -26,7 +26,7 @@ func TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult(t *testing.T) {
 	}{
 		"retry, with only the result": {put(0), false, state.Rejected, 1},
 		"rival, with only the result": {put(next), false, state.Conflict, next},
-		"rival, blind":         {put(next), true, state.Conflict, next},
+		"rival, blind":                {put(next), true, state.Conflict, next},
 	} {
 		log, g := newTestPrimary(), newLaptop(t)
 		l := g.greeted(server)

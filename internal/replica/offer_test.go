@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/wire"
 )
 

@@ -22,7 +22,6 @@ func pinnedLaptop(t *testing.T) (*rig, *Link) {
 	return g, l
 }
 
-
 func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	var session Session

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,11 +15,6 @@ import (
 	"emberline/internal/store/storetest"
 	"emberline/internal/wire"
 )
-
-
-
-
-
 
 func TestRestoreGivesTheSameState(t *testing.T) {
 	g, disk := &rig{t: t}, new(storetest.Memory)

@@ -114,17 +114,17 @@ func TestForgedCommitsEndTheLinkWithoutAlarm(t *testing.T) {
 	}
 	foreign := must(must(trust.NewAuthority()).Enrol("primary", trust.Voter))
 	for name, m := range map[string]wire.Message{
-		"no seal":                       altered(func(b *bayou.Block) { b.Seal = bayou.Seal{} }),
-		"a laptop's signature":          altered(signedBy(anyLaptop)),
-		"an earlier block's seal":       altered(func(b *bayou.Block) { b.Seal = someLog.blocks[2].Seal }),
-		"an entry left off":             altered(func(b *bayou.Block) { b.Entries = b.Entries[:len(b.Entries)-1] }),
-		"another id":                    altered(func(b *bayou.Block) { b.Entries[9].ID = "x" }),
-		"another seq":                   altered(func(b *bayou.Block) { b.Entries[9].Seq++ }),
-		"another result": altered(func(b *bayou.Block) { b.Entries[9].Result = (&state.Result{Outcome: state.Conflict}).Encode() }),
-		"a false end of a segment": altered(func(b *bayou.Block) { b.Seal.EndsSegment = true }),
-		"another digest at the head":    wire.Commits{Block: bayou.Block{First: 1, Entries: someLog.blocks[0].Entries, Seal: someLog.blocks[0].Seal}},
-		"a laptop's certificate":        wire.Sealers{anyLaptop.Certificates()},
-		"another cluster's voter":       wire.Sealers{foreign.Certificates()},
+		"no seal":                    altered(func(b *bayou.Block) { b.Seal = bayou.Seal{} }),
+		"a laptop's signature":       altered(signedBy(anyLaptop)),
+		"an earlier block's seal":    altered(func(b *bayou.Block) { b.Seal = someLog.blocks[2].Seal }),
+		"an entry left off":          altered(func(b *bayou.Block) { b.Entries = b.Entries[:len(b.Entries)-1] }),
+		"another id":                 altered(func(b *bayou.Block) { b.Entries[9].ID = "x" }),
+		"another seq":                altered(func(b *bayou.Block) { b.Entries[9].Seq++ }),
+		"another result":             altered(func(b *bayou.Block) { b.Entries[9].Result = (&state.Result{Outcome: state.Conflict}).Encode() }),
+		"a false end of a segment":   altered(func(b *bayou.Block) { b.Seal.EndsSegment = true }),
+		"another digest at the head": wire.Commits{Block: bayou.Block{First: 1, Entries: someLog.blocks[0].Entries, Seal: someLog.blocks[0].Seal}},
+		"a laptop's certificate":     wire.Sealers{anyLaptop.Certificates()},
+		"another cluster's voter":    wire.Sealers{foreign.Certificates()},
 	} {
 		g := newLaptop(t)
 		l := g.greeted(thief)
@@ -187,4 +187,3 @@ func TestATwinGoesWithTheCommitOfItsName(t *testing.T) {
 		t.Errorf("the twin outlives the commit of its name, or raises the alarm %q", g.alarm)
 	}
 }
-

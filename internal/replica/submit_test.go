@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )

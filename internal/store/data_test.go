@@ -58,7 +58,6 @@ func blockOf(first, last bayou.CSN) bayou.Block {
 	}
 }
 
-
 // appendFull appends the commits from first to last in blocks of up to size.
 func appendFull(h *store.History, first, last, size bayou.CSN) {
 	for first <= last {

@@ -24,7 +24,7 @@ import (
 type model struct {
 	blocks          []bayou.Block
 	last, truncated bayou.CSN
-	dropped bayou.CSN // no body up to here may be served
+	dropped         bayou.CSN // no body up to here may be served
 	group           store.GroupState
 }
 
@@ -354,8 +354,8 @@ func FuzzStoredPair(f *testing.F) {
 		}
 		_, _ = h.LoadGroup()
 		_, _ = h.Read(3)
-_, _ = h.Request(3)
-_, _ = h.Hash(3)
+		_, _ = h.Request(3)
+		_, _ = h.Hash(3)
 		for b, err := range h.Replay(0, bayou.Digest{}) {
 			if err == nil {
 				h.Append(b)

@@ -118,7 +118,6 @@ func TestPackedBlocksAreForwardedAsTheyAre(t *testing.T) {
 	}
 }
 
-
 func TestHeartbeatIsTiny(t *testing.T) {
 	frame := NewEncoder().Encode(Status{Commit: 2e6, Horizon: 2e6, Hops: 1, Follow: true, Ready: true, Primary: "voter-1"})
 	if len(frame) > 32 {
@@ -146,11 +145,11 @@ func TestHostileFramesAreRefused(t *testing.T) {
 	for name, frame := range map[string][]byte{
 		"unknown kind":         {99},
 		"unknown method":       {byte(kindWrites), Version, 9, 0},
-		"too few requests": encode(Commits{bayou.Block{First: 1, Entries: someBlock(1, 2).Entries, Requests: make([]bayou.Request, 1)}}),
+		"too few requests":     encode(Commits{bayou.Block{First: 1, Entries: someBlock(1, 2).Entries, Requests: make([]bayou.Request, 1)}}),
 		"empty block":          encode(Commits{bayou.Block{First: 1}}),
 		"commit 0":             encode(Commits{someBlock(0, 1)}),
 		"overflowing commit":   encode(Commits{someBlock(math.MaxUint64, 1)}),
-		"too many entries": encode(Commits{someBlock(1, bayou.BlockEntriesMax+1)}),
+		"too many entries":     encode(Commits{someBlock(1, bayou.BlockEntriesMax+1)}),
 		"too many writes":      encode(Writes(someWrites(bayou.BlockEntriesMax + 1))),
 		"too large a write":    encode(Writes{{Body: strings.Repeat("x", writeRowsMax)}}),
 		"count without rows":   binary.AppendUvarint([]byte{byte(kindWrites), Version, methodPlain}, 4000),

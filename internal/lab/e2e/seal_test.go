@@ -8,17 +8,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/parcel"
+	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
-
-
 
 // loot is the committed log as any member can get it.
 type loot struct {
@@ -94,7 +94,7 @@ func TestThiefCanCarryCommitsButNotMakeOrAlterThem(t *testing.T) {
 		"a seal in a voter's name": {wire.Commits{Block: forged}},
 		"a laptop's own seal":      {wire.Sealers{f.id.Certificates()}, wire.Commits{Block: ownKey}},
 		"another block's seal":     {wire.Commits{Block: misplaced}},
-		"an altered result":          {wire.Commits{Block: altered}},
+		"an altered result":        {wire.Commits{Block: altered}},
 	}
 	for attack, messages := range attacks {
 		f := l.newForger("thief") // the last key is shunned

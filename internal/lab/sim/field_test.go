@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/bayou"
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/traffic"
 	"emberline/internal/replica"

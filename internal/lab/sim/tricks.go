@@ -274,8 +274,8 @@ func (t *thief) commit(*end) wire.Message {
 	if p.head == 0 {
 		return nil
 	}
-	noHash := func(bayou.CSN) (bayou.BodyHash, error) { return bayou.BodyHash{}, nil }
-	draft, last := bayou.NewDraft(p.log(), new(booking.Rules), noHash), must(p.history.Read(p.head)).Seal
+	neverRepeats := func(bayou.CSN, bayou.Request) (bool, error) { return false, nil }
+	draft, last := bayou.NewDraft(p.log(), new(booking.Rules), neverRepeats), must(p.history.Read(p.head)).Seal
 	for b := range draft.Take().Execute() {
 		b.Seal.Sealer, b.Requests = pick(t.world.chance, last.Sealer, t.key), nil
 		b.Seal.Signature = newNotary(t.machine).Sign(b.Statement())
