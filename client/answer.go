@@ -79,16 +79,17 @@ const (
 
 // A Booking is what a book and the later amends and cancels of it have left.
 type Booking struct {
-	ID           string        `json:"id"`
-	Status       BookingStatus `json:"status" enum:"active,cancelled"`
-	State        State         `json:"state" enum:"tentative,committed"`
-	Version      string        `json:"version" doc:"The id of the last write that changed it. Send it as if_version."`
-	Slots        []Slot        `json:"slots"`
-	OutOfService bool          `json:"out_of_service" doc:"One of its resources has been taken out of service."`
-	Crew         string        `json:"crew,omitzero"`
-	Incident     string        `json:"incident,omitzero"`
-	Note         string        `json:"note,omitzero"`
-	By           string        `json:"by,omitzero" doc:"The holder of the token that it was made with."`
+	ID               string        `json:"id"`
+	Status           BookingStatus `json:"status" enum:"active,cancelled"`
+	State            State         `json:"state" enum:"tentative,committed"`
+	Version          string        `json:"version" doc:"The id of the last write that changed it. Send it as if_version."`
+	Slots            []Slot        `json:"slots"`
+	OutOfService     bool          `json:"out_of_service" doc:"One of its resources has been taken out of service."`
+	ServiceTentative bool          `json:"service_tentative,omitzero" doc:"A tentative write last changed one of its resources, so out_of_service may still change."`
+	Crew             string        `json:"crew,omitzero"`
+	Incident         string        `json:"incident,omitzero"`
+	Note             string        `json:"note,omitzero"`
+	By               string        `json:"by,omitzero" doc:"The holder of the token that it was made with."`
 }
 
 // A Listing is a resource as a view has it.
@@ -178,6 +179,7 @@ type Status struct {
 	Horizon     uint64  `json:"horizon" doc:"The highest commit heard of."`
 	Primary     string  `json:"primary" doc:"Empty if unknown."`
 	Ready       bool    `json:"ready" doc:"Whether reads are served."`
+	OldFolder   string  `json:"old_folder,omitzero" doc:"What the replica once had and its data folder lacks. No reads are served meanwhile."`
 	Stalled     string  `json:"stalled,omitzero" doc:"Why commits aren't arriving."`
 	Revoked     bool    `json:"revoked,omitzero" doc:"This replica has been revoked, or is turned away by a peer that says so."`
 	Alarm       string  `json:"alarm,omitzero" doc:"A fault that needs an operator."`

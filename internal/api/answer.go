@@ -49,6 +49,20 @@ func slotsOf(slots []state.Slot) []client.Slot {
 	return out
 }
 
+// bookingOf returns how a booking stands, without the words that it was made with.
+func bookingOf(view state.Reader, id string) (client.Booking, bool) {
+	b, found := view.Booking(id)
+	answer := client.Booking{ID: id, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
+	if b.Cancelled {
+		answer.Status = client.Cancelled
+	}
+	for _, slot := range b.Slots {
+		_, tentative, _ := view.Resource(slot.Resource)
+		answer.ServiceTentative = answer.ServiceTentative || tentative
+	}
+	return answer, found
+}
+
 func holdsOf(view state.Reader, holds []state.Hold) []client.Hold {
 	out := make([]client.Hold, len(holds))
 	for i, h := range holds {

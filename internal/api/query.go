@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -46,6 +47,8 @@ var (
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Tentative, client.Committed}}}
 	waitParam = param{name: "wait", doc: "give committed to wait for the final result, or leave it out",
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Committed}}}
+	staleParam = param{name: "stale", doc: "give ok to be answered by a replica that is behind the session, or leave it out",
+		schema: huma.Schema{Type: huma.TypeString, Enum: []any{"ok"}}}
 	timeoutParam = param{name: "timeout", schema: duration, doc: "give the longest wait with its unit, as in 500ms or 30s; the default is 2s"}
 
 	afterParam       = param{name: "after", schema: text, doc: "give the next of the previous page, or leave it out for the first"}
@@ -53,6 +56,8 @@ var (
 	limitParam       = param{name: "limit", schema: huma.Schema{Type: huma.TypeInteger, Minimum: new(1.0)}, doc: "give a page size from 1 to 10000; the default is 1000"}
 	afterNumberParam = param{name: "after", schema: digits, doc: afterParam.doc}
 	clientParam      = param{name: "client", schema: text, doc: "give the start of the ids to follow, or leave it out for all"}
+	writesParam      = param{name: "writes", schema: text, doc: "give the ids of up to 1000 writes to follow, separated by commas"}
+	bookingsParam    = param{name: "bookings", schema: text, doc: "give the ids of up to 1000 bookings to follow, separated by commas"}
 
 	kindParam   = param{name: "kind", required: true, schema: filled, doc: "give a kind of resource, such as tender"}
 	latParam    = param{name: "lat", required: true, schema: latitude, doc: "give degrees north"}
@@ -72,6 +77,7 @@ type query struct {
 	view    replica.View
 	timeout time.Duration
 	wait    bool // for the commit
+	staleOK bool
 }
 
 // parse reads the parameters that most routes share.
@@ -95,6 +101,11 @@ func (q *query) parse(raw string) error {
 	q.wait = wait == client.Committed
 	if !q.wait && wait != "" {
 		q.refuse(waitParam)
+	}
+	stale := q.text(staleParam)
+	q.staleOK = stale == "ok"
+	if !q.staleOK && stale != "" {
+		q.refuse(staleParam)
 	}
 	if given := q.text(timeoutParam); given != "" {
 		timeout, err := time.ParseDuration(given)
@@ -150,6 +161,15 @@ func (q *query) limit() int {
 		q.refuse(limitParam)
 	}
 	return int(min(limit, limitMax))
+}
+
+// ids reads a list that is separated by commas.
+func (q *query) ids(p param) []string {
+	ids := strings.FieldsFunc(q.text(p), func(c rune) bool { return c == ',' })
+	if len(ids) > client.FollowMax {
+		q.refuse(p)
+	}
+	return ids
 }
 
 func (q *query) number(p param) float64 {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"strconv"
 
@@ -18,28 +19,35 @@ func (s *Server) read(c *call, f func(state.Reader)) error {
 	}
 	ctx, cancel := c.patience()
 	defer cancel()
-	return s.Node.Read(ctx, &c.session, c.query.view, f)
+	return c.inSession(ctx, func(ctx context.Context, session *replica.Session) error {
+		return s.Node.Read(ctx, session, c.query.view, f)
+	})
+}
+
+// record reads a write and its result, as read does the state.
+func (s *Server) record(ctx context.Context, c *call, id string) (record replica.Record, err error) {
+	err = c.inSession(ctx, func(ctx context.Context, session *replica.Session) (err error) {
+		record, err = s.Node.Result(ctx, session, c.query.view, id)
+		return err
+	})
+	return record, err
 }
 
 func (s *Server) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
-	var b state.Booking
+	var answer client.Booking
 	var found bool
-	if err := s.read(c, func(view state.Reader) { b, found = view.Booking(id) }); err != nil {
+	if err := s.read(c, func(view state.Reader) { answer, found = bookingOf(view, id) }); err != nil {
 		return nil, err
 	}
 	if !found {
 		return nil, notFound("booking", id)
 	}
-	answer := &client.Booking{ID: id, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
-	if b.Cancelled {
-		answer.Status = client.Cancelled
-	}
 
 	// The words stay with the result that made the booking: no rule reads them.
 	ctx, cancel := c.patience()
 	defer cancel()
-	made, err := s.Node.Result(ctx, &c.session, c.query.view, id)
+	made, err := s.record(ctx, c, id)
 	if errors.Is(err, replica.ErrUnknown) {
 		return nil, notFound("booking", id)
 	}
@@ -49,7 +57,7 @@ func (s *Server) getBooking(c *call) (any, error) {
 			answer.Crew, answer.Incident, answer.Note = e.Crew, e.Incident, e.Note
 		}
 	}
-	return answer, err
+	return &answer, err
 }
 
 func (s *Server) getResource(c *call) (any, error) {
@@ -143,7 +151,11 @@ func (s *Server) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	}
 	ctx, cancel := c.patience()
 	defer cancel()
-	records, err := s.Node.Log(ctx, &c.session, after, limit, bodies)
+	var records []replica.Record
+	err := c.inSession(ctx, func(ctx context.Context, session *replica.Session) (err error) {
+		records, err = s.Node.Log(ctx, session, after, limit, bodies)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 )
 
 const (
@@ -17,7 +18,8 @@ const (
 
 // A camp drives a log as a replica does, on a clock that skips idle time, and measures it.
 type camp struct {
-	*realLog
+	*bayou.Log
+	*bayou.View
 	now, busy, pause time.Duration
 	waiting          []time.Duration // when the looks came that have not been answered
 	waits            []time.Duration
@@ -27,6 +29,13 @@ type camp struct {
 	rebaseGapMin, restingSince, rebaseBegan, rebaseTook time.Duration
 
 	executed uint64 // before the measurement
+}
+
+func newCamp(s *season, rebaseGapMin time.Duration) *camp {
+	c := &camp{rebaseGapMin: rebaseGapMin}
+	c.Log = s.replica(3, func() time.Duration { return c.now })
+	c.View = c.Log.View()
+	return c
 }
 
 type arrival struct {
@@ -51,7 +60,7 @@ func (c *camp) timed(f func()) {
 	f()
 	answered := false
 	if len(c.waiting) > 0 {
-		_, answered = c.Tentative()
+		answered = c.Look()
 	}
 	took := time.Since(began)
 	c.now, c.busy, c.pause = c.now+took, c.busy+took, max(c.pause, took)
@@ -59,7 +68,7 @@ func (c *camp) timed(f func()) {
 		c.waits = append(c.waits, c.now-c.waiting[0])
 	}
 	for ; len(c.unshown) > 0; c.unshown = c.unshown[1:] {
-		if c.staleness = max(c.staleness, c.now-c.unshown[0].at); c.unshown[0].commit > c.Shown().Commit {
+		if c.staleness = max(c.staleness, c.now-c.unshown[0].at); c.unshown[0].commit > c.Point().Commit {
 			break
 		}
 	}
@@ -67,7 +76,7 @@ func (c *camp) timed(f func()) {
 
 // paceRebase follows replica/rebase.go.
 func (c *camp) paceRebase() {
-	if !c.Stale() {
+	if c.CatchUp(); !c.Stale() {
 		c.restingSince = c.now
 	} else if c.now-c.restingSince >= max(c.rebaseGapMin, 7*c.rebaseTook) {
 		c.rebaseBegan = c.now
@@ -79,7 +88,7 @@ func (c *camp) look(due time.Duration) { c.call(due, func() { c.waiting = append
 
 func (c *camp) commit(due time.Duration, b bayou.Block) {
 	c.call(due, func() {
-		mustCommit(c.realLog, b)
+		mustCommit(c.Log, b)
 		c.unshown = append(c.unshown, arrival{b.Last(), due})
 	})
 }
@@ -89,7 +98,7 @@ func (c *camp) report(b *testing.B) {
 	counters := c.Counters()
 	b.ReportMetric(100*c.busy.Seconds()/c.now.Seconds(), "%core")
 	b.ReportMetric(c.busy.Seconds(), "busy-s")
-	b.ReportMetric(float64(counters.Executions-c.executed)/float64(counters.TentativeSeen), "redo")
+	b.ReportMetric(float64(counters.Executions-c.executed)/float64(c.Seen()), "redo")
 	b.ReportMetric(c.staleness.Seconds()*1000, "stale-ms")
 	b.ReportMetric(c.pause.Seconds()*1000, "pause-ms")
 	b.ReportMetric(c.waits[len(c.waits)*99/100].Seconds()*1000, "look-p99-ms")
@@ -104,15 +113,15 @@ func liveHeapMB() float64 {
 }
 
 // elsewhere returns a function that commits n writes of the other camps.
-func elsewhere(s *season, primary *realLog, but int) func(n int) []bayou.Block {
-	var turns []func(*realLog, time.Duration) *bayou.Write
+func elsewhere(s *season, primary *bayou.Log, but int) func(n int) []bayou.Block {
+	var turns []func(*bayou.Log, time.Duration) *bayou.Write
 	for other := range seasonCamps {
 		if other != but {
 			turns = append(turns, slices.Repeat(append(turns[:0:0], s.crews(other, 16)), 1+int(200*s.CampShare(other)))...)
 		}
 	}
 	turn := 0
-	draft := primary.NewDraft(new(rules))
+	draft := bayou.NewDraft(primary, new(booking.Rules), nil)
 	return func(n int) []bayou.Block {
 		for range n {
 			turn += 7919 // a prime, to spread each camp's turns out
@@ -127,13 +136,13 @@ func elsewhere(s *season, primary *realLog, but int) func(n int) []bayou.Block {
 func BenchmarkConnected(b *testing.B) {
 	const perTick, ticksAway = 50, 21
 	s := theSeason()
-	primary, c := s.replica(2), &camp{realLog: s.replica(3)}
+	primary, c := s.replica(2, stopped), newCamp(s, 0)
 	own, others, link := s.crews(0, 64), elsewhere(s, primary, 0), bayou.NewPeer()
 	var underWay [][]bayou.Block
 	for now := time.Duration(0); now < 20*time.Second; now += tick {
 		var writes []*bayou.Write
 		for i := range time.Duration(perTick) {
-			writes = append(writes, own(c.realLog, now))
+			writes = append(writes, own(c.Log, now))
 			c.look(now + i*tick/perTick)
 		}
 		if _, err := primary.Receive(link, writes); err != nil {
@@ -154,18 +163,18 @@ func withTail(b *testing.B, tail int, run func(c *camp, write func(), others fun
 	for _, home := range []int{0, 9} {
 		b.Run(fmt.Sprint("camp=", home), func(b *testing.B) {
 			s := theSeason()
-			c, own := &camp{realLog: s.replica(3), rebaseGapMin: 250 * time.Millisecond}, s.crews(home, 64)
+			c, own := newCamp(s, 250*time.Millisecond), s.crews(home, 64)
 			for range tail {
-				own(c.realLog, 0)
+				own(c.Log, 0)
 			}
 			heap, began := liveHeapMB(), time.Now()
-			for c.Tentative(); c.Busy(); {
+			for c.Look(); c.Busy(); {
 				c.Work()
 			}
 			c.rebaseTook, c.executed = time.Since(began), c.Counters().Executions
 			b.ReportMetric(c.rebaseTook.Seconds(), "build-s")
 			b.ReportMetric(liveHeapMB()-heap, "view-MB")
-			run(c, func() { own(c.realLog, c.now) }, elsewhere(s, s.replica(2), home))
+			run(c, func() { own(c.Log, c.now) }, elsewhere(s, s.replica(2, stopped), home))
 			c.report(b)
 		})
 	}
@@ -174,7 +183,7 @@ func withTail(b *testing.B, tail int, run func(c *camp, write func(), others fun
 // BenchmarkThrash lands 3,000 commits a second ahead of a long tail.
 func BenchmarkThrash(b *testing.B) { thrash(b, longTail) }
 
-// BenchmarkThrashShort does the same to about the longest tail that a layer holds.
+// BenchmarkThrashShort does the same to about the longest tail that a reader can wait for.
 func BenchmarkThrashShort(b *testing.B) { thrash(b, 10_000) }
 
 func thrash(b *testing.B, tail int) {

@@ -30,7 +30,7 @@ type Draft struct {
 	at      Point
 	segment Size
 	hashes  []BodyHash // of the last writes up to at, as far back as the log may lack them
-	hashAt  func(CSN) (BodyHash, error)
+	repeats Repeats
 	turns   turns
 }
 
@@ -43,15 +43,18 @@ const (
 	proposalBytesMax = 256 << 10
 )
 
-// NewDraft returns a draft that starts at the head. Nothing else may use its rules. The function
-// hashAt gives the hash of a committed write, and is called alongside the log's methods.
-func NewDraft(l *Log, rules Rules, hashAt func(CSN) (BodyHash, error)) *Draft {
+// Repeats reports whether a request is the same as that of a commit. A draft calls it alongside
+// the log's methods.
+type Repeats func(CSN, Request) (bool, error)
+
+// NewDraft returns a draft that starts at the head. Nothing else may use its rules.
+func NewDraft(l *Log, rules Rules, repeats Repeats) *Draft {
 	if l.stopped != nil {
 		panic(fmt.Sprintf("bayou: a draft of a log that has stopped at %v", l.stopped))
 	}
 	return &Draft{
 		log: l, taken: maps.Clone(l.committed), count: l.head.Commit,
-		rules: rules, tables: l.applied.Tables.Detach(), at: l.head, segment: l.segment, hashAt: hashAt,
+		rules: rules, tables: l.applied.Tables.Detach(), at: l.head, segment: l.segment, repeats: repeats,
 	}
 }
 
@@ -168,11 +171,11 @@ func (d *Draft) giveTurn(out *blockMaker) {
 func (d *Draft) decide(w *Write) (e Entry, r Request, work int, err error) {
 	e, r = Entry{Name: w.Name, ID: w.ID}, Request{d.rules.Hash(w.Body), w.Body}
 	if first, taken := d.tables.Lookup(w.ID); taken {
-		hash, err := d.hashOf(CSN(first.Commit))
+		same, err := d.isRepeat(CSN(first.Commit), r)
 		if err != nil {
 			return e, r, 0, err
 		}
-		e.Result, work = d.rules.Repeat(w, hash == r.Hash), workPerRepeat
+		e.Result, work = d.rules.Repeat(w, same), workPerRepeat
 	} else {
 		e.Result, work = d.rules.Decide(d.tables, w)
 	}
@@ -184,11 +187,11 @@ func (d *Draft) decide(w *Write) (e Entry, r Request, work int, err error) {
 	return e, r, work, nil
 }
 
-func (d *Draft) hashOf(c CSN) (BodyHash, error) {
+func (d *Draft) isRepeat(c CSN, r Request) (bool, error) {
 	if back := int(d.at.Commit - c); back < len(d.hashes) {
-		return d.hashes[len(d.hashes)-1-back], nil
+		return d.hashes[len(d.hashes)-1-back] == r.Hash, nil
 	}
-	return d.hashAt(c)
+	return d.repeats(c, r)
 }
 
 // A blockMaker gathers a draft's entries into blocks. Its methods report whether to go on.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
 )
@@ -14,7 +15,7 @@ import (
 func TestRetriesOfOldWritesHoldNobodyUp(t *testing.T) {
 	n, _, history := startLoneVoter(t)
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1"}
-	old := make([]replica.Submission, 4*backlogCommits)
+	old := make([]replica.Submission, 4*bayou.BlockEntriesMax)
 	for i := range old {
 		old[i] = replica.Submission{ID: fmt.Sprint("e42:", i), Body: cancel.Encode()}
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/topology"
+	"emberline/internal/partner"
 	"emberline/internal/wire"
 )
 
@@ -33,17 +33,17 @@ func (g *rig) pass(d time.Duration, each func()) {
 func TestASourceThatDoesNotDeliverIsLeft(t *testing.T) {
 	neighbour := wire.Member{Name: "neighbour", Site: "here", Role: wire.Laptop}
 	for name, reconnects := range map[string]bool{"on one link": false, "on link after link": true} {
-		g, boast := newLaptop(t), wire.Status{Commit: endless, Hops: topology.NoRoute}
+		g, boast := newLaptop(t), wire.Status{Commit: endless, Hops: partner.NoRoute}
 		liar := g.hear(thief, boast)
-		honest := g.hear(neighbour, wire.Status{Commit: 1, Hops: topology.NoRoute})
-		g.must(g.Receive(honest, wire.Commits{Block: oneRange.span(0, 0, bayou.Full)}))
+		honest := g.hear(neighbour, wire.Status{Commit: 1, Hops: partner.NoRoute})
+		g.must(g.Receive(honest, wire.Commits{Block: someLog.span(0, 0)}))
 		for range 2 * sourceCredit / time.Second {
 			if g.pass(time.Second, nil); reconnects {
 				g.Close(liar)
 				liar = g.hear(thief, boast)
 			}
 		}
-		g.must(g.Receive(honest, wire.Status{Commit: g.head() + 1, Hops: topology.NoRoute}))
+		g.must(g.Receive(honest, wire.Status{Commit: g.head() + 1, Hops: partner.NoRoute}))
 		if g.Effects(); g.route.source != honest || g.horizon() != g.head()+1 {
 			t.Errorf("%s: the source is %s, and the horizon %d", name, g.route.source.Peer(), g.horizon())
 		}
@@ -53,7 +53,7 @@ func TestASourceThatDoesNotDeliverIsLeft(t *testing.T) {
 func TestALaptopThatDeliversKeepsItsCredit(t *testing.T) {
 	g := newLaptop(t)
 	hub := g.hear(thief, wire.Status{Hops: 2, Primary: "primary"})
-	for _, b := range oneRange.blocks {
+	for _, b := range someLog.blocks {
 		g.must(g.Receive(hub, wire.Status{Commit: b.Last(), Hops: 2, Primary: "primary"}))
 		g.pass(sourceCredit/2, nil)
 		g.must(g.Receive(hub, wire.Commits{Block: b}))
@@ -103,7 +103,7 @@ func TestALaptopLooksPastAHubThatSwallowsWrites(t *testing.T) {
 func TestAHubThatHidesCommitsIsFoundOutByAServersHello(t *testing.T) {
 	g, claim := newLaptop(t), wire.Status{Hops: 2, Primary: "office"}
 	first := wire.Member{Name: "a-thief", Site: "here", Role: wire.Laptop, Addr: "thief"} // in rank
-	hub := g.Open(first.Name, first.Role, keyOf(first.Name), &topology.Target{Addr: first.Addr, Local: true})
+	hub := g.Open(first.Name, first.Role, keyOf(first.Name), &partner.Target{Addr: first.Addr, Local: true})
 	g.must(g.Receive(hub, wire.Hello{Self: first}))
 	g.must(g.Receive(hub, claim))
 	g.must(g.Receive(hub, wire.Have{}))
@@ -127,7 +127,7 @@ func TestAHubThatHidesCommitsIsFoundOutByAServersHello(t *testing.T) {
 
 func TestAFalseHaulDoesNotKeepTheUplinkIdle(t *testing.T) {
 	g := newLaptop(t)
-	g.hear(thief, wire.Status{Hops: topology.NoRoute, Hauling: true})
+	g.hear(thief, wire.Status{Hops: partner.NoRoute, Hauling: true})
 	voter := g.hear(office, wire.Status{Hops: 1, Primary: "office"})
 	if g.route.parent != nil {
 		t.Error("it didn't yield at all")
@@ -140,7 +140,7 @@ func TestAFalseHaulDoesNotKeepTheUplinkIdle(t *testing.T) {
 func TestADialWithinTheSiteMakesNoLinkToAVoterElsewhere(t *testing.T) {
 	g := newLaptop(t)
 	g.learn(office)
-	if g.Open(office.Name, office.Role, keyOf(office.Name), &topology.Target{Addr: "another name for it", Local: true}) != nil {
+	if g.Open(office.Name, office.Role, keyOf(office.Name), &partner.Target{Addr: "another name for it", Local: true}) != nil {
 		t.Error("it would take the real link's place")
 	}
 }
@@ -155,7 +155,7 @@ func TestNoLaptopHoldsReadsBackForGood(t *testing.T) {
 		"an answer that is coming": func(g *rig) *Link { return g.opened(wire.Hello{Self: thief}) },
 	} {
 		g := newLaptop(t)
-		g.must(g.commit(oneRange.blocks[0]))
+		g.must(g.commit(someLog.blocks[0]))
 		l := link(g)
 		if g.pass(sourceCredit/2, nil); g.ready {
 			t.Errorf("%s: it didn't wait at all", name)

@@ -75,7 +75,8 @@ func (g *rig) run() {
 			g.Work()
 		}
 		if batch := g.TakeBatch(); batch != nil {
-			for p := range batch.Execute() {
+			for p, err := range batch.Execute() {
+				g.must(err)
 				p.Pack()
 				g.Propose(p)
 			}
@@ -121,28 +122,29 @@ var cancelBody = (&booking.Request{Op: booking.Cancel, Booking: "e41:1"}).Encode
 // hostileMessages are a sound exchange, and then messages at the edges of what decodes.
 func hostileMessages(from wire.Member) []wire.Message {
 	const most = math.MaxUint64
-	primary := bayou.NewLog(new(rules), booking.NewState(), 7, nil, nil)
+	primary := newTestPrimary()
 	w := primary.Accept("peer:1", cancelBody, time.Unix(1e9, 0))
-	block := nextBlock(primary)
-	block.Seal = newTestSealer().seal(block)
+	block := primary.commitAll()[0]
+	withRequests := block
+	withRequests.Requests = []bayou.Request{{Body: cancelBody}}
 	entries := func(first bayou.CSN, e ...bayou.Entry) wire.Commits {
 		return wire.Commits{Block: bayou.Block{First: first, Entries: e}}
 	}
 	absurd := []bayou.Name{{Stream: 7, Seq: most}, {Stream: 7}, {Stream: most, Seq: 1}}
 	return []wire.Message{
-		wire.Hello{Self: from}, wire.Have{}, wire.Writes{w}, wire.Commits{Block: block.WithNotices(bayou.Vector{7: 1})},
+		wire.Hello{Self: from}, wire.Have{}, wire.Writes{w}, wire.Commits{Block: withRequests},
 		wire.Commits{Block: block},
 		wire.Hello{Self: from, Commit: most, Tips: absurd},
 		wire.Status{Commit: most, Horizon: most, Follow: true, Primary: "self"},
-		wire.Status{Follow: true, Trimmed: true, Ready: true, Hops: 11},
+		wire.Status{Follow: true, Ready: true, Hops: 11},
 		wire.Have{Names: absurd},
 		wire.Members{List: []wire.Member{{Name: "self", Since: math.MaxInt64}, {}, {Name: "bystander", Site: "here", Role: 9, Since: 1}}},
 		wire.Writes{{Name: w.Name, Stamp: most, ID: "x", Body: cancelBody}, {Name: bayou.Name{Stream: 7, Seq: 2}, ID: "x", Body: cancelBody}},
 		wire.Writes{{ID: "x", Body: cancelBody}},
 		wire.Parked{{Name: bayou.Name{Stream: 7, Seq: 3}, ID: "x", Body: cancelBody}},
-		entries(1, bayou.Entry{Name: w.Name, Form: bayou.Notice, Verdict: "\xff"}),
-		entries(1, bayou.Entry{Name: w.Name, Form: bayou.Trimmed}, bayou.Entry{Name: w.Name}),
-		entries(2, bayou.Entry{Name: w.Name, ID: "x", Body: cancelBody}),
+		entries(1, bayou.Entry{Name: w.Name, Result: "\xff"}),
+		entries(1, bayou.Entry{Name: w.Name}, bayou.Entry{Name: w.Name}),
+		entries(2, bayou.Entry{Name: w.Name, ID: "x", Result: block.Entries[0].Result}),
 		wire.Group{1, 2, 3},
 		wire.Inquiry{keyOf("self"), {}},
 		wire.Answer{Commit: 9},

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/wire"
 )
 
@@ -19,14 +17,12 @@ func TestWritesRideWithBlocksWhileThoseFlow(t *testing.T) {
 	neighbour := wire.Member{Name: "neighbour", Site: "here", Role: wire.Laptop}
 	l := g.greeted(neighbour)
 	g.must(g.Receive(l, wire.Status{Follow: true, Hops: hopsMax})) // so it is no parent
-	primary, ids := bayou.NewLog(new(rules), booking.NewState(), 7, nil, nil), 0
+	primary, ids := newTestPrimary(), 0
 	nextID := func() string { ids++; return fmt.Sprint("a:", ids) }
 
 	block := func() {
 		primary.Accept(nextID(), cancelBody, time.Unix(1e9, 0))
-		b, _, err := primary.Commit(nextBlock(primary))
-		g.must(err)
-		g.must(g.commit(b))
+		g.must(g.commit(primary.commitAll()[0]))
 	}
 	write := func() {
 		_, err := g.Submit(new(Session), []Submission{{ID: nextID(), Body: cancelBody}})

@@ -22,19 +22,6 @@ func pinnedLaptop(t *testing.T) (*rig, *Link) {
 	return g, l
 }
 
-func TestWhoeverWaitsOnAdmitsIsWokenWhenARebaseFinishesTheApplying(t *testing.T) {
-	g, l := pinnedLaptop(t)
-	g.must(g.Receive(l, wire.Commits{Block: oneRange.span(0, 3, bayou.Full)}))
-	g.Effects()
-	if g.Admits(l, wire.Commits{}) {
-		t.Fatal("setup: not applying")
-	}
-	g.rebase.wanted = true
-	if moved := g.Effects().Moved; !moved || !g.Admits(l, wire.Commits{}) {
-		t.Fatalf("after a rebase, moved is %v and admits is %v", moved, g.Admits(l, wire.Commits{}))
-	}
-}
-
 func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	var session Session
@@ -46,7 +33,7 @@ func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
 	}
 
 	moved := false
-	for g.log.Busy() {
+	for g.view.Busy() {
 		_, err := g.Read(new(Session), Tentative)
 		g.must(err)
 		moved = moved || g.Effects().Moved
@@ -60,35 +47,35 @@ func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
 // Such a rebase would put the replica out of step with its camp, and its clients would force more.
 func TestAReaderForcesOnlyTheRebaseThatItNeeds(t *testing.T) {
 	g, l := pinnedLaptop(t)
-	g.must(g.Receive(l, wire.Commits{Block: oneRange.blocks[0]}))
+	g.must(g.Receive(l, wire.Commits{Block: someLog.blocks[0]}))
 	read := func(s Session) error {
 		_, err := g.Read(&s, Tentative)
 		g.Effects()
 		return err
 	}
-	if read(Session{Commit: g.head() + 1}); g.log.Rebasing() {
+	if read(Session{Commit: g.head() + 1}); g.view.Rebasing() {
 		t.Fatal("a rebase began for a commit that is not here")
 	}
 	seen := Session{Commit: g.head()}
-	if read(seen); !g.log.Rebasing() {
+	if read(seen); !g.view.Rebasing() {
 		t.Fatal("no rebase began for a commit that is here")
 	}
-	g.must(g.Receive(l, wire.Commits{Block: oneRange.blocks[1]}))
-	for g.log.Rebasing() {
+	g.must(g.Receive(l, wire.Commits{Block: someLog.blocks[1]}))
+	for g.view.Rebasing() {
 		_ = read(seen)
 		g.Work()
 	}
-	if err := read(seen); err != nil || g.log.Rebasing() {
-		t.Fatalf("after the rebase, the reader gets %v, and rebasing is %v", err, g.log.Rebasing())
+	if err := read(seen); err != nil || g.view.Rebasing() {
+		t.Fatalf("after the rebase, the reader gets %v, and rebasing is %v", err, g.view.Rebasing())
 	}
 }
 
 func TestACommittedReadGetsItsRebaseThoughTheClientsWriteIsLost(t *testing.T) {
 	g, l := pinnedLaptop(t)
-	g.must(g.Receive(l, wire.Commits{Block: oneRange.blocks[0]}))
+	g.must(g.Receive(l, wire.Commits{Block: someLog.blocks[0]}))
 	s := Session{Commit: g.head(), Writes: []bayou.Name{{Stream: 7, Seq: 1}}}
 	_, err := g.Read(&s, Committed)
-	if g.Effects(); !g.log.Rebasing() {
+	if g.Effects(); !g.view.Rebasing() {
 		t.Fatalf("the reader is left with: %v", err)
 	}
 }
@@ -149,15 +136,15 @@ func TestOwnPauseDuringARebaseEarnsNoRest(t *testing.T) {
 		g.now += time.Second
 		_, _ = g.Read(&Session{Commit: g.head()}, Tentative)
 		g.Effects()
-		return g.log.Rebasing()
+		return g.view.Rebasing()
 	}
-	if !rebasesFor(oneRange.blocks[0]) {
+	if !rebasesFor(someLog.blocks[0]) {
 		t.Fatal("no rebase began")
 	}
 	for g.now += time.Hour; g.Effects().Work; {
 		g.Work()
 	}
-	if !rebasesFor(oneRange.blocks[1]) {
+	if !rebasesFor(someLog.blocks[1]) {
 		t.Fatalf("a reader must wait while it rests for %v", g.rebase.took)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
+	"emberline/internal/store"
 )
 
 // A ConflictError means that an ID is already in use for a different write.
@@ -91,6 +92,14 @@ func (sv *Service) matches(body string, kept bayou.Request) (same, differs bool)
 	}
 	same = kept.Hash == sv.db.rules.Hash(body)
 	return same, !same
+}
+
+// repeatsIn is how the primary tells a retry from a different write under a committed id.
+func repeatsIn(history *store.History) bayou.Repeats {
+	return func(c bayou.CSN, request bayou.Request) (bool, error) {
+		hash, err := history.Hash(c)
+		return hash == request.Hash, err
+	}
 }
 
 // resultOf returns the result of a receipt's ith write. That is its ID's, unless a different

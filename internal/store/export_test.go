@@ -40,15 +40,14 @@ func (kv *pebbleKV) FlushMemtable() error { return kv.guard.do(kv.db.Flush) }
 func (h *History) InMemory() (all, decoded int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	all = h.open.Len()
-	for _, u := range slices.Concat(h.log.units, h.ranges.units) {
+	for _, u := range slices.Concat(h.blocks.units, h.segments.units) {
 		if all += int(u.last - u.first + 1); u.block != nil {
 			decoded += len(u.block.Entries)
 		}
 	}
 	for _, c := range h.cache {
 		decoded += len(c.block.Entries)
-		if c.prefix == logPrefix && h.log.find(c.first) == nil || c.prefix == rangePrefix && h.ranges.find(c.first) == nil {
+		if h.segments.find(c.first) == nil {
 			all += len(c.block.Entries)
 		}
 	}
@@ -58,7 +57,7 @@ func (h *History) InMemory() (all, decoded int) {
 // TallyOfBatch returns bytes that occur only in the batch with that number.
 func TallyOfBatch(number uint64) []byte { return tally{count: 1, highest: number}.encode() }
 
-var PackSegment, UnpackSegment = packSegment, unpackSegment
+var PackPiece, UnpackPiece = packPiece, unpackPiece
 
 // Dirty reports whether a Flush would return a higher mark than the last one did.
 func (h *History) Dirty() bool {

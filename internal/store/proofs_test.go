@@ -47,11 +47,11 @@ func TestProofsAndPapersLastAsLongAsTheirWrites(t *testing.T) {
 	}
 }
 
-func FuzzUnpackSegment(f *testing.F) {
+func FuzzUnpackPiece(f *testing.F) {
 	papers := bayou.NewPapers(7, "papers")
-	f.Add(store.PackSegment(provedRun(papers, 1, 3)))
+	f.Add(store.PackPiece(provedRun(papers, 1, 3)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if ws, err := store.UnpackSegment(data, map[bayou.PapersID]*bayou.Papers{papers.ID: papers}); err == nil && len(ws) == 0 {
+		if ws, err := store.UnpackPiece(data, map[bayou.PapersID]*bayou.Papers{papers.ID: papers}); err == nil && len(ws) == 0 {
 			t.Fatal("a piece of no writes")
 		}
 	})

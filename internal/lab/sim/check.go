@@ -12,12 +12,14 @@ import (
 
 // watch is how far the checks have followed one process.
 type watch struct {
-	head, shown bayou.CSN
-	saved       bayou.Vector // of the tentative writes that it started with, parked or not
-	ownSeq      uint64       // of the last write that it accepted
-	epoch       uint64       // of its roster
-	viewed      bayou.CSN
-	reference   *state.Tables // the ledger's state at viewed, on which to replay its tail
+	head, shown  bayou.CSN
+	saved        bayou.Vector // of the tentative writes that it started with, parked or not
+	ownSeq       uint64       // of the last write that it accepted
+	epoch        uint64       // of its roster
+	viewed       bayou.CSN
+	reference    *state.Tables // the ledger's state at viewed, on which to replay its tail
+	syncedCommit bayou.CSN     // the last that its disk holds
+	hadAtStart   bayou.CSN     // the last commit that its machine had synced before
 }
 
 // checkStep runs after every call into a replica.

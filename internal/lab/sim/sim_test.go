@@ -42,7 +42,7 @@ func TestSeeds(t *testing.T) {
 	wanted := []string{
 		"batches cut short", "camps that agreed", "commits under faults", "reads answered",
 		"errands done", "errands refused", "slices of replay", "ends of segments sent",
-		"hashes sent in place of bodies", "views replayed behind the head",
+		"old folders noticed", "hashes sent in place of bodies", "views replayed behind the head",
 	}
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)
