@@ -17,7 +17,8 @@ var layers = [][]string{
 	{"internal/api", "internal/enrol"},
 	{"internal/node", "internal/web"},
 	{"internal/replica"},
-	{"internal/commit", "internal/peer", "internal/topology", "internal/origin"},
+	{"internal/auth", "internal/antientropy", "internal/topology"},
+	{"internal/commit", "internal/peer", "internal/origin"},
 	{"internal/store", "internal/parcel"},
 	{"internal/wire", "internal/trust"},
 	{"internal/booking"},
@@ -33,7 +34,7 @@ var bans = []struct {
 	why               string
 }{
 	{
-		[]string{"internal/state", "internal/bayou", "internal/booking", "internal/topology", "internal/commit", "internal/origin", "internal/replica"}, effects,
+		[]string{"internal/state", "internal/bayou", "internal/booking", "internal/topology", "internal/commit", "internal/origin", "internal/auth", "internal/antientropy", "internal/replica"}, effects,
 		"the simulation runs this code, so its I/O and randomness must be passed in",
 	},
 	{

@@ -65,4 +65,3 @@ func (d *Commits) withRequests() (bayou.Block, error) {
 	}
 	return b, err
 }
-

@@ -11,7 +11,6 @@ package antientropy
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/store"

@@ -7,7 +7,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/state"
-	"emberline/internal/store"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 

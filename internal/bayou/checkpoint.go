@@ -1,8 +1,12 @@
 package bayou
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"slices"
 
 	"emberline/internal/state"
 )

@@ -22,16 +22,16 @@ type Log struct {
 	withheld uint64
 
 	head      Point
-	committed Vector         // at the head
-	segment   Size           // of the entries since the last segment ended
+	committed Vector // at the head
+	segment   Size   // of the entries since the last segment ended
 
 	applied *Checkpoint // at the head, unless stopped is set
 	stopped error       // why the entry after applied can't be applied
 
-	tail    tail
-	counted tailCount
+	tail      tail
+	counted   tailCount
 	offerable uint64 // counts the times that writes were parked or released
-	parked parking
+	parked    parking
 
 	view *View
 }
@@ -44,7 +44,7 @@ func NewLog(rules Rules, own Stream, saved []*Write, now func() time.Duration) *
 		committed: Vector{},
 		applied:   &Checkpoint{Vector: Vector{}, Tables: state.New()},
 		tail:      newTail(),
-		parked: newParking(),
+		parked:    newParking(),
 	}
 	l.view = newView(l, rules, now)
 	l.park(saved)

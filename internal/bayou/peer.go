@@ -15,8 +15,8 @@ type Peer struct {
 	commit CSN
 	held   Vector
 
-	parked    Vector // how far each stream's parked writes have been sent
-	reorders int // of the parked writes, when that was last true
+	parked   Vector // how far each stream's parked writes have been sent
+	reorders int    // of the parked writes, when that was last true
 
 	diverged map[Stream]bool // its version doesn't fit the one here; see Receive
 }

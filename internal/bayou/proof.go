@@ -78,7 +78,7 @@ func (r *Run) Takes(w *Write) bool {
 // far as an honest one could: pieces of a thief's twin streams can make one with no end.
 type Quota struct {
 	Writes int
-	Bytes int // by Weight
+	Bytes  int // by Weight
 
 	begun bool
 	open  Run

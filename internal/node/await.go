@@ -22,7 +22,7 @@ func (sh *shell) awaitFinal(ctx context.Context, deadline time.Time, s *replica.
 			if err := sh.awaitCommit(ctx, results[last].ID); err != nil {
 				return err
 			}
-			if err := sh.whenCaughtUp(ctx, func() error { return sh.lookUpFinal(s, receipt, results[:last+1], first) }); err != nil {
+			if err := sh.whenCaughtUp(ctx, func(sv *replica.Service) error { return lookUpFinal(sv, s, receipt, results[:last+1], first) }); err != nil {
 				return err
 			}
 		}
@@ -34,12 +34,12 @@ func (sh *shell) awaitFinal(ctx context.Context, deadline time.Time, s *replica.
 var errNotFinal = &replica.BehindError{Missing: "this write's commit"}
 
 // lookUpFinal replaces those of results[first:] that have become final, and fails unless the last has.
-func (sh *shell) lookUpFinal(s *replica.Session, receipt *replica.Receipt, results []replica.Result, first int) error {
+func lookUpFinal(sv *replica.Service, s *replica.Session, receipt *replica.Receipt, results []replica.Result, first int) error {
 	for i := first; i < len(results); i++ {
 		if results[i].Commit != 0 {
 			continue
 		}
-		if result, err := sh.replica.FinalResult(s, receipt, i); err == nil {
+		if result, err := sv.FinalResult(s, receipt, i); err == nil {
 			results[i] = result
 		} else if !errors.Is(err, replica.ErrUnknown) {
 			return err
@@ -60,8 +60,8 @@ func (n *Node) AwaitCommit(ctx context.Context, id string) error {
 // each of them take the lock at every commit.
 func (sh *shell) awaitCommit(ctx context.Context, id string) error {
 	committed := make(chan struct{})
-	sh.tell(func() {
-		if sh.replica.CommitOf(id) != 0 {
+	sh.look(func(r replica.Reporter) {
+		if r.CommitOf(id) != 0 {
 			close(committed)
 		} else {
 			sh.awaited[id] = append(sh.awaited[id], committed)
@@ -74,7 +74,7 @@ func (sh *shell) awaitCommit(ctx context.Context, id string) error {
 		return ErrStopped
 	case <-ctx.Done():
 	}
-	sh.tell(func() {
+	sh.look(func(replica.Reporter) {
 		sh.awaited[id] = slices.DeleteFunc(sh.awaited[id], func(c chan struct{}) bool { return c == committed })
 		if len(sh.awaited[id]) == 0 {
 			delete(sh.awaited, id)
@@ -84,12 +84,13 @@ func (sh *shell) awaitCommit(ctx context.Context, id string) error {
 }
 
 func (sh *shell) releaseAwaited() {
-	if sh.awaitedAt == sh.replica.Commit() {
+	r := replica.Reporter{Replica: sh.replica}
+	if sh.awaitedAt == r.Commit() {
 		return
 	}
-	sh.awaitedAt = sh.replica.Commit()
+	sh.awaitedAt = r.Commit()
 	for id, waiters := range sh.awaited {
-		if sh.replica.CommitOf(id) != 0 {
+		if r.CommitOf(id) != 0 {
 			for _, w := range waiters {
 				close(w)
 			}

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"io"
 
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/parcel"
-	"emberline/internal/replica"
 	"emberline/internal/store"
 	"emberline/internal/trust"
 )
@@ -29,7 +29,7 @@ func Restore(dir string, id *trust.Identity, backup io.ReadSeeker) (from string,
 		return "", fmt.Errorf("the backup was taken by %s, a %s; a voter restores only its own", file.Signer.Name, file.Signer.Role)
 	}
 	vetter := func(certificates [][]byte) (func(bayou.Block) error, error) {
-		return replica.Vet(id.Notary(), certificates)
+		return auth.Vet(id.Notary(), certificates)
 	}
 	return file.Signer.Name, store.Restore(dir, id.Cluster, folderOwner(id), file.Next, vetter)
 }

@@ -26,12 +26,14 @@ const (
 	deliveryPatience = time.Minute
 )
 
-// WriteCarried writes a signed file of what another site lacks; see replica.Ship.
+func (sh *shell) courier() replica.Courier { return replica.Courier{Replica: sh.replica} }
+
+// WriteCarried writes a signed file of what another site lacks; see replica.Courier.
 func (n *Node) WriteCarried(w io.Writer, site string, after *bayou.CSN) error {
 	sh := n.shell.Load()
 	var shipment *replica.Shipment
-	if err := sh.do(func() (err error) {
-		shipment, err = sh.replica.Ship(site, after)
+	if err := sh.call(func(*replica.Service) (err error) {
+		shipment, err = sh.courier().Ship(site, after)
 		return err
 	}); err != nil {
 		return err
@@ -52,12 +54,13 @@ func (n *Node) WriteCarried(w io.Writer, site string, after *bayou.CSN) error {
 
 // writeParcel keeps the folder open while fill reads it, outside the lock.
 func (sh *shell) writeParcel(w io.Writer, kind parcel.Kind, fill func(add func([]byte) error) error) error {
-	if err := sh.do(func() error { sh.tasks.Add(1); return nil }); err != nil {
+	release, err := sh.holdFolder()
+	if err != nil {
 		return err
 	}
-	defer sh.tasks.Done()
+	defer release()
 	file := parcel.NewWriter(w, kind, sh.cfg.Identity)
-	err := fill(func(frame []byte) error {
+	err = fill(func(frame []byte) error {
 		if sh.ctx.Err() != nil {
 			return ErrStopped
 		}
@@ -99,14 +102,7 @@ func (n *Node) ReadCarried(ctx context.Context, body io.Reader) (Carried, error)
 		return Carried{}, err
 	}
 	sh := n.shell.Load()
-	if err := sh.refuseFile(file.Signer); err != nil {
-		return Carried{}, err
-	}
-	role, err := wire.ParseRole(file.Signer.Role)
-	if err != nil {
-		return Carried{}, err
-	}
-	checker := sh.newChecker(wire.Member{Name: file.Signer.Name, Role: role})
+	checker := sh.newChecker(wire.Member{Name: file.Signer.Name, Role: keyOf(file.Signer).Role})
 	d, err := sh.unload(ctx, file, checker)
 	if err != nil {
 		return Carried{}, err
@@ -156,34 +152,33 @@ func (sh *shell) unload(ctx context.Context, file *parcel.Reader, checker *origi
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", parcel.ErrRefused, err)
 		}
-		if err := sh.until(ctx, &sh.moved, func() (taken bool, err error) {
+		if err := sh.callUntil(ctx, &sh.moved, func(*replica.Service) (taken bool, err error) {
 			if d != nil {
-				return sh.replica.Deliver(d, m)
+				return sh.courier().Deliver(d, m)
 			}
-			d, err = sh.replica.BeginDelivery(file.Signer.Name, file.Signer.Role, m)
+			d, err = sh.courier().BeginDelivery(keyOf(file.Signer), m)
 			return true, err
 		}); err != nil {
 			return nil, err
 		}
-		sh.awaitDisk()
 	}
 }
 
 // awaitDelivery waits until a delivery is on disk and, with the primary in reach, committed.
 func (sh *shell) awaitDelivery(ctx context.Context, d *replica.Delivery) (Carried, error) {
 	var receipt *replica.Receipt
-	err := sh.do(func() (err error) {
-		receipt, err = sh.replica.EndDelivery(d)
+	err := sh.call(func(*replica.Service) (err error) {
+		receipt, err = sh.courier().EndDelivery(d)
 		return err
 	})
 	if err == nil {
-		err = sh.until(ctx, &sh.flushed, func() (bool, error) { return sh.replica.Durable(receipt), nil })
+		err = sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (bool, error) { return sv.Durable(receipt), nil })
 	}
 	carried, deadline := Carried{Delivery: d}, time.Now().Add(deliveryPatience)
 	if err == nil {
-		err = sh.poll(ctx, func() (bool, error) {
+		err = sh.poll(ctx, func(replica.Reporter) (bool, error) {
 			var inReach bool
-			carried.Awaiting, inReach = sh.replica.Awaiting(d)
+			carried.Awaiting, inReach = sh.courier().Awaiting(d)
 			return carried.Awaiting == 0 || !inReach || time.Now().After(deadline), nil
 		})
 	}

@@ -6,12 +6,13 @@ import (
 	"net"
 	"time"
 
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
-	"emberline/internal/topology"
 	"emberline/internal/peer"
 	"emberline/internal/replica"
 	"emberline/internal/store"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -61,26 +62,22 @@ func (sh *shell) answer(listener net.Listener) {
 // serve runs a connection to its end. Whatever goes wrong on it ends only the connection.
 func (sh *shell) serve(conn *peer.Conn, dialed *topology.Target) {
 	defer conn.Close()
-	l := &link{conn: conn, wake: newSignal(), sender: sh.newSender(conn.Role)}
+	key := auth.Key{Name: conn.Name, Role: conn.Role, Credential: conn.Credential}
+	l := &link{Link: replica.NewLink(key, dialed), conn: conn, wake: newSignal(), sender: sh.newSender(conn.Role)}
 	l.checker = sh.newChecker(wire.Member{Name: conn.Name, Role: conn.Role, Site: conn.Site})
-	var revoked bool
-	sh.tell(func() {
-		if revoked = sh.shutsOut(keyOfPeer(conn)); revoked {
-			return
-		}
-		sh.replica.Meet(keyOfPeer(conn))
-		if l.Link = sh.replica.Open(conn.Name, conn.Role, conn.Credential.ID, dialed); l.Link != nil {
-			sh.links[l.Link] = l
-		}
-	})
-	if revoked {
+	sh.mu.Lock()
+	err := sh.stepLocked(replica.Opened{Link: l.Link}).Err
+	if err == nil {
+		sh.links[l.Link] = l
+	}
+	sh.mu.Unlock()
+	if err == replica.ErrRevoked {
 		sh.turnAway(conn)
 	}
-	if l.Link == nil {
+	if err != nil {
 		return
 	}
 	conn.SetSilence(replica.SilenceAtFirst())
-
 	ctx, end := context.WithCancelCause(sh.ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
 	sh.tasks.Go(func() {
@@ -90,42 +87,42 @@ func (sh *shell) serve(conn *peer.Conn, dialed *topology.Target) {
 		}
 	})
 	end(sh.read(l))
-
-	sh.tell(func() {
-		sh.replica.Close(l.Link)
-		delete(sh.links, l.Link)
-	})
+	sh.mu.Lock()
+	sh.stepLocked(replica.Closed{Link: l.Link})
+	delete(sh.links, l.Link)
+	sh.mu.Unlock()
 	sh.cfg.Log.Info("a link ended", "peer", conn.Name, "why", context.Cause(ctx), "sent", l.Sent.Load(), "received", l.Received.Load())
 }
 
+// turnAwayLinger lets a refusal arrive before the reset that closing may cause.
+const turnAwayLinger = 500 * time.Millisecond
+
+// turnAway tells a revoked peer why it gets no link. It reads nothing of what the peer sends.
+func (sh *shell) turnAway(conn *peer.Conn) {
+	sh.cfg.Log.Debug("turned a revoked replica away", "peer", conn.Name, "key", conn.Credential.ID)
+	if conn.Send(conn.Encode([]wire.Message{wire.Revoked{}})) == nil {
+		select {
+		case <-time.After(turnAwayLinger):
+		case <-sh.ctx.Done():
+		}
+	}
+}
+
+// read holds the connection, and so in the end its peer, while the replica has no room for a message.
 func (sh *shell) read(l *link) error {
 	for {
 		m, size, err := l.conn.Receive()
 		if err != nil {
 			return err
 		}
-		if err := sh.noteReception(l.conn, m); err != nil {
-			return err
-		}
 		l.Received.Add(uint64(size))
 		if m, err = l.checker.Check(m); err != nil {
 			return err
 		}
-		if err := sh.deliver(l, m); err != nil {
+		if err := sh.until(sh.ctx, &sh.moved, replica.Received{Link: l.Link, Message: m}); err != nil {
 			return err
 		}
-		sh.awaitDisk()
 	}
-}
-
-// deliver passes a message to the replica as soon as it admits it.
-func (sh *shell) deliver(l *link, m wire.Message) error {
-	return sh.until(sh.ctx, &sh.moved, func() (bool, error) {
-		if !sh.replica.Admits(l.Link, m) {
-			return false, nil
-		}
-		return true, sh.replica.Receive(l.Link, m)
-	})
 }
 
 // write asks the replica for more only when the connection has taken the last, so a slow
@@ -135,26 +132,17 @@ func (sh *shell) write(ctx context.Context, l *link) error {
 	defer idle.Stop()
 	var sent bayou.CSN
 	for {
-		var out replica.Outgoing
-		var ahead *prelude
-		if err := sh.do(func() error {
-			sh.replica.Sent(l.Link, sent)
-			if out = sh.replica.Outbox(l.Link); out.Cue {
-				ahead, sh.prelude = sh.prelude, nil
-			}
-			return nil
-		}); err != nil {
-			return err
+		step := sh.step(replica.Writable{Link: l.Link, Sent: sent})
+		if step.Err != nil {
+			return step.Err
 		}
+		out := step.Send
 		l.conn.SetSilence(out.Silence)
 		l.conn.SetFar(out.Far)
 		l.conn.SetPeerKbit(out.PeerKbit)
 
 		if len(out.Messages) > 0 || out.Commits != nil {
 			data, last, err := sh.encode(l, out)
-			if ahead != nil {
-				data = append(data, l.cue(ahead)...)
-			}
 			if err == nil {
 				err = l.conn.Send(data)
 			}
@@ -178,7 +166,7 @@ func (sh *shell) write(ctx context.Context, l *link) error {
 
 // encode returns the bytes of out, and the last commit among them. Camps that are catching
 // up take turns at half the cores: given all, a mass return would starve the commit group.
-func (sh *shell) encode(l *link, out replica.Outgoing) ([]byte, bayou.CSN, error) {
+func (sh *shell) encode(l *link, out replica.Sending) ([]byte, bayou.CSN, error) {
 	for i, m := range out.Messages {
 		out.Messages[i] = l.sender.Prove(m)
 	}

@@ -9,17 +9,15 @@ import (
 )
 
 // whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.
-func (n *Node) whenCaughtUp(ctx context.Context, read func(*replica.Replica) error) error {
-	return n.acrossShells(ctx, func(sh *shell) error {
-		return sh.whenCaughtUp(ctx, func() error { return read(sh.replica) })
-	})
+func (n *Node) whenCaughtUp(ctx context.Context, read replica.Call) error {
+	return n.acrossShells(ctx, func(sh *shell) error { return sh.whenCaughtUp(ctx, read) })
 }
 
 // Read calls read with a view that honours the session, waiting for one until ctx ends.
 // It runs under the node's lock, so it must be short and keep nothing of the state.
 func (n *Node) Read(ctx context.Context, s *replica.Session, view replica.View, read func(state.Reader)) error {
-	return n.whenCaughtUp(ctx, func(r *replica.Replica) error {
-		state, err := r.Read(s, view)
+	return n.whenCaughtUp(ctx, func(sv *replica.Service) error {
+		state, err := sv.Read(s, view)
 		if err == nil {
 			read(state)
 		}
@@ -29,8 +27,8 @@ func (n *Node) Read(ctx context.Context, s *replica.Session, view replica.View, 
 
 // Reset gives up on the session's writes that this replica lacks.
 func (n *Node) Reset(ctx context.Context, s *replica.Session) (dropped int, err error) {
-	err = n.whenCaughtUp(ctx, func(r *replica.Replica) (err error) {
-		dropped, err = r.Reset(s)
+	err = n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
+		dropped, err = sv.Reset(s)
 		return err
 	})
 	return dropped, err
@@ -38,9 +36,9 @@ func (n *Node) Reset(ctx context.Context, s *replica.Session) (dropped int, err 
 
 // Result returns a write and its result.
 func (n *Node) Result(ctx context.Context, s *replica.Session, view replica.View, id string) (rec replica.Record, err error) {
-	n.shell.Load().prefetch(func(r *replica.Replica) bayou.CSN { return r.CommitOf(id) })
-	err = n.whenCaughtUp(ctx, func(r *replica.Replica) (err error) {
-		rec, err = r.Record(s, view, id)
+	n.shell.Load().prefetch(func(r replica.Reporter) bayou.CSN { return r.CommitOf(id) })
+	err = n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
+		rec, err = sv.Record(s, view, id)
 		return err
 	})
 	return rec, err
@@ -51,10 +49,10 @@ func (n *Node) Log(ctx context.Context, s *replica.Session, after bayou.CSN, lim
 	var records []replica.Record
 	for len(records) < limit {
 		from := after + bayou.CSN(len(records))
-		n.shell.Load().prefetch(func(*replica.Replica) bayou.CSN { return from + 1 })
+		n.shell.Load().prefetch(func(replica.Reporter) bayou.CSN { return from + 1 })
 		var more []replica.Record
-		err := n.whenCaughtUp(ctx, func(r *replica.Replica) (err error) {
-			more, err = r.Log(s, from, min(limit-len(records), recordsPerCall), bodies)
+		err := n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
+			more, err = sv.ReadLog(s, from, min(limit-len(records), recordsPerCall), bodies)
 			return err
 		})
 		if err != nil && len(records) == 0 {
@@ -73,16 +71,13 @@ const recordsPerCall = 1024
 
 // prefetch brings a commit from the disk into the store's cache, so that the read which
 // follows doesn't do that under the lock. An error will show again there.
-func (sh *shell) prefetch(which func(*replica.Replica) bayou.CSN) {
-	sh.mu.Lock()
-	c := which(sh.replica)
-	wanted := 0 < c && c <= sh.replica.Commit() && sh.ctx.Err() == nil
-	if wanted {
-		sh.tasks.Add(1) // the folder stays open meanwhile
-		defer sh.tasks.Done()
+func (sh *shell) prefetch(which func(replica.Reporter) bayou.CSN) {
+	var c, shown bayou.CSN
+	if sh.look(func(r replica.Reporter) { c, shown = which(r), r.Commit() }); c == 0 || c > shown {
+		return
 	}
-	sh.mu.Unlock()
-	if wanted {
+	if release, err := sh.holdFolder(); err == nil {
+		defer release()
 		_, _, _ = sh.folder.History.Commit(c)
 	}
 }
@@ -91,8 +86,8 @@ func (sh *shell) prefetch(which func(*replica.Replica) bayou.CSN) {
 // returned the cursor, or ever if that is zero.
 func (n *Node) Changes(cursor uint64) (changed []replica.Result, next uint64) {
 	sh := n.shell.Load()
-	if err := sh.do(func() (err error) {
-		changed, next, err = sh.replica.Changes(cursor)
+	if err := sh.call(func(sv *replica.Service) (err error) {
+		changed, next, err = sv.Changes(cursor)
 		return err
 	}); err != nil {
 		return nil, cursor
@@ -112,19 +107,13 @@ func (n *Node) Moved() <-chan struct{} {
 }
 
 // Status returns the replica's account of itself.
-func (n *Node) Status() replica.Status {
-	sh := n.shell.Load()
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	status := sh.replica.Status()
-	sh.explainRevoked(&status)
+func (n *Node) Status() (status replica.Status) {
+	n.shell.Load().look(func(r replica.Reporter) { status = r.Status() })
 	return status
 }
 
 // Overview returns what the replica knows of copies and of other sites.
-func (n *Node) Overview() replica.Overview {
-	sh := n.shell.Load()
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	return sh.replica.Overview()
+func (n *Node) Overview() (overview replica.Overview) {
+	n.shell.Load().look(func(r replica.Reporter) { overview = r.Overview() })
+	return overview
 }

@@ -38,8 +38,7 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 		case <-n.Done():
 			return left, nil
 		}
-		sh := n.shell.Load()
-		sh.tell(func() { left = uncommitted(sh.replica, names) })
+		n.shell.Load().look(func(r replica.Reporter) { left = uncommitted(r, names) })
 	}
 	if cfg.isVoter() {
 		return 0, n.shell.Load().leaveGroup(ctx)
@@ -49,9 +48,9 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 
 func (sh *shell) leaveGroup(ctx context.Context) error {
 	self, removed := VoterOf(sh.cfg.Identity), false
-	err := sh.poll(ctx, func() (bool, error) {
-		_, group := sh.replica.Inspect()
-		removed = sh.replica.Roster().HasRemoved(self.Key)
+	err := sh.poll(ctx, func(r replica.Reporter) (bool, error) {
+		_, group := r.Inspect()
+		removed = r.Roster().HasRemoved(self.Key)
 		return removed || group != nil && group.Current(), nil
 	})
 	if err == nil && !removed {
@@ -76,7 +75,7 @@ func savedNames(cfg Config) (names []bayou.Name, err error) {
 	return names, errors.Join(err, folder.Close())
 }
 
-func uncommitted(r *replica.Replica, names []bayou.Name) (count int) {
+func uncommitted(r replica.Reporter, names []bayou.Name) (count int) {
 	log, _ := r.Inspect()
 	committed := log.HeadVector()
 	for _, name := range names {

@@ -12,6 +12,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/replica"
 	"emberline/internal/trust"
 )
 
@@ -53,27 +54,6 @@ func (c *Config) keptRoster() (commit.Roster, error) {
 // VoterOf names the holder of an identity as a roster does.
 func VoterOf(id *trust.Identity) commit.Voter { return commit.Voter{Name: id.Name, Key: id.KeyID()} }
 
-// withRosterKept calls report under the lock, once a voter's present roster is in its file.
-func (sh *shell) withRosterKept(report func()) error {
-	for {
-		var unsaved commit.Roster
-		sh.tell(func() {
-			if roster := sh.replica.Roster(); sh.cfg.isVoter() && roster.Epoch > sh.rosterKept {
-				unsaved = roster
-			} else {
-				report()
-			}
-		})
-		if unsaved.Epoch == 0 {
-			return nil
-		}
-		if err := saveRoster(sh.cfg.KeyDir, sh.cfg.Identity, unsaved); err != nil {
-			return err
-		}
-		sh.rosterKept = unsaved.Epoch
-	}
-}
-
 // ChangeGroup has the commit group promote or remove the named member, or hand the primary
 // over. A commit.Refusal means that nothing has changed. If ctx ends first, it still may.
 func (n *Node) ChangeGroup(ctx context.Context, op commit.Op, name string) error {
@@ -81,13 +61,28 @@ func (n *Node) ChangeGroup(ctx context.Context, op commit.Op, name string) error
 }
 
 func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string) error {
+	var group *commit.Group
 	var errand *commit.Errand
-	if err := sh.do(func() (err error) { errand, err = sh.replica.BeginErrand(op, name); return err }); err != nil {
+	if err := sh.call(func(*replica.Service) (err error) {
+		if group, err = (replica.Reporter{Replica: sh.replica}).Group(); err == nil {
+			errand, err = group.Begin(op, name)
+		}
+		return err
+	}); err != nil {
 		return err
 	}
-	defer sh.tell(func() { sh.replica.EndErrand(errand) })
-	return sh.poll(ctx, func() (bool, error) { return sh.replica.ErrandOutcome(errand) })
+	defer sh.step(replica.Call(func(*replica.Service) error { group.End(errand); return nil }))
+	err := sh.poll(ctx, func(replica.Reporter) (bool, error) { return group.Outcome(errand) })
+	if op == commit.RemoveLost && errors.Is(err, context.DeadlineExceeded) {
+		sh.look(func(replica.Reporter) { err = Unfinished(group.Awaited(errand)) })
+	}
+	return err
 }
+
+// Unfinished says what the removal of lost voters was waiting for when its time ran out.
+type Unfinished string
+
+func (u Unfinished) Error() string { return string(u) }
 
 // leavePatience bounds what a handover may add to a shutdown.
 const leavePatience = 2 * time.Second
@@ -97,8 +92,8 @@ const leavePatience = 2 * time.Second
 func (sh *shell) handOverIfPrimary() {
 	var heirs bool
 	var waiting []bayou.Name
-	sh.tell(func() {
-		log, group := sh.replica.Inspect()
+	sh.look(func(r replica.Reporter) {
+		log, group := r.Inspect()
 		heirs = group != nil && group.LeadTerm() != 0 && len(group.Roster().Voters) > 1
 		waiting = log.Tips()
 	})
@@ -109,7 +104,7 @@ func (sh *shell) handOverIfPrimary() {
 	defer cancel()
 	err := sh.changeGroup(ctx, commit.HandOver, "")
 	if err == nil {
-		err = sh.poll(ctx, func() (bool, error) { return uncommitted(sh.replica, waiting) == 0, nil })
+		err = sh.poll(ctx, func(r replica.Reporter) (bool, error) { return uncommitted(r, waiting) == 0, nil })
 	}
 	if err != nil {
 		sh.cfg.Log.Warn("stopping without a complete handover", "err", err)

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/origin"
@@ -35,26 +36,21 @@ type shell struct {
 	ctx   context.Context // ends with the shell; its cause says why
 	fail  context.CancelCauseFunc
 	tasks sync.WaitGroup
-	// replaced is closed once another shell has taken the place of this one.
-	replaced chan struct{}
+	// loaded is closed once the history has been read, and replaced once another shell has
+	// taken the place of this one.
+	loaded, replaced chan struct{}
 
-	flushTail, flushHistory, work signal
-	catchUpCores                  chan struct{} // a semaphore
-	rosterKept                    uint64        // the epoch in the roster's file; saveHistory's alone
-	checkpointting                sync.Mutex
-	stages                        stages
+	lanes        [replica.LaneCount]*lane
+	ticker       *time.Timer
+	catchUpCores chan struct{} // a semaphore
+	barred       atomic.Pointer[auth.Barred]
 
-	barred     atomic.Pointer[replica.Barred]
-	turnedAway atomic.Pointer[turnedAway]
-
-	mu        sync.Mutex // guards the rest; never held across a write to disk or socket
-	replica   *replica.Replica
-	links     map[*replica.Link]*link
-	prelude   *prelude // the last, until a link takes it
-	moved     broadcast
-	flushed   broadcast
-	awaited   map[string][]chan struct{} // by the ID whose commit closes them
-	awaitedAt bayou.CSN
+	mu           sync.Mutex // guards the rest; never held across a write to disk or socket
+	replica      *replica.Replica
+	links        map[*replica.Link]*link
+	moved, saved broadcast
+	awaited      map[string][]chan struct{} // by the ID whose commit closes them
+	awaitedAt    bayou.CSN
 }
 
 // loadPatience is how long a start waits for the history, so that a replica with little
@@ -80,9 +76,12 @@ func startShell(cfg Config) (*shell, error) {
 	}
 	sh.ctx, sh.fail = context.WithCancelCause(context.Background())
 	context.AfterFunc(sh.ctx, func() { listener.Close() })
+	sh.step(replica.Plenty) // whose output has the first job
 	sh.checkSpace()
+	sh.startTasks(listener)
 	select {
-	case <-sh.startTasks(listener):
+	case <-sh.loaded:
+	case <-sh.ctx.Done():
 	case <-patience:
 	}
 	if sh.ctx.Err() != nil {
@@ -94,13 +93,16 @@ func startShell(cfg Config) (*shell, error) {
 func newShell(cfg Config) *shell {
 	transport := peer.NewTransport(cfg.Identity, cfg.Network)
 	transport.Admit(cfg.Guests)
-	return &shell{
+	sh := &shell{
 		cfg: cfg, proofs: origin.NotaryOf(cfg.Identity), transport: transport, mark: newMarkFile(cfg),
-		flushTail: newSignal(), flushHistory: newSignal(), work: newSignal(),
+		loaded: make(chan struct{}), replaced: make(chan struct{}), ticker: time.NewTimer(0),
 		catchUpCores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		stages:       newStages(),
-		links:        map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{}, replaced: make(chan struct{}),
+		links:        map[*replica.Link]*link{}, awaited: map[string][]chan struct{}{},
 	}
+	for i := range sh.lanes {
+		sh.lanes[i] = newLane()
+	}
+	return sh
 }
 
 // makeReplica hands the core its disk, clocks, randomness and keys.
@@ -113,53 +115,51 @@ func (sh *shell) makeReplica(roster commit.Roster, addr string) error {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	began := time.Now()
-	sh.self, sh.rosterKept = wire.Member{Name: id.Name, Role: role, Site: sh.cfg.Site, Addr: addr}, roster.Epoch
+	sh.self = wire.Member{Name: id.Name, Role: role, Site: sh.cfg.Site, Addr: addr}
 	sh.replica, err = replica.New(replica.Config{
-		Self: sh.self, Seeds: sh.cfg.Join, Roster: roster, Mark: sh.mark.load(), DownlinkKbit: sh.cfg.DownlinkKbit,
-		Key: id.KeyID(), Seals: id.Notary(), Proofs: sh.proofs,
-		Now:  func() time.Duration { return time.Since(began) },
-		Wall: sh.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: sh.cfg.Log,
-	}, sh.folder.Tail, sh.folder.History)
-	if err != nil {
-		return err
-	}
-	sh.barred.Store(sh.replica.Barred())
-	sh.replica.Meet(keyOf(id.Self()))
-	return nil
+		Self: sh.self, Credential: id.Self().Credential, Seeds: sh.cfg.Join, Seals: id.Notary(), Proofs: sh.proofs,
+		Tail: sh.folder.Tail, History: sh.folder.History, Files: files{sh.folder, &sh.cfg}, Roster: roster, Mark: sh.mark.load(),
+		DownlinkKbit: sh.cfg.DownlinkKbit,
+		Now:          func() time.Duration { return time.Since(began) },
+		Wall:         sh.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: sh.cfg.Log,
+	})
+	return err
 }
 
-// startTasks starts all goroutines but those of links. The channel is closed once the history
-// has been loaded. Clients are served before that, and peers only after.
-func (sh *shell) startTasks(listener net.Listener) <-chan struct{} {
-	sh.tasks.Go(func() { sh.onSignal(sh.flushTail, sh.saveTail) })
-	sh.tasks.Go(func() { sh.onSignal(sh.flushHistory, sh.saveHistory) })
-	sh.tasks.Go(func() { sh.onSignal(sh.work, sh.replay) })
+// files implements replica.Files.
+type files struct {
+	*store.Folder
+	cfg *Config
+}
+
+func (f files) SaveRoster(r commit.Roster) error { return saveRoster(f.cfg.KeyDir, f.cfg.Identity, r) }
+
+// startTasks starts all goroutines but those of links. Clients are served at once, and peers only
+// when the history has been read.
+func (sh *shell) startTasks(listener net.Listener) {
+	for _, l := range sh.lanes {
+		sh.tasks.Go(func() { sh.work(l) })
+	}
 	sh.tasks.Go(func() { sh.mark.keepWritten(sh.ctx) })
 	sh.tasks.Go(func() { sh.mark.keepSynced(sh.ctx) })
-	sh.tasks.Go(sh.draft)
-	sh.tasks.Go(sh.pack)
-	sh.tasks.Go(sh.propose)
-	loaded := make(chan struct{})
 	sh.tasks.Go(func() {
 		defer listener.Close()
-		if err := sh.load(); err != nil {
-			sh.fail(err)
+		select {
+		case <-sh.loaded:
+			sh.tasks.Go(sh.tick)
+			sh.answer(listener)
+		case <-sh.ctx.Done():
 		}
-		close(loaded)
-		sh.tasks.Go(sh.tick)
-		sh.answer(listener)
 	})
-	return loaded
 }
 
 // stop ends the shell and returns the failure that ended it first, if any.
 func (sh *shell) stop() error {
 	sh.fail(ErrStopped)
-	sh.mu.Lock() // a call that is still inside finishes first; later ones see that ctx has ended
+	sh.mu.Lock() // a step that is under way finishes first; later ones see that ctx has ended
 	sh.moved.send()
 	sh.mu.Unlock()
 	sh.tasks.Wait()
-
 	cause := context.Cause(sh.ctx)
 	_, err := sh.folder.Tail.Flush()
 	if cause == ErrStopped {
@@ -169,84 +169,93 @@ func (sh *shell) stop() error {
 	return errors.Join(cause, err, sh.folder.Close())
 }
 
-// do calls the replica and carries out the effects. Damage found on the way ends the shell.
-func (sh *shell) do(call func() error) error {
+// step passes the replica an input, and carries out the output.
+func (sh *shell) step(in replica.Input) replica.Output {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if sh.ctx.Err() != nil {
-		return ErrStopped
-	}
-	err := call()
-	if errors.Is(err, store.ErrDamaged) {
-		sh.fail(err)
-		return ErrStopped
-	}
-
-	sh.carryOut(sh.replica.Effects())
-	return err
+	return sh.stepLocked(in)
 }
 
-// carryOut runs under the lock, and so leaves whatever is slow to other goroutines.
-func (sh *shell) carryOut(e replica.Effects) {
-	for _, target := range e.Dial {
+// stepLocked leaves whatever is slow to other goroutines. Damage found on the way ends the shell.
+func (sh *shell) stepLocked(in replica.Input) replica.Output {
+	if sh.ctx.Err() != nil {
+		return replica.Output{Err: ErrStopped}
+	}
+	out := sh.replica.Step(in)
+	if errors.Is(out.Err, store.ErrDamaged) {
+		sh.fail(out.Err)
+		return replica.Output{Err: ErrStopped}
+	}
+	for _, target := range out.Dial {
 		sh.tasks.Go(func() { sh.dial(target) })
 	}
-	if e.Inquire != nil {
-		sh.tasks.Go(func() { sh.inquire(e.Inquire) })
-	}
-	for _, target := range e.Preludes {
-		sh.tasks.Go(func() { sh.sendPrelude(target) })
-	}
-	for _, l := range e.Wake {
+	for _, l := range out.Wake {
 		if l := sh.links[l]; l != nil {
 			l.wake.raise()
 		}
 	}
-	for _, l := range e.HangUp {
+	for _, l := range out.HangUp {
 		if l := sh.links[l]; l != nil {
 			l.conn.Close()
 		}
 	}
-	if e.Barred != nil {
-		sh.bar(e.Barred)
+	for _, job := range out.Jobs {
+		sh.lanes[job.Lane].add(job)
 	}
-	if checkpoint := e.Checkpoint; checkpoint != nil {
-		sh.tasks.Go(func() { sh.saveCheckpoint(checkpoint) })
+	if out.NextTick > 0 {
+		sh.ticker.Reset(out.NextTick)
 	}
-	if e.Mark != nil {
-		sh.mark.set(e.Mark)
+	if out.Barred != nil {
+		sh.barred.Store(out.Barred)
 	}
-	sh.flushTail.raiseIf(e.FlushTail)
-	sh.flushHistory.raiseIf(e.FlushHistory)
-	sh.work.raiseIf(e.Work)
-	if e.Draft {
-		sh.takeBatches()
+	if out.Mark != nil {
+		sh.mark.set(out.Mark)
 	}
-	if e.Moved {
+	if out.Loaded {
+		close(sh.loaded)
+	}
+	if out.Saved {
+		sh.saved.send()
+	}
+	if out.Moved {
 		sh.moved.send()
 		sh.releaseAwaited()
 	}
+	return out
 }
 
-// tell is do for a call that can't fail, and that doesn't matter once the shell has ended.
-func (sh *shell) tell(call func()) {
-	_ = sh.do(func() error { call(); return nil })
+// call steps a client's call.
+func (sh *shell) call(c replica.Call) error { return sh.step(c).Err }
+
+// look calls f under the lock. It must change nothing in the replica.
+func (sh *shell) look(f func(replica.Reporter)) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	f(replica.Reporter{Replica: sh.replica})
 }
+
+// holdFolder keeps the folder open for work outside the lock, until release is called.
+func (sh *shell) holdFolder() (release func(), err error) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.ctx.Err() != nil {
+		return nil, ErrStopped
+	}
+	sh.tasks.Add(1)
+	return sh.tasks.Done, nil
+}
+
+const spaceCheckEvery = time.Second
 
 // tick has one timer for all that is periodic, since each waking costs more than the work.
 func (sh *shell) tick() {
-	next, spaceCheckedAt := time.NewTimer(0), time.Now()
-	defer next.Stop()
-	for {
+	for spaceCheckedAt := time.Now(); ; {
 		select {
-		case <-next.C:
+		case <-sh.ticker.C:
 		case <-sh.ctx.Done():
 			return
 		}
-		sh.tell(func() {
-			next.Reset(sh.replica.TickEvery())
-			sh.replica.Tick()
-		})
+		sh.step(replica.Tick{})
 		if time.Since(spaceCheckedAt) >= spaceCheckEvery {
 			spaceCheckedAt = time.Now()
 			sh.checkSpace()
@@ -254,40 +263,19 @@ func (sh *shell) tick() {
 	}
 }
 
-// onSignal runs the job after each signal. A job that fails ends the shell: after a failed
-// sync nobody knows what the disk holds, so nothing more may be acknowledged.
-func (sh *shell) onSignal(s signal, job func() error) {
-	for {
-		select {
-		case <-s:
-			if err := job(); err != nil {
-				sh.fail(err)
-			}
-		case <-sh.ctx.Done():
-			return
-		}
+// checkSpace keeps the last of the disk for this replica's own writes, and the very
+// last for the store's housekeeping.
+func (sh *shell) checkSpace() {
+	free, err := store.FreeBytes(sh.cfg.Dir)
+	space := replica.Plenty
+	switch {
+	case err != nil:
+		sh.cfg.Log.Warn("can't tell how much disk is free", "err", err)
+		return
+	case free < sh.cfg.Reserve/8:
+		space = replica.Full
+	case free < sh.cfg.Reserve:
+		space = replica.Low
 	}
-}
-
-// One costly write makes a slice of replay long. A voter rests after that for a multiple of
-// the time, or its heartbeats would wait for the lock behind one such slice after another.
-const (
-	sliceLong = 25 * time.Millisecond
-	sliceRest = 3
-	sliceMax  = time.Second // any more was a pause of the whole process
-)
-
-func (sh *shell) replay() error {
-	var took time.Duration
-	var heartbeats bool
-	sh.tell(func() {
-		began := time.Now()
-		sh.replica.Work()
-		took, heartbeats = time.Since(began), sh.cfg.isVoter() && len(sh.replica.Roster().Voters) > 1
-	})
-	if took >= sliceLong && heartbeats {
-		time.Sleep(sliceRest * min(took, sliceMax))
-	}
-	runtime.Gosched() // let those waiting for the lock have it before the next slice
-	return nil
+	sh.step(space)
 }

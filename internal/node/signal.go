@@ -12,12 +12,6 @@ func (s signal) raise() {
 	}
 }
 
-func (s signal) raiseIf(wanted bool) {
-	if wanted {
-		s.raise()
-	}
-}
-
 // A broadcast wakes all who wait for the next time that something happens. It is used
 // under a lock.
 type broadcast struct{ waiting chan struct{} }

@@ -37,11 +37,11 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		defer sh.recallRetried(subs)()
 	}
 	var receipt *replica.Receipt
-	err := sh.until(ctx, &sh.flushed, func() (done bool, err error) {
+	err := sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (done bool, err error) {
 		if receipt == nil {
-			receipt, err = sh.replica.Submit(s, subs)
+			receipt, err = sv.Submit(s, subs)
 		}
-		return err != nil || sh.replica.Durable(receipt), err
+		return err != nil || sv.Durable(receipt), err
 	})
 	if err != nil {
 		return nil, err
@@ -51,13 +51,13 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		if sh.awaitFinal(ctx, deadline, s, receipt, results) == nil {
 			return results, nil
 		}
-		sh.tell(func() { sh.replica.LookAgain(receipt) })
+		_ = sh.call(func(sv *replica.Service) error { sv.LookAgain(receipt); return nil }) // the next call fails too
 	}
 
 	replay, cancel := context.WithTimeout(ctx, resultPatience)
 	defer cancel()
-	err = sh.until(replay, &sh.moved, func() (done bool, err error) {
-		latest, soon, err := sh.replica.Results(s, receipt)
+	err = sh.callUntil(replay, &sh.moved, func(sv *replica.Service) (done bool, err error) {
+		latest, soon, err := sv.Results(s, receipt)
 		for i := range latest {
 			if !latest[i].Pending {
 				results[i] = latest[i]
@@ -72,14 +72,13 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 // and fetching them under the lock could take longer than a primary may be silent.
 func (sh *shell) recallRetried(subs []replica.Submission) (forget func()) {
 	var commits []bayou.CSN
-	sh.tell(func() {
-		if commits = sh.replica.Retried(subs); len(commits) > 0 {
-			sh.tasks.Add(1) // the folder stays open meanwhile
-		}
-	})
-	if len(commits) == 0 {
+	if sh.look(func(r replica.Reporter) { commits = r.Retried(subs) }); len(commits) == 0 {
 		return func() {}
 	}
-	defer sh.tasks.Done()
+	release, err := sh.holdFolder()
+	if err != nil {
+		return func() {}
+	}
+	defer release()
 	return sh.folder.History.Recall(commits)
 }

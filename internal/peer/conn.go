@@ -5,7 +5,6 @@ package peer
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -21,8 +20,7 @@ import (
 )
 
 // stallMax is how long a peer may take no bytes. It is generous, because a voter leaves a backlog
-// unread until its turn; a dead peer is found sooner by its silence. A frame as a whole has no
-// limit: a range of long notes can't be sent in parts, and takes a thin link minutes.
+// unread until its turn; a dead peer is found sooner by its silence.
 const stallMax = 2 * time.Minute
 
 // ErrGone means that the connection has ended. Receive will fail too, but only after it has
@@ -44,9 +42,6 @@ type Conn struct {
 	encoder  *wire.Encoder
 	decoder  *wire.Decoder
 	peerKbit uint32
-
-	fetchPrelude func(ticket) (*socket, error) // nil unless the peer may yet cue one
-	endFetch     context.CancelFunc
 }
 
 // Encode returns the bytes to Send for these messages. They must be sent, and in order.
@@ -79,11 +74,6 @@ func (c *Conn) SetFar(far bool) {
 // Receive returns the next message and its size.
 func (c *Conn) Receive() (wire.Message, int, error) {
 	frame, err := readFrame(c.in)
-	if err == nil && len(frame) == 0 {
-		if err = c.followCue(); err == nil {
-			frame, err = readFrame(c.in)
-		}
-	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -124,10 +114,7 @@ func (c *Conn) SetSilence(d time.Duration) {
 }
 
 // Close ends the connection at once, without waiting to say goodbye.
-func (c *Conn) Close() error {
-	c.endFetch()
-	return c.socket.Close()
-}
+func (c *Conn) Close() error { return c.socket.Close() }
 
 // socket is a connection that fails when it falls silent or stalls.
 type socket struct {
@@ -135,15 +122,9 @@ type socket struct {
 	starter starter
 	pace    *pace        // nil unless it was dialed by way of the uplink
 	silence atomic.Int64 // a time.Duration
-	unread  []byte       // what Read returns first
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	if len(s.unread) > 0 {
-		n := copy(p, s.unread)
-		s.unread = s.unread[n:]
-		return n, nil
-	}
 	s.renewDeadline()
 	return s.Conn.Read(p)
 }
@@ -154,16 +135,6 @@ func (s *socket) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	return s.Conn.Write(p)
-}
-
-// readFirst fills p with a stranger's bytes before ctx ends, or else closes the socket.
-func (s *socket) readFirst(ctx context.Context, p []byte) error {
-	defer context.AfterFunc(ctx, func() { s.Close() })()
-	_, err := io.ReadFull(s, p)
-	if err != nil {
-		s.Close()
-	}
-	return err
 }
 
 func (s *socket) renewDeadline() {

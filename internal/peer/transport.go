@@ -42,8 +42,6 @@ type Transport struct {
 	direct, paced  *net.Dialer
 	proxy          string
 
-	meetings sync.Map // of preludes and their links; see meet
-
 	mu      sync.Mutex
 	shaking map[string]time.Time // when the running handshake with an address began
 	shaken  map[string]time.Time // when one ended well, if lately
@@ -119,22 +117,12 @@ func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn 
 }
 
 // Answer completes a connection that a listener accepted. A guest's it serves to the end,
-// and then returns ErrGuest. A prelude's it keeps for its link, and then returns ErrPrelude.
+// and then returns ErrGuest.
 func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
 	s := &socket{Conn: quiet(raw), starter: newStarter(raw, t.congestion)}
-	opening, cancel := context.WithTimeout(ctx, handshakeMax)
-	defer cancel()
-	first := make([]byte, 1)
-	if err := s.readFirst(opening, first); err != nil {
-		return nil, err
-	}
-	if s.unread = first; first[0] == preludeMark {
-		t.keepPrelude(opening, s)
-		return nil, ErrPrelude
-	}
 	config, guest := t.sortGuests()
 	conn := tls.Server(s, config)
-	if err := handshake(opening, s, conn); err != nil {
+	if err := handshake(ctx, s, conn); err != nil {
 		return nil, err
 	}
 	if *guest {
@@ -183,12 +171,10 @@ func (t *Transport) newConn(s *socket, conn *tls.Conn) (*Conn, error) {
 		s.Close()
 		return nil, err
 	}
-	open, closed := context.WithCancel(context.Background())
 	return &Conn{
 		Name: holder.Name, Role: role, Site: holder.Site, Credential: holder.Credential,
 		socket: s, tls: conn, in: bufio.NewReaderSize(conn, 512),
 		encoder: wire.NewEncoder(), decoder: wire.NewDecoder(),
-		fetchPrelude: func(at ticket) (*socket, error) { return t.fetchPrelude(open, at) }, endFetch: closed,
 	}, nil
 }
 

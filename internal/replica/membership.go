@@ -61,7 +61,9 @@ func (m *membership) ownKey() auth.Key {
 	return auth.Key{Name: m.Self.Name, Role: m.Self.Role, Credential: m.Credential}
 }
 
-func (m *membership) asVoter() commit.Voter { return commit.Voter{Name: m.Self.Name, Key: m.Credential.ID} }
+func (m *membership) asVoter() commit.Voter {
+	return commit.Voter{Name: m.Self.Name, Key: m.Credential.ID}
+}
 
 // isSelf goes by the name, except that a voter may link to its successor or predecessor.
 func (m *membership) isSelf(k auth.Key) bool {

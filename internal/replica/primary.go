@@ -56,9 +56,8 @@ const (
 )
 
 func newPrimary(e *env, db *database, group *commit.Group, sealer trust.KeyID) *primary {
-	rules := new(booking.Rules)
-	isRetry := func(first bayou.CSN, w *bayou.Write) (bool, error) { return repeatsCommit(e.History, rules, first, w.Body) }
-	return &primary{env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: bayou.NewDraft(db.log, rules, isRetry)}
+	draft := bayou.NewDraft(db.log, new(booking.Rules), repeatsIn(e.History))
+	return &primary{env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft}
 }
 
 // conclude proposes the blocks that are ready, and gives the draft more writes if they are due.

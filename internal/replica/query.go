@@ -45,7 +45,7 @@ func (sv *Service) Read(s *Session, view View) (state.Reader, error) { return sv
 
 // Record returns the write with this ID and its result in the view.
 func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
-	if sv.CommitOf(id) != 0 && view == Tentative && len(s.Writes) == 0 {
+	if sv.commitOf(id) != 0 && view == Tentative && len(s.Writes) == 0 {
 		view = Committed // the answer is the same, and needs no replay
 	}
 	v, err := sv.open(s, view)
@@ -55,11 +55,8 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 	return sv.record(v, id)
 }
 
-// Commit returns the highest CSN that readers see.
-func (sv *Service) Commit() bayou.CSN { return sv.db.view.Point().Commit }
-
-// CommitOf returns the CSN at which readers see an ID committed, or zero.
-func (sv *Service) CommitOf(id string) bayou.CSN {
+// commitOf returns the CSN at which readers see an ID committed, or zero.
+func (sv *Service) commitOf(id string) bayou.CSN {
 	k, _ := sv.db.view.Committed().Lookup(id)
 	return bayou.CSN(k.Commit)
 }
@@ -130,7 +127,7 @@ func (sv *Service) Changes(cursor uint64) (changed []Result, next uint64, err er
 	}
 	changes, next := sv.db.view.Changed(cursor)
 	for _, c := range changes {
-		if !c.Revised || sv.CommitOf(c.ID) != 0 { // the second is a later copy of a committed request
+		if !c.Revised || sv.commitOf(c.ID) != 0 { // the second is a later copy of a committed request
 			continue
 		}
 		rec, err := sv.record(sv.db.view.Tentative(), c.ID)

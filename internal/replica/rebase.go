@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/topology"
 )
 
 // A rebaser keeps the replay of a long tail from thrashing: after each one, the replica
@@ -15,8 +16,8 @@ type rebaser struct {
 	*env
 	db *database
 
-	replaying bool // a job is due to replay the next slice
-	rest time.Duration // before that
+	replaying bool          // a job is due to replay the next slice
+	rest      time.Duration // before that
 
 	restingSince time.Duration // when the view was last built, or last up to date
 	began, took  time.Duration

@@ -28,6 +28,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/origin"
+	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -139,6 +140,7 @@ func (r *Replica) route(in Input) error {
 		r.db.setSpace(in)
 	case Enrolled:
 		r.members.meet(auth.Key(in))
+		r.db.flush.tail.want(r.Tail.Mark())
 	case Opened:
 		return r.open(in.Link)
 	case Received:

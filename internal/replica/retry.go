@@ -28,16 +28,6 @@ type priorCopy struct {
 	first         int // where its ID first comes in the batch
 }
 
-// Retried returns the commits that Submit and the results of these writes will need from the history.
-func (sv *Service) Retried(subs []Submission) (commits []bayou.CSN) {
-	for _, sub := range subs {
-		if k, ok := sv.db.log.Tables().Lookup(sub.ID); ok {
-			commits = append(commits, bayou.CSN(k.Commit))
-		}
-	}
-	return commits
-}
-
 // priorCopies looks up the IDs of a batch, which may also repeat one of its own.
 func (sv *Service) priorCopies(subs []Submission) ([]priorCopy, error) {
 	known := make([]priorCopy, len(subs))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/origin"
 	"emberline/internal/state"
 )
 
@@ -12,10 +13,10 @@ import (
 // and reads (query.go), all within what each client's Session allows.
 type Service struct {
 	*env
-	db *database
-	start *startup
+	db      *database
+	start   *startup
 	rebaser *rebaser
-	signer *origin.Signer
+	signer  *origin.Signer
 }
 
 // A Session is what a client has seen and done, which any replica must honour.
@@ -47,7 +48,6 @@ const (
 type BehindError struct{ Missing string }
 
 func (e *BehindError) Error() string { return "this replica lacks " + e.Missing }
-
 
 // Reset gives up on those of the session's writes that this replica lacks, and returns the
 // number of their streams. The commit number stays, since commits can't be lost.

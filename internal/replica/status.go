@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/commit"
 	"emberline/internal/state"
 )
 
@@ -104,6 +106,25 @@ func (r Reporter) stalled() string {
 		return "none of the replicas in reach has a way to the primary"
 	}
 	return ""
+}
+
+// Commit returns the highest CSN that readers see.
+func (r Reporter) Commit() bayou.CSN { return r.db.view.Point().Commit }
+
+// CommitOf returns the CSN at which readers see an ID committed, or zero.
+func (r Reporter) CommitOf(id string) bayou.CSN { return r.service.commitOf(id) }
+
+// Durable reports whether a receipt's writes would survive a crash.
+func (r Reporter) Durable(receipt *Receipt) bool { return r.service.Durable(receipt) }
+
+// Retried returns the commits that submitting these writes will need from the history.
+func (r Reporter) Retried(subs []Submission) (commits []bayou.CSN) {
+	for _, sub := range subs {
+		if k, ok := r.db.log.Tables().Lookup(sub.ID); ok {
+			commits = append(commits, bayou.CSN(k.Commit))
+		}
+	}
+	return commits
 }
 
 // Roster returns the newest that the replica has heard of.

@@ -76,8 +76,8 @@ var (
 	ErrRevoked = errors.New("the peer has been revoked")
 	// ErrUnwanted means that the replica has no use for a connection.
 	ErrUnwanted = errors.New("the connection is not wanted")
-	// ErrLater means that the replica has no room for a message just now.
-	ErrLater = errors.New("no room for the message yet")
+	// ErrLater means that the input must wait, and be stepped again.
+	ErrLater = errors.New("not yet")
 )
 
 // Output is what a replica asks of its shell after a step.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/store"
 )
 

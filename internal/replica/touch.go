@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"emberline/internal/topology"
+)
 
 // People are told how old a replica's answers are. The monotonic clock can't say: it starts
 // again with the process, and stands still while a laptop is suspended. So the last contact with

@@ -86,8 +86,8 @@ type Policy struct {
 	lastUpper  time.Duration            // when there last was a link to a better rank in this site
 	nextUplink time.Duration
 	nextVisit  time.Duration
-	nextCheck time.Duration
-	checkedAt time.Duration
+	nextCheck  time.Duration
+	checkedAt  time.Duration
 	voterTurn  int
 }
 

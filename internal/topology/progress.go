@@ -19,13 +19,13 @@ const (
 	// BeaconEvery is how often the primary signs a beacon.
 	BeaconEvery = 8 * time.Second
 
-	// An upstream has patience to bring a new beacon, and to bring leastBytes of what it owes.
+	// An upstream has stallMax to bring a new beacon, and to bring leastBytes of what it owes.
 	// The slowest link that is in use brings thirty times as much.
-	patience   = 20 * time.Second
+	stallMax   = 20 * time.Second
 	leastBytes = 32 << 10
 	// A laptop is held to more, as it may be stolen. It must hand over the commits that it claims
 	// to hold as a local network would. And however fast commits come, it can't owe for ever.
-	laptopPatience   = 5 * time.Second
+	laptopStallMax   = 5 * time.Second
 	laptopLeastBytes = 1 << 20
 	laptopOwingMax   = 10 * time.Minute
 
@@ -141,9 +141,9 @@ func (r *Router) sourceStalls(p *Peer, now, passed time.Duration) bool {
 		*d = debt{commit: p.status.Commit}
 		return false
 	case p.IsLaptop():
-		return d.overdue(passed, laptopPatience, laptopLeastBytes)
+		return d.overdue(passed, laptopStallMax, laptopLeastBytes)
 	default:
-		return d.overdue(passed, patience, leastBytes)
+		return d.overdue(passed, stallMax, leastBytes)
 	}
 }
 
@@ -152,7 +152,7 @@ func (r *Router) parentStalls(p *Peer, now, passed time.Duration) string {
 	a := r.accountOf(p, now)
 	d := &a.asParent
 	switch a.beaconless += passed; {
-	case a.beaconless >= patience:
+	case a.beaconless >= stallMax:
 		return "it claims a way to the primary, but brings no beacon"
 	case d.paid(r.log):
 		if *d = (debt{}); r.beacon != nil {
@@ -163,7 +163,7 @@ func (r *Router) parentStalls(p *Peer, now, passed time.Duration) string {
 		if p.IsLaptop() {
 			d.writes = r.log.Tips()
 		}
-	case d.overdue(passed, patience, leastBytes) || p.IsLaptop() && d.owing >= laptopOwingMax:
+	case d.overdue(passed, stallMax, leastBytes) || p.IsLaptop() && d.owing >= laptopOwingMax:
 		return "commits don't come by way of it"
 	}
 	return ""

@@ -139,4 +139,3 @@ func decodeSites(body []byte) (Sites, error) {
 	}
 	return sites, nil
 }
-

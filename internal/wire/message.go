@@ -10,11 +10,11 @@
 package wire
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 )
 
 // A Role is the part that a replica plays in the cluster.
@@ -74,27 +74,27 @@ type Hello struct {
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
 type Status struct {
-	Commit     bayou.CSN `cbor:"1,keyasint,omitempty"`
-	Horizon    bayou.CSN `cbor:"2,keyasint,omitempty"` // the highest commit on its way to the sender, if that is higher
-	Hops       uint8     `cbor:"3,keyasint,omitempty"` // to the primary
-	Follow     bool      `cbor:"4,keyasint,omitempty"` // send commits: the receiver is its source
-	Ready      bool      `cbor:"5,keyasint,omitempty"` // it serves reads
-	Full       bool      `cbor:"6,keyasint,omitempty"` // its disk takes nothing from others
-	Primary    string    `cbor:"8,keyasint,omitempty"`
-	RebasedAt  bayou.CSN `cbor:"9,keyasint,omitempty"`  // the commit that the camp is to rebase at
-	Waiting    uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
-	Unheard    uint8     `cbor:"14,keyasint,omitempty"` // seconds of silence before it gave its parent up; told in its own site only
-	Beacon *Beacon `cbor:"15,keyasint,omitempty"` // the newest that the sender has, unless it has said so already
+	Commit    bayou.CSN `cbor:"1,keyasint,omitempty"`
+	Horizon   bayou.CSN `cbor:"2,keyasint,omitempty"` // the highest commit on its way to the sender, if that is higher
+	Hops      uint8     `cbor:"3,keyasint,omitempty"` // to the primary
+	Follow    bool      `cbor:"4,keyasint,omitempty"` // send commits: the receiver is its source
+	Ready     bool      `cbor:"5,keyasint,omitempty"` // it serves reads
+	Full      bool      `cbor:"6,keyasint,omitempty"` // its disk takes nothing from others
+	Primary   string    `cbor:"8,keyasint,omitempty"`
+	RebasedAt bayou.CSN `cbor:"9,keyasint,omitempty"`  // the commit that the camp is to rebase at
+	Waiting   uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
+	Unheard   uint8     `cbor:"14,keyasint,omitempty"` // seconds of silence before it gave its parent up; told in its own site only
+	Beacon    *Beacon   `cbor:"15,keyasint,omitempty"` // the newest that the sender has, unless it has said so already
 }
 
 // A Beacon is the primary's signed word that it is alive, and on how far the commits have come.
 // Anybody can claim a way to the primary, but only who has one can pass on a new beacon.
 type Beacon struct {
-	_ struct{} `cbor:",toarray"`
-	Term, Count uint64 // which order the beacons of all primaries
-	Commit bayou.CSN
-	Sealer [8]byte
-	Signature bayou.Signature
+	_           struct{} `cbor:",toarray"`
+	Term, Count uint64   // which order the beacons of all primaries
+	Commit      bayou.CSN
+	Sealer      [8]byte
+	Signature   bayou.Signature
 }
 
 // Statement returns what a beacon's signature covers. It is shorter than a block's, so that
@@ -167,7 +167,7 @@ const (
 func (Hello) kind() kind   { return kindHello }
 func (Status) kind() kind  { return kindStatus }
 func (Have) kind() kind    { return kindHave }
-func (Config) kind() kind { return kindConfig }
+func (Config) kind() kind  { return kindConfig }
 func (Sites) kind() kind   { return kindSites }
 func (Revoked) kind() kind { return kindRevoked }
 func (Group) kind() kind   { return kindGroup }

@@ -38,8 +38,8 @@ func (p *process) checkStep() {
 	if m := p.machine; m.forgetful && p.group() != nil && p.group().Current() {
 		m.forgetful = false
 	}
-	unsaved := func(s *submission) bool { return !p.replica.Durable(s.receipt) }
-	if !p.tailFlusher.busy && !p.historyFlusher.busy && slices.ContainsFunc(p.waiting, unsaved) {
+	unsaved := func(s *submission) bool { return !p.reporter().Durable(s.receipt) }
+	if !p.lanes[replica.SavingTail].busy && !p.lanes[replica.SavingHistory].busy && slices.ContainsFunc(p.waiting, unsaved) {
 		p.violate("P6", "keeps a client waiting for a flush that it has not asked for")
 	}
 }

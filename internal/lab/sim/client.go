@@ -171,16 +171,14 @@ func (c *crew) answered(p *process, session replica.Session, results []replica.R
 func (c *crew) read(p *process) {
 	w := c.world
 	view := pick(w.chance, replica.Tentative, replica.Tentative, replica.Committed)
-	var err error
-	p.do(func() {
+	err := p.call(func(sv *replica.Service) error {
 		switch w.IntN(4) {
 		case 0:
-			err = c.readRecord(p, view)
+			return c.readRecord(p, sv, view)
 		case 1:
-			err = c.readLog(p)
-		default:
-			err = c.readState(p, view)
+			return c.readLog(p, sv)
 		}
+		return c.readState(p, sv, view)
 	})
 	w.trace.detailf(c.name, "reads at %s: %v, with session %v", p.machine.label, err, c.session)
 
@@ -197,8 +195,8 @@ func (c *crew) read(p *process) {
 	c.refusals, c.seen = 0, max(c.seen, p.shown)
 }
 
-func (c *crew) readState(p *process, view replica.View) error {
-	reader, err := p.replica.Read(&c.session, view)
+func (c *crew) readState(p *process, sv *replica.Service, view replica.View) error {
+	reader, err := sv.Read(&c.session, view)
 	if err != nil {
 		return err
 	}
@@ -213,12 +211,12 @@ func (c *crew) readState(p *process, view replica.View) error {
 	return nil
 }
 
-func (c *crew) readRecord(p *process, view replica.View) error {
+func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) error {
 	id, own := c.world.requests.recentID(), len(c.own) > 0 && c.world.oneIn(2)
 	if own {
 		id = pick(c.world.chance, c.own...)
 	}
-	rec, err := p.replica.Record(&c.session, view, id)
+	rec, err := sv.Record(&c.session, view, id)
 	first := c.world.ledger.first[id]
 	switch {
 	case err == nil && view == replica.Committed && rec.Commit == 0:
@@ -234,10 +232,10 @@ func (c *crew) readRecord(p *process, view replica.View) error {
 	return nil
 }
 
-func (c *crew) readLog(p *process) error {
+func (c *crew) readLog(p *process, sv *replica.Service) error {
 	w := c.world
 	after, bodies := bayou.CSN(w.IntN(int(p.shown)+1)), w.oneIn(2)
-	records, err := p.replica.Log(&c.session, after, 8, bodies)
+	records, err := sv.ReadLog(&c.session, after, 8, bodies)
 	if errors.Is(err, replica.ErrTruncated) && bodies {
 		err = nil
 	} else if err == nil && len(records) == 0 && after < p.shown {

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
-	"emberline/internal/topology"
 	"emberline/internal/replica"
+	"emberline/internal/state"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -45,6 +47,7 @@ type end struct {
 	decoder     *wire.Decoder
 	checker     *origin.Checker
 	reader      timer
+	held        wire.Message // for which the replica has had no room
 	unread      [][]byte
 	unreadBytes int
 	peerClosed  bool
@@ -56,22 +59,24 @@ func newEnd(p *process) *end {
 	e := &end{process: p, name: p.machine.name, encoder: wire.NewEncoder(), decoder: wire.NewDecoder()}
 	e.writer = timer{owner: p, fire: e.write}
 	e.reader = timer{owner: p, fire: e.read}
-	e.deadline = timer{owner: p, fire: e.close}
+	e.deadline = timer{owner: p, fire: func() {
+		if e.held == nil { // only a reader notices silence
+			e.close()
+		}
+	}}
 	p.ends = append(p.ends, e)
 	return e
 }
 
 func (e *end) open(dialed *topology.Target) {
 	p := e.process
-	p.do(func() {
-		if peer := e.peer.process.machine; !p.bars(peer) {
-			e.link = p.replica.Open(e.peer.name, peer.role, peer.key, dialed)
-		}
-	})
-	if e.link == nil {
+	peer := e.peer.process.machine
+	link := replica.NewLink(auth.Key{Name: e.peer.name, Role: peer.role, Credential: state.Credential{ID: peer.key}}, dialed)
+	if p.step(replica.Opened{Link: link}).Err != nil {
 		e.close()
 		return
 	}
+	e.link = link
 	p.world.trace.detailf(p.machine.label, "opens a link to %s", e.peer.name)
 	e.startProofs()
 	e.setSilence(replica.SilenceAtFirst())
@@ -93,7 +98,7 @@ func (e *end) close() {
 	e.startTransmitting()
 	if e.link != nil {
 		p.world.trace.detailf(p.machine.label, "closes its link to %s", e.peer.name)
-		p.after(p.lag(), func() { p.do(func() { p.replica.Close(e.link) }) })
+		p.after(p.lag(), func() { p.step(replica.Closed{Link: e.link}) })
 	}
 }
 
@@ -116,18 +121,15 @@ func (e *end) write() {
 	if e.closed {
 		return
 	}
-	var out replica.Outgoing
-	p.do(func() {
-		p.replica.Sent(e.link, e.sent)
-		if out = p.replica.Outbox(e.link); out.Commits == nil && len(out.Messages) == 0 {
-			e.writer.reset(out.Idle)
-		}
-	})
+	e.writer.reset(time.Hour) // so that a Wake from this very step is not lost
+	out := p.step(replica.Writable{Link: e.link, Sent: e.sent}).Send
+	if out.Idle > 0 {
+		e.writer.soon(out.Idle)
+	} else {
+		e.writer.stop()
+	}
 	e.setSilence(out.Silence)
 	e.encoder.Far = out.Far
-	if out.Cue {
-		out.Messages = append(out.Messages, p.prelude...)
-	}
 	if out.Commits == nil {
 		e.send(out.Messages)
 		return
@@ -244,35 +246,25 @@ func (e *end) read() {
 	if e.closed {
 		return
 	}
-	if len(e.unread) == 0 {
+	if e.held == nil && len(e.unread) == 0 {
 		if e.peerClosed {
 			e.close()
 		}
 		return
 	}
-	frame := e.unread[0]
-	e.unread, e.unreadBytes = e.unread[1:], e.unreadBytes-len(frame)
-	e.link.Received.Add(uint64(len(frame)))
-	e.deadline.reset(e.silence)
-
-	m, err := e.decoder.Decode(frame)
-	if err == nil {
-		m, err = e.checker.Check(m)
+	m, err := e.next()
+	if e.held = m; err == nil {
+		err = p.step(replica.Received{Link: e.link, Message: m}).Err
 	}
-	if err == nil {
-		p.world.trace.received(p.machine.label, e.peer.name, m)
-		if overhear := p.world.overhear; overhear != nil {
-			overhear(e.peer.process.machine, p.machine, m)
-		}
-		if p.machine.stolen() {
-			p.world.thief.hear(m)
-		}
-		p.do(func() { err = p.replica.Receive(e.link, m) })
+	if err == replica.ErrLater {
+		p.world.tally["messages held for want of room"]++
+		return
 	}
-	if err != nil {
+	if e.held = nil; err != nil {
 		e.refuse(err)
 		return
 	}
+	e.deadline.reset(e.silence)
 	if commits, ok := m.(wire.Commits); ok {
 		p.tookCommits(commits.Block)
 	}
@@ -281,10 +273,35 @@ func (e *end) read() {
 	}
 }
 
+// next returns the message that is held, or else decodes and checks the next frame.
+func (e *end) next() (wire.Message, error) {
+	if e.held != nil {
+		return e.held, nil
+	}
+	p, frame := e.process, e.unread[0]
+	e.unread, e.unreadBytes = e.unread[1:], e.unreadBytes-len(frame)
+	e.link.Received.Add(uint64(len(frame)))
+	m, err := e.decoder.Decode(frame)
+	if err == nil {
+		m, err = e.checker.Check(m)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.world.trace.received(p.machine.label, e.peer.name, m)
+	if overhear := p.world.overhear; overhear != nil {
+		overhear(e.peer.process.machine, p.machine, m)
+	}
+	if p.machine.stolen() {
+		p.world.thief.hear(m)
+	}
+	return m, nil
+}
+
 // refuse ends the link, as production does. But only a lie should lead to that.
 func (e *end) refuse(err error) {
 	p := e.process
-	if !e.touchesThief() || p.replica.Status().Alarm != "" {
+	if !e.touchesThief() || p.reporter().Status().Alarm != "" {
 		p.violate("protocol", "refuses a message from %s: %v", e.peer.name, err)
 	}
 	p.world.trace.detailf(p.machine.label, "refuses a message from %s: %v", e.peer.name, err)

@@ -175,7 +175,7 @@ func (f *field) laptopsOf(camp *site) []*machine {
 
 // parentOf returns the replica through which m reaches the primary, or nil.
 func (f *field) parentOf(m *machine) *machine {
-	for _, l := range m.process.replica.Status().Links {
+	for _, l := range m.process.reporter().Status().Links {
 		if l.Parent {
 			return f.where(func(o *machine) bool { return o.name == l.Peer })[0]
 		}

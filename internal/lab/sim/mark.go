@@ -24,7 +24,7 @@ const markSyncEvery = 5 * time.Second
 
 func (p *process) noteSyncedCommits() {
 	p.syncedCommit = p.history.Synced()
-	if p.loaded && p.replica.Status().OldFolder == "" {
+	if p.loaded && p.reporter().Status().OldFolder == "" {
 		p.machine.mark.current.hadCommit = p.syncedCommit
 	}
 }
@@ -43,7 +43,7 @@ func (p *process) keepMark(mark replica.FolderMark) {
 // checkOldFolder runs once a replica has read its disk. No crash may make a folder look old, and
 // one that has lost a synced commit must look so.
 func (p *process) checkOldFolder() {
-	f, lacks := &p.machine.mark, p.replica.Status().OldFolder
+	f, lacks := &p.machine.mark, p.reporter().Status().OldFolder
 	switch {
 	case lacks != "" && !f.lostData:
 		p.violate("P5", "takes the folder that it left for an old one, and says that it lacks %s", lacks)

@@ -60,39 +60,25 @@ const (
 	handshakeHeadStart = 2 * time.Second
 )
 
-func (p *process) dial(target topology.Target, prelude bool) {
+func (p *process) dial(target topology.Target) {
 	w := p.world
 	if i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.addr == target.Addr }); i >= 0 {
-		p.connect(w.machines[i], target, prelude, 0)
+		p.connect(w.machines[i], target, 0)
 	}
 }
 
 // connect is TCP's handshake, of which waited has gone by.
-func (p *process) connect(to *machine, target topology.Target, prelude bool, waited time.Duration) {
+func (p *process) connect(to *machine, target topology.Target, waited time.Duration) {
 	w, from := p.world, p.machine
 	if !w.reaches(from, to) || !w.reaches(to, from) {
 		if retry := waited + firstSynRetry; waited+retry < connectMax {
-			p.after(retry, func() { p.connect(to, target, prelude, waited+retry) })
+			p.after(retry, func() { p.connect(to, target, waited+retry) })
 		}
 		return
 	}
 	if answerer := to.process; answerer != nil {
-		p.after(2*w.delay(from, to), func() {
-			if prelude {
-				p.composePrelude(target)
-			}
-			p.shakeHands(answerer, target)
-		})
+		p.after(2*w.delay(from, to), func() { p.shakeHands(answerer, target) })
 	}
-}
-
-// composePrelude leaves the messages for the link to send at its cue, so here they save no time.
-func (p *process) composePrelude(target topology.Target) {
-	p.do(func() {
-		if messages := p.replica.Prelude(target); messages != nil {
-			p.prelude = messages
-		}
-	})
 }
 
 // shakeHands is TLS's handshake, which the dialer finishes half a round trip before the

@@ -2,7 +2,8 @@ package sim
 
 import (
 	"bytes"
-	"fmt"
+	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -30,13 +31,10 @@ type process struct {
 
 	ends    []*end
 	shaking map[string]time.Duration // until when a handshake with an address keeps others off
-	prelude []wire.Message
 	waiting []*submission
 
-	tailFlusher, historyFlusher flusher
-	tick, work, answer          timer
-	drafter                     timer
-	batch                       *replica.Batch // being executed
+	lanes        [replica.LaneCount]lane
+	tick, answer timer
 
 	watch
 }
@@ -49,90 +47,41 @@ func startProcess(m *machine) {
 		history: must(store.OpenHistory(m.disk.history, w.KeepLog)),
 	}
 	began := w.now + w.skipped
-	cfg := replica.Config{
-		CheckpointEvery: 1024,
-		Self:            wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
-		Proofs:          m.proofs(),
-		Seals:           newNotary(m),
-		Key:             m.key,
-		Roster:          m.roster,
-		Seeds:           m.seeds(),
-		Now:             func() time.Duration { return w.now + w.skipped - began },
-		Wall:            m.wall,
-		Rand:            rand.New(rand.NewPCG(w.Uint64(), w.Uint64())),
-		Log:             w.trace.logger(m.label),
-		Mark:            m.mark.current.FolderMark,
-	}
-	p.replica = must(replica.New(cfg, tail, p.history))
+	p.replica = must(replica.New(replica.Config{
+		Self:       wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
+		Credential: state.Credential{ID: m.key}, Seeds: m.seeds(), Seals: newNotary(m), Proofs: m.proofs(),
+		Tail: tail, History: p.history, Files: p, Roster: m.roster, Mark: m.mark.current.FolderMark, CheckpointEvery: 1024,
+		Now:  func() time.Duration { return w.now + w.skipped - began },
+		Wall: m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
+	}))
 	m.process = p
-
-	p.tailFlusher = flusher{process: p, volume: m.disk.tail, moment: inTailFlush, flush: func() func() {
-		mark := must(tail.Flush())
-		return func() { p.replica.TailFlushed(mark) }
-	}}
-	p.historyFlusher = flusher{process: p, volume: m.disk.history, moment: inHistoryFlush, flush: func() func() {
-		mark, committed, err := p.history.Flush()
-		if err != nil {
-			panic(err)
-		}
-		return func() {
-			if m.role == wire.Voter {
-				m.roster = p.replica.Roster()
-			}
-			p.noteSyncedCommits()
-			p.replica.HistoryFlushed(mark, committed)
-		}
-	}}
-	p.tick = timer{owner: p, fire: func() {
-		p.do(p.replica.Tick)
-		p.tick.reset(p.replica.TickEvery())
-	}}
-	p.work = timer{owner: p, fire: func() {
-		w.tally["slices of replay"]++
-		p.do(p.replica.Work)
-	}}
-	p.drafter = timer{owner: p, fire: p.draft}
+	p.tick = timer{owner: p, fire: func() { p.step(replica.Tick{}) }}
 	p.answer = timer{owner: p, fire: p.answerWaiting}
-	p.syncedCommit = p.history.Synced()
-	p.checkSpace()
-
-	writes := must(tail.Load())
-	p.saved, p.hadAtStart = bayou.Vector{}, m.mark.current.hadCommit
-	for _, write := range writes {
+	p.saved, p.syncedCommit, p.hadAtStart = bayou.Vector{}, p.history.Synced(), m.mark.current.hadCommit
+	for _, write := range must(tail.Load()) {
 		p.saved[write.Stream] = write.Seq
 	}
-	var blocks []bayou.Block
-	var after bayou.CSN
-	var digest bayou.Digest
-	if data := p.machine.checkpoint; data != nil {
-		p.do(func() { after, digest = p.replica.Resume(must(replica.DecodeCheckpoint(data))) })
-		w.tally[fmt.Sprint("starts with a checkpoint that fits: ", after > 0)]++
-	}
-	for b, err := range p.history.Replay(after, digest) {
-		blocks = append(blocks, must(b, err))
-	}
-	p.restore(blocks, w.roughly(ms, time.Second)/time.Duration(len(blocks)+1))
+	p.checkSpace()
 }
 
-// restore takes its time over each block, so that writes and crashes come in between.
-func (p *process) restore(blocks []bayou.Block, each time.Duration) {
-	p.machine.passing(inRestore, each)
-	p.after(each, func() {
-		var err error
-		if len(blocks) > 0 {
-			p.do(func() { err = p.replica.Restore(blocks[0]) })
-			p.restore(blocks[1:], each)
-		} else {
-			p.do(func() { err = p.replica.Loaded() })
-			p.loaded = true
-			p.checkPromised()
-			p.checkOldFolder()
-			p.tick.reset(p.replica.TickEvery())
-		}
-		if err != nil {
-			p.violate("P1", "can't start from its own disk: %v", err)
-		}
-	})
+// SaveRoster implements replica.Files, as do the next two.
+func (p *process) SaveRoster(r commit.Roster) error {
+	p.machine.roster = r
+	return nil
+}
+
+func (p *process) SaveCheckpoint(encode func(io.Writer) error) error {
+	var file bytes.Buffer
+	p.machine.checkpoint = must(&file, encode(&file)).Bytes()
+	return nil
+}
+
+func (p *process) LoadCheckpoint() ([]byte, error) {
+	if p.machine.checkpoint == nil {
+		return nil, fs.ErrNotExist
+	}
+	p.world.tally["starts with a checkpoint"]++
+	return p.machine.checkpoint, nil
 }
 
 func (p *process) after(d time.Duration, do func()) { p.world.push(p.world.now+d, p, do) }
@@ -140,72 +89,52 @@ func (p *process) after(d time.Duration, do func()) { p.world.push(p.world.now+d
 // lag is how long a woken goroutine takes to get going.
 func (p *process) lag() time.Duration { return p.world.between(0, p.world.Lag) }
 
-// workSlice is about how long one call of Work takes.
-const workSlice = 2 * ms
-
-// do calls the replica, carries out the effects, and checks what has come of it.
-func (p *process) do(call func()) {
-	call()
-	e := p.replica.Effects()
-	for _, target := range e.Dial {
-		p.dial(target, slices.Contains(e.Preludes, target))
+// step passes the replica an input, carries out the output, and checks what has come of it.
+func (p *process) step(in replica.Input) replica.Output {
+	out := p.replica.Step(in)
+	for _, target := range out.Dial {
+		p.dial(target)
 	}
-	if e.Inquire != nil {
-		p.inquire(e.Inquire)
-	}
-	for _, l := range e.Wake {
+	for _, l := range out.Wake {
 		if end := p.endOf(l); end != nil {
 			end.wake()
 		}
 	}
-	for _, l := range e.HangUp {
+	for _, l := range out.HangUp {
 		if end := p.endOf(l); end != nil && !p.machine.stolen() {
 			end.close()
 		}
 	}
-	if e.Barred != nil {
-		p.dropBarred()
+	for _, job := range out.Jobs {
+		p.start(job)
 	}
-	p.tailFlusher.raiseIf(e.FlushTail)
-	p.historyFlusher.raiseIf(e.FlushHistory)
-	if e.Checkpoint != nil {
-		p.after(p.lag(), func() {
-			var file bytes.Buffer
-			p.machine.checkpoint = must(&file, e.Checkpoint.Encode(&file)).Bytes()
-		})
+	if out.NextTick > 0 {
+		p.tick.reset(out.NextTick)
 	}
-	if e.Mark != nil {
-		p.keepMark(*e.Mark)
+	if out.Mark != nil {
+		p.keepMark(*out.Mark)
 	}
-	if e.Draft {
-		p.drafter.soon(p.lag())
-	}
-	if e.Work {
-		p.work.soon(workSlice)
-	}
-	if e.Moved {
+	if out.Saved || out.Moved {
 		p.wakeWaiting()
 	}
+	for _, e := range p.ends {
+		if out.Moved && e.held != nil {
+			e.reader.soon(p.lag())
+		}
+	}
 	p.checkStep()
+	if out.Loaded {
+		p.loaded = true
+		p.checkPromised()
+		p.checkOldFolder()
+	}
+	return out
 }
 
-// draft takes a batch, or else proposes the one that it took a moment ago. Anything may
-// have happened in between.
-func (p *process) draft() {
-	batch := p.batch
-	if p.batch = nil; batch == nil {
-		p.do(func() { p.batch = p.replica.TakeBatch() })
-		if p.batch != nil {
-			p.drafter.soon(p.lag())
-		}
-		return
-	}
-	for proposal, err := range batch.Execute() {
-		must(proposal, err).Pack()
-		p.do(func() { p.replica.Propose(proposal) })
-	}
-	p.do(func() {})
-}
+// call steps a client's call.
+func (p *process) call(c replica.Call) error { return p.step(c).Err }
+
+func (p *process) reporter() replica.Reporter { return replica.Reporter{Replica: p.replica} }
 
 func (p *process) endOf(l *replica.Link) *end {
 	if i := slices.IndexFunc(p.ends, func(e *end) bool { return e.link == l }); i >= 0 {
@@ -214,21 +143,9 @@ func (p *process) endOf(l *replica.Link) *end {
 	return nil
 }
 
-func (p *process) bars(peer *machine) bool {
-	return p.replica.Barred().Replica(replica.Key{Name: peer.name, Role: peer.role, Credential: state.Credential{ID: peer.key}})
-}
-
-func (p *process) dropBarred() {
-	for _, e := range slices.Clone(p.ends) {
-		if p.bars(e.peer.process.machine) {
-			e.close()
-		}
-	}
-}
-
 func (p *process) checkSpace() {
 	p.space = p.machine.space
-	p.do(func() { p.replica.SetSpace(p.space) })
+	p.step(p.space)
 }
 
 // resume lets what came due during a pause happen, in any order.

@@ -23,7 +23,7 @@ func (w *world) members() []*machine {
 
 // checkRoster holds the roster that a replica believes to be committed against the others'.
 func (p *process) checkRoster() {
-	w, r := p.world, p.replica.Roster()
+	w, r := p.world, p.reporter().Roster()
 	if r.Epoch == p.epoch {
 		return
 	}
@@ -128,7 +128,7 @@ func (w *world) askGroup(op commit.Op, target commit.Voter) bool {
 	if p == nil || p.paused {
 		return false
 	}
-	if named, _ := p.replica.Roster().Named(target.Name); named != target {
+	if named, _ := p.reporter().Roster().Named(target.Name); named != target {
 		return false
 	}
 	var errand *commit.Errand

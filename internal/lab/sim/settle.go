@@ -137,14 +137,14 @@ func (w *world) settle() time.Duration {
 		}
 	}
 	if w.err == nil {
-		pick(w.chance, slices.DeleteFunc(w.honest(), w.lulled)...).process.checkAgainstModel()
+		pick(w.chance, w.honest()...).process.checkAgainstModel()
 	}
 	return took
 }
 
 func (w *world) converged() error {
 	for _, m := range w.honest() {
-		s := m.process.replica.Status()
+		s := m.process.reporter().Status()
 		if w.thief != nil { // what he has parked, or twins of his, may stay
 			s.Tentative = len(w.ledger.honest(m.process.log().Tips()))
 		}
@@ -153,7 +153,6 @@ func (w *world) converged() error {
 			return fmt.Errorf("%s has raised an alarm: %q", m.label, s.Alarm)
 		case len(m.process.waiting) > 0:
 			return fmt.Errorf("%s still owes a client an answer", m.label)
-		case s.Tentative == 0 && s.Ready && w.lulled(m):
 		case s.Commit != w.ledger.head() || s.Tentative > 0:
 			return fmt.Errorf("%s is at commit %d of %d with %d tentative writes", m.label, s.Commit, w.ledger.head(), s.Tentative)
 		case !s.Ready:
@@ -172,7 +171,11 @@ func (p *process) checkAgainstModel() {
 	if p.world.thief != nil {
 		view = replica.Committed
 	}
-	reader := must(p.replica.Read(&replica.Session{Commit: l.head()}, view))
+	var reader state.Reader
+	must(p, p.call(func(sv *replica.Service) (err error) {
+		reader, err = sv.Read(&replica.Session{Commit: l.head()}, view)
+		return err
+	}))
 	same := func(got state.Hold, want model.Hold) bool {
 		return got.Booking == want.Booking && !got.Tentative && got.Start.Time().Equal(want.Start) && got.End.Time().Equal(want.End)
 	}

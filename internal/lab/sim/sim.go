@@ -155,7 +155,7 @@ func (w *world) violate(promise, format string, args ...any) {
 func (w *world) traceStatus() {
 	for _, m := range w.machines {
 		if m.process != nil {
-			w.trace.printf(m.label, "%+v", m.process.replica.Status())
+			w.trace.printf(m.label, "%+v", m.process.reporter().Status())
 		}
 	}
 }

@@ -26,11 +26,12 @@ type submission struct {
 func (p *process) submit(session replica.Session, subs []replica.Submission, reply func(replica.Session, []replica.Result)) (err error) {
 	s := &submission{session: cloneSession(session), subs: subs, reply: reply}
 	held := append(p.log().Tips(), namesIn(p.saved)...)
-	p.do(func() {
-		if s.receipt, err = p.replica.Submit(&s.session, subs); err == nil {
+	err = p.call(func(sv *replica.Service) (err error) {
+		if s.receipt, err = sv.Submit(&s.session, subs); err == nil {
 			s.copies = p.recordAccepted(subs, held)
 			p.waiting = append(p.waiting, s)
 		}
+		return err
 	})
 	p.wakeWaiting()
 
@@ -79,18 +80,21 @@ func (p *process) wakeWaiting() {
 
 func (p *process) answerWaiting() {
 	for _, s := range slices.Clone(p.waiting) {
-		if p.replica.Durable(s.receipt) {
-			p.do(func() { p.answerSaved(s) })
-		}
+		_ = p.call(func(sv *replica.Service) error {
+			if sv.Durable(s.receipt) {
+				p.answerSaved(sv, s)
+			}
+			return nil
+		})
 	}
 }
 
-func (p *process) answerSaved(s *submission) {
+func (p *process) answerSaved(sv *replica.Service, s *submission) {
 	now := p.world.now
 	if s.deadline == 0 {
 		s.deadline = now + resultPatience
 	}
-	switch results, soon, err := p.replica.Results(&s.session, s.receipt); {
+	switch results, soon, err := sv.Results(&s.session, s.receipt); {
 	case err != nil:
 		p.violate("P6", "has no results for writes that it saved: %v", err)
 	case soon && now < s.deadline:

@@ -7,8 +7,8 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
-	"emberline/internal/topology"
 	"emberline/internal/replica"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -26,12 +26,13 @@ type thief struct {
 	nonces []uint64       // of his streams
 	ids    int
 
-	deadServer *machine // if set, his camp must do without it once all else is mended
+	passesBeacons bool
+	deadServer    *machine // if set, his camp must do without it once all else is mended
 }
 
 const (
 	heardMax = 64
-	// thiefSettleMax adds the delays that he may cause: two laptops' credit, and a parked write.
+	// thiefSettleMax adds the delays that he may cause: he and another laptop are each backed off, and a parked write is set aside.
 	thiefSettleMax = settleMax + 70*time.Second
 )
 
@@ -76,7 +77,7 @@ func (t *thief) act() {
 		return
 	}
 	if to := pick(w.chance, w.machines...); w.oneIn(8) || to.site == t.site && w.oneIn(2) {
-		p.dial(topology.Target{Addr: to.addr, Local: to.site == t.site}, false)
+		p.dial(topology.Target{Addr: to.addr, Local: to.site == t.site})
 	}
 	for _, e := range slices.Clone(p.ends) {
 		if e.said != nil && !e.blocked {
@@ -103,9 +104,9 @@ func (t *thief) tamper(e *end, messages []wire.Message) (sent []wire.Message) {
 		sent = append(sent, out...)
 	}
 	for _, m := range sent {
-		_, parked := m.(wire.Parked)
 		for _, w := range writesIn(m) {
 			if original := t.world.ledger.writes[w.Name]; original != nil {
+				parked := w.Seq > e.peer.process.log().Held(w.Stream)+1
 				original.relayed, original.planted = true, original.planted || parked
 			}
 		}
@@ -169,27 +170,11 @@ func (e *end) touchesThief() bool {
 	return e.process.machine.stolen() || e.peer.process.machine.stolen()
 }
 
-// lulled reports whether a laptop has no server, and the thief for its way to the primary.
-// Until it has a write waiting, or meets anybody who knows better, he can tell it that
-// nothing has happened.
-func (w *world) lulled(m *machine) bool {
-	if m.site.server == nil || !m.site.server.dead() {
-		return false
-	}
-	p := m.process
-	underThief := func(l replica.LinkStatus) bool { return l.Parent && l.Peer == w.thief.name }
-	knowsBetter := func(e *end) bool {
-		peer := e.peer.process
-		return !peer.machine.stolen() && peer.head > p.head
-	}
-	return slices.ContainsFunc(p.replica.Status().Links, underThief) && !slices.ContainsFunc(p.ends, knowsBetter)
-}
-
 // servingDespiteThief is what a cut-off camp can still promise, since twins may part its views.
 func (w *world) servingDespiteThief(members []*machine) error {
 	members = slices.DeleteFunc(slices.Clone(members), (*machine).stolen)
 	for _, m := range members {
-		if s := m.process.replica.Status(); s.Received > 0 && !s.Ready {
+		if s := m.process.reporter().Status(); s.Received > 0 && !s.Ready {
 			return fmt.Errorf("%s serves no reads", m.label)
 		}
 		for _, o := range members {

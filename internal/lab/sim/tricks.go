@@ -9,8 +9,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/origin"
-	"emberline/internal/topology"
 	"emberline/internal/replica"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -27,7 +27,7 @@ var tricks = []trick{
 	{"withholds commits", 1, on(withhold[wire.Commits])},
 	{"withholds writes", 1, on(withhold[wire.Writes])},
 	{"withholds a Have", 1, on(withhold[wire.Have])},
-	{"withholds members", 1, on(withhold[wire.Members])},
+	{"withholds a Config", 1, on(withhold[wire.Config])},
 	{"reorders writes", 2, on((*thief).reorder)},
 	{"forges writes", 2, on((*thief).forge)},
 	{"alters a block", 5, beside((*thief).pushBlock)},
@@ -75,12 +75,25 @@ func (t *thief) changeStory() {
 		Commit: bayou.CSN(t.about(head)), Horizon: bayou.CSN(t.about(head)), RebasedAt: bayou.CSN(t.about(head)),
 		Hops: pick[uint8](w.chance, 0, 1, 2, 3, 11, topology.NoRoute, topology.NoRoute), Primary: pick(w.chance, "", "voter-1", t.name),
 		Follow: w.oneIn(2), Ready: w.oneIn(2), Full: w.oneIn(8),
-		Hauling: w.oneIn(4), HaulNearby: w.oneIn(4),
 	}
+	t.passesBeacons = w.oneIn(2)
 	w.after(pick(w.chance, w.spell(), w.spell(), time.Hour), t.changeStory)
 }
 
-func (t *thief) falseStatus(*end, wire.Status) wire.Message { return t.story }
+// falseStatus may still pass the real beacon on, which is what makes a false way look good.
+func (t *thief) falseStatus(_ *end, real wire.Status) wire.Message {
+	story := t.story
+	if t.passesBeacons {
+		story.Beacon = real.Beacon
+	}
+	return story
+}
+
+func (t *thief) falseBeacon() wire.Status {
+	b := &wire.Beacon{Term: t.about(1), Count: t.about(1), Commit: bayou.CSN(t.about(uint64(t.world.ledger.head()))), Sealer: t.key}
+	b.Signature = newNotary(t.machine).Sign(b.Statement())
+	return wire.Status{Beacon: b}
+}
 
 func (t *thief) falseHello(e *end, h wire.Hello) wire.Message {
 	w := t.world
@@ -119,12 +132,12 @@ func (t *thief) rumours(e *end) wire.Message {
 			Role: wire.Role(w.IntN(4)), Since: int64(t.about(uint64(t.wall().Unix()))),
 		}
 	}
-	return wire.Members{List: list}
+	return wire.Config{Members: list}
 }
 
 func (t *thief) usurp(e *end) wire.Message {
-	return pick[wire.Message](t.world.chance, wire.Group{1}, wire.Inquiry{t.key}, wire.Roster(t.world.roster().Encode()), wire.Sites{{Name: t.site.name}},
-		wire.Sealers{newNotary(t.machine).Certificates()})
+	return pick[wire.Message](t.world.chance, wire.Group{1}, wire.Config{Roster: t.world.roster().Encode()}, wire.Sites{{Name: t.site.name}},
+		wire.Config{Sealers: [][]byte{newNotary(t.machine).Certificates()}}, t.falseBeacon())
 }
 
 func (t *thief) replay(e *end) wire.Message {
@@ -133,13 +146,9 @@ func (t *thief) replay(e *end) wire.Message {
 	}
 	m := pick(t.world.chance, t.heard...)
 	if writes := writesIn(m); len(writes) > 0 {
-		return t.asWritesOrParked(writes[t.world.IntN(len(writes)):])
+		return wire.Writes(writes[t.world.IntN(len(writes)):])
 	}
 	return m
-}
-
-func (t *thief) asWritesOrParked(writes []*bayou.Write) wire.Message {
-	return pick[wire.Message](t.world.chance, wire.Writes(writes), wire.Writes(writes), wire.Parked(writes))
 }
 
 // reorder leaves a stream out or sends it last, or else begins or ends in the middle.
@@ -148,7 +157,7 @@ func (t *thief) reorder(_ *end, writes wire.Writes) wire.Message {
 	ofOne := func(w *bayou.Write) bool { return w.Stream == writes[at].Stream }
 	others := slices.DeleteFunc(slices.Clone(writes), ofOne)
 	one := slices.DeleteFunc(slices.Clone(writes), func(w *bayou.Write) bool { return !ofOne(w) })
-	return t.asWritesOrParked(pick(t.world.chance, one, append(others, one...), writes[at:], writes[:at+1]))
+	return wire.Writes(pick(t.world.chance, one, append(others, one...), writes[at:], writes[:at+1]))
 }
 
 // forge changes a write under its proof, or signs it again himself. The ledger hears nothing
@@ -229,7 +238,7 @@ func (t *thief) write(e *end, subs []replica.Submission) wire.Message {
 		writes = append(writes, write)
 	}
 	signer.EndRun()
-	return t.asWritesOrParked(writes)
+	return wire.Writes(writes)
 }
 
 func (t *thief) alter(b bayou.Block) bayou.Block {
@@ -285,9 +294,6 @@ func (t *thief) commit(*end) wire.Message {
 }
 
 func writesIn(m wire.Message) []*bayou.Write {
-	if parked, ok := m.(wire.Parked); ok {
-		return parked
-	}
 	writes, _ := m.(wire.Writes)
 	return writes
 }

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"emberline/internal/replica"
+)
+
+// A lane holds the jobs of one kind that have yet to run. The replica bounds how many it starts.
+type lane struct {
+	mu    sync.Mutex
+	jobs  []replica.Job
+	added signal
+}
+
+func newLane() *lane { return &lane{added: newSignal()} }
+
+func (l *lane) add(job replica.Job) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.jobs = append(l.jobs, job)
+	l.added.raise()
+}
+
+func (l *lane) takeAll() (jobs []replica.Job) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	jobs, l.jobs = l.jobs, nil
+	return jobs
+}
+
+// work runs a lane's jobs until the shell ends, which a job that fails brings about.
+func (sh *shell) work(l *lane) {
+	for {
+		select {
+		case <-l.added:
+		case <-sh.ctx.Done():
+			return
+		}
+		for _, job := range l.takeAll() {
+			time.Sleep(job.After)
+			if job.Lane == replica.Replaying {
+				runtime.Gosched() // let those who wait for the lock have it before the next slice
+			}
+			if sh.ctx.Err() != nil {
+				return
+			}
+			if err := job.Run(sh.emit); err != nil {
+				sh.fail(err)
+			}
+		}
+	}
+}
+
+// emit takes a result of a job.
+func (sh *shell) emit(in replica.Input) (goOn bool) {
+	if job, ok := in.(replica.Job); ok {
+		sh.lanes[job.Lane].add(job)
+	} else if err := sh.step(in).Err; err != nil {
+		sh.fail(err)
+	}
+	return sh.ctx.Err() == nil
+}
