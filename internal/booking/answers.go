@@ -10,8 +10,8 @@ import (
 const (
 	workPerCompile     = 1000
 	workPerCompileByte = 100
-	workPerCondition   = 10
-	workPerCELUnit     = 2
+	workPerCondition   = 4
+	workPerCELUnit     = 1
 	workPerMeasure     = 2 // distance_km
 )
 

@@ -6,8 +6,10 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
 const (
@@ -18,70 +20,67 @@ const (
 	seasonQuarters = 150 * 24 * 4
 )
 
-type write struct{ id, body, verdict string }
-
 // A season is traffic of about the size and shape of docs/benchmarks.md: a history
 // that leaves 2 million live bookings, and a tail of the full mix to run on top of it.
 type season struct {
 	*rand.Rand
-	fleet    []Resource
+	fleet    []state.Resource
 	hot      *rand.Zipf
 	counters [2400]int
 	booked   []string
 
-	history []write // trimmed
-	tail    []write
+	history, tail []entry
 }
 
-var theSeason = sync.OnceValue(func() *season {
+var seasonOnce *season
+
+func theSeason(b *testing.B) *season {
+	if seasonOnce != nil {
+		return seasonOnce
+	}
 	s := &season{Rand: rand.New(rand.NewPCG(4, 0))}
 	s.hot = rand.NewZipf(s.Rand, 1.01, 200, seasonFleet-1)
 	var fires [35][2]float64
 	for i := range fires {
 		fires[i] = [2]float64{38 + 10*s.Float64(), -124 + 12*s.Float64()}
 	}
-	state := NewState()
-	var trimmer Trimmer
+	p := newPrimary()
 	commit := func(r Request) {
-		w := s.write(state, r)
-		state.Undo(0)
-		var err error
-		if w.body, w.verdict, err = trimmer.Trim(w.body, w.verdict); err != nil {
-			panic(err)
-		}
-		s.history = append(s.history, w)
-		state.Apply(uint64(len(s.history)), w.id, w.body, w.verdict, 1)
+		e := s.write(b, p, r)
+		e.Body = ""
+		s.history = append(s.history, e)
 	}
 	for i := range seasonFleet {
 		fire := fires[s.IntN(1+s.IntN(len(fires)))]
-		at := PointAt(fire[0]+0.1*s.NormFloat64(), fire[1]+0.14*s.NormFloat64())
+		at := state.PointAt(fire[0]+0.1*s.NormFloat64(), fire[1]+0.14*s.NormFloat64())
 		kind := oneOf(s.Rand, "aircraft", "tender", "tender", "tender", "tender")
-		s.fleet = append(s.fleet, Resource{fmt.Sprint("T-", i), kind, at, []string{"type1"}, true})
+		s.fleet = append(s.fleet, state.Resource{ID: fmt.Sprint("T-", i), Kind: kind, At: at, Tags: []string{"type1"}, InService: true})
 		commit(Request{Op: Put, By: dispatcher, Resource: s.fleet[i]})
 	}
 	for len(s.booked) < seasonBookings {
 		commit(s.book())
 	}
 	for range seasonTail {
-		s.tail = append(s.tail, s.write(state, s.mixed()))
+		s.tail = append(s.tail, s.write(b, p, s.mixed()))
 	}
+	seasonOnce = s
 	return s
-})
+}
 
-func (s *season) write(state *State, r Request) write {
+func (s *season) write(b *testing.B, p *primary, r Request) entry {
 	client := s.IntN(len(s.counters))
-	w := write{body: r.Encode()}
+	w := p.accept("", r)
 	if s.IntN(20) == 0 {
-		w.id = fmt.Sprintf("%016x%020x", s.Uint64(), s.Uint64())
+		w.ID = fmt.Sprintf("%016x%020x", s.Uint64(), s.Uint64())
 	} else {
 		s.counters[client]++
-		w.id = fmt.Sprintf("tablet-%d:%d", client, s.counters[client])
+		w.ID = fmt.Sprintf("tablet-%d:%d", client, s.counters[client])
 	}
-	w.verdict, _ = state.Execute(w.id, w.body)
-	if _, ok := state.Booking(w.id); ok {
-		s.booked = append(s.booked, w.id)
+	e, _ := p.commit(b, w)
+	if _, ok := p.Booking(w.ID); ok {
+		s.booked = append(s.booked, w.ID)
 	}
-	return w
+	return e
 }
 
 func (s *season) needs() []Need {
@@ -91,10 +90,10 @@ func (s *season) needs() []Need {
 	}
 	for i := range needs {
 		r := s.fleet[s.hot.Uint64()]
-		start := Minute(seasonStart + 15*s.IntN(seasonQuarters))
+		start := state.Minute(seasonStart + 15*s.IntN(seasonQuarters))
 		fallbacks := []Fallback{{Kind: r.Kind, WithinM: 20_000}, {Shift: 60}, {Resource: oneOf(s.Rand, s.fleet...).ID}}
 		s.Shuffle(len(fallbacks), func(i, j int) { fallbacks[i], fallbacks[j] = fallbacks[j], fallbacks[i] })
-		needs[i] = Need{r.ID, Window{start, start + Minute(15*(2+s.IntN(23)))}, fallbacks[:1+s.IntN(3)]}
+		needs[i] = Need{r.ID, state.Window{Start: start, End: start + state.Minute(15*(2+s.IntN(23)))}, fallbacks[:1+s.IntN(3)]}
 	}
 	return needs
 }
@@ -114,21 +113,20 @@ func (s *season) mixed() Request {
 		return Request{Op: Cancel, Booking: recent}
 	}
 	r := oneOf(s.Rand, s.fleet...)
-	r.At.Lat += s.Int32N(degree/10) - degree/20
+	r.At.Lat += s.Int32N(state.Degree/10) - state.Degree/20
 	return Request{Op: Put, By: dispatcher, Resource: r}
 }
 
-func (s *season) load() *State {
-	state := NewState()
-	commit := uint32(0)
+func (s *season) load(b *testing.B) *primary {
+	p := newPrimary()
 	for batch := range slices.Chunk(s.history, 128) {
-		prefetchAll(state, batch)
-		for _, w := range batch {
-			commit++
-			state.Apply(uint64(commit), w.id, w.body, w.verdict, commit*0x9e3779b1|1)
+		prefetchAll(p.Tables, batch)
+		for _, e := range batch {
+			p.commits++
+			e.applyTo(b, p.Tables, p.commits)
 		}
 	}
-	return state
+	return p
 }
 
 func perWrite(b *testing.B, writes int) {
@@ -144,103 +142,202 @@ func liveHeap() float64 {
 
 // BenchmarkApply builds the whole state, as a replica does that catches up from nothing.
 func BenchmarkApply(b *testing.B) {
-	s, before := theSeason(), liveHeap()
-	var state *State
+	s, before := theSeason(b), liveHeap()
+	var p *primary
 	for b.Loop() {
-		state = s.load()
+		p = s.load(b)
 	}
 	perWrite(b, len(s.history))
 	b.ReportMetric(float64(len(s.history)), "writes")
 	b.ReportMetric(liveHeap()-before, "heap-MB")
-	runtime.KeepAlive(state)
+	runtime.KeepAlive(p)
 }
 
-func BenchmarkExecute(b *testing.B) {
-	s := theSeason()
-	state, total := s.load(), 0
-	for b.Loop() {
-		for _, w := range s.tail {
-			_, work := state.Execute(w.id, w.body)
+// replay decides writes on an overlay and applies them to it. It returns their work.
+func replay(rules *Rules, o *state.Overlay, tail []entry) (total int) {
+	for _, e := range tail {
+		result, work := rules.Decide(o, e.Write)
+		o.Apply(uint64(e.Stream), e.Seq, e.ID, result)
+		total += work
+	}
+	return total
+}
+
+// benchmarkTail decides and applies writes as the primary does, and as a replica does for which
+// they are tentative. Each round starts with nothing remembered.
+func benchmarkTail(b *testing.B, base *primary, tail []entry) {
+	run := func(name string, round func() (kept any, work int)) {
+		b.Run(name, func(b *testing.B) {
+			var kept any
+			var work int
+			before := liveHeap()
+			for b.Loop() {
+				kept, work = round()
+			}
+			perWrite(b, len(tail))
+			b.ReportMetric(float64(work)/float64(len(tail)), "work/write")
+			b.ReportMetric(liveHeap()-before, "heap-MB")
+			runtime.KeepAlive(kept)
+		})
+	}
+	run("tables", func() (_ any, total int) {
+		p := &primary{Tables: base.Fork(), commits: base.commits}
+		for _, e := range tail {
+			_, work := p.commit(b, e.Write)
 			total += work
 		}
-		b.StopTimer()
-		state.Undo(0)
-		b.StartTimer()
+		return p, total
+	})
+	run("overlay", func() (any, int) {
+		o := base.Overlay()
+		return o, replay(new(Rules), o, tail)
+	})
+}
+
+func BenchmarkDecide(b *testing.B) {
+	s := theSeason(b)
+	benchmarkTail(b, s.load(b), s.tail)
+}
+
+// BenchmarkShortTail rebuilds a few tentative writes, as a connected replica does after each block.
+func BenchmarkShortTail(b *testing.B) {
+	s := theSeason(b)
+	p := s.load(b)
+	o := p.Overlay()
+	for b.Loop() {
+		o.Reset()
+		replay(&p.rules, o, s.tail[:100])
 	}
-	perWrite(b, seasonTail)
-	b.ReportMetric(float64(total)/float64(b.N*seasonTail), "work/write")
+	perWrite(b, 100)
 }
 
 func BenchmarkUndo(b *testing.B) {
-	s := theSeason()
-	state := s.load()
+	s := theSeason(b)
+	p := s.load(b)
+	o := p.Overlay()
 	for b.Loop() {
 		b.StopTimer()
-		for _, w := range s.tail {
-			state.Execute(w.id, w.body)
-		}
+		replay(&p.rules, o, s.tail)
 		b.StartTimer()
-		state.Undo(0)
+		o.Undo(0)
 	}
 	perWrite(b, seasonTail)
 }
 
 func BenchmarkFork(b *testing.B) {
-	state := theSeason().load()
+	p := theSeason(b).load(b)
 	for b.Loop() {
-		state.Fork()
+		p.Fork()
 	}
 }
 
-// BenchmarkTailOnFork also reports what the copies and the undo log add to the heap.
-func BenchmarkTailOnFork(b *testing.B) {
-	s := theSeason()
-	state := s.load()
-	before := liveHeap()
-	var fork *State
-	for b.Loop() {
-		fork = state.Fork()
-		for _, w := range s.tail {
-			fork.Execute(w.id, w.body)
+// BenchmarkFullFleet runs a backlog that falls back on the nearest tender within 300 km, when
+// 4,000 tenders are nearly all taken for two weeks.
+func BenchmarkFullFleet(b *testing.B) {
+	const fleet, minutes, backlog = 4000, 14 * 24 * 60, 50_000
+	rng := rand.New(rand.NewPCG(7, 0))
+	quarter := func() (int, int) { return 15 * rng.IntN(minutes/15), 15 }
+	for _, c := range []struct {
+		name      string
+		hold, ask func() (offset, length int) // a hold's offset is from the end of the last
+	}{
+		{"one long hold", func() (int, int) { return 0, minutes }, quarter},
+		{"short holds", func() (int, int) { return 0, 15 * (1 + rng.IntN(8)) }, quarter},
+		{"nearly full", func() (int, int) { return 15 * (rng.IntN(14) / 13), 15 * (1 + rng.IntN(8)) }, quarter},
+		{"odd minutes", func() (int, int) { return rng.IntN(10), 10 + rng.IntN(110) },
+			func() (int, int) { return rng.IntN(minutes - 240), 15 + rng.IntN(225) }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			p := newPrimary()
+			book := func(n, start, length int, fallbacks ...Fallback) Request {
+				w := state.Window{Start: state.Minute(seasonStart + start), End: state.Minute(seasonStart + start + length)}
+				return Request{Op: Book, By: ana, Needs: []Need{{fmt.Sprint("T-", n), w, fallbacks}}}
+			}
+			for n := range fleet {
+				p.write(b, fmt.Sprint("put:", n), putAt(fmt.Sprint("T-", n), 42+4*rng.Float64(), -124+7*rng.Float64()))
+				for end := 0; end < minutes; {
+					gap, length := c.hold()
+					p.commit(b, p.accept(fmt.Sprint("hq:", p.commits), book(n, end+gap, length)))
+					end += gap + length
+				}
+			}
+			tail := make([]entry, backlog)
+			for i := range tail {
+				start, length := c.ask()
+				r := book(rng.IntN(fleet), start, length, Fallback{Kind: "tender", WithinM: 300_000})
+				tail[i].Write = &bayou.Write{Name: bayou.Name{Stream: 2, Seq: uint64(i + 1)}, ID: fmt.Sprint("e41:", i), Body: r.Encode()}
+			}
+			benchmarkTail(b, p, tail)
+		})
+	}
+}
+
+// BenchmarkFruitlessBatch runs a batch whose three searches ask for a tag that no tender has.
+func BenchmarkFruitlessBatch(b *testing.B) {
+	for _, c := range []struct {
+		name string
+		tags func(int) []string
+	}{{"same tags", func(int) []string { return mixedTags(9) }}, {"mixed tags", mixedTags}, {"unique tags", uniqueTags}} {
+		b.Run(c.name, func(b *testing.B) {
+			p, tail := wideFleet(b, c.tags), make([]entry, 1000)
+			r := bookElse(slices.Repeat([]Fallback{searchWhere(`tags.exists(t, t.startsWith("type1"))`)}, 3)...)
+			r.Needs[0].Else[1].Shift, r.Needs[0].Else[2].Shift = 60, 120
+			for i := range tail {
+				tail[i].Write = p.accept(fmt.Sprint("plan:", i), r)
+			}
+			benchmarkTail(b, p, tail)
+		})
+	}
+}
+
+// BenchmarkCostliest times writes that ask for as much as a body can, with nothing remembered.
+// It keeps the work figures honest: WorkMax should take no more than about 150 ms.
+func BenchmarkCostliest(b *testing.B) {
+	const crowded = 1000 // from this minute on, every tender has many short holds
+	p := wideFleet(b, uniqueTags)
+	for n := range wideFleetSize {
+		for i := range 8 {
+			r := Request{Op: Book}
+			for j := range NeedsMax {
+				start := state.Minute(crowded + 90*(i*NeedsMax+j))
+				r.Needs = append(r.Needs, Need{Resource: fmt.Sprint("T-", n), Window: state.Window{Start: start, End: start + 90}})
+			}
+			p.commit(b, p.accept(fmt.Sprint("hq:", p.commits), r))
 		}
 	}
-	perWrite(b, seasonTail)
-	b.ReportMetric(liveHeap()-before, "heap-MB")
-	runtime.KeepAlive([]*State{state, fork})
-}
-
-func BenchmarkTrim(b *testing.B) {
-	s := theSeason()
-	var trimmer Trimmer
-	for b.Loop() {
-		for _, w := range s.tail {
-			if _, _, err := trimmer.Trim(w.body, w.verdict); err != nil {
-				b.Fatal(err)
+	where := func(format string) func(int) Fallback {
+		return func(i int) Fallback { return searchWhere(fmt.Sprintf(format, i)) }
+	}
+	for name, search := range map[string]func(i int) Fallback{
+		"held": func(i int) Fallback {
+			return Fallback{Kind: "tender", WithinM: WithinMaxM, Shift: int32(crowded + i*301%22000)}
+		},
+		"tags":     func(int) Fallback { return Fallback{Kind: "tender", WithinM: WithinMaxM, Tags: []string{"x"}} },
+		"compile":  where(`kind == "%d"`),
+		"id":       where(`id == "%d"`),
+		"loop":     where(`tags.exists(t, t.startsWith("air%d"))`),
+		"literals": where(`[1,2,3,4,5,6,7,8].all(a, [1,2,3,4,5,6,7,8].all(b, true` + strings.Repeat("&&true", 20) + `)) && id == "%d"`),
+		"distance": where(`distance_km < -%d`),
+		"pattern":  where(`id.matches("(.?){40}x%d")`),
+	} {
+		r := Request{Op: Book}
+		for len(r.Needs) < NeedsMax {
+			need := bookElse().Needs[0]
+			for len(need.Else) < FallbacksMax-1 {
+				need.Else = append(need.Else, search(len(r.Needs)*FallbacksMax+len(need.Else)))
+			}
+			need.Else = append(need.Else, Fallback{Resource: fmt.Sprint("T-", 100+len(r.Needs))})
+			if r.Needs = append(r.Needs, need); len(r.Encode()) > BodyMax {
+				r.Needs = r.Needs[:len(r.Needs)-1]
+				break
 			}
 		}
-	}
-	perWrite(b, seasonTail)
-}
-
-// BenchmarkCostliest times writes that use up their budget, to keep the work figures honest.
-func BenchmarkCostliest(b *testing.B) {
-	state := wideFleet()
-	for name, f := range map[string]Fallback{
-		"tags":     {Kind: "tender", WithinM: WithinMaxM, Tags: []string{"absent"}},
-		"constant": searchWhere(`false`),
-		"loop":     searchWhere(`tags.exists(t, t.startsWith("air"))`),
-		"literals": searchWhere(`[1,2,3,4,5,6,7,8].all(a, [1,2,3,4,5,6,7,8].all(b, true` + strings.Repeat("&&true", 20) + `)) && false`),
-		"distance": searchWhere(`distance_km < 0`),
-		"pattern":  searchWhere(`id.matches("(.?){40}x")`),
-	} {
-		r := bookElse(append(slices.Repeat([]Fallback{f}, FallbacksMax-1), searchWhere(""))...)
-		r.Needs = slices.Repeat(r.Needs, min(NeedsMax, BodyMax/len(r.Encode())))
 		must(b, r.Validate())
 		b.Run(name, func(b *testing.B) {
 			var work int
 			for b.Loop() {
-				_, work = state.Execute("costly", r.Encode())
-				state.Undo(len(state.undo.frames) - 1)
+				conditionCache().Purge()
+				_, work = new(Rules).Decide(p.Overlay(), p.accept("costly", r))
 			}
 			b.ReportMetric(float64(work), "work")
 		})

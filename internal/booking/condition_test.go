@@ -1,16 +1,20 @@
 package booking
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
+
+	"emberline/internal/state"
 )
 
 func TestConditions(t *testing.T) {
-	r := Resource{"T-14", "tender", PointAt(44.1, -121), []string{"type1", "foam"}, true}
-	c := candidate{Resource: &r, distance: r.At.vector().distanceTo(PointAt(44, -121).vector())}
+	r := state.Resource{ID: "T-14", Kind: "tender", At: state.PointAt(44.1, -121), Tags: []string{"type1", "foam"}, InService: true}
+	p := newPrimary()
+	p.write(t, "put", Request{Op: Put, By: dispatcher, Resource: r})
+	found, _ := p.Search(state.Query{Kind: "tender", Near: new(state.PointAt(44, -121)), WithinM: WithinMaxM}).Next()
+	c := candidate{Resource: &r, distance: found.Distance}
 	for source, want := range map[string]bool{
 		`"type1" in tags && kind == "tender" && in_service`:                  true,
 		`resource.lat > 44 && candidate.lon == -121.0`:                       true,
@@ -77,7 +81,7 @@ func TestCompilingIsBounded(t *testing.T) {
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, _ = compileCondition(source)
+		_ = new(condition).compile(source)
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; used > bytesMax {
 			t.Errorf("%s: took %d MB to compile", source, used>>20)
@@ -86,7 +90,7 @@ func TestCompilingIsBounded(t *testing.T) {
 }
 
 func TestListsAreChargedByTheItem(t *testing.T) {
-	c := candidate{Resource: &Resource{Tags: slices.Repeat([]string{"foam"}, TagsMax)}}
+	c := candidate{Resource: &state.Resource{Tags: slices.Repeat([]string{"foam"}, TagsMax)}}
 	for source, items := range map[string]int{
 		`tags == tags`:                 TagsMax,
 		`size(tags + tags + tags) > 0`: 5 * TagsMax,
@@ -98,41 +102,10 @@ func TestListsAreChargedByTheItem(t *testing.T) {
 	}
 }
 
-// wideFleet has 5,000 tenders, all within the largest radius of T-14.
-func wideFleet() *State {
-	s := NewState()
-	for i := range 5000 {
-		at := PointAt(44+float64(i%70)/100, -121+float64(i/70)/100)
-		r := Resource{fmt.Sprint("T-", i), "tender", at, []string{"type1", "foam", "4x4", "night"}, true}
-		s.Execute(fmt.Sprint("put:", i), (&Request{Op: Put, By: dispatcher, Resource: r}).Encode())
-	}
-	s.Execute("first", new(bookElse()).Encode())
-	return s
-}
-
-func TestWorkBudget(t *testing.T) {
-	s := wideFleet()
-	fruitless := searchWhere(`distance_km < 500 && tags.exists(t, t.startsWith("air"))`)
-	for i, c := range []struct {
-		searches int
-		outcome  Outcome
-		cause    Cause
-	}{{1, Booked, CauseHeld}, {FallbacksMax - 1, Rejected, CauseTooCostly}} {
-		r := bookElse(append(slices.Repeat([]Fallback{fruitless}, c.searches), Fallback{Shift: int32(60 + 60*i)})...)
-		must(t, r.Validate())
-		row, work := s.Execute(fmt.Sprint("a:", i), r.Encode())
-		var v Verdict
-		must(t, v.Decode(row))
-		if v.Outcome != c.outcome || v.Cause != c.cause || work > WorkMax*11/10 {
-			t.Errorf("%d searches: got %+v after %d of work, want %+v", c.searches, v, work, c)
-		}
-	}
-}
-
 func FuzzCondition(f *testing.F) {
 	f.Add(`tags.exists(t, t.matches("^ty")) && distance_km < 5`)
 	f.Add(`tags[int(lat)] == string(bytes(id))`)
-	r := Resource{"T-14", "tender", PointAt(44, -121), []string{"type1"}, true}
+	r := state.Resource{ID: "T-14", Kind: "tender", At: state.PointAt(44, -121), Tags: []string{"type1"}, InService: true}
 	f.Fuzz(func(t *testing.T, source string) {
 		if len(source) > WhereMax {
 			t.Skip()

@@ -5,22 +5,26 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
 // A model follows docs/api.md in the plainest way: maps, full scans and floating point.
 type model struct {
-	fleet    map[string]Resource
-	writes   map[string]Known
-	bookings map[string]Booking
-	owners   map[string]string
-	doomed   map[string][]string // who cancelled them before they came; "" is a dispatcher
-	putLate  map[string]bool     // resources that a tentative write put
-	revoked  []Revocation
+	fleet      map[string]state.Resource
+	writes     map[string]state.Known
+	bookings   map[string]state.Booking
+	owners     map[string]string
+	doomed     map[string][]string // who cancelled them before they came; "" is a dispatcher
+	putLate    map[string]bool     // resources that a tentative write put
+	revoked    []state.Revocation
+	overwrites []Request // the amends and puts that took effect
 }
 
 func newModel() *model {
 	return &model{
-		fleet: map[string]Resource{}, writes: map[string]Known{}, bookings: map[string]Booking{},
+		fleet: map[string]state.Resource{}, writes: map[string]state.Known{}, bookings: map[string]state.Booking{},
 		owners: map[string]string{}, doomed: map[string][]string{}, putLate: map[string]bool{},
 	}
 }
@@ -28,16 +32,16 @@ func newModel() *model {
 func (m *model) clone() *model {
 	return &model{
 		maps.Clone(m.fleet), maps.Clone(m.writes), maps.Clone(m.bookings),
-		maps.Clone(m.owners), maps.Clone(m.doomed), maps.Clone(m.putLate), slices.Clone(m.revoked),
+		maps.Clone(m.owners), maps.Clone(m.doomed), maps.Clone(m.putLate), slices.Clone(m.revoked), slices.Clone(m.overwrites),
 	}
 }
 
-func (m *model) bars(a Author) bool {
-	return slices.ContainsFunc(m.revoked, func(r Revocation) bool {
+func (m *model) bars(a state.Author) bool {
+	return slices.ContainsFunc(m.revoked, func(r state.Revocation) bool {
 		switch {
 		case r.Name != "":
 			return r.Name == a.Name && a.Issued < r.Before
-		case r.Token != KeyID{}:
+		case r.Token != state.KeyID{}:
 			return r.Token == a.Token.ID
 		}
 		return r.Replica == a.Via.ID || r.Issued && (r.Replica == a.Via.Issuer || r.Replica == a.Token.Issuer)
@@ -45,96 +49,113 @@ func (m *model) bars(a Author) bool {
 }
 
 // modelConditions are the conditions that the model understands.
-var modelConditions = map[string]func(r Resource, metres float64) bool{
-	"":                           func(Resource, float64) bool { return true },
-	`tags[0] == "foam"`:          func(r Resource, _ float64) bool { return len(r.Tags) > 0 && r.Tags[0] == "foam" },
-	`candidate.distance_km > 2`:  func(_ Resource, metres float64) bool { return metres > 2000 },
-	`!resource.id.endsWith("1")`: func(r Resource, _ float64) bool { return r.ID[len(r.ID)-1] != '1' },
+var modelConditions = map[string]func(r state.Resource, metres float64) bool{
+	"":                           func(state.Resource, float64) bool { return true },
+	`tags[0] == "foam"`:          func(r state.Resource, _ float64) bool { return len(r.Tags) > 0 && r.Tags[0] == "foam" },
+	`candidate.distance_km > 2`:  func(_ state.Resource, metres float64) bool { return metres > 2000 },
+	`!resource.id.endsWith("1")`: func(r state.Resource, _ float64) bool { return r.ID[len(r.ID)-1] != '1' },
 }
 
-func haversine(a, b Point) float64 {
-	const radians = math.Pi / 180 / degree
+func haversine(a, b state.Point) float64 {
+	const radians = math.Pi / 180 / state.Degree
 	latA, latB := float64(a.Lat)*radians, float64(b.Lat)*radians
 	north, east := math.Sin((latB-latA)/2), math.Sin((float64(b.Lon)-float64(a.Lon))*radians/2)
 	h := min(north*north+math.Cos(latA)*math.Cos(latB)*east*east, 1)
 	return 2 * 6_371_000 * math.Atan2(math.Sqrt(h), math.Sqrt(1-h))
 }
 
-func (m *model) execute(id string, r *Request, at Known) (Outcome, []Slot) {
-	if first, ok := m.writes[id]; ok {
-		if first.Print == at.Print {
-			return Duplicate, nil
-		}
-		if at.Commit != 0 && len(first.Conflicts) < ConflictsMax {
-			first.Conflicts = append(slices.Clone(first.Conflicts), at.Commit)
-			m.writes[id] = first
-		}
-		return Conflict, nil
+// superseded reports whether a write that its author made later has overwritten the same thing.
+func (m *model) superseded(r *Request, name bayou.Name) bool {
+	return slices.ContainsFunc(m.overwrites, func(later Request) bool {
+		return later.Op == r.Op && later.By.Name == r.By.Name && later.Booking == r.Booking && later.Resource.ID == r.Resource.ID &&
+			slices.ContainsFunc(later.After, func(n bayou.Name) bool { return n.Stream == name.Stream && n.Seq >= name.Seq })
+	})
+}
+
+// repeat notes a write whose id is taken.
+func (m *model) repeat(id string, same bool, at state.Known) state.Outcome {
+	if same {
+		return state.Duplicate
 	}
+	if first := m.writes[id]; at.Commit != 0 && len(first.Conflicts) < state.ConflictsMax {
+		first.Conflicts = append(slices.Clone(first.Conflicts), at.Commit)
+		m.writes[id] = first
+	}
+	return state.Conflict
+}
+
+func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) (outcome state.Outcome, _ []state.Slot) {
+	defer func() {
+		if outcome != state.Rejected && (r.Op == Amend || r.Op == Put) {
+			m.overwrites = append(m.overwrites, *r)
+		}
+	}()
+	version := id
 	m.writes[id] = at
 	target, exists := m.bookings[r.Booking]
 	crew := ""
-	if r.By.Rights == Crew {
+	if r.By.Rights == state.Crew {
 		crew = r.By.Name
 	}
 	switch {
-	case m.bars(r.By), r.Op == Put && crew != "", r.Op == Revoke && r.By.Rights != Admin,
-		crew != "" && exists && !target.Cancelled && m.owners[r.Booking] != crew:
-		return Rejected, nil
+	case m.bars(r.By), r.Op == Put && crew != "", r.Op == Revoke && r.By.Rights != state.Admin,
+		crew != "" && exists && !target.Cancelled && m.owners[r.Booking] != crew,
+		m.superseded(r, name), exists && r.IfVersion != "" && r.IfVersion != target.Version:
+		return state.Rejected, nil
 	case r.Op == Revoke:
 		m.revoked = append(m.revoked, r.Revocation)
-		return Applied, nil
+		return state.Applied, nil
 	case r.Op == Put:
 		m.fleet[r.Resource.ID], m.putLate[r.Resource.ID] = r.Resource, at.Commit == 0
-		return Applied, nil
+		return state.Applied, nil
 	case r.Op == Cancel:
 		m.doomed[r.Booking] = append(slices.Clone(m.doomed[r.Booking]), crew)
 		if exists && !target.Cancelled {
-			m.bookings[r.Booking] = Booking{ID: r.Booking, Cancelled: true, Tentative: at.Commit == 0}
+			m.bookings[r.Booking] = state.Booking{ID: r.Booking, Version: version, Cancelled: true, Tentative: at.Commit == 0}
 		}
-		return Applied, nil
+		return state.Applied, nil
 	case r.Op == Book && (slices.Contains(m.doomed[id], "") || slices.Contains(m.doomed[id], r.By.Name)),
 		r.Op == Amend && (!exists || target.Cancelled):
-		return Rejected, nil
+		return state.Rejected, nil
 	case r.Op == Amend:
 		id = r.Booking
 	default:
 		m.owners[id] = r.By.Name
 	}
-	var slots []Slot
+	var slots []state.Slot
 	for _, n := range r.Needs {
 		options := m.options(n)
-		i := slices.IndexFunc(options, func(s Slot) bool { return m.passes(s, id, slots) })
+		i := slices.IndexFunc(options, func(s state.Slot) bool { return m.passes(s, id, slots) })
 		if i < 0 {
-			return Rejected, nil
+			return state.Rejected, nil
 		}
 		slots = append(slots, options[i])
 	}
-	m.bookings[id] = Booking{ID: id, Slots: slots, Tentative: at.Commit == 0}
-	return Booked, slots
+	m.bookings[id] = state.Booking{ID: id, Version: version, Slots: slots, Tentative: at.Commit == 0}
+	return state.Booked, slots
 }
 
 // options lists every slot that would do for n, best first.
-func (m *model) options(n Need) []Slot {
-	options := []Slot{{n.Resource, n.Window, 0}}
+func (m *model) options(n Need) []state.Slot {
+	options := []state.Slot{{Resource: n.Resource, Window: n.Window}}
 	for i, f := range n.Else {
 		if int(n.Start)+int(f.Shift) < 0 {
 			continue
 		}
-		w := Window{n.Start + Minute(f.Shift), n.End + Minute(f.Shift)}
+		w := state.Window{Start: n.Start + state.Minute(f.Shift), End: n.End + state.Minute(f.Shift)}
 		wanted, placed := m.fleet[n.Resource]
 		if f.Kind == "" {
-			options = append(options, Slot{cmp.Or(f.Resource, n.Resource), w, i + 1})
+			options = append(options, state.Slot{Resource: cmp.Or(f.Resource, n.Resource), Window: w, Choice: i + 1})
 		} else if placed || f.Near != nil {
 			for _, r := range m.nearest(f, *cmp.Or(f.Near, &wanted.At)) {
-				options = append(options, Slot{r.ID, w, i + 1})
+				options = append(options, state.Slot{Resource: r.ID, Window: w, Choice: i + 1})
 			}
 		}
 	}
 	return options
 }
 
-func (m *model) nearest(f Fallback, centre Point) (found []Resource) {
+func (m *model) nearest(f Fallback, centre state.Point) (found []state.Resource) {
 	for _, r := range m.fleet {
 		metres := haversine(centre, r.At)
 		lacksTag := slices.ContainsFunc(f.Tags, func(tag string) bool { return !slices.Contains(r.Tags, tag) })
@@ -142,7 +163,7 @@ func (m *model) nearest(f Fallback, centre Point) (found []Resource) {
 			found = append(found, r)
 		}
 	}
-	slices.SortFunc(found, func(a, b Resource) int {
+	slices.SortFunc(found, func(a, b state.Resource) int {
 		if difference := haversine(centre, a.At) - haversine(centre, b.At); math.Abs(difference) > 1e-6 {
 			return cmp.Compare(difference, 0)
 		}
@@ -151,8 +172,8 @@ func (m *model) nearest(f Fallback, centre Point) (found []Resource) {
 	return found
 }
 
-func (m *model) passes(s Slot, self string, taken []Slot) bool {
-	clashes := func(o Slot) bool { return o.Resource == s.Resource && o.Start < s.End && s.Start < o.End }
+func (m *model) passes(s state.Slot, self string, taken []state.Slot) bool {
+	clashes := func(o state.Slot) bool { return o.Resource == s.Resource && o.Start < s.End && s.Start < o.End }
 	for id, b := range m.bookings {
 		if id != self && slices.ContainsFunc(b.Slots, clashes) {
 			return false
@@ -161,23 +182,23 @@ func (m *model) passes(s Slot, self string, taken []Slot) bool {
 	return m.fleet[s.Resource].InService && !slices.ContainsFunc(taken, clashes)
 }
 
-func (m *model) booking(id string) Booking {
+func (m *model) booking(id string) state.Booking {
 	b, ok := m.bookings[id]
 	if ok {
-		b.Made = m.writes[id]
-		b.OutOfService = slices.ContainsFunc(b.Slots, func(s Slot) bool { return !m.fleet[s.Resource].InService })
+		b.Made, b.By = m.writes[id], m.owners[id]
+		b.OutOfService = slices.ContainsFunc(b.Slots, func(s state.Slot) bool { return !m.fleet[s.Resource].InService })
 	}
 	return b
 }
 
-func (m *model) holds(resource string, w Window) (holds []Hold) {
+func (m *model) holds(resource string, w state.Window) (holds []state.Hold) {
 	for id, b := range m.bookings {
 		for _, s := range b.Slots {
 			if s.Resource == resource && s.Start < w.End && w.Start < s.End {
-				holds = append(holds, Hold{id, s.Window, b.Tentative})
+				holds = append(holds, state.Hold{Booking: id, Window: s.Window, Tentative: b.Tentative})
 			}
 		}
 	}
-	slices.SortFunc(holds, func(a, b Hold) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(holds, func(a, b state.Hold) int { return cmp.Compare(a.Start, b.Start) })
 	return holds
 }

@@ -7,6 +7,9 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
 // A crowd makes random writes in so small a world that they keep meeting each other.
@@ -25,17 +28,17 @@ func oneOf[T any](r *rand.Rand, values ...T) T { return values[r.IntN(len(values
 
 func (c *crowd) resource() string { return fmt.Sprint("R", c.IntN(14)) }
 func (c *crowd) kind() string     { return oneOf(c.Rand, "tender", "tender", "aircraft") }
-func (c *crowd) point() Point {
-	return PointAt(44+0.01*float64(c.IntN(5)), -121+0.01*float64(c.IntN(5)))
+func (c *crowd) point() state.Point {
+	return state.PointAt(44+0.01*float64(c.IntN(5)), -121+0.01*float64(c.IntN(5)))
 }
 
 func (c *crowd) tags() []string {
 	return oneOf(c.Rand, nil, nil, []string{"foam"}, []string{"type1", "foam"})
 }
 
-func (c *crowd) window() Window {
-	start := Minute(15 * c.IntN(40))
-	return Window{start, start + Minute(15*(1+c.IntN(6)))}
+func (c *crowd) window() state.Window {
+	start := state.Minute(15 * c.IntN(40))
+	return state.Window{Start: start, End: start + state.Minute(15*(1+c.IntN(6)))}
 }
 
 // target is a recent id, or one that is about to be used.
@@ -45,6 +48,8 @@ func (c *crowd) target() string {
 	}
 	return c.ids[len(c.ids)-1-c.IntN(min(len(c.ids), 30))]
 }
+
+func (c *crowd) version() string { return oneOf(c.Rand, "", "", "", c.target()) }
 
 func (c *crowd) needs() []Need {
 	needs := make([]Need, oneOf(c.Rand, 1, 1, 1, 2, 4))
@@ -76,38 +81,41 @@ func (c *crowd) fallback() Fallback {
 }
 
 // credential is one of the few that are current. They turn over, or all would soon be revoked.
-func (c *crowd) credential() KeyID {
+func (c *crowd) credential() state.KeyID {
 	n := len(c.ids)/8 + c.IntN(16)
-	return KeyID{1, byte(n), byte(n >> 8)}
+	return state.KeyID{1, byte(n), byte(n >> 8)}
 }
 
 // author mostly has the rights that are needed.
-func (c *crowd) author(needed Rights) Author {
-	return Author{
+func (c *crowd) author(needed state.Rights) state.Author {
+	return state.Author{
 		Name: oneOf(c.Rand, "ana", "ana", "ben", "cy"), Issued: uint32(len(c.ids) + c.IntN(50)),
-		Rights: oneOf(c.Rand, needed, needed, needed, Admin, Crew+Rights(c.IntN(3))),
-		Token:  Credential{c.credential(), oneOf(c.Rand, KeyID{}, c.credential())},
-		Via:    Credential{c.credential(), oneOf(c.Rand, KeyID{}, c.credential())},
+		Rights: oneOf(c.Rand, needed, needed, needed, state.Admin, state.Crew+state.Rights(c.IntN(3))),
+		Token:  state.Credential{ID: c.credential(), Issuer: oneOf(c.Rand, state.KeyID{}, c.credential())},
+		Via:    state.Credential{ID: c.credential(), Issuer: oneOf(c.Rand, state.KeyID{}, c.credential())},
 	}
 }
 
-func (c *crowd) revocation() Revocation {
-	return oneOf(c.Rand, Revocation{Token: c.credential()}, Revocation{Replica: c.credential(), Issued: c.IntN(2) == 0},
-		Revocation{Name: oneOf(c.Rand, "ana", "ben"), Before: uint32(len(c.ids) + c.IntN(50))})
+func (c *crowd) revocation() state.Revocation {
+	return oneOf(c.Rand, state.Revocation{Token: c.credential()}, state.Revocation{Replica: c.credential(), Issued: c.IntN(2) == 0},
+		state.Revocation{Name: oneOf(c.Rand, "ana", "ben"), Before: uint32(len(c.ids) + c.IntN(50))})
 }
 
 func (c *crowd) next() (id string, r Request) {
 	switch n := c.IntN(20); {
 	case n < 3 || len(c.ids) < 10:
-		r = Request{Op: Put, Resource: Resource{c.resource(), c.kind(), c.point(), c.tags(), c.IntN(8) > 0}}
+		r = Request{Op: Put, Resource: state.Resource{ID: c.resource(), Kind: c.kind(), At: c.point(), Tags: c.tags(), InService: c.IntN(8) > 0}}
 	case n == 3 && c.IntN(2) == 0:
 		r = Request{Op: Revoke, Revocation: c.revocation(), Note: oneOf(c.Rand, "", "lost")}
 	case n < 12:
 		r = Request{Op: Book, Needs: c.needs(), Crew: "Engine 41", Note: oneOf(c.Rand, "", "east flank")}
 	case n < 16:
-		r = Request{Op: Amend, Booking: c.target(), Needs: c.needs()}
+		r = Request{Op: Amend, Booking: c.target(), IfVersion: c.version(), Needs: c.needs()}
 	default:
-		r = Request{Op: Cancel, Booking: c.target()}
+		r = Request{Op: Cancel, Booking: c.target(), IfVersion: c.version()}
+	}
+	if r.IfVersion != "" && c.IntN(2) == 0 {
+		r.IfVersion = r.Booking
 	}
 	switch n := c.IntN(20); {
 	case n == 0 && len(c.ids) > 0:
@@ -127,46 +135,106 @@ func (c *crowd) next() (id string, r Request) {
 	return id, r
 }
 
-// A branch is a state beside what the model makes of the same writes.
-type branch struct {
-	state   *State
-	models  []*model    // after 0, 1, 2… tentative writes
-	commits [][3]string // id, body and verdict, in full
+// accept gives a request the next place in one of a few streams. Its session has been at the
+// others, and has written there what r has and perhaps more.
+func (c *crowd) accept(r state.Reader, id string, req Request) *bayou.Write {
+	const streams = 3
+	w := &bayou.Write{Name: next(r, bayou.Stream(c.IntN(streams))), ID: id}
+	var after []bayou.Name
+	for s := range bayou.Stream(streams) {
+		if s != w.Stream && c.IntN(2) == 0 {
+			after = append(after, bayou.Name{Stream: s, Seq: r.Passed(uint64(s)) + oneOf[uint64](c.Rand, 0, 1, 3, 30)})
+		}
+	}
+	w.Body = Accepted(req.Encode(), "camp", after)
+	return w
 }
 
-// execute runs a write on the state and on a copy of the latest model.
-func (b *branch) execute(t *testing.T, id string, r *Request, at Known) (string, *model) {
+func next(r state.Reader, s bayou.Stream) bayou.Name {
+	return bayou.Name{Stream: s, Seq: r.Passed(uint64(s)) + 1}
+}
+
+func decoded(t testing.TB, row string) *state.Result {
+	t.Helper()
+	var res state.Result
+	must(t, res.Decode(row))
+	return &res
+}
+
+// An entry is a write with its result.
+type entry struct {
+	*bayou.Write
+	result string
+}
+
+func (e entry) applyTo(t testing.TB, tables *state.Tables, commit int) {
+	if err := tables.Apply(uint64(commit), uint64(e.Stream), e.Seq, e.ID, e.result); err != nil {
+		t.Fatalf("%s: %v", e.ID, err)
+	}
+}
+
+// A branch is tables and an overlay, beside what the model makes of the same writes.
+type branch struct {
+	tables  *state.Tables
+	overlay *state.Overlay
+	rules   *Rules
+	models  []*model // after 0, 1, 2… tentative writes
+	commits []entry
+}
+
+func newBranch(tables *state.Tables, rules *Rules, m *model, commits []entry) *branch {
+	return &branch{tables, tables.Overlay(), rules, []*model{m}, slices.Clone(commits)}
+}
+
+func (b *branch) reader() state.Reader {
+	if len(b.models) == 1 {
+		return b.tables
+	}
+	return b.overlay
+}
+
+// execute decides a write, applies it to the overlay, and runs it on a copy of the latest model.
+func (b *branch) execute(t *testing.T, c *crowd, id string, r Request, at state.Known) entry {
 	t.Helper()
 	must(t, r.Validate())
-	at.Print = Fingerprint(r.Encode())
-	m := b.models[len(b.models)-1].clone()
-	outcome, slots := m.execute(id, r, at)
-	row, _ := b.state.Execute(id, r.Encode())
-	var v Verdict
-	must(t, v.Decode(row))
-	if v.Outcome != outcome || !slices.Equal(v.Slots(r), slots) {
-		t.Fatalf("%s %+v: got %v %v, want %v %v", id, r, v.Outcome, v.Slots(r), outcome, slots)
+	e, m := entry{Write: c.accept(b.reader(), id, r)}, b.models[len(b.models)-1].clone()
+	var accepted Request
+	must(t, accepted.Decode(e.Body))
+	var outcome state.Outcome
+	var slots []state.Slot
+	if _, taken := m.writes[id]; taken {
+		same := c.IntN(2) == 0
+		outcome, e.result = m.repeat(id, same, at), b.rules.Repeat(e.Write, same)
+	} else {
+		outcome, slots = m.execute(id, e.Name, &accepted, at)
+		e.result, _ = b.rules.Decide(b.reader(), e.Write)
 	}
-	return row, m
+	if res := decoded(t, e.result); res.Outcome != outcome || !slices.Equal(res.Slots(), slots) || res.By != r.By.Name {
+		t.Fatalf("%s %+v: got %+v, want %v %v", id, accepted, res, outcome, slots)
+	}
+	equal(t, "the result contradicts its own body", Contradicts(e.Body, e.result), false)
+	b.overlay.Apply(uint64(e.Stream), e.Seq, id, e.result)
+	b.models = append(b.models, m)
+	return e
 }
 
 func (b *branch) undo(keep int) {
-	b.state.Undo(keep)
+	b.overlay.Undo(keep)
 	b.models = b.models[:keep+1]
 }
 
-func (b *branch) commit(t *testing.T, id string, r *Request) {
+func (b *branch) commit(t *testing.T, c *crowd, id string, r Request) {
 	t.Helper()
+	if c.IntN(2) == 0 {
+		b.overlay.Reset()
+	}
 	b.undo(0)
-	csn, body := uint64(len(b.commits)+1), r.Encode()
-	verdict, m := b.execute(t, id, r, Known{Commit: csn})
-	executed := b.state.Sum()
-	b.state.Undo(0)
-	tbody, tverdict, err := new(Trimmer).Trim(body, verdict)
-	must(t, err)
-	b.state.Apply(csn, id, tbody, tverdict, Fingerprint(body))
-	equal(t, "sum after applying "+id, b.state.Sum(), executed)
-	b.models[0], b.commits = m, append(b.commits, [3]string{id, body, verdict})
+	e := b.execute(t, c, id, r, state.Known{Commit: uint64(len(b.commits) + 1)})
+	b.commits, b.models = append(b.commits, e), b.models[1:]
+	executed := b.overlay.Sum()
+	e.applyTo(t, b.tables, len(b.commits))
+	b.overlay.Reset()
+	equal(t, "sum after applying "+id, b.tables.Sum(), executed)
 }
 
 func equal[T any](t *testing.T, what string, got, want T) {
@@ -178,19 +246,19 @@ func equal[T any](t *testing.T, what string, got, want T) {
 
 func (b *branch) compare(t *testing.T, c *crowd) {
 	t.Helper()
-	s, m := b.state, b.models[len(b.models)-1]
+	s, m := b.reader(), b.models[len(b.models)-1]
 	for _, id := range c.ids {
 		known, _ := s.Lookup(id)
 		equal(t, "write "+id, known, m.writes[id])
 		booking, _ := s.Booking(id)
 		equal(t, "booking "+id, booking, m.booking(id))
 	}
-	var fleet []Resource
+	var fleet []state.Resource
 	for _, id := range slices.Sorted(maps.Keys(m.fleet)) {
 		fleet = append(fleet, m.fleet[id])
 		_, tentative, _ := s.Resource(id)
 		equal(t, id+" is tentative", tentative, m.putLate[id])
-		for _, w := range []Window{{0, MinuteMax}, c.window()} {
+		for _, w := range []state.Window{{End: state.MinuteMax}, c.window()} {
 			equal(t, "holds of "+id, s.Holds(id, w, 1000), m.holds(id, w))
 		}
 	}
@@ -202,49 +270,49 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 		got = append(got, r.ID)
 	}
 	for _, r := range m.nearest(Fallback{Kind: "tender", WithinM: 3000}, at) {
-		if m.passes(Slot{Resource: r.ID, Window: w}, "", nil) {
+		if m.passes(state.Slot{Resource: r.ID, Window: w}, "", nil) {
 			want = append(want, r.ID)
 		}
 	}
 	equal(t, "free tenders", got, want)
 }
 
-// replay executes the committed writes on a fresh state, in which ids get other keys.
+// replay decides all the committed writes again in one overlay, where ids get other keys.
 func (b *branch) replay(t *testing.T) {
 	t.Helper()
-	fresh := NewState()
-	fresh.ids.intern("somebody else")
-	for _, c := range b.commits {
-		verdict, _ := fresh.Execute(c[0], c[1])
-		equal(t, "replayed verdict of "+c[0], verdict, c[2])
+	var rules Rules
+	fresh := state.New().Overlay()
+	for _, e := range b.commits {
+		if _, taken := fresh.Lookup(e.ID); !taken {
+			result, _ := rules.Decide(fresh, e.Write)
+			equal(t, "replayed result of "+e.ID, result, e.result)
+		}
+		fresh.Apply(uint64(e.Stream), e.Seq, e.ID, e.result)
 	}
-	b.undo(0)
-	equal(t, "replayed sum", fresh.Sum(), b.state.Sum())
+	equal(t, "replayed sum", fresh.Sum(), b.tables.Sum())
 	fresh.Undo(0)
 	equal(t, "fleet after undoing everything", fresh.Resources("", 1), nil)
 }
 
-// Executing, undoing, applying trimmed results and forking, in any mix, agree with the model.
+// Deciding, undoing, committing, forking and restarting, in any mix, agree with the model.
 func TestStateAgreesWithModel(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			c := newCrowd(seed)
-			branches := []*branch{{state: NewState(), models: []*model{newModel()}}}
+			c, rules := newCrowd(seed), new(Rules)
+			branches := []*branch{newBranch(state.New(), rules, newModel(), nil)}
 			for step := range 600 {
 				b := branches[step/20%len(branches)]
 				id, r := c.next()
 				switch n := c.IntN(100); {
 				case step/10%2 == 0:
-					b.commit(t, id, &r)
+					b.commit(t, c, id, r)
 				case n < 10:
 					b.undo(c.IntN(len(b.models)))
-				case n < 13:
-					b.undo(0)
-					fork := &branch{b.state.Fork(), []*model{b.models[0]}, slices.Clone(b.commits)}
-					branches = []*branch{b, fork}
+				case n < 15:
+					fork := oneOf(c.Rand, b.tables.Fork, b.tables.Detach, func() *state.Tables { return throughCheckpoint(t, b.tables) })
+					branches = []*branch{b, newBranch(fork(), rules, b.models[0], b.commits)}
 				default:
-					_, m := b.execute(t, id, &r, Known{Depth: len(b.models) - 1})
-					b.models = append(b.models, m)
+					b.execute(t, c, id, r, state.Known{Depth: len(b.models) - 1})
 				}
 				if c.IntN(20) == 0 {
 					oneOf(c.Rand, branches...).compare(t, c)

@@ -1,13 +1,19 @@
 package booking
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
 var (
-	ana        = Author{Name: "ana", Rights: Crew, Issued: 100, Token: Credential{KeyID{0xa1}, KeyID{0xca}}, Via: Credential{KeyID{0x1a}, KeyID{0xca}}}
-	dispatcher = Author{Name: "dispatch", Rights: Dispatcher, Issued: 50, Token: Credential{ID: KeyID{7: 0xd1}}, Via: Credential{ID: KeyID{7: 0x0f}}}
+	ana        = state.Author{Name: "ana", Rights: state.Crew, Issued: 100, Token: state.Credential{ID: state.KeyID{0xa1}, Issuer: state.KeyID{0xca}}, Via: state.Credential{ID: state.KeyID{0x1a}, Issuer: state.KeyID{0xca}}}
+	dispatcher = state.Author{Name: "dispatch", Rights: state.Dispatcher, Issued: 50, Token: state.Credential{ID: state.KeyID{7: 0xd1}}, Via: state.Credential{ID: state.KeyID{7: 0x0f}}}
 )
 
 func TestRowsRoundTrip(t *testing.T) {
@@ -15,7 +21,13 @@ func TestRowsRoundTrip(t *testing.T) {
 	var reused scratchRequest
 	for range 1000 {
 		_, want := c.next()
+		sent, after := want.Encode(), []bayou.Name{{Stream: bayou.Stream(c.Uint64()), Seq: 7}}
+		if want.Site = "camp-1"; want.Op == Amend || want.Op == Put {
+			want.After = after
+		}
 		body := want.Encode()
+		equal(t, "accepted", Accepted(sent, "camp-1", after), body)
+		equal(t, "site", new(Rules).Site(body), "camp-1")
 		var got Request
 		must(t, got.Decode(body))
 		equal(t, "decoded", got, want)
@@ -32,131 +44,86 @@ func TestRowsRoundTrip(t *testing.T) {
 // Rows and their hashes are stored, and compared between replicas of different versions.
 func TestRowsDoNotChange(t *testing.T) {
 	r := bookElse(Fallback{Kind: "tender", WithinM: 20_000, Shift: -60})
-	r.By, r.Crew = Author{Name: "ana", Rights: Crew, Issued: 5, Token: Credential{ID: KeyID{7}}}, "E41"
-	equal(t, "body", r.Encode(), "\x03ana\x06\x01\x05\x00\x00\x00\x07\x00\x01\x04T-14\x3c\x3c\x01\x46\x06tender\xa0\x9c\x01\x77\x03E41\x00\x00")
-	equal(t, "fingerprint", Fingerprint(r.Encode()), 2553397889)
-	v := Verdict{Outcome: Booked, Cause: CauseHeld, Picks: []Pick{{1, "T-22"}}}
-	equal(t, "verdict", v.Encode(), "\x08\x00\x81\x04T-22")
+	r.By, r.Crew = state.Author{Name: "ana", Rights: state.Crew, Issued: 5, Token: state.Credential{ID: state.KeyID{7}}}, "E41"
+	r.Site = "hq"
+	equal(t, "body", r.Encode(), "\x03ana\x06\x01\x05\x00\x00\x00\x07\x02hq\x00\x00\x1b\x01\x04T-14\x3c\x3c\x01\x46\x06tender\xa0\x9c\x01\x77\x03E41\x00\x00")
+	equal(t, "hash", fmt.Sprintf("%x", new(Rules).Hash(r.Encode())), "010fd0d3df750b60cffdddc4591fdf69")
 }
 
-func TestFingerprintIgnoresOnlyTheSender(t *testing.T) {
-	print := func(by Author, note string) uint32 {
-		return Fingerprint((&Request{Needs: bookElse().Needs, By: by, Note: note}).Encode())
+func TestHashCoversTheNameAndWhatTheClientSent(t *testing.T) {
+	hash := func(change func(*Request)) bayou.BodyHash {
+		r := Request{Op: Amend, Booking: "a:1", Needs: bookElse().Needs, By: ana}
+		change(&r)
+		return new(Rules).Hash(r.Encode())
 	}
-	if print(ana, "east") != print(dispatcher, "east") || print(ana, "east") == print(ana, "west") {
-		t.Error("the fingerprint must depend on the note and not on the sender")
-	}
-}
-
-func TestTrim(t *testing.T) {
-	r := bookElse(Fallback{Resource: "T-15"}, Fallback{Kind: "tender", WithinM: 5, Shift: 60})
-	r.Note, r.By = "east flank", ana
-	var trimmer Trimmer
-	trim := func(v Verdict) (Request, error) {
-		var trimmed Request
-		body, _, err := trimmer.Trim(r.Encode(), v.Encode())
-		if err == nil {
-			must(t, trimmed.Decode(body))
-		}
-		return trimmed, err
-	}
-	got, err := trim(Verdict{Picks: []Pick{{2, "T-22"}}})
-	must(t, err)
-	equal(t, "booked", got, Request{Needs: []Need{{"T-22", Window{120, 180}, nil}}, Note: r.Note, By: Author{Name: "ana"}})
-	got, err = trim(Verdict{Outcome: Rejected, Cause: CauseHeld})
-	must(t, err)
-	equal(t, "rejected", got, Request{})
-
-	for _, v := range []Verdict{
-		{}, {Outcome: Applied}, {Picks: []Pick{{}, {}}}, {Picks: []Pick{{3, ""}}}, {Picks: []Pick{{2, ""}}}, {Picks: []Pick{{1, "T-22"}}},
+	for name, c := range map[string]struct {
+		change func(*Request)
+		same   bool
+	}{
+		"token":               {func(r *Request) { r.By = state.Author{Name: "ana", Rights: state.Admin} }, true},
+		"site and session":    {func(r *Request) { r.Site, r.After = "hq", []bayou.Name{{Stream: 1, Seq: 2}} }, true},
+		"replica's attribute": {func(r *Request) { r.Attributes = attribute(ReplicaTagsFrom) }, true},
+		"client's attribute":  {func(r *Request) { r.Attributes = attribute(1) }, false},
+		"name":                {func(r *Request) { r.By.Name = "ben" }, false},
+		"version":             {func(r *Request) { r.IfVersion = "a:1" }, false},
+		"window":              {func(r *Request) { r.Needs[0].End++ }, false},
 	} {
-		if _, err := trim(v); err == nil {
-			t.Errorf("%+v doesn't fit the request, but was trimmed", v)
-		}
+		equal(t, "same hash with another "+name, hash(c.change) == hash(func(*Request) {}), c.same)
 	}
 }
 
-func TestConflictsAreBounded(t *testing.T) {
-	s := NewState()
-	s.Apply(1, "a:1", "", (&Verdict{Outcome: Rejected}).Encode(), 0)
-	for commit := range uint64(2 * ConflictsMax) {
-		s.Apply(2+commit, "a:1", "", (&Verdict{Outcome: Conflict}).Encode(), 0)
+func attribute(tag uint8) string { return string(state.AppendAttribute(nil, tag, "later")) }
+
+func TestBodiesOfLaterReleases(t *testing.T) {
+	r := bookElse()
+	r.Attributes = attribute(3) + attribute(200)
+	var got Request
+	must(t, got.Decode(r.Encode()))
+	equal(t, "attributes", got.Attributes, r.Attributes)
+	r.Attributes = attribute(3) + attribute(3)
+	equal(t, "a tag twice", Check(r.Encode()), errBody)
+
+	body := (&Request{Op: 99, By: ana, Site: "hq"}).Encode()
+	equal(t, "an unknown operation", errors.Is(Check(body), ErrUnknownOp), true)
+	equal(t, "its author and site", []any{AuthorOf(body), new(Rules).Site(body)}, []any{ana, "hq"})
+}
+
+func TestWhatAReplicaAddsIsNotCountedAgainstTheClient(t *testing.T) {
+	wide := bookElse(slices.Repeat([]Fallback{{Resource: strings.Repeat("x", 120)}}, FallbacksMax)...)
+	r := Request{Op: Amend, Booking: "a:1", Needs: slices.Repeat(wide.Needs, 4), By: ana}
+	r.Needs = append(r.Needs, Need{Resource: strings.Repeat("x", NameMax), Window: r.Needs[0].Window, Else: []Fallback{{Resource: "y"}}})
+	for len(r.Encode()) < BodyMax {
+		r.Needs[4].Else[0].Resource += "y"
+		r.Booking += "1"[:min(BodyMax-len(r.Encode()), 1)]
 	}
-	known, _ := s.Lookup("a:1")
-	equal(t, "conflicts", len(known.Conflicts), ConflictsMax)
-	verdict, _ := s.Execute("a:1", new(bookElse()).Encode())
-	equal(t, "verdict when the first print is lost", verdict, (&Verdict{Outcome: Duplicate}).Encode())
+	must(t, r.Validate())
+	after := slices.Repeat([]bayou.Name{{Stream: 1<<64 - 1, Seq: 1<<64 - 1}}, 2*AfterMax)
+	body := Accepted(r.Encode(), strings.Repeat("s", NameMax), after)
+	must(t, Check(body))
+	equal(t, "size", len(body), AcceptedBodyMax)
 }
 
-// fuzzState returns a small committed state, and adds writes that are new to it as seeds.
-func fuzzState(f *testing.F) *State {
-	s, c := NewState(), newCrowd(2)
-	for i := range uint64(120) {
-		id, r := c.next()
-		verdict, _ := s.Execute(id, r.Encode())
-		s.Undo(0)
-		if i < 80 {
-			s.Apply(i+1, id, r.Encode(), verdict, Fingerprint(r.Encode()))
-		} else {
-			f.Add(id, r.Encode(), verdict)
-		}
+func TestContradicts(t *testing.T) {
+	p := newPrimary()
+	p.write(t, "put", putAt("T-15", 44, -121))
+	request := func(change func(*Request)) Request {
+		r := bookElse(Fallback{Resource: "T-15", Shift: 30})
+		r.By, r.Note = ana, "east"
+		change(&r)
+		return r
 	}
-	f.Add("", "", "")
-	return s
-}
-
-// Any body gets a verdict that can be undone, trimmed and applied to the same effect.
-func FuzzExecute(f *testing.F) {
-	base := fuzzState(f)
-	f.Fuzz(func(t *testing.T, id, body, _ string) {
-		s := base.Fork()
-		verdict, _ := s.Execute(id, body)
-		executed := s.Sum()
-		s.Undo(0)
-		again, _ := s.Execute(id, body)
-		equal(t, "verdict after undo", again, verdict)
-		s.Undo(0)
-		tbody, tverdict, err := new(Trimmer).Trim(body, verdict)
-		must(t, err)
-		s.Apply(1000, id, tbody, tverdict, Fingerprint(body))
-		equal(t, "sum", s.Sum(), executed)
-	})
-}
-
-// Any pair is decoded canonically or refused, trims once, and can't cause a double booking.
-func FuzzApply(f *testing.F) {
-	base := fuzzState(f)
-	f.Fuzz(func(t *testing.T, id, body, verdict string) {
-		s := base.Fork()
-		s.Apply(1000, id, body, verdict, 0)
-		for _, c := range s.fleet.calendars {
-			for i := 1; i < c.count(); i++ {
-				if c.at(i-1).End > c.at(i).Start {
-					t.Fatalf("holds overlap: %v and %v", c.at(i-1), c.at(i))
-				}
-			}
-		}
-		var r Request
-		var v Verdict
-		if r.Decode(body) != nil || v.Decode(verdict) != nil {
-			return
-		}
-		equal(t, "rows", [2]string{r.Encode(), v.Encode()}, [2]string{body, verdict})
-		s.Explain(id, &r, &v)
-		slots := v.Slots(&r)
-
-		var trimmer Trimmer
-		tbody, tverdict, err := trimmer.Trim(body, verdict)
-		if err != nil {
-			return
-		}
-		body, verdict, err = trimmer.Trim(tbody, tverdict)
-		must(t, err)
-		equal(t, "trimmed twice", [2]string{body, verdict}, [2]string{tbody, tverdict})
-		must(t, r.Decode(tbody))
-		must(t, v.Decode(tverdict))
-		if !slices.Equal(v.Slots(&r), slots) {
-			t.Fatalf("trimming changed the slots from %v to %v", slots, v.Slots(&r))
-		}
-	})
+	result := p.write(t, "a:1", request(func(*Request) {})).Encode()
+	for name, change := range map[string]func(*Request){
+		"author":    func(r *Request) { r.By = dispatcher },
+		"operation": func(r *Request) { r.Op, r.Booking = Amend, "a:0" },
+		"note":      func(r *Request) { r.Note = "west" },
+		"window":    func(r *Request) { r.Needs[0].Else[0].Shift = 60 },
+		"resource":  func(r *Request) { r.Needs[0].Else[0].Resource = "T-16" },
+		"fallback":  func(r *Request) { r.Needs[0].Else = nil },
+		"need":      func(r *Request) { r.Needs = append(r.Needs, r.Needs[0]) },
+	} {
+		equal(t, "another "+name+" contradicts", Contradicts(new(request(change)).Encode(), result), true)
+	}
+	other := request(func(r *Request) { r.Needs[0].Resource = "T-13" })
+	equal(t, "a difference that the result doesn't show", Contradicts(other.Encode(), result), false)
 }

@@ -8,6 +8,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
 var rewrite = flag.Bool("rewrite", false, "replace the answers in testdata with the actual ones; read them before committing")
@@ -16,13 +19,16 @@ var rewrite = flag.Bool("rewrite", false, "replace the answers in testdata with 
 //
 //	put ID KIND LAT,LON [tag=T] [out]
 //	book ID NEED [and NEED]
-//	amend ID BOOKING NEED [and NEED]
-//	cancel ID BOOKING
+//	amend ID BOOKING[@VERSION] NEED [and NEED]
+//	cancel ID BOOKING[@VERSION]
 //	revoke ID replica|issuer|token|name WORD
 //	as NAME RIGHTS [REPLICA [ISSUER]]
+//	at STREAM [STREAM:SEQ ...]
 //	show BOOKING
+//	version BOOKING
 //	undo COUNT
 //
+// The writes after "at" are accepted in that stream, from a session with those positions.
 // A NEED is RESOURCE START-END followed by fallbacks, each after an "else". A fallback is
 // made of resource=, kind=, km=, near=, tag=, shift= and where=. A lone - names no resource.
 func TestTranscripts(t *testing.T) {
@@ -35,7 +41,7 @@ func TestTranscripts(t *testing.T) {
 			text, err := os.ReadFile(path)
 			must(t, err)
 			want := strings.ReplaceAll(string(text), "\r\n", "\n")
-			got := (&script{T: t, state: NewState(), by: dispatcher}).run(want)
+			got := (&script{T: t, hashes: map[string]bayou.BodyHash{}, overlay: state.New().Overlay(), stream: 1, by: dispatcher}).run(want)
 			if *rewrite {
 				must(t, os.WriteFile(path, []byte(got), 0o644))
 			} else if got != want {
@@ -54,9 +60,13 @@ func must(t testing.TB, err error) {
 
 type script struct {
 	*testing.T
-	state *State
-	depth int
-	by    Author
+	overlay *state.Overlay
+	rules   Rules
+	hashes  map[string]bayou.BodyHash
+	stream  bayou.Stream
+	after   []bayou.Name
+	depth   int
+	by      state.Author
 }
 
 func (s *script) run(text string) string {
@@ -79,7 +89,7 @@ func (s *script) run(text string) string {
 func (s *script) command(verb, id string, args []string) string {
 	switch verb {
 	case "put":
-		r := Resource{ID: id, Kind: args[0], At: s.point(args[1]), InService: args[len(args)-1] != "out"}
+		r := state.Resource{ID: id, Kind: args[0], At: s.point(args[1]), InService: args[len(args)-1] != "out"}
 		for _, arg := range args[2:] {
 			if tag, ok := strings.CutPrefix(arg, "tag="); ok {
 				r.Tags = append(r.Tags, tag)
@@ -91,32 +101,43 @@ func (s *script) command(verb, id string, args []string) string {
 	case "book":
 		return s.write(id, Request{Op: Book, Needs: s.needs(args)})
 	case "amend":
-		return s.write(id, Request{Op: Amend, Booking: args[0], Needs: s.needs(args[1:])})
+		booking, version, _ := strings.Cut(args[0], "@")
+		return s.write(id, Request{Op: Amend, Booking: booking, IfVersion: version, Needs: s.needs(args[1:])})
 	case "cancel":
-		return s.write(id, Request{Op: Cancel, Booking: args[0]})
+		booking, version, _ := strings.Cut(args[0], "@")
+		return s.write(id, Request{Op: Cancel, Booking: booking, IfVersion: version})
 	case "revoke":
-		return s.write(id, Request{Op: Revoke, Revocation: map[string]Revocation{
+		return s.write(id, Request{Op: Revoke, Revocation: map[string]state.Revocation{
 			"replica": {Replica: keyOf(args[1])}, "issuer": {Replica: keyOf(args[1]), Issued: true},
 			"token": {Token: keyOf(args[1])}, "name": {Name: args[1], Before: uint32(s.depth)},
 		}[args[0]]})
 	case "as":
 		args = append(args, "", "")
-		s.by = Author{
-			Name: id, Rights: map[string]Rights{"crew": Crew, "dispatcher": Dispatcher, "admin": Admin}[args[0]],
-			Token: Credential{ID: keyOf(id)}, Issued: uint32(s.depth), Via: Credential{keyOf(args[1]), keyOf(args[2])},
+		s.by = state.Author{
+			Name: id, Rights: map[string]state.Rights{"crew": state.Crew, "dispatcher": state.Dispatcher, "admin": state.Admin}[args[0]],
+			Token: state.Credential{ID: keyOf(id)}, Issued: uint32(s.depth), Via: state.Credential{ID: keyOf(args[1]), Issuer: keyOf(args[2])},
 		}
+	case "at":
+		s.stream, s.after = bayou.Stream(s.number(id)), nil
+		for _, arg := range args {
+			stream, seq, _ := strings.Cut(arg, ":")
+			s.after = append(s.after, bayou.Name{Stream: bayou.Stream(s.number(stream)), Seq: uint64(s.number(seq))})
+		}
+	case "version":
+		b, _ := s.overlay.Booking(id)
+		return b.Version + ", made by " + b.By
 	case "show":
 		return s.show(id)
 	case "undo":
 		s.depth -= int(s.number(id))
-		s.state.Undo(s.depth)
+		s.overlay.Undo(s.depth)
 	default:
 		s.Fatalf("unknown command %q", verb)
 	}
 	return ""
 }
 
-func keyOf(word string) (id KeyID) {
+func keyOf(word string) (id state.KeyID) {
 	copy(id[:], word)
 	return id
 }
@@ -124,19 +145,26 @@ func keyOf(word string) (id KeyID) {
 func (s *script) write(id string, r Request) string {
 	r.By = s.by
 	must(s, r.Validate())
-	row, _ := s.state.Execute(id, r.Encode())
+	w := &bayou.Write{Name: next(s.overlay, s.stream), ID: id, Body: Accepted(r.Encode(), "camp", s.after)}
+	var row string
+	if _, taken := s.overlay.Lookup(id); taken {
+		row = s.rules.Repeat(w, s.rules.Hash(w.Body) == s.hashes[id])
+	} else {
+		row, _ = s.rules.Decide(s.overlay, w)
+		s.hashes[id] = s.rules.Hash(w.Body)
+	}
+	s.overlay.Apply(uint64(w.Stream), w.Seq, id, row)
 	s.depth++
-	var v Verdict
-	must(s, v.Decode(row))
-	answer := v.Outcome.String() + formatSlots(v.Slots(&r))
-	if reason := s.state.Explain(id, &r, &v); reason != "" {
+	res := decoded(s, row)
+	answer := res.Outcome.String() + formatSlots(res.Slots())
+	if reason := Explain(s.overlay, id, &r, res); reason != "" {
 		answer += ": " + reason
 	}
 	return answer
 }
 
 func (s *script) show(id string) string {
-	switch b, ok := s.state.Booking(id); {
+	switch b, ok := s.overlay.Booking(id); {
 	case !ok:
 		return "no booking"
 	case b.Cancelled:
@@ -148,7 +176,7 @@ func (s *script) show(id string) string {
 	}
 }
 
-func formatSlots(slots []Slot) (text string) {
+func formatSlots(slots []state.Slot) (text string) {
 	for _, s := range slots {
 		text += fmt.Sprintf(" [%s %d-%d choice %d]", s.Resource, s.Start, s.End, s.Choice)
 	}
@@ -160,7 +188,7 @@ func (s *script) needs(args []string) (needs []Need) {
 		parts := strings.Split(text, " else ")
 		resource, window, _ := strings.Cut(parts[0], " ")
 		start, end, _ := strings.Cut(window, "-")
-		n := Need{Resource: strings.TrimPrefix(resource, "-"), Window: Window{Minute(s.number(start)), Minute(s.number(end))}}
+		n := Need{Resource: strings.TrimPrefix(resource, "-"), Window: state.Window{Start: state.Minute(s.number(start)), End: state.Minute(s.number(end))}}
 		for _, part := range parts[1:] {
 			n.Else = append(n.Else, s.fallback(part))
 		}
@@ -192,9 +220,9 @@ func (s *script) fallback(text string) (f Fallback) {
 	return f
 }
 
-func (s *script) point(text string) Point {
+func (s *script) point(text string) state.Point {
 	lat, lon, _ := strings.Cut(text, ",")
-	return PointAt(s.number(lat), s.number(lon))
+	return state.PointAt(s.number(lat), s.number(lon))
 }
 
 func (s *script) number(text string) float64 {

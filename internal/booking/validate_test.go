@@ -7,10 +7,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"emberline/internal/state"
 )
 
 func bookElse(fallbacks ...Fallback) Request {
-	return Request{Op: Book, Needs: []Need{{"T-14", Window{60, 120}, fallbacks}}}
+	return Request{Op: Book, Needs: []Need{{"T-14", state.Window{Start: 60, End: 120}, fallbacks}}}
 }
 
 func searchWhere(where string) Fallback {
@@ -19,7 +21,7 @@ func searchWhere(where string) Fallback {
 
 func TestValidateNamesTheField(t *testing.T) {
 	needs := bookElse().Needs
-	here := Fallback{Kind: "tender", WithinM: 1, Near: &Point{}}
+	here := Fallback{Kind: "tender", WithinM: 1, Near: &state.Point{}}
 	long := bookElse(slices.Repeat([]Fallback{{Resource: strings.Repeat("x", NameMax)}}, FallbacksMax)...)
 	for _, c := range []struct {
 		field   string
@@ -31,27 +33,27 @@ func TestValidateNamesTheField(t *testing.T) {
 		{"book", Request{Needs: slices.Repeat(long.Needs, 4)}},
 		{"book.note", Request{Needs: needs, Note: strings.Repeat("x", NoteMax+1)}},
 		{"book.crew", Request{Needs: needs, Crew: "\xff"}},
-		{"book.needs[1].end", Request{Needs: []Need{needs[0], {"T-14", Window{60, 60}, nil}}}},
-		{"book.needs[0].end", Request{Needs: []Need{{"T-14", Window{60, MinuteMax + 1}, nil}}}},
-		{"book.needs[0].resource", Request{Needs: []Need{{"", Window{0, 60}, nil}}}},
-		{"book.needs[0].resource", Request{Needs: []Need{{"T\n14", Window{0, 60}, nil}}}},
-		{"book.needs[0].else[1].shift_minutes", Request{Needs: []Need{{"", Window{0, 60}, []Fallback{here, {Shift: 5}}}}}},
-		{"book.needs[0].else[1].near", Request{Needs: []Need{{"", Window{0, 60}, []Fallback{here, searchWhere("")}}}}},
+		{"book.needs[1].end", Request{Needs: []Need{needs[0], {"T-14", state.Window{Start: 60, End: 60}, nil}}}},
+		{"book.needs[0].end", Request{Needs: []Need{{"T-14", state.Window{Start: 60, End: state.MinuteMax + 1}, nil}}}},
+		{"book.needs[0].resource", Request{Needs: []Need{{"", state.Window{Start: 0, End: 60}, nil}}}},
+		{"book.needs[0].resource", Request{Needs: []Need{{"T\n14", state.Window{Start: 0, End: 60}, nil}}}},
+		{"book.needs[0].else[1].shift_minutes", Request{Needs: []Need{{"", state.Window{Start: 0, End: 60}, []Fallback{here, {Shift: 5}}}}}},
+		{"book.needs[0].else[1].near", Request{Needs: []Need{{"", state.Window{Start: 0, End: 60}, []Fallback{here, searchWhere("")}}}}},
 		{"book.needs[0].else", bookElse(slices.Repeat([]Fallback{here}, FallbacksMax+1)...)},
 		{"book.needs[0].else[0]", bookElse(Fallback{})},
 		{"book.needs[0].else[0].kind", bookElse(Fallback{WithinM: 5})},
 		{"book.needs[0].else[0].kind", bookElse(Fallback{Resource: "T-15", Kind: "tender", WithinM: 5})},
 		{"book.needs[0].else[1].within_km", bookElse(here, Fallback{Kind: "tender", WithinM: WithinMaxM + 1})},
 		{"book.needs[0].else[0].within_km", bookElse(Fallback{Kind: "tender", WithinM: WithinMaxM + 1})},
-		{"book.needs[0].else[0].near.lon", bookElse(Fallback{Kind: "tender", WithinM: 5, Near: new(PointAt(0, 1e9))})},
+		{"book.needs[0].else[0].near.lon", bookElse(Fallback{Kind: "tender", WithinM: 5, Near: new(state.PointAt(0, 1e9))})},
 		{"book.needs[0].else[0].tags[1]", bookElse(Fallback{Kind: "tender", WithinM: 5, Tags: []string{"a", ""}})},
 		{"book.needs[0].else[0].shift_minutes", bookElse(Fallback{Shift: math.MinInt32})},
 		{"book.needs[0].else[0].where", bookElse(searchWhere("lat >"))},
 		{"amend.booking", Request{Op: Amend, Needs: needs}},
 		{"amend", Request{Op: Amend, Booking: "a:1", Needs: needs, Note: "new"}},
 		{"cancel.booking", Request{Op: Cancel, Booking: "a/1"}},
-		{"put_resource.kind", Request{Op: Put, Resource: Resource{ID: "T-14"}}},
-		{"put_resource.lat", Request{Op: Put, Resource: Resource{ID: "T-14", Kind: "tender", At: PointAt(math.NaN(), 0)}}},
+		{"put_resource.kind", Request{Op: Put, Resource: state.Resource{ID: "T-14"}}},
+		{"put_resource.lat", Request{Op: Put, Resource: state.Resource{ID: "T-14", Kind: "tender", At: state.PointAt(math.NaN(), 0)}}},
 	} {
 		e, ok := errors.AsType[*FieldError](c.request.Validate())
 		if !ok || e.Field != c.field || e.Problem == "" || e.Remedy == "" {
@@ -72,7 +74,7 @@ func TestValidateID(t *testing.T) {
 }
 
 func TestMinutes(t *testing.T) {
-	equal(t, "MinuteMax", MinuteMax.Time().Format(time.RFC3339), "9999-12-31T23:59:00Z")
-	equal(t, "round trip", MinuteOf(MinuteMax.Time().Add(59*time.Second)), MinuteMax)
-	equal(t, "before 1970", MinuteOf(time.Time{}), 0)
+	equal(t, "MinuteMax", state.MinuteMax.Time().Format(time.RFC3339), "9999-12-31T23:59:00Z")
+	equal(t, "round trip", state.MinuteOf(state.MinuteMax.Time().Add(59*time.Second)), state.MinuteMax)
+	equal(t, "before 1970", state.MinuteOf(time.Time{}), 0)
 }

@@ -23,7 +23,7 @@ func TestCalendarSearchAgreesWithAScan(t *testing.T) {
 		h := hold{Window{start, start + 1 + Minute(rng.IntN(oneOf(rng, 9, 9, 9, 900)))}, key(step << (step / 1200))}
 		if growing := step/4000%2 == 0; !growing && len(holds) > 0 {
 			i := rng.IntN(len(holds))
-			equal(t, "removed", c.remove(holds[i].Start), holds[i].Window)
+			c.remove(holds[i].Start)
 			holds = slices.Delete(holds, i, i+1)
 		} else if c.holder(h.Window, noKey) == noKey {
 			c.add(h)
@@ -31,7 +31,7 @@ func TestCalendarSearchAgreesWithAScan(t *testing.T) {
 		}
 		m := minute()
 		equal(t, "first hold that ends later", c.after(m), after(m))
-		if step%50 == 0 && !slices.Equal(slices.Collect(c.during(allTime)), holds) {
+		if step%50 == 0 && !slices.Equal(slices.Collect(c.during(Window{End: MinuteMax})), holds) {
 			t.Fatalf("step %d: the calendar has lost or changed holds", step)
 		}
 	}

@@ -7,6 +7,14 @@ import (
 	"testing"
 )
 
+func haversine(a, b Point) float64 {
+	const radians = math.Pi / 180 / Degree
+	latA, latB := float64(a.Lat)*radians, float64(b.Lat)*radians
+	north, east := math.Sin((latB-latA)/2), math.Sin((float64(b.Lon)-float64(a.Lon))*radians/2)
+	h := min(north*north+math.Cos(latA)*math.Cos(latB)*east*east, 1)
+	return 2 * 6_371_000 * math.Atan2(math.Sqrt(h), math.Sqrt(1-h))
+}
+
 func TestDistanceAgreesWithHaversine(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 0))
 	spread := func(limit float64) float64 { return (2*rng.Float64() - 1) * limit }
@@ -20,10 +28,10 @@ func TestDistanceAgreesWithHaversine(t *testing.T) {
 		}
 		b := PointAt(min(max(lat+spread(step), -90), 90), math.Remainder(lon+spread(step), 360))
 		d, want := a.vector().distanceTo(b.vector()), haversine(a, b)
-		if got := d.metres(); math.Abs(float64(got)-want) > 1 {
+		if got := d.Metres(); math.Abs(float64(got)-want) > 1 {
 			t.Fatalf("%v to %v: got %d m, want %.2f", a, b, got, want)
 		}
-		if want < WithinMaxM && (d > reach(uint32(math.Ceil(want))) || want >= 2 && d <= reach(uint32(want-0.1))) {
+		if d > reach(uint32(math.Ceil(want))) || want >= 2 && d <= reach(uint32(want-0.1)) {
 			t.Fatalf("%v to %v: a limit next to %.2f m is on the wrong side", a, b, want)
 		}
 	}
@@ -46,10 +54,10 @@ func TestFreeIsNearestFirstInACrowd(t *testing.T) {
 		near := func() Point {
 			return PointAt(min(centre[0]+0.1*rng.NormFloat64(), 90), math.Remainder(centre[1]+0.1*rng.NormFloat64(), 360))
 		}
-		s, fleet := NewState(), map[string]Point{}
-		for i := range 2000 {
+		s, fleet := New(), map[string]Point{}
+		for range 2000 {
 			r := Resource{ID: fmt.Sprint("T-", rng.IntN(500)), Kind: "tender", At: near(), InService: true}
-			s.Execute(fmt.Sprint("put:", i), (&Request{Op: Put, By: dispatcher, Resource: r}).Encode())
+			commit(t, s, Effect{Kind: PutResource, Resource: r})
 			fleet[r.ID] = r.At
 		}
 		for range 20 {

@@ -26,7 +26,7 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 		if step%2 == 0 {
 			k %= 64 * chunkSize
 		}
-		r := record{order: value(k), print: value(k), start: Minute(value(k)), bits: value(k)}
+		r := record{order: value(k), version: value(k), start: Minute(value(k)), bits: value(k)}
 		now.set(k, r)
 		now.want[k] = r
 		if step%10_000 == 0 {
@@ -46,7 +46,7 @@ func TestNeighbouringNumbersPackSmall(t *testing.T) {
 	var c chunk
 	var records [chunkSize]record
 	for i := range uint32(chunkSize / 2) {
-		records[i] = record{order: 2_000_000 + 500*i, print: i * 0x9e3779b1, start: Minute(30_000_000 + 999*i), bits: i << 17}
+		records[i] = record{order: 2_000_000 + 500*i, version: i * 0x9e3779b1, start: Minute(30_000_000 + 999*i), bits: i << 17}
 	}
 	c.pack(&records)
 	equal(t, "bytes in a row", c.rowBytes, 12)

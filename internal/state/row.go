@@ -104,6 +104,9 @@ func (in *RowReader) Byte() byte {
 
 // Uint64 reads a varint, which must be in its shortest form.
 func (in *RowReader) Uint64() (v uint64) {
+	if in.rest != "" && in.rest[0] < 0x80 {
+		return uint64(in.Byte())
+	}
 	for i := range min(len(in.rest), binary.MaxVarintLen64) {
 		b := in.rest[i]
 		v |= uint64(b&0x7f) << (7 * i)
@@ -145,6 +148,10 @@ func (in *RowReader) Count(limit int) int {
 
 // Text reads what AppendText wrote.
 func (in *RowReader) Text() string {
+	if rest := in.rest; rest != "" && int(rest[0]) < min(len(rest), 0x80) { // the usual, short text
+		in.rest = rest[1+int(rest[0]):]
+		return rest[1 : 1+int(rest[0])]
+	}
 	n := in.Uint64()
 	if n > uint64(len(in.rest)) {
 		in.Require(false)

@@ -60,9 +60,11 @@ type neighbour struct {
 }
 
 const (
-	// strideLength is how many places the band gains at a time.
-	strideLength = 16
-	// missesBeforeIndex is how many taken resources make a search start a tile of the index.
+	// strideMin is the fewest places that the band gains at a time.
+	strideMin = 8
+
+	// missesBeforeIndex is how many taken resources make a search turn to the index. Most searches
+	// end sooner, and would only lose time over it.
 	missesBeforeIndex = 32
 
 	stepsPerWork  = 20
@@ -92,9 +94,9 @@ func (v *view) Search(q Query) *Search {
 	return s
 }
 
-func (s *Search) useIndex(create bool) {
+func (s *Search) useIndex(needed bool) {
 	v := s.view
-	s.indexed = v.taken.probe(&s.probe, s.window, len(v.fleet.members), create)
+	s.indexed = v.taken.probe(&s.probe, s.window, len(v.fleet.members), needed)
 	if s.indexed && s.self != noKey {
 		v.slots = v.rows.appendSlots(v.slots[:0], s.self, v.rows.record(s.self))
 		v.taken.forget(v.slots)
@@ -114,7 +116,7 @@ func (s *Search) Next() (Candidate, bool) {
 			s.reached, s.last = n.distance, n.tags
 			return Candidate{&v.fleet.members[n.resource].Resource, n.tags, n.distance}, true
 		}
-		if s.misses++; s.misses == missesBeforeIndex && !s.indexed {
+		if s.misses++; !s.indexed && s.misses == missesBeforeIndex {
 			s.useIndex(true)
 		}
 		if s.indexed {
@@ -160,11 +162,12 @@ func (s *Search) widen() {
 			return
 		}
 		var stride places
+		length := strideMin + (s.north-s.south)/8
 		if southGap < northGap {
-			stride = s.places[max(s.south-strideLength, 0):s.south]
+			stride = s.places[max(s.south-length, 0):s.south]
 			s.south -= len(stride)
 		} else {
-			stride = s.places[s.north:min(s.north+strideLength, len(s.places))]
+			stride = s.places[s.north:min(s.north+length, len(s.places))]
 			s.north += len(stride)
 		}
 		s.measure(stride)
@@ -172,12 +175,17 @@ func (s *Search) widen() {
 }
 
 func (s *Search) measure(stride places) {
-	for i := range stride {
-		if p := &stride[i]; !s.excludes(p.resource, p.tags) {
+	for i := 0; i < len(stride); i++ {
+		if s.indexed {
+			if i += s.probe.countTaken(stride[i:]); i == len(stride) {
+				return
+			}
+		}
+		if p := &stride[i]; s.skipped[p.tags] != s.number {
 			if d := s.centre.distanceTo(p.vector); d <= s.reach {
 				s.push(neighbour{d, p.resource, p.tags})
-				s.steps += stepsPerPush
 			}
+			s.steps += stepsPerPush
 		}
 	}
 }

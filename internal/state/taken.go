@@ -42,23 +42,30 @@ func (id tileID) touched(w Window) uint64 {
 	return id.cells(uint64(w.Start)/id.cell, (uint64(w.End)+id.cell-1)/id.cell)
 }
 
-// A takenIndex has a word for each resource in each of its tiles. Its zero value is empty.
+// A tile has a word for each resource.
+type tile struct {
+	words   []uint64
+	learned int // how many times a search has added to it
+}
+
+// A takenIndex holds the tiles that searches have needed. Its zero value is empty.
 type takenIndex struct {
-	tiles map[tileID][]uint64
+	tiles map[tileID]*tile
 	order []tileID // oldest first
 	holds []hold   // scratch
 }
 
 // A probe is the part of the index that can tell whether a resource is taken in one window.
 type probe [2]struct {
-	id    tileID
-	words []uint64
-	mask  uint64
+	*tile
+	id   tileID
+	mask uint64
 }
 
-// probe finds the first two tiles of w. If there are none it makes them, or else reports false.
-func (x *takenIndex) probe(p *probe, w Window, resources int, create bool) bool {
-	if len(x.order) == 0 && !create || w.Start >= w.End || w.End > MinuteMax {
+// probe finds the first two tiles of w. If they are needed it makes them. Otherwise it reports
+// false unless they already tell of much of the fleet.
+func (x *takenIndex) probe(p *probe, w Window, resources int, needed bool) bool {
+	if len(x.order) == 0 && !needed || w.Start >= w.End || w.End > MinuteMax {
 		return false
 	}
 	var cell, from, to uint64
@@ -70,26 +77,26 @@ func (x *takenIndex) probe(p *probe, w Window, resources int, create bool) bool 
 	}
 	for i := range p {
 		id := tileID{cell, min(from/tileCells+uint64(i), (to-1)/tileCells)}
-		words, ok := x.tiles[id]
-		if !ok && !create {
+		t := x.tiles[id]
+		if !needed && (t == nil || t.learned < resources/2) {
 			return false
 		}
-		if !ok {
+		if t == nil {
 			x.makeRoom(resources)
-			x.order = append(x.order, id)
+			t = &tile{}
+			x.tiles[id], x.order = t, append(x.order, id)
 		}
-		if len(words) < resources {
-			words = append(words, make([]uint64, resources-len(words))...)
-			x.tiles[id] = words
+		if more := resources - len(t.words); more > 0 {
+			t.words = append(t.words, make([]uint64, more)...)
 		}
-		p[i].id, p[i].words, p[i].mask = id, words, id.cells(from, to)
+		p[i].tile, p[i].id, p[i].mask = t, id, id.cells(from, to)
 	}
 	return true
 }
 
 func (x *takenIndex) makeRoom(resources int) {
 	if x.tiles == nil {
-		x.tiles = map[tileID][]uint64{}
+		x.tiles = map[tileID]*tile{}
 	}
 	// A small fleet counts as a larger one, since forget may look at every tile.
 	for len(x.order) > 1 && (len(x.order)+1)*max(resources, 1024) > takenWordsMax {
@@ -102,9 +109,23 @@ func (p *probe) taken(n resourceNumber) bool {
 	return p[0].words[n]&p[0].mask|p[1].words[n]&p[1].mask != 0
 }
 
+// countTaken returns how many places at the start of ps are taken. In a full fleet this loop is
+// most of a search.
+func (p *probe) countTaken(ps places) int {
+	first, firstMask, second, secondMask := p[0].words, p[0].mask, p[1].words, p[1].mask
+	for i := range ps {
+		if n := ps[i].resource; first[n]&firstMask|second[n]&secondMask == 0 {
+			return i
+		}
+	}
+	return len(ps)
+}
+
 // learn copies a resource's holds, but for those of self, into the tiles of a probe.
 func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, self key) {
 	x.holds = r.appendHolds(x.holds[:0], n, Window{p[0].id.window().Start, p[1].id.window().End}, learnedHoldsMax)
+	p[0].learned++
+	p[1].learned++
 	for _, h := range x.holds {
 		if h.booking != self {
 			p[0].words[n] |= p[0].id.touched(h.Window)
@@ -134,7 +155,7 @@ func (x *takenIndex) forget(slots []grant) {
 }
 
 func (x *takenIndex) clear(id tileID, g grant) {
-	if words := x.tiles[id]; int(g.resource) < len(words) {
-		words[g.resource] &^= id.touched(g.Window)
+	if t := x.tiles[id]; t != nil && int(g.resource) < len(t.words) {
+		t.words[g.resource] &^= id.touched(g.Window)
 	}
 }

@@ -1,0 +1,142 @@
+package booking
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"emberline/internal/state"
+)
+
+const wideFleetSize = 5000
+
+// wideFleet has 5,000 tenders, all within 300 km of each other. T-14 is held from minute 60 to 120.
+func wideFleet(t testing.TB, tags func(n int) []string) *primary {
+	p, rng := newPrimary(), rand.New(rand.NewPCG(3, 0))
+	for n := range wideFleetSize {
+		p.write(t, fmt.Sprint("put:", n), putAt(fmt.Sprint("T-", n), 43+1.8*rng.Float64(), -123+2.5*rng.Float64(), tags(n)...))
+	}
+	p.write(t, "first", bookElse())
+	return p
+}
+
+// mixedTags gives a fleet 96 different lists of tags.
+func mixedTags(n int) []string {
+	tags := []string{fmt.Sprint("type", 2+n%3)}
+	for i, tag := range []string{"4x4", "foam", "pump", "cafs", "night"} {
+		if n/3>>i&1 == 1 {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}
+
+func uniqueTags(n int) []string { return append(mixedTags(n), fmt.Sprint("unit-", n)) }
+
+func TestSixteenSearchesGetTheRightAnswer(t *testing.T) {
+	for name, c := range map[string]struct {
+		tags   func(int) []string
+		search func(i int) Fallback
+	}{
+		"tags": {uniqueTags, func(i int) Fallback {
+			return Fallback{Kind: "tender", WithinM: WithinMaxM, Tags: []string{"foam", fmt.Sprint("air", i)}}
+		}},
+		"one condition, shifted": {uniqueTags, func(i int) Fallback {
+			return Fallback{Kind: "tender", WithinM: WithinMaxM, Where: `tags.exists(t, t.startsWith("type1"))`, Shift: int32(60 * i)}
+		}},
+		"different conditions": {mixedTags, func(i int) Fallback {
+			return searchWhere(fmt.Sprintf(`tags.exists(t, t.startsWith("air%d"))`, i))
+		}},
+		"different conditions, on tags that all differ": {uniqueTags, func(i int) Fallback {
+			return searchWhere(fmt.Sprintf(`"air%d" in tags`, i))
+		}},
+		"different loops, on 2,000 lists of tags": {func(n int) []string { return uniqueTags(n % 2000) }, func(i int) Fallback {
+			return searchWhere(fmt.Sprintf(`tags.exists(t, t.startsWith("air%d"))`, i))
+		}},
+		"different conditions on ids": {mixedTags, func(i int) Fallback { return searchWhere(fmt.Sprintf(`id.startsWith("H%d")`, i)) }},
+		"different distances":         {mixedTags, func(i int) Fallback { return searchWhere(fmt.Sprintf(`distance_km > %d`, 400+i)) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := wideFleet(t, c.tags)
+			r := bookElse()
+			for i := range FallbacksMax {
+				r.Needs[0].Else = append(r.Needs[0].Else, c.search(i))
+			}
+			// Only the last search can succeed, and only with the farthest tender.
+			r.Needs[0].Else[FallbacksMax-1] = searchWhere(`tags.exists(t, t.startsWith("far"))`)
+			p.write(t, "put:far", putAt("far", 47, -121, "far"))
+			must(t, r.Validate())
+			res := p.write(t, "a:1", r)
+			equal(t, "cause", res.Cause, state.CauseHeld)
+			equal(t, "slots", res.Slots(), []state.Slot{{Resource: "far", Window: r.Needs[0].Window, Choice: FallbacksMax}})
+		})
+	}
+}
+
+// costly reads the id, so no answer serves two resources, and it is true of none.
+const costly = `[1,2,3,4,5,6,7,8].all(a, [1,2,3,4,5,6,7,8].all(b, a + b < 99 && a * b < 99 && a - b < 99)) && id == ""`
+
+func TestASearchThatRunsOutFailsOnlyItself(t *testing.T) {
+	p := wideFleet(t, mixedTags)
+	for i, last := range []Fallback{{Resource: "T-1"}, searchWhere(`id == "T-2"`)} {
+		r := bookElse(searchWhere(costly), last)
+		must(t, r.Validate())
+		e, work := p.commit(t, p.accept(fmt.Sprint("a:", i), r))
+		res := decoded(t, e.result)
+		equal(t, "cause", res.Cause, state.CauseTooCostly)
+		equal(t, "slots", res.Slots(), []state.Slot{{Resource: fmt.Sprint("T-", i+1), Window: r.Needs[0].Window, Choice: 2}})
+		equal(t, "work is within the budget", work < WorkMax*11/10, true)
+	}
+}
+
+// One primary remembers answers and taken resources from write to write, and the other has just
+// started. They must agree even on which search runs out of work, and at which resource.
+func TestResultsDoNotDependOnWhatIsRemembered(t *testing.T) {
+	p, rng := wideFleet(t, uniqueTags), rand.New(rand.NewPCG(8, 0))
+	for n := 20; n < wideFleetSize; n += 1 + rng.IntN(2) {
+		r := bookElse()
+		r.Needs[0].Resource = fmt.Sprint("T-", n)
+		p.write(t, fmt.Sprint("held:", n), r)
+	}
+	causes := map[state.Cause]int{}
+	for i := range 12 {
+		r := bookElse(searchWhere(costly), searchWhere(fmt.Sprintf(`"unit-%d" in tags`, rng.IntN(wideFleetSize))), searchWhere(`"foam" in tags`))
+		r.Needs[0].Else[0].WithinM = uint32(rng.IntN(300_000))
+		r.Needs = slices.Repeat(r.Needs, 1+rng.IntN(3))
+		w := p.accept(fmt.Sprint("a:", i), r)
+		cold := &primary{Tables: p.Fork()}
+		want, _ := cold.decide(w)
+		got, _ := p.commit(t, w)
+		equal(t, "result", decoded(t, got.result), decoded(t, want.result))
+		equal(t, "budget", p.rules.merge.budget, cold.rules.merge.budget)
+		causes[decoded(t, got.result).Cause]++
+	}
+	equal(t, "some ran out and some didn't", len(causes) > 1 && causes[state.CauseTooCostly] > 0, true)
+}
+
+func TestABatchAsksAConditionOnce(t *testing.T) {
+	for where, tags := range map[string]func(int) []string{
+		`tags.exists(t, t.startsWith("type1"))`:                             mixedTags,
+		`id.matches("^H-[0-9]+$") || tags.exists(t, t.startsWith("type1"))`: uniqueTags,
+	} {
+		p := wideFleet(t, tags)
+		_, first := p.commit(t, p.accept("a:1", bookElse(searchWhere(where))))
+		_, second := p.commit(t, p.accept("a:2", bookElse(searchWhere(where))))
+		if second > first/8 {
+			t.Errorf("%s: the first write took %d of work, and the second %d", where, first, second)
+		}
+	}
+}
+
+func TestAnswersFollowAResourceThatChanges(t *testing.T) {
+	p := newPrimary()
+	for i, where := range []string{`"foam" in tags`, `lat > 44.5`, `resource.lon > -120.5`, `distance_km > 9`} {
+		r := bookAt(i, ana)
+		r.Needs[0].Resource, r.Needs[0].Else = "", []Fallback{{Kind: "tender", WithinM: WithinMaxM, Near: new(state.PointAt(44, -121)), Where: where}}
+		p.write(t, fmt.Sprint("before:", i), putAt("A", 44, -121, "pump"))
+		equal(t, where+" before", p.write(t, fmt.Sprint("a:", i), r).Outcome, state.Rejected)
+		p.write(t, fmt.Sprint("after:", i), putAt("A", 45, -120, "foam"))
+		equal(t, where+" after", p.write(t, fmt.Sprint("b:", i), r).Outcome, state.Booked)
+	}
+}

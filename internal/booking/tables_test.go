@@ -1,0 +1,188 @@
+package booking
+
+import (
+	"bytes"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// These tests are of package state, and live here because it takes the rules to make a history.
+
+// A primary decides writes and commits them at once.
+type primary struct {
+	*state.Tables
+	rules   Rules
+	commits int
+}
+
+func newPrimary() *primary { return &primary{Tables: state.New()} }
+
+func (p *primary) decide(w *bayou.Write) (e entry, work int) {
+	if _, taken := p.Lookup(w.ID); taken {
+		return entry{w, p.rules.Repeat(w, false)}, 0
+	}
+	result, work := p.rules.Decide(p.Tables, w)
+	return entry{w, result}, work
+}
+
+func (p *primary) commit(t testing.TB, w *bayou.Write) (e entry, work int) {
+	e, work = p.decide(w)
+	p.commits++
+	e.applyTo(t, p.Tables, p.commits)
+	return e, work
+}
+
+func (p *primary) accept(id string, r Request) *bayou.Write {
+	return &bayou.Write{Name: next(p, 1), ID: id, Body: r.Encode()}
+}
+
+func (p *primary) write(t testing.TB, id string, r Request) *state.Result {
+	e, _ := p.commit(t, p.accept(id, r))
+	return decoded(t, e.result)
+}
+
+func putAt(id string, lat, lon float64, tags ...string) Request {
+	return Request{Op: Put, By: dispatcher, Resource: state.Resource{ID: id, Kind: "tender", At: state.PointAt(lat, lon), Tags: tags, InService: true}}
+}
+
+func crowdHistory(t testing.TB, c *crowd, n int) (history []entry, p *primary) {
+	p = newPrimary()
+	for range n {
+		id, r := c.next()
+		e, _ := p.commit(t, c.accept(p, id, r))
+		history = append(history, e)
+	}
+	return history, p
+}
+
+func checkpointOf(t testing.TB, tables *state.Tables) []byte {
+	var file bytes.Buffer
+	must(t, tables.WriteCheckpoint(&file))
+	return file.Bytes()
+}
+
+func throughCheckpoint(t testing.TB, tables *state.Tables) *state.Tables {
+	loaded, err := state.LoadCheckpoint(checkpointOf(t, tables))
+	must(t, err)
+	return loaded
+}
+
+func sameState(t *testing.T, c *crowd, got, want *state.Tables) {
+	t.Helper()
+	equal(t, "sum", got.Sum(), want.Sum())
+	equal(t, "fleet", got.Resources("", state.FleetMax), want.Resources("", state.FleetMax))
+	equal(t, "revocations", new(got.Revocations()).All(), new(want.Revocations()).All())
+	answers := func(s *state.Tables, id string) []any {
+		known, _ := s.Lookup(id)
+		booking, _ := s.Booking(id)
+		return []any{known, booking, s.Standing(id)}
+	}
+	for i, id := range c.ids {
+		for _, id := range []string{id, c.sent[i].Booking} {
+			equal(t, id, answers(got, id), answers(want, id))
+		}
+	}
+}
+
+func TestCheckpointAgreesWithApply(t *testing.T) {
+	c := newCrowd(1)
+	_, p := crowdHistory(t, c, 2000)
+	sameState(t, c, throughCheckpoint(t, p.Tables), p.Tables)
+	file := checkpointOf(t, p.Tables)
+	for cut := 0; cut < len(file); cut += 97 {
+		if _, err := state.LoadCheckpoint(file[:cut]); err == nil {
+			t.Fatalf("a checkpoint loads when cut to %d bytes", cut)
+		}
+	}
+}
+
+func prefetchAll(s *state.Tables, entries []entry) {
+	s.Prefetch(len(entries), func(i int) (id, result string) { return entries[i].ID, entries[i].result })
+}
+
+// Batches book resources that they put, and change bookings that they make. Some are told
+// ahead of writes that then don't come.
+func TestPrefetchChangesNoAnswer(t *testing.T) {
+	c := newCrowd(1)
+	history, p := crowdHistory(t, c, 4000)
+	got := state.New()
+	for i, e := range history {
+		if i == 0 || c.IntN(40) == 0 {
+			from := min(i+c.IntN(2)*c.IntN(3), len(history))
+			prefetchAll(got, history[from:min(from+c.IntN(100), len(history))])
+		}
+		e.applyTo(t, got, i+1)
+	}
+	sameState(t, c, got, p.Tables)
+}
+
+// fuzzState returns a small committed state, and adds writes that are new to it as seeds.
+func fuzzState(f *testing.F) (*crowd, *primary) {
+	c := newCrowd(2)
+	_, p := crowdHistory(f, c, 80)
+	for range 40 {
+		id, r := c.next()
+		e, _ := p.decide(c.accept(p, id, r))
+		f.Add(id, e.Body, e.result)
+	}
+	f.Add("", "", "")
+	return c, p
+}
+
+// Any body gets a result that can be undone, and has the same effect in an overlay and in tables.
+func FuzzDecide(f *testing.F) {
+	_, base := fuzzState(f)
+	f.Fuzz(func(t *testing.T, id, body, _ string) {
+		p := &primary{Tables: base.Fork(), commits: base.commits}
+		e, _ := p.decide(&bayou.Write{Name: next(p, 1), ID: id, Body: body})
+		equal(t, "the result contradicts its own body", Contradicts(body, e.result), false)
+		o := p.Overlay()
+		o.Apply(1, e.Seq, id, e.result)
+		executed := o.Sum()
+		if o.Undo(0); state.OutcomeOf(e.result) != state.Conflict {
+			again, _ := p.rules.Decide(o, e.Write)
+			equal(t, "result after undo", again, e.result)
+		}
+		p.commit(t, e.Write)
+		equal(t, "sum", p.Sum(), executed)
+
+		var r Request
+		if r.Decode(body) == nil {
+			equal(t, "row", r.Encode(), body)
+			equal(t, "hash once accepted", p.rules.Hash(Accepted(body, "camp", []bayou.Name{e.Name})), p.rules.Hash(body))
+		}
+	})
+}
+
+// Any result is decoded canonically or refused, with or without Prefetch. It can't cause a
+// double booking, and changes nothing if it is refused.
+func FuzzApply(f *testing.F) {
+	c, base := fuzzState(f)
+	f.Fuzz(func(t *testing.T, id, body, result string) {
+		plain, ahead := base.Fork(), base.Fork()
+		prefetchAll(ahead, []entry{{&bayou.Write{ID: id}, result}})
+		err := plain.Apply(1000, 9, 1, id, result)
+		equal(t, "error after Prefetch", ahead.Apply(1000, 9, 1, id, result), err)
+		if sameState(t, c, ahead, plain); err != nil {
+			sameState(t, c, plain, base.Tables)
+			return
+		}
+		for _, r := range plain.Resources("", state.FleetMax) {
+			holds := plain.Holds(r.ID, state.Window{End: state.MinuteMax}, 1000)
+			for i := 1; i < len(holds); i++ {
+				if holds[i-1].End > holds[i].Start {
+					t.Fatalf("holds overlap: %v and %v", holds[i-1], holds[i])
+				}
+			}
+		}
+		res := decoded(t, result)
+		equal(t, "row", res.Encode(), result)
+		Contradicts(body, result)
+		Explain(plain, id, nil, res)
+		if r := new(Request); r.Decode(body) == nil {
+			Explain(plain, id, r, res)
+		}
+	})
+}
