@@ -2,7 +2,7 @@
 # Checks recovery.pml with Spin: no fork with the whole rule, and a fork without each part
 # of it. Exits non-zero on any other outcome. Needs spin and a C compiler.
 #
-#   check.sh          the cases below, under three minutes of CPU time
+#   check.sh          the cases below, about three minutes of CPU time
 #   check.sh CASE...  one case, as a line of the table; with -DNAMED it prints how a fork came about
 set -euo pipefail
 
@@ -17,6 +17,9 @@ cases() {
 		safe     NOTHING        3      3     3       1
 		safe     NOTHING        5      3     3       3        -DSTAGED=1
 		safe     NOTHING        3      2     3       1        -DCHANGES=2 -DFOUNDERS=1
+		safe     NOTHING        3      2     3       1        -DLOST=1 -DCHANGES=1
+		safe     NOTHING        3      2     2       2        -DLOST=1 -DUNSYNCED=1
+		fork     OLD_CHECK      3      2     2       1        -DLOST=1
 		fork     KEPT_ROSTER    3      2     3       1        -DCHANGES=2 -DFOUNDERS=1
 		fork     KEEPING_FIRST  3      2     3       1        -DCHANGES=1 -DFOUNDERS=2
 		safe     MARKER         3      3     3       1

@@ -6,6 +6,7 @@
  *          UNSYNCED (1: candidates and leaders send before their own disk has synced)
  *          STAGED (1: only one family of long schedules, see MAY_RESTART)
  *          CHANGES (of the roster), FOUNDERS (how many of the VOTERS the first roster has)
+ *          LOST (1: any minority may be declared lost at any time, whether or not it is)
  * Rule:    WITHOUT names the part to leave out.
  */
 
@@ -23,6 +24,7 @@
 #define KEPT_ROSTER    11 /* keep the roster apart from the disk */
 #define SAME_ROSTER    12 /* count only the answers of those who know the same roster */
 #define KEEPING_FIRST  13 /* nobody counts by a roster before a voter has kept it */
+#define OLD_CHECK      14 /* lost voters are excused only if no remaining one has an old disk */
 
 #ifndef WITHOUT
 #define WITHOUT NOTHING
@@ -36,6 +38,10 @@
 
 #ifndef STAGED
 #define STAGED 0
+#endif
+
+#ifndef LOST
+#define LOST 0
 #endif
 
 #ifndef CHANGES
@@ -374,7 +380,13 @@ end:
 
 #define HEEDS (me.role != RECOVERING && me.term <= peer.term && IN_GROUP(self, other))
 #define WITNESSES (ROSTER(me.known) & ~BIT(self))
-#define ANSWERED  (WITHOUT == EVERY_ANSWER -> SIZE(me.heard) >= MAJORITY - 1 : me.heard == WITNESSES)
+/*
+ * Those who have not answered are declared lost, as in internal/commit/loss.go. That binds
+ * nobody else: they may be alive, and other voters may be told that others are lost.
+ */
+#define REMAINING (me.heard | BIT(self))
+#define EXCUSED   (LOST && IN(ROSTER(me.known), self) && QUORUM(REMAINING, me.known) && (WITHOUT == OLD_CHECK || (FORGETFULS & REMAINING) == 0))
+#define ANSWERED  (WITHOUT == EVERY_ANSWER -> SIZE(me.heard) >= MAJORITY - 1 : me.heard == WITNESSES || EXCUSED)
 #define CONFIRMS(v) ((v) < VOTERS && voter[(v) % VOTERS].role != RECOVERING && voter[(v) % VOTERS].term <= peer.term)
 
 /* What a voter does on hearing from one other. */
