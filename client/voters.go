@@ -4,12 +4,14 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strings"
 )
 
 // Voters lists the commit group, and at a voter also the other holders of a voter's
 // certificate that are in reach.
 type Voters struct {
 	Voters []Voter `json:"voters"`
+	AtRisk string  `json:"at_risk,omitzero" doc:"After the removal of lost voters: what may have been lost with them."`
 }
 
 // A Voter is one machine's place in the commit group.
@@ -47,6 +49,15 @@ func (c *Client) AddVoter(ctx context.Context, name string, opts ...Option) (Vot
 // RemoveVoter takes a member out of the commit group for good.
 func (c *Client) RemoveVoter(ctx context.Context, name string, opts ...Option) (Voters, error) {
 	return callOnce[Voters](ctx, c, newRequest(http.MethodDelete, "/v1/voters/"+url.PathEscape(name), opts))
+}
+
+// RemoveLostVoters takes out voters that will never come back, and needs no primary. All
+// remaining voters must answer, none with an empty or old data folder, and be a majority.
+// It can take several seconds, so give it a Timeout.
+func (c *Client) RemoveLostVoters(ctx context.Context, names []string, opts ...Option) (Voters, error) {
+	r := newRequest(http.MethodDelete, "/v1/voters/"+url.PathEscape(strings.Join(names, ",")), opts)
+	r.query.Set("lost", "true")
+	return callOnce[Voters](ctx, c, r)
 }
 
 // HandOver makes the named voter the primary, or with no name any other than the present one.

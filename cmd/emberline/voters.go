@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -34,7 +35,11 @@ func (f *groupFlags) show(h home, ask func(*desk) (client.Voters, error)) error 
 			}
 			rows = append(rows, []string{v.Name, v.Standing, v.Site, v.Key, commit, v.Why})
 		}
-		return f.print(group, rows...)
+		if err := f.print(group, rows...); err != nil || f.JSON || group.AtRisk == "" {
+			return err
+		}
+		_, err = fmt.Printf("\nAt risk: %s\n", group.AtRisk)
+		return err
 	})
 }
 
@@ -59,10 +64,19 @@ func (c *votersAddCmd) Run(ctx context.Context, h home) error {
 }
 
 type votersRemoveCmd struct {
-	Voter string `arg:"" help:"The member's name."`
+	Voters []string `arg:"" name:"voter" help:"The member's name. With --lost, name all the lost voters."`
+	Lost   bool     `help:"Give your word that it will never come back, and remove it even if there is no primary. If a remaining voter was restored from a copy, final results can be lost."`
 	changeFlags
 }
 
 func (c *votersRemoveCmd) Run(ctx context.Context, h home) error {
-	return c.show(h, func(d *desk) (client.Voters, error) { return d.RemoveVoter(ctx, c.Voter, client.Timeout(c.Timeout)) })
+	if !c.Lost && len(c.Voters) > 1 {
+		return exitError{exitInvalid, errors.New("remove one member at a time; only --lost takes several")}
+	}
+	return c.show(h, func(d *desk) (client.Voters, error) {
+		if c.Lost {
+			return d.RemoveLostVoters(ctx, c.Voters, client.Timeout(c.Timeout))
+		}
+		return d.RemoveVoter(ctx, c.Voters[0], client.Timeout(c.Timeout))
+	})
 }

@@ -3,16 +3,22 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"emberline/client"
 	"emberline/internal/commit"
+	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/trust"
 )
 
 var (
 	voterParam = param{name: "name", in: "path", required: true, schema: text, doc: "give the name of a member of the commit group"}
+	lostParam  = param{name: "lost", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true if the voter will never come back; the name may then be several, with commas between them"}
 	heirParam  = param{name: "to", schema: text, doc: "give the name of a voter, or leave it out for the one that is most up to date"}
 )
 
@@ -29,7 +35,7 @@ func (s *Server) voterRoutes() []route {
 	}, {
 		method: http.MethodDelete, path: "/v1/voters/{name}", rights: trust.Admin, sessionless: true, serve: s.removeVoter,
 		name: "remove-voter", summary: "Take a member out of the commit group, and bar its key for good",
-		params: []param{voterParam, timeoutParam}, answer: client.Voters{}, problems: refusals,
+		params: []param{voterParam, lostParam, timeoutParam}, answer: client.Voters{}, problems: refusals,
 	}, {
 		method: http.MethodPost, path: "/v1/handover", rights: trust.Admin, sessionless: true, serve: s.handOver,
 		name: "hand-over", summary: "Make another voter the primary",
@@ -37,8 +43,10 @@ func (s *Server) voterRoutes() []route {
 	}}
 }
 
-func (s *Server) listVoters(*call) (any, error) {
-	return &client.Voters{Voters: votersOf(s.Node.Overview().Voters)}, nil
+func (s *Server) listVoters(*call) (any, error) { return s.voters(), nil }
+
+func (s *Server) voters() *client.Voters {
+	return &client.Voters{Voters: votersOf(s.Node.Overview().Voters)}
 }
 
 func (s *Server) addVoter(c *call) (any, error) {
@@ -46,20 +54,45 @@ func (s *Server) addVoter(c *call) (any, error) {
 }
 
 func (s *Server) removeVoter(c *call) (any, error) {
-	return s.changeGroup(c, commit.Remove, c.r.PathValue(voterParam.name))
+	name := c.r.PathValue(voterParam.name)
+	switch c.query.text(lostParam) {
+	case "", "false":
+		return s.changeGroup(c, commit.Remove, name)
+	case "true":
+		return s.removeLost(c, name)
+	}
+	c.query.refuse(lostParam)
+	return nil, c.query.err
+}
+
+func (s *Server) removeLost(c *call, names string) (any, error) {
+	group, err := s.changeGroup(c, commit.RemoveLost, names)
+	if err != nil {
+		return nil, err
+	}
+	group.AtRisk = fmt.Sprintf("Writes that %[1]s had accepted and passed to no other replica are gone. "+
+		"Nothing final is lost, unless a remaining voter's data folder was put back from a copy and nobody noticed. "+
+		"In that case, commits that only %[1]s and replicas out of reach had are gone too: "+
+		"their numbers are given out again, and a replica that holds them will raise an alarm.", strings.ReplaceAll(names, ",", " and "))
+	s.Log.Warn("removed as lost", "voters", names, "by", c.caller.Name)
+	return group, nil
 }
 
 func (s *Server) handOver(c *call) (any, error) {
 	return s.changeGroup(c, commit.HandOver, c.query.text(heirParam))
 }
 
-func (s *Server) changeGroup(c *call, op commit.Op, name string) (any, error) {
+func (s *Server) changeGroup(c *call, op commit.Op, name string) (*client.Voters, error) {
 	ctx, cancel := c.patience()
 	defer cancel()
 	s.Log.Info("a change of the commit group was asked for", "by", c.caller.Name, "method", c.r.Method, "url", clip(c.r.URL.RequestURI()))
 	err := s.Node.ChangeGroup(ctx, op, name)
 	_, refused := errors.AsType[commit.Refusal](err)
+	_, unfinished := errors.AsType[node.Unfinished](err)
 	switch {
+	case unfinished:
+		return nil, problem(http.StatusServiceUnavailable, "", "time ran out, and the removal may yet come about: "+err.Error(),
+			"look at the list of voters, and ask again with a longer timeout; commits that were fetched are kept")
 	case refused:
 		return nil, problem(http.StatusConflict, "", err.Error(), "nothing has changed")
 	case errors.Is(err, commit.ErrNoMember):
@@ -70,7 +103,7 @@ func (s *Server) changeGroup(c *call, op commit.Op, name string) (any, error) {
 	case err != nil:
 		return nil, err
 	}
-	return s.listVoters(c)
+	return s.voters(), nil
 }
 
 func votersOf(statuses []replica.VoterStatus) (voters []client.Voter) {

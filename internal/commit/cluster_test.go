@@ -95,6 +95,11 @@ type voter struct {
 	diskFrozen bool
 	leaving    bool // its removal has been asked for
 	forgetful  bool // has lost durable state, and not yet made up for it
+	unnoticed  bool // its host can't tell that it is forgetful
+	gone       bool // never starts again
+
+	camp      []uint64      // the commits of a camp that only this voter can reach
+	campDelay time.Duration // until then the camp only tells of them
 
 	epoch              uint64 // of the last roster checked
 	leadTerm, proposed uint64 // the last CSN that it has proposed in that term
@@ -198,6 +203,9 @@ func (v *voter) config() Config {
 }
 
 func (v *voter) start() {
+	if v.gone {
+		return
+	}
 	v.cache, v.mark, v.syncMark, v.syncing = v.disk, 0, 0, nil
 	v.cache.history = slices.Clone(v.disk.history)
 	group, err := New(v.config(), v.disk.group, v, v.now)
@@ -278,6 +286,25 @@ func (v *voter) Save(c store.GroupChange) store.Mark {
 
 func (v *voter) Commit() bayou.CSN { return bayou.CSN(len(v.cache.history)) }
 
+func (v *voter) FolderIsOld() bool { return v.forgetful && !v.unnoticed }
+
+func (v *voter) Offered() (bayou.CSN, string) {
+	highest, by := bayou.CSN(len(v.camp)), "a camp"
+	for _, peer := range v.voters {
+		if l := v.links[peer.index]; l.live != 0 && !l.deaf && peer.Commit() > highest {
+			highest, by = peer.Commit(), peer.Name
+		}
+	}
+	return highest, by
+}
+
+func (v *voter) Overruled(proposal []byte) bool {
+	var p testProposal
+	_, err := binary.Decode(proposal, binary.BigEndian, &p)
+	must(err)
+	return slices.ContainsFunc(v.cache.history[p.First-1:min(p.Last, uint64(v.Commit()))], func(value uint64) bool { return value != p.Value })
+}
+
 // A proposal names its CSNs, and a value that each of them gets.
 type testProposal struct{ First, Last, Value uint64 }
 
@@ -322,6 +349,9 @@ func (v *voter) step() {
 	v.gossip()
 	if v.group.Behind() || v.rand.IntN(200) == 0 {
 		v.fetch(v.voters[v.rand.IntN(len(v.voters))])
+	}
+	if v.group.Salvaging() && len(v.camp) > len(v.cache.history) && v.now >= v.campDelay {
+		v.cache.history = append(v.cache.history, v.camp[v.Commit():]...)
 	}
 	if v.proposing && v.group.CanPropose() {
 		v.propose(1 + v.rand.Uint64N(3))

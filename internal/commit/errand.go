@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"go.etcd.io/raft/v3"
 )
 
 // An Op is something that an administrator may ask of the group.
@@ -16,6 +18,8 @@ const (
 	Promote  Op = iota + 1 // make a learner a voter
 	Remove                 // take a member out, for good
 	HandOver               // make a voter the primary; with no name, any other voter
+	// RemoveLost takes out members that will never come back, and needs no primary to begin with.
+	RemoveLost
 )
 
 // ErrNoMember marks a name that is not in the roster.
@@ -43,6 +47,11 @@ type Errand struct {
 	refused   bool
 	refusedAt time.Duration // first
 	refusal   error         // once it has stood
+
+	// Of RemoveLost.
+	lost      []Voter
+	declareAt time.Duration
+	cleared   bool // the remaining voters have met the conditions, and there is a primary
 }
 
 func (e *Errand) noteRefusal(why Refusal, now time.Duration) {
@@ -65,9 +74,14 @@ type refusalMessage struct {
 	Why Refusal
 }
 
-// Begin starts an errand. The caller watches its Outcome, and must End it.
+// Begin starts an errand. The caller watches its Outcome, and must End it. RemoveLost takes
+// several names, with commas between them.
 func (g *Group) Begin(op Op, name string) (*Errand, error) {
 	v, found := g.roster.Named(name)
+	var lost []Voter
+	if op == RemoveLost {
+		lost, found = g.roster.allNamed(strings.Split(name, ","))
+	}
 	anybody := op == HandOver && name == ""
 	switch {
 	case !g.Seated():
@@ -76,12 +90,16 @@ func (g *Group) Begin(op Op, name string) (*Errand, error) {
 		return nil, fmt.Errorf("%w: the group has %s", ErrNoMember, strings.Join(g.roster.Names(), ", "))
 	case len(g.roster.Voters) == 1 && (anybody || op == Remove && g.roster.Votes(v)):
 		return nil, onlyVoter(g.roster.Voters[0]) // no waiting would change that
+	case slices.Contains(lost, g.self):
+		return nil, Refusal(g.self.Name + " is answering this request, so it is not lost")
+	case tooFewRemain(g.roster, lost) != "":
+		return nil, tooFewRemain(g.roster, lost)
 	case anybody && g.Leader() == "":
 		return nil, Refusal("there is no primary to hand over")
 	case len(g.errands) >= errandsMax:
 		return nil, Refusal("too many changes are under way")
 	}
-	e := &Errand{request: request{ID: g.rand.Uint64(), Op: op, Voter: v}, from: g.leader}
+	e := &Errand{request: request{ID: g.rand.Uint64(), Op: op, Voter: v}, from: g.leader, lost: lost}
 	g.errands = append(g.errands, e)
 	return e, nil
 }
@@ -91,12 +109,25 @@ func (g *Group) Outcome(e *Errand) (over bool, err error) {
 	switch {
 	case e.Op == Promote && g.roster.Votes(e.Voter), e.Op == Remove && g.roster.HasRemoved(e.Voter.Key):
 		return g.rosterKept(), nil // the removed machine may be destroyed at once
+	case e.Op == RemoveLost && len(g.stillMembers(e)) == 0:
+		return g.loss.keptBy(g.roster.Voters, e.lost), nil
 	case e.Op == HandOver && g.handedOver(e) && g.Current():
 		return true, nil
 	case !g.Seated():
 		return true, Refusal(g.self.Name + " has been removed meanwhile")
 	}
 	return e.refusal != nil, e.refusal
+}
+
+// Awaited says what a RemoveLost that is not over is waiting for.
+func (g *Group) Awaited(e *Errand) string {
+	switch {
+	case len(g.stillMembers(e)) == 0:
+		return "the removal is committed, but not every remaining voter has confirmed it"
+	case e.cleared:
+		return "the primary has yet to commit the removal"
+	}
+	return cmp.Or(string(g.loss.refusal(g.roster, e.lost, g.clock.now)), g.loss.delay(g.roster.votersBut(e.lost)), "the remaining voters are electing a primary")
 }
 
 // End stops the asking. A change that the primary has already begun may still come about.
@@ -111,10 +142,45 @@ func (g *Group) handedOver(e *Errand) bool {
 	return g.leader == e.Voter.id()
 }
 
+func (g *Group) stillMembers(e *Errand) []Voter {
+	return slices.DeleteFunc(slices.Clone(e.lost), func(v Voter) bool { return !g.roster.Has(v) })
+}
+
+// tickDeclarations keeps the declaration of each RemoveLost in force at all members, and
+// judges their reports. It runs while this voter is still recovering, too.
+func (g *Group) tickDeclarations() {
+	now := g.clock.now
+	for _, e := range g.errands {
+		if e.Op != RemoveLost || e.refusal != nil || now < e.declareAt {
+			continue
+		}
+		e.declareAt = now + askEvery
+		g.loss.declare(e.lost, now)
+		g.broadcast(append([]byte{kindDeclaration}, encodeCBOR(e.lost)...))
+		if e.cleared {
+			continue
+		}
+		if why := g.loss.refusal(g.roster, e.lost, now); why != "" {
+			e.noteRefusal(why, now)
+		} else {
+			e.refused, e.cleared = false, g.leader != raft.None
+		}
+	}
+}
+
 func (g *Group) tickErrands() {
 	for _, e := range g.errands {
 		if over, _ := g.Outcome(e); over || g.clock.now < e.askAt || e.Op == HandOver && g.handedOver(e) {
 			continue
+		}
+		if e.Op == RemoveLost {
+			left := g.stillMembers(e)
+			if !e.cleared || len(left) == 0 {
+				continue
+			}
+			if e.Voter != left[0] {
+				e.Voter, e.refused = left[0], false // a roster changes by one voter at a time
+			}
 		}
 		e.askAt = g.clock.now + askEvery
 		if !g.leading() {
@@ -149,6 +215,12 @@ func (g *Group) serve(q request) Refusal {
 	case Promote:
 		return g.promote(q.Voter)
 	case Remove:
+		return g.remove(q.Voter)
+	case RemoveLost:
+		// Another removal may have come first.
+		if why := tooFewRemain(g.roster, []Voter{q.Voter}); why != "" {
+			return why
+		}
 		return g.remove(q.Voter)
 	case HandOver:
 		return g.handOver(q.Voter)

@@ -3,6 +3,7 @@ package commit
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -14,7 +15,7 @@ func TestRandomFaults(t *testing.T) {
 		for seed := range *seeds {
 			t.Run(fmt.Sprintf("voters=%d/seed=%d", size, seed), func(t *testing.T) {
 				t.Parallel()
-				runFaults(t, size, seed, false)
+				runFaults(t, size, seed, func(*voter) {})
 			})
 		}
 	}
@@ -29,7 +30,22 @@ func TestRandomChanges(t *testing.T) {
 		for seed := range count {
 			t.Run(fmt.Sprintf("voters=%d/seed=%d", size, seed), func(t *testing.T) {
 				t.Parallel()
-				runFaults(t, size, seed, true)
+				runFaults(t, size, seed, (*voter).changeRoster)
+			})
+		}
+	}
+}
+
+func TestRandomLosses(t *testing.T) {
+	count := *seeds / 2
+	if testing.Short() {
+		count = 1
+	}
+	for _, size := range []int{3, 5} {
+		for seed := range count {
+			t.Run(fmt.Sprintf("voters=%d/seed=%d", size, seed), func(t *testing.T) {
+				t.Parallel()
+				runFaults(t, size, seed, (*voter).loseVoters)
 			})
 		}
 	}
@@ -37,14 +53,15 @@ func TestRandomChanges(t *testing.T) {
 
 func TestSeedReproducesRun(t *testing.T) {
 	for _, size := range []int{3, 5} {
-		if first, second := runFaults(t, size, 1, true), runFaults(t, size, 1, true); first != second {
+		if first, second := runFaults(t, size, 1, (*voter).changeRoster), runFaults(t, size, 1, (*voter).changeRoster); first != second {
 			t.Errorf("%d voters sent different messages in two runs of one seed", size)
 		}
 	}
 }
 
 // runFaults injects faults, heals, demands progress, and returns a hash of all messages.
-func runFaults(t *testing.T, size int, seed uint64, changing bool) uint64 {
+// After each fault, the voter that suffered it gets to do something more.
+func runFaults(t *testing.T, size int, seed uint64, more func(*voter)) uint64 {
 	c := newCluster(t, size, seed)
 	c.latency = c.upTo(40 * time.Millisecond)
 	c.syncTime = c.upTo(80 * time.Millisecond)
@@ -58,12 +75,11 @@ func runFaults(t *testing.T, size int, seed uint64, changing bool) uint64 {
 			v = primary
 		}
 		v.suffer(backups[v.index])
-		if changing {
-			v.changeRoster()
-		}
+		more(v)
 		c.run(c.upTo([]time.Duration{30 * time.Millisecond, 300 * time.Millisecond, 1500 * time.Millisecond}[c.rand.IntN(3)]))
 	}
 	c.heal()
+	c.removeGone()
 	c.settle()
 	return c.trace.Sum64()
 }
@@ -113,7 +129,7 @@ func (v *voter) loseState(d disk) {
 	if !v.forgetful {
 		forgetful++
 	}
-	if forgetful <= v.tolerance() {
+	if forgetful <= v.tolerance() && len(v.goneVoters()) == 0 {
 		v.restore(d)
 	}
 }
@@ -154,6 +170,53 @@ func (v *voter) changeRoster() {
 			v.run(v.upTo(200 * time.Millisecond))
 			v.group.End(e)
 		}
+	}
+}
+
+// loseVoters starts a new machine, ends a voter for good, or has v declare voters lost. That
+// may be true, or they may be running, and other declarations may be under way.
+func (v *voter) loseVoters() {
+	other := v.voters[v.rand.IntN(len(v.voters))]
+	switch choice := v.rand.IntN(12); {
+	case choice == 0 && len(v.voters) < machinesMax:
+		v.enrol(fmt.Sprint("new-", len(v.voters))).start()
+	case choice <= 2 && v.forgetfuls() == 0 && v.roster.Votes(other.Voter) && v.majorityStaysWithout(other):
+		other.crash()
+		other.gone, other.leaving = true, true
+	case choice <= 4 && v.group != nil && !v.paused:
+		lost := v.goneVoters()
+		if len(lost) == 0 || v.rand.IntN(3) == 0 && v.majorityStaysWithout(other) {
+			lost, other.leaving = append(lost, other), true
+		}
+		_, _ = v.group.Begin(RemoveLost, commaNames(lost...)) // it may well be refused
+	case choice == 5:
+		v.run(reconnectTime) // or declarations would seldom outlast the wait for camps
+	}
+}
+
+func (c *cluster) goneVoters() []*voter {
+	return slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return !v.gone || !c.roster.Has(v.Voter) })
+}
+
+func (c *cluster) majorityStaysWithout(other *voter) bool {
+	staying := slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v == other || v.leaving || !c.roster.Votes(v.Voter) })
+	return len(staying) >= c.roster.majority()
+}
+
+// removeGone does what an administrator would, in a group that has healed but for its dead.
+func (c *cluster) removeGone() {
+	if len(c.goneVoters()) == 0 {
+		return
+	}
+	for _, v := range c.voters {
+		if v.group != nil {
+			v.group.errands = nil // their administrators have given up
+		}
+	}
+	c.run(2 * declarationLasts)
+	if gone := c.goneVoters(); len(gone) > 0 {
+		at := slices.IndexFunc(c.voters, func(v *voter) bool { return !v.leaving && c.roster.Votes(v.Voter) })
+		c.voters[at].mustAsk(RemoveLost, commaNames(gone...))
 	}
 }
 

@@ -4,8 +4,8 @@
 // Consensus is go.etcd.io/raft. This package adds what that library leaves out: recovery
 // of a voter whose disk may have gone back in time (recovery.go, checked in model/),
 // election timers that a seed can reproduce (election.go), snapshots without state, since
-// history travels by anti-entropy (log.go), and when to change the roster (membership.go,
-// errand.go).
+// history travels by anti-entropy (log.go), when to change the roster (membership.go,
+// errand.go), and how to go on when voters are lost for good (loss.go).
 //
 // A Group has no goroutines, clock or randomness of its own, and is not safe for
 // concurrent use.
@@ -47,6 +47,14 @@ type Host interface {
 	Apply(proposal []byte) error
 	// Commit may also rise by anti-entropy.
 	Commit() bayou.CSN
+	// Offered returns the highest commit that any linked replica has, and that replica's name.
+	Offered() (bayou.CSN, string)
+	// Overruled reports whether any of a proposal's CSNs has gone to another write. Its
+	// first CSN is at most Commit.
+	Overruled(proposal []byte) bool
+	// FolderIsOld reports whether the data folder is known to have gone back in time. It is
+	// asked once, at the start, since fetching commits brings back no forgotten vote.
+	FolderIsOld() bool
 }
 
 // A Group is one voter's part in the commit group.
@@ -74,6 +82,10 @@ type Group struct {
 	election election
 	recovery recovery
 	errands  []*Errand
+
+	oldFolder bool // as the host said at the start
+	loss      loss
+	reporter  reporter
 
 	// While this voter leads.
 	markers map[uint64]*marker       // by polling voter
@@ -111,6 +123,7 @@ func New(cfg Config, saved store.GroupState, host Host, now time.Duration) (*Gro
 		heardAt:  make(map[uint64]time.Duration),
 		applied:  log.base,
 	}
+	g.oldFolder = host.FolderIsOld()
 	g.learn(roster)
 	g.tickRecovery() // the only voter has nobody to wait for
 	return g, nil
@@ -122,6 +135,8 @@ func (g *Group) Tick(now time.Duration) {
 		return
 	}
 	g.clock.advance(now)
+	g.tickDeclarations()
+	g.tickReport()
 	g.tickRecovery()
 	if g.raft != nil {
 		g.tickElection()
@@ -229,7 +244,7 @@ func (g *Group) Behind() bool {
 	return g.recovering() || g.host.Commit() < g.wanted
 }
 
-// Explain says in one sentence why commits are stalled here, or returns "".
+// Explain says why commits are stalled here, or returns "".
 func (g *Group) Explain() string {
 	switch {
 	case g.err != nil:
@@ -245,11 +260,14 @@ func (g *Group) Explain() string {
 	case g.leader != raft.None:
 		return ""
 	case !g.recovery.held:
-		return "There is no primary, and this voter may vote only for one whose log is newer than its own."
+		return "There is no primary, and this voter may vote only for one whose log is newer than its own." + g.adviseOnLoss(g.unlinked())
 	default:
-		return fmt.Sprintf("There is no primary; electing one takes %d of the %d voters.", g.roster.majority(), len(g.roster.Voters))
+		return fmt.Sprintf("There is no primary; electing one takes %d of the %d voters.", g.roster.majority(), len(g.roster.Voters)) + g.adviseOnLoss(g.unlinked())
 	}
 }
+
+// unlinked lists the other voters that this one has no link to.
+func (g *Group) unlinked() []Voter { return g.roster.votersBut(append(slices.Clip(g.linked), g.self)) }
 
 func (g *Group) explainUnseated() string {
 	if g.roster.Epoch == 0 {

@@ -189,6 +189,20 @@ func (l *raftLog) raiseTerm(term uint64) store.GroupChange {
 	return l.saveHard()
 }
 
+// truncate drops the entries from an uncommitted one on. It is not for use while the library runs.
+func (l *raftLog) truncate(from uint64) store.GroupChange {
+	var kept []*pb.Entry
+	for index := l.base.Index + 1; index < from; index++ {
+		kept = append(kept, l.entry(index))
+	}
+	snapshot, err := l.Snapshot()
+	must(err)
+	l.MemoryStorage = raft.NewMemoryStorage()
+	must(l.ApplySnapshot(snapshot))
+	must(l.Append(kept))
+	return store.GroupChange{Hard: marshal(l.hard), From: from}
+}
+
 func (l *raftLog) saveHard() store.GroupChange { return store.GroupChange{Hard: marshal(l.hard)} }
 
 // write takes a MsgStorageAppend. A commit index that moves alone is not worth a sync:

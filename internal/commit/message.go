@@ -15,6 +15,8 @@ const (
 	kindAnswer
 	kindRequest
 	kindRefusal
+	kindDeclaration
+	kindReport
 )
 
 const (
@@ -117,6 +119,18 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 			return err
 		}
 		g.stepRefusal(r)
+	case kindDeclaration:
+		var lost []Voter
+		if err := decodeCBOR(body, &lost); err != nil {
+			return err
+		}
+		g.loss.declare(lost, g.clock.now)
+	case kindReport:
+		var r report
+		if err := decodeCBOR(body, &r); err != nil {
+			return err
+		}
+		g.loss.note(from, r, g.clock.now)
 	default:
 		return fmt.Errorf("unknown kind %d", kind)
 	}

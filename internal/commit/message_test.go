@@ -62,6 +62,8 @@ func TestBadMessagesAreRefused(t *testing.T) {
 		"no snapshot":               down(pb.MsgSnap, nil),
 		"a snapshot without voters": down(pb.MsgSnap, withSnapshot(FirstRoster())),
 		"a short request":           {kindRequest, 0x83},
+		"a short declaration":       {kindDeclaration, 0x81},
+		"a short report":            {kindReport, 0xa1},
 	} {
 		if follower.group.Step(primary.Voter, msg, c.now) == nil {
 			t.Errorf("the follower took %s", name)
@@ -107,7 +109,8 @@ func FuzzStep(f *testing.F) {
 		from, to := pair[0], pair[1]
 		floor := encodeFixed(kindAnswer, answer{Poll: poll{Incarnation: to.group.recovery.incarnation}, Term: 2, Last: position{2, 3}, Confirmed: true})
 		f.Add(uint8(i), encodeFixed(kindPoll, poll{}), floor)
-		for _, op := range []Op{Promote, Remove, HandOver} {
+		f.Add(uint8(i), append([]byte{kindDeclaration}, encodeCBOR([]Voter{from.Voter})...), append([]byte{kindReport}, encodeCBOR(report{Settled: true})...))
+		for _, op := range []Op{Promote, Remove, HandOver, RemoveLost} {
 			f.Add(uint8(i), floor, append([]byte{kindRequest}, encodeCBOR(request{Op: op, Voter: to.Voter})...))
 		}
 		for kind := range pb.MsgForgetLeader {

@@ -144,6 +144,12 @@ func (g *Group) send(to uint64, msg []byte) {
 	}
 }
 
+func (g *Group) broadcast(msg []byte) {
+	for _, v := range g.roster.Members() {
+		g.send(v.id(), msg)
+	}
+}
+
 func (g *Group) persist(m *pb.Message) {
 	committed := g.log.hard.GetCommit()
 	if change, needed := g.log.write(m); needed {

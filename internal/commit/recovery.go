@@ -26,6 +26,8 @@ import (
 // The poller starts from the roster that its host kept apart from the disk, or a voter
 // restored from the days when it was alone would ask nobody.
 //
+// An administrator can excuse voters that are lost for good from the poll: see loss.go.
+//
 // model/README.md states the assumption under which this is safe.
 
 const (
@@ -96,7 +98,7 @@ func (g *Group) sendPoll(to uint64) {
 
 // witnesses lists the voters whose answers a round needs.
 func (g *Group) witnesses() []Voter {
-	return slices.DeleteFunc(slices.Clone(g.roster.Voters), func(v Voter) bool { return v == g.self })
+	return g.roster.votersBut(append(slices.Clip(g.excused()), g.self))
 }
 
 func (g *Group) silentWitnesses() []Voter {
@@ -203,7 +205,8 @@ func (g *Group) explainRecovery() string {
 		return "Most voters have empty data folders, and a cluster is never inferred from those: restore them, or create a new cluster."
 	}
 	silent := names(g.silentWitnesses())
-	return fmt.Sprintf("This voter has just started, and must hear from a primary or else from %s before it may vote.", strings.Join(silent, " and "))
+	return fmt.Sprintf("This voter has just started, and must hear from a primary or else from %s before it may vote.", strings.Join(silent, " and ")) +
+		g.adviseOnLoss(g.unlinked())
 }
 
 // A marker is an empty entry that a leader appended after a voter's poll.

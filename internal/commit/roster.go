@@ -60,6 +60,12 @@ func (r Roster) Named(name string) (Voter, bool) {
 	return r.find(func(v Voter) bool { return v.Name == name })
 }
 
+// allNamed returns the members of those names in the roster's order, and whether there is one for each name.
+func (r Roster) allNamed(wanted []string) ([]Voter, bool) {
+	named := slices.DeleteFunc(r.Members(), func(v Voter) bool { return !slices.Contains(wanted, v.Name) })
+	return named, !slices.ContainsFunc(wanted, func(name string) bool { return !slices.Contains(r.Names(), name) })
+}
+
 func (r Roster) withID(id uint64) (Voter, bool) {
 	return r.find(func(v Voter) bool { return v.id() == id })
 }
@@ -74,6 +80,11 @@ func (r Roster) find(match func(Voter) bool) (Voter, bool) {
 }
 
 func (r Roster) majority() int { return len(r.Voters)/2 + 1 }
+
+// votersBut lists the voters that are not among the given ones.
+func (r Roster) votersBut(those []Voter) []Voter {
+	return slices.DeleteFunc(slices.Clone(r.Voters), func(v Voter) bool { return slices.Contains(those, v) })
+}
 
 // rankAfter counts the voters between leader and v, going round the list.
 func (r Roster) rankAfter(leader uint64, v Voter) int {

@@ -86,8 +86,20 @@ func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string) err
 		return err
 	}
 	defer sh.tell(func() { sh.replica.EndErrand(errand) })
-	return sh.poll(ctx, func() (bool, error) { return sh.replica.ErrandOutcome(errand) })
+	err := sh.poll(ctx, func() (bool, error) { return sh.replica.ErrandOutcome(errand) })
+	if op == commit.RemoveLost && errors.Is(err, context.DeadlineExceeded) {
+		sh.tell(func() {
+			_, group := sh.replica.Inspect()
+			err = Unfinished(group.Awaited(errand))
+		})
+	}
+	return err
 }
+
+// Unfinished says what the removal of lost voters was waiting for when its time ran out.
+type Unfinished string
+
+func (u Unfinished) Error() string { return string(u) }
 
 // leavePatience bounds what a handover may add to a shutdown.
 const leavePatience = 2 * time.Second

@@ -126,8 +126,11 @@ func (r *Replica) inGroup(l *Link) bool {
 	return r.group != nil && l.greeted && l.member.Role == wire.Voter
 }
 
-// mayFollow keeps voters from taking entries that have lost their prints on the way.
-func (r *Replica) mayFollow(l *Link) bool { return !r.isVoter() || l.member.Role == wire.Voter }
+// mayFollow keeps voters from taking entries that have lost their prints on the way,
+// except when a lost voter may have taken the only other copy with it.
+func (r *Replica) mayFollow(l *Link) bool {
+	return !r.isVoter() || l.member.Role == wire.Voter || r.group != nil && r.group.Salvaging()
+}
 
 func (r *Replica) linkTo(name string) *Link {
 	if i := slices.IndexFunc(r.links, func(l *Link) bool { return l.member.Name == name && !r.superseded(l) }); i >= 0 {

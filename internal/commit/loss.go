@@ -1,0 +1,214 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+)
+
+// A voter that has just started needs a primary or an answer from every other voter
+// (recovery.go). If one of those is dead for good it would wait for ever, so an administrator
+// may declare voters lost. The declaration only excuses them from that poll. The election
+// that follows, and the removal itself, are Raft's own and need a majority of the present
+// roster, so two sides of a partition can't both go on.
+//
+// A voter with an intact disk needs no poll at all. So the declaration is safe, even if the
+// lost voters are alive, unless a remaining voter has an old disk that nobody has noticed.
+// To limit the harm in that case, all remaining voters first fetch every commit that any
+// replica in reach has.
+
+const (
+	// A declaration or a report counts for this long. Both are repeated every askEvery.
+	declarationLasts = time.Second
+	// Camps need this long to find a voter that has just started, and to tell it of their commits.
+	reconnectTime = 5 * time.Second
+)
+
+// A report is what a voter tells the others while a declaration is in force.
+type report struct {
+	Incarnation uint64
+	Voters      []Voter // of the roster that it has kept; none while that is not durable
+	Empty, Old  bool    // its data folder
+	Settled     bool    // it has been running for reconnectTime, and Commit is durable
+	Commit      bayou.CSN
+	Offered     bayou.CSN // the highest commit of any replica that it has a link to
+	OfferedBy   string
+}
+
+type heardReport struct {
+	report
+	at time.Duration
+}
+
+// A loss is the declaration in force at this voter, if any, and what the voters have reported.
+type loss struct {
+	lost    []Voter
+	until   time.Duration
+	reports map[uint64]heardReport // by voter, this one included
+}
+
+// declare renews the declaration in force, or takes another once that has lapsed.
+func (l *loss) declare(lost []Voter, now time.Duration) {
+	if !l.inForce(now) || slices.Equal(lost, l.lost) {
+		l.lost, l.until = lost, now+declarationLasts
+	}
+}
+
+func (l *loss) inForce(now time.Duration) bool { return now < l.until }
+
+func (l *loss) note(from uint64, r report, now time.Duration) {
+	if l.reports == nil {
+		l.reports = make(map[uint64]heardReport)
+	}
+	l.reports[from] = heardReport{r, now}
+}
+
+func (l *loss) reportOf(v Voter, now time.Duration) (report, bool) {
+	r, heard := l.reports[v.id()]
+	return r.report, heard && now-r.at < declarationLasts
+}
+
+// refusal says why the given voters can't be removed as lost, or returns "".
+func (l *loss) refusal(roster Roster, lost []Voter, now time.Duration) Refusal {
+	if why := tooFewRemain(roster, lost); why != "" {
+		return why
+	}
+	for _, v := range roster.votersBut(lost) {
+		switch r, heard := l.reportOf(v, now); {
+		case !heard:
+			return Refusal(v.Name + " does not answer, and every remaining voter must; if it is lost too, name all the lost voters at once")
+		case r.Empty:
+			return Refusal(v.Name + " has an empty data folder, so it may have forgotten commits that only the lost voters hold")
+		case r.Old:
+			return Refusal(v.Name + " was started on an old data folder, so it may have forgotten commits that only the lost voters hold")
+		}
+	}
+	return ""
+}
+
+func tooFewRemain(roster Roster, lost []Voter) Refusal {
+	if remaining := len(roster.votersBut(lost)); remaining < roster.majority() {
+		return Refusal(fmt.Sprintf("only %d of the %d voters would remain, which is no majority", remaining, len(roster.Voters)))
+	}
+	return ""
+}
+
+// delay says what the remaining voters still have to do before they may elect a primary,
+// or returns "". It assumes that there is no refusal.
+func (l *loss) delay(remaining []Voter) string {
+	var highest bayou.CSN
+	var holder string
+	for _, v := range remaining {
+		r := l.reports[v.id()]
+		if r.Commit > highest {
+			highest, holder = r.Commit, v.Name
+		}
+		if r.Offered > highest {
+			highest, holder = r.Offered, r.OfferedBy
+		}
+	}
+	for _, v := range remaining {
+		switch r := l.reports[v.id()]; {
+		case r.Commit < highest:
+			return fmt.Sprintf("%s has the commits up to %d, and is fetching those up to %d, which %s has", v.Name, r.Commit, highest, holder)
+		case !r.Settled:
+			return v.Name + " is giving the camps time to reach it, or is saving their commits"
+		}
+	}
+	return ""
+}
+
+// keptBy reports whether each of the remaining voters has kept a roster without the lost ones.
+// From then on none of them can help a lost voter to a majority, whatever befalls its disk.
+func (l *loss) keptBy(remaining, lost []Voter) bool {
+	return !slices.ContainsFunc(remaining, func(v Voter) bool {
+		kept := l.reports[v.id()].Voters
+		return len(kept) == 0 || slices.ContainsFunc(lost, func(o Voter) bool { return slices.Contains(kept, o) })
+	})
+}
+
+// Salvaging reports whether the host should take commits from any replica that has more,
+// and not only from voters.
+func (g *Group) Salvaging() bool { return g.loss.inForce(g.clock.now) && g.leader == raft.None }
+
+// excused lists the voters that a poll may leave out just now.
+func (g *Group) excused() []Voter {
+	l, now := &g.loss, g.clock.now
+	remaining := g.roster.votersBut(l.lost)
+	if !l.inForce(now) || !slices.Contains(remaining, g.self) || l.refusal(g.roster, l.lost, now) != "" || l.delay(remaining) != "" {
+		return nil
+	}
+	for _, v := range remaining {
+		if a, answered := g.recovery.answers[v.id()]; answered && a.Incarnation != l.reports[v.id()].Incarnation {
+			return nil // it has restarted, perhaps on another disk
+		}
+	}
+	return l.lost
+}
+
+// A reporter paces this voter's reports, and knows how much of its history is durable.
+type reporter struct {
+	dueAt  time.Duration
+	saving bool // a change has been saved since the history reached commit
+	commit bayou.CSN
+	mark   store.Mark
+}
+
+func (g *Group) tickReport() {
+	p, now := &g.reporter, g.clock.now
+	if !g.loss.inForce(now) || now < p.dueAt {
+		return
+	}
+	p.dueAt = now + askEvery
+	commit := g.host.Commit()
+	if g.Salvaging() && (!p.saving || p.commit != commit) {
+		g.dropOverruled()
+		p.saving, p.commit, p.mark = true, commit, g.host.Save(g.log.saveHard())
+	}
+	r := report{
+		Incarnation: g.recovery.incarnation,
+		Empty:       g.log.empty(),
+		Old:         g.oldFolder && !g.recovery.held,
+		Settled:     now >= reconnectTime && p.saving && p.commit == commit && g.durable >= p.mark,
+		Commit:      commit,
+	}
+	r.Offered, r.OfferedBy = g.host.Offered()
+	if g.rosterKept() {
+		r.Voters = g.roster.Voters
+	}
+	g.loss.note(g.self.id(), r, now)
+	g.broadcast(append([]byte{kindReport}, encodeCBOR(r)...))
+}
+
+// dropOverruled cuts the log back to before the first proposal whose commit numbers went to
+// other writes. A deposed primary holds such proposals, and ordinarily its successor's log
+// replaces them. That log may be among the lost ones.
+func (g *Group) dropOverruled() {
+	for index := g.log.hard.GetCommit() + 1; index <= g.log.last().Index; index++ {
+		first, _, proposal := proposalIn(g.log.entry(index))
+		if first == 0 || first > g.host.Commit() || !g.host.Overruled(proposal) {
+			continue
+		}
+		g.logger.Warn("dropping proposals that other commits have overruled", "from_commit", first)
+		g.written = g.host.Save(g.log.truncate(index))
+		// The library can't be told to forget entries, so this voter starts over.
+		g.oldFolder = g.oldFolder && !g.recovery.held
+		g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
+		return
+	}
+}
+
+// adviseOnLoss names the command that ends a wait for the given voters, if it could succeed.
+func (g *Group) adviseOnLoss(absent []Voter) string {
+	if len(absent) == 0 || tooFewRemain(g.roster, absent) != "" {
+		return ""
+	}
+	return fmt.Sprintf(" If %s will never come back, an administrator can end the wait with `emberline voters remove --lost %s`.",
+		strings.Join(names(absent), " and "), strings.Join(names(absent), " "))
+}
