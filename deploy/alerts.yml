@@ -10,7 +10,10 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No voter is the primary, so bookings stay tentative. See "Lost majority".
+          summary: >-
+            No voter is the primary, so bookings stay tentative. `emberline status` at a voter says why.
+            If it waits for a voter that will never come back, `emberline voters remove --lost NAME` ends the wait.
+            See "A lost voter, and no primary" and "Lost majority".
 
       - alert: EmberlineAlarm
         expr: emberline_alarm == 1
@@ -29,7 +32,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is down. Restart no other voter until it is back."
+          summary: "{{ $labels.instance }} is down. Restart no other voter until it is back, or removed with `emberline voters remove NAME`."
 
       - alert: EmberlinePrimaryFlapping
         expr: increase(emberline_primary_changes_total[15m]) > 5 and on (instance) emberline_info{role="voter"}

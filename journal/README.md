@@ -45,6 +45,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [primary](primary.md): a Raft leader that proposes results, in a pipeline.
 - [voter-recovery](voter-recovery.md): a voter can't tell that its disk is old.
 - [changing-voters](changing-voters.md): adding and removing voters, when an old disk holds an old list of them.
+- [lost-voters](lost-voters.md): ending the wait for a voter that will never come back.
 - [voter-restart](voter-restart.md): why voters, and only they, start from a snapshot.
 
 ## Between replicas

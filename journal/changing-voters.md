@@ -83,4 +83,4 @@ too soon. With a founder restored to its first disk and cut off, 6 seeds of 1,00
   From a time when it had company, it is safe only if most of that company has not gone back too.
 - Any loss of data at one or two voters: a minority of those is none. Replacing one of three passes through two, for as long as the new one catches up.
 - One key on two running machines.
-- Changing the roster without a majority. And a voter that restarts while another is dead and not yet removed needs a working primary, as before: of three, that stalls commits until the dead one's key is brought back.
+- Changing the roster without a majority. (A restart while another voter is dead and not yet removed used to stall commits for good. [An administrator can now end that](lost-voters.md).)

@@ -14,7 +14,7 @@ promised. It learns that from a working leader, or by polling all the other vote
 forgetful at one moment) and all state counts. Taking out any one of nine parts of the rule gives a fork.
 
 The price: a restarted voter needs a working primary or all the other voters. With three voters and one down, restarting
-another stalls commits until the first is back. After all lose power, all must return.
+another stalls commits until the first is back. After all lose power, all must return, unless an administrator [declares one lost](lost-voters.md).
 
 ## Options that the model rejected
 
