@@ -71,7 +71,7 @@ func (s *Server) removeLost(c *call, names string) (any, error) {
 		return nil, err
 	}
 	group.AtRisk = fmt.Sprintf("Writes that %[1]s had accepted and passed to no other replica are gone. "+
-		"Nothing final is lost, unless a remaining voter's data folder was put back from a copy and nobody noticed. "+
+		"Nothing final is lost, unless a remaining voter's data folder has been put back from a copy. "+
 		"In that case, commits that only %[1]s and replicas out of reach had are gone too: "+
 		"their numbers are given out again, and a replica that holds them will raise an alarm.", strings.ReplaceAll(names, ",", " and "))
 	s.Log.Warn("removed as lost", "voters", names, "by", c.caller.Name)

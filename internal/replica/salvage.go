@@ -37,4 +37,4 @@ func (h groupHost) Overruled(proposal []byte) bool {
 	return false
 }
 
-func (h groupHost) FolderIsOld() bool { return false }
+func (h groupHost) FolderIsOld() bool { return h.r.mark.old() }

@@ -93,6 +93,31 @@ func TestLostVoterIsNotRemovedBesideAnEmptyOne(t *testing.T) {
 	l.expectConflict(l.removeLost("voter-1", "voter-3"), "voter-2 has an empty data folder")
 }
 
+func TestLostVoterIsNotRemovedBesideAnOldOne(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 3})
+	l.must(l.Kill("voter-2"))
+	putBack := l.copyFolders(l.replica("voter-2").Dir)
+	l.start("voter-2")
+	later := bookFlights("desk", 10)
+	l.submitAll(l.at("voter-2"), later)
+	l.settle()
+
+	l.must(l.Kill("voter-3"))
+	l.must(l.Kill("voter-2"))
+	putBack()
+	l.start("voter-2")
+	l.settle() // it has the commits again, and still not its votes
+	l.expectConflict(l.removeLost("voter-1", "voter-3"), "voter-2 was started on an old data folder")
+
+	// A restart is how an administrator accepts that.
+	l.must(l.Kill("voter-2"))
+	l.start("voter-2")
+	l.awaitLinked("voter-1", "voter-2", true)
+	l.must(l.removeLost("voter-1", "voter-3"))
+	l.submit(l.at("voter-2"), bookTender("e41:1"))
+	l.expectCommittedOnce(append(later, bookTender("e41:1"))...)
+}
+
 // The primary is cut off with a proposal in its log, and the others commit without it. Then one of
 // those is lost, and the other's whole machine is put back in time, so that it can't tell.
 func TestCommitsThatOnlyACampHoldsOutliveALostVoter(t *testing.T) {
