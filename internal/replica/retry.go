@@ -74,7 +74,7 @@ func (sv *Service) priorCopy(sub Submission) (prior priorCopy, err error) {
 
 // matches compares a body with what is kept of another. With nothing kept, it can't tell.
 func (sv *Service) matches(body string, kept bayou.Request) (same, differs bool) {
-	if kept == (bayou.Request{}) {
+	if kept == (bayou.Request{}) || kept.Hash == lostHash {
 		return false, false
 	}
 	if kept.Hash == (bayou.BodyHash{}) {
@@ -84,11 +84,19 @@ func (sv *Service) matches(body string, kept bayou.Request) (same, differs bool)
 	return same, !same
 }
 
-// repeatsIn is how the primary tells a retry from a different write under a committed id.
+// lostHash stands for the hash of a commit that a voter has salvaged from a replica which had none.
+var lostHash = bayou.BodyHash{0: 1}
+
+// repeatsIn is how the primary tells a retry from a different write under a committed id. Where
+// the hash is lost, a write is a retry if the result could be its own.
 func repeatsIn(history *store.History) bayou.Repeats {
 	return func(c bayou.CSN, request bayou.Request) (bool, error) {
 		hash, err := history.Hash(c)
-		return hash == request.Hash, err
+		if hash != lostHash {
+			return hash == request.Hash, err
+		}
+		e, _, err := history.Commit(c)
+		return !booking.Contradicts(request.Body, e.Result), err
 	}
 }
 
