@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"emberline/internal/commit"
+	"emberline/internal/replica"
 	"emberline/internal/wire"
 )
 
@@ -132,18 +133,21 @@ func (w *world) askGroup(op commit.Op, target commit.Voter) bool {
 		return false
 	}
 	var errand *commit.Errand
-	var err error
-	if p.do(func() { errand, err = p.replica.BeginErrand(op, target.Name) }); err != nil {
+	group, err := p.reporter().Group()
+	if err == nil {
+		err = p.call(func(*replica.Service) (err error) { errand, err = group.Begin(op, target.Name); return err })
+	}
+	if err != nil {
 		return false
 	}
 	p.after(w.spell(), func() {
-		if over, refusal := p.replica.ErrandOutcome(errand); refusal != nil {
+		if over, refusal := group.Outcome(errand); refusal != nil {
 			w.trace.printf(p.machine.label, "was refused: %v", refusal)
 			w.tally["errands refused"]++
 		} else if over {
 			w.tally["errands done"]++
 		}
-		p.do(func() { p.replica.EndErrand(errand) })
+		p.step(replica.Call(func(*replica.Service) error { group.End(errand); return nil }))
 	})
 	return true
 }

@@ -56,9 +56,10 @@ func (t *trace) received(to, from string, m wire.Message) {
 	switch m := m.(type) {
 	case wire.Group:
 		t.printf(to, "< %s: %d bytes for the commit group", from, len(m))
-	case wire.Roster:
-		t.printf(to, "< %s: the roster %+v", from, must(commit.DecodeRoster(m)))
-	case wire.Writes, wire.Parked:
+	case wire.Config:
+		roster, _ := commit.DecodeRoster(m.Roster) // most have none
+		t.printf(to, "< %s: members %+v, %d sealers, roster %+v", from, m.Members, len(m.Sealers), roster)
+	case wire.Writes:
 		if writes := writesIn(m); len(writes) > 0 {
 			t.printf(to, "< %s: %d of %T, %v to %v", from, len(writes), m, writes[0].Name, writes[len(writes)-1].Name)
 		}
