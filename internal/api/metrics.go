@@ -35,6 +35,7 @@ func collect(st replica.Status, out chan<- prometheus.Metric) {
 	gauge("commit", "The highest commit number served.", float64(st.Commit))
 	gauge("horizon", "The highest commit number heard of.", float64(st.Horizon))
 	gauge("commit_lag", "Commits heard of but not yet served.", float64(st.Horizon-min(st.Commit, st.Horizon)))
+	gauge("unsaved_commits", "Commits that are here but not yet on disk.", float64(st.Unsaved))
 	gauge("truncated", "The highest commit whose write has been dropped.", float64(st.Truncated))
 	gauge("tentative_writes", "Writes that await their commit.", float64(st.Tentative))
 	gauge("oldest_tentative_age_seconds", "Age of the oldest write that awaits its commit; 0 if none does.", st.OldestTentative.Seconds())

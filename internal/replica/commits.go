@@ -31,6 +31,9 @@ func (r *Replica) receiveCommits(l *Link, b bayou.Block) error {
 	case stale:
 		return r.compare(b.Last(), b.Digest)
 	}
+	if r.isVoter() && l.member.Role != wire.Voter {
+		b.Requests = lostRequests(len(b.Entries))
+	}
 	err := r.takeCommits(b)
 	if errors.Is(err, bayou.ErrFork) && l.member.Role != wire.Voter { // a voter alters nothing
 		return fmt.Errorf("%w: %d to %d were altered, or are of another history", errForged, b.First, b.Last())

@@ -128,8 +128,11 @@ func (r *Replica) inGroup(l *Link) bool {
 	return r.group != nil && l.greeted && l.member.Role == wire.Voter
 }
 
-// mayFollow keeps voters from taking commits without the hashes of their bodies.
-func (r *Replica) mayFollow(l *Link) bool { return !r.isVoter() || l.member.Role == wire.Voter }
+// mayFollow keeps voters from taking commits without the hashes of their bodies,
+// except when a lost voter may have taken the only other copy with it.
+func (r *Replica) mayFollow(l *Link) bool {
+	return !r.isVoter() || l.member.Role == wire.Voter || r.group != nil && r.group.Salvaging()
+}
 
 func (r *Replica) linkTo(name string) *Link {
 	if i := slices.IndexFunc(r.links, func(l *Link) bool { return l.member.Name == name && !r.superseded(l) }); i >= 0 {

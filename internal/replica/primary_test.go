@@ -27,10 +27,11 @@ func TestLongNotesAreProposedInSmallBlocks(t *testing.T) {
 		subs[i] = Submission{ID: fmt.Sprint("e41:", i), Body: r.Encode()}
 	}
 	must(g.Submit(new(Session), subs))
+	g.TailFlushed(must(g.tail.Flush()))
 	g.now += proposeGap
-	for p := range g.TakeBatch().Execute() {
-		if p.Pack(); len(p.block.Packed) > blockBytesMax {
-			t.Errorf("a block of %d writes has %d bytes", len(p.block.Entries), len(p.block.Packed))
+	for p, err := range g.TakeBatch().Execute() {
+		if must(p, err).Pack(); len(p.packed) > blockBytesMax {
+			t.Errorf("a block of %d writes has %d bytes", len(p.block.Entries), len(p.packed))
 		}
 	}
 }
@@ -44,6 +45,7 @@ func TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes(t *testing.T) {
 	}
 	must(g.Submit(new(Session), subs))
 	l := g.greeted(server)
+	g.must(g.Receive(l, wire.Writes{{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "camp:1", Body: cancelBody}}))
 	for _, c := range []struct {
 		writes, size int
 		admitted     bool

@@ -84,7 +84,7 @@ func (r *Replica) priorCopy(sub Submission) (prior priorCopy, err error) {
 
 // matches compares a body with what is kept of another. With nothing kept, it can't tell.
 func (r *Replica) matches(body string, kept bayou.Request) (same, differs bool) {
-	if kept == (bayou.Request{}) {
+	if kept == (bayou.Request{}) || kept.Hash == lostHash {
 		return false, false
 	}
 	if kept.Hash == (bayou.BodyHash{}) {
@@ -98,7 +98,11 @@ func (r *Replica) matches(body string, kept bayou.Request) (same, differs bool) 
 func repeatsIn(history *store.History) bayou.Repeats {
 	return func(c bayou.CSN, request bayou.Request) (bool, error) {
 		hash, err := history.Hash(c)
-		return hash == request.Hash, err
+		if hash != lostHash {
+			return hash == request.Hash, err
+		}
+		e, _, err := history.Commit(c)
+		return !booking.Contradicts(request.Body, e.Result), err
 	}
 }
 

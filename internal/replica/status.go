@@ -19,6 +19,7 @@ type Status struct {
 	Digest          string // of the committed log and state at Commit
 	Truncated       bayou.CSN
 	Received        bayou.CSN // the highest commit that is here; readers may be shown an older one
+	Unsaved         int       // commits that a crash would lose, and that would then be fetched again
 	Horizon         bayou.CSN // the highest commit known to be on its way
 	Tentative       int
 	OldestTentative time.Duration // the age of the oldest uncommitted write, by the wall clocks
@@ -59,6 +60,7 @@ func (r *Replica) Status() Status {
 		Digest:    bayou.Digest(sha256.Sum256(binary.LittleEndian.AppendUint64(shown.Digest[:], r.view.Committed().Sum()))).String(),
 		Truncated: min(r.truncated(), shown.Commit),
 		Received:  r.head(),
+		Unsaved:   r.history.Backlog(),
 		Horizon:   r.horizon(),
 		Tentative: r.view.Waiting(),
 		Primary:   r.route.primary, Ready: r.ready, DiskLow: r.space != Plenty, Stalled: r.stalled(), Alarm: r.alarm,

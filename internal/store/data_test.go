@@ -109,9 +109,6 @@ func readHistory(t testing.TB, kv store.KV, keepLog int) (bayou.CSN, store.Group
 	}
 	for c := bayou.CSN(1); c <= last; c++ {
 		e, request, err := h.Commit(c)
-		if err == nil {
-			request.Hash, err = h.Hash(c)
-		}
 		if err != nil {
 			return 0, store.GroupState{}, err
 		}

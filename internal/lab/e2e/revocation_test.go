@@ -96,6 +96,7 @@ func TestCutOffCampRevokesALaptop(t *testing.T) {
 	l.expectNotCarried(other, file, "has been revoked")
 
 	// It holds across a crash, and what was made before it stands.
+	stolenKey := l.keyOf(stolen)
 	l.must(errors.Join(l.Kill(stolen), l.Kill(server)))
 	l.start(server)
 	l.expectNotCarried(server, file, "has been revoked")
@@ -103,7 +104,7 @@ func TestCutOffCampRevokesALaptop(t *testing.T) {
 	l.settle()
 	l.expect(l.result(l.at("voter-1"), "e41:1"), "committed booked T-14/0")
 	admin.expect("revoke find "+stolen, 0, `laptop +`+stolen+` +key \w{16} +REVOKED`, "Only a voter's log")
-	l.user("voter-1").expect("revoke find "+l.keyOf(stolen), 0, `crew +`+stolen+` +token \w{16}`)
+	l.user("voter-1").expect("revoke find "+stolenKey, 0, `crew +`+stolen+` +token \w{16}`)
 
 	// A laptop that starts empty learns of it from history that is truncated.
 	l.must(l.Kill(other))
