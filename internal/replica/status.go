@@ -21,6 +21,7 @@ type Status struct {
 	Digest          string // of the committed log and state at Commit
 	Truncated       bayou.CSN
 	Received        bayou.CSN // the highest commit that is here; readers may be shown an older one
+	Unsaved         int       // commits that a crash would lose, and that would then be fetched again
 	Horizon         bayou.CSN // the highest commit known to be on its way
 	Tentative       int
 	OldestTentative time.Duration // the age of the oldest uncommitted write, by the wall clocks
@@ -64,6 +65,7 @@ func (r Reporter) Status() Status {
 		Digest:    bayou.Digest(sha256.Sum256(binary.LittleEndian.AppendUint64(shown.Digest[:], db.view.Committed().Sum()))).String(),
 		Truncated: min(db.truncated(), shown.Commit),
 		Received:  db.head(),
+		Unsaved:   r.History.Backlog(),
 		Horizon:   r.horizon(),
 		Tentative: db.view.Waiting(),
 		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(), Alarm: db.alarm,

@@ -122,7 +122,7 @@ func TestLostVoterIsNotRemovedBesideAnOldOne(t *testing.T) {
 // those is lost, and the other's whole machine is put back in time, so that it can't tell.
 func TestCommitsThatOnlyACampHoldsOutliveALostVoter(t *testing.T) {
 	const camp = "camp-1-server"
-	for name, commits := range map[string]int{"a few": 3, "more than the camp keeps in full": 20_000} {
+	for name, commits := range map[string]int{"a few": 3, "many segments": 20_000} {
 		t.Run(name, func(t *testing.T) {
 			l := up(t, cluster.Spec{Voters: 3, Camps: 1, KeepLog: keepLog})
 			deposed := l.primary()
@@ -158,6 +158,14 @@ func TestCommitsThatOnlyACampHoldsOutliveALostVoter(t *testing.T) {
 			if got := l.final(l.at(deposed), last.ID); got.Commit != last.Commit {
 				t.Errorf("%s was commit %d, and is now %d", last.ID, last.Commit, got.Commit)
 			}
+
+			// The bodies went with the lost voter, so only the result tells a retry from another write.
+			retry, err := l.at(deposed).Submit(t.Context(), final[commits-1], client.WaitCommitted(patience))
+			if err != nil || retry.Commit != last.Commit {
+				t.Errorf("a retry of commit %d gave %+v, %v", last.Commit, retry, err)
+			}
+			_, err = l.at(deposed).Submit(t.Context(), bookTender(last.ID))
+			l.expectConflict(err, "a different write")
 		})
 	}
 }

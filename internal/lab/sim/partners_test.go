@@ -45,17 +45,21 @@ func (f *field) parentVoterOf(camp *site) *machine {
 	return f.parentOf(camp.server)
 }
 
-func TestEachWriteCrossesACampsLinkOnce(t *testing.T) {
+func TestEachWriteAndEachResultCrossesACampsLinkOnce(t *testing.T) {
 	f := newField(t, 1, 3, fieldLaptops).begin()
 	clear(f.bodies)
 	const perSecond, seconds = 100, 5
 	f.load(f.inCamps(), perSecond, seconds*time.Second)
 	f.drain()
+	up := 0
 	for _, camp := range f.camps() {
-		// Its own writes go up and come back as notices. The others come down.
-		if up, down := f.bodies[&camp.up], f.bodies[&camp.down]; up+down != perSecond*seconds {
-			t.Errorf("%d writes went up from %s and %d came down, want %d in all", up, camp.name, down, perSecond*seconds)
+		if down := f.bodies[&camp.down]; down != perSecond*seconds {
+			t.Errorf("%d results came down to %s, want %d", down, camp.name, perSecond*seconds)
 		}
+		up += f.bodies[&camp.up]
+	}
+	if up != perSecond*seconds {
+		t.Errorf("%d writes went up, want %d", up, perSecond*seconds)
 	}
 }
 
