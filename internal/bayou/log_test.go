@@ -103,7 +103,7 @@ func (s *site) send(t *testing.T, to *site, messages int) {
 		}
 	}
 	for range messages {
-		fresh, err := to.Receive(to.peer(s), s.Offer(p, 7, 1<<20))
+		fresh, err := to.Receive(to.peer(s), s.Offer(p, bayou.Quota{Writes: 7, Bytes: 1 << 20}))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -321,17 +321,18 @@ func TestForkIsRefusedAndChangesNothing(t *testing.T) {
 	}
 }
 
-func TestReceiveTakesOnlyTheNextWriteOfAStream(t *testing.T) {
+func TestOnlyTheNextWriteOfAStreamJoinsTheTail(t *testing.T) {
 	write := func(stream bayou.Stream, seq uint64, stamp bayou.Stamp) *bayou.Write {
 		return &bayou.Write{Name: bayou.Name{Stream: stream, Seq: seq}, Stamp: stamp, ID: "x", Body: putT14.Encode()}
 	}
-	for name, bad := range map[string]*bayou.Write{
-		"a gap": write(2, 3, 9), "the receiver's own stream": write(1, 1, 9),
-	} {
-		fresh, err := newSite(1, 1).Receive(bayou.NewPeer(), []*bayou.Write{write(2, 1, 5), write(2, 1, 5), bad})
-		if err == nil || len(fresh) != 1 {
-			t.Errorf("%s: took %d writes with error %v", name, len(fresh), err)
-		}
+	s := newSite(1, 1)
+	fresh, err := s.Receive(bayou.NewPeer(), []*bayou.Write{write(2, 1, 5), write(2, 1, 5), write(1, 1, 9)})
+	if err == nil || len(fresh) != 1 {
+		t.Errorf("with one of its own stream, it took %d writes with error %v", len(fresh), err)
+	}
+	s.receive(t, bayou.NewPeer(), []*bayou.Write{write(2, 3, 9)})
+	if s.view.Look(); s.Held(2) != 1 || s.view.Len() != 1 || s.newDraft().Take().Len() != 1 {
+		t.Errorf("after a gap the stream stands at %d, and the view has %d writes", s.Held(2), s.view.Len())
 	}
 }
 
@@ -344,18 +345,16 @@ func TestSavedWritesWaitForTheCommitsBeforeThem(t *testing.T) {
 	restarted := newSite(2, 1, saved)
 	restarted.Unpark()
 	later := restarted.accept("a:3", getT14, noon.Add(-time.Hour))
-	if restarted.newDraft().Take().Len() > 0 {
-		t.Fatal("proposed a write ahead of a parked one")
-	}
 	neighbour := newSite(3, 1)
-	if neighbour.Park(restarted.OfferInTurn(bayou.NewPeer(), 10, 1<<20)[0].Writes); !neighbour.HasParked() {
-		t.Fatal("the parked write did not reach a neighbour")
+	neighbour.receive(t, bayou.NewPeer(), restarted.Offer(bayou.NewPeer(), roomy))
+	if offer := neighbour.Offer(bayou.NewPeer(), roomy); !slices.Equal(offer, []*bayou.Write{saved, later}) {
+		t.Fatalf("a neighbour passes on %v, want the parked write and then the new one", offer)
 	}
 	restarted.commit(t, lost)
 	restarted.Unpark()
 	p := bayou.NewPeer()
 	p.Reached(1)
-	if offer := restarted.Offer(p, 10, 1<<20); !slices.Equal(offer, []*bayou.Write{saved, later}) {
+	if offer := restarted.Offer(p, bayou.Quota{Writes: 10, Bytes: 1 << 20}); !slices.Equal(offer, []*bayou.Write{saved, later}) {
 		t.Fatalf("offered %v, want the saved write and then the new one", offer)
 	}
 }

@@ -2,6 +2,7 @@ package bayou
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 )
@@ -90,6 +91,9 @@ func (l *Log) Offer(p *Peer, quota Quota) (offer []*Write) {
 	for h := range append(parked, lacked...).inOrder() {
 		if !quota.Admit(h.Write) {
 			break
+		}
+		if l.withheld != 0 && h.Stream == l.own.Stream && h.Seq >= l.withheld {
+			panic(fmt.Sprintf("bayou: offering write %d, though all from %d on are withheld", h.Seq, l.withheld))
 		}
 		if offer = append(offer, h.Write); anyParked && h.Seq > l.Held(h.Stream) {
 			p.parked[h.Stream] = h.Seq

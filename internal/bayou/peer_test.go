@@ -24,7 +24,7 @@ func TestOffersFollowTheStampsAcrossStreams(t *testing.T) {
 		var offered []*bayou.Write
 		peer := bayou.NewPeer()
 		for range writes {
-			offered = append(offered, s.Offer(peer, limit, 1<<20)...)
+			offered = append(offered, s.Offer(peer, bayou.Quota{Writes: limit, Bytes: 1 << 20})...)
 		}
 		if !slices.Equal(offered, writes) {
 			t.Errorf("offers of up to %d writes are not in the order of their stamps", limit)

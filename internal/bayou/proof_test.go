@@ -32,9 +32,9 @@ func (s *site) receive(t *testing.T, from *bayou.Peer, runs ...[]*bayou.Write) [
 func TestNoOfferEndsInsideARun(t *testing.T) {
 	s, to := newSite(1, 1), bayou.NewPeer()
 	s.receive(t, bayou.NewPeer(), run(2, 1, 5, 7), run(3, 1, 1, 7), run(3, 2, 4, 8))
-	s.Park(slices.Concat(run(4, 5, 7, 9), run(4, 8, 8, 9)))
-	got := []int{len(s.Offer(to, 2, 1<<20)), len(s.Offer(to, 9, 1)), len(s.Offer(to, 9, 1))}
-	got = append(got, len(s.OfferInTurn(to, 1, 1<<20)[0].Writes))
+	s.receive(t, bayou.NewPeer(), slices.Concat(run(4, 5, 7, 9), run(4, 8, 8, 9)))
+	got := []int{len(s.Offer(to, bayou.Quota{Writes: 2, Bytes: 1 << 20})), len(s.Offer(to, bayou.Quota{Writes: 9, Bytes: 1})), len(s.Offer(to, bayou.Quota{Writes: 9, Bytes: 1}))}
+	got = append(got, len(s.Offer(to, bayou.Quota{Writes: 1, Bytes: 1 << 20})))
 	if want := []int{5, 1, 3, 3}; !slices.Equal(got, want) {
 		t.Errorf("offers of %v writes, want %v", got, want)
 	}
@@ -53,10 +53,10 @@ func TestParkedWritesAreOfferedOnceAndInOrderAcrossMessages(t *testing.T) {
 		"a thief's falling stamps":      falling,
 	} {
 		s, to := newSite(1, 1), bayou.NewPeer()
-		s.Park(want)
+		s.receive(t, bayou.NewPeer(), want)
 		var got []*bayou.Write
-		for turns := s.OfferInTurn(to, 10, 450); turns != nil; turns = s.OfferInTurn(to, 10, 450) {
-			got = append(got, turns[0].Writes...)
+		for range want {
+			got = append(got, s.Offer(to, bayou.Quota{Writes: 10, Bytes: 45})...)
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("%s: %d writes were offered for %d, or in another order", name, len(got), len(want))
@@ -81,9 +81,9 @@ func TestAnotherVersionOfAStreamHoldsNoOtherUp(t *testing.T) {
 
 func TestNoWriteIsParkedWithoutTheEndOfItsRun(t *testing.T) {
 	s := newSite(1, 1)
-	s.Park(run(2, 4, 5, 7))
+	s.receive(t, bayou.NewPeer(), run(2, 4, 5, 7))
 	longer := run(2, 2, 6, 7)
-	if fresh := s.Park(longer); !slices.Equal(fresh, longer[4:]) {
+	if fresh := s.receive(t, bayou.NewPeer(), longer); !slices.Equal(fresh, longer[4:]) {
 		t.Errorf("parked %v", fresh)
 	}
 }
@@ -100,7 +100,7 @@ func TestHighestStampLeavesWritesInTheOrderOfTheirClocks(t *testing.T) {
 
 func TestNoMessageParksAWriteWithoutTheEndOfItsRun(t *testing.T) {
 	s, end := newSite(1, 1), run(2, 5, 5, 8)
-	if fresh := s.Park(slices.Concat(end, run(2, 1, 5, 7))); !slices.Equal(fresh, end) {
+	if fresh := s.receive(t, bayou.NewPeer(), slices.Concat(end, run(2, 2, 5, 7))); !slices.Equal(fresh, end) {
 		t.Errorf("parked %d writes", len(fresh))
 	}
 }
@@ -115,7 +115,7 @@ func TestRunsWithoutAnEndDoNotSwellAnOffer(t *testing.T) {
 	for _, unsigned := range [][]*bayou.Write{oneStream, manyStreams} {
 		s := newSite(1, 1)
 		s.receive(t, bayou.NewPeer(), unsigned)
-		if n := len(s.Offer(bayou.NewPeer(), 2048, 1<<20)); n > bayou.BlockEntriesMax {
+		if n := len(s.Offer(bayou.NewPeer(), bayou.Quota{Writes: 2048, Bytes: 1 << 20})); n > bayou.BlockEntriesMax {
 			t.Errorf("an offer of %d writes", n)
 		}
 	}

@@ -3,6 +3,7 @@ package bayou
 import (
 	"cmp"
 	"container/heap"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -33,6 +34,9 @@ func newTail() tail {
 }
 
 func (t *tail) add(w *Write) {
+	if last := t.last(w.Stream); last != nil && (w.Seq <= last.Seq || w.Stamp < last.Stamp) {
+		panic(fmt.Sprintf("bayou: write %v with stamp %d follows %v with stamp %d", w.Name, w.Stamp, last.Name, last.Stamp))
+	}
 	h := &held{Write: w}
 	t.streams[w.Stream] = append(t.streams[w.Stream], h)
 	if _, ok := t.byID[w.ID]; !ok {

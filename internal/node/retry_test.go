@@ -23,7 +23,8 @@ func TestRetriesOfOldWritesHoldNobodyUp(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := n.shell.Load().saveHistory(); err != nil {
+	saved := func(r replica.Reporter) (bool, error) { return r.Status().Unsaved == 0, nil }
+	if err := n.shell.Load().poll(t.Context(), saved); err != nil {
 		t.Fatal(err)
 	}
 

@@ -336,7 +336,7 @@ func FuzzCheck(f *testing.F) {
 	laptop, relay, voter := standIn("laptop", wire.Laptop), standIn("relay", wire.Camp), standIn("voter", wire.Voter)
 	ws := append(laptop.submitAs("e41", 2, 1), laptop.submitAs("h7", 1, 2)...)
 	for _, l := range []*link{connect(laptop, relay), connect(laptop, voter), connect(voter, relay)} {
-		f.Add(wire.NewEncoder().Encode(l.Prove(wire.Parked(ws[:2]))), l.encoder.Encode(l.Prove(wire.Writes(ws[2:]))))
+		f.Add(wire.NewEncoder().Encode(l.Prove(wire.Writes(ws[:2]))), l.encoder.Encode(l.Prove(wire.Writes(ws[2:]))))
 	}
 	f.Fuzz(func(t *testing.T, a, b []byte) {
 		in, out := connect(laptop, relay), connect(relay, voter)
@@ -349,8 +349,7 @@ func FuzzCheck(f *testing.F) {
 				return
 			}
 			writes, _ := m.(wire.Writes)
-			parked, _ := m.(wire.Parked)
-			expect(t, "passed on", out.send(writes, parked), writes, parked)
+			expect(t, "passed on", out.send(writes), writes)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func TestALinkThatProvesNearIsNoLongerPaced(t *testing.T) {
 }
 
 func TestAPeersDownlinkPacesTheAnswerer(t *testing.T) {
-	voter := dialPreluded(t).voter
+	voter := answered(t)
 	voter.SetPeerKbit(10_000)
 	var rate int
 	_ = voter.socket.Conn.(*quietConn).raw.Control(func(fd uintptr) {
@@ -43,4 +44,21 @@ func TestAPeersDownlinkPacesTheAnswerer(t *testing.T) {
 	if rate != 1_187_500 {
 		t.Errorf("the limit is %d bytes a second", rate)
 	}
+}
+
+// answered returns a voter's end of a connection that a camp has dialed.
+func answered(t *testing.T) *Conn {
+	authority := must(trust.NewAuthority())
+	camp := NewTransport(must(authority.Enrol("camp", "camp")), Options{})
+	voter := NewTransport(must(authority.Enrol("voter", "voter")), Options{})
+	listener := must(Listen("127.0.0.1:0", ""))
+	defer listener.Close()
+	answer := make(chan *Conn)
+	go func() { answer <- must(voter.Answer(t.Context(), must(listener.Accept()))) }()
+	dialed, conn := must(camp.Dial(t.Context(), listener.Addr().String(), false)), <-answer
+	t.Cleanup(func() {
+		dialed.Close()
+		conn.Close()
+	})
+	return conn
 }

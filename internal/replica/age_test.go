@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/antientropy"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -11,22 +13,23 @@ func TestAgeOutlastsRestartsAndSuspends(t *testing.T) {
 	const night = 12 * time.Hour
 	g, asleep := newLaptop(t), time.Duration(0)
 	g.cfg.Wall = func() time.Time { return time.Unix(1e9, 0).Add(g.now + asleep) }
+	g.restart()
 	expect := func(when string, age, margin time.Duration) {
 		t.Helper()
-		if got := g.Status().OutOfTouch; got < age || got > age+margin {
+		if got := g.report().Status().OutOfTouch; got < age || got > age+margin {
 			t.Errorf("%s it is out of touch for %v, not %v", when, got, age)
 		}
 	}
 	keepInTouch := func() *Link {
 		l := g.hear(server, wire.Status{Hops: 2, Primary: "office"})
-		g.pass(5*time.Minute, func() { g.must(g.Receive(l, l.status)) })
+		g.pass(5*time.Minute, func() { g.say(l, *l.peer.Status()) })
 		return l
 	}
 
 	parent := keepInTouch()
 	asleep += night // the monotonic clock stands still, and the link seems alive until its silence
-	g.pass(nearTiming.silence, nil)
-	g.Close(parent)
+	g.pass(antientropy.Near.Pace().Silence, nil)
+	g.drop(parent)
 	g.pass(time.Second, nil)
 	expect("after a suspend", night, 5*time.Second)
 
@@ -45,20 +48,18 @@ func TestAgeOutlastsRestartsAndSuspends(t *testing.T) {
 func TestAgeIncludesTheSilenceBeforeALinkWasGivenUp(t *testing.T) {
 	hub, laptop := newLaptop(t), newLaptop(t)
 	for _, g := range []*rig{hub, laptop} {
-		g.cfg.Wall = func() time.Time { return time.Unix(1e9, 0).Add(g.now) }
 		g.pass(time.Minute, nil)
 	}
 	uplink := hub.hear(office, wire.Status{Hops: 1, Primary: "office"})
-	hub.pass(farTiming.silence, nil)
-	hub.Close(uplink)
-	hub.Effects()
+	hub.pass(antientropy.Far.Pace().Silence, nil)
+	hub.drop(uplink)
 
 	toHub := laptop.hear(server, wire.Status{Hops: 2, Primary: "office"})
 	laptop.pass(planEvery, nil)
-	laptop.must(laptop.Receive(toHub, hub.statusFor(hub.greeted(neighbour))))
+	laptop.say(toHub, only[wire.Status](hub.sent(hub.hear(neighbour, wire.Status{Hops: topology.NoRoute})))[0])
 	for name, g := range map[string]*rig{"hub": hub, "laptop": laptop} {
-		if g.pass(time.Second, nil); g.age() < farTiming.silence {
-			t.Errorf("the %s is out of touch for only %v", name, g.age())
+		if g.pass(time.Second, nil); g.report().Status().OutOfTouch < antientropy.Far.Pace().Silence {
+			t.Errorf("the %s is out of touch for only %v", name, g.report().Status().OutOfTouch)
 		}
 	}
 }
@@ -66,12 +67,11 @@ func TestAgeIncludesTheSilenceBeforeALinkWasGivenUp(t *testing.T) {
 // A sync that fails stops the replica, which could have gone on serving reads.
 func TestAgeIsNotNotedOnAFullDisk(t *testing.T) {
 	g := newLaptop(t)
-	g.cfg.Wall = func() time.Time { return time.Unix(1e9, 0).Add(g.now) }
 	l := g.hear(server, wire.Status{Hops: 2, Primary: "office"})
 	g.pass(time.Second, nil)
-	g.SetSpace(Full)
-	before := g.tail.Mark()
-	if g.pass(3*touchNotedEvery, func() { g.must(g.Receive(l, l.status)) }); g.tail.Mark() != before {
+	g.step(Full)
+	before := g.Tail.Mark()
+	if g.pass(3*touchNotedEvery, func() { g.say(l, *l.peer.Status()) }); g.Tail.Mark() != before {
 		t.Error("it goes on writing")
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"emberline/internal/bayou"
@@ -12,12 +13,13 @@ var carrier = wire.Member{Name: "peer", Role: wire.Camp, Site: "afar"}
 
 // carry reads a file whose messages are all admitted at once.
 func (g *rig) carry(file ...wire.Message) error {
-	d, err := g.BeginDelivery(carrier.Name, carrier.Role.String(), file[0])
+	c := Courier{g.Replica}
+	d, err := c.BeginDelivery(certified(carrier), file[0])
 	for i := 1; i < len(file) && err == nil; i++ {
-		_, err = g.Deliver(d, file[i])
+		g.call(func() { _, err = c.Deliver(d, file[i]) })
 	}
 	if err == nil {
-		_, err = g.EndDelivery(d)
+		_, err = c.EndDelivery(d)
 	}
 	return err
 }
@@ -28,14 +30,13 @@ func TestCarriedWritesWaitForWhatTheyFollow(t *testing.T) {
 	}
 	for name, file := range map[string][]wire.Message{
 		"commits that the reader lacks": {wire.Hello{Self: carrier, Commit: 1}, wire.Writes{write(1)}},
-		"a parked write":                {wire.Hello{Self: carrier}, wire.Parked{write(3)}, wire.Writes{write(1)}},
 		"another history":               {wire.Hello{Self: carrier, Digest: bayou.Digest{1}}, wire.Writes{write(1)}},
 		"a Hello in another's name":     {wire.Hello{Self: wire.Member{Name: "other", Role: wire.Camp}}, wire.Writes{write(1)}},
 		"a message of the commit group": {wire.Hello{Self: carrier}, wire.Group{1}, wire.Writes{write(1)}},
 	} {
-		voter, _ := newRig(t, []string{"self", "second", "third"}, nil)
-		if err := voter.carry(file...); !errors.Is(err, ErrCarry) || voter.log.Uncommitted() > 0 {
-			t.Errorf("after %s, the voter took %d writes: %v", name, voter.log.Uncommitted(), err)
+		voter := newVoterAmong(t, "second", "third")
+		if err := voter.carry(file...); !errors.Is(err, ErrCarry) || voter.db.log.Uncommitted() > 0 {
+			t.Errorf("after %s, the voter took %d writes: %v", name, voter.db.log.Uncommitted(), err)
 		}
 	}
 }
@@ -51,11 +52,10 @@ func FuzzDeliver(f *testing.F) {
 		f.Add(false, encode(i), encode(4), encode(2))
 	}
 	f.Fuzz(func(t *testing.T, voter bool, a, b, c []byte) {
-		var voters []string
+		g := newLaptop(t)
 		if voter {
-			voters = []string{"self", "second", "third"}
+			g = newVoterAmong(t, "second", "third")
 		}
-		g, _ := newRig(t, voters, nil)
 		var file []wire.Message
 		decoder := wire.NewDecoder()
 		for _, frame := range [][]byte{a, b, c} {
@@ -68,11 +68,11 @@ func FuzzDeliver(f *testing.F) {
 		if err := g.carry(file...); err != nil && !errors.Is(err, ErrCarry) {
 			t.Fatal(err)
 		}
-		if voter && g.head() > 0 {
+		if voter && g.db.head() > 0 {
 			t.Fatal("a voter took commits from a file")
 		}
 		g.write("a write that no file may name")
-		shipment, err := g.Ship("", new(bayou.CSN))
+		shipment, err := Courier{g.Replica}.Ship("", new(bayou.CSN))
 		g.must(err)
 		for _, err := range shipment.Messages() {
 			g.must(err)
@@ -81,16 +81,24 @@ func FuzzDeliver(f *testing.F) {
 }
 
 func TestParkedWritesThatFollowNothingDoNotSpoilAFile(t *testing.T) {
-	voter, _ := newRig(t, []string{"self"}, nil)
+	voter := newVoterAmong(t)
 	voter.write("own:1")
 	write := func(stream bayou.Stream, seq uint64) *bayou.Write {
 		return &bayou.Write{Name: bayou.Name{Stream: stream, Seq: seq}, ID: "peer:1", Body: cancelBody}
 	}
-	voter.must(voter.carry(wire.Hello{Self: carrier}, wire.Parked{write(6, 9)}, wire.Writes{write(7, 1)}))
-	if voter.run(); voter.head() != 2 || voter.log.HasParked() {
-		t.Errorf("the voter is at commit %d; with parked writes: %v", voter.head(), voter.log.HasParked())
+	voter.must(voter.carry(wire.Hello{Self: carrier}, wire.Writes{write(6, 9)}, wire.Writes{write(7, 1)}))
+	if voter.run(); voter.db.head() != 2 {
+		t.Errorf("the voter is at commit %d", voter.db.head())
 	}
-	if err := voter.carry(wire.Hello{Self: carrier}, wire.Parked{write(7, 2)}); !errors.Is(err, ErrCarry) {
-		t.Errorf("a write that is parked for a real commit: %v", err)
+}
+
+// The file's writer lacked a commit, and so does the voter that reads it.
+func TestCarriedWriteDoesNotOvertakeAParkedOne(t *testing.T) {
+	voter, writes := newVoterAmong(t, "second", "third"), wire.Writes{honestWrite(7, 2), honestWrite(8, 1)}
+	writes[1].Stamp = writes[0].Stamp + 1
+	voter.must(voter.carry(wire.Hello{Self: carrier}, writes))
+	voter.pass(voterPatience, nil)
+	if ids := voter.offeredOn(voter.greeted(wire.Member{Name: "second", Site: "afar", Role: wire.Voter})); !slices.Equal(ids, idsIn(writes)) {
+		t.Errorf("another voter is offered %v", ids)
 	}
 }

@@ -42,7 +42,7 @@ func commitTo(t testing.TB, from, n int, states ...*state.Tables) {
 	}
 }
 
-func encoded(t testing.TB, s *Checkpoint) []byte {
+func encoded(t testing.TB, s bayou.Checkpoint) []byte {
 	var file bytes.Buffer
 	if err := s.Encode(&file); err != nil {
 		t.Fatal(err)
@@ -54,25 +54,25 @@ func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {
 	const writes = 5000
 	original := state.New()
 	commitTo(t, 0, writes, original)
-	saved := &Checkpoint{bayou.Checkpoint{
+	saved := bayou.Checkpoint{
 		Tables: original.Detach(), Point: bayou.Point{Commit: writes, Digest: bayou.Digest{7}}, Vector: bayou.Vector{1: writes - 1, 2: 1},
-	}}
-	loaded, err := DecodeCheckpoint(encoded(t, saved))
+	}
+	loaded, err := bayou.DecodeCheckpoint(encoded(t, saved))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if loaded.at.Commit != saved.at.Commit || loaded.at.Digest != saved.at.Digest || !reflect.DeepEqual(loaded.at.Vector, saved.at.Vector) {
+	if loaded.Commit != saved.Commit || loaded.Digest != saved.Digest || !reflect.DeepEqual(loaded.Vector, saved.Vector) {
 		t.Fatalf("loaded %+v, saved %+v", loaded, saved)
 	}
 
-	commitTo(t, writes, writes, original, loaded.at.Tables)
+	commitTo(t, writes, writes, original, loaded.Tables)
 	for i := range 2 * writes {
 		view := func(s *state.Tables) []any {
 			known, _ := s.Lookup(checkpointID(i))
 			booked, _ := s.Booking(checkpointID(i))
 			return []any{known, booked, s.Sum()}
 		}
-		if got, want := view(loaded.at.Tables), view(original); !reflect.DeepEqual(got, want) {
+		if got, want := view(loaded.Tables), view(original); !reflect.DeepEqual(got, want) {
 			t.Fatalf("%s: got %+v, want %+v", checkpointID(i), got, want)
 		}
 	}
@@ -81,6 +81,6 @@ func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {
 func FuzzDecodeCheckpoint(f *testing.F) {
 	tables := state.New()
 	commitTo(f, 0, 30, tables)
-	f.Add(encoded(f, &Checkpoint{bayou.Checkpoint{Tables: tables, Vector: bayou.Vector{1: 30}}}))
-	f.Fuzz(func(t *testing.T, data []byte) { _, _ = DecodeCheckpoint(data) })
+	f.Add(encoded(f, bayou.Checkpoint{Tables: tables, Vector: bayou.Vector{1: 30}}))
+	f.Fuzz(func(t *testing.T, data []byte) { _, _ = bayou.DecodeCheckpoint(data) })
 }

@@ -10,18 +10,15 @@ import (
 func handOver(t *testing.T, log sealedLog) (sent []wire.Commits) {
 	from, to := newLaptop(t), newLaptop(t)
 	for _, b := range log.blocks {
-		from.must(from.commit(b))
+		from.commit(b)
 	}
 	out, in := from.greeted(server), to.greeted(server)
-	for due := from.Outbox(out).Commits; due != nil; due = from.Outbox(out).Commits {
-		m, last, err := due.Message()
-		from.must(err)
-		from.Sent(out, last)
-		to.must(to.Receive(in, must(wire.NewDecoder().Decode(wire.NewEncoder().Encode(m)))))
+	for _, m := range only[wire.Commits](from.sent(out)) {
+		to.say(in, must(wire.NewDecoder().Decode(wire.NewEncoder().Encode(m))))
 		sent = append(sent, m)
 	}
-	if to.log.Head() != from.log.Head() {
-		t.Fatalf("the neighbour is at %+v, not %+v", to.log.Head(), from.log.Head())
+	if to.db.log.Head() != from.db.log.Head() {
+		t.Fatalf("the neighbour is at %+v, not %+v", to.db.log.Head(), from.db.log.Head())
 	}
 	return sent
 }

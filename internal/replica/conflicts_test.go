@@ -32,7 +32,7 @@ func TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult(t *testing.T) {
 		l := g.greeted(server)
 		commitAll := func() {
 			for _, b := range log.commitAll() {
-				g.must(g.Receive(l, wire.Commits{Block: b}))
+				g.say(l, wire.Commits{Block: b})
 			}
 		}
 		for n := range next - 1 {
@@ -41,14 +41,14 @@ func TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult(t *testing.T) {
 		if !c.blind {
 			commitAll()
 		}
-		receipt := must(g.Submit(new(Session), []Submission{{ID: id, Body: c.body}}))
+		receipt := g.submit(new(Session), Submission{ID: id, Body: c.body})
 		if c.blind {
 			commitAll()
 		}
-		must(log.Receive(bayou.NewPeer(), []*bayou.Write{g.log.FindTentative(id)}))
+		must(log.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.FindTentative(id)}))
 		commitAll()
 		g.run()
-		if got := must(g.FinalResult(new(Session), receipt, 0)); got.Pending || got.Outcome != c.outcome || got.Commit != c.commit {
+		if got := must(g.service.FinalResult(new(Session), receipt, 0)); got.Pending || got.Outcome != c.outcome || got.Commit != c.commit {
 			t.Errorf("%s: got %+v, want %v at %d", name, got, c.outcome, c.commit)
 		}
 	}

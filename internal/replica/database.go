@@ -22,7 +22,8 @@ type database struct {
 	view  *bayou.View
 	rules *booking.Rules
 
-	loaded      bool // the saved history has been read
+	loaded      bool      // the saved history has been read
+	shown       bayou.CSN // to readers after the last step; it never goes back
 	space       Space
 	committedAt time.Duration // when the last block came
 	alarm       string        // why an operator is needed, if one is
@@ -236,6 +237,11 @@ func (db *database) watchRevocations(roster commit.Roster) bool {
 
 // conclude starts the flushes that are due, and moves the mark on.
 func (db *database) conclude() {
+	shown := db.view.Point().Commit
+	if shown < db.shown || shown > db.head() {
+		panic(fmt.Sprintf("replica: readers are shown commit %d after %d, with the head at %d", shown, db.shown, db.head()))
+	}
+	db.shown = shown
 	if db.loaded {
 		db.flush.pace(db.Now(), db.committedAt, db.Tail, db.History)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"emberline/internal/store"
@@ -35,7 +36,12 @@ func (s *syncing) begin() bool {
 	return true
 }
 
-func (s *syncing) end(m store.Mark) { s.saved, s.busy = m, false }
+func (s *syncing) end(m store.Mark) {
+	if !s.busy || m < s.saved {
+		panic(fmt.Sprintf("replica: a sync ends at mark %d, from %+v", m, *s))
+	}
+	s.saved, s.busy = m, false
+}
 
 const (
 	flushEvery = 2 * time.Second

@@ -11,16 +11,12 @@ import (
 // Between the two flushes the saved tail has the only copy on this disk. The simulation
 // seldom crashes just there.
 func TestAWriteLeavesTheSavedTailOnlyOnceItsCommitIsDurable(t *testing.T) {
-	g, err := newRig(t, nil, []byte("[]"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	g := newLaptop(t)
 	expectSaved := func(want int, when string) {
 		t.Helper()
-		g.Effects()
-		_, err := g.tail.Flush()
+		_, err := g.Tail.Flush()
 		g.must(err)
-		saved, err := g.tail.Load()
+		saved, err := g.Tail.Load()
 		g.must(err)
 		if len(saved) != want {
 			t.Fatalf("%s, the tail has %d saved writes, want %d", when, len(saved), want)
@@ -28,17 +24,14 @@ func TestAWriteLeavesTheSavedTailOnlyOnceItsCommitIsDurable(t *testing.T) {
 	}
 
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1"}
-	_, err = g.Submit(new(Session), []Submission{{ID: "e41:1", Body: cancel.Encode()}})
-	g.must(err)
+	g.submit(new(Session), Submission{ID: "e41:1", Body: cancel.Encode()})
 	expectSaved(1, "once accepted")
 
-	block := nextBlock(g.log)
-	g.must(g.commit(block))
+	block := nextBlock(g.db.log)
+	g.commit(block)
 	expectSaved(1, "with its commit only in memory")
 
-	mark, committed, err := g.history.Flush()
-	g.must(err)
-	g.HistoryFlushed(mark, committed)
+	g.doOne(SavingHistory)
 	expectSaved(0, "with its commit on disk")
 }
 
@@ -46,9 +39,9 @@ func TestAWriteLeavesTheSavedTailOnlyOnceItsCommitIsDurable(t *testing.T) {
 func TestLoneBlockIsSyncedAtOnce(t *testing.T) {
 	g := newLaptop(t)
 	l := g.greeted(server)
-	g.Effects()
-	g.must(g.Receive(l, wire.Commits{Block: someLog.span(0, 1)}))
-	if !g.Effects().FlushHistory {
+	g.work()
+	g.say(l, wire.Commits{Block: someLog.span(0, 1)})
+	if !g.doOne(SavingHistory) || g.History.Backlog() > 0 {
 		t.Error("no sync is asked for")
 	}
 }

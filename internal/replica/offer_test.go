@@ -2,50 +2,39 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
+	"emberline/internal/antientropy"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
 func TestWritesRideWithBlocksWhileThoseFlow(t *testing.T) {
-	g, err := newRig(t, nil, []byte("[]"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	neighbour := wire.Member{Name: "neighbour", Site: "here", Role: wire.Laptop}
+	g := newLaptop(t)
 	l := g.greeted(neighbour)
-	g.must(g.Receive(l, wire.Status{Follow: true, Hops: hopsMax})) // so it is no parent
+	g.must(g.deliver(l, wire.Status{Follow: true, Hops: topology.HopsMax})) // so it is no parent
 	primary, ids := newTestPrimary(), 0
 	nextID := func() string { ids++; return fmt.Sprint("a:", ids) }
 
 	block := func() {
 		primary.Accept(nextID(), cancelBody, time.Unix(1e9, 0))
-		g.must(g.commit(primary.commitAll()[0]))
+		g.commit(primary.commitAll()[0])
 	}
 	write := func() {
-		_, err := g.Submit(new(Session), []Submission{{ID: nextID(), Body: cancelBody}})
-		g.must(err)
+		g.submit(new(Session), Submission{ID: nextID(), Body: cancelBody})
 	}
 	expect := func(after time.Duration, event func(), wantOffer bool, what string) {
 		t.Helper()
 		g.now += after
 		event()
-		g.Effects()
-		offered := false
-		for out := g.Outbox(l); out.Commits != nil || out.Messages != nil; out = g.Outbox(l) {
-			if out.Commits != nil {
-				g.Sent(l, g.head())
-			}
-			offered = offered || slices.ContainsFunc(out.Messages, func(m wire.Message) bool { _, ok := m.(wire.Writes); return ok })
-		}
+		offered := len(idsIn(g.sent(l)...)) > 0
 		if offered != wantOffer {
 			t.Fatalf("%s: offered is %v", what, offered)
 		}
 	}
 
-	const step = rideWait / 3
+	const step = antientropy.RideWait / 3
 	expect(time.Second, block, false, "a lone block")
 	expect(step, write, true, "a write after a lone block")
 	expect(step, block, false, "a second block")

@@ -9,55 +9,48 @@ import (
 )
 
 func TestAWriteIsCopiedOnlyOnceAPeerSaysSo(t *testing.T) {
-	g, err := newRig(t, nil, []byte("[]"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	g := newLaptop(t)
 	wantUncopied := func(when string, want int) {
 		t.Helper()
-		if got := g.Overview().Uncopied; got != want {
+		if got := g.report().Overview().Uncopied; got != want {
 			t.Fatalf("%s: %d writes are uncopied, want %d", when, got, want)
 		}
 	}
 	neighbour := g.greeted(wire.Member{Name: "neighbour", Site: "here", Role: wire.Laptop})
-	_, err = g.Submit(new(Session), []Submission{{ID: "e41:2", Body: cancelBody}})
-	g.must(err)
+	g.submit(new(Session), Submission{ID: "e41:2", Body: cancelBody})
 	if ids := g.offeredOn(neighbour); len(ids) != 1 {
 		t.Fatalf("offered %v", ids)
 	}
 	wantUncopied("once sent", 1)
-	g.must(g.Receive(neighbour, wire.Have{Names: g.log.Tips()}))
+	g.say(neighbour, wire.Have{Names: g.db.log.Tips()})
 	wantUncopied("after the receipt", 0)
 	g.write("e41:3")
 	wantUncopied("after another write", 1)
-	g.Close(neighbour)
+	g.drop(neighbour)
 	wantUncopied("with the neighbour gone", 2)
 }
 
 func TestVotersShareOnlyTheirOwnContacts(t *testing.T) {
-	g, err := newRig(t, []string{"self", "other", "third"}, []byte("[]"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	g := newVoterAmong(t, "other", "third")
 	voter := g.greeted(wire.Member{Name: "other", Site: "here", Role: wire.Voter})
 	camp := g.greeted(wire.Member{Name: "server", Site: "camp-1", Role: wire.Camp})
-	g.must(g.Receive(camp, wire.Status{Waiting: 5}))
-	g.must(g.Receive(voter, wire.Sites{{Name: "camp-2", Waiting: 7, Ago: time.Minute}}))
-	if g.Receive(camp, wire.Sites{{Name: "camp-3"}}) == nil {
+	g.say(camp, wire.Status{Waiting: 5})
+	g.say(voter, wire.Sites{{Name: "camp-2", Waiting: 7, Ago: time.Minute}})
+	if g.deliver(camp, wire.Sites{{Name: "camp-3"}}) == nil {
 		t.Error("a camp was allowed to report on sites")
 	}
 	g.now += reportEvery
-	g.Tick()
+	g.step(Tick{})
 
 	want := []SiteStatus{
 		{Name: "camp-1", Heard: true, Silent: reportEvery, Backlog: 5},
 		{Name: "camp-2", Heard: true, Silent: time.Minute + reportEvery, Backlog: 7},
 	}
-	if got := g.Overview().Sites; !slices.Equal(got, want) {
+	if got := g.report().Overview().Sites; !slices.Equal(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 	var shared []string
-	for _, m := range g.Outbox(voter).Messages {
+	for _, m := range g.sent(voter) {
 		sites, _ := m.(wire.Sites)
 		for _, s := range sites {
 			shared = append(shared, s.Name)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
@@ -16,7 +17,7 @@ import (
 // On a slow office link, the heartbeats behind a larger block would come too late.
 func TestLongNotesAreProposedInSmallBlocks(t *testing.T) {
 	const blockBytesMax = 300 << 10
-	g := must(newRig(t, []string{"self"}, nil))
+	g := newVoterAmong(t)
 	g.run()
 	subs := make([]Submission, 1000)
 	for i := range subs {
@@ -26,37 +27,41 @@ func TestLongNotesAreProposedInSmallBlocks(t *testing.T) {
 		}
 		subs[i] = Submission{ID: fmt.Sprint("e41:", i), Body: r.Encode()}
 	}
-	must(g.Submit(new(Session), subs))
-	g.TailFlushed(must(g.tail.Flush()))
+	g.submit(new(Session), subs...)
 	g.now += proposeGap
-	for p, err := range g.TakeBatch().Execute() {
-		if must(p, err).Pack(); len(p.packed) > blockBytesMax {
-			t.Errorf("a block of %d writes has %d bytes", len(p.block.Entries), len(p.packed))
+	g.observe = func(Output) {
+		for _, p := range g.voter.primary.inFlight {
+			if len(p.packed) > blockBytesMax {
+				t.Fatalf("a block of %d writes has %d bytes", len(p.block.Entries), len(p.packed))
+			}
 		}
+	}
+	if g.run(); g.db.head() != bayou.CSN(len(subs)) {
+		t.Errorf("%d writes have committed", g.db.head())
 	}
 }
 
 func TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes(t *testing.T) {
-	g := must(newRig(t, []string{"self"}, nil))
+	g := newVoterAmong(t)
 	g.run()
 	subs := make([]Submission, admitBelow)
 	for i := range subs {
 		subs[i] = Submission{ID: fmt.Sprint("e41:", i), Body: cancelBody}
 	}
-	must(g.Submit(new(Session), subs))
+	g.submit(new(Session), subs...)
 	l := g.greeted(server)
-	g.must(g.Receive(l, wire.Writes{{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "camp:1", Body: cancelBody}}))
+	g.say(l, wire.Writes{{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "camp:1", Body: cancelBody}})
 	for _, c := range []struct {
 		writes, size int
 		admitted     bool
 	}{
 		{10, 50, true},
-		{10, 8000, true},
-		{offerWritesMax, 50, false},
+		{2, 8000, true},
+		{antientropy.OfferQuota.Writes, 50, false},
 		{wire.BatchBytesMax / 8000, 8000, false},
 	} {
 		m := slices.Repeat(wire.Writes{&bayou.Write{Body: strings.Repeat("x", c.size)}}, c.writes)
-		if g.Admits(l, m) != c.admitted {
+		if g.hasRoomFor(m, l.session) != c.admitted {
 			t.Errorf("%d writes of %d bytes: admitted should be %v", c.writes, c.size, c.admitted)
 		}
 	}

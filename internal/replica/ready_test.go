@@ -6,21 +6,21 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/partner"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
 func TestTimeSpentLoadingIsNoSearchForPeers(t *testing.T) {
 	g := newLaptop(t)
-	g.setInStepAtZero(true)
-	must(g.tail.Flush())
-	g.Replica = must(New(g.cfg, g.tail, g.history))
+	g.start.setInStepAtZero(true)
+	must(g.Tail.Flush())
+	g.must(g.boot())
 	g.now += time.Minute
-	g.must(g.Loaded())
-	if g.pass(aloneAfterLaptop/4, nil); g.ready {
+	g.load()
+	if g.pass(aloneAfterLaptop/4, nil); g.start.ready {
 		t.Error("it serves what may be an old disk, before any peer could answer")
 	}
-	if g.pass(aloneAfterLaptop, nil); !g.ready {
+	if g.pass(aloneAfterLaptop, nil); !g.start.ready {
 		t.Error("it is alone, and serves nothing")
 	}
 }
@@ -28,26 +28,25 @@ func TestTimeSpentLoadingIsNoSearchForPeers(t *testing.T) {
 // startedWithBacklog returns a laptop that has one block and a long tail, and has begun to replay it.
 func startedWithBacklog(t *testing.T, writes int) *rig {
 	g := newLaptop(t)
-	g.must(g.commit(someLog.blocks[0]))
+	g.commit(someLog.blocks[0])
 	for i := range writes {
-		g.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
+		g.db.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
 	}
-	g.Work()
+	g.held[Replaying] = true
+	g.call(func() { g.db.view.Work() })
 	return g
 }
 
 func (g *rig) finishReplay() {
-	for g.Effects().Work {
-		g.Work()
-	}
+	g.held[Replaying] = false
 	g.pass(planEvery, nil)
 }
 
 func TestStartDuringAReturnServesNoReadsThoughItsNeighboursDo(t *testing.T) {
 	g := startedWithBacklog(t, 5*bayou.BlockEntriesMax)
-	g.hear(server, wire.Status{Commit: g.head(), RebasedAt: g.head(), Hops: 2, Primary: office.Name, Ready: true})
+	g.hear(server, wire.Status{Commit: g.db.head(), RebasedAt: g.db.head(), Hops: 2, Primary: office.Name, Ready: true})
 	g.hear(office, wire.Status{Commit: endless, Hops: 4, Ready: true})
-	if g.finishReplay(); g.ready {
+	if g.finishReplay(); g.start.ready {
 		t.Error("it has not caught up with a voter that it can reach")
 	}
 }
@@ -55,23 +54,23 @@ func TestStartDuringAReturnServesNoReadsThoughItsNeighboursDo(t *testing.T) {
 func TestStartWaitsForWhatANeighbourLearnsMeanwhile(t *testing.T) {
 	at, next := someLog.blocks[0].Last(), someLog.blocks[1].Last()
 	for name, said := range map[string][]wire.Status{
-		"on finding the primary":   {{Hops: partner.NoRoute, Ready: true}, {Hops: 2, Horizon: next, Ready: true}},
+		"on finding the primary":   {{Hops: topology.NoRoute, Ready: true}, {Hops: 2, Horizon: next, Ready: true}},
 		"from another parent":      {{Hops: 4, Ready: true}, {Hops: 2, Horizon: endless, Ready: true}},
-		"after a start of its own": {{Hops: partner.NoRoute}, {Hops: 3}, {Hops: 3, Horizon: endless, Ready: true}},
+		"after a start of its own": {{Hops: topology.NoRoute}, {Hops: 3}, {Hops: 3, Horizon: endless, Ready: true}},
 	} {
 		g := newServerAt(t, someLog.blocks[0])
 		said[0].Commit = at
 		l := g.hear(neighbour, said[0])
 		for _, s := range said[1:] {
 			s.Commit = at
-			g.must(g.Receive(l, s))
+			g.say(l, s)
 		}
-		if g.pass(time.Second, nil); g.ready {
+		if g.pass(time.Second, nil); g.start.ready {
 			t.Errorf("%s: it serves reads, and knows that it is behind", name)
 		}
-		g.must(g.commit(someLog.blocks[1]))
-		if g.pass(planEvery, nil); g.ready != (l.status.Horizon == next) {
-			t.Errorf("%s: with commit %d of %d, ready is %v", name, next, l.status.Horizon, g.ready)
+		g.commit(someLog.blocks[1])
+		if g.pass(planEvery, nil); g.start.ready != (l.peer.Status().Horizon == next) {
+			t.Errorf("%s: with commit %d of %d, ready is %v", name, next, l.peer.Status().Horizon, g.start.ready)
 		}
 	}
 }
@@ -79,62 +78,57 @@ func TestStartWaitsForWhatANeighbourLearnsMeanwhile(t *testing.T) {
 func TestStartWaitsForAPeerThatHasJustReachedIt(t *testing.T) {
 	g := newServerAt(t, someLog.blocks[0])
 	g.opened(wire.Hello{Self: server, Commit: endless})
-	g.hear(neighbour, wire.Status{Commit: g.head(), Hops: 2, Ready: true})
-	if g.pass(time.Second, nil); g.ready {
+	g.hear(neighbour, wire.Status{Commit: g.db.head(), Hops: 2, Ready: true})
+	if g.pass(time.Second, nil); g.start.ready {
 		t.Error("it serves reads before that peer has answered")
 	}
 }
 
 func TestACutOffLaptopDoesNotEndAServersSearch(t *testing.T) {
 	g := newServerAt(t, someLog.blocks[0])
-	l := g.Open(neighbour.Name, neighbour.Role, keyOf(neighbour.Name), &partner.Target{Addr: "neighbour:1", Local: true})
-	hello := wire.Hello{Self: neighbour, Commit: g.head(), Digest: g.log.Head().Digest}
-	for _, m := range []wire.Message{hello, wire.Status{Commit: g.head(), Hops: partner.NoRoute, Ready: true}, wire.Have{}} {
-		g.must(g.Receive(l, m))
+	l := g.dial(neighbour)
+	hello := wire.Hello{Self: neighbour, Commit: g.db.head(), Digest: g.db.log.Head().Digest}
+	for _, m := range []wire.Message{hello, wire.Status{Commit: g.db.head(), Hops: topology.NoRoute, Ready: true}, wire.Have{}} {
+		g.say(l, m)
 	}
-	if g.pass(time.Second, nil); g.ready {
+	if g.pass(time.Second, nil); g.start.ready {
 		t.Fatal("it serves reads before a satellite handshake could have ended")
 	}
-	if g.pass(aloneAfterServer, nil); !g.ready {
+	if g.pass(aloneAfterServer, nil); !g.start.ready {
 		t.Error("it can reach nobody else, and serves nothing")
 	}
 }
 
 func TestStartWaitsForAVoterThatItHasJustReached(t *testing.T) {
 	g := newServerAt(t, someLog.blocks[0])
-	uplink := g.Open(office.Name, office.Role, keyOf(office.Name), &partner.Target{Addr: "office:1", Uplink: true})
-	g.hear(neighbour, wire.Status{Commit: g.head(), Hops: 2, Primary: office.Name, Ready: true})
-	if g.pass(time.Second, nil); g.ready {
+	uplink := g.dial(office)
+	g.hear(neighbour, wire.Status{Commit: g.db.head(), Hops: 2, Primary: office.Name, Ready: true})
+	if g.pass(time.Second, nil); g.start.ready {
 		t.Fatal("it serves reads before the voter has spoken")
 	}
-	g.Close(uplink)
-	if g.pass(planEvery, nil); !g.ready {
+	g.drop(uplink)
+	if g.pass(planEvery, nil); !g.start.ready {
 		t.Error("the voter is gone, and it serves nothing")
 	}
 }
-
-var neighbour = wire.Member{Name: "neighbour", Site: "here", Role: wire.Laptop}
 
 // newServerAt returns a camp server that has just started, with one block.
 func newServerAt(t *testing.T, b bayou.Block) *rig {
 	g := newLaptop(t)
 	g.cfg.Self.Role = wire.Camp
 	g.restart()
-	g.must(g.commit(b))
+	g.commit(b)
 	return g
 }
 
 func TestCallsDuringTheFirstReplayDoNoneOfIt(t *testing.T) {
 	g := startedWithBacklog(t, 5*bayou.BlockEntriesMax)
-	g.hear(server, wire.Status{Commit: g.head(), Hops: 2, Primary: office.Name, Ready: true})
-	before := g.view.Counters().Executions
-	if g.pass(time.Second, nil); g.view.Counters().Executions != before {
+	g.hear(server, wire.Status{Commit: g.db.head(), Hops: 2, Primary: office.Name, Ready: true})
+	before := g.db.view.Counters().Executions
+	if g.pass(time.Second, nil); g.db.view.Counters().Executions != before {
 		t.Error("every call holds the lock for a slice of replay")
 	}
-	for g.Effects().Work {
-		g.Work()
-	}
-	if g.pass(planEvery, nil); !g.ready {
+	if g.finishReplay(); !g.start.ready {
 		t.Error("the replay is over, and it serves nothing")
 	}
 }
@@ -143,7 +137,7 @@ func TestAcknowledgementAwaitsTheFirstReplayOfAShortBacklogOnly(t *testing.T) {
 	for writes, want := range map[int]bool{firstReplayAwaitedMax - 1: true, firstReplayAwaitedMax: false} {
 		g := startedWithBacklog(t, writes)
 		var s Session
-		results, soon, err := g.Results(&s, must(g.Submit(&s, []Submission{{ID: "fresh", Body: cancelBody}})))
+		results, soon, err := g.service.Results(&s, g.submit(&s, Submission{ID: "fresh", Body: cancelBody}))
 		if g.must(err); !results[0].Pending || soon != want {
 			t.Errorf("behind %d writes: the result is %+v, and soon is %v", writes, results[0], soon)
 		}

@@ -12,13 +12,12 @@ import (
 func pinnedLaptop(t *testing.T) (*rig, *Link) {
 	g := newLaptop(t)
 	l := g.greeted(server)
-	g.ready = true
+	g.start.ready = true
 	for i := range 5 * bayou.BlockEntriesMax {
-		g.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
+		g.db.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
 	}
-	for g.Effects().Work {
-		g.Work()
-	}
+	g.call(func() {})
+	g.work()
 	return g, l
 }
 
@@ -26,20 +25,18 @@ func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	var session Session
 	for i := range 2 * bayou.BlockEntriesMax {
-		session.wrote(g.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
+		session.wrote(g.db.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
 	}
-	if _, err := g.Read(&session, Tentative); err == nil || !g.Effects().Work {
+	if g.read(session, Tentative) == nil || !g.rebaser.replaying {
 		t.Fatal("setup: the first reader need not wait")
 	}
 
-	moved := false
-	for g.view.Busy() {
-		_, err := g.Read(new(Session), Tentative)
-		g.must(err)
-		moved = moved || g.Effects().Moved
+	g.moved = false
+	for g.db.view.Busy() {
+		g.must(g.read(Session{}, Tentative))
 	}
-	g.Work() // asked for long ago, it gets its turn only now
-	if !moved && !g.Effects().Moved {
+	g.doOne(Replaying) // asked for long ago, it gets its turn only now
+	if !g.moved {
 		t.Fatal("the view has the first reader's writes, and nothing wakes it")
 	}
 }
@@ -47,35 +44,30 @@ func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
 // Such a rebase would put the replica out of step with its camp, and its clients would force more.
 func TestAReaderForcesOnlyTheRebaseThatItNeeds(t *testing.T) {
 	g, l := pinnedLaptop(t)
-	g.must(g.Receive(l, wire.Commits{Block: someLog.blocks[0]}))
-	read := func(s Session) error {
-		_, err := g.Read(&s, Tentative)
-		g.Effects()
-		return err
-	}
-	if read(Session{Commit: g.head() + 1}); g.view.Rebasing() {
+	g.say(l, wire.Commits{Block: someLog.blocks[0]})
+	read := func(s Session) error { return g.read(s, Tentative) }
+	if read(Session{Commit: g.db.head() + 1}); g.db.view.Rebasing() {
 		t.Fatal("a rebase began for a commit that is not here")
 	}
-	seen := Session{Commit: g.head()}
-	if read(seen); !g.view.Rebasing() {
+	seen := Session{Commit: g.db.head()}
+	if read(seen); !g.db.view.Rebasing() {
 		t.Fatal("no rebase began for a commit that is here")
 	}
-	g.must(g.Receive(l, wire.Commits{Block: someLog.blocks[1]}))
-	for g.view.Rebasing() {
+	g.say(l, wire.Commits{Block: someLog.blocks[1]})
+	for g.db.view.Rebasing() {
 		_ = read(seen)
-		g.Work()
+		g.doOne(Replaying)
 	}
-	if err := read(seen); err != nil || g.view.Rebasing() {
-		t.Fatalf("after the rebase, the reader gets %v, and rebasing is %v", err, g.view.Rebasing())
+	if err := read(seen); err != nil || g.db.view.Rebasing() {
+		t.Fatalf("after the rebase, the reader gets %v, and rebasing is %v", err, g.db.view.Rebasing())
 	}
 }
 
 func TestACommittedReadGetsItsRebaseThoughTheClientsWriteIsLost(t *testing.T) {
 	g, l := pinnedLaptop(t)
-	g.must(g.Receive(l, wire.Commits{Block: someLog.blocks[0]}))
-	s := Session{Commit: g.head(), Writes: []bayou.Name{{Stream: 7, Seq: 1}}}
-	_, err := g.Read(&s, Committed)
-	if g.Effects(); !g.view.Rebasing() {
+	g.say(l, wire.Commits{Block: someLog.blocks[0]})
+	s := Session{Commit: g.db.head(), Writes: []bayou.Name{{Stream: 7, Seq: 1}}}
+	if err := g.read(s, Committed); !g.db.view.Rebasing() {
 		t.Fatalf("the reader is left with: %v", err)
 	}
 }
@@ -89,7 +81,7 @@ type homecoming struct {
 // play returns how long the backlog's last result stays hidden, and how many writes are replayed.
 func (h homecoming) play() (hidden time.Duration, replayed int) {
 	const backlog, tick = 200_000, 10 * time.Millisecond
-	var p rebasePace
+	var p rebaser
 	from := time.Duration(h.from) * time.Second
 	end := from + backlog*time.Second/time.Duration(h.rate)
 	made := func(perSecond int, d time.Duration) int { return int(max(d, 0).Seconds() * float64(perSecond)) }
@@ -103,7 +95,7 @@ func (h homecoming) play() (hidden time.Duration, replayed int) {
 			continue
 		}
 		replayed, shown = replayed+s.tentative, committed
-		p = rebasePace{took: time.Duration(s.tentative) * rebaseGuess}
+		p = rebaser{took: time.Duration(s.tentative) * rebaseGuess}
 		p.restingSince = now + p.took
 		if committed >= backlog {
 			return p.restingSince - end, replayed
@@ -132,19 +124,17 @@ func TestResultsAreShownSoonAfterABacklogCommitsAndAtLittleCost(t *testing.T) {
 func TestOwnPauseDuringARebaseEarnsNoRest(t *testing.T) {
 	g, l := pinnedLaptop(t)
 	rebasesFor := func(b bayou.Block) bool {
-		g.must(g.Receive(l, wire.Commits{Block: b}))
+		g.say(l, wire.Commits{Block: b})
 		g.now += time.Second
-		_, _ = g.Read(&Session{Commit: g.head()}, Tentative)
-		g.Effects()
-		return g.view.Rebasing()
+		_ = g.read(Session{Commit: g.db.head()}, Tentative)
+		return g.db.view.Rebasing()
 	}
 	if !rebasesFor(someLog.blocks[0]) {
 		t.Fatal("no rebase began")
 	}
-	for g.now += time.Hour; g.Effects().Work; {
-		g.Work()
-	}
+	g.now += time.Hour
+	g.work()
 	if !rebasesFor(someLog.blocks[1]) {
-		t.Fatalf("a reader must wait while it rests for %v", g.rebase.took)
+		t.Fatalf("a reader must wait while it rests for %v", g.rebaser.took)
 	}
 }

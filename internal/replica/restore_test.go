@@ -2,50 +2,30 @@ package replica
 
 import (
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/origin/origintest"
 	"emberline/internal/state"
-	"emberline/internal/store"
-	"emberline/internal/store/storetest"
-	"emberline/internal/wire"
 )
 
 func TestRestoreGivesTheSameState(t *testing.T) {
-	g, disk := &rig{t: t}, new(storetest.Memory)
-	history, err := store.OpenHistory(disk, 10)
-	g.must(err)
+	g := newLaptop(t)
 	primary, rng := newTestPrimary(), rand.New(rand.NewPCG(1, 2))
 	for i := range 3*bayou.BlockEntriesMax + 100 {
 		if primary.Accept(fmt.Sprint("a:", i), randomRequest(rng, i).Encode(), time.Unix(1e9, 0)); i%4 == 3 {
 			for _, b := range primary.commitAll() {
-				history.Append(b)
+				g.History.Append(b)
 			}
 		}
 	}
-	_, _, err = history.Flush()
+	_, _, err := g.History.Flush()
 	g.must(err)
 
-	history, err = store.OpenHistory(disk, 10)
-	g.must(err)
-	tail, err := store.OpenTail(new(storetest.Memory))
-	g.must(err)
-	r, err := New(Config{
-		Proofs: origintest.Notary{Name: "self"},
-		Self:   wire.Member{Name: "self", Role: wire.Laptop}, Seals: anyLaptop,
-		Now: func() time.Duration { return 0 }, Wall: time.Now, Rand: rng, Log: slog.New(slog.DiscardHandler),
-	}, tail, history)
-	g.must(err)
-	for b, err := range history.Replay(0, bayou.Digest{}) {
-		g.must(err)
-		g.must(r.Restore(b))
-	}
-	if got, want := r.log.Head(), primary.Head(); got != want || r.log.Tables().Sum() != primary.Tables().Sum() {
+	g.restart()
+	if got, want := g.db.log.Head(), primary.Head(); got != want || g.db.log.Tables().Sum() != primary.Tables().Sum() {
 		t.Errorf("restored to %+v, not %+v", got, want)
 	}
 }

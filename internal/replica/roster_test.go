@@ -1,30 +1,31 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"emberline/internal/auth"
 	"emberline/internal/commit"
+	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
 func TestRosterIsBelievedOnlyFromVotersNotRemoved(t *testing.T) {
-	for _, voters := range [][]string{nil, {"self", "kept", "ousted"}} {
-		g, err := newRig(t, voters, nil)
-		g.must(err)
+	for _, g := range []*rig{newLaptop(t), newVoterAmong(t, "kept", "ousted")} {
 		tell := func(from string, role wire.Role, epoch uint64) error {
 			roster := commit.Roster{Epoch: epoch, Voters: []commit.Voter{{Name: "kept", Key: keyOf("kept")}}, Removed: []trust.KeyID{keyOf("ousted")}}
-			return g.Receive(g.greeted(wire.Member{Name: from, Site: "here", Role: role}), wire.Roster(roster.Encode()))
+			return g.deliver(g.greeted(wire.Member{Name: from, Site: "here", Role: role}), wire.Config{Roster: roster.Encode()})
 		}
 		g.must(tell("kept", wire.Voter, 2))
 		g.must(tell("ousted", wire.Voter, 3))
 		if tell("server", wire.Camp, 4) == nil || tell("laptop", wire.Laptop, 5) == nil {
 			t.Error("a replica that is no voter may tell of rosters")
 		}
-		if got := g.Roster().Epoch; got != 2 {
-			t.Errorf("among the voters %q, it believes roster %d", voters, got)
+		if got := g.report().Roster().Epoch; got != 2 {
+			t.Errorf("a %v believes roster %d", g.Self.Role, got)
 		}
 	}
 }
@@ -36,22 +37,20 @@ func TestAnOldRosterDoesNotTieALaptopToALyingHub(t *testing.T) {
 		"another name":  {Name: "heir", Site: "afar", Role: wire.Voter, Addr: "new", Since: 2},
 	} {
 		g := newLaptop(t)
-		g.adopt(commit.Roster{Epoch: 1, Voters: []commit.Voter{{Name: "founder", Key: keyOf("gone")}}})
-		g.learn(wire.Member{Name: "founder", Site: "afar", Role: wire.Voter, Addr: "old", Since: 1})
-		g.learn(successor)
+		g.members.adopt(commit.Roster{Epoch: 1, Voters: []commit.Voter{{Name: "founder", Key: keyOf("gone")}}})
+		g.members.learn(wire.Member{Name: "founder", Site: "afar", Role: wire.Voter, Addr: "old", Since: 1})
+		g.members.learn(successor)
 		roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: successor.Name, Key: keyOf(successor.Name)}}}
 		claim := wire.Status{Hops: 2, Ready: true, Primary: successor.Name}
-		liar := g.hear(wire.Member{Name: "a-thief", Site: "here", Role: wire.Laptop, Addr: "thief"}, claim)
+		liar := g.hear(firstThief, claim)
 		g.write("own:1")
 
 		var uplink *Link
-		for end := g.now + 2*parentCredit; uplink == nil && g.now < end; g.now += planEvery {
-			g.must(g.Receive(liar, claim))
-			g.Tick()
-			for _, target := range g.Effects().Dial {
-				if target.Addr == successor.Addr {
-					uplink = g.Open(successor.Name, wire.Voter, keyOf(successor.Name), &target)
-				}
+		for end := g.now + 2*falseRouteLasts; uplink == nil && g.now < end; g.now += planEvery {
+			claim.Beacon = g.beacon(0)
+			g.say(liar, claim)
+			if g.step(Tick{}); slices.Contains(g.dialed(), successor.Addr) {
+				uplink = g.dial(successor)
 			}
 		}
 		if uplink == nil {
@@ -62,24 +61,25 @@ func TestAnOldRosterDoesNotTieALaptopToALyingHub(t *testing.T) {
 			t.Errorf("%s: it hung up before the voter could answer", name)
 			continue
 		}
-		for _, m := range []wire.Message{wire.Hello{Self: successor}, wire.Status{Primary: successor.Name}, wire.Roster(roster.Encode()), wire.Have{}} {
-			g.must(g.Receive(uplink, m))
+		for _, m := range []wire.Message{wire.Hello{Self: successor}, wire.Status{Primary: successor.Name}, wire.Config{Roster: roster.Encode()}, wire.Have{}} {
+			g.say(uplink, m)
 		}
-		if g.pass(time.Second, nil); g.route.parent != uplink {
-			t.Errorf("%s: the parent is %s", name, g.route.parent.Peer())
+		if g.pass(time.Second, nil); g.router.Parent() != uplink.peer {
+			t.Errorf("%s: the parent is %s", name, nameOf(g.router.Parent()))
 		}
 	}
 }
 
 func TestReplacedVoterThatNeverAnswersIsNotHeardOutForEver(t *testing.T) {
 	g := newLaptop(t)
-	g.adopt(commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: "founder", Key: keyOf("heir")}, {Name: office.Name, Key: keyOf(office.Name)}}})
+	g.members.adopt(commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: "founder", Key: keyOf("heir")}, {Name: office.Name, Key: keyOf(office.Name)}}})
 	g.inTouch()
-	replaced := g.Open("founder", wire.Voter, keyOf("gone"), &topology.Target{Addr: "old"})
-	g.must(g.Receive(replaced, wire.Hello{Self: wire.Member{Name: "founder", Site: "afar", Role: wire.Voter, Addr: "old"}}))
-	alive := func() { g.must(g.Receive(replaced, wire.Status{Hops: topology.NoRoute})) }
+	replaced := NewLink(auth.Key{Name: "founder", Role: wire.Voter, Credential: state.Credential{ID: keyOf("gone")}}, &topology.Target{Addr: "old"})
+	g.must(g.step(Opened{replaced}).Err)
+	g.say(replaced, wire.Hello{Self: wire.Member{Name: "founder", Site: "afar", Role: wire.Voter, Addr: "old"}})
+	alive := func() { g.say(replaced, wire.Status{Hops: topology.NoRoute}) }
 
-	if g.pass(starveLong-time.Second, alive); replaced.closed {
+	if g.pass(hearOutMax-time.Second, alive); replaced.closed {
 		t.Fatal("it hung up on a voter that might yet have told of a newer roster")
 	}
 	if g.pass(2*time.Second, alive); !replaced.closed {

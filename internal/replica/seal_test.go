@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
@@ -15,21 +16,10 @@ import (
 	"emberline/internal/wire"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 var (
 	authority   = must(trust.NewAuthority())
 	somePrimary = enrolled("primary", trust.Voter) // every rig knows its certificate
 	anyLaptop   = enrolled("laptop", trust.Laptop)
-
-	thief  = wire.Member{Name: "thief", Site: "here", Role: wire.Laptop}
-	server = wire.Member{Name: "server", Site: "here", Role: wire.Camp}
-	office = wire.Member{Name: "office", Site: "afar", Role: wire.Voter}
 )
 
 func enrolled(name, role string) trust.Notary { return must(authority.Enrol(name, role)).Notary() }
@@ -87,19 +77,17 @@ func (s sealedLog) span(from, to int) bayou.Block { return bayou.Join(s.blocks[f
 
 var someLog = newSealedLog(1, 4, 256)
 
-func newLaptop(t testing.TB) *rig { return must(newRig(t, nil, []byte("[]"))) }
-
 func TestBlocksKeepTheirSealsWhenCutOrJoined(t *testing.T) {
 	g := newLaptop(t)
 	l := g.greeted(thief)
-	g.must(g.Receive(l, wire.Commits{Block: someLog.span(0, 1)}))
-	g.must(g.Receive(l, wire.Commits{Block: someLog.span(1, 3)}))
+	g.say(l, wire.Commits{Block: someLog.span(0, 1)})
+	g.say(l, wire.Commits{Block: someLog.span(1, 3)})
 	next := newLaptop(t)
-	for l = next.greeted(thief); next.head() < g.head(); {
-		next.must(next.Receive(l, wire.Commits{Block: must(g.history.Read(next.head() + 1))}))
+	for l = next.greeted(thief); next.db.head() < g.db.head(); {
+		next.say(l, wire.Commits{Block: must(g.History.Read(next.db.head() + 1))})
 	}
-	if next.log.Head() != g.log.Head() || g.head() != someLog.blocks[3].Last() {
-		t.Errorf("the stored blocks lead to %+v, not %+v", next.log.Head(), g.log.Head())
+	if next.db.log.Head() != g.db.log.Head() || g.db.head() != someLog.blocks[3].Last() {
+		t.Errorf("the stored blocks lead to %+v, not %+v", next.db.log.Head(), g.db.log.Head())
 	}
 }
 
@@ -123,17 +111,17 @@ func TestForgedCommitsEndTheLinkWithoutAlarm(t *testing.T) {
 		"another result":             altered(func(b *bayou.Block) { b.Entries[9].Result = (&state.Result{Outcome: state.Conflict}).Encode() }),
 		"a false end of a segment":   altered(func(b *bayou.Block) { b.Seal.EndsSegment = true }),
 		"another digest at the head": wire.Commits{Block: bayou.Block{First: 1, Entries: someLog.blocks[0].Entries, Seal: someLog.blocks[0].Seal}},
-		"a laptop's certificate":     wire.Sealers{anyLaptop.Certificates()},
-		"another cluster's voter":    wire.Sealers{foreign.Certificates()},
+		"a laptop's certificate":     wire.Config{Sealers: [][]byte{anyLaptop.Certificates()}},
+		"another cluster's voter":    wire.Config{Sealers: [][]byte{foreign.Certificates()}},
 	} {
 		g := newLaptop(t)
 		l := g.greeted(thief)
-		g.must(g.Receive(l, wire.Commits{Block: someLog.span(0, 0)}))
-		before := g.log.Head()
-		if err := g.Receive(l, m); !errors.Is(err, errForged) || g.alarm != "" || g.log.Head() != before {
-			t.Errorf("%s: got %v, with the alarm %q", name, err, g.alarm)
+		g.say(l, wire.Commits{Block: someLog.span(0, 0)})
+		before := g.db.log.Head()
+		if err := g.deliver(l, m); !errors.Is(err, auth.ErrForged) || g.db.alarm != "" || g.db.log.Head() != before {
+			t.Errorf("%s: got %v, with the alarm %q", name, err, g.db.alarm)
 		}
-		if g.Close(l); g.Open(thief.Name, thief.Role, keyOf(thief.Name), nil) != nil {
+		if g.drop(l); g.connect(thief, nil) != nil {
 			t.Errorf("%s: the thief may link again at once", name)
 		}
 	}
@@ -143,8 +131,8 @@ func TestForgedCommitsEndTheLinkWithoutAlarm(t *testing.T) {
 func TestRequestsFromARelayAreNotKept(t *testing.T) {
 	g, b := newLaptop(t), someLog.span(0, 0)
 	b.Requests = slices.Repeat([]bayou.Request{{Hash: bayou.BodyHash{1}, Body: cancelBody}}, len(b.Entries))
-	g.must(g.Receive(g.greeted(thief), wire.Commits{Block: b}))
-	if kept := must(g.history.Request(9)); kept != (bayou.Request{}) {
+	g.say(g.greeted(thief), wire.Commits{Block: b})
+	if kept := must(g.History.Request(9)); kept != (bayou.Request{}) {
 		t.Errorf("kept %+v", kept)
 	}
 }
@@ -166,14 +154,14 @@ func TestAForkTakesAVotersWordOrASeal(t *testing.T) {
 		{"a voter's block", office, []wire.Message{wire.Hello{Self: office}, wire.Commits{Block: other.span(1, 1)}}, true},
 	} {
 		g := newLaptop(t)
-		g.must(g.Receive(g.greeted(server), wire.Commits{Block: someLog.span(0, 0)}))
-		l := g.Open(c.from.Name, c.from.Role, keyOf(c.from.Name), nil)
+		g.say(g.greeted(server), wire.Commits{Block: someLog.span(0, 0)})
+		l := g.connect(c.from, nil)
 		var err error
 		for _, m := range c.messages {
-			err = g.Receive(l, m)
+			err = g.deliver(l, m)
 		}
-		if (err != nil) != c.alarm || (g.alarm != "") != c.alarm {
-			t.Errorf("%s: got %v, with the alarm %q", c.name, err, g.alarm)
+		if (err != nil) != c.alarm || (g.db.alarm != "") != c.alarm {
+			t.Errorf("%s: got %v, with the alarm %q", c.name, err, g.db.alarm)
 		}
 	}
 }
@@ -181,9 +169,9 @@ func TestAForkTakesAVotersWordOrASeal(t *testing.T) {
 func TestATwinGoesWithTheCommitOfItsName(t *testing.T) {
 	g, b := newLaptop(t), someLog.span(0, 0)
 	twin := &bayou.Write{Name: b.Entries[0].Name, ID: "twin:1", Body: cancelBody}
-	must(g.log.Receive(bayou.NewPeer(), []*bayou.Write{twin}))
-	g.must(g.Receive(g.greeted(office), wire.Commits{Block: b}))
-	if g.run(); g.log.FindTentative(twin.ID) != nil || must(g.history.Request(1)).Body != "" || g.alarm != "" {
-		t.Errorf("the twin outlives the commit of its name, or raises the alarm %q", g.alarm)
+	must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{twin}))
+	g.say(g.greeted(office), wire.Commits{Block: b})
+	if g.run(); g.db.log.FindTentative(twin.ID) != nil || must(g.History.Request(1)).Body != "" || g.db.alarm != "" {
+		t.Errorf("the twin outlives the commit of its name, or raises the alarm %q", g.db.alarm)
 	}
 }

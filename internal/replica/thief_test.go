@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
@@ -22,14 +23,14 @@ func cancelVia(replica string) string {
 // another write committed under the same name.
 func TestRetryOutlivesTheCopyThatAThiefTakesBack(t *testing.T) {
 	g, b := newLaptop(t), someLog.span(0, 0)
-	g.must(g.Receive(g.greeted(thief), wire.Writes{{Name: b.Entries[0].Name, ID: "crew:1", Body: cancelVia("thief")}}))
+	g.say(g.greeted(thief), wire.Writes{{Name: b.Entries[0].Name, ID: "crew:1", Body: cancelVia("thief")}})
 	for range 3 {
-		must(g.Submit(new(Session), []Submission{{ID: "crew:1", Body: cancelVia("self")}}))
+		g.submit(new(Session), Submission{ID: "crew:1", Body: cancelVia("self")})
 	}
-	g.must(g.Receive(g.greeted(server), wire.Commits{Block: b}))
+	g.say(g.greeted(server), wire.Commits{Block: b})
 	g.run()
-	if _, err := g.Record(new(Session), Tentative, "crew:1"); err != nil || g.log.Uncommitted() != 1 {
-		t.Errorf("%d writes are left, and the acknowledged one gives: %v", g.log.Uncommitted(), err)
+	if _, err := g.service.Record(new(Session), Tentative, "crew:1"); err != nil || g.db.log.Uncommitted() != 1 {
+		t.Errorf("%d writes are left, and the acknowledged one gives: %v", g.db.log.Uncommitted(), err)
 	}
 }
 
@@ -38,10 +39,10 @@ func TestReplicaWithTooManyStreamsToListCanStillLink(t *testing.T) {
 	for i := range flood {
 		flood[i] = &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(i + 1), Seq: 1}, ID: "thief:1", Body: cancelBody}
 	}
-	must(g.log.Receive(bayou.NewPeer(), flood))
+	must(g.db.log.Receive(bayou.NewPeer(), flood))
 	l := g.greeted(server)
-	g.confirmArrivals()
-	for _, m := range g.Outbox(l).Messages {
+	g.contacts.confirmArrivals(g.db.log, g.links)
+	for _, m := range g.sent(l) {
 		if _, err := wire.NewDecoder().Decode(wire.NewEncoder().Encode(m)); err != nil {
 			t.Errorf("its peer refuses a %T: %v", m, err)
 		}
@@ -62,15 +63,15 @@ func TestLaptopCannotPassOnSealsThatAVoterMadeAfterItsRevocation(t *testing.T) {
 	roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
 
 	g := newLaptop(t)
-	g.must(g.Receive(g.greeted(office), wire.Roster(roster.Encode())))
+	g.say(g.greeted(office), wire.Config{Roster: roster.Encode()})
 	l := g.greeted(thief)
 	otherDigest := revocation
 	otherDigest.Digest[0]++
 	otherDigest.Seal.Signature = somePrimary.Sign(otherDigest.Statement())
 	for _, m := range []wire.Commits{old, revocation, old, otherDigest} {
-		g.must(g.Receive(l, m))
+		g.say(l, m)
 	}
-	if err := g.Receive(l, sealed("forged:1", cancel)); !errors.Is(err, errForged) || g.head() != 2 || g.alarm != "" {
-		t.Errorf("got %v at commit %d, with the alarm %q", err, g.head(), g.alarm)
+	if err := g.deliver(l, sealed("forged:1", cancel)); !errors.Is(err, auth.ErrForged) || g.db.head() != 2 || g.db.alarm != "" {
+		t.Errorf("got %v at commit %d, with the alarm %q", err, g.db.head(), g.db.alarm)
 	}
 }

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -166,6 +167,11 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 	}
 	if source != r.source {
 		r.source, r.fedAt = source, now
+	}
+	for _, p := range [...]*Peer{r.parent, r.source} {
+		if p != nil && !slices.Contains(r.peers, p) {
+			panic(fmt.Sprintf("topology: %s is upstream, and its link is not open", p.Name))
+		}
 	}
 	return changed
 }

@@ -54,19 +54,16 @@ func someMessages() []Message {
 	return []Message{
 		Hello{},
 		Hello{Self: self, Commit: 9, Digest: bayou.Digest{31: 1}, Tips: names, Sealers: 1 << 63},
-		Inquiry{{1}, {7: 2}},
-		Answer{Revoked: Inquiry{{7: 2}}, Commit: 9},
-		Sealers{[]byte("a certificate"), []byte("another")},
+		Revoked{},
 		Status{},
 		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Primary: "voter-1"},
-		Status{RebasedAt: 5, Waiting: 3, Hauling: true, HaulNearby: true},
+		Status{RebasedAt: 5, Waiting: 3, Unheard: 8, Beacon: &Beacon{Term: 2, Count: 3, Commit: 7, Sealer: someSeal.Sealer, Signature: someSeal.Signature}},
 		Have{},
 		Have{Names: names},
 		Sites{{Name: "camp-1", Commit: 7, Waiting: 3, Ago: 1500}},
-		Members{},
-		Members{List: []Member{self, {Name: "voter-1", Role: Voter}}},
+		Config{},
+		Config{Members: []Member{self, {Name: "voter-1", Role: Voter}}, Sealers: [][]byte{[]byte("a certificate"), []byte("another")}, Roster: []byte("opaque")},
 		Group("opaque"),
-		Roster("opaque"),
 		Writes{},
 		Writes{{Stamp: math.MaxUint64}, {Stamp: 1}},
 		Writes(someWrites(40)),
@@ -100,7 +97,7 @@ func TestEveryCutOfAFrameIsRefused(t *testing.T) {
 	for _, m := range someMessages() {
 		frame := NewEncoder().Encode(m)
 		for n := range frame {
-			if _, err := NewDecoder().Decode(frame[:n]); err == nil && m.kind() != kindGroup && m.kind() != kindRoster { // both are opaque here
+			if _, err := NewDecoder().Decode(frame[:n]); err == nil && m.kind() != kindGroup { // which is opaque here
 				t.Errorf("accepted %d of the %d bytes of %+v", n, len(frame), m)
 			}
 		}
@@ -158,12 +155,10 @@ func TestHostileFramesAreRefused(t *testing.T) {
 		"lying bomb":           zeros(kindCommits, 100, 8<<20),
 		"overstated size":      zeros(kindWrites, 100, 1),
 		"padded rows":          padded,
-		"too long an inquiry":  encode(make(Inquiry, InquiryMax+1)),
-		"too long an answer":   encode(Answer{Revoked: make(Inquiry, InquiryMax+1)}),
-		"too many signers":     encode(make(Sealers, SealersMax+1)),
+		"too many signers":     encode(Config{Sealers: make([][]byte, SealersMax+1)}),
 		"absurd list":          {byte(kindHave), 0x9b, 0x7f, 0, 0, 0, 0, 0, 0, 0},
 		"too long a list":      encode(Have{Names: make([]bayou.Name, ListMax+1)}),
-		"too long a name":      encode(Members{List: []Member{{Name: strings.Repeat("x", textBytesMax+1)}}}),
+		"too long a name":      encode(Config{Members: []Member{{Name: strings.Repeat("x", textBytesMax+1)}}}),
 	} {
 		if _, err := NewDecoder().Decode(frame); err == nil {
 			t.Errorf("%s: accepted", name)

@@ -57,11 +57,11 @@ func TestLiesKeepNobodyFromThePrimary(t *testing.T) {
 	f := l.newForger("a-thief")
 	hello := f.hello()
 	hello.Commit, hello.Tips = 1<<60, []bayou.Name{{Stream: 7, Seq: 1 << 60}}
-	var addresses wire.Members
+	var addresses wire.Config
 	for name, role := range map[string]wire.Role{"voter-1": wire.Voter, campServer: wire.Camp, "a-server": wire.Camp, campLaptop: wire.Laptop} {
-		addresses.List = append(addresses.List, wire.Member{Name: name, Role: role, Site: "camp-1", Addr: "127.0.0.1:1", Since: math.MaxInt64})
+		addresses.Members = append(addresses.Members, wire.Member{Name: name, Role: role, Site: "camp-1", Addr: "127.0.0.1:1", Since: math.MaxInt64})
 	}
-	boast := wire.Status{Commit: 1 << 60, Horizon: 1 << 60, Ready: true, Primary: "a-thief", Hauling: true}
+	boast := wire.Status{Commit: 1 << 60, Horizon: 1 << 60, Ready: true, Primary: "a-thief"}
 	for _, victim := range l.running() {
 		f.pester(victim, frames(hello, boast, wire.Have{Names: hello.Tips}, addresses), boast)
 	}
@@ -112,7 +112,7 @@ func TestBombsEndOnlyTheirOwnConnection(t *testing.T) {
 		"a frame just over the limit":       binary.AppendUvarint(nil, wire.FrameMax+1),
 		"too long a list":                   frames(wire.Have{Names: make([]bayou.Name, wire.ListMax+1)}),
 		"lists without end":                 frames(haves...),
-		"too many certificates":             frames(make(wire.Sealers, wire.SealersMax+1)),
+		"too many certificates":             frames(wire.Config{Sealers: make([][]byte, wire.SealersMax+1)}),
 	} {
 		for _, victim := range l.running() {
 			f := l.newForger("thief")

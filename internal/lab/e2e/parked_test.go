@@ -13,7 +13,7 @@ func TestCampOutlastsAParkedWriteThatFollowsNothing(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	thief := l.newForger("thief")
 	thief.next("withheld:1", 1)
-	thief.link(campServer, wire.Parked{thief.next("parked:1", 2)})
+	thief.link(campServer, wire.Writes{thief.next("parked:1", 2)})
 	l.awaitTentative(campServer, 1)
 
 	l.submit(l.at(campServer), bookTender("e41:1"))

@@ -149,7 +149,7 @@ func (f *field) load(at []*machine, perSecond int, d time.Duration) {
 	for range len(at) * int(d/time.Second) {
 		f.after(f.between(0, d), func() {
 			p := pick(f.chance, at...).process
-			p.do(func() { p.log().View().Look() })
+			_ = p.call(func(*replica.Service) error { p.log().View().Look(); return nil })
 		})
 	}
 	f.run(d)

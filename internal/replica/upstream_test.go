@@ -1,0 +1,339 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/auth"
+	"emberline/internal/bayou"
+	"emberline/internal/topology"
+	"emberline/internal/wire"
+)
+
+const endless = 1 << 60
+
+// These are the times that docs/security.md promises.
+const (
+	falseCommitsLast = 5 * time.Second
+	falseRouteLasts  = 20 * time.Second
+	holdDownLasts    = 3 * time.Second
+	asksAVoterEvery  = 3 * time.Hour
+)
+
+var (
+	// firstThief outranks every other laptop, so they take it for their hub.
+	firstThief = wire.Member{Name: "a-thief", Site: "here", Role: wire.Laptop, Addr: "thief"}
+	allIsWell  = wire.Status{Hops: 2, Ready: true, Primary: office.Name}
+)
+
+func TestASourceThatDoesNotDeliverIsLeft(t *testing.T) {
+	for name, reconnects := range map[string]bool{"on one link": false, "on link after link": true} {
+		g, boast := newLaptop(t), wire.Status{Commit: endless, Hops: topology.NoRoute}
+		liar := g.hear(thief, boast)
+		honest := g.hear(neighbour, wire.Status{Commit: 1, Hops: topology.NoRoute})
+		g.say(honest, wire.Commits{Block: someLog.span(0, 0)})
+		for range 2 * falseCommitsLast / time.Second {
+			if g.pass(time.Second, nil); reconnects {
+				g.drop(liar)
+				liar = g.hear(thief, boast)
+			}
+		}
+		g.say(honest, wire.Status{Commit: g.db.head() + 1, Hops: topology.NoRoute})
+		if g.router.Source() != honest.peer || g.horizon() != g.db.head()+1 {
+			t.Errorf("%s: the source is %s, and the horizon %d", name, nameOf(g.router.Source()), g.horizon())
+		}
+	}
+}
+
+func TestALaptopThatDeliversIsKept(t *testing.T) {
+	g := newLaptop(t)
+	hub := g.hear(thief, allIsWell)
+	for _, b := range someLog.blocks {
+		g.say(hub, wire.Status{Commit: b.Last(), Hops: 2, Primary: office.Name, Beacon: g.beacon(b.Last())})
+		g.pass(falseCommitsLast/2, nil)
+		g.say(hub, wire.Commits{Block: b})
+	}
+	g.passWithBeacons(2*falseRouteLasts, hub, g.db.head())
+	if hub.peer.BackedOff() || g.router.Source() != hub.peer || g.router.Parent() != hub.peer {
+		t.Errorf("backed off is %v, and it %s", hub.peer.BackedOff(), describeUpstream(g.router.Parent(), g.router.Source()))
+	}
+}
+
+func TestNoLaptopOutbidsTheServer(t *testing.T) {
+	g := newLaptop(t)
+	liar := g.hear(thief, wire.Status{Commit: endless, Primary: "thief"})
+	honest := g.hear(server, wire.Status{Commit: 1, Hops: 2, Primary: "primary"})
+	g.pass(time.Second, func() {
+		g.say(liar, wire.Status{Commit: endless, Primary: g.now.String()})
+		if g.router.Parent() != honest.peer || g.router.Source() != honest.peer {
+			t.Fatal("it", describeUpstream(g.router.Parent(), g.router.Source()))
+		}
+	})
+}
+
+// under returns a laptop that knows of the office, and whose only link is to its hub.
+func under(t *testing.T, hub wire.Member, says wire.Status) (*rig, *Link) {
+	g := newLaptop(t)
+	g.members.learn(office)
+	return g, g.reach(hub, says)
+}
+
+func TestALaptopLooksPastAHubThatSwallowsWrites(t *testing.T) {
+	g, liar := under(t, firstThief, allIsWell)
+	if g.passWithBeacons(2*falseRouteLasts, liar, 0); len(g.dialed()) > 0 {
+		t.Fatal("an idle laptop left its hub")
+	}
+	g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
+	if g.passWithBeacons(falseRouteLasts+time.Second, liar, 0); !slices.Contains(g.dialed(), office.Addr) {
+		t.Fatal("the laptop never tried the office")
+	}
+	if voter := g.reach(office, wire.Status{Hops: 1, Primary: office.Name}); g.router.Parent() != voter.peer {
+		t.Errorf("the parent is %s", nameOf(g.router.Parent()))
+	}
+}
+
+// The thief delivers others' writes, so that commits keep coming, and holds one back.
+func TestAFlowOfCommitsDoesNotExcuseAHubForEver(t *testing.T) {
+	g, liar := under(t, firstThief, allIsWell)
+	g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
+	primary := newTestPrimary()
+	for i := 0; !liar.peer.BackedOff(); i++ {
+		if g.now > 10*time.Minute+falseRouteLasts {
+			t.Fatal("the hub is still relied on")
+		}
+		w := primary.Accept(fmt.Sprint("thief:", i), cancelBody, time.Unix(1e9, 0))
+		g.say(liar, wire.Writes{w}, wire.Commits{Block: primary.commitAll()[0]})
+		g.passWithBeacons(time.Second, liar, g.db.head())
+	}
+	if g.now > falseRouteLasts+2*time.Second {
+		t.Errorf("a trickle of the thief's own writes kept the laptop for %v", g.now)
+	}
+}
+
+func TestAHubThatHidesCommitsIsFoundOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		goesOn   func(g *rig, hub *Link)
+		foundOut bool
+	}{
+		"there are none": {func(g *rig, hub *Link) { g.passWithBeacons(time.Second, hub, 0) }, false},
+		"another laptop boasts": {func(g *rig, hub *Link) {
+			g.drop(g.hear(neighbour, wire.Status{Commit: endless, Hops: topology.NoRoute}))
+			g.passWithBeacons(time.Second, hub, 0)
+		}, false},
+		"a server boasts": {func(g *rig, hub *Link) {
+			g.drop(g.hear(wire.Member{Name: "visitor", Site: "afar", Role: wire.Camp}, wire.Status{Commit: endless}))
+			g.passWithBeacons(time.Second, hub, 0)
+		}, false},
+		"its disk is full": {func(g *rig, hub *Link) {
+			g.pass(time.Second, func() { g.say(hub, wire.Status{Hops: 2, Primary: office.Name, Full: true}) })
+		}, false},
+		"it hides the beacons too": {func(g *rig, hub *Link) { g.pass(time.Second, func() { g.say(hub, allIsWell) }) }, true},
+		"it passes beacons on":     {func(g *rig, hub *Link) { g.passWithBeacons(time.Second, hub, 1) }, true},
+		"it repeats one beacon": {func(g *rig, hub *Link) {
+			g.beacons = 0
+			g.passWithBeacons(time.Second, hub, 0)
+		}, true},
+	} {
+		g, hub := under(t, firstThief, allIsWell)
+		for g.now < falseRouteLasts+time.Second || !c.foundOut && g.now < 5*falseRouteLasts {
+			c.goesOn(g, hub)
+		}
+		if hub.peer.BackedOff() != c.foundOut {
+			t.Errorf("%s: backed off is %v after %v", name, hub.peer.BackedOff(), g.now)
+		}
+	}
+}
+
+func TestABeaconThatNoVoterSignedEndsTheLink(t *testing.T) {
+	for name, forge := range map[string]func(*wire.Beacon){
+		"a laptop's signature": func(b *wire.Beacon) { b.Signature = anyLaptop.Sign(b.Statement()) },
+		"an unknown key":       func(b *wire.Beacon) { b.Sealer = keyOf("thief") },
+		"a later count":        func(b *wire.Beacon) { b.Count++ },
+		"a later term":         func(b *wire.Beacon) { b.Term++ },
+		"an earlier commit":    func(b *wire.Beacon) { b.Commit-- },
+	} {
+		g, hub := under(t, firstThief, allIsWell)
+		b := g.beacon(5)
+		forge(b)
+		if err := g.deliver(hub, wire.Status{Beacon: b}); !errors.Is(err, auth.ErrForged) || g.router.Beacon() != nil {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// amongLiars runs an idle laptop whose neighbours, when dialled, all say that nothing has happened.
+// They prove it with beacons that they have hoarded. A voter answers with its head and a new beacon.
+// It returns whom the laptop has backed off.
+func (g *rig) amongLiars(d time.Duration, head bayou.CSN) (backedOff []string) {
+	liars := map[string]wire.Member{}
+	for _, name := range []string{"liar-1", "liar-2", "liar-3"} {
+		liars[name] = wire.Member{Name: name, Site: "here", Role: wire.Laptop, Addr: name}
+		g.members.learn(office, liars[name])
+	}
+	claim := allIsWell
+	for end := g.now + d; g.now < end; g.now += planGapMax {
+		if g.now%(2*topology.BeaconEvery) == 0 {
+			claim.Beacon = g.beacon(0)
+		}
+		for _, l := range slices.Clone(g.links.open) {
+			if l.peer.BackedOff() && !slices.Contains(backedOff, l.key.Name) {
+				backedOff = append(backedOff, l.key.Name)
+			}
+			if !l.toVoter() {
+				g.say(l, claim)
+			} else if g.router.Parent() == l.peer {
+				return append(backedOff, "and follows the office")
+			}
+		}
+		g.step(Tick{})
+		for _, addr := range g.dialed() {
+			if addr != office.Addr {
+				g.reach(liars[addr], claim)
+			} else {
+				g.reach(office, wire.Status{Commit: head, Hops: 1, Primary: office.Name, Beacon: g.presentBeacon(head)})
+			}
+		}
+	}
+	return backedOff
+}
+
+// presentBeacon is later than any that a thief has hoarded, unless he has nothing to hide.
+func (g *rig) presentBeacon(head bayou.CSN) *wire.Beacon {
+	b := g.beacon(head)
+	b.Term += uint64(head)
+	b.Signature = somePrimary.Sign(b.Statement())
+	return b
+}
+
+func TestHubsThatHideCommitsBehindOldBeaconsAreFoundOutOneAfterAnother(t *testing.T) {
+	const soon = 90 * time.Second
+	all := []string{"liar-1", "liar-2", "liar-3", "and follows the office"}
+	for name, c := range map[string]struct {
+		visitor bool
+		head    bayou.CSN
+		over    time.Duration
+		want    []string
+	}{
+		"after a server's visit": {true, 1, soon, all},
+		"with no visitor":        {false, 1, asksAVoterEvery + soon, all},
+		"nothing to hide":        {false, 0, asksAVoterEvery + soon, nil},
+	} {
+		g := newLaptop(t)
+		if c.visitor {
+			g.drop(g.hear(wire.Member{Name: "visitor", Site: "afar", Role: wire.Camp}, wire.Status{Beacon: g.presentBeacon(c.head)}))
+		}
+		if got := g.amongLiars(c.over, c.head); !slices.Equal(got, c.want) {
+			t.Errorf("%s: it has backed off %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+// A server that has been stolen or revoked can say anything, but can bring no new beacon.
+func TestLaptopTriesAVoterSoonEnoughAndSeldomEnough(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		hops              uint8
+		beacons           bool
+		over, first, last time.Duration // the first dial comes between those two
+		gapMax            time.Duration
+		countMax          int
+	}{
+		"cut off": {topology.NoRoute, false, time.Hour, 3 * s, 8 * s, 20 * s, 360},
+		"lied to": {2, false, 2 * falseRouteLasts, falseRouteLasts, falseRouteLasts + 2*s, 20 * s, 20},
+		"idle":    {2, true, 7 * time.Hour, asksAVoterEvery, asksAVoterEvery + 2*s, asksAVoterEvery + 2*s, 2},
+	} {
+		status := wire.Status{Hops: c.hops, Ready: true, Primary: office.Name}
+		g, l := under(t, server, status)
+		var at []time.Duration
+		for ; g.now < c.over; g.now += planGapMax {
+			if c.beacons && g.now%(2*topology.BeaconEvery) == 0 {
+				status.Beacon = g.beacon(0)
+			}
+			g.say(l, status)
+			if g.step(Tick{}); !slices.Contains(g.dialed(), office.Addr) {
+				continue
+			}
+			if at = append(at, g.now); c.beacons {
+				g.reach(office, wire.Status{Hops: 1, Primary: office.Name})
+			}
+		}
+		if len(at) == 0 || len(at) > c.countMax || at[0] < c.first || at[0] > c.last {
+			t.Fatalf("%s: it dialed %d times, at %v", name, len(at), at)
+		}
+		for i, next := range append(at[1:], c.over) {
+			if next-at[i] > c.gapMax {
+				t.Errorf("%s: no dial from %v to %v", name, at[i], next)
+			}
+		}
+	}
+}
+
+func TestVotersThatAreOfNoUseDoNotKeepALaptopFromTheOthers(t *testing.T) {
+	cutOff := wire.Status{Hops: topology.NoRoute, Ready: true}
+	g, l := under(t, server, cutOff)
+	for _, name := range []string{"second", "third"} {
+		g.members.learn(wire.Member{Name: name, Site: "afar", Role: wire.Voter, Addr: name})
+	}
+	g.pass(10*time.Second, func() { g.say(l, cutOff) })
+	if tried := slices.Compact(slices.Sorted(slices.Values(g.dialed()))); len(tried) != 3 {
+		t.Fatalf("after %v it has tried only %q", g.now, tried)
+	}
+	if g.pass(time.Hour, func() { g.say(l, cutOff) }); len(g.dials) > 3*360 {
+		t.Errorf("with nobody to answer, it made %d attempts in an hour", len(g.dials))
+	}
+}
+
+func TestALaptopsWordDeposesNoServer(t *testing.T) {
+	g, l := under(t, server, allIsWell)
+	if err := g.deliver(g.greeted(thief), wire.Revoked{}); err == nil || l.closed || g.report().Status().Revoked {
+		t.Errorf("it gives %v, the server's link is closed: %v, and the status is %+v", err, l.closed, g.report().Status())
+	}
+}
+
+func TestAHubWithNoWayOutDoesNotKeepTheUplinkIdle(t *testing.T) {
+	cutOff := wire.Status{Hops: topology.NoRoute}
+	g, hub := under(t, firstThief, cutOff)
+	voter := g.reach(office, wire.Status{Hops: 1, Primary: office.Name})
+	if g.router.Parent() != nil {
+		t.Error("it didn't wait at all")
+	}
+	if g.pass(holdDownLasts, func() { g.say(hub, cutOff) }); g.router.Parent() != voter.peer {
+		t.Error("it still waits")
+	}
+}
+
+func TestADialWithinTheSiteMakesNoLinkToAVoterElsewhere(t *testing.T) {
+	g := newLaptop(t)
+	g.members.learn(office)
+	if g.connect(office, &topology.Target{Addr: "another name for it", Local: true}) != nil {
+		t.Error("it would take the real link's place")
+	}
+}
+
+func TestNoLaptopHoldsReadsBackForGood(t *testing.T) {
+	for name, link := range map[string]func(g *rig) *Link{
+		"commits that it has":     func(g *rig) *Link { return g.hear(thief, wire.Status{Commit: endless}) },
+		"commits that it is owed": func(g *rig) *Link { return g.hear(thief, wire.Status{Horizon: endless}) },
+		"writes that it has": func(g *rig) *Link {
+			return g.opened(wire.Hello{Self: thief, Tips: []bayou.Name{{Stream: 7, Seq: endless}}}, wire.Have{})
+		},
+		"an answer that is coming": func(g *rig) *Link { return g.opened(wire.Hello{Self: thief}) },
+	} {
+		g := newLaptop(t)
+		g.commit(someLog.blocks[0])
+		l := link(g)
+		if g.pass(falseCommitsLast/2, nil); g.start.ready {
+			t.Errorf("%s: it didn't wait at all", name)
+		}
+		g.pass(flowGap, func() {
+			g.drop(l)
+			l = link(g)
+		})
+		if !g.start.ready {
+			t.Errorf("%s: it still waits", name)
+		}
+	}
+}
