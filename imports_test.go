@@ -24,6 +24,7 @@ var layers = [][]string{
 	{"internal/booking"},
 	{"internal/bayou"},
 	{"internal/state", "client"},
+	{"internal/release"},
 }
 
 var effects = []string{"os", "net", "net/http", "crypto/rand", "math/rand"}

@@ -15,7 +15,7 @@ type Outcome string
 
 const (
 	Booked    Outcome = "booked"    // a book or an amend got its slots
-	Applied   Outcome = "applied"   // a cancel, a put_resource or a revoke
+	Applied   Outcome = "applied"   // any other operation that was carried out
 	Rejected  Outcome = "rejected"  // recorded, with no effect
 	Pending   Outcome = "pending"   // stored by a replica that is too far behind to say
 	Duplicate Outcome = "duplicate" // in the log: a later copy of a request
@@ -186,6 +186,12 @@ type Status struct {
 	OutOfTouchS float64 `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`
 	Links       []Link  `json:"links"`
 
+	Build
+	Level         uint8    `json:"level" doc:"The rules level in force."`
+	FirstLevel    uint8    `json:"first_level" doc:"The rules level at which the cluster began."`
+	UpgradeNeeded bool     `json:"upgrade_needed,omitzero" doc:"This release is too old to show further commits, or to vote. The alarm says which."`
+	Mismatches    []string `json:"mismatches,omitempty" doc:"Explains each peer with which there is no link version in common."`
+
 	Cluster  string  `json:"cluster"`
 	Uncopied int     `json:"uncopied" doc:"Tentative writes that no peer in reach has confirmed receiving."`
 	Sites    []Site  `json:"sites,omitempty" doc:"At a voter: the other sites, by name."`
@@ -209,11 +215,13 @@ type Site struct {
 
 // A Link is a live connection to a peer.
 type Link struct {
-	Peer     string `json:"peer"`
-	Site     string `json:"site"`
-	Commit   uint64 `json:"commit"`
-	Parent   bool   `json:"parent" doc:"Tentative writes go this way toward the primary."`
-	Source   bool   `json:"source" doc:"Commits come from this peer."`
-	Sent     uint64 `json:"sent" doc:"Bytes."`
-	Received uint64 `json:"received" doc:"Bytes."`
+	Peer        string `json:"peer"`
+	Site        string `json:"site"`
+	Commit      uint64 `json:"commit"`
+	Version     string `json:"version" doc:"The name of the peer's release."`
+	LinkVersion uint16 `json:"link_version"`
+	Parent      bool   `json:"parent" doc:"Tentative writes go this way toward the primary."`
+	Source      bool   `json:"source" doc:"Commits come from this peer."`
+	Sent        uint64 `json:"sent" doc:"Bytes."`
+	Received    uint64 `json:"received" doc:"Bytes."`
 }

@@ -19,6 +19,7 @@ type Write struct {
 	Cancel      *Cancel   `json:"cancel,omitzero"`
 	PutResource *Resource `json:"put_resource,omitzero"`
 	Revoke      *Revoke   `json:"revoke,omitzero"`
+	Upgrade     *Upgrade  `json:"upgrade,omitzero" readOnly:"true" doc:"Only in the log. POST /v1/upgrade makes it."`
 }
 
 // Book makes a booking, which takes the id of its write. Its needs are filled in

@@ -12,6 +12,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
+
+	"emberline/internal/release"
 )
 
 // A command's Run method may ask for a context.Context, which ends at the first
@@ -20,7 +22,7 @@ type cli struct {
 	Home      string           `default:"${home}" type:"path" placeholder:"DIR" help:"This machine's folder: emberline.toml, which may set any flag, and identity, data and token. Default: ${home}."`
 	LogLevel  slog.Level       `default:"info" help:"Log from this level up: debug, info, warn or error."`
 	LogFormat string           `default:"text" enum:"text,json" help:"Log as text or json."`
-	Version   kong.VersionFlag `env:"-" help:"Print the version."`
+	Release   kong.VersionFlag `name:"version" env:"-" help:"Print the name of the release."`
 
 	Demo demoCmd `cmd:"" help:"Start a small cluster, show a clash being settled, and leave it running."`
 
@@ -48,6 +50,9 @@ type cli struct {
 	Voters   votersCmd   `cmd:"" group:"Operations:" help:"List the commit group, or add or remove a voter."`
 	Handover handoverCmd `cmd:"" group:"Operations:" help:"Make another voter the primary."`
 	Revoke   revokeCmd   `cmd:"" group:"Operations:" help:"Shut out a lost machine or token, for good."`
+	Version  versionCmd  `cmd:"" group:"Operations:" help:"Print what this program speaks, and the rules level in force."`
+	Replicas replicasCmd `cmd:"" group:"Operations:" help:"List every replica and its release, as the voters last heard of it."`
+	Upgrade  upgradeCmd  `cmd:"" group:"Operations:" help:"Switch on what a new release adds, once every voter runs it."`
 	Carry    carryCmd    `cmd:"" group:"Operations:" help:"Settle a site that has no link, with files on a USB stick."`
 	Backup   backupCmd   `cmd:"" group:"Operations:" help:"Write a backup of a running replica to a file."`
 	Restore  restoreCmd  `cmd:"" group:"Operations:" help:"Make a data folder from a backup."`
@@ -62,7 +67,7 @@ func main() {
 		kong.Name("emberline"),
 		kong.Description("Book aircraft and tenders at any replica, with or without a link."),
 		kong.DefaultEnvars("EMBERLINE"),
-		kong.Vars{"home": defaultHome(), "version": version()},
+		kong.Vars{"home": defaultHome(), "version": release.Name},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
@@ -79,8 +84,8 @@ func main() {
 	command.FatalIfErrorf(command.Run(args.logger()))
 }
 
-// version is what go build found in the repository: a tag, or the time and hash of a commit.
-func version() string {
+// builtFrom is what go build found in the repository: a tag, or the time and hash of a commit.
+func builtFrom() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return info.Main.Version
 	}

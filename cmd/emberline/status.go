@@ -45,11 +45,16 @@ func statusRows(s client.Status) [][]string {
 	rows := [][]string{
 		{phrase.Health(s)},
 		{"Replica", fmt.Sprintf("%s, a %s at %s", s.Replica, s.Role, s.Site)},
+		{"Release", fmt.Sprintf("%s, with link versions %d to %d and folder format %d", s.Version, s.LinkMin, s.LinkMax, s.FolderFormat)},
+		{"Rules level", fmt.Sprintf("%d in force, and this release supports %d", s.Level, s.LevelMax)},
 		{"Primary", primary},
 		{"Voters", cmp.Or(strings.Join(voters, ", "), "unknown")},
 		{"Final", fmt.Sprintf("%d writes, digest %.16s", s.Commit, s.Digest)},
 		{"Tentative", fmt.Sprintf("%d writes", s.Tentative)},
 		{"Linked to", cmp.Or(strings.Join(peers, ", "), "nobody")},
+	}
+	for _, why := range s.Mismatches {
+		rows = append(rows, []string{"Mismatch", why})
 	}
 	if s.Alarm != "" {
 		rows = append(rows, []string{"ALARM", s.Alarm})

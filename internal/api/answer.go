@@ -97,6 +97,10 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		w.PutResource = new(resourceOf(r.Resource))
 	case booking.Revoke:
 		w.Revoke = new(revokeOf(r.Revocation, r.Note))
+	case booking.Upgrade:
+		w.Upgrade = &client.Upgrade{Level: uint8(r.Level)}
+	case booking.Probe:
+		w.Cancel = &client.Cancel{Booking: r.Booking}
 	}
 	return w
 }

@@ -8,6 +8,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -47,13 +48,19 @@ func requestOf(w *client.Write, by state.Author) (booking.Request, *client.Probl
 			p = within("revoke", p)
 		}
 	}
+	if op := w.Upgrade; op != nil {
+		operations++
+		r = booking.Request{Op: booking.Upgrade, Level: release.Level(op.Level)}
+	}
 	if operations != 1 {
 		return r, invalid("", "a write has exactly one of book, amend, cancel, put_resource and revoke", "give each operation a write of its own")
 	}
 	if p != nil {
 		return r, p
 	}
-	r.By = by
+	if r.By = by; release.Next {
+		r.AsProbe()
+	}
 	return r, fieldProblem(r.Validate())
 }
 

@@ -19,12 +19,15 @@ func (s *Server) getStatus(*call) (any, error) {
 		Primary: st.Primary, Ready: st.Ready, Stalled: st.Stalled, Revoked: st.Revoked, Alarm: st.Alarm,
 		OutOfTouchS: st.OutOfTouch.Seconds(), OldFolder: st.OldFolder,
 
+		Build: ThisBuild(), Level: uint8(st.Level), FirstLevel: uint8(s.Identity.FirstLevel()),
+		UpgradeNeeded: st.UpgradeNeeded, Mismatches: s.Node.Mismatches(),
+
 		TentativeSeen: st.TentativeSeen, Executions: st.Executions, Rollbacks: st.Rollbacks,
 		PrimaryChanges: st.PrimaryChanges, ReplayS: st.ReplayTime.Seconds(),
 	}
 	for _, l := range st.Links {
 		answer.Links = append(answer.Links, client.Link{
-			Peer: l.Peer, Site: l.Site, Commit: uint64(l.Commit),
+			Peer: l.Peer, Site: l.Site, Version: l.Release, LinkVersion: l.Version, Commit: uint64(l.Commit),
 			Parent: l.Parent, Source: l.Source, Sent: l.Sent, Received: l.Received,
 		})
 	}

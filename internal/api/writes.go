@@ -20,6 +20,8 @@ import (
 // CLIENT:COUNTER, which is cheap on the wire, and 60 random bits keep those of two apart.
 func newIDPrefix() string { return "auto." + strings.ToLower(rand.Text()[:12]) + ":" }
 
+func (s *Server) newID() string { return s.idPrefix + strconv.FormatUint(s.assigned.Add(1), 10) }
+
 // An intake is the writes of one request, on their way to the node.
 type intake struct {
 	batch   bool
@@ -65,13 +67,16 @@ func (s *Server) postBatch(c *call) (any, error) {
 // take checks a write's form and the caller's rights, and adds it to the intake.
 func (s *Server) take(c *call, in *intake, w *client.Write) *client.Problem {
 	if w.ID == "" {
-		w.ID = s.idPrefix + strconv.FormatUint(s.assigned.Add(1), 10)
+		w.ID = s.newID()
 	} else if p := fieldProblem(booking.ValidateID(w.ID)); p != nil {
 		return p
 	}
 	request, p := requestOf(w, s.Identity.Author(c.caller))
 	if p != nil {
 		return p
+	}
+	if request.Op == booking.Upgrade {
+		return invalid("upgrade", "can't be sent as a write", "POST /v1/upgrade at a voter, which first checks the other voters")
 	}
 	if needed := request.Op.Needs(); c.caller.Rights < needed {
 		return forbidden(request.Op.String(), needed)

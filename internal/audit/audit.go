@@ -17,6 +17,7 @@ import (
 	"iter"
 
 	"emberline/client"
+	"emberline/internal/release"
 )
 
 const pageSize = 10_000
@@ -41,6 +42,14 @@ func (r Report) Complete() bool { return r.Executed == r.Commits }
 // that the log couldn't be read; what is wrong with it is in the report.
 func Run(ctx context.Context, c *client.Client, upTo uint64, step func()) (Report, error) {
 	report, check := Report{Commits: upTo}, newChecker()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return report, err
+	}
+	if status.Level > uint8(release.LevelMax) {
+		return report, fmt.Errorf("upgrade needed: the cluster is at rules level %d, and release %s can audit only level %d", status.Level, release.Name, release.LevelMax)
+	}
+	check.rules.FirstLevel = release.Level(status.FirstLevel)
 	for entry, err := range entries(ctx, c, upTo) {
 		if err != nil {
 			return report, err

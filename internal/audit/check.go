@@ -38,6 +38,10 @@ func (c *checker) next(e client.Entry, report *Report) error {
 		return err
 	}
 	switch {
+	case e.Write == nil && c.tables != nil && (e.Result.Cause == client.AboveLevel || isCopy(e.Result)):
+		// A voter shows no body that it can't read. The state is still known, since such a write changed nothing.
+		report.Truncated++
+		return c.pass(e)
 	case e.Write == nil:
 		c.tables = nil
 		report.Truncated++
@@ -108,6 +112,19 @@ func (c *checker) execute(e client.Entry) error {
 	return c.tables.Apply(e.Commit, uint64(name.Stream), name.Seq, w.ID, row)
 }
 
+// pass takes the id and the position of a write that had no effect.
+func (c *checker) pass(e client.Entry) error {
+	name, err := api.NameOf(e.Position)
+	if err != nil {
+		return err
+	}
+	result := state.Result{Outcome: state.Rejected}
+	if isCopy(e.Result) {
+		result.Outcome = state.Duplicate
+	}
+	return c.tables.Apply(e.Commit, uint64(name.Stream), name.Seq, e.Result.ID, result.Encode())
+}
+
 func sameSlot(a, b client.Slot) bool {
 	return a.Resource == b.Resource && a.Choice == b.Choice && a.Start.Equal(b.Start) && a.End.Equal(b.End)
 }
@@ -117,7 +134,7 @@ func fit(w *client.Write, r client.Result) error {
 	var needs []client.Need
 	switch {
 	case isCopy(r) || r.Outcome == client.Rejected:
-	case r.Outcome == client.Applied && (w.Cancel != nil || w.PutResource != nil || w.Revoke != nil):
+	case r.Outcome == client.Applied && (w.Cancel != nil || w.PutResource != nil || w.Revoke != nil || w.Upgrade != nil):
 	case r.Outcome == client.Booked && w.Book != nil:
 		needs = w.Book.Needs
 	case r.Outcome == client.Booked && w.Amend != nil:

@@ -66,6 +66,9 @@ func (l *Log) IsCommitted(n Name) bool { return l.committed[n.Stream] >= n.Seq }
 // Tables returns the state after the last commit that was applied.
 func (l *Log) Tables() *state.Tables { return l.applied.Tables }
 
+// Applied returns that commit. It is the head, unless the log has Stopped.
+func (l *Log) Applied() Point { return l.applied.Point }
+
 // Stopped says why commits are no longer applied, or returns nil. The log still takes them.
 func (l *Log) Stopped() error { return l.stopped }
 

@@ -25,7 +25,7 @@ func Contradicts(body, result string) bool {
 	case books != (res.Outcome == state.Booked):
 		return true
 	case len(res.Effects) == 0:
-		return req.Op != Cancel
+		return req.Op != Cancel && req.Op != Upgrade
 	}
 	return !couldGive(&req, &res.Effects[0])
 }
@@ -41,9 +41,10 @@ func couldGive(req *Request, e *state.Effect) bool {
 		return e.Kind == state.CancelBooking && e.Booking == req.Booking
 	case Put:
 		return e.Kind == state.PutResource && slices.Equal(state.AppendResource(nil, &e.Resource), state.AppendResource(nil, &req.Resource))
-	default:
+	case Revoke:
 		return e.Kind == state.AddRevocation && e.Revocation == req.Revocation && e.Note == req.Note
 	}
+	return true
 }
 
 func couldFill(n Need, slot state.Slot) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -19,6 +20,9 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	}
 	switch res.Cause {
 	case state.CauseNone:
+		if release.Next && res.Attributes != "" {
+			return "probed"
+		}
 		return ""
 	case state.CauseUnknownBooking:
 		return "the write to amend was rejected, or is not a booking"
@@ -39,6 +43,8 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		return "the booking has changed since the version that this write names; look at it again"
 	case state.CauseFleetFull:
 		return fmt.Sprintf("the fleet already has %d resources", state.FleetMax)
+	case state.CauseAboveLevel:
+		return "it uses something from a later release, which an administrator had not switched on with `emberline upgrade`"
 	case state.CauseMalformed:
 		return "the write is malformed"
 	case state.CauseNoRights:

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -41,9 +42,10 @@ const (
 	Cancel
 	Put
 	Revoke
+	Upgrade
 )
 
-var opNames = [...]string{Book: "book", Amend: "amend", Cancel: "cancel", Put: "put_resource", Revoke: "revoke"}
+var opNames = [...]string{Book: "book", Amend: "amend", Cancel: "cancel", Put: "put_resource", Revoke: "revoke", Upgrade: "upgrade"}
 
 // String returns the operation's name in the HTTP API.
 func (o Op) String() string {
@@ -62,6 +64,7 @@ type Request struct {
 	Crew, Incident, Note string           // Book; the note is also for Revoke
 	Resource             state.Resource   // Put
 	Revocation           state.Revocation // Revoke
+	Level                release.Level    // Upgrade
 	By                   state.Author
 
 	// The accepting replica adds these two; see Accepted. After lists the session's latest
@@ -69,8 +72,7 @@ type Request struct {
 	Site  string
 	After []bayou.Name // Amend, Put
 
-	// Attributes are the fields of later releases, as state.AppendAttribute wrote them. Tags
-	// below ReplicaTagsFrom are for what a client sends, and the others for what a replica adds.
+	// Attributes are the fields of later releases, as state.AppendAttribute wrote them; see level.go.
 	Attributes string
 }
 

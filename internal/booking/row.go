@@ -3,9 +3,11 @@ package booking
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -18,8 +20,9 @@ import (
 //	Cancel  booking, if version
 //	Put     id, kind, point, tags, in service
 //	Revoke  replica, token, name, before, issued, note
+//	Upgrade level
 
-// ReplicaTagsFrom is the lowest tag of an attribute that the accepting replica adds.
+// ReplicaTagsFrom is the lowest tag of a hint, which the accepting replica adds or leaves out.
 const ReplicaTagsFrom = 128
 
 // A fallback's row starts with a byte that says which of its fields are not zero.
@@ -34,7 +37,11 @@ const (
 	hasAll = 1<<iota - 1
 )
 
-var errBody = errors.New("booking: malformed body")
+var (
+	errBody = errors.New("booking: malformed body")
+	// errEnvelope is for a fault outside the operation's fields, which every release can see.
+	errEnvelope = fmt.Errorf("%w, or one that is too large", errBody)
+)
 
 // ErrUnknownOp is the error for a well-formed body whose operation is a later release's.
 var ErrUnknownOp = errors.New("booking: the operation is unknown to this release")
@@ -61,6 +68,10 @@ func (r *Request) Append(b []byte) []byte {
 		b = state.AppendResource(b, &r.Resource)
 	case Revoke:
 		b = state.AppendText(state.AppendRevocation(b, &r.Revocation), r.Note)
+	case Upgrade:
+		b = append(b, byte(r.Level))
+	case Probe:
+		b = state.AppendText(b, r.Booking)
 	}
 	return append(state.EndText(b, start), r.Attributes...)
 }
@@ -148,7 +159,10 @@ func (r *Request) decode(body string, spare []state.Point) error {
 		r.After = append(r.After, bayou.Name{Stream: bayou.Stream(after.Uint64()), Seq: after.Uint64()})
 	}
 	if !row.Done() || !after.Done() || size > BodyMax || len(r.Site) > NameMax {
-		return errBody
+		return errEnvelope
+	}
+	if opLevels[r.Op] == 0 {
+		return ErrUnknownOp
 	}
 	switch r.Op {
 	case Book:
@@ -164,8 +178,10 @@ func (r *Request) decode(body string, spare []state.Point) error {
 	case Revoke:
 		in.Revocation(&r.Revocation)
 		r.Note = in.Text()
-	default:
-		return ErrUnknownOp
+	case Upgrade:
+		r.Level = release.Level(in.Byte())
+	case Probe:
+		r.Booking = in.Text()
 	}
 	if !in.Done() || len(r.After) > 0 && !r.Op.overwrites() {
 		return errBody
@@ -187,6 +203,14 @@ func split(body string) (p parts) {
 	p.site, _ = in.Text(), in.Text()
 	p.operation = in.Rest()
 	return p
+}
+
+// attributes returns what follows the operation's fields.
+func (p parts) attributes() string {
+	in := state.ReadRow(p.operation)
+	in.Byte()
+	in.Text()
+	return in.Rest()
 }
 
 // sent returns what the client sent: the operation, less any attributes that a replica added.

@@ -6,11 +6,15 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
 // Rules decide the results of writes. The zero value is ready for use by one goroutine.
 type Rules struct {
+	// FirstLevel is the level at which the cluster began. Zero means the highest, as in a new cluster.
+	FirstLevel release.Level
+
 	merge merge
 
 	// Scratch space, so that a write allocates nothing but its result.
@@ -29,7 +33,7 @@ const CancelsAheadMax = 8
 const workPerWrite = 8
 
 // rightsFor gives the least rights that an operation takes. Anybody may ask for the others.
-var rightsFor = [...]state.Rights{Put: state.Dispatcher, Revoke: state.Admin}
+var rightsFor = [256]state.Rights{Put: state.Dispatcher, Revoke: state.Admin, Upgrade: state.Admin}
 
 // Needs returns the least rights with which the operation can have an effect.
 func (o Op) Needs() state.Rights { return max(rightsFor[o], state.Crew) }
@@ -39,8 +43,14 @@ func (o Op) Needs() state.Rights { return max(rightsFor[o], state.Crew) }
 func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int) {
 	req, res := &rs.request.Request, &rs.result
 	*res = state.Result{Outcome: state.Rejected, Effects: res.Effects[:0]}
-	if rs.request.loadChecked(w.Body) != nil {
-		res.Cause, res.By = state.CauseMalformed, nameOf(w.Body)
+	// The level comes first, so that a release which can't read the write gives the same result.
+	if err := rs.request.loadChecked(w.Body); err != errEnvelope && levelOf(req.Op, req.Attributes) > min(rs.Level(r), release.LevelMax) {
+		res.Cause = state.CauseAboveLevel
+	} else if err != nil {
+		res.Cause = state.CauseMalformed
+	}
+	if res.Cause != state.CauseNone {
+		res.By = nameOf(w.Body)
 		return res.Encode(), workPerWrite
 	}
 	res.By = req.By.Name
@@ -61,6 +71,9 @@ func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state
 	if req.By.Rights < rightsFor[req.Op] {
 		res.Cause = state.CauseNoRights
 		return 0
+	}
+	if release.Next {
+		decideNext(req, res, rs.Level(r))
 	}
 	switch req.Op {
 	case Book:
@@ -94,6 +107,8 @@ func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state
 	case Revoke:
 		e := res.Add(state.AddRevocation)
 		e.Revocation, e.Note, res.Outcome = req.Revocation, req.Note, state.Applied
+	case Upgrade:
+		upgrade(req, res, rs.Level(r))
 	}
 	return 0
 }

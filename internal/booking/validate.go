@@ -81,10 +81,17 @@ var checkScratch = sync.Pool{New: func() any { return new(scratchRequest) }}
 
 // Check is Validate for a body from a peer, except that it compiles no condition: one
 // that doesn't compile just fails every candidate.
+//
+// A body that fails ends the link, so all releases must agree on which do. Otherwise a thief could
+// have an honest relay of one release cut off by the voters of another. So Check looks only at
+// what release 0.1.0 can read: not inside a later operation, nor inside an added field.
 func Check(body string) error {
 	r := checkScratch.Get().(*scratchRequest)
 	defer checkScratch.Put(r)
-	return r.loadChecked(body)
+	if err := r.loadChecked(body); err != nil && (err == errEnvelope || opLevels[r.Op] == 1) {
+		return err
+	}
+	return nil
 }
 
 func (s *scratchRequest) loadChecked(body string) error {
@@ -123,6 +130,7 @@ func (r *Request) checkForm() *FieldError {
 			checkPoint(r.Resource.At), checkTags(r.Resource.Tags))
 	case Revoke:
 		e = first(checkRevocation(&r.Revocation), checkText("note", r.Note, NoteMax))
+	case Upgrade, Probe: // any level may be asked for
 	default:
 		e = &FieldError{"", "is not an operation", "use book, amend, cancel, put_resource or revoke"}
 	}

@@ -29,6 +29,7 @@ type link struct {
 func (sh *shell) dial(target topology.Target) {
 	conn, err := sh.transport.Dial(sh.ctx, target.Addr, target.Local)
 	if err != nil {
+		sh.mismatches.note(err, sh.cfg.Log)
 		sh.cfg.Log.Debug("a dial failed", "addr", target.Addr, "err", err)
 		return
 	}
@@ -51,6 +52,7 @@ func (sh *shell) answer(listener net.Listener) {
 			conn, err := sh.transport.Answer(sh.ctx, raw)
 			<-slots
 			if err != nil {
+				sh.mismatches.note(err, sh.cfg.Log)
 				sh.cfg.Log.Debug("a connection did not become a link", "from", raw.RemoteAddr(), "err", err)
 				return
 			}
@@ -64,6 +66,8 @@ func (sh *shell) serve(conn *peer.Conn, dialed *topology.Target) {
 	defer conn.Close()
 	key := auth.Key{Name: conn.Name, Role: conn.Role, Credential: conn.Credential}
 	l := &link{Link: replica.NewLink(key, dialed), conn: conn, wake: newSignal(), sender: sh.newSender(conn.Role)}
+	l.Version = conn.Version
+	sh.mismatches.forget(conn.Name)
 	l.checker = sh.newChecker(wire.Member{Name: conn.Name, Role: conn.Role, Site: conn.Site})
 	sh.mu.Lock()
 	err := sh.stepLocked(replica.Opened{Link: l.Link}).Err

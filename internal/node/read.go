@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/state"
+	"emberline/internal/wire"
 )
 
 // whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.
@@ -116,4 +118,16 @@ func (n *Node) Status() (status replica.Status) {
 func (n *Node) Overview() (overview replica.Overview) {
 	n.shell.Load().look(func(r replica.Reporter) { overview = r.Overview() })
 	return overview
+}
+
+// Replicas lists the replicas that this one has heard of, with their releases.
+func (n *Node) Replicas() (list []wire.Report) {
+	n.shell.Load().look(func(r replica.Reporter) { list = r.Replicas() })
+	return list
+}
+
+// LevelObstacles says why the rules level can't be raised so far, if it can't.
+func (n *Node) LevelObstacles(level release.Level) (obstacles []string) {
+	n.shell.Load().look(func(r replica.Reporter) { obstacles = r.LevelObstacles(level) })
+	return obstacles
 }

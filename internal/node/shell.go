@@ -44,6 +44,7 @@ type shell struct {
 	ticker       *time.Timer
 	catchUpCores chan struct{} // a semaphore
 	barred       atomic.Pointer[auth.Barred]
+	mismatches   mismatches
 
 	mu           sync.Mutex // guards the rest; never held across a write to disk or socket
 	replica      *replica.Replica
@@ -119,9 +120,9 @@ func (sh *shell) makeReplica(roster commit.Roster, addr string) error {
 	sh.replica, err = replica.New(replica.Config{
 		Self: sh.self, Credential: id.Self().Credential, Seeds: sh.cfg.Join, Seals: id.Notary(), Proofs: sh.proofs,
 		Tail: sh.folder.Tail, History: sh.folder.History, Files: files{sh.folder, &sh.cfg}, Roster: roster, Mark: sh.mark.load(),
-		DownlinkKbit: sh.cfg.DownlinkKbit,
-		Now:          func() time.Duration { return time.Since(began) },
-		Wall:         sh.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: sh.cfg.Log,
+		FirstLevel: id.FirstLevel(), DownlinkKbit: sh.cfg.DownlinkKbit,
+		Now:  func() time.Duration { return time.Since(began) },
+		Wall: sh.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: sh.cfg.Log,
 	})
 	return err
 }

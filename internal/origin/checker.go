@@ -189,6 +189,10 @@ func (c *Checker) follow(w *bayou.Write, mark wire.Mark) error {
 func (s *stream) warrant(signer *examined) error {
 	for _, w := range s.unsigned {
 		papers := signer.papers
+		if !signer.Voter && booking.OpOf(w.Body) == booking.Upgrade {
+			// Only a voter can know that the others are ready for it.
+			return fmt.Errorf("write %d raises the rules level, and no voter accepted it", w.Seq)
+		}
 		if author := booking.AuthorOf(w.Body); !signer.Voter && author != signer.Author {
 			if papers = s.warrants[author]; papers == nil {
 				return fmt.Errorf("write %d has no warrant for its author, %.64q", w.Seq, author.Name)

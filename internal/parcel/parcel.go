@@ -1,6 +1,6 @@
 // Package parcel is the envelope of the files that leave a replica: carried files and backups.
 //
-// A parcel is a line of text such as "emberline carry 1", then frames, each led by a 32-bit
+// A parcel is a line of text such as "emberline carry 2", then frames, each led by a 32-bit
 // length. The first frame is the writer's certificate and the last is empty. After them
 // comes the writer's signature of all that went before. Anybody can read a parcel, but nobody
 // outside the cluster can make or change one.
@@ -15,6 +15,7 @@ import (
 	"hash"
 	"io"
 
+	"emberline/internal/release"
 	"emberline/internal/trust"
 )
 
@@ -27,7 +28,9 @@ const (
 )
 
 const (
-	version        = 1
+	// version is the format of the envelope, and of a carried file's frames. Release 0.1.0 writes 2.
+	// A backup's first frame also gives the format of its folder.
+	version        = 2
 	titleFormat    = "emberline %s %d\n"
 	frameMax       = 64 << 20 // above wire.FrameMax
 	certificateMax = 4 << 10
@@ -156,8 +159,10 @@ func checkTitle(title string, want Kind) error {
 	switch _, err := fmt.Sscanf(title, titleFormat, &kind, &v); {
 	case err != nil || kind != want:
 		return refusef("it is not an Emberline %s file", want)
-	case v != version:
-		return refusef("it has format version %d, but this build reads %d; run the release that wrote it", v, version)
+	case v < version:
+		return refusef("it has format version %d, from before release 0.1.0, which no release reads", v)
+	case v > version:
+		return refusef("it has format version %d, but release %s reads only %d; upgrade this replica", v, release.Name, version)
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type Conn struct {
 	Site       string // empty unless it is a deputy
 	Credential state.Credential
 
+	Version uint16 // of the link: the highest that both ends speak
+
 	socket   *socket
 	tls      *tls.Conn
 	in       *bufio.Reader

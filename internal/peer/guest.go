@@ -25,21 +25,26 @@ type Guests struct {
 // Admit makes Answer serve guests, unless they are nil. It must be called before Answer.
 func (t *Transport) Admit(guests *Guests) { t.guests = guests }
 
-// sortGuests returns the settings for one handshake. The very step that waives the
+// sortDialer returns the settings for one handshake. The very step that waives the
 // certificate sets guest, so no connection can have the waiver and become a link.
-func (t *Transport) sortGuests() (config *tls.Config, guest *bool) {
-	config, guest = t.server.Clone(), new(bool)
+func (t *Transport) sortDialer() (config *tls.Config, theirs *offer) {
+	config, theirs = t.server.Clone(), new(offer)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if t.guests == nil || !slices.Contains(hello.SupportedProtos, t.guests.Protocol) {
-			return nil, nil
+			if theirs.read(hello.SupportedProtos); theirs.common {
+				return nil, nil
+			}
+			noProtocol := t.server.Clone() // see version.go
+			noProtocol.NextProtos = nil
+			return noProtocol, nil
 		}
-		*guest = true
+		theirs.guest = true
 		open := t.server.Clone()
 		open.ClientAuth, open.VerifyConnection = tls.NoClientCert, nil
 		open.NextProtos = []string{t.guests.Protocol}
 		return open, nil
 	}
-	return config, guest
+	return config, theirs
 }
 
 func (g *Guests) serve(ctx context.Context, s *socket, conn *tls.Conn) {

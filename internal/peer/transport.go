@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/proxy"
 
+	"emberline/internal/release"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -91,6 +92,9 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 	if err := handshake(ctx, s, conn); err != nil {
 		return nil, err
 	}
+	if conn.ConnectionState().NegotiatedProtocol == "" {
+		return nil, t.hearRange(s, conn)
+	}
 	return t.newConn(s, conn)
 }
 
@@ -120,14 +124,17 @@ func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn 
 // and then returns ErrGuest.
 func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
 	s := &socket{Conn: quiet(raw), starter: newStarter(raw, t.congestion)}
-	config, guest := t.sortGuests()
+	config, theirs := t.sortDialer()
 	conn := tls.Server(s, config)
 	if err := handshake(ctx, s, conn); err != nil {
 		return nil, err
 	}
-	if *guest {
+	if theirs.guest {
 		t.guests.serve(ctx, s, conn)
 		return nil, ErrGuest
+	}
+	if !theirs.common {
+		return nil, t.tellRange(s, conn, theirs)
 	}
 	return t.newConn(s, conn)
 }
@@ -173,7 +180,8 @@ func (t *Transport) newConn(s *socket, conn *tls.Conn) (*Conn, error) {
 	}
 	return &Conn{
 		Name: holder.Name, Role: role, Site: holder.Site, Credential: holder.Credential,
-		socket: s, tls: conn, in: bufio.NewReaderSize(conn, 512),
+		Version: release.LinkOf(conn.ConnectionState().NegotiatedProtocol),
+		socket:  s, tls: conn, in: bufio.NewReaderSize(conn, 512),
 		encoder: wire.NewEncoder(), decoder: wire.NewDecoder(),
 	}, nil
 }

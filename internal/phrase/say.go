@@ -76,6 +76,8 @@ func Plain(text string) string {
 // Health says in a sentence whether writes are becoming final at a replica, and if not, why.
 func Health(s client.Status) string {
 	switch {
+	case s.UpgradeNeeded:
+		return "Upgrade needed: this release is too old for the cluster. Bookings are still taken, and passed on."
 	case s.OldFolder != "":
 		return "No reads are served, because this replica lacks " + s.OldFolder + ". Bookings are still taken, and answered as pending."
 	case s.Stalled != "":

@@ -151,6 +151,8 @@ func (c Courier) deliver(d *Delivery, m wire.Message) error {
 		return errors.New("this replica's disk is nearly full, so it stores only its own writes")
 	}
 	switch m := m.(type) {
+	case wire.Optional:
+		return nil
 	case wire.Config:
 		return c.members.learnSealers(m.Sealers, nil)
 	case wire.Commits:

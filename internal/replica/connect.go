@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/antientropy"
+	"emberline/internal/release"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -42,7 +43,7 @@ func (r *Replica) sayHello(l *Link) {
 	head := r.db.log.Head()
 	hello := wire.Hello{
 		Self: r.members.dir.Self(), Commit: head.Commit, Digest: head.Digest,
-		Tips: antientropy.Tips(r.db.log), Sealers: r.members.sealers.Sum(),
+		Tips: antientropy.Tips(r.db.log), Sealers: r.members.sealers.Sum(), Build: release.This(),
 	}
 	if l.dialed != nil && l.peer.Far() {
 		hello.DownlinkKbit = r.DownlinkKbit
@@ -83,9 +84,13 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	case l.dialed == nil:
 		l.peerKbit = hello.DownlinkKbit
 	}
+	l.build = hello.Build
 	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
 	r.members.welcome(l, hello)
 	l.session.Greet(hello)
+	if release.Next {
+		l.session.Send(wire.Optional{}) // for the present release to ignore
+	}
 	if l.inGroup() {
 		r.voter.group.LinkUp(l.voter(), r.Now())
 	}

@@ -52,7 +52,7 @@ func openDatabase(e *env, own bayou.Stream) (*database, error) {
 		return nil, err
 	}
 	db := &database{
-		env: e, rules: new(booking.Rules), conflicts: new(conflictFeed),
+		env: e, rules: &booking.Rules{FirstLevel: e.FirstLevel}, conflicts: new(conflictFeed),
 		mark: newMarkKeeper(e.Mark, e.History.Synced(), saved), revocations: auth.NewWatch(revoked, saved),
 	}
 	db.log = bayou.NewLog(db.rules, own, saved, e.Now)
@@ -164,7 +164,7 @@ func (db *database) withholdUnsaved() {
 	}
 }
 
-// checkWrites refuses what no honest replica would have accepted.
+// checkWrites refuses what no honest replica of any release would have accepted.
 func checkWrites(writes []*bayou.Write) error {
 	for _, w := range writes {
 		if err := errors.Join(booking.ValidateID(w.ID), booking.Check(w.Body)); err != nil {
@@ -195,13 +195,11 @@ func (db *database) take(b bayou.Block, fromVoter bool) (fresh bayou.Block, err 
 
 // commit applies a block and stores it. It returns the part that was new.
 func (db *database) commit(b bayou.Block) (fresh bayou.Block, err error) {
-	stopped := db.log.Stopped()
+	level, stopped := db.level(), db.log.Stopped()
 	if fresh, err = db.log.Commit(b); err != nil || len(fresh.Entries) == 0 {
 		return fresh, err
 	}
-	if err := db.log.Stopped(); err != stopped {
-		db.Log.Error("no longer applying commits", "err", err)
-	}
+	db.watchRules(level, stopped)
 	db.History.Append(fresh)
 	db.conflicts = db.conflicts.extend(fresh)
 	if db.loaded {

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/release"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -24,6 +25,8 @@ import (
 type Link struct {
 	// Sent and Received count bytes. The shell keeps them.
 	Sent, Received atomic.Uint64
+	// Version is the link version that the shell has agreed on.
+	Version uint16
 
 	key    auth.Key
 	dialed *topology.Target
@@ -34,6 +37,9 @@ type Link struct {
 	peerKbit uint32 // the most that reaches the peer, if it has said
 	awake    bool   // the shell will step Writable without another Wake
 	closed   bool
+
+	build release.Build // as its Hello said
+	told  censusTold
 
 	horizon bayou.CSN // the commits that a replica which has just started waits for; see startup
 }

@@ -3,9 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/store"
 )
@@ -35,7 +37,7 @@ type Record struct {
 	Name    bayou.Name
 	By      string
 	Effects []state.Effect
-	Request *booking.Request // nil unless its body is here
+	Request *booking.Request // nil unless its body is here, and this release can read it
 
 	kept bayou.Request
 }
@@ -69,6 +71,12 @@ func (sv *Service) record(reader state.Reader, id string) (rec Record, err error
 	case k.Commit == 0:
 		w, result := sv.db.view.Execution(k.Depth)
 		rec, err = describe(reader, 0, bayou.Entry{Name: w.Name, ID: id, Result: result}, bayou.Request{Body: w.Body})
+		if rec.Cause == state.CauseAboveLevel { // the primary may be further on, or of a later release
+			rec.Result = Result{ID: id, Pending: true, Reason: "only the primary can judge this write: it needs a rules level that this replica doesn't have in force"}
+		}
+		if why := sv.db.upgradeNeeded(); why != "" && sv.db.log.Stopped() != nil {
+			rec.Reason = strings.TrimSuffix(why+"; "+rec.Reason, "; ")
+		}
 	default:
 		rec, err = sv.committedRecord(bayou.CSN(k.Commit))
 	}
@@ -146,7 +154,7 @@ func describe(reader state.Reader, c bayou.CSN, e bayou.Entry, kept bayou.Reques
 		return Record{}, fmt.Errorf("%w: write %q: %w", store.ErrDamaged, e.ID, err)
 	}
 	request := new(booking.Request)
-	if request.Decode(kept.Body) != nil {
+	if request.Decode(kept.Body) != nil || booking.LevelOf(kept.Body) > release.LevelMax {
 		request = nil
 	}
 	return Record{

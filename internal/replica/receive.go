@@ -75,6 +75,11 @@ func (r *Replica) dispatch(l *Link, m wire.Message) error {
 	case wire.Commits:
 		l.session.Reached(m.Last())
 		return r.receiveCommits(l.key.Role, m.Block)
+	case wire.Census:
+		r.census.hear(l, m)
+		return nil
+	case wire.Optional:
+		return nil
 	case wire.Sites:
 		if l.inGroup() {
 			r.contacts.hear(m, r.Now())

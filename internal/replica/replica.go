@@ -28,6 +28,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/origin"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/topology"
@@ -48,8 +49,9 @@ type Config struct {
 	Roster  commit.Roster // as a voter last saved it
 	Mark    FolderMark    // as its shell last kept it
 
-	DownlinkKbit    uint32    // of its site; zero if unknown
-	CheckpointEvery bayou.CSN // commits between checkpoints; zero for the default
+	FirstLevel      release.Level // at which the cluster began; zero for the highest
+	DownlinkKbit    uint32        // of its site; zero if unknown
+	CheckpointEvery bayou.CSN     // commits between checkpoints; zero for the default
 
 	Now  func() time.Duration // monotonic
 	Wall func() time.Time     // for accept stamps; may be wrong
@@ -92,6 +94,7 @@ type Replica struct {
 
 	// No decision rests on these. They are what the replica tells people.
 	contacts  contacts
+	census    *census
 	touch     lastTouch
 	reception reception
 
@@ -111,6 +114,9 @@ func New(cfg Config) (*Replica, error) {
 	}
 	r := &Replica{env: e, db: db, links: newLinks(e)}
 	if r.members, err = loadMembership(e, r.links); err != nil {
+		return nil, err
+	}
+	if r.census, err = loadCensus(e, r.links); err != nil {
 		return nil, err
 	}
 	r.router = topology.NewRouter(r.members.dir, db.log, cfg.Log, cfg.Now())
@@ -231,6 +237,7 @@ func (r *Replica) tick() {
 	r.followPlan(r.policy.Plan(now, r.router.OutOfTouch(now), r.links.forPolicy(r.router, r.members.roster)))
 	r.sweepIfDue()
 	r.contacts.report(r.env, r.db, r.links, r.router)
+	r.census.tick()
 	r.touch.watch(r.env, r.router, r.db.space)
 	r.out.Moved = r.out.Moved || r.isVoter() && r.stranded() // for messages that have to wait
 }

@@ -91,7 +91,7 @@ func (sv *Service) open(s *Session, view View) (state.Reader, error) {
 // honour returns a view if it holds all that the session needs.
 func (sv *Service) honour(s *Session, view View) (state.Reader, error) {
 	if at := sv.db.view.Point().Commit; at < s.Commit {
-		return nil, &BehindError{fmt.Sprintf("commits %d to %d, which this client has seen", at+1, s.Commit)}
+		return nil, sv.behind(fmt.Sprintf("commits %d to %d, which this client has seen", at+1, s.Commit))
 	}
 	if view == Committed {
 		return sv.db.view.Committed(), nil
@@ -101,10 +101,18 @@ func (sv *Service) honour(s *Session, view View) (state.Reader, error) {
 	}
 	for _, w := range s.Writes {
 		if !sv.db.view.Has(w) {
-			return nil, &BehindError{fmt.Sprintf("this client's write %d of stream %016x", w.Seq, w.Stream)}
+			return nil, sv.behind(fmt.Sprintf("this client's write %d of stream %016x", w.Seq, w.Stream))
 		}
 	}
 	return sv.db.view.Tentative(), nil
+}
+
+// behind tells a client if waiting won't help.
+func (sv *Service) behind(missing string) error {
+	if why := sv.db.upgradeNeeded(); why != "" && sv.db.log.Stopped() != nil {
+		missing += " (" + why + ")"
+	}
+	return &BehindError{missing}
 }
 
 // shorten keeps a session small: a commit number stands for all its committed writes.

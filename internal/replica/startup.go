@@ -98,7 +98,9 @@ func (s *startup) conclude(open []*Link, router *topology.Router, v *voter) {
 	informed := v.fed()
 	vouched := informed // somebody that it has caught up with has a state fit to be served
 	unheard := false
-	db.mark.seekCommits(db.view.Point().Commit)
+	if db.mark.seekCommits(db.view.Point().Commit); db.log.Stopped() != nil {
+		db.mark.seekCommits(db.head()) // this release will never show them
+	}
 	db.mark.seekWrite(db.log.Held, false)
 	for _, l := range open {
 		answered, usable := l.session.Answered(), !s.isVoter() || l.toVoter()

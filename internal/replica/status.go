@@ -1,16 +1,16 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
-	"emberline/internal/state"
+	"emberline/internal/release"
 )
 
 // Status is a replica's account of itself.
@@ -25,6 +25,9 @@ type Status struct {
 	Horizon         bayou.CSN // the highest commit known to be on its way
 	Tentative       int
 	OldestTentative time.Duration // the age of the oldest uncommitted write, by the wall clocks
+
+	Level         release.Level // in force
+	UpgradeNeeded bool          // Alarm says why
 
 	Primary    string
 	Ready      bool
@@ -41,6 +44,8 @@ type Status struct {
 // LinkStatus describes one open link.
 type LinkStatus struct {
 	Peer, Site     string
+	Release        string
+	Version        uint16
 	Commit         bayou.CSN
 	Parent, Source bool
 	Sent, Received uint64
@@ -73,8 +78,9 @@ func (r Reporter) Status() Status {
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}
 	s.Primary, s.PrimaryChanges = r.router.Primary()
-	if err := db.log.Stopped(); err != nil {
-		s.Alarm = explainStop(err)
+	s.Level, s.UpgradeNeeded = db.level(), db.upgradeNeeded() != ""
+	if s.UpgradeNeeded || db.log.Stopped() != nil {
+		s.Alarm = explainStop(db)
 	}
 	if why := r.reception.explain(db.revocations.Barred().Revoked(r.members.ownKey()), s.Stalled != "", now); why != "" {
 		s.Revoked, s.Stalled = true, why
@@ -84,7 +90,7 @@ func (r Reporter) Status() Status {
 	}
 	for _, l := range r.links.open {
 		s.Links = append(s.Links, LinkStatus{
-			Peer: l.key.Name, Site: l.peer.Site, Commit: l.session.Commit(),
+			Peer: l.key.Name, Site: l.peer.Site, Release: l.build.Name, Version: l.Version, Commit: l.session.Commit(),
 			Parent: l.peer == r.router.Parent(), Source: l.peer == r.router.Source(),
 			Sent: l.Sent.Load(), Received: l.Received.Load(),
 		})
@@ -96,8 +102,8 @@ func (r Reporter) stalled() string {
 	switch {
 	case !r.db.loaded:
 		return "this replica is still reading its disk"
-	case r.db.log.Stopped() != nil:
-		return explainStop(r.db.log.Stopped())
+	case r.db.log.Stopped() != nil, r.isVoter() && !r.db.knowsRules():
+		return explainStop(r.db)
 	case r.db.space != Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
 	case r.voter.seated(), r.voter != nil && r.router.Lost():
@@ -151,9 +157,7 @@ func (r Reporter) Group() (*commit.Group, error) {
 	return r.voter.group, nil
 }
 
-func explainStop(err error) string {
-	if errors.Is(err, state.ErrUnknownEffect) {
-		return fmt.Sprintf("upgrade needed: this replica takes and passes on writes, but shows no commits from here on (%v)", err)
-	}
-	return fmt.Sprintf("this replica can't apply a commit, and shows none from there on (%v)", err)
+// explainStop says why the replica doesn't know the rules.
+func explainStop(db *database) string {
+	return cmp.Or(db.upgradeNeeded(), fmt.Sprintf("this replica can't apply a commit, and shows none from there on (%v)", db.log.Stopped()))
 }

@@ -79,7 +79,7 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
 // accept adds new writes to the log, all or none, in signed runs. It returns the name of the last.
 // Each carries the session's writes elsewhere that have yet to commit, so that those can't undo it.
 func (sv *Service) accept(subs []Submission, s *Session) (last bayou.Name, err error) {
-	log := sv.db.log
+	log, level := sv.db.log, sv.db.level()
 	after := slices.DeleteFunc(slices.Clone(s.Writes), func(n bayou.Name) bool { return n.Stream == log.Own().Stream || log.IsCommitted(n) })
 	papers := make([]*bayou.Papers, len(subs))
 	for i, sub := range subs {
@@ -89,7 +89,7 @@ func (sv *Service) accept(subs []Submission, s *Session) (last bayou.Name, err e
 	}
 	writes := make([]*bayou.Write, len(subs))
 	for i, sub := range subs {
-		if body := booking.Accepted(sub.Body, sv.Self.Site, after); sv.signer.InRun() {
+		if body := booking.Accepted(booking.WithHints(sub.Body, level), sv.Self.Site, after); sv.signer.InRun() {
 			writes[i] = log.AcceptAlong(sub.ID, body)
 		} else {
 			writes[i] = log.Accept(sub.ID, body, sv.Wall())

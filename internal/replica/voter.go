@@ -36,13 +36,15 @@ func newVoter(e *env, db *database, ls *links, members *membership, router *topo
 }
 
 // voting reports whether the replica takes part in the commit group just now.
-func (v *voter) voting() bool { return v != nil && v.db.space == Plenty && v.db.log.Stopped() == nil }
+func (v *voter) voting() bool { return v != nil && v.db.space == Plenty && v.db.knowsRules() }
 
 // seated reports whether it is in the roster, as a voter or a learner.
 func (v *voter) seated() bool { return v != nil && v.group.Seated() }
 
 // fed reports whether the commit group brings it all the commits that there are.
-func (v *voter) fed() bool { return v != nil && v.group.Current() && !v.group.Behind() }
+func (v *voter) fed() bool {
+	return v != nil && v.db.knowsRules() && v.group.Current() && !v.group.Behind()
+}
 
 // salvaging reports whether it takes commits from anybody, as a lost voter may have had the only other copy.
 func (v *voter) salvaging() bool { return v != nil && v.group.Salvaging() }

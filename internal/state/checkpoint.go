@@ -9,10 +9,12 @@ import (
 	"io"
 	"maps"
 	"slices"
+
+	"emberline/internal/release"
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 4
+const checkpointVersion = 5
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -58,7 +60,13 @@ func (t *tape) state(s *Tables) {
 	if word(t, &version); version != checkpointVersion {
 		t.fail()
 	}
+	// A release with another highest level may have made something else of the same commits.
+	known := release.LevelMax
+	if word(t, &known); known != release.LevelMax {
+		t.fail()
+	}
 	t.long(&s.sum)
+	word(t, &s.level)
 	t.ids(s.names.ids)
 	list(t, &s.ledger.chunks, t.chunk)
 	t.owners(s.names.owners)

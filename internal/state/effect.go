@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+
+	"emberline/internal/release"
 )
 
 // rows is where Tables and an Overlay differ: how a row is found, and how it is replaced.
@@ -32,6 +34,7 @@ type rows interface {
 	putMember(m *member)
 	addRevocation(r Revoked)
 	raiseFence(f fenceKey, seq uint64)
+	raiseLevel(to release.Level)
 }
 
 // A view is the part of Tables and of an Overlay that is the same in both.
@@ -202,6 +205,10 @@ func (v *view) carryOut(c *change, e *Effect) {
 				v.rows.raiseFence(f, p.Seq)
 			}
 		}
+	case RaiseLevel:
+		v.rows.raiseLevel(e.Level)
+	case Probed:
+		v.probe(e)
 	}
 }
 

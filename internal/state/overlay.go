@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"emberline/internal/release"
 )
 
 // An Overlay is the state after some tentative writes. It holds only the rows that they have
@@ -288,3 +290,9 @@ func (o *Overlay) raiseFence(f fenceKey, seq uint64) {
 	o.fences[f] = seq
 	o.reversals = append(o.reversals, func() { o.fences[f] = before })
 }
+
+// Level implements Reader.
+func (o *Overlay) Level() release.Level { return o.base.level }
+
+// raiseLevel does nothing, because a level is in force only once it is committed.
+func (o *Overlay) raiseLevel(release.Level) {}

@@ -1,6 +1,10 @@
 package state
 
-import "strings"
+import (
+	"strings"
+
+	"emberline/internal/release"
+)
 
 // A Reader answers questions about Tables, or about an Overlay and the tables below it.
 type Reader interface {
@@ -35,6 +39,8 @@ type Reader interface {
 	Bars(a *Author) Cause
 	// Passed returns the Seq of the last write of a stream that has been applied, or 0.
 	Passed(stream uint64) uint64
+	// Level returns the highest rules level that a committed write has put in force, or 0.
+	Level() release.Level
 	// Fenced reports whether a fence guards a row against the author's write at a position
 	// that has not been passed.
 	Fenced(t Target, by string, at Position) bool

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"emberline/internal/release"
 )
 
 // An Outcome is what became of a write.
@@ -12,7 +14,7 @@ type Outcome uint8
 
 const (
 	Booked    Outcome = iota // a book or an amend got all its slots
-	Applied                  // a cancel, a put or a revoke
+	Applied                  // any other operation that was carried out
 	Rejected                 // nothing changed; the Cause says why
 	Duplicate                // a later copy of a request
 	Conflict                 // a different request under an id that was taken
@@ -53,12 +55,13 @@ const (
 	CauseSuperseded            // a later write of the same session had already changed the target
 	CauseNotArrived            // no write had the id of the booking to amend yet
 	CauseChanged               // the booking's version was not the one that the write asked for
+	CauseAboveLevel            // the write needs a rules level that is not in force
 )
 
 var causeNames = [...]string{
 	"", "held", "out_of_service", "unknown_resource", "own_need", "none_nearby", "unknown_booking", "cancelled",
 	"too_costly", "fleet_full", "malformed", "no_rights", "not_owner", "if_own", "cancels_ahead", "token_revoked",
-	"replica_revoked", "superseded", "not_arrived", "changed",
+	"replica_revoked", "superseded", "not_arrived", "changed", "above_level",
 }
 
 // String returns the cause's name in the HTTP API, which is empty for CauseNone.
@@ -101,12 +104,15 @@ const (
 	// AddFence records that the author has changed a row, and that its writes up to certain
 	// positions were made before that. It uses Fence.
 	AddFence
+	// RaiseLevel puts a higher rules level in force. It uses Level.
+	RaiseLevel
 )
 
 // An Effect is one change to the tables. Fields that its Kind doesn't use are not encoded.
 type Effect struct {
 	Kind                 EffectKind
 	IfOwn                bool
+	Level                release.Level
 	Booking              string
 	Slots                []Slot
 	Crew, Incident, Note string
@@ -221,6 +227,10 @@ func (e *Effect) append(b []byte) []byte {
 		for _, p := range e.Fence.UpTo {
 			b = binary.AppendUvarint(binary.AppendUvarint(b, p.Stream), p.Seq)
 		}
+	case RaiseLevel:
+		b = append(b, byte(e.Level))
+	case Probed:
+		b = AppendText(b, e.Note)
 	}
 	return b
 }
@@ -280,6 +290,11 @@ func (in *RowReader) effect(e *Effect) bool {
 		for i := range e.Fence.UpTo {
 			e.Fence.UpTo[i] = Position{in.Uint64(), in.Uint64()}
 		}
+	case RaiseLevel:
+		e.Level = release.Level(in.Byte())
+	case Probed:
+		e.Note = in.Text()
+		return release.Next
 	default:
 		return false
 	}

@@ -3,6 +3,8 @@ package state
 import (
 	"maps"
 	"slices"
+
+	"emberline/internal/release"
 )
 
 // Tables are the state after some committed writes.
@@ -15,6 +17,7 @@ type Tables struct {
 	calendars []calendar // by resource
 	fences    fences
 	passed    map[uint64]uint64 // the highest Seq of each stream
+	level     release.Level
 
 	prefetch prefetch
 	trial    *Overlay // nil until it is first needed
@@ -32,7 +35,7 @@ func (t *Tables) Fork() *Tables {
 	for i := range t.calendars {
 		t.calendars[i].owned = false
 	}
-	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), passed: maps.Clone(t.passed)}
+	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), sum: t.sum}
 	return fork
 }
@@ -124,3 +127,8 @@ func (t *Tables) putMember(m *member) {
 func (t *Tables) addRevocation(r Revoked) { t.revoked.Add(r) }
 
 func (t *Tables) raiseFence(f fenceKey, seq uint64) { t.fences.raise(f, seq) }
+
+// Level implements Reader.
+func (t *Tables) Level() release.Level { return t.level }
+
+func (t *Tables) raiseLevel(to release.Level) { t.level = max(t.level, to) }

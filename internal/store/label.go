@@ -11,12 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"emberline/internal/wire"
+	"emberline/internal/release"
 )
 
-// folderFormat numbers the layout of a folder, its keys and its values. The values are
-// packed forms, so it shares the wire's number: raise that to change either.
-const folderFormat = wire.Version
+// folderFormat numbers the layout of a folder, its keys and its values.
+const folderFormat = release.Folder
 
 const labelBytesMax = 4 << 10
 
@@ -53,13 +52,23 @@ func checkLabel(dir string, want label) (labelled bool, err error) {
 }
 
 func (want label) check(data []byte) error {
+	// A later release's label may differ in anything but this.
+	var format struct {
+		Format int `json:"format"`
+	}
+	switch err := json.Unmarshal(data, &format); {
+	case err != nil: // it is reported below
+	case format.Format < release.FolderMin:
+		return fmt.Errorf("has format %d, from before release 0.1.0, which no release reads; it is left untouched. "+
+			"Let the build that wrote it hand over its writes, or start on an empty folder", format.Format)
+	case format.Format > want.Format:
+		return fmt.Errorf("has format %d, from a later release than %s, which reads up to %d; it is left untouched. "+
+			"Run the release that wrote it, or a later one", format.Format, release.Name, want.Format)
+	}
 	var got label
 	switch err := json.Unmarshal(data, &got); {
 	case err != nil:
 		return fmt.Errorf("its %s is damaged: %w", labelName, err)
-	case got.Format != want.Format:
-		return fmt.Errorf("has format version %d, but this build reads %d; run the release that wrote it",
-			got.Format, want.Format)
 	case got.Cluster != want.Cluster:
 		return fmt.Errorf("belongs to another cluster (%q, not %q); choose another folder",
 			got.Cluster, want.Cluster)

@@ -21,8 +21,11 @@ import (
 	"crypto/x509/pkix"
 	"encoding/hex"
 	"fmt"
+	"net/url"
 	"path/filepath"
 	"time"
+
+	"emberline/internal/release"
 )
 
 // Certificates are valid at all times, because a laptop whose clock has fallen
@@ -42,7 +45,10 @@ type Authority struct {
 	deputy *x509.Certificate // nil if key is the root's
 }
 
-// NewAuthority creates the authority of a new cluster.
+// levelFormat is how a root certificate names the rules level at which its cluster began.
+const levelFormat = "level:%d"
+
+// NewAuthority creates the authority of a new cluster, which starts at the highest rules level.
 func NewAuthority() (*Authority, error) {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -51,6 +57,7 @@ func NewAuthority() (*Authority, error) {
 	cluster := clusterOf(public)
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "emberline " + cluster},
+		URIs:                  []*url.URL{{Scheme: "emberline", Opaque: fmt.Sprintf(levelFormat, release.LevelMax)}},
 		NotBefore:             validFrom,
 		NotAfter:              validUntil,
 		KeyUsage:              x509.KeyUsageCertSign,

@@ -12,6 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -84,6 +85,16 @@ func (i *Identity) Authority(dir string) (*Authority, error) {
 	return &Authority{Cluster: i.Cluster, key: i.key, root: i.authority, deputy: i.chain[0]}, nil
 }
 
+// FirstLevel returns the rules level at which the cluster began. Its root certificate says so,
+// which every replica has before it has any commit.
+func (i *Identity) FirstLevel() release.Level {
+	level := release.Level(1)
+	for _, uri := range i.authority.URIs {
+		_, _ = fmt.Sscanf(uri.Opaque, levelFormat, &level) // any other leaves it as it is
+	}
+	return level
+}
+
 // PublicKey returns the key that this replica proves to hold in a handshake.
 func (i *Identity) PublicKey() ed25519.PublicKey { return i.key.Public().(ed25519.PublicKey) }
 
@@ -126,6 +137,7 @@ func (i *Identity) ClientTLS() *tls.Config {
 func (i *Identity) mutualTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
+		NextProtos:   release.Protocols(),
 		Certificates: []tls.Certificate{{Certificate: rawOf(i.chain), PrivateKey: i.key, Leaf: i.chain[0]}},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			return i.checkMember(state.PeerCertificates)

@@ -18,7 +18,7 @@ const (
 	textBytesMax    = 300 // of a name, a site or an address; a host and port take up to 259
 )
 
-// Unknown keys are skipped, so a later release can add fields within one Version.
+// Unknown keys are skipped, so a later release can add fields within one link version.
 var controlDecoder = must(cbor.DecOptions{
 	MaxArrayElements: ListMax,
 	MaxMapPairs:      32,
@@ -84,16 +84,12 @@ func checkText(texts ...string) error {
 }
 
 func decodeHello(body []byte) (Hello, error) {
-	body, err := cutVersion(body)
-	if err != nil {
-		return Hello{}, err
-	}
 	var h helloBody
 	if err := decodeControl(body, &h); err != nil {
 		return Hello{}, err
 	}
 	h.Tips = namesOf(h.Pairs)
-	return h.Hello, checkText(h.Self.Name, h.Self.Site, h.Self.Addr)
+	return h.Hello, checkText(h.Self.Name, h.Self.Site, h.Self.Addr, h.Build.Name)
 }
 
 func decodeStatus(body []byte) (Status, error) {
@@ -138,4 +134,17 @@ func decodeSites(body []byte) (Sites, error) {
 		}
 	}
 	return sites, nil
+}
+
+func decodeCensus(body []byte) (Census, error) {
+	var census Census
+	if err := decodeControl(body, &census); err != nil {
+		return nil, err
+	}
+	for _, r := range census {
+		if err := checkText(r.Name, r.Site, r.Release); err != nil {
+			return nil, err
+		}
+	}
+	return census, nil
 }

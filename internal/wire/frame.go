@@ -9,7 +9,9 @@ import (
 	"emberline/internal/wire/column"
 )
 
-// Version numbers the encodings. It leads every Hello and every packed form.
+// Version leads every packed form and every frame of columns, and says how the rest is laid out.
+// Those bytes are stored and passed on as they are, so every later release must read this
+// number. It is neither the link version nor the folder format; see package release.
 const Version = 5
 
 // FrameMax is the size of the largest frame.
@@ -24,7 +26,7 @@ func cutVersion(data []byte) ([]byte, error) {
 		return nil, errShort
 	}
 	if data[0] != Version {
-		return nil, fmt.Errorf("%w: got version %d, but this build reads %d; run the same release on every replica",
+		return nil, fmt.Errorf("%w: got version %d, but this build reads %d; upgrade the older of the two",
 			ErrVersion, data[0], Version)
 	}
 	return data[1:], nil
@@ -53,12 +55,12 @@ func (e *Encoder) Encode(m Message) []byte {
 	head := []byte{byte(m.kind())}
 	switch m := m.(type) {
 	case Hello:
-		return appendControl(append(head, Version), helloBody{m, pairsOf(m.Tips)})
-	case Status, Config, Sites:
+		return appendControl(head, helloBody{m, pairsOf(m.Tips)})
+	case Status, Config, Sites, Census:
 		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
-	case Revoked:
+	case Revoked, Optional:
 		return head
 	case Group:
 		return slices.Concat(head, m)
@@ -109,6 +111,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeConfig(body)
 	case kindSites:
 		return decodeSites(body)
+	case kindCensus:
+		return decodeCensus(body)
 	case kindRevoked:
 		if len(body) > 0 {
 			return nil, errors.New("it should be empty")
@@ -131,6 +135,9 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return d.columnWrites(body)
 	case kindColumnCommits:
 		return d.columnCommits(body)
+	}
+	if k >= kindOptional {
+		return Optional{}, nil
 	}
 	return nil, errors.New("unknown kind")
 }

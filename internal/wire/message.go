@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 )
 
 // A Role is the part that a replica plays in the cluster.
@@ -59,7 +60,7 @@ type Member struct {
 	Since int64  `cbor:"5,keyasint,omitempty"` // of two records of one name, the higher wins
 }
 
-// Hello opens each direction of a connection. Its frame also carries the Version.
+// Hello opens each direction of a connection.
 type Hello struct {
 	Self   Member       `cbor:"1,keyasint"`
 	Commit bayou.CSN    `cbor:"2,keyasint,omitempty"`
@@ -69,7 +70,8 @@ type Hello struct {
 	// differs, it sends all of its own.
 	Sealers uint64 `cbor:"5,keyasint,omitempty"`
 	// DownlinkKbit is the rate at which a dialer's site can receive, if it has been told.
-	DownlinkKbit uint32 `cbor:"6,keyasint,omitempty"`
+	DownlinkKbit uint32        `cbor:"6,keyasint,omitempty"`
+	Build        release.Build `cbor:"7,keyasint"`
 }
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
@@ -133,6 +135,24 @@ type Site struct {
 	Ago     time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
+// Census tells a voter of replicas that it may have no link to.
+type Census []Report
+
+// A Report is what a replica said of itself last, and how long ago.
+type Report struct {
+	Name      string        `cbor:"1,keyasint,omitempty"`
+	Site      string        `cbor:"2,keyasint,omitempty"`
+	Role      Role          `cbor:"3,keyasint,omitempty"`
+	Release   string        `cbor:"4,keyasint,omitempty"`
+	Level     release.Level `cbor:"5,keyasint,omitempty"` // the highest that it supports
+	Commit    bayou.CSN     `cbor:"6,keyasint,omitempty"`
+	Tentative uint32        `cbor:"7,keyasint,omitempty"`
+	Ago       time.Duration `cbor:"8,keyasint,omitempty"`
+}
+
+// Optional stands for a message of a later release that its receiver may ignore.
+type Optional struct{}
+
 // Revoked takes the place of a Hello, to tell a peer why it gets no link.
 type Revoked struct{}
 
@@ -162,15 +182,22 @@ const (
 	kindCommits
 	kindColumnCommits
 	kindVoterCommits
+	kindCensus
+
+	// Kinds from kindOptional on are ignored by a release that doesn't know them, so they need
+	// no new link version. Any other unknown kind ends the link.
+	kindOptional kind = 128
 )
 
-func (Hello) kind() kind   { return kindHello }
-func (Status) kind() kind  { return kindStatus }
-func (Have) kind() kind    { return kindHave }
-func (Config) kind() kind  { return kindConfig }
-func (Sites) kind() kind   { return kindSites }
-func (Revoked) kind() kind { return kindRevoked }
-func (Group) kind() kind   { return kindGroup }
-func (Writes) kind() kind  { return kindWrites }
-func (Signed) kind() kind  { return kindSigned }
-func (Commits) kind() kind { return kindCommits }
+func (Hello) kind() kind    { return kindHello }
+func (Status) kind() kind   { return kindStatus }
+func (Have) kind() kind     { return kindHave }
+func (Config) kind() kind   { return kindConfig }
+func (Sites) kind() kind    { return kindSites }
+func (Census) kind() kind   { return kindCensus }
+func (Optional) kind() kind { return kindOptional }
+func (Revoked) kind() kind  { return kindRevoked }
+func (Group) kind() kind    { return kindGroup }
+func (Writes) kind() kind   { return kindWrites }
+func (Signed) kind() kind   { return kindSigned }
+func (Commits) kind() kind  { return kindCommits }

@@ -121,6 +121,11 @@ func (c *Cluster) SetReserve(name string, bytes uint64) error {
 	return c.order(command{Verb: verbSetReserve, Name: name, Bytes: bytes})
 }
 
+// SetBinary has a replica run another build of emberline from its next start on; empty is the lab's own.
+func (c *Cluster) SetBinary(name, binary string) error {
+	return c.order(command{Verb: verbSetBinary, Name: name, Binary: binary})
+}
+
 // Start runs a replica on its folder and returns once it takes writes.
 func (c *Cluster) Start(ctx context.Context, name string) error {
 	_, err := c.do(ctx, command{Verb: verbStart, Name: name})

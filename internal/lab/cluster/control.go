@@ -34,6 +34,7 @@ const (
 	verbWipe       verb = "wipe"
 	verbReenrol    verb = "reenrol"
 	verbSetReserve verb = "set-reserve"
+	verbSetBinary  verb = "set-binary"
 	verbAddLaptop  verb = "add-laptop"
 	verbMove       verb = "move"
 	verbDown       verb = "down"
@@ -47,6 +48,7 @@ type command struct {
 	Up      bool
 	Profile link.Profile
 	Bytes   uint64
+	Binary  string
 }
 
 type answer struct {
@@ -95,6 +97,9 @@ func (l *lab) doToReplica(ctx context.Context, cmd command) error {
 		return l.setPaused(m, false)
 	case verbSetReserve:
 		l.setReserve(m, cmd.Bytes)
+		return nil
+	case verbSetBinary:
+		l.setBinary(m, cmd.Binary)
 		return nil
 	case verbWipe:
 		return l.wipe(m)

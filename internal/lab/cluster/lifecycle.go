@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func (l *lab) launch(m *member) error {
 	case m.Running:
 		return nil
 	}
-	c, err := startChild(l.spec.Binary, l.args(m), l.logPath(m), childAttributes(), func() { l.noteExit(m) })
+	c, err := startChild(cmp.Or(m.binary, l.spec.Binary), l.args(m), l.logPath(m), childAttributes(), func() { l.noteExit(m) })
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ type member struct {
 	Replica
 	apiAddr string
 	reserve uint64 // 0: the default
+	binary  string // empty: the lab's
 	child   *child // its latest process, or nil
 	paused  bool
 }
@@ -115,6 +116,12 @@ func (l *lab) setReserve(m *member, bytes uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	m.reserve = bytes
+}
+
+func (l *lab) setBinary(m *member, binary string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	m.binary = binary
 }
 
 func (l *lab) addLaptop(ctx context.Context, site string) (Replica, error) {

@@ -33,6 +33,8 @@ function catchingUp(status, left) {
 }
 
 function describe(status) {
+  if (status.upgrade_needed) return { state: 'Upgrade needed.', detail: 'This machine’s Emberline is too old for the cluster, so what you see may be old and may not become final here. You can still book, and your bookings are passed on.' };
+  if (status.mismatches && status.stalled) return { state: 'Upgrade needed.', detail: `There is ${status.mismatches[0]}. ${waiting(status)}` };
   if (status.alarm) return { state: 'This machine needs an operator.', detail: `${status.alarm}. ${waiting(status)}` };
   if (status.revoked) return { state: 'Don’t book on this machine.', detail: `The reason: ${status.stalled}. ${waiting(status)}` };
   const left = Math.max(status.horizon - status.received, status.out_of_touch_s ? 0 : status.tentative);

@@ -52,7 +52,7 @@ type parsedWrite struct {
 func (m *model) parseWrite(w *bayou.Write, p *parsedWrite) {
 	r, h := &m.request, &p.head
 	p.id = parseID(w.ID)
-	if h.id = p.id.form; len(w.Body) > parsedBytesMax || r.Decode(w.Body) != nil {
+	if h.id = p.id.form; len(w.Body) > parsedBytesMax || r.Decode(w.Body) != nil || r.Op > booking.Revoke { // later operations have no columns
 		h.opaque = true
 		return
 	}

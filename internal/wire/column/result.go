@@ -2,6 +2,7 @@ package column
 
 import (
 	"math"
+	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/state"
@@ -63,7 +64,7 @@ type parsedEntry struct {
 func (m *model) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	r, h := &m.result, &p.head
 	p.id = parseID(e.ID)
-	if h.id = p.id.form; len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil {
+	if h.id = p.id.form; len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil || slices.ContainsFunc(r.Effects, hasNoColumns) {
 		h.opaque = true
 		return
 	}
@@ -73,6 +74,9 @@ func (m *model) parseEntry(e *bayou.Entry, p *parsedEntry) {
 		h.first, p.target = m.parseEffect(&r.Effects[0])
 	}
 }
+
+// hasNoColumns is true of the later kinds of effect. They go as text, which every release can pass on.
+func hasNoColumns(e state.Effect) bool { return e.Kind > state.AddFence }
 
 func (m *model) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
 	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "", ifOwn: e.IfOwn}

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+)
+
+// AboveLevel is the cause for an operation or a field of a rules level that is not in force.
+const AboveLevel Cause = "above_level"
+
+// Upgrade raises the cluster's rules level. It appears in the log, but only Client.Upgrade can make it.
+type Upgrade struct {
+	Level uint8 `json:"level"`
+}
+
+// Build says what a replica's program speaks.
+type Build struct {
+	Version      string `json:"version" doc:"The name of its release."`
+	LinkMin      uint16 `json:"link_min" doc:"The lowest link version that it speaks."`
+	LinkMax      uint16 `json:"link_max"`
+	FolderFormat uint16 `json:"folder_format"`
+	LevelMax     uint8  `json:"level_max" doc:"The highest rules level that it supports."`
+}
+
+// A Replica is a machine of the cluster, as last heard of.
+type Replica struct {
+	Name      string  `json:"name"`
+	Site      string  `json:"site"`
+	Role      string  `json:"role"`
+	Version   string  `json:"version" doc:"The name of its release. Empty if there is no word of it; the numbers are then 0."`
+	LevelMax  uint8   `json:"level_max" doc:"The highest rules level that it supports."`
+	Commit    uint64  `json:"commit"`
+	Tentative int     `json:"tentative" doc:"Only a replica with a link of its own to a voter tells this."`
+	SilentS   float64 `json:"silent_s" doc:"Since the last word of it. A camp reports on its laptops every five minutes."`
+}
+
+// Replicas lists machines by name.
+type Replicas struct {
+	Replicas []Replica `json:"replicas"`
+}
+
+// An UpgradePlan says what raising the rules level would do.
+type UpgradePlan struct {
+	Level     uint8     `json:"level" doc:"The level in force."`
+	To        uint8     `json:"to"`
+	Obstacles []string  `json:"obstacles" doc:"Why it would be refused."`
+	WouldStop []Replica `json:"would_stop" doc:"Replicas whose release is too old or unknown. Each stops at the first effect that it doesn't know."`
+}
+
+// Replicas returns every replica that the answering one has heard of. Ask a voter.
+func (c *Client) Replicas(ctx context.Context) (Replicas, error) {
+	return call[Replicas](ctx, c, newRequest(http.MethodGet, "/v1/replicas", nil))
+}
+
+// PlanUpgrade changes nothing. Level 0 means the highest that the answering voter supports.
+func (c *Client) PlanUpgrade(ctx context.Context, level uint8) (UpgradePlan, error) {
+	return call[UpgradePlan](ctx, c, upgradeRequest(http.MethodGet, level, nil))
+}
+
+// Upgrade raises the rules level for good, and returns once that is committed. Without yes it is
+// refused if any replica would stop.
+func (c *Client) Upgrade(ctx context.Context, level uint8, yes bool, opts ...Option) (UpgradePlan, error) {
+	r := upgradeRequest(http.MethodPost, level, opts)
+	r.query.Set("yes", strconv.FormatBool(yes))
+	return call[UpgradePlan](ctx, c, r)
+}
+
+func upgradeRequest(method string, level uint8, opts []Option) *request {
+	r := newRequest(method, "/v1/upgrade", opts)
+	if level != 0 {
+		r.query.Set("level", strconv.Itoa(int(level)))
+	}
+	return r
+}

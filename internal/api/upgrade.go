@@ -1,0 +1,116 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/release"
+	"emberline/internal/replica"
+	"emberline/internal/state"
+	"emberline/internal/trust"
+)
+
+var (
+	levelParam = param{name: "level", schema: huma.Schema{Type: huma.TypeInteger, Minimum: new(1.0), Maximum: new(255.0)},
+		doc: "give a rules level, or leave it out for the highest that this voter supports"}
+	yesParam = param{name: "yes", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true to go on although some replicas would stop"}
+)
+
+func (s *Server) upgradeRoutes() []route {
+	return []route{{
+		method: http.MethodGet, path: "/v1/replicas", rights: trust.Crew, sessionless: true, serve: s.listReplicas,
+		name: "list-replicas", summary: "At a voter: every replica and its release, as last heard of", answer: client.Replicas{},
+	}, {
+		method: http.MethodGet, path: "/v1/upgrade", rights: trust.Crew, sessionless: true,
+		serve: func(c *call) (any, error) { return s.planUpgrade(c) },
+		name:  "plan-upgrade", summary: "What raising the rules level would do",
+		params: []param{levelParam}, answer: client.UpgradePlan{},
+	}, {
+		method: http.MethodPost, path: "/v1/upgrade", rights: trust.Admin, sessionless: true, serve: s.upgrade,
+		name: "upgrade", summary: "Raise the rules level for good, if every voter supports it",
+		params: []param{levelParam, yesParam, timeoutParam}, answer: client.UpgradePlan{},
+		problems: []int{http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable, http.StatusInsufficientStorage},
+	}}
+}
+
+// ThisBuild returns what the running program speaks.
+func ThisBuild() client.Build {
+	b := release.This()
+	return client.Build{Version: b.Name, LinkMin: b.LinkMin, LinkMax: b.LinkMax, FolderFormat: b.Folder, LevelMax: uint8(b.Level)}
+}
+
+func (s *Server) listReplicas(*call) (any, error) {
+	return &client.Replicas{Replicas: s.replicas()}, nil
+}
+
+func (s *Server) replicas() (list []client.Replica) {
+	for _, r := range s.Node.Replicas() {
+		list = append(list, client.Replica{
+			Name: r.Name, Site: r.Site, Role: r.Role.String(), Version: r.Release, LevelMax: uint8(r.Level),
+			Commit: uint64(r.Commit), Tentative: int(r.Tentative), SilentS: max(r.Ago, 0).Seconds(),
+		})
+	}
+	return list
+}
+
+func (s *Server) planUpgrade(c *call) (*client.UpgradePlan, error) {
+	plan := &client.UpgradePlan{Level: uint8(s.Node.Status().Level), To: uint8(release.LevelMax)}
+	if given := c.query.text(levelParam); given != "" {
+		level, err := strconv.ParseUint(given, 10, 8)
+		if plan.To = uint8(level); err != nil || level == 0 {
+			c.query.refuse(levelParam)
+			return nil, c.query.err
+		}
+	}
+	if plan.To <= plan.Level {
+		plan.To = plan.Level // it is never lowered
+	} else {
+		plan.Obstacles = s.Node.LevelObstacles(release.Level(plan.To))
+	}
+	for _, r := range s.replicas() {
+		if r.LevelMax < plan.To {
+			plan.WouldStop = append(plan.WouldStop, r)
+		}
+	}
+	return plan, nil
+}
+
+func (s *Server) upgrade(c *call) (any, error) {
+	yes := c.query.text(yesParam)
+	if yes != "" && yes != "true" && yes != "false" {
+		c.query.refuse(yesParam)
+		return nil, c.query.err
+	}
+	plan, err := s.planUpgrade(c)
+	switch {
+	case err != nil || plan.To == plan.Level:
+		return plan, err
+	case len(plan.Obstacles) > 0:
+		return nil, problem(http.StatusConflict, "", fmt.Sprintf("level %d is refused: %s", plan.To, strings.Join(plan.Obstacles, "; ")),
+			"nothing has changed; run a release that supports it on every voter and learner, and ask again")
+	case len(plan.WouldStop) > 0 && yes != "true":
+		return nil, problem(http.StatusConflict, "yes", fmt.Sprintf("%d replicas would stop, such as %s", len(plan.WouldStop), plan.WouldStop[0].Name),
+			"nothing has changed; GET /v1/upgrade lists them, and yes=true goes on all the same")
+	}
+	s.Log.Info("a higher rules level was asked for", "by", c.caller.Name, "level", plan.To)
+	request := booking.Request{Op: booking.Upgrade, Level: release.Level(plan.To), By: s.Identity.Author(c.caller)}
+	sub := replica.Submission{ID: s.newID(), Body: request.Encode(), Token: c.bearer}
+	results, err := s.Node.Submit(c.r.Context(), new(replica.Session), []replica.Submission{sub}, c.query.timeout)
+	switch {
+	case err != nil:
+		return nil, err
+	case results[0].Commit == 0:
+		return nil, problem(http.StatusServiceUnavailable, "", "the upgrade is write "+sub.ID+", which will take effect once there is a primary to commit it",
+			"roll no voter back, and watch the level in /v1/status")
+	case results[0].Outcome != state.Applied:
+		return nil, problem(http.StatusConflict, "", "the primary rejected the upgrade: "+results[0].Reason, "nothing has changed")
+	}
+	plan.Level = plan.To
+	return plan, nil
+}

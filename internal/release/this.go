@@ -1,0 +1,5 @@
+//go:build !nextrelease
+
+package release
+
+const nextStep, nextSuffix = 0, ""
