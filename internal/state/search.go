@@ -120,7 +120,7 @@ func (s *Search) Next() (Candidate, bool) {
 			s.useIndex(true)
 		}
 		if s.indexed {
-			v.taken.learn(&s.probe, v.rows, n.resource, s.self)
+			v.taken.learn(&s.probe, v.rows, n.resource, s.window, s.self)
 			s.steps += stepsPerCheck + len(v.taken.holds)*stepsPerPush
 		}
 	}

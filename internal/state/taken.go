@@ -15,8 +15,9 @@ const (
 	tileCells = 64
 	// takenWordsMax bounds an index at 8 MiB. The oldest tile makes room for a new one.
 	takenWordsMax = 1 << 20
-	// learnedHoldsMax bounds the work of learning about one resource.
-	learnedHoldsMax = 2 * tileCells
+	// These bound the work of learning about one resource, the first time and later.
+	learnedHoldsMax   = 2 * tileCells
+	relearnedHoldsMax = 4
 )
 
 // A tileID names tileCells consecutive cells of one length.
@@ -121,9 +122,14 @@ func (p *probe) countTaken(ps places) int {
 	return len(ps)
 }
 
-// learn copies a resource's holds, but for those of self, into the tiles of a probe.
-func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, self key) {
-	x.holds = r.appendHolds(x.holds[:0], n, Window{p[0].id.window().Start, p[1].id.window().End}, learnedHoldsMax)
+// learn notes the holds of a resource that a search has found taken during w, but for those of
+// self. The first time it copies all that the tiles cover, since the calendar is in the cache.
+func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, w Window, self key) {
+	limit := relearnedHoldsMax
+	if p[0].words[n]|p[1].words[n] == 0 {
+		w, limit = Window{p[0].id.window().Start, p[1].id.window().End}, learnedHoldsMax
+	}
+	x.holds = r.appendHolds(x.holds[:0], n, w, limit)
 	p[0].learned++
 	p[1].learned++
 	for _, h := range x.holds {
