@@ -71,7 +71,7 @@ func TestEventsTellOfAChangedResult(t *testing.T) {
 	c.start("laptop", "laptop", away)
 	event := follow(t, camp, client.Follow{After: "3", Prefix: "later"})()
 	same(t, event, client.Event{Kind: client.EventChanged, Position: "3", Result: client.Result{
-		ID: "later:1", State: client.Tentative, Outcome: client.Booked, Reason: "T-1 is held by earlier:1",
+		ID: "later:1", State: client.Tentative, Outcome: client.Booked, Cause: "held", Reason: "T-1 is held by earlier:1",
 		Slots: []client.Slot{{Resource: "T-2", Start: hour(1), End: hour(2), Choice: 1}},
 	}})
 }

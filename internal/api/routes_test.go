@@ -25,18 +25,19 @@ func TestLifeOfABooking(t *testing.T) {
 	r := s.raw("GET /v1/writes/e41:207?wait=committed&timeout=20s", "")
 	const want = `{"id":"e41:207","state":"committed","commit":5,"outcome":"booked",` +
 		`"slots":[{"resource":"T-2","start":"2027-08-03T14:00:00Z","end":"2027-08-03T18:00:00Z","choice":1}],` +
-		`"reason":"T-1 is held by h7:88"}`
+		`"cause":"held","reason":"T-1 is held by h7:88"}`
 	if r.text != want {
 		t.Errorf("\n got %s\nwant %s", r.text, want)
 	}
 
-	amend := &client.Amend{Booking: w.ID, Needs: book("", "T-3", 9, 10).Book.Needs}
-	same(t, must(s.Submit(ctx, client.Write{Amend: amend})).Outcome, client.Booked)
+	amend := &client.Amend{Booking: w.ID, Needs: book("", "T-3", 9, 10).Book.Needs, IfVersion: w.ID}
+	same(t, must(s.Submit(ctx, client.Write{ID: "e41:a", Amend: amend})).Outcome, client.Booked)
+	same(t, must(s.Submit(ctx, client.Write{Amend: amend})).Cause, client.Changed)
 	retire := put("T-3", 44.03)
 	retire.PutResource.InService = false
 	must(s.Submit(ctx, retire, final))
 	same(t, must(s.Booking(ctx, w.ID, client.View(client.Committed))), client.Booking{
-		ID: w.ID, Status: client.Active, State: client.Committed, OutOfService: true,
+		ID: w.ID, Status: client.Active, State: client.Committed, Version: "e41:a", OutOfService: true,
 		Slots: []client.Slot{{Resource: "T-3", Start: hour(9), End: hour(10)}},
 		Crew:  "Engine 41", Incident: "Cedar Ridge", Note: "east flank", By: "tester",
 	})
@@ -106,8 +107,8 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 	rich.Book.Crew, rich.Book.Incident, rich.Book.Note = "Engine 41", "Cedar Ridge", "öst <flank>"
 	writes := []client.Write{
 		rich, put("T-4", -0.0000001),
-		{Amend: &client.Amend{Booking: "a:1", Needs: rich.Book.Needs}},
-		{Cancel: &client.Cancel{Booking: "a:1"}},
+		{Amend: &client.Amend{Booking: "a:1", Needs: rich.Book.Needs, IfVersion: "a:1"}},
+		{Cancel: &client.Cancel{Booking: "a:1", IfVersion: "b:1"}},
 		{Revoke: &client.Revoke{Replica: "00000000000000a1", Issued: true, Note: "stolen"}},
 		{Revoke: &client.Revoke{Name: "e41", IssuedBefore: hour(1).Add(time.Second)}},
 	}
@@ -116,7 +117,8 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 	caller, self := must(s.server.Identity.Verify(s.token)), s.server.Identity
 	by := &client.Author{Name: "tester", Rights: "admin", Token: caller.Token.ID.String(), Issued: secondOf(caller.Issued), Replica: self.KeyID().String()}
 	for i := range writes {
-		same(t, entries[i], client.Entry{Commit: uint64(4 + i), Write: &writes[i], By: by, Result: results[i]})
+		position := client.Position{Stream: entries[0].Stream, Seq: uint64(4 + i)}
+		same(t, entries[i], client.Entry{Commit: uint64(4 + i), Position: position, Site: "office", Write: &writes[i], By: by, Result: results[i]})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,7 +78,15 @@ func (b tab) sees(selector, pattern string) *rod.Element {
 // press works a button or a link by keyboard.
 func (b tab) press(label string) {
 	b.t.Helper()
-	b.sees("nav a, main button", "^"+regexp.QuoteMeta(label)+"$").MustType(input.Enter)
+	for {
+		// The page may redraw a card between our finding its button and focusing that.
+		err := b.sees("nav a, main button", "^"+regexp.QuoteMeta(label)+"$").Type(input.Enter)
+		if err == nil {
+			return
+		} else if !strings.Contains(err.Error(), "detached") {
+			b.t.Fatal(err)
+		}
+	}
 }
 
 func (b tab) enter(selector, text string) {

@@ -24,14 +24,14 @@ func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
 	name := bayou.Name{Stream: 7, Seq: 1}
 	next := bayou.CSN(l.status("voter-1").Commit + 1)
 	attacks := map[string][]byte{
-		"a frame of no kind":       append(frames(hello), 2, 0xff, 0xff),
-		"a frame of a terabyte":    binary.AppendUvarint(frames(hello), 1<<40),
-		"no Hello":                 frames(wire.Have{}),
-		"a second Hello":           frames(hello, hello),
-		"a voter's name":           frames(wire.Hello{Self: wire.Member{Name: "voter-3", Role: wire.Voter}}),
-		"a word in the group":      frames(hello, wire.Group{1}),
-		"an unsigned write":        frames(hello, wire.Writes{{Name: name, ID: "x:1", Body: "\xff\xff"}}),
-		"a notice of no one write": frames(hello, wire.Commits{Block: bayou.Block{First: next, Entries: []bayou.Entry{{Name: name, Form: bayou.Notice}}}}),
+		"a frame of no kind":    append(frames(hello), 2, 0xff, 0xff),
+		"a frame of a terabyte": binary.AppendUvarint(frames(hello), 1<<40),
+		"no Hello":              frames(wire.Have{}),
+		"a second Hello":        frames(hello, hello),
+		"a voter's name":        frames(wire.Hello{Self: wire.Member{Name: "voter-3", Role: wire.Voter}}),
+		"a word in the group":   frames(hello, wire.Group{1}),
+		"an unsigned write":     frames(hello, wire.Writes{{Name: name, ID: "x:1", Body: "\xff\xff"}}),
+		"a commit of nothing":   frames(hello, wire.Commits{Block: bayou.Block{First: next, Entries: []bayou.Entry{{Name: name}}}}),
 	}
 
 	primary := l.primary()

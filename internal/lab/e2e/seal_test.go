@@ -8,19 +8,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/parcel"
+	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
-
-type rules struct{ booking.Trimmer }
-
-func (*rules) Fingerprint(body string) uint32 { return booking.Fingerprint(body) }
 
 // loot is the committed log as any member can get it.
 type loot struct {
@@ -50,19 +47,20 @@ func (f *forger) follow(name string) (got loot) {
 func (s loot) last() bayou.Block { return s.blocks[len(s.blocks)-1] }
 
 // forge returns a block that commits w next, and lacks nothing but a voter's signature.
-func (f *forger) forge(s loot, w *bayou.Write) bayou.Block {
-	log := bayou.NewLog(new(rules), booking.NewState(), 0, nil, nil)
+func (f *forger) forge(s loot, w *bayou.Write) (forged bayou.Block) {
+	log := bayou.NewLog(new(booking.Rules), 0, nil, func() time.Duration { return 0 })
 	for _, b := range s.blocks {
-		_, _, err := log.Commit(b)
+		_, err := log.Commit(b)
 		f.must(err)
 	}
 	_, err := log.Receive(bayou.NewPeer(), []*bayou.Write{w})
 	f.must(err)
-	draft := log.NewDraft(new(rules))
-	b := slices.Collect(draft.Execute(log.Take(draft, wire.BatchBytesMax)))[0]
-	b.Seal = bayou.Seal{Sealer: s.last().Seal.Sealer, Details: s.last().Seal.Extend(b, new(rules))}
-	b.Seal.Signature = f.id.Notary().Sign(b.Seal.Statement(b.Last(), b.Digest))
-	return b
+	for forged, err = range bayou.NewDraft(log, new(booking.Rules), nil).Take().Execute() {
+		f.must(err)
+	}
+	forged.Requests, forged.Seal.Sealer = nil, s.last().Seal.Sealer
+	forged.Seal.Signature = f.id.Notary().Sign(forged.Statement())
+	return forged
 }
 
 func (l *lab) expectUnmoved(name, digest, after string) {
@@ -86,16 +84,16 @@ func TestThiefCanCarryCommitsButNotMakeOrAlterThem(t *testing.T) {
 	unsealed, ownKey, misplaced, altered := forged, forged, forged, real
 	unsealed.Seal, ownKey.Seal.Sealer, misplaced.Seal = bayou.Seal{}, f.id.KeyID(), real.Seal
 	altered.Entries = slices.Clone(real.Entries)
-	var r booking.Request
-	l.must(r.Decode(real.Entries[len(real.Entries)-1].Body))
-	r.Needs[0].Else = nil // which the digest doesn't cover
-	altered.Entries[len(real.Entries)-1].Body = r.Encode()
+	var r state.Result
+	l.must(r.Decode(real.Entries[len(real.Entries)-1].Result))
+	r.Effects[0].Crew = "thief"
+	altered.Entries[len(real.Entries)-1].Result = r.Encode()
 	attacks := map[string][]wire.Message{
 		"a block without a seal":   {wire.Commits{Block: unsealed}},
 		"a seal in a voter's name": {wire.Commits{Block: forged}},
 		"a laptop's own seal":      {wire.Sealers{f.id.Certificates()}, wire.Commits{Block: ownKey}},
 		"another block's seal":     {wire.Commits{Block: misplaced}},
-		"an altered body":          {wire.Commits{Block: altered}},
+		"an altered result":        {wire.Commits{Block: altered}},
 	}
 	for attack, messages := range attacks {
 		f := l.newForger("thief") // the last key is shunned
@@ -128,7 +126,7 @@ func TestBackupWithForgedCommitsIsRefused(t *testing.T) {
 		defer folder.Close()
 		folder.History.AddSealers(s.sealers)
 		for _, b := range blocks {
-			folder.History.Append(b, b.Entries)
+			folder.History.Append(b)
 		}
 		_, _, err = folder.History.Flush()
 		l.must(err)
@@ -179,7 +177,7 @@ func TestRetireTakesNoThiefsWord(t *testing.T) {
 	}
 }
 
-// The camp is sent a notice for a write that it seems to hold, but holds the twin of.
+// A write commits under the name of another, which the camp holds.
 func TestTwinWritesRaiseNoAlarm(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
 	l.must(l.Cut("camp-1"))
@@ -191,17 +189,13 @@ func TestTwinWritesRaiseNoAlarm(t *testing.T) {
 	l.awaitWrite("voter-1", "twin:2")
 	l.final(l.at("voter-1"), "twin:2")
 
-	// The old link must end, since the block is already on its way in full there.
-	l.awaitStatus(campServer, "aware of the cut", func(s client.Status) bool { return s.Primary == "" })
 	l.must(l.Heal("camp-1"))
 	l.settle()
 	l.expectNoWrite(campLaptop, "twin:1", "the commit of its twin")
-	if !strings.Contains(l.logOf(campServer), "asking for them in full") {
-		t.Error("no notice misled the camp, so nothing was tested")
-	}
+	l.expect(l.result(l.at(campLaptop), "twin:2"), "committed applied")
 }
 
-// The voter's certificate and its ranges reach the newcomer at second hand.
+// The voter's certificate and its segments reach the newcomer at second hand.
 func TestEmptyLaptopChecksSealsInACutOffCamp(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, KeepLog: 100})
 	flights := bookFlights("office", bayou.BlockEntriesMax+200)
