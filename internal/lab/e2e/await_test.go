@@ -87,14 +87,14 @@ func (l *lab) settle(names ...string) {
 }
 
 // awaitSaved waits until a replica's commits would survive a crash. It shows them a sync
-// earlier than that, but answers the retry of one only afterwards.
+// earlier than that, but answers the retry of its own only afterwards.
 func (l *lab) awaitSaved(name string) {
 	l.t.Helper()
-	entries, err := client.Collect(l.at(name).Results(l.t.Context(), 0))
-	l.must(err)
-	retry := fleet()[0]
-	retry.ID = entries[0].Result.ID
-	l.expect(l.submit(l.at(name), retry), "committed applied")
+	c, own := l.at(name), cancelOf("saved."+name+":1", "nothing:1")
+	l.submit(c, own)
+	l.final(c, own.ID)
+	l.expect(l.submit(c, own), "committed applied")
+	l.settle()
 }
 
 // primary waits until all voters are in service under one primary, and returns that.

@@ -155,7 +155,7 @@ func TestThiefCannotTakeBackAnAcknowledgedRetry(t *testing.T) {
 	thief.link(server, wire.Writes{thief.next("e41:1", 1)})
 	l.awaitWrite(server, "e41:1")
 	retry := client.Write{ID: "e41:1", Cancel: &client.Cancel{Booking: "nothing:1"}}
-	l.submit(l.at(server), retry)
+	l.submit(client.New(configFor(l.replica(server).URL, thief.token)), retry)
 
 	thief.begin(thief.nonce)
 	thief.link("voter-1", wire.Writes{thief.next("twin:1", 1)})

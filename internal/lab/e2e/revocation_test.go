@@ -85,8 +85,9 @@ func TestCutOffCampRevokesALaptop(t *testing.T) {
 	l.submit(saved.at(stolen), bookTender("e41:1"))
 	l.awaitTentative(server, 1)
 
+	key := l.keyOf(stolen)
 	admin.expect("revoke replica nobody", 5, "never met")
-	admin.expect("revoke replica "+stolen, 0, "TENTATIVE  applied +replica "+l.keyOf(stolen), "the tokens of "+stolen)
+	admin.expect("revoke replica "+stolen, 0, "TENTATIVE  applied +replica "+key, "the tokens of "+stolen)
 	l.awaitTurnedAway(stolen)
 	for _, name := range []string{server, other} {
 		saved.awaitAdmitted(name, false)
@@ -103,7 +104,7 @@ func TestCutOffCampRevokesALaptop(t *testing.T) {
 	l.settle()
 	l.expect(l.result(l.at("voter-1"), "e41:1"), "committed booked T-14/0")
 	admin.expect("revoke find "+stolen, 0, `laptop +`+stolen+` +key \w{16} +REVOKED`, "Only a voter's log")
-	l.user("voter-1").expect("revoke find "+l.keyOf(stolen), 0, `crew +`+stolen+` +token \w{16}`)
+	l.user("voter-1").expect("revoke find "+key, 0, `crew +`+stolen+` +token \w{16}`)
 
 	// A laptop that starts empty learns of it from history that is truncated.
 	l.must(l.Kill(other))
