@@ -183,7 +183,7 @@ func TestWhatAReplicaAddsIsCheap(t *testing.T) {
 	if more := size("a camp with a long name") - bare; more > 40 {
 		t.Errorf("the site took %d bytes in all", more)
 	}
-	if more := size("", bayou.Name{Stream: math.MaxUint64, Seq: 123_456}) - bare; more > len(plain)/2 {
+	if more := size("", bayou.Name{Stream: math.MaxUint64, Seq: 123_456}) - bare; more > len(plain)/10 {
 		t.Errorf("a position in every amend and put took %d bytes in all", more)
 	}
 }

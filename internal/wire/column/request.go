@@ -1,6 +1,8 @@
 package column
 
 import (
+	"slices"
+
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 )
@@ -87,7 +89,7 @@ func (m *model) write(w bayou.Write) bayou.Write {
 	previous, r := m.lastStream, &m.request
 	from := m.sender(w.Stream, &p.id, &p.by)
 	r.By, r.Site = from.key.author.key.Author, from.key.author.key.site
-	r.After = m.after(p.head.after, r.After)
+	r.After = m.after(p.head.after, r.After, from)
 	switch {
 	case p.head.opaque:
 		w.ID, w.Body = m.id(p.head.id, p.id, from), m.text(w.Body, rowBytesMax)
@@ -105,13 +107,27 @@ func (m *model) write(w bayou.Write) bayou.Write {
 	return w
 }
 
-func (m *model) after(present bool, names []bayou.Name) []bayou.Name {
+// after codes a write's positions beside the last that its sender had. A session carries the same
+// ones until they commit, or until it writes at another replica again.
+func (m *model) after(present bool, names []bayou.Name, from *sender) []bayou.Name {
+	const nameBytes = 16
+	last := from.memo.after
 	if !present {
 		return names[:0]
+	} else if m.flag(colSameAfter, slices.Equal(names, last)) {
+		return append(names[:0], last...)
 	}
 	names = resize(names, m.count(colRare, len(names), booking.AfterMax))
 	for i := range names {
-		names[i].Stream, names[i].Seq = m.position(names[i].Stream, names[i].Seq)
+		if i < len(last) && m.flag(colRare, names[i] == last[i]) {
+			names[i] = last[i]
+		} else {
+			names[i] = m.position(names[i])
+		}
+	}
+	if !m.full() {
+		m.learned += nameBytes * max(len(names)-len(last), 0)
+		from.memo.after = slices.Clone(names)
 	}
 	return names
 }

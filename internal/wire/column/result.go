@@ -165,7 +165,7 @@ func (m *model) fence(f *state.Fence, likely state.Target) {
 	}
 	f.UpTo = resize(f.UpTo, m.count(colRare, len(f.UpTo), state.PositionsMax))
 	for i, p := range f.UpTo {
-		stream, seq := m.position(bayou.Stream(p.Stream), p.Seq)
-		f.UpTo[i] = state.Position{Stream: uint64(stream), Seq: seq}
+		name := m.position(bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq})
+		f.UpTo[i] = state.Position{Stream: uint64(name.Stream), Seq: name.Seq}
 	}
 }

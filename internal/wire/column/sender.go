@@ -6,7 +6,6 @@ type (
 	stream     = term[bayou.Stream, streamMemo]
 	streamMemo struct {
 		seq        uint64
-		named      uint64 // the Seq at which another write last referred to this stream
 		lastSender *term[senderKey, senderMemo]
 		// A replica stands in one camp, and so hears of few crews and incidents.
 		crews, incidents names
@@ -31,6 +30,7 @@ type (
 	senderMemo struct {
 		crew  *name // the one it books for most, by a running vote
 		votes int
+		after []bayou.Name // of its last write that had any
 	}
 )
 
@@ -82,11 +82,10 @@ func (m *model) senderOf(s bayou.Stream, id *parsedID, by *byline) senderKey {
 	return key
 }
 
-// position codes a reference to a write of another stream. A session names the same one until it commits.
-func (m *model) position(s bayou.Stream, seq uint64) (bayou.Stream, uint64) {
-	t := m.streams.code(m, colRare, s, nil, (*model).spellStream)
-	t.memo.named = m.near(colRare, t.memo.named, seq)
-	return t.key, t.memo.named
+// position codes a reference to a write of another stream, which is mostly a recent one.
+func (m *model) position(name bayou.Name) bayou.Name {
+	s := m.streams.code(m, colRare, name.Stream, nil, (*model).spellStream)
+	return bayou.Name{Stream: s.key, Seq: m.near(colRare, s.memo.seq, name.Seq)}
 }
 
 func (m *model) crew(from *sender, crew string) string {

@@ -23,6 +23,7 @@ const (
 	colSeq
 	colTick
 	colStampCounter
+	colSameAfter
 	colIDStep
 	colRetry
 	colUUID
