@@ -10,7 +10,7 @@ import (
 const (
 	workPerCompile     = 1000
 	workPerCompileByte = 100
-	workPerCondition   = 4
+	workPerCondition   = 5
 	workPerCELUnit     = 1
 	workPerMeasure     = 2 // distance_km
 )

@@ -17,7 +17,7 @@ const WorkMax = 1_500_000
 const (
 	workPerSearch    = 4
 	workPerPlace     = 3 // for each resource in the search's breadth
-	workPerCandidate = 1
+	workPerCandidate = 2
 	tagPairsPerWork  = 16
 )
 
