@@ -35,6 +35,9 @@ Smaller trials that were never committed have figures but no commit. An option t
 
 - [deterministic-core](deterministic-core.md): one state machine under one lock.
 - [state-in-memory](state-in-memory.md): two million reservations in a laptop's memory.
+- [effects](effects.md): an operation is written once, and tables and the overlay know only its effects.
+- [free-index](free-index.md): searching a fleet that is fully booked.
+- [search-budget](search-budget.md): bounding one write's work, and remembering what conditions have answered.
 - [storage](storage.md): what goes on disk, and how we know that it is still there.
 - [replay](replay.md): running every tentative write again, or only those that a commit touched.
 - [when-to-rebase](when-to-rebase.md): how often a long tail is worth running again.

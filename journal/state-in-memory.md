@@ -64,6 +64,8 @@ A long tail touches nearly every calendar, so a fork under it costs a second cop
 
 ## Bounding a merge
 
+This section describes the first budget. [The present one](search-budget.md) fails only the search that runs out.
+
 Limits on form still allow 32 needs of 16 searches, each trying a condition on the whole fleet. So
 a merge counts its work, and at `WorkMax` the write is rejected and changes nothing. Going on to the
 next fallback would grant something that the crew had ranked below a resource that may be free.
