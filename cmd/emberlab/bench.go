@@ -13,6 +13,7 @@ type benchCmd struct {
 	Surge   surgeCmd   `cmd:"" help:"Have all sites write at once, and kill the primary halfway."`
 	Ceiling ceilingCmd `cmd:"" help:"Find the highest rate that three voters commit within 250 ms."`
 	Restart restartCmd `cmd:"" help:"Time the start of a laptop that crashed with a long backlog."`
+	Memory  memoryCmd  `cmd:"" help:"Measure a laptop's memory after a long history, and its start."`
 }
 
 type settleCmd struct{ bench.SettleOptions }
@@ -41,6 +42,13 @@ type restartCmd struct{ bench.Options }
 func (c *restartCmd) Run(ctx context.Context) error {
 	c.Progress = os.Stderr
 	return printFigures(bench.Restart(ctx, c.Options))
+}
+
+type memoryCmd struct{ bench.MemoryOptions }
+
+func (c *memoryCmd) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	return printFigures(bench.Memory(ctx, c.MemoryOptions))
 }
 
 // printFigures ends the output with one JSON object, also when the run failed.

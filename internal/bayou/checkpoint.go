@@ -83,20 +83,19 @@ func (c Checkpoint) Encode(w io.Writer) error {
 }
 
 // DecodeCheckpoint is the inverse of Encode.
-func DecodeCheckpoint(data []byte) (c Checkpoint, err error) {
+func DecodeCheckpoint(in *io.LimitedReader, shelving state.Shelving) (c Checkpoint, err error) {
 	var h checkpointHeader
-	n, err := binary.Decode(data, binary.LittleEndian, &h)
-	if data = data[n:]; err != nil || int(h.Streams) > len(data)/binary.Size(Name{}) {
+	if binary.Read(in, binary.LittleEndian, &h) != nil || int64(h.Streams) > in.N/int64(binary.Size(Name{})) {
 		return c, errors.New("the checkpoint is cut short")
 	}
 	tips := make([]Name, h.Streams)
-	if n, err = binary.Decode(data, binary.LittleEndian, tips); err != nil {
+	if err = binary.Read(in, binary.LittleEndian, tips); err != nil {
 		return c, err
 	}
 	c.Point, c.Vector = h.Point, Vector{}
 	for _, tip := range tips {
 		c.Vector[tip.Stream] = tip.Seq
 	}
-	c.Tables, err = state.LoadCheckpoint(data[n:])
+	c.Tables, err = state.LoadCheckpoint(in, shelving)
 	return c, err
 }

@@ -299,7 +299,9 @@ func TestStateAgreesWithModel(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c, rules := newCrowd(seed), new(Rules)
-			branches := []*branch{newBranch(state.New(), rules, newModel(), nil)}
+			tables := state.New()
+			tables.SetShelving(state.Shelving{Eager: seed%2 == 0})
+			branches := []*branch{newBranch(tables, rules, newModel(), nil)}
 			for step := range 600 {
 				b := branches[step/20%len(branches)]
 				id, r := c.next()

@@ -2,6 +2,7 @@ package booking
 
 import (
 	"bytes"
+	"io"
 	"testing"
 
 	"emberline/internal/bayou"
@@ -63,8 +64,12 @@ func checkpointOf(t testing.TB, tables *state.Tables) []byte {
 	return file.Bytes()
 }
 
+func loadCheckpoint(file []byte) (*state.Tables, error) {
+	return state.LoadCheckpoint(&io.LimitedReader{R: bytes.NewReader(file), N: int64(len(file))}, state.Shelving{Eager: true})
+}
+
 func throughCheckpoint(t testing.TB, tables *state.Tables) *state.Tables {
-	loaded, err := state.LoadCheckpoint(checkpointOf(t, tables))
+	loaded, err := loadCheckpoint(checkpointOf(t, tables))
 	must(t, err)
 	return loaded
 }
@@ -92,7 +97,7 @@ func TestCheckpointAgreesWithApply(t *testing.T) {
 	sameState(t, c, throughCheckpoint(t, p.Tables), p.Tables)
 	file := checkpointOf(t, p.Tables)
 	for cut := 0; cut < len(file); cut += 97 {
-		if _, err := state.LoadCheckpoint(file[:cut]); err == nil {
+		if _, err := loadCheckpoint(file[:cut]); err == nil {
 			t.Fatalf("a checkpoint loads when cut to %d bytes", cut)
 		}
 	}

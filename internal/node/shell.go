@@ -19,6 +19,7 @@ import (
 	"emberline/internal/origin"
 	"emberline/internal/peer"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/wire"
 )
@@ -119,6 +120,7 @@ func (sh *shell) makeReplica(roster commit.Roster, addr string) error {
 	sh.replica, err = replica.New(replica.Config{
 		Self: sh.self, Credential: id.Self().Credential, Seeds: sh.cfg.Join, Seals: id.Notary(), Proofs: sh.proofs,
 		Tail: sh.folder.Tail, History: sh.folder.History, Files: files{sh.folder, &sh.cfg}, Roster: roster, Mark: sh.mark.load(),
+		Shelving:     state.Shelving{Shelf: sh.folder.Shelf},
 		DownlinkKbit: sh.cfg.DownlinkKbit,
 		Now:          func() time.Duration { return time.Since(began) },
 		Wall:         sh.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: sh.cfg.Log,

@@ -3,11 +3,10 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"io"
 	"io/fs"
-	"log/slog"
 
 	"emberline/internal/bayou"
-	"emberline/internal/store"
 )
 
 // A checkpoint is the state at the end of a segment. It only shortens a start: the history is
@@ -49,20 +48,20 @@ func (db *database) checkpointIfDue(catchingUp bool) {
 }
 
 // loadCheckpoint returns the saved checkpoint, if it is one of this history.
-func loadCheckpoint(files Files, history *store.History, log *slog.Logger) (c bayou.Checkpoint, ok bool) {
-	data, err := files.LoadCheckpoint()
-	if err == nil {
-		c, err = bayou.DecodeCheckpoint(data)
-	}
+func loadCheckpoint(cfg *Config) (c bayou.Checkpoint, ok bool) {
+	err := cfg.Files.LoadCheckpoint(func(in *io.LimitedReader) (err error) {
+		c, err = bayou.DecodeCheckpoint(in, cfg.Shelving)
+		return err
+	})
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
-			log.Warn("can't use the checkpoint", "err", err)
+			cfg.Log.Warn("can't use the checkpoint", "err", err)
 		}
 		return c, false
 	}
-	b, err := history.Read(c.Commit)
+	b, err := cfg.History.Read(c.Commit)
 	if ok = err == nil && b.Last() == c.Commit && b.Digest == c.Digest && b.Seal.EndsSegment; !ok {
-		log.Warn("ignoring a checkpoint that doesn't match the history", "commit", c.Commit)
+		cfg.Log.Warn("ignoring a checkpoint that doesn't match the history", "commit", c.Commit)
 	}
 	return c, ok
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -50,6 +51,10 @@ func encoded(t testing.TB, s bayou.Checkpoint) []byte {
 	return file.Bytes()
 }
 
+func decoded(file []byte) (bayou.Checkpoint, error) {
+	return bayou.DecodeCheckpoint(&io.LimitedReader{R: bytes.NewReader(file), N: int64(len(file))}, state.Shelving{})
+}
+
 func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {
 	const writes = 5000
 	original := state.New()
@@ -57,7 +62,7 @@ func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {
 	saved := bayou.Checkpoint{
 		Tables: original.Detach(), Point: bayou.Point{Commit: writes, Digest: bayou.Digest{7}}, Vector: bayou.Vector{1: writes - 1, 2: 1},
 	}
-	loaded, err := bayou.DecodeCheckpoint(encoded(t, saved))
+	loaded, err := decoded(encoded(t, saved))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,7 +85,8 @@ func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {
 
 func FuzzDecodeCheckpoint(f *testing.F) {
 	tables := state.New()
+	tables.SetShelving(state.Shelving{Eager: true})
 	commitTo(f, 0, 30, tables)
 	f.Add(encoded(f, bayou.Checkpoint{Tables: tables, Vector: bayou.Vector{1: 30}}))
-	f.Fuzz(func(t *testing.T, data []byte) { _, _ = bayou.DecodeCheckpoint(data) })
+	f.Fuzz(func(t *testing.T, data []byte) { _, _ = decoded(data) })
 }

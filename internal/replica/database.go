@@ -56,6 +56,7 @@ func openDatabase(e *env, own bayou.Stream) (*database, error) {
 		mark: newMarkKeeper(e.Mark, e.History.Synced(), saved), revocations: auth.NewWatch(revoked, saved),
 	}
 	db.log = bayou.NewLog(db.rules, own, saved, e.Now)
+	db.log.Tables().SetShelving(e.Shelving)
 	db.view, e.out.Barred = db.log.View(), db.revocations.Barred()
 	return db, nil
 }
@@ -64,7 +65,7 @@ func openDatabase(e *env, own bayou.Stream) (*database, error) {
 func (db *database) loadJob() Job {
 	return Job{Lane: Loading, Run: func(emit func(Input) bool) error {
 		var from bayou.Point
-		if c, ok := loadCheckpoint(db.Files, db.History, db.Log); ok {
+		if c, ok := loadCheckpoint(&db.Config); ok {
 			from = c.Point
 			emit(then(func(*Replica) { db.log.ResumeAt(c); db.checkpoints.at = c.Commit }))
 		}

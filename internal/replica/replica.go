@@ -42,11 +42,12 @@ type Config struct {
 	Seals      auth.Notary      // for commits
 	Proofs     origin.Notary    // for its own writes
 
-	Tail    *store.Tail
-	History *store.History
-	Files   Files
-	Roster  commit.Roster // as a voter last saved it
-	Mark    FolderMark    // as its shell last kept it
+	Tail     *store.Tail
+	History  *store.History
+	Files    Files
+	Shelving state.Shelving
+	Roster   commit.Roster // as a voter last saved it
+	Mark     FolderMark    // as its shell last kept it
 
 	DownlinkKbit    uint32    // of its site; zero if unknown
 	CheckpointEvery bayou.CSN // commits between checkpoints; zero for the default
@@ -63,7 +64,7 @@ type Files interface {
 	SaveRoster(commit.Roster) error
 	SaveCheckpoint(encode func(io.Writer) error) error
 	// LoadCheckpoint returns fs.ErrNotExist if there is none.
-	LoadCheckpoint() ([]byte, error)
+	LoadCheckpoint(decode func(*io.LimitedReader) error) error
 }
 
 // An env is what all parts of a replica share.

@@ -81,9 +81,9 @@ func install(t testing.TB, m wire.Member, founders ...string) *rig {
 
 type noFiles struct{}
 
-func (noFiles) SaveRoster(commit.Roster) error             { return nil }
-func (noFiles) SaveCheckpoint(func(io.Writer) error) error { return nil }
-func (noFiles) LoadCheckpoint() ([]byte, error)            { return nil, fs.ErrNotExist }
+func (noFiles) SaveRoster(commit.Roster) error                     { return nil }
+func (noFiles) SaveCheckpoint(func(io.Writer) error) error         { return nil }
+func (noFiles) LoadCheckpoint(func(*io.LimitedReader) error) error { return fs.ErrNotExist }
 
 // boot starts a new process on what has reached the disk. It has yet to read its history.
 func (g *rig) boot() (err error) {

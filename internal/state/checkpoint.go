@@ -12,7 +12,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 4
+const checkpointVersion = 6
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -20,7 +20,7 @@ var errCheckpoint = errors.New("state: malformed checkpoint, or one of another v
 // the whole process, since the runtime can't pause a goroutine while it clears that.
 const checkpointPiece = 512 << 10
 
-// WriteCheckpoint writes a copy of the state's memory, which only LoadCheckpoint can read.
+// WriteCheckpoint writes a copy of the state's memory and of its shelf, which only LoadCheckpoint can read.
 func (t *Tables) WriteCheckpoint(w io.Writer) error {
 	tape := &tape{out: bufio.NewWriterSize(w, checkpointPiece)}
 	tape.state(t)
@@ -30,9 +30,10 @@ func (t *Tables) WriteCheckpoint(w io.Writer) error {
 
 // LoadCheckpoint returns the state that WriteCheckpoint was given. It is bounded, but doesn't
 // check that the parts fit together: the caller guards the bytes with a checksum.
-func LoadCheckpoint(data []byte) (*Tables, error) {
-	s, t := New(), &tape{data: data, loading: true}
-	if t.state(s); t.failed || len(t.data) > 0 {
+func LoadCheckpoint(in *io.LimitedReader, shelving Shelving) (*Tables, error) {
+	s, t := New(), &tape{in: in, loading: true}
+	s.SetShelving(shelving)
+	if t.state(s); t.failed || t.left() > 0 {
 		return nil, errCheckpoint
 	}
 	return s, nil
@@ -42,7 +43,29 @@ func LoadCheckpoint(data []byte) (*Tables, error) {
 type tape struct {
 	data            []byte
 	loading, failed bool
-	out             *bufio.Writer // unless loading
+	out             *bufio.Writer     // unless loading
+	in              *io.LimitedReader // what follows data, if loading
+	buffer          []byte
+}
+
+func (t *tape) left() int64 { return int64(len(t.data)) + t.in.N }
+
+// take returns the next n bytes, which are good until the next call. It fails if there are fewer.
+func (t *tape) take(n int) []byte {
+	if len(t.data) < n && !t.failed {
+		size := int(min(int64(max(n, checkpointPiece)), t.left()))
+		t.buffer = slices.Grow(append(t.buffer[:0], t.data...), size-len(t.data))[:size]
+		if _, err := io.ReadFull(t.in, t.buffer[len(t.data):]); err == nil {
+			t.data = t.buffer
+		}
+	}
+	if len(t.data) < n {
+		t.fail()
+		return nil
+	}
+	taken := t.data[:n]
+	t.data = t.data[n:]
+	return taken
 }
 
 // spill passes on what has been written so far. The writer keeps any error for its Flush.
@@ -60,7 +83,10 @@ func (t *tape) state(s *Tables) {
 	}
 	t.long(&s.sum)
 	t.ids(s.names.ids)
-	list(t, &s.ledger.chunks, t.chunk)
+	list(t, &s.ledger.chunks, func(c *chunk) {
+		t.chunk(c)
+		t.batches(c, s.ledger.Shelf)
+	})
 	t.owners(s.names.owners)
 	t.revocations(&s.revoked)
 	t.passed(s.passed)
@@ -92,21 +118,26 @@ func (t *tape) ids(ids *idTable) {
 		}
 	}
 
-	// The index of loose ids depends on this process's seed, so they are added afresh.
-	loose, total := &ids.loose, ids.loose.total
-	word(t, &total)
-	for n := uint32(0); n < total && !t.failed; n++ {
-		var id string
-		var k key
-		if !t.loading {
-			id, k = loose.id(n), loose.groups[n/pageSize].first+key(n%pageSize)
+	t.loose(&ids.loose)
+}
+
+// loose leaves out the index, which depends on this process's seed.
+func (t *tape) loose(l *looseIDs) {
+	var group uint32
+	list(t, &l.groups, func(g *looseGroup) {
+		whole, dropped := l.whole(g), g.dropped
+		t.text(&whole)
+		word(t, &g.first)
+		if word(t, &dropped); t.loading {
+			g.spellings = whole
+			for _, spelling := range spellingsIn(whole, 0) {
+				l.enter(spelling)
+			}
+			l.drop(group, dropped)
 		}
-		t.text(&id)
-		if word(t, &k); t.loading {
-			loose.add(id, k)
-		}
+		group++
 		t.spill()
-	}
+	})
 }
 
 func (t *tape) chunk(c *chunk) {
@@ -125,7 +156,11 @@ func (t *tape) chunk(c *chunk) {
 		c.plain = (*[chunkSize]record)(records)
 	}
 	if t.rows(&c.rows, &c.rowBytes, c.columns[:]); t.loading {
-		c.owned = c.plain != nil || c.rows != nil
+		c.owned = c.plain != nil || c.rowBytes != 0
+	}
+	word(t, &c.dead)
+	for i := range c.shelved {
+		t.long(&c.shelved[i])
 	}
 	list(t, &c.slots, func(s *sideItem[slotRef]) {
 		word(t, &s.key)
@@ -136,6 +171,21 @@ func (t *tape) chunk(c *chunk) {
 	list(t, &c.conflicts, func(s *sideItem[uint64]) {
 		word(t, &s.key)
 		t.long(&s.value)
+	})
+}
+
+// batches passes what a chunk has on the shelf, the oldest first. Loading gives it new places.
+func (t *tape) batches(c *chunk, shelf Shelf) {
+	var batches []string
+	for place := c.lastBatch; place != 0; {
+		var records string
+		place, records = getBatch(shelf, place)
+		batches = slices.Insert(batches, 0, records)
+	}
+	list(t, &batches, func(records *string) {
+		if t.text(records); t.loading && !t.failed {
+			c.lastBatch = putBatch(shelf, c.lastBatch, []byte(*records))
+		}
 	})
 }
 
@@ -220,7 +270,7 @@ func (t *tape) rows(rows *[]byte, rowBytes *uint8, columns []column) {
 	if n := t.count(len(*rows), 1); !t.loading {
 		t.data = append(t.data, *rows...)
 	} else if n > 0 {
-		*rows, t.data = bytes.Clone(t.data[:n]), t.data[n:]
+		*rows = bytes.Clone(t.take(n))
 	}
 	word(t, rowBytes)
 	for i := range columns {
@@ -235,14 +285,11 @@ func (t *tape) rows(rows *[]byte, rowBytes *uint8, columns []column) {
 
 func (t *tape) fail() { t.data, t.failed = nil, true }
 
-func word[T ~uint8 | ~int32 | ~uint32](t *tape, v *T) {
-	switch {
-	case !t.loading:
+func word[T ~uint8 | ~uint16 | ~int32 | ~uint32](t *tape, v *T) {
+	if !t.loading {
 		t.data = binary.LittleEndian.AppendUint32(t.data, uint32(*v))
-	case len(t.data) < 4:
-		t.fail()
-	default:
-		*v, t.data = T(binary.LittleEndian.Uint32(t.data)), t.data[4:]
+	} else if b := t.take(4); b != nil {
+		*v = T(binary.LittleEndian.Uint32(b))
 	}
 }
 
@@ -257,7 +304,7 @@ func (t *tape) long(v *uint64) {
 // count passes a length, which when loading can't be more than the bytes that are left.
 func (t *tape) count(n, bytesEach int) int {
 	count := uint32(n)
-	if word(t, &count); t.loading && int(count) > len(t.data)/bytesEach {
+	if word(t, &count); t.loading && (t.failed || int64(count) > t.left()/int64(bytesEach)) {
 		t.fail()
 		return 0
 	}
@@ -266,7 +313,7 @@ func (t *tape) count(n, bytesEach int) int {
 
 func (t *tape) text(s *string) {
 	if n := t.count(len(*s), 1); t.loading {
-		*s, t.data = string(t.data[:n]), t.data[n:]
+		*s = string(t.take(n))
 	} else {
 		t.data = append(t.data, *s...)
 	}
@@ -277,7 +324,9 @@ func list[S ~[]T, T any](t *tape, items *S, each func(*T)) {
 		*items = make(S, n)
 	}
 	for i := range *items {
-		each(&(*items)[i])
+		if each(&(*items)[i]); len(t.data) >= checkpointPiece {
+			t.spill()
+		}
 	}
 	t.spill()
 }

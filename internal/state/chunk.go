@@ -1,8 +1,11 @@
 package state
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
-const chunkSize = 256
+const chunkSize = 512
 
 // The columns of a packed chunk.
 const (
@@ -21,28 +24,61 @@ func (r record) values() [recordColumns]uint32 {
 }
 
 // A chunk holds the records of chunkSize consecutive keys, and what doesn't fit in them.
-// While it fills, they are plain. Later they are packed in rows; see packing.go.
+// While it fills, they are plain. Later they are packed in rows (packing.go), and those
+// that are dead give up their rows and go to the shelf (shelf.go).
 type chunk struct {
 	plain    *[chunkSize]record
-	rows     []byte
+	rows     []byte // for the keys that are not shelved
 	columns  [recordColumns]column
 	rowBytes uint8
-	owned    bool // otherwise a fork may see what the chunk points to
+	owned    bool   // otherwise a fork may see what the chunk points to
+	dead     uint16 // records in rows
+
+	lastBatch uint64 // its place on the shelf, or zero
+	shelved   keySet
 
 	slots     sideList[slotRef] // beyond the first
 	conflicts sideList[uint64]
 }
 
-func (c *chunk) row(i key) []byte { return c.rows[int(i)*int(c.rowBytes):] }
+// A keySet has a bit for each key of a chunk.
+type keySet [chunkSize / 64]uint64
 
+func (s *keySet) has(i key) bool { return s[i/64]>>(i%64)&1 != 0 }
+func (s *keySet) add(i key)      { s[i/64] |= 1 << (i % 64) }
+func (s *keySet) remove(i key)   { s[i/64] &^= 1 << (i % 64) }
+
+// below counts the members that are less than i.
+func (s *keySet) below(i key) int {
+	n := bits.OnesCount64(s[i/64] & (1<<(i%64) - 1))
+	for _, word := range s[:i/64] {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+func (s *keySet) count() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+// row needs a key that is not shelved.
+func (c *chunk) row(i key) []byte { return c.rows[(int(i)-c.shelved.below(i))*int(c.rowBytes):] }
+
+// get needs a key that is not shelved.
 func (c *chunk) get(i key) record {
 	switch {
 	case c.plain != nil:
 		return c.plain[i]
-	case c.rows == nil:
+	case c.rowBytes == 0:
 		return record{}
 	}
-	row := c.row(i)
+	return c.read(c.row(i))
+}
+
+func (c *chunk) read(row []byte) record {
 	return record{
 		order:   c.columns[recordOrder].get(row),
 		version: c.columns[recordVersion].get(row),
@@ -57,44 +93,85 @@ func (c *chunk) touch(i key) uint64 {
 	switch {
 	case c.plain != nil:
 		return uint64(c.plain[i].bits)
-	case c.rows != nil:
+	case c.rowBytes != 0 && !c.shelved.has(i):
 		return uint64(c.row(i)[0])
 	}
 	return 0
 }
 
-// set needs a chunk that is owned.
+// set needs a chunk that is owned. A key that was shelved gets a row again.
 func (c *chunk) set(i key, r record) {
 	if c.plain != nil {
 		c.plain[i] = r
 		return
 	}
-	row := c.row(i)
-	for j, v := range r.values() {
-		if !c.columns[j].fits(v) {
-			records := c.all()
-			records[i] = r
-			c.pack(&records)
-			return
-		}
-		c.columns[j].set(row, v)
+	if !c.shelved.has(i) && c.get(i).isDead() {
+		c.dead--
+	}
+	if r.isDead() {
+		c.dead++
+	}
+	if c.shelved.has(i) || !c.write(c.row(i), r) {
+		records := c.all()
+		records[i] = r
+		c.shelved.remove(i)
+		c.pack(&records)
 	}
 }
 
+// write reports whether r fits in a row. If it doesn't, the row is spoilt.
+func (c *chunk) write(row []byte, r record) bool {
+	for j, v := range r.values() {
+		if !c.columns[j].fits(v) {
+			return false
+		}
+		c.columns[j].set(row, v)
+	}
+	return true
+}
+
+// all gives the zero record for a key that is shelved.
 func (c *chunk) all() (records [chunkSize]record) {
-	for i := range records {
-		records[i] = c.get(key(i))
+	if c.plain != nil {
+		return *c.plain
+	}
+	for i, rows := key(0), c.rows; len(rows) > 0; i++ {
+		if !c.shelved.has(i) {
+			records[i], rows = c.read(rows), rows[c.rowBytes:]
+		}
 	}
 	return records
 }
 
-// pack puts records in the place of the chunk's, in new rows.
+// wantsShelving reports whether enough of a packed chunk is dead to pay for packing it again.
+// The least is also what bounds the batches that a lookup may have to read.
+func (c *chunk) wantsShelving() bool {
+	const deadMin = 16
+	return c.dead >= deadMin && int(c.dead) >= (chunkSize-c.shelved.count())/8
+}
+
+// shelve moves the dead records to the shelf, and packs the others in new rows.
+func (c *chunk) shelve(shelf Shelf) {
+	records := c.all()
+	var batch []byte
+	var last shelved
+	for i, r := range &records {
+		if next := (shelved{key(i), r}); r.isDead() {
+			batch, last, records[i] = next.appendAfter(batch, last), next, record{}
+			c.shelved.add(key(i))
+		}
+	}
+	if c.dead = 0; batch != nil {
+		c.lastBatch = putBatch(shelf, c.lastBatch, batch)
+	}
+	c.pack(&records)
+}
+
+// pack puts records in the place of the chunk's, in new rows. Those of shelved keys are zero.
 func (c *chunk) pack(records *[chunkSize]record) {
 	var extents [recordColumns]extent
-	var values [chunkSize][recordColumns]uint32
 	for i := range records {
-		values[i] = records[i].values()
-		for j, v := range &values[i] {
+		for j, v := range records[i].values() {
 			extents[j].take(v)
 		}
 	}
@@ -102,10 +179,13 @@ func (c *chunk) pack(records *[chunkSize]record) {
 		extents[recordVersion].take(uint32(min(4*uint64(top), uint64(noKey))))
 	}
 	c.rowBytes = layOut(c.columns[:], extents[:])
-	c.plain, c.rows = nil, make([]byte, chunkSize*int(c.rowBytes))
-	for j, column := range c.columns {
-		for i := range records {
-			column.set(c.row(key(i)), values[i][j])
+	c.plain, c.rows = nil, make([]byte, (chunkSize-c.shelved.count())*int(c.rowBytes))
+	for i, rows := key(0), c.rows; len(rows) > 0; i++ {
+		if !c.shelved.has(i) {
+			for j, v := range records[i].values() {
+				c.columns[j].set(rows, v)
+			}
+			rows = rows[c.rowBytes:]
 		}
 	}
 }
@@ -113,10 +193,10 @@ func (c *chunk) pack(records *[chunkSize]record) {
 // own copies what a fork may see.
 func (c *chunk) own() {
 	switch {
-	case c.rows != nil:
-		c.rows = slices.Clone(c.rows)
 	case c.plain != nil:
 		c.plain = new(*c.plain)
+	case c.rowBytes != 0:
+		c.rows = slices.Clone(c.rows)
 	default:
 		c.plain = new([chunkSize]record)
 	}

@@ -8,4 +8,5 @@
 //
 // There are millions of ids, so the tables are packed. ids.go gives each id a key, ledger.go
 // keeps a record for each key, fleet.go has the resources, and calendar.go has their holds.
+// What is left of writes that hold nothing goes out of memory; see shelf.go.
 package state

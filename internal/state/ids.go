@@ -49,10 +49,10 @@ type page struct {
 	used   uint32 // a bit for each counter that has its key here; others may be loose
 }
 
-func newIDTable() *idTable {
+func newIDTable(shelf Shelf) *idTable {
 	return &idTable{
 		clientAt: make(map[string]uint32),
-		loose:    looseIDs{seed: maphash.MakeSeed(), index: make([]looseEntry, 64)},
+		loose:    looseIDs{seed: maphash.MakeSeed(), index: make([]looseEntry, 64), shelf: shelf},
 	}
 }
 
@@ -63,9 +63,6 @@ func (t *idTable) clone() *idTable {
 		c.clients[i].pages = slices.Clone(c.clients[i].pages)
 	}
 	c.loose.groups, c.loose.index = slices.Clone(t.loose.groups), slices.Clone(t.loose.index)
-	if n := len(c.loose.groups); n > 0 { // only the last still grows
-		c.loose.groups[n-1].arena = slices.Clone(c.loose.groups[n-1].arena)
-	}
 	return &c
 }
 
@@ -186,10 +183,21 @@ func (t *idTable) addLoose(id string) key {
 
 func (t *idTable) addPage(p page) uint32 {
 	if len(t.pages) == int(noKey/pageSize) {
-		panic("state: out of keys") // their records alone would fill 64 GB
+		panic("state: out of keys") // after some 4 billion ids
 	}
 	t.pages = append(t.pages, p)
 	return uint32(len(t.pages) - 1)
+}
+
+// dropShelved lets go of the text of those ids of a chunk whose records are shelved.
+func (t *idTable) dropShelved(chunk int, shelved *keySet) {
+	const pagesPerChunk = chunkSize / pageSize
+	pages := t.pages[chunk*pagesPerChunk:]
+	for i, p := range pages[:min(pagesPerChunk, len(pages))] {
+		if p.client == looseClient {
+			t.loose.drop(uint32(p.first/pageSize), uint32(shelved[i*pageSize/64]>>(i*pageSize%64)))
+		}
+	}
 }
 
 // id is the inverse of intern.

@@ -8,7 +8,7 @@ import (
 
 func TestEveryIDKeepsItsOwnKey(t *testing.T) {
 	rng := rand.New(rand.NewPCG(3, 0))
-	table, keys := newIDTable(), map[string]key{}
+	table, keys := newIDTable(new(memoryShelf)), map[string]key{}
 	for range 50_000 {
 		n := rng.IntN(3000)
 		id := oneOf(rng, fmt.Sprint("a:", n), fmt.Sprint("a:0", n), fmt.Sprint("a:b:", n), fmt.Sprint(":", n), fmt.Sprint(n),
@@ -36,7 +36,7 @@ func TestKeysStayDense(t *testing.T) {
 		"sparse counters":      func(i int) string { return fmt.Sprint("c:", 1000*i) },
 		"one-off clients":      func(i int) string { return fmt.Sprintf("c%d:1", i) },
 	} {
-		table := newIDTable()
+		table := newIDTable(new(memoryShelf))
 		for i := range count {
 			table.intern(id(i))
 		}
@@ -53,7 +53,7 @@ func TestOnlyAUUIDInItsUsualSpellingIsKeptAsBytes(t *testing.T) {
 	const uuid = "0f8fad5b-d9cb-469f-a165-70867728950e"
 	bytes, _ := ParseUUID(uuid)
 	ids := []string{uuid, "0F8FAD5B" + uuid[8:], uuid[:8] + "_" + uuid[9:], uuid[:35] + "g", uuid[:35], string(bytes[:])}
-	table := newIDTable()
+	table := newIDTable(new(memoryShelf))
 	for i, id := range ids {
 		equal(t, "key of "+id, table.intern(id), key(i))
 	}
@@ -61,5 +61,7 @@ func TestOnlyAUUIDInItsUsualSpellingIsKeptAsBytes(t *testing.T) {
 		equal(t, "key of "+id, table.find(id), key(i))
 		equal(t, "id", table.id(key(i)), id)
 	}
-	equal(t, "kept as bytes", table.loose.groups[0].uuids, 1)
+	for i := range uint32(len(ids)) {
+		equal(t, "kept as bytes", table.loose.spelling(i) == uuidMark+string(bytes[:]), i == 0)
+	}
 }

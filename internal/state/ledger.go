@@ -31,6 +31,9 @@ const (
 
 func (r record) is(flags uint32) bool { return r.bits&flags == flags }
 
+// isDead reports whether the write holds nothing, and never will again.
+func (r record) isDead() bool { return r.bits&(known|active) == known }
+
 func (r *record) setVersion(k key) { r.version = uint32(k) + 1 }
 
 // A slotRef is enough to find a slot in the calendars.
@@ -58,29 +61,52 @@ const ConflictsMax = 64
 
 // plainChunks is how many of the newest chunks are left unpacked. Most of their keys are
 // used by the time that so many more have been handed out.
-const plainChunks = 256
+const plainChunks = 128
 
 // A ledger holds a record for every key, in chunks that are copied on first write.
 type ledger struct {
 	chunks []chunk
+	Shelving
+	due []int // chunks for shelveDue to look at
 }
 
 func (l *ledger) fork() ledger {
 	for i := range l.chunks {
 		l.chunks[i].owned = false
 	}
-	return ledger{slices.Clone(l.chunks)}
+	return ledger{chunks: slices.Clone(l.chunks), Shelving: l.Shelving}
 }
 
 // get returns the zero record for a key that has none, as for noKey.
 func (l *ledger) get(k key) record {
-	if i := int(k / chunkSize); i < len(l.chunks) {
-		return l.chunks[i].get(k % chunkSize)
+	if int(k/chunkSize) >= len(l.chunks) {
+		return record{}
 	}
-	return record{}
+	c, i := &l.chunks[k/chunkSize], k%chunkSize
+	if c.shelved.has(i) {
+		return findShelved(l.Shelf, c.lastBatch, i)
+	}
+	return c.get(i)
 }
 
-func (l *ledger) set(k key, r record) { l.own(k).set(k%chunkSize, r) }
+func (l *ledger) set(k key, r record) {
+	c := l.own(k)
+	if c.set(k%chunkSize, r); r.isDead() && (l.Eager || c.wantsShelving()) {
+		l.due = append(l.due, int(k/chunkSize))
+	}
+}
+
+// shelveDue shelves what is dead in the chunks that want it, and tells ids. It is called between
+// writes, since a booking's record is dead for a moment before it gets its slots.
+func (l *ledger) shelveDue(ids *idTable) {
+	for _, n := range l.due {
+		if c := &l.chunks[n]; c.plain != nil || c.wantsShelving() || l.Eager && c.dead > 0 {
+			c.shelve(l.Shelf)
+			ids.dropShelved(n, &c.shelved)
+		}
+	}
+	l.due = l.due[:0]
+}
 
 func (l *ledger) own(k key) *chunk {
 	for int(k/chunkSize) >= len(l.chunks) {
@@ -88,7 +114,10 @@ func (l *ledger) own(k key) *chunk {
 	}
 	c := &l.chunks[k/chunkSize]
 	if !c.owned {
-		c.own()
+		// Keys that tentative writes took long ago can be the first of a chunk that is already old.
+		if c.own(); c.plain != nil && int(k/chunkSize) < len(l.chunks)-plainChunks {
+			l.due = append(l.due, int(k/chunkSize))
+		}
 	}
 	return c
 }
@@ -96,7 +125,7 @@ func (l *ledger) own(k key) *chunk {
 func (l *ledger) grow() {
 	l.chunks = append(l.chunks, chunk{})
 	if old := len(l.chunks) - 1 - plainChunks; old >= 0 && l.chunks[old].plain != nil {
-		l.chunks[old].pack(l.chunks[old].plain)
+		l.due = append(l.due, old)
 	}
 }
 
@@ -108,6 +137,7 @@ func (l *ledger) setSlots(k key, r record, slots []grant) {
 		c.slots.drop(k)
 	}
 	r.bits &^= active | several
+	r.setFirstSlot(slotRef{})
 	for i, g := range slots {
 		if ref := (slotRef{g.Start, g.resource, g.choice}); i == 0 {
 			r.setFirstSlot(ref)
@@ -117,7 +147,7 @@ func (l *ledger) setSlots(k key, r record, slots []grant) {
 			r.bits |= several
 		}
 	}
-	c.set(k%chunkSize, r)
+	l.set(k, r)
 }
 
 // slots yields the slots of k, whose record is r.
@@ -139,7 +169,7 @@ func (l *ledger) slots(k key, r record) iter.Seq[slotRef] {
 func (l *ledger) addConflict(k key, commit uint64) {
 	r, c := l.get(k), l.own(k)
 	r.bits |= contested
-	c.set(k%chunkSize, r)
+	l.set(k, r)
 	if from, to := c.conflicts.span(k); to-from < ConflictsMax {
 		c.conflicts.add(k, commit)
 	}

@@ -1,24 +1,32 @@
 package state
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"iter"
+	"strings"
+)
 
 // looseIDs is a map from id to key, and from number to id, without a pointer for each id
-// that the garbage collector would have to follow.
+// that the garbage collector would have to follow. It reads the shelf only for an id that is
+// there, or for the rare one with the same hash.
 type looseIDs struct {
 	groups []looseGroup // one for each pageSize ids, in order of arrival
-	index  []looseEntry // open addressing; a power of two long
+	index  []looseEntry // open addressing
 	seed   maphash.Seed // secret, so that nobody can choose ids that collide
 	total  uint32
+	shelf  Shelf
 	// tops spares most new CLIENT:COUNTER ids a look at the index, which would miss the
 	// cache. Clients share its places by hash, and each is above all their loose counters.
 	tops [1024]uint64
 }
 
+// A looseGroup has the spellings of its ids in memory until one of their records is shelved.
+// From then on the shelf has them all, and memory only those that are still live.
 type looseGroup struct {
-	arena []byte
-	first key
-	uuids uint32 // a bit for each id that the arena has as 16 bytes
-	ends  [pageSize]uint32
+	spellings string // of the ids that are not dropped, each after its length
+	place     uint64 // on the shelf, or zero
+	first     key
+	dropped   uint32 // a bit for each id
 }
 
 type looseEntry struct {
@@ -26,33 +34,92 @@ type looseEntry struct {
 	number uint32
 }
 
-func (l *looseIDs) hash(id string) uint32 { return max(uint32(maphash.String(l.seed, id)), 1) }
+// A spelling is an id as it is kept. That of a UUID is uuidMark and its 16 bytes. Any other id
+// is spelled as it is, after otherMark.
+const (
+	uuidMark  = "u"
+	otherMark = "o"
+)
 
-// text returns an id, using buf if it has to be spelled out.
-func (l *looseIDs) text(number uint32, buf []byte) []byte {
-	g, i := &l.groups[number/pageSize], number%pageSize
-	kept := g.arena[:g.ends[i]]
-	if i > 0 {
-		kept = kept[g.ends[i-1]:]
+func appendSpelling(b []byte, id string) []byte {
+	if uuid, ok := ParseUUID(id); ok {
+		return append(append(b, uuidMark...), uuid[:]...)
 	}
-	if g.uuids&(1<<i) != 0 {
-		return UUID(kept).Append(buf)
-	}
-	return kept
+	return append(append(b, otherMark...), id...)
 }
 
-func (l *looseIDs) id(number uint32) string {
-	return string(l.text(number, make([]byte, 0, UUIDLength)))
+func idSpelled(spelling string) string {
+	if len(spelling) == 1+len(UUID{}) && spelling[:1] == uuidMark {
+		return UUID([]byte(spelling[1:])).String()
+	}
+	return spelling[min(1, len(spelling)):]
+}
+
+// spellingsIn yields spellings with their numbers in the group, given those that are left out.
+func spellingsIn(spellings string, dropped uint32) iter.Seq2[uint32, string] {
+	return func(yield func(uint32, string) bool) {
+		for i, in := uint32(0), ReadRow(spellings); in.Rest() != ""; i++ {
+			if dropped>>i&1 == 0 && !yield(i, in.Text()) {
+				return
+			}
+		}
+	}
+}
+
+func (l *looseIDs) spelling(number uint32) string {
+	g, wanted := &l.groups[number/pageSize], number%pageSize
+	spellings, dropped := g.spellings, g.dropped
+	if dropped>>wanted&1 != 0 {
+		spellings, dropped = l.shelf.Get(g.place), 0
+	}
+	for i, spelling := range spellingsIn(spellings, dropped) {
+		if i == wanted {
+			return spelling
+		}
+	}
+	panic("state: the text of an id is missing")
+}
+
+func (l *looseIDs) id(number uint32) string { return idSpelled(l.spelling(number)) }
+
+// whole returns all the spellings of a group.
+func (l *looseIDs) whole(g *looseGroup) string {
+	if g.place == 0 {
+		return g.spellings
+	}
+	return l.shelf.Get(g.place)
+}
+
+// drop leaves some of the ids of a group to the shelf. It does nothing while the group fills.
+func (l *looseIDs) drop(group, which uint32) {
+	g := &l.groups[group]
+	if which&^g.dropped == 0 || group >= l.total/pageSize {
+		return
+	}
+	if g.place == 0 {
+		g.place = l.shelf.Put([]byte(g.spellings))
+	}
+	var kept []byte
+	for i, spelling := range spellingsIn(g.spellings, g.dropped) {
+		if which>>i&1 == 0 {
+			kept = AppendText(kept, spelling)
+		}
+	}
+	g.spellings, g.dropped = string(kept), g.dropped|which
 }
 
 func (l *looseIDs) top(client string) *uint64 {
 	return &l.tops[maphash.String(l.seed, client)%uint64(len(l.tops))]
 }
 
+// spellingRoom is enough for most ids, so that spelling one allocates nothing.
+const spellingRoom = 64
+
 func (l *looseIDs) find(id string) key {
-	hash, mask := l.hash(id), uint32(len(l.index)-1)
-	for i := hash & mask; l.index[i].hash != 0; i = (i + 1) & mask {
-		if e := l.index[i]; e.hash == hash && string(l.text(e.number, make([]byte, 0, UUIDLength))) == id {
+	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
+	hash := max(uint32(maphash.Bytes(l.seed, spelling)), 1)
+	for i := l.home(hash); l.index[i].hash != 0; i = l.after(i) {
+		if e := l.index[i]; e.hash == hash && l.spelling(e.number) == string(spelling) {
 			return l.groups[e.number/pageSize].first + key(e.number%pageSize)
 		}
 	}
@@ -61,42 +128,49 @@ func (l *looseIDs) find(id string) key {
 
 // add takes keys that are consecutive within each group.
 func (l *looseIDs) add(id string, k key) {
-	if client, counter, ok := splitID(id); ok {
-		top := l.top(client)
-		*top = max(*top, counter+1)
-	}
-	i := l.total % pageSize
-	if i == 0 {
+	if l.total%pageSize == 0 {
 		l.groups = append(l.groups, looseGroup{first: k})
 	}
-	g := &l.groups[len(l.groups)-1]
-	if uuid, ok := ParseUUID(id); ok {
-		g.arena, g.uuids = append(g.arena, uuid[:]...), g.uuids|1<<i
-	} else {
-		g.arena = append(g.arena, id...)
+	spelling := string(appendSpelling(make([]byte, 0, spellingRoom), id))
+	l.groups[len(l.groups)-1].spellings += string(AppendText(make([]byte, 0, spellingRoom), spelling))
+	l.enter(spelling)
+}
+
+// enter gives the next number to an id that is already in its group.
+func (l *looseIDs) enter(spelling string) {
+	if other, ok := strings.CutPrefix(spelling, otherMark); ok {
+		if client, counter, ok := splitID(other); ok {
+			top := l.top(client)
+			*top = max(*top, counter+1)
+		}
 	}
-	g.ends[i] = uint32(len(g.arena))
-	if i == pageSize-1 {
-		g.arena = append([]byte(nil), g.arena...) // shed the room to grow
-	}
-	if int(l.total) >= len(l.index)/3*2 {
+	// The index is most of what a dead id costs, so it grows in small steps.
+	if int(l.total) >= len(l.index)/6*5 {
 		old := l.index
-		l.index = make([]looseEntry, 2*len(old))
+		l.index = make([]looseEntry, len(old)+len(old)/4)
 		for _, e := range old {
 			if e.hash != 0 {
 				l.insert(e)
 			}
 		}
 	}
-	l.insert(looseEntry{l.hash(id), l.total})
+	l.insert(looseEntry{max(uint32(maphash.String(l.seed, spelling)), 1), l.total})
 	l.total++
 }
 
 func (l *looseIDs) insert(e looseEntry) {
-	mask := uint32(len(l.index) - 1)
-	i := e.hash & mask
+	i := l.home(e.hash)
 	for l.index[i].hash != 0 {
-		i = (i + 1) & mask
+		i = l.after(i)
 	}
 	l.index[i] = e
+}
+
+func (l *looseIDs) home(hash uint32) int { return int(uint64(hash) * uint64(len(l.index)) >> 32) }
+
+func (l *looseIDs) after(i int) int {
+	if i++; i == len(l.index) {
+		return 0
+	}
+	return i
 }

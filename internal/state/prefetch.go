@@ -103,7 +103,8 @@ func (p *prefetch) touchRecords(l *ledger) {
 
 func (l *ledger) touchChunk(k key) uint64 {
 	if n := int(k / chunkSize); n < len(l.chunks) {
-		return uint64(len(l.chunks[n].rows)) + uint64(l.chunks[n].rowBytes)
+		c := &l.chunks[n]
+		return uint64(len(c.rows)) + uint64(c.rowBytes) + c.shelved[k%chunkSize/64]
 	}
 	return 0
 }

@@ -23,8 +23,20 @@ type Tables struct {
 // New returns the state before the first write.
 func New() *Tables {
 	t := &Tables{fences: newFences(), passed: map[uint64]uint64{}}
-	t.view = view{rows: t, names: &names{newIDTable(), newOwnerTable(), newTagListTable()}, fleet: newFleet()}
+	t.view = view{rows: t, names: &names{newIDTable(nil), newOwnerTable(), newTagListTable()}, fleet: newFleet()}
+	t.SetShelving(Shelving{})
 	return t
+}
+
+// SetShelving needs tables to which nothing has been applied.
+func (t *Tables) SetShelving(s Shelving) {
+	if len(t.ledger.chunks) > 0 {
+		panic("state: tables that are in use can't change their shelf")
+	}
+	if s.Shelf == nil {
+		s.Shelf = new(memoryShelf)
+	}
+	t.ledger.Shelving, t.names.ids.loose.shelf = s, s.Shelf
 }
 
 // Fork returns an independent copy, which shares memory until either side changes it.
@@ -63,13 +75,14 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 			return err
 		}
 	}
-	// Memory runs out long before commit numbers outgrow 32 bits; see addPage.
+	// Keys run out at about the time that commit numbers outgrow 32 bits; see addPage.
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
 		return err
 	}
 	if c.Outcome == Conflict {
 		t.ledger.addConflict(c.key, commit)
 	}
+	t.ledger.shelveDue(t.names.ids)
 	t.passed[stream] = seq
 	t.fences.pass(Position{stream, seq})
 	return nil

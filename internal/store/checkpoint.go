@@ -40,15 +40,25 @@ func (s synced) Write(piece []byte) (int, error) {
 	return n, errors.Join(err, s.file.Sync())
 }
 
-// LoadCheckpoint returns what SaveCheckpoint last wrote, or fs.ErrNotExist.
-func (f *Folder) LoadCheckpoint() ([]byte, error) {
-	data, err := os.ReadFile(f.checkpointPath())
+// LoadCheckpoint gives decode what SaveCheckpoint last wrote, or returns fs.ErrNotExist. It reads
+// the file twice, so that decode sees nothing damaged and the file is never in memory as a whole.
+func (f *Folder) LoadCheckpoint(decode func(*io.LimitedReader) error) error {
+	file, err := os.Open(f.checkpointPath())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	end := len(data) - 8
-	if end < 0 || binary.LittleEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]) {
-		return nil, errors.New("the checkpoint's checksum is wrong")
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
 	}
-	return data[:end], nil
+	sum, saved := xxhash.New(), uint64(0)
+	size := info.Size() - int64(sum.Size())
+	if _, err := io.CopyN(sum, file, size); err != nil {
+		return err
+	}
+	if binary.Read(file, binary.LittleEndian, &saved) != nil || saved != sum.Sum64() {
+		return errors.New("the checkpoint's checksum is wrong")
+	}
+	return decode(&io.LimitedReader{R: io.NewSectionReader(file, 0, size), N: size})
 }

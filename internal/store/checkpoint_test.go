@@ -14,7 +14,14 @@ func TestCheckpointIsReadBackWholeOrNotAtAll(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer f.Close()
-	if _, err := f.LoadCheckpoint(); !errors.Is(err, fs.ErrNotExist) {
+	load := func() (data []byte, err error) {
+		err = f.LoadCheckpoint(func(in *io.LimitedReader) error {
+			data, err = io.ReadAll(in)
+			return err
+		})
+		return data, err
+	}
+	if _, err := load(); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("with none saved: %v", err)
 	}
 	save := func(text string, failure error) error {
@@ -29,7 +36,7 @@ func TestCheckpointIsReadBackWholeOrNotAtAll(t *testing.T) {
 	if save("half of the next", io.ErrShortWrite) == nil {
 		t.Error("a failed save reported success")
 	}
-	if data, err := f.LoadCheckpoint(); string(data) != "the state" {
+	if data, err := load(); string(data) != "the state" {
 		t.Fatalf("loaded %q, %v", data, err)
 	}
 
@@ -41,7 +48,7 @@ func TestCheckpointIsReadBackWholeOrNotAtAll(t *testing.T) {
 	if err := os.WriteFile(f.checkpointPath(), file, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if data, err := f.LoadCheckpoint(); err == nil {
+	if data, err := load(); err == nil {
 		t.Errorf("loaded %q from a damaged file", data)
 	}
 }

@@ -44,6 +44,7 @@ func (k storeKind) open(dir string) (*pebbleKV, error) {
 type Folder struct {
 	Tail    *Tail
 	History *History
+	Shelf   *Shelf
 
 	dir    string
 	label  label
@@ -84,6 +85,7 @@ func (f *Folder) open(keepLog int) (err error) {
 	if err != nil {
 		return err
 	}
+	f.Shelf = newShelf(dir)
 	if err := f.openStores(keepLog); err != nil || labelled {
 		return err
 	}

@@ -60,6 +60,16 @@ func TestSmoke(t *testing.T) {
 		requireFigures(t, report, "commits_per_s", "ack_p99_ms", "camp_final_p99_ms", "office_final_p99_ms",
 			"failover_s", "cores_per_replica", "rss_mb", "disk_mb", "quiet_s")
 	})
+	t.Run("memory", func(t *testing.T) {
+		t.Parallel()
+		report, err := Memory(t.Context(), MemoryOptions{Options: smoke(t), Mixed: 2000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireFigures(t, report, "live_bookings", "laptop_disk_mb")
+		requireFigures(t, report.Followed, "rss_mb", "worst_rss_mb")
+		requireFigures(t, report.Restart, "serves_reads_s")
+	})
 	t.Run("restart", func(t *testing.T) {
 		t.Parallel()
 		report, err := Restart(t.Context(), smoke(t))

@@ -29,6 +29,7 @@ type Checked struct {
 	Commits    uint64      `json:"checked_commits"`
 	Duplicates int         `json:"duplicates"` // later copies of a write, in the log
 	Calendars  int         `json:"checked_calendars"`
+	Live       int         `json:"live_bookings"`
 	Changed    int         `json:"changed_results"`
 	Mix        traffic.Mix `json:"mix"`
 }
@@ -219,7 +220,13 @@ func (r *reading) blame(err error) error {
 }
 
 func (a *audit) checkCalendars(readings []*reading) error {
-	a.Calendars = len(readings)
+	live := map[string]bool{}
+	for _, r := range readings {
+		for _, hold := range r.holds {
+			live[hold.ID] = true
+		}
+	}
+	a.Calendars, a.Live = len(readings), len(live)
 	return each(readings, func(r *reading) error {
 		return r.blame(compareCalendar(r.holds, a.rules.Calendar(r.resource)))
 	})

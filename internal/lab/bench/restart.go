@@ -39,11 +39,10 @@ func Restart(ctx context.Context, opts Options) (*RestartReport, error) {
 	}
 	size.voters, size.camps, size.laptops = 1, 1, 2
 	return run(ctx, opts, size, func(ctx context.Context, h *harness) (*RestartReport, error) {
-		laptops := filter(h.replicas, func(r *replica) bool { return r.Role == "laptop" })
-		if len(laptops) == 0 {
-			return nil, errors.New("the cluster lists no laptop")
+		laptop, err := h.firstLaptop()
+		if err != nil {
+			return nil, err
 		}
-		laptop := laptops[0]
 		report := &RestartReport{About: h.about("restart"), Backlog: size.backlog}
 		if err := h.strand(ctx, laptop.Site); err != nil {
 			return nil, err
@@ -69,6 +68,14 @@ func Restart(ctx context.Context, opts Options) (*RestartReport, error) {
 		report.Checked = audit.Checked
 		return report, nil
 	})
+}
+
+func (h *harness) firstLaptop() (*replica, error) {
+	laptops := filter(h.replicas, func(r *replica) bool { return r.Role == "laptop" })
+	if len(laptops) == 0 {
+		return nil, errors.New("the cluster lists no laptop")
+	}
+	return laptops[0], nil
 }
 
 // strand cuts a camp off, and leaves each of its replicas with the whole backlog.

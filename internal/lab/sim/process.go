@@ -51,8 +51,9 @@ func startProcess(m *machine) {
 		Self:       wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
 		Credential: state.Credential{ID: m.key}, Seeds: m.seeds(), Seals: newNotary(m), Proofs: m.proofs(),
 		Tail: tail, History: p.history, Files: p, Roster: m.roster, Mark: m.mark.current.FolderMark, CheckpointEvery: 1024,
-		Now:  func() time.Duration { return w.now + w.skipped - began },
-		Wall: m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
+		Shelving: state.Shelving{Eager: true},
+		Now:      func() time.Duration { return w.now + w.skipped - began },
+		Wall:     m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
 	}))
 	m.process = p
 	p.tick = timer{owner: p, fire: func() { p.step(replica.Tick{}) }}
@@ -76,12 +77,12 @@ func (p *process) SaveCheckpoint(encode func(io.Writer) error) error {
 	return nil
 }
 
-func (p *process) LoadCheckpoint() ([]byte, error) {
+func (p *process) LoadCheckpoint(decode func(*io.LimitedReader) error) error {
 	if p.machine.checkpoint == nil {
-		return nil, fs.ErrNotExist
+		return fs.ErrNotExist
 	}
 	p.world.tally["starts with a checkpoint"]++
-	return p.machine.checkpoint, nil
+	return decode(&io.LimitedReader{R: bytes.NewReader(p.machine.checkpoint), N: int64(len(p.machine.checkpoint))})
 }
 
 func (p *process) after(d time.Duration, do func()) { p.world.push(p.world.now+d, p, do) }

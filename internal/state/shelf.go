@@ -1,0 +1,94 @@
+package state
+
+import (
+	"encoding/binary"
+	"sync"
+)
+
+// Most writes leave nothing live: an amend, a cancel, a rejection, a booking that has been
+// cancelled. Their ids stay taken for ever, but are seldom asked about. So their records, and
+// the text of such ids, leave memory for a shelf. Memory still says which ids are there, so
+// that a new id is known to be new without a look at the shelf.
+
+// A Shelf keeps bytes outside the heap for as long as the process runs. It is shared by tables
+// and all their forks, detached or not, so it must be safe for concurrent use.
+type Shelf interface {
+	// Put copies data, and returns its place, which is never zero. It doesn't wait for a disk.
+	Put(data []byte) (place uint64)
+	// Get returns exactly what was put. If it can't, it doesn't return.
+	Get(place uint64) string
+}
+
+// Shelving says where tables put what is seldom needed. The zero value keeps it in memory.
+type Shelving struct {
+	Shelf Shelf
+	// Eager shelves each record as soon as it can go. That is slow, and is for tests, which
+	// would otherwise need a hundred thousand writes to get so far.
+	Eager bool
+}
+
+// A memoryShelf is the shelf of tables that have been given none.
+type memoryShelf struct {
+	mu    sync.Mutex
+	items []string
+}
+
+func (s *memoryShelf) Put(data []byte) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.items = append(s.items, string(data))
+	return uint64(len(s.items))
+}
+
+func (s *memoryShelf) Get(place uint64) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.items[place-1]
+}
+
+// A chunk's records are shelved in batches. Each batch starts with the place of the one before,
+// so that shelving more never has to read, and forks can share the batches that they have in common.
+
+// putBatch shelves records, after the batch at previous.
+func putBatch(s Shelf, previous uint64, records []byte) (place uint64) {
+	batch := make([]byte, 0, binary.MaxVarintLen64+len(records))
+	return s.Put(append(binary.AppendUvarint(batch, previous), records...))
+}
+
+func getBatch(s Shelf, place uint64) (previous uint64, records string) {
+	in := ReadRow(s.Get(place))
+	previous = in.Uint64()
+	return previous, in.Rest()
+}
+
+// A shelved is one record in a batch. It is written as its differences from the one before.
+type shelved struct {
+	index key // in the chunk
+	record
+}
+
+func (s shelved) appendAfter(b []byte, before shelved) []byte {
+	b = binary.AppendUvarint(b, uint64(s.index-before.index))
+	b = binary.AppendVarint(b, int64(int32(s.order-before.order)))
+	b = binary.AppendUvarint(b, uint64(s.bits))
+	b = binary.AppendUvarint(b, uint64(s.owner))
+	return binary.AppendUvarint(b, uint64(s.version))
+}
+
+// findShelved returns the record that was last shelved at an index of a chunk.
+func findShelved(s Shelf, lastBatch uint64, index key) record {
+	for place := lastBatch; place != 0; {
+		var records string
+		place, records = getBatch(s, place)
+		var at shelved
+		for in := ReadRow(records); in.Rest() != "" && at.index <= index; {
+			at.index += key(in.Uint32())
+			at.order += uint32(in.Int32())
+			at.bits, at.owner, at.version = in.Uint32(), owner(in.Uint32()), in.Uint32()
+			if at.index == index {
+				return at.record
+			}
+		}
+	}
+	panic("state: a record is missing from the shelf")
+}

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// shelfPrefix starts the name of a shelf's file in the data folder.
+const shelfPrefix = "shelf-"
+
+const (
+	// shelfPiece is about how much a shelf writes at a time.
+	shelfPiece = 128 << 10
+	// A place is an offset in the file, and then so many bits for a length.
+	shelfLengthBits = 20
+	shelfSumSize    = 4
+)
+
+// A Shelf is a state.Shelf in a file. Like swap space, it is never synced and means nothing to
+// the next process, which fills its own from the checkpoint and the history.
+//
+// It is never closed, since a reader may outlast the folder. The garbage collector closes it.
+type Shelf struct {
+	dir   string
+	crash func(error) // doesn't return
+
+	mu        sync.Mutex
+	file      *os.File // nil until the first write
+	written   int64
+	unwritten []byte // what follows that
+	writeAt   int    // the length of unwritten at which a write begins
+	writing   bool
+}
+
+// newShelf removes the shelves that earlier processes have left in dir.
+func newShelf(dir string) *Shelf {
+	entries, _ := os.ReadDir(dir) // what is left only wastes space
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), shelfPrefix) {
+			_ = os.Remove(filepath.Join(dir, e.Name()))
+		}
+	}
+	return &Shelf{dir: dir, crash: crash, writeAt: shelfPiece}
+}
+
+// crash ends the process. A panic on the caller's goroutine might be recovered, by net/http for
+// one, and would leave the state half changed.
+func crash(err error) {
+	go panic(err)
+	select {}
+}
+
+// Put implements state.Shelf.
+func (s *Shelf) Put(data []byte) (place uint64) {
+	length := len(data) + shelfSumSize
+	if length >= 1<<shelfLengthBits {
+		panic(fmt.Sprintf("store: %d bytes are too many to shelve at once", len(data)))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	place = uint64(s.written+int64(len(s.unwritten)))<<shelfLengthBits | uint64(length)
+	s.unwritten = binary.LittleEndian.AppendUint32(append(s.unwritten, data...), shelfSum(place, data))
+	if !s.writing && len(s.unwritten) >= s.writeAt {
+		s.writing = true
+		go s.write()
+	}
+	return place
+}
+
+// shelfSum covers the place too, so that neither zeros nor another place's bytes can pass.
+func shelfSum(place uint64, data []byte) uint32 {
+	return uint32(xxhash.Sum64(data) ^ place ^ place>>32)
+}
+
+// write empties the buffer. What the disk refuses stays in memory, and is tried again later.
+func (s *Shelf) write() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.unwritten) >= s.writeAt {
+		file, piece, offset := s.file, s.unwritten, s.written
+		s.mu.Unlock()
+		var err error
+		if file == nil {
+			file, err = os.CreateTemp(s.dir, shelfPrefix)
+		}
+		if err == nil {
+			_, err = file.WriteAt(piece, offset)
+		}
+		s.mu.Lock()
+		if s.file = file; err != nil {
+			s.writeAt = len(s.unwritten) + shelfPiece
+			break
+		}
+		s.written, s.unwritten, s.writeAt = offset+int64(len(piece)), slices.Clone(s.unwritten[len(piece):]), shelfPiece
+	}
+	s.writing = false
+}
+
+// Get implements state.Shelf. If the disk fails it, the process ends, since no answer can be
+// given without what was there. The next start mends that.
+func (s *Shelf) Get(place uint64) string {
+	offset, item := int64(place>>shelfLengthBits), make([]byte, place&(1<<shelfLengthBits-1))
+	s.mu.Lock()
+	file, onDisk := s.file, offset < s.written
+	if !onDisk {
+		copy(item, s.unwritten[offset-s.written:])
+	}
+	s.mu.Unlock()
+
+	var err error
+	if onDisk {
+		_, err = file.ReadAt(item, offset)
+	}
+	data, sum := item[:len(item)-shelfSumSize], item[len(item)-shelfSumSize:]
+	if err == nil && binary.LittleEndian.Uint32(sum) != shelfSum(place, data) {
+		err = errors.New("a checksum is wrong")
+	}
+	if err != nil {
+		s.crash(fmt.Errorf("can't read back the shelf in %s (%w); nothing is lost, so check the disk and start the replica again", s.dir, err))
+	}
+	return string(data)
+}

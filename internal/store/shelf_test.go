@@ -1,0 +1,75 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// fillShelf puts a few pieces' worth on a shelf, reads all of it back, and returns the first place.
+func fillShelf(t *testing.T, s *Shelf, tag string) uint64 {
+	item := func(i int) string { return strings.Repeat(fmt.Sprint(tag, i), i%500) }
+	var places []uint64
+	for i := range 1000 {
+		places = append(places, s.Put([]byte(item(i))))
+		if places[i] == 0 || s.Get(places[i]) != item(i) || s.Get(places[i/2]) != item(i/2) {
+			t.Errorf("%s: item %d or %d came back wrong", tag, i, i/2)
+		}
+	}
+	for writing := true; writing; time.Sleep(time.Millisecond) {
+		s.mu.Lock()
+		writing = s.writing
+		s.mu.Unlock()
+	}
+	return places[0]
+}
+
+func TestAShelfGivesBackWhatWasPut(t *testing.T) {
+	dir := t.TempDir()
+	s := newShelf(dir)
+	var users sync.WaitGroup
+	for _, tag := range []string{"a", "b", "c"} {
+		users.Go(func() { fillShelf(t, s, tag) })
+	}
+	if users.Wait(); len(s.unwritten) >= shelfPiece {
+		t.Errorf("%d bytes are still in memory", len(s.unwritten))
+	}
+	newShelf(dir)
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("the next start leaves %v", left)
+	}
+}
+
+func TestAShelfKeepsWhatTheDiskRefuses(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "not yet")
+	s := newShelf(dir)
+	first := fillShelf(t, s, "a")
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if fillShelf(t, s, "b"); len(s.unwritten) >= shelfPiece || s.Get(first) != "" {
+		t.Errorf("%d bytes are still in memory", len(s.unwritten))
+	}
+}
+
+func TestADamagedShelfGivesNoAnswer(t *testing.T) {
+	for name, damage := range map[string]func(*os.File) error{
+		"cut short": func(f *os.File) error { return f.Truncate(2) },
+		"zeroed":    func(f *os.File) error { _, err := f.WriteAt(make([]byte, 4096), 0); return err },
+	} {
+		s := newShelf(t.TempDir())
+		first := fillShelf(t, s, "a")
+		if err := damage(s.file); err != nil {
+			t.Fatal(err)
+		}
+		s.crash = func(error) { runtime.Goexit() }
+		var reader sync.WaitGroup
+		reader.Go(func() { t.Errorf("%s: got %q", name, s.Get(first)) })
+		reader.Wait()
+	}
+}
