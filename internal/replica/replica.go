@@ -43,11 +43,12 @@ type Config struct {
 	Seals      auth.Notary      // for commits
 	Proofs     origin.Notary    // for its own writes
 
-	Tail    *store.Tail
-	History *store.History
-	Files   Files
-	Roster  commit.Roster // as a voter last saved it
-	Mark    FolderMark    // as its shell last kept it
+	Tail     *store.Tail
+	History  *store.History
+	Files    Files
+	Shelving state.Shelving
+	Roster   commit.Roster // as a voter last saved it
+	Mark     FolderMark    // as its shell last kept it
 
 	FirstLevel      release.Level // at which the cluster began; zero for the highest
 	DownlinkKbit    uint32        // of its site; zero if unknown
@@ -65,7 +66,7 @@ type Files interface {
 	SaveRoster(commit.Roster) error
 	SaveCheckpoint(encode func(io.Writer) error) error
 	// LoadCheckpoint returns fs.ErrNotExist if there is none.
-	LoadCheckpoint() ([]byte, error)
+	LoadCheckpoint(decode func(*io.LimitedReader) error) error
 }
 
 // An env is what all parts of a replica share.

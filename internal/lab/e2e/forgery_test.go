@@ -81,13 +81,10 @@ func TestStolenLaptopWritesInNobodyElsesName(t *testing.T) {
 		}
 	}
 
-	afterGap := *forgeries["an altered write"]
-	afterGap.Seq += 5
-	writes, id := beside(&afterGap)
-	thief.link(neighbour, writes)
+	writes, id := beside(forgeries["an altered write"])
+	thief.link(neighbour, wire.Parked(writes[:1]), writes[1:])
 	l.awaitWrite(neighbour, id)
 	l.expectNoWrite(neighbour, "forged:1", "a parked forgery")
-	l.awaitTentative(neighbour, 0) // a parked write would be counted for half a minute
 
 	writes, _ = beside(forgeries["higher rights"])
 	file := l.carriedBy(thief.id, thief.hello(), origin.NewSender(thief.keys, wire.Laptop, wire.Laptop).Prove(writes))
@@ -158,7 +155,7 @@ func TestThiefCannotTakeBackAnAcknowledgedRetry(t *testing.T) {
 	thief.link(server, wire.Writes{thief.next("e41:1", 1)})
 	l.awaitWrite(server, "e41:1")
 	retry := client.Write{ID: "e41:1", Cancel: &client.Cancel{Booking: "nothing:1"}}
-	l.submit(client.New(configFor(l.replica(server).URL, thief.token)), retry) // its author had sent it to the thief first
+	l.submit(client.New(configFor(l.replica(server).URL, thief.token)), retry)
 
 	thief.begin(thief.nonce)
 	thief.link("voter-1", wire.Writes{thief.next("twin:1", 1)})
