@@ -131,7 +131,9 @@ func (b *Batch) Len() int { return len(b.writes) }
 func (b *Batch) Execute() iter.Seq2[Block, error] {
 	return func(yield func(Block, error) bool) {
 		d := b.draft
-		d.hashes = d.hashes[max(len(d.hashes)-int(d.at.Commit-b.head), 0):]
+		// The head is beyond the draft if the primary has been deposed, and has yet to find out.
+		unsure := int(d.at.Commit - min(b.head, d.at.Commit))
+		d.hashes = d.hashes[max(len(d.hashes)-unsure, 0):]
 		out := &blockMaker{draft: d, yield: yield, expected: len(b.writes)}
 		for _, w := range b.writes {
 			if site := d.turns.siteOf(w, d.rules); d.turns.mustWait(site) {

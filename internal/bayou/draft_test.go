@@ -59,3 +59,13 @@ func TestAVoterReplaysOthersWritesOnlyWhileCommitsHaveStopped(t *testing.T) {
 		t.Errorf("the view still lacks the backlog after commits have stopped")
 	}
 }
+
+// A deposed primary may be sent its successor's commits before it has heard of the new term.
+func TestADraftThatTheLogHasOvertakenDoesNotPanic(t *testing.T) {
+	deposed, successor := newSite(1, 1), newSite(2, 1)
+	draft := deposed.newDraft()
+	successor.backlog(3, noon)
+	deposed.commit(t, mustPropose(t, successor))
+	deposed.accept("late", getT14, noon)
+	execute(t, draft)
+}

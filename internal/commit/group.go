@@ -201,9 +201,10 @@ const inFlightMax = 8
 
 // LeadTerm returns the term in which this voter is the primary, or zero. It is the primary
 // once its host has applied all that earlier leaders could ever commit. From then on its
-// proposals commit in order, up to some point, for as long as the term lasts.
+// proposals commit in order, up to some point, for as long as the term lasts. A voter that learns
+// of its own removal hears no more from the group, so Raft may still take it for the leader.
 func (g *Group) LeadTerm() uint64 {
-	if g.err == nil && g.leading() && g.applied.Term == g.term {
+	if g.err == nil && g.Seated() && g.leading() && g.applied.Term == g.term {
 		return g.term
 	}
 	return 0

@@ -190,7 +190,7 @@ func (n *network) delay(e *end) time.Duration {
 
 func (n *network) dial(from *machine, target topology.Target) {
 	to := n.machine(target.Addr)
-	if !to.up || !to.db.loaded || !n.reaches(from, to) {
+	if !to.up || !to.db.loaded || !n.reaches(from, to) || slices.Contains(from.withheld, "dials") {
 		return
 	}
 	near, far := n.newEnd(from, to), n.newEnd(to, from)

@@ -24,7 +24,7 @@ func pinnedLaptop(t *testing.T) (*rig, *Link) {
 func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	var session Session
-	for i := range 2 * bayou.BlockEntriesMax {
+	for i := range 16 * bayou.BlockEntriesMax {
 		session.wrote(g.db.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
 	}
 	if g.read(session, Tentative) == nil || !g.rebaser.replaying {

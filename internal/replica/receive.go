@@ -120,7 +120,7 @@ func (r *Replica) receiveCommits(from wire.Role, b bayou.Block) error {
 		return fmt.Errorf("%w: %d to %d were altered, or are of another history", auth.ErrForged, b.First, b.Last())
 	}
 	if err == nil {
-		r.router.Fed(bayou.Size{}.Plus(fresh.Entries...).Bytes, fresh.Requests != nil, r.Now())
+		r.router.Fed(bayou.Size{}.Plus(fresh.Entries...).Bytes, r.Now())
 	}
 	return err
 }

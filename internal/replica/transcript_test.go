@@ -55,6 +55,8 @@ func (n *network) obey(d *datadriven.TestData, args []string) {
 		}
 	case "start":
 		n.start(n.machine(args[0]))
+	case "dial":
+		n.dial(n.machine(args[0]), topology.Target{Addr: args[1]})
 	case "crash":
 		n.crash(n.machine(args[0]))
 	case "cut", "heal":

@@ -95,21 +95,24 @@ func TestALaptopLooksPastAHubThatSwallowsWrites(t *testing.T) {
 	}
 }
 
-// The thief delivers others' writes, so that commits keep coming, and holds one back.
-func TestAFlowOfCommitsDoesNotExcuseAHubForEver(t *testing.T) {
-	g, liar := under(t, firstThief, allIsWell)
-	g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
-	primary := newTestPrimary()
-	for i := 0; !liar.peer.BackedOff(); i++ {
-		if g.now > 10*time.Minute+falseRouteLasts {
-			t.Fatal("the hub is still relied on")
+// The thief has his own writes committed, which the laptop had too, and holds the laptop's back.
+func TestOnlyAFloodOfCommitsExcusesAHubAndNotForEver(t *testing.T) {
+	for perSecond, excused := range map[int]time.Duration{1: falseRouteLasts, 100: falseRouteLasts, 1000: 10 * time.Minute} {
+		g, liar := under(t, firstThief, allIsWell)
+		g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
+		for primary := newTestPrimary(); !liar.peer.BackedOff() && g.now < 2*excused; {
+			for range perSecond {
+				primary.Accept(fmt.Sprint("thief:", primary.Own().Seq), cancelBody, time.Unix(1e9, 0))
+			}
+			g.say(liar, wire.Writes(primary.AcceptedAfter(uint64(g.db.head()))[:1]))
+			for _, b := range primary.commitAll() {
+				g.say(liar, wire.Commits{Block: b})
+			}
+			g.passWithBeacons(time.Second, liar, g.db.head())
 		}
-		w := primary.Accept(fmt.Sprint("thief:", i), cancelBody, time.Unix(1e9, 0))
-		g.say(liar, wire.Writes{w}, wire.Commits{Block: primary.commitAll()[0]})
-		g.passWithBeacons(time.Second, liar, g.db.head())
-	}
-	if g.now > falseRouteLasts+2*time.Second {
-		t.Errorf("a trickle of the thief's own writes kept the laptop for %v", g.now)
+		if g.now < excused || g.now > excused+2*time.Second {
+			t.Errorf("%d commits a second kept the laptop for %v, want %v", perSecond, g.now, excused)
+		}
 	}
 }
 

@@ -245,8 +245,8 @@ func (s *planning) checkWithVoter(outOfTouch time.Duration) {
 	if slices.ContainsFunc(s.links, func(l Link) bool { return s.dir.isSeated(l.Peer) && l.Hops != NoRoute }) {
 		return
 	}
-	every := min(max(outOfTouch, checkAfter)/2, checkEveryMax)
-	s.nextCheck = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every)))
+	every := min(max(outOfTouch, checkAfter)/4, checkEveryMax)
+	s.nextCheck = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every/2)))
 	s.voterTurn++
 	s.dial(voters[s.voterTurn%len(voters)], 0)
 }

@@ -24,10 +24,12 @@ const (
 	stallMax   = 20 * time.Second
 	leastBytes = 32 << 10
 	// A laptop is held to more, as it may be stolen. It must hand over the commits that it claims
-	// to hold as a local network would. And however fast commits come, it can't owe for ever.
-	laptopStallMax   = 5 * time.Second
-	laptopLeastBytes = 1 << 20
-	laptopOwingMax   = 10 * time.Minute
+	// to hold as a local network would. It may be slow about the writes that wait here only while a
+	// backlog commits ahead of them, which takes some thousands of commits to show, and not for ever.
+	laptopStallMax     = 5 * time.Second
+	laptopLeastBytes   = 1 << 20
+	laptopBacklogBytes = 256 << 10
+	laptopOwingMax     = 10 * time.Minute
 
 	serverBackOff = time.Minute
 	laptopBackOff = 30 * time.Minute
@@ -99,20 +101,14 @@ func (r *Router) SetBeacon(b *wire.Beacon) {
 	}
 }
 
-// Fed takes note of new commits: their bytes, and whether any write that waited here is among them.
-func (r *Router) Fed(bytes int, settlesWrites bool, now time.Duration) {
+// Fed takes note of the bytes of new commits.
+func (r *Router) Fed(bytes int, now time.Duration) {
 	r.fedAt = now
 	if r.source != nil {
 		r.accountOf(r.source, now).asSource.bytes += bytes
 	}
-	if r.parent == nil {
-		return
-	}
-	switch d := &r.accountOf(r.parent, now).asParent; {
-	case settlesWrites:
-		d.bytes = leastBytes
-	case r.beacon != nil && r.log.Head().Commit <= r.beacon.Commit:
-		d.bytes += bytes
+	if r.parent != nil {
+		r.accountOf(r.parent, now).asParent.bytes += bytes
 	}
 }
 
@@ -163,8 +159,10 @@ func (r *Router) parentStalls(p *Peer, now, passed time.Duration) string {
 		if p.IsLaptop() {
 			d.writes = r.log.Tips()
 		}
-	case d.overdue(passed, stallMax, leastBytes) || p.IsLaptop() && d.owing >= laptopOwingMax:
+	case !p.IsLaptop() && d.overdue(passed, stallMax, leastBytes):
 		return "commits don't come by way of it"
+	case p.IsLaptop() && (d.overdue(passed, stallMax, laptopBacklogBytes) || d.owing >= laptopOwingMax):
+		return "commits, or those of the writes that wait here, don't come by way of it"
 	}
 	return ""
 }

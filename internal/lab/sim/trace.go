@@ -65,6 +65,10 @@ func (t *trace) received(to, from string, m wire.Message) {
 		}
 	case wire.Commits:
 		t.printf(to, "< %s: commits %d to %d", from, m.First, m.Last())
+	case wire.Status:
+		beacon := m.Beacon
+		m.Beacon = nil // or its address would be printed
+		t.printf(to, "< %s: %T%+v, beacon %v", from, m, m, beacon)
 	default:
 		t.printf(to, "< %s: %T%+v", from, m, m)
 	}
