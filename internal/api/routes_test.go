@@ -31,12 +31,12 @@ func TestLifeOfABooking(t *testing.T) {
 	}
 
 	amend := &client.Amend{Booking: w.ID, Needs: book("", "T-3", 9, 10).Book.Needs}
-	same(t, must(s.Submit(ctx, client.Write{ID: "e41:208", Amend: amend})).Outcome, client.Booked)
+	same(t, must(s.Submit(ctx, client.Write{ID: "e41:300", Amend: amend})).Outcome, client.Booked)
 	retire := put("T-3", 44.03)
 	retire.PutResource.InService = false
 	must(s.Submit(ctx, retire, final))
 	same(t, must(s.Booking(ctx, w.ID, client.View(client.Committed))), client.Booking{
-		ID: w.ID, Status: client.Active, State: client.Committed, Version: "e41:208", OutOfService: true,
+		ID: w.ID, Status: client.Active, State: client.Committed, Version: "e41:300", OutOfService: true,
 		Slots: []client.Slot{{Resource: "T-3", Start: hour(9), End: hour(10)}},
 		Crew:  "Engine 41", Incident: "Cedar Ridge", Note: "east flank", By: "tester",
 	})

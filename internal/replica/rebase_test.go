@@ -22,10 +22,10 @@ func pinnedLaptop(t *testing.T) (*rig, *Link) {
 	return g, l
 }
 
-func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
+func TestWaitingReaderIsWokenByTheEndOfTheReplay(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	var session Session
-	for i := range 2 * bayou.BlockEntriesMax {
+	for i := range 16 * bayou.BlockEntriesMax {
 		session.wrote(g.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
 	}
 	if _, err := g.Read(&session, Tentative); err == nil || !g.Effects().Work {
@@ -36,11 +36,11 @@ func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
 	for g.view.Busy() {
 		_, err := g.Read(new(Session), Tentative)
 		g.must(err)
-		moved = moved || g.Effects().Moved
+		g.Work()
+		moved = g.Effects().Moved
 	}
-	g.Work() // asked for long ago, it gets its turn only now
-	if !moved && !g.Effects().Moved {
-		t.Fatal("the view has the first reader's writes, and nothing wakes it")
+	if _, err := g.Read(&session, Tentative); err != nil || !moved {
+		t.Fatalf("the first reader would get %v, and is woken: %v", err, moved)
 	}
 }
 

@@ -41,11 +41,12 @@ type extent struct {
 	segmented bayou.CSN // the end of the last whole segment
 	truncated bayou.CSN // every later commit has its body here
 	dropped   bayou.CSN // no commit up to here has
+	hashed    bayou.CSN // every commit up to here has its hash
 	group     groupSpan
 }
 
 func (e *extent) numbers() []*uint64 {
-	return []*uint64{(*uint64)(&e.last), (*uint64)(&e.segmented), (*uint64)(&e.truncated), (*uint64)(&e.dropped), &e.group.first, &e.group.end}
+	return []*uint64{(*uint64)(&e.last), (*uint64)(&e.segmented), (*uint64)(&e.truncated), (*uint64)(&e.dropped), (*uint64)(&e.hashed), &e.group.first, &e.group.end}
 }
 
 func (e extent) edit() Edit {
@@ -127,6 +128,9 @@ func (h *History) Append(b bayou.Block) {
 			if h.moved[b.Entries[i].Stream] = b.Entries[i].Seq; b.Requests == nil || b.Requests[i].Body == "" {
 				h.now.truncated = b.First + bayou.CSN(i)
 			}
+		}
+		if b.Requests != nil && b.Requests[0].Hash != (bayou.BodyHash{}) && b.First == h.now.hashed+1 {
+			h.now.hashed = b.Last()
 		}
 		h.requests.add(b)
 		h.truncate()

@@ -80,7 +80,7 @@ func (q *recentRequests) find(csn bayou.CSN) (requestRecord, bool) {
 func (h *History) Request(csn bayou.CSN) (bayou.Request, error) {
 	h.mu.Lock()
 	r, inMemory := h.requests.find(csn)
-	durable, dropped := h.durable.last, h.now.dropped
+	durable, now := h.durable.last, h.now
 	h.mu.Unlock()
 	if !inMemory {
 		if csn > durable {
@@ -91,11 +91,14 @@ func (h *History) Request(csn bayou.CSN) (bayou.Request, error) {
 			return bayou.Request{}, asDamage(err)
 		}
 		h.mu.Lock()
-		h.requests.read = r
+		h.requests.read, now = r, h.now // truncation may have moved on during the read
 		h.mu.Unlock()
 	}
 	request := r.at(csn)
-	if csn <= dropped {
+	if csn <= now.hashed && request.Hash == (bayou.BodyHash{}) || csn > now.truncated && request.Body == "" {
+		return bayou.Request{}, asDamage(corruptf("the request of commit %d is missing", csn))
+	}
+	if csn <= now.dropped {
 		request.Body = ""
 	}
 	return request, nil
