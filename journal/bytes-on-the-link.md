@@ -1,5 +1,11 @@
 # Bytes on the link: rows or columns
 
+Writes and commits travel between sites as columns with dictionaries (`internal/wire/column`). In a recorded return of a camp, a write takes 9.06 bytes
+up and a commit 6.51 down, before signatures and TCP. Rows with zstd take about 35 and 23. We would go back to rows if the satellite links became
+so fast that coding took longer than sending: a write takes 1.4 µs to encode and 0.8 to decode. [The third round](#a-third-round-results) has the latest figures.
+
+## The problem
+
 A returning camp sends 200,000 writes up a 2 Mbit/s link, so each byte of a write is 0.8 s of waiting. At tag `baseline`
 (`252374d`), rows with zstd cost 36.9 bytes a write up and 30.2 down in `emberlab bench settle`, against targets of 16
 and 13. The link alone then needed 29.7 of the 32.2 s.
@@ -12,7 +18,7 @@ in the Raft log and inside a site, and as the escape for any message that column
 `go test ./internal/wire/column -run - -bench Return -benchtime 1x` repeats this. It counts frames, without TLS and TCP,
 on a new connection for each line. The figures are from a3058bd, when rows were still as at `baseline`, and the times from one run on a busy machine.
 [Authors](revocation.md#what-an-author-costs), [seals](signed-commits.md#cost) and [signatures](signed-writes.md#what-it-costs) came later, and rows now use zstd's fastest level.
-[A second round](#a-second-round) has the latest figures for columns.
+Trimmed entries and notices were forms of a commit then, and have since given way to results.
 
 *Season* is the benchmark's traffic. *Agency* is made to differ from it: every ID a UUID, notes in real English (Newton's
 *Opticks*), times to the minute, seven decimals, a quarter of all writes puts, 2,400 authors on 600 streams.
@@ -151,3 +157,49 @@ Weighed and not built:
 - **Notices for the camp's own writes while it catches up.** They would save 0.8 of the 8.8 MB that go down. But a range can't mix notices with trimmed
   entries, so the camp would have to trim them itself, and at the link's full rate the download still ends first. It does so narrowly, and not on a busy machine: this is the next thing to try.
 - **An amend of an old booking beside its committed window**, an estimated 0.1. Both ends would have to look it up as of one commit, and a model now knows only its connection.
+
+## A third round: results
+
+A commit is now its result, and travels in segments of at most 64 KiB. A write now carries its site, and an amend or a put also carries
+the positions of its session's earlier writes. We ported the coder and ran the traffic of `BenchmarkReturn` through the old and the new one side by side.
+The bytes include each message's digest and seal. The times are the best of nine runs of each message.
+
+| bytes an entry; µs to encode + decode | season: 3a356a2 | now | agency: 3a356a2 | now |
+|-|-|-|-|-|
+| backlog, 2,048 a message | 9.15; 1.44 + 0.82 | 9.12; 1.40 + 0.80 | 24.51; 1.87 + 0.77 | 24.46; 1.88 + 0.87 |
+| missed commits: 4,096 trimmed entries then, 64 KiB of results now | 6.36; 0.87 + 0.49 | 6.34; 0.82 + 0.47 | 24.83; 2.25 + 0.98 | 24.93; 2.22 + 1.04 |
+| live commits, 128 a message | 12.48; 1.81 + 0.91 | 8.71; 1.14 + 0.59 | 28.55; 2.76 + 1.19 | 27.32; 2.20 + 1.03 |
+| live commits, 32 a message | 17.24; 2.25 + 1.04 | 12.64; 1.57 + 0.73 | 33.18; 3.07 + 1.30 | 31.21; 2.91 + 1.36 |
+| one write alone | 20.29; 3.32 + 2.71 | 20.50; 3.84 + 3.35 | 36.86; 3.93 + 2.97 | 37.08; 4.38 + 3.40 |
+
+Two things grew. Agency's missed commits take seven times as many messages, and each has 105 bytes of digest and seal. A write that travels alone
+has one more symbol, for its stream.
+
+That benchmark has no sessions, and its clients don't take turns within a request. So we also recorded the large messages of one `settle --size small`:
+202,752 writes up and 1,277,536 results down. These are the bytes of their columns alone, as each idea was added.
+
+| | recorded up | down | agency up | down |
+|-|-|-|-|-|
+| the port, with each position coded by itself | 9.53 | 6.79 | 24.50 | 24.76 |
+| positions as "the same as this sender's last" | 9.11 | 6.79 | 24.50 | 24.76 |
+| a dictionary's guess leaves no gap among the ranks | 9.10 | 6.78 | 24.50 | 24.76 |
+| the stream first, and then the sender among that stream's | 9.10 | 6.56 | 24.53 | 24.81 |
+| two bits after a number's leading one in its column | **9.06** | **6.51** | 24.46 | 24.73 |
+
+We had guessed that positions would be rare, and would cost nothing in the benchmark. But its clients send one write in a hundred again at another
+replica. In a cut-off camp that write never commits, so every later amend and put of the session names it. Only the recording showed this.
+
+The two bits had gained nothing in the earlier rounds. We think that they pay now because each of a stream's few senders has a symbol of its own.
+
+Tried on top of these, and taken out again:
+
+| | saves up | down | |
+|-|-|-|-|
+| Remembering 65,536 or 131,072 bookings | 0.03, 0.04 | 0.01, 0.02 | It takes 1.2 or 2.7 MB at each end. |
+| Incidents ranked by crew, not by stream | -0.01 | 0.02 | |
+| A symbol of its own for each number below 16 or 32 | -0.01 | 0 | |
+| A retry's id leaves its client's counter where it is | 0 | 0.01 | |
+| Counts of ranks, or of symbols, that are halved less often | 0, -0.01 | 0 | |
+
+Little is left in the columns. Their symbols take 0.15 bytes a write more than their entropy up, and 0.10 down. Coding them from counts that both ends keep could
+win that back, but we know of no library that does it fast enough.

@@ -31,11 +31,7 @@ func (m *model) author(fitting *author, by authorKey) *author {
 	if fitting != nil {
 		by = fitting.key
 	}
-	var guess *author
-	if m.lastSender != nil {
-		guess = m.lastSender.key.author
-	}
-	return m.authors.code(m, colRare, by, guess, (*model).spellAuthor)
+	return m.authors.code(m, colRare, by, m.lastAuthor, (*model).spellAuthor)
 }
 
 func (m *model) spellAuthor(a authorKey) authorKey {

@@ -43,10 +43,16 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 		if guess != nil && guess.key == key {
 			code = codeGuess
 		} else if t := d.byKey[key]; t != nil {
-			code = codeRank + uint64(t.rank)
+			if code = codeRank + uint64(t.rank); guess != nil && t.rank > guess.rank {
+				code--
+			}
 		}
 	}
-	switch code = m.number(col, code); {
+	code = m.number(col, code)
+	if guess != nil && code >= codeRank+uint64(guess.rank) {
+		code++ // the guess has its own code, and leaves no gap among the ranks
+	}
+	switch {
 	case code == codeGuess && guess != nil:
 		return guess
 	case code == codeNew:

@@ -19,7 +19,6 @@ type model struct {
 	effectHeads  dictionary[effectHead, struct{}] // of all but a result's first effect
 
 	streams    dictionary[bayou.Stream, streamMemo]
-	senders    dictionary[senderKey, senderMemo]
 	clients    dictionary[string, clientMemo]
 	authors    dictionary[authorKey, struct{}]
 	keys       dictionary[state.KeyID, struct{}]
@@ -32,7 +31,7 @@ type model struct {
 	words      names
 
 	lastStream   *stream
-	lastSender   *sender
+	lastAuthor   *author
 	lastStamp    bayou.Stamp
 	lastPlace    state.Point
 	lastUUIDTime uint64

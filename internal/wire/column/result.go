@@ -124,7 +124,7 @@ func (m *model) effects(p *parsedEntry, id string, from *sender) {
 		case state.MakeBooking:
 			m.slots(e, h, id)
 			m.booked(p.head.id, id, from)
-			e.Crew, e.Incident, e.Note = m.crew(from, e.Crew), m.incident(from, e.Incident), m.note(h.noted, e.Note)
+			e.Crew, e.Incident, e.Note = m.crew(from, e.Crew), m.incident(e.Incident), m.note(h.noted, e.Note)
 		case state.SetSlots:
 			e.Booking = m.target(h.target, target, from, false)
 			m.slots(e, h, e.Booking)

@@ -6,6 +6,7 @@ type (
 	stream     = term[bayou.Stream, streamMemo]
 	streamMemo struct {
 		seq        uint64
+		senders    dictionary[senderKey, senderMemo]
 		lastSender *term[senderKey, senderMemo]
 		// A replica stands in one camp, and so hears of few crews and incidents.
 		crews, incidents names
@@ -19,11 +20,10 @@ type (
 		standing standing
 	}
 
-	// A sender is a client, the author it writes as, and the replica it writes to. These
-	// seldom change, so one term names all three.
+	// A sender is a client of one stream, and the author it writes as. These seldom part,
+	// so one term names both.
 	sender    = term[senderKey, senderMemo]
 	senderKey struct {
-		stream *term[bayou.Stream, streamMemo]
 		client *client
 		author *author
 	}
@@ -37,41 +37,34 @@ type (
 func (m *model) spellStream(s bayou.Stream) bayou.Stream { return bayou.Stream(m.bits(uint64(s), 64)) }
 
 // sender codes who made the entry at hand, and sets m.lastStream.
-func (m *model) sender(s bayou.Stream, id *parsedID, by *byline) *sender {
+func (m *model) sender(name bayou.Stream, id *parsedID, by *byline) *sender {
+	m.lastStream = m.streams.code(m, colStream, name, m.lastStream, (*model).spellStream)
+	s := &m.lastStream.memo
 	var key senderKey
 	if !m.decoding {
-		key = m.senderOf(s, id, by)
+		key = m.senderOf(s.lastSender, id, by)
 	}
-	from := m.senders.code(m, colSender, key, m.lastSender, func(m *model, key senderKey) senderKey {
+	from := s.senders.code(m, colSender, key, s.lastSender, func(m *model, key senderKey) senderKey {
 		return senderKey{
-			stream: m.streams.code(m, colRare, s, m.lastStream, (*model).spellStream),
 			client: m.clients.code(m, colRare, id.client, nil, (*model).spell),
 			author: m.author(key.author, by.authorKey),
 		}
 	})
-	if from.key.stream == nil { // only after a failure
-		from.key = senderKey{stream: new(stream), client: new(client), author: new(author)}
+	if from.key.client == nil { // only after a failure
+		from.key = senderKey{client: new(client), author: new(author)}
 	}
-	m.lastSender, m.lastStream = from, from.key.stream
-	from.key.stream.memo.lastSender, from.key.client.memo.author = from, from.key.author
+	s.lastSender, from.key.client.memo.author, m.lastAuthor = from, from.key.author, from.key.author
 	return from
 }
 
-// senderOf finds the sender that is cheapest to name. An ID without a counter fits any
-// client, and a byline fits any author that it could be.
-func (m *model) senderOf(s bayou.Stream, id *parsedID, by *byline) senderKey {
-	key := senderKey{stream: m.lastStream}
-	if key.stream == nil || key.stream.key != s {
-		key.stream = m.streams.byKey[s]
-	}
-	if key.stream != nil && key.stream.memo.lastSender != nil {
-		last := key.stream.memo.lastSender.key
-		if by.fits(last.author) {
-			if id.form != idCounted || id.client == last.client.key {
-				return last
-			}
-			key.author = last.author
+// senderOf finds the sender that is cheapest to name, given the stream's last. An ID without
+// a counter fits any client, and a byline fits any author that it could be.
+func (m *model) senderOf(last *sender, id *parsedID, by *byline) (key senderKey) {
+	if last != nil && by.fits(last.key.author) {
+		if id.form != idCounted || id.client == last.key.client.key {
+			return last.key
 		}
+		key.author = last.key.author
 	}
 	if key.client = m.clients.byKey[id.client]; key.client != nil && by.fits(key.client.memo.author) {
 		key.author = key.client.memo.author
@@ -91,7 +84,7 @@ func (m *model) position(name bayou.Name) bayou.Name {
 func (m *model) crew(from *sender, crew string) string {
 	const votesMax = 8
 	memo := &from.memo
-	t := from.key.stream.memo.crews.code(m, colCrew, crew, memo.crew, (*model).label)
+	t := m.lastStream.memo.crews.code(m, colCrew, crew, memo.crew, (*model).label)
 	switch {
 	case t == memo.crew:
 		memo.votes = min(memo.votes+2, votesMax)

@@ -19,6 +19,7 @@ type column uint8
 const (
 	colNarrow column = iota // all of a short message
 	colHead
+	colStream
 	colSender
 	colSeq
 	colTick
@@ -174,7 +175,7 @@ func (s *sheet) bits(v uint64, n int) uint64 {
 // A number is coded like a float: its length and leading bits make a bucket, which goes
 // into a column, and the remaining bits are noise.
 const (
-	leadingBits = 1   // after the first one
+	leadingBits = 2   // after the first one
 	bucketHuge  = 127 // all 64 bits follow
 )
 
