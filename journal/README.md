@@ -51,6 +51,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 ## Between replicas
 
 - [partners](partners.md): who syncs with whom.
+- [coming-home](coming-home.md): how a camp finds itself again after its addresses have changed.
 - [bytes-on-the-link](bytes-on-the-link.md): rows or columns.
 - [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
 - [uneven-traffic](uneven-traffic.md): long notes on thin links, scattered retries, and the shapes that broke nothing.

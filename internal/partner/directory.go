@@ -8,7 +8,7 @@ import (
 )
 
 // membersMax bounds the directory. A replica learns of every server but only of its own
-// site's laptops, so it normally knows a few dozen.
+// site's laptops, so it normally knows a few dozen, and some more for each camp that it has been in.
 const membersMax = 4096
 
 // A Directory is the replicas that this one has heard of.
@@ -26,13 +26,17 @@ type Directory struct {
 
 // NewDirectory returns a directory that starts from the records saved before a restart.
 // The record for self is dated anew only if it changed, so a restart is news to nobody.
+// The laptops of other sites stay in it, since a laptop that has left a camp may come back.
 func NewDirectory(self wire.Member, saved []wire.Member) *Directory {
 	d := &Directory{self: self}
 	for _, m := range saved {
 		if m.Name == self.Name && samePlace(m, self) {
 			d.self.Since = m.Since
+		} else if m.Name != self.Name {
+			d.members = append(d.members, m)
 		}
 	}
+	slices.SortFunc(d.members, byRank)
 	d.Learn(saved)
 	return d
 }
@@ -124,11 +128,13 @@ func (d *Directory) isSeated(m wire.Member) bool {
 
 func (d *Directory) isUnseated(m wire.Member) bool { return isVoter(m) && !d.isSeated(m) }
 
-// Concerns reports whether the replica to would ever dial m.
+// Concerns reports whether the replica to needs to be told of m.
 func Concerns(m, to wire.Member) bool { return m.Role != wire.Laptop || m.Site == to.Site }
 
 func (d *Directory) knowsAddr(addr string) bool {
-	return addr == d.self.Addr || slices.ContainsFunc(d.members, func(m wire.Member) bool { return m.Addr == addr })
+	return addr == d.self.Addr || slices.ContainsFunc(d.members, func(m wire.Member) bool {
+		return m.Addr == addr && Concerns(m, d.self) // camps may use the same private addresses
+	})
 }
 
 func (d *Directory) knowsServer() bool {

@@ -4,7 +4,8 @@
 //   - Voters link to all members of the commit group. Nobody relies on a voter that is none.
 //   - Everybody else links to the best-ranked replica of its own site that answers.
 //   - Whoever finds none is the site's hub, and links to two voters: one to use and one
-//     standing by.
+//     standing by. It also dials those of its site that have not come to it, since they may
+//     not know where it is. So a site finds itself as long as one address still holds.
 //   - A replica that has lost its way to the primary also visits others at random, which
 //     repairs whatever the tree misses and lets cut-off camps trade.
 //
@@ -41,6 +42,9 @@ const (
 
 	// doubtHubEvery is long, because each such dial may race the hub's when the link returns.
 	doubtHubEvery = 20 * time.Second
+
+	// gatherEvery is also how long a new hub waits for its site to come to it unasked.
+	gatherEvery = 3 * time.Second
 
 	uplinksWanted = 2
 
@@ -133,6 +137,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	hub := !found && (now-p.lastUpper >= patience || len(p.dir.where(p.isUpper)) == 0)
 	if hub {
 		s.dialVoters(outOfTouch)
+		s.gatherSite()
 	} else if upper.Peer.Role == wire.Laptop {
 		s.doubtHub(outOfTouch)
 	}
@@ -205,6 +210,17 @@ func (s *planning) joinSite() (upper Link, found bool) {
 		first = first && rumour
 	}
 	return Link{}, false
+}
+
+// gatherSite links a hub to the lower ranks of its site. It keeps those links, because the
+// address that the hub gives out may be one that it no longer has.
+func (s *planning) gatherSite() {
+	for _, m := range s.dir.where(s.isLower) {
+		s.keep = append(s.keep, m.Name)
+		if s.now-s.lastUpper >= gatherEvery {
+			s.dial(m, gatherEvery)
+		}
+	}
 }
 
 // dialVoters tries the voters in turn. Attempts overlap, so that one is always about to
@@ -293,12 +309,14 @@ func (s *planning) worth(l Link) int {
 	return 1
 }
 
-// visit dials somebody at random: a hub another camp or a voter that may be new, and any
-// other replica anybody.
+// visit dials somebody at random. A hub is already dialing its own site and the commit group,
+// so it chooses among the rest: other camps, former neighbours, and voters that may be new.
 func (s *planning) visit(hub bool) {
 	every, whom := visitEvery, func(wire.Member) bool { return true }
 	if hub {
-		every, whom = visitEveryHub, func(m wire.Member) bool { return m.Role == wire.Camp || s.dir.isUnseated(m) }
+		every, whom = visitEveryHub, func(m wire.Member) bool {
+			return s.dir.isUnseated(m) || !isVoter(m) && m.Site != s.dir.self.Site
+		}
 	}
 	if s.now < s.nextVisit {
 		return
@@ -333,6 +351,10 @@ func (s *planning) dialAddr(t Target, every time.Duration) {
 
 func (p *Policy) isUpper(m wire.Member) bool {
 	return m.Site == p.dir.self.Site && byRank(m, p.dir.self) < 0 && !p.dir.isUnseated(m)
+}
+
+func (p *Policy) isLower(m wire.Member) bool {
+	return m.Site == p.dir.self.Site && byRank(m, p.dir.self) > 0
 }
 
 func isVoter(m wire.Member) bool { return m.Role == wire.Voter }

@@ -48,6 +48,7 @@ func TestPlan(t *testing.T) {
 	for _, c := range []struct {
 		name, self   string
 		lost         bool
+		alone        bool // a server's laptops have not linked to it
 		links        []Link
 		dials, drops []string
 	}{
@@ -59,7 +60,7 @@ func TestPlan(t *testing.T) {
 		},
 		{
 			name: "a laptop looks further as soon as its server falls quiet", self: "a1",
-			links: []Link{{Peer: cast["a-server"], Dialed: true, Known: true, Hops: 2, Quiet: doubtAfter}}, dials: []string{"v1", "v2", "v3"},
+			links: []Link{{Peer: cast["a-server"], Dialed: true, Known: true, Hops: 2, Quiet: doubtAfter}}, dials: []string{"a2", "v1", "v2", "v3"},
 		},
 		{
 			name: "a laptop that took the uplink gives it back", self: "a1",
@@ -68,6 +69,10 @@ func TestPlan(t *testing.T) {
 		{
 			name: "but not to a server without one", self: "a1",
 			links: []Link{linkTo("v1", 1, true), linkTo("a-server", NoRoute, false)},
+		},
+		{
+			name: "a hub dials the neighbours that have not come, and keeps those links", self: "a-server", alone: true,
+			links: []Link{linkTo("v1", 1, true), linkTo("v3", 1, false), linkTo("a1", 3, false)}, dials: []string{"a2"},
 		},
 		{
 			name: "a hub's standby is in another office", self: "a-server",
@@ -99,7 +104,12 @@ func TestPlan(t *testing.T) {
 		},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			p := NewPolicy(NewDirectory(cast[c.self], everybody), nil, rand.New(rand.NewPCG(1, 1)), 0)
+			dir := NewDirectory(cast[c.self], nil)
+			dir.Learn(everybody)
+			if c.self == "a-server" && !c.alone {
+				c.links = append(c.links, Link{Peer: cast["a1"], Known: true, Hops: NoRoute}, Link{Peer: cast["a2"], Known: true, Hops: NoRoute})
+			}
+			p := NewPolicy(dir, nil, rand.New(rand.NewPCG(1, 1)), 0)
 			if dials, drops := run(p, c.lost, c.links); !slices.Equal(dials, c.dials) || !slices.Equal(drops, c.drops) {
 				t.Errorf("dialed %v and dropped %v, want %v and %v", dials, drops, c.dials, c.drops)
 			}
