@@ -68,6 +68,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [http-api](http-api.md): who parses, and who merges sessions.
 - [page](page.md): how the web page keeps a changed result from going unnoticed.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.
+- [revoked-majority](revoked-majority.md): when a laptop lets in a voter that is revoked but still votes.
 - [revocation](revocation.md): whose booking it is, and which of a stolen laptop's writes stand.
 
 ## Measuring

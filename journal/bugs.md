@@ -103,7 +103,6 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen laptop that is its camp's hub can keep neighbours that have no write waiting on old results, until they meet anybody who knows better or [ask a voter](stolen-laptop.md#one-way-to-doubt-a-hub), which they do every 3 hours.
-- A laptop that has never had a link to a voter has no roster, and so shuts out a voter that was revoked without being removed. With no server, it needs a voter that is not revoked.
 - Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
   by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up the primary, both its followers or the link emulator for about half a second,

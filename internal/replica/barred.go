@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -17,9 +18,10 @@ import (
 
 // Barred is whom a replica shuts out. It is immutable.
 type Barred struct {
-	final  booking.Revocations
-	all    booking.Revocations // the final ones, and then the tentative
-	roster commit.Roster
+	final   booking.Revocations
+	all     booking.Revocations // the final ones, and then the tentative
+	roster  commit.Roster
+	relayed commit.Roster // a laptop's, from its server
 }
 
 // Final lists the committed revocations.
@@ -41,7 +43,20 @@ func (b *Barred) Replica(k Key) bool {
 	if k.Role != wire.Voter {
 		return b.Revoked(k)
 	}
-	return b.finally(k.Credential) && !b.roster.Has(commit.Voter{Name: k.Name, Key: k.ID})
+	v := commit.Voter{Name: k.Name, Key: k.ID}
+	return b.finally(k.Credential) && !b.roster.Has(v) && !b.mayBeTheOnlyWay(v)
+}
+
+// mayBeTheOnlyWay reports whether a revoked voter is one of enough to commit with all others down.
+// The relayed roster may be from before a stolen voter's removal, so it opens the door no wider.
+func (b *Barred) mayBeTheOnlyWay(v commit.Voter) bool {
+	revoked := 0
+	for _, voter := range b.relayed.Voters {
+		if b.finally(booking.Credential{ID: voter.Key}) {
+			revoked++
+		}
+	}
+	return b.relayed.Epoch > b.roster.Epoch && b.relayed.Votes(v) && 2*revoked > len(b.relayed.Voters)
 }
 
 // Signatures reports whether a final revocation extends to what a key has signed.
@@ -65,7 +80,8 @@ type revocationWatch struct {
 	finalID map[string]bool
 	inHead  int // how many revocations the head had at the last look
 	pending []pendingRevocation
-	fresh   bool // pending has grown since then
+	fresh   bool // pending has grown since then, or relayed has changed
+	relayed commit.Roster
 }
 
 type pendingRevocation struct {
@@ -75,7 +91,7 @@ type pendingRevocation struct {
 
 func (w *revocationWatch) load(tail *store.Tail, saved []*bayou.Write) error {
 	var final []booking.Revoked
-	err := loadNote(tail, noteRevoked, &final)
+	err := errors.Join(loadNote(tail, noteRevoked, &final), loadNote(tail, noteRelayed, &w.relayed))
 	w.finalID = map[string]bool{}
 	w.addFinal(final)
 	w.notice(saved)
@@ -106,12 +122,22 @@ func (w *revocationWatch) notice(writes []*bayou.Write) {
 	}
 }
 
+// hearRoster takes a camp server's word on the roster, and reports whether that is news. The
+// latest word counts, whatever its epoch, so that a stolen server's can be corrected.
+func (w *revocationWatch) hearRoster(roster commit.Roster) bool {
+	if roster.Epoch == w.relayed.Epoch && slices.Equal(roster.Voters, w.relayed.Voters) {
+		return false
+	}
+	w.relayed, w.fresh = roster, true
+	return true
+}
+
 func (w *revocationWatch) publish(roster commit.Roster) {
 	// What a token or replica does after its revocation is final can only be rejected.
 	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
 		return w.finalID[p.ID] || w.final.Bars(&p.by) != booking.CauseNone
 	})
-	w.barred, w.fresh = &Barred{final: w.final.Fork(), all: w.final.Fork(), roster: roster}, false
+	w.barred, w.fresh = &Barred{final: w.final.Fork(), all: w.final.Fork(), roster: roster, relayed: w.relayed}, false
 	for _, p := range w.pending {
 		w.barred.all.Add(p.Revoked)
 	}

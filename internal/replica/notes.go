@@ -12,6 +12,7 @@ const (
 	noteMembers    = "members"    // the directory
 	noteKeys       = "keys"       // those that it has met
 	noteRoster     = "roster"     // except at a voter, whose shell keeps it
+	noteRelayed    = "relayed"    // the roster by the word of a laptop's server
 	noteInStep     = "in-step"    // see Replica.inStepAtZero
 	noteCarried    = "carried"    // by site, the commit that the last file from there stated
 	noteDefaulters = "defaulters" // origins whose parked writes are given up

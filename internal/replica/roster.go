@@ -58,12 +58,17 @@ func (r *Replica) dropSuperseded() {
 }
 
 func (r *Replica) receiveRoster(l *Link, m wire.Roster) error {
-	if l.member.Role != wire.Voter {
-		return errors.New("only voters may tell of the roster")
+	relayed := l.member.Role == wire.Camp && r.cfg.Self.Role == wire.Laptop
+	if l.member.Role != wire.Voter && !relayed {
+		return errors.New("only voters may tell of the roster, and camp servers their laptops")
 	}
 	roster, err := commit.DecodeRoster(m)
 	switch {
 	case err != nil || r.Roster().HasRemoved(l.key):
+	case relayed: // it is believed only as far as Barred.mayBeTheOnlyWay
+		if r.revocations.hearRoster(roster) {
+			r.saveNote(noteRelayed, roster)
+		}
 	case r.group != nil:
 		r.group.Learn(roster)
 	default:
@@ -90,7 +95,8 @@ func (r *Replica) adopt(roster commit.Roster) {
 }
 
 func (r *Replica) tellRoster(l *Link) {
-	if r.isVoter() && r.roster.Epoch > 0 {
+	relays := r.cfg.Self.Role == wire.Camp && l.isLaptop() && !l.far
+	if (r.isVoter() || relays) && r.roster.Epoch > 0 {
 		r.enqueue(l, wire.Roster(r.roster.Encode()), 0)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/partner"
 	"emberline/internal/trust"
@@ -20,8 +21,8 @@ func TestRosterIsBelievedOnlyFromVotersNotRemoved(t *testing.T) {
 		}
 		g.must(tell("kept", wire.Voter, 2))
 		g.must(tell("ousted", wire.Voter, 3))
-		if tell("server", wire.Camp, 4) == nil || tell("laptop", wire.Laptop, 5) == nil {
-			t.Error("a replica that is no voter may tell of rosters")
+		if (tell("server", wire.Camp, 4) == nil) == g.isVoter() || tell("laptop", wire.Laptop, 5) == nil {
+			t.Error("of the replicas that are no voters, only a server may tell of rosters, and only to a laptop")
 		}
 		if got := g.Roster().Epoch; got != 2 {
 			t.Errorf("among the voters %q, it believes roster %d", voters, got)
@@ -29,7 +30,32 @@ func TestRosterIsBelievedOnlyFromVotersNotRemoved(t *testing.T) {
 	}
 }
 
-// Only voters tell of the roster, so a laptop's may be very old when it needs one of them.
+func TestRelayedRosterLetsRevokedVotersInOnlyIfTheyAreAMajority(t *testing.T) {
+	b := Barred{relayed: commit.Roster{Epoch: 2}}
+	for _, name := range []string{"a", "b", "c"} {
+		b.relayed.Voters = append(b.relayed.Voters, commit.Voter{Name: name, Key: keyOf(name)})
+	}
+	barred := func(name string) bool {
+		return b.Replica(Key{Name: name, Role: wire.Voter, Credential: booking.Credential{ID: keyOf(name)}})
+	}
+	revoke := func(name string) {
+		r := booking.Revoked{ID: name}
+		r.Replica = keyOf(name)
+		b.final.Add(r)
+	}
+	if revoke("a"); !barred("a") {
+		t.Error("one revoked voter of three is let in, though it may have been removed since")
+	}
+	revoke("b")
+	if revoke("ousted"); barred("a") || !barred("ousted") {
+		t.Errorf("with two of three revoked, barred are a member: %t, an outsider: %t", barred("a"), barred("ousted"))
+	}
+	if b.roster.Epoch = 3; !barred("a") {
+		t.Error("the server's word counts for more than a voter's later one")
+	}
+}
+
+// Only voters are believed about the roster, so a laptop's may be very old when it needs one of them.
 func TestAnOldRosterDoesNotTieALaptopToALyingHub(t *testing.T) {
 	for name, successor := range map[string]wire.Member{
 		"the same name": {Name: "founder", Site: "afar", Role: wire.Voter, Addr: "new", Since: 2},

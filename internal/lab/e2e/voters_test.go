@@ -274,3 +274,23 @@ func TestFirstVoterRestoredFromItsDaysAloneCommitsNothingAlone(t *testing.T) {
 	c.switchOn()
 	a.expect(a.final(user, "a:1"), "committed booked T-22/2")
 }
+
+// The laptop has only ever had a link to its server, so no voter has told it who votes.
+func TestLaptopWithoutItsServerReachesARevokedVoterThatIsTheOnlyOne(t *testing.T) {
+	a := foundCluster(t, "--name", "a")
+	a.commits(fleet()...)
+	server := a.enrols("server", "--role", "camp", "--site", "camp-1")
+	a.commits(client.Write{Revoke: &client.Revoke{Replica: a.keyKnownTo(a.user(), "a")}}) // as a thief with the token might
+	server.commits(bookFlights("server", 1)...)
+	a.shutDown()
+	laptop := server.enrols("e41")
+	laptop.await("caught up", func(s client.Status) bool { return s.Ready })
+	laptop.shutDown()
+	server.switchOff()
+
+	a.switchOn()
+	laptop.switchOn()
+	user := laptop.user()
+	laptop.submit(user, bookTender("e41:1"))
+	laptop.expect(laptop.final(user, "e41:1"), "committed booked T-14/0")
+}
