@@ -44,10 +44,15 @@ func TestPageTellsOfOthersAndOffersStaleAnswers(t *testing.T) {
 	engine.sees("#mine", "no answer yet")
 	engine.sees("#stale", "This machine is behind you. It lacks commits")
 	engine.fits("behind")
-	engine.press("Show what this machine has")
+	engine.press("Show what it has")
 	engine.sees("#stale", "Everything here is stale")
 	engine.sees("#mine .card.tentative", `may still change \(stale\)[^]*T-22`)
 	engine.fits("stale")
+	engine.press("Cut camp-2") // requests that heed no session must not end the choice
+	engine.sees("button", "Heal camp-2")
+	if !engine.page.MustEval(`() => 'staleOK' in localStorage`).Bool() {
+		t.Error("the page has forgotten that stale answers are allowed")
+	}
 
 	engine.press("Heal camp-1")
 	engine.sees("#mine .card.final", `Final\s+T-22`)

@@ -48,7 +48,7 @@ async function send(path, params, options) {
   if (token) advance(sent, token);
   const problem = !response.ok && new Problem(response.status, await response.json().catch(() => ({})));
   // Only a read of the tentative view needs the whole session, and so shows whether the replica has it.
-  const telling = !options?.method && path !== '/v1/status' && params.view !== 'committed';
+  const telling = !options?.method && path.startsWith('/v1/') && path !== '/v1/status' && params.view !== 'committed';
   if (telling && (response.ok || response.status === 404 || problem.missing)) {
     noteBehind(problem.missing ?? null, response.headers.has('Emberline-Stale'));
   }

@@ -71,7 +71,7 @@ function staleNotice() {
     return notice('This machine is behind you.',
       `It lacks ${behind.missing}. It won’t show you less than you already know, and in a cut-off camp that lasts until the link is back. ` +
       'Your bookings may be out of date. You can still book.',
-      button('Show what this machine has', showStale, { class: 'primary' }), button('Stop waiting', giveUp));
+      button('Show what it has', showStale, { class: 'primary' }), button('Stop waiting', giveUp));
   }
   if (behind.stale) {
     return notice('Everything here is stale.', 'It may lack what you have seen or booked before. This ends by itself when this machine has caught up.',
