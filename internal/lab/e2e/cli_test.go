@@ -135,9 +135,11 @@ func TestNoCommandGoesBackOnWhatWatchHasTold(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	engine, office := l.user("voter-1"), l.user("voter-1")
 	engine.expect("book T-14 2040-08-03T14:00-18:00 --id e41:1 --wait", 0)
+	next, _ := engine.watch("")
+	office.expect("amend e41:1 T-31 2040-08-03T14:00-18:00 --wait", 0)
+	next("holding T-31") // so the stream is open
 	l.settle()
 	l.must(l.Cut("camp-1"))
-	next, _ := engine.watch("")
 	office.expect("amend e41:1 T-22 2040-08-03T14:00-18:00 --wait", 0)
 	next("holding T-22")
 	engine.expect("show e41:1 --url "+l.replica(campServer).URL, 7)

@@ -111,11 +111,11 @@ func TestNoReadGoesBackOnAnEvent(t *testing.T) {
 	l.must(l.Cut("camp-1"))
 	crew := l.at("voter-1")
 	l.submit(l.at(campServer), bookTender("e41:1"))
+	next := l.listen(crew, client.Follow{After: "0"})
+	next() // so the stream opens while the camp still has every commit
 	l.submit(l.at("voter-1"), bookTender("desk:1"))
-	next := l.listen(crew, client.Follow{After: "5"})
-	next()
-	l.submit(l.at("voter-1"), bookTender("e41:1")) // a retry, which commits while the stream is open
-	l.expect(next().Result, "committed booked T-22/2")
+	l.submit(l.at("voter-1"), bookTender("e41:1")) // a retry
+	until(next, "e41:1 committed booked T-22/2")
 	l.expectBehind(crew.At(l.replica(campServer).URL), "e41:1")
 }
 
