@@ -66,6 +66,9 @@ Smaller trials that were never committed have figures but no commit. An option t
 ## For those who use it
 
 - [http-api](http-api.md): who parses, and who merges sessions.
+- [stale-answers](stale-answers.md): answering a client that has seen more than the replica, and what else a session must cover.
+- [telling-a-crew](telling-a-crew.md): event streams that miss nothing, and that tell what others do to a booking.
+- [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [page](page.md): how the web page keeps a changed result from going unnoticed.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.
 - [revoked-majority](revoked-majority.md): when a laptop lets in a voter that is revoked but still votes.

@@ -6,7 +6,7 @@ A result that changes unnoticed still sends two crews to one tender. The page ex
 user last acknowledged it. Whatever differs from that now is in the inbox. A queue fed by
 `/v1/events` was the other option, and was not built: a unit going out of service changes no result
 and so raises no event for the booking, and a page that was closed for a week would have to read a
-week of commits. Events only say when to look again. The cost is that the list belongs to one browser.
+week of commits. Events only say when to look again, and now [do so for bookings too](telling-a-crew.md). The cost is that the list belongs to one browser.
 
 **A copy is what a peer has confirmed.** A link counts a write as held once it is sent, which is right
 for anti-entropy and wrong for a banner. So a camp that is cut off repeats its `Have` message as a

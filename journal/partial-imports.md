@@ -1,0 +1,18 @@
+# What a fleet's file leaves out
+
+**Decision.** `import` reads the fleet, and fills in the tags and the service state that a row leaves out. If the row then changes nothing, it is not written.
+
+**Figure.** In `TestImportLeavesAloneWhatTheFileLeavesOut`, two broken dozers stay out of service. Without the mend the test fails.
+
+**What would undo it.** An operation that changes only some fields of a resource. `import` would then need no read, and the gap below would close.
+
+## The problem
+
+A list of positions has no `in_service` column. Since `put_resource` replaces all of a resource, importing one returned every broken unit to service, and removed all tags.
+
+Filling the gaps is not enough. A cut-off camp has not heard that a unit has broken down, and its import commits later, so it would still win. Leaving out unchanged rows removes most of that risk.
+A unit that the file moves can still be returned to service in this way, and `import` warns of it when its replica is cut off. We also weighed refusing such an import, but a camp must be able to move its units without a link.
+
+## Why the checks missed it
+
+Each put did just what the rules say, so no checker of histories could object. The tests of `import` used only new resources.
