@@ -48,12 +48,13 @@ func openDatabase(e *env, own bayou.Stream) (*database, error) {
 		return nil, err
 	}
 	var revoked []state.Revoked
-	if err := loadNote(e.Tail, noteRevoked, &revoked); err != nil {
+	var relayed commit.Roster
+	if err := errors.Join(loadNote(e.Tail, noteRevoked, &revoked), loadNote(e.Tail, noteRelayed, &relayed)); err != nil {
 		return nil, err
 	}
 	db := &database{
 		env: e, rules: new(booking.Rules), conflicts: new(conflictFeed),
-		mark: newMarkKeeper(e.Mark, e.History.Synced(), saved), revocations: auth.NewWatch(revoked, saved),
+		mark: newMarkKeeper(e.Mark, e.History.Synced(), saved), revocations: auth.NewWatch(revoked, relayed, saved),
 	}
 	db.log = bayou.NewLog(db.rules, own, saved, e.Now)
 	db.view, e.out.Barred = db.log.View(), db.revocations.Barred()

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
@@ -48,7 +47,7 @@ func (f *forger) follow(name string) (got loot) {
 func (s loot) last() bayou.Block { return s.blocks[len(s.blocks)-1] }
 
 // forge returns a block that commits w next, and lacks nothing but a voter's signature.
-func (f *forger) forge(s loot, w *bayou.Write) bayou.Block {
+func (f *forger) forge(s loot, w *bayou.Write) (forged bayou.Block) {
 	log := bayou.NewLog(new(booking.Rules), 0, nil, func() time.Duration { return 0 })
 	for _, b := range s.blocks {
 		_, err := log.Commit(b)
@@ -56,12 +55,12 @@ func (f *forger) forge(s loot, w *bayou.Write) bayou.Block {
 	}
 	_, err := log.Receive(bayou.NewPeer(), []*bayou.Write{w})
 	f.must(err)
-	var b bayou.Block
-	for b, err = range bayou.NewDraft(log, new(booking.Rules), nil).Take().Execute() {
+	for forged, err = range bayou.NewDraft(log, new(booking.Rules), nil).Take().Execute() {
 		f.must(err)
 	}
-	b.Requests, b.Seal.Sealer, b.Seal.Signature = nil, s.last().Seal.Sealer, f.id.Notary().Sign(b.Statement())
-	return b
+	forged.Requests, forged.Seal.Sealer = nil, s.last().Seal.Sealer
+	forged.Seal.Signature = f.id.Notary().Sign(forged.Statement())
+	return forged
 }
 
 func (l *lab) expectUnmoved(name, digest, after string) {
@@ -87,7 +86,7 @@ func TestThiefCanCarryCommitsButNotMakeOrAlterThem(t *testing.T) {
 	altered.Entries = slices.Clone(real.Entries)
 	var r state.Result
 	l.must(r.Decode(real.Entries[len(real.Entries)-1].Result))
-	r.Effects[0].Slots[0].End++
+	r.Effects[0].Crew = "thief"
 	altered.Entries[len(real.Entries)-1].Result = r.Encode()
 	attacks := map[string][]wire.Message{
 		"a block without a seal":   {wire.Commits{Block: unsealed}},
@@ -178,7 +177,7 @@ func TestRetireTakesNoThiefsWord(t *testing.T) {
 	}
 }
 
-// The camp is sent the commit of a write that it seems to hold, but holds the twin of.
+// A write commits under the name of another, which the camp holds.
 func TestTwinWritesRaiseNoAlarm(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
 	l.must(l.Cut("camp-1"))
@@ -190,10 +189,10 @@ func TestTwinWritesRaiseNoAlarm(t *testing.T) {
 	l.awaitWrite("voter-1", "twin:2")
 	l.final(l.at("voter-1"), "twin:2")
 
-	l.awaitStatus(campServer, "aware of the cut", func(s client.Status) bool { return s.Primary == "" })
 	l.must(l.Heal("camp-1"))
 	l.settle()
 	l.expectNoWrite(campLaptop, "twin:1", "the commit of its twin")
+	l.expect(l.result(l.at(campLaptop), "twin:2"), "committed applied")
 }
 
 // The voter's certificate and its segments reach the newcomer at second hand.
