@@ -224,7 +224,7 @@ func (r *Router) routeByHops(now time.Duration, usable []*Peer) (primary string)
 // Awaiting reports whether the source is a new link that is about to answer. Writes are on
 // their way there already.
 func (r *Router) Awaiting(now time.Duration) bool {
-	return r.source != nil && !r.source.greeted && now-r.source.Opened < greetingPatience
+	return r.source != nil && !r.source.answered && now-r.source.Opened < greetingPatience
 }
 
 func (r *Router) chooseSource(now time.Duration, usable []*Peer) *Peer {
@@ -261,7 +261,7 @@ func (r *Router) chooseSource(now time.Duration, usable []*Peer) *Peer {
 // commits at once saves a returning camp a round trip.
 func newcomer(usable []*Peer, now time.Duration) *Peer {
 	for _, p := range usable {
-		if p.Dialed != nil && !p.greeted && !p.backedOff && now-p.Opened < greetingPatience && (!p.far || p.Role == wire.Voter) {
+		if p.Dialed != nil && !p.answered && !p.backedOff && now-p.Opened < greetingPatience && (!p.far || p.Role == wire.Voter) {
 			return p
 		}
 	}

@@ -119,6 +119,17 @@ func TestAVoterThatHasJustBeenDialedIsAskedForCommitsAtOnce(t *testing.T) {
 	d.expect("when the first stays silent", "v3", "v3")
 }
 
+// Or all that was sent at once would be sent again, and the commits that were asked for would come twice.
+func TestAVoterThatWasAskedAtOnceIsNotLeftBetweenItsHelloAndItsStatus(t *testing.T) {
+	d := newDesk(t, "a-server")
+	first := d.dial("v1")
+	d.link("v3", 1, 10)
+	first.Greet(wire.Hello{Self: cast["v1"], Commit: 10}, true, d.now)
+	d.Choose(d.now, d.needs)
+	d.hear(first, 1, 10)
+	d.expect("once both have answered", "v1", "v1")
+}
+
 func TestAQuietParentIsLeftForAStandbyThatHasMore(t *testing.T) {
 	d := newDesk(t, "a-server")
 	d.link("v1", 1, 0)

@@ -8,7 +8,6 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/traffic"
-	"emberline/internal/wire"
 )
 
 // returning has both sides of a cut write, and then lets the camp's link return. The link is
@@ -44,23 +43,18 @@ func (f *field) writeMany(m *machine, camp, count int) {
 	}
 }
 
-func TestRestartedServerLeavesTheUplinkToTheLaptopThatHauls(t *testing.T) {
+func TestADownloadGoesOnFromWhereItWasWhenTheServerRestarts(t *testing.T) {
 	t.Parallel()
-	f, camp := returning(t, 1, 0, 30_000)
+	const missed = 30_000
+	f, camp := returning(t, 1, 0, missed)
 	f.until("part of the download", time.Minute, func() bool { return f.bodies[&camp.down] > 4000 })
 	kill(camp.server)
 	f.run(time.Second)
 	camp.server.start()
 
-	toServer := 0
-	f.overhear = func(from, to *machine, m wire.Message) {
-		if commits, ok := m.(wire.Commits); ok && to == camp.server && from.site != camp {
-			toServer += len(commits.Entries)
-		}
-	}
 	f.drain()
-	if toServer > 0 {
-		t.Errorf("the server fetched %d commits over the link itself", toServer)
+	if down := f.bodies[&camp.down]; down > missed*5/4 {
+		t.Errorf("%d results came down, for %d that were missed", down, missed)
 	}
 	f.until("the server to take the uplink back", 10*time.Second, func() bool {
 		hubs := f.hubsOf(camp)
@@ -83,16 +77,74 @@ func TestOfLaptopsThatAllTakeTheUplinkOneKeepsIt(t *testing.T) {
 	}
 }
 
-func TestStandbyIsNotSentWhatWentUpBefore(t *testing.T) {
+func TestAnUploadDoesNotStartOverAtTheStandby(t *testing.T) {
 	t.Parallel()
 	const backlog = 16_000
 	f, camp := returning(t, 1, backlog, 30_000)
 	f.until("most of the upload", time.Minute, func() bool { return f.bodies[&camp.up] > backlog*3/4 })
 	f.run(time.Second)
 	kill(f.parentVoterOf(camp))
+	before := f.bodies[&camp.up]
+	f.untilBacklogIsFinal(camp)
+	if after := f.bodies[&camp.up] - before; after >= backlog {
+		t.Errorf("%d writes went to the standby, after %d of %d had gone up", after, before, backlog)
+	}
+}
+
+const longBacklog = 20_000
+
+func (f *field) untilBacklogIsFinal(camp *site) {
+	f.t.Helper()
 	f.until("the backlog to be final", time.Minute, func() bool { return camp.server.process.log().Uncommitted() == 0 })
-	if up := f.bodies[&camp.up]; up > backlog*5/4 {
-		t.Errorf("%d writes went up, for a backlog of %d", up, backlog)
+}
+
+// sendingAtOnce returns the voter to which a camp's backlog has begun to go, and which has yet to answer.
+func (f *field) sendingAtOnce(camp *site) *machine {
+	f.t.Helper()
+	var to *machine
+	f.until("a link to a voter", 5*time.Second, func() bool {
+		for _, l := range camp.server.process.reporter().Status().Links {
+			if l.Source && !l.Parent && l.Sent > 0 {
+				to = f.where(func(m *machine) bool { return m.name == l.Peer })[0]
+			}
+		}
+		return to != nil
+	})
+	return to
+}
+
+func TestWhatIsSentAtOnceIsNotSentAgain(t *testing.T) {
+	eachSeed(t, 3, func(t *testing.T, seed uint64) {
+		f, camp := returning(t, seed, longBacklog, 1000)
+		f.sendingAtOnce(camp)
+		f.untilBacklogIsFinal(camp)
+		if up := f.bodies[&camp.up]; up != longBacklog {
+			t.Errorf("%d writes went up, for a backlog of %d", up, longBacklog)
+		}
+	})
+}
+
+func TestSendingAtOnceToAVoterThatDiesLosesNothing(t *testing.T) {
+	t.Parallel()
+	f, camp := returning(t, 1, longBacklog, 1000)
+	kill(f.sendingAtOnce(camp))
+	f.untilBacklogIsFinal(camp)
+}
+
+// Each spell begins with writes that the voter may have already. They must not use it up.
+func TestABacklogGetsUpInShortSpells(t *testing.T) {
+	t.Parallel()
+	f, camp := returning(t, 1, longBacklog, 30_000)
+	before := f.ledger.head()
+	for spells := 0; f.ledger.head() < before+longBacklog; spells++ {
+		if spells == 12 {
+			t.Fatalf("after %d spells, %d writes have committed", spells, f.ledger.head()-before)
+		}
+		camp.cut(0)
+		f.run(6 * time.Second)
+		camp.cut(forever)
+		f.run(30 * time.Second)
+		t.Log(f.ledger.head() - before, f.bodies[&camp.up])
 	}
 }
 

@@ -174,7 +174,8 @@ func (e *end) touchesThief() bool {
 func (w *world) servingDespiteThief(members []*machine) error {
 	members = slices.DeleteFunc(slices.Clone(members), (*machine).stolen)
 	for _, m := range members {
-		if s := m.process.reporter().Status(); s.Received > 0 && !s.Ready {
+		// An old folder must refuse reads until it is back at its mark, and the thief may withhold the commits for that.
+		if s := m.process.reporter().Status(); s.Received > 0 && s.Received >= m.mark.current.Commit && !s.Ready {
 			return fmt.Errorf("%s serves no reads", m.label)
 		}
 		for _, o := range members {
