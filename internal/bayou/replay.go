@@ -2,6 +2,7 @@ package bayou
 
 import (
 	"slices"
+	"time"
 
 	"emberline/internal/state"
 )
@@ -82,11 +83,17 @@ func (r *replay) rollBack(keep int) {
 	r.done, r.seen = r.done[:keep], 0
 }
 
-// workPerRepeat is the cost of a write whose id is taken.
-const workPerRepeat = 2
+const (
+	// workPerRepeat is the cost of a write whose id is taken.
+	workPerRepeat = 2
+	// timedWorkMax keeps one pause of the process from making a short tail seem long.
+	timedWorkMax = int(200 * time.Microsecond / workUnit)
+)
 
-// execute adds the next write in the tentative order.
-func (r *replay) execute(rules Rules, h *held) (result string, work int) {
+// execute adds the next write in the tentative order. Its work is what the rules have counted, or
+// the time that it took if that is more, as it is on a slow or a busy machine.
+func (r *replay) execute(rules Rules, h *held, now func() time.Duration) (result string, work int) {
+	began := now()
 	if r.overlay == nil {
 		r.overlay = r.base.Tables.Overlay()
 	} else if len(r.done) == 0 {
@@ -99,6 +106,7 @@ func (r *replay) execute(rules Rules, h *held) (result string, work int) {
 		result, work = rules.Decide(r.overlay, h.Write)
 	}
 	r.overlay.Apply(uint64(h.Stream), h.Seq, h.ID, result)
+	work = max(work, min(int((now()-began)/workUnit), timedWorkMax))
 	r.done = append(r.done, step{h, result, r.work() + work})
 	r.have[h.Stream] = h.Seq
 	return result, work

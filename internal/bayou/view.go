@@ -144,7 +144,7 @@ func (v *View) advance(r *replay, budget int) bool {
 		if r.work() > budget {
 			return false
 		}
-		result, work := r.execute(v.rules, h)
+		result, work := r.execute(v.rules, h, v.now)
 		v.counters.Executions++
 		v.meanWork = r.work()/len(r.done) + 1
 		if r == v.shown {

@@ -17,6 +17,7 @@ type Peer struct {
 	Opened time.Duration
 
 	greeted   bool
+	reported  bool          // its first Status has come, which follows its Hello
 	far       bool          // bytes are dear and slow on the link
 	roundTrip time.Duration // how long its Hello took to come
 	heardAt   time.Duration
@@ -42,7 +43,7 @@ func (p *Peer) Greet(hello wire.Hello, far bool, now time.Duration) {
 func (p *Peer) Hear(m wire.Message, now time.Duration) {
 	switch p.heardAt = now; m := m.(type) {
 	case wire.Status:
-		p.status = m
+		p.status, p.reported = m, true
 	case wire.Commits:
 		p.status.Commit = max(p.status.Commit, m.Last())
 	}

@@ -218,7 +218,7 @@ func (r *Router) routeByHops(now time.Duration, usable []*Peer) (primary string)
 // Awaiting reports whether the source is a new link that is about to answer. Writes are on
 // their way there already.
 func (r *Router) Awaiting(now time.Duration) bool {
-	return r.source != nil && !r.source.greeted && now-r.source.Opened < greetingPatience
+	return r.source != nil && !r.source.reported && now-r.source.Opened < greetingPatience
 }
 
 func (r *Router) chooseSource(now time.Duration, usable []*Peer) *Peer {
