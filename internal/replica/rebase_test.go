@@ -21,23 +21,23 @@ func pinnedLaptop(t *testing.T) (*rig, *Link) {
 	return g, l
 }
 
-func TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay(t *testing.T) {
+func TestWaitingReaderIsWokenByTheEndOfTheReplay(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	var session Session
-	for i := range 2 * bayou.BlockEntriesMax {
+	for i := range 16 * bayou.BlockEntriesMax {
 		session.wrote(g.db.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
 	}
 	if g.read(session, Tentative) == nil || !g.rebaser.replaying {
 		t.Fatal("setup: the first reader need not wait")
 	}
 
-	g.moved = false
 	for g.db.view.Busy() {
+		g.moved = false
 		g.must(g.read(Session{}, Tentative))
+		g.doOne(Replaying)
 	}
-	g.doOne(Replaying) // asked for long ago, it gets its turn only now
-	if !g.moved {
-		t.Fatal("the view has the first reader's writes, and nothing wakes it")
+	if moved, err := g.moved, g.read(session, Tentative); err != nil || !moved {
+		t.Fatalf("the first reader would get %v, and is woken: %v", err, moved)
 	}
 }
 

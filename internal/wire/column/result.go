@@ -128,7 +128,7 @@ func (m *model) effects(p *parsedEntry, id string, from *sender) {
 		case state.MakeBooking:
 			m.slots(e, h, id)
 			m.booked(p.head.id, id, from)
-			e.Crew, e.Incident, e.Note = m.crew(from, e.Crew), m.incident(from, e.Incident), m.note(h.noted, e.Note)
+			e.Crew, e.Incident, e.Note = m.crew(from, e.Crew), m.incident(e.Incident), m.note(h.noted, e.Note)
 		case state.SetSlots:
 			e.Booking = m.target(h.target, target, from, false)
 			m.slots(e, h, e.Booking)
@@ -169,7 +169,7 @@ func (m *model) fence(f *state.Fence, likely state.Target) {
 	}
 	f.UpTo = resize(f.UpTo, m.count(colRare, len(f.UpTo), state.PositionsMax))
 	for i, p := range f.UpTo {
-		stream, seq := m.position(bayou.Stream(p.Stream), p.Seq)
-		f.UpTo[i] = state.Position{Stream: uint64(stream), Seq: seq}
+		name := m.position(bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq})
+		f.UpTo[i] = state.Position{Stream: uint64(name.Stream), Seq: name.Seq}
 	}
 }
