@@ -12,6 +12,7 @@ const (
 	noteMembers = "members" // the directory
 	noteKeys    = "keys"    // those that it has met
 	noteRoster  = "roster"  // except at a voter, which keeps it beside its key
+	noteRelayed = "relayed" // the roster by the word of a laptop's server
 	noteInStep  = "in-step" // see startup.inStepAtZero
 	noteCarried = "carried" // by site, the commit that the last file from there stated
 	noteTouch   = "touch"   // when the primary was last in reach
