@@ -15,7 +15,8 @@ import (
 // group, and whose seals are good. It saves all that, and passes news on as Config messages.
 type membership struct {
 	*env
-	links *links
+	links       *links
+	revocations *auth.Watch
 
 	dir     *topology.Directory
 	roster  commit.Roster
@@ -24,8 +25,8 @@ type membership struct {
 	keys    auth.Keys
 }
 
-func loadMembership(e *env, ls *links) (*membership, error) {
-	m := &membership{env: e, links: ls, roster: e.Roster, sealers: auth.NewSealers(e.Seals)}
+func loadMembership(e *env, ls *links, revocations *auth.Watch) (*membership, error) {
+	m := &membership{env: e, links: ls, revocations: revocations, roster: e.Roster, sealers: auth.NewSealers(e.Seals)}
 	var members []wire.Member
 	err := errors.Join(loadNote(e.Tail, noteMembers, &members), loadNote(e.Tail, noteKeys, &m.keys))
 	if note := e.Tail.Note(noteRoster); note != nil && err == nil {
@@ -103,6 +104,9 @@ func (m *membership) tell(l *Link, c wire.Config) {
 	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(o wire.Member) bool {
 		return o == l.peer.Member || !topology.Concerns(o, l.peer.Member) || onlySelf && o != m.dir.Self()
 	})
+	if relays := m.Self.Role == wire.Camp && l.peer.IsLaptop() && !l.peer.Far(); !m.isVoter() && !relays {
+		c.Roster = nil
+	}
 	if len(c.Members)+len(c.Sealers)+len(c.Roster) > 0 {
 		l.session.Send(c)
 	}
@@ -119,13 +123,18 @@ func (m *membership) tellAll(c wire.Config, except *Link) {
 // hear takes a peer's Config. The voter is nil unless this replica is one.
 func (m *membership) hear(from *Link, c wire.Config, v *voter) error {
 	if c.Roster != nil {
-		if !from.toVoter() {
-			return errors.New("only voters may tell of the roster")
+		relayed := from.key.Role == wire.Camp && m.Self.Role == wire.Laptop
+		if !from.toVoter() && !relayed {
+			return errors.New("only voters may tell of the roster, and camp servers their laptops")
 		}
 		switch roster, err := commit.DecodeRoster(c.Roster); {
 		case err != nil:
 			return err
 		case m.roster.HasRemoved(from.key.ID):
+		case relayed: // it is believed only as far as auth.Barred needs it
+			if m.revocations.HearRoster(roster) {
+				saveNote(m.Tail, noteRelayed, roster)
+			}
 		case v != nil:
 			v.group.Learn(roster)
 		default:
@@ -191,7 +200,7 @@ func (m *membership) adopt(roster commit.Roster) {
 }
 
 func (m *membership) rosterToTell() []byte {
-	if !m.isVoter() || m.roster.Epoch == 0 {
+	if m.roster.Epoch == 0 {
 		return nil
 	}
 	return m.roster.Encode()
