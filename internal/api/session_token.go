@@ -22,11 +22,14 @@ import (
 //
 // It is not signed: a client that forges one can only delay its own reads. A client carries its
 // token between replicas of different releases, so every release must read and write this form.
+// A later release may set the top bit of the version, and put a length (varint) and that many bytes
+// after the tag. Those are dropped here, so the rest alone must ask for all that the session needs.
 //
 // The id of an event, which is a commit number in decimal, is a token too. The other form never
 // begins with a digit.
 const (
 	tokenVersion  = 1
+	tokenExtended = 0x80
 	tagBytes      = 4
 	streamBytes   = 8
 	checksumBytes = 4
@@ -102,12 +105,20 @@ func (c tokenCodec) decodeOne(token string) (s replica.Session, err error) {
 	if crc32.ChecksumIEEE(b) != binary.BigEndian.Uint32(checksum) {
 		return s, errGarbled
 	}
-	if b[0] != tokenVersion {
+	extended := b[0]&tokenExtended != 0
+	if b[0]&^tokenExtended != tokenVersion {
 		return s, errVersion
 	}
 	b, ours := bytes.CutPrefix(b[1:], c.tag)
 	if !ours {
 		return s, errForeign
+	}
+	if extended {
+		size, n := binary.Uvarint(b)
+		if n <= 0 || size > uint64(len(b)-n) {
+			return s, errGarbled
+		}
+		b = b[n+int(size):]
 	}
 	commit, n := binary.Uvarint(b)
 	if n <= 0 {

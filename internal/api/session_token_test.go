@@ -46,3 +46,13 @@ func FuzzToken(f *testing.F) {
 		}
 	})
 }
+
+func TestALaterReleaseMayAddToAToken(t *testing.T) {
+	codec := newTokenCodec("cluster")
+	const commit = 7
+	b := append(append([]byte{tokenVersion | tokenExtended}, codec.tag...), 3, 'n', 'e', 'w', commit)
+	s, err := codec.decode(tokenEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))))
+	if err != nil || s.Commit != commit || len(s.Writes) > 0 {
+		t.Fatalf("got %+v, %v", s, err)
+	}
+}

@@ -27,7 +27,7 @@ func Contradicts(body, result string) bool {
 	case len(res.Effects) == 0:
 		return req.Op != Cancel && req.Op != Upgrade
 	}
-	return !couldGive(&req, &res.Effects[0])
+	return !slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return couldGive(&req, &e) })
 }
 
 func couldGive(req *Request, e *state.Effect) bool {

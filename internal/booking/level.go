@@ -15,6 +15,11 @@ import (
 //     counts when a retry is compared, and it raises the level of the whole write.
 //   - A field from ReplicaTagsFrom on is a hint. A replica leaves it out until its level is in force,
 //     and a release that doesn't know it ignores it. Two copies of a request may differ in hints.
+//     Either the client or the accepting replica may be the one who gives it.
+//
+// The rows of an operation that has been released never change, not even by a flag in a fallback.
+// Added fields stay in Request.Attributes and are read with Field, since that is all that the
+// columns of link version 1 carry.
 
 // opLevels and fieldLevels give the level of each operation, and of each field by its tag. Zero
 // means that this release doesn't know it.
@@ -56,21 +61,28 @@ func (r *Request) Field(tag uint8, inForce release.Level) (value string, ok bool
 	return "", false
 }
 
-// WithHints returns a request with the hints that the accepting replica adds. Level 1 has none.
+// WithHints returns a request as the accepting replica stores it: with the hints that it adds, and
+// without those whose level is not in force. Level 1 has none.
 func WithHints(body string, inForce release.Level) string {
 	if release.Next && OpOf(body) == Book {
-		body = withHint(body, fieldProbed, "hint", inForce)
+		body = withHint(body, fieldProbed, "hint")
 	}
-	return body
-}
-
-// withHint returns a body with a hint added. It leaves the hint out if its level is not in force,
-// or if the body would then be too large for earlier releases to pass on. Add hints in the order
-// of their tags.
-func withHint(body string, tag uint8, value string, inForce release.Level) string {
-	if fieldLevels[tag] > inForce {
+	attributes := split(body).attributes()
+	if attributes == "" {
 		return body
 	}
+	kept := []byte(body[:len(body)-len(attributes)])
+	for in := state.ReadRow(attributes); in.Rest() != ""; {
+		if tag, value := in.Byte(), in.Text(); tag < ReplicaTagsFrom || fieldLevels[tag] <= inForce {
+			kept = state.AppendAttribute(kept, tag, value)
+		}
+	}
+	return string(kept)
+}
+
+// withHint returns a body with a hint added, unless it would then be too large for earlier
+// releases to pass on. Add hints in the order of their tags.
+func withHint(body string, tag uint8, value string) string {
 	if longer := string(state.AppendAttribute([]byte(body), tag, value)); Check(longer) == nil {
 		return longer
 	}

@@ -81,10 +81,15 @@ func TestBodiesOfLaterReleases(t *testing.T) {
 	must(t, got.Decode(r.Encode()))
 	equal(t, "attributes", got.Attributes, r.Attributes)
 	r.Attributes = attribute(3) + attribute(3)
-	equal(t, "a tag twice", Check(r.Encode()), errBody)
+	equal(t, "a tag twice", Check(r.Encode()), errEnvelope)
+	r.Attributes, r.Needs = attribute(200), nil
+	equal(t, "a fault beside a hint is found", Check(r.Encode()) != nil, true)
+	r.Attributes = attribute(99)
+	equal(t, "what only the primary can judge", Check(r.Encode()), nil)
 
 	body := (&Request{Op: 99, By: ana, Site: "hq"}).Encode()
-	equal(t, "an unknown operation", errors.Is(Check(body), ErrUnknownOp), true)
+	equal(t, "an unknown operation", errors.Is(got.Decode(body), ErrUnknownOp), true)
+	equal(t, "is passed on", Check(body), nil)
 	equal(t, "its author and site", []any{AuthorOf(body), new(Rules).Site(body)}, []any{ana, "hq"})
 }
 

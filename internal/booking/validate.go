@@ -84,11 +84,11 @@ var checkScratch = sync.Pool{New: func() any { return new(scratchRequest) }}
 //
 // A body that fails ends the link, so all releases must agree on which do. Otherwise a thief could
 // have an honest relay of one release cut off by the voters of another. So Check looks only at
-// what release 0.1.0 can read: not inside a later operation, nor inside an added field.
+// what release 0.1.0 can read. Of a write of a higher level it checks only the envelope.
 func Check(body string) error {
 	r := checkScratch.Get().(*scratchRequest)
 	defer checkScratch.Put(r)
-	if err := r.loadChecked(body); err != nil && (err == errEnvelope || opLevels[r.Op] == 1) {
+	if err := r.loadChecked(body); err != nil && (err == errEnvelope || levelOf(r.Op, r.Attributes) == 1) {
 		return err
 	}
 	return nil

@@ -39,7 +39,8 @@ func (n *Node) WriteCarried(w io.Writer, site string, after *bayou.CSN) error {
 		return err
 	}
 	return sh.writeParcel(w, parcel.Carry, func(add func([]byte) error) error {
-		encoder, sender := &wire.Encoder{Far: true}, sh.newSender(wire.Laptop) // any replica may read it
+		// Any replica may read it, of any release.
+		encoder, sender := &wire.Encoder{Far: true, Link: 1}, sh.newSender(wire.Laptop)
 		for m, err := range shipment.Messages() {
 			if err == nil {
 				err = add(encoder.Encode(sender.Prove(m)))

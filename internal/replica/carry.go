@@ -8,6 +8,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 	"emberline/internal/wire"
 )
 
@@ -59,7 +60,7 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 			"or give that site's commit as --after (0 for all)", ErrCarry, site)
 	}
 	s := &Shipment{
-		hello:   wire.Hello{Self: c.members.dir.Self(), Commit: head.Commit, Digest: head.Digest},
+		hello:   wire.Hello{Self: c.members.dir.Self(), Commit: head.Commit, Digest: head.Digest, Build: release.This()},
 		sealers: wire.Config{Sealers: c.members.sealers.Certificates()},
 		commits: antientropy.Commits{History: c.History, After: from, UpTo: head.Commit, Kind: antientropy.Far},
 	}
@@ -128,6 +129,9 @@ func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, 
 	}
 	positions[hello.Self.Site] = hello.Commit
 	saveNote(c.Tail, noteCarried, positions)
+	c.census.note(signer.Name, wire.Report{
+		Name: signer.Name, Site: hello.Self.Site, Role: signer.Role, Release: hello.Build.Name, Level: hello.Build.Level, Commit: hello.Commit,
+	})
 	return &Delivery{From: hello.Self, Stated: hello.Commit, session: antientropy.NewSession(c.db.log, c.History), tips: bayou.Vector{}}, nil
 }
 

@@ -25,7 +25,7 @@ import (
 type Link struct {
 	// Sent and Received count bytes. The shell keeps them.
 	Sent, Received atomic.Uint64
-	// Version is the link version that the shell has agreed on.
+	// Version is the link version that the shell has agreed on. Send nothing that is later.
 	Version uint16
 
 	key    auth.Key
@@ -46,7 +46,9 @@ type Link struct {
 
 // NewLink returns the link for a connection whose peer has proved its key. The target is the one
 // that led to it, or nil if the peer dialed.
-func NewLink(key auth.Key, dialed *topology.Target) *Link { return &Link{key: key, dialed: dialed} }
+func NewLink(key auth.Key, dialed *topology.Target) *Link {
+	return &Link{Version: release.LinkMax, key: key, dialed: dialed}
+}
 
 func (l *Link) voter() commit.Voter { return commit.Voter{Name: l.key.Name, Key: l.key.ID} }
 

@@ -54,7 +54,11 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	return sv.record(v, id)
+	rec, err := sv.record(v, id)
+	if err == ErrUnknown && sv.db.log.Stopped() != nil { // it may well be among those commits
+		err = sv.behind(fmt.Sprintf("the results of commits %d to %d", sv.db.view.Point().Commit+1, sv.db.head()))
+	}
+	return rec, err
 }
 
 // commitOf returns the CSN at which readers see an ID committed, or zero.

@@ -21,8 +21,8 @@ const (
 // Unknown keys are skipped, so a later release can add fields within one link version.
 var controlDecoder = must(cbor.DecOptions{
 	MaxArrayElements: ListMax,
-	MaxMapPairs:      32,
-	MaxNestedLevels:  4,
+	MaxMapPairs:      64,
+	MaxNestedLevels:  8,
 	IndefLength:      cbor.IndefLengthForbidden,
 	TagsMd:           cbor.TagsForbidden,
 }.DecMode())

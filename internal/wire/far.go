@@ -11,6 +11,7 @@ import (
 
 // asColumns reports false for a message that can't go as columns.
 func (e *Encoder) asColumns(m Message) ([]byte, bool) {
+	e.columns.Link = e.Link
 	switch m := m.(type) {
 	case Writes:
 		return e.columns.AppendWrites([]byte{byte(kindColumnWrites), Version}, m)

@@ -37,6 +37,8 @@ type Encoder struct {
 	// Far spends time and memory to save bytes: writes and commits go as columns. It may
 	// change between frames.
 	Far bool
+	// Link is the link version that the reader speaks, or zero for the highest.
+	Link uint16
 
 	columns column.Encoder
 }

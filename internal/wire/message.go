@@ -185,7 +185,8 @@ const (
 	kindCensus
 
 	// Kinds from kindOptional on are ignored by a release that doesn't know them, so they need
-	// no new link version. Any other unknown kind ends the link.
+	// no new link version. They must not use the column coder, whose two ends would fall out of
+	// step. Any other unknown kind ends the link, so send it only if the link's version allows.
 	kindOptional kind = 128
 )
 

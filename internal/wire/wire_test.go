@@ -123,7 +123,7 @@ func TestHeartbeatIsTiny(t *testing.T) {
 }
 
 func TestOtherVersionsAreNamed(t *testing.T) {
-	for _, m := range []Message{Hello{}, Writes(someWrites(1)), Commits{someBlock(1, 1)}} {
+	for _, m := range []Message{Writes(someWrites(1)), Commits{someBlock(1, 1)}} {
 		frame := NewEncoder().Encode(m)
 		frame[1] = Version + 1
 		if _, err := NewDecoder().Decode(frame); !errors.Is(err, ErrVersion) {
@@ -242,5 +242,19 @@ func BenchmarkUnpackSegment(b *testing.B) {
 		if _, err := UnpackBlock(packed); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestWhatALaterReleaseAddsIsIgnored(t *testing.T) {
+	later := map[int]any{1: 7, 40: "text", 41: []any{map[int]any{1: []any{[]byte("deep")}}}}
+	if m, err := NewDecoder().Decode(appendControl([]byte{byte(kindStatus)}, later)); err != nil || m != (Status{Commit: 7}) {
+		t.Errorf("a Status with new fields: got %+v, %v", m, err)
+	}
+	later[1] = Member{Name: "ana"}
+	if m, err := NewDecoder().Decode(appendControl([]byte{byte(kindHello)}, later)); err != nil || m.(Hello).Self.Name != "ana" {
+		t.Errorf("a Hello with new fields: got %+v, %v", m, err)
+	}
+	if m, err := NewDecoder().Decode([]byte{byte(kindOptional + 5), 1, 2, 3}); err != nil || m != (Optional{}) {
+		t.Errorf("an optional message: got %+v, %v", m, err)
 	}
 }

@@ -19,16 +19,21 @@
 //
 // A model costs a few megabytes. It is made for a connection's first such message.
 //
-// Any change to a prediction, a column or a limit is a new format: raise wire.Version.
-// journal/bytes-on-the-link.md says what each of them saves.
+// Any change to a prediction, a column or a limit is a new link version. Make it depend on
+// model.link, as next.go does, and add new columns at the end of the list. The first message of a
+// model names its version, so a decoder needs no telling. Version 1 codes added fields as opaque
+// attributes, and later operations and effects as opaque rows, so any release can fall back to it.
+// journal/bytes-on-the-link.md says what each prediction saves.
 package column
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 )
 
 const (
@@ -47,7 +52,10 @@ const (
 //
 // Its methods report false for a message that is too large. That message must then travel
 // in some other encoding.
-type Encoder struct{ model *model }
+type Encoder struct {
+	Link  uint16 // the link version to write, or zero for the highest; it must not change
+	model *model
+}
 
 // AppendWrites appends the encoding of ws to b.
 func (e *Encoder) AppendWrites(b []byte, ws []*bayou.Write) ([]byte, bool) {
@@ -68,20 +76,23 @@ func (e *Encoder) AppendEntries(b []byte, entries []bayou.Entry) ([]byte, bool) 
 	})
 }
 
-// A message is its count of entries and whether it starts a new model, then its sheet.
+// A message is its count of entries and whether it starts a new model, if so the model's link
+// version, and then its sheet.
 func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) {
 	if count > bayou.BlockEntriesMax {
 		return nil, false
 	}
-	header := uint64(count) << 1
-	if e.model == nil || e.model.full() {
-		e.model, header = new(model), header|1
+	if header := uint64(count) << 1; e.model == nil || e.model.full() {
+		e.model = &model{link: cmp.Or(e.Link, release.LinkMax)}
+		b = append(binary.AppendUvarint(b, header|1), byte(e.model.link))
+	} else {
+		b = binary.AppendUvarint(b, header)
 	}
 	m := e.model
 	m.borrowSheet(count, false)
 	defer m.returnSheet()
 	code(m)
-	if b = m.pack(binary.AppendUvarint(b, header)); m.err != nil {
+	if b = m.pack(b); m.err != nil {
 		e.model = nil // it has learned what the decoder never will
 		return nil, false
 	}
@@ -131,7 +142,10 @@ func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 		return errors.New("columns: bad count")
 	}
 	if header&1 != 0 {
-		d.model = new(model)
+		if n == len(message) || message[n] == 0 || message[n] > release.LinkMax {
+			return errors.New("columns: not of a link version that this release reads")
+		}
+		d.model, n = &model{link: uint16(message[n])}, n+1
 	}
 	if d.model == nil || d.model.full() {
 		return errors.New("columns: out of step with the sender")

@@ -11,6 +11,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 	"emberline/internal/wire/column"
@@ -289,19 +290,21 @@ func TestEveryCutOfAMessageIsRefused(t *testing.T) {
 }
 
 func TestHostileMessagesAreRefused(t *testing.T) {
-	const oneEntry, fresh, repeat, keptCode = 2, 1, 1, 4
+	const oneEntry, fresh, link, repeat, keptCode = 2, 1, 1, 1, 4
 	repeated := func(n uint64) []byte { return append(binary.AppendUvarint(nil, n<<3|repeat), 0) }
 	for name, message := range map[string][]byte{
-		"no model yet":       {0, 0},
-		"too many entries":   append(binary.AppendUvarint(nil, (bayou.BlockEntriesMax+1)<<1|fresh), 0),
-		"unknown column":     binary.AppendUvarint([]byte{fresh}, 1<<63),
-		"unknown term":       {oneEntry | fresh, 1, 1 << 3, 9},
-		"spare symbols":      slices.Concat([]byte{fresh, 1}, repeated(1)),
-		"unknown method":     {oneEntry | fresh, 1, 1<<3 | 7, 0},
-		"no code yet":        {oneEntry | fresh, 1, 1<<3 | keptCode, 1},
-		"spare bits":         {fresh, 0, 0},
-		"a huge column":      slices.Concat([]byte{fresh, 1}, repeated(1<<40)),
-		"many large columns": slices.Concat([]byte{fresh, 0x7f}, slices.Repeat(repeated(3<<20), 7)),
+		"no model yet":         {0, 0},
+		"too many entries":     append(binary.AppendUvarint(nil, (bayou.BlockEntriesMax+1)<<1|fresh), link, 0),
+		"unknown column":       binary.AppendUvarint([]byte{fresh, link}, 1<<63),
+		"unknown term":         {oneEntry | fresh, link, 1, 1 << 3, 9},
+		"spare symbols":        slices.Concat([]byte{fresh, link, 1}, repeated(1)),
+		"unknown method":       {oneEntry | fresh, link, 1, 1<<3 | 7, 0},
+		"no code yet":          {oneEntry | fresh, link, 1, 1<<3 | keptCode, 1},
+		"spare bits":           {fresh, link, 0, 0},
+		"a huge column":        slices.Concat([]byte{fresh, link, 1}, repeated(1<<40)),
+		"many large columns":   slices.Concat([]byte{fresh, link, 0x7f}, slices.Repeat(repeated(3<<20), 7)),
+		"no link version":      {fresh},
+		"a later link version": {fresh, release.LinkMax + 1, 0},
 	} {
 		if _, err := new(column.Decoder).Entries(message); err == nil {
 			t.Errorf("%s: accepted", name)

@@ -5,13 +5,15 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
 // A model is what one end of a connection has learned from the messages so far.
 type model struct {
-	*sheet      // the message at hand
-	learned int // bytes in dictionaries
+	*sheet         // the message at hand
+	link    uint16 // the link version, which says what has columns of its own
+	learned int    // bytes in dictionaries
 	tables  [columnCount]table
 
 	requestHeads dictionary[requestHead, struct{}]
@@ -69,6 +71,9 @@ func small[T ~uint8](m *model, v, limit T) T { return T(m.count(colRare, int(v),
 func (m *model) attributes(present bool, v string) string {
 	if !present {
 		return ""
+	}
+	if release.Next && m.link == release.LinkMax {
+		return m.nextAttributes(v)
 	}
 	return m.text(v, parsedBytesMax)
 }
