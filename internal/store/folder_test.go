@@ -99,9 +99,10 @@ func TestARefusedFolderIsLeftUntouched(t *testing.T) {
 				t.Error("set aside a history that is in use")
 			}
 		}},
-		{"another cluster", label(`{"format": 5, "cluster": "sierra", "replica": "voter-1"}`)},
-		{"another replica", label(`{"format": 5, "cluster": "cascades", "replica": "voter-2"}`)},
-		{"format version 99", label(`{"format": 99}`)},
+		{"another cluster", label(`{"format": 6, "cluster": "sierra", "replica": "voter-1"}`)},
+		{"another replica", label(`{"format": 6, "cluster": "cascades", "replica": "voter-2"}`)},
+		{"format 99, from a later release", label(`{"format": 99, "cluster": {}}`)},
+		{"format 5, from before release 0.1.0", label(`{"format": 5, "cluster": "cascades", "replica": "voter-1"}`)},
 		{"emberline.json is damaged", label(`{"form`)},
 		{"not an Emberline folder", func(_ *testing.T, dir string) {
 			check(errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)))

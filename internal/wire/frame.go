@@ -138,7 +138,7 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindColumnCommits:
 		return d.columnCommits(body)
 	}
-	if k >= kindOptional {
+	if kindOptional <= k && k <= kindOptionalLast {
 		return Optional{}, nil
 	}
 	return nil, errors.New("unknown kind")

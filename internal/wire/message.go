@@ -184,10 +184,10 @@ const (
 	kindVoterCommits
 	kindCensus
 
-	// Kinds from kindOptional on are ignored by a release that doesn't know them, so they need
+	// These kinds are ignored by a release that doesn't know them, so they need
 	// no new link version. They must not use the column coder, whose two ends would fall out of
 	// step. Any other unknown kind ends the link, so send it only if the link's version allows.
-	kindOptional kind = 128
+	kindOptional, kindOptionalLast kind = 128, 191
 )
 
 func (Hello) kind() kind    { return kindHello }
