@@ -27,7 +27,7 @@ func (r *Replica) open(l *Link) error {
 	switch {
 	case l.dialed == nil:
 		r.hangUp(r.links.expect(l))
-	case r.links.twinOf(l, r.members.roster) != nil || r.members.misled(l):
+	case r.links.twinOf(l, r.members.roster) != nil || r.members.misled(l) || r.router.Surplus(l.peer, r.Now()):
 		return ErrUnwanted
 	default:
 		r.sayHello(l)

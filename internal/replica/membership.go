@@ -152,7 +152,9 @@ func (m *membership) hear(from *Link, c wire.Config, v *voter) error {
 // could part the commit group for good.
 func (m *membership) hearMembers(from wire.Member, members []wire.Member) {
 	if from.Role == wire.Voter || from.Role == wire.Camp && !m.isVoter() {
-		m.dir.ForgetRumours()
+		if from.Site == m.Self.Site { // a voter elsewhere knows only the laptops that have dialed it
+			m.dir.ForgetRumours()
+		}
 		m.learn(members...)
 		return
 	}

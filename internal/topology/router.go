@@ -84,6 +84,16 @@ func (r *Router) Add(p *Peer, now time.Duration) {
 	r.peers = append(r.peers, p)
 }
 
+// Surplus reports whether a connection to a voter has come too late to be of use. Dials overlap,
+// so when a site's link returns, more of them succeed than it needs.
+func (r *Router) Surplus(p *Peer, now time.Duration) bool {
+	newUplink := func(o *Peer) bool {
+		return o.Dialed != nil && o.far && o.Role == wire.Voter && now-o.Opened < answerPatience
+	}
+	ahead := len(slices.DeleteFunc(slices.Clone(r.peers), func(o *Peer) bool { return !newUplink(o) }))
+	return r.dir.self.Role != wire.Voter && newUplink(p) && ahead >= uplinksWanted
+}
+
 // Remove forgets a peer whose link has ended.
 func (r *Router) Remove(p *Peer) {
 	r.peers = slices.DeleteFunc(r.peers, func(o *Peer) bool { return o == p })

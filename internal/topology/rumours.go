@@ -36,7 +36,7 @@ func (d *Directory) Overhear(members []wire.Member) (news []wire.Member) {
 // Rumours returns the rumours that no fact has settled.
 func (d *Directory) Rumours() []wire.Member { return slices.Clone(d.rumours) }
 
-// ForgetRumours is for when a server has spoken.
+// ForgetRumours is for when the site's own server has spoken.
 func (d *Directory) ForgetRumours() { d.rumours = nil }
 
 // settles reports whether the facts leave no room for a rumour. Whoever knows of one voter
