@@ -51,19 +51,11 @@ func pathOf(fd uintptr) path {
 	}
 }
 
-// makeRoom enlarges the receive buffer. Asking to be woken only for so much does that, and
-// unlike SO_RCVBUF leaves the kernel free to enlarge it further.
-func makeRoom(conn net.Conn) { setOption(conn, unix.SO_RCVLOWAT, 512<<10, 1) }
-
+// limit paces a socket, unless a proxy hides it.
 func limit(conn net.Conn, bytesPerSecond int) {
-	setOption(conn, unix.SO_MAX_PACING_RATE, bytesPerSecond)
-}
-
-// setOption gives an option each of the values in turn, unless a proxy hides the socket.
-func setOption(conn net.Conn, option int, values ...int) {
 	if c, ok := conn.(*quietConn); ok {
-		for _, value := range values {
-			_ = c.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, option, value) })
-		}
+		_ = c.raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
+		})
 	}
 }

@@ -15,6 +15,4 @@ func congestionOf(uintptr) string { return "" }
 
 func pathOf(uintptr) path { return path{} }
 
-func makeRoom(net.Conn) {}
-
 func limit(net.Conn, int) {}

@@ -183,7 +183,7 @@ func TestAPeerThatIsBackedOffIsTheLastChoiceOnEveryLinkUntilItsTimeIsUp(t *testi
 		}
 		d.expect("for want of any other", name, name)
 		d.Remove(p)
-		p = d.link(name, 2, 0)
+		d.link(name, 2, 0)
 		d.link("b1", 4, 0)
 		d.pass(holdDown, nil)
 		d.expect("on a new link, beside a longer way", "b1", "b1")
