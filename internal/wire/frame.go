@@ -37,6 +37,8 @@ type Encoder struct {
 	// Far spends time and memory to save bytes: writes and commits go as columns. It may
 	// change between frames.
 	Far bool
+	// Link is the link version that the reader speaks, or zero for the highest.
+	Link uint16
 
 	columns column.Encoder
 }
@@ -136,7 +138,7 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindColumnCommits:
 		return d.columnCommits(body)
 	}
-	if k >= kindOptional {
+	if kindOptional <= k && k <= kindOptionalLast {
 		return Optional{}, nil
 	}
 	return nil, errors.New("unknown kind")
