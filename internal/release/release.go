@@ -20,10 +20,10 @@ type Level uint8
 
 const (
 	// Name is the release that this source is, or will become.
-	Name = "0.1.0" + nextSuffix
+	Name = "0.2.0" + nextSuffix
 
 	// LinkMin and LinkMax are the range of link versions.
-	LinkMin, LinkMax = 1, 1 + nextStep
+	LinkMin, LinkMax = 1, 2 + nextStep
 
 	// Folder is the format of a data folder that this build makes, and of its backups.
 	Folder = 6
@@ -31,7 +31,7 @@ const (
 	FolderMin = 6
 
 	// LevelMax is the highest rules level that this build knows. A new cluster starts at it.
-	LevelMax Level = 1 + nextStep
+	LevelMax Level = 2 + nextStep
 )
 
 // Next is set in the build with the tag "nextrelease", which only tests use. That build stands in
