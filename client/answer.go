@@ -98,8 +98,8 @@ type Listing struct {
 	State State `json:"state" enum:"tentative,committed"`
 }
 
-// A Hold is a booking's claim on one resource.
-type Hold struct {
+// A Claim is the slot that a booking has on one resource.
+type Claim struct {
 	ID    string    `json:"id"`
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
@@ -136,10 +136,10 @@ type FleetPage struct {
 	Next      string    `json:"next,omitzero"`
 }
 
-// HoldsPage is one page of a resource's calendar, by start.
-type HoldsPage struct {
-	Bookings []Hold `json:"bookings"`
-	Next     string `json:"next,omitzero"`
+// ClaimsPage is one page of a resource's calendar, by start.
+type ClaimsPage struct {
+	Bookings []Claim `json:"bookings"`
+	Next     string  `json:"next,omitzero"`
 }
 
 // A Timeline is the calendars of several resources at one moment.
@@ -150,7 +150,7 @@ type Timeline struct {
 // A TimelineRow is one resource's bookings, by start.
 type TimelineRow struct {
 	Resource Listing `json:"resource"`
-	Bookings []Hold  `json:"bookings"`
+	Bookings []Claim `json:"bookings"`
 	More     bool    `json:"more" doc:"Later bookings in the window were left out."`
 }
 

@@ -59,13 +59,13 @@ func (c *Client) Resources(ctx context.Context, opts ...Option) iter.Seq2[Listin
 	return pages(ctx, c, r, func(p FleetPage) ([]Listing, string) { return p.Resources, p.Next })
 }
 
-// Holds yields the active bookings of a resource that overlap a window, by start. A zero
+// Claims yields the active bookings of a resource that overlap a window, by start. A zero
 // time leaves that end open.
-func (c *Client) Holds(ctx context.Context, resource string, from, to time.Time, opts ...Option) iter.Seq2[Hold, error] {
+func (c *Client) Claims(ctx context.Context, resource string, from, to time.Time, opts ...Option) iter.Seq2[Claim, error] {
 	r := get("/v1/resources/"+url.PathEscape(resource)+"/bookings", opts)
 	r.setTime("from", from)
 	r.setTime("to", to)
-	return pages(ctx, c, r, func(p HoldsPage) ([]Hold, string) { return p.Bookings, p.Next })
+	return pages(ctx, c, r, func(p ClaimsPage) ([]Claim, string) { return p.Bookings, p.Next })
 }
 
 // A Search asks what is free near a place.

@@ -43,8 +43,8 @@ func (f selectionFlags) bookingsOf(ctx context.Context, d *desk, resources []str
 			resources = append(resources, r.ID)
 		}
 	}
-	calendars, err := readEach(ctx, "Reading calendars", resources, func(ctx context.Context, id string) ([]client.Hold, error) {
-		return client.Collect(d.Holds(ctx, id, window.Start, window.End, f.view()))
+	calendars, err := readEach(ctx, "Reading calendars", resources, func(ctx context.Context, id string) ([]client.Claim, error) {
+		return client.Collect(d.Claims(ctx, id, window.Start, window.End, f.view()))
 	})
 	if err != nil {
 		return nil, err
@@ -53,13 +53,13 @@ func (f selectionFlags) bookingsOf(ctx context.Context, d *desk, resources []str
 }
 
 // bookingsBehind returns the bookings of some holds, in their order, if they are still active.
-func (f selectionFlags) bookingsBehind(ctx context.Context, d *desk, holds []client.Hold) ([]client.Booking, error) {
-	first := make(map[string]int, len(holds))
-	for i, hold := range slices.Backward(holds) {
+func (f selectionFlags) bookingsBehind(ctx context.Context, d *desk, claims []client.Claim) ([]client.Booking, error) {
+	first := make(map[string]int, len(claims))
+	for i, hold := range slices.Backward(claims) {
 		first[hold.ID] = i
 	}
 	// In any other order than the log's, each booking would cost the replica a read from its disk.
-	ids := slices.SortedFunc(maps.Keys(first), func(a, b string) int { return cmp.Compare(holds[first[a]].Made, holds[first[b]].Made) })
+	ids := slices.SortedFunc(maps.Keys(first), func(a, b string) int { return cmp.Compare(claims[first[a]].Made, claims[first[b]].Made) })
 	bookings, err := f.readBookings(ctx, d, ids)
 	slices.SortFunc(bookings, func(a, b client.Booking) int { return cmp.Compare(first[a.ID], first[b.ID]) })
 	return slices.DeleteFunc(bookings, func(b client.Booking) bool { return b.Status != client.Active }), err

@@ -63,11 +63,11 @@ func bookingOf(view state.Reader, id string) (client.Booking, bool) {
 	return answer, found
 }
 
-func holdsOf(view state.Reader, holds []state.Hold) []client.Hold {
-	out := make([]client.Hold, len(holds))
-	for i, h := range holds {
+func claimsOf(view state.Reader, claims []state.Claim) []client.Claim {
+	out := make([]client.Claim, len(claims))
+	for i, h := range claims {
 		made, _ := view.Lookup(h.Booking)
-		out[i] = client.Hold{ID: h.Booking, Start: h.Start.Time(), End: h.End.Time(), State: stateOf(h.Tentative), Made: made.Commit}
+		out[i] = client.Claim{ID: h.Booking, Start: h.Start.Time(), End: h.End.Time(), State: stateOf(h.Tentative), Made: made.Commit}
 	}
 	return out
 }

@@ -20,8 +20,8 @@ func pageRoutes() []route {
 
 // These bound the time for which a timeline holds the node's lock.
 const (
-	timelineRowsMax  = 50
-	timelineHoldsMax = 200 // in a row
+	timelineRowsMax   = 50
+	timelineClaimsMax = 200 // in a row
 )
 
 var resourcesParam = param{name: "resources", required: true, schema: filled, doc: "give up to 50 ids, separated by commas"}
@@ -36,8 +36,8 @@ func (s *Server) getTimeline(c *call) (any, error) {
 	err := s.read(c, func(view state.Reader) {
 		for _, id := range ids {
 			if r, _, found := view.Resource(id); found {
-				holds, more := cut(view.Holds(id, window, timelineHoldsMax+1), timelineHoldsMax)
-				timeline.Rows = append(timeline.Rows, client.TimelineRow{Resource: listingOf(view, r), Bookings: holdsOf(view, holds), More: more})
+				claims, more := cut(view.Claims(id, window, timelineClaimsMax+1), timelineClaimsMax)
+				timeline.Rows = append(timeline.Rows, client.TimelineRow{Resource: listingOf(view, r), Bookings: claimsOf(view, claims), More: more})
 			}
 		}
 	})

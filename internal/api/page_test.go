@@ -24,7 +24,7 @@ func TestPageNeedsNoToken(t *testing.T) {
 func TestTimelineIsBounded(t *testing.T) {
 	s := newVoter(t)
 	writes := []client.Write{put("T-14", 44), put("T-15", 44)}
-	for h := range timelineHoldsMax + 1 {
+	for h := range timelineClaimsMax + 1 {
 		writes = append(writes, book("", "T-14", h, h+1))
 	}
 	must(s.SubmitBatch(t.Context(), writes, final))
@@ -37,7 +37,7 @@ func TestTimelineIsBounded(t *testing.T) {
 	for _, row := range timeline.Rows {
 		got = append(got, []any{row.Resource.ID, len(row.Bookings), row.More})
 	}
-	same(t, got, [][]any{{"T-15", 0, false}, {"T-14", timelineHoldsMax, true}})
+	same(t, got, [][]any{{"T-15", 0, false}, {"T-14", timelineClaimsMax, true}})
 
 	tooMany := strings.Repeat("T-14,", timelineRowsMax) + "T-14"
 	s.raw("GET /v1/timeline?resources="+tooMany, "").want(t, http.StatusBadRequest, "resources")

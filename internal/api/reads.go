@@ -97,18 +97,18 @@ func (s *Server) listResources(c *call) (any, error) {
 func (s *Server) listHolds(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	window, limit := c.query.window(fromParam, toParam), c.query.limit()
-	// Holds never overlap, so the next page starts where the last hold ended.
+	// Claims never overlap, so the next page starts where the last one ended.
 	window.Start = max(window.Start, state.Minute(c.query.count(afterNumberParam, 32)))
-	var page client.HoldsPage
+	var page client.ClaimsPage
 	var found bool
 	err := s.read(c, func(view state.Reader) {
 		if _, _, found = view.Resource(id); !found || window.Start >= window.End {
 			return
 		}
-		holds, more := cut(view.Holds(id, window, limit+1), limit)
-		page.Bookings = holdsOf(view, holds)
+		claims, more := cut(view.Claims(id, window, limit+1), limit)
+		page.Bookings = claimsOf(view, claims)
 		if more {
-			page.Next = strconv.FormatUint(uint64(holds[limit-1].End), 10)
+			page.Next = strconv.FormatUint(uint64(claims[limit-1].End), 10)
 		}
 	})
 	if err == nil && !found {

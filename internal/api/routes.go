@@ -56,7 +56,7 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/resources/{id}/bookings", rights: trust.Crew, serve: s.listHolds,
 		name: "list-holds", summary: "A resource's active bookings that overlap a window, by start",
-		params: reading(idParam, fromParam, toParam, afterNumberParam, limitParam), answer: client.HoldsPage{}, problems: notFound,
+		params: reading(idParam, fromParam, toParam, afterNumberParam, limitParam), answer: client.ClaimsPage{}, problems: notFound,
 	}, {
 		method: http.MethodGet, path: "/v1/timeline", rights: trust.Crew, serve: s.getTimeline,
 		name: "get-timeline", summary: "The calendars of up to 50 resources, at one moment",

@@ -80,7 +80,7 @@ func TestListsArePaged(t *testing.T) {
 		for _, r := range must(client.Collect(s.Resources(ctx, paged))) {
 			got = append(got, r.ID)
 		}
-		for _, h := range must(client.Collect(s.Holds(ctx, "T-1", time.Time{}, time.Time{}, paged))) {
+		for _, h := range must(client.Collect(s.Claims(ctx, "T-1", time.Time{}, time.Time{}, paged))) {
 			got = append(got, h.ID)
 		}
 		search := client.Search{Kind: "tender", Near: client.Point{Lat: 44.03, Lon: -121.31}, WithinKM: 5, Start: hour(1), End: hour(2)}
@@ -92,8 +92,8 @@ func TestListsArePaged(t *testing.T) {
 		}
 		same(t, fmt.Sprint(got), "[T-1 T-2 T-3 a:1 a:2 a:3 T-3@0.0 T-2@1.1 2 3 4 5 6]")
 	}
-	same(t, must(client.Collect(s.Holds(ctx, "T-1", hour(2), hour(5)))),
-		[]client.Hold{{ID: "a:2", Start: hour(2), End: hour(3), State: client.Committed, Made: 5}})
+	same(t, must(client.Collect(s.Claims(ctx, "T-1", hour(2), hour(5)))),
+		[]client.Claim{{ID: "a:2", Start: hour(2), End: hour(3), State: client.Committed, Made: 5}})
 	same(t, must(s.Resource(ctx, "T-2")), client.Listing{Resource: *put("T-2", 44.02).PutResource, State: client.Committed})
 	same(t, s.raw("GET /v1/log?after=99", "").text, `{"entries":[]}`)
 }

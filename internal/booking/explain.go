@@ -80,7 +80,7 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 	switch res.Cause {
 	case state.CauseHeld:
 		reason = wanted + " was held by another booking"
-		for _, h := range r.Holds(need.Resource, need.Window, NeedsMax+1) {
+		for _, h := range r.Claims(need.Resource, need.Window, NeedsMax+1) {
 			if h.Booking != id {
 				reason = wanted + " is held by " + h.Booking
 				break

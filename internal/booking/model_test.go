@@ -191,14 +191,14 @@ func (m *model) booking(id string) state.Booking {
 	return b
 }
 
-func (m *model) holds(resource string, w state.Window) (holds []state.Hold) {
+func (m *model) claims(resource string, w state.Window) (claims []state.Claim) {
 	for id, b := range m.bookings {
 		for _, s := range b.Slots {
 			if s.Resource == resource && s.Start < w.End && w.Start < s.End {
-				holds = append(holds, state.Hold{Booking: id, Window: s.Window, Tentative: b.Tentative})
+				claims = append(claims, state.Claim{Booking: id, Window: s.Window, Tentative: b.Tentative})
 			}
 		}
 	}
-	slices.SortFunc(holds, func(a, b state.Hold) int { return cmp.Compare(a.Start, b.Start) })
-	return holds
+	slices.SortFunc(claims, func(a, b state.Claim) int { return cmp.Compare(a.Start, b.Start) })
+	return claims
 }

@@ -259,7 +259,7 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 		_, tentative, _ := s.Resource(id)
 		equal(t, id+" is tentative", tentative, m.putLate[id])
 		for _, w := range []state.Window{{End: state.MinuteMax}, c.window()} {
-			equal(t, "holds of "+id, s.Holds(id, w, 1000), m.holds(id, w))
+			equal(t, "claims of "+id, s.Claims(id, w, 1000), m.claims(id, w))
 		}
 	}
 	equal(t, "fleet", s.Resources("", 1000), fleet)

@@ -170,7 +170,7 @@ func FuzzApply(f *testing.F) {
 			return
 		}
 		for _, r := range plain.Resources("", state.FleetMax) {
-			holds := plain.Holds(r.ID, state.Window{End: state.MinuteMax}, 1000)
+			holds := plain.Claims(r.ID, state.Window{End: state.MinuteMax}, 1000)
 			for i := 1; i < len(holds); i++ {
 				if holds[i-1].End > holds[i].Start {
 					t.Fatalf("holds overlap: %v and %v", holds[i-1], holds[i])

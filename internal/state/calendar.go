@@ -6,56 +6,56 @@ import (
 	"slices"
 )
 
-// A hold is a booking's claim on a window of one resource.
-type hold struct {
+// A claim is the slot that a booking has in the calendar of one resource.
+type claim struct {
 	Window
 	booking key
 }
 
 // The columns of a calendar.
 const (
-	holdEnd = iota
-	holdLength
-	holdBooking
-	holdColumns
+	claimEnd = iota
+	claimLength
+	claimBooking
+	claimColumns
 )
 
-func (h hold) values() [holdColumns]uint32 {
-	return [...]uint32{holdEnd: uint32(h.End), holdLength: uint32(h.End - h.Start), holdBooking: uint32(h.booking)}
+func (h claim) values() [claimColumns]uint32 {
+	return [...]uint32{claimEnd: uint32(h.End), claimLength: uint32(h.End - h.Start), claimBooking: uint32(h.booking)}
 }
 
-// A calendar lists the holds of one resource in order of time. They never overlap.
+// A calendar lists the claims of one resource in order of time. They never overlap.
 type calendar struct {
-	// rows has room at both ends, so that a change moves only the holds on its shorter side.
+	// rows has room at both ends, so that a change moves only the claims on its shorter side.
 	rows       []byte
 	first, len int32  // the rows in use
-	span       Window // from the first hold to the last
-	columns    [holdColumns]column
+	span       Window // from the first claim to the last
+	columns    [claimColumns]column
 	rowBytes   uint8
 	owned      bool // otherwise a fork may see rows
 }
 
-// from returns the rows from that of hold i on.
+// from returns the rows from that of claim i on.
 func (c *calendar) from(i int) []byte { return c.rows[c.bytes(int(c.first)+i):] }
 
 func (c *calendar) bytes(rows int) int { return rows * int(c.rowBytes) }
 
 func (c *calendar) count() int { return int(c.len) }
 
-func (c *calendar) at(i int) hold {
+func (c *calendar) at(i int) claim {
 	row := c.from(i)
-	end := Minute(c.columns[holdEnd].get(row))
-	return hold{Window{end - Minute(c.columns[holdLength].get(row)), end}, key(c.columns[holdBooking].get(row))}
+	end := Minute(c.columns[claimEnd].get(row))
+	return claim{Window{end - Minute(c.columns[claimLength].get(row)), end}, key(c.columns[claimBooking].get(row))}
 }
 
-func (c *calendar) set(i int, h hold) {
+func (c *calendar) set(i int, h claim) {
 	row := c.from(i)
 	for j, v := range h.values() {
 		c.columns[j].set(row, v)
 	}
 }
 
-func (c *calendar) fits(h hold) bool {
+func (c *calendar) fits(h claim) bool {
 	for j, v := range h.values() {
 		if !c.columns[j].fits(v) {
 			return false
@@ -64,8 +64,8 @@ func (c *calendar) fits(h hold) bool {
 	return true
 }
 
-// after returns the index of the first hold that ends after m. Most of a write's time is
-// spent waiting for memory here, so it starts where m would be if the holds were evenly
+// after returns the index of the first claim that ends after m. Most of a write's time is
+// spent waiting for memory here, so it starts where m would be if the claims were evenly
 // spread, and takes doubling steps from there: at worst twice those of a binary search.
 func (c *calendar) after(m Minute) int {
 	if m >= c.span.End {
@@ -74,7 +74,7 @@ func (c *calendar) after(m Minute) int {
 	if m < c.span.Start {
 		return 0
 	}
-	rows, rowBytes, column := c.from(0), c.bytes(1), c.columns[holdEnd]
+	rows, rowBytes, column := c.from(0), c.bytes(1), c.columns[claimEnd]
 	end := func(i int) Minute { return Minute(column.get(rows[i*rowBytes:])) }
 	guess := c.guess(m)
 	from, to := guess, guess
@@ -94,15 +94,15 @@ func (c *calendar) after(m Minute) int {
 	return from
 }
 
-// guess returns where m would be if the holds were evenly spread.
+// guess returns where m would be if the claims were evenly spread.
 func (c *calendar) guess(m Minute) int {
 	into := min(max(m, c.span.Start), c.span.End) - c.span.Start
 	return int(uint64(into) * uint64(c.len) / uint64(max(c.span.End-c.span.Start, 1)))
 }
 
-// during yields the holds that overlap w, in order.
-func (c *calendar) during(w Window) iter.Seq[hold] {
-	return func(yield func(hold) bool) {
+// during yields the claims that overlap w, in order.
+func (c *calendar) during(w Window) iter.Seq[claim] {
+	return func(yield func(claim) bool) {
 		for i := c.after(w.Start); i < c.count(); i++ {
 			if h := c.at(i); h.Start >= w.End || !yield(h) {
 				return
@@ -111,19 +111,19 @@ func (c *calendar) during(w Window) iter.Seq[hold] {
 	}
 }
 
-// appendDuring appends the first limit holds that overlap w.
-func (c *calendar) appendDuring(holds []hold, w Window, limit int) []hold {
+// appendDuring appends the first limit claims that overlap w.
+func (c *calendar) appendDuring(claims []claim, w Window, limit int) []claim {
 	for h := range c.during(w) {
 		if limit--; limit < 0 {
 			break
 		}
-		holds = append(holds, h)
+		claims = append(claims, h)
 	}
-	return holds
+	return claims
 }
 
-// holder returns the first booking other than self that holds part of w, or noKey.
-func (c *calendar) holder(w Window, self key) key {
+// claimant returns the first booking other than self that has part of w, or noKey.
+func (c *calendar) claimant(w Window, self key) key {
 	for h := range c.during(w) {
 		if h.booking != self {
 			return h.booking
@@ -132,21 +132,21 @@ func (c *calendar) holder(w Window, self key) key {
 	return noKey
 }
 
-// find returns a hold that must exist, and its index.
-func (c *calendar) find(start Minute) (hold, int) {
+// find returns a claim that must exist, and its index.
+func (c *calendar) find(start Minute) (claim, int) {
 	if i := c.after(start); i < c.count() {
 		if h := c.at(i); h.Start == start {
 			return h, i
 		}
 	}
-	panic(fmt.Sprintf("state: no hold starts at minute %d", start))
+	panic(fmt.Sprintf("state: no claim starts at minute %d", start))
 }
 
-// add takes a hold whose window is free.
-func (c *calendar) add(h hold) {
+// add takes a claim whose window is free.
+func (c *calendar) add(h claim) {
 	i, n := c.after(h.Start), c.count()
 	if i < n && c.at(i).Start < h.End {
-		panic(fmt.Sprintf("state: hold %v overlaps %v", h, c.at(i)))
+		panic(fmt.Sprintf("state: claim %v overlaps %v", h, c.at(i)))
 	}
 	if !c.fits(h) {
 		c.layOutFor(h)
@@ -187,7 +187,7 @@ func (c *calendar) respan(i int) {
 	}
 }
 
-func (c *calendar) hasRoom(holds int) bool { return c.bytes(c.count()+holds) <= len(c.rows) }
+func (c *calendar) hasRoom(claims int) bool { return c.bytes(c.count()+claims) <= len(c.rows) }
 
 // newRows leaves less room to grow than append would, as calendars are much of the heap.
 func (c *calendar) newRows() []byte {
@@ -197,7 +197,7 @@ func (c *calendar) newRows() []byte {
 
 func (c *calendar) reallocate() { c.moveTo(c.newRows()) }
 
-// moveTo copies the holds to the middle of rows that nobody else has.
+// moveTo copies the claims to the middle of rows that nobody else has.
 func (c *calendar) moveTo(rows []byte) {
 	old := c.from(0)[:c.bytes(c.count())]
 	c.use(rows)
@@ -208,16 +208,16 @@ func (c *calendar) use(rows []byte) {
 	c.rows, c.first, c.owned = rows, int32((len(rows)/c.bytes(1)-c.count())/2), true
 }
 
-// layOutFor moves the holds to rows that can also take h.
-func (c *calendar) layOutFor(h hold) {
-	var extents [holdColumns]extent
-	take := func(h hold) {
+// layOutFor moves the claims to rows that can also take h.
+func (c *calendar) layOutFor(h claim) {
+	var extents [claimColumns]extent
+	take := func(h claim) {
 		for j, v := range h.values() {
 			extents[j].take(v)
 		}
 	}
 	take(h)
-	extents[holdBooking].take(uint32(min(4*uint64(h.booking), uint64(noKey)))) // keys only grow
+	extents[claimBooking].take(uint32(min(4*uint64(h.booking), uint64(noKey)))) // keys only grow
 	for i := range c.count() {
 		take(c.at(i))
 	}

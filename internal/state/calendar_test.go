@@ -6,33 +6,33 @@ import (
 	"testing"
 )
 
-// The search guesses from an even spread, so the holds here are anything but even.
+// The search guesses from an even spread, so the claims here are anything but even.
 func TestCalendarSearchAgreesWithAScan(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 0))
 	minute := func() Minute { return oneOf(rng, 0, 0, 5000, 30_000_000, MinuteMax-3000) + Minute(rng.IntN(2000)) }
 	var c calendar
-	var holds []hold
+	var claims []claim
 	after := func(m Minute) int {
-		if i := slices.IndexFunc(holds, func(h hold) bool { return h.End > m }); i >= 0 {
+		if i := slices.IndexFunc(claims, func(h claim) bool { return h.End > m }); i >= 0 {
 			return i
 		}
-		return len(holds)
+		return len(claims)
 	}
 	for step := range 20_000 {
 		start := minute()
-		h := hold{Window{start, start + 1 + Minute(rng.IntN(oneOf(rng, 9, 9, 9, 900)))}, key(step << (step / 1200))}
-		if growing := step/4000%2 == 0; !growing && len(holds) > 0 {
-			i := rng.IntN(len(holds))
-			c.remove(holds[i].Start)
-			holds = slices.Delete(holds, i, i+1)
-		} else if c.holder(h.Window, noKey) == noKey {
+		h := claim{Window{start, start + 1 + Minute(rng.IntN(oneOf(rng, 9, 9, 9, 900)))}, key(step << (step / 1200))}
+		if growing := step/4000%2 == 0; !growing && len(claims) > 0 {
+			i := rng.IntN(len(claims))
+			c.remove(claims[i].Start)
+			claims = slices.Delete(claims, i, i+1)
+		} else if c.claimant(h.Window, noKey) == noKey {
 			c.add(h)
-			holds = slices.Insert(holds, after(start), h)
+			claims = slices.Insert(claims, after(start), h)
 		}
 		m := minute()
-		equal(t, "first hold that ends later", c.after(m), after(m))
-		if step%50 == 0 && !slices.Equal(slices.Collect(c.during(Window{End: MinuteMax})), holds) {
-			t.Fatalf("step %d: the calendar has lost or changed holds", step)
+		equal(t, "first claim that ends later", c.after(m), after(m))
+		if step%50 == 0 && !slices.Equal(slices.Collect(c.during(Window{End: MinuteMax})), claims) {
+			t.Fatalf("step %d: the calendar has lost or changed claims", step)
 		}
 	}
 }

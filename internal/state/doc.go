@@ -7,5 +7,5 @@
 // effects in effect.go, the queries in reader.go, and searches in search.go.
 //
 // There are millions of ids, so the tables are packed. ids.go gives each id a key, ledger.go
-// keeps a record for each key, fleet.go has the resources, and calendar.go has their holds.
+// keeps a record for each key, fleet.go has the resources, and calendar.go has their claims.
 package state

@@ -19,10 +19,10 @@ type rows interface {
 	conflicts(k key) []uint64
 	// appendSlots appends the slots of k, whose record is r.
 	appendSlots(slots []grant, k key, r record) []grant
-	// holder returns a booking other than self that holds part of w, or noKey.
-	holder(n resourceNumber, w Window, self key) key
-	// appendHolds appends the first limit holds that overlap w, in order of time.
-	appendHolds(holds []hold, n resourceNumber, w Window, limit int) []hold
+	// claimant returns a booking other than self that has part of w, or noKey.
+	claimant(n resourceNumber, w Window, self key) key
+	// appendClaims appends the first limit claims that overlap w, in order of time.
+	appendClaims(claims []claim, n resourceNumber, w Window, limit int) []claim
 	// fence returns the highest Seq that is fenced off, or 0.
 	fence(f fenceKey) uint64
 	Passed(stream uint64) uint64
@@ -114,16 +114,16 @@ func (v *view) findBooking(c *change, e *Effect) {
 	}
 }
 
-// apply gives a write its id, with claim as its record, and carries out its effects. If it
+// apply gives a write its id, with first as its record, and carries out its effects. If it
 // returns an error for any but the first effect, it has changed something.
-func (v *view) apply(c *change, claim record) error {
+func (v *view) apply(c *change, first record) error {
 	if taken := v.rows.record(c.key).is(known); taken != c.Outcome.repeats() {
 		return fmt.Errorf("state: the outcome is %s, and whether the id is taken is %t", c.Outcome, taken)
 	} else if taken {
 		return nil
 	}
 	if len(c.Effects) == 0 {
-		v.rows.setRecord(c.key, claim)
+		v.rows.setRecord(c.key, first)
 	}
 	for i := range c.Effects {
 		e := &c.Effects[i]
@@ -137,7 +137,7 @@ func (v *view) apply(c *change, claim record) error {
 			return err
 		}
 		if i == 0 {
-			v.rows.setRecord(c.key, claim)
+			v.rows.setRecord(c.key, first)
 		}
 		v.carryOut(c, e)
 	}
@@ -154,7 +154,7 @@ func (v *view) check(c *change, e *Effect) error {
 		}
 		for i, g := range c.grants {
 			clashes := func(o grant) bool { return o.resource == g.resource && o.Overlaps(g.Window) }
-			if v.rows.holder(g.resource, g.Window, c.booking) != noKey || slices.ContainsFunc(c.grants[:i], clashes) {
+			if v.rows.claimant(g.resource, g.Window, c.booking) != noKey || slices.ContainsFunc(c.grants[:i], clashes) {
 				return fmt.Errorf("state: resource %q is already held within minutes %d to %d", e.Slots[i].Resource, g.Start, g.End)
 			}
 		}

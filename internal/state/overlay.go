@@ -36,7 +36,7 @@ type step struct {
 }
 
 // A version is a record and its slots as a tentative write has set them. It hides the
-// record in the tables, and any holds that the booking has there.
+// record in the tables, and any claims that the booking has there.
 type version struct {
 	record
 	key      key
@@ -44,11 +44,11 @@ type version struct {
 	from, to int32 // its slots in granted
 }
 
-// An ownCalendar has the holds that tentative writes have on one resource.
+// An ownCalendar has the claims that tentative writes have on one resource.
 type ownCalendar struct {
 	calendar
 	used  bool
-	hides bool // some hold in the tables may be hidden
+	hides bool // some claim in the tables may be hidden
 }
 
 // keptStepsMax is the most room that an empty overlay keeps, so that one long tail doesn't
@@ -93,13 +93,13 @@ func (o *Overlay) Apply(stream, seq uint64, id, result string) {
 }
 
 func (o *Overlay) try(stream, seq uint64, id, result string) error {
-	claim := record{order: uint32(len(o.steps)), bits: known | tentative}
+	first := record{order: uint32(len(o.steps)), bits: known | tentative}
 	o.steps = append(o.steps, step{o.sum, Position{stream, o.passed[stream]}, int32(len(o.versions)), int32(len(o.reversals))})
 	if err := o.read(&o.change, id, result); err != nil {
 		return err
 	}
 	o.findKeys(&o.change)
-	err := o.apply(&o.change, claim)
+	err := o.apply(&o.change, first)
 	o.passed[stream] = seq
 	return err
 }
@@ -123,25 +123,25 @@ func (o *Overlay) Undo(keep int) {
 func (o *Overlay) dropVersion() {
 	last := &o.versions[len(o.versions)-1]
 	o.taken.forget(o.slotsOf(last))
-	o.removeHolds(last)
+	o.removeClaims(last)
 	if last.previous < 0 {
 		delete(o.latest, last.key)
 	} else {
 		o.latest[last.key] = last.previous
-		o.addHolds(&o.versions[last.previous])
+		o.addClaims(&o.versions[last.previous])
 	}
 	o.versions, o.granted = o.versions[:len(o.versions)-1], o.granted[:last.from]
 }
 
 func (o *Overlay) slotsOf(v *version) []grant { return o.granted[v.from:v.to] }
 
-func (o *Overlay) addHolds(v *version) {
+func (o *Overlay) addClaims(v *version) {
 	for _, g := range o.slotsOf(v) {
-		o.use(g.resource).add(hold{g.Window, v.key})
+		o.use(g.resource).add(claim{g.Window, v.key})
 	}
 }
 
-func (o *Overlay) removeHolds(v *version) {
+func (o *Overlay) removeClaims(v *version) {
 	for _, g := range o.slotsOf(v) {
 		o.calendars[g.resource].remove(g.Start)
 	}
@@ -162,11 +162,11 @@ func (o *Overlay) use(n resourceNumber) *ownCalendar {
 	return c
 }
 
-var noHolds ownCalendar
+var noClaims ownCalendar
 
-// calendarsOf returns a resource's tentative holds and its committed ones, to be read.
+// calendarsOf returns a resource's tentative claims and its committed ones, to be read.
 func (o *Overlay) calendarsOf(n resourceNumber) (own *ownCalendar, below *calendar) {
-	own, below = &noHolds, &noHolds.calendar
+	own, below = &noClaims, &noClaims.calendar
 	if int(n) < len(o.calendars) && o.calendars[n] != nil {
 		own = o.calendars[n]
 	}
@@ -206,30 +206,30 @@ func (o *Overlay) appendSlots(slots []grant, k key, r record) []grant {
 	return o.base.appendSlots(slots, k, r)
 }
 
-func (o *Overlay) holder(n resourceNumber, w Window, self key) key {
+func (o *Overlay) claimant(n resourceNumber, w Window, self key) key {
 	own, below := o.calendarsOf(n)
 	for h := range below.during(w) {
 		if h.booking != self && (!own.hides || o.version(h.booking) == nil) {
 			return h.booking
 		}
 	}
-	return own.holder(w, self)
+	return own.claimant(w, self)
 }
 
-func (o *Overlay) appendHolds(holds []hold, n resourceNumber, w Window, limit int) []hold {
+func (o *Overlay) appendClaims(claims []claim, n resourceNumber, w Window, limit int) []claim {
 	own, below := o.calendarsOf(n)
-	from := len(holds)
+	from := len(claims)
 	for h := range below.during(w) {
-		if len(holds)-from >= limit {
+		if len(claims)-from >= limit {
 			break
 		}
 		if !own.hides || o.version(h.booking) == nil {
-			holds = append(holds, h)
+			claims = append(claims, h)
 		}
 	}
-	holds = own.appendDuring(holds, w, limit)
-	slices.SortFunc(holds[from:], func(a, b hold) int { return cmp.Compare(a.Start, b.Start) })
-	return holds[:from+min(len(holds)-from, max(limit, 0))]
+	claims = own.appendDuring(claims, w, limit)
+	slices.SortFunc(claims[from:], func(a, b claim) int { return cmp.Compare(a.Start, b.Start) })
+	return claims[:from+min(len(claims)-from, max(limit, 0))]
 }
 
 func (o *Overlay) fence(f fenceKey) uint64 { return max(o.fences[f], o.base.fence(f)) }
@@ -245,7 +245,7 @@ func (o *Overlay) setRecord(k key, r record) {
 
 func (o *Overlay) setBooking(k key, r record, released, granted []grant) {
 	if last := o.version(k); last != nil {
-		o.removeHolds(last)
+		o.removeClaims(last)
 	} else {
 		for _, g := range released {
 			o.use(g.resource).hides = true
@@ -261,7 +261,7 @@ func (o *Overlay) setBooking(k key, r record, released, granted []grant) {
 	v := &o.versions[len(o.versions)-1]
 	o.granted = append(o.granted[:v.from], granted...)
 	v.record, v.to = r, int32(len(o.granted))
-	o.addHolds(v)
+	o.addClaims(v)
 }
 
 func (o *Overlay) putMember(m *member) {

@@ -116,7 +116,7 @@ func (l *ledger) touchRecord(k key) uint64 {
 }
 
 func (p *prefetch) touchCalendars(t *Tables) {
-	const holdsPerLine = 8 // of the cache
+	const claimsPerLine = 8 // of the cache
 	for i := range p.slots {
 		n := p.slots[i].resource
 		p.touched += t.fleet.members[n].idHash + uint64(t.calendars[n].span.End)
@@ -128,7 +128,7 @@ func (p *prefetch) touchCalendars(t *Tables) {
 	for i := range p.slots {
 		c, at := &t.calendars[p.slots[i].resource], p.slots[i].at
 		if last := c.count() - 1; last >= 0 {
-			for step := -2 * holdsPerLine; step <= 2*holdsPerLine; step += holdsPerLine {
+			for step := -2 * claimsPerLine; step <= 2*claimsPerLine; step += claimsPerLine {
 				p.touched += uint64(c.from(min(max(at+step, 0), last))[0])
 			}
 		}

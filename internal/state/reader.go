@@ -16,8 +16,8 @@ type Reader interface {
 	Resource(id string) (r Resource, tentative, ok bool)
 	// Resources returns up to limit resources whose ids follow after, in order of id.
 	Resources(after string, limit int) []Resource
-	// Holds returns the first limit holds on the resource that overlap w, in order of time.
-	Holds(resource string, w Window, limit int) []Hold
+	// Claims returns the first limit claims on the resource that overlap w, in order of time.
+	Claims(resource string, w Window, limit int) []Claim
 	// Free returns resources of a kind that could be booked for w, in the order in which a
 	// search would try them. It leaves out the first skip and returns at most limit.
 	Free(kind string, at Point, withinM uint32, w Window, skip, limit int) []Nearby
@@ -174,24 +174,24 @@ func (v *view) HasRoomFor(resource string) bool {
 	return ok
 }
 
-// A Hold is one slot in a resource's calendar.
-type Hold struct {
+// A Claim is one slot in a resource's calendar.
+type Claim struct {
 	Booking string
 	Window
 	Tentative bool
 }
 
-// Holds implements Reader.
-func (v *view) Holds(resource string, w Window, limit int) []Hold {
+// Claims implements Reader.
+func (v *view) Claims(resource string, w Window, limit int) []Claim {
 	n, ok := v.fleet.numbers[resource]
 	if !ok {
 		return nil
 	}
-	var holds []Hold
-	for _, h := range v.rows.appendHolds(nil, n, w, limit) {
-		holds = append(holds, Hold{v.names.ids.id(h.booking), h.Window, v.rows.record(h.booking).is(touched)})
+	var claims []Claim
+	for _, h := range v.rows.appendClaims(nil, n, w, limit) {
+		claims = append(claims, Claim{v.names.ids.id(h.booking), h.Window, v.rows.record(h.booking).is(touched)})
 	}
-	return holds
+	return claims
 }
 
 // Obstacle implements Reader.
@@ -201,11 +201,11 @@ func (v *view) Obstacle(resource string, w Window, except string) Cause {
 		return CauseUnknownResource
 	}
 	// The calendar comes first, so that the processor waits for it and the member together.
-	holder := v.rows.holder(n, w, noKey)
+	claimant := v.rows.claimant(n, w, noKey)
 	switch {
 	case !v.fleet.members[n].InService:
 		return CauseOutOfService
-	case holder == noKey, except != "" && v.rows.holder(n, w, v.keyOf(except)) == noKey:
+	case claimant == noKey, except != "" && v.rows.claimant(n, w, v.keyOf(except)) == noKey:
 		return CauseNone
 	}
 	return CauseHeld

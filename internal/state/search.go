@@ -112,7 +112,7 @@ func (s *Search) Next() (Candidate, bool) {
 			s.sift()
 			continue
 		}
-		if s.steps += stepsPerCheck; v.rows.holder(n.resource, s.window, s.self) == noKey {
+		if s.steps += stepsPerCheck; v.rows.claimant(n.resource, s.window, s.self) == noKey {
 			s.reached, s.last = n.distance, n.tags
 			return Candidate{&v.fleet.members[n.resource].Resource, n.tags, n.distance}, true
 		}
@@ -121,7 +121,7 @@ func (s *Search) Next() (Candidate, bool) {
 		}
 		if s.indexed {
 			v.taken.learn(&s.probe, v.rows, n.resource, s.window, s.self)
-			s.steps += stepsPerCheck + len(v.taken.holds)*stepsPerPush
+			s.steps += stepsPerCheck + len(v.taken.claims)*stepsPerPush
 		}
 	}
 	s.reached = s.reach

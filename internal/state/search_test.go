@@ -28,7 +28,7 @@ func drain(s *Search) (ids []string) {
 	return ids
 }
 
-// The fleet is crowded, so searches fill the index. Holds then come and go under it in every way.
+// The fleet is crowded, so searches fill the index. Claims then come and go under it in every way.
 func TestSearchAgreesWithAScan(t *testing.T) {
 	for seed := range uint64(2) {
 		rng := rand.New(rand.NewPCG(seed, 0))

@@ -96,12 +96,12 @@ func (t *Tables) appendSlots(slots []grant, k key, r record) []grant {
 	return slots
 }
 
-func (t *Tables) holder(n resourceNumber, w Window, self key) key {
-	return t.calendars[n].holder(w, self)
+func (t *Tables) claimant(n resourceNumber, w Window, self key) key {
+	return t.calendars[n].claimant(w, self)
 }
 
-func (t *Tables) appendHolds(holds []hold, n resourceNumber, w Window, limit int) []hold {
-	return t.calendars[n].appendDuring(holds, w, limit)
+func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit int) []claim {
+	return t.calendars[n].appendDuring(claims, w, limit)
 }
 
 func (t *Tables) fence(f fenceKey) uint64 { return t.fences.upTo[f] }
@@ -113,7 +113,7 @@ func (t *Tables) setBooking(k key, r record, released, granted []grant) {
 		t.calendars[g.resource].remove(g.Start)
 	}
 	for _, g := range granted {
-		t.calendars[g.resource].add(hold{g.Window, k})
+		t.calendars[g.resource].add(claim{g.Window, k})
 	}
 	t.ledger.setSlots(k, r, granted)
 }

@@ -96,7 +96,7 @@ func TestLaterEffectsSeeEarlierOnes(t *testing.T) {
 	s, slot := New(), Slot{"A", Window{0, 60}, 0}
 	first := commit(t, s, put("A"), book(slot))
 	second := commit(t, s, Effect{Kind: CancelBooking, Booking: first}, book(slot))
-	equal(t, "holds", s.Holds("A", slot.Window, 9), []Hold{{second, slot.Window, false}})
+	equal(t, "claims", s.Claims("A", slot.Window, 9), []Claim{{second, slot.Window, false}})
 }
 
 func TestALaterReleasesCauseAndAttributesAreApplied(t *testing.T) {

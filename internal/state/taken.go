@@ -4,8 +4,8 @@ package state
 // look at each calendar would cost it most of a millisecond. So searches remember what they have
 // found taken, as one bit for each resource and each cell of time, and later ones skip those.
 //
-// A set bit means that some hold overlaps the cell. A clear bit means nothing. So the index is
-// never built, a new hold needn't touch it, and a replica that doesn't search doesn't have one.
+// A set bit means that some claim overlaps the cell. A clear bit means nothing. So the index is
+// never built, a new claim needn't touch it, and a replica that doesn't search doesn't have one.
 
 // cellMinutes lists the lengths of cell, longest first. A window is tested against the cells
 // that lie wholly inside it, so short or unaligned windows need short cells.
@@ -16,8 +16,8 @@ const (
 	// takenWordsMax bounds an index at 8 MiB. The oldest tile makes room for a new one.
 	takenWordsMax = 1 << 20
 	// These bound the work of learning about one resource, the first time and later.
-	learnedHoldsMax   = 2 * tileCells
-	relearnedHoldsMax = 4
+	learnedClaimsMax   = 2 * tileCells
+	relearnedClaimsMax = 4
 )
 
 // A tileID names tileCells consecutive cells of one length.
@@ -51,9 +51,9 @@ type tile struct {
 
 // A takenIndex holds the tiles that searches have needed. Its zero value is empty.
 type takenIndex struct {
-	tiles map[tileID]*tile
-	order []tileID // oldest first
-	holds []hold   // scratch
+	tiles  map[tileID]*tile
+	order  []tileID // oldest first
+	claims []claim  // scratch
 }
 
 // A probe is the part of the index that can tell whether a resource is taken in one window.
@@ -122,17 +122,17 @@ func (p *probe) countTaken(ps places) int {
 	return len(ps)
 }
 
-// learn notes the holds of a resource that a search has found taken during w, but for those of
+// learn notes the claims of a resource that a search has found taken during w, but for those of
 // self. The first time it copies all that the tiles cover, since the calendar is in the cache.
 func (x *takenIndex) learn(p *probe, r rows, n resourceNumber, w Window, self key) {
-	limit := relearnedHoldsMax
+	limit := relearnedClaimsMax
 	if p[0].words[n]|p[1].words[n] == 0 {
-		w, limit = Window{p[0].id.window().Start, p[1].id.window().End}, learnedHoldsMax
+		w, limit = Window{p[0].id.window().Start, p[1].id.window().End}, learnedClaimsMax
 	}
-	x.holds = r.appendHolds(x.holds[:0], n, w, limit)
+	x.claims = r.appendClaims(x.claims[:0], n, w, limit)
 	p[0].learned++
 	p[1].learned++
-	for _, h := range x.holds {
+	for _, h := range x.claims {
 		if h.booking != self {
 			p[0].words[n] |= p[0].id.touched(h.Window)
 			p[1].words[n] |= p[1].id.touched(h.Window)

@@ -188,7 +188,7 @@ func (a *audit) checkReceipts(l *ledger) error {
 type reading struct {
 	replica  *replica
 	resource string
-	holds    []client.Hold
+	holds    []client.Claim
 }
 
 // readCalendars reads every calendar at the last replica, which in settle is one
@@ -206,7 +206,7 @@ func (h *harness) readCalendars(ctx context.Context) ([]*reading, error) {
 		}
 	}
 	return readings, each(readings, func(r *reading) (err error) {
-		r.holds, err = client.Collect(r.replica.api.Holds(ctx, r.resource, time.Time{}, time.Time{}, client.PageSize(calendarPage)))
+		r.holds, err = client.Collect(r.replica.api.Claims(ctx, r.resource, time.Time{}, time.Time{}, client.PageSize(calendarPage)))
 		return r.blame(err)
 	})
 }
@@ -225,13 +225,13 @@ func (a *audit) checkCalendars(readings []*reading) error {
 	})
 }
 
-func compareCalendar(served []client.Hold, want []model.Hold) error {
+func compareCalendar(served []client.Claim, want []model.Claim) error {
 	for i := 1; i < len(served); i++ {
 		if served[i].Start.Before(served[i-1].End) {
 			return fmt.Errorf("%+v overlaps %+v", served[i], served[i-1])
 		}
 	}
-	same := func(s client.Hold, w model.Hold) bool {
+	same := func(s client.Claim, w model.Claim) bool {
 		return s.ID == w.Booking && s.Start.Equal(w.Start) && s.End.Equal(w.End) && s.State == client.Committed
 	}
 	if !slices.EqualFunc(served, want, same) {

@@ -59,7 +59,7 @@ func TestRetryAtAnotherReplicaBooksOnce(t *testing.T) {
 	l.must(l.Heal("camp-1"))
 	l.expectCommittedOnce(bookTender("e41:1"))
 	l.expect(l.result(l.at("camp-1-server"), "e41:1"), "committed booked T-14/0")
-	holds, err := client.Collect(retry.Holds(t.Context(), "T-22", afternoon, afternoon.AddDate(0, 0, 1)))
+	holds, err := client.Collect(retry.Claims(t.Context(), "T-22", afternoon, afternoon.AddDate(0, 0, 1)))
 	l.must(err)
 	if len(holds) > 0 {
 		t.Errorf("the second copy took its fallback: %+v", holds)

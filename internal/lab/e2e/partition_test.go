@@ -27,7 +27,7 @@ func TestBlindClashMovesOneBookingToItsFallback(t *testing.T) {
 		t.Errorf("the reason %q doesn't name the holder", moved.Reason)
 	}
 	l.expectCommittedOnce(bookTender("e41:1"), bookTender("h7:1"))
-	holds, err := client.Collect(engine.Holds(t.Context(), "T-14", afternoon, afternoon.Add(time.Hour)))
+	holds, err := client.Collect(engine.Claims(t.Context(), "T-14", afternoon, afternoon.Add(time.Hour)))
 	l.must(err)
 	if len(holds) != 1 || holds[0].ID != "h7:1" {
 		t.Errorf("T-14 is held by %+v", holds)

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// A Hold is one booking's claim on a resource.
-type Hold struct {
+// A Claim is the slot that a booking has on a resource.
+type Claim struct {
 	Booking    string
 	Start, End time.Time
 }

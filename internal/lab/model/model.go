@@ -173,14 +173,14 @@ func (m *Model) release(booking *record) []slot {
 }
 
 // Calendar returns the active bookings of a resource, by start.
-func (m *Model) Calendar(resource string) []Hold {
+func (m *Model) Calendar(resource string) []Claim {
 	c := m.calendars[resource]
 	if c == nil {
 		return nil
 	}
-	holds := make([]Hold, len(c.entries))
+	claims := make([]Claim, len(c.entries))
 	for i, e := range c.entries {
-		holds[i] = Hold{Booking: c.bookings[e.booking], Start: e.start.time(), End: e.end.time()}
+		claims[i] = Claim{Booking: c.bookings[e.booking], Start: e.start.time(), End: e.end.time()}
 	}
-	return holds
+	return claims
 }

@@ -100,7 +100,7 @@ func TestRules(t *testing.T) {
 func TestCalendar(t *testing.T) {
 	m := taken()
 	m.Decide(amend("a", "first", need("T-9", 1, 2)))
-	if got := m.Calendar("T-1"); len(got) != 1 || got[0] != (model.Hold{Booking: "first", Start: hour(14), End: hour(18)}) {
+	if got := m.Calendar("T-1"); len(got) != 1 || got[0] != (model.Claim{Booking: "first", Start: hour(14), End: hour(18)}) {
 		t.Errorf("after a rejected amend: %v", got)
 	}
 	m.Decide(cancel("c", "first"))

@@ -166,7 +166,7 @@ var allTime = state.Window{End: state.MinuteMax}
 
 // checkCalendar looks for a double booking of one resource.
 func (p *process) checkCalendar(reader state.Reader, resource string) {
-	holds := reader.Holds(resource, allTime, holdsCheckedMax)
+	holds := reader.Claims(resource, allTime, holdsCheckedMax)
 	for i := 1; i < len(holds); i++ {
 		if holds[i].Start < holds[i-1].End {
 			p.violate("P8", "shows %s held by both %+v and %+v", resource, holds[i-1], holds[i])

@@ -176,12 +176,12 @@ func (p *process) checkAgainstModel() {
 		reader, err = sv.Read(&replica.Session{Commit: l.head()}, view)
 		return err
 	}))
-	same := func(got state.Hold, want model.Hold) bool {
+	same := func(got state.Claim, want model.Claim) bool {
 		return got.Booking == want.Booking && !got.Tentative && got.Start.Time().Equal(want.Start) && got.End.Time().Equal(want.End)
 	}
 	for n := range fleetSize {
 		want := l.model.Calendar(resourceID(n))
-		if !slices.EqualFunc(reader.Holds(resourceID(n), allTime, len(want)+1), want, same) {
+		if !slices.EqualFunc(reader.Claims(resourceID(n), allTime, len(want)+1), want, same) {
 			p.violate("P8", "ends with a calendar for %s that is not the model's", resourceID(n))
 		}
 	}

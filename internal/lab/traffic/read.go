@@ -32,7 +32,7 @@ func (c *Client) NextRead() Read {
 		}
 	case roll < 70:
 		return func(ctx context.Context, api *client.Client) error {
-			return firstPage(api.Holds(ctx, r.id, start, start.Add(24*time.Hour)))
+			return firstPage(api.Claims(ctx, r.id, start, start.Add(24*time.Hour)))
 		}
 	default:
 		search := client.Search{Kind: r.kind, Near: r.at, WithinKM: oneOf(c.rng, radiiKM[r.kind]), Start: start, End: end}
