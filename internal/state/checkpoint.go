@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 6
+const checkpointVersion = 16
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -99,12 +99,19 @@ func (t *tape) state(s *Tables) {
 	t.revocations(&s.revoked)
 	t.passed(s.passed)
 	t.fences(s.fences)
+	list(t, &s.board, func(p *boardPage) {
+		t.long(&p.keys)
+		t.long(&p.owners)
+		t.text(&p.rows)
+	})
 
 	resources := uint32(len(s.fleet.members))
 	word(t, &resources)
 	for n := 0; n < int(min(resources, FleetMax)) && !t.failed; n++ {
 		if t.resource(s, n); !t.failed {
 			t.calendar(&s.calendars[n])
+			word(t, &s.fleet.members[n].outage.hash)
+			word(t, &s.fleet.members[n].outage.by)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -26,12 +27,19 @@ type rows interface {
 	// fence returns the highest Seq that is fenced off, or 0.
 	fence(f fenceKey) uint64
 	Passed(stream uint64) uint64
+	// slotsWhere yields the wanted slots of some owners' bookings, in no order.
+	slotsWhere(owners ownerSet, wanted func(slotRef) bool) iter.Seq2[key, slotRef]
+	// notices returns the rows of a key's notices; see board.go.
+	notices(k key) string
+	// postings yields at least those notices whose owners have one of these bits, in no order.
+	postings(ownerBits uint64) iter.Seq[posting]
 
 	// setRecord is for a key that has no slots.
 	setRecord(k key, r record)
 	// setBooking replaces the record of k and the slots that it has.
 	setBooking(k key, r record, released, granted []grant)
 	putMember(m *member)
+	setNotices(k key, notices []byte, ownerBit uint64)
 	addRevocation(r Revoked)
 	raiseFence(f fenceKey, seq uint64)
 	raiseLevel(to release.Level)
@@ -48,6 +56,7 @@ type view struct {
 
 	// Scratch space, so that a write allocates nothing.
 	slots  []grant
+	row    []byte
 	search Search
 }
 
@@ -120,7 +129,13 @@ func (v *view) apply(c *change, first record) error {
 	if taken := v.rows.record(c.key).is(known); taken != c.Outcome.repeats() {
 		return fmt.Errorf("state: the outcome is %s, and whether the id is taken is %t", c.Outcome, taken)
 	} else if taken {
+		for i := range c.Effects {
+			v.carryOut(c, &c.Effects[i]) // they are all on notices
+		}
 		return nil
+	}
+	if c.Outcome == Rejected {
+		first.owner = v.names.owners.intern(c.By) // whose the booking would have been
 	}
 	if len(c.Effects) == 0 {
 		v.rows.setRecord(c.key, first)
@@ -170,7 +185,7 @@ func (v *view) carryOut(c *change, e *Effect) {
 	switch e.Kind {
 	case MakeBooking:
 		r := v.rows.record(c.key)
-		r.owner, r.bits = v.names.owners.intern(c.By), r.bits&^cancelled
+		r.owner, r.bits = v.names.owners.label(Labels{c.By, e.Crew, e.Incident}), r.bits&^cancelled
 		v.rebook(c, c.id, r)
 	case SetSlots:
 		r := v.rows.record(c.booking)
@@ -192,12 +207,21 @@ func (v *view) carryOut(c *change, e *Effect) {
 			v.sum -= old.hash()
 		}
 		m := newMember(&e.Resource, old, v.names.tagLists)
+		if !m.InService && m.outage.hash == 0 {
+			m.outage = v.outageBy(c)
+		}
 		v.sum += m.hash()
 		v.rows.putMember(m)
 	case AddRevocation:
 		r := Revoked{e.Revocation, strings.Clone(c.id), strings.Clone(c.By), strings.Clone(e.Note)}
 		r.Name = strings.Clone(r.Name)
 		v.rows.addRevocation(r)
+	case PutNotices:
+		for i := range e.Notices {
+			v.putNotice(c, &e.Notices[i])
+		}
+	case DropNotice:
+		v.dropNotice(c, e.Booking)
 	case AddFence:
 		f := fenceKey{by: strings.Clone(c.By), target: Target{e.Fence.Target.Table, strings.Clone(e.Fence.Target.ID)}}
 		for _, p := range e.Fence.UpTo {
@@ -219,6 +243,9 @@ func (v *view) rebook(c *change, id string, r record) {
 	idHash := xxhash.Sum64String(id)
 	v.sum += v.fleet.hashSlots(idHash, c.grants) - v.fleet.hashSlots(idHash, v.slots)
 	v.taken.forget(v.slots)
+	if len(c.Effects) > 1 {
+		v.tellOwner(c, id, v.slots)
+	}
 	v.rows.setBooking(c.booking, r, v.slots, c.grants)
 }
 

@@ -20,7 +20,8 @@ type member struct {
 	Resource
 	vector    vector
 	tags      TagList
-	tentative bool // put by a tentative write
+	tentative bool   // put by a tentative write
+	outage    outage // while it is out of service
 }
 
 // A fleet holds the resources. One never leaves it, except by undo.
@@ -59,6 +60,9 @@ func (f *fleet) copy(from *fleet) {
 func newMember(r *Resource, old *member, lists *tagListTable) *member {
 	m := &member{Resource: old.Resource, vector: r.At.vector(), idHash: xxhash.Sum64String(r.ID), tags: lists.intern(r.Tags)}
 	m.At, m.Tags, m.InService = r.At, lists.lists[m.tags], r.InService
+	if !m.InService {
+		m.outage = old.outage
+	}
 	if m.ID != r.ID {
 		m.ID = strings.Clone(r.ID)
 	}

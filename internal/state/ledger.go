@@ -31,6 +31,9 @@ const (
 
 func (r record) is(flags uint32) bool { return r.bits&flags == flags }
 
+// isBooking reports whether the write made a booking, which may have been cancelled since.
+func (r record) isBooking() bool { return r.is(active) || r.is(known|cancelled) }
+
 // isDead reports whether the write holds nothing, and never will again.
 func (r record) isDead() bool { return r.bits&(known|active) == known }
 

@@ -22,6 +22,7 @@ type Overlay struct {
 	used      []resourceNumber // those whose calendars may have something in them
 	ownFleet  fleet            // a copy, which the view uses from the first put on
 	fences    map[fenceKey]uint64
+	board     map[key]string // the notices of a key, which hide those in the tables
 	passed    map[uint64]uint64
 	reversals []func() // of the rarer effects
 
@@ -77,7 +78,7 @@ func (o *Overlay) Reset() {
 	clear(o.passed)
 	clear(o.reversals)
 	o.steps, o.versions, o.granted, o.used, o.reversals = o.steps[:0], o.versions[:0], o.granted[:0], o.used[:0], o.reversals[:0]
-	o.fences, o.taken = nil, takenIndex{}
+	o.fences, o.board, o.taken = nil, nil, takenIndex{}
 
 	t := o.base
 	o.rows, o.names, o.fleet, o.sum, o.revoked = o, t.names, t.fleet, t.sum, t.revoked
@@ -122,7 +123,7 @@ func (o *Overlay) Undo(keep int) {
 
 func (o *Overlay) dropVersion() {
 	last := &o.versions[len(o.versions)-1]
-	o.taken.forget(o.slotsOf(last))
+	o.taken.forget(o.grantedTo(last))
 	o.removeClaims(last)
 	if last.previous < 0 {
 		delete(o.latest, last.key)
@@ -133,16 +134,16 @@ func (o *Overlay) dropVersion() {
 	o.versions, o.granted = o.versions[:len(o.versions)-1], o.granted[:last.from]
 }
 
-func (o *Overlay) slotsOf(v *version) []grant { return o.granted[v.from:v.to] }
+func (o *Overlay) grantedTo(v *version) []grant { return o.granted[v.from:v.to] }
 
 func (o *Overlay) addClaims(v *version) {
-	for _, g := range o.slotsOf(v) {
+	for _, g := range o.grantedTo(v) {
 		o.use(g.resource).add(claim{g.Window, v.key})
 	}
 }
 
 func (o *Overlay) removeClaims(v *version) {
-	for _, g := range o.slotsOf(v) {
+	for _, g := range o.grantedTo(v) {
 		o.calendars[g.resource].remove(g.Start)
 	}
 }
@@ -201,7 +202,7 @@ func (o *Overlay) conflicts(k key) []uint64 { return o.base.conflicts(k) }
 
 func (o *Overlay) appendSlots(slots []grant, k key, r record) []grant {
 	if v := o.version(k); v != nil {
-		return append(slots, o.slotsOf(v)...)
+		return append(slots, o.grantedTo(v)...)
 	}
 	return o.base.appendSlots(slots, k, r)
 }

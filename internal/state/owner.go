@@ -6,10 +6,14 @@ import (
 	"strings"
 )
 
-// An owner stands for the name that made a booking. For an id that no write has
-// yet, it stands for the crews that have cancelled it ahead. Like keys, owners differ from
-// replica to replica, and only their names may affect a result.
+// An owner stands for the name that made a booking, together with the crew and the incident that
+// it was made for: few of their combinations occur, so one number is cheaper than three. For an id
+// that no write has yet, it stands for the crews that have cancelled it ahead. Like keys, owners
+// differ from replica to replica, and only their names may affect a result.
 type owner uint32
+
+// Labels are what bookings are listed by.
+type Labels struct{ Owner, Crew, Incident string }
 
 // anybody includes every name. It is whose booking a dispatcher cancels ahead.
 const anybody owner = 0
@@ -17,11 +21,15 @@ const anybody owner = 0
 // nameSeparator joins the names of one owner. No name has a control character.
 const nameSeparator = "\n"
 
-// An ownerTable gives numbers to names, for good. A write adds at most one.
+// labelSeparator follows a name if a crew, as a text, and an incident follow it.
+const labelSeparator = 0
+
+// An ownerTable gives numbers to names, for good. A write adds at most two.
 type ownerTable struct {
 	names   []string // by owner, less one
 	numbers map[string]owner
 	last    owner // one author's writes mostly come together
+	row     []byte
 }
 
 func newOwnerTable() *ownerTable { return &ownerTable{numbers: map[string]owner{}} }
@@ -30,12 +38,17 @@ func (t *ownerTable) clone() *ownerTable {
 	return &ownerTable{names: slices.Clone(t.names), numbers: maps.Clone(t.numbers)}
 }
 
-func (t *ownerTable) intern(name string) owner {
-	if t.last != anybody && t.names[t.last-1] == name {
+func (t *ownerTable) intern(name string) owner { return t.label(Labels{Owner: name}) }
+
+func (t *ownerTable) label(l Labels) owner {
+	if t.row = append(t.row[:0], l.Owner...); l.Crew != "" || l.Incident != "" {
+		t.row = append(AppendText(append(t.row, labelSeparator), l.Crew), l.Incident...)
+	}
+	if t.last != anybody && t.names[t.last-1] == string(t.row) {
 		return t.last
 	}
-	if t.last = t.numbers[name]; t.last == anybody {
-		name = strings.Clone(name)
+	if t.last = t.numbers[string(t.row)]; t.last == anybody {
+		name := string(t.row)
 		t.names = append(t.names, name)
 		t.last = owner(len(t.names))
 		t.numbers[name] = t.last
@@ -44,12 +57,41 @@ func (t *ownerTable) intern(name string) owner {
 }
 
 // name returns the names that o stands for. It is empty for anybody.
-func (t *ownerTable) name(o owner) string {
+func (t *ownerTable) name(o owner) string { return t.labels(o).Owner }
+
+func (t *ownerTable) labels(o owner) Labels {
 	if o == anybody {
-		return ""
+		return Labels{}
 	}
-	return t.names[o-1]
+	row := t.names[o-1]
+	end := strings.IndexByte(row, labelSeparator)
+	if end < 0 {
+		return Labels{Owner: row}
+	}
+	in := ReadRow(row[end+1:])
+	return Labels{row[:end], in.Text(), in.Rest()}
 }
+
+// An ownerSet says of each owner whether it is wanted. If it is nil, all are.
+type ownerSet []bool
+
+func (s ownerSet) has(o owner) bool { return s == nil || s[o] }
+
+func (t *ownerTable) matching(want Labels) ownerSet {
+	if want == (Labels{}) {
+		return nil
+	}
+	matches := func(want, is string) bool { return want == "" || want == is }
+	set := make(ownerSet, len(t.names)+1)
+	for o := range set {
+		l := t.labels(owner(o))
+		set[o] = matches(want.Owner, l.Owner) && matches(want.Crew, l.Crew) && matches(want.Incident, l.Incident)
+	}
+	return set
+}
+
+// ownerBit stands for a name in a small filter, which it shares with one name in 64.
+func ownerBit(name string) uint64 { return 1 << (NameHash(name) % 64) }
 
 // cancellers returns for whom an id that no write has yet is cancelled, after one more cancel.
 func (t *ownerTable) cancellers(r record, name string, ifOwn bool) owner {

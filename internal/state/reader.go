@@ -12,6 +12,12 @@ type Reader interface {
 	Lookup(id string) (Known, bool)
 	// Booking returns the booking made by the write with this id, if that made one.
 	Booking(id string) (Booking, bool)
+	// Bookings returns a page of the active bookings that a filter selects, by start, and the
+	// cursor of the next page if there is one.
+	Bookings(f Filter, after Cursor, limit int) (page []Booking, next *Cursor)
+	// Changes returns a page of the changes that a filter selects: by start, and those that have
+	// ended by now after the others. With a limit of zero it only counts them.
+	Changes(f Filter, now Minute, after Cursor, limit int) ChangeList
 	// Resource returns a resource, and whether a tentative write last put it.
 	Resource(id string) (r Resource, tentative, ok bool)
 	// Resources returns up to limit resources whose ids follow after, in order of id.
@@ -28,6 +34,8 @@ type Reader interface {
 
 	// Standing says what has become of an id.
 	Standing(id string) Standing
+	// Notice returns an owner's notice of a booking, without the fields of a rejected book.
+	Notice(booking, owner string) (Notice, bool)
 	// Obstacle returns why a resource can't be booked for w, or CauseNone if it can. The slots
 	// of the booking named by except, if any, count as free.
 	Obstacle(resource string, w Window, except string) Cause
@@ -88,6 +96,8 @@ func (v *view) known(k key, r record) Known {
 type Booking struct {
 	ID           string
 	By           string // the name that made it
+	Crew         string
+	Incident     string
 	Version      string // the id of the last write that changed it, which at first is ID
 	Cancelled    bool
 	Tentative    bool   // made or last changed by a tentative write
@@ -99,20 +109,28 @@ type Booking struct {
 // Booking implements Reader.
 func (v *view) Booking(id string) (Booking, bool) {
 	k, r := v.find(id)
-	if !r.is(active) && !r.is(known|cancelled) {
+	if !r.isBooking() {
 		return Booking{}, false
 	}
-	b := Booking{ID: id, By: v.names.owners.name(r.owner), Version: id, Cancelled: r.is(cancelled), Tentative: r.is(touched), Made: v.known(k, r)}
+	return v.booking(id, k, r), true
+}
+
+func (v *view) booking(id string, k key, r record) Booking {
+	l := v.names.owners.labels(r.owner)
+	b := Booking{ID: id, By: l.Owner, Crew: l.Crew, Incident: l.Incident, Version: id, Cancelled: r.is(cancelled), Tentative: r.is(touched), Made: v.known(k, r)}
 	if r.version != 0 {
 		b.Version = v.names.ids.id(key(r.version - 1))
 	}
-	v.slots = v.rows.appendSlots(v.slots[:0], k, r)
-	for _, g := range v.slots {
-		m := v.fleet.members[g.resource]
-		b.Slots = append(b.Slots, Slot{m.ID, g.Window, int(g.choice)})
-		b.OutOfService = b.OutOfService || !m.InService
+	slots := v.slotsOf(k, r)
+	b.Slots, b.OutOfService = v.export(slots), v.outageOf(slots).hash != 0
+	return b
+}
+
+func (v *view) export(grants []grant) (slots []Slot) {
+	for _, g := range grants {
+		slots = append(slots, Slot{v.fleet.members[g.resource].ID, g.Window, int(g.choice)})
 	}
-	return b, true
+	return slots
 }
 
 // Standing is what has become of an id.
@@ -120,7 +138,7 @@ type Standing struct {
 	Taken     bool   // a write has the id
 	Active    bool   // that write made a booking, which holds slots
 	Cancelled bool   // it made one that was cancelled, or the id is not taken and a cancel came ahead
-	Owner     string // of the booking
+	Owner     string // of the booking, or the author of a write that was rejected
 
 	// CancelledFor lists the names whose booking such a cancel is meant for. If it is empty, the
 	// cancel is for anybody's.

@@ -62,11 +62,12 @@ var causeNames = [...]string{
 	"", "held", "out_of_service", "unknown_resource", "own_need", "none_nearby", "unknown_booking", "cancelled",
 	"too_costly", "fleet_full", "malformed", "no_rights", "not_owner", "if_own", "cancels_ahead", "token_revoked",
 	"replica_revoked", "superseded", "not_arrived", "changed", "above_level",
+	CauseEdited: "edited", CauseBetterChoice: "better_choice", CauseUndone: "undone", CauseWasPending: "was_pending", CauseRetried: "retried",
 }
 
 // String returns the cause's name in the HTTP API, which is empty for CauseNone.
 func (c Cause) String() string {
-	if int(c) < len(causeNames) {
+	if c == CauseNone || causeNames[c] != "" {
 		return causeNames[c]
 	}
 	return fmt.Sprintf("cause(%d)", uint8(c))
@@ -119,6 +120,8 @@ type Effect struct {
 	Resource             Resource
 	Revocation           Revocation
 	Fence                Fence
+	Notices              []Notice
+	Change               ChangeKind
 }
 
 // A Slot is a resource and a window that a booking was granted.
@@ -146,6 +149,8 @@ type Table uint8
 const (
 	BookingTable Table = iota
 	ResourceTable
+	// NoticeTable has no ID in a Target, which stands for all the author's notices.
+	NoticeTable Table = 16
 )
 
 // A Position is a write's place in its stream.
@@ -180,9 +185,9 @@ func (r *Result) Slots() []Slot {
 func (r *Result) Add(kind EffectKind) *Effect {
 	r.Effects = slices.Grow(r.Effects, 1)[:len(r.Effects)+1]
 	e := &r.Effects[len(r.Effects)-1]
-	slots, tags, upTo := e.Slots[:0], e.Resource.Tags[:0], e.Fence.UpTo[:0]
+	slots, tags, upTo, notices := e.Slots[:0], e.Resource.Tags[:0], e.Fence.UpTo[:0], e.Notices[:0]
 	*e = Effect{}
-	e.Kind, e.Slots, e.Resource.Tags, e.Fence.UpTo = kind, slots, tags, upTo
+	e.Kind, e.Slots, e.Resource.Tags, e.Fence.UpTo, e.Notices = kind, slots, tags, upTo, notices
 	return e
 }
 
@@ -221,6 +226,15 @@ func (e *Effect) append(b []byte) []byte {
 		b = AppendResource(b, &e.Resource)
 	case AddRevocation:
 		b = AppendText(AppendRevocation(b, &e.Revocation), e.Note)
+	case PutNotices:
+		b = binary.AppendUvarint(b, uint64(len(e.Notices)))
+		for i := range e.Notices {
+			b = e.Notices[i].append(b)
+		}
+	case DropNotice:
+		b = AppendText(b, e.Booking)
+	case TellOwner:
+		b = append(AppendText(b, e.Booking), byte(e.Change))
 	case AddFence:
 		b = AppendText(append(b, byte(e.Fence.Target.Table)), e.Fence.Target.ID)
 		b = binary.AppendUvarint(b, uint64(len(e.Fence.UpTo)))
@@ -255,13 +269,13 @@ func (r *Result) Decode(row string) (err error) {
 	for range in.Count(EffectsMax) {
 		e := r.Add(EffectKind(in.Byte()))
 		if fields := ReadRow(in.Text()); fields.effect(e) {
-			in.Require(fields.Done())
+			in.Require(fields.Done() && (!r.Outcome.repeats() || e.Kind.OnNotices()))
 		} else {
 			err = ErrUnknownEffect
 		}
 	}
 	r.Attributes = in.Attributes()
-	if !in.Done() || r.Outcome > Conflict || r.Need >= SlotsMax || r.Outcome.repeats() && len(r.Effects) > 0 {
+	if !in.Done() || r.Outcome > Conflict || r.Need >= SlotsMax {
 		return errResult
 	}
 	return err
@@ -284,6 +298,15 @@ func (in *RowReader) effect(e *Effect) bool {
 	case AddRevocation:
 		in.Revocation(&e.Revocation)
 		e.Note = in.Text()
+	case PutNotices:
+		for range in.Count(NoticesMax) {
+			in.notice(e.AddNotice())
+		}
+		in.Require(len(e.Notices) > 0)
+	case DropNotice:
+		e.Booking = in.Text()
+	case TellOwner:
+		e.Booking, e.Change = in.Text(), in.changeKind()
 	case AddFence:
 		e.Fence.Target = Target{Table(in.Byte()), in.Text()}
 		e.Fence.UpTo = resize(e.Fence.UpTo, in.Count(PositionsMax))
@@ -302,8 +325,13 @@ func (in *RowReader) effect(e *Effect) bool {
 }
 
 func (in *RowReader) slots(slots []Slot) []Slot {
-	slots = resize(slots, in.Count(SlotsMax))
+	slots = in.anySlots(slots)
 	in.Require(len(slots) > 0)
+	return slots
+}
+
+func (in *RowReader) anySlots(slots []Slot) []Slot {
+	slots = resize(slots, in.Count(SlotsMax))
 	for i := range slots {
 		s := &slots[i]
 		s.Resource, s.Start = in.Text(), Minute(in.Uint32())

@@ -186,7 +186,7 @@ func TestNewIDsAndLiveBookingsNeedNoShelf(t *testing.T) {
 		c.tables.Standing(id)
 	}
 	for i := range churnFleet {
-		c.tables.Holds(fmt.Sprint("T-", i), Window{0, MinuteMax}, writes)
+		c.tables.Claims(fmt.Sprint("T-", i), Window{0, MinuteMax}, writes)
 	}
 	// Two UUIDs may have the same hash, and a client's new page looks at the id before it.
 	if len(c.shelf.items) == 0 || c.shelf.reads > writes/2000 {

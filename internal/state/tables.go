@@ -16,6 +16,7 @@ type Tables struct {
 	ledger    ledger
 	calendars []calendar // by resource
 	fences    fences
+	board     board
 	passed    map[uint64]uint64 // the highest Seq of each stream
 	level     release.Level
 
@@ -47,7 +48,7 @@ func (t *Tables) Fork() *Tables {
 	for i := range t.calendars {
 		t.calendars[i].owned = false
 	}
-	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), passed: maps.Clone(t.passed), level: t.level}
+	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), board: slices.Clone(t.board), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), sum: t.sum}
 	return fork
 }
@@ -68,7 +69,7 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 	if err != nil {
 		return err
 	}
-	if len(c.Effects) > 1 && slices.ContainsFunc(c.Effects[1:], func(e Effect) bool { return e.Kind != AddFence }) {
+	if c.laterMayFail() {
 		// Whether a later effect fits depends on the earlier ones, and tables can't undo.
 		if t.trial == nil {
 			t.trial = t.Overlay()
@@ -89,6 +90,15 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 	t.passed[stream] = seq
 	t.fences.pass(Position{stream, seq})
 	return nil
+}
+
+func (c *change) laterMayFail() bool {
+	for i := 1; i < len(c.Effects); i++ {
+		if kind := c.Effects[i].Kind; kind != AddFence && !kind.OnNotices() {
+			return true
+		}
+	}
+	return false
 }
 
 // Revocations returns a fork of what the committed writes have revoked.

@@ -1,0 +1,293 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+// A board holds the committed notices. A season can leave hundreds of thousands that nobody has
+// acknowledged, so they are kept as short rows, in pages that are replaced and never changed.
+type board []boardPage
+
+const boardPageSize = 64
+
+type boardPage struct {
+	keys   uint64 // a bit for each key that has notices
+	owners uint64 // has the ownerBit of each owner that ever had one here
+	rows   string // a text for each of those keys, with the rows of its notices
+}
+
+// find returns the notices of k, and where in its page's rows they are or would be.
+func (p *boardPage) find(k key) (notices string, from, to int) {
+	bit, in := uint64(1)<<(k%boardPageSize), ReadRow(p.rows)
+	for range bits.OnesCount64(p.keys & (bit - 1)) {
+		in.Text()
+	}
+	if from = len(p.rows) - len(in.Rest()); p.keys&bit != 0 {
+		notices = in.Text()
+	}
+	return notices, from, len(p.rows) - len(in.Rest())
+}
+
+func (t *Tables) notices(k key) string {
+	n := int(k / boardPageSize)
+	if n >= len(t.board) || t.board[n].keys>>(k%boardPageSize)&1 == 0 {
+		return ""
+	}
+	notices, _, _ := t.board[n].find(k)
+	return notices
+}
+
+func (t *Tables) setNotices(k key, notices []byte, ownerBit uint64) {
+	if short := int(k/boardPageSize) + 1 - len(t.board); short > 0 {
+		t.board = append(t.board, make(board, short)...)
+	}
+	p, bit := &t.board[k/boardPageSize], uint64(1)<<(k%boardPageSize)
+	_, from, to := p.find(k)
+	text := make([]byte, 0, 64)
+	if p.keys &^= bit; len(notices) > 0 {
+		text = append(binary.AppendUvarint(text, uint64(len(notices))), notices...)
+		p.keys, p.owners = p.keys|bit, p.owners|ownerBit
+	}
+	p.rows = p.rows[:from] + string(text) + p.rows[to:]
+}
+
+// A posting is the notices of one key. There are several only if authors have clashed over an id.
+type posting struct {
+	key
+	notices   string
+	tentative bool
+}
+
+func (t *Tables) postings(ownerBits uint64) iter.Seq[posting] {
+	return func(yield func(posting) bool) {
+		for n := range t.board {
+			p := &t.board[n]
+			for keys, in := p.keys, ReadRow(p.rows); keys != 0 && p.owners&ownerBits != 0; keys &= keys - 1 {
+				if !yield(posting{key: key(n*boardPageSize + bits.TrailingZeros64(keys)), notices: in.Text()}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (o *Overlay) notices(k key) string {
+	if notices, ok := o.board[k]; ok {
+		return notices
+	}
+	return o.base.notices(k)
+}
+
+func (o *Overlay) setNotices(k key, notices []byte, _ uint64) {
+	if o.board == nil {
+		o.board = map[key]string{}
+	}
+	if before, ok := o.board[k]; ok {
+		o.reversals = append(o.reversals, func() { o.board[k] = before })
+	} else {
+		o.reversals = append(o.reversals, func() { delete(o.board, k) })
+	}
+	o.board[k] = string(notices)
+}
+
+func (o *Overlay) postings(ownerBits uint64) iter.Seq[posting] {
+	return func(yield func(posting) bool) {
+		for p := range o.base.postings(ownerBits) {
+			if _, hidden := o.board[p.key]; !hidden && !yield(p) {
+				return
+			}
+		}
+		for k, notices := range o.board {
+			if !yield(posting{k, notices, true}) {
+				return
+			}
+		}
+	}
+}
+
+// A noticeHead is the start of a notice's row. A list needs no more to sort and count changes.
+type noticeHead struct {
+	owner owner
+	kind  ChangeKind
+	span  Window // around what the owner knows and what the booking holds; only for a change
+	rest  string
+}
+
+// heads yields the notices of one key.
+func heads(notices string) iter.Seq[noticeHead] {
+	return func(yield func(noticeHead) bool) {
+		for rows := ReadRow(notices); rows.Rest() != ""; {
+			in := ReadRow(rows.Text())
+			h := noticeHead{owner: owner(in.Uint64()), kind: ChangeKind(in.Byte())}
+			if h.kind.IsChange() {
+				h.span.Start = Minute(in.Uint64())
+				h.span.End = h.span.Start + Minute(in.Uint64())
+			}
+			if h.rest = in.Rest(); !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+func (h *noticeHead) append(b []byte) []byte {
+	b, start := BeginText(b)
+	if b = append(binary.AppendUvarint(b, uint64(h.owner)), byte(h.kind)); h.kind.IsChange() {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(h.span.Start)), uint64(h.span.End-h.span.Start))
+	}
+	return EndText(append(b, h.rest...), start)
+}
+
+// A posted notice is one as the state keeps it.
+type posted struct {
+	noticeHead
+	Notice     // without its ids and labels
+	learnt key // in the place of Learnt
+	by     owner
+}
+
+// findNotice returns the notice that a name has of k. Without one it returns what that means.
+func (v *view) findNotice(k key, name string) (p posted, ok bool) {
+	for h := range heads(v.rows.notices(k)) {
+		if v.names.owners.name(h.owner) == name {
+			return v.unpack(k, h), true
+		}
+	}
+	return posted{learnt: k}, false
+}
+
+func (v *view) unpack(k key, h noticeHead) posted {
+	in := ReadRow(h.rest)
+	p := posted{noticeHead: h, Notice: Notice{Kind: h.kind, Cause: Cause(in.Byte())}}
+	flags := in.Byte()
+	p.Unsure, p.Acknowledged = flags&noticeUnsure != 0, flags&noticeAcknowledged != 0
+	p.learnt, p.by, p.Outages = k+key(in.Int32()), owner(in.Uint32()), in.Uint32()
+	for in.Uint32(); in.Rest() != ""; {
+		var s Slot
+		if n := in.Uint32(); n > 0 {
+			s.Resource = v.fleet.members[n-1].ID
+		} else {
+			s.Resource = in.Text()
+		}
+		s.Start = h.span.Start + Minute(in.Uint32())
+		s.End, s.Choice = s.Start+Minute(in.Uint32()), int(in.Byte())
+		p.Was = append(p.Was, s)
+	}
+	return p
+}
+
+// post makes p its owner's notice of k, given the slots that the booking now holds.
+func (v *view) post(k key, p *posted, now []grant) {
+	span := Window{Start: MinuteMax}
+	var holds uint64
+	for _, g := range now {
+		span = Window{min(span.Start, g.Start), max(span.End, g.End)}
+		holds = holds*31 + v.fleet.members[g.resource].idHash + uint64(g.Start)*uint64(g.End)
+	}
+	for _, s := range p.Was {
+		span = Window{min(span.Start, s.Start), max(span.End, s.End)}
+	}
+	if p.kind = p.Kind; !p.kind.IsChange() {
+		p.span = Window{}
+	} else if span.End != 0 {
+		p.span = span
+	} else {
+		p.span = cmp.Or(p.Asked, p.span, Window{End: MinuteMax})
+	}
+
+	b := append(make([]byte, 0, 64), byte(p.Cause), p.flags())
+	b = binary.AppendVarint(b, int64(int32(p.learnt-k)))
+	// The hash of the slots makes the row differ whenever the change does; see ChangeList.Sum.
+	for _, n := range [...]uint64{uint64(p.by), uint64(p.Outages), holds >> 36} {
+		b = binary.AppendUvarint(b, n)
+	}
+	for _, s := range p.Was {
+		if n, ok := v.fleet.numbers[s.Resource]; ok {
+			b = binary.AppendUvarint(b, uint64(n)+1)
+		} else { // only a tentative write had put it
+			b = AppendText(append(b, 0), s.Resource)
+		}
+		b = binary.AppendUvarint(b, uint64(s.Start-p.span.Start))
+		b = append(binary.AppendUvarint(b, uint64(s.End-s.Start)), byte(s.Choice))
+	}
+	p.rest = string(b)
+	name := v.names.owners.name(p.owner)
+	v.row = p.noticeHead.append(v.othersNotices(k, name))
+	v.rows.setNotices(k, v.row, ownerBit(name))
+}
+
+// othersNotices returns the notices of k that are not this name's, in scratch space.
+func (v *view) othersNotices(k key, name string) []byte {
+	v.row = v.row[:0]
+	for h := range heads(v.rows.notices(k)) {
+		if v.names.owners.name(h.owner) != name {
+			v.row = h.append(v.row)
+		}
+	}
+	return v.row
+}
+
+// keyIn returns the key of an id in one of c's effects.
+func (v *view) keyIn(c *change, id string) key {
+	if id == "" {
+		return c.key
+	}
+	return v.names.ids.intern(id)
+}
+
+func (v *view) putNotice(c *change, n *Notice) {
+	k := v.keyIn(c, n.Booking)
+	old, _ := v.findNotice(k, c.By)
+	p := posted{noticeHead: old.noticeHead, Notice: *n, learnt: v.keyIn(c, n.Learnt)}
+	if n.Cause == CauseNone && n.Kind.IsChange() {
+		p.Cause, p.by = old.Cause, old.by
+	}
+	var now []grant
+	if r := v.rows.record(k); r.isBooking() && v.names.owners.name(r.owner) == c.By {
+		p.owner, now = r.owner, v.slotsOf(k, r)
+	} else if p.owner == anybody || n.Labelled() {
+		p.owner = v.names.owners.label(Labels{c.By, n.Crew, n.Incident})
+	}
+	v.post(k, &p, now)
+}
+
+func (v *view) dropNotice(c *change, id string) {
+	k := v.keyIn(c, id)
+	v.rows.setNotices(k, v.othersNotices(k, c.By), 0)
+}
+
+// tellOwner carries out the TellOwner of a booking, if c has one. It is called as the booking's
+// slots are about to be replaced, which is the last moment at which the old ones are known.
+func (v *view) tellOwner(c *change, id string, released []grant) {
+	i := slices.IndexFunc(c.Effects, func(e Effect) bool { return e.Kind == TellOwner && e.Booking == id })
+	if i < 0 {
+		return
+	}
+	r := v.rows.record(c.booking)
+	p, found := v.findNotice(c.booking, v.names.owners.name(r.owner))
+	if !found && r.version != 0 {
+		p.learnt = key(r.version - 1)
+	}
+	if kind := c.Effects[i].Change; !kind.IsChange() {
+		p.Was = nil
+	} else if !p.Kind.IsChange() {
+		p.Was = v.export(released)
+	}
+	p.owner, p.Kind, p.Cause, p.by = r.owner, c.Effects[i].Change, CauseEdited, v.names.owners.intern(c.By)
+	v.post(c.booking, &p, c.grants)
+}
+
+// Notice implements Reader.
+func (v *view) Notice(booking, owner string) (Notice, bool) {
+	k := v.keyOf(booking)
+	p, ok := v.findNotice(k, owner)
+	if !ok {
+		return Notice{}, false
+	}
+	p.Booking, p.Learnt = booking, v.names.ids.id(p.learnt)
+	return p.Notice, true
+}

@@ -1,0 +1,159 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A Change is the difference between what an owner knows of a booking and how it stands.
+type Change struct {
+	Labels
+	Kind         ChangeKind
+	Was          []Slot
+	Cause        Cause
+	By           string // who caused it, if that is known
+	OutOfService bool   // a resource that the booking holds is, whatever the Kind
+	Tentative    bool
+	Past         bool // all its slots, old and new, have ended
+	Mark         Mark // has the booking's id, and the slots that it holds
+}
+
+// A ChangeList is one page of changes, with figures for the whole list.
+type ChangeList struct {
+	Changes []Change
+	Next    *Cursor // nil at the end
+	Counts  [ChangeKinds]int
+	Past    int
+	// Sum differs whenever the list does, but for the passing of time. It means something only
+	// within one process.
+	Sum uint64
+}
+
+// A finding is a change that has yet to be spelled out.
+type finding struct {
+	key       key
+	owner     owner
+	tentative bool
+	past      bool
+}
+
+// Changes implements Reader.
+func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list ChangeList) {
+	short := newShortlist(after, limit, func(c finding) string { return v.names.ids.id(c.key) + " " + v.names.owners.name(c.owner) })
+	note := func(c finding, content uint64) {
+		if c.tentative {
+			content++
+		}
+		list.Sum += (content ^ content>>32) * (2*uint64(c.key) + 1)
+	}
+	add := func(c finding, kind ChangeKind, span Window) {
+		rank := uint64(span.Start)
+		if c.past = span.End <= now; c.past {
+			rank, list.Past = rank|1<<32, list.Past+1
+		}
+		if list.Counts[kind]++; limit > 0 {
+			short.add(rank, c)
+		}
+	}
+
+	owners, ownerBits := v.names.owners.matching(f.Labels), uint64(math.MaxUint64)
+	if f.Owner != "" {
+		ownerBits = ownerBit(f.Owner)
+	}
+	for p := range v.rows.postings(ownerBits) {
+		for h := range heads(p.notices) {
+			if h.kind.IsChange() && owners.has(h.owner) && h.span.Overlaps(f.Window) {
+				c := finding{key: p.key, owner: h.owner, tentative: p.tentative}
+				note(c, xxhash.Sum64String(p.notices))
+				add(c, h.kind, h.span)
+			}
+		}
+	}
+	v.eachStranded(owners, func(k key, r record, span Window, out outage) {
+		if p, _ := v.findNotice(k, v.names.owners.name(r.owner)); p.Outages != out.hash && span.Overlaps(f.Window) {
+			c := finding{key: k, owner: r.owner, tentative: out.tentative || r.is(touched)}
+			if note(c, uint64(out.hash)<<32|uint64(r.version)<<1); !p.Kind.IsChange() {
+				add(c, OutOfService, span)
+			}
+		}
+	})
+
+	if limit > 0 {
+		var findings []finding
+		findings, list.Next = short.page()
+		for _, c := range findings {
+			list.Changes = append(list.Changes, v.spell(c))
+		}
+	}
+	return list
+}
+
+// eachStranded calls f once for each booking of these owners that holds a resource which is out of service.
+func (v *view) eachStranded(owners ownerSet, f func(k key, r record, span Window, out outage)) {
+	var claims []claim
+	met := map[key]bool{} // of those with several slots
+	for n, w := range v.downtimes() {
+		claims = v.rows.appendClaims(claims[:0], n, w, math.MaxInt)
+		for _, c := range claims {
+			r := v.rows.record(c.booking)
+			if !owners.has(r.owner) || met[c.booking] {
+				continue
+			}
+			slots, span := []grant{{Window: c.Window, resource: n}}, c.Window
+			if r.mayHaveSeveral() {
+				slots, met[c.booking] = v.slotsOf(c.booking, r), true
+			}
+			for _, g := range slots {
+				span = Window{min(span.Start, g.Start), max(span.End, g.End)}
+			}
+			f(c.booking, r, span, v.outageOf(slots))
+		}
+	}
+}
+
+func (v *view) spell(found finding) Change {
+	k, labels := found.key, v.names.owners.labels(found.owner)
+	id := v.names.ids.id(k)
+	p, noticed := v.findNotice(k, labels.Owner)
+	c := Change{
+		Labels: labels, Kind: p.Kind, Was: p.Was, Cause: p.Cause, By: v.names.owners.name(p.by),
+		Tentative: found.tentative, Past: found.past, Mark: Mark{Booking: id, Owner: NameHash(labels.Owner), Version: id},
+	}
+	var out outage
+	if r := v.rows.record(k); r.isBooking() && r.owner == found.owner {
+		b := v.booking(id, k, r)
+		out = v.outageOf(v.slotsOf(k, r))
+		c.Mark.Version, c.Mark.Slots, c.Mark.Outages = b.Version, b.Slots, out.hash
+		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || b.Tentative || out.tentative
+	}
+	if c.Mark.Learnt = c.Mark.Version; noticed {
+		c.Mark.Learnt = v.names.ids.id(p.learnt)
+	}
+	if !c.Kind.IsChange() {
+		c.Kind, c.Was, c.Cause, c.By = OutOfService, slices.Clone(c.Mark.Slots), CauseOutOfService, v.names.owners.name(out.by)
+	}
+	c.By = cmp.Or(c.By, v.blame(k, &c))
+	return c
+}
+
+// blame names whoever is now in the way of the slots that were shown. A result doesn't record that.
+func (v *view) blame(k key, c *Change) string {
+	for _, s := range c.Was {
+		n, ok := v.fleet.numbers[s.Resource]
+		switch {
+		case !ok:
+		case c.Cause == CauseHeld:
+			if other := v.rows.claimant(n, s.Window, k); other != noKey {
+				return v.names.owners.name(v.rows.record(other).owner)
+			}
+		case c.Cause == CauseOutOfService:
+			if out := v.outageOf([]grant{{Window: s.Window, resource: n}}); out.hash != 0 {
+				return v.names.owners.name(out.by)
+			}
+		}
+	}
+	return ""
+}

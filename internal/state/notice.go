@@ -1,0 +1,181 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// A Notice records what an owner knows of a booking. Most bookings have none: the owner then knows
+// just how the booking stands. The rules keep notices true; see package booking's tell.go.
+type Notice struct {
+	Booking string
+	Kind    ChangeKind
+	Cause   Cause  // why the booking is not as the owner knows it
+	Was     []Slot // what the owner takes it to hold; left out while the Kind is Unchanged
+	// Learnt is the latest write of whose outcome the owner has learnt. In an effect, it and
+	// Booking are empty for the write's own id.
+	Learnt       string
+	Unsure       bool   // nobody can say what the owner knows, so even no difference is a change
+	Acknowledged bool   // the owner's last word was a seen, and not an edit
+	Outages      uint32 // those that the owner has acknowledged; see Mark
+
+	// These are only for a book that was rejected, since no booking has them.
+	Crew, Incident string
+	Asked          Window // if the owner was shown no slots either
+}
+
+// A ChangeKind says how a booking differs from what its owner knows. The numbers are stored.
+type ChangeKind uint8
+
+const (
+	Unchanged ChangeKind = iota
+	Early                // the owner has spoken of a booking whose book has yet to come
+	Moved                // the owner's own write came out otherwise than it was shown
+	Lost
+	Gained
+	Amended
+	Cancelled
+	Diverted
+	OutOfService // never in a notice: outages are found when somebody asks
+
+	ChangeKinds = iota
+)
+
+var changeNames = [ChangeKinds]string{"", "", "moved", "lost", "gained", "amended", "cancelled", "diverted", "out_of_service"}
+
+// String returns the kind's name in the HTTP API.
+func (k ChangeKind) String() string {
+	if int(k) < len(changeNames) {
+		return changeNames[k]
+	}
+	return fmt.Sprintf("kind(%d)", uint8(k))
+}
+
+// IsChange reports whether there is anything to tell.
+func (k ChangeKind) IsChange() bool { return k > Early }
+
+// The effects on notices. They always fit the state, and even a write whose id was taken may have them.
+const (
+	// PutNotices replaces the author's notices of some bookings. It uses Notices. One that is a
+	// change but has no cause keeps the cause that was there, and labels are never lost.
+	PutNotices EffectKind = 16 + iota
+	// DropNotice removes the author's notice of a booking. It uses Booking.
+	DropNotice
+	// TellOwner says that another effect of the same write changes a booking that is not the author's.
+	// Its owner goes on knowing what it knew before. It uses Booking and Change.
+	TellOwner
+)
+
+// OnNotices reports whether an effect of this kind changes nothing but notices.
+func (k EffectKind) OnNotices() bool { return PutNotices <= k && k <= TellOwner }
+
+// NoticesMax is the most notices in one effect.
+const NoticesMax = 500
+
+// The causes that only changes have.
+const (
+	CauseEdited       Cause = 255 - iota // somebody else amended, cancelled or diverted the booking
+	CauseBetterChoice                    // what was shown is still free, but the write's own rule found something that it prefers
+	CauseUndone                          // what the owner acknowledged was tentative, and has not stood
+	CauseWasPending                      // this is the first real result
+	CauseRetried                         // the owner was given two answers, which differ
+)
+
+// AddNotice appends an empty notice and returns it. Like Result.Add, it reuses memory.
+func (e *Effect) AddNotice() *Notice {
+	e.Notices = slices.Grow(e.Notices, 1)[:len(e.Notices)+1]
+	n := &e.Notices[len(e.Notices)-1]
+	*n = Notice{Was: n.Was[:0]}
+	return n
+}
+
+const (
+	noticeUnsure = 1 << iota
+	noticeAcknowledged
+	noticeLabelled // in an effect, the fields of a rejected book follow
+	noticeOutages
+	noticeFlags = 1<<iota - 1
+)
+
+func (n *Notice) flags() (flags byte) {
+	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != 0} {
+		if set {
+			flags |= 1 << i
+		}
+	}
+	return flags
+}
+
+// Labelled reports whether n has any of the fields of a rejected book.
+func (n *Notice) Labelled() bool { return n.Crew != "" || n.Incident != "" || n.Asked != Window{} }
+
+func (n *Notice) append(b []byte) []byte {
+	b = append(AppendText(b, n.Booking), byte(n.Kind), byte(n.Cause), n.flags())
+	b = AppendText(appendSlots(b, n.Was), n.Learnt)
+	if n.Outages != 0 {
+		b = binary.AppendUvarint(b, uint64(n.Outages))
+	}
+	if n.Labelled() {
+		b = AppendText(AppendText(b, n.Crew), n.Incident)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(n.Asked.Start)), uint64(n.Asked.End))
+	}
+	return b
+}
+
+func (in *RowReader) notice(n *Notice) {
+	n.Booking, n.Kind, n.Cause = in.Text(), in.changeKind(), Cause(in.Byte())
+	flags := in.Byte()
+	n.Unsure, n.Acknowledged = flags&noticeUnsure != 0, flags&noticeAcknowledged != 0
+	n.Was, n.Learnt = in.anySlots(n.Was), in.Text()
+	if flags&noticeOutages != 0 {
+		n.Outages = in.Uint32()
+	}
+	if flags&noticeLabelled != 0 {
+		n.Crew, n.Incident, n.Asked = in.Text(), in.Text(), Window{Minute(in.Uint32()), Minute(in.Uint32())}
+		in.Require(n.Asked == Window{} || n.Asked.Start < n.Asked.End && n.Asked.End <= MinuteMax)
+	}
+	in.Require(flags == n.flags())
+}
+
+func (in *RowReader) changeKind() ChangeKind { return ChangeKind(in.Count(int(Diverted))) }
+
+// A Mark names one state of one booking. It spells the state out, so that the rules know what the
+// owner has seen even if that was tentative and never commits.
+type Mark struct {
+	Booking string
+	Owner   uint32 // NameHash of its name
+	Version string // of the booking, or the id of a book that was rejected
+	Learnt  string // as in the notice, when the mark was read
+	Outages uint32 // a hash of the writes that had put its resources out of service, or zero
+	Slots   []Slot
+}
+
+// Append appends the row of m to b.
+func (m *Mark) Append(b []byte) []byte {
+	b = binary.AppendUvarint(AppendText(b, m.Booking), uint64(m.Owner))
+	for _, id := range [...]string{m.Version, m.Learnt} {
+		if id == m.Booking {
+			id = ""
+		}
+		b = AppendText(b, id)
+	}
+	return appendSlots(binary.AppendUvarint(b, uint64(m.Outages)), m.Slots)
+}
+
+// Mark reads what Mark.Append wrote, and reuses m.Slots.
+func (in *RowReader) Mark(m *Mark) {
+	m.Booking, m.Owner = in.Text(), in.Uint32()
+	for _, id := range [...]*string{&m.Version, &m.Learnt} {
+		*id = in.Text()
+		if in.Require(*id != m.Booking); *id == "" {
+			*id = m.Booking
+		}
+	}
+	m.Outages, m.Slots = in.Uint32(), in.anySlots(m.Slots)
+}
+
+// SameSlots reports whether two lists hold the same resources at the same times, by whichever choices.
+func SameSlots(a, b []Slot) bool {
+	return slices.EqualFunc(a, b, func(a, b Slot) bool { return a.Resource == b.Resource && a.Window == b.Window })
+}
