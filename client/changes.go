@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+// A ChangeKind says how a booking differs from what its owner knows. A later release may add more.
+type ChangeKind string
+
+const (
+	ChangeMoved        ChangeKind = "moved"  // the owner's book or amend got other slots than it was shown
+	ChangeLost         ChangeKind = "lost"   // the book was rejected after all
+	ChangeGained       ChangeKind = "gained" // it holds slots, though the owner was shown none
+	ChangeAmended      ChangeKind = "amended"
+	ChangeCancelled    ChangeKind = "cancelled"
+	ChangeDiverted     ChangeKind = "diverted"
+	ChangeOutOfService ChangeKind = "out_of_service"
+)
+
+// A Change is the difference between what the owner of a booking was last shown or has
+// acknowledged, and what the booking is now.
+type Change struct {
+	Booking      string     `json:"booking"`
+	Kind         ChangeKind `json:"kind" enum:"moved,lost,gained,amended,cancelled,diverted,out_of_service"`
+	Was          []Slot     `json:"was" doc:"What the owner was last shown or has acknowledged."`
+	Now          []Slot     `json:"now"`
+	State        State      `json:"state" enum:"tentative,committed"`
+	Cause        Cause      `json:"cause" doc:"What caused it, for programs. A later release may add values."`
+	By           string     `json:"by" doc:"Who caused it, or now holds what was shown. Empty if that is nobody, or not known."`
+	Mark         string     `json:"mark" doc:"Names this state of the booking. The owner acknowledges it with a seen write."`
+	Owner        string     `json:"owner"`
+	Crew         string     `json:"crew,omitzero"`
+	Incident     string     `json:"incident,omitzero"`
+	OutOfService bool       `json:"out_of_service,omitzero" doc:"A resource that it now holds is out of service, whatever the kind."`
+	Past         bool       `json:"past,omitzero" doc:"All its slots, old and new, have ended by this replica's clock."`
+}
+
+// Tally counts a whole list of changes, whatever the page.
+type Tally struct {
+	Counts map[ChangeKind]int `json:"counts" doc:"By kind; a kind with none is left out."`
+	Past   int                `json:"past" doc:"How many of them are past. Those come last."`
+}
+
+// ChangesPage is one page of changes, soonest first.
+type ChangesPage struct {
+	Changes []Change `json:"changes"`
+	Tally
+	Next string `json:"next,omitzero"`
+}
+
+// BookingsPage is one page of active bookings, by start. They have no notes.
+type BookingsPage struct {
+	Bookings []Booking `json:"bookings"`
+	Next     string    `json:"next,omitzero"`
+}
+
+// Seen acknowledges changes, by their marks. Only the owner of a booking can.
+type Seen struct {
+	Marks []string `json:"marks"`
+}
+
+// A Filter selects bookings or their changes. What is left zero matches anything.
+type Filter struct {
+	Owner, Crew, Incident string
+	From, To              time.Time
+}
+
+func (r *request) setFilter(f Filter) *request {
+	for name, value := range map[string]string{"owner": f.Owner, "crew": f.Crew, "incident": f.Incident} {
+		if value != "" {
+			r.query.Set(name, value)
+		}
+	}
+	r.setTime("from", f.From)
+	r.setTime("to", f.To)
+	return r
+}
+
+// Bookings yields the active bookings that a filter selects, by start and without their notes.
+func (c *Client) Bookings(ctx context.Context, f Filter, opts ...Option) iter.Seq2[Booking, error] {
+	return pages(ctx, c, get("/v1/bookings", opts).setFilter(f), func(p BookingsPage) ([]Booking, string) { return p.Bookings, p.Next })
+}
+
+// Changes yields the changes that their owners have yet to acknowledge: soonest first, and then those
+// that are past. If the filter has no owner, crew or incident, a crew gets its own and a dispatcher everybody's.
+func (c *Client) Changes(ctx context.Context, f Filter, opts ...Option) iter.Seq2[Change, error] {
+	return pages(ctx, c, get("/v1/changes", opts).setFilter(f), func(p ChangesPage) ([]Change, string) { return p.Changes, p.Next })
+}
+
+// CountChanges counts what Changes would yield.
+func (c *Client) CountChanges(ctx context.Context, f Filter, opts ...Option) (Tally, error) {
+	r := get("/v1/changes", opts).setFilter(f)
+	r.query.Set("limit", "1")
+	page, err := call[ChangesPage](ctx, c, r)
+	return page.Tally, err
+}
+
+// seenBytesMax is how much of marks always fits in one write.
+const seenBytesMax = 8000
+
+// SeenWrites returns as many writes as it takes to acknowledge some changes.
+func SeenWrites(changes []Change) (writes []Write) {
+	room := 0
+	for _, change := range changes {
+		if room -= len(change.Mark); room < 0 {
+			writes, room = append(writes, Write{Seen: new(Seen)}), seenBytesMax-len(change.Mark)
+		}
+		seen := writes[len(writes)-1].Seen
+		seen.Marks = append(seen.Marks, change.Mark)
+	}
+	return writes
+}
+
+// Acknowledge says that the owner has seen these changes. It works without a link, like any write.
+func (c *Client) Acknowledge(ctx context.Context, changes []Change, opts ...Option) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	_, err := c.SubmitBatch(ctx, SeenWrites(changes), opts...)
+	return err
+}

@@ -1,0 +1,152 @@
+package api
+
+import (
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/trust"
+)
+
+var (
+	ownerParam    = param{name: "owner", schema: text, doc: "give the name in the token that the bookings were made with"}
+	crewParam     = param{name: "crew", schema: text, doc: "give a crew, exactly as the bookings have it"}
+	incidentParam = param{name: "incident", schema: text, doc: "give an incident, exactly as the bookings have it"}
+	cursorParam   = param{name: "after", schema: huma.Schema{Type: huma.TypeString, Pattern: `^([0-9]{1,18}\..*)?$`}, doc: afterParam.doc}
+)
+
+func (s *Server) listRoutes() []route {
+	params := reading(ownerParam, crewParam, incidentParam, fromParam, toParam, cursorParam, limitParam)
+	return []route{{
+		method: http.MethodGet, path: "/v1/bookings", rights: trust.Crew, serve: s.listBookings,
+		name: "list-bookings", summary: "Active bookings by owner, crew, incident and time, by start",
+		params: params, answer: client.BookingsPage{},
+	}, {
+		method: http.MethodGet, path: "/v1/changes", rights: trust.Crew, serve: s.listChanges,
+		name: "list-changes", summary: "What the owners of bookings have yet to acknowledge, soonest first",
+		params: params, answer: client.ChangesPage{},
+	}}
+}
+
+func (q *query) filter() state.Filter {
+	return state.Filter{
+		Labels: state.Labels{Owner: q.text(ownerParam), Crew: q.text(crewParam), Incident: q.text(incidentParam)},
+		Window: q.window(fromParam, toParam),
+	}
+}
+
+// changesFilter gives a crew its own changes, unless it asks for others.
+func (c *call) changesFilter() state.Filter {
+	f := c.query.filter()
+	if f.Labels == (state.Labels{}) && c.caller.Rights < trust.Dispatcher {
+		f.Owner = c.caller.Name
+	}
+	return f
+}
+
+func (q *query) cursor() state.Cursor {
+	given := q.text(cursorParam)
+	if given == "" {
+		return state.Cursor{}
+	}
+	number, tie, found := strings.Cut(given, ".")
+	rank, err := strconv.ParseUint(number, 10, 64)
+	if !found || err != nil {
+		q.refuse(cursorParam)
+	}
+	// A tie that can't be read starts at the first item of its rank.
+	decoded, _ := base64.RawURLEncoding.DecodeString(tie)
+	return state.Cursor{Rank: rank, Tie: string(decoded)}
+}
+
+func nextOf(c *state.Cursor) string {
+	if c == nil {
+		return ""
+	}
+	return fmt.Sprint(c.Rank, ".", base64.RawURLEncoding.EncodeToString([]byte(c.Tie)))
+}
+
+func (s *Server) listBookings(c *call) (any, error) {
+	filter, after, limit := c.query.filter(), c.query.cursor(), c.query.limit()
+	var page client.BookingsPage
+	err := s.read(c, func(view state.Reader) {
+		bookings, next := view.Bookings(filter, after, limit)
+		page = client.BookingsPage{Bookings: make([]client.Booking, len(bookings)), Next: nextOf(next)}
+		for i, b := range bookings {
+			page.Bookings[i] = standingOf(view, b)
+			page.Bookings[i].Crew, page.Bookings[i].Incident, page.Bookings[i].By = b.Crew, b.Incident, b.By
+		}
+	})
+	return &page, err
+}
+
+func (s *Server) listChanges(c *call) (any, error) {
+	filter, after, limit := c.changesFilter(), c.query.cursor(), c.query.limit()
+	var list state.ChangeList
+	if err := s.read(c, func(view state.Reader) { list = view.Changes(filter, s.now(), after, limit) }); err != nil {
+		return nil, err
+	}
+	page := &client.ChangesPage{Changes: make([]client.Change, len(list.Changes)), Tally: tallyOf(&list), Next: nextOf(list.Next)}
+	for i := range list.Changes {
+		page.Changes[i] = ChangeOf(&list.Changes[i])
+	}
+	return page, nil
+}
+
+func (s *Server) now() state.Minute {
+	if s.Lab != nil {
+		return state.MinuteOf(s.Lab.Now())
+	}
+	return state.MinuteOf(time.Now())
+}
+
+func tallyOf(list *state.ChangeList) client.Tally {
+	tally := client.Tally{Counts: map[client.ChangeKind]int{}, Past: list.Past}
+	for kind, n := range list.Counts {
+		if n > 0 {
+			tally.Counts[client.ChangeKind(state.ChangeKind(kind).String())] = n
+		}
+	}
+	return tally
+}
+
+// ChangeOf spells out a change.
+func ChangeOf(c *state.Change) client.Change {
+	return client.Change{
+		Booking: c.Mark.Booking, Kind: client.ChangeKind(c.Kind.String()), Was: slotsOf(c.Was), Now: slotsOf(c.Mark.Slots),
+		State: stateOf(c.Tentative), Cause: client.Cause(c.Cause.String()), By: c.By, Mark: markAsSent(&c.Mark),
+		Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, OutOfService: c.OutOfService, Past: c.Past,
+	}
+}
+
+var markEncoding = base64.RawURLEncoding.Strict()
+
+func markAsSent(m *state.Mark) string { return markEncoding.EncodeToString(m.Append(nil)) }
+
+func seenAsSent(marks []state.Mark) *client.Seen {
+	seen := &client.Seen{Marks: make([]string, len(marks))}
+	for i := range marks {
+		seen.Marks[i] = markAsSent(&marks[i])
+	}
+	return seen
+}
+
+func marksOf(seen *client.Seen) ([]state.Mark, *client.Problem) {
+	marks := make([]state.Mark, len(seen.Marks))
+	for i, given := range seen.Marks {
+		row, err := markEncoding.DecodeString(given)
+		in := state.ReadRow(string(row))
+		if in.Mark(&marks[i]); err != nil || !in.Done() {
+			return nil, within("seen", fieldProblem(booking.NotAMark(i)))
+		}
+	}
+	return marks, nil
+}

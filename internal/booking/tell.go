@@ -1,0 +1,340 @@
+package booking
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/release"
+	"emberline/internal/state"
+)
+
+// A change is the difference between what an owner knows of a booking and how the booking stands.
+// The owner learns in two ways that the log can see: from the answer to its own book, amend or cancel,
+// and by acknowledging a mark with seen. This file adds the effects that keep a notice of what it has
+// learnt, whenever that is not simply the present state. journal/changes.md has the reasoning.
+
+// Seen acknowledges the states that Marks name.
+const Seen Op = 16
+
+// MarksMax is the most marks in one seen. BodyMax usually allows about half as many.
+const MarksMax = state.NoticesMax
+
+// tellLevel is the level from which notices are kept.
+const tellLevel release.Level = 2
+
+// tell adds to a write's result the effects on notices.
+func tell(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
+	if !req.Op.books() && req.Op != Cancel {
+		return
+	}
+	e := edit{r: r, w: w, req: req, res: res, id: cmp.Or(req.Booking, w.ID), took: tookEffect(res)}
+	switch s := r.Standing(e.id); {
+	case req.Op != Book && s.Taken && s.Owner != req.By.Name:
+		if e.took {
+			tellOwner(r, res, e.id, res.Slots(), state.Cancelled)
+		}
+	case res.Cause == state.CauseTokenRevoked, res.Cause == state.CauseReplicaRevoked:
+		e.doubt(res.Cause) // it may be a thief's, which must not hide anything
+	case req.Booking != w.ID && res.Cause != state.CauseSuperseded:
+		e.own(s)
+	}
+}
+
+// tookEffect reports whether a result sets or frees the slots of a booking.
+func tookEffect(res *state.Result) bool {
+	return res.Outcome == state.Booked || len(res.Effects) > 0 && res.Effects[0].Kind == state.CancelBooking
+}
+
+// tellOwner is for a write that leaves somebody else's active booking with the slots now. If there
+// are none, ended says why.
+func tellOwner(r state.Reader, res *state.Result, id string, now []state.Slot, ended state.ChangeKind) {
+	b, _ := r.Booking(id)
+	n := knowledge(r, &b, id, b.By)
+	e := res.Add(state.TellOwner)
+	e.Booking, e.Change = id, kindOf(&n, now, ended, true)
+}
+
+// knowledge returns what an owner knows of an id, given its booking if it has one.
+func knowledge(r state.Reader, b *state.Booking, id, owner string) state.Notice {
+	n, ok := r.Notice(id, owner)
+	if !ok {
+		n = state.Notice{Booking: id, Learnt: cmp.Or(b.Version, id)}
+	}
+	if n.Kind == state.Unchanged {
+		n.Was = b.Slots
+	}
+	return n
+}
+
+func kindOf(n *state.Notice, now []state.Slot, ended state.ChangeKind, byOther bool) state.ChangeKind {
+	same := state.SameSlots(n.Was, now)
+	switch {
+	case same && !n.Unsure:
+		return state.Unchanged
+	case len(now) == 0:
+		return ended
+	case len(n.Was) == 0:
+		return state.Gained
+	case byOther || same:
+		return state.Amended
+	}
+	return state.Moved
+}
+
+// owned returns a name's booking under an id, or the zero value, and how it has ended if it holds nothing.
+func owned(r state.Reader, id, name string) (b state.Booking, ended state.ChangeKind) {
+	switch b, ok := r.Booking(id); {
+	case !ok || b.By != name:
+		return state.Booking{}, state.Lost
+	case b.Cancelled:
+		return b, state.Cancelled
+	default:
+		return b, state.Lost
+	}
+}
+
+// place returns where a write is in the order of r. One that has yet to come is after all others.
+func place(r state.Reader, id string) uint64 {
+	switch k, ok := r.Lookup(id); {
+	case !ok:
+		return math.MaxUint64
+	case k.Commit == 0:
+		return 1<<63 + uint64(k.Depth)
+	default:
+		return k.Commit
+	}
+}
+
+// overtaken reports whether the write's session has since made a seen elsewhere, which came first.
+func overtaken(r state.Reader, w *bayou.Write, req *Request) bool {
+	return r.Fenced(state.Target{Table: state.NoticeTable}, req.By.Name, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
+}
+
+// An edit is a book, an amend or a cancel by the booking's owner, and its result.
+type edit struct {
+	r    state.Reader
+	w    *bayou.Write
+	req  *Request
+	res  *state.Result
+	id   string // of the booking
+	took bool
+}
+
+// answered returns the slots that the answer to the edit said the booking holds, if it said so. A write
+// from a replica at level 1 doesn't record its answer, and is taken to have been shown its result.
+func (e *edit) answered() (slots []state.Slot, said bool) {
+	switch shown := &e.req.Shown; {
+	case e.req.Op == Cancel:
+		return nil, e.res.Outcome == state.Applied
+	case shown.Known:
+		return shown.Slots, len(shown.Slots) > 0 || e.req.Op == Book
+	case shown.Pending:
+		return nil, false
+	}
+	return e.res.Slots(), e.took || e.req.Op == Book
+}
+
+func (e *edit) own(s state.Standing) {
+	shown, said := e.answered()
+	pending := e.req.Shown.Pending
+	old, noticed := e.r.Notice(e.id, e.req.By.Name)
+	switch asShown := said && state.SameSlots(shown, e.res.Slots()); {
+	case !said && !pending && !e.took: // a rejection, as it was shown
+		return
+	case !noticed && asShown && (e.req.Op == Book || s.Active):
+		return
+	case !noticed && s.Cancelled && s.Taken: // the owner has cancelled it, and knows
+		return
+	}
+
+	b, ended := owned(e.r, e.id, e.req.By.Name)
+	n, now := knowledge(e.r, &b, e.id, e.req.By.Name), b.Slots
+	if e.took {
+		now = e.res.Slots()
+	}
+	if e.res.Cause == state.CauseCancelled {
+		ended = state.Cancelled
+	}
+	switch {
+	case noticed && (e.req.Op == Book || old.Learnt == e.w.ID):
+		// What the owner did after this write has come before it.
+	case n.Acknowledged && overtaken(e.r, e.w, e.req):
+		n.Unsure = n.Unsure || pending || said && !state.SameSlots(n.Was, shown)
+	case pending:
+		n.Learnt, n.Unsure, n.Acknowledged = e.w.ID, true, false
+	case said:
+		n.Was, n.Learnt, n.Unsure, n.Acknowledged = shown, e.w.ID, false, false
+	}
+	if e.took || !n.Kind.IsChange() {
+		n.Cause = e.cause(n.Was)
+	} else {
+		n.Cause = state.CauseNone // an edit that changed nothing is not why
+	}
+	if n.Kind = kindOf(&n, now, ended, n.Cause == state.CauseNone && old.Cause == state.CauseEdited); !s.Taken && e.req.Op != Book {
+		n.Kind = state.Early
+	}
+	if n.Kind == state.Unchanged && e.took && n.Learnt == e.w.ID && !n.Acknowledged {
+		if noticed {
+			e.res.Add(state.DropNotice).Booking = e.id
+		}
+		return
+	}
+	e.put(n, now)
+}
+
+// cause says why the booking doesn't hold what its owner takes it to.
+func (e *edit) cause(was []state.Slot) state.Cause {
+	switch c := e.res.Cause; {
+	case !e.took && c != state.CauseNone && !c.AboutSlots():
+		return c
+	case e.req.Shown.Pending:
+		return cmp.Or(c, state.CauseWasPending)
+	}
+	for _, slot := range was {
+		if cause := e.r.Obstacle(slot.Resource, slot.Window, e.req.Booking); cause != state.CauseNone {
+			return cause
+		}
+	}
+	if !e.took {
+		return cmp.Or(e.res.Cause, state.CauseUndone)
+	}
+	return state.CauseBetterChoice
+}
+
+// repeat is for a write whose id was taken. If it is a retry, either answer may be the one that
+// reached the crew, unless the owner has learnt more since.
+func (e *edit) repeat(same bool) {
+	b, _ := owned(e.r, e.id, e.req.By.Name)
+	if s := e.r.Standing(e.id); e.req.Op == Amend && s.Taken && s.Owner != e.req.By.Name {
+		return
+	}
+	n := knowledge(e.r, &b, e.id, e.req.By.Name)
+	if first := place(e.r, e.w.ID); !same || b.By == "" && !n.Acknowledged && n.Learnt == e.id ||
+		place(e.r, n.Learnt) < first || n.Learnt == e.w.ID && !n.Acknowledged {
+		e.doubt(state.CauseRetried)
+	}
+}
+
+// doubt makes a change of an answer that differs from what the owner was taken to know. It never ends one.
+func (e *edit) doubt(cause state.Cause) {
+	shown, said := e.answered()
+	if pending := e.req.Shown.Pending && cause != state.CauseRetried; !pending && (!said || !e.req.Shown.Known) {
+		return
+	}
+	b, ended := owned(e.r, e.id, e.req.By.Name)
+	n := knowledge(e.r, &b, e.id, e.req.By.Name)
+	if said && state.SameSlots(n.Was, shown) {
+		return
+	}
+	byOther := n.Kind.IsChange() && n.Cause == state.CauseEdited
+	if n.Cause = cause; n.Kind.IsChange() {
+		n.Cause = state.CauseNone
+	} else if said && n.Kind != state.Early {
+		n.Was = shown
+	}
+	n.Unsure = true
+	if n.Kind = kindOf(&n, b.Slots, ended, byOther); e.req.Op != Book && !e.r.Standing(e.id).Taken {
+		n.Kind = state.Early
+	}
+	e.put(n, b.Slots)
+}
+
+func (e *edit) put(n state.Notice, now []state.Slot) {
+	if e.req.Op == Book && len(now) == 0 {
+		if n.Crew, n.Incident = e.req.Crew, e.req.Incident; len(n.Was) == 0 {
+			n.Asked = e.req.Needs[0].Window
+		}
+	}
+	addNotice(e.res.Add(state.PutNotices), e.w, n)
+}
+
+// addNotice adds n to an effect, less what the state can do without.
+func addNotice(e *state.Effect, w *bayou.Write, n state.Notice) {
+	if n.Kind == state.Unchanged {
+		n.Was = nil
+	}
+	if !n.Kind.IsChange() {
+		n.Cause = state.CauseNone
+	}
+	for _, id := range [...]*string{&n.Booking, &n.Learnt} {
+		if *id == w.ID {
+			*id = ""
+		}
+	}
+	added := e.AddNotice()
+	n.Was = append(added.Was, n.Was...)
+	*added = n
+}
+
+// workPerMark is the cost of looking at a booking and its notice.
+const workPerMark = 10
+
+// seen takes the owner to know the state that each mark names. If the booking stands otherwise by
+// now, that is a change like any other.
+func seen(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+	res.Outcome = state.Applied
+	e, late, done := res.Add(state.PutNotices), overtaken(r, w, req), map[string]bool{}
+	for _, m := range slices.Backward(req.Marks) { // the last mark of a booking counts
+		if m.Owner != state.NameHash(req.By.Name) || done[m.Booking] {
+			continue
+		}
+		b, ended := owned(r, m.Booking, req.By.Name)
+		n := knowledge(r, &b, m.Booking, req.By.Name)
+		if outdated(r, &m, &n) {
+			continue
+		}
+		done[m.Booking] = true
+		n.Unsure = late && n.Acknowledged && (n.Unsure || !state.SameSlots(n.Was, m.Slots))
+		if n.Learnt = m.Version; place(r, m.Learnt) > place(r, m.Version) {
+			n.Learnt = m.Learnt
+		}
+		n.Was, n.Outages, n.Acknowledged = m.Slots, m.Outages, true
+		if n.Kind = kindOf(&n, b.Slots, ended, n.Cause == state.CauseEdited); !r.Standing(m.Booking).Taken {
+			n.Kind = state.Early
+		}
+		if n.Cause == state.CauseNone {
+			n.Cause = state.CauseUndone
+		} else {
+			n.Cause = state.CauseNone
+		}
+		addNotice(e, w, n)
+	}
+	if len(e.Notices) == 0 {
+		res.Effects = res.Effects[:len(res.Effects)-1]
+	}
+	return workPerMark * len(req.Marks)
+}
+
+// outdated reports whether the owner has learnt more since a mark was read: from an edit of its own,
+// or by acknowledging a later state.
+func outdated(r state.Reader, m *state.Mark, n *state.Notice) bool {
+	latest := place(r, n.Learnt)
+	return n.Kind != state.Early && place(r, m.Learnt) < latest && (!n.Acknowledged || place(r, m.Version) < latest)
+}
+
+func checkMarks(marks []state.Mark) *FieldError {
+	if len(marks) == 0 {
+		return &FieldError{"marks", "is empty", "give at least one mark from /v1/changes"}
+	}
+	if len(marks) > MarksMax {
+		return tooMany("marks", len(marks), MarksMax)
+	}
+	for i := range marks {
+		m := &marks[i]
+		e := first(checkID("", m.Booking), checkID("", m.Version), checkID("", m.Learnt))
+		for _, slot := range m.Slots {
+			e = first(e, checkName("", slot.Resource, NameMax))
+		}
+		if e != nil {
+			return NotAMark(i)
+		}
+	}
+	return nil
+}
+
+// NotAMark is the error for the ith of a seen's marks.
+func NotAMark(i int) *FieldError {
+	return (&FieldError{"", "is not a mark", "send it exactly as /v1/changes gave it"}).under("marks[%d]", i)
+}
