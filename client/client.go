@@ -37,6 +37,8 @@ type Config struct {
 	// Patience is how long a silent replica is given, beyond any waiting that the request
 	// asked of it, before the next is tried. The default is 15 seconds.
 	Patience time.Duration
+	// NoKeep stops the client from setting Keep on the books and amends that leave it open.
+	NoKeep bool
 	// HTTP sends the requests. It should have no Timeout, which would cut event streams.
 	HTTP *http.Client
 }
@@ -53,6 +55,7 @@ type Client struct {
 type caller struct {
 	http     *http.Client
 	bearer   string
+	noKeep   bool
 	attempts int
 	patience time.Duration
 	idPrefix string
@@ -77,6 +80,7 @@ func New(cfg Config) *Client {
 	shared := &caller{
 		http:     cmp.Or(cfg.HTTP, defaultHTTP),
 		bearer:   "Bearer " + cfg.Token,
+		noKeep:   cfg.NoKeep,
 		attempts: cfg.Attempts,
 		patience: cmp.Or(cfg.Patience, patienceDefault),
 		idPrefix: cmp.Or(cfg.Name, "client") + "." + random + ":",

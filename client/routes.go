@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -19,7 +22,9 @@ func (c *Client) Submit(ctx context.Context, w Write, opts ...Option) (Result, e
 	if w.ID == "" {
 		w.ID = c.NewID()
 	}
-	result, err := post[Result](ctx, c, "/v1/writes", &w, opts)
+	result, err := keeping(c, []Write{w}, func(writes []Write) (Result, error) {
+		return post[Result](ctx, c, "/v1/writes", &writes[0], opts)
+	})
 	if err != nil {
 		return Result{ID: w.ID}, err
 	}
@@ -34,8 +39,34 @@ func (c *Client) SubmitBatch(ctx context.Context, writes []Write, opts ...Option
 			writes[i].ID = c.NewID()
 		}
 	}
-	answer, err := post[Results](ctx, c, "/v1/writes/batch", &Batch{Writes: writes}, opts)
+	answer, err := keeping(c, writes, func(writes []Write) (Results, error) {
+		return post[Results](ctx, c, "/v1/writes/batch", &Batch{Writes: writes}, opts)
+	})
 	return answer.Results, err
+}
+
+// keeping sends writes with Keep set wherever the caller has left it open. A replica of
+// release 0.1.0 refuses that field, and is then sent them as they were.
+func keeping[T any](c *Client, writes []Write, send func([]Write) (T, error)) (T, error) {
+	if c.noKeep {
+		return send(writes)
+	}
+	kept, yes := slices.Clone(writes), true
+	for i := range kept {
+		if op := kept[i].Book; op != nil && op.Keep == nil {
+			kept[i].Book = new(*op)
+			kept[i].Book.Keep = &yes
+		}
+		if op := kept[i].Amend; op != nil && op.Keep == nil {
+			kept[i].Amend = new(*op)
+			kept[i].Amend.Keep = &yes
+		}
+	}
+	answer, err := send(kept)
+	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusBadRequest && strings.HasSuffix(p.Field, ".keep") {
+		return send(writes)
+	}
+	return answer, err
 }
 
 // Result returns the present result of a write.

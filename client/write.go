@@ -14,6 +14,7 @@ const BatchMax = 10_000
 // A Write is an id and exactly one operation.
 type Write struct {
 	ID          string    `json:"id,omitzero" doc:"Up to 128 URL-safe characters, usually CLIENT:COUNTER. Assigned if absent."`
+	Note        string    `json:"note,omitzero" doc:"Why the write was made, in up to 4,000 bytes. It is kept in the log."`
 	Book        *Book     `json:"book,omitzero"`
 	Amend       *Amend    `json:"amend,omitzero"`
 	Cancel      *Cancel   `json:"cancel,omitzero"`
@@ -29,12 +30,14 @@ type Book struct {
 	Crew     string `json:"crew,omitzero"`
 	Incident string `json:"incident,omitzero"`
 	Note     string `json:"note,omitzero"`
+	Keep     *bool  `json:"keep,omitzero" doc:"Try the slots of the first answer first. False if absent, but a Client sets it unless told not to."`
 }
 
 // Amend replaces a booking's needs, or is rejected and changes nothing.
 type Amend struct {
 	Booking   string `json:"booking"`
 	Needs     []Need `json:"needs"`
+	Keep      *bool  `json:"keep,omitzero" doc:"As in a book."`
 	IfVersion string `json:"if_version,omitzero" doc:"The booking's version as the caller saw it. If it has another, the write is rejected."`
 }
 
@@ -63,6 +66,7 @@ type Fallback struct {
 	Tags         []string `json:"tags,omitempty" doc:"A candidate must have them all."`
 	Where        string   `json:"where,omitzero" doc:"A CEL condition on the candidate."`
 	ShiftMinutes int32    `json:"shift_minutes,omitzero"`
+	UntilMinutes int32    `json:"until_minutes,omitzero" doc:"Also try each further multiple of shift_minutes, up to this."`
 }
 
 // MarshalJSONTo spells out a search's radius of zero, which asks for the very same place.

@@ -85,12 +85,12 @@ func listingOf(view state.Reader, r state.Resource) client.Listing {
 
 // writeOf is the inverse of requestOf.
 func writeOf(id string, r *booking.Request) *client.Write {
-	w := &client.Write{ID: id}
+	w := &client.Write{ID: id, Note: r.WriteNote}
 	switch r.Op {
 	case booking.Book:
-		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note}
+		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note, Keep: flagIf(r.Keep, true)}
 	case booking.Amend:
-		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion}
+		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion, Keep: flagIf(r.Keep, true)}
 	case booking.Cancel:
 		w.Cancel = &client.Cancel{Booking: r.Booking, IfVersion: r.IfVersion}
 	case booking.Put:
@@ -103,6 +103,14 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		w.Cancel = &client.Cancel{Booking: r.Booking}
 	}
 	return w
+}
+
+// flagIf is the inverse of is.
+func flagIf(given, value bool) *bool {
+	if !given {
+		return nil
+	}
+	return &value
 }
 
 func needsAsSent(needs []booking.Need) []client.Need {
@@ -119,7 +127,7 @@ func needsAsSent(needs []booking.Need) []client.Need {
 func fallbackAsSent(f *booking.Fallback) client.Fallback {
 	out := client.Fallback{
 		Resource: f.Resource, Kind: f.Kind, WithinKM: kilometresOf(f.WithinM),
-		Tags: f.Tags, Where: f.Where, ShiftMinutes: f.Shift,
+		Tags: f.Tags, Where: f.Where, ShiftMinutes: f.Shift, UntilMinutes: f.Until,
 	}
 	if f.Near != nil {
 		lat, lon := f.Near.Degrees()

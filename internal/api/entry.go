@@ -17,6 +17,7 @@ func entryOf(r *replica.Record, withBody bool) client.Entry {
 	e := client.Entry{Commit: uint64(r.Commit), Position: positionOf(r.Name), Result: resultOf(&r.Result)}
 	if request := r.Request; withBody && request != nil {
 		e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), request.Site
+		e.Shown = ShownAsSent(&request.Shown)
 		for _, name := range request.After {
 			e.After = append(e.After, positionOf(name))
 		}
@@ -30,6 +31,26 @@ func entryOf(r *replica.Record, withBody bool) client.Entry {
 		}
 	}
 	return e
+}
+
+// ShownAsSent returns what a write was shown as the log gives it, or nil.
+func ShownAsSent(s *booking.Shown) *client.Shown {
+	switch {
+	case !s.Known:
+		return nil
+	case len(s.Slots) == 0:
+		return &client.Shown{Outcome: client.Rejected}
+	}
+	return &client.Shown{Outcome: client.Booked, Slots: slotsOf(s.Slots), Cause: client.Cause(s.Cause.String()), CoveredBy: s.Cover.Hold, HoldOpened: s.Cover.Opened}
+}
+
+func shownOf(s *client.Shown) booking.Shown {
+	shown := booking.Shown{Known: true, Cause: state.CauseNamed(string(s.Cause)), Cover: booking.Cover{Hold: s.CoveredBy, Opened: s.HoldOpened}}
+	for _, slot := range s.Slots {
+		w := state.Window{Start: state.MinuteOf(slot.Start), End: state.MinuteOf(slot.End)}
+		shown.Slots = append(shown.Slots, state.Slot{Resource: slot.Resource, Window: w, Choice: slot.Choice})
+	}
+	return shown
 }
 
 func positionOf(name bayou.Name) client.Position {
@@ -55,7 +76,11 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 	if p != nil {
 		return r, p
 	}
-	r.Site = e.Site
+	if r.Site = e.Site; e.Shown != nil {
+		if r.Shown = shownOf(e.Shown); len(r.Shown.Slots) > 0 && !r.CouldFill(r.Shown.Slots) {
+			return r, errors.New("was shown slots that its needs can't get")
+		}
+	}
 	for _, position := range e.After {
 		name, err := NameOf(position)
 		if err != nil {

@@ -22,12 +22,12 @@ func requestOf(w *client.Write, by state.Author) (booking.Request, *client.Probl
 	operations := 0
 	if op := w.Book; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Book, Crew: op.Crew, Incident: op.Incident, Note: op.Note}
+		r = booking.Request{Op: booking.Book, Crew: op.Crew, Incident: op.Incident, Note: op.Note, Keep: is(op.Keep, true)}
 		r.Needs, p = needsOf("book.needs", op.Needs)
 	}
 	if op := w.Amend; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Amend, Booking: op.Booking, IfVersion: op.IfVersion}
+		r = booking.Request{Op: booking.Amend, Booking: op.Booking, IfVersion: op.IfVersion, Keep: is(op.Keep, true)}
 		r.Needs, p = needsOf("amend.needs", op.Needs)
 	}
 	if op := w.Cancel; op != nil {
@@ -58,11 +58,14 @@ func requestOf(w *client.Write, by state.Author) (booking.Request, *client.Probl
 	if p != nil {
 		return r, p
 	}
-	if r.By = by; release.Next {
+	if r.By, r.WriteNote = by, w.Note; release.Next {
 		r.AsProbe()
 	}
 	return r, fieldProblem(r.Validate())
 }
+
+// is reports whether a flag was given, with this value.
+func is(flag *bool, value bool) bool { return flag != nil && *flag == value }
 
 // fieldProblem words a refusal by the booking rules; nil stays nil.
 func fieldProblem(err error) *client.Problem {
@@ -104,7 +107,7 @@ func needOf(given *client.Need) (need booking.Need, p *client.Problem) {
 }
 
 func fallbackOf(given *client.Fallback) (f booking.Fallback, p *client.Problem) {
-	f = booking.Fallback{Resource: given.Resource, Kind: given.Kind, Tags: given.Tags, Where: given.Where, Shift: given.ShiftMinutes}
+	f = booking.Fallback{Resource: given.Resource, Kind: given.Kind, Tags: given.Tags, Where: given.Where, Shift: given.ShiftMinutes, Until: given.UntilMinutes}
 	if given.Near != nil {
 		near, p := pointOf(given.Near.Lat, given.Near.Lon)
 		if p != nil {

@@ -105,9 +105,10 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 		client.Fallback{Kind: "tender", WithinKM: 20.125, Near: &client.Point{Lat: 44.0612345, Lon: -121.31}, Tags: []string{"z", "a"}, Where: "true"},
 		client.Fallback{ShiftMinutes: 60})
 	rich.Book.Crew, rich.Book.Incident, rich.Book.Note = "Engine 41", "Cedar Ridge", "öst <flank>"
+	rich.Note, rich.Book.Keep, rich.Book.Needs[0].Else[2].UntilMinutes = "asked for by radio", new(true), 240
 	writes := []client.Write{
 		rich, put("T-4", -0.0000001),
-		{Amend: &client.Amend{Booking: "a:1", Needs: rich.Book.Needs, IfVersion: "a:1"}},
+		{Amend: &client.Amend{Booking: "a:1", Needs: rich.Book.Needs, IfVersion: "a:1", Keep: new(true)}},
 		{Cancel: &client.Cancel{Booking: "a:1", IfVersion: "b:1"}},
 		{Revoke: &client.Revoke{Replica: "00000000000000a1", Issued: true, Note: "stolen"}},
 		{Revoke: &client.Revoke{Name: "e41", IssuedBefore: hour(1).Add(time.Second)}},
@@ -118,7 +119,11 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 	by := &client.Author{Name: "tester", Rights: "admin", Token: caller.Token.ID.String(), Issued: secondOf(caller.Issued), Replica: self.KeyID().String()}
 	for i := range writes {
 		position := client.Position{Stream: entries[0].Stream, Seq: uint64(4 + i)}
-		same(t, entries[i], client.Entry{Commit: uint64(4 + i), Position: position, Site: "office", Write: &writes[i], By: by, Result: results[i]})
+		want := client.Entry{Commit: uint64(4 + i), Position: position, Site: "office", Write: &writes[i], By: by, Result: results[i]}
+		if results[i].Outcome == client.Booked {
+			want.Shown = &client.Shown{Outcome: client.Booked, Slots: results[i].Slots}
+		}
+		same(t, entries[i], want)
 	}
 }
 

@@ -55,11 +55,11 @@ func (s *Server) serves(session replica.Session, view replica.View) bool {
 	return s.Node.Read(noWait, &session, view, func(state.Reader) {}) == nil
 }
 
-// predict replaces the results that are pending only because the replica is behind the session
-// that the client sent.
+// predict marks the answer as stale if the replica is behind the session that the client sent. New
+// writes have been answered all the same, and it does that for the retries.
 func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submission, results []replica.Result) {
-	pending := func(r replica.Result) bool { return r.Pending }
-	if !slices.ContainsFunc(results, pending) || !s.Node.Status().Ready || s.serves(sent, replica.Tentative) {
+	tentative := func(r replica.Result) bool { return r.Commit == 0 }
+	if !slices.ContainsFunc(results, tentative) || !s.Node.Status().Ready || s.serves(sent, replica.Tentative) {
 		return
 	}
 	c.stale = true

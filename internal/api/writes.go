@@ -84,7 +84,7 @@ func (s *Server) take(c *call, in *intake, w *client.Write) *client.Problem {
 	if request.Booking != "" && c.caller.Rights < trust.Dispatcher {
 		in.changes = append(in.changes, change{index: len(in.subs), op: request.Op, booking: request.Booking})
 	}
-	in.subs = append(in.subs, replica.Submission{ID: w.ID, Body: request.Encode(), Token: c.bearer})
+	in.subs = append(in.subs, replica.Submission{ID: w.ID, Body: request.Encode(), Token: c.bearer, StaleOK: c.query.staleOK})
 	return nil
 }
 

@@ -94,20 +94,32 @@ const (
 // the time that it took if that is more, as it is on a slow or a busy machine.
 func (r *replay) execute(rules Rules, h *held, now func() time.Duration) (result string, work int) {
 	began := now()
-	if r.overlay == nil {
-		r.overlay = r.base.Tables.Overlay()
-	} else if len(r.done) == 0 {
-		r.overlay.Reset()
-	}
-	if _, taken := r.overlay.Lookup(h.ID); taken {
+	if _, taken := r.prepare().Lookup(h.ID); taken {
 		// A repeat has no effect, and only the primary need say of which sort it is.
 		result, work = rules.Repeat(h.Write, true), workPerRepeat
 	} else {
 		result, work = rules.Decide(r.overlay, h.Write)
 	}
+	r.add(h, result, 0)
+	work = timed(work, now()-began)
+	r.done[len(r.done)-1].workSum += work
+	return result, work
+}
+
+func timed(work int, took time.Duration) int { return max(work, min(int(took/workUnit), timedWorkMax)) }
+
+// prepare returns the overlay, fit for the next write.
+func (r *replay) prepare() *state.Overlay {
+	if r.overlay == nil {
+		r.overlay = r.base.Tables.Overlay()
+	} else if len(r.done) == 0 {
+		r.overlay.Reset()
+	}
+	return r.overlay
+}
+
+func (r *replay) add(h *held, result string, work int) {
 	r.overlay.Apply(uint64(h.Stream), h.Seq, h.ID, result)
-	work = max(work, min(int((now()-began)/workUnit), timedWorkMax))
 	r.done = append(r.done, step{h, result, r.work() + work})
 	r.have[h.Stream] = h.Seq
-	return result, work
 }

@@ -83,6 +83,25 @@ func (v *View) Look() bool {
 	return v.shown.filled
 }
 
+// Complete reports whether the last Look got to the end, so that a write accepted now would be next.
+func (v *View) Complete() bool { return v.complete(v.shown) }
+
+// Next returns the state on which that write is to be decided.
+func (v *View) Next() state.Reader { return v.shown.prepare() }
+
+// Extend adds the write that has just been accepted to a view that was Complete, with the result
+// that the rules give it there. That spares running them again.
+func (v *View) Extend(result string, work int, took time.Duration) {
+	r, h := v.shown, v.log.tail.last(v.log.own.Stream)
+	if r.seen+1 != v.log.tail.added || r.place(h) < len(r.done) {
+		return // a peer's stamp is beyond any clock, so the write doesn't come last
+	}
+	work = timed(work, took)
+	r.add(h, result, work)
+	r.seen++
+	v.executed(r, h, result, work)
+}
+
 // Tentative returns the state that the last Look found. It is good until the log next changes.
 func (v *View) Tentative() state.Reader { return v.shown.reader() }
 
@@ -145,17 +164,21 @@ func (v *View) advance(r *replay, budget int) bool {
 			return false
 		}
 		result, work := r.execute(v.rules, h, v.now)
-		v.counters.Executions++
-		v.meanWork = r.work()/len(r.done) + 1
-		if r == v.shown {
-			if h.told != "" {
-				v.credit = max(v.credit-work, 0)
-			}
-			v.changes.tell(h, result)
-		}
+		v.executed(r, h, result, work)
 	}
 	r.seen, r.filled = v.log.tail.added, true
 	return true
+}
+
+func (v *View) executed(r *replay, h *held, result string, work int) {
+	v.counters.Executions++
+	v.meanWork = r.work()/len(r.done) + 1
+	if r == v.shown {
+		if h.told != "" {
+			v.credit = max(v.credit-work, 0)
+		}
+		v.changes.tell(h, result)
+	}
 }
 
 // makeRoom rolls r back to the first place where it lacks a write, unless that is too far. It

@@ -1,7 +1,6 @@
 package booking
 
 import (
-	"cmp"
 	"slices"
 
 	"emberline/internal/state"
@@ -16,13 +15,12 @@ func Contradicts(body, result string) bool {
 	if req.Decode(body) != nil || res.Decode(result) != nil {
 		return false
 	}
-	books := req.Op == Book || req.Op == Amend
 	switch {
 	case req.By.Name != res.By:
 		return true
 	case res.Outcome != state.Booked && res.Outcome != state.Applied:
 		return false
-	case books != (res.Outcome == state.Booked):
+	case req.Op.books() != (res.Outcome == state.Booked):
 		return true
 	case len(res.Effects) == 0:
 		return req.Op != Cancel && req.Op != Upgrade
@@ -34,9 +32,9 @@ func couldGive(req *Request, e *state.Effect) bool {
 	switch req.Op {
 	case Book:
 		return e.Kind == state.MakeBooking && e.Crew == req.Crew && e.Incident == req.Incident && e.Note == req.Note &&
-			slices.EqualFunc(req.Needs, e.Slots, couldFill)
+			req.CouldFill(e.Slots)
 	case Amend:
-		return e.Kind == state.SetSlots && e.Booking == req.Booking && slices.EqualFunc(req.Needs, e.Slots, couldFill)
+		return e.Kind == state.SetSlots && e.Booking == req.Booking && req.CouldFill(e.Slots)
 	case Cancel:
 		return e.Kind == state.CancelBooking && e.Booking == req.Booking
 	case Put:
@@ -45,16 +43,4 @@ func couldGive(req *Request, e *state.Effect) bool {
 		return e.Kind == state.AddRevocation && e.Revocation == req.Revocation && e.Note == req.Note
 	}
 	return true
-}
-
-func couldFill(n Need, slot state.Slot) bool {
-	if slot.Choice > len(n.Else) {
-		return false
-	}
-	var f Fallback
-	if slot.Choice > 0 {
-		f = n.Else[slot.Choice-1]
-	}
-	w, _ := n.Shifted(f.Shift)
-	return slot.Window == w && (f.searches() || slot.Resource == cmp.Or(f.Resource, n.Resource))
 }

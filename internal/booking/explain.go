@@ -18,6 +18,9 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.Conflict:
 		return "a different write came first under this id"
 	}
+	if needCauses[res.Cause] {
+		return explainNeed(r, id, req, res)
+	}
 	switch res.Cause {
 	case state.CauseNone:
 		if release.Next && res.Attributes != "" {
@@ -33,8 +36,6 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 			return "it was cancelled before it arrived"
 		}
 		return "the booking to amend is cancelled"
-	case state.CauseHeld, state.CauseOutOfService, state.CauseUnknownResource, state.CauseOwnNeed, state.CauseNoneNearby, state.CauseTooCostly:
-		return explainNeed(r, id, req, res)
 	case state.CauseNotArrived:
 		return "the booking to amend is unknown, or had not arrived yet; if it has by now, amend it again"
 	case state.CauseSuperseded:
@@ -92,6 +93,10 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 		reason = wanted + " is not in the fleet"
 	case state.CauseOwnNeed:
 		reason = wanted + " is taken by an earlier need of this booking"
+	case state.CauseOnHold:
+		reason = wanted + " is on hold for a site"
+	case state.CauseOwnHold:
+		reason = "this site is cut off, so a choice inside its hold came before " + wanted
 	case state.CauseTooCostly:
 		reason = "a search ran out of work before it had tried every resource (use a smaller radius or a simpler condition)"
 	default:

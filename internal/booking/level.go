@@ -20,7 +20,7 @@ import (
 // means that this release doesn't know it.
 var (
 	opLevels    = [256]release.Level{Book: 1, Amend: 1, Cancel: 1, Put: 1, Revoke: 1, Upgrade: 1}
-	fieldLevels = [256]release.Level{}
+	fieldLevels = [256]release.Level{tagNote: 2, tagUntil: 2, tagDivert: 2, tagWishes: 2, tagShown: 2}
 )
 
 // levelUnknown is above every level that can be in force.
@@ -56,8 +56,12 @@ func (r *Request) Field(tag uint8, inForce release.Level) (value string, ok bool
 	return "", false
 }
 
-// WithHints returns a request with the hints that the accepting replica adds. Level 1 has none.
+// WithHints returns a request as the client sent it, less the hints whose level is not in force,
+// and with those that the accepting replica adds whatever its state. Rules.Offer adds the rest.
 func WithHints(body string, inForce release.Level) string {
+	if p := split(body); fieldLevels[tagWishes] > inForce {
+		body = body[:len(body)-len(p.operation)+len(p.sent())]
+	}
 	if release.Next && OpOf(body) == Book {
 		body = withHint(body, fieldProbed, "hint", inForce)
 	}

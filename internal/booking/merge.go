@@ -27,7 +27,33 @@ func (m *merge) fill(r state.Reader, req *Request, res *state.Result, e *state.E
 	m.reader, m.self, m.slots, m.work = r, req.Booking, e.Slots, 0
 	m.budget = budgetFor(req.Needs)
 	m.conditions.startWrite()
-	res.Outcome = state.Booked
+	if !req.Keep || !m.fillAsShown(req, res) {
+		m.fillInOrder(req, res)
+	}
+	e.Slots, m.reader = m.slots, nil
+	return m.work
+}
+
+// fillAsShown grants the slots that the request was shown, if they all pass the check. The result
+// then has the cause that the crew was given.
+func (m *merge) fillAsShown(req *Request, res *state.Result) bool {
+	res.Outcome, res.Cause, res.Need, m.slots = state.Booked, req.Shown.Cause, 0, m.slots[:0]
+	for _, slot := range req.Shown.Slots {
+		if m.tryNamed(slot) != state.CauseNone {
+			return false
+		}
+	}
+	for i, slot := range slices.Backward(m.slots) {
+		if slot.Choice > 1 || slot.Choice == 1 && req.Needs[i].Resource != "" {
+			res.Need = uint8(i) // the first that did not get its first choice
+		}
+	}
+	return len(m.slots) > 0
+}
+
+// fillInOrder is the ordinary merge.
+func (m *merge) fillInOrder(req *Request, res *state.Result) {
+	res.Outcome, res.Cause, res.Need, m.slots = state.Booked, state.CauseNone, 0, m.slots[:0]
 	for i := range req.Needs {
 		cause, ok := m.fillNeed(&req.Needs[i])
 		if !ok {
@@ -39,8 +65,6 @@ func (m *merge) fill(r state.Reader, req *Request, res *state.Result, e *state.E
 			res.Cause, res.Need = cause, uint8(i)
 		}
 	}
-	e.Slots, m.reader = m.slots, nil
-	return m.work
 }
 
 // fillNeed grants the first choice that passes the check. The cause is why the very first
@@ -52,7 +76,7 @@ func (m *merge) fillNeed(n *Need) (cause state.Cause, ok bool) {
 	}
 	for i := range n.Else {
 		f := &n.Else[i]
-		if f.searches() {
+		if f.Searches() {
 			m.budget.searches--
 		}
 		if ok {
@@ -70,29 +94,43 @@ func (m *merge) fillNeed(n *Need) (cause state.Cause, ok bool) {
 	return cause, ok
 }
 
+// tryFallback tries each of a fallback's steps in turn. Most have one.
 func (m *merge) tryFallback(n *Need, f *Fallback, choice int) state.Cause {
-	w, ok := n.Shifted(f.Shift)
-	if !ok {
-		return state.CauseNoneNearby
+	for step := range f.steps() {
+		w, ok := n.Shifted(f.Shift * int32(step+1))
+		if !ok {
+			break
+		}
+		var cause state.Cause
+		if slot := (state.Slot{Resource: cmp.Or(f.Resource, n.Resource), Window: w, Choice: choice}); f.Searches() {
+			cause = m.search(f, slot)
+		} else {
+			cause = m.tryNamed(slot)
+		}
+		if cause == state.CauseNone || cause == state.CauseTooCostly {
+			return cause
+		}
 	}
-	slot := state.Slot{Resource: cmp.Or(f.Resource, n.Resource), Window: w, Choice: choice}
-	if f.searches() {
-		return m.search(f, slot)
-	}
-	return m.tryNamed(slot)
+	return state.CauseNoneNearby
 }
 
-// tryNamed runs the dependency check, and grants the slot if it passes.
+// tryNamed grants a slot if it passes the check.
 func (m *merge) tryNamed(slot state.Slot) state.Cause {
-	m.work += workPerCheck
-	if cause := m.reader.Obstacle(slot.Resource, slot.Window, m.self); cause != state.CauseNone {
-		return cause
+	cause := m.check(slot)
+	if cause == state.CauseNone {
+		m.slots = append(m.slots, slot)
 	}
-	if m.hasTaken(slot.Resource, slot.Window) {
+	return cause
+}
+
+// check is the dependency check.
+func (m *merge) check(slot state.Slot) state.Cause {
+	m.work += workPerCheck
+	cause := m.reader.Obstacle(slot.Resource, slot.Window, m.self)
+	if cause == state.CauseNone && m.hasTaken(slot.Resource, slot.Window) {
 		return state.CauseOwnNeed
 	}
-	m.slots = append(m.slots, slot)
-	return state.CauseNone
+	return cause
 }
 
 // hasTaken reports whether an earlier need of the request has part of a slot.

@@ -21,9 +21,19 @@ type Fallback struct {
 	Where   string       // a CEL condition on the candidate
 
 	Shift int32 // minutes
+	Until int32 // if set, every further multiple of Shift up to this is tried in turn
 }
 
-func (f *Fallback) searches() bool { return f.Kind != "" }
+// Searches reports whether the fallback looks for the nearest of a kind.
+func (f *Fallback) Searches() bool { return f.Kind != "" }
+
+// steps returns how many windows the fallback tries.
+func (f *Fallback) steps() int {
+	if f.Until == 0 || f.Shift == 0 {
+		return 1
+	}
+	return int(min(int64(f.Until)/int64(f.Shift), StepsMax))
+}
 
 // A Need asks for one resource for one window. Resource may be empty if the first
 // fallback is a search with a place of its own.
@@ -67,7 +77,14 @@ type Request struct {
 	Level                release.Level    // Upgrade
 	By                   state.Author
 
-	// The accepting replica adds these two; see Accepted. After lists the session's latest
+	// These are of level 2, like Fallback.Until; see fields.go.
+	WriteNote string   // any operation: about the write itself
+	Divert    []string // Book: the bookings and holds that it may displace
+	Keep      bool     // Book, Amend: try Shown first
+	SkipHold  bool     // Book, Amend: a site that is cut off is not to try its hold first
+	Shown     Shown    // Book, Amend: the accepting replica adds it; see Rules.Offer
+
+	// The accepting replica also adds these two; see Accepted. After lists the session's latest
 	// write in each other stream, unless the replica knows that it has committed.
 	Site  string
 	After []bayou.Name // Amend, Put
@@ -75,6 +92,9 @@ type Request struct {
 	// Attributes are the fields of later releases, as state.AppendAttribute wrote them; see level.go.
 	Attributes string
 }
+
+// books reports whether the operation asks for slots.
+func (o Op) books() bool { return o == Book || o == Amend }
 
 // overwrites reports whether the operation replaces what an earlier write has set.
 func (o Op) overwrites() bool { return o == Amend || o == Put }

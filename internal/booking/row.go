@@ -73,7 +73,7 @@ func (r *Request) Append(b []byte) []byte {
 	case Probe:
 		b = state.AppendText(b, r.Booking)
 	}
-	return append(state.EndText(b, start), r.Attributes...)
+	return r.appendAttributes(state.EndText(b, start))
 }
 
 func appendAccepted(b []byte, op Op, site string, after []bayou.Name) []byte {
@@ -141,11 +141,21 @@ func appendFallback(b []byte, f *Fallback) []byte {
 
 // Decode sets r from a row that Append made, and accepts no other. It reuses r's slices,
 // and r's strings are parts of body. It bounds sizes but doesn't judge sense: see Check.
-func (r *Request) Decode(body string) error { return r.decode(body, nil) }
+func (r *Request) Decode(body string) error { return r.DecodeAt(body, release.LevelMax) }
 
-// decode takes the points of fallbacks from spare while they last.
+// DecodeAt is Decode that leaves the fields of higher levels in Attributes.
+func (r *Request) DecodeAt(body string, level release.Level) error {
+	if err := r.decode(body, nil); err != nil {
+		return err
+	}
+	return r.readAttributes(level)
+}
+
+// decode reads no attribute. It takes the points of fallbacks from spare while they last.
 func (r *Request) decode(body string, spare []state.Point) error {
-	*r = Request{Needs: r.Needs[:0], After: r.After[:0], Resource: state.Resource{Tags: r.Resource.Tags[:0]}}
+	needs, names, tags, shown := r.Needs[:0], r.After[:0], r.Resource.Tags[:0], r.Shown.Slots[:0]
+	*r = Request{}
+	r.Needs, r.After, r.Resource.Tags, r.Shown.Slots = needs, names, tags, shown
 	row := state.ReadRow(body)
 	row.Author(&r.By)
 	size := len(body) - len(row.Rest())
@@ -242,7 +252,19 @@ type scratchRequest struct {
 	points [8]state.Point
 }
 
-func (s *scratchRequest) load(body string) error { return s.decode(body, s.points[:]) }
+// load decodes a body and checks its form, as far as a level goes.
+func (s *scratchRequest) load(body string, level release.Level) error {
+	if err := s.decode(body, s.points[:]); err != nil {
+		return err
+	}
+	if err := s.readAttributes(level); err != nil {
+		return err
+	}
+	if e := s.checkForm(); e != nil {
+		return e
+	}
+	return nil
+}
 
 // A reader takes the fields of an operation apart.
 type reader struct {

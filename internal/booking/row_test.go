@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -31,7 +32,7 @@ func TestRowsRoundTrip(t *testing.T) {
 		var got Request
 		must(t, got.Decode(body))
 		equal(t, "decoded", got, want)
-		must(t, reused.loadChecked(body))
+		must(t, reused.load(body, release.LevelMax))
 		equal(t, "decoded over another", reused.Encode(), body)
 		for cut := range len(body) {
 			if Check(body[:cut]) == nil {
@@ -76,7 +77,7 @@ func attribute(tag uint8) string { return string(state.AppendAttribute(nil, tag,
 
 func TestBodiesOfLaterReleases(t *testing.T) {
 	r := bookElse()
-	r.Attributes = attribute(3) + attribute(200)
+	r.Attributes = attribute(90) + attribute(200)
 	var got Request
 	must(t, got.Decode(r.Encode()))
 	equal(t, "attributes", got.Attributes, r.Attributes)

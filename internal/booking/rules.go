@@ -44,7 +44,8 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 	req, res := &rs.request.Request, &rs.result
 	*res = state.Result{Outcome: state.Rejected, Effects: res.Effects[:0]}
 	// The level comes first, so that a release which can't read the write gives the same result.
-	if err := rs.request.loadChecked(w.Body); err != errEnvelope && levelOf(req.Op, req.Attributes) > min(rs.Level(r), release.LevelMax) {
+	level := min(rs.Level(r), release.LevelMax)
+	if err := rs.request.load(w.Body, level); err != errEnvelope && levelOf(req.Op, req.Attributes) > level {
 		res.Cause = state.CauseAboveLevel
 	} else if err != nil {
 		res.Cause = state.CauseMalformed

@@ -33,7 +33,7 @@ func budgetFor(needs []Need) budget {
 	b := budget{left: WorkMax}
 	for i := range needs {
 		for j := range needs[i].Else {
-			if needs[i].Else[j].searches() {
+			if needs[i].Else[j].Searches() {
 				b.searches++
 			}
 		}

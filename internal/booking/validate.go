@@ -16,9 +16,12 @@ const (
 	BodyMax      = 8 << 10 // the row as the client made it, without Site and After
 	AfterMax     = 64
 	IDMax        = 128
-	NameMax      = 128 // a resource's id, a kind, a caller's name
-	LabelMax     = 200 // crew, incident
-	NoteMax      = 1000
+	NameMax      = 128  // a resource's id, a kind, a caller's name
+	LabelMax     = 200  // crew, incident
+	NoteMax      = 1000 // of a booking or a revocation
+	WriteNoteMax = 4000
+	DivertMax    = 32
+	StepsMax     = 100 // of one fallback
 	NeedsMax     = state.SlotsMax
 	FallbacksMax = 16 // of one need
 	TagsMax      = state.TagsMax
@@ -88,18 +91,8 @@ var checkScratch = sync.Pool{New: func() any { return new(scratchRequest) }}
 func Check(body string) error {
 	r := checkScratch.Get().(*scratchRequest)
 	defer checkScratch.Put(r)
-	if err := r.loadChecked(body); err != nil && (err == errEnvelope || opLevels[r.Op] == 1) {
+	if err := r.load(body, 1); err != nil && (err == errEnvelope || opLevels[r.Op] == 1) {
 		return err
-	}
-	return nil
-}
-
-func (s *scratchRequest) loadChecked(body string) error {
-	if err := s.load(body); err != nil {
-		return err
-	}
-	if e := s.checkForm(); e != nil {
-		return e
 	}
 	return nil
 }
@@ -116,7 +109,7 @@ func (r *Request) checkForm() *FieldError {
 	var e *FieldError
 	switch r.Op {
 	case Book:
-		e = first(checkNeeds(r.Needs), checkText("crew", r.Crew, LabelMax),
+		e = first(checkNeeds(r.Needs), checkDivert(r.Divert), checkText("crew", r.Crew, LabelMax),
 			checkText("incident", r.Incident, LabelMax), checkText("note", r.Note, NoteMax))
 	case Amend:
 		e = first(checkTarget(r), checkNeeds(r.Needs))
@@ -137,8 +130,8 @@ func (r *Request) checkForm() *FieldError {
 	if e != nil {
 		return e.under("%s", r.Op)
 	}
-	if r.By.Name == "" {
-		return nil
+	if e = checkText("note", r.WriteNote, WriteNoteMax); e != nil || r.By.Name == "" {
+		return e
 	}
 	return checkName("by", r.By.Name, NameMax)
 }
@@ -157,6 +150,18 @@ func checkTarget(r *Request) *FieldError {
 		return e
 	}
 	return checkID("if_version", r.IfVersion)
+}
+
+func checkDivert(names []string) *FieldError {
+	if len(names) > DivertMax {
+		return tooMany("divert", len(names), DivertMax)
+	}
+	for i, name := range names {
+		if e := checkID("", name); e != nil {
+			return e.under("divert[%d]", i)
+		}
+	}
+	return nil
 }
 
 func checkNeeds(needs []Need) *FieldError {
@@ -202,7 +207,9 @@ func checkFallback(f *Fallback, hasWanted bool) *FieldError {
 	switch {
 	case f.Shift < -ShiftMax || f.Shift > ShiftMax:
 		return &FieldError{"shift_minutes", "is more than a year", fmt.Sprintf("shift by at most %d minutes either way", ShiftMax)}
-	case f.searches():
+	case f.Until != 0 && checkSteps(f) != nil:
+		return checkSteps(f)
+	case f.Searches():
 		return checkSearch(f, hasWanted)
 	case f.WithinM != 0 || f.Near != nil || len(f.Tags) != 0 || f.Where != "":
 		return &FieldError{"kind", "is missing", "within_km, near, tags and where belong to a search: give its kind, or drop them"}
@@ -212,6 +219,20 @@ func checkFallback(f *Fallback, hasWanted bool) *FieldError {
 		return &FieldError{"", "offers nothing else", "give resource, kind with within_km, or shift_minutes"}
 	case !hasWanted:
 		return &FieldError{"shift_minutes", "has no resource to keep, as the need names none", "join it to a resource or a search"}
+	}
+	return nil
+}
+
+func checkSteps(f *Fallback) *FieldError {
+	switch {
+	case f.Shift == 0:
+		return &FieldError{"shift_minutes", "is missing", "until_minutes needs it as the size of a step"}
+	case f.Until < -ShiftMax || f.Until > ShiftMax:
+		return &FieldError{"until_minutes", "is more than a year", fmt.Sprintf("shift by at most %d minutes either way", ShiftMax)}
+	case f.Until/f.Shift < 1:
+		return &FieldError{"until_minutes", "is short of the first step", "give at least shift_minutes, with the same sign"}
+	case f.Until/f.Shift > StepsMax:
+		return &FieldError{"until_minutes", fmt.Sprintf("makes more than %d steps", StepsMax), "take longer steps, or stop sooner"}
 	}
 	return nil
 }

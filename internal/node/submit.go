@@ -2,14 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
 )
 
-// resultPatience is how long a saved write waits for a replay to reach it, before it is
-// answered as pending.
+// resultPatience is how long a write waits for a replay to end, before it is answered as pending.
 const resultPatience = 2 * time.Second
 
 // Submit accepts writes in order, all or none, and returns their results once they are on
@@ -36,12 +36,12 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 	if len(subs) > 1 {
 		defer sh.recallRetried(subs)()
 	}
-	var receipt *replica.Receipt
-	err := sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (done bool, err error) {
-		if receipt == nil {
-			receipt, err = sv.Submit(s, subs)
-		}
-		return err != nil || sv.Durable(receipt), err
+	receipt, err := sh.accept(ctx, s, subs, time.Now().Before(deadline))
+	if err != nil {
+		return nil, err
+	}
+	err = sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (done bool, err error) {
+		return sv.Durable(receipt), nil
 	})
 	if err != nil {
 		return nil, err
@@ -66,6 +66,26 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		return !soon, err
 	})
 	return results, err
+}
+
+// accept gives a replay some time to end first, unless the client is waiting for commits.
+func (sh *shell) accept(ctx context.Context, s *replica.Session, subs []replica.Submission, atOnce bool) (receipt *replica.Receipt, err error) {
+	submit := func(sv *replica.Service) (err error) {
+		receipt, err = sv.Submit(s, subs)
+		return err
+	}
+	replay, cancel := context.WithTimeout(ctx, resultPatience)
+	defer cancel()
+	err = sh.callUntil(replay, &sh.moved, func(sv *replica.Service) (done bool, err error) {
+		if !atOnce && sv.Replaying(s) {
+			return false, nil
+		}
+		return true, submit(sv)
+	})
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		err = sh.call(submit)
+	}
+	return receipt, err
 }
 
 // recallRetried reads the results of a batch's retries ahead. They may lie all over the history,

@@ -178,11 +178,12 @@ func (t *Transport) newConn(s *socket, conn *tls.Conn) (*Conn, error) {
 		s.Close()
 		return nil, err
 	}
+	version := release.LinkOf(conn.ConnectionState().NegotiatedProtocol)
 	return &Conn{
 		Name: holder.Name, Role: role, Site: holder.Site, Credential: holder.Credential,
-		Version: release.LinkOf(conn.ConnectionState().NegotiatedProtocol),
+		Version: version,
 		socket:  s, tls: conn, in: bufio.NewReaderSize(conn, 512),
-		encoder: wire.NewEncoder(), decoder: wire.NewDecoder(),
+		encoder: wire.NewEncoder().At(version), decoder: wire.NewDecoder().At(version),
 	}, nil
 }
 

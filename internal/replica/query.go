@@ -70,18 +70,23 @@ func (sv *Service) record(reader state.Reader, id string) (rec Record, err error
 		return Record{}, ErrUnknown
 	case k.Commit == 0:
 		w, result := sv.db.view.Execution(k.Depth)
-		rec, err = describe(reader, 0, bayou.Entry{Name: w.Name, ID: id, Result: result}, bayou.Request{Body: w.Body})
-		if rec.Cause == state.CauseAboveLevel { // the primary may be further on, or of a later release
-			rec.Result = Result{ID: id, Pending: true, Reason: "only the primary can judge this write: it needs a rules level that this replica doesn't have in force"}
-		}
-		if why := sv.db.upgradeNeeded(); why != "" && sv.db.log.Stopped() != nil {
-			rec.Reason = strings.TrimSuffix(why+"; "+rec.Reason, "; ")
-		}
+		rec, err = sv.describeTentative(reader, w, result)
 	default:
 		rec, err = sv.committedRecord(bayou.CSN(k.Commit))
 	}
 	for _, c := range k.Conflicts {
 		rec.Conflicts = append(rec.Conflicts, bayou.CSN(c))
+	}
+	return rec, err
+}
+
+func (sv *Service) describeTentative(reader state.Reader, w *bayou.Write, result string) (Record, error) {
+	rec, err := describe(reader, 0, bayou.Entry{Name: w.Name, ID: w.ID, Result: result}, bayou.Request{Body: w.Body})
+	if rec.Cause == state.CauseAboveLevel { // the primary may be further on, or of a later release
+		rec.Result = Result{ID: w.ID, Pending: true, Reason: "only the primary can judge this write: it needs a rules level that this replica doesn't have in force"}
+	}
+	if why := sv.db.upgradeNeeded(); why != "" && sv.db.log.Stopped() != nil {
+		rec.Reason = strings.TrimSuffix(why+"; "+rec.Reason, "; ")
 	}
 	return rec, err
 }

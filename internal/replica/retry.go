@@ -105,6 +105,9 @@ func repeatsIn(history *store.History) bayou.Repeats {
 func (sv *Service) resultOf(reader state.Reader, receipt *Receipt, i int) (Result, error) {
 	sub, own := receipt.subs[i], receipt.copies[i]
 	rec, err := sv.record(reader, sub.ID)
+	if err == nil && receipt.unshown(i, &rec) {
+		return Result{ID: sub.ID, Pending: true}, nil
+	}
 	if err != nil || rec.Name == own {
 		return rec.Result, err
 	}

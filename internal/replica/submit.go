@@ -6,6 +6,8 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
+	"emberline/internal/state"
 	"emberline/internal/store"
 )
 
@@ -13,6 +15,7 @@ import (
 type Submission struct {
 	ID, Body string
 	Token    string // of the body's author
+	StaleOK  bool   // a replica that is behind the session may answer; the same throughout a batch
 }
 
 // ErrDiskFull is the only refusal that a valid new write can meet.
@@ -21,7 +24,11 @@ var ErrDiskFull = errors.New("the disk is full")
 // A Receipt stands for accepted writes that are not yet acknowledged.
 type Receipt struct {
 	subs      []Submission
-	copies    []bayou.Name  // the write that stands for each, unless it was known to be committed
+	copies    []bayou.Name // the write that stands for each, unless it was known to be committed
+	answers   []Result     // of those that were answered as they were accepted, by copy, after before
+	before    bayou.Name   // the last write that had been accepted here
+	level     release.Level
+	waited    bool          // the client has waited for commits, and is then told how things stand
 	needs     Session       // what a view must hold to give their results
 	blind     bool          // the replica lacked something that the client had seen or done
 	conflicts *conflictFeed // from the last block on
@@ -49,7 +56,7 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt := &Receipt{subs: subs, blind: !sv.holds(s), conflicts: sv.db.conflicts}
+	receipt := &Receipt{subs: subs, blind: !sv.holds(s), conflicts: sv.db.conflicts, before: sv.db.log.Own(), level: sv.db.level()}
 	fresh := make([]Submission, 0, len(subs))
 	for i, sub := range subs {
 		if c := known[i].commit; c != 0 {
@@ -63,42 +70,46 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
 			fresh = append(fresh, sub)
 		}
 	}
-	var last bayou.Name
 	if len(fresh) > 0 {
-		if last, err = sv.accept(fresh, s); err != nil {
+		if receipt.answers, err = sv.accept(fresh, s); err != nil {
 			return nil, err
 		}
-		s.wrote(last)
+		s.wrote(sv.db.log.Own())
 	}
-	receipt.copies = copiesOf(known, bayou.Name{Stream: last.Stream, Seq: last.Seq - uint64(len(fresh))})
+	receipt.copies = copiesOf(known, receipt.before)
 	receipt.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
 	sv.flushFor(receipt)
 	return receipt, nil
 }
 
-// accept adds new writes to the log, all or none, in signed runs. It returns the name of the last.
+// accept adds new writes to the log, all or none, in signed runs. It returns their answers.
 // Each carries the session's writes elsewhere that have yet to commit, so that those can't undo it.
-func (sv *Service) accept(subs []Submission, s *Session) (last bayou.Name, err error) {
+func (sv *Service) accept(subs []Submission, s *Session) (answers []Result, err error) {
 	log, level := sv.db.log, sv.db.level()
 	after := slices.DeleteFunc(slices.Clone(s.Writes), func(n bayou.Name) bool { return n.Stream == log.Own().Stream || log.IsCommitted(n) })
 	papers := make([]*bayou.Papers, len(subs))
 	for i, sub := range subs {
 		if papers[i], err = sv.signer.Papers(sub.Body, sub.Token); err != nil {
-			return last, err
+			return nil, err
 		}
 	}
-	writes := make([]*bayou.Write, len(subs))
+	writes, answers, offers := make([]*bayou.Write, len(subs)), make([]Result, len(subs)), sv.offersFor(s, subs)
+	if offers.open {
+		s.saw(sv.db.view.Point().Commit)
+	}
 	for i, sub := range subs {
-		if body := booking.Accepted(booking.WithHints(sub.Body, level), sv.Self.Site, after); sv.signer.InRun() {
-			writes[i] = log.AcceptAlong(sub.ID, body)
-		} else {
-			writes[i] = log.Accept(sub.ID, body, sv.Wall())
-		}
+		body := booking.Accepted(booking.WithHints(sub.Body, level), sv.Self.Site, after)
+		writes[i], answers[i] = offers.accept(sub.ID, body, func(body string) *bayou.Write {
+			if sv.signer.InRun() {
+				return log.AcceptAlong(sub.ID, body)
+			}
+			return log.Accept(sub.ID, body, sv.Wall())
+		})
 		sv.signer.Add(writes[i], papers[i])
 	}
 	sv.signer.EndRun()
 	sv.db.keepAccepted(writes)
-	return log.Own(), nil
+	return answers, nil
 }
 
 // flushFor says what must be on disk before the receipt is answered, and asks for that.
@@ -129,36 +140,54 @@ func (sv *Service) Durable(receipt *Receipt) bool {
 
 // LookAgain lets Results give outcomes if the replica has caught up with the client since.
 func (sv *Service) LookAgain(receipt *Receipt) {
-	receipt.blind = receipt.blind && !sv.holds(&receipt.needs)
+	receipt.blind, receipt.waited = receipt.blind && !sv.holds(&receipt.needs), true
 }
 
 // firstReplayAwaitedMax is the longest tail whose replay after a start an acknowledgement
 // waits for. It takes about 100 ms.
 const firstReplayAwaitedMax = 32_768
 
-// Results returns the results of a receipt's writes. They are all pending if the replica
-// is behind the client; then soon is set if a replay in progress will mend that.
+// Results returns the results of a receipt's writes. A new write has the answer that it was accepted
+// with, unless it has committed since. Any other is pending if the replica is behind the client;
+// then soon is set if a replay in progress will mend that.
 func (sv *Service) Results(s *Session, receipt *Receipt) (results []Result, soon bool, err error) {
 	results = receipt.Pending()
-	if receipt.blind {
-		return results, false, nil
-	}
-	v, err := sv.honour(&receipt.needs, Tentative)
-	if err != nil {
-		// A whole rebase is too long for an acknowledgement to wait.
-		sv.rebaser.want()
-		starting := !sv.start.ready && sv.db.log.Uncommitted() > firstReplayAwaitedMax
-		reachable := sv.db.view.Point().Commit >= receipt.needs.Commit && !slices.ContainsFunc(receipt.needs.Writes, sv.db.view.Excludes)
-		return results, reachable && !starting, nil
-	}
-	for i := range results {
-		if results[i], err = sv.resultOf(v, receipt, i); err != nil {
-			return nil, false, err
+	var view state.Reader // opened when it is first needed
+	behind := receipt.blind
+	for i, sub := range receipt.subs {
+		if answer := receipt.answer(i); answer.ID != "" {
+			if results[i] = answer; sv.commitOf(sub.ID) != 0 {
+				s.saw(sv.db.view.Point().Commit)
+				if results[i], err = sv.resultOf(sv.db.view.Committed(), receipt, i); err != nil {
+					return nil, false, err
+				}
+			}
+			continue
+		}
+		if view == nil && !behind {
+			if view, err = sv.honour(&receipt.needs, Tentative); err != nil {
+				sv.rebaser.want()
+				behind, soon = true, sv.soon(&receipt.needs)
+			}
+		}
+		if !behind {
+			if results[i], err = sv.resultOf(view, receipt, i); err != nil {
+				return nil, false, err
+			}
 		}
 	}
-	s.saw(sv.db.view.Point().Commit)
+	if view != nil {
+		s.saw(sv.db.view.Point().Commit)
+	}
 	sv.shorten(s)
-	return results, false, nil
+	return results, soon, nil
+}
+
+// soon reports whether the replay in progress will give a session its view. A whole rebase is too
+// long for an acknowledgement to wait.
+func (sv *Service) soon(s *Session) bool {
+	starting := !sv.start.ready && sv.db.log.Uncommitted() > firstReplayAwaitedMax
+	return !starting && sv.db.view.Point().Commit >= s.Commit && !slices.ContainsFunc(s.Writes, sv.db.view.Excludes)
 }
 
 // FinalResult returns what the committed view holds of a receipt's ith write. That is ErrUnknown,

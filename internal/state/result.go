@@ -56,12 +56,15 @@ const (
 	CauseNotArrived            // no write had the id of the booking to amend yet
 	CauseChanged               // the booking's version was not the one that the write asked for
 	CauseAboveLevel            // the write needs a rules level that is not in force
+	CauseOnHold                // a hold keeps the wanted resource for a site
+	CauseOwnHold               // the site was cut off, and so a choice inside its hold came first
 )
 
 var causeNames = [...]string{
 	"", "held", "out_of_service", "unknown_resource", "own_need", "none_nearby", "unknown_booking", "cancelled",
 	"too_costly", "fleet_full", "malformed", "no_rights", "not_owner", "if_own", "cancels_ahead", "token_revoked",
 	"replica_revoked", "superseded", "not_arrived", "changed", "above_level",
+	"on_hold", "own_hold",
 }
 
 // String returns the cause's name in the HTTP API, which is empty for CauseNone.
@@ -71,6 +74,9 @@ func (c Cause) String() string {
 	}
 	return fmt.Sprintf("cause(%d)", uint8(c))
 }
+
+// CauseNamed is the inverse of Cause.String. It gives CauseNone for a name that it doesn't know.
+func CauseNamed(name string) Cause { return Cause(max(slices.Index(causeNames[:], name), 0)) }
 
 // A Result is what the rules decided about a write. It can be applied and reported without
 // the write's body.

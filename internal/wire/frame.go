@@ -44,6 +44,12 @@ type Encoder struct {
 // NewEncoder returns an Encoder for a new connection.
 func NewEncoder() *Encoder { return &Encoder{} }
 
+// At sets the link version, before the first frame. Without it that is 1, which every release reads.
+func (e *Encoder) At(link uint16) *Encoder {
+	e.columns.Link = link
+	return e
+}
+
 // Encode returns m as a new frame, without a length prefix. Commits whose Packed is set
 // go out as those bytes.
 func (e *Encoder) Encode(m Message) []byte {
@@ -85,6 +91,12 @@ type Decoder struct{ columns column.Decoder }
 
 // NewDecoder returns a Decoder for a new connection.
 func NewDecoder() *Decoder { return &Decoder{} }
+
+// At sets the link version, which must be the Encoder's.
+func (d *Decoder) At(link uint16) *Decoder {
+	d.columns.Link = link
+	return d
+}
 
 // Decode returns the message in frame. It shares no memory with frame, except for the
 // Packed field of Commits.

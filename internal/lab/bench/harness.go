@@ -112,7 +112,7 @@ func (h *harness) add(listed cluster.Replica) *replica {
 // newSession returns a client that never tries again by itself, so that no
 // refusal goes unseen.
 func (h *harness) newSession(url string) *client.Client {
-	return client.New(client.Config{URLs: []string{url}, Token: h.token, HTTP: h.http, Attempts: 1, Patience: time.Minute})
+	return client.New(client.Config{URLs: []string{url}, Token: h.token, HTTP: h.http, Attempts: 1, Patience: time.Minute, NoKeep: true})
 }
 
 // ask makes a request that package client has no call for, and returns the body of a good answer.

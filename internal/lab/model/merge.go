@@ -23,9 +23,26 @@ func (s slot) String() string {
 		s.resource, s.start.time().Format(time.RFC3339), s.end.time().Format(time.RFC3339), s.choice)
 }
 
-func slotsOf(r client.Result) []slot {
+func shownTo(e *client.Entry) []slot {
+	if e.Shown == nil {
+		return nil
+	}
+	return slotsOf(e.Shown.Slots)
+}
+
+// allPass reports whether there are slots, and one write can have them all.
+func (m *Model) allPass(slots []slot) bool {
+	for i, s := range slots {
+		if !m.passes(s, slots[:i]) {
+			return false
+		}
+	}
+	return len(slots) > 0
+}
+
+func slotsOf(given []client.Slot) []slot {
 	var slots []slot
-	for _, s := range r.Slots {
+	for _, s := range given {
 		slots = append(slots, slot{s.Resource, window{minuteOf(s.Start), minuteOf(s.End)}, s.Choice})
 	}
 	return slots
@@ -52,20 +69,31 @@ func (m *Model) fill(needs []client.Need, taken []slot) [][]slot {
 func (m *Model) options(need client.Need, taken []slot) (options []slot, mayFail bool) {
 	// The wanted resource is tried like a fallback that changes nothing.
 	for choice, f := range append([]client.Fallback{{}}, need.Else...) {
-		shift := minute(f.ShiftMinutes)
-		s := slot{window: window{minuteOf(need.Start) + shift, minuteOf(need.End) + shift}, choice: choice}
-		if f.Kind == "" {
-			if s.resource = cmp.Or(f.Resource, need.Resource); m.passes(s, taken) {
-				return append(options, s), false
+		for _, shift := range shifts(f) {
+			s := slot{window: window{minuteOf(need.Start) + shift, minuteOf(need.End) + shift}, choice: choice}
+			if f.Kind == "" {
+				if s.resource = cmp.Or(f.Resource, need.Resource); m.passes(s, taken) {
+					return append(options, s), false
+				}
+				continue
 			}
-			continue
-		}
-		found, certain := m.search(need, f, s, taken)
-		if options = append(options, found...); certain {
-			return options, false
+			found, certain := m.search(need, f, s, taken)
+			if options = append(options, found...); certain {
+				return options, false
+			}
 		}
 	}
 	return options, true
+}
+
+// shifts lists the steps of a fallback.
+func shifts(f client.Fallback) []minute {
+	step, until := minute(f.ShiftMinutes), minute(f.UntilMinutes)
+	all := []minute{step}
+	for next := 2 * step; 0 < next && next <= until || until <= next && next < 0; next += step {
+		all = append(all, next)
+	}
+	return all
 }
 
 // passes is the dependency check.

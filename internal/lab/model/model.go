@@ -52,7 +52,7 @@ func (m *Model) CommitBy(by client.Author, w *client.Write, recorded client.Resu
 // don't allow its recorded result. An entry without an author is an administrator's. After
 // an error the model no longer follows the log. It keeps the write, which must not change.
 func (m *Model) Commit(e client.Entry) error {
-	id, recorded, granted := e.Write.ID, e.Result, slotsOf(e.Result)
+	id, recorded, granted := e.Write.ID, e.Result, slotsOf(e.Result.Slots)
 	var instead [][]slot
 	outcome, causes := m.execute(&e, func(ways [][]slot) []slot {
 		if slices.ContainsFunc(ways, func(way []slot) bool { return slices.Equal(way, granted) }) {
@@ -94,7 +94,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []clie
 	w, by := e.Write, cmp.Or(e.By, &administrator)
 	own := m.record(w.ID)
 	if own.write != nil {
-		if own.author == by.Name && (own.write == w || reflect.DeepEqual(own.write, w)) {
+		if own.author == by.Name && (own.write == w || reflect.DeepEqual(asked(own.write), asked(w))) {
 			return client.Duplicate, nil
 		}
 		return client.Conflict, nil
@@ -104,16 +104,30 @@ func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []clie
 	if causes != nil {
 		return client.Rejected, causes
 	}
-	outcome := m.try(*by, w, choose)
+	outcome := m.try(e, *by, choose)
 	if outcome != client.Rejected {
 		m.noteLastWord(e, by)
 	}
 	return outcome, nil
 }
 
+// asked returns a write without the wishes that don't tell it from a retry.
+func asked(w *client.Write) client.Write {
+	bare := *w
+	if w.Book != nil {
+		bare.Book = new(*w.Book)
+		bare.Book.Keep = nil
+	}
+	if w.Amend != nil {
+		bare.Amend = new(*w.Amend)
+		bare.Amend.Keep = nil
+	}
+	return bare
+}
+
 // try takes a write to which there is no objection.
-func (m *Model) try(by client.Author, w *client.Write, choose chooser) client.Outcome {
-	switch {
+func (m *Model) try(e *client.Entry, by client.Author, choose chooser) client.Outcome {
+	switch w := e.Write; {
 	case w.Revoke != nil:
 		m.revoked = append(m.revoked, w.Revoke)
 	case w.PutResource != nil:
@@ -121,9 +135,9 @@ func (m *Model) try(by client.Author, w *client.Write, choose chooser) client.Ou
 	case w.Cancel != nil:
 		m.cancel(by, w.ID, m.record(w.Cancel.Booking))
 	case w.Amend != nil:
-		return m.book(w.ID, m.record(w.Amend.Booking), w.Amend.Needs, choose)
+		return m.book(e, m.record(w.Amend.Booking), w.Amend.Needs, w.Amend.Keep, choose)
 	case w.Book != nil:
-		return m.book(w.ID, m.record(w.ID), w.Book.Needs, choose)
+		return m.book(e, m.record(w.ID), w.Book.Needs, w.Book.Keep, choose)
 	default:
 		return client.Rejected
 	}
@@ -141,19 +155,24 @@ func (m *Model) record(id string) *record {
 }
 
 // book gives a booking new needs; a first booking is an amend of nothing.
-func (m *Model) book(id string, booking *record, needs []client.Need, choose chooser) client.Outcome {
+func (m *Model) book(e *client.Entry, booking *record, needs []client.Need, keep *bool, choose chooser) client.Outcome {
 	old := m.release(booking)
-	granted := choose(m.fill(needs, nil))
+	var granted []slot
+	if shown := shownTo(e); keep != nil && *keep && m.allPass(shown) {
+		granted = choose([][]slot{shown})
+	} else {
+		granted = choose(m.fill(needs, nil))
+	}
 	if granted == nil {
-		m.hold(booking, old)
+		m.claim(booking, old)
 		return client.Rejected
 	}
-	m.hold(booking, granted)
-	booking.version = id
+	m.claim(booking, granted)
+	booking.version = e.Write.ID
 	return client.Booked
 }
 
-func (m *Model) hold(booking *record, slots []slot) {
+func (m *Model) claim(booking *record, slots []slot) {
 	for _, s := range slots {
 		if m.calendars[s.resource] == nil {
 			m.calendars[s.resource] = &calendar{}

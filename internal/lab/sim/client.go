@@ -127,13 +127,13 @@ func (c *crew) write(p *process) {
 	}
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
-	turn := c.turn
+	turn, offered := c.turn, false
 	err := p.submit(c.session, w.via(p.machine, c.unsure), func(session replica.Session, results []replica.Result) {
 		if c.turn != turn {
 			return
 		}
 		if !w.oneIn(15) { // or else the answer is lost
-			c.answered(p, session, results)
+			c.answered(p, session, results, offered)
 		}
 		c.next(c.pace())
 	})
@@ -142,7 +142,19 @@ func (c *crew) write(p *process) {
 			c.unsure = nil
 		}
 		c.next(w.Think)
+	} else if offered = p.waiting[len(p.waiting)-1].receipt.Answered(0); offered {
+		c.checkView(p, c.unsure[0].ID)
 	}
+}
+
+// checkView runs when a write's answer is taken from the tentative view. For a new write that is as
+// it is accepted, and otherwise once it is on disk.
+func (c *crew) checkView(p *process, id string) {
+	c.checkSession(p, replica.Tentative)
+	if _, ok := p.log().View().Tentative().Lookup(id); !ok {
+		p.violate("P5", "answers %s from a view without its write %s", c.name, id)
+	}
+	p.checkTentative()
 }
 
 func (c *crew) pace() time.Duration {
@@ -152,16 +164,17 @@ func (c *crew) pace() time.Duration {
 	return c.world.Think
 }
 
-func (c *crew) answered(p *process, session replica.Session, results []replica.Result) {
+func (c *crew) answered(p *process, session replica.Session, results []replica.Result, offered bool) {
 	c.world.trace.detailf(c.name, "is answered %+v, with session %v", results[0], session)
 	c.session, c.unsure = session, nil
 	for _, r := range results {
 		c.own = append(c.own, r.ID)
 	}
 	c.own = c.own[max(0, len(c.own)-ownWritesMax):]
-	if !results[0].Pending {
-		c.checkSession(p, replica.Tentative)
-		p.checkTentative()
+	if offered {
+		c.checkSession(p, replica.Committed)
+	} else if !results[0].Pending {
+		c.checkView(p, results[0].ID)
 	}
 	for _, r := range results {
 		c.seen = max(c.seen, r.Commit)

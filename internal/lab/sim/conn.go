@@ -7,6 +7,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
+	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 	"emberline/internal/topology"
@@ -56,7 +57,7 @@ type end struct {
 }
 
 func newEnd(p *process) *end {
-	e := &end{process: p, name: p.machine.name, encoder: wire.NewEncoder(), decoder: wire.NewDecoder()}
+	e := &end{process: p, name: p.machine.name, encoder: wire.NewEncoder().At(release.LinkMax), decoder: wire.NewDecoder().At(release.LinkMax)}
 	e.writer = timer{owner: p, fire: e.write}
 	e.reader = timer{owner: p, fire: e.read}
 	e.deadline = timer{owner: p, fire: func() {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"emberline/client"
+	"emberline/internal/api"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
@@ -151,7 +152,9 @@ func (e *entry) forModel(sent authored) client.Entry {
 		return client.Position{Stream: fmt.Sprintf("%016x", n.Stream), Seq: n.Seq}
 	}
 	out := client.Entry{Commit: uint64(e.commit), Position: position(e.Name), Write: sent.Write, By: &sent.by}
-	for _, n := range requestOf(e.Write).After {
+	request := requestOf(e.Write)
+	out.Site, out.Shown = request.Site, api.ShownAsSent(&request.Shown)
+	for _, n := range request.After {
 		out.After = append(out.After, position(n))
 	}
 	out.Result = client.Result{ID: e.ID, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String())}

@@ -19,7 +19,7 @@
 //
 // A model costs a few megabytes. It is made for a connection's first such message.
 //
-// Any change to a prediction, a column or a limit is a new format: raise wire.Version.
+// Any change to a prediction, a column or a limit needs a new link version; see model.level.
 // journal/bytes-on-the-link.md says what each of them saves.
 package column
 
@@ -47,7 +47,11 @@ const (
 //
 // Its methods report false for a message that is too large. That message must then travel
 // in some other encoding.
-type Encoder struct{ model *model }
+type Encoder struct {
+	// Link is the link version, which must be the decoder's. Zero means 1.
+	Link  uint16
+	model *model
+}
 
 // AppendWrites appends the encoding of ws to b.
 func (e *Encoder) AppendWrites(b []byte, ws []*bayou.Write) ([]byte, bool) {
@@ -75,7 +79,7 @@ func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) 
 	}
 	header := uint64(count) << 1
 	if e.model == nil || e.model.full() {
-		e.model, header = new(model), header|1
+		e.model, header = newModel(e.Link), header|1
 	}
 	m := e.model
 	m.borrowSheet(count, false)
@@ -90,7 +94,10 @@ func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) 
 
 // A Decoder reads the messages of one Encoder, in order. Its zero value is ready for
 // use. What it returns shares no memory with its input.
-type Decoder struct{ model *model }
+type Decoder struct {
+	Link  uint16
+	model *model
+}
 
 // Writes is the inverse of Encoder.AppendWrites.
 func (d *Decoder) Writes(message []byte) ([]*bayou.Write, error) {
@@ -131,7 +138,7 @@ func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 		return errors.New("columns: bad count")
 	}
 	if header&1 != 0 {
-		d.model = new(model)
+		d.model = newModel(d.Link)
 	}
 	if d.model == nil || d.model.full() {
 		return errors.New("columns: out of step with the sender")

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -13,6 +14,9 @@ type model struct {
 	*sheet      // the message at hand
 	learned int // bytes in dictionaries
 	tables  [columnCount]table
+	// level is the highest rules level that has columns at this link version. The fields of
+	// higher levels go as text.
+	level release.Level
 
 	requestHeads dictionary[requestHead, struct{}]
 	resultHeads  dictionary[resultHead, struct{}]
@@ -25,6 +29,7 @@ type model struct {
 	resources  dictionary[string, resourceMemo]
 	kinds      dictionary[string, kindMemo]
 	lengths    dictionary[state.Minute, struct{}]
+	covers     dictionary[booking.Cover, struct{}]
 	labels     names // names, sites, crews, incidents, kinds and tags
 	stems      names // resources' names, less the numbers that end them
 	conditions names
@@ -42,11 +47,14 @@ type model struct {
 
 	// The write or entry at hand, and room to build its row.
 	request  booking.Request
+	wanted   []*resource // by each of its needs
 	result   state.Result
 	repeated int // bytes of its tags and words, which a few symbols can multiply
 	row      []byte
 	chunk    strings.Builder
 }
+
+func newModel(link uint16) *model { return &model{level: release.Level(min(max(link, 1), 2))} }
 
 func (m *model) full() bool { return m.learned >= learnedBytesMax }
 

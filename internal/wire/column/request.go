@@ -19,6 +19,7 @@ type requestHead struct {
 	noted      bool
 	after      bool
 	attributes bool
+	added      addedHead
 }
 
 // A versionForm says how IfVersion is coded.
@@ -41,6 +42,7 @@ func (m *model) spellRequestHead(h requestHead) requestHead {
 		noted:      m.flag(colRare, h.noted),
 		after:      m.flag(colRare, h.after),
 		attributes: m.flag(colRare, h.attributes),
+		added:      m.spellAddedHead(h.added),
 	}
 }
 
@@ -54,7 +56,7 @@ type parsedWrite struct {
 func (m *model) parseWrite(w *bayou.Write, p *parsedWrite) {
 	r, h := &m.request, &p.head
 	p.id = parseID(w.ID)
-	if h.id = p.id.form; len(w.Body) > parsedBytesMax || r.Decode(w.Body) != nil || r.Op > booking.Revoke { // later operations have no columns
+	if h.id = p.id.form; len(w.Body) > parsedBytesMax || r.DecodeAt(w.Body, m.level) != nil || r.Op > booking.Revoke { // later operations have no columns
 		h.opaque = true
 		return
 	}
@@ -65,6 +67,7 @@ func (m *model) parseWrite(w *bayou.Write, p *parsedWrite) {
 		return
 	}
 	h.op, h.needs, h.noted, h.attributes = r.Op, uint8(len(r.Needs)), r.Note != "", r.Attributes != ""
+	h.added = addedHeadOf(r)
 	if r.Op == booking.Amend || r.Op == booking.Cancel {
 		p.target = m.parseTarget(r.Booking)
 		h.target = p.target.form
@@ -157,11 +160,13 @@ func (m *model) operation(p *parsedWrite, id string, from *sender) {
 	case booking.Revoke:
 		r.Revocation, r.Note = m.revocation(r.Revocation), m.note(h.noted, r.Note)
 	}
+	m.added(h.added)
 	r.Attributes = m.attributes(h.attributes, r.Attributes)
 }
 
 func (m *model) needs(id string, amends bool) {
 	var first, c claim
+	m.wanted = m.wanted[:0]
 	for i := range m.request.Needs {
 		n := &m.request.Needs[i]
 		if i == 0 {
@@ -171,6 +176,7 @@ func (m *model) needs(id string, amends bool) {
 			c = m.furtherClaim(first, n.Resource, n.Window)
 		}
 		n.Resource, n.Window = c.resource.key, c.window()
+		m.wanted = append(m.wanted, c.resource)
 		n.Else = resize(n.Else, m.count(colFallbackCount, len(n.Else), booking.FallbacksMax))
 		for j := range n.Else {
 			m.fallback(&n.Else[j], c.resource)

@@ -75,11 +75,15 @@ func (m *model) spellResource(name string) string {
 
 // alternative codes a resource that is named beside wanted.
 func (m *model) alternative(wanted *resource, id string) *resource {
+	return m.seated(colSeat, wanted, id)
+}
+
+func (m *model) seated(col column, wanted *resource, id string) *resource {
 	c, seat := circleOf(wanted), 0 // counted from 1
 	if r := m.resources.byKey[id]; r != nil && r.memo.circle == c {
 		seat = r.memo.seat + 1
 	}
-	if seat = m.count(colSeat, seat, len(c.members)); seat > 0 {
+	if seat = m.count(col, seat, len(c.members)); seat > 0 {
 		return c.members[seat-1]
 	}
 	r := m.resource(colFoundResource, id, nil)
@@ -101,13 +105,17 @@ func (m *model) kindOf(r *resource) *kindMemo {
 type fallbackShape struct {
 	kind                      string
 	withinM                   uint32
-	shift                     int32
+	shift, until              int32
 	tags                      uint8
 	named, placed, restricted bool
 }
 
 func (m *model) spellFallback(s fallbackShape) fallbackShape {
+	if m.level >= 2 {
+		s.until = int32(m.signed(colRare, int64(s.until)))
+	}
 	return fallbackShape{
+		until:      s.until,
 		kind:       m.label(s.kind),
 		withinM:    uint32(m.number(colRare, uint64(s.withinM))),
 		shift:      int32(m.signed(colRare, int64(s.shift))),
@@ -119,7 +127,7 @@ func (m *model) spellFallback(s fallbackShape) fallbackShape {
 }
 
 func (m *model) fallback(f *booking.Fallback, wanted *resource) {
-	shape := fallbackShape{f.Kind, f.WithinM, f.Shift, uint8(len(f.Tags)), f.Resource != "", f.Near != nil, f.Where != ""}
+	shape := fallbackShape{f.Kind, f.WithinM, f.Shift, f.Until, uint8(len(f.Tags)), f.Resource != "", f.Near != nil, f.Where != ""}
 	t := m.kindOf(wanted).fallbacks.code(m, colFallback, shape, nil, (*model).spellFallback)
 	if shape = t.key; shape.kind != "" {
 		if t.memo == nil {
@@ -128,7 +136,7 @@ func (m *model) fallback(f *booking.Fallback, wanted *resource) {
 		wanted.memo.kind = t.memo
 	}
 	if m.decoding {
-		*f = booking.Fallback{Kind: shape.kind, WithinM: shape.withinM, Shift: shape.shift, Tags: resize(f.Tags, int(shape.tags))}
+		*f = booking.Fallback{Kind: shape.kind, WithinM: shape.withinM, Shift: shape.shift, Until: shape.until, Tags: resize(f.Tags, int(shape.tags))}
 		if shape.placed {
 			f.Near = new(state.Point)
 		}

@@ -63,6 +63,10 @@ const (
 	colRare // whatever is too rare to pay for a column of its own
 	colTextLength
 	colText
+	colPick // this and those after it are used from link version 2 on
+	colShownSeat
+	colShownCause
+	colCover
 	columnCount
 )
 

@@ -1,0 +1,169 @@
+package booking
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/release"
+	"emberline/internal/state"
+)
+
+// Shown is what the accepting replica answered a book or an amend with. It is part of the signed
+// write, so every replica knows what the crew was told.
+type Shown struct {
+	Known bool         // otherwise the answer was pending, or came from a replica at level 1
+	Slots []state.Slot // one for each need; none if the answer was a rejection
+	Cause state.Cause  // why they were not the first choice
+	Cover Cover
+}
+
+// A Cover names the hold that an answer said it was covered by, if any.
+type Cover struct {
+	Hold   string
+	Opened uint64 // the hold's own, as the replica knew it
+}
+
+// Pick says which slot a need got, in the need's own terms.
+type Pick struct {
+	Choice   int
+	Step     int    // from 0; only for a fallback that shifts in steps
+	Resource string // only for a search
+}
+
+// Fallback returns how the need's choice departs from the wanted slot, which choice 0 doesn't.
+func (n *Need) Fallback(choice int) *Fallback {
+	if choice == 0 {
+		return &noFallback
+	}
+	return &n.Else[choice-1]
+}
+
+var noFallback Fallback
+
+// Slot returns the slot that a pick stands for, if the need could get it.
+func (n *Need) Slot(p Pick) (slot state.Slot, ok bool) {
+	if p.Choice < 0 || p.Choice > len(n.Else) {
+		return slot, false
+	}
+	f := n.Fallback(p.Choice)
+	if p.Step < 0 || p.Step >= f.steps() {
+		return slot, false
+	}
+	if slot = (state.Slot{Resource: p.Resource, Choice: p.Choice}); !f.Searches() {
+		slot.Resource = cmp.Or(f.Resource, n.Resource)
+	}
+	slot.Window, ok = n.Shifted(f.Shift * int32(p.Step+1))
+	return slot, ok && slot.Resource != "" && len(slot.Resource) <= NameMax
+}
+
+// Pick is the inverse of Slot.
+func (n *Need) Pick(slot state.Slot) (p Pick, ok bool) {
+	if p.Choice = slot.Choice; p.Choice < 0 || p.Choice > len(n.Else) {
+		return p, false
+	}
+	f := n.Fallback(p.Choice)
+	if f.Searches() {
+		p.Resource = slot.Resource
+	}
+	if f.Shift != 0 {
+		p.Step = int((int64(slot.Start)-int64(n.Start))/int64(f.Shift)) - 1
+	}
+	again, ok := n.Slot(p)
+	return p, ok && again == slot
+}
+
+// CouldFill reports whether the request's needs could get these slots in some state.
+func (r *Request) CouldFill(slots []state.Slot) bool {
+	return slices.EqualFunc(r.Needs, slots, func(n Need, slot state.Slot) bool {
+		_, ok := n.Pick(slot)
+		return ok
+	})
+}
+
+// needCauses are the reasons for which a need can get another slot than its first choice.
+var needCauses = [256]bool{
+	state.CauseHeld: true, state.CauseOutOfService: true, state.CauseUnknownResource: true, state.CauseOwnNeed: true,
+	state.CauseNoneNearby: true, state.CauseTooCostly: true, state.CauseOnHold: true, state.CauseOwnHold: true,
+}
+
+// appendShown appends the cause, the pick of each need, and the cover if there is one. That is two
+// bytes for most writes. A rejection has none.
+func (r *Request) appendShown(b []byte) []byte {
+	if len(r.Shown.Slots) == 0 {
+		return b
+	}
+	b = append(b, byte(r.Shown.Cause))
+	for i, slot := range r.Shown.Slots {
+		p, _ := r.Needs[i].Pick(slot)
+		f := r.Needs[i].Fallback(p.Choice)
+		if b = append(b, byte(p.Choice)); f.Until != 0 {
+			b = binary.AppendUvarint(b, uint64(p.Step))
+		}
+		if f.Searches() {
+			b = state.AppendText(b, p.Resource)
+		}
+	}
+	if c := r.Shown.Cover; c.Hold != "" {
+		b = binary.AppendUvarint(state.AppendText(b, c.Hold), c.Opened)
+	}
+	return b
+}
+
+func (r *Request) readShown(in *state.RowReader) bool {
+	if in.Rest() == "" {
+		r.Shown.Known = true
+		return true
+	}
+	shown := Shown{Known: true, Slots: r.Shown.Slots[:0], Cause: state.Cause(in.Byte())}
+	in.Require(len(r.Needs) > 0 && (shown.Cause == state.CauseNone || needCauses[shown.Cause]))
+	for i := range r.Needs {
+		n := &r.Needs[i]
+		p := Pick{Choice: in.Count(len(n.Else))}
+		f := n.Fallback(p.Choice)
+		if f.Until != 0 {
+			p.Step = in.Count(StepsMax)
+		}
+		if f.Searches() {
+			p.Resource = in.Text()
+		}
+		slot, ok := n.Slot(p)
+		in.Require(ok)
+		shown.Slots = append(shown.Slots, slot)
+	}
+	if in.Rest() != "" {
+		shown.Cover = Cover{in.Text(), in.Uint64()}
+		in.Require(checkID("", shown.Cover.Hold) == nil)
+	}
+	if in.Done() {
+		r.Shown = shown
+	}
+	return in.Done()
+}
+
+// Offer decides a write that is about to be accepted, on a state that has all the writes before it.
+// It returns the write's body with what it is to be shown, and the result that Decide gives for that
+// body. If the body has no room for it, the result is empty.
+func (rs *Rules) Offer(r state.Reader, w *bayou.Write) (body, result string, work int) {
+	result, work = rs.Decide(r, w)
+	req, res := &rs.request.Request, &rs.result
+	if !req.Op.books() || !Shows(rs.Level(r)) || res.Cause == state.CauseAboveLevel || res.Cause == state.CauseMalformed {
+		return w.Body, result, work
+	}
+	req.Shown = Shown{Known: true, Slots: append(req.Shown.Slots[:0], res.Slots()...), Cause: res.Cause}
+	rs.row = req.Append(rs.row[:0])
+	if body = string(rs.row); len(body) > BodyMax && Check(body) != nil {
+		return w.Body, "", work
+	}
+	if req.Keep && res.Outcome == state.Booked {
+		result, _ = rs.Decide(r, &bayou.Write{Name: w.Name, ID: w.ID, Body: body})
+	}
+	return body, result, work
+}
+
+// Shows reports whether books and amends record their answers at this level.
+func Shows(inForce release.Level) bool { return inForce >= fieldLevels[tagShown] }
+
+// WantsShown reports whether a body is one of those, at this level.
+func WantsShown(body string, inForce release.Level) bool { return Shows(inForce) && OpOf(body).books() }

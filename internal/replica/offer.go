@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// A write is answered before it is signed, because a book or an amend carries what its crew was
+// shown. So the view must be ready when the write is accepted, and the answer is fixed from then on,
+// unless the write commits before it is given.
+
+const (
+	// An offer's work is counted as the rules count it, in units of 100 ns. Ordinary writes take a
+	// third of offerWorkEach. Those of a costly batch that come after the limit are answered as pending.
+	offerWorkBase = 150_000
+	offerWorkEach = 100
+)
+
+// offers answer the writes of one call, one after another.
+type offers struct {
+	sv    *Service
+	open  bool // the view has all that comes before the next write
+	spare int  // work
+}
+
+func (sv *Service) offersFor(s *Session, subs []Submission) offers {
+	return offers{sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs)}
+}
+
+func (sv *Service) canOffer(s *Session, staleOK bool) bool {
+	if staleOK && sv.start.ready {
+		s = new(Session)
+	}
+	if !sv.holds(s) {
+		return false
+	}
+	_, err := sv.honour(s, Tentative)
+	return err == nil && sv.db.view.Complete()
+}
+
+// Replaying reports whether a write had better wait a moment: it would be answered as pending
+// now, and a replay that is under way will soon mend that.
+func (sv *Service) Replaying(s *Session) bool {
+	return sv.holds(s) && !sv.canOffer(s, false) && sv.soon(s) && sv.db.view.Busy()
+}
+
+// accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.
+func (o *offers) accept(id, body string, accept func(body string) *bayou.Write) (*bayou.Write, Result) {
+	db := o.sv.db
+	if o.open = o.open && o.spare > 0 && (db.view.Complete() || db.view.Look() && db.view.Complete()); !o.open {
+		return accept(body), Result{}
+	}
+	began, view, own := o.sv.Now(), db.view.Next(), db.log.Own()
+	if _, taken := view.Lookup(id); taken {
+		return accept(body), Result{} // the answer is that of the first copy
+	}
+	body, result, work := db.rules.Offer(view, &bayou.Write{Name: bayou.Name{Stream: own.Stream, Seq: own.Seq + 1}, ID: id, Body: body})
+	took := o.sv.Now() - began
+	w := accept(body)
+	if o.spare -= work; result == "" {
+		return w, Result{}
+	}
+	db.view.Extend(result, work, took)
+	rec, _ := o.sv.describeTentative(view, w, result) // the rules' own result is never damaged
+	return w, rec.Result
+}
+
+// Answered reports whether the ith write was answered as it was accepted.
+func (r *Receipt) Answered(i int) bool { return r.answer(i).ID != "" }
+
+func (r *Receipt) answer(i int) Result {
+	if !r.fresh(i) || r.waited {
+		return Result{}
+	}
+	return r.answers[r.copies[i].Seq-r.before.Seq-1]
+}
+
+// fresh reports whether the ith write was new to the replica.
+func (r *Receipt) fresh(i int) bool {
+	return r.copies[i].Stream == r.before.Stream && r.copies[i].Seq > r.before.Seq
+}
+
+// unshown reports whether a write was accepted with no record of an answer, although the level
+// calls for one. To answer it with slots would promise what keep and holds can't honour.
+func (r *Receipt) unshown(i int, rec *Record) bool {
+	return !r.waited && rec.Commit == 0 && r.fresh(i) && rec.Name == r.copies[i] && booking.WantsShown(r.subs[i].Body, r.level)
+}
