@@ -94,7 +94,8 @@ func (v *View) Next() state.Reader { return v.shown.prepare() }
 func (v *View) Extend(result string, work int, took time.Duration) {
 	r, h := v.shown, v.log.tail.last(v.log.own.Stream)
 	if r.seen+1 != v.log.tail.added || r.place(h) < len(r.done) {
-		return // a peer's stamp is beyond any clock, so the write doesn't come last
+		v.Look() // a peer's stamp is beyond any clock, so the write doesn't come last
+		return
 	}
 	work = timed(work, took)
 	r.add(h, result, work)
