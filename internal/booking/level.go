@@ -18,14 +18,13 @@ import (
 //     Either the client or the accepting replica may be the one who gives it.
 //
 // The rows of an operation that has been released never change, not even by a flag in a fallback.
-// Added fields stay in Request.Attributes and are read with Field, since that is all that the
-// columns of link version 1 carry.
+// Added fields are attributes, since that is all that the columns of link version 1 carry.
 
 // opLevels and fieldLevels give the level of each operation, and of each field by its tag. Zero
 // means that this release doesn't know it.
 var (
 	opLevels    = [256]release.Level{Book: 1, Amend: 1, Cancel: 1, Put: 1, Revoke: 1, Upgrade: 1}
-	fieldLevels = [256]release.Level{}
+	fieldLevels = [256]release.Level{tagNote: 2, tagUntil: 2, tagDivert: 2, tagWishes: 2, tagShown: 2}
 )
 
 // levelUnknown is above every level that can be in force.
@@ -62,7 +61,7 @@ func (r *Request) Field(tag uint8, inForce release.Level) (value string, ok bool
 }
 
 // WithHints returns a request as the accepting replica stores it: with the hints that it adds, and
-// without those whose level is not in force. Level 1 has none.
+// without those whose level is not in force. Level 1 has none. Rules.Offer adds what was shown.
 func WithHints(body string, inForce release.Level) string {
 	if release.Next && OpOf(body) == Book {
 		body = withHint(body, fieldProbed, "hint")

@@ -27,6 +27,7 @@ type model struct {
 	resources  dictionary[string, resourceMemo]
 	kinds      dictionary[string, kindMemo]
 	lengths    dictionary[state.Minute, struct{}]
+	covers     dictionary[booking.Cover, struct{}]
 	labels     names // names, sites, crews, incidents, kinds and tags
 	stems      names // resources' names, less the numbers that end them
 	conditions names
@@ -44,11 +45,16 @@ type model struct {
 
 	// The write or entry at hand, and room to build its row.
 	request  booking.Request
+	wanted   []*resource // by each of its needs
 	result   state.Result
 	repeated int // bytes of its tags and words, which a few symbols can multiply
 	row      []byte
 	chunk    strings.Builder
 }
+
+// level returns the highest rules level that has columns at this link version. The fields of
+// higher levels go as text.
+func (m *model) level() release.Level { return release.Level(min(m.link, 2)) }
 
 func (m *model) full() bool { return m.learned >= learnedBytesMax }
 
