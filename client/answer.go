@@ -127,13 +127,13 @@ type Entry struct {
 	After  []Position `json:"after,omitempty" doc:"The session's earlier writes that the accepting replica did not know to be committed. In /v1/results only if the write took effect."`
 	Write  *Write     `json:"write,omitzero" doc:"Absent from /v1/results."`
 	By     *Author    `json:"by,omitzero" doc:"Absent from /v1/results."`
-	Shown  *Shown     `json:"shown,omitzero" doc:"What a book or an amend was first answered with. Absent if that was pending, and from /v1/results."`
+	Shown  *Shown     `json:"shown,omitzero" doc:"What a book or an amend was first answered with. Absent if it was accepted at level 1 or under a known id, and from /v1/results."`
 	Result Result     `json:"result"`
 }
 
 // Shown is what the accepting replica answered a book or an amend with.
 type Shown struct {
-	Outcome    Outcome `json:"outcome" enum:"booked,rejected"`
+	Outcome    Outcome `json:"outcome" enum:"booked,rejected,pending"`
 	Slots      []Slot  `json:"slots"`
 	Cause      Cause   `json:"cause,omitzero" doc:"Why those slots were not the first choice."`
 	CoveredBy  string  `json:"covered_by,omitzero" doc:"The hold that the answer named."`

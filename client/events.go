@@ -31,6 +31,8 @@ const (
 	EventChanged EventKind = "changed"
 	// EventBooking gives a booking that Follow.Bookings names, without its crew, incident, note and author.
 	EventBooking EventKind = "booking"
+	// EventChanges says that the list which Follow.Changes selects is not as it was: read it again.
+	EventChanges EventKind = "changes"
 )
 
 // An Event tells of a result or a booking that changed or became final.
@@ -38,6 +40,7 @@ type Event struct {
 	Kind    EventKind
 	Result  Result
 	Booking Booking // in place of the result, for EventBooking
+	Tally   Tally   // likewise, for EventChanges
 	// Position resumes the stream after this event, at any replica. It is the number of
 	// the last commit that the stream has covered. The client adds it to its session, so
 	// that no later read goes back on the event.
@@ -54,6 +57,9 @@ type Follow struct {
 	// Writes and Bookings name all that is followed, in place of the log. The stream first says
 	// how each one stands, and again whenever that changes, whoever has changed it.
 	Writes, Bookings []string
+	// Changes, if set, also takes the place of the log. The stream has an EventChanges at its start,
+	// and whenever Client.Changes would yield something else for this filter.
+	Changes *Filter
 
 	// Interrupted, if set, is told why each time that the stream breaks or can't be opened.
 	Interrupted func(error)
@@ -71,6 +77,9 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 			if value != "" {
 				r.query.Set(name, value)
 			}
+		}
+		if follow.Changes != nil {
+			r.setFilter(*follow.Changes).query.Set("changes", "true")
 		}
 		pause := newBackOff()
 		for {
@@ -149,8 +158,11 @@ func readEvent(lines *bufio.Scanner) (Event, error) {
 			event.Kind = EventKind(value)
 		case "data":
 			var data any = &event.Result
-			if event.Kind == EventBooking {
+			switch event.Kind {
+			case EventBooking:
 				data = &event.Booking
+			case EventChanges:
+				data = &event.Tally
 			}
 			if err := json.Unmarshal(value, data); err != nil {
 				return Event{}, fmt.Errorf("event: %w", err)

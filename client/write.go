@@ -18,6 +18,7 @@ type Write struct {
 	Book        *Book     `json:"book,omitzero"`
 	Amend       *Amend    `json:"amend,omitzero"`
 	Cancel      *Cancel   `json:"cancel,omitzero"`
+	Seen        *Seen     `json:"seen,omitzero"`
 	PutResource *Resource `json:"put_resource,omitzero"`
 	Revoke      *Revoke   `json:"revoke,omitzero"`
 	Upgrade     *Upgrade  `json:"upgrade,omitzero" readOnly:"true" doc:"Only in the log. POST /v1/upgrade makes it."`

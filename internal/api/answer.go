@@ -52,7 +52,11 @@ func slotsOf(slots []state.Slot) []client.Slot {
 // bookingOf returns how a booking stands, without the words that it was made with.
 func bookingOf(view state.Reader, id string) (client.Booking, bool) {
 	b, found := view.Booking(id)
-	answer := client.Booking{ID: id, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
+	return standingOf(view, b), found
+}
+
+func standingOf(view state.Reader, b state.Booking) client.Booking {
+	answer := client.Booking{ID: b.ID, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
 	if b.Cancelled {
 		answer.Status = client.Cancelled
 	}
@@ -60,7 +64,7 @@ func bookingOf(view state.Reader, id string) (client.Booking, bool) {
 		_, tentative, _ := view.Resource(slot.Resource)
 		answer.ServiceTentative = answer.ServiceTentative || tentative
 	}
-	return answer, found
+	return answer
 }
 
 func claimsOf(view state.Reader, claims []state.Claim) []client.Claim {
@@ -99,6 +103,8 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		w.Revoke = new(revokeOf(r.Revocation, r.Note))
 	case booking.Upgrade:
 		w.Upgrade = &client.Upgrade{Level: uint8(r.Level)}
+	case booking.Seen:
+		w.Seen = seenAsSent(r.Marks)
 	case booking.Probe:
 		w.Cancel = &client.Cancel{Booking: r.Booking}
 	}

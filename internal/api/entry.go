@@ -36,6 +36,8 @@ func entryOf(r *replica.Record, withBody bool) client.Entry {
 // ShownAsSent returns what a write was shown as the log gives it, or nil.
 func ShownAsSent(s *booking.Shown) *client.Shown {
 	switch {
+	case s.Pending:
+		return &client.Shown{Outcome: client.Pending}
 	case !s.Known:
 		return nil
 	case len(s.Slots) == 0:
@@ -45,6 +47,9 @@ func ShownAsSent(s *booking.Shown) *client.Shown {
 }
 
 func shownOf(s *client.Shown) booking.Shown {
+	if s.Outcome == client.Pending {
+		return booking.Shown{Pending: true}
+	}
 	shown := booking.Shown{Known: true, Cause: state.CauseNamed(string(s.Cause)), Cover: booking.Cover{Hold: s.CoveredBy, Opened: s.HoldOpened}}
 	for _, slot := range s.Slots {
 		w := state.Window{Start: state.MinuteOf(slot.Start), End: state.MinuteOf(slot.End)}

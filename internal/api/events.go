@@ -54,9 +54,10 @@ func (s *Server) getEvents(c *call) (any, error) {
 		return nil, invalid(lastEventParam.name, quote(last)+" is not an event id", lastEventParam.doc)
 	}
 	writes, bookings := c.query.ids(writesParam), c.query.ids(bookingsParam)
-	named := len(writes)+len(bookings) > 0
+	watch := s.watchOf(c)
+	named := len(writes)+len(bookings) > 0 || watch != nil
 	if named && c.query.text(clientParam) != "" {
-		c.query.fail(invalid(clientParam.name, "can't be given with writes or bookings", "open a stream for each"))
+		c.query.fail(invalid(clientParam.name, "can't be given with writes, bookings or changes", "open a stream for each"))
 	}
 	if named {
 		c.session.Commit = max(c.session.Commit, bayou.CSN(resumed))
@@ -79,7 +80,7 @@ func (s *Server) getEvents(c *call) (any, error) {
 			session = replica.Session{Commit: out.commit}
 		}
 		out.commit = session.Commit
-		source = newNamedFeed(s.Node, c.query.view, session, writes, bookings)
+		source = newNamedFeed(s.Node, c.query.view, session, writes, bookings, watch)
 	} else {
 		log := &logFeed{node: s.Node, view: c.query.view, prefix: c.query.text(clientParam), floor: out.commit, changes: everyResult}
 		switch {

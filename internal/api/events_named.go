@@ -21,14 +21,15 @@ type namedFeed struct {
 	session  replica.Session
 	writes   []string
 	bookings []string
+	watch    *changesWatch // or nil
 
 	sentResults  map[string]client.Result
 	sentBookings map[string]client.Booking
 }
 
-func newNamedFeed(n *node.Node, view replica.View, session replica.Session, writes, bookings []string) *namedFeed {
+func newNamedFeed(n *node.Node, view replica.View, session replica.Session, writes, bookings []string, watch *changesWatch) *namedFeed {
 	return &namedFeed{
-		node: n, view: view, session: session, writes: writes, bookings: bookings,
+		node: n, view: view, session: session, writes: writes, bookings: bookings, watch: watch,
 		sentResults: map[string]client.Result{}, sentBookings: map[string]client.Booking{},
 	}
 }
@@ -37,12 +38,15 @@ func newNamedFeed(n *node.Node, view replica.View, session replica.Session, writ
 func (*namedFeed) pause() time.Duration { return 100 * time.Millisecond }
 
 // step sends results before bookings, so that the last word on a booking is how it stands now.
-func (f *namedFeed) step(_ context.Context, out *stream) (more bool, err error) {
+func (f *namedFeed) step(ctx context.Context, out *stream) (more bool, err error) {
 	for i := 0; i < len(f.writes) && err == nil; i++ {
 		err = f.sendResult(out, f.writes[i])
 	}
 	if err == nil {
 		err = f.sendBookings(out)
+	}
+	if err == nil && f.watch != nil {
+		err = f.watch.step(ctx, out, &f.session, f.view)
 	}
 	if isBehind(err) {
 		return false, nil // the node says when it has moved

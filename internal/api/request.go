@@ -48,12 +48,17 @@ func requestOf(w *client.Write, by state.Author) (booking.Request, *client.Probl
 			p = within("revoke", p)
 		}
 	}
+	if op := w.Seen; op != nil {
+		operations++
+		r = booking.Request{Op: booking.Seen}
+		r.Marks, p = marksOf(op)
+	}
 	if op := w.Upgrade; op != nil {
 		operations++
 		r = booking.Request{Op: booking.Upgrade, Level: release.Level(op.Level)}
 	}
 	if operations != 1 {
-		return r, invalid("", "a write has exactly one of book, amend, cancel, put_resource and revoke", "give each operation a write of its own")
+		return r, invalid("", "a write has exactly one of book, amend, cancel, seen, put_resource and revoke", "give each operation a write of its own")
 	}
 	if p != nil {
 		return r, p

@@ -66,6 +66,7 @@ func writeRules() map[string]map[string]rule {
 		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
 		"Amend":    {"booking": target, "if_version": optionalID, "needs": needs},
 		"Cancel":   {"booking": target, "if_version": optionalID},
+		"Seen":     {"marks": listOf(1, booking.MarksMax)},
 		"Revoke":   {"replica": key, "token": key, "name": optionalName, "note": textOf("", 0, booking.NoteMax)},
 		"Need":     {"resource": optionalName, "start": minute, "end": minute, "else": listOf(0, booking.FallbacksMax)},
 		"Point":    {"lat": rangeOf(latitude), "lon": rangeOf(longitude)},
@@ -96,7 +97,7 @@ func constrain(schemas map[string]*huma.Schema) {
 		}
 	}
 	write := schemas["Write"]
-	for _, op := range []booking.Op{booking.Book, booking.Amend, booking.Cancel, booking.Put, booking.Revoke} {
+	for _, op := range []booking.Op{booking.Book, booking.Amend, booking.Cancel, booking.Seen, booking.Put, booking.Revoke} {
 		write.OneOf = append(write.OneOf, &huma.Schema{
 			Required:   []string{op.String()},
 			Properties: map[string]*huma.Schema{op.String(): {Type: huma.TypeObject}},

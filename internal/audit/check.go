@@ -96,7 +96,7 @@ func (c *checker) execute(e client.Entry) error {
 		c.owners[w.ID] = owner{e.Commit, hash}
 		row, _ = c.rules.Decide(c.tables, w)
 	} else {
-		row = c.rules.Repeat(w, hash == first.hash)
+		row = c.rules.Repeat(c.tables, w, hash == first.hash)
 	}
 	var result state.Result
 	if err := result.Decode(row); err != nil {
@@ -134,7 +134,7 @@ func fit(w *client.Write, r client.Result) error {
 	var needs []client.Need
 	switch {
 	case isCopy(r) || r.Outcome == client.Rejected:
-	case r.Outcome == client.Applied && (w.Cancel != nil || w.PutResource != nil || w.Revoke != nil || w.Upgrade != nil):
+	case r.Outcome == client.Applied && (w.Cancel != nil || w.PutResource != nil || w.Revoke != nil || w.Upgrade != nil || w.Seen != nil):
 	case r.Outcome == client.Booked && w.Book != nil:
 		needs = w.Book.Needs
 	case r.Outcome == client.Booked && w.Amend != nil:

@@ -20,7 +20,7 @@ type Rules interface {
 	Decide(r state.Reader, w *Write) (result string, work int)
 
 	// Repeat returns the result of a write whose id is taken, by the same request or by another.
-	Repeat(w *Write, same bool) string
+	Repeat(r state.Reader, w *Write, same bool) string
 
 	// Hash covers the author's name and all that the client sent, and nothing that a replica added.
 	Hash(body string) BodyHash

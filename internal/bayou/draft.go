@@ -177,7 +177,7 @@ func (d *Draft) decide(w *Write) (e Entry, r Request, work int, err error) {
 		if err != nil {
 			return e, r, 0, err
 		}
-		e.Result, work = d.rules.Repeat(w, same), workPerRepeat
+		e.Result, work = d.rules.Repeat(d.tables, w, same), workPerRepeat
 	} else {
 		e.Result, work = d.rules.Decide(d.tables, w)
 	}

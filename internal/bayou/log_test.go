@@ -126,7 +126,7 @@ func (s *site) finishReplay() {
 func plainly(t *testing.T, tables *state.Tables, commit bayou.CSN, w *bayou.Write, same bool) string {
 	t.Helper()
 	var rules booking.Rules
-	result := rules.Repeat(w, same)
+	result := rules.Repeat(tables, w, same)
 	if _, taken := tables.Lookup(w.ID); !taken {
 		result, _ = rules.Decide(tables, w)
 	}

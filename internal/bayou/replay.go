@@ -95,8 +95,8 @@ const (
 func (r *replay) execute(rules Rules, h *held, now func() time.Duration) (result string, work int) {
 	began := now()
 	if _, taken := r.prepare().Lookup(h.ID); taken {
-		// A repeat has no effect, and only the primary need say of which sort it is.
-		result, work = rules.Repeat(h.Write, true), workPerRepeat
+		// A repeat changes no booking, and only the primary need say of which sort it is.
+		result, work = rules.Repeat(r.overlay, h.Write, true), workPerRepeat
 	} else {
 		result, work = rules.Decide(r.overlay, h.Write)
 	}

@@ -22,8 +22,10 @@ func Contradicts(body, result string) bool {
 		return false
 	case req.Op.books() != (res.Outcome == state.Booked):
 		return true
-	case len(res.Effects) == 0:
-		return req.Op != Cancel && req.Op != Upgrade
+	case len(res.Effects) == 0 || res.Effects[0].Kind.OnNotices() || res.Effects[0].Kind == state.AddFence:
+		return req.Op != Cancel && req.Op != Upgrade && req.Op != Seen
+	case req.Op == Seen:
+		return true
 	}
 	return !slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return couldGive(&req, &e) })
 }

@@ -15,6 +15,8 @@ const (
 
 	tagWishes = ReplicaTagsFrom // one byte of flags
 	tagShown  = tagWishes + 1   // see appendShown
+
+	tagPending = 253 // the byte 1
 )
 
 // A client's wishes are hints, although it sent them. Clients ask for keep unless told not to, and
@@ -25,7 +27,7 @@ const (
 	wishAll = 1<<iota - 1
 )
 
-var addedTags = [...]uint8{tagNote, tagUntil, tagDivert, tagWishes, tagShown}
+var addedTags = [...]uint8{tagNote, tagUntil, tagDivert, tagWishes, tagShown, tagPending}
 
 // appendAttributes appends the added fields of r among its other attributes, in the order of their tags.
 func (r *Request) appendAttributes(b []byte) []byte {
@@ -64,6 +66,10 @@ func (r *Request) appendField(b []byte, tag uint8) []byte {
 		}
 	case tagShown:
 		return r.appendShown(b)
+	case tagPending:
+		if r.Shown.Pending {
+			return append(b, 1)
+		}
 	}
 	return b
 }
@@ -122,6 +128,9 @@ func (r *Request) readField(tag uint8, value string, level release.Level) (known
 			r.Keep, r.SkipHold = wishes&wishKeep != 0, wishes&wishSkipHold != 0
 		}
 		return true, sound
+	case tagPending:
+		r.Shown.Pending = value == "\x01" && r.Op.books() && !r.Shown.Known
+		return true, r.Shown.Pending
 	case tagShown:
 		return true, r.Op.books() && r.readShown(&in)
 	}

@@ -23,8 +23,8 @@ import (
 // opLevels and fieldLevels give the level of each operation, and of each field by its tag. Zero
 // means that this release doesn't know it.
 var (
-	opLevels    = [256]release.Level{Book: 1, Amend: 1, Cancel: 1, Put: 1, Revoke: 1, Upgrade: 1}
-	fieldLevels = [256]release.Level{tagNote: 2, tagUntil: 2, tagDivert: 2, tagWishes: 2, tagShown: 2}
+	opLevels    = [256]release.Level{Book: 1, Amend: 1, Cancel: 1, Put: 1, Revoke: 1, Upgrade: 1, Seen: tellLevel}
+	fieldLevels = [256]release.Level{tagNote: 2, tagUntil: 2, tagDivert: 2, tagWishes: 2, tagShown: 2, tagPending: tellLevel}
 )
 
 // levelUnknown is above every level that can be in force.

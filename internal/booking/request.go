@@ -55,11 +55,11 @@ const (
 	Upgrade
 )
 
-var opNames = [...]string{Book: "book", Amend: "amend", Cancel: "cancel", Put: "put_resource", Revoke: "revoke", Upgrade: "upgrade"}
+var opNames = [...]string{Book: "book", Amend: "amend", Cancel: "cancel", Put: "put_resource", Revoke: "revoke", Upgrade: "upgrade", Seen: "seen"}
 
 // String returns the operation's name in the HTTP API.
 func (o Op) String() string {
-	if int(o) < len(opNames) {
+	if int(o) < len(opNames) && opNames[o] != "" {
 		return opNames[o]
 	}
 	return fmt.Sprintf("op(%d)", uint8(o))
@@ -75,6 +75,7 @@ type Request struct {
 	Resource             state.Resource   // Put
 	Revocation           state.Revocation // Revoke
 	Level                release.Level    // Upgrade
+	Marks                []state.Mark     // Seen
 	By                   state.Author
 
 	// These are of level 2, like Fallback.Until; see fields.go.
@@ -87,7 +88,7 @@ type Request struct {
 	// The accepting replica also adds these two; see Accepted. After lists the session's latest
 	// write in each other stream, unless the replica knows that it has committed.
 	Site  string
-	After []bayou.Name // Amend, Put
+	After []bayou.Name // Amend, Put, Seen
 
 	// Attributes are the fields of later releases, as state.AppendAttribute wrote them; see level.go.
 	Attributes string
@@ -97,7 +98,7 @@ type Request struct {
 func (o Op) books() bool { return o == Book || o == Amend }
 
 // overwrites reports whether the operation replaces what an earlier write has set.
-func (o Op) overwrites() bool { return o == Amend || o == Put }
+func (o Op) overwrites() bool { return o == Amend || o == Put || o == Seen }
 
 // RevokedBy returns what the write with this id revokes. It shares no memory with either.
 func RevokedBy(id string, r *Request) state.Revoked {

@@ -21,6 +21,7 @@ import (
 //	Put     id, kind, point, tags, in service
 //	Revoke  replica, token, name, before, issued, note
 //	Upgrade level
+//	Seen    marks
 
 // ReplicaTagsFrom is the lowest tag of a hint, which the accepting replica adds or leaves out.
 const ReplicaTagsFrom = 128
@@ -70,6 +71,11 @@ func (r *Request) Append(b []byte) []byte {
 		b = state.AppendText(state.AppendRevocation(b, &r.Revocation), r.Note)
 	case Upgrade:
 		b = append(b, byte(r.Level))
+	case Seen:
+		b = binary.AppendUvarint(b, uint64(len(r.Marks)))
+		for i := range r.Marks {
+			b = r.Marks[i].Append(b)
+		}
 	case Probe:
 		b = state.AppendText(b, r.Booking)
 	}
@@ -190,6 +196,11 @@ func (r *Request) decode(body string, spare []state.Point) error {
 		r.Note = in.Text()
 	case Upgrade:
 		r.Level = release.Level(in.Byte())
+	case Seen:
+		r.Marks = make([]state.Mark, in.Count(MarksMax))
+		for i := range r.Marks {
+			in.Mark(&r.Marks[i])
+		}
 	case Probe:
 		r.Booking = in.Text()
 	}

@@ -60,7 +60,11 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 	}
 	if res.Outcome == state.Rejected {
 		res.Effects = res.Effects[:0]
-	} else if len(req.After) > 0 {
+	}
+	if level >= tellLevel {
+		tell(r, w, req, res)
+	}
+	if res.Outcome != state.Rejected && len(req.After) > 0 {
 		addFence(r, req, res)
 	}
 	rs.row = res.Append(rs.row[:0])
@@ -108,6 +112,8 @@ func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state
 	case Revoke:
 		e := res.Add(state.AddRevocation)
 		e.Revocation, e.Note, res.Outcome = req.Revocation, req.Note, state.Applied
+	case Seen:
+		return seen(r, w, req, res)
 	case Upgrade:
 		upgrade(req, res, rs.Level(r))
 	}
@@ -181,10 +187,13 @@ func changed(r state.Reader, req *Request) bool {
 	return ok && b.Version != req.IfVersion
 }
 
-// target returns the row that an amend or a put overwrites.
+// target returns the row that an amend, a put or a seen overwrites.
 func (r *Request) target() state.Target {
-	if r.Op == Put {
+	switch r.Op {
+	case Put:
 		return state.Target{Table: state.ResourceTable, ID: r.Resource.ID}
+	case Seen:
+		return state.Target{Table: state.NoticeTable}
 	}
 	return state.Target{Table: state.BookingTable, ID: r.Booking}
 }
@@ -209,10 +218,13 @@ func addFence(r state.Reader, req *Request, res *state.Result) {
 }
 
 // Repeat returns the result of a write whose id is taken, by the same request or by another.
-func (rs *Rules) Repeat(w *bayou.Write, same bool) string {
+func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) string {
 	res := state.Result{Outcome: state.Conflict, By: nameOf(w.Body)}
 	if same {
 		res.Outcome = state.Duplicate
+	}
+	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil && req.Op.books() {
+		(&edit{r: r, w: w, req: req, res: &res, id: cmp.Or(req.Booking, w.ID)}).repeat(same)
 	}
 	return res.Encode()
 }

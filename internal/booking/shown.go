@@ -13,10 +13,12 @@ import (
 // Shown is what the accepting replica answered a book or an amend with. It is part of the signed
 // write, so every replica knows what the crew was told.
 type Shown struct {
-	Known bool         // otherwise the answer was pending, or came from a replica at level 1
-	Slots []state.Slot // one for each need; none if the answer was a rejection
-	Cause state.Cause  // why they were not the first choice
-	Cover Cover
+	// Pending is set if the replica had no answer to give. Its first real result is then a change.
+	Pending bool
+	Known   bool         // otherwise the answer was pending, or came from a replica at level 1
+	Slots   []state.Slot // one for each need; none if the answer was a rejection
+	Cause   state.Cause  // why they were not the first choice
+	Cover   Cover
 }
 
 // A Cover names the hold that an answer said it was covered by, if any.
@@ -154,12 +156,25 @@ func (rs *Rules) Offer(r state.Reader, w *bayou.Write) (body, result string, wor
 	req.Shown = Shown{Known: true, Slots: append(req.Shown.Slots[:0], res.Slots()...), Cause: res.Cause}
 	rs.row = req.Append(rs.row[:0])
 	if body = string(rs.row); len(body) > BodyMax && Check(body) != nil {
-		return w.Body, "", work
+		return AsPending(w.Body, rs.Level(r)), "", work
 	}
 	if req.Keep && res.Outcome == state.Booked {
 		result, _ = rs.Decide(r, &bayou.Write{Name: w.Name, ID: w.ID, Body: body})
 	}
 	return body, result, work
+}
+
+// AsPending returns a body that records that it was accepted without an answer, if the level calls for that.
+func AsPending(body string, inForce release.Level) string {
+	var req Request
+	if !WantsShown(body, inForce) || req.Decode(body) != nil {
+		return body
+	}
+	req.Shown = Shown{Pending: true}
+	if longer := req.Encode(); len(longer) <= BodyMax || Check(longer) == nil {
+		return longer
+	}
+	return body
 }
 
 // Shows reports whether books and amends record their answers at this level.

@@ -63,8 +63,12 @@ func (r *Request) Validate() error {
 	sent := *r
 	sent.Site, sent.After = "", nil
 	if size := len(sent.Append(make([]byte, 0, 512))); size > BodyMax {
-		return &FieldError{r.Op.String(), fmt.Sprintf("takes %d bytes when encoded, and the limit is %d", size, BodyMax),
+		e := &FieldError{r.Op.String(), fmt.Sprintf("takes %d bytes when encoded, and the limit is %d", size, BodyMax),
 			"use fewer needs or fallbacks, or shorter conditions"}
+		if r.Op == Seen {
+			e.Field, e.Remedy = "seen.marks", "send the marks in several writes"
+		}
+		return e
 	}
 	for i := range r.Needs {
 		for j := range r.Needs[i].Else {
@@ -123,6 +127,8 @@ func (r *Request) checkForm() *FieldError {
 			checkPoint(r.Resource.At), checkTags(r.Resource.Tags))
 	case Revoke:
 		e = first(checkRevocation(&r.Revocation), checkText("note", r.Note, NoteMax))
+	case Seen:
+		e = checkMarks(r.Marks)
 	case Upgrade, Probe: // any level may be asked for
 	default:
 		e = &FieldError{"", "is not an operation", "use book, amend, cancel, put_resource or revoke"}

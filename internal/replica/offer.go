@@ -48,7 +48,7 @@ func (sv *Service) Replaying(s *Session) bool {
 func (o *offers) accept(id, body string, accept func(body string) *bayou.Write) (*bayou.Write, Result) {
 	db := o.sv.db
 	if o.open = o.open && o.spare > 0 && (db.view.Complete() || db.view.Look() && db.view.Complete()); !o.open {
-		return accept(body), Result{}
+		return accept(booking.AsPending(body, db.level())), Result{}
 	}
 	began, view, own := o.sv.Now(), db.view.Next(), db.log.Own()
 	if _, taken := view.Lookup(id); taken {

@@ -133,7 +133,7 @@ func (in *RowReader) notice(n *Notice) {
 	}
 	if flags&noticeLabelled != 0 {
 		n.Crew, n.Incident, n.Asked = in.Text(), in.Text(), Window{Minute(in.Uint32()), Minute(in.Uint32())}
-		in.Require(n.Asked == Window{} || n.Asked.Start < n.Asked.End && n.Asked.End <= MinuteMax)
+		in.Require(n.Asked == Window{} || n.Asked.Start < n.Asked.End && n.Asked.End <= MinuteMax && len(n.Was) == 0)
 	}
 	in.Require(flags == n.flags())
 }

@@ -68,6 +68,11 @@ var causeNames = [...]string{
 	CauseEdited: "edited", CauseBetterChoice: "better_choice", CauseUndone: "undone", CauseWasPending: "was_pending", CauseRetried: "retried",
 }
 
+// AboutSlots reports whether the cause is that a wanted slot could not be had.
+func (c Cause) AboutSlots() bool {
+	return CauseHeld <= c && c <= CauseNoneNearby || c == CauseTooCostly || c == CauseOnHold
+}
+
 // String returns the cause's name in the HTTP API, which is empty for CauseNone.
 func (c Cause) String() string {
 	if c == CauseNone || causeNames[c] != "" {

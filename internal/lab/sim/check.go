@@ -135,7 +135,7 @@ func (p *process) checkTentative() {
 	var previous *bayou.Write
 	for i := range view.Len() {
 		got, result := view.Execution(i)
-		want := l.rules.Repeat(got, true)
+		want := l.rules.Repeat(plain, got, true)
 		if _, taken := plain.Lookup(got.ID); !taken {
 			want, _ = l.rules.Decide(plain, got)
 		}

@@ -132,7 +132,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		l.first[w.ID] = c
 		e.result, _ = l.rules.Decide(l.tables, w.Write)
 	} else {
-		e.result = l.rules.Repeat(w.Write, l.requests.repeats(submissionOf(w.Write), l.at(first).Write))
+		e.result = l.rules.Repeat(l.tables, w.Write, l.requests.repeats(submissionOf(w.Write), l.at(first).Write))
 	}
 	var result state.Result
 	if err := errors.Join(result.Decode(e.result), e.applyTo(l.tables)); err != nil {

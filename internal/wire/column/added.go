@@ -12,11 +12,11 @@ import (
 type addedHead struct {
 	keep, skipHold, noted bool
 	diverts               uint8
-	shown                 bool
+	shown, pending        bool
 }
 
 func addedHeadOf(r *booking.Request) addedHead {
-	return addedHead{r.Keep, r.SkipHold, r.WriteNote != "", uint8(len(r.Divert)), r.Shown.Known}
+	return addedHead{r.Keep, r.SkipHold, r.WriteNote != "", uint8(len(r.Divert)), r.Shown.Known, r.Shown.Pending}
 }
 
 func (m *model) spellAddedHead(h addedHead) addedHead {
@@ -25,7 +25,7 @@ func (m *model) spellAddedHead(h addedHead) addedHead {
 	}
 	return addedHead{
 		keep: m.flag(colRare, h.keep), skipHold: m.flag(colRare, h.skipHold), noted: m.flag(colRare, h.noted),
-		diverts: small(m, h.diverts, booking.DivertMax), shown: m.flag(colRare, h.shown),
+		diverts: small(m, h.diverts, booking.DivertMax), shown: m.flag(colRare, h.shown), pending: m.flag(colRare, h.pending),
 	}
 }
 
@@ -41,6 +41,7 @@ func (m *model) added(h addedHead) {
 	} else {
 		r.Shown = booking.Shown{Known: h.shown, Slots: r.Shown.Slots[:0]}
 	}
+	r.Shown.Pending = h.pending
 }
 
 // shown codes an answer by the pick of each need. The first need's symbol also says whether the

@@ -17,6 +17,7 @@ type model struct {
 	tables  [columnCount]table
 
 	requestHeads dictionary[requestHead, struct{}]
+	noticeHeads  dictionary[noticeHead, struct{}]
 	resultHeads  dictionary[resultHead, struct{}]
 	effectHeads  dictionary[effectHead, struct{}] // of all but a result's first effect
 
@@ -47,7 +48,8 @@ type model struct {
 	request  booking.Request
 	wanted   []*resource // by each of its needs
 	result   state.Result
-	repeated int // bytes of its tags and words, which a few symbols can multiply
+	granted  []claim // by its effects so far
+	repeated int     // bytes of its tags and words, which a few symbols can multiply
 	row      []byte
 	chunk    strings.Builder
 }

@@ -22,12 +22,13 @@ type resultHead struct {
 
 // An effectHead is the outline of an effect.
 type effectHead struct {
-	kind   state.EffectKind
-	slots  uint8
-	choice uint8 // of the first slot
-	target idForm
-	noted  bool
-	ifOwn  bool
+	kind    state.EffectKind
+	slots   uint8
+	choice  uint8 // of the first slot
+	target  idForm
+	noted   bool
+	ifOwn   bool
+	notices uint8
 }
 
 func (m *model) spellResultHead(h resultHead) resultHead {
@@ -44,8 +45,12 @@ func (m *model) spellResultHead(h resultHead) resultHead {
 }
 
 func (m *model) spellEffectHead(h effectHead) effectHead {
+	if h.kind = small(m, h.kind, math.MaxUint8); h.kind.OnNotices() && m.level() >= 2 {
+		return effectHead{kind: h.kind, notices: small(m, h.notices, math.MaxUint8)}
+	}
+	m.require(h.kind <= state.AddFence, "no such effect")
 	return effectHead{
-		kind:   small(m, h.kind, state.AddFence),
+		kind:   h.kind,
 		slots:  small(m, h.slots, state.SlotsMax),
 		choice: small(m, h.choice, state.ChoiceMax),
 		target: small(m, h.target, idRecent),
@@ -64,7 +69,7 @@ type parsedEntry struct {
 func (m *model) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	r, h := &m.result, &p.head
 	p.id = parseID(e.ID)
-	if h.id = p.id.form; len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil || slices.ContainsFunc(r.Effects, hasNoColumns) {
+	if h.id = p.id.form; len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil || slices.ContainsFunc(r.Effects, m.hasNoColumns) {
 		h.opaque = true
 		return
 	}
@@ -76,10 +81,15 @@ func (m *model) parseEntry(e *bayou.Entry, p *parsedEntry) {
 }
 
 // hasNoColumns is true of the later kinds of effect. They go as text, which every release can pass on.
-func hasNoColumns(e state.Effect) bool { return e.Kind > state.AddFence }
+func (m *model) hasNoColumns(e state.Effect) bool {
+	if e.Kind.OnNotices() {
+		return m.level() < 2 || len(e.Notices) > math.MaxUint8
+	}
+	return e.Kind > state.AddFence
+}
 
 func (m *model) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
-	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "", ifOwn: e.IfOwn}
+	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "", ifOwn: e.IfOwn, notices: uint8(len(e.Notices))}
 	if len(e.Slots) > 0 {
 		h.choice = uint8(e.Slots[0].Choice)
 	}
@@ -116,13 +126,17 @@ func (m *model) effects(p *parsedEntry, id string, from *sender) {
 	r.Effects = resize(r.Effects, int(p.head.effects))
 	h, target := p.head.first, p.target
 	var changed state.Target // the row of the last effect, which a fence is likely to guard
+	earlier, further := "", colRare
+	if m.granted = m.granted[:0]; m.level() >= 2 {
+		further = colEffect
+	}
 	for i := range r.Effects {
 		e := &r.Effects[i]
 		if i > 0 {
 			if !m.decoding {
 				h, target = m.parseEffect(e)
 			}
-			h = m.effectHeads.code(m, colRare, h, nil, (*model).spellEffectHead).key
+			h = m.effectHeads.code(m, further, h, nil, (*model).spellEffectHead).key
 		}
 		switch e.Kind = h.kind; h.kind {
 		case state.MakeBooking:
@@ -142,6 +156,11 @@ func (m *model) effects(p *parsedEntry, id string, from *sender) {
 			e.Revocation, e.Note = m.revocation(e.Revocation), m.note(h.noted, e.Note)
 		case state.AddFence:
 			m.fence(&e.Fence, changed)
+		case state.PutNotices, state.DropNotice, state.TellOwner:
+			m.onNotices(e, h, id, earlier, from)
+		}
+		if e.Kind == state.SetSlots || e.Kind == state.CancelBooking {
+			earlier = e.Booking
 		}
 	}
 	r.Attributes = m.attributes(p.head.attributes, r.Attributes)
@@ -154,9 +173,11 @@ func (m *model) slots(e *state.Effect, h effectHead, booking string) {
 		if s := &e.Slots[i]; i == 0 {
 			first = m.firstClaim(booking, h.kind == state.SetSlots, s.Resource, s.Window)
 			*s = state.Slot{Resource: first.resource.key, Window: first.window(), Choice: int(h.choice)}
+			m.granted = append(m.granted[:0], first)
 		} else {
 			c := m.furtherClaim(first, s.Resource, s.Window)
 			*s = state.Slot{Resource: c.resource.key, Window: c.window(), Choice: m.count(colChoice, s.Choice, state.ChoiceMax)}
+			m.granted = append(m.granted, c)
 		}
 	}
 }

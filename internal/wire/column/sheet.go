@@ -67,6 +67,13 @@ const (
 	colShownSeat
 	colShownCause
 	colCover
+	colEffect
+	colNotice
+	colWasSame
+	colWasSeat
+	colWasHour
+	colWasMinute
+	colWasLength
 	columnCount
 )
 
