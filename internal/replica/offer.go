@@ -52,6 +52,7 @@ func (o *offers) accept(id, body string, accept func(body string) *bayou.Write) 
 	}
 	began, view, own := o.sv.Now(), db.view.Next(), db.log.Own()
 	if _, taken := view.Lookup(id); taken {
+		defer db.view.Look()
 		return accept(body), Result{} // the answer is that of the first copy
 	}
 	body, result, work := db.rules.Offer(view, &bayou.Write{Name: bayou.Name{Stream: own.Stream, Seq: own.Seq + 1}, ID: id, Body: body})
