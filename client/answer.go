@@ -51,6 +51,8 @@ type Result struct {
 	Outcome   Outcome  `json:"outcome" enum:"booked,applied,rejected,pending,duplicate,conflict"`
 	Slots     []Slot   `json:"slots"`
 	Cause     Cause    `json:"cause,omitzero" doc:"Why it did not get its first choice, for programs. A later release may add values."`
+	CoveredBy string   `json:"covered_by,omitzero" doc:"The hold that protects a tentative result, which will then commit as it is shown."`
+	Breach    Cause    `json:"breach,omitzero" doc:"Why a result that was covered has not committed as it was shown."`
 	Reason    string   `json:"reason,omitzero" doc:"Wording for people, which may change."`
 	Denied    Denial   `json:"denied,omitzero" enum:"rights,owner,revoked_token,revoked_replica" doc:"Present if it was rejected because of who made it."`
 	Conflicts []uint64 `json:"conflicts,omitempty" doc:"Commit numbers of different writes under this id."`
@@ -75,12 +77,13 @@ type BookingStatus string
 const (
 	Active    BookingStatus = "active"
 	Cancelled BookingStatus = "cancelled"
+	Diverted  BookingStatus = "diverted" // by the book that is its version
 )
 
 // A Booking is what a book and the later amends and cancels of it have left.
 type Booking struct {
 	ID               string        `json:"id"`
-	Status           BookingStatus `json:"status" enum:"active,cancelled"`
+	Status           BookingStatus `json:"status" enum:"active,cancelled,diverted"`
 	State            State         `json:"state" enum:"tentative,committed"`
 	Version          string        `json:"version" doc:"The id of the last write that changed it. Send it as if_version."`
 	Slots            []Slot        `json:"slots"`
@@ -159,9 +162,11 @@ type Timeline struct {
 
 // A TimelineRow is one resource's bookings, by start.
 type TimelineRow struct {
-	Resource Listing `json:"resource"`
-	Bookings []Claim `json:"bookings"`
-	More     bool    `json:"more" doc:"Later bookings in the window were left out."`
+	Resource       Listing         `json:"resource"`
+	Bookings       []Claim         `json:"bookings"`
+	ServiceWindows []ServiceWindow `json:"service_windows,omitempty"`
+	Holds          []string        `json:"holds,omitempty" doc:"The ids of the holds that have it at some time in the window."`
+	More           bool            `json:"more" doc:"Later bookings in the window were left out."`
 }
 
 // NearbyPage is one page of free resources, nearest first.

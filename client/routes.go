@@ -105,6 +105,7 @@ type Search struct {
 	Near       Point
 	WithinKM   float64
 	Start, End time.Time
+	Tags       []string // all must be present
 }
 
 // Available yields free resources, nearest first.
@@ -116,6 +117,9 @@ func (c *Client) Available(ctx context.Context, s Search, opts ...Option) iter.S
 	r.setNumber("within_km", s.WithinKM)
 	r.setTime("start", s.Start)
 	r.setTime("end", s.End)
+	if len(s.Tags) > 0 {
+		r.query.Set("tags", strings.Join(s.Tags, ","))
+	}
 	return pages(ctx, c, r, func(p NearbyPage) ([]Nearby, string) { return p.Resources, p.Next })
 }
 

@@ -13,25 +13,31 @@ const BatchMax = 10_000
 
 // A Write is an id and exactly one operation.
 type Write struct {
-	ID          string    `json:"id,omitzero" doc:"Up to 128 URL-safe characters, usually CLIENT:COUNTER. Assigned if absent."`
-	Note        string    `json:"note,omitzero" doc:"Why the write was made, in up to 4,000 bytes. It is kept in the log."`
-	Book        *Book     `json:"book,omitzero"`
-	Amend       *Amend    `json:"amend,omitzero"`
-	Cancel      *Cancel   `json:"cancel,omitzero"`
-	Seen        *Seen     `json:"seen,omitzero"`
-	PutResource *Resource `json:"put_resource,omitzero"`
-	Revoke      *Revoke   `json:"revoke,omitzero"`
-	Upgrade     *Upgrade  `json:"upgrade,omitzero" readOnly:"true" doc:"Only in the log. POST /v1/upgrade makes it."`
+	ID           string      `json:"id,omitzero" doc:"Up to 128 URL-safe characters, usually CLIENT:COUNTER. Assigned if absent."`
+	Note         string      `json:"note,omitzero" doc:"Why the write was made, in up to 4,000 bytes. It is kept in the log."`
+	Book         *Book       `json:"book,omitzero"`
+	Amend        *Amend      `json:"amend,omitzero"`
+	Cancel       *Cancel     `json:"cancel,omitzero"`
+	Seen         *Seen       `json:"seen,omitzero"`
+	PutResource  *Resource   `json:"put_resource,omitzero"`
+	Move         *Move       `json:"move,omitzero"`
+	OutOfService *Downtime   `json:"out_of_service,omitzero"`
+	PutHold      *PutHold    `json:"put_hold,omitzero"`
+	SwitchHold   *SwitchHold `json:"switch_hold,omitzero" readOnly:"true" doc:"Only in the log. The primary makes it."`
+	Revoke       *Revoke     `json:"revoke,omitzero"`
+	Upgrade      *Upgrade    `json:"upgrade,omitzero" readOnly:"true" doc:"Only in the log. POST /v1/upgrade makes it."`
 }
 
 // Book makes a booking, which takes the id of its write. Its needs are filled in
 // order, all or none.
 type Book struct {
-	Needs    []Need `json:"needs"`
-	Crew     string `json:"crew,omitzero"`
-	Incident string `json:"incident,omitzero"`
-	Note     string `json:"note,omitzero"`
-	Keep     *bool  `json:"keep,omitzero" doc:"Try the slots of the first answer first. False if absent, but a Client sets it unless told not to."`
+	Needs     []Need   `json:"needs"`
+	Crew      string   `json:"crew,omitzero"`
+	Incident  string   `json:"incident,omitzero"`
+	Note      string   `json:"note,omitzero"`
+	Keep      *bool    `json:"keep,omitzero" doc:"Try the slots of the first answer first. False if absent, but a Client sets it unless told not to."`
+	HoldFirst *bool    `json:"hold_first,omitzero" doc:"At a site that is cut off, prefer any choice inside its hold. True if absent."`
+	Divert    []string `json:"divert,omitempty" doc:"For dispatchers: the bookings and holds that it may displace."`
 }
 
 // Amend replaces a booking's needs, or is rejected and changes nothing.
@@ -39,6 +45,7 @@ type Amend struct {
 	Booking   string `json:"booking"`
 	Needs     []Need `json:"needs"`
 	Keep      *bool  `json:"keep,omitzero" doc:"As in a book."`
+	HoldFirst *bool  `json:"hold_first,omitzero" doc:"As in a book."`
 	IfVersion string `json:"if_version,omitzero" doc:"The booking's version as the caller saw it. If it has another, the write is rejected."`
 }
 
@@ -96,6 +103,13 @@ type Resource struct {
 	Lon       float64  `json:"lon"`
 	Tags      []string `json:"tags" required:"false"`
 	InService bool     `json:"in_service" required:"false" doc:"True if absent."`
+}
+
+// Move changes only where a resource is.
+type Move struct {
+	Resource string  `json:"resource"`
+	Lat      float64 `json:"lat"`
+	Lon      float64 `json:"lon"`
 }
 
 // A Batch is the body of POST /v1/writes/batch.

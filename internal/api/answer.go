@@ -26,14 +26,16 @@ func resultOf(r *replica.Result) client.Result {
 		return client.Result{ID: r.ID, State: client.Tentative, Outcome: client.Pending, Reason: r.Reason}
 	}
 	result := client.Result{
-		ID:      r.ID,
-		State:   stateOf(r.Commit == 0),
-		Commit:  uint64(r.Commit),
-		Outcome: client.Outcome(r.Outcome.String()),
-		Slots:   slotsOf(r.Slots),
-		Cause:   client.Cause(r.Cause.String()),
-		Reason:  r.Reason,
-		Denied:  denials[r.Cause],
+		ID:        r.ID,
+		State:     stateOf(r.Commit == 0),
+		Commit:    uint64(r.Commit),
+		Outcome:   client.Outcome(r.Outcome.String()),
+		Slots:     slotsOf(r.Slots),
+		Cause:     client.Cause(r.Cause.String()),
+		CoveredBy: r.CoveredBy,
+		Breach:    client.Cause(r.Breach.String()),
+		Reason:    r.Reason,
+		Denied:    denials[r.Cause],
 	}
 	for _, csn := range r.Conflicts {
 		result.Conflicts = append(result.Conflicts, uint64(csn))
@@ -57,7 +59,9 @@ func bookingOf(view state.Reader, id string) (client.Booking, bool) {
 
 func standingOf(view state.Reader, b state.Booking) client.Booking {
 	answer := client.Booking{ID: b.ID, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
-	if b.Cancelled {
+	if b.Diverted {
+		answer.Status = client.Diverted
+	} else if b.Cancelled {
 		answer.Status = client.Cancelled
 	}
 	for _, slot := range b.Slots {
@@ -92,13 +96,24 @@ func writeOf(id string, r *booking.Request) *client.Write {
 	w := &client.Write{ID: id, Note: r.WriteNote}
 	switch r.Op {
 	case booking.Book:
-		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note, Keep: flagIf(r.Keep, true)}
+		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note, Divert: r.Divert}
+		w.Book.Keep, w.Book.HoldFirst = flagIf(r.Keep, true), flagIf(r.SkipHold, false)
 	case booking.Amend:
-		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion, Keep: flagIf(r.Keep, true)}
+		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion}
+		w.Amend.Keep, w.Amend.HoldFirst = flagIf(r.Keep, true), flagIf(r.SkipHold, false)
 	case booking.Cancel:
 		w.Cancel = &client.Cancel{Booking: r.Booking, IfVersion: r.IfVersion}
 	case booking.Put:
 		w.PutResource = new(resourceOf(r.Resource))
+	case booking.Move:
+		w.Move = &client.Move{Resource: r.Resource.ID}
+		w.Move.Lat, w.Move.Lon = r.Resource.At.Degrees()
+	case booking.OutOfService:
+		w.OutOfService = &client.Downtime{Resource: r.Resource.ID, Start: r.Window.Start.Time(), End: r.Window.End.Time()}
+	case booking.PutHold:
+		w.PutHold = holdAsSent(r.Hold)
+	case booking.SwitchHold:
+		w.SwitchHold = &client.SwitchHold{ID: r.Hold.ID, IfVersion: r.IfVersion, InForce: r.InForce}
 	case booking.Revoke:
 		w.Revoke = new(revokeOf(r.Revocation, r.Note))
 	case booking.Upgrade:

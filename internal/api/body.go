@@ -200,6 +200,10 @@ var decodeOptions = json.JoinOptions(
 			*f = client.Fallback{WithinKM: math.NaN()}
 			return errors.ErrUnsupported
 		}),
+		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, m *client.Move) error {
+			*m = client.Move{Lat: math.NaN(), Lon: math.NaN()}
+			return errors.ErrUnsupported
+		}),
 		json.UnmarshalFromFunc(refuseNull[float64]),
 		json.UnmarshalFromFunc(refuseNull[bool]),
 		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, r *client.Resource) error {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"emberline/internal/booking"
 	"emberline/internal/replica"
@@ -35,6 +36,9 @@ func (s *Server) isAnothers(c *call, id string) bool {
 	now, cancel := context.WithTimeout(c.r.Context(), 0)
 	defer cancel()
 	made, err := s.Node.Result(now, new(replica.Session), replica.Tentative, id)
+	if err == nil && slices.ContainsFunc(made.Effects, func(e state.Effect) bool { return e.Kind == state.OpenWindow }) {
+		return made.Commit != 0 && made.By != c.caller.Name
+	}
 	if err != nil || made.Outcome != state.Booked || made.By == c.caller.Name {
 		return false
 	}

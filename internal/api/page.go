@@ -37,7 +37,11 @@ func (s *Server) getTimeline(c *call) (any, error) {
 		for _, id := range ids {
 			if r, _, found := view.Resource(id); found {
 				claims, more := cut(view.Claims(id, window, timelineClaimsMax+1), timelineClaimsMax)
-				timeline.Rows = append(timeline.Rows, client.TimelineRow{Resource: listingOf(view, r), Bookings: claimsOf(view, claims), More: more})
+				row := client.TimelineRow{Resource: listingOf(view, r), Bookings: claimsOf(view, claims), ServiceWindows: serviceWindowsOf(view, id, window), More: more}
+				for _, h := range view.HoldsOn(id, window) {
+					row.Holds = append(row.Holds, h.ID)
+				}
+				timeline.Rows = append(timeline.Rows, row)
 			}
 		}
 	})

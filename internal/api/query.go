@@ -60,6 +60,7 @@ var (
 	bookingsParam    = param{name: "bookings", schema: text, doc: "give the ids of up to 1000 bookings to follow, separated by commas"}
 
 	kindParam   = param{name: "kind", required: true, schema: filled, doc: "give a kind of resource, such as tender"}
+	tagsParam   = param{name: "tags", schema: text, doc: "give tags that must all be present, separated by commas"}
 	latParam    = param{name: "lat", required: true, schema: latitude, doc: "give degrees north"}
 	lonParam    = param{name: "lon", required: true, schema: longitude, doc: "give degrees east"}
 	withinParam = param{name: "within_km", required: true, schema: radius, doc: "give a radius in kilometres"}
@@ -163,9 +164,9 @@ func (q *query) limit() int {
 	return int(min(limit, limitMax))
 }
 
-// ids reads a list that is separated by commas.
+// ids reads a list that is separated by commas, or given as several parameters.
 func (q *query) ids(p param) []string {
-	ids := strings.FieldsFunc(q.text(p), func(c rune) bool { return c == ',' })
+	ids := strings.FieldsFunc(strings.Join(q.values[p.name], ","), func(c rune) bool { return c == ',' })
 	if len(ids) > client.FollowMax {
 		q.refuse(p)
 	}

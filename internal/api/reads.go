@@ -94,7 +94,7 @@ func (s *Server) listResources(c *call) (any, error) {
 	return &page, err
 }
 
-func (s *Server) listHolds(c *call) (any, error) {
+func (s *Server) listClaims(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	window, limit := c.query.window(fromParam, toParam), c.query.limit()
 	// Claims never overlap, so the next page starts where the last one ended.
@@ -119,7 +119,7 @@ func (s *Server) listHolds(c *call) (any, error) {
 
 func (s *Server) listFree(c *call) (any, error) {
 	q := &c.query
-	kind := q.text(kindParam)
+	kind, tags := q.text(kindParam), q.ids(tagsParam)
 	at, p := pointOf(q.number(latParam), q.number(lonParam))
 	q.fail(p)
 	metres, p := metresOf(q.number(withinParam))
@@ -129,7 +129,8 @@ func (s *Server) listFree(c *call) (any, error) {
 
 	var page client.NearbyPage
 	err := s.read(c, func(view state.Reader) {
-		free, more := cut(view.Free(kind, at, metres, window, skip, limit+1), limit)
+		search := state.Query{Kind: kind, Near: &at, WithinM: metres, Window: window}
+		free, more := cut(view.Free(search, s.available(view, tags, window), skip, limit+1), limit)
 		page.Resources = make([]client.Nearby, len(free))
 		for i, f := range free {
 			page.Resources[i] = client.Nearby{Listing: listingOf(view, f.Resource), DistanceKM: kilometresOf(f.Metres)}

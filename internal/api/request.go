@@ -22,12 +22,14 @@ func requestOf(w *client.Write, by state.Author) (booking.Request, *client.Probl
 	operations := 0
 	if op := w.Book; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Book, Crew: op.Crew, Incident: op.Incident, Note: op.Note, Keep: is(op.Keep, true)}
+		r = booking.Request{Op: booking.Book, Crew: op.Crew, Incident: op.Incident, Note: op.Note, Divert: op.Divert}
+		r.Keep, r.SkipHold = is(op.Keep, true), is(op.HoldFirst, false)
 		r.Needs, p = needsOf("book.needs", op.Needs)
 	}
 	if op := w.Amend; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Amend, Booking: op.Booking, IfVersion: op.IfVersion, Keep: is(op.Keep, true)}
+		r = booking.Request{Op: booking.Amend, Booking: op.Booking, IfVersion: op.IfVersion}
+		r.Keep, r.SkipHold = is(op.Keep, true), is(op.HoldFirst, false)
 		r.Needs, p = needsOf("amend.needs", op.Needs)
 	}
 	if op := w.Cancel; op != nil {
@@ -40,6 +42,31 @@ func requestOf(w *client.Write, by state.Author) (booking.Request, *client.Probl
 		if r.Resource.At, p = pointOf(op.Lat, op.Lon); p != nil {
 			p = within("put_resource", p)
 		}
+	}
+	if op := w.Move; op != nil {
+		operations++
+		r = booking.Request{Op: booking.Move, Resource: state.Resource{ID: op.Resource}}
+		if r.Resource.At, p = pointOf(op.Lat, op.Lon); p != nil {
+			p = within("move", p)
+		}
+	}
+	if op := w.OutOfService; op != nil {
+		operations++
+		r = booking.Request{Op: booking.OutOfService, Resource: state.Resource{ID: op.Resource}}
+		if r.Window, p = windowOf(op.Start, op.End); p != nil {
+			p = within("out_of_service", p)
+		}
+	}
+	if op := w.PutHold; op != nil {
+		operations++
+		r = booking.Request{Op: booking.PutHold}
+		if r.Hold, p = holdOf(op); p != nil {
+			p = within("put_hold", p)
+		}
+	}
+	if op := w.SwitchHold; op != nil {
+		operations++
+		r = booking.Request{Op: booking.SwitchHold, Hold: &state.HoldTerms{ID: op.ID}, IfVersion: op.IfVersion, InForce: op.InForce}
 	}
 	if op := w.Revoke; op != nil {
 		operations++
@@ -58,7 +85,7 @@ func requestOf(w *client.Write, by state.Author) (booking.Request, *client.Probl
 		r = booking.Request{Op: booking.Upgrade, Level: release.Level(op.Level)}
 	}
 	if operations != 1 {
-		return r, invalid("", "a write has exactly one of book, amend, cancel, seen, put_resource and revoke", "give each operation a write of its own")
+		return r, invalid("", "a write has exactly one of book, amend, cancel, seen, put_resource, move, out_of_service, put_hold and revoke", "give each operation a write of its own")
 	}
 	if p != nil {
 		return r, p
@@ -96,10 +123,7 @@ func needsOf(field string, given []client.Need) ([]booking.Need, *client.Problem
 
 func needOf(given *client.Need) (need booking.Need, p *client.Problem) {
 	need.Resource = given.Resource
-	if need.Start, p = minuteOf("start", given.Start); p != nil {
-		return need, p
-	}
-	if need.End, p = minuteOf("end", given.End); p != nil {
+	if need.Window, p = windowOf(given.Start, given.End); p != nil {
 		return need, p
 	}
 	need.Else = make([]booking.Fallback, len(given.Else))

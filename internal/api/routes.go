@@ -54,8 +54,8 @@ func (s *Server) routes() []route {
 		name: "get-resource", summary: "One resource",
 		params: reading(idParam), answer: client.Listing{}, problems: notFound,
 	}, {
-		method: http.MethodGet, path: "/v1/resources/{id}/bookings", rights: trust.Crew, serve: s.listHolds,
-		name: "list-holds", summary: "A resource's active bookings that overlap a window, by start",
+		method: http.MethodGet, path: "/v1/resources/{id}/bookings", rights: trust.Crew, serve: s.listClaims,
+		name: "list-claims", summary: "A resource's active bookings that overlap a window, by start",
 		params: reading(idParam, fromParam, toParam, afterNumberParam, limitParam), answer: client.ClaimsPage{}, problems: notFound,
 	}, {
 		method: http.MethodGet, path: "/v1/timeline", rights: trust.Crew, serve: s.getTimeline,
@@ -64,7 +64,7 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.listFree,
 		name: "list-available", summary: "Free resources of a kind, nearest first",
-		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, afterNumberParam, limitParam),
+		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, tagsParam, afterNumberParam, limitParam),
 		answer: client.NearbyPage{},
 	}, {
 		method: http.MethodGet, path: "/v1/log", rights: trust.Crew, serve: s.listLog,

@@ -39,6 +39,13 @@ func listOf(least, most int) rule {
 	return func(s *huma.Schema) { s.MinItems, s.MaxItems = &least, &most }
 }
 
+func each(most int, item rule) rule {
+	return func(s *huma.Schema) {
+		listOf(0, most)(s)
+		item(s.Items)
+	}
+}
+
 func rangeOf(limits huma.Schema) rule {
 	return func(s *huma.Schema) { s.Minimum, s.Maximum = limits.Minimum, limits.Maximum }
 }
@@ -56,14 +63,14 @@ func writeRules() map[string]map[string]rule {
 		needs        = listOf(1, booking.NeedsMax)
 	)
 	minute := func(s *huma.Schema) { s.Pattern = minutePattern }
-	tags := func(s *huma.Schema) {
-		listOf(0, state.TagsMax)(s)
-		textOf(namePattern, 1, booking.TagMax)(s.Items)
-	}
+	tags, shift := each(state.TagsMax, textOf(namePattern, 1, booking.TagMax)), rangeOf(between(huma.TypeInteger, -booking.ShiftMax, booking.ShiftMax))
 	return map[string]map[string]rule{
 		"Batch":    {"writes": listOf(0, client.BatchMax)},
-		"Write":    {"id": optionalID},
-		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
+		"Write":    {"id": optionalID, "note": textOf("", 0, booking.WriteNoteMax)},
+		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "divert": each(booking.DivertMax, target)},
+		"Move":     {"resource": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude)},
+		"Downtime": {"resource": name, "start": minute, "end": minute},
+		"PutHold":  {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},
 		"Amend":    {"booking": target, "if_version": optionalID, "needs": needs},
 		"Cancel":   {"booking": target, "if_version": optionalID},
 		"Seen":     {"marks": listOf(1, booking.MarksMax)},
@@ -74,7 +81,7 @@ func writeRules() map[string]map[string]rule {
 		"Fallback": {
 			"resource": optionalName, "kind": optionalName, "within_km": rangeOf(radius), "tags": tags,
 			"where":         textOf("", 0, booking.WhereMax),
-			"shift_minutes": rangeOf(between(huma.TypeInteger, -booking.ShiftMax, booking.ShiftMax)),
+			"shift_minutes": shift, "until_minutes": shift,
 		},
 	}
 }
@@ -97,7 +104,7 @@ func constrain(schemas map[string]*huma.Schema) {
 		}
 	}
 	write := schemas["Write"]
-	for _, op := range []booking.Op{booking.Book, booking.Amend, booking.Cancel, booking.Seen, booking.Put, booking.Revoke} {
+	for _, op := range []booking.Op{booking.Book, booking.Amend, booking.Cancel, booking.Seen, booking.Put, booking.Move, booking.OutOfService, booking.PutHold, booking.Revoke} {
 		write.OneOf = append(write.OneOf, &huma.Schema{
 			Required:   []string{op.String()},
 			Properties: map[string]*huma.Schema{op.String(): {Type: huma.TypeObject}},

@@ -67,7 +67,7 @@ type Server struct {
 // New returns a server for a running node.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: newTokenCodec(cfg.Identity.Cluster), idPrefix: newIDPrefix()}
-	routes := slices.Concat(s.routes(), s.listRoutes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes(), s.upgradeRoutes())
+	routes := slices.Concat(s.routes(), s.listRoutes(), s.holdRoutes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes(), s.upgradeRoutes())
 	s.document = sync.OnceValues(func() ([]byte, error) { return describe(routes).MarshalJSON() })
 	s.metrics = sync.OnceValue(func() http.Handler { return newMetrics(s.Node.Status) })
 	if cfg.Lab != nil {

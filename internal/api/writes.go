@@ -78,8 +78,11 @@ func (s *Server) take(c *call, in *intake, w *client.Write) *client.Problem {
 	if request.Op == booking.Upgrade {
 		return invalid("upgrade", "can't be sent as a write", "POST /v1/upgrade at a voter, which first checks the other voters")
 	}
-	if needed := request.Op.Needs(); c.caller.Rights < needed {
-		return forbidden(request.Op.String(), needed)
+	if request.Op == booking.SwitchHold {
+		return invalid("switch_hold", "is for the primary alone", "send put_hold, with the when that you want")
+	}
+	if needed, field := request.LeastRights(); c.caller.Rights < needed {
+		return forbidden(field, needed)
 	}
 	if request.Booking != "" && c.caller.Rights < trust.Dispatcher {
 		in.changes = append(in.changes, change{index: len(in.subs), op: request.Op, booking: request.Booking})

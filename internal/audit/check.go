@@ -109,6 +109,9 @@ func (c *checker) execute(e client.Entry) error {
 	if r := e.Result; result.Outcome.String() != string(r.Outcome) || result.Cause.String() != string(r.Cause) || !slices.EqualFunc(slots, r.Slots, sameSlot) {
 		return fmt.Errorf("is recorded as %s %q %v, but the rules give %s %q %v", r.Outcome, r.Cause, r.Slots, result.Outcome, result.Cause, slots)
 	}
+	if breach := result.Breach().String(); breach != string(e.Result.Breach) {
+		return fmt.Errorf("is recorded with the breach %q, but the rules give %q", e.Result.Breach, breach)
+	}
 	return c.tables.Apply(e.Commit, uint64(name.Stream), name.Seq, w.ID, row)
 }
 
@@ -134,7 +137,7 @@ func fit(w *client.Write, r client.Result) error {
 	var needs []client.Need
 	switch {
 	case isCopy(r) || r.Outcome == client.Rejected:
-	case r.Outcome == client.Applied && (w.Cancel != nil || w.PutResource != nil || w.Revoke != nil || w.Upgrade != nil || w.Seen != nil):
+	case r.Outcome == client.Applied && w.Book == nil && w.Amend == nil:
 	case r.Outcome == client.Booked && w.Book != nil:
 		needs = w.Book.Needs
 	case r.Outcome == client.Booked && w.Amend != nil:
@@ -152,11 +155,12 @@ func fit(w *client.Write, r client.Result) error {
 // and that nothing but a revocation or its own if_version stopped a dispatcher's cancel.
 func entitled(e client.Entry) error {
 	request, err := api.RequestOf(e)
+	least, _ := request.LeastRights()
 	switch r := e.Result; {
 	case err != nil:
 		return err
-	case r.Outcome == client.Applied && request.By.Rights < request.Op.Needs():
-		return fmt.Errorf("is applied, but was made with the rights of a %s", request.By.Rights)
+	case (r.Outcome == client.Applied || r.Outcome == client.Booked) && request.By.Rights < least:
+		return fmt.Errorf("is %s, but was made with the rights of a %s", r.Outcome, request.By.Rights)
 	case r.Outcome == client.Rejected && request.Op == booking.Cancel && request.By.Rights >= state.Dispatcher &&
 		r.Denied != client.DeniedToken && r.Denied != client.DeniedReplica && (r.Cause != client.Changed || request.IfVersion == ""):
 		return fmt.Errorf("is rejected, but a %s may cancel anything", request.By.Rights)
@@ -174,6 +178,9 @@ func offers(need client.Need, s client.Slot) bool {
 		f = need.Else[s.Choice-1]
 	}
 	shift := time.Duration(f.ShiftMinutes) * time.Minute
+	if moved := s.Start.Sub(need.Start); shift != 0 && moved%shift == 0 && moved/shift > 1 && int64(moved/shift) <= int64(f.UntilMinutes/f.ShiftMinutes) {
+		shift = moved
+	}
 	named := f.Kind != "" || s.Resource == cmp.Or(f.Resource, need.Resource)
 	return named && s.Start.Equal(need.Start.Add(shift)) && s.End.Equal(need.End.Add(shift))
 }

@@ -3,6 +3,7 @@ package booking
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"emberline/internal/release"
 	"emberline/internal/state"
@@ -18,6 +19,14 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.Conflict:
 		return "a different write came first under this id"
 	}
+	if why := breachWords[res.Breach()]; why != "" {
+		plain := *res
+		plain.Attributes = ""
+		return strings.TrimSuffix("it was covered, but "+why+"; "+Explain(r, id, req, &plain), "; ")
+	}
+	if req != nil && !req.Op.books() && (res.Cause == state.CauseUnknownResource || res.Cause == state.CauseOnHold) {
+		return explainResource(r, req, res.Cause)
+	}
 	if needCauses[res.Cause] {
 		return explainNeed(r, id, req, res)
 	}
@@ -32,7 +41,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.CauseCancelled:
 		if req == nil {
 			return "the booking had already been cancelled"
-		} else if req.Op == Book {
+		} else if req.Op != Amend {
 			return "it was cancelled before it arrived"
 		}
 		return "the booking to amend is cancelled"
@@ -40,7 +49,12 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		return "the booking to amend is unknown, or had not arrived yet; if it has by now, amend it again"
 	case state.CauseSuperseded:
 		return "you changed the same thing later at another replica, and that change stands"
+	case state.CauseTooMany:
+		return fmt.Sprintf("there can be only %d holds, and %d service windows of one resource; end some", HoldsMax, ServiceWindowsMax)
 	case state.CauseChanged:
+		if req != nil && req.Op == SwitchHold {
+			return "the hold had changed since the primary looked at it"
+		}
 		return "the booking has changed since the version that this write names; look at it again"
 	case state.CauseFleetFull:
 		return fmt.Sprintf("the fleet already has %d resources", state.FleetMax)
@@ -64,11 +78,34 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	return "the cause is " + res.Cause.String() + ", which this release doesn't know"
 }
 
+var breachWords = map[state.Cause]string{
+	state.CauseDiverted:       "a dispatcher diverted the slot",
+	state.CauseReleased:       "the hold had been released",
+	state.CauseSameSite:       "another write of the same site came first",
+	state.CauseEdited:         "somebody edited the booking",
+	state.CauseGap:            "the hold was not yet in force when the slot was taken",
+	state.CauseTokenRevoked:   "its token was revoked",
+	state.CauseReplicaRevoked: "its replica was revoked",
+}
+
 func operation(req *Request) string {
 	if req == nil {
 		return "this operation"
 	}
-	return req.Op.String()
+	_, field := req.LeastRights()
+	return field
+}
+
+// explainResource is for a move, a service window or a hold that can't have its resource.
+func explainResource(r state.Reader, req *Request, cause state.Cause) string {
+	resource := req.Resource.ID
+	if req.Op == PutHold {
+		resource, _ = obstacleToHold(r, req.Hold)
+	}
+	if cause == state.CauseUnknownResource {
+		return cmp.Or(resource, "a resource") + " is not in the fleet"
+	}
+	return cmp.Or(resource, "a resource") + " is in another site's hold at that time"
 }
 
 func explainNeed(r state.Reader, id string, req *Request, res *state.Result) string {
@@ -94,7 +131,10 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 	case state.CauseOwnNeed:
 		reason = wanted + " is taken by an earlier need of this booking"
 	case state.CauseOnHold:
-		reason = wanted + " is on hold for a site"
+		reason = wanted + " was on hold"
+		if holds := r.HoldsOn(need.Resource, need.Window); len(holds) > 0 {
+			reason = wanted + " is on hold for " + holds[0].Site + ", by " + holds[0].ID
+		}
 	case state.CauseOwnHold:
 		reason = "this site is cut off, so a choice inside its hold came before " + wanted
 	case state.CauseTooCostly:

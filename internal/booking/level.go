@@ -23,7 +23,7 @@ import (
 // opLevels and fieldLevels give the level of each operation, and of each field by its tag. Zero
 // means that this release doesn't know it.
 var (
-	opLevels    = [256]release.Level{Book: 1, Amend: 1, Cancel: 1, Put: 1, Revoke: 1, Upgrade: 1, Seen: tellLevel}
+	opLevels    = [256]release.Level{Book: 1, Amend: 1, Cancel: 1, Put: 1, Revoke: 1, Upgrade: 1, Move: 2, OutOfService: 2, PutHold: 2, SwitchHold: 2, Seen: tellLevel}
 	fieldLevels = [256]release.Level{tagNote: 2, tagUntil: 2, tagDivert: 2, tagWishes: 2, tagShown: 2, tagPending: tellLevel}
 )
 

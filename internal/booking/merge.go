@@ -13,9 +13,13 @@ const workPerCheck = 2
 // A merge looks for slots for one request's needs. It changes nothing in the state.
 type merge struct {
 	reader state.Reader
-	self   string // the booking being amended, whose slots count as free
+	req    *Request // if it amends a booking, that one's slots count as free
 	slots  []state.Slot
 	work   int // really done
+
+	holds    bool // the state has some
+	offer    offer
+	holdOnly bool // only slots inside the site's own hold will do
 
 	budget     budget
 	conditions conditions
@@ -24,10 +28,9 @@ type merge struct {
 // fill takes the needs in order, all or none. It sets the outcome and the cause of res, and
 // the slots of e.
 func (m *merge) fill(r state.Reader, req *Request, res *state.Result, e *state.Effect) (work int) {
-	m.reader, m.self, m.slots, m.work = r, req.Booking, e.Slots, 0
-	m.budget = budgetFor(req.Needs)
-	m.conditions.startWrite()
-	if !req.Keep || !m.fillAsShown(req, res) {
+	m.reader, m.req, m.slots, m.work, m.holds = r, req, e.Slots, 0, r.HoldCount() > 0
+	keeps := req.Keep || m.holds && slices.ContainsFunc(req.Shown.Slots, m.meetsOwnHold)
+	if (!keeps || !m.fillAsShown(req, res)) && !m.fillFromHold(req, res) {
 		m.fillInOrder(req, res)
 	}
 	e.Slots, m.reader = m.slots, nil
@@ -39,7 +42,11 @@ func (m *merge) fill(r state.Reader, req *Request, res *state.Result, e *state.E
 func (m *merge) fillAsShown(req *Request, res *state.Result) bool {
 	res.Outcome, res.Cause, res.Need, m.slots = state.Booked, req.Shown.Cause, 0, m.slots[:0]
 	for _, slot := range req.Shown.Slots {
-		if m.tryNamed(slot) != state.CauseNone {
+		cause := m.check(slot)
+		if cause == state.CauseOutOfService && m.holds && m.inOwnHold(slot) { // the crew may have it with them, and is told
+			cause = m.checkRest(slot, state.CauseHeld)
+		}
+		if m.slots = append(m.slots, slot); cause != state.CauseNone {
 			return false
 		}
 	}
@@ -51,8 +58,21 @@ func (m *merge) fillAsShown(req *Request, res *state.Result) bool {
 	return len(m.slots) > 0
 }
 
+// fillFromHold is how a replica that is out of touch first tries to answer.
+func (m *merge) fillFromHold(req *Request, res *state.Result) bool {
+	if m.offer.reach == InTouch || !m.holds || req.SkipHold {
+		return false
+	}
+	m.holdOnly = true
+	m.fillInOrder(req, res)
+	m.holdOnly = false
+	return res.Outcome == state.Booked
+}
+
 // fillInOrder is the ordinary merge.
 func (m *merge) fillInOrder(req *Request, res *state.Result) {
+	m.budget = budgetFor(req.Needs)
+	m.conditions.startWrite()
 	res.Outcome, res.Cause, res.Need, m.slots = state.Booked, state.CauseNone, 0, m.slots[:0]
 	for i := range req.Needs {
 		cause, ok := m.fillNeed(&req.Needs[i])
@@ -126,11 +146,24 @@ func (m *merge) tryNamed(slot state.Slot) state.Cause {
 // check is the dependency check.
 func (m *merge) check(slot state.Slot) state.Cause {
 	m.work += workPerCheck
-	cause := m.reader.Obstacle(slot.Resource, slot.Window, m.self)
-	if cause == state.CauseNone && m.hasTaken(slot.Resource, slot.Window) {
-		return state.CauseOwnNeed
+	cause := m.reader.Obstacle(slot.Resource, slot.Window, m.req.Booking)
+	if cause == state.CauseNone || cause == state.CauseHeld && len(m.req.Divert) > 0 {
+		return m.checkRest(slot, cause)
 	}
 	return cause
+}
+
+// checkRest is for a slot whose resource will do. With CauseHeld it looks at who has the slot.
+func (m *merge) checkRest(slot state.Slot, cause state.Cause) state.Cause {
+	switch {
+	case cause == state.CauseHeld && m.reader.Claimed(slot.Resource, slot.Window, m.req.Booking, m.req.Divert):
+		return state.CauseHeld
+	case m.hasTaken(slot.Resource, slot.Window):
+		return state.CauseOwnNeed
+	case m.holds:
+		return m.holdsObject(slot)
+	}
+	return state.CauseNone
 }
 
 // hasTaken reports whether an earlier need of the request has part of a slot.

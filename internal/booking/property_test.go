@@ -130,7 +130,7 @@ func (c *crowd) next() (id string, r Request) {
 		c.counters[client] += oneOf(c.Rand, 1, 1, 1, 1, 2, 40)
 		id = fmt.Sprintf("c%d:%d", client, c.counters[client])
 	}
-	r.By = c.author(r.Op.Needs())
+	r.By = c.author(max(rightsFor[r.Op], state.Crew))
 	c.ids, c.sent = append(c.ids, id), append(c.sent, r)
 	return id, r
 }
@@ -266,7 +266,7 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 
 	at, w := c.point(), c.window()
 	var got, want []string
-	for _, r := range s.Free("tender", at, 3000, w, 0, 1000) {
+	for _, r := range s.Free(state.Query{Kind: "tender", Near: &at, WithinM: 3000, Window: w}, nil, 0, 1000) {
 		got = append(got, r.ID)
 	}
 	for _, r := range m.nearest(Fallback{Kind: "tender", WithinM: 3000}, at) {

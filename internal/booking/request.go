@@ -53,9 +53,16 @@ const (
 	Put
 	Revoke
 	Upgrade
+	Move
+	OutOfService
+	PutHold
+	SwitchHold
 )
 
-var opNames = [...]string{Book: "book", Amend: "amend", Cancel: "cancel", Put: "put_resource", Revoke: "revoke", Upgrade: "upgrade", Seen: "seen"}
+var opNames = [...]string{
+	Book: "book", Amend: "amend", Cancel: "cancel", Put: "put_resource", Revoke: "revoke", Upgrade: "upgrade",
+	Move: "move", OutOfService: "out_of_service", PutHold: "put_hold", SwitchHold: "switch_hold", Seen: "seen",
+}
 
 // String returns the operation's name in the HTTP API.
 func (o Op) String() string {
@@ -69,10 +76,13 @@ func (o Op) String() string {
 type Request struct {
 	Op                   Op
 	Booking              string           // Amend, Cancel: the target
-	IfVersion            string           // Amend, Cancel: if set, the version that the target must have
+	IfVersion            string           // Amend, Cancel, SwitchHold: if set, the version that the target must have
 	Needs                []Need           // Book, Amend
 	Crew, Incident, Note string           // Book; the note is also for Revoke
-	Resource             state.Resource   // Put
+	Resource             state.Resource   // Put; Move uses ID and At, and OutOfService only ID
+	Window               state.Window     // OutOfService
+	Hold                 *state.HoldTerms // PutHold; SwitchHold uses only ID
+	InForce              bool             // SwitchHold
 	Revocation           state.Revocation // Revoke
 	Level                release.Level    // Upgrade
 	Marks                []state.Mark     // Seen
@@ -88,7 +98,7 @@ type Request struct {
 	// The accepting replica also adds these two; see Accepted. After lists the session's latest
 	// write in each other stream, unless the replica knows that it has committed.
 	Site  string
-	After []bayou.Name // Amend, Put, Seen
+	After []bayou.Name // only if the Op overwrites
 
 	// Attributes are the fields of later releases, as state.AppendAttribute wrote them; see level.go.
 	Attributes string
@@ -98,7 +108,9 @@ type Request struct {
 func (o Op) books() bool { return o == Book || o == Amend }
 
 // overwrites reports whether the operation replaces what an earlier write has set.
-func (o Op) overwrites() bool { return o == Amend || o == Put || o == Seen }
+func (o Op) overwrites() bool {
+	return o == Amend || o == Put || o == Move || o == PutHold || o == Seen
+}
 
 // RevokedBy returns what the write with this id revokes. It shares no memory with either.
 func RevokedBy(id string, r *Request) state.Revoked {

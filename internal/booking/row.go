@@ -15,13 +15,17 @@ import (
 // fields as one text, and the attributes. So a reader can find its way round an operation
 // that it doesn't know. The fields are:
 //
-//	Book    needs, crew, incident, note
-//	Amend   booking, if version, needs
-//	Cancel  booking, if version
-//	Put     id, kind, point, tags, in service
-//	Revoke  replica, token, name, before, issued, note
-//	Upgrade level
-//	Seen    marks
+//	Book         needs, crew, incident, note
+//	Amend        booking, if version, needs
+//	Cancel       booking, if version
+//	Put          id, kind, point, tags, in service
+//	Revoke       replica, token, name, before, issued, note
+//	Upgrade      level
+//	Move         id, point
+//	OutOfService id, start, end
+//	PutHold      id, site, resources, start, end, always
+//	SwitchHold   id, if version, in force
+//	Seen         marks
 
 // ReplicaTagsFrom is the lowest tag of a hint, which the accepting replica adds or leaves out.
 const ReplicaTagsFrom = 128
@@ -71,6 +75,14 @@ func (r *Request) Append(b []byte) []byte {
 		b = state.AppendText(state.AppendRevocation(b, &r.Revocation), r.Note)
 	case Upgrade:
 		b = append(b, byte(r.Level))
+	case Move:
+		b = state.AppendPoint(state.AppendText(b, r.Resource.ID), r.Resource.At)
+	case OutOfService:
+		b = binary.AppendUvarint(binary.AppendUvarint(state.AppendText(b, r.Resource.ID), uint64(r.Window.Start)), uint64(r.Window.End))
+	case PutHold:
+		b = state.AppendHoldTerms(b, r.Hold)
+	case SwitchHold:
+		b = append(state.AppendText(state.AppendText(b, r.Hold.ID), r.IfVersion), flagIf(r.InForce, 1))
 	case Seen:
 		b = binary.AppendUvarint(b, uint64(len(r.Marks)))
 		for i := range r.Marks {
@@ -196,6 +208,14 @@ func (r *Request) decode(body string, spare []state.Point) error {
 		r.Note = in.Text()
 	case Upgrade:
 		r.Level = release.Level(in.Byte())
+	case Move:
+		r.Resource.ID, r.Resource.At = in.Text(), in.Point()
+	case OutOfService:
+		r.Resource.ID, r.Window = in.Text(), state.Window{Start: state.Minute(in.Uint32()), End: state.Minute(in.Uint32())}
+	case PutHold:
+		r.Hold = in.HoldTerms()
+	case SwitchHold:
+		r.Hold, r.IfVersion, r.InForce = &state.HoldTerms{ID: in.Text()}, in.Text(), in.Count(1) == 1
 	case Seen:
 		r.Marks = make([]state.Mark, in.Count(MarksMax))
 		for i := range r.Marks {

@@ -33,10 +33,18 @@ const CancelsAheadMax = 8
 const workPerWrite = 8
 
 // rightsFor gives the least rights that an operation takes. Anybody may ask for the others.
-var rightsFor = [256]state.Rights{Put: state.Dispatcher, Revoke: state.Admin, Upgrade: state.Admin}
+var rightsFor = [256]state.Rights{
+	Put: state.Dispatcher, Move: state.Dispatcher, OutOfService: state.Dispatcher, PutHold: state.Dispatcher,
+	Revoke: state.Admin, Upgrade: state.Admin, SwitchHold: state.Admin,
+}
 
-// Needs returns the least rights with which the operation can have an effect.
-func (o Op) Needs() state.Rights { return max(rightsFor[o], state.Crew) }
+// LeastRights returns the least rights with which the request can have an effect, and the field that calls for them.
+func (r *Request) LeastRights() (rights state.Rights, field string) {
+	if len(r.Divert) > 0 {
+		return state.Dispatcher, "book.divert"
+	}
+	return max(rightsFor[r.Op], state.Crew), r.Op.String()
+}
 
 // Decide returns the encoded result of a write whose id is new to r. It also returns the work
 // that it really did, in units of about 100 ns, which is counted and never timed.
@@ -61,8 +69,14 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 	if res.Outcome == state.Rejected {
 		res.Effects = res.Effects[:0]
 	}
+	if !r.IsTentative() && req.Shown.Cover.Hold != "" && !state.SameSlots(req.Shown.Slots, res.Slots()) {
+		res.SetBreach(breach(r, req, res.Cause))
+	}
 	if level >= tellLevel {
 		tell(r, w, req, res)
+	}
+	if r.IsTentative() && r.HoldCount() > 0 {
+		foresee(r, req, res)
 	}
 	if res.Outcome != state.Rejected && len(req.After) > 0 {
 		addFence(r, req, res)
@@ -73,7 +87,7 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 
 // decide fills in res, which starts out as a rejection.
 func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
-	if req.By.Rights < rightsFor[req.Op] {
+	if least, _ := req.LeastRights(); max(req.By.Rights, state.Crew) < least {
 		res.Cause = state.CauseNoRights
 		return 0
 	}
@@ -88,7 +102,9 @@ func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state
 		}
 		e := res.Add(state.MakeBooking)
 		e.Crew, e.Incident, e.Note = req.Crew, req.Incident, req.Note
-		return rs.merge.fill(r, req, res, e)
+		if work = rs.merge.fill(r, req, res, e); len(req.Divert) > 0 && res.Outcome == state.Booked {
+			divert(r, req, res)
+		}
 	case Amend:
 		if res.Cause = objectionToAmend(r, w, req); res.Cause != state.CauseNone {
 			break
@@ -99,16 +115,15 @@ func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state
 	case Cancel:
 		cancel(r, w, req, res)
 	case Put:
-		if superseded(r, w, req) {
-			res.Cause = state.CauseSuperseded
-		} else if !r.HasRoomFor(req.Resource.ID) {
-			res.Cause = state.CauseFleetFull
-		} else {
-			e := res.Add(state.PutResource)
-			tags := append(e.Resource.Tags, req.Resource.Tags...) // both are reused, so they can't share
-			e.Resource, res.Outcome = req.Resource, state.Applied
-			e.Resource.Tags = tags
-		}
+		put(r, w, req, res)
+	case Move:
+		move(r, w, req, res)
+	case OutOfService:
+		outOfService(r, w, req, res)
+	case PutHold:
+		return putHold(r, w, req, res)
+	case SwitchHold:
+		switchHold(r, req, res)
 	case Revoke:
 		e := res.Add(state.AddRevocation)
 		e.Revocation, e.Note, res.Outcome = req.Revocation, req.Note, state.Applied
@@ -117,7 +132,7 @@ func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state
 	case Upgrade:
 		upgrade(req, res, rs.Level(r))
 	}
-	return 0
+	return work
 }
 
 // cancelledFor reports whether a cancel that came ahead applies to a booking by this name.
@@ -158,6 +173,8 @@ func cancel(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 	s := standingOfTarget(r, w, req)
 	ifOwn := !s.Taken && req.By.Rights < state.Dispatcher
 	switch {
+	case s.Taken && !s.Active && r.ServiceWindow(req.Booking) != nil:
+		backInService(req, res)
 	case notOwner(s, req):
 		res.Cause = state.CauseNotOwner
 	case changed(r, req):
@@ -187,11 +204,13 @@ func changed(r state.Reader, req *Request) bool {
 	return ok && b.Version != req.IfVersion
 }
 
-// target returns the row that an amend, a put or a seen overwrites.
+// target returns the row that the request overwrites.
 func (r *Request) target() state.Target {
 	switch r.Op {
-	case Put:
+	case Put, Move:
 		return state.Target{Table: state.ResourceTable, ID: r.Resource.ID}
+	case PutHold:
+		return state.Target{Table: state.HoldTable, ID: r.Hold.ID}
 	case Seen:
 		return state.Target{Table: state.NoticeTable}
 	}
@@ -224,7 +243,13 @@ func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) string {
 		res.Outcome = state.Duplicate
 	}
 	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil && req.Op.books() {
-		(&edit{r: r, w: w, req: req, res: &res, id: cmp.Or(req.Booking, w.ID)}).repeat(same)
+		id := cmp.Or(req.Booking, w.ID)
+		if req.Shown.Cover.Hold != "" && !r.IsTentative() {
+			if b, _ := r.Booking(id); !same || !state.SameSlots(req.Shown.Slots, b.Slots) {
+				res.SetBreach(state.CauseSameSite) // it hadn't seen the first copy
+			}
+		}
+		(&edit{r: r, w: w, req: req, res: &res, id: id}).repeat(same)
 	}
 	return res.Encode()
 }

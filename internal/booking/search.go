@@ -52,7 +52,7 @@ func (m *merge) search(f *Fallback, slot state.Slot) state.Cause {
 	if m.budget.spent() {
 		return state.CauseTooCostly
 	}
-	s := m.reader.Search(state.Query{Kind: f.Kind, Near: f.Near, Around: slot.Resource, WithinM: f.WithinM, Window: slot.Window, Except: m.self})
+	s := m.reader.Search(state.Query{Kind: f.Kind, Near: f.Near, Around: slot.Resource, WithinM: f.WithinM, Window: slot.Window, Except: m.req.Booking, Also: m.req.Divert})
 	cause := m.choose(s, f, slot)
 	m.budget.left -= workPerSearch + workPerPlace*s.Breadth()
 	m.work += workPerSearch + s.Work()
@@ -75,7 +75,7 @@ func (m *merge) choose(s *state.Search, f *Fallback, slot state.Slot) state.Caus
 			s.SkipAlike()
 			continue
 		}
-		if m.hasTaken(c.ID, slot.Window) {
+		if slot.Resource = c.ID; m.hasTaken(c.ID, slot.Window) || (c.Held || m.holdOnly) && m.holdsObject(slot) != state.CauseNone {
 			continue
 		}
 		if f.Where != "" {
@@ -89,7 +89,6 @@ func (m *merge) choose(s *state.Search, f *Fallback, slot state.Slot) state.Caus
 				continue
 			}
 		}
-		slot.Resource = c.ID
 		m.slots = append(m.slots, slot)
 		return state.CauseNone
 	}

@@ -146,22 +146,33 @@ func (r *Request) readShown(in *state.RowReader) bool {
 
 // Offer decides a write that is about to be accepted, on a state that has all the writes before it.
 // It returns the write's body with what it is to be shown, and the result that Decide gives for that
-// body. If the body has no room for it, the result is empty.
-func (rs *Rules) Offer(r state.Reader, w *bayou.Write) (body, result string, work int) {
+// body. If the write must be answered as pending, as when its body has no room, the result is empty.
+func (rs *Rules) Offer(r state.Reader, w *bayou.Write, reach Reach) (body, result string, work int) {
+	setting := offer{choosing: true, reach: reach}
+	rs.merge.offer = setting
 	result, work = rs.Decide(r, w)
+	rs.merge.offer = offer{}
 	req, res := &rs.request.Request, &rs.result
 	if !req.Op.books() || !Shows(rs.Level(r)) || res.Cause == state.CauseAboveLevel || res.Cause == state.CauseMalformed {
 		return w.Body, result, work
 	}
 	req.Shown = Shown{Known: true, Slots: append(req.Shown.Slots[:0], res.Slots()...), Cause: res.Cause}
+	holds := r.HoldCount() > 0
+	if holds {
+		req.Shown.Cover = setting.coverFor(r, req, req.Shown.Slots)
+	}
 	rs.row = req.Append(rs.row[:0])
 	if body = string(rs.row); len(body) > BodyMax && Check(body) != nil {
 		return AsPending(w.Body, rs.Level(r)), "", work
 	}
-	if req.Keep && res.Outcome == state.Booked {
-		result, _ = rs.Decide(r, &bayou.Write{Name: w.Name, ID: w.ID, Body: body})
+	if !holds && (!req.Keep || res.Outcome != state.Booked) {
+		return body, result, work
 	}
-	return body, result, work
+	result, again := rs.Decide(r, &bayou.Write{Name: w.Name, ID: w.ID, Body: body})
+	if !state.SameSlots(req.Shown.Slots, res.Slots()) { // a slot in the hold had left a later need without one
+		return AsPending(w.Body, rs.Level(r)), "", work + again
+	}
+	return body, result, work + again
 }
 
 // AsPending returns a body that records that it was accepted without an answer, if the level calls for that.

@@ -88,6 +88,8 @@ func owned(r state.Reader, id, name string) (b state.Booking, ended state.Change
 	switch b, ok := r.Booking(id); {
 	case !ok || b.By != name:
 		return state.Booking{}, state.Lost
+	case b.Diverted:
+		return b, state.Diverted
 	case b.Cancelled:
 		return b, state.Cancelled
 	default:
@@ -97,14 +99,10 @@ func owned(r state.Reader, id, name string) (b state.Booking, ended state.Change
 
 // place returns where a write is in the order of r. One that has yet to come is after all others.
 func place(r state.Reader, id string) uint64 {
-	switch k, ok := r.Lookup(id); {
-	case !ok:
-		return math.MaxUint64
-	case k.Commit == 0:
-		return 1<<63 + uint64(k.Depth)
-	default:
-		return k.Commit
+	if k, ok := r.Lookup(id); ok {
+		return k.Place()
 	}
+	return math.MaxUint64
 }
 
 // overtaken reports whether the write's session has since made a seen elsewhere, which came first.
@@ -154,7 +152,7 @@ func (e *edit) own(s state.Standing) {
 	if e.took {
 		now = e.res.Slots()
 	}
-	if e.res.Cause == state.CauseCancelled {
+	if e.res.Cause == state.CauseCancelled && !b.Diverted {
 		ended = state.Cancelled
 	}
 	switch {
@@ -187,6 +185,8 @@ func (e *edit) own(s state.Standing) {
 // cause says why the booking doesn't hold what its owner takes it to.
 func (e *edit) cause(was []state.Slot) state.Cause {
 	switch c := e.res.Cause; {
+	case e.res.Breach() != state.CauseNone:
+		return e.res.Breach()
 	case !e.took && c != state.CauseNone && !c.AboutSlots():
 		return c
 	case e.req.Shown.Pending:
@@ -195,6 +195,8 @@ func (e *edit) cause(was []state.Slot) state.Cause {
 	for _, slot := range was {
 		if cause := e.r.Obstacle(slot.Resource, slot.Window, e.req.Booking); cause != state.CauseNone {
 			return cause
+		} else if KeptFrom(e.r, e.req.Site, slot) {
+			return state.CauseOnHold
 		}
 	}
 	if !e.took {

@@ -20,7 +20,7 @@ const (
 	LabelMax     = 200  // crew, incident
 	NoteMax      = 1000 // of a booking or a revocation
 	WriteNoteMax = 4000
-	DivertMax    = 32
+	DivertMax    = 16
 	StepsMax     = 100 // of one fallback
 	NeedsMax     = state.SlotsMax
 	FallbacksMax = 16 // of one need
@@ -64,7 +64,7 @@ func (r *Request) Validate() error {
 	sent.Site, sent.After = "", nil
 	if size := len(sent.Append(make([]byte, 0, 512))); size > BodyMax {
 		e := &FieldError{r.Op.String(), fmt.Sprintf("takes %d bytes when encoded, and the limit is %d", size, BodyMax),
-			"use fewer needs or fallbacks, or shorter conditions"}
+			"use fewer needs, fallbacks or resources, or shorter conditions and notes"}
 		if r.Op == Seen {
 			e.Field, e.Remedy = "seen.marks", "send the marks in several writes"
 		}
@@ -129,6 +129,14 @@ func (r *Request) checkForm() *FieldError {
 		e = first(checkRevocation(&r.Revocation), checkText("note", r.Note, NoteMax))
 	case Seen:
 		e = checkMarks(r.Marks)
+	case Move:
+		e = first(checkName("resource", r.Resource.ID, NameMax), checkPoint(r.Resource.At))
+	case OutOfService:
+		e = first(checkName("resource", r.Resource.ID, NameMax), checkWindow(r.Window))
+	case PutHold:
+		e = checkHold(r.Hold)
+	case SwitchHold:
+		e = first(checkID("id", r.Hold.ID), checkID("if_version", r.IfVersion))
 	case Upgrade, Probe: // any level may be asked for
 	default:
 		e = &FieldError{"", "is not an operation", "use book, amend, cancel, put_resource or revoke"}
@@ -158,18 +166,6 @@ func checkTarget(r *Request) *FieldError {
 	return checkID("if_version", r.IfVersion)
 }
 
-func checkDivert(names []string) *FieldError {
-	if len(names) > DivertMax {
-		return tooMany("divert", len(names), DivertMax)
-	}
-	for i, name := range names {
-		if e := checkID("", name); e != nil {
-			return e.under("divert[%d]", i)
-		}
-	}
-	return nil
-}
-
 func checkNeeds(needs []Need) *FieldError {
 	if len(needs) == 0 {
 		return &FieldError{"needs", "is empty", "give at least one need"}
@@ -193,18 +189,26 @@ func checkNeed(n *Need) *FieldError {
 	} else if len(n.Else) == 0 || n.Else[0].Near == nil {
 		return &FieldError{"resource", "is missing", "name a resource, or begin else with kind, within_km and near"}
 	}
-	switch {
-	case n.End <= n.Start:
-		return &FieldError{"end", "is not after start", "end the window at least a minute after it starts"}
-	case n.End > state.MinuteMax:
-		return &FieldError{"end", "is after the year 9999", "give an earlier time"}
-	case len(n.Else) > FallbacksMax:
+	if e := checkWindow(n.Window); e != nil {
+		return e
+	}
+	if len(n.Else) > FallbacksMax {
 		return tooMany("else", len(n.Else), FallbacksMax)
 	}
 	for i := range n.Else {
 		if e := checkFallback(&n.Else[i], n.Resource != ""); e != nil {
 			return e.under("else[%d]", i)
 		}
+	}
+	return nil
+}
+
+func checkWindow(w state.Window) *FieldError {
+	switch {
+	case w.End <= w.Start:
+		return &FieldError{"end", "is not after start", "end the window at least a minute after it starts"}
+	case w.End > state.MinuteMax:
+		return &FieldError{"end", "is after the year 9999", "give an earlier time"}
 	}
 	return nil
 }

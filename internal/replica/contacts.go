@@ -81,7 +81,9 @@ func (c *contacts) share(ls *links, now time.Duration) {
 
 func (c *contacts) hear(sites wire.Sites, now time.Duration) {
 	for _, s := range sites {
-		c.note(s.Name, contact{at: now - max(s.Ago, 0), commit: s.Commit, waiting: s.Waiting})
+		if !s.Server {
+			c.note(s.Name, contact{at: now - max(s.Ago, 0), commit: s.Commit, waiting: s.Waiting})
+		}
 	}
 }
 

@@ -21,10 +21,11 @@ type offers struct {
 	sv    *Service
 	open  bool // the view has all that comes before the next write
 	spare int  // work
+	reach booking.Reach
 }
 
 func (sv *Service) offersFor(s *Session, subs []Submission) offers {
-	return offers{sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs)}
+	return offers{sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs), reach: sv.steward.reach()}
 }
 
 func (sv *Service) canOffer(s *Session, staleOK bool) bool {
@@ -55,7 +56,7 @@ func (o *offers) accept(id, body string, accept func(body string) *bayou.Write) 
 		defer db.view.Look()
 		return accept(body), Result{} // the answer is that of the first copy
 	}
-	body, result, work := db.rules.Offer(view, &bayou.Write{Name: bayou.Name{Stream: own.Stream, Seq: own.Seq + 1}, ID: id, Body: body})
+	body, result, work := db.rules.Offer(view, &bayou.Write{Name: bayou.Name{Stream: own.Stream, Seq: own.Seq + 1}, ID: id, Body: body}, o.reach)
 	took := o.sv.Now() - began
 	w := accept(body)
 	if o.spare -= work; result == "" {

@@ -27,6 +27,8 @@ type Result struct {
 	Outcome   state.Outcome
 	Cause     state.Cause
 	Slots     []state.Slot
+	CoveredBy string      // a hold; only while tentative
+	Breach    state.Cause // why it is not as it was shown, although that was covered
 	Reason    string
 	Conflicts []bayou.CSN // different writes that were accepted blind under the same ID
 }
@@ -169,7 +171,8 @@ func describe(reader state.Reader, c bayou.CSN, e bayou.Entry, kept bayou.Reques
 	return Record{
 		Result: Result{
 			ID: e.ID, Commit: c, Outcome: result.Outcome, Cause: result.Cause,
-			Slots: result.Slots(), Reason: booking.Explain(reader, e.ID, request, &result),
+			Slots: result.Slots(), CoveredBy: result.CoveredBy(), Breach: result.Breach(),
+			Reason: booking.Explain(reader, e.ID, request, &result),
 		},
 		Name: e.Name, By: result.By, Effects: result.Effects, Request: request, kept: kept,
 	}, nil

@@ -83,6 +83,7 @@ func (r *Replica) dispatch(l *Link, m wire.Message) error {
 	case wire.Sites:
 		if l.inGroup() {
 			r.contacts.hear(m, r.Now())
+			r.steward.hear(m)
 			return nil
 		}
 	case wire.Group:

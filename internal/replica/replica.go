@@ -13,6 +13,7 @@
 //   - a topology.Router chooses the upstream among them, and a topology.Policy whom to dial;
 //   - membership is who else is in the cluster (membership.go);
 //   - a voter is the part in the commit group, and now and then the primary (voter.go);
+//   - the steward puts holds in force for sites that are cut off (steward.go);
 //   - startup decides when reads may begin (startup.go).
 package replica
 
@@ -92,6 +93,7 @@ type Replica struct {
 	voter   *voter // nil unless this is a voter that has loaded
 	start   *startup
 	rebaser *rebaser
+	steward *steward
 
 	// No decision rests on these. They are what the replica tells people.
 	contacts  contacts
@@ -123,7 +125,8 @@ func New(cfg Config) (*Replica, error) {
 	r.router = topology.NewRouter(r.members.dir, db.log, cfg.Log, cfg.Now())
 	r.policy = topology.NewPolicy(r.members.dir, cfg.Seeds, cfg.Rand, cfg.Now())
 	r.start, r.rebaser = newStartup(e, db), &rebaser{env: e, db: db}
-	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, signer: signer}
+	r.steward = &steward{env: e, db: db, links: r.links, router: r.router}
+	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, steward: r.steward, signer: signer}
 	e.out.start(db.loadJob())
 	return r, errors.Join(r.start.load(), loadNote(cfg.Tail, noteTouch, &r.touch.at))
 }
@@ -239,8 +242,17 @@ func (r *Replica) tick() {
 	r.sweepIfDue()
 	r.contacts.report(r.env, r.db, r.links, r.router)
 	r.census.tick()
+	r.switchHolds()
 	r.touch.watch(r.env, r.router, r.db.space)
 	r.out.Moved = r.out.Moved || r.isVoter() && r.stranded() // for messages that have to wait
+}
+
+func (r *Replica) switchHolds() {
+	for _, write := range r.steward.tick(r.voter.voting() && r.voter.primary != nil) {
+		if _, err := r.service.Submit(new(Session), []Submission{write}); err != nil {
+			r.Log.Error("a hold could not be switched", "err", err)
+		}
+	}
 }
 
 // sweepIfDue lets the log give up on gaps, if a new beacon shows that no commit is missing.

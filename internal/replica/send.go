@@ -59,6 +59,7 @@ func (r *Replica) termsFor(l *Link, now time.Duration) antientropy.Terms {
 	p, head := l.peer, r.db.head()
 	t := antientropy.Terms{Kind: l.kind, Writes: r.offersTo(l, now), ToVoter: l.toVoter(), ToParent: p == r.router.Parent()}
 	t.Status = wire.Status{Commit: head, Ready: r.start.ready, Full: r.db.space != Plenty}
+	t.Status.Absence = r.steward.absence()
 	r.router.Describe(&t.Status, p, r.voter.seated())
 	if h := r.horizon(); h > head {
 		t.Status.Horizon = h

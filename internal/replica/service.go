@@ -16,6 +16,7 @@ type Service struct {
 	db      *database
 	start   *startup
 	rebaser *rebaser
+	steward *steward
 	signer  *origin.Signer
 }
 

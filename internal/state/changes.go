@@ -94,7 +94,7 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of service.
 func (v *view) eachStranded(owners ownerSet, f func(k key, r record, span Window, out outage)) {
 	var claims []claim
-	met := map[key]bool{} // of those with several slots
+	met := map[key]bool{}
 	for n, w := range v.downtimes() {
 		claims = v.rows.appendClaims(claims[:0], n, w, math.MaxInt)
 		for _, c := range claims {
@@ -103,8 +103,8 @@ func (v *view) eachStranded(owners ownerSet, f func(k key, r record, span Window
 				continue
 			}
 			slots, span := []grant{{Window: c.Window, resource: n}}, c.Window
-			if r.mayHaveSeveral() {
-				slots, met[c.booking] = v.slotsOf(c.booking, r), true
+			if met[c.booking] = true; r.mayHaveSeveral() {
+				slots = v.slotsOf(c.booking, r)
 			}
 			for _, g := range slots {
 				span = Window{min(span.Start, g.Start), max(span.End, g.End)}

@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 16
+const checkpointVersion = 17
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -88,7 +88,6 @@ func (t *tape) state(s *Tables) {
 	if word(t, &known); known != release.LevelMax {
 		t.fail()
 	}
-	t.long(&s.sum)
 	word(t, &s.level)
 	t.ids(s.names.ids)
 	list(t, &s.ledger.chunks, func(c *chunk) {
@@ -114,6 +113,9 @@ func (t *tape) state(s *Tables) {
 			word(t, &s.fleet.members[n].outage.by)
 		}
 	}
+	t.windows(s)
+	t.holds(s)
+	t.long(&s.sum) // last, since loading those adds to it
 }
 
 func (t *tape) ids(ids *idTable) {

@@ -8,5 +8,6 @@
 //
 // There are millions of ids, so the tables are packed. ids.go gives each id a key, ledger.go
 // keeps a record for each key, fleet.go has the resources, and calendar.go has their claims.
+// The few holds and service windows are plain rows, in hold.go and service.go.
 // What is left of writes that hold nothing goes out of memory; see shelf.go.
 package state

@@ -43,19 +43,26 @@ type rows interface {
 	addRevocation(r Revoked)
 	raiseFence(f fenceKey, seq uint64)
 	raiseLevel(to release.Level)
+	// onUndo is told how to take back a change to any of the rarer rows.
+	onUndo(func())
 }
 
 // A view is the part of Tables and of an Overlay that is the same in both.
 type view struct {
-	rows    rows
-	names   *names
-	fleet   *fleet
-	revoked Revocations
-	sum     uint64
-	taken   takenIndex
+	rows      rows
+	names     *names
+	fleet     *fleet
+	revoked   Revocations
+	holds     namedRows[Hold]
+	windows   namedRows[ServiceWindow]
+	forecast  forecast
+	sum       uint64
+	taken     takenIndex
+	tentative bool // this is an Overlay
 
 	// Scratch space, so that a write allocates nothing.
 	slots  []grant
+	held   []*Hold
 	row    []byte
 	search Search
 }
@@ -177,6 +184,18 @@ func (v *view) check(c *change, e *Effect) error {
 		if !v.HasRoomFor(e.Resource.ID) {
 			return errors.New("state: the fleet is full")
 		}
+	case PutHold:
+		if !v.hasAll(e.Hold.Resources) {
+			return fmt.Errorf("state: hold %q has a resource that is not in the fleet", e.Hold.ID)
+		}
+	case SwitchHold, YieldHold:
+		if v.holds.get(e.Of) == nil {
+			return fmt.Errorf("state: there is no hold %q", e.Of)
+		}
+	case CloseWindow:
+		if v.windows.get(e.Of) == nil {
+			return fmt.Errorf("state: there is no service window %q", e.Of)
+		}
 	}
 	return nil
 }
@@ -210,8 +229,16 @@ func (v *view) carryOut(c *change, e *Effect) {
 		if !m.InService && m.outage.hash == 0 {
 			m.outage = v.outageBy(c)
 		}
-		v.sum += m.hash()
+		v.sum, m.tentative = v.sum+m.hash(), v.tentative
 		v.rows.putMember(m)
+	case OpenWindow:
+		v.openWindow(ServiceWindow{ID: c.id, Resource: e.Slots[0].Resource, Window: e.Slots[0].Window, By: c.By, Note: e.Note})
+	case CloseWindow:
+		v.closeWindow(v.windows.get(e.Of))
+	case PutHold, SwitchHold, YieldHold:
+		v.changeHold(c, e)
+	case Cover, Doubt:
+		v.foresee(c, e)
 	case AddRevocation:
 		r := Revoked{e.Revocation, strings.Clone(c.id), strings.Clone(c.By), strings.Clone(e.Note)}
 		r.Name = strings.Clone(r.Name)

@@ -22,6 +22,8 @@ type member struct {
 	tags      TagList
 	tentative bool   // put by a tentative write
 	outage    outage // while it is out of service
+	windows   []*ServiceWindow
+	holds     []holdRef
 }
 
 // A fleet holds the resources. One never leaves it, except by undo.
@@ -58,7 +60,7 @@ func (f *fleet) copy(from *fleet) {
 // newMember copies r out of the buffer that it was decoded from. It shares what it can
 // with the member that it will replace, since most puts only move a resource.
 func newMember(r *Resource, old *member, lists *tagListTable) *member {
-	m := &member{Resource: old.Resource, vector: r.At.vector(), idHash: xxhash.Sum64String(r.ID), tags: lists.intern(r.Tags)}
+	m := &member{Resource: old.Resource, vector: r.At.vector(), idHash: xxhash.Sum64String(r.ID), tags: lists.intern(r.Tags), windows: old.windows, holds: old.holds}
 	m.At, m.Tags, m.InService = r.At, lists.lists[m.tags], r.InService
 	if !m.InService {
 		m.outage = old.outage

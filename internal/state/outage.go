@@ -27,8 +27,14 @@ func (o *outage) add(other outage) {
 
 func (v *view) outageOf(slots []grant) (sum outage) {
 	for _, g := range slots {
-		if m := v.fleet.members[g.resource]; !m.InService {
+		m := v.fleet.members[g.resource]
+		if !m.InService {
 			sum.add(outage{m.outage.hash, m.outage.by, m.tentative})
+		}
+		for _, w := range m.windows {
+			if w.Overlaps(g.Window) {
+				sum.add(outage{NameHash(w.ID), v.names.owners.intern(w.By), w.Tentative})
+			}
 		}
 	}
 	return sum
@@ -40,6 +46,11 @@ func (v *view) downtimes() iter.Seq2[resourceNumber, Window] {
 		for n, m := range v.fleet.members {
 			if !m.InService && !yield(resourceNumber(n), Window{End: MinuteMax}) {
 				return
+			}
+			for _, w := range m.windows {
+				if !yield(resourceNumber(n), w.Window) {
+					return
+				}
 			}
 		}
 	}

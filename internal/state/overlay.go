@@ -82,7 +82,8 @@ func (o *Overlay) Reset() {
 
 	t := o.base
 	o.rows, o.names, o.fleet, o.sum, o.revoked = o, t.names, t.fleet, t.sum, t.revoked
-	o.revoked.owned = false
+	o.holds, o.windows, o.forecast = t.holds.overlay(), t.windows.overlay(), forecast{}
+	o.revoked.owned, o.tentative = false, true
 }
 
 // Apply carries out a result that the rules have just given on o. Each call is one step for
@@ -270,13 +271,14 @@ func (o *Overlay) putMember(m *member) {
 		o.ownFleet.copy(o.fleet)
 		o.fleet = &o.ownFleet
 	}
-	m.tentative = true
 	if old := o.fleet.put(m); old != nil {
 		o.reversals = append(o.reversals, func() { o.fleet.put(old) })
 	} else {
 		o.reversals = append(o.reversals, o.fleet.removeLast)
 	}
 }
+
+func (o *Overlay) onUndo(reverse func()) { o.reversals = append(o.reversals, reverse) }
 
 func (o *Overlay) addRevocation(r Revoked) {
 	o.revoked.Add(r)

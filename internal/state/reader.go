@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strings"
 
 	"emberline/internal/release"
@@ -24,9 +25,17 @@ type Reader interface {
 	Resources(after string, limit int) []Resource
 	// Claims returns the first limit claims on the resource that overlap w, in order of time.
 	Claims(resource string, w Window, limit int) []Claim
-	// Free returns resources of a kind that could be booked for w, in the order in which a
-	// search would try them. It leaves out the first skip and returns at most limit.
-	Free(kind string, at Point, withinM uint32, w Window, skip, limit int) []Nearby
+	// Free returns the resources that a search finds and that fit, in that order. It leaves out
+	// the first skip and returns at most limit.
+	Free(q Query, fits func(*Resource) bool, skip, limit int) []Nearby
+	// Hold returns a hold, or nil.
+	Hold(id string) *Hold
+	// Holds returns all holds, by id.
+	Holds() []*Hold
+	// ServiceWindow returns a service window, or nil.
+	ServiceWindow(id string) *ServiceWindow
+	// ServiceWindows returns those of a resource, oldest first. The caller must not change them.
+	ServiceWindows(resource string) []*ServiceWindow
 	// Sum returns a hash of the fleet and its calendars that doesn't depend on how they came about.
 	Sum() uint64
 
@@ -36,9 +45,21 @@ type Reader interface {
 	Standing(id string) Standing
 	// Notice returns an owner's notice of a booking, without the fields of a rejected book.
 	Notice(booking, owner string) (Notice, bool)
-	// Obstacle returns why a resource can't be booked for w, or CauseNone if it can. The slots
-	// of the booking named by except, if any, count as free.
+	// Obstacle returns why a resource can't be booked for w, or CauseNone if it can, holds aside.
+	// The slots of the booking named by except, if any, count as free.
 	Obstacle(resource string, w Window, except string) Cause
+	// Claimed reports whether part of w belongs to any booking but the named ones.
+	Claimed(resource string, w Window, except string, also []string) bool
+	// HoldCount returns the number of holds.
+	HoldCount() int
+	// HoldsOn returns the holds that have part of a slot, by id. The list is good until the next call.
+	HoldsOn(resource string, w Window) []*Hold
+	// IsTentative reports whether this is an Overlay. Only then can the next two say anything of note.
+	IsTentative() bool
+	// Sure reports whether the write with this id is committed or covered; see forecast.go.
+	Sure(id string) bool
+	// InDoubt reports whether a slot may look free only because of a write that is not sure.
+	InDoubt(s Slot) bool
 	// Search starts a search, which is good until the next call of Search or Free, or any change.
 	Search(q Query) *Search
 	// HasRoomFor reports whether a resource is in the fleet, or could be added.
@@ -59,6 +80,14 @@ type Known struct {
 	Commit    uint64   // 0 while tentative
 	Depth     int      // while tentative, the number of writes before it in the overlay
 	Conflicts []uint64 // the commits of different writes under the same id, up to ConflictsMax
+}
+
+// Place returns a number that orders the writes of one Reader. It is the commit, if there is one.
+func (k Known) Place() uint64 {
+	if k.Commit == 0 {
+		return 1<<63 + uint64(k.Depth)
+	}
+	return k.Commit
 }
 
 // Lookup implements Reader.
@@ -100,6 +129,7 @@ type Booking struct {
 	Incident     string
 	Version      string // the id of the last write that changed it, which at first is ID
 	Cancelled    bool
+	Diverted     bool   // what cancelled it was the book that is its Version
 	Tentative    bool   // made or last changed by a tentative write
 	Slots        []Slot // none once cancelled
 	OutOfService bool   // one of its resources is
@@ -120,6 +150,7 @@ func (v *view) booking(id string, k key, r record) Booking {
 	b := Booking{ID: id, By: l.Owner, Crew: l.Crew, Incident: l.Incident, Version: id, Cancelled: r.is(cancelled), Tentative: r.is(touched), Made: v.known(k, r)}
 	if r.version != 0 {
 		b.Version = v.names.ids.id(key(r.version - 1))
+		b.Diverted = b.Cancelled && v.rows.record(key(r.version-1)).isBooking()
 	}
 	slots := v.slotsOf(k, r)
 	b.Slots, b.OutOfService = v.export(slots), v.outageOf(slots).hash != 0
@@ -221,12 +252,31 @@ func (v *view) Obstacle(resource string, w Window, except string) Cause {
 	// The calendar comes first, so that the processor waits for it and the member together.
 	claimant := v.rows.claimant(n, w, noKey)
 	switch {
-	case !v.fleet.members[n].InService:
+	case v.fleet.members[n].downDuring(w):
 		return CauseOutOfService
 	case claimant == noKey, except != "" && v.rows.claimant(n, w, v.keyOf(except)) == noKey:
 		return CauseNone
 	}
 	return CauseHeld
+}
+
+// Claimed implements Reader.
+func (v *view) Claimed(resource string, w Window, except string, also []string) bool {
+	n, ok := v.fleet.numbers[resource]
+	return ok && v.claimed(n, w, v.keysOf(except, also))
+}
+
+func (v *view) keysOf(id string, more []string) []key {
+	keys := []key{v.keyOf(id)}
+	for _, id := range more {
+		keys = append(keys, v.keyOf(id))
+	}
+	return keys
+}
+
+func (v *view) claimed(n resourceNumber, w Window, except []key) bool {
+	claims := v.rows.appendClaims(nil, n, w, len(except)*SlotsMax+1)
+	return slices.ContainsFunc(claims, func(c claim) bool { return !slices.Contains(except, c.booking) })
 }
 
 // Nearby is a resource and how far away it is.
@@ -236,13 +286,16 @@ type Nearby struct {
 }
 
 // Free implements Reader.
-func (v *view) Free(kind string, at Point, withinM uint32, w Window, skip, limit int) []Nearby {
-	search := v.Search(Query{Kind: kind, Near: &at, WithinM: withinM, Window: w})
+func (v *view) Free(q Query, fits func(*Resource) bool, skip, limit int) []Nearby {
+	search := v.Search(q)
 	var free []Nearby
 	for len(free) < limit {
 		c, ok := search.Next()
 		if !ok {
 			break
+		}
+		if fits != nil && !fits(c.Resource) {
+			continue
 		}
 		if skip--; skip < 0 {
 			free = append(free, Nearby{c.export(), c.Distance.Metres()})

@@ -58,13 +58,20 @@ const (
 	CauseAboveLevel            // the write needs a rules level that is not in force
 	CauseOnHold                // a hold keeps the wanted resource for a site
 	CauseOwnHold               // the site was cut off, and so a choice inside its hold came first
+	CauseTooMany               // there is no room for another hold, or another service window of the resource
+
+	// These say why a covered result has changed, as do CauseEdited and the two of revocation.
+	CauseDiverted // a dispatcher diverted the slot from the hold
+	CauseReleased // the hold had been ended, replaced or stood down
+	CauseSameSite // a write of the same site that it hadn't seen came first, or one that it had seen came out otherwise
+	CauseGap      // the slot was taken before the hold had come into force
 )
 
 var causeNames = [...]string{
 	"", "held", "out_of_service", "unknown_resource", "own_need", "none_nearby", "unknown_booking", "cancelled",
 	"too_costly", "fleet_full", "malformed", "no_rights", "not_owner", "if_own", "cancels_ahead", "token_revoked",
 	"replica_revoked", "superseded", "not_arrived", "changed", "above_level",
-	"on_hold", "own_hold",
+	"on_hold", "own_hold", "too_many", "diverted", "released", "same_site", "gap",
 	CauseEdited: "edited", CauseBetterChoice: "better_choice", CauseUndone: "undone", CauseWasPending: "was_pending", CauseRetried: "retried",
 }
 
@@ -123,9 +130,11 @@ const (
 // An Effect is one change to the tables. Fields that its Kind doesn't use are not encoded.
 type Effect struct {
 	Kind                 EffectKind
-	IfOwn                bool
+	IfOwn, InForce       bool
 	Level                release.Level
 	Booking              string
+	Of                   string // the id of a hold or a service window
+	Hold                 *HoldTerms
 	Slots                []Slot
 	Crew, Incident, Note string
 	Resource             Resource
@@ -148,7 +157,7 @@ type Fence struct {
 	UpTo   []Position
 }
 
-// A Target names a row: a booking or a resource.
+// A Target names a row: a booking, a resource or a hold.
 type Target struct {
 	Table Table
 	ID    string
@@ -160,6 +169,7 @@ type Table uint8
 const (
 	BookingTable Table = iota
 	ResourceTable
+	HoldTable
 	// NoticeTable has no ID in a Target, which stands for all the author's notices.
 	NoticeTable Table = 16
 )
@@ -254,6 +264,16 @@ func (e *Effect) append(b []byte) []byte {
 		}
 	case RaiseLevel:
 		b = append(b, byte(e.Level))
+	case OpenWindow:
+		b = AppendText(appendSlots(b, e.Slots), e.Note)
+	case PutHold:
+		b = AppendText(appendFlag(AppendHoldTerms(b, e.Hold), e.InForce), e.Note)
+	case SwitchHold:
+		b = appendFlag(AppendText(b, e.Of), e.InForce)
+	case CloseWindow, YieldHold, Cover:
+		b = AppendText(b, e.Of)
+	case Doubt:
+		b = appendSlots(b, e.Slots)
 	case Probed:
 		b = AppendText(b, e.Note)
 	}
@@ -326,6 +346,16 @@ func (in *RowReader) effect(e *Effect) bool {
 		}
 	case RaiseLevel:
 		e.Level = release.Level(in.Byte())
+	case OpenWindow:
+		e.Slots, e.Note = in.slots(e.Slots), in.Text()
+	case PutHold:
+		e.Hold, e.InForce, e.Note = in.HoldTerms(), in.Count(1) == 1, in.Text()
+	case SwitchHold:
+		e.Of, e.InForce = in.Text(), in.Count(1) == 1
+	case CloseWindow, YieldHold, Cover:
+		e.Of = in.Text()
+	case Doubt:
+		e.Slots = in.anySlots(e.Slots)
 	case Probed:
 		e.Note = in.Text()
 		return release.Next

@@ -12,7 +12,8 @@ type Query struct {
 	Around  string // if Near is nil, the resource to measure from
 	WithinM uint32
 	Window
-	Except string // a booking whose slots count as free
+	Except string   // a booking whose slots count as free
+	Also   []string // more of those, which makes the search slower
 }
 
 // A Candidate is a resource that a search has found. The caller must not change it.
@@ -20,6 +21,7 @@ type Candidate struct {
 	*Resource
 	TagList  TagList
 	Distance Distance
+	Held     bool // some hold has the resource, at some time
 }
 
 // A Search yields what a Query asks for, nearest first and ties by id. It widens a band of
@@ -37,6 +39,7 @@ type sweep struct {
 	view   *view
 	window Window
 	self   key
+	except []key // self and the others, if there are others
 	centre vector
 	reach  Distance
 
@@ -77,6 +80,9 @@ const (
 func (v *view) Search(q Query) *Search {
 	s := &v.search
 	s.sweep, s.waiting, s.number = sweep{view: v, window: q.Window, self: v.keyOf(q.Except)}, s.waiting[:0], s.number+1
+	if len(q.Also) > 0 {
+		s.except = v.keysOf(q.Except, q.Also)
+	}
 	if q.Near != nil {
 		s.centre = q.Near.vector()
 	} else if n, ok := v.fleet.numbers[q.Around]; ok {
@@ -96,7 +102,7 @@ func (v *view) Search(q Query) *Search {
 
 func (s *Search) useIndex(needed bool) {
 	v := s.view
-	s.indexed = v.taken.probe(&s.probe, s.window, len(v.fleet.members), needed)
+	s.indexed = s.except == nil && v.taken.probe(&s.probe, s.window, len(v.fleet.members), needed)
 	if s.indexed && s.self != noKey {
 		v.slots = v.rows.appendSlots(v.slots[:0], s.self, v.rows.record(s.self))
 		v.taken.forget(v.slots)
@@ -112,9 +118,14 @@ func (s *Search) Next() (Candidate, bool) {
 			s.sift()
 			continue
 		}
-		if s.steps += stepsPerCheck; v.rows.claimant(n.resource, s.window, s.self) == noKey {
+		s.steps += stepsPerCheck
+		if v.rows.claimant(n.resource, s.window, s.self) == noKey || s.except != nil && !v.claimed(n.resource, s.window, s.except) {
+			m := v.fleet.members[n.resource]
+			if s.steps += len(m.windows) / 2; m.downDuring(s.window) {
+				continue
+			}
 			s.reached, s.last = n.distance, n.tags
-			return Candidate{&v.fleet.members[n.resource].Resource, n.tags, n.distance}, true
+			return Candidate{&m.Resource, n.tags, n.distance, len(m.holds) > 0}, true
 		}
 		if s.misses++; !s.indexed && s.misses == missesBeforeIndex {
 			s.useIndex(true)

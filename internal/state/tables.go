@@ -49,7 +49,7 @@ func (t *Tables) Fork() *Tables {
 		t.calendars[i].owned = false
 	}
 	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), board: slices.Clone(t.board), passed: maps.Clone(t.passed), level: t.level}
-	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), sum: t.sum}
+	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), sum: t.sum}
 	return fork
 }
 
@@ -146,6 +146,8 @@ func (t *Tables) putMember(m *member) {
 		t.calendars = append(t.calendars, calendar{})
 	}
 }
+
+func (t *Tables) onUndo(func()) {}
 
 func (t *Tables) addRevocation(r Revoked) { t.revoked.Add(r) }
 

@@ -26,6 +26,9 @@ type Window struct{ Start, End Minute }
 // Overlaps reports whether the two windows share a minute.
 func (w Window) Overlaps(o Window) bool { return w.Start < o.End && o.Start < w.End }
 
+// Contains reports whether o lies wholly inside w.
+func (w Window) Contains(o Window) bool { return w.Start <= o.Start && o.End <= w.End }
+
 // Shifted moves w, and reports whether the result is a valid window.
 func (w Window) Shifted(minutes int32) (Window, bool) {
 	start, end := int64(w.Start)+int64(minutes), int64(w.End)+int64(minutes)

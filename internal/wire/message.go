@@ -87,7 +87,17 @@ type Status struct {
 	Waiting   uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
 	Unheard   uint8     `cbor:"14,keyasint,omitempty"` // seconds of silence before it gave its parent up; told in its own site only
 	Beacon    *Beacon   `cbor:"15,keyasint,omitempty"` // the newest that the sender has, unless it has said so already
+	Absence   Absence   `cbor:"20,keyasint,omitempty"`
 }
+
+// An Absence is what a camp's server says for the sake of its site's holds.
+type Absence uint8
+
+const (
+	Present Absence = iota
+	Behind          // it is out of touch, or has writes from that time that have yet to commit
+	CutOff          // it has been out of touch for so long that those holds must be in force
+)
 
 // A Beacon is the primary's signed word that it is alive, and on how far the commits have come.
 // Anybody can claim a way to the primary, but only who has one can pass on a new beacon.
@@ -133,6 +143,9 @@ type Site struct {
 	Commit  bayou.CSN     `cbor:"2,keyasint,omitempty"`
 	Waiting uint32        `cbor:"3,keyasint,omitempty"`
 	Ago     time.Duration `cbor:"4,keyasint,omitempty"`
+	// These are sent only while there are holds, and so never to a voter of release 0.1.0.
+	Server bool `cbor:"5,keyasint,omitempty"` // it is news of the site's server alone, without Commit and Waiting
+	Behind bool `cbor:"6,keyasint,omitempty"` // that server's Absence was not Present
 }
 
 // Census tells a voter of replicas that it may have no link to.

@@ -1,0 +1,114 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/trust"
+)
+
+var siteParam = param{name: "site", schema: text, doc: "give the name of a site, or leave it out for all"}
+
+func (s *Server) holdRoutes() []route {
+	return []route{{
+		method: http.MethodGet, path: "/v1/holds", rights: trust.Crew, serve: s.listHolds,
+		name: "list-holds", summary: "The resources that are set aside for sites, by id",
+		params: reading(siteParam, afterParam, limitParam), answer: client.HoldsPage{},
+	}, {
+		method: http.MethodGet, path: "/v1/resources/{id}/service-windows", rights: trust.Crew, serve: s.listServiceWindows,
+		name: "list-service-windows", summary: "The times for which a resource is out of service, by start",
+		params: reading(idParam, fromParam, toParam), answer: client.ServiceWindows{}, problems: []int{http.StatusNotFound},
+	}}
+}
+
+func (s *Server) listHolds(c *call) (any, error) {
+	site, after, limit := c.query.text(siteParam), c.query.text(afterParam), c.query.limit()
+	var holds []*state.Hold
+	err := s.read(c, func(view state.Reader) { holds = view.Holds() })
+	holds, more := cut(slices.DeleteFunc(holds, func(h *state.Hold) bool { return h.ID <= after || site != "" && h.Site != site }), limit)
+	var page client.HoldsPage
+	for _, h := range holds {
+		hold := client.Hold{
+			PutHold: *holdAsSent(&h.HoldTerms), InForce: h.InForce, State: stateOf(h.Tentative),
+			Version: h.Version, By: h.By, Note: h.Note, DivertedBy: h.Yields,
+		}
+		if !h.Tentative {
+			hold.Opened = h.Opened
+		}
+		page.Holds = append(page.Holds, hold)
+	}
+	if more {
+		page.Next = holds[limit-1].ID
+	}
+	return &page, err
+}
+
+func (s *Server) listServiceWindows(c *call) (any, error) {
+	id, window := c.r.PathValue("id"), c.query.window(fromParam, toParam)
+	var list client.ServiceWindows
+	var found bool
+	err := s.read(c, func(view state.Reader) {
+		_, _, found = view.Resource(id)
+		list.Windows = serviceWindowsOf(view, id, window)
+	})
+	if err == nil && !found {
+		return nil, notFound("resource", id)
+	}
+	return &list, err
+}
+
+func serviceWindowsOf(view state.Reader, resource string, during state.Window) (list []client.ServiceWindow) {
+	for _, w := range view.ServiceWindows(resource) {
+		if w.Overlaps(during) {
+			list = append(list, client.ServiceWindow{ID: w.ID, Start: w.Start.Time(), End: w.End.Time(), State: stateOf(w.Tentative), By: w.By, Note: w.Note})
+		}
+	}
+	slices.SortStableFunc(list, func(a, b client.ServiceWindow) int { return a.Start.Compare(b.Start) })
+	return list
+}
+
+func holdOf(op *client.PutHold) (h *state.HoldTerms, p *client.Problem) {
+	if h = (&state.HoldTerms{ID: op.ID}); len(op.Resources) == 0 {
+		if op.Resources == nil {
+			p = invalid("resources", "is missing", "list the resources to hold, or give an empty list to end the hold")
+		}
+		return h, p // the other terms mean nothing
+	}
+	if op.When != client.Always && op.When != client.CutOff {
+		return h, invalid("when", "is missing or unknown", "give always or cut_off")
+	}
+	h.Site, h.Resources, h.Always = op.Site, op.Resources, op.When == client.Always
+	h.Window, p = windowOf(op.Start, op.End)
+	return h, p
+}
+
+func holdAsSent(h *state.HoldTerms) *client.PutHold {
+	if len(h.Resources) == 0 {
+		return client.EndHold(h.ID)
+	}
+	op := &client.PutHold{ID: h.ID, Site: h.Site, Resources: h.Resources, Start: h.Start.Time(), End: h.End.Time(), When: client.CutOff}
+	if h.Always {
+		op.When = client.Always
+	}
+	return op
+}
+
+func windowOf(start, end time.Time) (w state.Window, p *client.Problem) {
+	var first, second *client.Problem
+	w.Start, first = minuteOf("start", start)
+	w.End, second = minuteOf("end", end)
+	return w, cmp.Or(first, second)
+}
+
+// available reports whether a resource that is free has these tags, and is not kept from this replica's site.
+func (s *Server) available(view state.Reader, tags []string, w state.Window) func(*state.Resource) bool {
+	return func(r *state.Resource) bool {
+		lacks := func(tag string) bool { return !slices.Contains(r.Tags, tag) }
+		return !slices.ContainsFunc(tags, lacks) && !booking.KeptFrom(view, s.Identity.Site, state.Slot{Resource: r.ID, Window: w})
+	}
+}

@@ -1,0 +1,147 @@
+package booking
+
+import (
+	"slices"
+
+	"emberline/internal/state"
+)
+
+// A tentative result is covered if a hold makes sure that it will commit as it was shown. This file
+// decides when a replica may say so, and records the cause in the few cases where it was wrong.
+
+// Reach is how the accepting replica stands to the primary.
+type Reach uint8
+
+const (
+	InTouch Reach = iota
+	// Apart means that the replica has long been out of touch. Its site may not be.
+	Apart
+	// CutOff means that its site's server has been too, and so the site's holds must be in force by now.
+	CutOff
+)
+
+// An offer is the setting in which the accepting replica chooses its answer. It is zero for any
+// later decision, which must not depend on where it is made.
+type offer struct {
+	choosing bool
+	reach    Reach
+}
+
+// reliesOn reports whether a hold will keep others from the request's slots.
+func (o offer) reliesOn(h *state.Hold, req *Request) bool {
+	return h.Site == req.Site && !h.Tentative && (h.InForce || o.reach == CutOff)
+}
+
+// coverFor returns what covers a request that is shown these slots.
+func (o offer) coverFor(r state.Reader, req *Request, slots []state.Slot) Cover {
+	if len(slots) == 0 {
+		return Cover{}
+	}
+	for _, h := range slices.Clone(r.HoldsOn(slots[0].Resource, slots[0].Window)) {
+		if o.reliesOn(h, req) && covers(r, h, req, slots) {
+			return Cover{h.ID, h.Opened}
+		}
+	}
+	return Cover{}
+}
+
+// covers reports whether the slots lie inside a hold, and rest on no tentative write that may yet
+// turn out otherwise.
+func covers(r state.Reader, h *state.Hold, req *Request, slots []state.Slot) bool {
+	for _, s := range slots {
+		if !h.Contains(s.Window) || !slices.Contains(r.HoldsOn(s.Resource, s.Window), h) || r.InDoubt(s) {
+			return false
+		}
+	}
+	return len(req.Divert) == 0 && (req.Op == Book || r.Sure(req.Booking) && versionIsSure(r, req))
+}
+
+func versionIsSure(r state.Reader, req *Request) bool {
+	return req.IfVersion == "" || r.Sure(req.IfVersion)
+}
+
+// coveringHold returns the hold that a request was shown to be covered by, unless that has been released since.
+func coveringHold(r state.Reader, req *Request) *state.Hold {
+	if h := r.Hold(req.Shown.Cover.Hold); h != nil && h.Opened == req.Shown.Cover.Opened && h.Site == req.Site {
+		return h
+	}
+	return nil
+}
+
+// foresee adds to a tentative result whether it is still covered. If it isn't, the slots that it was
+// shown and didn't get may yet be its own, and those that it frees may yet stay taken.
+func foresee(r state.Reader, req *Request, res *state.Result) {
+	asShown := state.SameSlots(req.Shown.Slots, res.Slots())
+	if h := coveringHold(r, req); h != nil && asShown && covers(r, h, req, res.Slots()) {
+		res.Add(state.Cover).Of = h.ID
+		return
+	}
+	told := len(res.Effects)
+	if !asShown {
+		doubt(r, res, req.Shown.Slots)
+	}
+	if req.Op == Cancel && versionIsSure(r, req) {
+		return
+	}
+	for i := range res.Effects {
+		if e := &res.Effects[i]; e.Kind == state.SetSlots || e.Kind == state.CancelBooking {
+			b, _ := r.Booking(e.Booking)
+			doubt(r, res, b.Slots)
+		}
+	}
+	if len(res.Effects) > told && len(res.Encode()) > state.ResultMax-fenceBytesMax {
+		res.Effects = res.Effects[:told]
+		res.Add(state.Doubt)
+	}
+}
+
+// fenceBytesMax is the room that a result must leave for its last effect.
+const fenceBytesMax = 2 << 10
+
+// doubt leaves out the slots that no hold could cover, which are most.
+func doubt(r state.Reader, res *state.Result, slots []state.Slot) {
+	var e *state.Effect
+	for _, s := range slots {
+		if len(r.HoldsOn(s.Resource, s.Window)) > 0 {
+			if e == nil {
+				e = res.Add(state.Doubt)
+			}
+			e.Slots = append(e.Slots, s)
+		}
+	}
+}
+
+// breach says why a covered request has not got the slots that it was shown. The cause is that of its result.
+func breach(r state.Reader, req *Request, cause state.Cause) state.Cause {
+	switch cause {
+	case state.CauseTokenRevoked, state.CauseReplicaRevoked:
+		return cause
+	case state.CauseCancelled, state.CauseChanged, state.CauseSuperseded:
+		return state.CauseEdited
+	}
+	h := coveringHold(r, req)
+	if h == nil {
+		return state.CauseReleased
+	}
+	gap := !h.InForce
+	for _, s := range req.Shown.Slots {
+		for _, claim := range r.Claims(s.Resource, s.Window, claimsJudgedMax) {
+			if claim.Booking == req.Booking {
+				continue
+			}
+			if slices.Contains(h.Yields, claim.Booking) {
+				return state.CauseDiverted
+			}
+			b, _ := r.Booking(claim.Booking)
+			last, _ := r.Lookup(b.Version)
+			gap = gap || h.Opened < last.Place() && last.Place() < h.Engaged
+		}
+	}
+	if gap {
+		return state.CauseGap
+	}
+	return state.CauseSameSite
+}
+
+// claimsJudgedMax bounds the work of finding out who is in the way of one slot.
+const claimsJudgedMax = 64

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/topology"
+	"emberline/internal/wire"
+)
+
+// A steward looks after the holds that are in force only while their site is cut off. The two ends
+// of a dead link can't talk, so each goes by its own clock:
+//
+//   - The primary puts such a hold in force after engageAfter without word of the site's server.
+//   - The site relies on it only after cutOffAfter, which leaves time for that write, and for an election.
+//   - The primary stands it down once the server has been back for standDownAfter, with its backlog in.
+//
+// Nothing here decides a result. If the clocks are wrong, a covered result may change, and says why.
+type steward struct {
+	*env
+	db     *database
+	links  *links
+	router *topology.Router
+
+	backlog []bayou.Name // at a camp's server: the writes that it had when it was last out of touch
+
+	servers   map[string]serverNews // at a voter, by site
+	began     time.Duration         // listening for those
+	lookedAt  time.Duration
+	lastWrite bayou.Name
+}
+
+// serverNews is the last that any voter has heard from a site's servers.
+type serverNews struct {
+	at     time.Duration
+	backAt time.Duration // since when they have been heard without a break, and with no backlog
+	own    time.Duration // when this voter last heard one itself; only that is passed on
+	behind bool          // which is what it heard then
+}
+
+const (
+	engageAfter = 30 * time.Second
+	cutOffAfter = 60 * time.Second
+	// standDownAfter gives the site's laptops time to hear that the link is back, and to send their writes.
+	standDownAfter = 15 * time.Second
+	// breakMin is longer than a working link is ever silent, with the time that voters take to pass news on.
+	breakMin     = 10 * time.Second
+	stewardEvery = time.Second
+)
+
+// absence returns what a camp's server says of itself. In a cluster without holds that is nothing.
+func (s *steward) absence() wire.Absence {
+	switch {
+	case s.Self.Role != wire.Camp || s.db.log.Tables().HoldCount() == 0:
+		return wire.Present
+	case s.router.OutOfTouch(s.Now()) >= cutOffAfter:
+		return wire.CutOff
+	case s.router.Lost() || len(s.backlog) > 0:
+		return wire.Behind
+	}
+	return wire.Present
+}
+
+// reach says how far this replica can rely on its site's holds in answering a write.
+func (s *steward) reach() booking.Reach {
+	server := s.links.find(func(l *Link) bool {
+		p := l.peer
+		return l.key.Role == wire.Camp && p.Site == s.Self.Site && !p.Far() && p.Status().Absence == wire.CutOff
+	})
+	cutOff := s.absence() == wire.CutOff || server != nil && s.router.Lost()
+	switch {
+	case !cutOff && s.router.OutOfTouch(s.Now()) < cutOffAfter:
+		return booking.InTouch
+	case !slices.ContainsFunc(s.db.log.Tables().Holds(), func(h *state.Hold) bool { return h.Site == s.Self.Site }):
+		return booking.InTouch // which spares each write a search for one
+	case cutOff:
+		return booking.CutOff
+	}
+	return booking.Apart
+}
+
+// tick returns the writes that the primary is to make.
+func (s *steward) tick(primary bool) []Submission {
+	now, log := s.Now(), s.db.log
+	if s.Self.Role == wire.Camp && s.router.Lost() {
+		s.backlog = log.Tips()
+	}
+	if now-s.lookedAt < stewardEvery {
+		return nil
+	}
+	s.lookedAt, s.backlog = now, slices.DeleteFunc(s.backlog, log.IsCommitted)
+	if !s.isVoter() {
+		return nil
+	}
+	s.listen(now)
+	if log.Tables().HoldCount() == 0 {
+		return nil
+	}
+	s.share(now)
+	if !primary || !log.IsCommitted(s.lastWrite) {
+		return nil
+	}
+	var writes []Submission
+	for _, h := range log.Tables().Holds() {
+		if !h.Always && s.wantsSwitching(h, now) {
+			s.lastWrite = bayou.Name{Stream: log.Own().Stream, Seq: log.Own().Seq + uint64(len(writes)) + 1}
+			by := state.Author{Name: s.Self.Name, Rights: state.Admin, Issued: uint32(s.Wall().Unix()), Via: s.Credential}
+			request := booking.Request{Op: booking.SwitchHold, Hold: &state.HoldTerms{ID: h.ID}, IfVersion: h.Version, InForce: !h.InForce, By: by}
+			writes = append(writes, Submission{ID: fmt.Sprintf("hold.%016x:%d", uint64(s.lastWrite.Stream), s.lastWrite.Seq), Body: request.Encode()})
+			s.Log.Info("switching a hold", "hold", h.ID, "site", h.Site, "in_force", !h.InForce)
+		}
+	}
+	return writes
+}
+
+func (s *steward) wantsSwitching(h *state.Hold, now time.Duration) bool {
+	news, heard := s.servers[h.Site]
+	if h.InForce {
+		return heard && now-news.at < breakMin && news.at-news.backAt >= standDownAfter
+	}
+	return now-max(news.at, s.began) >= engageAfter
+}
+
+// listen notes the servers at the other end of this voter's links. An office has voters instead.
+func (s *steward) listen(now time.Duration) {
+	if s.servers == nil {
+		s.servers, s.began = map[string]serverNews{}, now
+	}
+	s.note(s.Self.Site, now, false, true)
+	for _, l := range s.links.open {
+		if p := l.peer; l.session.Answered() && l.key.Role != wire.Laptop {
+			s.note(p.Site, p.HeardAt(), p.Status().Absence != wire.Present, true)
+		}
+	}
+}
+
+func (s *steward) note(site string, at time.Duration, behind, own bool) {
+	news, known := s.servers[site]
+	if !known && len(s.servers) >= sitesMax {
+		return
+	}
+	if behind || !known || at-news.at >= breakMin {
+		news.backAt = max(news.backAt, at)
+	}
+	if own && at >= news.own {
+		news.own, news.behind = at, behind
+	}
+	news.at = max(news.at, at)
+	s.servers[site] = news
+}
+
+// share tells the other voters, since a server need not be linked to the primary itself.
+func (s *steward) share(now time.Duration) {
+	var sites wire.Sites
+	for _, name := range slices.Sorted(maps.Keys(s.servers)) {
+		if news := s.servers[name]; news.own != 0 && now-news.own < engageAfter {
+			sites = append(sites, wire.Site{Name: name, Ago: now - news.own, Server: true, Behind: news.behind})
+		}
+	}
+	for _, l := range s.links.open {
+		if l.inGroup() {
+			l.session.Send(sites)
+		}
+	}
+}
+
+func (s *steward) hear(sites wire.Sites) {
+	for _, site := range sites {
+		if site.Server && s.servers != nil {
+			s.note(site.Name, s.Now()-max(site.Ago, 0), site.Behind, false)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package state
+
+import "slices"
+
+// A hold covers a slot only if the slot will still be free when the write commits. So an overlay
+// keeps track of which of its writes are sure to commit as they stand, and of the slots that look
+// free only because some other write might not. The rules tell it so with two effects, which they
+// never give to a committed result.
+const (
+	// Cover says that a hold covers the write. It uses Of.
+	Cover EffectKind = 12 + iota
+	// Doubt says that some slots may turn out to be taken. It uses Slots, and with none it means all.
+	Doubt
+)
+
+// A forecast is what those effects have left. It is empty in Tables.
+type forecast struct {
+	covered     map[key]bool
+	doubts      map[resourceNumber][]Window
+	doubtsOfAll int
+}
+
+func (v *view) foresee(c *change, e *Effect) {
+	f := &v.forecast
+	if !v.tentative {
+		return
+	} else if f.covered == nil {
+		*f = forecast{covered: map[key]bool{}, doubts: map[resourceNumber][]Window{}}
+	}
+	if k := c.key; e.Kind == Cover {
+		f.covered[k] = true
+		v.rows.onUndo(func() { delete(f.covered, k) })
+	} else if len(c.grants) == 0 {
+		f.doubtsOfAll++
+		v.rows.onUndo(func() { f.doubtsOfAll-- })
+	}
+	for _, g := range c.grants {
+		f.doubts[g.resource] = append(f.doubts[g.resource], g.Window)
+		v.rows.onUndo(func() { f.doubts[g.resource] = f.doubts[g.resource][:len(f.doubts[g.resource])-1] })
+	}
+}
+
+// IsTentative implements Reader.
+func (v *view) IsTentative() bool { return v.tentative }
+
+// Sure implements Reader.
+func (v *view) Sure(id string) bool {
+	k, r := v.find(id)
+	return r.is(known) && (!r.is(tentative) || v.forecast.covered[k])
+}
+
+// InDoubt implements Reader.
+func (v *view) InDoubt(s Slot) bool {
+	n, ok := v.fleet.numbers[s.Resource]
+	return v.forecast.doubtsOfAll > 0 || ok && slices.ContainsFunc(v.forecast.doubts[n], s.Overlaps)
+}
+
+// CoveredBy returns the id of the hold that covers a tentative result, or "".
+func (r *Result) CoveredBy() string {
+	for i := range r.Effects {
+		if e := &r.Effects[i]; e.Kind == Cover {
+			return e.Of
+		}
+	}
+	return ""
+}
+
+// tagBreach is the attribute of a committed result that was covered, and is not as it was shown.
+const tagBreach = 1
+
+// SetBreach records why a covered result has not committed as it was shown.
+func (r *Result) SetBreach(why Cause) {
+	r.Attributes = string(AppendAttribute(nil, tagBreach, string([]byte{byte(why)}))) + r.Attributes
+}
+
+// Breach returns what SetBreach has recorded, or CauseNone.
+func (r *Result) Breach() Cause {
+	if in := ReadRow(r.Attributes); in.Byte() == tagBreach {
+		in = ReadRow(in.Text())
+		return Cause(in.Byte())
+	}
+	return CauseNone
+}

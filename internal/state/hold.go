@@ -1,0 +1,181 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// HoldTerms are what a dispatcher says of a hold.
+type HoldTerms struct {
+	ID, Site  string
+	Resources []string
+	Window         // of the slots that it covers
+	Always    bool // otherwise it is in force only while its site is cut off
+}
+
+// A Hold sets resources aside for a site. Package booking says what that means. A caller must not change one.
+type Hold struct {
+	HoldTerms
+	InForce   bool
+	Version   string // the id of the write that last put or switched it
+	By, Note  string // of the last put
+	Tentative bool   // that version is
+
+	// Opened is the Place of the write that last put it or stood it down. From there on, the
+	// hold has let others in only until Engaged, the Place at which it came into force.
+	Opened, Engaged uint64
+	// Yields lists the latest bookings that have diverted slots from it since it was opened.
+	Yields []string
+}
+
+// Limits on holds.
+const (
+	HoldResourcesMax = 1000 // of one hold
+	YieldsMax        = 256
+)
+
+// The effects on holds.
+const (
+	// PutHold adds or replaces a hold, or removes it if it has no resources. It uses Hold, InForce and Note.
+	PutHold EffectKind = 9 + iota
+	// SwitchHold puts a hold in force or stands it down. It uses Of and InForce.
+	SwitchHold
+	// YieldHold records that the write's own booking has diverted a slot from a hold. It uses Of.
+	YieldHold
+)
+
+// A holdRef is a hold as one of its resources has it.
+type holdRef struct {
+	id string
+	Window
+}
+
+// AppendHoldTerms appends all the fields of h.
+func AppendHoldTerms(b []byte, h *HoldTerms) []byte {
+	b = AppendTags(AppendText(AppendText(b, h.ID), h.Site), h.Resources)
+	return appendFlag(binary.AppendUvarint(binary.AppendUvarint(b, uint64(h.Start)), uint64(h.End)), h.Always)
+}
+
+// HoldTerms reads what AppendHoldTerms wrote.
+func (in *RowReader) HoldTerms() *HoldTerms {
+	h := &HoldTerms{ID: in.Text(), Site: in.Text(), Resources: make([]string, in.Count(HoldResourcesMax))}
+	for i := range h.Resources {
+		h.Resources[i] = in.Text()
+	}
+	h.Start, h.End, h.Always = Minute(in.Uint32()), Minute(in.Uint32()), in.Count(1) == 1
+	return h
+}
+
+func (h *Hold) hash() uint64 {
+	if h == nil {
+		return 0
+	}
+	return xxhash.Sum64(appendFlag(AppendHoldTerms(nil, &h.HoldTerms), h.InForce))
+}
+
+// changeHold carries out an effect on a hold.
+func (v *view) changeHold(c *change, e *Effect) {
+	var h Hold
+	if e.Kind == PutHold {
+		in := ReadRow(string(AppendHoldTerms(nil, e.Hold))) // a copy that keeps no block alive
+		h = Hold{HoldTerms: *in.HoldTerms(), By: strings.Clone(c.By), Note: strings.Clone(e.Note)}
+	} else {
+		h = *v.holds.get(e.Of)
+	}
+	if e.Kind == YieldHold {
+		h.Yields = append(slices.Clip(h.Yields[max(len(h.Yields)+1-YieldsMax, 0):]), strings.Clone(c.id))
+		v.rows.onUndo(v.holds.set(h.ID, &h))
+		return
+	}
+	here := v.known(c.key, v.rows.record(c.key)).Place()
+	if e.Kind == PutHold || !e.InForce {
+		h.Opened, h.Yields = here, nil
+	}
+	if h.InForce, h.Engaged = e.InForce, 0; h.InForce {
+		h.Engaged = here
+	}
+	h.Version, h.Tentative = strings.Clone(c.id), v.tentative
+	v.setHold(&h, e.Kind == PutHold)
+}
+
+func (v *view) setHold(h *Hold, newTerms bool) {
+	id, old := h.ID, v.holds.get(h.ID)
+	if old != nil && newTerms {
+		v.refer(old, func(refs []holdRef) []holdRef {
+			return slices.DeleteFunc(slices.Clone(refs), func(r holdRef) bool { return r.id == id })
+		})
+	}
+	if len(h.Resources) == 0 {
+		h = nil
+	} else if newTerms {
+		v.refer(h, func(refs []holdRef) []holdRef { return append(slices.Clip(refs), holdRef{id, h.Window}) })
+	}
+	v.sum += h.hash() - old.hash()
+	v.rows.onUndo(v.holds.set(id, h))
+}
+
+// refer changes the lists of holds that a hold's resources have.
+func (v *view) refer(h *Hold, change func([]holdRef) []holdRef) {
+	for _, id := range h.Resources {
+		m := *v.fleet.members[v.fleet.numbers[id]]
+		m.holds = change(m.holds)
+		v.rows.putMember(&m)
+	}
+}
+
+func (v *view) hasAll(resources []string) bool {
+	return !slices.ContainsFunc(resources, func(id string) bool {
+		_, ok := v.fleet.numbers[id]
+		return !ok
+	})
+}
+
+// Hold implements Reader.
+func (v *view) Hold(id string) *Hold { return v.holds.get(id) }
+
+// Holds implements Reader.
+func (v *view) Holds() []*Hold { return v.holds.all() }
+
+// HoldCount implements Reader.
+func (v *view) HoldCount() int { return v.holds.count }
+
+// HoldsOn implements Reader.
+func (v *view) HoldsOn(resource string, w Window) []*Hold {
+	v.held = v.held[:0]
+	if n, ok := v.fleet.numbers[resource]; ok {
+		for _, ref := range v.fleet.members[n].holds {
+			if ref.Overlaps(w) {
+				v.held = append(v.held, v.holds.get(ref.id))
+			}
+		}
+	}
+	slices.SortFunc(v.held, func(a, b *Hold) int { return strings.Compare(a.ID, b.ID) })
+	return v.held
+}
+
+func (t *tape) holds(s *Tables) {
+	all := s.holds.all()
+	list(t, &all, func(row **Hold) {
+		var h Hold
+		if !t.loading {
+			h = **row
+		}
+		in := ReadRow(string(appendFlag(AppendHoldTerms(nil, &h.HoldTerms), h.InForce)))
+		for _, text := range [...]*string{&in.rest, &h.Version, &h.By, &h.Note} {
+			t.text(text)
+		}
+		t.long(&h.Opened)
+		t.long(&h.Engaged)
+		if list(t, &h.Yields, t.text); !t.loading {
+			return
+		}
+		if h.HoldTerms, h.InForce = *in.HoldTerms(), in.Count(1) == 1; in.Done() && s.hasAll(h.Resources) {
+			s.setHold(&h, true)
+		} else {
+			t.fail()
+		}
+	})
+}
