@@ -67,7 +67,7 @@ func TestBookingsAreListedByTheirLabels(t *testing.T) {
 	} {
 		for limit := 1; limit <= 5; limit++ {
 			var got []string
-			for _, b := range must(client.Collect(ben.Bookings(ctx, f, client.Limit(limit)))) {
+			for _, b := range must(client.Collect(ben.Bookings(ctx, f, client.PageSize(limit)))) {
 				got = append(got, b.ID)
 			}
 			same(t, strings.Join(got, " "), want)
@@ -90,7 +90,7 @@ func TestOnlyTheOwnerEndsAChange(t *testing.T) {
 	out.PutResource.InService = false
 	must(dee.SubmitBatch(ctx, []client.Write{amend("a:1", "T-1", 8, 9), {Cancel: &client.Cancel{Booking: "a:2"}}, out}, final))
 	const all = "a:2 cancelled [T-2@2] [] edited dee; a:1 amended [T-1@4] [T-1@8] edited dee; a:3 out_of_service [T-3@6] [T-3@6] out_of_service dee"
-	changes := ana.changes(client.Filter{}, client.Limit(2))
+	changes := ana.changes(client.Filter{}, client.PageSize(2))
 	same(t, brief(changes), all)
 	same(t, dee.changes(client.Filter{}), changes)
 	same(t, ben.changes(client.Filter{}), []client.Change{})
@@ -112,7 +112,7 @@ func TestOnlyTheOwnerEndsAChange(t *testing.T) {
 	must(dee.SubmitBatch(ctx, []client.Write{put("T-3", 44.03), out}, final))
 	office.server.Lab.adjust(time.Until(hour(7)), 1)
 	must(dee.Submit(ctx, amend("a:1", "T-1", 8, 9), final))
-	changes = ana.changes(client.Filter{}, client.Limit(1))
+	changes = ana.changes(client.Filter{}, client.PageSize(1))
 	same(t, []any{len(changes), changes[0].Past, changes[1].Booking, changes[1].Past}, []any{2, false, "a:3", true})
 	same(t, must(ana.CountChanges(ctx, client.Filter{From: hour(7)})), client.Tally{Counts: map[client.ChangeKind]int{"amended": 1}})
 
@@ -131,7 +131,7 @@ func TestAThousandChangesAreAcknowledged(t *testing.T) {
 	}
 	must(ana.SubmitBatch(ctx, books, final))
 	must(office.SubmitBatch(ctx, amends, final))
-	changes := ana.changes(client.Filter{}, client.Limit(300))
+	changes := ana.changes(client.Filter{}, client.PageSize(300))
 	same(t, len(changes), 1000)
 	must(0, ana.Acknowledge(ctx, changes))
 	same(t, len(ana.changes(client.Filter{})), 0)

@@ -111,7 +111,7 @@ func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) 
 	case r.Op == Cancel:
 		m.doomed[r.Booking] = append(slices.Clone(m.doomed[r.Booking]), crew)
 		if exists && !target.Cancelled {
-			m.bookings[r.Booking] = state.Booking{ID: r.Booking, Version: version, Cancelled: true, Tentative: at.Commit == 0}
+			m.bookings[r.Booking] = state.Booking{ID: r.Booking, Crew: target.Crew, Version: version, Cancelled: true, Tentative: at.Commit == 0}
 		}
 		return state.Applied, nil
 	case r.Op == Book && (slices.Contains(m.doomed[id], "") || slices.Contains(m.doomed[id], r.By.Name)),
@@ -131,7 +131,7 @@ func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) 
 		}
 		slots = append(slots, options[i])
 	}
-	m.bookings[id] = state.Booking{ID: id, Version: version, Slots: slots, Tentative: at.Commit == 0}
+	m.bookings[id] = state.Booking{ID: id, Crew: cmp.Or(r.Crew, target.Crew), Version: version, Slots: slots, Tentative: at.Commit == 0}
 	return state.Booked, slots
 }
 

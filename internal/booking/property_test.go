@@ -275,6 +275,33 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 		}
 	}
 	equal(t, "free tenders", got, want)
+	compareList(t, s, m, state.Filter{Labels: state.Labels{Owner: oneOf(c.Rand, "", "ana", "cy")}, Window: oneOf(c.Rand, w, state.Window{End: state.MinuteMax})})
+}
+
+func compareList(t *testing.T, s state.Reader, m *model, f state.Filter) {
+	t.Helper()
+	var got, want []state.Booking
+	for after := new(state.Cursor); after != nil; {
+		var page []state.Booking
+		page, after = s.Bookings(f, *after, 3)
+		got = append(got, page...)
+	}
+	start := func(b state.Booking) state.Minute {
+		first := state.MinuteMax
+		for _, slot := range b.Slots {
+			if slot.Overlaps(f.Window) {
+				first = min(first, slot.Start)
+			}
+		}
+		return first
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.bookings)) {
+		if b := m.booking(id); start(b) < state.MinuteMax && (f.Owner == "" || f.Owner == b.By) {
+			want = append(want, b)
+		}
+	}
+	slices.SortStableFunc(want, func(a, b state.Booking) int { return int(start(a)) - int(start(b)) })
+	equal(t, "list of bookings", got, want)
 }
 
 // replay decides all the committed writes again in one overlay, where ids get other keys.
