@@ -105,14 +105,7 @@ func TestCostliestWritesNeitherStallNorUnseatThePrimary(t *testing.T) {
 
 func submitCostly(t *testing.T, dozers int, costly []client.Write) {
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
-	var puts []client.Write
-	for i := range dozers {
-		puts = append(puts, client.Write{PutResource: &client.Resource{
-			ID: fmt.Sprint("D-", i), Kind: "dozer", Lat: 44, Lon: -121, Tags: strings.Split("abcdefgh", ""), InService: true,
-		}})
-	}
-	l.submitAll(l.at("voter-1"), puts)
-	l.settle()
+	l.addDozers(dozers)
 
 	primary := l.primary()
 	before := l.status(primary)

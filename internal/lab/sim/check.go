@@ -19,7 +19,8 @@ type watch struct {
 	viewed       bayou.CSN
 	reference    *state.Tables // the ledger's state at viewed, on which to replay its tail
 	syncedCommit bayou.CSN     // the last that its disk holds
-	hadAtStart   bayou.CSN     // the last commit that its machine had synced before
+	listener     listener
+	hadAtStart   bayou.CSN // the last commit that its machine had synced before
 }
 
 // checkStep runs after every call into a replica.
@@ -176,6 +177,7 @@ func (p *process) checkCalendar(reader state.Reader, resource string) {
 
 // checkResult judges a result that was given for the first write with its ID.
 func (p *process) checkResult(r replica.Result) {
+	p.noteTold(r)
 	first := p.world.ledger.first[r.ID]
 	switch {
 	case r.Pending:

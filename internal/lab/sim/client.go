@@ -42,6 +42,9 @@ func (w *world) startClients() {
 		w.addClient(fmt.Sprintf("crew-%d", i+1), pick(w.chance, w.machines...), pick(w.chance, 2, 10, 100))
 	}
 	w.clients[0].at, w.clients[0].unsure = w.machines[0], w.requests.fleet()
+	if w.Costly {
+		w.startCostlyBatch()
+	}
 	if w.Bulk == 0 {
 		return
 	}
@@ -102,6 +105,8 @@ func (c *crew) compose() (subs []replica.Submission) {
 		c.bulk -= size
 	} else if w.oneIn(25) {
 		subs = append(subs, w.requests.clash())
+	} else if w.oneIn(40) {
+		return []replica.Submission{w.requests.inAnotherName()}
 	} else if w.oneIn(12) {
 		return []replica.Submission{w.requests.earlier()}
 	}
@@ -172,6 +177,7 @@ func (c *crew) read(p *process) {
 	w := c.world
 	view := pick(w.chance, replica.Tentative, replica.Tentative, replica.Committed)
 	var err error
+	p.do(p.checkTold)
 	p.do(func() {
 		switch w.IntN(4) {
 		case 0:

@@ -17,15 +17,16 @@ import (
 // one committed order. The first replica to reach a CSN says which write has it. The ledger
 // works out the result for itself, and the model must agree.
 type ledger struct {
-	requests  *requests
-	writes    map[bayou.Name]*accepted
-	hasThief  bool
-	stolen    map[bayou.Stream]bool      // the thief's
-	twins     map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
-	entries   []entry                    // by CSN, less one
-	committed bayou.Vector
-	first     map[string]bayou.CSN // by ID
-	digests   map[bayou.CSN]bayou.Digest
+	requests   *requests
+	writes     map[bayou.Name]*accepted
+	hasThief   bool
+	takesTurns bool                       // a costly batch has been made
+	stolen     map[bayou.Stream]bool      // the thief's
+	twins      map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
+	entries    []entry                    // by CSN, less one
+	committed  bayou.Vector
+	first      map[string]bayou.CSN // by ID
+	digests    map[bayou.CSN]bayou.Digest
 
 	tables *state.Tables
 	rules  booking.Rules
@@ -96,6 +97,11 @@ func (l *ledger) reorderable(earlier bayou.Name, w *accepted) bool {
 	return l.hasThief && (w.relayed || l.stolen[earlier.Stream] || held.planted || held.Stamp >= max(w.Stamp, wildStamp))
 }
 
+// mayPass reports whether a busy primary may have put a write off for w, which is another site's.
+func (l *ledger) mayPass(w *accepted, earlier bayou.Name) bool {
+	return l.takesTurns && l.rules.Site(w.Body) != l.rules.Site(l.writes[earlier].Body)
+}
+
 // knows reports whether a write is as it was accepted. A voter may raise a thief's stamp.
 func (l *ledger) knows(w *bayou.Write) bool {
 	if l.stolen[w.Stream] {
@@ -120,7 +126,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		return fmt.Errorf("commits %v at %d, when its stream stands at %d", name, c, l.committed[w.Stream])
 	}
 	for _, earlier := range w.after {
-		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) {
+		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.mayPass(w, earlier) {
 			return fmt.Errorf("commits %s %v at %d, before %s %v which its origin held; their stamps are %x and %x",
 				w.ID, name, c, l.writes[earlier].ID, earlier, w.Stamp, l.writes[earlier].Stamp)
 		}

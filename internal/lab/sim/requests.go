@@ -83,6 +83,13 @@ func (r *requests) clash() replica.Submission {
 	return r.draw(id, hoursContested)
 }
 
+// inAnotherName returns an earlier request, with its ID, from another author. That is no retry.
+func (r *requests) inAnotherName() replica.Submission {
+	first := r.writes[r.earlier()]
+	r.reused[first.ID] = true
+	return r.submissionBy(authorOf("rival of "+first.ID), first.Write)
+}
+
 // repeats reports whether sub asks just what w does, in the same name. That makes it a retry.
 func (r *requests) repeats(sub replica.Submission, w *bayou.Write) bool {
 	again, first := r.writes[sub], r.writes[submissionOf(w)]

@@ -24,6 +24,7 @@ type scenario struct {
 	Clients int
 	Think   time.Duration // a client's longest wait between calls
 	Bulk    int           // writes that come in large batches, besides
+	Costly  bool          // one batch keeps the primary busy
 
 	Faults   []string
 	FaultGap time.Duration // the longest wait between two
@@ -53,6 +54,7 @@ func drawScenario(c chance, replicas int) scenario {
 		s.Bulk = pick(c, 24_000, 28_000, 38_000, 68_000)
 		s.Stormy = 30 * time.Second
 	}
+	s.Costly = c.oneIn(50)
 	rarity := pick(c, 2, 3, 6)
 	if replicas != 0 {
 		s.Voters, s.Laptops = fieldVoters, fieldLaptops

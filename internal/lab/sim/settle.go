@@ -136,7 +136,7 @@ func (w *world) settle() time.Duration {
 			w.violate("P2", "%s %v was on a surviving replica, but never committed", w.ledger.writes[name].ID, name)
 		}
 	}
-	if w.err == nil {
+	if w.checkBatches(); w.err == nil {
 		pick(w.chance, slices.DeleteFunc(w.honest(), w.lulled)...).process.checkAgainstModel()
 	}
 	return took

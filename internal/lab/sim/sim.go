@@ -4,7 +4,7 @@
 //
 // Each seed draws a cluster and a mix of faults (scenario.go, faults.go, roster.go), under
 // which clients write and read (client.go). The promises are checked after every step
-// (ledger.go, check.go). Then all is mended, and the cluster must settle (settle.go).
+// (ledger.go, check.go, told.go). Then all is mended, and the cluster must settle (settle.go, batches.go).
 // If asked for, one laptop is in a thief's hands throughout (thief.go, tricks.go).
 //
 // process.go and conn.go stand in for packages node and peer, and must follow them.
@@ -62,6 +62,7 @@ type world struct {
 	ledger   *ledger
 	requests *requests
 	clients  []*crew
+	batches  []batch
 	thief    *thief                                  // usually nil
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
 

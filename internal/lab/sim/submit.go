@@ -50,7 +50,9 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, rep
 func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name) (copies []bayou.Name) {
 	l, log := p.world.ledger, p.log()
 	fresh := map[replica.Submission]bayou.Name{}
-	for _, w := range log.AcceptedAfter(p.ownSeq) {
+	writes := log.AcceptedAfter(p.ownSeq)
+	p.noteBatch(writes)
+	for _, w := range writes {
 		if err := l.accept(w, held); err != nil {
 			p.violate("P2", "%v", err)
 		}

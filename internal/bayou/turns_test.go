@@ -1,0 +1,143 @@
+package bayou_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// priced are rules for bodies such as "camp 10ms", which name their site and their cost.
+type priced struct{}
+
+var noEffect = (&state.Result{Outcome: state.Rejected}).Encode()
+
+func (priced) Decide(_ state.Reader, w *bayou.Write) (string, int) {
+	cost, _ := time.ParseDuration(strings.Fields(w.Body)[1])
+	return noEffect, int(cost / (100 * time.Nanosecond))
+}
+
+func (priced) Repeat(*bayou.Write, bool) string { return noEffect }
+func (priced) Hash(string) bayou.BodyHash       { return bayou.BodyHash{1} }
+func (priced) Site(body string) string          { return strings.Fields(body)[0] }
+
+// A pricedPrimary notes the order in which it commits writes.
+type pricedPrimary struct {
+	*bayou.Log
+	t     *testing.T
+	draft *bayou.Draft
+	now   time.Duration
+	stamp bayou.Stamp
+	order []string
+}
+
+func newPricedPrimary(t *testing.T) *pricedPrimary {
+	p := &pricedPrimary{t: t}
+	p.Log = bayou.NewLog(priced{}, 1, nil, func() time.Duration { return p.now })
+	p.draft = bayou.NewDraft(p.Log, priced{}, nil)
+	return p
+}
+
+// arrive adds n writes to a stream, after all others in the tentative order, and returns their ids.
+func (p *pricedPrimary) arrive(s bayou.Stream, n int, body string) (ids []string) {
+	for range n {
+		p.stamp++
+		w := &bayou.Write{Name: bayou.Name{Stream: s, Seq: p.Held(s) + 1}, Stamp: p.stamp, ID: fmt.Sprint("w:", p.stamp), Body: body}
+		if _, err := p.Receive(bayou.NewPeer(), []*bayou.Write{w}); err != nil {
+			p.t.Fatal(err)
+		}
+		ids = append(ids, w.ID)
+	}
+	return ids
+}
+
+func (p *pricedPrimary) commitBatch() {
+	for _, b := range execute(p.t, p.draft) {
+		if _, err := p.Commit(b); err != nil {
+			p.t.Fatal(err)
+		}
+		for _, e := range b.Entries {
+			p.order = append(p.order, e.ID)
+		}
+	}
+}
+
+// commitAll takes batches only while a replica would.
+func (p *pricedPrimary) commitAll() {
+	for p.draft.Untaken() > 0 || p.draft.TurnWanted() {
+		p.commitBatch()
+	}
+	if p.Uncommitted() > 0 || p.draft.Ahead() != 0 {
+		p.t.Fatalf("%d writes are left, and the draft is %d ahead", p.Uncommitted(), p.draft.Ahead())
+	}
+}
+
+func (p *pricedPrimary) place(id string) int { return slices.Index(p.order, id) }
+
+func (p *pricedPrimary) expectInOrder(ids []string) {
+	p.t.Helper()
+	if got := slices.DeleteFunc(slices.Clone(p.order), func(id string) bool { return !slices.Contains(ids, id) }); !slices.Equal(got, ids) {
+		p.t.Errorf("committed %v, want %v", got, ids)
+	}
+}
+
+func TestAPrimaryThatKeepsUpCommitsInTheTentativeOrder(t *testing.T) {
+	p := newPricedPrimary(t)
+	for range 5 { // the time that it has spent is forgotten whenever it has caught up
+		ids := slices.Concat(p.arrive(2, 15, "camp 10ms"), p.arrive(3, 2, "office 1ms"), p.arrive(2, 2, "camp 10ms"))
+		p.commitAll()
+		p.expectInOrder(ids)
+	}
+}
+
+func TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot(t *testing.T) {
+	p := newPricedPrimary(t)
+	camp := slices.Concat(
+		p.arrive(2, 100, "camp 10ms"),
+		p.arrive(3, 1, "camp 1us"),
+		p.arrive(2, 1, "office 1us"), // a stream can't jump the queue by naming another site
+	)
+	early := p.arrive(4, 1, "office 1us")[0]
+	p.commitBatch()
+	p.commitBatch()
+	before, late := len(p.order), p.arrive(4, 1, "office 1us")[0]
+	p.commitAll()
+
+	if p.expectInOrder(camp); p.place(early) > 21 || p.place(late) != before || before > 30 {
+		t.Errorf("the office's writes have places %d and %d; the second came after %d commits", p.place(early), p.place(late), before)
+	}
+}
+
+func TestCostlySitesGetEqualTime(t *testing.T) {
+	p := newPricedPrimary(t)
+	first, second := p.arrive(2, 200, "camp-1 10ms"), p.arrive(3, 500, "camp-2 1ms")
+	p.commitAll()
+	p.expectInOrder(first)
+	p.expectInOrder(second)
+	// By the time that the second camp has had its 500 ms, the first should have had as much.
+	if ahead := p.place(second[499]) - 499; ahead < 46 || ahead > 54 {
+		t.Errorf("%d of the first camp's writes came before the second camp's last", ahead)
+	}
+}
+
+func TestWithheldWritesGoToNoPeerAndNoDraft(t *testing.T) {
+	p, peer := newPricedPrimary(t), bayou.NewPeer()
+	for i := range 3 {
+		p.Accept(fmt.Sprint("own:", i), "office 1us", noon)
+	}
+	p.Withhold(2)
+	p.commitBatch()
+	peer.Reached(1)
+	if offer := p.Offer(peer, 10, 1<<20); len(offer) > 0 || len(p.order) != 1 || p.draft.Untaken() != 0 {
+		t.Fatalf("%d writes were offered, and %v committed", len(offer), p.order)
+	}
+	version := p.Version()
+	if p.Withhold(0); p.Version() == version || len(p.Offer(peer, 10, 1<<20)) != 2 {
+		t.Error("nothing tells a link of the released writes, or they are not offered")
+	}
+	p.commitAll()
+}

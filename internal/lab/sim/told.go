@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"emberline/internal/replica"
+	"emberline/internal/state"
+)
+
+// toldMax bounds the results that a listener follows.
+const toldMax = 64
+
+// A listener stands for an event stream that stays open at one replica. It remembers the
+// tentative results that clients were given there, and must hear of every change to them.
+type listener struct {
+	cursor uint64
+	told   map[string]replica.Result // by id
+}
+
+// noteTold is given each result that a client gets. A conflict is not its id's result.
+func (p *process) noteTold(r replica.Result) {
+	l := &p.listener
+	if l.told == nil {
+		// Like a stream that is opened after a write, it starts from a cursor that no replica knows.
+		l.told, l.cursor = map[string]replica.Result{}, math.MaxUint64
+	}
+	_, followed := l.told[r.ID]
+	if !r.Pending && r.Commit == 0 && r.Outcome != state.Conflict && (followed || len(l.told) < toldMax) {
+		l.told[r.ID] = r
+	}
+}
+
+// checkTold reads the stream. Unless a replay is under way, its last word on each result must
+// then be what a read gives.
+func (p *process) checkTold() {
+	l := &p.listener
+	if len(l.told) == 0 {
+		return
+	}
+	changed, next, err := p.replica.Changes(l.cursor)
+	if l.cursor = next; err != nil {
+		p.violate("P9", "can't tell what has changed: %v", err)
+	}
+	for _, r := range changed {
+		if was, followed := l.told[r.ID]; followed {
+			if l.told[r.ID] = r; !sameResult(was, r) {
+				p.world.tally["changed results told"]++
+			}
+		}
+	}
+	if p.log().View().Busy() {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.told)) {
+		switch now, err := p.replica.Record(new(replica.Session), replica.Tentative, id); {
+		case err != nil:
+		case now.Commit != 0: // the log tells of that
+			delete(l.told, id)
+		case !sameResult(now.Result, l.told[id]):
+			p.violate("P9", "shows %+v, but its last word on that write was %+v", now.Result, l.told[id])
+		}
+	}
+}
+
+func sameResult(a, b replica.Result) bool {
+	return a.Outcome == b.Outcome && a.Cause == b.Cause && slices.Equal(a.Slots, b.Slots)
+}
