@@ -132,11 +132,11 @@ func TestWithheldWritesGoToNoPeerAndNoDraft(t *testing.T) {
 	p.Withhold(2)
 	p.commitBatch()
 	peer.Reached(1)
-	if offer := p.Offer(peer, 10, 1<<20); len(offer) > 0 || len(p.order) != 1 || p.draft.Untaken() != 0 {
+	if offer := p.Offer(peer, bayou.Quota{Writes: 10, Bytes: 1 << 20}); len(offer) > 0 || len(p.order) != 1 || p.draft.Untaken() != 0 {
 		t.Fatalf("%d writes were offered, and %v committed", len(offer), p.order)
 	}
 	version := p.Version()
-	if p.Withhold(0); p.Version() == version || len(p.Offer(peer, 10, 1<<20)) != 2 {
+	if p.Withhold(0); p.Version() == version || len(p.Offer(peer, bayou.Quota{Writes: 10, Bytes: 1 << 20})) != 2 {
 		t.Error("nothing tells a link of the released writes, or they are not offered")
 	}
 	p.commitAll()

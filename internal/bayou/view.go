@@ -68,7 +68,7 @@ func (v *View) Committed() *state.Tables { return v.shown.base.Tables }
 func (v *View) IsCommitted(n Name) bool { return v.shown.base.Vector[n.Stream] >= n.Seq }
 
 // Waiting counts the writes that are tentative at the view's commit.
-func (v *View) Waiting() int { return v.log.tail.len + v.log.parkedWrites() }
+func (v *View) Waiting() int { return v.log.tail.len + v.log.parked.count() }
 
 // Settled counts those of them that the log has seen commit since.
 func (v *View) Settled() int { return v.log.tail.len - v.log.Uncommitted() }
@@ -144,7 +144,7 @@ func (v *View) advance(r *replay, budget int) bool {
 		if r.work() > budget {
 			return false
 		}
-		result, work := r.execute(v.rules, h)
+		result, work := r.execute(v.rules, h, v.now)
 		v.counters.Executions++
 		v.meanWork = r.work()/len(r.done) + 1
 		if r == v.shown {

@@ -78,7 +78,7 @@ func TestAnswerAtALaptopWithALongTailDoesNotWaitForAnOfficeWrite(t *testing.T) {
 	f.writeMany(laptop, 0, 40_000)
 	camp.UpBits = 100_000
 	camp.cut(0)
-	f.until("a way to the primary", time.Minute, func() bool { return laptop.process.replica.Status().Primary != "" })
+	f.until("a way to the primary", time.Minute, func() bool { return laptop.process.reporter().Status().Primary != "" })
 
 	call := func(m *machine, session *replica.Session) (took time.Duration) {
 		answered, w := false, device.Next()

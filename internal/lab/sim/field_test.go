@@ -149,7 +149,7 @@ func (f *field) load(at []*machine, perSecond int, d time.Duration) {
 	for range len(at) * int(d/time.Second) {
 		f.after(f.between(0, d), func() {
 			p := pick(f.chance, at...).process
-			p.do(func() { p.log().View().Look() })
+			_ = p.call(func(*replica.Service) error { p.log().View().Look(); return nil })
 		})
 	}
 	f.run(d)
@@ -175,7 +175,7 @@ func (f *field) laptopsOf(camp *site) []*machine {
 
 // parentOf returns the replica through which m reaches the primary, or nil.
 func (f *field) parentOf(m *machine) *machine {
-	for _, l := range m.process.replica.Status().Links {
+	for _, l := range m.process.reporter().Status().Links {
 		if l.Parent {
 			return f.where(func(o *machine) bool { return o.name == l.Peer })[0]
 		}

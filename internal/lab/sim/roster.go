@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"emberline/internal/commit"
+	"emberline/internal/replica"
 	"emberline/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func (w *world) members() []*machine {
 
 // checkRoster holds the roster that a replica believes to be committed against the others'.
 func (p *process) checkRoster() {
-	w, r := p.world, p.replica.Roster()
+	w, r := p.world, p.reporter().Roster()
 	if r.Epoch == p.epoch {
 		return
 	}
@@ -128,22 +129,25 @@ func (w *world) askGroup(op commit.Op, target commit.Voter) bool {
 	if p == nil || p.paused {
 		return false
 	}
-	if named, _ := p.replica.Roster().Named(target.Name); named != target {
+	if named, _ := p.reporter().Roster().Named(target.Name); named != target {
 		return false
 	}
 	var errand *commit.Errand
-	var err error
-	if p.do(func() { errand, err = p.replica.BeginErrand(op, target.Name) }); err != nil {
+	group, err := p.reporter().Group()
+	if err == nil {
+		err = p.call(func(*replica.Service) (err error) { errand, err = group.Begin(op, target.Name); return err })
+	}
+	if err != nil {
 		return false
 	}
 	p.after(w.spell(), func() {
-		if over, refusal := p.replica.ErrandOutcome(errand); refusal != nil {
+		if over, refusal := group.Outcome(errand); refusal != nil {
 			w.trace.printf(p.machine.label, "was refused: %v", refusal)
 			w.tally["errands refused"]++
 		} else if over {
 			w.tally["errands done"]++
 		}
-		p.do(func() { p.replica.EndErrand(errand) })
+		p.step(replica.Call(func(*replica.Service) error { group.End(errand); return nil }))
 	})
 	return true
 }

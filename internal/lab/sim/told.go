@@ -34,12 +34,12 @@ func (p *process) noteTold(r replica.Result) {
 
 // checkTold reads the stream. Unless a replay is under way, its last word on each result must
 // then be what a read gives.
-func (p *process) checkTold() {
+func (p *process) checkTold(sv *replica.Service) {
 	l := &p.listener
 	if len(l.told) == 0 {
 		return
 	}
-	changed, next, err := p.replica.Changes(l.cursor)
+	changed, next, err := sv.Changes(l.cursor)
 	if l.cursor = next; err != nil {
 		p.violate("P9", "can't tell what has changed: %v", err)
 	}
@@ -54,7 +54,7 @@ func (p *process) checkTold() {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.told)) {
-		switch now, err := p.replica.Record(new(replica.Session), replica.Tentative, id); {
+		switch now, err := sv.Record(new(replica.Session), replica.Tentative, id); {
 		case err != nil:
 		case now.Commit != 0: // the log tells of that
 			delete(l.told, id)

@@ -1,0 +1,358 @@
+// Package topology decides whom a replica dials, and which of its peers is upstream.
+//
+// Any two replicas can sync. The Policy picks pairs that form a tree, so that each byte
+// crosses a satellite link once:
+//
+//   - Voters link to all members of the commit group. Nobody relies on a voter that is none.
+//   - Everybody else links to the best-ranked replica of its own site that answers.
+//   - Whoever finds none is the site's hub, and links to two voters: one to use and one
+//     standing by. It also dials those of its site that have not come to it, since they may
+//     not know where it is. So a site finds itself as long as one address still holds.
+//   - A replica that has lost its way to the primary also visits others at random, which
+//     repairs whatever the tree misses and lets cut-off camps trade.
+//
+// Over those links the Router chooses the way to the primary. The package does no I/O, and is given its time and its randomness.
+package topology
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"emberline/internal/wire"
+)
+
+// NoRoute is the hop count of a replica that has no way to the primary.
+const NoRoute = 255
+
+const (
+	redial = 500 * time.Millisecond
+	// redialVoter is short and never backs off, because the time to settle includes it.
+	redialVoter = 200 * time.Millisecond
+	// redialSpare is for a link that would be good to have, while another does the job.
+	redialSpare = 3 * time.Second
+	redialSeed  = 30 * time.Second
+	// patience is how long the first choice gets before the next are tried as well.
+	patience       = 400 * time.Millisecond
+	seedPatience   = time.Second
+	answerPatience = time.Second
+	// doubtAfter is two missed heartbeats. A satellite handshake takes so long that it must
+	// begin before the link upward is given up.
+	doubtAfter = 1500 * time.Millisecond
+
+	// A laptop that is out of touch tries a voter itself after checkAfter. It waits longer as the
+	// outage goes on, up to checkEveryMax, since each such dial costs bytes when the link returns.
+	checkAfter    = 6 * time.Second
+	checkEveryMax = 20 * time.Second
+	// checkAnyway bounds how long a thief can feed a laptop old beacons.
+	checkAnyway = 3 * time.Hour
+
+	// gatherEvery is also how long a new hub waits for its site to come to it unasked.
+	gatherEvery = 3 * time.Second
+
+	uplinksWanted = 2
+
+	visitAfter    = 3 * time.Second
+	visitLasts    = 10 * time.Second
+	visitEveryHub = 4 * time.Second
+	visitEvery    = 20 * time.Second
+)
+
+// A Link is a connection as the policy sees it.
+type Link struct {
+	Peer   wire.Member
+	Dialed bool // by this replica; the dialer alone decides when a link is surplus
+	Opened time.Duration
+	Quiet  time.Duration // since its last message
+	Known  bool          // the peer has answered; until then only its name and role are
+	Hops   uint8         // the peer's distance from the primary
+	Full   bool          // nothing gets through the peer: its disk is full, or it is backed off
+	InUse  bool          // commits come by it, or it is the way to the primary
+}
+
+// A Target is an address to dial.
+type Target struct {
+	Addr string
+	// Local means that the peer is expected in this site, so no proxy is needed.
+	Local bool
+}
+
+// A Policy is one replica's choice of partners.
+type Policy struct {
+	dir     *Directory
+	seeds   []string
+	rand    *rand.Rand
+	started time.Duration
+
+	dialed     map[string]time.Duration // the last attempt, by address
+	lastUpper  time.Duration            // when there last was a link to a better rank in this site
+	nextUplink time.Duration
+	nextVisit  time.Duration
+	nextCheck  time.Duration
+	checkedAt  time.Duration
+	voterTurn  int
+}
+
+// NewPolicy returns a policy that starts from the directory and, for members that it
+// doesn't know yet, from seed addresses, the nearest first.
+func NewPolicy(dir *Directory, seeds []string, rand *rand.Rand, now time.Duration) *Policy {
+	return &Policy{
+		dir: dir, seeds: seeds, rand: rand, started: now, lastUpper: now, checkedAt: now,
+		dialed: map[string]time.Duration{}, voterTurn: rand.IntN(1 << 16),
+	}
+}
+
+// A Plan says what to change.
+type Plan struct {
+	Dial []Target
+	Drop []string // names of peers
+}
+
+// planning is the state of one call to Plan.
+type planning struct {
+	*Policy
+	Plan
+	now   time.Duration
+	links []Link
+	keep  []string
+}
+
+// Plan is called every so often with the open links. outOfTouch is how long the
+// primary has been out of reach, or zero.
+func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
+	s := &planning{Policy: p, now: now, links: links}
+	maps.DeleteFunc(p.dialed, func(_ string, at time.Duration) bool { return now-at >= redialSeed }) // the longest wait
+	if slices.ContainsFunc(links, func(l Link) bool { return isVoter(l.Peer) && l.Known }) {
+		p.checkedAt = now
+	}
+	s.trySeeds(outOfTouch)
+	if p.dir.self.Role == wire.Voter {
+		for _, m := range p.dir.where(isVoter) {
+			if p.dir.isSeated(m) || outOfTouch >= visitAfter { // the roster here may be old
+				s.dial(m, redialVoter)
+			}
+		}
+		if d := p.dir; d.outsider && d.isSeated(d.rival) && outOfTouch >= visitAfter {
+			s.dial(d.rival, redialVoter) // the member that has this one's name may be the only voter
+		}
+		return s.Plan
+	}
+
+	upper, found := s.joinSite()
+	hub := !found && (now-p.lastUpper >= patience || len(p.dir.where(p.isUpper)) == 0)
+	if hub {
+		s.dialVoters(outOfTouch)
+		s.gatherSite()
+	} else if found && p.dir.self.Role == wire.Laptop && !isVoter(upper.Peer) {
+		s.checkWithVoter(outOfTouch)
+	}
+	s.keepUplinks(upper, found, outOfTouch)
+	if outOfTouch >= visitAfter {
+		s.visit(hub)
+	} else if hub && slices.ContainsFunc(links, func(l Link) bool { return l.InUse && l.Full }) {
+		s.doubtRoster()
+	}
+	for _, l := range links {
+		visiting := outOfTouch > 0 && now-l.Opened < visitLasts && !p.isUpper(l.Peer) && !p.dir.isSeated(l.Peer)
+		if l.Dialed && l.Known && !visiting && !slices.Contains(s.keep, l.Peer.Name) {
+			s.Drop = append(s.Drop, l.Peer.Name)
+		}
+	}
+	return s.Plan
+}
+
+func (p *Policy) targetOf(m wire.Member) Target {
+	return Target{Addr: m.Addr, Local: m.Site == p.dir.self.Site}
+}
+
+// trySeeds dials the addresses whose owners are unknown. Each gets a head start on the
+// next, so that a new laptop finds its camp before it tries the satellite.
+func (s *planning) trySeeds(outOfTouch time.Duration) {
+	every := redialSeed
+	if outOfTouch > 0 {
+		every = redial
+	}
+	for i, addr := range s.seeds {
+		turn := s.now-s.started >= time.Duration(i)*seedPatience || s.dir.self.Role == wire.Voter
+		switch {
+		case turn && !s.dir.knowsAddr(addr):
+			s.dialAddr(Target{Addr: addr}, every)
+		case turn && !s.dir.knowsServer(): // the address may be only a thief's claim
+			s.dialAddr(Target{Addr: addr}, redialSeed)
+		}
+	}
+}
+
+// joinSite keeps the best link upward in this site, and tries for a better one.
+func (s *planning) joinSite() (upper Link, found bool) {
+	first := true // of the facts: a rumour must not take the server's turn
+	for _, m := range s.dir.where(s.isUpper) {
+		rumour := slices.Contains(s.dir.rumours, m)
+		// A peer in reach has spoken for itself, and no rumour can give it a better rank.
+		if l, linked := s.linkTo(m.Name); linked && !rumour {
+			s.keep = append(s.keep, m.Name)
+			if !l.Full && l.Quiet < doubtAfter {
+				s.lastUpper = s.now
+				return l, true
+			}
+		}
+		switch {
+		case first && !rumour, s.now-s.lastUpper >= patience/2:
+			s.dial(m, redial)
+		case rumour:
+			s.dial(m, redialSpare)
+		}
+		first = first && rumour
+	}
+	return Link{}, false
+}
+
+// gatherSite links a hub to the lower ranks of its site. It keeps those links, because the
+// address that the hub gives out may be one that it no longer has.
+func (s *planning) gatherSite() {
+	for _, m := range s.dir.where(s.isLower) {
+		s.keep = append(s.keep, m.Name)
+		if s.now-s.lastUpper >= gatherEvery {
+			s.dial(m, gatherEvery)
+		}
+	}
+}
+
+// dialVoters tries the voters in turn. Attempts overlap, so that one is always about to
+// start when a link returns.
+func (s *planning) dialVoters(outOfTouch time.Duration) {
+	var voters []wire.Member
+	var linkedSites []string
+	for _, m := range s.dir.where(s.dir.isSeated) {
+		if l, ok := s.linkTo(m.Name); !ok {
+			voters = append(voters, m)
+		} else if l.Hops != NoRoute {
+			linkedSites = append(linkedSites, m.Site)
+		} else if !l.Known && s.now-l.Opened < answerPatience {
+			return // it is about to answer, and later attempts are already on their way
+		}
+	}
+	every := redialVoter
+	if outOfTouch == 0 {
+		// A standby is of little use in the office that it stands by for.
+		voters = slices.DeleteFunc(voters, func(m wire.Member) bool { return slices.Contains(linkedSites, m.Site) })
+		every = redialSpare
+	}
+	slices.Sort(linkedSites)
+	if len(voters) == 0 || (outOfTouch == 0 && len(slices.Compact(linkedSites)) >= uplinksWanted) {
+		return
+	}
+	if s.now >= s.nextUplink || s.nextUplink-s.now > every { // or a spare's wait is now too long
+		s.voterTurn++
+		s.nextUplink = s.now + every
+		s.dialAddr(s.targetOf(voters[s.voterTurn%len(voters)]), 0)
+	}
+}
+
+// checkWithVoter dials the voters in turn, since a hub that reports no way out may be stolen, or
+// revoked and not know it. If the hub is honest, the new link is soon dropped unused.
+func (s *planning) checkWithVoter(outOfTouch time.Duration) {
+	voters := s.dir.where(s.dir.isSeated)
+	if due := outOfTouch >= checkAfter || s.now-s.checkedAt >= checkAnyway; !due || s.now < s.nextCheck || len(voters) == 0 {
+		return
+	}
+	if slices.ContainsFunc(s.links, func(l Link) bool { return s.dir.isSeated(l.Peer) && l.Hops != NoRoute }) {
+		return
+	}
+	every := min(max(outOfTouch, checkAfter)/4, checkEveryMax)
+	s.nextCheck = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every/2)))
+	s.voterTurn++
+	s.dial(voters[s.voterTurn%len(voters)], 0)
+}
+
+// doubtRoster tries a voter that may be new. A replica whose only way is a laptop that it has backed off
+// seems to be in touch, but all the voters in its roster may have been replaced.
+func (s *planning) doubtRoster() {
+	if unseated := s.dir.where(s.dir.isUnseated); len(unseated) > 0 && s.now >= s.nextVisit {
+		s.nextVisit = s.now + visitEveryHub
+		s.dial(unseated[s.rand.IntN(len(unseated))], 0)
+	}
+}
+
+// keepUplinks keeps the links that lead out of the site or past the tree, unless the
+// way up through the site is as good.
+func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration) {
+	var uplinks []Link
+	for _, l := range s.links {
+		// Any voter counts as the primary, or a laptop that chanced on it would keep its own uplink.
+		needed := !found || int(upper.Hops) > int(max(l.Hops, 1))+1
+		if l.Dialed && l.Known && needed && (s.dir.isSeated(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
+			uplinks = append(uplinks, l)
+		}
+	}
+	if outOfTouch == 0 {
+		slices.SortStableFunc(uplinks, func(a, b Link) int { return cmp.Compare(s.worth(a), s.worth(b)) })
+		uplinks = uplinks[:min(len(uplinks), uplinksWanted)]
+	}
+	for _, l := range uplinks {
+		s.keep = append(s.keep, l.Peer.Name)
+	}
+}
+
+// worth is lower for the link that is more worth keeping.
+func (s *planning) worth(l Link) int {
+	switch {
+	case l.InUse:
+		return 0
+	case l.Hops == NoRoute:
+		return 3
+	case slices.ContainsFunc(s.links, func(o Link) bool { return o.InUse && o.Peer.Site == l.Peer.Site }):
+		return 2 // it would be lost along with the link that it stands by for
+	}
+	return 1
+}
+
+// visit dials somebody at random. A hub is already dialing its own site and the commit group,
+// so it chooses among the rest: other camps, former neighbours, and voters that may be new.
+func (s *planning) visit(hub bool) {
+	every, whom := visitEvery, func(wire.Member) bool { return true }
+	if hub {
+		every, whom = visitEveryHub, func(m wire.Member) bool {
+			return s.dir.isUnseated(m) || !isVoter(m) && m.Site != s.dir.self.Site
+		}
+	}
+	if s.now < s.nextVisit {
+		return
+	}
+	due := s.now-s.nextVisit < every // else the last outage is long over, and this one new
+	s.nextVisit = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every)))
+	if choice := s.dir.where(whom); len(choice) > 0 && (due || hub) {
+		s.dial(choice[s.rand.IntN(len(choice))], 0)
+	}
+}
+
+func (s *planning) linkTo(name string) (Link, bool) {
+	if i := slices.IndexFunc(s.links, func(l Link) bool { return l.Peer.Name == name }); i >= 0 {
+		return s.links[i], true
+	}
+	return Link{}, false
+}
+
+func (s *planning) dial(m wire.Member, every time.Duration) {
+	// A laptop's record or rumour could name a voter's address, and get in the way of real dials.
+	if _, linked := s.linkTo(m.Name); !linked && (isVoter(m) || !s.dir.hasVoterAt(m.Addr)) {
+		s.dialAddr(s.targetOf(m), every)
+	}
+}
+
+func (s *planning) dialAddr(t Target, every time.Duration) {
+	if last, ok := s.dialed[t.Addr]; !ok || s.now-last >= every {
+		s.dialed[t.Addr] = s.now
+		s.Dial = append(s.Dial, t)
+	}
+}
+
+func (p *Policy) isUpper(m wire.Member) bool { return p.dir.outranks(m) }
+
+func (p *Policy) isLower(m wire.Member) bool {
+	return m.Site == p.dir.self.Site && byRank(m, p.dir.self) > 0
+}
+
+func isVoter(m wire.Member) bool { return m.Role == wire.Voter }
