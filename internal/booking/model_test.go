@@ -2,6 +2,7 @@ package booking
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -19,13 +20,19 @@ type model struct {
 	doomed     map[string][]string // who cancelled them before they came; "" is a dispatcher
 	putLate    map[string]bool     // resources that a tentative write put
 	revoked    []state.Revocation
-	overwrites []Request // the amends and puts that took effect
+	overwrites []overwrite // the amends and puts that took effect while their sessions had writes under way
+	passed     bayou.Vector
+}
+
+type overwrite struct {
+	id string
+	Request
 }
 
 func newModel() *model {
 	return &model{
 		fleet: map[string]state.Resource{}, writes: map[string]state.Known{}, bookings: map[string]state.Booking{},
-		owners: map[string]string{}, doomed: map[string][]string{}, putLate: map[string]bool{},
+		owners: map[string]string{}, doomed: map[string][]string{}, putLate: map[string]bool{}, passed: bayou.Vector{},
 	}
 }
 
@@ -33,6 +40,7 @@ func (m *model) clone() *model {
 	return &model{
 		maps.Clone(m.fleet), maps.Clone(m.writes), maps.Clone(m.bookings),
 		maps.Clone(m.owners), maps.Clone(m.doomed), maps.Clone(m.putLate), slices.Clone(m.revoked), slices.Clone(m.overwrites),
+		maps.Clone(m.passed),
 	}
 }
 
@@ -65,11 +73,24 @@ func haversine(a, b state.Point) float64 {
 }
 
 // superseded reports whether a write that its author made later has overwritten the same thing.
-func (m *model) superseded(r *Request, name bayou.Name) bool {
-	return slices.ContainsFunc(m.overwrites, func(later Request) bool {
-		return later.Op == r.Op && later.By.Name == r.By.Name && later.Booking == r.Booking && later.Resource.ID == r.Resource.ID &&
-			slices.ContainsFunc(later.After, func(n bayou.Name) bool { return n.Stream == name.Stream && n.Seq >= name.Seq })
-	})
+func (m *model) superseded(r *Request, id string, name bayou.Name) bool {
+	byID := false
+	for _, later := range m.overwrites {
+		if later.Op != r.Op || later.By.Name != r.By.Name || later.Booking != r.Booking || later.Resource.ID != r.Resource.ID {
+			continue
+		}
+		if slices.ContainsFunc(later.After, func(n bayou.Name) bool { return n.Stream == name.Stream && n.Seq >= name.Seq }) {
+			return true
+		}
+		var client, counter, laterClient, laterCounter int
+		_, err := fmt.Sscanf(id+" "+later.id, "c%d:%d c%d:%d", &client, &counter, &laterClient, &laterCounter)
+		byID = err == nil && client == laterClient && counter < laterCounter && m.underWay(later.After)
+	}
+	return byID
+}
+
+func (m *model) underWay(after []bayou.Name) bool {
+	return slices.ContainsFunc(after, func(n bayou.Name) bool { return n.Seq > m.passed[n.Stream] })
 }
 
 // repeat notes a write whose id is taken.
@@ -85,12 +106,12 @@ func (m *model) repeat(id string, same bool, at state.Known) state.Outcome {
 }
 
 func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) (outcome state.Outcome, _ []state.Slot) {
+	version := id
 	defer func() {
-		if outcome != state.Rejected && (r.Op == Amend || r.Op == Put) {
-			m.overwrites = append(m.overwrites, *r)
+		if outcome != state.Rejected && (r.Op == Amend || r.Op == Put) && m.underWay(r.After) {
+			m.overwrites = append(m.overwrites, overwrite{version, *r})
 		}
 	}()
-	version := id
 	m.writes[id] = at
 	target, exists := m.bookings[r.Booking]
 	crew := ""
@@ -100,7 +121,7 @@ func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) 
 	switch {
 	case m.bars(r.By), r.Op == Put && crew != "", r.Op == Revoke && r.By.Rights != state.Admin,
 		crew != "" && exists && !target.Cancelled && m.owners[r.Booking] != crew,
-		m.superseded(r, name), exists && r.IfVersion != "" && r.IfVersion != target.Version:
+		m.superseded(r, id, name), exists && r.IfVersion != "" && r.IfVersion != target.Version:
 		return state.Rejected, nil
 	case r.Op == Revoke:
 		m.revoked = append(m.revoked, r.Revocation)

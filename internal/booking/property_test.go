@@ -214,7 +214,7 @@ func (b *branch) execute(t *testing.T, c *crowd, id string, r Request, at state.
 	}
 	equal(t, "the result contradicts its own body", Contradicts(e.Body, e.result), false)
 	b.overlay.Apply(uint64(e.Stream), e.Seq, id, e.result)
-	b.models = append(b.models, m)
+	m.passed[e.Stream], b.models = e.Seq, append(b.models, m)
 	return e
 }
 

@@ -175,7 +175,7 @@ func (r *Request) target() state.Target {
 
 // superseded reports whether the author has since overwritten the same row at another replica.
 func superseded(r state.Reader, w *bayou.Write, req *Request) bool {
-	return r.Fenced(req.target(), req.By.Name, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
+	return r.Fenced(req.target(), req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
 }
 
 // addFence keeps the session's earlier writes, where they are still to come, from undoing this one.

@@ -34,7 +34,7 @@ func TestStoredWriteIsNotRefusedAfterStartingOver(t *testing.T) {
 	}()
 	sh := n.shell.Load()
 	sh.poll(t.Context(), func(replica.Reporter) (bool, error) { return len(sh.awaited) > 0, nil }) // it is on disk now
-	n.cfg.Reserve = 1 << 62                                                        // the next shell finds the disk full
+	n.cfg.Reserve = 1 << 62                                                                        // the next shell finds the disk full
 	sh.fail(fmt.Errorf("%w: test", store.ErrDamaged))
 	if err := <-answered; err != nil {
 		t.Fatalf("a stored write was refused: %v", err)

@@ -12,7 +12,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 4
+const checkpointVersion = 7
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -174,19 +174,35 @@ func (t *tape) passed(passed map[uint64]uint64) {
 
 func (t *tape) fences(fs fences) {
 	keys := slices.SortedFunc(maps.Keys(fs.upTo), func(a, b fenceKey) int {
-		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.by, b.by),
-			cmp.Compare(a.target.Table, b.target.Table), cmp.Compare(a.target.ID, b.target.ID))
+		return cmp.Or(cmp.Compare(a.stream, b.stream), compareRows(a.authoredRow, b.authoredRow))
 	})
 	list(t, &keys, func(f *fenceKey) {
 		seq := fs.upTo[*f]
 		t.long(&f.stream)
-		t.text(&f.by)
-		word(t, &f.target.Table)
-		t.text(&f.target.ID)
+		t.authoredRow(&f.authoredRow)
 		if t.long(&seq); t.loading {
 			fs.raise(*f, seq)
 		}
 	})
+	rows := slices.SortedFunc(maps.Keys(fs.fencers), compareRows)
+	list(t, &rows, func(r *authoredRow) {
+		f := fs.fencers[*r]
+		t.authoredRow(r)
+		t.text(&f.id)
+		if list(t, &f.upTo, func(p *Position) { t.long(&p.Stream); t.long(&p.Seq) }); t.loading {
+			fs.fencers[*r] = f
+		}
+	})
+}
+
+func compareRows(a, b authoredRow) int {
+	return cmp.Or(cmp.Compare(a.by, b.by), cmp.Compare(a.target.Table, b.target.Table), cmp.Compare(a.target.ID, b.target.ID))
+}
+
+func (t *tape) authoredRow(r *authoredRow) {
+	t.text(&r.by)
+	word(t, &r.target.Table)
+	t.text(&r.target.ID)
 }
 
 func (t *tape) resource(s *Tables, n int) {

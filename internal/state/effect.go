@@ -23,6 +23,7 @@ type rows interface {
 	appendHolds(holds []hold, n resourceNumber, w Window, limit int) []hold
 	// fence returns the highest Seq that is fenced off, or 0.
 	fence(f fenceKey) uint64
+	fencer(r authoredRow) fencer
 	Passed(stream uint64) uint64
 
 	// setRecord is for a key that has no slots.
@@ -32,6 +33,7 @@ type rows interface {
 	putMember(m *member)
 	addRevocation(r Revoked)
 	raiseFence(f fenceKey, seq uint64)
+	setFencer(r authoredRow, f fencer)
 }
 
 // A view is the part of Tables and of an Overlay that is the same in both.
@@ -196,11 +198,14 @@ func (v *view) carryOut(c *change, e *Effect) {
 		r.Name = strings.Clone(r.Name)
 		v.rows.addRevocation(r)
 	case AddFence:
-		f := fenceKey{by: strings.Clone(c.By), target: Target{e.Fence.Target.Table, strings.Clone(e.Fence.Target.ID)}}
+		row := authoredRow{strings.Clone(c.By), Target{e.Fence.Target.Table, strings.Clone(e.Fence.Target.ID)}}
 		for _, p := range e.Fence.UpTo {
-			if f.stream = p.Stream; p.Seq > max(v.rows.Passed(p.Stream), v.rows.fence(f)) {
+			if f := (fenceKey{p.Stream, row}); p.Seq > max(v.rows.Passed(p.Stream), v.rows.fence(f)) {
 				v.rows.raiseFence(f, p.Seq)
 			}
+		}
+		if f := (fencer{strings.Clone(c.id), slices.Clone(e.Fence.UpTo)}); f.stands(v.rows.Passed) {
+			v.rows.setFencer(row, f)
 		}
 	}
 }

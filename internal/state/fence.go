@@ -5,28 +5,58 @@ import (
 	"slices"
 )
 
-// A fenceKey names the writes that one author made to one row in one stream.
-type fenceKey struct {
-	stream uint64
+// An authoredRow names one author's writes to one row.
+type authoredRow struct {
 	by     string
 	target Target
+}
+
+// A fenceKey names those of them that are in one stream.
+type fenceKey struct {
+	stream uint64
+	authoredRow
+}
+
+// A fencer is the last write that has set a fence on a row.
+//
+// A write that got no answer and was sent again elsewhere has two copies. The session knows only
+// the second, so only that is behind the fence. The first is known by its id: it has the fencer's
+// client, and a lower counter.
+type fencer struct {
+	id   string
+	upTo []Position // never changed in place
+}
+
+// stands reports whether a write that the fencer had made before it is still to come.
+func (f fencer) stands(passed func(stream uint64) uint64) bool {
+	return slices.ContainsFunc(f.upTo, func(p Position) bool { return p.Seq > passed(p.Stream) })
+}
+
+// follows reports whether the fencer's client made the write with this id earlier.
+func (f fencer) follows(id string) bool {
+	client, counter, ok := splitID(f.id)
+	otherClient, otherCounter, otherOK := splitID(id)
+	return ok && otherOK && client == otherClient && otherCounter < counter
 }
 
 // fences holds the fences that can still stop a write. One is dropped as soon as its stream
 // reaches its position, so usually there are none.
 type fences struct {
-	upTo map[fenceKey]uint64
-	due  map[Position][]fenceKey // may still list a fence that has been raised since
+	upTo    map[fenceKey]uint64
+	due     map[Position][]fenceKey // may still list a fence that has been raised since
+	fencers map[authoredRow]fencer
 }
 
-func newFences() fences { return fences{map[fenceKey]uint64{}, map[Position][]fenceKey{}} }
+func newFences() fences {
+	return fences{map[fenceKey]uint64{}, map[Position][]fenceKey{}, map[authoredRow]fencer{}}
+}
 
 func (fs fences) clone() fences {
 	due := make(map[Position][]fenceKey, len(fs.due))
 	for p, keys := range fs.due {
 		due[p] = slices.Clone(keys)
 	}
-	return fences{maps.Clone(fs.upTo), due}
+	return fences{maps.Clone(fs.upTo), due, maps.Clone(fs.fencers)}
 }
 
 func (fs fences) raise(f fenceKey, seq uint64) {
@@ -35,13 +65,16 @@ func (fs fences) raise(f fenceKey, seq uint64) {
 }
 
 // pass drops the fences that end at p. A stream skips no position.
-func (fs fences) pass(p Position) {
+func (fs fences) pass(p Position, passed func(stream uint64) uint64) {
 	if len(fs.due) == 0 {
 		return
 	}
 	for _, f := range fs.due[p] {
 		if fs.upTo[f] == p.Seq {
 			delete(fs.upTo, f)
+		}
+		if !fs.fencers[f.authoredRow].stands(passed) {
+			delete(fs.fencers, f.authoredRow)
 		}
 	}
 	delete(fs.due, p)

@@ -20,6 +20,7 @@ type Overlay struct {
 	used      []resourceNumber // those whose calendars may have something in them
 	ownFleet  fleet            // a copy, which the view uses from the first put on
 	fences    map[fenceKey]uint64
+	fencers   map[authoredRow]fencer
 	passed    map[uint64]uint64
 	reversals []func() // of the rarer effects
 
@@ -75,7 +76,7 @@ func (o *Overlay) Reset() {
 	clear(o.passed)
 	clear(o.reversals)
 	o.steps, o.versions, o.granted, o.used, o.reversals = o.steps[:0], o.versions[:0], o.granted[:0], o.used[:0], o.reversals[:0]
-	o.fences, o.taken = nil, takenIndex{}
+	o.fences, o.fencers, o.taken = nil, nil, takenIndex{}
 
 	t := o.base
 	o.rows, o.names, o.fleet, o.sum, o.revoked = o, t.names, t.fleet, t.sum, t.revoked
@@ -230,6 +231,13 @@ func (o *Overlay) appendHolds(holds []hold, n resourceNumber, w Window, limit in
 	return holds[:from+min(len(holds)-from, max(limit, 0))]
 }
 
+func (o *Overlay) fencer(r authoredRow) fencer {
+	if f, ok := o.fencers[r]; ok {
+		return f
+	}
+	return o.base.fencer(r)
+}
+
 func (o *Overlay) fence(f fenceKey) uint64 { return max(o.fences[f], o.base.fence(f)) }
 
 func (o *Overlay) setRecord(k key, r record) {
@@ -287,4 +295,13 @@ func (o *Overlay) raiseFence(f fenceKey, seq uint64) {
 	before := o.fences[f]
 	o.fences[f] = seq
 	o.reversals = append(o.reversals, func() { o.fences[f] = before })
+}
+
+func (o *Overlay) setFencer(r authoredRow, f fencer) {
+	if o.fencers == nil {
+		o.fencers = map[authoredRow]fencer{}
+	}
+	before := o.fencer(r)
+	o.fencers[r] = f
+	o.reversals = append(o.reversals, func() { o.fencers[r] = before })
 }

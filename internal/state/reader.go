@@ -35,9 +35,9 @@ type Reader interface {
 	Bars(a *Author) Cause
 	// Passed returns the Seq of the last write of a stream that has been applied, or 0.
 	Passed(stream uint64) uint64
-	// Fenced reports whether a fence guards a row against the author's write at a position
-	// that has not been passed.
-	Fenced(t Target, by string, at Position) bool
+	// Fenced reports whether a fence guards a row against the author's write with this id,
+	// at a position that has not been passed.
+	Fenced(t Target, by, id string, at Position) bool
 }
 
 // Known says where in the log an id was first used.
@@ -231,9 +231,10 @@ func (v *view) Free(kind string, at Point, withinM uint32, w Window, skip, limit
 func (v *view) Bars(a *Author) Cause { return v.revoked.Bars(a) }
 
 // Fenced implements Reader.
-func (v *view) Fenced(t Target, by string, at Position) bool {
-	upTo := v.rows.fence(fenceKey{at.Stream, by, t})
-	return upTo != 0 && at.Seq <= upTo
+func (v *view) Fenced(t Target, by, id string, at Position) bool {
+	row := authoredRow{by, t}
+	upTo, fencer := v.rows.fence(fenceKey{at.Stream, row}), v.rows.fencer(row)
+	return upTo != 0 && at.Seq <= upTo || fencer.follows(id) && fencer.stands(v.rows.Passed)
 }
 
 // Sum implements Reader.

@@ -71,7 +71,7 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 		t.ledger.addConflict(c.key, commit)
 	}
 	t.passed[stream] = seq
-	t.fences.pass(Position{stream, seq})
+	t.fences.pass(Position{stream, seq}, t.Passed)
 	return nil
 }
 
@@ -101,6 +101,8 @@ func (t *Tables) appendHolds(holds []hold, n resourceNumber, w Window, limit int
 	return t.calendars[n].appendDuring(holds, w, limit)
 }
 
+func (t *Tables) fencer(r authoredRow) fencer { return t.fences.fencers[r] }
+
 func (t *Tables) fence(f fenceKey) uint64 { return t.fences.upTo[f] }
 
 func (t *Tables) setRecord(k key, r record) { t.ledger.set(k, r) }
@@ -122,5 +124,7 @@ func (t *Tables) putMember(m *member) {
 }
 
 func (t *Tables) addRevocation(r Revoked) { t.revoked.Add(r) }
+
+func (t *Tables) setFencer(r authoredRow, f fencer) { t.fences.fencers[r] = f }
 
 func (t *Tables) raiseFence(f fenceKey, seq uint64) { t.fences.raise(f, seq) }

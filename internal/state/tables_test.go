@@ -112,10 +112,10 @@ func TestFencesAreDroppedOnceTheirPositionsPass(t *testing.T) {
 	fence(Position{2, 3}, Position{1, 1})
 	fence(Position{2, 2})
 	for seq := uint64(1); seq <= 3; seq++ {
-		equal(t, "fenced", s.Fenced(target, "ana", Position{2, seq}), true)
+		equal(t, "fenced", s.Fenced(target, "ana", "late", Position{2, seq}), true)
 		equal(t, "error", s.Apply(10+seq, 2, seq, fmt.Sprint("late:", seq), resultOf()), nil)
 	}
-	equal(t, "fences left", len(s.fences.upTo)+len(s.fences.due), 0)
+	equal(t, "fences left", len(s.fences.upTo)+len(s.fences.due)+len(s.fences.fencers), 0)
 }
 
 func TestConflictsAreBounded(t *testing.T) {

@@ -69,6 +69,35 @@ func TestASessionsLastWordStands(t *testing.T) {
 	l.user("voter-1").expect("audit", 0)
 }
 
+// The first copy of an amend is in no session, because its answer was lost.
+func TestAnUnansweredCopyDoesNotUndoALaterAmend(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	l.submit(l.at("voter-1"), client.Write{ID: "e41:1", Book: &client.Book{Needs: onDay("T-14", 0)}})
+	l.settle()
+	earlier := client.Write{ID: "e41:2", Amend: &client.Amend{Booking: "e41:1", Needs: onDay("T-14", 1)}}
+	later := client.Write{ID: "e41:3", Amend: &client.Amend{Booking: "e41:1", Needs: onDay("T-14", 2)}}
+
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+	l.submit(l.at(campServer), earlier)
+	crew := l.at("camp-2-server")
+	l.submit(crew, earlier)
+	l.submit(crew.At(l.replica("voter-1").URL), later)
+	l.expect(l.final(l.at("voter-1"), later.ID), "committed booked T-14/0")
+	l.must(l.Kill("voter-1"))
+	l.start("voter-1")
+	l.must(l.Heal("camp-1"))
+	l.expectRejected(l.final(l.at(campServer), earlier.ID), client.Superseded)
+	l.must(l.Heal("camp-2"))
+	l.settle()
+
+	b, err := crew.Booking(t.Context(), "e41:1")
+	if l.must(err); b.Version != later.ID {
+		t.Errorf("the booking is %+v", b)
+	}
+	l.user("voter-1").expect("audit", 0)
+}
+
 func TestAChangeOfAnOldVersionIsRejected(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	office, engine := l.user("voter-1"), l.user(campServer)

@@ -22,6 +22,7 @@ type Model struct {
 	records   map[string]*record // by id
 	revoked   []*client.Revoke
 	lastWords map[subject][]lastWord
+	passed    map[string]uint64 // the last position of each stream
 }
 
 type record struct {
@@ -40,6 +41,7 @@ func New() *Model {
 		calendars: map[string]*calendar{},
 		records:   map[string]*record{},
 		lastWords: map[subject][]lastWord{},
+		passed:    map[string]uint64{},
 	}
 }
 
@@ -61,6 +63,7 @@ func (m *Model) Commit(e client.Entry) error {
 		instead = ways
 		return ways[0]
 	})
+	m.passed[e.Stream] = e.Seq
 	switch {
 	case instead != nil:
 		return fmt.Errorf("%s at commit %d is %s (%s) with slots %v, but the rules allow only %v",

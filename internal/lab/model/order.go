@@ -2,6 +2,8 @@ package model
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 
 	"emberline/client"
 )
@@ -67,24 +69,50 @@ func subjectOf(w *client.Write) (s subject, overwrites bool) {
 	return subject{}, false
 }
 
-// A lastWord says that an author has changed a subject since making the writes of a stream up to a position.
+// A lastWord says that an author has changed a subject while earlier writes of the session were under way.
 type lastWord struct {
-	author string
-	after  client.Position
+	author, id string
+	after      []client.Position
 }
 
 // noteLastWord takes a write that has had its effect.
 func (m *Model) noteLastWord(e *client.Entry, by *client.Author) {
-	if s, ok := subjectOf(e.Write); ok {
-		for _, position := range e.After {
-			m.lastWords[s] = append(m.lastWords[s], lastWord{by.Name, position})
-		}
+	if s, ok := subjectOf(e.Write); ok && m.underWay(e.After) {
+		m.lastWords[s] = append(m.lastWords[s], lastWord{by.Name, e.Write.ID, e.After})
 	}
 }
 
-func (m *Model) superseded(e *client.Entry, by *client.Author) bool {
-	s, ok := subjectOf(e.Write)
-	return ok && slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool {
-		return l.author == by.Name && l.after.Stream == e.Stream && e.Seq <= l.after.Seq
-	})
+func (m *Model) underWay(after []client.Position) bool {
+	return slices.ContainsFunc(after, func(p client.Position) bool { return p.Seq > m.passed[p.Stream] })
 }
+
+// superseded goes by the positions of all the author's last words, and by the id of the very last.
+func (m *Model) superseded(e *client.Entry, by *client.Author) bool {
+	s, _ := subjectOf(e.Write)
+	covers := func(p client.Position) bool { return p.Stream == e.Stream && e.Seq <= p.Seq }
+	newest := true
+	for _, l := range slices.Backward(m.lastWords[s]) {
+		if l.author != by.Name {
+			continue
+		}
+		if slices.ContainsFunc(l.after, covers) || newest && m.underWay(l.after) && countedBefore(e.Write.ID, l.id) {
+			return true
+		}
+		newest = false
+	}
+	return false
+}
+
+// countedBefore reports whether two ids are CLIENT:COUNTER with one client, and the first has the lower counter.
+func countedBefore(first, second string) bool {
+	client := first[:strings.LastIndex(first, ":")+1]
+	counter := func(id string) (uint64, bool) {
+		n, _ := strconv.ParseUint(strings.TrimPrefix(id, client), 10, 64)
+		return n, client != "" && n < counterLimit && id == client+strconv.FormatUint(n, 10)
+	}
+	a, okA := counter(first)
+	b, okB := counter(second)
+	return okA && okB && a < b
+}
+
+const counterLimit = 1e18

@@ -46,8 +46,14 @@ func TestTheOrderOfChanges(t *testing.T) {
 		"a rejection is no version": {
 			story{plain(amend("a", "first", need("T-9", 1, 2)), rejected("unknown_resource")), plain(drop("first"), applied)}, rejected(client.Changed),
 		},
-		"an earlier amend":    {story{later(move("b", ""), moved), atCamp(5, move("a", ""), rejected(client.Superseded))}, moved},
-		"an earlier put":      {story{later(putAs("b", "T-1"), applied), atCamp(4, putAs("a", "T-1"), rejected(client.Superseded))}, applied},
+		"an earlier amend":   {story{later(move("b", ""), moved), atCamp(5, move("a", ""), rejected(client.Superseded))}, moved},
+		"an earlier put":     {story{later(putAs("b", "T-1"), applied), atCamp(4, putAs("a", "T-1"), rejected(client.Superseded))}, applied},
+		"an unanswered copy": {story{later(move("e41:10", ""), moved), plain(move("e41:9", ""), rejected(client.Superseded))}, moved},
+		"a higher counter":   {story{later(move("e41:9", ""), moved), plain(move("e41:10", ""), moved)}, rejected(client.Superseded)},
+		"another client":     {story{later(move("e41:10", ""), moved), plain(move("h7:9", ""), moved)}, rejected(client.Superseded)},
+		"nothing is under way": {
+			story{later(move("e41:10", ""), moved), atCamp(5, putAs("p", "T-1"), applied), plain(move("e41:9", ""), moved)}, rejected(client.Superseded),
+		},
 		"a put of another":    {story{later(putAs("b", "T-1"), applied), atCamp(4, putAs("a", "T-2"), applied)}, rejected(client.Superseded)},
 		"beyond the position": {story{later(move("b", ""), moved), atCamp(6, move("a", ""), moved)}, rejected(client.Superseded)},
 		"another's amend":     {story{later(move("b", ""), moved), another(atCamp(5, move("a", ""), moved))}, rejected(client.Superseded)},

@@ -43,13 +43,12 @@ func (w *world) startCostlyBatch() {
 	w.afterFault(w.between(2*time.Second, w.Stormy), func() {
 		c := w.addClient("planner", pick(w.chance, w.machines...), 50)
 		for i := range costlyWrites {
-			c.unsure = append(c.unsure, w.requests.costly(fmt.Sprint("plan:", i)))
+			c.unsure = append(c.unsure, w.requests.costly(fmt.Sprint(costlyPrefix, i)))
 		}
-		w.ledger.takesTurns = true
 	})
 }
 
-const costlyWrites = 12
+const costlyWrites, costlyPrefix = 12, "plan:"
 
 // costly returns a request whose conditions are long and new, and so have to be compiled.
 func (r *requests) costly(id string) replica.Submission {

@@ -31,6 +31,8 @@ type crew struct {
 	unsure   []replica.Submission // sent without an answer, and so to be sent again
 	turn     int                  // tells the current call from those that it gave up on
 	refusals int
+	resets   int      // how often it has given up on its writes
+	last     authored // its last request that can be changed
 
 	// What the session token should stand for, kept apart from it.
 	seen bayou.CSN
@@ -111,10 +113,24 @@ func (c *crew) compose() (subs []replica.Submission) {
 		return []replica.Submission{w.requests.earlier()}
 	}
 	for range size {
-		c.counter++
-		subs = append(subs, w.requests.draw(fmt.Sprintf("%s:%d", c.name, c.counter), hours))
+		subs = append(subs, c.draw(hours))
 	}
 	return subs
+}
+
+// draw returns a new request. Now and then the crew changes its mind about the last one.
+func (c *crew) draw(hours int) (sub replica.Submission) {
+	r := c.world.requests
+	c.counter++
+	if id := fmt.Sprintf("%s:%d", c.name, c.counter); hours == hoursContested && c.last.Write != nil && r.oneIn(4) {
+		sub = r.changeAgain(id, c.last)
+	} else {
+		sub = r.draw(id, hours)
+	}
+	if w := r.writes[sub]; hours == hoursContested && (w.PutResource != nil || w.booking() != "") {
+		c.last, r.lastWords.made[sub.ID] = w, madeIn{c, c.resets, c.counter}
+	}
+	return sub
 }
 
 // lose sends writes to the thief, who gives no answer. They will be tried elsewhere.
@@ -145,6 +161,7 @@ func (c *crew) write(p *process) {
 	if err != nil {
 		if !errors.Is(err, replica.ErrDiskFull) {
 			c.unsure = nil
+			c.resets++ // an earlier copy may be under way, of which its session will never know
 		}
 		c.next(w.Think)
 	}
@@ -191,6 +208,7 @@ func (c *crew) read(p *process) {
 	if _, behind := errors.AsType[*replica.BehindError](err); behind {
 		if c.refusals++; c.refusals == refusalsMax {
 			c.session.Writes, c.own, c.refusals = nil, nil, 0
+			c.resets++
 		}
 		return
 	}

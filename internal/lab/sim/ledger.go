@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"emberline/client"
 	"emberline/internal/bayou"
@@ -17,16 +18,17 @@ import (
 // one committed order. The first replica to reach a CSN says which write has it. The ledger
 // works out the result for itself, and the model must agree.
 type ledger struct {
-	requests   *requests
-	writes     map[bayou.Name]*accepted
-	hasThief   bool
-	takesTurns bool                       // a costly batch has been made
-	stolen     map[bayou.Stream]bool      // the thief's
-	twins      map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
-	entries    []entry                    // by CSN, less one
-	committed  bayou.Vector
-	first      map[string]bayou.CSN // by ID
-	digests    map[bayou.CSN]bayou.Digest
+	requests  *requests
+	writes    map[bayou.Name]*accepted
+	hasThief  bool
+	tally     Tally
+	busySites map[string]bool            // that have accepted costly writes
+	stolen    map[bayou.Stream]bool      // the thief's
+	twins     map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
+	entries   []entry                    // by CSN, less one
+	committed bayou.Vector
+	first     map[string]bayou.CSN // by ID
+	digests   map[bayou.CSN]bayou.Digest
 
 	tables *state.Tables
 	rules  booking.Rules
@@ -49,9 +51,9 @@ type entry struct {
 	sum     uint64 // of the state after it
 }
 
-func newLedger(r *requests) *ledger {
+func newLedger(r *requests, tally Tally) *ledger {
 	return &ledger{
-		requests: r, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
+		requests: r, tally: tally, busySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		first: map[string]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 		tables: state.New(), model: model.New(),
@@ -74,11 +76,13 @@ func (l *ledger) accept(w *bayou.Write, after []bayou.Name) error {
 		return fmt.Errorf("reuses the name %v for %s", w.Name, w.ID)
 	}
 	l.writes[w.Name] = &accepted{Write: w, after: after}
+	l.noteCost(w)
 	return nil
 }
 
 func (l *ledger) acceptStolen(w *bayou.Write) {
 	twin := &accepted{Write: w}
+	l.noteCost(w)
 	l.stolen[w.Stream], l.twins[w.Name] = true, append(l.twins[w.Name], twin)
 	l.writes[w.Name] = cmp.Or(l.writes[w.Name], twin)
 }
@@ -97,9 +101,21 @@ func (l *ledger) reorderable(earlier bayou.Name, w *accepted) bool {
 	return l.hasThief && (w.relayed || l.stolen[earlier.Stream] || held.planted || held.Stamp >= max(w.Stamp, wildStamp))
 }
 
-// mayPass reports whether a busy primary may have put a write off for w, which is another site's.
+// mayPass reports whether a busy primary may have put a write off for w. Only a site that has
+// sent costly writes waits, and only for another site.
 func (l *ledger) mayPass(w *accepted, earlier bayou.Name) bool {
-	return l.takesTurns && l.rules.Site(w.Body) != l.rules.Site(l.writes[earlier].Body)
+	site := l.rules.Site(l.writes[earlier].Body)
+	if !l.busySites[site] || site == l.rules.Site(w.Body) {
+		return false
+	}
+	l.tally["writes that passed a costly site's"]++
+	return true
+}
+
+func (l *ledger) noteCost(w *bayou.Write) {
+	if strings.HasPrefix(w.ID, costlyPrefix) {
+		l.busySites[l.rules.Site(w.Body)] = true
+	}
 }
 
 // knows reports whether a write is as it was accepted. A voter may raise a thief's stamp.
@@ -145,7 +161,16 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	}
 	e.outcome, e.slots, e.sum = result.Outcome, result.Slots(), l.tables.Sum()
 	l.entries = append(l.entries, e)
-	return l.model.Commit(e.forModel(l.requests.writes[submissionOf(w.Write)]))
+	sent := l.requests.writes[submissionOf(w.Write)]
+	if l.first[w.ID] == c && !l.stolen[w.Stream] {
+		if err := l.requests.lastWords.take(sent, e.outcome); err != nil {
+			return err
+		}
+	}
+	if result.Cause == state.CauseSuperseded {
+		l.tally["changes superseded"]++
+	}
+	return l.model.Commit(e.forModel(sent))
 }
 
 func (e *entry) applyTo(t *state.Tables) error {

@@ -23,10 +23,11 @@ const (
 // requests invents writes, and remembers each as the model wants it.
 type requests struct {
 	chance
-	writes map[replica.Submission]authored
-	reused map[string]bool // IDs that more than one request was made under
-	made   []replica.Submission
-	recent []string
+	writes    map[replica.Submission]authored
+	reused    map[string]bool // IDs that more than one request was made under
+	made      []replica.Submission
+	recent    []string
+	lastWords lastWords
 }
 
 type authored struct {
@@ -35,7 +36,7 @@ type authored struct {
 }
 
 func newRequests(c chance) *requests {
-	return &requests{chance: c, writes: map[replica.Submission]authored{}, reused: map[string]bool{}}
+	return &requests{chance: c, writes: map[replica.Submission]authored{}, reused: map[string]bool{}, lastWords: newLastWords()}
 }
 
 func resourceID(n int) string { return fmt.Sprintf("T-%d", n+1) }
@@ -74,12 +75,17 @@ func (r *requests) draw(id string, hours int) replica.Submission {
 }
 
 // earlier returns any request made so far, which a replica may know only by its result.
-func (r *requests) earlier() replica.Submission { return pick(r.chance, r.made...) }
+func (r *requests) earlier() replica.Submission {
+	sub := pick(r.chance, r.made...)
+	delete(r.lastWords.made, sub.ID) // its id is no longer one session's
+	return sub
+}
 
 // clash returns a new request under an ID that is in use.
 func (r *requests) clash() replica.Submission {
 	id := pick(r.chance, r.recentID(), r.earlier().ID)
 	r.reused[id] = true
+	delete(r.lastWords.made, id)
 	return r.draw(id, hoursContested)
 }
 

@@ -40,7 +40,7 @@ func TestSeeds(t *testing.T) {
 
 	// Passing means little if the seeds no longer reach these.
 	wanted := []string{
-		"batches lost whole", "changed results told",
+		"batches lost whole", "changed results told", "changes superseded", "writes that passed a costly site's",
 		"batches cut short", "camps that agreed", "commits under faults", "reads answered",
 		"errands done", "errands refused", "slices of replay", "ends of segments sent",
 		"old folders noticed", "hashes sent in place of bodies", "views replayed behind the head",
