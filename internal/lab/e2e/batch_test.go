@@ -28,7 +28,7 @@ func TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot(t *testing.T) {
 			l.addDozers(1000)
 			var costly []client.Write
 			for i := range 100 {
-				condition := fmt.Sprintf(`tags.exists(a, tags.exists(b, a + b == id + "%d"))`, i)
+				condition := fmt.Sprintf(`tags.exists(a, tags.exists(b, a + b == id)) || lat > %d`, 100+i)
 				costly = append(costly, costlyBooking(fmt.Sprint("plan:", i), 4, func() string { return condition }))
 			}
 
