@@ -1,9 +1,6 @@
 package main
 
 import (
-	"crypto/tls"
-	"errors"
-	"fmt"
 	"net"
 	"time"
 )
@@ -23,11 +20,14 @@ func (a peerAddress) advertised(peers []string) string {
 		return a.Advertise
 	}
 	host, port, err := net.SplitHostPort(a.Listen)
-	if err != nil || (host != "" && !net.ParseIP(host).IsUnspecified()) {
+	if err != nil || !isEverywhere(host) {
 		return a.Listen
 	}
 	return net.JoinHostPort(ownIP(peers).String(), port)
 }
+
+// isEverywhere reports whether listening at this host means at all of the machine's addresses.
+func isEverywhere(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
 
 func ownIP(peers []string) net.IP {
 	if len(peers) > 0 {
@@ -44,26 +44,4 @@ func ownIP(peers []string) net.IP {
 		}
 	}
 	return net.IPv4(127, 0, 0, 1)
-}
-
-// apiSecurity is the flags that keep bearer tokens off open networks.
-type apiSecurity struct {
-	TLSCert   string `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Serve the API over TLS with this PEM certificate, which clients must trust."`
-	TLSKey    string `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"The key of --tls-cert."`
-	PlainHTTP bool   `name:"plain-http" help:"Allow an API without TLS off loopback. Whoever can watch that network can steal tokens."`
-}
-
-// tlsFor returns the API's TLS settings, or nil if it may do without at this address.
-func (s apiSecurity) tlsFor(addr net.Addr) (*tls.Config, error) {
-	if s.TLSCert != "" {
-		cert, err := tls.LoadX509KeyPair(s.TLSCert, s.TLSKey)
-		if err != nil {
-			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
-		}
-		return &tls.Config{Certificates: []tls.Certificate{cert}}, nil
-	}
-	if s.PlainHTTP || addr.(*net.TCPAddr).IP.IsLoopback() {
-		return nil, nil
-	}
-	return nil, errors.New("--api is not on loopback, so tokens would cross the network in the clear; give --tls-cert and --tls-key, or accept that with --plain-http")
 }

@@ -60,7 +60,7 @@ func (f *clientFlags) open(h home) (*desk, error) {
 	if d.profile, err = d.file.Load(); err != nil {
 		return nil, err
 	}
-	d.Client = client.New(client.Config{URLs: f.URL, Token: token, Name: d.name, Session: strings.Join(d.profile.Session, ",")})
+	d.Client = client.New(client.Config{URLs: f.URL, Token: token, Name: d.name, Session: strings.Join(d.profile.Session, ","), HTTP: h.httpClient()})
 	d.saved = d.profile.Session
 	if f.Stale {
 		d.Client = d.AllowStale(warnStale)

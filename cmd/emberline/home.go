@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 	"github.com/alecthomas/kong"
@@ -87,10 +89,36 @@ func (s settings) implied(flag string) any {
 	case identityDir, dataDir:
 		return s.home.path(flag)
 	case "url":
-		api, _ := s.values["api"].(string)
-		if host, port, err := net.SplitHostPort(api); err == nil && s.values["tls-cert"] == nil {
-			return "http://" + net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)
-		}
+		return s.ownURL()
+	}
+	return nil
+}
+
+// ofServe returns what the environment or the file gives a flag of serve, if anything.
+func (s settings) ofServe(flag string) string {
+	table, _ := s.values["serve"].(map[string]any)
+	own, _ := table[flag].(string)
+	shared, _ := s.values[flag].(string)
+	return cmp.Or(os.Getenv("EMBERLINE_"+strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))), own, shared)
+}
+
+// ownURL returns where this machine's replica serves its API.
+func (s settings) ownURL() string {
+	scheme, addr := "http://", cmp.Or(s.ofServe("api"), "127.0.0.1:7400")
+	if s.ofServe("tls-cert") != "" {
+		scheme = "https://"
+	}
+	if host, port, err := net.SplitHostPort(addr); err == nil && isEverywhere(host) {
+		addr = net.JoinHostPort("127.0.0.1", port)
+	}
+	return scheme + addr
+}
+
+// httpClient returns nil if the default will do.
+func (h home) httpClient() *http.Client {
+	values, _ := h.readSettings() // they were read without error when the flags were
+	if file := (settings{h, values}).ofServe("tls-cert"); file != "" {
+		return trustingOwn(kong.ExpandPath(file))
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ type inviteCmd struct {
 	Role    string        `default:"laptop" enum:"laptop,camp,voter" help:"laptop, camp or voter. The last two can be invited only where the cluster's authority is kept."`
 	Site    string        `help:"The camp or office that it will be in. Default: this replica's."`
 	Replace bool          `env:"-" help:"The name is in use, by a machine that is gone for good. Revoking that one makes this needless."`
+	Count   int           `default:"1" env:"-" help:"Enrol this many laptops with the one code. They are named NAME-1, NAME-2 and so on, leaving out names that are in use."`
 	Expires time.Duration `default:"15m" help:"How long the code lasts; at most 24h."`
 
 	peerAddress `group:"This replica's settings:"`
@@ -35,6 +36,9 @@ func (c *inviteCmd) Run(ctx context.Context, h home) error {
 	if c.Site == "" {
 		return exitError{exitInvalid, errors.New("give --site, the camp or office that the new replica will be in")}
 	}
+	if c.Count < 1 {
+		return exitError{exitInvalid, errors.New("--count must be at least 1")}
+	}
 	if c.Role == trust.Laptop {
 		c.Name = trust.NameAt(c.Name, c.Site)
 	}
@@ -45,11 +49,16 @@ func (c *inviteCmd) Run(ctx context.Context, h home) error {
 	inviter := enrol.Inviter{Dir: c.Identity, Identity: id, Voters: roster.Names()}
 	inviter.Live = func(name string) bool { return c.isLive(ctx, h, name) }
 	addr := c.advertised(c.Join)
-	code, err := inviter.Invite(trust.Subject{Name: c.Name, Role: c.Role, Site: c.Site}, addr, c.Expires, c.Replace)
+	offer := enrol.Offer{Subject: trust.Subject{Name: c.Name, Role: c.Role, Site: c.Site}, Replaces: c.Replace, Count: c.Count}
+	code, err := inviter.Invite(offer, addr, c.Expires)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "This enrols %s %s in %s, once, within %v. This replica must be serving at %s.\n", c.Role, c.Name, c.Site, c.Expires, addr)
+	whom := fmt.Sprintf("%s %s in %s, once,", c.Role, c.Name, c.Site)
+	if c.Count > 1 {
+		whom = fmt.Sprintf("%d laptops in %s, numbered as they come,", c.Count, c.Site)
+	}
+	fmt.Fprintf(os.Stderr, "This enrols %s within %v. This replica must be serving at %s.\n", whom, c.Expires, addr)
 	if _, taken := roster.Named(c.Name); taken {
 		fmt.Fprintf(os.Stderr, "It gets no place in the commit group until `emberline voters remove %s` has taken the present one out.\n", c.Name)
 	}

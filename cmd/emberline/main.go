@@ -39,7 +39,7 @@ type cli struct {
 	Completion   kongplete.InstallCompletions `cmd:"" group:"Booking:" help:"Print the line that sets up completion in your shell."`
 
 	Init   initCmd   `cmd:"" group:"Setting up:" help:"Make a new cluster, with this machine as its first voter."`
-	Invite inviteCmd `cmd:"" group:"Setting up:" help:"Print a short-lived code that enrols one machine."`
+	Invite inviteCmd `cmd:"" group:"Setting up:" help:"Print a short-lived code that enrols one machine, or a number of laptops."`
 	Join   joinCmd   `cmd:"" group:"Setting up:" help:"Enrol this machine with a code."`
 	Token  tokenCmd  `cmd:"" group:"Setting up:" help:"Print a token for a crew, a dispatcher or an administrator."`
 	Serve  serveCmd  `cmd:"" group:"Setting up:" help:"Run a replica."`

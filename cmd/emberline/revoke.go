@@ -150,7 +150,7 @@ func (c *revokeTokenCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		caller, err := id.Verify(c.Target)
+		caller, err := id.VerifyBy(func() (never time.Time) { return }, c.Target) // expired here, it may still be good elsewhere
 		if err != nil {
 			return exitError{exitInvalid, errors.Join(errors.New("give a token's id or a valid token"), err)}
 		}

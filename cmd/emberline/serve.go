@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 
 	"emberline/internal/api"
 	"emberline/internal/enrol"
@@ -64,6 +66,7 @@ type serveCmd struct {
 }
 
 func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
+	signal.Ignore(syscall.SIGHUP) // tools that renew certificates send it, and there is nothing to reload
 	cfg, err := c.config(log)
 	if err != nil {
 		return err
@@ -79,7 +82,7 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return fmt.Errorf("--api: %w", err)
 	}
 	defer listener.Close()
-	apiTLS, err := c.tlsFor(listener.Addr())
+	apiTLS, err := c.tlsFor(listener.Addr(), log)
 	if err != nil {
 		return err
 	}

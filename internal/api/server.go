@@ -191,7 +191,7 @@ func (s *Server) authorize(c *call, needed trust.Rights) error {
 	}
 	var err error
 	c.bearer = strings.TrimSpace(bearer)
-	if c.caller, err = s.Identity.Verify(c.bearer); err != nil {
+	if c.caller, err = s.Identity.VerifyBy(s.Node.TokenTime, c.bearer); err != nil {
 		return problem(http.StatusUnauthorized, "Authorization", clip(err.Error()), "ask this cluster's administrator for a token")
 	}
 	if err := s.refuseRevoked(c.caller); err != nil {

@@ -4,7 +4,7 @@
 // An invitation is a file on the inviter's disk, named by the hash of a secret. The code
 // holds that secret, the inviter's address and a pin of its key. The newcomer makes a key,
 // dials the inviter's peer port, checks the pin, and only then sends the secret and its
-// public key, signed. The inviter deletes the file and answers with certificates, settings
+// public key, signed. The inviter counts the use, deletes the file at the last, and answers with certificates, settings
 // and a token. docs/security.md says what this does and doesn't protect.
 package enrol
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,7 +60,7 @@ func newOffice(t *testing.T) *office {
 }
 
 func (o *office) invite(name, role string) Code {
-	return must(o.Invite(trust.Subject{Name: name, Role: role, Site: "office"}, o.addr, time.Hour, false))
+	return must(o.Invite(Offer{Subject: trust.Subject{Name: name, Role: role, Site: "office"}}, o.addr, time.Hour))
 }
 
 func wantRefusal(t *testing.T, code Code, why string) {
@@ -86,6 +87,33 @@ func TestCodeWorksOnceHoweverManyRace(t *testing.T) {
 		t.Errorf("%d joined with one code", joined.Load())
 	}
 	wantRefusal(t, code, "has been used")
+}
+
+func TestCodeEnrolsItsCountHoweverManyRace(t *testing.T) {
+	o := newOffice(t)
+	o.Live = func(name string) bool { return name == "e-2@office" }
+	offer := Offer{Subject: trust.Subject{Name: "e@office", Role: trust.Laptop, Site: "office"}, Count: 3}
+	code := must(o.Invite(offer, o.addr, time.Hour))
+	names := make([]string, 20)
+	var racers sync.WaitGroup
+	for i := range names {
+		racers.Go(func() {
+			if id, _, err := Join(t.Context(), code); err == nil {
+				names[i] = id.Name
+			}
+		})
+	}
+	racers.Wait()
+	slices.Sort(names)
+	if got := strings.TrimSpace(strings.Join(names, " ")); got != "e-1@office e-3@office e-4@office" {
+		t.Errorf("a code for three enrolled %q", got)
+	}
+	wantRefusal(t, code, "has been used up")
+
+	offer.Subject = trust.Subject{Name: "server", Role: trust.Camp, Site: "office"}
+	if _, err := o.Invite(offer, o.addr, time.Hour); err == nil {
+		t.Error("one code can enrol several servers")
+	}
 }
 
 func TestBadCodes(t *testing.T) {
@@ -132,7 +160,7 @@ func TestNewcomerCannotEnrolAnothersKey(t *testing.T) {
 func TestNamesInUseAreNotInvited(t *testing.T) {
 	o := newOffice(t)
 	for _, s := range []trust.Subject{{Name: "a", Role: trust.Voter}, {Name: "b", Role: trust.Camp}} {
-		if _, err := o.Invite(s, o.addr, time.Hour, false); err == nil {
+		if _, err := o.Invite(Offer{Subject: s}, o.addr, time.Hour); err == nil {
 			t.Errorf("invited %v", s)
 		}
 	}

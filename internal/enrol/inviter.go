@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,32 +42,62 @@ type Inviter struct {
 	mu sync.Mutex // one redemption at a time
 }
 
+// CountMax is the most laptops that one code may enrol.
+const CountMax = 100
+
+// An Offer is what a code is good for.
+type Offer struct {
+	Subject  trust.Subject
+	Replaces bool // a machine of that name, which may not be revoked
+	// Count, if above 1, is a number of laptops. Each gets the subject's name with a number of its own.
+	Count int
+}
+
+// numbered returns the subject with a number in its name, as in e-3@ridge.
+func (o Offer) numbered(n int) trust.Subject {
+	s := o.Subject
+	s.Name = strings.Replace(s.Name, "@", fmt.Sprintf("-%d@", n), 1)
+	return s
+}
+
 type invitation struct {
-	Subject          trust.Subject
+	Offer
 	Created, Expires time.Time
-	Replaces         bool // a machine of that name, which may not be revoked
+	Used             int // how often
+	Number           int // the last that was given
 }
 
 // Invite records an invitation, and returns its code. addr is this replica's peer port.
-func (in *Inviter) Invite(s trust.Subject, addr string, life time.Duration, replaces bool) (Code, error) {
+func (in *Inviter) Invite(o Offer, addr string, life time.Duration) (Code, error) {
 	if life <= 0 || life > LifeMax {
 		return Code{}, fmt.Errorf("an invitation must last more than nothing and at most %v, not %v", LifeMax, life)
 	}
-	if _, err := in.authorityFor(s); err != nil {
+	longest := o.Subject
+	if o.Count > 1 {
+		if o.Count > CountMax || o.Replaces || longest.Role != trust.Laptop || !strings.Contains(longest.Name, "@") {
+			return Code{}, fmt.Errorf("one code can enrol up to %d new laptops; invite servers and replacements one at a time", CountMax)
+		}
+		longest = o.numbered(o.Count)
+	}
+	if _, err := in.authorityFor(longest); err != nil {
 		return Code{}, err
 	}
-	if err := in.checkVacant(s.Name, replaces); err != nil {
+	if err := in.checkVacant(o.Subject.Name, o.Replaces || o.Count > 1); err != nil {
 		return Code{}, err
 	}
 	in.sweep()
 	code := Code{addr: addr, pin: pinOf(in.Identity.PublicKey())}
 	rand.Read(code.secret[:])
 	now := time.Now()
-	data, err := json.Marshal(invitation{Subject: s, Created: now, Expires: now.Add(life), Replaces: replaces})
+	return code, in.save(code.secret, invitation{Offer: o, Created: now, Expires: now.Add(life)})
+}
+
+func (in *Inviter) save(s secret, inv invitation) error {
+	data, err := json.Marshal(inv)
 	if err != nil {
-		return Code{}, err
+		return err
 	}
-	return code, trust.WriteSecret(in.pathOf(code.secret), data)
+	return trust.WriteSecret(in.pathOf(s), data)
 }
 
 // authorityFor returns who signs for s here, if anybody may.
@@ -139,6 +170,9 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 		return welcome{}, err
 	}
 	subject := inv.Subject
+	if inv.Count > 1 {
+		subject = inv.numbered(inv.Number)
+	}
 	authority, err := in.authorityFor(subject)
 	if err != nil {
 		return welcome{}, err
@@ -162,24 +196,34 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 	return w, nil
 }
 
-// takeInvitation uses an invitation up before anything is given for it, so that a crash
-// can waste a code but never let it work twice.
+// takeInvitation counts a use before anything is given for it, so that a crash can waste a use
+// but never add one.
 func (in *Inviter) takeInvitation(s secret) (inv invitation, err error) {
 	data, err := os.ReadFile(in.pathOf(s))
 	if errors.Is(err, fs.ErrNotExist) {
-		return inv, errors.New("this code has been used, or was never issued; ask for another")
+		return inv, errors.New("this code has been used up, or was never issued; ask for another")
 	}
-	if err := errors.Join(err, json.Unmarshal(data, &inv), take(in.pathOf(s))); err != nil {
+	if err := errors.Join(err, json.Unmarshal(data, &inv)); err != nil {
 		return inv, err
 	}
 	// Only the inviter's clock counts. If that has gone back, the code's age is unknown.
 	switch now := time.Now(); {
 	case now.After(inv.Expires):
-		return inv, fmt.Errorf("this code expired %v ago; ask for another", now.Sub(inv.Expires).Round(time.Second))
+		err = fmt.Errorf("this code expired %v ago; ask for another", now.Sub(inv.Expires).Round(time.Second))
 	case now.Before(inv.Created):
-		return inv, errors.New("the inviter's clock has gone back since it made this code; ask for another")
+		err = errors.New("the inviter's clock has gone back since it made this code; ask for another")
 	}
-	return inv, nil
+	if err != nil {
+		return inv, errors.Join(err, take(in.pathOf(s)))
+	}
+	inv.Used++
+	for inv.Number++; inv.Count > 1 && in.Live(inv.numbered(inv.Number).Name); {
+		inv.Number++
+	}
+	if inv.Used < inv.Count {
+		return inv, in.save(s, inv)
+	}
+	return inv, take(in.pathOf(s))
 }
 
 // take deletes a file durably, and fails if it wasn't there.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
@@ -116,4 +117,10 @@ func (n *Node) Status() (status replica.Status) {
 func (n *Node) Overview() (overview replica.Overview) {
 	n.shell.Load().look(func(r replica.Reporter) { overview = r.Overview() })
 	return overview
+}
+
+// TokenTime returns the time by which tokens expire here.
+func (n *Node) TokenTime() (now time.Time) {
+	n.shell.Load().look(func(r replica.Reporter) { now = r.TokenTime() })
+	return now
 }

@@ -16,6 +16,7 @@ const (
 	noteInStep  = "in-step" // see startup.inStepAtZero
 	noteCarried = "carried" // by site, the commit that the last file from there stated
 	noteTouch   = "touch"   // when the primary was last in reach
+	noteClock   = "clock"   // see clusterClock
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
 	noteRevoked = "revoked"

@@ -132,7 +132,7 @@ func (p *primary) beaconIfDue() *wire.Beacon {
 		return nil
 	}
 	p.beacons, p.beaconAt = p.beacons+1, p.Now()
-	b := &wire.Beacon{Term: p.term, Count: p.beacons, Commit: p.db.head(), Sealer: p.sealer}
+	b := &wire.Beacon{Term: p.term, Count: p.beacons, Commit: p.db.head(), Time: p.Wall().Unix(), Sealer: p.sealer}
 	b.Signature = p.Seals.Sign(b.Statement())
 	return b
 }

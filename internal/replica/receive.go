@@ -7,6 +7,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -137,6 +138,7 @@ func (r *Replica) receiveBeacon(l *Link, b *wire.Beacon) error {
 	}
 	if !auth.Disowned(b.Sealer, r.db.log.Tables(), r.members.roster) {
 		r.router.SetBeacon(b)
+		r.clock.hear(b.Time, r.Now(), l.peer.Status().Hops >= topology.HopsMax)
 	}
 	return nil
 }

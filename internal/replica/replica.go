@@ -89,6 +89,7 @@ type Replica struct {
 	voter   *voter // nil unless this is a voter that has loaded
 	start   *startup
 	rebaser *rebaser
+	clock   clusterClock
 
 	// No decision rests on these. They are what the replica tells people.
 	contacts  contacts
@@ -118,7 +119,7 @@ func New(cfg Config) (*Replica, error) {
 	r.start, r.rebaser = newStartup(e, db), &rebaser{env: e, db: db}
 	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, signer: signer}
 	e.out.start(db.loadJob())
-	return r, errors.Join(r.start.load(), loadNote(cfg.Tail, noteTouch, &r.touch.at))
+	return r, errors.Join(r.start.load(), r.clock.load(e), loadNote(cfg.Tail, noteTouch, &r.touch.at))
 }
 
 // Step takes one input, and returns what the shell must now do.
@@ -232,6 +233,7 @@ func (r *Replica) tick() {
 	r.sweepIfDue()
 	r.contacts.report(r.env, r.db, r.links, r.router)
 	r.touch.watch(r.env, r.router, r.db.space)
+	r.clock.noteIfDue(r.env, r.db.space)
 	r.out.Moved = r.out.Moved || r.isVoter() && r.stranded() // for messages that have to wait
 }
 

@@ -156,6 +156,7 @@ func TestABeaconThatNoVoterSignedEndsTheLink(t *testing.T) {
 		"an unknown key":       func(b *wire.Beacon) { b.Sealer = keyOf("thief") },
 		"a later count":        func(b *wire.Beacon) { b.Count++ },
 		"a later term":         func(b *wire.Beacon) { b.Term++ },
+		"another time":         func(b *wire.Beacon) { b.Time-- },
 		"an earlier commit":    func(b *wire.Beacon) { b.Commit-- },
 	} {
 		g, hub := under(t, firstThief, allIsWell)

@@ -115,13 +115,16 @@ func joinToken(grant string, secret ed25519.PrivateKey) string {
 }
 
 // Verify tells who bears a token. It needs no link to anybody.
-func (i *Identity) Verify(token string) (Caller, error) {
+func (i *Identity) Verify(token string) (Caller, error) { return i.VerifyBy(time.Now, token) }
+
+// VerifyBy is Verify by another clock, which it reads only if the token can expire.
+func (i *Identity) VerifyBy(clock func() time.Time, token string) (Caller, error) {
 	t, err := i.shown(token)
 	if err != nil {
 		return Caller{}, err
 	}
-	if !t.expires.IsZero() && time.Now().After(t.expires) {
-		return Caller{}, ErrExpired
+	if !t.expires.IsZero() && clock().After(t.expires) {
+		return Caller{}, fmt.Errorf("%w, at %s", ErrExpired, t.expires.UTC().Format(time.RFC3339))
 	}
 	return t.caller, nil
 }

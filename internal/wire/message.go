@@ -87,12 +87,13 @@ type Status struct {
 	Beacon    *Beacon   `cbor:"15,keyasint,omitempty"` // the newest that the sender has, unless it has said so already
 }
 
-// A Beacon is the primary's signed word that it is alive, and on how far the commits have come.
+// A Beacon is the primary's signed word that it is alive, on how far the commits have come, and on the time.
 // Anybody can claim a way to the primary, but only who has one can pass on a new beacon.
 type Beacon struct {
 	_           struct{} `cbor:",toarray"`
 	Term, Count uint64   // which order the beacons of all primaries
 	Commit      bayou.CSN
+	Time        int64 // by the primary's wall clock, in seconds since 1970
 	Sealer      [8]byte
 	Signature   bayou.Signature
 }
@@ -100,7 +101,7 @@ type Beacon struct {
 // Statement returns what a beacon's signature covers. It is shorter than a block's, so that
 // neither can pass for the other.
 func (b *Beacon) Statement() []byte {
-	statement, _ := binary.Append(nil, binary.BigEndian, [...]uint64{b.Term, b.Count, uint64(b.Commit)}) // numbers always encode
+	statement, _ := binary.Append(nil, binary.BigEndian, [...]uint64{b.Term, b.Count, uint64(b.Commit), uint64(b.Time)}) // numbers always encode
 	return statement
 }
 

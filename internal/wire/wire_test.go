@@ -57,7 +57,7 @@ func someMessages() []Message {
 		Revoked{},
 		Status{},
 		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Primary: "voter-1"},
-		Status{RebasedAt: 5, Waiting: 3, Unheard: 8, Beacon: &Beacon{Term: 2, Count: 3, Commit: 7, Sealer: someSeal.Sealer, Signature: someSeal.Signature}},
+		Status{RebasedAt: 5, Waiting: 3, Unheard: 8, Beacon: &Beacon{Term: 2, Count: 3, Commit: 7, Time: 1.8e9, Sealer: someSeal.Sealer, Signature: someSeal.Signature}},
 		Have{},
 		Have{Names: names},
 		Sites{{Name: "camp-1", Commit: 7, Waiting: 3, Ago: 1500}},

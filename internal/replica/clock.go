@@ -1,0 +1,53 @@
+package replica
+
+import "time"
+
+// A clusterClock is the primary's time as this replica knows it: what the last beacon said, and how
+// long the replica has run since. It stands still while the machine is off, so it errs only
+// toward the past. Its one use is to keep a wall clock that is far ahead from ending a crew's token.
+type clusterClock struct {
+	said  int64         // seconds since 1970; zero if there has never been a beacon
+	at    time.Duration // when that was the time
+	noted int64
+}
+
+const (
+	// wallLeadMax is how far a wall clock may be ahead of the cluster's and still be believed. It
+	// covers the age of a beacon on arrival.
+	wallLeadMax = time.Minute
+	// clockNotedEvery is how much time a restart can lose.
+	clockNotedEvery = 10 * time.Minute
+)
+
+func (c *clusterClock) load(e *env) error {
+	err := loadNote(e.Tail, noteClock, &c.noted)
+	c.said, c.at = c.noted, e.Now()
+	return err
+}
+
+func (c *clusterClock) read(now time.Duration) time.Time { return time.Unix(c.said, 0).Add(now - c.at) }
+
+// hear takes a beacon's time. In a site that is cut off the beacon may be days old, so there it
+// never sets the clock back.
+func (c *clusterClock) hear(said int64, now time.Duration, cutOff bool) {
+	if !cutOff || said > c.read(now).Unix() {
+		c.said, c.at = said, now
+	}
+}
+
+func (c *clusterClock) noteIfDue(e *env, space Space) {
+	now := c.read(e.Now())
+	if c.said != 0 && now.Sub(time.Unix(c.noted, 0)).Abs() >= clockNotedEvery && space != Full {
+		c.noted = now.Unix()
+		saveNote(e.Tail, noteClock, c.noted)
+	}
+}
+
+// TokenTime returns the time by which tokens expire here. A voter goes by its own clock.
+func (r Reporter) TokenTime() time.Time {
+	wall, latest := r.Wall(), r.clock.read(r.Now()).Add(wallLeadMax)
+	if r.isVoter() || wall.Before(latest) {
+		return wall
+	}
+	return latest
+}
