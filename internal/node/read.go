@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
@@ -130,4 +131,10 @@ func (n *Node) Replicas() (list []wire.Report) {
 func (n *Node) LevelObstacles(level release.Level) (obstacles []string) {
 	n.shell.Load().look(func(r replica.Reporter) { obstacles = r.LevelObstacles(level) })
 	return obstacles
+}
+
+// TokenTime returns the time by which tokens expire here.
+func (n *Node) TokenTime() (now time.Time) {
+	n.shell.Load().look(func(r replica.Reporter) { now = r.TokenTime() })
+	return now
 }
