@@ -17,6 +17,8 @@ type tortureCmd struct {
 	Duration time.Duration `default:"1m" help:"How long to write and inject faults."`
 	Seed     uint64        `default:"1" help:"Fixes the writes and the draw of faults, though not their timing."`
 	Rate     uint          `default:"1000" help:"Writes a second, in all."`
+	Drills   bool          `default:"true" negatable:"" help:"After the faults, run the drills, which take about a minute."`
+	Backlog  uint          `default:"20000" help:"Bookings with which a camp returns to a fully booked fleet, in a drill. Another drill has a twentieth as many costly ones."`
 	shapeFlags
 	KeepLog int    `default:"2000" help:"Committed writes that a replica keeps; few, so that returning replicas catch up from trimmed history."`
 	Dir     string `type:"path" placeholder:"DIR" help:"Keep the record, data and logs here. Default: a temporary folder, kept only on failure."`
@@ -38,7 +40,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 }
 
 func (c *tortureCmd) runIn(ctx context.Context, dir string) (err error) {
-	cfg := torture.Config{Lab: c.spec(dir, c.KeepLog), Duration: c.Duration, Rate: int(c.Rate), Seed: c.Seed, Log: slog.Default()}
+	cfg := torture.Config{Lab: c.spec(dir, c.KeepLog), Duration: c.Duration, Rate: int(c.Rate), Seed: c.Seed, Drills: c.Drills, Backlog: int(c.Backlog), Log: slog.Default()}
 	var report *torture.Report
 	if c.Cluster != "" {
 		report, err = torture.Attend(ctx, cfg, c.Cluster)

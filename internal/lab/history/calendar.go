@@ -10,11 +10,9 @@ import (
 // state at one commit number which the client's session and the clock allow.
 func (c *checker) judgeCalendar(e *Event) {
 	op := e.Op
-	s := c.session(op)
+	floor := c.floor(op)
 	if op.Code == http.StatusNotFound {
-		if commit, ok := c.timeline.enlisted[op.Key]; ok && commit <= s.floor {
-			c.fail(OwnWrites, e, nil, "client %d had seen commit %d, yet %s lacks resource %s, put by commit %d", op.Client, s.floor, op.Replica, op.Key, commit)
-		}
+		c.judgeResource(e)
 		return
 	}
 	if !c.judgeHolds(e) {
@@ -22,18 +20,17 @@ func (c *checker) judgeCalendar(e *Event) {
 	}
 	steps := c.misfits(e)
 	reach := c.timeline.reach(e.At)
-	if commit, ok := firstFit(steps, s.floor, reach); ok {
-		s.see(commit)
+	if commit, ok := firstFit(steps, floor, reach); ok {
+		c.session(op).see(commit)
 		return
 	}
-	involved := c.oddOnes(op, s.floor)
+	involved := c.oddOnes(op, floor)
 	if commit, ok := firstFit(steps, 0, reach); ok {
-		c.fail(OwnWrites, e, involved, "client %d had seen commit %d, yet %s shows the calendar of %s as of commit %d; they differ in %v",
-			op.Client, s.floor, op.Replica, op.Key, commit, involved)
+		c.backward(e, involved, "shows the calendar of %s as of commit %d; they differ in %v", op.Key, commit, involved)
 		return
 	}
 	c.fail(Final, e, involved, "%s shows a calendar of %s that fits no commit up to %d; from commit %d it differs in %v",
-		op.Replica, op.Key, reach, s.floor, involved)
+		op.Replica, op.Key, reach, floor, involved)
 }
 
 // judgeHolds checks what can be said of a calendar's lines without knowing when it was served.

@@ -25,9 +25,15 @@ type checker struct {
 	log      []Entry // log[n-1] has commit number n
 	timeline *timeline
 	calm     time.Duration
-	settled  *Event
+	settled  *Event // the latest
+	changes  *changes
 
 	sessions map[int]*session
+	aside    session // of the request in hand, if it is outside its client's
+	streams  map[int]*stream
+	pasts    map[string]*past
+	paces    map[string]pace
+	torn     []tornBatch
 	origins  map[string]*origin
 	digests  map[uint64]Status
 }
@@ -38,11 +44,15 @@ type checker struct {
 // against that.
 func Check(record Record) (*Report, error) {
 	c := &checker{
-		report:   Report{Broken: map[Promise]int{}, Outcomes: map[string]int{}, Answers: map[string]int{}},
+		report:   Report{Broken: map[Promise]int{}, Outcomes: map[string]int{}, Answers: map[string]int{}, Met: map[string]int{}},
 		requests: map[string]*request{},
 		faults:   newFaults(),
 		timeline: newTimeline(),
+		changes:  newChanges(),
 		sessions: map[int]*session{},
+		streams:  map[int]*stream{},
+		pasts:    map[string]*past{},
+		paces:    map[string]pace{},
 		origins:  map[string]*origin{},
 		digests:  map[uint64]Status{},
 	}
@@ -54,7 +64,8 @@ func Check(record Record) (*Report, error) {
 		return nil, err
 	}
 	c.judgeLosses()
-	c.judgeSettling()
+	c.judgeTornBatches()
+	c.judgeEnd()
 	return &c.report, nil
 }
 
@@ -62,15 +73,17 @@ func (c *checker) learn(e *Event) {
 	switch {
 	case e.Op != nil && e.Op.Kind == Submit:
 		c.learnSubmit(e)
-	case e.Fault != nil && e.Fault.Action == Calm:
-		c.calm = e.At
+	case e.Op != nil && e.Op.Kind == ResetSession && e.Op.Code == http.StatusOK:
+		c.changes.learnReset(e)
+	case e.Op != nil && e.Op.Booking != nil && e.Op.Booking.State == Committed:
+		if r := c.request(e.Op.Key); len(r.bodies) > 1 {
+			r.made = e.Op.Booking
+		}
 	case e.Fault != nil && e.Fault.Action == Exit:
 		c.fail(StaysUp, e, nil, "%s stopped by itself: %s", e.Fault.Replica, e.Fault.Detail)
 		c.faults.learn(e.At, e.Fault)
 	case e.Fault != nil:
 		c.faults.learn(e.At, e.Fault)
-	case e.Settled != nil:
-		c.settled = e
 	}
 	for _, entry := range e.Log {
 		c.log = append(c.log, entry)
@@ -81,16 +94,38 @@ func (c *checker) learn(e *Event) {
 }
 
 func (c *checker) judge(e *Event) {
-	op := e.Op
-	if op == nil {
-		return
+	switch {
+	case e.Op != nil:
+		c.judgeOp(e)
+	case e.Told != nil:
+		c.judgeTold(e)
+	case e.Settled != nil:
+		c.judgeSettling(e)
+	case e.Fault != nil && e.Fault.Action == Calm:
+		c.calm = e.At
+	case e.Fault != nil:
+		c.past(e.Fault.Replica).suffer(e.Fault.Action)
 	}
+}
+
+func (c *checker) judgeOp(e *Event) {
+	op := e.Op
 	c.report.Operations++
 	c.report.Answers[fmt.Sprintf("%s %d", op.Kind, op.Code)]++
 	if op.Malformed != "" {
 		c.fail(Contract, e, ids(op.Key), "%s answered a %s request wrongly: %s", op.Replica, op.Kind, op.Malformed)
 		return
 	}
+	if op.Stale && !op.StaleOK {
+		c.fail(OwnWrites, e, ids(op.Key), "%s gave a stale answer to a client that had not asked for one", op.Replica)
+		return
+	}
+	if op.Stale {
+		c.report.Met["stale answer"]++
+	}
+	c.aside = session{}
+	c.session(op).see(op.Seen)
+	c.judgeOwed(e)
 	if op.Kind == Submit {
 		c.judgeSubmit(e)
 		return
@@ -101,6 +136,11 @@ func (c *checker) judge(e *Event) {
 	switch op.Kind {
 	case ReadResult:
 		c.judgeResultRead(e)
+		c.judgeSilence(e)
+	case ReadResource:
+		c.judgeResource(e)
+	case Listen:
+		c.openStream(e)
 	case ReadBooking:
 		c.judgeBooking(e)
 	case ReadCalendar:
@@ -109,6 +149,7 @@ func (c *checker) judge(e *Event) {
 		c.judgeLogPage(e)
 	case ReadStatus:
 		c.judgeStatus(e, *op.Status)
+		c.judgeReadiness(e)
 	case ResetSession:
 		c.session(op).reset(e.At)
 	}
@@ -120,7 +161,7 @@ func (c *checker) served(e *Event) bool {
 	switch {
 	case op.Code == http.StatusOK:
 		return true
-	case op.Code == http.StatusNotFound && (op.Kind == ReadResult || op.Kind == ReadBooking || op.Kind == ReadCalendar):
+	case op.Code == http.StatusNotFound && (op.Kind == ReadResult || op.Kind == ReadBooking || op.Kind == ReadCalendar || op.Kind == ReadResource):
 		return true
 	case op.Code == http.StatusServiceUnavailable && op.Kind != ReadStatus:
 	case op.Code == http.StatusGone && op.Kind == ReadLog:
@@ -146,26 +187,37 @@ func (c *checker) judgeStatus(e *Event, s Status) {
 	}
 }
 
-func (c *checker) judgeSettling() {
-	e := c.settled
-	if e == nil {
-		c.fail(Settles, &Event{}, nil, "the record ends before the cluster was seen to settle")
-		return
-	}
+func (c *checker) judgeSettling(e *Event) {
+	c.settled = e
 	took := e.At - c.calm
-	c.report.QuietSeconds = took.Round(time.Millisecond).Seconds()
+	c.report.QuietSeconds = max(c.report.QuietSeconds, took.Round(time.Millisecond).Seconds())
 	switch {
 	case !Agree(e.Settled):
 		c.fail(Settles, e, nil, "%v after the last fault and write the replicas stood at %s", took, show(e.Settled))
 	case took > SettleLimit:
 		c.fail(Settles, e, nil, "settling took %v", took)
-	case e.Settled[0].Commit != uint64(len(c.log)):
-		c.fail(Settles, e, nil, "the replicas settled at commit %d, but the final log has %d entries", e.Settled[0].Commit, len(c.log))
+	default:
+		for _, late := range c.log[min(e.Settled[0].Commit, uint64(len(c.log))):] {
+			if c.request(late.Result.ID).firstCall < e.At {
+				c.fail(Settles, e, ids(late.Result.ID), "the replicas settled at commit %d, but %s, sent before, is commit %d", e.Settled[0].Commit, late.Result.ID, late.Commit)
+				break
+			}
+		}
 	}
 	for _, s := range e.Settled {
 		if !s.Silent {
 			c.judgeStatus(e, s)
 		}
+	}
+}
+
+// judgeEnd checks that the run ended with the replicas settled on the final log.
+func (c *checker) judgeEnd() {
+	switch e := c.settled; {
+	case e == nil || e.At < c.calm:
+		c.fail(Settles, &Event{}, nil, "the record ends before the cluster was seen to settle")
+	case Agree(e.Settled) && e.Settled[0].Commit != uint64(len(c.log)):
+		c.fail(Settles, e, nil, "the replicas settled at commit %d, but the final log has %d entries", e.Settled[0].Commit, len(c.log))
 	}
 }
 

@@ -142,7 +142,7 @@ var violations = []struct {
 	}},
 	{"a booking has slots that it never got", Final, func(s *script) {
 		bookA(s)
-		s.op(2, "y", bookingRead("a", Booking{Active, Committed, []Slot{slot(5)}}))
+		s.op(2, "y", bookingRead("a", Booking{Status: Active, State: Committed, Slots: []Slot{slot(5)}, Version: "a"}))
 	}},
 	{"a client misses its write", OwnWrites, func(s *script) {
 		bookA(s)
@@ -152,7 +152,7 @@ var violations = []struct {
 		bookA(s)
 		cancelA(s)
 		s.commit("c", Applied)
-		s.op(1, "y", bookingRead("a", Booking{Active, Committed, []Slot{slot(1)}}))
+		s.op(1, "y", bookingRead("a", Booking{Status: Active, State: Committed, Slots: []Slot{slot(1)}, Version: "a"}))
 	}},
 	{"a committed result turns tentative", OwnWrites, func(s *script) {
 		s.read(2, "x", bookA(s))

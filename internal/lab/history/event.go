@@ -21,9 +21,10 @@ type Event struct {
 	At    time.Duration `json:"at"`
 	Op    *Op           `json:"op,omitempty"`
 	Fault *Fault        `json:"fault,omitempty"`
+	Told  *Told         `json:"told,omitempty"`
 	// Log is the next page of the committed log, as read from one replica after the run.
 	Log []Entry `json:"log,omitempty"`
-	// Settled holds a status for every replica: the first set that agreed after Calm, or the last one tried.
+	// Settled holds a status for every replica: the first set that agreed after the latest Calm, or the last one tried.
 	Settled []Status `json:"settled,omitempty"`
 }
 
@@ -35,29 +36,42 @@ const (
 	ReadResult   Kind = "result"
 	ReadBooking  Kind = "booking"
 	ReadCalendar Kind = "calendar"
+	ReadResource Kind = "resource"
 	ReadLog      Kind = "log"
 	ReadStatus   Kind = "status"
 	ResetSession Kind = "reset"
+	Listen       Kind = "events"
 )
 
-// An Op is one request and its answer. A client has one Op in flight at a time, and sends the session
-// token of its latest answer with it.
+// An Op is one request and its answer. Unless it is Aside, it is its client's only Op in flight, and
+// carries the session token of that client's latest answer.
 type Op struct {
 	Client  int           `json:"client"`
 	Replica string        `json:"replica"`
 	Call    time.Duration `json:"call"`
 	Kind    Kind          `json:"kind"`
 
+	Author string `json:"author,omitempty"` // the name in the bearer token of a write
+	// Aside marks a request outside its client's session. The token of its answer is thrown away.
+	Aside bool `json:"aside,omitempty"`
+	// Seen is a commit that the client was shown elsewhere, as by an event, and that the token sent covers.
+	Seen    uint64 `json:"seen,omitempty"`
+	StaleOK bool   `json:"stale_ok,omitempty"`
+	// Owed says why this request must succeed. It is set only while no fault could excuse a refusal or a delay.
+	Owed string `json:"owed,omitempty"`
+
 	Writes        []client.Write `json:"writes,omitempty"`
-	Key           string         `json:"key,omitempty"` // the write, booking or resource that was read
+	Key           string         `json:"key,omitempty"` // the write, booking or resource that was read, or a stream's prefix
 	CommittedView bool           `json:"committed_view,omitempty"`
 	Waited        bool           `json:"waited,omitempty"` // wait=committed
 	Window        Window         `json:"window,omitzero"`
 	After         uint64         `json:"after,omitempty"`
+	LastEvent     string         `json:"last_event,omitempty"` // "0", or the latest id on the client's streams, which is the last commit covered
 
 	Code      int    `json:"code"`                // HTTP status, or 0 if no whole answer came
 	Problem   string `json:"problem,omitempty"`   // the error, in the replica's words or the transport's
 	Malformed string `json:"malformed,omitempty"` // how the answer broke the form that the API lays down
+	Stale     bool   `json:"stale,omitempty"`     // the answer said that its replica is behind the token
 
 	Results []Result `json:"results,omitempty"`
 	Booking *Booking `json:"booking,omitempty"`
@@ -65,7 +79,25 @@ type Op struct {
 	Paged   bool     `json:"paged,omitempty"` // Holds is only the first page
 	Entries []Entry  `json:"entries,omitempty"`
 	Status  *Status  `json:"status,omitempty"`
+
+	Resource *client.Listing `json:"resource,omitempty"`
 }
+
+// Told is something that happened on a client's event stream. A client has one stream at a time, which
+// begins with an Op of the kind Listen.
+type Told struct {
+	Client int    `json:"client"`
+	Event  string `json:"event"` // Committed or Changed as the replica sent it, or else Closed or Drained
+	Result Result `json:"result,omitzero"`
+}
+
+// What is told, beside Committed.
+const (
+	Changed = "changed"
+	Closed  = "closed" // by either end
+	// Drained says that the cluster has settled for good, and the client has waited long enough for the last commit.
+	Drained = "drained"
+)
 
 // An Action is something done to the cluster, or in the case of Exit by it.
 type Action string
@@ -80,10 +112,11 @@ const (
 	Copy    Action = "copy"    // the replica's folder was saved under the name in Detail
 	Restore Action = "restore" // its folder was replaced by the copy named in Detail
 	Wipe    Action = "wipe"
-	Exit    Action = "exit" // it ended, or would not start, though nobody killed it
+	NewKey  Action = "new key" // its key folder was replaced too, so it is a new machine under an old name
+	Exit    Action = "exit"    // it ended, or would not start, though nobody killed it
 	// Unwatched says that replicas may stop and start during this run without a trace in the record.
 	Unwatched Action = "unwatched"
-	// Calm says that every fault is over and no more writes will be sent.
+	// Calm says that every fault is over and no more writes will be sent until the replicas have settled.
 	Calm Action = "calm"
 	// Remark is for people: cuts, clocks and moves excuse nothing, so the judge need not know of them.
 	Remark Action = "remark"
@@ -132,9 +165,12 @@ type Slot struct {
 
 // A Booking is a booking as it stood when read.
 type Booking struct {
-	Status string `json:"status"`
-	State  string `json:"state"`
-	Slots  []Slot `json:"slots,omitempty"`
+	Status  string `json:"status"`
+	State   string `json:"state"`
+	Slots   []Slot `json:"slots,omitempty"`
+	Version string `json:"version,omitempty"`
+	By      string `json:"by,omitempty"`
+	Note    string `json:"note,omitempty"`
 }
 
 // A Hold is one line of a resource's calendar.
@@ -156,6 +192,7 @@ type Entry struct {
 // A Status is a replica's account of itself.
 type Status struct {
 	Replica   string `json:"replica"`
+	Role      string `json:"role,omitempty"`
 	Commit    uint64 `json:"commit"`
 	Digest    string `json:"digest"`
 	Tentative int    `json:"tentative"`

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"sort"
 	"time"
 )
@@ -21,6 +22,9 @@ type cover struct {
 }
 
 func (c *checker) session(op *Op) *session {
+	if op.Aside {
+		return &c.aside
+	}
 	s := c.sessions[op.Client]
 	if s == nil {
 		s = &session{covers: map[string]cover{}}
@@ -33,8 +37,29 @@ func (s *session) see(commit uint64) { s.floor = max(s.floor, commit) }
 
 func (s *session) reset(at time.Duration) { s.wrote, s.resetAt = precedent{}, at }
 
+// floor is the lowest commit that the answer to a read may reflect.
+func (c *checker) floor(op *Op) uint64 {
+	if op.Stale {
+		return 0
+	}
+	return max(c.session(op).floor, c.past(op.Replica).floor)
+}
+
+// backward reports an answer that lies below its floor.
+func (c *checker) backward(e *Event, writes []string, format string, args ...any) {
+	op, what := e.Op, fmt.Sprintf(format, args...)
+	if seen, shown := c.session(op).floor, c.past(op.Replica).floor; shown > seen && op.Kind != Submit {
+		c.fail(OldFolder, e, writes, "%s had served commit %d before it stopped, yet now it %s", op.Replica, shown, what)
+	} else {
+		c.fail(OwnWrites, e, writes, "client %d had seen commit %d, yet %s %s", op.Client, seen, op.Replica, what)
+	}
+}
+
 // owns reports whether r is among the writes that the client of op is entitled to see.
 func (c *checker) owns(op *Op, r *request) bool {
+	if op.Aside || op.Stale {
+		return false
+	}
 	for _, a := range r.acks {
 		if a.client == op.Client && a.answered <= op.Call && a.answered > c.session(op).resetAt {
 			return true
@@ -80,6 +105,8 @@ func (c *checker) judgeOrder(e *Event, r *request, p precedent, how string) {
 type origin struct {
 	replica string
 	marks   []mark // rising in time, and in precedent while the disk is the same
+	// delivered lists, in order of time, the acknowledgements of writes that can only have reached the log from here.
+	delivered []stretch
 }
 
 type mark struct {

@@ -3,6 +3,7 @@ package history
 import (
 	"net/http"
 	"slices"
+	"sort"
 
 	"emberline/client"
 )
@@ -20,7 +21,7 @@ func (c *checker) judgeResult(e *Event, r *request, got Result, floor uint64) {
 	case op.CommittedView:
 		c.fail(Final, e, ids(r.id), "the committed view of %s shows %s as tentative", op.Replica, r.id)
 	case r.commit <= floor && (op.Kind != Submit || got.Outcome != Pending):
-		c.fail(OwnWrites, e, ids(r.id), "client %d had seen commit %d, yet %s shows commit %d (%s) as tentative", op.Client, floor, op.Replica, r.commit, r.id)
+		c.backward(e, ids(r.id), "shows commit %d (%s) as tentative", r.commit, r.id)
 	default:
 		c.sighted(e, r)
 	}
@@ -74,12 +75,13 @@ func (c *checker) seeCommitted(e *Event, r *request, got Result) {
 }
 
 func sameResult(a, b Result) bool {
-	return a.ID == b.ID && a.State == b.State && a.Commit == b.Commit && a.Outcome == b.Outcome && slices.Equal(a.Slots, b.Slots)
+	return a.ID == b.ID && a.State == b.State && a.Commit == b.Commit && a.Outcome == b.Outcome && slices.Equal(a.Slots, b.Slots) &&
+		(a.State != Committed || a.Cause == b.Cause)
 }
 
 func (c *checker) judgeResultRead(e *Event) {
 	op := e.Op
-	r, floor := c.request(op.Key), c.session(op).floor
+	r, floor := c.request(op.Key), c.floor(op)
 	if op.Code == http.StatusOK {
 		got := op.Results[0]
 		c.judgeResult(e, r, got, floor)
@@ -92,7 +94,7 @@ func (c *checker) judgeResultRead(e *Event) {
 	}
 	switch {
 	case r.commit <= floor:
-		c.fail(OwnWrites, e, ids(r.id), "client %d had seen commit %d, yet %s does not know commit %d (%s)", op.Client, floor, op.Replica, r.commit, r.id)
+		c.backward(e, ids(r.id), "does not know commit %d (%s)", r.commit, r.id)
 	case op.CommittedView:
 	case c.owns(op, r):
 		c.fail(OwnWrites, e, ids(r.id), "client %d wrote %s, yet %s does not know it", op.Client, r.id, op.Replica)
@@ -103,10 +105,10 @@ func (c *checker) judgeResultRead(e *Event) {
 
 func (c *checker) judgeBooking(e *Event) {
 	op := e.Op
-	r, s, got := c.request(op.Key), c.session(op), op.Booking
+	r, floor, got := c.request(op.Key), c.floor(op), op.Booking
 	if op.Code == http.StatusNotFound {
-		if len(r.versions) > 0 && r.versions[0].from <= s.floor {
-			c.fail(OwnWrites, e, ids(r.id), "client %d had seen commit %d, yet %s lacks booking %s, made by commit %d", op.Client, s.floor, op.Replica, r.id, r.commit)
+		if len(r.versions) > 0 && r.versions[0].from <= floor {
+			c.backward(e, ids(r.id), "lacks booking %s, made by commit %d", r.id, r.commit)
 		}
 		return
 	}
@@ -125,19 +127,26 @@ func (c *checker) judgeBooking(e *Event) {
 		c.sighted(e, r)
 		return
 	}
+	if r.winner != nil && r.winner.write.Book != nil && !r.winner.made(got) {
+		c.fail(ExactlyOnce, e, ids(r.id), "%s shows booking %s with an author or a note that it was not made with: %s", op.Replica, r.id, show(got))
+		return
+	}
+	if got.Version == "" {
+		c.fail(Contract, e, ids(r.id), "%s shows booking %s without a version", op.Replica, r.id)
+	}
 	stale := false
 	for i, v := range r.versions {
 		if !v.matches(got) || v.from > c.timeline.reach(e.At) {
 			continue
 		}
-		if i+1 == len(r.versions) || r.versions[i+1].from > s.floor {
-			s.see(v.from)
+		if i+1 == len(r.versions) || r.versions[i+1].from > floor {
+			c.session(op).see(v.from)
 			return
 		}
 		stale = true
 	}
 	if stale {
-		c.fail(OwnWrites, e, ids(r.id), "client %d had seen commit %d, yet %s shows booking %s as it was before: %s", op.Client, s.floor, op.Replica, r.id, show(got))
+		c.backward(e, ids(r.id), "shows booking %s as it was before: %s", r.id, show(got))
 		return
 	}
 	c.fail(Final, e, ids(r.id), "%s shows booking %s as %s, which it had never been in the committed order", op.Replica, r.id, show(got))
@@ -147,25 +156,58 @@ func (v version) matches(b *Booking) bool {
 	if b.Status == Cancelled {
 		return v.cancelled
 	}
-	return !v.cancelled && slices.Equal(v.slots, b.Slots)
+	return !v.cancelled && slices.Equal(v.slots, b.Slots) && (b.Version == "" || b.Version == v.id)
 }
 
 // knowsCancelled reports whether any tentative view served to the client must contain a cancel of the booking.
 func (c *checker) knowsCancelled(op *Op, booking *request) bool {
 	for _, change := range booking.changes {
-		onlyCancels := len(change.bodies) == 1 && change.bodies[0].write.Cancel != nil
-		if onlyCancels && (change.commit <= c.session(op).floor || c.owns(op, change)) {
+		cancel := change.bodies[0].write.Cancel
+		if len(change.bodies) > 1 || cancel == nil {
+			continue
+		}
+		seen := change.commit <= c.floor(op)
+		// A cancel that names a version may be rejected, so only its commit tells.
+		if cancel.IfVersion == "" && (seen || c.owns(op, change)) || seen && c.log[change.commit-1].Result.Outcome == Applied {
 			return true
 		}
 	}
 	return false
 }
 
+// judgeResource checks that a resource which is shown as committed is as some put left it, between the floor and the reach.
+func (c *checker) judgeResource(e *Event) {
+	op := e.Op
+	puts, floor, got := c.timeline.puts[op.Key], c.floor(op), op.Resource
+	switch {
+	case got == nil:
+		if len(puts) > 0 && puts[0].from <= floor {
+			c.backward(e, nil, "lacks resource %s, put by commit %d", op.Key, puts[0].from)
+		}
+		return
+	case got.State != Committed:
+		if op.CommittedView {
+			c.fail(Final, e, nil, "the committed view of %s shows resource %s as tentative", op.Replica, op.Key)
+		}
+		return
+	}
+	reach := c.timeline.reach(e.At)
+	current := max(0, sort.Search(len(puts), func(i int) bool { return puts[i].from > floor })-1)
+	matches := func(p put) bool { return p.from <= reach && alike(p.resource, &got.Resource) }
+	if i := slices.IndexFunc(puts[current:], matches); i >= 0 {
+		c.session(op).see(puts[current+i].from)
+	} else if slices.ContainsFunc(puts[:current], matches) {
+		c.backward(e, nil, "shows resource %s as it was before: %s", op.Key, show(got))
+	} else {
+		c.fail(Final, e, nil, "%s shows %s, which that resource had never been in the committed order", op.Replica, show(got))
+	}
+}
+
 func (c *checker) judgeLogPage(e *Event) {
 	op := e.Op
 	s := c.session(op)
-	if len(op.Entries) == 0 && op.After < s.floor {
-		c.fail(OwnWrites, e, nil, "client %d had seen commit %d, yet the log of %s has nothing after %d", op.Client, s.floor, op.Replica, op.After)
+	if len(op.Entries) == 0 && op.After < c.floor(op) {
+		c.backward(e, nil, "has nothing in its log after %d", op.After)
 	}
 	reach := c.timeline.reach(e.At)
 	for i, got := range op.Entries {
@@ -190,7 +232,7 @@ func (c *checker) judgeLogPage(e *Event) {
 // mayLog reports whether w can be the write of r's entry at the given commit.
 func (r *request) mayLog(commit uint64, w *client.Write) bool {
 	for _, b := range r.bodies {
-		if sameWrite(b.write, w) && (commit != r.commit || r.winner == nil || r.winner == b) {
+		if alike(b.write, w) && (commit != r.commit || r.winner == nil || r.winner == b) {
 			return true
 		}
 	}

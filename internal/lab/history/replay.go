@@ -15,6 +15,7 @@ import (
 // replayLog checks the final log against what was sent and against the booking rules, and builds the timeline.
 func (c *checker) replayLog() {
 	rules := model.New()
+	refused := refusals{}
 	c.report.Commits = len(c.log)
 	for i, entry := range c.log {
 		commit, result := uint64(i+1), entry.Result
@@ -37,19 +38,42 @@ func (c *checker) replayLog() {
 			c.replayLater(sent, r, commit, result)
 			continue
 		}
-		if !c.findWinner(sent, r, result) {
-			continue
+		// A write without an operation tells the model only that its id is taken.
+		logged := client.Entry{Position: entry.Position, After: entry.After, Write: &client.Write{ID: r.id}, Result: client.Result{Outcome: Rejected}}
+		if b := c.findWinner(sent, r, result); b != nil {
+			c.judgeChange(sent, r, b, result)
+			c.apply(sent, r, b.write, result)
+			if !refused.repeats(r, b.write, result) {
+				logged.Write, logged.By, logged.Result = b.write, &client.Author{Name: b.author, Rights: "dispatcher"}, result.forModel()
+			}
 		}
-		c.apply(sent, r, result)
 		if rules == nil {
 			continue
 		}
-		logged := client.Entry{Position: entry.Position, After: entry.After, Write: r.winner.write, Result: result.forModel()}
 		if err := rules.Commit(logged); err != nil {
-			c.fail(Rules, sent, ids(r.id, target(r.winner.write)), "%v", err)
+			c.fail(Rules, sent, ids(r.id, target(logged.Write)), "%v", err)
 			rules = nil // it no longer follows the log
 		}
 	}
+}
+
+// refusals holds the needs that the rules have rejected since the state last changed. A search that finds
+// nothing in a large fleet takes the model milliseconds, and a backlog has thousands that are alike.
+type refusals map[string]bool
+
+// repeats takes the next result of the log, and reports whether the model would only say again what it has just said.
+func (f refusals) repeats(r *request, w *client.Write, result Result) bool {
+	if result.Outcome != Rejected {
+		clear(f)
+		return false
+	}
+	if w.Book == nil || len(r.changes) > 0 { // a cancel may have come first, which says nothing about the needs
+		return false
+	}
+	needs := show(w.Book.Needs)
+	again := f[needs]
+	f[needs] = true
+	return again
 }
 
 // replayLater checks an entry that is not the first under its id.
@@ -70,12 +94,13 @@ func (c *checker) replayLater(sent *Event, r *request, commit uint64, result Res
 }
 
 // findWinner works out from a result which of the writes sent under its id it belongs to, because the log
-// drops the writes themselves. Workloads must give the writes under one id different windows or outcomes.
-// Then only a rejection can fit several, and that changes nothing whichever it was.
-func (c *checker) findWinner(sent *Event, r *request, result Result) bool {
+// drops the writes themselves. Workloads must give the writes under one id different windows or outcomes, or
+// else read the booking, which has an author and a note. Then only a rejection can fit several, and that
+// changes nothing whichever it was. It returns the write to replay, if any.
+func (c *checker) findWinner(sent *Event, r *request, result Result) *body {
 	var fitting []*body
 	for _, b := range r.bodies {
-		if b.copies > 0 && fits(b.write, result) {
+		if b.copies > 0 && fits(b.write, result) && (r.made == nil || b.made(r.made)) {
 			fitting = append(fitting, b)
 		}
 	}
@@ -84,8 +109,17 @@ func (c *checker) findWinner(sent *Event, r *request, result Result) bool {
 		c.fail(ExactlyOnce, sent, ids(r.id), "the first result for %s fits no write that was stored under that id: %s", r.id, show(result))
 	case 1:
 		r.winner = fitting[0]
+	default:
+		if result.Outcome != Rejected {
+			return fitting[0] // the run ended before the booking was read, but they all ask for these slots
+		}
 	}
-	return r.winner != nil
+	return r.winner
+}
+
+// made reports whether b can be the write that made a booking.
+func (b *body) made(booking *Booking) bool {
+	return b.write.Book != nil && b.write.Book.Note == booking.Note && (b.author == "" || b.author == booking.By)
 }
 
 func fits(w *client.Write, result Result) bool {
@@ -94,15 +128,26 @@ func fits(w *client.Write, result Result) bool {
 	case Applied:
 		return needs == nil && len(result.Slots) == 0
 	case Rejected:
-		return (needs != nil || result.Cause == client.Superseded || result.Cause == client.Changed) && len(result.Slots) == 0
+		return mayReject(w, result.Cause) && len(result.Slots) == 0
 	case Booked:
 		return needs != nil && slices.EqualFunc(needs, result.Slots, fills)
 	}
 	return false
 }
 
+// mayReject reports whether a write can be rejected for this cause, given that its author may do anything.
+func mayReject(w *client.Write, cause client.Cause) bool {
+	switch cause {
+	case client.Superseded:
+		return w.Amend != nil || w.PutResource != nil
+	case client.Changed:
+		return ifVersion(w) != ""
+	}
+	return needsOf(w) != nil
+}
+
 func fills(need client.Need, slot Slot) bool {
-	if slot.Choice < 0 || slot.Choice > len(need.Else) {
+	if slot.Choice < 0 || slot.Choice > len(need.Else) || slot.Choice == 0 && slot.Resource != need.Resource {
 		return false
 	}
 	var shift Minute
@@ -123,19 +168,16 @@ func needsOf(w *client.Write) []client.Need {
 }
 
 // apply puts a recorded result on the timeline, right or wrong.
-func (c *checker) apply(sent *Event, r *request, result Result) {
-	w := r.winner.write
+func (c *checker) apply(sent *Event, r *request, w *client.Write, result Result) {
 	booking := c.request(cmp.Or(target(w), r.id))
 	switch {
 	case result.Outcome == Rejected:
 	case w.PutResource != nil:
-		if _, known := c.timeline.enlisted[w.PutResource.ID]; !known {
-			c.timeline.enlisted[w.PutResource.ID] = r.commit
-		}
+		c.timeline.puts[w.PutResource.ID] = append(c.timeline.puts[w.PutResource.ID], put{r.commit, w.PutResource})
 	case w.Cancel != nil && len(booking.versions) > 0:
-		c.timeline.revise(booking, version{from: r.commit, cancelled: true})
+		c.timeline.revise(booking, version{from: r.commit, id: r.id, cancelled: true})
 	case result.Outcome == Booked:
-		if other := c.timeline.revise(booking, version{from: r.commit, slots: result.Slots}); other != nil {
+		if other := c.timeline.revise(booking, version{from: r.commit, id: r.id, slots: result.Slots}); other != nil {
 			c.fail(NoDoubleBook, sent, ids(r.id, other.id), "commit %d gives %s a slot that %s holds: %s", r.commit, booking.id, other.id, show(result))
 		}
 	}
@@ -149,7 +191,7 @@ func (r Result) forModel() client.Result {
 	return out
 }
 
-// sameWrite compares a write as sent with the log's account of it, whose degrees have seven decimals.
-func sameWrite(sent, logged *client.Write) bool {
+// alike compares a write or a resource as sent with a replica's account of it, whose degrees have seven decimals.
+func alike[T any](sent, logged *T) bool {
 	return reflect.DeepEqual(sent, logged) || gocmp.Equal(sent, logged, cmpopts.EquateEmpty(), cmpopts.EquateApprox(0, 1e-7))
 }

@@ -21,6 +21,11 @@ const (
 	AlwaysWritable Promise = "P6 always writable"
 	Settles        Promise = "P7 settles"
 	NoDoubleBook   Promise = "P8 no double booking"
+	Informed       Promise = "P9 told"
+	LastWord       Promise = "a session's last word"
+	WholeBatch     Promise = "all of a batch or none"
+	OldFolder      Promise = "old folders"
+	NoWaiting      Promise = "no needless wait"
 	Rules          Promise = "booking rules"
 	Causality      Promise = "order between writes"
 	Contract       Promise = "HTTP contract"
@@ -53,10 +58,12 @@ type Report struct {
 	// Excused counts acknowledged writes that never committed and may have been only on destroyed disks.
 	Excused      int            `json:"excused"`
 	Commits      int            `json:"commits"`
-	QuietSeconds float64        `json:"quiet_s"`
+	QuietSeconds float64        `json:"quiet_s"` // the longest that settling took
 	Outcomes     map[string]int `json:"outcomes"`
 	// Answers counts operations by kind and HTTP status, to show that a clean run was not an empty one.
 	Answers map[string]int `json:"answers"`
+	// Met counts the rare situations that some rules are there for, to show that the run reached them.
+	Met map[string]int `json:"met"`
 
 	Examples []Violation `json:"-"`
 }
@@ -103,6 +110,10 @@ func (s *story) consider(v *Violation, e *Event) {
 		if e.At > v.At-leadUp && e.At < v.At+leadUp/2 {
 			s.faults = append(s.faults, *e)
 		}
+	case e.Told != nil:
+		if slices.Contains(v.Writes, e.Told.Result.ID) && len(s.writes) < storyEventsMax {
+			s.writes = append(s.writes, *e)
+		}
 	case e.Op != nil && v.Op != nil && e.Op.Client == v.Op.Client && recent && !e.Op.mentions(v.Writes):
 		s.client = append(s.client, *e)
 		s.client = s.client[max(0, len(s.client)-clientEventsMax):]
@@ -135,6 +146,8 @@ func (s *story) print(w io.Writer) {
 		switch {
 		case e.Fault != nil:
 			line = fmt.Sprintf("-- %s %s %s", e.Fault.Action, e.Fault.Replica, e.Fault.Detail)
+		case e.Told != nil:
+			line = "event: " + show(e.Told)
 		case e.Op != nil:
 			line = fmt.Sprintf("sent at %.3fs: %s", e.Op.Call.Seconds(), show(e.Op))
 		default:

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"net/http"
 	"reflect"
 	"slices"
@@ -17,8 +18,11 @@ type request struct {
 	acks      []ack
 	changes   []*request // the amends and cancels that name it
 
+	made *Booking // what a committed read showed of its booking, if the id was reused
+
 	commit    uint64 // of its first log entry, or never
 	winner    *body  // the body of that entry; nil if the result fits more than one
+	claimant  *body  // the first that was answered with that entry's result
 	entries   int
 	conflicts []uint64
 	versions  []version // of the booking that it made
@@ -26,10 +30,14 @@ type request struct {
 	witness string // a replica that showed it and then ran undisturbed to the end
 }
 
+// A body is one write as one author sent it. The same text from another author is a different write.
 type body struct {
-	write     *client.Write
-	firstCall time.Duration
-	copies    int // times sent and not refused: each may have been stored
+	write                 *client.Write
+	author                string
+	client                int // the first to send it
+	firstCall, lastAnswer time.Duration
+	copies                int // times sent and not refused: each may have been stored
+	acks                  int
 }
 
 // An ack is a 200 for one write.
@@ -50,9 +58,9 @@ func (c *checker) request(id string) *request {
 	return r
 }
 
-func (r *request) body(w *client.Write) *body {
+func (r *request) body(op *Op, w *client.Write) *body {
 	for _, b := range r.bodies {
-		if reflect.DeepEqual(b.write, w) {
+		if b.author == op.Author && reflect.DeepEqual(b.write, w) {
 			return b
 		}
 	}
@@ -80,41 +88,45 @@ func target(w *client.Write) string {
 func (c *checker) learnSubmit(e *Event) {
 	op := e.Op
 	for i := range op.Writes {
-		r, b := c.learnWrite(&op.Writes[i], op.Call)
+		r, b := c.learnWrite(op, &op.Writes[i])
+		b.lastAnswer = e.At
 		if op.Code/100 != 4 {
 			b.copies++
 		}
 		if op.Code == http.StatusOK {
+			b.acks++
 			pending := i >= len(op.Results) || op.Results[i].Outcome == Pending
 			r.acks = append(r.acks, ack{b, op.Client, op.Replica, op.Call, e.At, pending})
 		}
 	}
 }
 
-func (c *checker) learnWrite(w *client.Write, call time.Duration) (*request, *body) {
+func (c *checker) learnWrite(op *Op, w *client.Write) (*request, *body) {
 	r := c.request(w.ID)
 	if len(r.bodies) == 0 {
 		c.sent = append(c.sent, r)
 	}
-	b := r.body(w)
+	b := r.body(op, w)
 	if b == nil {
-		b = &body{write: w, firstCall: call}
+		b = &body{write: w, author: op.Author, client: op.Client, firstCall: op.Call}
 		r.bodies = append(r.bodies, b)
 		if booking := target(w); booking != "" {
 			changed := c.request(booking)
 			changed.changes = append(changed.changes, r)
 		}
 	}
-	b.firstCall = min(b.firstCall, call)
-	r.firstCall = min(r.firstCall, call)
+	b.firstCall = min(b.firstCall, op.Call)
+	r.firstCall = min(r.firstCall, op.Call)
 	return r, b
 }
 
 func (c *checker) judgeSubmit(e *Event) {
 	op := e.Op
+	c.noteBatch(e)
 	switch {
 	case op.Code == http.StatusOK:
 		c.judgeAcks(e)
+		c.judgePace(e)
 	case op.Code == http.StatusConflict && c.mayClash(e):
 	case op.Code == 0 && c.faults.mayBeSilent(op.Replica, op.Call, e.At):
 	default:
@@ -126,7 +138,7 @@ func (c *checker) judgeSubmit(e *Event) {
 func (c *checker) mayClash(e *Event) bool {
 	for i := range e.Op.Writes {
 		w := &e.Op.Writes[i]
-		if r := c.request(w.ID); r.hadRival(r.body(w), e.At) {
+		if r := c.request(w.ID); r.hadRival(r.body(e.Op, w), e.At) {
 			return true
 		}
 	}
@@ -145,23 +157,36 @@ func (c *checker) judgeAcks(e *Event) {
 	}
 	s := c.session(op)
 	before, held := *s, c.claimed(e)
+	floor := before.floor
+	if op.Stale {
+		floor = 0
+	}
 	var batch precedent
 	for i, got := range op.Results {
 		r := c.request(op.Writes[i].ID)
+		b := r.body(op, &op.Writes[i])
 		c.judgeOrder(e, r, batch, "earlier in the same batch")
 		c.judgeOrder(e, r, c.origin(op.Replica).held(op.Call, e.At, c.faults), "acknowledged earlier by the same replica")
 		c.judgeOrder(e, r, c.precedentAt(before.floor), "which the client had already seen committed")
 		if got.Outcome != Pending {
-			c.judgeBlindness(e, r, r.body(&op.Writes[i]), held.floor)
+			c.judgeBlindness(e, r, b, held.floor)
 			c.judgeOrder(e, r, held.wrote, "in the client's session, which the replica claimed to cover")
 		}
-		c.judgeAnswer(e, r, r.body(&op.Writes[i]), got, before.floor)
+		c.judgeAnswer(e, r, b, got, floor)
+		c.streams[op.Client].acknowledge(got)
 		batch = batch.raise(r)
 		s.wrote = s.wrote.raise(r)
 	}
 	c.origin(op.Replica).acknowledge(batch, op.Call, e.At, c.faults)
-	if !op.Waited && len(op.Results) > 0 && op.Results[0].Outcome != Pending {
+	if op.Waited || len(op.Results) == 0 || op.Results[0].Outcome == Pending {
+		return
+	}
+	if !op.Stale {
 		s.covers[op.Replica] = cover{s.floor, s.wrote, op.Call}
+	}
+	if r := c.request(op.Writes[0].ID); r.copies() == 1 && r.commit != never {
+		o := c.origin(op.Replica)
+		o.delivered = append(o.delivered, stretch{op.Replica, op.Call, e.At})
 	}
 }
 
@@ -170,9 +195,13 @@ func (c *checker) judgeAnswer(e *Event, r *request, b *body, got Result, floor u
 	switch {
 	case got.Outcome == Conflict:
 		c.judgeConflict(e, r, b, got, floor)
-	case got.State == Committed && r.winner != nil && r.winner != b:
+	case got.State == Committed && cmp.Or(r.winner, r.claimant, b) != b,
+		len(r.bodies) > 1 && got.Outcome != Pending && !fits(b.write, got):
 		c.fail(ExactlyOnce, e, ids(r.id), "%s answered a write with %s, the result of a different one", e.Op.Replica, show(got))
 	default:
+		if got.State == Committed {
+			r.claimant = b
+		}
 		c.judgeResult(e, r, got, floor)
 	}
 }
@@ -200,10 +229,10 @@ func (c *checker) judgeConflict(e *Event, r *request, b *body, got Result, floor
 
 // claimed returns what a replica that gives a write an outcome must have held when it accepted it.
 // That is the whole session, unless the answer waited for the commit: the write may then have been
-// pending at first, and only what the same process had covered earlier is certain.
+// pending at first. Then, and if the answer is stale, only what the same process had covered earlier is certain.
 func (c *checker) claimed(e *Event) cover {
 	s := c.session(e.Op)
-	if !e.Op.Waited {
+	if !e.Op.Waited && !e.Op.Stale {
 		return cover{floor: s.floor, wrote: s.wrote}
 	}
 	if earlier := s.covers[e.Op.Replica]; c.faults.keptMemory(e.Op.Replica, earlier.since, e.At) {
@@ -217,7 +246,10 @@ func (c *checker) judgeBlindness(e *Event, r *request, b *body, floor uint64) {
 	if b.copies > 1 {
 		return // another copy of b may have reached the replica from a peer, making this one a retry
 	}
-	if r.commit <= floor && r.winner != nil && r.winner != b {
+	// Only voters keep every write. Another replica may have said pending, which a client that waits doesn't see.
+	role := c.past(e.Op.Replica).latest.Role
+	couldTell := !e.Op.Waited || role != "camp" && role != "laptop"
+	if couldTell && r.commit <= floor && r.winner != nil && r.winner != b {
 		c.fail(ExactlyOnce, e, ids(r.id), "%s took a different write under %s, which it knew as commit %d, instead of answering 409", e.Op.Replica, r.id, r.commit)
 		return
 	}

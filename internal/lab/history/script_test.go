@@ -15,6 +15,7 @@ type script struct {
 	// end is what the replicas report once all is calm, after quiet.
 	end   func(agreed []Status) []Status
 	quiet time.Duration
+	idle  time.Duration // that has passed without an event
 }
 
 // newScript begins with T-1 in service as commit 1.
@@ -26,7 +27,9 @@ func newScript() *script {
 	return s
 }
 
-func (s *script) now() time.Duration { return time.Duration(len(s.events)+1) * time.Millisecond }
+func (s *script) now() time.Duration {
+	return s.idle + time.Duration(len(s.events)+1)*time.Millisecond
+}
 
 func (s *script) add(e Event) {
 	e.At = s.now()

@@ -4,14 +4,16 @@ import (
 	"iter"
 	"sort"
 	"time"
+
+	"emberline/client"
 )
 
 const minutesPerDay = 24 * 60
 
 // A timeline is the committed calendars at every commit number at once.
 type timeline struct {
-	days     map[day][]*tenure
-	enlisted map[string]uint64 // the commit that first put each resource
+	days map[day][]*tenure
+	puts map[string][]put // by resource, in order
 	// sentBy[n-1] is the earliest time at which the first n entries of the log had all been sent.
 	sentBy []time.Duration
 }
@@ -32,12 +34,19 @@ type tenure struct {
 // A version is a booking as the commit from left it.
 type version struct {
 	from      uint64
+	id        string // of that commit's write
 	cancelled bool
 	slots     []Slot
 }
 
+// A put is a resource as the commit from left it.
+type put struct {
+	from     uint64
+	resource *client.Resource
+}
+
 func newTimeline() *timeline {
-	return &timeline{days: map[day][]*tenure{}, enlisted: map[string]uint64{}}
+	return &timeline{days: map[day][]*tenure{}, puts: map[string][]put{}}
 }
 
 // reach is the highest commit number that can have existed at the given time.

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -87,18 +88,31 @@ func (f *fleet) within(kind string, from client.Point, metres float64) iter.Seq[
 	f.scratch = near
 
 	// A search seldom looks past the first few, so picking them beats sorting all.
+	const picksMax = 8
 	return func(yield func(candidate) bool) {
-		for ; len(near) > 0; near = near[1:] {
-			for i, c := range near {
-				if c.metres < near[0].metres || c.metres == near[0].metres && c.ID < near[0].ID {
-					near[0], near[i] = c, near[0]
+		for n := 0; len(near) > 0; n, near = n+1, near[1:] {
+			switch {
+			case n < picksMax:
+				for i, c := range near {
+					if nearer(c, near[0]) < 0 {
+						near[0], near[i] = c, near[0]
+					}
 				}
+			case n == picksMax:
+				slices.SortFunc(near, nearer)
 			}
 			if !yield(near[0]) {
 				return
 			}
 		}
 	}
+}
+
+func nearer(a, b candidate) int {
+	if a.metres != b.metres {
+		return cmp.Compare(a.metres, b.metres)
+	}
+	return cmp.Compare(a.ID, b.ID)
 }
 
 // matches says whether r has a search's tags and meets its condition.

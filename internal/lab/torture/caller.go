@@ -2,6 +2,7 @@ package torture
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -17,9 +18,12 @@ import (
 
 const (
 	sessionHeader = "Emberline-Session"
+	staleHeader   = "Emberline-Stale"
 	// answerWait outlasts every pause, so that a replica wakes to requests that somebody still waits for.
 	answerWait     = 15 * time.Second
 	answerBytesMax = 64 << 20
+	// unusedWait is the timeout of a write that doesn't wait for its commit. It is long, to show up a replica that uses it.
+	unusedWait = "5s"
 )
 
 // A line sends requests to replicas. It speaks plain HTTP, because the client package would retry
@@ -27,6 +31,7 @@ const (
 type line struct {
 	http   *http.Client
 	token  string
+	author string // the name in token, if it is known
 	record *history.Recorder
 }
 
@@ -42,27 +47,40 @@ type answer struct {
 	body   []byte
 }
 
-// exchange sends one request, once. A nil body sends none.
-func (l *line) exchange(ctx context.Context, method, url, session string, body any) (answer, error) {
+// request makes a request. A nil body sends none.
+func (l *line) request(ctx context.Context, method, url, session string, body any) (*http.Request, error) {
 	var payload bytes.Buffer
 	if body != nil {
 		if err := json.NewEncoder(&payload).Encode(body); err != nil {
-			return answer{}, err
+			return nil, err
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, url, &payload)
 	if err != nil {
-		return answer{}, err
+		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+l.token)
 	request.Header.Set("Content-Type", "application/json")
 	if session != "" {
 		request.Header.Set(sessionHeader, session)
 	}
+	return request, nil
+}
+
+// exchange sends one request, once.
+func (l *line) exchange(ctx context.Context, method, url, session string, body any) (answer, error) {
+	request, err := l.request(ctx, method, url, session, body)
+	if err != nil {
+		return answer{}, err
+	}
 	response, err := l.http.Do(request)
 	if err != nil {
 		return answer{}, err
 	}
+	return readAnswer(response)
+}
+
+func readAnswer(response *http.Response) (answer, error) {
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, answerBytesMax))
 	return answer{response.StatusCode, response.Header, text}, err
@@ -83,22 +101,47 @@ func (l *line) get(ctx context.Context, url string, into any) error {
 // A caller is one session. All that it sends and gets back goes on the record.
 type caller struct {
 	*line
-	number  int
-	session string
+	number   int
+	session  string
+	name     string // begins the ids of its writes
+	counter  int
+	listener *listener // nil unless it follows the events of its writes
+}
+
+// newID returns an id that no other write has.
+func (c *caller) newID() string {
+	c.counter++
+	return fmt.Sprintf("%s:n%d", c.name, c.counter)
 }
 
 // do sends op with the extra parameters in query, fills in its answer and records it.
 func (c *caller) do(ctx context.Context, to cluster.Replica, op *history.Op, query url.Values) *history.Op {
 	op.Client, op.Replica, op.Call = c.number, to.Name, c.record.Now()
 	method, path, body := route(op, query)
-	a, err := c.exchange(ctx, method, to.URL+path+"?"+query.Encode(), c.session, body)
+	if op.Kind == history.Submit {
+		op.Author = c.author
+	}
+	var session string
+	if !op.Aside {
+		session, op.Seen = c.listener.extend(c.session)
+	}
+	a, err := c.exchange(ctx, method, to.URL+path+"?"+query.Encode(), session, body)
 	if err != nil {
 		op.Problem = err.Error()
 	} else {
-		c.take(op, a)
+		take(op, a)
 	}
 	c.record.Add(history.Event{Op: op})
+	if !op.Aside && err == nil {
+		c.session = cmp.Or(a.header.Get(sessionHeader), c.session)
+		c.listener.follow(op, c.session)
+	}
 	return op
+}
+
+// write sends writes, and waits for nothing but their acknowledgement.
+func (c *caller) write(ctx context.Context, to cluster.Replica, writes ...client.Write) *history.Op {
+	return c.do(ctx, to, &history.Op{Kind: history.Submit, Writes: writes}, url.Values{"timeout": {unusedWait}})
 }
 
 func route(op *history.Op, query url.Values) (method, path string, body any) {
@@ -107,6 +150,9 @@ func route(op *history.Op, query url.Values) (method, path string, body any) {
 	}
 	if op.Waited {
 		query.Set("wait", history.Committed)
+	}
+	if op.StaleOK {
+		query.Set("stale", "ok")
 	}
 	key := url.PathEscape(op.Key)
 	switch op.Kind {
@@ -119,6 +165,11 @@ func route(op *history.Op, query url.Values) (method, path string, body any) {
 		return http.MethodGet, "/v1/writes/" + key, nil
 	case history.ReadBooking:
 		return http.MethodGet, "/v1/bookings/" + key, nil
+	case history.ReadResource:
+		return http.MethodGet, "/v1/resources/" + key, nil
+	case history.Listen:
+		query.Set("client", op.Key)
+		return http.MethodGet, "/v1/events", nil
 	case history.ReadCalendar:
 		query.Set("from", op.Window.Start.String())
 		query.Set("to", op.Window.End.String())
@@ -134,11 +185,10 @@ func route(op *history.Op, query url.Values) (method, path string, body any) {
 	panic(fmt.Sprintf("no route for %q", op.Kind))
 }
 
-func (c *caller) take(op *history.Op, a answer) {
-	op.Code = a.code
-	if session := a.header.Get(sessionHeader); session != "" {
-		c.session = session
-	} else {
+// take fills in op's answer.
+func take(op *history.Op, a answer) {
+	op.Code, op.Stale = a.code, a.header.Get(staleHeader) == "true"
+	if a.header.Get(sessionHeader) == "" {
 		op.Malformed = "no " + sessionHeader + " header"
 	}
 	if a.code == http.StatusServiceUnavailable && a.header.Get("Retry-After") == "" {
@@ -171,6 +221,11 @@ func decode(op *history.Op, body []byte) error {
 	case op.Kind == history.ReadBooking:
 		op.Booking = new(history.Booking)
 		return json.Unmarshal(body, op.Booking)
+	case op.Kind == history.ReadResource:
+		op.Resource = new(client.Listing)
+		return json.Unmarshal(body, op.Resource)
+	case op.Kind == history.Listen:
+		return nil // the events are recorded one by one
 	case op.Kind == history.ReadStatus:
 		op.Status = new(history.Status)
 		return json.Unmarshal(body, op.Status)

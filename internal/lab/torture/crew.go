@@ -2,12 +2,10 @@ package torture
 
 import (
 	"context"
-	"hash/crc32"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
-	"time"
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
@@ -32,26 +30,33 @@ const (
 // A crew is a client that does what is hardest on the promises: it roams with its session, retries
 // elsewhere, reuses ids, and looks at once for what it has just written or seen.
 type crew struct {
-	caller
+	*caller
 	*load
 	rng    *rand.Rand
 	writes *traffic.Client
 
 	at       cluster.Replica
+	job      *job           // nil unless it is a rover
+	staleOK  bool           // it has been refused here, and has chosen stale answers
 	recent   []client.Write // its own, newest last
 	seen     string         // the newest write that it has seen committed
 	commit   uint64         // about where it thinks the log ends
 	refusals int
+	reused   []string // ids under which it has sent a rival write
 }
 
 func (c *crew) chance(percent int) bool { return c.rng.IntN(100) < percent }
 
-func (c *crew) roam() { c.at = c.replicas[c.rng.IntN(len(c.replicas))] }
+func (c *crew) roam() { c.at, c.staleOK = c.replicas[c.rng.IntN(len(c.replicas))], false }
 
 // turn sends about one write, and sometimes reads.
 func (c *crew) turn(ctx context.Context) {
 	if c.chance(5) {
 		c.roam()
+	}
+	if c.job != nil && c.chance(70) {
+		c.rove(ctx)
+		return
 	}
 	batch := []client.Write{c.next()}
 	if c.chance(2) {
@@ -64,11 +69,8 @@ func (c *crew) turn(ctx context.Context) {
 	case roll < 15:
 		c.roam()
 		c.submit(ctx, []client.Write{c.pick()})
-	case roll < 20:
-		if c.chance(70) {
-			c.roam()
-		}
-		c.submit(ctx, []client.Write{c.imposter(c.pick().ID)})
+	case roll < 26:
+		c.reuseID(ctx)
 	}
 	for c.chance(25) {
 		c.read(ctx)
@@ -77,16 +79,34 @@ func (c *crew) turn(ctx context.Context) {
 
 func (c *crew) next() client.Write {
 	w := c.writes.Next()
-	if w.Book != nil && c.chance(10) {
-		need := &w.Book.Needs[0]
+	if w.Book != nil {
+		c.harden(w.Book)
+	}
+	c.remember(w)
+	return w
+}
+
+// harden turns some bookings into those that clash, or that cost much time or many bytes.
+func (c *crew) harden(b *client.Book) {
+	switch roll := c.rng.IntN(10_000); {
+	case roll < 5:
+		b.Needs = []client.Need{longSearch(c.rng)}
+	case roll < 100:
+		b.Needs = []client.Need{vainSearch(c.rng.IntN(reserveSize))}
+	case roll < 300:
+		b.Note = longNote(c.rng)
+	case roll < 1300 || c.listener != nil && roll < 6000:
+		need := &b.Needs[0]
 		length := need.End.Sub(need.Start)
 		need.Resource, need.Start = c.contested(c.rng)
 		need.End = need.Start.Add(length)
 	}
+}
+
+func (c *crew) remember(w client.Write) {
 	c.recent = append(c.recent, w)
 	c.recent = c.recent[max(0, len(c.recent)-recentMax):]
 	c.share(w)
-	return w
 }
 
 // pick returns a recent write, mostly the last.
@@ -97,21 +117,14 @@ func (c *crew) pick() client.Write {
 	return c.recent[c.rng.IntN(len(c.recent))]
 }
 
-// imposter is a different write under a used id. Its window is off the grid of all other writes, and
-// the same for each use of the id, so that a result tells the checker which of them won.
-func (c *crew) imposter(id string) client.Write {
-	const offGrid = 7 * time.Minute
-	sum := crc32.ChecksumIEEE([]byte(id))
-	start := traffic.SeasonStart.Add(time.Duration(sum%uint32(c.days*24))*time.Hour + offGrid)
-	need := client.Need{Resource: c.resources[sum%uint32(len(c.resources))], Start: start, End: start.Add(time.Hour)}
-	return client.Write{ID: id, Book: &client.Book{Needs: []client.Need{need}, Crew: "imposter"}}
-}
-
 // submit sends writes, and tries other replicas while it gets no answer.
 func (c *crew) submit(ctx context.Context, writes []client.Write) {
 	for range attemptsMax {
-		op := &history.Op{Kind: history.Submit, Writes: writes, Waited: c.chance(3)}
-		if c.send(ctx, op, url.Values{"timeout": {commitWait}}).Code != 0 {
+		op, timeout := &history.Op{Kind: history.Submit, Writes: writes, StaleOK: c.staleOK}, unusedWait
+		if c.chance(3) {
+			op.Waited, timeout = true, commitWait
+		}
+		if c.send(ctx, op, url.Values{"timeout": {timeout}}).Code != 0 {
 			return
 		}
 	}
@@ -151,9 +164,19 @@ func (c *crew) read(ctx context.Context) {
 		c.send(ctx, &history.Op{Kind: history.ReadStatus}, url.Values{})
 		op.After = c.nearEnd()
 	}
+	op.StaleOK = c.staleOK && c.chance(70)
+	if c.chance(15) {
+		// Somebody without a session asks the same. Only the replica's own past protects them.
+		aside := *op
+		aside.Aside, aside.StaleOK = true, false
+		c.do(ctx, c.at, &aside, query)
+	}
 	if c.send(ctx, op, query).Code != http.StatusServiceUnavailable {
 		c.refusals = 0
-	} else if c.refusals++; c.refusals == refusalsMax {
+		return
+	}
+	c.staleOK = c.chance(30)
+	if c.refusals++; c.refusals == refusalsMax {
 		c.send(ctx, &history.Op{Kind: history.ResetSession}, url.Values{})
 	}
 }
@@ -168,6 +191,8 @@ func (c *crew) question(query url.Values) *history.Op {
 	switch roll := c.rng.IntN(100); {
 	case roll < 8 && c.seen != "":
 		op.Kind, op.Key = history.ReadResult, c.seen
+	case roll < 50 && w.PutResource != nil:
+		op.Kind, op.Key = history.ReadResource, w.PutResource.ID
 	case roll < 35:
 		op.Kind, op.Key = history.ReadResult, w.ID
 		op.Waited = !op.CommittedView && c.chance(15)

@@ -17,11 +17,12 @@ import (
 
 // A fault is something to do and whom to do it to.
 type fault struct {
-	name   string
-	choose func(*attack) []cluster.Replica // none, if there is nobody to do it to
-	do     func(*attack)
-	onSite bool // it claims its target's site instead of the replica
-	onDisk bool // its target loses disk contents
+	name     string
+	choose   func(*attack) []cluster.Replica // none, if there is nobody to do it to
+	do       func(*attack)
+	onSite   bool // it claims its target's site instead of the replica
+	withSite bool // it claims the site as well
+	onDisk   bool // its target loses disk contents
 }
 
 var faults = []fault{
@@ -50,6 +51,11 @@ var faults = []fault{
 	{name: "cut one way", choose: some(1, "voter", "camp"), do: (*attack).cutOneWay, onSite: true},
 	{name: "pause", choose: some(1, "voter", "camp", "laptop"), do: (*attack).pause},
 	{name: "skew clock", choose: some(1, "voter", "camp", "laptop"), do: (*attack).skewClock},
+	{name: "restore voter while cut off", choose: some(1, "voter"), do: (*attack).restoreCutOff, onDisk: true, withSite: true},
+	{name: "restore camp while cut off", choose: wholeCamp, do: (*attack).restoreCutOff, onDisk: true, withSite: true},
+	{name: "kill in mid-batch", choose: some(1, "voter", "camp", "laptop"), do: (*attack).interruptBatch},
+	{name: "kill primary in mid-batch", choose: primary, do: (*attack).interruptBatch},
+	{name: "late rival", choose: wholeCamp, do: (*attack).lateRival, withSite: true},
 }
 
 // An attack is one fault in progress.
@@ -97,6 +103,9 @@ func (a *attack) begin(f fault) bool {
 		} else {
 			names = append(names, r.Name)
 		}
+	}
+	if f.withSite && len(names) > 0 {
+		names = append(names, a.targets[0].Site)
 	}
 	if len(names) == 0 || !a.claim(names...) {
 		return false

@@ -3,6 +3,7 @@ package torture
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -14,6 +15,7 @@ import (
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/history"
 	"emberline/internal/lab/traffic"
+	"emberline/internal/trust"
 )
 
 const (
@@ -24,6 +26,10 @@ const (
 	contestedCount    = 3
 	contestedDayLasts = 2 * time.Second
 
+	// Of the crews, this many follow their events, and one in so many is a rover.
+	listenersMax = 16
+	roverEvery   = 10
+
 	overheardMax = 4096
 	// lateMax is how far the crews may fall behind the rate before turns are dropped.
 	lateMax = 5 * time.Second
@@ -31,6 +37,8 @@ const (
 
 // A load is the crews of a run and what they have in common.
 type load struct {
+	line      *line
+	authority *trust.Authority // nil for somebody else's cluster, where all write under one name
 	replicas  []cluster.Replica
 	fleet     []client.Write
 	resources []string
@@ -41,30 +49,56 @@ type load struct {
 
 	latest      [overheardMax]atomic.Pointer[client.Write] // of all crews
 	latestCount atomic.Uint64
+
+	mu        sync.Mutex
+	callers   int
+	listeners []*listener
 }
 
 func crewsFor(rate int) int { return max(32, rate/2) }
 
-func newLoad(cfg Config, replicas []cluster.Replica, l *line) *load {
+func newLoad(cfg Config, replicas []cluster.Replica, l *line, authority *trust.Authority) *load {
 	const camps = 2
-	ld := &load{replicas: replicas, rate: cfg.Rate, began: time.Now()}
+	ld := &load{line: l, authority: authority, replicas: replicas, rate: cfg.Rate, began: time.Now()}
 	ld.days = 2 + int(cfg.Duration.Seconds())*cfg.Rate/writesPerDay
 	world := traffic.NewWorld(traffic.Config{Seed: cfg.Seed, Camps: camps, Aircraft: aircraft, Tenders: tenders, Days: ld.days})
 	ld.fleet = world.Fleet()
 	for _, w := range ld.fleet {
 		ld.resources = append(ld.resources, w.PutResource.ID)
 	}
+	ld.fleet = append(ld.fleet, reserve(rand.New(rand.NewPCG(cfg.Seed, 0)))...)
 	for i := range crewsFor(cfg.Rate) {
 		c := &crew{
-			caller: caller{line: l, number: i + 1},
+			caller: ld.newCaller(),
 			load:   ld,
 			rng:    rand.New(rand.NewPCG(cfg.Seed, uint64(i+1))),
 			writes: world.NewClient(i % camps),
 		}
+		c.name = c.writes.Name
 		c.roam()
+		if i%roverEvery == 0 {
+			ld.fleet = append(ld.fleet, c.takeJob()...)
+		}
 		ld.crews = append(ld.crews, c)
 	}
 	return ld
+}
+
+// newCaller returns a session with a name and a bearer token of its own.
+func (l *load) newCaller() *caller {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.callers++
+	own := *l.line
+	c := &caller{line: &own, number: l.callers, name: fmt.Sprintf("caller-%d", l.callers)}
+	if l.authority != nil {
+		token, err := l.authority.Token(c.name, trust.Dispatcher, time.Time{})
+		if err != nil {
+			panic(fmt.Sprintf("the lab's authority gives %s no token: %v", c.name, err))
+		}
+		own.token, own.author = token, c.name
+	}
+	return c
 }
 
 // contested draws a resource and a start that everybody wants just now.
@@ -87,9 +121,9 @@ func (l *load) overheard(rng *rand.Rand) client.Write {
 
 // enlist puts the fleet in service.
 func (l *load) enlist(ctx context.Context) error {
+	office := l.newCaller()
 	for _, to := range l.replicas {
-		op := l.crews[0].do(ctx, to, &history.Op{Kind: history.Submit, Writes: l.fleet}, url.Values{})
-		if op.Code == http.StatusOK {
+		if office.write(ctx, to, l.fleet...).Code == http.StatusOK {
 			return nil
 		}
 	}
@@ -101,7 +135,10 @@ func (l *load) enlist(ctx context.Context) error {
 func (l *load) run(ctx context.Context, stop <-chan struct{}) (dropped int) {
 	turns := make(chan struct{}, l.rate*int(lateMax.Seconds()))
 	var crews sync.WaitGroup
-	for _, c := range l.crews {
+	for i, c := range l.crews {
+		if i < min(listenersMax, len(l.crews)/4) {
+			l.listen(ctx, c.caller, nil)
+		}
 		crews.Go(func() {
 			for range turns {
 				c.turn(ctx)
@@ -153,6 +190,10 @@ func (l *load) lastLook(ctx context.Context, commit uint64) {
 			c.send(ctx, &history.Op{Kind: history.ReadLog, Key: resultsRoute, After: commit - 1}, url.Values{})
 			for range readsEach {
 				c.read(ctx)
+			}
+			for _, id := range c.reused {
+				// The booking's author and note tell the checker which of the writes won.
+				c.do(ctx, c.at, &history.Op{Kind: history.ReadBooking, Key: id, CommittedView: true, Aside: true}, url.Values{})
 			}
 		})
 	}

@@ -112,13 +112,21 @@ func (l *line) await(ctx context.Context, replicas []cluster.Replica, limit time
 	}
 }
 
+// settle gives the replicas the time that P7 allows, from now, and records how they stand.
+func (l *line) settle(ctx context.Context, replicas []cluster.Replica) []history.Status {
+	l.record.Add(history.Event{Fault: &history.Fault{Action: history.Calm}})
+	last := l.await(ctx, replicas, history.SettleLimit, history.Agree)
+	l.record.Add(history.Event{Settled: last})
+	return last
+}
+
 func allAnswer(all []history.Status) bool {
 	return !slices.ContainsFunc(all, func(s history.Status) bool { return s.Silent })
 }
 
 // copyLog records the whole committed log of the replica that is furthest ahead. It reads that of the others
-// too, and records the pages that differ, for the checker to find.
-func (l *line) copyLog(ctx context.Context, replicas []cluster.Replica, all []history.Status) error {
+// too, and records the pages that differ, for the checker to find. It shows each page to visit.
+func (l *line) copyLog(ctx context.Context, replicas []cluster.Replica, all []history.Status, visit func([]history.Entry)) error {
 	furthest := slices.MaxFunc(all, func(a, b history.Status) int { return cmp.Compare(a.Commit, b.Commit) })
 	source := slices.Index(all, furthest)
 	for after := uint64(0); ; {
@@ -139,6 +147,7 @@ func (l *line) copyLog(ctx context.Context, replicas []cluster.Replica, all []hi
 			return nil
 		}
 		l.record.Add(history.Event{Log: entries})
+		visit(entries)
 		for i, p := range pages {
 			if len(p.Entries) > 0 && !reflect.DeepEqual(p.Entries, entries) {
 				l.record.Add(history.Event{Op: &history.Op{

@@ -14,6 +14,7 @@ import (
 
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/history"
+	"emberline/internal/trust"
 )
 
 // What a run leaves in its folder, beside the lab's own files.
@@ -31,7 +32,10 @@ type Config struct {
 	Duration time.Duration
 	Rate     int // writes a second, in all
 	Seed     uint64
-	Log      *slog.Logger
+	// Drills adds the drills, after the faults. Backlog is how many bookings a camp then returns with.
+	Drills  bool
+	Backlog int
+	Log     *slog.Logger
 }
 
 // A Report is the judgement of a run, and how hard the run was.
@@ -40,6 +44,8 @@ type Report struct {
 	Faults int    `json:"faults"`
 	*history.Report
 	FaultKinds map[string]int `json:"fault_kinds,omitempty"`
+	// Drills gives the seconds that each drill took.
+	Drills map[string]float64 `json:"drills,omitempty"`
 	// Unsent counts writes that were due while every client was waiting for an answer.
 	Unsent int `json:"unsent"`
 }
@@ -52,7 +58,9 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 		return nil, err
 	}
 	t := &trial{Config: cfg, token: lab.Token, replicas: lab.Replicas(), lab: lab}
-	err = t.play(ctx)
+	if t.authority, err = trust.LoadAuthority(filepath.Join(cfg.Lab.Dir, "authority")); err == nil {
+		err = t.play(ctx)
+	}
 	return t.judge(errors.Join(err, lab.Down()))
 }
 
@@ -75,9 +83,10 @@ func Attend(ctx context.Context, cfg Config, file string) (*Report, error) {
 
 type trial struct {
 	Config
-	token    string
-	replicas []cluster.Replica
-	lab      *cluster.Cluster // nil if the cluster is not ours to hurt
+	token     string
+	replicas  []cluster.Replica
+	lab       *cluster.Cluster // nil if the cluster is not ours to hurt
+	authority *trust.Authority // likewise
 
 	report Report
 	calm   bool // the run got far enough to be judged
@@ -103,16 +112,17 @@ func (t *trial) play(ctx context.Context) (err error) {
 	over := make(chan struct{})
 	defer close(over)
 	lookout := &lookout{latest: map[string]history.Status{}}
+	load := newLoad(t.Config, t.replicas, line, t.authority)
+	defer load.hangUp()
 	var vandal *vandal
 	if t.lab == nil {
 		record.Add(history.Event{Fault: &history.Fault{Action: history.Unwatched}})
 	} else {
-		vandal = newVandal(t.Config, t.lab, line, lookout)
+		vandal = newVandal(t.Config, t.lab, load, lookout)
 		background.Go(func() { vandal.watchExits(ctx, over) })
 	}
 	background.Go(func() { lookout.watch(ctx, line, t.replicas, over) })
 
-	load := newLoad(t.Config, t.replicas, line)
 	if err := load.enlist(ctx); err != nil {
 		return err
 	}
@@ -123,14 +133,19 @@ func (t *trial) play(ctx context.Context) (err error) {
 		line.await(ctx, t.replicas, returnWait, allAnswer)
 	}
 	t.Log.Info("faults and writes are over; waiting for the replicas to settle")
-	record.Add(history.Event{Fault: &history.Fault{Action: history.Calm}})
-	last := line.await(ctx, t.replicas, history.SettleLimit, history.Agree)
-	record.Add(history.Event{Settled: last})
+	last := line.settle(ctx, t.replicas)
 	if history.Agree(last) && last[0].Commit > 0 {
 		load.lastLook(ctx, last[0].Commit)
 	}
+	if t.Drills && vandal != nil {
+		last, err = t.drill(ctx, vandal, last)
+	}
 	t.calm = ctx.Err() == nil
-	return errors.Join(ctx.Err(), line.copyLog(ctx, t.replicas, last))
+	if err := errors.Join(err, ctx.Err(), line.copyLog(ctx, t.replicas, last, load.expect)); err != nil || !history.Agree(last) {
+		return err
+	}
+	load.drain(ctx)
+	return nil
 }
 
 // storm runs the load and the faults for the run's duration, and returns once all faults are undone.

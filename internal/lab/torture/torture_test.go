@@ -45,7 +45,7 @@ func TestShortRunKeepsThePromises(t *testing.T) {
 		story, err := os.ReadFile(filepath.Join(dir, CounterexampleFile))
 		t.Fatalf("%d violations (%v):\n%s", report.Violations, err, story)
 	}
-	if report.Faults == 0 || report.Commits <= aircraft+tenders {
+	if report.Faults == 0 || report.Commits <= aircraft+tenders+2*reserveSize+100 {
 		t.Errorf("the run tested nothing: %d faults, %d commits", report.Faults, report.Commits)
 	}
 }

@@ -26,6 +26,7 @@ const (
 type vandal struct {
 	lab     *cluster.Cluster
 	line    *line
+	load    *load
 	lookout *lookout
 	log     *slog.Logger
 	seed    uint64
@@ -42,9 +43,9 @@ type vandal struct {
 	errs      []error
 }
 
-func newVandal(cfg Config, lab *cluster.Cluster, l *line, o *lookout) *vandal {
+func newVandal(cfg Config, lab *cluster.Cluster, l *load, o *lookout) *vandal {
 	return &vandal{
-		lab: lab, line: l, lookout: o, log: cfg.Log, seed: cfg.Seed,
+		lab: lab, line: l.line, load: l, lookout: o, log: cfg.Log, seed: cfg.Seed,
 		copyDir:   filepath.Join(cfg.Lab.Dir, "copies"),
 		claimed:   map[string]bool{},
 		amnesiacs: make(chan struct{}, (cfg.Lab.Voters-1)/2),
@@ -77,9 +78,14 @@ func (v *vandal) run(ctx context.Context, stop <-chan struct{}) (map[string]int,
 		}
 	}
 	v.running.Wait()
+	return counts, v.failures()
+}
+
+// failures returns those of the lab itself.
+func (v *vandal) failures() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return counts, errors.Join(v.errs...)
+	return errors.Join(v.errs...)
 }
 
 func between(rng *rand.Rand, low, high time.Duration) time.Duration {
