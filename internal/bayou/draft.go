@@ -64,9 +64,6 @@ func (d *Draft) Ahead() int { return int(int64(d.count-d.log.head.Commit) - d.pu
 // Untaken counts the writes that Take could give the draft.
 func (d *Draft) Untaken() int {
 	l := d.log
-	if l.HasParked() {
-		return 0
-	}
 	n := l.Uncommitted() - int(d.count-min(d.count, l.head.Commit))
 	if l.withheld != 0 {
 		n -= int(l.own.Seq - l.withheld + 1)
@@ -95,9 +92,6 @@ func (d *Draft) Take() *Batch {
 	b := &Batch{draft: d, head: d.log.head.Commit, last: true, turn: d.TurnWanted()}
 	if b.turn {
 		d.turnDue.Store(true)
-	}
-	if d.log.HasParked() {
-		return b
 	}
 	for h := range d.inRounds() {
 		if len(b.writes) == takeWritesMax {
@@ -137,7 +131,9 @@ func (b *Batch) Len() int { return len(b.writes) }
 func (b *Batch) Execute() iter.Seq2[Block, error] {
 	return func(yield func(Block, error) bool) {
 		d := b.draft
-		d.hashes = d.hashes[max(len(d.hashes)-int(d.at.Commit-b.head), 0):]
+		// The head is beyond the draft if the primary has been deposed, and has yet to find out.
+		unsure := int(d.at.Commit - min(b.head, d.at.Commit))
+		d.hashes = d.hashes[max(len(d.hashes)-unsure, 0):]
 		out := &blockMaker{draft: d, yield: yield, expected: len(b.writes)}
 		for _, w := range b.writes {
 			if site := d.turns.siteOf(w, d.rules); d.turns.mustWait(site) {

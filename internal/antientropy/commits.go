@@ -1,0 +1,67 @@
+package antientropy
+
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// Commits are those that a peer is to be sent next. They may have to come from the disk, so the
+// shell reads them outside the replica.
+type Commits struct {
+	History     *store.History
+	After, UpTo bayou.CSN
+	Kind        Kind
+}
+
+// Costly reports whether the message will take milliseconds to make and encode, and many
+// more like it follow.
+func (d *Commits) Costly() bool { return d.Kind == Far && d.UpTo-d.After > 2*bayou.BlockEntriesMax }
+
+// Message reads the commits and returns them with the last CSN among them. It is safe to
+// call alongside the replica's methods.
+func (d *Commits) Message() (wire.Commits, bayou.CSN, error) {
+	var b bayou.Block
+	var err error
+	switch d.Kind {
+	case Group:
+		b, err = d.withRequests()
+	case Far:
+		b, err = d.joined()
+	default: // a neighbour gets the stored bytes, so that they are encoded once for the whole site
+		packed, last, err := d.History.ReadPacked(d.After + 1)
+		return wire.Commits{Block: bayou.Block{Packed: packed}}, last, err
+	}
+	return wire.Commits{Block: b}, b.Last(), err
+}
+
+// joined returns as much of a segment as there is, since a longer message compresses better.
+func (d *Commits) joined() (bayou.Block, error) {
+	var blocks []bayou.Block
+	var size bayou.Size
+	for next, ended := d.After+1, false; next <= d.UpTo && !ended; {
+		b, err := d.History.Read(next)
+		if err != nil {
+			return bayou.Block{}, err
+		}
+		b = b.From(next)
+		if size = size.Plus(b.Entries...); !size.FitsBlock() {
+			break
+		}
+		blocks, next, ended = append(blocks, b), b.Last()+1, b.Seal.EndsSegment
+	}
+	return bayou.Join(blocks), nil
+}
+
+func (d *Commits) withRequests() (bayou.Block, error) {
+	b, err := d.History.Read(d.After + 1)
+	if err != nil {
+		return b, err
+	}
+	b = b.From(d.After + 1)
+	b.Requests = make([]bayou.Request, len(b.Entries))
+	for i := 0; i < len(b.Requests) && err == nil; i++ {
+		b.Requests[i], err = d.History.Request(b.First + bayou.CSN(i))
+	}
+	return b, err
+}

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/origin"
+	"emberline/internal/state"
+)
+
+// A Service answers clients. It accepts writes (submit.go), tells retries from new ones (retry.go),
+// and reads (query.go), all within what each client's Session allows.
+type Service struct {
+	*env
+	db      *database
+	start   *startup
+	rebaser *rebaser
+	signer  *origin.Signer
+}
+
+// A Session is what a client has seen and done, which any replica must honour.
+type Session struct {
+	Commit bayou.CSN
+	Writes []bayou.Name // its newest write in each stream, until that is known to be committed
+}
+
+func (s *Session) saw(c bayou.CSN) { s.Commit = max(s.Commit, c) }
+
+func (s *Session) wrote(n bayou.Name) {
+	if i := slices.IndexFunc(s.Writes, func(w bayou.Name) bool { return w.Stream == n.Stream }); i >= 0 {
+		s.Writes[i].Seq = max(s.Writes[i].Seq, n.Seq)
+	} else {
+		s.Writes = append(s.Writes, n)
+	}
+}
+
+// View picks one of a replica's two states.
+type View uint8
+
+const (
+	Tentative View = iota // the committed state with the tentative writes over it
+	Committed
+)
+
+// A BehindError means that a replica can't yet answer a read without going back on
+// what the client has seen or done.
+type BehindError struct{ Missing string }
+
+func (e *BehindError) Error() string { return "this replica lacks " + e.Missing }
+
+// Reset gives up on those of the session's writes that this replica lacks, and returns the
+// number of their streams. The commit number stays, since commits can't be lost.
+func (sv *Service) Reset(s *Session) (dropped int, err error) {
+	if err := sv.start.check(); err != nil {
+		return 0, err // it would seem to lack every write
+	}
+	var kept []bayou.Name
+	for _, w := range s.Writes {
+		if sv.lacks(w) {
+			dropped++
+			w.Seq = sv.db.log.Held(w.Stream)
+		}
+		if w.Seq > 0 {
+			kept = append(kept, w)
+		}
+	}
+	s.Writes = kept
+	return dropped, nil
+}
+
+func (sv *Service) lacks(w bayou.Name) bool { return sv.db.log.Held(w.Stream) < w.Seq }
+
+// open checks the session against a view, and records that the client has seen it.
+func (sv *Service) open(s *Session, view View) (state.Reader, error) {
+	if err := sv.start.check(); err != nil {
+		return nil, err
+	}
+	reader, err := sv.honour(s, view)
+	if err != nil {
+		if sv.holds(s) || view == Committed && sv.db.head() >= s.Commit {
+			sv.rebaser.want()
+		}
+		return nil, err
+	}
+	s.saw(sv.db.view.Point().Commit)
+	sv.shorten(s)
+	return reader, nil
+}
+
+// honour returns a view if it holds all that the session needs.
+func (sv *Service) honour(s *Session, view View) (state.Reader, error) {
+	if at := sv.db.view.Point().Commit; at < s.Commit {
+		return nil, &BehindError{fmt.Sprintf("commits %d to %d, which this client has seen", at+1, s.Commit)}
+	}
+	if view == Committed {
+		return sv.db.view.Committed(), nil
+	}
+	if !sv.db.view.Look() {
+		return nil, &BehindError{"a tentative view: it is replaying a long backlog"}
+	}
+	for _, w := range s.Writes {
+		if !sv.db.view.Has(w) {
+			return nil, &BehindError{fmt.Sprintf("this client's write %d of stream %016x", w.Seq, w.Stream)}
+		}
+	}
+	return sv.db.view.Tentative(), nil
+}
+
+// shorten keeps a session small: a commit number stands for all its committed writes.
+func (sv *Service) shorten(s *Session) {
+	if slices.ContainsFunc(s.Writes, sv.db.view.IsCommitted) {
+		s.Writes = slices.DeleteFunc(s.Writes, sv.db.view.IsCommitted)
+		s.saw(sv.db.view.Point().Commit)
+	}
+}
