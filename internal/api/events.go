@@ -81,14 +81,16 @@ func (s *Server) getEvents(c *call) (any, error) {
 		out.commit = session.Commit
 		source = newNamedFeed(s.Node, c.query.view, session, writes, bookings)
 	} else {
-		log := &logFeed{node: s.Node, view: c.query.view, prefix: c.query.text(clientParam), floor: out.commit, changes: everyResult}
+		log := &logFeed{node: s.Node, view: c.query.view, prefix: c.query.text(clientParam), floor: out.commit}
 		switch {
 		case last != "":
 			out.commit = bayou.CSN(resumed)
 		case awaitsResults: // they may have changed or committed since they were answered
 			out.commit = min(out.commit, seen)
 		default:
-			_, log.changes = s.Node.Changes(0)
+			if log.changes, err = s.Node.Cursor(); err != nil {
+				return nil, err
+			}
 		}
 		if !c.stale {
 			log.floor = max(log.floor, out.commit)

@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,22 +10,17 @@ import (
 	"emberline/internal/replica"
 )
 
-const (
-	eventsPerRead = 1024 // commits fetched at a time
-
-	// everyResult is a cursor that no replica has given out, for which Node.Changes returns
-	// every tentative result. A stream starts from it when it can't know what its client has
-	// seen: that may have been at another replica, or before a restart.
-	everyResult = math.MaxUint64
-)
+const eventsPerRead = 1024 // commits fetched at a time
 
 // A logFeed tells of every commit and every changed tentative result whose id has a prefix.
 type logFeed struct {
-	node    *node.Node
-	view    replica.View
-	prefix  string
-	floor   bayou.CSN // below this commit, the client may know better than the tentative view does
-	changes uint64    // the cursor for Node.Changes
+	node   *node.Node
+	view   replica.View
+	prefix string
+	floor  bayou.CSN // below this commit, the client may know better than the tentative view does
+	// changes is zero at first if the stream can't know what its client has seen: that may have been
+	// at another replica, or before a restart. It then repeats every tentative result.
+	changes bayou.Cursor
 }
 
 func (*logFeed) pause() time.Duration { return 10 * time.Millisecond }
@@ -41,11 +34,9 @@ func (f *logFeed) step(ctx context.Context, out *stream) (more bool, err error) 
 	if f.view == replica.Committed || f.node.Status().Commit < f.floor {
 		return false, nil
 	}
-	var changed []replica.Result
-	changed, f.changes = f.node.Changes(f.changes)
-	changed = slices.DeleteFunc(changed, func(r replica.Result) bool { return !strings.HasPrefix(r.ID, f.prefix) })
+	changed, more, err := f.node.Changes(&f.changes, f.prefix)
 	if len(changed) == 0 {
-		return false, nil
+		return more, err
 	}
 
 	// The view may have moved on meanwhile. Its commits go first, so that the events' id
@@ -69,7 +60,7 @@ func (f *logFeed) step(ctx context.Context, out *stream) (more bool, err error) 
 			return false, err
 		}
 	}
-	return false, nil
+	return more, nil
 }
 
 func (f *logFeed) sendCommits(ctx context.Context, out *stream) ([]replica.Record, error) {

@@ -77,3 +77,39 @@ func TestEventsTellOfAChangedResult(t *testing.T) {
 		Slots: []client.Slot{{Resource: "T-2", Start: hour(1), End: hour(2), Choice: 1}},
 	}})
 }
+
+func TestOpenStreamTellsTheFirstResultAfterPending(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	camp := c.start("camp", "camp", node.Config{Join: []string{office.peer}})
+	must(office.At(camp.url).Resource(ctx, "T-1", client.Timeout(20*time.Second)))
+	office.stop()
+	must(camp.Submit(ctx, book("e41:1", "T-1", 1, 2)))
+	next := follow(t, camp, client.Follow{After: "3", Prefix: "e41"})
+	same(t, next().Result.ID, "e41:1") // so it is open
+
+	lonely := c.start("laptop", "laptop", node.Config{})
+	must(lonely.Submit(ctx, book("e41:2", "T-2", 1, 2)))
+	same(t, must(lonely.At(camp.url).Submit(ctx, book("e41:3", "T-1", 1, 2))).Outcome, client.Pending)
+	told := next().Result
+	same(t, []any{told.ID, told.Outcome}, []any{"e41:3", client.Rejected})
+}
+
+// The crew may have been told "booked" where it wrote.
+func TestOpenStreamTellsOfAWriteThatWasMadeElsewhere(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	away := node.Config{Dir: t.TempDir(), Join: []string{office.peer}}
+	camp, laptop := c.start("camp", "camp", node.Config{Join: away.Join}), c.start("laptop", "laptop", away)
+	must(office.At(camp.url).Resource(ctx, "T-1", client.Timeout(20*time.Second)))
+	office.stop()
+	laptop.stop()
+	must(camp.Submit(ctx, book("e41:1", "T-1", 1, 2)))
+	next := follow(t, camp, client.Follow{After: "3", Prefix: "e41"})
+	same(t, next().Result.ID, "e41:1") // so it is open
+
+	away.Join, away.Wall = []string{camp.peer}, func() time.Time { return time.Now().Add(time.Hour) }
+	must(c.start("laptop", "laptop", away).Submit(ctx, book("e41:2", "T-1", 1, 2)))
+	told := next().Result
+	same(t, []any{told.ID, told.Outcome}, []any{"e41:2", client.Rejected})
+}

@@ -12,28 +12,30 @@ type changeLog struct {
 	// earlier start is seen for what it is.
 	first, last uint64
 	items       []change // by number; some are out of date
+	own         Stream
 }
 
 type change struct {
 	number uint64
+	// news is false only for the first result of a write that was accepted here, which its
+	// acknowledgement gives. Any other write may have been given another result elsewhere.
+	news bool
 	*held
 }
 
 func newChangeLog(own Stream) changeLog {
 	start := uint64(own>>1) + 1
-	return changeLog{first: start, last: start}
+	return changeLog{first: start, last: start, own: own}
 }
 
 // tell notes the result that a write has in the shown view.
 func (c *changeLog) tell(h *held, result string) {
-	if h.told == result {
+	if h.told == result && !h.owed {
 		return
 	}
-	if c.last++; h.told != "" {
-		h.revisedAt = c.last
-	}
-	h.told, h.toldAt = result, c.last
-	c.items = append(c.items, change{c.last, h})
+	c.last++
+	c.items = append(c.items, change{c.last, h.told != "" || h.owed || h.Stream != c.own, h})
+	h.told, h.toldAt, h.owed = result, c.last, false
 }
 
 // changesSlack keeps a short list from being pruned at every commit.
@@ -46,34 +48,49 @@ func (c *changeLog) prune(tentative int, committed func(Name) bool) {
 	}
 }
 
-// A Change is a tentative write whose result is new since some cursor.
-type Change struct {
-	*Write
-	Revised bool // it may have been shown with another result
-}
-
-// Changed returns the writes whose tentative results are new since an earlier call returned the
-// cursor. For any other cursor it can't tell, and returns them all. Each is in the view, which
-// the caller has just found fit with Look.
-func (v *View) Changed(cursor uint64) (changes []Change, next uint64) {
-	c := &v.changes
-	foreign := cursor < c.first || cursor > c.last
-	if foreign {
-		cursor = c.first
-	}
-	from, _ := slices.BinarySearchFunc(c.items, cursor+1, func(i change, n uint64) int { return cmp.Compare(i.number, n) })
-	next = c.last
-	for _, i := range c.items[from:] {
-		switch {
-		case i.number != i.toldAt || v.IsCommitted(i.Name):
-		case v.Has(i.Name):
-			changes = append(changes, Change{i.Write, foreign || i.revisedAt > cursor})
-		default: // it is rolled back just now, so the cursor must not pass it
-			next = min(next, i.number-1)
-		}
-	}
-	return changes, next
+// A Cursor is how far one reader has followed the changes. The zero Cursor, like one from
+// another start, knows of none, so every tentative result is news to it.
+type Cursor struct {
+	after    uint64
+	repeatTo uint64 // up to this number, the reader can't be assumed to know any result
 }
 
 // Cursor returns the cursor after which Changed finds nothing yet.
-func (v *View) Cursor() uint64 { return v.changes.last }
+func (v *View) Cursor() Cursor { return Cursor{after: v.changes.last} }
+
+// changesPage bounds the work of one call of Changed, which holds up the whole replica.
+const changesPage = 1024
+
+// Changed returns the next writes whose tentative results are news since the cursor, and reports
+// whether more may follow at once. Each is in the view, which the caller has just found fit with Look.
+func (v *View) Changed(cursor Cursor) (writes []*Write, next Cursor, more bool) {
+	c := &v.changes
+	if cursor.after < c.first || cursor.after > c.last {
+		cursor = Cursor{after: c.first, repeatTo: c.last}
+	}
+	from, _ := slices.BinarySearchFunc(c.items, cursor.after+1, func(i change, n uint64) int { return cmp.Compare(i.number, n) })
+	page := c.items[from:min(from+changesPage, len(c.items))]
+	for _, i := range page {
+		switch {
+		case i.number != i.toldAt || !i.news && i.number > cursor.repeatTo || v.IsCommitted(i.Name):
+		case v.Has(i.Name):
+			writes = append(writes, i.Write)
+		default:
+			i.owed = true // it is rolled back just now
+		}
+	}
+	if more = from+len(page) < len(c.items); more {
+		return writes, Cursor{page[len(page)-1].number, cursor.repeatTo}, true
+	}
+	return writes, v.Cursor(), false
+}
+
+// Owe makes the named write's result news, now or once it has one, though it may not have changed.
+// It is for a write that was acknowledged without a result.
+func (v *View) Owe(n Name) {
+	if h := v.log.tail.find(n); h != nil {
+		if h.owed = true; h.told != "" && v.Has(n) {
+			v.changes.tell(h, h.told)
+		}
+	}
+}

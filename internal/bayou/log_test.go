@@ -359,34 +359,51 @@ func TestSavedWritesWaitForTheCommitsBeforeThem(t *testing.T) {
 	}
 }
 
-// revised returns the ids of the writes whose results have been replaced since the cursor.
-func (s *site) revised(cursor uint64) (ids []string, next uint64) {
+// news returns the ids of the writes whose results are news since the cursor.
+func (s *site) news(cursor bayou.Cursor) (ids []string, next bayou.Cursor) {
 	s.view.Look()
-	changes, next := s.view.Changed(cursor)
-	for _, c := range changes {
-		if c.Revised {
-			ids = append(ids, c.ID)
+	for more := true; more; {
+		var writes []*bayou.Write
+		writes, cursor, more = s.view.Changed(cursor)
+		for _, w := range writes {
+			ids = append(ids, w.ID)
 		}
 	}
-	return ids, next
+	return ids, cursor
 }
 
 func TestChangedReportsAResultThatAnEarlierWriteOverturned(t *testing.T) {
 	early, late := newSite(1, 1), newSite(2, 1)
 	early.accept("a:1", putT14, noon)
 	early.send(t, late, 1)
+	late.view.Look()
 	early.accept("a:2", getT14, noon)
 	late.accept("b:1", getT14, noon.Add(time.Minute))
 
-	ids, cursor := late.revised(late.view.Cursor())
+	ids, cursor := late.news(late.view.Cursor())
 	if len(ids) > 0 {
 		t.Fatalf("%v changed before anything had happened", ids)
 	}
 	early.send(t, late, 1)
-	if ids, cursor = late.revised(cursor); !slices.Equal(ids, []string{"b:1"}) {
-		t.Fatalf("changed %v, want b:1", ids)
+	if ids, cursor = late.news(cursor); !slices.Equal(ids, []string{"a:2", "b:1"}) {
+		t.Fatalf("changed %v, want the write from elsewhere and b:1", ids)
 	}
-	if ids, _ = late.revised(cursor); len(ids) > 0 {
+	if ids, _ = late.news(cursor); len(ids) > 0 {
 		t.Fatalf("%v reported twice", ids)
+	}
+}
+
+func TestChangedRepeatsALongTailAPageAtATime(t *testing.T) {
+	const tail = 2500
+	s := newSite(1, 1)
+	for n := range tail {
+		s.accept(fmt.Sprint("a:", n), putT14, noon)
+	}
+	s.view.Look()
+	if writes, _, more := s.view.Changed(bayou.Cursor{}); len(writes) == tail || !more {
+		t.Fatalf("one call gave %d writes", len(writes))
+	}
+	if ids, _ := s.news(bayou.Cursor{}); len(ids) != tail {
+		t.Fatalf("%d of %d results were repeated", len(ids), tail)
 	}
 }

@@ -82,17 +82,23 @@ func (sh *shell) prefetch(which func(replica.Reporter) bayou.CSN) {
 	}
 }
 
-// Changes returns the tentative results that have changed since an earlier call
-// returned the cursor, or ever if that is zero.
-func (n *Node) Changes(cursor uint64) (changed []replica.Result, next uint64) {
-	sh := n.shell.Load()
-	if err := sh.call(func(sv *replica.Service) (err error) {
-		changed, next, err = sv.Changes(cursor)
+// Changes returns the next tentative results that are news since the cursor, of writes whose ID has
+// the prefix. It moves the cursor, and reports whether more may follow at once.
+func (n *Node) Changes(cursor *bayou.Cursor, prefix string) (changed []replica.Result, more bool, err error) {
+	err = n.shell.Load().call(func(sv *replica.Service) (err error) {
+		changed, more, err = sv.Changes(cursor, prefix)
 		return err
-	}); err != nil {
-		return nil, cursor
-	}
-	return changed, next
+	})
+	return changed, more, err
+}
+
+// Cursor returns the cursor after which Changes finds nothing yet.
+func (n *Node) Cursor() (cursor bayou.Cursor, err error) {
+	err = n.shell.Load().call(func(sv *replica.Service) error {
+		cursor = sv.Cursor()
+		return nil
+	})
+	return cursor, err
 }
 
 // Moved returns a channel that is closed when a read might next give a different answer.

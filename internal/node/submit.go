@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"emberline/internal/bayou"
@@ -65,6 +66,9 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		}
 		return !soon, err
 	})
+	if slices.ContainsFunc(results, func(r replica.Result) bool { return r.Pending }) {
+		_ = sh.call(func(sv *replica.Service) error { sv.OweResults(receipt); return nil }) // or its streams end too
+	}
 	return results, err
 }
 

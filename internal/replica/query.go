@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -116,27 +117,31 @@ func (sv *Service) ReadLog(s *Session, after bayou.CSN, limit int, bodies bool) 
 	return records, nil
 }
 
-// Changes returns the tentative results that have changed since the cursor; see
-// bayou.View.Changed.
-func (sv *Service) Changes(cursor uint64) (changed []Result, next uint64, err error) {
+// Changes returns the next tentative results that are news since the cursor, of writes whose ID
+// has the prefix, and moves the cursor past them; see bayou.View.Changed.
+func (sv *Service) Changes(cursor *bayou.Cursor, prefix string) (changed []Result, more bool, err error) {
 	if !sv.start.ready || !sv.db.view.Look() {
-		return nil, cursor, nil
+		return nil, false, nil
 	}
-	if cursor == 0 {
-		return nil, sv.db.view.Cursor(), nil
-	}
-	changes, next := sv.db.view.Changed(cursor)
-	for _, c := range changes {
-		if !c.Revised || sv.commitOf(c.ID) != 0 { // the second is a later copy of a committed request
+	writes, next, more := sv.db.view.Changed(*cursor)
+	for _, w := range writes {
+		if !strings.HasPrefix(w.ID, prefix) || sv.commitOf(w.ID) != 0 { // the second is a later copy of a committed request
 			continue
 		}
-		rec, err := sv.record(sv.db.view.Tentative(), c.ID)
+		rec, err := sv.record(sv.db.view.Tentative(), w.ID)
 		if err != nil {
-			return nil, cursor, err
+			return nil, false, err
 		}
 		changed = append(changed, rec.Result)
 	}
-	return changed, next, nil
+	*cursor = next
+	return changed, more, nil
+}
+
+// Cursor returns the cursor for a reader who wants only what changes from now on.
+func (sv *Service) Cursor() bayou.Cursor {
+	sv.db.view.Look() // or the writes that are here already would be news
+	return sv.db.view.Cursor()
 }
 
 // describe spells an entry out. The reader lends names to the reason.

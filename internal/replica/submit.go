@@ -132,6 +132,14 @@ func (sv *Service) LookAgain(receipt *Receipt) {
 	receipt.blind = receipt.blind && !sv.holds(&receipt.needs)
 }
 
+// OweResults leaves it to the event streams to give the results of writes that are answered as pending.
+func (sv *Service) OweResults(receipt *Receipt) {
+	for _, name := range receipt.copies {
+		sv.db.view.Owe(name)
+	}
+	sv.db.out.Moved = true
+}
+
 // firstReplayAwaitedMax is the longest tail whose replay after a start an acknowledgement
 // waits for. It takes about 100 ms.
 const firstReplayAwaitedMax = 32_768
