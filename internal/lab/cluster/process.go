@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +22,7 @@ const strayTimeout = 30 * time.Second
 type child struct {
 	process *os.Process
 	logPath string
+	killed  atomic.Bool
 	exited  chan struct{}
 	state   *os.ProcessState // set before exited is closed
 }
@@ -49,10 +51,22 @@ func startChild(binary string, args []string, logPath string, attributes *syscal
 		}
 		_ = cmd.Wait() // ProcessState tells the same
 		c.state = cmd.ProcessState
+		c.noteEnd()
 		onExit()
 		close(c.exited)
 	}()
 	return c, <-started
+}
+
+// noteEnd puts into the log how the child ended, unless the lab killed it. A signal leaves no other trace.
+func (c *child) noteEnd() {
+	if c.killed.Load() {
+		return
+	}
+	if log, err := openLog(c.logPath); err == nil {
+		defer log.Close()
+		fmt.Fprintf(log, "lab: process %d ended: %v\n", c.process.Pid, c.state)
+	}
 }
 
 // kill returns once the child is gone.
@@ -62,6 +76,7 @@ func (c *child) kill() error {
 		return nil
 	default:
 	}
+	c.killed.Store(true)
 	if err := c.process.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return err
 	}
