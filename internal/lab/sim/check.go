@@ -108,7 +108,7 @@ const replayedAlwaysMax = 500
 func (p *process) checkTentative() {
 	w, l, view := p.world, p.world.ledger, p.log().View()
 	at, due := view.Point().Commit, p.log().Uncommitted()
-	if view.OwnOnly() {
+	if view.OwnOnly() && p.machine.role == wire.Voter {
 		due = len(slices.DeleteFunc(p.log().AcceptedAfter(0), func(w *bayou.Write) bool { return p.log().IsCommitted(w.Name) }))
 	}
 	if !view.Stale() && !view.Busy() && (view.Len() < due || view.Len() > p.log().Uncommitted()) {

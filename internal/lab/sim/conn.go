@@ -260,6 +260,9 @@ func (e *end) read() {
 		p.world.tally["messages held for want of room"]++
 		return
 	}
+	if e.peer.process.machine.stolen() {
+		p.world.thief.notePlanted(p, m)
+	}
 	if e.held = nil; err != nil {
 		e.refuse(err)
 		return

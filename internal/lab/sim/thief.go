@@ -106,12 +106,20 @@ func (t *thief) tamper(e *end, messages []wire.Message) (sent []wire.Message) {
 	for _, m := range sent {
 		for _, w := range writesIn(m) {
 			if original := t.world.ledger.writes[w.Name]; original != nil {
-				parked := w.Seq > e.peer.process.log().Held(w.Stream)+1
-				original.relayed, original.planted = true, original.planted || parked
+				original.relayed = true
 			}
 		}
 	}
 	return sent
+}
+
+// notePlanted takes a message of his that a replica has just had, and marks the writes that it left parked.
+func (t *thief) notePlanted(at *process, m wire.Message) {
+	for _, w := range writesIn(m) {
+		if original := t.world.ledger.writes[w.Name]; original != nil && at.log().Held(w.Stream) < w.Seq {
+			original.planted = true
+		}
+	}
 }
 
 // beCopied passes on what he holds, with the gaps that his lies have left in it.
