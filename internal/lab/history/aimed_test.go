@@ -340,6 +340,22 @@ var waitPlants = []plant{
 			bookA(s)
 		}
 	}},
+	{"a rejection has no cause", Contract, "has no cause", func(s *script, wrong bool) {
+		bookA(s)
+		s.book(1, "x", "a2", 1)
+		s.reject("a2", either[client.Cause](wrong, "held", ""))
+	}},
+	{"the last fallback is not tried", Rules, "allow only", func(s *script, wrong bool) {
+		w, granted := booking("a", 1), slot(1)
+		w.Book.Needs[0].Resource, w.Book.Needs[0].Else = "retired", []client.Fallback{{Resource: "T-1"}}
+		granted.Choice = 1
+		s.submit(1, "x", w, tentative("a", Pending))
+		if wrong {
+			s.reject("a", "too_costly")
+		} else {
+			s.commit("a", Booked, granted)
+		}
+	}},
 	{"a search that failed before is not tried again after a cancel", Rules, "a3", func(s *script, wrong bool) {
 		bookA(s)
 		s.book(1, "x", "a2", 1)

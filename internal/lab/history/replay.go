@@ -38,6 +38,9 @@ func (c *checker) replayLog() {
 			c.replayLater(sent, r, commit, result)
 			continue
 		}
+		if result.Cause == "" && !result.firstChoice() {
+			c.fail(Contract, sent, ids(r.id), "commit %d is not the first choice, and has no cause: %s", commit, show(result))
+		}
 		// A write without an operation tells the model only that its id is taken.
 		logged := client.Entry{Position: entry.Position, After: entry.After, Write: &client.Write{ID: r.id}, Result: client.Result{Outcome: Rejected}}
 		if b := c.findWinner(sent, r, result); b != nil {
@@ -181,6 +184,10 @@ func (c *checker) apply(sent *Event, r *request, w *client.Write, result Result)
 			c.fail(NoDoubleBook, sent, ids(r.id, other.id), "commit %d gives %s a slot that %s holds: %s", r.commit, booking.id, other.id, show(result))
 		}
 	}
+}
+
+func (r Result) firstChoice() bool {
+	return r.Outcome != Rejected && !slices.ContainsFunc(r.Slots, func(s Slot) bool { return s.Choice > 0 })
 }
 
 func (r Result) forModel() client.Result {

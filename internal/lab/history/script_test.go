@@ -76,6 +76,9 @@ func (s *script) calendar(by int, at, view string, holds ...Hold) {
 // commit appends to the final log.
 func (s *script) commit(id, outcome string, slots ...Slot) Result {
 	r := Result{ID: id, State: Committed, Commit: uint64(len(s.log) + 1), Outcome: outcome, Slots: slots}
+	if !r.firstChoice() {
+		r.Cause = "held"
+	}
 	s.log = append(s.log, Entry{Commit: r.Commit, Result: r})
 	return r
 }
