@@ -2,9 +2,9 @@ package sim
 
 import (
 	"maps"
-	"math"
 	"slices"
 
+	"emberline/internal/bayou"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 )
@@ -15,7 +15,7 @@ const toldMax = 64
 // A listener stands for an event stream that stays open at one replica. It remembers the
 // tentative results that clients were given there, and must hear of every change to them.
 type listener struct {
-	cursor uint64
+	cursor bayou.Cursor              // at first zero, as for a stream that is opened after a write
 	told   map[string]replica.Result // by id
 }
 
@@ -23,8 +23,7 @@ type listener struct {
 func (p *process) noteTold(r replica.Result) {
 	l := &p.listener
 	if l.told == nil {
-		// Like a stream that is opened after a write, it starts from a cursor that no replica knows.
-		l.told, l.cursor = map[string]replica.Result{}, math.MaxUint64
+		l.told = map[string]replica.Result{}
 	}
 	_, followed := l.told[r.ID]
 	if !r.Pending && r.Commit == 0 && r.Outcome != state.Conflict && (followed || len(l.told) < toldMax) {
@@ -39,9 +38,12 @@ func (p *process) checkTold(sv *replica.Service) {
 	if len(l.told) == 0 {
 		return
 	}
-	changed, next, err := sv.Changes(l.cursor)
-	if l.cursor = next; err != nil {
-		p.violate("P9", "can't tell what has changed: %v", err)
+	var changed []replica.Result
+	for more := true; more; {
+		page, rest, err := sv.Changes(&l.cursor, "")
+		if changed, more = append(changed, page...), rest; err != nil {
+			p.violate("P9", "can't tell what has changed: %v", err)
+		}
 	}
 	for _, r := range changed {
 		if was, followed := l.told[r.ID]; followed {
