@@ -109,7 +109,7 @@ func place(r state.Reader, id string) uint64 {
 
 // overtaken reports whether the write's session has since made a seen elsewhere, which came first.
 func overtaken(r state.Reader, w *bayou.Write, req *Request) bool {
-	return r.Fenced(state.Target{Table: state.NoticeTable}, req.By.Name, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
+	return r.Fenced(state.Target{Table: state.NoticeTable}, req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
 }
 
 // An edit is a book, an amend or a cancel by the booking's owner, and its result.

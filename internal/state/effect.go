@@ -26,6 +26,7 @@ type rows interface {
 	appendClaims(claims []claim, n resourceNumber, w Window, limit int) []claim
 	// fence returns the highest Seq that is fenced off, or 0.
 	fence(f fenceKey) uint64
+	fencer(r authoredRow) fencer
 	Passed(stream uint64) uint64
 	// slotsWhere yields the wanted slots of some owners' bookings, in no order.
 	slotsWhere(owners ownerSet, wanted func(slotRef) bool) iter.Seq2[key, slotRef]
@@ -42,6 +43,7 @@ type rows interface {
 	setNotices(k key, notices []byte, ownerBit uint64)
 	addRevocation(r Revoked)
 	raiseFence(f fenceKey, seq uint64)
+	setFencer(r authoredRow, f fencer)
 	raiseLevel(to release.Level)
 }
 
@@ -223,11 +225,14 @@ func (v *view) carryOut(c *change, e *Effect) {
 	case DropNotice:
 		v.dropNotice(c, e.Booking)
 	case AddFence:
-		f := fenceKey{by: strings.Clone(c.By), target: Target{e.Fence.Target.Table, strings.Clone(e.Fence.Target.ID)}}
+		row := authoredRow{strings.Clone(c.By), Target{e.Fence.Target.Table, strings.Clone(e.Fence.Target.ID)}}
 		for _, p := range e.Fence.UpTo {
-			if f.stream = p.Stream; p.Seq > max(v.rows.Passed(p.Stream), v.rows.fence(f)) {
+			if f := (fenceKey{p.Stream, row}); p.Seq > max(v.rows.Passed(p.Stream), v.rows.fence(f)) {
 				v.rows.raiseFence(f, p.Seq)
 			}
+		}
+		if f := (fencer{strings.Clone(c.id), slices.Clone(e.Fence.UpTo)}); f.stands(v.rows.Passed) {
+			v.rows.setFencer(row, f)
 		}
 	case RaiseLevel:
 		v.rows.raiseLevel(e.Level)
