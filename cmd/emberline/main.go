@@ -38,12 +38,13 @@ type cli struct {
 	ResetSession resetSessionCmd              `cmd:"" group:"Booking:" help:"Give up on your writes that were lost with a laptop."`
 	Completion   kongplete.InstallCompletions `cmd:"" group:"Booking:" help:"Print the line that sets up completion in your shell."`
 
-	Init   initCmd   `cmd:"" group:"Setting up:" help:"Make a new cluster, with this machine as its first voter."`
-	Invite inviteCmd `cmd:"" group:"Setting up:" help:"Print a short-lived code that enrols one machine."`
-	Join   joinCmd   `cmd:"" group:"Setting up:" help:"Enrol this machine with a code."`
-	Token  tokenCmd  `cmd:"" group:"Setting up:" help:"Print a token for a crew, a dispatcher or an administrator."`
-	Serve  serveCmd  `cmd:"" group:"Setting up:" help:"Run a replica."`
-	Retire retireCmd `cmd:"" group:"Setting up:" help:"Make sure that a stopped replica's writes are committed, so that its folder can go. A voter leaves the commit group."`
+	Init    initCmd    `cmd:"" group:"Setting up:" help:"Make a new cluster, with this machine as its first voter."`
+	Invite  inviteCmd  `cmd:"" group:"Setting up:" help:"Print a short-lived code that enrols one machine."`
+	Join    joinCmd    `cmd:"" group:"Setting up:" help:"Enrol this machine with a code."`
+	Token   tokenCmd   `cmd:"" group:"Setting up:" help:"Print a token for a crew, a dispatcher or an administrator."`
+	Serve   serveCmd   `cmd:"" group:"Setting up:" help:"Run a replica."`
+	OpenAPI openAPICmd `cmd:"" name:"openapi" group:"Setting up:" help:"Print the OpenAPI document of the HTTP API, for a code generator."`
+	Retire  retireCmd  `cmd:"" group:"Setting up:" help:"Make sure that a stopped replica's writes are committed, so that its folder can go. A voter leaves the commit group."`
 
 	Voters   votersCmd   `cmd:"" group:"Operations:" help:"List the commit group, or add or remove a voter."`
 	Handover handoverCmd `cmd:"" group:"Operations:" help:"Make another voter the primary."`

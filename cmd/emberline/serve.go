@@ -60,7 +60,8 @@ type serveCmd struct {
 	replicaFlags
 	API string `default:"127.0.0.1:7400" help:"Where clients connect."`
 	apiSecurity
-	Lab bool `help:"Add the test bench's routes: a clock that can be set, and profiles without a token."`
+	AllowOrigin api.Origins `placeholder:"ORIGIN" help:"Let pages from these web sites call the API (CORS), as in https://dispatch.example.org. They still need a token."`
+	Lab         bool        `help:"Add the test bench's routes: a clock that can be set, and profiles without a token."`
 }
 
 func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
@@ -105,7 +106,7 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}()
 	go shiftGears(ctx, n, identity.Role)
 	log.Info("serving", "role", identity.Role, "site", c.Site, "api", listener.Addr())
-	err = api.New(api.Config{Node: n, Identity: identity, Log: log, TLS: apiTLS, Lab: clock}).Serve(ctx, listener)
+	err = api.New(api.Config{Node: n, Identity: identity, Log: log, TLS: apiTLS, Origins: c.AllowOrigin, Lab: clock}).Serve(ctx, listener)
 	log.Info("stopping")
 	return errors.Join(err, n.Err(), n.Close())
 }

@@ -13,6 +13,9 @@ import (
 	"emberline/client"
 )
 
+// Document returns the OpenAPI document that a replica serves.
+func Document() ([]byte, error) { return describe(new(Server).documented()).MarshalJSON() }
+
 func (s *Server) getDocument(*call) (any, error) {
 	document, err := s.document()
 	return jsontext.Value(document), err
@@ -43,6 +46,9 @@ func describe(routes []route) *huma.OpenAPI {
 
 func (rt route) operation(schemas huma.Registry) *huma.Operation {
 	content := func(media string, value any) map[string]*huma.MediaType {
+		if media == octetStream {
+			return map[string]*huma.MediaType{media: {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}
+		}
 		return map[string]*huma.MediaType{media: {Schema: schemas.Schema(reflect.TypeOf(value), true, "")}}
 	}
 	op := &huma.Operation{

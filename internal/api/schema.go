@@ -1,9 +1,11 @@
 package api
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/casing"
 
 	"emberline/client"
 	"emberline/internal/booking"
@@ -78,8 +80,13 @@ func writeRules() map[string]map[string]rule {
 	}
 }
 
-// constrain adds to the schemas of a write what the Go types don't say.
+// constrain adds to the schemas what the Go types don't say.
 func constrain(schemas map[string]*huma.Schema) {
+	for _, object := range schemas {
+		for _, s := range object.Properties {
+			s.Nullable = false // an answer gives an empty list as [], and leaves out what is absent
+		}
+	}
 	for name, rules := range writeRules() {
 		object := schemas[name]
 		for field, narrow := range rules {
@@ -91,15 +98,34 @@ func constrain(schemas map[string]*huma.Schema) {
 			if s.Ref == "" {
 				s.Nullable = nullable
 			} else if nullable {
-				object.Properties[field] = &huma.Schema{Description: s.Description, AnyOf: []*huma.Schema{{Ref: s.Ref}, {Type: "null"}}}
+				object.Properties[field] = &huma.Schema{Description: s.Description, ReadOnly: s.ReadOnly, AnyOf: []*huma.Schema{{Ref: s.Ref}, {Type: "null"}}}
 			}
 		}
 	}
-	write := schemas["Write"]
-	for _, op := range []booking.Op{booking.Book, booking.Amend, booking.Cancel, booking.Put, booking.Revoke} {
-		write.OneOf = append(write.OneOf, &huma.Schema{
-			Required:   []string{op.String()},
-			Properties: map[string]*huma.Schema{op.String(): {Type: huma.TypeObject}},
-		})
+	splitWrite(schemas)
+}
+
+// splitWrite makes a Write one of BookWrite, CancelWrite and so on, which is the form of "exactly
+// one operation" that code generators understand. The log keeps the single object, as LoggedWrite,
+// so that a reader's types go on fitting when a later release adds an operation.
+func splitWrite(schemas map[string]*huma.Schema) {
+	const prefix = "#/components/schemas/"
+	logged, union := schemas["Write"], &huma.Schema{Description: "An id and exactly one operation."}
+	common, operations := map[string]*huma.Schema{}, map[string]*huma.Schema{}
+	for field, s := range logged.Properties {
+		switch {
+		case s.AnyOf == nil:
+			common[field] = s
+		case !s.ReadOnly:
+			operations[field] = s.AnyOf[0]
+		}
 	}
+	for _, op := range slices.Sorted(maps.Keys(operations)) {
+		one := &huma.Schema{Type: huma.TypeObject, AdditionalProperties: false, Required: []string{op}, Properties: maps.Clone(common)}
+		one.Properties[op] = operations[op]
+		name := casing.Camel(op) + "Write"
+		schemas[name], union.OneOf = one, append(union.OneOf, &huma.Schema{Ref: prefix + name})
+	}
+	schemas["Write"], schemas["LoggedWrite"] = union, logged
+	schemas["Entry"].Properties["write"].Ref = prefix + "LoggedWrite"
 }

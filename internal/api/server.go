@@ -47,6 +47,8 @@ type Config struct {
 	Log      *slog.Logger
 	// TLS, if not nil, is what Serve speaks.
 	TLS *tls.Config
+	// Origins are the other web sites whose pages may call the API.
+	Origins Origins
 	// Lab, if not nil, is the node's wall clock. It adds the routes of the test bench.
 	Lab *LabClock
 }
@@ -66,15 +68,19 @@ type Server struct {
 // New returns a server for a running node.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: newTokenCodec(cfg.Identity.Cluster), idPrefix: newIDPrefix()}
-	routes := slices.Concat(s.routes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes())
-	s.document = sync.OnceValues(func() ([]byte, error) { return describe(routes).MarshalJSON() })
+	s.document = sync.OnceValues(Document)
 	s.metrics = sync.OnceValue(func() http.Handler { return newMetrics(s.Node.Status) })
 	if cfg.Lab != nil {
 		s.mount(s.labRoutes())
 	}
-	s.mount(routes)
+	s.mount(s.documented())
 	s.mount(pageRoutes())
 	return s
+}
+
+// documented returns the routes that the OpenAPI document describes.
+func (s *Server) documented() []route {
+	return slices.Concat(s.routes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes())
 }
 
 func (s *Server) mount(routes []route) {
@@ -104,7 +110,7 @@ func (s *Server) routed(r *http.Request) bool {
 // the other requests a moment to finish.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	server := &http.Server{
-		Handler:           s,
+		Handler:           s.Origins.allow(s),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestTimeout,
 		IdleTimeout:       idleTimeout,

@@ -1,0 +1,48 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"time"
+
+	"github.com/rs/cors"
+
+	"emberline/client"
+)
+
+// preflightAge is how long a browser may remember that a request is allowed. Asking again costs
+// a round trip, and Chromium accepts no more than this.
+const preflightAge = 2 * time.Hour
+
+// Origins lists the web sites, other than the replica's own, whose pages may read its answers.
+// An origin may have one * in its host, and * alone allows every site.
+type Origins []string
+
+var originForm = regexp.MustCompile(`^(\*|[A-Za-z][A-Za-z0-9+.-]*://[^/?#@*\s]*\*?[^/?#@*\s]+)$`)
+
+// Validate refuses what no browser would send, such as an origin that ends in a slash.
+func (o Origins) Validate() error {
+	for _, origin := range o {
+		if !originForm.MatchString(origin) {
+			return fmt.Errorf("%q is not an origin; give a scheme, a host and perhaps a port, as in https://dispatch.example.org", origin)
+		}
+	}
+	return nil
+}
+
+// allow adds the CORS headers. It never allows credentials: the API has no cookies, and a page
+// can do only what the bearer token that it was given may do.
+func (o Origins) allow(h http.Handler) http.Handler {
+	if len(o) == 0 {
+		return h // the library would take an empty list for every origin
+	}
+	return cors.New(cors.Options{
+		AllowedOrigins:      o,
+		AllowedMethods:      []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete},
+		AllowedHeaders:      []string{"Authorization", "Content-Type", client.SessionHeader, lastEventParam.name},
+		ExposedHeaders:      []string{client.SessionHeader, client.StaleHeader, "Retry-After"},
+		AllowPrivateNetwork: true, // a replica is usually on loopback or in a camp's network
+		MaxAge:              int(preflightAge.Seconds()),
+	}).Handler(h)
+}
