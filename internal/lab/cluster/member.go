@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"emberline/internal/commit"
@@ -108,7 +109,7 @@ func (l *lab) args(m *member) []string {
 	if m.reserve > 0 {
 		args = append(args, "--reserve", strconv.FormatUint(m.reserve, 10))
 	}
-	return append(args, l.flags(m, l.spec.KeepLog)...)
+	return slices.Concat(args, l.flags(m, l.spec.KeepLog), l.spec.Flags)
 }
 
 func (l *lab) setReserve(m *member, bytes uint64) {

@@ -22,9 +22,10 @@ type Spec struct {
 	Binary  string // emberline; empty: the one beside this executable, else on PATH
 	Voters  int
 	Camps   int
-	Laptops int    // per camp
-	Link    string // the camps' profile; empty: geo
-	KeepLog int    // 0: the replicas' default
+	Laptops int      // per camp
+	Link    string   // the camps' profile; empty: geo
+	KeepLog int      // 0: the replicas' default
+	Flags   []string // added to every replica's serve command
 }
 
 // resolve checks the spec, fills in its defaults and makes its paths absolute.

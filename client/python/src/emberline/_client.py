@@ -1,0 +1,209 @@
+import itertools
+import secrets
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal, Self, TypedDict, Unpack, cast
+from urllib.parse import quote
+
+import httpx
+
+from ._transport import Failure, Session, Transport
+from .models import Booking, Entry, Hold, Listing, Nearby, Result, Status, Write
+
+ATTEMPTS_PER_REPLICA = 3
+
+
+class Options(TypedDict, total=False):
+    timeout: float
+    """Seconds that the replica may wait, to catch up with the session or for wait="committed"."""
+    on_stale: Callable[[], object]
+    """Lets a replica that is behind the session answer, and is called when one does."""
+
+
+class Waiting(Options, total=False):
+    wait: Literal["committed"]
+
+
+class Reading(Options, total=False):
+    view: Literal["tentative", "committed"]
+
+
+class Paging(Reading, total=False):
+    limit: int
+    """How many items are fetched at a time."""
+
+
+class Awaiting(Reading, Waiting):
+    pass
+
+
+@dataclass(frozen=True)
+class ResultEvent:
+    """A result that changed or became final. Its position resumes the stream at any replica."""
+
+    kind: Literal["committed", "changed"]
+    position: str
+    result: Result
+
+
+@dataclass(frozen=True)
+class BookingEvent:
+    """A booking that the stream names, as it stands now."""
+
+    kind: Literal["booking"]
+    position: str
+    booking: Booking
+
+
+class Client:
+    """One session with a cluster. Threads may share it.
+
+    It sees its own writes and never sees committed state go backward, whichever replica answers.
+    It gives every write an id before sending it, which makes it safe to send again, at any
+    replica, when an answer is lost.
+
+    `urls` are the replicas, the preferred one first. `name` starts every id, and must be URL-safe.
+    `session` continues an earlier client's. A request is sent up to `attempts` times, by default
+    three for each replica, and a silent replica is given `patience` seconds beyond any waiting that
+    was asked of it. Give `http` to trust a private certificate or to use a proxy.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        *,
+        name: str = "client",
+        session: str = "",
+        attempts: int | None = None,
+        patience: float = 15,
+        http: httpx.Client | None = None,
+    ):
+        if not urls or isinstance(urls, str):
+            raise ValueError("give a list of at least one replica's URL")
+        # A counter that restarts would reuse ids. A random name needs neither a disk nor a true clock to prevent that.
+        self.id_prefix = f"{name}.{secrets.token_hex(7)}:"
+        self._counter = itertools.count(1)
+        self._session = Session(session)
+        self._http = http or httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=256))
+        self._transport = Transport(self._http, urls, token, self._session, attempts or ATTEMPTS_PER_REPLICA * len(urls), patience)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections, also those of a given `http`."""
+        self._http.close()
+
+    @property
+    def session(self) -> str:
+        """The session so far, to be saved and given to a later client."""
+        return ",".join(self._session.tokens)
+
+    def new_id(self) -> str:
+        """Returns an id of the form CLIENT:COUNTER that no other client will use."""
+        return f"{self.id_prefix}{next(self._counter)}"
+
+    def submit(self, write: Write, **options: Unpack[Waiting]) -> Result:
+        """Sends one write, and returns its result once a replica has it on disk."""
+        sent = self._prepare(write)
+        return cast(Result, self._post("/v1/writes", sent, [sent], options))
+
+    def submit_batch(self, writes: Iterable[Write], **options: Unpack[Waiting]) -> list[Result]:
+        """Sends up to 10,000 writes, which are accepted in order, all or none."""
+        sent = [self._prepare(write) for write in writes]
+        return cast(list[Result], self._post("/v1/writes/batch", {"writes": sent}, sent, options)["results"])
+
+    def result(self, id: str, **options: Unpack[Awaiting]) -> Result:
+        """Returns the present result of a write."""
+        return cast(Result, self._transport.call(f"/v1/writes/{quote(id, safe='')}", options))
+
+    def booking(self, id: str, **options: Unpack[Reading]) -> Booking:
+        """Returns the booking that the write with this id made."""
+        return cast(Booking, self._transport.call(f"/v1/bookings/{quote(id, safe='')}", options))
+
+    def resource(self, id: str, **options: Unpack[Reading]) -> Listing:
+        return cast(Listing, self._transport.call(f"/v1/resources/{quote(id, safe='')}", options))
+
+    def resources(self, **options: Unpack[Paging]) -> Iterator[Listing]:
+        """Yields the fleet by id."""
+        return self._pages("/v1/resources", "resources", options)
+
+    def calendar(self, resource: str, *, start: str = "", end: str = "", **options: Unpack[Paging]) -> Iterator[Hold]:
+        """Yields the active bookings of a resource that overlap a window, by start."""
+        return self._pages(f"/v1/resources/{quote(resource, safe='')}/bookings", "bookings", {"from": start, "to": end, **options})
+
+    def available(
+        self, kind: str, *, lat: float, lon: float, within_km: float, start: str, end: str, **options: Unpack[Paging]
+    ) -> Iterator[Nearby]:
+        """Yields free resources, nearest first."""
+        search = {"kind": kind, "lat": lat, "lon": lon, "within_km": within_km, "start": start, "end": end}
+        return self._pages("/v1/availability", "resources", {**search, **options})
+
+    def log(self, after: int = 0, **options: Unpack[Paging]) -> Iterator[Entry]:
+        """Yields the committed log up to its present end. Only voters serve it."""
+        return self._pages("/v1/log", "entries", {"after": after, **options})
+
+    def results(self, after: int = 0, **options: Unpack[Paging]) -> Iterator[Entry]:
+        """Yields the log without the writes, at any replica."""
+        return self._pages("/v1/results", "entries", {"after": after, **options})
+
+    def status(self) -> Status:
+        """Returns a replica's account of itself, however far behind the session it is."""
+        return cast(Status, self._transport.call("/v1/status", {}))
+
+    def reset_session(self, **options: Unpack[Options]) -> None:
+        """Gives up on the session's writes that the replica lacks, as after a lost laptop. Call it while nothing else is under way."""
+        self._post("/v1/session/reset", {}, [], options)
+
+    def events(
+        self,
+        *,
+        after: str = "",
+        prefix: str = "",
+        writes: Sequence[str] = (),
+        bookings: Sequence[str] = (),
+        on_interrupted: Callable[[Failure], object] | None = None,
+        **options: Unpack[Reading],
+    ) -> Generator[ResultEvent | BookingEvent, None, None]:
+        """Yields events until the loop is left, and resumes as needed. It raises only if it is refused.
+
+        `after` is an event's position, or "0" for the whole log; without it the stream starts now.
+        `prefix` keeps only writes whose id starts so. `writes` and `bookings` name what to follow in
+        place of the log. `on_interrupted` is told why, each time that the stream breaks.
+        """
+        query = {"client": prefix, "writes": ",".join(writes), "bookings": ",".join(bookings), **options}
+        shown = "0"
+        for message in self._transport.stream("/v1/events", query, after, on_interrupted):
+            if message.event not in ("committed", "changed", "booking"):
+                continue
+            # The id joins the session, so that no later read goes back on the event. It replaces an earlier one that it covers.
+            self._session.advance([shown] if int(shown) <= int(message.id) else [], message.id)
+            shown = message.id
+            if message.event == "booking":
+                yield BookingEvent("booking", message.id, message.json())
+            else:
+                yield ResultEvent(cast(Literal["committed", "changed"], message.event), message.id, message.json())
+
+    def _prepare(self, write: Write) -> Write:
+        """Returns the write as it is sent. The caller's dict stays as it is, so it can serve as a template."""
+        return cast(Write, {**write, "id": write.get("id") or self.new_id()})
+
+    def _post(self, path: str, body: object, writes: list[Write], options: Mapping[str, Any]) -> Any:
+        try:
+            return self._transport.call(path, options, body)
+        except Failure as failure:
+            failure.writes = writes
+            raise
+
+    def _pages(self, path: str, field: str, options: Mapping[str, Any]) -> Iterator[Any]:
+        """Yields the items of a list, and fetches each page when it is reached."""
+        while True:
+            page = self._transport.call(path, options)
+            yield from page[field]
+            if not page.get("next"):
+                return
+            options = {**options, "after": page["next"]}

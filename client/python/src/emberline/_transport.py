@@ -1,0 +1,157 @@
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+import httpx
+from httpx_sse import EventSource, ServerSentEvent
+
+from .models import Problem, Write
+
+SESSION_HEADER = "Emberline-Session"
+KEEP_ALIVE_S = 10  # the longest that a healthy event stream stays silent
+RETRY_FIRST_S = 0.05
+RETRY_MAX_S = 1.0
+
+
+class Failure(Exception):
+    """A request that was refused, or that no replica could answer."""
+
+    def __init__(self, message: str, problem: Problem | None = None):
+        super().__init__(message)
+        self.problem = problem
+        """The last replica's answer, if it gave one."""
+        self.writes: list[Write] = []
+        """The request's writes with their ids. They may have been stored, so send these again, and not new ones."""
+
+    @property
+    def refused(self) -> bool:
+        """Whether the request itself is at fault, so that sending it again is of no use."""
+        return self.problem is not None and self.problem["status"] < 500 and self.problem["status"] not in (408, 429)
+
+
+class Session:
+    """Holds the tokens that no later answer has superseded.
+
+    Tokens are opaque, and those from overlapping requests each lack the other's write. So all of
+    them are sent with the next request, and the replica answers with their union.
+    """
+
+    def __init__(self, saved: str):
+        self._lock = threading.Lock()
+        self.tokens = tuple(filter(None, saved.split(",")))
+
+    def advance(self, sent: Sequence[str], answer: str | None) -> None:
+        """Replaces the tokens that a request carried with the one that answered it."""
+        if answer:
+            superseded = {*sent, answer}
+            with self._lock:
+                self.tokens = (*(token for token in self.tokens if token not in superseded), answer)
+
+
+class Transport:
+    """Sends requests within one session, and moves on to the next replica when one fails."""
+
+    def __init__(self, http: httpx.Client, urls: Sequence[str], token: str, session: Session, attempts: int, patience: float):
+        self._http, self._urls, self._token = http, [url.rstrip("/") for url in urls], token
+        self._session, self._attempts, self._patience = session, attempts, patience
+        self._lock = threading.Lock()
+        self._failed = 0  # counts moves to the next replica
+
+    def call(self, path: str, options: Mapping[str, Any], body: object = None) -> Any:
+        """Sends a request until a replica answers or refuses it. That is safe, because every write has an id."""
+        for attempt in itertools.count(1):
+            try:
+                with self._send(path, options, body=body) as response:
+                    response.read()
+                    try:
+                        return response.json()
+                    except ValueError as error:
+                        raise Failure(f"the answer is not JSON: {error}") from error
+            except Failure as failure:
+                if failure.refused or attempt >= self._attempts:
+                    raise
+            back_off(attempt)
+
+    def stream(
+        self, path: str, options: Mapping[str, Any], after: str, on_interrupted: Callable[[Failure], object] | None
+    ) -> Iterator[ServerSentEvent]:
+        """Yields a stream's messages for ever. When it breaks, it resumes after the last one at the next replica."""
+        attempt = 0
+        while True:
+            try:
+                with self._send(path, options, last_event=after, silence=KEEP_ALIVE_S) as response:
+                    for message in EventSource(response).iter_sse():
+                        after, attempt = message.id or after, 0
+                        yield message
+                    raise Failure("the stream ended")
+            except Failure as failure:
+                if failure.refused:
+                    raise
+                if on_interrupted:
+                    on_interrupted(failure)
+            attempt += 1
+            back_off(attempt)
+
+    @contextmanager
+    def _send(
+        self, path: str, options: Mapping[str, Any], body: object = None, last_event: str = "", silence: float = 0
+    ) -> Iterator[httpx.Response]:
+        """Makes one request within the session. Whatever fails, here or in reading the answer, is a Failure."""
+        query = dict(options)
+        timeout, on_stale = query.pop("timeout", None), query.pop("on_stale", None)
+        query |= {"timeout": None if timeout is None else f"{timeout:.3f}s", "stale": on_stale and "ok"}
+        replica, sent = self._failed, self._session.tokens
+        headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(sent), "Last-Event-ID": last_event}
+        try:
+            with self._http.stream(
+                "GET" if body is None else "POST",
+                self._urls[replica % len(self._urls)] + path,
+                params=present(query),
+                headers=present(headers),
+                json=body,
+                timeout=self._patience + max(timeout or 0, silence),
+            ) as response:
+                problem = None if response.status_code == 200 else read_problem(response)
+                # A replica of another cluster can't read our tokens, and must not replace them.
+                if not problem or (problem["status"] != 401 and problem.get("field") != SESSION_HEADER):
+                    self._session.advance(sent, response.headers.get(SESSION_HEADER))
+                if on_stale and response.headers.get("Emberline-Stale") == "true":
+                    on_stale()
+                if problem:
+                    words = [f"{problem['status']} {problem['detail']}", problem.get("remedy")]
+                    raise Failure("; ".join(filter(None, words)), problem)
+                yield response
+        except httpx.RequestError as error:
+            self._move_on(replica)
+            raise Failure(f"no answer: {error!r}") from error
+        except Failure as failure:
+            if not failure.refused:
+                self._move_on(replica)
+            raise
+
+    def _move_on(self, replica: int) -> None:
+        with self._lock:
+            self._failed = max(self._failed, replica + 1)  # concurrent failures move on only once
+
+
+def present(fields: Mapping[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if value not in (None, "")}
+
+
+def read_problem(response: httpx.Response) -> Problem:
+    problem: Problem = {"status": 0, "title": response.reason_phrase, "detail": "the answer is not a problem document"}
+    response.read()
+    try:
+        problem.update(response.json())
+    except (ValueError, TypeError):
+        pass
+    problem["status"] = response.status_code
+    return problem
+
+
+def back_off(attempt: int) -> None:
+    time.sleep(min(RETRY_FIRST_S * 1.5 ** min(attempt - 1, 10), RETRY_MAX_S) * random.uniform(0.5, 1.5))

@@ -1,0 +1,76 @@
+"""These script the answers that a real cluster seldom gives. internal/lab/clients runs the client against one."""
+
+import json
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+
+from emberline import Client, Failure, ResultEvent
+
+CANCEL = {"cancel": {"booking": "a:1"}}
+SESSION = "Emberline-Session"
+
+
+def scripted(answer, **config):
+    seen = []
+
+    def handle(request):
+        seen.append(request)
+        return answer(request, seen.index(request) + 1)
+
+    return Client(["http://a", "http://b/"], "t", http=httpx.Client(transport=httpx.MockTransport(handle)), **config), seen
+
+
+class ClientTest(unittest.TestCase):
+    def test_a_retry_keeps_its_id_and_moves_on(self):
+        def answer(request, n):
+            if n == 1:
+                raise httpx.ReadTimeout("silent")
+            return httpx.Response(200, content=b'{"id":' if n == 2 else request.content)
+
+        client, seen = scripted(answer)
+        id = client.submit(CANCEL)["id"]
+        self.assertEqual([(r.url.host, json.loads(r.content)["id"]) for r in seen], [("a", id), ("b", id), ("a", id)])
+        self.assertNotEqual(client.submit(CANCEL)["id"], id)
+        self.assertNotEqual(scripted(None)[0].id_prefix, client.id_prefix)
+
+    def test_a_refusal_is_not_retried_and_a_failure_has_the_writes(self):
+        for status, attempts in (409, 1), (503, 6):
+            client, seen = scripted(lambda *_: httpx.Response(status, text="from a proxy"))
+            with self.assertRaises(Failure) as caught:
+                client.submit_batch([CANCEL])
+            failure = caught.exception
+            self.assertEqual((failure.problem["status"], len(seen), failure.writes), (status, attempts, json.loads(seen[0].content)["writes"]))
+
+    def test_overlapping_writes_all_stay_in_the_session(self):
+        both = threading.Barrier(2)
+
+        def answer(_, n):
+            if n <= 2:
+                both.wait()
+            return httpx.Response(200, json={}, headers={SESSION: f"s{n}"})
+
+        client, seen = scripted(answer, session="s0")
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(client.submit, [CANCEL, CANCEL]))
+        client.status()
+        self.assertEqual((sorted(seen[2].headers[SESSION].split(",")), client.session), (["s1", "s2"], "s3"))
+
+    def test_another_cluster_does_not_replace_the_session(self):
+        client, _ = scripted(lambda *_: httpx.Response(401, json={}, headers={SESSION: "foreign"}), session="ours")
+        self.assertRaises(Failure, client.booking, "a:1")
+        self.assertEqual(client.session, "ours")
+
+    def test_a_stale_answer_is_asked_for_and_told_of(self):
+        client, seen = scripted(lambda *_: httpx.Response(200, json={}, headers={"Emberline-Stale": "true"}))
+        told = []
+        client.resource("T 1/2", on_stale=lambda: told.append(True), timeout=0)
+        self.assertEqual((str(seen[0].url), told), ("http://a/v1/resources/T%201%2F2?timeout=0.000s&stale=ok", [True]))
+
+    def test_events_resume_after_the_last_whole_message_and_join_the_session(self):
+        streams = ['id: 7\n\nid: 8\nevent: committed\ndata: {"id":', 'id: 8\nevent: committed\ndata: {"id":"a\u2028b"}\n\n']
+        client, seen = scripted(lambda _, n: httpx.Response(200, text=streams[n - 1], headers={"Content-Type": "text/event-stream"}))
+        self.assertEqual(next(client.events()), ResultEvent("committed", "8", {"id": "a\u2028b"}))
+        self.assertEqual((seen[1].url.host, seen[1].headers["Last-Event-ID"], client.session), ("b", "7", "8"))

@@ -1,0 +1,202 @@
+import type { Problem, Write } from "./schema.js";
+import { Session } from "./session.js";
+
+const SESSION_HEADER = "Emberline-Session";
+const ATTEMPTS_PER_REPLICA = 3;
+const PATIENCE_MS = 15_000;
+const KEEP_ALIVE_MS = 10_000; // the longest that a healthy event stream stays silent
+const RETRY_FIRST_MS = 50;
+const RETRY_MAX_MS = 1000;
+
+export interface Config {
+  /** The replicas, the preferred one first. */
+  urls: string[];
+  /** The bearer token. */
+  token: string;
+  /** Starts every id that the client makes. It must be URL-safe. */
+  name?: string;
+  /** Continues an earlier client's session; see `Client.session`. */
+  session?: string;
+  /** How often a request is sent before it fails. The default is three times for each replica. */
+  attempts?: number;
+  /** How long a silent replica is given, beyond any waiting that was asked of it. The default is 15 s. */
+  patienceMs?: number;
+  fetch?: typeof fetch;
+}
+
+/** What any call takes, beside the parameters of its route. */
+export interface Options {
+  /** How long the replica may wait, to catch up with the session or for `wait: "committed"`. */
+  timeoutMs?: number;
+  /** Lets a replica that is behind the session answer, and is called when one does. */
+  onStale?: () => void;
+  signal?: AbortSignal;
+}
+
+export interface Request extends Options {
+  path: string;
+  query: Record<string, unknown>;
+  /** The JSON to post. */
+  body?: string;
+  lastEvent?: string;
+}
+
+/** A request that was refused, or that no replica could answer. */
+export class Failure extends Error {
+  override name = "Failure";
+  /** The request's writes with their ids. They may have been stored, so send these again, and not new ones. */
+  writes: Write[] = [];
+
+  /** `problem` is the last replica's answer, if it gave one. */
+  constructor(readonly problem?: Problem, cause?: unknown) {
+    super(problem ? [`${problem.status} ${problem.detail}`, problem.remedy].filter(Boolean).join("; ") : `no answer: ${cause}`, { cause });
+  }
+
+  /** Whether the request itself is at fault, so that sending it again is of no use. */
+  get refused(): boolean {
+    const status = this.problem?.status ?? 500;
+    return status < 500 && status !== 408 && status !== 429;
+  }
+}
+
+/** One block of an event stream. A keep-alive has only an id. */
+export type Message = { id?: string; event?: string; data?: string };
+
+/** Sends requests within one session, and moves on to the next replica when one fails. */
+export class Transport {
+  readonly session: Session;
+  #config: Config;
+  #failed = 0; // counts moves to the next replica
+
+  constructor(config: Config) {
+    if (config.urls.length === 0) throw new TypeError("give at least one replica's URL");
+    this.#config = config;
+    this.session = new Session(config.session);
+  }
+
+  /** Sends a request until a replica answers or refuses it. That is safe, because every write has an id. */
+  async call<T>(request: Request): Promise<T> {
+    const attempts = this.#config.attempts ?? ATTEMPTS_PER_REPLICA * this.#config.urls.length;
+    for (let attempt = 1; ; attempt++) {
+      const outcome = await this.session.inTurn(async () => {
+        const replica = this.#failed;
+        const connection = this.#connect(request);
+        try {
+          return { answer: (await (await this.#send(replica, request, connection.signal)).json()) as T };
+        } catch (error) {
+          return this.#blame(replica, request, error);
+        } finally {
+          connection.close();
+        }
+      });
+      if (!(outcome instanceof Failure)) return outcome.answer;
+      if (outcome.refused || attempt >= attempts) throw outcome;
+      await backOff(attempt);
+    }
+  }
+
+  /** Yields a stream's messages for ever. When it breaks, it resumes after the last one at the next replica. */
+  async *stream(request: Request, onInterrupted?: (failure: Failure) => void): AsyncGenerator<Message, void> {
+    for (let attempt = 1; ; attempt++) {
+      const replica = this.#failed;
+      const connection = this.#connect(request);
+      try {
+        const response = await this.#send(replica, request, connection.signal);
+        const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
+        for (let rest = ""; ; ) {
+          connection.allow(KEEP_ALIVE_MS);
+          const { done, value } = await reader.read();
+          connection.hold(); // the caller may take its time
+          if (done) throw new Error("the stream ended");
+          const blocks = (rest + value).split("\n\n");
+          rest = blocks.pop()!;
+          for (const message of blocks.map(parseMessage)) {
+            request.signal?.throwIfAborted();
+            request.lastEvent = message.id ?? request.lastEvent;
+            attempt = 1;
+            yield message;
+          }
+        }
+      } catch (error) {
+        if (request.signal?.aborted) return;
+        const failure = this.#blame(replica, request, error);
+        if (failure.refused) throw failure;
+        onInterrupted?.(failure);
+      } finally {
+        connection.close();
+      }
+      await backOff(attempt);
+    }
+  }
+
+  /** Returns a signal that ends one attempt, when the caller aborts or the replica is silent for too long. */
+  #connect({ signal, timeoutMs = 0 }: Request) {
+    const controller = new AbortController();
+    const abort = () => controller.abort();
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const hold = () => clearTimeout(timer);
+    const allow = (ms: number) => {
+      hold();
+      timer = setTimeout(() => controller.abort(new Error("the replica is silent")), ms + (this.#config.patienceMs ?? PATIENCE_MS));
+    };
+    const close = () => {
+      hold();
+      abort();
+      signal?.removeEventListener("abort", abort);
+    };
+    signal?.addEventListener("abort", abort);
+    allow(timeoutMs);
+    return { signal: controller.signal, allow, hold, close };
+  }
+
+  #blame(replica: number, request: Request, error: unknown): Failure {
+    request.signal?.throwIfAborted();
+    const failure = error instanceof Failure ? error : new Failure(undefined, error);
+    if (!failure.refused && this.#failed === replica) this.#failed++; // concurrent failures move on only once
+    return failure;
+  }
+
+  /** Makes one request within the session, and returns a good answer. */
+  async #send(replica: number, request: Request, signal: AbortSignal): Promise<Response> {
+    request.signal?.throwIfAborted();
+    const { urls, token, fetch = globalThis.fetch } = this.#config;
+    const { body, lastEvent, timeoutMs, onStale } = request;
+    const sent = this.session.current();
+    const query = present({ ...request.query, timeout: timeoutMs === undefined ? undefined : `${timeoutMs}ms`, stale: onStale && "ok" });
+    const headers = present({
+      Authorization: `Bearer ${token}`,
+      "Content-Type": body && "application/json",
+      "Last-Event-ID": lastEvent,
+      [SESSION_HEADER]: sent.join(","),
+    });
+    const url = `${urls[replica % urls.length].replace(/\/+$/, "")}${request.path}?${new URLSearchParams(query)}`;
+    const response = await fetch(url, { method: body === undefined ? "GET" : "POST", headers, body, signal });
+
+    const problem = response.status === 200 ? undefined : await readProblem(response);
+    // A replica of another cluster can't read our tokens, and must not replace them.
+    if (response.status !== 401 && problem?.field !== SESSION_HEADER) this.session.advance(sent, response.headers.get(SESSION_HEADER));
+    if (response.headers.get("Emberline-Stale") === "true") onStale?.();
+    if (problem) throw new Failure(problem);
+    return response;
+  }
+}
+
+/** Lists the fields that have a value. A list becomes its items with commas between them. */
+function present(fields: Record<string, unknown>): [string, string][] {
+  return Object.entries(fields).map(([name, value]): [string, string] => [name, String(value ?? "")]).filter(([, value]) => value);
+}
+
+async function readProblem(response: Response): Promise<Problem> {
+  const document = await response.json().catch(() => ({}));
+  return { title: response.statusText, detail: "the answer is not a problem document", ...document, status: response.status };
+}
+
+// The usual parsers drop a block without data, but its id is what a quiet stream resumes from.
+function parseMessage(block: string): Message {
+  return Object.fromEntries(block.split("\n").map((line) => /^([^:]*):? ?(.*)$/s.exec(line)!.slice(1)));
+}
+
+function backOff(attempt: number): Promise<void> {
+  const ms = Math.min(RETRY_FIRST_MS * 1.5 ** (attempt - 1), RETRY_MAX_MS) * (0.5 + Math.random());
+  return new Promise((resume) => setTimeout(resume, ms));
+}

@@ -1,0 +1,77 @@
+// These script the answers that a real cluster seldom gives. internal/lab/clients runs the client against one.
+import assert from "node:assert/strict";
+import test from "node:test";
+import { Client, Failure } from "../dist/index.js";
+
+const cancel = { cancel: { booking: "a:1" } };
+
+function scripted(answer, config) {
+  const seen = [];
+  const fetch = async (url, { headers, body, signal }) => {
+    seen.push({ url: new URL(url), headers: Object.fromEntries(headers), body: body && JSON.parse(body), signal });
+    return answer(seen.at(-1), seen.length);
+  };
+  return { seen, client: new Client({ urls: ["http://a", "http://b/"], token: "t", fetch, ...config }) };
+}
+
+const json = (body, session, status = 200) => Response.json(body, { status, headers: session && { "Emberline-Session": session } });
+
+test("a retry keeps its id and moves on, past a silent replica and an answer that is cut short", async () => {
+  const { client, seen } = scripted(({ signal, body }, n) => {
+    if (n === 1) return new Promise((_, reject) => (signal.onabort = () => reject(signal.reason)));
+    return n === 2 ? new Response('{"id":') : json(body);
+  }, { patienceMs: 20 });
+  const { id } = await client.submit(cancel);
+  assert.deepEqual(seen.map((r) => [r.url.host, r.body.id]), [["a", id], ["b", id], ["a", id]]);
+  assert.notEqual((await client.submit(cancel)).id, id);
+  assert.notEqual(scripted().client.idPrefix, client.idPrefix);
+});
+
+test("a refusal is not retried, and a failure has the writes to send again", async () => {
+  for (const [status, attempts] of [[409, 1], [503, 6]]) {
+    const { client, seen } = scripted(() => json({ detail: "no" }, "s", status));
+    const failure = await client.submitBatch([cancel]).catch((error) => error);
+    assert.ok(failure instanceof Failure);
+    assert.deepEqual([failure.problem.status, seen.length, failure.writes], [status, attempts, seen[0].body.writes]);
+  }
+});
+
+test("overlapping writes all stay in the session, and the header stays bounded", async () => {
+  const { client, seen } = scripted((_, n) => json({}, `s${n}`), { session: "s0" });
+  await Promise.all([client.submit(cancel), client.submit(cancel)]);
+  await client.status();
+  assert.deepEqual([seen[2].headers["Emberline-Session"], client.session], ["s1,s2", "s3"]);
+  await Promise.all(Array.from({ length: 2000 }, () => client.submit(cancel)));
+  assert.ok(client.session.split(",").length <= 256);
+});
+
+test("another cluster does not replace the session", async () => {
+  const { client } = scripted(() => json({}, "foreign", 401), { session: "ours" });
+  await assert.rejects(client.booking("a:1"), Failure);
+  assert.equal(client.session, "ours");
+});
+
+test("a stale answer is asked for and told of", async () => {
+  const { client, seen } = scripted(() => Response.json({}, { headers: { "Emberline-Stale": "true" } }));
+  let told = 0;
+  await client.resource("T 1/2", { onStale: () => told++, timeoutMs: 0 });
+  assert.deepEqual([seen[0].url.href, told], ["http://a/v1/resources/T%201%2F2?timeout=0ms&stale=ok", 1]);
+});
+
+test("events resume after the last whole message, and join the session", async () => {
+  const { client, seen } = scripted((_, n) => new Response(
+    n === 1 ? 'id: 7\n\nid: 8\nevent: committed\ndata: {"id":' : 'id: 8\nevent: committed\ndata: {"id":"a\u2028b"}\n\n',
+  ));
+  for await (const event of client.events()) {
+    assert.deepEqual(event, { kind: "committed", position: "8", result: { id: "a\u2028b" } });
+    break;
+  }
+  assert.deepEqual([seen[1].url.host, seen[1].headers["Last-Event-ID"], client.session, seen[1].signal.aborted], ["b", "7", "8", true]);
+});
+
+test("an abort ends a call and a stream", async () => {
+  const { client, seen } = scripted(() => json({}));
+  const signal = AbortSignal.abort();
+  await assert.rejects(client.submit(cancel, { signal }), { name: "AbortError" });
+  assert.deepEqual([(await client.events({ signal }).next()).done, seen.length], [true, 0]);
+});
