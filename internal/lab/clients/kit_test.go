@@ -64,6 +64,8 @@ func pythonKit(t *testing.T) kit {
 	python("unittest", "test_client")
 
 	python("openapi_python_client", "generate", "--path", "openapi.json", "--meta", "none", "--output-path", "stock_client", "--fail-on-warning")
+	// The generator's own code reuses variables, which mypy dislikes. Our use of its types is still checked.
+	check(os.WriteFile(filepath.Join(k.dir, "mypy.ini"), []byte("[mypy]\n[mypy-stock_client.*]\nignore_errors = True\n"), 0o600))
 	programs := k.copy(source, "example.py", "tests/load.py", "tests/stock.py")
 	python(append([]string{"mypy", "--strict", "emberline"}, programs...)...)
 	return k

@@ -56,7 +56,7 @@ class Transport:
     """Sends requests within one session, and moves on to the next replica when one fails."""
 
     def __init__(self, http: httpx.Client, urls: Sequence[str], token: str, session: Session, attempts: int, patience: float):
-        self._http, self._urls, self._token = http, [url.rstrip("/") for url in urls], token
+        self._http, self._urls, self._token = http, [url.rstrip("/") for url in urls], token.strip()
         self._session, self._attempts, self._patience = session, attempts, patience
         self._lock = threading.Lock()
         self._failed = 0  # counts moves to the next replica
