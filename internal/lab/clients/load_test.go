@@ -115,10 +115,14 @@ func checkRecord(t *testing.T, record []told, entries []client.Entry) {
 	if booked := len(slices.DeleteFunc(slices.Clone(log), func(r client.Result) bool { return r.Outcome != client.Booked })); booked != len(by["written"]) {
 		t.Errorf("%d calls made %d bookings", len(by["written"]), booked)
 	}
+	const ours = 3 // the two tenders, and the write that marks the end
+	if ids := len(owner) - ours; ids != len(by["written"]) {
+		t.Errorf("%d calls were logged under %d ids", len(by["written"]), ids)
+	}
 	for _, kind := range []string{"event", "paged"} {
 		if diff := cmp.Diff(log, by[kind], wording); diff != "" {
 			t.Errorf("each entry of the log should be %q once, in order:\n%s", kind, diff)
 		}
 	}
-	t.Logf("%d writes, %d reads, and %d retries that became a second copy", len(by["written"]), len(by["read"]), copies)
+	t.Logf("%d writes, %d reads after an event, and %d retries that became a second copy", len(by["written"]), len(by["reread"]), copies)
 }
