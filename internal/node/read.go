@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/state"
+	"emberline/internal/wire"
 )
 
 // whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.
@@ -82,17 +85,23 @@ func (sh *shell) prefetch(which func(replica.Reporter) bayou.CSN) {
 	}
 }
 
-// Changes returns the tentative results that have changed since an earlier call
-// returned the cursor, or ever if that is zero.
-func (n *Node) Changes(cursor uint64) (changed []replica.Result, next uint64) {
-	sh := n.shell.Load()
-	if err := sh.call(func(sv *replica.Service) (err error) {
-		changed, next, err = sv.Changes(cursor)
+// Changes returns the next tentative results that are news since the cursor, of writes whose ID has
+// the prefix. It moves the cursor, and reports whether more may follow at once.
+func (n *Node) Changes(cursor *bayou.Cursor, prefix string) (changed []replica.Result, more bool, err error) {
+	err = n.shell.Load().call(func(sv *replica.Service) (err error) {
+		changed, more, err = sv.Changes(cursor, prefix)
 		return err
-	}); err != nil {
-		return nil, cursor
-	}
-	return changed, next
+	})
+	return changed, more, err
+}
+
+// Cursor returns the cursor after which Changes finds nothing yet.
+func (n *Node) Cursor() (cursor bayou.Cursor, err error) {
+	err = n.shell.Load().call(func(sv *replica.Service) error {
+		cursor = sv.Cursor()
+		return nil
+	})
+	return cursor, err
 }
 
 // Moved returns a channel that is closed when a read might next give a different answer.
@@ -116,4 +125,22 @@ func (n *Node) Status() (status replica.Status) {
 func (n *Node) Overview() (overview replica.Overview) {
 	n.shell.Load().look(func(r replica.Reporter) { overview = r.Overview() })
 	return overview
+}
+
+// Replicas lists the replicas that this one has heard of, with their releases.
+func (n *Node) Replicas() (list []wire.Report) {
+	n.shell.Load().look(func(r replica.Reporter) { list = r.Replicas() })
+	return list
+}
+
+// LevelObstacles says why the rules level can't be raised so far, if it can't.
+func (n *Node) LevelObstacles(level release.Level) (obstacles []string) {
+	n.shell.Load().look(func(r replica.Reporter) { obstacles = r.LevelObstacles(level) })
+	return obstacles
+}
+
+// TokenTime returns the time by which tokens expire here.
+func (n *Node) TokenTime() (now time.Time) {
+	n.shell.Load().look(func(r replica.Reporter) { now = r.TokenTime() })
+	return now
 }

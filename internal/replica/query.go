@@ -3,9 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/store"
 )
@@ -35,7 +37,7 @@ type Record struct {
 	Name    bayou.Name
 	By      string
 	Effects []state.Effect
-	Request *booking.Request // nil unless its body is here
+	Request *booking.Request // nil unless its body is here, and this release can read it
 
 	kept bayou.Request
 }
@@ -52,7 +54,11 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	return sv.record(v, id)
+	rec, err := sv.record(v, id)
+	if err == ErrUnknown && sv.db.log.Stopped() != nil { // it may well be among those commits
+		err = sv.behind(fmt.Sprintf("the results of commits %d to %d", sv.db.view.Point().Commit+1, sv.db.head()))
+	}
+	return rec, err
 }
 
 // commitOf returns the CSN at which readers see an ID committed, or zero.
@@ -69,6 +75,12 @@ func (sv *Service) record(reader state.Reader, id string) (rec Record, err error
 	case k.Commit == 0:
 		w, result := sv.db.view.Execution(k.Depth)
 		rec, err = describe(reader, 0, bayou.Entry{Name: w.Name, ID: id, Result: result}, bayou.Request{Body: w.Body})
+		if rec.Cause == state.CauseAboveLevel { // the primary may be further on, or of a later release
+			rec.Result = Result{ID: id, Pending: true, Reason: "only the primary can judge this write: it needs a rules level that this replica doesn't have in force"}
+		}
+		if why := sv.db.upgradeNeeded(); why != "" && sv.db.log.Stopped() != nil {
+			rec.Reason = strings.TrimSuffix(why+"; "+rec.Reason, "; ")
+		}
 	default:
 		rec, err = sv.committedRecord(bayou.CSN(k.Commit))
 	}
@@ -116,27 +128,31 @@ func (sv *Service) ReadLog(s *Session, after bayou.CSN, limit int, bodies bool) 
 	return records, nil
 }
 
-// Changes returns the tentative results that have changed since the cursor; see
-// bayou.View.Changed.
-func (sv *Service) Changes(cursor uint64) (changed []Result, next uint64, err error) {
+// Changes returns the next tentative results that are news since the cursor, of writes whose ID
+// has the prefix, and moves the cursor past them; see bayou.View.Changed.
+func (sv *Service) Changes(cursor *bayou.Cursor, prefix string) (changed []Result, more bool, err error) {
 	if !sv.start.ready || !sv.db.view.Look() {
-		return nil, cursor, nil
+		return nil, false, nil
 	}
-	if cursor == 0 {
-		return nil, sv.db.view.Cursor(), nil
-	}
-	changes, next := sv.db.view.Changed(cursor)
-	for _, c := range changes {
-		if !c.Revised || sv.commitOf(c.ID) != 0 { // the second is a later copy of a committed request
+	writes, next, more := sv.db.view.Changed(*cursor)
+	for _, w := range writes {
+		if !strings.HasPrefix(w.ID, prefix) || sv.commitOf(w.ID) != 0 { // the second is a later copy of a committed request
 			continue
 		}
-		rec, err := sv.record(sv.db.view.Tentative(), c.ID)
+		rec, err := sv.record(sv.db.view.Tentative(), w.ID)
 		if err != nil {
-			return nil, cursor, err
+			return nil, false, err
 		}
 		changed = append(changed, rec.Result)
 	}
-	return changed, next, nil
+	*cursor = next
+	return changed, more, nil
+}
+
+// Cursor returns the cursor for a reader who wants only what changes from now on.
+func (sv *Service) Cursor() bayou.Cursor {
+	sv.db.view.Look() // or the writes that are here already would be news
+	return sv.db.view.Cursor()
 }
 
 // describe spells an entry out. The reader lends names to the reason.
@@ -146,7 +162,7 @@ func describe(reader state.Reader, c bayou.CSN, e bayou.Entry, kept bayou.Reques
 		return Record{}, fmt.Errorf("%w: write %q: %w", store.ErrDamaged, e.ID, err)
 	}
 	request := new(booking.Request)
-	if request.Decode(kept.Body) != nil {
+	if request.Decode(kept.Body) != nil || booking.LevelOf(kept.Body) > release.LevelMax {
 		request = nil
 	}
 	return Record{

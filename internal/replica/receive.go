@@ -7,6 +7,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -75,6 +76,11 @@ func (r *Replica) dispatch(l *Link, m wire.Message) error {
 	case wire.Commits:
 		l.session.Reached(m.Last())
 		return r.receiveCommits(l.key.Role, m.Block)
+	case wire.Census:
+		r.census.hear(l, m)
+		return nil
+	case wire.Optional:
+		return nil
 	case wire.Sites:
 		if l.inGroup() {
 			r.contacts.hear(m, r.Now())
@@ -137,6 +143,7 @@ func (r *Replica) receiveBeacon(l *Link, b *wire.Beacon) error {
 	}
 	if !auth.Disowned(b.Sealer, r.db.log.Tables(), r.members.roster) {
 		r.router.SetBeacon(b)
+		r.clock.hear(b.Time, r.Now(), l.peer.Status().Hops >= topology.HopsMax)
 	}
 	return nil
 }

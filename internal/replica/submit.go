@@ -79,7 +79,7 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
 // accept adds new writes to the log, all or none, in signed runs. It returns the name of the last.
 // Each carries the session's writes elsewhere that have yet to commit, so that those can't undo it.
 func (sv *Service) accept(subs []Submission, s *Session) (last bayou.Name, err error) {
-	log := sv.db.log
+	log, level := sv.db.log, sv.db.level()
 	after := slices.DeleteFunc(slices.Clone(s.Writes), func(n bayou.Name) bool { return n.Stream == log.Own().Stream || log.IsCommitted(n) })
 	papers := make([]*bayou.Papers, len(subs))
 	for i, sub := range subs {
@@ -89,7 +89,7 @@ func (sv *Service) accept(subs []Submission, s *Session) (last bayou.Name, err e
 	}
 	writes := make([]*bayou.Write, len(subs))
 	for i, sub := range subs {
-		if body := booking.Accepted(sub.Body, sv.Self.Site, after); sv.signer.InRun() {
+		if body := booking.Accepted(booking.WithHints(sub.Body, level), sv.Self.Site, after); sv.signer.InRun() {
 			writes[i] = log.AcceptAlong(sub.ID, body)
 		} else {
 			writes[i] = log.Accept(sub.ID, body, sv.Wall())
@@ -130,6 +130,14 @@ func (sv *Service) Durable(receipt *Receipt) bool {
 // LookAgain lets Results give outcomes if the replica has caught up with the client since.
 func (sv *Service) LookAgain(receipt *Receipt) {
 	receipt.blind = receipt.blind && !sv.holds(&receipt.needs)
+}
+
+// OweResults leaves it to the event streams to give the results of writes that are answered as pending.
+func (sv *Service) OweResults(receipt *Receipt) {
+	for _, name := range receipt.copies {
+		sv.db.view.Owe(name)
+	}
+	sv.db.out.Moved = true
 }
 
 // firstReplayAwaitedMax is the longest tail whose replay after a start an acknowledgement
