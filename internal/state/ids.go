@@ -148,13 +148,24 @@ func (t *idTable) intern(id string) key {
 		}
 	}
 	if k == noKey {
-		if !counted || counter == 0 || t.find(joinID(client, counter-1)) == noKey {
+		if !counted || counter == 0 || !t.seems(client, counter-1) {
 			return t.addLoose(id)
 		}
 		k = t.openPage(client, counter)
 	}
 	t.pages[k/pageSize].used |= 1 << (k % pageSize)
 	return k
+}
+
+// seems reports whether an id probably has a key, without a look at the shelf.
+func (t *idTable) seems(client string, counter uint64) bool {
+	if _, used := t.paged(client, counter); used {
+		return true
+	}
+	for range t.loose.candidates(appendSpelling(nil, joinID(client, counter))) {
+		return true
+	}
+	return false
 }
 
 func (t *idTable) openPage(name string, counter uint64) key {

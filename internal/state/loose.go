@@ -115,12 +115,23 @@ func (l *looseIDs) top(client string) *uint64 {
 // spellingRoom is enough for most ids, so that spelling one allocates nothing.
 const spellingRoom = 64
 
+// candidates yields the numbers of the ids that have the same hash as a spelling.
+func (l *looseIDs) candidates(spelling []byte) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		hash := max(uint32(maphash.Bytes(l.seed, spelling)), 1)
+		for i := l.home(hash); l.index[i].hash != 0; i = l.after(i) {
+			if l.index[i].hash == hash && !yield(l.index[i].number) {
+				return
+			}
+		}
+	}
+}
+
 func (l *looseIDs) find(id string) key {
 	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
-	hash := max(uint32(maphash.Bytes(l.seed, spelling)), 1)
-	for i := l.home(hash); l.index[i].hash != 0; i = l.after(i) {
-		if e := l.index[i]; e.hash == hash && l.spelling(e.number) == string(spelling) {
-			return l.groups[e.number/pageSize].first + key(e.number%pageSize)
+	for n := range l.candidates(spelling) {
+		if l.spelling(n) == string(spelling) {
+			return l.groups[n/pageSize].first + key(n%pageSize)
 		}
 	}
 	return noKey

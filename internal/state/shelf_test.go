@@ -188,8 +188,8 @@ func TestNewIDsAndLiveBookingsNeedNoShelf(t *testing.T) {
 	for i := range churnFleet {
 		c.tables.Holds(fmt.Sprint("T-", i), Window{0, MinuteMax}, writes)
 	}
-	// Two UUIDs may have the same hash, and a client's new page looks at the id before it.
-	if len(c.shelf.items) == 0 || c.shelf.reads > writes/2000 {
+	// Two UUIDs may have the same hash.
+	if len(c.shelf.items) == 0 || c.shelf.reads > 10 {
 		t.Errorf("%d reads of the %d things on the shelf", c.shelf.reads, len(c.shelf.items))
 	}
 }
