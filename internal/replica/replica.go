@@ -111,7 +111,7 @@ func New(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{env: e, db: db, links: newLinks(e)}
-	if r.members, err = loadMembership(e, r.links); err != nil {
+	if r.members, err = loadMembership(e, r.links, db.revocations); err != nil {
 		return nil, err
 	}
 	r.router = topology.NewRouter(r.members.dir, db.log, cfg.Log, cfg.Now())

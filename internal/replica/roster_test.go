@@ -21,8 +21,8 @@ func TestRosterIsBelievedOnlyFromVotersNotRemoved(t *testing.T) {
 		}
 		g.must(tell("kept", wire.Voter, 2))
 		g.must(tell("ousted", wire.Voter, 3))
-		if tell("server", wire.Camp, 4) == nil || tell("laptop", wire.Laptop, 5) == nil {
-			t.Error("a replica that is no voter may tell of rosters")
+		if (tell("server", wire.Camp, 4) == nil) == g.isVoter() || tell("laptop", wire.Laptop, 5) == nil {
+			t.Error("of the replicas that are no voters, only a server may tell of rosters, and only to a laptop")
 		}
 		if got := g.report().Roster().Epoch; got != 2 {
 			t.Errorf("a %v believes roster %d", g.Self.Role, got)
@@ -30,7 +30,7 @@ func TestRosterIsBelievedOnlyFromVotersNotRemoved(t *testing.T) {
 	}
 }
 
-// Only voters tell of the roster, so a laptop's may be very old when it needs one of them.
+// Only voters are believed about the roster, so a laptop's may be very old when it needs one of them.
 func TestAnOldRosterDoesNotTieALaptopToALyingHub(t *testing.T) {
 	for name, successor := range map[string]wire.Member{
 		"the same name": {Name: "founder", Site: "afar", Role: wire.Voter, Addr: "new", Since: 2},
@@ -43,7 +43,7 @@ func TestAnOldRosterDoesNotTieALaptopToALyingHub(t *testing.T) {
 		roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: successor.Name, Key: keyOf(successor.Name)}}}
 		claim := wire.Status{Hops: 2, Ready: true, Primary: successor.Name}
 		liar := g.hear(firstThief, claim)
-		g.write("own:1")
+		g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
 
 		var uplink *Link
 		for end := g.now + 2*falseRouteLasts; uplink == nil && g.now < end; g.now += planEvery {

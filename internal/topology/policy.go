@@ -6,7 +6,8 @@
 //   - Voters link to all members of the commit group. Nobody relies on a voter that is none.
 //   - Everybody else links to the best-ranked replica of its own site that answers.
 //   - Whoever finds none is the site's hub, and links to two voters: one to use and one
-//     standing by.
+//     standing by. It also dials those of its site that have not come to it, since they may
+//     not know where it is. So a site finds itself as long as one address still holds.
 //   - A replica that has lost its way to the primary also visits others at random, which
 //     repairs whatever the tree misses and lets cut-off camps trade.
 //
@@ -47,6 +48,9 @@ const (
 	checkEveryMax = 20 * time.Second
 	// checkAnyway bounds how long a thief can feed a laptop old beacons.
 	checkAnyway = 3 * time.Hour
+
+	// gatherEvery is also how long a new hub waits for its site to come to it unasked.
+	gatherEvery = 3 * time.Second
 
 	uplinksWanted = 2
 
@@ -140,6 +144,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	hub := !found && (now-p.lastUpper >= patience || len(p.dir.where(p.isUpper)) == 0)
 	if hub {
 		s.dialVoters(outOfTouch)
+		s.gatherSite()
 	} else if found && p.dir.self.Role == wire.Laptop && !isVoter(upper.Peer) {
 		s.checkWithVoter(outOfTouch)
 	}
@@ -204,6 +209,17 @@ func (s *planning) joinSite() (upper Link, found bool) {
 	return Link{}, false
 }
 
+// gatherSite links a hub to the lower ranks of its site. It keeps those links, because the
+// address that the hub gives out may be one that it no longer has.
+func (s *planning) gatherSite() {
+	for _, m := range s.dir.where(s.isLower) {
+		s.keep = append(s.keep, m.Name)
+		if s.now-s.lastUpper >= gatherEvery {
+			s.dial(m, gatherEvery)
+		}
+	}
+}
+
 // dialVoters tries the voters in turn. Attempts overlap, so that one is always about to
 // start when a link returns.
 func (s *planning) dialVoters(outOfTouch time.Duration) {
@@ -245,8 +261,8 @@ func (s *planning) checkWithVoter(outOfTouch time.Duration) {
 	if slices.ContainsFunc(s.links, func(l Link) bool { return s.dir.isSeated(l.Peer) && l.Hops != NoRoute }) {
 		return
 	}
-	every := min(max(outOfTouch, checkAfter)/2, checkEveryMax)
-	s.nextCheck = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every)))
+	every := min(max(outOfTouch, checkAfter)/4, checkEveryMax)
+	s.nextCheck = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every/2)))
 	s.voterTurn++
 	s.dial(voters[s.voterTurn%len(voters)], 0)
 }
@@ -293,12 +309,14 @@ func (s *planning) worth(l Link) int {
 	return 1
 }
 
-// visit dials somebody at random: a hub another camp or a voter that may be new, and any
-// other replica anybody.
+// visit dials somebody at random. A hub is already dialing its own site and the commit group,
+// so it chooses among the rest: other camps, former neighbours, and voters that may be new.
 func (s *planning) visit(hub bool) {
 	every, whom := visitEvery, func(wire.Member) bool { return true }
 	if hub {
-		every, whom = visitEveryHub, func(m wire.Member) bool { return m.Role == wire.Camp || s.dir.isUnseated(m) }
+		every, whom = visitEveryHub, func(m wire.Member) bool {
+			return s.dir.isUnseated(m) || !isVoter(m) && m.Site != s.dir.self.Site
+		}
 	}
 	if s.now < s.nextVisit {
 		return
@@ -332,5 +350,9 @@ func (s *planning) dialAddr(t Target, every time.Duration) {
 }
 
 func (p *Policy) isUpper(m wire.Member) bool { return p.dir.outranks(m) }
+
+func (p *Policy) isLower(m wire.Member) bool {
+	return m.Site == p.dir.self.Site && byRank(m, p.dir.self) > 0
+}
 
 func isVoter(m wire.Member) bool { return m.Role == wire.Voter }

@@ -87,14 +87,15 @@ func (l *lab) settle(names ...string) {
 }
 
 // awaitSaved waits until a replica's commits would survive a crash. It shows them a sync
-// earlier than that, but answers the retry of its own only afterwards.
+// earlier than that.
 func (l *lab) awaitSaved(name string) {
 	l.t.Helper()
-	c, own := l.at(name), cancelOf("saved."+name+":1", "nothing:1")
-	l.submit(c, own)
-	l.final(c, own.ID)
-	l.expect(l.submit(c, own), "committed applied")
-	l.settle()
+	eventually(l.t, func() error {
+		if n := l.metric(name, "emberline_unsaved_commits"); n > 0 {
+			return fmt.Errorf("%s has yet to save %v commits", name, n)
+		}
+		return nil
+	})
 }
 
 // primary waits until all voters are in service under one primary, and returns that.

@@ -1,0 +1,237 @@
+package topology
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A desk is a Router with a clock, and with a log that is only numbers.
+type desk struct {
+	*Router
+	t       *testing.T
+	now     time.Duration
+	needs   Needs
+	head    bayou.CSN
+	waiting []bayou.Name
+}
+
+func (d *desk) Head() bayou.Point           { return bayou.Point{Commit: d.head} }
+func (d *desk) Tips() []bayou.Name          { return d.waiting }
+func (d *desk) IsCommitted(bayou.Name) bool { return d.waiting == nil }
+
+func newDesk(t *testing.T, self string) *desk {
+	d := &desk{t: t}
+	d.Router = NewRouter(NewDirectory(cast[self], everybody), d, slog.New(slog.DiscardHandler), 0)
+	return d
+}
+
+// dial adds a peer that has yet to answer.
+func (d *desk) dial(name string) *Peer {
+	p := NewPeer(cast[name], trust.KeyIDOf([]byte(name)), &Target{Addr: name, Local: cast[name].Site == d.dir.self.Site}, d.now)
+	d.Add(p, d.now)
+	d.Choose(d.now, d.needs)
+	return p
+}
+
+func (d *desk) link(name string, hops uint8, commit bayou.CSN) *Peer {
+	p := d.dial(name)
+	p.Greet(wire.Hello{Self: cast[name]}, !p.Dialed.Local, d.now)
+	d.hear(p, hops, commit)
+	return p
+}
+
+func (d *desk) hear(p *Peer, hops uint8, commit bayou.CSN) {
+	p.Hear(wire.Status{Hops: hops, Commit: commit, Primary: "v1"}, d.now)
+	d.Choose(d.now, d.needs)
+}
+
+const tick = 100 * time.Millisecond
+
+// pass lets time go by, in which all links stay alive. It calls each, if any, once a second.
+func (d *desk) pass(long time.Duration, each func()) {
+	for end := d.now + long; d.now < end; {
+		if d.now += tick; each != nil && d.now%time.Second == 0 {
+			each()
+		}
+		for _, p := range d.peers {
+			p.Hear(wire.Have{}, d.now)
+		}
+		d.Judge(d.now, tick, d.needs)
+		d.Choose(d.now, d.needs)
+	}
+}
+
+func (d *desk) beaconAt(commit bayou.CSN) func() {
+	return func() { d.SetBeacon(&wire.Beacon{Count: uint64(d.now), Commit: commit}) }
+}
+
+func (d *desk) expect(when, parent, source string) {
+	d.t.Helper()
+	name := func(p *Peer) string {
+		if p == nil {
+			return ""
+		}
+		return p.Name
+	}
+	if name(d.Parent()) != parent || name(d.Source()) != source {
+		d.t.Errorf("%s, the parent is %q and the source %q; want %q and %q", when, name(d.Parent()), name(d.Source()), parent, source)
+	}
+}
+
+func TestTheParentIsKeptUnlessAnotherIsNearer(t *testing.T) {
+	d := newDesk(t, "a-server")
+	d.link("b-server", 2, 0)
+	d.expect("with only another camp", "b-server", "b-server")
+	first := d.link("v2", 1, 0)
+	d.expect("with a voter", "v2", "v2")
+	d.link("v1", 0, 0)
+	d.expect("with the primary itself", "v2", "v2")
+	d.hear(first, NoRoute, 0)
+	d.expect("once the voter has lost its way", "v1", "v1")
+}
+
+func TestALoopOfParentsEnds(t *testing.T) {
+	d := newDesk(t, "a2")
+	p := d.link("a1", 3, 0)
+	var back wire.Status
+	if d.Describe(&back, p, false); back.Hops != NoRoute || !back.Follow {
+		t.Errorf("the parent is told %+v", back)
+	}
+	if d.hear(p, HopsMax, 0); !d.Lost() {
+		t.Error("the hops may count up for ever")
+	}
+}
+
+func TestAVoterThatHasJustBeenDialedIsAskedForCommitsAtOnce(t *testing.T) {
+	d := newDesk(t, "a-server")
+	d.dial("b-server")
+	d.expect("after dialing another camp", "", "")
+	d.dial("v1")
+	d.expect("after dialing a voter", "", "v1")
+	d.link("v3", 1, 10)
+	d.expect("when a later dial is answered first", "", "v1")
+	d.pass(greetingPatience, nil)
+	d.expect("when the first stays silent", "v3", "v3")
+}
+
+// Or all that was sent at once would be sent again, and the commits that were asked for would come twice.
+func TestAVoterThatWasAskedAtOnceIsNotLeftBetweenItsHelloAndItsStatus(t *testing.T) {
+	d := newDesk(t, "a-server")
+	first := d.dial("v1")
+	d.link("v3", 1, 10)
+	first.Greet(wire.Hello{Self: cast["v1"], Commit: 10}, true, d.now)
+	d.Choose(d.now, d.needs)
+	d.hear(first, 1, 10)
+	d.expect("once both have answered", "v1", "v1")
+}
+
+func TestAQuietParentIsLeftForAStandbyThatHasMore(t *testing.T) {
+	d := newDesk(t, "a-server")
+	d.link("v1", 1, 0)
+	standby := d.link("v3", 1, 0)
+	d.pass(time.Second, nil)
+	d.hear(standby, 1, 1000)
+	d.pass(quietSource-tick, nil)
+	d.expect("while its commits may be on their way", "v1", "v1")
+	d.pass(2*tick, nil)
+	d.expect("after that", "v3", "v3")
+}
+
+// Two voters that both sent a long backlog would share a thin link for minutes.
+func TestASourceThatClaimsCommitsIsKeptForAsLongAsTheyCome(t *testing.T) {
+	for bytesPerSecond, want := range map[int]string{0: "v3", 100: "v3", 2 << 10: "v1"} {
+		d := newDesk(t, "a-server")
+		d.link("v1", 1, 1_000_000)
+		d.link("v3", 1, 1_000_000)
+		trickle := func() {
+			d.beaconAt(0)()
+			d.Fed(bytesPerSecond, d.now)
+		}
+		d.pass(stallMax-time.Second, trickle)
+		d.expect("in the midst of what may be one long message", "v1", "v1")
+		d.pass(2*time.Second, trickle)
+		d.expect("after that", want, want)
+	}
+}
+
+func TestABacklogIsFetchedWithinTheSiteIfSomebodyThereHasIt(t *testing.T) {
+	d := newDesk(t, "a-server")
+	d.link("v1", 1, 100_000)
+	laptop := d.link("a1", NoRoute, backlogCommits)
+	d.expect("for a few commits", "v1", "v1")
+	d.hear(laptop, NoRoute, 50_000)
+	d.expect("for a backlog", "v1", "a1")
+	d.head = 49_999
+	d.pass(tick, nil)
+	d.expect("for the last of it", "v1", "a1")
+	d.head = 50_000
+	d.pass(tick, nil)
+	d.expect("for the rest", "v1", "v1")
+}
+
+func TestAPeerThatIsBackedOffIsTheLastChoiceOnEveryLinkUntilItsTimeIsUp(t *testing.T) {
+	for name, lasts := range map[string]time.Duration{"a-server": serverBackOff, "a1": laptopBackOff} {
+		d := newDesk(t, "a2")
+		p := d.link(name, 2, 0)
+		if d.pass(stallMax, nil); !p.BackedOff() {
+			t.Fatalf("%s has brought no beacon, and is not backed off", name)
+		}
+		d.expect("for want of any other", name, name)
+		d.Remove(p)
+		p = d.link(name, 2, 0)
+		d.link("b1", 4, 0)
+		d.pass(holdDown, nil)
+		d.expect("on a new link, beside a longer way", "b1", "b1")
+		d.pass(lasts, d.beaconAt(0))
+		d.expect("when its time is up", name, name)
+	}
+}
+
+func TestOnlyALaptopOwesTheCommitsOfWaitingWrites(t *testing.T) {
+	for name, owes := range map[string]bool{"a-server": false, "a1": true} {
+		d := newDesk(t, "a2")
+		p := d.link(name, 2, 0)
+		d.waiting = []bayou.Name{{Stream: 7, Seq: 1}}
+		if d.pass(stallMax+time.Second, d.beaconAt(0)); p.BackedOff() != owes {
+			t.Errorf("%s: backed off is %v", name, p.BackedOff())
+		}
+	}
+}
+
+func TestAReplicaWithNoRoomForCommitsAsksForNoneAndBlamesNobody(t *testing.T) {
+	d := newDesk(t, "a2")
+	d.needs.NoCommits = true
+	p := d.link("a1", 2, 1000)
+	if d.pass(2*stallMax, d.beaconAt(1000)); p.BackedOff() {
+		t.Error("the hub is backed off")
+	}
+	d.expect("with a full disk", "a1", "")
+}
+
+func TestAnUplinkIsHeldDownOnlyWhileTheHubIsAlive(t *testing.T) {
+	d := newDesk(t, "a1")
+	d.link("a-server", NoRoute, 0)
+	d.link("v1", 1, 0)
+	d.pass(time.Second, nil)
+	d.expect("while the server may be about to have a way", "", "")
+	d.now += doubtAfter
+	d.Choose(d.now, d.needs)
+	d.expect("once it has fallen silent", "v1", "v1")
+}
+
+func TestASeatedVoterFollowsTheGroupAndFetchesOnlyFromVoters(t *testing.T) {
+	d := newDesk(t, "v2")
+	d.needs = Needs{Seat: &Seat{}, VotersOnly: true}
+	d.link("a-server", 1, 1000)
+	d.expect("with only a camp in reach", "", "")
+	d.link("v3", 1, 500)
+	d.expect("while it is behind, with no primary", "", "v3")
+	*d.needs.Seat = Seat{Leader: "v1", Link: d.link("v1", 0, 500), Fed: true}
+	d.pass(2*stallMax, nil)
+	d.expect("once the group feeds it", "v1", "")
+}
