@@ -153,8 +153,12 @@ func (n *Node) supervise() {
 
 // startOver starts a shell without the committed history, if damage to that is what ended
 // the last one. The tentative writes are in a store of their own and stay; the history
-// comes back from peers. Any other cause is returned.
+// comes back from peers. After a lost shelf a plain start is enough. Any other cause is returned.
 func (n *Node) startOver(cause error) (*shell, error) {
+	if errors.Is(cause, store.ErrShelfLost) {
+		n.cfg.Log.Error("reading the state from disk again; nothing is lost, but check the disk", "err", cause)
+		return startShell(n.cfg)
+	}
 	if !errors.Is(cause, store.ErrDamaged) {
 		return nil, cause
 	}

@@ -25,7 +25,7 @@ import (
 )
 
 // A shell drives a replica from the opening of its folder to the closing. A node has one, and
-// then another if its history proves damaged.
+// then another if its history or its shelf proves damaged.
 type shell struct {
 	cfg       Config
 	self      wire.Member
@@ -179,14 +179,16 @@ func (sh *shell) step(in replica.Input) replica.Output {
 }
 
 // stepLocked leaves whatever is slow to other goroutines. Damage found on the way ends the shell.
-func (sh *shell) stepLocked(in replica.Input) replica.Output {
+func (sh *shell) stepLocked(in replica.Input) (result replica.Output) {
+	result.Err = ErrStopped
 	if sh.ctx.Err() != nil {
-		return replica.Output{Err: ErrStopped}
+		return result
 	}
+	defer sh.stopIfShelfLost()
 	out := sh.replica.Step(in)
 	if errors.Is(out.Err, store.ErrDamaged) {
 		sh.fail(out.Err)
-		return replica.Output{Err: ErrStopped}
+		return result
 	}
 	for _, target := range out.Dial {
 		sh.tasks.Go(func() { sh.dial(target) })
@@ -226,13 +228,26 @@ func (sh *shell) stepLocked(in replica.Input) replica.Output {
 	return out
 }
 
+// stopIfShelfLost is deferred wherever the state may be read. It ends the shell before the lock is
+// released, so that no step meets the half-changed replica.
+func (sh *shell) stopIfShelfLost() {
+	cause := recover()
+	if err, _ := cause.(error); errors.Is(err, store.ErrShelfLost) {
+		sh.fail(err)
+	} else if cause != nil {
+		panic(cause)
+	}
+}
+
 // call steps a client's call.
 func (sh *shell) call(c replica.Call) error { return sh.step(c).Err }
 
-// look calls f under the lock. It must change nothing in the replica.
+// look calls f under the lock. It must change nothing in the replica. If it looks up an id, the
+// end of the shell may cut it short.
 func (sh *shell) look(f func(replica.Reporter)) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
+	defer sh.stopIfShelfLost()
 	f(replica.Reporter{Replica: sh.replica})
 }
 

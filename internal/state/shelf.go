@@ -10,12 +10,13 @@ import (
 // the text of such ids, leave memory for a shelf. Memory still says which ids are there, so
 // that a new id is known to be new without a look at the shelf.
 
-// A Shelf keeps bytes outside the heap for as long as the process runs. It is shared by tables
+// A Shelf keeps bytes outside the heap for as long as the tables last. It is shared by tables
 // and all their forks, detached or not, so it must be safe for concurrent use.
 type Shelf interface {
 	// Put copies data, and returns its place, which is never zero. It doesn't wait for a disk.
 	Put(data []byte) (place uint64)
-	// Get returns exactly what was put. If it can't, it doesn't return.
+	// Get returns exactly what was put. If it can't, it panics, and the tables are of no
+	// further use. That spares every read of the state an error that its caller could only pass up.
 	Get(place uint64) string
 }
 

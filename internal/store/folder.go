@@ -150,6 +150,9 @@ func (f *Folder) openStores(keepLog int) error {
 
 // Close closes the folder, and drops whatever has not been flushed.
 func (f *Folder) Close() error {
+	if f.Shelf != nil {
+		f.Shelf.close()
+	}
 	var err error
 	for _, kv := range f.stores {
 		err = errors.Join(err, kv.Close())

@@ -24,13 +24,14 @@ const (
 	shelfSumSize    = 4
 )
 
-// A Shelf is a state.Shelf in a file. Like swap space, it is never synced and means nothing to
-// the next process, which fills its own from the checkpoint and the history.
-//
-// It is never closed, since a reader may outlast the folder. The garbage collector closes it.
+// ErrShelfLost reports that a shelf can't be read. Opening the folder again mends that.
+var ErrShelfLost = errors.New("the shelf of old ids can't be read back")
+
+// A Shelf is a state.Shelf in a file. Like swap space, it is never synced, and means nothing to
+// whoever opens the folder next. They fill their own from the checkpoint and the history.
 type Shelf struct {
-	dir   string
-	crash func(error) // doesn't return
+	dir    string
+	writer sync.WaitGroup
 
 	mu        sync.Mutex
 	file      *os.File // nil until the first write
@@ -38,6 +39,7 @@ type Shelf struct {
 	unwritten []byte // what follows that
 	writeAt   int    // the length of unwritten at which a write begins
 	writing   bool
+	closed    bool
 }
 
 // newShelf removes the shelves that earlier processes have left in dir.
@@ -48,14 +50,17 @@ func newShelf(dir string) *Shelf {
 			_ = os.Remove(filepath.Join(dir, e.Name()))
 		}
 	}
-	return &Shelf{dir: dir, crash: crash, writeAt: shelfPiece}
+	return &Shelf{dir: dir, writeAt: shelfPiece}
 }
 
-// crash ends the process. A panic on the caller's goroutine might be recovered, by net/http for
-// one, and would leave the state half changed.
-func crash(err error) {
-	go panic(err)
-	select {}
+// close removes the file, which Windows allows only once it is closed.
+func (s *Shelf) close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	if s.writer.Wait(); s.file != nil {
+		_, _ = s.file.Close(), os.Remove(s.file.Name()) // newShelf tries again
+	}
 }
 
 // Put implements state.Shelf.
@@ -68,9 +73,9 @@ func (s *Shelf) Put(data []byte) (place uint64) {
 	defer s.mu.Unlock()
 	place = uint64(s.written+int64(len(s.unwritten)))<<shelfLengthBits | uint64(length)
 	s.unwritten = binary.LittleEndian.AppendUint32(append(s.unwritten, data...), shelfSum(place, data))
-	if !s.writing && len(s.unwritten) >= s.writeAt {
+	if !s.writing && !s.closed && len(s.unwritten) >= s.writeAt {
 		s.writing = true
-		go s.write()
+		s.writer.Go(s.write)
 	}
 	return place
 }
@@ -104,8 +109,7 @@ func (s *Shelf) write() {
 	s.writing = false
 }
 
-// Get implements state.Shelf. If the disk fails it, the process ends, since no answer can be
-// given without what was there. The next start mends that.
+// Get implements state.Shelf. If the disk fails it, it panics with an ErrShelfLost.
 func (s *Shelf) Get(place uint64) string {
 	offset, item := int64(place>>shelfLengthBits), make([]byte, place&(1<<shelfLengthBits-1))
 	s.mu.Lock()
@@ -124,7 +128,7 @@ func (s *Shelf) Get(place uint64) string {
 		err = errors.New("a checksum is wrong")
 	}
 	if err != nil {
-		s.crash(fmt.Errorf("can't read back the shelf in %s (%w); nothing is lost, so check the disk and start the replica again", s.dir, err))
+		panic(fmt.Errorf("%w from %s: %w", ErrShelfLost, s.dir, err))
 	}
 	return string(data)
 }

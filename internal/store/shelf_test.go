@@ -1,10 +1,10 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -39,15 +39,22 @@ func TestAShelfGivesBackWhatWasPut(t *testing.T) {
 	if users.Wait(); len(s.unwritten) >= shelfPiece {
 		t.Errorf("%d bytes are still in memory", len(s.unwritten))
 	}
-	newShelf(dir)
+	s.file.Close() // as in a crash
+	s = newShelf(dir)
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("the next start leaves %v", left)
+	}
+	fillShelf(t, s, "d")
+	s.close()
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("closing leaves %v", left)
 	}
 }
 
 func TestAShelfKeepsWhatTheDiskRefuses(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "not yet")
 	s := newShelf(dir)
+	defer s.close()
 	first := fillShelf(t, s, "a")
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		t.Fatal(err)
@@ -67,9 +74,14 @@ func TestADamagedShelfGivesNoAnswer(t *testing.T) {
 		if err := damage(s.file); err != nil {
 			t.Fatal(err)
 		}
-		s.crash = func(error) { runtime.Goexit() }
-		var reader sync.WaitGroup
-		reader.Go(func() { t.Errorf("%s: got %q", name, s.Get(first)) })
-		reader.Wait()
+		defer s.close()
+		func() {
+			defer func() {
+				if err, _ := recover().(error); !errors.Is(err, ErrShelfLost) {
+					t.Errorf("%s: the read ended with %v", name, err)
+				}
+			}()
+			s.Get(first)
+		}()
 	}
 }

@@ -23,10 +23,13 @@ type machine struct {
 	disk, backup *disk
 	roster       commit.Roster // a voter keeps it beside its key, so it outlives the disk
 	mark         markFile      // beside the key too
-	checkpoint   []byte        // outlives every fault of the disk, so that it often doesn't fit
 	slowUntil    time.Duration
 	space        replica.Space
 	wallError    time.Duration
+
+	// The checkpoint outlives every fault of the disk, so that it often doesn't fit. Its renaming
+	// is never synced, so a power cut brings back the older one.
+	checkpoint, olderCheckpoint []byte
 
 	doom moment // it will crash at one of these
 	// forgetful marks a voter that has lost synced data and not recovered since.
@@ -85,7 +88,7 @@ func (m *machine) crash() {
 		p.ends[0].close()
 	}
 	if powerCut {
-		m.mark.current = m.mark.synced
+		m.mark.current, m.checkpoint = m.mark.synced, m.olderCheckpoint
 	}
 	p.dead, m.process = true, nil
 	m.disk.crash(w.chance)

@@ -51,7 +51,7 @@ func startProcess(m *machine) {
 		Self:       wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
 		Credential: state.Credential{ID: m.key}, Seeds: m.seeds(), Seals: newNotary(m), Proofs: m.proofs(),
 		Tail: tail, History: p.history, Files: p, Roster: m.roster, Mark: m.mark.current.FolderMark, CheckpointEvery: 1024,
-		Shelving: state.Shelving{Eager: true},
+		Shelving: state.Shelving{Shelf: &shelf{world: w}, Eager: true},
 		Now:      func() time.Duration { return w.now + w.skipped - began },
 		Wall:     m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
 	}))
@@ -73,7 +73,8 @@ func (p *process) SaveRoster(r commit.Roster) error {
 
 func (p *process) SaveCheckpoint(encode func(io.Writer) error) error {
 	var file bytes.Buffer
-	p.machine.checkpoint = must(&file, encode(&file)).Bytes()
+	m := p.machine
+	m.olderCheckpoint, m.checkpoint = m.checkpoint, must(&file, encode(&file)).Bytes()
 	return nil
 }
 

@@ -144,7 +144,7 @@ func TestABacklogGetsUpInShortSpells(t *testing.T) {
 		f.run(6 * time.Second)
 		camp.cut(forever)
 		f.run(30 * time.Second)
-		t.Log(f.ledger.head() - before, f.bodies[&camp.up])
+		t.Log(f.ledger.head()-before, f.bodies[&camp.up])
 	}
 }
 

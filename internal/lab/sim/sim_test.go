@@ -43,6 +43,7 @@ func TestSeeds(t *testing.T) {
 		"batches cut short", "camps that agreed", "commits under faults", "reads answered",
 		"errands done", "errands refused", "slices of replay", "ends of segments sent",
 		"old folders noticed", "hashes sent in place of bodies", "views replayed behind the head",
+		"reads of a shelf", "starts with a checkpoint",
 	}
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)
