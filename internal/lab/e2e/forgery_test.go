@@ -81,10 +81,13 @@ func TestStolenLaptopWritesInNobodyElsesName(t *testing.T) {
 		}
 	}
 
-	writes, id := beside(forgeries["an altered write"])
-	thief.link(neighbour, wire.Parked(writes[:1]), writes[1:])
+	afterGap := *forgeries["an altered write"]
+	afterGap.Seq += 5
+	writes, id := beside(&afterGap)
+	thief.link(neighbour, writes)
 	l.awaitWrite(neighbour, id)
 	l.expectNoWrite(neighbour, "forged:1", "a parked forgery")
+	l.awaitTentative(neighbour, 0) // a parked write would be counted for half a minute
 
 	writes, _ = beside(forgeries["higher rights"])
 	file := l.carriedBy(thief.id, thief.hello(), origin.NewSender(thief.keys, wire.Laptop, wire.Laptop).Prove(writes))

@@ -21,7 +21,7 @@ import (
 
 // loot is the committed log as any member can get it.
 type loot struct {
-	sealers wire.Sealers
+	sealers [][]byte
 	blocks  []bayou.Block
 }
 
@@ -34,8 +34,8 @@ func (f *forger) follow(name string) (got loot) {
 		m, _, err := conn.Receive()
 		f.must(err)
 		switch m := m.(type) {
-		case wire.Sealers:
-			got.sealers = append(got.sealers, m...)
+		case wire.Config:
+			got.sealers = append(got.sealers, m.Sealers...)
 		case wire.Commits:
 			m.Packed = nil
 			got.blocks = append(got.blocks, m.Block)
@@ -91,7 +91,7 @@ func TestThiefCanCarryCommitsButNotMakeOrAlterThem(t *testing.T) {
 	attacks := map[string][]wire.Message{
 		"a block without a seal":   {wire.Commits{Block: unsealed}},
 		"a seal in a voter's name": {wire.Commits{Block: forged}},
-		"a laptop's own seal":      {wire.Sealers{f.id.Certificates()}, wire.Commits{Block: ownKey}},
+		"a laptop's own seal":      {wire.Config{Sealers: [][]byte{f.id.Certificates()}}, wire.Commits{Block: ownKey}},
 		"another block's seal":     {wire.Commits{Block: misplaced}},
 		"an altered result":        {wire.Commits{Block: altered}},
 	}
