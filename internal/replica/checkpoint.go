@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 
+	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 )
 
@@ -14,30 +15,50 @@ import (
 
 // A checkpointer is what a database knows of its checkpoints.
 type checkpointer struct {
-	at           bayou.CSN // about where the last was taken
-	atSegmentEnd bool      // the head is
-	busy         bool
+	at         bayou.CSN // about where the last was taken
+	catchingUp bool      // the replica is
+	busy       bool      // one has been taken, and is not yet saved
+	waiting    *bayou.Checkpoint
 }
 
 // checkpointEvery commits take about as long to apply as a checkpoint does to load.
 const checkpointEvery = 128 << 10
 
-// checkpointIfDue takes them further apart as they grow, so that the cost per commit doesn't. A
-// voter takes more, since the commit group is a voter short while it starts. None is taken during
-// a return, which has better uses for the time.
-func (db *database) checkpointIfDue(catchingUp bool) {
+// checkpointIfDue is called at the end of each segment. It takes them further apart as they grow,
+// so that the cost per commit doesn't. A voter takes more, since the commit group is a voter short
+// while it starts.
+func (db *database) checkpointIfDue() {
 	c, head := &db.checkpoints, db.head()
 	every := max(checkpointEvery, head/16)
 	if !db.isVoter() {
 		every = max(4*checkpointEvery, head/16)
 	}
 	every = cmp.Or(db.CheckpointEvery, every)
-	if !c.atSegmentEnd || c.busy || head < c.at+every || db.log.Stopped() != nil || db.space != Plenty || catchingUp || db.view.Long() {
+	if c.busy || head < c.at+every || db.log.Stopped() != nil || db.space != Plenty || db.inAHurry() {
 		return
 	}
 	// Replicas drift apart, so that they are seldom busy with one at the same time.
-	c.at, c.busy = head+bayou.CSN(db.Rand.Uint64N(uint64(every/4))), true
-	checkpoint := db.log.Checkpoint()
+	c.at = head + bayou.CSN(db.Rand.Uint64N(uint64(every/4)))
+	c.busy, c.waiting = true, new(db.log.Checkpoint())
+}
+
+// inAHurry reports whether a start or a return is under way, which has better uses for the time.
+func (db *database) inAHurry() bool {
+	if !db.loaded {
+		return db.History.Synced() > db.head()+antientropy.CatchingUpLag
+	}
+	return db.checkpoints.catchingUp || !db.isVoter() && db.view.Long()
+}
+
+// saveCheckpoint waits until the checkpoint's commits are on disk. Otherwise a crash could leave
+// one that is ahead of the history in the place of one that was of use.
+func (db *database) saveCheckpoint() {
+	c := &db.checkpoints
+	if c.waiting == nil || c.waiting.Commit > db.History.Synced() {
+		return
+	}
+	checkpoint := c.waiting
+	c.waiting = nil
 	db.out.start(Job{Lane: SavingCheckpoint, Run: func(emit func(Input) bool) error {
 		if err := db.Files.SaveCheckpoint(checkpoint.Encode); err != nil {
 			db.Log.Warn("can't save a checkpoint, so the next start will take longer", "err", err)

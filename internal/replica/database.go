@@ -209,7 +209,9 @@ func (db *database) commit(b bayou.Block) (fresh bayou.Block, err error) {
 	if db.loaded {
 		db.log.Unpark()
 	}
-	db.checkpoints.atSegmentEnd = fresh.Seal.EndsSegment
+	if fresh.Seal.EndsSegment {
+		db.checkpointIfDue()
+	}
 	db.committedAt, db.out.Moved = db.Now(), true
 	return fresh, nil
 }
@@ -253,6 +255,7 @@ func (db *database) conclude() {
 	if db.flush.history.begin() {
 		db.out.start(Job{Lane: SavingHistory, Run: db.saveHistory})
 	}
+	db.saveCheckpoint()
 	db.out.Mark = db.mark.advance()
 }
 

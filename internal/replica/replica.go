@@ -171,7 +171,7 @@ func (r *Replica) conclude() {
 		catchingUp := r.horizon() > r.db.head()+antientropy.CatchingUpLag
 		r.rebaser.conclude(r.router.Source(), catchingUp, r.start.ready, r.voter.hasHeartbeats())
 		r.start.conclude(r.links.open, r.router, r.voter)
-		r.db.checkpointIfDue(catchingUp)
+		r.db.checkpoints.catchingUp = catchingUp
 	}
 	if r.db.watchRevocations(r.members.roster) {
 		r.dropBarred()

@@ -65,12 +65,13 @@ func TestOldWritesOutlastTheShelfAndTheCheckpoint(t *testing.T) {
 	}
 
 	checkpoint := filepath.Join(l.replica(voter).Dir, "history", "STATE")
-	eventually(t, func() error { _, err := os.Stat(checkpoint); return err })
 	for _, damage := range []func(){func() {}, func() { l.flipBits(checkpoint) }, func() { l.must(os.Remove(checkpoint)) }} {
+		eventually(t, func() error { _, err := os.Stat(checkpoint); return err })
 		l.must(l.Kill(voter))
 		damage()
 		l.start(voter)
 		expectOldWrites(voter)
 	}
+	eventually(t, func() error { _, err := os.Stat(checkpoint); return err }) // the next start is quick again
 	l.expectCommittedOnce(writes...)
 }
