@@ -126,12 +126,13 @@ type Position struct {
 type Entry struct {
 	Commit uint64 `json:"commit"`
 	Position
-	Site   string     `json:"site,omitzero" doc:"Where the write was accepted. Absent from /v1/results."`
-	After  []Position `json:"after,omitempty" doc:"The session's earlier writes that the accepting replica did not know to be committed. In /v1/results only if the write took effect."`
-	Write  *Write     `json:"write,omitzero" doc:"Absent from /v1/results."`
-	By     *Author    `json:"by,omitzero" doc:"Absent from /v1/results."`
-	Shown  *Shown     `json:"shown,omitzero" doc:"What a book or an amend was first answered with. Absent if it was accepted at level 1 or under a known id, and from /v1/results."`
-	Result Result     `json:"result"`
+	Site     string      `json:"site,omitzero" doc:"Where the write was accepted. Absent from /v1/results."`
+	After    []Position  `json:"after,omitempty" doc:"The session's earlier writes that the accepting replica did not know to be committed. In /v1/results only if the write took effect."`
+	Write    *Write      `json:"write,omitzero" doc:"Absent from /v1/results."`
+	By       *Author     `json:"by,omitzero" doc:"Absent from /v1/results."`
+	Switched *SwitchHold `json:"switched,omitzero" doc:"In /v1/results: the hold that this write has put in force or stood down."`
+	Shown    *Shown      `json:"shown,omitzero" doc:"What a book or an amend was first answered with. Absent if it was accepted at level 1 or under a known id, and from /v1/results."`
+	Result   Result      `json:"result"`
 }
 
 // Shown is what the accepting replica answered a book or an amend with.

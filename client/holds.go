@@ -32,7 +32,7 @@ func EndHold(id string) *PutHold { return &PutHold{ID: id, Resources: []string{}
 // SwitchHold is how the primary puts a hold in force or stands it down.
 type SwitchHold struct {
 	ID        string `json:"id"`
-	IfVersion string `json:"if_version"`
+	IfVersion string `json:"if_version,omitzero"`
 	InForce   bool   `json:"in_force"`
 }
 

@@ -14,9 +14,10 @@ import (
 
 type bookCmd struct {
 	needArgs
-	Crew     string `help:"Who it is for."`
-	Incident string `help:"Which fire it is for."`
-	Note     string `help:"Anything else."`
+	Crew     string   `help:"Who it is for."`
+	Incident string   `help:"Which fire it is for."`
+	Note     string   `help:"Anything else."`
+	Divert   []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
 	writeFlags
 }
 
@@ -33,16 +34,32 @@ func (c *bookCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		return c.submit(ctx, d, client.Write{Book: &client.Book{Needs: needs, Crew: c.Crew, Incident: c.Incident, Note: c.Note}})
+		book := &client.Book{Needs: needs, Crew: c.Crew, Incident: c.Incident, Note: c.Note, Divert: c.Divert}
+		book.Keep, book.HoldFirst = c.wishes()
+		return c.submit(ctx, d, client.Write{Book: book})
 	})
 }
 
 // needArgs say what a booking needs.
 type needArgs struct {
 	Words []string `arg:"" name:"resource... window" predictor:"resource" help:"Resources such as T-14 or searches such as tender:20km, booked all or none, and then the window in local time."`
-	Else  []string `sep:"none" placeholder:"CHOICE" predictor:"resource" help:"A fallback: T-15, tender:20km, tender:20km,4x4 or +1h. Repeat it for more, best first."`
+	Else  []string `sep:"none" placeholder:"CHOICE" predictor:"resource" help:"A fallback: T-15, tender:20km, tender:20km,4x4, +1h or +30m..4h. Repeat it for more, best first."`
 	Near  string   `placeholder:"PLACE" predictor:"resource" help:"Where searches measure from, as LAT,LON or a resource. Default: the wanted resource."`
 	Count int      `default:"1" help:"Book this many of each."`
+
+	NoKeep      bool `help:"Take the best choice at the time of the commit, even if the first answer is still free."`
+	NoHoldFirst bool `help:"At a site that is cut off, don't prefer the choices inside its hold."`
+}
+
+// wishes leaves open what the user has, which the client and the replica then take as a yes.
+func (a *needArgs) wishes() (keep, holdFirst *bool) {
+	if a.NoKeep {
+		keep = new(false)
+	}
+	if a.NoHoldFirst {
+		holdFirst = new(false)
+	}
+	return keep, holdFirst
 }
 
 func (a *needArgs) needs(ctx context.Context, d *desk) ([]client.Need, error) {
@@ -85,7 +102,7 @@ func locate(ctx context.Context, d *desk, place string) (*client.Point, error) {
 	}
 	r, err := d.Resource(ctx, place)
 	if err != nil {
-		return nil, fmt.Errorf("--near: %w", err)
+		return nil, fmt.Errorf("the place %q: %w", place, err)
 	}
 	return &client.Point{Lat: r.Lat, Lon: r.Lon}, nil
 }

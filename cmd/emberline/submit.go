@@ -89,6 +89,17 @@ type writeFlags struct {
 	clientFlags
 }
 
+// notedFlags are writeFlags for an operation that has no note of its own.
+type notedFlags struct {
+	Note string `env:"-" help:"Why you are doing this. It is kept in the log."`
+	writeFlags
+}
+
+func (f *notedFlags) submit(ctx context.Context, d *desk, w client.Write) error {
+	w.Note = f.Note
+	return f.writeFlags.submit(ctx, d, w)
+}
+
 // submit sends a write and reports its result.
 func (f *writeFlags) submit(ctx context.Context, d *desk, w client.Write) error {
 	w.ID = f.ID
@@ -108,7 +119,9 @@ func (f *writeFlags) submit(ctx context.Context, d *desk, w client.Write) error 
 	if r.Outcome == client.Pending && !f.Stale {
 		fmt.Fprintf(os.Stderr, "It is stored, but this replica is too far behind to say what it gets. For its best guess: emberline show %s --stale\n", r.ID)
 	}
-	if r.State != client.Committed && !f.JSON {
+	if r.CoveredBy != "" && !f.JSON {
+		fmt.Fprintln(os.Stderr, "Your site's hold keeps this for you. `emberline watch` tells you when it is final.")
+	} else if r.State != client.Committed && !f.JSON {
 		fmt.Fprintln(os.Stderr, "This may still change. `emberline watch` tells you if it does, and when it is final.")
 	}
 	return f.failureOf(r)

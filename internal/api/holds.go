@@ -105,10 +105,10 @@ func windowOf(start, end time.Time) (w state.Window, p *client.Problem) {
 	return w, cmp.Or(first, second)
 }
 
-// available reports whether a resource that is free has these tags, and is not kept from this replica's site.
-func (s *Server) available(view state.Reader, tags []string, w state.Window) func(*state.Resource) bool {
+// available reports whether a resource that is free has these tags, and is not kept from the site.
+func available(view state.Reader, site string, tags []string, w state.Window) func(*state.Resource) bool {
 	return func(r *state.Resource) bool {
 		lacks := func(tag string) bool { return !slices.Contains(r.Tags, tag) }
-		return !slices.ContainsFunc(tags, lacks) && !booking.KeptFrom(view, s.Identity.Site, state.Slot{Resource: r.ID, Window: w})
+		return !slices.ContainsFunc(tags, lacks) && !booking.KeptFrom(view, site, state.Slot{Resource: r.ID, Window: w})
 	}
 }

@@ -127,10 +127,11 @@ func (s *Server) listFree(c *call) (any, error) {
 	window := q.window(startParam, endParam)
 	skip, limit := int(q.count(afterNumberParam, 30)), q.limit()
 
+	site := s.Node.Site()
 	var page client.NearbyPage
 	err := s.read(c, func(view state.Reader) {
 		search := state.Query{Kind: kind, Near: &at, WithinM: metres, Window: window}
-		free, more := cut(view.Free(search, s.available(view, tags, window), skip, limit+1), limit)
+		free, more := cut(view.Free(search, available(view, site, tags, window), skip, limit+1), limit)
 		page.Resources = make([]client.Nearby, len(free))
 		for i, f := range free {
 			page.Resources[i] = client.Nearby{Listing: listingOf(view, f.Resource), DistanceKM: kilometresOf(f.Metres)}

@@ -130,7 +130,7 @@ func (c *crowd) next() (id string, r Request) {
 		c.counters[client] += oneOf(c.Rand, 1, 1, 1, 1, 2, 40)
 		id = fmt.Sprintf("c%d:%d", client, c.counters[client])
 	}
-	r.By = c.author(max(rightsFor[r.Op], state.Crew))
+	r.By = c.author(r.Op.Needs())
 	c.ids, c.sent = append(c.ids, id), append(c.sent, r)
 	return id, r
 }
@@ -214,7 +214,7 @@ func (b *branch) execute(t *testing.T, c *crowd, id string, r Request, at state.
 	}
 	equal(t, "the result contradicts its own body", Contradicts(e.Body, e.result), false)
 	b.overlay.Apply(uint64(e.Stream), e.Seq, id, e.result)
-	b.models = append(b.models, m)
+	m.passed[e.Stream], b.models = e.Seq, append(b.models, m)
 	return e
 }
 
@@ -275,6 +275,33 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 		}
 	}
 	equal(t, "free tenders", got, want)
+	compareList(t, s, m, state.Filter{Labels: state.Labels{Owner: oneOf(c.Rand, "", "ana", "cy")}, Window: oneOf(c.Rand, w, state.Window{End: state.MinuteMax})})
+}
+
+func compareList(t *testing.T, s state.Reader, m *model, f state.Filter) {
+	t.Helper()
+	var got, want []state.Booking
+	for after := new(state.Cursor); after != nil; {
+		var page []state.Booking
+		page, after = s.Bookings(f, *after, 3)
+		got = append(got, page...)
+	}
+	start := func(b state.Booking) state.Minute {
+		first := state.MinuteMax
+		for _, slot := range b.Slots {
+			if slot.Overlaps(f.Window) {
+				first = min(first, slot.Start)
+			}
+		}
+		return first
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.bookings)) {
+		if b := m.booking(id); start(b) < state.MinuteMax && (f.Owner == "" || f.Owner == b.By) {
+			want = append(want, b)
+		}
+	}
+	slices.SortStableFunc(want, func(a, b state.Booking) int { return int(start(a)) - int(start(b)) })
+	equal(t, "list of bookings", got, want)
 }
 
 // replay decides all the committed writes again in one overlay, where ids get other keys.

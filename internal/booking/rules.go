@@ -38,12 +38,15 @@ var rightsFor = [256]state.Rights{
 	Revoke: state.Admin, Upgrade: state.Admin, SwitchHold: state.Admin,
 }
 
-// LeastRights returns the least rights with which the request can have an effect, and the field that calls for them.
+// Needs returns the least rights with which the operation can have an effect.
+func (o Op) Needs() state.Rights { return max(rightsFor[o], state.Crew) }
+
+// LeastRights is Op.Needs for a whole request. It also names the field that calls for them.
 func (r *Request) LeastRights() (rights state.Rights, field string) {
 	if len(r.Divert) > 0 {
 		return state.Dispatcher, "book.divert"
 	}
-	return max(rightsFor[r.Op], state.Crew), r.Op.String()
+	return r.Op.Needs(), r.Op.String()
 }
 
 // Decide returns the encoded result of a write whose id is new to r. It also returns the work
@@ -219,7 +222,7 @@ func (r *Request) target() state.Target {
 
 // superseded reports whether the author has since overwritten the same row at another replica.
 func superseded(r state.Reader, w *bayou.Write, req *Request) bool {
-	return r.Fenced(req.target(), req.By.Name, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
+	return r.Fenced(req.target(), req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
 }
 
 // addFence keeps the session's earlier writes, where they are still to come, from undoing this one.

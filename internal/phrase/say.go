@@ -20,6 +20,9 @@ func State(s client.State) string {
 // Result words a result in one line.
 func Result(r client.Result, zone *time.Location) string {
 	line := fmt.Sprintf("%s  %s  %s", r.ID, State(r.State), Outcome(r, zone))
+	if r.CoveredBy != "" {
+		line += ", covered by " + r.CoveredBy
+	}
 	if r.Reason != "" {
 		line += " (" + r.Reason + ")"
 	}
@@ -34,6 +37,8 @@ func Outcome(r client.Result, zone *time.Location) string {
 // Booking words how a booking stands.
 func Booking(b client.Booking, zone *time.Location) string {
 	switch {
+	case b.Status == client.Diverted:
+		return "DIVERTED by " + b.Version
 	case b.Status == client.Cancelled:
 		return "cancelled"
 	case b.OutOfService:

@@ -94,6 +94,7 @@ type Replica struct {
 	start   *startup
 	rebaser *rebaser
 	steward *steward
+	clock   clusterClock
 
 	// No decision rests on these. They are what the replica tells people.
 	contacts  contacts
@@ -128,7 +129,7 @@ func New(cfg Config) (*Replica, error) {
 	r.steward = &steward{env: e, db: db, links: r.links, router: r.router}
 	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, steward: r.steward, signer: signer}
 	e.out.start(db.loadJob())
-	return r, errors.Join(r.start.load(), loadNote(cfg.Tail, noteTouch, &r.touch.at))
+	return r, errors.Join(r.start.load(), r.clock.load(e), loadNote(cfg.Tail, noteTouch, &r.touch.at))
 }
 
 // Step takes one input, and returns what the shell must now do.
@@ -180,7 +181,7 @@ func (r *Replica) conclude() {
 		catchingUp := r.horizon() > r.db.head()+antientropy.CatchingUpLag
 		r.rebaser.conclude(r.router.Source(), catchingUp, r.start.ready, r.voter.hasHeartbeats())
 		r.start.conclude(r.links.open, r.router, r.voter)
-		r.db.checkpointIfDue(catchingUp)
+		r.db.checkpoints.catchingUp = catchingUp
 	}
 	if r.db.watchRevocations(r.members.roster) {
 		r.dropBarred()
@@ -244,6 +245,7 @@ func (r *Replica) tick() {
 	r.census.tick()
 	r.switchHolds()
 	r.touch.watch(r.env, r.router, r.db.space)
+	r.clock.noteIfDue(r.env, r.db.space)
 	r.out.Moved = r.out.Moved || r.isVoter() && r.stranded() // for messages that have to wait
 }
 

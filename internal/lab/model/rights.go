@@ -18,9 +18,10 @@ func (m *Model) allows(by client.Author, w *client.Write) bool {
 	switch {
 	case slices.ContainsFunc(m.revoked, func(r *client.Revoke) bool { return covers(r, by) }):
 		return false
-	case w.Revoke != nil:
+	case w.Revoke != nil, w.SwitchHold != nil:
 		return by.Rights == "admin"
-	case w.PutResource != nil:
+	case w.PutResource != nil, w.Move != nil, w.OutOfService != nil, w.PutHold != nil, w.Book != nil && len(w.Book.Divert) > 0,
+		w.Cancel != nil && m.record(w.Cancel.Booking).down != "":
 		return !crew
 	case w.Amend != nil && crew:
 		return m.record(w.Amend.Booking).author == by.Name
