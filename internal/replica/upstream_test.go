@@ -275,6 +275,22 @@ func TestLaptopTriesAVoterSoonEnoughAndSeldomEnough(t *testing.T) {
 	}
 }
 
+// A server that was stolen long before its revocation can have beacons to spare.
+func TestLaptopWhoseWritesDoNotCommitTriesAVoterThoughItsServerBringsBeacons(t *testing.T) {
+	g, l := under(t, server, allIsWell)
+	g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
+	var at []time.Duration
+	for g.now < 11*time.Minute {
+		if g.passWithBeacons(time.Second, l, 0); slices.Contains(g.dialed(), office.Addr) {
+			at = append(at, g.now)
+			g.reach(office, wire.Status{Hops: 1, Primary: office.Name})
+		}
+	}
+	if len(at) != 3 || at[0] < falseRouteLasts || at[0] > falseRouteLasts+2*time.Second || l.peer.BackedOff() {
+		t.Errorf("it dialed at %v, and backed off is %v", at, l.peer.BackedOff())
+	}
+}
+
 func TestVotersThatAreOfNoUseDoNotKeepALaptopFromTheOthers(t *testing.T) {
 	cutOff := wire.Status{Hops: topology.NoRoute, Ready: true}
 	g, l := under(t, server, cutOff)

@@ -23,6 +23,7 @@ type Peer struct {
 	heardAt   time.Duration
 	status    wire.Status
 	backedOff bool
+	doubted   bool
 }
 
 // NewPeer returns the peer of a link that has just opened.
@@ -66,6 +67,9 @@ func (p *Peer) Status() *wire.Status { return &p.status }
 
 // BackedOff reports whether it has failed to make progress lately, and is the last choice.
 func (p *Peer) BackedOff() bool { return p.backedOff }
+
+// Doubted reports whether it is a server by way of which the waiting writes have not committed.
+func (p *Peer) Doubted() bool { return p.doubted }
 
 // IsLaptop reports whether the peer is of the kind that is easily stolen.
 func (p *Peer) IsLaptop() bool { return p.Role == wire.Laptop }

@@ -48,6 +48,8 @@ const (
 	checkEveryMax = 20 * time.Second
 	// checkAnyway bounds how long a thief can feed a laptop old beacons.
 	checkAnyway = 3 * time.Hour
+	// checkDoubted takes its place while the laptop's writes don't commit.
+	checkDoubted = 5 * time.Minute
 
 	// gatherEvery is also how long a new hub waits for its site to come to it unasked.
 	gatherEvery = 3 * time.Second
@@ -62,14 +64,15 @@ const (
 
 // A Link is a connection as the policy sees it.
 type Link struct {
-	Peer   wire.Member
-	Dialed bool // by this replica; the dialer alone decides when a link is surplus
-	Opened time.Duration
-	Quiet  time.Duration // since its last message
-	Known  bool          // the peer has answered; until then only its name and role are
-	Hops   uint8         // the peer's distance from the primary
-	Full   bool          // nothing gets through the peer: its disk is full, or it is backed off
-	InUse  bool          // commits come by it, or it is the way to the primary
+	Peer    wire.Member
+	Dialed  bool // by this replica; the dialer alone decides when a link is surplus
+	Opened  time.Duration
+	Quiet   time.Duration // since its last message
+	Known   bool          // the peer has answered; until then only its name and role are
+	Hops    uint8         // the peer's distance from the primary
+	Full    bool          // nothing gets through the peer: its disk is full, or it is backed off
+	Doubted bool          // writes don't commit by way of it
+	InUse   bool          // commits come by it, or it is the way to the primary
 }
 
 // A Target is an address to dial.
@@ -92,6 +95,7 @@ type Policy struct {
 	nextVisit  time.Duration
 	nextCheck  time.Duration
 	checkedAt  time.Duration
+	nextDoubt  time.Duration
 	voterTurn  int
 }
 
@@ -126,6 +130,9 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	maps.DeleteFunc(p.dialed, func(_ string, at time.Duration) bool { return now-at >= redialSeed }) // the longest wait
 	if slices.ContainsFunc(links, func(l Link) bool { return isVoter(l.Peer) && l.Known }) {
 		p.checkedAt = now
+		if slices.ContainsFunc(links, func(l Link) bool { return l.Doubted }) {
+			p.nextDoubt = now + checkDoubted
+		}
 	}
 	s.trySeeds(outOfTouch)
 	if p.dir.self.Role == wire.Voter {
@@ -146,7 +153,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 		s.dialVoters(outOfTouch)
 		s.gatherSite()
 	} else if found && p.dir.self.Role == wire.Laptop && !isVoter(upper.Peer) {
-		s.checkWithVoter(outOfTouch)
+		s.checkWithVoter(upper, outOfTouch)
 	}
 	s.keepUplinks(upper, found, outOfTouch)
 	if outOfTouch >= visitAfter {
@@ -253,9 +260,10 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 
 // checkWithVoter dials the voters in turn, since a hub that reports no way out may be stolen, or
 // revoked and not know it. If the hub is honest, the new link is soon dropped unused.
-func (s *planning) checkWithVoter(outOfTouch time.Duration) {
+func (s *planning) checkWithVoter(hub Link, outOfTouch time.Duration) {
 	voters := s.dir.where(s.dir.isSeated)
-	if due := outOfTouch >= checkAfter || s.now-s.checkedAt >= checkAnyway; !due || s.now < s.nextCheck || len(voters) == 0 {
+	due := outOfTouch >= checkAfter || s.now-s.checkedAt >= checkAnyway || hub.Doubted && s.now >= s.nextDoubt
+	if !due || s.now < s.nextCheck || len(voters) == 0 {
 		return
 	}
 	if slices.ContainsFunc(s.links, func(l Link) bool { return s.dir.isSeated(l.Peer) && l.Hops != NoRoute }) {

@@ -39,6 +39,7 @@ const (
 type account struct {
 	usedAt, backedOffUntil time.Duration
 	asSource, asParent     debt
+	asCarrier              debt          // the writes that wait here, if it is a server
 	beaconless             time.Duration // as parent, since the last new beacon
 }
 
@@ -108,7 +109,8 @@ func (r *Router) Fed(bytes int, now time.Duration) {
 		r.accountOf(r.source, now).asSource.bytes += bytes
 	}
 	if r.parent != nil {
-		r.accountOf(r.parent, now).asParent.bytes += bytes
+		a := r.accountOf(r.parent, now)
+		a.asParent.bytes, a.asCarrier.bytes = a.asParent.bytes+bytes, a.asCarrier.bytes+bytes
 	}
 }
 
@@ -116,7 +118,7 @@ func (r *Router) Fed(bytes int, now time.Duration) {
 func (r *Router) Judge(now, passed time.Duration, needs Needs) {
 	maps.DeleteFunc(r.accounts, func(_ trust.KeyID, a *account) bool { return now-a.usedAt > laptopBackOff })
 	for _, p := range r.peers {
-		p.backedOff = p.backedOff && r.backedOff(p.Key, now)
+		p.backedOff, p.doubted = p.backedOff && r.backedOff(p.Key, now), false
 	}
 	if needs.NoCommits {
 		return
@@ -128,7 +130,19 @@ func (r *Router) Judge(now, passed time.Duration, needs Needs) {
 		if why := r.parentStalls(p, now, passed); why != "" {
 			r.BackOff(p, now, why)
 		}
+		p.doubted = p.Role == wire.Camp && r.holdsWritesUp(p, now, passed)
 	}
+}
+
+// holdsWritesUp reports whether the writes that wait here are overdue. That is no proof against a
+// server, but a reason to ask a voter for a beacon: a revoked server may have hoarded old ones.
+func (r *Router) holdsWritesUp(p *Peer, now, passed time.Duration) bool {
+	d := &r.accountOf(p, now).asCarrier
+	if d.paid(r.log) {
+		*d = debt{writes: r.log.Tips()}
+		return false
+	}
+	return d.overdue(passed, stallMax, laptopBacklogBytes) || d.owing >= laptopOwingMax
 }
 
 func (r *Router) sourceStalls(p *Peer, now, passed time.Duration) bool {
