@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"emberline/internal/release"
 )
 
 // An Overlay is the state after some tentative writes. It holds only the rows that they have
@@ -305,3 +307,9 @@ func (o *Overlay) setFencer(r authoredRow, f fencer) {
 	o.fencers[r] = f
 	o.reversals = append(o.reversals, func() { o.fencers[r] = before })
 }
+
+// Level implements Reader.
+func (o *Overlay) Level() release.Level { return o.base.level }
+
+// raiseLevel does nothing, because a level is in force only once it is committed.
+func (o *Overlay) raiseLevel(release.Level) {}
