@@ -20,6 +20,19 @@ type batch struct {
 func (p *process) noteBatch(writes []*bayou.Write) {
 	if n := len(writes); n > 1 {
 		p.world.batches = append(p.world.batches, batch{writes[0].Name, writes[n-1].Name, p.machine, p.machine.disk})
+		p.unflushed = append(p.unflushed, writes[0].Name)
+	}
+}
+
+// checkWithheld runs at the last moment of a sync, on the first writes of the batches in it. A batch
+// that has left before then is seldom cut in two by a crash, so checkBatches alone would miss it.
+func (p *process) checkWithheld(batches []bayou.Name) {
+	for _, first := range batches {
+		for _, m := range p.world.machines {
+			if o := m.process; o != nil && (o != p && o.log().Held(first.Stream) >= first.Seq || o.log().IsCommitted(first)) {
+				p.violate("batch", "has let write %v reach %s before its batch was on disk", first, m.label)
+			}
+		}
 	}
 }
 

@@ -20,7 +20,8 @@ type watch struct {
 	reference    *state.Tables // the ledger's state at viewed, on which to replay its tail
 	syncedCommit bayou.CSN     // the last that its disk holds
 	listener     listener
-	hadAtStart   bayou.CSN // the last commit that its machine had synced before
+	unflushed    []bayou.Name // the first write of each batch that no flush has taken yet
+	hadAtStart   bayou.CSN    // the last commit that its machine had synced before
 }
 
 // checkStep runs after every call into a replica.

@@ -13,6 +13,7 @@ import (
 type volume struct {
 	visible, durable *storetest.Memory
 	unsynced         []store.Edit // at most one batch
+	batches          int          // that it has been given
 }
 
 func newVolume() *volume {
@@ -24,7 +25,7 @@ func (v *volume) Scan(from, to string, limit int) ([]store.Pair, error) {
 }
 
 func (v *volume) Commit(edits []store.Edit) error {
-	v.unsynced = edits
+	v.unsynced, v.batches = edits, v.batches+1
 	return v.visible.Commit(edits)
 }
 
@@ -49,6 +50,8 @@ type disk struct {
 func newDisk() *disk {
 	return &disk{tail: newVolume(), history: newVolume(), promised: bayou.Vector{}}
 }
+
+func (d *disk) batches() int { return d.tail.batches + d.history.batches }
 
 func (d *disk) clone() *disk {
 	return &disk{tail: d.tail.durablePart(), history: d.history.durablePart(), promised: maps.Clone(d.promised)}

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/replica"
 )
 
@@ -30,12 +31,22 @@ func (p *process) runNext(l *lane) {
 	job := l.jobs[0]
 	l.jobs = l.jobs[1:]
 	p.after(job.After+p.lag(), func() {
+		w, m := p.world, p.machine
 		var results []replica.Input
-		if err := job.Run(func(in replica.Input) bool { results = append(results, in); return true }); err != nil {
+		writtenAtFirst := 0
+		if err := job.Run(func(in replica.Input) bool {
+			if results = append(results, in); len(results) == 1 {
+				writtenAtFirst = m.disk.batches()
+			}
+			return true
+		}); err != nil {
 			p.violate("P1", "has a job fail on its own disk: %v", err)
 			return
 		}
-		w, m := p.world, p.machine
+		// Results wait for the sync here, but a real shell steps each at once.
+		if len(results) > 0 && m.disk.batches() > writtenAtFirst {
+			p.violate("P1", "has a job report before it has written")
+		}
 		switch job.Lane {
 		case replica.SavingTail:
 			p.sync(l, m.disk.tail, inTailFlush, results)
@@ -56,7 +67,12 @@ func (p *process) runNext(l *lane) {
 func (p *process) sync(l *lane, v *volume, during moment, results []replica.Input) {
 	takes := p.machine.syncTime()
 	p.machine.passing(during, takes)
+	var batches []bayou.Name
+	if during == inTailFlush {
+		batches, p.unflushed = p.unflushed, nil
+	}
 	p.after(takes, func() {
+		p.checkWithheld(batches)
 		if v.sync(); during == inHistoryFlush {
 			p.noteSyncedCommits()
 		}
