@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -48,7 +49,7 @@ type stream struct {
 }
 
 func (s *Server) getEvents(c *call) (any, error) {
-	last := c.r.Header.Get(lastEventParam.name)
+	last, _, _ := strings.Cut(c.r.Header.Get(lastEventParam.name), ",") // an id may go on with a session token
 	resumed, err := strconv.ParseUint(cmp.Or(last, "0"), 10, 63)
 	if err != nil {
 		return nil, invalid(lastEventParam.name, quote(last)+" is not an event id", lastEventParam.doc)

@@ -10,7 +10,7 @@ import (
 )
 
 // awaitFinal makes results final as their writes commit, and fails if not all have by the deadline.
-func (sh *shell) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, receipt *replica.Receipt, results []replica.Result) error {
+func (sh *shell) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, ticket *replica.Ticket, results []replica.Result) error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for first := 0; first < len(results); first += recordsPerCall {
@@ -22,7 +22,7 @@ func (sh *shell) awaitFinal(ctx context.Context, deadline time.Time, s *replica.
 			if err := sh.awaitCommit(ctx, results[last].ID); err != nil {
 				return err
 			}
-			if err := sh.whenCaughtUp(ctx, func(sv *replica.Service) error { return lookUpFinal(sv, s, receipt, results[:last+1], first) }); err != nil {
+			if err := sh.whenCaughtUp(ctx, func(sv *replica.Service) error { return lookUpFinal(sv, s, ticket, results[:last+1], first) }); err != nil {
 				return err
 			}
 		}
@@ -34,12 +34,12 @@ func (sh *shell) awaitFinal(ctx context.Context, deadline time.Time, s *replica.
 var errNotFinal = &replica.BehindError{Missing: "this write's commit"}
 
 // lookUpFinal replaces those of results[first:] that have become final, and fails unless the last has.
-func lookUpFinal(sv *replica.Service, s *replica.Session, receipt *replica.Receipt, results []replica.Result, first int) error {
+func lookUpFinal(sv *replica.Service, s *replica.Session, ticket *replica.Ticket, results []replica.Result, first int) error {
 	for i := first; i < len(results); i++ {
 		if results[i].Commit != 0 {
 			continue
 		}
-		if result, err := sv.FinalResult(s, receipt, i); err == nil {
+		if result, err := sv.FinalResult(s, ticket, i); err == nil {
 			results[i] = result
 		} else if !errors.Is(err, replica.ErrUnknown) {
 			return err

@@ -167,13 +167,13 @@ func (sh *shell) unload(ctx context.Context, file *parcel.Reader, checker *origi
 
 // awaitDelivery waits until a delivery is on disk and, with the primary in reach, committed.
 func (sh *shell) awaitDelivery(ctx context.Context, d *replica.Delivery) (Carried, error) {
-	var receipt *replica.Receipt
+	var ticket *replica.Ticket
 	err := sh.call(func(*replica.Service) (err error) {
-		receipt, err = sh.courier().EndDelivery(d)
+		ticket, err = sh.courier().EndDelivery(d)
 		return err
 	})
 	if err == nil {
-		err = sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (bool, error) { return sv.Durable(receipt), nil })
+		err = sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (bool, error) { return sv.Durable(ticket), nil })
 	}
 	carried, deadline := Carried{Delivery: d}, time.Now().Add(deliveryPatience)
 	if err == nil {

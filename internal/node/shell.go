@@ -256,7 +256,9 @@ func (sh *shell) tick() {
 		case <-sh.ctx.Done():
 			return
 		}
-		sh.step(replica.Tick{})
+		sh.mu.Lock()
+		sh.stepLocked(replica.Tick{Awaited: len(sh.awaited) > 0})
+		sh.mu.Unlock()
 		if time.Since(spaceCheckedAt) >= spaceCheckEvery {
 			spaceCheckedAt = time.Now()
 			sh.checkSpace()

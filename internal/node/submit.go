@@ -37,28 +37,28 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 	if len(subs) > 1 {
 		defer sh.recallRetried(subs)()
 	}
-	var receipt *replica.Receipt
+	var ticket *replica.Ticket
 	err := sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (done bool, err error) {
-		if receipt == nil {
-			receipt, err = sv.Submit(s, subs)
+		if ticket == nil {
+			ticket, err = sv.Submit(s, subs)
 		}
-		return err != nil || sv.Durable(receipt), err
+		return err != nil || sv.Durable(ticket), err
 	})
 	if err != nil {
 		return nil, err
 	}
-	results := receipt.Pending()
+	results := ticket.Pending()
 	if time.Now().Before(deadline) {
-		if sh.awaitFinal(ctx, deadline, s, receipt, results) == nil {
+		if sh.awaitFinal(ctx, deadline, s, ticket, results) == nil {
 			return results, nil
 		}
-		_ = sh.call(func(sv *replica.Service) error { sv.LookAgain(receipt); return nil }) // the next call fails too
+		_ = sh.call(func(sv *replica.Service) error { sv.LookAgain(ticket); return nil }) // the next call fails too
 	}
 
 	replay, cancel := context.WithTimeout(ctx, resultPatience)
 	defer cancel()
 	err = sh.callUntil(replay, &sh.moved, func(sv *replica.Service) (done bool, err error) {
-		latest, soon, err := sv.Results(s, receipt)
+		latest, soon, err := sv.Results(s, ticket)
 		for i := range latest {
 			if !latest[i].Pending {
 				results[i] = latest[i]
@@ -67,7 +67,7 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		return !soon, err
 	})
 	if slices.ContainsFunc(results, func(r replica.Result) bool { return r.Pending }) {
-		_ = sh.call(func(sv *replica.Service) error { sv.OweResults(receipt); return nil }) // or its streams end too
+		_ = sh.call(func(sv *replica.Service) error { sv.OweResults(ticket); return nil }) // or its streams end too
 	}
 	return results, err
 }

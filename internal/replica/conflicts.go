@@ -9,7 +9,7 @@ import (
 // be told so. Receipts therefore follow the conflicts as they commit.
 
 // conflictFeed is one block's conflicts, in a list that runs from older blocks to newer. The
-// replica holds only the newest, so the others last as long as the oldest receipt does.
+// replica holds only the newest, so the others last as long as the oldest ticket does.
 type conflictFeed struct {
 	commits map[bayou.Name]bayou.CSN
 	next    *conflictFeed

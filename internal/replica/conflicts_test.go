@@ -41,14 +41,14 @@ func TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult(t *testing.T) {
 		if !c.blind {
 			commitAll()
 		}
-		receipt := g.submit(new(Session), Submission{ID: id, Body: c.body})
+		ticket := g.submit(new(Session), Submission{ID: id, Body: c.body})
 		if c.blind {
 			commitAll()
 		}
 		must(log.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.FindTentative(id)}))
 		commitAll()
 		g.run()
-		if got := must(g.service.FinalResult(new(Session), receipt, 0)); got.Pending || got.Outcome != c.outcome || got.Commit != c.commit {
+		if got := must(g.service.FinalResult(new(Session), ticket, 0)); got.Pending || got.Outcome != c.outcome || got.Commit != c.commit {
 			t.Errorf("%s: got %+v, want %v at %d", name, got, c.outcome, c.commit)
 		}
 	}

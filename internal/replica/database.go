@@ -32,7 +32,7 @@ type database struct {
 	batches     []unsavedBatch
 	checkpoints checkpointer
 	mark        markKeeper
-	conflicts   *conflictFeed // the newest, for receipts to follow
+	conflicts   *conflictFeed // the newest, for tickets to follow
 	revocations *auth.Watch
 }
 

@@ -23,7 +23,7 @@ func TestAWriteIsCopiedOnlyOnceAPeerSaysSo(t *testing.T) {
 	}
 	wantUncopied("once sent", 1)
 	g.say(neighbour, wire.Have{Names: g.db.log.Tips()})
-	wantUncopied("after the receipt", 0)
+	wantUncopied("after the ticket", 0)
 	g.write("e41:3")
 	wantUncopied("after another write", 1)
 	g.drop(neighbour)

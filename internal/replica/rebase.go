@@ -24,15 +24,17 @@ type rebaser struct {
 	beganAwake   time.Duration // by the awake clock, which is too coarse to serve alone
 	at           bayou.CSN     // the head when the last one began
 	wanted       bool          // a reader is waiting for what a rebase would show
+	awaited      bool          // a client is waiting for some commit, which it may show
 
 	shrankAt time.Duration // when the tail last lost an eighth of its writes
 	backlog  int           // how many it had then
 }
 
 const (
-	rebaseRest       = 7 // so replay takes an eighth of a core
-	rebaseRestWanted = 1
-	rebaseGapMin     = 250 * time.Millisecond
+	rebaseRest        = 7 // so replay takes an eighth of a core
+	rebaseRestAwaited = 3
+	rebaseRestWanted  = 1
+	rebaseGapMin      = 250 * time.Millisecond
 	// rebaseGuess is the cost of one write. It keeps the first commits after an absence
 	// from starting a replay of a backlog that is about to commit.
 	rebaseGuess = 5 * time.Microsecond
@@ -51,6 +53,8 @@ type staleness struct {
 }
 
 func (p *rebaser) want() { p.wanted = true }
+
+func (p *rebaser) setAwaited(awaited bool) { p.awaited = awaited }
 
 // conclude starts a rebase if one is due, and the next slice of replay if there is any to do.
 func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats bool) {
@@ -102,8 +106,10 @@ func (p *rebaser) due(now time.Duration, s staleness) bool {
 		return rested >= gap
 	}
 	patience := max(rebaseGapMin, rebaseRest*rebaseGuess*time.Duration(s.tentative))
-	gap = max(gap, patience)
-	if s.catchingUp {
+	switch gap = max(gap, patience); {
+	case p.awaited && s.settled > 0:
+		gap = max(rebaseGapMin, rebaseRestAwaited*p.took)
+	case s.catchingUp:
 		// A new view is then out of date at once, and is good only for the results that it makes final.
 		gap = max(gap, min(gap*time.Duration(s.tentative)/time.Duration(s.settled+1), rebaseGapMax))
 	}

@@ -142,6 +142,7 @@ func (r *Replica) route(in Input) error {
 	case Call:
 		return in(r.service)
 	case Tick:
+		r.rebaser.setAwaited(in.Awaited)
 		r.tick()
 	case Space:
 		r.db.setSpace(in)

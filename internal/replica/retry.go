@@ -100,10 +100,10 @@ func repeatsIn(history *store.History) bayou.Repeats {
 	}
 }
 
-// resultOf returns the result of a receipt's ith write. That is its ID's, unless a different
+// resultOf returns the result of a ticket's ith write. That is its ID's, unless a different
 // write, which this replica had not seen or couldn't tell from it, has come first under that ID.
-func (sv *Service) resultOf(reader state.Reader, receipt *Receipt, i int) (Result, error) {
-	sub, own := receipt.subs[i], receipt.copies[i]
+func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result, error) {
+	sub, own := ticket.subs[i], ticket.copies[i]
 	rec, err := sv.record(reader, sub.ID)
 	if err != nil || rec.Name == own {
 		return rec.Result, err
@@ -112,7 +112,7 @@ func (sv *Service) resultOf(reader state.Reader, receipt *Receipt, i int) (Resul
 	lost := Result{ID: sub.ID, Outcome: state.Conflict, Reason: booking.Explain(reader, sub.ID, nil, &state.Result{Outcome: state.Conflict})}
 	committed := sv.db.view.IsCommitted(own)
 	if committed {
-		lost.Commit = receipt.conflicts.find(own)
+		lost.Commit = ticket.conflicts.find(own)
 	}
 	switch {
 	case differs || lost.Commit != 0:

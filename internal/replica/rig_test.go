@@ -214,9 +214,9 @@ func (g *rig) dialed() (addrs []string) {
 // call steps f, which may also reach into the replica's parts.
 func (g *rig) call(f func()) { g.step(Call(func(*Service) error { f(); return nil })) }
 
-func (g *rig) submit(s *Session, subs ...Submission) (receipt *Receipt) {
-	g.call(func() { receipt = must(g.service.Submit(s, subs)) })
-	return receipt
+func (g *rig) submit(s *Session, subs ...Submission) (ticket *Ticket) {
+	g.call(func() { ticket = must(g.service.Submit(s, subs)) })
+	return ticket
 }
 
 func (g *rig) read(s Session, view View) (err error) {
@@ -229,9 +229,9 @@ func (g *rig) report() Reporter { return Reporter{g.Replica} }
 // write makes a write that must be taken and answered.
 func (g *rig) write(id string) {
 	var s Session
-	receipt := g.submit(&s, Submission{ID: id, Body: cancelBody})
+	ticket := g.submit(&s, Submission{ID: id, Body: cancelBody})
 	g.run()
-	if _, _, err := g.service.Results(&s, receipt); err != nil || !g.service.Durable(receipt) || g.service.lacks(receipt.needs.Writes[0]) {
+	if _, _, err := g.service.Results(&s, ticket); err != nil || !g.service.Durable(ticket) || g.service.lacks(ticket.needs.Writes[0]) {
 		g.t.Fatalf("%s is not safely here: %v", id, err)
 	}
 }

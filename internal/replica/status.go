@@ -122,8 +122,8 @@ func (r Reporter) Commit() bayou.CSN { return r.db.view.Point().Commit }
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
 func (r Reporter) CommitOf(id string) bayou.CSN { return r.service.commitOf(id) }
 
-// Durable reports whether a receipt's writes would survive a crash.
-func (r Reporter) Durable(receipt *Receipt) bool { return r.service.Durable(receipt) }
+// Durable reports whether a ticket's writes would survive a crash.
+func (r Reporter) Durable(ticket *Ticket) bool { return r.service.Durable(ticket) }
 
 // Retried returns the commits that submitting these writes will need from the history.
 func (r Reporter) Retried(subs []Submission) (commits []bayou.CSN) {

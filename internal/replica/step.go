@@ -19,7 +19,9 @@ type (
 	Call func(*Service) error
 
 	// A Tick lets time pass. Each Output of one says when the next is due.
-	Tick struct{}
+	Tick struct {
+		Awaited bool // some client is waiting for a commit
+	}
 
 	// Space is how much room is left on the disk.
 	Space uint8

@@ -18,8 +18,8 @@ type Submission struct {
 // ErrDiskFull is the only refusal that a valid new write can meet.
 var ErrDiskFull = errors.New("the disk is full")
 
-// A Receipt stands for accepted writes that are not yet acknowledged.
-type Receipt struct {
+// A Ticket stands for accepted writes that are not yet acknowledged.
+type Ticket struct {
 	subs      []Submission
 	copies    []bayou.Name  // the write that stands for each, unless it was known to be committed
 	needs     Session       // what a view must hold to give their results
@@ -29,8 +29,8 @@ type Receipt struct {
 	history   store.Mark
 }
 
-// Pending returns a result for each of the receipt's writes, with no outcome yet.
-func (r *Receipt) Pending() []Result {
+// Pending returns a result for each of the ticket's writes, with no outcome yet.
+func (r *Ticket) Pending() []Result {
 	results := make([]Result, len(r.subs))
 	for i, sub := range r.subs {
 		results[i] = Result{ID: sub.ID, Pending: true}
@@ -40,8 +40,8 @@ func (r *Receipt) Pending() []Result {
 
 // Submit accepts writes in order, all or none, and adds them to the session. A retry of a write
 // that is committed, or was accepted here, adds nothing to the log. The shell waits until
-// the receipt is Durable, and then answers with its Results.
-func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
+// the ticket is Durable, and then answers with its Results.
+func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 	if sv.db.space == Full {
 		return nil, ErrDiskFull
 	}
@@ -49,12 +49,12 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt := &Receipt{subs: subs, blind: !sv.holds(s), conflicts: sv.db.conflicts}
+	ticket := &Ticket{subs: subs, blind: !sv.holds(s), conflicts: sv.db.conflicts}
 	fresh := make([]Submission, 0, len(subs))
 	for i, sub := range subs {
 		if c := known[i].commit; c != 0 {
 			s.saw(c)
-			receipt.history = sv.History.Mark()
+			ticket.history = sv.History.Mark()
 		}
 		if w := known[i].tentative; w != nil {
 			s.wrote(w.Name)
@@ -70,10 +70,10 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
 		}
 		s.wrote(last)
 	}
-	receipt.copies = copiesOf(known, bayou.Name{Stream: last.Stream, Seq: last.Seq - uint64(len(fresh))})
-	receipt.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
-	sv.flushFor(receipt)
-	return receipt, nil
+	ticket.copies = copiesOf(known, bayou.Name{Stream: last.Stream, Seq: last.Seq - uint64(len(fresh))})
+	ticket.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
+	sv.flushFor(ticket)
+	return ticket, nil
 }
 
 // accept adds new writes to the log, all or none, in signed runs. It returns the name of the last.
@@ -101,15 +101,15 @@ func (sv *Service) accept(subs []Submission, s *Session) (last bayou.Name, err e
 	return log.Own(), nil
 }
 
-// flushFor says what must be on disk before the receipt is answered, and asks for that.
-func (sv *Service) flushFor(receipt *Receipt) {
+// flushFor says what must be on disk before the ticket is answered, and asks for that.
+func (sv *Service) flushFor(ticket *Ticket) {
 	// Even a retry waits for the disk: the copy that it found may not be there yet.
-	receipt.tail = sv.Tail.Mark()
+	ticket.tail = sv.Tail.Mark()
 	if !sv.isVoter() && !sv.db.flush.flowing(sv.Now(), sv.db.committedAt, flushLullWriting) && sv.showsUnsaved() {
-		receipt.history = sv.History.Mark() // so that a restart with no link gives the same results
+		ticket.history = sv.History.Mark() // so that a restart with no link gives the same results
 	}
-	sv.db.flush.tail.want(receipt.tail)
-	sv.db.flush.history.want(receipt.history)
+	sv.db.flush.tail.want(ticket.tail)
+	sv.db.flush.history.want(ticket.history)
 }
 
 // showsUnsaved reports whether results depend on commits that a crash would lose.
@@ -122,19 +122,19 @@ func (sv *Service) holds(s *Session) bool {
 	return sv.start.hasState() && sv.db.head() >= s.Commit && !slices.ContainsFunc(s.Writes, sv.lacks)
 }
 
-// Durable reports whether the receipt's writes would survive a crash.
-func (sv *Service) Durable(receipt *Receipt) bool {
-	return sv.db.flush.tail.saved >= receipt.tail && sv.db.flush.history.saved >= receipt.history
+// Durable reports whether the ticket's writes would survive a crash.
+func (sv *Service) Durable(ticket *Ticket) bool {
+	return sv.db.flush.tail.saved >= ticket.tail && sv.db.flush.history.saved >= ticket.history
 }
 
 // LookAgain lets Results give outcomes if the replica has caught up with the client since.
-func (sv *Service) LookAgain(receipt *Receipt) {
-	receipt.blind = receipt.blind && !sv.holds(&receipt.needs)
+func (sv *Service) LookAgain(ticket *Ticket) {
+	ticket.blind = ticket.blind && !sv.holds(&ticket.needs)
 }
 
 // OweResults leaves it to the event streams to give the results of writes that are answered as pending.
-func (sv *Service) OweResults(receipt *Receipt) {
-	for _, name := range receipt.copies {
+func (sv *Service) OweResults(ticket *Ticket) {
+	for _, name := range ticket.copies {
 		sv.db.view.Owe(name)
 	}
 	sv.db.out.Moved = true
@@ -144,23 +144,23 @@ func (sv *Service) OweResults(receipt *Receipt) {
 // waits for. It takes about 100 ms.
 const firstReplayAwaitedMax = 32_768
 
-// Results returns the results of a receipt's writes. They are all pending if the replica
+// Results returns the results of a ticket's writes. They are all pending if the replica
 // is behind the client; then soon is set if a replay in progress will mend that.
-func (sv *Service) Results(s *Session, receipt *Receipt) (results []Result, soon bool, err error) {
-	results = receipt.Pending()
-	if receipt.blind {
+func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon bool, err error) {
+	results = ticket.Pending()
+	if ticket.blind {
 		return results, false, nil
 	}
-	v, err := sv.honour(&receipt.needs, Tentative)
+	v, err := sv.honour(&ticket.needs, Tentative)
 	if err != nil {
 		// A whole rebase is too long for an acknowledgement to wait.
 		sv.rebaser.want()
 		starting := !sv.start.ready && sv.db.log.Uncommitted() > firstReplayAwaitedMax
-		reachable := sv.db.view.Point().Commit >= receipt.needs.Commit && !slices.ContainsFunc(receipt.needs.Writes, sv.db.view.Excludes)
+		reachable := sv.db.view.Point().Commit >= ticket.needs.Commit && !slices.ContainsFunc(ticket.needs.Writes, sv.db.view.Excludes)
 		return results, reachable && !starting, nil
 	}
 	for i := range results {
-		if results[i], err = sv.resultOf(v, receipt, i); err != nil {
+		if results[i], err = sv.resultOf(v, ticket, i); err != nil {
 			return nil, false, err
 		}
 	}
@@ -169,12 +169,12 @@ func (sv *Service) Results(s *Session, receipt *Receipt) (results []Result, soon
 	return results, false, nil
 }
 
-// FinalResult returns what the committed view holds of a receipt's ith write. That is ErrUnknown,
+// FinalResult returns what the committed view holds of a ticket's ith write. That is ErrUnknown,
 // or a result with no Commit, until the write itself has committed.
-func (sv *Service) FinalResult(s *Session, receipt *Receipt, i int) (Result, error) {
+func (sv *Service) FinalResult(s *Session, ticket *Ticket, i int) (Result, error) {
 	v, err := sv.open(s, Committed)
 	if err != nil {
 		return Result{}, err
 	}
-	return sv.resultOf(v, receipt, i)
+	return sv.resultOf(v, ticket, i)
 }

@@ -12,10 +12,10 @@ import (
 func TestBlindWriteHasAnOutcomeAfterAWaitInWhichTheReplicaCaughtUp(t *testing.T) {
 	g, block := newLaptop(t), someLog.span(0, 0)
 	s := Session{Commit: block.Last()}
-	receipt := g.submit(&s, Submission{ID: "e41:2", Body: cancelBody})
+	ticket := g.submit(&s, Submission{ID: "e41:2", Body: cancelBody})
 	pending := func() bool {
-		g.service.LookAgain(receipt)
-		results, _, err := g.service.Results(&s, receipt)
+		g.service.LookAgain(ticket)
+		results, _, err := g.service.Results(&s, ticket)
 		g.must(err)
 		return results[0].Pending
 	}

@@ -125,10 +125,10 @@ func (n *network) submit(m *machine, lines string) {
 		subs = append(subs, Submission{ID: words[0], Body: r.Encode()})
 	}
 	s := new(Session)
-	receipt, acknowledged, final := m.submit(s, subs...), false, 0
+	ticket, acknowledged, final := m.submit(s, subs...), false, 0
 	m.clients = append(m.clients, func() bool {
-		if !acknowledged && m.service.Durable(receipt) {
-			results, _, err := m.service.Results(s, receipt)
+		if !acknowledged && m.service.Durable(ticket) {
+			results, _, err := m.service.Results(s, ticket)
 			m.must(err)
 			for _, r := range results {
 				n.print("results", m, "acknowledges %s", describeResult(r))
@@ -136,7 +136,7 @@ func (n *network) submit(m *machine, lines string) {
 			acknowledged = true
 		}
 		for ; acknowledged && final < len(subs); final++ {
-			r, err := m.service.FinalResult(s, receipt, final)
+			r, err := m.service.FinalResult(s, ticket, final)
 			if err != nil || r.Commit == 0 {
 				break
 			}

@@ -39,7 +39,7 @@ func (p *process) checkStep() {
 	if m := p.machine; m.forgetful && p.group() != nil && p.group().Current() {
 		m.forgetful = false
 	}
-	unsaved := func(s *submission) bool { return !p.reporter().Durable(s.receipt) }
+	unsaved := func(s *submission) bool { return !p.reporter().Durable(s.ticket) }
 	if !p.lanes[replica.SavingTail].busy && !p.lanes[replica.SavingHistory].busy && slices.ContainsFunc(p.waiting, unsaved) {
 		p.violate("P6", "keeps a client waiting for a flush that it has not asked for")
 	}

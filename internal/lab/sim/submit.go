@@ -16,7 +16,7 @@ const resultPatience = 2 * time.Second
 type submission struct {
 	session  replica.Session
 	subs     []replica.Submission
-	receipt  *replica.Receipt
+	ticket  *replica.Ticket
 	copies   []bayou.Name // of each request: the write that the replica will vouch for
 	deadline time.Duration
 	reply    func(replica.Session, []replica.Result)
@@ -27,7 +27,7 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, rep
 	s := &submission{session: cloneSession(session), subs: subs, reply: reply}
 	held := append(p.log().Tips(), namesIn(p.saved)...)
 	err = p.call(func(sv *replica.Service) (err error) {
-		if s.receipt, err = sv.Submit(&s.session, subs); err == nil {
+		if s.ticket, err = sv.Submit(&s.session, subs); err == nil {
 			s.copies = p.recordAccepted(subs, held)
 			p.waiting = append(p.waiting, s)
 		}
@@ -83,7 +83,7 @@ func (p *process) wakeWaiting() {
 func (p *process) answerWaiting() {
 	for _, s := range slices.Clone(p.waiting) {
 		_ = p.call(func(sv *replica.Service) error {
-			if sv.Durable(s.receipt) {
+			if sv.Durable(s.ticket) {
 				p.answerSaved(sv, s)
 			}
 			return nil
@@ -96,7 +96,7 @@ func (p *process) answerSaved(sv *replica.Service, s *submission) {
 	if s.deadline == 0 {
 		s.deadline = now + resultPatience
 	}
-	switch results, soon, err := sv.Results(&s.session, s.receipt); {
+	switch results, soon, err := sv.Results(&s.session, s.ticket); {
 	case err != nil:
 		p.violate("P6", "has no results for writes that it saved: %v", err)
 	case soon && now < s.deadline:
