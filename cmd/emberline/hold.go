@@ -88,7 +88,7 @@ func (c *holdPutCmd) Run(ctx context.Context, h home) error {
 // warnOfUnknownSite catches a typo. A site that doesn't exist is cut off for ever.
 func warnOfUnknownSite(ctx context.Context, d *desk, site string) {
 	replicas, err := d.Replicas(ctx)
-	for _, r := range replicas {
+	for _, r := range replicas.Replicas {
 		if r.Site == site {
 			return
 		}

@@ -68,22 +68,22 @@ func (o *offers) accept(id, body string, accept func(body string) *bayou.Write) 
 }
 
 // Answered reports whether the ith write was answered as it was accepted.
-func (r *Receipt) Answered(i int) bool { return r.answer(i).ID != "" }
+func (t *Ticket) Answered(i int) bool { return t.answer(i).ID != "" }
 
-func (r *Receipt) answer(i int) Result {
-	if !r.fresh(i) || r.waited {
+func (t *Ticket) answer(i int) Result {
+	if !t.fresh(i) || t.waited {
 		return Result{}
 	}
-	return r.answers[r.copies[i].Seq-r.before.Seq-1]
+	return t.answers[t.copies[i].Seq-t.before.Seq-1]
 }
 
 // fresh reports whether the ith write was new to the replica.
-func (r *Receipt) fresh(i int) bool {
-	return r.copies[i].Stream == r.before.Stream && r.copies[i].Seq > r.before.Seq
+func (t *Ticket) fresh(i int) bool {
+	return t.copies[i].Stream == t.before.Stream && t.copies[i].Seq > t.before.Seq
 }
 
 // unshown reports whether a write was accepted with no record of an answer, although the level
 // calls for one. To answer it with slots would promise what keep and holds can't honour.
-func (r *Receipt) unshown(i int, rec *Record) bool {
-	return !r.waited && rec.Commit == 0 && r.fresh(i) && rec.Name == r.copies[i] && booking.WantsShown(r.subs[i].Body, r.level)
+func (t *Ticket) unshown(i int, rec *Record) bool {
+	return !t.waited && rec.Commit == 0 && t.fresh(i) && rec.Name == t.copies[i] && booking.WantsShown(t.subs[i].Body, t.level)
 }

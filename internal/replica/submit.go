@@ -21,23 +21,24 @@ type Submission struct {
 // ErrDiskFull is the only refusal that a valid new write can meet.
 var ErrDiskFull = errors.New("the disk is full")
 
-// A Receipt stands for accepted writes that are not yet acknowledged.
-type Receipt struct {
-	subs      []Submission
-	copies    []bayou.Name // the write that stands for each, unless it was known to be committed
-	answers   []Result     // of those that were answered as they were accepted, by copy, after before
-	before    bayou.Name   // the last write that had been accepted here
-	level     release.Level
-	waited    bool          // the client has waited for commits, and is then told how things stand
-	needs     Session       // what a view must hold to give their results
-	blind     bool          // the replica lacked something that the client had seen or done
-	conflicts *conflictFeed // from the last block on
-	tail      store.Mark
-	history   store.Mark
+// A Ticket stands for accepted writes that are not yet acknowledged.
+type Ticket struct {
+	subs       []Submission
+	copies     []bayou.Name // the write that stands for each, unless it was known to be committed
+	answers    []Result     // of those that were answered as they were accepted, by copy, after before
+	before     bayou.Name   // the last write that had been accepted here
+	level      release.Level
+	answeredAt bayou.Cursor
+	waited     bool          // the client has waited for commits, and is then told how things stand
+	needs      Session       // what a view must hold to give their results
+	blind      bool          // the replica lacked something that the client had seen or done
+	conflicts  *conflictFeed // from the last block on
+	tail       store.Mark
+	history    store.Mark
 }
 
-// Pending returns a result for each of the receipt's writes, with no outcome yet.
-func (r *Receipt) Pending() []Result {
+// Pending returns a result for each of the ticket's writes, with no outcome yet.
+func (r *Ticket) Pending() []Result {
 	results := make([]Result, len(r.subs))
 	for i, sub := range r.subs {
 		results[i] = Result{ID: sub.ID, Pending: true}
@@ -47,8 +48,8 @@ func (r *Receipt) Pending() []Result {
 
 // Submit accepts writes in order, all or none, and adds them to the session. A retry of a write
 // that is committed, or was accepted here, adds nothing to the log. The shell waits until
-// the receipt is Durable, and then answers with its Results.
-func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
+// the ticket is Durable, and then answers with its Results.
+func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 	if sv.db.space == Full {
 		return nil, ErrDiskFull
 	}
@@ -56,12 +57,12 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt := &Receipt{subs: subs, blind: !sv.holds(s), conflicts: sv.db.conflicts, before: sv.db.log.Own(), level: sv.db.level()}
+	ticket := &Ticket{subs: subs, blind: !sv.holds(s), conflicts: sv.db.conflicts, before: sv.db.log.Own(), level: sv.db.level()}
 	fresh := make([]Submission, 0, len(subs))
 	for i, sub := range subs {
 		if c := known[i].commit; c != 0 {
 			s.saw(c)
-			receipt.history = sv.History.Mark()
+			ticket.history = sv.History.Mark()
 		}
 		if w := known[i].tentative; w != nil {
 			s.wrote(w.Name)
@@ -71,15 +72,15 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Receipt, error) {
 		}
 	}
 	if len(fresh) > 0 {
-		if receipt.answers, err = sv.accept(fresh, s); err != nil {
+		if ticket.answers, err = sv.accept(fresh, s); err != nil {
 			return nil, err
 		}
 		s.wrote(sv.db.log.Own())
 	}
-	receipt.copies = copiesOf(known, receipt.before)
-	receipt.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
-	sv.flushFor(receipt)
-	return receipt, nil
+	ticket.copies, ticket.answeredAt = copiesOf(known, ticket.before), sv.db.view.Cursor()
+	ticket.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
+	sv.flushFor(ticket)
+	return ticket, nil
 }
 
 // accept adds new writes to the log, all or none, in signed runs. It returns their answers.
@@ -112,15 +113,15 @@ func (sv *Service) accept(subs []Submission, s *Session) (answers []Result, err 
 	return answers, nil
 }
 
-// flushFor says what must be on disk before the receipt is answered, and asks for that.
-func (sv *Service) flushFor(receipt *Receipt) {
+// flushFor says what must be on disk before the ticket is answered, and asks for that.
+func (sv *Service) flushFor(ticket *Ticket) {
 	// Even a retry waits for the disk: the copy that it found may not be there yet.
-	receipt.tail = sv.Tail.Mark()
+	ticket.tail = sv.Tail.Mark()
 	if !sv.isVoter() && !sv.db.flush.flowing(sv.Now(), sv.db.committedAt, flushLullWriting) && sv.showsUnsaved() {
-		receipt.history = sv.History.Mark() // so that a restart with no link gives the same results
+		ticket.history = sv.History.Mark() // so that a restart with no link gives the same results
 	}
-	sv.db.flush.tail.want(receipt.tail)
-	sv.db.flush.history.want(receipt.history)
+	sv.db.flush.tail.want(ticket.tail)
+	sv.db.flush.history.want(ticket.history)
 }
 
 // showsUnsaved reports whether results depend on commits that a crash would lose.
@@ -133,19 +134,19 @@ func (sv *Service) holds(s *Session) bool {
 	return sv.start.hasState() && sv.db.head() >= s.Commit && !slices.ContainsFunc(s.Writes, sv.lacks)
 }
 
-// Durable reports whether the receipt's writes would survive a crash.
-func (sv *Service) Durable(receipt *Receipt) bool {
-	return sv.db.flush.tail.saved >= receipt.tail && sv.db.flush.history.saved >= receipt.history
+// Durable reports whether the ticket's writes would survive a crash.
+func (sv *Service) Durable(ticket *Ticket) bool {
+	return sv.db.flush.tail.saved >= ticket.tail && sv.db.flush.history.saved >= ticket.history
 }
 
 // LookAgain lets Results give outcomes if the replica has caught up with the client since.
-func (sv *Service) LookAgain(receipt *Receipt) {
-	receipt.blind, receipt.waited = receipt.blind && !sv.holds(&receipt.needs), true
+func (sv *Service) LookAgain(ticket *Ticket) {
+	ticket.blind, ticket.waited = ticket.blind && !sv.holds(&ticket.needs), true
 }
 
 // OweResults leaves it to the event streams to give the results of writes that are answered as pending.
-func (sv *Service) OweResults(receipt *Receipt) {
-	for _, name := range receipt.copies {
+func (sv *Service) OweResults(ticket *Ticket) {
+	for _, name := range ticket.copies {
 		sv.db.view.Owe(name)
 	}
 	sv.db.out.Moved = true
@@ -155,31 +156,33 @@ func (sv *Service) OweResults(receipt *Receipt) {
 // waits for. It takes about 100 ms.
 const firstReplayAwaitedMax = 32_768
 
-// Results returns the results of a receipt's writes. A new write has the answer that it was accepted
+// Results returns the results of a ticket's writes. A new write has the answer that it was accepted
 // with, unless it has committed since. Any other is pending if the replica is behind the client;
 // then soon is set if a replay in progress will mend that.
-func (sv *Service) Results(s *Session, receipt *Receipt) (results []Result, soon bool, err error) {
-	results = receipt.Pending()
+func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon bool, err error) {
+	results = ticket.Pending()
 	var view state.Reader // opened when it is first needed
-	behind := receipt.blind
-	for i, sub := range receipt.subs {
-		if answer := receipt.answer(i); answer.ID != "" {
+	behind := ticket.blind
+	for i, sub := range ticket.subs {
+		if answer := ticket.answer(i); answer.ID != "" {
 			if results[i] = answer; sv.commitOf(sub.ID) != 0 {
 				s.saw(sv.db.view.Point().Commit)
-				if results[i], err = sv.resultOf(sv.db.view.Committed(), receipt, i); err != nil {
+				if results[i], err = sv.resultOf(sv.db.view.Committed(), ticket, i); err != nil {
 					return nil, false, err
 				}
+			} else if sv.db.view.OweIfChanged(ticket.copies[i], ticket.answeredAt) {
+				sv.out.Moved = true
 			}
 			continue
 		}
 		if view == nil && !behind {
-			if view, err = sv.honour(&receipt.needs, Tentative); err != nil {
+			if view, err = sv.honour(&ticket.needs, Tentative); err != nil {
 				sv.rebaser.want()
-				behind, soon = true, sv.soon(&receipt.needs)
+				behind, soon = true, sv.soon(&ticket.needs)
 			}
 		}
 		if !behind {
-			if results[i], err = sv.resultOf(view, receipt, i); err != nil {
+			if results[i], err = sv.resultOf(view, ticket, i); err != nil {
 				return nil, false, err
 			}
 		}
@@ -198,12 +201,12 @@ func (sv *Service) soon(s *Session) bool {
 	return !starting && sv.db.view.Point().Commit >= s.Commit && !slices.ContainsFunc(s.Writes, sv.db.view.Excludes)
 }
 
-// FinalResult returns what the committed view holds of a receipt's ith write. That is ErrUnknown,
+// FinalResult returns what the committed view holds of a ticket's ith write. That is ErrUnknown,
 // or a result with no Commit, until the write itself has committed.
-func (sv *Service) FinalResult(s *Session, receipt *Receipt, i int) (Result, error) {
+func (sv *Service) FinalResult(s *Session, ticket *Ticket, i int) (Result, error) {
 	v, err := sv.open(s, Committed)
 	if err != nil {
 		return Result{}, err
 	}
-	return sv.resultOf(v, receipt, i)
+	return sv.resultOf(v, ticket, i)
 }

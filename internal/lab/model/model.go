@@ -116,7 +116,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []clie
 	w, by := e.Write, cmp.Or(e.By, &administrator)
 	own := m.record(w.ID)
 	if m.commit++; own.write != nil {
-		if own.author == by.Name && (own.write == w || reflect.DeepEqual(asked(own.write), asked(w))) {
+		if own.author == by.Name && (own.write == w || reflect.DeepEqual(Asked(own.write), Asked(w))) {
 			return client.Duplicate, nil
 		}
 		return client.Conflict, nil
@@ -133,8 +133,8 @@ func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []clie
 	return outcome, nil
 }
 
-// asked returns a write without the wishes that don't tell it from a retry.
-func asked(w *client.Write) client.Write {
+// Asked returns a write without the wishes that don't tell it from a retry.
+func Asked(w *client.Write) client.Write {
 	bare := *w
 	if w.Book != nil {
 		bare.Book = new(*w.Book)
