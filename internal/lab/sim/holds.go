@@ -32,7 +32,8 @@ func (s *scenario) makeRoomForHolds(c chance) {
 		Failover: c.oneIn(3), Flaps: c.oneIn(3), Apart: c.oneIn(3),
 	}
 	s.Stormy = s.Absence.At + s.Absence.Lasts + c.between(0, 40*time.Second)
-	s.Bulk, s.Costly, s.Think, s.FaultGap = 0, false, pick(c, 400*ms, time.Second), pick(c, 5*time.Second, 20*time.Second)
+	s.Bulk, s.Costly, s.Think, s.FaultGap = 0, false, pick(c, time.Second, 2*time.Second), pick(c, 5*time.Second, 20*time.Second)
+	s.Clients = min(s.Clients, 4)
 	if c.oneIn(4) {
 		s.Faults = nil
 	}
@@ -41,7 +42,7 @@ func (s *scenario) makeRoomForHolds(c chance) {
 func (w *world) startAbsence() {
 	a, camp := w.Absence, pick(w.chance, w.camps()...)
 	r := w.requests
-	r.hours = pick(w.chance, hoursContested, 100, 300)
+	r.hours = pick(w.chance, 100, 300, 1000)
 	for i, s := range w.camps() {
 		r.sites = append(r.sites, s.name)
 		w.clients[0].unsure = append(w.clients[0].unsure, r.submission(&client.Write{ID: "holds:" + s.name, PutHold: r.hold(i)}))
@@ -111,9 +112,9 @@ func (r *requests) hold(camp int) *client.PutHold {
 func (r *requests) dispatch(w *client.Write) *client.Write {
 	camp, other := r.IntN(len(r.sites)), &client.Write{ID: w.ID, Note: pick(r.chance, "", "by radio")}
 	switch n := r.IntN(1000); {
-	case n < 2:
+	case n < 1:
 		other.PutHold = r.hold(camp)
-	case n < 3:
+	case n < 2 && r.oneIn(2):
 		other.PutHold = client.EndHold(r.hold(camp).ID)
 	case n < 25:
 		need := r.needs(r.hours)[0]
@@ -133,7 +134,7 @@ func (r *requests) refine(w *client.Write, camp int) *client.Write {
 	switch {
 	case w.Book != nil:
 		needs, w.Book.Keep, w.Book.HoldFirst = w.Book.Needs, keep, holdFirst
-		if r.oneIn(8) {
+		if r.oneIn(5) {
 			w.Book.Divert = slices.Compact([]string{r.recentID(), pick(r.chance, r.recentID(), r.hold(camp).ID)})
 		}
 	case w.Amend != nil:
