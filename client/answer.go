@@ -98,8 +98,8 @@ type Listing struct {
 	State State `json:"state" enum:"tentative,committed"`
 }
 
-// A Hold is a booking's claim on one resource.
-type Hold struct {
+// A Claim is the slot that a booking has on one resource.
+type Claim struct {
 	ID    string    `json:"id"`
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
@@ -127,7 +127,17 @@ type Entry struct {
 	After  []Position `json:"after,omitempty" doc:"The session's earlier writes that the accepting replica did not know to be committed. In /v1/results only if the write took effect."`
 	Write  *Write     `json:"write,omitzero" doc:"Absent from /v1/results."`
 	By     *Author    `json:"by,omitzero" doc:"Absent from /v1/results."`
+	Shown  *Shown     `json:"shown,omitzero" doc:"What a book or an amend was first answered with. Absent if it was accepted at level 1 or under a known id, and from /v1/results."`
 	Result Result     `json:"result"`
+}
+
+// Shown is what the accepting replica answered a book or an amend with.
+type Shown struct {
+	Outcome    Outcome `json:"outcome" enum:"booked,rejected,pending"`
+	Slots      []Slot  `json:"slots"`
+	Cause      Cause   `json:"cause,omitzero" doc:"Why those slots were not the first choice."`
+	CoveredBy  string  `json:"covered_by,omitzero" doc:"The hold that the answer named."`
+	HoldOpened uint64  `json:"hold_opened,omitzero" doc:"That hold's opened, as the replica knew it."`
 }
 
 // FleetPage is one page of the fleet, by id.
@@ -136,10 +146,10 @@ type FleetPage struct {
 	Next      string    `json:"next,omitzero"`
 }
 
-// HoldsPage is one page of a resource's calendar, by start.
-type HoldsPage struct {
-	Bookings []Hold `json:"bookings"`
-	Next     string `json:"next,omitzero"`
+// ClaimsPage is one page of a resource's calendar, by start.
+type ClaimsPage struct {
+	Bookings []Claim `json:"bookings"`
+	Next     string  `json:"next,omitzero"`
 }
 
 // A Timeline is the calendars of several resources at one moment.
@@ -150,7 +160,7 @@ type Timeline struct {
 // A TimelineRow is one resource's bookings, by start.
 type TimelineRow struct {
 	Resource Listing `json:"resource"`
-	Bookings []Hold  `json:"bookings"`
+	Bookings []Claim `json:"bookings"`
 	More     bool    `json:"more" doc:"Later bookings in the window were left out."`
 }
 

@@ -52,7 +52,11 @@ func slotsOf(slots []state.Slot) []client.Slot {
 // bookingOf returns how a booking stands, without the words that it was made with.
 func bookingOf(view state.Reader, id string) (client.Booking, bool) {
 	b, found := view.Booking(id)
-	answer := client.Booking{ID: id, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
+	return standingOf(view, b), found
+}
+
+func standingOf(view state.Reader, b state.Booking) client.Booking {
+	answer := client.Booking{ID: b.ID, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
 	if b.Cancelled {
 		answer.Status = client.Cancelled
 	}
@@ -60,14 +64,14 @@ func bookingOf(view state.Reader, id string) (client.Booking, bool) {
 		_, tentative, _ := view.Resource(slot.Resource)
 		answer.ServiceTentative = answer.ServiceTentative || tentative
 	}
-	return answer, found
+	return answer
 }
 
-func holdsOf(view state.Reader, holds []state.Hold) []client.Hold {
-	out := make([]client.Hold, len(holds))
-	for i, h := range holds {
+func claimsOf(view state.Reader, claims []state.Claim) []client.Claim {
+	out := make([]client.Claim, len(claims))
+	for i, h := range claims {
 		made, _ := view.Lookup(h.Booking)
-		out[i] = client.Hold{ID: h.Booking, Start: h.Start.Time(), End: h.End.Time(), State: stateOf(h.Tentative), Made: made.Commit}
+		out[i] = client.Claim{ID: h.Booking, Start: h.Start.Time(), End: h.End.Time(), State: stateOf(h.Tentative), Made: made.Commit}
 	}
 	return out
 }
@@ -85,12 +89,12 @@ func listingOf(view state.Reader, r state.Resource) client.Listing {
 
 // writeOf is the inverse of requestOf.
 func writeOf(id string, r *booking.Request) *client.Write {
-	w := &client.Write{ID: id}
+	w := &client.Write{ID: id, Note: r.WriteNote}
 	switch r.Op {
 	case booking.Book:
-		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note}
+		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note, Keep: flagIf(r.Keep, true)}
 	case booking.Amend:
-		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion}
+		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion, Keep: flagIf(r.Keep, true)}
 	case booking.Cancel:
 		w.Cancel = &client.Cancel{Booking: r.Booking, IfVersion: r.IfVersion}
 	case booking.Put:
@@ -99,10 +103,20 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		w.Revoke = new(revokeOf(r.Revocation, r.Note))
 	case booking.Upgrade:
 		w.Upgrade = &client.Upgrade{Level: uint8(r.Level)}
+	case booking.Seen:
+		w.Seen = seenAsSent(r.Marks)
 	case booking.Probe:
 		w.Cancel = &client.Cancel{Booking: r.Booking}
 	}
 	return w
+}
+
+// flagIf is the inverse of is.
+func flagIf(given, value bool) *bool {
+	if !given {
+		return nil
+	}
+	return &value
 }
 
 func needsAsSent(needs []booking.Need) []client.Need {
@@ -119,7 +133,7 @@ func needsAsSent(needs []booking.Need) []client.Need {
 func fallbackAsSent(f *booking.Fallback) client.Fallback {
 	out := client.Fallback{
 		Resource: f.Resource, Kind: f.Kind, WithinKM: kilometresOf(f.WithinM),
-		Tags: f.Tags, Where: f.Where, ShiftMinutes: f.Shift,
+		Tags: f.Tags, Where: f.Where, ShiftMinutes: f.Shift, UntilMinutes: f.Until,
 	}
 	if f.Near != nil {
 		lat, lon := f.Near.Degrees()

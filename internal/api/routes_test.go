@@ -80,7 +80,7 @@ func TestListsArePaged(t *testing.T) {
 		for _, r := range must(client.Collect(s.Resources(ctx, paged))) {
 			got = append(got, r.ID)
 		}
-		for _, h := range must(client.Collect(s.Holds(ctx, "T-1", time.Time{}, time.Time{}, paged))) {
+		for _, h := range must(client.Collect(s.Claims(ctx, "T-1", time.Time{}, time.Time{}, paged))) {
 			got = append(got, h.ID)
 		}
 		search := client.Search{Kind: "tender", Near: client.Point{Lat: 44.03, Lon: -121.31}, WithinKM: 5, Start: hour(1), End: hour(2)}
@@ -92,8 +92,8 @@ func TestListsArePaged(t *testing.T) {
 		}
 		same(t, fmt.Sprint(got), "[T-1 T-2 T-3 a:1 a:2 a:3 T-3@0.0 T-2@1.1 2 3 4 5 6]")
 	}
-	same(t, must(client.Collect(s.Holds(ctx, "T-1", hour(2), hour(5)))),
-		[]client.Hold{{ID: "a:2", Start: hour(2), End: hour(3), State: client.Committed, Made: 5}})
+	same(t, must(client.Collect(s.Claims(ctx, "T-1", hour(2), hour(5)))),
+		[]client.Claim{{ID: "a:2", Start: hour(2), End: hour(3), State: client.Committed, Made: 5}})
 	same(t, must(s.Resource(ctx, "T-2")), client.Listing{Resource: *put("T-2", 44.02).PutResource, State: client.Committed})
 	same(t, s.raw("GET /v1/log?after=99", "").text, `{"entries":[]}`)
 }
@@ -105,9 +105,10 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 		client.Fallback{Kind: "tender", WithinKM: 20.125, Near: &client.Point{Lat: 44.0612345, Lon: -121.31}, Tags: []string{"z", "a"}, Where: "true"},
 		client.Fallback{ShiftMinutes: 60})
 	rich.Book.Crew, rich.Book.Incident, rich.Book.Note = "Engine 41", "Cedar Ridge", "öst <flank>"
+	rich.Note, rich.Book.Keep, rich.Book.Needs[0].Else[2].UntilMinutes = "asked for by radio", new(true), 240
 	writes := []client.Write{
 		rich, put("T-4", -0.0000001),
-		{Amend: &client.Amend{Booking: "a:1", Needs: rich.Book.Needs, IfVersion: "a:1"}},
+		{Amend: &client.Amend{Booking: "a:1", Needs: rich.Book.Needs, IfVersion: "a:1", Keep: new(true)}},
 		{Cancel: &client.Cancel{Booking: "a:1", IfVersion: "b:1"}},
 		{Revoke: &client.Revoke{Replica: "00000000000000a1", Issued: true, Note: "stolen"}},
 		{Revoke: &client.Revoke{Name: "e41", IssuedBefore: hour(1).Add(time.Second)}},
@@ -118,7 +119,11 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 	by := &client.Author{Name: "tester", Rights: "admin", Token: caller.Token.ID.String(), Issued: secondOf(caller.Issued), Replica: self.KeyID().String()}
 	for i := range writes {
 		position := client.Position{Stream: entries[0].Stream, Seq: uint64(4 + i)}
-		same(t, entries[i], client.Entry{Commit: uint64(4 + i), Position: position, Site: "office", Write: &writes[i], By: by, Result: results[i]})
+		want := client.Entry{Commit: uint64(4 + i), Position: position, Site: "office", Write: &writes[i], By: by, Result: results[i]}
+		if results[i].Outcome == client.Booked {
+			want.Shown = &client.Shown{Outcome: client.Booked, Slots: results[i].Slots}
+		}
+		same(t, entries[i], want)
 	}
 }
 

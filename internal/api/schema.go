@@ -68,6 +68,7 @@ func writeRules() map[string]map[string]rule {
 		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
 		"Amend":    {"booking": target, "if_version": optionalID, "needs": needs},
 		"Cancel":   {"booking": target, "if_version": optionalID},
+		"Seen":     {"marks": listOf(1, booking.MarksMax)},
 		"Revoke":   {"replica": key, "token": key, "name": optionalName, "note": textOf("", 0, booking.NoteMax)},
 		"Need":     {"resource": optionalName, "start": minute, "end": minute, "else": listOf(0, booking.FallbacksMax)},
 		"Point":    {"lat": rangeOf(latitude), "lon": rangeOf(longitude)},

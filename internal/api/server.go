@@ -60,6 +60,7 @@ type Server struct {
 	tokens   tokenCodec
 	idPrefix string
 	assigned atomic.Uint64
+	watches  watchBudget
 	// Both are built on first use: most laptops are never asked for either.
 	document func() ([]byte, error)
 	metrics  func() http.Handler
@@ -80,7 +81,7 @@ func New(cfg Config) *Server {
 
 // documented returns the routes that the OpenAPI document describes.
 func (s *Server) documented() []route {
-	return slices.Concat(s.routes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes(), s.upgradeRoutes())
+	return slices.Concat(s.routes(), s.listRoutes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes(), s.upgradeRoutes())
 }
 
 func (s *Server) mount(routes []route) {

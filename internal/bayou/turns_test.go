@@ -21,7 +21,7 @@ func (priced) Decide(_ state.Reader, w *bayou.Write) (string, int) {
 	return noEffect, int(cost / (100 * time.Nanosecond))
 }
 
-func (priced) Repeat(*bayou.Write, bool) string { return noEffect }
+func (priced) Repeat(state.Reader, *bayou.Write, bool) string { return noEffect }
 func (priced) Hash(string) bayou.BodyHash       { return bayou.BodyHash{1} }
 func (priced) Site(body string) string          { return strings.Fields(body)[0] }
 

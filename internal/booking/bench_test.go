@@ -69,6 +69,10 @@ func theSeason(b *testing.B) *season {
 
 func (s *season) write(b *testing.B, p *primary, r Request) entry {
 	client := s.IntN(len(s.counters))
+	if camp := client % 35; r.Op == Book { // a token to each replica, and each tablet books for two crews
+		r.By.Name = fmt.Sprint("laptop-", client%595)
+		r.Crew, r.Incident = fmt.Sprint("Engine ", camp, "-", (client/35+s.IntN(2))%35), fmt.Sprint("Ridge ", camp, "-", s.IntN(6))
+	}
 	w := p.accept("", r)
 	if s.IntN(20) == 0 {
 		w.ID = fmt.Sprintf("%016x%020x", s.Uint64(), s.Uint64())
@@ -99,7 +103,7 @@ func (s *season) needs() []Need {
 }
 
 func (s *season) book() Request {
-	return Request{Op: Book, Needs: s.needs(), Crew: "Engine 41", Incident: "Cedar Ridge", By: dispatcher}
+	return Request{Op: Book, Needs: s.needs(), By: dispatcher}
 }
 
 func (s *season) mixed() Request {

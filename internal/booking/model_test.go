@@ -132,7 +132,7 @@ func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) 
 	case r.Op == Cancel:
 		m.doomed[r.Booking] = append(slices.Clone(m.doomed[r.Booking]), crew)
 		if exists && !target.Cancelled {
-			m.bookings[r.Booking] = state.Booking{ID: r.Booking, Version: version, Cancelled: true, Tentative: at.Commit == 0}
+			m.bookings[r.Booking] = state.Booking{ID: r.Booking, Crew: target.Crew, Version: version, Cancelled: true, Tentative: at.Commit == 0}
 		}
 		return state.Applied, nil
 	case r.Op == Book && (slices.Contains(m.doomed[id], "") || slices.Contains(m.doomed[id], r.By.Name)),
@@ -152,7 +152,7 @@ func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) 
 		}
 		slots = append(slots, options[i])
 	}
-	m.bookings[id] = state.Booking{ID: id, Version: version, Slots: slots, Tentative: at.Commit == 0}
+	m.bookings[id] = state.Booking{ID: id, Crew: cmp.Or(r.Crew, target.Crew), Version: version, Slots: slots, Tentative: at.Commit == 0}
 	return state.Booked, slots
 }
 
@@ -212,14 +212,14 @@ func (m *model) booking(id string) state.Booking {
 	return b
 }
 
-func (m *model) holds(resource string, w state.Window) (holds []state.Hold) {
+func (m *model) claims(resource string, w state.Window) (claims []state.Claim) {
 	for id, b := range m.bookings {
 		for _, s := range b.Slots {
 			if s.Resource == resource && s.Start < w.End && w.Start < s.End {
-				holds = append(holds, state.Hold{Booking: id, Window: s.Window, Tentative: b.Tentative})
+				claims = append(claims, state.Claim{Booking: id, Window: s.Window, Tentative: b.Tentative})
 			}
 		}
 	}
-	slices.SortFunc(holds, func(a, b state.Hold) int { return cmp.Compare(a.Start, b.Start) })
-	return holds
+	slices.SortFunc(claims, func(a, b state.Claim) int { return cmp.Compare(a.Start, b.Start) })
+	return claims
 }

@@ -204,7 +204,7 @@ func (b *branch) execute(t *testing.T, c *crowd, id string, r Request, at state.
 	var slots []state.Slot
 	if _, taken := m.writes[id]; taken {
 		same := c.IntN(2) == 0
-		outcome, e.result = m.repeat(id, same, at), b.rules.Repeat(e.Write, same)
+		outcome, e.result = m.repeat(id, same, at), b.rules.Repeat(b.reader(), e.Write, same)
 	} else {
 		outcome, slots = m.execute(id, e.Name, &accepted, at)
 		e.result, _ = b.rules.Decide(b.reader(), e.Write)
@@ -259,7 +259,7 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 		_, tentative, _ := s.Resource(id)
 		equal(t, id+" is tentative", tentative, m.putLate[id])
 		for _, w := range []state.Window{{End: state.MinuteMax}, c.window()} {
-			equal(t, "holds of "+id, s.Holds(id, w, 1000), m.holds(id, w))
+			equal(t, "claims of "+id, s.Claims(id, w, 1000), m.claims(id, w))
 		}
 	}
 	equal(t, "fleet", s.Resources("", 1000), fleet)
@@ -275,6 +275,33 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 		}
 	}
 	equal(t, "free tenders", got, want)
+	compareList(t, s, m, state.Filter{Labels: state.Labels{Owner: oneOf(c.Rand, "", "ana", "cy")}, Window: oneOf(c.Rand, w, state.Window{End: state.MinuteMax})})
+}
+
+func compareList(t *testing.T, s state.Reader, m *model, f state.Filter) {
+	t.Helper()
+	var got, want []state.Booking
+	for after := new(state.Cursor); after != nil; {
+		var page []state.Booking
+		page, after = s.Bookings(f, *after, 3)
+		got = append(got, page...)
+	}
+	start := func(b state.Booking) state.Minute {
+		first := state.MinuteMax
+		for _, slot := range b.Slots {
+			if slot.Overlaps(f.Window) {
+				first = min(first, slot.Start)
+			}
+		}
+		return first
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.bookings)) {
+		if b := m.booking(id); start(b) < state.MinuteMax && (f.Owner == "" || f.Owner == b.By) {
+			want = append(want, b)
+		}
+	}
+	slices.SortStableFunc(want, func(a, b state.Booking) int { return int(start(a)) - int(start(b)) })
+	equal(t, "list of bookings", got, want)
 }
 
 // replay decides all the committed writes again in one overlay, where ids get other keys.
@@ -299,7 +326,9 @@ func TestStateAgreesWithModel(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c, rules := newCrowd(seed), new(Rules)
-			branches := []*branch{newBranch(state.New(), rules, newModel(), nil)}
+			tables := state.New()
+			tables.SetShelving(state.Shelving{Eager: seed%2 == 0})
+			branches := []*branch{newBranch(tables, rules, newModel(), nil)}
 			for step := range 600 {
 				b := branches[step/20%len(branches)]
 				id, r := c.next()

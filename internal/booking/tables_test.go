@@ -2,6 +2,7 @@ package booking
 
 import (
 	"bytes"
+	"io"
 	"testing"
 
 	"emberline/internal/bayou"
@@ -21,7 +22,7 @@ func newPrimary() *primary { return &primary{Tables: state.New()} }
 
 func (p *primary) decide(w *bayou.Write) (e entry, work int) {
 	if _, taken := p.Lookup(w.ID); taken {
-		return entry{w, p.rules.Repeat(w, false)}, 0
+		return entry{w, p.rules.Repeat(p.Tables, w, false)}, 0
 	}
 	result, work := p.rules.Decide(p.Tables, w)
 	return entry{w, result}, work
@@ -63,8 +64,12 @@ func checkpointOf(t testing.TB, tables *state.Tables) []byte {
 	return file.Bytes()
 }
 
+func loadCheckpoint(file []byte) (*state.Tables, error) {
+	return state.LoadCheckpoint(&io.LimitedReader{R: bytes.NewReader(file), N: int64(len(file))}, state.Shelving{Eager: true})
+}
+
 func throughCheckpoint(t testing.TB, tables *state.Tables) *state.Tables {
-	loaded, err := state.LoadCheckpoint(checkpointOf(t, tables))
+	loaded, err := loadCheckpoint(checkpointOf(t, tables))
 	must(t, err)
 	return loaded
 }
@@ -92,7 +97,7 @@ func TestCheckpointAgreesWithApply(t *testing.T) {
 	sameState(t, c, throughCheckpoint(t, p.Tables), p.Tables)
 	file := checkpointOf(t, p.Tables)
 	for cut := 0; cut < len(file); cut += 97 {
-		if _, err := state.LoadCheckpoint(file[:cut]); err == nil {
+		if _, err := loadCheckpoint(file[:cut]); err == nil {
 			t.Fatalf("a checkpoint loads when cut to %d bytes", cut)
 		}
 	}
@@ -170,7 +175,7 @@ func FuzzApply(f *testing.F) {
 			return
 		}
 		for _, r := range plain.Resources("", state.FleetMax) {
-			holds := plain.Holds(r.ID, state.Window{End: state.MinuteMax}, 1000)
+			holds := plain.Claims(r.ID, state.Window{End: state.MinuteMax}, 1000)
 			for i := 1; i < len(holds); i++ {
 				if holds[i-1].End > holds[i].Start {
 					t.Fatalf("holds overlap: %v and %v", holds[i-1], holds[i])

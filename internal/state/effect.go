@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -19,20 +20,27 @@ type rows interface {
 	conflicts(k key) []uint64
 	// appendSlots appends the slots of k, whose record is r.
 	appendSlots(slots []grant, k key, r record) []grant
-	// holder returns a booking other than self that holds part of w, or noKey.
-	holder(n resourceNumber, w Window, self key) key
-	// appendHolds appends the first limit holds that overlap w, in order of time.
-	appendHolds(holds []hold, n resourceNumber, w Window, limit int) []hold
+	// claimant returns a booking other than self that has part of w, or noKey.
+	claimant(n resourceNumber, w Window, self key) key
+	// appendClaims appends the first limit claims that overlap w, in order of time.
+	appendClaims(claims []claim, n resourceNumber, w Window, limit int) []claim
 	// fence returns the highest Seq that is fenced off, or 0.
 	fence(f fenceKey) uint64
 	fencer(r authoredRow) fencer
 	Passed(stream uint64) uint64
+	// slotsWhere yields the wanted slots of some owners' bookings, in no order.
+	slotsWhere(owners ownerSet, wanted func(slotRef) bool) iter.Seq2[key, slotRef]
+	// notices returns the rows of a key's notices; see board.go.
+	notices(k key) string
+	// postings yields at least those notices whose owners have one of these bits, in no order.
+	postings(ownerBits uint64) iter.Seq[posting]
 
 	// setRecord is for a key that has no slots.
 	setRecord(k key, r record)
 	// setBooking replaces the record of k and the slots that it has.
 	setBooking(k key, r record, released, granted []grant)
 	putMember(m *member)
+	setNotices(k key, notices []byte, ownerBit uint64)
 	addRevocation(r Revoked)
 	raiseFence(f fenceKey, seq uint64)
 	setFencer(r authoredRow, f fencer)
@@ -50,6 +58,7 @@ type view struct {
 
 	// Scratch space, so that a write allocates nothing.
 	slots  []grant
+	row    []byte
 	search Search
 }
 
@@ -116,16 +125,22 @@ func (v *view) findBooking(c *change, e *Effect) {
 	}
 }
 
-// apply gives a write its id, with claim as its record, and carries out its effects. If it
+// apply gives a write its id, with first as its record, and carries out its effects. If it
 // returns an error for any but the first effect, it has changed something.
-func (v *view) apply(c *change, claim record) error {
+func (v *view) apply(c *change, first record) error {
 	if taken := v.rows.record(c.key).is(known); taken != c.Outcome.repeats() {
 		return fmt.Errorf("state: the outcome is %s, and whether the id is taken is %t", c.Outcome, taken)
 	} else if taken {
+		for i := range c.Effects {
+			v.carryOut(c, &c.Effects[i]) // they are all on notices
+		}
 		return nil
 	}
+	if c.Outcome == Rejected {
+		first.owner = v.names.owners.intern(c.By) // whose the booking would have been
+	}
 	if len(c.Effects) == 0 {
-		v.rows.setRecord(c.key, claim)
+		v.rows.setRecord(c.key, first)
 	}
 	for i := range c.Effects {
 		e := &c.Effects[i]
@@ -139,7 +154,7 @@ func (v *view) apply(c *change, claim record) error {
 			return err
 		}
 		if i == 0 {
-			v.rows.setRecord(c.key, claim)
+			v.rows.setRecord(c.key, first)
 		}
 		v.carryOut(c, e)
 	}
@@ -156,7 +171,7 @@ func (v *view) check(c *change, e *Effect) error {
 		}
 		for i, g := range c.grants {
 			clashes := func(o grant) bool { return o.resource == g.resource && o.Overlaps(g.Window) }
-			if v.rows.holder(g.resource, g.Window, c.booking) != noKey || slices.ContainsFunc(c.grants[:i], clashes) {
+			if v.rows.claimant(g.resource, g.Window, c.booking) != noKey || slices.ContainsFunc(c.grants[:i], clashes) {
 				return fmt.Errorf("state: resource %q is already held within minutes %d to %d", e.Slots[i].Resource, g.Start, g.End)
 			}
 		}
@@ -172,7 +187,7 @@ func (v *view) carryOut(c *change, e *Effect) {
 	switch e.Kind {
 	case MakeBooking:
 		r := v.rows.record(c.key)
-		r.owner, r.bits = v.names.owners.intern(c.By), r.bits&^cancelled
+		r.owner, r.bits = v.names.owners.label(Labels{c.By, e.Crew, e.Incident}), r.bits&^cancelled
 		v.rebook(c, c.id, r)
 	case SetSlots:
 		r := v.rows.record(c.booking)
@@ -194,12 +209,21 @@ func (v *view) carryOut(c *change, e *Effect) {
 			v.sum -= old.hash()
 		}
 		m := newMember(&e.Resource, old, v.names.tagLists)
+		if !m.InService && m.outage.hash == 0 {
+			m.outage = v.outageBy(c)
+		}
 		v.sum += m.hash()
 		v.rows.putMember(m)
 	case AddRevocation:
 		r := Revoked{e.Revocation, strings.Clone(c.id), strings.Clone(c.By), strings.Clone(e.Note)}
 		r.Name = strings.Clone(r.Name)
 		v.rows.addRevocation(r)
+	case PutNotices:
+		for i := range e.Notices {
+			v.putNotice(c, &e.Notices[i])
+		}
+	case DropNotice:
+		v.dropNotice(c, e.Booking)
 	case AddFence:
 		row := authoredRow{strings.Clone(c.By), Target{e.Fence.Target.Table, strings.Clone(e.Fence.Target.ID)}}
 		for _, p := range e.Fence.UpTo {
@@ -224,6 +248,9 @@ func (v *view) rebook(c *change, id string, r record) {
 	idHash := xxhash.Sum64String(id)
 	v.sum += v.fleet.hashSlots(idHash, c.grants) - v.fleet.hashSlots(idHash, v.slots)
 	v.taken.forget(v.slots)
+	if len(c.Effects) > 1 {
+		v.tellOwner(c, id, v.slots)
+	}
 	v.rows.setBooking(c.booking, r, v.slots, c.grants)
 }
 

@@ -103,7 +103,8 @@ func (p *prefetch) touchRecords(l *ledger) {
 
 func (l *ledger) touchChunk(k key) uint64 {
 	if n := int(k / chunkSize); n < len(l.chunks) {
-		return uint64(len(l.chunks[n].rows)) + uint64(l.chunks[n].rowBytes)
+		c := &l.chunks[n]
+		return uint64(len(c.rows)) + uint64(c.rowBytes) + c.shelved[k%chunkSize/64]
 	}
 	return 0
 }
@@ -116,7 +117,7 @@ func (l *ledger) touchRecord(k key) uint64 {
 }
 
 func (p *prefetch) touchCalendars(t *Tables) {
-	const holdsPerLine = 8 // of the cache
+	const claimsPerLine = 8 // of the cache
 	for i := range p.slots {
 		n := p.slots[i].resource
 		p.touched += t.fleet.members[n].idHash + uint64(t.calendars[n].span.End)
@@ -128,7 +129,7 @@ func (p *prefetch) touchCalendars(t *Tables) {
 	for i := range p.slots {
 		c, at := &t.calendars[p.slots[i].resource], p.slots[i].at
 		if last := c.count() - 1; last >= 0 {
-			for step := -2 * holdsPerLine; step <= 2*holdsPerLine; step += holdsPerLine {
+			for step := -2 * claimsPerLine; step <= 2*claimsPerLine; step += claimsPerLine {
 				p.touched += uint64(c.from(min(max(at+step, 0), last))[0])
 			}
 		}

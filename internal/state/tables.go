@@ -16,6 +16,7 @@ type Tables struct {
 	ledger    ledger
 	calendars []calendar // by resource
 	fences    fences
+	board     board
 	passed    map[uint64]uint64 // the highest Seq of each stream
 	level     release.Level
 
@@ -26,8 +27,20 @@ type Tables struct {
 // New returns the state before the first write.
 func New() *Tables {
 	t := &Tables{fences: newFences(), passed: map[uint64]uint64{}}
-	t.view = view{rows: t, names: &names{newIDTable(), newOwnerTable(), newTagListTable()}, fleet: newFleet()}
+	t.view = view{rows: t, names: &names{newIDTable(nil), newOwnerTable(), newTagListTable()}, fleet: newFleet()}
+	t.SetShelving(Shelving{})
 	return t
+}
+
+// SetShelving needs tables to which nothing has been applied.
+func (t *Tables) SetShelving(s Shelving) {
+	if len(t.ledger.chunks) > 0 {
+		panic("state: tables that are in use can't change their shelf")
+	}
+	if s.Shelf == nil {
+		s.Shelf = new(memoryShelf)
+	}
+	t.ledger.Shelving, t.names.ids.loose.shelf = s, s.Shelf
 }
 
 // Fork returns an independent copy, which shares memory until either side changes it.
@@ -35,7 +48,7 @@ func (t *Tables) Fork() *Tables {
 	for i := range t.calendars {
 		t.calendars[i].owned = false
 	}
-	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), passed: maps.Clone(t.passed), level: t.level}
+	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), board: slices.Clone(t.board), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), sum: t.sum}
 	return fork
 }
@@ -56,7 +69,7 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 	if err != nil {
 		return err
 	}
-	if len(c.Effects) > 1 && slices.ContainsFunc(c.Effects[1:], func(e Effect) bool { return e.Kind != AddFence }) {
+	if c.laterMayFail() {
 		// Whether a later effect fits depends on the earlier ones, and tables can't undo.
 		if t.trial == nil {
 			t.trial = t.Overlay()
@@ -66,16 +79,26 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 			return err
 		}
 	}
-	// Memory runs out long before commit numbers outgrow 32 bits; see addPage.
+	// Keys run out at about the time that commit numbers outgrow 32 bits; see addPage.
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
 		return err
 	}
 	if c.Outcome == Conflict {
 		t.ledger.addConflict(c.key, commit)
 	}
+	t.ledger.shelveDue(t.names.ids)
 	t.passed[stream] = seq
 	t.fences.pass(Position{stream, seq}, t.Passed)
 	return nil
+}
+
+func (c *change) laterMayFail() bool {
+	for i := 1; i < len(c.Effects); i++ {
+		if kind := c.Effects[i].Kind; kind != AddFence && !kind.OnNotices() {
+			return true
+		}
+	}
+	return false
 }
 
 // Revocations returns a fork of what the committed writes have revoked.
@@ -96,12 +119,12 @@ func (t *Tables) appendSlots(slots []grant, k key, r record) []grant {
 	return slots
 }
 
-func (t *Tables) holder(n resourceNumber, w Window, self key) key {
-	return t.calendars[n].holder(w, self)
+func (t *Tables) claimant(n resourceNumber, w Window, self key) key {
+	return t.calendars[n].claimant(w, self)
 }
 
-func (t *Tables) appendHolds(holds []hold, n resourceNumber, w Window, limit int) []hold {
-	return t.calendars[n].appendDuring(holds, w, limit)
+func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit int) []claim {
+	return t.calendars[n].appendDuring(claims, w, limit)
 }
 
 func (t *Tables) fencer(r authoredRow) fencer { return t.fences.fencers[r] }
@@ -115,7 +138,7 @@ func (t *Tables) setBooking(k key, r record, released, granted []grant) {
 		t.calendars[g.resource].remove(g.Start)
 	}
 	for _, g := range granted {
-		t.calendars[g.resource].add(hold{g.Window, k})
+		t.calendars[g.resource].add(claim{g.Window, k})
 	}
 	t.ledger.setSlots(k, r, granted)
 }

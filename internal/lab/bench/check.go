@@ -29,6 +29,7 @@ type Checked struct {
 	Commits    uint64      `json:"checked_commits"`
 	Duplicates int         `json:"duplicates"` // later copies of a write, in the log
 	Calendars  int         `json:"checked_calendars"`
+	Live       int         `json:"live_bookings"`
 	Changed    int         `json:"changed_results"`
 	Mix        traffic.Mix `json:"mix"`
 }
@@ -188,7 +189,7 @@ func (a *audit) checkReceipts(l *ledger) error {
 type reading struct {
 	replica  *replica
 	resource string
-	holds    []client.Hold
+	holds    []client.Claim
 }
 
 // readCalendars reads every calendar at the last replica, which in settle is one
@@ -206,7 +207,7 @@ func (h *harness) readCalendars(ctx context.Context) ([]*reading, error) {
 		}
 	}
 	return readings, each(readings, func(r *reading) (err error) {
-		r.holds, err = client.Collect(r.replica.api.Holds(ctx, r.resource, time.Time{}, time.Time{}, client.PageSize(calendarPage)))
+		r.holds, err = client.Collect(r.replica.api.Claims(ctx, r.resource, time.Time{}, time.Time{}, client.PageSize(calendarPage)))
 		return r.blame(err)
 	})
 }
@@ -219,19 +220,25 @@ func (r *reading) blame(err error) error {
 }
 
 func (a *audit) checkCalendars(readings []*reading) error {
-	a.Calendars = len(readings)
+	live := map[string]bool{}
+	for _, r := range readings {
+		for _, hold := range r.holds {
+			live[hold.ID] = true
+		}
+	}
+	a.Calendars, a.Live = len(readings), len(live)
 	return each(readings, func(r *reading) error {
 		return r.blame(compareCalendar(r.holds, a.rules.Calendar(r.resource)))
 	})
 }
 
-func compareCalendar(served []client.Hold, want []model.Hold) error {
+func compareCalendar(served []client.Claim, want []model.Claim) error {
 	for i := 1; i < len(served); i++ {
 		if served[i].Start.Before(served[i-1].End) {
 			return fmt.Errorf("%+v overlaps %+v", served[i], served[i-1])
 		}
 	}
-	same := func(s client.Hold, w model.Hold) bool {
+	same := func(s client.Claim, w model.Claim) bool {
 		return s.ID == w.Booking && s.Start.Equal(w.Start) && s.End.Equal(w.End) && s.State == client.Committed
 	}
 	if !slices.EqualFunc(served, want, same) {

@@ -136,7 +136,7 @@ func (p *process) checkTentative() {
 	var previous *bayou.Write
 	for i := range view.Len() {
 		got, result := view.Execution(i)
-		want := l.rules.Repeat(got, true)
+		want := l.rules.Repeat(plain, got, true)
 		if _, taken := plain.Lookup(got.ID); !taken {
 			want, _ = l.rules.Decide(plain, got)
 		}
@@ -167,7 +167,7 @@ var allTime = state.Window{End: state.MinuteMax}
 
 // checkCalendar looks for a double booking of one resource.
 func (p *process) checkCalendar(reader state.Reader, resource string) {
-	holds := reader.Holds(resource, allTime, holdsCheckedMax)
+	holds := reader.Claims(resource, allTime, holdsCheckedMax)
 	for i := 1; i < len(holds); i++ {
 		if holds[i].Start < holds[i-1].End {
 			p.violate("P8", "shows %s held by both %+v and %+v", resource, holds[i-1], holds[i])

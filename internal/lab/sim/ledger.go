@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"emberline/client"
+	"emberline/internal/api"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
@@ -153,7 +154,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		l.first[w.ID] = c
 		e.result, _ = l.rules.Decide(l.tables, w.Write)
 	} else {
-		e.result = l.rules.Repeat(w.Write, l.requests.repeats(submissionOf(w.Write), l.at(first).Write))
+		e.result = l.rules.Repeat(l.tables, w.Write, l.requests.repeats(submissionOf(w.Write), l.at(first).Write))
 	}
 	var result state.Result
 	if err := errors.Join(result.Decode(e.result), e.applyTo(l.tables)); err != nil {
@@ -182,7 +183,9 @@ func (e *entry) forModel(sent authored) client.Entry {
 		return client.Position{Stream: fmt.Sprintf("%016x", n.Stream), Seq: n.Seq}
 	}
 	out := client.Entry{Commit: uint64(e.commit), Position: position(e.Name), Write: sent.Write, By: &sent.by}
-	for _, n := range requestOf(e.Write).After {
+	request := requestOf(e.Write)
+	out.Site, out.Shown = request.Site, api.ShownAsSent(&request.Shown)
+	for _, n := range request.After {
 		out.After = append(out.After, position(n))
 	}
 	out.Result = client.Result{ID: e.ID, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String())}
