@@ -74,3 +74,17 @@ class ClientTest(unittest.TestCase):
         client, seen = scripted(lambda _, n: httpx.Response(200, text=streams[n - 1], headers={"Content-Type": "text/event-stream"}))
         self.assertEqual(next(client.events()), ResultEvent("committed", "8", {"id": "a\u2028b"}))
         self.assertEqual((seen[1].url.host, seen[1].headers["Last-Event-ID"], client.session), ("b", "7", "8"))
+
+    def test_keep_is_set_unless_the_write_or_the_client_says_otherwise_or_the_replica_is_too_old(self):
+        writes = [{"book": {"needs": []}}, {"amend": {"needs": []}}, {"book": {"keep": False}}]
+
+        def kept(requests):
+            return [[(w.get("book") or w["amend"]).get("keep") for w in json.loads(r.content)["writes"]] for r in requests]
+
+        client, seen = scripted(lambda _, n: httpx.Response(400 if n == 1 else 200, json={"field": "writes[0].book.keep", "results": []}))
+        client.submit_batch(writes)
+        self.assertEqual(kept(seen), [[True, True, False], [None, None, False]])
+        self.assertEqual(len({json.loads(r.content)["writes"][0]["id"] for r in seen}), 1)
+        client, seen = scripted(lambda *_: httpx.Response(200, json={"results": []}), keep=False)
+        client.submit_batch(writes)
+        self.assertEqual(kept(seen), [[None, None, False]])

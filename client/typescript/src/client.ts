@@ -1,4 +1,4 @@
-import type { Booking, Entry, Hold, Listing, Nearby, operations, Result, Results, Status, Write } from "./schema.js";
+import type { Booking, Change, ChangesPage, Claim, Entry, Listing, Nearby, operations, Result, Results, Status, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
 export type { Config, Options };
@@ -6,7 +6,16 @@ export type { Config, Options };
 /** The query of an operation in the OpenAPI document, less what Options says in another way. */
 type Query<Name extends keyof operations> = Omit<NonNullable<operations[Name]["parameters"]["query"]>, "timeout" | "stale"> & Options;
 
-/** Selects events. Without `prefix`, `writes` or `bookings` the stream tells of every write. */
+/** How much of marks always fits in one write. */
+const SEEN_BYTES_MAX = 8000;
+
+/** Selects bookings or their changes. What is left out matches anything. */
+export type Filter = Pick<Query<"list-changes">, "owner" | "crew" | "incident" | "from" | "to">;
+
+/** Counts a whole list of changes. */
+export type Tally = Pick<ChangesPage, "counts" | "past">;
+
+/** Selects events. Without `prefix`, `writes`, `bookings` or `changes` the stream tells of every write. */
 export interface Follow extends Options {
   /** An event's `position`, or "0" for the whole log. Without it the stream starts now. */
   after?: string;
@@ -16,15 +25,18 @@ export interface Follow extends Options {
   writes?: string[];
   /** The same for bookings, whoever changes them. */
   bookings?: string[];
+  /** Asks for a `changes` event at the start, and whenever `Client.changes` would yield something else for this filter. */
+  changes?: Filter;
   view?: "tentative" | "committed";
   /** Is told why, each time that the stream breaks or can't be opened. */
   onInterrupted?: (failure: Failure) => void;
 }
 
-/** A result or a booking that changed or became final. Its position resumes the stream at any replica. */
+/** A result, a booking or a list of changes that is not as it was. Its position resumes the stream at any replica. */
 export type Event =
   | { kind: "committed" | "changed"; position: string; result: Result }
-  | { kind: "booking"; position: string; booking: Booking };
+  | { kind: "booking"; position: string; booking: Booking }
+  | { kind: "changes"; position: string; tally: Tally };
 
 /**
  * One session with a cluster. It sees its own writes and never sees committed state go backward,
@@ -35,10 +47,12 @@ export class Client {
   /** Starts every id that this client makes. */
   readonly idPrefix: string;
   #transport: Transport;
+  #keep: boolean;
   #counter = 0;
 
   constructor(config: Config) {
     this.#transport = new Transport(config);
+    this.#keep = config.keep ?? true;
     // A counter that restarts would reuse ids. A random name needs neither a disk nor a true clock to prevent that.
     const random = Array.from(crypto.getRandomValues(new Uint8Array(10)), (byte) => (byte % 32).toString(32)).join("");
     this.idPrefix = `${config.name || "client"}.${random}:`;
@@ -56,14 +70,26 @@ export class Client {
 
   /** Sends one write, and returns its result once a replica has it on disk. */
   submit(write: Write, options: Query<"submit"> = {}): Promise<Result> {
-    const sent = this.#prepare(write);
-    return this.#post("/v1/writes", sent, [sent], options);
+    return this.#write("/v1/writes", [write], ([only]) => only, options);
   }
 
   /** Sends up to 10,000 writes, which are accepted in order, all or none. */
   async submitBatch(writes: Write[], options: Query<"submit-batch"> = {}): Promise<Result[]> {
-    const sent = writes.map((write) => this.#prepare(write));
-    return (await this.#post<Results>("/v1/writes/batch", { writes: sent }, sent, options)).results;
+    return (await this.#write<Results>("/v1/writes/batch", writes, (writes) => ({ writes }), options)).results;
+  }
+
+  /** Says that the owner has seen these changes. It works without a link, like any write. */
+  async acknowledge(changes: Change[], options: Query<"submit-batch"> = {}): Promise<void> {
+    const writes: { seen: { marks: string[] } }[] = [];
+    let room = 0;
+    for (const { mark } of changes) {
+      if ((room -= mark.length) < 0) {
+        writes.push({ seen: { marks: [] } });
+        room = SEEN_BYTES_MAX - mark.length;
+      }
+      writes.at(-1)!.seen.marks.push(mark);
+    }
+    if (writes.length > 0) await this.submitBatch(writes, options);
   }
 
   /** Returns the present result of a write. */
@@ -86,8 +112,24 @@ export class Client {
   }
 
   /** Yields the active bookings of a resource that overlap a window, by start. */
-  calendar(resource: string, options: Query<"list-holds"> = {}): AsyncGenerator<Hold, void> {
+  calendar(resource: string, options: Query<"list-holds"> = {}): AsyncGenerator<Claim, void> {
     return this.#pages(`/v1/resources/${encodeURIComponent(resource)}/bookings`, "bookings", options);
+  }
+
+  /** Yields active bookings by start, without their notes. */
+  bookings(filter: Query<"list-bookings"> = {}): AsyncGenerator<Booking, void> {
+    return this.#pages("/v1/bookings", "bookings", filter);
+  }
+
+  /** Yields what owners have yet to acknowledge, soonest first. Without a filter a crew gets its own, and a dispatcher everybody's. */
+  changes(filter: Query<"list-changes"> = {}): AsyncGenerator<Change, void> {
+    return this.#pages("/v1/changes", "changes", filter);
+  }
+
+  /** Counts what `changes` would yield. */
+  async countChanges(filter: Query<"list-changes"> = {}): Promise<Tally> {
+    const { counts, past } = await this.#transport.call<ChangesPage>(request("/v1/changes", { ...filter, limit: 1 }));
+    return { counts, past };
   }
 
   /** Yields free resources, nearest first. */
@@ -112,30 +154,34 @@ export class Client {
 
   /** Gives up on the session's writes that the replica lacks, as after a lost laptop. Call it while nothing else is under way. */
   async resetSession(options: Query<"reset-session"> = {}): Promise<void> {
-    await this.#post("/v1/session/reset", {}, [], options);
+    await this.#transport.call({ ...request("/v1/session/reset", options), body: "{}" });
   }
 
   /** Yields events until the loop is left or `signal` aborts, and resumes as needed. It throws only if it is refused. */
-  async *events({ after, prefix, onInterrupted, ...options }: Follow = {}): AsyncGenerator<Event, void> {
-    const opening = { ...request("/v1/events", { ...options, client: prefix }), lastEvent: after };
+  async *events({ after, prefix, changes, onInterrupted, ...options }: Follow = {}): AsyncGenerator<Event, void> {
+    const opening = { ...request("/v1/events", { ...options, ...changes, changes: changes && true, client: prefix }), lastEvent: after };
     let shown = "";
     for await (const { id: position = "", event: kind, data = "" } of this.#transport.stream(opening, onInterrupted)) {
-      if (kind !== "committed" && kind !== "changed" && kind !== "booking") continue;
+      if (kind !== "committed" && kind !== "changed" && kind !== "booking" && kind !== "changes") continue;
       // The id joins the session, so that no later read goes back on the event. It replaces an earlier one that it covers.
       this.#transport.session.advance(Number(shown) <= Number(position) ? [shown] : [], position);
       shown = position;
-      yield kind === "booking" ? { kind, position, booking: JSON.parse(data) } : { kind, position, result: JSON.parse(data) };
+      if (kind === "booking") yield { kind, position, booking: JSON.parse(data) };
+      else if (kind === "changes") yield { kind, position, tally: JSON.parse(data) };
+      else yield { kind, position, result: JSON.parse(data) };
     }
   }
 
-  /** Returns the write as it is sent. The caller's object stays as it is, so it can serve as a template. */
-  #prepare(write: Write): Write {
-    return { ...write, id: write.id || this.newId() };
-  }
-
-  async #post<T>(path: string, body: object, writes: Write[], options: Options): Promise<T> {
+  /** Sends writes with ids, and with `keep`. The caller's objects stay as they are, so they can serve as templates. */
+  async #write<T>(path: string, given: Write[], body: (writes: Write[]) => object, options: Options): Promise<T> {
+    const writes = given.map((write) => ({ ...write, id: write.id || this.newId() }));
+    const post = (writes: Write[]) => this.#transport.call<T>({ ...request(path, options), body: JSON.stringify(body(writes)) });
     try {
-      return await this.#transport.call({ ...request(path, options), body: JSON.stringify(body) });
+      if (!this.#keep) return await post(writes);
+      return await post(writes.map(keeping)).catch((error) => {
+        if (error instanceof Failure && error.problem?.field?.endsWith(".keep")) return post(writes); // release 0.1.0 refuses the field
+        throw error;
+      });
     } catch (error) {
       if (error instanceof Failure) error.writes = writes;
       throw error;
@@ -155,4 +201,10 @@ export class Client {
 
 function request<Q extends Options>(path: string, { timeoutMs, onStale, signal, ...query }: Q): Request {
   return { path, query, timeoutMs, onStale, signal };
+}
+
+function keeping(write: Write): Write {
+  if ("book" in write && write.book) return { ...write, book: { ...write.book, keep: write.book.keep ?? true } };
+  if ("amend" in write && write.amend) return { ...write, amend: { ...write.amend, keep: write.amend.keep ?? true } };
+  return write;
 }

@@ -1,3 +1,3 @@
-export { Client, type Config, type Event, type Follow, type Options } from "./client.js";
+export { Client, type Config, type Event, type Filter, type Follow, type Options, type Tally } from "./client.js";
 export { Failure } from "./transport.js";
 export type * from "./schema.js";

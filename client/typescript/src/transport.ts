@@ -17,6 +17,8 @@ export interface Config {
   name?: string;
   /** Continues an earlier client's session; see `Client.session`. */
   session?: string;
+  /** False stops the client from setting `keep` on the books and amends that leave it open. */
+  keep?: boolean;
   /** How often a request is sent before it fails. The default is three times for each replica. */
   attempts?: number;
   /** How long a silent replica is given, beyond any waiting that was asked of it. The default is 15 s. */

@@ -75,3 +75,15 @@ test("an abort ends a call and a stream", async () => {
   await assert.rejects(client.submit(cancel, { signal }), { name: "AbortError" });
   assert.deepEqual([(await client.events({ signal }).next()).done, seen.length], [true, 0]);
 });
+
+test("keep is set unless the write or the client says otherwise, or the replica is too old for it", async () => {
+  const writes = [{ book: {} }, { amend: {} }, { book: { keep: false } }];
+  const kept = (request) => request.body.writes.map((write) => (write.book ?? write.amend).keep);
+  const old = scripted((_, n) => (n === 1 ? json({ field: "writes[0].book.keep" }, "s", 400) : json({})));
+  await old.client.submitBatch(writes);
+  assert.deepEqual(old.seen.map(kept), [[true, true, false], [undefined, undefined, false]]);
+  assert.equal(old.seen[0].body.writes[0].id, old.seen[1].body.writes[0].id);
+  const told = scripted(() => json({}), { keep: false });
+  await told.client.submitBatch(writes);
+  assert.deepEqual(told.seen.map(kept), [[undefined, undefined, false]]);
+});

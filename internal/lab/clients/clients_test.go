@@ -3,9 +3,11 @@ package clients
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
 )
 
 // patience ends a program that hangs. It is no target for speed.
@@ -35,6 +38,7 @@ func TestPython(t *testing.T) {
 func (k kit) test(t *testing.T) {
 	t.Run("stock generator", k.testStock)
 	t.Run("example through a failover", k.testExample)
+	t.Run("a crew's changes", k.testInbox)
 	t.Run("load through faults", k.testLoad)
 }
 
@@ -61,16 +65,31 @@ func (k kit) testExample(t *testing.T) {
 	p.wait()
 }
 
+func (k kit) testInbox(t *testing.T) {
+	l := k.up(t, cluster.Spec{Voters: 1})
+	l.Token = must(must(trust.LoadAuthority(filepath.Join(l.dir, "authority"))).Token("e41", trust.Crew, time.Time{}))
+	p := k.start(t, "inbox", l)
+	p.expect("keep true")
+	cancels := make([]client.Write, 1000) // too many for one seen write to acknowledge
+	for i := range cancels {
+		cancels[i].Cancel = &client.Cancel{Booking: fmt.Sprint("e41:", i)}
+	}
+	must(l.admin.SubmitBatch(t.Context(), cancels, final))
+	p.expect("1000 e41:0 cancelled", "unseen 0", "left e41:1000")
+	p.wait()
+}
+
 // A lab is a cluster of voters, with the tenders T-14 and T-15.
 type lab struct {
 	*cluster.Cluster
+	dir    string
 	voters []cluster.Replica // the first primary first
 	admin  *client.Client
 }
 
 func (k kit) up(t *testing.T, spec cluster.Spec) lab {
 	spec.Dir, spec.Binary, spec.Link = t.TempDir(), k.emberline, "leo"
-	l := lab{Cluster: must(cluster.Up(t.Context(), spec))}
+	l := lab{dir: spec.Dir, Cluster: must(cluster.Up(t.Context(), spec))}
 	t.Cleanup(func() { check(l.Down()) })
 	l.voters = l.Replicas()
 	l.admin = client.New(client.Config{URLs: l.urls(), Token: l.Token})

@@ -8,9 +8,10 @@ from urllib.parse import quote
 import httpx
 
 from ._transport import Failure, Session, Transport
-from .models import Booking, Entry, Hold, Listing, Nearby, Result, Status, Write
+from .models import Booking, Change, Claim, Entry, Listing, Nearby, Result, SeenWrite, Status, Write
 
 ATTEMPTS_PER_REPLICA = 3
+SEEN_BYTES_MAX = 8000  # how much of marks always fits in one write
 
 
 class Options(TypedDict, total=False):
@@ -37,6 +38,27 @@ class Awaiting(Reading, Waiting):
     pass
 
 
+class Filter(TypedDict, total=False):
+    """Selects bookings or their changes. What is left out matches anything."""
+
+    owner: str
+    crew: str
+    incident: str
+    start: str
+    end: str
+
+
+class Selecting(Filter, Paging):
+    pass
+
+
+class Tally(TypedDict):
+    """Counts a whole list of changes."""
+
+    counts: dict[str, int]
+    past: int
+
+
 @dataclass(frozen=True)
 class ResultEvent:
     """A result that changed or became final. Its position resumes the stream at any replica."""
@@ -55,6 +77,15 @@ class BookingEvent:
     booking: Booking
 
 
+@dataclass(frozen=True)
+class ChangesEvent:
+    """Says that the list of changes is not as it was, so that it should be read again."""
+
+    kind: Literal["changes"]
+    position: str
+    tally: Tally
+
+
 class Client:
     """One session with a cluster. Threads may share it.
 
@@ -65,7 +96,8 @@ class Client:
     `urls` are the replicas, the preferred one first. `name` starts every id, and must be URL-safe.
     `session` continues an earlier client's. A request is sent up to `attempts` times, by default
     three for each replica, and a silent replica is given `patience` seconds beyond any waiting that
-    was asked of it. Give `http` to trust a private certificate or to use a proxy.
+    was asked of it. Give `http` to trust a private certificate or to use a proxy. Unless `keep` is
+    false, the client sets it on the books and amends that leave it open.
     """
 
     def __init__(
@@ -75,6 +107,7 @@ class Client:
         *,
         name: str = "client",
         session: str = "",
+        keep: bool = True,
         attempts: int | None = None,
         patience: float = 15,
         http: httpx.Client | None = None,
@@ -84,6 +117,7 @@ class Client:
         # A counter that restarts would reuse ids. A random name needs neither a disk nor a true clock to prevent that.
         self.id_prefix = f"{name}.{secrets.token_hex(7)}:"
         self._counter = itertools.count(1)
+        self._keep = keep
         self._session = Session(session)
         self._http = http or httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=256))
         self._transport = Transport(self._http, urls, token, self._session, attempts or ATTEMPTS_PER_REPLICA * len(urls), patience)
@@ -109,13 +143,24 @@ class Client:
 
     def submit(self, write: Write, **options: Unpack[Waiting]) -> Result:
         """Sends one write, and returns its result once a replica has it on disk."""
-        sent = self._prepare(write)
-        return cast(Result, self._post("/v1/writes", sent, [sent], options))
+        return cast(Result, self._write("/v1/writes", [write], lambda writes: writes[0], options))
 
     def submit_batch(self, writes: Iterable[Write], **options: Unpack[Waiting]) -> list[Result]:
         """Sends up to 10,000 writes, which are accepted in order, all or none."""
-        sent = [self._prepare(write) for write in writes]
-        return cast(list[Result], self._post("/v1/writes/batch", {"writes": sent}, sent, options)["results"])
+        return cast(list[Result], self._write("/v1/writes/batch", writes, lambda writes: {"writes": writes}, options)["results"])
+
+    def acknowledge(self, changes: Iterable[Change], **options: Unpack[Waiting]) -> None:
+        """Says that the owner has seen these changes. It works without a link, like any write."""
+        writes: list[SeenWrite] = []
+        room = 0
+        for mark in (change["mark"] for change in changes):
+            if len(mark) > room:
+                writes.append({"seen": {"marks": []}})
+                room = SEEN_BYTES_MAX
+            writes[-1]["seen"]["marks"].append(mark)
+            room -= len(mark)
+        if writes:
+            self.submit_batch(writes, **options)
 
     def result(self, id: str, **options: Unpack[Awaiting]) -> Result:
         """Returns the present result of a write."""
@@ -132,9 +177,22 @@ class Client:
         """Yields the fleet by id."""
         return self._pages("/v1/resources", "resources", options)
 
-    def calendar(self, resource: str, *, start: str = "", end: str = "", **options: Unpack[Paging]) -> Iterator[Hold]:
+    def calendar(self, resource: str, *, start: str = "", end: str = "", **options: Unpack[Paging]) -> Iterator[Claim]:
         """Yields the active bookings of a resource that overlap a window, by start."""
         return self._pages(f"/v1/resources/{quote(resource, safe='')}/bookings", "bookings", {"from": start, "to": end, **options})
+
+    def bookings(self, **options: Unpack[Selecting]) -> Iterator[Booking]:
+        """Yields active bookings by start, without their notes."""
+        return self._pages("/v1/bookings", "bookings", selecting(options))
+
+    def changes(self, **options: Unpack[Selecting]) -> Iterator[Change]:
+        """Yields what owners have yet to acknowledge, soonest first. Without a filter a crew gets its own, and a dispatcher everybody's."""
+        return self._pages("/v1/changes", "changes", selecting(options))
+
+    def count_changes(self, **options: Unpack[Selecting]) -> Tally:
+        """Counts what `changes` would yield."""
+        page = self._transport.call("/v1/changes", selecting(options) | {"limit": 1})
+        return {"counts": page["counts"], "past": page["past"]}
 
     def available(
         self, kind: str, *, lat: float, lon: float, within_km: float, start: str, end: str, **options: Unpack[Paging]
@@ -157,7 +215,7 @@ class Client:
 
     def reset_session(self, **options: Unpack[Options]) -> None:
         """Gives up on the session's writes that the replica lacks, as after a lost laptop. Call it while nothing else is under way."""
-        self._post("/v1/session/reset", {}, [], options)
+        self._transport.call("/v1/session/reset", options, {})
 
     def events(
         self,
@@ -166,35 +224,45 @@ class Client:
         prefix: str = "",
         writes: Sequence[str] = (),
         bookings: Sequence[str] = (),
+        changes: Filter | None = None,
         on_interrupted: Callable[[Failure], object] | None = None,
         **options: Unpack[Reading],
-    ) -> Generator[ResultEvent | BookingEvent, None, None]:
+    ) -> Generator[ResultEvent | BookingEvent | ChangesEvent, None, None]:
         """Yields events until the loop is left, and resumes as needed. It raises only if it is refused.
 
         `after` is an event's position, or "0" for the whole log; without it the stream starts now.
         `prefix` keeps only writes whose id starts so. `writes` and `bookings` name what to follow in
-        place of the log. `on_interrupted` is told why, each time that the stream breaks.
+        place of the log. `changes` asks for an event at the start, and whenever the method of that name
+        would yield something else for this filter. `on_interrupted` is told why, each time that the stream breaks.
         """
         query = {"client": prefix, "writes": ",".join(writes), "bookings": ",".join(bookings), **options}
+        if changes is not None:
+            query |= selecting(changes) | {"changes": "true"}
         shown = "0"
         for message in self._transport.stream("/v1/events", query, after, on_interrupted):
-            if message.event not in ("committed", "changed", "booking"):
+            if message.event not in ("committed", "changed", "booking", "changes"):
                 continue
             # The id joins the session, so that no later read goes back on the event. It replaces an earlier one that it covers.
             self._session.advance([shown] if int(shown) <= int(message.id) else [], message.id)
             shown = message.id
             if message.event == "booking":
                 yield BookingEvent("booking", message.id, message.json())
+            elif message.event == "changes":
+                yield ChangesEvent("changes", message.id, message.json())
             else:
                 yield ResultEvent(cast(Literal["committed", "changed"], message.event), message.id, message.json())
 
-    def _prepare(self, write: Write) -> Write:
-        """Returns the write as it is sent. The caller's dict stays as it is, so it can serve as a template."""
-        return cast(Write, {**write, "id": write.get("id") or self.new_id()})
-
-    def _post(self, path: str, body: object, writes: list[Write], options: Mapping[str, Any]) -> Any:
+    def _write(self, path: str, given: Iterable[Write], body: Callable[[list[Write]], object], options: Mapping[str, Any]) -> Any:
+        """Sends writes with ids, and with keep. The caller's dicts stay as they are, so they can serve as templates."""
+        writes = [cast(Write, {**write, "id": write.get("id") or self.new_id()}) for write in given]
         try:
-            return self._transport.call(path, options, body)
+            if self._keep:
+                try:
+                    return self._transport.call(path, options, body([keeping(write) for write in writes]))
+                except Failure as failure:
+                    if not (failure.problem and failure.problem.get("field", "").endswith(".keep")):  # release 0.1.0 refuses the field
+                        raise
+            return self._transport.call(path, options, body(writes))
         except Failure as failure:
             failure.writes = writes
             raise
@@ -207,3 +275,12 @@ class Client:
             if not page.get("next"):
                 return
             options = {**options, "after": page["next"]}
+
+
+def keeping(write: Mapping[str, Any]) -> Write:
+    return cast(Write, {**write, **{op: {"keep": True, **write[op]} for op in ("book", "amend") if write.get(op)}})
+
+
+def selecting(options: Mapping[str, Any]) -> dict[str, Any]:
+    """Gives a window's ends the API's names, of which Python reserves one."""
+    return {{"start": "from", "end": "to"}.get(name, name): value for name, value in options.items()}
