@@ -90,3 +90,21 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 	f.Add(encoded(f, bayou.Checkpoint{Tables: tables, Vector: bayou.Vector{1: 30}}))
 	f.Fuzz(func(t *testing.T, data []byte) { _, _ = decoded(data) })
 }
+
+// A checkpoint that is ahead of the saved history is of no use after a crash.
+func TestACheckpointIsSavedOnlyOnceItsCommitsAre(t *testing.T) {
+	g := install(t, self)
+	g.cfg.CheckpointEvery = 4
+	g.switchOn()
+	for i := range 4 {
+		g.submit(new(Session), Submission{ID: checkpointID(i), Body: cancelBody})
+	}
+	block := nextBlock(g.db.log)
+	block.Seal.EndsSegment = true
+	if g.commit(block); g.doOne(SavingCheckpoint) {
+		t.Fatal("the checkpoint is saved before its commits")
+	}
+	if g.doOne(SavingHistory); !g.doOne(SavingCheckpoint) {
+		t.Fatal("no checkpoint is saved")
+	}
+}
