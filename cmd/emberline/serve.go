@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 
 	"emberline/internal/api"
 	"emberline/internal/enrol"
@@ -60,10 +62,12 @@ type serveCmd struct {
 	replicaFlags
 	API string `default:"127.0.0.1:7400" help:"Where clients connect."`
 	apiSecurity
-	Lab bool `help:"Add the test bench's routes: a clock that can be set, and profiles without a token."`
+	AllowOrigin api.Origins `placeholder:"ORIGIN" help:"Let pages from these web sites call the API (CORS), as in https://dispatch.example.org. They still need a token."`
+	Lab         bool        `help:"Add the test bench's routes: a clock that can be set, and profiles without a token."`
 }
 
 func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
+	signal.Ignore(syscall.SIGHUP) // tools that renew certificates send it, and there is nothing to reload
 	cfg, err := c.config(log)
 	if err != nil {
 		return err
@@ -79,7 +83,7 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return fmt.Errorf("--api: %w", err)
 	}
 	defer listener.Close()
-	apiTLS, err := c.tlsFor(listener.Addr())
+	apiTLS, err := c.tlsFor(listener.Addr(), log)
 	if err != nil {
 		return err
 	}
@@ -105,7 +109,7 @@ func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}()
 	go shiftGears(ctx, n, identity.Role)
 	log.Info("serving", "role", identity.Role, "site", c.Site, "api", listener.Addr())
-	err = api.New(api.Config{Node: n, Identity: identity, Log: log, TLS: apiTLS, Lab: clock}).Serve(ctx, listener)
+	err = api.New(api.Config{Node: n, Identity: identity, Log: log, TLS: apiTLS, Origins: c.AllowOrigin, Lab: clock}).Serve(ctx, listener)
 	log.Info("stopping")
 	return errors.Join(err, n.Err(), n.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -48,7 +49,7 @@ type stream struct {
 }
 
 func (s *Server) getEvents(c *call) (any, error) {
-	last := c.r.Header.Get(lastEventParam.name)
+	last, _, _ := strings.Cut(c.r.Header.Get(lastEventParam.name), ",") // an id may go on with a session token
 	resumed, err := strconv.ParseUint(cmp.Or(last, "0"), 10, 63)
 	if err != nil {
 		return nil, invalid(lastEventParam.name, quote(last)+" is not an event id", lastEventParam.doc)
@@ -81,14 +82,16 @@ func (s *Server) getEvents(c *call) (any, error) {
 		out.commit = session.Commit
 		source = newNamedFeed(s.Node, c.query.view, session, writes, bookings)
 	} else {
-		log := &logFeed{node: s.Node, view: c.query.view, prefix: c.query.text(clientParam), floor: out.commit, changes: everyResult}
+		log := &logFeed{node: s.Node, view: c.query.view, prefix: c.query.text(clientParam), floor: out.commit}
 		switch {
 		case last != "":
 			out.commit = bayou.CSN(resumed)
 		case awaitsResults: // they may have changed or committed since they were answered
 			out.commit = min(out.commit, seen)
 		default:
-			_, log.changes = s.Node.Changes(0)
+			if log.changes, err = s.Node.Cursor(); err != nil {
+				return nil, err
+			}
 		}
 		if !c.stale {
 			log.floor = max(log.floor, out.commit)

@@ -39,7 +39,8 @@ func (n *Node) WriteCarried(w io.Writer, site string, after *bayou.CSN) error {
 		return err
 	}
 	return sh.writeParcel(w, parcel.Carry, func(add func([]byte) error) error {
-		encoder, sender := &wire.Encoder{Far: true}, sh.newSender(wire.Laptop) // any replica may read it
+		// Any replica may read it, of any release.
+		encoder, sender := &wire.Encoder{Far: true, Link: 1}, sh.newSender(wire.Laptop)
 		for m, err := range shipment.Messages() {
 			if err == nil {
 				err = add(encoder.Encode(sender.Prove(m)))
@@ -166,13 +167,13 @@ func (sh *shell) unload(ctx context.Context, file *parcel.Reader, checker *origi
 
 // awaitDelivery waits until a delivery is on disk and, with the primary in reach, committed.
 func (sh *shell) awaitDelivery(ctx context.Context, d *replica.Delivery) (Carried, error) {
-	var receipt *replica.Receipt
+	var ticket *replica.Ticket
 	err := sh.call(func(*replica.Service) (err error) {
-		receipt, err = sh.courier().EndDelivery(d)
+		ticket, err = sh.courier().EndDelivery(d)
 		return err
 	})
 	if err == nil {
-		err = sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (bool, error) { return sv.Durable(receipt), nil })
+		err = sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (bool, error) { return sv.Durable(ticket), nil })
 	}
 	carried, deadline := Carried{Delivery: d}, time.Now().Add(deliveryPatience)
 	if err == nil {

@@ -45,6 +45,7 @@ type shell struct {
 	ticker       *time.Timer
 	catchUpCores chan struct{} // a semaphore
 	barred       atomic.Pointer[auth.Barred]
+	mismatches   mismatches
 
 	mu           sync.Mutex // guards the rest; never held across a write to disk or socket
 	replica      *replica.Replica
@@ -120,10 +121,9 @@ func (sh *shell) makeReplica(roster commit.Roster, addr string) error {
 	sh.replica, err = replica.New(replica.Config{
 		Self: sh.self, Credential: id.Self().Credential, Seeds: sh.cfg.Join, Seals: id.Notary(), Proofs: sh.proofs,
 		Tail: sh.folder.Tail, History: sh.folder.History, Files: files{sh.folder, &sh.cfg}, Roster: roster, Mark: sh.mark.load(),
-		Shelving:     state.Shelving{Shelf: sh.folder.Shelf},
-		DownlinkKbit: sh.cfg.DownlinkKbit,
-		Now:          func() time.Duration { return time.Since(began) },
-		Wall:         sh.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: sh.cfg.Log,
+		Shelving: state.Shelving{Shelf: sh.folder.Shelf}, FirstLevel: id.FirstLevel(), DownlinkKbit: sh.cfg.DownlinkKbit,
+		Now:  func() time.Duration { return time.Since(began) },
+		Wall: sh.cfg.Wall, Rand: rand.New(rand.NewChaCha8(seed)), Log: sh.cfg.Log,
 	})
 	return err
 }
@@ -272,7 +272,9 @@ func (sh *shell) tick() {
 		case <-sh.ctx.Done():
 			return
 		}
-		sh.step(replica.Tick{})
+		sh.mu.Lock()
+		sh.stepLocked(replica.Tick{Awaited: len(sh.awaited) > 0})
+		sh.mu.Unlock()
 		if time.Since(spaceCheckedAt) >= spaceCheckEvery {
 			spaceCheckedAt = time.Now()
 			sh.checkSpace()

@@ -56,7 +56,7 @@ const (
 )
 
 func newPrimary(e *env, db *database, group *commit.Group, sealer trust.KeyID) *primary {
-	draft := bayou.NewDraft(db.log, new(booking.Rules), repeatsIn(e.History))
+	draft := bayou.NewDraft(db.log, &booking.Rules{FirstLevel: e.FirstLevel}, repeatsIn(e.History))
 	return &primary{env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft}
 }
 
@@ -132,7 +132,7 @@ func (p *primary) beaconIfDue() *wire.Beacon {
 		return nil
 	}
 	p.beacons, p.beaconAt = p.beacons+1, p.Now()
-	b := &wire.Beacon{Term: p.term, Count: p.beacons, Commit: p.db.head(), Sealer: p.sealer}
+	b := &wire.Beacon{Term: p.term, Count: p.beacons, Commit: p.db.head(), Time: p.Wall().Unix(), Sealer: p.sealer}
 	b.Signature = p.Seals.Sign(b.Statement())
 	return b
 }

@@ -28,6 +28,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/origin"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/topology"
@@ -49,8 +50,9 @@ type Config struct {
 	Roster   commit.Roster // as a voter last saved it
 	Mark     FolderMark    // as its shell last kept it
 
-	DownlinkKbit    uint32    // of its site; zero if unknown
-	CheckpointEvery bayou.CSN // commits between checkpoints; zero for the default
+	FirstLevel      release.Level // at which the cluster began; zero for the highest
+	DownlinkKbit    uint32        // of its site; zero if unknown
+	CheckpointEvery bayou.CSN     // commits between checkpoints; zero for the default
 
 	Now  func() time.Duration // monotonic
 	Wall func() time.Time     // for accept stamps; may be wrong
@@ -90,9 +92,11 @@ type Replica struct {
 	voter   *voter // nil unless this is a voter that has loaded
 	start   *startup
 	rebaser *rebaser
+	clock   clusterClock
 
 	// No decision rests on these. They are what the replica tells people.
 	contacts  contacts
+	census    *census
 	touch     lastTouch
 	reception reception
 
@@ -114,12 +118,15 @@ func New(cfg Config) (*Replica, error) {
 	if r.members, err = loadMembership(e, r.links, db.revocations); err != nil {
 		return nil, err
 	}
+	if r.census, err = loadCensus(e, r.links); err != nil {
+		return nil, err
+	}
 	r.router = topology.NewRouter(r.members.dir, db.log, cfg.Log, cfg.Now())
 	r.policy = topology.NewPolicy(r.members.dir, cfg.Seeds, cfg.Rand, cfg.Now())
 	r.start, r.rebaser = newStartup(e, db), &rebaser{env: e, db: db}
 	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, signer: signer}
 	e.out.start(db.loadJob())
-	return r, errors.Join(r.start.load(), loadNote(cfg.Tail, noteTouch, &r.touch.at))
+	return r, errors.Join(r.start.load(), r.clock.load(e), loadNote(cfg.Tail, noteTouch, &r.touch.at))
 }
 
 // Step takes one input, and returns what the shell must now do.
@@ -136,6 +143,7 @@ func (r *Replica) route(in Input) error {
 	case Call:
 		return in(r.service)
 	case Tick:
+		r.rebaser.setAwaited(in.Awaited)
 		r.tick()
 	case Space:
 		r.db.setSpace(in)
@@ -232,7 +240,9 @@ func (r *Replica) tick() {
 	r.followPlan(r.policy.Plan(now, r.router.OutOfTouch(now), r.links.forPolicy(r.router, r.members.roster)))
 	r.sweepIfDue()
 	r.contacts.report(r.env, r.db, r.links, r.router)
+	r.census.tick()
 	r.touch.watch(r.env, r.router, r.db.space)
+	r.clock.noteIfDue(r.env, r.db.space)
 	r.out.Moved = r.out.Moved || r.isVoter() && r.stranded() // for messages that have to wait
 }
 

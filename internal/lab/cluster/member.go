@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"emberline/internal/commit"
@@ -20,6 +21,7 @@ type member struct {
 	Replica
 	apiAddr string
 	reserve uint64 // 0: the default
+	binary  string // empty: the lab's
 	child   *child // its latest process, or nil
 	paused  bool
 }
@@ -108,13 +110,19 @@ func (l *lab) args(m *member) []string {
 	if m.reserve > 0 {
 		args = append(args, "--reserve", strconv.FormatUint(m.reserve, 10))
 	}
-	return append(args, l.flags(m, l.spec.KeepLog)...)
+	return slices.Concat(args, l.flags(m, l.spec.KeepLog), l.spec.Flags)
 }
 
 func (l *lab) setReserve(m *member, bytes uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	m.reserve = bytes
+}
+
+func (l *lab) setBinary(m *member, binary string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	m.binary = binary
 }
 
 func (l *lab) addLaptop(ctx context.Context, site string) (Replica, error) {

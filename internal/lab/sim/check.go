@@ -19,7 +19,8 @@ type watch struct {
 	viewed       bayou.CSN
 	reference    *state.Tables // the ledger's state at viewed, on which to replay its tail
 	syncedCommit bayou.CSN     // the last that its disk holds
-	hadAtStart   bayou.CSN     // the last commit that its machine had synced before
+	listener     listener
+	hadAtStart   bayou.CSN // the last commit that its machine had synced before
 }
 
 // checkStep runs after every call into a replica.
@@ -38,7 +39,7 @@ func (p *process) checkStep() {
 	if m := p.machine; m.forgetful && p.group() != nil && p.group().Current() {
 		m.forgetful = false
 	}
-	unsaved := func(s *submission) bool { return !p.reporter().Durable(s.receipt) }
+	unsaved := func(s *submission) bool { return !p.reporter().Durable(s.ticket) }
 	if !p.lanes[replica.SavingTail].busy && !p.lanes[replica.SavingHistory].busy && slices.ContainsFunc(p.waiting, unsaved) {
 		p.violate("P6", "keeps a client waiting for a flush that it has not asked for")
 	}
@@ -108,7 +109,7 @@ const replayedAlwaysMax = 500
 func (p *process) checkTentative() {
 	w, l, view := p.world, p.world.ledger, p.log().View()
 	at, due := view.Point().Commit, p.log().Uncommitted()
-	if view.OwnOnly() {
+	if view.OwnOnly() && p.machine.role == wire.Voter {
 		due = len(slices.DeleteFunc(p.log().AcceptedAfter(0), func(w *bayou.Write) bool { return p.log().IsCommitted(w.Name) }))
 	}
 	if !view.Stale() && !view.Busy() && (view.Len() < due || view.Len() > p.log().Uncommitted()) {
@@ -176,6 +177,7 @@ func (p *process) checkCalendar(reader state.Reader, resource string) {
 
 // checkResult judges a result that was given for the first write with its ID.
 func (p *process) checkResult(r replica.Result) {
+	p.noteTold(r)
 	first := p.world.ledger.first[r.ID]
 	switch {
 	case r.Pending:
