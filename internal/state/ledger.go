@@ -91,7 +91,7 @@ func (l *ledger) get(k key) record {
 
 func (l *ledger) set(k key, r record) {
 	c := l.own(k)
-	if c.set(k%chunkSize, r); r.isDead() && (l.Eager || c.wantsShelving()) {
+	if c.set(k%chunkSize, r); r.isDead() && (c.wantsShelving() || l.Eager && r.order%eagerEvery == 0) {
 		l.due = append(l.due, int(k/chunkSize))
 	}
 }

@@ -23,10 +23,12 @@ type Shelf interface {
 // Shelving says where tables put what is seldom needed. The zero value keeps it in memory.
 type Shelving struct {
 	Shelf Shelf
-	// Eager shelves each record as soon as it can go. That is slow, and is for tests, which
-	// would otherwise need a hundred thousand writes to get so far.
+	// Eager shelves after every few dead writes. That is slow, and is for tests, which would
+	// otherwise need a hundred thousand writes to get so far.
 	Eager bool
 }
+
+const eagerEvery = 8
 
 // A memoryShelf is the shelf of tables that have been given none.
 type memoryShelf struct {
