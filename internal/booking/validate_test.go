@@ -27,7 +27,7 @@ func TestValidateNamesTheField(t *testing.T) {
 		field   string
 		request Request
 	}{
-		{"op(9)", Request{Op: 9}},
+		{"op(99)", Request{Op: 99}},
 		{"book.needs", Request{}},
 		{"book.needs", Request{Needs: slices.Repeat(needs, NeedsMax+1)}},
 		{"book", Request{Needs: slices.Repeat(long.Needs, 4)}},
