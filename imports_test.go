@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/wire", "internal/trust"},
 	{"internal/booking"},
 	{"internal/bayou"},
-	{"internal/state", "client"},
+	{"internal/state", "internal/disk", "client"},
 }
 
 var effects = []string{"os", "net", "net/http", "crypto/rand", "math/rand"}

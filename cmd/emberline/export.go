@@ -8,9 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/natefinch/atomic"
-
 	"emberline/client"
+	"emberline/internal/disk"
 	"emberline/internal/exchange"
 )
 
@@ -47,6 +46,6 @@ func (c *exportCmd) Run(ctx context.Context, h home) error {
 			_, err = content.WriteTo(os.Stdout)
 			return err
 		}
-		return atomic.WriteFile(c.File, &content)
+		return disk.WriteFile(c.File, content.Bytes())
 	})
 }

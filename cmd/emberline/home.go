@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -33,6 +34,10 @@ func (h home) path(name string) string { return filepath.Join(string(h), name) }
 
 func defaultHome() string {
 	dir, err := os.UserConfigDir()
+	if runtime.GOOS == "windows" {
+		// There that one roams: a domain copies it, keys and all, to each machine that the user signs in to.
+		dir, err = os.UserCacheDir() // %LocalAppData%, which is no cache
+	}
 	if err != nil {
 		return "emberline-home" // a service without $HOME
 	}

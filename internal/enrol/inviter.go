@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"emberline/internal/disk"
 	"emberline/internal/trust"
 )
 
@@ -231,5 +232,5 @@ func take(path string) error {
 	if err := os.Remove(path); err != nil {
 		return err
 	}
-	return trust.SyncDir(filepath.Dir(path))
+	return disk.SyncDir(filepath.Dir(path))
 }

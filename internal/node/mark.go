@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/disk"
 	"emberline/internal/replica"
-	"emberline/internal/trust"
 )
 
 // MarkFile lies beside a replica's key, and holds its replica.FolderMark. An operator deletes
@@ -99,7 +99,7 @@ func (f *markFile) keepSynced(ctx context.Context) {
 		}
 		_ = f.file.Load().Sync() // at worst the mark stays behind
 		if first {
-			_ = trust.SyncDir(filepath.Dir(f.path)) // the file may be new
+			_ = disk.SyncDir(filepath.Dir(f.path)) // the file may be new
 		}
 		select {
 		case <-time.After(markSyncEvery):

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/disk"
 	"emberline/internal/replica"
 	"emberline/internal/trust"
 )
@@ -27,7 +27,7 @@ func saveRoster(keyDir string, id *trust.Identity, r commit.Roster) error {
 // KeptRoster returns the last roster that a voter has saved beside its key, if any.
 func KeptRoster(keyDir string, id *trust.Identity) (commit.Roster, error) {
 	path := filepath.Join(keyDir, rosterFile)
-	data, err := os.ReadFile(path)
+	data, err := disk.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return commit.Roster{}, nil
 	} else if err != nil {

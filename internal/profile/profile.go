@@ -7,7 +7,6 @@
 package profile
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -20,9 +19,9 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/gofrs/flock"
-	"github.com/natefinch/atomic"
 
 	"emberline/client"
+	"emberline/internal/disk"
 )
 
 // Beyond these, the one that was added or used longest ago is forgotten.
@@ -174,12 +173,12 @@ func (f File) Update(change func(*Profile)) error {
 	if err != nil {
 		return err
 	}
-	return atomic.WriteFile(f.Path, bytes.NewReader(data))
+	return disk.WriteFile(f.Path, data)
 }
 
 func (f File) read() (own Profile, others []Profile, err error) {
 	own.Key = fmt.Sprintf("%.8x", sha256.Sum256([]byte(f.Bearer)))
-	data, err := os.ReadFile(f.Path)
+	data, err := disk.ReadFile(f.Path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return own, nil, nil
 	} else if err != nil {

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"emberline/internal/disk"
+
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -29,7 +31,7 @@ func (f *Folder) SaveCheckpoint(encode func(io.Writer) error) error {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, os.Remove(partial))
 	}
-	return os.Rename(partial, f.checkpointPath())
+	return disk.Rename(partial, f.checkpointPath())
 }
 
 // synced syncs each piece that it writes. The stores' syncs would queue behind one large one.

@@ -5,8 +5,23 @@ import (
 	"io"
 	"strings"
 
+	"emberline/internal/disk"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// patientFS is the real file system, with renames that outlast a virus scanner. Pebble renames an
+// old log to use it again, and a refusal would halt the store.
+type patientFS struct{ vfs.FS }
+
+func (patientFS) Rename(from, to string) error { return disk.Rename(from, to) }
+
+func (p patientFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := p.Rename(from, to); err != nil {
+		return nil, err
+	}
+	return p.OpenReadWrite(to, category)
+}
 
 // guardedFS is the file system as Pebble sees it. A failure to write halts the store and
 // never returns, because some of Pebble's reactions to one cannot be recovered from: when

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"emberline/internal/disk"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 )
@@ -37,7 +39,7 @@ func (k storeKind) in(dir string) string { return filepath.Join(dir, storeNames[
 
 // open opens the store of a data folder for writing.
 func (k storeKind) open(dir string) (*pebbleKV, error) {
-	return openPebble(vfs.Default, k.in(dir), k, readWrite)
+	return openPebble(patientFS{vfs.Default}, k.in(dir), k, readWrite)
 }
 
 // A Folder is a replica's data folder, open and locked.
@@ -176,10 +178,10 @@ func SetHistoryAside(dir string) error {
 	if err := os.RemoveAll(aside); err != nil {
 		return err
 	}
-	if err := os.Rename(history, aside); err != nil {
+	if err := disk.Rename(history, aside); err != nil {
 		return err
 	}
-	return syncDir(dir)
+	return disk.SyncDir(dir)
 }
 
 // FreeBytes returns the space left to this user on the disk that holds dir.

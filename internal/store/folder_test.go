@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -148,6 +150,36 @@ func TestSettingHistoryAsideSavesTheTentativeWrites(t *testing.T) {
 	}
 	if copies := must(filepath.Glob(filepath.Join(dir, "history?*"))); len(copies) != 1 {
 		t.Errorf("kept %v", copies)
+	}
+}
+
+// Windows can't rename a folder in which any file is open, so it could not set that history aside.
+func TestADamagedHistoryLeavesNoFileOpen(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs /proc")
+	}
+	sound := usedFolder(t)
+	check(must(open(sound)).Close()) // which turns its log into a table
+	for _, file := range must(os.ReadDir(filepath.Join(sound, "history"))) {
+		for harm, apply := range map[string]func(string) error{
+			"missing": os.Remove,
+			"empty":   func(path string) error { return os.Truncate(path, 0) },
+			"garbled": func(path string) error {
+				return os.WriteFile(path, bytes.Repeat([]byte{7}, len(must(os.ReadFile(path)))), 0o600)
+			},
+		} {
+			dir := t.TempDir()
+			check(os.CopyFS(dir, os.DirFS(sound)))
+			check(apply(filepath.Join(dir, "history", file.Name())))
+			if f, err := open(dir); err == nil {
+				check(f.Close())
+			}
+			for _, fd := range must(filepath.Glob("/proc/self/fd/*")) {
+				if target, _ := os.Readlink(fd); strings.HasPrefix(target, dir) {
+					t.Errorf("with %s %s, %s stays open", file.Name(), harm, target)
+				}
+			}
+		}
 	}
 }
 

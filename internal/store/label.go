@@ -9,8 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"emberline/internal/disk"
 	"emberline/internal/wire"
 )
 
@@ -106,20 +105,12 @@ func writeNewLabel(dir string, l label) error {
 	if err := errors.Join(json.NewEncoder(file).Encode(l), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return syncDir(dir)
+	return disk.SyncDir(dir)
 }
 
 func finishFolder(dir string) error {
-	if err := os.Rename(filepath.Join(dir, newLabelName), filepath.Join(dir, labelName)); err != nil {
+	if err := disk.Rename(filepath.Join(dir, newLabelName), filepath.Join(dir, labelName)); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(dir), syncDir(filepath.Join(dir, "..")))
-}
-
-func syncDir(dir string) error {
-	d, err := vfs.Default.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return errors.Join(disk.SyncDir(dir), disk.SyncDir(filepath.Join(dir, "..")))
 }

@@ -9,7 +9,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
+
+	"emberline/internal/disk"
 )
 
 // A bundle is one PEM file: a secret key, its certificate, then the issuers'.
@@ -30,35 +31,10 @@ func writeBundle(path string, key ed25519.PrivateKey, certs ...*x509.Certificate
 
 // WriteSecret replaces a file atomically and durably, readable by its owner alone.
 func WriteSecret(path string, data []byte) error {
-	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(dir, ".new-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
-	}
-	return SyncDir(dir)
-}
-
-// SyncDir makes it durable that files have come to a folder or left it.
-func SyncDir(dir string) error {
-	if runtime.GOOS == "windows" {
-		return nil // it can't sync a folder
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	return disk.WriteFile(path, data)
 }
 
 func readBundle(path string, certsMin int) (ed25519.PrivateKey, []*x509.Certificate, error) {
