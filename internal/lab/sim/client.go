@@ -31,6 +31,8 @@ type crew struct {
 	unsure   []replica.Submission // sent without an answer, and so to be sent again
 	turn     int                  // tells the current call from those that it gave up on
 	refusals int
+	resets   int      // how often it has given up on its writes
+	last     authored // its last request that can be changed
 
 	// What the session token should stand for, kept apart from it.
 	seen bayou.CSN
@@ -42,6 +44,9 @@ func (w *world) startClients() {
 		w.addClient(fmt.Sprintf("crew-%d", i+1), pick(w.chance, w.machines...), pick(w.chance, 2, 10, 100))
 	}
 	w.clients[0].at, w.clients[0].unsure = w.machines[0], w.requests.fleet()
+	if w.Costly {
+		w.startCostlyBatch()
+	}
 	if w.Bulk == 0 {
 		return
 	}
@@ -102,14 +107,30 @@ func (c *crew) compose() (subs []replica.Submission) {
 		c.bulk -= size
 	} else if w.oneIn(25) {
 		subs = append(subs, w.requests.clash())
+	} else if w.oneIn(40) {
+		return []replica.Submission{w.requests.inAnotherName()}
 	} else if w.oneIn(12) {
 		return []replica.Submission{w.requests.earlier()}
 	}
 	for range size {
-		c.counter++
-		subs = append(subs, w.requests.draw(fmt.Sprintf("%s:%d", c.name, c.counter), hours))
+		subs = append(subs, c.draw(hours))
 	}
 	return subs
+}
+
+// draw returns a new request. Now and then the crew changes its mind about the last one.
+func (c *crew) draw(hours int) (sub replica.Submission) {
+	r := c.world.requests
+	c.counter++
+	if id := fmt.Sprintf("%s:%d", c.name, c.counter); hours == hoursContested && c.last.Write != nil && r.oneIn(4) {
+		sub = r.changeAgain(id, c.last)
+	} else {
+		sub = r.draw(id, hours)
+	}
+	if w := r.writes[sub]; hours == hoursContested && (w.PutResource != nil || w.booking() != "") {
+		c.last, r.lastWords.made[sub.ID] = w, madeIn{c, c.resets, c.counter}
+	}
+	return sub
 }
 
 // lose sends writes to the thief, who gives no answer. They will be tried elsewhere.
@@ -140,6 +161,7 @@ func (c *crew) write(p *process) {
 	if err != nil {
 		if !errors.Is(err, replica.ErrDiskFull) {
 			c.unsure = nil
+			c.resets++ // an earlier copy may be under way, of which its session will never know
 		}
 		c.next(w.Think)
 	}
@@ -172,6 +194,7 @@ func (c *crew) read(p *process) {
 	w := c.world
 	view := pick(w.chance, replica.Tentative, replica.Tentative, replica.Committed)
 	err := p.call(func(sv *replica.Service) error {
+		p.checkTold(sv)
 		switch w.IntN(4) {
 		case 0:
 			return c.readRecord(p, sv, view)
@@ -185,6 +208,7 @@ func (c *crew) read(p *process) {
 	if _, behind := errors.AsType[*replica.BehindError](err); behind {
 		if c.refusals++; c.refusals == refusalsMax {
 			c.session.Writes, c.own, c.refusals = nil, nil, 0
+			c.resets++
 		}
 		return
 	}
