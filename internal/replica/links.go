@@ -10,6 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/release"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -24,6 +25,8 @@ import (
 type Link struct {
 	// Sent and Received count bytes. The shell keeps them.
 	Sent, Received atomic.Uint64
+	// Version is the link version that the shell has agreed on. Send nothing that is later.
+	Version uint16
 
 	key    auth.Key
 	dialed *topology.Target
@@ -35,12 +38,17 @@ type Link struct {
 	awake    bool   // the shell will step Writable without another Wake
 	closed   bool
 
+	build release.Build // as its Hello said
+	told  censusTold
+
 	horizon bayou.CSN // the commits that a replica which has just started waits for; see startup
 }
 
 // NewLink returns the link for a connection whose peer has proved its key. The target is the one
 // that led to it, or nil if the peer dialed.
-func NewLink(key auth.Key, dialed *topology.Target) *Link { return &Link{key: key, dialed: dialed} }
+func NewLink(key auth.Key, dialed *topology.Target) *Link {
+	return &Link{Version: release.LinkMax, key: key, dialed: dialed}
+}
 
 func (l *Link) voter() commit.Voter { return commit.Voter{Name: l.key.Name, Key: l.key.ID} }
 

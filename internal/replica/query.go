@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/store"
 )
@@ -36,7 +37,7 @@ type Record struct {
 	Name    bayou.Name
 	By      string
 	Effects []state.Effect
-	Request *booking.Request // nil unless its body is here
+	Request *booking.Request // nil unless its body is here, and this release can read it
 
 	kept bayou.Request
 }
@@ -53,7 +54,11 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	return sv.record(v, id)
+	rec, err := sv.record(v, id)
+	if err == ErrUnknown && sv.db.log.Stopped() != nil { // it may well be among those commits
+		err = sv.behind(fmt.Sprintf("the results of commits %d to %d", sv.db.view.Point().Commit+1, sv.db.head()))
+	}
+	return rec, err
 }
 
 // commitOf returns the CSN at which readers see an ID committed, or zero.
@@ -70,6 +75,12 @@ func (sv *Service) record(reader state.Reader, id string) (rec Record, err error
 	case k.Commit == 0:
 		w, result := sv.db.view.Execution(k.Depth)
 		rec, err = describe(reader, 0, bayou.Entry{Name: w.Name, ID: id, Result: result}, bayou.Request{Body: w.Body})
+		if rec.Cause == state.CauseAboveLevel { // the primary may be further on, or of a later release
+			rec.Result = Result{ID: id, Pending: true, Reason: "only the primary can judge this write: it needs a rules level that this replica doesn't have in force"}
+		}
+		if why := sv.db.upgradeNeeded(); why != "" && sv.db.log.Stopped() != nil {
+			rec.Reason = strings.TrimSuffix(why+"; "+rec.Reason, "; ")
+		}
 	default:
 		rec, err = sv.committedRecord(bayou.CSN(k.Commit))
 	}
@@ -151,7 +162,7 @@ func describe(reader state.Reader, c bayou.CSN, e bayou.Entry, kept bayou.Reques
 		return Record{}, fmt.Errorf("%w: write %q: %w", store.ErrDamaged, e.ID, err)
 	}
 	request := new(booking.Request)
-	if request.Decode(kept.Body) != nil {
+	if request.Decode(kept.Body) != nil || booking.LevelOf(kept.Body) > release.LevelMax {
 		request = nil
 	}
 	return Record{
