@@ -28,11 +28,13 @@ type Replica struct {
 	Name      string  `json:"name"`
 	Site      string  `json:"site"`
 	Role      string  `json:"role"`
-	Version   string  `json:"version" doc:"The name of its release. Empty if there is no word of it; the numbers are then 0."`
+	Version   string  `json:"version" doc:"The name of its release. Empty if there is no word of it; the numbers are then 0, but for silent_s."`
 	LevelMax  uint8   `json:"level_max" doc:"The highest rules level that it supports."`
 	Commit    uint64  `json:"commit"`
-	Tentative int     `json:"tentative" doc:"Only a replica with a link of its own to a voter tells this."`
-	SilentS   float64 `json:"silent_s" doc:"Since the last word of it. A camp reports on its laptops every five minutes."`
+	Lag       uint64  `json:"lag" doc:"How far that is behind the commits that the answering replica has now."`
+	Tentative int     `json:"tentative" doc:"The writes that it held and that awaited their commit, others' included."`
+	WaitedS   float64 `json:"waited_s" doc:"The age of the oldest of those then, by the wall clocks."`
+	SilentS   float64 `json:"silent_s" doc:"Since the last word of it. Up to 20 is usual for one that is running."`
 }
 
 // Replicas lists machines by name.

@@ -54,6 +54,34 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has had a write tentative for over an hour. See "No link at all".'
 
+      # The next three are by the voters' word, so they cover machines that can't be scraped. A replica
+      # stays on the voters' list when it is retired or put away, so each ends after a time of silence.
+      - alert: EmberlineReplicaWritesWaiting
+        expr: >-
+          min by (replica, site) (emberline_replica_waited_seconds) > 3600
+          and min by (replica, site) (emberline_replica_silent_seconds) < 7 * 86400
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.replica }} held a write that had been tentative for over an hour. Run `emberline status` there.'
+
+      - alert: EmberlineReplicaSilent
+        expr: min by (replica, site) (emberline_replica_silent_seconds) > 2 * 86400 < 7 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            Nothing has been heard of {{ $labels.replica }} for two days. If it is in use, its bookings are waiting:
+            get it in reach, or see "No link at all".
+
+      - alert: EmberlineReplicaTooOld
+        expr: >-
+          max by (replica, site) (emberline_replica_level_max) > 0 < scalar(max(emberline_replica_level_max{role="voter"}))
+          and min by (replica, site) (emberline_replica_silent_seconds) < 30 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.replica }} is too old for the rules level that a voter supports. Install the voters' release there before `emberline upgrade`."
+
       - alert: EmberlineReplayHeavy
         expr: rate(emberline_replay_seconds_total[10m]) > 0.5
         for: 10m

@@ -51,7 +51,7 @@ type cli struct {
 	Handover handoverCmd `cmd:"" group:"Operations:" help:"Make another voter the primary."`
 	Revoke   revokeCmd   `cmd:"" group:"Operations:" help:"Shut out a lost machine or token, for good."`
 	Version  versionCmd  `cmd:"" group:"Operations:" help:"Print what this program speaks, and the rules level in force."`
-	Replicas replicasCmd `cmd:"" group:"Operations:" help:"List every replica and its release, as the voters last heard of it."`
+	Replicas replicasCmd `cmd:"" group:"Operations:" help:"List every replica as the voters last heard of it: its release, lag and tentative writes."`
 	Upgrade  upgradeCmd  `cmd:"" group:"Operations:" help:"Switch on what a new release adds, once every voter runs it."`
 	Carry    carryCmd    `cmd:"" group:"Operations:" help:"Settle a site that has no link, with files on a USB stick."`
 	Backup   backupCmd   `cmd:"" group:"Operations:" help:"Write a backup of a running replica to a file."`

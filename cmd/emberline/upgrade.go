@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,13 +62,16 @@ func (c *replicasCmd) Run(ctx context.Context, h home) error {
 }
 
 func replicaRows(replicas []client.Replica) [][]string {
-	rows := [][]string{{"NAME", "SITE", "RELEASE", "HIGHEST LEVEL", "LAST HEARD"}}
+	span := func(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
+	rows := [][]string{{"NAME", "SITE", "RELEASE", "HIGHEST LEVEL", "LAST HEARD", "BEHIND", "TENTATIVE"}}
 	for _, r := range replicas {
-		level, heard := "", "never"
-		if r.Version != "" {
-			level, heard = fmt.Sprint(r.LevelMax), (time.Duration(r.SilentS)*time.Second).String()+" ago"
+		row := []string{r.Name, r.Site, r.Version, fmt.Sprint(r.LevelMax), span(r.SilentS) + " ago", fmt.Sprint(r.Lag), fmt.Sprint(r.Tentative)}
+		if r.Version == "" {
+			row = []string{r.Name, r.Site, "unknown", "", "never"}
+		} else if r.Tentative > 0 {
+			row[len(row)-1] += ", for " + span(r.WaitedS)
 		}
-		rows = append(rows, []string{r.Name, r.Site, cmp.Or(r.Version, "unknown"), level, heard})
+		rows = append(rows, row)
 	}
 	return rows
 }

@@ -124,7 +124,7 @@ func (o *outbox) statusChanged(s wire.Status) bool {
 	if !o.toldOnce || catchingUp(o.told) != catchingUp(s) {
 		return true
 	}
-	if s.Commit, s.Horizon, s.Waiting = o.told.Commit, o.told.Horizon, o.told.Waiting; s.Beacon == nil {
+	if s.Commit, s.Horizon, s.Waiting, s.Oldest = o.told.Commit, o.told.Horizon, o.told.Waiting, o.told.Oldest; s.Beacon == nil {
 		s.Beacon = o.told.Beacon
 	}
 	return s != o.told
@@ -170,8 +170,8 @@ func (s *Session) Next(now time.Duration, t Terms) (out Outgoing) {
 
 func (s *Session) addStatus(messages []wire.Message, now time.Duration, t Terms) []wire.Message {
 	status, at := t.Status, len(messages)
-	if t.ToVoter {
-		status.Waiting = uint32(s.log.Uncommitted()) // too dear for Terms, which are made at every step
+	if t.ToVoter || t.Kind == Near {
+		status.Waiting, status.Oldest = Backlog(s.log) // too dear for Terms, which are made at every step
 	}
 	if !s.toldOnce {
 		// This one goes right after the Hello, so that the peer has it before it acts on the rest.
@@ -184,6 +184,14 @@ func (s *Session) addStatus(messages []wire.Message, now time.Duration, t Terms)
 		status.Beacon, s.told.Beacon = nil, last
 	}
 	return slices.Insert(messages, at, wire.Message(status))
+}
+
+// Backlog returns how many writes await their commit, and since when, as wire.Status has that.
+func Backlog(log *bayou.Log) (waiting uint32, oldest int64) {
+	if stamp, ok := log.Oldest(); ok {
+		oldest = stamp.Time().Unix()
+	}
+	return uint32(log.Uncommitted()), oldest
 }
 
 // HasBeacon reports whether the peer has been sent any beacon.

@@ -7,18 +7,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"emberline/client"
 	"emberline/internal/replica"
+	"emberline/internal/trust"
 )
 
 func (s *Server) getMetrics(*call) (any, error) { return rawAnswer(s.metrics().ServeHTTP), nil }
 
-func newMetrics(status func() replica.Status) http.Handler {
+func newMetrics(s *Server) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collect(status(), out) }),
+		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collect(s.Node.Status(), out) }),
 	)
+	if s.Identity.Role == trust.Voter {
+		registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(s.replicas(), out) }))
+	}
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
@@ -56,6 +61,24 @@ func collect(st replica.Status, out chan<- prometheus.Metric) {
 		emit(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent over a live link.", float64(l.Sent), peer)
 		emit(prometheus.CounterValue, "link_received_bytes_total", "Bytes received over a live link.", float64(l.Received), peer)
 	}
+}
+
+// collectFleet lets one scrape of a voter show every replica.
+func collectFleet(fleet []client.Replica, out chan<- prometheus.Metric) {
+	gauge := func(name, help string, value func(client.Replica) float64) {
+		desc := prometheus.NewDesc("emberline_replica_"+name, help, []string{"replica", "site", "role", "version"}, nil)
+		for _, r := range fleet {
+			// It fails only for a label that is no UTF-8, and a peer mustn't spoil the scrape.
+			if m, err := prometheus.NewConstMetric(desc, prometheus.GaugeValue, value(r), r.Name, r.Site, r.Role, r.Version); err == nil {
+				out <- m
+			}
+		}
+	}
+	gauge("silent_seconds", "Time since the last word of a replica.", func(r client.Replica) float64 { return r.SilentS })
+	gauge("commit_lag", "Commits that it was not known to have.", func(r client.Replica) float64 { return float64(r.Lag) })
+	gauge("tentative_writes", "Writes that then awaited their commit there.", func(r client.Replica) float64 { return float64(r.Tentative) })
+	gauge("waited_seconds", "Age of the oldest of those then.", func(r client.Replica) float64 { return r.WaitedS })
+	gauge("level_max", "The highest rules level that it supports; 0 if unknown.", func(r client.Replica) float64 { return float64(r.LevelMax) })
 }
 
 func oneIf(b bool) float64 {

@@ -68,7 +68,7 @@ func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: newTokenCodec(cfg.Identity.Cluster), idPrefix: newIDPrefix()}
 	routes := slices.Concat(s.routes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes(), s.upgradeRoutes())
 	s.document = sync.OnceValues(func() ([]byte, error) { return describe(routes).MarshalJSON() })
-	s.metrics = sync.OnceValue(func() http.Handler { return newMetrics(s.Node.Status) })
+	s.metrics = sync.OnceValue(func() http.Handler { return newMetrics(s) })
 	if cfg.Lab != nil {
 		s.mount(s.labRoutes())
 	}

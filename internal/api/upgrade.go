@@ -25,7 +25,7 @@ var (
 func (s *Server) upgradeRoutes() []route {
 	return []route{{
 		method: http.MethodGet, path: "/v1/replicas", rights: trust.Crew, sessionless: true, serve: s.listReplicas,
-		name: "list-replicas", summary: "At a voter: every replica and its release, as last heard of", answer: client.Replicas{},
+		name: "list-replicas", summary: "At a voter: every replica, as last heard of", answer: client.Replicas{},
 	}, {
 		method: http.MethodGet, path: "/v1/upgrade", rights: trust.Crew, sessionless: true,
 		serve: func(c *call) (any, error) { return s.planUpgrade(c) },
@@ -53,7 +53,7 @@ func (s *Server) replicas() (list []client.Replica) {
 	for _, r := range s.Node.Replicas() {
 		list = append(list, client.Replica{
 			Name: r.Name, Site: r.Site, Role: r.Role.String(), Version: r.Release, LevelMax: uint8(r.Level),
-			Commit: uint64(r.Commit), Tentative: int(r.Tentative), SilentS: max(r.Ago, 0).Seconds(),
+			Commit: uint64(r.Commit), Lag: uint64(r.Lag), Tentative: int(r.Tentative), WaitedS: r.Waited.Seconds(), SilentS: r.Ago.Seconds(),
 		})
 	}
 	return list

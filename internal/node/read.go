@@ -8,7 +8,6 @@ import (
 	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/state"
-	"emberline/internal/wire"
 )
 
 // whenCaughtUp repeats a read while the replica is behind the session, until ctx ends.
@@ -128,7 +127,7 @@ func (n *Node) Overview() (overview replica.Overview) {
 }
 
 // Replicas lists the replicas that this one has heard of, with their releases.
-func (n *Node) Replicas() (list []wire.Report) {
+func (n *Node) Replicas() (list []replica.FleetEntry) {
 	n.shell.Load().look(func(r replica.Reporter) { list = r.Replicas() })
 	return list
 }

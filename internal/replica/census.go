@@ -6,14 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"emberline/internal/antientropy"
+	"emberline/internal/bayou"
 	"emberline/internal/release"
 	"emberline/internal/wire"
 )
 
-// A census is a voter's list of every replica and its release, as last heard of. It tells an
-// administrator who would stop after an upgrade, and no decision rests on it.
+// A census is a voter's list of every replica, as last heard of. It tells an administrator how the
+// fleet is, and who would stop after an upgrade. No decision rests on it.
 //
-// Voters don't link to laptops, so each replica with a link to a voter reports on its own site.
+// Voters don't link to laptops, so each replica with a link to a voter reports on its own site. It
+// reports only changes, and the voter takes a linked laptop to be heard whenever the reporter is.
 // Voters pass their lists to each other. They also save them, because they have all just been
 // restarted when the question is asked, and a dark camp can't report again.
 type census struct {
@@ -22,7 +25,8 @@ type census struct {
 
 	entries map[string]censusEntry // by name
 	shares  map[string]int         // how many of them each peer has added
-	news    uint64                 // counts the changes in who runs what
+	news    uint64                 // counts the changes in who runs what, and who is linked here
+	moves   uint64                 // counts the changes in commits and tentative writes
 	takenAt time.Duration
 
 	savedNews uint64
@@ -33,16 +37,19 @@ type censusEntry struct {
 	wire.Report
 	Heard time.Time // by the wall clock, which survives a restart
 	By    string    // the peer that first reported it
+	Via   string    // and the one that did so last
 }
 
-// censusTold is what a link was last sent.
-type censusTold struct {
-	news uint64
-	at   time.Duration
+// A censusLink is what a link was last sent, and what it has brought.
+type censusLink struct {
+	news, moves uint64
+	at          time.Duration
+	linked      wire.Census // those whom the peer has links to
 }
 
 const (
-	// Without news, a report is repeated so often between voters, and so often over an uplink.
+	// Numbers that have moved are reported every censusEveryNear, and between voters all are.
+	// An idle uplink carries a report only every censusEveryFar.
 	censusEveryNear = 10 * time.Second
 	censusEveryFar  = 5 * time.Minute
 
@@ -68,15 +75,8 @@ func (c *census) tick() {
 	c.prune()
 	c.look()
 	for _, l := range c.links.open {
-		every := censusEveryFar
-		if l.inGroup() {
-			every = censusEveryNear
-		}
-		if l.toVoter() && l.session.Answered() && (l.told.news != c.news || now-l.told.at >= every) {
-			l.told = censusTold{c.news, now}
-			if reports := c.reports(); len(reports) > 0 {
-				l.session.Send(reports)
-			}
+		if l.toVoter() && l.session.Answered() {
+			c.tell(l, now)
 		}
 	}
 	if c.isVoter() && (c.savedNews != c.news || now-c.savedAt >= censusEveryFar) {
@@ -85,14 +85,46 @@ func (c *census) tick() {
 	}
 }
 
-// look notes the peers at the other end of the links.
+func (c *census) tell(l *Link, now time.Duration) {
+	told := &l.census
+	all := told.news != c.news || now-told.at >= censusEveryFar
+	if !all && (now-told.at < censusEveryNear || told.moves == c.moves && !l.inGroup()) {
+		return
+	}
+	told.news, told.moves, told.at = c.news, c.moves, now
+	reports := c.reports()
+	if !all && !c.isVoter() {
+		reports = slices.DeleteFunc(reports, func(r wire.Report) bool { return !r.Linked })
+	}
+	if len(reports) > 0 {
+		l.session.Send(reports)
+	}
+}
+
+// look notes the peers at the other end of the links, and those whom they have links to.
 func (c *census) look() {
+	linked := map[string]bool{}
 	for _, l := range c.links.open {
-		if p := l.peer; p.Greeted() && (c.isVoter() || !p.Far() && !l.toVoter()) {
-			c.note(p.Name, wire.Report{
-				Name: p.Name, Site: p.Site, Role: p.Role, Release: l.build.Name, Level: l.build.Level,
-				Commit: p.Status().Commit, Tentative: p.Status().Waiting, Ago: c.Now() - p.HeardAt(),
-			})
+		p := l.peer
+		if !p.Greeted() || !c.isVoter() && (p.Far() || l.toVoter()) {
+			continue
+		}
+		s, ago := p.Status(), c.Now()-p.HeardAt()
+		linked[p.Name] = true
+		c.note(p.Name, wire.Report{
+			Name: p.Name, Site: p.Site, Role: p.Role, Release: l.build.Name, Level: l.build.Level,
+			Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: ago, Linked: true,
+		})
+		for _, r := range l.census.linked {
+			r.Ago = ago
+			c.note(l.key.Name, r)
+		}
+	}
+	for name, e := range c.entries {
+		if e.Linked && !linked[name] {
+			e.Linked = false
+			c.entries[name] = e
+			c.news++
 		}
 	}
 }
@@ -108,7 +140,15 @@ func (c *census) hear(from *Link, reports wire.Census) {
 			return r.Site != from.peer.Site || r.Role == wire.Voter || known && old.Role == wire.Voter
 		})
 	}
+	was := from.census.linked
+	from.census.linked = nil
 	for _, r := range reports {
+		if r.Linked && !from.toVoter() {
+			from.census.linked = append(from.census.linked, r)
+		} else if e := c.entries[r.Name]; e.Via == from.key.Name && slices.ContainsFunc(was, func(w wire.Report) bool { return w.Name == r.Name }) {
+			e.Heard = time.Time{} // it was taken to be heard until now, but has gone
+			c.entries[r.Name] = e
+		}
 		c.note(from.key.Name, r)
 	}
 }
@@ -117,7 +157,8 @@ func (c *census) hear(from *Link, reports wire.Census) {
 const censusSlack = time.Second
 
 func (c *census) note(by string, r wire.Report) {
-	latest := censusEntry{r, c.Wall().Add(-max(r.Ago, 0)), by}
+	r.Linked = r.Linked && !c.isVoter() // voters tell each other everything anyway
+	latest := censusEntry{r, c.Wall().Add(-max(r.Ago, 0)), by, by}
 	old, known := c.entries[r.Name]
 	switch {
 	case r.Name == c.Self.Name, len(r.Name)+len(r.Site)+len(r.Release) > censusTextMax:
@@ -131,8 +172,11 @@ func (c *census) note(by string, r wire.Report) {
 	default:
 		c.shares[by]++
 	}
-	if !known || old.Site != r.Site || old.Release != r.Release || old.Level != r.Level {
+	if !known || old.Site != r.Site || old.Release != r.Release || old.Level != r.Level || old.Linked != r.Linked {
 		c.news++
+	}
+	if old.Commit != r.Commit || old.Tentative != r.Tentative || old.Oldest != r.Oldest {
+		c.moves++
 	}
 	c.entries[r.Name] = latest
 }
@@ -162,18 +206,31 @@ func (c *census) reports() (reports wire.Census) {
 	return reports
 }
 
+// A FleetEntry is a replica as last heard of.
+type FleetEntry struct {
+	wire.Report
+	Lag    bayou.CSN     // how far it then was behind the commits that are here now
+	Waited time.Duration // the age of its oldest tentative write then, by the wall clocks
+}
+
 // Replicas lists by name this replica and all that it has heard of. One that is known only as an
-// address has no Release, and its Ago is negative.
-func (r Reporter) Replicas() []wire.Report {
-	list := append(r.census.reports(), wire.Report{
-		Name: r.Self.Name, Site: r.Self.Site, Role: r.Self.Role, Release: release.Name, Level: release.LevelMax,
-		Commit: r.db.head(), Tentative: uint32(r.db.log.Uncommitted()),
-	})
+// address has no Release, and has been silent for as long as this replica has run.
+func (r Reporter) Replicas() (list []FleetEntry) {
+	head := r.db.head()
+	self := wire.Report{Name: r.Self.Name, Site: r.Self.Site, Role: r.Self.Role, Release: release.Name, Level: release.LevelMax, Commit: head}
+	self.Tentative, self.Oldest = antientropy.Backlog(r.db.log)
+	for _, report := range append(r.census.reports(), self) {
+		e := FleetEntry{Report: report, Lag: head - min(report.Commit, head)}
+		if e.Oldest != 0 {
+			e.Waited = max(r.Wall().Add(-e.Ago).Sub(time.Unix(e.Oldest, 0)), 0)
+		}
+		list = append(list, e)
+	}
 	for _, m := range r.members.dir.All() {
 		if _, known := r.census.entries[m.Name]; !known && m.Name != r.Self.Name {
-			list = append(list, wire.Report{Name: m.Name, Site: m.Site, Role: m.Role, Ago: -1})
+			list = append(list, FleetEntry{Report: wire.Report{Name: m.Name, Site: m.Site, Role: m.Role, Ago: r.Now()}})
 		}
 	}
-	slices.SortFunc(list, func(a, b wire.Report) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(list, func(a, b FleetEntry) int { return cmp.Compare(a.Name, b.Name) })
 	return list
 }

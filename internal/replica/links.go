@@ -38,8 +38,8 @@ type Link struct {
 	awake    bool   // the shell will step Writable without another Wake
 	closed   bool
 
-	build release.Build // as its Hello said
-	told  censusTold
+	build  release.Build // as its Hello said
+	census censusLink
 
 	horizon bayou.CSN // the commits that a replica which has just started waits for; see startup
 }

@@ -84,7 +84,8 @@ type Status struct {
 	Full      bool      `cbor:"6,keyasint,omitempty"` // its disk takes nothing from others
 	Primary   string    `cbor:"8,keyasint,omitempty"`
 	RebasedAt bayou.CSN `cbor:"9,keyasint,omitempty"`  // the commit that the camp is to rebase at
-	Waiting   uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters only
+	Waiting   uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters and in its own site
+	Oldest    int64     `cbor:"11,keyasint,omitempty"` // the first of those, by its stamp, in seconds since 1970
 	Unheard   uint8     `cbor:"14,keyasint,omitempty"` // seconds of silence before it gave its parent up; told in its own site only
 	Beacon    *Beacon   `cbor:"15,keyasint,omitempty"` // the newest that the sender has, unless it has said so already
 }
@@ -149,6 +150,9 @@ type Report struct {
 	Commit    bayou.CSN     `cbor:"6,keyasint,omitempty"`
 	Tentative uint32        `cbor:"7,keyasint,omitempty"`
 	Ago       time.Duration `cbor:"8,keyasint,omitempty"`
+	Oldest    int64         `cbor:"9,keyasint,omitempty"` // as in Status
+	// Linked says that the sender hears from the replica all the time, and will tell when that ends.
+	Linked bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Optional stands for a message of a later release that its receiver may ignore.

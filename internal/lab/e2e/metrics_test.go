@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"strconv"
 	"testing"
 
+	"emberline/client"
 	"emberline/internal/lab/cluster"
 )
 
@@ -35,7 +38,10 @@ func TestMetricsThatAlertsUse(t *testing.T) {
 	alerts, err := os.ReadFile("../../../deploy/alerts.yml")
 	l.must(err)
 	for _, name := range regexp.MustCompile(`emberline_\w+`).FindAll(alerts, -1) {
-		l.metric(camp, string(name))
+		l.metric("voter-1", string(name))
+		if !bytes.HasPrefix(name, []byte("emberline_replica_")) { // only voters have those
+			l.metric(camp, string(name))
+		}
 	}
 
 	l.must(l.Cut("camp-1"))
@@ -51,4 +57,38 @@ func TestMetricsThatAlertsUse(t *testing.T) {
 	if got := l.metric(camp, age); got != 0 {
 		t.Errorf("with nothing tentative, %s is %v", age, got)
 	}
+}
+
+func TestEveryVoterSeesTheFleet(t *testing.T) {
+	const stopped, running = "camp-1-laptop-1", "camp-1-laptop-2"
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 2})
+	await := func(voter, what string, holds func(fleet map[string]client.Replica) bool) {
+		t.Helper()
+		eventually(t, func() error {
+			list, err := l.at(voter).Replicas(t.Context())
+			fleet := map[string]client.Replica{}
+			for _, r := range list.Replicas {
+				fleet[r.Name] = r
+			}
+			if err == nil && !holds(fleet) {
+				err = fmt.Errorf("%s doesn't show %s: %+v", voter, what, list)
+			}
+			return err
+		})
+	}
+	await("voter-1", "the laptop", func(f map[string]client.Replica) bool { return f[stopped].Version != "" })
+	l.must(l.Kill(stopped))
+	l.final(l.at(running), l.submit(l.at(running), bookTender("e41:1")).ID)
+	for _, voter := range []string{"voter-1", "voter-2", "voter-3"} {
+		await(voter, "which laptop has stopped", func(f map[string]client.Replica) bool {
+			return f[stopped].SilentS > f[running].SilentS+10 && f[stopped].Lag > 0 && f[running].Lag == 0 && f[running].Tentative == 0
+		})
+	}
+	if silent := l.metric("voter-2", `emberline_replica_silent_seconds\{replica="`+stopped+`".*\}`); silent < 10 {
+		t.Errorf("by the metrics it has been silent for %v s", silent)
+	}
+
+	l.must(errors.Join(l.Kill("voter-2"), l.Kill("voter-3")))
+	l.submit(l.at(running), bookTender("e41:2"))
+	await("voter-1", "the waiting write", func(f map[string]client.Replica) bool { return f[running].Tentative == 1 && f[running].WaitedS > 2 })
 }

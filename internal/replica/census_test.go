@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/wire"
+)
+
+func TestASiteReportsOnlyChanges(t *testing.T) {
+	g := install(t, server).switchOn()
+	status := wire.Status{Hops: 3}
+	voter, laptop := g.reach(office, wire.Status{Hops: 1, Primary: office.Name}), g.hear(neighbour, status)
+	reportsWithin := func(d time.Duration) (reports []wire.Report) {
+		g.pass(d, func() {
+			g.say(voter, wire.Status{Hops: 1, Primary: office.Name, Beacon: g.beacon(0)})
+			if laptop != nil {
+				g.say(laptop, status)
+			}
+			for _, m := range g.sent(voter) {
+				census, _ := m.(wire.Census)
+				reports = append(reports, census...)
+			}
+		})
+		return reports
+	}
+	if r := reportsWithin(2 * time.Minute); len(r) != 1 || !r[0].Linked {
+		t.Errorf("of an idle laptop: %+v", r)
+	}
+	status.Waiting = 4
+	if r := reportsWithin(time.Minute); len(r) != 1 || r[0].Tentative != 4 {
+		t.Errorf("of its writes: %+v", r)
+	}
+	g.drop(laptop)
+	laptop = nil
+	if r := reportsWithin(2 * reportEvery); len(r) != 1 || r[0].Linked {
+		t.Errorf("of its end: %+v", r)
+	}
+}
+
+func TestALinkedLaptopIsHeardWheneverItsServerIs(t *testing.T) {
+	g := newVoterAmong(t)
+	camp := g.greeted(wire.Member{Name: "server", Site: "ridge", Role: wire.Camp})
+	report := wire.Report{Name: "e41", Site: "ridge", Role: wire.Laptop, Release: "1", Linked: true}
+	expectSilent := func(want time.Duration) {
+		t.Helper()
+		list := g.report().Replicas()
+		got := list[slices.IndexFunc(list, func(e FleetEntry) bool { return e.Name == report.Name })]
+		if (got.Ago-want).Abs() > reportEvery+time.Second || got.Tentative != report.Tentative {
+			t.Errorf("got %+v, want silent for %v", got, want)
+		}
+	}
+	heartbeats := func() { g.say(camp, wire.Status{Hops: 3}) }
+	g.say(camp, wire.Census{report})
+	g.pass(time.Minute, heartbeats)
+	expectSilent(0)
+
+	report.Linked, report.Ago, report.Tentative = false, 5*time.Second, 2
+	g.say(camp, wire.Census{report})
+	g.pass(time.Minute, heartbeats)
+	expectSilent(65 * time.Second)
+
+	report.Linked, report.Ago = true, 0
+	g.drop(g.say(camp, wire.Census{report}))
+	g.pass(time.Minute, func() {})
+	expectSilent(time.Minute)
+}
