@@ -75,6 +75,8 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [page](page.md): how the web page keeps a changed result from going unnoticed.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.
+- [the-fleet](the-fleet.md): seeing every laptop from an office over an idle link, and whose clock ends a token.
+- [windows](windows.md): what Windows asks of the storage code, and how a release is built.
 - [revoked-majority](revoked-majority.md): when a laptop lets in a voter that is revoked but still votes.
 - [revocation](revocation.md): whose booking it is, and which of a stolen laptop's writes stand.
 
