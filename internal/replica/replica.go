@@ -43,11 +43,12 @@ type Config struct {
 	Seals      auth.Notary      // for commits
 	Proofs     origin.Notary    // for its own writes
 
-	Tail    *store.Tail
-	History *store.History
-	Files   Files
-	Roster  commit.Roster // as a voter last saved it
-	Mark    FolderMark    // as its shell last kept it
+	Tail     *store.Tail
+	History  *store.History
+	Files    Files
+	Shelving state.Shelving
+	Roster   commit.Roster // as a voter last saved it
+	Mark     FolderMark    // as its shell last kept it
 
 	FirstLevel      release.Level // at which the cluster began; zero for the highest
 	DownlinkKbit    uint32        // of its site; zero if unknown
@@ -65,7 +66,7 @@ type Files interface {
 	SaveRoster(commit.Roster) error
 	SaveCheckpoint(encode func(io.Writer) error) error
 	// LoadCheckpoint returns fs.ErrNotExist if there is none.
-	LoadCheckpoint() ([]byte, error)
+	LoadCheckpoint(decode func(*io.LimitedReader) error) error
 }
 
 // An env is what all parts of a replica share.
@@ -178,7 +179,7 @@ func (r *Replica) conclude() {
 		catchingUp := r.horizon() > r.db.head()+antientropy.CatchingUpLag
 		r.rebaser.conclude(r.router.Source(), catchingUp, r.start.ready, r.voter.hasHeartbeats())
 		r.start.conclude(r.links.open, r.router, r.voter)
-		r.db.checkpointIfDue(catchingUp)
+		r.db.checkpoints.catchingUp = catchingUp
 	}
 	if r.db.watchRevocations(r.members.roster) {
 		r.dropBarred()
