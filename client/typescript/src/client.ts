@@ -1,16 +1,17 @@
-import type { Booking, Change, ChangesPage, Claim, Entry, Listing, Nearby, operations, Result, Results, Status, Write } from "./schema.js";
+import type { Booking, Change, ChangesPage, Claim, Entry, Listing, Nearby, paths, Result, Results, Status, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
 export type { Config, Options };
 
-/** The query of an operation in the OpenAPI document, less what Options says in another way. */
-type Query<Name extends keyof operations> = Omit<NonNullable<operations[Name]["parameters"]["query"]>, "timeout" | "stale"> & Options;
+/** The query of a route in the OpenAPI document, less what Options says in another way. */
+type Query<Path extends keyof paths, Method extends "get" | "post" = "get"> = Options &
+  Omit<NonNullable<NonNullable<paths[Path][Method]>["parameters"]["query"]>, "timeout" | "stale">;
 
 /** How much of marks always fits in one write. */
 const SEEN_BYTES_MAX = 8000;
 
 /** Selects bookings or their changes. What is left out matches anything. */
-export type Filter = Pick<Query<"list-changes">, "owner" | "crew" | "incident" | "from" | "to">;
+export type Filter = Pick<Query<"/v1/changes">, "owner" | "crew" | "incident" | "from" | "to">;
 
 /** Counts a whole list of changes. */
 export type Tally = Pick<ChangesPage, "counts" | "past">;
@@ -69,17 +70,17 @@ export class Client {
   }
 
   /** Sends one write, and returns its result once a replica has it on disk. */
-  submit(write: Write, options: Query<"submit"> = {}): Promise<Result> {
+  submit(write: Write, options: Query<"/v1/writes", "post"> = {}): Promise<Result> {
     return this.#write("/v1/writes", [write], ([only]) => only, options);
   }
 
   /** Sends up to 10,000 writes, which are accepted in order, all or none. */
-  async submitBatch(writes: Write[], options: Query<"submit-batch"> = {}): Promise<Result[]> {
+  async submitBatch(writes: Write[], options: Query<"/v1/writes/batch", "post"> = {}): Promise<Result[]> {
     return (await this.#write<Results>("/v1/writes/batch", writes, (writes) => ({ writes }), options)).results;
   }
 
   /** Says that the owner has seen these changes. It works without a link, like any write. */
-  async acknowledge(changes: Change[], options: Query<"submit-batch"> = {}): Promise<void> {
+  async acknowledge(changes: Change[], options: Query<"/v1/writes/batch", "post"> = {}): Promise<void> {
     const writes: { seen: { marks: string[] } }[] = [];
     let room = 0;
     for (const { mark } of changes) {
@@ -93,57 +94,57 @@ export class Client {
   }
 
   /** Returns the present result of a write. */
-  result(id: string, options: Query<"get-result"> = {}): Promise<Result> {
+  result(id: string, options: Query<"/v1/writes/{id}"> = {}): Promise<Result> {
     return this.#transport.call(request(`/v1/writes/${encodeURIComponent(id)}`, options));
   }
 
   /** Returns the booking that the write with this id made. */
-  booking(id: string, options: Query<"get-booking"> = {}): Promise<Booking> {
+  booking(id: string, options: Query<"/v1/bookings/{id}"> = {}): Promise<Booking> {
     return this.#transport.call(request(`/v1/bookings/${encodeURIComponent(id)}`, options));
   }
 
-  resource(id: string, options: Query<"get-resource"> = {}): Promise<Listing> {
+  resource(id: string, options: Query<"/v1/resources/{id}"> = {}): Promise<Listing> {
     return this.#transport.call(request(`/v1/resources/${encodeURIComponent(id)}`, options));
   }
 
   /** Yields the fleet by id. */
-  resources(options: Query<"list-resources"> = {}): AsyncGenerator<Listing, void> {
+  resources(options: Query<"/v1/resources"> = {}): AsyncGenerator<Listing, void> {
     return this.#pages("/v1/resources", "resources", options);
   }
 
   /** Yields the active bookings of a resource that overlap a window, by start. */
-  calendar(resource: string, options: Query<"list-holds"> = {}): AsyncGenerator<Claim, void> {
+  calendar(resource: string, options: Query<"/v1/resources/{id}/bookings"> = {}): AsyncGenerator<Claim, void> {
     return this.#pages(`/v1/resources/${encodeURIComponent(resource)}/bookings`, "bookings", options);
   }
 
   /** Yields active bookings by start, without their notes. */
-  bookings(filter: Query<"list-bookings"> = {}): AsyncGenerator<Booking, void> {
+  bookings(filter: Query<"/v1/bookings"> = {}): AsyncGenerator<Booking, void> {
     return this.#pages("/v1/bookings", "bookings", filter);
   }
 
   /** Yields what owners have yet to acknowledge, soonest first. Without a filter a crew gets its own, and a dispatcher everybody's. */
-  changes(filter: Query<"list-changes"> = {}): AsyncGenerator<Change, void> {
+  changes(filter: Query<"/v1/changes"> = {}): AsyncGenerator<Change, void> {
     return this.#pages("/v1/changes", "changes", filter);
   }
 
   /** Counts what `changes` would yield. */
-  async countChanges(filter: Query<"list-changes"> = {}): Promise<Tally> {
+  async countChanges(filter: Query<"/v1/changes"> = {}): Promise<Tally> {
     const { counts, past } = await this.#transport.call<ChangesPage>(request("/v1/changes", { ...filter, limit: 1 }));
     return { counts, past };
   }
 
   /** Yields free resources, nearest first. */
-  available(search: Query<"list-available">): AsyncGenerator<Nearby, void> {
+  available(search: Query<"/v1/availability">): AsyncGenerator<Nearby, void> {
     return this.#pages("/v1/availability", "resources", search);
   }
 
   /** Yields the committed log up to its present end. Only voters serve it. */
-  log(options: Query<"list-log"> = {}): AsyncGenerator<Entry, void> {
+  log(options: Query<"/v1/log"> = {}): AsyncGenerator<Entry, void> {
     return this.#pages("/v1/log", "entries", options);
   }
 
   /** Yields the log without the writes, at any replica. */
-  results(options: Query<"list-results"> = {}): AsyncGenerator<Entry, void> {
+  results(options: Query<"/v1/results"> = {}): AsyncGenerator<Entry, void> {
     return this.#pages("/v1/results", "entries", options);
   }
 
@@ -153,7 +154,7 @@ export class Client {
   }
 
   /** Gives up on the session's writes that the replica lacks, as after a lost laptop. Call it while nothing else is under way. */
-  async resetSession(options: Query<"reset-session"> = {}): Promise<void> {
+  async resetSession(options: Query<"/v1/session/reset", "post"> = {}): Promise<void> {
     await this.#transport.call({ ...request("/v1/session/reset", options), body: "{}" });
   }
 
