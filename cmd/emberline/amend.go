@@ -15,7 +15,7 @@ type amendCmd struct {
 	Booking string `arg:"" predictor:"booking" help:"The booking's id."`
 	needArgs
 	versionFlag
-	writeFlags
+	notedFlags
 }
 
 func (c *amendCmd) Run(ctx context.Context, h home) error {
@@ -24,6 +24,8 @@ func (c *amendCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		return c.submit(ctx, d, client.Write{Amend: &client.Amend{Booking: c.Booking, Needs: needs, IfVersion: c.IfVersion}})
+		amend := &client.Amend{Booking: c.Booking, Needs: needs, IfVersion: c.IfVersion}
+		amend.Keep, amend.HoldFirst = c.wishes()
+		return c.submit(ctx, d, client.Write{Amend: amend})
 	})
 }

@@ -8,10 +8,10 @@ import (
 )
 
 type cancelCmd struct {
-	Booking string `arg:"" predictor:"booking" help:"The booking's id."`
+	Booking string `arg:"" predictor:"booking" help:"The id of a booking or a service window."`
 	Force   bool   `help:"Cancel it even if this replica hasn't heard of it yet."`
 	versionFlag
-	writeFlags
+	notedFlags
 }
 
 func (c *cancelCmd) Run(ctx context.Context, h home) error {

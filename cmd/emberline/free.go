@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"emberline/client"
@@ -10,7 +11,7 @@ import (
 )
 
 type freeCmd struct {
-	Search string `arg:"" help:"A kind and a radius, such as tender:20km."`
+	Search string `arg:"" help:"A kind and a radius, such as tender:20km, and any tags: tender:20km,4x4."`
 	Window string `arg:"" optional:"" default:"now+1h" help:"When, in local time. Default: ${default}."`
 	Near   string `required:"" placeholder:"PLACE" predictor:"resource" help:"Where to measure from, as LAT,LON or a resource."`
 	viewFlag
@@ -19,7 +20,8 @@ type freeCmd struct {
 }
 
 func (c *freeCmd) Run(ctx context.Context, h home) error {
-	kind, withinKM, ok := phrase.ParseSearch(c.Search)
+	words := strings.Split(c.Search, ",")
+	kind, withinKM, ok := phrase.ParseSearch(words[0])
 	if !ok {
 		return exitError{exitInvalid, fmt.Errorf("%q: give a kind and a radius, such as tender:20km", c.Search)}
 	}
@@ -32,7 +34,7 @@ func (c *freeCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		search := client.Search{Kind: kind, Near: *near, WithinKM: withinKM, Start: window.Start, End: window.End}
+		search := client.Search{Kind: kind, Near: *near, WithinKM: withinKM, Start: window.Start, End: window.End, Tags: words[1:]}
 		free, err := client.Collect(d.Available(ctx, search, c.view()))
 		if err != nil {
 			return err

@@ -40,6 +40,10 @@ type cli struct {
 	ResetSession resetSessionCmd              `cmd:"" group:"Booking:" help:"Give up on your writes that were lost with a laptop."`
 	Completion   kongplete.InstallCompletions `cmd:"" group:"Booking:" help:"Print the line that sets up completion in your shell."`
 
+	Hold         holdCmd         `cmd:"" group:"Dispatching:" help:"Set resources aside for a site, so that what it books while cut off stands."`
+	OutOfService outOfServiceCmd `cmd:"" group:"Dispatching:" help:"Take a resource out of service for a window. Cancel the write's id to end that."`
+	Move         moveCmd         `cmd:"" group:"Dispatching:" help:"Say where a resource is now."`
+
 	Init   initCmd   `cmd:"" group:"Setting up:" help:"Make a new cluster, with this machine as its first voter."`
 	Invite inviteCmd `cmd:"" group:"Setting up:" help:"Print a short-lived code that enrols one machine, or a number of laptops."`
 	Join   joinCmd   `cmd:"" group:"Setting up:" help:"Enrol this machine with a code."`

@@ -24,6 +24,8 @@ type shown struct {
 	Result   *client.Result  `json:"result,omitzero"`
 	Booking  *client.Booking `json:"booking,omitzero"`
 	Resource *client.Listing `json:"resource,omitzero"`
+
+	ServiceWindows []client.ServiceWindow `json:"service_windows,omitempty"`
 }
 
 func (c *showCmd) Run(ctx context.Context, h home) error {
@@ -60,7 +62,16 @@ func (c *showCmd) showResource(ctx context.Context, d *desk) error {
 	} else if err != nil {
 		return err
 	}
-	return c.print(shown{Resource: &r}, fleetHeader(), fleetRow(r))
+	windows, err := d.ServiceWindows(ctx, c.ID, time.Time{}, time.Time{}, c.view())
+	if err != nil && !absent(err) { // a replica of release 0.1.0 has no such route
+		return err
+	}
+	rows := [][]string{fleetHeader(), fleetRow(r)}
+	for _, w := range windows {
+		when := phrase.Window{Start: w.Start, End: w.End}.In(time.Local)
+		rows = append(rows, []string{fmt.Sprintf("Out of service %s  %s  %s  %s", when, w.ID, phrase.State(w.State), w.Note)})
+	}
+	return c.print(shown{Resource: &r, ServiceWindows: windows}, rows...)
 }
 
 func bookingDetails(b client.Booking) [][]string {

@@ -24,7 +24,9 @@ func entryOf(r *replica.Record, withBody bool) client.Entry {
 		return e
 	}
 	for i := range r.Effects {
-		if effect := &r.Effects[i]; effect.Kind == state.AddFence {
+		if effect := &r.Effects[i]; effect.Kind == state.SwitchHold {
+			e.Switched = &client.SwitchHold{ID: effect.Of, InForce: effect.InForce}
+		} else if effect.Kind == state.AddFence {
 			for _, p := range effect.Fence.UpTo {
 				e.After = append(e.After, positionOf(bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq}))
 			}

@@ -81,7 +81,7 @@ func New(cfg Config) *Server {
 
 // documented returns the routes that the OpenAPI document describes.
 func (s *Server) documented() []route {
-	return slices.Concat(s.routes(), s.listRoutes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes(), s.upgradeRoutes())
+	return slices.Concat(s.routes(), s.listRoutes(), s.holdRoutes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes(), s.upgradeRoutes())
 }
 
 func (s *Server) mount(routes []route) {

@@ -23,6 +23,10 @@ func (s slot) String() string {
 		s.resource, s.start.time().Format(time.RFC3339), s.end.time().Format(time.RFC3339), s.choice)
 }
 
+func (s slot) same(o slot) bool { return s.resource == o.resource && s.window == o.window }
+
+func (s slot) clashes(o slot) bool { return s.resource == o.resource && s.overlaps(o.window) }
+
 func shownTo(e *client.Entry) []slot {
 	if e.Shown == nil {
 		return nil
@@ -30,10 +34,10 @@ func shownTo(e *client.Entry) []slot {
 	return slotsOf(e.Shown.Slots)
 }
 
-// allPass reports whether there are slots, and one write can have them all.
-func (m *Model) allPass(slots []slot) bool {
+// canKeep reports whether the write was shown slots, and can have them all.
+func (m *Model) canKeep(slots []slot) bool {
 	for i, s := range slots {
-		if !m.passes(s, slots[:i]) {
+		if !m.passes(s, slots[:i]) && !(m.insideOwnHold(s) && m.free(s, slots[:i])) {
 			return false
 		}
 	}
@@ -99,10 +103,11 @@ func shifts(f client.Fallback) []minute {
 // passes is the dependency check.
 func (m *Model) passes(s slot, taken []slot) bool {
 	r, ok := m.fleet.get(s.resource)
-	if !ok || !r.InService || !m.calendars[s.resource].free(s.window) {
-		return false
-	}
-	return !slices.ContainsFunc(taken, func(t slot) bool { return t.resource == s.resource && t.overlaps(s.window) })
+	return ok && m.inService(r, s.window) && m.free(s, taken)
+}
+
+func (m *Model) free(s slot, taken []slot) bool {
+	return m.calendars[s.resource].free(s.window) && !slices.ContainsFunc(taken, s.clashes) && !m.onHold(s)
 }
 
 // search lists the resources that may count as the nearest to pass. It is

@@ -20,14 +20,15 @@ type watch struct {
 	reference    *state.Tables // the ledger's state at viewed, on which to replay its tail
 	syncedCommit bayou.CSN     // the last that its disk holds
 	listener     listener
-	hadAtStart   bayou.CSN // the last commit that its machine had synced before
+	unflushed    []bayou.Name // the first write of each batch that no flush has taken yet
+	hadAtStart   bayou.CSN    // the last commit that its machine had synced before
 }
 
 // checkStep runs after every call into a replica.
 func (p *process) checkStep() {
 	log := p.log()
 	head, shown := log.Head(), log.View().Point()
-	if head.Commit != p.head {
+	if p.recordSwitches(); head.Commit != p.head {
 		p.checkCommits(head)
 	}
 	if shown.Commit < p.shown || shown.Commit > head.Commit {
@@ -39,7 +40,7 @@ func (p *process) checkStep() {
 	if m := p.machine; m.forgetful && p.group() != nil && p.group().Current() {
 		m.forgetful = false
 	}
-	unsaved := func(s *submission) bool { return !p.reporter().Durable(s.receipt) }
+	unsaved := func(s *submission) bool { return !p.reporter().Durable(s.ticket) }
 	if !p.lanes[replica.SavingTail].busy && !p.lanes[replica.SavingHistory].busy && slices.ContainsFunc(p.waiting, unsaved) {
 		p.violate("P6", "keeps a client waiting for a flush that it has not asked for")
 	}
@@ -151,7 +152,7 @@ func (p *process) checkTentative() {
 			p.violate("view", "shows %s %v without the write before it", got.ID, got.Name)
 		case previous != nil && previous.Compare(got) >= 0:
 			p.violate("view", "shows %s before %s, against their stamps", previous.ID, got.ID)
-		case result != want:
+		case result != want && (p.world.requests.sites == nil || !agreeButForCover(result, want)):
 			p.violate("view", "gives %s the result %q, but a plain replay gives %q", got.ID, result, want)
 		}
 		have[got.Stream], previous = got.Seq, got

@@ -22,7 +22,7 @@ type madeIn struct {
 }
 
 // A change is what one author overwrites.
-type change struct{ author, booking, resource string }
+type change struct{ author, booking, resource, hold string }
 
 func newLastWords() lastWords { return lastWords{map[string]madeIn{}, map[change][]string{}} }
 
@@ -36,6 +36,10 @@ func (lw lastWords) take(w authored, outcome state.Outcome) error {
 		of.booking = w.Amend.Booking
 	case w.PutResource != nil:
 		of.resource = w.PutResource.ID
+	case w.Move != nil:
+		of.resource = w.Move.Resource
+	case w.PutHold != nil:
+		of.hold = w.PutHold.ID
 	default:
 		return nil
 	}

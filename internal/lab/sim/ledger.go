@@ -39,6 +39,7 @@ type ledger struct {
 type accepted struct {
 	*bayou.Write
 	after   []bayou.Name // the tentative writes that its origin held
+	saw     sight
 	commit  bayou.CSN
 	relayed bool // the thief has passed it on, perhaps without those
 	planted bool // the thief has had it parked, so that to hold it is not to have seen it
@@ -48,6 +49,7 @@ type entry struct {
 	*accepted
 	result  string
 	outcome state.Outcome
+	breach  state.Cause
 	slots   []state.Slot
 	sum     uint64 // of the state after it
 }
@@ -160,7 +162,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	if err := errors.Join(result.Decode(e.result), e.applyTo(l.tables)); err != nil {
 		return err
 	}
-	e.outcome, e.slots, e.sum = result.Outcome, result.Slots(), l.tables.Sum()
+	e.outcome, e.breach, e.slots, e.sum = result.Outcome, result.Breach(), result.Slots(), l.tables.Sum()
 	l.entries = append(l.entries, e)
 	sent := l.requests.writes[submissionOf(w.Write)]
 	if l.first[w.ID] == c && !l.stolen[w.Stream] {
@@ -171,7 +173,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	if result.Cause == state.CauseSuperseded {
 		l.tally["changes superseded"]++
 	}
-	return l.model.Commit(e.forModel(sent))
+	return errors.Join(l.model.Commit(e.forModel(sent)), l.checkCover(&e))
 }
 
 func (e *entry) applyTo(t *state.Tables) error {
@@ -188,7 +190,7 @@ func (e *entry) forModel(sent authored) client.Entry {
 	for _, n := range request.After {
 		out.After = append(out.After, position(n))
 	}
-	out.Result = client.Result{ID: e.ID, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String())}
+	out.Result = client.Result{ID: e.ID, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String()), Breach: client.Cause(e.breach.String())}
 	for _, s := range e.slots {
 		out.Result.Slots = append(out.Result.Slots, client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time(), Choice: s.Choice})
 	}

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/api"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/lab/model"
 	"emberline/internal/replica"
 )
 
@@ -23,10 +24,13 @@ const (
 // requests invents writes, and remembers each as the model wants it.
 type requests struct {
 	chance
-	writes    map[replica.Submission]authored
-	reused    map[string]bool // IDs that more than one request was made under
-	made      []replica.Submission
-	recent    []string
+	writes map[replica.Submission]authored
+	reused map[string]bool // IDs that more than one request was made under
+	made   []replica.Submission
+	recent []string
+
+	sites     []string // that have holds, if any do
+	hours     int      // that those cover
 	lastWords lastWords
 }
 
@@ -52,7 +56,7 @@ func (r *requests) recentID() string {
 
 // draw returns a new request, whose windows lie within so many hours.
 func (r *requests) draw(id string, hours int) replica.Submission {
-	w := &client.Write{ID: id}
+	w, hours := &client.Write{ID: id}, max(hours, r.hours)
 	switch n := r.IntN(20); {
 	case n == 0:
 		w.PutResource = r.place(r.resource(), !r.oneIn(4))
@@ -62,6 +66,9 @@ func (r *requests) draw(id string, hours int) replica.Submission {
 		w.Amend = &client.Amend{Booking: r.recentID(), Needs: r.needs(hours)}
 	default:
 		w.Book = &client.Book{Needs: r.needs(hours), Crew: pick(r.chance, "", "E-41", "H-7")}
+	}
+	if r.sites != nil {
+		w = r.dispatch(w)
 	}
 	if revoke := revokeFor(id); revoke != nil {
 		w = &client.Write{ID: id, Revoke: revoke}
@@ -99,7 +106,7 @@ func (r *requests) inAnotherName() replica.Submission {
 // repeats reports whether sub asks just what w does, in the same name. That makes it a retry.
 func (r *requests) repeats(sub replica.Submission, w *bayou.Write) bool {
 	again, first := r.writes[sub], r.writes[submissionOf(w)]
-	return again.by.Name == first.by.Name && reflect.DeepEqual(again.Write, first.Write)
+	return again.by.Name == first.by.Name && reflect.DeepEqual(model.Asked(again.Write), model.Asked(first.Write))
 }
 
 // submissionOf returns a write without what the accepting replica added to it.

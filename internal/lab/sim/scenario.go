@@ -30,6 +30,7 @@ type scenario struct {
 	FaultGap time.Duration // the longest wait between two
 	Stormy   time.Duration // how long faults go on
 	Isolate  bool          // afterwards one camp must agree by itself
+	Absence  absence       // only with Options.Holds
 }
 
 const (

@@ -27,6 +27,8 @@ type Options struct {
 	Replicas int
 	// Thief has one laptop stolen (thief.go). That makes another run of the same seed.
 	Thief bool
+	// Holds gives the camps holds, and cuts one off for long (holds.go). That makes another run too.
+	Holds bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -97,6 +99,9 @@ func Run(seed uint64, opts Options) (report Report) {
 	if opts.Thief {
 		w.Laptops++
 	}
+	if opts.Holds {
+		w.makeRoomForHolds(w.chance)
+	}
 	w.trace.printf("world", "seed %d: %+v", seed, w.scenario)
 	w.build()
 	w.startClients()
@@ -104,13 +109,18 @@ func Run(seed uint64, opts Options) (report Report) {
 	if opts.Thief {
 		w.stealLaptop()
 	}
+	if opts.Holds {
+		w.startAbsence()
+	}
 
 	w.runFor(w.Stormy)
 	w.tally["commits under faults"] = len(w.ledger.entries)
 	if w.Isolate {
 		w.isolateCamp()
 	}
-	report.Settled = w.settle()
+	if report.Settled = w.settle(); opts.Holds {
+		w.awaitStandDown()
+	}
 	return report
 }
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-const seedsInFull, seedsWithAThief = 1000, 100
+const seedsInFull, seedsWithAThief, seedsWithHolds = 1000, 100, 100
 
 var seeds = flag.Int("seeds", 0, "how many seeds TestSeeds runs; by default 1,000, or 25 with -short or -race")
 
@@ -79,6 +79,30 @@ func TestSeedsWithAThief(t *testing.T) {
 		}
 	}
 	if first, second := Run(1, Options{Thief: true}), Run(1, Options{Thief: true}); first.Hash != second.Hash {
+		t.Error("a seed gives two different runs")
+	}
+}
+
+func TestSeedsWithHolds(t *testing.T) {
+	count := seedsWithHolds
+	if light() {
+		count = 3
+	}
+	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{Holds: true})
+	for _, r := range s.Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --holds --from %d --seeds 1", r.Violation, r.Seed)
+	}
+	wanted := []string{
+		"holds put in force", "holds stood down", "covered results kept", "covered results broken: diverted", "covered results broken: released",
+		"covered results broken: same_site", "covered results broken: edited", "covered results broken: gap", "covered results broken: token_revoked",
+		"fault: failover as a hold comes into force", "fault: laptop apart from its camp", "fault: moved laptop", "fault: old disk", "fault: flapping",
+	}
+	for _, what := range wanted {
+		if s.Tally[what] == 0 && !light() {
+			t.Errorf("no seed got to: %s", what)
+		}
+	}
+	if first, second := Run(1, Options{Holds: true}), Run(1, Options{Holds: true}); first.Hash != second.Hash {
 		t.Error("a seed gives two different runs")
 	}
 }

@@ -1,0 +1,249 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/api"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+// With Options.Holds, camps have holds and one is away for long enough to rely on them. Clients use
+// all that dispatchers can say. The model judges each result, and this file adds what only the
+// simulation knows: what a client was answered, and which writes its replica had seen.
+
+// An absence is what a seed decides about that.
+type absence struct {
+	At, Lasts time.Duration
+	Failover  bool // the primary dies at about the time that it should put the hold in force
+	Flaps     bool // the link comes back and goes again
+	Apart     bool // one laptop loses its own camp too
+}
+
+func (s *scenario) makeRoomForHolds(c chance) {
+	s.Absence = absence{
+		At: c.between(4*time.Second, 12*time.Second), Lasts: c.between(70*time.Second, 110*time.Second),
+		Failover: c.oneIn(3), Flaps: c.oneIn(3), Apart: c.oneIn(3),
+	}
+	s.Stormy = s.Absence.At + s.Absence.Lasts + c.between(0, 40*time.Second)
+	s.Bulk, s.Costly, s.Think, s.FaultGap = 0, false, pick(c, time.Second, 2*time.Second), pick(c, 5*time.Second, 20*time.Second)
+	s.Clients = min(s.Clients, 4)
+	if c.oneIn(4) {
+		s.Faults = nil
+	}
+}
+
+func (w *world) startAbsence() {
+	a, camp := w.Absence, pick(w.chance, w.camps()...)
+	r := w.requests
+	r.hours = pick(w.chance, 100, 300, 1000)
+	for i, s := range w.camps() {
+		r.sites = append(r.sites, s.name)
+		w.clients[0].unsure = append(w.clients[0].unsure, r.submission(&client.Write{ID: "holds:" + s.name, PutHold: r.hold(i)}))
+	}
+	for i := range 3 {
+		w.addClient(fmt.Sprint("resident-", i+1), pick(w.chance, w.membersOf(camp)...), 1000)
+	}
+
+	w.afterFault(a.At, func() { w.cutFor(camp, a.Lasts) })
+	w.afterFault(a.At+time.Minute, func() {
+		for _, h := range w.ledger.tables.Holds() {
+			if h.Site == camp.name && !h.InForce && h.Version == "holds:"+camp.name && len(w.Faults) == 0 {
+				w.violate("holds", "%s has been cut off for a minute, and its hold is not in force", camp.name)
+			}
+		}
+	})
+	if a.Failover {
+		w.afterFault(a.At+w.between(27*time.Second, 33*time.Second), func() {
+			for _, m := range w.voters() {
+				if p := m.process; p != nil && p.loaded && p.group().Leader() == m.name {
+					w.note(m.label, "failover as a hold comes into force")
+					m.bounce(nil)
+				}
+			}
+		})
+	}
+	if a.Flaps {
+		w.afterFault(a.At+a.Lasts+w.between(0, 20*time.Second), func() { w.flap(camp.server) })
+	}
+	if laptop := pick(w.chance, w.membersOf(camp)...); a.Apart && laptop.role == wire.Laptop {
+		w.afterFault(w.between(a.At, a.At+a.Lasts), func() {
+			w.note(laptop.label, "laptop apart from its camp")
+			until := w.now + w.between(10*time.Second, 90*time.Second)
+			for _, o := range w.machines {
+				w.cuts[[2]*machine{laptop, o}], w.cuts[[2]*machine{o, laptop}] = until, until
+			}
+		})
+	}
+}
+
+// awaitStandDown runs once all has settled.
+func (w *world) awaitStandDown() {
+	w.await("holds", func() error {
+		for _, h := range w.ledger.tables.Holds() {
+			if h.InForce && !h.Always {
+				return fmt.Errorf("hold %s is still in force", h.ID)
+			}
+		}
+		return nil
+	})
+}
+
+// hold returns the terms of a camp's hold. Each has two resources, and now and then wants a third.
+func (r *requests) hold(camp int) *client.PutHold {
+	h := &client.PutHold{
+		ID: fmt.Sprint("hold-", camp+1), Site: r.sites[camp], Resources: []string{resourceID(2 * camp), resourceID(2*camp + 1)},
+		Start: epoch.Add(time.Duration(r.IntN(4)) * time.Hour), End: epoch.Add(time.Duration(r.hours-r.IntN(4)) * time.Hour),
+		When: pick(r.chance, client.Always, client.CutOff, client.CutOff),
+	}
+	if third := r.resource(); r.oneIn(3) && !slices.Contains(h.Resources, third) {
+		h.Resources = append(h.Resources, third)
+	}
+	return h
+}
+
+// dispatch turns some ordinary writes into those of dispatchers, and gives others the newer fields.
+func (r *requests) dispatch(w *client.Write) *client.Write {
+	camp, other := r.IntN(len(r.sites)), &client.Write{ID: w.ID, Note: pick(r.chance, "", "by radio")}
+	switch n := r.IntN(1000); {
+	case n < 1:
+		other.PutHold = r.hold(camp)
+	case n < 2 && r.oneIn(2):
+		other.PutHold = client.EndHold(r.hold(camp).ID)
+	case n < 25:
+		need := r.needs(r.hours)[0]
+		other.OutOfService = &client.Downtime{Resource: need.Resource, Start: need.Start, End: need.End}
+	case n < 45:
+		to := r.place(r.resource(), true)
+		other.Move = &client.Move{Resource: to.ID, Lat: to.Lat, Lon: to.Lon}
+	default:
+		return r.refine(w, camp)
+	}
+	return other
+}
+
+func (r *requests) refine(w *client.Write, camp int) *client.Write {
+	var needs []client.Need
+	keep, holdFirst := pick(r.chance, nil, new(true)), pick(r.chance, nil, nil, nil, new(false))
+	switch {
+	case w.Book != nil:
+		needs, w.Book.Keep, w.Book.HoldFirst = w.Book.Needs, keep, holdFirst
+		if r.oneIn(5) {
+			w.Book.Divert = slices.Compact([]string{r.recentID(), pick(r.chance, r.recentID(), r.hold(camp).ID)})
+		}
+	case w.Amend != nil:
+		needs, w.Amend.Keep, w.Amend.HoldFirst = w.Amend.Needs, keep, holdFirst
+		w.Amend.IfVersion = pick(r.chance, "", "", w.Amend.Booking)
+	case w.Cancel != nil:
+		w.Cancel.IfVersion = pick(r.chance, "", "", w.Cancel.Booking)
+	}
+	for _, n := range needs {
+		for i := range n.Else {
+			n.Else[i].UntilMinutes = n.Else[i].ShiftMinutes * pick[int32](r.chance, 0, 3)
+		}
+	}
+	return w
+}
+
+// recordSwitches enters the writes that a primary has made itself.
+func (p *process) recordSwitches() {
+	if p.log().Own().Seq == p.ownSeq {
+		return
+	}
+	for _, w := range p.log().AcceptedAfter(p.ownSeq) {
+		request := requestOf(w)
+		if request.Op != booking.SwitchHold {
+			p.violate("P2", "has made up %s, a %s", w.ID, request.Op)
+			return
+		}
+		op := &client.SwitchHold{ID: request.Hold.ID, IfVersion: request.IfVersion, InForce: request.InForce}
+		by := client.Author{Name: request.By.Name, Rights: "admin", Replica: request.By.Via.ID.String(), Issued: time.Unix(int64(request.By.Issued), 0)}
+		p.world.requests.writes[submissionOf(w)] = authored{&client.Write{ID: w.ID, SwitchHold: op}, by}
+		if err := p.world.ledger.accept(w, nil); err != nil {
+			p.violate("P2", "%v", err)
+		}
+		p.ownSeq = w.Seq
+		p.world.tally[map[bool]string{true: "holds put in force", false: "holds stood down"}[op.InForce]]++
+	}
+}
+
+// checkShown holds a first answer to what its write says was shown.
+func (p *process) checkShown(own bayou.Name, r replica.Result) {
+	shown := requestOf(p.world.ledger.writes[own].Write).Shown
+	if r.Commit == 0 && (!slices.Equal(r.Slots, shown.Slots) || r.CoveredBy != shown.Cover.Hold) {
+		p.violate("holds", "answers %+v, but the write says that it was shown %+v", r, api.ShownAsSent(&shown))
+	}
+}
+
+// A sight is what a replica's view had when it accepted a write.
+type sight struct {
+	commit bayou.CSN
+	tips   bayou.Vector
+}
+
+func (p *process) sight() sight {
+	view := p.log().View()
+	s := sight{view.Point().Commit, bayou.Vector{}}
+	for _, tip := range p.log().Tips() {
+		if view.Has(tip) {
+			s.tips[tip.Stream] = tip.Seq
+		}
+	}
+	return s
+}
+
+// checkCover judges a write that has just committed. If its site is blamed for a breach, then some
+// write that bears on it must have been unseen, or have failed in a way that a cover can't foresee.
+func (l *ledger) checkCover(e *entry) error {
+	request := requestOf(e.Write)
+	if request.Shown.Cover.Hold == "" {
+		return nil
+	} else if e.breach == state.CauseNone {
+		l.tally["covered results kept"]++
+		return nil
+	}
+	if l.tally["covered results broken: "+e.breach.String()]++; e.breach != state.CauseSameSite {
+		return nil
+	}
+	bearing := []string{e.ID, request.Booking}
+	for _, s := range request.Shown.Slots {
+		for _, claim := range l.tables.Claims(s.Resource, s.Window, holdsCheckedMax) {
+			bearing = append(bearing, claim.Booking)
+		}
+	}
+	for c := e.saw.commit + 1; c < e.commit; c++ {
+		earlier := l.at(c)
+		if other := requestOf(earlier.Write); slices.Contains(bearing, earlier.ID) || other.Booking != "" && slices.Contains(bearing, other.Booking) {
+			if earlier.Seq > e.saw.tips[earlier.Stream] || earlier.breach != state.CauseNone || other.Op == booking.Cancel && earlier.outcome != state.Applied {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("breaks the cover of %s at commit %d, though its replica had seen every write that bears on it", e.ID, e.commit)
+}
+
+// agreeButForCover reports whether two results agree in all that doesn't depend on whether they are final.
+func agreeButForCover(tentative, final string) bool {
+	var a, b state.Result
+	if a.Decode(tentative) != nil || b.Decode(final) != nil {
+		return false
+	}
+	a.Effects = slices.DeleteFunc(a.Effects, func(e state.Effect) bool { return e.Kind == state.Cover || e.Kind == state.Doubt })
+	if b.Breach() != state.CauseNone { // which is also the cause in the owner's notice
+		for _, r := range [...]*state.Result{&a, &b} {
+			r.Attributes = ""
+			for i := range r.Effects {
+				for j := range r.Effects[i].Notices {
+					r.Effects[i].Notices[j].Cause = state.CauseNone
+				}
+			}
+		}
+	}
+	return a.Encode() == b.Encode()
+}
