@@ -1,7 +1,7 @@
 # The TypeScript and Python clients: generated types, written behaviour
 
 The clients' types are generated from the OpenAPI document each time that a package is built, and are never committed. Their behaviour is
-written by hand, in 404 lines of TypeScript and 372 of Python. The Go client has about 1,400, with its types and the operators' routes.
+written by hand, in under 500 lines each. The Go client has about 1,600, with its types and the operators' routes.
 The price is that building a package needs Go. We would commit the types if people had to build the packages without it.
 
 ## What the generators needed

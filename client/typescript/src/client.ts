@@ -1,4 +1,4 @@
-import type { Booking, Change, ChangesPage, Claim, Entry, Listing, Nearby, paths, Result, Results, Status, Write } from "./schema.js";
+import type { Booking, Change, ChangesPage, Claim, Entry, Hold, Listing, Nearby, paths, Result, Results, ServiceWindow, Status, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
 export type { Config, Options };
@@ -131,6 +131,16 @@ export class Client {
   async countChanges(filter: Query<"/v1/changes"> = {}): Promise<Tally> {
     const { counts, past } = await this.#transport.call<ChangesPage>(request("/v1/changes", { ...filter, limit: 1 }));
     return { counts, past };
+  }
+
+  /** Yields the holds, which set resources aside for sites, by id. */
+  holds(options: Query<"/v1/holds"> = {}): AsyncGenerator<Hold, void> {
+    return this.#pages("/v1/holds", "holds", options);
+  }
+
+  /** Yields the times for which a resource is out of service, by start. */
+  serviceWindows(resource: string, options: Query<"/v1/resources/{id}/service-windows"> = {}): AsyncGenerator<ServiceWindow, void> {
+    return this.#pages(`/v1/resources/${encodeURIComponent(resource)}/service-windows`, "service_windows", options);
   }
 
   /** Yields free resources, nearest first. */

@@ -39,6 +39,7 @@ func (k kit) test(t *testing.T) {
 	t.Run("stock generator", k.testStock)
 	t.Run("example through a failover", k.testExample)
 	t.Run("a crew's changes", k.testInbox)
+	t.Run("a dispatcher's day", k.testDispatch)
 	t.Run("load through faults", k.testLoad)
 }
 
@@ -76,6 +77,12 @@ func (k kit) testInbox(t *testing.T) {
 	}
 	must(l.admin.SubmitBatch(t.Context(), cancels, final))
 	p.expect("1000 e41:0 cancelled", "unseen 0", "left e41:1000")
+	p.wait()
+}
+
+func (k kit) testDispatch(t *testing.T) {
+	p := k.start(t, "dispatch", k.up(t, cluster.Spec{Voters: 1}))
+	p.expect("hold ridge", "out of service d:1", "free T 1/2", "T 1/2", "T-14", "T-15", "T-2")
 	p.wait()
 }
 

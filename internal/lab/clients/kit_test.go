@@ -47,7 +47,7 @@ func typeScriptKit(t *testing.T) kit {
 	}
 
 	run(t, k.dir, filepath.Join(modules, ".bin/openapi-typescript"), "openapi.json", "-o", "stock-schema.ts")
-	programs := k.copy(source, "example.ts", "test/inbox.ts", "test/load.ts", "test/stock.ts")
+	programs := k.copy(source, "example.ts", "test/dispatch.ts", "test/inbox.ts", "test/load.ts", "test/stock.ts")
 	run(t, k.dir, filepath.Join(modules, ".bin/tsc"), append(programs, "--strict", "--target", "es2022", "--module", "nodenext")...)
 	return k
 }
@@ -66,7 +66,7 @@ func pythonKit(t *testing.T) kit {
 	python("openapi_python_client", "generate", "--path", "openapi.json", "--meta", "none", "--output-path", "stock_client", "--fail-on-warning")
 	// The generator's own code reuses variables, which mypy dislikes. Our use of its types is still checked.
 	check(os.WriteFile(filepath.Join(k.dir, "mypy.ini"), []byte("[mypy]\n[mypy-stock_client.*]\nignore_errors = True\n"), 0o600))
-	programs := k.copy(source, "example.py", "tests/inbox.py", "tests/load.py", "tests/stock.py")
+	programs := k.copy(source, "example.py", "tests/dispatch.py", "tests/inbox.py", "tests/load.py", "tests/stock.py")
 	python(append([]string{"mypy", "--strict", "emberline"}, programs...)...)
 	return k
 }

@@ -1,0 +1,27 @@
+"""A dispatcher sets up a day, and reads it back with the calls that the other programs don't use."""
+
+import os
+
+from emberline import Client
+from emberline.models import Write
+
+client = Client(os.environ["EMBERLINE_URLS"].split(","), os.environ["EMBERLINE_TOKEN"])
+start, end = "2028-01-01T06:00:00Z", "2028-01-01T18:00:00Z"
+
+writes: list[Write] = [
+    {"put_resource": {"id": "T 1/2", "kind": "tender", "lat": 44, "lon": -121, "tags": ["foam"]}},
+    {"put_resource": {"id": "T-2", "kind": "tender", "lat": 44, "lon": -121}},
+    {"id": "d:1", "out_of_service": {"resource": "T-14", "start": start, "end": end}},
+    {"put_hold": {"id": "ridge", "site": "camp-1", "resources": ["T-15"], "when": "always", "start": start, "end": end}},
+]
+client.submit_batch(writes, wait="committed", timeout=60)
+client.reset_session()
+
+for hold in client.holds("camp-1"):
+    print("hold", hold["id"])
+for window in client.service_windows("T-14", start=start):
+    print("out of service", window["id"])
+for free in client.available("tender", lat=44, lon=-121, within_km=0, tags=["foam"], start=start, end=end):
+    print("free", free["id"])
+for listing in client.resources(limit=1, view="committed"):
+    print(client.resource(listing["id"])["id"])

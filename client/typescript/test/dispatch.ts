@@ -1,0 +1,18 @@
+// A dispatcher sets up a day, and reads it back with the calls that the other programs don't use.
+import { Client } from "emberline";
+
+const client = new Client({ urls: process.env.EMBERLINE_URLS!.split(","), token: process.env.EMBERLINE_TOKEN! });
+const day = { start: "2028-01-01T06:00:00Z", end: "2028-01-01T18:00:00Z" };
+
+await client.submitBatch([
+  { put_resource: { id: "T 1/2", kind: "tender", lat: 44, lon: -121, tags: ["foam"] } },
+  { put_resource: { id: "T-2", kind: "tender", lat: 44, lon: -121 } },
+  { id: "d:1", out_of_service: { resource: "T-14", ...day } },
+  { put_hold: { id: "ridge", site: "camp-1", resources: ["T-15"], when: "always", ...day } },
+], { wait: "committed", timeoutMs: 60_000 });
+await client.resetSession();
+
+for await (const hold of client.holds({ site: "camp-1" })) console.log("hold", hold.id);
+for await (const window of client.serviceWindows("T-14", { from: day.start })) console.log("out of service", window.id);
+for await (const free of client.available({ kind: "tender", lat: 44, lon: -121, within_km: 0, tags: "foam", ...day })) console.log("free", free.id);
+for await (const { id } of client.resources({ limit: 1, view: "committed" })) console.log((await client.resource(id)).id);
