@@ -54,6 +54,7 @@ type Result struct {
 	CoveredBy string   `json:"covered_by,omitzero" doc:"The hold that protects a tentative result, which will then commit as it is shown."`
 	Breach    Cause    `json:"breach,omitzero" doc:"Why a result that was covered has not committed as it was shown."`
 	Reason    string   `json:"reason,omitzero" doc:"Wording for people, which may change."`
+	Queued    string   `json:"queued,omitzero" doc:"Why a write that was sent as urgent must wait behind its site's backlog all the same."`
 	Denied    Denial   `json:"denied,omitzero" enum:"rights,owner,revoked_token,revoked_replica" doc:"Present if it was rejected because of who made it."`
 	Conflicts []uint64 `json:"conflicts,omitempty" doc:"Commit numbers of different writes under this id."`
 }
@@ -184,23 +185,24 @@ type LogPage struct {
 
 // Status is a replica's account of itself.
 type Status struct {
-	Replica     string  `json:"replica"`
-	Site        string  `json:"site"`
-	Role        string  `json:"role"`
-	Commit      uint64  `json:"commit" doc:"The highest commit number served."`
-	Digest      string  `json:"digest" doc:"The same on all replicas at the same commit."`
-	Tentative   int     `json:"tentative" doc:"How many writes here await their commit."`
-	Truncated   uint64  `json:"truncated" doc:"The highest commit whose write has been dropped."`
-	Received    uint64  `json:"received" doc:"The highest commit that is here. With a long backlog, it is served later."`
-	Horizon     uint64  `json:"horizon" doc:"The highest commit heard of."`
-	Primary     string  `json:"primary" doc:"Empty if unknown."`
-	Ready       bool    `json:"ready" doc:"Whether reads are served."`
-	OldFolder   string  `json:"old_folder,omitzero" doc:"What the replica once had and its data folder lacks. No reads are served meanwhile."`
-	Stalled     string  `json:"stalled,omitzero" doc:"Why commits aren't arriving."`
-	Revoked     bool    `json:"revoked,omitzero" doc:"This replica has been revoked, or is turned away by a peer that says so."`
-	Alarm       string  `json:"alarm,omitzero" doc:"A fault that needs an operator."`
-	OutOfTouchS float64 `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`
-	Links       []Link  `json:"links"`
+	Replica     string   `json:"replica"`
+	Site        string   `json:"site"`
+	Role        string   `json:"role"`
+	Commit      uint64   `json:"commit" doc:"The highest commit number served."`
+	Digest      string   `json:"digest" doc:"The same on all replicas at the same commit."`
+	Tentative   int      `json:"tentative" doc:"How many writes here await their commit."`
+	Truncated   uint64   `json:"truncated" doc:"The highest commit whose write has been dropped."`
+	Received    uint64   `json:"received" doc:"The highest commit that is here. With a long backlog, it is served later."`
+	Horizon     uint64   `json:"horizon" doc:"The highest commit heard of."`
+	Primary     string   `json:"primary" doc:"Empty if unknown."`
+	Ready       bool     `json:"ready" doc:"Whether reads are served."`
+	OldFolder   string   `json:"old_folder,omitzero" doc:"What the replica once had and its data folder lacks. No reads are served meanwhile."`
+	Stalled     string   `json:"stalled,omitzero" doc:"Why commits aren't arriving."`
+	Revoked     bool     `json:"revoked,omitzero" doc:"This replica has been revoked, or is turned away by a peer that says so."`
+	Alarm       string   `json:"alarm,omitzero" doc:"A fault that needs an operator."`
+	OutOfTouchS float64  `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`
+	Links       []Link   `json:"links"`
+	Progress    Progress `json:"progress"`
 
 	Build
 	Level         uint8    `json:"level" doc:"The rules level in force."`
@@ -218,6 +220,13 @@ type Status struct {
 	Rollbacks      uint64  `json:"rollbacks"`
 	PrimaryChanges uint64  `json:"primary_changes"`
 	ReplayS        float64 `json:"replay_s"`
+}
+
+// Progress is how far a replica is from having settled.
+type Progress struct {
+	ToSend  int     `json:"to_send" doc:"Tentative writes here that have no final result yet."`
+	ToFetch int     `json:"to_fetch" doc:"Commits that are known to be on their way."`
+	LeftS   float64 `json:"left_s,omitzero" doc:"About how long both will take. Absent if little is left, or if the backlog is not shrinking."`
 }
 
 // A Site is what the voters last heard from a camp or an office.

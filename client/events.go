@@ -25,7 +25,8 @@ const eventBytesMax = 1 << 20
 type EventKind string
 
 const (
-	// EventCommitted comes once for each entry of the log, in order.
+	// EventCommitted comes for each entry of the log, in order. While a site is catching up, it also
+	// comes ahead of that for the site's own writes.
 	EventCommitted EventKind = "committed"
 	// EventChanged gives a tentative result that has changed. It may come more than once.
 	EventChanged EventKind = "changed"
@@ -41,7 +42,7 @@ type Event struct {
 	Result  Result
 	Booking Booking // in place of the result, for EventBooking
 	Tally   Tally   // likewise, for EventChanges
-	// Position resumes the stream after this event, at any replica. It is the number of
+	// Position resumes the stream after this event, at any replica. It begins with the number of
 	// the last commit that the stream has covered. The client adds it to its session, so
 	// that no later read goes back on the event.
 	Position string

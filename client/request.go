@@ -46,6 +46,12 @@ func WaitCommitted(d time.Duration) Option {
 	}
 }
 
+// Urgent lets the write of a Submit pass its site's backlog. If it depends on that backlog it waits
+// its turn, and Result.Queued says so. A waiting write can be sent again as urgent.
+func Urgent() Option {
+	return func(r *request) { r.query.Set("urgent", "true") }
+}
+
 // PageSize is how many items of a list are fetched at a time.
 func PageSize(n int) Option {
 	return func(r *request) { r.query.Set("limit", strconv.Itoa(n)) }

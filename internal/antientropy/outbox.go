@@ -42,11 +42,19 @@ type Terms struct {
 	Writes   bool        // tentative writes are to go this way
 	ToVoter  bool
 	ToParent bool
+
+	Urgent      func(*bayou.Write) bool // if set, the streams of such writes go first
+	AskReceipts bool
+	Sign        Signer // set at a voter
 }
 
 // OfferQuota bounds a message of writes. It counts only when all of it has arrived, so a longer
 // one might never fit into a short spell of uplink.
 var OfferQuota = bayou.Quota{Writes: 2048, Bytes: 48 << 10}
+
+// urgentQuota bounds the writes that go ahead of each such message. So even a laptop that calls
+// all its writes urgent takes only a small share of its site's link.
+var urgentQuota = bayou.Quota{Writes: 32, Bytes: 8 << 10}
 
 const (
 	// relayWritesMax is for a far peer that is no voter, and so needs every signature. That many
@@ -89,9 +97,13 @@ type outbox struct {
 type Outgoing struct {
 	Messages []wire.Message
 	Commits  *Commits // if not nil, it is sent after Messages
+	Excerpt  *Excerpt // or else this
 	// Idle is set when there is nothing to send, and says when there will be at the latest.
 	Idle time.Duration
 }
+
+// FromDisk reports whether Read may take a while.
+func (o Outgoing) FromDisk() bool { return o.Commits != nil || o.Excerpt != nil }
 
 // Send queues a message.
 func (o *outbox) Send(m wire.Message) {
@@ -101,6 +113,8 @@ func (o *outbox) Send(m wire.Message) {
 	switch o.queue = append(o.queue, m); m := m.(type) {
 	case wire.Group:
 		o.queueBytes += len(m)
+	case wire.Receipts:
+		o.queueBytes += len(m.Packed)
 	case wire.Have:
 		o.queueBytes += 16 * len(m.Names)
 	case wire.Config:
@@ -113,7 +127,7 @@ func (o *outbox) Overflowed() bool { return o.overflowed }
 
 // Due reports whether Next might have something new.
 func (s *Session) Due(now time.Duration, t Terms) bool {
-	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() ||
+	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() || s.receiptsDue() ||
 		t.Writes && s.writesAt == 0 && s.offered != s.log.Version()+1 ||
 		t.Kind == Far && now-s.toldAt >= s.heartbeat(t)
 }
@@ -142,7 +156,8 @@ func (s *Session) heartbeat(t Terms) time.Duration {
 	return t.Kind.Pace().Heartbeat
 }
 
-// Next returns what to send now. Commits go before tentative writes, which may follow on from them.
+// Next returns what to send now. Receipts go first. Commits go before tentative writes, which may
+// follow on from them.
 func (s *Session) Next(now time.Duration, t Terms) (out Outgoing) {
 	out.Messages, s.queue, s.queueBytes = s.queue, nil, 0
 	if s.statusChanged(t.Status) || now-s.toldAt >= s.heartbeat(t) {
@@ -151,14 +166,21 @@ func (s *Session) Next(now time.Duration, t Terms) (out Outgoing) {
 	if now >= s.commitsAt {
 		s.commitsAt = 0
 	}
-	if s.commitsDue() {
-		out.Commits = s.nextCommits(now, t)
-	} else if writes := s.nextWrites(now, t); len(writes) > 0 {
-		out.Messages = append(out.Messages, writes)
+	if t.AskReceipts {
+		if ask := s.nextAsk(); len(ask.Names) > 0 {
+			out.Messages = append(out.Messages, ask)
+		}
 	}
-	if len(out.Messages) == 0 && out.Commits == nil {
+	switch out.Excerpt = s.nextExcerpt(now, t); {
+	case out.Excerpt != nil:
+	case s.commitsDue():
+		out.Commits = s.nextCommits(now, t)
+	default:
+		out.Messages = s.addWrites(out.Messages, now, t)
+	}
+	if len(out.Messages) == 0 && !out.FromDisk() {
 		due := s.toldAt + s.heartbeat(t)
-		for _, at := range [...]time.Duration{s.writesAt, s.commitsAt} {
+		for _, at := range [...]time.Duration{s.writesAt, s.commitsAt, s.receiptsAt} {
 			if at != 0 {
 				due = min(due, at)
 			}
@@ -209,17 +231,23 @@ func (s *Session) nextCommits(now time.Duration, t Terms) *Commits {
 	return &Commits{History: s.history, After: s.peer.Commit(), UpTo: head, Kind: t.Kind}
 }
 
-func (s *Session) nextWrites(now time.Duration, t Terms) wire.Writes {
+func (s *Session) addWrites(messages []wire.Message, now time.Duration, t Terms) []wire.Message {
 	if now < s.writesAt {
-		return nil
+		return messages
 	}
 	riding := s.riding
 	if s.writesAt, s.riding = 0, false; !t.Writes {
-		return nil
+		return messages
 	}
 	quota := OfferQuota
 	if t.Kind == Far && !t.ToVoter {
 		quota.Writes = relayWritesMax
+	}
+	if t.Urgent != nil && s.log.Uncommitted() > urgentQuota.Writes {
+		// They have a message to themselves, since one counts only when all of it has arrived.
+		if urgent := s.log.OfferFirst(s.peer, urgentQuota, t.Urgent); len(urgent) > 0 {
+			messages = append(messages, wire.Writes(urgent))
+		}
 	}
 	writes := wire.Writes(s.log.Offer(s.peer, quota))
 	switch gap := t.Kind.Pace().writesGap; {
@@ -231,8 +259,8 @@ func (s *Session) nextWrites(now time.Duration, t Terms) wire.Writes {
 	}
 	if len(writes) == 0 {
 		s.offered = s.log.Version() + 1
-	} else {
-		s.offeredAt = now
+		return messages
 	}
-	return writes
+	s.offeredAt = now
+	return append(messages, writes)
 }

@@ -30,11 +30,12 @@ type Session struct {
 	lastWrite bayou.Name   // that it has sent
 
 	outbox
+	receipting
 }
 
 // NewSession returns the session of a link that has just opened.
 func NewSession(log *bayou.Log, history *store.History) *Session {
-	return &Session{log: log, history: history, peer: bayou.NewPeer()}
+	return &Session{log: log, history: history, peer: bayou.NewPeer(), receipting: receipting{asked: map[bayou.Stream]bool{}, wanted: bayou.Vector{}}}
 }
 
 // Tips names the newest write of as many streams as a message can hold, since a thief can start

@@ -23,7 +23,7 @@ var denials = map[state.Cause]client.Denial{
 
 func resultOf(r *replica.Result) client.Result {
 	if r.Pending {
-		return client.Result{ID: r.ID, State: client.Tentative, Outcome: client.Pending, Reason: r.Reason}
+		return client.Result{ID: r.ID, State: client.Tentative, Outcome: client.Pending, Reason: r.Reason, Queued: r.Queued}
 	}
 	result := client.Result{
 		ID:        r.ID,
@@ -35,6 +35,7 @@ func resultOf(r *replica.Result) client.Result {
 		CoveredBy: r.CoveredBy,
 		Breach:    client.Cause(r.Breach.String()),
 		Reason:    r.Reason,
+		Queued:    r.Queued,
 		Denied:    denials[r.Cause],
 	}
 	for _, csn := range r.Conflicts {

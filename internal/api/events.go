@@ -38,9 +38,11 @@ type feed interface {
 
 // A stream writes server-sent events to one client.
 type stream struct {
-	// commit is the id of the next event. No event shows anything of a later commit, which is
-	// why the id can serve as a session token.
+	// An event's id is the commit after which the stream would resume. It must also serve as a session
+	// token, so if the stream has shown anything beyond that commit, a token for that follows a comma.
 	commit bayou.CSN
+	shown  replica.Session
+	tokens tokenCodec
 	ended  func() error // says why the stream must end, if it must
 
 	w      http.ResponseWriter
@@ -49,9 +51,10 @@ type stream struct {
 }
 
 func (s *Server) getEvents(c *call) (any, error) {
-	last, _, _ := strings.Cut(c.r.Header.Get(lastEventParam.name), ",") // an id may go on with a session token
+	last, token, _ := strings.Cut(c.r.Header.Get(lastEventParam.name), ",")
+	shown, garbled := s.tokens.decode(token)
 	resumed, err := strconv.ParseUint(cmp.Or(last, "0"), 10, 63)
-	if err != nil {
+	if err != nil || garbled != nil {
 		return nil, invalid(lastEventParam.name, quote(last)+" is not an event id", lastEventParam.doc)
 	}
 	writes, bookings := c.query.ids(writesParam), c.query.ids(bookingsParam)
@@ -61,14 +64,14 @@ func (s *Server) getEvents(c *call) (any, error) {
 		c.query.fail(invalid(clientParam.name, "can't be given with writes, bookings or changes", "open a stream for each"))
 	}
 	if named {
-		c.session.Commit = max(c.session.Commit, bayou.CSN(resumed))
+		c.session.Join(replica.Session{Commit: max(bayou.CSN(resumed), shown.Commit), Early: shown.Early})
 	}
 	seen, awaitsResults := c.session.Commit, len(c.session.Writes) > 0
 	if err := s.read(c, func(state.Reader) {}); err != nil {
 		return nil, err
 	}
 
-	out := &stream{w: c.w, commit: s.Node.Status().Commit, ended: func() error {
+	out := &stream{w: c.w, tokens: s.tokens, shown: shown, commit: s.Node.Status().Commit, ended: func() error {
 		if c.stale && s.serves(c.session, c.query.view) {
 			return errCaughtUp // the client resumes, and gets a stream without the header
 		}
@@ -76,14 +79,14 @@ func (s *Server) getEvents(c *call) (any, error) {
 	}}
 	var source feed
 	if named {
-		session := c.session
+		session := c.session.Clone()
 		if c.stale {
 			session = replica.Session{Commit: out.commit}
 		}
-		out.commit = session.Commit
+		out.follow(session)
 		source = newNamedFeed(s.Node, c.query.view, session, writes, bookings, watch)
 	} else {
-		log := &logFeed{node: s.Node, view: c.query.view, prefix: c.query.text(clientParam), floor: out.commit}
+		log := &logFeed{node: s.Node, view: c.query.view, prefix: c.query.text(clientParam), floor: replica.Session{Commit: out.commit}}
 		switch {
 		case last != "":
 			out.commit = bayou.CSN(resumed)
@@ -95,7 +98,7 @@ func (s *Server) getEvents(c *call) (any, error) {
 			}
 		}
 		if !c.stale {
-			log.floor = max(log.floor, out.commit)
+			log.floor.Join(replica.Session{Commit: max(out.commit, shown.Commit), Early: shown.Early})
 		}
 		source = log
 	}
@@ -112,7 +115,7 @@ func (out *stream) run(ctx context.Context, n *node.Node, source feed) error {
 		if time.Since(out.sent) >= client.KeepAlive {
 			// This opens the stream and keeps it alive. It also moves the position past
 			// commits that were of no concern to the client.
-			fmt.Fprintf(&out.buffer, "id: %d\n\n", out.commit)
+			fmt.Fprintf(&out.buffer, "id: %s\n\n", out.id())
 			if err := out.flush(); err != nil {
 				return err
 			}
@@ -138,6 +141,17 @@ func (out *stream) run(ctx context.Context, n *node.Node, source feed) error {
 	return ctx.Err()
 }
 
+// follow moves the stream on to all that a session has seen.
+func (out *stream) follow(s replica.Session) { out.commit, out.shown = s.Commit, s.Seen() }
+
+func (out *stream) id() string {
+	id := strconv.FormatUint(uint64(out.commit), 10)
+	if max(out.shown.Commit, out.shown.Early.Commit) > out.commit {
+		id += "," + out.tokens.encode(out.shown)
+	}
+	return id
+}
+
 // addResult sends a result, as the kind of event that its state calls for.
 func (out *stream) addResult(r *replica.Result) error {
 	kind := client.EventCommitted
@@ -148,7 +162,7 @@ func (out *stream) addResult(r *replica.Result) error {
 }
 
 func (out *stream) add(kind client.EventKind, data any) error {
-	fmt.Fprintf(&out.buffer, "id: %d\nevent: %s\ndata: ", out.commit, kind)
+	fmt.Fprintf(&out.buffer, "id: %s\nevent: %s\ndata: ", out.id(), kind)
 	if err := json.MarshalWrite(&out.buffer, data, encodeOptions); err != nil {
 		return err
 	}

@@ -49,7 +49,8 @@ func (w *changesWatch) step(ctx context.Context, out *stream, session *replica.S
 	if err != nil || w.sent && list.Sum == w.sum {
 		return err
 	}
-	out.commit, w.sent, w.sum = session.Commit, true, list.Sum
+	out.follow(*session)
+	w.sent, w.sum = true, list.Sum
 	return out.add(client.EventChanges, tallyOf(&list))
 }
 

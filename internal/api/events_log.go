@@ -17,7 +17,7 @@ type logFeed struct {
 	node   *node.Node
 	view   replica.View
 	prefix string
-	floor  bayou.CSN // below this commit, the client may know better than the tentative view does
+	floor  replica.Session // until it honours this, the client may know better than the tentative view does
 	// changes is zero at first if the stream can't know what its client has seen: that may have been
 	// at another replica, or before a restart. It then repeats every tentative result.
 	changes bayou.Cursor
@@ -25,33 +25,30 @@ type logFeed struct {
 
 func (*logFeed) pause() time.Duration { return 10 * time.Millisecond }
 
-// step sends the next commits and, if there are no more, the changed tentative results.
+// step sends the next commits, and the results that have changed.
 func (f *logFeed) step(ctx context.Context, out *stream) (more bool, err error) {
 	records, err := f.sendCommits(ctx, out)
-	if more = len(records) == eventsPerRead; more || err != nil {
+	if more = len(records) == eventsPerRead; err != nil || f.view == replica.Committed {
 		return more, err
 	}
-	if f.view == replica.Committed || f.node.Status().Commit < f.floor {
-		return false, nil
-	}
-	changed, more, err := f.node.Changes(&f.changes, f.prefix)
-	if len(changed) == 0 {
+	changed, moreChanged, err := f.node.Changes(&f.floor, &f.changes, f.prefix)
+	if more = more || moreChanged; len(changed) == 0 {
 		return more, err
 	}
 
-	// The view may have moved on meanwhile. Its commits go first, so that the events' id
-	// covers them, and a write that is among them is not then shown as tentative.
+	// The view may have moved on meanwhile. Unless that is far, its commits go first, and the events' id
+	// needs no token. A write that is among them is not then shown as tentative.
 	committed := map[string]bool{}
-	for upTo := f.node.Status().Commit; out.commit < upTo; {
+	if out.commit < f.floor.Commit {
 		if records, err = f.sendCommits(ctx, out); err != nil {
 			return false, err
-		} else if len(records) == 0 {
-			return false, node.ErrStopped // it has started over; the client resumes
 		}
 		for i := range records {
 			committed[records[i].ID] = true
 		}
+		more = true
 	}
+	out.shown.Join(f.floor)
 	for i := range changed {
 		if committed[changed[i].ID] {
 			continue
@@ -67,10 +64,12 @@ func (f *logFeed) sendCommits(ctx context.Context, out *stream) ([]replica.Recor
 	records, err := f.node.Log(ctx, &replica.Session{}, out.commit, eventsPerRead, false)
 	for i := 0; i < len(records) && err == nil; i++ {
 		out.commit = records[i].Commit
-		f.floor = max(f.floor, out.commit)
 		if strings.HasPrefix(records[i].ID, f.prefix) {
 			err = out.addResult(&records[i].Result)
 		}
+	}
+	if len(records) > 0 {
+		f.floor.Join(replica.Session{Commit: out.commit})
 	}
 	return records, err
 }

@@ -66,7 +66,8 @@ func (f *namedFeed) sendResult(out *stream, id string) error {
 	if err != nil || reflect.DeepEqual(result, f.sentResults[id]) {
 		return err
 	}
-	out.commit, f.sentResults[id] = f.session.Commit, result
+	out.follow(f.session)
+	f.sentResults[id] = result
 	delete(f.sentBookings, id) // later writes may have left it other than this result says
 	return out.addResult(&record.Result)
 }
@@ -83,7 +84,7 @@ func (f *namedFeed) sendBookings(out *stream) error {
 		}
 	})
 	for i := 0; i < len(changed) && err == nil; i++ {
-		out.commit = f.session.Commit
+		out.follow(f.session)
 		err = out.add(client.EventBooking, &changed[i])
 	}
 	return err

@@ -41,7 +41,7 @@ var (
 
 	idParam        = param{name: "id", in: "path", required: true, schema: filled}
 	sessionParam   = param{name: client.SessionHeader, in: "header", schema: text, doc: "the session token: send the latest one back with each request"}
-	lastEventParam = param{name: "Last-Event-ID", in: "header", schema: digits, doc: "give the id of the last event received, or 0 for the whole log"}
+	lastEventParam = param{name: "Last-Event-ID", in: "header", schema: huma.Schema{Type: huma.TypeString, Pattern: `^[0-9]*(,.*)?$`}, doc: "give the id of the last event received, or 0 for the whole log"}
 
 	viewParam = param{name: "view", doc: "give tentative (the default) or committed",
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Tentative, client.Committed}}}
@@ -49,6 +49,7 @@ var (
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Committed}}}
 	staleParam = param{name: "stale", doc: "give ok to be answered by a replica that is behind the session, or leave it out",
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{"ok"}}}
+	urgentParam  = param{name: "urgent", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true to let the write pass its site's backlog, or leave it out"}
 	timeoutParam = param{name: "timeout", schema: duration, doc: "give the longest wait with its unit, as in 500ms or 30s; the default is 2s"}
 
 	afterParam       = param{name: "after", schema: text, doc: "give the next of the previous page, or leave it out for the first"}
@@ -162,6 +163,15 @@ func (q *query) limit() int {
 		q.refuse(limitParam)
 	}
 	return int(min(limit, limitMax))
+}
+
+// flag reads true or false, which is the default.
+func (q *query) flag(p param) bool {
+	value := q.text(p)
+	if value != "" && value != "true" && value != "false" {
+		q.refuse(p)
+	}
+	return value == "true"
 }
 
 // ids reads a list that is separated by commas, or given as several parameters.

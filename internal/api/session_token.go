@@ -2,13 +2,11 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -22,14 +20,19 @@ import (
 //
 // It is not signed: a client that forges one can only delay its own reads. A client carries its
 // token between replicas of different releases, so every release must read and write this form.
-// A later release may set the top bit of the version, and put a length (varint) and that many bytes
-// after the tag. Those are dropped here, so the rest alone must ask for all that the session needs.
+// With the top bit of the version set, a length (varint) and that many bytes follow the tag. Release
+// 0.1.0 drops those, so the rest alone must ask for all that the session needs. They are
+//
+//	earlyMark (1) | the commit seen in the log (varint) | { stream (8) | seq (varint) }…
+//
+// for a session that has seen results ahead of the log. The commit in the rest is the last of those.
 //
 // The id of an event, which is a commit number in decimal, is a token too. The other form never
 // begins with a digit.
 const (
 	tokenVersion  = 1
 	tokenExtended = 0x80
+	earlyMark     = 'e'
 	tagBytes      = 4
 	streamBytes   = 8
 	checksumBytes = 4
@@ -58,19 +61,29 @@ func newTokenCodec(cluster string) tokenCodec {
 func (c tokenCodec) encode(s replica.Session) string {
 	b := append(make([]byte, 0, 64), tokenVersion)
 	b = append(b, c.tag...)
-	b = binary.AppendUvarint(b, uint64(s.Commit))
-	for _, w := range s.Writes {
-		b = binary.BigEndian.AppendUint64(b, uint64(w.Stream))
-		b = binary.AppendUvarint(b, w.Seq)
+	if s.Early.Commit > s.Commit {
+		early := appendProgress([]byte{earlyMark}, s.Commit, s.Early.Writes)
+		b[0] |= tokenExtended
+		b = append(binary.AppendUvarint(b, uint64(len(early))), early...)
 	}
+	b = appendProgress(b, max(s.Commit, s.Early.Commit), s.Writes)
 	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 	return tokenEncoding.EncodeToString(b)
+}
+
+func appendProgress(b []byte, commit bayou.CSN, names []bayou.Name) []byte {
+	b = binary.AppendUvarint(b, uint64(commit))
+	for _, w := range names {
+		b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, uint64(w.Stream)), w.Seq)
+	}
+	return b
 }
 
 // decode returns the union of the comma-separated tokens in a header. A client whose
 // requests overlap holds several, and can't merge them itself. If one of them can't be read,
 // decode returns the union of the others beside the error.
 func (c tokenCodec) decode(header string) (s replica.Session, unread error) {
+	var writes []bayou.Name
 	for token := range strings.SplitSeq(header, ",") {
 		if token = strings.TrimSpace(token); token == "" {
 			continue
@@ -80,13 +93,10 @@ func (c tokenCodec) decode(header string) (s replica.Session, unread error) {
 			unread = err
 			continue
 		}
-		s.Commit, s.Writes = max(s.Commit, one.Commit), append(s.Writes, one.Writes...)
+		s.Join(one.Seen())
+		writes = append(writes, one.Writes...)
 	}
-	// Whoever holds a write holds the earlier ones of its stream, so the last is enough.
-	slices.SortFunc(s.Writes, func(a, b bayou.Name) int {
-		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(b.Seq, a.Seq))
-	})
-	s.Writes = slices.CompactFunc(s.Writes, func(a, b bayou.Name) bool { return a.Stream == b.Stream })
+	s.Join(replica.Session{Writes: writes})
 	if len(s.Writes) > tokenStreamsMax {
 		return replica.Session{}, errTooLong
 	}
@@ -113,13 +123,26 @@ func (c tokenCodec) decodeOne(token string) (s replica.Session, err error) {
 	if !ours {
 		return s, errForeign
 	}
+	var more []byte
 	if extended {
 		size, n := binary.Uvarint(b)
 		if n <= 0 || size > uint64(len(b)-n) {
 			return s, errGarbled
 		}
-		b = b[n+int(size):]
+		more, b = b[n:n+int(size)], b[n+int(size):]
 	}
+	if s, err = readProgress(b); err != nil || len(more) == 0 || more[0] != earlyMark {
+		return s, err
+	}
+	early, err := readProgress(more[1:])
+	if err != nil || early.Commit >= s.Commit || len(early.Writes) == 0 {
+		return s, errGarbled
+	}
+	s.Commit, s.Early = early.Commit, replica.Early{Commit: s.Commit, Writes: early.Writes}
+	return s, nil
+}
+
+func readProgress(b []byte) (s replica.Session, err error) {
 	commit, n := binary.Uvarint(b)
 	if n <= 0 {
 		return s, errGarbled

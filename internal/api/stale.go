@@ -44,14 +44,14 @@ func (c *call) inSession(ctx context.Context, read func(context.Context, *replic
 	err := read(ctx, &shown)
 	if !isBehind(err) {
 		c.stale = true
-		c.session.Commit = max(c.session.Commit, shown.Commit)
+		c.session.Join(shown.Seen())
 	}
 	return err
 }
 
 // serves reports whether the replica could answer a read in this session right now.
 func (s *Server) serves(session replica.Session, view replica.View) bool {
-	session.Writes = slices.Clone(session.Writes) // the read would change them
+	session = session.Clone() // the read would change them
 	return s.Node.Read(noWait, &session, view, func(state.Reader) {}) == nil
 }
 
@@ -77,10 +77,11 @@ func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submissio
 			break
 		}
 		if err == nil && isRecordOf(&record, sub) {
+			record.Queued = results[i].Queued
 			results[i] = record.Result
 		}
 	}
-	c.session.Commit = max(c.session.Commit, own.Commit)
+	c.session.Join(own.Seen())
 }
 
 // isRecordOf reports whether a record is surely that of this write, and not of a different

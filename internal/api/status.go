@@ -1,6 +1,10 @@
 package api
 
-import "emberline/client"
+import (
+	"time"
+
+	"emberline/client"
+)
 
 type health struct {
 	Status string `json:"status"`
@@ -18,6 +22,7 @@ func (s *Server) getStatus(*call) (any, error) {
 		Truncated: uint64(st.Truncated), Received: uint64(st.Received), Horizon: uint64(st.Horizon),
 		Primary: st.Primary, Ready: st.Ready, Stalled: st.Stalled, Revoked: st.Revoked, Alarm: st.Alarm,
 		OutOfTouchS: st.OutOfTouch.Seconds(), OldFolder: st.OldFolder,
+		Progress: client.Progress{ToSend: st.Progress.ToSend, ToFetch: st.Progress.ToFetch, LeftS: st.Progress.Left.Round(time.Second / 10).Seconds()},
 
 		Build: ThisBuild(), Level: uint8(st.Level), FirstLevel: uint8(s.Identity.FirstLevel()),
 		UpgradeNeeded: st.UpgradeNeeded, Mismatches: s.Node.Mismatches(),

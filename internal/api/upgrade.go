@@ -82,9 +82,8 @@ func (s *Server) planUpgrade(c *call) (*client.UpgradePlan, error) {
 }
 
 func (s *Server) upgrade(c *call) (any, error) {
-	yes := c.query.text(yesParam)
-	if yes != "" && yes != "true" && yes != "false" {
-		c.query.refuse(yesParam)
+	yes := c.query.flag(yesParam)
+	if c.query.err != nil {
 		return nil, c.query.err
 	}
 	plan, err := s.planUpgrade(c)
@@ -94,7 +93,7 @@ func (s *Server) upgrade(c *call) (any, error) {
 	case len(plan.Obstacles) > 0:
 		return nil, problem(http.StatusConflict, "", fmt.Sprintf("level %d is refused: %s", plan.To, strings.Join(plan.Obstacles, "; ")),
 			"nothing has changed; run a release that supports it on every voter and learner, and ask again")
-	case len(plan.WouldStop) > 0 && yes != "true":
+	case len(plan.WouldStop) > 0 && !yes:
 		return nil, problem(http.StatusConflict, "yes", fmt.Sprintf("%d replicas would stop, such as %s", len(plan.WouldStop), plan.WouldStop[0].Name),
 			"nothing has changed; GET /v1/upgrade lists them, and yes=true goes on all the same")
 	}

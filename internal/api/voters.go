@@ -55,14 +55,13 @@ func (s *Server) addVoter(c *call) (any, error) {
 
 func (s *Server) removeVoter(c *call) (any, error) {
 	name := c.r.PathValue(voterParam.name)
-	switch c.query.text(lostParam) {
-	case "", "false":
-		return s.changeGroup(c, commit.Remove, name)
-	case "true":
+	switch lost := c.query.flag(lostParam); {
+	case c.query.err != nil:
+		return nil, c.query.err
+	case lost:
 		return s.removeLost(c, name)
 	}
-	c.query.refuse(lostParam)
-	return nil, c.query.err
+	return s.changeGroup(c, commit.Remove, name)
 }
 
 func (s *Server) removeLost(c *call, names string) (any, error) {

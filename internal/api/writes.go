@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -46,6 +45,9 @@ func (s *Server) postWrite(c *call) (any, error) {
 	if p := s.take(c, &in, &w); p != nil {
 		p.Field = cmp.Or(p.Field, "body")
 		return nil, p
+	}
+	if in.subs[0].Urgent = c.query.flag(urgentParam); c.query.err != nil {
+		return nil, c.query.err
 	}
 	results, err := s.submit(c, &in)
 	if err != nil {
@@ -99,7 +101,7 @@ func (s *Server) submit(c *call, in *intake) ([]client.Result, error) {
 	if c.query.wait {
 		patience = c.query.timeout
 	}
-	sent := replica.Session{Commit: c.session.Commit, Writes: slices.Clone(c.session.Writes)}
+	sent := c.session.Clone()
 	accepted, err := s.Node.Submit(c.r.Context(), &c.session, in.subs, patience)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
 		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),

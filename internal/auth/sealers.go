@@ -95,6 +95,14 @@ func (s *Sealers) CheckBlock(b bayou.Block) error {
 	return nil
 }
 
+// CheckReceipts verifies the signature on receipts.
+func (s *Sealers) CheckReceipts(m wire.Receipts) error {
+	if err := s.check(m.Sealer, m.Statement(), m.Signature); err != nil {
+		return fmt.Errorf("%w: the signature on the receipt of commit %d %w", ErrForged, m.Last(), err)
+	}
+	return nil
+}
+
 // CheckBeacon verifies a beacon's signature.
 func (s *Sealers) CheckBeacon(b *wire.Beacon) error {
 	if err := s.check(b.Sealer, b.Statement(), b.Signature); err != nil {

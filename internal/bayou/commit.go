@@ -36,6 +36,7 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 		l.segment = Size{}
 	}
 	l.advance(Point{b.Last(), b.Digest}, moved)
+	l.redeem(b)
 	if l.stopped == nil {
 		if l.view.staysBehind() {
 			l.applied = l.applied.fork()

@@ -16,8 +16,9 @@ type Point struct {
 
 // A Log is one replica's writes: the end of the committed ones, and the tentative tail.
 type Log struct {
-	clock clock
-	own   Name // the last write accepted here
+	clock  clock
+	own    Name // the last write accepted here
+	urgent Name // the same for its second stream, which has the urgent writes
 	// withheld is the Seq from which the writes accepted here must not leave yet, or zero.
 	withheld uint64
 
@@ -32,6 +33,9 @@ type Log struct {
 	counted   tailCount
 	offerable uint64 // counts the times that writes were parked or released
 	parked    parking
+
+	receipts     receipts
+	contradicted error
 
 	view *View
 }
@@ -99,15 +103,27 @@ func (l *Log) FindTentative(id string) *Write {
 
 // Accept makes a new tentative write, ordered after all that this replica has seen.
 func (l *Log) Accept(id, body string, wall time.Time) *Write {
-	return l.accept(id, body, l.clock.next(wall, l.tail.len < preciseBelow))
+	return l.accept(&l.own, id, body, l.clock.next(wall, l.tail.len < preciseBelow))
+}
+
+// OpenUrgent gives the log a second fresh stream of its own. A stream's writes commit in order, so
+// one that is to pass the others needs another.
+func (l *Log) OpenUrgent(s Stream) { l.urgent = Name{Stream: s} }
+
+// Urgent is Own for that stream.
+func (l *Log) Urgent() Name { return l.urgent }
+
+// AcceptUrgent is Accept for that stream.
+func (l *Log) AcceptUrgent(id, body string, wall time.Time) *Write {
+	return l.accept(&l.urgent, id, body, l.clock.next(wall, l.tail.len < preciseBelow))
 }
 
 // AcceptAlong makes a new tentative write in the same run as the one just accepted.
-func (l *Log) AcceptAlong(id, body string) *Write { return l.accept(id, body, l.clock.last) }
+func (l *Log) AcceptAlong(id, body string) *Write { return l.accept(&l.own, id, body, l.clock.last) }
 
-func (l *Log) accept(id, body string, stamp Stamp) *Write {
-	l.own.Seq++
-	w := &Write{Name: l.own, Stamp: stamp, ID: id, Body: body}
+func (l *Log) accept(last *Name, id, body string, stamp Stamp) *Write {
+	last.Seq++
+	w := &Write{Name: *last, Stamp: stamp, ID: id, Body: body}
 	l.tail.add(w)
 	l.tail.byID[id] = l.tail.last(w.Stream)
 	return w
@@ -145,7 +161,7 @@ func (l *Log) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 		switch have := l.Held(w.Stream); {
 		case w.Seq <= have || from.diverged[w.Stream]:
 			from.Holds(w.Name)
-		case w.Stream == l.own.Stream:
+		case w.Stream == l.own.Stream || w.Stream == l.urgent.Stream && w.Stream != 0:
 			return fresh, fmt.Errorf("write %d of this replica's own stream, which stands at %d", w.Seq, have)
 		case w.Seq > have+1:
 			afterGaps = append(afterGaps, w)
@@ -207,8 +223,11 @@ func (l *Log) Oldest() (Stamp, bool) {
 }
 
 // AcceptedAfter returns the writes accepted here, beyond seq, that are still in the tail.
-func (l *Log) AcceptedAfter(seq uint64) (writes []*Write) {
-	for _, h := range beyond(l.tail.streams[l.own.Stream], seq) {
+func (l *Log) AcceptedAfter(seq uint64) []*Write { return l.WritesAfter(Name{l.own.Stream, seq}) }
+
+// WritesAfter returns the writes in the tail that follow the named one in its stream.
+func (l *Log) WritesAfter(n Name) (writes []*Write) {
+	for _, h := range beyond(l.tail.streams[n.Stream], n.Seq) {
 		writes = append(writes, h.Write)
 	}
 	return writes

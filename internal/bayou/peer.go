@@ -84,9 +84,21 @@ func (l *Log) Answer(p *Peer, tips []Name) []Name {
 //
 // They go in the tentative order and none is ever passed over, so whatever a write's
 // origin had seen reaches the primary before it.
-func (l *Log) Offer(p *Peer, quota Quota) (offer []*Write) {
-	parked := l.parked.unsent(p, quota)
-	lacked := l.released(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
+func (l *Log) Offer(p *Peer, quota Quota) []*Write {
+	return l.offer(p, quota, l.parked.unsent(p, quota), l.lackedBy(p))
+}
+
+// OfferFirst is Offer for only some streams, which it picks by the first write that the peer lacks.
+// Their writes pass those that their origins had seen.
+func (l *Log) OfferFirst(p *Peer, quota Quota, pick func(*Write) bool) []*Write {
+	return l.offer(p, quota, nil, slices.DeleteFunc(l.lackedBy(p), func(run []*held) bool { return !pick(run[0].Write) }))
+}
+
+func (l *Log) lackedBy(p *Peer) runs {
+	return l.released(func(s Stream) uint64 { return max(p.held[s], l.committed[s]) })
+}
+
+func (l *Log) offer(p *Peer, quota Quota, parked, lacked runs) (offer []*Write) {
 	anyParked := len(parked) > 0
 	for h := range append(parked, lacked...).inOrder() {
 		if !quota.Admit(h.Write) {

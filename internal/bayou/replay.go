@@ -8,11 +8,16 @@ import (
 )
 
 // A replay is tentative writes, executed in order in an overlay on some committed state.
+// The receipts that were here when it began come first, each as one step.
 type replay struct {
 	base    *Checkpoint
 	overlay *state.Overlay // nil until it is first needed
 	done    []step         // in the tentative order
 	have    Vector         // the highest Seq of each stream in done
+
+	receipts     []Receipt
+	receiptsSeen uint64 // receipts.added when it began
+	final        Vector // the highest Seq of each stream among the receipts in done
 
 	seen    uint64 // tail.added when nothing was left to execute
 	filled  bool   // that has happened at least once
@@ -26,21 +31,26 @@ type step struct {
 	workSum int // of this step and those before it
 }
 
-func newReplay(base *Checkpoint) *replay { return &replay{base: base, have: Vector{}} }
+// newReplay begins a replay on all that the log has applied.
+func (l *Log) newReplay() *replay {
+	r := &replay{base: l.applied, have: Vector{}, final: Vector{}, receiptsSeen: l.receipts.added}
+	if l.stopped == nil { // or else they might not follow on
+		r.receipts = l.receipts.list
+	}
+	return r
+}
 
 // keptStepsMax is the most room that an emptied replay keeps, so that one long tail doesn't
 // cost memory for ever.
 const keptStepsMax = 1 << 13
 
-// reset empties the replay after its base has changed.
-func (r *replay) reset() {
-	if cap(r.done) > keptStepsMax {
-		*r = *newReplay(r.base)
-		return
+// reuse takes over the memory of a replay that is done with, if that was on the same tables.
+func (r *replay) reuse(old *replay) *replay {
+	if old.base == r.base && cap(old.done) <= keptStepsMax {
+		clear(old.done)
+		r.overlay, r.done = old.overlay, old.done[:0]
 	}
-	clear(r.done)
-	clear(r.have)
-	*r = replay{base: r.base, overlay: r.overlay, done: r.done[:0], have: r.have}
+	return r
 }
 
 func (r *replay) reader() state.Reader {
@@ -64,8 +74,9 @@ func (r *replay) workBefore(steps int) int {
 
 // place returns how many executed writes come before h.
 func (r *replay) place(h *held) int {
-	i, _ := slices.BinarySearchFunc(r.done, h, func(s step, h *held) int { return s.Compare(h.Write) })
-	return i
+	early := min(len(r.receipts), len(r.done))
+	i, _ := slices.BinarySearchFunc(r.done[early:], h, func(s step, h *held) int { return s.Compare(h.Write) })
+	return early + i
 }
 
 // tooFarBack reports whether a reader couldn't wait for the steps from this place on to be redone.
@@ -120,6 +131,10 @@ func (r *replay) prepare() *state.Overlay {
 
 func (r *replay) add(h *held, result string, work int) {
 	r.overlay.Apply(uint64(h.Stream), h.Seq, h.ID, result)
+	r.record(h, result, work)
+}
+
+func (r *replay) record(h *held, result string, work int) {
 	r.done = append(r.done, step{h, result, r.work() + work})
 	r.have[h.Stream] = h.Seq
 }

@@ -53,7 +53,7 @@ const (
 
 func newView(l *Log, rules Rules, now func() time.Duration) *View {
 	return &View{
-		log: l, rules: rules, now: now, shown: newReplay(l.applied),
+		log: l, rules: rules, now: now, shown: l.newReplay(),
 		credit: lookWorkMax, creditAt: now(), meanWork: workGuess, changes: newChangeLog(l.own.Stream),
 	}
 }
@@ -91,8 +91,8 @@ func (v *View) Next() state.Reader { return v.shown.prepare() }
 
 // Extend adds the write that has just been accepted to a view that was Complete, with the result
 // that the rules give it there. That spares running them again.
-func (v *View) Extend(result string, work int, took time.Duration) {
-	r, h := v.shown, v.log.tail.last(v.log.own.Stream)
+func (v *View) Extend(w *Write, result string, work int, took time.Duration) {
+	r, h := v.shown, v.log.tail.last(w.Stream)
 	if r.seen+1 != v.log.tail.added || r.place(h) < len(r.done) {
 		v.Look() // a peer's stamp is beyond any clock, so the write doesn't come last
 		return
@@ -160,6 +160,12 @@ func (v *View) advance(r *replay, budget int) bool {
 	}
 	defer func(began time.Duration) { v.counters.ReplayTime += v.now() - began }(v.now())
 	budget += r.work() // what is rolled back is redone on top of the budget
+	for len(r.done) < len(r.receipts) {
+		if r.work() > budget {
+			return false
+		}
+		v.applyReceipt(r)
+	}
 	for h := range v.makeRoom(r).inOrder() {
 		if r.work() > budget {
 			return false
@@ -242,12 +248,7 @@ func (v *View) CatchUp() bool {
 }
 
 func (v *View) showHead() {
-	if v.shown.base == v.log.applied {
-		v.shown.reset()
-	} else {
-		v.shown = newReplay(v.log.applied)
-	}
-	v.next, v.awaited = nil, false
+	v.shown, v.next, v.awaited = v.log.newReplay().reuse(v.shown), nil, false
 	v.dropCommitted()
 }
 
@@ -262,14 +263,14 @@ func (v *View) Long() bool { return v.cost() > lookWorkMax }
 
 // Stale reports whether the view must be built anew to show all that the log holds.
 func (v *View) Stale() bool {
-	return v.shown.filled && v.next == nil && (v.shown.skipped || v.shown.base != v.log.applied)
+	return v.shown.filled && v.next == nil && (v.shown.skipped || v.shown.base != v.log.applied || v.LacksReceipts())
 }
 
 // Rebase has the whole tail of a Stale view replayed on the head, whatever that costs. If the
 // tail is Long, Work builds the new view while the old one is shown.
 func (v *View) Rebase() {
 	if v.Long() {
-		v.next = newReplay(v.log.applied)
+		v.next = v.log.newReplay()
 	} else {
 		v.showHead()
 	}
@@ -278,9 +279,10 @@ func (v *View) Rebase() {
 // Rebasing reports whether a Rebase is under way.
 func (v *View) Rebasing() bool { return v.next != nil }
 
-// Busy reports whether Work has something to do. A long tail is replayed before anybody looks.
+// Busy reports whether Work has something to do. A long tail is replayed before anybody looks,
+// and so are receipts, since a client may be waiting for one.
 func (v *View) Busy() bool {
-	ahead := v.shown.base != v.log.applied || v.Long() && !v.ownOnly
+	ahead := v.shown.base != v.log.applied || v.Long() && !v.ownOnly || len(v.shown.receipts) > 0
 	return v.next != nil || v.awaited || ahead && !v.complete(v.shown)
 }
 

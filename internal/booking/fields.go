@@ -24,7 +24,8 @@ const (
 const (
 	wishKeep = 1 << iota
 	wishSkipHold
-	wishAll = 1<<iota - 1
+	wishUrgent // the accepting replica sets this one, if it grants it
+	wishAll    = 1<<iota - 1
 )
 
 var addedTags = [...]uint8{tagNote, tagUntil, tagDivert, tagWishes, tagShown, tagPending}
@@ -61,7 +62,7 @@ func (r *Request) appendField(b []byte, tag uint8) []byte {
 			b = state.AppendText(b, name)
 		}
 	case tagWishes:
-		if wishes := flagIf(r.Keep, wishKeep) | flagIf(r.SkipHold, wishSkipHold); wishes != 0 {
+		if wishes := flagIf(r.Keep, wishKeep) | flagIf(r.SkipHold, wishSkipHold) | flagIf(r.Urgent, wishUrgent); wishes != 0 {
 			return append(b, wishes)
 		}
 	case tagShown:
@@ -124,8 +125,8 @@ func (r *Request) readField(tag uint8, value string, level release.Level) (known
 		return true, value != "" && in.Done() && r.Op == Book
 	case tagWishes:
 		wishes := in.Count(wishAll)
-		if sound = wishes != 0 && in.Done() && r.Op.books(); sound {
-			r.Keep, r.SkipHold = wishes&wishKeep != 0, wishes&wishSkipHold != 0
+		if sound = wishes != 0 && in.Done() && (r.Op.books() || wishes == wishUrgent && r.Op.mayBeUrgent()); sound {
+			r.Keep, r.SkipHold, r.Urgent = wishes&wishKeep != 0, wishes&wishSkipHold != 0, wishes&wishUrgent != 0
 		}
 		return true, sound
 	case tagPending:

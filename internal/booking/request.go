@@ -93,6 +93,7 @@ type Request struct {
 	Divert    []string // Book: the bookings and holds that it may displace
 	Keep      bool     // Book, Amend: try Shown first
 	SkipHold  bool     // Book, Amend: a site that is cut off is not to try its hold first
+	Urgent    bool     // Book, Amend, Cancel: see AsUrgent
 	Shown     Shown    // Book, Amend: the accepting replica adds it; see Rules.Offer
 
 	// The accepting replica also adds these two; see Accepted. After lists the session's latest

@@ -85,10 +85,10 @@ func (sh *shell) awaitCommit(ctx context.Context, id string) error {
 
 func (sh *shell) releaseAwaited() {
 	r := replica.Reporter{Replica: sh.replica}
-	if sh.awaitedAt == r.Commit() {
+	if sh.awaitedAt == r.Finals() {
 		return
 	}
-	sh.awaitedAt = r.Commit()
+	sh.awaitedAt = r.Finals()
 	for id, waiters := range sh.awaited {
 		if r.CommitOf(id) != 0 {
 			for _, w := range waiters {

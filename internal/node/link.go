@@ -145,7 +145,7 @@ func (sh *shell) write(ctx context.Context, l *link) error {
 		l.conn.SetFar(out.Far)
 		l.conn.SetPeerKbit(out.PeerKbit)
 
-		if len(out.Messages) > 0 || out.Commits != nil {
+		if out.Idle == 0 {
 			data, last, err := sh.encode(l, out)
 			if err == nil {
 				err = l.conn.Send(data)
@@ -174,19 +174,16 @@ func (sh *shell) encode(l *link, out replica.Sending) ([]byte, bayou.CSN, error)
 	for i, m := range out.Messages {
 		out.Messages[i] = l.sender.Prove(m)
 	}
-	if out.Commits == nil {
-		return l.conn.Encode(out.Messages), 0, nil
-	}
-	if out.Commits.Costly() {
+	if out.Commits != nil && out.Commits.Costly() {
 		sh.catchUpCores <- struct{}{}
 		defer func() { <-sh.catchUpCores }()
 	}
-	commits, last, err := out.Commits.Message()
+	messages, last, err := out.Read()
 	if errors.Is(err, store.ErrDamaged) {
 		sh.fail(err)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	return l.conn.Encode(append(out.Messages, commits)), last, nil
+	return l.conn.Encode(messages), last, nil
 }

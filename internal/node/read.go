@@ -84,11 +84,11 @@ func (sh *shell) prefetch(which func(replica.Reporter) bayou.CSN) {
 	}
 }
 
-// Changes returns the next tentative results that are news since the cursor, of writes whose ID has
+// Changes returns the next results that are news since the cursor and not yet in the log, of writes whose ID has
 // the prefix. It moves the cursor, and reports whether more may follow at once.
-func (n *Node) Changes(cursor *bayou.Cursor, prefix string) (changed []replica.Result, more bool, err error) {
+func (n *Node) Changes(s *replica.Session, cursor *bayou.Cursor, prefix string) (changed []replica.Result, more bool, err error) {
 	err = n.shell.Load().call(func(sv *replica.Service) (err error) {
-		changed, more, err = sv.Changes(cursor, prefix)
+		changed, more, err = sv.Changes(s, cursor, prefix)
 		return err
 	})
 	return changed, more, err

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"emberline/internal/auth"
-	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/origin"
 	"emberline/internal/peer"
@@ -52,7 +51,7 @@ type shell struct {
 	links        map[*replica.Link]*link
 	moved, saved broadcast
 	awaited      map[string][]chan struct{} // by the ID whose commit closes them
-	awaitedAt    bayou.CSN
+	awaitedAt    replica.Finals
 }
 
 // loadPatience is how long a start waits for the history, so that a replica with little

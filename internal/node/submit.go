@@ -48,6 +48,7 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		return nil, err
 	}
 	results := ticket.Pending()
+	defer func() { results[0].Queued = ticket.Queued() }()
 	if time.Now().Before(deadline) {
 		if sh.awaitFinal(ctx, deadline, s, ticket, results) == nil {
 			return results, nil

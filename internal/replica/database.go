@@ -34,6 +34,7 @@ type database struct {
 	mark        markKeeper
 	conflicts   *conflictFeed // the newest, for tickets to follow
 	revocations *auth.Watch
+	receipts    receiptFile
 }
 
 // An unsavedBatch is several writes of one request that are not yet on disk.
@@ -57,6 +58,7 @@ func openDatabase(e *env, own bayou.Stream) (*database, error) {
 		mark: newMarkKeeper(e.Mark, e.History.Synced(), saved), revocations: auth.NewWatch(revoked, relayed, saved),
 	}
 	db.log = bayou.NewLog(db.rules, own, saved, e.Now)
+	db.receipts = receiptFile{env: e, log: db.log}
 	db.log.Tables().SetShelving(e.Shelving)
 	db.view, e.out.Barred = db.log.View(), db.revocations.Barred()
 	return db, nil
@@ -92,13 +94,14 @@ func asDamage(err error) error {
 	return nil
 }
 
-func (db *database) finishLoading() {
+func (db *database) finishLoading() error {
 	db.Tail.Forget(db.log.HeadVector()) // the last run may have ended between its two flushes
 	db.loaded = true
 	db.log.Unpark()
 	if db.isOld() {
 		db.Log.Warn("holding reads back until this replica has caught up", "lacks", db.mark.explain())
 	}
+	return db.receipts.load()
 }
 
 // isOld reports whether the data folder is known to lack what it once had. The history must have been read.
@@ -277,6 +280,7 @@ func (db *database) saveHistory(emit func(Input) bool) error {
 		emit(then(func(r *Replica) {
 			// Only now may the writes that these commits cover leave the saved tail.
 			db.Tail.Forget(committed)
+			db.receipts.prune()
 			db.flush.history.end(mark)
 			db.mark.commitsSynced(db.History.Synced())
 			db.out.Saved, db.out.Moved = true, db.out.Moved || db.flush.heldUp

@@ -84,7 +84,7 @@ func FuzzReceive(f *testing.F) {
 			}
 			g.write(fmt.Sprint("a write that no peer may name ", i))
 			g.report().Status()
-			if _, _, err := g.service.Changes(new(bayou.Cursor), ""); err != nil || bystander.closed {
+			if _, _, err := g.service.Changes(new(Session), new(bayou.Cursor), ""); err != nil || bystander.closed {
 				t.Fatalf("after %+v: %v; the other link is closed: %v", m, err, bystander.closed)
 			}
 		}

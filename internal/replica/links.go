@@ -41,7 +41,8 @@ type Link struct {
 	build  release.Build // as its Hello said
 	census censusLink
 
-	horizon bayou.CSN // the commits that a replica which has just started waits for; see startup
+	receiptsFrom uint64    // the number of the first filed receipts that have not been passed on
+	horizon      bayou.CSN // the commits that a replica which has just started waits for; see startup
 }
 
 // NewLink returns the link for a connection whose peer has proved its key. The target is the one

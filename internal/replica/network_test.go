@@ -223,12 +223,10 @@ func (n *network) close(e *end) {
 func (n *network) write(e *end) {
 	out := e.at.step(Writable{e.link, e.sent}).Send
 	e.writeAt, e.silence, e.encoder.Far = n.now+out.Idle, out.Silence, out.Far
-	if out.Commits != nil {
-		commits, last, err := out.Commits.Message()
-		e.at.must(err)
-		out.Messages, e.sent = append(out.Messages, commits), last
-	}
-	for _, m := range out.Messages {
+	messages, last, err := out.Read()
+	e.at.must(err)
+	e.sent = max(e.sent, last)
+	for _, m := range messages {
 		if m = withhold(m, e.at.withheld); m == nil {
 			continue
 		}

@@ -9,15 +9,16 @@ import (
 // The notes that a replica keeps beside its tentative writes. They outlive a history that is
 // set aside, and reach the disk with the tail's next flush.
 const (
-	noteMembers = "members" // the directory
-	noteKeys    = "keys"    // those that it has met
-	noteRoster  = "roster"  // except at a voter, which keeps it beside its key
-	noteRelayed = "relayed" // the roster by the word of a laptop's server
-	noteInStep  = "in-step" // see startup.inStepAtZero
-	noteCarried = "carried" // by site, the commit that the last file from there stated
-	noteTouch   = "touch"   // when the primary was last in reach
-	noteCensus  = "census"  // at a voter
-	noteClock   = "clock"   // see clusterClock
+	noteMembers  = "members"   // the directory
+	noteKeys     = "keys"      // those that it has met
+	noteRoster   = "roster"    // except at a voter, which keeps it beside its key
+	noteRelayed  = "relayed"   // the roster by the word of a laptop's server
+	noteInStep   = "in-step"   // see startup.inStepAtZero
+	noteCarried  = "carried"   // by site, the commit that the last file from there stated
+	noteTouch    = "touch"     // when the primary was last in reach
+	noteCensus   = "census"    // at a voter
+	noteClock    = "clock"     // see clusterClock
+	noteReceipts = "receipts/" // and a number; see receiptFile
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
 	noteRevoked = "revoked"

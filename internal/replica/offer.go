@@ -46,23 +46,23 @@ func (sv *Service) Replaying(s *Session) bool {
 }
 
 // accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.
-func (o *offers) accept(id, body string, accept func(body string) *bayou.Write) (*bayou.Write, Result) {
+func (o *offers) accept(name bayou.Name, id, body string, accept func(body string) *bayou.Write) (*bayou.Write, Result) {
 	db := o.sv.db
 	if o.open = o.open && o.spare > 0 && (db.view.Complete() || db.view.Look() && db.view.Complete()); !o.open {
 		return accept(booking.AsPending(body, db.level())), Result{}
 	}
-	began, view, own := o.sv.Now(), db.view.Next(), db.log.Own()
+	began, view := o.sv.Now(), db.view.Next()
 	if _, taken := view.Lookup(id); taken {
 		defer db.view.Look()
 		return accept(body), Result{} // the answer is that of the first copy
 	}
-	body, result, work := db.rules.Offer(view, &bayou.Write{Name: bayou.Name{Stream: own.Stream, Seq: own.Seq + 1}, ID: id, Body: body}, o.reach)
+	body, result, work := db.rules.Offer(view, &bayou.Write{Name: name, ID: id, Body: body}, o.reach)
 	took := o.sv.Now() - began
 	w := accept(body)
 	if o.spare -= work; result == "" {
 		return w, Result{}
 	}
-	db.view.Extend(result, work, took)
+	db.view.Extend(w, result, work, took)
 	rec, _ := o.sv.describeTentative(view, w, result) // the rules' own result is never damaged
 	return w, rec.Result
 }

@@ -31,6 +31,9 @@ type Result struct {
 	Breach    state.Cause // why it is not as it was shown, although that was covered
 	Reason    string
 	Conflicts []bayou.CSN // different writes that were accepted blind under the same ID
+	Queued    string      // why a write that was to be urgent waits its turn; only in its acknowledgement
+
+	name bayou.Name // of the write that has the ID
 }
 
 // A Record is a write with its result.
@@ -45,11 +48,17 @@ type Record struct {
 }
 
 // Read returns a view of the state, which is good until the next call.
-func (sv *Service) Read(s *Session, view View) (state.Reader, error) { return sv.open(s, view) }
+func (sv *Service) Read(s *Session, view View) (state.Reader, error) {
+	reader, err := sv.open(s, view)
+	if c := sv.db.view.Early(); err == nil && view == Tentative && c != 0 {
+		s.sawEarly(Early{c, sv.db.view.EarlyWrites()}) // it may show the rows of any of them
+	}
+	return reader, err
+}
 
 // Record returns the write with this ID and its result in the view.
 func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
-	if sv.commitOf(id) != 0 && view == Tentative && len(s.Writes) == 0 {
+	if sv.commitOf(id) != 0 && view == Tentative && len(s.Writes) == 0 && s.Early.Commit == 0 {
 		view = Committed // the answer is the same, and needs no replay
 	}
 	v, err := sv.open(s, view)
@@ -60,10 +69,20 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 	if err == ErrUnknown && sv.db.log.Stopped() != nil { // it may well be among those commits
 		err = sv.behind(fmt.Sprintf("the results of commits %d to %d", sv.db.view.Point().Commit+1, sv.db.head()))
 	}
+	sv.told(s, &rec.Result)
 	return rec, err
 }
 
-// commitOf returns the CSN at which readers see an ID committed, or zero.
+// finalOf is like commitOf, but counts the receipts in the tentative view.
+func (sv *Service) finalOf(id string) bayou.CSN {
+	if sv.db.view.Early() == 0 {
+		return sv.commitOf(id)
+	}
+	k, _ := sv.db.view.Tentative().Lookup(id)
+	return bayou.CSN(k.Commit)
+}
+
+// commitOf returns the CSN at which the committed view has an ID, or zero.
 func (sv *Service) commitOf(id string) bayou.CSN {
 	k, _ := sv.db.view.Committed().Lookup(id)
 	return bayou.CSN(k.Commit)
@@ -77,6 +96,9 @@ func (sv *Service) record(reader state.Reader, id string) (rec Record, err error
 	case k.Commit == 0:
 		w, result := sv.db.view.Execution(k.Depth)
 		rec, err = sv.describeTentative(reader, w, result)
+	case bayou.CSN(k.Commit) > sv.db.view.Point().Commit:
+		e, kept := sv.db.view.Receipt(bayou.CSN(k.Commit))
+		rec, err = describe(reader, bayou.CSN(k.Commit), e, kept)
 	default:
 		rec, err = sv.committedRecord(bayou.CSN(k.Commit))
 	}
@@ -135,10 +157,11 @@ func (sv *Service) ReadLog(s *Session, after bayou.CSN, limit int, bodies bool) 
 	return records, nil
 }
 
-// Changes returns the next tentative results that are news since the cursor, of writes whose ID
-// has the prefix, and moves the cursor past them; see bayou.View.Changed.
-func (sv *Service) Changes(cursor *bayou.Cursor, prefix string) (changed []Result, more bool, err error) {
-	if !sv.start.ready || !sv.db.view.Look() {
+// Changes returns the next results that are news since the cursor, and that the log doesn't have
+// yet, of writes whose ID has the prefix. It moves the cursor past them; see bayou.View.Changed.
+// It returns none while the view is behind the session.
+func (sv *Service) Changes(s *Session, cursor *bayou.Cursor, prefix string) (changed []Result, more bool, err error) {
+	if _, err := sv.honour(s, Tentative); err != nil || !sv.start.ready {
 		return nil, false, nil
 	}
 	writes, next, more := sv.db.view.Changed(*cursor)
@@ -151,6 +174,8 @@ func (sv *Service) Changes(cursor *bayou.Cursor, prefix string) (changed []Resul
 			return nil, false, err
 		}
 		changed = append(changed, rec.Result)
+		s.saw(sv.db.view.Point().Commit)
+		sv.told(s, &rec.Result)
 	}
 	*cursor = next
 	return changed, more, nil
@@ -176,7 +201,7 @@ func describe(reader state.Reader, c bayou.CSN, e bayou.Entry, kept bayou.Reques
 		Result: Result{
 			ID: e.ID, Commit: c, Outcome: result.Outcome, Cause: result.Cause,
 			Slots: result.Slots(), CoveredBy: result.CoveredBy(), Breach: result.Breach(),
-			Reason: booking.Explain(reader, e.ID, request, &result),
+			Reason: booking.Explain(reader, e.ID, request, &result), name: e.Name,
 		},
 		Name: e.Name, By: result.By, Effects: result.Effects, Request: request, kept: kept,
 	}, nil

@@ -47,6 +47,7 @@ type staleness struct {
 	tentative  int  // writes that a rebase would replay
 	settled    int  // writes that it shows as tentative, though they have committed
 	onlyLate   bool // it has every commit, and lacks only writes that came late
+	receipts   bool // it lacks some
 	catchingUp bool
 	ready      bool
 	led        bool // the hub names the commits to rebase at
@@ -67,7 +68,7 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 		shown := view.Point().Commit
 		s := staleness{
 			tentative: p.db.log.Uncommitted(), settled: view.Settled(), onlyLate: shown == head,
-			catchingUp: catchingUp, ready: ready, led: hubAt != 0,
+			receipts: view.LacksReceipts(), catchingUp: catchingUp, ready: ready, led: hubAt != 0,
 		}
 		p.watch(now, s.tentative)
 		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || p.due(now, s) {
@@ -98,7 +99,7 @@ func (p *rebaser) watch(now time.Duration, tentative int) {
 
 func (p *rebaser) due(now time.Duration, s staleness) bool {
 	rested := now - p.restingSince
-	if p.wanted || !s.ready && !s.catchingUp {
+	if p.wanted || p.awaited && s.receipts || !s.ready && !s.catchingUp {
 		return rested >= rebaseRestWanted*p.took
 	}
 	gap := max(rebaseGapMin, rebaseRest*p.took)

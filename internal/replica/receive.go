@@ -79,6 +79,13 @@ func (r *Replica) dispatch(l *Link, m wire.Message) error {
 	case wire.Census:
 		r.census.hear(l, m)
 		return nil
+	case wire.Ask:
+		if r.isVoter() && l.peer.Far() {
+			return l.session.HearAsk(m)
+		}
+		return nil
+	case wire.Receipts:
+		return r.receiveReceipts(l, m)
 	case wire.Optional:
 		return nil
 	case wire.Sites:

@@ -93,6 +93,7 @@ type Replica struct {
 	voter   *voter // nil unless this is a voter that has loaded
 	start   *startup
 	rebaser *rebaser
+	sign    antientropy.Signer
 	steward *steward
 	clock   clusterClock
 
@@ -101,6 +102,7 @@ type Replica struct {
 	census    *census
 	touch     lastTouch
 	reception reception
+	gauge     gauge
 
 	plannedAt, sweptAt time.Duration
 	sweptBeacon        *wire.Beacon
@@ -111,12 +113,14 @@ type Replica struct {
 func New(cfg Config) (*Replica, error) {
 	cfg.Self.Since = cfg.Wall().Unix()
 	e := &env{Config: cfg}
-	signer := origin.NewSigner(cfg.Proofs, cfg.Rand.Uint64(), e.isVoter())
+	nonce := cfg.Rand.Uint64()
+	signer, urgent := origin.NewSigner(cfg.Proofs, nonce, e.isVoter()), origin.NewSigner(cfg.Proofs, ^nonce, e.isVoter())
 	db, err := openDatabase(e, signer.Stream())
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{env: e, db: db, links: newLinks(e)}
+	db.log.OpenUrgent(urgent.Stream())
+	r := &Replica{env: e, sign: e.signReceipts, db: db, links: newLinks(e)}
 	if r.members, err = loadMembership(e, r.links, db.revocations); err != nil {
 		return nil, err
 	}
@@ -127,7 +131,7 @@ func New(cfg Config) (*Replica, error) {
 	r.policy = topology.NewPolicy(r.members.dir, cfg.Seeds, cfg.Rand, cfg.Now())
 	r.start, r.rebaser = newStartup(e, db), &rebaser{env: e, db: db}
 	r.steward = &steward{env: e, db: db, links: r.links, router: r.router}
-	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, steward: r.steward, signer: signer}
+	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, steward: r.steward, signer: signer, urgent: urgent}
 	e.out.start(db.loadJob())
 	return r, errors.Join(r.start.load(), r.clock.load(e), loadNote(cfg.Tail, noteTouch, &r.touch.at))
 }
@@ -205,7 +209,9 @@ func (r *Replica) finishLoading() (err error) {
 			return err
 		}
 	}
-	r.db.finishLoading()
+	if err := r.db.finishLoading(); err != nil {
+		return err
+	}
 	r.plannedAt, r.out.Loaded = r.Now()-planEvery, true // so that the first tick plans
 	r.tick()
 	return nil
@@ -242,6 +248,7 @@ func (r *Replica) tick() {
 	r.router.Judge(now, passed, r.needs())
 	r.followPlan(r.policy.Plan(now, r.router.OutOfTouch(now), r.links.forPolicy(r.router, r.members.roster)))
 	r.sweepIfDue()
+	r.gauge.sample(now, !r.router.Lost(), r.backlogs)
 	r.contacts.report(r.env, r.db, r.links, r.router)
 	r.census.tick()
 	r.switchHolds()

@@ -308,13 +308,10 @@ func (g *rig) passWithBeacons(d time.Duration, l *Link, primaryAt bayou.CSN) {
 func (g *rig) sent(l *Link) (messages []wire.Message) {
 	for last := bayou.CSN(0); ; {
 		out := g.step(Writable{l, last}).Send
-		if messages = append(messages, out.Messages...); out.Idle > 0 {
+		more, upTo, err := out.Read()
+		g.must(err)
+		if messages, last = append(messages, more...), max(last, upTo); out.Idle > 0 {
 			return messages
-		}
-		if out.Commits != nil {
-			m, upTo, err := out.Commits.Message()
-			g.must(err)
-			messages, last = append(messages, m), upTo
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/wire"
 )
 
@@ -30,6 +31,7 @@ func SilenceAtFirst() time.Duration { return antientropy.Far.Pace().Silence }
 // wakeLinks has the shell ask for what is due on links that were idle.
 func (r *Replica) wakeLinks(now time.Duration) {
 	for _, l := range r.links.open {
+		r.db.receipts.passOn(l)
 		if !l.awake && l.session.Due(now, r.termsFor(l, now)) {
 			l.awake, r.out.Wake = true, append(r.out.Wake, l)
 		}
@@ -58,6 +60,11 @@ func (r *Replica) send(l *Link, sent bayou.CSN) {
 func (r *Replica) termsFor(l *Link, now time.Duration) antientropy.Terms {
 	p, head := l.peer, r.db.head()
 	t := antientropy.Terms{Kind: l.kind, Writes: r.offersTo(l, now), ToVoter: l.toVoter(), ToParent: p == r.router.Parent()}
+	if t.AskReceipts = r.asksForReceipts(l); r.isVoter() {
+		t.Sign = r.sign
+	} else {
+		t.Urgent = booking.IsUrgent // a voter's queue is short, so no site can pass another there
+	}
 	t.Status = wire.Status{Commit: head, Ready: r.start.ready, Full: r.db.space != Plenty}
 	t.Status.Absence = r.steward.absence()
 	r.router.Describe(&t.Status, p, r.voter.seated())

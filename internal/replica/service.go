@@ -18,22 +18,7 @@ type Service struct {
 	rebaser *rebaser
 	steward *steward
 	signer  *origin.Signer
-}
-
-// A Session is what a client has seen and done, which any replica must honour.
-type Session struct {
-	Commit bayou.CSN
-	Writes []bayou.Name // its newest write in each stream, until that is known to be committed
-}
-
-func (s *Session) saw(c bayou.CSN) { s.Commit = max(s.Commit, c) }
-
-func (s *Session) wrote(n bayou.Name) {
-	if i := slices.IndexFunc(s.Writes, func(w bayou.Name) bool { return w.Stream == n.Stream }); i >= 0 {
-		s.Writes[i].Seq = max(s.Writes[i].Seq, n.Seq)
-	} else {
-		s.Writes = append(s.Writes, n)
-	}
+	urgent  *origin.Signer // of the second stream
 }
 
 // View picks one of a replica's two states.
@@ -94,11 +79,15 @@ func (sv *Service) honour(s *Session, view View) (state.Reader, error) {
 	if at := sv.db.view.Point().Commit; at < s.Commit {
 		return nil, sv.behind(fmt.Sprintf("commits %d to %d, which this client has seen", at+1, s.Commit))
 	}
+	if view == Tentative && !sv.look() {
+		return nil, &BehindError{"a tentative view: it is replaying a long backlog"}
+	}
+	lacks := func(n bayou.Name) bool { return view == Committed || !sv.db.view.IsFinal(n) }
+	if sv.db.view.Point().Commit < s.Early.Commit && slices.ContainsFunc(s.Early.Writes, lacks) {
+		return nil, sv.behind(fmt.Sprintf("commits up to %d, of which this client has been given results", s.Early.Commit))
+	}
 	if view == Committed {
 		return sv.db.view.Committed(), nil
-	}
-	if !sv.db.view.Look() {
-		return nil, &BehindError{"a tentative view: it is replaying a long backlog"}
 	}
 	for _, w := range s.Writes {
 		if !sv.db.view.Has(w) {
@@ -106,6 +95,21 @@ func (sv *Service) honour(s *Session, view View) (state.Reader, error) {
 		}
 	}
 	return sv.db.view.Tentative(), nil
+}
+
+// look is bayou.View.Look. Receipts wait for somebody to look before they are replayed at any cost.
+func (sv *Service) look() bool {
+	if sv.db.view.LacksReceipts() {
+		sv.rebaser.want()
+	}
+	return sv.db.view.Look()
+}
+
+// told adds to a session a result that it has been given.
+func (sv *Service) told(s *Session, r *Result) {
+	if r.Commit > sv.db.view.Point().Commit {
+		s.sawEarly(Early{r.Commit, []bayou.Name{r.name}})
+	}
 }
 
 // behind tells a client if waiting won't help.

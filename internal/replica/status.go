@@ -24,6 +24,7 @@ type Status struct {
 	Unsaved         int       // commits that a crash would lose, and that would then be fetched again
 	Horizon         bayou.CSN // the highest commit known to be on its way
 	Tentative       int
+	Progress        Progress
 	OldestTentative time.Duration // the age of the oldest uncommitted write, by the wall clocks
 
 	Level         release.Level // in force
@@ -77,6 +78,11 @@ func (r Reporter) Status() Status {
 		OutOfTouch: r.touch.age(r.Wall(), r.router.OutOfTouch(now)),
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}
+	s.Progress.ToSend, s.Progress.ToFetch = r.backlogs()
+	s.Progress.Left = r.gauge.left()
+	if err := db.log.Contradicted(); err != nil {
+		s.Alarm = err.Error() + "; clients may have been given a false final result"
+	}
 	s.Primary, s.PrimaryChanges = r.router.Primary()
 	s.Level, s.UpgradeNeeded = db.level(), db.upgradeNeeded() != ""
 	if s.UpgradeNeeded || db.log.Stopped() != nil {
@@ -119,8 +125,17 @@ func (r Reporter) stalled() string {
 // Commit returns the highest CSN that readers see.
 func (r Reporter) Commit() bayou.CSN { return r.db.view.Point().Commit }
 
+// Finals differs from what it last was if readers may see more writes as committed.
+type Finals struct {
+	commit   bayou.CSN
+	receipts int
+}
+
+// Finals returns the present value.
+func (r Reporter) Finals() Finals { return Finals{r.Commit(), r.db.view.Receipts()} }
+
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
-func (r Reporter) CommitOf(id string) bayou.CSN { return r.service.commitOf(id) }
+func (r Reporter) CommitOf(id string) bayou.CSN { return r.service.finalOf(id) }
 
 // Durable reports whether a ticket's writes would survive a crash.
 func (r Reporter) Durable(ticket *Ticket) bool { return r.service.Durable(ticket) }

@@ -16,6 +16,7 @@ type Submission struct {
 	ID, Body string
 	Token    string // of the body's author
 	StaleOK  bool   // a replica that is behind the session may answer; the same throughout a batch
+	Urgent   bool   // it is to pass the site's backlog; not in a batch
 }
 
 // ErrDiskFull is the only refusal that a valid new write can meet.
@@ -27,6 +28,7 @@ type Ticket struct {
 	copies     []bayou.Name // the write that stands for each, unless it was known to be committed
 	answers    []Result     // of those that were answered as they were accepted, by copy, after before
 	before     bayou.Name   // the last write that had been accepted here
+	queued     string       // why an urgent write was accepted as an ordinary one
 	level      release.Level
 	answeredAt bayou.Cursor
 	waited     bool          // the client has waited for commits, and is then told how things stand
@@ -58,8 +60,11 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 		return nil, err
 	}
 	ticket := &Ticket{subs: subs, blind: !sv.holds(s), conflicts: sv.db.conflicts, before: sv.db.log.Own(), level: sv.db.level()}
+	if sv.goesAhead(ticket, s, &known[0]) {
+		ticket.before = sv.db.log.Urgent()
+	}
 	fresh := make([]Submission, 0, len(subs))
-	for i, sub := range subs {
+	for i, sub := range ticket.subs {
 		if c := known[i].commit; c != 0 {
 			s.saw(c)
 			ticket.history = sv.History.Mark()
@@ -72,25 +77,50 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 		}
 	}
 	if len(fresh) > 0 {
-		if ticket.answers, err = sv.accept(fresh, s); err != nil {
+		if ticket.answers, err = sv.accept(ticket.before, fresh, s); err != nil {
 			return nil, err
 		}
-		s.wrote(sv.db.log.Own())
+		s.wrote(bayou.Name{Stream: ticket.before.Stream, Seq: ticket.before.Seq + uint64(len(fresh))})
 	}
 	ticket.copies, ticket.answeredAt = copiesOf(known, ticket.before), sv.db.view.Cursor()
-	ticket.needs = Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
+	ticket.needs = s.Clone()
 	sv.flushFor(ticket)
 	return ticket, nil
 }
 
-// accept adds new writes to the log, all or none, in signed runs. It returns their answers.
+// goesAhead decides whether a ticket's one write is accepted as urgent, and if so marks its body. To
+// send a waiting write again as urgent makes a second copy, and the first will commit as its duplicate.
+func (sv *Service) goesAhead(ticket *Ticket, s *Session, prior *priorCopy) bool {
+	sub := ticket.subs[0]
+	ahead := prior.tentative != nil && booking.IsUrgent(prior.tentative)
+	if !sub.Urgent || len(ticket.subs) > 1 || sv.isVoter() || ahead || sv.finalOf(sub.ID) != 0 || prior.commit != 0 {
+		return false
+	}
+	var view state.Reader
+	if sv.canOffer(s, sub.StaleOK) {
+		view = sv.db.view.Tentative()
+	}
+	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(sv.db.log.Tables(), view, sub.ID, sub.Body); ticket.queued != "" {
+		return false
+	}
+	ticket.subs, *prior = []Submission{sub}, priorCopy{}
+	return true
+}
+
+// Queued says why a write that was to be urgent waits its turn, if it does.
+func (t *Ticket) Queued() string { return t.queued }
+
+// accept adds new writes to the log after the named one, all or none, in signed runs. It returns their answers.
 // Each carries the session's writes elsewhere that have yet to commit, so that those can't undo it.
-func (sv *Service) accept(subs []Submission, s *Session) (answers []Result, err error) {
-	log, level := sv.db.log, sv.db.level()
-	after := slices.DeleteFunc(slices.Clone(s.Writes), func(n bayou.Name) bool { return n.Stream == log.Own().Stream || log.IsCommitted(n) })
+func (sv *Service) accept(last bayou.Name, subs []Submission, s *Session) (answers []Result, err error) {
+	log, level, signer, begin := sv.db.log, sv.db.level(), sv.signer, sv.db.log.Accept
+	if last == log.Urgent() {
+		signer, begin = sv.urgent, log.AcceptUrgent
+	}
+	after := slices.DeleteFunc(slices.Clone(s.Writes), func(n bayou.Name) bool { return n.Stream == last.Stream || log.IsCommitted(n) })
 	papers := make([]*bayou.Papers, len(subs))
 	for i, sub := range subs {
-		if papers[i], err = sv.signer.Papers(sub.Body, sub.Token); err != nil {
+		if papers[i], err = signer.Papers(sub.Body, sub.Token); err != nil {
 			return nil, err
 		}
 	}
@@ -100,15 +130,16 @@ func (sv *Service) accept(subs []Submission, s *Session) (answers []Result, err 
 	}
 	for i, sub := range subs {
 		body := booking.Accepted(booking.WithHints(sub.Body, level), sv.Self.Site, after)
-		writes[i], answers[i] = offers.accept(sub.ID, body, func(body string) *bayou.Write {
-			if sv.signer.InRun() {
+		last.Seq++
+		writes[i], answers[i] = offers.accept(last, sub.ID, body, func(body string) *bayou.Write {
+			if signer.InRun() {
 				return log.AcceptAlong(sub.ID, body)
 			}
-			return log.Accept(sub.ID, body, sv.Wall())
+			return begin(sub.ID, body, sv.Wall())
 		})
-		sv.signer.Add(writes[i], papers[i])
+		signer.Add(writes[i], papers[i])
 	}
-	sv.signer.EndRun()
+	signer.EndRun()
 	sv.db.keepAccepted(writes)
 	return answers, nil
 }
@@ -131,7 +162,8 @@ func (sv *Service) showsUnsaved() bool {
 
 // holds reports whether the log has a state, and all that the session names.
 func (sv *Service) holds(s *Session) bool {
-	return sv.start.hasState() && sv.db.head() >= s.Commit && !slices.ContainsFunc(s.Writes, sv.lacks)
+	unanswered := func(n bayou.Name) bool { return sv.db.log.Final(n.Stream) < n.Seq }
+	return sv.start.hasState() && sv.db.head() >= s.Commit && !slices.ContainsFunc(s.Writes, sv.lacks) && !slices.ContainsFunc(s.Early.Writes, unanswered)
 }
 
 // Durable reports whether the ticket's writes would survive a crash.
@@ -190,6 +222,9 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 	if view != nil {
 		s.saw(sv.db.view.Point().Commit)
 	}
+	for i := range results {
+		sv.told(s, &results[i])
+	}
 	sv.shorten(s)
 	return results, soon, nil
 }
@@ -198,15 +233,25 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 // long for an acknowledgement to wait.
 func (sv *Service) soon(s *Session) bool {
 	starting := !sv.start.ready && sv.db.log.Uncommitted() > firstReplayAwaitedMax
-	return !starting && sv.db.view.Point().Commit >= s.Commit && !slices.ContainsFunc(s.Writes, sv.db.view.Excludes)
+	early := s.Early.Commit > sv.db.view.Point().Commit && sv.db.view.LacksReceipts()
+	return !starting && !early && sv.db.view.Point().Commit >= s.Commit && !slices.ContainsFunc(s.Writes, sv.db.view.Excludes)
 }
 
-// FinalResult returns what the committed view holds of a ticket's ith write. That is ErrUnknown,
-// or a result with no Commit, until the write itself has committed.
+// FinalResult returns the final result of a ticket's ith write. That is ErrUnknown, or a result
+// with no Commit, until the write itself has committed.
 func (sv *Service) FinalResult(s *Session, ticket *Ticket, i int) (Result, error) {
-	v, err := sv.open(s, Committed)
+	// No final result can go back on another, so the session's receipts and writes don't matter.
+	view, seen := Committed, Session{Commit: s.Commit}
+	if id := ticket.subs[i].ID; sv.commitOf(id) != sv.finalOf(id) {
+		view = Tentative
+	}
+	v, err := sv.open(&seen, view)
 	if err != nil {
 		return Result{}, err
 	}
-	return sv.resultOf(v, ticket, i)
+	result, err := sv.resultOf(v, ticket, i)
+	s.saw(seen.Commit)
+	sv.told(s, &result)
+	sv.shorten(s)
+	return result, err
 }

@@ -76,22 +76,22 @@ func (t *Tables) postings(ownerBits uint64) iter.Seq[posting] {
 }
 
 func (o *Overlay) notices(k key) string {
-	if notices, ok := o.board[k]; ok {
-		return notices
+	if p, ok := o.board[k]; ok {
+		return p.notices
 	}
 	return o.base.notices(k)
 }
 
 func (o *Overlay) setNotices(k key, notices []byte, _ uint64) {
 	if o.board == nil {
-		o.board = map[key]string{}
+		o.board = map[key]posting{}
 	}
 	if before, ok := o.board[k]; ok {
 		o.reversals = append(o.reversals, func() { o.board[k] = before })
 	} else {
 		o.reversals = append(o.reversals, func() { delete(o.board, k) })
 	}
-	o.board[k] = string(notices)
+	o.board[k] = posting{k, string(notices), o.tentative}
 }
 
 func (o *Overlay) postings(ownerBits uint64) iter.Seq[posting] {
@@ -101,8 +101,8 @@ func (o *Overlay) postings(ownerBits uint64) iter.Seq[posting] {
 				return
 			}
 		}
-		for k, notices := range o.board {
-			if !yield(posting{k, notices, true}) {
+		for _, p := range o.board {
+			if !yield(p) {
 				return
 			}
 		}

@@ -60,7 +60,7 @@ type view struct {
 	forecast  forecast
 	sum       uint64
 	taken     takenIndex
-	tentative bool // this is an Overlay
+	tentative bool // this is an Overlay, and not in the middle of ApplyEarly
 
 	// Scratch space, so that a write allocates nothing.
 	slots  []grant

@@ -22,7 +22,7 @@ type Overlay struct {
 	used      []resourceNumber // those whose calendars may have something in them
 	ownFleet  fleet            // a copy, which the view uses from the first put on
 	fences    map[fenceKey]uint64
-	board     map[key]string // the notices of a key, which hide those in the tables
+	board     map[key]posting // the notices of a key, which hide those in the tables
 	fencers   map[authoredRow]fencer
 	passed    map[uint64]uint64
 	reversals []func() // of the rarer effects
@@ -97,7 +97,7 @@ func (o *Overlay) Apply(stream, seq uint64, id, result string) {
 
 func (o *Overlay) try(stream, seq uint64, id, result string) error {
 	first := record{order: uint32(len(o.steps)), bits: known | tentative}
-	o.steps = append(o.steps, step{o.sum, Position{stream, o.passed[stream]}, int32(len(o.versions)), int32(len(o.reversals))})
+	o.beginStep(stream)
 	if err := o.read(&o.change, id, result); err != nil {
 		return err
 	}
@@ -105,6 +105,10 @@ func (o *Overlay) try(stream, seq uint64, id, result string) error {
 	err := o.apply(&o.change, first)
 	o.passed[stream] = seq
 	return err
+}
+
+func (o *Overlay) beginStep(stream uint64) {
+	o.steps = append(o.steps, step{o.sum, Position{stream, o.passed[stream]}, int32(len(o.versions)), int32(len(o.reversals))})
 }
 
 // Undo takes back the latest writes until keep of them remain.
@@ -265,8 +269,11 @@ func (o *Overlay) setBooking(k key, r record, released, granted []grant) {
 	if o.versions[len(o.versions)-1].key != k {
 		o.setRecord(k, r)
 	}
-	if r.bits = r.bits&^active | touched; len(granted) > 0 {
+	if r.bits &^= active | touched; len(granted) > 0 {
 		r.bits |= active
+	}
+	if o.tentative {
+		r.bits |= touched
 	}
 	v := &o.versions[len(o.versions)-1]
 	o.granted = append(o.granted[:v.from], granted...)

@@ -209,7 +209,9 @@ func (v *view) Resources(after string, limit int) []Resource {
 		if len(resources) >= limit {
 			break
 		}
-		resources = append(resources, v.fleet.members[n].export())
+		if m := v.fleet.members[n]; !m.isStandIn() {
+			resources = append(resources, m.export())
+		}
 	}
 	return resources
 }

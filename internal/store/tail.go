@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"emberline/internal/bayou"
@@ -168,9 +169,25 @@ func cutWhile[T any](queues map[bayou.Stream][]T, stream bayou.Stream, done func
 func (t *Tail) SetNote(name string, value []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	value = bytes.Clone(value)
+	value = append([]byte{}, value...) // nil stands for a note that was dropped
 	t.notes[name], t.changedNotes[name] = value, value
 	t.mark++
+}
+
+// DropNote removes a note.
+func (t *Tail) DropNote(name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.notes, name)
+	t.changedNotes[name] = nil
+	t.mark++
+}
+
+// NotesFrom returns the names that have a prefix, in order.
+func (t *Tail) NotesFrom(prefix string) []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.notes)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
 }
 
 // Note returns the value last set under a name, or nil.
@@ -290,7 +307,11 @@ func (b tailBatch) edits() []Edit {
 		edits = append(edits, put(pieceOf(ws).key(), packPiece(ws)))
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.notes)) {
-		edits = append(edits, put(key(notePrefix)+name, b.notes[name]))
+		if value := b.notes[name]; value == nil {
+			edits = append(edits, Edit{Key: key(notePrefix) + name})
+		} else {
+			edits = append(edits, put(key(notePrefix)+name, value))
+		}
 	}
 	return edits
 }

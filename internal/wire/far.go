@@ -7,7 +7,7 @@ import (
 )
 
 // A frame of columns is its kind and the Version, for commits the block's first CSN,
-// digest and seal, and then what package column makes of the entries.
+// digest and seal, for receipts their numbers and seal, and then what package column makes of the entries.
 
 // asColumns reports false for a message that can't go as columns.
 func (e *Encoder) asColumns(m Message) ([]byte, bool) {
@@ -17,11 +17,54 @@ func (e *Encoder) asColumns(m Message) ([]byte, bool) {
 		return e.columns.AppendWrites([]byte{byte(kindColumnWrites), Version}, m)
 	case Commits:
 		if m.Packed == nil && m.Requests == nil {
-			frame := binary.AppendUvarint([]byte{byte(kindColumnCommits), Version}, uint64(m.First))
-			return e.columns.AppendEntries(m.Seal.Append(append(frame, m.Digest[:]...)), m.Entries)
+			return e.columnCommits(m.Block)
+		}
+	case Receipts:
+		if m.Packed == nil {
+			b := m.asBlock()
+			frame, ok := e.columns.AppendEntries(b.Seal.Append(appendCommitRuns([]byte{byte(kindColumnReceipts), Version}, m.List)), b.Entries)
+			if ok {
+				e.ahead.add(m.List, false)
+			}
+			return frame, ok
 		}
 	}
 	return nil, false
+}
+
+func (e *Encoder) columnCommits(b bayou.Block) ([]byte, bool) {
+	frame, entries := []byte{byte(kindColumnCommits), Version}, e.ahead.leaveOut(b)
+	if leftOut := len(b.Entries) - len(entries); leftOut > 0 {
+		frame = binary.AppendUvarint([]byte{byte(kindColumnCommitsLess), Version}, uint64(leftOut))
+	}
+	frame = binary.AppendUvarint(frame, uint64(b.First))
+	frame, ok := e.columns.AppendEntries(b.Seal.Append(append(frame, b.Digest[:]...)), entries)
+	if ok {
+		e.ahead.dropUpTo(b.Last())
+	}
+	return frame, ok
+}
+
+func (d *Decoder) columnReceipts(body []byte) (Receipts, error) {
+	body, err := cutVersion(body)
+	if err != nil {
+		return Receipts{}, err
+	}
+	list, body, err := cutCommitRuns(body)
+	if err != nil || len(body) < bayou.SealSize {
+		return Receipts{}, errReceipts
+	}
+	b := bayou.Block{First: 1, Seal: bayou.DecodeSeal(body)}
+	if b.Entries, err = d.columns.Entries(body[bayou.SealSize:]); err != nil {
+		return Receipts{}, err
+	}
+	m, err := receiptsOf(list, b)
+	if err != nil {
+		return m, err
+	}
+	d.ahead.add(m.List, true)
+	m.Packed = PackReceipts(m)
+	return m, checkBounds(b)
 }
 
 func (d *Decoder) columnWrites(body []byte) (Writes, error) {
@@ -32,10 +75,18 @@ func (d *Decoder) columnWrites(body []byte) (Writes, error) {
 	return d.columns.Writes(body)
 }
 
-func (d *Decoder) columnCommits(body []byte) (Commits, error) {
+func (d *Decoder) columnCommits(body []byte, less bool) (Commits, error) {
 	body, err := cutVersion(body)
 	if err != nil {
 		return Commits{}, err
+	}
+	var leftOut uint64
+	if less {
+		var n int
+		if leftOut, n = binary.Uvarint(body); n <= 0 || leftOut > bayou.BlockEntriesMax {
+			return Commits{}, errReceipts
+		}
+		body = body[n:]
 	}
 	first, n := binary.Uvarint(body)
 	b := bayou.Block{First: bayou.CSN(first)}
@@ -47,5 +98,9 @@ func (d *Decoder) columnCommits(body []byte) (Commits, error) {
 	if b.Entries, err = d.columns.Entries(body[n+bayou.SealSize:]); err != nil {
 		return Commits{}, err
 	}
+	if b.Entries, err = d.ahead.putBack(b.First, b.Entries, int(leftOut)); err != nil {
+		return Commits{}, err
+	}
+	d.ahead.dropUpTo(b.Last())
 	return Commits{b}, checkBounds(b)
 }

@@ -41,6 +41,7 @@ type Encoder struct {
 	Link uint16
 
 	columns column.Encoder
+	ahead   sentAhead
 }
 
 // NewEncoder returns an Encoder for a new connection.
@@ -62,6 +63,13 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
+	case Ask:
+		return appendControl(head, pairsOf(m.Names))
+	case Receipts:
+		if m.Packed == nil {
+			m.Packed = PackReceipts(m)
+		}
+		return slices.Concat(head, m.Packed)
 	case Revoked, Optional:
 		return head
 	case Group:
@@ -83,13 +91,16 @@ func (e *Encoder) Encode(m Message) []byte {
 }
 
 // A Decoder reads the frames of one Encoder, in order.
-type Decoder struct{ columns column.Decoder }
+type Decoder struct {
+	columns column.Decoder
+	ahead   sentAhead
+}
 
 // NewDecoder returns a Decoder for a new connection.
 func NewDecoder() *Decoder { return &Decoder{} }
 
 // Decode returns the message in frame. It shares no memory with frame, except for the
-// Packed field of Commits.
+// Packed fields of Commits and Receipts.
 func (d *Decoder) Decode(frame []byte) (Message, error) {
 	if len(frame) == 0 || len(frame) > FrameMax {
 		return nil, fmt.Errorf("bad frame: %d bytes", len(frame))
@@ -135,8 +146,15 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return Commits{b}, err
 	case kindColumnWrites:
 		return d.columnWrites(body)
-	case kindColumnCommits:
-		return d.columnCommits(body)
+	case kindColumnCommits, kindColumnCommitsLess:
+		return d.columnCommits(body, k == kindColumnCommitsLess)
+	case kindAsk:
+		have, err := decodeHave(body)
+		return Ask(have), err
+	case kindReceipts:
+		return UnpackReceipts(body)
+	case kindColumnReceipts:
+		return d.columnReceipts(body)
 	}
 	if kindOptional <= k && k <= kindOptionalLast {
 		return Optional{}, nil

@@ -201,6 +201,10 @@ const (
 	kindColumnCommits
 	kindVoterCommits
 	kindCensus
+	kindAsk
+	kindReceipts
+	kindColumnReceipts
+	kindColumnCommitsLess // without the entries that have gone as receipts
 
 	// These kinds are ignored by a release that doesn't know them, so they need
 	// no new link version. They must not use the column coder, whose two ends would fall out of
@@ -214,6 +218,8 @@ func (Have) kind() kind     { return kindHave }
 func (Config) kind() kind   { return kindConfig }
 func (Sites) kind() kind    { return kindSites }
 func (Census) kind() kind   { return kindCensus }
+func (Ask) kind() kind      { return kindAsk }
+func (Receipts) kind() kind { return kindReceipts }
 func (Optional) kind() kind { return kindOptional }
 func (Revoked) kind() kind  { return kindRevoked }
 func (Group) kind() kind    { return kindGroup }

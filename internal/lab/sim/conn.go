@@ -130,19 +130,21 @@ func (e *end) write() {
 	}
 	e.setSilence(out.Silence)
 	e.encoder.Far = out.Far
-	if out.Commits == nil {
+	if !out.FromDisk() {
 		e.send(out.Messages)
 		return
 	}
 	// Commits are read outside the lock, so the history can move on first.
 	p.after(p.lag(), func() {
-		commits, last, err := out.Commits.Message()
+		messages, last, err := out.Read()
 		if err != nil {
 			p.violate("P3", "can't read commits for %s: %v", e.peer.name, err)
 			return
 		}
-		e.sent = last
-		e.send(append(out.Messages, commits))
+		if e.sent = max(e.sent, last); len(messages) == 0 {
+			e.writer.soon(0)
+		}
+		e.send(messages)
 	})
 }
 

@@ -126,5 +126,5 @@ func (p *process) acknowledge(s *submission, results []replica.Result) {
 }
 
 func cloneSession(s replica.Session) replica.Session {
-	return replica.Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
+	return s.Clone()
 }

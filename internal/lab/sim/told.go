@@ -40,7 +40,7 @@ func (p *process) checkTold(sv *replica.Service) {
 	}
 	var changed []replica.Result
 	for more := true; more; {
-		page, rest, err := sv.Changes(&l.cursor, "")
+		page, rest, err := sv.Changes(new(replica.Session), &l.cursor, "")
 		if changed, more = append(changed, page...), rest; err != nil {
 			p.violate("P9", "can't tell what has changed: %v", err)
 		}

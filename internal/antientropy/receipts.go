@@ -1,0 +1,170 @@
+package antientropy
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+const (
+	// ReceiptLag is how many commits a peer must lack before it is worth sending some out of turn.
+	ReceiptLag = 2 * bayou.BlockEntriesMax
+	// searchedMax bounds the commits that one Excerpt reads, so that heartbeats needn't wait long.
+	searchedMax = 64 << 10
+)
+
+// A Signer makes a voter's receipts good. It is called alongside the replica's methods.
+type Signer func(*wire.Receipts)
+
+// receipting is a session's part in getting results to a site ahead of the log.
+type receipting struct {
+	// At the end that is behind.
+	asked        map[bayou.Stream]bool
+	askedVersion uint64 // the log's Version when nothing was left to ask for, plus one
+
+	// At the voter.
+	wanted     bayou.Vector // the last write of each stream whose result the peer has, or has been sent
+	searched   bayou.CSN    // no commit up to here is still to be sent as a receipt
+	excerpt    *Excerpt     // the last one, until the next call of Next
+	receiptsAt time.Duration
+}
+
+// nextAsk names the streams with tentative writes whose receipts have not been asked for on this link.
+func (s *Session) nextAsk() (ask wire.Ask) {
+	if s.askedVersion == s.log.Version()+1 {
+		return ask
+	}
+	s.askedVersion = s.log.Version() + 1
+	for _, tip := range Tips(s.log) {
+		if !s.asked[tip.Stream] && len(s.asked) < wire.ListMax {
+			s.asked[tip.Stream] = true
+			ask.Names = append(ask.Names, bayou.Name{Stream: tip.Stream, Seq: s.log.Final(tip.Stream)})
+		}
+	}
+	return ask
+}
+
+// HearAsk takes the peer's wish for receipts.
+func (s *Session) HearAsk(ask wire.Ask) error {
+	if len(s.wanted) == 0 {
+		s.searched = s.log.Head().Commit
+	}
+	for _, n := range ask.Names {
+		if _, again := s.wanted[n.Stream]; again || len(s.wanted) == wire.ListMax {
+			return fmt.Errorf("the peer asks for the receipts of stream %016x twice, or for too many", n.Stream)
+		}
+		if s.wanted[n.Stream] = n.Seq; s.log.IsCommitted(bayou.Name{Stream: n.Stream, Seq: n.Seq + 1}) {
+			s.searched, s.excerpt = 0, s.excerpt.abandon()
+		}
+	}
+	return nil
+}
+
+func (s *Session) receiptsDue() bool {
+	head := s.log.Head().Commit
+	return len(s.wanted) > 0 && s.receiptsAt == 0 && s.following && s.searched < head && s.peer.Commit()+ReceiptLag < head
+}
+
+// nextExcerpt returns the receipts that are due, or nil.
+func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
+	if e := s.excerpt; e != nil {
+		maps.Copy(s.wanted, e.sent)
+		if s.excerpt = nil; !e.abandoned {
+			s.searched = e.after
+		}
+		if e.after == e.upTo {
+			s.receiptsAt = now + t.Kind.Pace().commitsGap
+		}
+	}
+	if now >= s.receiptsAt {
+		s.receiptsAt = 0
+	}
+	if !s.receiptsDue() {
+		return nil
+	}
+	e := &Excerpt{
+		history: s.history, sign: t.Sign, after: max(s.searched, s.peer.Commit()), upTo: s.log.Head().Commit,
+		sent: bayou.Vector{}, last: bayou.Vector{},
+	}
+	for stream, seq := range s.wanted {
+		if last := s.log.Final(stream); last > seq {
+			e.sent[stream], e.last[stream] = seq, last
+		}
+	}
+	if len(e.last) == 0 {
+		s.searched = e.upTo
+		return nil
+	}
+	s.excerpt = e
+	return e
+}
+
+// An Excerpt is the receipts that a peer is to be sent next. They may have to be sought on the disk,
+// so the shell does that outside the replica, before it next asks what to send.
+type Excerpt struct {
+	history     *store.History
+	sign        Signer
+	after, upTo bayou.CSN
+	sent, last  bayou.Vector // of the streams that have receipts to come
+	abandoned   bool         // the search must start again, for a stream that was asked for since
+}
+
+func (e *Excerpt) abandon() *Excerpt {
+	if e != nil {
+		e.abandoned = true
+	}
+	return e
+}
+
+// message returns as many of the receipts as fit. It may find none.
+func (e *Excerpt) message() (m wire.Receipts, err error) {
+	var size bayou.Size
+	for end := min(e.after+searchedMax, e.upTo); e.after < end && len(e.last) > 0 && size.FitsBlock(); {
+		b, err := e.history.Read(e.after + 1)
+		if err != nil {
+			return m, err
+		}
+		for _, entry := range b.Entries[e.after+1-b.First : min(b.Last(), end)+1-b.First] {
+			if last, ok := e.last[entry.Stream]; ok && entry.Seq > e.sent[entry.Stream] {
+				if size = size.Plus(entry); !size.FitsBlock() {
+					break
+				}
+				m.List, e.sent[entry.Stream] = append(m.List, bayou.Receipt{Commit: e.after + 1, Entry: entry}), entry.Seq
+				if entry.Seq == last {
+					delete(e.last, entry.Stream)
+				}
+			}
+			e.after++
+		}
+	}
+	if len(e.last) == 0 {
+		e.after = e.upTo
+	}
+	if len(m.List) > 0 {
+		e.sign(&m)
+	}
+	return m, nil
+}
+
+// Read returns all that is to be sent, and the last commit among it or zero. It is safe to call
+// alongside the replica's methods.
+func (o Outgoing) Read() (messages []wire.Message, last bayou.CSN, err error) {
+	messages = slices.Clip(o.Messages)
+	if o.Excerpt != nil {
+		m, err := o.Excerpt.message()
+		if len(m.List) > 0 {
+			messages = append(messages, m)
+		}
+		return messages, 0, err
+	}
+	if o.Commits != nil {
+		m, last, err := o.Commits.Message()
+		return append(messages, m), last, err
+	}
+	return messages, 0, nil
+}

@@ -1,0 +1,138 @@
+package bayou
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// A Receipt is an entry of the log that has come ahead of its turn. A site that is far behind gets
+// the receipts for its own writes first, so that its crews needn't wait for everybody else's commits.
+//
+// A receipt changes only what the View shows. The write stays in the tail until the log brings it.
+type Receipt struct {
+	Commit CSN
+	Entry
+}
+
+// receipts are those that lie beyond the head.
+type receipts struct {
+	list  []Receipt // by Commit; replays share it, so no item is ever changed
+	upTo  Vector    // each stream's receipts follow its commits without a gap
+	added uint64    // ever, which tells a view whether it has seen them all
+}
+
+func byCommit(r Receipt, c CSN) int { return cmp.Compare(r.Commit, c) }
+
+// Final returns the highest Seq of a stream whose result is here, as a commit or as a receipt.
+func (l *Log) Final(s Stream) uint64 { return max(l.committed[s], l.receipts.upTo[s]) }
+
+// Unanswered counts the tentative writes that have no receipt.
+func (l *Log) Unanswered() int {
+	if len(l.receipts.list) == 0 {
+		return l.Uncommitted()
+	}
+	return l.tail.runs(l.Final).writes()
+}
+
+// TakeReceipts keeps those receipts that are next in their streams, and measures them. A voter must
+// have vouched for all.
+func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
+	rs, sorted := &l.receipts, true
+	for _, r := range list {
+		if r.Commit <= l.head.Commit || r.Seq != l.Final(r.Stream)+1 {
+			continue
+		}
+		if len(rs.list) == 0 {
+			rs.upTo = Vector{}
+		} else if r.Commit < rs.list[len(rs.list)-1].Commit {
+			sorted = false
+		}
+		rs.list, rs.upTo[r.Stream], fresh = append(rs.list, r), r.Seq, fresh.Plus(r.Entry)
+		rs.added++
+	}
+	if !sorted {
+		rs.list = slices.SortedFunc(slices.Values(rs.list), func(a, b Receipt) int { return byCommit(a, b.Commit) })
+	}
+	return fresh
+}
+
+// Contradicted returns an error once a commit has differed from its receipt. A voter has then
+// signed something false, or the cluster has been restored to an earlier time.
+func (l *Log) Contradicted() error { return l.contradicted }
+
+// redeem drops the receipts that a new block makes good. If it contradicts one, none is believed.
+func (l *Log) redeem(b Block) {
+	rs := &l.receipts
+	for ; len(rs.list) > 0 && rs.list[0].Commit <= b.Last(); rs.list = rs.list[1:] {
+		if r := &rs.list[0]; r.Entry != b.Entries[r.Commit-b.First] {
+			l.contradicted = fmt.Errorf("commit %d is not what a voter's receipt for write %q said", r.Commit, r.ID)
+			rs.list, rs.added = nil, rs.added+1
+			break
+		}
+	}
+	if len(rs.list) == 0 {
+		rs.list, rs.upTo = nil, nil
+	}
+}
+
+// toldFinal stands for the result of a step that a receipt has made final.
+const toldFinal = "final"
+
+// applyReceipt adds the next of the replay's receipts. A write whose receipt can't be shown is
+// executed in its place instead, so that later receipts build on it.
+func (v *View) applyReceipt(r *replay) {
+	began, next := v.now(), &r.receipts[len(r.done)]
+	h := v.log.tail.find(next.Name)
+	if h == nil || h.ID != next.ID {
+		h = &held{Write: &Write{Name: next.Name, ID: next.ID}, told: toldFinal}
+	}
+	result, work := toldFinal, 0
+	if r.prepare().ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result) || h.Body == "" {
+		work = timed(workPerRepeat, v.now()-began)
+		r.record(h, result, work)
+	} else {
+		r.overlay.Undo(len(r.done))
+		result, work = r.execute(v.rules, h, v.now)
+	}
+	r.final[next.Stream] = next.Seq
+	v.executed(r, h, result, work)
+}
+
+// LacksReceipts reports whether some have come since the view was begun.
+func (v *View) LacksReceipts() bool { return v.shown.receiptsSeen != v.log.receipts.added }
+
+// Receipts counts those in the tentative view. It is zero until that view is fit to be shown.
+func (v *View) Receipts() int {
+	if !v.shown.filled {
+		return 0
+	}
+	return len(v.shown.receipts)
+}
+
+// Early returns the last commit among them, or zero.
+func (v *View) Early() CSN {
+	if n := v.Receipts(); n > 0 {
+		return v.shown.receipts[n-1].Commit
+	}
+	return 0
+}
+
+// EarlyWrites names the last of those receipts in each stream.
+func (v *View) EarlyWrites() (names []Name) {
+	for s, seq := range v.shown.final {
+		names = append(names, Name{s, seq})
+	}
+	slices.SortFunc(names, func(a, b Name) int { return cmp.Compare(a.Stream, b.Stream) })
+	return names
+}
+
+// IsFinal reports whether the tentative view has the named write's commit or its receipt.
+func (v *View) IsFinal(n Name) bool { return v.IsCommitted(n) || v.shown.final[n.Stream] >= n.Seq }
+
+// Receipt returns the entry of a commit that the tentative view has ahead of the log, and the write's
+// body if that is here.
+func (v *View) Receipt(c CSN) (Entry, Request) {
+	i, _ := slices.BinarySearchFunc(v.shown.receipts, c, byCommit)
+	return v.shown.receipts[i].Entry, Request{Body: v.shown.done[i].Body}
+}

@@ -1,0 +1,69 @@
+package booking
+
+import (
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// An urgent write passes its site's backlog, and so commits before writes that were accepted earlier.
+// It is judged like any other. The mark in its body only tells relays to send it first.
+
+// IsUrgent reports whether a write was accepted as urgent.
+func IsUrgent(w *bayou.Write) bool {
+	for in := state.ReadRow(split(w.Body).attributes()); in.Rest() != ""; {
+		if tag, value := in.Byte(), in.Text(); tag == tagWishes {
+			return value != "" && value[0]&wishUrgent != 0
+		}
+	}
+	return false
+}
+
+// AsUrgent returns a body marked as urgent, or says why the write must queue. The tentative state
+// is nil if the replica can't decide the write now.
+//
+// A write queues if it depends on the backlog: if it names a booking that a tentative write has made or
+// changed, or gets a slot that only a tentative write has freed.
+func (rs *Rules) AsUrgent(committed, tentative state.Reader, id, body string) (marked, queues string) {
+	var req Request
+	switch {
+	case req.Decode(body) != nil || !req.Op.mayBeUrgent():
+		return "", "only a book, an amend or a cancel can be urgent"
+	case rs.Level(committed) < fieldLevels[tagWishes]:
+		return "", "the cluster's rules level has no urgent writes yet"
+	}
+	named := slices.DeleteFunc(append(slices.Clip(req.Divert), req.Booking), func(name string) bool { return name == "" })
+	if tentative == nil && len(named) > 0 {
+		return "", "this replica can't tell yet whether it depends on writes that are waiting"
+	}
+	for _, name := range named {
+		if b, ok := tentative.Booking(name); b.Tentative || !ok && req.Booking != "" {
+			return "", "it depends on booking " + name + ", which has writes that are still waiting"
+		}
+	}
+	if tentative != nil {
+		for _, s := range rs.slotsFor(tentative, id, body) {
+			if committed.Obstacle(s.Resource, s.Window, req.Booking) != state.CauseNone && len(req.Divert) == 0 {
+				return "", "it depends on a waiting write, which has made " + s.Resource + " free"
+			}
+		}
+	}
+	req.Urgent = true
+	if marked = req.Encode(); Check(marked) != nil {
+		return "", "it is too large"
+	}
+	return marked, ""
+}
+
+// slotsFor returns the slots that a write has in a state, or would get there.
+func (rs *Rules) slotsFor(r state.Reader, id, body string) []state.Slot {
+	if _, taken := r.Lookup(id); taken {
+		b, _ := r.Booking(id)
+		return b.Slots
+	}
+	rs.Decide(r, &bayou.Write{ID: id, Body: body})
+	return rs.result.Slots()
+}
+
+func (o Op) mayBeUrgent() bool { return o.books() || o == Cancel }

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/auth"
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+)
+
+// A receiptFile holds the signed messages in which receipts came, until the log has caught up with
+// them. A hub passes them on to its site as they are. They are also saved, since a client that has
+// been shown one can read nowhere without it, and the link may be gone again for days.
+type receiptFile struct {
+	*env
+	log   *bayou.Log
+	filed []filedReceipts // in the order in which they came
+	next  uint64          // the number of the next
+}
+
+type filedReceipts struct {
+	number uint64
+	packed []byte
+	last   bayou.CSN
+	head   bayou.CSN // when they came; they follow on for any peer that has come as far
+}
+
+func (f filedReceipts) note() string { return fmt.Sprintf("%s%016x", noteReceipts, f.number) }
+
+// load takes the receipts of the last run. The history must have been read.
+func (rf *receiptFile) load() error {
+	for _, name := range rf.Tail.NotesFrom(noteReceipts) {
+		number, badName := strconv.ParseUint(name[len(noteReceipts):], 16, 64)
+		m, err := wire.UnpackReceipts(rf.Tail.Note(name))
+		if err := errors.Join(badName, err); err != nil {
+			return asDamage(err)
+		}
+		rf.next = number
+		rf.log.TakeReceipts(m.List)
+		rf.file(m)
+	}
+	rf.prune()
+	return nil
+}
+
+// take keeps a message whose signature is good, and measures what was new in it.
+func (rf *receiptFile) take(m wire.Receipts) bayou.Size {
+	fresh := rf.log.TakeReceipts(m.List)
+	if fresh.Entries > 0 {
+		rf.Tail.SetNote(rf.file(m).note(), m.Packed)
+		rf.out.Moved = true
+	}
+	return fresh
+}
+
+func (rf *receiptFile) file(m wire.Receipts) filedReceipts {
+	f := filedReceipts{number: rf.next, packed: m.Packed, last: m.Last(), head: rf.log.Head().Commit}
+	rf.filed, rf.next = append(rf.filed, f), rf.next+1
+	return f
+}
+
+// prune forgets the messages whose commits are on disk.
+func (rf *receiptFile) prune() {
+	synced := rf.History.Synced()
+	rf.filed = slices.DeleteFunc(rf.filed, func(f filedReceipts) bool {
+		done := f.last <= synced || rf.log.Contradicted() != nil
+		if done {
+			rf.Tail.DropNote(f.note())
+		}
+		return done
+	})
+}
+
+// passOn sends a neighbour that gets its commits from here the receipts that it can use.
+func (rf *receiptFile) passOn(l *Link) {
+	if len(rf.filed) == 0 || l.receiptsFrom == rf.next || l.kind != antientropy.Near || !l.peer.Status().Follow || l.Version < wire.ReceiptsSince {
+		return
+	}
+	for _, f := range rf.filed {
+		if l.session.Commit() < f.head {
+			return
+		}
+		if f.number >= l.receiptsFrom && f.last > l.session.Commit() {
+			l.session.Send(wire.Receipts{Packed: f.packed})
+		}
+		l.receiptsFrom = max(l.receiptsFrom, f.number+1)
+	}
+}
+
+// asksForReceipts reports whether a link leads to the voter from which this site is catching up. A new
+// link may, and to wait for its answer would cost the crews a round trip.
+func (r *Replica) asksForReceipts(l *Link) bool {
+	behind := !l.peer.Greeted() || l.peer.Status().Commit > r.db.head()+antientropy.ReceiptLag
+	return l.peer == r.router.Source() && l.peer.Far() && l.toVoter() && !r.isVoter() && l.Version >= wire.ReceiptsSince && behind
+}
+
+func (e *env) signReceipts(m *wire.Receipts) {
+	m.Sealer, m.Signature = e.Credential.ID, e.Seals.Sign(m.Statement())
+}
+
+// receiveReceipts believes what any voter has signed, whoever brings it. A receipt is an entry of
+// the log, so it is as true when it is replayed, or was meant for another site.
+func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
+	if r.isVoter() || l.peer.Far() && !l.toVoter() {
+		return errors.New("receipts go only from a voter to a site, and round that site")
+	}
+	if err := r.members.sealers.CheckReceipts(m); err != nil {
+		return err
+	}
+	if !auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster) && r.db.space == Plenty && r.db.log.Contradicted() == nil {
+		if fresh := r.db.receipts.take(m); fresh.Entries > 0 {
+			r.router.Fed(fresh.Bytes, r.Now())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"emberline/internal/bayou"
+)
+
+// A Session is what a client has seen and done, which any replica must honour.
+type Session struct {
+	Commit bayou.CSN
+	Writes []bayou.Name // its newest write in each stream, until that is known to be committed
+	Early  Early
+}
+
+// Early is the results that a client has been given from receipts, ahead of the log. A replica can
+// honour that if it has the log up to Commit, or else the same results. The zero value is none.
+type Early struct {
+	Commit bayou.CSN
+	Writes []bayou.Name // the last in each stream
+}
+
+// earlyStreamsMax keeps a token small. A session that has seen more must wait for the log.
+const earlyStreamsMax = 48
+
+// Clone returns a session that shares no memory with s.
+func (s Session) Clone() Session {
+	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}}
+}
+
+// Seen returns what the session has seen, without what it has written.
+func (s Session) Seen() Session { return Session{Commit: s.Commit, Early: s.Clone().Early} }
+
+// Join adds all of another session.
+func (s *Session) Join(o Session) {
+	s.Writes = joinNames(s.Writes, o.Writes)
+	s.saw(o.Commit)
+	s.sawEarly(o.Early)
+}
+
+func (s *Session) saw(c bayou.CSN) {
+	if s.Commit = max(s.Commit, c); s.Commit >= s.Early.Commit {
+		s.Early = Early{}
+	}
+}
+
+func (s *Session) sawEarly(e Early) {
+	if e.Commit <= s.Commit {
+		return
+	}
+	s.Early = Early{max(s.Early.Commit, e.Commit), joinNames(s.Early.Writes, e.Writes)}
+	if len(s.Early.Writes) > earlyStreamsMax {
+		s.saw(s.Early.Commit)
+	}
+}
+
+func (s *Session) wrote(n bayou.Name) { s.Writes = joinNames(s.Writes, []bayou.Name{n}) }
+
+// joinNames keeps the last name of each stream, since whoever holds a write holds the earlier ones.
+func joinNames(a, b []bayou.Name) []bayou.Name {
+	if len(b) == 0 {
+		return a
+	}
+	names := slices.Concat(a, b)
+	slices.SortFunc(names, func(a, b bayou.Name) int { return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(b.Seq, a.Seq)) })
+	return slices.CompactFunc(names, func(a, b bayou.Name) bool { return a.Stream == b.Stream })
+}

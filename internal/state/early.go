@@ -1,0 +1,84 @@
+package state
+
+import (
+	"errors"
+	"slices"
+)
+
+// ApplyEarly carries out the result of a commit that lies beyond the tables, as one step for Undo.
+// Its rows are final, and not tentative.
+//
+// The commits in between are missing, so the result may not fit. It is true all the same, so the
+// state gives way: an older booking loses the slots that it overlaps, and a resource or a booking
+// that is not known yet gets a stand-in.
+//
+// ApplyEarly reports false, and the step is empty, if the result says too little to be shown. That is
+// so for a later copy of a request whose first copy is among the missing commits.
+func (o *Overlay) ApplyEarly(commit, stream, seq uint64, id, result string) bool {
+	c := &o.change
+	o.beginStep(stream)
+	c.id, c.row = id, result
+	if c.Decode(result) != nil {
+		return false
+	}
+	c.key = o.names.ids.intern(id)
+	taken := o.record(c.key).is(known)
+	if taken != c.Outcome.repeats() {
+		return false
+	}
+	o.tentative, o.passed[stream] = false, seq
+	defer func() { o.tentative = true }()
+	if !taken {
+		first := record{order: uint32(commit), bits: known}
+		if c.Outcome == Rejected {
+			first.owner = o.names.owners.intern(c.By)
+		}
+		o.setRecord(c.key, first)
+	}
+	for i := range c.Effects {
+		// Only an effect on a hold or a window that is not known yet can still fail. It must wait for the log.
+		if e := &c.Effects[i]; errors.Join(o.giveWay(c, e), o.check(c, e)) == nil {
+			o.carryOut(c, e)
+		}
+	}
+	return true
+}
+
+// giveWay resolves an effect, and changes the state so that it fits.
+func (o *Overlay) giveWay(c *change, e *Effect) error {
+	for _, s := range e.Slots {
+		if _, ok := o.fleet.numbers[s.Resource]; !ok && o.HasRoomFor(s.Resource) {
+			standIn := newMember(&Resource{ID: s.Resource, InService: true}, &member{}, o.names.tagLists)
+			standIn.tentative = true
+			o.putMember(standIn)
+		}
+	}
+	if err := o.findResources(c, e); err != nil {
+		return err
+	}
+	o.findBooking(c, e)
+	if e.Kind != MakeBooking && e.Kind != SetSlots {
+		return nil
+	}
+	if r := o.record(c.booking); r.bits == 0 {
+		o.setRecord(c.booking, record{bits: active, owner: o.names.owners.intern(c.By)})
+	}
+	for _, g := range c.grants {
+		for older := o.claimant(g.resource, g.Window, c.booking); older != noKey; older = o.claimant(g.resource, g.Window, c.booking) {
+			o.hide(older, g)
+		}
+	}
+	return nil
+}
+
+// hide takes from a booking the slots that overlap g. Some missing commit has moved or ended that
+// booking, and nobody here knows which. So it stays active, and is shown as tentative.
+func (o *Overlay) hide(k key, g grant) {
+	r := o.record(k)
+	rest := slices.DeleteFunc(o.appendSlots(nil, k, r), func(old grant) bool { return old.resource == g.resource && old.Overlaps(g.Window) })
+	o.rebook(&change{booking: k, grants: rest}, o.names.ids.id(k), r)
+	o.version(k).bits |= active | touched
+}
+
+// isStandIn reports whether nothing is known of a resource but its id.
+func (m *member) isStandIn() bool { return m.Kind == "" && m.tentative }
