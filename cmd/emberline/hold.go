@@ -144,9 +144,8 @@ func (c *holdSuggestCmd) suggest(ctx context.Context, d *desk) ([]demand.Use, er
 	for e, err := range d.Log(ctx, max(status.Truncated, status.Commit-min(status.Commit, c.Recent))) {
 		if err != nil {
 			return nil, err
-		} else if e.Write != nil {
-			tally.Add(e.Site, e.Write)
 		}
+		tally.Add(e)
 	}
 	fleet, err := client.Collect(d.Resources(ctx))
 	if c.Most <= 0 {

@@ -16,10 +16,13 @@ type Tally struct {
 	all    map[string]int
 }
 
-// Add counts the needs of a write that was made at a site.
-func (t *Tally) Add(site string, w *client.Write) {
+// Add counts the needs of an entry of the log. One that names no resource counts for what it got.
+func (t *Tally) Add(e client.Entry) {
 	var needs []client.Need
-	if w.Book != nil {
+	site, w := e.Site, e.Write
+	if w == nil {
+		return
+	} else if w.Book != nil {
 		needs = w.Book.Needs
 	} else if w.Amend != nil {
 		needs = w.Amend.Needs
@@ -30,7 +33,10 @@ func (t *Tally) Add(site string, w *client.Write) {
 	if t.bySite[site] == nil {
 		t.bySite[site] = map[string]int{}
 	}
-	for _, n := range needs {
+	for i, n := range needs {
+		if n.Resource == "" && i < len(e.Result.Slots) {
+			n.Resource = e.Result.Slots[i].Resource
+		}
 		if n.Resource != "" {
 			t.bySite[site][n.Resource]++
 			t.all[n.Resource]++

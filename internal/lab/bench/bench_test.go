@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"testing"
 
+	"emberline/client"
 	"emberline/internal/lab/cluster/clustertest"
 )
 
@@ -46,9 +47,21 @@ func TestSmoke(t *testing.T) {
 			t.Fatal(err)
 		}
 		requireFigures(t, report, "settle_s", "link_floor_s", "up_bytes_per_write", "down_bytes_per_write",
-			"camp_final_p99_ms", "office_final_p99_ms", "ack_p99_ms", "redo_per_write", "changed_results", "quiet_s")
+			"camp_final_p99_ms", "office_final_p99_ms", "ack_p99_ms", "redo_per_write", "changed_results", "quiet_s",
+			"blind_changed_pct", "connected_rejected_pct")
 		if !report.Truncated {
 			t.Error("the others had not truncated past the camp")
+		}
+	})
+	t.Run("holds", func(t *testing.T) {
+		t.Parallel()
+		report, err := Settle(t.Context(), SettleOptions{Options: smoke(t), Holds: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireFigures(t, report, "held", "blind_covered_pct", "blind_changed_pct", "connected_rejected_pct", "hold_idle_pct")
+		if broken := report.CoveredBroken; broken[""]+broken[client.BreachGap]+broken[client.BreachReleased] > 0 {
+			t.Errorf("covered results were broken by %v", broken)
 		}
 	})
 	t.Run("surge", func(t *testing.T) {

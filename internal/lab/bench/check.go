@@ -40,11 +40,15 @@ type audit struct {
 	rules *model.Model
 	tally traffic.Tally
 	fates map[string]*fate // by id
+
+	keepShown bool
+	streams   map[string]*replica
+	standing  standingTally
 }
 
 // A fate is what became of a write.
 type fate struct {
-	first *receipt
+	first, again *receipt
 	gist
 }
 
@@ -85,11 +89,14 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 }
 
 func newAudit(l *ledger) *audit {
-	a := &audit{rules: model.New(), fates: make(map[string]*fate, l.len())}
+	a := &audit{rules: model.New(), fates: make(map[string]*fate, l.len()), keepShown: l.keepShown, streams: map[string]*replica{}}
+	a.standing.broken = map[client.Cause]int{}
 	for r := range l.all {
 		if r.fate = a.fates[r.id]; r.fate == nil {
 			r.fate = &fate{first: r}
 			a.fates[r.id] = r.fate
+		} else {
+			r.fate.again = r
 		}
 	}
 	return a
@@ -147,7 +154,18 @@ func (a *audit) replay(page logPage) error {
 		}
 		known := page.fates[i]
 		if known == nil {
-			return fmt.Errorf("commit %d is %s, which nobody sent", entry.Commit, entry.Result.ID)
+			if entry.Write = switchOf(&entry); entry.Write == nil {
+				return fmt.Errorf("commit %d is %s, which nobody sent", entry.Commit, entry.Result.ID)
+			} else if err := a.rules.Commit(entry); err != nil {
+				return err
+			}
+			continue
+		}
+		if known.commit == 0 {
+			a.standing.add(known.first, &entry)
+		}
+		if a.keepShown {
+			a.complete(&entry, known)
 		}
 		// The model also insists that a second copy is logged as a duplicate.
 		if err := a.rules.Commit(entry); err != nil {

@@ -26,6 +26,8 @@ type ledger struct {
 	mu sync.Mutex
 
 	pages [][]receipt // one for each request
+	// keepShown has books and amends sent with keep, so that their answers bear on their results.
+	keepShown bool
 }
 
 // A receipt keeps its write as JSON and its result as a hash. With millions of
@@ -37,6 +39,8 @@ type receipt struct {
 	fate    *fate         // set by the audit
 	at      time.Duration // of the acknowledgement
 	told    gist
+	slots   uint64        // a hash of those in the answer
+	shown   *client.Shown // only where it can affect the result
 	phase   phase
 	acked   bool
 	pending bool
@@ -61,6 +65,17 @@ func gistOf(r client.Result) gist {
 	return gist{commit: r.Commit, sum: sum.Sum64()}
 }
 
+func slotsSum(r client.Result) (sum uint64) {
+	type slot struct {
+		resource   string
+		start, end int64
+	}
+	for _, s := range r.Slots {
+		sum = sum*31 + maphash.Comparable(sumSeed, slot{s.Resource, s.Start.Unix(), s.End.Unix()})
+	}
+	return sum
+}
+
 // enter records writes with their results, or with nil if the request failed.
 func (l *ledger) enter(r *replica, phase phase, at time.Duration, writes []client.Write, results []client.Result) {
 	receipts := make([]receipt, len(writes))
@@ -72,6 +87,9 @@ func (l *ledger) enter(r *replica, phase phase, at time.Duration, writes []clien
 		receipts[i] = receipt{id: writes[i].ID, write: encoded, replica: r, at: at, phase: phase, acked: results != nil}
 		if results != nil {
 			receipts[i].told, receipts[i].pending = gistOf(results[i]), results[i].Outcome == client.Pending
+			if receipts[i].slots = slotsSum(results[i]); l.keepShown && results[i].Outcome == client.Booked {
+				receipts[i].shown = &client.Shown{Slots: results[i].Slots, CoveredBy: results[i].CoveredBy}
+			}
 		}
 	}
 	l.mu.Lock()

@@ -126,6 +126,7 @@ func pack(rng *rand.Rand, n int, senders ...*sender) bundle {
 // send submits a bundle and enters it in the ledger. It calls answered as soon as
 // the first request is, before any second one.
 func (h *harness) send(ctx context.Context, s *sender, phase phase, p bundle, answered func(), opts ...client.Option) error {
+	h.wish(p.writes)
 	results, err := s.submit(ctx, 0, p.writes, opts...)
 	at := h.now()
 	if err == nil {

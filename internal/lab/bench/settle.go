@@ -34,6 +34,8 @@ type SettleOptions struct {
 	KillPrimary   bool   `help:"Kill the primary halfway through the return."`
 	Thrash        bool   `help:"Starve the camp's uplink for a while, as commits keep landing ahead of its tail."`
 	Join          bool   `help:"Afterwards, add an empty laptop to the camp."`
+	KeepShown     bool   `help:"Send every book and amend with keep."`
+	Holds         bool   `help:"That, and give every camp a hold for when it is cut off."`
 }
 
 // An absenceRun is one run of Settle.
@@ -44,8 +46,9 @@ type absenceRun struct {
 	missed, backlog int
 	away            []string // the camps that are cut off
 	awayLink        link.Profile
-	position        uint64              // their commit
-	lastOfBacklog   map[*replica]string // the id that each acknowledged last
+	position        uint64                     // their commit
+	lastOfBacklog   map[*replica]string        // the id that each acknowledged last
+	holds           map[string]*client.PutHold // as planned, by camp
 	report          SettleReport
 
 	monitor      *monitor
@@ -80,7 +83,7 @@ func settleOnce(ctx context.Context, opts SettleOptions, overstay time.Duration)
 	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*SettleReport, error) {
 		s.harness = h
-		for _, step := range []func(context.Context) error{s.cutOff, s.writeApart, s.timeReturn, s.join, s.conclude} {
+		for _, step := range []func(context.Context) error{s.planHolds, s.cutOff, s.awaitHolds, s.writeApart, s.timeReturn, s.join, s.conclude} {
 			if err := step(ctx); err != nil {
 				return nil, err
 			}

@@ -20,6 +20,7 @@ type SettleReport struct {
 	Rate         int     `json:"rate"`
 
 	Checked
+	Standing
 	Rig
 	Finals  // at the other sites
 	Answers // at the returning camp
@@ -104,6 +105,7 @@ func (s *absenceRun) conclude(ctx context.Context) error {
 		r.Thrash.Answers = s.camp.timings.dueIn(r.Thrash.from, r.Thrash.to).answers()
 	}
 	s.reportLinks(audit, settled)
+	s.reportStanding(audit)
 	return s.monitor.writeTimeline(s.away[0], s.healed, settled)
 }
 

@@ -60,6 +60,12 @@ func (w *World) NewClient(camp int) *Client {
 	return c
 }
 
+// Rehearsal returns a client of a camp whose requests follow from another seed, for planning ahead.
+// It changes nothing about any other client.
+func (w *World) Rehearsal(camp int) *Client {
+	return &Client{Name: "rehearsal", world: w, camp: camp, rng: rand.New(rand.NewPCG(^w.seed, uint64(camp+1)))}
+}
+
 // Next returns the client's next write: 55% book, 20% amend, 20% cancel and
 // 5% move a resource. A client with nothing to amend or cancel books instead.
 func (c *Client) Next() client.Write {
