@@ -22,6 +22,7 @@ type tortureCmd struct {
 	shapeFlags
 	KeepLog int    `default:"2000" help:"Committed writes that a replica keeps; few, so that returning replicas catch up from trimmed history."`
 	Dir     string `type:"path" placeholder:"DIR" help:"Keep the record, data and logs here. Default: a temporary folder, kept only on failure."`
+	Next    string `type:"existingfile" placeholder:"PROGRAM" help:"Add upgrades to this later emberline, and rollbacks from it, to the faults. Make one with: go build -tags nextrelease -o bin/next ./cmd/emberline"`
 	Cluster string `type:"existingfile" placeholder:"FILE" help:"Inject no faults, and use the running, empty cluster that this file lists as lab.json does."`
 }
 
@@ -40,7 +41,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 }
 
 func (c *tortureCmd) runIn(ctx context.Context, dir string) (err error) {
-	cfg := torture.Config{Lab: c.spec(dir, c.KeepLog), Duration: c.Duration, Rate: int(c.Rate), Seed: c.Seed, Drills: c.Drills, Backlog: int(c.Backlog), Log: slog.Default()}
+	cfg := torture.Config{Lab: c.spec(dir, c.KeepLog), Duration: c.Duration, Rate: int(c.Rate), Seed: c.Seed, Drills: c.Drills, Backlog: int(c.Backlog), Next: c.Next, Log: slog.Default()}
 	var report *torture.Report
 	if c.Cluster != "" {
 		report, err = torture.Attend(ctx, cfg, c.Cluster)

@@ -35,7 +35,7 @@ func (c *auditCmd) Run(ctx context.Context, h home) error {
 			return exitError{exitMismatch, errors.New(report.Mismatch)}
 		case !report.Complete():
 			return exitError{exitPartial, errors.New("no fault was found, but the audit is partial: the state can't be rebuilt " +
-				"without the writes, which only voters keep; audit a voter whose --keep-log covers the whole log")}
+				"without the writes, which only voters keep; audit a voter whose --keep-log covers the whole log, and whose release can read every write")}
 		}
 		return err
 	})

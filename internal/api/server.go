@@ -103,12 +103,15 @@ func (s *Server) routed(r *http.Request) bool {
 // Serve answers on l until ctx ends. It then ends waits and event streams, and gives
 // the other requests a moment to finish.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+	// A write that is under way when the replica stops gets time to reach the disk and be answered.
+	requests, endRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer endRequests()
 	server := &http.Server{
 		Handler:           s,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestTimeout,
 		IdleTimeout:       idleTimeout,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		BaseContext:       func(net.Listener) context.Context { return requests },
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
@@ -123,6 +126,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		return err
 	case <-ctx.Done():
 	}
+	time.AfterFunc(shutdownGrace/2, endRequests)
 	grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
 	defer cancel()
 	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {

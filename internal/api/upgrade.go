@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -19,7 +20,8 @@ import (
 var (
 	levelParam = param{name: "level", schema: huma.Schema{Type: huma.TypeInteger, Minimum: new(1.0), Maximum: new(255.0)},
 		doc: "give a rules level, or leave it out for the highest that this voter supports"}
-	yesParam = param{name: "yes", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true to go on although some replicas would stop"}
+	upgradeIDParam = param{name: "id", schema: huma.Schema{Type: huma.TypeString}, doc: "give an id for the write, or leave it out to have one assigned"}
+	yesParam       = param{name: "yes", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true to go on although some replicas would stop"}
 )
 
 func (s *Server) upgradeRoutes() []route {
@@ -34,7 +36,7 @@ func (s *Server) upgradeRoutes() []route {
 	}, {
 		method: http.MethodPost, path: "/v1/upgrade", rights: trust.Admin, sessionless: true, serve: s.upgrade,
 		name: "upgrade", summary: "Raise the rules level for good, if every voter supports it",
-		params: []param{levelParam, yesParam, timeoutParam}, answer: client.UpgradePlan{},
+		params: []param{levelParam, yesParam, upgradeIDParam, timeoutParam}, answer: client.UpgradePlan{},
 		problems: []int{http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable, http.StatusInsufficientStorage},
 	}}
 }
@@ -87,6 +89,10 @@ func (s *Server) upgrade(c *call) (any, error) {
 		c.query.refuse(yesParam)
 		return nil, c.query.err
 	}
+	id := cmp.Or(c.query.text(upgradeIDParam), s.newID())
+	if p := fieldProblem(booking.ValidateID(id)); p != nil {
+		return nil, p
+	}
 	plan, err := s.planUpgrade(c)
 	switch {
 	case err != nil || plan.To == plan.Level:
@@ -100,7 +106,7 @@ func (s *Server) upgrade(c *call) (any, error) {
 	}
 	s.Log.Info("a higher rules level was asked for", "by", c.caller.Name, "level", plan.To)
 	request := booking.Request{Op: booking.Upgrade, Level: release.Level(plan.To), By: s.Identity.Author(c.caller)}
-	sub := replica.Submission{ID: s.newID(), Body: request.Encode(), Token: c.bearer}
+	sub := replica.Submission{ID: id, Body: request.Encode(), Token: c.bearer}
 	results, err := s.Node.Submit(c.r.Context(), new(replica.Session), []replica.Submission{sub}, c.query.timeout)
 	switch {
 	case err != nil:

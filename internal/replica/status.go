@@ -80,7 +80,7 @@ func (r Reporter) Status() Status {
 	s.Primary, s.PrimaryChanges = r.router.Primary()
 	s.Level, s.UpgradeNeeded = db.level(), db.upgradeNeeded() != ""
 	if s.UpgradeNeeded || db.log.Stopped() != nil {
-		s.Alarm = explainStop(db)
+		s.Alarm = cmp.Or(s.Alarm, explainStop(db))
 	}
 	if why := r.reception.explain(db.revocations.Barred().Revoked(r.members.ownKey()), s.Stalled != "", now); why != "" {
 		s.Revoked, s.Stalled = true, why

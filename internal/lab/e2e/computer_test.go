@@ -22,11 +22,12 @@ import (
 type computer struct {
 	*lab
 	home, api, peer string
+	binary          string // which those that it enrols start with too
 	server          *exec.Cmd
 }
 
 func newComputer(t *testing.T) *computer {
-	c := &computer{lab: &lab{t: t}, home: t.TempDir()}
+	c := &computer{lab: &lab{t: t}, home: t.TempDir(), binary: emberline}
 	var ports cluster.PortPool
 	t.Cleanup(ports.Release)
 	for _, addr := range []*string{&c.api, &c.peer} {
@@ -42,7 +43,7 @@ func (c *computer) try(stdin string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
 	defer cancel()
 	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, emberline, append(args, "--home", c.home)...)
+	command := exec.CommandContext(ctx, c.binary, append(args, "--home", c.home)...)
 	command.Stdin, command.Stderr = strings.NewReader(stdin), &stderr
 	stdout, err := command.Output()
 	if err != nil {
@@ -76,6 +77,7 @@ func foundCluster(t *testing.T, flags ...string) *computer {
 func (c *computer) enrols(invite ...string) *computer {
 	c.t.Helper()
 	other := newComputer(c.t)
+	other.binary = c.binary
 	_, err := other.try(c.run(append([]string{"invite"}, invite...)...), "join", "-", "--api", other.api, "--listen", other.peer)
 	c.must(err)
 	other.switchOn()
@@ -83,7 +85,7 @@ func (c *computer) enrols(invite ...string) *computer {
 }
 
 func (c *computer) switchOn(flags ...string) {
-	c.server = exec.Command(emberline, append([]string{"serve", "--home", c.home, "--log-level", "warn"}, flags...)...)
+	c.server = exec.Command(c.binary, append([]string{"serve", "--home", c.home, "--log-level", "warn"}, flags...)...)
 	c.server.Stderr = c.t.Output()
 	c.must(c.server.Start())
 	eventually(c.t, func() error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -71,7 +72,7 @@ func Check(record Record) (*Report, error) {
 
 func (c *checker) learn(e *Event) {
 	switch {
-	case e.Op != nil && e.Op.Kind == Submit:
+	case e.Op != nil && (e.Op.Kind == Submit || e.Op.Kind == Upgrade):
 		c.learnSubmit(e)
 	case e.Op != nil && e.Op.Kind == ResetSession && e.Op.Code == http.StatusOK:
 		c.changes.learnReset(e)
@@ -95,7 +96,7 @@ func (c *checker) learn(e *Event) {
 
 func (c *checker) judge(e *Event) {
 	switch {
-	case e.Op != nil:
+	case e.Op != nil && e.Op.Kind != Upgrade:
 		c.judgeOp(e)
 	case e.Told != nil:
 		c.judgeTold(e)
@@ -173,7 +174,9 @@ func (c *checker) served(e *Event) bool {
 }
 
 func (c *checker) judgeStatus(e *Event, s Status) {
-	if s.Alarm != "" {
+	if s.Level > s.LevelMax && strings.HasPrefix(s.Alarm, "upgrade needed") {
+		c.report.Met["upgrade needed"]++
+	} else if s.Alarm != "" {
 		c.fail(OneOrder, e, nil, "%s raised an alarm: %s", s.Replica, s.Alarm)
 	}
 	if reach := c.timeline.reach(e.At); s.Commit > reach {

@@ -41,6 +41,8 @@ const (
 	ReadStatus   Kind = "status"
 	ResetSession Kind = "reset"
 	Listen       Kind = "events"
+	// Upgrade may put its one write into the log. Amid faults it may be refused, so its answer is not judged.
+	Upgrade Kind = "upgrade"
 )
 
 // An Op is one request and its answer. Unless it is Aside, it is its client's only Op in flight, and
@@ -201,6 +203,8 @@ type Status struct {
 	Ready     bool   `json:"ready,omitempty"`
 	Stalled   string `json:"stalled,omitempty"`
 	Alarm     string `json:"alarm,omitempty"`
+	Level     uint8  `json:"level,omitempty"`
+	LevelMax  uint8  `json:"level_max,omitempty"`
 	Silent    bool   `json:"silent,omitempty"` // the replica did not answer
 }
 

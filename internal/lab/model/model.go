@@ -119,6 +119,7 @@ func (m *Model) try(by client.Author, w *client.Write, choose chooser) client.Ou
 	switch {
 	case w.Revoke != nil:
 		m.revoked = append(m.revoked, w.Revoke)
+	case w.Upgrade != nil: // it changes no booking
 	case w.PutResource != nil:
 		m.fleet.put(*w.PutResource)
 	case w.Cancel != nil:

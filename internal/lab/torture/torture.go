@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -35,7 +36,9 @@ type Config struct {
 	// Drills adds the drills, after the faults. Backlog is how many bookings a camp then returns with.
 	Drills  bool
 	Backlog int
-	Log     *slog.Logger
+	// Next is the program of a later release, for upgrades and rollbacks among the faults. It may be empty.
+	Next string
+	Log  *slog.Logger
 }
 
 // A Report is the judgement of a run, and how hard the run was.
@@ -155,7 +158,16 @@ func (t *trial) storm(ctx context.Context, load *load, vandal *vandal) (err erro
 	var crews sync.WaitGroup
 	crews.Go(func() { t.report.Unsent = load.run(ctx, timer.Done()) })
 	if vandal != nil {
+		var upgrades map[string]int
+		var rollout sync.WaitGroup
+		if t.Next != "" {
+			rollout.Go(func() { upgrades = vandal.rollOut(ctx, timer.Done(), t.Config) })
+		}
 		t.report.FaultKinds, err = vandal.run(ctx, timer.Done())
+		if rollout.Wait(); err == nil {
+			maps.Copy(t.report.FaultKinds, upgrades)
+			err = vandal.failures()
+		}
 	}
 	crews.Wait()
 	return errors.Join(err, ctx.Err())

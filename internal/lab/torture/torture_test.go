@@ -15,6 +15,24 @@ func TestShortRunKeepsThePromises(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs real processes")
 	}
+	shortRun(t, 15*time.Second, "")
+}
+
+func TestRolloutKeepsThePromises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs real processes")
+	}
+	next, err := clustertest.BuildNext(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	kinds := shortRun(t, 40*time.Second, next).FaultKinds
+	if kinds["upgrade"] == 0 || kinds["roll back"] == 0 {
+		t.Errorf("the run tested too little: %v", kinds)
+	}
+}
+
+func shortRun(t *testing.T, duration time.Duration, next string) *Report {
 	binary, err := clustertest.Build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -33,7 +51,8 @@ func TestShortRunKeepsThePromises(t *testing.T) {
 
 	report, err := Run(t.Context(), Config{
 		Lab:      cluster.Spec{Dir: dir, Binary: binary, Voters: 3, Camps: 2, Laptops: 1, Link: "leo", KeepLog: 100},
-		Duration: 15 * time.Second,
+		Duration: duration,
+		Next:     next,
 		Rate:     200,
 		Seed:     1,
 		Log:      slog.New(slog.NewTextHandler(t.Output(), nil)),
@@ -48,4 +67,5 @@ func TestShortRunKeepsThePromises(t *testing.T) {
 	if report.Faults == 0 || report.Commits <= aircraft+tenders+2*reserveSize+100 {
 		t.Errorf("the run tested nothing: %d faults, %d commits", report.Faults, report.Commits)
 	}
+	return report
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// Build compiles emberline into dir, which must exist. It must run inside the source tree.
+// Build compiles emberline into dir. It must run inside the source tree.
 func Build(dir string) (binary string, err error) { return BuildFrom(".", dir) }
 
 // BuildNext compiles the stand-in for the next release; see release.Next.
@@ -18,7 +18,7 @@ func BuildNext(dir string) (binary string, err error) {
 
 // BuildFrom compiles the source tree in which the folder source lies.
 func BuildFrom(source, dir string, flags ...string) (binary string, err error) {
-	build := exec.Command("go", slices.Concat([]string{"build", "-C", source, "-o", dir}, flags, []string{"emberline/cmd/emberline"})...)
+	build := exec.Command("go", slices.Concat([]string{"build", "-C", source, "-o", dir + string(filepath.Separator)}, flags, []string{"emberline/cmd/emberline"})...)
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build emberline: %w\n%s", err, output)
 	}

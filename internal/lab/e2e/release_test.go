@@ -1,0 +1,260 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/pem"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/lab/cluster/clustertest"
+)
+
+// These tests hold today's build to every release that CHANGELOG.md names. Only the release's own
+// program sets a cluster up, so nothing of today's gets into its certificates or folders.
+
+var (
+	keepRelease    = flag.String("keep", "", "make the kept homes of this release, such as 0.1.0")
+	releaseHeading = regexp.MustCompile(`(?m)^## (\S+) \((\w+)\)`)
+)
+
+func forEachRelease(t *testing.T, test func(t *testing.T, name, commit string)) {
+	t.Parallel()
+	changes, err := os.ReadFile("../../../CHANGELOG.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	headings := releaseHeading.FindAllStringSubmatch(string(changes), -1)
+	if *keepRelease != "" && !slices.ContainsFunc(headings, func(h []string) bool { return h[1] == *keepRelease }) {
+		t.Fatalf("CHANGELOG.md has no heading `## %s (COMMIT)`", *keepRelease)
+	}
+	if len(headings) == 0 {
+		t.Skip("CHANGELOG.md names no release yet")
+	}
+	for _, h := range headings {
+		t.Run(h[1], func(t *testing.T) {
+			t.Parallel()
+			test(t, h[1], h[2])
+		})
+	}
+}
+
+// buildCommit returns the program of a commit in this repository.
+func buildCommit(t *testing.T, commit string) string {
+	if exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
+		t.Skipf("commit %s is not in this clone; `git fetch --unshallow` brings it", commit)
+	}
+	source := t.TempDir()
+	for _, command := range [][]string{
+		{"git", "-C", "../../..", "archive", "-o", filepath.Join(source, "source.tar"), commit},
+		{"tar", "-xf", filepath.Join(source, "source.tar"), "-C", source},
+	} {
+		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", command, err, output)
+		}
+	}
+	binary, err := clustertest.BuildFrom(source, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// foundWith returns a voter, a camp's server and a laptop there, which all run the given program.
+func foundWith(t *testing.T, binary string) (office, server, laptop *computer) {
+	office = newComputer(t)
+	office.binary = binary
+	office.run("init", "--name", "a", "--api", office.api, "--listen", office.peer)
+	office.switchOn()
+	office.commits(fleet()...)
+	server = office.enrols("server", "--role", "camp", "--site", "camp-1")
+	return office, server, server.enrols("e41")
+}
+
+// everyOperation has each operation of release 0.1.0 that a crew may make, and a rejection.
+func everyOperation(crew string) []client.Write {
+	writes := bookFlights(crew, 30)
+	writes[0].Book.Note, writes[0].Book.Incident = "east flank", "Cedar Ridge"
+	later := client.Need{Resource: "T-31", Start: afternoon, End: afternoon.Add(time.Hour), Else: []client.Fallback{{ShiftMinutes: 60}}}
+	return append(writes,
+		bookTender(crew+":31"),
+		client.Write{ID: crew + ":32", Amend: &client.Amend{Booking: crew + ":2", Needs: []client.Need{later}}},
+		cancelOf(crew+":33", crew+":3"),
+		client.Write{ID: crew + ":34", Amend: &client.Amend{Booking: crew + ":3", Needs: []client.Need{later}}},
+	)
+}
+
+// expectAgreement waits until the computers hold one committed state, with each of the writes once.
+func expectAgreement(computers []*computer, writes []client.Write) {
+	first := computers[0]
+	first.t.Helper()
+	eventually(first.t, func() error {
+		want, _ := first.user().Status(first.t.Context())
+		for _, c := range computers {
+			if s, err := c.user().Status(c.t.Context()); err != nil || !s.Ready || s.Tentative > 0 || s.Alarm != "" || s.Digest != want.Digest {
+				return fmt.Errorf("not settled: %v\n%+v\n%+v", err, want, s)
+			}
+		}
+		return nil
+	})
+	effects := map[string]int{}
+	for entry, err := range first.user().Results(first.t.Context(), 0) {
+		if first.must(err); entry.Result.Outcome != client.Duplicate {
+			effects[entry.Result.ID]++
+		}
+	}
+	for _, w := range writes {
+		if effects[w.ID] != 1 {
+			first.t.Fatalf("%s took effect %d times", w.ID, effects[w.ID])
+		}
+	}
+}
+
+func TestReleasesWorkBesideToday(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, _, commit string) {
+		released := buildCommit(t, commit)
+		a, server, laptop := foundWith(t, released)
+		b, c := a.enrolsVoter("b"), a.enrolsVoter("c")
+		a.awaitGroup("a b c")
+		all := []*computer{a, b, c, server, laptop}
+
+		// Each machine that changes its program has just taken writes, and so has every other.
+		var writes []client.Write
+		write := func() {
+			for _, at := range all {
+				batch := everyOperation(fmt.Sprint("crew", len(writes)))
+				_, err := at.user().SubmitBatch(t.Context(), batch)
+				at.must(err)
+				writes = append(writes, batch...)
+			}
+		}
+		change := func(binary string, computers ...*computer) {
+			for _, each := range computers {
+				write()
+				each.switchOff()
+				each.binary = binary
+				each.switchOn()
+				expectAgreement(all, writes)
+			}
+		}
+		change(emberline, b)
+		a.makesPrimary("b")
+		change(emberline, laptop, server)
+		change(released, laptop, b, server) // a rollback
+		change(emberline, a, b, c)
+
+		// Crews that use nothing new go on writing at the old machines, and get their results at the voters.
+		eventually(t, func() error { _, err := a.try("", "upgrade", "--yes"); return err })
+		write()
+		a.final(a.user(), writes[len(writes)-1].ID)
+		laptop.switchOff()
+		laptop.binary = emberline
+		laptop.switchOn()
+		write()
+		expectAgreement([]*computer{a, b, c, laptop}, writes[len(writes)-1:])
+		change(emberline, server)
+		a.run("audit")
+	})
+}
+
+// A release's kept homes are those of a voter, a camp's server, and a laptop that was killed with
+// unsent writes. Beside them lie a backup of the voter and a carried file from the server.
+//
+// They must be the very bytes that the release wrote, so they are kept as one text file of PEM
+// blocks. Their certificates and tokens never expire, and their keys guard nothing.
+func keptPath(release string) string { return filepath.Join("testdata", "release-"+release+".pem") }
+
+func keptTitle(commit string) string {
+	return "Made by the program of commit " + commit + "; see release_test.go.\n"
+}
+
+// The writes in the kept homes.
+func keptWrites() (committed, carried, unsent []client.Write) {
+	return everyOperation("early"), everyOperation("carried"), everyOperation("unsent")
+}
+
+func keepHomes(t *testing.T, name, commit string) {
+	office, server, laptop := foundWith(t, buildCommit(t, commit))
+	committed, carried, unsent := keptWrites()
+	laptop.commits(committed...)
+	expectAgreement([]*computer{office, server, laptop}, committed)
+	office.run("backup", filepath.Join(office.home, "backup"))
+	office.shutDown()
+	_, err := server.user().SubmitBatch(t.Context(), carried)
+	server.must(err)
+	server.run("carry", "write", filepath.Join(server.home, "carried"), "--token", office.token())
+	server.shutDown()
+	_, err = laptop.user().SubmitBatch(t.Context(), unsent)
+	laptop.must(err)
+	laptop.switchOff()
+
+	text := bytes.NewBufferString(keptTitle(commit))
+	for i, c := range []*computer{office, server, laptop} {
+		home := os.DirFS(c.home)
+		c.must(fs.WalkDir(home, ".", func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			data, err := fs.ReadFile(home, path)
+			c.must(err)
+			return pem.Encode(text, &pem.Block{Type: "FILE", Headers: map[string]string{"Home": keptHomes[i], "Path": path}, Bytes: data})
+		}))
+	}
+	office.must(os.MkdirAll("testdata", 0o755))
+	office.must(os.WriteFile(keptPath(name), text.Bytes(), 0o644))
+}
+
+var keptHomes = []string{"voter", "server", "laptop"}
+
+func unpackHomes(t *testing.T, name, commit string) (office, server, laptop *computer) {
+	text, err := os.ReadFile(keptPath(name))
+	if err != nil || !bytes.HasPrefix(text, []byte(keptTitle(commit))) {
+		t.Fatalf("%s is missing, or not of commit %s; make it with `go test ./internal/lab/e2e -run KeptHomes -keep %s`", keptPath(name), commit, name)
+	}
+	computers := []*computer{newComputer(t), newComputer(t), newComputer(t)}
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		c := computers[slices.Index(keptHomes, block.Headers["Home"])]
+		path := filepath.Join(c.home, block.Headers["Path"])
+		c.must(os.MkdirAll(filepath.Dir(path), 0o700))
+		c.must(os.WriteFile(path, block.Bytes, 0o600))
+	}
+	return computers[0], computers[1], computers[2]
+}
+
+func TestKeptHomesOfReleasesOpen(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, name, commit string) {
+		if *keepRelease == name {
+			keepHomes(t, name, commit)
+		}
+		office, server, laptop := unpackHomes(t, name, commit)
+		committed, carried, unsent := keptWrites()
+		start := func(c, peer *computer) { c.switchOn("--api", c.api, "--listen", c.peer, "--join", peer.peer) } // the ports have changed
+
+		start(laptop, server)
+		laptop.expect(laptop.result(laptop.user(), "early:31"), "committed booked T-14/0")
+		laptop.expect(laptop.result(laptop.user(), "unsent:32"), "tentative rejected")
+		laptop.expect(laptop.result(laptop.user(), "unsent:33"), "tentative applied")
+		laptop.switchOff()
+
+		start(office, office)
+		file, err := os.ReadFile(filepath.Join(server.home, "carried"))
+		office.must(err)
+		eventually(t, func() error { _, err := office.user().ReadCarried(t.Context(), bytes.NewReader(file)); return err })
+		office.expect(office.final(office.user(), "carried:31"), "committed booked T-22/2")
+
+		start(server, office)
+		start(laptop, server)
+		laptop.commits(committed[0], bookTender("today:1")) // the first is a retry
+		expectAgreement([]*computer{office, server, laptop}, slices.Concat(committed, carried, unsent))
+		office.run("audit", "--url", "http://"+office.api)
+		office.run("restore", filepath.Join(office.home, "backup"), "--data", t.TempDir())
+	})
+}
