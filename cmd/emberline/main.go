@@ -47,6 +47,8 @@ type cli struct {
 	Serve  serveCmd  `cmd:"" group:"Setting up:" help:"Run a replica."`
 	Retire retireCmd `cmd:"" group:"Setting up:" help:"Make sure that a stopped replica's writes are committed, so that its folder can go. A voter leaves the commit group."`
 
+	OpenAPI openAPICmd `cmd:"" name:"openapi" group:"Setting up:" help:"Print the OpenAPI document of the HTTP API, for a code generator."`
+
 	Voters   votersCmd   `cmd:"" group:"Operations:" help:"List the commit group, or add or remove a voter."`
 	Handover handoverCmd `cmd:"" group:"Operations:" help:"Make another voter the primary."`
 	Revoke   revokeCmd   `cmd:"" group:"Operations:" help:"Shut out a lost machine or token, for good."`
