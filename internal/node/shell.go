@@ -166,7 +166,7 @@ func (sh *shell) stop() error {
 	if cause == ErrStopped {
 		_, _, cause = sh.folder.History.Flush()
 	}
-	sh.mark.close(sh.folder.History.Synced())
+	sh.mark.close(replica.Reporter{Replica: sh.replica}.Markable())
 	return errors.Join(cause, err, sh.folder.Close())
 }
 

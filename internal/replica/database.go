@@ -94,6 +94,7 @@ func asDamage(err error) error {
 func (db *database) finishLoading() {
 	db.Tail.Forget(db.log.HeadVector()) // the last run may have ended between its two flushes
 	db.loaded = true
+	db.mark.loaded(db.markable())
 	db.log.Unpark()
 	if db.isOld() {
 		db.Log.Warn("holding reads back until this replica has caught up", "lacks", db.mark.explain())
@@ -105,6 +106,9 @@ func (db *database) isOld() bool {
 	db.mark.seekWrite(db.log.Held, false)
 	return db.mark.old()
 }
+
+// markable returns the last commit that a restart with this release would show again.
+func (db *database) markable() bayou.CSN { return min(db.History.Synced(), db.log.Applied().Commit) }
 
 func (db *database) head() bayou.CSN { return db.log.Head().Commit }
 
@@ -274,7 +278,7 @@ func (db *database) saveHistory(emit func(Input) bool) error {
 			// Only now may the writes that these commits cover leave the saved tail.
 			db.Tail.Forget(committed)
 			db.flush.history.end(mark)
-			db.mark.commitsSynced(db.History.Synced())
+			db.mark.commitsSynced(db.markable())
 			db.out.Saved, db.out.Moved = true, db.out.Moved || db.flush.heldUp
 			db.flush.heldUp = false
 			if len(committed) > 0 {

@@ -11,7 +11,7 @@ import (
 // A FolderMark says how far a replica's data folder has come. The shell keeps it outside that
 // folder, so that a folder which was wiped, or replaced by an older copy, falls short of it.
 type FolderMark struct {
-	Commit bayou.CSN  // the last that was synced
+	Commit bayou.CSN  // the last that was synced, and applied
 	Write  bayou.Name // the last tentative write that was synced, of any stream; zero if none
 }
 
@@ -41,12 +41,18 @@ type unsyncedWrite struct {
 // newMarkKeeper compares the mark with the folder's last commit and its tentative writes. The
 // marked write may also be among the commits, which seekWrite finds out once they are read.
 func newMarkKeeper(mark FolderMark, last bayou.CSN, saved []*bayou.Write) markKeeper {
-	k := markKeeper{mark: mark, folder: FolderMark{Commit: last}, lacksCommits: last < mark.Commit, lacksWrite: true}
+	k := markKeeper{mark: mark, folder: FolderMark{Commit: min(last, mark.Commit)}, lacksCommits: last < mark.Commit, lacksWrite: true}
 	covers := func(w *bayou.Write) bool { return w.Stream == mark.Write.Stream && w.Seq >= mark.Write.Seq }
 	if mark.Write.Seq == 0 || slices.ContainsFunc(saved, covers) {
 		k.lacksWrite, k.folder.Write = false, mark.Write
 	}
 	return k
+}
+
+// loaded is told how far the history could be applied. After a rollback that came too late, that
+// is less than the replica has shown before.
+func (k *markKeeper) loaded(applied bayou.CSN) {
+	k.folder.Commit, k.lacksCommits = applied, k.lacksCommits || applied < k.mark.Commit
 }
 
 // old reports whether the folder lacks something that this replica once had on disk.

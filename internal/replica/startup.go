@@ -63,6 +63,9 @@ func (s *startup) oldFolder() string {
 	if !s.db.loaded {
 		return ""
 	}
+	if s.db.mark.lacksCommits && s.db.log.Stopped() != nil {
+		return "commits that it once showed: " + explainStop(s.db)
+	}
 	return s.db.mark.explain()
 }
 
@@ -98,9 +101,7 @@ func (s *startup) conclude(open []*Link, router *topology.Router, v *voter) {
 	informed := v.fed()
 	vouched := informed // somebody that it has caught up with has a state fit to be served
 	unheard := false
-	if db.mark.seekCommits(db.view.Point().Commit); db.log.Stopped() != nil {
-		db.mark.seekCommits(db.head()) // this release will never show them
-	}
+	db.mark.seekCommits(db.view.Point().Commit)
 	db.mark.seekWrite(db.log.Held, false)
 	for _, l := range open {
 		answered, usable := l.session.Answered(), !s.isVoter() || l.toVoter()

@@ -119,6 +119,9 @@ func (r Reporter) stalled() string {
 // Commit returns the highest CSN that readers see.
 func (r Reporter) Commit() bayou.CSN { return r.db.view.Point().Commit }
 
+// Markable returns the commit for the folder's mark, once the history has been flushed for the last time.
+func (r Reporter) Markable() bayou.CSN { return r.db.markable() }
+
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
 func (r Reporter) CommitOf(id string) bayou.CSN { return r.service.commitOf(id) }
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -70,8 +69,7 @@ func (r runbook) enter(name, line, want string) {
 		r.installed[name] = map[string]string{"emberline-OLD": emberline, "emberline-NEW": nextRelease(r.t)}[words[1]]
 		r.must(r.SetBinary(name, r.installed[name]))
 	case line == "systemctl restart emberline":
-		r.must(syscall.Kill(r.replica(name).PID, syscall.SIGTERM))
-		r.expectExit(name, "stopping")
+		r.shutDown(name)
 		r.start(name)
 	case slices.Contains([]string{"status", "replicas", "handover"}, words[1]) || strings.HasSuffix(line, "# fails"):
 		eventually(r.t, func() error { return r.run(name, line, want) }) // as an operator would, until it says what it should

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,6 +50,14 @@ func (l *lab) restartAs(binary string, names ...string) {
 		l.must(l.Kill(name))
 		l.start(name)
 	}
+}
+
+func (l *lab) shutDown(name string) {
+	l.t.Helper()
+	process, err := os.FindProcess(l.replica(name).PID)
+	l.must(err)
+	l.must(process.Signal(syscall.SIGTERM))
+	l.expectExit(name, "stopping")
 }
 
 func (l *lab) awaitCensus(voter string, replicas int) {
@@ -189,6 +198,14 @@ func TestOldCampServerPassesOnWhatItCannotRead(t *testing.T) {
 
 	l.restartAs(nextRelease(t), campServer, oldLaptop) // still without an uplink
 	l.expectCommittedOnce(probe("probe:1"), probe("probe:2"), bookTender("h7:1"), bookTender("desk:1"))
+
+	// A laptop that is rolled back too late would have to show less than it has, so it shows nothing.
+	l.awaitSaved(oldLaptop)
+	l.shutDown(oldLaptop)
+	l.restartAs(emberline, oldLaptop)
+	l.awaitStatus(oldLaptop, "holding reads back", func(s client.Status) bool { return strings.Contains(s.OldFolder, "upgrade needed") && !s.Ready })
+	l.expect(l.submit(l.at(oldLaptop), bookTender("h7:2")), "tentative pending")
+	l.awaitWrite(campLaptop, "h7:2")
 }
 
 func TestNewClusterStartsAtTheHighestLevel(t *testing.T) {
