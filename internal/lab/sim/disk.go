@@ -13,6 +13,7 @@ import (
 type volume struct {
 	visible, durable *storetest.Memory
 	unsynced         []store.Edit // at most one batch
+	batches          int          // that it has been given
 }
 
 func newVolume() *volume {
@@ -24,7 +25,7 @@ func (v *volume) Scan(from, to string, limit int) ([]store.Pair, error) {
 }
 
 func (v *volume) Commit(edits []store.Edit) error {
-	v.unsynced = edits
+	v.unsynced, v.batches = edits, v.batches+1
 	return v.visible.Commit(edits)
 }
 
@@ -50,6 +51,8 @@ func newDisk() *disk {
 	return &disk{tail: newVolume(), history: newVolume(), promised: bayou.Vector{}}
 }
 
+func (d *disk) batches() int { return d.tail.batches + d.history.batches }
+
 func (d *disk) clone() *disk {
 	return &disk{tail: d.tail.durablePart(), history: d.history.durablePart(), promised: maps.Clone(d.promised)}
 }
@@ -62,4 +65,20 @@ func (d *disk) crash(c chance) {
 		}
 		*v = *v.durablePart()
 	}
+}
+
+// A shelf is a state.Shelf. It is never synced, so all of it goes with its process.
+type shelf struct {
+	world *world
+	items []string
+}
+
+func (s *shelf) Put(data []byte) (place uint64) {
+	s.items = append(s.items, string(data))
+	return uint64(len(s.items))
+}
+
+func (s *shelf) Get(place uint64) string {
+	s.world.tally["reads of a shelf"]++
+	return s.items[place-1]
 }
