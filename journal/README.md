@@ -64,6 +64,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [stolen-laptop](stolen-laptop.md): what a thief could still do once everything was signed.
 - [resuming](resuming.md): what a drop, a crash or a failover costs, and who keeps the uplink.
 - [restart-during-a-return](restart-during-a-return.md): why a camp server that crashed mid-return refuses reads, and why it must.
+- [upgrades](upgrades.md): three numbers in place of one, and what the first release must tolerate of the next.
 - [carry](carry.md): a link that is a USB stick.
 
 ## For those who use it

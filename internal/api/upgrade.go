@@ -20,7 +20,7 @@ import (
 var (
 	levelParam = param{name: "level", schema: huma.Schema{Type: huma.TypeInteger, Minimum: new(1.0), Maximum: new(255.0)},
 		doc: "give a rules level, or leave it out for the highest that this voter supports"}
-	upgradeIDParam = param{name: "id", schema: huma.Schema{Type: huma.TypeString}, doc: "give an id for the write, or leave it out to have one assigned"}
+	upgradeIDParam = param{name: "id", schema: huma.Schema{Type: huma.TypeString, Pattern: idPattern, MaxLength: new(booking.IDMax)}, doc: "give an id for the write, or leave it out to have one assigned"}
 	yesParam       = param{name: "yes", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true to go on although some replicas would stop"}
 )
 

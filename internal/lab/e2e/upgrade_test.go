@@ -253,3 +253,19 @@ func TestPeerWithNoLinkVersionInCommonIsExplained(t *testing.T) {
 		return len(s.Mismatches) == 1 && strings.Contains(s.Mismatches[0], "link versions 90 to 91") && strings.HasSuffix(s.Mismatches[0], "upgrade this replica")
 	})
 }
+
+func TestAnotherReleaseIgnoresTheCheckpoint(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	l.restartAs(nextRelease(t), "voter-1")
+	for batch := range slices.Chunk(bookFlights("desk", 140_000), 10_000) {
+		l.submitAll(l.at("voter-1"), batch)
+	}
+	l.settle()
+	eventually(t, func() error { _, err := os.Stat(filepath.Join(l.replica("voter-1").Dir, "checkpoint")); return err })
+	before := l.status("voter-1")
+	l.restartAs(emberline, "voter-1")
+	l.awaitStatus("voter-1", "where it was", func(s client.Status) bool { return s.Ready && s.Digest == before.Digest })
+	if !strings.Contains(l.logOf("voter-1"), "can't use the checkpoint") {
+		t.Error("the checkpoint was not set aside")
+	}
+}
