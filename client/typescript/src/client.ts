@@ -1,4 +1,4 @@
-import type { Booking, Change, ChangesPage, Claim, Entry, Listing, Nearby, operations, Result, Results, Status, Write } from "./schema.js";
+import type { Booking, Change, ChangesPage, Claim, Entry, Hold, Listing, Nearby, operations, Result, Results, Status, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
 export type { Config, Options };
@@ -112,7 +112,7 @@ export class Client {
   }
 
   /** Yields the active bookings of a resource that overlap a window, by start. */
-  calendar(resource: string, options: Query<"list-holds"> = {}): AsyncGenerator<Claim, void> {
+  calendar(resource: string, options: Query<"list-claims"> = {}): AsyncGenerator<Claim, void> {
     return this.#pages(`/v1/resources/${encodeURIComponent(resource)}/bookings`, "bookings", options);
   }
 
@@ -130,6 +130,11 @@ export class Client {
   async countChanges(filter: Query<"list-changes"> = {}): Promise<Tally> {
     const { counts, past } = await this.#transport.call<ChangesPage>(request("/v1/changes", { ...filter, limit: 1 }));
     return { counts, past };
+  }
+
+  /** Yields the holds, by id. */
+  holds(options: Query<"list-holds"> = {}): AsyncGenerator<Hold, void> {
+    return this.#pages("/v1/holds", "holds", options);
   }
 
   /** Yields free resources, nearest first. */

@@ -8,7 +8,7 @@ from urllib.parse import quote
 import httpx
 
 from ._transport import Failure, Session, Transport
-from .models import Booking, Change, Claim, Entry, Listing, Nearby, Result, SeenWrite, Status, Write
+from .models import Booking, Change, Claim, Entry, Hold, Listing, Nearby, Result, SeenWrite, Status, Write
 
 ATTEMPTS_PER_REPLICA = 3
 SEEN_BYTES_MAX = 8000  # how much of marks always fits in one write
@@ -194,11 +194,15 @@ class Client:
         page = self._transport.call("/v1/changes", selecting(options) | {"limit": 1})
         return {"counts": page["counts"], "past": page["past"]}
 
+    def holds(self, site: str = "", **options: Unpack[Paging]) -> Iterator[Hold]:
+        """Yields the holds of a site, or of all sites, by id."""
+        return self._pages("/v1/holds", "holds", {"site": site, **options})
+
     def available(
-        self, kind: str, *, lat: float, lon: float, within_km: float, start: str, end: str, **options: Unpack[Paging]
+        self, kind: str, *, lat: float, lon: float, within_km: float, start: str, end: str, tags: Sequence[str] = (), **options: Unpack[Paging]
     ) -> Iterator[Nearby]:
         """Yields free resources, nearest first."""
-        search = {"kind": kind, "lat": lat, "lon": lon, "within_km": within_km, "start": start, "end": end}
+        search = {"kind": kind, "lat": lat, "lon": lon, "within_km": within_km, "start": start, "end": end, "tags": ",".join(tags)}
         return self._pages("/v1/availability", "resources", {**search, **options})
 
     def log(self, after: int = 0, **options: Unpack[Paging]) -> Iterator[Entry]:

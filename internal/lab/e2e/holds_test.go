@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/lab/cluster"
+)
+
+func (l *lab) awaitHold(name string, inForce bool) {
+	l.t.Helper()
+	eventually(l.t, func() error {
+		holds, err := client.Collect(l.at(name).Holds(l.t.Context(), "camp-1", client.View(client.Committed)))
+		if err == nil && (len(holds) != 1 || holds[0].InForce != inForce) {
+			err = fmt.Errorf("%s has the holds %+v", name, holds)
+		}
+		return err
+	})
+}
+
+func TestKeepGivesACrewWhatItWasShown(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	crew, desk := l.user(campServer), l.user("voter-1")
+	const today, tomorrow, search = " 2040-08-03T14:00-18:00 ", " 2040-08-04T14:00-18:00 ", "--else tender:50km "
+	l.must(l.Cut("camp-1"))
+	crew.expect("book T-15"+today+search+"--id e41:1", 0, "TENTATIVE  booked T-14")
+	crew.expect("book T-15"+tomorrow+search+"--id e41:2 --no-keep", 0, "TENTATIVE  booked T-14")
+	desk.expect("move T-14 44.4,-121.3 --note refuelling --wait", 0, "final  applied")
+	l.must(l.Heal("camp-1"))
+	crew.expect("show e41:1 --wait", 0, `final  booked T-14 .*T-15 is out of service`)
+	crew.expect("show e41:2 --wait", 0, "final  booked T-22")
+	desk.expect("audit", 0)
+}
+
+func TestDispatchersCommandsInCarriedFiles(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	camp, office := l.user(campServer), l.user("voter-1")
+	const day, window = " 2040-08-03T00:00+24h ", " 2040-08-03T14:00-18:00 "
+	camp.expect("book T-22"+window+"--id e41:1 --wait", 0)
+	office.expect("hold suggest camp-1", 0, `T-22 +1 +0`)
+	office.expect("hold put ridge camp-1"+day+"T-14 --always --wait", 0, "final  applied")
+	office.expect("hold put typo camp-9"+day+"T-14 --wait", 3, `no site "camp-9"`, "T-14 is in another site's hold")
+	l.settle()
+	l.must(l.Cut("camp-1"))
+
+	camp.expect("book T-14 2040-08-03T06:00-08:00 --id e41:2", 0, "TENTATIVE  booked T-14 .*, covered by ridge")
+	camp.expect("book T-14 2040-08-03T09:00-10:00 --id e41:3", 0, "covered by ridge")
+	camp.expect("out-of-service T-31"+window+"--note brakes --id shop:1", 0)
+	camp.expect("show T-31", 0, "Out of service Fri 2040-08-03 14:00-18:00 UTC  shop:1  TENTATIVE  brakes")
+	camp.expect("book T-31 2040-08-03T17:00-19:00 --else +30m..2h --id e41:4", 0, "booked T-31 Fri 2040-08-03 18:00-20:00")
+	camp.expect("free tender:90km,4x4"+window+"--near T-14", 0, "0 free")
+	office.expect("book T-14 2040-08-03T06:00-07:00 --wait", 3, "T-14 is on hold for camp-1, by ridge")
+	office.expect("out-of-service T-14 2040-08-03T06:00-07:00 --wait", 0)
+	office.expect("book T-14 2040-08-03T09:00-10:00 --divert ridge --wait", 0, "final  booked T-14")
+	office.expect("book T-22"+window+"--divert e41:1 --id desk:1 --wait", 0, "final  booked T-22")
+
+	l.readCarried("voter-1", l.writeCarried(campServer))
+	l.readCarried(campServer, l.writeCarried("voter-1", client.ForSite("camp-1")))
+	camp.expect("show e41:1", 0, "final  booked T-22", "diverted, final", "Version +desk:1")
+	camp.expect("show e41:2 --wait", 0, "final  booked T-14", "OUT OF SERVICE")
+	camp.expect("show e41:3 --wait", 3, "it was covered, but a dispatcher diverted the slot")
+	camp.expect("show e41:4 --wait", 0, "final  booked T-31 Fri 2040-08-03 18:00-20:00")
+	changes, err := client.Collect(l.at(campServer).Changes(t.Context(), client.Filter{}))
+	l.must(err)
+	var told []string
+	for _, c := range changes {
+		told = append(told, fmt.Sprint(c.Booking, " ", c.Kind, " ", c.Cause, " ", c.By != ""))
+	}
+	if want := []string{"e41:2 out_of_service out_of_service true", "e41:3 lost diverted true", "e41:1 diverted edited true"}; !slices.Equal(told, want) {
+		t.Errorf("the changes are %q, want %q", told, want)
+	}
+
+	office.expect("hold", 0, "ridge +final +camp-1 +always +IN FORCE")
+	office.expect("hold end ridge --wait", 0)
+	office.expect("cancel shop:1 --wait", 0)
+	office.expect("book T-14 T-31 2040-08-03T14:00-15:00 --wait", 0)
+	office.expect("audit", 0)
+}
+
+func TestHoldComesIntoForceWhileItsSiteIsCutOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for more than a minute")
+	}
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
+	crew, office := l.user(campLaptop), l.user("voter-1")
+	const window = " 2040-08-03T14:00-18:00 "
+	office.expect("hold put ridge camp-1 2040-08-03T00:00+48h T-22 --wait", 0)
+	office.expect("book T-22 2040-08-03T06:00-08:00 --wait", 0, "booked T-22")
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.restartAs(emberline, l.primary())
+	l.awaitHold("voter-1", true)
+	office.expect("book T-22"+window+"--else T-14 --wait", 0, "booked T-14")
+
+	l.awaitStatus(campServer, "long out of touch", func(s client.Status) bool { return s.OutOfTouchS > 40 })
+	crew.expect("book T-31 2040-08-04T14:00-18:00 --else T-22", 0, "booked T-31") // it is too soon to rely on the hold
+	l.awaitStatus(campServer, "cut off", func(s client.Status) bool { return s.OutOfTouchS > (75 * time.Second).Seconds() })
+	crew.expect("book T-14"+window+"--else T-22 --id e41:1", 0, "booked T-22 .*, covered by ridge", "this site is cut off")
+	crew.expect("book T-14 2040-08-04T14:00-18:00 --else T-22 --no-hold-first", 0, "booked T-14", "This may still change")
+
+	l.must(l.Heal("camp-1"))
+	crew.expect("show e41:1 --wait", 0, "final  booked T-22")
+	l.awaitHold("voter-1", false)
+	office.expect("book T-22 2040-08-03T19:00-20:00 --wait", 0, "booked T-22")
+	office.expect("audit", 0)
+}
