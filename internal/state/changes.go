@@ -145,7 +145,7 @@ func (v *view) blame(k key, c *Change) string {
 		n, ok := v.fleet.numbers[s.Resource]
 		switch {
 		case !ok:
-		case c.Cause == CauseHeld:
+		case c.Cause == CauseHeld, CauseDiverted <= c.Cause && c.Cause <= CauseGap:
 			if other := v.rows.claimant(n, s.Window, k); other != noKey {
 				return v.names.owners.name(v.rows.record(other).owner)
 			}
