@@ -26,6 +26,8 @@ func (s *absenceRun) timeReturn(ctx context.Context) error {
 	if err := s.heal(ctx); err != nil {
 		return err
 	}
+	crews := s.listen(ctx)
+	defer crews.halt()
 	if err := s.disturb(ctx); err != nil {
 		return err
 	}
@@ -41,7 +43,11 @@ func (s *absenceRun) timeReturn(ctx context.Context) error {
 	s.reportRedo(before, after)
 
 	s.camp.halt()
+	crews.halt()
 	if err := errors.Join(s.others.finish(), s.camp.finish()); err != nil {
+		return err
+	}
+	if s.report.Heard, err = crews.finish(ctx); err != nil {
 		return err
 	}
 	s.report.Rig = s.rig(usageBefore, usageAfter, s.others.timings.dueIn(s.healed, usageAfter.at))

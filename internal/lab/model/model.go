@@ -164,6 +164,7 @@ func (m *Model) try(e *client.Entry, by client.Author, choose chooser) client.Ou
 	case w.Upgrade != nil:
 	case w.Revoke != nil:
 		m.revoked = append(m.revoked, w.Revoke)
+	case w.Upgrade != nil: // it changes no booking
 	case w.PutResource != nil:
 		m.fleet.put(*w.PutResource)
 	case w.Cancel != nil:
