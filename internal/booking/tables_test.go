@@ -139,6 +139,9 @@ func fuzzState(f *testing.F) (*crowd, *primary) {
 // Any body gets a result that can be undone, and has the same effect in an overlay and in tables.
 func FuzzDecide(f *testing.F) {
 	_, base := fuzzState(f)
+	for _, r := range levelTwoRequests() {
+		f.Add("new:1", r.Encode(), "")
+	}
 	f.Fuzz(func(t *testing.T, id, body, _ string) {
 		p := &primary{Tables: base.Fork(), commits: base.commits}
 		e, _ := p.decide(&bayou.Write{Name: next(p, 1), ID: id, Body: body})
@@ -146,7 +149,7 @@ func FuzzDecide(f *testing.F) {
 		o := p.Overlay()
 		o.Apply(1, e.Seq, id, e.result)
 		executed := o.Sum()
-		if o.Undo(0); state.OutcomeOf(e.result) != state.Conflict {
+		if o.Undo(0); state.OutcomeOf(e.result) != state.Conflict && decoded(t, e.result).Breach() == state.CauseNone { // only a commit has one
 			again, _ := p.rules.Decide(o, e.Write)
 			equal(t, "result after undo", again, e.result)
 		}

@@ -356,6 +356,9 @@ func FuzzRoundTrip(f *testing.F) {
 		bodies, results := oddBodies(id), oddResults(id)
 		f.Add(id, bodies[4], oddIDs[i/2], bodies[i%len(bodies)], results[i%len(results)].Encode(), uint64(i), uint8(i))
 	}
+	for _, w := range addedWrites() {
+		f.Add(w.ID, w.Body, w.ID, w.Body, "", uint64(1), uint8(1))
+	}
 	f.Fuzz(func(t *testing.T, id1, body1, id2, body2, result string, n uint64, copies uint8) {
 		if max(len(id1), len(id2)) > booking.IDMax || max(len(body1), len(body2), len(result)) > state.ResultMax {
 			t.Skip()
@@ -368,6 +371,7 @@ func FuzzRoundTrip(f *testing.F) {
 			entries = append(entries, bayou.Entry{Name: name, ID: id2, Result: result}, bayou.Entry{ID: id1, Result: result})
 		}
 		messages := slices.Concat(asWrites(ws, 32), asCommits(entries, 64))
-		new(link).carry(t, slices.Repeat(messages, 2)...)
+		linkAt(1).carry(t, slices.Repeat(messages, 2)...)
+		linkAt(2).carry(t, slices.Repeat(messages, 2)...)
 	})
 }

@@ -1,0 +1,216 @@
+package booking
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// An absence is a camp that has a hold on A and B from minute 0 to 1000, and no link to the primary.
+type absence struct {
+	*primary
+	t       *testing.T
+	view    *state.Overlay
+	reach   Reach
+	backlog []*bayou.Write
+}
+
+func holdFor(site string, always bool, resources ...string) Request {
+	return Request{Op: PutHold, By: dispatcher, Hold: &state.HoldTerms{ID: "ridge", Site: site, Resources: resources, Window: state.Window{End: 1000}, Always: always}}
+}
+
+func wanting(resource string, start state.Minute, otherwise ...string) Request {
+	n := Need{Resource: resource, Window: state.Window{Start: start, End: start + 60}}
+	for _, id := range otherwise {
+		n.Else = append(n.Else, Fallback{Resource: id})
+	}
+	return Request{Op: Book, By: dispatcher, Needs: []Need{n}}
+}
+
+func amending(booking string, r Request) Request {
+	r.Op, r.Booking = Amend, booking
+	return r
+}
+
+// newAbsence has the booking "old" on A at minute 0, from before the hold.
+func newAbsence(t *testing.T) *absence {
+	a := &absence{primary: newPrimary(), t: t, reach: CutOff}
+	for _, id := range []string{"A", "B", "C"} {
+		a.write(t, id, putAt(id, 44, -121))
+	}
+	a.write(t, "old", wanting("A", 0))
+	a.write(t, "hold", holdFor("camp", false, "A", "B"))
+	a.view = a.Fork().Overlay()
+	return a
+}
+
+func (a *absence) engage(inForce bool) {
+	h := a.Hold("ridge")
+	by := state.Author{Name: "voter", Rights: state.Admin}
+	a.write(a.t, fmt.Sprint("switch:", a.commits), Request{Op: SwitchHold, By: by, Hold: &state.HoldTerms{ID: h.ID}, IfVersion: h.Version, InForce: inForce})
+}
+
+func brief(res *state.Result) string {
+	words := res.Outcome.String()
+	for _, s := range res.Slots() {
+		words += " " + s.Resource
+	}
+	if res.CoveredBy() != "" {
+		words += ", covered"
+	} else if res.Breach() != state.CauseNone {
+		words += ", " + res.Breach().String()
+	}
+	return words
+}
+
+// atOffice commits a write of another site.
+func (a *absence) atOffice(id string, r Request, want string) {
+	a.t.Helper()
+	r.Site = "office"
+	e, _ := a.commit(a.t, &bayou.Write{Name: next(a, 1), ID: id, Body: r.Encode()})
+	equal(a.t, id, brief(decoded(a.t, e.result)), want)
+}
+
+// blind has the camp accept a write.
+func (a *absence) blind(id string, r Request, want string) {
+	a.t.Helper()
+	w := &bayou.Write{Name: next(a.view, 7), ID: id, Body: Accepted(r.Encode(), "camp", nil)}
+	body, result, _ := a.rules.Offer(a.view, w, a.reach)
+	w.Body = body
+	again, _ := a.rules.Decide(a.view, w)
+	equal(a.t, "the result of "+id+" in a replay", again, result)
+	equal(a.t, "the answer to "+id, brief(decoded(a.t, result)), want)
+	a.view.Apply(7, w.Seq, id, result)
+	a.backlog = append(a.backlog, w)
+}
+
+// returns commits the backlog, on tables that have been through a checkpoint.
+func (a *absence) returns(want ...string) {
+	a.t.Helper()
+	a.Tables = throughCheckpoint(a.t, a.Tables)
+	var got []string
+	for _, w := range a.backlog {
+		e, _ := a.commit(a.t, w)
+		got = append(got, brief(decoded(a.t, e.result)))
+	}
+	equal(a.t, "the results", got, want)
+}
+
+func TestOnlyASiteThatIsCutOffReliesOnADormantHold(t *testing.T) {
+	a := newAbsence(t)
+	skipping := wanting("C", 300, "A")
+	skipping.SkipHold = true
+	a.blind("first", wanting("C", 100, "A"), "booked A, covered")
+	a.blind("astride", wanting("A", 970), "booked A")
+	a.blind("skipping", skipping, "booked C")
+	a.reach = Apart
+	a.blind("apart", wanting("C", 200, "A"), "booked C")
+	a.blind("apart:2", wanting("A", 200), "booked A")
+	a.engage(true)
+	a.returns("booked A", "booked A", "booked C", "booked C", "booked A")
+}
+
+func TestASitesOwnFallbackStaysOutOfItsHold(t *testing.T) {
+	a := newAbsence(t)
+	outside := wanting("C", 100, "A")
+	outside.SkipHold = true
+	a.blind("outside", outside, "booked C")
+	a.blind("inside", wanting("A", 100), "booked A, covered")
+	a.engage(true)
+	a.atOffice("rival", wanting("A", 100, "C"), "booked C")
+	a.returns("rejected", "booked A")
+}
+
+func TestOnlyASureEditFreesASlotForACover(t *testing.T) {
+	a := newAbsence(t)
+	a.blind("out", amending("old", wanting("C", 0)), "booked C")
+	a.blind("after", wanting("A", 0), "booked A")
+	a.blind("on the uncovered", amending("after", wanting("A", 500)), "booked A")
+
+	a.blind("made", wanting("B", 0), "booked B, covered")
+	a.blind("within", amending("made", wanting("B", 100)), "booked B, covered")
+	a.blind("next", wanting("B", 0), "booked B, covered")
+	a.blind("cancel", Request{Op: Cancel, By: dispatcher, Booking: "made", IfVersion: "within"}, "applied")
+	a.blind("last", wanting("B", 100), "booked B, covered")
+
+	a.engage(true)
+	a.atOffice("rival", wanting("C", 0), "booked C")
+	a.returns("rejected", "rejected", "rejected", "booked B", "booked B", "booked B", "applied", "booked B")
+}
+
+func TestABrokenCoverNamesItsCause(t *testing.T) {
+	for want, meanwhile := range map[string]func(*absence){
+		"booked A": func(a *absence) {
+			a.engage(true)
+			a.atOffice("down", Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: state.Window{End: 500}}, "applied")
+			a.atOffice("rival", wanting("B", 100), "rejected")
+		},
+		"rejected, gap": func(a *absence) {
+			a.atOffice("rival", wanting("A", 100), "booked A")
+			a.engage(true)
+		},
+		"rejected, released": func(a *absence) {
+			a.engage(true)
+			a.engage(false)
+			a.atOffice("rival", wanting("A", 100), "booked A")
+			a.engage(true)
+		},
+		"rejected, diverted": func(a *absence) {
+			a.engage(true)
+			r := wanting("A", 100)
+			r.Divert = []string{"ridge"}
+			a.atOffice("rival", r, "booked A")
+		},
+		"rejected, edited": func(a *absence) {
+			a.engage(true)
+			a.atOffice("cancel", Request{Op: Cancel, By: dispatcher, Booking: "old"}, "applied")
+		},
+		"rejected, same_site": func(a *absence) {
+			a.engage(true)
+			r := wanting("A", 100)
+			r.Site, r.Shown = "camp", Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window}}}
+			a.commit(a.t, &bayou.Write{Name: next(a, 8), ID: "unseen", Body: r.Encode()})
+		},
+		"rejected, token_revoked": func(a *absence) {
+			a.atOffice("revoke", Request{Op: Revoke, By: state.Author{Rights: state.Admin}, Revocation: state.Revocation{Name: dispatcher.Name, Before: 1 << 31}}, "applied")
+		},
+	} {
+		t.Run(want, func(t *testing.T) {
+			a := newAbsence(t)
+			a.blind("covered", amending("old", wanting("A", 100)), "booked A, covered")
+			meanwhile(a)
+			a.returns(want)
+		})
+	}
+}
+
+// levelTwoRequests has each operation and field that concerns dispatchers.
+func levelTwoRequests() []Request {
+	rich := wanting("R1", 60, "R2")
+	rich.Needs[0].Else = append(rich.Needs[0].Else, Fallback{Kind: "tender", WithinM: 9000, Shift: -15, Until: -60})
+	rich.WriteNote, rich.Divert, rich.Keep, rich.SkipHold = "why", []string{"a:1", "ridge"}, true, true
+	rich.Shown = Shown{Known: true, Cause: state.CauseHeld, Cover: Cover{"ridge", 7}, Slots: []state.Slot{{Resource: "R3", Window: state.Window{Start: 15, End: 75}, Choice: 2}}}
+	return []Request{
+		rich, holdFor("camp", true, "R1", "R2"), holdFor("", false),
+		{Op: SwitchHold, By: dispatcher, Hold: &state.HoldTerms{ID: "ridge"}, IfVersion: "a:1", InForce: true},
+		{Op: Move, By: dispatcher, Resource: state.Resource{ID: "R1", At: state.PointAt(44, -121)}},
+		{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "R1"}, Window: state.Window{End: 90}, WriteNote: "brakes"},
+	}
+}
+
+func TestLevelTwoRowsDoNotChange(t *testing.T) {
+	var all []byte
+	for _, r := range levelTwoRequests() {
+		var got Request
+		must(t, got.Decode(r.Encode()))
+		equal(t, "the row once decoded", got.Encode(), r.Encode())
+		equal(t, "what was shown", slices.Equal(got.Shown.Slots, r.Shown.Slots), true)
+		all = r.Append(all)
+	}
+	equal(t, "a hash of the rows", fmt.Sprintf("%016x", xxhash.Sum64(all)), "9902b134114a2701")
+}
