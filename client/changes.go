@@ -64,6 +64,7 @@ type Seen struct {
 // A Filter selects bookings or their changes. What is left zero matches anything.
 type Filter struct {
 	Owner, Crew, Incident string
+	Mine                  bool // the owner is the caller
 	From, To              time.Time
 }
 
@@ -72,6 +73,9 @@ func (r *request) setFilter(f Filter) *request {
 		if value != "" {
 			r.query.Set(name, value)
 		}
+	}
+	if f.Mine {
+		r.query.Set("mine", "true")
 	}
 	r.setTime("from", f.From)
 	r.setTime("to", f.To)

@@ -37,7 +37,7 @@ func (f *clientFlags) at(h home, command func(*desk) error) error {
 		return err
 	}
 	err = command(d)
-	d.remember(func(*profile.Profile) {})
+	d.remember(nothing)
 	return withExitCode(err)
 }
 

@@ -64,6 +64,7 @@ func (h home) readSettings() (map[string]any, error) {
 
 // settings is the content of emberline.toml. A key is a flag's name. At the top it holds
 // for every command with that flag, and in a table such as [serve] for that command alone.
+// A flag with the tag "unshared" takes only the second.
 type settings struct {
 	home   home
 	values map[string]any
@@ -77,7 +78,7 @@ func (s settings) Resolve(_ *kong.Context, parent *kong.Path, flag *kong.Flag) (
 		return table[flag.Name], nil
 	}
 	value := s.values[flag.Name]
-	if _, table := value.(map[string]any); value != nil && !table {
+	if _, table := value.(map[string]any); value != nil && !table && !flag.Tag.Has("unshared") {
 		return value, nil
 	}
 	return s.implied(flag.Name), nil

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -13,6 +14,7 @@ type listCmd struct {
 	Resources []string `arg:"" optional:"" predictor:"resource" help:"List the bookings of these resources instead."`
 	All       bool     `xor:"what" help:"List everybody's bookings."`
 	Fleet     bool     `xor:"what" help:"List the resources."`
+	labelFlags
 	selectionFlags
 	jsonFlag
 	clientFlags
@@ -24,9 +26,16 @@ func (c *listCmd) Run(ctx context.Context, h home) error {
 			return c.listFleet(ctx, d)
 		}
 		var bookings []client.Booking
-		if c.All || len(c.Resources) > 0 {
+		filter, err := c.filter(c.selectionFlags)
+		switch labelled := c.labelFlags != (labelFlags{}); {
+		case err != nil:
+		case len(c.Resources) > 0 && labelled:
+			err = exitError{exitInvalid, errors.New("give either resources, or --owner, --crew, --incident and --mine")}
+		case len(c.Resources) > 0:
 			bookings, err = c.bookingsOf(ctx, d, c.Resources)
-		} else {
+		case c.All || labelled:
+			bookings, err = client.Collect(d.Bookings(ctx, filter, c.view()))
+		default:
 			bookings, err = c.ownBookings(ctx, d)
 		}
 		if err != nil {

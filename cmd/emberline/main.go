@@ -32,6 +32,7 @@ type cli struct {
 	Show         showCmd                      `cmd:"" group:"Booking:" help:"Show a booking, a write or a resource."`
 	List         listCmd                      `cmd:"" group:"Booking:" help:"List your bookings, others' or the fleet."`
 	Free         freeCmd                      `cmd:"" group:"Booking:" help:"Find what is free nearby."`
+	Changes      changesCmd                   `cmd:"" group:"Booking:" help:"List what has changed in your bookings, or which crews have yet to see theirs."`
 	Watch        watchCmd                     `cmd:"" group:"Booking:" help:"Tell of your results and bookings as they change or become final."`
 	Status       statusCmd                    `cmd:"" group:"Booking:" help:"Say whether commits are flowing, and why not."`
 	Import       importCmd                    `cmd:"" group:"Booking:" help:"Import a fleet from CSV or GeoJSON."`

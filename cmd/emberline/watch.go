@@ -19,10 +19,16 @@ import (
 // profilePoll is how often watch looks for writes that other commands have made.
 const profilePoll = 250 * time.Millisecond
 
+// changesLevel is the rules level from which replicas keep changes.
+const changesLevel = 2
+
 type watchCmd struct {
-	All bool `help:"Follow everybody's writes."`
+	All  bool `help:"Follow everybody's writes."`
+	Seen bool `env:"-" help:"Acknowledge each change once it is printed. Use it only if somebody is reading."`
 	jsonFlag
 	clientFlags
+
+	news news
 }
 
 func (c *watchCmd) Run(ctx context.Context, h home) error {
@@ -32,10 +38,11 @@ func (c *watchCmd) Run(ctx context.Context, h home) error {
 			return err
 		}
 		fmt.Fprintf(os.Stderr, "Watching %s. Press Ctrl-C to stop.\n", status.Replica)
+		c.news.printed = map[string]client.Change{}
 		streams, ctx := errgroup.WithContext(ctx)
 		streams.Go(func() (err error) {
 			for err == nil && ctx.Err() == nil {
-				err = c.at(h, func(d *desk) error { return c.followOwn(ctx, d) })
+				err = c.at(h, func(d *desk) error { return c.followOwn(ctx, d, status.Level >= changesLevel) })
 			}
 			return err
 		})
@@ -49,7 +56,7 @@ func (c *watchCmd) Run(ctx context.Context, h home) error {
 // followOwn tells of the user's writes and bookings, starting with what changed while nobody
 // was watching. It returns when another command makes a write, to be called again at a desk
 // whose profile and session have that write.
-func (c *watchCmd) followOwn(ctx context.Context, d *desk) error {
+func (c *watchCmd) followOwn(ctx context.Context, d *desk, changes bool) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
@@ -59,14 +66,24 @@ func (c *watchCmd) followOwn(ctx context.Context, d *desk) error {
 		stop()
 	}()
 	follow := client.Follow{Interrupted: explainSilence()}
-	if follow.Writes, follow.Bookings = d.profile.Open(); len(follow.Writes)+len(follow.Bookings) == 0 {
+	if follow.Writes, follow.Bookings = d.profile.Open(); changes {
+		follow.Changes = &ownChanges
+	} else if len(follow.Writes)+len(follow.Bookings) == 0 {
 		<-ctx.Done()
 		return nil
 	}
 	for event, err := range d.Events(ctx, follow) {
-		if err == nil && event.Kind == client.EventBooking {
-			err = c.reportBooking(d, event)
-		} else if err == nil {
+		switch {
+		case err != nil:
+		case event.Kind == client.EventBooking:
+			err = c.reportBooking(ctx, d, event)
+		case event.Kind == client.EventChanges:
+			err = c.reportChanges(ctx, d, event)
+			if _, refused := errors.AsType[*client.Problem](err); err != nil && (!refused || errors.Is(err, client.ErrBehind)) {
+				time.Sleep(profilePoll)
+				return nil // a new stream starts with this event again
+			}
+		default:
 			err = c.reportResult(d, event)
 		}
 		if err != nil {
@@ -97,7 +114,7 @@ func (c *watchCmd) reportResult(d *desk, event client.Event) error {
 	return c.tell(d, event, r, line, func(p *profile.Profile) { p.Tell(r) })
 }
 
-func (c *watchCmd) reportBooking(d *desk, event client.Event) error {
+func (c *watchCmd) reportBooking(ctx context.Context, d *desk, event client.Event) error {
 	b := event.Booking
 	own, err := d.own(b.ID)
 	if own == nil || own.Holds == nil {
@@ -114,7 +131,7 @@ func (c *watchCmd) reportBooking(d *desk, event client.Event) error {
 		if time.Sleep(profilePoll); d.outdated() {
 			return nil
 		}
-		line = "CHANGED  " + line + "; it was " + was
+		line = "CHANGED  " + line + "; it was " + was + c.news.why(ctx, d, b.ID)
 	} else if !own.Unsettled || state != client.Committed {
 		return nil
 	}
@@ -128,7 +145,7 @@ func (c *watchCmd) reportBooking(d *desk, event client.Event) error {
 // tell prints news of the user's own. It saves the session first, so that no other command goes
 // back on the news, and the news itself last, so that an interrupt can repeat it but not lose it.
 func (c *watchCmd) tell(d *desk, event client.Event, value any, line string, told func(*profile.Profile)) error {
-	d.remember(func(*profile.Profile) {})
+	d.remember(nothing)
 	if err := c.printEvent(event, value, line); err != nil {
 		return err
 	}

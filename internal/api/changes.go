@@ -18,13 +18,14 @@ import (
 
 var (
 	ownerParam    = param{name: "owner", schema: text, doc: "give the name in the token that the bookings were made with"}
+	mineParam     = param{name: "mine", schema: yes, doc: "give true for the owner to be the caller, or leave it out"}
 	crewParam     = param{name: "crew", schema: text, doc: "give a crew, exactly as the bookings have it"}
 	incidentParam = param{name: "incident", schema: text, doc: "give an incident, exactly as the bookings have it"}
 	cursorParam   = param{name: "after", schema: huma.Schema{Type: huma.TypeString, Pattern: `^([0-9]{1,18}\..*)?$`}, doc: afterParam.doc}
 )
 
 func (s *Server) listRoutes() []route {
-	params := reading(ownerParam, crewParam, incidentParam, fromParam, toParam, cursorParam, limitParam)
+	params := reading(ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, cursorParam, limitParam)
 	return []route{{
 		method: http.MethodGet, path: "/v1/bookings", rights: trust.Crew, serve: s.listBookings,
 		name: "list-bookings", summary: "Active bookings by owner, crew, incident and time, by start",
@@ -36,16 +37,21 @@ func (s *Server) listRoutes() []route {
 	}}
 }
 
-func (q *query) filter() state.Filter {
-	return state.Filter{
+func (c *call) filter() state.Filter {
+	q := &c.query
+	f := state.Filter{
 		Labels: state.Labels{Owner: q.text(ownerParam), Crew: q.text(crewParam), Incident: q.text(incidentParam)},
 		Window: q.window(fromParam, toParam),
 	}
+	if q.flag(mineParam) && f.Owner == "" {
+		f.Owner = c.caller.Name
+	}
+	return f
 }
 
 // changesFilter gives a crew its own changes, unless it asks for others.
 func (c *call) changesFilter() state.Filter {
-	f := c.query.filter()
+	f := c.filter()
 	if f.Labels == (state.Labels{}) && c.caller.Rights < trust.Dispatcher {
 		f.Owner = c.caller.Name
 	}
@@ -75,7 +81,7 @@ func nextOf(c *state.Cursor) string {
 }
 
 func (s *Server) listBookings(c *call) (any, error) {
-	filter, after, limit := c.query.filter(), c.query.cursor(), c.query.limit()
+	filter, after, limit := c.filter(), c.query.cursor(), c.query.limit()
 	var page client.BookingsPage
 	err := s.read(c, func(view state.Reader) {
 		bookings, next := view.Bookings(filter, after, limit)

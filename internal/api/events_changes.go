@@ -5,15 +5,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/danielgtaylor/huma/v2"
-
 	"emberline/client"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 )
 
-var changesParam = param{name: "changes", schema: huma.Schema{Type: huma.TypeString, Enum: []any{"true"}},
-	doc: "give true to be told when to look at /v1/changes; owner, crew, incident, from and to select as they do there"}
+var changesParam = param{name: "changes", schema: yes,
+	doc: "give true to be told when to look at /v1/changes; the other parameters of that route select the list"}
 
 // A changesWatch tells a stream's client when its list of changes differs: first at once, and then
 // whenever it has. The event has only the counts, since the list is state and can always be read.
@@ -26,12 +24,8 @@ type changesWatch struct {
 
 // watchOf returns nil unless the call asks for such events.
 func (s *Server) watchOf(c *call) *changesWatch {
-	switch c.query.text(changesParam) {
-	case "":
+	if !c.query.flag(changesParam) {
 		return nil
-	case "true":
-	default:
-		c.query.refuse(changesParam)
 	}
 	return &changesWatch{server: s, filter: c.changesFilter()}
 }

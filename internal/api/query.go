@@ -35,6 +35,7 @@ type param struct {
 var (
 	text     = huma.Schema{Type: huma.TypeString}
 	filled   = huma.Schema{Type: huma.TypeString, MinLength: new(1)}
+	yes      = huma.Schema{Type: huma.TypeString, Enum: []any{"true"}}
 	digits   = huma.Schema{Type: huma.TypeString, Pattern: `^[0-9]*$`}
 	duration = huma.Schema{Type: huma.TypeString, Pattern: `^(\+?(0|(([0-9]+\.?[0-9]*|\.[0-9]+)(ns|us|µs|μs|ms|s|m|h))+))?$`}
 	instant  = huma.Schema{Type: huma.TypeString, Format: "date-time", Pattern: minutePattern}
@@ -141,6 +142,15 @@ func (q *query) text(p param) string {
 		q.fail(invalid(p.name, "is missing", p.doc))
 	}
 	return value
+}
+
+// flag reads a parameter that is true or absent.
+func (q *query) flag(p param) bool {
+	given := q.text(p)
+	if given != "" && given != "true" {
+		q.refuse(p)
+	}
+	return given == "true"
 }
 
 // count reads a whole number that fits in the given bits; 0 if it is absent.

@@ -77,7 +77,7 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/events", rights: trust.Crew, serve: s.getEvents,
 		name: "follow-events", summary: "Server-sent events, each holding a result, a booking or the counts of changes",
-		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownerParam, crewParam, incidentParam, fromParam, toParam, lastEventParam), media: eventStream,
+		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, lastEventParam), media: eventStream,
 	}, {
 		method: http.MethodPost, path: "/v1/session/reset", rights: trust.Crew, serve: s.resetSession,
 		name: "reset-session", summary: "Give up on the session's writes that this replica lacks",

@@ -22,8 +22,8 @@ func (priced) Decide(_ state.Reader, w *bayou.Write) (string, int) {
 }
 
 func (priced) Repeat(state.Reader, *bayou.Write, bool) string { return noEffect }
-func (priced) Hash(string) bayou.BodyHash       { return bayou.BodyHash{1} }
-func (priced) Site(body string) string          { return strings.Fields(body)[0] }
+func (priced) Hash(string) bayou.BodyHash                     { return bayou.BodyHash{1} }
+func (priced) Site(body string) string                        { return strings.Fields(body)[0] }
 
 // A pricedPrimary notes the order in which it commits writes.
 type pricedPrimary struct {

@@ -44,6 +44,9 @@ func (sv *Service) Replaying(s *Session) bool {
 	return sv.holds(s) && !sv.canOffer(s, false) && sv.soon(s) && sv.db.view.Busy()
 }
 
+// Lacks reports whether a write would be answered as pending because the replica is behind its session.
+func (sv *Service) Lacks(s *Session) bool { return !sv.holds(s) }
+
 // accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.
 func (o *offers) accept(id, body string, accept func(body string) *bayou.Write) (*bayou.Write, Result) {
 	db := o.sv.db

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+// labelFlags choose bookings by what they were made with. A crew that is set for the whole
+// machine is for booking, and must not hide anything here.
+type labelFlags struct {
+	Owner    string `env:"-" placeholder:"NAME" help:"Only bookings that were made with a token of this name."`
+	Crew     string `env:"-" unshared:"" help:"Only this crew's."`
+	Incident string `env:"-" unshared:"" help:"Only those for this incident."`
+	Mine     bool   `env:"-" help:"Only those made under your token's name, on any machine."`
+}
+
+func (f labelFlags) filter(selection selectionFlags) (client.Filter, error) {
+	window, err := selection.window()
+	return client.Filter{Owner: f.Owner, Crew: f.Crew, Incident: f.Incident, Mine: f.Mine, From: window.Start, To: window.End}, err
+}
+
+type changesCmd struct {
+	Seen bool `env:"-" help:"Acknowledge what is listed, so that nobody need call you about it. Only the owner can."`
+	Past bool `help:"Also list the changes to bookings whose time has passed."`
+	labelFlags
+	selectionFlags
+	jsonFlag
+	clientFlags
+}
+
+func (c *changesCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		filter, err := c.filter(c.selectionFlags)
+		if err != nil {
+			return err
+		}
+		changes := []client.Change{}
+		for change, err := range d.Changes(ctx, filter, c.view()) {
+			if err != nil {
+				return err
+			}
+			if change.Past && !c.Past {
+				fmt.Fprintln(os.Stderr, "Changes to bookings whose time has passed are left out; --past lists them.")
+				break
+			}
+			changes = append(changes, change)
+		}
+		if err := c.print(changes, changeRows(changes)...); err != nil || !c.Seen {
+			return err
+		}
+		return acknowledgeOwn(ctx, d, changes)
+	})
+}
+
+func changeRows(changes []client.Change) [][]string {
+	if len(changes) == 0 {
+		return [][]string{{"No changes."}}
+	}
+	rows := [][]string{{"BOOKING", "STATE", "CHANGE", "NOW", "WAS", "WHY", "OWNER", "CREW"}}
+	for _, c := range changes {
+		now, was := phrase.Slots(c.Now, time.Local), phrase.Slots(c.Was, time.Local)
+		if c.Kind == client.ChangeOutOfService {
+			was = "the same"
+		}
+		rows = append(rows, []string{c.Booking, phrase.State(c.State), phrase.Kind(c), now, was, phrase.Why(c), c.Owner, c.Crew})
+	}
+	return rows
+}
+
+// acknowledgeOwn says how many of the changes were the user's to acknowledge.
+func acknowledgeOwn(ctx context.Context, d *desk, changes []client.Change) error {
+	name, listed := "", len(changes)
+	for own, err := range d.Changes(ctx, client.Filter{Mine: true}, client.PageSize(1)) {
+		if name = own.Owner; err != nil {
+			return err
+		}
+		break
+	}
+	changes = slices.DeleteFunc(changes, func(c client.Change) bool { return c.Owner != name })
+	if err := d.Acknowledge(ctx, changes); err != nil {
+		return err
+	}
+	if fmt.Fprintf(os.Stderr, "Acknowledged %d.\n", len(changes)); len(changes) < listed {
+		fmt.Fprintf(os.Stderr, "Only their owners can acknowledge the other %d.\n", listed-len(changes))
+	}
+	return nil
+}

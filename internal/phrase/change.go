@@ -1,0 +1,58 @@
+package phrase
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"emberline/client"
+)
+
+// Slots words what a booking holds.
+func Slots(all []client.Slot, zone *time.Location) string { return cmp.Or(slots(all, zone), "nothing") }
+
+// Change words a change in one line.
+func Change(c client.Change, zone *time.Location) string {
+	line := fmt.Sprintf("%s  %s  %s", c.Booking, State(c.State), Kind(c))
+	if len(c.Now) > 0 {
+		line += ": holding " + slots(c.Now, zone)
+	}
+	if line += " (" + Why(c) + ")"; c.Kind != client.ChangeOutOfService {
+		line += "; it was holding " + Slots(c.Was, zone)
+	}
+	return Plain(line)
+}
+
+// Kind words what sort of change it is.
+func Kind(c client.Change) string {
+	switch {
+	case c.Kind == client.ChangeOutOfService:
+		return "OUT OF SERVICE"
+	case c.OutOfService:
+		return string(c.Kind) + ", and OUT OF SERVICE"
+	}
+	return string(c.Kind)
+}
+
+var causes = map[client.Cause]string{
+	"held":          "taken",
+	"on_hold":       "on hold for another site",
+	"better_choice": "a better choice came free",
+	"undone":        "what you acknowledged was tentative",
+	"was_pending":   "its first result",
+	"retried":       "it was sent twice, and the answers differed",
+	"changed":       "it had been changed meanwhile",
+}
+
+// Why words who or what caused a change.
+func Why(c client.Change) string {
+	what := cmp.Or(causes[c.Cause], strings.ReplaceAll(string(c.Cause), "_", " "))
+	switch {
+	case c.By == "":
+		return what
+	case c.Cause == "edited" || c.Kind == client.ChangeOutOfService:
+		return "by " + c.By
+	}
+	return what + " by " + c.By
+}
