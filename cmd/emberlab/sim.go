@@ -25,12 +25,13 @@ type simCmd struct {
 	Replicas uint   `placeholder:"N" help:"Simulate about this many replicas, in camps of 17. Default: each seed draws a small cluster."`
 	Parallel uint64 `placeholder:"N" help:"Seeds to run at a time. Default: one for each core."`
 	Thief    bool   `help:"Put one laptop in the hands of a thief who lies."`
+	Owners   bool   `help:"Add crews that go by the list of changes, and acknowledge them."`
 	Trace    bool   `help:"Run only the first seed, and print its every message."`
 	Worker   bool   `hidden:"" help:"Run the seeds in this process, and print their summary as JSON."`
 }
 
 func (c *simCmd) Run(ctx context.Context) error {
-	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Trace: os.Stdout, Messages: c.Trace}
+	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Owners: c.Owners, Trace: os.Stdout, Messages: c.Trace}
 	switch {
 	case c.Trace:
 		return sim.Run(c.From, opts).Err
@@ -86,7 +87,7 @@ func (c *simCmd) runWorker(ctx context.Context, from, seeds uint64) (s sim.Summa
 		return s, err
 	}
 	worker := exec.CommandContext(ctx, self, "sim", "--worker",
-		fmt.Sprint("--from=", from), fmt.Sprint("--seeds=", seeds), fmt.Sprint("--replicas=", c.Replicas), fmt.Sprint("--thief=", c.Thief))
+		fmt.Sprint("--from=", from), fmt.Sprint("--seeds=", seeds), fmt.Sprint("--replicas=", c.Replicas), fmt.Sprint("--thief=", c.Thief), fmt.Sprint("--owners=", c.Owners))
 	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400") // a run keeps little and allocates much
 	worker.Stderr = os.Stderr
 	out, err := worker.Output()

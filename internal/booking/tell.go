@@ -145,7 +145,7 @@ func (e *edit) own(s state.Standing) {
 		return
 	case !noticed && asShown && (e.req.Op == Book || s.Active):
 		return
-	case !noticed && s.Cancelled && s.Taken: // the owner has cancelled it, and knows
+	case !noticed && !pending && s.Cancelled && s.Taken: // the owner has cancelled it, and knows
 		return
 	}
 
@@ -220,12 +220,13 @@ func (e *edit) repeat(same bool) {
 // doubt makes a change of an answer that differs from what the owner was taken to know. It never ends one.
 func (e *edit) doubt(cause state.Cause) {
 	shown, said := e.answered()
-	if pending := e.req.Shown.Pending && cause != state.CauseRetried; !pending && (!said || !e.req.Shown.Known) {
+	if !e.req.Shown.Known && !e.req.Shown.Pending {
 		return
 	}
 	b, ended := owned(e.r, e.id, e.req.By.Name)
 	n := knowledge(e.r, &b, e.id, e.req.By.Name)
-	if said && state.SameSlots(n.Was, shown) {
+	refused := !said && e.req.Shown.Known // which says that the owner learnt nothing from this write
+	if said && state.SameSlots(n.Was, shown) || refused && n.Learnt != e.w.ID {
 		return
 	}
 	byOther := n.Kind.IsChange() && n.Cause == state.CauseEdited

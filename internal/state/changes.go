@@ -146,8 +146,10 @@ func (v *view) blame(k key, c *Change) string {
 		switch {
 		case !ok:
 		case c.Cause == CauseHeld:
-			if other := v.rows.claimant(n, s.Window, k); other != noKey {
-				return v.names.owners.name(v.rows.record(other).owner)
+			for _, other := range v.rows.appendClaims(nil, n, s.Window, SlotsMax+1) {
+				if other.booking != k {
+					return v.names.owners.name(v.rows.record(other.booking).owner)
+				}
 			}
 		case c.Cause == CauseOutOfService:
 			if out := v.outageOf([]grant{{Window: s.Window, resource: n}}); out.hash != 0 {

@@ -22,6 +22,7 @@ type Model struct {
 	records   map[string]*record // by id
 	revoked   []*client.Revoke
 	lastWords map[subject][]lastWord
+	marks     map[string]client.Change
 	passed    map[string]uint64 // the last position of each stream
 }
 
@@ -32,6 +33,7 @@ type record struct {
 	slots       []slot        // of an active booking
 	cancelled   bool          // also of a booking that is yet to commit
 	cancelledBy []string      // crews that cancelled it before it committed
+	known       knowledge
 }
 
 // New returns the state before the first commit.
@@ -41,6 +43,7 @@ func New() *Model {
 		calendars: map[string]*calendar{},
 		records:   map[string]*record{},
 		lastWords: map[subject][]lastWord{},
+		marks:     map[string]client.Change{},
 		passed:    map[string]uint64{},
 	}
 }
@@ -64,6 +67,7 @@ func (m *Model) Commit(e client.Entry) error {
 		return ways[0]
 	})
 	m.passed[e.Stream] = e.Seq
+	m.learn(&e, outcome, causes)
 	switch {
 	case instead != nil:
 		return fmt.Errorf("%s at commit %d is %s (%s) with slots %v, but the rules allow only %v",
@@ -131,6 +135,7 @@ func asked(w *client.Write) client.Write {
 // try takes a write to which there is no objection.
 func (m *Model) try(e *client.Entry, by client.Author, choose chooser) client.Outcome {
 	switch w := e.Write; {
+	case w.Seen != nil:
 	case w.Revoke != nil:
 		m.revoked = append(m.revoked, w.Revoke)
 	case w.PutResource != nil:

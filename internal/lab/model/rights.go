@@ -16,7 +16,7 @@ var administrator = client.Author{Rights: "admin"}
 func (m *Model) allows(by client.Author, w *client.Write) bool {
 	crew := by.Rights == "crew"
 	switch {
-	case slices.ContainsFunc(m.revoked, func(r *client.Revoke) bool { return covers(r, by) }):
+	case m.isRevoked(by):
 		return false
 	case w.Revoke != nil:
 		return by.Rights == "admin"
@@ -32,6 +32,10 @@ func (m *Model) allows(by client.Author, w *client.Write) bool {
 		return booking.slots == nil || booking.author == by.Name
 	}
 	return true
+}
+
+func (m *Model) isRevoked(by client.Author) bool {
+	return slices.ContainsFunc(m.revoked, func(r *client.Revoke) bool { return covers(r, by) })
 }
 
 func covers(r *client.Revoke, by client.Author) bool {

@@ -156,7 +156,7 @@ func (p *process) checkTentative() {
 		}
 		have[got.Stream], previous = got.Seq, got
 	}
-	if view.Tentative().Sum() != plain.Sum() {
+	if p.checkChanges(view.Tentative(), plain); view.Tentative().Sum() != plain.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
 	}
 }

@@ -23,8 +23,9 @@ type crew struct {
 	world   *world
 	name    string
 	at      *machine
-	roaming int // it moves before one call in so many
-	bulk    int // writes still to send in large batches
+	roaming int    // it moves before one call in so many
+	bulk    int    // writes still to send in large batches
+	owner   *owner // usually nil
 
 	session  replica.Session
 	counter  int
@@ -100,6 +101,9 @@ func (c *crew) act() {
 }
 
 func (c *crew) compose() (subs []replica.Submission) {
+	if c.owner != nil {
+		return c.owner.compose()
+	}
 	w := c.world
 	size, hours := pick(w.chance, 1, 1, 1, 2, 6), hoursContested
 	if c.bulk > 0 {
@@ -149,6 +153,9 @@ func (c *crew) write(p *process) {
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
 	turn, offered := c.turn, false
+	if c.owner != nil {
+		c.owner.attempts++
+	}
 	err := p.submit(c.session, w.via(p.machine, c.unsure), func(session replica.Session, results []replica.Result) {
 		if c.turn != turn {
 			return
@@ -188,7 +195,9 @@ func (c *crew) pace() time.Duration {
 
 func (c *crew) answered(p *process, session replica.Session, results []replica.Result, offered bool) {
 	c.world.trace.detailf(c.name, "is answered %+v, with session %v", results[0], session)
-	c.session, c.unsure = session, nil
+	if c.session, c.unsure = session, nil; c.owner != nil {
+		c.owner.learn(p, results[0], offered)
+	}
 	for _, r := range results {
 		c.own = append(c.own, r.ID)
 	}
@@ -239,6 +248,9 @@ func (c *crew) readState(p *process, sv *replica.Service, view replica.View) err
 	}
 	c.world.trace.number(reader.Sum())
 	c.checkSession(p, view)
+	if c.owner != nil {
+		c.owner.look(p, reader, view)
+	}
 	p.checkCalendar(reader, c.world.requests.resource())
 	if view == replica.Tentative {
 		p.checkTentative()

@@ -66,12 +66,17 @@ func (r *requests) draw(id string, hours int) replica.Submission {
 	if revoke := revokeFor(id); revoke != nil {
 		w = &client.Write{ID: id, Revoke: revoke}
 	}
+	r.remember(id)
+	return r.submissionBy(authorOf(id), w)
+}
+
+// remember lets later requests name an id.
+func (r *requests) remember(id string) {
 	if len(r.recent) == recentIDsMax {
 		r.recent[r.IntN(recentIDsMax)] = id
 	} else {
 		r.recent = append(r.recent, id)
 	}
-	return r.submissionBy(authorOf(id), w)
 }
 
 // earlier returns any request made so far, which a replica may know only by its result.
@@ -161,8 +166,15 @@ func (r *requests) submission(w *client.Write) replica.Submission {
 // submissionBy takes a write that is known to be valid. Like a changed program, it leaves
 // the author's rights to the rules.
 func (r *requests) submissionBy(by client.Author, w *client.Write) replica.Submission {
+	sub := r.private(by, w)
+	r.made = append(r.made, sub)
+	return sub
+}
+
+// private is submissionBy for a request that no other crew will send again.
+func (r *requests) private(by client.Author, w *client.Write) replica.Submission {
 	req := must(api.RequestOf(client.Entry{Write: w, By: &by}))
 	sub := replica.Submission{ID: w.ID, Body: req.Encode()}
-	r.writes[sub], r.made = authored{w, by}, append(r.made, sub)
+	r.writes[sub] = authored{w, by}
 	return sub
 }

@@ -176,6 +176,7 @@ func (p *process) checkAgainstModel() {
 		reader, err = sv.Read(&replica.Session{Commit: l.head()}, view)
 		return err
 	}))
+	p.checkOwners(reader)
 	same := func(got state.Claim, want model.Claim) bool {
 		return got.Booking == want.Booking && !got.Tentative && got.Start.Time().Equal(want.Start) && got.End.Time().Equal(want.End)
 	}

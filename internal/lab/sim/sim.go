@@ -27,6 +27,8 @@ type Options struct {
 	Replicas int
 	// Thief has one laptop stolen (thief.go). That makes another run of the same seed.
 	Thief bool
+	// Owners adds crews that go by the list of changes (owner.go). That too makes another run.
+	Owners bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -100,6 +102,9 @@ func Run(seed uint64, opts Options) (report Report) {
 	w.trace.printf("world", "seed %d: %+v", seed, w.scenario)
 	w.build()
 	w.startClients()
+	if opts.Owners {
+		w.startOwners()
+	}
 	w.startFaults()
 	if opts.Thief {
 		w.stealLaptop()

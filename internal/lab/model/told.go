@@ -1,0 +1,147 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"emberline/client"
+)
+
+// The model follows what the owner of each booking knows, by the API's description of changes. Where
+// that leaves the product a choice, as after two different answers to one request, the booking
+// becomes doubtful and is held to less.
+
+type knowledge struct {
+	slots    []slot
+	pending  bool // the owner was answered with that, and has acknowledged nothing since
+	outage   bool // the owner may have acknowledged that the booking is out of service
+	doubtful bool
+}
+
+// NoteChange tells the model what a mark stands for, since marks are opaque.
+func (m *Model) NoteChange(c client.Change) { m.marks[c.Mark] = c }
+
+func same(a, b []slot) bool {
+	return slices.EqualFunc(a, b, func(a, b slot) bool { return a.resource == b.resource && a.window == b.window })
+}
+
+// learn takes a write that has been executed, with its outcome and the objections to it.
+func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.Cause) {
+	w, by, id := e.Write, cmp.Or(e.By, &administrator), e.Write.ID
+	switch {
+	case w.Seen != nil && outcome == client.Applied:
+		m.acknowledge(e, by.Name)
+		return
+	case w.Amend != nil:
+		id = w.Amend.Booking
+	case w.Cancel != nil:
+		id = w.Cancel.Booking
+	case w.Book == nil:
+		return
+	}
+	b := m.record(id)
+	known, shown := &b.known, shownTo(e)
+	switch {
+	case outcome == client.Duplicate || outcome == client.Conflict:
+		known.doubtful = known.doubtful || e.Shown != nil && (b.author != by.Name || e.Shown.Outcome != client.Booked || !same(shown, known.slots))
+	case b.write == nil || b.write.Book == nil:
+		known.doubtful = true
+	case b.author != by.Name:
+	case m.isRevoked(*by), slices.Contains(causes, client.Superseded), w.Amend != nil && b.cancelled:
+		known.doubtful = true
+	case w.Cancel != nil:
+		if outcome == client.Applied {
+			*known = knowledge{doubtful: known.doubtful}
+		}
+	case e.Shown == nil:
+		if outcome == client.Booked {
+			known.slots, known.pending = b.slots, false
+		}
+	case e.Shown.Outcome == client.Pending:
+		known.pending = true
+	case e.Shown.Outcome == client.Booked:
+		known.slots, known.pending = shown, false
+	}
+}
+
+func (m *Model) acknowledge(e *client.Entry, name string) {
+	for _, mark := range e.Write.Seen.Marks {
+		c := m.marks[mark]
+		if b := m.record(c.Booking); c.Owner == name && (b.write == nil || b.author == name) {
+			// A mark that was read before the owner's last word may or may not count.
+			crossed := !same(slotsOf(c.Was), b.known.slots) || b.known.pending && !same(slotsOf(c.Now), b.slots) || e.After != nil
+			b.known = knowledge{slots: slotsOf(c.Now), outage: c.OutOfService, doubtful: b.known.doubtful || crossed || b.write == nil}
+		}
+	}
+}
+
+// CheckChanges judges the list of everybody's changes in the committed state. It needs a log that
+// has been at rules level 2 throughout, with what each write was shown.
+func (m *Model) CheckChanges(changes []client.Change) error {
+	listed := map[string]bool{}
+	for _, c := range changes {
+		b := m.record(c.Booking)
+		if c.Owner != b.author && b.known.doubtful {
+			continue // it has lost the id to another
+		}
+		if err := m.checkChange(c, b); err != nil || listed[c.Booking] {
+			return fmt.Errorf("lists %+v: %w", c, cmp.Or(err, errTwice))
+		}
+		listed[c.Booking] = true
+	}
+	var untold []string
+	for id, b := range m.records {
+		known := b.known
+		if !listed[id] && !known.doubtful && (known.pending || !same(known.slots, b.slots) || m.stranded(b) && !known.outage) {
+			untold = append(untold, id)
+		}
+	}
+	if untold != nil {
+		b := m.records[slices.Min(untold)]
+		return fmt.Errorf("lists no change of %s, which holds %v while %s knows %+v", slices.Min(untold), b.slots, b.author, b.known)
+	}
+	return nil
+}
+
+var errTwice = errors.New("the booking is in the list twice")
+
+func (m *Model) checkChange(c client.Change, b *record) error {
+	known, kinds := b.known, []client.ChangeKind{client.ChangeMoved, client.ChangeAmended}
+	switch was := slotsOf(c.Was); {
+	case c.Owner != b.author || !same(slotsOf(c.Now), b.slots) || c.OutOfService != m.stranded(b):
+		return fmt.Errorf("it is a booking of %s and holds %v", b.author, b.slots)
+	case b.write.Book != nil && !known.doubtful && len(b.slots) > 0 && (c.Crew != b.write.Book.Crew || c.Incident != b.write.Book.Incident):
+		return fmt.Errorf("it was made as %+v", b.write.Book)
+	case known.doubtful:
+		return nil
+	case !same(was, known.slots):
+		return fmt.Errorf("its owner knows %v", known.slots)
+	case same(was, b.slots) && !known.pending:
+		if kinds = nil; c.OutOfService {
+			kinds = append(kinds, client.ChangeOutOfService)
+		}
+	case len(b.slots) == 0 && b.version == "":
+		kinds = []client.ChangeKind{client.ChangeLost, client.ChangeCancelled}
+	case len(b.slots) == 0:
+		kinds = []client.ChangeKind{client.ChangeCancelled, client.ChangeDiverted}
+	case len(was) == 0:
+		kinds = []client.ChangeKind{client.ChangeGained}
+	}
+	if !slices.Contains(kinds, c.Kind) {
+		return fmt.Errorf("its kind can only be one of %v", kinds)
+	}
+	if last := m.record(b.version).author; c.Cause == "edited" && c.By != "" && c.By != last {
+		return fmt.Errorf("it was last changed by %s", last)
+	}
+	return nil
+}
+
+// stranded reports whether a booking holds a resource that is out of service.
+func (m *Model) stranded(b *record) bool {
+	return slices.ContainsFunc(b.slots, func(s slot) bool {
+		r, _ := m.fleet.get(s.resource)
+		return !r.InService
+	})
+}

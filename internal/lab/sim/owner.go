@@ -1,0 +1,200 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"emberline/client"
+	"emberline/internal/api"
+	"emberline/internal/bayou"
+	"emberline/internal/replica"
+	"emberline/internal/state"
+)
+
+// An owner is a crew that goes by what it is told, and by nothing else. It remembers what it takes
+// each of its bookings to hold: from the answers to its own writes, and from the changes that it has
+// acknowledged. P9 says that whenever a view differs from that, the view lists a change. This check
+// knows nothing of how changes are kept.
+//
+// Owners roam and lose answers like other crews, and the dispatchers among those edit their bookings.
+type owner struct {
+	*crew
+	by      client.Author
+	beliefs map[string]belief
+	unseen  []state.Change  // the last list that it read
+	edited  map[string]bool // the bookings of which it has learnt more since
+
+	flight   *client.Write  // sent without an answer
+	acks     []state.Change // what that acknowledges
+	attempts int
+}
+
+// A belief is what an owner takes one booking to hold.
+type belief struct {
+	slots   []state.Slot
+	pending bool         // it awaits a first result
+	outage  bool         // it knows that the booking is out of service
+	rests   []bayou.Name // on these writes; a view without them owes it nothing
+	// void is set after an answer that the log doesn't record, as to a retry that found its first copy.
+	void bool
+}
+
+const ownersInARun = 3
+
+func (w *world) startOwners() {
+	for i := range ownersInARun {
+		name := fmt.Sprintf("owner-%d", i+1)
+		c := w.addClient(name, pick(w.chance, w.machines...), pick(w.chance, 2, 10, 100))
+		c.owner = &owner{crew: c, by: client.Author{Name: name, Rights: "crew", Issued: epoch}, beliefs: map[string]belief{}, edited: map[string]bool{}}
+	}
+}
+
+// compose makes one write, so that its answer says all there is to know.
+func (o *owner) compose() []replica.Submission {
+	w, r := o.world, o.world.requests
+	for _, id := range o.inFlight() { // it was refused, and an earlier copy may be under way
+		o.beliefs[id] = belief{void: true}
+	}
+	o.counter++
+	o.flight, o.acks, o.attempts = &client.Write{ID: fmt.Sprintf("%s:%d", o.name, o.counter)}, nil, 0
+	own := slices.Sorted(maps.Keys(o.beliefs))
+	switch n := w.IntN(10); {
+	case n < 5 && len(o.unseen) > 0:
+		// The list may be old by now, and the owner may have edited some of its bookings since.
+		o.acks, o.unseen, o.flight.Seen = o.unseen[:1+w.IntN(min(len(o.unseen), 8))], nil, new(client.Seen)
+		for _, c := range o.acks {
+			w.ledger.model.NoteChange(api.ChangeOf(&c))
+			o.flight.Seen.Marks = append(o.flight.Seen.Marks, api.ChangeOf(&c).Mark)
+		}
+	case n == 5 && len(own) > 0:
+		o.flight.Cancel = &client.Cancel{Booking: pick(w.chance, own...)}
+	case n > 5 && n < 8 && len(own) > 0:
+		o.flight.Amend = &client.Amend{Booking: pick(w.chance, own...), Needs: r.needs(hoursOfOwners)}
+	default:
+		o.flight.Book = &client.Book{Needs: r.needs(hoursOfOwners), Crew: o.name, Keep: pick(w.chance, nil, new(true))}
+		r.remember(o.flight.ID)
+	}
+	return []replica.Submission{r.private(o.by, o.flight)}
+}
+
+// Owners book a little beyond the contested hours, or few of their bookings would ever hold a slot.
+const hoursOfOwners = 2 * hoursContested
+
+// inFlight lists the bookings that the unanswered write is about.
+func (o *owner) inFlight() (ids []string) {
+	switch w := o.flight; {
+	case w == nil:
+	case w.Book != nil:
+		ids = append(ids, w.ID)
+	case w.Amend != nil:
+		ids = append(ids, w.Amend.Booking)
+	case w.Cancel != nil:
+		ids = append(ids, w.Cancel.Booking)
+	}
+	for _, c := range o.acks {
+		ids = append(ids, c.Mark.Booking)
+	}
+	return ids
+}
+
+// learn takes the answer to the write in flight.
+func (o *owner) learn(p *process, r replica.Result, offered bool) {
+	w, id := o.flight, o.inFlight()[0]
+	b := belief{rests: slices.Concat(o.beliefs[id].rests, o.session.Writes)}
+	defer func() { o.flight, o.acks = nil, nil }()
+	for _, c := range o.acks {
+		if id := c.Mark.Booking; !o.edited[id] {
+			o.beliefs[id] = belief{slots: c.Mark.Slots, outage: c.OutOfService, rests: slices.Concat(o.beliefs[id].rests, o.session.Writes)}
+			o.world.tally["changes acknowledged"]++
+		}
+	}
+	switch copy := p.log().FindTentative(w.ID); {
+	case w.Seen != nil:
+		return
+	case w.Cancel != nil:
+		b.void = r.Outcome != state.Applied && !r.Pending
+	case r.Pending:
+		b.pending, b.void = true, o.attempts > 1 && (copy == nil || !requestOf(copy).Shown.Pending)
+	case !offered || r.Commit != 0:
+		b.void = true
+	case r.Outcome == state.Rejected && w.Amend != nil:
+		old := o.beliefs[id]
+		old.rests = b.rests
+		o.beliefs[id] = old
+		return
+	default:
+		b.slots = r.Slots
+	}
+	o.beliefs[id], o.edited[id] = b, true
+}
+
+var noTimeHasPassed state.Minute
+
+// look reads the owner's changes from a view that honours its session.
+func (o *owner) look(p *process, reader state.Reader, view replica.View) {
+	filter := state.Filter{Labels: state.Labels{Owner: o.name}, Window: allTime}
+	changes := reader.Changes(filter, noTimeHasPassed, state.Cursor{}, 1<<20).Changes
+	if view == replica.Tentative && o.flight == nil {
+		o.unseen, o.edited = slices.Clone(changes), map[string]bool{}
+		o.world.Shuffle(len(o.unseen), func(i, j int) { o.unseen[i], o.unseen[j] = o.unseen[j], o.unseen[i] })
+	}
+	lacks := func(n bayou.Name) bool { return reader.Passed(uint64(n.Stream)) < n.Seq }
+	for _, id := range slices.Sorted(maps.Keys(o.beliefs)) {
+		b := o.beliefs[id]
+		behind := slices.ContainsFunc(b.rests, lacks) // as after it has given up on its writes
+		if o.edited[id] = o.edited[id] || behind && view == replica.Tentative; b.void || behind || slices.Contains(o.inFlight(), id) {
+			continue
+		}
+		now, _ := reader.Booking(id)
+		if now.By != o.name {
+			now = state.Booking{}
+		}
+		differs := b.pending || !state.SameSlots(b.slots, now.Slots) || now.OutOfService && !b.outage
+		switch i := slices.IndexFunc(changes, func(c state.Change) bool { return c.Mark.Booking == id }); {
+		case i >= 0 && !state.SameSlots(changes[i].Mark.Slots, now.Slots):
+			p.violate("P9", "tells %s of %+v, but the booking holds %v", o.name, changes[i], now.Slots)
+		case i >= 0 && differs:
+			o.world.tally["changes told: "+changes[i].Kind.String()]++
+		case i >= 0:
+			o.world.tally["changes told needlessly"]++
+		case differs:
+			p.violate("P9", "lists no change of %s, which is %+v, while %s believes %v (pending: %t)", id, now, o.name, b.slots, b.pending)
+		}
+	}
+}
+
+// checkChanges holds a view's changes to those of tables that have applied the same writes plainly.
+func (p *process) checkChanges(view, plain state.Reader) {
+	const compared = 50
+	var lists [2]state.ChangeList
+	for i, r := range [...]state.Reader{view, plain} {
+		lists[i] = r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, compared)
+		lists[i].Sum = 0
+		for j := range lists[i].Changes {
+			lists[i].Changes[j].Tentative = false
+		}
+	}
+	if !reflect.DeepEqual(lists[0], lists[1]) {
+		p.violate("P9", "lists the changes %+v, but a plain replay gives %+v", lists[0], lists[1])
+	}
+}
+
+// checkOwners runs once all has settled, on the committed state.
+func (p *process) checkOwners(reader state.Reader) {
+	w := p.world
+	p.checkChanges(reader, w.ledger.tables)
+	var changes []client.Change
+	for _, c := range reader.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
+		changes = append(changes, api.ChangeOf(&c))
+	}
+	if err := w.ledger.model.CheckChanges(changes); err != nil {
+		p.violate("P9", "%v", err)
+	}
+	for _, c := range w.clients {
+		if c.owner != nil {
+			c.owner.look(p, reader, replica.Committed)
+		}
+	}
+}
