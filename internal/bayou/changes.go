@@ -85,6 +85,16 @@ func (v *View) Changed(cursor Cursor) (writes []*Write, next Cursor, more bool) 
 	return writes, v.Cursor(), false
 }
 
+// OweIfChanged is Owe for a write that is being acknowledged with the result that it had at a
+// cursor. A reader may have been told of a later one already.
+func (v *View) OweIfChanged(n Name, since Cursor) (changed bool) {
+	h := v.log.tail.find(n)
+	if changed = h != nil && h.toldAt > since.after; changed {
+		v.Owe(n)
+	}
+	return changed
+}
+
 // Owe makes the named write's result news, now or once it has one, though it may not have changed.
 // It is for a write that was acknowledged without a result.
 func (v *View) Owe(n Name) {

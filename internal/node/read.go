@@ -121,6 +121,9 @@ func (n *Node) Status() (status replica.Status) {
 	return status
 }
 
+// Site returns the name of the replica's site.
+func (n *Node) Site() string { return n.cfg.Site }
+
 // Overview returns what the replica knows of copies and of other sites.
 func (n *Node) Overview() (overview replica.Overview) {
 	n.shell.Load().look(func(r replica.Reporter) { overview = r.Overview() })

@@ -37,28 +37,28 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 	if len(subs) > 1 {
 		defer sh.recallRetried(subs)()
 	}
-	receipt, err := sh.accept(ctx, s, subs, time.Now().Before(deadline))
+	ticket, err := sh.accept(ctx, s, subs, time.Now().Before(deadline))
 	if err != nil {
 		return nil, err
 	}
 	err = sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (done bool, err error) {
-		return sv.Durable(receipt), nil
+		return sv.Durable(ticket), nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	results := receipt.Pending()
+	results := ticket.Pending()
 	if time.Now().Before(deadline) {
-		if sh.awaitFinal(ctx, deadline, s, receipt, results) == nil {
+		if sh.awaitFinal(ctx, deadline, s, ticket, results) == nil {
 			return results, nil
 		}
-		_ = sh.call(func(sv *replica.Service) error { sv.LookAgain(receipt); return nil }) // the next call fails too
+		_ = sh.call(func(sv *replica.Service) error { sv.LookAgain(ticket); return nil }) // the next call fails too
 	}
 
 	replay, cancel := context.WithTimeout(ctx, resultPatience)
 	defer cancel()
 	err = sh.callUntil(replay, &sh.moved, func(sv *replica.Service) (done bool, err error) {
-		latest, soon, err := sv.Results(s, receipt)
+		latest, soon, err := sv.Results(s, ticket)
 		for i := range latest {
 			if !latest[i].Pending {
 				results[i] = latest[i]
@@ -67,15 +67,15 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		return !soon, err
 	})
 	if slices.ContainsFunc(results, func(r replica.Result) bool { return r.Pending }) {
-		_ = sh.call(func(sv *replica.Service) error { sv.OweResults(receipt); return nil }) // or its streams end too
+		_ = sh.call(func(sv *replica.Service) error { sv.OweResults(ticket); return nil }) // or its streams end too
 	}
 	return results, err
 }
 
 // accept gives a replay some time to end first, unless the client is waiting for commits.
-func (sh *shell) accept(ctx context.Context, s *replica.Session, subs []replica.Submission, atOnce bool) (receipt *replica.Receipt, err error) {
+func (sh *shell) accept(ctx context.Context, s *replica.Session, subs []replica.Submission, atOnce bool) (ticket *replica.Ticket, err error) {
 	submit := func(sv *replica.Service) (err error) {
-		receipt, err = sv.Submit(s, subs)
+		ticket, err = sv.Submit(s, subs)
 		return err
 	}
 	replay, cancel := context.WithTimeout(ctx, resultPatience)
@@ -89,7 +89,7 @@ func (sh *shell) accept(ctx context.Context, s *replica.Session, subs []replica.
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		err = sh.call(submit)
 	}
-	return receipt, err
+	return ticket, err
 }
 
 // recallRetried reads the results of a batch's retries ahead. They may lie all over the history,

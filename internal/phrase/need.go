@@ -46,11 +46,9 @@ func ParseFallback(text string) (client.Fallback, error) {
 		kind, withinKM, searches := ParseSearch(part)
 		switch {
 		case strings.HasPrefix(part, "+"), strings.HasPrefix(part, "-"):
-			shift, err := parseMinutes(part)
-			if err != nil {
+			if err := parseShift(part, &f); err != nil {
 				return f, fmt.Errorf("%q: %w", text, err)
 			}
-			f.ShiftMinutes = int32(shift / time.Minute)
 		case i == 0 && searches:
 			f.Kind, f.WithinKM = kind, withinKM
 		case i == 0 && unitless.MatchString(part):
@@ -64,6 +62,17 @@ func ParseFallback(text string) (client.Fallback, error) {
 		}
 	}
 	return f, nil
+}
+
+// parseShift reads +1h, or steps up to a limit in the same direction: +30m..4h.
+func parseShift(text string, f *client.Fallback) error {
+	step, limit, steps := strings.Cut(text, "..")
+	shift, err := parseMinutes(step)
+	if f.ShiftMinutes = int32(shift / time.Minute); err == nil && steps {
+		shift, err = parseMinutes(step[:1] + strings.TrimPrefix(limit, step[:1]))
+		f.UntilMinutes = int32(shift / time.Minute)
+	}
+	return err
 }
 
 // unitless is a search that would otherwise pass for a resource, and quietly never match.

@@ -21,6 +21,8 @@ func (m minute) time() time.Time { return time.Unix(int64(m)*60, 0).UTC() }
 // A window is half-open.
 type window struct{ start, end minute }
 
+func windowOf(start, end time.Time) window { return window{minuteOf(start), minuteOf(end)} }
+
 func (w window) overlaps(other window) bool { return w.start < other.end && other.start < w.end }
 
 type entry struct {
@@ -46,6 +48,17 @@ func (c *calendar) free(w window) bool {
 	}
 	i := c.after(w.start)
 	return i == len(c.entries) || !c.entries[i].overlaps(w)
+}
+
+// during returns the bookings that have part of w.
+func (c *calendar) during(w window) (bookings []string) {
+	if c.free(w) {
+		return nil
+	}
+	for i := c.after(w.start); i < len(c.entries) && c.entries[i].overlaps(w); i++ {
+		bookings = append(bookings, c.bookings[c.entries[i].booking])
+	}
+	return bookings
 }
 
 func (c *calendar) add(booking string, w window) {

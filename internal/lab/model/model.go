@@ -23,12 +23,20 @@ type Model struct {
 	revoked   []*client.Revoke
 	lastWords map[subject][]lastWord
 	marks     map[string]client.Change
-	passed    map[string]uint64 // the last position of each stream
+	holds     map[string]*hold
+	downtimes map[string][]downtime // by resource
+
+	commit uint64 // of the write at hand
+	asker  asker
+	passed map[string]uint64 // the last position of each stream
 }
 
 type record struct {
 	write       *client.Write // the first under its id; nil until that commits
 	author      string        // of that write, and so the owner of what it booked
+	commit      uint64        // of that write
+	site        string        // likewise
+	down        string        // the resource, while that write is a service window
 	version     string        // of a booking; empty if the write made none
 	slots       []slot        // of an active booking
 	cancelled   bool          // also of a booking that is yet to commit
@@ -44,6 +52,8 @@ func New() *Model {
 		records:   map[string]*record{},
 		lastWords: map[subject][]lastWord{},
 		marks:     map[string]client.Change{},
+		holds:     map[string]*hold{},
+		downtimes: map[string][]downtime{},
 		passed:    map[string]uint64{},
 	}
 }
@@ -58,6 +68,11 @@ func (m *Model) CommitBy(by client.Author, w *client.Write, recorded client.Resu
 // an error the model no longer follows the log. It keeps the write, which must not change.
 func (m *Model) Commit(e client.Entry) error {
 	id, recorded, granted := e.Write.ID, e.Result, slotsOf(e.Result.Slots)
+	var breaches []client.Cause
+	broken := e.Shown != nil && e.Shown.CoveredBy != "" && !slices.EqualFunc(shownTo(&e), granted, slot.same)
+	if broken {
+		breaches = m.breaches(&e)
+	}
 	var instead [][]slot
 	outcome, causes := m.execute(&e, func(ways [][]slot) []slot {
 		if slices.ContainsFunc(ways, func(way []slot) bool { return slices.Equal(way, granted) }) {
@@ -76,6 +91,10 @@ func (m *Model) Commit(e client.Entry) error {
 		return fmt.Errorf("%s at commit %d is %s, but the rules say %s %v", id, recorded.Commit, recorded.Outcome, outcome, causes)
 	case !explains(causes, recorded.Cause):
 		return fmt.Errorf("%s at commit %d has the cause %s, but the rules allow only %q", id, recorded.Commit, recorded.Cause, causes)
+	case outcome == client.Duplicate && recorded.Breach == "": // the first copy may have got the same slots
+	case broken != (recorded.Breach != "") || broken && !slices.Contains(breaches, recorded.Breach):
+		return fmt.Errorf("%s at commit %d was shown %+v and has %v with the breach %q, but the log shows only %q",
+			id, recorded.Commit, e.Shown, granted, recorded.Breach, breaches)
 	}
 	return nil
 }
@@ -100,14 +119,14 @@ type chooser func(ways [][]slot) []slot
 func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []client.Cause) {
 	w, by := e.Write, cmp.Or(e.By, &administrator)
 	own := m.record(w.ID)
-	if own.write != nil {
-		if own.author == by.Name && (own.write == w || reflect.DeepEqual(asked(own.write), asked(w))) {
+	if m.commit++; own.write != nil {
+		if own.author == by.Name && (own.write == w || reflect.DeepEqual(Asked(own.write), Asked(w))) {
 			return client.Duplicate, nil
 		}
 		return client.Conflict, nil
 	}
 	causes := m.objections(e, by)
-	own.write, own.author = w, by.Name
+	own.write, own.author, own.commit, own.site = w, by.Name, m.commit, e.Site
 	if causes != nil {
 		return client.Rejected, causes
 	}
@@ -118,24 +137,35 @@ func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []clie
 	return outcome, nil
 }
 
-// asked returns a write without the wishes that don't tell it from a retry.
-func asked(w *client.Write) client.Write {
+// Asked returns a write without the wishes that don't tell it from a retry.
+func Asked(w *client.Write) client.Write {
 	bare := *w
 	if w.Book != nil {
 		bare.Book = new(*w.Book)
-		bare.Book.Keep = nil
+		bare.Book.Keep, bare.Book.HoldFirst = nil, nil
 	}
 	if w.Amend != nil {
 		bare.Amend = new(*w.Amend)
-		bare.Amend.Keep = nil
+		bare.Amend.Keep, bare.Amend.HoldFirst = nil, nil
 	}
 	return bare
 }
 
 // try takes a write to which there is no objection.
 func (m *Model) try(e *client.Entry, by client.Author, choose chooser) client.Outcome {
+	applied := true
 	switch w := e.Write; {
-	case w.Seen != nil:
+	case w.Move != nil:
+		applied = m.move(w.Move)
+	case w.OutOfService != nil:
+		applied = m.takeOutOfService(m.record(w.ID), w.OutOfService)
+	case w.PutHold != nil:
+		applied = m.putHold(w.ID, w.PutHold)
+	case w.SwitchHold != nil:
+		m.switchHold(w.ID, w.SwitchHold)
+	case w.Cancel != nil && m.record(w.Cancel.Booking).down != "":
+		m.putBackInService(m.record(w.Cancel.Booking))
+	case w.Upgrade != nil, w.Seen != nil:
 	case w.Revoke != nil:
 		m.revoked = append(m.revoked, w.Revoke)
 	case w.PutResource != nil:
@@ -147,6 +177,9 @@ func (m *Model) try(e *client.Entry, by client.Author, choose chooser) client.Ou
 	case w.Book != nil:
 		return m.book(e, m.record(w.ID), w.Book.Needs, w.Book.Keep, choose)
 	default:
+		applied = false
+	}
+	if !applied {
 		return client.Rejected
 	}
 	return client.Applied
@@ -164,14 +197,17 @@ func (m *Model) record(id string) *record {
 
 // book gives a booking new needs; a first booking is an amend of nothing.
 func (m *Model) book(e *client.Entry, booking *record, needs []client.Need, keep *bool, choose chooser) client.Outcome {
-	old := m.release(booking)
+	if m.asker = (asker{site: e.Site, shown: shownTo(e)}); e.Write.Book != nil {
+		m.asker.divert = e.Write.Book.Divert
+	}
+	old, aside := m.release(booking), m.setAside(m.asker.divert)
 	var granted []slot
-	if shown := shownTo(e); keep != nil && *keep && m.allPass(shown) {
+	if shown := m.asker.shown; (keep != nil && *keep || slices.ContainsFunc(shown, m.meetsOwnHold)) && m.canKeep(shown) {
 		granted = choose([][]slot{shown})
 	} else {
 		granted = choose(m.fill(needs, nil))
 	}
-	if granted == nil {
+	if m.displace(e.Write.ID, aside, granted); granted == nil {
 		m.claim(booking, old)
 		return client.Rejected
 	}

@@ -34,7 +34,9 @@ func (m *Model) objections(e *client.Entry, by *client.Author) (causes []client.
 	object(otherCause, !m.allows(*by, w))
 	object(client.Superseded, m.superseded(e, by))
 	switch {
-	case w.Book != nil:
+	case w.SwitchHold != nil:
+		object(client.Changed, !m.maySwitch(w.SwitchHold))
+	case w.Book != nil, w.OutOfService != nil:
 		own := m.record(w.ID)
 		object(otherCause, own.cancelled || slices.Contains(own.cancelledBy, by.Name))
 	case w.Amend != nil:
@@ -56,8 +58,8 @@ func (m *Model) changed(booking, ifVersion string) bool {
 	return ifVersion != "" && version != "" && ifVersion != version
 }
 
-// A subject is what a write overwrites: the slots of a booking, or a resource.
-type subject struct{ booking, resource string }
+// A subject is what a write overwrites: the slots of a booking, a resource or a hold.
+type subject struct{ booking, resource, hold string }
 
 func subjectOf(w *client.Write) (s subject, overwrites bool) {
 	switch {
@@ -65,6 +67,10 @@ func subjectOf(w *client.Write) (s subject, overwrites bool) {
 		return subject{booking: w.Amend.Booking}, true
 	case w.PutResource != nil:
 		return subject{resource: w.PutResource.ID}, true
+	case w.Move != nil:
+		return subject{resource: w.Move.Resource}, true
+	case w.PutHold != nil:
+		return subject{hold: w.PutHold.ID}, true
 	}
 	return subject{}, false
 }

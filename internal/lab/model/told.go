@@ -78,8 +78,9 @@ func (m *Model) acknowledge(e *client.Entry, name string) {
 }
 
 // CheckChanges judges the list of everybody's changes in the committed state. It needs a log that
-// has been at rules level 2 throughout, with what each write was shown.
-func (m *Model) CheckChanges(changes []client.Change) error {
+// has been at rules level 2 throughout, with what each write was shown. With an error it says
+// which booking that is about.
+func (m *Model) CheckChanges(changes []client.Change) (booking string, err error) {
 	listed := map[string]bool{}
 	for _, c := range changes {
 		b := m.record(c.Booking)
@@ -87,7 +88,7 @@ func (m *Model) CheckChanges(changes []client.Change) error {
 			continue // it has lost the id to another
 		}
 		if err := m.checkChange(c, b); err != nil || listed[c.Booking] {
-			return fmt.Errorf("lists %+v: %w", c, cmp.Or(err, errTwice))
+			return c.Booking, fmt.Errorf("lists %+v: %w", c, cmp.Or(err, errTwice))
 		}
 		listed[c.Booking] = true
 	}
@@ -99,10 +100,11 @@ func (m *Model) CheckChanges(changes []client.Change) error {
 		}
 	}
 	if untold != nil {
-		b := m.records[slices.Min(untold)]
-		return fmt.Errorf("lists no change of %s, which holds %v while %s knows %+v", slices.Min(untold), b.slots, b.author, b.known)
+		id := slices.Min(untold)
+		b := m.records[id]
+		return id, fmt.Errorf("lists no change of %s, which holds %v while %s knows %+v", id, b.slots, b.author, b.known)
 	}
-	return nil
+	return "", nil
 }
 
 var errTwice = errors.New("the booking is in the list twice")
@@ -142,6 +144,6 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 func (m *Model) stranded(b *record) bool {
 	return slices.ContainsFunc(b.slots, func(s slot) bool {
 		r, _ := m.fleet.get(s.resource)
-		return !r.InService
+		return !r.InService || slices.ContainsFunc(m.downtimes[s.resource], func(d downtime) bool { return d.overlaps(s.window) })
 	})
 }

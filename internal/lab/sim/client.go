@@ -171,7 +171,7 @@ func (c *crew) write(p *process) {
 			c.resets++ // an earlier copy may be under way, of which its session will never know
 		}
 		c.next(w.Think)
-	} else if offered = p.waiting[len(p.waiting)-1].receipt.Answered(0); offered {
+	} else if offered = p.waiting[len(p.waiting)-1].ticket.Answered(0); offered {
 		c.checkView(p, c.unsure[0].ID)
 	}
 }

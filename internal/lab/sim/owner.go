@@ -160,9 +160,25 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 		case i >= 0:
 			o.world.tally["changes told needlessly"]++
 		case differs:
-			p.violate("P9", "lists no change of %s, which is %+v, while %s believes %v (pending: %t)", id, now, o.name, b.slots, b.pending)
+			p.violate("P9", "lists no change of %s, which is %+v, while %s believes %v (pending: %t)%s",
+				id, now, o.name, b.slots, b.pending, o.world.ledger.storyOf(id))
 		}
 	}
+}
+
+// storyOf lists the commits that concern a booking.
+func (l *ledger) storyOf(id string) (story string) {
+	for _, e := range l.entries {
+		r := requestOf(e.Write)
+		i := slices.IndexFunc(r.Marks, func(m state.Mark) bool { return m.Booking == id })
+		if e.ID == id || r.Booking == id || i >= 0 || slices.Contains(r.Divert, id) {
+			story += fmt.Sprintf("\n  %d: %s %s by %s after %v, shown %v: %s %v", e.commit, r.Op, e.ID, r.By.Name, r.After, r.Shown, e.outcome, e.slots)
+		}
+		if i >= 0 {
+			story += fmt.Sprintf(", of %+v", r.Marks[i])
+		}
+	}
+	return story
 }
 
 // checkChanges holds a view's changes to those of tables that have applied the same writes plainly.
@@ -189,8 +205,8 @@ func (p *process) checkOwners(reader state.Reader) {
 	for _, c := range reader.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
 		changes = append(changes, api.ChangeOf(&c))
 	}
-	if err := w.ledger.model.CheckChanges(changes); err != nil {
-		p.violate("P9", "%v", err)
+	if id, err := w.ledger.model.CheckChanges(changes); err != nil {
+		p.violate("P9", "%v%s", err, w.ledger.storyOf(id))
 	}
 	for _, c := range w.clients {
 		if c.owner != nil {

@@ -16,7 +16,7 @@ const resultPatience = 2 * time.Second
 type submission struct {
 	session  replica.Session
 	subs     []replica.Submission
-	receipt  *replica.Receipt
+	ticket   *replica.Ticket
 	copies   []bayou.Name // of each request: the write that the replica will vouch for
 	deadline time.Duration
 	reply    func(replica.Session, []replica.Result)
@@ -27,7 +27,7 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, rep
 	s := &submission{session: cloneSession(session), subs: subs, reply: reply}
 	held := append(p.log().Tips(), namesIn(p.saved)...)
 	err = p.call(func(sv *replica.Service) (err error) {
-		if s.receipt, err = sv.Submit(&s.session, subs); err == nil {
+		if s.ticket, err = sv.Submit(&s.session, subs); err == nil {
 			s.copies = p.recordAccepted(subs, held)
 			p.waiting = append(p.waiting, s)
 		}
@@ -53,11 +53,12 @@ func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name) (
 	fresh := map[replica.Submission]bayou.Name{}
 	writes := log.AcceptedAfter(p.ownSeq)
 	p.noteBatch(writes)
+	saw := p.sight()
 	for _, w := range writes {
 		if err := l.accept(w, held); err != nil {
 			p.violate("P2", "%v", err)
 		}
-		fresh[submissionOf(w)], p.ownSeq = w.Name, w.Seq
+		fresh[submissionOf(w)], p.ownSeq, l.writes[w.Name].saw = w.Name, w.Seq, saw
 	}
 	for _, sub := range subs {
 		c, tentative := l.first[sub.ID], log.FindTentative(sub.ID)
@@ -83,7 +84,7 @@ func (p *process) wakeWaiting() {
 func (p *process) answerWaiting() {
 	for _, s := range slices.Clone(p.waiting) {
 		_ = p.call(func(sv *replica.Service) error {
-			if sv.Durable(s.receipt) {
+			if sv.Durable(s.ticket) {
 				p.answerSaved(sv, s)
 			}
 			return nil
@@ -96,7 +97,7 @@ func (p *process) answerSaved(sv *replica.Service, s *submission) {
 	if s.deadline == 0 {
 		s.deadline = now + resultPatience
 	}
-	switch results, soon, err := sv.Results(&s.session, s.receipt); {
+	switch results, soon, err := sv.Results(&s.session, s.ticket); {
 	case err != nil:
 		p.violate("P6", "has no results for writes that it saved: %v", err)
 	case soon && now < s.deadline:
@@ -117,7 +118,9 @@ func (p *process) acknowledge(s *submission, results []replica.Result) {
 	}
 	p.world.tally["writes acknowledged"] += len(results)
 	for i, r := range results {
-		p.checkAnswer(s.subs[i], s.copies[i], r)
+		if p.checkAnswer(s.subs[i], s.copies[i], r); s.ticket.Answered(i) {
+			p.checkShown(s.copies[i], r)
+		}
 	}
 	s.reply(s.session, results)
 }
