@@ -314,7 +314,9 @@ func seen(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work
 // or by acknowledging a later state.
 func outdated(r state.Reader, m *state.Mark, n *state.Notice) bool {
 	latest := place(r, n.Learnt)
-	return n.Kind != state.Early && place(r, m.Learnt) < latest && (!n.Acknowledged || place(r, m.Version) < latest)
+	// The book is the owner's first word, even if a later one has come before it.
+	since := m.Learnt != n.Learnt && (m.Learnt == m.Booking || place(r, m.Learnt) < latest)
+	return since && (!n.Acknowledged || place(r, m.Version) < latest)
 }
 
 func checkMarks(marks []state.Mark) *FieldError {

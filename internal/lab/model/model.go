@@ -22,7 +22,7 @@ type Model struct {
 	records   map[string]*record // by id
 	revoked   []*client.Revoke
 	lastWords map[subject][]lastWord
-	marks     map[string]client.Change
+	marks     map[string]mark
 	holds     map[string]*hold
 	downtimes map[string][]downtime // by resource
 
@@ -41,6 +41,7 @@ type record struct {
 	slots       []slot        // of an active booking
 	cancelled   bool          // also of a booking that is yet to commit
 	cancelledBy []string      // crews that cancelled it before it committed
+	edits       []string      // the ids of its amends and cancels, whatever came of them
 	known       knowledge
 }
 
@@ -51,7 +52,7 @@ func New() *Model {
 		calendars: map[string]*calendar{},
 		records:   map[string]*record{},
 		lastWords: map[subject][]lastWord{},
-		marks:     map[string]client.Change{},
+		marks:     map[string]mark{},
 		holds:     map[string]*hold{},
 		downtimes: map[string][]downtime{},
 		passed:    map[string]uint64{},

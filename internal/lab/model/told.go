@@ -20,8 +20,18 @@ type knowledge struct {
 	doubtful bool
 }
 
-// NoteChange tells the model what a mark stands for, since marks are opaque.
-func (m *Model) NoteChange(c client.Change) { m.marks[c.Mark] = c }
+// A mark is what the owner was given with one. It is fresh if it was read after all that the owner
+// had said of the booking until it sent it back. Any other may or may not count.
+type mark struct {
+	client.Change
+	fresh bool
+}
+
+// NoteChange tells the model what a mark that is about to be sent stands for, since marks are opaque.
+func (m *Model) NoteChange(c client.Change, fresh bool) {
+	before, again := m.marks[c.Mark]
+	m.marks[c.Mark] = mark{c, fresh && (!again || before.fresh)}
+}
 
 func same(a, b []slot) bool {
 	return slices.EqualFunc(a, b, func(a, b slot) bool { return a.resource == b.resource && a.window == b.window })
@@ -43,6 +53,9 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	}
 	b := m.record(id)
 	known, shown := &b.known, shownTo(e)
+	if w.Book == nil {
+		b.edits = append(b.edits, w.ID)
+	}
 	switch {
 	case outcome == client.Duplicate || outcome == client.Conflict:
 		known.doubtful = known.doubtful || e.Shown != nil && (b.author != by.Name || e.Shown.Outcome != client.Booked || !same(shown, known.slots))
@@ -67,11 +80,10 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 }
 
 func (m *Model) acknowledge(e *client.Entry, name string) {
-	for _, mark := range e.Write.Seen.Marks {
-		c := m.marks[mark]
+	for _, sent := range e.Write.Seen.Marks {
+		c := m.marks[sent]
 		if b := m.record(c.Booking); c.Owner == name && (b.write == nil || b.author == name) {
-			// A mark that was read before the owner's last word may or may not count.
-			crossed := !same(slotsOf(c.Was), b.known.slots) || b.known.pending && !same(slotsOf(c.Now), b.slots) || e.After != nil
+			crossed := !c.fresh || e.After != nil || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(e.Write.ID, id) })
 			b.known = knowledge{slots: slotsOf(c.Now), outage: c.OutOfService, doubtful: b.known.doubtful || crossed || b.write == nil}
 		}
 	}

@@ -21,10 +21,12 @@ import (
 // Owners roam and lose answers like other crews, and the dispatchers among those edit their bookings.
 type owner struct {
 	*crew
-	by      client.Author
-	beliefs map[string]belief
-	unseen  []state.Change  // the last list that it read
-	edited  map[string]bool // the bookings of which it has learnt more since
+	by        client.Author
+	beliefs   map[string]belief
+	cancelled map[string]bool
+	unseen    []state.Change  // the last list that it read
+	edited    map[string]bool // the bookings of which it has learnt more since
+	blind     map[string]bool // those of which that list lacked some of its writes, as after it gave up on them
 
 	flight   *client.Write  // sent without an answer
 	acks     []state.Change // what that acknowledges
@@ -47,7 +49,7 @@ func (w *world) startOwners() {
 	for i := range ownersInARun {
 		name := fmt.Sprintf("owner-%d", i+1)
 		c := w.addClient(name, pick(w.chance, w.machines...), pick(w.chance, 2, 10, 100))
-		c.owner = &owner{crew: c, by: client.Author{Name: name, Rights: "crew", Issued: epoch}, beliefs: map[string]belief{}, edited: map[string]bool{}}
+		c.owner = &owner{crew: c, by: client.Author{Name: name, Rights: "crew", Issued: epoch}, beliefs: map[string]belief{}, cancelled: map[string]bool{}, edited: map[string]bool{}}
 	}
 }
 
@@ -55,7 +57,7 @@ func (w *world) startOwners() {
 func (o *owner) compose() []replica.Submission {
 	w, r := o.world, o.world.requests
 	for _, id := range o.inFlight() { // it was refused, and an earlier copy may be under way
-		o.beliefs[id] = belief{void: true}
+		o.beliefs[id], o.edited[id] = belief{void: true, rests: o.beliefs[id].rests}, true
 	}
 	o.counter++
 	o.flight, o.acks, o.attempts = &client.Write{ID: fmt.Sprintf("%s:%d", o.name, o.counter)}, nil, 0
@@ -65,11 +67,12 @@ func (o *owner) compose() []replica.Submission {
 		// The list may be old by now, and the owner may have edited some of its bookings since.
 		o.acks, o.unseen, o.flight.Seen = o.unseen[:1+w.IntN(min(len(o.unseen), 8))], nil, new(client.Seen)
 		for _, c := range o.acks {
-			w.ledger.model.NoteChange(api.ChangeOf(&c))
+			w.ledger.model.NoteChange(api.ChangeOf(&c), !o.edited[c.Mark.Booking] && !o.blind[c.Mark.Booking])
 			o.flight.Seen.Marks = append(o.flight.Seen.Marks, api.ChangeOf(&c).Mark)
 		}
 	case n == 5 && len(own) > 0:
 		o.flight.Cancel = &client.Cancel{Booking: pick(w.chance, own...)}
+		o.cancelled[o.flight.Cancel.Booking] = true
 	case n > 5 && n < 8 && len(own) > 0:
 		o.flight.Amend = &client.Amend{Booking: pick(w.chance, own...), Needs: r.needs(hoursOfOwners)}
 	default:
@@ -106,8 +109,10 @@ func (o *owner) learn(p *process, r replica.Result, offered bool) {
 	defer func() { o.flight, o.acks = nil, nil }()
 	for _, c := range o.acks {
 		if id := c.Mark.Booking; !o.edited[id] {
-			o.beliefs[id] = belief{slots: c.Mark.Slots, outage: c.OutOfService, rests: slices.Concat(o.beliefs[id].rests, o.session.Writes)}
+			o.beliefs[id] = belief{slots: c.Mark.Slots, outage: c.OutOfService, void: o.blind[id], rests: slices.Concat(o.beliefs[id].rests, o.session.Writes)}
 			o.world.tally["changes acknowledged"]++
+		} else if o.blind[id] {
+			o.beliefs[id] = belief{void: true, rests: o.beliefs[id].rests}
 		}
 	}
 	switch copy := p.log().FindTentative(w.ID); {
@@ -115,6 +120,8 @@ func (o *owner) learn(p *process, r replica.Result, offered bool) {
 		return
 	case w.Cancel != nil:
 		b.void = r.Outcome != state.Applied && !r.Pending
+	case w.Amend != nil && o.world.requests.reused[id]: // the booking may be another's
+		b.void = true
 	case r.Pending:
 		b.pending, b.void = true, o.attempts > 1 && (copy == nil || !requestOf(copy).Shown.Pending)
 	case !offered || r.Commit != 0:
@@ -136,15 +143,15 @@ var noTimeHasPassed state.Minute
 func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 	filter := state.Filter{Labels: state.Labels{Owner: o.name}, Window: allTime}
 	changes := reader.Changes(filter, noTimeHasPassed, state.Cursor{}, 1<<20).Changes
+	blind := map[string]bool{}
 	if view == replica.Tentative && o.flight == nil {
-		o.unseen, o.edited = slices.Clone(changes), map[string]bool{}
+		o.unseen, o.edited, o.blind = slices.Clone(changes), map[string]bool{}, blind
 		o.world.Shuffle(len(o.unseen), func(i, j int) { o.unseen[i], o.unseen[j] = o.unseen[j], o.unseen[i] })
 	}
 	lacks := func(n bayou.Name) bool { return reader.Passed(uint64(n.Stream)) < n.Seq }
 	for _, id := range slices.Sorted(maps.Keys(o.beliefs)) {
 		b := o.beliefs[id]
-		behind := slices.ContainsFunc(b.rests, lacks) // as after it has given up on its writes
-		if o.edited[id] = o.edited[id] || behind && view == replica.Tentative; b.void || behind || slices.Contains(o.inFlight(), id) {
+		if blind[id] = slices.ContainsFunc(b.rests, lacks); b.void || blind[id] || slices.Contains(o.inFlight(), id) {
 			continue
 		}
 		now, _ := reader.Booking(id)
@@ -152,6 +159,7 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 			now = state.Booking{}
 		}
 		differs := b.pending || !state.SameSlots(b.slots, now.Slots) || now.OutOfService && !b.outage
+		differs = differs && (len(now.Slots) > 0 || !o.cancelled[id]) // which is its own doing
 		switch i := slices.IndexFunc(changes, func(c state.Change) bool { return c.Mark.Booking == id }); {
 		case i >= 0 && !state.SameSlots(changes[i].Mark.Slots, now.Slots):
 			p.violate("P9", "tells %s of %+v, but the booking holds %v", o.name, changes[i], now.Slots)
