@@ -237,7 +237,9 @@ func (e *edit) doubt(cause state.Cause) {
 	} else if said && n.Kind != state.Early {
 		n.Was = shown
 	}
-	n.Unsure = true
+	if n.Unsure = true; place(e.r, e.w.ID) > place(e.r, n.Learnt) {
+		n.Learnt, n.Acknowledged = e.w.ID, false
+	}
 	if n.Kind = kindOf(&n, b.Slots, ended, byOther); e.req.Op != Book && !e.r.Standing(e.id).Taken {
 		n.Kind = state.Early
 	}

@@ -36,7 +36,8 @@ type owner struct {
 // A belief is what an owner takes one booking to hold.
 type belief struct {
 	slots   []state.Slot
-	pending bool         // it awaits a first result
+	pending bool // it awaits a first result
+	amended bool
 	outage  bool         // it knows that the booking is out of service
 	rests   []bayou.Name // on these writes; a view without them owes it nothing
 	// void is set after an answer that the log doesn't record, as to a retry that found its first copy.
@@ -105,7 +106,7 @@ func (o *owner) inFlight() (ids []string) {
 // learn takes the answer to the write in flight.
 func (o *owner) learn(p *process, r replica.Result, offered bool) {
 	w, id := o.flight, o.inFlight()[0]
-	b := belief{rests: slices.Concat(o.beliefs[id].rests, o.session.Writes)}
+	b := belief{amended: w.Amend != nil, rests: slices.Concat(o.beliefs[id].rests, o.session.Writes)}
 	defer func() { o.flight, o.acks = nil, nil }()
 	for _, c := range o.acks {
 		if id := c.Mark.Booking; !o.edited[id] {
@@ -120,8 +121,6 @@ func (o *owner) learn(p *process, r replica.Result, offered bool) {
 		return
 	case w.Cancel != nil:
 		b.void = r.Outcome != state.Applied && !r.Pending
-	case w.Amend != nil && o.world.requests.reused[id]: // the booking may be another's
-		b.void = true
 	case r.Pending:
 		b.pending, b.void = true, o.attempts > 1 && (copy == nil || !requestOf(copy).Shown.Pending)
 	case !offered || r.Commit != 0:
@@ -153,6 +152,9 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 		b := o.beliefs[id]
 		if blind[id] = slices.ContainsFunc(b.rests, lacks); b.void || blind[id] || slices.Contains(o.inFlight(), id) {
 			continue
+		}
+		if s := reader.Standing(id); b.amended && s.Taken && s.Owner != o.name {
+			continue // it has lost the id, and has amended what was never its own
 		}
 		now, _ := reader.Booking(id)
 		if now.By != o.name {
