@@ -72,8 +72,12 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 			}
 		}
 	}
-	v.eachStranded(owners, func(k key, r record, span Window, out outage) {
-		if p, _ := v.findNotice(k, v.names.owners.name(r.owner)); p.Outages != out.hash && span.Overlaps(f.Window) {
+	v.eachStranded(owners, f.Window, func(k key, r record, span Window, out outage) {
+		var p posted
+		if v.rows.notices(k) != "" {
+			p, _ = v.findNotice(k, v.names.owners.name(r.owner))
+		}
+		if p.Outages != out.hash {
 			c := finding{key: k, owner: r.owner, tentative: out.tentative || r.is(touched)}
 			if note(c, uint64(out.hash)<<32|uint64(r.version)<<1); !p.Kind.IsChange() {
 				add(c, OutOfService, span)
@@ -91,26 +95,36 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 	return list
 }
 
-// eachStranded calls f once for each booking of these owners that holds a resource which is out of service.
-func (v *view) eachStranded(owners ownerSet, f func(k key, r record, span Window, out outage)) {
+// eachStranded calls f once for each booking of these owners that holds a resource which is out of
+// service within a window.
+func (v *view) eachStranded(owners ownerSet, within Window, f func(k key, r record, span Window, out outage)) {
 	var claims []claim
-	met := map[key]bool{}
+	var grants []grant
+	var order []uint64 // a key, then the index of its grant
 	for n, w := range v.downtimes() {
 		claims = v.rows.appendClaims(claims[:0], n, w, math.MaxInt)
 		for _, c := range claims {
-			r := v.rows.record(c.booking)
-			if !owners.has(r.owner) || met[c.booking] {
-				continue
+			if c.Overlaps(within) {
+				order, grants = append(order, uint64(c.booking)<<32|uint64(len(grants))), append(grants, grant{Window: c.Window, resource: n})
 			}
-			slots, span := []grant{{Window: c.Window, resource: n}}, c.Window
-			if met[c.booking] = true; r.mayHaveSeveral() {
-				slots = v.slotsOf(c.booking, r)
-			}
-			for _, g := range slots {
-				span = Window{min(span.Start, g.Start), max(span.End, g.End)}
-			}
-			f(c.booking, r, span, v.outageOf(slots))
 		}
+	}
+	slices.Sort(order) // records are several times quicker to read in the order of their keys
+	for i, item := range order {
+		k := key(item >> 32)
+		r := v.rows.record(k)
+		if i > 0 && key(order[i-1]>>32) == k || !owners.has(r.owner) {
+			continue
+		}
+		slots := grants[uint32(item):][:1]
+		if r.mayHaveSeveral() {
+			slots = v.slotsOf(k, r)
+		}
+		span := slots[0].Window
+		for _, g := range slots {
+			span = Window{min(span.Start, g.Start), max(span.End, g.End)}
+		}
+		f(k, r, span, v.outageOf(slots))
 	}
 }
 
