@@ -37,7 +37,7 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 	if len(subs) > 1 {
 		defer sh.recallRetried(subs)()
 	}
-	ticket, err := sh.accept(ctx, s, subs, time.Now().Before(deadline))
+	ticket, err := sh.accept(ctx, s, subs, time.Until(deadline))
 	if err != nil {
 		return nil, err
 	}
@@ -72,16 +72,22 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 	return results, err
 }
 
-// accept gives a replay some time to end first, unless the client is waiting for commits.
-func (sh *shell) accept(ctx context.Context, s *replica.Session, subs []replica.Submission, atOnce bool) (ticket *replica.Ticket, err error) {
+// accept gives a replay some time to end first. If the client is waiting for commits anyway, a part of
+// its patience also goes to what its session lacks: a write that is accepted as pending becomes a
+// change that the crew must acknowledge, although it would only ever see the final result.
+func (sh *shell) accept(ctx context.Context, s *replica.Session, subs []replica.Submission, patience time.Duration) (ticket *replica.Ticket, err error) {
 	submit := func(sv *replica.Service) (err error) {
 		ticket, err = sv.Submit(s, subs)
 		return err
 	}
-	replay, cancel := context.WithTimeout(ctx, resultPatience)
+	limit := resultPatience
+	if patience > 0 {
+		limit = min(limit, patience/4)
+	}
+	replay, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	err = sh.callUntil(replay, &sh.moved, func(sv *replica.Service) (done bool, err error) {
-		if !atOnce && sv.Replaying(s) {
+		if sv.Replaying(s) || patience > 0 && sv.Lacks(s) {
 			return false, nil
 		}
 		return true, submit(sv)

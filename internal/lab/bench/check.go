@@ -26,12 +26,13 @@ const (
 
 // Checked says how much was found to be right. A run with anything wrong fails.
 type Checked struct {
-	Commits    uint64      `json:"checked_commits"`
-	Duplicates int         `json:"duplicates"` // later copies of a write, in the log
-	Calendars  int         `json:"checked_calendars"`
-	Live       int         `json:"live_bookings"`
-	Changed    int         `json:"changed_results"`
-	Mix        traffic.Mix `json:"mix"`
+	Commits    uint64 `json:"checked_commits"`
+	Duplicates int    `json:"duplicates"` // later copies of a write, in the log
+	Calendars  int    `json:"checked_calendars"`
+	Live       int    `json:"live_bookings"`
+	Changed    int    `json:"changed_results"`
+	Lists
+	Mix traffic.Mix `json:"mix"`
 }
 
 // An audit compares the ledger, the committed log and the model.
@@ -82,6 +83,9 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 		return nil, err
 	}
 	if err := a.checkCalendars(readings); err != nil {
+		return nil, err
+	}
+	if a.Lists, err = h.timeLists(ctx); err != nil {
 		return nil, err
 	}
 	h.say("every answer is right")

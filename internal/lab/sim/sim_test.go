@@ -8,9 +8,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"emberline/internal/state"
 )
 
 const seedsInFull, seedsWithAThief, seedsWithHolds = 1000, 100, 100
+
+const seedsWithOwners = 120
 
 var seeds = flag.Int("seeds", 0, "how many seeds TestSeeds runs; by default 1,000, or 25 with -short or -race")
 
@@ -104,6 +108,28 @@ func TestSeedsWithHolds(t *testing.T) {
 	}
 	if first, second := Run(1, Options{Holds: true}), Run(1, Options{Holds: true}); first.Hash != second.Hash {
 		t.Error("a seed gives two different runs")
+	}
+}
+
+// P9: no change to a live booking goes untold, under every fault.
+func TestSeedsWithOwners(t *testing.T) {
+	count := seedsWithOwners
+	if light() {
+		count = 3
+	}
+	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{Owners: true})
+	s.Add(Sweep(1, count/3, runtime.GOMAXPROCS(0), Options{Owners: true, Holds: true}))
+	for _, r := range s.Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --owners [--holds] --from %d --seeds 1", r.Violation, r.Seed)
+	}
+	wanted := []string{"changes acknowledged"}
+	for kind := state.Moved; kind < state.ChangeKinds; kind++ {
+		wanted = append(wanted, "changes told: "+kind.String())
+	}
+	for _, what := range wanted {
+		if s.Tally[what] == 0 && !light() {
+			t.Errorf("no seed got to: %s", what)
+		}
 	}
 }
 

@@ -100,6 +100,8 @@ func oddRequests(id string) []booking.Request {
 		}},
 		{Op: booking.Amend, Booking: id, IfVersion: id, Site: id, After: []bayou.Name{{Stream: 1, Seq: math.MaxUint64}, {Stream: math.MaxUint64}}},
 		{Op: booking.Cancel, Booking: "a:1", IfVersion: id, Attributes: oddAttributes},
+		{Op: booking.Seen, Marks: []state.Mark{{Booking: id, Version: id, Learnt: "a:1"}}},
+		{Needs: needs, Shown: booking.Shown{Pending: true}},
 		{Op: booking.Put, After: make([]bayou.Name, booking.AfterMax)},
 		{Op: booking.Put, Resource: state.Resource{ID: id}},
 		{Op: booking.Put, Resource: state.Resource{ID: "?", Kind: id, At: far, Tags: []string{id}}},
@@ -124,8 +126,19 @@ func oddResults(id string) []state.Result {
 		{Kind: state.PutResource, Resource: state.Resource{ID: id, Tags: []string{id}}}, fence(state.ResourceTable, id),
 		{Kind: state.AddRevocation, Revocation: state.Revocation{Token: state.KeyID{4}, Name: id}, Note: id},
 	}
+	notices := []state.Effect{
+		{Kind: state.TellOwner, Booking: id, Change: state.Diverted}, {Kind: state.DropNotice, Booking: "a:10"},
+		{Kind: state.PutNotices, Notices: []state.Notice{
+			{Kind: state.Lost, Cause: 255, Was: slots, Crew: id, Unsure: true},
+			{Booking: id, Learnt: id, Was: slices.Concat(slots[1:], slots), Acknowledged: true, Outages: math.MaxUint32},
+			{Booking: "a:10", Learnt: "a:9", Asked: state.Window{Start: 1, End: state.MinuteMax}},
+		}},
+	}
+	all = append(all, notices...)
 	results := []state.Result{
 		{},
+		{Outcome: state.Duplicate, Effects: notices},
+		{Effects: slices.Concat(all[1:2], notices)},
 		{Outcome: state.Conflict, By: id},
 		{Outcome: state.Rejected, Cause: 200, Need: state.SlotsMax - 1, Attributes: oddAttributes},
 		{Effects: []state.Effect{{Kind: 99}}},
