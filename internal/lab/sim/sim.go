@@ -29,6 +29,8 @@ type Options struct {
 	Thief bool
 	// Holds gives the camps holds, and cuts one off for long (holds.go). That makes another run too.
 	Holds bool
+	// Owners adds crews that go by the list of changes (owner.go). That too makes another run.
+	Owners bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -105,6 +107,9 @@ func Run(seed uint64, opts Options) (report Report) {
 	w.trace.printf("world", "seed %d: %+v", seed, w.scenario)
 	w.build()
 	w.startClients()
+	if opts.Owners {
+		w.startOwners()
+	}
 	w.startFaults()
 	if opts.Thief {
 		w.stealLaptop()
