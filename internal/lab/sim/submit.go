@@ -16,7 +16,7 @@ const resultPatience = 2 * time.Second
 type submission struct {
 	session  replica.Session
 	subs     []replica.Submission
-	ticket  *replica.Ticket
+	ticket   *replica.Ticket
 	copies   []bayou.Name // of each request: the write that the replica will vouch for
 	deadline time.Duration
 	reply    func(replica.Session, []replica.Result)
