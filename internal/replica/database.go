@@ -57,6 +57,7 @@ func openDatabase(e *env, own bayou.Stream) (*database, error) {
 		mark: newMarkKeeper(e.Mark, e.History.Synced(), saved), revocations: auth.NewWatch(revoked, relayed, saved),
 	}
 	db.log = bayou.NewLog(db.rules, own, saved, e.Now)
+	db.log.Tables().SetShelving(e.Shelving)
 	db.view, e.out.Barred = db.log.View(), db.revocations.Barred()
 	return db, nil
 }
@@ -65,7 +66,7 @@ func openDatabase(e *env, own bayou.Stream) (*database, error) {
 func (db *database) loadJob() Job {
 	return Job{Lane: Loading, Run: func(emit func(Input) bool) error {
 		var from bayou.Point
-		if c, ok := loadCheckpoint(db.Files, db.History, db.Log); ok {
+		if c, ok := loadCheckpoint(&db.Config); ok {
 			from = c.Point
 			emit(then(func(*Replica) { db.log.ResumeAt(c); db.checkpoints.at = c.Commit }))
 		}
@@ -206,7 +207,9 @@ func (db *database) commit(b bayou.Block) (fresh bayou.Block, err error) {
 	if db.loaded {
 		db.log.Unpark()
 	}
-	db.checkpoints.atSegmentEnd = fresh.Seal.EndsSegment
+	if fresh.Seal.EndsSegment {
+		db.checkpointIfDue()
+	}
 	db.committedAt, db.out.Moved = db.Now(), true
 	return fresh, nil
 }
@@ -250,6 +253,7 @@ func (db *database) conclude() {
 	if db.flush.history.begin() {
 		db.out.start(Job{Lane: SavingHistory, Run: db.saveHistory})
 	}
+	db.saveCheckpoint()
 	db.out.Mark = db.mark.advance()
 }
 
