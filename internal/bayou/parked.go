@@ -182,3 +182,23 @@ func (l *Log) SetAside(n Name) *Write {
 	}
 	return nil
 }
+
+// DropSetAside forgets the streams that have only writes which are set aside, unless keep asks for
+// the first of those. It returns where the dropped streams ended.
+func (l *Log) DropSetAside(keep func(*Write) bool) Vector {
+	dropped := Vector{}
+	for stream, s := range l.parked.streams {
+		if s.setAside() && l.tail.last(stream) == nil && !keep(s.writes[0]) {
+			dropped[stream] = s.writes[len(s.writes)-1].Seq
+			delete(l.parked.streams, stream)
+			delete(l.parked.stirred, stream)
+		}
+	}
+	return dropped
+}
+
+// Lacks reports whether the named write is neither held nor parked.
+func (l *Log) Lacks(n Name) bool {
+	_, parked := l.parked.find(n)
+	return !parked && l.Held(n.Stream) < n.Seq
+}

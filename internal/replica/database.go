@@ -141,9 +141,23 @@ func (db *database) keep(fresh []*bayou.Write) {
 		return
 	}
 	db.Tail.Add(fresh)
-	db.mark.added(fresh[len(fresh)-1].Name, db.Tail.Mark())
+	if last := fresh[len(fresh)-1]; !db.isVoter() || db.log.Held(last.Stream) >= last.Seq { // or else sweep may drop it
+		db.mark.added(last.Name, db.Tail.Mark())
+	}
 	db.revocations.Notice(fresh)
 	db.out.Moved = true
+}
+
+// sweep gives up on gaps that are no commits. A voter also drops what waits behind them, or a thief
+// could fill the commit group's memory for good. Whoever fills such a gap sends the rest again.
+func (db *database) sweep() {
+	if db.log.Sweep(); db.isVoter() {
+		db.Tail.Forget(db.log.DropSetAside(db.acceptedHere))
+	}
+}
+
+func (db *database) acceptedHere(w *bayou.Write) bool {
+	return booking.AuthorOf(w.Body).Via.ID == db.Credential.ID
 }
 
 // keepAccepted saves the writes of one request.

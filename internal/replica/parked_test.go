@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -139,5 +140,21 @@ func TestParkedWritesTravelInTheirTurn(t *testing.T) {
 	g.say(from, wire.Writes{write(8, 6, 45)})
 	if ids := g.offeredOn(to); !slices.Contains(ids, "45") {
 		t.Errorf("after a gap among the parked writes was filled, a link is offered %v", ids)
+	}
+}
+
+// Parked writes never commit, so not even a revocation would clear them out.
+func TestAVoterKeepsNothingOfWritesThatFollowNothing(t *testing.T) {
+	g, w := newVoterAmong(t), honestWrite(7, 2)
+	g.run()
+	g.say(g.greeted(thief), wire.Writes{w})
+	if g.pass(time.Second, nil); g.db.log.Lacks(w.Name) || g.report().Bogus(w.Name) {
+		t.Fatal("it gave the gap no time")
+	}
+	if g.pass(setAsideWithin+topology.BeaconEvery, nil); !g.db.log.Lacks(w.Name) || !g.report().Bogus(w.Name) {
+		t.Error("the write is still in memory, or retire would wait for it")
+	}
+	if g.restart(); !g.db.log.Lacks(w.Name) || g.db.isOld() {
+		t.Error("the write is still on disk, or the folder seems old without it")
 	}
 }

@@ -251,7 +251,7 @@ func (r *Replica) sweepIfDue() {
 	b := r.router.Beacon()
 	if r.awake-r.sweptAt >= sweepEvery && !r.router.Lost() && b != r.sweptBeacon && r.db.head() >= max(b.Commit, r.horizon()) {
 		r.sweptAt, r.sweptBeacon = r.awake, b
-		r.db.log.Sweep()
+		r.db.sweep()
 	}
 }
 

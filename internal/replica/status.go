@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/release"
 )
@@ -143,7 +142,8 @@ func (r Reporter) Roster() commit.Roster { return r.members.roster }
 func (r Reporter) Bogus(n bayou.Name) bool {
 	w, parent := r.db.log.SetAside(n), r.router.Parent()
 	sure := !r.router.Lost() && r.db.head() >= r.horizon() && (r.voter.seated() || !parent.IsLaptop())
-	return w != nil && booking.AuthorOf(w.Body).Via.ID != r.Credential.ID && sure
+	dropped := r.isVoter() && r.db.log.Lacks(n)
+	return sure && (dropped || w != nil && !r.db.acceptedHere(w))
 }
 
 // Group returns the commit group, for a Call to begin an errand with.
