@@ -69,7 +69,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: newTokenCodec(cfg.Identity.Cluster), idPrefix: newIDPrefix()}
 	s.document = sync.OnceValues(Document)
-	s.metrics = sync.OnceValue(func() http.Handler { return newMetrics(s.Node.Status) })
+	s.metrics = sync.OnceValue(func() http.Handler { return newMetrics(s) })
 	if cfg.Lab != nil {
 		s.mount(s.labRoutes())
 	}
