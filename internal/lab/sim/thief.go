@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/store"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -126,6 +128,15 @@ func (t *thief) notePlanted(at *process, m wire.Message) {
 func (t *thief) beCopied() {
 	for _, name := range t.holds {
 		t.world.ledger.writes[name].relayed = true
+	}
+	l := t.world.ledger
+	have := maps.Clone(l.committed)
+	for _, w := range must(must(store.OpenTail(t.disk.clone().tail)).Load()) {
+		if w.Seq <= have[w.Stream]+1 {
+			have[w.Stream] = max(have[w.Stream], w.Seq)
+		} else if original := l.writes[w.Name]; original != nil {
+			original.planted = true
+		}
 	}
 }
 
