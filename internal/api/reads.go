@@ -19,14 +19,14 @@ func (s *Server) read(c *call, f func(state.Reader)) error {
 	}
 	ctx, cancel := c.patience()
 	defer cancel()
-	return c.inSession(ctx, func(ctx context.Context, session *replica.Session) error {
+	return s.inSession(ctx, c, func(ctx context.Context, session *replica.Session) error {
 		return s.Node.Read(ctx, session, c.query.view, f)
 	})
 }
 
 // record reads a write and its result, as read does the state.
 func (s *Server) record(ctx context.Context, c *call, id string) (record replica.Record, err error) {
-	err = c.inSession(ctx, func(ctx context.Context, session *replica.Session) (err error) {
+	err = s.inSession(ctx, c, func(ctx context.Context, session *replica.Session) (err error) {
 		record, err = s.Node.Result(ctx, session, c.query.view, id)
 		return err
 	})
@@ -152,7 +152,7 @@ func (s *Server) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	ctx, cancel := c.patience()
 	defer cancel()
 	var records []replica.Record
-	err := c.inSession(ctx, func(ctx context.Context, session *replica.Session) (err error) {
+	err := s.inSession(ctx, c, func(ctx context.Context, session *replica.Session) (err error) {
 		records, err = s.Node.Log(ctx, session, after, limit, bodies)
 		return err
 	})

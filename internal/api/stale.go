@@ -14,7 +14,7 @@ import (
 )
 
 // With stale=ok a client chooses to be answered by a replica that is behind its session.
-// The node knows nothing of that choice: it is simply asked without the session.
+// The node knows nothing of that choice: it is simply asked with less of the session.
 
 // staleReplayMax is how long an acknowledgement waits for the view to reach its own writes.
 const staleReplayMax = 500 * time.Millisecond
@@ -31,18 +31,21 @@ func isBehind(err error) bool {
 	return behind
 }
 
-// inSession runs a read within the call's session, or outside it if the replica is behind and
-// the client allows that. Either way the session keeps all it had, and gains what was shown.
-func (c *call) inSession(ctx context.Context, read func(context.Context, *replica.Session) error) error {
+// inSession runs a read within the call's session. If the replica is behind and the client allows
+// that, only the client's writes that are here count. Either way the session keeps all it had,
+// and gains what was shown.
+func (s *Server) inSession(ctx context.Context, c *call, read func(context.Context, *replica.Session) error) error {
 	if !c.query.staleOK {
 		return read(ctx, &c.session)
 	}
 	if err := read(noWait, &c.session); !isBehind(err) {
 		return err
 	}
-	var shown replica.Session
-	err := read(ctx, &shown)
-	if !isBehind(err) {
+	shown, err := s.Node.WithinReach(c.session)
+	if err != nil {
+		return err
+	}
+	if err = read(ctx, &shown); !isBehind(err) {
 		c.stale = true
 		c.session.Commit = max(c.session.Commit, shown.Commit)
 	}

@@ -35,6 +35,15 @@ func (n *Node) Reset(ctx context.Context, s *replica.Session) (dropped int, err 
 	return dropped, err
 }
 
+// WithinReach returns the part of a session that a read can honour without anything from a peer.
+func (n *Node) WithinReach(s replica.Session) (part replica.Session, err error) {
+	err = n.shell.Load().call(func(sv *replica.Service) error {
+		part = sv.WithinReach(s)
+		return nil
+	})
+	return part, err
+}
+
 // Result returns a write and its result.
 func (n *Node) Result(ctx context.Context, s *replica.Session, view replica.View, id string) (rec replica.Record, err error) {
 	n.shell.Load().prefetch(func(r replica.Reporter) bayou.CSN { return r.CommitOf(id) })

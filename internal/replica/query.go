@@ -53,7 +53,15 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	return sv.record(v, id)
+	rec, err := sv.record(v, id)
+	if w := sv.db.log.FindTentative(id); err == ErrUnknown && view == Tentative && w != nil {
+		// This replica may have acknowledged it, and must not deny it in the middle of a replay.
+		if sv.db.view.Excludes(w.Name) {
+			sv.rebaser.want()
+		}
+		err = &BehindError{"a result for that write: it is here, but has yet to be executed"}
+	}
+	return rec, err
 }
 
 // commitOf returns the CSN at which readers see an ID committed, or zero.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -137,4 +138,39 @@ func TestOwnPauseDuringARebaseEarnsNoRest(t *testing.T) {
 	if !rebasesFor(someLog.blocks[1]) {
 		t.Fatalf("a reader must wait while it rests for %v", g.rebaser.took)
 	}
+}
+
+// replayingLaptop has just accepted more writes than one reader may replay. It returns a session that has made them.
+func replayingLaptop(t *testing.T) (g *rig, session Session, lastID string) {
+	g, _ = pinnedLaptop(t)
+	for i := range 32 * bayou.BlockEntriesMax {
+		lastID = fmt.Sprint("more:", i)
+		session.wrote(g.db.log.Accept(lastID, cancelBody, g.cfg.Wall()).Name)
+	}
+	return g, session, lastID
+}
+
+func TestAWriteThatIsHereIsNotUnknownDuringAReplay(t *testing.T) {
+	g, _, id := replayingLaptop(t)
+	var err error
+	read := func() { _, err = g.service.Record(new(Session), Tentative, id) }
+	if g.call(read); !errors.As(err, new(*BehindError)) {
+		t.Fatalf("during the replay, a reader without a session gets: %v", err)
+	}
+	g.work()
+	if g.call(read); err != nil {
+		t.Fatalf("after the replay: %v", err)
+	}
+}
+
+func TestAStaleReadStillWaitsForTheWritesThatWereMadeHere(t *testing.T) {
+	g, session, _ := replayingLaptop(t)
+	session.Commit = g.db.head() + 1
+	session.wrote(bayou.Name{Stream: 7, Seq: 1})
+	part := g.service.WithinReach(session)
+	if g.read(part, Tentative) == nil {
+		t.Fatal("it is shown a view without its writes")
+	}
+	g.work()
+	g.must(g.read(part, Tentative))
 }

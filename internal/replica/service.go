@@ -69,6 +69,11 @@ func (sv *Service) Reset(s *Session) (dropped int, err error) {
 	return dropped, nil
 }
 
+// WithinReach returns the part of a session that the view holds, or will once the replay under way is over.
+func (sv *Service) WithinReach(s Session) Session {
+	return Session{Writes: slices.DeleteFunc(slices.Clone(s.Writes), sv.db.view.Excludes)}
+}
+
 func (sv *Service) lacks(w bayou.Name) bool { return sv.db.log.Held(w.Stream) < w.Seq }
 
 // open checks the session against a view, and records that the client has seen it.
