@@ -2,6 +2,7 @@ package torture
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"emberline/client"
@@ -69,6 +70,16 @@ func fillers(c *caller, n int) []client.Write {
 	return writes
 }
 
+// bulky turns writes into vain bookings that are slow to reach a disk, and yet cost a link little.
+func bulky(writes []client.Write) []client.Write {
+	need := client.Need{Resource: "retired", Start: traffic.SeasonStart, End: traffic.SeasonStart.Add(time.Hour)}
+	book := &client.Book{Needs: []client.Need{need}, Note: strings.Repeat("x", noteBytesMax)}
+	for i, w := range writes {
+		writes[i] = client.Write{ID: w.ID, Book: book}
+	}
+	return writes
+}
+
 // interruptBatch kills a replica as soon as it shows a part of a full batch, which is not sent again.
 func (a *attack) interruptBatch() {
 	const tries, part = 3, 200
@@ -77,9 +88,13 @@ func (a *attack) interruptBatch() {
 		s := a.line.status(a.ctx, r)
 		return s.Commit + uint64(s.Tentative)
 	}
-	for range tries {
+	for try := range tries {
 		a.awaitReady(r)
-		batch, before, answered := fillers(c, client.BatchMax), held(), make(chan struct{})
+		batch := fillers(c, client.BatchMax)
+		if try > 0 {
+			batch = bulky(batch)
+		}
+		before, answered := held(), make(chan struct{})
 		go func() {
 			defer close(answered)
 			c.write(a.ctx, r, batch...)
