@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/store"
 )
@@ -36,7 +37,7 @@ type Record struct {
 	Name    bayou.Name
 	By      string
 	Effects []state.Effect
-	Request *booking.Request // nil unless its body is here
+	Request *booking.Request // nil unless its body is here, and this release can read it
 
 	kept bayou.Request
 }
@@ -54,12 +55,15 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 		return Record{}, err
 	}
 	rec, err := sv.record(v, id)
-	if w := sv.db.log.FindTentative(id); err == ErrUnknown && view == Tentative && w != nil {
-		// This replica may have acknowledged it, and must not deny it in the middle of a replay.
+	switch w := sv.db.log.FindTentative(id); {
+	case err != ErrUnknown:
+	case sv.db.log.Stopped() != nil: // it may well be among those commits
+		err = sv.behind(fmt.Sprintf("the results of commits %d to %d", sv.db.view.Point().Commit+1, sv.db.head()))
+	case view == Tentative && w != nil: // this replica may have acknowledged it, and must not deny it during a replay
 		if sv.db.view.Excludes(w.Name) {
 			sv.rebaser.want()
 		}
-		err = &BehindError{"a result for that write: it is here, but has yet to be executed"}
+		err = &BehindError{Missing: "a result for that write: it is here, but has yet to be executed"}
 	}
 	return rec, err
 }
@@ -78,6 +82,12 @@ func (sv *Service) record(reader state.Reader, id string) (rec Record, err error
 	case k.Commit == 0:
 		w, result := sv.db.view.Execution(k.Depth)
 		rec, err = describe(reader, 0, bayou.Entry{Name: w.Name, ID: id, Result: result}, bayou.Request{Body: w.Body})
+		if rec.Cause == state.CauseAboveLevel { // the primary may be further on, or of a later release
+			rec.Result = Result{ID: id, Pending: true, Reason: "only the primary can judge this write: it needs a rules level that this replica doesn't have in force"}
+		}
+		if why := sv.db.upgradeNeeded(); why != "" && sv.db.log.Stopped() != nil {
+			rec.Reason = strings.TrimSuffix(why+"; "+rec.Reason, "; ")
+		}
 	default:
 		rec, err = sv.committedRecord(bayou.CSN(k.Commit))
 	}
@@ -159,7 +169,7 @@ func describe(reader state.Reader, c bayou.CSN, e bayou.Entry, kept bayou.Reques
 		return Record{}, fmt.Errorf("%w: write %q: %w", store.ErrDamaged, e.ID, err)
 	}
 	request := new(booking.Request)
-	if request.Decode(kept.Body) != nil {
+	if request.Decode(kept.Body) != nil || booking.LevelOf(kept.Body) > release.LevelMax {
 		request = nil
 	}
 	return Record{

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+
+	"emberline/internal/release"
 )
 
 // rows is where Tables and an Overlay differ: how a row is found, and how it is replaced.
@@ -34,6 +36,7 @@ type rows interface {
 	addRevocation(r Revoked)
 	raiseFence(f fenceKey, seq uint64)
 	setFencer(r authoredRow, f fencer)
+	raiseLevel(to release.Level)
 }
 
 // A view is the part of Tables and of an Overlay that is the same in both.
@@ -207,6 +210,10 @@ func (v *view) carryOut(c *change, e *Effect) {
 		if f := (fencer{strings.Clone(c.id), slices.Clone(e.Fence.UpTo)}); f.stands(v.rows.Passed) {
 			v.rows.setFencer(row, f)
 		}
+	case RaiseLevel:
+		v.rows.raiseLevel(e.Level)
+	case Probed:
+		v.probe(e)
 	}
 }
 
