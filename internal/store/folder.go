@@ -44,6 +44,7 @@ func (k storeKind) open(dir string) (*pebbleKV, error) {
 type Folder struct {
 	Tail    *Tail
 	History *History
+	Shelf   *Shelf
 
 	dir    string
 	label  label
@@ -84,6 +85,7 @@ func (f *Folder) open(keepLog int) (err error) {
 	if err != nil {
 		return err
 	}
+	f.Shelf = newShelf(dir)
 	if err := f.openStores(keepLog); err != nil || labelled {
 		return err
 	}
@@ -148,6 +150,9 @@ func (f *Folder) openStores(keepLog int) error {
 
 // Close closes the folder, and drops whatever has not been flushed.
 func (f *Folder) Close() error {
+	if f.Shelf != nil {
+		f.Shelf.close()
+	}
 	var err error
 	for _, kv := range f.stores {
 		err = errors.Join(err, kv.Close())
