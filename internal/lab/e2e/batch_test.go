@@ -44,6 +44,10 @@ func TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot(t *testing.T) {
 			l.awaitStatus(c.elsewhere, "past the batch's first write", func(s client.Status) bool { return s.Commit > uint64(len(fleet())+1000) })
 			stranger, neighbour := bookTender("stranger:1"), cancelOf("neighbour:1", costly[len(costly)-1].ID)
 			l.submit(l.at(c.elsewhere), stranger)
+			// The batch takes several messages, and a neighbour that has not seen it may get in between.
+			l.awaitStatus(l.primary(), "holding the whole batch", func(s client.Status) bool {
+				return int(s.Commit)+s.Tentative > len(fleet())+1000+len(costly)
+			})
 			l.submit(l.at(c.neighbour), neighbour)
 
 			var order []uint64
