@@ -53,7 +53,7 @@ func (s *script) reject(id string, cause client.Cause) {
 // supersede commits the write later, and has the log say that it follows the next entry.
 func (s *script) supersede(later, outcome string, slots ...Slot) {
 	s.commit(later, outcome, slots...)
-	s.log[len(s.log)-1].After = []client.Position{{}}
+	s.log[len(s.log)-1].After = []client.Position{{Seq: uint64(len(s.log) + 1)}}
 }
 
 func (s *script) submitAs(author string, by int, at string, w client.Write, r Result) {

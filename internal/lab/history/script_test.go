@@ -79,7 +79,7 @@ func (s *script) commit(id, outcome string, slots ...Slot) Result {
 	if !r.firstChoice() {
 		r.Cause = "held"
 	}
-	s.log = append(s.log, Entry{Commit: r.Commit, Result: r})
+	s.log = append(s.log, Entry{Commit: r.Commit, Position: client.Position{Seq: r.Commit}, Result: r})
 	return r
 }
 
