@@ -71,6 +71,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [http-api](http-api.md): who parses, and who merges sessions.
 - [generated-clients](generated-clients.md): which part of the TypeScript and Python clients is generated, and what the generators needed of the document.
 - [stale-answers](stale-answers.md): answering a client that has seen more than the replica, and what else a session must cover.
+- [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
 - [telling-a-crew](telling-a-crew.md): event streams that miss nothing, and that tell what others do to a booking.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [page](page.md): how the web page keeps a changed result from going unnoticed.

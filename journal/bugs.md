@@ -92,20 +92,23 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A write committed before one that its origin had held (P2) | a laptop that had lost its history sent its parked writes ahead of all others. Its neighbour had the missing commits, and passed them to a voter before it read the next message. We had thought only of what depends on a parked write, and not of what that depends on | simulation seed 23002331 | d8731cd |
 | In the first fix for that, a short write could overtake long ones, and 4,000 writes in 2,000 parked streams took 3.5 s to offer | each stream was cut at the quota by itself, and every change between parked and other writes looked at all streams again. It now takes 4 ms | review of that fix | ea52eb7 |
 | A machine enrolled under the name of a cluster's only voter had a link for 50 ms in every 30 s (P7) | a record under a replica's own name is kept apart from those that it dials, so it waited to be dialed | simulation seed 26002332, with a thief | 1ab1759 |
+| An amend that got no answer, and was sent again at a second replica, could undo a later amend made at a third | the session knew only the second copy. While the later amend's fence stands, the first copy is now [known by its id](unanswered-copies.md) | review, then `TestAnUnansweredCopyDoesNotUndoALaterAmend` and the simulation's check of each session's last word | |
+| A revoked server with a hoard of beacons could hold its laptops' writes back for 3 hours | in the rebuilt core a server owed only beacons and commits. Writes that wait for 20 s now make a laptop try a voter, as they did before | comparing [security.md](../docs/security.md) with the new code, then `TestLaptopWhoseWritesDoNotCommitTriesAVoterThoughItsServerBringsBeacons` | |
+| A thief could fill the voters' memory and disks for good, even past his revocation | voters had begun to park writes, and one that follows nothing never commits. A voter now drops it when it is set aside | the same comparison, then `TestAVoterKeepsNothingOfWritesThatFollowNothing` | ba7c4a4 |
 
 ## Known, and not fixed
 
-- A range can't be resumed. One of 4,096 long notes is 3 MB or more, and a camp catches up only in spells of uplink that are long enough for that: over a minute on `thin`.
-  With the server dead, a neighbour also discredits the silent hub, and fetches the same ranges over the same uplink: 344 s against 171. [Remedies that we weighed](short-spells.md#long-ranges-two-cases-that-stay).
-  If a write is waiting, that goes on until every laptop is a hub: of ten, six had no new commit after 11 minutes.
-- Long writes go up in messages of about 256 KiB, and `geo` spells of 3 s can be too short for one.
+The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These could be mended, and have not been.
+
+- The first copy of an unanswered amend is known only by an id `CLIENT:COUNTER`, and each run of the command line has a new `CLIENT`. It takes three replicas, two of them cut off from the primary, and `--if-version` prevents it.
+  [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
+- An import at a cut-off replica can undo a change of service. That needs an operation which [changes only a position](partial-imports.md).
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
-- `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
-- A stolen laptop that is its camp's hub can keep neighbours that have no write waiting on old results, until they meet anybody who knows better or [ask a voter](stolen-laptop.md#one-way-to-doubt-a-hub), which they do every 3 hours.
-- Costly writes commit in their turn, at up to about 0.1 s each, and later writes wait behind them. The primary learns that a tail is costly
-  by running one such write under its lock, so a primary that gets a fifth of a core or less can still lose the lead to it.
+- A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
+- Nothing checks the site that a write names against its replica's certificate, so a thief can use up another site's turn at the primary.
+- A fence against writes that never come, as after a lost laptop, stays in every replica's memory. So do a thief's parked writes, except at voters.
+- A voter replays its own clients' tentative writes under its lock, and one write can't be interrupted. The costliest takes 0.15 s, so a primary that gets a fifth of a core or less can lose the lead to it.
+- `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up the primary, both its followers or the link emulator for about half a second,
-  which is [what should cause an election](checking-the-checks.md#two-tests-that-need-a-fair-machine).
-  One of them also needs 47 s of its minute on two cores, and has run out of time there beside the simulation's tests.
-  So each runs alone in its process, and CI gives the simulation the lower priority.
+  which is [what should cause an election](checking-the-checks.md#two-tests-that-need-a-fair-machine). So each runs alone in its process, and CI gives the simulation the lower priority.

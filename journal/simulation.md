@@ -13,19 +13,22 @@ network and disk. Only the shell is replaced: where `node` has a goroutine, the 
 ## A run
 
 A seed draws the cluster, its links, the speed of its disks, and a subset of 24 kinds of fault (`faults.go`). For 8 to 30 simulated
-seconds clients roam, retry, reuse ids and fight over six tenders. One seed in 40 adds 24,000 to 68,000 writes in bulk, of which at least
+seconds clients roam with their tokens, send batches, retry, reuse ids, change their minds and fight over six tenders. One seed in 50 has a batch so costly that sites must take turns at the primary. One seed in 40 adds 24,000 to 68,000 writes in bulk, of which at least
 14,000 in a camp that is cut off. One in four then keeps a camp cut off until it agrees by itself. Last, all is mended, and the cluster
 has 60 s to settle.
 
 | | checked |
 |-|-|
 | P1 | Each acknowledgement is noted on the disk that it relied on, and looked for at every start. The note is copied and destroyed with the disk, so nothing else excuses a loss. |
-| P2 | No name is used twice; streams commit without gap or repeat; no write commits before one that its origin held; all that any replica held at the mending commits. |
+| P2 | No name is used twice; streams commit without gap or repeat; no write commits before one that its origin held, unless that is of another site, which has sent the costly batch; all that any replica held at the mending commits. |
 | P3, P4 | After every call, a replica's new commits are compared with one ledger, which works out each result for itself and has `lab/model` confirm it. So is every result given to a client. |
 | P5 | Clients keep what they saw and wrote apart from their token, and look for it in every answer. |
 | P6 | A refusal needs a full disk or an id that really was reused. Nobody waits for a flush that was not asked for. |
 | P7 | Same commit, no tentative writes, reads served and a primary in reach, everywhere. |
 | P8 | A calendar at every read of the state; all of them against the model at the end. |
+| P9 | A listener at each replica must hear of every change to the tentative results that clients were given there. |
+| last word | No amend or put undoes one that its client made later in the same session. |
+| batches | No part of a batch leaves its replica before all of it is on disk, and none ends up half committed unless that disk is lost. |
 | views | A tentative view is in stamp order, lacks nothing unless a replay is due, and equals a plain replay. Views of over 500 writes are sampled. |
 | roster | All replicas have the same [roster](changing-voters.md) at each epoch, and no removed key returns to it. |
 | protocol | No replica ever refuses a peer's message, unless [a thief](stolen-laptop.md#a-thief-in-the-simulation) is to blame. |

@@ -1,0 +1,21 @@
+# The copy of a write whose answer was lost
+
+**Decision.** While a later change's fence stands, a write by the same author to the same row is also `superseded` if its id has the same `CLIENT` as that change and a lower `COUNTER`.
+
+**Figure.** Without the rule the simulation first fails at seed 531, and `TestAnUnansweredCopyDoesNotUndoALaterAmend` fails. The rule adds nothing to a token, a write or a commit.
+
+**We would undo it** if clients commonly shared one `CLIENT` among sessions that change the same booking out of counter order, or if tokens came to carry ids.
+
+## The problem
+
+A crew's amend is stored at one replica, but the answer is lost. The crew sends it again at a second replica, and then makes a later amend at a third. The later amend sets a fence against the session's writes,
+and the session knows only the second copy. If the first copy commits between the later amend and the second copy, it undoes the crew's last word. We knew of this from reading, and had listed it as a limit.
+The simulation couldn't see it: its model took each write's positions from the replica, so it agreed with whatever the token said. It now also judges by the order in which each client made its changes.
+
+The second copy has not committed in this case, so the fence still stands. That is why the rule needs to hold no longer than the fence does.
+
+## Options that we weighed, and did not build
+
+- **Ids in the token.** That would serve any form of id, and so the command line too. But a token of 1 KB can name only some dozens, and the token, the request and the fence would each need a new field.
+- **Rejecting all of the author's writes to the row while the fence stands.** That would also reject a change from the author's other device, which may really be the later one.
+- **Going by the counter always, with or without a fence.** That would change the results of clients that use no session, and send their ids out of order.
