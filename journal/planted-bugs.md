@@ -1,6 +1,59 @@
 # Planted bugs: can the checks fail?
 
-A check that has never failed proves little. We planted 15 bugs in commit `f687c65`, one at a time, and ran the same checks on each and on
+**Decision.** A check that has never failed proves little. So after the core was rebuilt, we planted all the earlier bugs again, or their equivalents, and seven new ones. No plant was committed.
+
+**Figure.** All 28 are caught. The simulation catches 26, of which 25 within 300 seeds. It can't see Pebble, and it misses plant 24; each has a test of its own.
+
+**We would do it again** after any change that replaces one of the mechanisms below.
+
+## In the rebuilt core
+
+Each bug went into commit `5a67c5d` by itself, through `go build -overlay`. The simulation ran seeds from 1 until one failed. The unit tests of the changed packages ran at `758e8fd`, as did the seeds marked ¹ and ².
+We did not repeat `torture` or the whole of `e2e`. A dash means that the check passed.
+
+| | bug | sim: first seed, and check | a unit test that fails |
+|-|-|-|-|
+| 1 | acknowledge before the sync | 13, P1 | `node.TestNoAcknowledgementBeforeTheWriteIsSynced` |
+| 2 | the tail's job reports, and then flushes | 1, P1 ¹ | the same |
+| 3 | a voter's log is reported synced too early | 1, P1 ¹ | `node.TestNoCommitBeforeTheVoteIsSynced` |
+| 4 | Pebble doesn't sync | not simulated | `store.TestNoAcknowledgedFlushIsLostInACrash` |
+| 5 | publish a commit before the majority has it | 6, P3 | `replica.TestTranscripts` |
+| 6 | skip voter recovery | 65, a bad Raft message | `commit.TestRandomFaults` and others |
+| 7 | the primary skips the duplicate check | 1, an assertion | `bayou.TestAnyDeliveryOrderEqualsPlainReplay` |
+| 8 | ignore the session token | 1, P5 | `replica.TestAReaderForcesOnlyTheRebaseThatItNeeds` and others |
+| 8a | ignore only its commit | 2, P5 | the same |
+| 8b | ignore only its writes | 1, P5 | `replica.TestWaitingReaderIsWokenByTheEndOfTheReplay` |
+| 9 | drop the tail at the end of a segment, in place of a state transfer | 291, P1 | – |
+| 10 | skip a rollback | 1, views | `bayou.TestAnyDeliveryOrderEqualsPlainReplay` |
+| 11 | fallbacks in map order | 1, P3 | `booking.TestStateAgreesWithModel` |
+| 12 | ties in map order | 4, views | `state.TestSearchAgreesWithAScan` |
+| 13 | forget a write before its commit is durable | 35, P1 | `replica.TestAWriteLeavesTheSavedTailOnlyOnceItsCommitIsDurable` |
+| 14 | reuse the stream after a restart | 1, a name is reused | `bayou.TestOnlyTheNextWriteOfAStreamJoinsTheTail` |
+| 15 | offer writes out of stamp order | 61, order | `bayou.TestOffersFollowTheStampsAcrossStreams` |
+| 16 | answer Raft before the sync | 52, P3 | `node.TestNoCommitBeforeTheVoteIsSynced` and others |
+| 17 | rebase on the old committed vector | 198, P2 | none failed before the run timed out |
+| 18 | don't advance the clock on a peer's write | 7, order | `bayou.TestWritesFollowWhatTheySawOnceTheHighestStampHasPassed` |
+| 19 | offer writes ahead of parked ones | 80, order | `replica.TestNoWriteGoesAheadOfAParkedOne` and others |
+| 20 | a batch leaves before it is on disk | 2, batches ¹ | `replica.TestTranscripts` |
+| 21 | a write carries none of its session's positions | 24, last word | –, but `e2e.TestASessionsLastWordStands` fails |
+| 22 | the first copy of an unanswered amend is not superseded | 531, last word ² | `booking.TestStateAgreesWithModel` |
+| 23 | a request's hash leaves its author out | 2, P3 | `booking.TestHashCoversTheNameAndWhatTheClientSent` |
+| 24 | a stream passes over a write that is rolled back just then | none of 1,000 ² | `bayou.TestAChangeIsNotLostWhileItsWriteIsRolledBack`, which is new |
+| 25 | the primary takes turns by stream, and not by site | 212, order | `bayou.TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot` |
+| 26 | an old folder goes unnoticed | 1, P5 | `replica.TestFolderIsOldUntilTheMarkedCommitIsBothSyncedAndShown` |
+
+Plants 1 to 15 are those of the first round, below. Plants 8a, 8b and 16 to 19 come from [the simulation's own round](simulation.md#can-it-fail).
+
+**The simulation missed the three marked ¹ in 300 seeds, and was strengthened.** It holds a job's results back until the sync is over, which hid 2 and 3. It now fails any job that reports before it has written.
+It judged only whether a batch ended up half committed, but a small batch travels in one message and is seldom torn, which hid 20. It now fails any batch that another replica holds before the sync is over.
+
+**Plant 24 needs a long replay and a reader between two of its slices.** Only a race with real processes caught it, so it now has a test that does so every time.
+
+**Plants 9, 17, 22 and 25 hang on few seeds**, because each needs a bulk of writes, a costly batch or three accidents. All four fell within the usual 1,000.
+
+## The first round
+
+We planted 15 bugs in commit `f687c65`, one at a time, and ran the same checks on each and on
 the clean tree. No plant was committed. Two got past everything, and two more were caught only narrowly; all four now have a test of their own.
 
 - **unit:** the tests of the changed packages and of `api`, and of `bayou` for a change to `booking`.
@@ -28,7 +81,7 @@ Times are from a busy machine. A dash means that the check passed.
 | 14 | reuse the stream after a restart | `TestReceiveTakesOnlyTheNextWriteOfAStream`, for the guard that it removes | 1, in 0.1 s; 186 (name reused) | 26 s (order, P1, P5) | – |
 | 15 | offer writes out of stamp order | – | 74, in 14 s; 6 (order) | 16 s (order) | – |
 
-## The plants
+### The plants
 
 The names are those of `f687c65`.
 
@@ -48,7 +101,7 @@ The names are those of `f687c65`.
 14. The stream is a hash of the replica's name. `Accept` goes on from the highest Seq held or parked, and `Receive` takes the replica's own stream.
 15. `Log.Offer` goes stream by stream, in place of `inOrder`.
 
-## What was missing
+### What was missing
 
 **Nothing watched the shell's syncs** (2 and 3). The simulation has a shell of its own, and a killed process keeps its page cache, so the window
 was too short to hit. `node/sync_test.go` now holds a sync open and demands silence. It caught each of 1, 2 and 3 in ten runs of ten, in under 0.1 s.

@@ -2,6 +2,7 @@ package bayou_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,5 +38,28 @@ func TestReplayingAgainTakesAFixedShareOfTime(t *testing.T) {
 	camp.now += 100 * time.Millisecond
 	if view.CatchUp(); view.Point() != camp.Head() {
 		t.Errorf("the view stays at commit %d of %d", view.Point().Commit, camp.Head().Commit)
+	}
+}
+
+// A stream may look between two slices of replay, while a write that it has yet to hear of is rolled back.
+func TestAChangeIsNotLostWhileItsWriteIsRolledBack(t *testing.T) {
+	camp := newPricedPrimary(t)
+	view := camp.View()
+	cursor := view.Cursor()
+	camp.stamp = 100
+	news := camp.arrive(2, 1, "camp 1us")[0]
+	view.Look()
+	camp.stamp = 0
+	camp.arrive(3, 50, "camp 1ms")
+	if view.Look(); view.Has(bayou.Name{Stream: 2, Seq: 1}) {
+		t.Fatal("the write was redone at once, so nothing is tested")
+	}
+	var told []*bayou.Write
+	for busy := true; busy; view.Work() {
+		changed, next, _ := view.Changed(cursor)
+		told, cursor, busy = append(told, changed...), next, view.Busy()
+	}
+	if !slices.ContainsFunc(told, func(w *bayou.Write) bool { return w.ID == news }) {
+		t.Errorf("none of the %d changes is that of %s", len(told), news)
 	}
 }
