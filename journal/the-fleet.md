@@ -1,7 +1,7 @@
 # Seeing the fleet from an office, and whose clock ends a token
 
 **As it stands.** A site tells the voters only what has changed about its laptops, and a voter takes a linked laptop to be heard whenever the
-site's server is. An idle camp of 17 costs its link IDLE. We would undo it if a laptop could be linked to its server and yet not be working.
+site's server is. An idle camp of 17 costs its emulated link 139 bytes a second, of which the reports are about 5. We would undo it if a laptop could be linked to its server and yet not be working.
 
 ## Reports
 

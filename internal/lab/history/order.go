@@ -82,7 +82,7 @@ func (p precedent) raise(r *request) precedent {
 }
 
 func (c *checker) precedentAt(commit uint64) precedent {
-	if commit == 0 {
+	if commit == 0 || commit > uint64(len(c.log)) { // whoever was shown such a commit has been judged for it
 		return precedent{}
 	}
 	return precedent{c.log[commit-1].Result.ID, commit}
