@@ -1,7 +1,7 @@
 # Windows, and what a release holds
 
 **As it stands.** Every rename and every sync of a folder goes through `internal/disk`, which retries a refused rename for two seconds and flushes
-folders on Windows too. Under Wine 8, with every replica the Windows build, `emberlab torture` ran 30 faults and 28,219 acknowledged writes with no violation.
+folders on Windows too. Under Wine 8, with every replica the Windows build, three runs of `emberlab torture` lost and reordered nothing, but [two of them failed on time limits](#three-fault-runs).
 No real Windows has run it, and a power cut there would overrule anything below.
 
 ## What reading the code found
@@ -17,6 +17,18 @@ The mark is overwritten in place, and a carried file's spool is closed before it
 
 We guessed that Wine would run the build as it is. Wine 8 lacks `ProcessPrng`, without which no Go program starts, and the call that `os.RemoveAll` deletes with.
 `.ci/wine` supplies the first and selects Go's fallback for the second, so that one path differs from the release's.
+
+## Three fault runs
+
+Each had nine replicas, which share one Wine server, and a minute of faults. The machine had 32 cores and was busy with other work.
+
+| seed | load average | acknowledged writes | |
+|-|-|-|-|
+| 1 | not noted | 28,219 | No violation. |
+| 2, at low priority | about 120 | 26,032 | The replicas agreed, but the final log was read only in part, and the checker panicked at that. With the rest read from a replica's folder, 16 acknowledgements had been overtaken by later ones. |
+| 2 | 110 to 230 | 17,971 | 113 violations of "no needless wait". Seven requests to a laptop that had just been paused got no answer in 15 s, while it answered others. |
+
+We suspect that new connections queued at the starved Wine server, and have not shown it. A run on an idle machine, or better on Windows, would tell.
 
 ## The release
 
