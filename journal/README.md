@@ -72,6 +72,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [http-api](http-api.md): who parses, and who merges sessions.
 - [generated-clients](generated-clients.md): which part of the TypeScript and Python clients is generated, and what the generators needed of the document.
 - [stale-answers](stale-answers.md): answering a client that has seen more than the replica, and what else a session must cover.
+- [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
 - [telling-a-crew](telling-a-crew.md): event streams that miss nothing, and that tell what others do to a booking.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [page](page.md): how the web page keeps a changed result from going unnoticed.
@@ -99,6 +100,6 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [simulation](simulation.md): the production code on a simulated clock, network and disk.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
 - [separate-machines](separate-machines.md): `settle` and `surge` with real packets, up to 1,008 replicas; the mass return; cost against replicas and history.
-- [planted-bugs](planted-bugs.md): whether the checks can fail.
+- [planted-bugs](planted-bugs.md): whether the checks can fail, in the first core and in the rebuilt one.
 - [checking-the-checks](checking-the-checks.md): which changed tests had lost strictness, a hunt for flakes, and a log that passed too quickly to be read.
 - [bugs](bugs.md): bugs in the product, and what found each.
