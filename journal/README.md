@@ -36,6 +36,9 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [deterministic-core](deterministic-core.md): one state machine under one lock.
 - [state-in-memory](state-in-memory.md): two million reservations in a laptop's memory.
 - [effects](effects.md): an operation is written once, and tables and the overlay know only its effects.
+- [shown](shown.md): deciding a write before it is signed, so that it carries its own answer.
+- [holds](holds.md): what a camp without a link can be promised, and how a broken promise names its cause.
+- [which-resources-to-hold](which-resources-to-hold.md): what a hold gains and costs, on five kinds of traffic.
 - [free-index](free-index.md): searching a fleet that is fully booked.
 - [search-budget](search-budget.md): bounding one write's work, and remembering what conditions have answered.
 - [storage](storage.md): what goes on disk, and how we know that it is still there.

@@ -1,0 +1,55 @@
+# Holds
+
+**Decision.** Inside a hold that is in force, a slot goes only to a write of that site which was shown that very slot. A replica says `covered_by` only if nothing tentative can take the slot back,
+and the primary records which of five causes broke a cover. [docs/api.md](../docs/api.md#holds) has the rules.
+
+**Figure.** FIGURES
+
+**We would undo** the one rule if crews often needed to amend old bookings inside another site's hold, which it forbids. We would drop dormant holds if `gap` turned out to be common.
+
+## The parts
+
+| | where |
+|-|-|
+| The rule, and `put_hold` | `booking/hold.go` |
+| When a result is covered, and why a cover broke | `booking/cover.go` |
+| Which tentative writes are sure, and which slots are in doubt | `state/forecast.go` |
+| Putting a hold in force and standing it down | `replica/steward.go` |
+
+Each resource lists the holds and service windows that have it. A state without holds costs a write one comparison, and a search one look at a list that is empty.
+
+## A free slot may not be free
+
+A camp amends a booking out of its hold, and books the freed slot. If the amend loses its new slot at the commit, the old booking stays, and the second booking fails.
+So a slot is **in doubt** if an uncovered tentative write has freed it, or was shown it and lacks it. We weighed three ways to know that.
+
+| option | |
+|-|-|
+| Scan the tail for each answer | The tail may have 200,000 writes. |
+| Cover only slots that are free in the committed state too | Simple, but no slot that the camp has cancelled could be covered again. |
+| Two effects that only tentative results have | Chosen. The overlay's undo log keeps them right through a rollback. |
+
+## Telling the causes apart
+
+A booking doesn't record its site, and two million of them shouldn't. A hold records two commits instead: when it was last put or stood down, and when it came into force. The write carries the first as its replica knew it.
+If that differs, the hold was released. If what is in the way committed between the two, it fell in the gap. Anything later is a divert, which the hold lists, or else must be the site's own.
+
+One case fits none of the five words well. A covered amend can be broken, and then a covered booking of the slot that it freed is broken too. That second one is put down to `same_site`.
+
+## When the backlog is in
+
+The number of a server's waiting writes never reaches zero in a busy camp, and it lags while the server catches up. So the server itself says whether it still has writes from the time when it was out of touch.
+Voters share what they hear of servers, apart from what they hear of sites, since a laptop that is in town must not make its camp seem connected.
+
+## Checks
+
+`emberlab sim --holds` cuts a camp off for over a minute, amid the usual faults, with a failover at the moment of the switch, a flapping return, and laptops that are apart, restored or moved.
+The plain model judges every result and every cause. The simulation also knows which writes a replica had seen, so it refuses `same_site` unless something really was unseen or broken.
+
+| planted bug | seeds of 100 that failed | also caught by |
+|-|-|-|
+| A fallback may enter the hold | 83 | `TestASitesOwnFallbackStaysOutOfItsHold` |
+| A failed amend frees its slot: an uncovered amend leaves no doubt | 2 | `TestOnlyASureEditFreesASlotForACover` |
+
+The model alone can't catch the second, since the log doesn't say what a replica had seen. It was caught so narrowly that it got a test of its own.
+The model was written by the same hand as the rules, so it guards against slips and not against a misreading.

@@ -1,0 +1,27 @@
+# What a crew was shown
+
+**Decision.** A replica decides a book or an amend before it signs it, and adds the answer to the write as a hint: the cause, the choice of each need, and a resource only where a search chose one.
+It then gives exactly that answer, unless the write has committed by the time that it is on disk. `keep`, holds and the list of changes all rest on this.
+
+**Figure.** With `keep`, it adds 0.79 bytes to each write of a camp's backlog on the uplink, which took 9.13 without. At link version 1, and so in carried files, it adds 2.28.
+`BenchmarkShown` in `wire/column` measures that on 200,000 writes of the benchmarks' traffic.
+
+**We would undo** answering before the sync if holding the lock for a whole batch came to hurt. The remedy would be to answer large batches `pending`.
+
+## The problem
+
+A write used to be signed, saved, and only then executed. So the log could not say what its crew had been told, and no rule could prefer it.
+
+## What had to change
+
+- **The answer is fixed at acceptance.** A commit can land while the write is being synced. To answer from the newer view would tell the crew one thing and the log another,
+  and then a change back to the logged slot would go untold. If the result has moved on meanwhile, event streams report it once more after the answer.
+- **The view must be ready first.** A write used to wait up to 2 s for a replay after its sync. It now waits before. A client that waits for the commit doesn't wait for a replay at all.
+- **A batch has a budget** of 15 ms and 10 µs a write, in counted work. One write may cost 150 ms, so 10,000 of them can't be decided under the lock. The rest are answered `pending`.
+- **The result is reused.** The view takes the result that the rules have just given, so a plain write is still decided once. One with `keep` is checked a second time, and any book or amend is once there are holds.
+
+## Wrong guesses
+
+- `keep` was first to be a field of the request, like a note. But clients set it unless told not to, so every booking would have been `above_level` until the cluster was upgraded.
+  It is a hint, which a replica drops below level 2 and which doesn't tell a retry from another write.
+- A kept result first worked its cause out again at the commit. That lost `too_costly` and `none_nearby`, and needed a new cause for a first choice that had come free. Now the cause travels with the slots.
