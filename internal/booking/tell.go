@@ -143,7 +143,7 @@ func (e *edit) own(s state.Standing) {
 		return
 	case !noticed && asShown && (e.req.Op == Book || s.Active):
 		return
-	case !noticed && s.Cancelled && s.Taken: // the owner has cancelled it, and knows
+	case !noticed && !pending && s.Cancelled && s.Taken: // the owner has cancelled it, and knows
 		return
 	}
 
@@ -222,12 +222,13 @@ func (e *edit) repeat(same bool) {
 // doubt makes a change of an answer that differs from what the owner was taken to know. It never ends one.
 func (e *edit) doubt(cause state.Cause) {
 	shown, said := e.answered()
-	if pending := e.req.Shown.Pending && cause != state.CauseRetried; !pending && (!said || !e.req.Shown.Known) {
+	if !e.req.Shown.Known && !e.req.Shown.Pending {
 		return
 	}
 	b, ended := owned(e.r, e.id, e.req.By.Name)
 	n := knowledge(e.r, &b, e.id, e.req.By.Name)
-	if said && state.SameSlots(n.Was, shown) {
+	refused := !said && e.req.Shown.Known // which says that the owner learnt nothing from this write
+	if said && state.SameSlots(n.Was, shown) || refused && n.Learnt != e.w.ID {
 		return
 	}
 	byOther := n.Kind.IsChange() && n.Cause == state.CauseEdited
@@ -236,7 +237,9 @@ func (e *edit) doubt(cause state.Cause) {
 	} else if said && n.Kind != state.Early {
 		n.Was = shown
 	}
-	n.Unsure = true
+	if n.Unsure = true; place(e.r, e.w.ID) > place(e.r, n.Learnt) {
+		n.Learnt, n.Acknowledged = e.w.ID, false
+	}
 	if n.Kind = kindOf(&n, b.Slots, ended, byOther); e.req.Op != Book && !e.r.Standing(e.id).Taken {
 		n.Kind = state.Early
 	}
@@ -313,7 +316,9 @@ func seen(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work
 // or by acknowledging a later state.
 func outdated(r state.Reader, m *state.Mark, n *state.Notice) bool {
 	latest := place(r, n.Learnt)
-	return n.Kind != state.Early && place(r, m.Learnt) < latest && (!n.Acknowledged || place(r, m.Version) < latest)
+	// The book is the owner's first word, even if a later one has come before it.
+	since := m.Learnt != n.Learnt && (m.Learnt == m.Booking || place(r, m.Learnt) < latest)
+	return since && (!n.Acknowledged || place(r, m.Version) < latest)
 }
 
 func checkMarks(marks []state.Mark) *FieldError {

@@ -66,8 +66,15 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 		return Record{}, err
 	}
 	rec, err := sv.record(v, id)
-	if err == ErrUnknown && sv.db.log.Stopped() != nil { // it may well be among those commits
+	switch w := sv.db.log.FindTentative(id); {
+	case err != ErrUnknown:
+	case sv.db.log.Stopped() != nil: // it may well be among those commits
 		err = sv.behind(fmt.Sprintf("the results of commits %d to %d", sv.db.view.Point().Commit+1, sv.db.head()))
+	case view == Tentative && w != nil: // this replica may have acknowledged it, and must not deny it during a replay
+		if sv.db.view.Excludes(w.Name) {
+			sv.rebaser.want()
+		}
+		err = &BehindError{Missing: "a result for that write: it is here, but has yet to be executed"}
 	}
 	sv.told(s, &rec.Result)
 	return rec, err

@@ -22,6 +22,7 @@ type Model struct {
 	records   map[string]*record // by id
 	revoked   []*client.Revoke
 	lastWords map[subject][]lastWord
+	marks     map[string]mark
 	holds     map[string]*hold
 	downtimes map[string][]downtime // by resource
 
@@ -40,6 +41,8 @@ type record struct {
 	slots       []slot        // of an active booking
 	cancelled   bool          // also of a booking that is yet to commit
 	cancelledBy []string      // crews that cancelled it before it committed
+	edits       []string      // the ids of its amends and cancels, whatever came of them
+	known       knowledge
 }
 
 // New returns the state before the first commit.
@@ -49,6 +52,7 @@ func New() *Model {
 		calendars: map[string]*calendar{},
 		records:   map[string]*record{},
 		lastWords: map[subject][]lastWord{},
+		marks:     map[string]mark{},
 		holds:     map[string]*hold{},
 		downtimes: map[string][]downtime{},
 		passed:    map[string]uint64{},
@@ -79,6 +83,7 @@ func (m *Model) Commit(e client.Entry) error {
 		return ways[0]
 	})
 	m.passed[e.Stream] = e.Seq
+	m.learn(&e, outcome, causes)
 	switch {
 	case instead != nil:
 		return fmt.Errorf("%s at commit %d is %s (%s) with slots %v, but the rules allow only %v",
@@ -161,7 +166,7 @@ func (m *Model) try(e *client.Entry, by client.Author, choose chooser) client.Ou
 		m.switchHold(w.ID, w.SwitchHold)
 	case w.Cancel != nil && m.record(w.Cancel.Booking).down != "":
 		m.putBackInService(m.record(w.Cancel.Booking))
-	case w.Upgrade != nil:
+	case w.Upgrade != nil, w.Seen != nil:
 	case w.Revoke != nil:
 		m.revoked = append(m.revoked, w.Revoke)
 	case w.Upgrade != nil: // it changes no booking

@@ -100,6 +100,8 @@ func oddRequests(id string) []booking.Request {
 		}},
 		{Op: booking.Amend, Booking: id, IfVersion: id, Site: id, After: []bayou.Name{{Stream: 1, Seq: math.MaxUint64}, {Stream: math.MaxUint64}}},
 		{Op: booking.Cancel, Booking: "a:1", IfVersion: id, Attributes: oddAttributes},
+		{Op: booking.Seen, Marks: []state.Mark{{Booking: id, Version: id, Learnt: "a:1"}}},
+		{Needs: needs, Shown: booking.Shown{Pending: true}},
 		{Op: booking.Put, After: make([]bayou.Name, booking.AfterMax)},
 		{Op: booking.Put, Resource: state.Resource{ID: id}},
 		{Op: booking.Put, Resource: state.Resource{ID: "?", Kind: id, At: far, Tags: []string{id}}},
@@ -124,8 +126,19 @@ func oddResults(id string) []state.Result {
 		{Kind: state.PutResource, Resource: state.Resource{ID: id, Tags: []string{id}}}, fence(state.ResourceTable, id),
 		{Kind: state.AddRevocation, Revocation: state.Revocation{Token: state.KeyID{4}, Name: id}, Note: id},
 	}
+	notices := []state.Effect{
+		{Kind: state.TellOwner, Booking: id, Change: state.Diverted}, {Kind: state.DropNotice, Booking: "a:10"},
+		{Kind: state.PutNotices, Notices: []state.Notice{
+			{Kind: state.Lost, Cause: 255, Was: slots, Crew: id, Unsure: true},
+			{Booking: id, Learnt: id, Was: slices.Concat(slots[1:], slots), Acknowledged: true, Outages: math.MaxUint32},
+			{Booking: "a:10", Learnt: "a:9", Asked: state.Window{Start: 1, End: state.MinuteMax}},
+		}},
+	}
+	all = append(all, notices...)
 	results := []state.Result{
 		{},
+		{Outcome: state.Duplicate, Effects: notices},
+		{Effects: slices.Concat(all[1:2], notices)},
 		{Outcome: state.Conflict, By: id},
 		{Outcome: state.Rejected, Cause: 200, Need: state.SlotsMax - 1, Attributes: oddAttributes},
 		{Effects: []state.Effect{{Kind: 99}}},
@@ -356,6 +369,9 @@ func FuzzRoundTrip(f *testing.F) {
 		bodies, results := oddBodies(id), oddResults(id)
 		f.Add(id, bodies[4], oddIDs[i/2], bodies[i%len(bodies)], results[i%len(results)].Encode(), uint64(i), uint8(i))
 	}
+	for _, w := range addedWrites() {
+		f.Add(w.ID, w.Body, w.ID, w.Body, "", uint64(1), uint8(1))
+	}
 	f.Fuzz(func(t *testing.T, id1, body1, id2, body2, result string, n uint64, copies uint8) {
 		if max(len(id1), len(id2)) > booking.IDMax || max(len(body1), len(body2), len(result)) > state.ResultMax {
 			t.Skip()
@@ -368,6 +384,7 @@ func FuzzRoundTrip(f *testing.F) {
 			entries = append(entries, bayou.Entry{Name: name, ID: id2, Result: result}, bayou.Entry{ID: id1, Result: result})
 		}
 		messages := slices.Concat(asWrites(ws, 32), asCommits(entries, 64))
-		new(link).carry(t, slices.Repeat(messages, 2)...)
+		linkAt(1).carry(t, slices.Repeat(messages, 2)...)
+		linkAt(2).carry(t, slices.Repeat(messages, 2)...)
 	})
 }
