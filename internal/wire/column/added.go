@@ -10,13 +10,13 @@ import (
 
 // An addedHead is the outline of those fields.
 type addedHead struct {
-	keep, skipHold, noted bool
-	diverts               uint8
-	shown, pending        bool
+	keep, skipHold, urgent, noted bool
+	diverts                       uint8
+	shown, pending                bool
 }
 
 func addedHeadOf(r *booking.Request) addedHead {
-	return addedHead{r.Keep, r.SkipHold, r.WriteNote != "", uint8(len(r.Divert)), r.Shown.Known, r.Shown.Pending}
+	return addedHead{r.Keep, r.SkipHold, r.Urgent, r.WriteNote != "", uint8(len(r.Divert)), r.Shown.Known, r.Shown.Pending}
 }
 
 func (m *model) spellAddedHead(h addedHead) addedHead {
@@ -24,14 +24,14 @@ func (m *model) spellAddedHead(h addedHead) addedHead {
 		return addedHead{}
 	}
 	return addedHead{
-		keep: m.flag(colRare, h.keep), skipHold: m.flag(colRare, h.skipHold), noted: m.flag(colRare, h.noted),
-		diverts: small(m, h.diverts, booking.DivertMax), shown: m.flag(colRare, h.shown), pending: m.flag(colRare, h.pending),
+		keep: m.flag(colRare, h.keep), skipHold: m.flag(colRare, h.skipHold), urgent: m.flag(colRare, h.urgent),
+		noted: m.flag(colRare, h.noted), diverts: small(m, h.diverts, booking.DivertMax), shown: m.flag(colRare, h.shown), pending: m.flag(colRare, h.pending),
 	}
 }
 
 func (m *model) added(h addedHead) {
 	r := &m.request
-	r.Keep, r.SkipHold, r.WriteNote = h.keep, h.skipHold, m.note(h.noted, r.WriteNote)
+	r.Keep, r.SkipHold, r.Urgent, r.WriteNote = h.keep, h.skipHold, h.urgent, m.note(h.noted, r.WriteNote)
 	r.Divert = resize(r.Divert, int(h.diverts))
 	for i := range r.Divert {
 		r.Divert[i] = m.repeat(m.text(r.Divert[i], parsedBytesMax))
