@@ -175,15 +175,6 @@ func (q *query) limit() int {
 	return int(min(limit, limitMax))
 }
 
-// flag reads true or false, which is the default.
-func (q *query) flag(p param) bool {
-	value := q.text(p)
-	if value != "" && value != "true" && value != "false" {
-		q.refuse(p)
-	}
-	return value == "true"
-}
-
 // ids reads a list that is separated by commas, or given as several parameters.
 func (q *query) ids(p param) []string {
 	ids := strings.FieldsFunc(strings.Join(q.values[p.name], ","), func(c rune) bool { return c == ',' })
