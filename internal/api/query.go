@@ -146,10 +146,10 @@ func (q *query) text(p param) string {
 	return value
 }
 
-// flag reads a parameter that is true or absent.
+// flag reads a parameter that is true, false or absent.
 func (q *query) flag(p param) bool {
 	given := q.text(p)
-	if given != "" && given != "true" {
+	if given != "" && given != "true" && given != "false" {
 		q.refuse(p)
 	}
 	return given == "true"
