@@ -1,8 +1,10 @@
 package booking
 
 import (
+	"cmp"
 	"slices"
 
+	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
 
@@ -145,3 +147,14 @@ func breach(r state.Reader, req *Request, cause state.Cause) state.Cause {
 
 // claimsJudgedMax bounds the work of finding out who is in the way of one slot.
 const claimsJudgedMax = 64
+
+// breachByFirstCopy is for a covered write whose id was taken by one that it hadn't seen. What a first
+// copy got is known only while the booking hasn't been edited again.
+func breachByFirstCopy(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
+	first := r.Standing(w.ID)
+	rejected := first.Owner != "" && !first.Active && !first.Cancelled
+	b, _ := r.Booking(cmp.Or(req.Booking, w.ID))
+	if res.Outcome == state.Conflict || rejected || b.Version == w.ID && !state.SameSlots(req.Shown.Slots, b.Slots) {
+		res.SetBreach(state.CauseSameSite)
+	}
+}

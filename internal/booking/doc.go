@@ -9,6 +9,7 @@
 // The rules also judge a request's author: its rights, whose booking it names, and whether
 // its token or replica has been revoked.
 //
-// Start at Rules.Decide in rules.go. It finds slots in merge.go and search.go, and
+// Start at Rules.Decide in rules.go. operation.go lists the operations, each of which is one small
+// type. Books and amends find slots in merge.go and search.go, within the holds of hold.go, and
 // condition.go compiles the CEL conditions of searches. row.go encodes requests.
 package booking

@@ -63,7 +63,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.CauseMalformed:
 		return "the write is malformed"
 	case state.CauseNoRights:
-		return "its token lacks the rights for " + operation(req)
+		return "its token lacks the rights for " + asked(req)
 	case state.CauseNotOwner:
 		return "the booking is somebody else's; ask whoever made it, or a dispatcher"
 	case state.CauseIfOwn:
@@ -88,7 +88,7 @@ var breachWords = map[state.Cause]string{
 	state.CauseReplicaRevoked: "its replica was revoked",
 }
 
-func operation(req *Request) string {
+func asked(req *Request) string {
 	if req == nil {
 		return "this operation"
 	}

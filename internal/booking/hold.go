@@ -16,7 +16,31 @@ import (
 // HoldsMax is the most holds that there can be at one time.
 const HoldsMax = 1024
 
-func putHold(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+// A putHoldOp makes, replaces or ends a hold.
+type putHoldOp struct{}
+
+func (putHoldOp) append(b []byte, r *Request) []byte {
+	return state.AppendHoldTerms(b, r.Hold)
+}
+
+func (putHoldOp) read(in reader, r *Request) bool {
+	r.Hold = in.HoldTerms()
+	return in.Done()
+}
+
+func (putHoldOp) check(r *Request) *FieldError {
+	return checkHold(r.Hold)
+}
+
+func (putHoldOp) couldGive(r *Request, e *state.Effect) bool {
+	return e.Kind == state.PutHold && slices.Equal(state.AppendHoldTerms(nil, e.Hold), state.AppendHoldTerms(nil, r.Hold))
+}
+
+func (putHoldOp) target(r *Request) state.Target {
+	return state.Target{Table: state.HoldTable, ID: r.Hold.ID}
+}
+
+func (putHoldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
 	h, old := req.Hold, r.Hold(req.Hold.ID)
 	if superseded(r, w, req) {
 		res.Cause = state.CauseSuperseded
@@ -44,16 +68,36 @@ func obstacleToHold(r state.Reader, h *state.HoldTerms) (resource string, cause 
 	return "", state.CauseNone
 }
 
-// switchHold is the primary's own write. It names the version that it judged, since it may be
+// A switchHoldOp is the primary's own write. It names the version that it judged, since it may be
 // long on its way if that primary is deposed.
-func switchHold(r state.Reader, req *Request, res *state.Result) {
+type switchHoldOp struct{}
+
+func (switchHoldOp) append(b []byte, r *Request) []byte {
+	return append(state.AppendText(state.AppendText(b, r.Hold.ID), r.IfVersion), flagIf(r.InForce, 1))
+}
+
+func (switchHoldOp) read(in reader, r *Request) bool {
+	r.Hold, r.IfVersion, r.InForce = &state.HoldTerms{ID: in.Text()}, in.Text(), in.Count(1) == 1
+	return in.Done()
+}
+
+func (switchHoldOp) check(r *Request) *FieldError {
+	return first(checkID("id", r.Hold.ID), checkID("if_version", r.IfVersion))
+}
+
+func (switchHoldOp) couldGive(r *Request, e *state.Effect) bool {
+	return e.Kind == state.SwitchHold && e.Of == r.Hold.ID && e.InForce == r.InForce
+}
+
+func (switchHoldOp) decide(_ *Rules, r state.Reader, _ *bayou.Write, req *Request, res *state.Result) (work int) {
 	h := r.Hold(req.Hold.ID)
 	if h == nil || h.Version != req.IfVersion || h.Always || h.InForce == req.InForce {
 		res.Cause = state.CauseChanged
-		return
+		return 0
 	}
 	e := res.Add(state.SwitchHold)
 	e.Of, e.InForce, res.Outcome = h.ID, req.InForce, state.Applied
+	return 0
 }
 
 // KeptFrom reports whether a hold that is in force keeps a slot from a site.

@@ -20,12 +20,8 @@ import (
 // The rows of an operation that has been released never change, not even by a flag in a fallback.
 // Added fields are attributes, since that is all that the columns of link version 1 carry.
 
-// opLevels and fieldLevels give the level of each operation, and of each field by its tag. Zero
-// means that this release doesn't know it.
-var (
-	opLevels    = [256]release.Level{Book: 1, Amend: 1, Cancel: 1, Put: 1, Revoke: 1, Upgrade: 1, Move: 2, OutOfService: 2, PutHold: 2, SwitchHold: 2, Seen: tellLevel}
-	fieldLevels = [256]release.Level{tagNote: 2, tagUntil: 2, tagDivert: 2, tagWishes: 2, tagShown: 2, tagPending: tellLevel}
-)
+// fieldLevels gives the level of each field by its tag. Zero means that this release doesn't know it.
+var fieldLevels = [256]release.Level{tagNote: 2, tagUntil: 2, tagDivert: 2, tagWishes: 2, tagShown: 2, tagPending: tellLevel}
 
 // levelUnknown is above every level that can be in force.
 const levelUnknown release.Level = math.MaxUint8
@@ -35,7 +31,7 @@ const levelUnknown release.Level = math.MaxUint8
 func LevelOf(body string) release.Level { return levelOf(OpOf(body), split(body).attributes()) }
 
 func levelOf(op Op, attributes string) release.Level {
-	level := cmp.Or(opLevels[op], levelUnknown)
+	level := cmp.Or(operations[op].level, levelUnknown)
 	for in := state.ReadRow(attributes); in.Rest() != ""; in.Text() {
 		if tag := in.Byte(); tag < ReplicaTagsFrom {
 			level = max(level, cmp.Or(fieldLevels[tag], levelUnknown))
@@ -86,15 +82,4 @@ func withHint(body string, tag uint8, value string) string {
 		return longer
 	}
 	return body
-}
-
-// upgrade raises the level. A primary never goes beyond what it knows itself, whatever it is asked.
-func upgrade(req *Request, res *state.Result, inForce release.Level) {
-	if req.Level > release.LevelMax {
-		res.Cause = state.CauseAboveLevel
-		return
-	}
-	if res.Outcome = state.Applied; req.Level > inForce {
-		res.Add(state.RaiseLevel).Level = req.Level
-	}
 }

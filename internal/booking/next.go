@@ -3,6 +3,7 @@ package booking
 import (
 	"strings"
 
+	"emberline/internal/bayou"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -19,7 +20,8 @@ const (
 
 func init() {
 	if release.Next {
-		opLevels[Probe], fieldLevels[fieldProbed] = release.LevelMax, release.LevelMax
+		op := &operations[Probe]
+		op.level, op.operation, fieldLevels[fieldProbed] = release.LevelMax, probeOp{}, release.LevelMax
 	}
 }
 
@@ -31,10 +33,23 @@ func (r *Request) AsProbe() {
 	}
 }
 
+type probeOp struct{}
+
+func (probeOp) append(b []byte, r *Request) []byte     { return state.AppendText(b, r.Booking) }
+func (probeOp) check(*Request) *FieldError             { return nil }
+func (probeOp) couldGive(*Request, *state.Effect) bool { return true }
+
+func (probeOp) read(in reader, r *Request) bool {
+	r.Booking = in.Text()
+	return in.Done()
+}
+
+func (probeOp) decide(_ *Rules, _ state.Reader, _ *bayou.Write, req *Request, res *state.Result) (work int) {
+	res.Add(state.Probed).Note, res.Outcome = req.Booking, state.Applied
+	return 0
+}
+
 func decideNext(req *Request, res *state.Result, level release.Level) {
-	if req.Op == Probe {
-		res.Add(state.Probed).Note, res.Outcome = req.Booking, state.Applied
-	}
 	if value, ok := req.Field(fieldProbed, level); ok {
 		res.Attributes = string(state.AppendAttribute(nil, fieldProbed, value))
 	}

@@ -1,9 +1,6 @@
 package booking
 
 import (
-	"fmt"
-	"strings"
-
 	"emberline/internal/bayou"
 	"emberline/internal/release"
 	"emberline/internal/state"
@@ -43,35 +40,6 @@ type Need struct {
 	Else []Fallback
 }
 
-// An Op is what a request does.
-type Op uint8
-
-const (
-	Book Op = iota
-	Amend
-	Cancel
-	Put
-	Revoke
-	Upgrade
-	Move
-	OutOfService
-	PutHold
-	SwitchHold
-)
-
-var opNames = [...]string{
-	Book: "book", Amend: "amend", Cancel: "cancel", Put: "put_resource", Revoke: "revoke", Upgrade: "upgrade",
-	Move: "move", OutOfService: "out_of_service", PutHold: "put_hold", SwitchHold: "switch_hold", Seen: "seen",
-}
-
-// String returns the operation's name in the HTTP API.
-func (o Op) String() string {
-	if int(o) < len(opNames) && opNames[o] != "" {
-		return opNames[o]
-	}
-	return fmt.Sprintf("op(%d)", uint8(o))
-}
-
 // A Request is the body of a write. Fields that its Op doesn't use are not encoded.
 type Request struct {
 	Op                   Op
@@ -102,19 +70,4 @@ type Request struct {
 
 	// Attributes are the fields of later releases, as state.AppendAttribute wrote them; see level.go.
 	Attributes string
-}
-
-// books reports whether the operation asks for slots.
-func (o Op) books() bool { return o == Book || o == Amend }
-
-// overwrites reports whether the operation replaces what an earlier write has set.
-func (o Op) overwrites() bool {
-	return o == Amend || o == Put || o == Move || o == PutHold || o == Seen
-}
-
-// RevokedBy returns what the write with this id revokes. It shares no memory with either.
-func RevokedBy(id string, r *Request) state.Revoked {
-	revoked := state.Revoked{Revocation: r.Revocation, ID: strings.Clone(id), By: strings.Clone(r.By.Name), Note: strings.Clone(r.Note)}
-	revoked.Name = strings.Clone(revoked.Name)
-	return revoked
 }

@@ -13,19 +13,7 @@ import (
 
 // The row of a request is By, Site, After as one text, the Op in one byte, the operation's
 // fields as one text, and the attributes. So a reader can find its way round an operation
-// that it doesn't know. The fields are:
-//
-//	Book         needs, crew, incident, note
-//	Amend        booking, if version, needs
-//	Cancel       booking, if version
-//	Put          id, kind, point, tags, in service
-//	Revoke       replica, token, name, before, issued, note
-//	Upgrade      level
-//	Move         id, point
-//	OutOfService id, start, end
-//	PutHold      id, site, resources, start, end, always
-//	SwitchHold   id, if version, in force
-//	Seen         marks
+// that it doesn't know. Each operation lays out its own fields.
 
 // ReplicaTagsFrom is the lowest tag of a hint, which the accepting replica adds or leaves out.
 const ReplicaTagsFrom = 128
@@ -58,38 +46,8 @@ func (r *Request) Encode() string { return string(r.Append(make([]byte, 0, 256))
 func (r *Request) Append(b []byte) []byte {
 	b = appendAccepted(state.AppendAuthor(b, &r.By), r.Op, r.Site, r.After)
 	b, start := state.BeginText(append(b, byte(r.Op)))
-	switch r.Op {
-	case Book:
-		b = appendNeeds(b, r.Needs)
-		b = state.AppendText(b, r.Crew)
-		b = state.AppendText(b, r.Incident)
-		b = state.AppendText(b, r.Note)
-	case Amend:
-		b = state.AppendText(state.AppendText(b, r.Booking), r.IfVersion)
-		b = appendNeeds(b, r.Needs)
-	case Cancel:
-		b = state.AppendText(state.AppendText(b, r.Booking), r.IfVersion)
-	case Put:
-		b = state.AppendResource(b, &r.Resource)
-	case Revoke:
-		b = state.AppendText(state.AppendRevocation(b, &r.Revocation), r.Note)
-	case Upgrade:
-		b = append(b, byte(r.Level))
-	case Move:
-		b = state.AppendPoint(state.AppendText(b, r.Resource.ID), r.Resource.At)
-	case OutOfService:
-		b = binary.AppendUvarint(binary.AppendUvarint(state.AppendText(b, r.Resource.ID), uint64(r.Window.Start)), uint64(r.Window.End))
-	case PutHold:
-		b = state.AppendHoldTerms(b, r.Hold)
-	case SwitchHold:
-		b = append(state.AppendText(state.AppendText(b, r.Hold.ID), r.IfVersion), flagIf(r.InForce, 1))
-	case Seen:
-		b = binary.AppendUvarint(b, uint64(len(r.Marks)))
-		for i := range r.Marks {
-			b = r.Marks[i].Append(b)
-		}
-	case Probe:
-		b = state.AppendText(b, r.Booking)
+	if op := operations[r.Op].operation; op != nil {
+		b = op.append(b, r)
 	}
 	return r.appendAttributes(state.EndText(b, start))
 }
@@ -189,42 +147,10 @@ func (r *Request) decode(body string, spare []state.Point) error {
 	if !row.Done() || !after.Done() || size > BodyMax || len(r.Site) > NameMax {
 		return errEnvelope
 	}
-	if opLevels[r.Op] == 0 {
+	if operations[r.Op].operation == nil {
 		return ErrUnknownOp
 	}
-	switch r.Op {
-	case Book:
-		r.Needs = in.needs(r.Needs)
-		r.Crew, r.Incident, r.Note = in.Text(), in.Text(), in.Text()
-	case Amend:
-		r.Booking, r.IfVersion = in.Text(), in.Text()
-		r.Needs = in.needs(r.Needs)
-	case Cancel:
-		r.Booking, r.IfVersion = in.Text(), in.Text()
-	case Put:
-		in.Resource(&r.Resource)
-	case Revoke:
-		in.Revocation(&r.Revocation)
-		r.Note = in.Text()
-	case Upgrade:
-		r.Level = release.Level(in.Byte())
-	case Move:
-		r.Resource.ID, r.Resource.At = in.Text(), in.Point()
-	case OutOfService:
-		r.Resource.ID, r.Window = in.Text(), state.Window{Start: state.Minute(in.Uint32()), End: state.Minute(in.Uint32())}
-	case PutHold:
-		r.Hold = in.HoldTerms()
-	case SwitchHold:
-		r.Hold, r.IfVersion, r.InForce = &state.HoldTerms{ID: in.Text()}, in.Text(), in.Count(1) == 1
-	case Seen:
-		r.Marks = make([]state.Mark, in.Count(MarksMax))
-		for i := range r.Marks {
-			in.Mark(&r.Marks[i])
-		}
-	case Probe:
-		r.Booking = in.Text()
-	}
-	if !in.Done() || len(r.After) > 0 && !r.Op.overwrites() {
+	if !operations[r.Op].read(in, r) || len(r.After) > 0 && !r.Op.overwrites() {
 		return errBody
 	}
 	return nil

@@ -3,7 +3,6 @@ package booking
 import (
 	"cmp"
 	"crypto/sha256"
-	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
@@ -25,21 +24,8 @@ type Rules struct {
 
 var _ bayou.Rules = (*Rules)(nil)
 
-// CancelsAheadMax is how many crews may cancel one id before its booking comes. The next
-// is rejected, and can cancel again when the booking is there.
-const CancelsAheadMax = 8
-
 // workPerWrite is the cost of decoding a write and applying its result.
 const workPerWrite = 8
-
-// rightsFor gives the least rights that an operation takes. Anybody may ask for the others.
-var rightsFor = [256]state.Rights{
-	Put: state.Dispatcher, Move: state.Dispatcher, OutOfService: state.Dispatcher, PutHold: state.Dispatcher,
-	Revoke: state.Admin, Upgrade: state.Admin, SwitchHold: state.Admin,
-}
-
-// Needs returns the least rights with which the operation can have an effect.
-func (o Op) Needs() state.Rights { return max(rightsFor[o], state.Crew) }
 
 // LeastRights is Op.Needs for a whole request. It also names the field that calls for them.
 func (r *Request) LeastRights() (rights state.Rights, field string) {
@@ -97,127 +83,7 @@ func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state
 	if release.Next {
 		decideNext(req, res, rs.Level(r))
 	}
-	switch req.Op {
-	case Book:
-		if cancelledFor(r.Standing(w.ID), req.By.Name) {
-			res.Cause = state.CauseCancelled
-			break
-		}
-		e := res.Add(state.MakeBooking)
-		e.Crew, e.Incident, e.Note = req.Crew, req.Incident, req.Note
-		if work = rs.merge.fill(r, req, res, e); len(req.Divert) > 0 && res.Outcome == state.Booked {
-			divert(r, req, res)
-		}
-	case Amend:
-		if res.Cause = objectionToAmend(r, w, req); res.Cause != state.CauseNone {
-			break
-		}
-		e := res.Add(state.SetSlots)
-		e.Booking = req.Booking
-		return rs.merge.fill(r, req, res, e)
-	case Cancel:
-		cancel(r, w, req, res)
-	case Put:
-		put(r, w, req, res)
-	case Move:
-		move(r, w, req, res)
-	case OutOfService:
-		outOfService(r, w, req, res)
-	case PutHold:
-		return putHold(r, w, req, res)
-	case SwitchHold:
-		switchHold(r, req, res)
-	case Revoke:
-		e := res.Add(state.AddRevocation)
-		e.Revocation, e.Note, res.Outcome = req.Revocation, req.Note, state.Applied
-	case Seen:
-		return seen(r, w, req, res)
-	case Upgrade:
-		upgrade(req, res, rs.Level(r))
-	}
-	return work
-}
-
-// cancelledFor reports whether a cancel that came ahead applies to a booking by this name.
-func cancelledFor(s state.Standing, name string) bool {
-	return s.Cancelled && (len(s.CancelledFor) == 0 || slices.Contains(s.CancelledFor, name))
-}
-
-// standingOfTarget returns what an amend or a cancel finds. Its own id counts as taken.
-func standingOfTarget(r state.Reader, w *bayou.Write, req *Request) state.Standing {
-	if req.Booking == w.ID {
-		return state.Standing{Taken: true}
-	}
-	return r.Standing(req.Booking)
-}
-
-func objectionToAmend(r state.Reader, w *bayou.Write, req *Request) state.Cause {
-	switch s := standingOfTarget(r, w, req); {
-	case !s.Taken:
-		return state.CauseNotArrived
-	case !s.Active && !s.Cancelled:
-		return state.CauseUnknownBooking
-	case notOwner(s, req):
-		return state.CauseNotOwner
-	case superseded(r, w, req):
-		return state.CauseSuperseded
-	case changed(r, req):
-		return state.CauseChanged
-	case s.Cancelled:
-		return state.CauseCancelled
-	}
-	return state.CauseNone
-}
-
-// cancel frees a booking's slots. It marks an id that no write has yet, so that a booking which
-// arrives under it later is rejected: any booking after a dispatcher's cancel, and after a
-// crew's only its own.
-func cancel(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
-	s := standingOfTarget(r, w, req)
-	ifOwn := !s.Taken && req.By.Rights < state.Dispatcher
-	switch {
-	case s.Taken && !s.Active && r.ServiceWindow(req.Booking) != nil:
-		backInService(req, res)
-	case notOwner(s, req):
-		res.Cause = state.CauseNotOwner
-	case changed(r, req):
-		res.Cause = state.CauseChanged
-	case ifOwn && len(s.CancelledFor) >= CancelsAheadMax && !cancelledFor(s, req.By.Name):
-		res.Cause = state.CauseCancelsAhead
-	case s.Active || !s.Taken:
-		e := res.Add(state.CancelBooking)
-		if e.Booking, e.IfOwn, res.Outcome = req.Booking, ifOwn, state.Applied; ifOwn {
-			res.Cause = state.CauseIfOwn
-		}
-	default:
-		res.Outcome = state.Applied // there is nothing to free
-	}
-}
-
-func notOwner(s state.Standing, req *Request) bool {
-	return s.Active && req.By.Rights < state.Dispatcher && s.Owner != req.By.Name
-}
-
-// changed reports whether the target is a booking with another version than the request asks for.
-func changed(r state.Reader, req *Request) bool {
-	if req.IfVersion == "" {
-		return false
-	}
-	b, ok := r.Booking(req.Booking)
-	return ok && b.Version != req.IfVersion
-}
-
-// target returns the row that the request overwrites.
-func (r *Request) target() state.Target {
-	switch r.Op {
-	case Put, Move:
-		return state.Target{Table: state.ResourceTable, ID: r.Resource.ID}
-	case PutHold:
-		return state.Target{Table: state.HoldTable, ID: r.Hold.ID}
-	case Seen:
-		return state.Target{Table: state.NoticeTable}
-	}
-	return state.Target{Table: state.BookingTable, ID: r.Booking}
+	return operations[req.Op].decide(rs, r, w, req, res)
 }
 
 // superseded reports whether the author has since overwritten the same row at another replica.
@@ -246,13 +112,10 @@ func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) string {
 		res.Outcome = state.Duplicate
 	}
 	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil && req.Op.books() {
-		id := cmp.Or(req.Booking, w.ID)
 		if req.Shown.Cover.Hold != "" && !r.IsTentative() {
-			if b, _ := r.Booking(id); !same || !state.SameSlots(req.Shown.Slots, b.Slots) {
-				res.SetBreach(state.CauseSameSite) // it hadn't seen the first copy
-			}
+			breachByFirstCopy(r, w, req, &res)
 		}
-		(&edit{r: r, w: w, req: req, res: &res, id: id}).repeat(same)
+		(&edit{r: r, w: w, req: req, res: &res, id: cmp.Or(req.Booking, w.ID)}).repeat(same)
 	}
 	return res.Encode()
 }

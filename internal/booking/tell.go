@@ -2,6 +2,7 @@ package booking
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -14,9 +15,6 @@ import (
 // The owner learns in two ways that the log can see: from the answer to its own book, amend or cancel,
 // and by acknowledging a mark with seen. This file adds the effects that keep a notice of what it has
 // learnt, whenever that is not simply the present state. journal/changes.md has the reasoning.
-
-// Seen acknowledges the states that Marks name.
-const Seen Op = 16
 
 // MarksMax is the most marks in one seen. BodyMax usually allows about half as many.
 const MarksMax = state.NoticesMax
@@ -276,9 +274,40 @@ func addNotice(e *state.Effect, w *bayou.Write, n state.Notice) {
 // workPerMark is the cost of looking at a booking and its notice.
 const workPerMark = 10
 
-// seen takes the owner to know the state that each mark names. If the booking stands otherwise by
+// A seenOp acknowledges the states that its marks name.
+type seenOp struct{}
+
+func (seenOp) append(b []byte, r *Request) []byte {
+	b = binary.AppendUvarint(b, uint64(len(r.Marks)))
+	for i := range r.Marks {
+		b = r.Marks[i].Append(b)
+	}
+	return b
+}
+
+func (seenOp) read(in reader, r *Request) bool {
+	r.Marks = make([]state.Mark, in.Count(MarksMax))
+	for i := range r.Marks {
+		in.Mark(&r.Marks[i])
+	}
+	return in.Done()
+}
+
+func (seenOp) check(r *Request) *FieldError {
+	return checkMarks(r.Marks)
+}
+
+func (seenOp) couldGive(*Request, *state.Effect) bool {
+	return false // it has effects only on notices
+}
+
+func (seenOp) target(*Request) state.Target {
+	return state.Target{Table: state.NoticeTable}
+}
+
+// decide takes the owner to know the state that each mark names. If the booking stands otherwise by
 // now, that is a change like any other.
-func seen(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+func (seenOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
 	res.Outcome = state.Applied
 	e, late, done := res.Add(state.PutNotices), overtaken(r, w, req), map[string]bool{}
 	for _, m := range slices.Backward(req.Marks) { // the last mark of a booking counts

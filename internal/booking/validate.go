@@ -111,35 +111,10 @@ func ValidateID(id string) error {
 
 func (r *Request) checkForm() *FieldError {
 	var e *FieldError
-	switch r.Op {
-	case Book:
-		e = first(checkNeeds(r.Needs), checkDivert(r.Divert), checkText("crew", r.Crew, LabelMax),
-			checkText("incident", r.Incident, LabelMax), checkText("note", r.Note, NoteMax))
-	case Amend:
-		e = first(checkTarget(r), checkNeeds(r.Needs))
-		if e == nil && (r.Crew != "" || r.Incident != "" || r.Note != "") {
-			e = &FieldError{"", "can't change crew, incident or note", "send only booking and needs"}
-		}
-	case Cancel:
-		e = checkTarget(r)
-	case Put:
-		e = first(checkName("id", r.Resource.ID, NameMax), checkName("kind", r.Resource.Kind, NameMax),
-			checkPoint(r.Resource.At), checkTags(r.Resource.Tags))
-	case Revoke:
-		e = first(checkRevocation(&r.Revocation), checkText("note", r.Note, NoteMax))
-	case Seen:
-		e = checkMarks(r.Marks)
-	case Move:
-		e = first(checkName("resource", r.Resource.ID, NameMax), checkPoint(r.Resource.At))
-	case OutOfService:
-		e = first(checkName("resource", r.Resource.ID, NameMax), checkWindow(r.Window))
-	case PutHold:
-		e = checkHold(r.Hold)
-	case SwitchHold:
-		e = first(checkID("id", r.Hold.ID), checkID("if_version", r.IfVersion))
-	case Upgrade, Probe: // any level may be asked for
-	default:
-		e = &FieldError{"", "is not an operation", "use book, amend, cancel, put_resource or revoke"}
+	if op := operations[r.Op].operation; op != nil {
+		e = op.check(r)
+	} else {
+		e = &FieldError{"", "is not an operation", "use one that /openapi.json lists"}
 	}
 	if e != nil {
 		return e.under("%s", r.Op)

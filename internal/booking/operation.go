@@ -1,0 +1,89 @@
+package booking
+
+import (
+	"fmt"
+
+	"emberline/internal/bayou"
+	"emberline/internal/release"
+	"emberline/internal/state"
+)
+
+// An Op is what a request does. The numbers are stored.
+type Op uint8
+
+const (
+	Book Op = iota
+	Amend
+	Cancel
+	Put
+	Revoke
+	Upgrade
+	Move
+	OutOfService
+	PutHold
+	SwitchHold
+
+	Seen Op = 16
+)
+
+// operations gives each Op its name in the HTTP API, its rules level and the least rights that it
+// takes. Those that this release doesn't know have none of that.
+var operations = [256]struct {
+	name   string
+	level  release.Level
+	rights state.Rights
+	operation
+}{
+	Book:         {"book", 1, state.Crew, bookOp{}},
+	Amend:        {"amend", 1, state.Crew, amendOp{}},
+	Cancel:       {"cancel", 1, state.Crew, cancelOp{}},
+	Put:          {"put_resource", 1, state.Dispatcher, putOp{}},
+	Revoke:       {"revoke", 1, state.Admin, revokeOp{}},
+	Upgrade:      {"upgrade", 1, state.Admin, upgradeOp{}},
+	Move:         {"move", 2, state.Dispatcher, moveOp{}},
+	OutOfService: {"out_of_service", 2, state.Dispatcher, outOfServiceOp{}},
+	PutHold:      {"put_hold", 2, state.Dispatcher, putHoldOp{}},
+	SwitchHold:   {"switch_hold", 2, state.Admin, switchHoldOp{}},
+	Seen:         {"seen", tellLevel, state.Crew, seenOp{}},
+}
+
+// An operation is all that this package knows of one Op.
+type operation interface {
+	// append appends the fields of a request that the operation uses. Once released, they never change.
+	append(b []byte, r *Request) []byte
+	// read is the inverse of append, and reports whether that could have made the row.
+	read(in reader, r *Request) bool
+	// check judges the form of those fields.
+	check(r *Request) *FieldError
+	// decide fills in res, which starts out as a rejection. The author has the rights.
+	decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int)
+	// couldGive reports whether e could be the main effect of the request in some state.
+	couldGive(r *Request, e *state.Effect) bool
+}
+
+// An overwriter is an operation that replaces what an earlier write has set.
+type overwriter interface {
+	// target returns the row that a request overwrites.
+	target(r *Request) state.Target
+}
+
+// String returns the operation's name in the HTTP API.
+func (o Op) String() string {
+	if operations[o].name == "" {
+		return fmt.Sprintf("op(%d)", uint8(o))
+	}
+	return operations[o].name
+}
+
+// Needs returns the least rights with which the operation can have an effect.
+func (o Op) Needs() state.Rights { return max(operations[o].rights, state.Crew) }
+
+// books reports whether the operation asks for slots.
+func (o Op) books() bool { return o == Book || o == Amend }
+
+func (o Op) overwrites() bool {
+	_, ok := operations[o].operation.(overwriter)
+	return ok
+}
+
+func (r *Request) target() state.Target { return operations[r.Op].operation.(overwriter).target(r) }
