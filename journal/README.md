@@ -35,6 +35,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 
 - [deterministic-core](deterministic-core.md): one state machine under one lock.
 - [state-in-memory](state-in-memory.md): two million reservations in a laptop's memory.
+- [memory-follows-live-bookings](memory-follows-live-bookings.md): dead writes leave memory for a shelf on disk.
 - [effects](effects.md): an operation is written once, and tables and the overlay know only its effects.
 - [free-index](free-index.md): searching a fleet that is fully booked.
 - [search-budget](search-budget.md): bounding one write's work, and remembering what conditions have answered.
@@ -49,7 +50,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [voter-recovery](voter-recovery.md): a voter can't tell that its disk is old.
 - [changing-voters](changing-voters.md): adding and removing voters, when an old disk holds an old list of them.
 - [lost-voters](lost-voters.md): ending the wait for a voter that will never come back.
-- [voter-restart](voter-restart.md): why voters, and only they, start from a snapshot.
+- [voter-restart](voter-restart.md): why voters were the first to start from a checkpoint.
 
 ## Between replicas
 

@@ -1,5 +1,7 @@
 # A voter starts from a snapshot
 
+The snapshot is now called a checkpoint, and [every replica starts from one](memory-follows-live-bookings.md).
+
 **The problem.** We [chose to keep no checkpoint](catching-up.md): the state is the fold of the history, and a start replays
 all of it. That is simple, and costs about a second for each million commits on a quiet machine. The long
 [torture runs](fault-runs.md) showed what it costs a voter. On a saturated VM the median time from a voter's

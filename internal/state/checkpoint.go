@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 9
+const checkpointVersion = 10
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -111,7 +111,7 @@ func (t *tape) state(s *Tables) {
 
 func (t *tape) ids(ids *idTable) {
 	list(t, &ids.pages, func(p *page) {
-		t.long(&p.first)
+		word(t, &p.number)
 		word(t, &p.client)
 		word(t, &p.used)
 	})

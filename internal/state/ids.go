@@ -34,7 +34,7 @@ type idTable struct {
 
 const (
 	pageSize         = 32
-	counterDigitsMax = 18
+	counterDigitsMax = 11 // so that a page's number has 32 bits
 	looseClient      = math.MaxUint32
 )
 
@@ -44,7 +44,7 @@ type client struct {
 }
 
 type page struct {
-	first  uint64 // counter, or number of a loose id
+	number uint32 // its first counter, or number of a loose id, over pageSize
 	client uint32
 	used   uint32 // a bit for each counter that has its key here; others may be loose
 }
@@ -99,27 +99,27 @@ func (t *idTable) paged(client string, counter uint64) (k key, used bool) {
 
 func (t *idTable) pagedAmong(pages []uint32, counter uint64) (k key, used bool) {
 	offset := counter % pageSize
-	i, ok := t.rank(pages, counter-offset)
+	i, ok := t.rank(pages, uint32(counter/pageSize))
 	if !ok {
 		return noKey, false
 	}
 	return key(pages[i])*pageSize + key(offset), t.pages[pages[i]].used&(1<<offset) != 0
 }
 
-// rank returns where the page that starts at first is, or would be, among a client's.
-func (t *idTable) rank(pages []uint32, first uint64) (int, bool) {
+// rank returns where the page with a number is, or would be, among a client's.
+func (t *idTable) rank(pages []uint32, number uint32) (int, bool) {
 	if len(pages) == 0 {
 		return 0, false
 	}
 	// A client that counts without gaps has every page up to its latest.
 	latest := len(pages) - 1
-	if behind := (t.pages[pages[latest]].first - first) / pageSize; behind <= uint64(latest) {
-		if i := latest - int(behind); t.pages[pages[i]].first == first {
+	if behind := t.pages[pages[latest]].number - number; behind <= uint32(latest) {
+		if i := latest - int(behind); t.pages[pages[i]].number == number {
 			return i, true
 		}
 	}
-	return slices.BinarySearchFunc(pages, first, func(p uint32, first uint64) int {
-		return cmp.Compare(t.pages[p].first, first)
+	return slices.BinarySearchFunc(pages, number, func(p, number uint32) int {
+		return cmp.Compare(t.pages[p].number, number)
 	})
 }
 
@@ -175,17 +175,17 @@ func (t *idTable) openPage(name string, counter uint64) key {
 		t.clients = append(t.clients, client{name: name})
 		t.clientAt[name] = c
 	}
-	offset := counter % pageSize
-	i, _ := t.rank(t.clients[c].pages, counter-offset)
-	p := t.addPage(page{first: counter - offset, client: c})
-	t.clients[c].pages = slices.Insert(t.clients[c].pages, i, p)
-	return key(p)*pageSize + key(offset)
+	number := uint32(counter / pageSize)
+	i, _ := t.rank(t.clients[c].pages, number)
+	p := t.addPage(page{number: number, client: c})
+	t.clients[c].pages = slices.Insert(withRoom(t.clients[c].pages), i, p)
+	return key(p)*pageSize + key(counter%pageSize)
 }
 
 func (t *idTable) addLoose(id string) key {
 	number := t.loose.total
 	if number%pageSize == 0 {
-		t.loosePage = t.addPage(page{first: uint64(number), client: looseClient})
+		t.loosePage = t.addPage(page{number: number / pageSize, client: looseClient})
 	}
 	k := key(t.loosePage)*pageSize + key(number%pageSize)
 	t.loose.add(id, k)
@@ -196,8 +196,17 @@ func (t *idTable) addPage(p page) uint32 {
 	if len(t.pages) == int(noKey/pageSize) {
 		panic("state: out of keys") // after some 4 billion ids
 	}
-	t.pages = append(t.pages, p)
+	t.pages = append(withRoom(t.pages), p)
 	return uint32(len(t.pages) - 1)
+}
+
+// withRoom makes room for one more in a list that grows with every write, live or dead. It leaves
+// less to spare than append would.
+func withRoom[T any](list []T) []T {
+	if len(list) < cap(list) {
+		return list
+	}
+	return append(make([]T, 0, len(list)+len(list)/32+2), list...)
 }
 
 // dropShelved lets go of the text of those ids of a chunk whose records are shelved.
@@ -206,7 +215,7 @@ func (t *idTable) dropShelved(chunk int, shelved *keySet) {
 	pages := t.pages[chunk*pagesPerChunk:]
 	for i, p := range pages[:min(pagesPerChunk, len(pages))] {
 		if p.client == looseClient {
-			t.loose.drop(uint32(p.first/pageSize), uint32(shelved[i*pageSize/64]>>(i*pageSize%64)))
+			t.loose.drop(p.number, uint32(shelved[i*pageSize/64]>>(i*pageSize%64)))
 		}
 	}
 }
@@ -214,7 +223,7 @@ func (t *idTable) dropShelved(chunk int, shelved *keySet) {
 // id is the inverse of intern.
 func (t *idTable) id(k key) string {
 	p := t.pages[k/pageSize]
-	n := p.first + uint64(k%pageSize)
+	n := uint64(p.number)*pageSize + uint64(k%pageSize)
 	if p.client == looseClient {
 		return t.loose.id(uint32(n))
 	}

@@ -12,7 +12,7 @@ func TestEveryIDKeepsItsOwnKey(t *testing.T) {
 	for range 50_000 {
 		n := rng.IntN(3000)
 		id := oneOf(rng, fmt.Sprint("a:", n), fmt.Sprint("a:0", n), fmt.Sprint("a:b:", n), fmt.Sprint(":", n), fmt.Sprint(n),
-			fmt.Sprint("a:", 999_999_999_999_999_000+int64(n)), fmt.Sprint("a:+", n), "a:", "", fmt.Sprintf("%x", rng.Uint64()))
+			fmt.Sprint("a:", 999_999_999_999_999_000+int64(n)), fmt.Sprint("a:", 99_999_999_000+int64(n)), fmt.Sprint("a:+", n), "a:", "", fmt.Sprintf("%x", rng.Uint64()))
 		want, seen := keys[id]
 		if !seen {
 			want = noKey

@@ -123,7 +123,7 @@ func (l *ledger) own(k key) *chunk {
 }
 
 func (l *ledger) grow() {
-	l.chunks = append(l.chunks, chunk{})
+	l.chunks = append(withRoom(l.chunks), chunk{})
 	if old := len(l.chunks) - 1 - plainChunks; old >= 0 && l.chunks[old].plain != nil {
 		l.due = append(l.due, old)
 	}

@@ -140,7 +140,7 @@ func (l *looseIDs) find(id string) key {
 // add takes keys that are consecutive within each group.
 func (l *looseIDs) add(id string, k key) {
 	if l.total%pageSize == 0 {
-		l.groups = append(l.groups, looseGroup{first: k})
+		l.groups = append(withRoom(l.groups), looseGroup{first: k})
 	}
 	spelling := string(appendSpelling(make([]byte, 0, spellingRoom), id))
 	l.groups[len(l.groups)-1].spellings += string(AppendText(make([]byte, 0, spellingRoom), spelling))
@@ -156,9 +156,9 @@ func (l *looseIDs) enter(spelling string) {
 		}
 	}
 	// The index is most of what a dead id costs, so it grows in small steps.
-	if int(l.total) >= len(l.index)/6*5 {
+	if int(l.total) >= len(l.index)/8*7 {
 		old := l.index
-		l.index = make([]looseEntry, len(old)+len(old)/4)
+		l.index = make([]looseEntry, len(old)+len(old)/8)
 		for _, e := range old {
 			if e.hash != 0 {
 				l.insert(e)

@@ -66,7 +66,7 @@ func (p *prefetch) touchIDs(t *idTable) {
 	}
 	for _, c := range p.clients {
 		pages := t.clients[c].pages
-		p.touched += t.pages[pages[len(pages)-1]].first
+		p.touched += uint64(t.pages[pages[len(pages)-1]].number)
 	}
 	p.clients = p.clients[:0]
 }
