@@ -3,7 +3,7 @@
 **Decision.** What is left of a write that holds no booking leaves memory for a *shelf*: one file that is never synced, and that each start fills anew
 from the checkpoint (`state/shelf.go`, `store/shelf.go`). Memory still knows which ids are taken, so a new write reads no disk. Every replica starts from a checkpoint, which it loads as a stream.
 
-**Figure.** HEADLINE
+**Figure.** A laptop with 2 million live bookings takes 109 MB, and 129 MB if they lie among 10 million writes: 18% more, where a fifth was allowed. Without the shelf it took 247 MB.
 
 **We would undo it** if retries of old writes became common on slow disks, since the shelf is read under the replica's lock. If most ids became UUIDs, their index would have to go to disk as well.
 
@@ -29,9 +29,21 @@ in memory, and the shelf is read only if that matches: 274 times in the 10 milli
 ## Measurements
 
 `emberlab bench memory --link lan`, plain and with `--cancelled 4000000`. It measures the resident memory of a real laptop process, 35 MB of which is its program. One id in twenty is a UUID.
-Each figure is one run. The machine was very busy, with a load of 40 or more on 32 cores, so the times are upper bounds.
+Each figure is one run. The machine was very busy, with a load between 40 and 200 on 32 cores, so the times say little.
 
-TABLE
+| | 2 million writes | 10 million |
+|-|-|-|
+| Without the shelf, MB | 109 | 247 |
+| With the shelf, MB | 107, 107, 108, 108 | 131, 131, 134 |
+| **With pages of 12 bytes and less room to spare in lists, MB** | 108, 110 | 128, 129 |
+| The same after `kill -9` and a start, MB | 112, 115 | 131, 135 |
+| From that start to the first read, over all runs with the shelf, s | 1.2 to 3.0 | 0.6, 2.2, 3.3, 4.4, 4.6 |
+| Processor time of those starts, s | 1.3 to 2.0 | 1.0, 2.8, 1.3, 3.5, 3.6 |
+
+A start applies the commits since the last checkpoint, which may be 780,000 at this size. The three starts that took over 3 s ran at a load above 80.
+The smaller pages have one cost: a counter of more than 11 digits now takes as much memory as a UUID.
+
+In profiles of `BenchmarkApply`, applying 2.2 million commits three times took 9.9 s of processor time without the shelf, and 10.2 s with it.
 
 ## What is still missed
 
