@@ -191,6 +191,7 @@ func keepHomes(t *testing.T, name, commit string) {
 	_, err := server.user().SubmitBatch(t.Context(), carried)
 	server.must(err)
 	server.run("carry", "write", filepath.Join(server.home, "carried"), "--token", office.token())
+	laptop.await("holding its server's writes", func(s client.Status) bool { return s.Tentative == len(carried) })
 	server.shutDown()
 	_, err = laptop.user().SubmitBatch(t.Context(), unsent)
 	laptop.must(err)
