@@ -261,7 +261,10 @@ func TestAnotherReleaseIgnoresTheCheckpoint(t *testing.T) {
 		l.submitAll(l.at("voter-1"), batch)
 	}
 	l.settle()
-	eventually(t, func() error { _, err := os.Stat(filepath.Join(l.replica("voter-1").Dir, "history", "STATE")); return err })
+	eventually(t, func() error {
+		_, err := os.Stat(filepath.Join(l.replica("voter-1").Dir, "history", "STATE"))
+		return err
+	})
 	before := l.status("voter-1")
 	l.restartAs(emberline, "voter-1")
 	l.awaitStatus("voter-1", "where it was", func(s client.Status) bool { return s.Ready && s.Digest == before.Digest })
