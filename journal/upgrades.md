@@ -37,6 +37,8 @@ These were weighed, not measured.
 - **A clean stop refused writes.** Requests were cancelled at the signal, so a write on its way to the disk got 503. The runbook's load met that at its second restart.
   Requests now get a second to finish.
 - **A stopped replica said 404 for a write that it had acknowledged.** This one was found by reading. After a restart the write has left its tail, and its commit is beyond the stop. It now answers 503.
+- **A restarted primary said 404 for a write that it had acknowledged,** for the moment before its commit. Its view had only the writes of its new stream. That has nothing to do with
+  releases, but a rollout restarts voters often. A read now waits for any write that is in the tail.
 - **Ignoring every unknown kind of message from 128 on** let a peer send nonsense without losing its link, which a test of hostile peers noticed. Only 128 to 191 are optional.
 
 ## Limits
