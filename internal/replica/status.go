@@ -79,7 +79,7 @@ func (r Reporter) Status() Status {
 	s.Primary, s.PrimaryChanges = r.router.Primary()
 	s.Level, s.UpgradeNeeded = db.level(), db.upgradeNeeded() != ""
 	if s.UpgradeNeeded || db.log.Stopped() != nil {
-		s.Alarm = explainStop(db)
+		s.Alarm = cmp.Or(s.Alarm, explainStop(db))
 	}
 	if why := r.reception.explain(db.revocations.Barred().Revoked(r.members.ownKey()), s.Stalled != "", now); why != "" {
 		s.Revoked, s.Stalled = true, why
@@ -117,6 +117,9 @@ func (r Reporter) stalled() string {
 
 // Commit returns the highest CSN that readers see.
 func (r Reporter) Commit() bayou.CSN { return r.db.view.Point().Commit }
+
+// Markable returns the commit for the folder's mark, once the history has been flushed for the last time.
+func (r Reporter) Markable() bayou.CSN { return r.db.markable() }
 
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
 func (r Reporter) CommitOf(id string) bayou.CSN { return r.service.commitOf(id) }
