@@ -61,8 +61,7 @@ func (s *Server) serves(session replica.Session, view replica.View) bool {
 // predict marks the answer as stale if the replica is behind the session that the client sent. New
 // writes have been answered all the same, and it does that for the retries.
 func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submission, results []replica.Result) {
-	tentative := func(r replica.Result) bool { return r.Commit == 0 }
-	if !slices.ContainsFunc(results, tentative) || !s.Node.Status().Ready || s.serves(sent, replica.Tentative) {
+	if !s.Node.Status().Ready || s.serves(sent, replica.Tentative) {
 		return
 	}
 	c.stale = true

@@ -21,6 +21,7 @@ type replay struct {
 
 	seen    uint64 // tail.added when nothing was left to execute
 	filled  bool   // that has happened at least once
+	hasty bool // a write keeps the result that it last had, if that still fits
 	skipped bool   // some writes belong too far back to be fitted in
 }
 
@@ -105,6 +106,11 @@ const (
 // the time that it took if that is more, as it is on a slow or a busy machine.
 func (r *replay) execute(rules Rules, h *held, now func() time.Duration) (result string, work int) {
 	began := now()
+	if r.hasty && h.told != "" && r.prepare().Reapply(uint64(h.Stream), h.Seq, h.ID, h.told) {
+		work = timed(workPerRepeat, now()-began)
+		r.record(h, h.told, work)
+		return h.told, work
+	}
 	if _, taken := r.prepare().Lookup(h.ID); taken {
 		// A repeat changes no booking, and only the primary need say of which sort it is.
 		result, work = rules.Repeat(r.overlay, h.Write, true), workPerRepeat

@@ -263,14 +263,18 @@ func (v *View) Long() bool { return v.cost() > lookWorkMax }
 
 // Stale reports whether the view must be built anew to show all that the log holds.
 func (v *View) Stale() bool {
-	return v.shown.filled && v.next == nil && (v.shown.skipped || v.shown.base != v.log.applied || v.LacksReceipts())
+	return v.shown.filled && v.next == nil && (v.shown.skipped || v.shown.hasty || v.shown.base != v.log.applied || v.LacksReceipts())
 }
 
 // Rebase has the whole tail of a Stale view replayed on the head, whatever that costs. If the
 // tail is Long, Work builds the new view while the old one is shown.
+//
+// Crews are waiting for receipts, so to show those a long tail is replayed in haste, without the
+// rules where it can be. The view then stays Stale, until a later Rebase finds no new receipts.
 func (v *View) Rebase() {
 	if v.Long() {
 		v.next = v.log.newReplay()
+		v.next.hasty = v.LacksReceipts()
 	} else {
 		v.showHead()
 	}

@@ -99,7 +99,10 @@ func (p *rebaser) watch(now time.Duration, tentative int) {
 
 func (p *rebaser) due(now time.Duration, s staleness) bool {
 	rested := now - p.restingSince
-	if p.wanted || p.awaited && s.receipts || !s.ready && !s.catchingUp {
+	if p.awaited && s.receipts {
+		return true
+	}
+	if p.wanted || !s.ready && !s.catchingUp {
 		return rested >= rebaseRestWanted*p.took
 	}
 	gap := max(rebaseGapMin, rebaseRest*p.took)

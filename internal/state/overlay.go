@@ -95,6 +95,16 @@ func (o *Overlay) Apply(stream, seq uint64, id, result string) {
 	}
 }
 
+// Reapply is Apply for a result that the rules gave on some other state. If that doesn't fit this
+// one, it changes nothing and reports false.
+func (o *Overlay) Reapply(stream, seq uint64, id, result string) bool {
+	err := o.try(stream, seq, id, result)
+	if err != nil {
+		o.Undo(len(o.steps) - 1)
+	}
+	return err == nil
+}
+
 func (o *Overlay) try(stream, seq uint64, id, result string) error {
 	first := record{order: uint32(len(o.steps)), bits: known | tentative}
 	o.beginStep(stream)
