@@ -126,6 +126,11 @@ func (s *Server) getWrite(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	if c.query.wait {
 		_ = s.Node.AwaitCommit(ctx, id) // failing that, the answer is the result as it stands
+		if c.query.view == replica.Tentative {
+			c.query.view = replica.Earliest
+		} else { // if it was a receipt that came, the session now has it, and the read waits for the log
+			_, _ = s.Node.Result(noWait, &c.session, replica.Earliest, id)
+		}
 	}
 	record, err := s.record(ctx, c, id)
 	if errors.Is(err, replica.ErrUnknown) {

@@ -49,12 +49,26 @@ func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
 			sorted = false
 		}
 		rs.list, rs.upTo[r.Stream], fresh = append(rs.list, r), r.Seq, fresh.Plus(r.Entry)
+		if h := l.tail.find(r.Name); h != nil && h.ID == r.ID {
+			h.receipt = &r
+		}
 		rs.added++
 	}
 	if !sorted {
 		rs.list = slices.SortedFunc(slices.Values(rs.list), func(a, b Receipt) int { return byCommit(a, b.Commit) })
 	}
 	return fresh
+}
+
+// Receipts counts those that have ever come.
+func (l *Log) Receipts() uint64 { return l.receipts.added }
+
+// ReceiptOf returns the receipt of the tentative write that FindTentative finds, or nil, and that write.
+func (l *Log) ReceiptOf(id string) (*Receipt, *Write) {
+	if h := l.tail.byID[id]; h != nil && l.contradicted == nil && l.stopped == nil {
+		return h.receipt, h.Write
+	}
+	return nil, nil
 }
 
 // Contradicted returns an error once a commit has differed from its receipt. A voter has then

@@ -21,7 +21,7 @@ type replay struct {
 
 	seen    uint64 // tail.added when nothing was left to execute
 	filled  bool   // that has happened at least once
-	hasty bool // a write keeps the result that it last had, if that still fits
+	hasty   bool   // a write keeps the result that it last had, if that still fits
 	skipped bool   // some writes belong too far back to be fitted in
 }
 

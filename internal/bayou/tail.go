@@ -12,9 +12,10 @@ import (
 // held is a tentative write with what readers have been shown of it.
 type held struct {
 	*Write
-	told   string // its result, as readers could last see it
-	toldAt uint64 // the number in the changeLog at which it got that result
-	owed   bool   // some reader lacks that result, so its next execution is news in any case
+	told    string // its result, as readers could last see it
+	toldAt  uint64 // the number in the changeLog at which it got that result
+	receipt *Receipt
+	owed    bool // some reader lacks that result, so its next execution is news in any case
 }
 
 // tail holds the tentative writes.

@@ -58,6 +58,16 @@ func (sv *Service) Read(s *Session, view View) (state.Reader, error) {
 
 // Record returns the write with this ID and its result in the view.
 func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
+	if rec, ok := sv.receipted(id); ok && view == Earliest && sv.start.ready {
+		sv.told(s, &rec.Result)
+		sv.rebaser.want()
+		return rec, nil
+	} else if ok && view == Tentative && sv.shownFinal(id) == 0 {
+		sv.rebaser.want() // the client will ask again
+	}
+	if view == Earliest {
+		view = Tentative
+	}
 	if sv.commitOf(id) != 0 && view == Tentative && len(s.Writes) == 0 && s.Early.Commit == 0 {
 		view = Committed // the answer is the same, and needs no replay
 	}
@@ -80,8 +90,27 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 	return rec, err
 }
 
-// finalOf is like commitOf, but counts the receipts in the tentative view.
+// receipted returns what a receipt says of an ID that the committed view lacks. One for a later copy
+// of a request says nothing.
+func (sv *Service) receipted(id string) (Record, bool) {
+	r, w := sv.db.log.ReceiptOf(id)
+	if r == nil || state.OutcomeOf(r.Result).Repeats() || sv.commitOf(id) != 0 {
+		return Record{}, false
+	}
+	rec, err := describe(sv.db.view.Committed(), r.Commit, r.Entry, bayou.Request{Body: w.Body})
+	return rec, err == nil
+}
+
+// finalOf is like commitOf, but counts receipts.
 func (sv *Service) finalOf(id string) bayou.CSN {
+	if rec, ok := sv.receipted(id); ok {
+		return rec.Commit
+	}
+	return sv.shownFinal(id)
+}
+
+// shownFinal counts only those in the tentative view.
+func (sv *Service) shownFinal(id string) bayou.CSN {
 	if sv.db.view.Early() == 0 {
 		return sv.commitOf(id)
 	}

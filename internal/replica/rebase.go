@@ -24,7 +24,9 @@ type rebaser struct {
 	beganAwake   time.Duration // by the awake clock, which is too coarse to serve alone
 	at           bayou.CSN     // the head when the last one began
 	wanted       bool          // a reader is waiting for what a rebase would show
-	awaited      bool          // a client is waiting for some commit, which it may show
+	looked       bool          // somebody has read the tentative view since the last one began
+	endedAt      time.Duration
+	awaited      bool // a client is waiting for some commit, which it may show
 
 	shrankAt time.Duration // when the tail last lost an eighth of its writes
 	backlog  int           // how many it had then
@@ -55,6 +57,8 @@ type staleness struct {
 
 func (p *rebaser) want() { p.wanted = true }
 
+func (p *rebaser) look() { p.looked = true }
+
 func (p *rebaser) setAwaited(awaited bool) { p.awaited = awaited }
 
 // conclude starts a rebase if one is due, and the next slice of replay if there is any to do.
@@ -72,7 +76,7 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 		}
 		p.watch(now, s.tentative)
 		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || p.due(now, s) {
-			p.began, p.beganAwake, p.at, p.wanted = now, p.awake, head, false
+			p.began, p.beganAwake, p.at, p.wanted, p.looked = now, p.awake, head, false, false
 			view.Rebase()
 			p.out.Moved = p.out.Moved || !view.Rebasing()
 		}
@@ -99,7 +103,7 @@ func (p *rebaser) watch(now time.Duration, tentative int) {
 
 func (p *rebaser) due(now time.Duration, s staleness) bool {
 	rested := now - p.restingSince
-	if p.awaited && s.receipts {
+	if since := now - p.endedAt; s.receipts && (p.wanted && since >= rebaseRestWanted*p.took || p.looked && since >= rebaseRest*p.took) {
 		return true
 	}
 	if p.wanted || !s.ready && !s.catchingUp {
@@ -146,6 +150,7 @@ func (p *rebaser) replay(heartbeats bool) {
 	rebasing := view.Rebasing()
 	p.out.Moved = view.Work() || p.out.Moved
 	if rebasing && !view.Rebasing() {
+		p.endedAt = p.Now()
 		p.took = min(p.Now()-p.began, p.awake-p.beganAwake+planGapMax) // a pause is no work to rest from
 	}
 	p.replaying, p.rest = false, 0

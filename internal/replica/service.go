@@ -27,6 +27,9 @@ type View uint8
 const (
 	Tentative View = iota // the committed state with the tentative writes over it
 	Committed
+	// Earliest is for a client that waits for one write. It is Tentative, except that the write's
+	// receipt counts before the view has it. The client's next read may then have to wait for a rebase.
+	Earliest
 )
 
 // A BehindError means that a replica can't yet answer a read without going back on
@@ -84,7 +87,10 @@ func (sv *Service) honour(s *Session, view View) (state.Reader, error) {
 	if at := sv.db.view.Point().Commit; at < s.Commit {
 		return nil, sv.behind(fmt.Sprintf("commits %d to %d, which this client has seen", at+1, s.Commit))
 	}
-	if view == Tentative && !sv.look() {
+	if view == Tentative {
+		sv.rebaser.look()
+	}
+	if view == Tentative && !sv.db.view.Look() {
 		return nil, &BehindError{"a tentative view: it is replaying a long backlog"}
 	}
 	lacks := func(n bayou.Name) bool { return view == Committed || !sv.db.view.IsFinal(n) }
@@ -100,14 +106,6 @@ func (sv *Service) honour(s *Session, view View) (state.Reader, error) {
 		}
 	}
 	return sv.db.view.Tentative(), nil
-}
-
-// look is bayou.View.Look. Receipts wait for somebody to look before they are replayed at any cost.
-func (sv *Service) look() bool {
-	if sv.db.view.LacksReceipts() {
-		sv.rebaser.want()
-	}
-	return sv.db.view.Look()
 }
 
 // told adds to a session a result that it has been given.

@@ -126,12 +126,15 @@ func (r Reporter) Commit() bayou.CSN { return r.db.view.Point().Commit }
 
 // Finals differs from what it last was if readers may see more writes as committed.
 type Finals struct {
-	commit   bayou.CSN
-	receipts int
+	commit bayou.CSN
+	here   uint64 // receipts
+	shown  int
 }
 
 // Finals returns the present value.
-func (r Reporter) Finals() Finals { return Finals{r.Commit(), r.db.view.Receipts()} }
+func (r Reporter) Finals() Finals {
+	return Finals{r.Commit(), r.db.log.Receipts(), r.db.view.Receipts()}
+}
 
 // Markable returns the commit for the folder's mark, once the history has been flushed for the last time.
 func (r Reporter) Markable() bayou.CSN { return r.db.markable() }

@@ -241,8 +241,13 @@ func (sv *Service) soon(s *Session) bool {
 // with no Commit, until the write itself has committed.
 func (sv *Service) FinalResult(s *Session, ticket *Ticket, i int) (Result, error) {
 	// No final result can go back on another, so the session's receipts and writes don't matter.
-	view, seen := Committed, Session{Commit: s.Commit}
-	if id := ticket.subs[i].ID; sv.commitOf(id) != sv.finalOf(id) {
+	view, seen, id := Committed, Session{Commit: s.Commit}, ticket.subs[i].ID
+	if rec, ok := sv.receipted(id); ok && rec.Name == ticket.copies[i] {
+		sv.told(s, &rec.Result)
+		sv.rebaser.want()
+		return rec.Result, nil
+	}
+	if sv.commitOf(id) != sv.shownFinal(id) {
 		view = Tentative
 	}
 	v, err := sv.open(&seen, view)

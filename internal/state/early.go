@@ -23,7 +23,7 @@ func (o *Overlay) ApplyEarly(commit, stream, seq uint64, id, result string) bool
 	}
 	c.key = o.names.ids.intern(id)
 	taken := o.record(c.key).is(known)
-	if taken != c.Outcome.repeats() {
+	if taken != c.Outcome.Repeats() {
 		return false
 	}
 	o.tentative, o.passed[stream] = false, seq

@@ -300,7 +300,7 @@ func (r *Result) Decode(row string) (err error) {
 	for range in.Count(EffectsMax) {
 		e := r.Add(EffectKind(in.Byte()))
 		if fields := ReadRow(in.Text()); fields.effect(e) {
-			in.Require(fields.Done() && (!r.Outcome.repeats() || e.Kind.OnNotices()))
+			in.Require(fields.Done() && (!r.Outcome.Repeats() || e.Kind.OnNotices()))
 		} else {
 			err = ErrUnknownEffect
 		}
@@ -312,8 +312,8 @@ func (r *Result) Decode(row string) (err error) {
 	return err
 }
 
-// repeats reports whether the outcome is that of a write whose id was taken.
-func (o Outcome) repeats() bool { return o == Duplicate || o == Conflict }
+// Repeats reports whether the outcome is that of a write whose id was taken.
+func (o Outcome) Repeats() bool { return o == Duplicate || o == Conflict }
 
 // effect reads the fields of e, and reports whether it knows e's kind.
 func (in *RowReader) effect(e *Effect) bool {
