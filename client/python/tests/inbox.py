@@ -18,7 +18,7 @@ book = next(client.log(last["commit"] - 1))["write"]["book"]
 print("keep", json.dumps(book and book["keep"]), flush=True)
 
 next(e for e in client.events(changes={"crew": "Engine 41"}) if e.kind == "changes" and e.tally["counts"].get("cancelled") == 1000)
-changes = list(client.changes(limit=300))
+changes = list(client.changes(mine=True, limit=300))
 print(len(changes), changes[0]["booking"], changes[0]["kind"])
 client.acknowledge(changes)
 print("unseen", client.count_changes()["counts"].get("cancelled", 0))

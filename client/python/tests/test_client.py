@@ -88,3 +88,15 @@ class ClientTest(unittest.TestCase):
         client, seen = scripted(lambda *_: httpx.Response(200, json={"results": []}), keep=False)
         client.submit_batch(writes)
         self.assertEqual(kept(seen), [[None, None, False]])
+
+    def test_an_events_id_is_opaque_and_replaces_the_one_before(self):
+        stream = "".join(f"id: {id}\nevent: committed\ndata: {{}}\n\n" for id in ("8,a", "8,b"))
+        client, _ = scripted(lambda *_: httpx.Response(200, text=stream, headers={"Content-Type": "text/event-stream"}))
+        next(event for event in client.events() if event.position == "8,b")
+        self.assertEqual(client.session, "8,b")
+
+    def test_a_flag_is_sent_only_if_it_is_true(self):
+        client, seen = scripted(lambda *_: httpx.Response(200, json={}))
+        for urgent in True, False:
+            client.submit(CANCEL, urgent=urgent)
+        self.assertEqual([r.url.query for r in seen], [b"urgent=true", b""])

@@ -11,7 +11,7 @@ type Query<Path extends keyof paths, Method extends "get" | "post" = "get"> = Op
 const SEEN_BYTES_MAX = 8000;
 
 /** Selects bookings or their changes. What is left out matches anything. */
-export type Filter = Pick<Query<"/v1/changes">, "owner" | "crew" | "incident" | "from" | "to">;
+export type Filter = Pick<Query<"/v1/changes">, "owner" | "mine" | "crew" | "incident" | "from" | "to">;
 
 /** Counts a whole list of changes. */
 export type Tally = Pick<ChangesPage, "counts" | "past">;
@@ -170,12 +170,12 @@ export class Client {
 
   /** Yields events until the loop is left or `signal` aborts, and resumes as needed. It throws only if it is refused. */
   async *events({ after, prefix, changes, onInterrupted, ...options }: Follow = {}): AsyncGenerator<Event, void> {
-    const opening = { ...request("/v1/events", { ...options, ...changes, changes: changes && true, client: prefix }), lastEvent: after };
+    const opening = { ...request("/v1/events", { ...options, ...changes, changes: Boolean(changes), client: prefix }), lastEvent: after };
     let shown = "";
     for await (const { id: position = "", event: kind, data = "" } of this.#transport.stream(opening, onInterrupted)) {
       if (kind !== "committed" && kind !== "changed" && kind !== "booking" && kind !== "changes") continue;
-      // The id joins the session, so that no later read goes back on the event. It replaces an earlier one that it covers.
-      this.#transport.session.advance(Number(shown) <= Number(position) ? [shown] : [], position);
+      // The id joins the session, so that no later read goes back on the event. It covers the one before.
+      this.#transport.session.advance([shown], position);
       shown = position;
       if (kind === "booking") yield { kind, position, booking: JSON.parse(data) };
       else if (kind === "changes") yield { kind, position, tally: JSON.parse(data) };

@@ -183,9 +183,11 @@ export class Transport {
   }
 }
 
-/** Lists the fields that have a value. A list becomes its items with commas between them. */
+/** Lists the fields that have a value other than false. A list becomes its items with commas between them. */
 function present(fields: Record<string, unknown>): [string, string][] {
-  return Object.entries(fields).map(([name, value]): [string, string] => [name, String(value ?? "")]).filter(([, value]) => value);
+  return Object.entries(fields)
+    .map(([name, value]): [string, string] => [name, value === false ? "" : String(value ?? "")])
+    .filter(([, value]) => value);
 }
 
 async function readProblem(response: Response): Promise<Problem> {

@@ -69,6 +69,18 @@ test("events resume after the last whole message, and join the session", async (
   assert.deepEqual([seen[1].url.host, seen[1].headers["Last-Event-ID"], client.session, seen[1].signal.aborted], ["b", "7", "8", true]);
 });
 
+test("an event's id is opaque, and replaces the one before", async () => {
+  const { client } = scripted(() => new Response(["8,a", "8,b"].map((id) => `id: ${id}\nevent: committed\ndata: {}\n\n`).join("")));
+  for await (const { position } of client.events()) if (position === "8,b") break;
+  assert.equal(client.session, "8,b");
+});
+
+test("a flag is sent only if it is true", async () => {
+  const { client, seen } = scripted(() => json({}));
+  for (const urgent of [true, false]) await client.submit(cancel, { urgent });
+  assert.deepEqual(seen.map((r) => r.url.search), ["?urgent=true", ""]);
+});
+
 test("an abort ends a call and a stream", async () => {
   const { client, seen } = scripted(() => json({}));
   const signal = AbortSignal.abort();

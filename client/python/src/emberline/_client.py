@@ -42,6 +42,7 @@ class Filter(TypedDict, total=False):
     """Selects bookings or their changes. What is left out matches anything."""
 
     owner: str
+    mine: bool
     crew: str
     incident: str
     start: str
@@ -141,9 +142,9 @@ class Client:
         """Returns an id of the form CLIENT:COUNTER that no other client will use."""
         return f"{self.id_prefix}{next(self._counter)}"
 
-    def submit(self, write: Write, **options: Unpack[Waiting]) -> Result:
-        """Sends one write, and returns its result once a replica has it on disk."""
-        return cast(Result, self._write("/v1/writes", [write], lambda writes: writes[0], options))
+    def submit(self, write: Write, *, urgent: bool = False, **options: Unpack[Waiting]) -> Result:
+        """Sends one write, and returns its result once a replica has it on disk. An urgent one may pass its site's backlog."""
+        return cast(Result, self._write("/v1/writes", [write], lambda writes: writes[0], {"urgent": urgent, **options}))
 
     def submit_batch(self, writes: Iterable[Write], **options: Unpack[Waiting]) -> list[Result]:
         """Sends up to 10,000 writes, which are accepted in order, all or none."""
@@ -247,12 +248,12 @@ class Client:
         query = {"client": prefix, "writes": ",".join(writes), "bookings": ",".join(bookings), **options}
         if changes is not None:
             query |= selecting(changes) | {"changes": "true"}
-        shown = "0"
+        shown = ""
         for message in self._transport.stream("/v1/events", query, after, on_interrupted):
             if message.event not in ("committed", "changed", "booking", "changes"):
                 continue
-            # The id joins the session, so that no later read goes back on the event. It replaces an earlier one that it covers.
-            self._session.advance([shown] if int(shown) <= int(message.id) else [], message.id)
+            # The id joins the session, so that no later read goes back on the event. It covers the one before.
+            self._session.advance([shown], message.id)
             shown = message.id
             if message.event == "booking":
                 yield BookingEvent("booking", message.id, message.json())

@@ -139,7 +139,7 @@ class Transport:
 
 
 def present(fields: Mapping[str, Any]) -> dict[str, Any]:
-    return {name: value for name, value in fields.items() if value not in (None, "")}
+    return {name: value for name, value in fields.items() if value not in (None, "") and value is not False}
 
 
 def read_problem(response: httpx.Response) -> Problem:
