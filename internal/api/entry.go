@@ -81,19 +81,19 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 	}
 	r, p := requestOf(e.Write, author)
 	if p != nil {
-		return r, p
+		return *r, p
 	}
 	if r.Site = e.Site; e.Shown != nil {
 		if r.Shown = shownOf(e.Shown); len(r.Shown.Slots) > 0 && !r.CouldFill(r.Shown.Slots) {
-			return r, errors.New("was shown slots that its needs can't get")
+			return *r, errors.New("was shown slots that its needs can't get")
 		}
 	}
 	for _, position := range e.After {
 		name, err := NameOf(position)
 		if err != nil {
-			return r, err
+			return *r, err
 		}
 		r.After = append(r.After, name)
 	}
-	return r, nil
+	return *r, nil
 }

@@ -16,7 +16,7 @@ const timeRemedy = "give an RFC 3339 time in whole minutes, as in 2027-08-03T14:
 
 // requestOf checks a write and puts it in the terms of the booking rules. It refuses
 // what those terms can't express, and leaves the rest to Request.Validate.
-func requestOf(w *client.Write, by state.Author) (booking.Request, *client.Problem) {
+func requestOf(w *client.Write, by state.Author) (*booking.Request, *client.Problem) {
 	var r booking.Request
 	var p *client.Problem
 	operations := 0
@@ -85,15 +85,15 @@ func requestOf(w *client.Write, by state.Author) (booking.Request, *client.Probl
 		r = booking.Request{Op: booking.Upgrade, Level: release.Level(op.Level)}
 	}
 	if operations != 1 {
-		return r, invalid("", "a write has exactly one of book, amend, cancel, seen, put_resource, move, out_of_service, put_hold and revoke", "give each operation a write of its own")
+		return &r, invalid("", "a write has exactly one of book, amend, cancel, seen, put_resource, move, out_of_service, put_hold and revoke", "give each operation a write of its own")
 	}
 	if p != nil {
-		return r, p
+		return &r, p
 	}
 	if r.By, r.WriteNote = by, w.Note; release.Next {
 		r.AsProbe()
 	}
-	return r, fieldProblem(r.Validate())
+	return &r, fieldProblem(r.Validate())
 }
 
 // is reports whether a flag was given, with this value.

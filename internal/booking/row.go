@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
@@ -40,7 +41,20 @@ var (
 var ErrUnknownOp = errors.New("booking: the operation is unknown to this release")
 
 // Encode returns the row of r, which is the body of a write.
-func (r *Request) Encode() string { return string(r.Append(make([]byte, 0, 256))) }
+func (r *Request) Encode() (body string) {
+	r.withRow(func(row []byte) { body = string(row) })
+	return body
+}
+
+var rowScratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// withRow lends the row of r to use.
+func (r *Request) withRow(use func(row []byte)) {
+	row := rowScratch.Get().(*[]byte)
+	*row = r.Append((*row)[:0])
+	use(*row)
+	rowScratch.Put(row)
+}
 
 // Append appends the row of r to b.
 func (r *Request) Append(b []byte) []byte {

@@ -60,9 +60,8 @@ func (r *Request) Validate() error {
 	if e := r.checkForm(); e != nil {
 		return e
 	}
-	sent := *r
-	sent.Site, sent.After = "", nil
-	if size := len(sent.Append(make([]byte, 0, 512))); size > BodyMax {
+	size := 2 - len(appendAccepted(make([]byte, 0, 64), r.Op, r.Site, r.After)) // as if Site and After were empty
+	if r.withRow(func(row []byte) { size += len(row) }); size > BodyMax {
 		e := &FieldError{r.Op.String(), fmt.Sprintf("takes %d bytes when encoded, and the limit is %d", size, BodyMax),
 			"use fewer needs, fallbacks or resources, or shorter conditions and notes"}
 		if r.Op == Seen {

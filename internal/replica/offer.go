@@ -74,7 +74,7 @@ func (o *offers) accept(id, body string, accept func(body string) *bayou.Write) 
 func (t *Ticket) Answered(i int) bool { return t.answer(i).ID != "" }
 
 func (t *Ticket) answer(i int) Result {
-	if !t.fresh(i) || t.waited {
+	if !t.fresh(i) {
 		return Result{}
 	}
 	return t.answers[t.copies[i].Seq-t.before.Seq-1]

@@ -29,7 +29,7 @@ type Ticket struct {
 	before     bayou.Name   // the last write that had been accepted here
 	level      release.Level
 	answeredAt bayou.Cursor
-	waited     bool          // the client has waited for commits, and is then told how things stand
+	waited     bool          // the client has waited for commits, so a write that was shown nothing is told how it stands
 	needs      Session       // what a view must hold to give their results
 	blind      bool          // the replica lacked something that the client had seen or done
 	conflicts  *conflictFeed // from the last block on

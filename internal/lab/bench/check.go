@@ -173,7 +173,7 @@ func (a *audit) replay(page logPage) error {
 		}
 		// The model also insists that a second copy is logged as a duplicate.
 		if err := a.rules.Commit(entry); err != nil {
-			return fmt.Errorf("%w; the write is %s", err, known.first.write)
+			return fmt.Errorf("%w; the write is %s, in stream %s; its answers were %v and %v", err, known.first.write, entry.Stream, known.first, known.again)
 		}
 		if known.commit != 0 {
 			a.Duplicates++

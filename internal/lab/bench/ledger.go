@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"hash/maphash"
 	"sync"
 	"time"
@@ -118,4 +119,11 @@ func (l *ledger) all(yield func(*receipt) bool) {
 			}
 		}
 	}
+}
+
+func (r *receipt) String() string {
+	if r == nil {
+		return "none"
+	}
+	return fmt.Sprintf("{at %s in phase %d, acknowledged %t, pending %t, commit %d, shown %+v}", r.replica.Name, r.phase, r.acked, r.pending, r.told.commit, r.shown)
 }
