@@ -95,6 +95,10 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | An amend that got no answer, and was sent again at a second replica, could undo a later amend made at a third | the session knew only the second copy. While the later amend's fence stands, the first copy is now [known by its id](unanswered-copies.md) | review, then `TestAnUnansweredCopyDoesNotUndoALaterAmend` and the simulation's check of each session's last word | |
 | A revoked server with a hoard of beacons could hold its laptops' writes back for 3 hours | in the rebuilt core a server owed only beacons and commits. Writes that wait for 20 s now make a laptop try a voter, as they did before | comparing [security.md](../docs/security.md) with the new code, then `TestLaptopWhoseWritesDoNotCommitTriesAVoterThoughItsServerBringsBeacons` | |
 | A thief could fill the voters' memory and disks for good, even past his revocation | voters had begun to park writes, and one that follows nothing never commits. A voter now drops it when it is set aside | the same comparison, then `TestAVoterKeepsNothingOfWritesThatFollowNothing` | ba7c4a4 |
+| The first copy of an unanswered amend could still undo a later one | a row remembered only the last write that had set a fence on it, which might be another client's, or have less to wait for. It now keeps each for as long as its fence stands | simulation seeds 201458, and 500824 with a thief, at 71876de | |
+| A thief could have a write that he never relayed commit before one that its origin had held (P2) | he left a write parked at a voter, which passed it on. The receiver concluded that the voter had all earlier writes of that stream, and never sent them. It now concludes that only from a write that follows on from what the peer is known to hold | seeds 402785 and 500302, with a thief, at 71876de | |
+| A laptop whose hub was stolen, and reported no way out, never tried a voter (P7) | the thief's rumours sent other camps' replicas to it, and each was a way to the primary for the moment before it hung up. That started the 6 s again. An outage now ends only with a way that lasts 6 s | seeds 401409 and 402222, with a thief, at 71876de | |
+| A laptop that had just started followed a thief, and was out of touch for good (P7) | he claimed a way to the primary but named none, which passed for an election. Only a voter may now say that | seed 501551, with a thief, at 71876de | |
 
 ## Known, and not fixed
 

@@ -14,6 +14,9 @@ The simulation couldn't see it: its model took each write's positions from the r
 
 The second copy has not committed in this case, so the fence still stands. That is why the rule needs to hold no longer than the fence does.
 
+At first a row remembered only the last change that had set a fence on it. That was wrong: the next one may come from the author's other device, or have less to wait for. Two seeds in 12,000 showed it.
+A row now keeps each such change while its fence stands, and drops one early only if a later one stops all that it would.
+
 ## Options that we weighed, and did not build
 
 - **Ids in the token.** That would serve any form of id, and so the command line too. But a token of 1 KB can name only some dozens, and the token, the request and the fence would each need a new field.

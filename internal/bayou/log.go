@@ -144,7 +144,7 @@ func (l *Log) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 	for _, w := range writes {
 		switch have := l.Held(w.Stream); {
 		case w.Seq <= have || from.diverged[w.Stream]:
-			from.Holds(w.Name)
+			l.noteSent(from, w.Name)
 		case w.Stream == l.own.Stream:
 			return fresh, fmt.Errorf("write %d of this replica's own stream, which stands at %d", w.Seq, have)
 		case w.Seq > have+1:
@@ -156,7 +156,7 @@ func (l *Log) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 			l.clock.observe(w.Stamp)
 			l.tail.add(w)
 			l.parked.stir(w.Stream)
-			from.Holds(w.Name)
+			l.noteSent(from, w.Name)
 			fresh = append(fresh, w)
 		}
 	}

@@ -46,3 +46,16 @@ func TestAGapThatOutlastsTwoSweepsIsSetAsideUntilItIsFilled(t *testing.T) {
 	s.receive(t, bayou.NewPeer(), missing)
 	expect("once the gap is filled", slices.Concat(missing, parked))
 }
+
+// A thief can leave a write parked at a voter, which then passes it on like any other.
+func TestAPeerThatSendsAWriteMayLackThoseBeforeIt(t *testing.T) {
+	writes := slices.Concat(run(2, 1, 1, 7), run(2, 2, 2, 7), run(2, 3, 3, 7))
+	for sent, want := range [][]*bayou.Write{writes[1:2], writes[:2], writes} {
+		s, peer := newSite(1, 1), bayou.NewPeer()
+		s.receive(t, bayou.NewPeer(), writes[:2])
+		s.receive(t, peer, writes[sent:sent+1])
+		if offer := s.Offer(peer, roomy); !slices.Equal(offer, want) {
+			t.Errorf("a peer that has sent write %d is offered %v", sent+1, offer)
+		}
+	}
+}

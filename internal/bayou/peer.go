@@ -43,6 +43,14 @@ func (p *Peer) Holds(names ...Name) {
 	}
 }
 
+// noteSent records that a peer holds a write which it has sent, if that follows on from what it is
+// known to hold. Otherwise the write may be parked there, and the peer may lack those before it.
+func (l *Log) noteSent(from *Peer, n Name) {
+	if n.Seq <= max(from.held[n.Stream], l.committed[n.Stream])+1 {
+		from.Holds(n)
+	}
+}
+
 // Prune forgets the streams of which the peer holds only commits. Otherwise a link would
 // remember every stream that ever passed.
 func (l *Log) Prune(p *Peer) {

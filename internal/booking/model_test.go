@@ -84,7 +84,7 @@ func (m *model) superseded(r *Request, id string, name bayou.Name) bool {
 		}
 		var client, counter, laterClient, laterCounter int
 		_, err := fmt.Sscanf(id+" "+later.id, "c%d:%d c%d:%d", &client, &counter, &laterClient, &laterCounter)
-		byID = err == nil && client == laterClient && counter < laterCounter && m.underWay(later.After)
+		byID = byID || err == nil && client == laterClient && counter < laterCounter && m.underWay(later.After)
 	}
 	return byID
 }

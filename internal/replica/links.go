@@ -143,7 +143,7 @@ func (ls *links) forPolicy(router *topology.Router, roster commit.Roster) []topo
 		if p := l.peer; !l.supersededIn(roster) { // or else its successor is still to be dialed
 			list = append(list, topology.Link{
 				Peer: p.Member, Dialed: l.dialed != nil, Opened: p.Opened, Known: l.session.Answered(), Quiet: ls.Now() - p.HeardAt(),
-				Hops: p.Status().Hops, Full: p.Status().Full || p.BackedOff(), InUse: p == router.Parent() || p == router.Source(),
+				Hops: p.Hops(), Full: p.Status().Full || p.BackedOff(), InUse: p == router.Parent() || p == router.Source(),
 				Doubted: p.Doubted(),
 			})
 		}

@@ -242,13 +242,21 @@ func (t *tape) fences(fs fences) {
 			fs.raise(*f, seq)
 		}
 	})
-	rows := slices.SortedFunc(maps.Keys(fs.fencers), compareRows)
-	list(t, &rows, func(r *authoredRow) {
-		f := fs.fencers[*r]
-		t.authoredRow(r)
+	type rowFencer struct {
+		row authoredRow
+		fencer
+	}
+	var all []rowFencer
+	for _, row := range slices.SortedFunc(maps.Keys(fs.fencers), compareRows) {
+		for _, f := range fs.fencers[row] {
+			all = append(all, rowFencer{row, f})
+		}
+	}
+	list(t, &all, func(f *rowFencer) {
+		t.authoredRow(&f.row)
 		t.text(&f.id)
 		if list(t, &f.upTo, func(p *Position) { t.long(&p.Stream); t.long(&p.Seq) }); t.loading {
-			fs.fencers[*r] = f
+			fs.fencers[f.row] = append(fs.fencers[f.row], f.fencer)
 		}
 	})
 }

@@ -25,7 +25,7 @@ type rows interface {
 	appendHolds(holds []hold, n resourceNumber, w Window, limit int) []hold
 	// fence returns the highest Seq that is fenced off, or 0.
 	fence(f fenceKey) uint64
-	fencer(r authoredRow) fencer
+	fencersOf(r authoredRow) []fencer
 	Passed(stream uint64) uint64
 
 	// setRecord is for a key that has no slots.
@@ -35,7 +35,7 @@ type rows interface {
 	putMember(m *member)
 	addRevocation(r Revoked)
 	raiseFence(f fenceKey, seq uint64)
-	setFencer(r authoredRow, f fencer)
+	setFencers(r authoredRow, fs []fencer)
 	raiseLevel(to release.Level)
 }
 
@@ -208,7 +208,8 @@ func (v *view) carryOut(c *change, e *Effect) {
 			}
 		}
 		if f := (fencer{strings.Clone(c.id), slices.Clone(e.Fence.UpTo)}); f.stands(v.rows.Passed) {
-			v.rows.setFencer(row, f)
+			others := slices.DeleteFunc(slices.Clone(v.rows.fencersOf(row)), func(o fencer) bool { return f.covers(o, v.rows.Passed) })
+			v.rows.setFencers(row, append(others, f))
 		}
 	case RaiseLevel:
 		v.rows.raiseLevel(e.Level)

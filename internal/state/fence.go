@@ -17,7 +17,8 @@ type fenceKey struct {
 	authoredRow
 }
 
-// A fencer is the last write that has set a fence on a row.
+// A fencer is a write that has set a fence on a row. A row keeps each one for as long as it stands,
+// since a later one may be of another client or session, or may have less to wait for.
 //
 // A write that got no answer and was sent again elsewhere has two copies. The session knows only
 // the second, so only that is behind the fence. The first is known by its id: it has the fencer's
@@ -39,16 +40,27 @@ func (f fencer) follows(id string) bool {
 	return ok && otherOK && client == otherClient && otherCounter < counter
 }
 
+// covers reports whether f will stop every write that an earlier fencer would.
+func (f fencer) covers(earlier fencer, passed func(stream uint64) uint64) bool {
+	atEnd := func(stream uint64) uint64 {
+		if i := slices.IndexFunc(f.upTo, func(p Position) bool { return p.Stream == stream }); i >= 0 {
+			return max(f.upTo[i].Seq, passed(stream))
+		}
+		return passed(stream)
+	}
+	return f.follows(earlier.id) && !earlier.stands(atEnd)
+}
+
 // fences holds the fences that can still stop a write. One is dropped as soon as its stream
 // reaches its position, so usually there are none.
 type fences struct {
 	upTo    map[fenceKey]uint64
-	due     map[Position][]fenceKey // may still list a fence that has been raised since
-	fencers map[authoredRow]fencer
+	due     map[Position][]fenceKey  // may still list a fence that has been raised since
+	fencers map[authoredRow][]fencer // a list is never changed in place
 }
 
 func newFences() fences {
-	return fences{map[fenceKey]uint64{}, map[Position][]fenceKey{}, map[authoredRow]fencer{}}
+	return fences{map[fenceKey]uint64{}, map[Position][]fenceKey{}, map[authoredRow][]fencer{}}
 }
 
 func (fs fences) clone() fences {
@@ -73,7 +85,8 @@ func (fs fences) pass(p Position, passed func(stream uint64) uint64) {
 		if fs.upTo[f] == p.Seq {
 			delete(fs.upTo, f)
 		}
-		if !fs.fencers[f.authoredRow].stands(passed) {
+		left := slices.DeleteFunc(slices.Clone(fs.fencers[f.authoredRow]), func(f fencer) bool { return !f.stands(passed) })
+		if fs.fencers[f.authoredRow] = left; len(left) == 0 {
 			delete(fs.fencers, f.authoredRow)
 		}
 	}

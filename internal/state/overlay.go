@@ -22,7 +22,7 @@ type Overlay struct {
 	used      []resourceNumber // those whose calendars may have something in them
 	ownFleet  fleet            // a copy, which the view uses from the first put on
 	fences    map[fenceKey]uint64
-	fencers   map[authoredRow]fencer
+	fencers   map[authoredRow][]fencer
 	passed    map[uint64]uint64
 	reversals []func() // of the rarer effects
 
@@ -233,11 +233,11 @@ func (o *Overlay) appendHolds(holds []hold, n resourceNumber, w Window, limit in
 	return holds[:from+min(len(holds)-from, max(limit, 0))]
 }
 
-func (o *Overlay) fencer(r authoredRow) fencer {
-	if f, ok := o.fencers[r]; ok {
-		return f
+func (o *Overlay) fencersOf(r authoredRow) []fencer {
+	if fs, ok := o.fencers[r]; ok {
+		return fs
 	}
-	return o.base.fencer(r)
+	return o.base.fencersOf(r)
 }
 
 func (o *Overlay) fence(f fenceKey) uint64 { return max(o.fences[f], o.base.fence(f)) }
@@ -299,12 +299,12 @@ func (o *Overlay) raiseFence(f fenceKey, seq uint64) {
 	o.reversals = append(o.reversals, func() { o.fences[f] = before })
 }
 
-func (o *Overlay) setFencer(r authoredRow, f fencer) {
+func (o *Overlay) setFencers(r authoredRow, fs []fencer) {
 	if o.fencers == nil {
-		o.fencers = map[authoredRow]fencer{}
+		o.fencers = map[authoredRow][]fencer{}
 	}
-	before := o.fencer(r)
-	o.fencers[r] = f
+	before := o.fencersOf(r)
+	o.fencers[r] = fs
 	o.reversals = append(o.reversals, func() { o.fencers[r] = before })
 }
 

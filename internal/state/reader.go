@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strings"
 
 	"emberline/internal/release"
@@ -239,8 +240,10 @@ func (v *view) Bars(a *Author) Cause { return v.revoked.Bars(a) }
 // Fenced implements Reader.
 func (v *view) Fenced(t Target, by, id string, at Position) bool {
 	row := authoredRow{by, t}
-	upTo, fencer := v.rows.fence(fenceKey{at.Stream, row}), v.rows.fencer(row)
-	return upTo != 0 && at.Seq <= upTo || fencer.follows(id) && fencer.stands(v.rows.Passed)
+	if upTo := v.rows.fence(fenceKey{at.Stream, row}); upTo != 0 && at.Seq <= upTo {
+		return true
+	}
+	return slices.ContainsFunc(v.rows.fencersOf(row), func(f fencer) bool { return f.follows(id) && f.stands(v.rows.Passed) })
 }
 
 // Sum implements Reader.

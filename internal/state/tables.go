@@ -117,7 +117,7 @@ func (t *Tables) appendHolds(holds []hold, n resourceNumber, w Window, limit int
 	return t.calendars[n].appendDuring(holds, w, limit)
 }
 
-func (t *Tables) fencer(r authoredRow) fencer { return t.fences.fencers[r] }
+func (t *Tables) fencersOf(r authoredRow) []fencer { return t.fences.fencers[r] }
 
 func (t *Tables) fence(f fenceKey) uint64 { return t.fences.upTo[f] }
 
@@ -141,7 +141,7 @@ func (t *Tables) putMember(m *member) {
 
 func (t *Tables) addRevocation(r Revoked) { t.revoked.Add(r) }
 
-func (t *Tables) setFencer(r authoredRow, f fencer) { t.fences.fencers[r] = f }
+func (t *Tables) setFencers(r authoredRow, fs []fencer) { t.fences.fencers[r] = fs }
 
 func (t *Tables) raiseFence(f fenceKey, seq uint64) { t.fences.raise(f, seq) }
 

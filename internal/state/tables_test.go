@@ -1,8 +1,10 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -103,6 +105,25 @@ func TestALaterReleasesCauseAndAttributesAreApplied(t *testing.T) {
 	r := Result{Outcome: Applied, Cause: 200, Effects: []Effect{put("A")}, Attributes: string(AppendAttribute(nil, 7, "later"))}
 	_, err := apply(New(), r.Encode())
 	equal(t, "error", err, nil)
+}
+
+func TestALaterFenceDoesNotForgetWhoSetAnEarlierOne(t *testing.T) {
+	s, target := New(), Target{BookingTable, "b"}
+	for i, id := range []string{"tablet:5", "tablet:9", "phone:1"} {
+		fence := Effect{Kind: AddFence, Fence: Fence{target, []Position{{uint64(2 + i), 1}}}}
+		equal(t, "error", s.Apply(uint64(1+i), 1, uint64(1+i), id, resultOf(fence)), nil)
+	}
+	equal(t, "error", s.Apply(4, 3, 1, "other:1", resultOf()), nil) // all that tablet:9 waited for
+
+	var saved bytes.Buffer
+	equal(t, "error", s.WriteCheckpoint(&saved), nil)
+	loaded, err := LoadCheckpoint(&io.LimitedReader{R: &saved, N: int64(saved.Len())}, Shelving{})
+	equal(t, "error", err, nil)
+	for _, s := range []*Tables{s, loaded} {
+		for id, want := range map[string]bool{"tablet:4": true, "tablet:6": false, "phone:0": true} {
+			equal(t, id+" is fenced", s.Fenced(target, "ana", id, Position{9, 1}), want)
+		}
+	}
 }
 
 func TestFencesAreDroppedOnceTheirPositionsPass(t *testing.T) {

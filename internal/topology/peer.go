@@ -74,7 +74,16 @@ func (p *Peer) Doubted() bool { return p.doubted }
 // IsLaptop reports whether the peer is of the kind that is easily stolen.
 func (p *Peer) IsLaptop() bool { return p.Role == wire.Laptop }
 
-func (p *Peer) routed() bool { return p != nil && p.status.Hops < HopsMax && !p.status.Full }
+// Hops returns how far from the primary it claims to be. Only a voter has a way to no primary in
+// particular, during an election. Anybody else names the last one, or is out of touch itself.
+func (p *Peer) Hops() uint8 {
+	if p.status.Primary == "" && p.Role != wire.Voter {
+		return NoRoute
+	}
+	return p.status.Hops
+}
+
+func (p *Peer) routed() bool { return p != nil && p.Hops() < HopsMax && !p.status.Full }
 
 // backOffHops is added to the distance of a peer that has been backed off.
 const backOffHops = 4

@@ -97,13 +97,15 @@ type Policy struct {
 	checkedAt  time.Duration
 	nextDoubt  time.Duration
 	voterTurn  int
+
+	lostAt, stillLostAt time.Duration // the first and the latest moment of the last outage; see outage
 }
 
 // NewPolicy returns a policy that starts from the directory and, for members that it
 // doesn't know yet, from seed addresses, the nearest first.
 func NewPolicy(dir *Directory, seeds []string, rand *rand.Rand, now time.Duration) *Policy {
 	return &Policy{
-		dir: dir, seeds: seeds, rand: rand, started: now, lastUpper: now, checkedAt: now,
+		dir: dir, seeds: seeds, rand: rand, started: now, lastUpper: now, checkedAt: now, lostAt: now, stillLostAt: now,
 		dialed: map[string]time.Duration{}, voterTurn: rand.IntN(1 << 16),
 	}
 }
@@ -147,13 +149,14 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 		return s.Plan
 	}
 
+	outage := p.outage(now, outOfTouch)
 	upper, found := s.joinSite()
 	hub := !found && (now-p.lastUpper >= patience || len(p.dir.where(p.isUpper)) == 0)
 	if hub {
 		s.dialVoters(outOfTouch)
 		s.gatherSite()
 	} else if found && p.dir.self.Role == wire.Laptop && !isVoter(upper.Peer) {
-		s.checkWithVoter(upper, outOfTouch)
+		s.checkWithVoter(upper, outage)
 	}
 	s.keepUplinks(upper, found, outOfTouch)
 	if outOfTouch >= visitAfter {
@@ -168,6 +171,19 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 		}
 	}
 	return s.Plan
+}
+
+// outage is outOfTouch, except that a way which is gone again within checkAfter does not start it
+// afresh. A thief can offer such ways for ever, or send strangers here who hang up at once.
+func (p *Policy) outage(now, outOfTouch time.Duration) time.Duration {
+	if outOfTouch == 0 {
+		return 0
+	}
+	if began := now - outOfTouch; began-p.stillLostAt >= checkAfter {
+		p.lostAt = began
+	}
+	p.stillLostAt = now
+	return max(now-p.lostAt, outOfTouch)
 }
 
 func (p *Policy) targetOf(m wire.Member) Target {
@@ -260,16 +276,16 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 
 // checkWithVoter dials the voters in turn, since a hub that reports no way out may be stolen, or
 // revoked and not know it. If the hub is honest, the new link is soon dropped unused.
-func (s *planning) checkWithVoter(hub Link, outOfTouch time.Duration) {
+func (s *planning) checkWithVoter(hub Link, outage time.Duration) {
 	voters := s.dir.where(s.dir.isSeated)
-	due := outOfTouch >= checkAfter || s.now-s.checkedAt >= checkAnyway || hub.Doubted && s.now >= s.nextDoubt
+	due := outage >= checkAfter || s.now-s.checkedAt >= checkAnyway || hub.Doubted && s.now >= s.nextDoubt
 	if !due || s.now < s.nextCheck || len(voters) == 0 {
 		return
 	}
 	if slices.ContainsFunc(s.links, func(l Link) bool { return s.dir.isSeated(l.Peer) && l.Hops != NoRoute }) {
 		return
 	}
-	every := min(max(outOfTouch, checkAfter)/4, checkEveryMax)
+	every := min(max(outage, checkAfter)/4, checkEveryMax)
 	s.nextCheck = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every/2)))
 	s.voterTurn++
 	s.dial(voters[s.voterTurn%len(voters)], 0)

@@ -117,6 +117,21 @@ func TestPlan(t *testing.T) {
 	}
 }
 
+func TestWaysThatAreGoneAtOnceDoNotKeepALaptopFromTryingAVoter(t *testing.T) {
+	for inTouch, want := range map[time.Duration]bool{500 * time.Millisecond: true, 2 * checkAfter: false} {
+		p := NewPolicy(NewDirectory(cast["a2"], everybody), nil, rand.New(rand.NewPCG(1, 1)), 0)
+		tried := false
+		for now := time.Duration(0); now < time.Minute; now += tick {
+			outOfTouch := max(now%(inTouch+2*time.Second)-inTouch, 0)
+			plan := p.Plan(now, outOfTouch, []Link{linkTo("a1", NoRoute, false)})
+			tried = tried || slices.ContainsFunc(plan.Dial, func(t Target) bool { return isVoter(cast[t.Addr]) })
+		}
+		if tried != want {
+			t.Errorf("with %v in touch between outages of 2 s, tried is %v", inTouch, tried)
+		}
+	}
+}
+
 func TestANewLaptopTriesItsCampBeforeTheSatellite(t *testing.T) {
 	p := NewPolicy(NewDirectory(cast["a1"], nil), []string{"a-server", "v1"}, rand.New(rand.NewPCG(1, 1)), 0)
 	if plan := p.Plan(0, 1, nil); !slices.Equal(plan.Dial, []Target{{Addr: "a-server"}}) {

@@ -95,6 +95,20 @@ func TestTheParentIsKeptUnlessAnotherIsNearer(t *testing.T) {
 	d.expect("once the voter has lost its way", "v1", "v1")
 }
 
+// Or a laptop that has just started would follow it, and yet be out of touch for good.
+func TestALaptopThatNamesNoPrimaryIsNoWayToOne(t *testing.T) {
+	d := newDesk(t, "a2")
+	liar := d.dial("a1")
+	liar.Greet(wire.Hello{Self: cast["a1"]}, false, d.now)
+	liar.Hear(wire.Status{}, d.now)
+	d.pass(time.Second, nil)
+	d.link("b-server", 2, 0)
+	d.pass(holdDown, nil)
+	if d.expect("beside a real way", "b-server", "b-server"); d.Lost() {
+		t.Error("it is out of touch")
+	}
+}
+
 func TestALoopOfParentsEnds(t *testing.T) {
 	d := newDesk(t, "a2")
 	p := d.link("a1", 3, 0)

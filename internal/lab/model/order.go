@@ -86,21 +86,13 @@ func (m *Model) underWay(after []client.Position) bool {
 	return slices.ContainsFunc(after, func(p client.Position) bool { return p.Seq > m.passed[p.Stream] })
 }
 
-// superseded goes by the positions of all the author's last words, and by the id of the very last.
+// superseded goes by the positions of all the author's last words, and by their ids.
 func (m *Model) superseded(e *client.Entry, by *client.Author) bool {
 	s, _ := subjectOf(e.Write)
 	covers := func(p client.Position) bool { return p.Stream == e.Stream && e.Seq <= p.Seq }
-	newest := true
-	for _, l := range slices.Backward(m.lastWords[s]) {
-		if l.author != by.Name {
-			continue
-		}
-		if slices.ContainsFunc(l.after, covers) || newest && m.underWay(l.after) && countedBefore(e.Write.ID, l.id) {
-			return true
-		}
-		newest = false
-	}
-	return false
+	return slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool {
+		return l.author == by.Name && (slices.ContainsFunc(l.after, covers) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
+	})
 }
 
 // countedBefore reports whether two ids are CLIENT:COUNTER with one client, and the first has the lower counter.

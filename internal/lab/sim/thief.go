@@ -192,9 +192,13 @@ func (e *end) touchesThief() bool {
 // servingDespiteThief is what a cut-off camp can still promise, since twins may part its views.
 func (w *world) servingDespiteThief(members []*machine) error {
 	members = slices.DeleteFunc(slices.Clone(members), (*machine).stolen)
+	anyServes := slices.ContainsFunc(members, func(m *machine) bool { return m.process.reporter().Status().Ready })
 	for _, m := range members {
 		// An old folder must refuse reads until it is back at its mark, and the thief may withhold the commits for that.
-		if s := m.process.reporter().Status(); s.Received > 0 && s.Received >= m.mark.current.Commit && !s.Ready {
+		// It must also wait for the marked write, unless it can catch up with a neighbour that serves reads.
+		mark := m.mark.current
+		awaitsWrite := m.mark.lostData && m.process.log().Held(mark.Write.Stream) < mark.Write.Seq && !anyServes
+		if s := m.process.reporter().Status(); s.Received > 0 && s.Received >= mark.Commit && !awaitsWrite && !s.Ready {
 			return fmt.Errorf("%s serves no reads", m.label)
 		}
 		for _, o := range members {
