@@ -6,6 +6,7 @@ Read [the architecture](../docs/architecture.md) first.
 
 ## Where to begin
 
+The core has been rebuilt once. [second-design](second-design.md) says how, and entries about mechanisms that are gone say so at the top.
 Follow a camp's return from 32 s to 10: [baseline](baseline.md), [bytes-on-the-link](bytes-on-the-link.md), [primary](primary.md) and
 [time-to-settle](time-to-settle.md). Then see what real packets make of it, in [separate-machines](separate-machines.md).
 For the hardest part of being correct, read [voter-recovery](voter-recovery.md) and then [changing-voters](changing-voters.md).
@@ -33,6 +34,9 @@ Smaller trials that were never committed have figures but no commit. An option t
 
 ## The shape of a replica
 
+- [second-design](second-design.md): the rebuilt core, with what it gained and what it cost.
+- [log-of-results](log-of-results.md): a commit is its result; segments, retries and batches.
+- [four-rules](four-rules.md): one overlay, verified progress, sending at once, and gaps; turns at the primary.
 - [deterministic-core](deterministic-core.md): one state machine under one lock.
 - [state-in-memory](state-in-memory.md): two million reservations in a laptop's memory.
 - [memory-follows-live-bookings](memory-follows-live-bookings.md): dead writes leave memory for a shelf on disk.

@@ -1,5 +1,7 @@
 # A history that trickled in
 
+**Ranges and notices, which this entry mentions, have become [segments of results](log-of-results.md).** Commit 3a356a2 has them.
+
 The benchmarks make their million missed commits in a rush, in blocks of hundreds. In a real 36 hours nearly every commit
 is a block of its own, with a seal of 104 bytes that takes 60 µs to check. We suspected that catching up would then be slow,
 and that no benchmark would show it. It was.

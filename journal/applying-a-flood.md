@@ -1,5 +1,7 @@
 # Applying a flood
 
+**Applying in bulk and trimming are gone,** since a commit is now [its result](log-of-results.md). Commit 3a356a2 has them.
+
 Three missed targets had one cause, the CPU that every replica spends on commits that come back to back: the return on `lan` (2.67 s for 2),
 the return of a camp whose 17 replicas share a machine (33 s for 25), and the 20 s that other camps wait in a mass return.
 **A returning laptop now takes a fifth to a quarter less CPU, and an onlooking one 3 to 9% less.** We found no design that avoids the work, only several small savings.

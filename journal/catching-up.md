@@ -1,5 +1,7 @@
 # Catching up: ranges of results, or a checkpoint's changed chunks
 
+**Trimmed ranges have become [segments of results](log-of-results.md).** The choice against sending a checkpoint stands. Commit 3a356a2 has the ranges.
+
 A replica behind its peer's truncation point can't be sent the writes that it missed, since their bodies are gone.
 Bayou sends the whole database. At 2 million bookings and 10 Mbit/s that is most of a minute, so we need less:
 either the chunks of a checkpoint that differ from the receiver's, or the trimmed results that it lacks.

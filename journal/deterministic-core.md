@@ -1,5 +1,7 @@
 # One deterministic state machine under one lock
 
+**The core is still one state machine under one lock.** It has since been [split into parts behind one `Step`](second-design.md).
+
 **The problem.** A replica does many things at once: it accepts writes, syncs two stores, talks to
 dozens of peers, takes part in Raft and replays a tail. The bugs that matter are in how those interleave,
 and we want a simulation to find them in the production code, not in a copy of its logic.

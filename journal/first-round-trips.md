@@ -1,5 +1,7 @@
 # The seconds in which the link stood idle
 
+**The prelude and early writes are gone;** a hub now [sends at once](four-rules.md#sending-at-once). Commit 3a356a2 has them. The parts on pacing and slow start still hold.
+
 **The problem.** Of a return's 10.3 s, only 8.1 were bytes on the uplink. With real packets it took 14.4. Timelines showed where the rest went:
 
 | emulated | | with real packets, besides | |

@@ -1,5 +1,7 @@
 # Replay everything, or only what was touched
 
+**This design is gone.** The view is now [one overlay](four-rules.md#one-overlay). Commit 3a356a2 is the last that we measured with the layer.
+
 ## The problem
 
 Every commit lands ahead of the tentative writes, so their results may change. The first version

@@ -1,5 +1,7 @@
 # Going on after a drop, a crash or a failover
 
+**Hauls and the standby's reports are gone,** and so is the target for bytes sent again; see [four rules](four-rules.md). Commit 3a356a2 has them.
+
 When the link drops twice during a return, or the camp server crashes, under 10% of bytes may be sent again. By subtracting runs we
 had put it at 13 to 18% and 21%. All figures here are single runs on a busy machine, unless they are from the simulation.
 

@@ -1,5 +1,7 @@
 # Signed commits
 
+**Seals stand. Credit and inquiries are gone;** an upstream is now held to [verified progress](four-rules.md#verified-progress). Commit 3a356a2 has them.
+
 **Problem.** Any replica passes commits on, and the log was only hashed. By reading the code, a stolen laptop could invent a
 block, hash it, and have its camp serve it as final. `retire` would then call a write safe that no voter had seen. A signature had to
 cost well under a byte a write in bulk, survive the cutting, joining and trimming that relays do, and be checked with no link.

@@ -1,5 +1,7 @@
 # A camp that is short of CPU
 
+**This design is gone.** It tuned the layer, which [one overlay](four-rules.md#one-overlay) has replaced. Commit 3a356a2 has it.
+
 At [600 replicas](separate-machines.md#600-replicas-on-23-machines) the returning camp was done in 13 s, and `settle` took 20 to 24. The rest went to the other camps, whose replicas had a sixth of a core each.
 That is over 15 µs a commit, where applying one takes about 1.5. **Such a laptop now takes a quarter less CPU, and runs its tentative writes again less than half as often.** A laptop that keeps up gains little.
 

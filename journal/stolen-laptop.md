@@ -1,5 +1,7 @@
 # A thief at the seams
 
+**The attacks here are still tested, but several of the defences have been replaced** by [four rules](four-rules.md). Commit 3a356a2 has those described here.
+
 Signed commits, signed writes and revocation were built side by side, and each passed its own tests. We then read them together as a
 thief would. That found seven faults, each shown by a test that failed first; [bugs](bugs.md) lists them. None broke a signature. Two came of
 one freedom that signatures leave: an origin can sign two versions of its stream, and honest replicas then hold pieces of both.

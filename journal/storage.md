@@ -1,5 +1,7 @@
 # What goes on disk, and how we know it is still there
 
+**The layout of the history has changed:** it now holds [segments of results](log-of-results.md), and nothing is trimmed. Commit 3a356a2 has the layout described here.
+
 **The problem.** A laptop stores 3,000 commits a second within 0.02 cores, 150 MB of memory and 100 MB of disk. It also
 holds tentative writes that may exist nowhere else. A full disk, a failed sync or a flipped bit may stop it, but must
 never make it acknowledge what it lost.
