@@ -99,5 +99,6 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
 - [separate-machines](separate-machines.md): `settle` and `surge` with real packets, up to 1,008 replicas; the mass return; cost against replicas and history.
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
+- [aimed-checks](aimed-checks.md): why random faults missed fifteen defects, and how torture now catches them.
 - [checking-the-checks](checking-the-checks.md): which changed tests had lost strictness, a hunt for flakes, and a log that passed too quickly to be read.
 - [bugs](bugs.md): bugs in the product, and what found each.
