@@ -3,6 +3,7 @@ package bayou
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // A changeLog numbers the tentative results that readers could see, so that an event stream
@@ -58,29 +59,30 @@ type Cursor struct {
 // Cursor returns the cursor after which Changed finds nothing yet.
 func (v *View) Cursor() Cursor { return Cursor{after: v.changes.last} }
 
-// changesPage bounds the work of one call of Changed, which holds up the whole replica.
-const changesPage = 1024
+// One call of Changed holds up the whole replica, so it gives and passes over only so many. But a busy
+// replica makes each call queue, so a reader who wants few of them must not need many calls.
+const changesGivenMax, changesPassedMax = 1024, 1 << 16
 
-// Changed returns the next writes whose tentative results are news since the cursor, and reports
-// whether more may follow at once. Each is in the view, which the caller has just found fit with Look.
-func (v *View) Changed(cursor Cursor) (writes []*Write, next Cursor, more bool) {
+// Changed returns the next writes whose tentative results are news since the cursor, and whose ID has the
+// prefix. It reports whether more may follow at once. Each is in the view, which the caller has just
+// found fit with Look.
+func (v *View) Changed(cursor Cursor, prefix string) (writes []*Write, next Cursor, more bool) {
 	c := &v.changes
 	if cursor.after < c.first || cursor.after > c.last {
 		cursor = Cursor{after: c.first, repeatTo: c.last}
 	}
 	from, _ := slices.BinarySearchFunc(c.items, cursor.after+1, func(i change, n uint64) int { return cmp.Compare(i.number, n) })
-	page := c.items[from:min(from+changesPage, len(c.items))]
-	for _, i := range page {
+	for n, i := range c.items[from:] {
 		switch {
-		case i.number != i.toldAt || !i.news && i.number > cursor.repeatTo || v.IsCommitted(i.Name):
+		case len(writes) == changesGivenMax || n == changesPassedMax:
+			return writes, Cursor{i.number - 1, cursor.repeatTo}, true
+		case i.number != i.toldAt || !i.news && i.number > cursor.repeatTo:
+		case !strings.HasPrefix(i.ID, prefix) || v.IsCommitted(i.Name):
 		case v.Has(i.Name):
 			writes = append(writes, i.Write)
 		default:
 			i.owed = true // it is rolled back just now
 		}
-	}
-	if more = from+len(page) < len(c.items); more {
-		return writes, Cursor{page[len(page)-1].number, cursor.repeatTo}, true
 	}
 	return writes, v.Cursor(), false
 }

@@ -141,9 +141,9 @@ func (sv *Service) Changes(cursor *bayou.Cursor, prefix string) (changed []Resul
 	if !sv.start.ready || !sv.db.view.Look() {
 		return nil, false, nil
 	}
-	writes, next, more := sv.db.view.Changed(*cursor)
+	writes, next, more := sv.db.view.Changed(*cursor, prefix)
 	for _, w := range writes {
-		if !strings.HasPrefix(w.ID, prefix) || sv.commitOf(w.ID) != 0 { // the second is a later copy of a committed request
+		if sv.commitOf(w.ID) != 0 { // it is a later copy of a committed request
 			continue
 		}
 		rec, err := sv.record(sv.db.view.Tentative(), w.ID)
