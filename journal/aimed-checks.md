@@ -53,7 +53,8 @@ A check has not been shown to work until it has caught the real bug.
 | An open stream never told the first result after `pending`. | Only a result that replaced another one at the same replica counted as a change. | A first result is news too, unless this replica gave it in the acknowledgement. That also covers a write that was `booked` at one replica and first runs as `rejected` at the stream's. |
 | A replica answered 404 for a write that it had acknowledged 0.4 s before. | A stale read dropped the whole session, and came while the view was being replayed. | A stale read keeps the client's writes that are here. A read of a write that is held but not yet executed waits, with a session or without. |
 
-We had also suspected that a resumed stream held the replica's lock while it repeated a long tail. It now takes 1,024 changes at a time.
+We had also suspected that a resumed stream held the replica's lock while it repeated a long tail. With 220,000 writes that took 0.75 s in all. It now takes 1,024 results at a time.
+Our first pages counted every change, whether or not the stream wanted it. On a starved machine each page queued for the lock, and torture saw an event come 7 s late. A page now passes over 65,536 changes.
 
 One replica ended without a word while it was paused. A stopped process runs no code, so the signal came from outside, but we never learnt which or from whom.
 The lab now writes into a replica's log how it ended.

@@ -95,6 +95,7 @@ func asDamage(err error) error {
 func (db *database) finishLoading() {
 	db.Tail.Forget(db.log.HeadVector()) // the last run may have ended between its two flushes
 	db.loaded = true
+	db.mark.loaded(db.markable())
 	db.log.Unpark()
 	if db.isOld() {
 		db.Log.Warn("holding reads back until this replica has caught up", "lacks", db.mark.explain())
@@ -106,6 +107,9 @@ func (db *database) isOld() bool {
 	db.mark.seekWrite(db.log.Held, false)
 	return db.mark.old()
 }
+
+// markable returns the last commit that a restart with this release would show again.
+func (db *database) markable() bayou.CSN { return min(db.History.Synced(), db.log.Applied().Commit) }
 
 func (db *database) head() bayou.CSN { return db.log.Head().Commit }
 
@@ -141,9 +145,23 @@ func (db *database) keep(fresh []*bayou.Write) {
 		return
 	}
 	db.Tail.Add(fresh)
-	db.mark.added(fresh[len(fresh)-1].Name, db.Tail.Mark())
+	if last := fresh[len(fresh)-1]; !db.isVoter() || db.log.Held(last.Stream) >= last.Seq { // or else sweep may drop it
+		db.mark.added(last.Name, db.Tail.Mark())
+	}
 	db.revocations.Notice(fresh)
 	db.out.Moved = true
+}
+
+// sweep gives up on gaps that are no commits. A voter also drops what waits behind them, or a thief
+// could fill the commit group's memory for good. Whoever fills such a gap sends the rest again.
+func (db *database) sweep() {
+	if db.log.Sweep(); db.isVoter() {
+		db.Tail.Forget(db.log.DropSetAside(db.acceptedHere))
+	}
+}
+
+func (db *database) acceptedHere(w *bayou.Write) bool {
+	return booking.AuthorOf(w.Body).Via.ID == db.Credential.ID
 }
 
 // keepAccepted saves the writes of one request.
@@ -278,7 +296,7 @@ func (db *database) saveHistory(emit func(Input) bool) error {
 			// Only now may the writes that these commits cover leave the saved tail.
 			db.Tail.Forget(committed)
 			db.flush.history.end(mark)
-			db.mark.commitsSynced(db.History.Synced())
+			db.mark.commitsSynced(db.markable())
 			db.out.Saved, db.out.Moved = true, db.out.Moved || db.flush.heldUp
 			db.flush.heldUp = false
 			if len(committed) > 0 {

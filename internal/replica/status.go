@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/release"
 )
@@ -80,7 +79,7 @@ func (r Reporter) Status() Status {
 	s.Primary, s.PrimaryChanges = r.router.Primary()
 	s.Level, s.UpgradeNeeded = db.level(), db.upgradeNeeded() != ""
 	if s.UpgradeNeeded || db.log.Stopped() != nil {
-		s.Alarm = explainStop(db)
+		s.Alarm = cmp.Or(s.Alarm, explainStop(db))
 	}
 	if why := r.reception.explain(db.revocations.Barred().Revoked(r.members.ownKey()), s.Stalled != "", now); why != "" {
 		s.Revoked, s.Stalled = true, why
@@ -119,6 +118,9 @@ func (r Reporter) stalled() string {
 // Commit returns the highest CSN that readers see.
 func (r Reporter) Commit() bayou.CSN { return r.db.view.Point().Commit }
 
+// Markable returns the commit for the folder's mark, once the history has been flushed for the last time.
+func (r Reporter) Markable() bayou.CSN { return r.db.markable() }
+
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
 func (r Reporter) CommitOf(id string) bayou.CSN { return r.service.commitOf(id) }
 
@@ -143,7 +145,8 @@ func (r Reporter) Roster() commit.Roster { return r.members.roster }
 func (r Reporter) Bogus(n bayou.Name) bool {
 	w, parent := r.db.log.SetAside(n), r.router.Parent()
 	sure := !r.router.Lost() && r.db.head() >= r.horizon() && (r.voter.seated() || !parent.IsLaptop())
-	return w != nil && booking.AuthorOf(w.Body).Via.ID != r.Credential.ID && sure
+	dropped := r.isVoter() && r.db.log.Lacks(n)
+	return sure && (dropped || w != nil && !r.db.acceptedHere(w))
 }
 
 // Group returns the commit group, for a Call to begin an errand with.
