@@ -41,6 +41,10 @@ These were weighed, not measured.
   releases, but a rollout restarts voters often. A read now waits for any write that is in the tail.
 - **Ignoring every unknown kind of message from 128 on** let a peer send nonsense without losing its link, which a test of hostile peers noticed. Only 128 to 191 are optional.
 
+One more run, of 120 s at 1,000 writes a second on a machine with five times more work than cores, was not clean. A camp's server that was replaying a long tail took
+up to 3.5 s to acknowledge 17 writes, which breaks "no needless wait". It had not been upgraded or rolled back. The likely cause is that an acknowledgement may wait 2 s for a replay,
+and 0.5 s more with `stale=ok`. That is not fixed.
+
 ## Limits
 
 - A stopped replica doesn't learn of later revocations, and its tail keeps every write that passes through it until it is restarted.
