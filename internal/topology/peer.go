@@ -83,9 +83,9 @@ func (p *Peer) Hops() uint8 {
 	return p.status.Hops
 }
 
-func (p *Peer) routed() bool { return p != nil && p.Hops() < HopsMax && !p.status.Full }
+func (p *Peer) routed() bool { return p != nil && p.status.Hops < HopsMax && !p.status.Full }
 
-// backOffHops is added to the distance of a peer that has been backed off.
+// backOffHops is added to the distance of a peer that has been backed off, or names no primary.
 const backOffHops = 4
 
 // distance ranks ways to the primary. Any voter is as good as the primary itself, since a
@@ -95,7 +95,7 @@ func (p *Peer) distance() uint8 {
 	if p.IsLaptop() {
 		d = max(d, 2) // whatever it says, it is no voter
 	}
-	if p.backedOff {
+	if p.backedOff || p.Hops() == NoRoute {
 		return min(d, NoRoute-backOffHops) + backOffHops
 	}
 	return d

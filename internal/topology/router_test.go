@@ -96,7 +96,7 @@ func TestTheParentIsKeptUnlessAnotherIsNearer(t *testing.T) {
 }
 
 // Or a laptop that has just started would follow it, and yet be out of touch for good.
-func TestALaptopThatNamesNoPrimaryIsNoWayToOne(t *testing.T) {
+func TestALaptopThatNamesNoPrimaryIsTheLastChoice(t *testing.T) {
 	d := newDesk(t, "a2")
 	liar := d.dial("a1")
 	liar.Greet(wire.Hello{Self: cast["a1"]}, false, d.now)
