@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -78,15 +77,16 @@ func (b tab) sees(selector, pattern string) *rod.Element {
 // press works a button or a link by keyboard.
 func (b tab) press(label string) {
 	b.t.Helper()
-	for {
-		// The page may redraw a card between our finding its button and focusing that.
-		err := b.sees("nav a, main button", "^"+regexp.QuoteMeta(label)+"$").Type(input.Enter)
-		if err == nil {
+	// The page may redraw a card after we have found its button. Element.Type would then wait for
+	// ever for the old one to become visible. Only a visible button can take the focus.
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		button := b.sees("nav a, main button", "^"+regexp.QuoteMeta(label)+"$")
+		if button.MustEval(`function () { this.focus(); return document.activeElement === this }`).Bool() {
+			b.page.Keyboard.MustType(input.Enter)
 			return
-		} else if !strings.Contains(err.Error(), "detached") {
-			b.t.Fatal(err)
 		}
 	}
+	b.t.Fatalf("%q can't be focused", label)
 }
 
 func (b tab) enter(selector, text string) {
