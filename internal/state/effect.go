@@ -26,7 +26,7 @@ type rows interface {
 	appendClaims(claims []claim, n resourceNumber, w Window, limit int) []claim
 	// fence returns the highest Seq that is fenced off, or 0.
 	fence(f fenceKey) uint64
-	fencer(r authoredRow) fencer
+	fencersOf(r authoredRow) []fencer
 	Passed(stream uint64) uint64
 	// slotsWhere yields the wanted slots of some owners' bookings, in no order.
 	slotsWhere(owners ownerSet, wanted func(slotRef) bool) iter.Seq2[key, slotRef]
@@ -43,7 +43,7 @@ type rows interface {
 	setNotices(k key, notices []byte, ownerBit uint64)
 	addRevocation(r Revoked)
 	raiseFence(f fenceKey, seq uint64)
-	setFencer(r authoredRow, f fencer)
+	setFencers(r authoredRow, fs []fencer)
 	raiseLevel(to release.Level)
 	// onUndo is told how to take back a change to any of the rarer rows.
 	onUndo(func())
@@ -259,7 +259,8 @@ func (v *view) carryOut(c *change, e *Effect) {
 			}
 		}
 		if f := (fencer{strings.Clone(c.id), slices.Clone(e.Fence.UpTo)}); f.stands(v.rows.Passed) {
-			v.rows.setFencer(row, f)
+			others := slices.DeleteFunc(slices.Clone(v.rows.fencersOf(row)), func(o fencer) bool { return f.covers(o, v.rows.Passed) })
+			v.rows.setFencers(row, append(others, f))
 		}
 	case RaiseLevel:
 		v.rows.raiseLevel(e.Level)
