@@ -14,9 +14,9 @@ Commit 3a356a2 is the last to have all the mechanisms that these replaced.
 The layer kept what each tentative write had read, and ran again only the writes that a commit touched. It needed each operation written a second time. Now a commit makes the whole overlay stale, and it is built again when somebody looks.
 That may take a fifth of a core, and at most 15 ms of one reader's time. Beyond that the view stays on a fork of an older commit, and is rebased in the background.
 
-Two additions proved to be needed.
+Two additions go with it.
 
-- A voter that overlaid every camp's backlog ran it all just before it committed. A voter in touch with the primary now overlays only its own writes.
+- A voter in touch with the primary overlays only its own writes. Otherwise it would run every camp's backlog just before that commits.
 - A client that waits for a commit is answered only once the view shows it. On a machine that was short of CPU, a live camp's ordinary tail counted as long, and the rest between rebases came on top of every final result.
   While somebody waits, a replica now rests for three times as long as the last rebase took, instead of seven times or more. On a saturated VM the other camps' p99 was then 2.6 to 15 s in four runs, against 14 to 17 s in five before. That is too noisy to call a cure.
 

@@ -55,7 +55,7 @@ Three alternating runs on a quiet machine of 32 cores, `settle --size small --hi
 The first try was a quarter slower, for two reasons that a trace of the messages showed.
 
 - **The camp changed its mind.** It dials several voters at once, and starts sending to the first that connects. Between that voter's `Hello` and its first `Status` the voter seemed to have no way to the primary, so the camp turned to another,
-  and two seconds of traffic went twice. We had first suspected the new columns. A link now counts as new until its `Status` has come.
+  and two seconds of traffic went twice. A link now counts as new until its `Status` has come.
 - **Replay was undercharged.** The rules count their own work, in units meant to be 100 ns. In a process that is applying a flood, a unit really took five to seven times as long, so a "15 ms" replay held the lock for 100 to 200 ms.
   The view now charges the counted work or the time that it took, whichever is more. The primary still goes by the count alone, since results must not depend on a clock.
 
