@@ -59,6 +59,22 @@ Our first pages counted every change, whether or not the stream wanted it. On a 
 One replica ended without a word while it was paused. A stopped process runs no code, so the signal came from outside, but we never learnt which or from whom.
 The lab now writes into a replica's log how it ended.
 
+## The runs, and what is still open
+
+Each run had 9 replicas, 1,000 writes a second and the drills, on a shared machine of 32 cores whose load was mostly between 60 and 200. The code changed between runs.
+
+| Seed | Minutes | Faults | Violations |
+|-|-|-|-|
+| 1 | 2 | 65 | 2 for the result after `pending`, and the replica that ended while paused |
+| 2 | 3 | 99 | 1, the 404 |
+| 3, 4 | 3 each | 103, 106 | None |
+| 5 and 2, side by side, at fc0f9c2 | 3 each | 102, 97 | 97 late acknowledgements and 3 late events |
+| 5, and later 2 at 23718d7 | 3 each | 103, 97 | None |
+
+**The late acknowledgements are not mended,** and the last two runs don't clear them, since each ran alone. At a cut-off replica with a few thousand tentative writes, even a simple read took about 0.3 s,
+and acknowledgements took 2 to 4 s. We think that the requests which wait for the view all take the replica's lock again each time that it moves, but have not shown it.
+Nor is one of the late events mended: its stream resumed 154,000 commits back, and spells each commit out before it looks at the prefix.
+
 ## Strictness that the redesign had lost
 
 We read every change to the simulation, the end-to-end tests and the judge since 3a356a2. No limit on time had grown, and no workload had shrunk. Three checks were weaker, and are restored:
