@@ -200,9 +200,9 @@ func (sv *Service) Changes(s *Session, cursor *bayou.Cursor, prefix string) (cha
 	if _, err := sv.honour(s, Tentative); err != nil || !sv.start.ready {
 		return nil, false, nil
 	}
-	writes, next, more := sv.db.view.Changed(*cursor)
+	writes, next, more := sv.db.view.Changed(*cursor, prefix)
 	for _, w := range writes {
-		if !strings.HasPrefix(w.ID, prefix) || sv.commitOf(w.ID) != 0 { // the second is a later copy of a committed request
+		if sv.commitOf(w.ID) != 0 { // it is a later copy of a committed request
 			continue
 		}
 		rec, err := sv.record(sv.db.view.Tentative(), w.ID)

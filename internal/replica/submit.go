@@ -31,7 +31,7 @@ type Ticket struct {
 	queued     string       // why an urgent write was accepted as an ordinary one
 	level      release.Level
 	answeredAt bayou.Cursor
-	waited     bool          // the client has waited for commits, and is then told how things stand
+	waited     bool          // the client has waited for commits, so a write that was shown nothing is told how it stands
 	needs      Session       // what a view must hold to give their results
 	blind      bool          // the replica lacked something that the client had seen or done
 	conflicts  *conflictFeed // from the last block on

@@ -127,7 +127,7 @@ func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit 
 	return t.calendars[n].appendDuring(claims, w, limit)
 }
 
-func (t *Tables) fencer(r authoredRow) fencer { return t.fences.fencers[r] }
+func (t *Tables) fencersOf(r authoredRow) []fencer { return t.fences.fencers[r] }
 
 func (t *Tables) fence(f fenceKey) uint64 { return t.fences.upTo[f] }
 
@@ -153,7 +153,7 @@ func (t *Tables) onUndo(func()) {}
 
 func (t *Tables) addRevocation(r Revoked) { t.revoked.Add(r) }
 
-func (t *Tables) setFencer(r authoredRow, f fencer) { t.fences.fencers[r] = f }
+func (t *Tables) setFencers(r authoredRow, fs []fencer) { t.fences.fencers[r] = fs }
 
 func (t *Tables) raiseFence(f fenceKey, seq uint64) { t.fences.raise(f, seq) }
 

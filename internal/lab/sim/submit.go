@@ -10,7 +10,7 @@ import (
 )
 
 // resultPatience follows package node.
-const resultPatience = 2 * time.Second
+const resultPatience = 500 * time.Millisecond
 
 // A submission is a client's call that a replica has taken and not yet answered.
 type submission struct {
