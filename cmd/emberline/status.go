@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -52,6 +53,10 @@ func statusRows(s client.Status) [][]string {
 		{"Final", fmt.Sprintf("%d writes, digest %.16s", s.Commit, s.Digest)},
 		{"Tentative", fmt.Sprintf("%d writes", s.Tentative)},
 		{"Linked to", cmp.Or(strings.Join(peers, ", "), "nobody")},
+	}
+	if p := s.Progress; p.LeftS > 0 {
+		left := time.Duration(math.Ceil(p.LeftS)) * time.Second
+		rows = append(rows, []string{"Settling", fmt.Sprintf("%d writes to send and %d to fetch, in about %s", p.ToSend, p.ToFetch, left)})
 	}
 	for _, why := range s.Mismatches {
 		rows = append(rows, []string{"Mismatch", why})

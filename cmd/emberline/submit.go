@@ -83,7 +83,8 @@ func (f waitFlags) failureOf(r client.Result) error {
 
 // writeFlags are shared by the commands that make one write.
 type writeFlags struct {
-	ID string `env:"-" help:"The write's id. Repeating a command with the same id takes effect once."`
+	ID     string `env:"-" help:"The write's id. Repeating a command with the same id takes effect once."`
+	Urgent bool   `env:"-" help:"Let a book, an amend or a cancel pass the writes that are waiting at this site."`
 	waitFlags
 	jsonFlag
 	clientFlags
@@ -103,12 +104,19 @@ func (f *notedFlags) submit(ctx context.Context, d *desk, w client.Write) error 
 // submit sends a write and reports its result.
 func (f *writeFlags) submit(ctx context.Context, d *desk, w client.Write) error {
 	w.ID = f.ID
-	r, err := d.Submit(ctx, w)
+	var opts []client.Option
+	if f.Urgent {
+		opts = append(opts, client.Urgent())
+	}
+	r, err := d.Submit(ctx, w, opts...)
 	if err != nil {
 		if p, answered := errors.AsType[*client.Problem](err); !answered || errors.Is(p, client.ErrBehind) {
 			fmt.Fprintf(os.Stderr, "The write may have been stored. To be sure of one copy, repeat the command with --id %s\n", r.ID)
 		}
 		return err
+	}
+	if r.Queued != "" {
+		fmt.Fprintf(os.Stderr, "It is stored, but must wait its turn: %s.\n", r.Queued)
 	}
 	if r, err = f.follow(ctx, d, w, r); err != nil {
 		return err
