@@ -46,6 +46,7 @@ type Terms struct {
 	Urgent      func(*bayou.Write) bool // if set, the streams of such writes go first
 	AskReceipts bool
 	Sign        Signer // set at a voter
+	ReceiptLag  bayou.CSN
 }
 
 // OfferQuota bounds a message of writes. It counts only when all of it has arrived, so a longer
@@ -127,7 +128,7 @@ func (o *outbox) Overflowed() bool { return o.overflowed }
 
 // Due reports whether Next might have something new.
 func (s *Session) Due(now time.Duration, t Terms) bool {
-	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() || s.receiptsDue() ||
+	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() || s.receiptsDue(t) ||
 		t.Writes && s.writesAt == 0 && s.offered != s.log.Version()+1 ||
 		t.Kind == Far && now-s.toldAt >= s.heartbeat(t)
 }

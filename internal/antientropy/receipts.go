@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// ReceiptLag is how many commits a peer must lack before it is worth sending some out of turn.
+	// ReceiptLag is how many commits a peer must usually lack before it is worth sending some out of turn.
 	ReceiptLag = 2 * bayou.BlockEntriesMax
 	// searchedMax bounds the commits that one Excerpt reads, so that heartbeats needn't wait long.
 	searchedMax = 64 << 10
@@ -65,9 +65,9 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 	return nil
 }
 
-func (s *Session) receiptsDue() bool {
+func (s *Session) receiptsDue(t Terms) bool {
 	head := s.log.Head().Commit
-	return len(s.wanted) > 0 && s.receiptsAt == 0 && s.following && s.searched < head && s.peer.Commit()+ReceiptLag < head
+	return len(s.wanted) > 0 && s.receiptsAt == 0 && s.following && s.searched < head && s.peer.Commit()+t.ReceiptLag < head
 }
 
 // nextExcerpt returns the receipts that are due, or nil.
@@ -84,7 +84,7 @@ func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
 	if now >= s.receiptsAt {
 		s.receiptsAt = 0
 	}
-	if !s.receiptsDue() {
+	if !s.receiptsDue(t) {
 		return nil
 	}
 	e := &Excerpt{

@@ -124,6 +124,9 @@ func (v *View) Receipts() int {
 	return len(v.shown.receipts)
 }
 
+// Hasty reports whether some of its tentative results were kept without asking the rules again.
+func (v *View) Hasty() bool { return v.shown.hasty }
+
 // Early returns the last commit among them, or zero.
 func (v *View) Early() CSN {
 	if n := v.Receipts(); n > 0 {

@@ -94,12 +94,12 @@ func (rf *receiptFile) passOn(l *Link) {
 // asksForReceipts reports whether a link leads to the voter from which this site is catching up. A new
 // link may, and to wait for its answer would cost the crews a round trip.
 func (r *Replica) asksForReceipts(l *Link) bool {
-	behind := !l.peer.Greeted() || l.peer.Status().Commit > r.db.head()+antientropy.ReceiptLag
+	behind := !l.peer.Greeted() || l.peer.Status().Commit > r.db.head()+r.ReceiptLag
 	return l.peer == r.router.Source() && l.peer.Far() && l.toVoter() && !r.isVoter() && l.Version >= wire.ReceiptsSince && behind
 }
 
-func (e *env) signReceipts(m *wire.Receipts) {
-	m.Sealer, m.Signature = e.Credential.ID, e.Seals.Sign(m.Statement())
+func (m *membership) signReceipts(r *wire.Receipts) {
+	r.Sealer, r.Signature = m.sealer, m.Seals.Sign(r.Statement())
 }
 
 // receiveReceipts believes what any voter has signed, whoever brings it. A receipt is an entry of

@@ -18,6 +18,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -54,6 +55,7 @@ type Config struct {
 	FirstLevel      release.Level // at which the cluster began; zero for the highest
 	DownlinkKbit    uint32        // of its site; zero if unknown
 	CheckpointEvery bayou.CSN     // commits between checkpoints; zero for the default
+	ReceiptLag      bayou.CSN     // commits that a site must lack to be sent receipts; zero for the default
 
 	Now  func() time.Duration // monotonic
 	Wall func() time.Time     // for accept stamps; may be wrong
@@ -112,6 +114,7 @@ type Replica struct {
 // the history, after which it looks for peers.
 func New(cfg Config) (*Replica, error) {
 	cfg.Self.Since = cfg.Wall().Unix()
+	cfg.ReceiptLag = cmp.Or(cfg.ReceiptLag, antientropy.ReceiptLag)
 	e := &env{Config: cfg}
 	nonce := cfg.Rand.Uint64()
 	signer, urgent := origin.NewSigner(cfg.Proofs, nonce, e.isVoter()), origin.NewSigner(cfg.Proofs, ^nonce, e.isVoter())
@@ -120,7 +123,7 @@ func New(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	db.log.OpenUrgent(urgent.Stream())
-	r := &Replica{env: e, sign: e.signReceipts, db: db, links: newLinks(e)}
+	r := &Replica{env: e, db: db, links: newLinks(e)}
 	if r.members, err = loadMembership(e, r.links, db.revocations); err != nil {
 		return nil, err
 	}
@@ -129,6 +132,7 @@ func New(cfg Config) (*Replica, error) {
 	}
 	r.router = topology.NewRouter(r.members.dir, db.log, cfg.Log, cfg.Now())
 	r.policy = topology.NewPolicy(r.members.dir, cfg.Seeds, cfg.Rand, cfg.Now())
+	r.sign = r.members.signReceipts
 	r.start, r.rebaser = newStartup(e, db), &rebaser{env: e, db: db}
 	r.steward = &steward{env: e, db: db, links: r.links, router: r.router}
 	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, steward: r.steward, signer: signer, urgent: urgent}

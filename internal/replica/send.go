@@ -61,7 +61,7 @@ func (r *Replica) termsFor(l *Link, now time.Duration) antientropy.Terms {
 	p, head := l.peer, r.db.head()
 	t := antientropy.Terms{Kind: l.kind, Writes: r.offersTo(l, now), ToVoter: l.toVoter(), ToParent: p == r.router.Parent()}
 	if t.AskReceipts = r.asksForReceipts(l); r.isVoter() {
-		t.Sign = r.sign
+		t.Sign, t.ReceiptLag = r.sign, r.ReceiptLag
 	} else {
 		t.Urgent = booking.IsUrgent // a voter's queue is short, so no site can pass another there
 	}

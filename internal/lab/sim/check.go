@@ -15,6 +15,8 @@ type watch struct {
 	head, shown  bayou.CSN
 	saved        bayou.Vector // of the tentative writes that it started with, parked or not
 	ownSeq       uint64       // of the last write that it accepted
+	urgentSeq    uint64       // the same for its urgent writes
+	receipts     uint64       // how many it has taken
 	epoch        uint64       // of its roster
 	viewed       bayou.CSN
 	reference    *state.Tables // the ledger's state at viewed, on which to replay its tail
@@ -113,7 +115,11 @@ func (p *process) checkTentative() {
 	if view.OwnOnly() && p.machine.role == wire.Voter {
 		due = len(slices.DeleteFunc(p.log().AcceptedAfter(0), func(w *bayou.Write) bool { return p.log().IsCommitted(w.Name) }))
 	}
-	if !view.Stale() && !view.Busy() && (view.Len() < due || view.Len() > p.log().Uncommitted()) {
+	early := view.Receipts()
+	if early > 0 && !view.Stale() {
+		due = p.log().Unanswered() + early
+	}
+	if !view.Stale() && !view.Busy() && (view.Len() < due || view.Len() > max(due, p.log().Uncommitted())) {
 		p.violate("view", "shows %d of its %d tentative writes, and has no replay due", view.Len(), due)
 	}
 	lagging := at < p.log().Head().Commit // commits have gone on beside it
@@ -130,18 +136,20 @@ func (p *process) checkTentative() {
 	for ; p.viewed < at; p.viewed++ {
 		must(p.reference, l.at(p.viewed+1).applyTo(p.reference))
 	}
-	plain := p.reference.Fork() // and no overlay
+	plain, have := p.replayReceipts()
 
 	isCommitted := func(n bayou.Name) bool { return n.Seq == 0 || l.writes[n].commit != 0 && l.writes[n].commit <= at }
-	have := bayou.Vector{}
 	var previous *bayou.Write
-	for i := range view.Len() {
+	for i := early; i < view.Len(); i++ {
 		got, result := view.Execution(i)
-		want := l.rules.Repeat(plain, got, true)
+		want := l.rules.Repeat(plain.Reader, got, true)
 		if _, taken := plain.Lookup(got.ID); !taken {
-			want, _ = l.rules.Decide(plain, got)
+			want, _ = l.rules.Decide(plain.Reader, got)
 		}
-		must(plain, plain.Apply(uint64(at)+uint64(i)+1, uint64(got.Stream), got.Seq, got.ID, want))
+		if view.Hasty() {
+			want = result // which must still fit
+		}
+		plain.apply(at+bayou.CSN(i)+1, got, want)
 		before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
 		switch {
 		case !l.knows(got):
@@ -156,6 +164,9 @@ func (p *process) checkTentative() {
 			p.violate("view", "gives %s the result %q, but a plain replay gives %q", got.ID, result, want)
 		}
 		have[got.Stream], previous = got.Seq, got
+	}
+	if early > 0 {
+		p.checkClaims(view.Tentative())
 	}
 	if p.checkChanges(view.Tentative(), plain); view.Tentative().Sum() != plain.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
@@ -220,7 +231,7 @@ func (p *process) checkTentativeConflict(sub replica.Submission, own bayou.Name)
 }
 
 func (p *process) checkFinal(r replica.Result) {
-	if r.Commit > p.shown {
+	if r.Commit > p.shown && !p.hasReceipt(r.Commit) {
 		p.violate("P5", "gives a result from commit %d while it shows %d", r.Commit, p.shown)
 	} else if e := p.world.ledger.at(r.Commit); r.ID != e.ID || r.Outcome != e.outcome || !slices.Equal(r.Slots, e.slots) {
 		p.violate("P4", "gives %+v, but that commit is %s, %v with %v", r, e.ID, e.outcome, e.slots)

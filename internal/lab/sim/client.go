@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"emberline/internal/bayou"
@@ -36,8 +37,11 @@ type crew struct {
 	last     authored // its last request that can be changed
 
 	// What the session token should stand for, kept apart from it.
-	seen bayou.CSN
-	own  []string
+	seen  bayou.CSN
+	own   []string
+	early []bayou.CSN // the latest results that it has been given ahead of the log
+
+	hurriable []replica.Submission // its last write, which it may send again as urgent
 }
 
 func (w *world) startClients() {
@@ -93,6 +97,8 @@ func (c *crew) act() {
 		if !w.quiet && c.bulk == 0 {
 			c.lose()
 		}
+	case !w.quiet && c.unsure == nil && c.hurriable != nil && w.oneIn(20):
+		c.hurry(p)
 	case !w.quiet && (c.unsure != nil || w.oneIn(2)):
 		c.write(p)
 	default:
@@ -156,7 +162,7 @@ func (c *crew) write(p *process) {
 	if c.owner != nil {
 		c.owner.attempts++
 	}
-	err := p.submit(c.session, w.via(p.machine, c.unsure), func(session replica.Session, results []replica.Result) {
+	err := p.submit(c.session, w.via(p.machine, c.unsure), c.wish(), func(session replica.Session, results []replica.Result) {
 		if c.turn != turn {
 			return
 		}
@@ -180,6 +186,7 @@ func (c *crew) write(p *process) {
 // it is accepted, and otherwise once it is on disk.
 func (c *crew) checkView(p *process, id string) {
 	c.checkSession(p, replica.Tentative)
+	c.checkEarly(p, replica.Tentative)
 	if _, ok := p.log().View().Tentative().Lookup(id); !ok {
 		p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 	}
@@ -195,6 +202,9 @@ func (c *crew) pace() time.Duration {
 
 func (c *crew) answered(p *process, session replica.Session, results []replica.Result, offered bool) {
 	c.world.trace.detailf(c.name, "is answered %+v, with session %v", results[0], session)
+	if c.hurriable = nil; len(results) == 1 {
+		c.hurriable = c.unsure
+	}
 	if c.session, c.unsure = session, nil; c.owner != nil {
 		c.owner.learn(p, results[0], offered)
 	}
@@ -202,13 +212,13 @@ func (c *crew) answered(p *process, session replica.Session, results []replica.R
 		c.own = append(c.own, r.ID)
 	}
 	c.own = c.own[max(0, len(c.own)-ownWritesMax):]
-	if offered {
+	if offered || results[0].Commit != 0 {
 		c.checkSession(p, replica.Committed)
-	} else if !results[0].Pending {
+	} else if !results[0].Pending && results[0].Commit == 0 {
 		c.checkView(p, results[0].ID)
 	}
 	for _, r := range results {
-		c.seen = max(c.seen, r.Commit)
+		c.given(p, r)
 	}
 }
 
@@ -234,7 +244,9 @@ func (c *crew) read(p *process) {
 		}
 		return
 	}
-	if err != nil {
+	if err == errAnsweredEarly {
+		return
+	} else if err != nil {
 		p.violate("read", "fails %s: %v", c.name, err)
 	}
 	w.tally["reads answered"]++
@@ -248,6 +260,9 @@ func (c *crew) readState(p *process, sv *replica.Service, view replica.View) err
 	}
 	c.world.trace.number(reader.Sum())
 	c.checkSession(p, view)
+	if c.checkEarly(p, view); view == replica.Tentative {
+		c.sawReceipts(p)
+	}
 	if c.owner != nil {
 		c.owner.look(p, reader, view)
 	}
@@ -265,6 +280,12 @@ func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) er
 	if own {
 		id = pick(c.world.chance, c.own...)
 	}
+	if len(c.early) > 0 && c.world.oneIn(3) {
+		id, own = c.world.ledger.at(pick(c.world.chance, c.early...)).ID, false
+	}
+	if view == replica.Tentative && c.world.oneIn(2) && c.readEarliest(p, sv, id) {
+		return errAnsweredEarly
+	}
 	rec, err := sv.Record(&c.session, view, id)
 	first := c.world.ledger.first[id]
 	switch {
@@ -272,9 +293,10 @@ func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) er
 		p.violate("P4", "shows tentative %s in its committed view", id)
 	case err == nil:
 		p.checkResult(rec.Result)
+		c.given(p, rec.Result)
 	case !errors.Is(err, replica.ErrUnknown):
 		return err
-	case own && view == replica.Tentative, first != 0 && first <= p.shown:
+	case own && view == replica.Tentative, first != 0 && first <= p.shown, slices.Contains(c.early, first):
 		p.violate("P5", "tells %s that there is no write %s", c.name, id)
 	}
 	c.checkSession(p, replica.Committed)

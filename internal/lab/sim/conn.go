@@ -130,6 +130,10 @@ func (e *end) write() {
 	}
 	e.setSilence(out.Silence)
 	e.encoder.Far = out.Far
+	if out.Commits != nil && e.starved(out.Commits) {
+		out.Commits = nil
+		e.writer.soon(starvedRetry)
+	}
 	if !out.FromDisk() {
 		e.send(out.Messages)
 		return
@@ -270,8 +274,11 @@ func (e *end) read() {
 		return
 	}
 	e.deadline.reset(e.silence)
-	if commits, ok := m.(wire.Commits); ok {
-		p.tookCommits(commits.Block)
+	switch m := m.(type) {
+	case wire.Commits:
+		p.tookCommits(m.Block)
+	case wire.Receipts:
+		p.tookReceipts(m)
 	}
 	if len(e.unread) > 0 || e.peerClosed {
 		e.reader.reset(p.lag() / 8)

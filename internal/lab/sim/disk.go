@@ -45,6 +45,7 @@ type disk struct {
 	// promised covers the writes that were acknowledged on the strength of this folder. It
 	// is copied and lost along with it, so only destroying the folder excuses a loss.
 	promised bayou.Vector
+	receipts keptReceipts // a copy of the folder is promised none
 }
 
 func newDisk() *disk {

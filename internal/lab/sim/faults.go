@@ -27,6 +27,7 @@ var faults = []fault{
 	{"flapping", (*world).flap},
 	{"cut pairs", (*world).cutPairs},
 	{"36-hour cut", (*world).cutForLong},
+	{"slow log", (*world).starve},
 	{"stalled connection", (*world).stallConnection},
 	{"slow disk", (*world).slowDisk},
 	{"short of space", (*world).fillDisk},

@@ -70,6 +70,7 @@ func (p *process) sync(l *lane, v *volume, during moment, results []replica.Inpu
 	var batches []bayou.Name
 	if during == inTailFlush {
 		batches, p.unflushed = p.unflushed, nil
+		p.noteReceiptsKept(takes)
 	}
 	p.after(takes, func() {
 		p.checkWithheld(batches)

@@ -41,6 +41,7 @@ type accepted struct {
 	after   []bayou.Name // the tentative writes that its origin held
 	saw     sight
 	commit  bayou.CSN
+	urgent  bool // its client asked for that, and was not told that it must queue
 	relayed bool // the thief has passed it on, perhaps without those
 	planted bool // the thief has had it parked, so that to hold it is not to have seen it
 }
@@ -145,7 +146,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		return fmt.Errorf("commits %v at %d, when its stream stands at %d", name, c, l.committed[w.Stream])
 	}
 	for _, earlier := range w.after {
-		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.mayPass(w, earlier) {
+		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.mayPass(w, earlier) && !l.passesAsUrgent(w) {
 			return fmt.Errorf("commits %s %v at %d, before %s %v which its origin held; their stamps are %x and %x",
 				w.ID, name, c, l.writes[earlier].ID, earlier, w.Stamp, l.writes[earlier].Stamp)
 		}

@@ -14,6 +14,8 @@ type site struct {
 	name     string
 	server   *machine // of a camp
 	up, down pipe
+
+	starvedUntil time.Duration // see starve
 }
 
 // A pipe is one direction of a site's link.

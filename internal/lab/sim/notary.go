@@ -26,13 +26,18 @@ func (n notary) Sign(statement []byte) [trust.SignatureSize]byte {
 	return sha512.Sum512(append([]byte(n), statement...))
 }
 
+func (n notary) keyID() trust.KeyID {
+	id := sha256.Sum256([]byte(n))
+	return trust.KeyID(id[:])
+}
+
 func (notary) Voter(certificate []byte) (trust.VoterKey, error) {
 	name, ok := strings.CutPrefix(string(certificate), wire.Voter.String()+" ")
 	if !ok {
 		return trust.VoterKey{}, fmt.Errorf("%q is no voter", certificate)
 	}
-	id, signer := sha256.Sum256(certificate), notary(certificate)
-	return trust.VoterKey{Name: name, ID: trust.KeyID(id[:]), Signed: func(statement []byte, signature [trust.SignatureSize]byte) bool {
+	signer := notary(certificate)
+	return trust.VoterKey{Name: name, ID: signer.keyID(), Signed: func(statement []byte, signature [trust.SignatureSize]byte) bool {
 		return signer.Sign(statement) == signature
 	}}, nil
 }

@@ -22,6 +22,7 @@ type process struct {
 	world           *world
 	machine         *machine
 	replica         *replica.Replica
+	notary          notary
 	history         *store.History
 	markSyncedUntil time.Duration // the mark is not synced again before then
 	space           replica.Space // as the replica was last told
@@ -43,14 +44,14 @@ func startProcess(m *machine) {
 	w := m.world
 	tail := must(store.OpenTail(m.disk.tail))
 	p := &process{
-		world: w, machine: m, shaking: map[string]time.Duration{},
+		world: w, machine: m, notary: newNotary(m), shaking: map[string]time.Duration{},
 		history: must(store.OpenHistory(m.disk.history, w.KeepLog)),
 	}
 	began := w.now + w.skipped
 	p.replica = must(replica.New(replica.Config{
 		Self:       wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
-		Credential: state.Credential{ID: m.key}, Seeds: m.seeds(), Seals: newNotary(m), Proofs: m.proofs(),
-		Tail: tail, History: p.history, Files: p, Roster: m.roster, Mark: m.mark.current.FolderMark, CheckpointEvery: 1024,
+		Credential: state.Credential{ID: m.key}, Seeds: m.seeds(), Seals: p.notary, Proofs: m.proofs(),
+		Tail: tail, History: p.history, Files: p, Roster: m.roster, Mark: m.mark.current.FolderMark, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag,
 		Shelving: state.Shelving{Shelf: &shelf{world: w}, Eager: true},
 		Now:      func() time.Duration { return w.now + w.skipped - began },
 		Wall:     m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
@@ -129,6 +130,7 @@ func (p *process) step(in replica.Input) replica.Output {
 		p.loaded = true
 		p.checkPromised()
 		p.checkOldFolder()
+		p.checkReceiptsKept()
 	}
 	return out
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/lab/link"
 	"emberline/internal/store"
@@ -17,6 +18,7 @@ import (
 type scenario struct {
 	Voters, Camps, Laptops int // Laptops is for each camp
 	KeepLog                int
+	ReceiptLag             bayou.CSN     // zero leaves it so high that only a bulk of writes brings receipts
 	Sync                   time.Duration // a healthy disk takes up to this long
 	Lag                    time.Duration // a woken goroutine starts within this
 	SendBuffer             int           // a writer blocks with more bytes than this unsent
@@ -42,6 +44,7 @@ func drawScenario(c chance, replicas int) scenario {
 	s := scenario{
 		Voters: pick(c, 1, 3, 3, 3, 5), Camps: 1 + c.IntN(3), Laptops: c.IntN(4),
 		KeepLog:    pick(c, 1, 10, 100, 5000, 200_000),
+		ReceiptLag: pick[bayou.CSN](c, 0, 1, 1, 1, 4),
 		Sync:       pick(c, ms, 5*ms, 40*ms),
 		Lag:        pick(c, ms/20, ms, 5*ms),
 		SendBuffer: pick(c, 0, 16<<10, 256<<10),

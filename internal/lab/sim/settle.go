@@ -25,6 +25,7 @@ func (w *world) mend() {
 	geo := must(link.Named("geo"))
 	for _, s := range w.sites {
 		s.cut(0)
+		s.starvedUntil = 0
 		if s.RoundTrip > geo.RoundTrip {
 			s.Profile = geo // P7 holds on that or better
 		}

@@ -4,7 +4,7 @@
 //
 // Each seed draws a cluster and a mix of faults (scenario.go, faults.go, roster.go), under
 // which clients write and read (client.go). The promises are checked after every step
-// (ledger.go, check.go, told.go, lastword.go). Then all is mended, and the cluster must settle (settle.go, batches.go).
+// (ledger.go, check.go, told.go, lastword.go, receipts.go, urgent.go). Then all is mended, and the cluster must settle (settle.go, batches.go).
 // If asked for, one laptop is in a thief's hands throughout (thief.go, tricks.go).
 //
 // process.go and conn.go stand in for packages node and peer, and must follow them.

@@ -49,6 +49,8 @@ func TestSeeds(t *testing.T) {
 		"errands done", "errands refused", "slices of replay", "ends of segments sent",
 		"old folders noticed", "hashes sent in place of bodies", "views replayed behind the head",
 		"reads of a shelf", "starts with a checkpoint",
+		"results given early", "views with receipts", "bookings that gave way to a receipt", "receipts kept over a restart",
+		"urgent writes", "urgent writes that passed", "urgent writes that queued",
 	}
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)

@@ -19,16 +19,18 @@ type submission struct {
 	ticket   *replica.Ticket
 	copies   []bayou.Name // of each request: the write that the replica will vouch for
 	deadline time.Duration
-	reply    func(replica.Session, []replica.Result)
+	wishes
+	reply func(replica.Session, []replica.Result)
 }
 
 // submit hands writes to the replica. If it takes them, reply comes later, unless it crashes.
-func (p *process) submit(session replica.Session, subs []replica.Submission, reply func(replica.Session, []replica.Result)) (err error) {
-	s := &submission{session: cloneSession(session), subs: subs, reply: reply}
+func (p *process) submit(session replica.Session, subs []replica.Submission, wishes wishes, reply func(replica.Session, []replica.Result)) (err error) {
+	s := &submission{session: session.Clone(), subs: subs, wishes: wishes, reply: reply}
 	held := append(p.log().Tips(), namesIn(p.saved)...)
 	err = p.call(func(sv *replica.Service) (err error) {
-		if s.ticket, err = sv.Submit(&s.session, subs); err == nil {
+		if s.ticket, err = sv.Submit(&s.session, wishes.put(subs)); err == nil {
 			s.copies = p.recordAccepted(subs, held)
+			p.checkUrgent(s)
 			p.waiting = append(p.waiting, s)
 		}
 		return err
@@ -51,14 +53,15 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, rep
 func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name) (copies []bayou.Name) {
 	l, log := p.world.ledger, p.log()
 	fresh := map[replica.Submission]bayou.Name{}
-	writes := log.AcceptedAfter(p.ownSeq)
+	writes := append(log.AcceptedAfter(p.ownSeq), log.WritesAfter(bayou.Name{Stream: log.Urgent().Stream, Seq: p.urgentSeq})...)
+	p.ownSeq, p.urgentSeq = log.Own().Seq, log.Urgent().Seq
 	p.noteBatch(writes)
 	saw := p.sight()
 	for _, w := range writes {
 		if err := l.accept(w, held); err != nil {
 			p.violate("P2", "%v", err)
 		}
-		fresh[submissionOf(w)], p.ownSeq, l.writes[w.Name].saw = w.Name, w.Seq, saw
+		fresh[submissionOf(w)], l.writes[w.Name].saw = w.Name, saw
 	}
 	for _, sub := range subs {
 		c, tentative := l.first[sub.ID], log.FindTentative(sub.ID)
@@ -95,7 +98,16 @@ func (p *process) answerWaiting() {
 func (p *process) answerSaved(sv *replica.Service, s *submission) {
 	now := p.world.now
 	if s.deadline == 0 {
-		s.deadline = now + resultPatience
+		if s.deadline = now + resultPatience; s.waits {
+			s.deadline = now + finalPatience
+		}
+	}
+	if s.waits && p.answerFinal(sv, s) {
+		return
+	}
+	if s.waits && now < s.deadline {
+		p.answer.soon(s.deadline - now)
+		return
 	}
 	switch results, soon, err := sv.Results(&s.session, s.ticket); {
 	case err != nil:
@@ -123,8 +135,4 @@ func (p *process) acknowledge(s *submission, results []replica.Result) {
 		}
 	}
 	s.reply(s.session, results)
-}
-
-func cloneSession(s replica.Session) replica.Session {
-	return s.Clone()
 }

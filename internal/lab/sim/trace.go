@@ -65,6 +65,8 @@ func (t *trace) received(to, from string, m wire.Message) {
 		}
 	case wire.Commits:
 		t.printf(to, "< %s: commits %d to %d", from, m.First, m.Last())
+	case wire.Receipts:
+		t.printf(to, "< %s: %d receipts, of commits %d to %d", from, len(m.List), m.List[0].Commit, m.Last())
 	case wire.Status:
 		beacon := m.Beacon
 		m.Beacon = nil // or its address would be printed

@@ -28,6 +28,11 @@ var tricks = []trick{
 	{"withholds writes", 1, on(withhold[wire.Writes])},
 	{"withholds a Have", 1, on(withhold[wire.Have])},
 	{"withholds a Config", 1, on(withhold[wire.Config])},
+	{"withholds receipts", 1, on(withhold[wire.Receipts])},
+	{"forges receipts", 5, beside((*thief).forgeReceipts)},
+	{"replays receipts", 1, beside((*thief).replayReceipts)},
+	{"asks for receipts", 3, beside((*thief).ask)},
+	{"floods urgent writes", 2, beside((*thief).flood)},
 	{"reorders writes", 2, on((*thief).reorder)},
 	{"forges writes", 2, on((*thief).forge)},
 	{"alters a block", 5, beside((*thief).pushBlock)},
@@ -213,6 +218,10 @@ func (t *thief) invent(e *end) wire.Message {
 // write signs requests into one of his streams, about where this peer's copy of it ends.
 // So peers get twins, gaps and falling stamps.
 func (t *thief) write(e *end, subs []replica.Submission) wire.Message {
+	return t.writeAs(e, subs, false)
+}
+
+func (t *thief) writeAs(e *end, subs []replica.Submission, urgent bool) wire.Message {
 	w := t.world
 	if len(t.nonces) == 0 || w.oneIn(10) {
 		t.nonces = append(t.nonces, w.Uint64())
@@ -231,6 +240,10 @@ func (t *thief) write(e *end, subs []replica.Submission) wire.Message {
 		}
 		name.Seq++
 		write := &bayou.Write{Name: name, Stamp: stamp, ID: sub.ID, Body: sub.Body}
+		if request := requestOf(write); urgent {
+			request.Urgent = true
+			write.Body = request.Encode()
+		}
 		if signer.Add(write, must(signer.Papers(sub.Body, ""))); w.oneIn(2) {
 			signer.EndRun()
 		}

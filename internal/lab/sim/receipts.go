@@ -1,0 +1,343 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/bayou"
+	"emberline/internal/replica"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+const (
+	starvedRetry  = 50 * ms
+	finalPatience = 2 * time.Second
+	earlyMax      = 16
+)
+
+// starve has commits only trickle down to a camp for a while, as they would behind a million others.
+// So a small run too has results that stay ahead of the log for long enough to meet other faults.
+func (w *world) starve(*machine) bool {
+	camp := pick(w.chance, w.camps()...)
+	camp.starvedUntil = w.now + w.between(3*time.Second, 15*time.Second)
+	if w.oneIn(3) { // and the link goes before the log has come
+		w.afterFault(camp.starvedUntil-w.now, func() { w.cutFor(camp, w.spell()) })
+	}
+	return true
+}
+
+// starved reports whether commits are to stay unsent for now. Those that do go are cut to one block.
+func (e *end) starved(c *antientropy.Commits) bool {
+	w, from, to := e.process.world, e.process.machine, e.peer.process.machine
+	if from.site == to.site || w.now >= to.site.starvedUntil {
+		return false
+	}
+	c.UpTo = c.After + 1
+	return !w.oneIn(20)
+}
+
+// tookReceipts runs after a message of receipts. If the replica has kept any, all must be in the log.
+func (p *process) tookReceipts(m wire.Receipts) {
+	l, had := p.world.ledger, p.receipts
+	if p.receipts = p.log().Receipts(); p.receipts == had {
+		return
+	}
+	for _, r := range m.List {
+		if r.Commit > l.head() || r != l.receipt(r.Commit) {
+			p.violate("P4", "believes a receipt for %s at commit %d, which is not in the log", r.ID, r.Commit)
+		}
+	}
+}
+
+func (l *ledger) receipt(c bayou.CSN) bayou.Receipt {
+	e := l.at(c)
+	return bayou.Receipt{Commit: c, Entry: bayou.Entry{Name: e.Name, ID: e.ID, Result: e.result}}
+}
+
+// hasReceipt reports whether a commit's receipt has come, though the log may since have overtaken it.
+func (p *process) hasReceipt(c bayou.CSN) bool {
+	l := p.world.ledger
+	return p.log().Receipts() > 0 && c <= l.head() && p.log().Final(l.at(c).Stream) >= l.at(c).Seq
+}
+
+// keptReceipts are those that a flush of the tail has saved. They follow on from a commit.
+type keptReceipts struct {
+	after bayou.CSN
+	names []bayou.Name
+}
+
+func (p *process) noteReceiptsKept(flushTakes time.Duration) {
+	if !p.loaded || p.log().Receipts() == 0 {
+		return
+	}
+	kept := keptReceipts{after: p.head}
+	for _, tip := range p.log().Tips() {
+		if tip.Seq = p.log().Final(tip.Stream); !p.log().IsCommitted(tip) {
+			kept.names = append(kept.names, tip)
+		}
+	}
+	p.after(flushTakes+1, func() { p.machine.disk.receipts = kept })
+}
+
+// checkReceiptsKept runs once a replica has read its disk.
+func (p *process) checkReceiptsKept() {
+	kept := p.machine.disk.receipts
+	if p.receipts = p.log().Receipts(); p.head < kept.after {
+		p.machine.disk.receipts = keptReceipts{}
+		return
+	}
+	for _, name := range kept.names {
+		if p.log().Final(name.Stream) < name.Seq {
+			p.violate("P4", "has lost the receipt of %v, which it had saved", name)
+		} else if !p.log().IsCommitted(name) {
+			p.world.tally["receipts kept over a restart"]++
+		}
+	}
+}
+
+// A plainState is what a view is compared with: tables, or a new overlay if there are receipts.
+type plainState struct {
+	state.Reader
+	apply func(place bayou.CSN, w *bayou.Write, result string)
+}
+
+// replayReceipts returns the state that the view's receipts should give, taking their results from the
+// ledger, and the last of them in each stream.
+func (p *process) replayReceipts() (plainState, bayou.Vector) {
+	l, view, have := p.world.ledger, p.log().View(), bayou.Vector{}
+	if view.Receipts() == 0 {
+		t := p.reference.Fork() // and no overlay
+		return plainState{t, func(c bayou.CSN, w *bayou.Write, result string) {
+			must(t, t.Apply(uint64(c), uint64(w.Stream), w.Seq, w.ID, result))
+		}}, have
+	}
+	p.world.tally["views with receipts"]++
+	o, model, last := p.reference.Overlay(), calendarsOf(p.reference), p.viewed
+	plain := plainState{o, func(_ bayou.CSN, w *bayou.Write, result string) { o.Apply(uint64(w.Stream), w.Seq, w.ID, result) }}
+	for i := range view.Receipts() {
+		w, result := view.Execution(i)
+		c := l.writes[w.Name].commit
+		before := l.writes[bayou.Name{Stream: w.Stream, Seq: w.Seq - 1}]
+		if c <= last || w.Seq > 1 && have[w.Stream] != w.Seq-1 && before.commit > p.viewed {
+			p.violate("view", "shows the receipt of %s %v, commit %d, after commit %d or without the write before it", w.ID, w.Name, c, last)
+			break
+		}
+		e := l.at(c)
+		last, have[w.Stream] = c, w.Seq
+		if !o.ApplyEarly(uint64(c), uint64(w.Stream), w.Seq, e.ID, e.result) {
+			if l.first[e.ID] == c {
+				p.violate("view", "can't show the receipt of %s", e.ID)
+			}
+			model = nil // it is a later copy, which the view may execute in the place of the first
+			if o.Undo(i); !o.Reapply(uint64(w.Stream), w.Seq, e.ID, result) {
+				o.ApplyEarly(uint64(c), uint64(w.Stream), w.Seq, e.ID, e.result)
+			}
+		} else if model != nil {
+			model = p.giveWay(model, e)
+		}
+	}
+	if model != nil && !slices.Equal(model.sorted(), calendarsOf(o).sorted()) {
+		p.violate("view", "has its receipts give the calendars %v, but the model gives %v", calendarsOf(o), model)
+	}
+	return plain, have
+}
+
+// calendars are a plain model of who holds what.
+type calendars []claim
+
+type claim struct {
+	resource string
+	state.Window
+	booking string
+}
+
+func calendarsOf(r state.Reader) calendars {
+	all := calendars{}
+	for n := range fleetSize {
+		for _, c := range r.Claims(resourceID(n), allTime, 1<<20) {
+			all = append(all, claim{resourceID(n), c.Window, c.Booking})
+		}
+	}
+	return all
+}
+
+func (cs calendars) sorted() calendars {
+	slices.SortFunc(cs, func(a, b claim) int {
+		return cmp.Or(cmp.Compare(a.resource, b.resource), cmp.Compare(a.Start, b.Start))
+	})
+	return cs
+}
+
+// giveWay adds a commit that has come early. Its booking has just what it says, whoever held that before.
+func (p *process) giveWay(cs calendars, e *entry) calendars {
+	var result state.Result
+	must(e, result.Decode(e.result))
+	for _, effect := range result.Effects {
+		if effect.Kind > state.CancelBooking {
+			continue
+		}
+		id := cmp.Or(effect.Booking, e.ID)
+		cs = slices.DeleteFunc(cs, func(c claim) bool {
+			taken := slices.ContainsFunc(effect.Slots, func(s state.Slot) bool { return s.Resource == c.resource && s.Overlaps(c.Window) })
+			if taken && c.booking != id {
+				p.world.tally["bookings that gave way to a receipt"]++
+			}
+			return taken || c.booking == id
+		})
+		for _, s := range effect.Slots {
+			cs = append(cs, claim{s.Resource, s.Window, id})
+		}
+	}
+	return cs
+}
+
+// checkClaims holds all the calendars of a view with receipts to P8, and to its bookings.
+func (p *process) checkClaims(reader state.Reader) {
+	for n := range fleetSize {
+		p.checkCalendar(reader, resourceID(n))
+		for _, c := range reader.Claims(resourceID(n), allTime, holdsCheckedMax) {
+			b, _ := reader.Booking(c.Booking)
+			if !slices.ContainsFunc(b.Slots, func(s state.Slot) bool { return s.Resource == resourceID(n) && s.Window == c.Window }) {
+				p.violate("P8", "has %+v in the calendar of %s, but the booking is %+v", c, resourceID(n), b)
+			}
+		}
+	}
+}
+
+// given takes a result that the crew has been given.
+func (c *crew) given(p *process, r replica.Result) {
+	switch first := c.world.ledger.first[r.ID]; {
+	case r.Commit > p.shown:
+		c.world.tally["results given early"]++
+		c.sawEarly(r.Commit)
+	case r.Commit == 0 && !r.Pending && r.Outcome != state.Conflict && slices.Contains(c.early, first):
+		p.violate("P4", "calls %s tentative, which %s has been given as committed", r.ID, c.name)
+	default:
+		c.seen = max(c.seen, r.Commit)
+	}
+}
+
+func (c *crew) sawEarly(commit bayou.CSN) {
+	if l := c.world.ledger; l.first[l.at(commit).ID] == commit {
+		c.early = append(c.early[max(0, len(c.early)+1-earlyMax):], commit)
+	}
+}
+
+// sawReceipts runs when the crew has read the tentative state, which may show it any of them.
+func (c *crew) sawReceipts(p *process) {
+	if view := p.log().View(); view.Receipts() > 0 {
+		w, _ := view.Execution(c.world.IntN(view.Receipts()))
+		c.sawEarly(c.world.ledger.writes[w.Name].commit)
+	}
+}
+
+// checkEarly runs when the crew has been answered from a view. That must have all that it was given early.
+func (c *crew) checkEarly(p *process, view replica.View) {
+	reader := p.log().View().Tentative()
+	if view == replica.Committed {
+		reader = p.log().View().Committed()
+	}
+	for _, commit := range c.early {
+		e := c.world.ledger.at(commit)
+		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) {
+			p.violate("P4", "answers %s from a view without commit %d, %s, which it has been given", c.name, commit, e.ID)
+		}
+		id := cmp.Or(requestOf(e.Write).Booking, e.ID)
+		if b, ok := reader.Booking(id); ok && b.Tentative && b.Version == e.ID && !c.world.ledger.changedSince(id, commit) {
+			p.violate("P4", "shows %s the booking %+v as tentative, by a write that it has been given as committed", c.name, b)
+		}
+	}
+}
+
+// changedSince reports whether a later commit has changed a booking. Only then can a receipt take its slots.
+func (l *ledger) changedSince(id string, c bayou.CSN) bool {
+	b, _ := l.tables.Booking(id)
+	return l.first[b.Version] > c
+}
+
+// errAnsweredEarly ends a read that was answered from a receipt, and so from no view.
+var errAnsweredEarly = errors.New("answered from a receipt")
+
+// readEarliest asks as a client does that waits for a write, and reports whether a receipt answered.
+func (c *crew) readEarliest(p *process, sv *replica.Service, id string) bool {
+	if p.reporter().CommitOf(id) <= p.shown {
+		return false
+	}
+	rec, err := sv.Record(&c.session, replica.Earliest, id)
+	if err == nil {
+		p.checkResult(rec.Result)
+		c.given(p, rec.Result)
+	}
+	return err == nil
+}
+
+// answerFinal acknowledges a write that waits, if it has its final result.
+func (p *process) answerFinal(sv *replica.Service, s *submission) bool {
+	if p.reporter().CommitOf(s.subs[0].ID) == 0 {
+		return false
+	}
+	r, err := sv.FinalResult(&s.session, s.ticket, 0)
+	if err != nil || r.Commit == 0 {
+		return false
+	}
+	p.acknowledge(s, []replica.Result{r})
+	return true
+}
+
+// genuineReceipts are what any voter would sign for the thief: those of some streams, from any point on.
+func (t *thief) genuineReceipts(e *end) (m wire.Receipts, ok bool) {
+	w, l := t.world, t.world.ledger
+	voter := pick(w.chance, w.voters()...).process
+	if voter == nil || voter.head == 0 {
+		return m, false
+	}
+	first := min(e.peer.process.head+1, voter.head)
+	first = pick(w.chance, first, first, first, 1+bayou.CSN(w.IntN(int(voter.head))))
+	streams := w.Uint64()
+	for c := first; c <= min(voter.head, first+100); c++ {
+		if streams>>(l.at(c).Stream%64)&1 == 1 {
+			m.List = append(m.List, l.receipt(c))
+		}
+	}
+	m.Sealer, m.Signature = voter.notary.keyID(), voter.notary.Sign(m.Statement())
+	return m, len(m.List) > 0
+}
+
+func (t *thief) replayReceipts(e *end) wire.Message {
+	if m, ok := t.genuineReceipts(e); ok {
+		return m
+	}
+	return nil
+}
+
+// forgeReceipts changes genuine ones, and keeps their signature or signs them himself.
+func (t *thief) forgeReceipts(e *end) wire.Message {
+	w := t.world
+	m, ok := t.genuineReceipts(e)
+	if !ok {
+		return nil
+	}
+	switch r := &m.List[len(m.List)-1]; w.IntN(4) {
+	case 0:
+		r.Result = w.ledger.at(1 + bayou.CSN(w.IntN(int(r.Commit)))).result
+	case 1:
+		r.ID += "x"
+	case 2:
+		r.Commit++
+	case 3:
+		r.Name = bayou.Name{Stream: bayou.Stream(w.Uint64()), Seq: 1}
+	}
+	if own := t.process.notary; w.oneIn(2) {
+		m.Sealer, m.Signature = pick(w.chance, m.Sealer, own.keyID(), t.key), own.Sign(m.Statement())
+	}
+	return m
+}
+
+func (t *thief) ask(*end) wire.Message {
+	streams := namesIn(t.world.ledger.committed)
+	return wire.Ask{Names: t.falseNames(streams[t.world.IntN(len(streams)+1):])}
+}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+	"emberline/internal/wire"
+)
+
+// wishes are what a client may ask for along with a single write.
+type wishes struct {
+	urgent bool
+	waits  bool // for its final result
+}
+
+func (c *crew) wish() wishes {
+	single := len(c.unsure) == 1
+	return wishes{urgent: single && c.world.oneIn(5), waits: single && c.world.oneIn(8)}
+}
+
+func (w wishes) put(subs []replica.Submission) []replica.Submission {
+	subs = slices.Clone(subs)
+	subs[0].Urgent = w.urgent
+	return subs
+}
+
+// hurry sends the crew's last write again, as urgent. It has had its answer, and takes only the session from this one.
+func (c *crew) hurry(p *process) {
+	c.world.trace.detailf(c.name, "sends %s again as urgent, to %s", c.hurriable[0].ID, p.machine.label)
+	c.next(clientTimeout)
+	turn, subs := c.turn, c.world.via(p.machine, c.hurriable)
+	c.hurriable = nil
+	_ = p.submit(c.session, subs, wishes{urgent: true}, func(session replica.Session, results []replica.Result) {
+		if c.turn == turn {
+			c.session = session
+			c.given(p, results[0])
+			c.next(c.pace())
+		}
+	})
+}
+
+// checkUrgent runs when a call has been taken. A write is urgent if its client asked for that and was
+// not told otherwise, and only then.
+func (p *process) checkUrgent(s *submission) {
+	w, queued := p.world, s.ticket.Queued() != ""
+	write := w.ledger.writes[s.copies[0]]
+	if queued {
+		w.tally["urgent writes that queued"]++
+	}
+	granted := s.urgent && !queued && p.machine.role != wire.Voter
+	switch marked := requestOf(write.Write).Urgent; {
+	case granted && !marked && w.ledger.first[write.ID] == 0:
+		p.violate("urgent", "lets %s queue, and doesn't say so", write.ID)
+	case marked != booking.IsUrgent(write.Write):
+		p.violate("urgent", "can't tell whether %s is urgent", write.ID)
+	case marked && write.Name == p.log().Urgent() && !write.urgent:
+		if write.urgent = granted; !granted {
+			p.violate("urgent", "sends %s ahead, which was to wait its turn", write.ID)
+		}
+		w.tally["urgent writes"]++
+	}
+}
+
+// passesAsUrgent is asked about a write that commits before one that its origin held.
+func (l *ledger) passesAsUrgent(w *accepted) bool {
+	if w.urgent {
+		l.tally["urgent writes that passed"]++
+	}
+	return w.urgent
+}
+
+// flood sends writes that all call themselves urgent.
+func (t *thief) flood(e *end) wire.Message {
+	w := t.world
+	if w.quiet {
+		return nil
+	}
+	subs := make([]replica.Submission, pick(w.chance, 1, 4, 4, 4, 40))
+	for i := range subs {
+		t.ids++
+		subs[i] = w.requests.submission(&client.Write{ID: fmt.Sprint("thief:", t.ids), Book: &client.Book{Needs: w.requests.needs(hoursOfBulk)}})
+	}
+	return t.writeAs(e, subs, true)
+}
