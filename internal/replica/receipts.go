@@ -113,6 +113,7 @@ func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
 	}
 	if !auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster) && r.db.space == Plenty && r.db.log.Contradicted() == nil {
 		if fresh := r.db.receipts.take(m); fresh.Entries > 0 {
+			r.db.flush.tail.want(r.Tail.Mark()) // at once, like a commit
 			r.router.Fed(fresh.Bytes, r.Now())
 		}
 	}

@@ -80,5 +80,21 @@ func (o *Overlay) hide(k key, g grant) {
 	o.version(k).bits |= active | touched
 }
 
+// takeStandIn gives a tentative write its id, if that is a booking's stand-in. A commit has already
+// amended what the write made, so the booking stays as that commit left it.
+func (o *Overlay) takeStandIn(c *change, first record) bool {
+	v := o.version(c.key)
+	if v == nil || v.bits&(active|known) != active || c.Outcome.Repeats() {
+		return false
+	}
+	r, slots := v.record, slices.Clone(o.grantedTo(v))
+	r.order, r.bits = first.order, r.bits|first.bits
+	o.removeClaims(v)
+	o.setRecord(c.key, r)
+	o.setBooking(c.key, r, nil, slots)
+	o.version(c.key).record = r
+	return true
+}
+
 // isStandIn reports whether nothing is known of a resource but its id.
 func (m *member) isStandIn() bool { return m.Kind == "" && m.tentative }

@@ -112,7 +112,10 @@ func (o *Overlay) try(stream, seq uint64, id, result string) error {
 		return err
 	}
 	o.findKeys(&o.change)
-	err := o.apply(&o.change, first)
+	var err error
+	if !o.takeStandIn(&o.change, first) {
+		err = o.apply(&o.change, first)
+	}
 	o.passed[stream] = seq
 	return err
 }

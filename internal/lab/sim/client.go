@@ -158,16 +158,21 @@ func (c *crew) write(p *process) {
 	}
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
-	turn, offered := c.turn, false
+	turn, wishes, offered, final := c.turn, c.wish(), false, false
+	wishes.answeredFinal = func() { final = true }
+	wishes.offered = func() {
+		offered = true
+		c.checkHas(p, c.unsure[0].ID)
+	}
 	if c.owner != nil {
 		c.owner.attempts++
 	}
-	err := p.submit(c.session, w.via(p.machine, c.unsure), c.wish(), func(session replica.Session, results []replica.Result) {
+	err := p.submit(c.session, w.via(p.machine, c.unsure), wishes, func(session replica.Session, results []replica.Result) {
 		if c.turn != turn {
 			return
 		}
 		if !w.oneIn(15) { // or else the answer is lost
-			c.answered(p, session, results, offered)
+			c.answered(p, session, results, offered, final)
 		}
 		c.next(c.pace())
 	})
@@ -177,20 +182,24 @@ func (c *crew) write(p *process) {
 			c.resets++ // an earlier copy may be under way, of which its session will never know
 		}
 		c.next(w.Think)
-	} else if offered = p.waiting[len(p.waiting)-1].ticket.Answered(0); offered {
-		c.checkView(p, c.unsure[0].ID)
+	} else if offered { // by now the replica has planned any replay that the rest of the batch needs
+		_ = p.call(func(*replica.Service) error {
+			if p.log().View().Look() {
+				p.checkTentative()
+			}
+			return nil
+		})
 	}
 }
 
-// checkView runs when a write's answer is taken from the tentative view. For a new write that is as
+// checkHas runs when a write's answer is taken from the tentative view. For a new write that is as
 // it is accepted, and otherwise once it is on disk.
-func (c *crew) checkView(p *process, id string) {
+func (c *crew) checkHas(p *process, id string) {
 	c.checkSession(p, replica.Tentative)
 	c.checkEarly(p, replica.Tentative)
 	if _, ok := p.log().View().Tentative().Lookup(id); !ok {
 		p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 	}
-	p.checkTentative()
 }
 
 func (c *crew) pace() time.Duration {
@@ -200,7 +209,7 @@ func (c *crew) pace() time.Duration {
 	return c.world.Think
 }
 
-func (c *crew) answered(p *process, session replica.Session, results []replica.Result, offered bool) {
+func (c *crew) answered(p *process, session replica.Session, results []replica.Result, offered, final bool) {
 	c.world.trace.detailf(c.name, "is answered %+v, with session %v", results[0], session)
 	if c.hurriable = nil; len(results) == 1 {
 		c.hurriable = c.unsure
@@ -212,10 +221,13 @@ func (c *crew) answered(p *process, session replica.Session, results []replica.R
 		c.own = append(c.own, r.ID)
 	}
 	c.own = c.own[max(0, len(c.own)-ownWritesMax):]
-	if offered || results[0].Commit != 0 {
+	switch {
+	case final && results[0].Commit > p.shown: // from a receipt, and so from no view
+	case offered || final:
 		c.checkSession(p, replica.Committed)
-	} else if !results[0].Pending && results[0].Commit == 0 {
-		c.checkView(p, results[0].ID)
+	case !results[0].Pending:
+		c.checkHas(p, results[0].ID)
+		p.checkTentative()
 	}
 	for _, r := range results {
 		c.given(p, r)

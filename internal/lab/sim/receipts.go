@@ -284,6 +284,7 @@ func (p *process) answerFinal(sv *replica.Service, s *submission) bool {
 	if err != nil || r.Commit == 0 {
 		return false
 	}
+	s.answeredFinal()
 	p.acknowledge(s, []replica.Result{r})
 	return true
 }

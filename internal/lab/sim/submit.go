@@ -31,7 +31,9 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, wis
 		if s.ticket, err = sv.Submit(&s.session, wishes.put(subs)); err == nil {
 			s.copies = p.recordAccepted(subs, held)
 			p.checkUrgent(s)
-			p.waiting = append(p.waiting, s)
+			if p.waiting = append(p.waiting, s); s.ticket.Answered(0) && s.offered != nil {
+				s.offered()
+			}
 		}
 		return err
 	})

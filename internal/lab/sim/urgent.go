@@ -14,6 +14,10 @@ import (
 type wishes struct {
 	urgent bool
 	waits  bool // for its final result
+
+	// For the checks: each is called, if it is set, while the replica is still as it was when it answered.
+	offered       func() // as the first write was accepted
+	answeredFinal func()
 }
 
 func (c *crew) wish() wishes {
