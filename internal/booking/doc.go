@@ -11,4 +11,5 @@
 //
 // Start at Rules.Decide in rules.go. It finds slots in merge.go and search.go, and
 // condition.go compiles the CEL conditions of searches. row.go encodes requests.
+// tell.go adds the effects by which owners are told of changes.
 package booking
