@@ -340,6 +340,8 @@ func TestStateAgreesWithModel(t *testing.T) {
 				case n < 15:
 					fork := oneOf(c.Rand, b.tables.Fork, b.tables.Detach, func() *state.Tables { return throughCheckpoint(t, b.tables) })
 					branches = []*branch{b, newBranch(fork(), rules, b.models[0], b.commits)}
+					all := state.Filter{Window: state.Window{End: state.MinuteMax}}
+					equal(t, "changes of the copy", branches[1].tables.Changes(all, 0, state.Cursor{}, 1000), b.tables.Changes(all, 0, state.Cursor{}, 1000))
 				default:
 					b.execute(t, c, id, r, state.Known{Depth: len(b.models) - 1})
 				}

@@ -208,9 +208,7 @@ func (t *tape) batches(c *chunk, shelf Shelf) {
 
 func (t *tape) owners(table *ownerTable) {
 	if list(t, &table.names, t.text); t.loading {
-		for i, name := range table.names {
-			table.numbers[name] = owner(i + 1)
-		}
+		table.reindex()
 	}
 }
 

@@ -1,7 +1,8 @@
 package state
 
 import (
-	"maps"
+	"hash/maphash"
+	"math/bits"
 	"slices"
 	"strings"
 )
@@ -24,36 +25,56 @@ const nameSeparator = "\n"
 // labelSeparator follows a name if a crew, as a text, and an incident follow it.
 const labelSeparator = 0
 
-// An ownerTable gives numbers to names, for good. A write adds at most two.
+// An ownerTable gives numbers to names, for good. A write adds at most two. It has an index of its
+// own in the place of a map, so that prefetch.go can wait for the memory of many lookups at once.
 type ownerTable struct {
-	names   []string // by owner, less one
-	numbers map[string]owner
-	last    owner // one author's writes mostly come together
-	row     []byte
+	names []string // by owner, less one
+	index []owner  // open addressing; a power of two, and at most half full
+	seed  maphash.Seed
+	row   []byte
 }
 
-func newOwnerTable() *ownerTable { return &ownerTable{numbers: map[string]owner{}} }
+func newOwnerTable() *ownerTable {
+	return &ownerTable{index: make([]owner, 16), seed: maphash.MakeSeed()}
+}
 
 func (t *ownerTable) clone() *ownerTable {
-	return &ownerTable{names: slices.Clone(t.names), numbers: maps.Clone(t.numbers)}
+	return &ownerTable{names: slices.Clone(t.names), index: slices.Clone(t.index), seed: t.seed}
 }
 
 func (t *ownerTable) intern(name string) owner { return t.label(Labels{Owner: name}) }
 
-func (t *ownerTable) label(l Labels) owner {
+// home leaves the row of some labels in t.row, and returns where in the index to start looking for it.
+func (t *ownerTable) home(l Labels) int {
 	if t.row = append(t.row[:0], l.Owner...); l.Crew != "" || l.Incident != "" {
 		t.row = append(AppendText(append(t.row, labelSeparator), l.Crew), l.Incident...)
 	}
-	if t.last != anybody && t.names[t.last-1] == string(t.row) {
-		return t.last
+	return int(maphash.Bytes(t.seed, t.row) & uint64(len(t.index)-1))
+}
+
+func (t *ownerTable) label(l Labels) owner {
+	i := t.home(l)
+	for ; t.index[i] != anybody; i = (i + 1) % len(t.index) {
+		if o := t.index[i]; t.names[o-1] == string(t.row) {
+			return o
+		}
 	}
-	if t.last = t.numbers[string(t.row)]; t.last == anybody {
-		name := string(t.row)
-		t.names = append(t.names, name)
-		t.last = owner(len(t.names))
-		t.numbers[name] = t.last
+	t.names = append(t.names, string(t.row))
+	if t.index[i] = owner(len(t.names)); 2*len(t.names) > len(t.index) {
+		t.reindex()
 	}
-	return t.last
+	return owner(len(t.names))
+}
+
+func (t *ownerTable) reindex() {
+	t.index = make([]owner, 2<<bits.Len(uint(len(t.names))))
+	for n, name := range t.names {
+		i := int(maphash.String(t.seed, name) & uint64(len(t.index)-1))
+		for t.index[i] != anybody {
+			i = (i + 1) % len(t.index)
+		}
+		t.index[i] = owner(n + 1)
+	}
 }
 
 // name returns the names that o stands for. It is empty for anybody.

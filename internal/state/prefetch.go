@@ -11,6 +11,7 @@ type prefetch struct {
 	next    int // those before it have been applied
 
 	clients []uint32
+	homes   []int
 	slots   []slotAhead
 	// touched gathers what was read, or the compiler would leave the reads out.
 	touched uint64
@@ -37,6 +38,7 @@ func (t *Tables) Prefetch(n int, entry func(i int) (id, result string)) {
 	for i := range p.changes {
 		t.findKeys(&p.changes[i])
 	}
+	p.touchOwners(t.names.owners)
 	p.touchRecords(&t.ledger)
 	p.touchCalendars(t)
 }
@@ -75,6 +77,20 @@ func (p *prefetch) addClient(t *idTable, id string) {
 	if name, _, ok := splitID(id); ok {
 		if c, ok := t.clientAt[name]; ok {
 			p.clients = append(p.clients, c)
+		}
+	}
+}
+
+func (p *prefetch) touchOwners(t *ownerTable) {
+	p.homes = p.homes[:0]
+	for i := range p.changes {
+		if c := &p.changes[i]; len(c.Effects) > 0 && c.Effects[0].Kind == MakeBooking {
+			p.homes = append(p.homes, t.home(Labels{c.By, c.Effects[0].Crew, c.Effects[0].Incident}))
+		}
+	}
+	for _, i := range p.homes {
+		if o := t.index[i]; o != anybody && t.names[o-1] != "" {
+			p.touched += uint64(t.names[o-1][0])
 		}
 	}
 }

@@ -1,0 +1,184 @@
+package booking
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// A telling is a primary with tenders A, B and C, whose writes all want the same hour.
+type telling struct {
+	*testing.T
+	*primary
+}
+
+var theHour = state.Window{Start: 60, End: 120}
+
+func newTelling(t *testing.T) telling {
+	s := telling{t, newPrimary()}
+	for _, id := range []string{"A", "B", "C"} {
+		s.write(t, "put:"+id, putAt(id, 44, -121))
+	}
+	return s
+}
+
+// asking returns a request of ana's for the first of some tenders that is free. It was shown one of
+// them, or "rejected", "pending", or "" as at level 1.
+func asking(booking, tenders, shown string) Request {
+	r := Request{Op: Book, By: ana, Needs: []Need{{Resource: tenders[:1], Window: theHour}}}
+	if booking != "" {
+		r.Op, r.Booking = Amend, booking
+	}
+	for _, other := range tenders[1:] {
+		r.Needs[0].Else = append(r.Needs[0].Else, Fallback{Resource: string(other)})
+	}
+	if r.Shown = (Shown{Known: shown != "" && shown != "pending", Pending: shown == "pending"}); len(shown) == 1 {
+		r.Shown.Slots = []state.Slot{{Resource: shown, Window: theHour, Choice: strings.Index(tenders, shown)}}
+	}
+	return r
+}
+
+func (s telling) dispatch(id, booking, tender string) {
+	r := asking(booking, tender, tender)
+	r.By = dispatcher
+	s.write(s, id, r)
+}
+
+func (s telling) retry(id string, r Request) {
+	w := s.accept(id, r)
+	s.commits++
+	entry{w, s.rules.Repeat(s.Tables, w, true)}.applyTo(s, s.Tables, s.commits)
+}
+
+func anasChanges(r state.Reader) []state.Change {
+	return r.Changes(state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: theHour}, 0, state.Cursor{}, 10).Changes
+}
+
+// markAfter returns ana's mark in a tentative view with one more write.
+func (s telling) markAfter(id string, r Request) state.Mark {
+	o, w := s.Overlay(), s.accept(id, r)
+	result, _ := s.rules.Decide(o, w)
+	o.Apply(uint64(w.Stream), w.Seq, id, result)
+	return anasChanges(o)[0].Mark
+}
+
+func (s telling) see(m state.Mark) {
+	s.write(s, fmt.Sprint("seen:", s.commits), Request{Op: Seen, By: ana, Marks: []state.Mark{m}})
+}
+
+func (s telling) expect(want string) {
+	s.Helper()
+	var got []string
+	for _, c := range anasChanges(s.Tables) {
+		line := c.Kind.String() + " "
+		for _, slots := range [][]state.Slot{c.Was, {{Resource: ">"}}, c.Mark.Slots} {
+			for _, slot := range slots {
+				line += slot.Resource
+			}
+		}
+		got = append(got, line+" "+c.Cause.String())
+	}
+	equal(s.T, "changes", strings.Join(got, "; "), want)
+}
+
+func TestChanges(t *testing.T) {
+	byDispatcher := func(r Request) Request { r.By = dispatcher; return r }
+	for name, story := range map[string]func(s telling){
+		"there and back is no change": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.dispatch("d:1", "a:1", "B")
+			s.dispatch("d:2", "a:1", "C")
+			s.expect("amended A>C edited")
+			late := anasChanges(s.Tables)[0].Mark
+			s.dispatch("d:3", "a:1", "A")
+			s.expect("")
+			s.see(late)
+			s.expect("amended C>A edited")
+		},
+		"an own edit ends a change, and outdates its mark": func(s telling) {
+			s.write(s, "a:1", asking("", "AB", "B"))
+			s.expect("moved B>A better_choice")
+			old := anasChanges(s.Tables)[0].Mark
+			s.write(s, "a:2", asking("a:1", "C", "C"))
+			s.see(old)
+			s.expect("")
+		},
+		"a seen before the edit that it names": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.see(s.markAfter("d:1", byDispatcher(asking("a:1", "B", "B"))))
+			s.expect("moved B>A undone")
+			s.dispatch("d:1", "a:1", "B")
+			s.expect("")
+		},
+		"a seen before its booking": func(s telling) {
+			s.dispatch("d:1", "", "A")
+			s.see(s.markAfter("a:1", asking("", "AB", "A")))
+			s.expect("")
+			s.dispatch("d:2", "", "B")
+			s.write(s, "a:1", asking("", "AB", "A"))
+			s.expect("lost B> held")
+		},
+		"an amend that is rejected after all": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.dispatch("d:1", "", "B")
+			s.write(s, "a:2", asking("a:1", "B", "rejected"))
+			s.expect("")
+			s.write(s, "a:3", asking("a:1", "B", "B"))
+			s.expect("moved B>A held")
+		},
+		"a rejection after pending": func(s telling) {
+			s.dispatch("d:1", "", "A")
+			s.write(s, "a:1", asking("", "A", "pending"))
+			s.expect("lost > held")
+			s.write(s, "a:2", Request{Op: Cancel, Booking: "a:1", By: ana})
+			s.expect("")
+		},
+		"a retry that was shown something else": func(s telling) {
+			s.write(s, "a:1", asking("", "AB", "A"))
+			s.retry("a:1", asking("", "AB", "A"))
+			s.expect("")
+			s.retry("a:1", asking("", "AB", "B"))
+			s.expect("moved B>A retried")
+			s.see(anasChanges(s.Tables)[0].Mark)
+			s.retry("a:1", asking("", "AB", "B"))
+			s.expect("")
+		},
+		"a cancel that came ahead": func(s telling) {
+			s.write(s, "a:2", Request{Op: Cancel, Booking: "a:1", By: ana})
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.expect("")
+			s.write(s, "d:1", Request{Op: Cancel, Booking: "a:3", By: dispatcher})
+			s.write(s, "a:3", asking("", "A", "A"))
+			s.expect("cancelled A> cancelled")
+		},
+		"a write from level 1": func(s telling) {
+			s.dispatch("d:1", "", "A")
+			s.write(s, "a:1", asking("", "AB", ""))
+			s.write(s, "a:2", asking("", "A", ""))
+			s.expect("")
+			s.dispatch("d:2", "a:1", "C")
+			s.expect("amended B>C edited")
+		},
+		"a revoked token hides nothing": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.dispatch("d:1", "a:1", "B")
+			s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Name: ana.Name, Before: 1 << 31}})
+			s.write(s, "a:2", asking("a:1", "B", "B"))
+			s.write(s, "a:3", asking("", "C", "C"))
+			s.expect("amended A>B edited; lost C> token_revoked")
+		},
+	} {
+		t.Run(name, func(t *testing.T) { story(newTelling(t)) })
+	}
+}
+
+func TestNothingIsToldAtLevelOne(t *testing.T) {
+	s := newTelling(t)
+	s.rules.FirstLevel = 1
+	s.write(t, "a:1", asking("", "A", ""))
+	row, _ := s.rules.Decide(s.Tables, &bayou.Write{ID: "d:1", Body: (&Request{Op: Cancel, Booking: "a:1", By: dispatcher}).Encode()})
+	equal(t, "effects", len(decoded(t, row).Effects), 1)
+}
