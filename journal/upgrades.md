@@ -4,7 +4,8 @@
 doesn't know. The rules level is raised by a write in the log, once every voter supports it. [docs/upgrades.md](../docs/upgrades.md) is the operator's side, and
 [CONTRIBUTING.md](../CONTRIBUTING.md#adding-to-what-replicas-say) the developer's.
 
-**Figure.** FIGURE
+**Figure.** Three runs of `torture --next` of 90 s each, on nine replicas, had 55 upgrades and 28 rollbacks among 242 faults.
+They acknowledged 113,355 writes and broke no promise. The next release in those runs was the stand-in described below.
 
 **What would undo it.** A feature that needs a new effect in most writes. Raising its level would then stop every old replica at once, and we would need effects that an old replica may ignore.
 
@@ -36,6 +37,8 @@ These were weighed, not measured.
 - **A clean stop refused writes.** Requests were cancelled at the signal, so a write on its way to the disk got 503. The runbook's load met that at its second restart.
   Requests now get a second to finish.
 - **A stopped replica said 404 for a write that it had acknowledged.** This one was found by reading. After a restart the write has left its tail, and its commit is beyond the stop. It now answers 503.
+- **A restarted primary said 404 for a write that it had acknowledged,** for the moment before its commit. Its view had only the writes of its new stream. That has nothing to do with
+  releases, but a rollout restarts voters often. A read now waits for any write that is in the tail.
 - **Ignoring every unknown kind of message from 128 on** let a peer send nonsense without losing its link, which a test of hostile peers noticed. Only 128 to 191 are optional.
 
 ## Limits
