@@ -182,3 +182,20 @@ func TestNothingIsToldAtLevelOne(t *testing.T) {
 	row, _ := s.rules.Decide(s.Tables, &bayou.Write{ID: "d:1", Body: (&Request{Op: Cancel, Booking: "a:1", By: dispatcher}).Encode()})
 	equal(t, "effects", len(decoded(t, row).Effects), 1)
 }
+
+// A primary that made a result which is too large would stop the cluster.
+func TestTheLargestSeenFitsInAResult(t *testing.T) {
+	for _, length := range []int{1, 8, IDMax} {
+		s, r := newTelling(t), Request{Op: Seen, By: ana}
+		r.By.Name = strings.Repeat("n", NameMax)
+		for len(r.Marks) == 0 || r.Validate() == nil {
+			id := fmt.Sprintf("%0*d", length, len(r.Marks))
+			r.Marks = append(r.Marks, state.Mark{Booking: id, Owner: state.NameHash(r.By.Name), Version: id, Learnt: id})
+		}
+		r.Marks = r.Marks[1:]
+		for i := range uint64(AfterMax) {
+			r.After = append(r.After, bayou.Name{Stream: bayou.Stream(1<<63 + i), Seq: 1 << 63})
+		}
+		equal(t, "notices", len(s.write(t, "a:1", r).Effects[0].Notices), len(r.Marks))
+	}
+}

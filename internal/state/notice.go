@@ -95,11 +95,11 @@ const (
 	noticeAcknowledged
 	noticeLabelled // in an effect, the fields of a rejected book follow
 	noticeOutages
-	noticeFlags = 1<<iota - 1
+	noticeOfBook // Learnt is Booking, and is left out; so a notice is hardly longer than its mark
 )
 
 func (n *Notice) flags() (flags byte) {
-	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != 0} {
+	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != 0, n.Learnt == n.Booking} {
 		if set {
 			flags |= 1 << i
 		}
@@ -112,7 +112,9 @@ func (n *Notice) Labelled() bool { return n.Crew != "" || n.Incident != "" || n.
 
 func (n *Notice) append(b []byte) []byte {
 	b = append(AppendText(b, n.Booking), byte(n.Kind), byte(n.Cause), n.flags())
-	b = AppendText(appendSlots(b, n.Was), n.Learnt)
+	if b = appendSlots(b, n.Was); n.Learnt != n.Booking {
+		b = AppendText(b, n.Learnt)
+	}
 	if n.Outages != 0 {
 		b = binary.AppendUvarint(b, uint64(n.Outages))
 	}
@@ -127,7 +129,9 @@ func (in *RowReader) notice(n *Notice) {
 	n.Booking, n.Kind, n.Cause = in.Text(), in.changeKind(), Cause(in.Byte())
 	flags := in.Byte()
 	n.Unsure, n.Acknowledged = flags&noticeUnsure != 0, flags&noticeAcknowledged != 0
-	n.Was, n.Learnt = in.anySlots(n.Was), in.Text()
+	if n.Was, n.Learnt = in.anySlots(n.Was), n.Booking; flags&noticeOfBook == 0 {
+		n.Learnt = in.Text()
+	}
 	if flags&noticeOutages != 0 {
 		n.Outages = in.Uint32()
 	}
