@@ -68,7 +68,7 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 		foresee(r, req, res)
 	}
 	if res.Outcome != state.Rejected && len(req.After) > 0 {
-		addFence(r, req, res)
+		addFence(r, req, res, req.target())
 	}
 	rs.row = res.Append(rs.row[:0])
 	return string(rs.row), workPerWrite + work
@@ -92,9 +92,9 @@ func superseded(r state.Reader, w *bayou.Write, req *Request) bool {
 }
 
 // addFence keeps the session's earlier writes, where they are still to come, from undoing this one.
-func addFence(r state.Reader, req *Request, res *state.Result) {
+func addFence(r state.Reader, req *Request, res *state.Result, target state.Target) {
 	f := &res.Add(state.AddFence).Fence
-	f.Target = req.target()
+	f.Target = target
 	for _, name := range req.After {
 		if name.Seq > r.Passed(uint64(name.Stream)) {
 			f.UpTo = append(f.UpTo, state.Position{Stream: uint64(name.Stream), Seq: name.Seq})

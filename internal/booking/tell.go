@@ -103,9 +103,10 @@ func place(r state.Reader, id string) uint64 {
 	return math.MaxUint64
 }
 
-// overtaken reports whether the write's session has since made a seen elsewhere, which came first.
-func overtaken(r state.Reader, w *bayou.Write, req *Request) bool {
-	return r.Fenced(state.Target{Table: state.NoticeTable}, req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
+// overtaken reports whether the write's session has since said more elsewhere, which came first: with
+// a rejected amend of this booking, or if that is empty with a seen of any.
+func overtaken(r state.Reader, w *bayou.Write, req *Request, booking string) bool {
+	return r.Fenced(state.Target{Table: state.NoticeTable, ID: booking}, req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
 }
 
 // An edit is a book, an amend or a cancel by the booking's owner, and its result.
@@ -154,9 +155,9 @@ func (e *edit) own(s state.Standing) {
 		ended = state.Cancelled
 	}
 	switch {
-	case noticed && (e.req.Op == Book || old.Learnt == e.w.ID):
+	case noticed && (e.req.Op == Book || old.Learnt == e.w.ID || overtaken(e.r, e.w, e.req, e.id)):
 		// What the owner did after this write has come before it.
-	case n.Acknowledged && overtaken(e.r, e.w, e.req):
+	case n.Acknowledged && overtaken(e.r, e.w, e.req, ""):
 		n.Unsure = n.Unsure || pending || said && !state.SameSlots(n.Was, shown)
 	case pending:
 		n.Learnt, n.Unsure, n.Acknowledged = e.w.ID, true, false
@@ -177,7 +178,10 @@ func (e *edit) own(s state.Standing) {
 		}
 		return
 	}
-	e.put(n, now)
+	if e.put(n, now); e.res.Outcome == state.Rejected && n.Learnt == e.w.ID {
+		// It supersedes no earlier amend, but is still the later word on what the owner knows.
+		addFence(e.r, e.req, e.res, state.Target{Table: state.NoticeTable, ID: e.id})
+	}
 }
 
 // cause says why the booking doesn't hold what its owner takes it to.
@@ -309,7 +313,7 @@ func (seenOp) target(*Request) state.Target {
 // now, that is a change like any other.
 func (seenOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
 	res.Outcome = state.Applied
-	e, late, done := res.Add(state.PutNotices), overtaken(r, w, req), map[string]bool{}
+	e, late, done := res.Add(state.PutNotices), overtaken(r, w, req, ""), map[string]bool{}
 	for _, m := range slices.Backward(req.Marks) { // the last mark of a booking counts
 		if m.Owner != state.NameHash(req.By.Name) || done[m.Booking] {
 			continue

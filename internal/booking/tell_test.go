@@ -129,6 +129,15 @@ func TestChanges(t *testing.T) {
 			s.write(s, "a:3", asking("a:1", "B", "B"))
 			s.expect("moved B>A held")
 		},
+		"an earlier amend commits after a later one that is rejected": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.dispatch("d:1", "", "C")
+			later := asking("a:1", "C", "C")
+			later.After = []bayou.Name{{Stream: 2, Seq: 1}}
+			s.write(s, "a:3", later)
+			s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: new(asking("a:1", "B", "B")).Encode()})
+			s.expect("moved C>B held")
+		},
 		"a rejection after pending": func(s telling) {
 			s.dispatch("d:1", "", "A")
 			s.write(s, "a:1", asking("", "A", "pending"))

@@ -170,7 +170,7 @@ const (
 	BookingTable Table = iota
 	ResourceTable
 	HoldTable
-	// NoticeTable has no ID in a Target, which stands for all the author's notices.
+	// In NoticeTable an empty ID stands for all the author's notices.
 	NoticeTable Table = 16
 )
 

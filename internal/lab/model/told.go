@@ -68,6 +68,8 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		if outcome == client.Applied {
 			*known = knowledge{doubtful: known.doubtful}
 		}
+	case outcome == client.Rejected && m.underWay(e.After) && e.Shown != nil && e.Shown.Outcome != client.Rejected:
+		known.doubtful = true // an earlier amend may follow
 	case e.Shown == nil:
 		if outcome == client.Booked {
 			known.slots, known.pending = b.slots, false

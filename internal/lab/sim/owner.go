@@ -199,7 +199,10 @@ func (p *process) checkChanges(view, plain state.Reader) {
 		lists[i] = r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, compared)
 		lists[i].Sum = 0
 		for j := range lists[i].Changes {
-			lists[i].Changes[j].Tentative = false
+			c := &lists[i].Changes[j]
+			if c.Tentative = false; p.world.requests.sites != nil && view.IsTentative() {
+				c.Cause, c.By = 0, "" // only a commit says why a cover has broken
+			}
 		}
 	}
 	if !reflect.DeepEqual(lists[0], lists[1]) {
