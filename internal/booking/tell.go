@@ -157,7 +157,7 @@ func (e *edit) own(s state.Standing) {
 	switch {
 	case noticed && (e.req.Op == Book || old.Learnt == e.w.ID || overtaken(e.r, e.w, e.req, e.id)):
 		// What the owner did after this write has come before it.
-	case n.Acknowledged && overtaken(e.r, e.w, e.req, ""):
+	case n.Acknowledged && e.req.Op != Cancel && overtaken(e.r, e.w, e.req, ""):
 		n.Unsure = n.Unsure || pending || said && !state.SameSlots(n.Was, shown)
 	case pending:
 		n.Learnt, n.Unsure, n.Acknowledged = e.w.ID, true, false
@@ -320,7 +320,7 @@ func (seenOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res
 		}
 		b, ended := owned(r, m.Booking, req.By.Name)
 		n := knowledge(r, &b, m.Booking, req.By.Name)
-		if outdated(r, &m, &n) {
+		if outdated(r, &m, &n) || overtaken(r, w, req, m.Booking) {
 			continue
 		}
 		done[m.Booking] = true

@@ -110,9 +110,6 @@ func (sv *Service) accept(subs []Submission, s *Session) (answers []Result, err 
 	}
 	sv.signer.EndRun()
 	sv.db.keepAccepted(writes)
-	if answers[0].ID != "" && !offers.open {
-		sv.db.view.Look() // so that the rest of a costly batch is replayed without a reader's asking
-	}
 	return answers, nil
 }
 

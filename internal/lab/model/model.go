@@ -22,6 +22,7 @@ type Model struct {
 	records   map[string]*record // by id
 	revoked   []*client.Revoke
 	lastWords map[subject][]lastWord
+	seens     []lastWord // those that overtook writes of their sessions
 	marks     map[string]mark
 	holds     map[string]*hold
 	downtimes map[string][]downtime // by resource

@@ -64,6 +64,8 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case b.author != by.Name:
 	case m.isRevoked(*by), slices.Contains(causes, client.Superseded), w.Amend != nil && b.cancelled:
 		known.doubtful = true
+	case w.Amend != nil && m.overtaken(e, by.Name):
+		known.doubtful = true
 	case w.Cancel != nil:
 		if outcome == client.Applied {
 			*known = knowledge{doubtful: known.doubtful}
@@ -81,7 +83,18 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	}
 }
 
+// overtaken reports whether a seen that the same session may have made later has committed first.
+func (m *Model) overtaken(e *client.Entry, name string) bool {
+	return slices.ContainsFunc(m.seens, func(l lastWord) bool {
+		covers := func(p client.Position) bool { return p.Stream == e.Stream && e.Seq <= p.Seq }
+		return l.author == name && (slices.ContainsFunc(l.after, covers) || countedBefore(e.Write.ID, l.id))
+	})
+}
+
 func (m *Model) acknowledge(e *client.Entry, name string) {
+	if m.underWay(e.After) {
+		m.seens = append(m.seens, lastWord{name, e.Write.ID, e.After})
+	}
 	for _, sent := range e.Write.Seen.Marks {
 		c := m.marks[sent]
 		if b := m.record(c.Booking); c.Owner == name && (b.write == nil || b.author == name) {

@@ -172,6 +172,8 @@ func (c *crew) write(p *process) {
 		}
 		c.next(w.Think)
 	} else if offered = p.waiting[len(p.waiting)-1].ticket.Answered(0); offered {
+		// A view is brought up to date only for a reader, and this step may have left it behind again.
+		_ = p.call(func(*replica.Service) error { p.log().View().Look(); return nil })
 		c.checkView(p, c.unsure[0].ID)
 	}
 }
