@@ -23,7 +23,7 @@ type Overlay struct {
 	ownFleet  fleet            // a copy, which the view uses from the first put on
 	fences    map[fenceKey]uint64
 	board     map[key]string // the notices of a key, which hide those in the tables
-	fencers   map[authoredRow]fencer
+	fencers   map[authoredRow][]fencer
 	passed    map[uint64]uint64
 	reversals []func() // of the rarer effects
 
@@ -235,11 +235,11 @@ func (o *Overlay) appendClaims(claims []claim, n resourceNumber, w Window, limit
 	return claims[:from+min(len(claims)-from, max(limit, 0))]
 }
 
-func (o *Overlay) fencer(r authoredRow) fencer {
-	if f, ok := o.fencers[r]; ok {
-		return f
+func (o *Overlay) fencersOf(r authoredRow) []fencer {
+	if fs, ok := o.fencers[r]; ok {
+		return fs
 	}
-	return o.base.fencer(r)
+	return o.base.fencersOf(r)
 }
 
 func (o *Overlay) fence(f fenceKey) uint64 { return max(o.fences[f], o.base.fence(f)) }
@@ -302,12 +302,12 @@ func (o *Overlay) raiseFence(f fenceKey, seq uint64) {
 	o.reversals = append(o.reversals, func() { o.fences[f] = before })
 }
 
-func (o *Overlay) setFencer(r authoredRow, f fencer) {
+func (o *Overlay) setFencers(r authoredRow, fs []fencer) {
 	if o.fencers == nil {
-		o.fencers = map[authoredRow]fencer{}
+		o.fencers = map[authoredRow][]fencer{}
 	}
-	before := o.fencer(r)
-	o.fencers[r] = f
+	before := o.fencersOf(r)
+	o.fencers[r] = fs
 	o.reversals = append(o.reversals, func() { o.fencers[r] = before })
 }
 
