@@ -83,7 +83,7 @@ func settleOnce(ctx context.Context, opts SettleOptions, overstay time.Duration)
 	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*SettleReport, error) {
 		s.harness = h
-		for _, step := range []func(context.Context) error{s.planHolds, s.cutOff, s.awaitHolds, s.writeApart, s.timeReturn, s.join, s.conclude} {
+		for _, step := range []func(context.Context) error{s.planHolds, s.cutOff, s.awaitHolds, s.writeApart, s.timeReturn, s.awaitStandDown, s.join, s.conclude} {
 			if err := step(ctx); err != nil {
 				return nil, err
 			}

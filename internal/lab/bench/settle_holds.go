@@ -85,6 +85,23 @@ func (s *absenceRun) awaitHolds(ctx context.Context) error {
 	return err
 }
 
+// awaitStandDown waits for the primary's last writes, which would otherwise commit during the check.
+func (s *absenceRun) awaitStandDown(ctx context.Context) error {
+	if !s.variant.Holds {
+		return nil
+	}
+	voter := filter(s.voters(), func(r *replica) bool { return !r.killed })[0]
+	return s.await(ctx, "the holds to stand down", time.Second, func() error {
+		holds, err := client.Collect(voter.api.Holds(ctx, "", client.View(client.Committed)))
+		for _, h := range holds {
+			if h.InForce {
+				return fmt.Errorf("the hold of %s is in force", h.Site)
+			}
+		}
+		return err
+	})
+}
+
 // wish sets keep on the books and amends of a run that asks for it.
 func (h *harness) wish(writes []client.Write) {
 	for _, w := range writes {
