@@ -82,6 +82,8 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [stale-answers](stale-answers.md): answering a client that has seen more than the replica, and what else a session must cover.
 - [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
 - [telling-a-crew](telling-a-crew.md): event streams that miss nothing, and that tell what others do to a booking.
+- [changes](changes.md): keeping what each owner knows in the replicated state, so that any device can be told.
+- [lists-without-an-index](lists-without-an-index.md): a page among two million bookings, at little cost to a commit.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [page](page.md): how the web page keeps a changed result from going unnoticed.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.

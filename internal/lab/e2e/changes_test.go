@@ -1,12 +1,18 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/profile"
 	"emberline/internal/trust"
 )
 
@@ -88,6 +94,59 @@ func TestTheFirstResultAfterPendingIsAChange(t *testing.T) {
 	l.expect(l.submit(crew.At(l.replica(campServer).URL), bookTender("e41:2")), "tentative pending")
 	l.must(l.Heal("camp-1"))
 	l.awaitChanges(crew, "e41:2 committed gained ->T-14 was_pending")
+}
+
+// Crews clash for a few tenders while their camp is cut off, and a voter and the camp's server are killed.
+func TestExactlyTheChangedBookingsAreListedAfterFaults(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
+	l.must(l.Cut("camp-1"))
+	primary, crew := l.primary(), l.issue("e41", trust.Crew)
+	answers := make([][]client.Result, 4)
+	var crews sync.WaitGroup
+	for i, replica := range []string{campLaptop, campLaptop, l.otherVoter(primary), l.otherVoter(primary)} {
+		crews.Go(func() {
+			c := crew.at(replica)
+			for n := range 300 {
+				w := bookTender(fmt.Sprintf("tablet-%d:%d", i, n))
+				need := &w.Book.Needs[0]
+				need.Start = need.Start.Add(time.Duration(n*(i+2)%700) * 4 * time.Hour)
+				need.End = need.Start.Add(4 * time.Hour)
+				r, err := c.Submit(t.Context(), w)
+				if answers[i] = append(answers[i], r); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	l.must(errors.Join(l.Kill(primary), l.Kill(campServer)))
+	l.start(primary, campServer)
+	crews.Wait()
+	l.must(l.Heal("camp-1"))
+	l.settle()
+
+	changes, err := client.Collect(crew.at(campServer).Changes(t.Context(), client.Filter{}))
+	l.must(err)
+	for _, answer := range slices.Concat(answers...) {
+		listed := slices.ContainsFunc(changes, func(c client.Change) bool { return c.Booking == answer.ID })
+		// An answer that was final at once may have replaced the one that the write records.
+		if changed := profile.Changed(answer, l.final(l.at(primary), answer.ID)); listed != changed && answer.State != client.Committed {
+			t.Errorf("%+v: changed is %t, but listed is %t", answer, changed, listed)
+		}
+	}
+	for _, name := range l.running() {
+		if there, err := client.Collect(crew.at(name).Changes(t.Context(), client.Filter{})); err != nil || len(there) == 0 || !reflect.DeepEqual(there, changes) {
+			t.Fatalf("%s lists %d changes that are not the same as the %d of %s: %v", name, len(there), len(changes), campServer, err)
+		}
+	}
+	l.must(crew.at(campLaptop).Acknowledge(t.Context(), changes))
+	l.awaitChanges(l.at(primary), "")
+}
+
+func (l *lab) otherVoter(than string) string {
+	if than == "voter-1" {
+		return "voter-2"
+	}
+	return "voter-1"
 }
 
 func TestChangesOnTheCommandLine(t *testing.T) {
