@@ -12,4 +12,5 @@
 // Start at Rules.Decide in rules.go. operation.go lists the operations, each of which is one small
 // type. Books and amends find slots in merge.go and search.go, within the holds of hold.go, and
 // condition.go compiles the CEL conditions of searches. row.go encodes requests.
+// tell.go adds the effects by which owners are told of changes.
 package booking
