@@ -98,8 +98,8 @@ func (r *Replica) asksForReceipts(l *Link) bool {
 	return l.peer == r.router.Source() && l.peer.Far() && l.toVoter() && !r.isVoter() && l.Version >= wire.ReceiptsSince && behind
 }
 
-func (e *env) signReceipts(m *wire.Receipts) {
-	m.Sealer, m.Signature = e.Credential.ID, e.Seals.Sign(m.Statement())
+func (r *Replica) signReceipts(m *wire.Receipts) {
+	m.Sealer, m.Signature = r.members.sealer, r.Seals.Sign(m.Statement())
 }
 
 // receiveReceipts believes what any voter has signed, whoever brings it. A receipt is an entry of

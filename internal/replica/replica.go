@@ -120,13 +120,14 @@ func New(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	db.log.OpenUrgent(urgent.Stream())
-	r := &Replica{env: e, sign: e.signReceipts, db: db, links: newLinks(e)}
+	r := &Replica{env: e, db: db, links: newLinks(e)}
 	if r.members, err = loadMembership(e, r.links, db.revocations); err != nil {
 		return nil, err
 	}
 	if r.census, err = loadCensus(e, r.links); err != nil {
 		return nil, err
 	}
+	r.sign = r.signReceipts
 	r.router = topology.NewRouter(r.members.dir, db.log, cfg.Log, cfg.Now())
 	r.policy = topology.NewPolicy(r.members.dir, cfg.Seeds, cfg.Rand, cfg.Now())
 	r.start, r.rebaser = newStartup(e, db), &rebaser{env: e, db: db}
