@@ -45,7 +45,10 @@ type Terms struct {
 
 	Urgent      func(*bayou.Write) bool // if set, the streams of such writes go first
 	AskReceipts bool
-	Sign        Signer // set at a voter
+	// Standby is set on a hub's second link to the voters. Nothing is queued there, so urgent writes and
+	// their receipts take it as well as the first.
+	Standby bool
+	Sign    Signer // set at a voter
 }
 
 // OfferQuota bounds a message of writes. It counts only when all of it has arrived, so a longer
@@ -128,7 +131,7 @@ func (o *outbox) Overflowed() bool { return o.overflowed }
 // Due reports whether Next might have something new.
 func (s *Session) Due(now time.Duration, t Terms) bool {
 	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() || s.receiptsDue() ||
-		t.Writes && s.writesAt == 0 && s.offered != s.log.Version()+1 ||
+		(t.Writes || t.Standby) && s.writesAt == 0 && s.offered != s.log.Version()+1 ||
 		t.Kind == Far && now-s.toldAt >= s.heartbeat(t)
 }
 
@@ -167,7 +170,7 @@ func (s *Session) Next(now time.Duration, t Terms) (out Outgoing) {
 		s.commitsAt = 0
 	}
 	if t.AskReceipts {
-		if ask := s.nextAsk(); len(ask.Names) > 0 {
+		if ask := s.nextAsk(t); len(ask.Names) > 0 {
 			out.Messages = append(out.Messages, ask)
 		}
 	}
@@ -236,7 +239,7 @@ func (s *Session) addWrites(messages []wire.Message, now time.Duration, t Terms)
 		return messages
 	}
 	riding := s.riding
-	if s.writesAt, s.riding = 0, false; !t.Writes {
+	if s.writesAt, s.riding = 0, false; !t.Writes && !t.Standby {
 		return messages
 	}
 	quota := OfferQuota
@@ -249,7 +252,10 @@ func (s *Session) addWrites(messages []wire.Message, now time.Duration, t Terms)
 			messages = append(messages, wire.Writes(urgent))
 		}
 	}
-	writes := wire.Writes(s.log.Offer(s.peer, quota))
+	var writes wire.Writes
+	if t.Writes {
+		writes = s.log.Offer(s.peer, quota)
+	}
 	switch gap := t.Kind.Pace().writesGap; {
 	case len(writes) >= quota.Writes || IsBulk(writes): // a backlog goes on without a pause
 	case riding:

@@ -14,6 +14,9 @@ import (
 const (
 	// ReceiptLag is how many commits a peer must lack before it is worth sending some out of turn.
 	ReceiptLag = 2 * bayou.BlockEntriesMax
+	// headStart is the longest that commits wait for a link's first receipts. Once they flow they fill
+	// every buffer on the way, which on a thin link is five seconds' worth.
+	headStart = 1500 * time.Millisecond
 	// searchedMax bounds the commits that one Excerpt reads, so that heartbeats needn't wait long.
 	searchedMax = 64 << 10
 )
@@ -24,24 +27,27 @@ type Signer func(*wire.Receipts)
 // receipting is a session's part in getting results to a site ahead of the log.
 type receipting struct {
 	// At the end that is behind.
-	asked        map[bayou.Stream]bool
-	askedVersion uint64 // the log's Version when nothing was left to ask for, plus one
+	asked          map[bayou.Stream]bool
+	askedVersion   uint64 // the log's Version when nothing was left to ask for, plus one
+	askedAsStandby bool
 
 	// At the voter.
 	wanted     bayou.Vector // the last write of each stream whose result the peer has, or has been sent
 	searched   bayou.CSN    // no commit up to here is still to be sent as a receipt
 	excerpt    *Excerpt     // the last one, until the next call of Next
 	receiptsAt time.Duration
+	asStandby  bool // they were asked for by a peer that gets its commits elsewhere
+	yielding   bool // commits are waiting for the first receipts
 }
 
 // nextAsk names the streams with tentative writes whose receipts have not been asked for on this link.
-func (s *Session) nextAsk() (ask wire.Ask) {
-	if s.askedVersion == s.log.Version()+1 {
+func (s *Session) nextAsk(t Terms) (ask wire.Ask) {
+	if s.askedVersion == s.log.Version()+1 && s.askedAsStandby == t.Standby {
 		return ask
 	}
-	s.askedVersion = s.log.Version() + 1
+	s.askedVersion, s.askedAsStandby = s.log.Version()+1, t.Standby
 	for _, tip := range Tips(s.log) {
-		if !s.asked[tip.Stream] && len(s.asked) < wire.ListMax {
+		if !s.asked[tip.Stream] && len(s.asked) < wire.ListMax && (!t.Standby || t.Urgent(s.log.Find(tip))) {
 			s.asked[tip.Stream] = true
 			ask.Names = append(ask.Names, bayou.Name{Stream: tip.Stream, Seq: s.log.Final(tip.Stream)})
 		}
@@ -50,9 +56,12 @@ func (s *Session) nextAsk() (ask wire.Ask) {
 }
 
 // HearAsk takes the peer's wish for receipts.
-func (s *Session) HearAsk(ask wire.Ask) error {
-	if len(s.wanted) == 0 {
+func (s *Session) HearAsk(ask wire.Ask, now time.Duration) error {
+	if s.asStandby = !s.following; len(s.wanted) == 0 {
 		s.searched = s.log.Head().Commit
+		if s.yielding = s.farBehind(); s.yielding {
+			s.commitsAt = now + headStart
+		}
 	}
 	for _, n := range ask.Names {
 		if _, again := s.wanted[n.Stream]; again || len(s.wanted) == wire.ListMax {
@@ -66,9 +75,10 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 }
 
 func (s *Session) receiptsDue() bool {
-	head := s.log.Head().Commit
-	return len(s.wanted) > 0 && s.receiptsAt == 0 && s.following && s.searched < head && s.peer.Commit()+ReceiptLag < head
+	return len(s.wanted) > 0 && s.receiptsAt == 0 && (s.following || s.asStandby) && s.searched < s.log.Head().Commit && s.farBehind()
 }
+
+func (s *Session) farBehind() bool { return s.peer.Commit()+ReceiptLag < s.log.Head().Commit }
 
 // nextExcerpt returns the receipts that are due, or nil.
 func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
@@ -100,7 +110,9 @@ func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
 		s.searched = e.upTo
 		return nil
 	}
-	s.excerpt = e
+	if s.excerpt = e; s.yielding {
+		s.yielding, s.commitsAt = false, 0
+	}
 	return e
 }
 

@@ -93,6 +93,9 @@ func (l *Log) Held(s Stream) uint64 {
 	return l.committed[s]
 }
 
+// Find returns the named write, which must be in the tail.
+func (l *Log) Find(n Name) *Write { return l.tail.find(n).Write }
+
 // FindTentative returns a tentative write with this ID, or nil. It prefers one of its own stream.
 func (l *Log) FindTentative(id string) *Write {
 	if h := l.tail.byID[id]; h != nil {

@@ -17,9 +17,10 @@ type Receipt struct {
 
 // receipts are those that lie beyond the head.
 type receipts struct {
-	list  []Receipt // by Commit; replays share it, so no item is ever changed
-	upTo  Vector    // each stream's receipts follow its commits without a gap
-	added uint64    // ever, which tells a view whether it has seen them all
+	list   []Receipt // by Commit
+	shared bool      // with a replay, so it may only be added to
+	upTo   Vector    // each stream's receipts follow its commits without a gap
+	added  uint64    // ever, which tells a view whether it has seen them all
 }
 
 func byCommit(r Receipt, c CSN) int { return cmp.Compare(r.Commit, c) }
@@ -38,15 +39,13 @@ func (l *Log) Unanswered() int {
 // TakeReceipts keeps those receipts that are next in their streams, and measures them. A voter must
 // have vouched for all.
 func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
-	rs, sorted := &l.receipts, true
+	rs, had := &l.receipts, len(l.receipts.list)
 	for _, r := range list {
 		if r.Commit <= l.head.Commit || r.Seq != l.Final(r.Stream)+1 {
 			continue
 		}
 		if len(rs.list) == 0 {
 			rs.upTo = Vector{}
-		} else if r.Commit < rs.list[len(rs.list)-1].Commit {
-			sorted = false
 		}
 		rs.list, rs.upTo[r.Stream], fresh = append(rs.list, r), r.Seq, fresh.Plus(r.Entry)
 		if h := l.tail.find(r.Name); h != nil && h.ID == r.ID {
@@ -54,10 +53,22 @@ func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
 		}
 		rs.added++
 	}
-	if !sorted {
-		rs.list = slices.SortedFunc(slices.Values(rs.list), func(a, b Receipt) int { return byCommit(a, b.Commit) })
+	if fresh.Entries > 0 {
+		rs.sortIn(had)
 	}
 	return fresh
+}
+
+// sortIn puts the receipts from some index on, which are in order, in their places among the others.
+func (rs *receipts) sortIn(from int) {
+	at, _ := slices.BinarySearchFunc(rs.list[:from], rs.list[from].Commit, byCommit)
+	if at == from {
+		return
+	}
+	if rs.shared {
+		rs.list, rs.shared = slices.Clone(rs.list), false
+	}
+	slices.SortFunc(rs.list[at:], func(a, b Receipt) int { return byCommit(a, b.Commit) })
 }
 
 // Receipts counts those that have ever come.

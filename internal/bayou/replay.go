@@ -36,7 +36,7 @@ type step struct {
 func (l *Log) newReplay() *replay {
 	r := &replay{base: l.applied, have: Vector{}, final: Vector{}, receiptsSeen: l.receipts.added}
 	if l.stopped == nil { // or else they might not follow on
-		r.receipts = l.receipts.list
+		r.receipts, l.receipts.shared = l.receipts.list, true
 	}
 	return r
 }

@@ -91,11 +91,19 @@ func (rf *receiptFile) passOn(l *Link) {
 	}
 }
 
-// asksForReceipts reports whether a link leads to the voter from which this site is catching up. A new
-// link may, and to wait for its answer would cost the crews a round trip.
-func (r *Replica) asksForReceipts(l *Link) bool {
-	behind := !l.peer.Greeted() || l.peer.Status().Commit > r.db.head()+antientropy.ReceiptLag
-	return l.peer == r.router.Source() && l.peer.Far() && l.toVoter() && !r.isVoter() && l.Version >= wire.ReceiptsSince && behind
+// receiptTerms says what a hub wants of a link to a voter while it is far behind. A new link may show
+// that it is, and to wait for the answer would cost the crews a round trip.
+func (r *Replica) receiptTerms(l *Link, t *antientropy.Terms) {
+	source := r.router.Source()
+	if source == nil || !source.Far() || !l.peer.Far() || !l.toVoter() || l.Version < wire.ReceiptsSince {
+		return
+	}
+	behind := l.peer.Status().Commit > r.db.head()+antientropy.ReceiptLag
+	if l.peer == source {
+		t.AskReceipts = behind || !l.peer.Greeted()
+	} else if l.session.Answered() && (behind || r.db.log.Uncommitted() > bayou.BlockEntriesMax) {
+		t.Standby, t.AskReceipts = true, behind
+	}
 }
 
 func (r *Replica) signReceipts(m *wire.Receipts) {

@@ -60,10 +60,11 @@ func (r *Replica) send(l *Link, sent bayou.CSN) {
 func (r *Replica) termsFor(l *Link, now time.Duration) antientropy.Terms {
 	p, head := l.peer, r.db.head()
 	t := antientropy.Terms{Kind: l.kind, Writes: r.offersTo(l, now), ToVoter: l.toVoter(), ToParent: p == r.router.Parent()}
-	if t.AskReceipts = r.asksForReceipts(l); r.isVoter() {
+	if r.isVoter() {
 		t.Sign = r.sign
 	} else {
 		t.Urgent = booking.IsUrgent // a voter's queue is short, so no site can pass another there
+		r.receiptTerms(l, &t)
 	}
 	t.Status = wire.Status{Commit: head, Ready: r.start.ready, Full: r.db.space != Plenty}
 	t.Status.Absence = r.steward.absence()
