@@ -47,8 +47,9 @@ type Terms struct {
 	AskReceipts bool
 	// Standby is set on a hub's second link to the voters. Nothing is queued there, so urgent writes and
 	// their receipts take it as well as the first.
-	Standby bool
-	Sign    Signer // set at a voter
+	Standby    bool
+	Sign       Signer // set at a voter
+	ReceiptLag bayou.CSN
 }
 
 // OfferQuota bounds a message of writes. It counts only when all of it has arrived, so a longer
@@ -130,7 +131,7 @@ func (o *outbox) Overflowed() bool { return o.overflowed }
 
 // Due reports whether Next might have something new.
 func (s *Session) Due(now time.Duration, t Terms) bool {
-	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() || s.receiptsDue() ||
+	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() || s.receiptsDue(t) || s.yielding && !s.farBehind(t) ||
 		(t.Writes || t.Standby) && s.writesAt == 0 && s.offered != s.log.Version()+1 ||
 		t.Kind == Far && now-s.toldAt >= s.heartbeat(t)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// ReceiptLag is how many commits a peer must lack before it is worth sending some out of turn.
+	// ReceiptLag is how many commits a peer must usually lack before it is worth sending some out of turn.
 	ReceiptLag = 2 * bayou.BlockEntriesMax
 	// headStart is the longest that commits wait for a link's first receipts. Once they flow they fill
 	// every buffer on the way, which on a thin link is five seconds' worth.
@@ -58,10 +58,7 @@ func (s *Session) nextAsk(t Terms) (ask wire.Ask) {
 // HearAsk takes the peer's wish for receipts.
 func (s *Session) HearAsk(ask wire.Ask, now time.Duration) error {
 	if s.asStandby = !s.following; len(s.wanted) == 0 {
-		s.searched = s.log.Head().Commit
-		if s.yielding = s.farBehind(); s.yielding {
-			s.commitsAt = now + headStart
-		}
+		s.searched, s.yielding, s.commitsAt = s.log.Head().Commit, true, now+headStart
 	}
 	for _, n := range ask.Names {
 		if _, again := s.wanted[n.Stream]; again || len(s.wanted) == wire.ListMax {
@@ -74,11 +71,11 @@ func (s *Session) HearAsk(ask wire.Ask, now time.Duration) error {
 	return nil
 }
 
-func (s *Session) receiptsDue() bool {
-	return len(s.wanted) > 0 && s.receiptsAt == 0 && (s.following || s.asStandby) && s.searched < s.log.Head().Commit && s.farBehind()
+func (s *Session) receiptsDue(t Terms) bool {
+	return len(s.wanted) > 0 && s.receiptsAt == 0 && (s.following || s.asStandby) && s.searched < s.log.Head().Commit && s.farBehind(t)
 }
 
-func (s *Session) farBehind() bool { return s.peer.Commit()+ReceiptLag < s.log.Head().Commit }
+func (s *Session) farBehind(t Terms) bool { return s.peer.Commit()+t.ReceiptLag < s.log.Head().Commit }
 
 // nextExcerpt returns the receipts that are due, or nil.
 func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
@@ -91,10 +88,13 @@ func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
 			s.receiptsAt = now + t.Kind.Pace().commitsGap
 		}
 	}
+	if s.yielding && !s.farBehind(t) {
+		s.yielding, s.commitsAt = false, 0
+	}
 	if now >= s.receiptsAt {
 		s.receiptsAt = 0
 	}
-	if !s.receiptsDue() {
+	if !s.receiptsDue(t) {
 		return nil
 	}
 	e := &Excerpt{

@@ -98,7 +98,7 @@ func (r *Replica) receiptTerms(l *Link, t *antientropy.Terms) {
 	if source == nil || !source.Far() || !l.peer.Far() || !l.toVoter() || l.Version < wire.ReceiptsSince {
 		return
 	}
-	behind := l.peer.Status().Commit > r.db.head()+antientropy.ReceiptLag
+	behind := l.peer.Status().Commit > r.db.head()+r.ReceiptLag
 	if l.peer == source {
 		t.AskReceipts = behind || !l.peer.Greeted()
 	} else if l.session.Answered() && (behind || r.db.log.Uncommitted() > bayou.BlockEntriesMax) {
@@ -106,8 +106,8 @@ func (r *Replica) receiptTerms(l *Link, t *antientropy.Terms) {
 	}
 }
 
-func (r *Replica) signReceipts(m *wire.Receipts) {
-	m.Sealer, m.Signature = r.members.sealer, r.Seals.Sign(m.Statement())
+func (m *membership) signReceipts(r *wire.Receipts) {
+	r.Sealer, r.Signature = m.sealer, m.Seals.Sign(r.Statement())
 }
 
 // receiveReceipts believes what any voter has signed, whoever brings it. A receipt is an entry of
