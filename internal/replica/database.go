@@ -94,7 +94,7 @@ func asDamage(err error) error {
 	return nil
 }
 
-func (db *database) finishLoading() error {
+func (db *database) finishLoading() {
 	db.Tail.Forget(db.log.HeadVector()) // the last run may have ended between its two flushes
 	db.loaded = true
 	db.mark.loaded(db.markable())
@@ -102,7 +102,6 @@ func (db *database) finishLoading() error {
 	if db.isOld() {
 		db.Log.Warn("holding reads back until this replica has caught up", "lacks", db.mark.explain())
 	}
-	return db.receipts.load()
 }
 
 // isOld reports whether the data folder is known to lack what it once had. The history must have been read.

@@ -31,15 +31,19 @@ type filedReceipts struct {
 
 func (f filedReceipts) note() string { return fmt.Sprintf("%s%016x", noteReceipts, f.number) }
 
-// load takes the receipts of the last run. The history must have been read.
-func (rf *receiptFile) load() error {
+// load takes the receipts of the last run. The history must have been read. If that has lost a signer's
+// certificate, no neighbour would believe those receipts, and they go too.
+func (rf *receiptFile) load(sealers *auth.Sealers) error {
 	for _, name := range rf.Tail.NotesFrom(noteReceipts) {
 		number, badName := strconv.ParseUint(name[len(noteReceipts):], 16, 64)
 		m, err := wire.UnpackReceipts(rf.Tail.Note(name))
 		if err := errors.Join(badName, err); err != nil {
 			return asDamage(err)
 		}
-		rf.next = number
+		if rf.next = number; sealers.CheckReceipts(m) != nil {
+			rf.Tail.DropNote(name)
+			continue
+		}
 		rf.log.TakeReceipts(m.List)
 		rf.file(m)
 	}

@@ -213,7 +213,8 @@ func (r *Replica) finishLoading() (err error) {
 			return err
 		}
 	}
-	if err := r.db.finishLoading(); err != nil {
+	r.db.finishLoading()
+	if err := r.db.receipts.load(r.members.sealers); err != nil {
 		return err
 	}
 	r.plannedAt, r.out.Loaded = r.Now()-planEvery, true // so that the first tick plans

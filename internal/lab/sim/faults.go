@@ -226,7 +226,7 @@ func (w *world) wipe(m *machine) bool { return w.loseData(m, newDisk) }
 // loseHistory is what a replica does about damage to it: only the tail is kept.
 func (w *world) loseHistory(m *machine) bool {
 	return w.loseData(m, func() *disk {
-		m.disk.history = newVolume()
+		m.disk.history, m.disk.receipts = newVolume(), keptReceipts{} // the log had replaced some
 		maps.DeleteFunc(m.disk.promised, func(s bayou.Stream, seq uint64) bool { return seq <= w.ledger.committed[s] })
 		return m.disk
 	})
