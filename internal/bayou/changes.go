@@ -91,7 +91,7 @@ func (v *View) Changed(cursor Cursor, prefix string) (writes []*Write, next Curs
 // cursor. A reader may have been told of a later one already.
 func (v *View) OweIfChanged(n Name, since Cursor) (changed bool) {
 	h := v.log.tail.find(n)
-	if changed = h != nil && h.toldAt > since.after; changed {
+	if changed = h != nil && (h.toldAt > since.after || h.displaced); changed {
 		v.Owe(n)
 	}
 	return changed

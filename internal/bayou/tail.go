@@ -16,6 +16,8 @@ type held struct {
 	toldAt  uint64 // the number in the changeLog at which it got that result
 	receipt *Receipt
 	owed    bool // some reader lacks that result, so its next execution is news in any case
+	// displaced is set if it was answered as the last write, and then executed in an earlier place.
+	displaced bool
 }
 
 // tail holds the tentative writes.

@@ -94,6 +94,7 @@ func (v *View) Next() state.Reader { return v.shown.prepare() }
 func (v *View) Extend(w *Write, result string, work int, took time.Duration) {
 	r, h := v.shown, v.log.tail.last(w.Stream)
 	if r.seen+1 != v.log.tail.added || r.place(h) < len(r.done) {
+		h.displaced = true
 		v.Look() // a peer's stamp is beyond any clock, so the write doesn't come last
 		return
 	}
