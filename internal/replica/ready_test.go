@@ -112,6 +112,24 @@ func TestStartWaitsForAVoterThatItHasJustReached(t *testing.T) {
 	}
 }
 
+// A thief's rumours can keep a replica dialing addresses at which it finds another site.
+func TestLinksThatComeAndGoWithoutAnAnswerDoNotHoldReadsForEver(t *testing.T) {
+	g := newServerAt(t, someLog.blocks[0])
+	strangers, last := []wire.Member{server, office}, g.dial(office)
+	for second := range int(hearOutMax/time.Second) + 1 {
+		if g.start.ready && second < int(hearOutMax/time.Second) {
+			t.Fatalf("it serves reads after %d s, though a peer is about to answer", second)
+		}
+		next := g.dial(strangers[second%2])
+		g.drop(last)
+		last = next
+		g.pass(time.Second, nil)
+	}
+	if !g.start.ready {
+		t.Error("it still serves nothing")
+	}
+}
+
 // newServerAt returns a camp server that has just started, with one block.
 func newServerAt(t *testing.T, b bayou.Block) *rig {
 	g := newLaptop(t)

@@ -23,8 +23,9 @@ type startup struct {
 	// any commit. Otherwise one with no commits is empty, or has lost them.
 	inStepAtZero bool
 
-	heldSince map[trust.KeyID]time.Duration // by laptops' claims, on the awake clock
-	fetched   *store.Mark                   // of the tail, once the replica has caught up
+	heldSince    map[trust.KeyID]time.Duration // by laptops' claims, on the awake clock
+	unheardSince time.Duration                 // on the same clock: since when only peers that have not answered hold reads back
+	fetched      *store.Mark                   // of the tail, once the replica has caught up
 }
 
 const (
@@ -104,19 +105,28 @@ func (s *startup) conclude(open []*Link, router *topology.Router, v *voter) {
 	db.mark.seekCommits(db.view.Point().Commit)
 	db.mark.seekWrite(db.log.Held, false)
 	for _, l := range open {
-		answered, usable := l.session.Answered(), !s.isVoter() || l.toVoter()
-		waits := !answered && !v.seated() || answered && !s.caughtUpWith(l, usable)
-		if (waits || !answered) && s.mayHoldReads(l.peer, parent) {
-			if unheard = true; waits {
-				return
-			}
+		if !l.session.Answered() {
+			unheard = s.mayHoldReads(l.peer, parent) || unheard
+			continue
+		}
+		usable := !s.isVoter() || l.toVoter()
+		if !s.caughtUpWith(l, usable) && s.mayHoldReads(l.peer, parent) {
+			s.unheardSince = s.awake
+			return
 		}
 		upstream := l.peer == parent || l.dialed != nil && !l.peer.Far() && s.Self.Role == wire.Laptop
-		serves := answered && l.peer.Status().Ready
+		serves := l.peer.Status().Ready
 		informed, vouched = informed || serves && upstream && !v.seated(), vouched || serves && usable
 	}
+	// Answers are awaited only so long, however many links come and go. A thief's rumours can
+	// keep up a stream of dials that reach the wrong site, and end without one.
+	if !unheard || informed && v.seated() {
+		s.unheardSince = s.awake
+	} else if s.awake-s.unheardSince < hearOutMax {
+		return
+	}
 	db.mark.seekWrite(db.log.Held, vouched && s.awake >= aloneAfterServer)
-	if db.mark.old() || !informed && (unheard || !s.lookedLongEnough()) || !db.view.Look() || !s.savedWhatItFetched() {
+	if db.mark.old() || !informed && !s.lookedLongEnough() || !db.view.Look() || !s.savedWhatItFetched() {
 		return
 	}
 	s.Log.Info("serving reads", "commit", db.head(), "in_touch", informed)
