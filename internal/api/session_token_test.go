@@ -56,3 +56,39 @@ func TestALaterReleaseMayAddToAToken(t *testing.T) {
 		t.Fatalf("got %+v, %v", s, err)
 	}
 }
+
+func TestATokenCarriesResultsThatCameEarly(t *testing.T) {
+	a := replica.Session{Commit: 9, Writes: []bayou.Name{{Stream: 1, Seq: 5}}, Early: replica.Early{Commit: 900, Writes: []bayou.Name{{Stream: 1, Seq: 4}}}}
+	b := replica.Session{Commit: 20, Early: replica.Early{Commit: 800, Writes: []bayou.Name{{Stream: 1, Seq: 3}, {Stream: 2, Seq: 1}}}}
+	same(t, must(codec.decode(codec.encode(a))), a)
+	same(t, must(codec.decode(codec.encode(a)+","+codec.encode(b))),
+		replica.Session{Commit: 20, Writes: a.Writes, Early: replica.Early{Commit: 900, Writes: []bayou.Name{{Stream: 1, Seq: 4}, {Stream: 2, Seq: 1}}}})
+	same(t, must(codec.decode("900,"+codec.encode(a))), replica.Session{Commit: 900, Writes: a.Writes})
+
+	// A release that doesn't know the extension must wait for the log.
+	raw := must(tokenEncoding.DecodeString(codec.encode(a)))
+	raw = raw[:len(raw)-checksumBytes]
+	raw[1+tagBytes+1] = '?'
+	unknown := tokenEncoding.EncodeToString(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
+	same(t, must(codec.decode(unknown)), replica.Session{Commit: 900, Writes: a.Writes})
+}
+
+func TestEarlyResultsOfAnyNumberOfStreamsKeepATokenSmall(t *testing.T) {
+	var s replica.Session
+	for n := range 200 {
+		s.Join(replica.Session{Early: replica.Early{Commit: bayou.CSN(2e6 + n), Writes: []bayou.Name{{Stream: bayou.Stream(n), Seq: 200_000}}}})
+		if token := codec.encode(s); len(token) >= 1024 || max(s.Commit, s.Early.Commit) != bayou.CSN(2e6+n) {
+			t.Fatalf("after %d streams the token has %d bytes, for %+v", n, len(token), s)
+		}
+	}
+}
+
+func FuzzExtendedToken(f *testing.F) {
+	f.Add([]byte("\x0be\x05streamid\x01\x09"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		summed := append(append([]byte{tokenVersion | tokenExtended}, codec.tag...), data...)
+		if s, err := codec.decode(tokenEncoding.EncodeToString(binary.BigEndian.AppendUint32(summed, crc32.ChecksumIEEE(summed)))); err == nil {
+			same(t, must(codec.decode(codec.encode(s))), s)
+		}
+	})
+}

@@ -248,7 +248,7 @@ func withhold(m wire.Message, what []string) wire.Message {
 		}
 		return m
 	case wire.Commits:
-		if slices.Contains(what, "commits") {
+		if slices.Contains(what, "commits") || slices.Contains(what, "blocks") {
 			return nil
 		}
 	case wire.Writes:

@@ -39,7 +39,9 @@ func TestTranscripts(t *testing.T) {
 func (n *network) obey(d *datadriven.TestData, args []string) {
 	switch d.Cmd {
 	case "cluster":
-		n.found(d.Input)
+		var lag uint64
+		d.MaybeScanArgs(n.t, "receiptlag", &lag)
+		n.found(d.Input, bayou.CSN(lag))
 	case "show":
 		n.show, n.at = args, nil
 		d.MaybeScanArgs(n.t, "at", &n.at)
@@ -78,7 +80,7 @@ var laneNames = [LaneCount]string{"Loading", "SavingTail", "SavingHistory", "Sav
 
 // found starts a cluster from lines of a name, a role and a site. It commits one tender, and lets
 // the links settle.
-func (n *network) found(lines string) {
+func (n *network) found(lines string, receiptLag bayou.CSN) {
 	var members []wire.Member
 	var voters, later []string
 	for line := range strings.Lines(lines) {
@@ -93,7 +95,7 @@ func (n *network) found(lines string) {
 	}
 	for i, m := range members {
 		g := install(n.t, m, voters...)
-		g.cfg.Seeds = slices.Clone(voters)
+		g.cfg.Seeds, g.cfg.ReceiptLag = slices.Clone(voters), receiptLag
 		if first := slices.IndexFunc(members, func(o wire.Member) bool { return o.Site == m.Site }); first < i {
 			g.cfg.Seeds = []string{members[first].Name}
 		}
@@ -186,6 +188,14 @@ func (n *network) printMessage(e *end, m wire.Message) {
 		}
 	case wire.Have:
 		say("Have", "%v", n.describeNames(m.Names))
+	case wire.Ask:
+		say("Ask", "for receipts after %v", n.describeNames(m.Names))
+	case wire.Receipts:
+		var entries []string
+		for _, r := range m.List {
+			entries = append(entries, fmt.Sprintf("%d=%s", r.Commit, r.ID))
+		}
+		say("Receipts", "%v", entries)
 	case wire.Config:
 		var names []string
 		for _, member := range m.Members {

@@ -60,6 +60,9 @@ func someMessages() []Message {
 		Status{RebasedAt: 5, Waiting: 3, Unheard: 8, Beacon: &Beacon{Term: 2, Count: 3, Commit: 7, Time: 1.8e9, Sealer: someSeal.Sealer, Signature: someSeal.Signature}},
 		Have{},
 		Have{Names: names},
+		Ask{Names: append(names, bayou.Name{Stream: 3})},
+		someReceipts(1),
+		someReceipts(2, 3, 4, 300),
 		Sites{{Name: "camp-1", Commit: 7, Waiting: 3, Ago: 1500}},
 		Config{},
 		Config{Members: []Member{self, {Name: "voter-1", Role: Voter}}, Sealers: [][]byte{[]byte("a certificate"), []byte("another")}, Roster: []byte("opaque")},
@@ -76,6 +79,10 @@ func withoutPacked(m Message) Message {
 	if c, ok := m.(Commits); ok {
 		c.Packed = nil
 		return c
+	}
+	if r, ok := m.(Receipts); ok {
+		r.Packed = nil
+		return r
 	}
 	return m
 }

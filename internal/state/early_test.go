@@ -1,0 +1,68 @@
+package state
+
+import "testing"
+
+func slotOf(resource string, start Minute) Slot {
+	return Slot{Resource: resource, Window: Window{start, start + 60}}
+}
+
+// withOneBooking has the tenders T and U, and w:3 on both.
+func withOneBooking(t *testing.T) *Overlay {
+	s := New()
+	commit(t, s, put("T"))
+	commit(t, s, put("U"))
+	commit(t, s, book(slotOf("T", 0), slotOf("U", 0)))
+	return s.Overlay()
+}
+
+func expectBooking(t *testing.T, r Reader, id string, tentative bool, slots ...Slot) {
+	t.Helper()
+	b, ok := r.Booking(id)
+	equal(t, id, []any{ok, b.Tentative, b.Cancelled, b.Slots}, []any{true, tentative, false, slots})
+	for _, s := range slots {
+		equal(t, "the calendar", r.Claims(s.Resource, s.Window, 9), []Claim{{Booking: id, Window: s.Window, Tentative: tentative, Made: b.Made}})
+	}
+}
+
+func TestAnEarlyResultIsFinalAndOlderRowsGiveWay(t *testing.T) {
+	o := withOneBooking(t)
+	before := o.Sum()
+	equal(t, "applied", o.ApplyEarly(90, 2, 1, "e:1", resultOf(book(slotOf("T", 30), slotOf("NEW", 0)))), true)
+	k, _ := o.Lookup("e:1")
+	equal(t, "commit", k.Commit, 90)
+	expectBooking(t, o, "e:1", false, slotOf("T", 30), slotOf("NEW", 0))
+	expectBooking(t, o, "w:3", true, slotOf("U", 0))
+
+	o.Undo(0)
+	equal(t, "sum", o.Sum(), before)
+	expectBooking(t, o, "w:3", false, slotOf("T", 0), slotOf("U", 0))
+}
+
+func TestAnEarlyCopyOfAnUnknownWriteSaysNothing(t *testing.T) {
+	o := withOneBooking(t)
+	for _, result := range []string{(&Result{Outcome: Duplicate}).Encode(), "damaged"} {
+		equal(t, "applied", o.ApplyEarly(90, 2, 1, "e:1", result), false)
+		_, known := o.Lookup("e:1")
+		equal(t, "known", known, false)
+	}
+}
+
+func TestATentativeWriteLeavesAloneWhatAnEarlyAmendMadeOfItsBooking(t *testing.T) {
+	o := withOneBooking(t)
+	o.ApplyEarly(90, 2, 1, "e:2", resultOf(Effect{Kind: SetSlots, Booking: "e:1", Slots: []Slot{slotOf("T", 600)}}))
+	for range 2 {
+		o.Apply(3, 1, "e:1", resultOf(book(slotOf("U", 300))))
+		expectBooking(t, o, "e:1", false, slotOf("T", 600))
+		equal(t, "the slot that it had asked for", len(o.Claims("U", Window{300, 360}, 9)), 0)
+		o.Undo(1)
+		expectBooking(t, o, "e:1", false, slotOf("T", 600))
+	}
+}
+
+func TestReapplyChangesNothingIfTheResultNoLongerFits(t *testing.T) {
+	o := withOneBooking(t)
+	before := o.Sum()
+	equal(t, "fits", o.Reapply(2, 1, "e:1", resultOf(book(slotOf("T", 100)), Effect{Kind: SetSlots, Booking: "nobody"})), false)
+	equal(t, "sum", []uint64{o.Sum(), o.Passed(2)}, []uint64{before, 0})
+	equal(t, "fits", o.Reapply(2, 1, "e:1", resultOf(book(slotOf("T", 100)))), true)
+}

@@ -1,0 +1,94 @@
+package column_test
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+// variants calls visit with each field of v changed in turn, however deep it lies. It finds the fields
+// by reflection, so that a new one is tried without anybody thinking of it.
+func variants(v reflect.Value, path string, visit func(path string)) {
+	before := reflect.New(v.Type()).Elem()
+	before.Set(v)
+	defer v.Set(before)
+	switch v.Kind() {
+	case reflect.Struct:
+		for i := range v.NumField() {
+			if field := v.Type().Field(i); field.IsExported() {
+				variants(v.Field(i), path+"."+field.Name, visit)
+			}
+		}
+		return
+	case reflect.Slice:
+		if v.Len() == 0 {
+			v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		}
+		variants(v.Index(0), path, visit)
+	case reflect.Array:
+		variants(v.Index(0), path, visit)
+	case reflect.Pointer:
+		if v.IsNil() {
+			v.Set(reflect.New(v.Type().Elem()))
+		}
+		variants(v.Elem(), path, visit)
+	case reflect.Bool:
+		v.SetBool(!v.Bool())
+	case reflect.String:
+		v.SetString(v.String() + "x")
+	default:
+		if v.CanInt() {
+			v.SetInt(v.Int() + 1)
+		} else {
+			v.SetUint(v.Uint() + 1)
+		}
+	}
+	visit(path)
+}
+
+const kindsTried = 32 // of operation and of effect; more than there are
+
+func TestNoFieldOfARequestIsDropped(t *testing.T) {
+	window := state.Window{Start: 600, End: 660}
+	for op := range booking.Op(kindsTried) {
+		for _, shown := range []booking.Shown{{}, {Known: true, Slots: []state.Slot{{Resource: "T-1", Window: window}}, Cover: booking.Cover{Hold: "ridge"}}} {
+			r := booking.Request{
+				Op: op, Booking: "a:1", Hold: &state.HoldTerms{ID: "ridge"}, Shown: shown,
+				Needs: []booking.Need{{Resource: "T-1", Window: window, Else: []booking.Fallback{{Kind: "tender", Shift: 30}}}},
+			}
+			variants(reflect.ValueOf(&r).Elem(), fmt.Sprint("operation ", uint8(op)), func(path string) {
+				expectCarried(t, path, wire.Writes{{Name: bayou.Name{Stream: 1, Seq: 1}, ID: "a:2", Body: r.Encode()}})
+			})
+		}
+	}
+}
+
+func TestNoFieldOfAResultIsDropped(t *testing.T) {
+	slots := []state.Slot{{Resource: "T-1", Window: state.Window{Start: 600, End: 660}}}
+	for kind := range state.EffectKind(kindsTried) {
+		r := state.Result{Effects: []state.Effect{{Kind: kind, Slots: slots, Hold: &state.HoldTerms{ID: "ridge"}, Notices: []state.Notice{{Was: slots}}}}}
+		variants(reflect.ValueOf(&r).Elem(), fmt.Sprint("effect ", uint8(kind)), func(path string) {
+			entry := bayou.Entry{Name: bayou.Name{Stream: 1, Seq: 1}, ID: "a:2", Result: r.Encode()}
+			expectCarried(t, path, wire.Commits{Block: bayou.Block{First: 1, Entries: []bayou.Entry{entry}}})
+		})
+	}
+}
+
+// farLinks has one link of each version, since a new one is costly to make.
+var farLinks = [...]*link{linkAt(1), linkAt(2)}
+
+func expectCarried(t *testing.T, path string, m wire.Message) {
+	defer func() {
+		if t.Failed() {
+			t.Log("it changed", path)
+		}
+	}()
+	for _, l := range farLinks {
+		l.carry(t, m)
+	}
+}
