@@ -94,7 +94,7 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 
 func newAudit(l *ledger) *audit {
 	a := &audit{rules: model.New(), fates: make(map[string]*fate, l.len()), keepShown: l.keepShown, streams: map[string]*replica{}}
-	a.standing.broken = map[client.Cause]int{}
+	a.standing.broken = map[string]client.Cause{}
 	for r := range l.all {
 		if r.fate = a.fates[r.id]; r.fate == nil {
 			r.fate = &fate{first: r}
@@ -167,6 +167,8 @@ func (a *audit) replay(page logPage) error {
 		}
 		if known.commit == 0 {
 			a.standing.add(known.first, &entry)
+		} else {
+			a.standing.addCopy(entry.Result)
 		}
 		if a.keepShown {
 			a.complete(&entry, known)

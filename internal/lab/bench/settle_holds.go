@@ -27,6 +27,7 @@ type Standing struct {
 	Held      int  `json:"held,omitzero"` // resources, for the returning camps
 
 	BlindChangedPct      float64              `json:"blind_changed_pct"`
+	BlindPendingPct      float64              `json:"blind_pending_pct"` // the part of that which was acknowledged with no result
 	BlindCoveredPct      float64              `json:"blind_covered_pct"`
 	CoveredBroken        map[client.Cause]int `json:"covered_broken"`
 	ConnectedRejectedPct float64              `json:"connected_rejected_pct"`
@@ -146,7 +147,8 @@ func switchOf(e *client.Entry) *client.Write {
 // A standingTally counts the first commits of books and amends.
 type standingTally struct {
 	blind, changed, covered int
-	broken                  map[client.Cause]int
+	pending                 int                     // of those that changed
+	broken                  map[string]client.Cause // by id
 	books                   [missedPhase + 1]struct{ all, rejected, first int }
 }
 
@@ -164,8 +166,16 @@ func (t *standingTally) add(r *receipt, e *client.Entry) {
 	}
 	changed, covered := r.slots != slotsSum(e.Result), r.shown != nil && r.shown.CoveredBy != ""
 	t.blind, t.changed, t.covered = t.blind+1, t.changed+count(changed), t.covered+count(covered)
+	t.pending += count(changed && r.pending)
 	if covered && changed {
-		t.broken[e.Result.Breach]++
+		t.broken[r.id] = e.Result.Breach
+	}
+}
+
+// addCopy takes a later copy of a write. If a resent one committed first, it is this that has the cause.
+func (t *standingTally) addCopy(r client.Result) {
+	if cause, broken := t.broken[r.ID]; broken && cause == "" {
+		t.broken[r.ID] = r.Breach
 	}
 }
 
@@ -181,10 +191,13 @@ func (s *absenceRun) reportStanding(a *audit) {
 	t := &a.standing
 	blind, connected := t.books[backlogPhase], t.books[missedPhase]
 	s.report.Standing = Standing{
-		KeepShown:       s.ledger.keepShown,
-		BlindChangedPct: percent(t.changed, t.blind), BlindCoveredPct: percent(t.covered, t.blind), CoveredBroken: t.broken,
+		KeepShown: s.ledger.keepShown, BlindPendingPct: percent(t.pending, t.blind),
+		BlindChangedPct: percent(t.changed, t.blind), BlindCoveredPct: percent(t.covered, t.blind), CoveredBroken: map[client.Cause]int{},
 		BlindRejectedPct: percent(blind.rejected, blind.all), BlindFirstChoicePct: percent(blind.first, blind.all),
 		ConnectedRejectedPct: percent(connected.rejected, connected.all), ConnectedFirstChoicePct: percent(connected.first, connected.all),
+	}
+	for _, cause := range t.broken {
+		s.report.CoveredBroken[cause]++
 	}
 	var held, booked int
 	for _, camp := range s.away {
