@@ -63,6 +63,9 @@ func (o *owner) compose() []replica.Submission {
 	o.counter++
 	o.flight, o.acks, o.attempts = &client.Write{ID: fmt.Sprintf("%s:%d", o.name, o.counter)}, nil, 0
 	own := slices.Sorted(maps.Keys(o.beliefs))
+	if len(own) > 0 && w.oneIn(8) {
+		o.provoke(pick(w.chance, own...))
+	}
 	switch n := w.IntN(10); {
 	case n < 5 && len(o.unseen) > 0:
 		// The list may be old by now, and the owner may have edited some of its bookings since.
@@ -81,6 +84,17 @@ func (o *owner) compose() []replica.Submission {
 		r.remember(o.flight.ID)
 	}
 	return []replica.Submission{r.private(o.by, o.flight)}
+}
+
+// provoke has another crew's dispatcher divert one of the owner's bookings, as far as the owner knows
+// where that is. By chance alone it would hardly ever happen.
+func (o *owner) provoke(id string) {
+	w, slots := o.world, o.beliefs[id].slots
+	if c := pick(w.chance, w.clients...); len(slots) > 0 && c.owner == nil && c.unsure == nil {
+		need := client.Need{Resource: slots[0].Resource, Start: slots[0].Start.Time(), End: slots[0].End.Time()}
+		divert := &client.Write{ID: fmt.Sprintf("against-%s:%d", o.name, o.counter), Book: &client.Book{Needs: []client.Need{need}, Divert: []string{id}}}
+		c.unsure = []replica.Submission{w.requests.submission(divert)}
+	}
 }
 
 // Owners book a little beyond the contested hours, or few of their bookings would ever hold a slot.
