@@ -11,7 +11,7 @@ import (
 )
 
 // resultPatience is how long a write waits for a replay to end, before it is answered as pending.
-const resultPatience = 2 * time.Second
+const resultPatience = 500 * time.Millisecond
 
 // Submit accepts writes in order, all or none, and returns their results once they are on
 // disk. Like a read, it updates the session. With some patience it waits for final results,
@@ -48,6 +48,7 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		return nil, err
 	}
 	results := ticket.Pending()
+	defer func() { results[0].Queued = ticket.Queued() }()
 	if time.Now().Before(deadline) {
 		if sh.awaitFinal(ctx, deadline, s, ticket, results) == nil {
 			return results, nil

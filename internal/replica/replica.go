@@ -18,6 +18,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -54,6 +55,7 @@ type Config struct {
 	FirstLevel      release.Level // at which the cluster began; zero for the highest
 	DownlinkKbit    uint32        // of its site; zero if unknown
 	CheckpointEvery bayou.CSN     // commits between checkpoints; zero for the default
+	ReceiptLag      bayou.CSN     // commits that a site must lack to be sent receipts; zero for the default
 
 	Now  func() time.Duration // monotonic
 	Wall func() time.Time     // for accept stamps; may be wrong
@@ -93,6 +95,7 @@ type Replica struct {
 	voter   *voter // nil unless this is a voter that has loaded
 	start   *startup
 	rebaser *rebaser
+	sign    antientropy.Signer
 	steward *steward
 	clock   clusterClock
 
@@ -101,6 +104,7 @@ type Replica struct {
 	census    *census
 	touch     lastTouch
 	reception reception
+	gauge     gauge
 
 	plannedAt, sweptAt time.Duration
 	sweptBeacon        *wire.Beacon
@@ -110,12 +114,15 @@ type Replica struct {
 // the history, after which it looks for peers.
 func New(cfg Config) (*Replica, error) {
 	cfg.Self.Since = cfg.Wall().Unix()
+	cfg.ReceiptLag = cmp.Or(cfg.ReceiptLag, antientropy.ReceiptLag)
 	e := &env{Config: cfg}
-	signer := origin.NewSigner(cfg.Proofs, cfg.Rand.Uint64(), e.isVoter())
+	nonce := cfg.Rand.Uint64()
+	signer, urgent := origin.NewSigner(cfg.Proofs, nonce, e.isVoter()), origin.NewSigner(cfg.Proofs, ^nonce, e.isVoter())
 	db, err := openDatabase(e, signer.Stream())
 	if err != nil {
 		return nil, err
 	}
+	db.log.OpenUrgent(urgent.Stream())
 	r := &Replica{env: e, db: db, links: newLinks(e)}
 	if r.members, err = loadMembership(e, r.links, db.revocations); err != nil {
 		return nil, err
@@ -125,9 +132,10 @@ func New(cfg Config) (*Replica, error) {
 	}
 	r.router = topology.NewRouter(r.members.dir, db.log, cfg.Log, cfg.Now())
 	r.policy = topology.NewPolicy(r.members.dir, cfg.Seeds, cfg.Rand, cfg.Now())
+	r.sign = r.members.signReceipts
 	r.start, r.rebaser = newStartup(e, db), &rebaser{env: e, db: db}
 	r.steward = &steward{env: e, db: db, links: r.links, router: r.router}
-	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, steward: r.steward, signer: signer}
+	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, steward: r.steward, signer: signer, urgent: urgent}
 	e.out.start(db.loadJob())
 	return r, errors.Join(r.start.load(), r.clock.load(e), loadNote(cfg.Tail, noteTouch, &r.touch.at))
 }
@@ -205,7 +213,9 @@ func (r *Replica) finishLoading() (err error) {
 			return err
 		}
 	}
-	r.db.finishLoading()
+	if err := r.db.finishLoading(); err != nil {
+		return err
+	}
 	r.plannedAt, r.out.Loaded = r.Now()-planEvery, true // so that the first tick plans
 	r.tick()
 	return nil
@@ -242,6 +252,7 @@ func (r *Replica) tick() {
 	r.router.Judge(now, passed, r.needs())
 	r.followPlan(r.policy.Plan(now, r.router.OutOfTouch(now), r.links.forPolicy(r.router, r.members.roster)))
 	r.sweepIfDue()
+	r.gauge.sample(now, !r.router.Lost(), r.backlogs)
 	r.contacts.report(r.env, r.db, r.links, r.router)
 	r.census.tick()
 	r.switchHolds()

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"emberline/internal/bayou"
@@ -36,8 +37,11 @@ type crew struct {
 	last     authored // its last request that can be changed
 
 	// What the session token should stand for, kept apart from it.
-	seen bayou.CSN
-	own  []string
+	seen  bayou.CSN
+	own   []string
+	early []bayou.CSN // the latest results that it has been given ahead of the log
+
+	hurriable []replica.Submission // its last write, which it may send again as urgent
 }
 
 func (w *world) startClients() {
@@ -93,6 +97,8 @@ func (c *crew) act() {
 		if !w.quiet && c.bulk == 0 {
 			c.lose()
 		}
+	case !w.quiet && c.unsure == nil && c.hurriable != nil && w.oneIn(20):
+		c.hurry(p)
 	case !w.quiet && (c.unsure != nil || w.oneIn(2)):
 		c.write(p)
 	default:
@@ -152,16 +158,21 @@ func (c *crew) write(p *process) {
 	}
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
-	turn, offered := c.turn, false
+	turn, wishes, offered, final := c.turn, c.wish(), false, false
+	wishes.answeredFinal = func() { final = true }
+	wishes.offered = func() {
+		offered = true
+		c.checkHas(p, c.unsure[0].ID)
+	}
 	if c.owner != nil {
 		c.owner.attempts++
 	}
-	err := p.submit(c.session, w.via(p.machine, c.unsure), func(session replica.Session, results []replica.Result) {
+	err := p.submit(c.session, w.via(p.machine, c.unsure), wishes, func(session replica.Session, results []replica.Result) {
 		if c.turn != turn {
 			return
 		}
 		if !w.oneIn(15) { // or else the answer is lost
-			c.answered(p, session, results, offered)
+			c.answered(p, session, results, offered, final)
 		}
 		c.next(c.pace())
 	})
@@ -171,21 +182,24 @@ func (c *crew) write(p *process) {
 			c.resets++ // an earlier copy may be under way, of which its session will never know
 		}
 		c.next(w.Think)
-	} else if offered = p.waiting[len(p.waiting)-1].ticket.Answered(0); offered {
-		// A view is brought up to date only for a reader, and this step may have left it behind again.
-		_ = p.call(func(*replica.Service) error { p.log().View().Look(); return nil })
-		c.checkView(p, c.unsure[0].ID)
+	} else if offered { // by now the replica has planned any replay that the rest of the batch needs
+		_ = p.call(func(*replica.Service) error {
+			if p.log().View().Look() {
+				p.checkTentative()
+			}
+			return nil
+		})
 	}
 }
 
-// checkView runs when a write's answer is taken from the tentative view. For a new write that is as
+// checkHas runs when a write's answer is taken from the tentative view. For a new write that is as
 // it is accepted, and otherwise once it is on disk.
-func (c *crew) checkView(p *process, id string) {
+func (c *crew) checkHas(p *process, id string) {
 	c.checkSession(p, replica.Tentative)
+	c.checkEarly(p, replica.Tentative)
 	if _, ok := p.log().View().Tentative().Lookup(id); !ok {
 		p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 	}
-	p.checkTentative()
 }
 
 func (c *crew) pace() time.Duration {
@@ -195,8 +209,11 @@ func (c *crew) pace() time.Duration {
 	return c.world.Think
 }
 
-func (c *crew) answered(p *process, session replica.Session, results []replica.Result, offered bool) {
+func (c *crew) answered(p *process, session replica.Session, results []replica.Result, offered, final bool) {
 	c.world.trace.detailf(c.name, "is answered %+v, with session %v", results[0], session)
+	if c.hurriable = nil; len(results) == 1 {
+		c.hurriable = c.unsure
+	}
 	if c.session, c.unsure = session, nil; c.owner != nil {
 		c.owner.learn(p, results[0], offered)
 	}
@@ -204,13 +221,16 @@ func (c *crew) answered(p *process, session replica.Session, results []replica.R
 		c.own = append(c.own, r.ID)
 	}
 	c.own = c.own[max(0, len(c.own)-ownWritesMax):]
-	if offered {
+	switch {
+	case final && results[0].Commit > p.shown: // from a receipt, and so from no view
+	case offered || final:
 		c.checkSession(p, replica.Committed)
-	} else if !results[0].Pending {
-		c.checkView(p, results[0].ID)
+	case !results[0].Pending:
+		c.checkHas(p, results[0].ID)
+		p.checkTentative()
 	}
 	for _, r := range results {
-		c.seen = max(c.seen, r.Commit)
+		c.given(p, r)
 	}
 }
 
@@ -236,7 +256,9 @@ func (c *crew) read(p *process) {
 		}
 		return
 	}
-	if err != nil {
+	if err == errAnsweredEarly {
+		return
+	} else if err != nil {
 		p.violate("read", "fails %s: %v", c.name, err)
 	}
 	w.tally["reads answered"]++
@@ -250,6 +272,9 @@ func (c *crew) readState(p *process, sv *replica.Service, view replica.View) err
 	}
 	c.world.trace.number(reader.Sum())
 	c.checkSession(p, view)
+	if c.checkEarly(p, view); view == replica.Tentative {
+		c.sawReceipts(p)
+	}
 	if c.owner != nil {
 		c.owner.look(p, reader, view)
 	}
@@ -267,6 +292,12 @@ func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) er
 	if own {
 		id = pick(c.world.chance, c.own...)
 	}
+	if len(c.early) > 0 && c.world.oneIn(3) {
+		id, own = c.world.ledger.at(pick(c.world.chance, c.early...)).ID, false
+	}
+	if view == replica.Tentative && c.world.oneIn(2) && c.readEarliest(p, sv, id) {
+		return errAnsweredEarly
+	}
 	rec, err := sv.Record(&c.session, view, id)
 	first := c.world.ledger.first[id]
 	switch {
@@ -274,9 +305,10 @@ func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) er
 		p.violate("P4", "shows tentative %s in its committed view", id)
 	case err == nil:
 		p.checkResult(rec.Result)
+		c.given(p, rec.Result)
 	case !errors.Is(err, replica.ErrUnknown):
 		return err
-	case own && view == replica.Tentative, first != 0 && first <= p.shown:
+	case own && view == replica.Tentative, first != 0 && first <= p.shown, slices.Contains(c.early, first):
 		p.violate("P5", "tells %s that there is no write %s", c.name, id)
 	}
 	c.checkSession(p, replica.Committed)
