@@ -125,6 +125,8 @@ func (s *startup) conclude(open []*Link, router *topology.Router, v *voter) {
 	} else if s.awake-s.unheardSince < hearOutMax {
 		return
 	}
+	// A stolen hub may pass everything on, and yet never say that it serves.
+	vouched = vouched || db.mark.lacksWrite && parent != nil && !s.mayHoldReads(parent, parent)
 	db.mark.seekWrite(db.log.Held, vouched && s.awake >= aloneAfterServer)
 	if db.mark.old() || !informed && !s.lookedLongEnough() || !db.view.Look() || !s.savedWhatItFetched() {
 		return
