@@ -132,11 +132,9 @@ func TestLinksThatComeAndGoWithoutAnAnswerDoNotHoldReadsForEver(t *testing.T) {
 
 func TestAHubThatNeverSaysThatItServesDoesNotHoldAnOldFolderForEver(t *testing.T) {
 	for hops, want := range map[uint8]bool{2: true, topology.NoRoute: false} {
-		g := newLaptop(t)
-		g.commit(someLog.blocks[0])
-		g.restart()
-		g.db.mark.mark.Write, g.db.mark.lacksWrite = bayou.Name{Stream: 7, Seq: 1}, true
-		g.commit(someLog.blocks[0])
+		g := install(t, self)
+		g.cfg.Mark.Write = bayou.Name{Stream: 0x1057, Seq: 1} // in no commit
+		g.switchOn().commit(someLog.blocks[0])
 		hub := g.hear(neighbour, wire.Status{Commit: g.db.head(), Hops: hops, Primary: office.Name})
 		if g.passWithBeacons(laptopHolds/2, hub, g.db.head()); g.start.ready {
 			t.Errorf("with a hub at %d hops, it serves reads before that has had time to start", hops)
