@@ -4,7 +4,7 @@
 The number that a booking's record had for its owner now stands for its owner, crew and incident together.
 
 **Figure.** With 2 million bookings, a first page of 1,000 took 44 to 55 ms through the API. One of everybody's 200,000 changes took 65 ms. The machine was very busy.
-The labels add 4.5 MB to the tables' 57, and 12% to the time of applying a booking.
+The labels add 3.4 MB to the tables' 57, and 12% to the time of applying a booking.
 
 **We would undo it** if a replica had to serve many such pages a second, since each holds its lock. An index for one owner could then be built when that owner first asks.
 
@@ -35,4 +35,5 @@ With 300,000 notices, which took 10 MB, on the same busy machine:
 | Nothing out of service | 40 ms | 6 ms | 27 ms |
 | One resource in twenty, which strands 88,000 bookings | 176 ms | 43 ms | 89 ms |
 
+With about 70 other threads, that row was 99 to 118, 39 and 44 ms. So its first figure is at the limit of 100 ms that we set ourselves, and has yet to be measured on a quiet machine.
 Most of the second row is waiting for the records of stranded bookings, which are read in the order of their keys. `go test ./internal/booking -bench Lists` times all of this.
