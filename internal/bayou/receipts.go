@@ -71,6 +71,9 @@ func (rs *receipts) sortIn(from int) {
 	slices.SortFunc(rs.list[at:], func(a, b Receipt) int { return byCommit(a, b.Commit) })
 }
 
+// Ahead counts the receipts that the log has yet to catch up with.
+func (l *Log) Ahead() int { return len(l.receipts.list) }
+
 // Receipts counts those that have ever come.
 func (l *Log) Receipts() uint64 { return l.receipts.added }
 
@@ -113,7 +116,10 @@ func (v *View) applyReceipt(r *replay) {
 		h = &held{Write: &Write{Name: next.Name, ID: next.ID}, told: toldFinal}
 	}
 	result, work := toldFinal, 0
-	if r.prepare().ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result) || h.Body == "" {
+	if shown := r.prepare().ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result); shown || h.Body == "" {
+		if !shown {
+			r.concealed = append(r.concealed, next.Name)
+		}
 		work = timed(workPerRepeat, v.now()-began)
 		r.record(h, result, work)
 	} else {
@@ -122,6 +128,12 @@ func (v *View) applyReceipt(r *replay) {
 	}
 	r.final[next.Stream] = next.Seq
 	v.executed(r, h, result, work)
+}
+
+// Conceals reports whether the view says nothing of the named write or an earlier one of its stream, though
+// it Has them. That is so if a receipt can't be shown, and the write itself was not here.
+func (v *View) Conceals(n Name) bool {
+	return slices.ContainsFunc(v.shown.concealed, func(c Name) bool { return c.Stream == n.Stream && c.Seq <= n.Seq })
 }
 
 // LacksReceipts reports whether some have come since the view was begun.

@@ -18,6 +18,7 @@ type replay struct {
 	receipts     []Receipt
 	receiptsSeen uint64 // receipts.added when it began
 	final        Vector // the highest Seq of each stream among the receipts in done
+	concealed    []Name // see View.Conceals
 
 	seen    uint64 // tail.added when nothing was left to execute
 	filled  bool   // that has happened at least once

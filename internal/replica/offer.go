@@ -40,9 +40,16 @@ func (sv *Service) canOffer(s *Session, staleOK bool) bool {
 }
 
 // Replaying reports whether a write had better wait a moment: it would be answered as pending
-// now, and a replay that is under way will soon mend that.
+// now, and a replay will soon mend that.
 func (sv *Service) Replaying(s *Session) bool {
-	return sv.holds(s) && !sv.canOffer(s, false) && sv.soon(s) && sv.db.view.Busy()
+	if !sv.holds(s) || sv.canOffer(s, false) {
+		return false
+	}
+	if sv.awaitsReceipts(s) && sv.db.log.Uncommitted() <= firstReplayAwaitedMax {
+		sv.rebaser.want() // this may well be the change to an urgent booking that has just been confirmed
+		return true
+	}
+	return sv.soon(s) && sv.db.view.Busy()
 }
 
 // Lacks reports whether a write would be answered as pending because the replica is behind its session.

@@ -75,5 +75,5 @@ func (g *gauge) left() time.Duration {
 }
 
 func (r *Replica) backlogs() (toSend, toFetch int) {
-	return r.db.log.Unanswered(), int(r.horizon() - r.db.head())
+	return r.db.log.Unanswered(), max(int(r.horizon()-r.db.head())-r.db.log.Ahead(), 0)
 }

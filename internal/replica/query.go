@@ -206,7 +206,9 @@ func (sv *Service) Changes(s *Session, cursor *bayou.Cursor, prefix string) (cha
 			continue
 		}
 		rec, err := sv.record(sv.db.view.Tentative(), w.ID)
-		if err != nil {
+		if err == ErrUnknown { // a thief has signed two writes under its name, and the other has a receipt
+			continue
+		} else if err != nil {
 			return nil, false, err
 		}
 		changed = append(changed, rec.Result)

@@ -101,7 +101,7 @@ func (sv *Service) honour(s *Session, view View) (state.Reader, error) {
 		return sv.db.view.Committed(), nil
 	}
 	for _, w := range s.Writes {
-		if !sv.db.view.Has(w) {
+		if !sv.db.view.Has(w) || sv.db.view.Conceals(w) {
 			return nil, sv.behind(fmt.Sprintf("this client's write %d of stream %016x", w.Seq, w.Stream))
 		}
 	}

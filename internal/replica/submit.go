@@ -233,8 +233,12 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 // long for an acknowledgement to wait.
 func (sv *Service) soon(s *Session) bool {
 	starting := !sv.start.ready && sv.db.log.Uncommitted() > firstReplayAwaitedMax
-	early := s.Early.Commit > sv.db.view.Point().Commit && sv.db.view.LacksReceipts()
-	return !starting && !early && sv.db.view.Point().Commit >= s.Commit && !slices.ContainsFunc(s.Writes, sv.db.view.Excludes)
+	return !starting && !sv.awaitsReceipts(s) && sv.db.view.Point().Commit >= s.Commit && !slices.ContainsFunc(s.Writes, sv.db.view.Excludes)
+}
+
+// awaitsReceipts reports whether the session may have been given a result that only the next rebase will show.
+func (sv *Service) awaitsReceipts(s *Session) bool {
+	return s.Early.Commit > sv.db.view.Point().Commit && sv.db.view.LacksReceipts()
 }
 
 // FinalResult returns the final result of a ticket's ith write. That is ErrUnknown, or a result

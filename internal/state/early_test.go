@@ -20,7 +20,7 @@ func expectBooking(t *testing.T, r Reader, id string, tentative bool, slots ...S
 	b, ok := r.Booking(id)
 	equal(t, id, []any{ok, b.Tentative, b.Cancelled, b.Slots}, []any{true, tentative, false, slots})
 	for _, s := range slots {
-		equal(t, "the calendar", r.Claims(s.Resource, s.Window, 9), []Claim{{Booking: id, Window: s.Window, Tentative: tentative, Made: b.Made}})
+		equal(t, "the calendar", r.Claims(s.Resource, s.Window, 9), []Claim{{Booking: id, Window: s.Window, Tentative: tentative}})
 	}
 }
 

@@ -158,7 +158,13 @@ func withSession(c client.Config, token string) client.Config {
 }
 
 func TestUrgentWritesPassTheBacklog(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	t.Parallel()
+	t.Run("on one link", func(t *testing.T) { passTheBacklog(t, 1) })
+	t.Run("with a standby link", func(t *testing.T) { passTheBacklog(t, 3) })
+}
+
+func passTheBacklog(t *testing.T, voters int) {
+	l := up(t, cluster.Spec{Voters: voters, Camps: 1, Laptops: 1})
 	l.must(l.Cut("camp-1"))
 	crew, backlog := l.at(campLaptop), bulkyFlights("helitack", 8000)
 	for batch := range slices.Chunk(backlog, 2000) {

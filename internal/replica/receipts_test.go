@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/auth"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+func signedReceipts(by trust.Notary, list ...bayou.Receipt) wire.Receipts {
+	m := wire.Receipts{List: list, Sealer: somePrimaryKey}
+	m.Signature = by.Sign(m.Statement())
+	m.Packed = wire.PackReceipts(m)
+	return m
+}
+
+func firstReceipt() bayou.Receipt {
+	return bayou.Receipt{Commit: 1, Entry: someLog.blocks[0].Entries[0]}
+}
+
+func TestForgedReceiptsEndTheLinkWithoutAlarm(t *testing.T) {
+	altered := signedReceipts(somePrimary, firstReceipt())
+	altered.List[0].ID += "x"
+	for _, m := range []wire.Receipts{altered, signedReceipts(anyLaptop, firstReceipt())} {
+		g := newLaptop(t)
+		if err := g.deliver(g.greeted(thief), m); !errors.Is(err, auth.ErrForged) || g.db.log.Ahead() > 0 || g.report().Status().Alarm != "" {
+			t.Errorf("got %v, and %+v", err, g.report().Status())
+		}
+	}
+}
+
+func TestAReceiptThatTheLogContradictsRaisesTheAlarm(t *testing.T) {
+	for _, lie := range []bool{false, true} {
+		g, r := newLaptop(t), firstReceipt()
+		if lie {
+			r.ID += "x"
+		}
+		l := g.say(g.greeted(neighbour), signedReceipts(somePrimary, r), signedReceipts(somePrimary, r))
+		if g.db.log.Ahead() != 1 {
+			t.Fatalf("it has %d receipts, after the same one twice", g.db.log.Ahead())
+		}
+		g.say(l, wire.Commits{Block: someLog.span(0, 0)})
+		g.run()
+		if alarm := g.report().Status().Alarm; lie != strings.Contains(alarm, "receipt") || g.db.log.Ahead() > 0 || len(g.Tail.NotesFrom(noteReceipts)) > 0 {
+			t.Errorf("after a receipt that was false (%t), the alarm is %q, with %d receipts left", lie, alarm, g.db.log.Ahead())
+		}
+	}
+}
+
+func TestAWriteIsNotDeniedOnTheStrengthOfAReceiptThatSaysNothing(t *testing.T) {
+	g := newLaptop(t)
+	l := g.say(g.greeted(neighbour), wire.Commits{Block: someLog.span(0, 0)})
+	g.pass(time.Minute, func() { g.say(l, wire.Status{Follow: true, Hops: 3}) })
+	copy := bayou.Entry{Name: bayou.Name{Stream: 99, Seq: 1}, ID: "e41:1", Result: (&state.Result{Outcome: state.Duplicate}).Encode()}
+	g.say(l, signedReceipts(somePrimary, bayou.Receipt{Commit: 900, Entry: copy}))
+	g.run()
+	g.must(g.read(Session{}, Tentative))
+	if g.db.view.Receipts() != 1 {
+		t.Fatal("the view lacks the receipt")
+	}
+	if err := g.read(Session{Writes: []bayou.Name{copy.Name}}, Tentative); err == nil {
+		t.Error("the writer is served from a view that doesn't know its id")
+	}
+}
+
+// A voter passes writes on strictly in order, so a flood of urgent ones gains nothing outside its own site.
+func TestOnlyASitePutsUrgentWritesFirst(t *testing.T) {
+	laptop, voter := newLaptop(t), newVoterAmong(t)
+	if terms := laptop.termsFor(laptop.greeted(server), laptop.now); terms.Urgent == nil {
+		t.Error("a laptop doesn't")
+	}
+	if terms := voter.termsFor(voter.greeted(server), voter.now); terms.Urgent != nil {
+		t.Error("a voter does")
+	}
+}
+
+func TestAFloodOfUrgentWritesLeavesRoomForTheBacklog(t *testing.T) {
+	g := newLaptop(t)
+	g.write("waiting:1")
+	body := (&booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}}}}).Encode()
+	for i := range 3000 {
+		g.submit(new(Session), Submission{ID: fmt.Sprint("flood:", i), Body: body, Urgent: true})
+	}
+	g.run()
+	ids := g.offeredOn(g.greeted(server))
+	if at := slices.Index(ids, "waiting:1"); at < 1 || at > 32 {
+		t.Errorf("%d urgent writes went before the one that was waiting", at)
+	}
+}
