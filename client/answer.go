@@ -87,6 +87,7 @@ type Booking struct {
 	State            State         `json:"state" enum:"tentative,committed"`
 	Version          string        `json:"version" doc:"The id of the last write that changed it. Send it as if_version."`
 	Slots            []Slot        `json:"slots"`
+	Covered          bool          `json:"covered,omitzero" doc:"It is tentative, but a hold covers the write that last changed it."`
 	OutOfService     bool          `json:"out_of_service" doc:"One of its resources has been taken out of service."`
 	ServiceTentative bool          `json:"service_tentative,omitzero" doc:"A tentative write last changed one of its resources, so out_of_service may still change."`
 	Crew             string        `json:"crew,omitzero"`
@@ -108,6 +109,11 @@ type Claim struct {
 	End   time.Time `json:"end"`
 	State State     `json:"state" enum:"tentative,committed"`
 	Made  uint64    `json:"made,omitzero" doc:"The commit that made the booking; absent while that write is tentative."`
+
+	Covered  bool   `json:"covered,omitzero" doc:"As in the booking. This and the rest are only in a timeline."`
+	Crew     string `json:"crew,omitzero"`
+	Incident string `json:"incident,omitzero"`
+	By       string `json:"by,omitzero"`
 }
 
 // Nearby is a free resource and its distance.

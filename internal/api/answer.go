@@ -64,11 +64,16 @@ func standingOf(view state.Reader, b state.Booking) client.Booking {
 	} else if b.Cancelled {
 		answer.Status = client.Cancelled
 	}
+	answer.Covered = isCovered(view, &b)
 	for _, slot := range b.Slots {
 		_, tentative, _ := view.Resource(slot.Resource)
 		answer.ServiceTentative = answer.ServiceTentative || tentative
 	}
 	return answer
+}
+
+func isCovered(view state.Reader, b *state.Booking) bool {
+	return b.Tentative && !b.Cancelled && view.Sure(b.Version)
 }
 
 func claimsOf(view state.Reader, claims []state.Claim) []client.Claim {

@@ -37,7 +37,7 @@ func (s *Server) getTimeline(c *call) (any, error) {
 		for _, id := range ids {
 			if r, _, found := view.Resource(id); found {
 				claims, more := cut(view.Claims(id, window, timelineClaimsMax+1), timelineClaimsMax)
-				row := client.TimelineRow{Resource: listingOf(view, r), Bookings: claimsOf(view, claims), ServiceWindows: serviceWindowsOf(view, id, window), More: more}
+				row := client.TimelineRow{Resource: listingOf(view, r), Bookings: namedClaimsOf(view, claims), ServiceWindows: serviceWindowsOf(view, id, window), More: more}
 				for _, h := range view.HoldsOn(id, window) {
 					row.Holds = append(row.Holds, h.ID)
 				}
@@ -46,4 +46,15 @@ func (s *Server) getTimeline(c *call) (any, error) {
 		}
 	})
 	return &timeline, err
+}
+
+// namedClaimsOf adds to each claim whose it is.
+func namedClaimsOf(view state.Reader, claims []state.Claim) []client.Claim {
+	named := claimsOf(view, claims)
+	for i := range named {
+		c := &named[i]
+		b, _ := view.Booking(c.ID)
+		c.Covered, c.Crew, c.Incident, c.By = isCovered(view, &b), b.Crew, b.Incident, b.By
+	}
+	return named
 }

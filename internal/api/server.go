@@ -61,6 +61,7 @@ type Server struct {
 	idPrefix string
 	assigned atomic.Uint64
 	watches  watchBudget
+	codes    codeBook
 	// Both are built on first use: most laptops are never asked for either.
 	document func() ([]byte, error)
 	metrics  func() http.Handler
@@ -81,7 +82,7 @@ func New(cfg Config) *Server {
 
 // documented returns the routes that the OpenAPI document describes.
 func (s *Server) documented() []route {
-	return slices.Concat(s.routes(), s.listRoutes(), s.holdRoutes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes(), s.upgradeRoutes())
+	return slices.Concat(s.routes(), s.listRoutes(), s.holdRoutes(), s.signInRoutes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes(), s.upgradeRoutes())
 }
 
 func (s *Server) mount(routes []route) {

@@ -1,10 +1,10 @@
 // The replica's HTTP API, with the bearer token and the session kept in the browser.
+import { settings, token } from './user.js';
 
 const ANSWER_MS = 10_000;
 const EVENTS_SILENCE_MS = 30_000;
-
-export const load = (key, absent) => JSON.parse(localStorage.getItem(key)) ?? absent;
-export const save = (key, value) => localStorage.setItem(key, JSON.stringify(value));
+const PAGE_MAX = 10_000;
+const SESSIONLESS = ['/v1/status', '/v1/replicas'];
 
 // A Problem is a refusal by the replica. Its status is 0 if there was no answer.
 export class Problem extends Error {
@@ -20,35 +20,36 @@ export class Problem extends Error {
 }
 
 // advance replaces some of the session's tokens with one that covers them.
-const advance = (covered, token) => save('session', [...new Set([...load('session', []).filter((t) => !covered.includes(t)), token])]);
+const advance = (covered, latest) =>
+  settings.set('session', [...new Set([...settings.get('session', []).filter((t) => !covered.includes(t)), latest])]);
 
 // While the replica lacks what this browser has seen or written, it either refuses reads, and
 // then `missing` says what it lacks, or gives `stale` answers because the user has allowed them.
 export const behind = { missing: null, stale: false };
 
 // allowStale holds until the replica has caught up.
-export const allowStale = () => save('staleOK', true);
+export const allowStale = () => settings.set('staleOK', true);
 
 function noteBehind(missing, stale) {
-  if (!missing && !stale) localStorage.removeItem('staleOK');
+  if (!missing && !stale) settings.remove('staleOK');
   if (missing === behind.missing && stale === behind.stale) return;
   Object.assign(behind, { missing, stale });
   dispatchEvent(new Event('behind'));
 }
 
 async function send(path, params, options) {
-  const query = new URLSearchParams({ ...params, ...(load('staleOK') && { stale: 'ok' }) });
-  const sent = load('session', []);
-  const headers = { Authorization: `Bearer ${load('token', '')}`, 'Emberline-Session': sent.join(',') };
+  const query = new URLSearchParams(Object.entries({ ...params, stale: settings.get('staleOK') && 'ok' }).filter(([, value]) => value || value === 0));
+  const sent = settings.get('session', []);
+  const headers = { Authorization: `Bearer ${token}`, 'Emberline-Session': sent.join(',') };
   const response = await fetch(`${path}?${query}`, { signal: AbortSignal.timeout(ANSWER_MS), ...options, headers }).catch(() => {
     throw new Problem(0);
   });
   // The answer's token covers those that were sent, but not those of overlapping requests.
-  const token = response.headers.get('Emberline-Session');
-  if (token) advance(sent, token);
+  const session = response.headers.get('Emberline-Session');
+  if (session) advance(sent, session);
   const problem = !response.ok && new Problem(response.status, await response.json().catch(() => ({})));
   // Only a read of the tentative view needs the whole session, and so shows whether the replica has it.
-  const telling = !options?.method && path.startsWith('/v1/') && path !== '/v1/status' && params.view !== 'committed';
+  const telling = !options?.method && path.startsWith('/v1/') && !SESSIONLESS.includes(path) && params.view !== 'committed';
   if (telling && (response.ok || response.status === 404 || problem.missing)) {
     noteBehind(problem.missing ?? null, response.headers.has('Emberline-Stale'));
   }
@@ -66,7 +67,19 @@ async function request(path, params, options) {
 }
 
 export const get = (path, params = {}) => request(path, params);
-export const post = (path, body) => request(path, {}, { method: 'POST', body: JSON.stringify(body) });
+export const post = (path, body, params = {}) => request(path, params, { method: 'POST', body: JSON.stringify(body) });
+
+// getAll reads a list to its end.
+export async function getAll(path, field, params) {
+  const items = [];
+  let after;
+  do {
+    const page = await get(path, { ...params, after, limit: PAGE_MAX });
+    items.push(...page[field]);
+    after = page.next;
+  } while (after);
+  return items;
+}
 
 // find reads one thing by its id, or returns null if the replica doesn't know it.
 export const find = (collection, id, params) =>
@@ -75,25 +88,27 @@ export const find = (collection, id, params) =>
     return null;
   });
 
-// listen calls back at each event about these writes and bookings, until the stream ends or is
-// stopped. EventSource would not send the bearer token.
-export async function listen({ writes, bookings }, stop, onEvent) {
+// listen calls back with each event's kind and data, until the stream ends or is stopped.
+// EventSource would not send the bearer token.
+export async function listen(params, stop, onEvent) {
   const silence = new AbortController();
-  const response = await send('/v1/events', { writes, bookings }, { signal: AbortSignal.any([silence.signal, stop]) });
+  const expect = (promise) => {
+    const timer = setTimeout(() => silence.abort(), EVENTS_SILENCE_MS);
+    return promise.finally(() => clearTimeout(timer));
+  };
+  const response = await expect(send('/v1/events', params, { signal: AbortSignal.any([silence.signal, stop]) }));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = '';
   let shown;
   for (;;) {
-    const timer = setTimeout(() => silence.abort(), EVENTS_SILENCE_MS);
-    const { done, value } = await reader.read().finally(() => clearTimeout(timer));
+    const { done, value } = await expect(reader.read());
     if (done) return;
-    const events = (rest + value).split('\n\n');
-    rest = events.pop();
-    // An event's id is a session token, which covers those of the events before it.
-    const id = events.findLast((event) => event.includes('\ndata: '))?.match(/^id: (\d+)/)[1];
-    if (!id) continue;
-    advance([shown], id);
-    shown = id;
-    onEvent();
+    const texts = (rest + value).split('\n\n');
+    rest = texts.pop();
+    for (const [, id, kind, data] of texts.map((text) => text.match(/^id: (.*)\nevent: (.*)\ndata: (.*)$/s)).filter(Boolean)) {
+      advance([shown], id); // an event's id is a session token, which covers those of the events before it
+      shown = id;
+      onEvent(kind, JSON.parse(data));
+    }
   }
 }

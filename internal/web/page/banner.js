@@ -1,57 +1,65 @@
 // The banner: the state of the link, in no stronger words than the status supports.
 import { $, say } from './dom.js';
-import { count, duration, moment } from './words.js';
+import { count, duration, list, moment } from './words.js';
 
-// A live link is always a little behind. This many commits is catching up.
-const BEHIND_COMMITS = 2000;
-const RATE_KNOWN_AFTER_S = 2;
+// A live link is always a little behind. Catching up begins with this much left, or with the end
+// of an outage, and ends with little left.
+const BEHIND = 2000;
+const LITTLE = 10;
 
-let catchUp = null; // {at, commit} when it began
+// status is the replica's last answer.
+export let status = null;
 
-function waiting({ tentative, uncopied }) {
-  if (!tentative) return 'Nothing is waiting to be sent.';
-  const head = `${count(tentative, 'write')} ${tentative === 1 ? 'is' : 'are'} waiting.`;
+let wasCutOff = false;
+let mostLeft = 0; // since catching up began; 0 if it has ended
+
+export const isCatchingUp = () => mostLeft > 0;
+
+function waiting({ progress: { to_send: writes }, uncopied }) {
+  if (!writes) return 'Nothing is waiting to be sent.';
+  const head = `${count(writes, 'write')} ${writes === 1 ? 'is' : 'are'} waiting.`;
   if (!uncopied) return `${head} Another machine has a copy.`;
-  return `${head} No other machine has confirmed a copy${uncopied < tentative ? ` of ${uncopied} of them` : ''}, so keep this one safe.`;
+  return `${head} No other machine has confirmed a copy${uncopied < writes ? ` of ${uncopied} of them` : ''}, so keep this one safe.`;
 }
 
-function cutOff(status) {
-  return {
-    state: `Cut off since ${moment(Date.now() - status.out_of_touch_s * 1000)}.`,
-    detail: `${waiting(status)} You can still book; it stays tentative until the link is back.`,
-  };
+const cutOff = () => ({
+  state: `Cut off since ${moment(Date.now() - status.out_of_touch_s * 1000)}.`,
+  detail: `${waiting(status)} You can still book; it stays tentative until the link is back.`,
+});
+
+function catchingUp({ to_send: send, to_fetch: fetch, left_s: seconds }) {
+  const work = list([send && `${count(send, 'write')} to send`, fetch && `${fetch.toLocaleString()} to fetch`].filter(Boolean));
+  const time = seconds ? `About ${duration(Math.max(1, seconds))} left: ` : '';
+  return { state: 'Catching up.', detail: `${time}${work}. Your bookings may still change.`, progress: 1 - (send + fetch) / mostLeft };
 }
 
-// Catching up is commits to fetch, and a backlog of writes to get committed.
-function catchingUp(status, left) {
-  catchUp ??= { at: performance.now(), commit: status.commit };
-  const done = status.commit - catchUp.commit;
-  const seconds = (performance.now() - catchUp.at) / 1000;
-  const known = done > 0 && seconds >= RATE_KNOWN_AFTER_S;
-  const time = known ? `About ${duration(Math.max(1, left * seconds / done))} left` : 'Working out the time left';
-  return { state: 'Catching up.', detail: `${time}; ${count(left, 'write')} to go. What you see may be old.`, progress: done / (done + left) };
+function track({ progress, out_of_touch_s: away }) {
+  const left = progress.to_fetch + progress.to_send;
+  const behind = away ? progress.to_fetch >= BEHIND : left >= BEHIND || (left > LITTLE && (wasCutOff || mostLeft));
+  mostLeft = behind ? Math.max(mostLeft, left) : 0;
+  wasCutOff = away > 0;
 }
 
-function describe(status) {
+function describe() {
   if (status.upgrade_needed) return { state: 'Upgrade needed.', detail: 'This machine’s Emberline is too old for the cluster, so what you see may be old and may not become final here. You can still book, and your bookings are passed on.' };
   if (status.mismatches && status.stalled) return { state: 'Upgrade needed.', detail: `There is ${status.mismatches[0]}. ${waiting(status)}` };
   if (status.alarm) return { state: 'This machine needs an operator.', detail: `${status.alarm}. ${waiting(status)}` };
   if (status.revoked) return { state: 'Don’t book on this machine.', detail: `The reason: ${status.stalled}. ${waiting(status)}` };
-  const left = Math.max(status.horizon - status.received, status.out_of_touch_s ? 0 : status.tentative);
-  if (left >= BEHIND_COMMITS) return catchingUp(status, left);
-  catchUp = null;
+  if (isCatchingUp()) return catchingUp(status.progress);
   if (status.old_folder) return { state: 'Catching up.', detail: `Bookings can’t be shown, because this machine lacks ${status.old_folder}. It needs a link to one that has them.` };
   if (!status.ready) return { state: 'Starting up.', detail: `Bookings can’t be shown yet: ${status.stalled || 'it is checking with the others'}.` };
-  if (status.out_of_touch_s) return cutOff(status);
+  if (status.out_of_touch_s) return cutOff();
   if (status.stalled) return { state: 'Nothing is becoming final.', detail: `The reason: ${status.stalled}. ${waiting(status)}` };
-  return { state: 'Connected.', calm: true, detail: status.tentative ? `${count(status.tentative, 'write')} not final yet.` : 'Nothing is waiting.' };
+  const writes = status.progress.to_send;
+  return { state: 'Connected.', calm: true, detail: writes ? `${count(writes, 'write')} not final yet.` : 'Nothing is waiting to be sent.' };
 }
 
 // drawBanner takes null if the replica did not answer.
-export function drawBanner(status) {
-  const { state, detail, calm, progress } = status ? describe(status) : {
+export function drawBanner(answer) {
+  if (answer) track(status = answer);
+  const { state, detail, calm, progress } = answer ? describe() : {
     state: 'Emberline is not answering.',
-    detail: 'What you see may be old. Check that it is running; this page keeps trying.',
+    detail: 'What you see may be old. What you book is kept in this browser, and counts for nothing until it has been sent. This page keeps trying.',
   };
   say($('#link-state'), state);
   say($('#link-detail'), detail);

@@ -6,7 +6,7 @@ function build(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (name.startsWith('on')) element.addEventListener(name.slice(2), value);
     else if (name === 'style') Object.entries(value).forEach(([property, to]) => element.style.setProperty(property, to));
-    else if (value !== false) element.setAttribute(name, value);
+    else if (value !== false && value !== undefined) element.setAttribute(name, value);
   }
   element.append(...present(children));
   return element;
@@ -20,6 +20,22 @@ export const svg = (tag, attributes, ...children) =>
   build(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 
 export const button = (label, onclick, attributes) => h('button', { type: 'button', onclick, ...attributes }, label);
+
+export const field = (label, attributes) => h('label', {}, label, h('input', attributes));
+
+export const table = (headings, rows) =>
+  h('table', {}, h('thead', {}, h('tr', {}, headings.map((text) => h('th', { scope: 'col' }, text)))), h('tbody', {}, rows));
+
+export const row = (warning, name, ...cells) =>
+  h('tr', { class: warning && 'warning' }, h('th', { scope: 'row' }, name), cells.map((cell) => h('td', {}, cell)));
+
+// go switches to a view at once, and puts the focus at its heading.
+export function go(view) {
+  if (location.hash !== `#${view}`) history.pushState(null, '', `#${view}`);
+  dispatchEvent(new Event('hashchange'));
+  $(`[data-view="${view}"] .title`).focus({ preventScroll: true });
+  scrollTo(0, 0);
+}
 
 const drawn = new WeakMap();
 
@@ -53,15 +69,30 @@ export async function every(ms, task) {
   }
 }
 
-// latest returns a function that loads and draws, and drops an answer that a later one overtook.
+// latest returns a function that loads and draws, and reports whether that worked. It drops an
+// answer that a later one overtook.
 export function latest(load, draw, fail) {
   let begun = 0;
   let finished = 0;
   return async () => {
     const turn = ++begun;
-    const finish = await load().then((answer) => () => draw(answer), (error) => () => fail(error));
-    if (turn < finished) return;
-    finished = turn;
-    finish();
+    const { answer, error } = await load().then((answer) => ({ answer }), (error) => ({ error }));
+    if (turn > finished) {
+      finished = turn;
+      if (error) fail(error);
+      else draw(answer);
+    }
+    return !error;
   };
 }
+
+// excuse returns a fail for latest, which says in an element why there is nothing to show.
+export const excuse = (element) => ({ message }) => fill(element, message, h('p', { class: 'card' }, message));
+
+// busy wraps what a button does, so that a second press does nothing meanwhile.
+export const busy = (task) => async ({ currentTarget: pressed }) => {
+  if (pressed.ariaDisabled) return;
+  pressed.ariaDisabled = 'true';
+  await task().catch(report);
+  pressed.ariaDisabled = null;
+};

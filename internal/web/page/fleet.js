@@ -1,25 +1,26 @@
 // The fleet, kept in the page for names, kinds and places. Calendars never are.
-import { get } from './api.js';
+import { getAll } from './api.js';
 import { $, fill, h } from './dom.js';
+import { cache } from './user.js';
 
-const PAGE = 1000;
 const SUGGESTIONS_MAX = 20;
 const KM_PER_DEGREE = 6371 * Math.PI / 180;
 
 export let fleet = new Map();
 
-export async function loadFleet() {
-  const resources = [];
-  let after = '';
-  do {
-    const page = await get('/v1/resources', { after, limit: PAGE });
-    resources.push(...page.resources);
-    after = page.next;
-  } while (after);
-  const { compare } = new Intl.Collator([], { numeric: true }); // T-9 before T-10
-  resources.sort((a, b) => compare(a.id, b.id));
+function take(resources) {
   fleet = new Map(resources.map((r) => [r.id, r]));
   offerKinds(document);
+  dispatchEvent(new Event('fleet'));
+}
+
+export const recallFleet = () => take(cache.get('fleet', []));
+
+export async function loadFleet() {
+  const resources = await getAll('/v1/resources', 'resources');
+  const { compare } = new Intl.Collator([], { numeric: true }); // T-9 before T-10
+  take(resources.sort((a, b) => compare(a.id, b.id)));
+  cache.set('fleet', resources);
 }
 
 // offerKinds fills the selects that list kinds. Their data-kinds labels the empty choice.
@@ -46,7 +47,7 @@ export function suggest({ target }) {
   fill($('#units'), some.map((r) => r.id).join(), some.map((r) => h('option', { value: r.id }, r.kind)));
 }
 
-const lookUp = (text) => fleet.get(text.trim()) ?? matching(text).find((r) => r.id.length === text.trim().length);
+export const lookUp = (text) => fleet.get(text.trim()) ?? matching(text).find((r) => r.id.length === text.trim().length);
 
 // unitNamed forgives the case, but not a name that nobody has.
 export function unitNamed(text) {

@@ -1,74 +1,95 @@
 // The form that books, and that changes a booking.
-import { load, save } from './api.js';
-import { $, report, say } from './dom.js';
-import { newID, submit } from './ledger.js';
-import { needFields, readNeed } from './need.js';
-import { nextShift } from './words.js';
+import { agreeOnLosers } from './divert.js';
+import { $, go, say } from './dom.js';
+import { needFields, readNeed, showFields } from './need.js';
+import { perform } from './notices.js';
+import { wanted } from './story.js';
+import { settings, user } from './user.js';
+import { meant, readWindow } from './window.js';
+import { list, nextShift, span } from './words.js';
 
 const form = $('#booking');
-let amending = null; // the booking being changed, and its version when the form was opened
+const fields = form.elements;
 
-function reset(needs = [nextShift()], change = null) {
-  amending = change;
-  $('#needs').replaceChildren(...needs.map(needFields));
-  say($('#booking-title'), change ? 'Change this booking' : 'Book');
-  say($('#send'), change ? 'Save the change' : 'Book');
+// What the form is for: {amending} has the booking and its version when the form was opened,
+// {replaces} the mark of a lost booking, and {divert} is true for that. back is the view to return to.
+let purpose = {};
+
+function reset(slots = [], to = {}) {
+  purpose = to;
+  const { amending, divert } = to;
+  $('#needs').replaceChildren(...(slots.length ? slots : [nextShift()]).map((slot) => needFields(slot, amending || divert)));
+  say($('#booking-title'), amending ? 'Change this booking' : 'Book');
+  say($('#send'), amending ? 'Save the change' : 'Book');
   say($('#booking-problem'), '');
-  $('#stop-amending').hidden = !change;
-  $('#words').hidden = form.elements.crew.disabled = Boolean(change);
-  form.elements.note.value = '';
+  $('#stop-amending').hidden = !amending;
+  $('#words').hidden = fields.crew.disabled = Boolean(amending);
+  $('#diverting').hidden = Boolean(amending) || !user.dispatches;
+  fields.divert.checked = Boolean(divert);
+  fields.urgent.checked = false;
+  fields.note.value = '';
+  for (const name of ['crew', 'incident']) fields[name].value = to[name] ?? settings.get('words', {})[name] ?? '';
 }
 
-function open(needs, change) {
-  reset(needs, change);
-  location.hash = 'book';
-  setTimeout(() => $('#booking-title').focus()); // once the view has switched
+function open(slots, to) {
+  reset(slots, { ...to, back: location.hash === '#board' && user.dispatches ? 'board' : 'bookings' });
+  go('book');
 }
 
 // amend starts from what the booking holds now. What was first asked for would undo a
-// dispatcher's change or a fallback. A unit that was asked for keeps its fallbacks.
-export function amend({ id, needs, now }) {
-  const present = now.slots.map(({ resource, start, end }) =>
-    ({ resource, start, end, else: needs.find((need) => need.resource === resource)?.else }));
-  open(present, { booking: id, if_version: now.version });
-}
+// dispatcher's change or a fallback.
+export const amend = ({ id, version, slots }) => open(slots, { amending: { booking: id, if_version: version } });
 
-export const book = (need) => open([need]);
+export const book = (slots, { mark, crew, incident } = {}) => open(slots, { replaces: mark, crew, incident });
+export const divert = (slot) => open([slot], { divert: true });
+
+function leave() {
+  const { back = 'bookings' } = purpose;
+  reset();
+  go(back);
+}
 
 async function send() {
   const needs = [...$('#needs').children].map(readNeed);
-  const id = newID();
-  if (amending) {
-    const result = await submit(amending.booking, { id, amend: { ...amending, needs } });
-    if (result?.cause === 'changed') {
-      report(new Error('The booking changed while this form was open, so your change was not made. Look at it again, and press Change if you still want to.'));
-    } else if (result?.outcome === 'rejected') {
-      const caveat = result.state === 'committed' ? '' : ' If it goes through after all, you will be told here.';
-      report(new Error(`The change did not work, so the booking is as it was: ${result.reason}.${caveat}`));
-    }
+  if (!await meant(needs)) return;
+  const what = `${list(needs.map(wanted))} for ${span(needs[0])}`;
+  const details = { urgent: fields.urgent.checked, replaces: purpose.replaces };
+  let result;
+  if (purpose.amending) {
+    result = await perform({ amend: { ...purpose.amending, needs, keep: true } }, { ...details, about: `changing a booking to ${what}` });
   } else {
-    const [crew, incident, note] = ['crew', 'incident', 'note'].map((name) => form.elements[name].value.trim());
-    save('words', { crew, incident });
-    await submit(id, { id, book: { needs, crew, incident, note } });
+    const [crew, incident, note] = ['crew', 'incident', 'note'].map((name) => fields[name].value.trim());
+    const losers = fields.divert.checked ? await agreeOnLosers(needs) : [];
+    if (!losers) return;
+    settings.set('words', { crew, incident });
+    const write = { book: { needs, keep: true, crew, incident, note, divert: losers.length ? losers : undefined } };
+    result = await perform(write, { ...details, about: `booking ${what}` });
   }
-  reset();
-  $('#mine-title').focus();
-  scrollTo(0, 0); // where the inbox is
+  // After a refusal the form stays as it is, for another try. One that is out of date must be opened anew.
+  if (result?.outcome !== 'rejected' || result.cause === 'changed') leave();
 }
 
 export function startForm() {
-  for (const [name, value] of Object.entries(load('words', {}))) form.elements[name].value = value;
-  $('#stop-amending').onclick = () => reset();
+  $('#stop-amending').onclick = leave;
   $('#add-need').onclick = () => {
-    const { start, end } = $('#needs').lastElementChild.elements;
-    const window = start.value && end.value ? { start: start.value, end: end.value } : nextShift();
+    let window = nextShift();
+    try {
+      window = readWindow($('#needs').lastElementChild.elements);
+    } catch {
+      // The last unit's times are unfinished, so the usual ones will do.
+    }
     $('select', $('#needs').appendChild(needFields(window))).focus();
   };
   form.onsubmit = async (event) => {
     event.preventDefault();
-    $('#send').disabled = true;
+    if ($('#send').ariaDisabled) return;
+    $('#send').ariaDisabled = 'true';
+    say($('#booking-problem'), '');
     await send().catch((error) => say($('#booking-problem'), error.message));
-    $('#send').disabled = false;
+    $('#send').ariaDisabled = null;
   };
+  addEventListener('fleet', () => [...$('#needs').children].forEach(showFields));
+  // A change that was left unsaved must not be mistaken for a new booking later.
+  addEventListener('hashchange', () => location.hash !== '#book' && purpose.back && reset());
   reset();
 }

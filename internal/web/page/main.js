@@ -1,103 +1,119 @@
-// Signing in, switching between views, and keeping each of them fresh.
-import { get, load, save } from './api.js';
-import { drawBanner } from './banner.js';
+// Starting up, switching between views, and keeping each of them fresh.
+import { get } from './api.js';
+import { drawBanner, status } from './banner.js';
+import { refreshBoard } from './board.js';
+import { drawChanges, forgetOffers, keepListening } from './changes.js';
 import { $, every, say, sleep } from './dom.js';
-import { fleet, loadFleet, suggest } from './fleet.js';
+import { fleet, loadFleet, recallFleet, suggest } from './fleet.js';
 import { startForm } from './form.js';
-import { drawInbox } from './inbox.js';
-import { entries, startLedger } from './ledger.js';
+import { refreshHolds } from './holds.js';
 import { refreshMap } from './map.js';
-import { drawMine } from './mine.js';
-import { drawSites } from './sites.js';
-import { refreshTimeline } from './timeline.js';
+import { drawMine, refreshMine } from './mine.js';
+import { clearDone, drawAnswers, drawStale } from './notices.js';
+import { flush } from './outbox.js';
+import { refreshSheet } from './sheet.js';
+import { followLink, showSignIn } from './signin.js';
+import { refreshSites } from './sites.js';
+import { refreshUnseen } from './unseen.js';
+import { token, user } from './user.js';
 
 const STATUS_MS = 1000;
-const VIEW_MS = 3000;
+const RETRY_MS = 2000;
+const IDLE_MS = 30_000;
 const FLEET_MS = 60_000;
 
-const VIEWS = { book: null, timeline: refreshTimeline, map: refreshMap, sites: null };
+// A view is read again once its pause is over, if the replica has moved meanwhile; and now and then in any case.
+const VIEWS = {
+  bookings: { refresh: refreshMine, pause: 1000 },
+  book: {},
+  nearby: { refresh: refreshMap, pause: 3000 },
+  board: { refresh: refreshBoard, pause: 3000 },
+  unseen: { refresh: refreshUnseen, pause: 5000 },
+  holds: { refresh: refreshHolds, pause: 3000 },
+  sheet: { refresh: refreshSheet, pause: 5000 },
+  sites: { refresh: refreshSites, pause: 2000, idle: 2000 },
+  account: {},
+};
 
-const currentView = () => (Object.hasOwn(VIEWS, location.hash.slice(1)) ? location.hash.slice(1) : 'book');
+const home = user.dispatches ? 'board' : 'bookings';
+const currentView = () => (Object.hasOwn(VIEWS, location.hash.slice(1)) ? location.hash.slice(1) : home);
+const pulse = () => status && [status.commit, status.tentative, status.progress.to_send].join();
+
+let read = {}; // when the view was last read, and the pulse then if that worked
 
 async function refreshView() {
-  if (!document.hidden) await VIEWS[currentView()]?.();
+  const reading = read = { at: performance.now(), pulse: pulse() };
+  if (await VIEWS[currentView()].refresh?.() === false) reading.pulse = 'failed';
+}
+
+async function keepView() {
+  const { pause, idle = IDLE_MS } = VIEWS[currentView()];
+  const age = performance.now() - read.at;
+  if (!document.hidden && age >= (read.pulse === pulse() ? idle : pause)) await refreshView();
 }
 
 function showView() {
-  const view = currentView();
+  const view = document.body.dataset.showing = currentView();
   for (const section of document.querySelectorAll('[data-view]')) section.hidden = section.dataset.view !== view;
-  for (const link of $('nav').children) link.ariaCurrent = link.hash === `#${view}` ? 'page' : null;
+  for (const link of document.querySelectorAll('header a')) link.ariaCurrent = link.hash === `#${view}` ? 'page' : null;
   refreshView();
-}
-
-// A link can carry the token in its fragment, which the browser sends to no server.
-function takeToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get('token');
-  if (!token) return false;
-  save('token', token);
-  history.replaceState(null, '', location.pathname);
-  return true;
-}
-
-function setToken(token) {
-  save('token', token);
-  location.reload();
-}
-
-function showSignIn(show) {
-  $('#sign-in').hidden = !show;
-  $('#refused').hidden = !load('token');
-  $('main').hidden = $('nav').hidden = $('#sign-out').hidden = show;
+  forgetOffers();
 }
 
 async function refreshStatus() {
   try {
-    const status = await get('/v1/status');
+    drawBanner(await get('/v1/status'));
     say($('#where'), status.replica);
-    showSignIn(false);
-    drawBanner(status);
-    drawSites(status);
-    return status;
   } catch (error) {
-    showSignIn(error.status === 401);
+    if (error.status === 401) showSignIn('Your token was refused. Ask your camp or your office for a new code.');
     drawBanner(null);
-    return null;
   }
-}
-
-function drawBookings() {
-  drawMine(entries());
-  drawInbox(entries());
+  drawChanges();
 }
 
 async function keepFleet() {
   await loadFleet();
-  drawBookings();
-  refreshView();
   if (fleet.size) await sleep(FLEET_MS);
 }
 
-async function start() {
-  let status;
-  while (!(status = await refreshStatus())) await sleep(STATUS_MS);
+function on(event, ...tasks) {
+  for (const task of tasks) addEventListener(event, () => task());
+}
+
+// Browsers allow a service worker only over TLS or on the machine itself. Elsewhere the page does without.
+function keepFiles() {
+  const address = '/page/worker.js';
+  const policy = globalThis.trustedTypes?.createPolicy('worker', { createScriptURL: () => address });
+  navigator.serviceWorker?.register(policy?.createScriptURL(address) ?? address, { scope: '/' }).catch(console.warn);
+}
+
+function start() {
+  $('#signed-in').hidden = $('nav').hidden = $('#me').hidden = false;
+  for (const element of document.querySelectorAll('[data-dispatcher]')) element.hidden = !user.dispatches;
+  $('header').addEventListener('click', clearDone);
+  addEventListener('input', suggest);
+  addEventListener('focusin', suggest);
+  recallFleet();
   startForm();
-  startLedger(status.cluster, drawBookings);
+
+  on('hashchange', showView);
+  on('outbox', drawAnswers, drawMine, drawChanges, keepListening);
+  on('wrote', refreshView, forgetOffers);
+  on('behind', drawStale, refreshView);
+  on('fleet', drawChanges, () => ['board', 'nearby'].includes(currentView()) && refreshView());
+  drawAnswers();
+  drawMine();
+  showView();
+
   every(STATUS_MS, refreshStatus);
   every(STATUS_MS, keepFleet);
-  every(VIEW_MS, refreshView);
+  every(STATUS_MS / 4, keepView);
+  every(RETRY_MS, async () => keepListening());
+  every(RETRY_MS, flush);
+  every(IDLE_MS, () => sleep(IDLE_MS).then(forgetOffers));
   import('/demo/switches.js').catch(() => {}); // it exists only under `emberline demo`
 }
 
-$('#sign-in').onsubmit = (event) => {
-  event.preventDefault();
-  setToken(event.target.elements.token.value.trim());
-};
-$('#sign-out').onclick = () => setToken(null);
-addEventListener('hashchange', () => (takeToken() ? location.reload() : showView()));
-addEventListener('input', suggest);
-addEventListener('focusin', suggest);
-
-takeToken();
-showView();
-if (load('token')) start();
-else showSignIn(true);
+keepFiles();
+addEventListener('hashchange', followLink);
+if (!followLink()) (token ? start : showSignIn)();

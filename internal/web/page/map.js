@@ -1,8 +1,9 @@
 // What is free nearby, drawn by distance and bearing from a place. It needs no tiles.
-import { get, load as recall, save } from './api.js';
+import { get } from './api.js';
 import { $, button, fill, h, latest, svg } from './dom.js';
 import { matching, offset, placeNamed } from './fleet.js';
 import { book } from './form.js';
+import { settings } from './user.js';
 import { distance, fromInput, nextShift, toInput } from './words.js';
 
 const DOTS_MAX = 200;
@@ -15,14 +16,15 @@ const form = $('#map-form');
 const fields = form.elements;
 
 async function load() {
-  if (document.activeElement !== fields.place) fields.place.value ||= recall('place', matching('', fields.kind.value)[0]?.id ?? '');
+  if (document.activeElement !== fields.place) fields.place.value ||= settings.get('place', matching('', fields.kind.value)[0]?.id ?? '');
   if (!form.checkValidity()) throw new Error('Fill in the fields above.');
   const centre = placeNamed(fields.place.value);
-  save('place', fields.place.value);
+  settings.set('place', fields.place.value);
   const window = { start: fromInput(fields.start.value), end: fromInput(fields.end.value) };
   const km = Number(fields.km.value);
   const page = await get('/v1/availability', {
-    kind: fields.kind.value, ...centre, within_km: km, ...window, view: fields.view.value, limit: DOTS_MAX,
+    kind: fields.kind.value, ...centre, within_km: km, ...window, limit: DOTS_MAX,
+    tags: fields.tags.value.split(/[\s,]+/).filter(Boolean).join(), view: fields.view.value,
   });
   return { centre, km, window, free: page.resources, more: Boolean(page.next) };
 }
@@ -69,10 +71,10 @@ function draw(answer) {
   const version = JSON.stringify(answer);
   const line = (unit) => h('tr', {},
     h('th', { scope: 'row' }, unit.id), h('td', {}, distance(unit.distance_km)), h('td', {}, (unit.tags ?? []).join(', ')),
-    h('td', {}, button('Book', () => book({ resource: unit.id, ...window }), { 'aria-label': `Book ${unit.id}`, 'data-key': unit.id })));
+    h('td', {}, button('Book', () => book([{ resource: unit.id, ...window }]), { 'aria-label': `Book ${unit.id}`, 'data-key': unit.id })));
   fill($('#chart'), version, chart(answer));
   fill($('#free'), version,
-    h('h2', {}, free.length ? `${more ? 'Over ' : ''}${free.length} free, nearest first` : 'Nothing is free. Try further away.'),
+    h('h3', {}, free.length ? `${more ? 'Over ' : ''}${free.length} free, nearest first` : 'Nothing is free. Try further away.'),
     h('table', {}, h('tbody', {}, free.slice(0, LISTED_MAX).map(line))));
 }
 

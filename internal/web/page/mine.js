@@ -1,92 +1,81 @@
-// The list of the user's bookings.
-import { allowStale, behind, post } from './api.js';
-import { $, button, fill, h, report } from './dom.js';
+// The user's bookings, as the replica lists them, and above them the writes that it can't show yet.
+import { behind, get } from './api.js';
+import { badge, lookOf } from './badge.js';
+import { ask } from './dialog.js';
+import { $, busy, button, fill, h, latest, say } from './dom.js';
 import { amend } from './form.js';
-import { forget, hasChanged, newID, staleBecause, submit } from './ledger.js';
-import { fallbackWords } from './need.js';
-import { list, span } from './words.js';
+import { perform } from './notices.js';
+import { entries, hurry, isUnsent } from './outbox.js';
+import { cache } from './user.js';
+import { crewOf, dotted, list, moment, slotWords, span, thisMinute, unitsOf } from './words.js';
 
-// For each status, the badge once it is final and until then.
-const BADGES = {
-  active: ['✓ Final', '? Tentative: may still change'],
-  cancelled: ['✕ Cancelled', '? Cancelled, not final yet'],
-  rejected: ['✕ Not booked', '? Not booked, not final yet'],
-  pending: ['', '? Saved, no answer yet'],
-  unknown: ['', '? Unknown to this machine'],
+const PAGE = 20;
+
+let limit = PAGE;
+let mine = cache.get('bookings', null); // {bookings, more, at}
+let failed = false;
+
+// cancel takes a version if it is another's booking, which may have changed since it was shown.
+export async function cancel(booking, version) {
+  const words = `${crewOf(booking)} has ${list(booking.slots.map(slotWords))}.`;
+  if (!await ask('Cancel this booking?', words, 'Yes, cancel it', 'Keep it')) return;
+  await perform({ cancel: { booking: booking.id, if_version: version } }, { about: `cancelling ${unitsOf(booking.slots)}` });
+  $('[data-view]:not([hidden]) .title').focus();
+}
+
+// A write can be hurried only from the browser that made it, since no other has its text.
+function card(booking, entry) {
+  const key = (action) => ({ 'data-key': `${booking.id} ${action}` });
+  const waits = entry && booking.state !== 'committed';
+  return h('li', { class: `card ${lookOf(booking)}` },
+    h('p', { class: 'row' }, badge(booking), waits && entry.urgent && h('strong', {}, 'Urgent'), h('span', { class: 'quiet' }, dotted(booking.crew, booking.incident))),
+    booking.slots.map((slot) => h('p', {}, h('strong', { class: 'unit' }, slot.resource), ' ', span(slot))),
+    booking.out_of_service && h('p', { class: 'problem' }, 'A unit in this booking is out of service.'),
+    h('div', { class: 'row' },
+      button('Change', () => amend(booking), key('change')),
+      button('Cancel booking', busy(() => cancel(booking)), key('cancel')),
+      waits && !entry.urgent && button('Make urgent', busy(() => hurry(entry.write.id)), key('hurry'))));
+}
+
+function standing(entry) {
+  if (isUnsent(entry)) return 'Not saved yet';
+  if (entry.result?.outcome === 'pending') return 'Saved, no answer yet';
+  return entry.write.cancel && entry.result?.state === 'tentative' && entry.result.outcome === 'applied' && 'Not final yet';
+}
+
+export function drawMine() {
+  const outbox = entries().filter((entry) => !entry.write.seen);
+  const waiting = outbox.filter(standing).map((entry) => [standing(entry), entry.about]);
+  fill($('#waiting'), JSON.stringify(waiting), waiting.map(([state, about]) =>
+    h('li', { class: 'card tentative' }, h('span', { class: 'badge tentative' }, `? ${state}`), h('p', { class: 'about' }, about))));
+
+  const bookings = mine?.bookings ?? [];
+  const made = bookings.map((booking) => outbox.find((entry) => entry.write.id === booking.version));
+  fill($('#mine'), JSON.stringify([bookings, made.map((entry) => entry && Boolean(entry.urgent)), behind.stale]),
+    bookings.map((booking, i) => card(booking, made[i])));
+  $('#more-mine').hidden = !mine?.more;
+  say($('#mine-note'), note());
+}
+
+function note() {
+  if (!mine) return failed ? 'Your bookings can’t be read just now.' : 'Reading your bookings…';
+  if (failed || !mine.fresh) return `This is how they stood at ${moment(mine.at)}. They may have changed since.`;
+  return mine.bookings.length ? '' : 'You have no bookings ahead.';
+}
+
+export const refreshMine = latest(
+  () => get('/v1/bookings', { mine: true, from: thisMinute(), limit }),
+  ({ bookings, next }) => {
+    cache.set('bookings', { bookings, at: Date.now() });
+    [mine, failed] = [{ bookings, more: Boolean(next), at: Date.now(), fresh: true }, false];
+    drawMine();
+  },
+  () => {
+    failed = true;
+    drawMine();
+  });
+
+$('#more-mine').onclick = () => {
+  limit *= 3;
+  refreshMine();
 };
-
-const lookOf = (now) => (!now?.final ? 'tentative' : now.status === 'active' ? 'final' : 'over');
-
-export const badge = (now) => h('span', { class: `badge ${lookOf(now)}` },
-  BADGES[now?.status ?? 'pending'][now?.final ? 0 : 1], now?.stale && ' (stale)');
-
-export const wanted = (need) => need.resource || `any ${need.else[0].kind}`;
-
-const asked = (need) => [need.resource, ...(need.else ?? []).map(fallbackWords)].filter(Boolean).join(', else ');
-
-function cancel(entry) {
-  if (!confirm(`Cancel the booking of ${list((entry.now.slots.length ? entry.now.slots : entry.needs).map(wanted))}?`)) return;
-  submit(entry.id, { id: newID(), cancel: { booking: entry.id } }).catch(report);
-}
-
-function actions(entry) {
-  const { id, now } = entry;
-  if (!now || entry.unsent) return [];
-  const key = (action) => ({ 'data-key': `${id} ${action}` });
-  const over = lookOf(now) === 'over' || now.status === 'unknown';
-  return [
-    now.status === 'active' && button('Change', () => amend(entry), key('change')),
-    !over && now.status !== 'cancelled' && button('Cancel booking', () => cancel(entry), key('cancel')),
-    over && !hasChanged(entry) && button('Remove from list', () => forget(id), key('remove')),
-  ];
-}
-
-function card(entry) {
-  const { now, needs, unsent } = entry;
-  const holds = now?.slots.length > 0;
-  return h('article', { class: `card ${unsent ? 'tentative' : lookOf(now)}` },
-    unsent ? h('span', { class: 'badge tentative' }, '? Sending: not saved yet') : badge(now),
-    holds && now.slots.map((slot) => h('p', {}, h('strong', { class: 'unit' }, slot.resource), ' ', span(slot))),
-    now?.outOfService && h('p', { class: 'problem' }, 'A unit in this booking is out of service.'),
-    h('p', {}, [entry.crew, entry.incident, entry.note].filter(Boolean).join(' · ')),
-    needs.map((need) => h('p', { class: 'quiet' }, `Asked for ${asked(need)}`, !holds && `; ${span(need)}`)),
-    h('div', { class: 'row' }, actions(entry)));
-}
-
-function giveUp() {
-  if (confirm('Only if this machine has lost its data: go on without the bookings that it lacks?')) post('/v1/session/reset').then(() => location.reload(), report);
-}
-
-function showStale() {
-  allowStale();
-  location.reload();
-}
-
-const notice = (title, text, ...buttons) =>
-  h('div', { class: 'card' }, h('p', {}, h('strong', {}, title), ` ${text}`), h('div', { class: 'row' }, buttons));
-
-// A replica that answers can still refuse reads, while it lacks what this browser has seen.
-function staleNotice() {
-  if (behind.missing) {
-    return notice('This machine is behind you.',
-      `It lacks ${behind.missing}. It won’t show you less than you already know, and in a cut-off camp that lasts until the link is back. ` +
-      'Your bookings may be out of date. You can still book.',
-      button('Show what it has', showStale, { class: 'primary' }), button('Stop waiting', giveUp));
-  }
-  if (behind.stale) {
-    return notice('Everything here is stale.', 'It may lack what you have seen or booked before. This ends by itself when this machine has caught up.',
-      button('Stop waiting', giveUp));
-  }
-  return Boolean(staleBecause?.status) && notice('Your bookings may be out of date.', staleBecause.message);
-}
-
-function drawStale() {
-  const shown = staleNotice();
-  fill($('#stale'), shown.textContent, shown);
-}
-
-export function drawMine(entries) {
-  drawStale();
-  fill($('#mine'), JSON.stringify(entries),
-    entries.length ? entries.map(card) : h('p', { class: 'quiet' }, 'None yet. What you book in this browser appears here.'));
-}

@@ -1,11 +1,15 @@
 // One unit of the booking form, with its fallbacks: from a need to fields, and back.
-import { $, button, h } from './dom.js';
-import { offerKinds, placeNamed, unitNamed } from './fleet.js';
-import { count, fromInput, toInput } from './words.js';
+import { demanding, tagWords } from './capable.js';
+import { $, button, fill, h } from './dom.js';
+import { lookUp, matching, offerKinds, placeNamed, unitNamed } from './fleet.js';
+import { settings } from './user.js';
+import { readWindow, windowFields } from './window.js';
 
 const NEARBY_KM = 20;
+const TAGS_OFFERED_MAX = 12;
 
-// The fallbacks on offer. read is given the field's text, and the kind and place of the need.
+// The fallbacks on offer. read is given the field's text, a search for what is like the need, and the
+// need's own search if it names no unit.
 const FALLBACKS = {
   nearby: {
     label: 'any like it within', unit: 'km', field: { type: 'number', min: 1, max: 2000, value: NEARBY_KM },
@@ -21,73 +25,70 @@ const FALLBACKS = {
   },
 };
 
-export function fallbackWords({ resource, kind, within_km: km, shift_minutes: shift }) {
-  const what = resource || (kind && `any ${kind} within ${km} km`);
-  const when = shift && `${count(Math.abs(shift) / 60, 'hour')} ${shift > 0 ? 'later' : 'earlier'}`;
-  return [what, when].filter(Boolean).join(' ');
-}
-
-function formOf(fallback) {
-  if (fallback.shift_minutes) return ['later', fallback.shift_minutes / 60];
-  return fallback.resource ? ['unit', fallback.resource] : ['nearby', fallback.within_km];
-}
-
-function fallbackRow(form, value) {
+function fallbackRow(form) {
   const { label, unit, field } = FALLBACKS[form];
   const change = ({ target }) => {
     const next = fallbackRow(target.value);
+    const fieldset = row.closest('fieldset');
     row.replaceWith(next);
     $('select', next).focus();
+    showFields(fieldset);
   };
   const remove = () => {
-    $('[name=add]', row.closest('fieldset')).focus();
+    const fieldset = row.closest('fieldset');
+    fieldset.elements.add.focus();
     row.remove();
+    showFields(fieldset);
   };
   const row = h('div', { class: 'row' }, 'else',
     h('select', { 'aria-label': 'Else', onchange: change },
       Object.entries(FALLBACKS).map(([name, f]) => h('option', { value: name, selected: name === form }, f.label))),
-    h('input', { ...field, ...(value && { value }), required: true, 'aria-label': `${label} ${unit}` }), unit,
+    h('input', { ...field, required: true, 'aria-label': `${label} ${unit}` }), unit,
     button('✕', remove, { 'aria-label': 'Remove this fallback' }));
   return row;
 }
 
-// nameKind puts the real kind into "any like it within", once that is known.
-function nameKind(fieldset) {
-  let kind;
-  try {
-    kind = fieldset.elements.kind.value || unitNamed(fieldset.elements.resource.value).kind;
-  } catch {
-    kind = 'like it';
-  }
-  for (const option of fieldset.querySelectorAll('[value=nearby]')) option.textContent = `any ${kind} within`;
+function commonTags(kind) {
+  const counts = new Map();
+  for (const tag of matching('', kind).flatMap((unit) => unit.tags ?? [])) counts.set(tag, (counts.get(tag) ?? 0) + 1);
+  return [...counts.keys()].sort((a, b) => counts.get(b) - counts.get(a)).slice(0, TAGS_OFFERED_MAX).sort();
 }
 
-function showFields(fieldset) {
+// offerTags ticks all that the unit has, so that a substitute is as capable unless the crew says otherwise.
+function offerTags(fieldset, kind, unit) {
+  const own = unit?.tags ?? [];
+  const tags = kind ? [...new Set([...own, ...commonTags(kind)])] : [];
+  const group = $('.tags', fieldset);
+  const searches = !unit || [...fieldset.querySelectorAll('.fallbacks select')].some((select) => select.value === 'nearby');
+  group.hidden = !tags.length || !searches;
+  fill(group, JSON.stringify([kind, own]), h('legend', {}, unit ? 'A substitute must have' : 'It must have'),
+    tags.map((tag) => h('label', { class: 'tick' }, h('input', { type: 'checkbox', value: tag, checked: own.includes(tag) }), tagWords(tag))));
+}
+
+export function showFields(fieldset) {
+  const { kind, resource } = fieldset.elements;
   for (const label of fieldset.querySelectorAll('[data-for]')) {
-    label.hidden = label.control.disabled = (label.dataset.for === 'kind') !== Boolean(fieldset.elements.kind.value);
+    label.hidden = label.control.disabled = (label.dataset.for === 'kind') !== Boolean(kind.value);
   }
-  nameKind(fieldset);
+  const unit = kind.value ? null : lookUp(resource.value);
+  const sought = kind.value || unit?.kind;
+  for (const option of fieldset.querySelectorAll('[value=nearby]')) option.textContent = `any ${sought ?? 'like it'} within`;
+  offerTags(fieldset, sought, unit);
 }
 
-export function needFields(need) {
+// needFields starts with a fallback unless the slot is to be had exactly.
+export function needFields(slot, exactly) {
   const fieldset = document.importNode($('#need').content.firstElementChild, true);
   const fields = fieldset.elements;
-  const fallbacks = [...(need.else ?? [{ within_km: NEARBY_KM }])];
   offerKinds(fieldset);
-  if (!need.resource && fallbacks[0]?.near) {
-    const { kind, within_km: km, near } = fallbacks.shift();
-    fields.kind.value = kind;
-    fields.km.value = km;
-    fields.place.value = `${near.lat}, ${near.lon}`;
-  }
-  fields.resource.value = need.resource ?? '';
-  fields.start.value = toInput(need.start);
-  fields.end.value = toInput(need.end);
-  $('.fallbacks', fieldset).append(...fallbacks.map((fallback) => fallbackRow(...formOf(fallback))));
+  fields.resource.value = slot.resource ?? '';
+  fields.place.value = settings.get('place', '');
+  $('.window', fieldset).append(windowFields(slot));
+  if (!exactly) $('.fallbacks', fieldset).append(fallbackRow('nearby'));
 
   fields.add.onclick = () => {
     $('select', $('.fallbacks', fieldset).appendChild(fallbackRow('nearby'))).focus();
-    nameKind(fieldset);
+    showFields(fieldset);
   };
   fields.remove.onclick = () => {
     fieldset.remove();
@@ -100,12 +101,14 @@ export function needFields(need) {
 }
 
 export function readNeed(fieldset) {
-  const { kind, resource, km, place, start, end } = fieldset.elements;
-  if (end.value <= start.value) throw new Error('“Until” must be later than “From”.');
+  const { kind, resource, km, place } = fieldset.elements;
+  const window = readWindow(fieldset.elements);
   const unit = kind.value ? null : unitNamed(resource.value);
-  const like = unit ? { kind: unit.kind } : { kind: kind.value, near: placeNamed(place.value) };
+  showFields(fieldset); // the fleet may have come since the unit was typed
+  const demands = demanding([...fieldset.querySelectorAll('.tags :checked')].map((box) => box.value));
+  const like = unit ? { kind: unit.kind, ...demands } : { kind: kind.value, near: placeNamed(place.value), ...demands };
   const search = unit ? null : { ...like, within_km: Number(km.value) };
   const fallbacks = [...$('.fallbacks', fieldset).children].map((row) =>
     FALLBACKS[$('select', row).value].read($('input', row).value, like, search));
-  return { resource: unit?.id, start: fromInput(start.value), end: fromInput(end.value), else: search ? [search, ...fallbacks] : fallbacks };
+  return { resource: unit?.id, ...window, else: search ? [search, ...fallbacks] : fallbacks };
 }

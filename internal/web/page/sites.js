@@ -1,15 +1,13 @@
-// The office's table of sites. Elsewhere, the machines that this one can reach.
-import { $, fill, h } from './dom.js';
+// At an office: every site, and every machine. Elsewhere, the machines that this one can reach.
+import { get } from './api.js';
+import { $, excuse, fill, h, latest, row, table } from './dom.js';
 import { count, duration } from './words.js';
 
 // A heartbeat and two rounds of the voters' reports fit in this.
 const QUIET_S = 10;
-
-const table = (headings, rows) =>
-  h('table', {}, h('thead', {}, h('tr', {}, headings.map((text) => h('th', { scope: 'col' }, text)))), h('tbody', {}, rows));
-
-const row = (warning, name, ...cells) =>
-  h('tr', { class: warning && 'warning' }, h('th', { scope: 'row' }, name), cells.map((text) => h('td', {}, text)));
+// Word of a running machine may be 20 s old.
+const SILENT_S = 45;
+const WAITED_S = 60;
 
 function siteRow({ site, heard, silent_s: silent, lag, backlog }) {
   if (!heard) return row(true, site, '! None since this server started', 'unknown', 'unknown');
@@ -32,7 +30,7 @@ function group({ role, voters }) {
     const missing = role === 'voter' && !linked;
     return row(missing, name, site, STANDINGS[standing] + (missing ? ' (! out of reach)' : ''));
   };
-  return voters ? [h('h2', {}, 'The commit group'), table(['Server', 'Site', 'Standing'], voters.map(voterRow))] : [];
+  return voters ? [h('h3', {}, 'The commit group'), table(['Server', 'Site', 'Standing'], voters.map(voterRow))] : [];
 }
 
 function camp({ links }) {
@@ -42,11 +40,38 @@ function camp({ links }) {
   ];
 }
 
-export function drawSites(status) {
+// machines lists first those that need looking after.
+function machines(replicas, { level }) {
+  const troubles = ({ silent_s: silent, waited_s: waited, tentative, version, level_max: most }) =>
+    ({ silent: silent > SILENT_S, waited: tentative > 0 && waited > WAITED_S, old: Boolean(version) && most < level });
+  const troubled = (replica) => Object.values(troubles(replica)).includes(true);
+  const line = (replica) => {
+    const { silent, waited, old } = troubles(replica);
+    if (!replica.version) return row(silent, replica.name, replica.site, 'unknown', `${duration(replica.silent_s)} ago`, 'unknown', 'unknown');
+    return row(troubled(replica), replica.name, replica.site, replica.version + (old ? ' (! too old)' : ''),
+      silent ? `! ${duration(replica.silent_s)} ago` : 'In touch', count(replica.lag, 'commit'),
+      count(replica.tentative, 'write') + (waited ? `, ! for ${duration(replica.waited_s)}` : ''));
+  };
+  const worries = replicas.filter(troubled);
+  return [
+    h('h3', {}, `${count(replicas.length, 'machine')}${worries.length ? `, ${worries.length} to look after` : ''}`),
+    table(['Machine', 'Site', 'Release', 'Last contact', 'Behind by', 'Waiting there'], [...worries, ...replicas.filter((r) => !troubled(r))].map(line)),
+  ];
+}
+
+async function load() {
+  const status = await get('/v1/status');
+  return { status, ...(status.role === 'voter' && await get('/v1/replicas')) };
+}
+
+function draw({ status, replicas }) {
   const content = h('div', {},
-    h('h2', {}, status.primary ? `The primary is ${status.primary}` : 'No primary is in reach'),
+    h('h3', {}, status.primary ? `The primary is ${status.primary}` : 'No primary is in reach'),
     h('p', { class: 'quiet' }, status.stalled ? `Nothing becomes final here: ${status.stalled}.` : 'It is the server that makes bookings final.'),
-    status.role === 'voter' ? office(status) : camp(status),
-    group(status));
+    replicas ? office(status) : camp(status),
+    group(status),
+    replicas && machines(replicas, status));
   fill($('#site-table'), content.textContent, content);
 }
+
+export const refreshSites = latest(load, draw, excuse($('#site-table')));

@@ -1,0 +1,126 @@
+// The board: units against time. Only the rows on show are ever fetched.
+import { get, getAll } from './api.js';
+import { LOOKS, lookOf } from './badge.js';
+import { $, busy, button, excuse, fill, h, latest, say } from './dom.js';
+import { fleet, matching, offset, placeNamed } from './fleet.js';
+import { editHold } from './holds.js';
+import { meet, spelt } from './names.js';
+import { showBooking, showServiceWindow, showUnit } from './unit.js';
+import { settings } from './user.js';
+import { clock, crewOf, day, distance, dotted, nextShift, span, toInput } from './words.js';
+
+const ROWS = 25;
+const TICKS_IN_A_DAY = 8;
+const TYPING_MS = 200;
+const REMEMBERED = ['incident', 'crew', 'kind', 'place', 'km', 'days'];
+
+const form = $('#board-form');
+const fields = form.elements;
+let first = 0;
+
+// chosen returns the units that the filters leave: nearest first if there is a place, else by name.
+async function chosen(window) {
+  let units = matching(fields.search.value, fields.kind.value);
+  if (fields.place.value.trim()) {
+    const centre = placeNamed(fields.place.value);
+    units = units.map((unit) => ({ ...unit, km: offset(centre, unit).km }))
+      .filter((unit) => unit.km <= (fields.km.value || Infinity)).sort((a, b) => a.km - b.km);
+  }
+  const labels = { incident: spelt('incident', fields.incident.value), crew: spelt('crew', fields.crew.value) };
+  if (!labels.incident && !labels.crew) return { units, labels };
+  const bookings = await getAll('/v1/bookings', 'bookings', { ...labels, ...window });
+  const booked = new Set(bookings.flatMap((booking) => booking.slots.map((slot) => slot.resource)));
+  return { units: units.filter((unit) => booked.has(unit.id)), labels };
+}
+
+async function load() {
+  if (!fields.day.value) throw new Error('Choose a day.');
+  if (!fleet.size) throw new Error('This page has no list of units yet.');
+  const days = Number(fields.days.value);
+  const from = new Date(`${fields.day.value}T00:00`);
+  const to = new Date(from);
+  to.setDate(from.getDate() + days);
+  const window = { from: from.toISOString(), to: to.toISOString(), view: fields.view.value };
+  const { units, labels } = await chosen(window);
+  if (first >= units.length) first = 0;
+  const some = units.slice(first, first + ROWS);
+  if (!some.length) throw new Error('No unit matches. An incident or a crew must be spelt as in its bookings.');
+  const { rows } = await get('/v1/timeline', { resources: some.map((unit) => unit.id).join(), ...window });
+  const holds = rows.some((row) => row.holds) ? await getAll('/v1/holds', 'holds', { view: window.view }) : [];
+  const km = Object.fromEntries(some.map((unit) => [unit.id, unit.km]));
+  return { rows, holds, km, labels, view: window.view, from: Number(from), to: Number(to), days, first, total: units.length };
+}
+
+// A shift on the board's day, for the forms that it opens.
+function shiftOn(from) {
+  const { start, end } = nextShift();
+  const later = start < from ? new Date(from).setHours(8) - start : 0;
+  return { start: start + later, end: end + later };
+}
+
+function draw(answer) {
+  const { rows, holds, km, labels, view, from, to, days, total } = answer;
+  const ticks = days === 1 ? TICKS_IN_A_DAY : days;
+  const percent = (time) => 100 * (Math.min(Math.max(time, from), to) - from) / (to - from);
+  const placed = ({ start, end }) => ({ left: `${percent(Date.parse(start))}%`, width: `${percent(Date.parse(end)) - percent(Date.parse(start))}%` });
+  const lane = (name, ...marks) => h('div', { class: 'lane' }, name, h('div', { class: 'track', style: { '--ticks': ticks } }, marks));
+  const tick = (_, i) => {
+    const time = from + i * (to - from) / ticks;
+    const midday = time + (to - from) / ticks / 2; // safe from a change of the clocks
+    return h('span', { style: { left: `${percent(time)}%` } }, days === 1 ? clock(time) : day(midday));
+  };
+  const bar = (unit, claim) => {
+    const look = lookOf(claim);
+    const other = Object.entries(labels).some(([field, name]) => name && claim[field] !== name);
+    const words = `${crewOf(claim)}, ${dotted(claim.incident, unit.id)}, ${look}, ${span(claim)}`;
+    return button([h('b', {}, `${LOOKS[look].sign} ${crewOf(claim)}`), h('span', {}, dotted(`${clock(claim.start)}–${clock(claim.end)}`, claim.incident))],
+      busy(() => showBooking(unit, claim, view)),
+      { class: `bar ${look} ${other ? 'other' : ''}`, style: placed(claim), title: words, 'data-key': `${unit.id} ${claim.start}` });
+  };
+  const outage = (unit, window) => button(`Out of service${window.note ? `: ${window.note}` : ''}`, () => showServiceWindow(unit, window),
+    { class: 'strip outage', style: placed(window), 'data-key': `${unit.id} ${window.id}` });
+  const held = (hold) => h('span', { class: 'strip hold', style: placed(hold) }, `Hold for ${hold.site}${hold.in_force ? '' : ', dormant'}`);
+  const unitLane = ({ resource: unit, bookings, service_windows: outages = [], holds: ids = [], more }) => [
+    lane(button([h('b', {}, unit.id), h('span', {}, dotted(km[unit.id] !== undefined && distance(km[unit.id]), unit.kind))],
+      () => showUnit(unit, shiftOn(from)), { 'data-key': unit.id }),
+    !unit.in_service && h('span', { class: 'problem' }, 'Out of service'),
+    bookings.map((claim) => bar(unit, claim)),
+    more && h('span', { class: 'cut-short' }, 'More: show fewer days')),
+    [outages.map((window) => outage(unit, window)), holds.filter((hold) => ids.includes(hold.id)).map(held)]
+      .filter((strips) => strips.length).map((strips) => h('div', { class: 'under' }, lane(h('span', {}), strips))),
+  ];
+  meet(rows.flatMap((row) => row.bookings));
+  fill($('#rows'), JSON.stringify(answer), lane(h('span', {}, day(from)), Array.from({ length: ticks }, tick)), rows.map(unitLane));
+  say($('#row-count'), `${answer.first + 1}–${answer.first + rows.length} of ${total.toLocaleString()}`);
+  $('#paging').hidden = false;
+  $('#earlier').disabled = answer.first === 0;
+  $('#later').disabled = answer.first + ROWS >= total;
+  $('#hold-shown').onclick = () => editHold({ resources: rows.map((row) => row.resource.id) });
+}
+
+export const refreshBoard = latest(load, draw, (error) => {
+  $('#paging').hidden = true;
+  excuse($('#rows'))(error);
+});
+
+function turnTo(row) {
+  first = Math.max(0, row);
+  refreshBoard();
+}
+
+let typing;
+
+fields.day.value = toInput(nextShift().start).slice(0, 10);
+for (const [name, value] of Object.entries(settings.get('board', {}))) {
+  if (name === 'kind' && value) fields.kind.append(h('option', { value }, value)); // until the fleet's kinds are known
+  fields[name].value = value;
+}
+$('#board-filters').open = matchMedia('(min-width: 50rem)').matches;
+form.oninput = ({ target }) => {
+  settings.set('board', Object.fromEntries(REMEMBERED.map((name) => [name, fields[name].value])));
+  clearTimeout(typing);
+  typing = setTimeout(() => turnTo(0), target.type === 'select-one' ? 0 : TYPING_MS);
+};
+form.onsubmit = (event) => event.preventDefault();
+$('#earlier').onclick = () => turnTo(first - ROWS);
+$('#later').onclick = () => turnTo(first + ROWS);

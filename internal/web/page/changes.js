@@ -1,0 +1,173 @@
+// The changes to the user's bookings: one summary above every view, and the list beside the bookings.
+// The replica keeps that list, so it is the same on any device. An event only says when to read it.
+import { behind, getAll, listen, post } from './api.js';
+import { badge } from './badge.js';
+import { isCatchingUp } from './banner.js';
+import { ask } from './dialog.js';
+import { $, busy, button, fill, go, h, latest, say, sleep } from './dom.js';
+import { fleet } from './fleet.js';
+import { book } from './form.js';
+import { entries, hear, newID, unsettledIDs } from './outbox.js';
+import { REBOOK_KM, offerFor, rebook, slotsToReplace } from './rebook.js';
+import { inOrder, isDire, sortOf, storyOf, summary } from './story.js';
+import { cache } from './user.js';
+import { count, distance, dotted, span } from './words.js';
+
+const SHOWN_FIRST = 4;
+const SHOWN_MORE = 20;
+const CACHED_MAX = 200;
+const FOLLOWED_MAX = 1000;
+const MARKS_BYTES_MAX = 8000; // in one write
+const REREAD_MS = 1000;
+
+let changes = cache.get('changes', { some: [] }).some;
+let headline = cache.get('changes', { headline: '' }).headline;
+let shown = SHOWN_FIRST;
+let offers = new Map(); // by mark: a unit, null if none is free, or undefined while that is unknown
+
+async function acknowledge(some) {
+  const writes = [];
+  let room = 0;
+  for (const { mark } of some) {
+    if ((room -= mark.length) < 0) {
+      writes.push({ id: newID(), seen: { marks: [] } });
+      room = MARKS_BYTES_MAX - mark.length;
+    }
+    writes.at(-1).seen.marks.push(mark);
+  }
+  const { results } = await post('/v1/writes/batch', { writes });
+  await refreshChanges();
+  $(changes.length ? '#changes-title' : '#mine-title').focus();
+  const failed = results.find((result) => result.outcome === 'rejected');
+  if (failed) throw new Error(`That could not be acknowledged: ${failed.reason}.`);
+}
+
+// acknowledgeAll takes the changes that the summary counted when it was pressed, and no later one.
+async function acknowledgeAll(all) {
+  const dire = all.filter(isDire).length;
+  const warning = `${count(dire, 'booking')} that you counted on can’t be used, and will no longer be listed. Nothing is rebooked by itself.`;
+  if (!dire || await ask('Acknowledge all?', warning, 'Acknowledge them all')) await acknowledge(all);
+}
+
+const isBeingReplaced = ({ mark }, outbox) =>
+  outbox.some((entry) => (entry.replaces === mark || entry.after === mark) && !entry.refused && entry.result?.outcome !== 'rejected');
+
+// A booking that a dispatcher cancelled was meant to end, so it gets no offer.
+function replaceable(change) {
+  const slots = isDire(change) && change.kind !== 'cancelled' ? slotsToReplace(change) : [];
+  return slots.every((slot) => fleet.has(slot.resource)) ? slots : [];
+}
+
+function remedies(change, key) {
+  const slots = replaceable(change);
+  const offer = offers.get(change.mark);
+  const take = (label) => button(label, busy(() => rebook(change, offer).then(() => $('#mine-title').focus())), { class: 'primary', ...key('rebook') });
+  return [
+    slots.length > 1 && take('Rebook with the nearest as capable'),
+    slots.length === 1 && offer && take(`Rebook with ${offer.id}, ${distance(offer.distance_km)} away`),
+    offer === null && h('p', { class: 'problem' }, `Nothing as capable is free within ${REBOOK_KM} km.`),
+    isDire(change) && !change.now.length && button('Choose another', () => book(slotsToReplace(change), change), key('choose')),
+  ];
+}
+
+function card(change, replacing) {
+  const sort = sortOf(change);
+  const key = (action) => ({ 'data-key': `${change.booking} ${action}` });
+  const slot = change.was[0] ?? change.now[0];
+  return h('li', { class: `card ${isDire(change) ? 'alarm' : ''}` },
+    h('p', { class: 'row' }, h('strong', { class: 'sort' }, sort, change.past && ' (over)'), h('strong', {}, slot && span(slot)), badge({ state: change.state })),
+    h('p', { class: 'story' }, storyOf(change)),
+    h('p', { class: 'quiet' }, dotted(change.crew, change.incident)),
+    h('div', { class: 'row' }, replacing ? 'It is being rebooked.' : remedies(change, key),
+      button('Got it', busy(() => acknowledge([change])), key('seen'))));
+}
+
+function showMore() {
+  const next = changes[shown];
+  shown += SHOWN_MORE;
+  drawChanges();
+  $(`[data-key="${CSS.escape(`${next.booking} seen`)}"]`).focus();
+}
+
+// Only the changes on show get an offer, and only while they are in view.
+async function seekOffers() {
+  if ($('#changes').closest('[hidden]')) return;
+  const asked = offers;
+  const lacking = changes.slice(0, shown).filter((change) => !asked.has(change.mark) && replaceable(change).length === 1);
+  if (!lacking.length) return;
+  await Promise.all(lacking.map(async (change) => {
+    asked.set(change.mark, undefined);
+    asked.set(change.mark, await offerFor(replaceable(change)[0]).catch(() => undefined));
+  }));
+  if (asked === offers) drawChanges();
+}
+
+export function drawChanges() {
+  const [all, some, outbox] = [changes, changes.slice(0, shown), entries()];
+  const replacing = some.map((change) => isBeingReplaced(change, outbox));
+  $('#changes').hidden = !all.length;
+  $('#summary').classList.toggle('alarm', all.some(isDire));
+  $('#summary').hidden = !all.length;
+  say($('#summary-words'), all.length ? `Your bookings have changed${isCatchingUp() ? ', so far' : ''}: ${headline}.` : '');
+  document.title = all.length ? `(${all.length}) Changes · Emberline` : 'Emberline';
+  fill($('#change-list'), JSON.stringify([some, replacing, some.map(({ mark }) => offers.get(mark) ?? `${offers.get(mark)}`), fleet.size, behind.stale]),
+    some.map((change, i) => card(change, replacing[i])));
+  $('#more-changes').hidden = all.length <= shown;
+  say($('#more-changes'), `Show more (${(all.length - some.length).toLocaleString()} left)`);
+  $('#all-seen').hidden = all.length < 2;
+  $('#all-seen').onclick = busy(() => acknowledgeAll(all));
+  seekOffers();
+}
+
+// forgetOffers has them sought again, since what is free has changed.
+export function forgetOffers() {
+  offers = new Map();
+  drawChanges();
+}
+
+let outdated = false;
+
+function take(list) {
+  changes = inOrder(list);
+  headline = summary(changes);
+  cache.set('changes', { headline, some: changes.slice(0, CACHED_MAX) });
+  if (!changes.length) shown = SHOWN_FIRST;
+  drawChanges();
+}
+
+const refreshChanges = latest(() => getAll('/v1/changes', 'changes', { mine: true }), take, () => { outdated = true; });
+
+let rereading = false;
+
+// reread reads the list once for any number of events, as in a return.
+async function reread() {
+  outdated = true;
+  if (rereading) return;
+  rereading = true;
+  while (outdated) {
+    outdated = false;
+    await refreshChanges();
+    await sleep(REREAD_MS);
+  }
+  rereading = false;
+}
+
+let stream = null; // {ids, stop} while one is open
+
+// keepListening opens a stream if there is none, or if the one that is open lacks a write of the outbox.
+export function keepListening() {
+  const ids = unsettledIDs().slice(0, FOLLOWED_MAX);
+  if (stream && ids.every((id) => stream.ids.has(id))) return;
+  stream?.stop.abort();
+  const opened = stream = { ids: new Set(ids), stop: new AbortController() };
+  const onEvent = (kind, data) => (kind === 'changes' ? reread() : hear(data));
+  listen({ changes: true, mine: true, writes: ids.join() }, opened.stop.signal, onEvent).catch(() => {}).then(() => {
+    if (stream === opened) stream = null;
+  });
+}
+
+$('#more-changes').onclick = showMore;
+$('#review').onclick = () => {
+  go('bookings');
+  $('#changes-title').focus();
+};

@@ -1,0 +1,37 @@
+// Dialogs. The browser keeps the focus inside one, closes it on Escape, and gives the focus back.
+import { button, h, say } from './dom.js';
+
+let opened = 0;
+
+// show opens a dialog. content is given a function that closes it.
+export function show(title, content) {
+  const id = `dialog-${++opened}`;
+  const dialog = h('dialog', { 'aria-labelledby': id, onclose: () => dialog.remove() },
+    h('h2', { id }, title), content(() => dialog.close()));
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
+// ask resolves to whether the user agreed. The focus starts at the answer that does nothing.
+export const ask = (title, content, yes, no = 'Go back') => new Promise((resolve) => {
+  const dialog = show(title, (close) => [
+    h('div', {}, content),
+    h('div', { class: 'row' }, button(yes, () => dialog.close('yes'), { class: 'primary' }), button(no, close, { autofocus: true })),
+  ]);
+  dialog.addEventListener('close', () => resolve(dialog.returnValue === 'yes'));
+});
+
+// showForm stays open if send throws, and then says why; also if send returns false.
+export const showForm = (title, fields, verb, send) => show(title, (close) => {
+  const problem = h('p', { class: 'problem', role: 'alert' });
+  const submit = h('button', { class: 'primary' }, verb);
+  async function onsubmit(event) {
+    event.preventDefault();
+    if (submit.ariaDisabled) return;
+    submit.ariaDisabled = 'true';
+    await send(event.target.elements).then((done) => done === false || close(), (error) => say(problem, error.message));
+    submit.ariaDisabled = null;
+  }
+  return h('form', { onsubmit }, fields, problem, h('div', { class: 'row' }, submit, button('Go back', close)));
+});

@@ -1,0 +1,46 @@
+// Diverting: who would lose what, shown before anything is done.
+import { find, get, getAll } from './api.js';
+import { badge } from './badge.js';
+import { status } from './banner.js';
+import { ask } from './dialog.js';
+import { h } from './dom.js';
+import { crewOf, dotted, list, overlap, slotWords } from './words.js';
+
+const LOSERS_MAX = 16;
+
+async function bookingsInTheWay(needs) {
+  const timelines = await Promise.all(needs.map(({ resource, start, end }) => get('/v1/timeline', { resources: resource, from: start, to: end })));
+  const rows = timelines.flatMap((timeline) => timeline.rows);
+  const broken = rows.find((row) => !row.resource.in_service || row.service_windows);
+  if (broken) throw new Error(`${broken.resource.id} is out of service then, and diverting does not change that.`);
+  return [...new Set(rows.flatMap((row) => row.bookings.map((claim) => claim.id)))];
+}
+
+// A dormant hold is named too, since it may be in force by the time of the commit.
+async function holdsInTheWay(needs) {
+  const holds = await getAll('/v1/holds', 'holds');
+  return holds.filter((hold) => hold.site !== status?.site && needs.some((need) => hold.resources.includes(need.resource) && overlap(hold, need)));
+}
+
+const bookingLoser = (booking) => h('li', { class: 'card alarm' },
+  h('p', { class: 'row' }, h('strong', {}, dotted(crewOf(booking), booking.incident)), badge(booking)),
+  h('p', {}, `Loses ${booking.slots.length > 1 ? 'its whole booking: ' : ''}${list(booking.slots.map(slotWords))}.`),
+  booking.note && h('p', { class: 'quiet' }, booking.note));
+
+const holdLoser = (hold) => h('li', { class: 'card alarm' },
+  h('p', {}, h('strong', {}, `The hold “${hold.id}” for ${hold.site}`), ' yields this slot.'),
+  hold.in_force && h('p', {}, `${hold.site} may have booked it while cut off, and may not hear of this. Tell them by radio.`));
+
+// agreeOnLosers returns the ids to divert, or null if the dispatcher thinks again. Nothing that it
+// has not shown can be displaced.
+export async function agreeOnLosers(needs) {
+  if (needs.some((need) => !need.resource)) throw new Error('To divert, name the unit.');
+  const [ids, holds] = await Promise.all([bookingsInTheWay(needs), holdsInTheWay(needs)]);
+  if (ids.length + holds.length > LOSERS_MAX) throw new Error(`More than ${LOSERS_MAX} bookings and holds are in the way. Divert a shorter time.`);
+  const bookings = (await Promise.all(ids.map((id) => find('bookings', id)))).filter((booking) => booking?.status === 'active');
+  const losers = [...bookings, ...holds].map((loser) => loser.id);
+  if (!losers.length) return [];
+  const content = [h('ul', { class: 'cards' }, bookings.map(bookingLoser), holds.map(holdLoser)),
+    bookings.length > 0 && h('p', {}, 'Each crew is listed under “Not seen” until it has acknowledged this.')];
+  return await ask('Who loses by this', content, 'Divert') ? losers : null;
+}

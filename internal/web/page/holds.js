@@ -1,0 +1,74 @@
+// Holds: units that are set aside for a camp, so that what it books while cut off stands.
+import { getAll } from './api.js';
+import { status } from './banner.js';
+import { ask, showForm } from './dialog.js';
+import { $, busy, button, excuse, field, fill, h, latest } from './dom.js';
+import { unitNamed } from './fleet.js';
+import { perform } from './notices.js';
+import { meant, readWindow, windowFields } from './window.js';
+import { DAY_MS, count, dotted, nextShift, span } from './words.js';
+
+const USUAL_LENGTH_MS = 3 * DAY_MS;
+const NAMED_MAX = 30;
+
+const knownSites = () => [...new Set([status?.site, ...(status?.sites ?? []).map((s) => s.site), ...(status?.links ?? []).map((l) => l.site)])].filter(Boolean);
+
+// doubts lists what is easy to get wrong in a hold, and costly.
+async function doubts(hold) {
+  const replaced = (await getAll('/v1/holds', 'holds')).find((other) => other.id === hold.id);
+  const silent = status?.sites?.find((s) => s.site === hold.site)?.silent_s > 10;
+  return [
+    !knownSites().includes(hold.site) && `This machine has not heard of “${hold.site}”. A site that does not exist is always cut off, so these units would be lost to everybody.`,
+    replaced && `This replaces the hold “${hold.id}”. If ${replaced.site} is cut off, what it has booked inside the old one may no longer stand.`,
+    silent && `${hold.site} is out of touch, so it can’t hear of this hold or rely on it until it is back.`,
+  ].filter(Boolean);
+}
+
+async function put(fields) {
+  const resources = [...new Set(fields.resources.value.split(/[\s,]+/).filter(Boolean).map((name) => unitNamed(name).id))];
+  if (!resources.length) throw new Error('Name at least one unit.');
+  const hold = { id: fields.hold.value.trim(), site: fields.site.value.trim(), resources, ...readWindow(fields), when: fields.when.value };
+  if (!await meant([hold])) return false;
+  const warnings = await doubts(hold);
+  if (warnings.length && !await ask('Before you go on', warnings.map((text) => h('p', {}, text)), 'Set it all the same')) return false;
+  return perform({ put_hold: hold }, { about: `holding ${count(resources.length, 'unit')} for ${hold.site}` });
+}
+
+export function editHold({ id, site, resources = [], when, start = nextShift().start, end = start + USUAL_LENGTH_MS }) {
+  showForm('Hold units for a camp', [
+    h('div', { class: 'row' },
+      field('Name of the hold', { name: 'hold', value: id, required: true, pattern: '[A-Za-z0-9._\\-]+', title: 'Letters, digits, dots and dashes' }),
+      field('For the site', { name: 'site', value: site, required: true, list: 'sites', autocomplete: 'off' })),
+    h('datalist', { id: 'sites' }, knownSites().map((value) => h('option', { value }))),
+    h('label', {}, 'Units', h('textarea', { name: 'resources', required: true, rows: 2 }, resources.join(' '))),
+    windowFields({ start, end }),
+    h('label', {}, 'Other sites are kept out', h('select', { name: 'when' },
+      h('option', { value: 'cut_off' }, 'only while that site is cut off'), h('option', { value: 'always', selected: when === 'always' }, 'all the time'))),
+  ], 'Set the hold', put);
+}
+
+async function end({ id, site }) {
+  if (!await ask(`End the hold “${id}”?`, `If ${site} is cut off, what it has booked inside the hold may no longer stand.`, 'End it')) return;
+  await perform({ put_hold: { id, resources: [] } }, { about: `ending the hold “${id}”` });
+  $('#new-hold').focus();
+}
+
+function card(hold) {
+  const { id, site, resources, in_force: inForce } = hold;
+  const others = resources.length - NAMED_MAX;
+  return h('li', { class: `card ${hold.state === 'committed' ? '' : 'tentative'}` },
+    h('p', { class: 'row' }, h('strong', { class: 'unit' }, `${id}, for ${site}`),
+      h('span', { class: `badge ${inForce ? 'held' : ''}` }, inForce ? 'In force' : 'Dormant'),
+      hold.state !== 'committed' && h('span', { class: 'badge tentative' }, '? Not final: the site can’t rely on it yet')),
+    h('p', {}, resources.slice(0, NAMED_MAX).join(', '), others > 0 && ` and ${others} more`),
+    h('p', { class: 'quiet' }, dotted(span(hold), hold.when === 'always' ? 'all the time' : 'while the site is cut off', `set by ${hold.by}`, hold.note)),
+    h('div', { class: 'row' }, button('Change the hold', () => editHold(hold), { 'data-key': `${id} edit` }),
+      button('End the hold', busy(() => end(hold)), { 'data-key': `${id} end` })));
+}
+
+const draw = (holds) => fill($('#holds'), JSON.stringify(holds),
+  holds.length ? h('ul', { class: 'cards' }, holds.map(card)) : h('p', { class: 'quiet' }, 'There are no holds.'));
+
+export const refreshHolds = latest(() => getAll('/v1/holds', 'holds'), draw, excuse($('#holds')));
+
+$('#new-hold').onclick = () => editHold({});

@@ -1,0 +1,55 @@
+// What stands above every view: the answers to the user's own writes, and whether the view is stale.
+import { allowStale, behind, post } from './api.js';
+import { ask } from './dialog.js';
+import { $, busy, button, fill, h, say } from './dom.js';
+import { abandon, dismiss, entries, submit } from './outbox.js';
+
+// perform submits a write, and says in passing if it was done. Any other answer stays until it is dismissed.
+export async function perform(write, details) {
+  say($('#done'), '');
+  const result = await submit(write, details);
+  if (!result) say($('#done'), `Not saved yet: ${details.about}. This page will keep trying while it is open.`);
+  else if (result.outcome === 'pending') say($('#done'), `Saved, with no answer yet: ${details.about}.`);
+  else if (result.outcome !== 'rejected' && !entries().some((entry) => entry.write.id === result.id && entry.news)) {
+    say($('#done'), `Saved${details.urgent ? ' as urgent' : ''}: ${details.about}.`);
+  }
+  scrollTo(0, 0);
+  return result;
+}
+
+export const clearDone = () => say($('#done'), '');
+
+const notice = (text, ...buttons) => h('div', { class: 'card alarm' }, h('p', {}, text), h('div', { class: 'row' }, buttons));
+
+export function drawAnswers() {
+  const untold = entries().filter((entry) => entry.news);
+  const ok = (id) => () => {
+    dismiss(id);
+    $('[data-view]:not([hidden]) .title').focus();
+  };
+  fill($('#answers'), JSON.stringify(untold.map(({ write, news }) => [write.id, news])),
+    untold.map(({ write, news }) => notice(news, button('OK', ok(write.id), { 'data-key': write.id }))));
+}
+
+async function giveUp() {
+  if (!await ask('Stop waiting?', 'Do so only if this machine has lost its data. You go on without the bookings that it lacks.', 'Go on without them')) return;
+  await post('/v1/session/reset');
+  abandon();
+  location.reload();
+}
+
+function showStale() {
+  allowStale();
+  location.reload();
+}
+
+// A replica that answers can still refuse reads, while it lacks what this browser has seen.
+export function drawStale() {
+  const stop = button('Stop waiting', busy(giveUp));
+  fill($('#stale'), JSON.stringify(behind),
+    behind.missing && notice([h('strong', {}, 'This machine is behind you.'),
+      ` It lacks ${behind.missing}. It won’t show you less than you already know, and in a cut-off camp that lasts until the link is back.`,
+      ' Your bookings may be out of date. You can still book.'], button('Show what it has', showStale, { class: 'primary' }), stop),
+    behind.stale && notice([h('strong', {}, 'Everything here is stale.'),
+      ' It may lack what you have seen or booked before. This ends by itself when this machine has caught up.'], stop));
+}

@@ -1,0 +1,114 @@
+// The writes made in this browser, from before they are sent until they are final. Each entry has
+//
+//   write, urgent  what to send
+//   about          the same in words
+//   replaces       the mark of the change that it makes good, if any
+//   result         the latest one; absent until the replica has the write on its disk
+//   news           what the user has yet to be told of it
+//
+// What becomes of a booking after its first answer is the business of changes.js.
+import { post } from './api.js';
+import { status } from './banner.js';
+import { newsOf } from './story.js';
+import { outboxShelf as shelf } from './user.js';
+
+const client = `web-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
+let counter = 0;
+
+export const newID = () => `${client}:${++counter}`;
+
+export const entries = () => shelf.keys().map((id) => shelf.get(id)).filter(Boolean).sort((a, b) => a.place - b.place);
+
+export const isUnsent = (entry) => !entry.result && !entry.refused;
+const isSettled = (entry) => entry.refused || entry.result?.state === 'committed';
+
+export const unsettledIDs = () => entries().filter((entry) => entry.result && !isSettled(entry)).map((entry) => entry.write.id);
+
+let announcing = false;
+
+// announce tells the page once, however many entries have just changed.
+function announce() {
+  if (announcing) return;
+  announcing = true;
+  queueMicrotask(() => {
+    announcing = false;
+    dispatchEvent(new Event('outbox'));
+  });
+}
+
+// update reads the entry afresh, since another tab may have changed it.
+function update(id, changes) {
+  const entry = shelf.get(id) && { ...shelf.get(id), ...changes };
+  if (entry && (entry.news || !isSettled(entry))) shelf.set(id, entry);
+  else shelf.remove(id);
+  announce();
+}
+
+function add(write, details) {
+  const id = newID();
+  shelf.set(id, { ...details, write: { id, ...write }, place: (entries().at(-1)?.place ?? 0) + 1 });
+  announce();
+  return id;
+}
+
+const answers = new Map(); // by id, while submit waits
+
+// deliver throws if the write must be sent again. A crew whose token was refused may get another.
+async function deliver(entry) {
+  const { write, urgent, about, replaces } = entry;
+  try {
+    const result = await post('/v1/writes', write, { urgent });
+    if (replaces && result.outcome === 'booked') add({ seen: { marks: [replaces] } }, { about: 'acknowledging a change', after: replaces });
+    if (answers.has(write.id)) answers.set(write.id, result);
+    update(write.id, { result, news: newsOf(entry, result) });
+  } catch (error) {
+    if (!error.storedNothing || error.status === 401) throw error;
+    if (answers.has(write.id)) answers.set(write.id, { outcome: 'rejected' });
+    update(write.id, { refused: true, news: `That was refused, and nothing was saved: ${about}. ${error.message}.` });
+  }
+  dispatchEvent(new Event('wrote'));
+}
+
+async function deliverAll() {
+  for (let entry; (entry = entries().find(isUnsent));) await deliver(entry);
+}
+
+let flushing = null;
+
+// flush sends what is unsent, in order and under the same ids, until the replica fails to answer.
+export const flush = () => (flushing ??= deliverAll().catch(() => {}).finally(() => { flushing = null; }));
+
+// submit notes a write before sending it. It returns null if no answer has come; the write is then
+// sent again, even after the page was closed.
+export async function submit(write, details) {
+  const id = add(write, details);
+  answers.set(id, null);
+  await flush();
+  const result = answers.get(id);
+  answers.delete(id);
+  return result;
+}
+
+// hurry sends a write again as urgent. It takes effect only once.
+export function hurry(id) {
+  update(id, { urgent: true, result: null });
+  return flush();
+}
+
+const essence = ({ outcome, slots }) => JSON.stringify([outcome, slots.map((s) => [s.resource, s.start, s.end])]);
+
+// hear takes a later result. The list of changes tells of books and amends, but only from rules level 2 on.
+export function hear(result) {
+  const entry = shelf.get(result.id);
+  if (!entry?.result || isSettled(entry) || result.outcome === 'pending') return;
+  const listed = (entry.write.book || entry.write.amend) && !(status?.level < 2);
+  const differs = essence(result) !== essence(entry.result);
+  update(result.id, differs ? { result, news: listed ? '' : newsOf(entry, result) } : { result });
+}
+
+export const dismiss = (id) => update(id, { news: '' });
+
+// abandon stops following the writes that a replica has lost.
+export const abandon = () => unsettledIDs().forEach((id) => update(id, { refused: true }));
+
+addEventListener('storage', ({ key }) => key?.startsWith(shelf.prefix) && announce());

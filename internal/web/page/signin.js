@@ -1,0 +1,69 @@
+// Signing in with a short code or a token, passing that on to another device, and signing out.
+import { post } from './api.js';
+import { ask } from './dialog.js';
+import { $, busy, fill, h, say, svg } from './dom.js';
+import { entries, isUnsent } from './outbox.js';
+import { setToken, user } from './user.js';
+import { clock, count } from './words.js';
+
+const CODE_LENGTH_MAX = 20; // anything longer is taken for a token
+const QR_MARGIN = 4;
+
+async function signIn(text) {
+  try {
+    setToken(text.length > CODE_LENGTH_MAX ? text : (await post('/v1/sign-in', { code: text })).token);
+  } catch (error) {
+    showSignIn(error.status === 404 ? 'That code is wrong, used or too old. Get a new one from this same machine.' : `${error.message}.`);
+  }
+}
+
+export function showSignIn(problem = '') {
+  $('#sign-in').hidden = false;
+  $('#signed-in').hidden = $('nav').hidden = $('#me').hidden = true;
+  say($('#refused'), problem);
+}
+
+// followLink signs in with what the address carries after its #, and reports whether it has anything.
+export function followLink() {
+  const link = new URLSearchParams(location.hash.slice(1));
+  const secret = link.get('code') ?? link.get('token');
+  if (!secret) return false;
+  history.replaceState(null, '', location.pathname);
+  signIn(secret);
+  return true;
+}
+
+function qrCode(rows) {
+  const size = rows.length + 2 * QR_MARGIN;
+  const squares = rows.flatMap((row, y) => [...row].map((dark, x) => (dark === '1' ? `M${x} ${y}h1v1h-1z` : '')));
+  return svg('svg', { class: 'qr', viewBox: `${-QR_MARGIN} ${-QR_MARGIN} ${size} ${size}`, role: 'img', 'aria-label': 'A QR code that signs in' },
+    svg('path', { d: squares.join('') }));
+}
+
+let lapse;
+
+async function showCode() {
+  const { code, expires_s: seconds, qr } = await post('/v1/sign-in-codes');
+  const local = /^(localhost|127\..*|\[::1\])$/.test(location.hostname);
+  fill($('#code'), code, qrCode(qr),
+    h('p', {}, `Scan that, or open ${location.origin} and type:`), h('p', { class: 'code' }, code),
+    h('p', {}, `It works once, until ${clock(Date.now() + seconds * 1000)}.`),
+    local && h('p', { class: 'problem' }, 'Only this machine can open that address. For a phone, open this page at the machine’s address on the camp’s network.'));
+  clearTimeout(lapse);
+  lapse = setTimeout(() => say($('#code'), 'The code has lapsed.'), seconds * 1000);
+}
+
+async function signOut() {
+  const unsent = entries().filter(isUnsent).length;
+  const warning = `${count(unsent, 'write')} not saved yet will wait in this browser until you sign in here again.`;
+  if (!unsent || await ask('Sign out?', warning, 'Sign out now')) setToken(null);
+}
+
+$('#sign-in').onsubmit = (event) => {
+  event.preventDefault();
+  signIn(event.target.elements.secret.value.trim());
+};
+$('#sign-out').onclick = busy(signOut);
+$('#show-code').onclick = busy(showCode);
+say($('#me'), user.name);
+say($('#account-title'), `Signed in as ${user.name}, with the rights of ${user.rights === 'admin' ? 'an administrator' : `a ${user.rights}`}`);

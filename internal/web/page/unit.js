@@ -1,0 +1,67 @@
+// What can be done from the board: with a unit, a booking or a time out of service.
+import { find } from './api.js';
+import { badge } from './badge.js';
+import { show, showForm } from './dialog.js';
+import { button, field, h, report } from './dom.js';
+import { loadFleet, placeNamed } from './fleet.js';
+import { amend, book, divert } from './form.js';
+import { editHold } from './holds.js';
+import { cancel } from './mine.js';
+import { perform } from './notices.js';
+import { user } from './user.js';
+import { meant, readWindow, windowFields } from './window.js';
+import { crewOf, dotted, slotWords, span } from './words.js';
+
+// choose shows some facts, and actions as [label, task]. One that is false is left out.
+function choose(title, facts, ...actions) {
+  show(title, (close) => {
+    const action = ([label, task]) => button(label, () => {
+      close();
+      Promise.resolve(task()).catch(report);
+    });
+    return [facts, h('div', { class: 'row' }, actions.filter(Boolean).map(action), button('Close', close))];
+  });
+}
+
+const move = (unit) => showForm(`Move ${unit.id}`,
+  [h('p', {}, `It is at ${unit.lat}, ${unit.lon}. Its bookings stay as they are.`),
+    field('To (a unit, or lat, lon)', { name: 'place', list: 'units', autocomplete: 'off', required: true })],
+  'Move it', async ({ place }) => {
+    const to = placeNamed(place.value);
+    await perform({ move: { resource: unit.id, ...to } }, { about: `moving ${unit.id} to ${to.lat}, ${to.lon}` });
+    loadFleet().catch(console.warn);
+  });
+
+const takeOut = (unit, shift) => showForm(`Take ${unit.id} out of service`,
+  [windowFields(shift), field('Why (optional)', { name: 'note', maxlength: 300 }),
+    h('p', {}, 'Nobody can book it for that time. Crews that have it then are told, and offered another.')],
+  'Take it out', async (fields) => {
+    const window = readWindow(fields);
+    if (!await meant([window])) return false;
+    return perform({ out_of_service: { resource: unit.id, ...window }, note: fields.note.value },
+      { about: `taking ${unit.id} out of service for ${span(window)}` });
+  });
+
+export const showUnit = (unit, shift) => choose(unit.id,
+  h('p', {}, dotted(unit.kind, unit.tags?.join(', '), `at ${unit.lat}, ${unit.lon}`, !unit.in_service && 'out of service')),
+  ['Book it', () => book([{ resource: unit.id, ...shift }])],
+  user.dispatches && ['Move', () => move(unit)],
+  user.dispatches && ['Take out of service', () => takeOut(unit, shift)],
+  user.dispatches && ['Hold for a camp', () => editHold({ resources: [unit.id] })],
+  user.dispatches && ['Divert it', () => divert({ resource: unit.id, ...shift })]);
+
+export async function showBooking(unit, claim, view) {
+  const booking = await find('bookings', claim.id, { view });
+  if (booking?.status !== 'active') throw new Error('That booking has just gone.');
+  const may = user.dispatches || booking.by === user.name;
+  choose(crewOf(booking),
+    [h('p', { class: 'row' }, badge(booking), dotted(booking.incident, booking.note, `booked by ${booking.by}`)),
+      booking.slots.map((slot) => h('p', {}, slotWords(slot)))],
+    may && ['Change', () => amend(booking)],
+    may && ['Cancel booking', () => cancel(booking, booking.version)],
+    user.dispatches && [`Divert ${unit.id}`, () => divert({ resource: unit.id, start: claim.start, end: claim.end })]);
+}
+
+export const showServiceWindow = (unit, window) => choose(`${unit.id} is out of service`,
+  h('p', { class: 'row' }, badge(window), dotted(span(window), window.note, `said by ${window.by}`)),
+  user.dispatches && ['Put it back in service', () => perform({ cancel: { booking: window.id } }, { about: `putting ${unit.id} back in service` })]);

@@ -1,0 +1,52 @@
+// The crews that have yet to acknowledge a change, and so may need a call by radio.
+import { get } from './api.js';
+import { $, excuse, fill, h, latest } from './dom.js';
+import { meet, spelt } from './names.js';
+import { inBrief, inOrder, isDire, startOf, summary } from './story.js';
+import { count, crewOf, dotted, list, moment, thisMinute } from './words.js';
+
+const CHANGES_MAX = 2000;
+const CREWS_MAX = 100;
+const LISTED_MAX = 50; // for one crew
+
+const form = $('#unseen-form');
+const opened = new Set();
+
+const load = () => get('/v1/changes', { incident: spelt('incident', form.elements.incident.value), from: thisMinute(), limit: CHANGES_MAX });
+
+function crewCard([key, changes]) {
+  const [first] = changes;
+  const incidents = [...new Set(changes.map((change) => change.incident).filter(Boolean))];
+  const details = h('details', { open: opened.has(key), ontoggle: () => opened[details.open ? 'add' : 'delete'](key) },
+    h('summary', { 'data-key': key }, h('strong', {}, crewOf(first)), `: ${summary(changes)}`,
+      h('span', { class: 'quiet' }, dotted(first.crew && first.owner, list(incidents.slice(0, 3)), `first at ${moment(Math.min(...changes.map(startOf)))}`))),
+    h('ul', {}, changes.slice(0, LISTED_MAX).map((change) => h('li', {}, inBrief(change), change.state !== 'committed' && ' (tentative)'))),
+    changes.length > LISTED_MAX && h('p', {}, `And ${changes.length - LISTED_MAX} more.`));
+  return h('li', { class: `card ${changes.some(isDire) ? 'alarm' : ''}` }, details);
+}
+
+function draw({ changes, counts }) {
+  const total = Object.values(counts).reduce((sum, n) => sum + n, 0);
+  const crews = new Map();
+  for (const change of inOrder(changes)) {
+    const key = JSON.stringify([change.owner, change.crew]);
+    if (!crews.has(key)) crews.set(key, []);
+    crews.get(key).push(change);
+  }
+  const partial = total > changes.length || crews.size > CREWS_MAX;
+  meet(changes);
+  fill($('#unseen'), JSON.stringify([changes, total, thisMinute()]),
+    h('p', { class: 'story' }, total
+      ? `${total > changes.length ? 'At least ' : ''}${count(crews.size, 'crew')} ${crews.size === 1 ? 'has' : 'have'} yet to see ${count(total, 'change')}.`
+      : 'Every crew has seen its changes, as far as this machine knows.'),
+    partial && h('p', {}, 'Only the soonest are counted and listed below. Choose an incident to see the rest.'),
+    h('ul', { class: 'cards' }, [...crews].slice(0, CREWS_MAX).map(crewCard)));
+}
+
+export const refreshUnseen = latest(load, draw, excuse($('#unseen')));
+
+form.onchange = refreshUnseen;
+form.onsubmit = (event) => {
+  event.preventDefault();
+  refreshUnseen();
+};

@@ -1,0 +1,55 @@
+// The "From" and "Until" of a form, and the guard against a mistyped date.
+import { ask } from './dialog.js';
+import { field, h, say } from './dom.js';
+import { DAY_MS, clock, duration, fromInput, fullDay, toInput } from './words.js';
+
+const USUAL_LENGTH_MS = 14 * DAY_MS; // a crew's longest assignment
+const USUAL_LEAD_MS = 21 * DAY_MS; // less than a mistyped month
+
+const measure = ({ start, end }) => ({ length: Date.parse(end) - Date.parse(start), lead: Date.parse(start) - Date.now() });
+const about = (ms) => duration(Math.abs(ms) / 1000);
+
+export function readWindow({ start, end }) {
+  if (!start.value || !end.value) throw new Error('Give both “From” and “Until”.');
+  const window = { start: fromInput(start.value), end: fromInput(end.value) };
+  if (measure(window).length <= 0) throw new Error('“Until” must be later than “From”.');
+  return window;
+}
+
+function inWords(window) {
+  const { length, lead } = measure(window);
+  return `That is ${about(length)}, starting ${lead < 0 ? `${about(lead)} ago` : `in ${about(lead)}`}.`;
+}
+
+function isOdd(window) {
+  const { length, lead } = measure(window);
+  return length > USUAL_LENGTH_MS || lead > USUAL_LEAD_MS || lead + length < 0;
+}
+
+// windowFields says in words what has been typed, as it is typed.
+export function windowFields({ start, end }) {
+  const echo = h('p', {});
+  const time = (label, name, value) => field(label, { name, type: 'datetime-local', required: true, max: '9999-12-31T23:59', value: toInput(value) });
+  const fields = h('div', { oninput: update }, h('div', { class: 'row' }, time('From', 'start', start), time('Until', 'end', end)), echo);
+  function update() {
+    const [start, end] = fields.querySelectorAll('input');
+    try {
+      const window = readWindow({ start, end });
+      say(echo, inWords(window));
+      echo.className = isOdd(window) ? 'problem' : 'quiet';
+    } catch (error) {
+      say(echo, error.message);
+    }
+  }
+  update();
+  return fields;
+}
+
+// meant asks about any window that is unusual, and resolves to whether the user stands by them.
+export async function meant(windows) {
+  const odd = windows.filter(isOdd);
+  const full = (time) => `${fullDay(time)} ${clock(time)}`;
+  return !odd.length || ask('Check the dates',
+    odd.map((window) => h('p', {}, `From ${full(window.start)} until ${full(window.end)}. `, h('strong', {}, inWords(window)))),
+    'The dates are right');
+}
