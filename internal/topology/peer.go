@@ -74,9 +74,18 @@ func (p *Peer) Doubted() bool { return p.doubted }
 // IsLaptop reports whether the peer is of the kind that is easily stolen.
 func (p *Peer) IsLaptop() bool { return p.Role == wire.Laptop }
 
+// Hops returns how far from the primary it claims to be. Only a voter has a way to no primary in
+// particular, during an election. Anybody else names the last one, or is out of touch itself.
+func (p *Peer) Hops() uint8 {
+	if p.status.Primary == "" && p.Role != wire.Voter {
+		return NoRoute
+	}
+	return p.status.Hops
+}
+
 func (p *Peer) routed() bool { return p != nil && p.status.Hops < HopsMax && !p.status.Full }
 
-// backOffHops is added to the distance of a peer that has been backed off.
+// backOffHops is added to the distance of a peer that has been backed off, or names no primary.
 const backOffHops = 4
 
 // distance ranks ways to the primary. Any voter is as good as the primary itself, since a
@@ -86,7 +95,7 @@ func (p *Peer) distance() uint8 {
 	if p.IsLaptop() {
 		d = max(d, 2) // whatever it says, it is no voter
 	}
-	if p.backedOff {
+	if p.backedOff || p.Hops() == NoRoute {
 		return min(d, NoRoute-backOffHops) + backOffHops
 	}
 	return d
