@@ -13,14 +13,19 @@ import (
 	"github.com/go-rod/rod/lib/input"
 	"github.com/go-rod/rod/lib/launcher"
 	"github.com/go-rod/rod/lib/proto"
+	"github.com/go-rod/rod/lib/utils"
 )
 
-var screenshots = flag.String("screenshots", "", "a folder for pictures of the page")
+var (
+	screenshots = flag.String("screenshots", "", "a folder for pictures of the page")
+	patience    = flag.Duration("patience", 2*time.Minute, "how long to wait for the page to show something")
+)
 
 const (
-	patience     = 90 * time.Second
-	desktopWidth = 1100
-	phoneWidth   = 375
+	laptopWidth, laptopHeight = 1280, 800
+	phoneWidth, phoneHeight   = 375, 700
+
+	axeFile = "../../../run/page-tools/node_modules/axe-core/axe.min.js" // .ci/client-tools installs it
 )
 
 func startBrowser(t *testing.T) *rod.Browser {
@@ -33,13 +38,9 @@ func startBrowser(t *testing.T) *rod.Browser {
 	if binary == "" {
 		t.Skip("the page is tested in Chromium, and there is none on PATH")
 	}
-	l := launcher.New().Bin(binary).Leakless(false).NoSandbox(os.Geteuid() == 0).
+	l := launcher.New().Bin(binary).Leakless(false).NoSandbox(os.Geteuid() == 0).Env(append(os.Environ(), "TZ=UTC")...).
 		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").Set("lang", "en-US")
-	address, err := l.Launch()
-	if err != nil {
-		t.Fatal(err)
-	}
-	browser := rod.New().ControlURL(address).NoDefaultDevice().MustConnect()
+	browser := rod.New().ControlURL(must(l.Launch())).NoDefaultDevice().MustConnect()
 	t.Cleanup(func() {
 		if browser.Close() != nil {
 			l.Kill()
@@ -60,33 +61,61 @@ func openTab(t *testing.T, browser *rod.Browser, url string) tab {
 	go page.EachEvent(func(e *proto.RuntimeExceptionThrown) {
 		t.Errorf("the page threw: %s", e.ExceptionDetails.Exception.Description)
 	})()
-	page.MustSetViewport(desktopWidth, 700, 1, false).MustNavigate(url)
+	page.MustSetViewport(laptopWidth, laptopHeight, 1, false).MustNavigate(url)
 	return tab{t, page}
 }
 
-// sees waits for an element whose text matches the pattern.
-func (b tab) sees(selector, pattern string) *rod.Element {
+const findVisible = `(selector, pattern) =>
+	[...document.querySelectorAll(selector)].find((e) => e.checkVisibility() && new RegExp(pattern).test(e.innerText.trim())) ?? null`
+
+func (b tab) fail(format string, args ...any) {
 	b.t.Helper()
-	element, err := b.page.MustActivate().Timeout(patience).ElementR(selector, "/(?:)"+pattern+"/")
-	if err != nil {
-		b.t.Fatalf("no %s matches %q: %v\nThe page says:\n%s", selector, pattern, err, b.page.MustElement("body").MustText())
-	}
-	return element
+	b.t.Logf("The page says:\n%.4000s", b.page.MustElement("body").MustText())
+	b.t.Fatalf(format, args...)
 }
 
-// press works a button or a link by keyboard.
+// sees waits for a visible element whose text matches the pattern.
+func (b tab) sees(selector, pattern string) *rod.Element {
+	b.t.Helper()
+	element, err := b.patient().ElementByJS(rod.Eval(findVisible, selector, pattern))
+	if err != nil {
+		b.fail("no %s matches %q: %v", selector, pattern, err)
+	}
+	return element.Context(b.page.GetContext())
+}
+
+// seesNo waits until no visible element matches.
+func (b tab) seesNo(selector, pattern string) {
+	b.t.Helper()
+	if err := b.patient().Wait(rod.Eval(`(...args) => !(`+findVisible+`)(...args)`, selector, pattern)); err != nil {
+		b.fail("a %s still matches %q: %v", selector, pattern, err)
+	}
+}
+
+func (b tab) patient() *rod.Page {
+	return b.page.MustActivate().Timeout(*patience).Sleeper(func() utils.Sleeper {
+		return utils.BackoffSleeper(20*time.Millisecond, 100*time.Millisecond, nil)
+	})
+}
+
+// press reaches a button or a link with the Tab key alone, and presses Enter.
 func (b tab) press(label string) {
 	b.t.Helper()
-	// The page may redraw a card after we have found its button. Element.Type would then wait for
-	// ever for the old one to become visible. Only a visible button can take the focus.
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		button := b.sees("nav a, main button", "^"+regexp.QuoteMeta(label)+"$")
-		if button.MustEval(`function () { this.focus(); return document.activeElement === this }`).Bool() {
-			b.page.Keyboard.MustType(input.Enter)
+	b.pressLike("^" + regexp.QuoteMeta(label) + "$")
+}
+
+func (b tab) pressLike(pattern string) {
+	b.t.Helper()
+	const controls, tabsMax = "a, button:not([aria-disabled]), summary", 600
+	b.sees(controls, pattern)
+	for range tabsMax {
+		if b.page.MustEval(`(controls, pattern) => document.activeElement.matches(controls) && new RegExp(pattern).test(document.activeElement.innerText.trim())`, controls, pattern).Bool() {
+			check(b.page.Keyboard.Type(input.Enter))
 			return
 		}
+		check(b.page.Keyboard.Type(input.Tab))
 	}
-	b.t.Fatalf("%q can't be focused", label)
+	b.fail("the Tab key does not reach %q", pattern)
 }
 
 func (b tab) enter(selector, text string) {
@@ -94,29 +123,70 @@ func (b tab) enter(selector, text string) {
 	b.sees(selector, "").MustSelectAllText().MustInput(text)
 }
 
-// book asks for a unit at the hours that the form offers on the given day.
-func (b tab) book(unit, crew, day string) {
+// pick sets a date or a time, whose keys depend on the browser's language.
+func (b tab) pick(selector, value string) {
 	b.t.Helper()
-	b.sees("#needs option", "any tender")
-	b.enter("#needs [name=resource]", unit)
-	b.page.MustEval(`day => {
-		document.querySelector('#needs [name=start]').value = day + 'T14:00';
-		document.querySelector('#needs [name=end]').value = day + 'T18:00';
-	}`, day)
-	b.enter("[name=crew]", crew)
-	b.sees("#send", "").MustType(input.Enter)
+	b.sees(selector, "").MustEval(`function (value) { this.value = value; for (const name of ['input', 'change']) this.dispatchEvent(new Event(name, { bubbles: true })) }`, value)
 }
 
-// fits checks that nothing sticks out at either width, and takes the pictures if asked to.
-func (b tab) fits(name string) {
+func (b tab) pickWindow(within string, start, end time.Time) {
 	b.t.Helper()
+	const layout = "2006-01-02T15:04"
+	b.pick(within+" [name=start]", start.Format(layout))
+	b.pick(within+" [name=end]", end.Format(layout))
+}
+
+func (b tab) tick(selector string) {
+	b.t.Helper()
+	b.sees(selector, "").MustType(input.Space)
+}
+
+// fillIn opens the form and asks for a unit from 14:00 to 18:00.
+func (b tab) fillIn(unit, crew string) {
+	b.t.Helper()
+	b.press("Book")
+	b.sees("#needs select", "any tender")
+	b.enter("#needs [name=resource]", unit)
+	b.pickWindow("#needs", hour(14), hour(18))
+	b.enter("#words [name=crew]", crew)
+}
+
+func (b tab) send() {
+	b.t.Helper()
+	b.sees("#send:not([aria-disabled])", "").MustType(input.Enter)
+}
+
+func (b tab) book(unit, crew string) {
+	b.t.Helper()
+	b.fillIn(unit, crew)
+	b.send()
+}
+
+// inspect checks at both sizes that nothing sticks out and that axe-core finds nothing, and takes
+// the pictures if asked to.
+func (b tab) inspect(name string) {
+	b.t.Helper()
+	axe, err := os.ReadFile(axeFile)
+	if err != nil && os.Getenv("CI") != "" {
+		b.t.Fatal(err)
+	} else if err != nil {
+		b.t.Log("accessibility is not checked:", err)
+	} else if b.page.MustEval(`() => !window.axe`).Bool() {
+		must(proto.RuntimeEvaluate{Expression: string(axe)}.Call(b.page))
+	}
 	for _, size := range []struct {
-		name  string
-		width int
-	}{{"phone", phoneWidth}, {"desktop", desktopWidth}} {
-		b.page.MustActivate().MustSetViewport(size.width, 700, 1, false)
+		name          string
+		width, height int
+	}{{"phone", phoneWidth, phoneHeight}, {"laptop", laptopWidth, laptopHeight}} {
+		b.page.MustActivate().MustSetViewport(size.width, size.height, 1, false)
 		if got := b.page.MustEval(`() => document.documentElement.scrollWidth`).Int(); got > size.width {
 			b.t.Errorf("%s is %d px wide on a %s of %d", name, got, size.name, size.width)
+		}
+		if axe != nil {
+			for _, found := range b.page.MustEval(`async () => (await axe.run({ preload: false, resultTypes: ['violations'] })).violations
+				.map((v) => v.help + ': ' + v.nodes.slice(0, 3).map((n) => n.html).join(' '))`).Arr() {
+				b.t.Errorf("%s on a %s: %s", name, size.name, found.Str())
+			}
 		}
 		if *screenshots != "" {
 			b.page.MustScreenshotFullPage(filepath.Join(*screenshots, name+"-"+size.name+".png"))

@@ -1,5 +1,6 @@
 // Package demo tells Emberline's story on a real cluster: two crews that can't
-// hear each other book the same water tender, and both end up with one.
+// hear each other want the same tender, helicopter and airtanker. A fallback settles one clash,
+// a hold prevents another, and the crew that lost the third is told.
 //
 // Nothing is staged. Every result it prints is what a replica has just answered.
 package demo
@@ -35,8 +36,12 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return errors.Join(unlessInterrupted(ctx, err), os.RemoveAll(dir))
 	}
-	if err = newStory(cfg, lab).tell(ctx); err == nil {
-		err = stay(ctx, cfg.Out, lab, dir)
+	s, err := newStory(cfg, lab, dir)
+	if err == nil {
+		err = s.tell(ctx)
+	}
+	if err == nil {
+		err = s.stay(ctx, dir)
 	}
 	fmt.Fprintln(cfg.Out, "\nStopping the cluster.")
 	return errors.Join(unlessInterrupted(ctx, err), lab.Down(), os.RemoveAll(dir))
@@ -51,18 +56,18 @@ func unlessInterrupted(ctx context.Context, err error) error {
 }
 
 // stay leaves the cluster to the user until ctx ends.
-func stay(ctx context.Context, out io.Writer, lab *cluster.Cluster, dir string) error {
-	board, err := openSwitchboard(lab)
+func (s *story) stay(ctx context.Context, dir string) error {
+	board, err := openSwitchboard(s.lab, s.tokens)
 	if err != nil {
 		return err
 	}
 	defer board.close()
-	if err := invite(out, lab, dir); err != nil {
+	if err := invite(s.Out, s.lab, dir); err != nil {
 		return err
 	}
-	fmt.Fprint(out, "\nOr cause a clash yourself. Open these in a browser; each has the switches and the steps:\n")
+	fmt.Fprint(s.Out, "\nOr open these in a browser. The first shows Engine 41's summary, and each has switches for a clash of your own:\n")
 	for _, p := range board.pages {
-		fmt.Fprintf(out, "\n  %s\n  %s\n", p.Title, p.URL)
+		fmt.Fprintf(s.Out, "\n  %s\n  %s\n", p.Title, p.URL)
 	}
 	<-ctx.Done()
 	return nil

@@ -1,12 +1,16 @@
 package demo
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
 )
 
 const (
@@ -22,31 +26,47 @@ const (
 	engineNeighbour = "camp-1-laptop-2"
 	hotshotLaptop   = "camp-2-laptop-1"
 
-	engineBooking  = "e41-tablet:207"
-	hotshotBooking = "h7-laptop:88"
+	// The names in their tokens.
+	engine     = "e41"
+	hotshots   = "h7"
+	dispatcher = "dispatch"
+
+	engineTender, engineHelicopter, engineAirtanker    = "e41-tablet:207", "e41-tablet:208", "e41-tablet:209"
+	hotshotTender, hotshotHelicopter, hotshotAirtanker = "h7-laptop:88", "h7-laptop:89", "h7-laptop:90"
 )
 
 type story struct {
 	Config
-	lab   *cluster.Cluster
-	at    map[string]*client.Client // by replica
-	began time.Time
-	day   time.Time // of the bookings
+	lab    *cluster.Cluster
+	tokens map[string]string         // by name
+	at     map[string]*client.Client // by replica, each for whoever sits there
+	began  time.Time
+	day    time.Time // of the bookings
 }
 
-func newStory(cfg Config, lab *cluster.Cluster) *story {
+func newStory(cfg Config, lab *cluster.Cluster, dir string) (*story, error) {
 	const day = 24 * time.Hour
-	s := &story{Config: cfg, lab: lab, at: map[string]*client.Client{}, began: time.Now()}
+	s := &story{Config: cfg, lab: lab, tokens: map[string]string{}, at: map[string]*client.Client{}, began: time.Now()}
 	s.day = s.began.UTC().Truncate(day).Add(day)
-	for _, r := range lab.Replicas() {
-		s.at[r.Name] = client.New(client.Config{URLs: []string{r.URL}, Token: lab.Token, Name: r.Name})
+	authority, err := trust.LoadAuthority(filepath.Join(dir, "authority"))
+	if err != nil {
+		return nil, err
 	}
-	return s
+	for name, rights := range map[string]trust.Rights{engine: trust.Crew, hotshots: trust.Crew, dispatcher: trust.Dispatcher} {
+		if s.tokens[name], err = authority.Token(name, rights, time.Time{}); err != nil {
+			return nil, err
+		}
+	}
+	users := map[string]string{engineLaptop: engine, hotshotLaptop: hotshots}
+	for _, r := range lab.Replicas() {
+		s.at[r.Name] = client.New(client.Config{URLs: []string{r.URL}, Token: s.tokens[cmp.Or(users[r.Name], dispatcher)], Name: r.Name})
+	}
+	return s, nil
 }
 
 func (s *story) tell(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		s.enterFleet, s.cut, s.engineBooks, s.hotshotsBook, s.heal, s.showCalendar,
+		s.enterFleet, s.hold, s.cut, s.engineBooks, s.engineBooksAircraft, s.hotshotsBook, s.heal, s.summarize,
 	} {
 		stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 		err := step(stepCtx)
@@ -70,6 +90,16 @@ func (s *story) enterFleet(ctx context.Context) error {
 	return s.settle(ctx, len(writes))
 }
 
+// hold is in force at once, since one that waits for the outage would keep the audience waiting a minute.
+func (s *story) hold(ctx context.Context) error {
+	s.say("Camp 1's link is shaky, so dispatch holds helicopter H-1 for it.")
+	hold := client.PutHold{ID: "cedar-ridge", Site: cutCamp, Resources: []string{"H-1"}, Start: s.day, End: s.day.AddDate(0, 0, 1), When: client.Always}
+	if _, err := s.at[office].Submit(ctx, client.Write{PutHold: &hold}); err != nil {
+		return err
+	}
+	return s.settle(ctx, len(fleet())+1)
+}
+
 func (s *story) cut(context.Context) error {
 	s.say("Camp 1 loses its satellite link.")
 	return s.lab.Cut(cutCamp)
@@ -78,22 +108,17 @@ func (s *story) cut(context.Context) error {
 func (s *story) engineBooks(ctx context.Context) error {
 	s.say("In camp 1, Engine 41 books tender T-14 for 14:00-18:00.")
 	s.add("Failing that it wants T-15, or else the nearest tender within 20 km.")
-	need := s.need(14, 18, client.Fallback{Resource: inWorkshop}, client.Fallback{Kind: "tender", WithinKM: 20})
-	result, err := s.at[engineLaptop].Submit(ctx, client.Write{
-		ID:   engineBooking,
-		Book: &client.Book{Needs: need, Crew: "Engine 41", Incident: "Cedar Ridge", Note: "east flank"},
-	})
-	if err != nil {
+	need := s.need("T-14", 14, 18, client.Fallback{Resource: inWorkshop}, client.Fallback{Kind: "tender", WithinKM: 20})
+	if err := s.book(ctx, engineLaptop, engineTender, need); err != nil {
 		return err
 	}
-	s.show(engineLaptop, result)
 
 	// Engine 41's session makes the next laptop wait until it has heard of the booking.
 	neighbour, err := s.lab.Replica(engineNeighbour)
 	if err != nil {
 		return err
 	}
-	result, err = s.at[engineLaptop].At(neighbour.URL).Result(ctx, engineBooking, client.Timeout(stepTimeout))
+	result, err := s.at[engineLaptop].At(neighbour.URL).Result(ctx, engineTender, client.Timeout(stepTimeout))
 	if err != nil {
 		return err
 	}
@@ -102,20 +127,27 @@ func (s *story) engineBooks(ctx context.Context) error {
 	return nil
 }
 
+func (s *story) engineBooksAircraft(ctx context.Context) error {
+	s.say("It also books H-1 and airtanker AT-101, with no fallbacks.")
+	if err := s.book(ctx, engineLaptop, engineHelicopter, s.need("H-1", 14, 18)); err != nil {
+		return err
+	}
+	return s.book(ctx, engineLaptop, engineAirtanker, s.need("AT-101", 16, 17))
+}
+
 func (s *story) hotshotsBook(ctx context.Context) error {
-	s.say("In camp 2, Hotshots 7 see T-14 free and book it for 15:00-19:00.")
-	result, err := s.at[hotshotLaptop].Submit(ctx, client.Write{
-		ID:   hotshotBooking,
-		Book: &client.Book{Needs: s.need(15, 19), Crew: "Hotshots 7", Incident: "Pole Creek"},
-	})
+	s.say("In camp 2, Hotshots 7 want the same three for 15:00-19:00, and would take another helicopter.")
+	err := errors.Join(
+		s.book(ctx, hotshotLaptop, hotshotTender, s.need("T-14", 15, 19)),
+		s.book(ctx, hotshotLaptop, hotshotHelicopter, s.need("H-1", 15, 19, client.Fallback{Kind: "helicopter", WithinKM: 50})),
+		s.book(ctx, hotshotLaptop, hotshotAirtanker, s.need("AT-101", 15, 19)))
 	if err != nil {
 		return err
 	}
-	s.show(hotshotLaptop, result)
-	if err := s.showFinal(ctx, hotshotLaptop, hotshotBooking); err != nil {
+	if err := s.showFinal(ctx, hotshotLaptop, hotshotTender, hotshotHelicopter, hotshotAirtanker); err != nil {
 		return err
 	}
-	s.add("Their link is up, so the offices have made it final. Two crews now count on T-14.")
+	s.add("Their link is up, so that is final. The hold kept them off H-1, but two crews now count on T-14 and AT-101.")
 	return nil
 }
 
@@ -125,39 +157,49 @@ func (s *story) heal(ctx context.Context) error {
 		return err
 	}
 	healed := time.Now()
-	if err := s.showFinal(ctx, engineLaptop, engineBooking); err != nil {
+	if err := s.showFinal(ctx, engineLaptop, engineTender, engineHelicopter, engineAirtanker); err != nil {
 		return err
 	}
-	s.add("Engine 41's own fallback settled the clash, %.1f s after the link returned.", time.Since(healed).Seconds())
+	s.add("That took %.1f s. A fallback found another tender, and the hold saved the helicopter.", time.Since(healed).Seconds())
+	return s.settle(ctx, len(fleet())+7)
+}
+
+func (s *story) summarize(ctx context.Context) error {
+	tally, err := s.at[engineLaptop].CountChanges(ctx, client.Filter{Mine: true})
+	if err != nil {
+		return err
+	}
+	s.say("Engine 41 sees one summary, on any device, until it acknowledges it: %d lost, %d moved.",
+		tally.Counts[client.ChangeLost], tally.Counts[client.ChangeMoved])
+	s.add("Its page offers the nearest free airtanker that is as large.")
 	return nil
 }
 
-func (s *story) showCalendar(ctx context.Context) error {
-	s.say("Both crews have a tender, and neither booking can change again.")
-	if err := s.showFinal(ctx, office, hotshotBooking); err != nil {
-		return err
-	}
-	if err := s.showFinal(ctx, office, engineBooking); err != nil {
-		return err
-	}
-	return s.settle(ctx, len(fleet())+2)
+func (s *story) need(resource string, fromHour, toHour time.Duration, fallbacks ...client.Fallback) client.Need {
+	return client.Need{Resource: resource, Start: s.day.Add(fromHour * time.Hour), End: s.day.Add(toHour * time.Hour), Else: fallbacks}
 }
 
-func (s *story) need(fromHour, toHour time.Duration, fallbacks ...client.Fallback) []client.Need {
-	return []client.Need{{
-		Resource: "T-14",
-		Start:    s.day.Add(fromHour * time.Hour),
-		End:      s.day.Add(toHour * time.Hour),
-		Else:     fallbacks,
-	}}
+// book books for the crew at a laptop, and shows the answer.
+func (s *story) book(ctx context.Context, laptop, id string, need client.Need) error {
+	book := &client.Book{Needs: []client.Need{need}, Crew: "Engine 41", Incident: "Cedar Ridge"}
+	if laptop == hotshotLaptop {
+		book.Crew, book.Incident = "Hotshots 7", "Pole Creek"
+	}
+	result, err := s.at[laptop].Submit(ctx, client.Write{ID: id, Book: book})
+	if err == nil {
+		s.show(laptop, result)
+	}
+	return err
 }
 
-func (s *story) showFinal(ctx context.Context, replica, id string) error {
-	result, err := s.at[replica].Result(ctx, id, client.WaitCommitted(stepTimeout))
-	if err != nil {
-		return fmt.Errorf("waiting at %s for %s to commit: %w", replica, id, err)
+func (s *story) showFinal(ctx context.Context, replica string, ids ...string) error {
+	for _, id := range ids {
+		result, err := s.at[replica].Result(ctx, id, client.WaitCommitted(stepTimeout))
+		if err != nil {
+			return fmt.Errorf("waiting at %s for %s to commit: %w", replica, id, err)
+		}
+		s.show(replica, result)
 	}
-	s.show(replica, result)
 	return nil
 }
 
@@ -209,6 +251,9 @@ func (s *story) show(replica string, r client.Result) {
 		if slot.Choice > 0 {
 			line += fmt.Sprintf(", fallback %d", slot.Choice)
 		}
+	}
+	if r.CoveredBy != "" {
+		line += ", covered by the hold " + r.CoveredBy
 	}
 	s.add("  > %s", line)
 	if r.Reason != "" {

@@ -26,6 +26,7 @@ var switchesScript string
 // the API, and adds the routes under /demo/, of which no replica knows anything.
 type switchboard struct {
 	lab     *cluster.Cluster
+	tokens  map[string]string // by name
 	pages   []page
 	servers []*http.Server
 
@@ -40,15 +41,15 @@ type page struct {
 	URL   string `json:"url"`
 }
 
-func openSwitchboard(lab *cluster.Cluster) (*switchboard, error) {
-	b := &switchboard{lab: lab, cut: map[string]bool{"camp-1": false, "camp-2": false}}
+func openSwitchboard(lab *cluster.Cluster, tokens map[string]string) (*switchboard, error) {
+	b := &switchboard{lab: lab, tokens: tokens, cut: map[string]bool{"camp-1": false, "camp-2": false}}
 	for _, place := range []struct {
-		title   string
-		replica func() string
+		title, user string
+		replica     func() string
 	}{
-		{"Camp 1", func() string { return engineLaptop }},
-		{"Camp 2", func() string { return hotshotLaptop }},
-		{"The office", b.runningVoter},
+		{"Engine 41, in camp 1", engine, func() string { return engineLaptop }},
+		{"Hotshots 7, in camp 2", hotshots, func() string { return hotshotLaptop }},
+		{"The dispatcher, at the office", dispatcher, b.runningVoter},
 	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -57,7 +58,7 @@ func openSwitchboard(lab *cluster.Cluster) (*switchboard, error) {
 		}
 		server := &http.Server{Handler: b.routes(place.replica), ReadHeaderTimeout: 10 * time.Second}
 		b.servers = append(b.servers, server)
-		b.pages = append(b.pages, page{place.title, "http://" + listener.Addr().String() + "/#token=" + url.QueryEscape(lab.Token)})
+		b.pages = append(b.pages, page{place.title, "http://" + listener.Addr().String() + "/#token=" + url.QueryEscape(tokens[place.user])})
 		go server.Serve(listener)
 	}
 	return b, nil
@@ -115,7 +116,7 @@ func (b *switchboard) forward(w http.ResponseWriter, r *http.Request, name strin
 // handler throws a switch under the lock, and answers with how all of them stand.
 func (b *switchboard) handler(throw func(*http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+b.lab.Token)) != 1 {
+		if !b.admits(r) {
 			http.Error(w, "open a link that the demo printed", http.StatusUnauthorized)
 			return
 		}
@@ -129,6 +130,15 @@ func (b *switchboard) handler(throw func(*http.Request) error) http.HandlerFunc 
 		}
 		json.NewEncoder(w).Encode(map[string]any{"cut": b.cut, "stopped": b.stopped, "pages": b.pages})
 	}
+}
+
+func (b *switchboard) admits(r *http.Request) bool {
+	for _, token := range b.tokens {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) == 1 {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *switchboard) setCut(camp string, cut bool) error {

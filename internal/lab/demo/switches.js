@@ -5,9 +5,9 @@ import { $, button, every, fill, h, report } from '/page/dom.js';
 const REFRESH_MS = 2000;
 
 const STEPS = [
-  'Cut camp-1, and book T-31 on Camp 1’s page.',
-  'Book T-31 for the same hours on Camp 2’s page.',
-  'Heal camp-1, and watch Camp 1’s page.',
+  'Cut camp-1, and book T-31 on Engine 41’s page.',
+  'Book T-31 for the same hours on Hotshots 7’s page.',
+  'Heal camp-1, and watch Engine 41’s page.',
 ];
 
 function draw({ cut, stopped, pages }) {

@@ -98,6 +98,10 @@ func TestDemo(t *testing.T) {
 		"e41-tablet:207 tentative booked T-14",
 		"h7-laptop:88 committed booked T-14",
 		"e41-tablet:207 committed booked T-22",
+		"e41-tablet:208 tentative booked H-1 14:00-18:00, covered by the hold",
+		"h7-laptop:89 committed booked H-2",
+		"e41-tablet:208 committed booked H-1",
+		"1 lost, 1 moved",
 		"Ctrl-C",
 	} {
 		if !strings.Contains(told, want) {

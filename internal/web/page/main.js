@@ -65,7 +65,7 @@ async function refreshStatus() {
     drawBanner(await get('/v1/status'));
     say($('#where'), status.replica);
   } catch (error) {
-    if (error.status === 401) showSignIn('Your token was refused. Ask your camp or your office for a new code.');
+    if (error.status === 401 && $('#sign-in').hidden) showSignIn('Your token was refused. Ask your camp or your office for a new code.');
     drawBanner(null);
   }
   drawChanges();
