@@ -47,22 +47,21 @@ func (s *Server) inSession(ctx context.Context, c *call, read func(context.Conte
 	}
 	if err = read(ctx, &shown); !isBehind(err) {
 		c.stale = true
-		c.session.Commit = max(c.session.Commit, shown.Commit)
+		c.session.Join(shown.Seen())
 	}
 	return err
 }
 
 // serves reports whether the replica could answer a read in this session right now.
 func (s *Server) serves(session replica.Session, view replica.View) bool {
-	session.Writes = slices.Clone(session.Writes) // the read would change them
+	session = session.Clone() // the read would change them
 	return s.Node.Read(noWait, &session, view, func(state.Reader) {}) == nil
 }
 
 // predict marks the answer as stale if the replica is behind the session that the client sent. New
 // writes have been answered all the same, and it does that for the retries.
 func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submission, results []replica.Result) {
-	tentative := func(r replica.Result) bool { return r.Commit == 0 }
-	if !slices.ContainsFunc(results, tentative) || !s.Node.Status().Ready || s.serves(sent, replica.Tentative) {
+	if !s.Node.Status().Ready || s.serves(sent, replica.Tentative) {
 		return
 	}
 	c.stale = true
@@ -80,10 +79,11 @@ func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submissio
 			break
 		}
 		if err == nil && isRecordOf(&record, sub) {
+			record.Queued = results[i].Queued
 			results[i] = record.Result
 		}
 	}
-	c.session.Commit = max(c.session.Commit, own.Commit)
+	c.session.Join(own.Seen())
 }
 
 // isRecordOf reports whether a record is surely that of this write, and not of a different

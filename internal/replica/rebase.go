@@ -24,7 +24,9 @@ type rebaser struct {
 	beganAwake   time.Duration // by the awake clock, which is too coarse to serve alone
 	at           bayou.CSN     // the head when the last one began
 	wanted       bool          // a reader is waiting for what a rebase would show
-	awaited      bool          // a client is waiting for some commit, which it may show
+	looked       bool          // somebody has read the tentative view since the last one began
+	endedAt      time.Duration
+	awaited      bool // a client is waiting for some commit, which it may show
 
 	shrankAt time.Duration // when the tail last lost an eighth of its writes
 	backlog  int           // how many it had then
@@ -47,12 +49,15 @@ type staleness struct {
 	tentative  int  // writes that a rebase would replay
 	settled    int  // writes that it shows as tentative, though they have committed
 	onlyLate   bool // it has every commit, and lacks only writes that came late
+	receipts   bool // it lacks some
 	catchingUp bool
 	ready      bool
 	led        bool // the hub names the commits to rebase at
 }
 
 func (p *rebaser) want() { p.wanted = true }
+
+func (p *rebaser) look() { p.looked = true }
 
 func (p *rebaser) setAwaited(awaited bool) { p.awaited = awaited }
 
@@ -67,11 +72,11 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 		shown := view.Point().Commit
 		s := staleness{
 			tentative: p.db.log.Uncommitted(), settled: view.Settled(), onlyLate: shown == head,
-			catchingUp: catchingUp, ready: ready, led: hubAt != 0,
+			receipts: view.LacksReceipts(), catchingUp: catchingUp, ready: ready, led: hubAt != 0,
 		}
 		p.watch(now, s.tentative)
 		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || p.due(now, s) {
-			p.began, p.beganAwake, p.at, p.wanted = now, p.awake, head, false
+			p.began, p.beganAwake, p.at, p.wanted, p.looked = now, p.awake, head, false, false
 			view.Rebase()
 			p.out.Moved = p.out.Moved || !view.Rebasing()
 		}
@@ -98,6 +103,9 @@ func (p *rebaser) watch(now time.Duration, tentative int) {
 
 func (p *rebaser) due(now time.Duration, s staleness) bool {
 	rested := now - p.restingSince
+	if since := now - p.endedAt; s.receipts && (p.wanted && since >= rebaseRestWanted*p.took || p.looked && since >= rebaseRest*p.took) {
+		return true
+	}
 	if p.wanted || !s.ready && !s.catchingUp {
 		return rested >= rebaseRestWanted*p.took
 	}
@@ -142,6 +150,7 @@ func (p *rebaser) replay(heartbeats bool) {
 	rebasing := view.Rebasing()
 	p.out.Moved = view.Work() || p.out.Moved
 	if rebasing && !view.Rebasing() {
+		p.endedAt = p.Now()
 		p.took = min(p.Now()-p.began, p.awake-p.beganAwake+planGapMax) // a pause is no work to rest from
 	}
 	p.replaying, p.rest = false, 0

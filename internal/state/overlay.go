@@ -22,7 +22,7 @@ type Overlay struct {
 	used      []resourceNumber // those whose calendars may have something in them
 	ownFleet  fleet            // a copy, which the view uses from the first put on
 	fences    map[fenceKey]uint64
-	board     map[key]string // the notices of a key, which hide those in the tables
+	board     map[key]posting // the notices of a key, which hide those in the tables
 	fencers   map[authoredRow][]fencer
 	passed    map[uint64]uint64
 	reversals []func() // of the rarer effects
@@ -95,9 +95,19 @@ func (o *Overlay) Apply(stream, seq uint64, id, result string) {
 	}
 }
 
+// Reapply is Apply for a result that the rules gave on some other state. If that doesn't fit this
+// one, it changes nothing and reports false.
+func (o *Overlay) Reapply(stream, seq uint64, id, result string) bool {
+	err := o.try(stream, seq, id, result)
+	if err != nil {
+		o.Undo(len(o.steps) - 1)
+	}
+	return err == nil
+}
+
 func (o *Overlay) try(stream, seq uint64, id, result string) error {
 	first := record{order: uint32(len(o.steps)), bits: known | tentative}
-	o.steps = append(o.steps, step{o.sum, Position{stream, o.passed[stream]}, int32(len(o.versions)), int32(len(o.reversals))})
+	o.beginStep(stream)
 	if err := o.read(&o.change, id, result); err != nil {
 		return err
 	}
@@ -105,6 +115,10 @@ func (o *Overlay) try(stream, seq uint64, id, result string) error {
 	err := o.apply(&o.change, first)
 	o.passed[stream] = seq
 	return err
+}
+
+func (o *Overlay) beginStep(stream uint64) {
+	o.steps = append(o.steps, step{o.sum, Position{stream, o.passed[stream]}, int32(len(o.versions)), int32(len(o.reversals))})
 }
 
 // Undo takes back the latest writes until keep of them remain.
@@ -265,8 +279,11 @@ func (o *Overlay) setBooking(k key, r record, released, granted []grant) {
 	if o.versions[len(o.versions)-1].key != k {
 		o.setRecord(k, r)
 	}
-	if r.bits = r.bits&^active | touched; len(granted) > 0 {
+	if r.bits &^= active | touched; len(granted) > 0 {
 		r.bits |= active
+	}
+	if o.tentative {
+		r.bits |= touched
 	}
 	v := &o.versions[len(o.versions)-1]
 	o.granted = append(o.granted[:v.from], granted...)

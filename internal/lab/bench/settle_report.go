@@ -24,6 +24,7 @@ type SettleReport struct {
 	Rig
 	Finals  // at the other sites
 	Answers // at the returning camp
+	Heard
 
 	Before  *Finals       `json:"before,omitzero"` // at the other sites, while the camp was away
 	Thrash  *ThrashReport `json:"thrash,omitzero"`

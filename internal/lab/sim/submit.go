@@ -10,7 +10,7 @@ import (
 )
 
 // resultPatience follows package node.
-const resultPatience = 2 * time.Second
+const resultPatience = 500 * time.Millisecond
 
 // A submission is a client's call that a replica has taken and not yet answered.
 type submission struct {
@@ -126,5 +126,5 @@ func (p *process) acknowledge(s *submission, results []replica.Result) {
 }
 
 func cloneSession(s replica.Session) replica.Session {
-	return replica.Session{Commit: s.Commit, Writes: slices.Clone(s.Writes)}
+	return s.Clone()
 }
