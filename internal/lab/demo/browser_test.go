@@ -70,7 +70,7 @@ const findVisible = `(selector, pattern) =>
 
 func (b tab) fail(format string, args ...any) {
 	b.t.Helper()
-	b.t.Logf("The page says:\n%.4000s", b.page.MustElement("body").MustText())
+	b.t.Logf("The page says:\n%.1500s", b.page.MustElement("body").MustText())
 	b.t.Fatalf(format, args...)
 }
 

@@ -56,7 +56,7 @@ func TestReturnEndsInOneSummary(t *testing.T) {
 	// Another device shows the same, at the cost of a few requests.
 	phone := r.open(engine, "camp-1-server")
 	phone.sees("#summary", summary)
-	phone.sees("#change-list li:first-child", fmt.Sprintf(`^LOST[^]*%s[^]*Rebook with T-22, 10 km away`, soon.Add(2*time.Hour).Format("15:04–")))
+	phone.sees("#change-list li:first-child", fmt.Sprintf(`^LOST[^]*%s[^]*Rebook with T-22, 10 km away`, soon.Add(2*time.Hour).Format("15:04")))
 	phone.sees("#mine .card.final", "T-22")
 	if n := phone.page.MustEval(`() => performance.getEntriesByType('resource').filter((r) => /\/v1\/(changes|writes|bookings\/|timeline)/.test(r.name)).length`).Int(); n > 3 {
 		t.Errorf("the changes took %d requests", n)
@@ -108,7 +108,7 @@ func TestSubstituteIsAtLeastAsCapable(t *testing.T) {
 	crew.sees(".tags label:has(:checked)", "^type2 or better$")
 	crew.inspect("form")
 	crew.send()
-	crew.sees("#answers", `You asked for H-20\. Another crew got it first\. You got H-10 \(11 km from H-20\)\.`)
+	crew.sees("#answers", `You asked for H-20\. It was booked first by another crew\. You got H-10 \(11 km from H-20\)\.`)
 	crew.inspect("fallback")
 	crew.press("OK")
 
@@ -153,8 +153,10 @@ func TestMistypedYearAndUrgentBooking(t *testing.T) {
 		t.Errorf("going back has booked too: %v", got)
 	}
 
-	// Both kinds of urgent booking commit before a backlog that was there first.
+	// Both kinds of urgent booking commit before a backlog that was there first. Nothing could pass
+	// one that had gone into a connection whose loss was yet to be noticed.
 	r.ok(r.lab.Cut(cutCamp))
+	crew.sees("#banner", "Cut off")
 	var backlog []client.Write
 	for range 3000 {
 		backlog = append(backlog, client.Write{Cancel: &client.Cancel{Booking: "nothing"}, Note: rand.Text() + rand.Text()})
@@ -242,7 +244,7 @@ func TestChangeFormUndoesNobodysChange(t *testing.T) {
 	}
 	acknowledge := func(unit string) {
 		t.Helper()
-		crew.sees("#changes", "Dispatch changed the booking. You now have "+unit)
+		crew.sees("#changes", "The booking was changed by dispatch. You now have "+unit)
 		crew.press("Got it")
 		crew.seesNo("#changes", "")
 		crew.sees("#mine .card.final .unit", unit)
@@ -271,7 +273,8 @@ func TestChangeFormUndoesNobodysChange(t *testing.T) {
 	crew.press("Save the change")
 	crew.sees("#mine .card.tentative .unit", "T-14")
 	r.ok(r.lab.Heal(cutCamp))
-	crew.sees("#changes", "You had T-14.*no longer as you saw it.*You now have T-22")
+	crew.sees("#changes", "You had T-14.*You now have T-22")
+	crew.sees("#answers", "That did not work: changing a booking to T-14.*no longer as you saw it")
 }
 
 func TestPageTellsOfOthersAndOffersStaleAnswers(t *testing.T) {

@@ -156,7 +156,7 @@ func TestSheetForTheNextShift(t *testing.T) {
 	dispatch.enter("#sheet-form [name=incident]", "Cedar Ridge")
 	dispatch.pickWindow("#sheet-form", hour(6), hour(18))
 	dispatch.sees("#sheet", `CUT OFF since[^]*ICS-220[^]*`+
-		`1\s+Engine 41\s+H-3 helicopter · tank, type1\s+10:00 to 14:00\s+FINAL\s+`+
+		`1\s+Engine 41\s+H-3 helicopter · type1, tank\s+10:00 to 14:00\s+FINAL\s+`+
 		`2\s+Engine 9\s+H-1 .*15:00 to 17:00\s+HELD[^]*ICS-204[^]*`+
 		`3\s+Engine 41\s+T-31 .*TENTATIVE\s+CHANGED, was T-14, 06:00 to 12:00\. Crew has not seen this\.\s+`+
 		`4\s+Engine 41\s+T-22 .*FINAL\s+No longer assigned[^]*`+

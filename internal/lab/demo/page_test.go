@@ -21,7 +21,7 @@ func TestDemoEndsAtTheSummary(t *testing.T) {
 	r.ok(r.tell(t.Context()))
 	crew := openTab(t, r.browser, pages[0].URL)
 	crew.sees("#summary", `Your bookings have changed: 1 lost, 1 moved\.`)
-	crew.sees("#change-list li:first-child", `You had AT-101\. H7 got it first\. You have nothing[^]*Rebook with AT-102`)
+	crew.sees("#change-list li:first-child", `You had AT-101\. It was booked first by h7\. You have nothing[^]*Rebook with AT-102`)
 	crew.sees("#mine .card.final", "H-1")
 	crew.inspect("demo")
 
@@ -75,7 +75,7 @@ func TestClashInBrowser(t *testing.T) {
 	dispatch.press("Heal camp-1")
 	r.ok(r.settle(t.Context(), len(fleet())+2))
 	crew = openTab(t, r.browser, pages[0].URL)
-	const news = `You had T-14\. H7 got it first\. You now have T-22 \(10 km from T-14\)\.`
+	const news = `You had T-14\. It was booked first by h7\. You now have T-22 \(10 km from T-14\)\.`
 	crew.sees("#changes", news)
 	crew.page.MustReload()
 	crew.sees("#changes", news)
@@ -98,7 +98,7 @@ func TestClashInBrowser(t *testing.T) {
 
 	// Nothing is left within 20 km of T-14, and a crew's name is not markup.
 	rivals.book("T-14", "<img src=x>")
-	rivals.sees("#answers", "That did not work: booking T-14.*Another crew got it first")
+	rivals.sees("#answers", "That did not work: booking T-14.*booked first by another crew")
 	rivals.press("OK")
 	rivals.enter("#needs [name=resource]", "T-32")
 	rivals.send()

@@ -24,7 +24,6 @@ func TestRevocationInBrowser(t *testing.T) {
 	crew.sees("#mine .card.tentative", "Tentative[^]*T-22")
 	r.write("admin", office, client.Write{Revoke: &client.Revoke{Token: by.Token}})
 	r.ok(r.lab.Heal(cutCamp))
-	r.ok(r.settle(t.Context(), len(fleet())+4))
 	crew.sees("#refused", "Your token was refused")
 
 	crew.enter("[name=secret]", must(must(trust.LoadAuthority(filepath.Join(r.dir, "authority"))).Token(engine, trust.Crew, time.Time{})))

@@ -7,6 +7,7 @@ import { ask } from './dialog.js';
 import { $, busy, button, fill, go, h, latest, say, sleep } from './dom.js';
 import { fleet } from './fleet.js';
 import { book } from './form.js';
+import { clearDone } from './notices.js';
 import { entries, hear, newID, unsettledIDs } from './outbox.js';
 import { REBOOK_KM, offerFor, rebook, slotsToReplace } from './rebook.js';
 import { inOrder, isDire, sortOf, storyOf, summary } from './story.js';
@@ -128,7 +129,9 @@ export function forgetOffers() {
 let outdated = false;
 
 function take(list) {
+  const before = changes.length;
   changes = inOrder(list);
+  if (changes.length > before) clearDone(); // it may no longer be true
   headline = summary(changes);
   cache.set('changes', { headline, some: changes.slice(0, CACHED_MAX) });
   if (!changes.length) shown = SHOWN_FIRST;

@@ -32,7 +32,7 @@ function reset(slots = [], to = {}) {
 }
 
 function open(slots, to) {
-  reset(slots, { ...to, back: location.hash === '#board' && user.dispatches ? 'board' : 'bookings' });
+  reset(slots, { ...to, back: document.body.dataset.showing === 'board' && user.dispatches ? 'board' : 'bookings' });
   go('book');
 }
 

@@ -37,7 +37,7 @@ const VIEWS = {
 
 const home = user.dispatches ? 'board' : 'bookings';
 const currentView = () => (Object.hasOwn(VIEWS, location.hash.slice(1)) ? location.hash.slice(1) : home);
-const pulse = () => status && [status.commit, status.tentative, status.progress.to_send].join();
+const pulse = () => status && [status.commit, status.tentative, status.progress.to_send, status.out_of_touch_s > 0].join();
 
 let read = {}; // when the view was last read, and the pulse then if that worked
 
@@ -98,7 +98,7 @@ function start() {
 
   on('hashchange', showView);
   on('outbox', drawAnswers, drawMine, drawChanges, keepListening);
-  on('wrote', refreshView, forgetOffers);
+  on('wrote', clearDone, refreshView, forgetOffers);
   on('behind', drawStale, refreshView);
   on('fleet', drawChanges, () => ['board', 'nearby'].includes(currentView()) && refreshView());
   drawAnswers();

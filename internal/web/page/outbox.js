@@ -97,11 +97,12 @@ export function hurry(id) {
 
 const essence = ({ outcome, slots }) => JSON.stringify([outcome, slots.map((s) => [s.resource, s.start, s.end])]);
 
-// hear takes a later result. The list of changes tells of books and amends, but only from rules level 2 on.
+// hear takes a later result. The list of changes tells of books and amends, but only from rules level 2 on,
+// and it does not say that an amend has failed.
 export function hear(result) {
   const entry = shelf.get(result.id);
   if (!entry?.result || isSettled(entry) || result.outcome === 'pending') return;
-  const listed = (entry.write.book || entry.write.amend) && !(status?.level < 2);
+  const listed = (entry.write.book || (entry.write.amend && result.outcome === 'booked')) && !(status?.level < 2);
   const differs = essence(result) !== essence(entry.result);
   update(result.id, differs ? { result, news: listed ? '' : newsOf(entry, result) } : { result });
 }

@@ -83,7 +83,7 @@ function draw(sheet) {
   const { compare } = new Intl.Collator([], { numeric: true });
   const full = (t) => `${fullDay(t)} ${clock(t)}`;
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
-  const doubt = behind.stale ? 'STALE' : status?.out_of_touch_s && `CUT OFF since ${moment(Date.now() - status.out_of_touch_s * 1000)}`;
+  const doubt = behind.stale ? 'STALE' : status?.out_of_touch_s > 0 && `CUT OFF since ${moment(Date.now() - status.out_of_touch_s * 1000)}`;
   const prepared = `Prepared ${full(Date.now())} by ${user.name} at ${status?.replica}. Times are ${zone}.`;
 
   fill($('#sheet'), JSON.stringify([sheet, last?.at, prepared, doubt, fleet.size]),

@@ -6,7 +6,7 @@ const SOON_HOURS = 12;
 
 // What a cause means to a crew. by is who caused it, if that is known.
 const CAUSES = {
-  held: (by) => (by ? `${by} got it first` : 'another crew got it first'),
+  held: (by) => `it was booked first by ${by || 'another crew'}`,
   out_of_service: () => 'it is out of service',
   unknown_resource: () => 'it is not in the fleet',
   none_nearby: () => 'nothing suitable is free nearby',
@@ -19,7 +19,7 @@ const CAUSES = {
   retried: () => 'your request got two different answers',
   changed: () => 'the booking was no longer as you saw it',
   cancelled: () => 'the booking had been cancelled',
-  edited: (by) => `${by || 'somebody else'} changed the booking`,
+  edited: (by) => `the booking was changed by ${by || 'somebody else'}`,
   diverted: () => 'a dispatcher diverted it from this camp’s hold',
   released: () => 'this camp’s hold had been ended',
   same_site: () => 'somebody else in this camp booked it first',
@@ -106,7 +106,7 @@ export function newsOf({ write, about }, result) {
   if (result.outcome === 'rejected' || result.outcome === 'conflict') {
     const perhaps = needs && result.state !== 'committed';
     return told(`That did not work: ${about}.`, why(result),
-      needs?.length > 1 && 'It was all or none.', write.amend && 'The booking is as it was.',
+      needs?.length > 1 && 'It was all or none.',
       perhaps && 'If it goes through after all, you will be told.');
   }
   if (result.outcome !== 'booked' || result.slots.every((slot, i) => isFirstChoice(slot, needs[i]))) return told(queued);
