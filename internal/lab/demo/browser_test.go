@@ -39,7 +39,7 @@ func startBrowser(t *testing.T) *rod.Browser {
 		t.Skip("the page is tested in Chromium, and there is none on PATH")
 	}
 	l := launcher.New().Bin(binary).Leakless(false).NoSandbox(os.Geteuid() == 0).Env(append(os.Environ(), "TZ=UTC")...).
-		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").Set("lang", "en-US")
+		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").Set("hide-scrollbars").Set("lang", "en-US")
 	browser := rod.New().ControlURL(must(l.Launch())).NoDefaultDevice().MustConnect()
 	t.Cleanup(func() {
 		if browser.Close() != nil {

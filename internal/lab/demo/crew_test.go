@@ -57,7 +57,7 @@ func TestReturnEndsInOneSummary(t *testing.T) {
 	phone := r.open(engine, "camp-1-server")
 	phone.sees("#summary", summary)
 	phone.sees("#change-list li:first-child", fmt.Sprintf(`^LOST[^]*%s[^]*Rebook with T-22, 10 km away`, soon.Add(2*time.Hour).Format("15:04")))
-	phone.sees("#mine .card.final", "T-22")
+	phone.sees("#mine .card.final", "T-22[^]*Changed: you had T-14")
 	if n := phone.page.MustEval(`() => performance.getEntriesByType('resource').filter((r) => /\/v1\/(changes|writes|bookings\/|timeline)/.test(r.name)).length`).Int(); n > 3 {
 		t.Errorf("the changes took %d requests", n)
 	}
@@ -68,6 +68,7 @@ func TestReturnEndsInOneSummary(t *testing.T) {
 	crew.sees("#summary", "11 lost, 171 moved, 4 start")
 	crew.press("Got it")
 	phone.sees("#summary", "10 lost, 171 moved")
+	crew.sees("#summary", "10 lost, 171 moved")
 	crew.pressLike("^Show more")
 	crew.sees("#change-list li:nth-child(11)", "^MOVED")
 

@@ -7,10 +7,11 @@ import { editHold } from './holds.js';
 import { meet, spelt } from './names.js';
 import { showBooking, showServiceWindow, showUnit } from './unit.js';
 import { settings } from './user.js';
-import { clock, crewOf, day, distance, dotted, nextShift, span, toInput } from './words.js';
+import { HOUR_MS, clock, crewOf, day, distance, dotted, nextShift, span, toInput } from './words.js';
 
 const ROWS = 25;
 const TICKS_IN_A_DAY = 8;
+const DAWN_HOUR = 6;
 const TYPING_MS = 200;
 const REMEMBERED = ['incident', 'crew', 'kind', 'place', 'km', 'days'];
 
@@ -58,6 +59,14 @@ function shiftOn(from) {
   return { start: start + later, end: end + later };
 }
 
+let scrolledFor = null;
+
+// A phone shows a few hours at a time. It starts at the present, or else at dawn.
+function scrollToDaytime(from, to) {
+  const time = from < Date.now() && Date.now() < to ? Date.now() - HOUR_MS : from + DAWN_HOUR * HOUR_MS;
+  $('#rows').scrollLeft = $('#rows .track').offsetWidth * (time - from) / (to - from);
+}
+
 function draw(answer) {
   const { rows, holds, km, labels, view, from, to, days, total } = answer;
   const ticks = days === 1 ? TICKS_IN_A_DAY : days;
@@ -91,6 +100,7 @@ function draw(answer) {
   ];
   meet(rows.flatMap((row) => row.bookings));
   fill($('#rows'), JSON.stringify(answer), lane(h('span', {}, day(from)), Array.from({ length: ticks }, tick)), rows.map(unitLane));
+  if (scrolledFor !== from) scrollToDaytime(scrolledFor = from, to);
   say($('#row-count'), `${answer.first + 1}–${answer.first + rows.length} of ${total.toLocaleString()}`);
   $('#paging').hidden = false;
   $('#earlier').disabled = answer.first === 0;

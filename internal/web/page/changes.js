@@ -10,7 +10,7 @@ import { book } from './form.js';
 import { clearDone } from './notices.js';
 import { entries, hear, newID, unsettledIDs } from './outbox.js';
 import { REBOOK_KM, offerFor, rebook, slotsToReplace } from './rebook.js';
-import { inOrder, isDire, sortOf, storyOf, summary } from './story.js';
+import { inOrder, isDire, isSoon, sortOf, storyOf, summary } from './story.js';
 import { cache } from './user.js';
 import { count, distance, dotted, span } from './words.js';
 
@@ -25,6 +25,8 @@ let changes = cache.get('changes', { some: [] }).some;
 let headline = cache.get('changes', { headline: '' }).headline;
 let shown = SHOWN_FIRST;
 let offers = new Map(); // by mark: a unit, null if none is free, or undefined while that is unknown
+
+export const changeOf = (id) => changes.find((change) => change.booking === id);
 
 async function acknowledge(some) {
   const writes = [];
@@ -67,7 +69,7 @@ function remedies(change, key) {
     slots.length > 1 && take('Rebook with the nearest as capable'),
     slots.length === 1 && offer && take(`Rebook with ${offer.id}, ${distance(offer.distance_km)} away`),
     offer === null && h('p', { class: 'problem' }, `Nothing as capable is free within ${REBOOK_KM} km.`),
-    isDire(change) && !change.now.length && button('Choose another', () => book(slotsToReplace(change), change), key('choose')),
+    isDire(change) && !change.now.length && button('Choose…', () => book(slotsToReplace(change), change), key('choose')),
   ];
 }
 
@@ -76,7 +78,9 @@ function card(change, replacing) {
   const key = (action) => ({ 'data-key': `${change.booking} ${action}` });
   const slot = change.was[0] ?? change.now[0];
   return h('li', { class: `card ${isDire(change) ? 'alarm' : ''}` },
-    h('p', { class: 'row' }, h('strong', { class: 'sort' }, sort, change.past && ' (over)'), h('strong', {}, slot && span(slot)), badge({ state: change.state })),
+    h('p', { class: 'row' }, h('strong', { class: 'sort' }, sort, change.past && ' (over)'), h('strong', {}, slot && span(slot)),
+      isSoon(change) && h('span', { class: 'problem' }, 'Soon'),
+      change.state !== 'committed' && badge(change)), // "Final" beside a loss would read as good news
     h('p', { class: 'story' }, storyOf(change)),
     h('p', { class: 'quiet' }, dotted(change.crew, change.incident)),
     h('div', { class: 'row' }, replacing ? 'It is being rebooked.' : remedies(change, key),
@@ -135,7 +139,7 @@ function take(list) {
   headline = summary(changes);
   cache.set('changes', { headline, some: changes.slice(0, CACHED_MAX) });
   if (!changes.length) shown = SHOWN_FIRST;
-  drawChanges();
+  dispatchEvent(new Event('changes'));
 }
 
 const refreshChanges = latest(() => getAll('/v1/changes', 'changes', { mine: true }), take, () => { outdated = true; });

@@ -2,7 +2,7 @@
 import { agreeOnLosers } from './divert.js';
 import { $, go, say } from './dom.js';
 import { needFields, readNeed, showFields } from './need.js';
-import { perform } from './notices.js';
+import { clearDone, perform } from './notices.js';
 import { wanted } from './story.js';
 import { settings, user } from './user.js';
 import { meant, readWindow } from './window.js';
@@ -19,7 +19,7 @@ function reset(slots = [], to = {}) {
   purpose = to;
   const { amending, divert } = to;
   $('#needs').replaceChildren(...(slots.length ? slots : [nextShift()]).map((slot) => needFields(slot, amending || divert)));
-  say($('#booking-title'), amending ? 'Change this booking' : 'Book');
+  say($('#booking-title'), amending ? 'Change this booking' : divert ? 'Divert a unit: say who is to have it' : 'Book');
   say($('#send'), amending ? 'Save the change' : 'Book');
   say($('#booking-problem'), '');
   $('#stop-amending').hidden = !amending;
@@ -33,6 +33,7 @@ function reset(slots = [], to = {}) {
 
 function open(slots, to) {
   reset(slots, { ...to, back: document.body.dataset.showing === 'board' && user.dispatches ? 'board' : 'bookings' });
+  clearDone();
   go('book');
 }
 

@@ -98,6 +98,7 @@ function start() {
 
   on('hashchange', showView);
   on('outbox', drawAnswers, drawMine, drawChanges, keepListening);
+  on('changes', drawChanges, drawMine, () => currentView() === 'bookings' && refreshView());
   on('wrote', clearDone, refreshView, forgetOffers);
   on('behind', drawStale, refreshView);
   on('fleet', drawChanges, () => ['board', 'nearby'].includes(currentView()) && refreshView());

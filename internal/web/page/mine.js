@@ -1,6 +1,7 @@
 // The user's bookings, as the replica lists them, and above them the writes that it can't show yet.
 import { behind, get } from './api.js';
 import { badge, lookOf } from './badge.js';
+import { changeOf } from './changes.js';
 import { ask } from './dialog.js';
 import { $, busy, button, fill, h, latest, say } from './dom.js';
 import { amend } from './form.js';
@@ -24,12 +25,13 @@ export async function cancel(booking, version) {
 }
 
 // A write can be hurried only from the browser that made it, since no other has its text.
-function card(booking, entry) {
+function card(booking, entry, had) {
   const key = (action) => ({ 'data-key': `${booking.id} ${action}` });
   const waits = entry && booking.state !== 'committed';
   return h('li', { class: `card ${lookOf(booking)}` },
     h('p', { class: 'row' }, badge(booking), waits && entry.urgent && h('strong', {}, 'Urgent'), h('span', { class: 'quiet' }, dotted(booking.crew, booking.incident))),
     booking.slots.map((slot) => h('p', {}, h('strong', { class: 'unit' }, slot.resource), ' ', span(slot))),
+    had && h('p', { class: 'problem' }, `Changed: you had ${had}.`),
     booking.out_of_service && h('p', { class: 'problem' }, 'A unit in this booking is out of service.'),
     h('div', { class: 'row' },
       button('Change', () => amend(booking), key('change')),
@@ -43,6 +45,11 @@ function standing(entry) {
   return entry.write.cancel && entry.result?.state === 'tentative' && entry.result.outcome === 'applied' && 'Not final yet';
 }
 
+function formerly(change) {
+  if (!change || change.kind === 'out_of_service') return '';
+  return unitsOf(change.was) === unitsOf(change.now) ? list(change.was.map(slotWords)) : unitsOf(change.was);
+}
+
 export function drawMine() {
   const outbox = entries().filter((entry) => !entry.write.seen);
   const waiting = outbox.filter(standing).map((entry) => [standing(entry), entry.about]);
@@ -51,8 +58,9 @@ export function drawMine() {
 
   const bookings = mine?.bookings ?? [];
   const made = bookings.map((booking) => outbox.find((entry) => entry.write.id === booking.version));
-  fill($('#mine'), JSON.stringify([bookings, made.map((entry) => entry && Boolean(entry.urgent)), behind.stale]),
-    bookings.map((booking, i) => card(booking, made[i])));
+  const had = bookings.map(({ id }) => formerly(changeOf(id)));
+  fill($('#mine'), JSON.stringify([bookings, had, made.map((entry) => entry && Boolean(entry.urgent)), behind.stale]),
+    bookings.map((booking, i) => card(booking, made[i], had[i])));
   $('#more-mine').hidden = !mine?.more;
   say($('#mine-note'), note());
 }

@@ -43,8 +43,8 @@ function fallbackRow(form) {
   const row = h('div', { class: 'row' }, 'else',
     h('select', { 'aria-label': 'Else', onchange: change },
       Object.entries(FALLBACKS).map(([name, f]) => h('option', { value: name, selected: name === form }, f.label))),
-    h('input', { ...field, required: true, 'aria-label': `${label} ${unit}` }), unit,
-    button('✕', remove, { 'aria-label': 'Remove this fallback' }));
+    h('span', { class: 'row' }, h('input', { ...field, required: true, 'aria-label': `${label} ${unit}` }), unit,
+      button('✕', remove, { 'aria-label': 'Remove this fallback' })));
   return row;
 }
 

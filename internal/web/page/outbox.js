@@ -2,8 +2,9 @@
 //
 //   write, urgent  what to send
 //   about          the same in words
-//   replaces       the mark of the change that it makes good, if any
+//   replaces       the mark of the change that it makes good, if any; or as after, that it then acknowledges
 //   result         the latest one; absent until the replica has the write on its disk
+//   refused        true if the replica would not take it
 //   news           what the user has yet to be told of it
 //
 // What becomes of a booking after its first answer is the business of changes.js.
@@ -51,14 +52,19 @@ function add(write, details) {
   return id;
 }
 
+// closeReplaced acknowledges a change once something has been booked in its place.
+function closeReplaced({ replaces }, result) {
+  if (replaces && result.outcome === 'booked') add({ seen: { marks: [replaces] } }, { about: 'acknowledging a change', after: replaces });
+}
+
 const answers = new Map(); // by id, while submit waits
 
 // deliver throws if the write must be sent again. A crew whose token was refused may get another.
 async function deliver(entry) {
-  const { write, urgent, about, replaces } = entry;
+  const { write, urgent, about } = entry;
   try {
     const result = await post('/v1/writes', write, { urgent });
-    if (replaces && result.outcome === 'booked') add({ seen: { marks: [replaces] } }, { about: 'acknowledging a change', after: replaces });
+    closeReplaced(entry, result);
     if (answers.has(write.id)) answers.set(write.id, result);
     update(write.id, { result, news: newsOf(entry, result) });
   } catch (error) {
@@ -104,6 +110,7 @@ export function hear(result) {
   if (!entry?.result || isSettled(entry) || result.outcome === 'pending') return;
   const listed = (entry.write.book || (entry.write.amend && result.outcome === 'booked')) && !(status?.level < 2);
   const differs = essence(result) !== essence(entry.result);
+  if (entry.result.outcome !== 'booked') closeReplaced(entry, result);
   update(result.id, differs ? { result, news: listed ? '' : newsOf(entry, result) } : { result });
 }
 

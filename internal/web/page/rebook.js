@@ -8,8 +8,10 @@ import { span, thisMinute, unitsOf } from './words.js';
 export const REBOOK_KM = 100;
 const CANDIDATES = 100; // some may be of a lesser type, which a query can't leave out
 
-// slotsToReplace returns what is left of the slots that the crew counted on.
+// slotsToReplace returns what is left of the slots that the crew counted on. A booking of several
+// units that still stands keeps its times, since most of them stay.
 export function slotsToReplace({ was, now }) {
+  if (now.length > 1) return now.map(({ resource, start, end }) => ({ resource, start, end }));
   const from = thisMinute();
   return (now.length ? now : was)
     .filter((slot) => Date.parse(slot.end) > Date.parse(from))

@@ -55,6 +55,8 @@ export const isDire = (change) => !change.past && SORTS.indexOf(sortOf(change)) 
 // A change that moves a booking to another time concerns both.
 export const startOf = ({ was, now }) => Math.min(...[...was, ...now].map((slot) => Date.parse(slot.start)));
 
+export const isSoon = (change) => !change.past && startOf(change) < Date.now() + SOON_HOURS * HOUR_MS;
+
 // inOrder puts first what has left a crew with nothing, and last what is over. It keeps soonest first within those.
 export function inOrder(changes) {
   const rank = (change) => (change.past ? 2 : isDire(change) ? 0 : 1);
@@ -64,7 +66,7 @@ export function inOrder(changes) {
 // summary gives "3 lost, 41 moved, 5 start within 12 hours".
 export function summary(changes) {
   const live = changes.filter((change) => !change.past);
-  const soon = live.filter((change) => startOf(change) < Date.now() + SOON_HOURS * HOUR_MS).length;
+  const soon = live.filter(isSoon).length;
   return [
     ...SORTS.map((sort) => [live.filter((change) => sortOf(change) === sort).length, sort]),
     [soon, `${soon === 1 ? 'starts' : 'start'} within ${SOON_HOURS} hours`],
