@@ -4,6 +4,8 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -44,6 +46,7 @@ func TestLostAnswersBookOnce(t *testing.T) {
 	r := newRig(t, oneCamp)
 	r.keepBusy(200, "T-64", hour(1000))
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(r.url(engineLaptop))))
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
 	var losing atomic.Bool
 	lost := make(chan bool, 1)
@@ -155,12 +158,12 @@ func (r rig) enterSeason() {
 		}}
 	})
 	send(hotshots, units*shifts, func(i int) client.Write {
-		start := hour(6*(i/units-300) + i%3*2)
+		start := hour(6*(i/units-300) + i%3%2)
 		w := booking(fmt.Sprint("Crew ", i%595), fmt.Sprint("Incident ", i%35), name(i), start, start.Add(time.Duration(2+i%2)*time.Hour))
 		w.ID = fmt.Sprint("h7:", i)
 		return w
 	})
-	own := func(i int) client.Write { // in a gap of every third unit
+	own := func(i int) client.Write { // in the gaps between those
 		start := hour(6*(i%40) + 4)
 		w := booking("Engine 41", "Incident 7", name(3*i), start, start.Add(time.Hour))
 		w.ID = fmt.Sprint("e41:", i)
