@@ -110,9 +110,9 @@ func TestViewsInASeason(t *testing.T) {
 		for _, view := range []struct{ user, replica, name, setUp, selector, pattern string }{
 			{engine, engineLaptop, "bookings", "", "main", "100 lost, 900 moved[^]*Rebook with[^]*Cancel booking"},
 			{engine, engineLaptop, "book", "", "#needs select", "any tender"},
-			{engine, engineLaptop, "nearby", `'place', 'U-7'`, "#free tr", "km"},
+			{engine, engineLaptop, "nearby", `'place', 'A-7'`, "#free tr", "km"},
 			{dispatcher, office, "board", `'board', {}`, ".bar", "Crew"},
-			{dispatcher, office, "board", `'board', {incident: 'Incident 7', place: 'U-7', days: 7}`, ".bar", "Incident 7"},
+			{dispatcher, office, "board", `'board', {incident: 'Incident 7', place: 'A-7', days: 7}`, ".bar", "Incident 7"},
 			{dispatcher, office, "unseen", "", "#unseen li", "cancelled"},
 			{dispatcher, office, "sheet", `'sheet', 'Incident 7'`, "#sheet", "End of the sheet"},
 			{dispatcher, office, "sites", "", "#site-table", "3 machines"},
@@ -136,12 +136,24 @@ func TestViewsInASeason(t *testing.T) {
 			browser.MustClose()
 		}
 	}
+
+	crew := r.open(engine, engineLaptop)
+	timed := func(what string, act, await func()) {
+		act()
+		began := time.Now()
+		await()
+		t.Logf("%s: %v", what, time.Since(began).Round(time.Millisecond))
+	}
+	timed("booking", func() { crew.book("T-14", "Engine 41") }, func() { crew.sees("#done", "Saved") })
+	timed("rebooking", func() { crew.pressLike("^Rebook with") }, func() { crew.sees("#summary", "99 lost") })
+	crew.press("Acknowledge all")
+	timed("acknowledging all", func() { crew.press("Acknowledge them all") }, func() { crew.seesNo("#summary", "") })
 }
 
 // enterSeason gives 4,900 units 2 million reservations. Then a dispatcher changes 1,000 of Engine 41's, and 20,000 others.
 func (r rig) enterSeason() {
 	const units, shifts = 4900, 409
-	name := func(unit int) string { return fmt.Sprint("U-", unit%units) }
+	name := func(unit int) string { return fmt.Sprint("A-", unit%units) }
 	send := func(user string, n int, write func(i int) client.Write) {
 		for first := 0; first < n; first += 10_000 {
 			var writes []client.Write
