@@ -85,7 +85,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [changes](changes.md): keeping what each owner knows in the replicated state, so that any device can be told.
 - [lists-without-an-index](lists-without-an-index.md): a page among two million bookings, at little cost to a commit.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
-- [page](page.md): how the web page keeps a changed result from going unnoticed.
+- [page](page.md): the web page keeps only an outbox, and reads the rest from the replica; signing in by a short code.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.
 - [the-fleet](the-fleet.md): seeing every laptop from an office over an idle link, and whose clock ends a token.
 - [windows](windows.md): what Windows asks of the storage code, and how a release is built.

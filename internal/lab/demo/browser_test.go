@@ -21,12 +21,14 @@ var (
 	patience    = flag.Duration("patience", 2*time.Minute, "how long to wait for the page to show something")
 )
 
-const (
-	laptopWidth, laptopHeight = 1280, 800
-	phoneWidth, phoneHeight   = 375, 700
+const axeFile = "../../../run/page-tools/node_modules/axe-core/axe.min.js" // .ci/client-tools installs it
 
-	axeFile = "../../../run/page-tools/node_modules/axe-core/axe.min.js" // .ci/client-tools installs it
-)
+type screen struct {
+	name          string
+	width, height int
+}
+
+var laptopScreen, phoneScreen = screen{"laptop", 1280, 800}, screen{"phone", 375, 700}
 
 func startBrowser(t *testing.T) *rod.Browser {
 	var binary string
@@ -52,8 +54,9 @@ func startBrowser(t *testing.T) *rod.Browser {
 
 // A tab is the page as one user has it open.
 type tab struct {
-	t    *testing.T
-	page *rod.Page
+	t      *testing.T
+	page   *rod.Page
+	screen screen
 }
 
 func openTab(t *testing.T, browser *rod.Browser, url string) tab {
@@ -61,8 +64,15 @@ func openTab(t *testing.T, browser *rod.Browser, url string) tab {
 	go page.EachEvent(func(e *proto.RuntimeExceptionThrown) {
 		t.Errorf("the page threw: %s", e.ExceptionDetails.Exception.Description)
 	})()
-	page.MustSetViewport(laptopWidth, laptopHeight, 1, false).MustNavigate(url)
-	return tab{t, page}
+	b := tab{t: t, page: page}.on(laptopScreen)
+	page.MustNavigate(url)
+	return b
+}
+
+func (b tab) on(s screen) tab {
+	b.page.MustActivate().MustSetViewport(s.width, s.height, 1, false)
+	b.screen = s
+	return b
 }
 
 const findVisible = `(selector, pattern) =>
@@ -145,6 +155,7 @@ func (b tab) tick(selector string) {
 func (b tab) fillIn(unit, crew string) {
 	b.t.Helper()
 	b.press("Book")
+	b.sees("#booking", "")
 	b.sees("#needs select", "any tender")
 	b.enter("#needs [name=resource]", unit)
 	b.pickWindow("#needs", hour(14), hour(18))
@@ -174,11 +185,9 @@ func (b tab) inspect(name string) {
 	} else if b.page.MustEval(`() => !window.axe`).Bool() {
 		must(proto.RuntimeEvaluate{Expression: string(axe)}.Call(b.page))
 	}
-	for _, size := range []struct {
-		name          string
-		width, height int
-	}{{"phone", phoneWidth, phoneHeight}, {"laptop", laptopWidth, laptopHeight}} {
-		b.page.MustActivate().MustSetViewport(size.width, size.height, 1, false)
+	defer b.on(b.screen)
+	for _, size := range []screen{phoneScreen, laptopScreen} {
+		b.on(size)
 		if got := b.page.MustEval(`() => document.documentElement.scrollWidth`).Int(); got > size.width {
 			b.t.Errorf("%s is %d px wide on a %s of %d", name, got, size.name, size.width)
 		}

@@ -3,11 +3,18 @@ package demo
 import (
 	"crypto/rand"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
 )
 
@@ -54,7 +61,7 @@ func TestReturnEndsInOneSummary(t *testing.T) {
 	crew.sees("#banner", "Connected. Nothing is waiting")
 
 	// Another device shows the same, at the cost of a few requests.
-	phone := r.open(engine, "camp-1-server")
+	phone := r.open(engine, "camp-1-server").on(phoneScreen)
 	phone.sees("#summary", summary)
 	phone.sees("#change-list li:first-child", fmt.Sprintf(`^LOST[^]*%s[^]*Rebook with T-22, 10 km away`, soon.Add(2*time.Hour).Format("15:04")))
 	phone.sees("#mine .card.final", "T-22[^]*Changed: you had T-14")
@@ -90,7 +97,7 @@ func TestReturnEndsInOneSummary(t *testing.T) {
 	phone.seesNo("#summary, #changes", "")
 	dispatch := r.open(dispatcher, office)
 	dispatch.press("Not seen")
-	dispatch.sees("#unseen", "Every crew has seen its changes")
+	dispatch.sees("#unseen-list", "Every crew has seen its changes")
 	if got := len(r.bookingsOf(engine)); got != 172 {
 		t.Errorf("the crew has %d bookings, want the 171 that moved and the one that it rebooked", got)
 	}
@@ -103,7 +110,7 @@ func TestSubstituteIsAtLeastAsCapable(t *testing.T) {
 	}
 	r.write(dispatcher, office, helicopter("H-20", "type2", 44), helicopter("H-30", "type3", 44.01), helicopter("H-10", "type1", 44.1),
 		booking("Hotshots 7", "", "H-20", hour(0), hour(24)))
-	crew := r.open(engine, office)
+	crew := r.open(engine, office).on(phoneScreen)
 
 	crew.fillIn("H-20", "Engine 41")
 	crew.sees(".tags label:has(:checked)", "^type2 or better$")
@@ -195,7 +202,7 @@ func TestPhoneSignsInWithoutALinkAndReloadsWithoutAReplica(t *testing.T) {
 	code := laptop.sees(".code", "").MustText()
 	laptop.inspect("code")
 
-	phone := openTab(t, r.browser.MustIncognito(), r.url(engineLaptop))
+	phone := openTab(t, r.browser.MustIncognito(), r.url(engineLaptop)).on(phoneScreen)
 	phone.enter("[name=secret]", "AAAA-AAAA")
 	phone.press("Sign in")
 	phone.sees("#refused", "wrong, used or too old")
@@ -232,6 +239,28 @@ func TestPhoneSignsInWithoutALinkAndReloadsWithoutAReplica(t *testing.T) {
 	if got := r.bookingsOf(engine); len(got) != 2 {
 		t.Errorf("want two bookings: %v", got)
 	}
+}
+
+func TestKeptPageGivesWayAfterARollback(t *testing.T) {
+	r := newRig(t, cluster.Spec{Voters: 1})
+	var rolledBack atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(r.url(office))))
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		switch {
+		case !rolledBack.Load():
+			proxy.ServeHTTP(w, request)
+		case request.URL.Path == "/":
+			io.WriteString(w, "<h1>The older page</h1>")
+		default:
+			http.NotFound(w, request)
+		}
+	}))
+	t.Cleanup(front.Close)
+	phone := openTab(t, r.browser, front.URL)
+	phone.patient().MustWait(`() => Boolean(navigator.serviceWorker?.controller)`)
+	rolledBack.Store(true)
+	phone.page.MustEval(`() => location.reload()`)
+	phone.sees("h1", "The older page")
 }
 
 func TestChangeFormUndoesNobodysChange(t *testing.T) {

@@ -56,15 +56,15 @@ func TestDispatcherWorksFromTheBoard(t *testing.T) {
 	dispatch.press("Take it out")
 	dispatch.sees(".outage", "Out of service: brakes")
 	dispatch.press("Not seen")
-	dispatch.sees("#unseen", `1 crew has yet to see 1 change\.[^]*Engine 41: 1 out of service`)
+	dispatch.sees("#unseen-list", `1 crew has yet to see 1 change\.[^]*Engine 41: 1 out of service`)
 	dispatch.pressLike("^Engine 41: ")
-	dispatch.sees("#unseen details li", `T-22 \(.*13:00–17:00\), out of service`)
+	dispatch.sees("#unseen-list details li", `T-22 \(.*13:00–17:00\), out of service`)
 	dispatch.inspect("not-seen")
 	crew := r.open(engine, engineLaptop)
 	crew.sees("#changes", "T-22 is out of service[^]*Nothing as capable is free")
 	crew.seesNo("nav a", "Holds|Not seen|Sheet")
 	crew.press("Got it")
-	dispatch.sees("#unseen", "Every crew has seen its changes")
+	dispatch.sees("#unseen-list", "Every crew has seen its changes")
 
 	dispatch.press("Board")
 	dispatch.press("Out of service: brakes")
@@ -75,7 +75,7 @@ func TestDispatcherWorksFromTheBoard(t *testing.T) {
 
 func TestHoldAndDivert(t *testing.T) {
 	r := newRig(t, oneCamp)
-	dispatch := openBoard(r)
+	dispatch := openBoard(r).on(phoneScreen)
 	dispatch.pressLike(`^H-3\s`)
 	dispatch.press("Hold for a camp")
 	dispatch.enter("dialog [name=hold]", "ridge")
@@ -124,18 +124,18 @@ func TestHoldAndDivert(t *testing.T) {
 	dispatch.press("Divert")
 	dispatch.sees(".bar.final", "Structure group")
 	dispatch.press("Not seen")
-	dispatch.sees("#unseen", "Engine 41: 1 lost")
+	dispatch.sees("#unseen-list", "Engine 41: 1 lost")
 
 	r.ok(r.lab.Heal(cutCamp))
 	crew.sees("#mine .card.final", "H-4")
 	crew.sees("#changes", "You had H-3. It was diverted by dispatch.[^]*Rebook with H-4")
 
 	dispatch.press("Holds")
-	dispatch.sees("#holds", "ridge, for camp-1[^]*In force[^]*H-3, H-4")
+	dispatch.sees("#hold-list", "ridge, for camp-1[^]*In force[^]*H-3, H-4")
 	dispatch.inspect("holds")
 	dispatch.press("End the hold")
 	dispatch.press("End it")
-	dispatch.sees("#holds", "There are no holds")
+	dispatch.sees("#hold-list", "There are no holds")
 }
 
 func TestSheetForTheNextShift(t *testing.T) {
@@ -155,7 +155,7 @@ func TestSheetForTheNextShift(t *testing.T) {
 	dispatch.press("Sheet")
 	dispatch.enter("#sheet-form [name=incident]", "Cedar Ridge")
 	dispatch.pickWindow("#sheet-form", hour(6), hour(18))
-	dispatch.sees("#sheet", `CUT OFF since[^]*ICS-220[^]*`+
+	dispatch.sees("#paper", `CUT OFF since[^]*ICS-220[^]*`+
 		`1\s+Engine 41\s+H-3 helicopter · type1, tank\s+10:00 to 14:00\s+FINAL\s+`+
 		`2\s+Engine 9\s+H-1 .*15:00 to 17:00\s+HELD[^]*ICS-204[^]*`+
 		`3\s+Engine 41\s+T-31 .*TENTATIVE\s+CHANGED, was T-14, 06:00 to 12:00\. Crew has not seen this\.\s+`+
@@ -166,8 +166,8 @@ func TestSheetForTheNextShift(t *testing.T) {
 	// What changes after printing is marked on the next sheet, although its crew knows of it.
 	paper := must(io.ReadAll(must(dispatch.page.PDF(&proto.PagePrintToPDF{}))))
 	r.write(engine, engineLaptop, booking("Engine 41", "Cedar Ridge", "T-51", hour(9), hour(11)), client.Write{Cancel: &client.Cancel{Booking: booked[3].ID}})
-	dispatch.sees("#sheet tr", "T-51.*NEW OR CHANGED since the sheet of")
-	dispatch.sees("#sheet tr", "T-22.*GONE since the sheet of")
+	dispatch.sees("#paper tr", "T-51.*NEW OR CHANGED since the sheet of")
+	dispatch.sees("#paper tr", "T-22.*GONE since the sheet of")
 
 	// The board is printed with its times, and without the controls.
 	dispatch.press("Board")

@@ -113,8 +113,8 @@ func TestViewsInASeason(t *testing.T) {
 			{engine, engineLaptop, "nearby", `'place', 'A-7'`, "#free tr", "km"},
 			{dispatcher, office, "board", `'board', {}`, ".bar", "Crew"},
 			{dispatcher, office, "board", `'board', {incident: 'Incident 7', place: 'A-7', days: 7}`, ".bar", "Incident 7"},
-			{dispatcher, office, "unseen", "", "#unseen li", "cancelled"},
-			{dispatcher, office, "sheet", `'sheet', 'Incident 7'`, "#sheet", "End of the sheet"},
+			{dispatcher, office, "unseen", "", "#unseen-list li", "cancelled"},
+			{dispatcher, office, "sheet", `'sheet', 'Incident 7'`, "#paper", "End of the sheet"},
 			{dispatcher, office, "sites", "", "#site-table", "3 machines"},
 		} {
 			// Each is opened from nothing: no files, no fleet and no earlier answers.

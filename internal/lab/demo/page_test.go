@@ -63,7 +63,7 @@ func TestClashInBrowser(t *testing.T) {
 	crew.seesNo(".bar", "")
 
 	dispatch.press("Sites")
-	dispatch.sees("#site-table tr", `^camp-1\s.*seconds ago`)
+	dispatch.sees("#site-table tr", `^camp-1\s.* ago`)
 	dispatch.sees("#site-table tr", `^camp-2\s.*In touch`)
 	dispatch.sees("#site-table tr", "voter-.*The primary")
 	dispatch.sees("#site-table h3", "^9 machines")

@@ -24,7 +24,8 @@ const REREAD_MS = 1000;
 let changes = cache.get('changes', { some: [] }).some;
 let headline = cache.get('changes', { headline: '' }).headline;
 let shown = SHOWN_FIRST;
-let offers = new Map(); // by mark: a unit, null if none is free, or undefined while that is unknown
+const offers = new Map(); // by mark: a unit, or null if none is free
+const sought = new Set(); // the marks whose offers are recent
 
 export const changeOf = (id) => changes.find((change) => change.booking === id);
 
@@ -94,17 +95,17 @@ function showMore() {
   $(`[data-key="${CSS.escape(`${next.booking} seen`)}"]`).focus();
 }
 
-// Only the changes on show get an offer, and only while they are in view.
+// Only the changes on show get an offer, and only while they are in view. An old offer stays until
+// the new one comes, so that no button moves from under a finger.
 async function seekOffers() {
   if ($('#changes').closest('[hidden]')) return;
-  const asked = offers;
-  const lacking = changes.slice(0, shown).filter((change) => !asked.has(change.mark) && replaceable(change).length === 1);
-  if (!lacking.length) return;
-  await Promise.all(lacking.map(async (change) => {
-    asked.set(change.mark, undefined);
-    asked.set(change.mark, await offerFor(replaceable(change)[0]).catch(() => undefined));
+  const due = changes.slice(0, shown).filter((change) => !sought.has(change.mark) && replaceable(change).length === 1);
+  if (!due.length) return;
+  await Promise.allSettled(due.map(async (change) => {
+    sought.add(change.mark);
+    offers.set(change.mark, await offerFor(replaceable(change)[0]));
   }));
-  if (asked === offers) drawChanges();
+  drawChanges();
 }
 
 export function drawChanges() {
@@ -115,7 +116,7 @@ export function drawChanges() {
   $('#summary').hidden = !all.length;
   say($('#summary-words'), all.length ? `Your bookings have changed${isCatchingUp() ? ', so far' : ''}: ${headline}.` : '');
   document.title = all.length ? `(${all.length}) Changes · Emberline` : 'Emberline';
-  fill($('#change-list'), JSON.stringify([some, replacing, some.map(({ mark }) => offers.get(mark) ?? `${offers.get(mark)}`), fleet.size, behind.stale]),
+  fill($('#change-list'), JSON.stringify([some, replacing, some.map(({ mark }) => offers.has(mark) && offers.get(mark)), fleet.size, behind.stale]),
     some.map((change, i) => card(change, replacing[i])));
   $('#more-changes').hidden = all.length <= shown;
   say($('#more-changes'), `Show more (${(all.length - some.length).toLocaleString()} left)`);
@@ -124,9 +125,9 @@ export function drawChanges() {
   seekOffers();
 }
 
-// forgetOffers has them sought again, since what is free has changed.
-export function forgetOffers() {
-  offers = new Map();
+// renewOffers has them sought again, since what is free may have changed.
+export function renewOffers() {
+  sought.clear();
   drawChanges();
 }
 

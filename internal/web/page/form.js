@@ -14,9 +14,10 @@ const fields = form.elements;
 // What the form is for: {amending} has the booking and its version when the form was opened,
 // {replaces} the mark of a lost booking, and {divert} is true for that. back is the view to return to.
 let purpose = {};
+let touched = false;
 
 function reset(slots = [], to = {}) {
-  purpose = to;
+  [purpose, touched] = [to, false];
   const { amending, divert } = to;
   $('#needs').replaceChildren(...(slots.length ? slots : [nextShift()]).map((slot) => needFields(slot, amending || divert)));
   say($('#booking-title'), amending ? 'Change this booking' : divert ? 'Divert a unit: say who is to have it' : 'Book');
@@ -90,7 +91,8 @@ export function startForm() {
     $('#send').ariaDisabled = null;
   };
   addEventListener('fleet', () => [...$('#needs').children].forEach(showFields));
-  // A change that was left unsaved must not be mistaken for a new booking later.
-  addEventListener('hashchange', () => location.hash !== '#book' && purpose.back && reset());
+  form.oninput = () => { touched = true; };
+  // A change that was left unsaved must not pass for a new booking later, and the times that a new one starts with grow old.
+  addEventListener('hashchange', () => (purpose.back ? location.hash !== '#book' : !touched) && reset());
   reset();
 }

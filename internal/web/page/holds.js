@@ -66,9 +66,9 @@ function card(hold) {
       button('End the hold', busy(() => end(hold)), { 'data-key': `${id} end` })));
 }
 
-const draw = (holds) => fill($('#holds'), JSON.stringify(holds),
+const draw = (holds) => fill($('#hold-list'), JSON.stringify(holds),
   holds.length ? h('ul', { class: 'cards' }, holds.map(card)) : h('p', { class: 'quiet' }, 'There are no holds.'));
 
-export const refreshHolds = latest(() => getAll('/v1/holds', 'holds'), draw, excuse($('#holds')));
+export const refreshHolds = latest(() => getAll('/v1/holds', 'holds'), draw, excuse($('#hold-list')));
 
 $('#new-hold').onclick = () => editHold({});

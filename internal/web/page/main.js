@@ -2,7 +2,7 @@
 import { get } from './api.js';
 import { drawBanner, status } from './banner.js';
 import { refreshBoard } from './board.js';
-import { drawChanges, forgetOffers, keepListening } from './changes.js';
+import { drawChanges, renewOffers, keepListening } from './changes.js';
 import { $, every, say, sleep } from './dom.js';
 import { fleet, loadFleet, recallFleet, suggest } from './fleet.js';
 import { startForm } from './form.js';
@@ -57,7 +57,7 @@ function showView() {
   for (const section of document.querySelectorAll('[data-view]')) section.hidden = section.dataset.view !== view;
   for (const link of document.querySelectorAll('header a')) link.ariaCurrent = link.hash === `#${view}` ? 'page' : null;
   refreshView();
-  forgetOffers();
+  renewOffers();
 }
 
 async function refreshStatus() {
@@ -81,10 +81,17 @@ function on(event, ...tasks) {
 }
 
 // Browsers allow a service worker only over TLS or on the machine itself. Elsewhere the page does without.
-function keepFiles() {
+async function keepFiles() {
   const address = '/page/worker.js';
+  const workers = navigator.serviceWorker;
+  // After a rollback to a release without a worker, the kept files would hide that release's page for ever.
+  if (workers?.controller && (await fetch(address, { method: 'HEAD' })).status === 404) {
+    await (await workers.getRegistration()).unregister();
+    location.reload();
+    return;
+  }
   const policy = globalThis.trustedTypes?.createPolicy('worker', { createScriptURL: () => address });
-  navigator.serviceWorker?.register(policy?.createScriptURL(address) ?? address, { scope: '/' }).catch(console.warn);
+  await workers?.register(policy?.createScriptURL(address) ?? address, { scope: '/' });
 }
 
 function start() {
@@ -99,7 +106,7 @@ function start() {
   on('hashchange', showView);
   on('outbox', drawAnswers, drawMine, drawChanges, keepListening);
   on('changes', drawChanges, drawMine, () => currentView() === 'bookings' && refreshView());
-  on('wrote', clearDone, refreshView, forgetOffers);
+  on('wrote', clearDone, refreshView, renewOffers);
   on('behind', drawStale, refreshView);
   on('fleet', drawChanges, () => ['board', 'nearby'].includes(currentView()) && refreshView());
   drawAnswers();
@@ -111,10 +118,10 @@ function start() {
   every(STATUS_MS / 4, keepView);
   every(RETRY_MS, async () => keepListening());
   every(RETRY_MS, flush);
-  every(IDLE_MS, () => sleep(IDLE_MS).then(forgetOffers));
+  every(IDLE_MS, () => sleep(IDLE_MS).then(renewOffers));
   import('/demo/switches.js').catch(() => {}); // it exists only under `emberline demo`
 }
 
-keepFiles();
+keepFiles().catch(console.warn);
 addEventListener('hashchange', followLink);
 if (!followLink()) (token ? start : showSignIn)();

@@ -37,7 +37,7 @@ function printed({ incident, shift }) {
 }
 
 function notePrinted() {
-  if (!onShow || $('#sheet').closest('[hidden]')) return;
+  if (!onShow || $('#paper').closest('[hidden]')) return;
   const lines = linesOf(onShow).map(({ key, booking, slot }) => [key, { id: booking.id, crew: crewOf(booking), slot }]);
   cache.set('printed', { title: JSON.stringify([onShow.incident, onShow.shift]), at: Date.now(), lines: Object.fromEntries(lines) });
 }
@@ -86,7 +86,7 @@ function draw(sheet) {
   const doubt = behind.stale ? 'STALE' : status?.out_of_touch_s > 0 && `CUT OFF since ${moment(Date.now() - status.out_of_touch_s * 1000)}`;
   const prepared = `Prepared ${full(Date.now())} by ${user.name} at ${status?.replica}. Times are ${zone}.`;
 
-  fill($('#sheet'), JSON.stringify([sheet, last?.at, prepared, doubt, fleet.size]),
+  fill($('#paper'), JSON.stringify([sheet, last?.at, prepared, doubt, fleet.size]),
     h('h3', {}, `Assignments: ${incident}`),
     h('p', {}, h('strong', {}, `Operational period: ${full(shift.start)} to ${full(shift.end)}`)),
     h('p', {}, prepared, doubt && h('strong', {}, ` This machine is ${doubt}, so later changes are missing.`)),
@@ -99,7 +99,7 @@ function draw(sheet) {
 
 export const refreshSheet = latest(load, draw, (error) => {
   onShow = null;
-  excuse($('#sheet'))(error);
+  excuse($('#paper'))(error);
 });
 
 const begins = new Date();

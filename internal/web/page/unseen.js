@@ -35,7 +35,7 @@ function draw({ changes, counts }) {
   }
   const partial = total > changes.length || crews.size > CREWS_MAX;
   meet(changes);
-  fill($('#unseen'), JSON.stringify([changes, total, thisMinute()]),
+  fill($('#unseen-list'), JSON.stringify([changes, total, thisMinute()]),
     h('p', { class: 'story' }, total
       ? `${total > changes.length ? 'At least ' : ''}${count(crews.size, 'crew')} ${crews.size === 1 ? 'has' : 'have'} yet to see ${count(total, 'change')}.`
       : 'Every crew has seen its changes, as far as this machine knows.'),
@@ -43,7 +43,7 @@ function draw({ changes, counts }) {
     h('ul', { class: 'cards' }, [...crews].slice(0, CREWS_MAX).map(crewCard)));
 }
 
-export const refreshUnseen = latest(load, draw, excuse($('#unseen')));
+export const refreshUnseen = latest(load, draw, excuse($('#unseen-list')));
 
 form.onchange = refreshUnseen;
 form.onsubmit = (event) => {
