@@ -73,8 +73,13 @@ func standingOf(view state.Reader, b state.Booking) client.Booking {
 	return answer
 }
 
+// isCovered looks at the write, since a committed booking is tentative too once a receipt has hidden one of its slots.
 func isCovered(view state.Reader, b *state.Booking) bool {
-	return b.Tentative && !b.Cancelled && view.Sure(b.Version)
+	if !b.Tentative || b.Cancelled {
+		return false
+	}
+	last, _ := view.Lookup(b.Version)
+	return last.Commit == 0 && view.Sure(b.Version)
 }
 
 func claimsOf(view state.Reader, claims []state.Claim) []client.Claim {
