@@ -65,11 +65,21 @@ func standingOf(view state.Reader, b state.Booking) client.Booking {
 	} else if b.Cancelled {
 		answer.Status = client.Cancelled
 	}
+	answer.Covered = isCovered(view, &b)
 	for _, slot := range b.Slots {
 		_, tentative, _ := view.Resource(slot.Resource)
 		answer.ServiceTentative = answer.ServiceTentative || tentative
 	}
 	return answer
+}
+
+// isCovered looks at the write, since a committed booking is tentative too once a receipt has hidden one of its slots.
+func isCovered(view state.Reader, b *state.Booking) bool {
+	if !b.Tentative || b.Cancelled {
+		return false
+	}
+	last, _ := view.Lookup(b.Version)
+	return last.Commit == 0 && view.Sure(b.Version)
 }
 
 func claimsOf(view state.Reader, claims []state.Claim) []client.Claim {
