@@ -2,7 +2,7 @@
 
 **Decision.** A check that has never failed proves little. So after the core was rebuilt, we planted all the earlier bugs again, or their equivalents, and seven new ones. No plant was committed.
 
-**Figure.** All 28 are caught. The simulation catches 26, of which 25 within 300 seeds. It can't see Pebble, and it misses plant 24; each has a test of its own.
+**Figure.** All 28 are caught. So are the 18 that were added for [receipts](#receipts-and-urgent-writes). Of the 28 the simulation catches 26, of which 25 within 300 seeds. It can't see Pebble, and it misses plant 24; each has a test of its own.
 
 **We would do it again** after any change that replaces one of the mechanisms below.
 
@@ -50,6 +50,35 @@ It judged only whether a batch ended up half committed, but a small batch travel
 **Plant 24 needs a long replay and a reader between two of its slices.** Only a race with real processes caught it, so it now has a test that does so every time.
 
 **Plants 9, 17, 22 and 25 hang on few seeds**, because each needs a bulk of writes, a costly batch or three accidents. All four fell within the usual 1,000.
+
+## Receipts and urgent writes
+
+Eighteen more went in the same way when receipts were new, each for up to 300 seeds. The simulation catches 17, and a unit test catches the other. Seeds marked ³ ran with `--thief`, and ⁴ with `--owners`.
+All but 33, 41 and 44 ran at `945328b`.
+
+| | bug | sim: first seed, and check |
+|-|-|-|
+| 27 | a receipt has the wrong commit number | 1, P4 |
+| 28 | the session forgets a result that came early | 3, P4 |
+| 29 | the session forgets that it has read a view with receipts | 32, P4 |
+| 30 | the committed view doesn't wait for the log | 3, P4 |
+| 31 | a receipt's rows are shown as tentative | 27, P4 |
+| 32 | a receipt hides the later writes of its stream | 3, views |
+| 33 | older bookings don't give way to a receipt | 66, the model of calendars |
+| 34 | receipts stay in the order in which they came | 3, a panic |
+| 35 | a receipt is taken after a gap in its stream | 282, views ³ |
+| 36 | the hub doesn't pass receipts round | 44, a cut-off camp disagrees |
+| 37 | receipts are not saved | 13, P4 |
+| 38 | their signature is not checked | 2, P4 ³ |
+| 39 | the signature leaves the result out | 2, P4 ³ |
+| 40 | ordinary writes pass the backlog too | 8, order |
+| 41 | an urgent copy is not taken for a retry | 1, P3 |
+| 42 | an urgent write queues without saying so | 1, urgent |
+| 43 | a receipt leaves no notice for the owner | 3, P9 ⁴ |
+| 44 | a tentative book overwrites what a receipt has amended | none of 300; `state.TestATentativeWriteLeavesAloneWhatAnEarlyAmendMadeOfItsBooking` fails |
+
+**Plant 33 was missed at first.** Random writes seldom take a slot that only a missing commit has freed, so the fault "slow log" now has an office and a camp do just that.
+Plant 44 was a real bug, which one seed in 300 found before that change.
 
 ## The first round
 

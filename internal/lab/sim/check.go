@@ -127,6 +127,9 @@ func (p *process) checkTentative() {
 		return
 	}
 	w.tally["views replayed"]++
+	if view.Hasty() {
+		w.tally["hasty views"]++
+	}
 	if lagging {
 		w.tally["views replayed behind the head"]++
 	}

@@ -3,9 +3,11 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"emberline/client"
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
@@ -14,9 +16,10 @@ import (
 )
 
 const (
-	starvedRetry  = 50 * ms
-	finalPatience = 2 * time.Second
-	earlyMax      = 16
+	starvedRetry    = 50 * ms
+	finalPatience   = 2 * time.Second
+	extraClientsMax = 3 // beyond those of the scenario
+	earlyMax        = 16
 )
 
 // starve has commits only trickle down to a camp for a while, as they would behind a million others.
@@ -27,7 +30,29 @@ func (w *world) starve(*machine) bool {
 	if w.oneIn(3) { // and the link goes before the log has come
 		w.afterFault(camp.starvedUntil-w.now, func() { w.cutFor(camp, w.spell()) })
 	}
+	w.afterFault(w.between(0, 2*time.Second), func() { w.handSlotTo(camp) })
 	return true
+}
+
+// handSlotTo has an office free a slot and make a booking, and a camp then take that slot and amend that
+// booking. The camp's receipts so rest on commits that it lacks, which random writes seldom do.
+func (w *world) handSlotTo(camp *site) {
+	held := calendarsOf(w.ledger.tables)
+	if len(held) == 0 || len(w.clients) > w.Clients+extraClientsMax {
+		return
+	}
+	c, name, r := pick(w.chance, held...), fmt.Sprint("relief-", len(w.clients)), w.requests
+	slot := []client.Need{{Resource: c.resource, Start: c.Start.Time(), End: c.End.Time()}}
+	w.addClient(name+"-desk", pick(w.chance, w.voters()...), 1000).unsure = []replica.Submission{
+		r.submission(&client.Write{ID: name + ":free", Cancel: &client.Cancel{Booking: c.booking}}),
+		r.submission(&client.Write{ID: name + ":make", Book: &client.Book{Needs: r.needs(hoursOfBulk)}}),
+	}
+	w.afterFault(w.Think+500*ms, func() {
+		w.addClient(name, pick(w.chance, w.membersOf(camp)...), 1000).unsure = []replica.Submission{
+			r.submission(&client.Write{ID: name + ":take", Book: &client.Book{Needs: slot}}),
+			r.submission(&client.Write{ID: name + ":amend", Amend: &client.Amend{Booking: name + ":make", Needs: r.needs(hoursOfBulk)}}),
+		}
+	})
 }
 
 // starved reports whether commits are to stay unsent for now. Those that do go are cut to one block.
