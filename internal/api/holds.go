@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"emberline/client"
 	"emberline/internal/booking"
@@ -75,9 +77,9 @@ func serviceWindowsOf(view state.Reader, resource string, during state.Window) (
 func holdOf(op *client.PutHold) (h *state.HoldTerms, p *client.Problem) {
 	if h = (&state.HoldTerms{ID: op.ID}); len(op.Resources) == 0 {
 		if op.Resources == nil {
-			p = invalid("resources", "is missing", "list the resources to hold, or give an empty list to end the hold")
+			return h, invalid("resources", "is missing", "list the resources to hold, or give an empty list to end the hold")
 		}
-		return h, p // the other terms mean nothing
+		return h, checkIdleTerms(op)
 	}
 	if op.When != client.Always && op.When != client.CutOff {
 		return h, invalid("when", "is missing or unknown", "give always or cut_off")
@@ -85,6 +87,20 @@ func holdOf(op *client.PutHold) (h *state.HoldTerms, p *client.Problem) {
 	h.Site, h.Resources, h.Always = op.Site, op.Resources, op.When == client.Always
 	h.Window, p = windowOf(op.Start, op.End)
 	return h, p
+}
+
+// checkIdleTerms checks the terms that come with the end of a hold. They mean nothing, but the
+// OpenAPI document gives each a form.
+func checkIdleTerms(op *client.PutHold) *client.Problem {
+	if op.When != "" && op.When != client.Always && op.When != client.CutOff {
+		return invalid("when", "is unknown", "give always or cut_off, or leave it out")
+	}
+	if len(op.Site) > booking.NameMax || strings.ContainsFunc(op.Site, unicode.IsControl) {
+		return invalid("site", "is not the name of a site", "leave it out")
+	}
+	anyMinute := time.Unix(0, 0)
+	_, p := windowOf(cmp.Or(op.Start, anyMinute), cmp.Or(op.End, anyMinute))
+	return p
 }
 
 func holdAsSent(h *state.HoldTerms) *client.PutHold {
