@@ -3,9 +3,27 @@
 **Decision.** Inside a hold that is in force, a slot goes only to a write of that site which was shown that very slot. A replica says `covered_by` only if nothing tentative can take the slot back,
 and the primary records which of five causes broke a cover. [docs/api.md](../docs/api.md#holds) has the rules.
 
-**Figure.** FIGURES
+**Figure.** In `settle --size small --holds`, 9.5% of the camp's blind books and amends changed, against 20.7% with `keep` alone. Other sites' rejections rose from 14.6% to 15.6%.
 
 **We would undo** the one rule if crews often needed to amend old bookings inside another site's hold, which it forbids. We would drop dormant holds if `gap` turned out to be common.
+
+## Measured
+
+One seed, on a machine that others were using. Each row is the last of its runs; the one before gave 21.6 and 9.5 for the first column.
+
+| `settle --size small` | changed | of which first `pending` | covered | camp's first choices | others' first choices | others rejected | held resources idle | bytes up a write |
+|-|-|-|-|-|-|-|-|-|
+| `--keep-shown` | 20.7 | 2.1 | | 20.3 | 19.5 | 14.6 | 59.4 | 10.8 |
+| `--holds` | 9.5 | 1.4 | 58.3 | 14.4 | 17.3 | 15.6 | 59.5 | 11.1 |
+
+The aims were 20 and 10, so **`keep` alone misses its aim**. A write that was acknowledged as `pending` counts as changed. Without those the figures are 18.6 and 8.1, which is what
+[the rules give without replicas](which-resources-to-hold.md). We think that they come from the benchmark's resending, which puts a session ahead of its replica, at up to 10,000 writes a second.
+
+250 covered results changed, of about 87,000: 221 by `same_site` and 29 by `edited`. None lacked a cause. In the run before, 213 of 218 such `same_site` had lost to a resent copy of the very same write.
+That cause is recorded on the covered copy, which is the duplicate. A client that resends only for want of an answer never sees such a cover.
+
+An earlier run failed the model's check, on one write that was waiting for its commit. Its data was not kept, so the cause is unproved. We found one fault that fits, and mended it:
+a wait that ran out gave a fresh tentative answer, and not the one that the write records. Two whole runs since have agreed with the model.
 
 ## The parts
 
@@ -40,6 +58,20 @@ One case fits none of the five words well. A covered amend can be broken, and th
 
 The number of a server's waiting writes never reaches zero in a busy camp, and it lags while the server catches up. So the server itself says whether it still has writes from the time when it was out of touch.
 Voters share what they hear of servers, apart from what they hear of sites, since a laptop that is in town must not make its camp seem connected.
+
+## How many files an operation touches
+
+`move` came first, and touched 15 files outside the tests and the lab. Eight were in `booking`, each with one more case in a switch. So an operation is now one type and one row of a table, in `booking/operation.go`.
+These files name each addition today:
+
+| | `booking` | `state` | `api` | `client` | command line | others | all |
+|-|-|-|-|-|-|-|-|
+| `move` | 3 | | 4 | 1 | 2 | | 10 |
+| Service windows | 4 | 4 | 4 | 2 | 1 | | 15 |
+| Divert | 10 | | 2 | 1 | 1 | 1 | 15 |
+| Holds | 6 | 4 | 7 | 3 | 1 | 1 | 22 |
+
+Nothing in `bayou`, the store or the commit group names any of them. Divert is spread out because it is a part of `book` and `amend`, and not an operation. The API still takes four files for each operation.
 
 ## Checks
 
