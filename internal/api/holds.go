@@ -73,14 +73,14 @@ func serviceWindowsOf(view state.Reader, resource string, during state.Window) (
 }
 
 func holdOf(op *client.PutHold) (h *state.HoldTerms, p *client.Problem) {
-	if h = (&state.HoldTerms{ID: op.ID}); len(op.Resources) == 0 {
-		if op.Resources == nil {
-			p = invalid("resources", "is missing", "list the resources to hold, or give an empty list to end the hold")
-		}
-		return h, p // the other terms mean nothing
-	}
-	if op.When != client.Always && op.When != client.CutOff {
+	h, ends := &state.HoldTerms{ID: op.ID}, len(op.Resources) == 0
+	switch {
+	case op.Resources == nil:
+		return h, invalid("resources", "is missing", "list the resources to hold, or give an empty list to end the hold")
+	case op.When != client.Always && op.When != client.CutOff && (op.When != "" || !ends):
 		return h, invalid("when", "is missing or unknown", "give always or cut_off")
+	case ends:
+		return h, nil // the other terms mean nothing
 	}
 	h.Site, h.Resources, h.Always = op.Site, op.Resources, op.When == client.Always
 	h.Window, p = windowOf(op.Start, op.End)

@@ -140,6 +140,7 @@ func TestDispatchersWritesAreChecked(t *testing.T) {
 		{"put_hold.resources[1]", hold(`"site":"camp-1","when":"always","resources":["T-1","T-1"],` + window)},
 		{"put_hold.site", hold(`"when":"always","resources":["T-1"],` + window)},
 		{"put_hold.when", hold(`"site":"camp-1","when":"never","resources":["T-1"],` + window)},
+		{"put_hold.when", hold(`"when":"never","resources":[]`)},
 		{"put_hold.end", hold(`"site":"camp-1","when":"always","resources":["T-1"],` + back)},
 		{"put_hold.id", `{"put_hold":{"resources":[]}}`},
 		{"switch_hold", `{"switch_hold":{"id":"h","if_version":"a","in_force":true}}`},
