@@ -17,7 +17,7 @@ type tortureCmd struct {
 	Duration time.Duration `default:"1m" help:"How long to write and inject faults."`
 	Seed     uint64        `default:"1" help:"Fixes the writes and the draw of faults, though not their timing."`
 	Rate     uint          `default:"1000" help:"Writes a second, in all."`
-	Drills   bool          `default:"true" negatable:"" help:"After the faults, run the drills, which take about a minute."`
+	Drills   bool          `default:"true" negatable:"" help:"After the faults, run the drills, which take about three minutes."`
 	Backlog  uint          `default:"20000" help:"Bookings with which a camp returns to a fully booked fleet, in a drill. Another drill has a twentieth as many costly ones."`
 	shapeFlags
 	KeepLog int    `default:"2000" help:"Committed writes that a replica keeps; few, so that returning replicas catch up from trimmed history."`

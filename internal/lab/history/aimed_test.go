@@ -30,7 +30,9 @@ func (s *script) listen(at, lastEvent string) {
 	s.op(1, at, Op{Kind: Listen, Key: "a", LastEvent: lastEvent, Aside: true, Code: http.StatusOK})
 }
 
-func (s *script) tell(event string, r Result) { s.add(Event{Told: &Told{1, event, r}}) }
+func (s *script) tell(event string, r Result) {
+	s.add(Event{Told: &Told{Client: 1, Event: event, Result: r}})
+}
 
 // shows has a replica show client 1 the same result for the given time.
 func (s *script) shows(at string, r Result, lasting time.Duration) {

@@ -18,10 +18,13 @@ func (c *checker) judgeCalendar(e *Event) {
 	if !c.judgeHolds(e) {
 		return
 	}
-	steps := c.misfits(e)
+	early := c.mayHaveEarly(e)
+	steps := c.misfits(e, early)
 	reach := c.timeline.reach(e.At)
 	if commit, ok := firstFit(steps, floor, reach); ok {
-		c.session(op).see(commit)
+		if c.session(op).see(commit); early {
+			c.seeLines(e)
+		}
 		return
 	}
 	involved := c.oddOnes(op, floor)
@@ -31,6 +34,17 @@ func (c *checker) judgeCalendar(e *Event) {
 	}
 	c.fail(Final, e, involved, "%s shows a calendar of %s that fits no commit up to %d; from commit %d it differs in %v",
 		op.Replica, op.Key, reach, floor, involved)
+}
+
+// seeLines notes the committed lines of a calendar that may lie ahead of the log.
+func (c *checker) seeLines(e *Event) {
+	for _, h := range e.Op.Holds {
+		r := c.request(h.ID)
+		i := slices.IndexFunc(r.versions, func(v version) bool { return clash(v.slots, []Slot{{Resource: e.Op.Key, Window: h.Window}}) })
+		if h.State == Committed && i >= 0 {
+			c.see(e, r.versions[i].from, row{booking: r.id})
+		}
+	}
 }
 
 // judgeHolds checks what can be said of a calendar's lines without knowing when it was served.
@@ -66,9 +80,9 @@ type step struct {
 }
 
 // misfits returns, sorted, the steps in the number of lines by which the calendar in e differs from the
-// committed state.
-func (c *checker) misfits(e *Event) []step {
-	op := e.Op
+// committed state. A view with early results may have a line before its commit, and lack one whose end is on its way.
+func (c *checker) misfits(e *Event, early bool) []step {
+	op, reach := e.Op, c.timeline.reach(e.At)
 	steps := []step{{0, 0}}
 	for _, h := range op.Holds {
 		if h.State == Committed {
@@ -76,11 +90,22 @@ func (c *checker) misfits(e *Event) []step {
 		}
 	}
 	for t := range c.timeline.tenures(op.Key, op.Window) {
+		from, known := t.from, c.floorOf(op, row{booking: t.booking.id})
 		if op.shows(t) {
-			steps = append(steps, step{t.from, -1}, step{t.until, +1})
+			if from <= reach && early && c.mayBeEarly(e, from) {
+				from = 0
+			}
+			if known < t.until || known == c.floor(op) {
+				steps = append(steps, step{from, -1}, step{t.until, +1})
+			}
 			continue
 		}
-		from := t.from
+		if early && t.until <= reach && c.mayBeEarly(e, t.until) {
+			continue
+		}
+		if from <= known && known > c.floor(op) {
+			from = 0 // the client has seen it ahead of the log
+		}
 		if !op.CommittedView {
 			// A tentative amend or cancel takes a committed hold out of this view.
 			for _, change := range t.booking.changes {

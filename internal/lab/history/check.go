@@ -28,6 +28,9 @@ type checker struct {
 	calm     time.Duration
 	settled  *Event // the latest
 	changes  *changes
+	services map[string]service
+	sites    sites
+	holds    holds
 
 	sessions map[int]*session
 	aside    session // of the request in hand, if it is outside its client's
@@ -37,6 +40,9 @@ type checker struct {
 	torn     []tornBatch
 	origins  map[string]*origin
 	digests  map[uint64]Status
+	owners   *owners
+	// earlyUpTo is, by site, the highest commit that may have reached it ahead of the log.
+	earlyUpTo map[string]uint64
 }
 
 // Check judges the record of a run that began with an empty cluster.
@@ -45,17 +51,22 @@ type checker struct {
 // against that.
 func Check(record Record) (*Report, error) {
 	c := &checker{
-		report:   Report{Broken: map[Promise]int{}, Outcomes: map[string]int{}, Answers: map[string]int{}, Met: map[string]int{}},
-		requests: map[string]*request{},
-		faults:   newFaults(),
-		timeline: newTimeline(),
-		changes:  newChanges(),
-		sessions: map[int]*session{},
-		streams:  map[int]*stream{},
-		pasts:    map[string]*past{},
-		paces:    map[string]pace{},
-		origins:  map[string]*origin{},
-		digests:  map[uint64]Status{},
+		report:    Report{Broken: map[Promise]int{}, Outcomes: map[string]int{}, Answers: map[string]int{}, Met: map[string]int{}},
+		requests:  map[string]*request{},
+		faults:    newFaults(),
+		timeline:  newTimeline(),
+		changes:   newChanges(),
+		services:  map[string]service{},
+		sites:     sites{},
+		holds:     holds{map[string]string{}, map[string][]uint64{}},
+		owners:    newOwners(),
+		earlyUpTo: map[string]uint64{},
+		sessions:  map[int]*session{},
+		streams:   map[int]*stream{},
+		pasts:     map[string]*past{},
+		paces:     map[string]pace{},
+		origins:   map[string]*origin{},
+		digests:   map[uint64]Status{},
 	}
 	if err := record(c.learn); err != nil {
 		return nil, err
@@ -80,6 +91,10 @@ func (c *checker) learn(e *Event) {
 		if r := c.request(e.Op.Key); len(r.bodies) > 1 {
 			r.made = e.Op.Booking
 		}
+	case e.Op != nil && e.Op.Status != nil:
+		c.learnStatus(e)
+	case e.Fault != nil && e.Fault.Action == Move:
+		c.sites.learnMove(e.At, e.Fault)
 	case e.Fault != nil && e.Fault.Action == Exit:
 		c.fail(StaysUp, e, nil, "%s stopped by itself: %s", e.Fault.Replica, e.Fault.Detail)
 		c.faults.learn(e.At, e.Fault)
@@ -105,7 +120,7 @@ func (c *checker) judge(e *Event) {
 	case e.Fault != nil && e.Fault.Action == Calm:
 		c.calm = e.At
 	case e.Fault != nil:
-		c.past(e.Fault.Replica).suffer(e.Fault.Action)
+		c.past(e.Fault.Replica).suffer(e.Fault.Action, c.timeline.reach(e.At))
 	}
 }
 
@@ -126,6 +141,9 @@ func (c *checker) judgeOp(e *Event) {
 	}
 	c.aside = session{}
 	c.session(op).see(op.Seen)
+	if r := c.requests[op.SeenEarly]; r != nil && r.commit != never {
+		c.session(op).seeEarly(r.commit, c.rowsOf(r)...)
+	}
 	c.judgeOwed(e)
 	if op.Kind == Submit {
 		c.judgeSubmit(e)
@@ -146,11 +164,14 @@ func (c *checker) judgeOp(e *Event) {
 		c.judgeBooking(e)
 	case ReadCalendar:
 		c.judgeCalendar(e)
+	case ReadChanges:
+		c.judgeChanges(e)
 	case ReadLog:
 		c.judgeLogPage(e)
 	case ReadStatus:
 		c.judgeStatus(e, *op.Status)
 		c.judgeReadiness(e)
+		c.noteLag(e)
 	case ResetSession:
 		c.session(op).reset(e.At)
 	}

@@ -37,6 +37,7 @@ const (
 	ReadBooking  Kind = "booking"
 	ReadCalendar Kind = "calendar"
 	ReadResource Kind = "resource"
+	ReadChanges  Kind = "changes"
 	ReadLog      Kind = "log"
 	ReadStatus   Kind = "status"
 	ResetSession Kind = "reset"
@@ -57,18 +58,24 @@ type Op struct {
 	// Aside marks a request outside its client's session. The token of its answer is thrown away.
 	Aside bool `json:"aside,omitempty"`
 	// Seen is a commit that the client was shown elsewhere, as by an event, and that the token sent covers.
-	Seen    uint64 `json:"seen,omitempty"`
-	StaleOK bool   `json:"stale_ok,omitempty"`
+	Seen uint64 `json:"seen,omitempty"`
+	// SeenEarly is a write whose commit such an event told ahead of the log.
+	SeenEarly string `json:"seen_early,omitempty"`
+	StaleOK   bool   `json:"stale_ok,omitempty"`
 	// Owed says why this request must succeed. It is set only while no fault could excuse a refusal or a delay.
 	Owed string `json:"owed,omitempty"`
+	// Wants is a part of that success: the hold that covers the result, its cause, or the kind of a listed change.
+	Wants string `json:"wants,omitempty"`
 
 	Writes        []client.Write `json:"writes,omitempty"`
-	Key           string         `json:"key,omitempty"` // the write, booking or resource that was read, or a stream's prefix
+	Key           string         `json:"key,omitempty"` // the write, booking or resource that was read, a stream's prefix, or the owner of changes
 	CommittedView bool           `json:"committed_view,omitempty"`
 	Waited        bool           `json:"waited,omitempty"` // wait=committed
+	Urgent        bool           `json:"urgent,omitempty"`
+	Cursor        string         `json:"cursor,omitempty"` // the Next of the page before
 	Window        Window         `json:"window,omitzero"`
 	After         uint64         `json:"after,omitempty"`
-	LastEvent     string         `json:"last_event,omitempty"` // "0", or the latest id on the client's streams, which is the last commit covered
+	LastEvent     string         `json:"last_event,omitempty"` // "0", or the latest id on the client's streams, which begins with the last commit covered
 
 	Code      int    `json:"code"`                // HTTP status, or 0 if no whole answer came
 	Problem   string `json:"problem,omitempty"`   // the error, in the replica's words or the transport's
@@ -79,6 +86,8 @@ type Op struct {
 	Booking *Booking `json:"booking,omitempty"`
 	Holds   []Hold   `json:"holds,omitempty"`
 	Paged   bool     `json:"paged,omitempty"` // Holds is only the first page
+	Changes []Change `json:"changes,omitempty"`
+	Next    string   `json:"next,omitempty"` // of Changes
 	Entries []Entry  `json:"entries,omitempty"`
 	Status  *Status  `json:"status,omitempty"`
 
@@ -91,6 +100,8 @@ type Told struct {
 	Client int    `json:"client"`
 	Event  string `json:"event"` // Committed or Changed as the replica sent it, or else Closed or Drained
 	Result Result `json:"result,omitzero"`
+	// Early marks a committed result that lies beyond the commit with which the event's id begins.
+	Early bool `json:"early,omitempty"`
 }
 
 // What is told, beside Committed.
@@ -115,12 +126,13 @@ const (
 	Restore Action = "restore" // its folder was replaced by the copy named in Detail
 	Wipe    Action = "wipe"
 	NewKey  Action = "new key" // its key folder was replaced too, so it is a new machine under an old name
+	Move    Action = "move"    // it will start in the site named in Detail
 	Exit    Action = "exit"    // it ended, or would not start, though nobody killed it
 	// Unwatched says that replicas may stop and start during this run without a trace in the record.
 	Unwatched Action = "unwatched"
 	// Calm says that every fault is over and no more writes will be sent until the replicas have settled.
 	Calm Action = "calm"
-	// Remark is for people: cuts, clocks and moves excuse nothing, so the judge need not know of them.
+	// Remark is for people: cuts, clocks and slow links excuse nothing, so the judge need not know of them.
 	Remark Action = "remark"
 )
 
@@ -145,6 +157,7 @@ const (
 
 	Active    = "active"
 	Cancelled = "cancelled"
+	Diverted  = "diverted"
 )
 
 // A Result is what became of a write, without the wording for people.
@@ -156,6 +169,22 @@ type Result struct {
 	Cause     client.Cause `json:"cause,omitempty"`
 	Slots     []Slot       `json:"slots,omitempty"`
 	Conflicts []uint64     `json:"conflicts,omitempty"`
+	CoveredBy string       `json:"covered_by,omitempty"`
+	Breach    client.Cause `json:"breach,omitempty"`
+	Queued    string       `json:"queued,omitempty"`
+}
+
+// A Change is one line of a list of changes.
+type Change struct {
+	Booking      string `json:"booking"`
+	Kind         string `json:"kind"`
+	Was          []Slot `json:"was,omitempty"`
+	Now          []Slot `json:"now,omitempty"`
+	State        string `json:"state"`
+	Cause        string `json:"cause,omitempty"`
+	Owner        string `json:"owner"`
+	Mark         string `json:"mark,omitempty"`
+	OutOfService bool   `json:"out_of_service,omitempty"`
 }
 
 // A Slot is a resource granted for a window.
@@ -186,14 +215,16 @@ type Hold struct {
 type Entry struct {
 	Commit uint64 `json:"commit"`
 	client.Position
-	After  []client.Position `json:"after,omitempty"`
-	Write  *client.Write     `json:"write,omitempty"`
-	Result Result            `json:"result"`
+	After    []client.Position  `json:"after,omitempty"`
+	Write    *client.Write      `json:"write,omitempty"`
+	Switched *client.SwitchHold `json:"switched,omitempty"`
+	Result   Result             `json:"result"`
 }
 
 // A Status is a replica's account of itself.
 type Status struct {
 	Replica   string `json:"replica"`
+	Site      string `json:"site,omitempty"`
 	Role      string `json:"role,omitempty"`
 	Commit    uint64 `json:"commit"`
 	Digest    string `json:"digest"`

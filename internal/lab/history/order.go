@@ -2,13 +2,18 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"time"
+
+	"emberline/client"
 )
 
 // A session is what one client's token must stand for, as far as its answers reveal.
 type session struct {
-	floor   uint64           // the client has seen the committed state at this number or a later one
+	floor   uint64           // the client has seen this commit or a later one
+	base    uint64           // likewise, and not ahead of the log: the tentative view owes it all commits up to here
+	early   map[row]uint64   // the commits that it may have seen ahead of the log
 	wrote   precedent        // of its writes since resetAt
 	resetAt time.Duration    // it gave up on the writes acknowledged before this
 	covers  map[string]cover // by replica
@@ -33,7 +38,7 @@ func (c *checker) session(op *Op) *session {
 	return s
 }
 
-func (s *session) see(commit uint64) { s.floor = max(s.floor, commit) }
+func (s *session) see(commit uint64) { s.floor, s.base = max(s.floor, commit), max(s.base, commit) }
 
 func (s *session) reset(at time.Duration) { s.wrote, s.resetAt = precedent{}, at }
 
@@ -42,7 +47,10 @@ func (c *checker) floor(op *Op) uint64 {
 	if op.Stale {
 		return 0
 	}
-	return max(c.session(op).floor, c.past(op.Replica).floor)
+	if op.CommittedView || op.Kind == ReadLog {
+		return max(c.session(op).floor, c.past(op.Replica).floor)
+	}
+	return max(c.session(op).base, c.past(op.Replica).floor)
 }
 
 // backward reports an answer that lies below its floor.
@@ -99,6 +107,21 @@ func (c *checker) judgeOrder(e *Event, r *request, p precedent, how string) {
 		return
 	}
 	c.fail(Causality, e, ids(r.id, p.id), "%s is commit %d, but %s, %s, is commit %d", r.id, r.commit, p.id, how, p.commit)
+}
+
+// judgeUrgent checks that a write which may pass the backlog has not passed those that it depends on: the
+// writes of its replica that made or changed the booking which it names.
+func (c *checker) judgeUrgent(e *Event, r *request, w *client.Write) {
+	if c.origin(e.Op.Replica).held(e.Op.Call, e.At, c.faults).commit > r.commit {
+		c.report.Met["urgent write that passed another"]++
+	}
+	booking := c.request(target(w))
+	for _, earlier := range append(slices.Clip(booking.changes), booking) {
+		held := slices.ContainsFunc(earlier.acks, func(a ack) bool { return c.stillHolds(a, e) })
+		if held && earlier != r && booking.versionAt(earlier.commit).from == earlier.commit && earlier.acks[0].outcome != Rejected {
+			c.judgeOrder(e, r, precedent{}.raise(earlier), "on which it depends")
+		}
+	}
 }
 
 // An origin follows the writes that one replica has acknowledged on its present disk.

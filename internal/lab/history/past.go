@@ -11,6 +11,8 @@ type past struct {
 	latest Status
 	marked uint64 // it served this commit, and ran on for MarkLag
 	floor  uint64 // marked, when it last stopped
+	// earlyUpTo is the highest commit that it may hold ahead of its log.
+	earlyUpTo uint64
 }
 
 func (c *checker) past(replica string) *past {
@@ -22,10 +24,12 @@ func (c *checker) past(replica string) *past {
 	return p
 }
 
-func (p *past) suffer(a Action) {
+func (p *past) suffer(a Action, reach uint64) {
 	switch a {
 	case Start:
 		p.floor = p.marked
+	case Restore: // the folder may be another laptop's
+		p.earlyUpTo = max(p.earlyUpTo, reach)
 	case NewKey:
 		*p = past{}
 	}

@@ -3,7 +3,6 @@ package history
 import (
 	"net/http"
 	"slices"
-	"sort"
 
 	"emberline/client"
 )
@@ -24,6 +23,7 @@ func (c *checker) judgeResult(e *Event, r *request, got Result, floor uint64) {
 		c.backward(e, ids(r.id), "shows commit %d (%s) as tentative", r.commit, r.id)
 	default:
 		c.sighted(e, r)
+		c.judgeCover(e, r, got)
 	}
 }
 
@@ -33,7 +33,7 @@ func wellFormed(r Result) bool {
 	}
 	decided := r.Outcome == Booked || r.Outcome == Applied || r.Outcome == Rejected
 	if r.State == Committed {
-		return r.Commit > 0 && decided
+		return r.Commit > 0 && decided && r.CoveredBy == ""
 	}
 	return r.State == Tentative && r.Commit == 0 && (decided || r.Outcome == Pending)
 }
@@ -63,25 +63,28 @@ func (c *checker) seeCommitted(e *Event, r *request, got Result) {
 		c.fail(OneOrder, e, ids(r.id, c.log[reach].Result.ID), "%s was shown as commit %d before commit %d had been sent", r.id, got.Commit, reach+1)
 		return
 	}
-	s := c.session(e.Op)
-	s.see(got.Commit)
+	if got.Commit == r.commit {
+		c.see(e, got.Commit, c.rowsOf(r)...)
+	} else {
+		c.see(e, got.Commit)
+	}
 	for _, commit := range got.Conflicts {
 		if !slices.Contains(r.conflicts, commit) {
 			c.fail(Final, e, ids(r.id), "%s lists commit %d as a conflict, and the final log does not", r.id, commit)
 			return
 		}
-		s.see(commit)
+		c.see(e, commit)
 	}
 }
 
 func sameResult(a, b Result) bool {
 	return a.ID == b.ID && a.State == b.State && a.Commit == b.Commit && a.Outcome == b.Outcome && slices.Equal(a.Slots, b.Slots) &&
-		(a.State != Committed || a.Cause == b.Cause)
+		(a.State != Committed || a.Cause == b.Cause && a.Breach == b.Breach)
 }
 
 func (c *checker) judgeResultRead(e *Event) {
 	op := e.Op
-	r, floor := c.request(op.Key), c.floor(op)
+	r, floor := c.request(op.Key), c.floorOf(op, row{result: op.Key})
 	if op.Code == http.StatusOK {
 		got := op.Results[0]
 		c.judgeResult(e, r, got, floor)
@@ -105,19 +108,24 @@ func (c *checker) judgeResultRead(e *Event) {
 
 func (c *checker) judgeBooking(e *Event) {
 	op := e.Op
-	r, floor, got := c.request(op.Key), c.floor(op), op.Booking
+	r, floor, got := c.request(op.Key), c.floorOf(op, row{booking: op.Key}), op.Booking
 	if op.Code == http.StatusNotFound {
 		if len(r.versions) > 0 && r.versions[0].from <= floor {
 			c.backward(e, ids(r.id), "lacks booking %s, made by commit %d", r.id, r.commit)
 		}
 		return
 	}
-	if got.Status != Active && got.Status != Cancelled || got.State != Committed && got.State != Tentative {
+	if got.Status != Active && got.Status != Cancelled && got.Status != Diverted || got.State != Committed && got.State != Tentative {
 		c.fail(Contract, e, ids(r.id), "%s is no booking", show(got))
 		return
 	}
 	if got.Status == Active && !op.CommittedView && c.knowsCancelled(op, r) {
 		c.fail(OwnWrites, e, ids(r.id), "client %d cancelled %s or saw that committed, yet %s shows it active", op.Client, r.id, op.Replica)
+		return
+	}
+	diverts := func(change *request) bool { return change.firstCall < e.At && change.id == got.Version }
+	if got.Status == Diverted && !slices.ContainsFunc(r.changes, diverts) {
+		c.fail(Rules, e, ids(r.id, got.Version), "%s shows %s as diverted by %s, which does not name it", op.Replica, r.id, got.Version)
 		return
 	}
 	if got.State == Tentative {
@@ -127,7 +135,8 @@ func (c *checker) judgeBooking(e *Event) {
 		c.sighted(e, r)
 		return
 	}
-	if r.winner != nil && r.winner.write.Book != nil && !r.winner.made(got) {
+	standIn := got.Version != r.id && c.mayBeEarly(e, r.commit) // an early edit has come, and the book has not
+	if r.winner != nil && r.winner.write.Book != nil && !r.winner.made(got) && !standIn {
 		c.fail(ExactlyOnce, e, ids(r.id), "%s shows booking %s with an author or a note that it was not made with: %s", op.Replica, r.id, show(got))
 		return
 	}
@@ -140,7 +149,7 @@ func (c *checker) judgeBooking(e *Event) {
 			continue
 		}
 		if i+1 == len(r.versions) || r.versions[i+1].from > floor {
-			c.session(op).see(v.from)
+			c.see(e, v.from, row{booking: r.id})
 			return
 		}
 		stale = true
@@ -153,8 +162,8 @@ func (c *checker) judgeBooking(e *Event) {
 }
 
 func (v version) matches(b *Booking) bool {
-	if b.Status == Cancelled {
-		return v.cancelled
+	if b.Status != Active {
+		return v.cancelled && v.diverted == (b.Status == Diverted)
 	}
 	return !v.cancelled && slices.Equal(v.slots, b.Slots) && (b.Version == "" || b.Version == v.id)
 }
@@ -166,7 +175,7 @@ func (c *checker) knowsCancelled(op *Op, booking *request) bool {
 		if len(change.bodies) > 1 || cancel == nil {
 			continue
 		}
-		seen := change.commit <= c.floor(op)
+		seen := change.commit <= c.floorOf(op, row{result: change.id})
 		// A cancel that names a version may be rejected, so only its commit tells.
 		if cancel.IfVersion == "" && (seen || c.owns(op, change)) || seen && c.log[change.commit-1].Result.Outcome == Applied {
 			return true
@@ -178,7 +187,7 @@ func (c *checker) knowsCancelled(op *Op, booking *request) bool {
 // judgeResource checks that a resource which is shown as committed is as some put left it, between the floor and the reach.
 func (c *checker) judgeResource(e *Event) {
 	op := e.Op
-	puts, floor, got := c.timeline.puts[op.Key], c.floor(op), op.Resource
+	puts, floor, got := c.timeline.puts[op.Key], c.floorOf(op, row{resource: op.Key}), op.Resource
 	switch {
 	case got == nil:
 		if len(puts) > 0 && puts[0].from <= floor {
@@ -192,10 +201,10 @@ func (c *checker) judgeResource(e *Event) {
 		return
 	}
 	reach := c.timeline.reach(e.At)
-	current := max(0, sort.Search(len(puts), func(i int) bool { return puts[i].from > floor })-1)
+	current := currentPut(puts, floor)
 	matches := func(p put) bool { return p.from <= reach && alike(p.resource, &got.Resource) }
 	if i := slices.IndexFunc(puts[current:], matches); i >= 0 {
-		c.session(op).see(puts[current+i].from)
+		c.see(e, puts[current+i].from, row{resource: op.Key})
 	} else if slices.ContainsFunc(puts[:current], matches) {
 		c.backward(e, nil, "shows resource %s as it was before: %s", op.Key, show(got))
 	} else {

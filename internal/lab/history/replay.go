@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"strings"
 
 	gocmp "github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
@@ -15,6 +16,15 @@ import (
 // replayLog checks the final log against what was sent and against the booking rules, and builds the timeline.
 func (c *checker) replayLog() {
 	rules := model.New()
+	follow := func(sent *Event, logged client.Entry) {
+		if rules == nil {
+			return
+		}
+		if err := rules.Commit(logged); err != nil {
+			c.fail(Rules, sent, ids(logged.Write.ID, target(logged.Write)), "%v", err)
+			rules = nil // it no longer follows the log
+		}
+	}
 	refused := refusals{}
 	c.report.Commits = len(c.log)
 	for i, entry := range c.log {
@@ -23,6 +33,12 @@ func (c *checker) replayLog() {
 		c.report.Outcomes[result.Outcome]++
 		if r.entries++; r.entries == 1 {
 			r.commit = commit
+		}
+		if len(r.bodies) == 0 && strings.HasPrefix(r.id, "hold.") && r.entries == 1 {
+			c.timeline.extend(0)
+			r.firstCall = 0
+			follow(&Event{}, c.replaySwitch(entry))
+			continue
 		}
 		if len(r.bodies) == 0 {
 			c.timeline.extend(0)
@@ -48,15 +64,10 @@ func (c *checker) replayLog() {
 			c.apply(sent, r, b.write, result)
 			if !refused.repeats(r, b.write, result) {
 				logged.Write, logged.By, logged.Result = b.write, &client.Author{Name: b.author, Rights: "dispatcher"}, result.forModel()
+				c.asAccepted(&logged, r, b, result)
 			}
 		}
-		if rules == nil {
-			continue
-		}
-		if err := rules.Commit(logged); err != nil {
-			c.fail(Rules, sent, ids(r.id, target(logged.Write)), "%v", err)
-			rules = nil // it no longer follows the log
-		}
+		follow(sent, logged)
 	}
 }
 
@@ -73,6 +84,9 @@ func (f refusals) repeats(r *request, w *client.Write, result Result) bool {
 	if w.Book == nil || len(r.changes) > 0 { // a cancel may have come first, which says nothing about the needs
 		return false
 	}
+	if keeps(w) || w.Book.Divert != nil || result.Breach != "" || result.Cause == "on_hold" {
+		return false
+	}
 	needs := show(w.Book.Needs)
 	again := f[needs]
 	f[needs] = true
@@ -81,6 +95,7 @@ func (f refusals) repeats(r *request, w *client.Write, result Result) bool {
 
 // replayLater checks an entry that is not the first under its id.
 func (c *checker) replayLater(sent *Event, r *request, commit uint64, result Result) {
+	r.later = append(r.later, commit)
 	switch result.Outcome {
 	case Duplicate:
 		if r.winner != nil && r.entries-len(r.conflicts) > r.winner.copies {
@@ -142,11 +157,11 @@ func fits(w *client.Write, result Result) bool {
 func mayReject(w *client.Write, cause client.Cause) bool {
 	switch cause {
 	case client.Superseded:
-		return w.Amend != nil || w.PutResource != nil
+		return w.Amend != nil || w.PutResource != nil || w.Move != nil || w.PutHold != nil
 	case client.Changed:
 		return ifVersion(w) != ""
 	}
-	return needsOf(w) != nil
+	return needsOf(w) != nil || w.Move != nil || w.PutHold != nil || w.OutOfService != nil
 }
 
 func fills(need client.Need, slot Slot) bool {
@@ -155,7 +170,11 @@ func fills(need client.Need, slot Slot) bool {
 	}
 	var shift Minute
 	if slot.Choice > 0 {
-		shift = Minute(need.Else[slot.Choice-1].ShiftMinutes)
+		f := need.Else[slot.Choice-1]
+		shift = Minute(f.ShiftMinutes)
+		if got := slot.Start - MinuteOf(need.Start); f.UntilMinutes != 0 && got%shift == 0 && 1 <= got/shift && got/shift <= Minute(f.UntilMinutes)/shift {
+			shift = got
+		}
 	}
 	return slot.Window == Window{MinuteOf(need.Start) + shift, MinuteOf(need.End) + shift}
 }
@@ -175,13 +194,28 @@ func (c *checker) apply(sent *Event, r *request, w *client.Write, result Result)
 	booking := c.request(cmp.Or(target(w), r.id))
 	switch {
 	case result.Outcome == Rejected:
-	case w.PutResource != nil:
-		c.timeline.puts[w.PutResource.ID] = append(c.timeline.puts[w.PutResource.ID], put{r.commit, w.PutResource})
 	case w.Cancel != nil && len(booking.versions) > 0:
-		c.timeline.revise(booking, version{from: r.commit, id: r.id, cancelled: true})
-	case result.Outcome == Booked:
+		if !booking.versionAt(r.commit).diverted {
+			c.timeline.revise(booking, version{from: r.commit, id: r.id, cancelled: true})
+		}
+	case result.Outcome != Booked:
+		c.applyToFleet(r, w)
+	default:
+		if w.Book != nil {
+			c.divert(r, w.Book.Divert, result.Slots)
+		}
 		if other := c.timeline.revise(booking, version{from: r.commit, id: r.id, slots: result.Slots}); other != nil {
 			c.fail(NoDoubleBook, sent, ids(r.id, other.id), "commit %d gives %s a slot that %s holds: %s", r.commit, booking.id, other.id, show(result))
+		}
+	}
+}
+
+// divert ends those of the named bookings that are in the way. Any other that is would be a double booking.
+func (c *checker) divert(r *request, named []string, granted []Slot) {
+	for _, id := range named {
+		if loser := c.request(id); clash(loser.versionAt(r.commit).slots, granted) {
+			c.timeline.revise(loser, version{from: r.commit, id: r.id, cancelled: true, diverted: true})
+			c.report.Met["diverted booking"]++
 		}
 	}
 }

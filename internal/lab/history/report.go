@@ -22,6 +22,7 @@ const (
 	Settles        Promise = "P7 settles"
 	NoDoubleBook   Promise = "P8 no double booking"
 	Informed       Promise = "P9 told"
+	Covered        Promise = "covered results"
 	LastWord       Promise = "a session's last word"
 	WholeBatch     Promise = "all of a batch or none"
 	OldFolder      Promise = "old folders"
@@ -135,7 +136,7 @@ func (op *Op) mentions(ids []string) bool {
 			return true
 		}
 	}
-	return slices.Contains(ids, op.Key)
+	return slices.Contains(ids, op.Key) || op.Key != "" && slices.ContainsFunc(op.Changes, func(c Change) bool { return slices.Contains(ids, c.Booking) })
 }
 
 func (s *story) print(w io.Writer) {

@@ -16,7 +16,7 @@ type request struct {
 	bodies    []*body // more than one if the id was reused
 	firstCall time.Duration
 	acks      []ack
-	changes   []*request // the amends and cancels that name it
+	changes   []*request // the amends, cancels and diverts that name it
 
 	made *Booking // what a committed read showed of its booking, if the id was reused
 
@@ -24,8 +24,10 @@ type request struct {
 	winner    *body  // the body of that entry; nil if the result fits more than one
 	claimant  *body  // the first that was answered with that entry's result
 	entries   int
+	later     []uint64 // the commits of all entries but the first
 	conflicts []uint64
 	versions  []version // of the booking that it made
+	downtime  *tenure   // or the service window
 
 	witness string // a replica that showed it and then ran undisturbed to the end
 }
@@ -38,6 +40,7 @@ type body struct {
 	firstCall, lastAnswer time.Duration
 	copies                int // times sent and not refused: each may have been stored
 	acks                  int
+	sites                 []string // where those copies may have been accepted
 }
 
 // An ack is a 200 for one write.
@@ -46,7 +49,8 @@ type ack struct {
 	client         int
 	replica        string
 	call, answered time.Duration
-	pending        bool
+	outcome        string
+	shown          *Result // the answer, if it is one that the replica gave without waiting for a commit
 }
 
 func (c *checker) request(id string) *request {
@@ -92,11 +96,17 @@ func (c *checker) learnSubmit(e *Event) {
 		b.lastAnswer = e.At
 		if op.Code/100 != 4 {
 			b.copies++
+			b.sites = c.sites.addTo(b.sites, op)
 		}
 		if op.Code == http.StatusOK {
 			b.acks++
-			pending := i >= len(op.Results) || op.Results[i].Outcome == Pending
-			r.acks = append(r.acks, ack{b, op.Client, op.Replica, op.Call, e.At, pending})
+			a := ack{b, op.Client, op.Replica, op.Call, e.At, Pending, nil}
+			if i < len(op.Results) {
+				if a.outcome = op.Results[i].Outcome; op.Results[i].State == Tentative && !op.Waited {
+					a.shown = &op.Results[i]
+				}
+			}
+			r.acks = append(r.acks, a)
 		}
 	}
 }
@@ -110,7 +120,11 @@ func (c *checker) learnWrite(op *Op, w *client.Write) (*request, *body) {
 	if b == nil {
 		b = &body{write: w, author: op.Author, client: op.Client, firstCall: op.Call}
 		r.bodies = append(r.bodies, b)
-		if booking := target(w); booking != "" {
+		named := ids(target(w))
+		if w.Book != nil {
+			named = w.Book.Divert
+		}
+		for _, booking := range named {
 			changed := c.request(booking)
 			changed.changes = append(changed.changes, r)
 		}
@@ -123,6 +137,9 @@ func (c *checker) learnWrite(op *Op, w *client.Write) (*request, *body) {
 func (c *checker) judgeSubmit(e *Event) {
 	op := e.Op
 	c.noteBatch(e)
+	for i := range op.Writes {
+		c.tellOwner(e, i)
+	}
 	switch {
 	case op.Code == http.StatusOK:
 		c.judgeAcks(e)
@@ -157,20 +174,27 @@ func (c *checker) judgeAcks(e *Event) {
 	}
 	s := c.session(op)
 	before, held := *s, c.claimed(e)
-	floor := before.floor
-	if op.Stale {
-		floor = 0
-	}
+	passes := op.Urgent && len(op.Results) == 1 && op.Results[0].Queued == ""
 	var batch precedent
 	for i, got := range op.Results {
 		r := c.request(op.Writes[i].ID)
 		b := r.body(op, &op.Writes[i])
 		c.judgeOrder(e, r, batch, "earlier in the same batch")
-		c.judgeOrder(e, r, c.origin(op.Replica).held(op.Call, e.At, c.faults), "acknowledged earlier by the same replica")
+		if passes {
+			c.judgeUrgent(e, r, b.write)
+		} else {
+			c.judgeOrder(e, r, c.origin(op.Replica).held(op.Call, e.At, c.faults), "acknowledged earlier by the same replica")
+		}
 		c.judgeOrder(e, r, c.precedentAt(before.floor), "which the client had already seen committed")
 		if got.Outcome != Pending {
 			c.judgeBlindness(e, r, b, held.floor)
+		}
+		if got.Outcome != Pending && !passes {
 			c.judgeOrder(e, r, held.wrote, "in the client's session, which the replica claimed to cover")
+		}
+		var floor uint64
+		if !op.Stale {
+			floor = max(before.base, s.early[row{result: r.id}])
 		}
 		c.judgeAnswer(e, r, b, got, floor)
 		c.streams[op.Client].acknowledge(got)
@@ -182,9 +206,9 @@ func (c *checker) judgeAcks(e *Event) {
 		return
 	}
 	if !op.Stale {
-		s.covers[op.Replica] = cover{s.floor, s.wrote, op.Call}
+		s.covers[op.Replica] = cover{s.base, s.wrote, op.Call}
 	}
-	if r := c.request(op.Writes[0].ID); r.copies() == 1 && r.commit != never {
+	if r := c.request(op.Writes[0].ID); r.copies() == 1 && r.commit != never && !passes {
 		o := c.origin(op.Replica)
 		o.delivered = append(o.delivered, stretch{op.Replica, op.Call, e.At})
 	}
@@ -233,7 +257,7 @@ func (c *checker) judgeConflict(e *Event, r *request, b *body, got Result, floor
 func (c *checker) claimed(e *Event) cover {
 	s := c.session(e.Op)
 	if !e.Op.Waited && !e.Op.Stale {
-		return cover{floor: s.floor, wrote: s.wrote}
+		return cover{floor: s.base, wrote: s.wrote}
 	}
 	if earlier := s.covers[e.Op.Replica]; c.faults.keptMemory(e.Op.Replica, earlier.since, e.At) {
 		return earlier
@@ -264,7 +288,7 @@ func (c *checker) judgeBlindness(e *Event, r *request, b *body, floor uint64) {
 
 // stillHolds reports whether e went to the replica that had earlier executed and acknowledged a, on the same disk.
 func (c *checker) stillHolds(a ack, e *Event) bool {
-	return a.replica == e.Op.Replica && !a.pending && a.answered < e.Op.Call && c.faults.keptDisk(a.replica, a.call, e.At)
+	return a.replica == e.Op.Replica && a.outcome != Pending && a.answered < e.Op.Call && c.faults.keptDisk(a.replica, a.call, e.At)
 }
 
 // judgeLosses looks for acknowledged writes that the final log lacks.

@@ -16,6 +16,9 @@ type stream struct {
 	prefix string
 	// heard is the commit of the latest event. Before the first, the stream owes nothing up to start.
 	heard, start uint64
+	shownAt      string             // the replica of all its connections so far, if that is one
+	seen         uint64             // the connection's token covered the log up to here
+	early        map[string]bool    // writes whose commit it has told ahead of the log
 	beliefs      map[string]*belief // by write, until its commit is heard
 }
 
@@ -31,15 +34,20 @@ func (c *checker) openStream(e *Event) {
 	op := e.Op
 	s := c.streams[op.Client]
 	if s == nil || op.LastEvent == "" {
-		s = &stream{prefix: op.Key, beliefs: map[string]*belief{}}
+		s = &stream{prefix: op.Key, shownAt: op.Replica, early: map[string]bool{}, beliefs: map[string]*belief{}}
 		c.streams[op.Client] = s
 	} else {
 		c.report.Met["resumed stream"]++
 	}
+	if s.shownAt != op.Replica {
+		s.shownAt = ""
+	}
 	if op.LastEvent == "" {
 		s.start = c.timeline.reach(e.At)
 	}
-	s.opened = e
+	if s.opened, s.seen = e, op.Seen; c.sessions[op.Client] != nil && c.sessions[op.Client].floor >= s.seen {
+		s.seen = min(s.seen, c.sessions[op.Client].base)
+	}
 }
 
 // acknowledge notes the answer to a write. The client need not have a stream.
@@ -74,7 +82,7 @@ func (c *checker) judgeTold(e *Event) {
 	case !strings.HasPrefix(got.ID, s.prefix):
 		c.fail(Contract, e, ids(got.ID), "a stream for %q tells of %s", s.prefix, got.ID)
 	case told.Event == Committed:
-		c.judgeCommitEvent(e, s, got)
+		c.judgeCommitEvent(e, s, got, told.Early)
 	case told.Event == Changed:
 		c.judgeChangeEvent(e, s, got)
 	default:
@@ -82,12 +90,17 @@ func (c *checker) judgeTold(e *Event) {
 	}
 }
 
-func (c *checker) judgeCommitEvent(e *Event, s *stream, got Result) {
+func (c *checker) judgeCommitEvent(e *Event, s *stream, got Result, early bool) {
 	switch {
 	case got.Commit == 0 || got.Commit > c.timeline.reach(e.At) || !sameResult(got, c.log[got.Commit-1].Result):
 		c.fail(Final, e, ids(got.ID), "%s told of %s, which is not in the final log, or could not be by then", e.Op.Replica, show(got))
 	case got.Commit <= s.heard:
 		c.fail(Informed, e, ids(got.ID), "%s told client %d of commit %d after commit %d", e.Op.Replica, e.Op.Client, got.Commit, s.heard)
+	case early && c.past(e.Op.Replica).latest.Role == "voter":
+		c.fail(Informed, e, ids(got.ID), "%s, a voter, told of commit %d ahead of its log", e.Op.Replica, got.Commit)
+	case early: // it must come again in its place
+		c.report.Met["event ahead of the log"]++
+		s.early[got.ID], s.beliefs[got.ID] = true, &belief{told: []Result{got}}
 	default:
 		c.judgeGap(e, s, got.Commit-1)
 		s.heard, s.start = got.Commit, 0
@@ -108,18 +121,19 @@ func (c *checker) judgeGap(e *Event, s *stream, upTo uint64) {
 func (c *checker) judgeChangeEvent(e *Event, s *stream, got Result) {
 	op, r := e.Op, c.request(got.ID)
 	lostID := got.Outcome == Conflict && len(r.bodies) > 1
-	switch floor := max(s.heard, op.Seen); {
+	switch floor := max(s.heard, s.seen); {
 	case got.State != Tentative || !wellFormed(got) && !lostID:
 		c.fail(Contract, e, ids(r.id), "%s is no tentative result", show(got))
 	case r.firstCall > e.At:
 		c.fail(ExactlyOnce, e, ids(r.id), "%s told of %s, which nobody had sent", op.Replica, r.id)
-	case r.commit <= floor && !lostID:
+	case (r.commit <= floor || s.early[r.id]) && !lostID:
 		c.fail(OwnWrites, e, ids(r.id), "client %d had seen commit %d, yet an event from %s calls commit %d (%s) tentative", op.Client, floor, op.Replica, r.commit, r.id)
 	default:
 		if b := s.beliefs[r.id]; b != nil && !b.knows(got) {
 			c.report.Met["event with a changed result"]++
 		}
 		s.beliefs[r.id] = &belief{told: []Result{got}}
+		c.judgeCover(e, r, got)
 	}
 }
 
@@ -141,7 +155,11 @@ func (c *checker) judgeSilence(e *Event) {
 		return
 	}
 	// A replica that lacks commits which the stream has covered must keep its tentative results to itself.
-	covered, _ := strconv.ParseUint(s.opened.Op.LastEvent, 10, 64)
+	number, _, shownMore := strings.Cut(s.opened.Op.LastEvent, ",")
+	covered, _ := strconv.ParseUint(number, 10, 64)
+	if shownMore && s.shownAt != op.Replica { // tokens are never opened, so that may be any commit by then
+		covered = c.timeline.reach(s.opened.Op.Call)
+	}
 	behind := c.past(op.Replica).latest.Commit < covered
 	if behind || len(op.Results) == 0 || op.Results[0].Outcome == Pending || b.knows(op.Results[0]) {
 		b.other = Result{}

@@ -12,8 +12,9 @@ const minutesPerDay = 24 * 60
 
 // A timeline is the committed calendars at every commit number at once.
 type timeline struct {
-	days map[day][]*tenure
-	puts map[string][]put // by resource, in order
+	days      map[day][]*tenure
+	puts      map[string][]put     // by resource, in order
+	downtimes map[string][]*tenure // service windows, by resource
 	// sentBy[n-1] is the earliest time at which the first n entries of the log had all been sent.
 	sentBy []time.Duration
 }
@@ -36,6 +37,7 @@ type version struct {
 	from      uint64
 	id        string // of that commit's write
 	cancelled bool
+	diverted  bool // which counts as cancelled too
 	slots     []Slot
 }
 
@@ -45,8 +47,13 @@ type put struct {
 	resource *client.Resource
 }
 
+// currentPut returns the index of the put that stands at a commit, or else of the first.
+func currentPut(puts []put, commit uint64) int {
+	return max(0, sort.Search(len(puts), func(i int) bool { return puts[i].from > commit })-1)
+}
+
 func newTimeline() *timeline {
-	return &timeline{days: map[day][]*tenure{}, puts: map[string][]put{}}
+	return &timeline{days: map[day][]*tenure{}, puts: map[string][]put{}, downtimes: map[string][]*tenure{}}
 }
 
 // reach is the highest commit number that can have existed at the given time.

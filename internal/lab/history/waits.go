@@ -2,6 +2,7 @@ package history
 
 import (
 	"net/http"
+	"slices"
 	"sort"
 	"time"
 )
@@ -34,9 +35,12 @@ func (c *checker) judgePace(e *Event) {
 // Succeeded reports whether a request got all that it asked for: an answer, an outcome, and the commit if it waited.
 func (op *Op) Succeeded() bool {
 	for _, r := range op.Results {
-		if r.Outcome == Pending || op.Waited && r.State != Committed {
+		if r.Outcome == Pending || op.Waited && r.State != Committed || op.Wants != "" && op.Wants != r.CoveredBy && op.Wants != string(r.Cause) {
 			return false
 		}
+	}
+	if op.Kind == ReadChanges && op.Wants != "" {
+		return slices.ContainsFunc(op.Changes, func(c Change) bool { return c.Kind == op.Wants })
 	}
 	return op.Code == http.StatusOK
 }

@@ -150,7 +150,7 @@ func (a *attack) lateRival() {
 // listenAt has callers follow their events at a replica, and waits until they do.
 func (a *attack) listenAt(r cluster.Replica, callers []*caller) {
 	for _, c := range callers {
-		a.load.listen(a.ctx, c, &r)
+		a.load.listen(a.ctx, c, nil, &r)
 	}
 	for _, c := range callers {
 		c.listener.awaitOpen(a.stop)

@@ -123,7 +123,7 @@ func (c *caller) do(ctx context.Context, to cluster.Replica, op *history.Op, que
 	}
 	var session string
 	if !op.Aside {
-		session, op.Seen = c.listener.extend(c.session)
+		session, op.Seen, op.SeenEarly = c.listener.extend(c.session)
 	}
 	a, err := c.exchange(ctx, method, to.URL+path+"?"+query.Encode(), session, body)
 	if err != nil {
@@ -154,6 +154,9 @@ func route(op *history.Op, query url.Values) (method, path string, body any) {
 	if op.StaleOK {
 		query.Set("stale", "ok")
 	}
+	if op.Urgent {
+		query.Set("urgent", "true")
+	}
 	key := url.PathEscape(op.Key)
 	switch op.Kind {
 	case history.Submit:
@@ -174,6 +177,14 @@ func route(op *history.Op, query url.Values) (method, path string, body any) {
 		query.Set("from", op.Window.Start.String())
 		query.Set("to", op.Window.End.String())
 		return http.MethodGet, "/v1/resources/" + key + "/bookings", nil
+	case history.ReadChanges:
+		if op.Key != "" {
+			query.Set("owner", op.Key)
+		}
+		if op.Cursor != "" {
+			query.Set("after", op.Cursor)
+		}
+		return http.MethodGet, "/v1/changes", nil
 	case history.ReadLog:
 		query.Set("after", fmt.Sprint(op.After))
 		return http.MethodGet, op.Key, nil
@@ -210,6 +221,7 @@ type page struct {
 	Results  []history.Result `json:"results"`
 	Bookings []history.Hold   `json:"bookings"`
 	Entries  []history.Entry  `json:"entries"`
+	Changes  []history.Change `json:"changes"`
 	Next     any              `json:"next"`
 }
 
@@ -233,6 +245,10 @@ func decode(op *history.Op, body []byte) error {
 	var p page
 	err := json.Unmarshal(body, &p)
 	op.Results, op.Holds, op.Entries = p.Results, p.Bookings, p.Entries
+	if op.Kind == history.ReadChanges {
+		op.Changes = p.Changes
+		op.Next, _ = p.Next.(string)
+	}
 	op.Paged = op.Kind == history.ReadCalendar && p.Next != nil
 	return err
 }

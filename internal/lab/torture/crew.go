@@ -37,6 +37,7 @@ type crew struct {
 
 	at       cluster.Replica
 	job      *job           // nil unless it is a rover
+	home     *residence     // nil unless it is a resident
 	staleOK  bool           // it has been refused here, and has chosen stale answers
 	recent   []client.Write // its own, newest last
 	seen     string         // the newest write that it has seen committed
@@ -47,7 +48,13 @@ type crew struct {
 
 func (c *crew) chance(percent int) bool { return c.rng.IntN(100) < percent }
 
-func (c *crew) roam() { c.at, c.staleOK = c.replicas[c.rng.IntN(len(c.replicas))], false }
+func (c *crew) roam() {
+	among := c.replicas
+	if c.home != nil && !c.chance(3) {
+		among = c.within(c.home.site)
+	}
+	c.at, c.staleOK = among[c.rng.IntN(len(among))], false
+}
 
 // turn sends about one write, and sometimes reads.
 func (c *crew) turn(ctx context.Context) {
@@ -56,6 +63,10 @@ func (c *crew) turn(ctx context.Context) {
 	}
 	if c.job != nil && c.chance(70) {
 		c.rove(ctx)
+		return
+	}
+	if c.home != nil && c.chance(50) {
+		c.reside(ctx)
 		return
 	}
 	batch := []client.Write{c.next()}
@@ -82,6 +93,7 @@ func (c *crew) next() client.Write {
 	if w.Book != nil {
 		c.harden(w.Book)
 	}
+	c.wish(&w)
 	c.remember(w)
 	return w
 }
@@ -121,7 +133,8 @@ func (c *crew) pick() client.Write {
 func (c *crew) submit(ctx context.Context, writes []client.Write) {
 	for range attemptsMax {
 		op, timeout := &history.Op{Kind: history.Submit, Writes: writes, StaleOK: c.staleOK}, unusedWait
-		if c.chance(3) {
+		op.Urgent = len(writes) == 1 && c.chance(2) && (c.home != nil || c.chance(5))
+		if c.chance(3) || op.Urgent && c.chance(50) {
 			op.Waited, timeout = true, commitWait
 		}
 		if c.send(ctx, op, url.Values{"timeout": {timeout}}).Code != 0 {

@@ -38,6 +38,8 @@ var drills = []struct {
 	{"lost voter", 3, 0, 0, (*drill).lostVoter},
 	{"full fleet", 1, 1, 0, (*drill).fullFleet},
 	{"costly backlog", 1, 1, 0, (*drill).costlyBacklog},
+	{"crews first", 1, 1, 1, (*drill).crewsFirst},
+	{"a hold stands", 3, 1, 1, (*drill).holdStands},
 }
 
 // drill runs the drills that the lab is large enough for, until one doesn't settle. It returns the last statuses.
@@ -172,7 +174,7 @@ func (d *drill) homecoming() {
 	away := slices.DeleteFunc(all("camp")(d.attack), func(r cluster.Replica) bool { return r.Site == home })[0].Site
 	move := func(site string) {
 		d.kill(visitor.Name)
-		d.record(history.Remark, visitor.Name, "moves to "+site)
+		d.record(history.Move, visitor.Name, site)
 		d.started(visitor.Name, d.lab.Move(d.ctx, visitor.Name, site))
 		d.awaitReady(visitor)
 	}

@@ -56,6 +56,10 @@ var faults = []fault{
 	{name: "kill in mid-batch", choose: some(1, "voter", "camp", "laptop"), do: (*attack).interruptBatch},
 	{name: "kill primary in mid-batch", choose: primary, do: (*attack).interruptBatch},
 	{name: "late rival", choose: wholeCamp, do: (*attack).lateRival, withSite: true},
+	{name: "fall far behind", choose: some(1, "camp"), do: (*attack).fallBehind, onSite: true},
+	{name: "fall far behind", choose: some(1, "camp"), do: (*attack).fallBehind, onSite: true},
+	{name: "stay away", choose: some(1, "camp"), do: (*attack).stayAway, onSite: true},
+	{name: "flap", choose: some(1, "camp"), do: (*attack).flap, onSite: true},
 }
 
 // An attack is one fault in progress.
@@ -272,7 +276,7 @@ func (a *attack) move() {
 	site := servers[(here+1)%len(servers)].Site
 	a.kill(r.Name)
 	a.linger()
-	a.record(history.Remark, r.Name, "moves to "+site)
+	a.record(history.Move, r.Name, site)
 	a.started(r.Name, a.lab.Move(a.ctx, r.Name, site))
 }
 

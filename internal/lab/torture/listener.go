@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -36,15 +37,16 @@ type listener struct {
 	mu        sync.Mutex
 	opened    bool
 	lastEvent string
-	heard     uint64   // the commit of the latest committed event
+	heard     uint64   // the commit of the latest committed event that came in its place
+	early     string   // the write of the latest that came ahead of the log
 	session   string   // the caller's latest token
 	seen      uint64   // the highest commit of a result that session covers
 	wroteAt   string   // the replica of the caller's latest write
 	waiting   []string // the caller's newest writes whose commit has not been heard
 }
 
-// listen gives a caller a listener. It roams, or else begins at home and goes where it is told.
-func (l *load) listen(ctx context.Context, c *caller, home *cluster.Replica) {
+// listen gives a caller a listener. It roams among some replicas, or else begins at home and goes where it is told.
+func (l *load) listen(ctx context.Context, c *caller, among []cluster.Replica, home *cluster.Replica) {
 	n := &listener{
 		aside:  caller{line: c.line, number: c.number},
 		prefix: c.name + ":",
@@ -57,7 +59,7 @@ func (l *load) listen(ctx context.Context, c *caller, home *cluster.Replica) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	n.hangUp = func() { cancel(); running.Wait() }
-	running.Go(func() { n.run(ctx, l.replicas, home) })
+	running.Go(func() { n.run(ctx, among, home) })
 	c.listener = n
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -80,10 +82,10 @@ func (l *load) drain(ctx context.Context) {
 	patience, cancel := context.WithTimeout(ctx, drainWait)
 	defer cancel()
 	for _, n := range l.listeners {
-		for _, heard := n.extend(""); heard < n.final && sleep(patience.Done(), pollEvery); _, heard = n.extend("") {
+		for _, heard, _ := n.extend(""); heard < n.final && sleep(patience.Done(), pollEvery); _, heard, _ = n.extend("") {
 		}
 		n.hangUp()
-		n.tell(history.Drained, history.Result{})
+		n.tell(history.Told{Event: history.Drained})
 	}
 }
 
@@ -93,17 +95,17 @@ func (l *load) hangUp() {
 	}
 }
 
-// extend adds the id of the latest event to a session token, and returns the last commit that it stands for.
-func (n *listener) extend(session string) (string, uint64) {
+// extend adds the id of the latest event to a session token, and returns what that stands for.
+func (n *listener) extend(session string) (extended string, heard uint64, early string) {
 	if n == nil {
-		return session, 0
+		return session, 0, ""
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.heard == 0 {
-		return session, 0
+	if n.heard == 0 && n.early == "" {
+		return session, 0, ""
 	}
-	return strings.TrimPrefix(session+","+n.lastEvent, ","), n.heard
+	return strings.TrimPrefix(session+","+n.lastEvent, ","), n.heard, n.early
 }
 
 // follow takes an answer that the caller has had, and the token that came with it.
@@ -145,9 +147,12 @@ func (n *listener) awaitOpen(stop <-chan struct{}) {
 
 func (n *listener) run(ctx context.Context, replicas []cluster.Replica, home *cluster.Replica) {
 	for sleep(ctx.Done(), pollEvery) {
-		at, stay := n.choose(replicas)
-		if home != nil {
-			at, stay = *home, time.Hour
+		var at cluster.Replica
+		stay := time.Hour
+		if home == nil {
+			at, stay = n.choose(replicas)
+		} else {
+			at = *home
 		}
 		if next := n.visit(ctx, at, stay); next != nil {
 			home = next
@@ -241,7 +246,7 @@ func (n *listener) open(ctx context.Context, giveUp func(), at cluster.Replica) 
 // hear records events until the connection ends. An event counts only once its blank line has come.
 func (n *listener) hear(response *http.Response) {
 	defer response.Body.Close()
-	defer n.tell(history.Closed, history.Result{})
+	defer n.tell(history.Told{Event: history.Closed})
 	fields := map[string]string{}
 	for lines := bufio.NewReader(response.Body); ; {
 		line, err := lines.ReadString('\n')
@@ -259,11 +264,15 @@ func (n *listener) hear(response *http.Response) {
 
 func (n *listener) take(id, event, data string) {
 	var r history.Result
+	var early bool
 	if data != "" {
 		if err := json.Unmarshal([]byte(data), &r); err != nil {
 			event = err.Error() // no kind of event, so the checker objects
 		}
-		n.tell(event, r)
+		number, _, _ := strings.Cut(id, ",")
+		covered, _ := strconv.ParseUint(number, 10, 64)
+		early = r.Commit > covered
+		n.tell(history.Told{Event: event, Result: r, Early: early})
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -271,13 +280,18 @@ func (n *listener) take(id, event, data string) {
 		n.lastEvent, n.opened = id, true
 	}
 	if event == history.Committed {
-		n.heard = r.Commit
+		if early {
+			n.early = r.ID
+		} else {
+			n.heard = r.Commit
+		}
 		n.waiting = slices.DeleteFunc(n.waiting, func(id string) bool { return id == r.ID })
 	}
 }
 
-func (n *listener) tell(event string, r history.Result) {
-	n.aside.record.Add(history.Event{Told: &history.Told{Client: n.aside.number, Event: event, Result: r}})
+func (n *listener) tell(told history.Told) {
+	told.Client = n.aside.number
+	n.aside.record.Add(history.Event{Told: &told})
 }
 
 func (n *listener) probe(ctx context.Context, at cluster.Replica) {

@@ -26,7 +26,7 @@ const (
 	contestedCount    = 3
 	contestedDayLasts = 2 * time.Second
 
-	// Of the crews, this many follow their events, and one in so many is a rover.
+	// Of the crews, this many follow their events, and about as many residents, and one in so many is a rover.
 	listenersMax = 16
 	roverEvery   = 10
 
@@ -42,6 +42,8 @@ type load struct {
 	replicas  []cluster.Replica
 	fleet     []client.Write
 	resources []string
+	held      []string // the residents' fleet
+	holds     []*client.PutHold
 	days      int
 	rate      int
 	began     time.Time
@@ -49,6 +51,7 @@ type load struct {
 
 	latest      [overheardMax]atomic.Pointer[client.Write] // of all crews
 	latestCount atomic.Uint64
+	neighbours  atomic.Pointer[client.Write] // a recent book of any resident
 
 	mu        sync.Mutex
 	callers   int
@@ -67,6 +70,7 @@ func newLoad(cfg Config, replicas []cluster.Replica, l *line, authority *trust.A
 		ld.resources = append(ld.resources, w.PutResource.ID)
 	}
 	ld.fleet = append(ld.fleet, reserve(rand.New(rand.NewPCG(cfg.Seed, 0)))...)
+	ld.fleet = append(ld.fleet, ld.holdFleet()...)
 	for i := range crewsFor(cfg.Rate) {
 		c := &crew{
 			caller: ld.newCaller(),
@@ -75,6 +79,12 @@ func newLoad(cfg Config, replicas []cluster.Replica, l *line, authority *trust.A
 			writes: world.NewClient(i % camps),
 		}
 		c.name = c.writes.Name
+		if i%residentEvery == 1 {
+			c.home = &residence{site: replicas[0].Site}
+			if len(ld.holds) > 0 {
+				c.home.site = ld.holds[c.rng.IntN(len(ld.holds))].Site
+			}
+		}
 		c.roam()
 		if i%roverEvery == 0 {
 			ld.fleet = append(ld.fleet, c.takeJob()...)
@@ -137,7 +147,9 @@ func (l *load) run(ctx context.Context, stop <-chan struct{}) (dropped int) {
 	var crews sync.WaitGroup
 	for i, c := range l.crews {
 		if i < min(listenersMax, len(l.crews)/4) {
-			l.listen(ctx, c.caller, nil)
+			l.listen(ctx, c.caller, l.replicas, nil)
+		} else if c.home != nil && i < residentEvery*listenersMax {
+			l.listen(ctx, c.caller, l.within(c.home.site), nil)
 		}
 		crews.Go(func() {
 			for range turns {

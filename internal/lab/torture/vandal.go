@@ -31,6 +31,7 @@ type vandal struct {
 	log     *slog.Logger
 	seed    uint64
 	copyDir string
+	link    string // the camps' usual one
 
 	running sync.WaitGroup
 
@@ -45,7 +46,7 @@ type vandal struct {
 
 func newVandal(cfg Config, lab *cluster.Cluster, l *load, o *lookout) *vandal {
 	return &vandal{
-		lab: lab, line: l.line, load: l, lookout: o, log: cfg.Log, seed: cfg.Seed,
+		lab: lab, line: l.line, load: l, lookout: o, log: cfg.Log, seed: cfg.Seed, link: cfg.Lab.Link,
 		copyDir:   filepath.Join(cfg.Lab.Dir, "copies"),
 		claimed:   map[string]bool{},
 		amnesiacs: make(chan struct{}, (cfg.Lab.Voters-1)/2),
