@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
@@ -123,6 +124,47 @@ func TestEveryReadCanBeStale(t *testing.T) {
 		same(t, s.raw("GET /v1/"+path+"&stale=ok", "", client.SessionHeader, s.Session()).Header.Get(client.StaleHeader), "")
 	}
 	s.raw("GET /v1/resources?stale=yes", "").want(t, 400, "stale")
+}
+
+// One read at a returning camp shows early results of all its streams. If the session then asked for
+// the log instead, the crew could read nothing more until the camp had caught up.
+func TestSessionKeepsTheEarlyResultsOfAnOrdinaryCamp(t *testing.T) {
+	seen := replica.Session{Commit: 1000, Early: replica.Early{Commit: 1_000_000}}
+	for i := range 17 * 5 * 2 { // replicas, their starts, and an urgent stream for each
+		seen.Early.Writes = append(seen.Early.Writes, bayou.Name{Stream: bayou.Stream(i + 1), Seq: 10_000})
+	}
+	same(t, must(codec.decode(codec.encode(seen))).Commit, seen.Commit)
+}
+
+// The earlier writes of a costly batch use up the replica's time, so the later ones record no answer.
+func TestStaleAnswerIsOneThatTheWriteRecords(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	camp := c.start("camp", "camp", node.Config{Join: []string{office.peer}})
+	var fleet, writes []client.Write
+	for i := range 2000 {
+		fleet = append(fleet, client.Write{ID: fmt.Sprint("f:", i), PutResource: &client.Resource{ID: fmt.Sprint("D-", i), Kind: "dozer", Lat: 44, Lon: -121, InService: true}})
+	}
+	must(office.SubmitBatch(ctx, fleet, final))
+	must(office.At(camp.url).Resource(ctx, "D-0", client.Timeout(20*time.Second)))
+	office.stop()
+	for i := range 20 {
+		vain := client.Fallback{Kind: "dozer", WithinKM: 100, Near: &client.Point{Lat: 44, Lon: -121}, Where: fmt.Sprintf("distance_km > %d.0", 200+i)}
+		writes = append(writes, book(fmt.Sprint("a:", i), "retired", i, i+1, vain, client.Fallback{Resource: "T-1"}))
+	}
+	ahead := camp.server.tokens.encode(replica.Session{Commit: 1 << 30})
+	r := camp.raw("POST /v1/writes/batch?stale=ok", string(must(json.Marshal(client.Batch{Writes: writes}))), client.SessionHeader, ahead)
+	r.want(t, 200, "")
+	var answers client.Results
+	if err := json.Unmarshal([]byte(r.text), &answers); err != nil {
+		t.Fatal(err)
+	}
+	same(t, answers.Results[0].Outcome, client.Booked)
+	for _, answer := range answers.Results {
+		record := must(camp.server.Node.Result(ctx, new(replica.Session), replica.Tentative, answer.ID))
+		same(t, []any{answer.ID, answer.Outcome == client.Pending}, []any{answer.ID, record.Request.Shown.Pending})
+	}
+	same(t, answers.Results[len(writes)-1].Outcome, client.Pending)
 }
 
 // A session names a stream only while it has tentative writes there, so its token must not

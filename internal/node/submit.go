@@ -85,10 +85,14 @@ func (sh *shell) accept(ctx context.Context, s *replica.Session, subs []replica.
 	if patience > 0 {
 		limit = min(limit, patience/4)
 	}
+	owed := s
+	if subs[0].StaleOK {
+		owed = new(replica.Session)
+	}
 	replay, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	err = sh.callUntil(replay, &sh.moved, func(sv *replica.Service) (done bool, err error) {
-		if sv.Replaying(s) || patience > 0 && sv.Lacks(s) {
+		if sv.Replaying(owed) || patience > 0 && sv.Lacks(s) {
 			return false, nil
 		}
 		return true, submit(sv)

@@ -44,6 +44,9 @@ func (r *Ticket) Pending() []Result {
 	results := make([]Result, len(r.subs))
 	for i, sub := range r.subs {
 		results[i] = Result{ID: sub.ID, Pending: true}
+		if r.fresh(i) && !r.Answered(i) && booking.WantsShown(sub.Body, r.level) {
+			results[i].Unshown = r.copies[i]
+		}
 	}
 	return results
 }

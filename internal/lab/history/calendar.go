@@ -28,7 +28,9 @@ func (c *checker) judgeCalendar(e *Event) {
 		return
 	}
 	involved := c.oddOnes(op, floor)
-	if commit, ok := firstFit(steps, 0, reach); ok {
+	sessionless := *op
+	sessionless.Stale = true
+	if commit, ok := firstFit(c.misfits(&Event{At: e.At, Op: &sessionless}, early), 0, reach); ok {
 		c.backward(e, involved, "shows the calendar of %s as of commit %d; they differ in %v", op.Key, commit, involved)
 		return
 	}

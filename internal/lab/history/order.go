@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -14,7 +15,7 @@ type session struct {
 	floor   uint64           // the client has seen this commit or a later one
 	base    uint64           // likewise, and not ahead of the log: the tentative view owes it all commits up to here
 	early   map[row]uint64   // the commits that it may have seen ahead of the log
-	wrote   precedent        // of its writes since resetAt
+	wrote   precedents       // of its writes since resetAt
 	resetAt time.Duration    // it gave up on the writes acknowledged before this
 	covers  map[string]cover // by replica
 }
@@ -22,7 +23,7 @@ type session struct {
 // A cover is as much of a session as a replica has shown that it holds.
 type cover struct {
 	floor uint64
-	wrote precedent
+	wrote precedents
 	since time.Duration
 }
 
@@ -40,7 +41,7 @@ func (c *checker) session(op *Op) *session {
 
 func (s *session) see(commit uint64) { s.floor, s.base = max(s.floor, commit), max(s.base, commit) }
 
-func (s *session) reset(at time.Duration) { s.wrote, s.resetAt = precedent{}, at }
+func (s *session) reset(at time.Duration) { s.wrote, s.resetAt = nil, at }
 
 // floor is the lowest commit that the answer to a read may reflect.
 func (c *checker) floor(op *Op) uint64 {
@@ -87,6 +88,53 @@ func (p precedent) raise(r *request) precedent {
 		return precedent{r.id, r.commit}
 	}
 	return p
+}
+
+// precedents has the precedent of each site's writes.
+type precedents map[string]precedent
+
+// raise returns a copy if there is any change, since a cover may share the map.
+func (all precedents) raise(site string, r *request) precedents {
+	if r.commit <= all[site].commit {
+		return all
+	}
+	raised := precedents{}
+	maps.Copy(raised, all)
+	raised[site] = all[site].raise(r)
+	return raised
+}
+
+// judgeSessionOrder checks that r committed after its session's earlier writes. It may pass those of another
+// site while the primary is working through a backlog of that site, since sites then take turns.
+func (c *checker) judgeSessionOrder(e *Event, r *request, b *body, wrote precedents) {
+	for _, site := range slices.Sorted(maps.Keys(wrote)) {
+		p := wrote[site]
+		if r.commit < p.commit && p.commit != never && r.copies() == 1 && !slices.Contains(b.sites, site) && c.backlogged(site, e.Op.Call, p.commit) {
+			c.report.Met["write that passed another site's backlog"]++
+		} else {
+			c.judgeOrder(e, r, p, "in the client's session, which the replica claimed to cover")
+		}
+	}
+}
+
+// backlogged reports whether a site has much to commit, from just before the given time up to the given commit.
+func (c *checker) backlogged(site string, at time.Duration, upTo uint64) bool {
+	const many, justBefore, costly = 1000, 2 * time.Second, 8
+	var head uint64
+	for replica := range c.services {
+		head = max(head, c.logOf(replica, at-justBefore, at-justBefore))
+	}
+	count := 0
+	for _, entry := range c.log[min(head, upTo):upTo] {
+		b := c.request(entry.Result.ID).winner
+		if b == nil || !slices.Contains(b.sites, site) {
+			continue
+		}
+		if count++; count >= many || slices.ContainsFunc(needsOf(b.write), func(n client.Need) bool { return len(n.Else) > costly }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *checker) precedentAt(commit uint64) precedent {

@@ -190,7 +190,7 @@ func (c *checker) judgeAcks(e *Event) {
 			c.judgeBlindness(e, r, b, held.floor)
 		}
 		if got.Outcome != Pending && !passes {
-			c.judgeOrder(e, r, held.wrote, "in the client's session, which the replica claimed to cover")
+			c.judgeSessionOrder(e, r, b, held.wrote)
 		}
 		var floor uint64
 		if !op.Stale {
@@ -199,7 +199,7 @@ func (c *checker) judgeAcks(e *Event) {
 		c.judgeAnswer(e, r, b, got, floor)
 		c.streams[op.Client].acknowledge(got)
 		batch = batch.raise(r)
-		s.wrote = s.wrote.raise(r)
+		s.wrote = s.wrote.raise(c.past(op.Replica).latest.Site, r)
 	}
 	c.origin(op.Replica).acknowledge(batch, op.Call, e.At, c.faults)
 	if op.Waited || len(op.Results) == 0 || op.Results[0].Outcome == Pending {

@@ -1,0 +1,187 @@
+package history
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"emberline/client"
+)
+
+func (s *script) statusOf(at, role, site string, commit uint64) {
+	status := &Status{Replica: at, Role: role, Site: site, Commit: commit, Digest: fmt.Sprint(commit)}
+	s.op(-1, at, Op{Kind: ReadStatus, Code: http.StatusOK, Status: status})
+}
+
+// flood commits many writes of one replica, and returns the last.
+func (s *script) flood(by int, at string, n int) (last Result) {
+	for i := range n {
+		id := fmt.Sprint("flood:", i)
+		s.submit(by, at, cancel(id, "nothing"), tentative(id, Applied))
+		last = s.commit(id, Applied)
+	}
+	return last
+}
+
+// earlyResult has client 1 given booking "a" as committed, at a camp that is the given number of commits behind.
+func (s *script) earlyResult(lag int) {
+	s.book(1, "camp", "a", 1)
+	s.flood(2, "office", lag)
+	s.statusOf("camp", "camp", "ridge", 1)
+	s.read(1, "camp", s.commit("a", Booked, slot(1)))
+}
+
+func (s *script) changes(by int, list ...Change) {
+	s.read(by, "office", s.log[len(s.log)-1].Result)
+	s.op(by, "office", Op{Kind: ReadChanges, CommittedView: true, Code: http.StatusOK, Changes: list})
+}
+
+func (s *script) by(author string, number int, at string, w client.Write, r Result) {
+	s.op(number, at, Op{Kind: Submit, Author: author, Writes: []client.Write{w}, Code: http.StatusOK, Results: []Result{r}})
+}
+
+// dispatcherMoves commits somebody else's amend of booking "a", and returns the change.
+func (s *script) dispatcherMoves(id string, hour Minute) Change {
+	s.by("desk", 2, "office", client.Write{ID: id, Amend: &client.Amend{Booking: "a", Needs: needs(hour)}}, tentative(id, Booked, slot(hour)))
+	s.commit(id, Booked, slot(hour))
+	return Change{Booking: "a", Kind: "amended", Now: []Slot{slot(hour)}, State: Committed, Mark: id}
+}
+
+// coveredBook has the camp book inside a hold that is in force.
+func (s *script) coveredBook() {
+	s.statusOf("camp", "camp", "ridge", 1)
+	s.statusOf("office", "voter", "town", 1)
+	put := &client.PutHold{ID: "h", Site: "ridge", Resources: []string{"T-1"}, Start: Minute(0).Time(), End: Minute(9999).Time(), When: client.Always}
+	s.submit(2, "office", client.Write{ID: "hold", PutHold: put}, tentative("hold", Applied))
+	s.commit("hold", Applied)
+	s.submit(1, "camp", booking("a", 1), Result{ID: "a", State: Tentative, Outcome: Booked, Slots: []Slot{slot(1)}, CoveredBy: "h"})
+}
+
+func (s *script) divert(names ...string) {
+	w := booking("d", 1)
+	w.Book.Divert = names
+	s.submit(2, "office", w, tentative("d", Booked, slot(1)))
+	s.commit("d", Booked, slot(1))
+}
+
+func (s *script) urgent(w client.Write, r Result) {
+	s.op(1, "camp", Op{Kind: Submit, Urgent: true, Writes: []client.Write{w}, Code: http.StatusOK, Results: []Result{r}})
+}
+
+func TestPromisesOfLevel2(t *testing.T) {
+	breach := func(s *script, cause client.Cause) {
+		s.commit("a", Rejected)
+		s.log[len(s.log)-1].Result.Breach = cause
+	}
+	acknowledged := func(s *script) {
+		s.book(1, "camp", "a", 1)
+		s.commit("a", Booked, slot(1))
+		s.changes(1, s.dispatcherMoves("m1", 3))
+		s.submit(1, "camp", client.Write{ID: "seen", Seen: &client.Seen{Marks: []string{"m1"}}}, tentative("seen", Applied))
+	}
+	passes := func(s *script, backlog int, site string) {
+		s.statusOf("camp", "camp", "ridge", 1)
+		s.statusOf("office", "voter", site, 1)
+		s.book(1, "camp", "a", 1)
+		s.book(1, "office", "b", 3)
+		s.commit("b", Booked, slot(3))
+		s.statusOf("laptop", "laptop", "ridge", 1)
+		s.flood(2, "laptop", backlog)
+		s.commit("a", Booked, slot(1))
+	}
+	keep := func(s *script, choice int) {
+		w, shifted := booking("a", 1), slot(3)
+		w.Book.Keep, w.Book.Needs[0].Else, shifted.Choice = new(true), []client.Fallback{{ShiftMinutes: 120}}, 1
+		s.submit(1, "camp", w, tentative("a", Booked, shifted))
+		s.commit("a", Booked, []Slot{slot(1), shifted}[choice])
+	}
+	for _, c := range []struct {
+		name   string
+		broken Promise
+		play   func(*script)
+	}{
+		{"an early result says nothing of the commits before it", "", func(s *script) { s.earlyResult(9000); s.miss(1, "camp", "flood:7") }},
+		{"unless the camp is not far behind", OwnWrites, func(s *script) { s.earlyResult(100); s.miss(1, "camp", "flood:7") }},
+		{"an early result turns tentative", OwnWrites, func(s *script) { s.earlyResult(9000); s.read(1, "camp", tentative("a", Booked, slot(1))) }},
+		{"a calendar has an early result", "", func(s *script) { s.earlyResult(9000); s.calendar(1, "camp", Tentative, hold("a", 1, Committed)) }},
+		{"a calendar lacks it", OwnWrites, func(s *script) { s.earlyResult(9000); s.calendar(1, "camp", Tentative) }},
+		{"the committed view does not wait for the log", OwnWrites, func(s *script) {
+			s.earlyResult(9000)
+			s.op(1, "camp", Op{Kind: ReadResult, Key: "flood:7", CommittedView: true, Code: http.StatusNotFound})
+		}},
+		{"an early result is not the log's", Final, func(s *script) {
+			s.earlyResult(9000)
+			s.read(3, "camp", Result{ID: "a", State: Committed, Commit: uint64(len(s.log)), Outcome: Rejected})
+		}},
+
+		{"an urgent write passes", "", func(s *script) {
+			s.book(1, "camp", "a", 1)
+			s.urgent(booking("u", 3), tentative("u", Booked, slot(3)))
+			s.commit("u", Booked, slot(3))
+			s.commit("a", Booked, slot(1))
+		}},
+		{"a queued one passes", Causality, func(s *script) {
+			s.book(1, "camp", "a", 1)
+			s.urgent(booking("u", 3), Result{ID: "u", State: Tentative, Outcome: Booked, Slots: []Slot{slot(3)}, Queued: "why"})
+			s.commit("u", Booked, slot(3))
+			s.commit("a", Booked, slot(1))
+		}},
+		{"an urgent amend passes its booking", Causality, func(s *script) {
+			s.book(1, "camp", "a", 1)
+			s.urgent(client.Write{ID: "u", Amend: &client.Amend{Booking: "a", Needs: needs(3)}}, tentative("u", Booked, slot(3)))
+			s.commit("u", Rejected)
+			s.commit("a", Booked, slot(1))
+		}},
+		{"a write passes another site's backlog", "", func(s *script) { passes(s, 1000, "town") }},
+		{"a write passes another site that has none", Causality, func(s *script) { passes(s, 10, "town") }},
+		{"a write passes its own site's", Causality, func(s *script) { passes(s, 1000, "ridge") }},
+
+		{"an acknowledged change is not listed", "", func(s *script) { acknowledged(s); s.commit("seen", Applied); s.changes(3) }},
+		{"a seen hides a later change", Informed, func(s *script) {
+			acknowledged(s)
+			s.dispatcherMoves("m2", 5)
+			s.commit("seen", Applied)
+			s.changes(3)
+		}},
+		{"a lost booking is not listed", Informed, func(s *script) {
+			s.book(1, "camp", "a", 1)
+			s.book(2, "office", "b", 1)
+			s.commit("b", Booked, slot(1))
+			s.commit("a", Rejected)
+			s.changes(3)
+		}},
+		{"the first result after pending is not listed", Informed, func(s *script) {
+			s.submit(1, "camp", booking("a", 1), tentative("a", Pending))
+			s.commit("a", Booked, slot(1))
+			s.changes(3)
+		}},
+		{"a booking out of service is not listed", Informed, func(s *script) {
+			s.book(1, "camp", "a", 1)
+			s.commit("a", Booked, slot(1))
+			down := &client.Downtime{Resource: "T-1", Start: window(1).Start.Time(), End: window(1).End.Time()}
+			s.submit(2, "office", client.Write{ID: "w", OutOfService: down}, tentative("w", Applied))
+			s.commit("w", Applied)
+			s.changes(3)
+		}},
+
+		{"keep is honoured", "", func(s *script) { keep(s, 1) }},
+		{"keep is ignored", Rules, func(s *script) { keep(s, 0) }},
+		{"a covered result is diverted", "", func(s *script) { s.coveredBook(); s.divert("h"); breach(s, client.BreachDiverted) }},
+		{"it names no breach", Covered, func(s *script) { s.coveredBook(); s.divert("h"); breach(s, "") }},
+		{"it names the wrong one", Rules, func(s *script) { s.coveredBook(); s.divert("h"); breach(s, client.BreachReleased) }},
+		{"a divert enters a hold that it doesn't name", Rules, func(s *script) { s.coveredBook(); s.divert("other"); breach(s, client.BreachDiverted) }},
+		{"a divert displaces a booking that it doesn't name", NoDoubleBook, func(s *script) {
+			s.book(1, "camp", "a", 1)
+			s.commit("a", Booked, slot(1))
+			s.divert("other")
+		}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newScript()
+			c.play(s)
+			if report := mustCheck(t, s.finish()); c.broken == "" && report.Violations > 0 || c.broken != "" && report.Broken[c.broken] == 0 {
+				t.Errorf("want %q broken, got %+v", c.broken, report.Examples)
+			}
+		})
+	}
+}
