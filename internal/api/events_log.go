@@ -2,15 +2,12 @@ package api
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/node"
 	"emberline/internal/replica"
 )
-
-const eventsPerRead = 1024 // commits fetched at a time
 
 // A logFeed tells of every commit and every changed tentative result whose id has a prefix.
 type logFeed struct {
@@ -27,8 +24,8 @@ func (*logFeed) pause() time.Duration { return 10 * time.Millisecond }
 
 // step sends the next commits, and the results that have changed.
 func (f *logFeed) step(ctx context.Context, out *stream) (more bool, err error) {
-	records, err := f.sendCommits(ctx, out)
-	if more = len(records) == eventsPerRead; err != nil || f.view == replica.Committed {
+	records, more, err := f.sendCommits(ctx, out)
+	if err != nil || f.view == replica.Committed {
 		return more, err
 	}
 	changed, moreChanged, err := f.node.Changes(&f.floor, &f.changes, f.prefix)
@@ -40,7 +37,7 @@ func (f *logFeed) step(ctx context.Context, out *stream) (more bool, err error) 
 	// needs no token. A write that is among them is not then shown as tentative.
 	committed := map[string]bool{}
 	if out.commit < f.floor.Commit {
-		if records, err = f.sendCommits(ctx, out); err != nil {
+		if records, _, err = f.sendCommits(ctx, out); err != nil {
 			return false, err
 		}
 		for i := range records {
@@ -60,16 +57,15 @@ func (f *logFeed) step(ctx context.Context, out *stream) (more bool, err error) 
 	return more, nil
 }
 
-func (f *logFeed) sendCommits(ctx context.Context, out *stream) ([]replica.Record, error) {
-	records, err := f.node.Log(ctx, &replica.Session{}, out.commit, eventsPerRead, false)
+func (f *logFeed) sendCommits(ctx context.Context, out *stream) (records []replica.Record, more bool, err error) {
+	records, upTo, more, err := f.node.Commits(ctx, out.commit, f.prefix)
 	for i := 0; i < len(records) && err == nil; i++ {
 		out.commit = records[i].Commit
-		if strings.HasPrefix(records[i].ID, f.prefix) {
-			err = out.addResult(&records[i].Result)
-		}
+		err = out.addResult(&records[i].Result)
 	}
-	if len(records) > 0 {
-		f.floor.Join(replica.Session{Commit: out.commit})
+	if err == nil && (len(records) > 0 || upTo > out.commit) {
+		out.commit = upTo
+		f.floor.Join(replica.Session{Commit: upTo})
 	}
-	return records, err
+	return records, more, err
 }

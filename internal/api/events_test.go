@@ -40,6 +40,19 @@ func TestEventsResumeAtAnyReplica(t *testing.T) {
 	same(t, next().Result, live)
 }
 
+func TestStreamThatResumesFarBackPassesOverOthersInFewSteps(t *testing.T) {
+	s, ctx := newVoter(t), t.Context()
+	others := make([]client.Write, 5000)
+	for i := range others {
+		others[i] = client.Write{Cancel: &client.Cancel{Booking: "nothing"}}
+	}
+	must(s.SubmitBatch(ctx, others))
+	own := must(s.Submit(ctx, book("mine:1", "T-1", 1, 2), final))
+	records, upTo, more, err := s.server.Node.Commits(ctx, 0, "mine:")
+	same(t, []any{len(records), uint64(upTo), more, err}, []any{1, own.Commit, false, nil})
+	same(t, follow(t, s, client.Follow{After: "0", Prefix: "mine:"})().Result, own)
+}
+
 func TestEventStreamOpensAtOnceFromNow(t *testing.T) {
 	s := newVoter(t)
 	req := must(http.NewRequest(http.MethodGet, s.url+"/v1/events", nil))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"emberline/internal/bayou"
@@ -75,6 +76,55 @@ func (n *Node) Log(ctx context.Context, s *replica.Session, after bayou.CSN, lim
 		records = append(records, more...)
 	}
 	return records, nil
+}
+
+// Commits returns the next committed writes after a CSN whose ID has the prefix, and how far it has
+// looked. It looks outside the lock, since a stream that resumes far back may want few of them.
+func (n *Node) Commits(ctx context.Context, after bayou.CSN, prefix string) (records []replica.Record, upTo bayou.CSN, more bool, err error) {
+	err = n.acrossShells(ctx, func(sh *shell) error {
+		var shown bayou.CSN
+		if sh.look(func(r replica.Reporter) { shown = r.Commit() }); shown <= after {
+			upTo = after
+			return nil
+		}
+		found, end, err := sh.search(after, min(shown, after+searchedPerCall), prefix)
+		if err != nil {
+			return sh.call(func(*replica.Service) error { return err }) // so that damage is dealt with
+		}
+		upTo, more = end, end < shown
+		return sh.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
+			records, err = sv.Describe(found)
+			return err
+		})
+	})
+	return records, upTo, more, err
+}
+
+const searchedPerCall = 64 << 10
+
+func (sh *shell) search(after, end bayou.CSN, prefix string) (found []replica.Logged, upTo bayou.CSN, err error) {
+	release, err := sh.holdFolder()
+	if err != nil {
+		return nil, after, err
+	}
+	defer release()
+	var b bayou.Block
+	for upTo = after; upTo < end && len(found) < recordsPerCall; upTo++ {
+		c := upTo + 1
+		if len(b.Entries) == 0 || c > b.Last() {
+			if b, err = sh.folder.History.Read(c); err != nil {
+				return nil, after, err
+			}
+		}
+		if e := b.Entries[c-b.First]; strings.HasPrefix(e.ID, prefix) {
+			kept, err := sh.folder.History.Request(c)
+			if err != nil {
+				return nil, after, err
+			}
+			found = append(found, replica.Logged{Commit: c, Entry: e, Kept: kept})
+		}
+	}
+	return found, upTo, nil
 }
 
 // recordsPerCall keeps a long read of the log from holding the lock for long.

@@ -196,6 +196,23 @@ func (sv *Service) ReadLog(s *Session, after bayou.CSN, limit int, bodies bool) 
 	return records, nil
 }
 
+// A Logged is a commit as the history has it.
+type Logged struct {
+	Commit bayou.CSN
+	Entry  bayou.Entry
+	Kept   bayou.Request
+}
+
+// Describe spells out commits that the shell has read from the history.
+func (sv *Service) Describe(commits []Logged) ([]Record, error) {
+	reader, err := sv.open(new(Session), Committed)
+	records := make([]Record, len(commits))
+	for i := 0; i < len(commits) && err == nil; i++ {
+		records[i], err = describe(reader, commits[i].Commit, commits[i].Entry, commits[i].Kept)
+	}
+	return records, err
+}
+
 // Changes returns the next results that are news since the cursor, and that the log doesn't have
 // yet, of writes whose ID has the prefix. It moves the cursor past them; see bayou.View.Changed.
 // It returns none while the view is behind the session.

@@ -222,7 +222,7 @@ func (c *checker) judgeSettling(e *Event) {
 		c.fail(Settles, e, nil, "settling took %v", took)
 	default:
 		for _, late := range c.log[min(e.Settled[0].Commit, uint64(len(c.log))):] {
-			if c.request(late.Result.ID).firstCall < e.At {
+			if r := c.request(late.Result.ID); len(r.bodies) > 0 && r.firstCall < e.At {
 				c.fail(Settles, e, ids(late.Result.ID), "the replicas settled at commit %d, but %s, sent before, is commit %d", e.Settled[0].Commit, late.Result.ID, late.Commit)
 				break
 			}
