@@ -130,6 +130,21 @@ func TestLinksThatComeAndGoWithoutAnAnswerDoNotHoldReadsForEver(t *testing.T) {
 	}
 }
 
+func TestAHubThatNeverSaysThatItServesDoesNotHoldAnOldFolderForEver(t *testing.T) {
+	for hops, want := range map[uint8]bool{2: true, topology.NoRoute: false} {
+		g := install(t, self)
+		g.cfg.Mark.Write = bayou.Name{Stream: 0x1057, Seq: 1} // in no commit
+		g.switchOn().commit(someLog.blocks[0])
+		hub := g.hear(neighbour, wire.Status{Commit: g.db.head(), Hops: hops, Primary: office.Name})
+		if g.passWithBeacons(laptopHolds/2, hub, g.db.head()); g.start.ready {
+			t.Errorf("with a hub at %d hops, it serves reads before that has had time to start", hops)
+		}
+		if g.passWithBeacons(time.Minute, hub, g.db.head()); g.start.ready != want {
+			t.Errorf("with a hub at %d hops, ready is %v", hops, g.start.ready)
+		}
+	}
+}
+
 // newServerAt returns a camp server that has just started, with one block.
 func newServerAt(t *testing.T, b bayou.Block) *rig {
 	g := newLaptop(t)
