@@ -24,7 +24,7 @@ func (*logFeed) pause() time.Duration { return 10 * time.Millisecond }
 
 // step sends the next commits, and the results that have changed.
 func (f *logFeed) step(ctx context.Context, out *stream) (more bool, err error) {
-	records, more, err := f.sendCommits(ctx, out)
+	_, more, err = f.sendCommits(ctx, out)
 	if err != nil || f.view == replica.Committed {
 		return more, err
 	}
@@ -37,7 +37,8 @@ func (f *logFeed) step(ctx context.Context, out *stream) (more bool, err error) 
 	// needs no token. A write that is among them is not then shown as tentative.
 	committed := map[string]bool{}
 	if out.commit < f.floor.Commit {
-		if records, _, err = f.sendCommits(ctx, out); err != nil {
+		records, _, err := f.sendCommits(ctx, out)
+		if err != nil {
 			return false, err
 		}
 		for i := range records {

@@ -106,7 +106,8 @@ const (
 // the time that it took if that is more, as it is on a slow or a busy machine.
 func (r *replay) execute(rules Rules, h *held, now func() time.Duration) (result string, work int) {
 	began := now()
-	if r.hasty && h.told != "" && r.prepare().Reapply(uint64(h.Stream), h.Seq, h.ID, h.told) {
+	// Only a book or an amend is costly. A cancel that once found nothing to free may find something now.
+	if r.hasty && h.told != "" && state.OutcomeOf(h.told) != state.Applied && r.prepare().Reapply(uint64(h.Stream), h.Seq, h.ID, h.told) {
 		work = timed(workPerRepeat, now()-began)
 		r.record(h, h.told, work)
 		return h.told, work

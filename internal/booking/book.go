@@ -1,8 +1,6 @@
 package booking
 
 import (
-	"slices"
-
 	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
@@ -32,7 +30,7 @@ func (bookOp) couldGive(r *Request, e *state.Effect) bool {
 }
 
 func (bookOp) decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
-	if cancelledFor(r.Standing(w.ID), req.By.Name) {
+	if r.Standing(w.ID).IsCancelledFor(req.By.Name) {
 		res.Cause = state.CauseCancelled
 		return 0
 	}
@@ -137,7 +135,7 @@ func (cancelOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, r
 		res.Cause = state.CauseNotOwner
 	case changed(r, req):
 		res.Cause = state.CauseChanged
-	case ifOwn && len(s.CancelledFor) >= CancelsAheadMax && !cancelledFor(s, req.By.Name):
+	case ifOwn && len(s.CancelledFor) >= CancelsAheadMax && !s.IsCancelledFor(req.By.Name):
 		res.Cause = state.CauseCancelsAhead
 	case s.Active || !s.Taken:
 		e := res.Add(state.CancelBooking)
@@ -148,11 +146,6 @@ func (cancelOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, r
 		res.Outcome = state.Applied // there is nothing to free
 	}
 	return 0
-}
-
-// cancelledFor reports whether a cancel that came ahead applies to a booking by this name.
-func cancelledFor(s state.Standing, name string) bool {
-	return s.Cancelled && (len(s.CancelledFor) == 0 || slices.Contains(s.CancelledFor, name))
 }
 
 // standingOfTarget returns what an amend or a cancel finds. Its own id counts as taken.

@@ -113,7 +113,7 @@ func (outOfServiceOp) couldGive(r *Request, e *state.Effect) bool {
 
 func (outOfServiceOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
 	switch id := req.Resource.ID; {
-	case cancelledFor(r.Standing(w.ID), req.By.Name):
+	case r.Standing(w.ID).IsCancelledFor(req.By.Name):
 		res.Cause = state.CauseCancelled
 	case r.Obstacle(id, req.Window, "") == state.CauseUnknownResource:
 		res.Cause = state.CauseUnknownResource

@@ -66,3 +66,14 @@ func TestReapplyChangesNothingIfTheResultNoLongerFits(t *testing.T) {
 	equal(t, "sum", []uint64{o.Sum(), o.Passed(2)}, []uint64{before, 0})
 	equal(t, "fits", o.Reapply(2, 1, "e:1", resultOf(book(slotOf("T", 100)))), true)
 }
+
+func TestReapplyDoesNotUndoASessionsLaterAmend(t *testing.T) {
+	o := withOneBooking(t)
+	amend := func(start Minute) Effect {
+		return Effect{Kind: SetSlots, Booking: "w:3", Slots: []Slot{slotOf("T", start)}}
+	}
+	fence := Effect{Kind: AddFence, Fence: Fence{Target: Target{BookingTable, "w:3"}, UpTo: []Position{{Stream: 3, Seq: 1}}}}
+	o.ApplyEarly(90, 2, 1, "later", resultOf(amend(600), fence))
+	equal(t, "fits", o.Reapply(3, 1, "earlier", resultOf(amend(300))), false)
+	expectBooking(t, o, "w:3", false, slotOf("T", 600))
+}

@@ -98,11 +98,22 @@ func (o *Overlay) Apply(stream, seq uint64, id, result string) {
 // Reapply is Apply for a result that the rules gave on some other state. If that doesn't fit this
 // one, it changes nothing and reports false.
 func (o *Overlay) Reapply(stream, seq uint64, id, result string) bool {
+	if o.isOverruled(Position{stream, seq}, id, result) {
+		return false
+	}
 	err := o.try(stream, seq, id, result)
 	if err != nil {
 		o.Undo(len(o.steps) - 1)
 	}
 	return err == nil
+}
+
+// isOverruled reports whether a result would undo a cancel of its booking, or a later amend of its session.
+func (o *Overlay) isOverruled(at Position, id, result string) bool {
+	c := &o.change
+	return c.Decode(result) == nil && slices.ContainsFunc(c.Effects, func(e Effect) bool {
+		return e.Kind == MakeBooking && o.Standing(id).IsCancelledFor(c.By) || e.Kind == SetSlots && o.Fenced(Target{BookingTable, e.Booking}, c.By, id, at)
+	})
 }
 
 func (o *Overlay) try(stream, seq uint64, id, result string) error {

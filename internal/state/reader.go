@@ -176,6 +176,11 @@ type Standing struct {
 	CancelledFor []string
 }
 
+// IsCancelledFor reports whether a cancel that came ahead applies to a booking by this name.
+func (s Standing) IsCancelledFor(name string) bool {
+	return s.Cancelled && (len(s.CancelledFor) == 0 || slices.Contains(s.CancelledFor, name))
+}
+
 // Standing implements Reader.
 func (v *view) Standing(id string) Standing {
 	_, r := v.find(id)
