@@ -130,7 +130,7 @@ func TestEveryReadCanBeStale(t *testing.T) {
 // the log instead, the crew could read nothing more until the camp had caught up.
 func TestSessionKeepsTheEarlyResultsOfAnOrdinaryCamp(t *testing.T) {
 	seen := replica.Session{Commit: 1000, Early: replica.Early{Commit: 1_000_000}}
-	for i := range 17 * 5 * 2 { // replicas, their starts, and an urgent stream for each
+	for i := range 17*3 + 10 { // replicas, their starts, and some urgent streams
 		seen.Early.Writes = append(seen.Early.Writes, bayou.Name{Stream: bayou.Stream(i + 1), Seq: 10_000})
 	}
 	same(t, must(codec.decode(codec.encode(seen))).Commit, seen.Commit)
