@@ -32,6 +32,9 @@ type Result struct {
 	Reason    string
 	Conflicts []bayou.CSN // different writes that were accepted blind under the same ID
 	Queued    string      // why a write that was to be urgent waits its turn; only in its acknowledgement
+	// Unshown names a write that has just been accepted with no record of an answer. Keep and holds
+	// could not honour its tentative result, so its acknowledgement must stay pending.
+	Unshown bayou.Name
 
 	name bayou.Name // of the write that has the ID
 }
@@ -193,6 +196,23 @@ func (sv *Service) ReadLog(s *Session, after bayou.CSN, limit int, bodies bool) 
 	return records, nil
 }
 
+// A Logged is a commit as the history has it.
+type Logged struct {
+	Commit bayou.CSN
+	Entry  bayou.Entry
+	Kept   bayou.Request
+}
+
+// Describe spells out commits that the shell has read from the history.
+func (sv *Service) Describe(commits []Logged) ([]Record, error) {
+	reader, err := sv.open(new(Session), Committed)
+	records := make([]Record, len(commits))
+	for i := 0; i < len(commits) && err == nil; i++ {
+		records[i], err = describe(reader, commits[i].Commit, commits[i].Entry, commits[i].Kept)
+	}
+	return records, err
+}
+
 // Changes returns the next results that are news since the cursor, and that the log doesn't have
 // yet, of writes whose ID has the prefix. It moves the cursor past them; see bayou.View.Changed.
 // It returns none while the view is behind the session.
@@ -206,7 +226,9 @@ func (sv *Service) Changes(s *Session, cursor *bayou.Cursor, prefix string) (cha
 			continue
 		}
 		rec, err := sv.record(sv.db.view.Tentative(), w.ID)
-		if err != nil {
+		if err == ErrUnknown { // a thief has signed two writes under its name, and the other has a receipt
+			continue
+		} else if err != nil {
 			return nil, false, err
 		}
 		changed = append(changed, rec.Result)
