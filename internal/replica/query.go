@@ -32,6 +32,9 @@ type Result struct {
 	Reason    string
 	Conflicts []bayou.CSN // different writes that were accepted blind under the same ID
 	Queued    string      // why a write that was to be urgent waits its turn; only in its acknowledgement
+	// Unshown names a write that has just been accepted with no record of an answer. Keep and holds
+	// could not honour its tentative result, so its acknowledgement must stay pending.
+	Unshown bayou.Name
 
 	name bayou.Name // of the write that has the ID
 }
@@ -191,6 +194,23 @@ func (sv *Service) ReadLog(s *Session, after bayou.CSN, limit int, bodies bool) 
 		records = append(records, rec)
 	}
 	return records, nil
+}
+
+// A Logged is a commit as the history has it.
+type Logged struct {
+	Commit bayou.CSN
+	Entry  bayou.Entry
+	Kept   bayou.Request
+}
+
+// Describe spells out commits that the shell has read from the history.
+func (sv *Service) Describe(commits []Logged) ([]Record, error) {
+	reader, err := sv.open(new(Session), Committed)
+	records := make([]Record, len(commits))
+	for i := 0; i < len(commits) && err == nil; i++ {
+		records[i], err = describe(reader, commits[i].Commit, commits[i].Entry, commits[i].Kept)
+	}
+	return records, err
 }
 
 // Changes returns the next results that are news since the cursor, and that the log doesn't have
