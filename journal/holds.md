@@ -79,6 +79,11 @@ Nothing in `bayou`, the store or the commit group names any of them. Divert is s
 With `-dark-writes 200000`, its writes had committed 8.4 s after its link came back, before it was upgraded. Others made 5,886 writes during the test, and none was lost or refused.
 The camp's writes carry no `shown`, so `keep` does nothing for them, and they are outsiders even to their own site's hold. Upgrade a camp before it is to rely on one.
 
+## A voter that has just started
+
+It used to count the 30 s from its own start. Torture restarted voters every 20 s, and a hold never came into force. Voters now also tell each other for how long they have missed a server.
+One that has heard nothing itself takes their word, once it has listened for 10 s.
+
 ## Checks
 
 `emberlab sim --holds` cuts a camp off for over a minute, amid the usual faults, with a failover at the moment of the switch, a flapping return, and laptops that are apart, restored or moved.

@@ -29,8 +29,9 @@ type steward struct {
 
 	backlog []bayou.Name // at a camp's server: the writes that it had when it was last out of touch
 
-	servers   map[string]serverNews // at a voter, by site
-	began     time.Duration         // listening for those
+	servers   map[string]serverNews    // at a voter, by site
+	began     time.Duration            // listening for those
+	silences  map[string]time.Duration // since when other voters have missed a server, which may be before began
 	lookedAt  time.Duration
 	lastWrite bayou.Name
 }
@@ -123,13 +124,25 @@ func (s *steward) wantsSwitching(h *state.Hold, now time.Duration) bool {
 	if h.InForce {
 		return heard && now-news.at < breakMin && news.at-news.backAt >= standDownAfter
 	}
-	return now-max(news.at, s.began) >= engageAfter
+	return now-s.silentSince(h.Site) >= engageAfter && now-s.began >= breakMin
+}
+
+// silentSince returns since when nothing has been heard of a site's server. A voter that has
+// restarted takes the others' word for the time before, or restarts could put a hold off for ever.
+func (s *steward) silentSince(site string) time.Duration {
+	if news, heard := s.servers[site]; heard {
+		return news.at
+	}
+	if since, told := s.silences[site]; told {
+		return since
+	}
+	return s.began
 }
 
 // listen notes the servers at the other end of this voter's links. An office has voters instead.
 func (s *steward) listen(now time.Duration) {
 	if s.servers == nil {
-		s.servers, s.began = map[string]serverNews{}, now
+		s.servers, s.silences, s.began = map[string]serverNews{}, map[string]time.Duration{}, now
 	}
 	s.note(s.Self.Site, now, false, true)
 	for _, l := range s.links.open {
@@ -162,6 +175,12 @@ func (s *steward) share(now time.Duration) {
 			sites = append(sites, wire.Site{Name: name, Ago: now - news.own, Server: true, Behind: news.behind})
 		}
 	}
+	for _, h := range s.db.log.Tables().Holds() {
+		listed := slices.ContainsFunc(sites, func(site wire.Site) bool { return site.Name == h.Site })
+		if ago := now - s.silentSince(h.Site); !listed && !h.Always && !h.InForce && ago >= breakMin {
+			sites = append(sites, wire.Site{Name: h.Site, Ago: ago, Server: true, Silent: true})
+		}
+	}
 	for _, l := range s.links.open {
 		if l.inGroup() {
 			l.session.Send(sites)
@@ -171,8 +190,12 @@ func (s *steward) share(now time.Duration) {
 
 func (s *steward) hear(sites wire.Sites) {
 	for _, site := range sites {
-		if site.Server && s.servers != nil {
-			s.note(site.Name, s.Now()-max(site.Ago, 0), site.Behind, false)
+		switch at := s.Now() - max(site.Ago, 0); {
+		case !site.Server || s.servers == nil:
+		case !site.Silent:
+			s.note(site.Name, at, site.Behind, false)
+		case at < s.silentSince(site.Name) && len(s.silences) < sitesMax:
+			s.silences[site.Name] = at
 		}
 	}
 }

@@ -107,3 +107,19 @@ func TestHoldComesIntoForceWhileItsSiteIsCutOff(t *testing.T) {
 	office.expect("book T-22 2040-08-03T19:00-20:00 --wait", 0, "booked T-22")
 	office.expect("audit", 0)
 }
+
+// No voter stays up for the 30 s that a hold waits.
+func TestRestartsOfVotersDoNotPutAHoldOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for more than half a minute")
+	}
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
+	l.user("voter-1").expect("hold put ridge camp-1 2040-08-03T00:00+48h T-22 --wait", 0)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	for i := range 8 {
+		time.Sleep(7 * time.Second)
+		l.restartAs(emberline, fmt.Sprint("voter-", 1+i%3))
+	}
+	l.user("voter-1").expect("hold list", 0, "IN FORCE")
+}
