@@ -35,7 +35,7 @@ type param struct {
 var (
 	text     = huma.Schema{Type: huma.TypeString}
 	filled   = huma.Schema{Type: huma.TypeString, MinLength: new(1)}
-	yes      = huma.Schema{Type: huma.TypeString, Enum: []any{"true"}}
+	yes      = huma.Schema{Type: huma.TypeBoolean}
 	digits   = huma.Schema{Type: huma.TypeString, Pattern: `^[0-9]*$`}
 	duration = huma.Schema{Type: huma.TypeString, Pattern: `^(\+?(0|(([0-9]+\.?[0-9]*|\.[0-9]+)(ns|us|µs|μs|ms|s|m|h))+))?$`}
 	instant  = huma.Schema{Type: huma.TypeString, Format: "date-time", Pattern: minutePattern}
