@@ -26,6 +26,7 @@ type steward struct {
 	db     *database
 	links  *links
 	router *topology.Router
+	touch  *lastTouch
 
 	backlog []bayou.Name // at a camp's server: the writes that it had when it was last out of touch
 
@@ -59,12 +60,19 @@ func (s *steward) absence() wire.Absence {
 	switch {
 	case s.Self.Role != wire.Camp || s.db.log.Tables().HoldCount() == 0:
 		return wire.Present
-	case s.router.OutOfTouch(s.Now()) >= cutOffAfter:
+	case s.longOutOfTouch():
 		return wire.CutOff
 	case s.router.Lost() || len(s.backlog) > 0:
 		return wire.Behind
 	}
 	return wire.Present
+}
+
+// longOutOfTouch counts from the last word, as the primary does, and not from when the link was given up.
+func (s *steward) longOutOfTouch() bool {
+	now := s.Now()
+	out := s.router.OutOfTouch(now)
+	return out+time.Duration(s.touch.unheardFor(now, out))*time.Second >= cutOffAfter
 }
 
 // reach says how far this replica can rely on its site's holds in answering a write.
@@ -75,7 +83,7 @@ func (s *steward) reach() booking.Reach {
 	})
 	cutOff := s.absence() == wire.CutOff || server != nil && s.router.Lost()
 	switch {
-	case !cutOff && s.router.OutOfTouch(s.Now()) < cutOffAfter:
+	case !cutOff && !s.longOutOfTouch():
 		return booking.InTouch
 	case !slices.ContainsFunc(s.db.log.Tables().Holds(), func(h *state.Hold) bool { return h.Site == s.Self.Site }):
 		return booking.InTouch // which spares each write a search for one
