@@ -96,8 +96,23 @@ func (c *census) tell(l *Link, now time.Duration) {
 	if !all && !c.isVoter() {
 		reports = slices.DeleteFunc(reports, func(r wire.Report) bool { return !r.Linked })
 	}
+	if !c.isVoter() {
+		for i := range reports {
+			abridge(&reports[i], c.Self.Site)
+		}
+	}
 	if len(reports) > 0 {
 		l.session.Send(reports)
+	}
+}
+
+// abridge leaves out of a report what is the same as its sender's, since it crosses a satellite link.
+func abridge(r *wire.Report, site string) {
+	if r.Site == site {
+		r.Site = ""
+	}
+	if r.Release == release.Name {
+		r.Release = ""
 	}
 }
 
@@ -135,6 +150,10 @@ func (c *census) hear(from *Link, reports wire.Census) {
 		return
 	}
 	if !from.toVoter() {
+		for i := range reports {
+			r := &reports[i]
+			r.Site, r.Release = cmp.Or(r.Site, from.peer.Site), cmp.Or(r.Release, from.build.Name)
+		}
 		reports = slices.DeleteFunc(reports[:min(len(reports), censusShareMax)], func(r wire.Report) bool {
 			old, known := c.entries[r.Name]
 			return r.Site != from.peer.Site || r.Role == wire.Voter || known && old.Role == wire.Voter
