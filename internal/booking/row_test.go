@@ -81,7 +81,7 @@ func TestBodiesOfLaterReleases(t *testing.T) {
 	var got Request
 	must(t, got.Decode(r.Encode()))
 	equal(t, "attributes", got.Attributes, r.Attributes)
-	r.Attributes = attribute(3) + attribute(3)
+	r.Attributes = attribute(90) + attribute(90)
 	equal(t, "a tag twice", Check(r.Encode()), errEnvelope)
 	r.Attributes, r.Needs = attribute(200), nil
 	equal(t, "a fault beside a hint is found", Check(r.Encode()) != nil, true)

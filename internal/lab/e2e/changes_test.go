@@ -70,6 +70,32 @@ func TestACrewIsToldOnAnyDeviceAfterAReturn(t *testing.T) {
 	l.user("voter-1").expect("audit", 0)
 }
 
+// The write is shown a rejection, which its crew never sees. To cancel the booking doesn't restore what the crew knows.
+func TestACrewThatWaitedForItsBookingIsToldOfACancel(t *testing.T) {
+	only := func(id string, resources ...string) client.Write {
+		w, need := client.Write{ID: id, Book: new(client.Book)}, bookTender(id).Book.Needs[0]
+		for _, resource := range resources {
+			w.Book.Needs = append(w.Book.Needs, client.Need{Resource: resource, Start: need.Start, End: need.End})
+		}
+		return w
+	}
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.must(l.Cut("camp-1"))
+	crew, desk := l.issue("e41", trust.Crew).at(campServer), l.issue("desk", trust.Dispatcher).at("voter-1")
+	l.final(desk, l.submit(desk, only("desk:1", "T-22")).ID)
+	l.submit(l.at(campServer), only("rival:1", "T-14", "T-22"))
+	answer := make(chan client.Result)
+	go func() {
+		r, _ := crew.Submit(t.Context(), only("e41:1", "T-14"), client.WaitCommitted(time.Minute))
+		answer <- r
+	}()
+	l.awaitTentative(campServer, 2)
+	l.must(l.Heal("camp-1"))
+	l.expect(<-answer, "committed booked T-14/0")
+	l.submit(desk, cancelOf("desk:2", "e41:1"))
+	l.awaitChanges(crew, "e41:1 committed cancelled ->- edited desk")
+}
+
 func TestAnAcknowledgedChangeThatIsUndoneIsToldAgain(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	crew := l.issue("e41", trust.Crew).at(campServer)

@@ -14,10 +14,13 @@ import (
 // becomes doubtful and is held to less.
 
 type knowledge struct {
-	slots    []slot
-	pending  bool // the owner was answered with that, and has acknowledged nothing since
-	outage   bool // the owner may have acknowledged that the booking is out of service
-	doubtful bool
+	slots   []slot
+	pending bool // the owner was answered with that, and has acknowledged nothing since
+	outage  bool // the owner may have acknowledged that the booking is out of service
+	// surprised is set if one of the owner's writes came out otherwise than it was shown. An owner that
+	// waited for the commit knows that result, so another's edit may be a change even if it restores slots.
+	surprised bool
+	doubtful  bool
 }
 
 // A mark is what the owner was given with one. It is fresh if it was read after all that the owner
@@ -80,6 +83,9 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		known.pending = true
 	case e.Shown.Outcome == client.Booked:
 		known.slots, known.pending = shown, false
+	}
+	if b.author == by.Name {
+		known.surprised = known.surprised || !same(known.slots, b.slots)
 	}
 }
 
@@ -147,7 +153,7 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return nil
 	case !same(was, known.slots):
 		return fmt.Errorf("its owner knows %v", known.slots)
-	case same(was, b.slots) && !known.pending:
+	case same(was, b.slots) && !known.pending && !(known.surprised && c.Cause == "edited"):
 		if kinds = nil; c.OutOfService {
 			kinds = append(kinds, client.ChangeOutOfService)
 		}
