@@ -134,7 +134,7 @@ func New(cfg Config) (*Replica, error) {
 	r.policy = topology.NewPolicy(r.members.dir, cfg.Seeds, cfg.Rand, cfg.Now())
 	r.sign = r.members.signReceipts
 	r.start, r.rebaser = newStartup(e, db), &rebaser{env: e, db: db}
-	r.steward = &steward{env: e, db: db, links: r.links, router: r.router}
+	r.steward = &steward{env: e, db: db, links: r.links, router: r.router, touch: &r.touch}
 	r.service = &Service{env: e, db: db, start: r.start, rebaser: r.rebaser, steward: r.steward, signer: signer, urgent: urgent}
 	e.out.start(db.loadJob())
 	return r, errors.Join(r.start.load(), r.clock.load(e), loadNote(cfg.Tail, noteTouch, &r.touch.at))

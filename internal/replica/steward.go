@@ -26,6 +26,7 @@ type steward struct {
 	db     *database
 	links  *links
 	router *topology.Router
+	touch  *lastTouch
 
 	backlog []bayou.Name // at a camp's server: the writes that it had when it was last out of touch
 
@@ -54,12 +55,18 @@ const (
 	stewardEvery = time.Second
 )
 
+// outOfTouch counts from the last word, as the primary does, and not from when its loss was noticed.
+func (s *steward) outOfTouch() time.Duration {
+	noticed := s.router.OutOfTouch(s.Now())
+	return noticed + time.Duration(s.touch.unheardFor(s.Now(), noticed))*time.Second
+}
+
 // absence returns what a camp's server says of itself. In a cluster without holds that is nothing.
 func (s *steward) absence() wire.Absence {
 	switch {
 	case s.Self.Role != wire.Camp || s.db.log.Tables().HoldCount() == 0:
 		return wire.Present
-	case s.router.OutOfTouch(s.Now()) >= cutOffAfter:
+	case s.outOfTouch() >= cutOffAfter:
 		return wire.CutOff
 	case s.router.Lost() || len(s.backlog) > 0:
 		return wire.Behind
@@ -75,7 +82,7 @@ func (s *steward) reach() booking.Reach {
 	})
 	cutOff := s.absence() == wire.CutOff || server != nil && s.router.Lost()
 	switch {
-	case !cutOff && s.router.OutOfTouch(s.Now()) < cutOffAfter:
+	case !cutOff && s.outOfTouch() < cutOffAfter:
 		return booking.InTouch
 	case !slices.ContainsFunc(s.db.log.Tables().Holds(), func(h *state.Hold) bool { return h.Site == s.Self.Site }):
 		return booking.InTouch // which spares each write a search for one

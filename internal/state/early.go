@@ -72,11 +72,17 @@ func (o *Overlay) giveWay(c *change, e *Effect) error {
 }
 
 // hide takes from a booking the slots that overlap g. Some missing commit has moved or ended that
-// booking, and nobody here knows which. So it stays active, and is shown as tentative.
+// booking, and nobody here knows which. So it stays active, and is shown as tentative. Its owner is told.
 func (o *Overlay) hide(k key, g grant) {
 	r := o.record(k)
 	rest := slices.DeleteFunc(o.appendSlots(nil, k, r), func(old grant) bool { return old.resource == g.resource && old.Overlaps(g.Window) })
-	o.rebook(&change{booking: k, grants: rest}, o.names.ids.id(k), r)
+	c, id := &change{booking: k, grants: rest}, o.names.ids.id(k)
+	tell := Effect{Kind: TellOwner, Booking: id, Change: Amended}
+	if len(rest) == 0 {
+		tell.Change = Lost
+	}
+	c.Effects = []Effect{{Kind: SetSlots, Booking: id}, tell}
+	o.rebook(c, id, r)
 	o.version(k).bits |= active | touched
 }
 

@@ -32,6 +32,9 @@ func TestAnEarlyResultIsFinalAndOlderRowsGiveWay(t *testing.T) {
 	equal(t, "commit", k.Commit, 90)
 	expectBooking(t, o, "e:1", false, slotOf("T", 30), slotOf("NEW", 0))
 	expectBooking(t, o, "w:3", true, slotOf("U", 0))
+	changes := o.Changes(Filter{Window: Window{0, 600}}, 0, Cursor{}, 9).Changes
+	equal(t, "changes", len(changes), 1)
+	equal(t, "the change", []any{changes[0].Mark.Booking, len(changes[0].Was), changes[0].Mark.Slots, changes[0].Tentative}, []any{"w:3", 2, []Slot{slotOf("U", 0)}, true})
 
 	o.Undo(0)
 	equal(t, "sum", o.Sum(), before)

@@ -142,7 +142,7 @@ func (d *drill) holdStands() {
 	d.kill(primary)
 	sleep(d.stop, 3*time.Second)
 	d.start(d.ctx, primary)
-	sleep(d.stop, relyAfter+8*time.Second-time.Since(began))
+	sleep(d.stop, relyAfter+5*time.Second-time.Since(began))
 	crew.do(d.ctx, laptop, &history.Op{Kind: history.Submit, Writes: book(crew), Wants: hold, Owed: "the camp has been cut off for over a minute"}, url.Values{})
 	outsider.do(d.ctx, d.office, &history.Op{Kind: history.Submit, Writes: book(outsider), Waited: true, Wants: "on_hold", Owed: "the camp relies on its hold by now"}, url.Values{"timeout": {"5s"}})
 	d.heal()
