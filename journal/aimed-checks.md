@@ -86,3 +86,20 @@ We read every change to the simulation, the end-to-end tests and the judge since
 
 One new exemption is right. Beside a thief, a replica whose folder is old need not serve reads while no honest member of its camp has the commits of its mark.
 Two old ones are gone: a laptop that a thief has lulled must now settle like any other, and no honest replica may refuse another's message.
+
+## Rules level 2
+
+The judge learnt early results, urgent writes, changes, `keep`, holds and diverts from the documents. It takes what a write was shown, and what an owner believes, from the answers on the record and not from the log.
+The first three runs, of 80 to 120 s, and a reading of the code found these faults.
+
+| fault | found by | test |
+|-|-|-|
+| A `stale=ok` write that was accepted as `pending` was answered with slots, which its hold then ignored | seed 1 | `TestStaleAnswerIsOneThatTheWriteRecords` |
+| A view rebuilt in haste for receipts revived cancelled bookings | seed 2 | `TestHasteRevivesNoCancelledBooking` |
+| It could also undo a session's later amend | reading | `TestReapplyDoesNotUndoASessionsLaterAmend` |
+| Streams were silent for over 5 s while they spelt out 50,000 commits of other clients | seed 2 | `TestStreamThatResumesFarBackPassesOverOthersInFewSteps` |
+| A camp relied on its hold after 68 s, since it counted from when it noticed the cut | seed 3 | the drill "a hold stands" |
+| One read at a camp with 49 streams made the session wait for the log. The limit is now 64, and remains | reading | `TestSessionKeepsTheEarlyResultsOfAnOrdinaryCamp` |
+| A crew that had waited for its booking was not told of a cancel | reading | `TestACrewThatWaitedForItsBookingIsToldOfACancel` |
+
+The judge itself was wrong twice. It took the primary's own writes for a client's, and it did not allow for the turns that sites take at a busy primary.

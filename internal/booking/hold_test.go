@@ -214,3 +214,11 @@ func TestLevelTwoRowsDoNotChange(t *testing.T) {
 	}
 	equal(t, "a hash of the rows", fmt.Sprintf("%016x", xxhash.Sum64(all)), "9902b134114a2701")
 }
+
+func TestARevokedAuthorIsOfferedWhatAReplayGives(t *testing.T) {
+	a := newAbsence(t)
+	a.write(t, "end", holdFor("camp", false))
+	a.write(t, "revoke", Request{Op: Revoke, By: state.Author{Rights: state.Admin}, Revocation: state.Revocation{Name: dispatcher.Name, Before: 1 << 31}})
+	a.view = a.Fork().Overlay()
+	a.blind("new", wanting("C", 0), "rejected")
+}

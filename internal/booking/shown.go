@@ -165,7 +165,8 @@ func (rs *Rules) Offer(r state.Reader, w *bayou.Write, reach Reach) (body, resul
 	if body = string(rs.row); len(body) > BodyMax && Check(body) != nil {
 		return AsPending(w.Body, rs.Level(r)), "", work
 	}
-	if !holds && (!req.Keep || res.Outcome != state.Booked) {
+	revoked := res.Cause == state.CauseTokenRevoked || res.Cause == state.CauseReplicaRevoked // its notice depends on the answer
+	if !holds && !revoked && (!req.Keep || res.Outcome != state.Booked) {
 		return body, result, work
 	}
 	result, again := rs.Decide(r, &bayou.Write{Name: w.Name, ID: w.ID, Body: body})
