@@ -218,6 +218,9 @@ func TestLevelTwoRowsDoNotChange(t *testing.T) {
 func TestARevokedAuthorIsOfferedWhatAReplayGives(t *testing.T) {
 	a := newAbsence(t)
 	a.write(t, "end", holdFor("camp", false))
+	early := amending("new", wanting("C", 0)) // which leaves a notice under the id of the book
+	early.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "C", Window: early.Needs[0].Window}}}
+	a.atOffice("early", early, "rejected")
 	a.write(t, "revoke", Request{Op: Revoke, By: state.Author{Rights: state.Admin}, Revocation: state.Revocation{Name: dispatcher.Name, Before: 1 << 31}})
 	a.view = a.Fork().Overlay()
 	a.blind("new", wanting("C", 0), "rejected")
