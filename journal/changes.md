@@ -30,6 +30,8 @@ An outage has no effect on notices, since one write can strand hundreds of booki
 - **That `seen` could remove the notice.** It leaves a short one, which says of which write the owner last learnt. Without it, an old mark or a late copy of a request would bring the change back.
 - **That a duplicate needs no effect.** In the usual retry the first answer was lost, so the crew believes the second, and the second copy is the one that is a `duplicate`.
   Either may have reached the crew, so if they differ the notice is *unsure*, and stays a change until it is acknowledged.
+- **That a retry which finds its first copy needs no record.** By then that copy's tentative result may have changed, so the crew is told something that no write records, and the commit may undo it.
+  Such a retry is now accepted as a second copy, with what it is answered.
 - **That a write without `shown` was `pending`.** That would have made a change of every booking from release 0.1.0. A replica at level 2 now marks what it accepts as `pending`.
 - **That the owner knows only what its write was shown.** One that waits for the commit knows the result instead. A book was shown a rejection, became final as booked, and was cancelled by a dispatcher: no net change, and a crew on its way to a tender.
   Another's edit now never ends a change that the owner's own write began.

@@ -188,6 +188,22 @@ func AsPending(body string, inForce release.Level) string {
 	return body
 }
 
+// AsAnswered returns a retry's body that records the tentative result of its first copy, with which it
+// will be answered. It also reports whether that is not what the body had recorded before.
+func AsAnswered(body, result string) (recorded string, differs bool) {
+	var req Request
+	var res state.Result
+	if req.Decode(body) != nil || res.Decode(result) != nil || !req.Op.books() || len(res.Slots()) > 0 && !req.CouldFill(res.Slots()) {
+		return body, false
+	}
+	differs = req.Shown.Known && !state.SameSlots(req.Shown.Slots, res.Slots())
+	req.Shown = Shown{Known: true, Slots: res.Slots(), Cause: res.Cause}
+	if longer := req.Encode(); len(longer) <= BodyMax || Check(longer) == nil {
+		return longer, differs
+	}
+	return body, false
+}
+
 // Shows reports whether books and amends record their answers at this level.
 func Shows(inForce release.Level) bool { return inForce >= fieldLevels[tagShown] }
 

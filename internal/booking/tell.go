@@ -50,8 +50,7 @@ func tookEffect(res *state.Result) bool {
 func tellOwner(r state.Reader, res *state.Result, id string, now []state.Slot, ended state.ChangeKind) {
 	b, _ := r.Booking(id)
 	n := knowledge(r, &b, id, b.By)
-	// An owner that waited for its write's commit knows that result, and not the one that the write was shown.
-	n.Unsure = n.Unsure || n.Kind.IsChange() && n.Cause != state.CauseEdited && !n.Acknowledged
+	n.Unsure = n.UnsureOnceEdited()
 	e := res.Add(state.TellOwner)
 	e.Booking, e.Change = id, kindOf(&n, now, ended, true)
 }

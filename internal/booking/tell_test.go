@@ -98,6 +98,12 @@ func TestChanges(t *testing.T) {
 			s.see(late)
 			s.expect("amended C>A edited")
 		},
+		"others can't edit away a result that the owner may have waited for": func(s telling) {
+			s.write(s, "a:1", asking("", "AB", "B"))
+			s.dispatch("d:1", "a:1", "C")
+			s.dispatch("d:2", "a:1", "B")
+			s.expect("amended B>B edited")
+		},
 		"an own edit ends a change, and outdates its mark": func(s telling) {
 			s.write(s, "a:1", asking("", "AB", "B"))
 			s.expect("moved B>A better_choice")

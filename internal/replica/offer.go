@@ -55,6 +55,21 @@ func (sv *Service) Replaying(s *Session) bool {
 // Lacks reports whether a write would be answered as pending because the replica is behind its session.
 func (sv *Service) Lacks(s *Session) bool { return !sv.holds(s) }
 
+// hasDrifted reports whether a tentative write's result is no longer the one that it was shown. Its first
+// answer may have been lost, so a retry must then be accepted anew, to record what the crew is told.
+func (sv *Service) hasDrifted(w *bayou.Write) bool {
+	if !booking.WantsShown(w.Body, sv.db.level()) || !sv.start.ready || !sv.db.view.Look() {
+		return false
+	}
+	first, ok := sv.db.view.Tentative().Lookup(w.ID)
+	if !ok || first.Commit != 0 {
+		return false
+	}
+	_, result := sv.db.view.Execution(first.Depth)
+	_, differs := booking.AsAnswered(w.Body, result)
+	return differs
+}
+
 // accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.
 func (o *offers) accept(name bayou.Name, id, body string, accept func(body string) *bayou.Write) (*bayou.Write, Result) {
 	db := o.sv.db
@@ -62,7 +77,11 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 		return accept(booking.AsPending(body, db.level())), Result{}
 	}
 	began, view := o.sv.Now(), db.view.Next()
-	if _, taken := view.Lookup(id); taken {
+	if first, taken := view.Lookup(id); taken {
+		if first.Commit == 0 && booking.WantsShown(body, db.level()) {
+			_, result := db.view.Execution(first.Depth)
+			body, _ = booking.AsAnswered(body, result)
+		}
 		defer db.view.Look()
 		return accept(body), Result{} // the answer is that of the first copy
 	}

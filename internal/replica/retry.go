@@ -65,7 +65,7 @@ func (sv *Service) priorCopy(sub Submission) (prior priorCopy, err error) {
 		_, prior.differs = sv.matches(sub.Body, bayou.Request{Body: w.Body})
 		// Another replica's copy is not enough to acknowledge: a thief can take his back, by
 		// having another write committed under its name.
-		if !prior.differs && booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via {
+		if !prior.differs && booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via && !sv.hasDrifted(w) {
 			prior.tentative, prior.same = w, true
 		}
 	}

@@ -272,6 +272,7 @@ func (v *view) tellOwner(c *change, id string, released []grant) {
 	if !found && r.version != 0 {
 		p.learnt = key(r.version - 1)
 	}
+	p.Unsure = p.UnsureOnceEdited()
 	if kind := c.Effects[i].Change; !kind.IsChange() {
 		p.Was = nil
 	} else if !p.Kind.IsChange() {

@@ -25,6 +25,12 @@ type Notice struct {
 	Asked          Window // if the owner was shown no slots either
 }
 
+// UnsureOnceEdited returns what Unsure becomes when somebody else edits the booking. An owner that waited
+// for its write's commit knows that result, and not the one that the write was shown.
+func (n *Notice) UnsureOnceEdited() bool {
+	return n.Unsure || n.Kind.IsChange() && n.Cause != CauseEdited && !n.Acknowledged
+}
+
 // A ChangeKind says how a booking differs from what its owner knows. The numbers are stored.
 type ChangeKind uint8
 

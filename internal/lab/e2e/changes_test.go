@@ -71,14 +71,16 @@ func TestACrewIsToldOnAnyDeviceAfterAReturn(t *testing.T) {
 }
 
 // The write is shown a rejection, which its crew never sees. To cancel the booking doesn't restore what the crew knows.
-func TestACrewThatWaitedForItsBookingIsToldOfACancel(t *testing.T) {
-	only := func(id string, resources ...string) client.Write {
-		w, need := client.Write{ID: id, Book: new(client.Book)}, bookTender(id).Book.Needs[0]
-		for _, resource := range resources {
-			w.Book.Needs = append(w.Book.Needs, client.Need{Resource: resource, Start: need.Start, End: need.End})
-		}
-		return w
+// only books some tenders for the afternoon, with no fallback.
+func only(id string, resources ...string) client.Write {
+	w, need := client.Write{ID: id, Book: new(client.Book)}, bookTender(id).Book.Needs[0]
+	for _, resource := range resources {
+		w.Book.Needs = append(w.Book.Needs, client.Need{Resource: resource, Start: need.Start, End: need.End})
 	}
+	return w
+}
+
+func TestACrewThatWaitedForItsBookingIsToldOfACancel(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	l.must(l.Cut("camp-1"))
 	crew, desk := l.issue("e41", trust.Crew).at(campServer), l.issue("desk", trust.Dispatcher).at("voter-1")
@@ -199,4 +201,26 @@ func TestChangesOnTheCommandLine(t *testing.T) {
 	next, _ = laptop.watch("--seen" + crew)
 	next(`^CHANGED  e41:1  final  cancelled \(by lab\); it was holding T-22`)
 	l.awaitChanges(l.at("voter-1"), "e41:2 committed cancelled H-1>- edited lab")
+}
+
+func TestARetryThatIsAnsweredOtherwiseIsToldToo(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	l.must(l.Cut("camp-1"))
+	l.final(l.at("voter-1"), l.submit(l.at("voter-1"), only("office:1", "T-22")).ID)
+	l.must(l.Kill(campServer))
+	l.submit(l.at(campLaptop), only("rival:1", "T-14", "T-22"))
+	l.must(l.Kill(campLaptop))
+	time.Sleep(1100 * time.Millisecond)
+	l.start(campServer)
+	crew := l.issue("e41", trust.Crew).at(campServer)
+	l.awaitStatus(campServer, "ready", func(s client.Status) bool { return s.Ready })
+	l.expect(l.submit(crew, only("e41:1", "T-14")), "tentative booked T-14/0") // this answer is lost
+	l.start(campLaptop)
+	l.awaitResult(campServer, "e41:1", "tentative rejected")
+	l.expect(l.submit(crew, only("e41:1", "T-14")), "tentative rejected") // the only one that the crew gets
+	l.must(l.Heal("camp-1"))
+	l.expect(l.final(crew, "e41:1"), "committed booked T-14/0")
+	if changes, _ := client.Collect(crew.Changes(t.Context(), client.Filter{})); len(changes) == 0 {
+		t.Error("told rejected, finally booked, and no change is listed")
+	}
 }
