@@ -72,10 +72,20 @@ func (o *Overlay) giveWay(c *change, e *Effect) error {
 }
 
 // hide takes from a booking the slots that overlap g. Some missing commit has moved or ended that
-// booking, and nobody here knows which. So it stays active, and is shown as tentative.
+// booking, and nobody here knows which. So it stays active, and is shown as tentative. Its owner
+// is told that much at once.
 func (o *Overlay) hide(k key, g grant) {
 	r := o.record(k)
 	rest := slices.DeleteFunc(o.appendSlots(nil, k, r), func(old grant) bool { return old.resource == g.resource && old.Overlaps(g.Window) })
+	if p, found := o.findNotice(k, o.names.owners.name(r.owner)); r.is(known) && !p.Kind.IsChange() {
+		if !found && r.version != 0 {
+			p.learnt = key(r.version - 1)
+		}
+		if p.owner, p.Kind, p.Cause, p.by, p.Was = r.owner, Moved, CauseHeld, anybody, o.export(o.slotsOf(k, r)); len(rest) == 0 {
+			p.Kind = Lost
+		}
+		o.post(k, &p, rest)
+	}
 	o.rebook(&change{booking: k, grants: rest}, o.names.ids.id(k), r)
 	o.version(k).bits |= active | touched
 }
