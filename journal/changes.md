@@ -4,7 +4,7 @@
 together with the bookings on resources that are out of service. A mark spells out a state, and `seen` makes that state what the owner knows.
 
 **Figure.** Notices add 0.38 bytes to each commit on a far link, or 0.20 if every write has `keep`. One takes about 34 bytes of memory.
-In 1,200 simulated runs, no crew that went by its answers and the list was left with a wrong belief.
+In the simulation, no crew that went by its answers and the list was left with a wrong belief.
 
 **We would undo it** if unacknowledged notices came to fill a laptop's memory. They would then go to the shelf once their time has passed.
 

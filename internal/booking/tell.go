@@ -24,7 +24,7 @@ const tellLevel release.Level = 2
 
 // tell adds to a write's result the effects on notices.
 func tell(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
-	if !req.Op.books() && req.Op != Cancel {
+	if !req.Op.books() && req.Op != Cancel || req.Booking == w.ID {
 		return
 	}
 	e := edit{r: r, w: w, req: req, res: res, id: cmp.Or(req.Booking, w.ID), took: tookEffect(res)}
@@ -35,7 +35,7 @@ func tell(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 		}
 	case res.Cause == state.CauseTokenRevoked, res.Cause == state.CauseReplicaRevoked:
 		e.doubt(res.Cause) // it may be a thief's, which must not hide anything
-	case req.Booking != w.ID && res.Cause != state.CauseSuperseded:
+	case res.Cause != state.CauseSuperseded:
 		e.own(s)
 	}
 }
