@@ -165,7 +165,8 @@ func (rs *Rules) Offer(r state.Reader, w *bayou.Write, reach Reach) (body, resul
 	if body = string(rs.row); len(body) > BodyMax && Check(body) != nil {
 		return AsPending(w.Body, rs.Level(r)), "", work
 	}
-	if !holds && (!req.Keep || res.Outcome != state.Booked) {
+	revoked := res.Cause == state.CauseTokenRevoked || res.Cause == state.CauseReplicaRevoked // its notice depends on the answer
+	if !holds && !revoked && (!req.Keep || res.Outcome != state.Booked) {
 		return body, result, work
 	}
 	result, again := rs.Decide(r, &bayou.Write{Name: w.Name, ID: w.ID, Body: body})
@@ -186,6 +187,22 @@ func AsPending(body string, inForce release.Level) string {
 		return longer
 	}
 	return body
+}
+
+// AsAnswered returns a retry's body that records the tentative result of its first copy, with which it
+// will be answered. It also reports whether that is not what the body had recorded before.
+func AsAnswered(body, result string) (recorded string, differs bool) {
+	var req Request
+	var res state.Result
+	if req.Decode(body) != nil || res.Decode(result) != nil || !req.Op.books() || len(res.Slots()) > 0 && !req.CouldFill(res.Slots()) {
+		return body, false
+	}
+	differs = req.Shown.Known && !state.SameSlots(req.Shown.Slots, res.Slots())
+	req.Shown = Shown{Known: true, Slots: res.Slots(), Cause: res.Cause}
+	if longer := req.Encode(); len(longer) <= BodyMax || Check(longer) == nil {
+		return longer, differs
+	}
+	return body, false
 }
 
 // Shows reports whether books and amends record their answers at this level.

@@ -55,24 +55,23 @@ const (
 	stewardEvery = time.Second
 )
 
+// outOfTouch counts from the last word, as the primary does, and not from when its loss was noticed.
+func (s *steward) outOfTouch() time.Duration {
+	noticed := s.router.OutOfTouch(s.Now())
+	return noticed + time.Duration(s.touch.unheardFor(s.Now(), noticed))*time.Second
+}
+
 // absence returns what a camp's server says of itself. In a cluster without holds that is nothing.
 func (s *steward) absence() wire.Absence {
 	switch {
 	case s.Self.Role != wire.Camp || s.db.log.Tables().HoldCount() == 0:
 		return wire.Present
-	case s.longOutOfTouch():
+	case s.outOfTouch() >= cutOffAfter:
 		return wire.CutOff
 	case s.router.Lost() || len(s.backlog) > 0:
 		return wire.Behind
 	}
 	return wire.Present
-}
-
-// longOutOfTouch counts from the last word, as the primary does, and not from when the link was given up.
-func (s *steward) longOutOfTouch() bool {
-	now := s.Now()
-	out := s.router.OutOfTouch(now)
-	return out+time.Duration(s.touch.unheardFor(now, out))*time.Second >= cutOffAfter
 }
 
 // reach says how far this replica can rely on its site's holds in answering a write.
@@ -83,7 +82,7 @@ func (s *steward) reach() booking.Reach {
 	})
 	cutOff := s.absence() == wire.CutOff || server != nil && s.router.Lost()
 	switch {
-	case !cutOff && !s.longOutOfTouch():
+	case !cutOff && s.outOfTouch() < cutOffAfter:
 		return booking.InTouch
 	case !slices.ContainsFunc(s.db.log.Tables().Holds(), func(h *state.Hold) bool { return h.Site == s.Self.Site }):
 		return booking.InTouch // which spares each write a search for one
