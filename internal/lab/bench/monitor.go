@@ -41,10 +41,12 @@ type monitor struct {
 }
 
 type progress struct {
-	at        time.Duration
-	commit    uint64
-	tentative int
-	ready     bool
+	at         time.Duration
+	commit     uint64
+	received   uint64
+	tentative  int
+	unanswered int
+	ready      bool
 }
 
 // carried is a link's running totals of bytes.
@@ -102,7 +104,7 @@ func (m *monitor) pollStatus(ctx context.Context, r *replica) {
 	if err != nil {
 		return // killed; one that should be running is missed when all must agree
 	}
-	now := progress{commit: status.Commit, tentative: status.Tentative, ready: status.Ready}
+	now := progress{commit: status.Commit, received: status.Received, tentative: status.Tentative, unanswered: status.Progress.ToSend, ready: status.Ready}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if series := m.progress[r]; len(series) > 0 {

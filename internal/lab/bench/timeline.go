@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"time"
 )
 
 const (
 	timelineStep   = 100 * time.Millisecond
-	timelineHeader = "seconds,up_bytes,down_bytes,office_commit,camp_commit,camp_tentative"
+	timelineHeader = "seconds,up_bytes,down_bytes,office_commit,camp_commit,camp_tentative,camp_received,camp_unanswered"
 )
 
 // A Sample is one row of the CSV that --timeline writes about a camp.
@@ -22,6 +23,8 @@ type Sample struct {
 	OfficeCommit       uint64 // the highest
 	CampCommit         uint64 // the lowest
 	CampTentative      int    // the longest tail
+	CampReceived       uint64 // the lowest commit that is there, served or not
+	CampUnanswered     int    // the most tentative writes that have neither a commit nor a receipt
 }
 
 // writeTimeline writes the file of --timeline, about one watched camp.
@@ -36,11 +39,12 @@ func (m *monitor) writeTimeline(camp string, from, to time.Duration) error {
 		link := m.carriedAt(camp, at).since(base)
 		_, officeCommit := m.commitsAt(voters, at)
 		campCommit, _ := m.commitsAt(replicas, at)
-		tentative := 0
+		tentative, received, unanswered := 0, uint64(math.MaxUint64), 0
 		for _, r := range replicas {
-			tentative = max(tentative, m.progressAt(r, at).tentative)
+			p := m.progressAt(r, at)
+			tentative, received, unanswered = max(tentative, p.tentative), min(received, p.received), max(unanswered, p.unanswered)
 		}
-		fmt.Fprintf(csv, "%.1f,%d,%d,%d,%d,%d\n", (at - from).Seconds(), link.up, link.down, officeCommit, campCommit, tentative)
+		fmt.Fprintf(csv, "%.1f,%d,%d,%d,%d,%d,%d,%d\n", (at - from).Seconds(), link.up, link.down, officeCommit, campCommit, tentative, received, unanswered)
 	}
 	return os.WriteFile(m.h.opts.Timeline, csv.Bytes(), 0o644)
 }
@@ -53,7 +57,7 @@ func ReadTimeline(r io.Reader) (samples []Sample, err error) {
 	}
 	for lines.Scan() {
 		var s Sample
-		_, err := fmt.Sscanf(lines.Text(), "%f,%d,%d,%d,%d,%d", &s.Seconds, &s.UpBytes, &s.DownBytes, &s.OfficeCommit, &s.CampCommit, &s.CampTentative)
+		_, err := fmt.Sscanf(lines.Text(), "%f,%d,%d,%d,%d,%d,%d,%d", &s.Seconds, &s.UpBytes, &s.DownBytes, &s.OfficeCommit, &s.CampCommit, &s.CampTentative, &s.CampReceived, &s.CampUnanswered)
 		if err != nil {
 			return nil, fmt.Errorf("line %d of the timeline: %w", len(samples)+2, err)
 		}

@@ -27,11 +27,11 @@ func TestScaleDrawsBothKindsOfHistory(t *testing.T) {
 }
 
 func TestReturnDrawsATimeline(t *testing.T) {
-	timeline, err := bench.ReadTimeline(strings.NewReader(`seconds,up_bytes,down_bytes,office_commit,camp_commit,camp_tentative
-0.0,0,0,1300000,300000,200000
-10.4,2000000,9000000,1550000,1549000,69
+	timeline, err := bench.ReadTimeline(strings.NewReader(`seconds,up_bytes,down_bytes,office_commit,camp_commit,camp_tentative,camp_received,camp_unanswered
+0.0,0,0,1300000,300000,200000,300000,200000
+10.4,2000000,9000000,1550000,1549000,69,1549500,60
 `))
-	want := bench.Sample{Seconds: 10.4, UpBytes: 2e6, DownBytes: 9e6, OfficeCommit: 1_550_000, CampCommit: 1_549_000, CampTentative: 69}
+	want := bench.Sample{Seconds: 10.4, UpBytes: 2e6, DownBytes: 9e6, OfficeCommit: 1_550_000, CampCommit: 1_549_000, CampTentative: 69, CampReceived: 1_549_500, CampUnanswered: 60}
 	if err != nil || len(timeline) != 2 || timeline[1] != want {
 		t.Fatalf("read %+v, %v", timeline, err)
 	}

@@ -26,5 +26,6 @@ func Return(w io.Writer, timeline []bench.Sample) error {
 		panel{title: "What the camp serves, million writes", xLabel: since, sampled: true, series: []series{
 			over("behind the offices", func(s bench.Sample) float64 { return float64(s.OfficeCommit-min(s.CampCommit, s.OfficeCommit)) / 1e6 }),
 			over("tentative", func(s bench.Sample) float64 { return float64(s.CampTentative) / 1e6 }),
+			over("without a final result", func(s bench.Sample) float64 { return float64(s.CampUnanswered) / 1e6 }),
 		}})
 }
