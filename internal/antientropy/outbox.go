@@ -131,7 +131,7 @@ func (o *outbox) Overflowed() bool { return o.overflowed }
 
 // Due reports whether Next might have something new.
 func (s *Session) Due(now time.Duration, t Terms) bool {
-	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() || s.receiptsDue(t) || s.yielding && !s.farBehind(t) ||
+	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() || s.receiptsDue(t) ||
 		(t.Writes || t.Standby) && s.writesAt == 0 && s.offered != s.log.Version()+1 ||
 		t.Kind == Far && now-s.toldAt >= s.heartbeat(t)
 }

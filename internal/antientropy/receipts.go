@@ -14,9 +14,6 @@ import (
 const (
 	// ReceiptLag is how many commits a peer must usually lack before it is worth sending some out of turn.
 	ReceiptLag = 2 * bayou.BlockEntriesMax
-	// headStart is the longest that commits wait for a link's first receipts. Once they flow they fill
-	// every buffer on the way, which on a thin link is five seconds' worth.
-	headStart = 1500 * time.Millisecond
 	// searchedMax bounds the commits that one Excerpt reads, so that heartbeats needn't wait long.
 	searchedMax = 64 << 10
 )
@@ -37,7 +34,6 @@ type receipting struct {
 	excerpt    *Excerpt     // the last one, until the next call of Next
 	receiptsAt time.Duration
 	asStandby  bool // they were asked for by a peer that gets its commits elsewhere
-	yielding   bool // commits are waiting for the first receipts
 }
 
 // nextAsk names the streams with tentative writes whose receipts have not been asked for on this link.
@@ -56,9 +52,9 @@ func (s *Session) nextAsk(t Terms) (ask wire.Ask) {
 }
 
 // HearAsk takes the peer's wish for receipts.
-func (s *Session) HearAsk(ask wire.Ask, now time.Duration) error {
+func (s *Session) HearAsk(ask wire.Ask) error {
 	if s.asStandby = !s.following; len(s.wanted) == 0 {
-		s.searched, s.yielding, s.commitsAt = s.log.Head().Commit, true, now+headStart
+		s.searched = s.log.Head().Commit
 	}
 	for _, n := range ask.Names {
 		if _, again := s.wanted[n.Stream]; again || len(s.wanted) == wire.ListMax {
@@ -88,9 +84,6 @@ func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
 			s.receiptsAt = now + t.Kind.Pace().commitsGap
 		}
 	}
-	if s.yielding && !s.farBehind(t) {
-		s.yielding, s.commitsAt = false, 0
-	}
 	if now >= s.receiptsAt {
 		s.receiptsAt = 0
 	}
@@ -110,9 +103,7 @@ func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
 		s.searched = e.upTo
 		return nil
 	}
-	if s.excerpt = e; s.yielding {
-		s.yielding, s.commitsAt = false, 0
-	}
+	s.excerpt = e
 	return e
 }
 

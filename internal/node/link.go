@@ -90,7 +90,7 @@ func (sh *shell) serve(conn *peer.Conn, dialed *topology.Target) {
 			end(err)
 		}
 	})
-	end(sh.read(l))
+	end(sh.read(ctx, l))
 	sh.mu.Lock()
 	sh.stepLocked(replica.Closed{Link: l.Link})
 	delete(sh.links, l.Link)
@@ -112,8 +112,27 @@ func (sh *shell) turnAway(conn *peer.Conn) {
 	}
 }
 
+// decodedMax messages may wait for the replica. In a flood, decoding takes half as long as applying,
+// so it has a goroutine of its own.
+const decodedMax = 4
+
 // read holds the connection, and so in the end its peer, while the replica has no room for a message.
-func (sh *shell) read(l *link) error {
+func (sh *shell) read(ctx context.Context, l *link) error {
+	decoded := make(chan wire.Message, decodedMax)
+	var ended error
+	sh.tasks.Go(func() {
+		defer close(decoded)
+		ended = l.decode(ctx, decoded)
+	})
+	for m := range decoded {
+		if err := sh.until(sh.ctx, &sh.moved, replica.Received{Link: l.Link, Message: m}); err != nil {
+			return err
+		}
+	}
+	return ended
+}
+
+func (l *link) decode(ctx context.Context, out chan<- wire.Message) error {
 	for {
 		m, size, err := l.conn.Receive()
 		if err != nil {
@@ -123,8 +142,10 @@ func (sh *shell) read(l *link) error {
 		if m, err = l.checker.Check(m); err != nil {
 			return err
 		}
-		if err := sh.until(sh.ctx, &sh.moved, replica.Received{Link: l.Link, Message: m}); err != nil {
-			return err
+		select {
+		case out <- m:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (sv *Service) Read(s *Session, view View) (state.Reader, error) {
 func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 	if rec, ok := sv.receipted(id); ok && view == Earliest && sv.start.ready {
 		sv.told(s, &rec.Result)
-		sv.rebaser.want()
+		sv.rebaser.look()
 		return rec, nil
 	} else if ok && view == Tentative && sv.shownFinal(id) == 0 {
 		sv.rebaser.want() // the client will ask again

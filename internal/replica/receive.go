@@ -81,7 +81,7 @@ func (r *Replica) dispatch(l *Link, m wire.Message) error {
 		return nil
 	case wire.Ask:
 		if r.isVoter() && l.peer.Far() {
-			return l.session.HearAsk(m, r.Now())
+			return l.session.HearAsk(m)
 		}
 		return nil
 	case wire.Receipts:

@@ -212,7 +212,9 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 		}
 		if view == nil && !behind {
 			if view, err = sv.honour(&ticket.needs, Tentative); err != nil {
-				sv.rebaser.want()
+				if !sv.awaitsReceipts(&ticket.needs) { // those come too often to rebase for each
+					sv.rebaser.want()
+				}
 				behind, soon = true, sv.soon(&ticket.needs)
 			}
 		}
@@ -251,7 +253,7 @@ func (sv *Service) FinalResult(s *Session, ticket *Ticket, i int) (Result, error
 	view, seen, id := Committed, Session{Commit: s.Commit}, ticket.subs[i].ID
 	if rec, ok := sv.receipted(id); ok && rec.Name == ticket.copies[i] {
 		sv.told(s, &rec.Result)
-		sv.rebaser.want()
+		sv.rebaser.look()
 		return rec.Result, nil
 	}
 	if sv.commitOf(id) != sv.shownFinal(id) {
