@@ -4,7 +4,7 @@
 together with the bookings on resources that are out of service. A mark spells out a state, and `seen` makes that state what the owner knows.
 
 **Figure.** Notices add 0.38 bytes to each commit on a far link, or 0.20 if every write has `keep`. One takes about 34 bytes of memory.
-In 1,200 simulated runs, no crew that went by its answers and the list was left with a wrong belief.
+In the simulation, no crew that went by its answers and the list was left with a wrong belief.
 
 **We would undo it** if unacknowledged notices came to fill a laptop's memory. They would then go to the shelf once their time has passed.
 
@@ -30,7 +30,11 @@ An outage has no effect on notices, since one write can strand hundreds of booki
 - **That `seen` could remove the notice.** It leaves a short one, which says of which write the owner last learnt. Without it, an old mark or a late copy of a request would bring the change back.
 - **That a duplicate needs no effect.** In the usual retry the first answer was lost, so the crew believes the second, and the second copy is the one that is a `duplicate`.
   Either may have reached the crew, so if they differ the notice is *unsure*, and stays a change until it is acknowledged.
+- **That a retry which finds its first copy needs no record.** By then that copy's tentative result may have changed, so the crew is told something that no write records, and the commit may undo it.
+  Such a retry is now accepted as a second copy, with what it is answered.
 - **That a write without `shown` was `pending`.** That would have made a change of every booking from release 0.1.0. A replica at level 2 now marks what it accepts as `pending`.
+- **That the owner knows only what its write was shown.** One that waits for the commit knows the result instead. A book was shown a rejection, became final as booked, and was cancelled by a dispatcher: no net change, and a crew on its way to a tender.
+  Another's edit now never ends a change that the owner's own write began.
 - **That a result can't outgrow its request.** A `seen` with the longest ids made a result of over 16 KiB, which would have stopped the primary. A test now builds the largest.
 
 The simulation found three more, each an order in which one crew's writes can commit:
