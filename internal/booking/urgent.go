@@ -21,11 +21,11 @@ func IsUrgent(w *bayou.Write) bool {
 }
 
 // AsUrgent returns a body marked as urgent, or says why the write must queue. The tentative state
-// is nil if the replica can't decide the write now.
+// is nil if the replica can't decide the write now. Otherwise result is what it would be answered with.
 //
 // A write queues if it depends on the backlog: if it names a booking that a tentative write has made or
 // changed, or gets a slot that only a tentative write has freed.
-func (rs *Rules) AsUrgent(committed, tentative state.Reader, id, body string) (marked, queues string) {
+func (rs *Rules) AsUrgent(committed, tentative state.Reader, body, result string) (marked, queues string) {
 	var req Request
 	switch {
 	case req.Decode(body) != nil || !req.Op.mayBeUrgent():
@@ -35,16 +35,16 @@ func (rs *Rules) AsUrgent(committed, tentative state.Reader, id, body string) (m
 	}
 	named := slices.DeleteFunc(append(slices.Clip(req.Divert), req.Booking), func(name string) bool { return name == "" })
 	if tentative == nil && len(named) > 0 {
-		return "", "this replica can't tell yet whether it depends on writes that are waiting"
+		return "", CantTellYet
 	}
 	for _, name := range named {
 		if b, ok := tentative.Booking(name); b.Tentative || !ok && req.Booking != "" {
 			return "", "it depends on booking " + name + ", which has writes that are still waiting"
 		}
 	}
-	if tentative != nil {
-		for _, s := range rs.slotsFor(tentative, id, body) {
-			if committed.Obstacle(s.Resource, s.Window, req.Booking) != state.CauseNone && len(req.Divert) == 0 {
+	if res := new(state.Result); tentative != nil && res.Decode(result) == nil {
+		for _, s := range res.Slots() {
+			if tentative.Vacated(s) || len(req.Divert) == 0 && committed.Obstacle(s.Resource, s.Window, req.Booking) != state.CauseNone {
 				return "", "it depends on a waiting write, which has made " + s.Resource + " free"
 			}
 		}
@@ -56,14 +56,13 @@ func (rs *Rules) AsUrgent(committed, tentative state.Reader, id, body string) (m
 	return marked, ""
 }
 
-// slotsFor returns the slots that a write has in a state, or would get there.
-func (rs *Rules) slotsFor(r state.Reader, id, body string) []state.Slot {
-	if _, taken := r.Lookup(id); taken {
-		b, _ := r.Booking(id)
-		return b.Slots
-	}
-	rs.Decide(r, &bayou.Write{ID: id, Body: body})
-	return rs.result.Slots()
+// CantTellYet is why a write queues at a replica that can't decide it now.
+const CantTellYet = "this replica can't tell yet whether it depends on writes that are waiting"
+
+// WasCovered reports whether a write was answered as covered.
+func WasCovered(w *bayou.Write) bool {
+	var req Request
+	return req.Decode(w.Body) == nil && req.Shown.Cover.Hold != ""
 }
 
 func (o Op) mayBeUrgent() bool { return o.books() || o == Cancel }

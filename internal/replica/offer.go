@@ -96,6 +96,18 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 	return w, rec.Result
 }
 
+// preview returns the result that accept would record for a write, if any.
+func (o *offers) preview(sub Submission) (result string) {
+	db := o.sv.db
+	if first, taken := db.view.Tentative().Lookup(sub.ID); !taken {
+		w := &bayou.Write{ID: sub.ID, Body: booking.Accepted(booking.WithHints(sub.Body, db.level()), o.sv.Self.Site, nil)}
+		_, result, _ = db.rules.Offer(db.view.Tentative(), w, o.reach)
+	} else if first.Commit == 0 {
+		_, result = db.view.Execution(first.Depth)
+	}
+	return result
+}
+
 // Answered reports whether the ith write was answered as it was accepted.
 func (t *Ticket) Answered(i int) bool { return t.answer(i).ID != "" }
 

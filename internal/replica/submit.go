@@ -100,10 +100,14 @@ func (sv *Service) goesAhead(ticket *Ticket, s *Session, prior *priorCopy) bool 
 		return false
 	}
 	var view state.Reader
-	if sv.canOffer(s, sub.StaleOK) {
-		view = sv.db.view.Tentative()
+	var result string
+	if o := sv.offersFor(s, ticket.subs); o.open {
+		view, result = sv.db.view.Tentative(), o.preview(sub)
+	} else if prior.tentative != nil && booking.WasCovered(prior.tentative) { // a copy that is shown nothing can't enter the hold
+		ticket.queued = booking.CantTellYet
+		return false
 	}
-	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(sv.db.log.Tables(), view, sub.ID, sub.Body); ticket.queued != "" {
+	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(sv.db.log.Tables(), view, sub.Body, result); ticket.queued != "" {
 		return false
 	}
 	ticket.subs, *prior = []Submission{sub}, priorCopy{}

@@ -55,6 +55,27 @@ func (v *view) InDoubt(s Slot) bool {
 	return v.forecast.doubtsOfAll > 0 || ok && slices.ContainsFunc(v.forecast.doubts[n], s.Overlaps)
 }
 
+// Vacated implements Reader.
+func (*Tables) Vacated(Slot) bool { return false }
+
+// Vacated implements Reader.
+func (o *Overlay) Vacated(s Slot) bool {
+	n, ok := o.fleet.numbers[s.Resource]
+	if !ok {
+		return false
+	}
+	_, below := o.calendarsOf(n)
+	for h := range below.during(s.Window) {
+		if o.record(h.booking).is(touched) {
+			return true
+		}
+	}
+	overlaps := func(g grant) bool { return g.resource == n && g.Overlaps(s.Window) }
+	return slices.ContainsFunc(o.versions, func(v version) bool {
+		return v.previous >= 0 && v.is(touched) && slices.ContainsFunc(o.grantedTo(&o.versions[v.previous]), overlaps)
+	})
+}
+
 // CoveredBy returns the id of the hold that covers a tentative result, or "".
 func (r *Result) CoveredBy() string {
 	for i := range r.Effects {

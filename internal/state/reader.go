@@ -54,12 +54,15 @@ type Reader interface {
 	HoldCount() int
 	// HoldsOn returns the holds that have part of a slot, by id. The list is good until the next call.
 	HoldsOn(resource string, w Window) []*Hold
-	// IsTentative reports whether this is an Overlay. Only then can the next two say anything of note.
+	// IsTentative reports whether this is an Overlay. Only then can the next three say anything of note.
 	IsTentative() bool
 	// Sure reports whether the write with this id is committed or covered; see forecast.go.
 	Sure(id string) bool
 	// InDoubt reports whether a slot may look free only because of a write that is not sure.
 	InDoubt(s Slot) bool
+	// Vacated reports whether a tentative write has taken a booking out of part of a slot. It looks at
+	// every such write.
+	Vacated(s Slot) bool
 	// Search starts a search, which is good until the next call of Search or Free, or any change.
 	Search(q Query) *Search
 	// HasRoomFor reports whether a resource is in the fleet, or could be added.

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+var (
+	bookingT14  = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}}}}
+	holdOfT14   = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Site: self.Site, Resources: []string{"T-14"}, Window: state.Window{End: 1000}, Always: true}}
+	cancelOfOld = booking.Request{Op: booking.Cancel, Booking: "old"}
+)
+
+func byAdmin(r booking.Request) string {
+	r.By = state.Author{Name: "ada", Rights: state.Admin}
+	return r.Encode()
+}
+
+// laptopAfter returns a laptop at which T-14 and these writes are committed. A book has the id "old".
+func laptopAfter(t *testing.T, committed ...booking.Request) *rig {
+	g, primary := newLaptop(t), newTestPrimary()
+	put := booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}}
+	for _, r := range append([]booking.Request{put}, committed...) {
+		id := r.Op.String()
+		if r.Op == booking.Book {
+			id = "old"
+		}
+		primary.Accept(id, byAdmin(r), time.Unix(1e9, 0))
+	}
+	for _, b := range primary.commitAll() {
+		g.commit(b)
+	}
+	g.pass(time.Minute, nil)
+	return g
+}
+
+func TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot(t *testing.T) {
+	for name, c := range map[string]struct {
+		committed, waiting []booking.Request
+		queues             bool
+	}{
+		"a committed booking":        {[]booking.Request{bookingT14}, []booking.Request{cancelOfOld}, true},
+		"the same, inside a hold":    {[]booking.Request{bookingT14, holdOfT14}, []booking.Request{cancelOfOld}, true},
+		"a booking that also waits":  {nil, []booking.Request{bookingT14, cancelOfOld}, true},
+		"a cancel that is committed": {[]booking.Request{bookingT14, cancelOfOld, holdOfT14}, []booking.Request{cancelOfOld}, false},
+	} {
+		g := laptopAfter(t, c.committed...)
+		for _, r := range c.waiting {
+			id := "waiting"
+			if r.Op == booking.Book {
+				id = "old"
+			}
+			g.submit(new(Session), Submission{ID: id, Body: byAdmin(r)})
+		}
+		ticket := g.submit(new(Session), Submission{ID: "new", Body: byAdmin(bookingT14), Urgent: true})
+		if answer := ticket.answer(0); answer.Outcome != state.Booked || strings.Contains(ticket.Queued(), "T-14") != c.queues {
+			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.Queued())
+		}
+	}
+}
+
+// A copy that was shown nothing is an outsider to the hold, and would be rejected ahead of the original.
+func TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer(t *testing.T) {
+	g, sub := laptopAfter(t, holdOfT14), Submission{ID: "new", Body: byAdmin(bookingT14)}
+	if answer := g.submit(new(Session), sub).answer(0); answer.CoveredBy == "" {
+		t.Fatalf("the answer is %+v", answer)
+	}
+	sub.Urgent = true
+	if g.submit(&Session{Commit: 900}, sub).Queued() == "" || g.db.log.Uncommitted() != 1 {
+		t.Error("a replica that is behind the session sent a copy ahead")
+	}
+	if why := g.submit(new(Session), sub).Queued(); why != "" || g.db.log.Uncommitted() != 2 {
+		t.Errorf("a replica that could answer sent no copy: %s", why)
+	}
+}
