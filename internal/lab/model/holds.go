@@ -148,7 +148,7 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	edited := booking.cancelled || booking.cancelledBy != nil || ifVersion != "" && ifVersion != booking.version
 	add(client.BreachEdited, edited || e.By != nil && m.superseded(e, e.By))
 	// The write rests on an earlier one of its site, which has come out otherwise or has yet to come.
-	add(client.BreachSameSite, own.write != nil || booking != own && booking.slots == nil)
+	add(client.BreachSameSite, own.write != nil || booking != own && (booking.slots == nil || slices.Contains(booking.lostAt, e.Site)))
 
 	h := m.holds[e.Shown.CoveredBy]
 	if h == nil || e.Shown.HoldOpened != 0 && h.opened != e.Shown.HoldOpened {

@@ -43,6 +43,7 @@ type record struct {
 	cancelled   bool          // also of a booking that is yet to commit
 	cancelledBy []string      // crews that cancelled it before it committed
 	edits       []string      // the ids of its amends and cancels, whatever came of them
+	lostAt      []string      // the sites whose covered books lost this id to another write
 	known       knowledge
 }
 
@@ -84,6 +85,9 @@ func (m *Model) Commit(e client.Entry) error {
 		return ways[0]
 	})
 	m.passed[e.Stream] = e.Seq
+	if own := m.record(id); broken && outcome == client.Conflict && e.Write.Book != nil {
+		own.lostAt = append(own.lostAt, e.Site)
+	}
 	m.learn(&e, outcome, causes)
 	switch {
 	case instead != nil:

@@ -42,6 +42,7 @@ type crew struct {
 	early []bayou.CSN // the latest results that it has been given ahead of the log
 
 	hurriable []replica.Submission // its last write, which it may send again as urgent
+	gaveUp    bool                 // on its writes, since that one
 }
 
 func (w *world) startClients() {
@@ -211,7 +212,7 @@ func (c *crew) pace() time.Duration {
 
 func (c *crew) answered(p *process, session replica.Session, results []replica.Result, offered, final bool) {
 	c.world.trace.detailf(c.name, "is answered %+v, with session %v", results[0], session)
-	if c.hurriable = nil; len(results) == 1 {
+	if c.hurriable, c.gaveUp = nil, false; len(results) == 1 {
 		c.hurriable = c.unsure
 	}
 	if c.session, c.unsure = session, nil; c.owner != nil {
@@ -251,7 +252,7 @@ func (c *crew) read(p *process) {
 
 	if _, behind := errors.AsType[*replica.BehindError](err); behind {
 		if c.refusals++; c.refusals == refusalsMax {
-			c.session.Writes, c.own, c.refusals = nil, nil, 0
+			c.session.Writes, c.own, c.refusals, c.gaveUp = nil, nil, 0, true
 			c.resets++
 		}
 		return

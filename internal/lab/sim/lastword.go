@@ -26,8 +26,9 @@ type change struct{ author, booking, resource, hold string }
 
 func newLastWords() lastWords { return lastWords{map[string]madeIn{}, map[change][]string{}} }
 
-// take is given each write that commits first under its id.
-func (lw lastWords) take(w authored, outcome state.Outcome) error {
+// take is given each write that commits first under its id. A stray copy was sent again after its crew
+// had given up its session, so no replica could know what it was made after.
+func (lw lastWords) take(w authored, outcome state.Outcome, stray bool) error {
 	of := change{author: w.by.Name}
 	switch {
 	case outcome == state.Rejected:
@@ -50,7 +51,9 @@ func (lw lastWords) take(w authored, outcome state.Outcome) error {
 			}
 		}
 	}
-	lw.effect[of] = append(lw.effect[of], w.ID)
+	if !stray {
+		lw.effect[of] = append(lw.effect[of], w.ID)
+	}
 	return nil
 }
 

@@ -42,6 +42,7 @@ type accepted struct {
 	saw     sight
 	commit  bayou.CSN
 	urgent  bool // its client asked for that, and was not told that it must queue
+	stray   bool // it is a copy that another session sent; see lastWords.take
 	relayed bool // the thief has passed it on, perhaps without those
 	planted bool // the thief has had it parked, so that to hold it is not to have seen it
 }
@@ -167,7 +168,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	l.entries = append(l.entries, e)
 	sent := l.requests.writes[submissionOf(w.Write)]
 	if l.first[w.ID] == c && !l.stolen[w.Stream] {
-		if err := l.requests.lastWords.take(sent, e.outcome); err != nil {
+		if err := l.requests.lastWords.take(sent, e.outcome, w.stray); err != nil {
 			return err
 		}
 	}

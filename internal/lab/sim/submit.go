@@ -29,7 +29,7 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, wis
 	held := append(p.log().Tips(), namesIn(p.saved)...)
 	err = p.call(func(sv *replica.Service) (err error) {
 		if s.ticket, err = sv.Submit(&s.session, wishes.put(subs)); err == nil {
-			s.copies = p.recordAccepted(subs, held)
+			s.copies = p.recordAccepted(subs, held, wishes.stray)
 			p.checkUrgent(s)
 			if p.waiting = append(p.waiting, s); s.ticket.Answered(0) && s.offered != nil {
 				s.offered()
@@ -52,7 +52,7 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, wis
 
 // recordAccepted enters a replica's new writes in the ledger, and finds its copy of each
 // request, new or not.
-func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name) (copies []bayou.Name) {
+func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name, stray bool) (copies []bayou.Name) {
 	l, log := p.world.ledger, p.log()
 	fresh := map[replica.Submission]bayou.Name{}
 	writes := append(log.AcceptedAfter(p.ownSeq), log.WritesAfter(bayou.Name{Stream: log.Urgent().Stream, Seq: p.urgentSeq})...)
@@ -63,7 +63,7 @@ func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name) (
 		if err := l.accept(w, held); err != nil {
 			p.violate("P2", "%v", err)
 		}
-		fresh[submissionOf(w)], l.writes[w.Name].saw = w.Name, saw
+		fresh[submissionOf(w)], l.writes[w.Name].saw, l.writes[w.Name].stray = w.Name, saw, stray
 	}
 	for _, sub := range subs {
 		c, tentative := l.first[sub.ID], log.FindTentative(sub.ID)

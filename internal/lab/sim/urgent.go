@@ -14,6 +14,7 @@ import (
 type wishes struct {
 	urgent bool
 	waits  bool // for its final result
+	stray  bool // it was made in a session that its crew has given up
 
 	// For the checks: each is called, if it is set, while the replica is still as it was when it answered.
 	offered       func() // as the first write was accepted
@@ -37,7 +38,7 @@ func (c *crew) hurry(p *process) {
 	c.next(clientTimeout)
 	turn, subs := c.turn, c.world.via(p.machine, c.hurriable)
 	c.hurriable = nil
-	_ = p.submit(c.session, subs, wishes{urgent: true}, func(session replica.Session, results []replica.Result) {
+	_ = p.submit(c.session, subs, wishes{urgent: true, stray: c.gaveUp}, func(session replica.Session, results []replica.Result) {
 		if c.turn == turn {
 			c.session = session
 			c.given(p, results[0])
