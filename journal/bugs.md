@@ -101,6 +101,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A laptop that had just started followed a thief, and was out of touch for good (P7) | he claimed a way to the primary but named none, which passed for an election. Unless it is a voter, such a peer is now the last choice, and no reason to give up an uplink | seed 501551, with a thief, at 71876de | |
 | A replica that had just started never served reads (P7) | it waited for each new link to answer, and a thief's rumours kept up a stream of dials to the wrong site, so one was always open. Links that have not answered now hold reads for 10 s together | seeds 26957, 47156 and 49919, with a thief, at 90fdbcc | |
 | A laptop whose old folder lacked a write that was gone for good never served reads (P7) | it waited to catch up with a peer that serves, and its stolen hub passed every commit on but never answered its Hello. A laptop that is the way to the primary now counts as such a peer once its time to hold reads is up | seed 4343, with a thief, at 90fdbcc | |
+| An earlier amend undid a later one of the same session | a session that had lost writes at more than 64 starts named too many streams for an amend to carry, and those with the lowest numbers were chosen. It now carries those that were used last | 30 minutes of `torture` |
 
 ## Known, and not fixed
 

@@ -15,7 +15,7 @@ func TestTokensMerge(t *testing.T) {
 	a := replica.Session{Commit: 9, Writes: []bayou.Name{{Stream: 1, Seq: 5}, {Stream: 1 << 63, Seq: 1}}}
 	b := replica.Session{Commit: 7, Writes: []bayou.Name{{Stream: 2, Seq: 1}, {Stream: 1, Seq: 6}}}
 	same(t, must(codec.decode(codec.encode(a)+", "+codec.encode(b))),
-		replica.Session{Commit: 9, Writes: []bayou.Name{{Stream: 1, Seq: 6}, {Stream: 2, Seq: 1}, {Stream: 1 << 63, Seq: 1}}})
+		replica.Session{Commit: 9, Writes: []bayou.Name{{Stream: 1 << 63, Seq: 1}, {Stream: 2, Seq: 1}, {Stream: 1, Seq: 6}}})
 }
 
 func TestDamagedTokensAreRefused(t *testing.T) {

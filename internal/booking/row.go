@@ -77,11 +77,12 @@ func appendAccepted(b []byte, op Op, site string, after []bayou.Name) []byte {
 }
 
 // Accepted returns an encoded request with what the accepting replica adds to it: its site and,
-// if the operation can overwrite another write, the first AfterMax names of after.
+// if the operation can overwrite another write, the last AfterMax names of after. A session
+// gets that long mostly from writes that were lost with their laptops, and those are its oldest.
 func Accepted(body, site string, after []bayou.Name) string {
 	p := split(body)
 	b := append(make([]byte, 0, 512), p.author...)
-	b = appendAccepted(b, OpOf(body), site, after[:min(len(after), AfterMax)])
+	b = appendAccepted(b, OpOf(body), site, after[max(len(after)-AfterMax, 0):])
 	return string(append(b, p.operation...))
 }
 

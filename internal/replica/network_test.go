@@ -225,7 +225,9 @@ func (n *network) write(e *end) {
 	e.writeAt, e.silence, e.encoder.Far = n.now+out.Idle, out.Silence, out.Far
 	messages, last, err := out.Read()
 	e.at.must(err)
-	e.sent = max(e.sent, last)
+	if !slices.Contains(e.at.withheld, "blocks") { // or else they are still to be sent
+		e.sent = max(e.sent, last)
+	}
 	for _, m := range messages {
 		if m = withhold(m, e.at.withheld); m == nil {
 			continue

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -10,7 +9,7 @@ import (
 // A Session is what a client has seen and done, which any replica must honour.
 type Session struct {
 	Commit bayou.CSN
-	Writes []bayou.Name // its newest write in each stream, until that is known to be committed
+	Writes []bayou.Name // its newest write in each stream, until that is known to be committed; the latest last
 	Early  Early
 }
 
@@ -59,11 +58,20 @@ func (s *Session) sawEarly(e Early) {
 func (s *Session) wrote(n bayou.Name) { s.Writes = joinNames(s.Writes, []bayou.Name{n}) }
 
 // joinNames keeps the last name of each stream, since whoever holds a write holds the earlier ones.
+// A stream that b takes further goes to the end, so the list is in the order of use.
 func joinNames(a, b []bayou.Name) []bayou.Name {
 	if len(b) == 0 {
 		return a
 	}
-	names := slices.Concat(a, b)
-	slices.SortFunc(names, func(a, b bayou.Name) int { return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(b.Seq, a.Seq)) })
-	return slices.CompactFunc(names, func(a, b bayou.Name) bool { return a.Stream == b.Stream })
+	names, last := slices.Concat(a, b), make(bayou.Vector, len(a)+len(b))
+	for _, n := range names {
+		last[n.Stream] = max(last[n.Stream], n.Seq)
+	}
+	return slices.DeleteFunc(names, func(n bayou.Name) bool {
+		kept := n.Seq == last[n.Stream]
+		if kept {
+			delete(last, n.Stream)
+		}
+		return !kept
+	})
 }
