@@ -2,6 +2,7 @@ package demo
 
 import (
 	"crypto/rand"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -142,6 +143,9 @@ func TestSubstituteIsAtLeastAsCapable(t *testing.T) {
 	}
 }
 
+// An urgent write does not yet pass a backlog that has gone into a connection which outlives the outage.
+var shortCut = flag.Bool("short-cut", false, "restore the link before its loss is noticed, which is known to fail")
+
 func TestMistypedYearAndUrgentBooking(t *testing.T) {
 	r := newRig(t, oneCamp)
 	crew := r.open(engine, engineLaptop)
@@ -161,10 +165,11 @@ func TestMistypedYearAndUrgentBooking(t *testing.T) {
 		t.Errorf("going back has booked too: %v", got)
 	}
 
-	// Both kinds of urgent booking commit before a backlog that was there first. Nothing could pass
-	// one that had gone into a connection whose loss was yet to be noticed.
+	// Both kinds of urgent booking commit before a backlog that was there first.
 	r.ok(r.lab.Cut(cutCamp))
-	crew.sees("#banner", "Cut off")
+	if !*shortCut {
+		crew.sees("#banner", "Cut off")
+	}
 	var backlog []client.Write
 	for range 3000 {
 		backlog = append(backlog, client.Write{Cancel: &client.Cancel{Booking: "nothing"}, Note: rand.Text() + rand.Text()})
