@@ -60,7 +60,7 @@ func (o *Overlay) giveWay(c *change, e *Effect) error {
 	if e.Kind != MakeBooking && e.Kind != SetSlots {
 		return nil
 	}
-	if r := o.record(c.booking); r.bits == 0 {
+	if r := o.record(c.booking); r.bits&(known|active) == 0 { // at most, a cancel of another's has come ahead
 		o.setRecord(c.booking, record{bits: active, owner: o.names.owners.intern(c.By)})
 	}
 	for _, g := range c.grants {
