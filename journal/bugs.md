@@ -103,6 +103,8 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | A laptop whose old folder lacked a write that was gone for good never served reads (P7) | it waited to catch up with a peer that serves, and its stolen hub passed every commit on but never answered its Hello. A laptop that is the way to the primary now counts as such a peer once its time to hold reads is up | seed 4343, with a thief, at 90fdbcc | |
 | An urgent booking was shown as covered, and then rejected | it passed the waiting cancel that had freed its slot. The test for that decided the write without its site, so inside a hold it found no slots; and it looked only at committed bookings, though a waiting one may commit before its cancel does | the simulation, six seeds in 42,000, then `TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot` | with that test |
 | To make a covered booking urgent could lose it | at a replica that was behind the session the copy was shown nothing, so the site's own hold kept it out | review, then `TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer` | with that test |
+| An earlier amend undid a later one of the same session | a session that had lost writes at more than 64 starts named too many streams for an amend to carry, and those with the lowest numbers were chosen. It now carries those that were used last | 30 minutes of `torture` |
+| A camp relied on a hold that was not yet in force | the only voter had restarted, and counted the 30 s anew; see [holds](holds.md#a-voter-that-has-just-started) | the simulation, then `TestARestartOfEveryVoterDoesNotPutAHoldOff` | with that test |
 
 ## Known, and not fixed
 
