@@ -81,8 +81,11 @@ The camp's writes carry no `shown`, so `keep` does nothing for them, and they ar
 
 ## A voter that has just started
 
-It used to count the 30 s from its own start. Torture restarted voters every 20 s, and a hold never came into force. Voters now also tell each other for how long they have missed a server.
-One that has heard nothing itself takes their word, once it has listened for 10 s.
+It used to count the 30 s from its own start. Torture restarted voters every 20 s, and a hold never came into force. We first had voters tell each other for how long they had missed a server.
+That left out a cluster with one voter, or one whose voters all restart: the simulation found a camp that relied on its hold before it was in force.
+
+Now a voter that has had no word of a server since it started, even through the others, assumes the worst after 15 s. That needs no message of its own.
+The price is that a camp which takes longer to find a restarted office has its hold in force for a moment. In the seed that we looked at, a connected camp took 9.3 s.
 
 ## Checks
 

@@ -30,9 +30,8 @@ type steward struct {
 
 	backlog []bayou.Name // at a camp's server: the writes that it had when it was last out of touch
 
-	servers   map[string]serverNews    // at a voter, by site
-	began     time.Duration            // listening for those
-	silences  map[string]time.Duration // since when other voters have missed a server, which may be before began
+	servers   map[string]serverNews // at a voter, by site
+	began     time.Duration         // listening for those
 	lookedAt  time.Duration
 	lastWrite bayou.Name
 }
@@ -48,6 +47,9 @@ type serverNews struct {
 const (
 	engageAfter = 30 * time.Second
 	cutOffAfter = 60 * time.Second
+	// engageAfterStart is for a server of which a voter has had no word since it started. The silence may be
+	// much older, so the voter waits only as long as a server that is in reach takes to find it again.
+	engageAfterStart = 15 * time.Second
 	// standDownAfter gives the site's laptops time to hear that the link is back, and to send their writes.
 	standDownAfter = 15 * time.Second
 	// breakMin is longer than a working link is ever silent, with the time that voters take to pass news on.
@@ -131,25 +133,16 @@ func (s *steward) wantsSwitching(h *state.Hold, now time.Duration) bool {
 	if h.InForce {
 		return heard && now-news.at < breakMin && news.at-news.backAt >= standDownAfter
 	}
-	return now-s.silentSince(h.Site) >= engageAfter && now-s.began >= breakMin
-}
-
-// silentSince returns since when nothing has been heard of a site's server. A voter that has
-// restarted takes the others' word for the time before, or restarts could put a hold off for ever.
-func (s *steward) silentSince(site string) time.Duration {
-	if news, heard := s.servers[site]; heard {
-		return news.at
+	if !heard {
+		return now-s.began >= engageAfterStart
 	}
-	if since, told := s.silences[site]; told {
-		return since
-	}
-	return s.began
+	return now-news.at >= engageAfter
 }
 
 // listen notes the servers at the other end of this voter's links. An office has voters instead.
 func (s *steward) listen(now time.Duration) {
 	if s.servers == nil {
-		s.servers, s.silences, s.began = map[string]serverNews{}, map[string]time.Duration{}, now
+		s.servers, s.began = map[string]serverNews{}, now
 	}
 	s.note(s.Self.Site, now, false, true)
 	for _, l := range s.links.open {
@@ -182,12 +175,6 @@ func (s *steward) share(now time.Duration) {
 			sites = append(sites, wire.Site{Name: name, Ago: now - news.own, Server: true, Behind: news.behind})
 		}
 	}
-	for _, h := range s.db.log.Tables().Holds() {
-		listed := slices.ContainsFunc(sites, func(site wire.Site) bool { return site.Name == h.Site })
-		if ago := now - s.silentSince(h.Site); !listed && !h.Always && !h.InForce && ago >= breakMin {
-			sites = append(sites, wire.Site{Name: h.Site, Ago: ago, Server: true, Silent: true})
-		}
-	}
 	for _, l := range s.links.open {
 		if l.inGroup() {
 			l.session.Send(sites)
@@ -197,12 +184,8 @@ func (s *steward) share(now time.Duration) {
 
 func (s *steward) hear(sites wire.Sites) {
 	for _, site := range sites {
-		switch at := s.Now() - max(site.Ago, 0); {
-		case !site.Server || s.servers == nil:
-		case !site.Silent:
-			s.note(site.Name, at, site.Behind, false)
-		case at < s.silentSince(site.Name) && len(s.silences) < sitesMax:
-			s.silences[site.Name] = at
+		if site.Server && s.servers != nil {
+			s.note(site.Name, s.Now()-max(site.Ago, 0), site.Behind, false)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 )
 
 var (
+	putOfT14    = booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}}
 	bookingT14  = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}}}}
 	holdOfT14   = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Site: self.Site, Resources: []string{"T-14"}, Window: state.Window{End: 1000}, Always: true}}
 	cancelOfOld = booking.Request{Op: booking.Cancel, Booking: "old"}
@@ -23,8 +24,7 @@ func byAdmin(r booking.Request) string {
 // laptopAfter returns a laptop at which T-14 and these writes are committed. A book has the id "old".
 func laptopAfter(t *testing.T, committed ...booking.Request) *rig {
 	g, primary := newLaptop(t), newTestPrimary()
-	put := booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}}
-	for _, r := range append([]booking.Request{put}, committed...) {
+	for _, r := range append([]booking.Request{putOfT14}, committed...) {
 		id := r.Op.String()
 		if r.Op == booking.Book {
 			id = "old"

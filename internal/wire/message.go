@@ -148,7 +148,6 @@ type Site struct {
 	// These are sent only while there are holds, and so never to a voter of release 0.1.0.
 	Server bool `cbor:"5,keyasint,omitempty"` // it is news of the site's server alone, without Commit and Waiting
 	Behind bool `cbor:"6,keyasint,omitempty"` // that server's Absence was not Present
-	Silent bool `cbor:"7,keyasint,omitempty"` // it has not been heard for Ago, and perhaps never
 }
 
 // Census tells a voter of replicas that it may have no link to.
