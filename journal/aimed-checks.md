@@ -90,7 +90,7 @@ Two old ones are gone: a laptop that a thief has lulled must now settle like any
 ## Rules level 2
 
 The judge learnt early results, urgent writes, changes, `keep`, holds and diverts from the documents. It takes what a write was shown, and what an owner believes, from the answers on the record and not from the log.
-The first three runs, of 80 to 120 s, and a reading of the code found these faults.
+The first six runs, of 70 to 120 s, and a reading of the code found these faults.
 
 | fault | found by | test |
 |-|-|-|
@@ -100,6 +100,10 @@ The first three runs, of 80 to 120 s, and a reading of the code found these faul
 | Streams were silent for over 5 s while they spelt out 50,000 commits of other clients | seed 2 | `TestStreamThatResumesFarBackPassesOverOthersInFewSteps` |
 | A camp relied on its hold after 68 s, since it counted from when it noticed the cut | seed 3 | the drill "a hold stands" |
 | One read at a camp with 49 streams made the session wait for the log. The limit is now 64, and remains | reading | `TestSessionKeepsTheEarlyResultsOfAnOrdinaryCamp` |
+| A `stale=ok` write was decided without its session's last write, and not marked stale | seed 5, on three cores | `TestAnswerIsStaleIfTheWriteWasTakenBehindItsSession` |
 | A crew that had waited for its booking was not told of a cancel | reading | `TestACrewThatWaitedForItsBookingIsToldOfACancel` |
 
-The judge itself was wrong twice. It took the primary's own writes for a client's, and it did not allow for the turns that sites take at a busy primary.
+The judge itself was wrong three times. It took the primary's own writes for a client's, it did not allow for the turns that sites take at a busy primary,
+and it expected a change after a `pending` whose copy had been wiped.
+
+Two things are open. In the drill "crews first" an urgent write took 9.4 s, 9.9 s and over 12 s in three runs of four, behind a backlog that is bulky and not long. And on three cores, one acknowledgement in about 100,000 took 3.5 s.

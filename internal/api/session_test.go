@@ -136,6 +136,15 @@ func TestSessionKeepsTheEarlyResultsOfAnOrdinaryCamp(t *testing.T) {
 	same(t, must(codec.decode(codec.encode(seen))).Commit, seen.Commit)
 }
 
+// The write itself is the commit that the replica lacked, so it has caught up by the time of the answer.
+func TestAnswerIsStaleIfTheWriteWasTakenBehindItsSession(t *testing.T) {
+	s := newVoter(t)
+	ahead := s.server.tokens.encode(replica.Session{Commit: bayou.CSN(must(s.Status(t.Context())).Commit + 1)})
+	r := s.raw("POST /v1/writes?stale=ok&wait=committed", string(must(json.Marshal(book("a:1", "T-1", 1, 2)))), client.SessionHeader, ahead)
+	r.want(t, 200, "")
+	same(t, r.Header.Get(client.StaleHeader), "true")
+}
+
 // The earlier writes of a costly batch use up the replica's time, so the later ones record no answer.
 func TestStaleAnswerIsOneThatTheWriteRecords(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()

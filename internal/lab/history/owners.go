@@ -73,6 +73,9 @@ func (c *checker) tellOwner(e *Event, i int) {
 	if p.words = append(p.words, r); len(r.acks) == 0 || r.commit == never || len(r.bodies) > 1 || op.Client != p.client {
 		p.unknown = true
 	}
+	if _, kept := c.faults.keeper(ack{replica: op.Replica, call: op.Call, answered: e.At}); got != nil && !kept && r.entries < r.copies() {
+		p.unknown = true // the copy that recorded this answer may be the one that is missing
+	}
 	switch {
 	case got == nil:
 	case w.Cancel != nil:
