@@ -76,7 +76,7 @@ Nothing in `bayou`, the store or the commit group names any of them. Divert is s
 ## The first upgrade
 
 `TestUpgradeUnderLoadWithACampDark` takes a cluster from 0.1.0 to this build one replica at a time, under load, and raises the level while a camp is dark. The camp returns on 0.1.0.
-With `-dark-writes 200000`, its writes had committed 8.4 s after its link came back, before it was upgraded. Others made 5,886 writes during the test, and none was lost or refused.
+With `-dark-writes 200000`, its writes had committed 8.5 s after its link came back, before it was upgraded. Others made 6,139 writes during the test, and none was lost or refused.
 The camp's writes carry no `shown`, so `keep` does nothing for them, and they are outsiders even to their own site's hold. Upgrade a camp before it is to rely on one.
 
 ## A voter that has just started

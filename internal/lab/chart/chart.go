@@ -30,11 +30,11 @@ const (
 	roomForLegend           = 1.3
 )
 
-// The two series of a panel differ in more than their colour.
+// The series of a panel differ in more than their colour.
 var (
-	colours = []color.Color{color.RGBA{0x1d, 0x4e, 0xd8, 0xff}, color.RGBA{0xc2, 0x41, 0x0c, 0xff}}
-	glyphs  = []draw.GlyphDrawer{draw.CircleGlyph{}, draw.BoxGlyph{}}
-	dashes  = [][]vg.Length{nil, {5, 2}}
+	colours = []color.Color{color.RGBA{0x1d, 0x4e, 0xd8, 0xff}, color.RGBA{0xc2, 0x41, 0x0c, 0xff}, color.RGBA{0x15, 0x80, 0x3d, 0xff}}
+	glyphs  = []draw.GlyphDrawer{draw.CircleGlyph{}, draw.BoxGlyph{}, draw.PyramidGlyph{}}
+	dashes  = [][]vg.Length{nil, {5, 2}, {1, 2}}
 )
 
 func writePage(w io.Writer, panels ...panel) error {
