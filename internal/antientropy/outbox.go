@@ -247,7 +247,7 @@ func (s *Session) addWrites(messages []wire.Message, now time.Duration, t Terms)
 	if t.Kind == Far && !t.ToVoter {
 		quota.Writes = relayWritesMax
 	}
-	if t.Urgent != nil && s.log.Uncommitted() > urgentQuota.Writes {
+	if t.Urgent != nil {
 		// They have a message to themselves, since one counts only when all of it has arrived.
 		if urgent := s.log.OfferFirst(s.peer, urgentQuota, t.Urgent); len(urgent) > 0 {
 			messages = append(messages, wire.Writes(urgent))

@@ -68,10 +68,10 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 }
 
 func (s *Session) receiptsDue(t Terms) bool {
-	return len(s.wanted) > 0 && s.receiptsAt == 0 && (s.following || s.asStandby) && s.searched < s.log.Head().Commit && s.farBehind(t)
+	head := s.log.Head().Commit
+	useful := s.following && s.peer.Commit()+t.ReceiptLag < head || !s.following && s.asStandby
+	return len(s.wanted) > 0 && s.receiptsAt == 0 && s.searched < head && useful
 }
-
-func (s *Session) farBehind(t Terms) bool { return s.peer.Commit()+t.ReceiptLag < s.log.Head().Commit }
 
 // nextExcerpt returns the receipts that are due, or nil.
 func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {

@@ -73,11 +73,15 @@ func TestATokenCarriesResultsThatCameEarly(t *testing.T) {
 	same(t, must(codec.decode(unknown)), replica.Session{Commit: 900, Writes: a.Writes})
 }
 
-func TestEarlyResultsOfAnyNumberOfStreamsKeepATokenSmall(t *testing.T) {
+func TestEarlyResultsOfAnyNumberOfStreamsKeepATokenBounded(t *testing.T) {
 	var s replica.Session
-	for n := range 200 {
+	for n := range 1000 {
+		most := 1024 // for an ordinary camp; a longer token is better than reads that wait for the log
+		if n >= 64 {
+			most = 8192
+		}
 		s.Join(replica.Session{Early: replica.Early{Commit: bayou.CSN(2e6 + n), Writes: []bayou.Name{{Stream: bayou.Stream(n), Seq: 200_000}}}})
-		if token := codec.encode(s); len(token) >= 1024 || max(s.Commit, s.Early.Commit) != bayou.CSN(2e6+n) {
+		if token := codec.encode(s); len(token) >= most || max(s.Commit, s.Early.Commit) != bayou.CSN(2e6+n) || n < 512 && s.Commit != 0 {
 			t.Fatalf("after %d streams the token has %d bytes, for %+v", n, len(token), s)
 		}
 	}

@@ -95,19 +95,15 @@ func (rf *receiptFile) passOn(l *Link) {
 	}
 }
 
-// receiptTerms says what a hub wants of a link to a voter while it is far behind. A new link may show
-// that it is, and to wait for the answer would cost the crews a round trip.
+// receiptTerms says which receipts a hub wants on a link to a voter. It asks its source while it is far
+// behind. A new link may show that it is, and to wait for the answer would cost the crews a round trip.
 func (r *Replica) receiptTerms(l *Link, t *antientropy.Terms) {
 	source := r.router.Source()
 	if source == nil || !source.Far() || !l.peer.Far() || !l.toVoter() || l.Version < wire.ReceiptsSince {
 		return
 	}
-	behind := l.peer.Status().Commit > r.db.head()+r.ReceiptLag
-	if l.peer == source {
-		t.AskReceipts = behind || !l.peer.Greeted()
-	} else if l.session.Answered() && (behind || r.db.log.Uncommitted() > bayou.BlockEntriesMax) {
-		t.Standby, t.AskReceipts = true, behind
-	}
+	t.Standby = l.peer != source && l.session.Answered()
+	t.AskReceipts = t.Standby || l.peer == source && (!l.peer.Greeted() || l.peer.Status().Commit > r.db.head()+r.ReceiptLag)
 }
 
 func (m *membership) signReceipts(r *wire.Receipts) {

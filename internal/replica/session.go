@@ -20,9 +20,9 @@ type Early struct {
 	Writes []bayou.Name // the last in each stream
 }
 
-// earlyStreamsMax keeps a token within 1 KB. A session that has seen more must wait for the log. One read
-// of the tentative view sees all of a camp's streams, and each start of each laptop has made one or two.
-const earlyStreamsMax = 64
+// earlyStreamsMax bounds a token. A session that has seen more must wait for the log. One read of the
+// tentative view sees all of a camp's streams, and each start of each laptop has made one or two.
+const earlyStreamsMax = 512
 
 // Clone returns a session that shares no memory with s.
 func (s Session) Clone() Session {
