@@ -112,7 +112,6 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 
 - The first copy of an unanswered amend is known only by an id `CLIENT:COUNTER`, and each run of the command line has a new `CLIENT`. It takes three replicas, two of them cut off from the primary, and `--if-version` prevents it.
   [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
-- An import at a cut-off replica can undo a change of service. That needs an operation which [changes only a position](partial-imports.md).
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.

@@ -37,22 +37,22 @@ func (c *importCmd) Run(ctx context.Context, h home) error {
 		return c.print(imported{Resources: len(fleet)}, []string{fmt.Sprintf("%d resources are fit to import.", len(fleet))})
 	}
 	return c.at(h, func(d *desk) error {
-		puts, err := fillIn(ctx, d, fleet)
+		writes, err := writesFor(ctx, d, fleet)
 		if err != nil {
 			return err
 		}
-		sum := imported{Resources: len(fleet), Unchanged: len(fleet) - len(puts)}
-		if len(puts) == 0 {
+		sum := imported{Resources: len(fleet), Unchanged: len(fleet) - len(writes)}
+		if len(writes) == 0 {
 			return c.print(sum, []string{fmt.Sprintf("All %d resources are already as the file has them.", len(fleet))})
 		}
-		last, err := putFleet(ctx, d, puts)
+		last, err := sendFleet(ctx, d, writes)
 		if err == nil && c.Wait {
 			last, err = c.await(ctx, d, last)
 		}
 		if err != nil {
 			return err
 		}
-		line := fmt.Sprintf("Imported %d resources: %s.", len(puts), phrase.State(last.State))
+		line := fmt.Sprintf("Imported %d resources: %s.", len(writes), phrase.State(last.State))
 		if sum.Last = last; sum.Unchanged > 0 {
 			line += fmt.Sprintf(" The other %d were already as the file has them.", sum.Unchanged)
 		}
@@ -60,12 +60,17 @@ func (c *importCmd) Run(ctx context.Context, h home) error {
 	})
 }
 
-// fillIn returns the resources to put. A put replaces all of a resource, so what a row leaves out
-// is filled in from the replica. That replica may not have heard of a change elsewhere, which the
-// put would undo. So such a row is dropped if it changes nothing.
-func fillIn(ctx context.Context, d *desk, rows []exchange.Row) (puts []client.Resource, err error) {
+// moveLevel is the rules level from which a write can change a position alone.
+const moveLevel = 2
+
+// writesFor returns the writes that make the fleet as the rows have it. A put replaces all of a resource,
+// so what a row leaves out is filled in from the replica. That replica may not have heard of a change
+// elsewhere, which the put would undo. So such a row is dropped if it changes nothing, and is a move if
+// it changes only the position.
+func writesFor(ctx context.Context, d *desk, rows []exchange.Row) (writes []client.Write, err error) {
 	partial := func(r exchange.Row) bool { return !r.HasTags || !r.HasService }
 	known := map[string]client.Resource{}
+	var status client.Status
 	if slices.ContainsFunc(rows, partial) {
 		for r, err := range d.Resources(ctx, client.PageSize(client.BatchMax)) {
 			if err != nil {
@@ -73,45 +78,46 @@ func fillIn(ctx context.Context, d *desk, rows []exchange.Row) (puts []client.Re
 			}
 			known[r.ID] = r.Resource
 		}
+		if status, err = d.Status(ctx); err != nil {
+			return nil, err
+		}
 	}
 	filled := 0
 	for _, row := range rows {
-		switch old, ok := known[row.ID]; {
+		old, ok := known[row.ID]
+		wanted, moved := row.Over(old), old
+		moved.Lat, moved.Lon = row.Lat, row.Lon
+		switch {
 		case !ok || !partial(row):
-			puts = append(puts, row.Resource)
-		case !exchange.Same(old, row.Over(old)):
-			puts = append(puts, row.Over(old))
+			writes = append(writes, client.Write{PutResource: &row.Resource})
+		case exchange.Same(old, wanted):
+		case exchange.Same(moved, wanted) && status.Level >= moveLevel:
+			writes = append(writes, client.Write{Move: &client.Move{Resource: row.ID, Lat: row.Lat, Lon: row.Lon}})
+		default:
+			writes = append(writes, client.Write{PutResource: &wanted})
 			filled++
 		}
 	}
-	if filled == 0 {
-		return puts, nil
-	}
-	status, err := d.Status(ctx)
-	if err == nil && status.OutOfTouchS > 0 {
+	if filled > 0 && status.OutOfTouchS > 0 {
 		fmt.Fprintf(os.Stderr, "Warning: this replica is cut off. What the file leaves out for %d resources is taken from what it last heard, "+
 			"and will replace any change to their service or tags that is made elsewhere meanwhile.\n", filled)
 	}
-	return puts, err
+	return writes, nil
 }
 
-// putFleet sends as few batches as it can, because each is accepted all or none.
-func putFleet(ctx context.Context, d *desk, fleet []client.Resource) (last client.Result, err error) {
+// sendFleet sends as few batches as it can, because each is accepted all or none.
+func sendFleet(ctx context.Context, d *desk, fleet []client.Write) (last client.Result, err error) {
 	bar := newProgress("Importing", len(fleet))
 	defer bar.Finish()
 	stored := 0
 	for batch := range slices.Chunk(fleet, client.BatchMax) {
-		writes := make([]client.Write, len(batch))
-		for i := range batch {
-			writes[i].PutResource = &batch[i]
-		}
-		results, err := d.SubmitBatch(ctx, writes)
+		results, err := d.SubmitBatch(ctx, batch)
 		if err != nil {
 			return last, fmt.Errorf("%d of %d resources are known to be stored, and importing again is harmless: %w", stored, len(fleet), err)
 		}
 		for i, r := range results {
 			if r.Outcome == client.Rejected {
-				return r, exitError{exitRejected, fmt.Errorf("%s and perhaps those after it were rejected: %s", batch[i].ID, r.Reason)}
+				return r, exitError{exitRejected, fmt.Errorf("%s and perhaps those after it were rejected: %s", resourceOf(batch[i]), r.Reason)}
 			}
 			last = r
 		}
@@ -119,4 +125,11 @@ func putFleet(ctx context.Context, d *desk, fleet []client.Resource) (last clien
 		bar.Set(stored)
 	}
 	return last, nil
+}
+
+func resourceOf(w client.Write) string {
+	if w.Move != nil {
+		return w.Move.Resource
+	}
+	return w.PutResource.ID
 }

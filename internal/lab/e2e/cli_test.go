@@ -145,25 +145,40 @@ func TestNoCommandGoesBackOnWhatWatchHasTold(t *testing.T) {
 	engine.expect("show e41:1 --url "+l.replica(campServer).URL, 7)
 }
 
+func (u user) importFleet(file string, patterns ...string) {
+	u.t.Helper()
+	u.must(os.WriteFile(filepath.Join(u.home, "fleet.csv"), []byte(file), 0o600))
+	u.expect("import fleet.csv", 0, patterns...)
+}
+
 func TestImportLeavesAloneWhatTheFileLeavesOut(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	office, camp := l.user("voter-1"), l.user(campServer)
-	load := func(u user, file string, patterns ...string) {
-		t.Helper()
-		l.must(os.WriteFile(filepath.Join(u.home, "fleet.csv"), []byte(file), 0o600))
-		u.expect("import fleet.csv", 0, patterns...)
-	}
 	const full = "id,kind,lat,lon,tags,in_service\n"
-	load(office, full+"D-1,dozer,40,-121,d6,no\nD-2,dozer,44.05,-121,,yes\n")
+	office.importFleet(full+"D-1,dozer,40,-121,d6,no\nD-2,dozer,44.05,-121,,yes\n")
 	l.settle()
 
 	// The camp has not heard that D-2 has broken down too.
 	l.must(l.Cut("camp-1"))
-	load(office, full+"D-2,dozer,44.05,-121,,no\n")
-	load(camp, dozers, "Imported 2 resources", "other 1")
+	office.importFleet(full+"D-2,dozer,44.05,-121,,no\n")
+	camp.importFleet(dozers, "Imported 2 resources", "other 1")
 	l.must(l.Heal("camp-1"))
 	l.settle()
 	office.expect("list --fleet", 0, `D-1 +dozer +44.0000,\S+ +OUT +final +d6`, `D-2 .* OUT`, `D-3 .* in `)
+}
+
+func TestImportThatMovesAResourceUndoesNoChangeOfService(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, camp := l.user("voter-1"), l.user(campServer)
+	office.importDozers()
+	l.settle()
+
+	l.must(l.Cut("camp-1"))
+	office.importFleet("id,kind,lat,lon,tags,in_service\nD-1,dozer,44,-121,d6,no\n")
+	camp.importFleet("id,kind,lat,lon\nD-1,dozer,45,-121\nD-2,grader,46,-121\n", "Imported 2 resources")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	office.expect("list --fleet", 0, `D-1 +dozer +45.0000,\S+ +OUT +final +d6`, `D-2 +grader +46.0000,\S+ +in `)
 }
 
 func TestCommandLineClash(t *testing.T) {
