@@ -36,9 +36,12 @@ func (l *Log) Unanswered() int {
 	return l.tail.runs(l.Final).writes()
 }
 
-// TakeReceipts keeps those receipts that are next in their streams, and measures them. A voter must
-// have vouched for all.
+// TakeReceipts keeps the receipts that are new, and measures them. A voter must have vouched for all.
+// If one would leave a gap in its stream it keeps none, so whoever passes a list on has the whole of it.
 func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
+	if !l.followOn(list) {
+		return fresh
+	}
 	rs, had := &l.receipts, len(l.receipts.list)
 	for _, r := range list {
 		if r.Commit <= l.head.Commit || r.Seq != l.Final(r.Stream)+1 {
@@ -48,7 +51,7 @@ func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
 			rs.upTo = Vector{}
 		}
 		rs.list, rs.upTo[r.Stream], fresh = append(rs.list, r), r.Seq, fresh.Plus(r.Entry)
-		if h := l.tail.find(r.Name); h != nil && h.ID == r.ID {
+		if h := l.writeOf(&r); h != nil {
 			h.receipt = &r
 		}
 		rs.added++
@@ -57,6 +60,25 @@ func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
 		rs.sortIn(had)
 	}
 	return fresh
+}
+
+// writeOf returns the tentative write that a receipt is for, or nil.
+func (l *Log) writeOf(r *Receipt) *held {
+	if h := l.tail.find(r.Name); h != nil && h.ID == r.ID {
+		return h
+	}
+	return nil
+}
+
+func (l *Log) followOn(list []Receipt) bool {
+	last := Vector{}
+	for _, r := range list {
+		if r.Seq > max(last[r.Stream], l.Final(r.Stream))+1 {
+			return false
+		}
+		last[r.Stream] = r.Seq
+	}
+	return true
 }
 
 // sortIn puts the receipts from some index on, which are in order, in their places among the others.
@@ -111,14 +133,14 @@ const toldFinal = "final"
 // executed in its place instead, so that later receipts build on it.
 func (v *View) applyReceipt(r *replay) {
 	began, next := v.now(), &r.receipts[len(r.done)]
-	h := v.log.tail.find(next.Name)
-	if h == nil || h.ID != next.ID {
+	h := v.log.writeOf(next)
+	if h == nil {
 		h = &held{Write: &Write{Name: next.Name, ID: next.ID}, told: toldFinal}
 	}
 	result, work := toldFinal, 0
 	if shown := r.prepare().ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result); shown || h.Body == "" {
 		if !shown {
-			r.concealed = append(r.concealed, next.Name)
+			r.concealed = append(r.concealed, next)
 		}
 		work = timed(workPerRepeat, v.now()-began)
 		r.record(h, result, work)
@@ -133,7 +155,12 @@ func (v *View) applyReceipt(r *replay) {
 // Conceals reports whether the view says nothing of the named write or an earlier one of its stream, though
 // it Has them. That is so if a receipt can't be shown, and the write itself was not here.
 func (v *View) Conceals(n Name) bool {
-	return slices.ContainsFunc(v.shown.concealed, func(c Name) bool { return c.Stream == n.Stream && c.Seq <= n.Seq })
+	return slices.ContainsFunc(v.shown.concealed, func(c *Receipt) bool { return c.Stream == n.Stream && c.Seq <= n.Seq })
+}
+
+// couldReveal reports whether such a write has come since.
+func (v *View) couldReveal() bool {
+	return slices.ContainsFunc(v.shown.concealed, func(c *Receipt) bool { h := v.log.writeOf(c); return h != nil && h.Body != "" })
 }
 
 // LacksReceipts reports whether some have come since the view was begun.

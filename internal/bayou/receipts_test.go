@@ -51,3 +51,21 @@ func TestHasteRevivesNoCancelledBooking(t *testing.T) {
 		expectEnded(t, camp)
 	})
 }
+
+func TestTheReceiptOfASecondCancelEndsTheBooking(t *testing.T) {
+	primary, camp := newSite(1, 1), newSite(2, 1)
+	primary.accept("up", booking.Request{Op: booking.Upgrade, By: dispatcher, Level: 2}, noon)
+	primary.accept("put", putT14, noon)
+	primary.accept("a:1", getT14, noon)
+	camp.commit(t, mustPropose(t, primary))
+	cancel := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "a:1"}
+	primary.accept("first", cancel, noon)
+	mustPropose(t, primary)
+	primary.receive(t, bayou.NewPeer(), []*bayou.Write{camp.accept("second", cancel, noon)})
+	b := mustPropose(t, primary)
+	camp.TakeReceipts([]bayou.Receipt{{Commit: b.Last(), Entry: b.Entries[0]}})
+	camp.view.Rebase()
+	if camp.finishReplay(); camp.view.Receipts() != 1 || camp.view.Tentative().Standing("a:1").Active {
+		t.Error("the cancel is final, and its booking is shown as active")
+	}
+}

@@ -14,11 +14,12 @@ type replay struct {
 	overlay *state.Overlay // nil until it is first needed
 	done    []step         // in the tentative order
 	have    Vector         // the highest Seq of each stream in done
+	undone  Vector         // the highest that has ever been rolled back
 
 	receipts     []Receipt
-	receiptsSeen uint64 // receipts.added when it began
-	final        Vector // the highest Seq of each stream among the receipts in done
-	concealed    []Name // see View.Conceals
+	receiptsSeen uint64     // receipts.added when it began
+	final        Vector     // the highest Seq of each stream among the receipts in done
+	concealed    []*Receipt // see View.Conceals
 
 	seen    uint64 // tail.added when nothing was left to execute
 	filled  bool   // that has happened at least once
@@ -89,8 +90,11 @@ func (r *replay) tooFarBack(place int) bool {
 // rollBack undoes all but the first keep steps.
 func (r *replay) rollBack(keep int) {
 	r.overlay.Undo(keep)
+	if r.undone == nil {
+		r.undone = Vector{}
+	}
 	for _, s := range slices.Backward(r.done[keep:]) {
-		r.have[s.Stream] = s.Seq - 1
+		r.have[s.Stream], r.undone[s.Stream] = s.Seq-1, max(r.undone[s.Stream], s.Seq)
 	}
 	clear(r.done[keep:])
 	r.done, r.seen = r.done[:keep], 0

@@ -145,10 +145,17 @@ func (v *View) OwnOnly() bool { return v.ownOnly }
 
 // lacking returns the writes that a replay has yet to execute.
 func (v *View) lacking(r *replay) runs {
-	if own := v.log.own.Stream; v.ownOnly {
-		return runs{}.with(v.log.tail.streams[own], r.cursor(own))
+	if !v.ownOnly {
+		return v.log.tail.runs(r.cursor)
 	}
-	return v.log.tail.runs(r.cursor)
+	var rs runs
+	own := v.log.own.Stream
+	for s := range r.undone { // what it had from before the limit must come back after a rollback
+		if s != own {
+			rs = rs.with(v.log.tail.streams[s], r.cursor(s))
+		}
+	}
+	return rs.upTo(r.undone).with(v.log.tail.streams[own], r.cursor(own))
 }
 
 func (v *View) complete(r *replay) bool { return r.filled && r.seen == v.log.tail.added }
@@ -264,7 +271,7 @@ func (v *View) Long() bool { return v.cost() > lookWorkMax }
 
 // Stale reports whether the view must be built anew to show all that the log holds.
 func (v *View) Stale() bool {
-	return v.shown.filled && v.next == nil && (v.shown.skipped || v.shown.hasty || v.shown.base != v.log.applied || v.LacksReceipts())
+	return v.shown.filled && v.next == nil && (v.shown.skipped || v.shown.hasty || v.shown.base != v.log.applied || v.LacksReceipts() || v.couldReveal())
 }
 
 // Rebase has the whole tail of a Stale view replayed on the head, whatever that costs. If the

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
 // A reader looks after every commit, and each commit makes the whole overlay stale.
@@ -61,5 +62,40 @@ func TestAChangeIsNotLostWhileItsWriteIsRolledBack(t *testing.T) {
 	}
 	if !slices.ContainsFunc(told, func(w *bayou.Write) bool { return w.ID == news }) {
 		t.Errorf("none of the %d changes is that of %s", len(told), news)
+	}
+}
+
+// A voter that has found the primary again replays only its own writes, but a batch that is being answered needs the rest.
+func TestARollbackLosesNoWriteThatTheViewHad(t *testing.T) {
+	voter := newPricedPrimary(t)
+	view := voter.View()
+	voter.stamp = 1 << 63 // beyond any clock
+	voter.arrive(2, 1, "camp 1us")
+	view.Look()
+	view.SetOwnOnly(true)
+	voter.arrive(2, 1, "camp 1us")
+	voter.Accept("own", "office 1us", noon)
+	if view.Look(); view.Counters().Rollbacks != 1 {
+		t.Fatal("the write came last, so nothing is tested")
+	}
+	if !view.Has(bayou.Name{Stream: 2, Seq: 1}) || view.Len() != 2 {
+		t.Errorf("the view has %d writes, and not the one that it had and its own", view.Len())
+	}
+}
+
+func TestAWriteIsRevealedOnceItFollowsItsReceipt(t *testing.T) {
+	camp, name := newPricedPrimary(t), bayou.Name{Stream: 2, Seq: 1}
+	view, duplicate := camp.View(), state.Result{Outcome: state.Duplicate}
+	conceals := func() bool {
+		view.Look()
+		view.CatchUp()
+		return view.Look() && view.Conceals(name)
+	}
+	camp.TakeReceipts([]bayou.Receipt{{Commit: 9, Entry: bayou.Entry{Name: name, ID: "w:1", Result: duplicate.Encode()}}})
+	if !conceals() {
+		t.Fatal("the receipt is shown, so nothing is tested")
+	}
+	if camp.arrive(2, 1, "camp 1us"); conceals() || view.Stale() {
+		t.Error("the view says nothing of a write that is here, or is still stale")
 	}
 }

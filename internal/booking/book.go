@@ -125,7 +125,7 @@ const CancelsAheadMax = 8
 // decide frees a booking's slots. It marks an id that no write has yet, so that a booking which
 // arrives under it later is rejected: any booking after a dispatcher's cancel, and after a
 // crew's only its own.
-func (cancelOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+func (cancelOp) decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
 	s := standingOfTarget(r, w, req)
 	ifOwn := !s.Taken && req.By.Rights < state.Dispatcher
 	switch {
@@ -144,6 +144,10 @@ func (cancelOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, r
 		}
 	default:
 		res.Outcome = state.Applied // there is nothing to free
+		if _, was := r.Booking(req.Booking); was && rs.Level(r) >= tellLevel {
+			// A camp may get this result ahead of the commit that ended the booking.
+			res.Add(state.CancelBooking).Booking = req.Booking
+		}
 	}
 	return 0
 }

@@ -36,6 +36,7 @@ func tell(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 	case res.Cause == state.CauseTokenRevoked, res.Cause == state.CauseReplicaRevoked:
 		e.doubt(res.Cause) // it may be a thief's, which must not hide anything
 	case res.Cause != state.CauseSuperseded:
+		e.took = e.took && (s.Active || !s.Taken) // to cancel what has ended frees nothing
 		e.own(s)
 	}
 }

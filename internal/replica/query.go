@@ -47,7 +47,8 @@ type Record struct {
 	Effects []state.Effect
 	Request *booking.Request // nil unless its body is here, and this release can read it
 
-	kept bayou.Request
+	kept   bayou.Request
+	result string
 }
 
 // Read returns a view of the state, which is good until the next call.
@@ -261,6 +262,6 @@ func describe(reader state.Reader, c bayou.CSN, e bayou.Entry, kept bayou.Reques
 			Slots: result.Slots(), CoveredBy: result.CoveredBy(), Breach: result.Breach(),
 			Reason: booking.Explain(reader, e.ID, request, &result), name: e.Name,
 		},
-		Name: e.Name, By: result.By, Effects: result.Effects, Request: request, kept: kept,
+		Name: e.Name, By: result.By, Effects: result.Effects, Request: request, kept: kept, result: e.Result,
 	}, nil
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // A receiptFile holds the signed messages in which receipts came, until the log has caught up with
-// them. A hub passes them on to its site as they are. They are also saved, since a client that has
+// them. They go round a site as they are, like its writes, so that all there show the same. They are also saved, since a client that has
 // been shown one can read nowhere without it, and the link may be gone again for days.
 type receiptFile struct {
 	*env
@@ -27,12 +27,13 @@ type filedReceipts struct {
 	packed []byte
 	last   bayou.CSN
 	head   bayou.CSN // when they came; they follow on for any peer that has come as far
+	from   *Link     // nil if they are of the last run
 }
 
 func (f filedReceipts) note() string { return fmt.Sprintf("%s%016x", noteReceipts, f.number) }
 
 // load takes the receipts of the last run. The history must have been read. If that has lost a signer's
-// certificate, no neighbour would believe those receipts, and they go too.
+// certificate, no neighbour would believe those receipts, and they go too. So do those that no longer follow on.
 func (rf *receiptFile) load(sealers *auth.Sealers) error {
 	for _, name := range rf.Tail.NotesFrom(noteReceipts) {
 		number, badName := strconv.ParseUint(name[len(noteReceipts):], 16, 64)
@@ -40,29 +41,27 @@ func (rf *receiptFile) load(sealers *auth.Sealers) error {
 		if err := errors.Join(badName, err); err != nil {
 			return asDamage(err)
 		}
-		if rf.next = number; sealers.CheckReceipts(m) != nil {
+		if rf.next = number; sealers.CheckReceipts(m) != nil || rf.log.TakeReceipts(m.List).Entries == 0 {
 			rf.Tail.DropNote(name)
 			continue
 		}
-		rf.log.TakeReceipts(m.List)
-		rf.file(m)
+		rf.file(m, nil)
 	}
-	rf.prune()
 	return nil
 }
 
 // take keeps a message whose signature is good, and measures what was new in it.
-func (rf *receiptFile) take(m wire.Receipts) bayou.Size {
+func (rf *receiptFile) take(m wire.Receipts, from *Link) bayou.Size {
 	fresh := rf.log.TakeReceipts(m.List)
 	if fresh.Entries > 0 {
-		rf.Tail.SetNote(rf.file(m).note(), m.Packed)
+		rf.Tail.SetNote(rf.file(m, from).note(), m.Packed)
 		rf.out.Moved = true
 	}
 	return fresh
 }
 
-func (rf *receiptFile) file(m wire.Receipts) filedReceipts {
-	f := filedReceipts{number: rf.next, packed: m.Packed, last: m.Last(), head: rf.log.Head().Commit}
+func (rf *receiptFile) file(m wire.Receipts, from *Link) filedReceipts {
+	f := filedReceipts{number: rf.next, packed: m.Packed, last: m.Last(), head: rf.log.Head().Commit, from: from}
 	rf.filed, rf.next = append(rf.filed, f), rf.next+1
 	return f
 }
@@ -79,16 +78,17 @@ func (rf *receiptFile) prune() {
 	})
 }
 
-// passOn sends a neighbour that gets its commits from here the receipts that it can use.
+// passOn sends a neighbour the receipts that it can use. They go up to the hub as well as down from it,
+// since they may have come while another was the hub, or with a laptop from another site.
 func (rf *receiptFile) passOn(l *Link) {
-	if len(rf.filed) == 0 || l.receiptsFrom == rf.next || l.kind != antientropy.Near || !l.peer.Status().Follow || l.Version < wire.ReceiptsSince {
+	if len(rf.filed) == 0 || l.receiptsFrom == rf.next || l.kind != antientropy.Near || l.toVoter() || !l.peer.Greeted() || l.peer.Status().Full || l.Version < wire.ReceiptsSince {
 		return
 	}
 	for _, f := range rf.filed {
 		if l.session.Commit() < f.head {
 			return
 		}
-		if f.number >= l.receiptsFrom && f.last > l.session.Commit() {
+		if f.number >= l.receiptsFrom && f.from != l && f.last > l.session.Commit() {
 			l.session.Send(wire.Receipts{Packed: f.packed})
 		}
 		l.receiptsFrom = max(l.receiptsFrom, f.number+1)
@@ -123,9 +123,13 @@ func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
 	if err := r.members.sealers.CheckReceipts(m); err != nil {
 		return err
 	}
-	if !auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster) && r.db.space == Plenty && r.db.log.Contradicted() == nil {
-		if fresh := r.db.receipts.take(m); fresh.Entries > 0 {
-			r.db.flush.tail.want(r.Tail.Mark()) // at once, like a commit
+	room := r.db.space == Plenty || !l.peer.Far() // a neighbour stops once it hears, and sends nothing twice
+	if !room || auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster) || r.db.log.Contradicted() != nil {
+		return nil
+	}
+	if fresh := r.db.receipts.take(m, l); fresh.Entries > 0 {
+		r.db.flush.tail.want(r.Tail.Mark()) // at once, like a commit
+		if l.peer.Far() || l.peer == r.router.Source() {
 			r.router.Fed(fresh.Bytes, r.Now())
 		}
 	}

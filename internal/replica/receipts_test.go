@@ -96,3 +96,44 @@ func TestAFloodOfUrgentWritesLeavesRoomForTheBacklog(t *testing.T) {
 		t.Errorf("%d urgent writes went before the one that was waiting", at)
 	}
 }
+
+// Whoever was the hub when receipts came may have another place in the camp by now.
+func TestReceiptsSpreadEveryWayRoundASite(t *testing.T) {
+	g := newLaptop(t)
+	giver, full := g.greeted(neighbour), g.hear(thief, wire.Status{Full: true, Hops: 3})
+	parent, voter := g.hear(server, wire.Status{Hops: 1}), g.hear(wire.Member{Name: "office", Site: "here", Role: wire.Voter}, wire.Status{Hops: 1})
+	g.call(func() { g.db.setSpace(Low) }) // while they were on their way
+	g.say(giver, signedReceipts(somePrimary, firstReceipt()))
+	expect := func(l *Link, want int) {
+		t.Helper()
+		got := 0
+		if g.pass(time.Second, func() { got += len(only[wire.Receipts](g.sent(l))) }); got != want {
+			t.Errorf("%s is sent %d messages of receipts, want %d", l.key.Name, got, want)
+		}
+	}
+	expect(parent, 1)
+	expect(giver, 0)
+	expect(voter, 0)
+	expect(full, 0)
+	expect(g.say(full, wire.Status{Hops: 3}), 1)
+}
+
+// A message never goes back to its sender, which is right only if the sender has taken all of it.
+func TestReceiptsWithAGapAreNotTakenInPart(t *testing.T) {
+	g, late := newLaptop(t), firstReceipt()
+	late.Commit, late.Name = 9, bayou.Name{Stream: 99, Seq: 2}
+	if g.say(g.greeted(neighbour), signedReceipts(somePrimary, firstReceipt(), late)); g.db.log.Ahead() > 0 {
+		t.Errorf("it has %d of the two receipts", g.db.log.Ahead())
+	}
+}
+
+func TestAWriteThatLosesItsIDToAnotherNameIsNotLeftPending(t *testing.T) {
+	g, first := newLaptop(t), someLog.blocks[0].Entries[0]
+	body := (&booking.Request{Op: booking.Cancel, By: state.Author{Name: "another"}, Booking: "e41:9"}).Encode()
+	ticket := g.submit(new(Session), Submission{ID: first.ID, Body: body})
+	g.say(g.greeted(server), wire.Commits{Block: someLog.span(0, 0)})
+	g.run()
+	if got := must(g.service.FinalResult(new(Session), ticket, 0)); got.Outcome != state.Conflict {
+		t.Errorf("it is answered %+v", got)
+	}
+}

@@ -57,12 +57,11 @@ func (sv *Service) priorCopy(sub Submission) (prior priorCopy, err error) {
 		if err != nil {
 			return prior, err
 		}
-		prior.same, prior.differs = sv.matches(sub.Body, kept)
-		prior.differs = prior.differs || !prior.same && booking.Contradicts(sub.Body, e.Result)
+		prior.same, prior.differs = sv.matches(sub.Body, kept, e.Result)
 		return prior, nil
 	}
 	if w := sv.db.log.FindTentative(sub.ID); w != nil {
-		_, prior.differs = sv.matches(sub.Body, bayou.Request{Body: w.Body})
+		_, prior.differs = sv.matches(sub.Body, bayou.Request{Body: w.Body}, "")
 		// Another replica's copy is not enough to acknowledge: a thief can take his back, by
 		// having another write committed under its name.
 		if !prior.differs && booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via && !sv.hasDrifted(w) {
@@ -72,10 +71,11 @@ func (sv *Service) priorCopy(sub Submission) (prior priorCopy, err error) {
 	return prior, nil
 }
 
-// matches compares a body with what is kept of another. With nothing kept, it can't tell.
-func (sv *Service) matches(body string, kept bayou.Request) (same, differs bool) {
+// matches compares a body with what is kept of another. With nothing kept, it can tell only
+// if the other's result can't be this one's.
+func (sv *Service) matches(body string, kept bayou.Request, result string) (same, differs bool) {
 	if kept == (bayou.Request{}) || kept.Hash == lostHash {
-		return false, false
+		return false, booking.Contradicts(body, result)
 	}
 	if kept.Hash == (bayou.BodyHash{}) {
 		kept.Hash = sv.db.rules.Hash(kept.Body)
@@ -111,7 +111,7 @@ func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result,
 	if err != nil || rec.Name == own {
 		return rec.Result, err
 	}
-	same, differs := sv.matches(sub.Body, rec.kept)
+	same, differs := sv.matches(sub.Body, rec.kept, rec.result)
 	lost := Result{ID: sub.ID, Outcome: state.Conflict, Reason: booking.Explain(reader, sub.ID, nil, &state.Result{Outcome: state.Conflict})}
 	committed := sv.db.view.IsCommitted(own)
 	if committed {

@@ -62,6 +62,13 @@ func TestATentativeWriteLeavesAloneWhatAnEarlyAmendMadeOfItsBooking(t *testing.T
 	}
 }
 
+func TestAnEarlyAmendOutweighsAStrangersCancelAhead(t *testing.T) {
+	o := withOneBooking(t)
+	o.ApplyEarly(80, 2, 1, "e:2", resultOf(Effect{Kind: CancelBooking, Booking: "e:1", IfOwn: true}))
+	o.ApplyEarly(90, 2, 2, "e:3", resultOf(Effect{Kind: SetSlots, Booking: "e:1", Slots: []Slot{slotOf("T", 600)}}))
+	expectBooking(t, o, "e:1", false, slotOf("T", 600))
+}
+
 func TestReapplyChangesNothingIfTheResultNoLongerFits(t *testing.T) {
 	o := withOneBooking(t)
 	before := o.Sum()

@@ -114,7 +114,8 @@ const (
 	// SetSlots replaces the slots of an active booking. It uses Booking and Slots.
 	SetSlots
 	// CancelBooking frees the slots of a booking. If no write has that id yet, it marks the id
-	// as cancelled: for anybody, or with IfOwn for the author alone. It uses Booking and IfOwn.
+	// as cancelled: for anybody, or with IfOwn for the author alone. It does nothing to a booking
+	// that has ended. It uses Booking and IfOwn.
 	CancelBooking
 	// PutResource adds or replaces a resource. It uses Resource.
 	PutResource

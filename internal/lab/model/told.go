@@ -20,7 +20,10 @@ type knowledge struct {
 	// surprised is set if one of the owner's writes came out otherwise than it was shown. An owner that
 	// waited for the commit knows that result, so another's edit may be a change even if it restores slots.
 	surprised bool
-	doubtful  bool
+	// passed is set if a seen changed what the owner knows after a later seen of its session had committed.
+	// The rules don't record which bookings that one was about, so they may list the booking once more.
+	passed   bool
+	doubtful bool
 }
 
 // A mark is what the owner was given with one. It is fresh if it was read after all that the owner
@@ -82,7 +85,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case e.Shown.Outcome == client.Pending:
 		known.pending = true
 	case e.Shown.Outcome == client.Booked:
-		known.slots, known.pending = shown, false
+		known.slots, known.pending, known.passed = shown, false, false
 	}
 	if b.author == by.Name {
 		known.surprised = known.surprised || !same(known.slots, b.slots)
@@ -98,6 +101,7 @@ func (m *Model) overtaken(e *client.Entry, name string) bool {
 }
 
 func (m *Model) acknowledge(e *client.Entry, name string) {
+	late := m.overtaken(e, name)
 	if m.underWay(e.After) {
 		m.seens = append(m.seens, lastWord{name, e.Write.ID, e.After})
 	}
@@ -105,7 +109,8 @@ func (m *Model) acknowledge(e *client.Entry, name string) {
 		c := m.marks[sent]
 		if b := m.record(c.Booking); c.Owner == name && (b.write == nil || b.author == name) {
 			crossed := !c.fresh || e.After != nil || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(e.Write.ID, id) })
-			b.known = knowledge{slots: slotsOf(c.Now), outage: c.OutOfService, doubtful: b.known.doubtful || crossed || b.write == nil}
+			passed := late && (b.known.passed || !same(b.known.slots, slotsOf(c.Now)))
+			b.known = knowledge{slots: slotsOf(c.Now), outage: c.OutOfService, passed: passed, doubtful: b.known.doubtful || crossed || b.write == nil}
 		}
 	}
 }
@@ -153,7 +158,7 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return nil
 	case !same(was, known.slots):
 		return fmt.Errorf("its owner knows %v", known.slots)
-	case same(was, b.slots) && !known.pending && !(known.surprised && c.Cause == "edited"):
+	case same(was, b.slots) && !known.pending && !known.passed && !(known.surprised && c.Cause == "edited"):
 		if kinds = nil; c.OutOfService {
 			kinds = append(kinds, client.ChangeOutOfService)
 		}
