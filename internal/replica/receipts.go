@@ -17,9 +17,10 @@ import (
 // been shown one can read nowhere without it, and the link may be gone again for days.
 type receiptFile struct {
 	*env
-	log   *bayou.Log
-	filed []filedReceipts // in the order in which they came
-	next  uint64          // the number of the next
+	log    *bayou.Log
+	filed  []filedReceipts // in the order in which they came
+	next   uint64          // the number of the next
+	pruned bayou.CSN       // the rest may build on any commit up to here
 }
 
 type filedReceipts struct {
@@ -73,6 +74,7 @@ func (rf *receiptFile) prune() {
 		done := f.last <= synced || rf.log.Contradicted() != nil
 		if done {
 			rf.Tail.DropNote(f.note())
+			rf.pruned = max(rf.pruned, f.last)
 		}
 		return done
 	})
@@ -85,7 +87,7 @@ func (rf *receiptFile) passOn(l *Link) {
 		return
 	}
 	for _, f := range rf.filed {
-		if l.session.Commit() < f.head {
+		if l.session.Commit() < max(f.head, rf.pruned) {
 			return
 		}
 		if f.number >= l.receiptsFrom && f.from != l && f.last > l.session.Commit() {
