@@ -105,6 +105,7 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | To make a covered booking urgent could lose it | at a replica that was behind the session the copy was shown nothing, so the site's own hold kept it out | review, then `TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer` | with that test |
 | An earlier amend undid a later one of the same session | a session that had lost writes at more than 64 starts named too many streams for an amend to carry, and those with the lowest numbers were chosen. It now carries those that were used last | 30 minutes of `torture` |
 | The replicas of a cut-off camp showed different bookings for good | receipts went only down from the hub, so those that had come while a laptop was the hub, or with one from another camp, never reached the server. They now spread in every direction | seeds 100580, 130252 and 131345, and 124257 with owners, at 5cb344f | |
+| A laptop that was behind its hub could miss receipts for good | the hub had dropped earlier ones, as its log had caught up with them, and sent the later ones before those commits | counting the receipts that left a gap: 92 messages in 200 seeds | |
 | A crew's cancel was final in its camp, and the booking was still shown as active there (P9) | somebody else had cancelled first, in a commit that the camp lacked, so the receipt had no effect. At level 2 such a result now names the booking | seeds 124777, 125292 and 139771, with owners, at 5cb344f | |
 | A voter answered a batch from a view without the session's earlier writes (P5) | it had just found the primary, and so replayed only its own writes. One of those belonged before a wild stamp, and the rollback dropped the others. A rollback now always redoes what it undid | seeds 118886 and 118919, with a thief, at 5cb344f | |
 | A book was left `pending`, and no change ever followed (P9) | another name had committed under its id while it waited, and the laptop said that it couldn't tell them apart, though the write recorded an answer. The result's author now settles that, as it did for a new write | seed 124881, with owners, at 5cb344f | |

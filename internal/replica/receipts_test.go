@@ -104,18 +104,33 @@ func TestReceiptsSpreadEveryWayRoundASite(t *testing.T) {
 	parent, voter := g.hear(server, wire.Status{Hops: 1}), g.hear(wire.Member{Name: "office", Site: "here", Role: wire.Voter}, wire.Status{Hops: 1})
 	g.call(func() { g.db.setSpace(Low) }) // while they were on their way
 	g.say(giver, signedReceipts(somePrimary, firstReceipt()))
-	expect := func(l *Link, want int) {
-		t.Helper()
-		got := 0
-		if g.pass(time.Second, func() { got += len(only[wire.Receipts](g.sent(l))) }); got != want {
-			t.Errorf("%s is sent %d messages of receipts, want %d", l.key.Name, got, want)
-		}
+	expectReceipts(t, g, parent, 1)
+	expectReceipts(t, g, giver, 0)
+	expectReceipts(t, g, voter, 0)
+	expectReceipts(t, g, full, 0)
+	expectReceipts(t, g, g.say(full, wire.Status{Hops: 3}), 1)
+}
+
+func expectReceipts(t *testing.T, g *rig, l *Link, want int) {
+	t.Helper()
+	got := 0
+	if g.pass(time.Second, func() { got += len(only[wire.Receipts](g.sent(l))) }); got != want {
+		t.Errorf("%s is sent %d messages of receipts, want %d", l.key.Name, got, want)
 	}
-	expect(parent, 1)
-	expect(giver, 0)
-	expect(voter, 0)
-	expect(full, 0)
-	expect(g.say(full, wire.Status{Hops: 3}), 1)
+}
+
+func TestReceiptsWaitForTheCommitsThatHaveReplacedEarlierOnes(t *testing.T) {
+	g, block := newLaptop(t), someLog.span(0, 0)
+	var earlier []bayou.Receipt
+	for i, e := range block.Entries {
+		earlier = append(earlier, bayou.Receipt{Commit: block.First + bayou.CSN(i), Entry: e})
+	}
+	later := bayou.Receipt{Commit: block.Last() + 1, Entry: someLog.blocks[1].Entries[0]}
+	hub := g.say(g.greeted(server), signedReceipts(somePrimary, earlier...), signedReceipts(somePrimary, later), wire.Commits{Block: block})
+	g.pass(time.Minute, func() { g.say(hub, wire.Status{Commit: block.Last(), Hops: 1}) })
+	l := g.hear(neighbour, wire.Status{Hops: 3})
+	expectReceipts(t, g, l, 0)
+	expectReceipts(t, g, g.say(l, wire.Status{Commit: block.Last(), Hops: 3}), 1)
 }
 
 // A message never goes back to its sender, which is right only if the sender has taken all of it.
