@@ -158,6 +158,8 @@ func (e *edit) own(s state.Standing) {
 	switch {
 	case noticed && (e.req.Op == Book || old.Learnt == e.w.ID || overtaken(e.r, e.w, e.req, e.id)):
 		// What the owner did after this write has come before it.
+	case old.Unsure && e.req.Op == Amend && state.CountedBefore(e.w.ID, old.Learnt):
+		// So it has here, but sent without its session, which leaves no fence. The owner still awaits that result.
 	case n.Acknowledged && e.req.Op != Cancel && overtaken(e.r, e.w, e.req, ""):
 		n.Unsure = n.Unsure || pending || said && !state.SameSlots(n.Was, shown)
 	case pending:

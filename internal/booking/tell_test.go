@@ -144,6 +144,14 @@ func TestChanges(t *testing.T) {
 			s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: new(asking("a:1", "B", "B")).Encode()})
 			s.expect("moved C>B held")
 		},
+		"a pending amend that was sent again without its session commits first": func(s telling) {
+			s.write(s, "a:3", asking("a:1", "C", "pending"))
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:2", asking("a:1", "B", "B"))
+			s.expect("gained >B better_choice")
+			s.write(s, "a:4", asking("a:1", "C", "C"))
+			s.expect("")
+		},
 		"a rejection after pending": func(s telling) {
 			s.dispatch("d:1", "", "A")
 			s.write(s, "a:1", asking("", "A", "pending"))

@@ -34,10 +34,13 @@ func (f fencer) stands(passed func(stream uint64) uint64) bool {
 }
 
 // follows reports whether the fencer's client made the write with this id earlier.
-func (f fencer) follows(id string) bool {
-	client, counter, ok := splitID(f.id)
-	otherClient, otherCounter, otherOK := splitID(id)
-	return ok && otherOK && client == otherClient && otherCounter < counter
+func (f fencer) follows(id string) bool { return CountedBefore(id, f.id) }
+
+// CountedBefore reports whether two ids are of one client, and the first has the lower counter.
+func CountedBefore(first, second string) bool {
+	client, counter, ok := splitID(first)
+	otherClient, otherCounter, otherOK := splitID(second)
+	return ok && otherOK && client == otherClient && counter < otherCounter
 }
 
 // covers reports whether f will stop every write that an earlier fencer would.

@@ -15,8 +15,9 @@ import (
 
 type knowledge struct {
 	slots   []slot
-	pending bool // the owner was answered with that, and has acknowledged nothing since
-	outage  bool // the owner may have acknowledged that the booking is out of service
+	pending bool   // the owner was answered with that, and has acknowledged nothing since
+	awaited string // the write that was so answered
+	outage  bool   // the owner may have acknowledged that the booking is out of service
 	// surprised is set if one of the owner's writes came out otherwise than it was shown. An owner that
 	// waited for the commit knows that result, so another's edit may be a change even if it restores slots.
 	surprised bool
@@ -75,12 +76,15 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		}
 	case outcome == client.Rejected && m.underWay(e.After) && e.Shown != nil && e.Shown.Outcome != client.Rejected:
 		known.doubtful = true // an earlier amend may follow
+	case known.pending && countedBefore(w.ID, known.awaited): // an earlier word, which ends no wait
+	case known.surprised && slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }):
+		known.doubtful = true // an earlier word too, which may or may not end the surprise
 	case e.Shown == nil:
 		if outcome == client.Booked {
 			known.slots, known.pending = b.slots, false
 		}
 	case e.Shown.Outcome == client.Pending:
-		known.pending = true
+		known.pending, known.awaited = true, w.ID
 	case e.Shown.Outcome == client.Booked:
 		known.slots, known.pending = shown, false
 	}
