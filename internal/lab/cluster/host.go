@@ -60,6 +60,7 @@ func (h Host) Start(ctx context.Context, names ...string) error {
 		if err != nil {
 			return fmt.Errorf("start %s: %w", r.Name, err)
 		}
+		defer c.silent.Store(true) // or else its log would be written to after Kill has returned
 		return c.await(ctx, r.Name, r.URL, plan.Token, takesWrites)
 	})
 }

@@ -22,7 +22,7 @@ const strayTimeout = 30 * time.Second
 type child struct {
 	process *os.Process
 	logPath string
-	killed  atomic.Bool
+	silent  atomic.Bool // its end needs no note
 	exited  chan struct{}
 	state   *os.ProcessState // set before exited is closed
 }
@@ -58,9 +58,9 @@ func startChild(binary string, args []string, logPath string, attributes *syscal
 	return c, <-started
 }
 
-// noteEnd puts into the log how the child ended, unless the lab killed it. A signal leaves no other trace.
+// noteEnd puts into the log how the child ended, unless the lab killed it or has let it go. A signal leaves no other trace.
 func (c *child) noteEnd() {
-	if c.killed.Load() {
+	if c.silent.Load() {
 		return
 	}
 	if log, err := openLog(c.logPath); err == nil {
@@ -76,7 +76,7 @@ func (c *child) kill() error {
 		return nil
 	default:
 	}
-	c.killed.Store(true)
+	c.silent.Store(true)
 	if err := c.process.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return err
 	}
