@@ -36,6 +36,7 @@ func tell(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 	case res.Cause == state.CauseTokenRevoked, res.Cause == state.CauseReplicaRevoked:
 		e.doubt(res.Cause) // it may be a thief's, which must not hide anything
 	case res.Cause != state.CauseSuperseded:
+		e.took = e.took && (s.Active || !s.Taken) // to cancel what has ended frees nothing
 		e.own(s)
 	}
 }
@@ -158,6 +159,8 @@ func (e *edit) own(s state.Standing) {
 	switch {
 	case noticed && (e.req.Op == Book || old.Learnt == e.w.ID || overtaken(e.r, e.w, e.req, e.id)):
 		// What the owner did after this write has come before it.
+	case old.Unsure && e.req.Op == Amend && state.CountedBefore(e.w.ID, old.Learnt):
+		// So it has here, but sent without its session, which leaves no fence. The owner still awaits that result.
 	case n.Acknowledged && e.req.Op != Cancel && overtaken(e.r, e.w, e.req, ""):
 		n.Unsure = n.Unsure || pending || said && !state.SameSlots(n.Was, shown)
 	case pending:
