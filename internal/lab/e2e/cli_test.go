@@ -155,12 +155,12 @@ func TestImportLeavesAloneWhatTheFileLeavesOut(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	office, camp := l.user("voter-1"), l.user(campServer)
 	const full = "id,kind,lat,lon,tags,in_service\n"
-	office.importFleet(full+"D-1,dozer,40,-121,d6,no\nD-2,dozer,44.05,-121,,yes\n")
+	office.importFleet(full + "D-1,dozer,40,-121,d6,no\nD-2,dozer,44.05,-121,,yes\n")
 	l.settle()
 
 	// The camp has not heard that D-2 has broken down too.
 	l.must(l.Cut("camp-1"))
-	office.importFleet(full+"D-2,dozer,44.05,-121,,no\n")
+	office.importFleet(full + "D-2,dozer,44.05,-121,,no\n")
 	camp.importFleet(dozers, "Imported 2 resources", "other 1")
 	l.must(l.Heal("camp-1"))
 	l.settle()
