@@ -31,6 +31,12 @@ func (o Origins) Validate() error {
 	return nil
 }
 
+// fromOtherSite reports whether a browser has sent the request for a page that is neither the replica's own
+// nor of an allowed origin. CORS keeps such a page from reading the answer, but not from asking.
+func (c *call) fromOtherSite() bool {
+	return new(http.CrossOriginProtection).Check(c.r) != nil && c.w.Header().Get("Access-Control-Allow-Origin") == ""
+}
+
 // allow adds the CORS headers. It never allows credentials: the API has no cookies, and a page
 // can do only what the bearer token that it was given may do.
 func (o Origins) allow(h http.Handler) http.Handler {

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 )
 
@@ -26,6 +27,25 @@ func TestOnlyNamedOriginsAreAllowed(t *testing.T) {
 	}
 	// This request has no token. A page must be able to read a refusal too.
 	same(t, ask(Origins{ours}, http.MethodGet, ours).Get("Access-Control-Expose-Headers"), "Emberline-Session, Emberline-Stale, Retry-After")
+}
+
+// A form's POST needs no preflight, so a browser sends it for any page.
+func TestOtherSitesCannotUseUpSignInGuesses(t *testing.T) {
+	s := newVoter(t)
+	const ours = "https://dispatch.example.org"
+	guess := func(origin string) int {
+		r, w := httptest.NewRequest(http.MethodPost, "http://replica/v1/sign-in", strings.NewReader(`{"code": "wrong"}`)), httptest.NewRecorder()
+		r.Header.Set("Origin", origin)
+		Origins{ours}.allow(s.server).ServeHTTP(w, r)
+		return w.Code
+	}
+	for range guessesEachMax {
+		same(t, guess("https://evil.example"), http.StatusForbidden)
+		same(t, guess("null"), http.StatusForbidden)
+	}
+	for _, origin := range []string{"", "http://replica", ours} {
+		same(t, guess(origin), http.StatusNotFound)
+	}
 }
 
 func TestOriginsHaveTheFormThatBrowsersSend(t *testing.T) {

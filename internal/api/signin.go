@@ -38,7 +38,7 @@ func (s *Server) signInRoutes() []route {
 		method: http.MethodPost, path: "/v1/sign-in", sessionless: true, serve: s.signIn,
 		name: "sign-in", summary: "Use up a code of this replica's, and get its token",
 		body: client.SignIn{}, answer: client.SignedIn{},
-		problems: []int{http.StatusNotFound, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests},
+		problems: []int{http.StatusForbidden, http.StatusNotFound, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests},
 	}}
 }
 
@@ -61,6 +61,9 @@ func (s *Server) makeCode(c *call) (any, error) {
 }
 
 func (s *Server) signIn(c *call) (any, error) {
+	if c.fromOtherSite() { // or any web page could use up the guesses of whoever opens it
+		return nil, problem(http.StatusForbidden, "Origin", "is not allowed", "use the replica's own page, or start it with --allow-origin")
+	}
 	var given client.SignIn
 	if err := newBody(c.r.Body).only(&given); err != nil {
 		return nil, err

@@ -12,7 +12,11 @@ function build(element, attributes, children) {
   return element;
 }
 
-const present = (children) => children.flat(Infinity).filter((child) => child || child === 0);
+// With these marks a name could turn the rest of its line round, so that T-14 reads as 41-T.
+const DIRECTION_MARKS = /[\u202a-\u202e\u2066-\u2069]/g;
+
+const present = (children) => children.flat(Infinity).filter((child) => child || child === 0)
+  .map((child) => (typeof child === 'string' ? child.replace(DIRECTION_MARKS, '') : child));
 
 export const h = (tag, attributes, ...children) => build(document.createElement(tag), attributes, children);
 

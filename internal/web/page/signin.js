@@ -3,7 +3,7 @@ import { post } from './api.js';
 import { ask } from './dialog.js';
 import { $, busy, fill, h, say, svg } from './dom.js';
 import { entries, isUnsent } from './outbox.js';
-import { setToken, user } from './user.js';
+import { setToken, token, user } from './user.js';
 import { clock, count } from './words.js';
 
 const CODE_LENGTH_MAX = 20; // anything longer is taken for a token
@@ -23,14 +23,19 @@ export function showSignIn(problem = '') {
   say($('#refused'), problem);
 }
 
-// followLink signs in with what the address carries after its #, and reports whether it has anything.
+const askToReplace = () => ask('Sign in as somebody else?',
+  `You are signed in as ${user.name}. This link would sign you out, and what you then book would belong to whoever made it.`, 'Use the link');
+
+// followLink signs in with what the address carries after its #, and reports whether it does so at once.
+// Anybody can send a link, so it replaces a token only if the user agrees.
 export function followLink() {
   const link = new URLSearchParams(location.hash.slice(1));
   const secret = link.get('code') ?? link.get('token');
   if (!secret) return false;
   history.replaceState(null, '', location.pathname);
-  signIn(secret);
-  return true;
+  if (!token) signIn(secret);
+  else if (secret !== token) askToReplace().then((agreed) => agreed && signIn(secret));
+  return !token;
 }
 
 function qrCode(rows) {

@@ -3,8 +3,9 @@
 const CACHED_BYTES_MAX = 1_000_000; // the outbox must always find room
 
 // A link can carry the token in its fragment, which the browser sends to no server.
+// If somebody is signed in already, signin.js asks first.
 const linked = new URLSearchParams(location.hash.slice(1)).get('token');
-if (linked) {
+if (linked && !JSON.parse(localStorage.getItem('token'))) {
   localStorage.setItem('token', JSON.stringify(linked));
   history.replaceState(null, '', location.pathname);
 }
