@@ -1,7 +1,7 @@
 # Journal
 
 Why Emberline is built as it is: each problem, the options, what was measured and what we guessed wrong.
-A figure here belongs to the commit beside it. [docs/performance.md](../docs/performance.md) has the present ones.
+A figure here belongs to the commit beside it, and so do the names of files and tests. [docs/performance.md](../docs/performance.md) has the present ones.
 Read [the architecture](../docs/architecture.md) first.
 
 ## Where to begin
@@ -9,6 +9,7 @@ Read [the architecture](../docs/architecture.md) first.
 The core has been rebuilt once. [second-design](second-design.md) says how, and entries about mechanisms that are gone say so at the top.
 Follow a camp's return from 32 s to 10: [baseline](baseline.md), [bytes-on-the-link](bytes-on-the-link.md), [primary](primary.md) and
 [time-to-settle](time-to-settle.md). Then see what real packets make of it, in [separate-machines](separate-machines.md).
+For what a crew is promised without a link, read [shown](shown.md), [holds](holds.md) and [changes](changes.md).
 For the hardest part of being correct, read [voter-recovery](voter-recovery.md) and then [changing-voters](changing-voters.md).
 For what is still wrong, read [laptop-cost](laptop-cost.md) and [the end of bugs](bugs.md#known-and-not-fixed).
 
@@ -26,7 +27,7 @@ These rival designs were built and measured, and can be checked out:
 
 Smaller trials that were never committed have figures but no commit. An option that was only *weighed* was not built.
 
-- **P1 to P8** are [the promises](../docs/promises.md#the-promises). `settle`, `surge`, `ceiling` and `restart` are [the benchmarks](../docs/benchmarks.md),
+- **P1 to P9** are [the promises](../docs/promises.md#the-promises). `settle`, `surge`, `ceiling` and `restart` are [the benchmarks](../docs/benchmarks.md),
   and `geo`, `leo` and `thin` are [links](../docs/lab.md#links).
 - **The starting design** is the one written before any code, and the **targets** were set then too.
 - **A busy machine** was shared with other work. Trust its bytes and counts, and compare its times only within one run.
@@ -72,7 +73,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [stolen-laptop](stolen-laptop.md): what a thief could still do once everything was signed.
 - [resuming](resuming.md): what a drop, a crash or a failover costs, and who keeps the uplink.
 - [restart-during-a-return](restart-during-a-return.md): why a camp server that crashed mid-return refuses reads, and why it must.
-- [upgrades](upgrades.md): three numbers in place of one, and what the first release must tolerate of the next.
+- [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
 - [carry](carry.md): a link that is a USB stick.
 
 ## For those who use it

@@ -99,7 +99,7 @@ The first six runs, of 70 to 120 s, and a reading of the code found these faults
 | It could also undo a session's later amend | reading | `TestReapplyDoesNotUndoASessionsLaterAmend` |
 | Streams were silent for over 5 s while they spelt out 50,000 commits of other clients | seed 2 | `TestStreamThatResumesFarBackPassesOverOthersInFewSteps` |
 | A camp relied on its hold after 68 s, since it counted from when it noticed the cut | seed 3 | the drill "a hold stands" |
-| One read at a camp with 49 streams made the session wait for the log. The limit is now 64, and remains | reading | `TestSessionKeepsTheEarlyResultsOfAnOrdinaryCamp` |
+| One read at a camp with 49 streams made the session wait for the log. The limit was raised to 64, and later to 512 | reading | `TestSessionKeepsTheEarlyResultsOfAnOrdinaryCamp` |
 | A `stale=ok` write was decided without its session's last write, and not marked stale | seed 5, on three cores | `TestAnswerIsStaleIfTheWriteWasTakenBehindItsSession` |
 | A crew that had waited for its booking was not told of a cancel | reading | `TestACrewThatWaitedForItsBookingIsToldOfACancel` |
 

@@ -1,6 +1,7 @@
 # Bugs in the product, and what found them
 
-P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put in on purpose are in [planted bugs](planted-bugs.md).
+P1 to P9 are [the promises](../docs/promises.md#the-promises). Bugs that we put in on purpose are in [planted bugs](planted-bugs.md).
+A test is named as it was when the bug was fixed. Some went with [the first core](second-design.md), and commit 3a356a2 has those.
 
 | symptom | cause | found by | fixed in |
 |-|-|-|-|
@@ -112,11 +113,11 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 
 - The first copy of an unanswered amend is known only by an id `CLIENT:COUNTER`, and each run of the command line has a new `CLIENT`. It takes three replicas, two of them cut off from the primary, and `--if-version` prevents it.
   [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
-- An import at a cut-off replica can undo a change of service. That needs an operation which [changes only a position](partial-imports.md).
+- An import at a cut-off replica can undo a change of service. `move` changes only a position, but [`import` doesn't use it yet](partial-imports.md).
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
-- Nothing checks the site that a write names against its replica's certificate, so a thief can use up another site's turn at the primary.
+- Nothing checks the site that a write names against its replica's certificate, so a thief can use up another site's turn at the primary, and book inside its hold.
 - A fence against writes that never come, as after a lost laptop, stays in every replica's memory. So do a thief's parked writes, except at voters.
 - A voter replays its own clients' tentative writes under its lock, and one write can't be interrupted. The costliest takes 0.15 s, so a primary that gets a fifth of a core or less can lose the lead to it.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.

@@ -8,7 +8,7 @@ the heap. [Tuning had gained little](laptop-cost.md).
 ## The choice
 
 The numbers in one calendar, or in one chunk of 256 records, lie close together. So each keeps, for every
-column, a base and a width, and its rows have just those bits (`booking/packing.go`, bf7b9f6). A value that doesn't
+column, a base and a width, and its rows have just those bits (bf7b9f6, now `state/packing.go`). A value that doesn't
 fit has the rows laid out again. Nothing is assumed of the data: bookings in the year 9999 make their own
 calendar's rows wider, and no others. A hold went from 12 bytes to 8, and a record from 16 to 12. The newest
 256 chunks stay plain while they fill. A UUID is kept as its 16 bytes (6402b75).

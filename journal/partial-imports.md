@@ -4,7 +4,7 @@
 
 **Figure.** In `TestImportLeavesAloneWhatTheFileLeavesOut`, two broken dozers stay out of service. Without the mend the test fails.
 
-**What would undo it.** An operation that changes only some fields of a resource. `import` would then need no read, and the gap below would close.
+**What would undo it.** An operation that changes any chosen fields of a resource, so that `import` needs no read. Rules level 2 has `move`, which would close the gap below for positions, but `import` doesn't use it yet.
 
 ## The problem
 

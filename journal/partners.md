@@ -5,7 +5,7 @@ whom decides what that link carries. Nobody should have to configure it.
 
 ## Two designs
 
-**A tree** (`internal/partner`). A camp gathers round its best-ranked replica, which alone links to the offices. Links stay open. Tentative
+**A tree** (`internal/topology`). A camp gathers round its best-ranked replica, which alone links to the offices. Links stay open. Tentative
 writes go toward the primary and round their own camp, and commits come down. Random visits begin only when the primary is out of reach.
 
 **Uniform gossip**, as in the Bayou papers. Every T, each replica draws a peer from the whole cluster, and the two exchange commits and

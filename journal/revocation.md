@@ -81,7 +81,7 @@ over 16 trials, with no bound. Under a stolen server that says that all is well 
 | Discredit a server by way of which nothing commits, as we do a laptop | Weighed. A stolen laptop can stall an honest server with a flood, and all sixteen would then take the satellite. |
 | Visit a voter first | Weighed. A link to a voter at once becomes the way up, so each false alarm would send the backlog a second time. |
 | Voters sign a pulse, which servers pass on | Weighed. It would bound an idle laptop's ignorance by a minute, but a thief can hoard pulses or have an accomplice fetch them. |
-| **Ask a voter, on a connection that is good for nothing else** | Built (`replica/inquiry.go`). A false alarm moves no traffic, so the reasons to ask can be crude. |
+| **Ask a voter, on a connection that is good for nothing else** | Built, and since replaced by [verified progress](four-rules.md#verified-progress). A false alarm moves no traffic, so the reasons to ask can be crude. |
 
 An inquiry takes 2,030 bytes up and 1,973 down, without packets' headers; nearly all is the handshake. That sets the period for an idle laptop: sixteen that ask every
 3 hours add 6 B/s to a link that has 14 to spare under real TCP. They come in bursts, so an idle half minute that holds one is over 200 B/s.
