@@ -110,6 +110,9 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A crew's cancel was final in its camp, and the booking was still shown as active there (P9) | somebody else had cancelled first, in a commit that the camp lacked, so the receipt had no effect. At level 2 such a result now names the booking | seeds 124777, 125292 and 139771, with owners, at 5cb344f | |
 | A voter answered a batch from a view without the session's earlier writes (P5) | it had just found the primary, and so replayed only its own writes. One of those belonged before a wild stamp, and the rollback dropped the others. A rollback now always redoes what it undid | seeds 118886 and 118919, with a thief, at 5cb344f | |
 | A book was left `pending`, and no change ever followed (P9) | another name had committed under its id while it waited, and the laptop said that it couldn't tell them apart, though the write recorded an answer. The result's author now settles that, as it did for a new write | seed 124881, with owners, at 5cb344f | |
+| A camp showed an earlier amend over the receipt of its session's later one | the earlier had already committed, so the later result had no fence, but the camp had neither that commit nor its receipt. At level 2 a fence names all that the write waited for | seed 126166, with owners, at 23fd6e6 | |
+| A stale `seen` ended the change that a later amend had begun (P9) | marks were ordered by commits, and the mark's own amend had committed after the later one | seed 139639, with owners, at 23fd6e6 | |
+| A laptop lost receipts that it had saved (P4) | their signer's certificate was new, and was in the history, which had not been flushed. A site now keeps such certificates beside its receipts too | seeds 204453 and 218136, with a thief, at a84a693 | |
 | A cut-off laptop refused a session's reads although it had the write | a `duplicate`'s receipt had come before the write itself, and nothing rebuilt the view when that followed | review, then `TestAWriteIsRevealedOnceItFollowsItsReceipt` | |
 | A camp relied on a hold that was not yet in force | the only voter had restarted, and counted the 30 s anew; see [holds](holds.md#a-voter-that-has-just-started) | the simulation, then `TestARestartOfEveryVoterDoesNotPutAHoldOff` | with that test |
 

@@ -5,6 +5,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // showReceipt has the primary commit a camp's write, and the camp's long tail show the receipt in haste.
@@ -54,7 +55,6 @@ func TestHasteRevivesNoCancelledBooking(t *testing.T) {
 
 func TestTheReceiptOfASecondCancelEndsTheBooking(t *testing.T) {
 	primary, camp := newSite(1, 1), newSite(2, 1)
-	primary.accept("up", booking.Request{Op: booking.Upgrade, By: dispatcher, Level: 2}, noon)
 	primary.accept("put", putT14, noon)
 	primary.accept("a:1", getT14, noon)
 	camp.commit(t, mustPropose(t, primary))
@@ -67,5 +67,28 @@ func TestTheReceiptOfASecondCancelEndsTheBooking(t *testing.T) {
 	camp.view.Rebase()
 	if camp.finishReplay(); camp.view.Receipts() != 1 || camp.view.Tentative().Standing("a:1").Active {
 		t.Error("the cancel is final, and its booking is shown as active")
+	}
+}
+
+func TestAnEarlierAmendDoesNotUndoTheReceiptOfALaterOne(t *testing.T) {
+	amend := func(start state.Minute, after ...bayou.Name) booking.Request {
+		need := booking.Need{Resource: "T-14", Window: state.Window{Start: start, End: start + 60}}
+		return booking.Request{Op: booking.Amend, By: dispatcher, Booking: "a:1", Needs: []booking.Need{need}, After: after}
+	}
+	primary, camp, laptop := newSite(1, 1), newSite(2, 1), newSite(3, 1)
+	primary.accept("put", putT14, noon)
+	primary.accept("a:1", getT14, noon)
+	camp.commit(t, mustPropose(t, primary))
+	earlier := laptop.accept("earlier", amend(60), noon)
+	camp.receive(t, bayou.NewPeer(), []*bayou.Write{earlier})
+	primary.receive(t, bayou.NewPeer(), []*bayou.Write{earlier})
+	mustPropose(t, primary)
+	primary.receive(t, bayou.NewPeer(), []*bayou.Write{camp.accept("later", amend(120, earlier.Name), noon)})
+	b := mustPropose(t, primary)
+	camp.TakeReceipts([]bayou.Receipt{{Commit: b.Last(), Entry: b.Entries[0]}})
+	camp.view.Rebase()
+	camp.finishReplay()
+	if got, _ := camp.view.Tentative().Booking("a:1"); got.Version != "later" {
+		t.Errorf("the booking is shown as %+v", got)
 	}
 }

@@ -68,7 +68,7 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 		foresee(r, req, res)
 	}
 	if res.Outcome != state.Rejected && len(req.After) > 0 {
-		addFence(r, req, res, req.target())
+		addFence(r, req, res, req.target(), level)
 	}
 	rs.row = res.Append(rs.row[:0])
 	return string(rs.row), workPerWrite + work
@@ -92,11 +92,12 @@ func superseded(r state.Reader, w *bayou.Write, req *Request) bool {
 }
 
 // addFence keeps the session's earlier writes, where they are still to come, from undoing this one.
-func addFence(r state.Reader, req *Request, res *state.Result, target state.Target) {
+// From level 2 on it names them all: a camp may get this result ahead of those that have come.
+func addFence(r state.Reader, req *Request, res *state.Result, target state.Target, level release.Level) {
 	f := &res.Add(state.AddFence).Fence
 	f.Target = target
 	for _, name := range req.After {
-		if name.Seq > r.Passed(uint64(name.Stream)) {
+		if level >= tellLevel || name.Seq > r.Passed(uint64(name.Stream)) {
 			f.UpTo = append(f.UpTo, state.Position{Stream: uint64(name.Stream), Seq: name.Seq})
 		}
 	}

@@ -184,7 +184,7 @@ func (e *edit) own(s state.Standing) {
 	}
 	if e.put(n, now); e.res.Outcome == state.Rejected && n.Learnt == e.w.ID {
 		// It supersedes no earlier amend, but is still the later word on what the owner knows.
-		addFence(e.r, e.req, e.res, state.Target{Table: state.NoticeTable, ID: e.id})
+		addFence(e.r, e.req, e.res, state.Target{Table: state.NoticeTable, ID: e.id}, tellLevel)
 	}
 }
 
@@ -324,7 +324,7 @@ func (seenOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res
 		}
 		b, ended := owned(r, m.Booking, req.By.Name)
 		n := knowledge(r, &b, m.Booking, req.By.Name)
-		if outdated(r, &m, &n) || overtaken(r, w, req, m.Booking) {
+		if outdated(r, &m, &n, req.By.Name) || overtaken(r, w, req, m.Booking) {
 			continue
 		}
 		done[m.Booking] = true
@@ -351,10 +351,13 @@ func (seenOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res
 
 // outdated reports whether the owner has learnt more since a mark was read: from an edit of its own,
 // or by acknowledging a later state.
-func outdated(r state.Reader, m *state.Mark, n *state.Notice) bool {
+func outdated(r state.Reader, m *state.Mark, n *state.Notice, owner string) bool {
 	latest := place(r, n.Learnt)
 	// The book is the owner's first word, even if a later one has come before it.
 	since := m.Learnt != n.Learnt && (m.Learnt == m.Booking || place(r, m.Learnt) < latest)
+	if s := r.Standing(m.Learnt); m.Learnt != n.Learnt && !n.Acknowledged && s.Taken && s.Owner == owner {
+		return true // its own amend was rejected, and is not the last word: a later one had come first
+	}
 	return since && (!n.Acknowledged || place(r, m.Version) < latest)
 }
 

@@ -144,6 +144,18 @@ func TestChanges(t *testing.T) {
 			s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: new(asking("a:1", "B", "B")).Encode()})
 			s.expect("moved C>B held")
 		},
+		"a mark of an amend that commits after a later one": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.dispatch("d:1", "", "B")
+			s.dispatch("d:2", "", "C")
+			earlier, later := asking("a:1", "B", "pending"), asking("a:1", "C", "C")
+			old := s.markAfter("a:2", earlier)
+			later.After = []bayou.Name{{Stream: 2, Seq: 1}}
+			s.write(s, "a:3", later)
+			s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: earlier.Encode()})
+			s.see(old)
+			s.expect("moved C>A held")
+		},
 		"a pending amend that was sent again without its session commits first": func(s telling) {
 			s.write(s, "a:3", asking("a:1", "C", "pending"))
 			s.write(s, "a:1", asking("", "A", "A"))

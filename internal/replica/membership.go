@@ -46,8 +46,15 @@ func (m *membership) loadSealers() error {
 	if err != nil {
 		return err
 	}
-	if _, err := m.sealers.Learn(saved); err != nil || !m.isVoter() {
+	if _, err := m.sealers.Learn(saved); err != nil {
 		return asDamage(err)
+	}
+	if !m.isVoter() {
+		var noted [][]byte
+		for _, name := range m.Tail.NotesFrom(noteSealers) {
+			noted = append(noted, m.Tail.Note(name))
+		}
+		return m.learnSealers(noted, nil)
 	}
 	certificate := m.Seals.Certificates()
 	own, err := m.Seals.Voter(certificate)
@@ -183,6 +190,11 @@ func (m *membership) learnSealers(certificates [][]byte, from *Link) error {
 	if len(news) > 0 {
 		m.History.AddSealers(news)
 		m.tellAll(wire.Config{Sealers: news}, from)
+	}
+	for _, certificate := range news {
+		if !m.isVoter() {
+			m.Tail.SetNote(noteSealers+trust.KeyIDOf(certificate).String(), certificate)
+		}
 	}
 	return err
 }

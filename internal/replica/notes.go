@@ -19,6 +19,7 @@ const (
 	noteCensus   = "census"    // at a voter
 	noteClock    = "clock"     // see clusterClock
 	noteReceipts = "receipts/" // and a number; see receiptFile
+	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
 	noteRevoked = "revoked"

@@ -33,8 +33,8 @@ type filedReceipts struct {
 
 func (f filedReceipts) note() string { return fmt.Sprintf("%s%016x", noteReceipts, f.number) }
 
-// load takes the receipts of the last run. The history must have been read. If that has lost a signer's
-// certificate, no neighbour would believe those receipts, and they go too. So do those that no longer follow on.
+// load takes the receipts of the last run. The history must have been read. Those that no longer follow on
+// from it are dropped, and so are any that a neighbour would not believe.
 func (rf *receiptFile) load(sealers *auth.Sealers) error {
 	for _, name := range rf.Tail.NotesFrom(noteReceipts) {
 		number, badName := strconv.ParseUint(name[len(noteReceipts):], 16, 64)

@@ -152,3 +152,13 @@ func TestAWriteThatLosesItsIDToAnotherNameIsNotLeftPending(t *testing.T) {
 		t.Errorf("it is answered %+v", got)
 	}
 }
+
+func TestReceiptsOutliveACrashThatTheHistoryHasNoTimeFor(t *testing.T) {
+	g := newLaptop(t)
+	g.say(g.greeted(server), signedReceipts(somePrimary, firstReceipt()))
+	must(g.Tail.Flush())
+	g.must(g.boot())
+	if g.work(); g.db.log.Ahead() != 1 {
+		t.Error("the receipt has gone with its signer's certificate")
+	}
+}
