@@ -81,7 +81,7 @@ func (a *agency) enter(m *machine, line, want string) {
 		a.startService(m)
 	case "systemctl stop emberline":
 		a.must(m.stop(syscall.SIGTERM))
-	case "emberline status", "emberline voters": // as an operator would, until it says what it should
+	case "emberline status", "emberline voters", "emberline replicas": // as an operator would, until it says what it should
 		eventually(a.t, func() error { return a.shell(m, line, want) })
 	default:
 		a.must(a.shell(m, line, want))

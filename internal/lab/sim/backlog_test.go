@@ -105,3 +105,34 @@ func TestAnswerAtALaptopWithALongTailDoesNotWaitForAnOfficeWrite(t *testing.T) {
 		t.Error("the view always had the office's write, so nothing was tested")
 	}
 }
+
+// A camp sends costly writes by way of a voter, which meanwhile takes writes of its own. The busy primary
+// lets those pass. The seeds of TestSeeds seldom come upon this by themselves.
+func TestWritesPassACostlySite(t *testing.T) {
+	eachSeed(t, 3, func(t *testing.T, seed uint64) {
+		f := newField(t, seed, 1, 1).begin()
+		camp := f.camps()[0]
+		for _, voter := range f.voters() {
+			if voter.process.reporter().Status().Primary == voter.name {
+				for _, m := range f.membersOf(camp) {
+					f.cuts[[2]*machine{m, voter}], f.cuts[[2]*machine{voter, m}] = forever, forever
+				}
+			}
+		}
+		f.run(20 * time.Second)
+		plan := f.requests.fleet() // a condition costs nothing unless there are tenders to try it on
+		for i := range 2 * costlyWrites {
+			plan = append(plan, f.requests.costly(fmt.Sprint(costlyPrefix, i)))
+		}
+		must(plan, camp.server.process.submit(replica.Session{}, plan, wishes{}, func(replica.Session, []replica.Result) {}))
+		last := plan[len(plan)-1].ID
+		f.until("the plan to commit", time.Minute, func() bool {
+			f.write(f.parentOf(camp.server))
+			return f.ledger.first[last] != 0
+		})
+		f.drain()
+		if f.tally["writes that passed a costly site's"] == 0 {
+			t.Error("no write passed one of the plan's that its origin held")
+		}
+	})
+}

@@ -44,7 +44,7 @@ func TestSeeds(t *testing.T) {
 
 	// Passing means little if the seeds no longer reach these.
 	wanted := []string{
-		"batches lost whole", "changed results told", "changes superseded", "writes that passed a costly site's",
+		"batches lost whole", "changed results told", "changes superseded",
 		"batches cut short", "camps that agreed", "commits under faults", "reads answered",
 		"errands done", "errands refused", "slices of replay", "ends of segments sent",
 		"old folders noticed", "hashes sent in place of bodies", "views replayed behind the head",
@@ -65,24 +65,42 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// furtherSeedsMax makes it all but certain that something which one seed in a hundred reaches is reached.
+const furtherSeedsMax = 1000
+
+// reach runs the seeds that follow those of s, for as long as something that is wanted has not been
+// reached. Any change to the code makes other runs of the same seeds, so a fixed number of them would
+// miss a rare case now and then. The further seeds must pass like the rest.
+func (s *Summary) reach(t *testing.T, opts Options, wanted []string) {
+	const atOnce = 50
+	if light() {
+		return
+	}
+	for last := s.Seeds + furtherSeedsMax; ; s.Add(Sweep(uint64(s.Seeds)+1, atOnce, runtime.GOMAXPROCS(0), opts)) {
+		wanted = slices.DeleteFunc(wanted, func(what string) bool { return s.Tally[what] > 0 })
+		if len(wanted) == 0 {
+			return
+		} else if s.Seeds >= last || len(s.Failures) > 0 {
+			t.Errorf("none of %d seeds got to: %s", s.Seeds, strings.Join(wanted, "; "))
+			return
+		}
+	}
+}
+
 func TestSeedsWithAThief(t *testing.T) {
 	count := seedsWithAThief
 	if light() {
 		count = 3
 	}
 	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{Thief: true})
-	t.Logf("ran %d seeds, of which the slowest settled in %v", s.Seeds, s.Slowest)
-	for _, r := range s.Failures {
-		t.Errorf("%s\nfor a trace: emberlab sim --thief --from %d --seeds 1", r.Violation, r.Seed)
-	}
 	wanted := []string{"fault: revoked", "messages refused", "streams refused"}
 	for _, trick := range tricks {
 		wanted = append(wanted, "thief "+trick.name)
 	}
-	for _, what := range wanted {
-		if s.Tally[what] == 0 && !light() {
-			t.Errorf("no seed got to: %s", what)
-		}
+	s.reach(t, Options{Thief: true}, wanted)
+	t.Logf("ran %d seeds, of which the slowest settled in %v", s.Seeds, s.Slowest)
+	for _, r := range s.Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --thief --from %d --seeds 1", r.Violation, r.Seed)
 	}
 	if first, second := Run(1, Options{Thief: true}), Run(1, Options{Thief: true}); first.Hash != second.Hash {
 		t.Error("a seed gives two different runs")
@@ -95,18 +113,14 @@ func TestSeedsWithHolds(t *testing.T) {
 		count = 3
 	}
 	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{Holds: true})
-	for _, r := range s.Failures {
-		t.Errorf("%s\nfor a trace: emberlab sim --holds --from %d --seeds 1", r.Violation, r.Seed)
-	}
 	wanted := []string{
 		"holds put in force", "holds stood down", "covered results kept", "covered results broken: diverted", "covered results broken: released",
 		"covered results broken: same_site", "covered results broken: edited", "covered results broken: gap", "covered results broken: token_revoked",
 		"fault: failover as a hold comes into force", "fault: laptop apart from its camp", "fault: moved laptop", "fault: old disk", "fault: flapping",
 	}
-	for _, what := range wanted {
-		if s.Tally[what] == 0 && !light() {
-			t.Errorf("no seed got to: %s", what)
-		}
+	s.reach(t, Options{Holds: true}, wanted)
+	for _, r := range s.Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --holds --from %d --seeds 1", r.Violation, r.Seed)
 	}
 	if first, second := Run(1, Options{Holds: true}), Run(1, Options{Holds: true}); first.Hash != second.Hash {
 		t.Error("a seed gives two different runs")
