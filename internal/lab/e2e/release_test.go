@@ -47,10 +47,11 @@ func forEachRelease(t *testing.T, test func(t *testing.T, name, commit string)) 
 	}
 }
 
-// buildCommit returns the program of a commit in this repository.
+// buildCommit returns the program of a commit in this repository. It skips the test in a shallow clone or
+// an unpacked archive, where the kept homes are all that is left of a release.
 func buildCommit(t *testing.T, commit string) string {
 	if exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
-		t.Skipf("commit %s is not in this clone; `git fetch --unshallow` brings it", commit)
+		t.Skipf("commit %s is not here: the test needs git, and a clone with the whole history (`git fetch --unshallow`)", commit)
 	}
 	source := t.TempDir()
 	for _, command := range [][]string{

@@ -30,6 +30,7 @@ func (f *field) writeLongNotes(m *machine) {
 }
 
 func TestLongNotesArriveInShortSpells(t *testing.T) {
+	t.Parallel()
 	const spell, outage, spellsMax = 15 * time.Second, 20 * time.Second, 30
 	for _, way := range []string{"down", "up"} {
 		for _, server := range []string{"running", "dead"} {
@@ -109,6 +110,7 @@ func TestAnswerAtALaptopWithALongTailDoesNotWaitForAnOfficeWrite(t *testing.T) {
 // A camp sends costly writes by way of a voter, which meanwhile takes writes of its own. The busy primary
 // lets those pass. The seeds of TestSeeds seldom come upon this by themselves.
 func TestWritesPassACostlySite(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 1, 1).begin()
 		camp := f.camps()[0]

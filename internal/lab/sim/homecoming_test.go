@@ -44,6 +44,7 @@ var newAddresses = map[string]func(f *field, camp *site, one *machine){
 }
 
 func TestCampFindsItselfWhileOneAddressHolds(t *testing.T) {
+	t.Parallel()
 	const laptops = 4
 	for name, change := range newAddresses {
 		for i := range laptops {
@@ -90,6 +91,7 @@ func (f *field) expectOneView(members []*machine) {
 
 // It was last started in the other camp, and believes that it is still there.
 func TestLaptopThatComesHomeUnawaresTradesWithItsOldNeighbours(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 2, 4).begin()
 		camp := f.camps()[0]

@@ -15,6 +15,7 @@ import (
 // These tests hold the choice of partners to its promises. Their times are simulated.
 
 func TestOneAddressIsEnough(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 3, 4)
 		for i, m := range f.inCamps() {
@@ -46,6 +47,7 @@ func (f *field) parentVoterOf(camp *site) *machine {
 }
 
 func TestEachWriteAndEachResultCrossesACampsLinkOnce(t *testing.T) {
+	t.Parallel()
 	f := newField(t, 1, 3, fieldLaptops).begin()
 	clear(f.bodies)
 	const perSecond, seconds = 100, 5
@@ -64,6 +66,7 @@ func TestEachWriteAndEachResultCrossesACampsLinkOnce(t *testing.T) {
 }
 
 func TestLaptopTakesTheUplinkWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
 	deaths := map[string]func(*machine){
 		"killed": kill,
 		"paused": func(m *machine) { m.process.paused = true },
@@ -97,6 +100,7 @@ func TestLaptopTakesTheUplinkWithinFiveSeconds(t *testing.T) {
 }
 
 func TestLaptopsAgreeWithNeitherServerNorUplink(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 1, 6).begin()
 		camp := f.camps()[0]
@@ -109,6 +113,7 @@ func TestLaptopsAgreeWithNeitherServerNorUplink(t *testing.T) {
 }
 
 func TestLaptopDeliversWhatItCarries(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 2, 3).begin()
 		from, to := f.camps()[0], f.camps()[1]
@@ -132,6 +137,7 @@ func TestLaptopDeliversWhatItCarries(t *testing.T) {
 }
 
 func TestCampsTradeWithoutAnOffice(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 4, 2).begin()
 		for _, m := range f.voters() {
@@ -153,6 +159,7 @@ func TestCampsTradeWithoutAnOffice(t *testing.T) {
 }
 
 func TestStalledPeerCostsOthersNothing(t *testing.T) {
+	t.Parallel()
 	stalls := map[string]func(f *field, camp *site){
 		"paused camp server": func(_ *field, camp *site) { camp.server.process.paused = true },
 		"crawling camp link": func(_ *field, camp *site) { camp.DownBits, camp.UpBits = 9600, 9600 },
@@ -200,6 +207,7 @@ func (f *field) expectIdle() {
 }
 
 func TestIdleLinkIsQuiet(t *testing.T) {
+	t.Parallel()
 	for _, camps := range []int{3, 35} {
 		t.Run(fmt.Sprint("camps=", camps), func(t *testing.T) {
 			if camps > 3 && light() {
@@ -218,6 +226,7 @@ func TestIdleLinkIsQuiet(t *testing.T) {
 // What outlasts a start is the stream of the writes accepted in it. A hundred of the
 // starts here are real; of the rest, only their streams are put on the disk.
 func TestIdleLinkIsQuietAfterTenThousandRestarts(t *testing.T) {
+	t.Parallel()
 	const starts, real = 10_000, 100
 	f := newField(t, 1, 1, 3).begin()
 	camp := f.camps()[0]

@@ -114,6 +114,7 @@ func (f *field) sendingAtOnce(camp *site) *machine {
 }
 
 func TestWhatIsSentAtOnceIsNotSentAgain(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		f, camp := returning(t, seed, longBacklog, 1000)
 		f.sendingAtOnce(camp)
@@ -171,6 +172,7 @@ func TestThinReturnHoldsNobodyUp(t *testing.T) {
 
 // Its clients can read nowhere while one of their writes is on the dead primary alone.
 func TestPrimaryDiesWithFewWritesOfItsOwn(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 1, 1).begin()
 		voters := f.voters()

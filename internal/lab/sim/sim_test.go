@@ -26,6 +26,7 @@ func light() bool {
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	count := *seeds
 	if count == 0 {
 		if count = seedsInFull; light() {
@@ -88,6 +89,7 @@ func (s *Summary) reach(t *testing.T, opts Options, wanted []string) {
 }
 
 func TestSeedsWithAThief(t *testing.T) {
+	t.Parallel()
 	count := seedsWithAThief
 	if light() {
 		count = 3
@@ -108,6 +110,7 @@ func TestSeedsWithAThief(t *testing.T) {
 }
 
 func TestSeedsWithHolds(t *testing.T) {
+	t.Parallel()
 	count := seedsWithHolds
 	if light() {
 		count = 3
@@ -129,6 +132,7 @@ func TestSeedsWithHolds(t *testing.T) {
 
 // P9: no change to a live booking goes untold, under every fault.
 func TestSeedsWithOwners(t *testing.T) {
+	t.Parallel()
 	count := seedsWithOwners
 	if light() {
 		count = 3
@@ -150,6 +154,7 @@ func TestSeedsWithOwners(t *testing.T) {
 }
 
 func TestSeedRepeatsItsRun(t *testing.T) {
+	t.Parallel()
 	count := uint64(40)
 	if light() {
 		count = 3
