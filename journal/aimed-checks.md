@@ -103,7 +103,10 @@ The first six runs, of 70 to 120 s, and a reading of the code found these faults
 | A `stale=ok` write was decided without its session's last write, and not marked stale | seed 5, on three cores | `TestAnswerIsStaleIfTheWriteWasTakenBehindItsSession` |
 | A crew that had waited for its booking was not told of a cancel | reading | `TestACrewThatWaitedForItsBookingIsToldOfACancel` |
 
-The judge itself was wrong three times. It took the primary's own writes for a client's, it did not allow for the turns that sites take at a busy primary,
-and it expected a change after a `pending` whose copy had been wiped.
+The judge itself was wrong twice. It took the primary's own writes for a client's, and it expected a change after a `pending` whose copy had been wiped.
+
+One wrong guess hid a fault for a while. In one run 23 writes committed before earlier ones of their sessions. We put that down to the turns that sites take at a busy primary, and excused a write if the other site had a backlog.
+A reviewer then read the record. The primary had held only a few dozen tentative writes, and the backlog was still in its camp. In the case that was traced, a `stale=ok` write had not been marked stale, which is the fault that seed 5 found later.
+Turns can still reorder a session's writes, so the excuse stays, but only if the other site has had its share before the passing write commits. That record fails again under this rule, and none of five later ones needs the excuse.
 
 Two things are open. In the drill "crews first" an urgent write took 9.4 s, 9.9 s and over 12 s in three runs of four, behind a backlog that is bulky and not long. And on three cores, one acknowledgement in about 100,000 took 3.5 s.

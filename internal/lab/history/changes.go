@@ -6,7 +6,7 @@ import (
 	"emberline/client"
 )
 
-// changes follows, along the log, each author's amends of a booking and puts of a resource.
+// changes follows, along the log, each author's amends of a booking, puts and moves of a resource, and puts of a hold.
 type changes struct {
 	resets map[int][]time.Duration // by client
 	// Of those that have taken effect so far: the one that was begun last, and when the last copy of any was answered.
@@ -15,7 +15,7 @@ type changes struct {
 }
 
 // A subject is something that one author overwrites.
-type subject struct{ author, booking, resource string }
+type subject struct{ author, booking, resource, hold string }
 
 func newChanges() *changes {
 	return &changes{resets: map[int][]time.Duration{}, newest: map[subject]*body{}, latest: map[subject]time.Duration{}}
@@ -42,6 +42,10 @@ func (c *checker) judgeChange(sent *Event, r *request, b *body, result Result) {
 		of.booking = b.write.Amend.Booking
 	case b.write.PutResource != nil:
 		of.resource = b.write.PutResource.ID
+	case b.write.Move != nil:
+		of.resource = b.write.Move.Resource
+	case b.write.PutHold != nil:
+		of.hold = b.write.PutHold.ID
 	default:
 		return
 	}

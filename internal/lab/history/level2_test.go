@@ -79,14 +79,15 @@ func TestPromisesOfLevel2(t *testing.T) {
 		s.changes(1, s.dispatcherMoves("m1", 3))
 		s.submit(1, "camp", client.Write{ID: "seen", Seen: &client.Seen{Marks: []string{"m1"}}}, tentative("seen", Applied))
 	}
-	passes := func(s *script, backlog int, site string) {
+	passes := func(s *script, before, after int, site string) {
 		s.statusOf("camp", "camp", "ridge", 1)
 		s.statusOf("office", "voter", site, 1)
 		s.book(1, "camp", "a", 1)
 		s.book(1, "office", "b", 3)
-		s.commit("b", Booked, slot(3))
 		s.statusOf("laptop", "laptop", "ridge", 1)
-		s.flood(2, "laptop", backlog)
+		s.flood(2, "laptop", before)
+		s.commit("b", Booked, slot(3))
+		s.flood(2, "laptop", after)
 		s.commit("a", Booked, slot(1))
 	}
 	keep := func(s *script, choice int) {
@@ -132,9 +133,10 @@ func TestPromisesOfLevel2(t *testing.T) {
 			s.commit("u", Rejected)
 			s.commit("a", Booked, slot(1))
 		}},
-		{"a write passes another site's backlog", "", func(s *script) { passes(s, 1000, "town") }},
-		{"a write passes another site that has none", Causality, func(s *script) { passes(s, 10, "town") }},
-		{"a write passes its own site's", Causality, func(s *script) { passes(s, 1000, "ridge") }},
+		{"a write passes another site's backlog", "", func(s *script) { passes(s, 1000, 0, "town") }},
+		{"a write passes a backlog that the primary has not begun", Causality, func(s *script) { passes(s, 0, 1000, "town") }},
+		{"a write passes another site that has none", Causality, func(s *script) { passes(s, 10, 0, "town") }},
+		{"a write passes its own site's", Causality, func(s *script) { passes(s, 1000, 0, "ridge") }},
 
 		{"an acknowledged change is not listed", "", func(s *script) { acknowledged(s); s.commit("seen", Applied); s.changes(3) }},
 		{"a seen hides a later change", Informed, func(s *script) {

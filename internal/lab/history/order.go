@@ -105,11 +105,12 @@ func (all precedents) raise(site string, r *request) precedents {
 }
 
 // judgeSessionOrder checks that r committed after its session's earlier writes. It may pass those of another
-// site while the primary is working through a backlog of that site, since sites then take turns.
+// site while the primary is working through a backlog of that site, since sites then take turns. That site must
+// have had its share before r commits: a backlog that comes only afterwards may not have reached the primary at all.
 func (c *checker) judgeSessionOrder(e *Event, r *request, b *body, wrote precedents) {
 	for _, site := range slices.Sorted(maps.Keys(wrote)) {
 		p := wrote[site]
-		if r.commit < p.commit && p.commit != never && r.copies() == 1 && !slices.Contains(b.sites, site) && c.backlogged(site, e.Op.Call, p.commit) {
+		if r.commit < p.commit && p.commit != never && r.copies() == 1 && !slices.Contains(b.sites, site) && c.backlogged(site, e.Op.Call, r.commit) {
 			c.report.Met["write that passed another site's backlog"]++
 		} else {
 			c.judgeOrder(e, r, p, "in the client's session, which the replica claimed to cover")
@@ -117,7 +118,7 @@ func (c *checker) judgeSessionOrder(e *Event, r *request, b *body, wrote precede
 	}
 }
 
-// backlogged reports whether a site has much to commit, from just before the given time up to the given commit.
+// backlogged reports whether much has committed for a site, from just before the given time up to the given commit.
 func (c *checker) backlogged(site string, at time.Duration, upTo uint64) bool {
 	const many, justBefore, costly = 1000, 2 * time.Second, 8
 	var head uint64
