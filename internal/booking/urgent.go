@@ -59,10 +59,10 @@ func (rs *Rules) AsUrgent(committed, tentative state.Reader, body, result string
 // CantTellYet is why a write queues at a replica that can't decide it now.
 const CantTellYet = "this replica can't tell yet whether it depends on writes that are waiting"
 
-// WasCovered reports whether a write was answered as covered.
-func WasCovered(w *bayou.Write) bool {
+// MayBeCovered reports whether a write was answered as covered, or as pending, which can hide an earlier copy that was.
+func MayBeCovered(committed state.Reader, w *bayou.Write) bool {
 	var req Request
-	return req.Decode(w.Body) == nil && req.Shown.Cover.Hold != ""
+	return req.Decode(w.Body) == nil && (req.Shown.Cover.Hold != "" || req.Shown.Pending && committed.HoldCount() > 0)
 }
 
 func (o Op) mayBeUrgent() bool { return o.books() || o == Cancel }

@@ -70,6 +70,14 @@ func (sv *Service) hasDrifted(w *bayou.Write) bool {
 	return differs
 }
 
+// mustRecordPending reports whether a retry is about to be answered as pending, though its first copy may
+// say that it was shown a result. It too must be accepted anew, or the crew would never be told that result.
+func (sv *Service) mustRecordPending(s *Session, sub Submission, prior priorCopy) bool {
+	level := sv.db.level()
+	recorded := prior.tentative != nil && booking.AsPending(prior.tentative.Body, level) == prior.tentative.Body
+	return prior.same && !recorded && booking.WantsShown(sub.Body, level) && !sv.canOffer(s, sub.StaleOK)
+}
+
 // accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.
 func (o *offers) accept(name bayou.Name, id, body string, accept func(body string) *bayou.Write) (*bayou.Write, Result) {
 	db := o.sv.db

@@ -43,3 +43,18 @@ func TestWritesRideWithBlocksWhileThoseFlow(t *testing.T) {
 	expect(step, write, false, "a write after the last block")
 	expect(2*step, func() {}, true, "the end of the wait")
 }
+
+// The first answer may have been lost. If the retry is then told nothing, the log must say so, or the
+// crew would be taken to know a result that it never saw.
+func TestARetryThatIsAnsweredAsPendingIsRecordedSo(t *testing.T) {
+	g, sub := laptopAfter(t), Submission{ID: "new", Body: byAdmin(bookingT14)}
+	g.submit(new(Session), sub)
+	if g.submit(new(Session), sub); g.db.log.Uncommitted() != 1 {
+		t.Fatal("a retry that is told the same result was stored again")
+	}
+	for range 2 {
+		if ticket := g.submit(&Session{Commit: 900}, sub); g.db.log.Uncommitted() != 2 || ticket.Answered(0) {
+			t.Fatalf("after a retry that is told nothing, the log has %d waiting writes, not 2", g.db.log.Uncommitted())
+		}
+	}
+}

@@ -66,14 +66,19 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 	if sv.goesAhead(ticket, s, &known[0]) {
 		ticket.before = sv.db.log.Urgent()
 	}
-	fresh := make([]Submission, 0, len(subs))
-	for i, sub := range ticket.subs {
+	for i := range ticket.subs {
 		if c := known[i].commit; c != 0 {
 			s.saw(c)
 			ticket.history = sv.History.Mark()
 		}
 		if w := known[i].tentative; w != nil {
 			s.wrote(w.Name)
+		}
+	}
+	fresh := make([]Submission, 0, len(subs))
+	for i, sub := range ticket.subs {
+		if known[i].first == i && sv.mustRecordPending(s, sub, known[i]) {
+			known[i].same, known[i].tentative = false, nil
 		}
 		if !known[i].same {
 			fresh = append(fresh, sub)
@@ -103,8 +108,8 @@ func (sv *Service) goesAhead(ticket *Ticket, s *Session, prior *priorCopy) bool 
 	var result string
 	if o := sv.offersFor(s, ticket.subs); o.open {
 		view, result = sv.db.view.Tentative(), o.preview(sub)
-	} else if prior.tentative != nil && booking.WasCovered(prior.tentative) { // a copy that is shown nothing can't enter the hold
-		ticket.queued = booking.CantTellYet
+	} else if prior.tentative != nil && booking.MayBeCovered(sv.db.log.Tables(), prior.tentative) {
+		ticket.queued = booking.CantTellYet // a copy that is shown nothing can't enter the hold
 		return false
 	}
 	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(sv.db.log.Tables(), view, sub.Body, result); ticket.queued != "" {

@@ -70,10 +70,12 @@ func TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer(t *testing.T) {
 		t.Fatalf("the answer is %+v", answer)
 	}
 	sub.Urgent = true
-	if g.submit(&Session{Commit: 900}, sub).Queued() == "" || g.db.log.Uncommitted() != 1 {
-		t.Error("a replica that is behind the session sent a copy ahead")
+	for range 2 { // the first of these is recorded as pending, and the second meets that record
+		if g.submit(&Session{Commit: 900}, sub).Queued() == "" || g.db.log.Urgent().Seq != 0 {
+			t.Fatal("a replica that is behind the session sent a copy ahead")
+		}
 	}
-	if why := g.submit(new(Session), sub).Queued(); why != "" || g.db.log.Uncommitted() != 2 {
+	if why := g.submit(new(Session), sub).Queued(); why != "" || g.db.log.Urgent().Seq != 1 {
 		t.Errorf("a replica that could answer sent no copy: %s", why)
 	}
 }

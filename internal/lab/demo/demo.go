@@ -78,7 +78,7 @@ Try it from another terminal:
 
   export EMBERLINE_URL=%[2]s
   export EMBERLINE_TOKEN=%[1]s
-  go run ./cmd/emberline book T-14 14:00-18:00 --else tender:20km    # also: list, watch, status
+  go run ./cmd/emberline book T-41 14:00-18:00 --else tender:20km    # also: list, watch, status
   go run ./cmd/emberlab cut --dir %[3]s camp-1    # also: heal, kill, start, pause, resume
 
 The API is described at %[2]s/openapi.json. Press Ctrl-C to stop.

@@ -166,7 +166,7 @@ func (c *checker) judgeChanges(e *Event) {
 // than its owner believes.
 func (c *checker) judgePicture(e *Event, p *picture, listed bool, floor, reach uint64) {
 	op, r := e.Op, p.booking
-	if p.unknown || slices.ContainsFunc(p.words, func(word *request) bool { return word.last() > floor }) {
+	if p.unknown || len(p.words) == 0 || slices.ContainsFunc(p.words, func(word *request) bool { return word.last() > floor }) {
 		return
 	}
 	believed := func(v version) bool {

@@ -3,6 +3,7 @@ package history
 import (
 	"net/http"
 	"slices"
+	"strings"
 
 	"emberline/client"
 )
@@ -238,8 +239,14 @@ func (c *checker) judgeLogPage(e *Event) {
 	}
 }
 
+// byPrimary reports whether no client sent r, and its id is of the kind with which the primary switches a hold.
+func (r *request) byPrimary() bool { return len(r.bodies) == 0 && strings.HasPrefix(r.id, "hold.") }
+
 // mayLog reports whether w can be the write of r's entry at the given commit.
 func (r *request) mayLog(commit uint64, w *client.Write) bool {
+	if r.byPrimary() {
+		return w.SwitchHold != nil
+	}
 	for _, b := range r.bodies {
 		if alike(b.write, w) && (commit != r.commit || r.winner == nil || r.winner == b) {
 			return true

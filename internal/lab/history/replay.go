@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
-	"strings"
 
 	gocmp "github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
@@ -34,7 +33,7 @@ func (c *checker) replayLog() {
 		if r.entries++; r.entries == 1 {
 			r.commit = commit
 		}
-		if len(r.bodies) == 0 && strings.HasPrefix(r.id, "hold.") && r.entries == 1 {
+		if r.byPrimary() && r.entries == 1 {
 			c.timeline.extend(0)
 			r.firstCall = 0
 			follow(&Event{}, c.replaySwitch(entry))
