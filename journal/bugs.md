@@ -1,6 +1,7 @@
 # Bugs in the product, and what found them
 
-P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put in on purpose are in [planted bugs](planted-bugs.md).
+P1 to P9 are [the promises](../docs/promises.md#the-promises). Bugs that we put in on purpose are in [planted bugs](planted-bugs.md).
+A test is named as it was when the bug was fixed. Some went with [the first core](second-design.md), and commit 3a356a2 has those.
 
 | symptom | cause | found by | fixed in |
 |-|-|-|-|
@@ -104,6 +105,12 @@ P1 to P8 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 | An urgent booking was shown as covered, and then rejected | it passed the waiting cancel that had freed its slot. The test for that decided the write without its site, so inside a hold it found no slots; and it looked only at committed bookings, though a waiting one may commit before its cancel does | the simulation, six seeds in 42,000, then `TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot` | with that test |
 | To make a covered booking urgent could lose it | at a replica that was behind the session the copy was shown nothing, so the site's own hold kept it out | review, then `TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer` | with that test |
 | An earlier amend undid a later one of the same session | a session that had lost writes at more than 64 starts named too many streams for an amend to carry, and those with the lowest numbers were chosen. It now carries those that were used last | 30 minutes of `torture` |
+| The replicas of a cut-off camp showed different bookings for good | receipts went only down from the hub, so those that had come while a laptop was the hub, or with one from another camp, never reached the server. They now spread in every direction | seeds 100580, 130252 and 131345, and 124257 with owners, at 5cb344f | |
+| A laptop that was behind its hub could miss receipts for good | the hub had dropped earlier ones, as its log had caught up with them, and sent the later ones before those commits | counting the receipts that left a gap: 92 messages in 200 seeds | |
+| A crew's cancel was final in its camp, and the booking was still shown as active there (P9) | somebody else had cancelled first, in a commit that the camp lacked, so the receipt had no effect. At level 2 such a result now names the booking | seeds 124777, 125292 and 139771, with owners, at 5cb344f | |
+| A voter answered a batch from a view without the session's earlier writes (P5) | it had just found the primary, and so replayed only its own writes. One of those belonged before a wild stamp, and the rollback dropped the others. A rollback now always redoes what it undid | seeds 118886 and 118919, with a thief, at 5cb344f | |
+| A book was left `pending`, and no change ever followed (P9) | another name had committed under its id while it waited, and the laptop said that it couldn't tell them apart, though the write recorded an answer. The result's author now settles that, as it did for a new write | seed 124881, with owners, at 5cb344f | |
+| A cut-off laptop refused a session's reads although it had the write | a `duplicate`'s receipt had come before the write itself, and nothing rebuilt the view when that followed | review, then `TestAWriteIsRevealedOnceItFollowsItsReceipt` | |
 | A camp relied on a hold that was not yet in force | the only voter had restarted, and counted the 30 s anew; see [holds](holds.md#a-voter-that-has-just-started) | the simulation, then `TestARestartOfEveryVoterDoesNotPutAHoldOff` | with that test |
 | A crew was never told its booking's result (P9) | the first answer was lost, and the retry met a replica that could only say `pending`. The first copy still said that the crew had been shown a result. Such a retry is now stored as a second copy that was shown nothing | 6 minutes of `torture`, then `TestARetryThatIsAnsweredAsPendingIsRecordedSo` | with that test |
 
@@ -113,11 +120,10 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 
 - The first copy of an unanswered amend is known only by an id `CLIENT:COUNTER`, and each run of the command line has a new `CLIENT`. It takes three replicas, two of them cut off from the primary, and `--if-version` prevents it.
   [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
-- An import at a cut-off replica can undo a change of service. That needs an operation which [changes only a position](partial-imports.md).
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
-- Nothing checks the site that a write names against its replica's certificate, so a thief can use up another site's turn at the primary.
+- Nothing checks the site that a write names against its replica's certificate, so a thief can use up another site's turn at the primary, and book inside its hold.
 - A fence against writes that never come, as after a lost laptop, stays in every replica's memory. So do a thief's parked writes, except at voters.
 - A voter replays its own clients' tentative writes under its lock, and one write can't be interrupted. The costliest takes 0.15 s, so a primary that gets a fifth of a core or less can lose the lead to it.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
