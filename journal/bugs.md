@@ -112,6 +112,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A book was left `pending`, and no change ever followed (P9) | another name had committed under its id while it waited, and the laptop said that it couldn't tell them apart, though the write recorded an answer. The result's author now settles that, as it did for a new write | seed 124881, with owners, at 5cb344f | |
 | A cut-off laptop refused a session's reads although it had the write | a `duplicate`'s receipt had come before the write itself, and nothing rebuilt the view when that followed | review, then `TestAWriteIsRevealedOnceItFollowsItsReceipt` | |
 | A camp relied on a hold that was not yet in force | the only voter had restarted, and counted the 30 s anew; see [holds](holds.md#a-voter-that-has-just-started) | the simulation, then `TestARestartOfEveryVoterDoesNotPutAHoldOff` | with that test |
+| A crew was never told its booking's result (P9) | the first answer was lost, and the retry met a replica that could only say `pending`. The first copy still said that the crew had been shown a result. Such a retry is now stored as a second copy that was shown nothing | 6 minutes of `torture`, then `TestARetryThatIsAnsweredAsPendingIsRecordedSo` | with that test |
 
 ## Known, and not fixed
 
