@@ -20,8 +20,9 @@ type knowledge struct {
 	outage  bool   // the owner may have acknowledged that the booking is out of service
 	// surprised is set if one of the owner's writes came out otherwise than it was shown. An owner that
 	// waited for the commit knows that result, so another's edit may be a change even if it restores slots.
-	surprised bool
-	// passed is set if a seen changed what the owner knows after a later seen of its session had committed.
+	surprised    bool
+	acknowledged bool // the owner has sent a mark of the booking
+	// passed is set if a seen changed what the owner had acknowledged, after a later seen of its session had committed.
 	// The rules don't record which bookings that one was about, so they may list the booking once more.
 	passed   bool
 	doubtful bool
@@ -113,8 +114,8 @@ func (m *Model) acknowledge(e *client.Entry, name string) {
 		c := m.marks[sent]
 		if b := m.record(c.Booking); c.Owner == name && (b.write == nil || b.author == name) {
 			crossed := !c.fresh || e.After != nil || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(e.Write.ID, id) })
-			passed := late && (b.known.passed || !same(b.known.slots, slotsOf(c.Now)))
-			b.known = knowledge{slots: slotsOf(c.Now), outage: c.OutOfService, passed: passed, doubtful: b.known.doubtful || crossed || b.write == nil}
+			passed := late && b.known.acknowledged && (b.known.passed || !same(b.known.slots, slotsOf(c.Now)))
+			b.known = knowledge{slots: slotsOf(c.Now), outage: c.OutOfService, acknowledged: true, passed: passed, doubtful: b.known.doubtful || crossed || b.write == nil}
 		}
 	}
 }
@@ -162,8 +163,11 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return nil
 	case !same(was, known.slots):
 		return fmt.Errorf("its owner knows %v", known.slots)
-	case same(was, b.slots) && !known.pending && !known.passed && !(known.surprised && c.Cause == "edited"):
-		if kinds = nil; c.OutOfService {
+	case same(was, b.slots) && !known.pending && !(known.surprised && c.Cause == "edited"):
+		if kinds = nil; known.passed {
+			kinds = append(kinds, client.ChangeAmended)
+		}
+		if c.OutOfService {
 			kinds = append(kinds, client.ChangeOutOfService)
 		}
 	case len(b.slots) == 0 && b.version == "":
