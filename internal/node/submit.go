@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +13,10 @@ import (
 
 // resultPatience is how long a write waits for a replay to end, before it is answered as pending.
 const resultPatience = 500 * time.Millisecond
+
+// urgentPatience is how much longer an urgent write waits for a replay. Without the view an amend or
+// a cancel must queue behind the whole backlog. A client that awaits the commit gives a quarter of its own patience.
+const urgentPatience = time.Second
 
 // Submit accepts writes in order, all or none, and returns their results once they are on
 // disk. Like a read, it updates the session. With some patience it waits for final results,
@@ -89,15 +94,23 @@ func (sh *shell) accept(ctx context.Context, s *replica.Session, subs []replica.
 	if subs[0].StaleOK {
 		owed = new(replica.Session)
 	}
-	replay, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	err = sh.callUntil(replay, &sh.moved, func(sv *replica.Service) (done bool, err error) {
-		if sv.Replaying(owed) || patience > 0 && sv.Lacks(s) {
-			return false, nil
-		}
-		return true, submit(sv)
-	})
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+	submitUnless := func(limit time.Duration, wait func(*replica.Service) bool) (late bool) {
+		replay, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		err = sh.callUntil(replay, &sh.moved, func(sv *replica.Service) (done bool, err error) {
+			if wait(sv) {
+				return false, nil
+			}
+			return true, submit(sv)
+		})
+		return errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
+	}
+	replaying := func(sv *replica.Service) bool { return sv.Replaying(owed) }
+	late := submitUnless(limit, func(sv *replica.Service) bool { return replaying(sv) || patience > 0 && sv.Lacks(s) })
+	if late && subs[0].Urgent {
+		late = submitUnless(cmp.Or(max(patience/4, 0), urgentPatience), replaying)
+	}
+	if late {
 		err = sh.call(submit)
 	}
 	return ticket, err

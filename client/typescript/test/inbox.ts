@@ -12,7 +12,7 @@ for await (const event of client.events({ changes: { crew: "Engine 41" } })) {
   if (event.kind === "changes" && event.tally.counts.cancelled === 1000) break;
 }
 const changes: Change[] = [];
-for await (const change of client.changes({ mine: "true", limit: 300 })) changes.push(change);
+for await (const change of client.changes({ mine: true, limit: 300 })) changes.push(change);
 console.log(changes.length, changes[0].booking, changes[0].kind);
 await client.acknowledge(changes);
 console.log("unseen", (await client.countChanges()).counts.cancelled ?? 0);
