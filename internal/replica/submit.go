@@ -100,7 +100,8 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 // send a waiting write again as urgent makes a second copy, and the first will commit as its duplicate.
 func (sv *Service) goesAhead(ticket *Ticket, s *Session, prior *priorCopy) bool {
 	sub := ticket.subs[0]
-	ahead := prior.tentative != nil && booking.IsUrgent(prior.tentative)
+	// If another copy has to be made, that one too must go ahead, or say that it doesn't.
+	ahead := prior.tentative != nil && booking.IsUrgent(prior.tentative) && !sv.mustRecordPending(s, sub, *prior)
 	if !sub.Urgent || len(ticket.subs) > 1 || sv.isVoter() || ahead || sv.finalOf(sub.ID) != 0 || prior.commit != 0 {
 		return false
 	}
