@@ -43,6 +43,9 @@ The simulation found three more, each an order in which one crew's writes can co
 - A second copy of an amend is answered `pending`, and an older `seen` ends that change.
 - A later amend is shown slots and then rejected. An earlier one commits afterwards as it was shown, and removes the notice. A rejected amend supersedes nothing, so it now leaves a fence on the notice alone.
 
+Torture found a fourth. A crew reset its session and sent a `pending` amend again, so that copy left no fence. It committed before its booking, and the crew's earlier amend then removed the notice.
+An amend with a lower counter of the same client now leaves an unsure notice standing. With ids that have no counter, the case is still open.
+
 We weighed ordering an owner's words by their stamps. But the log doesn't show stamps, so `audit` couldn't repeat such a decision, and the commonest case would come out wrong:
 a crew sees a change, amends the booking, and only then dismisses the old notice.
 
