@@ -22,10 +22,11 @@ func IsUrgent(w *bayou.Write) bool {
 
 // AsUrgent returns a body marked as urgent, or says why the write must queue. The tentative state
 // is nil if the replica can't decide the write now. Otherwise result is what it would be answered with.
+// Even without that state, waiting knows whether a write with some id has yet to commit.
 //
 // A write queues if it depends on the backlog: if it names a booking that a tentative write has made or
 // changed, or gets a slot that only a tentative write has freed.
-func (rs *Rules) AsUrgent(committed, tentative state.Reader, body, result string) (marked, queues string) {
+func (rs *Rules) AsUrgent(committed, tentative state.Reader, waiting func(id string) bool, body, result string) (marked, queues string) {
 	var req Request
 	switch {
 	case req.Decode(body) != nil || !req.Op.mayBeUrgent():
@@ -35,11 +36,14 @@ func (rs *Rules) AsUrgent(committed, tentative state.Reader, body, result string
 	}
 	named := slices.DeleteFunc(append(slices.Clip(req.Divert), req.Booking), func(name string) bool { return name == "" })
 	if tentative == nil && len(named) > 0 {
+		if i := slices.IndexFunc(named, waiting); i >= 0 {
+			return "", dependsOn(named[i])
+		}
 		return "", CantTellYet
 	}
 	for _, name := range named {
 		if b, ok := tentative.Booking(name); b.Tentative || !ok && req.Booking != "" {
-			return "", "it depends on booking " + name + ", which has writes that are still waiting"
+			return "", dependsOn(name)
 		}
 	}
 	if res := new(state.Result); tentative != nil && res.Decode(result) == nil {
@@ -54,6 +58,10 @@ func (rs *Rules) AsUrgent(committed, tentative state.Reader, body, result string
 		return "", "it is too large"
 	}
 	return marked, ""
+}
+
+func dependsOn(booking string) string {
+	return "it depends on booking " + booking + ", which has writes that are still waiting"
 }
 
 // CantTellYet is why a write queues at a replica that can't decide it now.

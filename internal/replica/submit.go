@@ -112,7 +112,8 @@ func (sv *Service) goesAhead(ticket *Ticket, s *Session, prior *priorCopy) bool 
 		ticket.queued = booking.CantTellYet // a copy that is shown nothing can't enter the hold
 		return false
 	}
-	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(sv.db.log.Tables(), view, sub.Body, result); ticket.queued != "" {
+	waiting := func(id string) bool { return sv.db.log.FindTentative(id) != nil && sv.finalOf(id) == 0 }
+	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(sv.db.log.Tables(), view, waiting, sub.Body, result); ticket.queued != "" {
 		return false
 	}
 	ticket.subs, *prior = []Submission{sub}, priorCopy{}
