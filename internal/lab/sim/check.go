@@ -149,7 +149,7 @@ func (p *process) checkTentative() {
 		if _, taken := plain.Lookup(got.ID); !taken {
 			want, _ = l.rules.Decide(plain.Reader, got)
 		}
-		if view.Hasty() {
+		if view.Hasty() && !overrules(want, result) {
 			want = result // which must still fit
 		}
 		plain.apply(at+bayou.CSN(i)+1, got, want)
@@ -174,6 +174,13 @@ func (p *process) checkTentative() {
 	if p.checkChanges(view.Tentative(), plain); view.Tentative().Sum() != plain.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
 	}
+}
+
+// overrules reports whether the rules' result forbids even a hasty view to keep an older one. Haste may cost a
+// better choice, but it must not revive a cancelled booking, or undo a later change of the same session.
+func overrules(ruled, kept string) bool {
+	var r state.Result
+	return r.Decode(ruled) == nil && (r.Cause == state.CauseCancelled || r.Cause == state.CauseSuperseded) && state.OutcomeOf(kept) == state.Booked
 }
 
 const holdsCheckedMax = 500
