@@ -57,7 +57,7 @@ func (p *process) checkUrgent(s *submission) {
 	}
 	granted := s.urgent && !queued && p.machine.role != wire.Voter
 	switch marked := requestOf(write.Write).Urgent; {
-	case granted && !marked && w.ledger.first[write.ID] == 0 && !p.holdsUrgentCopy(s.subs[0]):
+	case granted && !marked && w.ledger.first[write.ID] == 0:
 		p.violate("urgent", "lets %s queue, and doesn't say so", write.ID)
 	case marked != booking.IsUrgent(write.Write):
 		p.violate("urgent", "can't tell whether %s is urgent", write.ID)
@@ -67,16 +67,6 @@ func (p *process) checkUrgent(s *submission) {
 		}
 		w.tally["urgent writes"]++
 	}
-}
-
-// holdsUrgentCopy reports whether a request is going ahead already. A further copy then only records an answer.
-func (p *process) holdsUrgentCopy(sub replica.Submission) bool {
-	for name, w := range p.world.ledger.writes {
-		if w.urgent && w.ID == sub.ID && p.log().Find(name) != nil && p.world.requests.repeats(sub, w.Write) {
-			return true
-		}
-	}
-	return false
 }
 
 // passesAsUrgent is asked about a write that commits before one that its origin held.
