@@ -66,6 +66,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [coming-home](coming-home.md): how a camp finds itself again after its addresses have changed.
 - [bytes-on-the-link](bytes-on-the-link.md): rows or columns.
 - [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
+- [receipts](receipts.md): a returning camp's own results ahead of the log, urgent writes, and what they cost.
 - [uneven-traffic](uneven-traffic.md): long notes on thin links, scattered retries, and the shapes that broke nothing.
 - [a-trickle](a-trickle.md): catching up on commits that were made one to a block, and backlogs of long writes.
 - [signed-commits](signed-commits.md): one seal that survives cutting, joining and trimming, and what to do about claims that can't be signed.
@@ -96,6 +97,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 ## Measuring
 
 - [baseline](baseline.md): the plain first version, against which every gain is measured.
+- [first-version-figures](first-version-figures.md): every measurement of the first core, up to 1,008 replicas.
 - [time-to-settle](time-to-settle.md): where the time goes when a camp returns.
 - [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the target that was missed.
 - [packed-tables](packed-tables.md): calendars and the ledger in as few bits as their numbers need.

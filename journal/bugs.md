@@ -126,6 +126,9 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 
 - The first copy of an unanswered amend is known only by an id `CLIENT:COUNTER`, and each run of the command line has a new `CLIENT`. It takes three replicas, two of them cut off from the primary, and `--if-version` prevents it.
   [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
+- `torture` can fail P7 on a VM of 8 cores, since the faults leave [more waiting writes than it settles in 60 s](fault-runs.md#with-rules-level-2).
+- Three corners of changes and receipts were found by reading, and have no test yet. A stale `seen` still counts if its amend was booked, and committed after a later amend that was rejected.
+  One author who reuses an id at two replicas can be answered `pending` with no change listed, if both results agree. And receipts from a voter that is revoked while they spread can leave a camp's views different until the log arrives.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
