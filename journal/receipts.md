@@ -60,4 +60,4 @@ Reads in that camp took up to 254 ms at p99, where 100 is the aim. We have not t
 ## What the checks found
 
 Sweeps of the simulation failed 49 of 21,000 seeds when receipts, holds and changes first met, and [bugs.md](bugs.md) has each cause. The one that changed the design was that receipts at first went only from the hub down.
-A laptop that had been the hub then knew more than its neighbours, and a camp that was cut off again never agreed. Receipts now spread in every direction, as writes do.
+The replicas of a camp that was cut off again could then hold different numbers of them, and did not agree until the log came. Receipts now spread in every direction, as writes do.
