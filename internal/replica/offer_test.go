@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/antientropy"
+	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -56,5 +57,19 @@ func TestARetryThatIsAnsweredAsPendingIsRecordedSo(t *testing.T) {
 		if ticket := g.submit(&Session{Commit: 900}, sub); g.db.log.Uncommitted() != 2 || ticket.Answered(0) {
 			t.Fatalf("after a retry that is told nothing, the log has %d waiting writes, not 2", g.db.log.Uncommitted())
 		}
+	}
+}
+
+// An answer that was looked for later might be pending, while the log said that a result had been shown.
+func TestASecondCopyIsAnsweredWithWhatItRecords(t *testing.T) {
+	g, request := laptopAfter(t), bookingT14
+	for via := range byte(2) {
+		request.By = state.Author{Name: "ada", Rights: state.Admin, Via: state.Credential{ID: state.KeyID{via + 1}}}
+		if answer := g.submit(new(Session), Submission{ID: "new", Body: request.Encode()}).answer(0); len(answer.Slots) != 1 {
+			t.Errorf("copy %d was accepted with the answer %+v", via, answer)
+		}
+	}
+	if g.db.log.Uncommitted() != 2 {
+		t.Error("there is no second copy")
 	}
 }
