@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/antientropy"
+	"emberline/internal/booking"
 	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -71,5 +72,33 @@ func TestASecondCopyIsAnsweredWithWhatItRecords(t *testing.T) {
 	}
 	if g.db.log.Uncommitted() != 2 {
 		t.Error("there is no second copy")
+	}
+}
+
+// A stream may tell of a change before the acknowledgement, which has the older result, has been sent.
+func TestAnAnswerThatWasOvertakenIsFollowedByTheChangeAgain(t *testing.T) {
+	for _, copies := range []byte{1, 2} {
+		g, primary, request := newLaptop(t), newTestPrimary(), bookingT14
+		commit := func(id string, r booking.Request) {
+			primary.Accept(id, byAdmin(r), time.Unix(1e9, 0))
+			for _, b := range primary.commitAll() {
+				g.commit(b)
+			}
+			g.pass(time.Minute, nil)
+		}
+		commit("put", putOfT14)
+		var ticket *Ticket
+		for via := range copies {
+			request.By = state.Author{Name: "ada", Rights: state.Admin, Via: state.Credential{ID: state.KeyID{via + 1}}}
+			ticket = g.submit(new(Session), Submission{ID: "new", Body: request.Encode()})
+		}
+		sv, cursor := g.service, g.service.Cursor()
+		commit("rival", bookingT14)
+		sv.db.view.Look()
+		_, cursor, _ = sv.db.view.Changed(cursor, "")
+		g.call(func() { _, _, _ = sv.Results(new(Session), ticket) })
+		if news, _, _ := sv.db.view.Changed(cursor, ""); len(news) != 1 {
+			t.Errorf("with %d copies, %d changes follow the answer", copies, len(news))
+		}
 	}
 }

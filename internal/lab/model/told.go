@@ -163,9 +163,7 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return nil
 	case !same(was, known.slots):
 		return fmt.Errorf("its owner knows %v", known.slots)
-	case len(b.slots) == 0 && b.version != "" && known.passed: // the change that comes back is its end
-		kinds = []client.ChangeKind{client.ChangeCancelled, client.ChangeDiverted}
-	case same(was, b.slots) && !known.pending && !(known.surprised && c.Cause == "edited"):
+	case same(was, b.slots) && !known.pending && !(known.surprised && c.Cause == "edited") && !(known.passed && len(b.slots) == 0):
 		if kinds = nil; known.passed {
 			kinds = append(kinds, client.ChangeAmended)
 		}
