@@ -35,6 +35,7 @@ func TestLongNotesArriveInShortSpells(t *testing.T) {
 	for _, way := range []string{"down", "up"} {
 		for _, server := range []string{"running", "dead"} {
 			t.Run(way+", server "+server, func(t *testing.T) {
+				t.Parallel()
 				eachSeed(t, 3, func(t *testing.T, seed uint64) {
 					f := newField(t, seed, 1, 2).begin()
 					camp := f.camps()[0]
