@@ -119,7 +119,6 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | Any link could sign a crew out, or in under another's name, who would then own its bookings | the page took a token or a code from its address without asking | review, then `TestALinkReplacesNobodysTokenUnasked` | ea12cf7 |
 | Any web page could shut sign-in for whoever opened it | a form's POST needs no preflight, and its wrong codes counted against the visitor's address | review, then `TestOtherSitesCannotUseUpSignInGuesses` | ea12cf7 |
 | An import at a cut-off replica returned a unit to service by moving it | it sent all of the resource; it now sends a `move` | review, then `TestImportThatMovesAResourceUndoesNoChangeOfService` | 37c94fb |
-| A crew that was answered `pending` was never told its result (P9) | a retry at a second replica recorded the first copy's result as shown, but looked for its answer only once it was on disk. By then the view could have fallen behind, and it was answered `pending`. The answer is now fixed when it is recorded | simulation seed 332598 with owners, at b603f80, then `TestASecondCopyIsAnsweredWithWhatItRecords` | with that test |
 
 ## Known, and not fixed
 

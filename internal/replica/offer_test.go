@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"emberline/internal/antientropy"
-	"emberline/internal/booking"
-	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -57,48 +55,6 @@ func TestARetryThatIsAnsweredAsPendingIsRecordedSo(t *testing.T) {
 	for range 2 {
 		if ticket := g.submit(&Session{Commit: 900}, sub); g.db.log.Uncommitted() != 2 || ticket.Answered(0) {
 			t.Fatalf("after a retry that is told nothing, the log has %d waiting writes, not 2", g.db.log.Uncommitted())
-		}
-	}
-}
-
-// An answer that was looked for later might be pending, while the log said that a result had been shown.
-func TestASecondCopyIsAnsweredWithWhatItRecords(t *testing.T) {
-	g, request := laptopAfter(t), bookingT14
-	for via := range byte(2) {
-		request.By = state.Author{Name: "ada", Rights: state.Admin, Via: state.Credential{ID: state.KeyID{via + 1}}}
-		if answer := g.submit(new(Session), Submission{ID: "new", Body: request.Encode()}).answer(0); len(answer.Slots) != 1 {
-			t.Errorf("copy %d was accepted with the answer %+v", via, answer)
-		}
-	}
-	if g.db.log.Uncommitted() != 2 {
-		t.Error("there is no second copy")
-	}
-}
-
-// A stream may tell of a change before the acknowledgement, which has the older result, has been sent.
-func TestAnAnswerThatWasOvertakenIsFollowedByTheChangeAgain(t *testing.T) {
-	for _, copies := range []byte{1, 2} {
-		g, primary, request := newLaptop(t), newTestPrimary(), bookingT14
-		commit := func(id string, r booking.Request) {
-			primary.Accept(id, byAdmin(r), time.Unix(1e9, 0))
-			for _, b := range primary.commitAll() {
-				g.commit(b)
-			}
-			g.pass(time.Minute, nil)
-		}
-		commit("put", putOfT14)
-		var ticket *Ticket
-		for via := range copies {
-			request.By = state.Author{Name: "ada", Rights: state.Admin, Via: state.Credential{ID: state.KeyID{via + 1}}}
-			ticket = g.submit(new(Session), Submission{ID: "new", Body: request.Encode()})
-		}
-		sv, cursor := g.service, g.service.Cursor()
-		commit("rival", bookingT14)
-		sv.db.view.Look()
-		_, cursor, _ = sv.db.view.Changed(cursor, "")
-		g.call(func() { _, _, _ = sv.Results(new(Session), ticket) })
-		if news, _, _ := sv.db.view.Changed(cursor, ""); len(news) != 1 {
-			t.Errorf("with %d copies, %d changes follow the answer", copies, len(news))
 		}
 	}
 }

@@ -216,8 +216,8 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 				if results[i], err = sv.resultOf(sv.db.view.Committed(), ticket, i); err != nil {
 					return nil, false, err
 				}
-			} else if sv.db.view.OweIfChanged(ticket.copies[i], ticket.answeredAt) || sv.db.view.OweIfChanged(answer.name, ticket.answeredAt) {
-				sv.out.Moved = true // the answer of a second copy is that of the first
+			} else if sv.db.view.OweIfChanged(ticket.copies[i], ticket.answeredAt) {
+				sv.out.Moved = true
 			}
 			continue
 		}
