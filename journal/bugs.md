@@ -126,9 +126,16 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 
 - The first copy of an unanswered amend is known only by an id `CLIENT:COUNTER`, and each run of the command line has a new `CLIENT`. It takes three replicas, two of them cut off from the primary, and `--if-version` prevents it.
   [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
-- `torture` can fail P7 on a VM of 8 cores, since the faults leave [more waiting writes than it settles in 60 s](fault-runs.md#with-rules-level-2).
-- Three corners of changes and receipts were found by reading, and have no test yet. A stale `seen` still counts if its amend was booked, and committed after a later amend that was rejected.
-  One author who reuses an id at two replicas can be answered `pending` with no change listed, if both results agree. And receipts from a voter that is revoked while they spread can leave a camp's views different until the log arrives.
+- **An earlier amend or put can undo a later one of its session, if the session names more than 64 streams in between.** That takes writes at as many starts of replicas, while the earlier write still waits.
+  One 30-minute `torture` run did it five times. A write has room for 64 names, and release 0.1.0 refuses more, so a mend needs a rules level.
+- **A retry at a second replica can be answered `pending` and get no change afterwards (P9).** Its body records the first copy's result as shown, but the answer is looked up only once it is on disk, and by then the view may have fallen behind.
+  Simulation seed 332598 with `--owners` shows it at b603f80, and it takes some thousands of seeds to meet. We tried to fix the answer at acceptance (e9b1f56), and took that back (28f1218):
+  the answer could then claim a cover that the second copy did not record, and changes of the first copy's result went untold.
+- Two corners of changes and receipts were found by reading, and have no test yet. A stale `seen` still counts if its amend was booked, and committed after a later amend that was rejected.
+  And receipts from a voter that is revoked while they spread can leave a camp's views different until the log arrives.
+- An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.
+- **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7),** and the drill of urgent writes often fails. [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
+- With six tabs open on a replica that serves plain HTTP, the page says that it is not answering. The browser's limit of six connections is the likely cause.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
