@@ -127,10 +127,11 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 - The first copy of an unanswered amend is known only by an id `CLIENT:COUNTER`, and each run of the command line has a new `CLIENT`. It takes three replicas, two of them cut off from the primary, and `--if-version` prevents it.
   [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
 - **An earlier amend or put can undo a later one of its session, if the session names more than 64 streams in between.** That takes writes at as many starts of replicas, while the earlier write still waits.
-  One 30-minute `torture` run did it five times. A write has room for 64 names, and release 0.1.0 refuses more, so a mend needs a rules level.
+  Three of four 30-minute `torture` runs did it, 5 to 83 times. A write has room for 64 names, and release 0.1.0 refuses more, so a mend needs a rules level.
 - **A retry at a second replica can be answered `pending` and get no change afterwards (P9).** Its body records the first copy's result as shown, but the answer is looked up only once it is on disk, and by then the view may have fallen behind.
   Simulation seed 332598 with `--owners` shows it at b603f80, and it takes some thousands of seeds to meet. We tried to fix the answer at acceptance (e9b1f56), and took that back (28f1218):
   the answer could then claim a cover that the second copy did not record, and changes of the first copy's result went untold.
+- Simulation seeds 443385 with `--owners` (P9) and 425578 with `--thief` (P5) fail at 28f1218, and are not diagnosed.
 - Two corners of changes and receipts were found by reading, and have no test yet. A stale `seen` still counts if its amend was booked, and committed after a later amend that was rejected.
   And receipts from a voter that is revoked while they spread can leave a camp's views different until the log arrives.
 - An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.

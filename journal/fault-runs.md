@@ -225,3 +225,28 @@ The whole check then ran once at ae0db0e, with the same seeds and limits, and th
 | One session at 13 replicas, each started five times during a cut | Its token grew to 883 bytes, every replica showed it all its writes, and it shrank once they committed. |
 | 20 camp servers revoked at the office | Their 40 laptops learnt of it within 10.0 s, 7.2 s with one voter dead, 8.9 s with two revoked, and 16.9 s with one silent. |
 | The broken-off returns | 317,300 and 505,600 writes, each logged once and in order; settled in 4.0 and 11.8 s. **The smaller script again failed its check of its own aim**: one cut came after the return was over. |
+
+## With rules level 2
+
+These runs of `emberlab torture` had the rebuilt core with receipts, changes and holds. Each had a VM of 8 cores for its nine replicas and its clients, which kept that VM about 90% busy.
+**No run of 30 minutes has been clean.** The table has every finished run from 2611c7e on, except four of 6 minutes at that commit, whose findings are in [bugs.md](bugs.md) or were faults of the checker.
+
+| commit | length | seeds | result |
+|-|-|-|-|
+| 28f1218 | 4 minutes | 1700, 1706, 1719 | Clean, with about 410,000 acknowledgements and 135 faults each. They settled in 20 to 22 s. |
+| b603f80 | 5 minutes | 1603, 1604, 1615, 1621 | One was clean. In the other three the drill's urgent booking was not final in time. |
+| cd38563 | 8 minutes | 1503, 1504, 1512 to 1515 | Three were clean, and settled in 50 to 53 s. Two had not settled after 60 s, and one failed the same drill. |
+| cd38563 | 30 minutes | 1501, 1502 | Neither settled. An earlier write undid a later one of its session 43 and 83 times. In 1502 a voter grew to 5.5 GB, and was killed for want of memory. |
+| 2611c7e | 30 minutes | 1401, 1402 | Neither settled. In 1401 an earlier write undid a later one five times. |
+
+**The cluster falls behind.** Under these faults and on so few cores, it commits fewer writes than its clients make. After 30 minutes some camps had a million writes waiting, and no machine of that size settles those in a minute.
+A run of 30 minutes before level 2, at 90fdbcc, did settle. We have not found out how much of the difference is the product and how much the larger workload.
+
+**A run that doesn't settle can't be judged well.** Three of the four long runs also reported up to 430,000 lost writes, and many commits that were "not in the final log".
+In two of them the reading of the final log had timed out, and in the third the log was still growing. Those that we read were all about commits beyond the end of what had been read. That explains them, but does not clear the runs.
+
+**The undone writes** of seed 1401 fit one cause. A write carries the last 64 streams of its session, and these sessions had more, because their writes waited for minutes while replicas restarted every few seconds.
+The earlier write's stream was missing from the later write in each pair that we read. We did not read those of the other seeds.
+
+The simulation ran 42,200 seeds at 28f1218: plain, with a thief, with owners, with holds, and with both of those. Two failed, and neither is diagnosed.
+In 443385 (`--owners`) an owner is listed no change for a booking that does not exist. In 425578 (`--thief`) a laptop answers a new write from a view that lacks it.
