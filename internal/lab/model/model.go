@@ -61,11 +61,6 @@ func New() *Model {
 	}
 }
 
-// CommitBy is Commit for a write whose session had nothing under way elsewhere.
-func (m *Model) CommitBy(by client.Author, w *client.Write, recorded client.Result) error {
-	return m.Commit(client.Entry{Write: w, By: &by, Result: recorded})
-}
-
 // Commit applies the next entry of the committed order and returns an error if the rules
 // don't allow its recorded result. An entry without an author is an administrator's. After
 // an error the model no longer follows the log. It keeps the write, which must not change.
