@@ -30,6 +30,7 @@ type Cause string
 const (
 	Changed    Cause = "changed"     // the booking has another version than the write names
 	Superseded Cause = "superseded"  // a later write of the same session was committed first
+	Archived   Cause = "archived"    // the write is for a time that has been archived
 	NotArrived Cause = "not_arrived" // an amend was committed before its booking
 )
 
@@ -191,24 +192,26 @@ type LogPage struct {
 
 // Status is a replica's account of itself.
 type Status struct {
-	Replica     string   `json:"replica"`
-	Site        string   `json:"site"`
-	Role        string   `json:"role"`
-	Commit      uint64   `json:"commit" doc:"The highest commit number served."`
-	Digest      string   `json:"digest" doc:"The same on all replicas at the same commit."`
-	Tentative   int      `json:"tentative" doc:"How many writes here await their commit."`
-	Truncated   uint64   `json:"truncated" doc:"The highest commit whose write has been dropped."`
-	Received    uint64   `json:"received" doc:"The highest commit that is here. With a long backlog, it is served later."`
-	Horizon     uint64   `json:"horizon" doc:"The highest commit heard of."`
-	Primary     string   `json:"primary" doc:"Empty if unknown."`
-	Ready       bool     `json:"ready" doc:"Whether reads are served."`
-	OldFolder   string   `json:"old_folder,omitzero" doc:"What the replica once had and its data folder lacks. No reads are served meanwhile."`
-	Stalled     string   `json:"stalled,omitzero" doc:"Why commits aren't arriving."`
-	Revoked     bool     `json:"revoked,omitzero" doc:"This replica has been revoked, or is turned away by a peer that says so."`
-	Alarm       string   `json:"alarm,omitzero" doc:"A fault that needs an operator."`
-	OutOfTouchS float64  `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`
-	Links       []Link   `json:"links"`
-	Progress    Progress `json:"progress"`
+	Replica        string    `json:"replica"`
+	Site           string    `json:"site"`
+	Role           string    `json:"role"`
+	Commit         uint64    `json:"commit" doc:"The highest commit number served."`
+	Digest         string    `json:"digest" doc:"The same on all replicas at the same commit."`
+	Tentative      int       `json:"tentative" doc:"How many writes here await their commit."`
+	Truncated      uint64    `json:"truncated" doc:"The highest commit whose write has been dropped."`
+	ArchivedBefore time.Time `json:"archived_before,omitzero" doc:"The time before this is closed."`
+	Floor          uint64    `json:"floor,omitzero" doc:"This replica has forgotten the archived bookings, and its results start after this commit. Never at a voter."`
+	Received       uint64    `json:"received" doc:"The highest commit that is here. With a long backlog, it is served later."`
+	Horizon        uint64    `json:"horizon" doc:"The highest commit heard of."`
+	Primary        string    `json:"primary" doc:"Empty if unknown."`
+	Ready          bool      `json:"ready" doc:"Whether reads are served."`
+	OldFolder      string    `json:"old_folder,omitzero" doc:"What the replica once had and its data folder lacks. No reads are served meanwhile."`
+	Stalled        string    `json:"stalled,omitzero" doc:"Why commits aren't arriving."`
+	Revoked        bool      `json:"revoked,omitzero" doc:"This replica has been revoked, or is turned away by a peer that says so."`
+	Alarm          string    `json:"alarm,omitzero" doc:"A fault that needs an operator."`
+	OutOfTouchS    float64   `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`
+	Links          []Link    `json:"links"`
+	Progress       Progress  `json:"progress"`
 
 	Build
 	Level         uint8    `json:"level" doc:"The rules level in force."`

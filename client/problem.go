@@ -12,7 +12,7 @@ var (
 	ErrDenied    = errors.New("token missing, wrong, revoked or without the rights")
 	ErrNotFound  = errors.New("not found")
 	ErrConflict  = errors.New("a different write has this id, or the cluster refuses the change")
-	ErrTruncated = errors.New("log truncated")
+	ErrTruncated = errors.New("truncated or archived at this replica")
 	ErrBehind    = errors.New("replica can't serve this session yet")
 	ErrDiskFull  = errors.New("disk full")
 )

@@ -25,6 +25,7 @@ type Write struct {
 	PutHold      *PutHold    `json:"put_hold,omitzero"`
 	SwitchHold   *SwitchHold `json:"switch_hold,omitzero" readOnly:"true" doc:"Only in the log. The primary makes it."`
 	Revoke       *Revoke     `json:"revoke,omitzero"`
+	Archive      *Archive    `json:"archive,omitzero"`
 	Upgrade      *Upgrade    `json:"upgrade,omitzero" readOnly:"true" doc:"Only in the log. POST /v1/upgrade makes it."`
 }
 
@@ -110,6 +111,11 @@ type Move struct {
 	Resource string  `json:"resource"`
 	Lat      float64 `json:"lat"`
 	Lon      float64 `json:"lon"`
+}
+
+// Archive closes a season, for good. Bookings that ended by then stay only at the voters.
+type Archive struct {
+	Before time.Time `json:"before" doc:"No slot that starts earlier is granted any more."`
 }
 
 // A Batch is the body of POST /v1/writes/batch.

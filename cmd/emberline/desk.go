@@ -111,4 +111,6 @@ func (f viewFlag) view() client.Option {
 }
 
 // absent reports whether err only says that the view has no such thing.
-func absent(err error) bool { return errors.Is(err, client.ErrNotFound) }
+func absent(err error) bool {
+	return errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrTruncated)
+}

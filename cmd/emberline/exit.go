@@ -43,7 +43,7 @@ func withExitCode(err error) error {
 		return err
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrConflict):
 		return exitError{exitInvalid, err}
-	case errors.Is(err, client.ErrNotFound):
+	case absent(err):
 		return exitError{exitNotFound, err}
 	case errors.Is(err, client.ErrDenied):
 		return exitError{exitDenied, err}

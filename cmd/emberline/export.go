@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,6 +33,9 @@ func (c *exportCmd) Run(ctx context.Context, h home) error {
 		}
 		if err != nil {
 			return err
+		}
+		if s, err := d.Status(ctx); err == nil && s.Floor != 0 {
+			fmt.Fprintf(os.Stderr, "This replica has forgotten the bookings that ended before %s. For those, export at a voter.\n", s.ArchivedBefore.Format(time.RFC3339))
 		}
 		var content bytes.Buffer
 		if c.Format == "ics" || c.Format == "auto" && strings.EqualFold(filepath.Ext(c.File), ".ics") {

@@ -60,6 +60,7 @@ type cli struct {
 	Version  versionCmd  `cmd:"" group:"Operations:" help:"Print what this program speaks, and the rules level in force."`
 	Replicas replicasCmd `cmd:"" group:"Operations:" help:"List every replica as the voters last heard of it: its release, lag and tentative writes."`
 	Upgrade  upgradeCmd  `cmd:"" group:"Operations:" help:"Switch on what a new release adds, once every voter runs it."`
+	Archive  archiveCmd  `cmd:"" group:"Operations:" help:"Close a season, for good: its bookings leave the laptops, and stay at the voters."`
 	Carry    carryCmd    `cmd:"" group:"Operations:" help:"Settle a site that has no link, with files on a USB stick."`
 	Backup   backupCmd   `cmd:"" group:"Operations:" help:"Write a backup of a running replica to a file."`
 	Restore  restoreCmd  `cmd:"" group:"Operations:" help:"Make a data folder from a backup."`

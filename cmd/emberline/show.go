@@ -36,7 +36,7 @@ func (c *showCmd) Run(ctx context.Context, h home) error {
 		}
 		result, err := d.Result(ctx, c.ID, view)
 		if absent(err) {
-			return c.showResource(ctx, d)
+			return c.showResource(ctx, d, err)
 		}
 		if err == nil && c.Wait {
 			result, err = c.await(ctx, d, result)
@@ -55,9 +55,11 @@ func (c *showCmd) Run(ctx context.Context, h home) error {
 	})
 }
 
-func (c *showCmd) showResource(ctx context.Context, d *desk) error {
+func (c *showCmd) showResource(ctx context.Context, d *desk, noWrite error) error {
 	r, err := d.Resource(ctx, c.ID, c.view())
-	if absent(err) {
+	if absent(err) && errors.Is(noWrite, client.ErrTruncated) {
+		return noWrite
+	} else if absent(err) {
 		return exitError{exitNotFound, fmt.Errorf("no write or resource %q here; one made elsewhere may not have arrived yet", c.ID)}
 	} else if err != nil {
 		return err

@@ -42,6 +42,7 @@ type Terms struct {
 	Writes   bool        // tentative writes are to go this way
 	ToVoter  bool
 	ToParent bool
+	Base     wire.Base // that the peer may have, or zero
 
 	Urgent      func(*bayou.Write) bool // if set, the streams of such writes go first
 	AskReceipts bool
@@ -102,12 +103,13 @@ type Outgoing struct {
 	Messages []wire.Message
 	Commits  *Commits // if not nil, it is sent after Messages
 	Excerpt  *Excerpt // or else this
+	Part     *PartDue // or this
 	// Idle is set when there is nothing to send, and says when there will be at the latest.
 	Idle time.Duration
 }
 
 // FromDisk reports whether Read may take a while.
-func (o Outgoing) FromDisk() bool { return o.Commits != nil || o.Excerpt != nil }
+func (o Outgoing) FromDisk() bool { return o.Commits != nil || o.Excerpt != nil || o.Part != nil }
 
 // Send queues a message.
 func (o *outbox) Send(m wire.Message) {
@@ -131,7 +133,7 @@ func (o *outbox) Overflowed() bool { return o.overflowed }
 
 // Due reports whether Next might have something new.
 func (s *Session) Due(now time.Duration, t Terms) bool {
-	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue() || s.receiptsDue(t) ||
+	return len(s.queue) > 0 || s.statusChanged(t.Status) || s.commitsDue(t) || s.receiptsDue(t) || s.partDue(t) ||
 		(t.Writes || t.Standby) && s.writesAt == 0 && s.offered != s.log.Version()+1 ||
 		t.Kind == Far && now-s.toldAt >= s.heartbeat(t)
 }
@@ -142,14 +144,15 @@ func (o *outbox) statusChanged(s wire.Status) bool {
 	if !o.toldOnce || catchingUp(o.told) != catchingUp(s) {
 		return true
 	}
+	s.Wish.From = o.told.Wish.From
 	if s.Commit, s.Horizon, s.Waiting, s.Oldest = o.told.Commit, o.told.Horizon, o.told.Waiting, o.told.Oldest; s.Beacon == nil {
 		s.Beacon = o.told.Beacon
 	}
 	return s != o.told
 }
 
-func (s *Session) commitsDue() bool {
-	return s.commitsAt == 0 && s.following && s.peer.Commit() < s.log.Head().Commit
+func (s *Session) commitsDue(t Terms) bool {
+	return s.commitsAt == 0 && s.following && s.peer.Commit() < s.log.Head().Commit && !s.withholdsCommits(t)
 }
 
 func (s *Session) heartbeat(t Terms) time.Duration {
@@ -177,10 +180,10 @@ func (s *Session) Next(now time.Duration, t Terms) (out Outgoing) {
 	}
 	switch out.Excerpt = s.nextExcerpt(now, t); {
 	case out.Excerpt != nil:
-	case s.commitsDue():
+	case s.commitsDue(t):
 		out.Commits = s.nextCommits(now, t)
 	default:
-		out.Messages = s.addWrites(out.Messages, now, t)
+		out.Messages, out.Part = s.addWrites(out.Messages, now, t), s.nextPart(t)
 	}
 	if len(out.Messages) == 0 && !out.FromDisk() {
 		due := s.toldAt + s.heartbeat(t)

@@ -169,5 +169,12 @@ func (o Outgoing) Read() (messages []wire.Message, last bayou.CSN, err error) {
 		m, last, err := o.Commits.Message()
 		return append(messages, m), last, err
 	}
+	if o.Part != nil {
+		p, ok, err := o.Part.bases.Part(o.Part.Base, o.Part.From)
+		if ok {
+			messages = append(messages, p)
+		}
+		return messages, 0, err
+	}
 	return messages, 0, nil
 }

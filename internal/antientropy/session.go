@@ -31,6 +31,7 @@ type Session struct {
 
 	outbox
 	receipting
+	baseSending
 }
 
 // NewSession returns the session of a link that has just opened.
@@ -55,6 +56,7 @@ func (s *Session) Greet(hello wire.Hello) {
 // HearStatus takes the peer's Status.
 func (s *Session) HearStatus(status wire.Status) {
 	s.following = status.Follow
+	s.hearOfBases(status)
 	s.peer.Reached(status.Commit)
 	s.log.Prune(s.peer)
 }

@@ -127,6 +127,8 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		w.SwitchHold = &client.SwitchHold{ID: r.Hold.ID, IfVersion: r.IfVersion, InForce: r.InForce}
 	case booking.Revoke:
 		w.Revoke = new(revokeOf(r.Revocation, r.Note))
+	case booking.Archive:
+		w.Archive = &client.Archive{Before: r.Before.Time()}
 	case booking.Upgrade:
 		w.Upgrade = &client.Upgrade{Level: uint8(r.Level)}
 	case booking.Seen:

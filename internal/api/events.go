@@ -87,11 +87,13 @@ func (s *Server) getEvents(c *call) (any, error) {
 		source = newNamedFeed(s.Node, c.query.view, session, writes, bookings, watch)
 	} else {
 		log := &logFeed{node: s.Node, view: c.query.view, prefix: c.query.text(clientParam), floor: replica.Session{Commit: out.commit}}
-		switch {
+		switch floor := s.Node.Status().Floor; {
+		case last != "" && bayou.CSN(resumed) < floor:
+			return nil, replica.ErrArchived
 		case last != "":
 			out.commit = bayou.CSN(resumed)
 		case awaitsResults: // they may have changed or committed since they were answered
-			out.commit = min(out.commit, seen)
+			out.commit = min(out.commit, max(seen, floor))
 		default:
 			if log.changes, err = s.Node.Cursor(); err != nil {
 				return nil, err

@@ -59,7 +59,7 @@ func (f *namedFeed) sendResult(out *stream, id string) error {
 		return nil
 	}
 	record, err := f.node.Result(noWait, &f.session, f.view, id)
-	if errors.Is(err, replica.ErrUnknown) || isBehind(err) { // which must not hold up the others
+	if errors.Is(err, replica.ErrUnknown) || errors.Is(err, replica.ErrArchived) || isBehind(err) { // which must not hold up the others
 		return nil
 	}
 	result := resultOf(&record.Result)

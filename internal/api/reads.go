@@ -36,11 +36,13 @@ func (s *Server) record(ctx context.Context, c *call, id string) (record replica
 func (s *Server) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	var answer client.Booking
-	var found bool
-	if err := s.read(c, func(view state.Reader) { answer, found = bookingOf(view, id) }); err != nil {
+	var found, forgotten bool
+	if err := s.read(c, func(view state.Reader) { answer, found = bookingOf(view, id); forgotten = view.Forgot(id) }); err != nil {
 		return nil, err
 	}
-	if !found {
+	if !found && forgotten {
+		return nil, replica.ErrArchived
+	} else if !found {
 		return nil, notFound("booking", id)
 	}
 

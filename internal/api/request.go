@@ -80,12 +80,17 @@ func requestOf(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 		r = booking.Request{Op: booking.Seen}
 		r.Marks, p = marksOf(op)
 	}
+	if op := w.Archive; op != nil {
+		operations++
+		r = booking.Request{Op: booking.Archive}
+		r.Before, p = minuteOf("archive.before", op.Before)
+	}
 	if op := w.Upgrade; op != nil {
 		operations++
 		r = booking.Request{Op: booking.Upgrade, Level: release.Level(op.Level)}
 	}
 	if operations != 1 {
-		return &r, invalid("", "a write has exactly one of book, amend, cancel, seen, put_resource, move, out_of_service, put_hold and revoke", "give each operation a write of its own")
+		return &r, invalid("", "a write has exactly one of book, amend, cancel, seen, put_resource, move, out_of_service, put_hold, revoke and archive", "give each operation a write of its own")
 	}
 	if p != nil {
 		return &r, p

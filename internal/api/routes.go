@@ -29,7 +29,7 @@ type route struct {
 func (s *Server) routes() []route {
 	waiting := []param{waitParam, staleParam, timeoutParam}
 	refusals := []int{http.StatusForbidden, http.StatusRequestTimeout, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusInsufficientStorage}
-	notFound := []int{http.StatusNotFound}
+	notFound, unknown := []int{http.StatusNotFound}, []int{http.StatusNotFound, http.StatusGone}
 	return []route{{
 		method: http.MethodPost, path: "/v1/writes", rights: trust.Crew, writes: true, serve: s.postWrite,
 		name: "submit", summary: "Accept one write, and answer once it is on disk",
@@ -41,11 +41,11 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/writes/{id}", rights: trust.Crew, serve: s.getWrite,
 		name: "get-result", summary: "A write's result now",
-		params: reading(idParam, waitParam), answer: client.Result{}, problems: notFound,
+		params: reading(idParam, waitParam), answer: client.Result{}, problems: unknown,
 	}, {
 		method: http.MethodGet, path: "/v1/bookings/{id}", rights: trust.Crew, serve: s.getBooking,
 		name: "get-booking", summary: "A booking now",
-		params: reading(idParam), answer: client.Booking{}, problems: notFound,
+		params: reading(idParam), answer: client.Booking{}, problems: unknown,
 	}, {
 		method: http.MethodGet, path: "/v1/resources", rights: trust.Crew, serve: s.listResources,
 		name: "list-resources", summary: "The fleet, by id",
@@ -73,12 +73,12 @@ func (s *Server) routes() []route {
 		params: []param{afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodGet, path: "/v1/results", rights: trust.Crew, serve: s.listResults,
-		name: "list-results", summary: "Committed results, in order; never truncated",
-		params: []param{afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{},
+		name: "list-results", summary: "Committed results, in order; only an archive truncates them, and never at a voter",
+		params: []param{afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodGet, path: "/v1/events", rights: trust.Crew, serve: s.getEvents,
 		name: "follow-events", summary: "Server-sent events, each holding a result, a booking or the counts of changes",
-		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, lastEventParam), media: eventStream,
+		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, lastEventParam), media: eventStream, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodPost, path: "/v1/session/reset", rights: trust.Crew, serve: s.resetSession,
 		name: "reset-session", summary: "Give up on the session's writes that this replica lacks",

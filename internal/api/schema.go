@@ -75,6 +75,7 @@ func writeRules() map[string]map[string]rule {
 		"PutHold":  {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},
 		"Amend":    {"booking": target, "if_version": optionalID, "needs": needs},
 		"Cancel":   {"booking": target, "if_version": optionalID},
+		"Archive":  {"before": minute},
 		"Seen":     {"marks": listOf(1, booking.MarksMax)},
 		"Revoke":   {"replica": key, "token": key, "name": optionalName, "note": textOf("", 0, booking.NoteMax)},
 		"Need":     {"resource": optionalName, "start": minute, "end": minute, "else": listOf(0, booking.FallbacksMax)},

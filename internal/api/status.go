@@ -30,6 +30,9 @@ func (s *Server) getStatus(*call) (any, error) {
 		TentativeSeen: st.TentativeSeen, Executions: st.Executions, Rollbacks: st.Rollbacks,
 		PrimaryChanges: st.PrimaryChanges, ReplayS: st.ReplayTime.Seconds(),
 	}
+	if answer.Floor = uint64(st.Floor); st.Season.Commit != 0 {
+		answer.ArchivedBefore = st.Season.Before.Time()
+	}
 	for _, l := range st.Links {
 		answer.Links = append(answer.Links, client.Link{
 			Peer: l.Peer, Site: l.Site, Version: l.Release, LinkVersion: l.Version, Commit: uint64(l.Commit),

@@ -103,6 +103,14 @@ func (s *Sealers) CheckReceipts(m wire.Receipts) error {
 	return nil
 }
 
+// CheckPart verifies the signature on a part of a base.
+func (s *Sealers) CheckPart(p wire.Part) error {
+	if err := s.check(p.Sealer, p.Statement(), p.Signature); err != nil {
+		return fmt.Errorf("%w: the signature on the base at commit %d %w", ErrForged, p.Commit, err)
+	}
+	return nil
+}
+
 // CheckBeacon verifies a beacon's signature.
 func (s *Sealers) CheckBeacon(b *wire.Beacon) error {
 	if err := s.check(b.Sealer, b.Statement(), b.Signature); err != nil {
@@ -121,22 +129,13 @@ func (s *Sealers) check(key trust.KeyID, statement []byte, signature bayou.Signa
 	return nil
 }
 
-// Vet returns a check for the blocks of a history that comes from elsewhere, given the
-// certificates that came with it. It must see all blocks, in order.
-func Vet(notary Notary, certificates [][]byte) (func(bayou.Block) error, error) {
-	known := NewSealers(notary)
-	if _, err := known.Learn(certificates); err != nil {
-		return nil, err
+// CheckBlockAfter is CheckBlock for a history that comes from elsewhere. The block must lead on from a point.
+func (s *Sealers) CheckBlockAfter(before bayou.Point, b bayou.Block) error {
+	if err := s.CheckBlock(b); err != nil {
+		return err
 	}
-	var before bayou.Point
-	return func(b bayou.Block) error {
-		if err := known.CheckBlock(b); err != nil {
-			return err
-		}
-		if b.First != before.Commit+1 || !b.Continues(before.Digest) {
-			return fmt.Errorf("%w: %d to %d don't match their seal", ErrForged, b.First, b.Last())
-		}
-		before = bayou.Point{Commit: b.Last(), Digest: b.Digest}
-		return nil
-	}, nil
+	if next := before.Commit + 1; next < b.First || next > b.Last() || !b.From(next).Continues(before.Digest) {
+		return fmt.Errorf("%w: %d to %d don't match their seal", ErrForged, b.First, b.Last())
+	}
+	return nil
 }

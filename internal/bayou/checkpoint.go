@@ -18,6 +18,15 @@ type Checkpoint struct {
 	Tables *state.Tables
 }
 
+// CheckpointOf returns the checkpoint of tables that are at a point.
+func CheckpointOf(at Point, tables *state.Tables) Checkpoint {
+	c := Checkpoint{at, Vector{}, tables}
+	for stream, seq := range tables.Streams() {
+		c.Vector[Stream(stream)] = seq
+	}
+	return c
+}
+
 func (c *Checkpoint) fork() *Checkpoint {
 	return &Checkpoint{c.Point, maps.Clone(c.Vector), c.Tables.Fork()}
 }

@@ -220,7 +220,8 @@ func (m *blockMaker) add(w *Write, from *site) bool {
 	}
 	b.Entries, b.Requests = append(b.Entries, e), append(b.Requests, r)
 	m.work, m.bytes, m.expected = m.work+work, m.bytes+len(w.Body), m.expected-1
-	if d.segment = d.segment.Plus(e); d.segment.fillsSegment() {
+	// An archive ends its segment, so that the log can be cut there.
+	if d.segment = d.segment.Plus(e); d.segment.fillsSegment() || CSN(d.tables.Season().Commit) == d.at.Commit {
 		b.Seal.EndsSegment, d.segment = true, Size{}
 	}
 	full := b.Seal.EndsSegment || m.work > blockWorkMax || m.bytes >= proposalBytesMax

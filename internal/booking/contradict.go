@@ -23,7 +23,7 @@ func Contradicts(body, result string) bool {
 	case req.Op.books() != (res.Outcome == state.Booked):
 		return true
 	case len(res.Effects) == 0 || res.Effects[0].Kind.OnNotices() || res.Effects[0].Kind == state.AddFence:
-		return req.Op != Cancel && req.Op != Upgrade && req.Op != Seen
+		return req.Op != Cancel && req.Op != Upgrade && req.Op != Seen && req.Op != Archive
 	}
 	return !slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return operations[req.Op].couldGive(&req, &e) })
 }

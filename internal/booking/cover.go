@@ -116,10 +116,13 @@ func doubt(r state.Reader, res *state.Result, slots []state.Slot) {
 // breach says why a covered request has not got the slots that it was shown. The cause is that of its result.
 func breach(r state.Reader, req *Request, cause state.Cause) state.Cause {
 	switch cause {
-	case state.CauseTokenRevoked, state.CauseReplicaRevoked:
+	case state.CauseTokenRevoked, state.CauseReplicaRevoked, state.CauseArchived:
 		return cause
 	case state.CauseCancelled, state.CauseChanged, state.CauseSuperseded:
 		return state.CauseEdited
+	}
+	if slices.ContainsFunc(req.Shown.Slots, func(s state.Slot) bool { return s.Start < r.Season().Before }) {
+		return state.CauseArchived
 	}
 	h := coveringHold(r, req)
 	if h == nil {

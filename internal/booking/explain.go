@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"emberline/internal/release"
 	"emberline/internal/state"
@@ -60,6 +61,8 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		return fmt.Sprintf("the fleet already has %d resources", state.FleetMax)
 	case state.CauseAboveLevel:
 		return "it uses something from a later release, which an administrator had not switched on with `emberline upgrade`"
+	case state.CauseArchived:
+		return "the time before " + r.Season().Before.Time().Format(time.RFC3339) + " has been archived, and nothing changes there any more"
 	case state.CauseMalformed:
 		return "the write is malformed"
 	case state.CauseNoRights:
@@ -84,6 +87,7 @@ var breachWords = map[state.Cause]string{
 	state.CauseSameSite:       "another write of the same site came first",
 	state.CauseEdited:         "somebody edited the booking",
 	state.CauseGap:            "the hold was not yet in force when the slot was taken",
+	state.CauseArchived:       "its time had been archived",
 	state.CauseTokenRevoked:   "its token was revoked",
 	state.CauseReplicaRevoked: "its replica was revoked",
 }

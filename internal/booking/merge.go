@@ -17,7 +17,8 @@ type merge struct {
 	slots  []state.Slot
 	work   int // really done
 
-	holds    bool // the state has some
+	before   state.Minute // no slot may start earlier
+	holds    bool         // the state has some
 	offer    offer
 	holdOnly bool // only slots inside the site's own hold will do
 
@@ -29,6 +30,7 @@ type merge struct {
 // the slots of e.
 func (m *merge) fill(r state.Reader, req *Request, res *state.Result, e *state.Effect) (work int) {
 	m.reader, m.req, m.slots, m.work, m.holds = r, req, e.Slots, 0, r.HoldCount() > 0
+	m.before = r.Season().Before
 	keeps := req.Keep || m.holds && slices.ContainsFunc(req.Shown.Slots, m.meetsOwnHold)
 	if (!keeps || !m.fillAsShown(req, res)) && !m.fillFromHold(req, res) {
 		m.fillInOrder(req, res)
@@ -120,6 +122,8 @@ func (m *merge) tryFallback(n *Need, f *Fallback, choice int) state.Cause {
 		w, ok := n.Shifted(f.Shift * int32(step+1))
 		if !ok {
 			break
+		} else if w.Start < m.before {
+			continue
 		}
 		var cause state.Cause
 		if slot := (state.Slot{Resource: cmp.Or(f.Resource, n.Resource), Window: w, Choice: choice}); f.Searches() {
@@ -145,7 +149,9 @@ func (m *merge) tryNamed(slot state.Slot) state.Cause {
 
 // check is the dependency check.
 func (m *merge) check(slot state.Slot) state.Cause {
-	m.work += workPerCheck
+	if m.work += workPerCheck; slot.Start < m.before {
+		return state.CauseArchived
+	}
 	cause := m.reader.Obstacle(slot.Resource, slot.Window, m.req.Booking)
 	if cause == state.CauseNone || cause == state.CauseHeld && len(m.req.Divert) > 0 {
 		return m.checkRest(slot, cause)

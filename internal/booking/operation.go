@@ -22,6 +22,7 @@ const (
 	OutOfService
 	PutHold
 	SwitchHold
+	Archive
 
 	Seen Op = 16
 )
@@ -44,6 +45,7 @@ var operations = [256]struct {
 	OutOfService: {"out_of_service", 2, state.Dispatcher, outOfServiceOp{}},
 	PutHold:      {"put_hold", 2, state.Dispatcher, putHoldOp{}},
 	SwitchHold:   {"switch_hold", 2, state.Admin, switchHoldOp{}},
+	Archive:      {"archive", 2, state.Admin, archiveOp{}},
 	Seen:         {"seen", tellLevel, state.Crew, seenOp{}},
 }
 

@@ -53,6 +53,7 @@ type Request struct {
 	InForce              bool             // SwitchHold
 	Revocation           state.Revocation // Revoke
 	Level                release.Level    // Upgrade
+	Before               state.Minute     // Archive
 	Marks                []state.Mark     // Seen
 	By                   state.Author
 

@@ -80,6 +80,10 @@ func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state
 		res.Cause = state.CauseNoRights
 		return 0
 	}
+	if comesTooLate(r, req) {
+		res.Cause = state.CauseArchived
+		return 0
+	}
 	if release.Next {
 		decideNext(req, res, rs.Level(r))
 	}

@@ -156,6 +156,9 @@ func (rs *Rules) Offer(r state.Reader, w *bayou.Write, reach Reach) (body, resul
 	if !req.Op.books() || !Shows(rs.Level(r)) || res.Cause == state.CauseAboveLevel || res.Cause == state.CauseMalformed {
 		return w.Body, result, work
 	}
+	if MayRepeatArchived(r, w.ID, res.Cause) {
+		return AsPending(w.Body, rs.Level(r)), "", work
+	}
 	req.Shown = Shown{Known: true, Slots: append(req.Shown.Slots[:0], res.Slots()...), Cause: res.Cause}
 	holds := r.HoldCount() > 0
 	if holds {

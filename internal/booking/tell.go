@@ -218,6 +218,9 @@ func (e *edit) repeat(same bool) {
 	if s := e.r.Standing(e.id); e.req.Op == Amend && s.Taken && s.Owner != e.req.By.Name {
 		return
 	}
+	if same && e.req.Op == Book && e.r.Season().Archives(b.Slots) { // a replica that has forgotten it could not answer
+		return
+	}
 	n := knowledge(e.r, &b, e.id, e.req.By.Name)
 	if first := place(e.r, e.w.ID); !same || b.By == "" && !n.Acknowledged && n.Learnt == e.id ||
 		place(e.r, n.Learnt) < first || n.Learnt == e.w.ID && !n.Acknowledged {
@@ -327,7 +330,9 @@ func (seenOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res
 		if outdated(r, &m, &n, req.By.Name) || overtaken(r, w, req, m.Booking) {
 			continue
 		}
-		done[m.Booking] = true
+		if done[m.Booking] = true; r.Season().Archives(b.Slots) {
+			m.Slots = b.Slots // a replica that has forgotten the booking can't put them in its mark
+		}
 		n.Unsure = late && n.Acknowledged && (n.Unsure || !state.SameSlots(n.Was, m.Slots))
 		if n.Learnt = m.Version; place(r, m.Learnt) > place(r, m.Version) {
 			n.Learnt = m.Learnt

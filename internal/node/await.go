@@ -16,7 +16,7 @@ func (sh *shell) awaitFinal(ctx context.Context, deadline time.Time, s *replica.
 	for first := 0; first < len(results); first += recordsPerCall {
 		// New writes commit in the order of the batch, so one wait usually does for all.
 		for last := min(first+recordsPerCall, len(results)) - 1; last >= first; last-- {
-			if results[last].Commit != 0 {
+			if results[last].Settled() {
 				continue
 			}
 			if err := sh.awaitCommit(ctx, results[last].ID); err != nil {
@@ -36,7 +36,7 @@ var errNotFinal = &replica.BehindError{Missing: "this write's commit"}
 // lookUpFinal replaces those of results[first:] that have become final, and fails unless the last has.
 func lookUpFinal(sv *replica.Service, s *replica.Session, ticket *replica.Ticket, results []replica.Result, first int) error {
 	for i := first; i < len(results); i++ {
-		if results[i].Commit != 0 {
+		if results[i].Settled() {
 			continue
 		}
 		if result, err := sv.FinalResult(s, ticket, i); err == nil {
@@ -45,7 +45,7 @@ func lookUpFinal(sv *replica.Service, s *replica.Session, ticket *replica.Ticket
 			return err
 		}
 	}
-	if results[len(results)-1].Commit == 0 {
+	if !results[len(results)-1].Settled() {
 		return errNotFinal
 	}
 	return nil

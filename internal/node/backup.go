@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"emberline/internal/auth"
-	"emberline/internal/bayou"
 	"emberline/internal/parcel"
 	"emberline/internal/store"
 	"emberline/internal/trust"
@@ -28,8 +27,10 @@ func Restore(dir string, id *trust.Identity, backup io.ReadSeeker) (from string,
 	if id.Role == trust.Voter && file.Signer.Role != trust.Voter { // no seal covers votes
 		return "", fmt.Errorf("the backup was taken by %s, a %s; a voter restores only its own", file.Signer.Name, file.Signer.Role)
 	}
-	vetter := func(certificates [][]byte) (func(bayou.Block) error, error) {
-		return auth.Vet(id.Notary(), certificates)
+	vetter := func(certificates [][]byte) (store.Check, error) {
+		sealers := auth.NewSealers(id.Notary())
+		_, err := sealers.Learn(certificates)
+		return sealers, err
 	}
 	return file.Signer.Name, store.Restore(dir, id.Cluster, folderOwner(id), file.Next, vetter)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,9 @@ type Config struct {
 
 // ErrStopped is the answer to calls that a node was making when it stopped.
 var ErrStopped = errors.New("the replica has stopped")
+
+// errNewSeason ends a shell whose replica has a base to start from.
+var errNewSeason = errors.New("a season has been archived")
 
 // A Node is a running replica.
 type Node struct {
@@ -140,7 +144,9 @@ func (n *Node) supervise() {
 		select {
 		case <-n.closing:
 			sh.handOverIfPrimary()
-			n.err = sh.stop()
+			if n.err = sh.stop(); errors.Is(n.err, errNewSeason) {
+				n.err = nil // the next start will see to it
+			}
 			return
 		case <-sh.ctx.Done():
 		}
@@ -148,13 +154,22 @@ func (n *Node) supervise() {
 			return
 		}
 		close(n.shell.Swap(sh).replaced)
+		time.AfterFunc(time.Second, debug.FreeOSMemory) // by when calls have let go of the old state
 	}
 }
 
 // startOver starts a shell without the committed history, if damage to that is what ended
 // the last one. The tentative writes are in a store of their own and stay; the history
-// comes back from peers. After a lost shelf a plain start is enough. Any other cause is returned.
+// comes back from peers. After a lost shelf or an archive a plain start is enough. Any other cause is returned.
 func (n *Node) startOver(cause error) (*shell, error) {
+	if errors.Is(cause, errNewSeason) {
+		n.cfg.Log.Info("starting again, to forget the season that has been archived")
+		sh, err := startShell(n.cfg)
+		if err == nil {
+			return sh, nil
+		}
+		cause = err
+	}
 	if errors.Is(cause, store.ErrShelfLost) {
 		n.cfg.Log.Error("reading the state from disk again; nothing is lost, but check the disk", "err", cause)
 		return startShell(n.cfg)

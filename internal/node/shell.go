@@ -24,7 +24,7 @@ import (
 )
 
 // A shell drives a replica from the opening of its folder to the closing. A node has one, and
-// then another if its history or its shelf proves damaged.
+// then another if its history or its shelf proves damaged, or a season ends.
 type shell struct {
 	cfg       Config
 	self      wire.Member
@@ -165,6 +165,9 @@ func (sh *shell) stop() error {
 	_, err := sh.folder.Tail.Flush()
 	if cause == ErrStopped {
 		_, _, cause = sh.folder.History.Flush()
+	} else if cause == errNewSeason {
+		_, _, failed := sh.folder.History.Flush()
+		cause = cmp.Or(failed, err, cause)
 	}
 	sh.mark.close(replica.Reporter{Replica: sh.replica}.Markable())
 	return errors.Join(cause, err, sh.folder.Close())
@@ -213,6 +216,9 @@ func (sh *shell) stepLocked(in replica.Input) (result replica.Output) {
 	}
 	if out.Mark != nil {
 		sh.mark.set(out.Mark)
+	}
+	if out.StartAgain {
+		sh.fail(errNewSeason)
 	}
 	if out.Loaded {
 		close(sh.loaded)

@@ -66,7 +66,7 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 	err = sh.callUntil(replay, &sh.moved, func(sv *replica.Service) (done bool, err error) {
 		latest, soon, err := sv.Results(s, ticket)
 		for i := range latest {
-			if !latest[i].Pending {
+			if !latest[i].Pending || latest[i].Archived {
 				results[i] = latest[i]
 			}
 		}

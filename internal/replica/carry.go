@@ -59,6 +59,9 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 		return nil, fmt.Errorf("%w: no file from %q has been read at this replica; read one first, "+
 			"or give that site's commit as --after (0 for all)", ErrCarry, site)
 	}
+	if floor := c.History.Bases().Floor().Commit; from < floor {
+		return nil, fmt.Errorf("%w: the commits up to %d have been archived here, and that site has only %d; write the file at a voter", ErrCarry, floor, from)
+	}
 	s := &Shipment{
 		hello:   wire.Hello{Self: c.members.dir.Self(), Commit: head.Commit, Digest: head.Digest, Build: release.This()},
 		sealers: wire.Config{Sealers: c.members.sealers.Certificates()},

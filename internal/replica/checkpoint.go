@@ -29,17 +29,22 @@ const checkpointEvery = 128 << 10
 // while it starts.
 func (db *database) checkpointIfDue() {
 	c, head := &db.checkpoints, db.head()
-	every := max(checkpointEvery, head/16)
+	grown := (head - db.History.Bases().Floor().Commit) / 16
+	every := max(checkpointEvery, grown)
 	if !db.isVoter() {
-		every = max(4*checkpointEvery, head/16)
+		every = max(4*checkpointEvery, grown)
 	}
 	every = cmp.Or(db.CheckpointEvery, every)
-	if c.busy || head < c.at+every || db.log.Stopped() != nil || db.space != Plenty || db.inAHurry() {
+	if c.busy || head < c.at+every || db.log.Stopped() != nil || db.space != Plenty || db.inAHurry() || db.lacksBase(db.log.Tables()) {
 		return
 	}
 	// Replicas drift apart, so that they are seldom busy with one at the same time.
-	c.at = head + bayou.CSN(db.Rand.Uint64N(uint64(every/4)))
-	c.busy, c.waiting = true, new(db.log.Checkpoint())
+	db.takeCheckpoint(head + bayou.CSN(db.Rand.Uint64N(uint64(every/4))))
+}
+
+func (db *database) takeCheckpoint(about bayou.CSN) {
+	c := &db.checkpoints
+	c.at, c.busy, c.waiting = about, true, new(db.log.Checkpoint())
 }
 
 // inAHurry reports whether a start or a return is under way, which has better uses for the time.
@@ -69,7 +74,7 @@ func (db *database) saveCheckpoint() {
 }
 
 // loadCheckpoint returns the saved checkpoint, if it is one of this history.
-func loadCheckpoint(cfg *Config) (c bayou.Checkpoint, ok bool) {
+func loadCheckpoint(cfg *env) (c bayou.Checkpoint, ok bool) {
 	err := cfg.Files.LoadCheckpoint(func(in *io.LimitedReader) (err error) {
 		c, err = bayou.DecodeCheckpoint(in, cfg.Shelving)
 		return err
@@ -79,6 +84,12 @@ func loadCheckpoint(cfg *Config) (c bayou.Checkpoint, ok bool) {
 			cfg.Log.Warn("can't use the checkpoint", "err", err)
 		}
 		return c, false
+	}
+	switch floor := cfg.History.Bases().Floor(); {
+	case bayou.CSN(c.Tables.Base()) != floor.Commit || cfg.lacksBase(c.Tables):
+		return c, false
+	case c.Commit == floor.Commit:
+		return c, c.Digest == floor.Digest
 	}
 	b, err := cfg.History.Read(c.Commit)
 	if ok = err == nil && b.Last() == c.Commit && b.Digest == c.Digest && b.Seal.EndsSegment; !ok {

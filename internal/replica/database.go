@@ -31,6 +31,7 @@ type database struct {
 	flush       flusher
 	batches     []unsavedBatch
 	checkpoints checkpointer
+	archived    *bayou.Checkpoint // at a voter, until the archivist takes it
 	mark        markKeeper
 	conflicts   *conflictFeed // the newest, for tickets to follow
 	revocations *auth.Watch
@@ -45,6 +46,9 @@ type unsavedBatch struct {
 
 func openDatabase(e *env, own bayou.Stream) (*database, error) {
 	saved, err := e.Tail.Load()
+	if err == nil && !e.isVoter() {
+		err = e.History.Bases().Adopt()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -64,13 +68,20 @@ func openDatabase(e *env, own bayou.Stream) (*database, error) {
 	return db, nil
 }
 
-// loadJob reads the last checkpoint, and the history after it.
+// loadJob reads the last checkpoint or else the base, and the history after it.
 func (db *database) loadJob() Job {
 	return Job{Lane: Loading, Run: func(emit func(Input) bool) error {
 		var from bayou.Point
-		if c, ok := loadCheckpoint(&db.Config); ok {
+		if c, ok := loadCheckpoint(db.env); ok {
 			from = c.Point
 			emit(then(func(*Replica) { db.log.ResumeAt(c); db.checkpoints.at = c.Commit }))
+		} else if bases := db.History.Bases(); bases.Floor().Commit != 0 {
+			c, err := bases.Load(db.Shelving)
+			if err != nil {
+				return err
+			}
+			from = c.Point
+			emit(then(func(*Replica) { db.log.ResumeAt(c); db.takeCheckpoint(c.Commit) })) // in the place of the last season's
 		}
 		for b, err := range db.History.Replay(from.Commit, from.Digest) {
 			if err != nil || !emit(jobResult(func(*Replica) error { return db.restore(b) })) {
@@ -229,6 +240,9 @@ func (db *database) commit(b bayou.Block) (fresh bayou.Block, err error) {
 	}
 	if fresh.Seal.EndsSegment {
 		db.checkpointIfDue()
+		if t := db.log.Tables(); bayou.CSN(t.Season().Commit) == fresh.Last() && db.lacksBase(t) && db.space == Plenty {
+			db.archived = new(db.log.Checkpoint())
+		}
 	}
 	db.committedAt, db.out.Moved = db.Now(), true
 	return fresh, nil

@@ -30,6 +30,7 @@ type Result struct {
 	CoveredBy string      // a hold; only while tentative
 	Breach    state.Cause // why it is not as it was shown, although that was covered
 	Reason    string
+	Archived  bool        // it is pending for good: it repeats a write whose result only the voters have
 	Conflicts []bayou.CSN // different writes that were accepted blind under the same ID
 	Queued    string      // why a write that was to be urgent waits its turn; only in its acknowledgement
 	// Unshown names a write that has just been accepted with no record of an answer. Keep and holds
@@ -38,6 +39,9 @@ type Result struct {
 
 	name bayou.Name // of the write that has the ID
 }
+
+// Settled reports whether waiting for a commit can add nothing.
+func (r *Result) Settled() bool { return r.Commit != 0 || r.Archived }
 
 // A Record is a write with its result.
 type Record struct {
@@ -89,6 +93,8 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 			sv.rebaser.want()
 		}
 		err = &BehindError{Missing: "a result for that write: it is here, but has yet to be executed"}
+	case v.Forgot(id) && w == nil:
+		err = ErrArchived
 	}
 	sv.told(s, &rec.Result)
 	return rec, err
@@ -140,7 +146,7 @@ func (sv *Service) record(reader state.Reader, id string) (rec Record, err error
 		e, kept := sv.db.view.Receipt(bayou.CSN(k.Commit))
 		rec, err = describe(reader, bayou.CSN(k.Commit), e, kept)
 	default:
-		rec, err = sv.committedRecord(bayou.CSN(k.Commit))
+		rec, err = sv.committedRecord(bayou.CSN(k.Commit), id)
 	}
 	for _, c := range k.Conflicts {
 		rec.Conflicts = append(rec.Conflicts, bayou.CSN(c))
@@ -153,18 +159,30 @@ func (sv *Service) describeTentative(reader state.Reader, w *bayou.Write, result
 	if rec.Cause == state.CauseAboveLevel { // the primary may be further on, or of a later release
 		rec.Result = Result{ID: w.ID, Pending: true, Reason: "only the primary can judge this write: it needs a rules level that this replica doesn't have in force"}
 	}
+	if booking.MayRepeatArchived(reader, w.ID, rec.Cause) {
+		rec.Result = Result{ID: w.ID, Pending: true, Reason: "it is for an archived time, and only the primary can tell whether it repeats a write that was archived"}
+	}
 	if why := sv.db.upgradeNeeded(); why != "" && sv.db.log.Stopped() != nil {
 		rec.Reason = strings.TrimSuffix(why+"; "+rec.Reason, "; ")
 	}
 	return rec, err
 }
 
-func (sv *Service) committedRecord(c bayou.CSN) (Record, error) {
-	e, kept, err := sv.History.Commit(c)
+func (sv *Service) committedRecord(c bayou.CSN, id string) (Record, error) {
+	e, kept, err := sv.firstCopy(c, id)
 	if err != nil {
 		return Record{}, err
 	}
 	return describe(sv.db.view.Committed(), c, e, kept)
+}
+
+// firstCopy reads the commit at which the state has an id. For a forgotten one that is the floor, which is another's.
+func (sv *Service) firstCopy(c bayou.CSN, id string) (bayou.Entry, bayou.Request, error) {
+	e, kept, err := sv.History.Commit(c)
+	if err == nil && e.ID != id {
+		err = ErrArchived
+	}
+	return e, kept, err
 }
 
 // ReadLog returns committed writes from after on: at most limit, and no more than one block

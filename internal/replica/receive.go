@@ -86,6 +86,12 @@ func (r *Replica) dispatch(l *Link, m wire.Message) error {
 		return nil
 	case wire.Receipts:
 		return r.receiveReceipts(l, m)
+	case wire.Part:
+		fresh, err := r.archivist.receive(l, m)
+		if fresh {
+			r.router.Fed(partBytes, r.Now())
+		}
+		return err
 	case wire.Optional:
 		return nil
 	case wire.Sites:

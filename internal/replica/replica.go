@@ -14,6 +14,7 @@
 //   - membership is who else is in the cluster (membership.go);
 //   - a voter is the part in the commit group, and now and then the primary (voter.go);
 //   - the steward puts holds in force for sites that are cut off (steward.go);
+//   - the archivist makes and gathers the bases that seasons start from (base.go);
 //   - startup decides when reads may begin (startup.go).
 package replica
 
@@ -86,18 +87,19 @@ func (e *env) isVoter() bool { return e.Self.Role == wire.Voter }
 // A Replica is not safe for concurrent use.
 type Replica struct {
 	*env
-	db      *database
-	service *Service
-	links   *links
-	router  *topology.Router
-	policy  *topology.Policy
-	members *membership
-	voter   *voter // nil unless this is a voter that has loaded
-	start   *startup
-	rebaser *rebaser
-	sign    antientropy.Signer
-	steward *steward
-	clock   clusterClock
+	db        *database
+	service   *Service
+	links     *links
+	router    *topology.Router
+	policy    *topology.Policy
+	members   *membership
+	voter     *voter // nil unless this is a voter that has loaded
+	start     *startup
+	rebaser   *rebaser
+	sign      antientropy.Signer
+	steward   *steward
+	archivist *archivist
+	clock     clusterClock
 
 	// No decision rests on these. They are what the replica tells people.
 	contacts  contacts
@@ -132,6 +134,7 @@ func New(cfg Config) (*Replica, error) {
 	}
 	r.router = topology.NewRouter(r.members.dir, db.log, cfg.Log, cfg.Now())
 	r.policy = topology.NewPolicy(r.members.dir, cfg.Seeds, cfg.Rand, cfg.Now())
+	r.archivist = &archivist{env: e, db: db, members: r.members}
 	r.sign = r.members.signReceipts
 	r.start, r.rebaser = newStartup(e, db), &rebaser{env: e, db: db}
 	r.steward = &steward{env: e, db: db, links: r.links, router: r.router, touch: &r.touch}
@@ -195,6 +198,7 @@ func (r *Replica) conclude() {
 	if r.db.watchRevocations(r.members.roster) {
 		r.dropBarred()
 	}
+	r.archivist.conclude()
 	r.db.conclude()
 	r.wakeLinks(now)
 }

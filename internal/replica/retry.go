@@ -53,8 +53,10 @@ func (sv *Service) priorCopies(subs []Submission) ([]priorCopy, error) {
 func (sv *Service) priorCopy(sub Submission) (prior priorCopy, err error) {
 	if k, ok := sv.db.log.Tables().Lookup(sub.ID); ok {
 		prior.commit = bayou.CSN(k.Commit)
-		e, kept, err := sv.History.Commit(prior.commit)
-		if err != nil {
+		e, kept, err := sv.firstCopy(prior.commit, sub.ID)
+		if err == ErrArchived {
+			return prior, nil
+		} else if err != nil {
 			return prior, err
 		}
 		prior.same, prior.differs = sv.matches(sub.Body, kept, e.Result)
@@ -108,7 +110,8 @@ func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result,
 	if err == nil && ticket.unshown(i, &rec) {
 		return Result{ID: sub.ID, Pending: true}, nil
 	}
-	if err != nil || rec.Name == own {
+	forgotten := err == ErrArchived
+	if !forgotten && (err != nil || rec.Name == own) {
 		return rec.Result, err
 	}
 	same, differs := sv.matches(sub.Body, rec.kept, rec.result)
@@ -120,6 +123,8 @@ func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result,
 	switch {
 	case differs || lost.Commit != 0:
 		return lost, nil
+	case forgotten:
+		return Result{ID: sub.ID, Pending: true, Archived: committed, Reason: "a write with this id has been archived, so this one changes nothing; ask a voter for the result"}, nil
 	case same || committed: // the primary has found it a duplicate
 		return rec.Result, nil
 	}

@@ -67,6 +67,10 @@ func (r *Replica) termsFor(l *Link, now time.Duration) antientropy.Terms {
 		r.receiptTerms(l, &t)
 	}
 	t.Status = wire.Status{Commit: head, Ready: r.start.ready, Full: r.db.space != Plenty}
+	t.Base = r.archivist.offerTo(l)
+	if t.Status.Base = t.Base.BaseID; p == r.router.Source() {
+		t.Status.Wish = r.archivist.wishOf(l)
+	}
 	t.Status.Absence = r.steward.absence()
 	r.router.Describe(&t.Status, p, r.voter.seated())
 	if h := r.horizon(); h > head {

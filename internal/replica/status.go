@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/release"
+	"emberline/internal/state"
 )
 
 // Status is a replica's account of itself.
@@ -19,6 +20,8 @@ type Status struct {
 	Commit          bayou.CSN
 	Digest          string // of the committed log and state at Commit
 	Truncated       bayou.CSN
+	Season          state.Season
+	Floor           bayou.CSN // the results up to here are only at the voters, but for those of live bookings
 	Received        bayou.CSN // the highest commit that is here; readers may be shown an older one
 	Unsaved         int       // commits that a crash would lose, and that would then be fetched again
 	Horizon         bayou.CSN // the highest commit known to be on its way
@@ -69,6 +72,7 @@ func (r Reporter) Status() Status {
 		Commit:    shown.Commit,
 		Digest:    bayou.Digest(sha256.Sum256(binary.LittleEndian.AppendUint64(shown.Digest[:], db.view.Committed().Sum()))).String(),
 		Truncated: min(db.truncated(), shown.Commit),
+		Season:    db.view.Committed().Season(), Floor: r.History.Bases().Floor().Commit,
 		Received:  db.head(),
 		Unsaved:   r.History.Backlog(),
 		Horizon:   r.horizon(),

@@ -97,6 +97,9 @@ type Output struct {
 	Barred *auth.Barred // whom to shut out, if that has changed
 	Mark   *FolderMark  // to keep outside the data folder, for the next start; nothing waits for that
 
+	// StartAgain asks the shell to stop the replica and make a new one on the same folder, which will forget a season.
+	StartAgain bool
+
 	Loaded bool // the history has been read, and peers may be let in
 	Saved  bool // more has reached the disk
 	Moved  bool // a reader might now get a different answer, or a message find room

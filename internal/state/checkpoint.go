@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 19
+const checkpointVersion = 20
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -89,6 +89,7 @@ func (t *tape) state(s *Tables) {
 		t.fail()
 	}
 	word(t, &s.level)
+	t.season(s)
 	t.ids(s.names.ids)
 	list(t, &s.ledger.chunks, func(c *chunk) {
 		t.chunk(c)

@@ -10,6 +10,7 @@
 // keeps a record for each key, fleet.go has the resources, and calendar.go has their claims.
 // The few holds and service windows are plain rows, in hold.go and service.go.
 // What is left of writes that hold nothing goes out of memory; see shelf.go.
+// A season ends in archive.go, and base.go has what is left of it.
 //
 // board.go keeps notices of what owners know, from which changes.go lists what they don't.
 package state

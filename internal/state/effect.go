@@ -58,6 +58,8 @@ type view struct {
 	holds     namedRows[Hold]
 	windows   namedRows[ServiceWindow]
 	forecast  forecast
+	season    Season
+	forgotten sketch
 	sum       uint64
 	taken     takenIndex
 	tentative bool // this is an Overlay, and not in the middle of ApplyEarly
@@ -262,6 +264,8 @@ func (v *view) carryOut(c *change, e *Effect) {
 			others := slices.DeleteFunc(slices.Clone(v.rows.fencersOf(row)), func(o fencer) bool { return f.covers(o, v.rows.Passed) })
 			v.rows.setFencers(row, append(others, f))
 		}
+	case Archive:
+		v.archive(c, e)
 	case RaiseLevel:
 		v.rows.raiseLevel(e.Level)
 	case Probed:

@@ -84,6 +84,7 @@ func (o *Overlay) Reset() {
 	t := o.base
 	o.rows, o.names, o.fleet, o.sum, o.revoked = o, t.names, t.fleet, t.sum, t.revoked
 	o.holds, o.windows, o.forecast = t.holds.overlay(), t.windows.overlay(), forecast{}
+	o.season, o.forgotten = t.season, t.forgotten
 	o.revoked.owned, o.tentative = false, true
 }
 

@@ -36,6 +36,11 @@ type Reader interface {
 	ServiceWindow(id string) *ServiceWindow
 	// ServiceWindows returns those of a resource, oldest first. The caller must not change them.
 	ServiceWindows(resource string) []*ServiceWindow
+	// Season returns the last archive that is committed, or zero.
+	Season() Season
+	// Forgot reports whether an id may be one that an archive has taken from this replica. It can
+	// be wrong only by saying yes, and never says so at a voter.
+	Forgot(id string) bool
 	// Sum returns a hash of the fleet and its calendars that doesn't depend on how they came about.
 	Sum() uint64
 

@@ -65,13 +65,15 @@ const (
 	CauseReleased // the hold had been ended, replaced or stood down
 	CauseSameSite // a write of the same site that it hadn't seen came first, or one that it had seen came out otherwise
 	CauseGap      // the slot was taken before the hold had come into force
+
+	CauseArchived // the write is for a time that has been archived, or names a booking that lies there
 )
 
 var causeNames = [...]string{
 	"", "held", "out_of_service", "unknown_resource", "own_need", "none_nearby", "unknown_booking", "cancelled",
 	"too_costly", "fleet_full", "malformed", "no_rights", "not_owner", "if_own", "cancels_ahead", "token_revoked",
 	"replica_revoked", "superseded", "not_arrived", "changed", "above_level",
-	"on_hold", "own_hold", "too_many", "diverted", "released", "same_site", "gap",
+	"on_hold", "own_hold", "too_many", "diverted", "released", "same_site", "gap", "archived",
 	CauseEdited: "edited", CauseBetterChoice: "better_choice", CauseUndone: "undone", CauseWasPending: "was_pending", CauseRetried: "retried",
 }
 
@@ -133,6 +135,7 @@ type Effect struct {
 	Kind                 EffectKind
 	IfOwn, InForce       bool
 	Level                release.Level
+	Before               Minute
 	Booking              string
 	Of                   string // the id of a hold or a service window
 	Hold                 *HoldTerms
@@ -263,6 +266,8 @@ func (e *Effect) append(b []byte) []byte {
 		for _, p := range e.Fence.UpTo {
 			b = binary.AppendUvarint(binary.AppendUvarint(b, p.Stream), p.Seq)
 		}
+	case Archive:
+		b = binary.AppendUvarint(b, uint64(e.Before))
 	case RaiseLevel:
 		b = append(b, byte(e.Level))
 	case OpenWindow:
@@ -345,6 +350,8 @@ func (in *RowReader) effect(e *Effect) bool {
 		for i := range e.Fence.UpTo {
 			e.Fence.UpTo[i] = Position{in.Uint64(), in.Uint64()}
 		}
+	case Archive:
+		e.Before = Minute(in.Uint32())
 	case RaiseLevel:
 		e.Level = release.Level(in.Byte())
 	case OpenWindow:

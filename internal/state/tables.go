@@ -50,6 +50,7 @@ func (t *Tables) Fork() *Tables {
 	}
 	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), board: slices.Clone(t.board), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), sum: t.sum}
+	fork.season, fork.forgotten = t.season, t.forgotten
 	return fork
 }
 
@@ -79,6 +80,7 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 			return err
 		}
 	}
+	t.standInForForgotten(c)
 	// Keys run out at about the time that commit numbers outgrow 32 bits; see addPage.
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
 		return err

@@ -5,8 +5,6 @@ import (
 	"io"
 	"path/filepath"
 	"testing"
-
-	"emberline/internal/bayou"
 )
 
 func TestRestoreCutShortLeavesNoDataFolder(t *testing.T) {
@@ -27,7 +25,7 @@ func TestRestoreCutShortLeavesNoDataFolder(t *testing.T) {
 			}
 			frame, rest = rest[0], rest[1:]
 			return frame, nil
-		}, func([][]byte) (func(bayou.Block) error, error) { return nil, nil })
+		}, func([][]byte) (Check, error) { return nil, nil })
 		restored, openErr := Open(dir, "cluster", "replica", 10)
 		if openErr == nil {
 			openErr = restored.Close()

@@ -27,6 +27,8 @@ const (
 	blockPrefix      = 'b' // likewise: a packed block of the open segment
 	hashesPrefix     = 'c' // likewise: the hashes of those commits' bodies
 	bodiesPrefix     = 'd' // likewise: the packed bodies
+	partPrefix       = 'e' // and a base's commit and sum, and an index: that part of it
+	basePrefix       = 'f' // and a base's commit and sum: how much of it is here
 	groupPrefix      = 'g' // and an index: that entry of the commit group's log
 	sealerPrefix     = 'v' // and a hash: a voter's certificate
 	groupHardKey     = "h"
@@ -73,12 +75,13 @@ func loadExtent(kv KV) (e extent, err error) {
 	return e, err
 }
 
-// A History stores the committed log. Whole segments are kept for ever, and never change.
+// A History stores the committed log. Whole segments never change, and go only with an archive (base.go).
 // The blocks after the last of them are kept until their own segment is whole. The Requests
 // that came with blocks are kept beside the log; see requests.go.
 type History struct {
 	kv      KV
 	keepLog bayou.CSN
+	bases   *Bases
 
 	flushing sync.Mutex // held throughout a Flush; taken before mu
 	err      error      // of the Flush that failed
@@ -109,8 +112,14 @@ func OpenHistory(kv KV, keepLog int) (*History, error) {
 	h := &History{kv: kv, keepLog: bayou.CSN(max(keepLog, 0)), now: e, durable: e}
 	h.moved, h.recalled = bayou.Vector{}, map[bayou.CSN]recalled{}
 	h.truncate()
+	if h.bases, err = loadBases(h); err != nil {
+		return nil, asDamage(err)
+	}
 	return h, nil
 }
+
+// Bases returns the bases that are stored beside the log.
+func (h *History) Bases() *Bases { return h.bases }
 
 // Append buffers the next block, and keeps it. A block from Replay is not written again.
 func (h *History) Append(b bayou.Block) {

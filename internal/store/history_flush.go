@@ -1,6 +1,9 @@
 package store
 
-import "emberline/internal/bayou"
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+)
 
 // Flush makes all that is buffered durable. It returns the mark of that, and the highest
 // seq of each stream among the entries that it made durable.
@@ -20,7 +23,7 @@ func (h *History) Flush() (Mark, bayou.Vector, error) {
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.flushed, h.durable = batch.mark, batch.to
+	h.flushed, h.durable, h.bases.saved = batch.mark, batch.to, batch.base
 	h.evict()
 	return batch.mark, batch.moved, nil
 }
@@ -33,7 +36,8 @@ type historyBatch struct {
 	requests         []requestRecord
 	moved            bayou.Vector
 	changes          []GroupChange
-	sealers          []Edit
+	sealers, parts   []Edit
+	base             wire.Base // the newest that is whole
 }
 
 // takeBatch leaves the units where readers find them until they are durable.
@@ -50,9 +54,11 @@ func (h *History) takeBatch() *historyBatch {
 		moved:    h.moved,
 		changes:  h.changes,
 		sealers:  h.sealers,
+		parts:    h.bases.edits,
+		base:     h.bases.newest(),
 	}
 	batch.to.group = h.durable.group
-	h.moved, h.changes, h.sealers = bayou.Vector{}, nil, nil
+	h.moved, h.changes, h.sealers, h.bases.edits = bayou.Vector{}, nil, nil, nil
 	return batch
 }
 
@@ -61,7 +67,7 @@ const dropEvery = 4096
 
 // edits encodes the batch, and completes b.to as it goes.
 func (b *historyBatch) edits() []Edit {
-	edits := b.sealers
+	edits := append(b.sealers, b.parts...)
 	for _, u := range b.segments {
 		edits = append(edits, u.edit(segmentPrefix))
 	}

@@ -60,6 +60,9 @@ func (h *History) lookUp(csn bayou.CSN) (u *unit, prefix byte, err error) {
 	if csn == 0 || csn > h.now.last {
 		return nil, 0, fmt.Errorf("commit %d is not in the history, which ends at %d", csn, h.now.last)
 	}
+	if csn <= h.bases.floor.Commit {
+		return nil, 0, ErrArchived
+	}
 	if u = cmp.Or(h.blocks.find(csn), h.segments.find(csn)); u == nil || u.block == nil {
 		u = cmp.Or(h.cache.find(csn), u)
 	}
@@ -126,7 +129,7 @@ func (r record) decode() (bayou.Block, error) {
 func (h *History) Replay(end bayou.CSN, digest bayou.Digest) iter.Seq2[bayou.Block, error] {
 	return func(yield func(bayou.Block, error) bool) {
 		h.mu.Lock()
-		r := replay{kv: h.kv, read: end, extent: h.durable, digest: make(chan bayou.Digest, 1)}
+		r := replay{kv: h.kv, read: end, floor: h.bases.floor.Commit, extent: h.durable, digest: make(chan bayou.Digest, 1)}
 		h.mu.Unlock()
 		r.digest <- digest
 		for r.readAhead(); len(r.ahead) > 0; r.readAhead() {
@@ -144,9 +147,9 @@ func (h *History) Replay(end bayou.CSN, digest bayou.Digest) iter.Seq2[bayou.Blo
 type replay struct {
 	kv KV
 	extent
-	read   bayou.CSN
-	ahead  []chan decoded
-	digest chan bayou.Digest // of the log up to read, once that is decoded
+	read, floor bayou.CSN
+	ahead       []chan decoded
+	digest      chan bayou.Digest // of the log up to read, once that is decoded
 }
 
 type decoded struct {
@@ -178,7 +181,8 @@ func (r *replay) readAhead() {
 func (r *replay) next() (record, error) {
 	first := r.read + 1
 	rec, err := fetch(r.kv, r.prefixOf(first), first)
-	if err == nil && (rec.first != first || rec.last > r.last) {
+	// A dishonest relay may have joined blocks across the floor.
+	if err == nil && (rec.first != first && r.read != r.floor || rec.last > r.last) {
 		return rec, corruptf("commits %d to %d follow %d, of %d", rec.first, rec.last, r.read, r.last)
 	}
 	return rec, err

@@ -25,6 +25,10 @@ func (h *History) Commit(csn bayou.CSN) (bayou.Entry, bayou.Request, error) {
 	if ok {
 		return r.entry, r.request, nil
 	}
+	if 0 < csn && csn <= h.bases.floor.Commit {
+		e, err := h.bases.entry(csn)
+		return e, bayou.Request{}, err
+	}
 	b, err := h.Read(csn)
 	if err != nil {
 		return bayou.Entry{}, bayou.Request{}, err

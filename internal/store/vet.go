@@ -8,8 +8,14 @@ import (
 	"emberline/internal/wire"
 )
 
-// A Vetter is given a history's certificates, and returns a check for its blocks.
-type Vetter func(certificates [][]byte) (func(bayou.Block) error, error)
+// A Vetter is given a history's certificates, and returns a check for what they have signed.
+type Vetter func(certificates [][]byte) (Check, error)
+
+// A Check is shown the parts of all bases, and then the blocks in order, each with the point before it.
+type Check interface {
+	CheckPart(wire.Part) error
+	CheckBlockAfter(before bayou.Point, b bayou.Block) error
+}
 
 // vetHistory shows a closed folder's blocks to the vetter, in order.
 func vetHistory(dir string, vetter Vetter) (err error) {
@@ -26,6 +32,10 @@ func vetHistory(dir string, vetter Vetter) (err error) {
 	if err != nil {
 		return err
 	}
+	before, err := vetBases(kv, vet)
+	if err != nil {
+		return fmt.Errorf("the backup is refused: %w", err)
+	}
 	for from := key(segmentPrefix); ; {
 		p, err := seek(kv, from, key(blockPrefix+1))
 		if err != nil || p.Key == "" {
@@ -33,11 +43,34 @@ func vetHistory(dir string, vetter Vetter) (err error) {
 		}
 		b, err := wire.UnpackBlock(p.Value)
 		if err == nil {
-			err = vet(b)
+			err = vet.CheckBlockAfter(before, b)
 		}
 		if err != nil {
 			return fmt.Errorf("the backup is refused: %w", err)
 		}
-		from = p.Key + "\x00"
+		from, before = p.Key+"\x00", bayou.Point{Commit: b.Last(), Digest: b.Digest}
 	}
+}
+
+// vetBases returns the point at which the log starts.
+func vetBases(kv KV, vet Check) (floor bayou.Point, err error) {
+	h, err := OpenHistory(kv, 0)
+	if err != nil {
+		return floor, err
+	}
+	for _, b := range h.bases.held {
+		if b.Held == 0 {
+			return floor, fmt.Errorf("the base at commit %d has no parts", b.Commit)
+		}
+		for index := range b.Held {
+			p, _, err := h.bases.Part(b.BaseID, index)
+			if err = errors.Join(err, vet.CheckPart(p)); err != nil || p.Base != b.Base || p.Index != index {
+				return floor, errors.Join(fmt.Errorf("part %d of the base at commit %d is not as a voter made it", index, b.Commit), err)
+			}
+		}
+		if b.Adopted && b.Held != b.Parts {
+			return floor, fmt.Errorf("the base at commit %d is not whole", b.Commit)
+		}
+	}
+	return bayou.Point{Commit: h.bases.floor.Commit, Digest: h.bases.floor.Digest}, nil
 }

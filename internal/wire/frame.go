@@ -70,6 +70,8 @@ func (e *Encoder) Encode(m Message) []byte {
 			m.Packed = PackReceipts(m)
 		}
 		return slices.Concat(head, m.Packed)
+	case Part:
+		return slices.Concat(head, PackPart(m))
 	case Revoked, Optional:
 		return head
 	case Group:
@@ -151,6 +153,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindAsk:
 		have, err := decodeHave(body)
 		return Ask(have), err
+	case kindPart:
+		return UnpackPart(body)
 	case kindReceipts:
 		return UnpackReceipts(body)
 	case kindColumnReceipts:

@@ -89,6 +89,8 @@ type Status struct {
 	Unheard   uint8     `cbor:"14,keyasint,omitempty"` // seconds of silence before it gave its parent up; told in its own site only
 	Beacon    *Beacon   `cbor:"15,keyasint,omitempty"` // the newest that the sender has, unless it has said so already
 	Absence   Absence   `cbor:"20,keyasint,omitempty"`
+	Base      BaseID    `cbor:"21,keyasint,omitzero"` // the one that the sender hands out
+	Wish      BaseWish  `cbor:"22,keyasint,omitzero"`
 }
 
 // An Absence is what a camp's server says for the sake of its site's holds.
@@ -205,6 +207,7 @@ const (
 	kindReceipts
 	kindColumnReceipts
 	kindColumnCommitsLess // without the entries that have gone as receipts
+	kindPart
 
 	// These kinds are ignored by a release that doesn't know them, so they need
 	// no new link version. They must not use the column coder, whose two ends would fall out of

@@ -140,6 +140,8 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	add("token_revoked", revoked)
 	add("replica_revoked", revoked)
 
+	add(client.Archived, m.isLate(e.Write) || slices.ContainsFunc(shownTo(e), func(s slot) bool { return s.start < m.open }))
+
 	own := m.record(e.Write.ID)
 	booking, ifVersion := own, ""
 	if op := e.Write.Amend; op != nil {

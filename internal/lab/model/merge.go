@@ -107,7 +107,7 @@ func (m *Model) passes(s slot, taken []slot) bool {
 }
 
 func (m *Model) free(s slot, taken []slot) bool {
-	return m.calendars[s.resource].free(s.window) && !slices.ContainsFunc(taken, s.clashes) && !m.onHold(s)
+	return s.start >= m.open && m.calendars[s.resource].free(s.window) && !slices.ContainsFunc(taken, s.clashes) && !m.onHold(s)
 }
 
 // search lists the resources that may count as the nearest to pass. It is

@@ -27,6 +27,8 @@ type Model struct {
 	holds     map[string]*hold
 	downtimes map[string][]downtime // by resource
 
+	open minute // the time before has been archived
+
 	commit uint64 // of the write at hand
 	asker  asker
 	passed map[string]uint64 // the last position of each stream
@@ -167,6 +169,8 @@ func (m *Model) try(e *client.Entry, by client.Author, choose chooser) client.Ou
 	case w.Cancel != nil && m.record(w.Cancel.Booking).down != "":
 		m.putBackInService(m.record(w.Cancel.Booking))
 	case w.Upgrade != nil, w.Seen != nil:
+	case w.Archive != nil:
+		m.open = max(m.open, minuteOf(w.Archive.Before))
 	case w.Revoke != nil:
 		m.revoked = append(m.revoked, w.Revoke)
 	case w.Upgrade != nil: // it changes no booking

@@ -17,7 +17,7 @@ func explains(found []client.Cause, recorded client.Cause) bool {
 	switch recorded {
 	case "":
 		return true
-	case client.Changed, client.Superseded, client.NotArrived:
+	case client.Changed, client.Superseded, client.NotArrived, client.Archived:
 		return slices.Contains(found, recorded)
 	}
 	return found == nil || slices.Contains(found, otherCause)
@@ -32,6 +32,7 @@ func (m *Model) objections(e *client.Entry, by *client.Author) (causes []client.
 	}
 	w := e.Write
 	object(otherCause, !m.allows(*by, w))
+	object(client.Archived, m.isLate(w))
 	object(client.Superseded, m.superseded(e, by))
 	switch {
 	case w.SwitchHold != nil:

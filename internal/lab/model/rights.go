@@ -18,7 +18,7 @@ func (m *Model) allows(by client.Author, w *client.Write) bool {
 	switch {
 	case m.isRevoked(by):
 		return false
-	case w.Revoke != nil, w.SwitchHold != nil:
+	case w.Revoke != nil, w.SwitchHold != nil, w.Archive != nil:
 		return by.Rights == "admin"
 	case w.PutResource != nil, w.Move != nil, w.OutOfService != nil, w.PutHold != nil, w.Book != nil && len(w.Book.Divert) > 0,
 		w.Cancel != nil && m.record(w.Cancel.Booking).down != "":

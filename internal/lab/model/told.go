@@ -115,7 +115,7 @@ func (m *Model) acknowledge(e *client.Entry, name string) {
 		if b := m.record(c.Booking); c.Owner == name && (b.write == nil || b.author == name) {
 			crossed := !c.fresh || e.After != nil || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(e.Write.ID, id) })
 			passed := late && b.known.acknowledged && (b.known.passed || !same(b.known.slots, slotsOf(c.Now)))
-			b.known = knowledge{slots: slotsOf(c.Now), outage: c.OutOfService, acknowledged: true, passed: passed, doubtful: b.known.doubtful || crossed || b.write == nil}
+			b.known = knowledge{slots: slotsOf(c.Now), outage: c.OutOfService, acknowledged: true, passed: passed, doubtful: b.known.doubtful || crossed || m.isArchived(b) || b.write == nil}
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (p *process) checkCommits(head bayou.Point) {
 		p.violate("P4", "has gone back from commit %d to %d", p.head, head.Commit)
 		return
 	}
-	for p.head < head.Commit {
+	for p.passFloor(); p.head < head.Commit; {
 		b := must(p.history.Read(p.head + 1))
 		for ; p.head < min(b.Last(), head.Commit); p.head++ {
 			c := p.head + 1
@@ -134,7 +134,7 @@ func (p *process) checkTentative() {
 		w.tally["views replayed behind the head"]++
 	}
 	if p.reference == nil {
-		p.reference = state.New()
+		p.reference = p.firstReference()
 	}
 	for ; p.viewed < at; p.viewed++ {
 		must(p.reference, l.at(p.viewed+1).applyTo(p.reference))

@@ -198,7 +198,7 @@ func (c *crew) write(p *process) {
 func (c *crew) checkHas(p *process, id string) {
 	c.checkSession(p, replica.Tentative)
 	c.checkEarly(p, replica.Tentative)
-	if _, ok := p.log().View().Tentative().Lookup(id); !ok {
+	if !p.hasOrForgot(p.log().View().Tentative(), id) {
 		p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 	}
 }
@@ -307,6 +307,8 @@ func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) er
 	case err == nil:
 		p.checkResult(rec.Result)
 		c.given(p, rec.Result)
+	case errors.Is(err, replica.ErrArchived) && (p.mayLack(id) || p.floor() != 0 && (first == 0 || first > p.shown) && !(own && view == replica.Tentative)):
+		c.world.tally["reads of what may be archived"]++
 	case !errors.Is(err, replica.ErrUnknown):
 		return err
 	case own && view == replica.Tentative, first != 0 && first <= p.shown, slices.Contains(c.early, first):
@@ -320,7 +322,7 @@ func (c *crew) readLog(p *process, sv *replica.Service) error {
 	w := c.world
 	after, bodies := bayou.CSN(w.IntN(int(p.shown)+1)), w.oneIn(2)
 	records, err := sv.ReadLog(&c.session, after, 8, bodies)
-	if errors.Is(err, replica.ErrTruncated) && bodies {
+	if errors.Is(err, replica.ErrTruncated) && bodies || errors.Is(err, replica.ErrArchived) && after < p.floor() {
 		err = nil
 	} else if err == nil && len(records) == 0 && after < p.shown {
 		p.violate("P3", "has no log after commit %d, though it shows %d", after, p.shown)
@@ -348,7 +350,7 @@ func (c *crew) checkSession(p *process, view replica.View) {
 		return
 	}
 	for _, id := range c.own {
-		if _, ok := p.log().View().Tentative().Lookup(id); !ok {
+		if !p.hasOrForgot(p.log().View().Tentative(), id) {
 			p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 		}
 	}

@@ -29,6 +29,7 @@ type ledger struct {
 	entries   []entry                    // by CSN, less one
 	committed bayou.Vector
 	first     map[string]bayou.CSN // by ID
+	seasons   map[bayou.CSN]season
 	digests   map[bayou.CSN]bayou.Digest
 
 	tables *state.Tables
@@ -61,7 +62,7 @@ func newLedger(r *requests, tally Tally) *ledger {
 		requests: r, tally: tally, busySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		first: map[string]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
-		tables: state.New(), model: model.New(),
+		tables: state.New(), model: model.New(), seasons: map[bayou.CSN]season{},
 	}
 }
 
@@ -175,7 +176,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	if result.Cause == state.CauseSuperseded {
 		l.tally["changes superseded"]++
 	}
-	return errors.Join(l.model.Commit(e.forModel(sent)), l.checkCover(&e))
+	return errors.Join(l.model.Commit(e.forModel(sent)), l.checkCover(&e), l.noteSeason())
 }
 
 func (e *entry) applyTo(t *state.Tables) error {

@@ -174,6 +174,9 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 		if now.By != o.name {
 			now = state.Booking{}
 		}
+		if open := reader.Season().Before; (p.mayLack(id) || reader.Season().Archives(now.Slots)) && !slices.ContainsFunc(b.slots, func(s state.Slot) bool { return s.End > open }) {
+			continue // neither the booking nor the belief is in open time
+		}
 		differs := b.pending || !state.SameSlots(b.slots, now.Slots) || now.OutOfService && !b.outage
 		differs = differs && (len(now.Slots) > 0 || !o.cancelled[id]) // which is its own doing
 		switch i := slices.IndexFunc(changes, func(c state.Change) bool { return c.Mark.Booking == id }); {

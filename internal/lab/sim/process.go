@@ -27,8 +27,8 @@ type process struct {
 	markSyncedUntil time.Duration // the mark is not synced again before then
 	space           replica.Space // as the replica was last told
 
-	loaded, paused, dead bool
-	overdue              []func() // what came due during a pause
+	loaded, paused, leaving, dead bool
+	overdue                       []func() // what came due during a pause
 
 	ends    []*end
 	shaking map[string]time.Duration // until when a handshake with an address keeps others off
@@ -57,6 +57,7 @@ func startProcess(m *machine) {
 		Wall:     m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
 	}))
 	m.process = p
+	m.disk.history.sync() // it may have adopted a base
 	p.tick = timer{owner: p, fire: func() { p.step(replica.Tick{}) }}
 	p.answer = timer{owner: p, fire: p.answerWaiting}
 	p.saved, p.syncedCommit, p.hadAtStart = bayou.Vector{}, p.history.Synced(), m.mark.current.hadCommit
@@ -125,7 +126,9 @@ func (p *process) step(in replica.Input) replica.Output {
 			e.reader.soon(p.lag())
 		}
 	}
-	p.checkStep()
+	if p.checkStep(); out.StartAgain {
+		p.startAgain()
+	}
 	if out.Loaded {
 		p.loaded = true
 		p.checkPromised()

@@ -138,7 +138,9 @@ func (w *world) settle() time.Duration {
 		}
 	}
 	if w.checkBatches(); w.err == nil {
-		pick(w.chance, w.honest()...).process.checkAgainstModel()
+		w.checkSeasons()
+		whole := slices.DeleteFunc(w.honest(), func(m *machine) bool { return m.process.floor() != 0 })
+		pick(w.chance, whole...).process.checkAgainstModel()
 	}
 	return took
 }
@@ -160,6 +162,9 @@ func (w *world) converged() error {
 			return fmt.Errorf("%s serves no reads", m.label)
 		case s.Primary == "" || s.Stalled != "":
 			return fmt.Errorf("%s is stalled: %q", m.label, s.Stalled)
+		}
+		if err := m.process.awaitsBase(); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -31,6 +31,8 @@ type Options struct {
 	Holds bool
 	// Owners adds crews that go by the list of changes (owner.go). That too makes another run.
 	Owners bool
+	// Seasons has time archived in the middle of the faults (seasons.go), which also makes another run.
+	Seasons bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -118,6 +120,9 @@ func Run(seed uint64, opts Options) (report Report) {
 		w.startAbsence()
 	}
 
+	if opts.Seasons {
+		w.startSeasons()
+	}
 	w.runFor(w.Stormy)
 	w.tally["commits under faults"] = len(w.ledger.entries)
 	if w.Isolate {

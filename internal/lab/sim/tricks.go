@@ -293,7 +293,7 @@ func (t *thief) pushBlock(e *end) wire.Message {
 // commit plays the primary. Nothing is wrong with his block but the signature.
 func (t *thief) commit(*end) wire.Message {
 	p := t.process
-	if p.head == 0 {
+	if p.head <= p.floor() {
 		return nil
 	}
 	neverRepeats := func(bayou.CSN, bayou.Request) (bool, error) { return false, nil }

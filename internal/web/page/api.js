@@ -81,10 +81,10 @@ export async function getAll(path, field, params) {
   return items;
 }
 
-// find reads one thing by its id, or returns null if the replica doesn't know it.
+// find reads one thing by its id, or returns null if the replica doesn't know it, or has archived it.
 export const find = (collection, id, params) =>
   get(`/v1/${collection}/${encodeURIComponent(id)}`, params).catch((error) => {
-    if (error.status !== 404) throw error;
+    if (error.status !== 404 && error.status !== 410) throw error;
     return null;
   });
 

@@ -26,6 +26,7 @@ const CAUSES = {
   gap: () => 'another site booked it before this camp’s hold came into force',
   token_revoked: () => 'the token that it was made with has been revoked',
   replica_revoked: () => 'the machine that it was made on has been revoked',
+  archived: () => 'that time has been archived',
   above_level: () => 'this cluster must be upgraded first',
 };
 

@@ -1,0 +1,69 @@
+package booking
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// An archiveOp closes the time before a minute, for good. From then on nothing changes there: no slot
+// that starts earlier is granted, and no booking that had ended by then is amended or cancelled.
+type archiveOp struct{}
+
+func (archiveOp) append(b []byte, r *Request) []byte {
+	return binary.AppendUvarint(b, uint64(r.Before))
+}
+
+func (archiveOp) read(in reader, r *Request) bool {
+	r.Before = state.Minute(in.Uint32())
+	return in.Done()
+}
+
+func (archiveOp) check(r *Request) *FieldError {
+	if r.Before >= state.MinuteMax {
+		return &FieldError{"before", "is after the year 9999", "give an earlier time"}
+	}
+	return nil
+}
+
+func (archiveOp) couldGive(r *Request, e *state.Effect) bool {
+	return e.Kind == state.Archive && e.Before == r.Before
+}
+
+// decide has no effect for a time that is closed already, so repeating the command is harmless.
+func (archiveOp) decide(_ *Rules, r state.Reader, _ *bayou.Write, req *Request, res *state.Result) (work int) {
+	if res.Outcome = state.Applied; req.Before > r.Season().Before {
+		res.Add(state.Archive).Before = req.Before
+	}
+	return 0
+}
+
+// comesTooLate reports whether a request is for archived time, or names a booking that lies there.
+func comesTooLate(r state.Reader, req *Request) bool {
+	before := r.Season().Before
+	switch {
+	case before == 0:
+		return false
+	case req.Op == OutOfService:
+		return req.Window.End <= before
+	case req.Op == PutHold:
+		return len(req.Hold.Resources) > 0 && req.Hold.End <= before
+	}
+	return slices.ContainsFunc(req.Needs, func(n Need) bool { return n.Start < before }) || isArchived(r, req.Booking)
+}
+
+func isArchived(r state.Reader, booking string) bool {
+	if booking == "" || r.Season().Before == 0 {
+		return false
+	}
+	b, _ := r.Booking(booking)
+	return r.Season().Archives(b.Slots)
+}
+
+// MayRepeatArchived reports whether a write that was rejected for this cause is probably a retry, whose
+// first copy the replica has forgotten. Only the primary can tell, so it is answered as pending.
+func MayRepeatArchived(r state.Reader, id string, cause state.Cause) bool {
+	return cause == state.CauseArchived && r.Forgot(id)
+}

@@ -1,0 +1,264 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/lab/cluster"
+)
+
+// The first flightsArchived of bookFlights have ended by seasonEnd.
+const flightsArchived = 3000
+
+var seasonEnd = afternoon.Add(flightsArchived * time.Hour)
+
+func (l *lab) archive(at string, before time.Time) {
+	l.t.Helper()
+	l.user(at).expect("archive --yes --before "+before.Format(time.RFC3339), 0, "is archived")
+}
+
+// awaitForgotten waits until replicas serve reads from the base of the last archive.
+func (l *lab) awaitForgotten(before time.Time, names ...string) {
+	l.t.Helper()
+	var last uint64
+	for entry, err := range l.at("voter-1").Results(l.t.Context(), 0, client.PageSize(10_000)) {
+		if l.must(err); strings.HasPrefix(entry.Result.ID, "auto.") && entry.Result.Outcome == client.Applied {
+			last = entry.Commit
+		}
+	}
+	for _, name := range names {
+		l.awaitStatus(name, "in the new season", func(s client.Status) bool { return s.Ready && s.Floor == last && s.ArchivedBefore.Equal(before) })
+	}
+}
+
+func (l *lab) expectArchived(name, id string) {
+	l.t.Helper()
+	_, ofResult := l.at(name).Result(l.t.Context(), id)
+	_, ofBooking := l.at(name).Booking(l.t.Context(), id)
+	if statusOf(ofResult) != http.StatusGone || statusOf(ofBooking) != http.StatusGone {
+		l.t.Fatalf("of the archived %s, %s says: %v; and: %v", id, name, ofResult, ofBooking)
+	}
+}
+
+// expectOnceAtVoter is expectCommittedOnce where only the voters have the whole log.
+func (l *lab) expectOnceAtVoter(writes ...client.Write) {
+	l.t.Helper()
+	l.settle()
+	_, effects := l.history("voter-1")
+	for _, w := range writes {
+		if effects[w.ID] != 1 {
+			l.t.Fatalf("%s took effect %d times", w.ID, effects[w.ID])
+		}
+	}
+}
+
+func bytesIn(dir string) (total int64) {
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error { // the store deletes files meanwhile
+		if err == nil {
+			if info, err := entry.Info(); err == nil && !entry.IsDir() && filepath.Ext(entry.Name()) != ".log" {
+				total += info.Size()
+			}
+		}
+		return nil
+	})
+	return total
+}
+
+func flightAt(id string, start time.Time) client.Write {
+	return client.Write{ID: id, Book: &client.Book{Needs: []client.Need{{Resource: "H-1", Start: start, End: start.Add(time.Hour)}}}}
+}
+
+func TestArchivedBookingsLeaveLaptopsAndStayAtVoters(t *testing.T) {
+	const archived = 20_000
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
+	flights, end := bulkyFlights("e41", archived+10), afternoon.Add(archived*time.Hour)
+	live := flights[archived]
+	for batch := range slices.Chunk(flights, 5000) {
+		l.submitAll(l.at("voter-1"), batch)
+	}
+	l.settle()
+	l.awaitSaved(campLaptop)
+	folder, pid := l.replica(campLaptop).Dir, l.replica(campLaptop).PID
+	full := bytesIn(folder)
+
+	l.user(campLaptop).expect("archive --before 2999-01-01", 2, "can't be undone")
+	stop := l.keepWriting(campLaptop, "busy") // it is refused nothing meanwhile
+	l.archive(campLaptop, end)
+	l.awaitForgotten(end, campServer, campLaptop)
+	l.expectOnceAtVoter(stop()...)
+	eventually(t, func() error {
+		if left := bytesIn(folder); left > full/10 {
+			return fmt.Errorf("the laptop still has %d of its %d bytes", left, full)
+		}
+		return nil
+	})
+	if l.replica(campLaptop).PID != pid {
+		t.Fatal("the laptop's process has ended")
+	}
+
+	expectNewSeason := func(name string) {
+		t.Helper()
+		l.awaitForgotten(end, name)
+		l.expectArchived(name, flights[0].ID)
+		l.expectNoWrite(name, "e41:999999", "an archive")
+		if b, err := l.at(name).Booking(t.Context(), live.ID); err != nil || b.Note != live.Book.Note || len(b.Slots) != 1 {
+			t.Fatalf("at %s, the live booking is %+v: %v", name, b, err)
+		}
+		if all, err := client.Collect(l.at(name).Bookings(t.Context(), client.Filter{})); err != nil || len(all) != 10 {
+			t.Fatalf("%s lists %d bookings: %v", name, len(all), err)
+		}
+		if _, err := client.Collect(l.at(name).Results(t.Context(), 0)); !errors.Is(err, client.ErrTruncated) {
+			t.Fatalf("%s lists the old results: %v", name, err)
+		}
+	}
+	expectNewSeason(campLaptop)
+
+	// The same holds after a crash, which starts from the checkpoint, from a backup, and at a new laptop.
+	var backup bytes.Buffer
+	l.must(l.at(campLaptop).Backup(t.Context(), &backup))
+	l.must(l.Kill(campLaptop))
+	l.start(campLaptop)
+	expectNewSeason(campLaptop)
+	l.must(l.Kill(campLaptop))
+	l.must(os.RemoveAll(folder))
+	if output, err := l.restore(campLaptop, backup.Bytes()); err != nil {
+		t.Fatal(err, output)
+	}
+	l.start(campLaptop)
+	expectNewSeason(campLaptop)
+	newcomer, err := l.AddLaptop(t.Context(), "camp-1")
+	l.must(err)
+	expectNewSeason(newcomer.Name)
+	l.settle()
+
+	l.must(l.Kill("voter-2"))
+	l.must(l.Wipe("voter-2"))
+	l.start("voter-2")
+	l.settle()
+	if b, err := l.at("voter-2").Booking(t.Context(), flights[0].ID); err != nil || b.Note != flights[0].Book.Note {
+		t.Fatalf("at a voter, the archived booking is %+v: %v", b, err)
+	}
+	const firstDay = "export --during 2027-08-03T14:00:00Z+24h"
+	l.user("voter-2").expect(firstDay, 0, `e41:1,`, `e41:24,`)
+	l.user(campLaptop).expect(firstDay, 0, "export at a voter")
+	l.user(campLaptop).expect("show e41:1", 5, "ask a voter")
+	l.user("voter-1").expect("audit", 0)
+}
+
+func TestLateWritesAndRetriesAfterAnArchive(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	flights, office, camp := bookFlights("e41", flightsArchived+2), l.at("voter-1"), l.at(campServer)
+	uuid, cancelled := bookTender("6f1c2a9e-5b7d-4c3a-9e21-0d8f4b6a7c55"), flights[flightsArchived]
+	l.submitAll(office, append(slices.Clone(flights), uuid, cancelOf("desk:1", cancelled.ID)))
+	l.archive("voter-1", seasonEnd)
+	l.awaitForgotten(seasonEnd, campServer)
+
+	later := flightAt("", seasonEnd.Add(100*time.Hour)).Book.Needs
+	for i, late := range []client.Write{
+		bookTender(""), cancelOf("", "e41:1"), {Amend: &client.Amend{Booking: "e41:2", Needs: later}},
+		{OutOfService: &client.Downtime{Resource: "T-31", Start: afternoon, End: seasonEnd}},
+	} {
+		late.ID = fmt.Sprint("late:", i+1)
+		l.submit(camp, late)
+		if r := l.final(camp, late.ID); r.Outcome != client.Rejected || r.Cause != client.Archived {
+			t.Fatalf("%s is %+v", late.ID, r)
+		}
+	}
+
+	// The voter knows a retry at once. The camp takes a copy, and the primary finds it a duplicate.
+	l.expect(l.submit(office, flights[0]), "committed booked H-1/0")
+	for _, retry := range []client.Write{flights[0], uuid} {
+		l.expect(l.submit(camp, retry), "tentative pending")
+	}
+	for _, retry := range []client.Write{flights[0], uuid, cancelled} {
+		r, err := camp.Submit(t.Context(), retry, client.WaitCommitted(patience))
+		if l.must(err); r.Outcome != client.Pending || !strings.Contains(r.Reason, "ask a voter") {
+			t.Fatalf("the retry of %s is answered %+v", retry.ID, r)
+		}
+		l.expectArchived(campServer, retry.ID)
+	}
+	l.expectOnceAtVoter(append(flights, uuid)...)
+	other, err := camp.Submit(t.Context(), flightAt("e41:7", seasonEnd.Add(200*time.Hour)), client.WaitCommitted(patience))
+	l.must(err)
+	l.expect(other, "committed conflict")
+	if claims, err := client.Collect(camp.Claims(t.Context(), "H-1", time.Time{}, time.Time{})); err != nil || len(claims) != 1 {
+		t.Fatalf("the helicopter has the bookings %+v: %v", claims, err)
+	}
+
+	// What lives on can still be changed, and archiving the same time again does nothing.
+	l.submit(camp, client.Write{ID: "late:5", Amend: &client.Amend{Booking: flights[flightsArchived+1].ID, Needs: later}})
+	l.expect(l.final(camp, "late:5"), "committed booked H-1/0")
+	l.archive(campServer, seasonEnd.Add(-time.Hour))
+	if s := l.status("voter-1"); !s.ArchivedBefore.Equal(seasonEnd) || s.Floor != 0 {
+		t.Fatalf("the voter says %+v", s)
+	}
+	l.settle()
+}
+
+func TestLaptopThatSleptThroughArchivesLosesNoWrite(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	laptop, lastEnd := l.at(campLaptop), seasonEnd.Add(1000*time.Hour)
+	wanted, taken := lastEnd.Add(10*time.Hour), lastEnd.Add(20*time.Hour)
+	l.submit(laptop, flightAt("h7:1", lastEnd.Add(5*time.Hour)))
+	l.settle()
+	l.must(l.Kill(campServer))
+	l.must(l.Cut("camp-1"))
+	asleep := []client.Write{flightAt("h7:2", wanted), bookTender("h7:3"), flightAt("h7:4", taken)}
+	l.submitAll(laptop, asleep)
+	l.must(l.Kill(campLaptop))
+
+	office := l.at("voter-1")
+	l.submitAll(office, append(bookFlights("e41", flightsArchived+1000), flightAt("desk:1", taken)))
+	l.archive("voter-1", seasonEnd)
+	l.archive("voter-1", lastEnd)
+	l.must(l.Heal("camp-1"))
+	l.start(campServer)
+	l.awaitForgotten(lastEnd, campServer)
+
+	// The server no longer has the commits that the laptop lacks.
+	l.start(campLaptop)
+	l.awaitForgotten(lastEnd, campLaptop)
+	l.expectOnceAtVoter(asleep...)
+	for id, want := range map[string]string{"h7:1": "committed booked H-1/0", "h7:2": "committed booked H-1/0", "h7:3": "committed rejected", "h7:4": "committed rejected"} {
+		l.expect(l.final(laptop, id), want)
+	}
+	changes, err := client.Collect(laptop.Changes(t.Context(), client.Filter{}))
+	if l.must(err); len(changes) != 2 || changes[0].Booking != "h7:3" || changes[0].Cause != client.Archived || changes[1].Booking != "h7:4" {
+		t.Fatalf("the crew is told %+v", changes)
+	}
+}
+
+func TestReleasesStopAtAnArchiveAndPassItOn(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, name, commit string) {
+		if name != "0.1.0" {
+			t.Skip("it knows archives")
+		}
+		office, server, laptop := foundWith(t, buildCommit(t, commit))
+		upgrade := func(c *computer) { c.switchOff(); c.binary = emberline; c.switchOn() }
+		upgrade(office)
+		upgrade(laptop)
+		eventually(t, func() error { _, err := office.try("", "upgrade", "--yes"); return err })
+		office.commits(bookFlights("e41", 100)...)
+		office.run("archive", "--yes", "--before", afternoon.Add(50*time.Hour).Format(time.RFC3339))
+		server.await("stopped", func(s client.Status) bool { return s.UpgradeNeeded })
+
+		// The old server has no base to give, so the laptop behind it follows the log.
+		after := flightAt("h7:1", seasonEnd)
+		laptop.commits(after)
+		upgrade(server)
+		for _, c := range []*computer{server, laptop} {
+			c.await("in the new season", func(s client.Status) bool { return s.Floor != 0 })
+		}
+		expectAgreement([]*computer{office, server, laptop}, []client.Write{after})
+	})
+}

@@ -1,0 +1,30 @@
+package model
+
+import (
+	"slices"
+
+	"emberline/client"
+)
+
+// isArchived reports whether a booking had ended when the open time begins.
+func (m *Model) isArchived(booking *record) bool {
+	return booking.slots != nil && !slices.ContainsFunc(booking.slots, func(s slot) bool { return s.end > m.open })
+}
+
+// isLate reports whether a write is for a time that has been archived.
+func (m *Model) isLate(w *client.Write) bool {
+	startsEarlier := func(n client.Need) bool { return minuteOf(n.Start) < m.open }
+	switch {
+	case w.Book != nil:
+		return slices.ContainsFunc(w.Book.Needs, startsEarlier)
+	case w.Amend != nil:
+		return slices.ContainsFunc(w.Amend.Needs, startsEarlier) || m.isArchived(m.record(w.Amend.Booking))
+	case w.Cancel != nil:
+		return m.isArchived(m.record(w.Cancel.Booking))
+	case w.OutOfService != nil:
+		return minuteOf(w.OutOfService.End) <= m.open
+	case w.PutHold != nil:
+		return len(w.PutHold.Resources) > 0 && minuteOf(w.PutHold.End) <= m.open
+	}
+	return false
+}

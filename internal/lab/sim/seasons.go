@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/replica"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+// With Options.Seasons, an administrator archives a few times in the middle of the faults, and each time
+// closes more of the hours that crews fight over. A replica that has started from a base may lack what
+// this file says, and nothing else. It must never deny that such a write exists.
+
+// A season is what the ledger notes at an archive.
+type season struct {
+	before state.Minute
+	live   map[string]bool // by the model: the bookings that reach into open time
+	base   *state.Tables
+}
+
+func (w *world) startSeasons() {
+	for i := range 1 + w.IntN(3) {
+		before := epoch.Add(time.Duration(1+w.IntN(max(hoursContested, w.requests.hours))) * time.Hour)
+		w.afterFault(w.between(2*time.Second, w.Stormy), func() {
+			archive := &client.Write{ID: fmt.Sprint("archive:", i+1), Archive: &client.Archive{Before: before}}
+			w.addClient(fmt.Sprint("archivist-", i+1), pick(w.chance, w.honest()...), 2).unsure = []replica.Submission{w.requests.submission(archive)}
+		})
+	}
+	if w.thief != nil {
+		w.thief.tricks = append(w.thief.tricks, trick{"forges a base", 10, beside((*thief).forgePart)}, trick{"replays a base", 1, beside((*thief).replayPart)})
+	}
+}
+
+// noteSeason runs after each commit.
+func (l *ledger) noteSeason() error {
+	at := l.tables.Season()
+	if bayou.CSN(at.Commit) != l.head() {
+		return nil
+	}
+	s := season{before: at.Before, live: map[string]bool{}}
+	for n := range fleetSize {
+		for _, c := range l.model.Calendar(resourceID(n)) {
+			s.live[c.Booking] = s.live[c.Booking] || c.End.After(at.Before.Time())
+		}
+	}
+	var rows []string
+	for _, row := range l.tables.Condense() {
+		rows = append(rows, string(row))
+	}
+	s.base = must(state.LoadBase(slices.Values(rows), state.Shelving{}))
+	l.seasons[l.head()] = s
+	l.tally["seasons archived"]++
+	return l.checkOpenTime(s.base, s.before)
+}
+
+// checkOpenTime holds a state that has forgotten the time before a minute to the ledger's, which has not.
+func (l *ledger) checkOpenTime(got state.Reader, before state.Minute) error {
+	open := state.Filter{Window: state.Window{Start: before, End: state.MinuteMax}}
+	bookings, _ := got.Bookings(open, state.Cursor{}, 1<<20)
+	if want, _ := l.tables.Bookings(open, state.Cursor{}, 1<<20); !reflect.DeepEqual(bookings, want) {
+		return fmt.Errorf("has the bookings %+v in open time, but the whole log gives %+v", bookings, want)
+	}
+	changes := got.Changes(open, noTimeHasPassed, state.Cursor{}, 1<<20).Changes
+	for _, want := range l.tables.Changes(open, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
+		i := slices.IndexFunc(changes, func(c state.Change) bool { return c.Mark.Booking == want.Mark.Booking && c.Owner == want.Owner })
+		b, _ := l.tables.Booking(want.Mark.Booking)
+		live := slices.ContainsFunc(b.Slots, func(s state.Slot) bool { return s.End > before }) && b.By == want.Owner
+		told := slices.ContainsFunc(want.Was, func(s state.Slot) bool { return s.End > before })
+		if i < 0 && (live || told) || i >= 0 && (changes[i].Kind != want.Kind || live && !reflect.DeepEqual(changes[i].Mark, want.Mark)) {
+			return fmt.Errorf("has the changes %+v in open time, but the whole log gives %+v%s", changes, want, l.storyOf(want.Mark.Booking))
+		}
+	}
+	return nil
+}
+
+func (p *process) floor() bayou.CSN { return p.history.Bases().Floor().Commit }
+
+// mayLack reports whether an archive may have taken an id from the replica.
+func (p *process) mayLack(id string) bool {
+	l := p.world.ledger
+	return l.first[id] != 0 && l.first[id] <= p.floor() && !l.seasons[p.floor()].live[id]
+}
+
+// hasOrForgot reports whether a view has a write, or rightly says that it may have forgotten it.
+func (p *process) hasOrForgot(view state.Reader, id string) bool {
+	_, ok := view.Lookup(id)
+	return ok || p.mayLack(id) && view.Forgot(id)
+}
+
+// passFloor runs before the commits that a replica has just applied are checked.
+func (p *process) passFloor() {
+	if floor := p.floor(); p.head < floor {
+		if _, ok := p.world.ledger.seasons[floor]; !ok || p.machine.role == wire.Voter {
+			p.violate("P3", "starts from a base at commit %d", floor)
+		}
+		p.head = floor
+		p.world.tally["starts from a base"]++
+	}
+}
+
+// firstReference returns the tables on which the replica's commits are replayed.
+func (p *process) firstReference() *state.Tables {
+	if p.viewed = p.floor(); p.viewed == 0 {
+		return state.New()
+	}
+	return p.world.ledger.seasons[p.viewed].base.Fork()
+}
+
+// startAgain does so by way of a crash, which is the harder case.
+func (p *process) startAgain() {
+	if p.leaving {
+		return
+	}
+	if p.leaving = true; p.head < p.history.Bases().Newest().Commit {
+		p.world.tally["bases in the place of commits"]++
+	}
+	p.after(p.lag(), func() {
+		p.machine.crash()
+		p.world.after(p.world.between(ms, 300*ms), p.machine.start)
+	})
+}
+
+// awaitsBase says why a replica has yet to forget the last season, if it has.
+func (p *process) awaitsBase() error {
+	last := bayou.CSN(p.world.ledger.tables.Season().Commit)
+	if got := p.history.Bases().Newest().Commit; got != last || p.machine.role != wire.Voter && p.floor() != last {
+		return fmt.Errorf("%s has the base at commit %d and starts from %d, but the last archive is commit %d", p.machine.label, got, p.floor(), last)
+	}
+	return nil
+}
+
+// checkSeasons runs once all has settled.
+func (w *world) checkSeasons() {
+	l := w.ledger
+	for _, m := range w.honest() {
+		if p := m.process; p.floor() != 0 {
+			if err := l.checkOpenTime(p.log().Tables(), l.seasons[p.floor()].before); err != nil {
+				p.violate("P9", "%v", err)
+			}
+			for id, live := range l.seasons[p.floor()].live {
+				if e, _, err := p.history.Commit(l.first[id]); live && (err != nil || e != l.receipt(l.first[id]).Entry) {
+					p.violate("P4", "has lost the result of %s, which was live at the archive: %v", id, err)
+				}
+			}
+		}
+	}
+}
+
+// genuinePart is one that any voter would give to the thief.
+func (t *thief) genuinePart() (wire.Part, bool) {
+	voter := pick(t.world.chance, t.world.voters()...).process
+	if voter == nil || voter.history.Bases().Newest().Parts == 0 {
+		return wire.Part{}, false
+	}
+	base := voter.history.Bases().Newest()
+	p, ok, err := voter.history.Bases().Part(base.BaseID, t.world.Uint32N(base.Parts))
+	return p, must(ok, err)
+}
+
+func (t *thief) replayPart(*end) wire.Message {
+	if p, ok := t.genuinePart(); ok {
+		return p
+	}
+	return nil
+}
+
+// forgePart changes a genuine one, and keeps its signature or signs it himself.
+func (t *thief) forgePart(*end) wire.Message {
+	w := t.world
+	p, ok := t.genuinePart()
+	if !ok {
+		return nil
+	}
+	switch w.IntN(3) {
+	case 0:
+		p.Commit++
+	case 1:
+		p.Index, p.Parts, p.Through = 0, 1, 0
+	case 2:
+		p.Contents = wire.PackRows([]byte(strings.Repeat("x", w.IntN(100))))
+	}
+	if own := t.process.notary; w.oneIn(2) {
+		p.Sealer, p.Signature = pick(w.chance, p.Sealer, own.keyID(), t.key), own.Sign(p.Statement())
+	}
+	return p
+}

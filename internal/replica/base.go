@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"emberline/internal/auth"
+	"emberline/internal/bayou"
+	"emberline/internal/release"
+	"emberline/internal/state"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// A season ends by one rule: a replica that is no voter starts from the newest base that it can get.
+//
+// At an archive each voter condenses its state into a base, and signs it. The base goes down the links
+// behind the commits. A replica that has all of it asks its shell to start it again, and adopts it at
+// that start. It makes no difference whether the replica was up to date, asleep or empty.
+
+// ErrArchived means that the answer may lie in a season that this replica has forgotten.
+var ErrArchived = store.ErrArchived
+
+// An archivist makes bases at a voter, and gathers them at any other replica.
+type archivist struct {
+	*env
+	db      *database
+	members *membership
+	wholeAt time.Duration // when a base was first found ready to be adopted, or zero
+}
+
+// adoptAfter lets clients and neighbours that follow the log get past the archive, before the
+// commits up to it are gone from here.
+const adoptAfter = 2 * time.Second
+
+// lacksBase reports whether a voter has yet to save the base of the last archive in some tables. It must
+// then keep no later checkpoint, since only the tables as they were at the archive can give it.
+func (e *env) lacksBase(t *state.Tables) bool {
+	return e.isVoter() && bayou.CSN(t.Season().Commit) > e.History.Bases().Newest().Commit
+}
+
+// conclude starts the work that an archive calls for.
+func (a *archivist) conclude() {
+	if at := a.db.archived; at != nil {
+		a.db.archived = nil
+		level := a.db.rules.Level(at.Tables)
+		a.out.start(Job{Lane: SavingCheckpoint, Run: func(emit func(Input) bool) error { return a.makeBase(at, level, emit) }})
+	}
+	if a.isVoter() || !a.db.loaded || !a.History.Bases().Adoptable() {
+		return
+	}
+	if a.wholeAt == 0 {
+		a.wholeAt = a.Now()
+	}
+	a.out.StartAgain = a.Now()-a.wholeAt >= adoptAfter || a.db.head() < a.History.Bases().Newest().Commit
+}
+
+// makeBase runs alongside Step.
+func (a *archivist) makeBase(at *bayou.Checkpoint, level release.Level, emit func(Input) bool) error {
+	parts, kept := packRows(at.Tables)
+	results, err := packResults(a.History, kept)
+	if err != nil {
+		return err
+	}
+	parts = append(parts, results...)
+	hash := sha256.New()
+	for _, p := range parts {
+		hash.Write(p.Contents)
+	}
+	base := wire.Base{Digest: at.Digest, Level: level, Parts: uint32(len(parts))}
+	base.Commit, base.Sum = at.Commit, binary.BigEndian.Uint64(hash.Sum(nil))
+	for i, p := range parts {
+		p.Base, p.Index, p.Sealer = base, uint32(i), a.members.sealer
+		p.Signature = a.Seals.Sign(p.Statement())
+		if !emit(then(func(*Replica) { a.keep(p) })) {
+			break
+		}
+	}
+	a.Log.Info("made the base of a new season", "commit", at.Commit, "writes_kept", len(kept), "parts", len(parts))
+	return nil
+}
+
+// partBytes is about a segment, so that a broken link wastes as little.
+const partBytes = 56 << 10
+
+// packRows also returns the commits of the writes that the base keeps.
+func packRows(tables *state.Tables) (parts []wire.Part, kept []bayou.CSN) {
+	var rows []byte
+	for commit, row := range tables.Condense() {
+		if commit != 0 {
+			kept = append(kept, bayou.CSN(commit))
+		}
+		if len(rows) >= partBytes {
+			parts, rows = append(parts, wire.Part{Contents: wire.PackRows(rows)}), rows[:0]
+		}
+		rows = append(binary.AppendUvarint(rows, uint64(len(row))), row...)
+	}
+	return append(parts, wire.Part{Contents: wire.PackRows(rows)}), kept
+}
+
+func packResults(history *store.History, commits []bayou.CSN) (parts []wire.Part, err error) {
+	var b bayou.Block
+	var results wire.Receipts
+	var size bayou.Size
+	for i, c := range commits {
+		if len(b.Entries) == 0 || c > b.Last() {
+			if b, err = history.Read(c); err != nil {
+				return nil, err
+			}
+		}
+		e := b.Entries[c-b.First]
+		e.ID, e.Result = strings.Clone(e.ID), strings.Clone(e.Result) // or they keep their block alive
+		results.List, size = append(results.List, bayou.Receipt{Commit: c, Entry: e}), size.Plus(e)
+		if size.Bytes >= partBytes || size.Entries == bayou.BlockEntriesMax || i == len(commits)-1 {
+			parts = append(parts, wire.Part{PartHeader: wire.PartHeader{Through: c}, Contents: wire.PackReceipts(results)})
+			results.List, size = results.List[:0], bayou.Size{}
+		}
+	}
+	return parts, nil
+}
+
+// keep saves a part at once, if it is the next.
+func (a *archivist) keep(p wire.Part) bool {
+	if !a.History.Bases().Add(p) {
+		return false
+	}
+	a.db.flush.history.want(a.History.Mark())
+	return true
+}
+
+// offerTo returns the base to hand out on a link. A release that doesn't know the base's level gets
+// none, since it must stop at the first effect that it doesn't know, and never skip one.
+func (a *archivist) offerTo(l *Link) wire.Base {
+	base := a.History.Bases().Floor()
+	if a.isVoter() {
+		base = a.History.Bases().Newest()
+	}
+	if l.toVoter() || l.Version < wire.BasesSince || l.build.Level < base.Level {
+		return wire.Base{}
+	}
+	return base
+}
+
+// wishOf returns what to ask of the source.
+func (a *archivist) wishOf(source *Link) wire.BaseWish {
+	if id := source.session.Offered(); !a.isVoter() && id.Commit > a.History.Bases().Newest().Commit {
+		return wire.BaseWish{Base: id, From: a.History.Bases().Held(id)}
+	}
+	return wire.BaseWish{}
+}
+
+// receive believes a part as it would a block with the same signer, and reports whether it was new.
+func (a *archivist) receive(from *Link, p wire.Part) (fresh bool, err error) {
+	if a.isVoter() || p.Level > release.LevelMax {
+		return false, errors.New("this replica can't use that base, and has not asked for it")
+	}
+	if err := a.members.sealers.CheckPart(p); err != nil {
+		return false, err
+	}
+	if from.key.Role == wire.Laptop && auth.Disowned(p.Sealer, a.db.log.Tables(), a.members.roster) {
+		return false, fmt.Errorf("%w: the base at commit %d is signed by key %x, which has been revoked", auth.ErrForged, p.Commit, p.Sealer)
+	}
+	if p.Index == 0 && a.History.Bases().Floor().Commit < p.Commit && p.Commit <= a.db.head() {
+		if err := a.matchLog(from, p.Base); err != nil {
+			return false, err
+		}
+	}
+	return a.keep(p), nil
+}
+
+// matchLog refuses a base that is not of the commits which are here.
+func (a *archivist) matchLog(from *Link, base wire.Base) error {
+	b, err := a.History.Read(base.Commit)
+	if err != nil || b.Last() != base.Commit || b.Digest == base.Digest {
+		return err
+	}
+	if !from.toVoter() { // only a voter's word shows a fork
+		return fmt.Errorf("%w: the base at commit %d is of another history", auth.ErrForged, base.Commit)
+	}
+	return fmt.Errorf("%w at or before commit %d", bayou.ErrFork, base.Commit)
+}

@@ -1,0 +1,254 @@
+package state
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A base is the state at an archive, less what the new season has no use for. It has the small
+// tables whole. Of the ids it has the bookings that reach into open time, those with an unseen change
+// there, the service windows, and the writes that any of these name.
+//
+// A checkpoint is a copy of one replica's memory. A base is signed and passed on, so it spells out
+// ids and names, every voter makes the same one, and every later release must read it. It is a
+// series of rows, each of which starts with its kind.
+const (
+	rowHead   = iota // a piece of the small tables; these come first
+	rowRecord        // one id, with its slots, conflicts and notices
+)
+
+// headPiece is the most bytes of the small tables in one row.
+const headPiece = 16 << 10
+
+var errBase = errors.New("state: malformed base")
+
+// Condense yields the rows of the base, each with the commit of its write or with zero. Those commits
+// only rise. A row is good until the next. The tables must be detached, and have forgotten nothing.
+func (t *Tables) Condense() iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		kept := t.survivors()
+		for piece := range slices.Chunk(t.baseHead(kept), headPiece) {
+			if !yield(0, append([]byte{rowHead}, piece...)) {
+				return
+			}
+		}
+		var row []byte
+		for _, s := range t.inOrder(kept) {
+			if row = t.appendRecord(append(row[:0], rowRecord), s.key); !yield(uint64(s.order), row) {
+				return
+			}
+		}
+	}
+}
+
+// A keyFlags has a flag for every key.
+type keyFlags []bool
+
+func (t *Tables) survivors() keyFlags {
+	kept := make(keyFlags, len(t.names.ids.pages)*pageSize)
+	var keep func(k key)
+	keep = func(k key) {
+		if kept[k] {
+			return
+		}
+		kept[k] = true
+		if r := t.record(k); r.version != 0 {
+			keep(key(r.version - 1))
+		}
+		for h := range heads(t.notices(k)) {
+			keep(t.unpack(k, h).learnt)
+		}
+	}
+	for n := range t.calendars {
+		for c := range t.calendars[n].during(Window{t.season.Before, MinuteMax}) {
+			keep(c.booking)
+		}
+	}
+	for p := range t.postings(^uint64(0)) {
+		for h := range heads(p.notices) {
+			if h.kind.IsChange() && h.span.End > t.season.Before {
+				keep(p.key)
+			}
+		}
+	}
+	for _, w := range t.windows.all() {
+		keep(t.keyOf(w.ID))
+	}
+	keep(t.keyOf(t.season.ID))
+	return kept
+}
+
+type survivor struct {
+	key
+	order uint32
+}
+
+// inOrder sorts by commit. An id that no write has yet comes first, and keys don't decide among those.
+func (t *Tables) inOrder(kept keyFlags) (list []survivor) {
+	for k, is := range kept {
+		if is {
+			list = append(list, survivor{key(k), t.record(key(k)).order})
+		}
+	}
+	slices.SortFunc(list, func(a, b survivor) int {
+		if a.order != b.order {
+			return cmp.Compare(a.order, b.order)
+		}
+		return strings.Compare(t.names.ids.id(a.key), t.names.ids.id(b.key))
+	})
+	return list
+}
+
+// baseHead returns the small tables, with a sketch of the ids that are left out.
+func (t *Tables) baseHead(kept keyFlags) []byte {
+	head := *t
+	head.forgotten = sketch{commit: t.season.Commit}
+	for n := range t.ledger.chunks {
+		c := &t.ledger.chunks[n]
+		for i := range key(chunkSize) {
+			if k := key(n*chunkSize) + i; (c.shelved.has(i) || c.get(i).is(known)) && !kept[k] {
+				head.forgotten.add(t.names.ids.id(k))
+			}
+		}
+	}
+	var out bytes.Buffer
+	tape := &tape{out: bufio.NewWriter(&out)}
+	tape.head(&head)
+	tape.spill()
+	_ = tape.out.Flush() // a buffer takes everything
+	return out.Bytes()
+}
+
+// head shares these descriptions with a checkpoint. TestBaseOfThisReleaseIsRead keeps them from changing.
+func (t *tape) head(s *Tables) {
+	word(t, &s.level)
+	t.season(s)
+	t.revocations(&s.revoked)
+	t.passed(s.passed)
+	t.fences(s.fences)
+	for n := range t.count(len(s.fleet.members), 4) {
+		if t.resource(s, n); t.failed {
+			return
+		}
+		out := &s.fleet.members[n].outage
+		by := s.names.owners.spelling(out.by)
+		word(t, &out.hash)
+		if t.text(&by); t.loading {
+			out.by = s.names.owners.spelled(by)
+		}
+	}
+	t.windows(s)
+	t.holds(s)
+	t.long(&s.sum) // it still counts the archived bookings, which never change again
+}
+
+// spelling returns an owner with all its labels, in a form that means the same at every replica.
+func (t *ownerTable) spelling(o owner) string {
+	if o == anybody {
+		return ""
+	}
+	return "=" + t.names[o-1]
+}
+
+func (t *ownerTable) spelled(spelling string) owner {
+	if spelling == "" {
+		return anybody
+	}
+	return t.intern(spelling[1:])
+}
+
+func (t *Tables) appendRecord(b []byte, k key) []byte {
+	r, ids, owners := t.record(k), t.names.ids, t.names.owners
+	var version string
+	if r.version != 0 {
+		version = ids.id(key(r.version - 1))
+	}
+	b = AppendText(AppendText(AppendText(b, ids.id(k)), version), owners.spelling(r.owner))
+	b = appendFlag(binary.AppendUvarint(b, uint64(r.order)), r.is(cancelled))
+	b = appendSlots(b, t.export(t.slotsOf(k, r)))
+	conflicts := t.conflicts(k)
+	b = binary.AppendUvarint(b, uint64(len(conflicts)))
+	for _, commit := range conflicts {
+		b = binary.AppendUvarint(b, commit)
+	}
+	for h := range heads(t.notices(k)) {
+		p := t.unpack(k, h)
+		p.Learnt = ids.id(p.learnt)
+		b = AppendText(AppendText(p.Notice.append(b), owners.spelling(p.owner)), owners.spelling(p.by))
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.span.Start)), uint64(p.span.End))
+	}
+	return b
+}
+
+// LoadBase returns the tables that the rows of Condense describe. The rows are a voter's word.
+func LoadBase(rows iter.Seq[string], shelving Shelving) (*Tables, error) {
+	t := New()
+	t.SetShelving(shelving)
+	var head []byte
+	for row := range rows {
+		in := ReadRow(row)
+		switch kind := in.Byte(); {
+		case kind == rowHead:
+			head = append(head, in.Rest()...)
+		case kind != rowRecord, t.Base() == 0 && !t.loadHead(head), !t.loadRecord(in):
+			return nil, errBase
+		}
+	}
+	if t.Base() == 0 { // there is always a record, which is the archive's own
+		return nil, errBase
+	}
+	return t, nil
+}
+
+func (t *Tables) loadHead(head []byte) bool {
+	tape := &tape{data: head, in: new(io.LimitedReader), loading: true}
+	tape.head(t)
+	return !tape.failed && tape.left() == 0
+}
+
+func (t *Tables) loadRecord(in RowReader) bool {
+	ids, owners := t.names.ids, t.names.owners
+	k, version := ids.intern(in.Text()), in.Text()
+	r := record{owner: owners.spelled(in.Text()), order: in.Uint32()}
+	if r.order != 0 {
+		r.bits |= known
+	}
+	if in.Count(1) == 1 {
+		r.bits |= cancelled
+	}
+	if version != "" {
+		r.setVersion(ids.intern(version))
+	}
+	var c change
+	if t.findResources(&c, &Effect{Slots: in.anySlots(nil)}) != nil {
+		return false
+	}
+	t.setBooking(k, r, nil, c.grants)
+	for range in.Count(ConflictsMax) {
+		t.ledger.addConflict(k, in.Uint64())
+	}
+	for in.Rest() != "" {
+		var p posted
+		in.notice(&p.Notice)
+		p.learnt, p.owner, p.by = ids.intern(p.Learnt), owners.spelled(in.Text()), owners.spelled(in.Text())
+		p.span = Window{Minute(in.Uint32()), Minute(in.Uint32())}
+		if owners.name(p.owner) == owners.name(r.owner) {
+			t.post(k, &p, c.grants)
+		} else {
+			t.post(k, &p, nil)
+		}
+	}
+	t.ledger.shelveDue(ids)
+	return in.Done()
+}
+
+// Streams yields the last position that has been applied of every stream.
+func (t *Tables) Streams() iter.Seq2[uint64, uint64] { return maps.All(t.passed) }
