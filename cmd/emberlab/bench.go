@@ -14,6 +14,7 @@ type benchCmd struct {
 	Ceiling ceilingCmd `cmd:"" help:"Find the highest rate that three voters commit within 250 ms."`
 	Restart restartCmd `cmd:"" help:"Time the start of a laptop that crashed with a long backlog."`
 	Memory  memoryCmd  `cmd:"" help:"Measure a laptop's memory after a long history, and its start."`
+	Seasons seasonsCmd `cmd:"" help:"Book and archive five seasons, and measure a laptop in each."`
 }
 
 type settleCmd struct{ bench.SettleOptions }
@@ -49,6 +50,13 @@ type memoryCmd struct{ bench.MemoryOptions }
 func (c *memoryCmd) Run(ctx context.Context) error {
 	c.Progress = os.Stderr
 	return printFigures(bench.Memory(ctx, c.MemoryOptions))
+}
+
+type seasonsCmd struct{ bench.SeasonsOptions }
+
+func (c *seasonsCmd) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	return printFigures(bench.Seasons(ctx, c.SeasonsOptions))
 }
 
 // printFigures ends the output with one JSON object, also when the run failed.

@@ -37,7 +37,7 @@ func (s *Server) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	var answer client.Booking
 	var found, forgotten bool
-	if err := s.read(c, func(view state.Reader) { answer, found = bookingOf(view, id); forgotten = view.Forgot(id) }); err != nil {
+	if err := s.read(c, func(view state.Reader) { answer, found = bookingOf(view, id); forgotten = view.Forgot(id) != state.No }); err != nil {
 		return nil, err
 	}
 	if !found && forgotten {

@@ -62,8 +62,9 @@ func isArchived(r state.Reader, booking string) bool {
 	return r.Season().Archives(b.Slots)
 }
 
-// MayRepeatArchived reports whether a write that was rejected for this cause is probably a retry, whose
+// MayRepeatArchived reports whether a write whose result has this cause is probably a retry, whose
 // first copy the replica has forgotten. Only the primary can tell, so it is answered as pending.
 func MayRepeatArchived(r state.Reader, id string, cause state.Cause) bool {
-	return cause == state.CauseArchived && r.Forgot(id)
+	forgot := r.Forgot(id)
+	return forgot == state.Likely || forgot == state.Maybe && cause == state.CauseArchived
 }

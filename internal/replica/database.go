@@ -88,7 +88,9 @@ func (db *database) loadJob() Job {
 				return err
 			}
 		}
-		emit(loaded{})
+		if emit(loaded{}) && db.History.Bases().Floor().Commit != 0 {
+			return db.History.Bases().Reclaim()
+		}
 		return nil
 	}}
 }

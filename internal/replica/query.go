@@ -93,7 +93,7 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 			sv.rebaser.want()
 		}
 		err = &BehindError{Missing: "a result for that write: it is here, but has yet to be executed"}
-	case v.Forgot(id) && w == nil:
+	case v.Forgot(id) != state.No && w == nil:
 		err = ErrArchived
 	}
 	sv.told(s, &rec.Result)
@@ -160,7 +160,7 @@ func (sv *Service) describeTentative(reader state.Reader, w *bayou.Write, result
 		rec.Result = Result{ID: w.ID, Pending: true, Reason: "only the primary can judge this write: it needs a rules level that this replica doesn't have in force"}
 	}
 	if booking.MayRepeatArchived(reader, w.ID, rec.Cause) {
-		rec.Result = Result{ID: w.ID, Pending: true, Reason: "it is for an archived time, and only the primary can tell whether it repeats a write that was archived"}
+		rec.Result = Result{ID: w.ID, Pending: true, Reason: "only the primary can tell whether it repeats a write that has been archived"}
 	}
 	if why := sv.db.upgradeNeeded(); why != "" && sv.db.log.Stopped() != nil {
 		rec.Reason = strings.TrimSuffix(why+"; "+rec.Reason, "; ")

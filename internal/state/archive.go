@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -44,61 +45,85 @@ func (s Season) Archives(slots []Slot) bool {
 // Base returns the commit of the base that the tables started from, or zero if they have forgotten nothing.
 func (t *Tables) Base() uint64 { return t.forgotten.commit }
 
+// A Likelihood is an answer that is sure only if it is No.
+type Likelihood uint8
+
+const (
+	No Likelihood = iota
+	Maybe
+	Likely
+)
+
 // Forgot implements Reader.
-func (v *view) Forgot(id string) bool { return v.forgotten.mayHave(id) }
+func (v *view) Forgot(id string) Likelihood { return v.forgotten.has(id) }
 
 // standInForForgotten gives a record to an id that a duplicate or a conflict shows to be taken. Its
 // commit is not known, so it gets that of the base, where the log has another id.
 func (t *Tables) standInForForgotten(c *change) {
-	if c.Outcome.Repeats() && !t.record(c.key).is(known) && t.Forgot(c.id) {
+	if c.Outcome.Repeats() && !t.record(c.key).is(known) && t.Forgot(c.id) != No {
 		t.setRecord(c.key, record{order: uint32(t.Base()), bits: known})
 	}
 }
 
-// A sketch is all that is left of the ids that a base leaves out. It has a fixed size, so it can only
-// say that an id is surely not one of them. It never changes once the base has been loaded.
+// A sketch is all that is left of the ids that a base leaves out. It has a fixed size, so it is sure
+// only when it says that an id is not one of them. It never changes once the base has been loaded.
 //
 // An id has a few cells, chosen by its client if it is a CLIENT:COUNTER, and each is above the
 // counter. Other ids count as 0, so however many there are, they cast no doubt on a higher counter.
 type sketch struct {
 	commit uint64
 	cells  []uint32 // nil if no id was left out
+	// So few cells are above crowded that chance hardly ever puts all of an id's there.
+	crowded uint32
 }
 
 const (
-	sketchCells  = 1 << 16
-	sketchProbes = 4 // each takes 16 bits of one hash
+	sketchCells  = 1 << 18
+	sketchProbes = 4
+	sketchSparse = sketchCells / 10 // which errs for one client in 10,000
 )
 
-func sketchPlace(id string) (hash uint64, height uint32) {
+// cellsOf returns an id's cells, and how high it would raise them.
+func cellsOf(id string) (cells [sketchProbes]uint32, height uint32) {
+	height = 1
 	if client, counter, ok := splitID(id); ok {
-		return xxhash.Sum64String(client), uint32(min(counter+1, math.MaxUint32))
+		id, height = client, uint32(min(counter+1, math.MaxUint32))
 	}
-	return xxhash.Sum64String(id), 1
+	hash := xxhash.Sum64String(id)
+	for i := range cells {
+		cells[i] = (uint32(hash) + uint32(i)*(uint32(hash>>32)|1)) % sketchCells
+	}
+	return cells, height
 }
 
 func (s *sketch) add(id string) {
 	if s.cells == nil {
 		s.cells = make([]uint32, sketchCells)
 	}
-	hash, height := sketchPlace(id)
-	for range sketchProbes {
-		s.cells[uint16(hash)], hash = max(s.cells[uint16(hash)], height), hash>>16
+	cells, height := cellsOf(id)
+	for _, i := range cells {
+		s.cells[i] = max(s.cells[i], height)
 	}
 }
 
-func (s *sketch) mayHave(id string) bool {
+func (s *sketch) finish() {
+	if s.cells != nil {
+		s.crowded = slices.Sorted(slices.Values(s.cells))[sketchCells-sketchSparse]
+	}
+}
+
+func (s *sketch) has(id string) Likelihood {
 	if s.cells == nil {
-		return false
+		return No
 	}
-	hash, height := sketchPlace(id)
-	for range sketchProbes {
-		if s.cells[uint16(hash)] < height {
-			return false
-		}
-		hash >>= 16
+	cells, height := cellsOf(id)
+	switch {
+	case slices.ContainsFunc(cells[:], func(i uint32) bool { return s.cells[i] < height }):
+		return No
+	case height > s.crowded:
+		return Likely
 	}
-	return true
+	return Maybe
 }
 
 func (t *tape) season(s *Tables) {
@@ -106,6 +131,7 @@ func (t *tape) season(s *Tables) {
 	t.long(&s.season.Commit)
 	t.text(&s.season.ID)
 	t.long(&s.forgotten.commit)
+	word(t, &s.forgotten.crowded)
 	var cells []byte
 	for _, height := range s.forgotten.cells {
 		cells = binary.AppendUvarint(cells, uint64(height))

@@ -119,6 +119,7 @@ func (t *Tables) baseHead(kept keyFlags) []byte {
 			}
 		}
 	}
+	head.forgotten.finish()
 	var out bytes.Buffer
 	tape := &tape{out: bufio.NewWriter(&out)}
 	tape.head(&head)

@@ -38,9 +38,8 @@ type Reader interface {
 	ServiceWindows(resource string) []*ServiceWindow
 	// Season returns the last archive that is committed, or zero.
 	Season() Season
-	// Forgot reports whether an id may be one that an archive has taken from this replica. It can
-	// be wrong only by saying yes, and never says so at a voter.
-	Forgot(id string) bool
+	// Forgot says whether an archive has taken an id from this replica. At a voter it is always No.
+	Forgot(id string) Likelihood
 	// Sum returns a hash of the fleet and its calendars that doesn't depend on how they came about.
 	Sum() uint64
 

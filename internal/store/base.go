@@ -161,6 +161,16 @@ func (bs *Bases) Adopt() error {
 	return asDamage(h.kv.Commit(edits))
 }
 
+// Reclaim gives the space below the floor back to the disk. Pebble would wait for more writes to do so.
+func (bs *Bases) Reclaim() (err error) {
+	if kv, ok := bs.h.kv.(*pebbleKV); ok {
+		at := uint64(bs.floor.Commit)
+		err = errors.Join(kv.compact(key(segmentPrefix), key(segmentPrefix, at+1)), kv.compact(key(bodiesPrefix), key(bodiesPrefix, at+1)),
+			kv.compact(key(partPrefix), key(partPrefix, at)))
+	}
+	return asDamage(err)
+}
+
 // Part returns a part of a base that was whole and durable. It reports false if a later one has replaced that.
 func (bs *Bases) Part(id wire.BaseID, index uint32) (p wire.Part, ok bool, err error) {
 	packed, err := get(bs.h.kv, partKey(id, index))

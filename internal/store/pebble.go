@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -168,6 +169,16 @@ func (kv *pebbleKV) Commit(edits []Edit) error {
 		kv.guard.fail(err)
 	}
 	return err
+}
+
+func (kv *pebbleKV) compact(from, to string) error {
+	kv.closing.RLock()
+	defer kv.closing.RUnlock()
+	db := kv.db
+	if db == nil {
+		return errClosed
+	}
+	return kv.guard.do(func() error { return db.Compact(context.Background(), []byte(from), []byte(to), false) })
 }
 
 // What Pebble adds to an edit, and what it and the tally add to a batch.

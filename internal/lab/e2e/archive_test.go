@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,22 +23,21 @@ const flightsArchived = 3000
 
 var seasonEnd = afternoon.Add(flightsArchived * time.Hour)
 
-func (l *lab) archive(at string, before time.Time) {
+// archive returns the commit of its write.
+func (l *lab) archive(at string, before time.Time) uint64 {
 	l.t.Helper()
-	l.user(at).expect("archive --yes --before "+before.Format(time.RFC3339), 0, "is archived")
+	output, err := l.user(at).command("archive --json --yes --before " + before.Format(time.RFC3339)).Output()
+	var r client.Result
+	l.must(errors.Join(err, json.Unmarshal(output, &r)))
+	l.expect(r, "committed applied")
+	return r.Commit
 }
 
-// awaitForgotten waits until replicas serve reads from the base of the last archive.
-func (l *lab) awaitForgotten(before time.Time, names ...string) {
+// awaitForgotten waits until replicas serve reads from the base of an archive.
+func (l *lab) awaitForgotten(archive uint64, names ...string) {
 	l.t.Helper()
-	var last uint64
-	for entry, err := range l.at("voter-1").Results(l.t.Context(), 0, client.PageSize(10_000)) {
-		if l.must(err); strings.HasPrefix(entry.Result.ID, "auto.") && entry.Result.Outcome == client.Applied {
-			last = entry.Commit
-		}
-	}
 	for _, name := range names {
-		l.awaitStatus(name, "in the new season", func(s client.Status) bool { return s.Ready && s.Floor == last && s.ArchivedBefore.Equal(before) })
+		l.awaitStatus(name, "in the new season", func(s client.Status) bool { return s.Ready && s.Floor == archive })
 	}
 }
 
@@ -93,8 +93,8 @@ func TestArchivedBookingsLeaveLaptopsAndStayAtVoters(t *testing.T) {
 
 	l.user(campLaptop).expect("archive --before 2999-01-01", 2, "can't be undone")
 	stop := l.keepWriting(campLaptop, "busy") // it is refused nothing meanwhile
-	l.archive(campLaptop, end)
-	l.awaitForgotten(end, campServer, campLaptop)
+	closed := l.archive(campLaptop, end)
+	l.awaitForgotten(closed, campServer, campLaptop)
 	l.expectOnceAtVoter(stop()...)
 	eventually(t, func() error {
 		if left := bytesIn(folder); left > full/10 {
@@ -108,7 +108,7 @@ func TestArchivedBookingsLeaveLaptopsAndStayAtVoters(t *testing.T) {
 
 	expectNewSeason := func(name string) {
 		t.Helper()
-		l.awaitForgotten(end, name)
+		l.awaitForgotten(closed, name)
 		l.expectArchived(name, flights[0].ID)
 		l.expectNoWrite(name, "e41:999999", "an archive")
 		if b, err := l.at(name).Booking(t.Context(), live.ID); err != nil || b.Note != live.Book.Note || len(b.Slots) != 1 {
@@ -160,8 +160,7 @@ func TestLateWritesAndRetriesAfterAnArchive(t *testing.T) {
 	flights, office, camp := bookFlights("e41", flightsArchived+2), l.at("voter-1"), l.at(campServer)
 	uuid, cancelled := bookTender("6f1c2a9e-5b7d-4c3a-9e21-0d8f4b6a7c55"), flights[flightsArchived]
 	l.submitAll(office, append(slices.Clone(flights), uuid, cancelOf("desk:1", cancelled.ID)))
-	l.archive("voter-1", seasonEnd)
-	l.awaitForgotten(seasonEnd, campServer)
+	l.awaitForgotten(l.archive("voter-1", seasonEnd), campServer)
 
 	later := flightAt("", seasonEnd.Add(100*time.Hour)).Book.Needs
 	for i, late := range []client.Write{
@@ -177,7 +176,7 @@ func TestLateWritesAndRetriesAfterAnArchive(t *testing.T) {
 
 	// The voter knows a retry at once. The camp takes a copy, and the primary finds it a duplicate.
 	l.expect(l.submit(office, flights[0]), "committed booked H-1/0")
-	for _, retry := range []client.Write{flights[0], uuid} {
+	for _, retry := range []client.Write{flights[0], uuid, cancelled} {
 		l.expect(l.submit(camp, retry), "tentative pending")
 	}
 	for _, retry := range []client.Write{flights[0], uuid, cancelled} {
@@ -220,14 +219,14 @@ func TestLaptopThatSleptThroughArchivesLosesNoWrite(t *testing.T) {
 	office := l.at("voter-1")
 	l.submitAll(office, append(bookFlights("e41", flightsArchived+1000), flightAt("desk:1", taken)))
 	l.archive("voter-1", seasonEnd)
-	l.archive("voter-1", lastEnd)
+	closed := l.archive("voter-1", lastEnd)
 	l.must(l.Heal("camp-1"))
 	l.start(campServer)
-	l.awaitForgotten(lastEnd, campServer)
+	l.awaitForgotten(closed, campServer)
 
 	// The server no longer has the commits that the laptop lacks.
 	l.start(campLaptop)
-	l.awaitForgotten(lastEnd, campLaptop)
+	l.awaitForgotten(closed, campLaptop)
 	l.expectOnceAtVoter(asleep...)
 	for id, want := range map[string]string{"h7:1": "committed booked H-1/0", "h7:2": "committed booked H-1/0", "h7:3": "committed rejected", "h7:4": "committed rejected"} {
 		l.expect(l.final(laptop, id), want)

@@ -137,7 +137,7 @@ func (p *process) replayReceipts() (plainState, bayou.Vector) {
 	if view.Receipts() == 0 {
 		t := p.reference.Fork() // and no overlay
 		return plainState{t, func(c bayou.CSN, w *bayou.Write, result string) {
-			must(t, t.Apply(uint64(c), uint64(w.Stream), w.Seq, w.ID, result))
+			must(t, t.Apply(uint64(c), uint64(w.Stream), w.Seq, w.ID, whileTentative(w, result)))
 		}}, have
 	}
 	p.world.tally["views with receipts"]++

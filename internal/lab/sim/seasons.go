@@ -9,6 +9,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -91,7 +92,7 @@ func (p *process) mayLack(id string) bool {
 // hasOrForgot reports whether a view has a write, or rightly says that it may have forgotten it.
 func (p *process) hasOrForgot(view state.Reader, id string) bool {
 	_, ok := view.Lookup(id)
-	return ok || p.mayLack(id) && view.Forgot(id)
+	return ok || p.mayLack(id) && view.Forgot(id) != state.No
 }
 
 // passFloor runs before the commits that a replica has just applied are checked.
@@ -113,6 +114,17 @@ func (p *process) firstReference() *state.Tables {
 	return p.world.ledger.seasons[p.viewed].base.Fork()
 }
 
+// whileTentative takes its effect from an archive, which closes nothing until it commits.
+func whileTentative(w *bayou.Write, result string) string {
+	if booking.OpOf(w.Body) != booking.Archive {
+		return result
+	}
+	var r state.Result
+	must(w, r.Decode(result))
+	r.Effects = nil
+	return r.Encode()
+}
+
 // startAgain does so by way of a crash, which is the harder case.
 func (p *process) startAgain() {
 	if p.leaving {
@@ -123,7 +135,7 @@ func (p *process) startAgain() {
 	}
 	p.after(p.lag(), func() {
 		p.machine.crash()
-		p.world.after(p.world.between(ms, 300*ms), p.machine.start)
+		p.machine.start()
 	})
 }
 
