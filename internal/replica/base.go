@@ -45,7 +45,7 @@ func (e *env) lacksBase(t *state.Tables) bool {
 
 // conclude starts the work that an archive calls for.
 func (a *archivist) conclude() {
-	if at := a.db.archived; at != nil {
+	if at := a.db.archived; at != nil && a.db.space == Plenty {
 		a.db.archived = nil
 		level := a.db.rules.Level(at.Tables)
 		a.out.start(Job{Lane: SavingCheckpoint, Run: func(emit func(Input) bool) error { return a.makeBase(at, level, emit) }})

@@ -242,7 +242,7 @@ func (db *database) commit(b bayou.Block) (fresh bayou.Block, err error) {
 	}
 	if fresh.Seal.EndsSegment {
 		db.checkpointIfDue()
-		if t := db.log.Tables(); bayou.CSN(t.Season().Commit) == fresh.Last() && db.lacksBase(t) && db.space == Plenty {
+		if t := db.log.Tables(); bayou.CSN(t.Season().Commit) == fresh.Last() && db.lacksBase(t) {
 			db.archived = new(db.log.Checkpoint())
 		}
 	}

@@ -93,7 +93,7 @@ func (sv *Service) Record(s *Session, view View, id string) (Record, error) {
 			sv.rebaser.want()
 		}
 		err = &BehindError{Missing: "a result for that write: it is here, but has yet to be executed"}
-	case v.Forgot(id) != state.No && w == nil:
+	case v.Forgot(id) == state.Likely, v.Forgot(id) == state.Maybe && w == nil:
 		err = ErrArchived
 	}
 	sv.told(s, &rec.Result)
