@@ -119,6 +119,8 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | Any link could sign a crew out, or in under another's name, who would then own its bookings | the page took a token or a code from its address without asking | review, then `TestALinkReplacesNobodysTokenUnasked` | ea12cf7 |
 | Any web page could shut sign-in for whoever opened it | a form's POST needs no preflight, and its wrong codes counted against the visitor's address | review, then `TestOtherSitesCannotUseUpSignInGuesses` | ea12cf7 |
 | An import at a cut-off replica returned a unit to service by moving it | it sent all of the resource; it now sends a `move` | review, then `TestImportThatMovesAResourceUndoesNoChangeOfService` | 37c94fb |
+| A crew whose retry was answered `pending` was never told its result (P9) | the second copy recorded the first one's result as shown, but its answer was looked up only once it was on disk, when the view might have fallen behind. [The answer is now the one that is recorded](shown.md#retries) | simulation seed 332598 with owners, at b603f80, then `TestARetryIsGivenTheAnswerThatItsCopyRecords` and `TestARetryThatMeetsOnlyItsResult` | with those tests |
+| A returning camp showed a booking as rejected, and listed no change (P9) | the receipt of a `seen` says only that the owner knows the booking as it stands. The book was another site's, and was replayed after that receipt with another result. Such a notice is now unsure until the log comes | simulation seed 443385 with owners, at 28f1218, then `TestASeenThatComesAheadOfTheLogHidesNoChange` | with that test |
 
 ## Known, and not fixed
 
@@ -128,10 +130,9 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
   [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
 - **An earlier amend or put can undo a later one of its session, if the session names more than 64 streams in between.** That takes writes at as many starts of replicas, while the earlier write still waits.
   Three of four 30-minute `torture` runs did it, 5 to 83 times. A write has room for 64 names, and release 0.1.0 refuses more, so a mend needs a rules level.
-- **A retry at a second replica can be answered `pending` and get no change afterwards (P9).** Its body records the first copy's result as shown, but the answer is looked up only once it is on disk, and by then the view may have fallen behind.
-  Simulation seed 332598 with `--owners` shows it at b603f80, and it takes some thousands of seeds to meet. We tried to fix the answer at acceptance (e9b1f56), and took that back (28f1218):
-  the answer could then claim a cover that the second copy did not record, and changes of the first copy's result went untold.
-- Simulation seeds 443385 with `--owners` (P9) and 425578 with `--thief` (P5) fail at 28f1218, and are not diagnosed.
+- **A retry at a second replica can be answered `pending` and get no change afterwards (P9), if its first copy was never seen there, and commits while the second is being saved.**
+  The second has recorded an answer by then, which may no longer be given, and a replica that is not a voter can't tell whether the commit is the same write. A read or an event stream gives the result.
+- Simulation seed 425578 with `--thief` (P5) fails at 28f1218, and is not diagnosed.
 - Two corners of changes and receipts were found by reading, and have no test yet. A stale `seen` still counts if its amend was booked, and committed after a later amend that was rejected.
   And receipts from a voter that is revoked while they spread can leave a camp's views different until the log arrives.
 - An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.

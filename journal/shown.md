@@ -20,6 +20,20 @@ A write used to be signed, saved, and only then executed. So the log could not s
 - **A batch has a budget** of 15 ms and 10 µs a write, in counted work. One write may cost 150 ms, so 10,000 of them can't be decided under the lock. The rest are answered `pending`.
 - **The result is reused.** The view takes the result that the rules have just given, so a plain write is still decided once. One with `keep` is checked a second time, and any book or amend is once there are holds.
 
+## Retries
+
+A retry follows the same rule: **the answer that is given is the one that is recorded.** `offers.repeat` puts the first copy's present result into a body, or `pending` if the replica has none to give.
+If that leaves the body of the replica's own copy as it is, that copy stands for the retry. Otherwise there is a new one. Either way the answer is fixed then.
+
+A retry's answer used to be looked up once it was on disk, and three special cases tried to foresee what that would find. They missed a view that fell behind in between (simulation seed 332598 with owners, at b603f80).
+The first mend fixed the answer at acceptance and changed nothing else, and we took it back (28f1218). Two more things were needed:
+
+- **A new copy claims no cover.** Either copy may commit first, and only the first was judged against the hold.
+- **Event streams repeat the result after an answer that was another copy's.** They follow writes, and which copy comes first in the view can change at any time.
+
+The simulation's owners used to forget a booking after a retry that was answered `pending` with no record. Once they stopped, 2 runs of 400 failed: the first copy committed while the second was being saved,
+and a replica with only the result could no longer tell that it was the same write. It now remembers which write it had compared. A first copy that it [never saw](bugs.md#known-and-not-fixed) can still do that.
+
 ## Wrong guesses
 
 - `keep` was first to be a field of the request, like a note. But clients set it unless told not to, so every booking would have been `above_level` until the cluster was upgraded.

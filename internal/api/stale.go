@@ -58,8 +58,8 @@ func (s *Server) serves(session replica.Session, view replica.View) bool {
 	return s.Node.Read(noWait, &session, view, func(state.Reader) {}) == nil
 }
 
-// predict marks the answer as stale if the replica is behind the session that the client sent. New
-// writes have been answered all the same, and it does that for the retries.
+// predict marks the answer as stale if the replica is behind the session that the client sent. Most
+// writes have been answered all the same, and it does that for the retries that record no answer.
 func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submission, results []replica.Result) {
 	if !s.Node.Status().Ready || s.serves(sent, replica.Tentative) {
 		return
@@ -78,7 +78,7 @@ func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submissio
 		if isBehind(err) {
 			break
 		}
-		if err == nil && isRecordOf(&record, sub) && (record.Commit != 0 || record.Name != results[i].Unshown) {
+		if err == nil && isRecordOf(&record, sub) && (record.Commit != 0 || !results[i].Unshown) {
 			record.Queued = results[i].Queued
 			results[i] = record.Result
 		}

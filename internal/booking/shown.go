@@ -189,20 +189,23 @@ func AsPending(body string, inForce release.Level) string {
 	return body
 }
 
-// AsAnswered returns a retry's body that records the tentative result of its first copy, with which it
-// will be answered. It also reports whether that is not what the body had recorded before.
-func AsAnswered(body, result string) (recorded string, differs bool) {
+// AsAnswered returns a retry's body that records the tentative result of its first copy, or nothing if it
+// can't. It also returns the hold that the answer may claim. A body keeps a cover that still stands, but gets
+// no new one: either copy may commit first, and this one was never judged against the hold.
+func AsAnswered(body, result string) (recorded, coveredBy string) {
 	var req Request
 	var res state.Result
-	if req.Decode(body) != nil || res.Decode(result) != nil || !req.Op.books() || len(res.Slots()) > 0 && !req.CouldFill(res.Slots()) {
-		return body, false
+	if req.Decode(body) != nil || res.Decode(result) != nil || len(res.Slots()) > 0 && !req.CouldFill(res.Slots()) {
+		return "", ""
 	}
-	differs = req.Shown.Known && !state.SameSlots(req.Shown.Slots, res.Slots())
+	if s := &req.Shown; s.Known && slices.Equal(s.Slots, res.Slots()) && (s.Cover.Hold == "" || s.Cover.Hold == res.CoveredBy()) {
+		return body, s.Cover.Hold
+	}
 	req.Shown = Shown{Known: true, Slots: res.Slots(), Cause: res.Cause}
-	if longer := req.Encode(); len(longer) <= BodyMax || Check(longer) == nil {
-		return longer, differs
+	if recorded = req.Encode(); len(recorded) > BodyMax && Check(recorded) != nil {
+		return "", ""
 	}
-	return body, false
+	return recorded, ""
 }
 
 // Shows reports whether books and amends record their answers at this level.

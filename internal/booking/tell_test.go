@@ -210,6 +210,24 @@ func TestChanges(t *testing.T) {
 	}
 }
 
+// The book is another site's, so it has no receipt here, and is replayed after that of the seen.
+func TestASeenThatComesAheadOfTheLogHidesNoChange(t *testing.T) {
+	s, camp := newTelling(t), newTelling(t)
+	book := asking("", "A", "pending")
+	s.write(t, "a:1", book)
+	seen := s.write(t, "a:2", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}})
+	s.expect("")
+
+	camp.dispatch("d:1", "", "A") // a missing commit has cancelled it
+	o := camp.Overlay()
+	o.ApplyEarly(90, 2, 1, "a:2", seen.Encode())
+	result, _ := camp.rules.Decide(o, camp.accept("a:1", book))
+	o.Apply(3, 1, "a:1", result)
+	if changes := anasChanges(o); len(changes) != 1 || changes[0].Kind != state.Lost {
+		t.Errorf("ana takes a:1 to hold A, the view has it rejected, and the changes are %+v", changes)
+	}
+}
+
 func TestNothingIsToldAtLevelOne(t *testing.T) {
 	s := newTelling(t)
 	s.rules.FirstLevel = 1

@@ -67,10 +67,4 @@ func dependsOn(booking string) string {
 // CantTellYet is why a write queues at a replica that can't decide it now.
 const CantTellYet = "this replica can't tell yet whether it depends on writes that are waiting"
 
-// MayBeCovered reports whether a write was answered as covered, or as pending, which can hide an earlier copy that was.
-func MayBeCovered(committed state.Reader, w *bayou.Write) bool {
-	var req Request
-	return req.Decode(w.Body) == nil && (req.Shown.Cover.Hold != "" || req.Shown.Pending && committed.HoldCount() > 0)
-}
-
 func (o Op) mayBeUrgent() bool { return o.books() || o == Cancel }

@@ -5,9 +5,9 @@ import (
 	"emberline/internal/booking"
 )
 
-// A write is answered before it is signed, because a book or an amend carries what its crew was
-// shown. So the view must be ready when the write is accepted, and the answer is fixed from then on,
-// unless the write commits before it is given.
+// The answer that a book or an amend is given is the one that its copy records. So a write is answered
+// before it is signed, and the answer is fixed from then on, unless the write commits before it is given.
+// A retry is no different: an earlier copy can stand for it only if that records the very same answer.
 
 const (
 	// An offer's work is counted as the rules count it, in units of 100 ns. Ordinary writes take a
@@ -55,27 +55,23 @@ func (sv *Service) Replaying(s *Session) bool {
 // Lacks reports whether a write would be answered as pending because the replica is behind its session.
 func (sv *Service) Lacks(s *Session) bool { return !sv.holds(s) }
 
-// hasDrifted reports whether a tentative write's result is no longer the one that it was shown. Its first
-// answer may have been lost, so a retry must then be accepted anew, to record what the crew is told.
-func (sv *Service) hasDrifted(w *bayou.Write) bool {
-	if !booking.WantsShown(w.Body, sv.db.level()) || !sv.start.ready || !sv.db.view.Look() {
-		return false
+// repeat answers a book or an amend whose id is taken with the result of its first copy, and returns the
+// body with that answer in it. A body that records it already comes back as it is. A final result needs no record.
+func (o *offers) repeat(id, body string) (recorded string, answer Result) {
+	db := o.sv.db
+	if o.open && booking.WantsShown(body, db.level()) {
+		first, err := o.sv.record(db.view.Tentative(), id)
+		switch same, _ := o.sv.matches(body, first.kept, first.result); {
+		case err != nil || !same || first.Pending: // Results has the error or the conflict
+		case first.Commit != 0:
+			return body, first.Result
+		default:
+			if recorded, first.CoveredBy = booking.AsAnswered(body, first.result); recorded != "" {
+				return recorded, first.Result
+			}
+		}
 	}
-	first, ok := sv.db.view.Tentative().Lookup(w.ID)
-	if !ok || first.Commit != 0 {
-		return false
-	}
-	_, result := sv.db.view.Execution(first.Depth)
-	_, differs := booking.AsAnswered(w.Body, result)
-	return differs
-}
-
-// mustRecordPending reports whether a retry is about to be answered as pending, though its first copy may
-// say that it was shown a result. It too must be accepted anew, or the crew would never be told that result.
-func (sv *Service) mustRecordPending(s *Session, sub Submission, prior priorCopy) bool {
-	level := sv.db.level()
-	recorded := prior.tentative != nil && booking.AsPending(prior.tentative.Body, level) == prior.tentative.Body
-	return prior.same && !recorded && booking.WantsShown(sub.Body, level) && !sv.canOffer(s, sub.StaleOK)
+	return booking.AsPending(body, db.level()), Result{}
 }
 
 // accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.
@@ -85,13 +81,10 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 		return accept(booking.AsPending(body, db.level())), Result{}
 	}
 	began, view := o.sv.Now(), db.view.Next()
-	if first, taken := view.Lookup(id); taken {
-		if first.Commit == 0 && booking.WantsShown(body, db.level()) {
-			_, result := db.view.Execution(first.Depth)
-			body, _ = booking.AsAnswered(body, result)
-		}
+	if _, taken := view.Lookup(id); taken {
+		body, answer := o.repeat(id, body)
 		defer db.view.Look()
-		return accept(body), Result{} // the answer is that of the first copy
+		return accept(body), answer
 	}
 	body, result, work := db.rules.Offer(view, &bayou.Write{Name: name, ID: id, Body: body}, o.reach)
 	took := o.sv.Now() - began
@@ -117,22 +110,10 @@ func (o *offers) preview(sub Submission) (result string) {
 }
 
 // Answered reports whether the ith write was answered as it was accepted.
-func (t *Ticket) Answered(i int) bool { return t.answer(i).ID != "" }
+func (t *Ticket) Answered(i int) bool { return t.answers[i].ID != "" }
 
-func (t *Ticket) answer(i int) Result {
-	if !t.fresh(i) {
-		return Result{}
-	}
-	return t.answers[t.copies[i].Seq-t.before.Seq-1]
-}
-
-// fresh reports whether the ith write was new to the replica.
-func (t *Ticket) fresh(i int) bool {
-	return t.copies[i].Stream == t.before.Stream && t.copies[i].Seq > t.before.Seq
-}
-
-// unshown reports whether a write was accepted with no record of an answer, although the level
-// calls for one. To answer it with slots would promise what keep and holds can't honour.
-func (t *Ticket) unshown(i int, rec *Record) bool {
-	return !t.waited && rec.Commit == 0 && t.fresh(i) && rec.Name == t.copies[i] && booking.WantsShown(t.subs[i].Body, t.level)
+// unshown reports whether the ith write is recorded as pending. To answer it with tentative slots
+// would promise what keep and holds can't honour.
+func (t *Ticket) unshown(i int) bool {
+	return !t.Answered(i) && booking.WantsShown(t.subs[i].Body, t.level)
 }

@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"emberline/internal/antientropy"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -55,6 +60,112 @@ func TestARetryThatIsAnsweredAsPendingIsRecordedSo(t *testing.T) {
 	for range 2 {
 		if ticket := g.submit(&Session{Commit: 900}, sub); g.db.log.Uncommitted() != 2 || ticket.Answered(0) {
 			t.Fatalf("after a retry that is told nothing, the log has %d waiting writes, not 2", g.db.log.Uncommitted())
+		}
+	}
+}
+
+// through returns the request as the replica with this key would have it from a client.
+func through(via byte, r booking.Request) Submission {
+	r.By = state.Author{Name: "ada", Rights: state.Admin, Via: state.Credential{ID: state.KeyID{via}}}
+	return Submission{ID: "new", Body: r.Encode()}
+}
+
+// acknowledged returns the answer to a ticket's write, and what the newest copy says that it was shown.
+func (g *rig) acknowledged(ticket *Ticket) (Result, booking.Shown) {
+	var results []Result
+	var copy booking.Request
+	var err error
+	g.call(func() { results, _, err = g.service.Results(new(Session), ticket) })
+	g.must(errors.Join(err, copy.Decode(g.db.log.FindTentative("new").Body)))
+	return results[0], copy.Shown
+}
+
+func TestARetryIsGivenTheAnswerThatItsCopyRecords(t *testing.T) {
+	behind := func() *Session { return &Session{Commit: 900} }
+	for name, c := range map[string]struct {
+		first   *Session
+		via     byte
+		copies  int
+		covered bool
+	}{
+		"at the same replica":    {new(Session), 1, 1, true},
+		"at a second replica":    {new(Session), 2, 2, false},
+		"after a pending answer": {behind(), 1, 2, false},
+	} {
+		g := laptopAfter(t, holdOfT14)
+		g.submit(c.first, through(1, bookingT14))
+		for range 2 {
+			ticket := g.submit(new(Session), through(c.via, bookingT14))
+			ticket.needs = *behind() // as if the view fell behind while the copy was being saved
+			answer, shown := g.acknowledged(ticket)
+			if answer.Pending || !shown.Known || !slices.Equal(answer.Slots, shown.Slots) || answer.CoveredBy != shown.Cover.Hold {
+				t.Errorf("%s: the answer is %+v, and the record %+v", name, answer, shown)
+			}
+			if n := g.db.log.Uncommitted(); n != c.copies || (answer.CoveredBy != "") != c.covered {
+				t.Errorf("%s: there are %d copies, and the cover is %q", name, n, answer.CoveredBy)
+			}
+		}
+	}
+}
+
+func TestASecondCopyThatIsRecordedAsPendingStaysSo(t *testing.T) {
+	g := laptopAfter(t)
+	g.submit(new(Session), through(1, bookingT14))
+	ticket := g.submit(&Session{Commit: 900}, through(2, bookingT14))
+	ticket.blind, ticket.needs = false, Session{} // as if the view caught up while the copy was being saved
+	if answer, shown := g.acknowledged(ticket); !answer.Pending || !shown.Pending {
+		t.Errorf("the answer is %+v, and the record %+v", answer, shown)
+	}
+}
+
+// A camp gets results without their requests, so it can't tell a retry from a different write.
+func TestARetryThatMeetsOnlyItsResult(t *testing.T) {
+	for _, seenWaiting := range []bool{false, true} {
+		g, primary := newLaptop(t), newTestPrimary()
+		commit := func() {
+			for _, b := range primary.commitAll() {
+				g.commit(b)
+			}
+			g.pass(time.Minute, nil)
+		}
+		primary.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
+		commit()
+		if first := primary.Accept("new", through(1, bookingT14).Body, time.Unix(1e9, 0)); seenWaiting {
+			g.call(func() { must(g.db.log.Receive(new(bayou.Peer), []*bayou.Write{first})) })
+		} else {
+			commit()
+		}
+		ticket := g.submit(new(Session), through(2, bookingT14))
+		commit()
+		if answer, shown := g.acknowledged(ticket); answer.Pending != shown.Pending || answer.Pending == seenWaiting {
+			t.Errorf("the answer is %+v, and the record %+v", answer, shown)
+		}
+	}
+}
+
+// A stream may tell of a change before the acknowledgement, which has the older result, has been sent.
+func TestAnAnswerThatWasOvertakenIsFollowedByTheChangeAgain(t *testing.T) {
+	for _, vias := range [][]byte{{1}, {1, 1}, {1, 2}} {
+		g, primary := newLaptop(t), newTestPrimary()
+		commit := func(id string, r booking.Request) {
+			primary.Accept(id, byAdmin(r), time.Unix(1e9, 0))
+			for _, b := range primary.commitAll() {
+				g.commit(b)
+			}
+			g.pass(time.Minute, nil)
+		}
+		commit("put", putOfT14)
+		var ticket *Ticket
+		for _, via := range vias {
+			ticket = g.submit(new(Session), through(via, bookingT14))
+		}
+		view, cursor := g.db.view, g.service.Cursor()
+		commit("rival", bookingT14)
+		view.Look()
+		_, cursor, _ = view.Changed(cursor, "")
+		answer, _ := g.acknowledged(ticket)
+		if news, _, _ := view.Changed(cursor, ""); answer.Outcome != state.Booked || len(news) != 1 {
+			t.Errorf("by way of %v, %d changes follow the answer %+v", vias, len(news), answer)
 		}
 	}
 }

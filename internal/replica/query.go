@@ -32,9 +32,9 @@ type Result struct {
 	Reason    string
 	Conflicts []bayou.CSN // different writes that were accepted blind under the same ID
 	Queued    string      // why a write that was to be urgent waits its turn; only in its acknowledgement
-	// Unshown names a write that has just been accepted with no record of an answer. Keep and holds
-	// could not honour its tentative result, so its acknowledgement must stay pending.
-	Unshown bayou.Name
+	// Unshown is set in the acknowledgement of a write that is recorded as pending. Keep and holds
+	// could not honour its tentative result, so it must stay pending.
+	Unshown bool
 
 	name bayou.Name // of the write that has the ID
 }

@@ -64,7 +64,7 @@ func (sv *Service) priorCopy(sub Submission) (prior priorCopy, err error) {
 		_, prior.differs = sv.matches(sub.Body, bayou.Request{Body: w.Body}, "")
 		// Another replica's copy is not enough to acknowledge: a thief can take his back, by
 		// having another write committed under its name.
-		if !prior.differs && booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via && !sv.hasDrifted(w) {
+		if !prior.differs && booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via {
 			prior.tentative, prior.same = w, true
 		}
 	}
@@ -105,8 +105,8 @@ func repeatsIn(history *store.History) bayou.Repeats {
 func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result, error) {
 	sub, own := ticket.subs[i], ticket.copies[i]
 	rec, err := sv.record(reader, sub.ID)
-	if err == nil && ticket.unshown(i, &rec) {
-		return Result{ID: sub.ID, Pending: true}, nil
+	if rec.Commit == 0 && !rec.Pending && !ticket.waited && ticket.unshown(i) {
+		rec.Result = Result{ID: sub.ID, Pending: true, Unshown: true}
 	}
 	if err != nil || rec.Name == own {
 		return rec.Result, err
@@ -120,25 +120,8 @@ func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result,
 	switch {
 	case differs || lost.Commit != 0:
 		return lost, nil
-	case same || committed: // the primary has found it a duplicate
+	case same || committed || rec.Name == ticket.answers[i].name: // or the primary has found it so, or the acceptance did
 		return rec.Result, nil
 	}
 	return Result{ID: sub.ID, Pending: true}, nil // only the primary can tell
-}
-
-// copiesOf names the write that stands for each of a batch, whose new ones followed the given name.
-func copiesOf(known []priorCopy, before bayou.Name) []bayou.Name {
-	copies := make([]bayou.Name, len(known))
-	for i, prior := range known {
-		switch {
-		case prior.tentative != nil:
-			copies[i] = prior.tentative.Name
-		case prior.same:
-			copies[i] = copies[prior.first]
-		default:
-			before.Seq++
-			copies[i] = before
-		}
-	}
-	return copies
 }

@@ -26,8 +26,7 @@ var ErrDiskFull = errors.New("the disk is full")
 type Ticket struct {
 	subs       []Submission
 	copies     []bayou.Name // the write that stands for each, unless it was known to be committed
-	answers    []Result     // of those that were answered as they were accepted, by copy, after before
-	before     bayou.Name   // the last write that had been accepted here
+	answers    []Result     // of each, if it was answered as it was accepted
 	queued     string       // why an urgent write was accepted as an ordinary one
 	level      release.Level
 	answeredAt bayou.Cursor
@@ -43,17 +42,14 @@ type Ticket struct {
 func (r *Ticket) Pending() []Result {
 	results := make([]Result, len(r.subs))
 	for i, sub := range r.subs {
-		results[i] = Result{ID: sub.ID, Pending: true}
-		if r.fresh(i) && !r.Answered(i) && booking.WantsShown(sub.Body, r.level) {
-			results[i].Unshown = r.copies[i]
-		}
+		results[i] = Result{ID: sub.ID, Pending: true, Unshown: r.unshown(i)}
 	}
 	return results
 }
 
 // Submit accepts writes in order, all or none, and adds them to the session. A retry of a write
-// that is committed, or was accepted here, adds nothing to the log. The shell waits until
-// the ticket is Durable, and then answers with its Results.
+// that is committed, or was accepted here, adds nothing to the log unless it has a new answer to record.
+// The shell waits until the ticket is Durable, and then answers with its Results.
 func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 	if sv.db.space == Full {
 		return nil, ErrDiskFull
@@ -62,58 +58,91 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 	if err != nil {
 		return nil, err
 	}
-	ticket := &Ticket{subs: subs, blind: !sv.holds(s), conflicts: sv.db.conflicts, before: sv.db.log.Own(), level: sv.db.level()}
-	if sv.goesAhead(ticket, s, &known[0]) {
-		ticket.before = sv.db.log.Urgent()
-	}
-	for i := range ticket.subs {
-		if c := known[i].commit; c != 0 {
-			s.saw(c)
+	ticket := &Ticket{subs: subs, answers: make([]Result, len(subs)), blind: !sv.holds(s), conflicts: sv.db.conflicts, level: sv.db.level()}
+	for _, prior := range known {
+		if prior.commit != 0 {
+			s.saw(prior.commit)
 			ticket.history = sv.History.Mark()
 		}
-		if w := known[i].tentative; w != nil {
-			s.wrote(w.Name)
+		if prior.tentative != nil {
+			s.wrote(prior.tentative.Name)
 		}
 	}
-	fresh := make([]Submission, 0, len(subs))
-	for i, sub := range ticket.subs {
-		if known[i].first == i && sv.mustRecordPending(s, sub, known[i]) {
-			known[i].same, known[i].tentative = false, nil
-		}
-		if !known[i].same {
-			fresh = append(fresh, sub)
+	offers, last := sv.offersFor(s, subs), sv.db.log.Own()
+	for i, sub := range subs {
+		if prior := &known[i]; prior.same && prior.first == i {
+			if prior.tentative != nil {
+				sub.Body = prior.tentative.Body
+			}
+			var recorded string
+			if recorded, ticket.answers[i] = offers.repeat(sub.ID, sub.Body); recorded != sub.Body {
+				prior.same, prior.tentative = false, nil
+			}
 		}
 	}
-	if len(fresh) > 0 {
-		if ticket.answers, err = sv.accept(ticket.before, fresh, s); err != nil {
-			return nil, err
-		}
-		s.wrote(bayou.Name{Stream: ticket.before.Stream, Seq: ticket.before.Seq + uint64(len(fresh))})
+	if sv.goesAhead(ticket, &offers, &known[0]) {
+		last = sv.db.log.Urgent()
 	}
-	ticket.copies, ticket.answeredAt = copiesOf(known, ticket.before), sv.db.view.Cursor()
+	if offers.open {
+		s.saw(sv.db.view.Point().Commit)
+	}
+	if err := sv.copyInto(ticket, known, last, &offers, s); err != nil {
+		return nil, err
+	}
+	ticket.answeredAt = sv.db.view.Cursor()
 	ticket.needs = s.Clone()
 	sv.flushFor(ticket)
 	return ticket, nil
 }
 
+// copyInto gives each of a ticket's writes its copy. Those that have none yet are accepted, after the named write.
+func (sv *Service) copyInto(ticket *Ticket, known []priorCopy, last bayou.Name, offers *offers, s *Session) error {
+	fresh := make([]Submission, 0, len(known))
+	for i, sub := range ticket.subs {
+		if !known[i].same {
+			fresh = append(fresh, sub)
+		}
+	}
+	var answers []Result
+	if len(fresh) > 0 {
+		var err error
+		if answers, err = sv.accept(last, fresh, offers, s); err != nil {
+			return err
+		}
+		s.wrote(bayou.Name{Stream: last.Stream, Seq: last.Seq + uint64(len(fresh))})
+	}
+	ticket.copies = make([]bayou.Name, len(known))
+	for i, prior := range known {
+		switch {
+		case prior.first != i:
+			ticket.copies[i], ticket.answers[i] = ticket.copies[prior.first], ticket.answers[prior.first]
+		case prior.tentative != nil:
+			ticket.copies[i] = prior.tentative.Name
+		case !prior.same:
+			last.Seq++
+			ticket.copies[i], ticket.answers[i], answers = last, answers[0], answers[1:]
+		}
+	}
+	return nil
+}
+
 // goesAhead decides whether a ticket's one write is accepted as urgent, and if so marks its body. To
 // send a waiting write again as urgent makes a second copy, and the first will commit as its duplicate.
-func (sv *Service) goesAhead(ticket *Ticket, s *Session, prior *priorCopy) bool {
+func (sv *Service) goesAhead(ticket *Ticket, o *offers, prior *priorCopy) bool {
 	sub := ticket.subs[0]
-	// If another copy has to be made, that one too must go ahead, or say that it doesn't.
-	ahead := prior.tentative != nil && booking.IsUrgent(prior.tentative) && !sv.mustRecordPending(s, sub, *prior)
+	ahead := prior.tentative != nil && booking.IsUrgent(prior.tentative)
 	if !sub.Urgent || len(ticket.subs) > 1 || sv.isVoter() || ahead || sv.finalOf(sub.ID) != 0 || prior.commit != 0 {
 		return false
 	}
+	waiting := func(id string) bool { return sv.db.log.FindTentative(id) != nil && sv.finalOf(id) == 0 }
 	var view state.Reader
 	var result string
-	if o := sv.offersFor(s, ticket.subs); o.open {
+	if o.open {
 		view, result = sv.db.view.Tentative(), o.preview(sub)
-	} else if prior.tentative != nil && booking.MayBeCovered(sv.db.log.Tables(), prior.tentative) {
-		ticket.queued = booking.CantTellYet // a copy that is shown nothing can't enter the hold
+	} else if waiting(sub.ID) && sv.db.log.Tables().HoldCount() > 0 {
+		ticket.queued = booking.CantTellYet // a copy that is shown nothing can't enter a hold, where the first may have its slots
 		return false
 	}
-	waiting := func(id string) bool { return sv.db.log.FindTentative(id) != nil && sv.finalOf(id) == 0 }
 	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(sv.db.log.Tables(), view, waiting, sub.Body, result); ticket.queued != "" {
 		return false
 	}
@@ -126,7 +155,7 @@ func (t *Ticket) Queued() string { return t.queued }
 
 // accept adds new writes to the log after the named one, all or none, in signed runs. It returns their answers.
 // Each carries the session's writes elsewhere that have yet to commit, so that those can't undo it.
-func (sv *Service) accept(last bayou.Name, subs []Submission, s *Session) (answers []Result, err error) {
+func (sv *Service) accept(last bayou.Name, subs []Submission, offers *offers, s *Session) (answers []Result, err error) {
 	log, level, signer, begin := sv.db.log, sv.db.level(), sv.signer, sv.db.log.Accept
 	if last == log.Urgent() {
 		signer, begin = sv.urgent, log.AcceptUrgent
@@ -138,10 +167,7 @@ func (sv *Service) accept(last bayou.Name, subs []Submission, s *Session) (answe
 			return nil, err
 		}
 	}
-	writes, answers, offers := make([]*bayou.Write, len(subs)), make([]Result, len(subs)), sv.offersFor(s, subs)
-	if offers.open {
-		s.saw(sv.db.view.Point().Commit)
-	}
+	writes, answers := make([]*bayou.Write, len(subs)), make([]Result, len(subs))
 	for i, sub := range subs {
 		body := booking.Accepted(booking.WithHints(sub.Body, level), sv.Self.Site, after)
 		last.Seq++
@@ -202,21 +228,26 @@ func (sv *Service) OweResults(ticket *Ticket) {
 // waits for. It takes about 100 ms.
 const firstReplayAwaitedMax = 32_768
 
-// Results returns the results of a ticket's writes. A new write has the answer that it was accepted
-// with, unless it has committed since. Any other is pending if the replica is behind the client;
+// Results returns the results of a ticket's writes. A write has the answer that it was accepted
+// with, unless it has committed since. One that had none is pending if the replica is behind the client;
 // then soon is set if a replay in progress will mend that.
 func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon bool, err error) {
 	results = ticket.Pending()
 	var view state.Reader // opened when it is first needed
 	behind := ticket.blind
 	for i, sub := range ticket.subs {
-		if answer := ticket.answer(i); answer.ID != "" {
-			if results[i] = answer; sv.commitOf(sub.ID) != 0 {
+		if ticket.Answered(i) {
+			switch results[i] = ticket.answers[i]; {
+			case results[i].Commit != 0:
+			case sv.commitOf(sub.ID) != 0:
 				s.saw(sv.db.view.Point().Commit)
 				if results[i], err = sv.resultOf(sv.db.view.Committed(), ticket, i); err != nil {
 					return nil, false, err
 				}
-			} else if sv.db.view.OweIfChanged(ticket.copies[i], ticket.answeredAt) {
+			case results[i].name != ticket.copies[i]: // it is another copy's, and streams may have told of a newer one
+				sv.db.view.Owe(ticket.copies[i])
+				sv.out.Moved = true
+			case sv.db.view.OweIfChanged(ticket.copies[i], ticket.answeredAt):
 				sv.out.Moved = true
 			}
 			continue

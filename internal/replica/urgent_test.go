@@ -57,7 +57,7 @@ func TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot(t *testing.T) {
 			g.submit(new(Session), Submission{ID: id, Body: byAdmin(r)})
 		}
 		ticket := g.submit(new(Session), Submission{ID: "new", Body: byAdmin(bookingT14), Urgent: true})
-		if answer := ticket.answer(0); answer.Outcome != state.Booked || strings.Contains(ticket.Queued(), "T-14") != c.queues {
+		if answer := ticket.answers[0]; answer.Outcome != state.Booked || strings.Contains(ticket.Queued(), "T-14") != c.queues {
 			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.Queued())
 		}
 	}
@@ -66,7 +66,7 @@ func TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot(t *testing.T) {
 // A copy that was shown nothing is an outsider to the hold, and would be rejected ahead of the original.
 func TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer(t *testing.T) {
 	g, sub := laptopAfter(t, holdOfT14), Submission{ID: "new", Body: byAdmin(bookingT14)}
-	if answer := g.submit(new(Session), sub).answer(0); answer.CoveredBy == "" {
+	if answer := g.submit(new(Session), sub).answers[0]; answer.CoveredBy == "" {
 		t.Fatalf("the answer is %+v", answer)
 	}
 	sub.Urgent = true

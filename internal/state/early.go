@@ -57,6 +57,12 @@ func (o *Overlay) giveWay(c *change, e *Effect) error {
 		return err
 	}
 	o.findBooking(c, e)
+	for i := range e.Notices {
+		// This says that the owner knows the booking as a missing commit left it, but not how that is.
+		if n := &e.Notices[i]; n.Kind == Unchanged && !o.record(o.keyIn(c, n.Learnt)).is(known) {
+			n.Unsure = true
+		}
+	}
 	if e.Kind != MakeBooking && e.Kind != SetSlots {
 		return nil
 	}

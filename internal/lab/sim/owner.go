@@ -40,7 +40,7 @@ type belief struct {
 	amended bool
 	outage  bool         // it knows that the booking is out of service
 	rests   []bayou.Name // on these writes; a view without them owes it nothing
-	// void is set after an answer that the log doesn't record, as to a retry that found its first copy.
+	// void is set after an answer that the log doesn't record, such as a final result.
 	void bool
 }
 
@@ -130,13 +130,14 @@ func (o *owner) learn(p *process, r replica.Result, offered bool) {
 			o.beliefs[id] = belief{void: true, rests: o.beliefs[id].rests}
 		}
 	}
-	switch copy := p.log().FindTentative(w.ID); {
+	switch {
 	case w.Seen != nil:
 		return
 	case w.Cancel != nil:
 		b.void = r.Outcome != state.Applied && !r.Pending
 	case r.Pending:
-		b.pending, b.void = true, o.attempts > 1 && (copy == nil || !requestOf(copy).Shown.Pending)
+		// The one exception is a known fault: a copy that the replica had not seen has committed since the offer.
+		b.pending, b.void = true, offered && o.attempts > 1 && o.world.ledger.first[w.ID] != 0
 	case !offered || r.Commit != 0:
 		b.void = true
 	case r.Outcome == state.Rejected && w.Amend != nil:
