@@ -131,7 +131,7 @@ func TestARetryThatMeetsOnlyItsResult(t *testing.T) {
 		primary.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
 		commit()
 		if first := primary.Accept("new", through(1, bookingT14).Body, time.Unix(1e9, 0)); seenWaiting {
-			g.call(func() { must(g.db.log.Receive(new(bayou.Peer), []*bayou.Write{first})) })
+			g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{first})) })
 		} else {
 			commit()
 		}
