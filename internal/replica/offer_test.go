@@ -70,13 +70,13 @@ func through(via byte, r booking.Request) Submission {
 	return Submission{ID: "new", Body: r.Encode()}
 }
 
-// acknowledged returns the answer to a ticket's write, and what the newest copy says that it was shown.
+// acknowledged returns the answer to a ticket's write, and what its copy says that it was shown.
 func (g *rig) acknowledged(ticket *Ticket) (Result, booking.Shown) {
 	var results []Result
 	var copy booking.Request
 	var err error
 	g.call(func() { results, _, err = g.service.Results(new(Session), ticket) })
-	g.must(errors.Join(err, copy.Decode(g.db.log.FindTentative("new").Body)))
+	g.must(errors.Join(err, copy.Decode(g.db.log.Find(ticket.copies[0]).Body)))
 	return results[0], copy.Shown
 }
 
