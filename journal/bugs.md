@@ -119,6 +119,9 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | Any link could sign a crew out, or in under another's name, who would then own its bookings | the page took a token or a code from its address without asking | review, then `TestALinkReplacesNobodysTokenUnasked` | ea12cf7 |
 | Any web page could shut sign-in for whoever opened it | a form's POST needs no preflight, and its wrong codes counted against the visitor's address | review, then `TestOtherSitesCannotUseUpSignInGuesses` | ea12cf7 |
 | An import at a cut-off replica returned a unit to service by moving it | it sent all of the resource; it now sends a `move` | review, then `TestImportThatMovesAResourceUndoesNoChangeOfService` | 37c94fb |
+| A laptop answered a new write from a view that then lacked it, so one batch could be shown the same slot twice (P5) | after a thief's stamp beyond 2^62, the write belonged before more writes than a reader can wait to have redone, and the view left it out. Such a write is now answered `pending` | seed 425578, with a thief, at 37e624f | with `TestAWriteThatBelongsTooFarBackIsNotAnswered` |
+| A session could be served from a view without its write (P5) | the view had left that write out in the same way, and a later one of the stream came last, and moved the stream's cursor past both | reading, then `TestAWriteDoesNotPassOneThatTheViewLeftOut` | with that test |
+| After such a stamp, a batch of 1,000 writes ran the rules 2 million times under the replica's lock | each of its writes had the thief's 2,000 redone, and that was not charged to the batch | reading, then `TestABatchPaysForTheWritesThatAreRedoneAfterIt` | with that test |
 
 ## Known, and not fixed
 
@@ -131,7 +134,7 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 - **A retry at a second replica can be answered `pending` and get no change afterwards (P9).** Its body records the first copy's result as shown, but the answer is looked up only once it is on disk, and by then the view may have fallen behind.
   Simulation seed 332598 with `--owners` shows it at b603f80, and it takes some thousands of seeds to meet. We tried to fix the answer at acceptance (e9b1f56), and took that back (28f1218):
   the answer could then claim a cover that the second copy did not record, and changes of the first copy's result went untold.
-- Simulation seeds 443385 with `--owners` (P9) and 425578 with `--thief` (P5) fail at 28f1218, and are not diagnosed.
+- Simulation seed 443385 with `--owners` (P9) fails at 28f1218, and is not diagnosed.
 - Two corners of changes and receipts were found by reading, and have no test yet. A stale `seen` still counts if its amend was booked, and committed after a later amend that was rejected.
   And receipts from a voter that is revoked while they spread can leave a camp's views different until the log arrives.
 - An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.

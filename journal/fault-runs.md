@@ -249,4 +249,4 @@ In two of them the reading of the final log had timed out, and in the third the 
 The earlier write's stream was missing from the later write in each pair that we read. We did not read those of the other seeds.
 
 The simulation ran 42,200 seeds at 28f1218: plain, with a thief, with owners, with holds, and with both of those. Two failed, and neither is diagnosed.
-In 443385 (`--owners`) an owner is listed no change for a booking that does not exist. In 425578 (`--thief`) a laptop answers a new write from a view that lacks it.
+In 443385 (`--owners`) an owner is listed no change for a booking that does not exist. In 425578 (`--thief`) a laptop answers a new write from a view that lacks it; [that is mended](bugs.md).

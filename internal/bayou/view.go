@@ -83,25 +83,34 @@ func (v *View) Look() bool {
 	return v.shown.filled
 }
 
-// Complete reports whether the last Look got to the end, so that a write accepted now would be next.
-func (v *View) Complete() bool { return v.complete(v.shown) }
+// Complete reports whether the last Look got to the end, and left out no write that was accepted here.
+func (v *View) Complete() bool { return v.complete(v.shown) && v.Has(v.log.own) && v.Has(v.log.urgent) }
+
+// Admits reports whether a write accepted now could join the view at once. It usually comes last. But a
+// peer's stamp may be beyond any clock, and its place before such writes may be too far back.
+func (v *View) Admits(wall time.Time) bool {
+	r, clock := v.shown, v.log.clock
+	return v.Complete() && !r.tooFarBack(r.place(&held{Write: &Write{Stamp: clock.next(wall, false)}}))
+}
 
 // Next returns the state on which that write is to be decided.
 func (v *View) Next() state.Reader { return v.shown.prepare() }
 
-// Extend adds the write that has just been accepted to a view that was Complete, with the result
-// that the rules give it there. That spares running them again.
-func (v *View) Extend(w *Write, result string, work int, took time.Duration) {
+// Extend adds the write that has just been accepted to a view that Admits it, with the result that the
+// rules give it there. That spares running them again, unless the write doesn't come last. It returns
+// the work of the writes that had to be redone after it.
+func (v *View) Extend(w *Write, result string, work int, took time.Duration) (redone int) {
 	r, h := v.shown, v.log.tail.last(w.Stream)
-	if r.seen+1 != v.log.tail.added || r.place(h) < len(r.done) {
-		h.displaced = true
-		v.Look() // a peer's stamp is beyond any clock, so the write doesn't come last
-		return
+	if place := r.place(h); r.seen+1 != v.log.tail.added || place < len(r.done) {
+		h.displaced, redone = true, r.work()-r.workBefore(place)
+		v.Look()
+		return redone
 	}
 	work = timed(work, took)
 	r.add(h, result, work)
 	r.seen++
 	v.executed(r, h, result, work)
+	return 0
 }
 
 // Tentative returns the state that the last Look found. It is good until the log next changes.

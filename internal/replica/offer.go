@@ -36,7 +36,7 @@ func (sv *Service) canOffer(s *Session, staleOK bool) bool {
 		return false
 	}
 	_, err := sv.honour(s, Tentative)
-	return err == nil && sv.db.view.Complete()
+	return err == nil && sv.db.view.Admits(sv.Wall())
 }
 
 // Replaying reports whether a write had better wait a moment: it would be answered as pending
@@ -99,7 +99,7 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 	if o.spare -= work; result == "" {
 		return w, Result{}
 	}
-	db.view.Extend(w, result, work, took)
+	o.spare -= db.view.Extend(w, result, work, took)
 	rec, _ := o.sv.describeTentative(view, w, result) // the rules' own result is never damaged
 	return w, rec.Result
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/antientropy"
+	"emberline/internal/bayou"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -56,5 +57,56 @@ func TestARetryThatIsAnsweredAsPendingIsRecordedSo(t *testing.T) {
 		if ticket := g.submit(&Session{Commit: 900}, sub); g.db.log.Uncommitted() != 2 || ticket.Answered(0) {
 			t.Fatalf("after a retry that is told nothing, the log has %d waiting writes, not 2", g.db.log.Uncommitted())
 		}
+	}
+}
+
+// laptopBehindStamps returns a laptop with n writes of a thief, whose stamps its clock can't follow.
+func laptopBehindStamps(t *testing.T, n int, stamp bayou.Stamp) *rig {
+	g, writes := laptopAfter(t), make([]*bayou.Write, n)
+	for i := range writes {
+		writes[i] = &bayou.Write{Name: bayou.Name{Stream: 99, Seq: uint64(i + 1)}, Stamp: stamp, ID: fmt.Sprint("thief:", i), Body: cancelBody}
+	}
+	g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), writes)) })
+	g.run()
+	g.must(g.read(Session{}, Tentative))
+	return g
+}
+
+func TestAWriteThatBelongsTooFarBackIsNotAnswered(t *testing.T) {
+	for n, want := range map[int]bool{10: true, 50_000: false} {
+		g := laptopBehindStamps(t, n, 1<<63)
+		ticket := g.submit(new(Session), Submission{ID: "a", Body: byAdmin(bookingT14)}, Submission{ID: "b", Body: byAdmin(bookingT14)})
+		for i, name := range ticket.copies {
+			if ticket.Answered(i) != want || g.db.view.Has(name) != want {
+				t.Errorf("before %d others, write %d is answered %+v, and the view has it: %t", n, i, ticket.answer(i), g.db.view.Has(name))
+			}
+		}
+	}
+}
+
+// A write that comes last must not make the view claim an earlier one of its stream, which was left out.
+func TestAWriteDoesNotPassOneThatTheViewLeftOut(t *testing.T) {
+	g, s := laptopBehindStamps(t, 50_000, 1<<62+(1e9+3600)<<bayou.StampCounterBits), new(Session)
+	g.submit(s, Submission{ID: "first", Body: byAdmin(bookingT14)})
+	g.Wall = func() time.Time { return time.Unix(2e9, 0) } // the clock is set right, and can follow the next stamp
+	g.call(func() {
+		must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{{Name: bayou.Name{Stream: 98, Seq: 1}, Stamp: 1<<62 + 1.5e9<<bayou.StampCounterBits, ID: "later", Body: cancelBody}}))
+	})
+	g.submit(new(Session), Submission{ID: "second", Body: cancelBody})
+	if g.read(*s, Tentative) == nil {
+		if _, ok := g.db.view.Tentative().Lookup("first"); !ok {
+			t.Error("the session is served from a view without its write")
+		}
+	}
+}
+
+func TestABatchPaysForTheWritesThatAreRedoneAfterIt(t *testing.T) {
+	g, subs := laptopBehindStamps(t, 2000, 1<<63), make([]Submission, 1000)
+	for i := range subs {
+		subs[i] = Submission{ID: fmt.Sprint("a:", i), Body: cancelBody}
+	}
+	before := g.db.view.Counters().Executions
+	if g.submit(new(Session), subs...); g.db.view.Counters().Executions-before > 100_000 {
+		t.Errorf("one call ran the rules %d times", g.db.view.Counters().Executions-before)
 	}
 }
