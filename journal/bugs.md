@@ -122,6 +122,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A laptop answered a new write from a view that then lacked it, so one batch could be shown the same slot twice (P5) | after a thief's stamp beyond 2^62, the write belonged before more writes than a reader can wait to have redone, and the view left it out. Such a write is now answered `pending` | seed 425578, with a thief, at 37e624f | with `TestAWriteThatBelongsTooFarBackIsNotAnswered` |
 | A session could be served from a view without its write (P5) | the view had left that write out in the same way, and a later one of the stream came last, and moved the stream's cursor past both | reading, then `TestAWriteDoesNotPassOneThatTheViewLeftOut` | with that test |
 | After such a stamp, a batch of 1,000 writes ran the rules 2 million times under the replica's lock | each of its writes had the thief's 2,000 redone, and that was not charged to the batch | reading, then `TestABatchPaysForTheWritesThatAreRedoneAfterIt` | with that test |
+| A laptop refused receipts that its server showed, and so all later ones too, and the camp's views differed until the log came | their signer had been revoked and removed since the server took them. They are now [believed from the server](receipts.md#receipts-of-a-revoked-voter), as that voter's seals are | reading, then `TestARevokedVotersReceiptsAreBelievedOnlyFromTheServer` | with that test |
 
 ## Known, and not fixed
 
@@ -135,8 +136,7 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
   Simulation seed 332598 with `--owners` shows it at b603f80, and it takes some thousands of seeds to meet. We tried to fix the answer at acceptance (e9b1f56), and took that back (28f1218):
   the answer could then claim a cover that the second copy did not record, and changes of the first copy's result went untold.
 - Simulation seed 443385 with `--owners` (P9) fails at 28f1218, and is not diagnosed.
-- Two corners of changes and receipts were found by reading, and have no test yet. A stale `seen` still counts if its amend was booked, and committed after a later amend that was rejected.
-  And receipts from a voter that is revoked while they spread can leave a camp's views different until the log arrives.
+- A corner of changes was found by reading, and has no test yet. A stale `seen` still counts if its amend was booked, and committed after a later amend that was rejected.
 - An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.
 - **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7),** and the drill of urgent writes often fails. [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
 - With six tabs open on a replica that serves plain HTTP, the page says that it is not answering. The browser's limit of six connections is the likely cause.

@@ -61,3 +61,15 @@ Reads in that camp took up to 254 ms at p99, where 100 is the aim. We have not t
 
 Sweeps of the simulation failed 49 of 21,000 seeds when receipts, holds and changes first met, and [bugs.md](bugs.md) has each cause. The one that changed the design was that receipts at first went only from the hub down.
 The replicas of a camp that was cut off again could then hold different numbers of them, and did not agree until the log came. Receipts now spread in every direction, as writes do.
+
+## Receipts of a revoked voter
+
+A replica refused every receipt whose signer it knew to be revoked and removed, but kept those that it had taken before it knew. So a camp's views could differ until the log came, which after another cut may be days.
+An honest user could meet that. A voter that is revoked before it is removed goes on signing receipts for commits after its revocation, and a laptop may get those only once it has that commit and the new roster.
+A session that had seen them at the server then got 503 at the laptop. P5 allows that, but we also promise that a cut-off camp agrees.
+
+Receipts now follow the rule for seals: a revoked key's are believed from the site's server, and from no laptop. A thief who has both the server and the key could already forge whole blocks for that camp.
+What only laptops hold stays [a limit](../docs/guarantees.md#voters-and-thieves). We weighed two ways to end it, and built neither:
+
+- **Believing them from anybody.** A stolen key and any laptop could then show false final results for ever.
+- **Dropping those already held.** Crews that had been shown one could then read nowhere in the camp. Nor would the views agree, since only some laptops hear the roster from a voter.

@@ -122,7 +122,9 @@ func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
 		return err
 	}
 	room := r.db.space == Plenty || !l.peer.Far() // a neighbour stops once it hears, and sends nothing twice
-	if !room || auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster) || r.db.log.Contradicted() != nil {
+	// As with seals, the site's server may have taken honest ones before it knew of their signer's revocation.
+	disowned := l.key.Role != wire.Camp && auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster)
+	if !room || disowned || r.db.log.Contradicted() != nil {
 		return nil
 	}
 	if fresh := r.db.receipts.take(m, l); fresh.Entries > 0 {

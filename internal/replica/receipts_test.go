@@ -11,6 +11,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/commit"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -160,5 +161,17 @@ func TestReceiptsOutliveACrashThatTheHistoryHasNoTimeFor(t *testing.T) {
 	g.must(g.boot())
 	if g.work(); g.db.log.Ahead() != 1 {
 		t.Error("the receipt has gone with its signer's certificate")
+	}
+}
+
+// The server's own view has them, so a laptop that refused them would differ from it until the log came.
+func TestARevokedVotersReceiptsAreBelievedOnlyFromTheServer(t *testing.T) {
+	for from, want := range map[wire.Member]int{server: 1, thief: 0} {
+		g, r := laptopAfter(t, booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: somePrimaryKey}}), firstReceipt()
+		g.members.adopt(commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: "kept", Key: keyOf("kept")}}, Removed: []trust.KeyID{somePrimaryKey}})
+		r.Commit, r.Name = 900, bayou.Name{Stream: 99, Seq: 1}
+		if g.say(g.greeted(from), signedReceipts(somePrimary, r)); g.db.log.Ahead() != want {
+			t.Errorf("it takes %d receipts from the %s, want %d", g.db.log.Ahead(), from.Name, want)
+		}
 	}
 }
