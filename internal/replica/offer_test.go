@@ -1,16 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
-	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -64,108 +60,53 @@ func TestARetryThatIsAnsweredAsPendingIsRecordedSo(t *testing.T) {
 	}
 }
 
-// through returns the request as the replica with this key would have it from a client.
-func through(via byte, r booking.Request) Submission {
-	r.By = state.Author{Name: "ada", Rights: state.Admin, Via: state.Credential{ID: state.KeyID{via}}}
-	return Submission{ID: "new", Body: r.Encode()}
+// laptopBehindStamps returns a laptop with n writes of a thief, whose stamps its clock can't follow.
+func laptopBehindStamps(t *testing.T, n int, stamp bayou.Stamp) *rig {
+	g, writes := laptopAfter(t), make([]*bayou.Write, n)
+	for i := range writes {
+		writes[i] = &bayou.Write{Name: bayou.Name{Stream: 99, Seq: uint64(i + 1)}, Stamp: stamp, ID: fmt.Sprint("thief:", i), Body: cancelBody}
+	}
+	g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), writes)) })
+	g.run()
+	g.must(g.read(Session{}, Tentative))
+	return g
 }
 
-// acknowledged returns the answer to a ticket's write, and what its copy says that it was shown.
-func (g *rig) acknowledged(ticket *Ticket) (Result, booking.Shown) {
-	var results []Result
-	var copy booking.Request
-	var err error
-	g.call(func() { results, _, err = g.service.Results(new(Session), ticket) })
-	g.must(errors.Join(err, copy.Decode(g.db.log.Find(ticket.copies[0]).Body)))
-	return results[0], copy.Shown
-}
-
-func TestARetryIsGivenTheAnswerThatItsCopyRecords(t *testing.T) {
-	behind := func() *Session { return &Session{Commit: 900} }
-	for name, c := range map[string]struct {
-		first   *Session
-		via     byte
-		copies  int
-		covered bool
-	}{
-		"at the same replica":    {new(Session), 1, 1, true},
-		"at a second replica":    {new(Session), 2, 2, false},
-		"after a pending answer": {behind(), 1, 2, false},
-	} {
-		g := laptopAfter(t, holdOfT14)
-		g.submit(c.first, through(1, bookingT14))
-		for range 2 {
-			ticket := g.submit(new(Session), through(c.via, bookingT14))
-			ticket.needs = *behind() // as if the view fell behind while the copy was being saved
-			answer, shown := g.acknowledged(ticket)
-			if answer.Pending || !shown.Known || !slices.Equal(answer.Slots, shown.Slots) || answer.CoveredBy != shown.Cover.Hold {
-				t.Errorf("%s: the answer is %+v, and the record %+v", name, answer, shown)
-			}
-			if n := g.db.log.Uncommitted(); n != c.copies || (answer.CoveredBy != "") != c.covered {
-				t.Errorf("%s: there are %d copies, and the cover is %q", name, n, answer.CoveredBy)
+func TestAWriteThatBelongsTooFarBackIsNotAnswered(t *testing.T) {
+	for n, want := range map[int]bool{10: true, 50_000: false} {
+		g := laptopBehindStamps(t, n, 1<<63)
+		ticket := g.submit(new(Session), Submission{ID: "a", Body: byAdmin(bookingT14)}, Submission{ID: "b", Body: byAdmin(bookingT14)})
+		for i, name := range ticket.copies {
+			if ticket.Answered(i) != want || g.db.view.Has(name) != want {
+				t.Errorf("before %d others, write %d is answered %+v, and the view has it: %t", n, i, ticket.answer(i), g.db.view.Has(name))
 			}
 		}
 	}
 }
 
-func TestASecondCopyThatIsRecordedAsPendingStaysSo(t *testing.T) {
-	g := laptopAfter(t)
-	g.submit(new(Session), through(1, bookingT14))
-	ticket := g.submit(&Session{Commit: 900}, through(2, bookingT14))
-	ticket.blind, ticket.needs = false, Session{} // as if the view caught up while the copy was being saved
-	if answer, shown := g.acknowledged(ticket); !answer.Pending || !shown.Pending {
-		t.Errorf("the answer is %+v, and the record %+v", answer, shown)
-	}
-}
-
-// A camp gets results without their requests, so it can't tell a retry from a different write.
-func TestARetryThatMeetsOnlyItsResult(t *testing.T) {
-	for _, seenWaiting := range []bool{false, true} {
-		g, primary := newLaptop(t), newTestPrimary()
-		commit := func() {
-			for _, b := range primary.commitAll() {
-				g.commit(b)
-			}
-			g.pass(time.Minute, nil)
-		}
-		primary.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
-		commit()
-		if first := primary.Accept("new", through(1, bookingT14).Body, time.Unix(1e9, 0)); seenWaiting {
-			g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{first})) })
-		} else {
-			commit()
-		}
-		ticket := g.submit(new(Session), through(2, bookingT14))
-		commit()
-		if answer, shown := g.acknowledged(ticket); answer.Pending != shown.Pending || answer.Pending == seenWaiting {
-			t.Errorf("the answer is %+v, and the record %+v", answer, shown)
+// A write that comes last must not make the view claim an earlier one of its stream, which was left out.
+func TestAWriteDoesNotPassOneThatTheViewLeftOut(t *testing.T) {
+	g, s := laptopBehindStamps(t, 50_000, 1<<62+(1e9+3600)<<bayou.StampCounterBits), new(Session)
+	g.submit(s, Submission{ID: "first", Body: byAdmin(bookingT14)})
+	g.Wall = func() time.Time { return time.Unix(2e9, 0) } // the clock is set right, and can follow the next stamp
+	g.call(func() {
+		must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{{Name: bayou.Name{Stream: 98, Seq: 1}, Stamp: 1<<62 + 1.5e9<<bayou.StampCounterBits, ID: "later", Body: cancelBody}}))
+	})
+	g.submit(new(Session), Submission{ID: "second", Body: cancelBody})
+	if g.read(*s, Tentative) == nil {
+		if _, ok := g.db.view.Tentative().Lookup("first"); !ok {
+			t.Error("the session is served from a view without its write")
 		}
 	}
 }
 
-// A stream may tell of a change before the acknowledgement, which has the older result, has been sent.
-func TestAnAnswerThatWasOvertakenIsFollowedByTheChangeAgain(t *testing.T) {
-	for _, vias := range [][]byte{{1}, {1, 1}, {1, 2}} {
-		g, primary := newLaptop(t), newTestPrimary()
-		commit := func(id string, r booking.Request) {
-			primary.Accept(id, byAdmin(r), time.Unix(1e9, 0))
-			for _, b := range primary.commitAll() {
-				g.commit(b)
-			}
-			g.pass(time.Minute, nil)
-		}
-		commit("put", putOfT14)
-		var ticket *Ticket
-		for _, via := range vias {
-			ticket = g.submit(new(Session), through(via, bookingT14))
-		}
-		view, cursor := g.db.view, g.service.Cursor()
-		commit("rival", bookingT14)
-		view.Look()
-		_, cursor, _ = view.Changed(cursor, "")
-		answer, _ := g.acknowledged(ticket)
-		if news, _, _ := view.Changed(cursor, ""); answer.Outcome != state.Booked || len(news) != 1 {
-			t.Errorf("by way of %v, %d changes follow the answer %+v", vias, len(news), answer)
-		}
+func TestABatchPaysForTheWritesThatAreRedoneAfterIt(t *testing.T) {
+	g, subs := laptopBehindStamps(t, 2000, 1<<63), make([]Submission, 1000)
+	for i := range subs {
+		subs[i] = Submission{ID: fmt.Sprint("a:", i), Body: cancelBody}
+	}
+	before := g.db.view.Counters().Executions
+	if g.submit(new(Session), subs...); g.db.view.Counters().Executions-before > 100_000 {
+		t.Errorf("one call ran the rules %d times", g.db.view.Counters().Executions-before)
 	}
 }
