@@ -46,6 +46,12 @@ The simulation found three more, each an order in which one crew's writes can co
 Torture found a fourth. A crew reset its session and sent a `pending` amend again, so that copy left no fence. It committed before its booking, and the crew's earlier amend then removed the notice.
 An amend with a lower counter of the same client now leaves an unsure notice standing. With ids that have no counter, the case is still open.
 
+A mark that was read before a later amend must not count, even if its own amend commits after that one. The state can't say whose a booked amend was, so the mark says whether the owner's last word was an edit or a `seen`.
+After a `seen` of somebody else's edit, only the order of commits says whether the mark is stale.
+
+A receipt of a `seen` can come ahead of the write that it acknowledges, and doesn't spell out a state that matched. The camp's view takes such a notice to be unsure, so whatever it makes of that write is listed.
+It lists nothing if it rejects somebody else's edit that has in truth committed. The owner's belief is then the final result, and the view is wrong until the log comes.
+
 We weighed ordering an owner's words by their stamps. But the log doesn't show stamps, so `audit` couldn't repeat such a decision, and the commonest case would come out wrong:
 a crew sees a change, amends the booking, and only then dismisses the old notice.
 

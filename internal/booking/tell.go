@@ -355,8 +355,8 @@ func outdated(r state.Reader, m *state.Mark, n *state.Notice, owner string) bool
 	latest := place(r, n.Learnt)
 	// The book is the owner's first word, even if a later one has come before it.
 	since := m.Learnt != n.Learnt && (m.Learnt == m.Booking || place(r, m.Learnt) < latest)
-	if s := r.Standing(m.Learnt); m.Learnt != n.Learnt && !n.Acknowledged && s.Taken && s.Owner == owner {
-		return true // its own amend was rejected, and is not the last word: a later one had come first
+	if s := r.Standing(m.Learnt); m.Learnt != n.Learnt && !n.Acknowledged && s.Taken && (!m.Acknowledged || s.Owner == owner) {
+		return true // its own edit has come, and is not the last word: a later one had come first
 	}
 	return since && (!n.Acknowledged || place(r, m.Version) < latest)
 }

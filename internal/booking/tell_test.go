@@ -156,6 +156,25 @@ func TestChanges(t *testing.T) {
 			s.see(old)
 			s.expect("moved C>A held")
 		},
+		"the same, if that amend is booked": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.dispatch("d:1", "", "C")
+			earlier, later := asking("a:1", "B", "pending"), asking("a:1", "C", "C")
+			old := s.markAfter("first-run:1", earlier)
+			later.After = []bayou.Name{{Stream: 2, Seq: 1}}
+			s.write(s, "second-run:1", later)
+			s.commit(s, &bayou.Write{Name: later.After[0], ID: "first-run:1", Body: earlier.Encode()})
+			s.see(old)
+			s.expect("moved C>B was_pending")
+		},
+		"a seen that passes an earlier one": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.dispatch("d:1", "a:1", "B")
+			first := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}}
+			s.dispatch("d:2", "a:1", "C")
+			s.see(s.markAfter("a:2", first))
+			s.expect("")
+		},
 		"a pending amend that was sent again without its session commits first": func(s telling) {
 			s.write(s, "a:3", asking("a:1", "C", "pending"))
 			s.write(s, "a:1", asking("", "A", "A"))

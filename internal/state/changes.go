@@ -144,7 +144,7 @@ func (v *view) spell(found finding) Change {
 		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || b.Tentative || out.tentative
 	}
 	if c.Mark.Learnt = c.Mark.Version; noticed {
-		c.Mark.Learnt = v.names.ids.id(p.learnt)
+		c.Mark.Learnt, c.Mark.Acknowledged = v.names.ids.id(p.learnt), p.Acknowledged
 	}
 	if !c.Kind.IsChange() {
 		c.Kind, c.Was, c.Cause, c.By = OutOfService, slices.Clone(c.Mark.Slots), CauseOutOfService, v.names.owners.name(out.by)

@@ -159,6 +159,8 @@ type Mark struct {
 	Learnt  string // as in the notice, when the mark was read
 	Outages uint32 // a hash of the writes that had put its resources out of service, or zero
 	Slots   []Slot
+	// Acknowledged is as in the notice too. Without it, Learnt is an edit of the owner's own.
+	Acknowledged bool
 }
 
 // Append appends the row of m to b.
@@ -170,7 +172,11 @@ func (m *Mark) Append(b []byte) []byte {
 		}
 		b = AppendText(b, id)
 	}
-	return appendSlots(binary.AppendUvarint(b, uint64(m.Outages)), m.Slots)
+	outages := uint64(m.Outages) << 1
+	if m.Acknowledged {
+		outages++
+	}
+	return appendSlots(binary.AppendUvarint(b, outages), m.Slots)
 }
 
 // Mark reads what Mark.Append wrote, and reuses m.Slots.
@@ -182,7 +188,9 @@ func (in *RowReader) Mark(m *Mark) {
 			*id = m.Booking
 		}
 	}
-	m.Outages, m.Slots = in.Uint32(), in.anySlots(m.Slots)
+	outages := in.Uint64()
+	in.Require(outages>>33 == 0)
+	m.Outages, m.Acknowledged, m.Slots = uint32(outages>>1), outages&1 != 0, in.anySlots(m.Slots)
 }
 
 // SameSlots reports whether two lists hold the same resources at the same times, by whichever choices.
