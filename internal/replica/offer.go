@@ -56,10 +56,12 @@ func (sv *Service) Replaying(s *Session) bool {
 func (sv *Service) Lacks(s *Session) bool { return !sv.holds(s) }
 
 // repeat answers a book or an amend whose id is taken with the result of its first copy, and returns the
-// body with that answer in it. A body that records it already comes back as it is. A final result needs no record.
+// body with that answer in it. A body that records it already comes back as it is. A final result needs no record,
+// and nor does a later one of a write that was pending, since that is a change in any case: Results looks it up.
 func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 	db := o.sv.db
-	if o.open && booking.WantsShown(body, db.level()) {
+	pending := booking.AsPending(body, db.level())
+	if o.open && pending != body {
 		first, err := o.sv.record(db.view.Tentative(), id)
 		switch same, _ := o.sv.matches(body, first.kept, first.result); {
 		case err != nil || !same || first.Pending: // Results has the error or the conflict
@@ -71,7 +73,7 @@ func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 			}
 		}
 	}
-	return booking.AsPending(body, db.level()), Result{}
+	return pending, Result{}
 }
 
 // accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.
@@ -111,9 +113,3 @@ func (o *offers) preview(sub Submission) (result string) {
 
 // Answered reports whether the ith write was answered as it was accepted.
 func (t *Ticket) Answered(i int) bool { return t.answers[i].ID != "" }
-
-// unshown reports whether the ith write is recorded as pending. To answer it with tentative slots
-// would promise what keep and holds can't honour.
-func (t *Ticket) unshown(i int) bool {
-	return !t.Answered(i) && booking.WantsShown(t.subs[i].Body, t.level)
-}

@@ -78,7 +78,7 @@ func TestAWriteThatBelongsTooFarBackIsNotAnswered(t *testing.T) {
 		ticket := g.submit(new(Session), Submission{ID: "a", Body: byAdmin(bookingT14)}, Submission{ID: "b", Body: byAdmin(bookingT14)})
 		for i, name := range ticket.copies {
 			if ticket.Answered(i) != want || g.db.view.Has(name) != want {
-				t.Errorf("before %d others, write %d is answered %+v, and the view has it: %t", n, i, ticket.answer(i), g.db.view.Has(name))
+				t.Errorf("before %d others, write %d is answered %+v, and the view has it: %t", n, i, ticket.answers[i], g.db.view.Has(name))
 			}
 		}
 	}

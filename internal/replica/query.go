@@ -32,7 +32,7 @@ type Result struct {
 	Reason    string
 	Conflicts []bayou.CSN // different writes that were accepted blind under the same ID
 	Queued    string      // why a write that was to be urgent waits its turn; only in its acknowledgement
-	// Unshown is set in the acknowledgement of a write that is recorded as pending. Keep and holds
+	// Unshown is set in the acknowledgement of a write that has just been recorded as pending. Keep and holds
 	// could not honour its tentative result, so it must stay pending.
 	Unshown bool
 

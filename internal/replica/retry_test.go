@@ -28,22 +28,19 @@ func (g *rig) acknowledged(ticket *Ticket) (Result, booking.Shown) {
 }
 
 func TestARetryIsGivenTheAnswerThatItsCopyRecords(t *testing.T) {
-	behind := func() *Session { return &Session{Commit: 900} }
 	for name, c := range map[string]struct {
-		first   *Session
 		via     byte
 		copies  int
 		covered bool
 	}{
-		"at the same replica":    {new(Session), 1, 1, true},
-		"at a second replica":    {new(Session), 2, 2, false},
-		"after a pending answer": {behind(), 1, 2, false},
+		"at the same replica": {1, 1, true},
+		"at a second replica": {2, 2, false},
 	} {
 		g := laptopAfter(t, holdOfT14)
-		g.submit(c.first, through(1, bookingT14))
+		g.submit(new(Session), through(1, bookingT14))
 		for range 2 {
 			ticket := g.submit(new(Session), through(c.via, bookingT14))
-			ticket.needs = *behind() // as if the view fell behind while the copy was being saved
+			ticket.needs = Session{Commit: 900} // as if the view fell behind while the copy was being saved
 			answer, shown := g.acknowledged(ticket)
 			if answer.Pending || !shown.Known || !slices.Equal(answer.Slots, shown.Slots) || answer.CoveredBy != shown.Cover.Hold {
 				t.Errorf("%s: the answer is %+v, and the record %+v", name, answer, shown)

@@ -42,7 +42,7 @@ type Ticket struct {
 func (r *Ticket) Pending() []Result {
 	results := make([]Result, len(r.subs))
 	for i, sub := range r.subs {
-		results[i] = Result{ID: sub.ID, Pending: true, Unshown: r.unshown(i)}
+		results[i] = Result{ID: sub.ID, Pending: true, Unshown: r.answers[i].Unshown}
 	}
 	return results
 }
@@ -121,6 +121,7 @@ func (sv *Service) copyInto(ticket *Ticket, known []priorCopy, last bayou.Name, 
 		case !prior.same:
 			last.Seq++
 			ticket.copies[i], ticket.answers[i], answers = last, answers[0], answers[1:]
+			ticket.answers[i].Unshown = !ticket.Answered(i) && booking.WantsShown(ticket.subs[i].Body, ticket.level)
 		}
 	}
 	return nil
