@@ -6,7 +6,9 @@ Read [the architecture](../docs/architecture.md) first.
 
 ## Where to begin
 
-The core has been rebuilt once. [second-design](second-design.md) says how, and entries about mechanisms that are gone say so at the top.
+Each entry opens with the decision as it stands, its figure, and what would make us undo it. The story follows, in the words of its time.
+
+The core has been rebuilt once, and [second-design](second-design.md) says how. Commit 3a356a2 is the last that has the **first core** whole. An entry about a mechanism that is gone says so at the top.
 Follow a camp's return from 32 s to 10: [baseline](baseline.md), [bytes-on-the-link](bytes-on-the-link.md), [primary](primary.md) and
 [time-to-settle](time-to-settle.md). Then see what real packets make of it, in [separate-machines](separate-machines.md).
 For what a crew is promised without a link, read [shown](shown.md), [holds](holds.md) and [changes](changes.md).
@@ -31,7 +33,22 @@ Smaller trials that were never committed have figures but no commit. An option t
   and `geo`, `leo` and `thin` are [links](../docs/lab.md#links).
 - **The starting design** is the one written before any code, and the **targets** were set then too.
 - **A busy machine** was shared with other work. Trust its bytes and counts, and compare its times only within one run.
+- **Redo** is the number of times that each tentative write is run. A **blind** write is one that was made without a link.
 - A camp's **hub** is the replica that has its uplink: the server, or a laptop in its stead.
+
+Older entries use these words of the first core, which [the glossary](../docs/architecture.md#glossary) no longer has.
+
+| | |
+|-|-|
+| **CSN** | A commit's number. |
+| **range** | A stretch of the log that had been *trimmed* to its results, once the requests were dropped by *truncation*. |
+| **notice** | A commit that was sent without its request, to a peer that had that already. The word now means [what an owner knows](changes.md). |
+| **print** | A short fingerprint of a write, by which a retry was told from another write with the same id. |
+| **layer** | The tentative view of a short tail, which ran again only the writes that a commit had touched. |
+| **pinned** | Said of a view that stayed on an older commit while the log moved on. |
+| **prelude** | The start of a backlog, sent on a second connection during the TLS handshake. |
+| **haul** | Moving a camp's backlog. Neighbours left the uplink to whoever was hauling. |
+| **credit**, **inquiry** | The time that a laptop had to make good its claims, and a laptop's question to a voter about its hub. |
 
 ## The shape of a replica
 

@@ -1,6 +1,15 @@
 # A history that trickled in
 
-**Ranges and notices, which this entry mentions, have become [segments of results](log-of-results.md).** Commit 3a356a2 has them.
+**Decision.** A replica that is behind is sent many small blocks joined into one, under the seal of the last. A peer that keeps up gets each block as it was made.
+
+**Figure.** A laptop that had missed 190,000 commits, made one to a block, caught up in 0.7 s instead of 18.0. That was measured on the first core.
+
+**We would undo** it if joining came to cost a camp server more than it saves its laptops.
+
+**What is gone.** Ranges, notices and truncation have become [segments of results](log-of-results.md), and the primary now [gives sites turns](four-rules.md#turns-at-the-primary).
+Commit 3a356a2 is the last that has the mechanisms as they are described below.
+
+## The problem
 
 The benchmarks make their million missed commits in a rush, in blocks of hundreds. In a real 36 hours nearly every commit
 is a block of its own, with a seal of 104 bytes that takes 60 µs to check. We suspected that catching up would then be slow,

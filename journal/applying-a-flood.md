@@ -1,6 +1,15 @@
 # Applying a flood
 
-**Applying in bulk and trimming are gone,** since a commit is now [its result](log-of-results.md). Commit 3a356a2 has them.
+**Decision.** We made several small savings in applying commits, since we found no design that avoids the work.
+Two of them remain: rows are fetched into the cache ahead of use (`state/prefetch.go`), and the collector gets more room while the tail is long (`cmd/emberline/runtime.go`).
+
+**Figure.** On the first core, a returning laptop took 8.9 CPU-seconds instead of 11.9, and peaked at 280 MB instead of 245.
+
+**We would undo** the collector's extra room if a returning laptop ran short of memory.
+
+**What is gone.** Applying in bulk and trimming are gone, since a commit is now [its result](log-of-results.md). Commit 3a356a2 is the last that has them.
+
+## The problem
 
 Three missed targets had one cause, the CPU that every replica spends on commits that come back to back: the return on `lan` (2.67 s for 2),
 the return of a camp whose 17 replicas share a machine (33 s for 25), and the 20 s that other camps wait in a mass return.

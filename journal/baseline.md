@@ -1,6 +1,16 @@
 # The baseline
 
-The first version that does the whole job is commit `252374d`, tagged `baseline`. It is plain on
+**Decision.** We built the plainest version that does the whole job, commit `252374d`, and measure every gain against it.
+
+**Figure.** It settled a returning camp in 32.2 s, of which the link alone needed 29.7.
+
+**We would undo** this choice of yardstick if the benchmarks changed so much that its runs no longer compared.
+
+**What is gone.** That version has since been replaced part by part. Check out `252374d` to run it.
+
+## The measurements
+
+The first version that does the whole job is commit `252374d`. It is plain on
 purpose: rows with zstd on every link, a full replay of the tail after each block, and no pacing.
 Every later gain is measured against it.
 

@@ -3,10 +3,11 @@
 Writes and commits travel between sites as columns with dictionaries (`internal/wire/column`). In a recorded return of a camp, a write takes 9.06 bytes
 up and a commit 6.51 down, before signatures and TCP. Rows with zstd take about 35 and 23. We would go back to rows if the satellite links became
 so fast that coding took longer than sending: a write takes 1.4 µs to encode and 0.8 to decode. [The third round](#a-third-round-results) has the latest figures.
+The earlier rounds measured trimmed entries and notices, which are gone. Commit 3a356a2 is the last that has them.
 
 ## The problem
 
-A returning camp sends 200,000 writes up a 2 Mbit/s link, so each byte of a write is 0.8 s of waiting. At tag `baseline`
+A returning camp sends 200,000 writes up a 2 Mbit/s link, so each byte of a write is 0.8 s of waiting. At the baseline
 (`252374d`), rows with zstd cost 36.9 bytes a write up and 30.2 down in `emberlab bench settle`, against targets of 16
 and 13. The link alone then needed 29.7 of the 32.2 s.
 
@@ -16,7 +17,7 @@ in the Raft log and inside a site, and as the escape for any message that column
 ## The two, measured
 
 `go test ./internal/wire/column -run - -bench Return -benchtime 1x` repeats this. It counts frames, without TLS and TCP,
-on a new connection for each line. The figures are from a3058bd, when rows were still as at `baseline`, and the times from one run on a busy machine.
+on a new connection for each line. The figures are from a3058bd, when rows were still as at the baseline, and the times from one run on a busy machine.
 [Authors](revocation.md#what-an-author-costs), [seals](signed-commits.md#cost) and [signatures](signed-writes.md#what-it-costs) came later, and rows now use zstd's fastest level.
 Trimmed entries and notices were forms of a commit then, and have since given way to results.
 

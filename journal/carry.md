@@ -1,5 +1,12 @@
 # A link that is a USB stick
 
+**Decision.** A carried file is one direction of a link that never answers. It holds commits and all of its writer's tentative writes, under one signature.
+A backup travels in the same envelope.
+
+**Figure.** In one test, 20,002 nearly alike writes took about 11 KB on the way to the office, and 28 KB on the way back.
+
+**We would undo** sending every tentative write each time if files had to cross a medium where bytes are dear.
+
 ## The problem
 
 A camp may have no link for days, while a supply truck comes and goes. A link opens with questions

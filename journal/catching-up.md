@@ -1,6 +1,16 @@
 # Catching up: ranges of results, or a checkpoint's changed chunks
 
-**Trimmed ranges have become [segments of results](log-of-results.md).** The choice against sending a checkpoint stands. Commit 3a356a2 has the ranges.
+**Decision.** A replica that is far behind is sent the results that it lacks, in the order of the log. It is never sent a checkpoint of the state.
+
+**Figure.** For a million missed writes the best checkpoint took 17.6 MB, and results in equal coding 19.4 MB. That tenth did not pay for a second way to commit.
+In the columns that far links use, the results take 6.4 MB.
+
+**We would undo** it if old results could be dropped, or if most writes overwrote one another. A checkpoint would then win by far.
+
+**What is gone.** The trimmed *ranges* of this entry have become [segments of results](log-of-results.md).
+Commit 3a356a2 is the last that has ranges, and 973ddb6 has the checkpoint that lost.
+
+## The problem
 
 A replica behind its peer's truncation point can't be sent the writes that it missed, since their bodies are gone.
 Bayou sends the whole database. At 2 million bookings and 10 Mbit/s that is most of a minute, so we need less:

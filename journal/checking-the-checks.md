@@ -1,5 +1,16 @@
 # Checking the checks
 
+**Decision.** When a test or a checker is changed, somebody who did not write the change reads it, and asks whether it is as strict as before.
+Where they can, they plant bugs under the old check and the new.
+
+**Figure.** The first such reading found seven changes that had lost something. A later one found two more, of which one had hidden a regression.
+
+**We would undo** it if such readings stopped finding anything.
+
+**What is gone.** These readings were of the first core. Its tests of ranges, fingerprints (*prints*), the prelude and inquiries went with it. Commit 3a356a2 is the last that has them.
+
+## The first reader
+
 Signatures, revocation and changes of the voters altered many existing tests and checkers. A reader who had written none of it went through
 every such change from b218c9c to 8639f33, and asked whether the new check is as strict as the old.
 

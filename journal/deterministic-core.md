@@ -1,8 +1,17 @@
 # One deterministic state machine under one lock
 
-**The core is still one state machine under one lock.** It has since been [split into parts behind one `Step`](second-design.md).
+**Decision.** Everything that decides anything is one state machine under one lock, with no goroutine, socket or clock of its own.
+It has since been [split into parts behind one `Step`](second-design.md).
 
-**The problem.** A replica does many things at once: it accepts writes, syncs two stores, talks to
+**Figure.** The options were not measured. What the choice bought is [a simulation](simulation.md) of the production code, in which a seed repeats a run exactly.
+
+**We would undo** it if the one lock limited a replica even with all slow work moved outside it.
+
+**What is gone.** The single `Replica` object, which returned `Effects`, is gone. Commit 3a356a2 is the last that has it.
+
+## The problem
+
+A replica does many things at once: it accepts writes, syncs two stores, talks to
 dozens of peers, takes part in Raft and replays a tail. The bugs that matter are in how those interleave,
 and we want a simulation to find them in the production code, not in a copy of its logic.
 

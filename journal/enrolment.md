@@ -1,5 +1,14 @@
 # Enrolling a machine where there is no link
 
+**Decision.** A camp server enrols laptops and issues crew tokens with its own key, so it needs no link.
+It may sign only names of the form `NAME@SITE`, for its own site, so a stolen one can't pose as anybody elsewhere.
+
+**Figure.** A token that a camp server issued was 960 bytes, since it carries that server's certificate. An invitation was 86 characters.
+
+**We would undo** the rule about names if one camp server had to enrol machines for several sites.
+
+**What is gone.** Founders' seats, and checking ownership when a write is accepted, were replaced within the first core. Their sections say by what.
+
 ## The problem
 
 A laptop turns up in a camp whose satellite is down. It needs a certificate that the voters will honour days later, and its crew

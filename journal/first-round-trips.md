@@ -1,8 +1,18 @@
 # The seconds in which the link stood idle
 
-**The prelude and early writes are gone;** a hub now [sends at once](four-rules.md#sending-at-once). Commit 3a356a2 has them. The parts on pacing and slow start still hold.
+**Decision.** A camp that knows its link's rates tells the voter, and neither side sends faster.
+We also built a *prelude*, which sent the start of a backlog during the TLS handshake, and have since removed it.
 
-**The problem.** Of a return's 10.3 s, only 8.1 were bytes on the uplink. With real packets it took 14.4. Timelines showed where the rest went:
+**Figure.** With real packets, the prelude took a return from 14.4 s to 13.1, and telling the downlink's rate took it to 12.5.
+On the emulated link the prelude was worth half a second, for about 320 lines.
+
+**We would undo** the settings for rates if a connection could learn them as well by itself.
+
+**What is gone.** The prelude and early writes are gone, and a hub now [sends at once](four-rules.md#sending-at-once). Commit 3a356a2 is the last that has them.
+
+## The problem
+
+Of a return's 10.3 s, only 8.1 were bytes on the uplink. With real packets it took 14.4. Timelines showed where the rest went:
 
 | emulated | | with real packets, besides | |
 |-|-|-|-|
@@ -73,7 +83,7 @@ The staying camps' p99 to a final result was 0.8 to 4.3 s in these runs, and oft
 **CUBIC until the first loss (f33e558) was a mistake.** On a paced socket it avoided the dip, and bare it ended the upload at 12.1 s instead of 12.8. But once the voter used it too,
 the download left slow start at about a sixth of the link's rate, on a clean link. We suppose that HyStart took the uplink's queue for its own; a real satellite's jitter could do the same to the upload. It is gone.
 
-**A larger first window** is worth about a second, but only root can set it, so it is [advice](../docs/operations.md). Bare, the download ended at 10.7 s with 40 packets and 10.4 with 100, instead of 11.7.
+**A larger first window** is worth about a second, but only root can set it, so it is [advice](../docs/deploying.md#a-camp). Bare, the download ended at 10.7 s with 40 packets and 10.4 with 100, instead of 11.7.
 
 Tried bare, and not built:
 

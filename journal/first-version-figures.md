@@ -1,7 +1,14 @@
 # The figures of the first version
 
-**These figures are of the first core, which is gone. Its last commit is 3a356a2.** They are kept for comparison, and because 600 replicas have not been measured since.
-[docs/performance.md](../docs/performance.md) has the present ones.
+**Decision.** We keep every measurement of the first core here, apart from [the present figures](../docs/performance.md), so that the two can be compared.
+
+**Figure.** The first core settled a returning camp in 9.3 s, against 32.2 s for the baseline.
+
+**We would undo** this separation only by measuring the same cases again. Until then, these figures say nothing certain about the present core.
+
+**What is gone.** The first core is gone. Commit 3a356a2 is the last that has it.
+
+## In short
 
 A camp comes back with 200,000 blind writes, a million commits behind, on a 600 ms link of 10/2 Mbit/s.
 **It settles in 9.3 s, against 32.2 s for the plain first version**, and sends about a quarter of the bytes.

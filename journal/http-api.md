@@ -1,5 +1,12 @@
 # The HTTP API: who parses, and who merges sessions
 
+**Decision.** One table of routes feeds both the router and the OpenAPI document, and a request's body is parsed once, a write at a time.
+Session tokens are opaque, and the replica merges them. An event stream has no queue.
+
+**Figure.** Turning JSON into a validated, encoded request takes 5.5 µs a write. We never measured the usual path through Huma, the library that writes the document.
+
+**We would undo** our own parsing if Huma's could read a batch without holding all of it, and could name the field and the remedy in each error.
+
 ## Huma writes the document but serves no route
 
 A batch holds up to 10,000 writes and lands on a laptop. Huma's usual path holds the whole

@@ -1,5 +1,18 @@
 # What a laptop costs
 
+**Decision.** Every laptop applies and stores the whole log, and we accept that it misses its target of 0.02 cores.
+It saves what it can by waking seldom, and by running on one processor while it only keeps up.
+
+**Figure.** On the first core, with 2 million reservations and 3,000 commits a second, a laptop took 0.052 cores, 135 MB of memory and 86 MB of disk.
+Even with no commit applied, seven tenths of the CPU remained.
+
+**We would undo** it if laptops in the field had to meet that target. They would probably have to be sent less than the whole log.
+
+**What is gone.** Ranges, the layer, fingerprints (*prints*) and the bulk loader went with the first core. Commit 3a356a2 is the last that has them.
+[The second design](second-design.md#what-it-cost) says what a laptop costs since.
+
+## The targets
+
 The targets, with 2 million reservations and 3,000 commits a second: 0.02 cores, 150 MB of memory and
 100 MB of disk; and with 200,000 tentative writes, a restart that takes writes in 1 s and serves reads
 in 3 s. Two rounds met the disk's target and both of a restart, and [a third](#the-third-round) that of memory.

@@ -1,6 +1,15 @@
 # Emulating a satellite link without root
 
-**The problem.** Time to settle is measured on an emulated link, so every kindness of the emulator becomes a false
+**Decision.** The lab emulates each site's link with a proxy that needs no root. It puts back the costs that a plain proxy hides: handshakes, headers, small buffers and silent cuts.
+
+**Figure.** On `geo` it gave a round trip of 601.9 ms, and 9.649 Mbit/s of payload where 9.653 is ideal.
+It has no slow start and no loss, so [real packets](separate-machines.md) settle seconds later.
+
+**We would undo** it for any question that depends on congestion control. Only real packets can answer those.
+
+## The problem
+
+Time to settle is measured on an emulated link, so every kindness of the emulator becomes a false
 claim about the product. It must also run on any developer's machine and in CI, with 35 camps at once.
 
 **Options.** Only the last was built and measured.

@@ -1,15 +1,13 @@
 # Ending the wait for a voter that will never come back
 
-## The decision
-
-`emberline voters remove --lost NAME` excuses the named voters from [the poll that follows a start](voter-recovery.md), and does nothing
+**Decision.** `emberline voters remove --lost NAME` excuses the named voters from [the poll that follows a start](voter-recovery.md), and does nothing
 else that is special. The election and the removal that follow are ordinary Raft, under the present roster. Before anybody is excused, all
 remaining voters report that they are neither empty nor known to be old, and fetch every commit that a replica in reach has.
 
-On real processes under load, with the primary killed and a second of three voters restarted, commits stopped for 5.7 s in one run, where
+**Figure.** On real processes under load, with the primary killed and a second of three voters restarted, commits stopped for 5.7 s in one run, where
 they used to stop for ever. Five of those seconds are the time that camps are given to find a voter that has just started.
 
-We would undo it if a voter could prove that its disk is current, since then it would need no poll.
+**We would undo it** if a voter could prove that its disk is current, since then it would need no poll.
 
 ## The problem
 

@@ -1,5 +1,15 @@
 # Packed tables
 
+**Decision.** Calendars and the ledger of writes keep each column in just the bits that its numbers need (`state/packing.go`).
+
+**Figure.** The heap for 2.2 million writes went from 77.5 MB to 60.2, and applying a commit became some 18% slower.
+
+**We would undo** it if a laptop's CPU came to matter more than its memory.
+
+**What is gone.** Records no longer hold a fingerprint (*print*), and the bulk loader is gone. Commit 3a356a2 is the last that has them.
+
+## The problem
+
 A laptop took 155 to 167 MB where 150 are allowed, and owners were about to add to every record. Of 84 MB
 that were live, a heap profile gave 36 to the ledger, 26 to calendars and 8 to ids. Every megabyte there
 costs about 1.3 of resident memory, since the collector's room and what the runtime holds back both follow

@@ -1,5 +1,15 @@
 # Partners
 
+**Decision.** Replicas sync along a tree. A camp gathers round its best-ranked replica, which alone links to the offices. Random visits begin only when the primary is out of reach.
+
+**Figure.** With 600 simulated replicas, uniform gossip at its thriftiest spent 31 times the bytes of the tree, and was 75 times slower to a final result.
+
+**We would undo** it if replicas stopped sharing a costly link, since gossip is simpler and has no takeover to get wrong.
+
+**What is gone.** Uniform gossip lost, and commit 449e54f has it. Both designs were measured on the first core, whose last commit is 3a356a2.
+
+## The problem
+
 Any two replicas can sync, and Bayou converges whoever meets whom. But the 17 replicas of a camp share one satellite link, so who meets
 whom decides what that link carries. Nobody should have to configure it.
 

@@ -1,5 +1,15 @@
 # The primary is a Raft leader that proposes results
 
+**Decision.** The primary is the leader of a Raft group. It decides writes on a draft of the state, and proposes their results in a pipeline of up to 8 blocks.
+The other voters apply those results and run no rule.
+
+**Figure.** The pipeline took a return from 11.0 s to 9.9, in single runs. Three voters of the first core held 78,000 to 90,000 writes a second on a quiet machine of 32 cores.
+
+**We would undo** the pipeline if the primary could not afford its second copy of the state.
+
+**What is gone.** Pinned views, and the rules by which a voter put a backlog off, have given way to [four rules](four-rules.md). Commit 3a356a2 is the last that has them.
+Proposing one block at a time lost, and 5eb7ea6 has it.
+
 ## One block at a time, or a pipeline
 
 A proposal is a block of writes with their results and CSNs already worked out. The other voters apply the recorded results and never run a merge, so

@@ -1,6 +1,13 @@
 # Replay everything, or only what was touched
 
-**This design is gone.** The view is now [one overlay](four-rules.md#one-overlay). Commit 3a356a2 is the last that we measured with the layer.
+**Decision.** A commit makes the whole tentative view stale, and every tentative write is run again when somebody looks; see [one overlay](four-rules.md#one-overlay).
+This entry is about the *layer*, which ran only the writes that a commit had touched.
+
+**Figure.** In a connected camp the layer ran each write 1.08 times instead of 21.2, for some 1,200 lines of code. On a tail of 200,000 writes it lost to running everything.
+
+**We would undo** the layer's removal if laptops' CPU came to matter more than being able to add an operation easily.
+
+**What is gone.** The layer is gone. Commit 3a356a2 is the last that has it.
 
 ## The problem
 

@@ -1,5 +1,17 @@
 # A restart during a return
 
+**Decision.** A replica that restarts serves no reads until it has caught up with the peers that it can reach, even in the middle of a long return.
+It takes writes meanwhile, and answers them as `pending`.
+
+**Figure.** On the first core, a camp whose server crashed in mid-return refused 9 of 261 and 14 of 247 reads, in the two runs with cores to spare.
+Acknowledgements took 121 to 373 ms at p99, which missed the target of 100.
+
+**We would undo** it if a replica could tell that its disk is current without taking a laptop's word.
+
+**What is gone.** The pinned views that this entry mentions are gone. Commit 3a356a2 is the last that has them. Commit ab6db5a has the shortcut that we took out.
+
+## The problem
+
 With `settle --crash-server` the returning camp refused 12 of 249 reads, and its acknowledgements took 491 ms at p99.
 We logged every slow request with what it was waiting for, and every long hold of the lock. **Unless the machine was saturated, nearly all of it happened at the restarted server.**
 We had suspected the laptop that takes the uplink, and sessions that named what only the dead server had. Neither showed on a machine with cores to spare.

@@ -1,6 +1,15 @@
 # Going on after a drop, a crash or a failover
 
-**Hauls and the standby's reports are gone,** and so is the target for bytes sent again; see [four rules](four-rules.md). Commit 3a356a2 has them.
+**Decision.** After a drop, a crash or a failover, a return goes on from what the other side already holds.
+We no longer have a target for the bytes that are sent again, nor the mechanisms that served it.
+
+**Figure.** With those mechanisms, two drops cost 9.3% more bytes and a crash of the camp server 7.2%, in one run each.
+
+**We would undo** their removal if links were paid for by the byte, and camp servers often crashed in mid-return.
+
+**What is gone.** Hauls and the standby's reports gave way to [four rules](four-rules.md). Commit 3a356a2 is the last that has them.
+
+## The problem
 
 When the link drops twice during a return, or the camp server crashes, under 10% of bytes may be sent again. By subtracting runs we
 had put it at 13 to 18% and 21%. All figures here are single runs on a busy machine, unless they are from the simulation.

@@ -1,5 +1,14 @@
 # Rights and revocation, judged in the log's order
 
+**Decision.** A write names its author, and the rules judge the author's rights at the commit. A revocation is one more write.
+What a revoked laptop has committed before it stands, and the rest is recorded as rejected.
+
+**Figure.** Naming authors took a write from 9.88 to 9.89 bytes on the uplink. Keeping the owners of bookings takes 1.7 bytes of memory a write, with 600 names.
+
+**We would undo** the rule of the log's order if offices often had to revoke during an outage, since that also rejects the laptop's honest writes.
+
+**What is gone.** Inquiries and credit gave way to [verified progress](four-rules.md#verified-progress). Commit 3a356a2 is the last that has them.
+
 ## The problem
 
 Rights were checked once, by the replica that took a write. On real processes a crew cancelled another's booking: it booked under

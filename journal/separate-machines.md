@@ -1,5 +1,16 @@
 # `settle` and `surge` on separate machines
 
+**Decision.** We check what the emulated link says against runs with real TCP between virtual machines, and keep every such run.
+
+**Figure.** With 600 replicas the first core settled one returning camp in 21.0 and 23.3 s, and twenty at once in 54.4 s.
+Other camps then waited 9 to 26 s at p99 for a final result, on machines that were full.
+
+**We would undo** it if an emulator came to show slow start, loss and queues as real packets do.
+
+**What is gone.** Every run down to those at ae0db0e is of the first core. Commit 3a356a2 is the last that has it. [docs/performance.md](../docs/performance.md) has the present figures.
+
+## The method
+
 The lab's link has no slow start, no loss and no modem queue. These runs had real TCP between virtual machines
 ([`emberlab plan`](../docs/lab.md#on-several-machines), `bench --cluster`). Every run that we made is here, each with seed 1 unless we say otherwise.
 All that finished passed the benchmark's checks.

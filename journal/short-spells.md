@@ -1,5 +1,17 @@
 # Links that return badly
 
+**Decision.** A message counts only when all of it has arrived, so messages are kept short.
+A returning hub also gives up a silent voter after 4 s and eight round trips, so that a dead connection can't use up a spell.
+
+**Figure.** On a `geo` link that was up for 5 s and down for 12, each spell committed 750 writes with long notes, where it had committed none. That was measured on the first core.
+
+**We would undo** the shorter silence if real packet loss made it end healthy links.
+
+**What is gone.** The prelude, early writes, hauls and ranges are gone. [Segments](log-of-results.md) end at 56 KiB, so the long ranges that this entry leaves open no longer arise.
+Commit 3a356a2 is the last that has the old mechanisms.
+
+## The method
+
 The benchmark's link returns once, and stays. We tried worse returns on real processes, with a server, three laptops and emulated links.
 The scripts were thrown away. Figures are from single runs on a busy machine. "3 / 5" is a link that is up for 3 s and down for 5, over and over.
 

@@ -1,8 +1,18 @@
 # Signed commits
 
-**Seals stand. Credit and inquiries are gone;** an upstream is now held to [verified progress](four-rules.md#verified-progress). Commit 3a356a2 has them.
+**Decision.** The primary signs each block before it proposes it.
+That *seal* covers the whole log up to the block's end, so a relay can cut and join blocks, and any replica can check them without a link.
 
-**Problem.** Any replica passes commits on, and the log was only hashed. By reading the code, a stolen laptop could invent a
+**Figure.** Checking a seal takes 52 to 63 µs. In a return, seals took a commit from 9.14 bytes to between 9.16 and 9.19. A seal was 104 bytes then, and is 73 now.
+
+**We would undo** the single signature if voters could no longer be trusted. A majority would then have to sign.
+
+**What is gone.** The seal's two further chains went when commits became [results](log-of-results.md). Credit and inquiries gave way to [verified progress](four-rules.md#verified-progress).
+Commit 3a356a2 is the last that has them.
+
+## The problem
+
+Any replica passes commits on, and the log was only hashed. By reading the code, a stolen laptop could invent a
 block, hash it, and have its camp serve it as final. `retire` would then call a write safe that no voter had seen. A signature had to
 cost well under a byte a write in bulk, survive the cutting, joining and trimming that relays do, and be checked with no link.
 

@@ -1,5 +1,12 @@
 # Signing tentative writes for under a byte each
 
+**Decision.** Each stream of writes is chained by a hash, and its replica signs every request.
+A voter is sent only the last signature of each stream in a message, since that covers all before it.
+
+**Figure.** That adds 0.22 to 0.61 bytes to each write of a backlog on the uplink. Sending every signature would add 73.
+
+**We would undo** it if large backlogs often had to pass between camps, where every signature is still sent.
+
 ## The problem
 
 Only the replica that accepted a write looked at its token, and every other believed it. With a laptop's key we

@@ -1,5 +1,16 @@
 # Deterministic simulation
 
+**Decision.** We run the production replica on a simulated clock, network and disk, under random faults, and check every promise as it runs. A seed repeats a run exactly.
+
+**Figure.** On the first core, a sweep of 50,000 seeds with 1.2 million faults passed. Yet a later one of 5,000 found a bug that needs three accidents.
+It catches 26 of [28 bugs planted](planted-bugs.md) in the present core.
+
+**We would undo** it if keeping the core deterministic cost more than the bugs that it finds.
+
+**What is gone.** The sweeps and planted bugs below are of the first core. Commit 3a356a2 is the last that has it, and a seed repeats only at its own commit.
+
+## How to run it
+
 `internal/lab/sim` runs the production `replica.Replica`, with its real store, wire encodings and Raft, on a simulated clock,
 network and disk. Only the shell is replaced: where `node` has a goroutine, the simulation has a chain of events.
 [The core was shaped for this](deterministic-core.md).

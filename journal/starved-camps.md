@@ -1,6 +1,14 @@
 # A camp that is short of CPU
 
-**This design is gone.** It tuned the layer, which [one overlay](four-rules.md#one-overlay) has replaced. Commit 3a356a2 has it.
+**Decision.** We no longer tune the tentative view for camps that are short of CPU. This entry is about the tuning of the *layer*, which ran again only the writes that a commit had touched.
+
+**Figure.** The tuning took a starved laptop from 3.14 CPU-seconds a flood to 2.33. With 600 replicas, neither the time to settle nor the p99 improved.
+
+**We would undo** the layer's removal if real camps were often short of CPU, since [the present core does worse there](second-design.md#what-it-cost).
+
+**What is gone.** The layer gave way to [one overlay](four-rules.md#one-overlay). Commit 3a356a2 is the last that has it.
+
+## The problem
 
 At [600 replicas](separate-machines.md#600-replicas-on-23-machines) the returning camp was done in 13 s, and `settle` took 20 to 24. The rest went to the other camps, whose replicas had a sixth of a core each.
 That is over 15 µs a commit, where applying one takes about 1.5. **Such a laptop now takes a quarter less CPU, and runs its tentative writes again less than half as often.** A laptop that keeps up gains little.

@@ -1,5 +1,16 @@
 # The booking state in memory
 
+**Decision.** The booking state lives in memory, in dense tables with almost no pointers, which a fork shares until they change.
+Geometry uses integers only, so that every replica reaches the same result.
+
+**Figure.** Two million live bookings took 77.4 MB, and applying a commit took about 1.2 µs. We had hoped for 65 MB and 0.5 µs.
+
+**We would undo** it if a season's live bookings outgrew a laptop's memory.
+
+**What is gone.** Executing a write in place and undoing it gave way to [effects](effects.md), and the tables moved to package `state`. Commit 3a356a2 is the last that has the old way.
+
+## Which version this describes
+
 This is the state as of f66fe24. Its records and slots were later [packed](packed-tables.md) into 12 and 8 bytes, and gained [an owner](revocation.md#where-the-owner-is-kept).
 
 ## The problem

@@ -1,6 +1,17 @@
 # The camps that stay, while one returns
 
-**The problem.** [With real packets](separate-machines.md#with-both-rates-told) the other camps' p99 to a final result was 2.0 to 2.7 s during a return, and once 4.7, against a target of 2.
+**Decision.** A connection keeps its congestion window through a lull, so that a camp which stays connected can follow the flood of commits when another returns.
+A camp does not try to learn its link's rate.
+
+**Figure.** On the first core, the other camps' p99 to a final result went from about 2 s to 0.8 s on a clean link. With packet loss, later runs gave 2.2 s, which missed the target of 2.
+
+**We would undo** the restarting of BBR if Linux changed how BBR starts, since it rests on that.
+
+**What is gone.** The prelude, and the timer by which a camp server left its source of commits, gave way to [four rules](four-rules.md). Commit 3a356a2 is the last that has them.
+
+## The problem
+
+[With real packets](separate-machines.md#with-both-rates-told) the other camps' p99 to a final result was 2.0 to 2.7 s during a return, and once 4.7, against a target of 2.
 It had been 1.4, and is 0.9 emulated.
 
 All figures are single runs of `settle --size small --history 200000` between VMs, two or three side by side, with the link as before: 600 ms, 10 and 2 Mbit/s, queues of one

@@ -1,6 +1,15 @@
 # A thief at the seams
 
-**The attacks here are still tested, but several of the defences have been replaced** by [four rules](four-rules.md). Commit 3a356a2 has those described here.
+**Decision.** We read the defences together as a thief would, and keep a lying laptop in the simulation (`emberlab sim --thief`).
+A replica that holds only another's tentative copy of a write takes its own before it acknowledges a retry.
+
+**Figure.** Reading found seven faults, none of which broke a signature. Of twelve defences that we switched off in turn, the simulation noticed ten.
+
+**We would undo** a defence when a more general rule covers it, as has happened to several here.
+
+**What is gone.** Allowances for parked writes, discrediting and inquiries gave way to [four rules](four-rules.md). Commit 3a356a2 is the last that has them. The attacks are still tested.
+
+## The problem
 
 Signed commits, signed writes and revocation were built side by side, and each passed its own tests. We then read them together as a
 thief would. That found seven faults, each shown by a test that failed first; [bugs](bugs.md) lists them. None broke a signature. Two came of

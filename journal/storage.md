@@ -1,8 +1,17 @@
 # What goes on disk, and how we know it is still there
 
-**The layout of the history has changed:** it now holds [segments of results](log-of-results.md), and nothing is trimmed. Commit 3a356a2 has the layout described here.
+**Decision.** A data folder holds two Pebble stores: one for tentative writes, which may exist nowhere else, and one for the history, which can be fetched again.
+A witness file and a tally let each store notice that it has lost something.
 
-**The problem.** A laptop stores 3,000 commits a second within 0.02 cores, 150 MB of memory and 100 MB of disk. It also
+**Figure.** We damaged the files in 1,074 ways. With Pebble's checks and our checksums alone, at least 61 stores opened with wrong contents. With the witness and the tally, none did.
+
+**We would undo** the witness and the tally if Pebble came to report such damage itself.
+
+**What is gone.** The history now holds [segments of results](log-of-results.md), and nothing is trimmed. Commit 3a356a2 is the last that has the layout that is described below.
+
+## The problem
+
+A laptop stores 3,000 commits a second within 0.02 cores, 150 MB of memory and 100 MB of disk. It also
 holds tentative writes that may exist nowhere else. A full disk, a failed sync or a flipped bit may stop it, but must
 never make it acknowledge what it lost.
 

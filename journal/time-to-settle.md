@@ -1,5 +1,17 @@
 # Where the time to settle goes
 
+**Decision.** We shorten a return by finding what is in the way, one thing at a time, until that is the link itself.
+
+**Figure.** The first core went from 32.2 s to 9.3, of which the link alone needed 7.9.
+[The rebuilt core](second-design.md#what-it-cost) and [receipts](receipts.md#what-it-costs) have given some of that back.
+
+**We would undo** any step whose gain does not pay for its code. We did so with the prelude and the layer.
+
+**What is gone.** The layer, the prelude, early writes, ranges and pinned views gave way to [four rules](four-rules.md) and [a log of results](log-of-results.md).
+Commit 3a356a2 is the last that has them.
+
+## The steps
+
 Single runs of `bench settle --size small`, on a busy machine and with different seeds, in the order that the work was done.
 [docs/performance.md](../docs/performance.md) has the alternating runs.
 

@@ -1,5 +1,15 @@
 # Uneven traffic
 
+**Decision.** Whatever crosses a link or holds the lock is bounded in bytes as well as in writes. The primary's proposals end at 256 KiB, so that heartbeats don't wait long behind them.
+
+**Figure.** With three voters on uplinks of 20 Mbit/s, 5,000 bookings with long notes caused 5 elections in blocks of 1 MiB, and none in blocks of 256 KiB.
+
+**We would undo** the limit on proposals if heartbeats had a connection of their own.
+
+**What is gone.** Ranges, which could be megabytes long, have become [short segments](log-of-results.md). Commit 3a356a2 is the last that has them.
+
+## The method
+
 The simulation and the benchmarks draw short, even writes. So we read the core for sizes that meet a timeout or the lock,
 and then tried other shapes on real processes. The scripts were thrown away. Times are single runs, on a busy machine.
 

@@ -1,5 +1,11 @@
 # A voter can't tell that its disk is old
 
+**Decision.** A voter treats every start as if its disk might be old. It neither votes nor campaigns until it has heard from a working primary, or from all the other voters.
+
+**Figure.** Without this rule, the model checker finds a fork in nine steps. It also finds one if any of the rule's nine parts is taken out.
+
+**We would undo** it if a voter could prove that its disk is current. The price is that a restart, while another of three voters is down, stops commits.
+
 ## The problem
 
 Raft takes a vote or an acknowledgement as a promise kept on disk for ever. Our voters get wiped, and restored from backups, and a

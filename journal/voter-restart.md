@@ -1,8 +1,17 @@
 # A voter starts from a snapshot
 
-The snapshot is now called a checkpoint, and [every replica starts from one](memory-follows-live-bookings.md).
+**Decision.** A replica saves its state now and then as a *checkpoint*, and starts from that instead of applying its whole history. The checkpoint is only a cache.
+This entry calls it a snapshot.
 
-**The problem.** We [chose to keep no checkpoint](catching-up.md): the state is the fold of the history, and a start replays
+**Figure.** With 2 million reservations, a killed voter served reads again 0.4 s after it opened its port. Without a checkpoint, one on a saturated machine took 8.2 s at 2.7 million commits.
+
+**We would undo** it if applying the whole history became quick enough, whatever its length.
+
+**What is gone.** Only voters had a checkpoint at first, and now [every replica does](memory-follows-live-bookings.md). Commit 3a356a2 is the last that has the old arrangement.
+
+## The problem
+
+We [chose to keep no checkpoint](catching-up.md): the state is the fold of the history, and a start replays
 all of it. That is simple, and costs about a second for each million commits on a quiet machine. The long
 [torture runs](fault-runs.md) showed what it costs a voter. On a saturated VM the median time from a voter's
 start to its first read grew from 1.8 s at 0.6 million commits to 8.2 s at 2.7 million. Torture hits some voter

@@ -1,5 +1,14 @@
 # When to rebase
 
+**Decision.** A replica with a long tail rests between rebases.
+While it catches up, the rest grows with the writes to replay and shrinks with the writes that have become final, up to a minute (`replica/rebase.go`).
+
+**Figure.** On the first core, a return on `thin` went from 347 s to 220, and each write was run 2.7 times instead of 9.2.
+
+**We would undo** it if a rebase became so cheap that it could follow every block.
+
+## What a rebase costs
+
 A replica with a long tail shows new commits only when it [rebases](replay.md), which runs every tentative write again: a second of CPU for 200,000.
 Too often, and a returning camp spends its CPU on views that are out of date at once. Too seldom, and crews are shown as tentative what was settled minutes ago.
 

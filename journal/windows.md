@@ -2,7 +2,7 @@
 
 **As it stands.** Every rename and every sync of a folder goes through `internal/disk`, which retries a refused rename for two seconds and flushes
 folders on Windows too. Under Wine 8, with every replica the Windows build, three runs of `emberlab torture` lost and reordered nothing, but [two of them failed on time limits](#three-fault-runs).
-No real Windows has run it, and a power cut there would overrule anything below.
+No real Windows has run it. We would undo any part of this that a power cut on real Windows showed to be wrong.
 
 ## What reading the code found
 
