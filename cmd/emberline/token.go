@@ -50,7 +50,7 @@ func (c *tokenCmd) Run(ctx context.Context, h home) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "A %s token for %s. If it is lost: emberline revoke token %s\n", rights, caller.Name, caller.Token.ID)
+	fmt.Fprintf(os.Stderr, "A token for %s, with %s rights. If it is lost: emberline revoke token %s\n", caller.Name, rights, caller.Token.ID)
 	if c.CodeAt == "" {
 		fmt.Println(token)
 		return nil

@@ -23,6 +23,12 @@ const campServer, campLaptop = "camp-1-server", "camp-1-laptop-1"
 var emberline string // the binary under test
 
 func TestMain(m *testing.M) {
+	// Whoever has just tried the demo has its address and token exported, and commands would use them.
+	for _, setting := range os.Environ() {
+		if name, _, _ := strings.Cut(setting, "="); strings.HasPrefix(name, "EMBERLINE_") {
+			os.Unsetenv(name)
+		}
+	}
 	if err := buildAndRun(m); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
