@@ -24,13 +24,17 @@ var (
 	prompt       = regexp.MustCompile(`(?m)^(\w+)\$ (.*)\n((?:[^$\n]*\n)*)`)
 )
 
-// TestOperationsGuide types every command of docs/operations.md. The lines under a command
-// must be in its output, and the page's comments say which disaster happens where.
+// TestOperationsGuide types every command of docs/deploying.md and then of docs/operations.md. The lines
+// under a command must be in its output, and the pages' comments say which disaster happens where.
 func TestOperationsGuide(t *testing.T) {
 	t.Parallel()
-	guide, err := os.ReadFile("../../../docs/operations.md")
 	a := &agency{lab: &lab{t: t, dir: t.TempDir()}, machines: map[string]*machine{}}
-	a.must(err)
+	var guide []byte
+	for _, name := range []string{"deploying.md", "operations.md"} {
+		page, err := os.ReadFile("../../../docs/" + name)
+		a.must(err)
+		guide = append(guide, page...)
+	}
 	t.Cleanup(a.close)
 	for _, block := range consoleBlock.FindAllStringSubmatch(string(guide), -1) {
 		if words := strings.Fields(block[2]); len(words) > 0 {
