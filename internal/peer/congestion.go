@@ -10,7 +10,7 @@ import (
 const (
 	// AutoCongestion, the default, is BBR without its pauses in live traffic; see starter.
 	AutoCongestion = "auto"
-	// SystemCongestion leaves the choice to the system.
+	// SystemCongestion leaves the socket as the system makes it, as it is on any but Linux.
 	SystemCongestion = "system"
 
 	// bbr doesn't take a satellite's random loss for congestion, and keeps its window through

@@ -18,8 +18,8 @@ func tune(fd uintptr, congestion string, bytesPerSecond int) {
 	}
 	if congestion != SystemCongestion {
 		setCongestion(fd, congestion)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentMax)
 	}
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentMax)
 }
 
 func unpace(fd uintptr) {

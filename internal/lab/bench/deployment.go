@@ -33,6 +33,7 @@ func (h *harness) startLab(ctx context.Context) error {
 	lab, err := cluster.Up(ctx, cluster.Spec{
 		Dir: dir, Binary: h.opts.Binary, Link: h.opts.Link, KeepLog: h.size.keepLog,
 		Voters: h.size.voters, Camps: h.size.camps, Laptops: h.size.laptops,
+		Packets: h.opts.Packets, CampCongestion: h.opts.CampCongestion,
 	})
 	h.stopLab = func(failed bool) (err error) {
 		if lab != nil {

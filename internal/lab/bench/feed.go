@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"emberline/client"
-	"emberline/internal/lab/link"
 )
 
 const (
@@ -30,7 +29,7 @@ func (h *harness) loadHistory(ctx context.Context) error {
 	} else if commit > 0 {
 		return fmt.Errorf("the cluster already has %d commits; only an empty one can be checked", commit)
 	}
-	if err := h.shape(link.Profile{}, slices.Concat(h.camps, h.offices())...); err != nil {
+	if err := h.liftLinks(); err != nil {
 		return err
 	}
 	primary, err := h.primary(ctx)

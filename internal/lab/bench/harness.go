@@ -76,7 +76,7 @@ func run[Report any](ctx context.Context, opts Options, size size, scenario func
 }
 
 func (h *harness) connect(ctx context.Context) (err error) {
-	if h.link, err = link.Named(cmp.Or(h.opts.Link, "geo")); err != nil {
+	if h.link, err = h.opts.linkNamed(h.opts.Link); err != nil {
 		return err
 	}
 	if h.opts.Cluster == "" {
@@ -96,7 +96,11 @@ func (h *harness) connect(ctx context.Context) (err error) {
 	if len(h.voters()) == 0 {
 		return errors.New("the cluster lists no voter")
 	}
-	h.world = traffic.NewWorld(traffic.Config{Seed: h.opts.Seed, Camps: cmp.Or(len(h.camps), campsOfOffices), Days: h.size.days})
+	world := traffic.Config{Seed: h.opts.Seed, Camps: cmp.Or(len(h.camps), campsOfOffices), Days: h.size.days, Notes: h.opts.Notes, UUIDs: h.opts.UUIDs}
+	if h.opts.FullFleet {
+		world.FullWith = h.size.history
+	}
+	h.world = traffic.NewWorld(world)
 	return nil
 }
 
@@ -172,6 +176,15 @@ func (h *harness) offices() (sites []string) {
 	return sites
 }
 
+// liftLinks begins the set-up. Real TCP keeps its round trip, since it would remember a shorter one.
+func (h *harness) liftLinks() error {
+	var camp link.Profile
+	if h.opts.Packets {
+		camp.RoundTrip = h.link.RoundTrip
+	}
+	return errors.Join(h.shape(link.Profile{}, h.offices()...), h.shape(camp, h.camps...))
+}
+
 // restoreLinks ends the set-up, during which no link is shaped.
 func (h *harness) restoreLinks() error {
 	office, err := link.Named(link.OfOffices(h.opts.Link))
@@ -233,11 +246,12 @@ type About struct {
 	History   int    `json:"history"`
 	Cancelled int    `json:"cancelled,omitzero"`
 	Remote    bool   `json:"remote,omitzero"`
+	Variant
 }
 
 func (h *harness) about(benchmark string) About {
 	return About{
 		Benchmark: benchmark, Size: h.opts.Size, Seed: h.opts.Seed, Link: cmp.Or(h.opts.Link, "geo"),
-		Replicas: len(h.replicas), History: h.size.history, Cancelled: h.opts.Cancelled, Remote: h.opts.Cluster != "",
+		Replicas: len(h.replicas), History: h.size.history, Cancelled: h.opts.Cancelled, Remote: h.opts.Cluster != "", Variant: h.opts.Variant,
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"emberline/internal/lab/link"
 )
 
 // Options are common to all scenarios. The tags make them command-line flags, and
@@ -26,6 +28,8 @@ type Options struct {
 	Cancelled int    `placeholder:"N" help:"Further bookings in the history, each with its cancel."`
 	Rate      *int   `placeholder:"N" help:"Timed writes a second, instead of the size's."`
 
+	Variant `group:"Other traffic and other links"`
+
 	Dir      string        `type:"existingdir" placeholder:"DIR" help:"Where the replicas' folder is made; it should be on a real disk."`
 	Keep     bool          `help:"Leave the replicas' data and logs behind."`
 	Binary   string        `placeholder:"FILE" help:"The emberline to measure, if not the one beside emberlab."`
@@ -36,6 +40,24 @@ type Options struct {
 	Remote `group:"A cluster that is already running"`
 
 	Progress io.Writer `kong:"-"`
+}
+
+// A Variant departs from the benchmarks' usual traffic or links. Reports repeat it.
+type Variant struct {
+	Notes     bool `json:"notes,omitzero" help:"Put a note on four writes in five."`
+	UUIDs     bool `json:"uuids,omitzero" name:"uuids" help:"Make every id a random UUID."`
+	FullFleet bool `json:"full_fleet,omitzero" help:"Shorten the season until the history nearly fills it."`
+
+	Packets        bool    `json:"packets,omitzero" help:"Send real packets between network namespaces. Needs Linux, and unshare --net."`
+	Loss           float64 `json:"loss_pct,omitzero" placeholder:"PERCENT" help:"With --packets, lose this share each way on the camps' links."`
+	CampCongestion string  `json:"camp_congestion,omitzero" placeholder:"NAME" help:"With --packets, camps send as Windows or macOS would: with this congestion control, such as cubic, and no socket option of Linux's."`
+}
+
+// linkNamed returns a camp's link.
+func (v Variant) linkNamed(name string) (link.Profile, error) {
+	p, err := link.Named(cmp.Or(name, "geo"))
+	p.LossPercent = v.Loss
+	return p, err
 }
 
 // A size is a deployment and an amount of data.
@@ -77,6 +99,9 @@ func sizeNamed(name string) (size, error) {
 	return size{}, fmt.Errorf("unknown size %q: use smoke, small or full", name)
 }
 
+// fullFleetHistoryMin fills a season that is longer than the longest booking.
+const fullFleetHistoryMin = 20_000
+
 // size applies the options to the named size.
 func (o Options) size() (size, error) {
 	s, err := sizeNamed(o.Size)
@@ -89,9 +114,15 @@ func (o Options) size() (size, error) {
 	if min(s.camps, s.rate, history, o.Cancelled) < 0 {
 		return s, errors.New("--camps, --rate, --history and --cancelled can't be negative")
 	}
+	if o.Loss != 0 && !o.Packets || o.Packets && o.Cluster != "" {
+		return s, errors.New("--loss needs --packets, and that can't be used with --cluster")
+	}
 	// A longer history needs a longer season to fit in.
 	s.days = max(s.days, (s.days*history+s.history-1)/s.history)
 	s.history = history
+	if o.FullFleet && history < fullFleetHistoryMin {
+		return s, fmt.Errorf("--full-fleet needs a history of at least %d", fullFleetHistoryMin)
+	}
 	return s, nil
 }
 

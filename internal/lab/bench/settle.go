@@ -75,7 +75,7 @@ func settleOnce(ctx context.Context, opts SettleOptions, overstay time.Duration)
 	if min(s.missed, s.backlog, opts.Returning, opts.Drops) < 0 {
 		return nil, errors.New("--missed, --backlog, --returning and --drops can't be negative")
 	}
-	if s.awayLink, err = link.Named(cmp.Or(opts.ReturningLink, opts.Link, "geo")); err != nil {
+	if s.awayLink, err = opts.linkNamed(cmp.Or(opts.ReturningLink, opts.Link)); err != nil {
 		return nil, err
 	}
 	if opts.ReturningLink != "" {

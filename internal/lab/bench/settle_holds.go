@@ -208,7 +208,7 @@ func (s *absenceRun) reportStanding(a *audit) {
 			}
 		}
 	}
-	if s.report.IdlePct = round(100 - percent(booked, held*s.size.days*24*60)); s.variant.Holds {
+	if s.report.IdlePct = round(100 - percent(booked, held*int(s.world.Season().Minutes()))); s.variant.Holds {
 		s.report.Held = held
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"emberline/internal/lab/link"
+	"emberline/internal/peer"
 	"emberline/internal/trust"
 )
 
@@ -31,11 +33,27 @@ type lab struct {
 	closeErr  error
 	done      chan struct{} // closed once nothing runs
 
-	mu      sync.Mutex
-	ports   PortPool
-	proxies map[string]string // by site
+	mu    sync.Mutex
+	ports PortPool
+	sites map[string]site
 	layout
 	closing bool // no process may start
+}
+
+// A site has a proxy for its replicas to dial through, or else with real packets a host for them to run on.
+type site struct {
+	proxy string
+	host  link.Host
+	flags []string // for its replicas
+}
+
+// take returns a free address in the site.
+func (s site) take(ports *PortPool) (string, error) {
+	addr, err := ports.Take()
+	if err != nil || s.proxy != "" {
+		return addr, err
+	}
+	return netip.AddrPortFrom(s.host.Addr, netip.MustParseAddrPort(addr).Port()).String(), nil
 }
 
 func startLab(ctx context.Context, spec Spec) (*lab, error) {
@@ -63,7 +81,7 @@ func startLab(ctx context.Context, spec Spec) (*lab, error) {
 		network:   link.New(),
 		control:   &http.Server{ReadHeaderTimeout: orderTimeout},
 		done:      make(chan struct{}),
-		proxies:   map[string]string{},
+		sites:     map[string]site{},
 	}
 	if err := l.bringUp(ctx); err != nil {
 		return nil, errors.Join(err, l.close())
@@ -133,15 +151,29 @@ func (l *lab) layOut() ([]*member, error) {
 }
 
 // ensureSite needs l.mu.
-func (l *lab) ensureSite(site string, kind link.Kind) error {
-	if l.proxies[site] != "" {
+func (l *lab) ensureSite(name string, kind link.Kind) error {
+	if _, ok := l.sites[name]; ok {
 		return nil
 	}
 	profile, err := l.spec.profile(kind)
 	if err != nil {
 		return err
 	}
-	l.proxies[site], err = l.network.AddSite(site, kind, profile)
+	var s site
+	switch {
+	case !l.spec.Packets:
+		s.proxy, err = l.network.AddSite(name, kind, profile)
+		s.flags = []string{"--proxy", s.proxy}
+	case kind == link.Camp && l.spec.CampCongestion != "":
+		s.host, err = l.network.AddHost(name, kind, profile, l.spec.CampCongestion)
+		s.flags = []string{"--plain-http", "--congestion", peer.SystemCongestion}
+	default:
+		s.host, err = l.network.AddHost(name, kind, profile, "")
+		s.flags = []string{"--plain-http"}
+	}
+	if err == nil {
+		l.sites[name] = s
+	}
 	return err
 }
 

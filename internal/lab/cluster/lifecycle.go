@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -47,7 +48,8 @@ func (l *lab) launch(m *member) error {
 	case m.Running:
 		return nil
 	}
-	c, err := startChild(cmp.Or(m.binary, l.spec.Binary), l.args(m), l.logPath(m), childAttributes(), func() { l.noteExit(m) })
+	line := slices.Concat(l.sites[m.Site].host.Enter, []string{cmp.Or(m.binary, l.spec.Binary)}, l.args(m))
+	c, err := startChild(line[0], line[1:], l.logPath(m), childAttributes(), func() { l.noteExit(m) })
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (l *lab) logPath(m *member) string     { return filepath.Join(l.spec.Dir, l
 
 // addMember needs l.mu.
 func (l *lab) addMember(name, role, site string) (*member, error) {
-	apiAddr, err := l.ports.Take()
+	apiAddr, err := l.sites[site].take(&l.ports)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (l *lab) addMember(name, role, site string) (*member, error) {
 // place gives m a new peer address in a site. Were a moved laptop to keep its
 // old one, its old neighbours would dial it directly, around the links. It needs l.mu.
 func (l *lab) place(m *member, site string) error {
-	addr, err := l.ports.Take()
+	addr, err := l.sites[site].take(&l.ports)
 	if err != nil {
 		return err
 	}
@@ -105,12 +105,11 @@ func (l *lab) args(m *member) []string {
 		"--identity", l.identityDir(m),
 		"--api", m.apiAddr,
 		"--listen", m.Peer,
-		"--proxy", l.proxies[m.Site],
 	)
 	if m.reserve > 0 {
 		args = append(args, "--reserve", strconv.FormatUint(m.reserve, 10))
 	}
-	return slices.Concat(args, l.flags(m, l.spec.KeepLog), l.spec.Flags)
+	return slices.Concat(args, l.sites[m.Site].flags, l.flags(m, l.spec.KeepLog), l.spec.Flags)
 }
 
 func (l *lab) setReserve(m *member, bytes uint64) {
@@ -142,8 +141,11 @@ func (l *lab) addLaptop(ctx context.Context, site string) (Replica, error) {
 }
 
 func (l *lab) move(ctx context.Context, m *member, site string) error {
-	if m.Role != trust.Laptop {
+	switch {
+	case m.Role != trust.Laptop:
 		return fmt.Errorf("%s is not a laptop, and only laptops move", m.Name)
+	case l.spec.Packets:
+		return errors.New("with real packets a laptop can't move, since its URL lies in its site")
 	}
 	l.mu.Lock()
 	err := l.place(m, site)

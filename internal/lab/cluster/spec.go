@@ -26,6 +26,12 @@ type Spec struct {
 	Link    string   // the camps' profile; empty: geo
 	KeepLog int      // 0: the replicas' default
 	Flags   []string // added to every replica's serve command
+
+	// Packets gives each site a network namespace in place of a proxy; see link.Network.AddHost.
+	Packets bool
+	// CampCongestion then makes the camps send as another system would: with this congestion
+	// control, and none of the socket options that only Linux has.
+	CampCongestion string
 }
 
 // resolve checks the spec, fills in its defaults and makes its paths absolute.
@@ -33,6 +39,8 @@ func (s Spec) resolve() (Spec, error) {
 	switch {
 	case s.Dir == "":
 		return s, errors.New("a lab needs a folder")
+	case s.CampCongestion != "" && !s.Packets:
+		return s, errors.New("the camps' congestion control can be chosen only with real packets")
 	case s.Voters < 1:
 		return s, errors.New("a lab needs at least one voter")
 	case min(s.Camps, s.Laptops, s.KeepLog) < 0:

@@ -5,6 +5,7 @@
 // their delay, rates and cuts. It pays what TCP would for its handshake, its
 // headers and its recovery from a cut. A new connection's slow start, random
 // loss and acknowledgements are not modelled; journal/link-emulation.md says why.
+// For those, a network is made of hosts instead, which send real packets.
 package link
 
 import (
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"time"
 )
@@ -35,22 +37,27 @@ type Network struct {
 	mu     sync.Mutex // also guards every site and its wires
 	sites  map[string]*site
 	placed map[netip.AddrPort]*site
+	hosts  map[netip.Addr]*site
 }
 
 type site struct {
 	kind      Kind
 	roundTrip time.Duration
 	up, down  wire
+
+	// Only a host has these.
+	tunnel      *os.File
+	lossPercent float64
 }
 
 func (s *site) setProfile(p Profile) {
-	s.roundTrip, s.up.bits, s.down.bits = p.RoundTrip, p.UpBits, p.DownBits
+	s.roundTrip, s.up.bits, s.down.bits, s.lossPercent = p.RoundTrip, p.UpBits, p.DownBits, p.LossPercent
 }
 
 // New returns a network with no sites.
 func New() *Network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, cancel: cancel, sites: map[string]*site{}, placed: map[netip.AddrPort]*site{}}
+	return &Network{ctx: ctx, cancel: cancel, sites: map[string]*site{}, placed: map[netip.AddrPort]*site{}, hosts: map[netip.Addr]*site{}}
 }
 
 // Close stops the proxies and ends every connection.

@@ -38,8 +38,10 @@ type wire struct {
 // carry books the wire for a payload that is ready at the given time, and
 // returns when its last bit has passed. The time may lie in the past: that way
 // a late timer costs the link no capacity, and lateness never adds up.
-func (w *wire) carry(payload int, ready time.Time) time.Time {
-	size := onWire(payload)
+func (w *wire) carry(payload int, ready time.Time) time.Time { return w.book(onWire(payload), ready) }
+
+// book is carry for a size that includes the headers.
+func (w *wire) book(size int, ready time.Time) time.Time {
 	w.carried += uint64(size)
 	if w.bits <= 0 {
 		return ready

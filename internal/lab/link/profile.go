@@ -13,7 +13,8 @@ const (
 // A Profile describes the link between a site and the rest of the world.
 type Profile struct {
 	RoundTrip        time.Duration
-	DownBits, UpBits int64 // per second, shared by the whole site; 0 is unlimited
+	DownBits, UpBits int64   // per second, shared by the whole site; 0 is unlimited
+	LossPercent      float64 // of the packets each way, at random; only real packets are lost
 }
 
 // Named returns one of the standard profiles: lan, wan, leo, geo or thin.

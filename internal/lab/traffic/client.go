@@ -18,6 +18,8 @@ const (
 	recentMax = 3
 	// rememberedMax bounds the bookings that a client may come back to.
 	rememberedMax = 1 << 16
+	// manyNotes is the percentage of writes that have a note under Config.Notes.
+	manyNotes = 80
 )
 
 var (
@@ -84,11 +86,14 @@ func (c *Client) Next() client.Write {
 	default:
 		write.Book = c.book(home, write.ID)
 	}
+	if c.world.notes && write.Book == nil && chance(c.rng, manyNotes) {
+		write.Note = c.world.note(c.rng)
+	}
 	return write
 }
 
 func (c *Client) nextID() string {
-	if chance(c.rng, 5) {
+	if chance(c.rng, 5) || c.world.uuids {
 		return uuid(c.rng)
 	}
 	c.counter++
@@ -117,7 +122,7 @@ func (c *Client) book(home int, id string) *client.Book {
 	}
 	c.made = append(c.made, b)
 	book := &client.Book{Needs: c.needs(b), Crew: c.crew(home), Incident: c.world.camps[home].incidents.draw(c.rng)}
-	if chance(c.rng, 25) {
+	if c.world.notes && chance(c.rng, manyNotes) || !c.world.notes && chance(c.rng, 25) {
 		book.Note = c.world.note(c.rng)
 	}
 	return book

@@ -2,7 +2,9 @@ package traffic_test
 
 import (
 	"reflect"
+	"strings"
 	"testing"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/lab/model"
@@ -88,5 +90,28 @@ func TestCancelledHistoryLeavesTheLiveBookings(t *testing.T) {
 	}
 	if held != live || len(history) != live+2*cancelled {
 		t.Errorf("%d writes leave %d reservations", len(history), held)
+	}
+}
+
+func TestVariants(t *testing.T) {
+	const history, writes = 40_000, 5000
+	world := traffic.NewWorld(traffic.Config{Seed: 7, Camps: 3, Notes: true, UUIDs: true, FullWith: history})
+	var booked time.Duration
+	for _, w := range world.History(history, 0) {
+		booked += w.Book.Needs[0].End.Sub(w.Book.Needs[0].Start)
+	}
+	full := booked.Hours() / world.Season().Hours() / float64(len(world.Fleet()))
+	notes, c := 0, world.NewClient(0)
+	for range writes {
+		w := c.Next()
+		if w.Note != "" || w.Book != nil && w.Book.Note != "" {
+			notes++
+		}
+		if strings.Contains(w.ID, ":") {
+			t.Fatalf("%s is no UUID", w.ID)
+		}
+	}
+	if t.Logf("%.2f of the season is booked", full); full < 0.8 || notes < writes*3/4 {
+		t.Errorf("%d of %d writes have a note", notes, writes)
 	}
 }

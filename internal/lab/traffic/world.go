@@ -32,6 +32,8 @@ const (
 	stepsPerDay = 96
 	stepsMin    = 2  // 30 minutes
 	stepsMax    = 24 // 6 hours
+	// stepsWhenFull is the room for each reservation of a history that leaves few gaps worth having.
+	stepsWhenFull = 8
 
 	tender   = "tender"
 	aircraft = "aircraft"
@@ -55,20 +57,26 @@ type Config struct {
 	Aircraft int
 	Tenders  int
 	Days     int
+
+	Notes bool // on four writes in five, and not on one booking in four
+	UUIDs bool // all ids, and not one in twenty
+	// FullWith takes the place of Days: the season is so short that a History of this many nearly fills it.
+	FullWith int
 }
 
 // A World is the setting of one run. Call History, if at all, before the first
 // NewClient, and neither concurrently; clients can then run side by side.
 type World struct {
-	seed      uint64
-	steps     int // length of the season
-	resources []resource
-	fires     []fire
-	camps     []camp
-	campRanks zipf
-	words     []string
-	wordRanks zipf
-	names     map[string]bool // of clients
+	seed         uint64
+	notes, uuids bool
+	steps        int // length of the season
+	resources    []resource
+	fires        []fire
+	camps        []camp
+	campRanks    zipf
+	words        []string
+	wordRanks    zipf
+	names        map[string]bool // of clients
 }
 
 type resource struct {
@@ -95,7 +103,8 @@ type camp struct {
 func NewWorld(cfg Config) *World {
 	rng := rand.New(rand.NewPCG(cfg.Seed, 0))
 	w := &World{
-		seed:      cfg.Seed,
+		seed:  cfg.Seed,
+		notes: cfg.Notes, uuids: cfg.UUIDs,
 		steps:     cmp.Or(cfg.Days, 150) * stepsPerDay,
 		camps:     make([]camp, cfg.Camps),
 		campRanks: newZipf(cfg.Camps, campSkew),
@@ -104,6 +113,9 @@ func NewWorld(cfg Config) *World {
 	}
 	w.wordRanks = newZipf(len(w.words), nameSkew)
 	w.drawFleet(rng, cmp.Or(cfg.Aircraft, 900), cmp.Or(cfg.Tenders, 4000))
+	if cfg.FullWith > 0 {
+		w.steps = cfg.FullWith * stepsWhenFull / len(w.resources)
+	}
 	for i := range w.camps {
 		c := &w.camps[i]
 		for f := i % len(w.fires); f < len(w.fires); f += len(w.camps) {
@@ -153,6 +165,9 @@ func (w *World) Fleet() []client.Write {
 	}
 	return writes
 }
+
+// Season returns the length of the season.
+func (w *World) Season() time.Duration { return time.Duration(w.steps) * step }
 
 // CampShare is the part of all camps' traffic that one camp sends.
 func (w *World) CampShare(camp int) float64 { return w.campRanks.share(camp) }
