@@ -3,7 +3,7 @@
 **Decision.** We run the production replica on a simulated clock, network and disk, under random faults, and check every promise as it runs. A seed repeats a run exactly.
 
 **Figure.** On the first core, a sweep of 50,000 seeds with 1.2 million faults passed. Yet a later one of 5,000 found a bug that needs three accidents.
-It catches 26 of [28 bugs planted](planted-bugs.md) in the present core.
+The simulation catches 26 of [28 bugs planted](planted-bugs.md) in the present core.
 
 **We would undo** it if keeping the core deterministic cost more than the bugs that it finds.
 
