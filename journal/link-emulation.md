@@ -5,7 +5,7 @@
 **Figure.** On `geo` it gave a round trip of 601.9 ms, and 9.649 Mbit/s of payload where 9.653 is ideal.
 It has no slow start and no loss, so [real packets](separate-machines.md) settle seconds later.
 
-**We would undo** it for any question that depends on congestion control. Only real packets can answer those.
+**We would undo** it for any question that depends on congestion control. Only real packets can answer those, and on Linux [the lab can carry them](../docs/lab.md#real-packets).
 
 ## The problem
 
