@@ -112,10 +112,14 @@ func (l *line) await(ctx context.Context, replicas []cluster.Replica, limit time
 	}
 }
 
-// settle gives the replicas the time that P7 allows, from now, and records how they stand.
+// overtime is how long replicas that are late for P7 are still waited for. No other promise can be judged
+// without the whole of the final log.
+const overtime = 10 * time.Minute
+
+// settle waits for the replicas to agree, and records how they stand. P7's time counts from now.
 func (l *line) settle(ctx context.Context, replicas []cluster.Replica) []history.Status {
 	l.record.Add(history.Event{Fault: &history.Fault{Action: history.Calm}})
-	last := l.await(ctx, replicas, history.SettleLimit, history.Agree)
+	last := l.await(ctx, replicas, history.SettleLimit+overtime, history.Agree)
 	l.record.Add(history.Event{Settled: last})
 	return last
 }
