@@ -24,6 +24,7 @@ type Peer struct {
 	status    wire.Status
 	backedOff bool
 	doubted   bool
+	used      bool
 }
 
 // NewPeer returns the peer of a link that has just opened.
@@ -70,6 +71,9 @@ func (p *Peer) BackedOff() bool { return p.backedOff }
 
 // Doubted reports whether it is a server by way of which the waiting writes have not committed.
 func (p *Peer) Doubted() bool { return p.doubted }
+
+// Used reports whether it has ever been the parent or the source on this link.
+func (p *Peer) Used() bool { return p.used }
 
 // IsLaptop reports whether the peer is of the kind that is easily stolen.
 func (p *Peer) IsLaptop() bool { return p.Role == wire.Laptop }

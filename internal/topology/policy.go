@@ -73,6 +73,7 @@ type Link struct {
 	Full    bool          // nothing gets through the peer: its disk is full, or it is backed off
 	Doubted bool          // writes don't commit by way of it
 	InUse   bool          // commits come by it, or it is the way to the primary
+	Used    bool          // that has been so at some time
 }
 
 // A Target is an address to dial.
@@ -302,6 +303,9 @@ func (s *planning) doubtRoster() {
 
 // keepUplinks keeps the links that lead out of the site or past the tree, unless the
 // way up through the site is as good.
+//
+// A link that has been left for another is not kept as the standby, which must be empty. Its sockets
+// may hold many seconds of what the new one now carries again, and only closing them takes that back.
 func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration) {
 	var uplinks []Link
 	for _, l := range s.links {
@@ -312,6 +316,7 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 		}
 	}
 	if outOfTouch == 0 {
+		uplinks = slices.DeleteFunc(uplinks, func(l Link) bool { return l.Used && !l.InUse })
 		slices.SortStableFunc(uplinks, func(a, b Link) int { return cmp.Compare(s.worth(a), s.worth(b)) })
 		uplinks = uplinks[:min(len(uplinks), uplinksWanted)]
 	}

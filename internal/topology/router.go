@@ -179,7 +179,10 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 		r.source, r.fedAt = source, now
 	}
 	for _, p := range [...]*Peer{r.parent, r.source} {
-		if p != nil && !slices.Contains(r.peers, p) {
+		if p == nil {
+			continue
+		}
+		if p.used = true; !slices.Contains(r.peers, p) {
 			panic(fmt.Sprintf("topology: %s is upstream, and its link is not open", p.Name))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/traffic"
+	"emberline/internal/replica"
 )
 
 // returning has both sides of a cut write, and then lets the camp's link return. The link is
@@ -190,4 +191,39 @@ func TestPrimaryDiesWithFewWritesOfItsOwn(t *testing.T) {
 			}
 		}
 	})
+}
+
+// After a short cut the standby's connection may be the first to recover, and the hub turns to it. The
+// sockets of the old one are full by then, so an urgent write must not be left to take that.
+func TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters(t *testing.T) {
+	if light() {
+		t.Skip("a backlog takes too long")
+	}
+	t.Parallel()
+	f := newField(t, 1, 1, 1).begin()
+	camp := f.camps()[0]
+	hub, first := camp.server, f.parentVoterOf(camp)
+	camp.Profile, f.SendBuffer = link.Profile{RoundTrip: camp.RoundTrip, UpBits: 80_000, DownBits: 120_000}, 128<<10
+	for _, e := range hub.process.ends {
+		if e.peer.process.machine == first {
+			e.stalledUntil, e.peer.stalledUntil = f.now+5*time.Second, f.now+5*time.Second
+		}
+	}
+	f.writeMany(hub, 0, 15_000)
+	f.writeMany(first, traffic.Office, 30_000)
+	f.until("the hub to change voters", 5*time.Second, func() bool { return f.parentVoterOf(camp) != first })
+	f.run(5 * time.Second)
+
+	w := f.traffic.NewClient(0).Next()
+	if err := hub.process.submit(replica.Session{}, []replica.Submission{f.requests.submission(&w)}, wishes{urgent: true}, func(replica.Session, []replica.Result) {}); err != nil {
+		t.Fatal(err)
+	}
+	log := hub.process.log()
+	if log.Urgent().Seq != 1 {
+		t.Fatal("the write was queued, so nothing is tested")
+	}
+	took := f.until("the urgent write to be final", time.Minute, func() bool { return log.Final(log.Urgent().Stream) == 1 })
+	if t.Log(took); took > 4*time.Second {
+		t.Errorf("the urgent write took %v", took)
+	}
 }
