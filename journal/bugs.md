@@ -126,6 +126,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A crew whose retry was answered `pending` was never told its result (P9) | the second copy recorded the first one's result as shown, but its answer was looked up only once it was on disk, when the view might have fallen behind. [The answer is now the one that is recorded](shown.md#retries) | simulation seed 332598 with owners, at b603f80, then `TestARetryIsGivenTheAnswerThatItsCopyRecords` and `TestARetryThatMeetsOnlyItsResult` | with those tests |
 | A returning camp showed a booking as rejected, and listed no change (P9) | the receipt of a `seen` says only that the owner knows the booking as it stands. The book was another site's, and was replayed after that receipt with another result. Such a notice is now unsure until the log comes | simulation seed 443385 with owners, at 28f1218, then `TestASeenThatComesAheadOfTheLogHidesNoChange` | with that test |
 | A stale `seen` ended a change that the crew had never been told of (P9) | its mark was of an amend that was booked, and committed after the crew's later amend, which was rejected. The state knew the author only of a rejected amend. A mark now says whether the owner's last word was an edit | reading, then "the same, if that amend is booked" in `booking.TestChanges` | with that test |
+| An urgent write was not final after 12 s on `thin` | after a short cut the hub had changed voters, and kept the old link as its standby, with its sockets full both ways. It now [closes a link that it has left](receipts.md#the-standby-must-be-empty) | the drill "crews first", then `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` | with that test |
 
 ## Known, and not fixed
 
@@ -138,7 +139,7 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 - **A retry at a second replica can be answered `pending` and get no change afterwards (P9), if its first copy was never seen there, and commits while the second is being saved.**
   The second has recorded an answer by then, which may no longer be given, and a replica that is not a voter can't tell whether the commit is the same write. A read or an event stream gives the result.
 - An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.
-- **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7),** and the drill of urgent writes often fails. [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
+- **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7).** [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
 - With six tabs open on a replica that serves plain HTTP, the page says that it is not answering. The browser's limit of six connections is the likely cause.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).

@@ -239,6 +239,8 @@ These runs of `emberlab torture` had the rebuilt core with receipts, changes and
 | cd38563 | 30 minutes | 1501, 1502 | Neither settled. An earlier write undid a later one of its session 43 and 83 times. In 1502 a voter grew to 5.5 GB, and was killed for want of memory. |
 | 2611c7e | 30 minutes | 1401, 1402 | Neither settled. In 1401 an earlier write undid a later one five times. |
 
+**The drill's late urgent bookings** have [a cause that is mended](receipts.md#the-standby-must-be-empty). We found it in new runs, so we can't say that it was the only one in these.
+
 **The cluster falls behind.** Under these faults and on so few cores, it commits fewer writes than its clients make. After 30 minutes some camps had a million writes waiting, and no machine of that size settles those in a minute.
 A run of 30 minutes before level 2, at 90fdbcc, did settle. We have not found out how much of the difference is the product and how much the larger workload.
 

@@ -35,6 +35,19 @@ These we weighed, and did not build:
 - **A window in the program,** so that the socket never holds much. It would help the first result too, but it needs the link's rate, which we don't learn yet.
 - **A copy of an urgent write in a voter's stream.** A second stream of the replica's own needs no new signature, and the first copy to commit wins as with any retry.
 
+## The standby must be empty
+
+The drill "crews first" often found an urgent booking not final after 12 s on a busy VM. We suspected the shortage of processor time, but the cause that we could reproduce needs none.
+The drill's cut lasts only as long as its writes take, and the connections survive a cut of a few seconds. So we set the cut to 3 s in a throwaway copy, and logged the messages between the hub and the voters.
+
+The standby's connection recovered first, and told of commits that the parent had not brought. The hub turned to it, as it should when a voter dies. But the old voter was alive, and its sockets were already full.
+Both links then carried the same commits, at half the rate each, and the old one was now the standby. A receipt took 8 to 9 s on either. Three urgent writes took 6.7 s, and twice over 12 s.
+
+A hub now closes a link that it has left for another, and dials a new standby. That costs a handshake at each change of voter, and leaves the hub without a standby for a few seconds.
+In 14 rounds of the drill with cuts of 1.5 to 3.6 s, all 42 urgent writes were final within 2.3 s. The hub left a live link in 4 of those rounds. In the simulation's script the write takes 2.0 s, and took 24.6.
+
+We weighed giving the parent longer before the hub turns from it. That would slow every failover, and any other reason to change voters would fill the standby all the same.
+
 ## The first result on `thin` is late
 
 On the emulated link it takes 10.1 s, where 6 was the aim. About 7 s of that is spent behind bytes in the buffers of the sockets and the emulator.
