@@ -35,6 +35,19 @@ These we weighed, and did not build:
 - **A window in the program,** so that the socket never holds much. It would help the first result too, but it needs the link's rate, which we don't learn yet.
 - **A copy of an urgent write in a voter's stream.** A second stream of the replica's own needs no new signature, and the first copy to commit wins as with any retry.
 
+## The standby must be empty
+
+The drill "crews first" often found an urgent booking not final after 12 s on a busy VM. We suspected the shortage of processor time, but the cause that we could reproduce needs none.
+The drill's cut lasts only as long as its writes take, and the connections survive a cut of a few seconds. So we set the cut to 3 s in a throwaway copy, and logged the messages between the hub and the voters.
+
+The standby's connection recovered first, and told of commits that the parent had not brought. The hub turned to it, as it should when a voter dies. But the old voter was alive, and its sockets were already full.
+Both links then carried the same commits, at half the rate each, and the old one was now the standby. A receipt took 8 to 9 s on either. Three urgent writes took 6.7 s, and twice over 12 s.
+
+A hub now closes a link that it has left for another, and dials a new standby. That costs a handshake at each change of voter, and leaves the hub without a standby for a few seconds.
+In 14 rounds of the drill with cuts of 1.5 to 3.6 s, all 42 urgent writes were final within 2.3 s. The hub left a live link in 4 of those rounds. In the simulation's script the write takes 2.0 s, and took 24.6.
+
+We weighed giving the parent longer before the hub turns from it. That would slow every failover, and any other reason to change voters would fill the standby all the same.
+
 ## The first result on `thin` is late
 
 On the emulated link it takes 10.1 s, where 6 was the aim. About 7 s of that is spent behind bytes in the buffers of the sockets and the emulator.
@@ -61,3 +74,15 @@ Reads in that camp took up to 254 ms at p99, where 100 is the aim. We have not t
 
 Sweeps of the simulation failed 49 of 21,000 seeds when receipts, holds and changes first met, and [bugs.md](bugs.md) has each cause. The one that changed the design was that receipts at first went only from the hub down.
 The replicas of a camp that was cut off again could then hold different numbers of them, and did not agree until the log came. Receipts now spread in every direction, as writes do.
+
+## Receipts of a revoked voter
+
+A replica refused every receipt whose signer it knew to be revoked and removed, but kept those that it had taken before it knew. So a camp's views could differ until the log came, which after another cut may be days.
+An honest user could meet that. A voter that is revoked before it is removed goes on signing receipts for commits after its revocation, and a laptop may get those only once it has that commit and the new roster.
+A session that had seen them at the server then got 503 at the laptop. P5 allows that, but we also promise that a cut-off camp agrees.
+
+Receipts now follow the rule for seals: a revoked key's are believed from the site's server, and from no laptop. A thief who has both the server and the key could already forge whole blocks for that camp.
+What only laptops hold stays [a limit](../docs/guarantees.md#voters-and-thieves). We weighed two ways to end it, and built neither:
+
+- **Believing them from anybody.** A stolen key and any laptop could then show false final results for ever.
+- **Dropping those already held.** Crews that had been shown one could then read nowhere in the camp. Nor would the views agree, since only some laptops hear the roster from a voter.
