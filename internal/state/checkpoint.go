@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 19
+const checkpointVersion = 23
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -238,17 +238,6 @@ func (t *tape) passed(passed map[uint64]uint64) {
 }
 
 func (t *tape) fences(fs fences) {
-	keys := slices.SortedFunc(maps.Keys(fs.upTo), func(a, b fenceKey) int {
-		return cmp.Or(cmp.Compare(a.stream, b.stream), compareRows(a.authoredRow, b.authoredRow))
-	})
-	list(t, &keys, func(f *fenceKey) {
-		seq := fs.upTo[*f]
-		t.long(&f.stream)
-		t.authoredRow(&f.authoredRow)
-		if t.long(&seq); t.loading {
-			fs.raise(*f, seq)
-		}
-	})
 	type rowFencer struct {
 		row authoredRow
 		fencer
@@ -262,8 +251,10 @@ func (t *tape) fences(fs fences) {
 	list(t, &all, func(f *rowFencer) {
 		t.authoredRow(&f.row)
 		t.text(&f.id)
-		if list(t, &f.upTo, func(p *Position) { t.long(&p.Stream); t.long(&p.Seq) }); t.loading {
-			fs.fencers[f.row] = append(fs.fencers[f.row], f.fencer)
+		if list(t, &f.upTo, func(p *Position) { t.long(&p.Stream); t.long(&p.Seq) }); len(f.upTo) == 0 {
+			t.fail()
+		} else if t.loading {
+			fs.set(f.row, append(slices.Clip(fs.fencers[f.row]), f.fencer))
 		}
 	})
 }

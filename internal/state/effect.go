@@ -24,8 +24,6 @@ type rows interface {
 	claimant(n resourceNumber, w Window, self key) key
 	// appendClaims appends the first limit claims that overlap w, in order of time.
 	appendClaims(claims []claim, n resourceNumber, w Window, limit int) []claim
-	// fence returns the highest Seq that is fenced off, or 0.
-	fence(f fenceKey) uint64
 	fencersOf(r authoredRow) []fencer
 	Passed(stream uint64) uint64
 	// slotsWhere yields the wanted slots of some owners' bookings, in no order.
@@ -42,7 +40,6 @@ type rows interface {
 	putMember(m *member)
 	setNotices(k key, notices []byte, ownerBit uint64)
 	addRevocation(r Revoked)
-	raiseFence(f fenceKey, seq uint64)
 	setFencers(r authoredRow, fs []fencer)
 	raiseLevel(to release.Level)
 	// onUndo is told how to take back a change to any of the rarer rows.
@@ -252,16 +249,7 @@ func (v *view) carryOut(c *change, e *Effect) {
 	case DropNotice:
 		v.dropNotice(c, e.Booking)
 	case AddFence:
-		row := authoredRow{strings.Clone(c.By), Target{e.Fence.Target.Table, strings.Clone(e.Fence.Target.ID)}}
-		for _, p := range e.Fence.UpTo {
-			if f := (fenceKey{p.Stream, row}); p.Seq > max(v.rows.Passed(p.Stream), v.rows.fence(f)) {
-				v.rows.raiseFence(f, p.Seq)
-			}
-		}
-		if f := (fencer{strings.Clone(c.id), slices.Clone(e.Fence.UpTo)}); f.stands(v.rows.Passed) {
-			others := slices.DeleteFunc(slices.Clone(v.rows.fencersOf(row)), func(o fencer) bool { return f.covers(o, v.rows.Passed) })
-			v.rows.setFencers(row, append(others, f))
-		}
+		v.addFence(c, &e.Fence)
 	case RaiseLevel:
 		v.rows.raiseLevel(e.Level)
 	case Probed:

@@ -3,18 +3,13 @@ package state
 import (
 	"maps"
 	"slices"
+	"strings"
 )
 
 // An authoredRow names one author's writes to one row.
 type authoredRow struct {
 	by     string
 	target Target
-}
-
-// A fenceKey names those of them that are in one stream.
-type fenceKey struct {
-	stream uint64
-	authoredRow
 }
 
 // A fencer is a write that has set a fence on a row. A row keeps each one for as long as it stands,
@@ -25,12 +20,18 @@ type fenceKey struct {
 // client, and a lower counter.
 type fencer struct {
 	id   string
-	upTo []Position // never changed in place
+	upTo []Position // not empty, and never changed in place
 }
 
 // stands reports whether a write that the fencer had made before it is still to come.
 func (f fencer) stands(passed func(stream uint64) uint64) bool {
 	return slices.ContainsFunc(f.upTo, func(p Position) bool { return p.Seq > passed(p.Stream) })
+}
+
+// stops reports whether the fencer's session made a write before it.
+func (f fencer) stops(id string, at Position, passed func(stream uint64) uint64) bool {
+	named := func(p Position) bool { return p.Stream == at.Stream && at.Seq <= p.Seq }
+	return slices.ContainsFunc(f.upTo, named) || f.follows(id) && f.stands(passed)
 }
 
 // follows reports whether the fencer's client made the write with this id earlier.
@@ -54,44 +55,62 @@ func (f fencer) covers(earlier fencer, passed func(stream uint64) uint64) bool {
 	return f.follows(earlier.id) && !earlier.stands(atEnd)
 }
 
-// fences holds the fences that can still stop a write. One is dropped as soon as its stream
-// reaches its position, so usually there are none.
-type fences struct {
-	upTo    map[fenceKey]uint64
-	due     map[Position][]fenceKey  // may still list a fence that has been raised since
-	fencers map[authoredRow][]fencer // a list is never changed in place
+// addFence keeps only the positions that are still to come.
+func (v *view) addFence(c *change, e *Fence) {
+	gone := func(p Position) bool { return p.Seq <= v.rows.Passed(p.Stream) }
+	f := fencer{strings.Clone(c.id), slices.DeleteFunc(slices.Clone(e.UpTo), gone)}
+	if len(f.upTo) == 0 {
+		return
+	}
+	row := authoredRow{strings.Clone(c.By), Target{e.Target.Table, strings.Clone(e.Target.ID)}}
+	others := slices.DeleteFunc(slices.Clone(v.rows.fencersOf(row)), func(o fencer) bool { return f.covers(o, v.rows.Passed) })
+	v.rows.setFencers(row, append(others, f))
 }
 
-func newFences() fences {
-	return fences{map[fenceKey]uint64{}, map[Position][]fenceKey{}, map[authoredRow][]fencer{}}
+// fences holds the fencers that can still stop a write. One is dropped as soon as the last of its
+// positions has passed, so usually there are none.
+//
+// A position that was lost with a laptop never passes. So each fencer waits for one position at a
+// time, and costs little more than its list, however many such positions it has.
+type fences struct {
+	fencers map[authoredRow][]fencer   // a list is never changed in place
+	due     map[Position][]authoredRow // the rows whose fencers have, or had, this as their first position
 }
+
+func newFences() fences { return fences{map[authoredRow][]fencer{}, map[Position][]authoredRow{}} }
 
 func (fs fences) clone() fences {
-	due := make(map[Position][]fenceKey, len(fs.due))
-	for p, keys := range fs.due {
-		due[p] = slices.Clone(keys)
+	due := make(map[Position][]authoredRow, len(fs.due))
+	for p, rows := range fs.due {
+		due[p] = slices.Clip(rows)
 	}
-	return fences{maps.Clone(fs.upTo), due, maps.Clone(fs.fencers)}
+	return fences{maps.Clone(fs.fencers), due}
 }
 
-func (fs fences) raise(f fenceKey, seq uint64) {
-	p := Position{f.stream, seq}
-	fs.upTo[f], fs.due[p] = seq, append(fs.due[p], f)
+func (fs fences) set(row authoredRow, list []fencer) {
+	for _, f := range list {
+		if p := f.upTo[0]; !slices.ContainsFunc(fs.fencers[row], func(old fencer) bool { return old.upTo[0] == p }) {
+			fs.due[p] = append(fs.due[p], row)
+		}
+	}
+	if fs.fencers[row] = list; len(list) == 0 {
+		delete(fs.fencers, row)
+	}
 }
 
-// pass drops the fences that end at p. A stream skips no position.
+// pass moves on the fencers that were waiting for p. A stream skips no position.
 func (fs fences) pass(p Position, passed func(stream uint64) uint64) {
 	if len(fs.due) == 0 {
 		return
 	}
-	for _, f := range fs.due[p] {
-		if fs.upTo[f] == p.Seq {
-			delete(fs.upTo, f)
+	for _, row := range fs.due[p] {
+		var left []fencer
+		for _, f := range fs.fencers[row] {
+			if i := slices.IndexFunc(f.upTo, func(p Position) bool { return p.Seq > passed(p.Stream) }); i >= 0 {
+				left = append(left, fencer{f.id, f.upTo[i:]})
+			}
 		}
-		left := slices.DeleteFunc(slices.Clone(fs.fencers[f.authoredRow]), func(f fencer) bool { return !f.stands(passed) })
-		if fs.fencers[f.authoredRow] = left; len(left) == 0 {
-			delete(fs.fencers, f.authoredRow)
-		}
+		fs.set(row, left)
 	}
 	delete(fs.due, p)
 }

@@ -21,8 +21,7 @@ type Overlay struct {
 	calendars []*ownCalendar
 	used      []resourceNumber // those whose calendars may have something in them
 	ownFleet  fleet            // a copy, which the view uses from the first put on
-	fences    map[fenceKey]uint64
-	board     map[key]posting // the notices of a key, which hide those in the tables
+	board     map[key]posting  // the notices of a key, which hide those in the tables
 	fencers   map[authoredRow][]fencer
 	passed    map[uint64]uint64
 	reversals []func() // of the rarer effects
@@ -79,7 +78,7 @@ func (o *Overlay) Reset() {
 	clear(o.passed)
 	clear(o.reversals)
 	o.steps, o.versions, o.granted, o.used, o.reversals = o.steps[:0], o.versions[:0], o.granted[:0], o.used[:0], o.reversals[:0]
-	o.fences, o.fencers, o.board, o.taken = nil, nil, nil, takenIndex{}
+	o.fencers, o.board, o.taken = nil, nil, takenIndex{}
 
 	t := o.base
 	o.rows, o.names, o.fleet, o.sum, o.revoked = o, t.names, t.fleet, t.sum, t.revoked
@@ -270,8 +269,6 @@ func (o *Overlay) fencersOf(r authoredRow) []fencer {
 	return o.base.fencersOf(r)
 }
 
-func (o *Overlay) fence(f fenceKey) uint64 { return max(o.fences[f], o.base.fence(f)) }
-
 func (o *Overlay) setRecord(k key, r record) {
 	previous, ok := o.latest[k]
 	if !ok {
@@ -322,15 +319,6 @@ func (o *Overlay) onUndo(reverse func()) { o.reversals = append(o.reversals, rev
 func (o *Overlay) addRevocation(r Revoked) {
 	o.revoked.Add(r)
 	o.reversals = append(o.reversals, o.revoked.removeLast)
-}
-
-func (o *Overlay) raiseFence(f fenceKey, seq uint64) {
-	if o.fences == nil {
-		o.fences = map[fenceKey]uint64{}
-	}
-	before := o.fences[f]
-	o.fences[f] = seq
-	o.reversals = append(o.reversals, func() { o.fences[f] = before })
 }
 
 func (o *Overlay) setFencers(r authoredRow, fs []fencer) {

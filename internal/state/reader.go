@@ -319,11 +319,7 @@ func (v *view) Bars(a *Author) Cause { return v.revoked.Bars(a) }
 
 // Fenced implements Reader.
 func (v *view) Fenced(t Target, by, id string, at Position) bool {
-	row := authoredRow{by, t}
-	if upTo := v.rows.fence(fenceKey{at.Stream, row}); upTo != 0 && at.Seq <= upTo {
-		return true
-	}
-	return slices.ContainsFunc(v.rows.fencersOf(row), func(f fencer) bool { return f.follows(id) && f.stands(v.rows.Passed) })
+	return slices.ContainsFunc(v.rows.fencersOf(authoredRow{by, t}), func(f fencer) bool { return f.stops(id, at, v.rows.Passed) })
 }
 
 // Sum implements Reader.

@@ -129,8 +129,6 @@ func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit 
 
 func (t *Tables) fencersOf(r authoredRow) []fencer { return t.fences.fencers[r] }
 
-func (t *Tables) fence(f fenceKey) uint64 { return t.fences.upTo[f] }
-
 func (t *Tables) setRecord(k key, r record) { t.ledger.set(k, r) }
 
 func (t *Tables) setBooking(k key, r record, released, granted []grant) {
@@ -153,9 +151,7 @@ func (t *Tables) onUndo(func()) {}
 
 func (t *Tables) addRevocation(r Revoked) { t.revoked.Add(r) }
 
-func (t *Tables) setFencers(r authoredRow, fs []fencer) { t.fences.fencers[r] = fs }
-
-func (t *Tables) raiseFence(f fenceKey, seq uint64) { t.fences.raise(f, seq) }
+func (t *Tables) setFencers(r authoredRow, fs []fencer) { t.fences.set(r, fs) }
 
 // Level implements Reader.
 func (t *Tables) Level() release.Level { return t.level }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 )
 
@@ -136,7 +137,25 @@ func TestFencesAreDroppedOnceTheirPositionsPass(t *testing.T) {
 		equal(t, "fenced", s.Fenced(target, "ana", "late", Position{2, seq}), true)
 		equal(t, "error", s.Apply(10+seq, 2, seq, fmt.Sprint("late:", seq), resultOf()), nil)
 	}
-	equal(t, "fences left", len(s.fences.upTo)+len(s.fences.due)+len(s.fences.fencers), 0)
+	equal(t, "fences left", len(s.fences.due)+len(s.fences.fencers), 0)
+}
+
+func TestAFenceAgainstLostWritesWaitsForOneAtATime(t *testing.T) {
+	s, target := New(), Target{BookingTable, "b"}
+	var lost []Position
+	for stream := range uint64(PositionsMax) {
+		lost = append(lost, Position{100 + stream, 1})
+	}
+	for n := range uint64(10) {
+		equal(t, "error", s.Apply(1+n, 1, 1+n, fmt.Sprint("tablet:", 1+n), resultOf(Effect{Kind: AddFence, Fence: Fence{target, lost}})), nil)
+	}
+	equal(t, "positions waited for", len(s.fences.due), 1)
+	equal(t, "rows that wait", len(s.fences.due[lost[0]]), 1)
+	for n, p := range slices.Backward(lost) {
+		equal(t, "fenced", s.Fenced(target, "ana", "late", p), true)
+		equal(t, "error", s.Apply(uint64(100-n), p.Stream, p.Seq, fmt.Sprint("late:", n), resultOf()), nil)
+	}
+	equal(t, "fences left", len(s.fences.due)+len(s.fences.fencers), 0)
 }
 
 func TestConflictsAreBounded(t *testing.T) {
