@@ -82,6 +82,7 @@ Smaller trials that were never committed have figures but no commit. An option t
 - [http-api](http-api.md): who parses, and who merges sessions.
 - [generated-clients](generated-clients.md): which part of the TypeScript and Python clients is generated, and what the generators needed of the document.
 - [stale-answers](stale-answers.md): answering a client that has seen more than the replica, and what else a session must cover.
+- [numbered-sessions](numbered-sessions.md): how a change guards against more streams than it has room to name.
 - [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
 - [telling-a-crew](telling-a-crew.md): event streams that miss nothing, and that tell what others do to a booking.
 - [changes](changes.md): keeping what each owner knows in the replicated state, so that any device can be told.

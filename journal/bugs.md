@@ -119,6 +119,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | Any link could sign a crew out, or in under another's name, who would then own its bookings | the page took a token or a code from its address without asking | review, then `TestALinkReplacesNobodysTokenUnasked` | ea12cf7 |
 | Any web page could shut sign-in for whoever opened it | a form's POST needs no preflight, and its wrong codes counted against the visitor's address | review, then `TestOtherSitesCannotUseUpSignInGuesses` | ea12cf7 |
 | An import at a cut-off replica returned a unit to service by moving it | it sent all of the resource; it now sends a `move` | review, then `TestImportThatMovesAResourceUndoesNoChangeOfService` | 37c94fb |
+| An earlier amend or put undid a later one of its session | the session had more streams than a write has room to name; see [numbered sessions](numbered-sessions.md) | three of four 30-minute `torture` runs, then `TestALastWordStandsAgainstAnyNumberOfStreams` | with that test |
 
 ## Known, and not fixed
 
@@ -126,8 +127,6 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 
 - The first copy of an unanswered amend is known only by an id `CLIENT:COUNTER`, and each run of the command line has a new `CLIENT`. It takes three replicas, two of them cut off from the primary, and `--if-version` prevents it.
   [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
-- **An earlier amend or put can undo a later one of its session, if the session names more than 64 streams in between.** That takes writes at as many starts of replicas, while the earlier write still waits.
-  Three of four 30-minute `torture` runs did it, 5 to 83 times. A write has room for 64 names, and release 0.1.0 refuses more, so a mend needs a rules level.
 - **A retry at a second replica can be answered `pending` and get no change afterwards (P9).** Its body records the first copy's result as shown, but the answer is looked up only once it is on disk, and by then the view may have fallen behind.
   Simulation seed 332598 with `--owners` shows it at b603f80, and it takes some thousands of seeds to meet. We tried to fix the answer at acceptance (e9b1f56), and took that back (28f1218):
   the answer could then claim a cover that the second copy did not record, and changes of the first copy's result went untold.
@@ -140,8 +139,9 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
-- Nothing checks the site that a write names against its replica's certificate, so a thief can use up another site's turn at the primary, and book inside its hold.
-- A fence against writes that never come, as after a lost laptop, stays in every replica's memory. So do a thief's parked writes, except at voters.
+- A thief can name any site in his writes, and so use up another site's turn at the primary, and book inside its hold. A check against his certificate would not do: a laptop's has no site, because an honest laptop
+  that is moved to another camp uses that camp's hold. A camp server's has one, but a stolen server can enrol a laptop. A visitor would need a pass from the camp's server, which may be dead when it arrives.
+- A fence against writes that never come, as after a lost laptop, stays in every replica's memory, and so does that of a [numbered session](numbered-sessions.md). So do a thief's parked writes, except at voters.
 - A voter replays its own clients' tentative writes under its lock, and one write can't be interrupted. The costliest takes 0.15 s, so a primary that gets a fifth of a core or less can lose the lead to it.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up the primary, both its followers or the link emulator for about half a second,

@@ -149,7 +149,7 @@ func (r reply) want(t testing.TB, status int, field string) {
 // same compares values as the JSON that a client sees.
 func same(t testing.TB, got, want any) {
 	t.Helper()
-	if got, want := string(must(json.Marshal(got))), string(must(json.Marshal(want))); got != want {
+	if got, want := string(must(json.Marshal(got, json.Deterministic(true)))), string(must(json.Marshal(want, json.Deterministic(true)))); got != want {
 		t.Errorf("\n got %s\nwant %s", got, want)
 	}
 }

@@ -7,11 +7,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math/big"
 	"strconv"
 	"strings"
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 // A session token is unpadded base64url of
@@ -21,7 +23,11 @@ import (
 // It is not signed: a client that forges one can only delay its own reads. A client carries its
 // token between replicas of different releases, so every release must read and write this form.
 // With the top bit of the version set, a length (varint) and that many bytes follow the tag. Release
-// 0.1.0 drops those, so the rest alone must ask for all that the session needs. They are
+// 0.1.0 drops those, so the rest alone must ask for all that the session needs. They are either or both of
+//
+//	numberingMark (1) | id (8) | count (varint) | length (varint) | a bit for each stream in the rest
+//
+// for a session that has a replica.Numbering, and
 //
 //	earlyMark (1) | the commit seen in the log (varint) | { stream (8) | seq (varint) }…
 //
@@ -33,6 +39,7 @@ const (
 	tokenVersion  = 1
 	tokenExtended = 0x80
 	earlyMark     = 'e'
+	numberingMark = 'c'
 	tagBytes      = 4
 	streamBytes   = 8
 	checksumBytes = 4
@@ -61,10 +68,13 @@ func newTokenCodec(cluster string) tokenCodec {
 func (c tokenCodec) encode(s replica.Session) string {
 	b := append(make([]byte, 0, 64), tokenVersion)
 	b = append(b, c.tag...)
+	more := appendNumbering(nil, s)
 	if s.Early.Commit > s.Commit {
-		early := appendProgress([]byte{earlyMark}, s.Commit, s.Early.Writes)
+		more = appendProgress(append(more, earlyMark), s.Commit, s.Early.Writes)
+	}
+	if len(more) > 0 {
 		b[0] |= tokenExtended
-		b = append(binary.AppendUvarint(b, uint64(len(early))), early...)
+		b = append(binary.AppendUvarint(b, uint64(len(more))), more...)
 	}
 	b = appendProgress(b, max(s.Commit, s.Early.Commit), s.Writes)
 	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
@@ -79,11 +89,47 @@ func appendProgress(b []byte, commit bayou.CSN, names []bayou.Name) []byte {
 	return b
 }
 
+// appendNumbering appends nothing for a numbering that covers no write.
+func appendNumbering(b []byte, s replica.Session) []byte {
+	var covered big.Int
+	for i, w := range s.Writes {
+		if s.Numbering.Streams[w.Stream] {
+			covered.SetBit(&covered, i, 1)
+		}
+	}
+	if covered.Sign() == 0 {
+		return b
+	}
+	b = binary.BigEndian.AppendUint64(append(b, numberingMark), uint64(s.Numbering.ID))
+	return state.AppendText(binary.AppendUvarint(b, s.Numbering.Count), string(covered.Bytes()))
+}
+
+// cutNumbering reads the numbering of these writes, if b begins with one.
+func cutNumbering(b []byte, writes []bayou.Name) (n replica.Numbering, rest []byte, err error) {
+	if len(b) == 0 || b[0] != numberingMark {
+		return n, b, nil
+	} else if len(b) < 1+streamBytes {
+		return n, nil, errGarbled
+	}
+	in := state.ReadRow(string(b[1+streamBytes:]))
+	n = replica.Numbering{ID: bayou.Stream(binary.BigEndian.Uint64(b[1:])), Count: in.Uint64(), Streams: map[bayou.Stream]bool{}}
+	covered := new(big.Int).SetBytes([]byte(in.Text()))
+	for i, w := range writes {
+		if covered.Bit(i) == 1 {
+			n.Streams[w.Stream] = true
+		}
+	}
+	if n.ID == 0 || n.Count >= state.SessionSeq || len(n.Streams) == 0 {
+		return n, nil, errGarbled
+	}
+	return n, []byte(in.Rest()), nil
+}
+
 // decode returns the union of the comma-separated tokens in a header. A client whose
 // requests overlap holds several, and can't merge them itself. If one of them can't be read,
 // decode returns the union of the others beside the error.
 func (c tokenCodec) decode(header string) (s replica.Session, unread error) {
-	var writes []bayou.Name
+	var all []replica.Session
 	for token := range strings.SplitSeq(header, ",") {
 		if token = strings.TrimSpace(token); token == "" {
 			continue
@@ -93,10 +139,9 @@ func (c tokenCodec) decode(header string) (s replica.Session, unread error) {
 			unread = err
 			continue
 		}
-		s.Join(one.Seen())
-		writes = append(writes, one.Writes...)
+		all = append(all, one)
 	}
-	s.Join(replica.Session{Writes: writes})
+	s.Join(all...)
 	if len(s.Writes) > tokenStreamsMax {
 		return replica.Session{}, errTooLong
 	}
@@ -131,7 +176,10 @@ func (c tokenCodec) decodeOne(token string) (s replica.Session, err error) {
 		}
 		more, b = b[n:n+int(size)], b[n+int(size):]
 	}
-	if s, err = readProgress(b); err != nil || len(more) == 0 || more[0] != earlyMark {
+	if s, err = readProgress(b); err != nil {
+		return s, err
+	}
+	if s.Numbering, more, err = cutNumbering(more, s.Writes); err != nil || len(more) == 0 || more[0] != earlyMark {
 		return s, err
 	}
 	early, err := readProgress(more[1:])

@@ -73,6 +73,26 @@ func TestATokenCarriesResultsThatCameEarly(t *testing.T) {
 	same(t, must(codec.decode(unknown)), replica.Session{Commit: 900, Writes: a.Writes})
 }
 
+func TestATokenCarriesItsNumbering(t *testing.T) {
+	numbered := func(id bayou.Stream, count uint64, streams ...bayou.Stream) replica.Session {
+		s := replica.Session{Writes: []bayou.Name{{Stream: 1, Seq: 1}}, Numbering: replica.Numbering{ID: id, Count: count, Streams: map[bayou.Stream]bool{}}}
+		for _, stream := range streams {
+			s.Writes, s.Numbering.Streams[stream] = append(s.Writes, bayou.Name{Stream: stream, Seq: 1}), true
+		}
+		return s
+	}
+	join := func(a, b replica.Session) replica.Numbering {
+		return must(codec.decode(codec.encode(a) + "," + codec.encode(b))).Numbering
+	}
+	a := numbered(77, 5, 2, 3)
+	a.Early = replica.Early{Commit: 900, Writes: []bayou.Name{{Stream: 1, Seq: 1}}}
+	same(t, must(codec.decode(codec.encode(a))), a)
+	same(t, join(a, numbered(77, 6, 4)), numbered(77, 6, 2, 3, 4).Numbering)
+	same(t, join(numbered(88, 9, 4), a), a.Numbering)
+	// A replica of release 0.1.0 may have added a write to this stream, which has no number.
+	same(t, join(a, replica.Session{Writes: []bayou.Name{{Stream: 3, Seq: 2}}}), numbered(77, 5, 2).Numbering)
+}
+
 func TestEarlyResultsOfAnyNumberOfStreamsKeepATokenBounded(t *testing.T) {
 	var s replica.Session
 	for n := range 1000 {
@@ -89,6 +109,7 @@ func TestEarlyResultsOfAnyNumberOfStreamsKeepATokenBounded(t *testing.T) {
 
 func FuzzExtendedToken(f *testing.F) {
 	f.Add([]byte("\x0be\x05streamid\x01\x09"))
+	f.Add([]byte("\x0ccsession!\x05\x01\x01\x09streamid\x01"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		summed := append(append([]byte{tokenVersion | tokenExtended}, codec.tag...), data...)
 		if s, err := codec.decode(tokenEncoding.EncodeToString(binary.BigEndian.AppendUint32(summed, crc32.ChecksumIEEE(summed)))); err == nil {

@@ -65,10 +65,13 @@ type Request struct {
 	Shown     Shown    // Book, Amend: the accepting replica adds it; see Rules.Offer
 
 	// The accepting replica also adds these two; see Accepted. After lists the session's latest
-	// write in each other stream, unless the replica knows that it has committed.
+	// write in each other stream, unless the replica knows that it has committed. A position in the
+	// session itself may come last, in place of many; see state.SessionSeq.
 	Site  string
 	After []bayou.Name // only if the Op overwrites
 
 	// Attributes are the fields of later releases, as state.AppendAttribute wrote them; see level.go.
 	Attributes string
+
+	inSession state.Position // the write's own, which Rules.Decide takes from After
 }

@@ -77,8 +77,8 @@ func appendAccepted(b []byte, op Op, site string, after []bayou.Name) []byte {
 }
 
 // Accepted returns an encoded request with what the accepting replica adds to it: its site and,
-// if the operation can overwrite another write, the last AfterMax names of after. A session
-// gets that long mostly from writes that were lost with their laptops, and those are its oldest.
+// if the operation can overwrite another write, the last AfterMax names of after. There are
+// more only if the session has met replicas that could not number its writes.
 func Accepted(body, site string, after []bayou.Name) string {
 	p := split(body)
 	b := append(make([]byte, 0, 512), p.author...)

@@ -52,6 +52,9 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 		return res.Encode(), workPerWrite
 	}
 	res.By = req.By.Name
+	if level >= NumberingLevel {
+		req.inSession = placeInSession(req.After)
+	}
 	if res.Cause = r.Bars(&req.By); res.Cause == state.CauseNone {
 		work = rs.decide(r, w, req, res)
 	}
@@ -88,7 +91,32 @@ func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state
 
 // superseded reports whether the author has since overwritten the same row at another replica.
 func superseded(r state.Reader, w *bayou.Write, req *Request) bool {
-	return r.Fenced(req.target(), req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
+	return fenced(r, w, req, req.target())
+}
+
+// fenced reports whether a fence on a row stops a write, by its position in its stream or in its session.
+func fenced(r state.Reader, w *bayou.Write, req *Request, row state.Target) bool {
+	return r.Fenced(row, req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq}) ||
+		req.inSession.Seq != 0 && r.Fenced(row, req.By.Name, w.ID, req.inSession)
+}
+
+// NumberingLevel is the level from which a write can have a position in its session; see state.SessionSeq.
+const NumberingLevel release.Level = 2
+
+// PlaceInSession returns the position in its session of a write that overwrites, or zero if it has none.
+func PlaceInSession(body string) (at state.Position, overwrites bool) {
+	var r Request
+	if r.Decode(body) != nil {
+		return at, true
+	}
+	return placeInSession(r.After), r.Op.overwrites()
+}
+
+func placeInSession(after []bayou.Name) (at state.Position) {
+	if n := len(after); n > 0 {
+		at, _ = state.Position{Stream: uint64(after[n-1].Stream), Seq: after[n-1].Seq}.NextInSession()
+	}
+	return at
 }
 
 // addFence keeps the session's earlier writes, where they are still to come, from undoing this one.

@@ -108,7 +108,7 @@ func place(r state.Reader, id string) uint64 {
 // overtaken reports whether the write's session has since said more elsewhere, which came first: with
 // a rejected amend of this booking, or if that is empty with a seen of any.
 func overtaken(r state.Reader, w *bayou.Write, req *Request, booking string) bool {
-	return r.Fenced(state.Target{Table: state.NoticeTable, ID: booking}, req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
+	return fenced(r, w, req, state.Target{Table: state.NoticeTable, ID: booking})
 }
 
 // An edit is a book, an amend or a cancel by the booking's owner, and its result.

@@ -11,6 +11,8 @@ type Session struct {
 	Commit bayou.CSN
 	Writes []bayou.Name // its newest write in each stream, until that is known to be committed; the latest last
 	Early  Early
+
+	Numbering Numbering
 }
 
 // Early is the results that a client has been given from receipts, ahead of the log. A replica can
@@ -26,17 +28,22 @@ const earlyStreamsMax = 512
 
 // Clone returns a session that shares no memory with s.
 func (s Session) Clone() Session {
-	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}}
+	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, s.Numbering}
 }
 
 // Seen returns what the session has seen, without what it has written.
 func (s Session) Seen() Session { return Session{Commit: s.Commit, Early: s.Clone().Early} }
 
-// Join adds all of another session.
-func (s *Session) Join(o Session) {
-	s.Writes = joinNames(s.Writes, o.Writes)
-	s.saw(o.Commit)
-	s.sawEarly(o.Early)
+// Join adds all of some other sessions.
+func (s *Session) Join(others ...Session) {
+	s.Numbering = joinNumberings(append([]Session{*s}, others...))
+	var writes []bayou.Name
+	for _, o := range others {
+		writes = append(writes, o.Writes...)
+		s.saw(o.Commit)
+		s.sawEarly(o.Early)
+	}
+	s.Writes = joinNames(s.Writes, writes)
 }
 
 func (s *Session) saw(c bayou.CSN) {
@@ -54,8 +61,6 @@ func (s *Session) sawEarly(e Early) {
 		s.saw(s.Early.Commit)
 	}
 }
-
-func (s *Session) wrote(n bayou.Name) { s.Writes = joinNames(s.Writes, []bayou.Name{n}) }
 
 // joinNames keeps the last name of each stream, since whoever holds a write holds the earlier ones.
 // A stream that b takes further goes to the end, so the list is in the order of use.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -13,15 +15,63 @@ func TestAnAmendGuardsAgainstItsSessionsLatestWriteHoweverManyWereLost(t *testin
 	for _, latest := range []bayou.Name{{Stream: 1, Seq: 1}, {Stream: 1 << 60, Seq: 1}, {Stream: 1000, Seq: 2}} {
 		var lost Session
 		for i := range 2 * booking.AfterMax {
-			lost.wrote(bayou.Name{Stream: bayou.Stream(1000 + i), Seq: 1})
+			lost.wroteNew(bayou.Name{Stream: bayou.Stream(1000 + i), Seq: 1})
 		}
 		s := lost.Clone()
-		s.wrote(latest)
+		s.wroteNew(latest)
 		s.Join(lost) // the answer to a request that overlapped
 
 		amend, accepted := booking.Request{Op: booking.Amend, Booking: "e41:1"}, booking.Request{}
 		if err := accepted.Decode(booking.Accepted(amend.Encode(), "camp", s.Writes)); err != nil || !slices.Contains(accepted.After, latest) {
 			t.Errorf("it guards against %v, and not %v (%v)", accepted.After, latest, err)
 		}
+	}
+}
+
+// A session writes at random in ever more streams, while some of its writes commit and some answers are lost.
+func TestAChangeGuardsAgainstEveryWaitingWriteOfItsSession(t *testing.T) {
+	rng, amend := rand.New(rand.NewPCG(1, 2)), (&booking.Request{Op: booking.Amend, Booking: "e41:1"}).Encode()
+	var s Session
+	var waiting []*bayou.Write
+	write := func(s *Session, name bayou.Name, id string) *bayou.Write {
+		s.numberIfLong(id, booking.NumberingLevel)
+		w := &bayou.Write{Name: name, Body: booking.Accepted(amend, "camp", s.after(func(n bayou.Name) bool { return n.Stream == name.Stream }))}
+		s.wroteNew(name)
+		return w
+	}
+	for i := range uint64(1500) {
+		name, id, lost := bayou.Name{Stream: bayou.Stream(1 + rng.Uint64N(1+i)), Seq: 1 + i}, fmt.Sprint(i), s.Clone()
+		var w *bayou.Write
+		if rng.IntN(4) == 0 {
+			w = write(&lost, name, id)
+			s.numberIfLong(id, booking.NumberingLevel)
+			s.wroteBefore(w)
+		} else {
+			w = write(&s, name, id)
+		}
+
+		var accepted booking.Request
+		if err := accepted.Decode(w.Body); err != nil || len(accepted.After) > namedMax+2 {
+			t.Fatalf("write %d has %d positions (%v)", i, len(accepted.After), err)
+		}
+		for _, earlier := range waiting {
+			place, _ := booking.PlaceInSession(earlier.Body)
+			guards := func(n bayou.Name) bool {
+				return n.Stream == earlier.Stream && n.Seq >= earlier.Seq || uint64(n.Stream) == place.Stream && n.Seq >= place.Seq
+			}
+			if earlier.Stream != w.Stream && !slices.ContainsFunc(accepted.After, guards) {
+				t.Fatalf("write %d does not guard against %v, in a session of %d streams", i, earlier.Name, len(s.Writes))
+			}
+		}
+
+		waiting = append(waiting, w)
+		for rng.IntN(5) == 0 && len(waiting) > 0 || i == 200 && len(waiting) > 10 {
+			committed := waiting[rng.IntN(len(waiting))].Stream
+			waiting = slices.DeleteFunc(waiting, func(w *bayou.Write) bool { return w.Stream == committed })
+			s.Writes = slices.DeleteFunc(s.Writes, func(n bayou.Name) bool { return n.Stream == committed })
+		}
+	}
+	if len(s.Writes) < 5*booking.AfterMax {
+		t.Fatalf("the session reached only %d streams", len(s.Writes))
 	}
 }

@@ -63,6 +63,7 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 		return nil, err
 	}
 	ticket := &Ticket{subs: subs, blind: !sv.holds(s), conflicts: sv.db.conflicts, before: sv.db.log.Own(), level: sv.db.level()}
+	s.numberIfLong(subs[0].ID, ticket.level)
 	if sv.goesAhead(ticket, s, &known[0]) {
 		ticket.before = sv.db.log.Urgent()
 	}
@@ -72,7 +73,7 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 			ticket.history = sv.History.Mark()
 		}
 		if w := known[i].tentative; w != nil {
-			s.wrote(w.Name)
+			s.wroteBefore(w)
 		}
 	}
 	fresh := make([]Submission, 0, len(subs))
@@ -88,7 +89,7 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 		if ticket.answers, err = sv.accept(ticket.before, fresh, s); err != nil {
 			return nil, err
 		}
-		s.wrote(bayou.Name{Stream: ticket.before.Stream, Seq: ticket.before.Seq + uint64(len(fresh))})
+		s.wroteNew(bayou.Name{Stream: ticket.before.Stream, Seq: ticket.before.Seq + uint64(len(fresh))})
 	}
 	ticket.copies, ticket.answeredAt = copiesOf(known, ticket.before), sv.db.view.Cursor()
 	ticket.needs = s.Clone()
@@ -131,7 +132,7 @@ func (sv *Service) accept(last bayou.Name, subs []Submission, s *Session) (answe
 	if last == log.Urgent() {
 		signer, begin = sv.urgent, log.AcceptUrgent
 	}
-	after := slices.DeleteFunc(slices.Clone(s.Writes), func(n bayou.Name) bool { return n.Stream == last.Stream || log.IsCommitted(n) })
+	after := s.after(func(n bayou.Name) bool { return n.Stream == last.Stream || log.IsCommitted(n) })
 	papers := make([]*bayou.Papers, len(subs))
 	for i, sub := range subs {
 		if papers[i], err = signer.Papers(sub.Body, sub.Token); err != nil {

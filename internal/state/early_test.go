@@ -86,4 +86,11 @@ func TestReapplyDoesNotUndoASessionsLaterAmend(t *testing.T) {
 	o.ApplyEarly(90, 2, 1, "later", resultOf(amend(600), fence))
 	equal(t, "fits", o.Reapply(3, 1, "earlier", resultOf(amend(300))), false)
 	expectBooking(t, o, "w:3", false, slotOf("T", 600))
+
+	numbered := func(count uint64) Effect {
+		return Effect{Kind: AddFence, Fence: Fence{Target: fence.Fence.Target, UpTo: []Position{{Stream: 77, Seq: SessionSeq + count}}}}
+	}
+	o.ApplyEarly(91, 2, 2, "fifth", resultOf(amend(700), numbered(4)))
+	equal(t, "fits", o.Reapply(4, 1, "fourth", resultOf(amend(300), numbered(3))), false)
+	equal(t, "fits", o.Reapply(4, 1, "sixth", resultOf(amend(300), numbered(5))), true)
 }

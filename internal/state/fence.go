@@ -5,6 +5,18 @@ import (
 	"slices"
 )
 
+// SessionSeq marks a position as one in a session, since no stream gets so far. A session with too many streams
+// to name counts its writes from here, under an id that takes the place of a stream. Nothing ever passes such a position.
+const SessionSeq = 1 << 52
+
+// NextInSession returns the position of a write in its session, given the last of the positions that it came after.
+func (p Position) NextInSession() (at Position, inSession bool) {
+	if p.Seq < SessionSeq || p.Seq >= 2*SessionSeq {
+		return Position{}, false
+	}
+	return Position{p.Stream, p.Seq + 1}, true
+}
+
 // An authoredRow names one author's writes to one row.
 type authoredRow struct {
 	by     string

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -66,6 +67,40 @@ func TestASessionsLastWordStands(t *testing.T) {
 			t.Errorf("%s has T-31 in service", name)
 		}
 	}
+	l.user("voter-1").expect("audit", 0)
+}
+
+// Each start of the laptop is a stream, and there are more than a write has room to name. The ids give no order away.
+func TestALastWordStandsAgainstAnyNumberOfStreams(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	l.submit(l.at("voter-1"), client.Write{ID: "booking", Book: &client.Book{Needs: onDay("T-14", 0)}})
+	l.settle()
+	move := func(id string, day int) client.Write {
+		return client.Write{ID: id, Amend: &client.Amend{Booking: "booking", Needs: onDay("T-14", day)}}
+	}
+
+	l.must(l.Cut("camp-1"))
+	crew := l.at(campLaptop)
+	const starts = booking.AfterMax + 6
+	for i := range starts {
+		l.submit(crew, move(fmt.Sprint("earlier-", i), 1+i))
+		l.must(l.Kill(campLaptop))
+		l.start(campLaptop)
+	}
+	l.submit(l.at(campLaptop), move("another-device", 200))
+	l.submit(crew.At(l.replica("voter-1").URL), move("last", 100))
+	l.expect(l.final(l.at("voter-1"), "last"), "committed booked T-14/0")
+	l.must(l.Kill("voter-1"))
+	l.start("voter-1")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+
+	for i := range starts {
+		l.expectRejected(l.final(crew, fmt.Sprint("earlier-", i)), client.Superseded)
+	}
+	l.expect(l.final(crew, "another-device"), "committed booked T-14/0")
+	l.submit(crew, move("next", 101))
+	l.expect(l.final(crew, "next"), "committed booked T-14/0")
 	l.user("voter-1").expect("audit", 0)
 }
 

@@ -95,9 +95,23 @@ func (m *Model) underWay(after []client.Position) bool {
 // superseded goes by the positions of all the author's last words, and by their ids.
 func (m *Model) superseded(e *client.Entry, by *client.Author) bool {
 	s, _ := subjectOf(e.Write)
-	covers := func(p client.Position) bool { return p.Stream == e.Stream && e.Seq <= p.Seq }
 	return slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool {
-		return l.author == by.Name && (slices.ContainsFunc(l.after, covers) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
+		return l.author == by.Name && (l.covers(e) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
+	})
+}
+
+// sessionSeq is where the positions in a numbered session begin.
+const sessionSeq = 1 << 52
+
+// covers reports whether an entry is within the positions of a last word, in its stream or in its session.
+// A superseded entry from /v1/results doesn't give its place in its session, so that may be any.
+func (l lastWord) covers(e *client.Entry) bool {
+	return slices.ContainsFunc(l.after, func(p client.Position) bool {
+		if p.Seq < sessionSeq {
+			return p.Stream == e.Stream && e.Seq <= p.Seq
+		}
+		earlier := func(own client.Position) bool { return own.Stream == p.Stream && own.Seq < p.Seq }
+		return slices.ContainsFunc(e.After, earlier) || e.After == nil && e.Result.Cause == client.Superseded
 	})
 }
 

@@ -28,6 +28,9 @@ func TestTheOrderOfChanges(t *testing.T) {
 	later := func(w *client.Write, r client.Result) client.Entry {
 		return client.Entry{After: []client.Position{{Stream: "camp", Seq: 5}}, Write: w, Result: r}
 	}
+	numbered := func(session string, count uint64, w *client.Write, r client.Result) client.Entry {
+		return client.Entry{After: []client.Position{{Stream: session, Seq: 1<<52 + count}}, Write: w, Result: r}
+	}
 	another := func(e client.Entry) client.Entry {
 		e.By = &client.Author{Name: "another", Rights: "dispatcher"}
 		return e
@@ -54,6 +57,9 @@ func TestTheOrderOfChanges(t *testing.T) {
 		"nothing is under way": {
 			story{later(move("e41:10", ""), moved), atCamp(5, putAs("p", "T-1"), applied), plain(move("e41:9", ""), moved)}, rejected(client.Superseded),
 		},
+		"a lower number":      {story{numbered("s", 2, move("b", ""), moved), numbered("s", 1, move("a", ""), rejected(client.Superseded))}, moved},
+		"the same number":     {story{numbered("s", 2, move("b", ""), moved), numbered("s", 2, move("a", ""), moved)}, rejected(client.Superseded)},
+		"another session":     {story{numbered("s", 2, move("b", ""), moved), numbered("t", 1, move("a", ""), moved)}, rejected(client.Superseded)},
 		"a put of another":    {story{later(putAs("b", "T-1"), applied), atCamp(4, putAs("a", "T-2"), applied)}, rejected(client.Superseded)},
 		"beyond the position": {story{later(move("b", ""), moved), atCamp(6, move("a", ""), moved)}, rejected(client.Superseded)},
 		"another's amend":     {story{later(move("b", ""), moved), another(atCamp(5, move("a", ""), moved))}, rejected(client.Superseded)},

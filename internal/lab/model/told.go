@@ -100,8 +100,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 // overtaken reports whether a seen that the same session may have made later has committed first.
 func (m *Model) overtaken(e *client.Entry, name string) bool {
 	return slices.ContainsFunc(m.seens, func(l lastWord) bool {
-		covers := func(p client.Position) bool { return p.Stream == e.Stream && e.Seq <= p.Seq }
-		return l.author == name && (slices.ContainsFunc(l.after, covers) || countedBefore(e.Write.ID, l.id))
+		return l.author == name && (l.covers(e) || countedBefore(e.Write.ID, l.id))
 	})
 }
 
