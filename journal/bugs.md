@@ -120,13 +120,13 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | Any web page could shut sign-in for whoever opened it | a form's POST needs no preflight, and its wrong codes counted against the visitor's address | review, then `TestOtherSitesCannotUseUpSignInGuesses` | ea12cf7 |
 | An import at a cut-off replica returned a unit to service by moving it | it sent all of the resource; it now sends a `move` | review, then `TestImportThatMovesAResourceUndoesNoChangeOfService` | 37c94fb |
 | An earlier amend or put undid a later one of its session | the session had more streams than a write has room to name; see [numbered sessions](numbered-sessions.md) | three of four 30-minute `torture` runs, then `TestALastWordStandsAgainstAnyNumberOfStreams` | with that test |
+| The first copy of an unanswered amend undid a later command's | each run of the command line, and each tab, had a new `CLIENT` in its ids; see [unanswered copies](unanswered-copies.md) | review, then `TestAnUnansweredCopyDoesNotUndoALaterCommand` | with that test |
+| With six tabs open on plain HTTP, the page said that the replica was not answering | each tab's event stream took one of the browser's six connections. One tab now listens for all | use, then `TestManyTabsShareOneStream` | with that test |
 
 ## Known, and not fixed
 
 The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These could be mended, and have not been.
 
-- The first copy of an unanswered amend is known only by an id `CLIENT:COUNTER`, and each run of the command line has a new `CLIENT`. It takes three replicas, two of them cut off from the primary, and `--if-version` prevents it.
-  [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
 - **A retry at a second replica can be answered `pending` and get no change afterwards (P9).** Its body records the first copy's result as shown, but the answer is looked up only once it is on disk, and by then the view may have fallen behind.
   Simulation seed 332598 with `--owners` shows it at b603f80, and it takes some thousands of seeds to meet. We tried to fix the answer at acceptance (e9b1f56), and took that back (28f1218):
   the answer could then claim a cover that the second copy did not record, and changes of the first copy's result went untold.
@@ -135,7 +135,6 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
   And receipts from a voter that is revoked while they spread can leave a camp's views different until the log arrives.
 - An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.
 - **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7),** and the drill of urgent writes often fails. [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
-- With six tabs open on a replica that serves plain HTTP, the page says that it is not answering. The browser's limit of six connections is the likely cause.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.

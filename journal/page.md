@@ -51,6 +51,9 @@ transit time at each hop, so hearsay would keep a dead site looking fresh.
 
 **No framework.** There is no build step. Text enters only as text nodes, and the content security policy makes Chromium refuse any string used as markup.
 
+**One tab listens for all.** A browser has six connections to a plain HTTP address, and six streams left none for requests. The tabs choose one by a lease in their storage, since Web Locks need TLS.
+To let only visible tabs listen would be simpler, but a hidden tab's title must still count the changes.
+
 **Date formatters are made once.** That took a week of the first page's timeline from 329 ms to 32.
 
 ## What went wrong

@@ -1,6 +1,7 @@
 # The copy of a write whose answer was lost
 
 **Decision.** While a later change's fence stands, a write by the same author to the same row is also `superseded` if its id has the same `CLIENT` as that change and a lower `COUNTER`.
+The command line keeps one `CLIENT` for such writes in its profile, and the page keeps one for all its tabs. For ids of any other form the case can't be avoided at a price that we would pay.
 
 **Figure.** Without the rule the simulation first fails at seed 531, and `TestAnUnansweredCopyDoesNotUndoALaterAmend` fails. The rule adds nothing to a token, a write or a commit.
 
@@ -16,6 +17,18 @@ The second copy has not committed in this case, so the fence still stands. That 
 
 At first a row remembered only the last change that had set a fence on it. That was wrong: the next one may come from the author's other device, or have less to wait for. Two seeds in 12,000 showed it.
 A row now keeps each such change while its fence stands, and drops one early only if a later one stops all that it would.
+
+## Ids that outlast a run
+
+Each run of the command line, and each tab, used to draw a new `CLIENT`, so the rule never helped between them. They did so because a saved counter starts again when its folder is restored, and then reuses ids.
+The saved counter therefore keeps up with the clock, in tenths of a second. That makes an id ten digits longer, so only writes that overwrite something have one. The page's amends need none, since they name a version.
+`TestAnUnansweredCopyDoesNotUndoALaterCommand` and `TestMovesAreCountedAcrossTabs` fail without this.
+
+## Why other ids can't be helped
+
+The first copy is accepted before anybody knows that its answer will be lost, so it is an ordinary write. It has an author, a position, a stamp and an id. The session never learns its position or its stamp,
+and the author's other device has the same name. That leaves the id, unless every change carries a session's id too, which every uplink would pay for. The replica that takes the second copy can't know that it is one.
+So the later change would have to list the ids of all the session's waiting changes of that row, and the token those of every row, which has no bound in a cut of 36 hours.
 
 ## Options that we weighed, and did not build
 

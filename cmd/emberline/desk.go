@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/profile"
@@ -91,6 +93,30 @@ func (d *desk) remember(change func(*profile.Profile)) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "emberline: warning: the session was not saved:", err)
 	}
+}
+
+// number gives ids to the writes that overwrite something. They go on from those of earlier commands, because
+// only its id shows that a copy whose answer was lost came before a later change. If the profile can't be saved,
+// it leaves the ids to the client.
+func (d *desk) number(writes ...client.Write) []client.Write {
+	due := func(w client.Write) bool {
+		return w.ID == "" && (w.Amend != nil || w.PutResource != nil || w.Move != nil || w.PutHold != nil)
+	}
+	if !slices.ContainsFunc(writes, due) {
+		return writes
+	}
+	numbered := slices.Clone(writes)
+	err := d.file.Update(func(p *profile.Profile) {
+		for i, w := range writes {
+			if due(w) {
+				numbered[i].ID = p.NextID(d.name, time.Now())
+			}
+		}
+	})
+	if err != nil {
+		return writes
+	}
+	return numbered
 }
 
 // told notes that the user has been shown a result.

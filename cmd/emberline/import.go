@@ -111,7 +111,7 @@ func sendFleet(ctx context.Context, d *desk, fleet []client.Write) (last client.
 	defer bar.Finish()
 	stored := 0
 	for batch := range slices.Chunk(fleet, client.BatchMax) {
-		results, err := d.SubmitBatch(ctx, batch)
+		results, err := d.SubmitBatch(ctx, d.number(batch...))
 		if err != nil {
 			return last, fmt.Errorf("%d of %d resources are known to be stored, and importing again is harmless: %w", stored, len(fleet), err)
 		}

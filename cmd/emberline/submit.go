@@ -108,7 +108,7 @@ func (f *writeFlags) submit(ctx context.Context, d *desk, w client.Write) error 
 	if f.Urgent {
 		opts = append(opts, client.Urgent())
 	}
-	r, err := d.Submit(ctx, w, opts...)
+	r, err := d.Submit(ctx, d.number(w)[0], opts...)
 	if err != nil {
 		if p, answered := errors.AsType[*client.Problem](err); !answered || errors.Is(p, client.ErrBehind) {
 			fmt.Fprintf(os.Stderr, "The write may have been stored. To be sure of one copy, repeat the command with --id %s\n", r.ID)

@@ -1,5 +1,5 @@
-// Package profile keeps what the command line remembers between calls: the session token,
-// and what the user was last told of each recent write and its booking.
+// Package profile keeps what the command line remembers between calls: the session token, the last id
+// of a change, and what the user was last told of each recent write and its booking.
 //
 // One file holds a profile for each bearer token, so that trying the demo or another
 // cluster costs the real session nothing. Calls may overlap: each change is made under a
@@ -8,6 +8,7 @@ package profile
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/gofrs/flock"
@@ -35,6 +37,21 @@ type Profile struct {
 	Key     string   `json:"key"` // a hash of the bearer token
 	Session []string `json:"session"`
 	Writes  []Write  `json:"writes"` // oldest first
+
+	// Client and Counter make up the last id that NextID gave. Name is what Client was made from.
+	Name    string `json:"name,omitzero"`
+	Client  string `json:"client,omitzero"`
+	Counter int64  `json:"counter,omitzero"`
+}
+
+// NextID returns an id that follows all those that it has given under this name. The counter keeps up with the
+// clock, in tenths of a second, so that a file which is restored from a backup gives no id twice.
+func (p *Profile) NextID(name string, now time.Time) string {
+	if p.Client == "" || p.Name != name {
+		p.Name, p.Client, p.Counter = name, name+"."+strings.ToLower(rand.Text()[:10]), 0
+	}
+	p.Counter = max(p.Counter+1, now.UnixMilli()/100)
+	return fmt.Sprint(p.Client, ":", p.Counter)
 }
 
 // A Write is one that was made from this profile.

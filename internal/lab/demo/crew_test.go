@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-rod/rod"
+
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
@@ -266,6 +268,28 @@ func TestKeptPageGivesWayAfterARollback(t *testing.T) {
 	rolledBack.Store(true)
 	phone.page.MustEval(`() => location.reload()`)
 	phone.sees("h1", "The older page")
+}
+
+// A browser makes at most six connections to one replica.
+func TestManyTabsShareOneStream(t *testing.T) {
+	r := newRig(t, oneCamp)
+	tabs := []tab{r.open(engine, engineLaptop)}
+	tabs[0].book("T-14", "Engine 41")
+	for range 8 {
+		tabs[len(tabs)-1].sees("#mine .card.final", "T-14")
+		tabs = append(tabs, openTab(t, r.browser, r.url(engineLaptop)))
+	}
+	id := r.bookingsOf(engine)[0].ID
+	for _, unit := range []string{"T-22", "T-31"} {
+		r.write(dispatcher, office, client.Write{Amend: &client.Amend{Booking: id, Needs: []client.Need{{Resource: unit, Start: hour(14), End: hour(18)}}}})
+		for _, b := range tabs { // without showing it, which would let it take the stream
+			if err := b.page.Timeout(*patience).Wait(rod.Eval(`(unit) => document.querySelector('#changes').textContent.includes('You now have ' + unit)`, unit)); err != nil {
+				b.fail("it has not heard of %s: %v", unit, err)
+			}
+		}
+		tabs[len(tabs)-1].page.MustClose()
+		tabs = tabs[:len(tabs)-1]
+	}
 }
 
 func TestChangeFormUndoesNobodysChange(t *testing.T) {

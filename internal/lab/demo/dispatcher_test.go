@@ -10,6 +10,7 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 
 	"emberline/client"
+	"emberline/internal/state"
 )
 
 // openBoard gives two incidents a day's bookings, and shows the dispatcher that day.
@@ -71,6 +72,32 @@ func TestDispatcherWorksFromTheBoard(t *testing.T) {
 	dispatch.press("Put it back in service")
 	dispatch.seesNo(".outage", "")
 	crew.seesNo("#mine .problem", "out of service")
+}
+
+// Only its id shows that a copy whose answer was lost came before a later change.
+func TestMovesAreCountedAcrossTabs(t *testing.T) {
+	r := newRig(t, oneCamp)
+	openBoard(r)
+	for _, place := range []string{"T-31", "T-22"} {
+		dispatch := openTab(t, r.browser, r.url(office))
+		dispatch.pick("#board-form [name=day]", theDay.Format(time.DateOnly))
+		dispatch.sees(".bar.final", "Hotshots 7")
+		dispatch.pressLike(`^T-14\s`)
+		dispatch.press("Move")
+		dispatch.enter("dialog [name=place]", place)
+		dispatch.press("Move it")
+		dispatch.sees("#done", "Saved: moving T-14")
+	}
+	r.write(engine, office, booking("Engine 41", "", "T-31", hour(1), hour(2))) // it commits after both
+	var ids []string
+	for entry, err := range r.client(dispatcher, office).Log(t.Context(), 0) {
+		if r.ok(err); entry.Write.Move != nil {
+			ids = append(ids, entry.Write.ID)
+		}
+	}
+	if len(ids) != 2 || !state.CountedBefore(ids[0], ids[1]) {
+		t.Errorf("the moves have the ids %q", ids)
+	}
 }
 
 func TestHoldAndDivert(t *testing.T) {

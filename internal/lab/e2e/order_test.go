@@ -1,10 +1,16 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"emberline/client"
 	"emberline/internal/booking"
@@ -131,6 +137,34 @@ func TestAnUnansweredCopyDoesNotUndoALaterAmend(t *testing.T) {
 		t.Errorf("the booking is %+v", b)
 	}
 	l.user("voter-1").expect("audit", 0)
+}
+
+// The same story at the command line, where each change is another run, and the first answer goes astray.
+func TestAnUnansweredCopyDoesNotUndoALaterCommand(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	crew := l.user("voter-1")
+	crew.expect("book T-14 2040-08-03T14:00-18:00 --id e41:1 --wait", 0)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+
+	target, err := url.Parse(l.replica(campServer).URL)
+	l.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	lossy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		proxy.ServeHTTP(httptest.NewRecorder(), r)
+		panic(http.ErrAbortHandler)
+	}))
+	defer lossy.Close()
+	var earlier client.Result
+	out, err := crew.command("amend e41:1 T-22 2040-08-03T14:00-18:00 --json --url " + lossy.URL + " --url " + l.replica("camp-2-server").URL).Output()
+	l.must(errors.Join(err, json.Unmarshal(out, &earlier)))
+	crew.expect("amend e41:1 T-31 2040-08-03T14:00-18:00", 0)
+	l.must(l.Heal("camp-1"))
+	l.expectRejected(l.final(l.at(campServer), earlier.ID), client.Superseded)
+	l.must(l.Heal("camp-2"))
+	l.settle()
+	crew.expect("show e41:1", 0, "Holds +T-31")
 }
 
 func TestAChangeOfAnOldVersionIsRejected(t *testing.T) {

@@ -11,6 +11,7 @@ import { clearDone } from './notices.js';
 import { entries, hear, newID, unsettledIDs } from './outbox.js';
 import { REBOOK_KM, offerFor, rebook, slotsToReplace } from './rebook.js';
 import { inOrder, isDire, isSoon, sortOf, storyOf, summary } from './story.js';
+import { giveUpTurn, hasTurn, otherTabs, takeTurn } from './tabs.js';
 import { cache } from './user.js';
 import { count, distance, dotted, span } from './words.js';
 
@@ -162,17 +163,48 @@ async function reread() {
 
 let stream = null; // {ids, stop} while one is open
 
+let begun = false;
+
+function stopListening() {
+  stream?.stop.abort();
+  stream = null;
+}
+
+function onEvent(kind, data) {
+  if (kind !== 'changes') return hear(data); // the tabs share the outbox
+  otherTabs.postMessage(kind);
+  return reread();
+}
+
 // keepListening opens a stream if there is none, or if the one that is open lacks a write of the outbox.
+// If another tab listens, this one reads the list once, and again whenever that tab says so.
 export function keepListening() {
+  const first = !begun;
+  begun = true;
+  if (!takeTurn()) {
+    stopListening();
+    if (first) reread();
+    return;
+  }
   const ids = unsettledIDs().slice(0, FOLLOWED_MAX);
   if (stream && ids.every((id) => stream.ids.has(id))) return;
-  stream?.stop.abort();
+  stopListening();
   const opened = stream = { ids: new Set(ids), stop: new AbortController() };
-  const onEvent = (kind, data) => (kind === 'changes' ? reread() : hear(data));
   listen({ changes: true, mine: true, writes: ids.join() }, opened.stop.signal, onEvent).catch(() => {}).then(() => {
     if (stream === opened) stream = null;
   });
 }
+
+function leave() {
+  stopListening();
+  giveUpTurn();
+}
+
+otherTabs.onmessage = () => begun && reread();
+addEventListener('pagehide', leave);
+document.addEventListener('freeze', leave);
+document.addEventListener('visibilitychange', () => begun && keepListening());
+addEventListener('storage', () => stream && !hasTurn() && stopListening());
 
 $('#more-changes').onclick = showMore;
 $('#review').onclick = () => {

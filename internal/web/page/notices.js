@@ -3,6 +3,7 @@ import { allowStale, behind, post } from './api.js';
 import { ask } from './dialog.js';
 import { $, busy, button, fill, h, say } from './dom.js';
 import { abandon, dismiss, entries, submit } from './outbox.js';
+import { settings } from './user.js';
 
 // perform submits a write, and says in passing if it was done. Any other answer stays until it is dismissed.
 export async function perform(write, details) {
@@ -35,6 +36,7 @@ async function giveUp() {
   if (!await ask('Stop waiting?', 'Do so only if this machine has lost its data. You go on without the bookings that it lacks.', 'Go on without them')) return;
   await post('/v1/session/reset');
   abandon();
+  settings.remove('lastID'); // a thief may have fenced those ids
   location.reload();
 }
 

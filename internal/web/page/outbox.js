@@ -11,12 +11,22 @@
 import { post } from './api.js';
 import { status } from './banner.js';
 import { newsOf } from './story.js';
-import { outboxShelf as shelf } from './user.js';
+import { outboxShelf as shelf, settings } from './user.js';
 
-const client = `web-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
+const newClient = () => `web-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
+const client = newClient();
 let counter = 0;
 
 export const newID = () => `${client}:${++counter}`;
+
+// A copy whose answer was lost is known only by its id, unless it names a version as the page's amends do. So these
+// ids go on from one tab or visit to the next. The counter keeps up with the clock, in case the storage is restored.
+function sharedID() {
+  const last = settings.get('lastID', { client: newClient(), counter: 0 });
+  const next = { ...last, counter: Math.max(last.counter + 1, Math.floor(Date.now() / 100)) };
+  settings.set('lastID', next);
+  return `${next.client}:${next.counter}`;
+}
 
 export const entries = () => shelf.keys().map((id) => shelf.get(id)).filter(Boolean).sort((a, b) => a.place - b.place);
 
@@ -46,7 +56,7 @@ function update(id, changes) {
 }
 
 function add(write, details) {
-  const id = newID();
+  const id = write.move || write.put_hold ? sharedID() : newID();
   shelf.set(id, { ...details, write: { id, ...write }, place: (entries().at(-1)?.place ?? 0) + 1 });
   announce();
   return id;
