@@ -38,5 +38,5 @@ Only the rule that finds a write's own number is new, and it is of level 2.
 
 ## Why the simulation missed it
 
-Its crews never have writes waiting in 64 streams. We ran it with the threshold lowered to 0 and to 1, so that every crew numbers its writes.
+Its crews never have writes waiting in 64 streams. We ran it with the threshold lowered to 0 and to 1, so that every crew numbers its writes: 600 seeds passed with each. So did two minutes of `torture` at 0, with 166,905 acknowledgements and 65 faults.
 `TestAChangeGuardsAgainstEveryWaitingWriteOfItsSession` takes a session to several hundred streams, with commits and lost answers on the way.
