@@ -73,6 +73,7 @@ func (l *Log) ResumeAt(c Checkpoint) {
 
 type checkpointHeader struct {
 	Point
+	Base    uint64
 	Streams uint32
 }
 
@@ -83,7 +84,7 @@ func (c Checkpoint) Encode(w io.Writer) error {
 		tips = append(tips, Name{Stream: stream, Seq: c.Vector[stream]})
 	}
 	// Both are of fixed size, and so always encode.
-	data, _ := binary.Append(nil, binary.LittleEndian, checkpointHeader{c.Point, uint32(len(tips))})
+	data, _ := binary.Append(nil, binary.LittleEndian, checkpointHeader{c.Point, c.Tables.Base(), uint32(len(tips))})
 	data, _ = binary.Append(data, binary.LittleEndian, tips)
 	if _, err := w.Write(data); err != nil {
 		return err
@@ -91,11 +92,16 @@ func (c Checkpoint) Encode(w io.Writer) error {
 	return c.Tables.WriteCheckpoint(w)
 }
 
-// DecodeCheckpoint is the inverse of Encode.
-func DecodeCheckpoint(in *io.LimitedReader, shelving state.Shelving) (c Checkpoint, err error) {
+// ErrOtherBase means that a checkpoint is of another season.
+var ErrOtherBase = errors.New("the checkpoint starts from another base")
+
+// DecodeCheckpoint is the inverse of Encode. It reads no further if the tables did not start from this base.
+func DecodeCheckpoint(in *io.LimitedReader, base CSN, shelving state.Shelving) (c Checkpoint, err error) {
 	var h checkpointHeader
 	if binary.Read(in, binary.LittleEndian, &h) != nil || int64(h.Streams) > in.N/int64(binary.Size(Name{})) {
 		return c, errors.New("the checkpoint is cut short")
+	} else if CSN(h.Base) != base {
+		return c, ErrOtherBase
 	}
 	tips := make([]Name, h.Streams)
 	if err = binary.Read(in, binary.LittleEndian, tips); err != nil {

@@ -75,18 +75,19 @@ func (db *database) saveCheckpoint() {
 
 // loadCheckpoint returns the saved checkpoint, if it is one of this history.
 func loadCheckpoint(cfg *env) (c bayou.Checkpoint, ok bool) {
+	floor := cfg.History.Bases().Floor()
 	err := cfg.Files.LoadCheckpoint(func(in *io.LimitedReader) (err error) {
-		c, err = bayou.DecodeCheckpoint(in, cfg.Shelving)
+		c, err = bayou.DecodeCheckpoint(in, floor.Commit, cfg.Shelving)
 		return err
 	})
 	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
+		if !errors.Is(err, fs.ErrNotExist) && err != bayou.ErrOtherBase {
 			cfg.Log.Warn("can't use the checkpoint", "err", err)
 		}
 		return c, false
 	}
-	switch floor := cfg.History.Bases().Floor(); {
-	case bayou.CSN(c.Tables.Base()) != floor.Commit || cfg.lacksBase(c.Tables):
+	switch {
+	case cfg.lacksBase(c.Tables):
 		return c, false
 	case c.Commit == floor.Commit:
 		return c, c.Digest == floor.Digest

@@ -59,13 +59,14 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 		return nil, err
 	}
 	ticket := &Ticket{subs: subs, answers: make([]Result, len(subs)), blind: !sv.holds(s), conflicts: sv.db.conflicts, level: sv.db.level()}
+	s.numberIfLong(subs[0].ID, ticket.level)
 	for _, prior := range known {
 		if prior.commit != 0 {
 			s.saw(prior.commit)
 			ticket.history = sv.History.Mark()
 		}
 		if prior.tentative != nil {
-			s.wrote(prior.tentative.Name)
+			s.wroteBefore(prior.tentative)
 		}
 	}
 	offers, last := sv.offersFor(s, subs), sv.db.log.Own()
@@ -109,7 +110,7 @@ func (sv *Service) copyInto(ticket *Ticket, known []priorCopy, last bayou.Name, 
 		if answers, err = sv.accept(last, fresh, offers, s); err != nil {
 			return err
 		}
-		s.wrote(bayou.Name{Stream: last.Stream, Seq: last.Seq + uint64(len(fresh))})
+		s.wroteNew(bayou.Name{Stream: last.Stream, Seq: last.Seq + uint64(len(fresh))})
 	}
 	ticket.copies = make([]bayou.Name, len(known))
 	for i, prior := range known {
@@ -161,7 +162,7 @@ func (sv *Service) accept(last bayou.Name, subs []Submission, offers *offers, s 
 	if last == log.Urgent() {
 		signer, begin = sv.urgent, log.AcceptUrgent
 	}
-	after := slices.DeleteFunc(slices.Clone(s.Writes), func(n bayou.Name) bool { return n.Stream == last.Stream || log.IsCommitted(n) })
+	after := s.after(func(n bayou.Name) bool { return n.Stream == last.Stream || log.IsCommitted(n) })
 	papers := make([]*bayou.Papers, len(subs))
 	for i, sub := range subs {
 		if papers[i], err = signer.Papers(sub.Body, sub.Token); err != nil {

@@ -53,6 +53,14 @@ func TestSmoke(t *testing.T) {
 			t.Error("the others had not truncated past the camp")
 		}
 	})
+	t.Run("seasons", func(t *testing.T) {
+		t.Parallel()
+		report, err := Seasons(t.Context(), SeasonsOptions{Options: smoke(t), Seasons: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireFigures(t, report.Seasons[0].Archived, "rss_mb", "disk_mb", "start_s", "first_sync_s", "first_sync_mb")
+	})
 	t.Run("holds", func(t *testing.T) {
 		t.Parallel()
 		report, err := Settle(t.Context(), SettleOptions{Options: smoke(t), Holds: true})

@@ -16,6 +16,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/link"
 )
 
 // The first flightsArchived of bookFlights have ended by seasonEnd.
@@ -260,4 +261,34 @@ func TestReleasesStopAtAnArchiveAndPassItOn(t *testing.T) {
 		}
 		expectAgreement([]*computer{office, server, laptop}, []client.Write{after})
 	})
+}
+
+func TestBaseResumesAfterACrash(t *testing.T) {
+	const live, noteBytes = 15_000, 400
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	for batch := range slices.Chunk(bulkyFlights("e41", live), 5000) {
+		l.submitAll(l.at("voter-1"), batch)
+	}
+	l.settle()
+	geo, err := link.Named("geo")
+	l.must(errors.Join(err, l.SetLink("camp-1", geo)))
+	received := func(s client.Status) (total uint64) {
+		for _, k := range s.Links {
+			total += k.Received
+		}
+		return total
+	}
+	before := received(l.status(campServer))
+	closed := l.archive("voter-1", afternoon)
+	l.awaitStatus(campServer, "halfway", func(s client.Status) bool { return received(s) > before+live*noteBytes*2/3 })
+	l.must(l.Kill(campServer))
+	_, before, err = l.Traffic("camp-1")
+	l.must(err)
+
+	l.start(campServer)
+	l.awaitForgotten(closed, campServer)
+	if _, down, err := l.Traffic("camp-1"); err != nil || down-before >= live*noteBytes {
+		t.Fatalf("%d more bytes came, as if the base had begun again: %v", down-before, err)
+	}
+	l.settle()
 }

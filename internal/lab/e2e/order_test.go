@@ -1,12 +1,19 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"emberline/client"
+	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -69,6 +76,40 @@ func TestASessionsLastWordStands(t *testing.T) {
 	l.user("voter-1").expect("audit", 0)
 }
 
+// Each start of the laptop is a stream, and there are more than a write has room to name. The ids give no order away.
+func TestALastWordStandsAgainstAnyNumberOfStreams(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	l.submit(l.at("voter-1"), client.Write{ID: "booking", Book: &client.Book{Needs: onDay("T-14", 0)}})
+	l.settle()
+	move := func(id string, day int) client.Write {
+		return client.Write{ID: id, Amend: &client.Amend{Booking: "booking", Needs: onDay("T-14", day)}}
+	}
+
+	l.must(l.Cut("camp-1"))
+	crew := l.at(campLaptop)
+	const starts = booking.AfterMax + 6
+	for i := range starts {
+		l.submit(crew, move(fmt.Sprint("earlier-", i), 1+i))
+		l.must(l.Kill(campLaptop))
+		l.start(campLaptop)
+	}
+	l.submit(l.at(campLaptop), move("another-device", 200))
+	l.submit(crew.At(l.replica("voter-1").URL), move("last", 100))
+	l.expect(l.final(l.at("voter-1"), "last"), "committed booked T-14/0")
+	l.must(l.Kill("voter-1"))
+	l.start("voter-1")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+
+	for i := range starts {
+		l.expectRejected(l.final(crew, fmt.Sprint("earlier-", i)), client.Superseded)
+	}
+	l.expect(l.final(crew, "another-device"), "committed booked T-14/0")
+	l.submit(crew, move("next", 101))
+	l.expect(l.final(crew, "next"), "committed booked T-14/0")
+	l.user("voter-1").expect("audit", 0)
+}
+
 // The first copy of an amend is in no session, because its answer was lost.
 func TestAnUnansweredCopyDoesNotUndoALaterAmend(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
@@ -96,6 +137,34 @@ func TestAnUnansweredCopyDoesNotUndoALaterAmend(t *testing.T) {
 		t.Errorf("the booking is %+v", b)
 	}
 	l.user("voter-1").expect("audit", 0)
+}
+
+// The same story at the command line, where each change is another run, and the first answer goes astray.
+func TestAnUnansweredCopyDoesNotUndoALaterCommand(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	crew := l.user("voter-1")
+	crew.expect("book T-14 2040-08-03T14:00-18:00 --id e41:1 --wait", 0)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+
+	target, err := url.Parse(l.replica(campServer).URL)
+	l.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	lossy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		proxy.ServeHTTP(httptest.NewRecorder(), r)
+		panic(http.ErrAbortHandler)
+	}))
+	defer lossy.Close()
+	var earlier client.Result
+	out, err := crew.command("amend e41:1 T-22 2040-08-03T14:00-18:00 --json --url " + lossy.URL + " --url " + l.replica("camp-2-server").URL).Output()
+	l.must(errors.Join(err, json.Unmarshal(out, &earlier)))
+	crew.expect("amend e41:1 T-31 2040-08-03T14:00-18:00", 0)
+	l.must(l.Heal("camp-1"))
+	l.expectRejected(l.final(l.at(campServer), earlier.ID), client.Superseded)
+	l.must(l.Heal("camp-2"))
+	l.settle()
+	crew.expect("show e41:1", 0, "Holds +T-31")
 }
 
 func TestAChangeOfAnOldVersionIsRejected(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 
 const seedsInFull, seedsWithAThief, seedsWithHolds = 1000, 100, 100
 
-const seedsWithOwners = 120
+const seedsWithOwners, seedsWithSeasons = 120, 30
 
 var seeds = flag.Int("seeds", 0, "how many seeds TestSeeds runs; by default 1,000, or 25 with -short or -race")
 
@@ -148,6 +148,28 @@ func TestSeedsWithOwners(t *testing.T) {
 	}
 	for _, what := range wanted {
 		if s.Tally[what] == 0 && !light() {
+			t.Errorf("no seed got to: %s", what)
+		}
+	}
+}
+
+// Seasons are archived under every fault, and replicas start again from their bases.
+func TestSeedsWithSeasons(t *testing.T) {
+	t.Parallel()
+	count := seedsWithSeasons
+	if light() {
+		count = 2
+	}
+	var all Summary
+	for _, opts := range []Options{{Seasons: true, Owners: true}, {Seasons: true, Thief: true}, {Seasons: true, Holds: true}} {
+		s := Sweep(1, count, runtime.GOMAXPROCS(0), opts)
+		for _, r := range s.Failures {
+			t.Errorf("%s\nfor a trace: emberlab sim --seasons --owners=%t --thief=%t --holds=%t --from %d --seeds 1", r.Violation, opts.Owners, opts.Thief, opts.Holds, r.Seed)
+		}
+		all.Add(s)
+	}
+	for _, what := range []string{"starts from a base", "bases in the place of commits", "reads of what may be archived", "thief forges a base"} {
+		if all.Tally[what] == 0 && !light() {
 			t.Errorf("no seed got to: %s", what)
 		}
 	}
