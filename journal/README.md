@@ -58,6 +58,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [deterministic-core](deterministic-core.md): one state machine under one lock.
 - [state-in-memory](state-in-memory.md): two million reservations in a laptop's memory.
 - [memory-follows-live-bookings](memory-follows-live-bookings.md): dead writes leave memory for a shelf on disk.
+- [seasons](seasons.md): closing a season, and how a laptop forgets it by starting from a signed base.
 - [effects](effects.md): an operation is written once, and tables and the overlay know only its effects.
 - [shown](shown.md): deciding a write before it is signed, so that it carries its own answer.
 - [holds](holds.md): what a camp without a link can be promised, and how a broken promise names its cause.

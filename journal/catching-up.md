@@ -1,6 +1,7 @@
 # Catching up: ranges of results, or a checkpoint's changed chunks
 
 **Decision.** A replica that is far behind is sent the results that it lacks, in the order of the log. It is never sent a checkpoint of the state.
+The one exception came later: an archived season is replaced by [a base](seasons.md), since its results can then be dropped.
 
 **Figure.** For a million missed writes the best checkpoint took 17.6 MB, and results in equal coding 19.4 MB. That tenth did not pay for a second way to commit.
 In the columns that far links use, the results take 6.4 MB.

@@ -33,7 +33,7 @@ So the disk keeps what is quick to read, and the satellite gets what is small. T
 ## What else we did differently from the plan
 
 - **Segments stay in Pebble.** Plain files would need their own syncs, checksums and recovery, and a flush of blocks, certificates and the Raft log could no longer be one batch.
-- **No checkpoint is ever sent.** Every replica keeps every result, at 23 bytes each, so nobody has to answer 410 for one. [An earlier trial](catching-up.md) found a checkpoint only a tenth smaller than the results that it replaces.
+- **No checkpoint is ever sent.** Every replica keeps every result, at 23 bytes each, so nobody has to answer 410 for one. [An earlier trial](catching-up.md) found a checkpoint only a tenth smaller than the results that it replaces. That changed once [seasons could be archived](seasons.md).
 - **The config is not signed.** Members, voters' certificates and the roster travel in one message, and each is believed according to who says it. A laptop's word on an address is still only one more address to try.
 
 ## Retries

@@ -52,7 +52,7 @@ func encoded(t testing.TB, s bayou.Checkpoint) []byte {
 }
 
 func decoded(file []byte) (bayou.Checkpoint, error) {
-	return bayou.DecodeCheckpoint(&io.LimitedReader{R: bytes.NewReader(file), N: int64(len(file))}, state.Shelving{})
+	return bayou.DecodeCheckpoint(&io.LimitedReader{R: bytes.NewReader(file), N: int64(len(file))}, 0, state.Shelving{})
 }
 
 func TestAStateFromACheckpointGoesOnLikeTheOriginal(t *testing.T) {

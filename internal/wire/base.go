@@ -16,9 +16,8 @@ const BasesSince = 2
 // A BaseID names a base, which stands in for the log up to an archive. Voters that make the same
 // bytes give it the same name, so its parts may come from different peers. Zero names none.
 type BaseID struct {
-	_      struct{} `cbor:",toarray"`
-	Commit bayou.CSN
-	Sum    uint64 // of its contents
+	Commit bayou.CSN `cbor:"1,keyasint,omitempty"`
+	Sum    uint64    `cbor:"2,keyasint,omitempty"` // of its contents
 }
 
 // A Base is what every part says of the whole.
@@ -56,7 +55,8 @@ func (p Part) Statement() []byte {
 
 // PackPart encodes a part, for a link or a disk.
 func PackPart(p Part) []byte {
-	return append(must(binary.Append([]byte{Version}, binary.BigEndian, p.PartHeader)), p.Contents...)
+	packed := must(binary.Append([]byte{Version}, binary.BigEndian, p.PartHeader))
+	return append(binary.AppendUvarint(packed, uint64(len(p.Contents))), p.Contents...)
 }
 
 // UnpackPart is the inverse of PackPart.
@@ -65,10 +65,11 @@ func UnpackPart(packed []byte) (p Part, err error) {
 		return p, err
 	}
 	n, err := binary.Decode(packed, binary.BigEndian, &p.PartHeader)
-	if err != nil || p.Index >= p.Parts {
+	size, m := binary.Uvarint(packed[n:])
+	if err != nil || p.Index >= p.Parts || m <= 0 || size != uint64(len(packed)-n-m) {
 		return Part{}, errors.New("a part of a base is malformed")
 	}
-	p.Contents = slices.Clone(packed[n:])
+	p.Contents = slices.Clone(packed[n+m:])
 	return p, nil
 }
 
@@ -82,7 +83,6 @@ func UnpackRows(packed []byte) (string, error) { return unpack(packed, requestRo
 
 // A BaseWish asks a peer for the parts of its base, from one of them on.
 type BaseWish struct {
-	_    struct{} `cbor:",toarray"`
-	Base BaseID
-	From uint32
+	Base BaseID `cbor:"1,keyasint,omitempty"`
+	From uint32 `cbor:"2,keyasint,omitempty"`
 }

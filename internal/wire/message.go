@@ -89,8 +89,8 @@ type Status struct {
 	Unheard   uint8     `cbor:"14,keyasint,omitempty"` // seconds of silence before it gave its parent up; told in its own site only
 	Beacon    *Beacon   `cbor:"15,keyasint,omitempty"` // the newest that the sender has, unless it has said so already
 	Absence   Absence   `cbor:"20,keyasint,omitempty"`
-	Base      BaseID    `cbor:"21,keyasint,omitzero"` // the one that the sender hands out
-	Wish      BaseWish  `cbor:"22,keyasint,omitzero"`
+	Base      BaseID    `cbor:"21,keyasint,omitempty"` // the one that the sender hands out
+	Wish      BaseWish  `cbor:"22,keyasint,omitempty"`
 }
 
 // An Absence is what a camp's server says for the sake of its site's holds.

@@ -56,6 +56,8 @@ func someMessages() []Message {
 		Hello{Self: self, Commit: 9, Digest: bayou.Digest{31: 1}, Tips: names, Sealers: 1 << 63},
 		Revoked{},
 		Status{},
+		Status{Base: BaseID{7, 8}, Wish: BaseWish{BaseID{9, 10}, 2}},
+		Part{PartHeader{Base: Base{BaseID: BaseID{7, 8}, Level: 2, Parts: 3}, Index: 2, Through: 7, Signature: someSeal.Signature}, PackRows([]byte("rows"))},
 		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Primary: "voter-1"},
 		Status{RebasedAt: 5, Waiting: 3, Unheard: 8, Beacon: &Beacon{Term: 2, Count: 3, Commit: 7, Time: 1.8e9, Sealer: someSeal.Sealer, Signature: someSeal.Signature}},
 		Have{},

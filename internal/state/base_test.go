@@ -1,0 +1,127 @@
+package state
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/pem"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"testing"
+)
+
+var rewriteBase = flag.Bool("rewrite-base", false, "make testdata/base.pem anew; only until the format has been released")
+
+func rowsOf(s *Tables) (rows []string) {
+	for _, row := range s.Detach().Condense() {
+		rows = append(rows, string(row))
+	}
+	return rows
+}
+
+func loaded(t *testing.T, rows []string) *Tables {
+	t.Helper()
+	s, err := LoadBase(slices.Values(rows), Shelving{})
+	equal(t, "error", err, nil)
+	return s
+}
+
+// closedSeason has one of everything, and is archived before minute 100.
+func closedSeason(t *testing.T, s *Tables) *Tables {
+	slot := func(start, end Minute) Slot { return Slot{Resource: "T", Window: Window{start, end}} }
+	commit(t, s, put("T"))
+	commit(t, s, book(slot(0, 60)))                                                                // w:2 is archived
+	commit(t, s, Effect{Kind: MakeBooking, Slots: []Slot{slot(60, 70), slot(90, 120)}, Crew: "E"}) // w:3 straddles
+	commit(t, s, book(slot(70, 80)))
+	commit(t, s, Effect{Kind: SetSlots, Booking: "w:4", Slots: []Slot{slot(200, 260)}}) // w:5 is the version of w:4
+	commit(t, s, Effect{Kind: PutNotices, Notices: []Notice{{Kind: Lost, Cause: CauseHeld, Was: []Slot{slot(300, 360)}}}})
+	commit(t, s, Effect{Kind: PutNotices, Notices: []Notice{{Kind: Lost, Cause: CauseHeld, Was: []Slot{slot(0, 10)}}}}) // w:7 is past
+	commit(t, s, Effect{Kind: OpenWindow, Slots: []Slot{slot(250, 400)}, Note: "brakes"})
+	commit(t, s, Effect{Kind: PutHold, Hold: &HoldTerms{ID: "h", Site: "camp", Resources: []string{"T"}, Window: Window{500, 600}}})
+	commit(t, s, Effect{Kind: AddRevocation, Revocation: Revocation{Name: "x", Before: 5}})
+	commit(t, s, Effect{Kind: AddFence, Fence: Fence{Target{ResourceTable, "T"}, []Position{{7, 300}}}})
+	commit(t, s, Effect{Kind: Archive, Before: 100})
+	return s
+}
+
+func expectNewSeason(t *testing.T, got, whole *Tables) {
+	t.Helper()
+	for _, id := range []string{"w:3", "w:4"} {
+		b, _ := got.Booking(id)
+		want, _ := whole.Booking(id)
+		equal(t, id, b, want)
+	}
+	for _, id := range []string{"w:2", "w:7"} {
+		_, known := got.Lookup(id)
+		equal(t, id, []any{known, got.Forgot(id)}, []any{false, Likely})
+	}
+	open := Filter{Window: Window{100, MinuteMax}}
+	equal(t, "changes", got.Changes(open, 0, Cursor{}, 10).Changes, whole.Changes(open, 0, Cursor{}, 10).Changes)
+	equal(t, "the rest", []any{got.Sum(), got.Season(), got.Holds(), got.ServiceWindows("T"), got.Bars(&Author{Name: "x"}), got.Passed(1)},
+		[]any{whole.Sum(), whole.Season(), whole.Holds(), whole.ServiceWindows("T"), CauseTokenRevoked, whole.Passed(1)})
+	equal(t, "fenced", got.Fenced(Target{ResourceTable, "T"}, "ana", "other", Position{7, 1}), true)
+	equal(t, "a new id", got.Forgot("w:13"), No)
+}
+
+func TestEveryVoterMakesTheSameBase(t *testing.T) {
+	other := New()
+	other.SetShelving(Shelving{Eager: true})
+	other.Overlay().Apply(9, 1, "w:9", (&Result{Outcome: Rejected, By: "bo"}).Encode()) // so its keys and owners differ
+	equal(t, "rows", rowsOf(closedSeason(t, other)), rowsOf(closedSeason(t, New())))
+}
+
+// A base is signed and kept, so every later release must read what this one makes.
+func TestBaseOfThisReleaseIsRead(t *testing.T) {
+	const path = "testdata/base.pem"
+	whole := closedSeason(t, New())
+	if *rewriteBase {
+		var file bytes.Buffer
+		packer := gzip.NewWriter(&file)
+		for _, row := range rowsOf(whole) {
+			_, _ = packer.Write(AppendText(nil, row)) // a buffer takes everything
+		}
+		equal(t, "error", packer.Close(), nil)
+		equal(t, "error", os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "BASE", Bytes: file.Bytes()}), 0o644), nil)
+	}
+	file, err := os.ReadFile(path)
+	equal(t, "error", err, nil)
+	block, _ := pem.Decode(file)
+	unpacker, err := gzip.NewReader(bytes.NewReader(block.Bytes))
+	equal(t, "error", err, nil)
+	all, err := io.ReadAll(unpacker)
+	equal(t, "error", err, nil)
+	var rows []string
+	for in := ReadRow(string(all)); in.Rest() != ""; {
+		rows = append(rows, in.Text())
+	}
+	expectNewSeason(t, loaded(t, rows), whole)
+	expectNewSeason(t, loaded(t, rowsOf(whole)), whole)
+}
+
+func TestADuplicateOfAForgottenWriteIsApplied(t *testing.T) {
+	s, duplicate := loaded(t, rowsOf(closedSeason(t, New()))), (&Result{Outcome: Duplicate, By: "ana"}).Encode()
+	equal(t, "of a new id", s.Apply(13, 2, 1, "v:1", duplicate) != nil, true)
+	equal(t, "error", s.Apply(13, 2, 1, "w:2", duplicate), nil)
+	equal(t, "taken", s.Standing("w:2").Taken, true)
+}
+
+func TestManyLooseIDsDoNotMakeNewOnesSeemOld(t *testing.T) {
+	var s sketch
+	for i := range 500_000 {
+		s.add(fmt.Sprint("loose-", i))
+	}
+	for i := range 5000 {
+		s.add(fmt.Sprint("client-", i, ":1000"))
+	}
+	s.finish()
+	equal(t, "old", []Likelihood{s.has("loose-7"), s.has("client-7:3")}, []Likelihood{Maybe, Likely})
+	mistaken := 0
+	for i := range 10_000 {
+		if s.has(fmt.Sprint("new-", i)) == Likely || s.has(fmt.Sprint("new-", i, ":1")) != No || s.has(fmt.Sprint("client-", i%5000, ":1001")) != No {
+			mistaken++
+		}
+	}
+	equal(t, "at most 3 mistaken", mistaken <= 3, true)
+}
