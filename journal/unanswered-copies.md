@@ -18,6 +18,11 @@ The second copy has not committed in this case, so the fence still stands. That 
 At first a row remembered only the last change that had set a fence on it. That was wrong: the next one may come from the author's other device, or have less to wait for. Two seeds in 12,000 showed it.
 A row now keeps each such change while its fence stands, and drops one early only if a later one stops all that it would.
 
+## The retry of an earlier change
+
+The counter must also work the other way. A crew amends twice in a cut-off camp, and sends the first amend again at an office, because its answer was lost. The retry goes with the session as it is by then.
+So its fence covered the second amend, which was `superseded` by the earlier one. The independent check found that by reading. From level 2 on, no fence stops a write that has its `CLIENT` and a higher `COUNTER`.
+
 ## Ids that outlast a run
 
 Each run of the command line, and each tab, used to draw a new `CLIENT`, so the rule never helped between them. They did so because a saved counter starts again when its folder is restored, and then reuses ids.

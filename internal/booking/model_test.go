@@ -74,19 +74,19 @@ func haversine(a, b state.Point) float64 {
 
 // superseded reports whether a write that its author made later has overwritten the same thing.
 func (m *model) superseded(r *Request, id string, name bayou.Name) bool {
-	byID := false
 	for _, later := range m.overwrites {
 		if later.Op != r.Op || later.By.Name != r.By.Name || later.Booking != r.Booking || later.Resource.ID != r.Resource.ID {
 			continue
 		}
-		if slices.ContainsFunc(later.After, func(n bayou.Name) bool { return n.Stream == name.Stream && n.Seq >= name.Seq }) {
-			return true
-		}
 		var client, counter, laterClient, laterCounter int
 		_, err := fmt.Sscanf(id+" "+later.id, "c%d:%d c%d:%d", &client, &counter, &laterClient, &laterCounter)
-		byID = byID || err == nil && client == laterClient && counter < laterCounter && m.underWay(later.After)
+		counted := err == nil && client == laterClient
+		named := slices.ContainsFunc(later.After, func(n bayou.Name) bool { return n.Stream == name.Stream && n.Seq >= name.Seq })
+		if named && !(counted && counter > laterCounter) || counted && counter < laterCounter && m.underWay(later.After) {
+			return true
+		}
 	}
-	return byID
+	return false
 }
 
 func (m *model) underWay(after []bayou.Name) bool {

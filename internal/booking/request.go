@@ -73,5 +73,7 @@ type Request struct {
 	// Attributes are the fields of later releases, as state.AppendAttribute wrote them; see level.go.
 	Attributes string
 
-	inSession state.Position // the write's own, which Rules.Decide takes from After
+	// Rules.Decide sets these two.
+	level     release.Level  // in force
+	inSession state.Position // the write's own, from After
 }

@@ -3,6 +3,7 @@ package booking
 import (
 	"cmp"
 	"crypto/sha256"
+	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
@@ -52,7 +53,7 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 		return res.Encode(), workPerWrite
 	}
 	res.By = req.By.Name
-	if level >= NumberingLevel {
+	if req.level = level; level >= NumberingLevel {
 		req.inSession = placeInSession(req.After)
 	}
 	if res.Cause = r.Bars(&req.By); res.Cause == state.CauseNone {
@@ -96,8 +97,12 @@ func superseded(r state.Reader, w *bayou.Write, req *Request) bool {
 
 // fenced reports whether a fence on a row stops a write, by its position in its stream or in its session.
 func fenced(r state.Reader, w *bayou.Write, req *Request, row state.Target) bool {
-	return r.Fenced(row, req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq}) ||
-		req.inSession.Seq != 0 && r.Fenced(row, req.By.Name, w.ID, req.inSession)
+	ids := r.FencedBy(row, req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
+	if req.inSession.Seq != 0 {
+		ids = append(ids, r.FencedBy(row, req.By.Name, w.ID, req.inSession)...)
+	}
+	// A retry goes with the session as it is by then, so its fence also names writes that were made after it.
+	return slices.ContainsFunc(ids, func(id string) bool { return req.level < NumberingLevel || !state.CountedBefore(id, w.ID) })
 }
 
 // NumberingLevel is the level from which a write can have a position in its session; see state.SessionSeq.

@@ -95,7 +95,7 @@ func (s *script) command(verb, id string, args []string) string {
 				r.Tags = append(r.Tags, tag)
 			}
 		}
-		if answer := s.write(fmt.Sprint("put:", s.depth), Request{Op: Put, Resource: r}); answer != "applied" {
+		if answer := s.write(fmt.Sprint("put-", s.depth), Request{Op: Put, Resource: r}); answer != "applied" {
 			return answer
 		}
 	case "book":

@@ -113,9 +113,9 @@ func (o *Overlay) isOverruled(at Position, id, result string) bool {
 	return c.Decode(result) == nil && slices.ContainsFunc(c.Effects, func(e Effect) bool {
 		if e.Kind == AddFence && len(e.Fence.UpTo) > 0 {
 			place, ok := e.Fence.UpTo[len(e.Fence.UpTo)-1].NextInSession()
-			return ok && e.Fence.Target.Table == BookingTable && o.Fenced(e.Fence.Target, c.By, id, place)
+			return ok && e.Fence.Target.Table == BookingTable && o.FencedBy(e.Fence.Target, c.By, id, place) != nil
 		}
-		return e.Kind == MakeBooking && o.Standing(id).IsCancelledFor(c.By) || e.Kind == SetSlots && o.Fenced(Target{BookingTable, e.Booking}, c.By, id, at)
+		return e.Kind == MakeBooking && o.Standing(id).IsCancelledFor(c.By) || e.Kind == SetSlots && o.FencedBy(Target{BookingTable, e.Booking}, c.By, id, at) != nil
 	})
 }
 

@@ -73,9 +73,9 @@ type Reader interface {
 	Passed(stream uint64) uint64
 	// Level returns the highest rules level that a committed write has put in force, or 0.
 	Level() release.Level
-	// Fenced reports whether a fence guards a row against the author's write with this id,
-	// at a position that has not been passed.
-	Fenced(t Target, by, id string, at Position) bool
+	// FencedBy returns the ids of the changes whose fences guard a row against the author's write
+	// with this id, at a position that has not been passed.
+	FencedBy(t Target, by, id string, at Position) []string
 }
 
 // Known says where in the log an id was first used.
@@ -317,9 +317,14 @@ func (v *view) Free(q Query, fits func(*Resource) bool, skip, limit int) []Nearb
 // Bars implements Reader.
 func (v *view) Bars(a *Author) Cause { return v.revoked.Bars(a) }
 
-// Fenced implements Reader.
-func (v *view) Fenced(t Target, by, id string, at Position) bool {
-	return slices.ContainsFunc(v.rows.fencersOf(authoredRow{by, t}), func(f fencer) bool { return f.stops(id, at, v.rows.Passed) })
+// FencedBy implements Reader.
+func (v *view) FencedBy(t Target, by, id string, at Position) (ids []string) {
+	for _, f := range v.rows.fencersOf(authoredRow{by, t}) {
+		if f.stops(id, at, v.rows.Passed) {
+			ids = append(ids, f.id)
+		}
+	}
+	return ids
 }
 
 // Sum implements Reader.

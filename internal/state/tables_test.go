@@ -122,7 +122,7 @@ func TestALaterFenceDoesNotForgetWhoSetAnEarlierOne(t *testing.T) {
 	equal(t, "error", err, nil)
 	for _, s := range []*Tables{s, loaded} {
 		for id, want := range map[string]bool{"tablet:4": true, "tablet:6": false, "phone:0": true} {
-			equal(t, id+" is fenced", s.Fenced(target, "ana", id, Position{9, 1}), want)
+			equal(t, id+" is fenced", s.FencedBy(target, "ana", id, Position{9, 1}) != nil, want)
 		}
 	}
 }
@@ -134,7 +134,7 @@ func TestFencesAreDroppedOnceTheirPositionsPass(t *testing.T) {
 	fence(Position{2, 3}, Position{1, 1})
 	fence(Position{2, 2})
 	for seq := uint64(1); seq <= 3; seq++ {
-		equal(t, "fenced", s.Fenced(target, "ana", "late", Position{2, seq}), true)
+		equal(t, "fenced", s.FencedBy(target, "ana", "late", Position{2, seq}) != nil, true)
 		equal(t, "error", s.Apply(10+seq, 2, seq, fmt.Sprint("late:", seq), resultOf()), nil)
 	}
 	equal(t, "fences left", len(s.fences.due)+len(s.fences.fencers), 0)
@@ -152,7 +152,7 @@ func TestAFenceAgainstLostWritesWaitsForOneAtATime(t *testing.T) {
 	equal(t, "positions waited for", len(s.fences.due), 1)
 	equal(t, "rows that wait", len(s.fences.due[lost[0]]), 1)
 	for n, p := range slices.Backward(lost) {
-		equal(t, "fenced", s.Fenced(target, "ana", "late", p), true)
+		equal(t, "fenced", s.FencedBy(target, "ana", "late", p) != nil, true)
 		equal(t, "error", s.Apply(uint64(100-n), p.Stream, p.Seq, fmt.Sprint("late:", n), resultOf()), nil)
 	}
 	equal(t, "fences left", len(s.fences.due)+len(s.fences.fencers), 0)

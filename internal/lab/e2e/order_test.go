@@ -139,7 +139,30 @@ func TestAnUnansweredCopyDoesNotUndoALaterAmend(t *testing.T) {
 	l.user("voter-1").expect("audit", 0)
 }
 
-// The same story at the command line, where each change is another run, and the first answer goes astray.
+func TestTheRetryOfAnEarlierAmendDoesNotUndoALaterOne(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.submit(l.at("voter-1"), client.Write{ID: "e41:1", Book: &client.Book{Needs: onDay("T-14", 0)}})
+	l.settle()
+	earlier := client.Write{ID: "e41:2", Amend: &client.Amend{Booking: "e41:1", Needs: onDay("T-14", 1)}}
+	later := client.Write{ID: "e41:3", Amend: &client.Amend{Booking: "e41:1", Needs: onDay("T-14", 2)}}
+
+	l.must(l.Cut("camp-1"))
+	l.submit(l.at(campServer), earlier)
+	crew := l.at(campServer)
+	l.submit(crew, later)
+	l.submit(crew.At(l.replica("voter-1").URL), earlier)
+	l.expect(l.final(l.at("voter-1"), earlier.ID), "committed booked T-14/0")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+
+	b, err := crew.Booking(t.Context(), "e41:1")
+	if l.must(err); b.Version != later.ID {
+		t.Errorf("the booking is %+v", b)
+	}
+	l.user("voter-1").expect("audit", 0)
+}
+
+// The story of the unanswered copy at the command line, where each change is another run, and the first answer goes astray.
 func TestAnUnansweredCopyDoesNotUndoALaterCommand(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
 	crew := l.user("voter-1")

@@ -96,7 +96,7 @@ func (m *Model) underWay(after []client.Position) bool {
 func (m *Model) superseded(e *client.Entry, by *client.Author) bool {
 	s, _ := subjectOf(e.Write)
 	return slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool {
-		return l.author == by.Name && (l.covers(e) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
+		return l.author == by.Name && (l.covers(e) && !countedBefore(l.id, e.Write.ID) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
 	})
 }
 
