@@ -37,3 +37,13 @@ With 300,000 notices, which took 10 MB, on the same busy machine:
 
 With about 70 other threads, that row was 99 to 118, 39 and 44 ms. So its first figure is at the limit of 100 ms that we set ourselves, and has yet to be measured on a quiet machine.
 Most of the second row is waiting for the records of stranded bookings, which are read in the order of their keys. `go test ./internal/booking -bench Lists` times all of this.
+
+A profile found no one waste to remove. A quarter of the time is spent waiting for those records, an eighth for the rows of notices, an eighth in sorting the stranded claims, and a tenth in finding the other slots of their bookings.
+We tried two ways to wait less, each run beside the unchanged code while 60 to 100 other threads were running, and kept neither:
+
+| | everybody, before | after |
+|-|-|-|
+| No sort; each resource's records are fetched ahead, and so is each page of notices | 129 to 152 ms | 133 to 158 ms |
+| The same, with the claims grouped by chunk (least and median of 40 runs) | 106 and 136 ms | 92 and 119 ms |
+
+The second took 40 more lines, and still missed the limit on that machine. To do much better, the counts would have to be kept up as commits are applied.
