@@ -61,7 +61,7 @@ func expectNewSeason(t *testing.T, got, whole *Tables) {
 	equal(t, "changes", got.Changes(open, 0, Cursor{}, 10).Changes, whole.Changes(open, 0, Cursor{}, 10).Changes)
 	equal(t, "the rest", []any{got.Sum(), got.Season(), got.Holds(), got.ServiceWindows("T"), got.Bars(&Author{Name: "x"}), got.Passed(1)},
 		[]any{whole.Sum(), whole.Season(), whole.Holds(), whole.ServiceWindows("T"), CauseTokenRevoked, whole.Passed(1)})
-	equal(t, "fenced", got.Fenced(Target{ResourceTable, "T"}, "ana", "other", Position{7, 1}), true)
+	equal(t, "fenced", got.FencedBy(Target{ResourceTable, "T"}, "ana", "other", Position{7, 1}) != nil, true)
 	equal(t, "a new id", got.Forgot("w:13"), No)
 }
 

@@ -1,0 +1,60 @@
+# Closing a season: every laptop starts again from a signed base
+
+**Decision.** An archive is a write that closes all time before some minute. At its commit each voter condenses its state into a *base*, which leaves out the bookings that had ended, and signs it in parts.
+A replica that is no voter starts from the newest base that it can get, and deletes the log below it. Voters forget nothing.
+
+**Figure.** FIGURE
+
+**We would undo it** if voters had to shrink too, since the primary could then no longer know every retry. If seasons overlapped so much that most bookings stayed, a base would need the columns that the log has.
+
+## The problem
+
+The log holds [results](log-of-results.md), and every replica kept all of it. An empty one [caught up](catching-up.md) from commit 1, and the id of every write stayed in a file, so that a retry could be told.
+A fifth season would so have cost a laptop five times the first in disk and in its first sync, and its bookings never stopped being live.
+
+## Why one rule is enough
+
+An empty laptop needs a state to start from, and can believe it only under a voter's signature. So a signed base is needed whatever else we do. Once it exists, a laptop that is up to date can take it too,
+as can one that slept through three archives, or one whose download broke off. All of them go through the same start, which reads the base, applies the log after it, and replays the tail. The tail is never touched, so no write is lost.
+
+The base need only be enough for the commits that follow. The rules see to that: after an archive they reject whatever would change closed time, with cause `archived`, and decide that without looking at the old booking.
+A base keeps the fleet, service windows, holds, fences, revocations, the bookings that reach into open time, and the changes there that a crew has not seen. It also keeps the results of the writes that those name.
+
+A base is a function of the log alone, so all voters make the same bytes, and a camp can go on with another voter's parts. A stolen laptop can pass parts on or withhold them, as it can segments, and can make none.
+
+## Retries
+
+The primary knows every id, so a retry of an archived write is a duplicate there, and books nothing. A laptop that doesn't know an id takes a copy, as it always did.
+But it must not answer 404 for a write that has committed, nor show a tentative result for it (P4). So a base has a sketch of the ids that it left out, of a fixed 2^18 cells, which keep the highest counter of each `CLIENT`.
+It never says "new" of an old id. An id that it may have forgotten is answered with 410.
+
+## Options that we weighed, and did not build
+
+- **Every replica trims its own state.** That saves a replica which is up to date from fetching the base. It is a second way to reach the same state, which only the rare empty laptop would check against the first.
+- **Keep the segments from the oldest live booking on.** One booking made in spring for next year would keep the whole season.
+- **Send the checkpoint that a replica already writes.** It is an image of memory, which differs between replicas and between builds, and has indexes that a receiver would have to believe.
+- **Stop commits at the archive until a replica has the base.** Camps would wait for results, and a camp server of 0.1.0 would cut off everything behind it.
+- **Swap the state in place.** The overlay, receipts, parked writes, the shelf and every open read refer to it. A start already rebuilds them all, and the simulation already crashes it at every step.
+- **An exact list of old ids.** It grows with every season, which is what we set out to stop.
+- **An archive that can be undone.** Every replica would have to fetch the old season again before it could apply the next commit.
+
+## Measured
+
+MEASURED
+
+## What went wrong on the way
+
+- **Deleting the segments freed no disk.** Pebble only records the deletion. The store now compacts that range at once.
+- **The first sketch had one answer, "maybe".** A retry was then shown a tentative result after its final one, which the simulation caught (P4). The sketch now also says "likely", and such a retry is `pending`.
+- **A forgotten id answered 404 while a copy of it was waiting.**
+- **A `seen` for an archived booking could hide a change in open time (P9).** The simulation's owners found it.
+- **A voter that was short of disk skipped its base,** along with the checkpoint that it was written beside.
+- **A checkpoint from before the base was read first, and filled the file of old ids again.** A checkpoint's header now names its base.
+
+## What it costs
+
+- The sketch is crowded once some 7,000 ids without a counter, such as UUIDs, have been archived. A laptop then answers 410 for ids that nobody has used, and may show a tentative result for the retry of such an id.
+- Bookings that were cancelled or rejected before the archive are left out even if they were for open time.
+- A replica that takes a base from behind the archive can't check it against its own old digests, so it would not notice that its history had forked.
+- Service windows, holds, revocations and the position of each stream are never archived.
+- `torture` doesn't archive. Archiving under faults is checked by the simulation's `--seasons`, and by the end-to-end tests.
