@@ -132,6 +132,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | An urgent write was not final after 12 s on `thin` | after a short cut the hub had changed voters, and kept the old link as its standby, with its sockets full both ways. It now [closes a link that it has left](receipts.md#the-standby-must-be-empty) | the drill "crews first", then `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` | with that test |
 | A voter grew to 5.5 GB, and was killed | sessions named dozens of writes that were lost with their disks, and each amend then left three map entries for each of them, for good. Fences took 460 of a voter's 650 MB after 15 minutes. A fence is now only its list of positions, and waits for one at a time | 30-minute `torture`, a heap profile, then `TestAFenceAgainstLostWritesWaitsForOneAtATime` | with that test |
 | The retry of an earlier amend undid the session's later one, and the crew might not be told | the retry's fence named all that the session had written by then; see [unanswered copies](unanswered-copies.md#the-retry-of-an-earlier-change) | the independent check, then `TestTheRetryOfAnEarlierAmendDoesNotUndoALaterOne` | with that test |
+| On an overloaded machine, acknowledgements took 1.7 and 2.3 s beside others that took under 0.3 | a write could wait half a second for a replay twice, and now does so once in all. A profile also gave a tenth of the time to `Status`, under the lock, for callers that wanted one number of it | `TestShortRunKeepsThePromises`, at a load of 200 | we could not repeat the failure, so this is the likely cause and not a proved one |
 
 ## Known, and not fixed
 

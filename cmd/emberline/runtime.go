@@ -64,7 +64,7 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 	if role == trust.Voter {
 		return // an office server has memory to spare, and collecting would delay heartbeats
 	}
-	for moved := n.Moved(); !n.Status().Ready; moved = n.Moved() {
+	for moved := n.Moved(); !n.Reach().Ready; moved = n.Moved() {
 		select {
 		case <-moved:
 		case <-ctx.Done():
@@ -141,7 +141,7 @@ type gauges struct {
 func readGauges(n *node.Node) gauges {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
-	return gauges{n.Status().Received, samples[0].Value.Uint64(), samples[1].Value.Uint64()}
+	return gauges{n.Reach().Received, samples[0].Value.Uint64(), samples[1].Value.Uint64()}
 }
 
 // nextCollection returns a channel that the next collection closes.

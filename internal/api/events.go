@@ -71,7 +71,7 @@ func (s *Server) getEvents(c *call) (any, error) {
 		return nil, err
 	}
 
-	out := &stream{w: c.w, tokens: s.tokens, shown: shown, commit: s.Node.Status().Commit, ended: func() error {
+	out := &stream{w: c.w, tokens: s.tokens, shown: shown, commit: s.Node.Reach().Commit, ended: func() error {
 		if c.stale && s.serves(c.session, c.query.view) {
 			return errCaughtUp // the client resumes, and gets a stream without the header
 		}

@@ -165,7 +165,7 @@ func (s *Server) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	for i := range records {
 		page.Entries[i] = entryOf(&records[i], bodies)
 	}
-	if last := after + bayou.CSN(len(records)); last < s.Node.Status().Commit {
+	if last := after + bayou.CSN(len(records)); last < s.Node.Reach().Commit {
 		page.Next = uint64(last)
 	}
 	return page, nil

@@ -61,7 +61,7 @@ func (s *Server) serves(session replica.Session, view replica.View) bool {
 // predict marks the answer as stale if the replica is behind the session that the client sent. Most
 // writes have been answered all the same, and it does that for the retries that record no answer.
 func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submission, results []replica.Result) {
-	if !s.Node.Status().Ready || s.serves(sent, replica.Tentative) {
+	if !s.Node.Reach().Ready || s.serves(sent, replica.Tentative) {
 		return
 	}
 	c.stale = true

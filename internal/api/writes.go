@@ -103,7 +103,7 @@ func (s *Server) submit(c *call, in *intake) ([]client.Result, error) {
 	}
 	sent := c.session.Clone()
 	// A write may be answered from a view that catches up with the session only afterwards.
-	c.stale = c.query.staleOK && s.Node.Status().Ready && !s.serves(sent, replica.Tentative)
+	c.stale = c.query.staleOK && s.Node.Reach().Ready && !s.serves(sent, replica.Tentative)
 	accepted, err := s.Node.Submit(c.r.Context(), &c.session, in.subs, patience)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
 		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),

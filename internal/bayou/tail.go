@@ -146,6 +146,12 @@ func beyond(run []*held, seq uint64) []*held {
 	if len(run) == 0 || run[len(run)-1].Seq <= seq {
 		return nil
 	}
+	if seq < run[0].Seq {
+		return run
+	}
+	if i := seq + 1 - run[0].Seq; i < uint64(len(run)) && run[i].Seq == seq+1 { // few runs have a hole
+		return run[i:]
+	}
 	i, _ := slices.BinarySearchFunc(run, seq+1, func(h *held, seq uint64) int { return cmp.Compare(h.Seq, seq) })
 	return run[i:]
 }

@@ -179,6 +179,12 @@ func (n *Node) Status() (status replica.Status) {
 	return status
 }
 
+// Reach returns the little of Status that is cheap enough to ask for with every request.
+func (n *Node) Reach() (reach replica.Reach) {
+	n.shell.Load().look(func(r replica.Reporter) { reach = r.Reach() })
+	return reach
+}
+
 // Site returns the name of the replica's site.
 func (n *Node) Site() string { return n.cfg.Site }
 

@@ -12,6 +12,7 @@ import (
 )
 
 // resultPatience is how long a write waits for a replay to end, before it is answered as pending.
+// That is for its two waits together, before it is accepted and after it is saved.
 const resultPatience = 500 * time.Millisecond
 
 // urgentPatience is how much longer an urgent write waits for a replay. Without the view an amend or
@@ -42,10 +43,12 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 	if len(subs) > 1 {
 		defer sh.recallRetried(subs)()
 	}
+	began := time.Now()
 	ticket, err := sh.accept(ctx, s, subs, time.Until(deadline))
 	if err != nil {
 		return nil, err
 	}
+	patience := resultPatience - time.Since(began)
 	err = sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (done bool, err error) {
 		return sv.Durable(ticket), nil
 	})
@@ -61,7 +64,7 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		_ = sh.call(func(sv *replica.Service) error { sv.LookAgain(ticket); return nil }) // the next call fails too
 	}
 
-	replay, cancel := context.WithTimeout(ctx, resultPatience)
+	replay, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	err = sh.callUntil(replay, &sh.moved, func(sv *replica.Service) (done bool, err error) {
 		latest, soon, err := sv.Results(s, ticket)

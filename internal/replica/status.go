@@ -121,6 +121,15 @@ func (r Reporter) stalled() string {
 	return ""
 }
 
+// Reach is how far a replica has come. Its fields are those of Status.
+type Reach struct {
+	Ready            bool
+	Commit, Received bayou.CSN
+}
+
+// Reach costs next to nothing, whereas Status walks every stream of the tail.
+func (r Reporter) Reach() Reach { return Reach{r.start.ready, r.Commit(), r.db.head()} }
+
 // Commit returns the highest CSN that readers see.
 func (r Reporter) Commit() bayou.CSN { return r.db.view.Point().Commit }
 
