@@ -24,13 +24,14 @@ type replicaFlags struct {
 	Identity string `type:"path" placeholder:"DIR" help:"The replica's certificate and key, which give its name and role. Keep them outside the data folder. Default: identity in the home."`
 	Site     string `help:"The camp or office that it is in. init and join save it in the home."`
 	peerAddress
-	Join         []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
-	Proxy        string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
-	Congestion   string   `default:"auto" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user. The default, auto, is bbr without its pauses in live traffic; system leaves it alone."`
-	UplinkKbit   uint32   `placeholder:"N" help:"The rate of this site's uplink, in kbit/s. Knowing it speeds a camp's return over a satellite. Linux only."`
-	DownlinkKbit uint32   `placeholder:"N" help:"The same for its downlink. Voters on Linux then send no faster."`
-	KeepLog      uint32   `placeholder:"N" help:"Keep about this many committed writes in full. Results are always kept."`
-	Reserve      uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
+	Join       []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
+	Proxy      string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
+	Congestion string   `default:"auto" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user. The default, auto, is bbr without its pauses in live traffic; system leaves it alone."`
+	KeepLog    uint32   `placeholder:"N" help:"Keep about this many committed writes in full. Results are always kept."`
+	Reserve    uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
+
+	// The rates are now learnt. These are still taken, so that a service set up for release 0.1.0 starts.
+	UplinkKbit, DownlinkKbit uint32 `hidden:""`
 }
 
 func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {
@@ -45,7 +46,7 @@ func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {
 	return node.Config{
 		Dir: c.Data, Identity: identity, KeyDir: c.Identity, Site: c.Site,
 		Listen: c.Listen, Advertise: c.advertised(c.Join), Join: c.Join,
-		Network: peer.Options{Proxy: c.Proxy, Congestion: c.Congestion, UplinkKbit: c.UplinkKbit}, DownlinkKbit: c.DownlinkKbit,
+		Network: peer.Options{Proxy: c.Proxy, Congestion: c.Congestion},
 		KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,
 	}, nil
 }

@@ -164,7 +164,6 @@ func (sh *shell) write(ctx context.Context, l *link) error {
 		out := step.Send
 		l.conn.SetSilence(out.Silence)
 		l.conn.SetFar(out.Far)
-		l.conn.SetPeerKbit(out.PeerKbit)
 
 		if out.Idle == 0 {
 			data, last, err := sh.encode(l, out)

@@ -35,9 +35,7 @@ type Config struct {
 	Advertise string   // where peers find it; Listen if empty
 	Join      []string // addresses of other replicas, the nearest first
 	Network   peer.Options
-	// DownlinkKbit is the rate at which this site can receive, if known. Peers elsewhere are told.
-	DownlinkKbit uint32
-	Guests       *peer.Guests // serves those who come to the peers' port to enrol; may be nil
+	Guests    *peer.Guests // serves those who come to the peers' port to enrol; may be nil
 
 	KeepLog int    // committed writes whose bodies are kept
 	Reserve uint64 // with fewer bytes free, only this replica's own writes are stored

@@ -5,6 +5,7 @@ package peer
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -38,12 +39,16 @@ type Conn struct {
 
 	Version uint16 // of the link: the highest that both ends speak
 
-	socket   *socket
-	tls      *tls.Conn
-	in       *bufio.Reader
-	encoder  *wire.Encoder
-	decoder  *wire.Decoder
-	peerKbit uint32
+	stream  stream
+	in      *bufio.Reader
+	encoder *wire.Encoder
+	decoder *wire.Decoder
+}
+
+// A stream is one TLS connection, or between a site and a voter an uplink.Stream on several.
+type stream interface {
+	io.ReadWriteCloser
+	SetSilence(time.Duration)
 }
 
 // Encode returns the bytes to Send for these messages. They must be sent, and in order.
@@ -54,10 +59,9 @@ func (c *Conn) Encode(messages []wire.Message) (buf []byte) {
 	return buf
 }
 
-// Send writes what Encode returned, in one go.
+// Send writes what Encode returned. Between a site and a voter it returns only when the link is about to carry the last of it.
 func (c *Conn) Send(buf []byte) error {
-	c.socket.starter.sending(len(buf), time.Now())
-	_, err := c.tls.Write(buf)
+	_, err := c.stream.Write(buf)
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		return fmt.Errorf("%w: %w", ErrGone, err)
 	}
@@ -66,12 +70,7 @@ func (c *Conn) Send(buf []byte) error {
 
 // SetFar says whether the link crosses the uplink, so that Encode should work harder for
 // fewer bytes. Only the goroutine that sends may call it.
-func (c *Conn) SetFar(far bool) {
-	if c.encoder.Far = far; !far && c.socket.pace != nil {
-		c.socket.pace.lift()
-		c.socket.pace = nil
-	}
-}
+func (c *Conn) SetFar(far bool) { c.encoder.Far = far }
 
 // Receive returns the next message and its size.
 func (c *Conn) Receive() (wire.Message, int, error) {
@@ -109,20 +108,44 @@ func readFrame(r *bufio.Reader) ([]byte, error) {
 
 // SetSilence makes Receive fail once no byte has come for this long. It counts bytes, not
 // frames, so that a long frame on a thin link is not taken for silence.
-func (c *Conn) SetSilence(d time.Duration) {
+func (c *Conn) SetSilence(d time.Duration) { c.stream.SetSilence(d) }
+
+// Close ends the connection at once, without waiting to say goodbye.
+func (c *Conn) Close() error { return c.stream.Close() }
+
+// secured is TLS on a socket.
+type secured struct {
+	*tls.Conn
+	socket  *socket
+	starter starter
+}
+
+func (c *secured) handshake(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeMax)
+	defer cancel()
+	err := c.HandshakeContext(ctx)
+	if err != nil {
+		c.Close()
+	}
+	return err
+}
+
+func (c *secured) Write(p []byte) (int, error) {
+	c.starter.sending(len(p), time.Now())
+	return c.Conn.Write(p)
+}
+
+func (c *secured) SetSilence(d time.Duration) {
 	if time.Duration(c.socket.silence.Swap(int64(d))) != d {
 		c.socket.renewDeadline()
 	}
 }
 
-// Close ends the connection at once, without waiting to say goodbye.
-func (c *Conn) Close() error { return c.socket.Close() }
+func (c *secured) Close() error { return c.socket.Close() }
 
 // socket is a connection that fails when it falls silent or stalls.
 type socket struct {
 	net.Conn
-	starter starter
-	pace    *pace        // nil unless it was dialed by way of the uplink
 	silence atomic.Int64 // a time.Duration
 }
 

@@ -30,26 +30,27 @@ func (t *Transport) Admit(guests *Guests) { t.guests = guests }
 func (t *Transport) sortDialer() (config *tls.Config, theirs *offer) {
 	config, theirs = t.server.Clone(), new(offer)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if theirs.at = time.Now(); slices.Contains(hello.SupportedProtos, joinProtocol) {
+			theirs.joins = true
+			return withProtocols(t.server, joinProtocol), nil
+		}
 		if t.guests == nil || !slices.Contains(hello.SupportedProtos, t.guests.Protocol) {
 			if theirs.read(hello.SupportedProtos); theirs.common {
 				return nil, nil
 			}
-			noProtocol := t.server.Clone() // see version.go
-			noProtocol.NextProtos = nil
-			return noProtocol, nil
+			return withProtocols(t.server), nil // see version.go
 		}
 		theirs.guest = true
-		open := t.server.Clone()
+		open := withProtocols(t.server, t.guests.Protocol)
 		open.ClientAuth, open.VerifyConnection = tls.NoClientCert, nil
-		open.NextProtos = []string{t.guests.Protocol}
 		return open, nil
 	}
 	return config, theirs
 }
 
-func (g *Guests) serve(ctx context.Context, s *socket, conn *tls.Conn) {
+func (g *Guests) serve(ctx context.Context, conn *secured) {
 	ctx, cancel := context.WithTimeout(ctx, guestStayMax)
 	defer cancel()
-	context.AfterFunc(ctx, func() { s.Close() })
+	context.AfterFunc(ctx, func() { conn.Close() })
 	g.Serve(conn)
 }

@@ -8,12 +8,14 @@ import (
 	"errors"
 	"maps"
 	"net"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/net/proxy"
 
+	"emberline/internal/peer/uplink"
 	"emberline/internal/release"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -38,9 +40,11 @@ var ErrSurplus = errors.New("already connecting")
 type Transport struct {
 	id             *trust.Identity
 	client, server *tls.Config
+	outward        *tls.Config // for dials that may leave the site
+	joinable       joinable
 	guests         *Guests
 	congestion     string
-	direct, paced  *net.Dialer
+	dialer         *net.Dialer
 	proxy          string
 
 	mu      sync.Mutex
@@ -48,29 +52,31 @@ type Transport struct {
 	shaken  map[string]time.Time // when one ended well, if lately
 }
 
-// Options say how to use the network. Only Linux heeds the last two.
+// Options say how to use the network.
 type Options struct {
 	Proxy      string // SOCKS5, for peers that are not known to be in this site
-	Congestion string // AutoCongestion if empty
-	// UplinkKbit is the rate of the site's uplink, if known. Sending a little slower keeps
-	// its queue empty, and so the acknowledgements of the download moving.
-	UplinkKbit uint32
+	Congestion string // AutoCongestion if empty; only Linux heeds it
 }
 
 // NewTransport returns a transport.
 func NewTransport(id *trust.Identity, o Options) *Transport {
-	return &Transport{
+	t := &Transport{
 		id: id, client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
-		direct:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, 0)}, // heartbeats do that job
-		paced:   &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion, bytesPerSecond(o.UplinkKbit, uplinkPercent))},
+		dialer:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion)}, // heartbeats do that job
 		proxy:   o.Proxy,
 		shaking: map[string]time.Time{}, shaken: map[string]time.Time{},
 	}
+	if t.outward = t.client; id.Role == trust.Voter {
+		t.server.NextProtos = pacedProtocols()
+	} else {
+		t.outward = withProtocols(t.client, pacedProtocols()...)
+	}
+	return t
 }
 
 // Listen opens the port that peers dial. An empty congestion means AutoCongestion.
 func Listen(addr, congestion string) (net.Listener, error) {
-	cfg := net.ListenConfig{KeepAlive: -1, Control: tuner(congestion, 0)}
+	cfg := net.ListenConfig{KeepAlive: -1, Control: tuner(congestion)}
 	cfg.SetMultipathTCP(false) // its sockets ignore the tuning
 	return cfg.Listen(context.Background(), "tcp", addr)
 }
@@ -78,7 +84,7 @@ func Listen(addr, congestion string) (net.Listener, error) {
 // Dial connects to a peer, without the proxy if it is local.
 func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn, err error) {
 	dialed := time.Now()
-	raw, pace, err := t.connect(ctx, addr, local)
+	raw, err := t.connect(ctx, addr, local)
 	if err != nil {
 		return nil, err
 	}
@@ -87,29 +93,34 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 		return nil, ErrSurplus
 	}
 	defer func() { t.endHandshake(addr, err == nil) }()
-	s := &socket{Conn: quiet(raw), starter: newStarter(raw, t.congestion), pace: pace}
-	conn := tls.Client(s, t.client)
-	if err := handshake(ctx, s, conn); err != nil {
+	config := t.outward
+	if local {
+		config = t.client
+	}
+	conn, began := t.secure(raw, tls.Client, config), time.Now()
+	if err := conn.handshake(ctx); err != nil {
 		return nil, err
 	}
 	if conn.ConnectionState().NegotiatedProtocol == "" {
-		return nil, t.hearRange(s, conn)
+		return nil, t.hearRange(conn)
 	}
-	return t.newConn(s, conn)
+	c, stream, err := t.newConn(conn, time.Since(began))
+	if stream != nil {
+		go t.widen(ctx, addr, c, stream, secretOf(conn.Conn))
+	}
+	return c, err
 }
 
-func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn net.Conn, p *pace, err error) {
+func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn net.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectMax)
 	defer cancel()
 	if local {
-		conn, err = t.direct.DialContext(ctx, "tcp", addr)
-		return conn, nil, err
+		return t.dialer.DialContext(ctx, "tcp", addr)
 	}
-	p = &pace{Dialer: t.paced}
-	var dialer proxy.Dialer = p
+	var dialer proxy.Dialer = t.dialer
 	if t.proxy != "" {
-		if dialer, err = proxy.SOCKS5("tcp", t.proxy, nil, p); err != nil {
-			return nil, nil, err
+		if dialer, err = proxy.SOCKS5("tcp", t.proxy, nil, dialer); err != nil {
+			return nil, err
 		}
 	}
 	began := time.Now()
@@ -117,26 +128,36 @@ func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn 
 	if err == nil && time.Since(began) >= connectStale {
 		time.Sleep(staleGivesWay)
 	}
-	return conn, p, err
+	return conn, err
+}
+
+// secure puts one end of TLS on a connection: tls.Client or tls.Server.
+func (t *Transport) secure(raw net.Conn, end func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secured {
+	s := &socket{Conn: quiet(raw)}
+	return &secured{Conn: end(s, config), socket: s, starter: newStarter(raw, t.congestion)}
 }
 
 // Answer completes a connection that a listener accepted. A guest's it serves to the end,
-// and then returns ErrGuest.
+// and then returns ErrGuest. One that belongs to an open link gives ErrJoined.
 func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
-	s := &socket{Conn: quiet(raw), starter: newStarter(raw, t.congestion)}
 	config, theirs := t.sortDialer()
-	conn := tls.Server(s, config)
-	if err := handshake(ctx, s, conn); err != nil {
+	conn := t.secure(raw, tls.Server, config)
+	switch err := conn.handshake(ctx); {
+	case err != nil:
 		return nil, err
-	}
-	if theirs.guest {
-		t.guests.serve(ctx, s, conn)
+	case theirs.guest:
+		t.guests.serve(ctx, conn)
 		return nil, ErrGuest
+	case theirs.joins:
+		return nil, t.joinable.admit(conn, t.id.PeerOf(conn.ConnectionState()).Credential)
+	case !theirs.common:
+		return nil, t.tellRange(conn, theirs)
 	}
-	if !theirs.common {
-		return nil, t.tellRange(s, conn, theirs)
+	c, stream, err := t.newConn(conn, time.Since(theirs.at))
+	if stream != nil {
+		go t.joinable.offer(streamKey{secretOf(conn.Conn), c.Credential}, stream)
 	}
-	return t.newConn(s, conn)
+	return c, err
 }
 
 // beginHandshake spares a returning link the handshakes of all the attempts that
@@ -161,37 +182,33 @@ func (t *Transport) endHandshake(addr string, well bool) {
 	}
 }
 
-func handshake(ctx context.Context, s *socket, conn *tls.Conn) error {
-	ctx, cancel := context.WithTimeout(ctx, handshakeMax)
-	defer cancel()
-	err := conn.HandshakeContext(ctx)
-	if err != nil {
-		s.Close()
-	}
-	return err
-}
-
-func (t *Transport) newConn(s *socket, conn *tls.Conn) (*Conn, error) {
+// newConn also returns the uplink stream, if the ends have agreed on one.
+func (t *Transport) newConn(conn *secured, roundTrip time.Duration) (c *Conn, stream *uplink.Stream, err error) {
 	holder := t.id.PeerOf(conn.ConnectionState())
 	role, err := wire.ParseRole(holder.Role)
 	if err != nil {
-		s.Close()
-		return nil, err
+		conn.Close()
+		return nil, nil, err
 	}
-	version := release.LinkOf(conn.ConnectionState().NegotiatedProtocol)
-	return &Conn{
+	protocol, paced := strings.CutSuffix(conn.ConnectionState().NegotiatedProtocol, pacedSuffix)
+	version := release.LinkOf(protocol)
+	c = &Conn{
 		Name: holder.Name, Role: role, Site: holder.Site, Credential: holder.Credential,
-		Version: version,
-		socket:  s, tls: conn, in: bufio.NewReaderSize(conn, 512),
-		encoder: &wire.Encoder{Link: version}, decoder: wire.NewDecoder(),
-	}, nil
+		Version: version, stream: conn, encoder: &wire.Encoder{Link: version}, decoder: wire.NewDecoder(),
+	}
+	if paced {
+		stream = uplink.New(conn, roundTrip, stallMax)
+		c.stream = stream
+	}
+	c.in = bufio.NewReaderSize(c.stream, 512)
+	return c, stream, nil
 }
 
-func tuner(congestion string, bytesPerSecond int) func(network, addr string, c syscall.RawConn) error {
+func tuner(congestion string) func(network, addr string, c syscall.RawConn) error {
 	if cmp.Or(congestion, AutoCongestion) == AutoCongestion {
 		congestion = bbr
 	}
 	return func(_, _ string, c syscall.RawConn) error {
-		return c.Control(func(fd uintptr) { tune(fd, congestion, bytesPerSecond) })
+		return c.Control(func(fd uintptr) { tune(fd, congestion) })
 	}
 }

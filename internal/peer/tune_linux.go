@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,19 +11,11 @@ import (
 const unsentMax = 64 << 10
 
 // tune ignores failures: the link works without these settings.
-func tune(fd uintptr, congestion string, bytesPerSecond int) {
-	if bytesPerSecond > 0 {
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
-	}
+func tune(fd uintptr, congestion string) {
 	if congestion != SystemCongestion {
 		setCongestion(fd, congestion)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentMax)
 	}
-}
-
-func unpace(fd uintptr) {
-	const unlimited = -1
-	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, unlimited)
 }
 
 func setCongestion(fd uintptr, name string) {
@@ -48,14 +39,5 @@ func pathOf(fd uintptr) path {
 	return path{
 		least: time.Duration(info.Min_rtt) * time.Microsecond, present: time.Duration(info.Rtt) * time.Microsecond,
 		unsent: int(info.Notsent_bytes), narrowed: info.Ca_state != stateOpen || info.Snd_cwnd <= measuringWindow,
-	}
-}
-
-// limit paces a socket, unless a proxy hides it.
-func limit(conn net.Conn, bytesPerSecond int) {
-	if c, ok := conn.(*quietConn); ok {
-		_ = c.raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
-		})
 	}
 }

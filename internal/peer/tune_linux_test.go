@@ -41,7 +41,7 @@ func TestCongestionControl(t *testing.T) {
 // dialTuned returns a socket that a Transport could have dialed, and a way to look at it.
 func dialTuned(t *testing.T, congestion string) (net.Conn, func(func(fd uintptr)) error) {
 	listener := must(Listen("127.0.0.1:0", congestion))
-	conn := must((&net.Dialer{Control: tuner(congestion, 0)}).Dial("tcp", listener.Addr().String()))
+	conn := must((&net.Dialer{Control: tuner(congestion)}).Dial("tcp", listener.Addr().String()))
 	t.Cleanup(func() { _ = errors.Join(conn.Close(), listener.Close()) })
 	return conn, must(conn.(*net.TCPConn).SyscallConn()).Control
 }

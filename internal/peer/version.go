@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -38,9 +37,10 @@ func (e *VersionError) Error() string {
 
 // An offer is what a dialer has named in its first message.
 type offer struct {
-	guest    bool
-	min, max uint16
-	common   bool
+	at           time.Time
+	guest, joins bool
+	min, max     uint16
+	common       bool
 }
 
 func (o *offer) read(protocols []string) {
@@ -56,9 +56,9 @@ func (o *offer) read(protocols []string) {
 
 // tellRange ends an answered connection that has no link version. It waits for the dialer to hang
 // up, since closing with unread bytes would reset the connection and might lose the range.
-func (t *Transport) tellRange(s *socket, conn *tls.Conn, theirs *offer) error {
-	defer s.Close()
-	_ = s.SetReadDeadline(time.Now().Add(rangeWait)) // the error that matters is the one below
+func (t *Transport) tellRange(conn *secured, theirs *offer) error {
+	defer conn.Close()
+	_ = conn.SetReadDeadline(time.Now().Add(rangeWait)) // the error that matters is the one below
 	if binary.Write(conn, binary.BigEndian, [2]uint16{release.LinkMin, release.LinkMax}) == nil {
 		_, _ = io.CopyN(io.Discard, conn, 1)
 	}
@@ -66,10 +66,10 @@ func (t *Transport) tellRange(s *socket, conn *tls.Conn, theirs *offer) error {
 }
 
 // hearRange ends a dialed connection that has no link version.
-func (t *Transport) hearRange(s *socket, conn *tls.Conn) error {
-	defer s.Close()
+func (t *Transport) hearRange(conn *secured) error {
+	defer conn.Close()
 	var theirs [2]uint16
-	_ = s.SetReadDeadline(time.Now().Add(rangeWait))
+	_ = conn.SetReadDeadline(time.Now().Add(rangeWait))
 	_ = binary.Read(conn, binary.BigEndian, &theirs) // which leaves the zeros if it fails
 	return &VersionError{t.id.PeerOf(conn.ConnectionState()).Name, theirs[0], theirs[1]}
 }

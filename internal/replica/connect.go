@@ -45,9 +45,6 @@ func (r *Replica) sayHello(l *Link) {
 		Self: r.members.dir.Self(), Commit: head.Commit, Digest: head.Digest,
 		Tips: antientropy.Tips(r.db.log), Sealers: r.members.sealers.Sum(), Build: release.This(),
 	}
-	if l.dialed != nil && l.peer.Far() {
-		hello.DownlinkKbit = r.DownlinkKbit
-	}
 	l.session.Send(hello)
 }
 
@@ -81,8 +78,6 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		l.kind = antientropy.Group
 	case local:
 		l.kind = antientropy.Near
-	case l.dialed == nil:
-		l.peerKbit = hello.DownlinkKbit
 	}
 	l.build = hello.Build
 	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())

@@ -31,12 +31,11 @@ type Link struct {
 	key    auth.Key
 	dialed *topology.Target
 
-	peer     *topology.Peer
-	session  *antientropy.Session
-	kind     antientropy.Kind
-	peerKbit uint32 // the most that reaches the peer, if it has said
-	awake    bool   // the shell will step Writable without another Wake
-	closed   bool
+	peer    *topology.Peer
+	session *antientropy.Session
+	kind    antientropy.Kind
+	awake   bool // the shell will step Writable without another Wake
+	closed  bool
 
 	build  release.Build // as its Hello said
 	census censusLink

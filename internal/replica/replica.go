@@ -53,7 +53,6 @@ type Config struct {
 	Mark     FolderMark    // as its shell last kept it
 
 	FirstLevel      release.Level // at which the cluster began; zero for the highest
-	DownlinkKbit    uint32        // of its site; zero if unknown
 	CheckpointEvery bayou.CSN     // commits between checkpoints; zero for the default
 	ReceiptLag      bayou.CSN     // commits that a site must lack to be sent receipts; zero for the default
 

@@ -40,7 +40,7 @@ func (r *Replica) wakeLinks(now time.Duration) {
 
 func (r *Replica) send(l *Link, sent bayou.CSN) {
 	pace, out := l.kind.Pace(), &r.out.Send
-	*out = Sending{Silence: pace.Silence, Far: l.peer.Far(), PeerKbit: l.peerKbit}
+	*out = Sending{Silence: pace.Silence, Far: l.peer.Far()}
 	if l.session.Overflowed() && !l.closed {
 		r.hangUp(l)
 	}

@@ -105,9 +105,8 @@ type Output struct {
 // Sending is what to send on a link, and how to treat its connection.
 type Sending struct {
 	antientropy.Outgoing
-	Silence  time.Duration // for which the peer may send nothing before the link counts as dead
-	Far      bool          // bytes are scarcer than time to encode
-	PeerKbit uint32        // the rate of the peer's downlink, or zero
+	Silence time.Duration // for which the peer may send nothing before the link counts as dead
+	Far     bool          // bytes are scarcer than time to encode
 }
 
 // A Job is slow work, which runs alongside Step. The jobs of one lane run one after another.

@@ -69,9 +69,8 @@ type Hello struct {
 	// Sealers is the XOR of the keys whose certificates the sender has. If the receiver's
 	// differs, it sends all of its own.
 	Sealers uint64 `cbor:"5,keyasint,omitempty"`
-	// DownlinkKbit is the rate at which a dialer's site can receive, if it has been told.
-	DownlinkKbit uint32        `cbor:"6,keyasint,omitempty"`
-	Build        release.Build `cbor:"7,keyasint"`
+	// Key 6 is taken: release 0.1.0 may send the rate of its downlink.
+	Build release.Build `cbor:"7,keyasint"`
 }
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.

@@ -2,7 +2,6 @@ package demo
 
 import (
 	"crypto/rand"
-	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -143,10 +142,13 @@ func TestSubstituteIsAtLeastAsCapable(t *testing.T) {
 	}
 }
 
-// An urgent write does not yet pass a backlog that has gone into a connection which outlives the outage.
-var shortCut = flag.Bool("short-cut", false, "restore the link before its loss is noticed, which is known to fail")
-
 func TestMistypedYearAndUrgentBooking(t *testing.T) {
+	t.Parallel()
+	t.Run("after an outage", func(t *testing.T) { mistypeAndBookUrgently(t, false) })
+	t.Run("after a cut that goes unnoticed", func(t *testing.T) { mistypeAndBookUrgently(t, true) })
+}
+
+func mistypeAndBookUrgently(t *testing.T, shortCut bool) {
 	r := newRig(t, oneCamp)
 	crew := r.open(engine, engineLaptop)
 	crew.fillIn("AT-101", "Engine 41")
@@ -167,7 +169,7 @@ func TestMistypedYearAndUrgentBooking(t *testing.T) {
 
 	// Both kinds of urgent booking commit before a backlog that was there first.
 	r.ok(r.lab.Cut(cutCamp))
-	if !*shortCut {
+	if !shortCut {
 		crew.sees("#banner", "Cut off")
 	}
 	var backlog []client.Write

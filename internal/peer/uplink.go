@@ -1,0 +1,127 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"emberline/internal/peer/uplink"
+	"emberline/internal/release"
+	"emberline/internal/state"
+)
+
+// A link from a site to a voter runs on an uplink.Stream if both ends know how. They agree on that in the
+// handshake, by a suffix to the link version's name. Release 0.1.0 passes over such names, and gets plain TLS.
+const (
+	pacedSuffix = "+paced"
+	pacedSince  = 2
+	// joinProtocol marks a further connection of a stream. Its first bytes are the stream's key and its own number.
+	joinProtocol = "emberline-join"
+)
+
+var connsWanted = func() int {
+	if n, err := strconv.Atoi(os.Getenv("CONNS")); err == nil {
+		return n
+	}
+	return 2
+}()
+
+// ErrJoined means that a connection has become part of a link that was open already.
+var ErrJoined = errors.New("it has joined another connection")
+
+// pacedProtocols is release.Protocols, with each paced form ahead of its plain one.
+func pacedProtocols() (names []string) {
+	for _, name := range release.Protocols() {
+		if release.LinkOf(name) >= pacedSince {
+			names = append(names, name+pacedSuffix)
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
+func withProtocols(config *tls.Config, names ...string) *tls.Config {
+	config = config.Clone()
+	config.NextProtos = names
+	return config
+}
+
+// A streamKey is known to both ends of a stream's first connection, and to nobody else.
+type streamKey struct {
+	secret [16]byte
+	dialer state.Credential
+}
+
+func secretOf(conn *tls.Conn) [16]byte {
+	state := conn.ConnectionState()
+	secret, _ := state.ExportKeyingMaterial("EXPORTER-"+joinProtocol, nil, 16) // TLS 1.3 always can
+	return [16]byte(secret)
+}
+
+// widen gives a stream its further connections once it has a backlog. It works without them, only worse.
+func (t *Transport) widen(ctx context.Context, addr string, c *Conn, stream *uplink.Stream, secret [16]byte) {
+	select {
+	case <-stream.BackedUp():
+	case <-stream.Done():
+		return
+	}
+	for number := 1; number < connsWanted; number++ {
+		go func() {
+			if conn, err := t.dialJoin(ctx, addr, c.Credential, append(secret[:], byte(number))); err == nil {
+				stream.Add(number, conn)
+			}
+		}()
+	}
+}
+
+func (t *Transport) dialJoin(ctx context.Context, addr string, voter state.Credential, greeting []byte) (*secured, error) {
+	raw, err := t.connect(ctx, addr, false)
+	if err != nil {
+		return nil, err
+	}
+	conn := t.secure(raw, tls.Client, withProtocols(t.client, joinProtocol))
+	if err = conn.handshake(ctx); err != nil {
+		return nil, err
+	}
+	if t.id.PeerOf(conn.ConnectionState()).Credential != voter {
+		err = fmt.Errorf("another replica now answers at %s", addr)
+	} else {
+		_, err = conn.Write(greeting)
+	}
+	if err != nil {
+		conn.Close()
+	}
+	return conn, err
+}
+
+// joinable are the streams that a voter has answered, while they last.
+type joinable struct{ streams sync.Map }
+
+func (j *joinable) offer(key streamKey, stream *uplink.Stream) {
+	j.streams.Store(key, stream)
+	<-stream.Done()
+	j.streams.Delete(key)
+}
+
+// admit adds a connection to the stream that it names. A lost packet may let it overtake that stream's handshake.
+func (j *joinable) admit(conn *secured, dialer state.Credential) error {
+	var greeting [17]byte
+	giveUp := time.Now().Add(handshakeMax)
+	_ = conn.SetReadDeadline(giveUp) // fails only if closed, and then so does the read
+	_, err := io.ReadFull(conn, greeting[:])
+	for ; err == nil && time.Now().Before(giveUp); time.Sleep(100 * time.Millisecond) {
+		if stream, ok := j.streams.Load(streamKey{[16]byte(greeting[:]), dialer}); ok {
+			_ = conn.SetReadDeadline(time.Time{})
+			stream.(*uplink.Stream).Add(int(greeting[16]), conn)
+			return ErrJoined
+		}
+	}
+	conn.Close()
+	return errors.Join(errors.New("a connection names no link to join"), err)
+}

@@ -1,0 +1,184 @@
+package uplink
+
+import (
+	"os"
+	"slices"
+	"strconv"
+	"time"
+)
+
+func knob(name string, v float64) float64 {
+	if f, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
+		return f
+	}
+	return v
+}
+
+var (
+	// queueAim is how long a chunk should wait in sockets and modems. It must cover the gaps between
+	// reports, and it is all the room that the rate has to show that it has grown.
+	queueAim   = time.Duration(knob("AIM", 200)) * time.Millisecond
+	growthMax  = knob("GROW", 2)
+	openingMax = int64(knob("OPEN", 112)) << 10
+	memoryFor  = time.Duration(knob("MEM", 4000)) * time.Millisecond
+	sampleSpan = time.Duration(knob("SPAN", 300)) * time.Millisecond
+	bestOf     = time.Duration(knob("BEST", 0)) * time.Millisecond
+	trips      = knob("TRIPS", 3)
+)
+
+const (
+	// windowMin may always be under way. It is more than a reader leaves unreported.
+	windowMin = 32 << 10
+	// An unmeasured link is taken for a VSAT's uplink, up to openingMax: that much holds the
+	// thinnest link for two seconds.
+	openingRate = 250_000
+
+	// A rate is measured over sampleSpan if the reports go back so far, and never over less than this.
+	sampleSpanMin = 60 * time.Millisecond
+
+	// What has been measured is forgotten after a lull, and also after stale, since the path may change.
+	lull, stale = 2 * time.Second, 30 * time.Second
+
+	never = time.Duration(1<<63 - 1)
+)
+
+// A pacer decides when the next chunk may go. It learns the link's rate from the reader's reports, works out
+// from the latest when the link will have carried all that it was given, and keeps only queueAim ahead of that.
+// The reports bear the reader's clock, so it doesn't matter how long they queue on their way back.
+//
+// It has no clock of its own. Sizes are in bytes, and rates in bytes a second.
+type pacer struct {
+	roundTrip     time.Duration // the least of the last spell, or at first the handshake's
+	sent, arrived int64
+	flight        []departure // the chunks that have not been reported
+	busyAt        time.Duration
+	spell
+}
+
+type departure struct {
+	size, end int64 // end is the total with this chunk
+	at        time.Duration
+}
+
+// A spell is what has been learnt since the link last had a lull.
+type spell struct {
+	began   time.Duration // zero in a lull
+	samples []sample      // of the last while
+	offset  time.Duration // the least time from a departure by this clock to its arrival by the reader's
+	queued  bool          // the link has been seen to lag
+	rate    float64       // what to expect next; zero if there is no telling yet
+	free    time.Duration // when the link will have carried what it was given
+}
+
+type sample struct {
+	arrived                  int64
+	sentAt, arrivedAt, heard time.Duration
+	rate                     float64
+}
+
+// wait returns how long the next chunk must wait, unless a report comes first.
+func (p *pacer) wait(now time.Duration) time.Duration {
+	under, window := p.sent-p.arrived, int64(2*reportAfter)
+	if now-p.busyAt > lull && under < windowMin {
+		p.spell = spell{}
+	}
+	if !p.queued {
+		window = min(max(windowMin, carried(openingRate, p.roundTrip)), openingMax)
+	}
+	switch {
+	case under < window:
+		return 0
+	case under >= window+carried(p.rate, time.Duration(trips*float64(p.roundTrip))+queueAim): // the link may be gone
+		return never
+	}
+	return max(p.free-queueAim-now, 0)
+}
+
+// chunkSize keeps a chunk's headers cheap on a fast link, and its crossing short on a slow one.
+func (p *pacer) chunkSize() int {
+	return int(min(max(carried(p.rate, reportEvery/2), chunkMin), chunkMax))
+}
+
+func (p *pacer) send(size int64, now time.Duration) {
+	p.sent += size
+	p.flight = append(p.flight, departure{size, p.sent, now})
+	p.book(size, now)
+	if p.sent-p.arrived >= windowMin {
+		if p.busyAt = now; p.began == 0 {
+			p.began = now
+		}
+	}
+}
+
+func (p *pacer) book(size int64, at time.Duration) {
+	if p.rate > 0 {
+		p.free = max(p.free, at) + time.Duration(float64(size)/p.rate*float64(time.Second))
+	}
+}
+
+// hear takes the reader's word that so much in all had arrived by then, on its own clock.
+func (p *pacer) hear(arrived int64, then, now time.Duration) {
+	n := 0
+	for n < len(p.flight) && p.flight[n].end <= arrived {
+		n++
+	}
+	if p.arrived = arrived; n == 0 {
+		return
+	}
+	s := sample{arrived: arrived, sentAt: p.flight[n-1].at, arrivedAt: then, heard: now}
+	if p.flight = p.flight[n:]; p.began == 0 || s.sentAt < p.began-p.roundTrip/2 {
+		return
+	}
+	if p.busyAt = now; p.sent-p.arrived < windowMin {
+		p.busyAt = s.sentAt
+	}
+	if now-p.began > stale {
+		p.spell = spell{began: now, queued: true}
+		return
+	}
+	if len(p.samples) == 0 || now-s.sentAt < p.roundTrip {
+		p.roundTrip = now - s.sentAt
+	}
+	if delay := s.arrivedAt - s.sentAt; len(p.samples) == 0 || delay < p.offset {
+		p.offset = delay
+	} else if delay > p.offset+queueAim {
+		p.queued = true
+	}
+	p.measure(s)
+	p.free = s.arrivedAt - p.offset
+	for _, o := range p.samples {
+		if now-o.heard < bestOf && p.rate > 0 {
+			p.free = min(p.free, o.arrivedAt-p.offset+time.Duration(float64(arrived-o.arrived)/p.rate*1e9))
+		}
+	}
+	for _, d := range p.flight {
+		p.book(d.size, d.at)
+	}
+}
+
+// measure expects the highest recent rate, since a lost packet hides what has arrived behind it. If that
+// has grown in the last round trip, it expects as much again, or else TCP's slow start would be held back.
+func (p *pacer) measure(s sample) {
+	for _, from := range slices.Backward(p.samples) {
+		// What a stall has held up arrives all at once, but it was not sent so.
+		span := max(s.arrivedAt-from.arrivedAt, s.sentAt-from.sentAt)
+		if span >= sampleSpanMin {
+			s.rate = float64(s.arrived-from.arrived) / span.Seconds()
+		}
+		if span >= sampleSpan {
+			break
+		}
+	}
+	p.samples = append(slices.DeleteFunc(p.samples, func(o sample) bool { return s.heard-o.heard > memoryFor }), s)
+	var best, before float64
+	for _, o := range p.samples {
+		if best = max(best, o.rate); s.heard-o.heard >= p.roundTrip {
+			before = best
+		}
+	}
+	if p.rate = best * growthMax; before*growthMax > best {
+		p.rate = best * best / before
+	}
+}
+
+func carried(rate float64, in time.Duration) int64 { return int64(rate * in.Seconds()) }

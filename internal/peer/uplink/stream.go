@@ -1,0 +1,322 @@
+// Package uplink carries a stream of bytes between a site and a voter, over a link whose rate nobody knows.
+//
+// Bytes that a socket has taken can't be overtaken, and sockets and modems take many seconds' worth. So the
+// reader reports what has arrived, and the writer hands over only what the link is about to carry. The
+// rest stays in the log, where an urgent write can pass it. This needs nothing of the operating system.
+package uplink
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// A report is due after reportAfter bytes, so a quiet link has none, and at most every reportEvery.
+	reportAfter = 8 << 10
+	reportEvery = 40 * time.Millisecond
+	// heldMax bounds what has been written and not yet taken by Read. The connections are read at
+	// all times, since reports come the same way.
+	heldMax = 4 << 20
+	// reportsConn carries no chunks. Behind those, on a starved uplink, reports would stall the download.
+	reportsConn = 1
+)
+
+// ErrProtocol means that the peer has sent what no honest one would.
+var ErrProtocol = errors.New("bad frame on the uplink")
+
+// A Stream is one end. One goroutine may Write while another Reads.
+type Stream struct {
+	began    time.Time
+	patience time.Duration
+	done     chan struct{} // closed by Close
+	backedUp signal
+
+	readable, writable, reportable signal
+
+	mu      sync.Mutex
+	conns   [ConnsMax]*conn
+	closed  bool
+	failure error // of the first connection to end
+
+	// The way out.
+	pacer   pacer
+	written uint64 // chunks
+	heard   report
+	turn    int
+
+	// The way in.
+	held        map[uint64]chunk
+	next        uint64 // the chunk that Read needs
+	rest        []byte // of the one before it
+	state, told report
+	silence     time.Duration
+	renewedAt   time.Duration
+}
+
+type conn struct {
+	io.ReadWriteCloser
+	sent int64 // under the stream's lock
+
+	writing sync.Mutex
+	frame   []byte
+}
+
+// New starts a stream on a connection. Write fails once the peer has taken nothing for as long as patience.
+func New(c io.ReadWriteCloser, roundTrip, patience time.Duration) *Stream {
+	s := &Stream{
+		began: time.Now().Add(-time.Second), patience: patience, done: make(chan struct{}),
+		backedUp: newSignal(), readable: newSignal(), writable: newSignal(), reportable: newSignal(),
+		pacer: pacer{roundTrip: roundTrip}, held: map[uint64]chunk{},
+	}
+	s.Add(0, c)
+	go s.keepReporting()
+	return s
+}
+
+// Add gives the stream another connection, under a number that both ends agree on. It closes one that it can't use.
+func (s *Stream) Add(number int, c io.ReadWriteCloser) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || number >= ConnsMax || s.conns[number] != nil {
+		c.Close()
+		return
+	}
+	s.conns[number] = &conn{ReadWriteCloser: c}
+	go s.receive(number, c)
+}
+
+// BackedUp delivers a value once Write has had to wait. The stream could then use more connections.
+func (s *Stream) BackedUp() <-chan struct{} { return s.backedUp }
+
+// Done is closed by Close.
+func (s *Stream) Done() <-chan struct{} { return s.done }
+
+// now is never zero.
+func (s *Stream) now() time.Duration { return time.Since(s.began) }
+
+// Write returns when the link is about to carry the last of p.
+func (s *Stream) Write(p []byte) (n int, err error) {
+	for n < len(p) {
+		c, via, err := s.awaitTurn(p[n:])
+		if err == nil {
+			err = via.write(c.append)
+		}
+		if err != nil {
+			return n, err
+		}
+		n += len(c.data)
+	}
+	return n, nil
+}
+
+// awaitTurn cuts the next chunk from p when it may go.
+func (s *Stream) awaitTurn(p []byte) (chunk, *conn, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for giveUp := s.now() + s.patience; s.failure == nil; {
+		now := s.now()
+		c, wait := chunk{s.written, p[:min(len(p), s.pacer.chunkSize())]}, s.pacer.wait(now)
+		if s.pacer.sent+c.weight() > s.heard.taken+heldMax {
+			wait = never
+		}
+		switch {
+		case wait == 0:
+			via := s.leastBusy()
+			s.written, via.sent = s.written+1, via.sent+c.weight()
+			s.pacer.send(c.weight(), now)
+			return c, via, nil
+		case now >= giveUp:
+			return c, nil, os.ErrDeadlineExceeded
+		}
+		s.backedUp.raise()
+		s.await(s.writable, min(wait, giveUp-now))
+	}
+	return chunk{}, nil, s.failure
+}
+
+// leastBusy returns the connection with the least under way. Those that have little take turns.
+func (s *Stream) leastBusy() *conn {
+	load := func(i int) int64 { return max(s.conns[i].sent-s.heard.arrived[i], reportAfter) }
+	best := -1
+	for step := range ConnsMax {
+		if i := (s.turn + 1 + step) % ConnsMax; s.conns[i] != nil && i != reportsConn && (best < 0 || load(i) < load(best)) {
+			best = i
+		}
+	}
+	s.turn = best
+	return s.conns[best]
+}
+
+func (c *conn) write(appendFrame func([]byte) []byte) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.frame = appendFrame(c.frame[:0])
+	_, err := c.Write(c.frame)
+	return err
+}
+
+// Read returns all that has come in order before it returns the failure of a connection.
+func (s *Stream) Read(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.renewedAt = s.now(); len(s.rest) == 0 || s.closed; {
+		left := never
+		if s.silence > 0 {
+			left = s.renewedAt + s.silence - s.now()
+		}
+		switch c, ok := s.held[s.next]; {
+		case s.closed:
+			return 0, net.ErrClosed
+		case ok:
+			delete(s.held, s.next)
+			s.next, s.rest, s.state.taken = s.next+1, c.data, s.state.taken+c.weight()
+			s.reportIfDue()
+		case s.failure != nil:
+			return 0, s.failure
+		case left <= 0:
+			return 0, os.ErrDeadlineExceeded
+		default:
+			s.await(s.readable, left)
+		}
+	}
+	n := copy(p, s.rest)
+	s.rest = s.rest[n:]
+	return n, nil
+}
+
+// SetSilence makes Read fail once it has waited this long.
+func (s *Stream) SetSilence(d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d != s.silence {
+		s.silence, s.renewedAt = d, s.now()
+		s.readable.raise()
+	}
+}
+
+// receive reads a connection to its end.
+func (s *Stream) receive(number int, from io.Reader) {
+	in := bufio.NewReaderSize(from, 64)
+	for err := error(nil); err == nil; {
+		var c chunk
+		var r report
+		c, r, err = readFrame(in)
+		s.mu.Lock()
+		switch {
+		case err != nil:
+		case c.data != nil:
+			err = s.take(number, c)
+		default:
+			err = s.hear(r)
+		}
+		if err != nil {
+			s.fail(err)
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (s *Stream) take(via int, c chunk) error {
+	if _, again := s.held[c.number]; again || c.number < s.next || s.state.total()+c.weight() > s.state.taken+heldMax {
+		return fmt.Errorf("%w: chunk %d has come before, or there is no room for it", ErrProtocol, c.number)
+	}
+	s.held[c.number] = c
+	s.state.at, s.state.arrived[via] = s.now(), s.state.arrived[via]+c.weight()
+	if c.number == s.next {
+		s.readable.raise()
+	}
+	s.reportIfDue()
+	return nil
+}
+
+func (s *Stream) hear(r report) error {
+	if r.total() > s.pacer.sent || r.taken > r.total() {
+		return fmt.Errorf("%w: more is reported than was sent", ErrProtocol)
+	}
+	if len(s.held) == 0 {
+		s.renewedAt = s.now() // the peer is alive, and may be waiting for reports itself
+	}
+	if r.total() >= s.heard.total() && r.taken >= s.heard.taken { // or it has been overtaken
+		s.heard = r
+		s.pacer.hear(r.total(), r.at, s.now())
+		s.writable.raise()
+	}
+	return nil
+}
+
+func (s *Stream) reportIfDue() {
+	if s.state.total()-s.told.total() >= reportAfter || s.state.taken-s.told.taken >= heldMax/4 {
+		s.reportable.raise()
+	}
+}
+
+func (s *Stream) keepReporting() {
+	for {
+		select {
+		case <-s.reportable:
+		case <-s.done:
+			return
+		}
+		s.mu.Lock()
+		r, via := s.state, cmp.Or(s.conns[reportsConn], s.conns[0])
+		s.told = r
+		s.mu.Unlock()
+		_ = via.write(r.append) // whoever reads the connection will meet its end too
+		time.Sleep(reportEvery)
+	}
+}
+
+// Close ends all the connections at once.
+func (s *Stream) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return net.ErrClosed
+	}
+	s.closed = true
+	s.fail(net.ErrClosed)
+	close(s.done)
+	for _, c := range s.conns {
+		if c != nil {
+			c.Close()
+		}
+	}
+	return nil
+}
+
+func (s *Stream) fail(err error) {
+	if s.failure == nil {
+		s.failure = err
+	}
+	s.readable.raise()
+	s.writable.raise()
+}
+
+// await gives up the lock until a signal is raised, or for d at most.
+func (s *Stream) await(raised signal, d time.Duration) {
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	select {
+	case <-raised:
+	case <-time.After(d):
+	}
+}
+
+// A signal wakes the one goroutine that waits for it, now or next.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
