@@ -137,7 +137,6 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
   Three of four 30-minute `torture` runs did it, 5 to 83 times. A write has room for 64 names, and release 0.1.0 refuses more, so a mend needs a rules level.
 - **A retry at a second replica can be answered `pending` and get no change afterwards (P9), if its first copy was never seen there, and commits while the second is being saved.**
   The second has recorded an answer by then, which may no longer be given, and a replica that is not a voter can't tell whether the commit is the same write. A read or an event stream gives the result.
-- An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.
 - **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7),** and the drill of urgent writes often fails. [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
 - With six tabs open on a replica that serves plain HTTP, the page says that it is not answering. The browser's limit of six connections is the likely cause.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.

@@ -57,4 +57,4 @@ transit time at each hop, so hearsay would keep a dead site looking fresh.
 
 - Pictures found what neither assertions nor axe-core did. A lost booking wore a green "✓ Final", the fallback read "any hel" on a phone, and a printed bar cut its time short. Earlier, the menu had broken "Map" into "Ma" over "p".
 - We expected an urgent booking to pass any backlog, and in the first test it committed right behind one. That test had restored the link before its loss was noticed, so the backlog was presumably already in the connection.
-  It now waits for "Cut off" first, and the urgent bookings commit ahead. The first case is not mended: `-short-cut` runs it.
+  The test now runs both ways, since [the link is paced](pacing.md).

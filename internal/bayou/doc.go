@@ -27,4 +27,7 @@ type Rules interface {
 
 	// Site returns the site at which a write was accepted.
 	Site(body string) string
+
+	// IsUrgent reports whether a write may pass those that its origin had seen.
+	IsUrgent(w *Write) bool
 }

@@ -87,7 +87,8 @@ type Batch struct {
 //
 // Writes are taken in rounds: all that were held when the round began, in the tentative
 // order. So a write follows whatever its origin had seen, and a backlog that keeps coming
-// can't hold up a fresh booking, for all its older stamps.
+// can't hold up a fresh booking, for all its older stamps. Urgent streams open a round, or they
+// would fall back behind the part of a backlog that they have just passed on their link.
 func (d *Draft) Take() *Batch {
 	b := &Batch{draft: d, head: d.log.head.Commit, last: true, turn: d.TurnWanted()}
 	if b.turn {
@@ -116,7 +117,12 @@ func (d *Draft) inRounds() iter.Seq[*held] {
 		}
 		next := untaken()
 		d.round = next.tips()
-		next.inOrder()(yield)
+		for h := range next.pick(d.rules.IsUrgent).inOrder() {
+			if !yield(h) {
+				return
+			}
+		}
+		untaken().inOrder()(yield)
 	}
 }
 

@@ -99,7 +99,7 @@ func (l *Log) Offer(p *Peer, quota Quota) []*Write {
 // OfferFirst is Offer for only some streams, which it picks by the first write that the peer lacks.
 // Their writes pass those that their origins had seen.
 func (l *Log) OfferFirst(p *Peer, quota Quota, pick func(*Write) bool) []*Write {
-	return l.offer(p, quota, nil, slices.DeleteFunc(l.lackedBy(p), func(run []*held) bool { return !pick(run[0].Write) }))
+	return l.offer(p, quota, nil, l.lackedBy(p).pick(pick))
 }
 
 func (l *Log) lackedBy(p *Peer) runs {

@@ -176,6 +176,11 @@ func (rs runs) upTo(v Vector) runs {
 	return slices.DeleteFunc(rs, func(run []*held) bool { return len(run) == 0 })
 }
 
+// pick keeps the runs that it likes the first write of, using them up.
+func (rs runs) pick(likes func(*Write) bool) runs {
+	return slices.DeleteFunc(rs, func(run []*held) bool { return !likes(run[0].Write) })
+}
+
 func (rs runs) tips() Vector {
 	tips := make(Vector, len(rs))
 	for _, run := range rs {

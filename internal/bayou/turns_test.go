@@ -21,6 +21,8 @@ func (priced) Decide(_ state.Reader, w *bayou.Write) (string, int) {
 	return noEffect, int(cost / (100 * time.Nanosecond))
 }
 
+func (priced) IsUrgent(w *bayou.Write) bool { return strings.HasSuffix(w.Body, "urgent") }
+
 func (priced) Repeat(state.Reader, *bayou.Write, bool) string { return noEffect }
 func (priced) Hash(string) bayou.BodyHash                     { return bayou.BodyHash{1} }
 func (priced) Site(body string) string                        { return strings.Fields(body)[0] }
@@ -140,4 +142,13 @@ func TestWithheldWritesGoToNoPeerAndNoDraft(t *testing.T) {
 		t.Error("nothing tells a link of the released writes, or they are not offered")
 	}
 	p.commitAll()
+}
+
+func TestAnUrgentWriteStaysAheadOfTheBacklogThatItHasPassed(t *testing.T) {
+	p := newPricedPrimary(t)
+	p.arrive(2, 100, "camp 1µs")
+	urgent := p.arrive(3, 1, "camp 1µs urgent")
+	if p.commitAll(); p.order[0] != urgent[0] || len(p.order) != 101 {
+		t.Errorf("it has place %d of %d", slices.Index(p.order, urgent[0]), len(p.order))
+	}
 }

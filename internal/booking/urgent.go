@@ -8,7 +8,7 @@ import (
 )
 
 // An urgent write passes its site's backlog, and so commits before writes that were accepted earlier.
-// It is judged like any other. The mark in its body only tells relays to send it first.
+// It is judged like any other. The mark in its body only tells relays to send it first, and the primary to take it first.
 
 // IsUrgent reports whether a write was accepted as urgent.
 func IsUrgent(w *bayou.Write) bool {
@@ -19,6 +19,9 @@ func IsUrgent(w *bayou.Write) bool {
 	}
 	return false
 }
+
+// IsUrgent implements bayou.Rules. It reads nothing that the other methods change.
+func (*Rules) IsUrgent(w *bayou.Write) bool { return IsUrgent(w) }
 
 // AsUrgent returns a body marked as urgent, or says why the write must queue. The tentative state
 // is nil if the replica can't decide the write now. Otherwise result is what it would be answered with.

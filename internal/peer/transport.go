@@ -88,6 +88,7 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 	if err != nil {
 		return nil, err
 	}
+	connecting := time.Since(dialed)
 	if !t.beginHandshake(addr, dialed) {
 		raw.Close()
 		return nil, ErrSurplus
@@ -104,7 +105,7 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 	if conn.ConnectionState().NegotiatedProtocol == "" {
 		return nil, t.hearRange(conn)
 	}
-	c, stream, err := t.newConn(conn, time.Since(began))
+	c, stream, err := t.newConn(conn, min(connecting, time.Since(began)))
 	if stream != nil {
 		go t.widen(ctx, addr, c, stream, secretOf(conn.Conn))
 	}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -23,14 +21,8 @@ const (
 	pacedSince  = 2
 	// joinProtocol marks a further connection of a stream. Its first bytes are the stream's key and its own number.
 	joinProtocol = "emberline-join"
+	connsWanted  = 2
 )
-
-var connsWanted = func() int {
-	if n, err := strconv.Atoi(os.Getenv("CONNS")); err == nil {
-		return n
-	}
-	return 2
-}()
 
 // ErrJoined means that a connection has become part of a link that was open already.
 var ErrJoined = errors.New("it has joined another connection")

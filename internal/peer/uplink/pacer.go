@@ -1,40 +1,27 @@
 package uplink
 
 import (
-	"os"
 	"slices"
-	"strconv"
 	"time"
 )
 
-func knob(name string, v float64) float64 {
-	if f, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
-		return f
-	}
-	return v
-}
-
-var (
-	// queueAim is how long a chunk should wait in sockets and modems. It must cover the gaps between
-	// reports, and it is all the room that the rate has to show that it has grown.
-	queueAim   = time.Duration(knob("AIM", 200)) * time.Millisecond
-	growthMax  = knob("GROW", 2)
-	openingMax = int64(knob("OPEN", 112)) << 10
-	memoryFor  = time.Duration(knob("MEM", 4000)) * time.Millisecond
-	sampleSpan = time.Duration(knob("SPAN", 300)) * time.Millisecond
-	bestOf     = time.Duration(knob("BEST", 0)) * time.Millisecond
-	trips      = knob("TRIPS", 3)
-)
-
 const (
+	// queueAim is how long a chunk should wait in sockets and modems. It must cover the gaps between
+	// reports, and it is the room that the rate has to show that it has grown.
+	queueAim  = 200 * time.Millisecond
+	growthMax = 2
+	// With so many round trips' worth unreported, the link may be gone.
+	tripsMax = 3
+
 	// windowMin may always be under way. It is more than a reader leaves unreported.
 	windowMin = 32 << 10
 	// An unmeasured link is taken for a VSAT's uplink, up to openingMax: that much holds the
 	// thinnest link for two seconds.
-	openingRate = 250_000
+	openingRate, openingMax = 250_000, 112 << 10
 
-	// A rate is measured over sampleSpan if the reports go back so far, and never over less than this.
-	sampleSpanMin = 60 * time.Millisecond
+	// A rate is measured over sampleSpan if the reports go back so far, and never over less than sampleSpanMin.
+	sampleSpanMin, sampleSpan = 60 * time.Millisecond, 300 * time.Millisecond
+	memoryFor                 = 4 * time.Second
 
 	// What has been measured is forgotten after a lull, and also after stale, since the path may change.
 	lull, stale = 2 * time.Second, 30 * time.Second
@@ -88,7 +75,7 @@ func (p *pacer) wait(now time.Duration) time.Duration {
 	switch {
 	case under < window:
 		return 0
-	case under >= window+carried(p.rate, time.Duration(trips*float64(p.roundTrip))+queueAim): // the link may be gone
+	case under >= window+carried(p.rate, tripsMax*p.roundTrip+queueAim):
 		return never
 	}
 	return max(p.free-queueAim-now, 0)
@@ -97,6 +84,15 @@ func (p *pacer) wait(now time.Duration) time.Duration {
 // chunkSize keeps a chunk's headers cheap on a fast link, and its crossing short on a slow one.
 func (p *pacer) chunkSize() int {
 	return int(min(max(carried(p.rate, reportEvery/2), chunkMin), chunkMax))
+}
+
+// reportGap keeps this end's own reports to a twentieth of a starved link.
+func (p *pacer) reportGap() time.Duration {
+	const reportBytes = 100
+	if p.rate == 0 {
+		return reportEvery
+	}
+	return min(max(timeFor(20*reportBytes, p.rate), reportEvery), time.Second)
 }
 
 func (p *pacer) send(size int64, now time.Duration) {
@@ -112,7 +108,7 @@ func (p *pacer) send(size int64, now time.Duration) {
 
 func (p *pacer) book(size int64, at time.Duration) {
 	if p.rate > 0 {
-		p.free = max(p.free, at) + time.Duration(float64(size)/p.rate*float64(time.Second))
+		p.free = max(p.free, at) + timeFor(size, p.rate)
 	}
 }
 
@@ -146,11 +142,6 @@ func (p *pacer) hear(arrived int64, then, now time.Duration) {
 	}
 	p.measure(s)
 	p.free = s.arrivedAt - p.offset
-	for _, o := range p.samples {
-		if now-o.heard < bestOf && p.rate > 0 {
-			p.free = min(p.free, o.arrivedAt-p.offset+time.Duration(float64(arrived-o.arrived)/p.rate*1e9))
-		}
-	}
 	for _, d := range p.flight {
 		p.book(d.size, d.at)
 	}
@@ -176,9 +167,13 @@ func (p *pacer) measure(s sample) {
 			before = best
 		}
 	}
-	if p.rate = best * growthMax; before*growthMax > best {
-		p.rate = best * best / before
+	if p.rate = best; before > 0 {
+		p.rate *= min(best/before, growthMax)
 	}
+}
+
+func timeFor(size int64, rate float64) time.Duration {
+	return time.Duration(float64(size) / rate * float64(time.Second))
 }
 
 func carried(rate float64, in time.Duration) int64 { return int64(rate * in.Seconds()) }

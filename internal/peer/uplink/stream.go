@@ -76,7 +76,6 @@ func New(c io.ReadWriteCloser, roundTrip, patience time.Duration) *Stream {
 		pacer: pacer{roundTrip: roundTrip}, held: map[uint64]chunk{},
 	}
 	s.Add(0, c)
-	go s.keepReporting()
 	return s
 }
 
@@ -90,9 +89,15 @@ func (s *Stream) Add(number int, c io.ReadWriteCloser) {
 	}
 	s.conns[number] = &conn{ReadWriteCloser: c}
 	go s.receive(number, c)
+	if number <= reportsConn {
+		go s.keepReporting(s.conns[number])
+	}
+	if number == reportsConn {
+		s.reportable.raise() // the last may be stuck behind chunks
+	}
 }
 
-// BackedUp delivers a value once Write has had to wait. The stream could then use more connections.
+// BackedUp delivers a value once a backlog is under way. The stream could then use more connections.
 func (s *Stream) BackedUp() <-chan struct{} { return s.backedUp }
 
 // Done is closed by Close.
@@ -130,12 +135,13 @@ func (s *Stream) awaitTurn(p []byte) (chunk, *conn, error) {
 		case wait == 0:
 			via := s.leastBusy()
 			s.written, via.sent = s.written+1, via.sent+c.weight()
-			s.pacer.send(c.weight(), now)
+			if s.pacer.send(c.weight(), now); s.pacer.began != 0 {
+				s.backedUp.raise()
+			}
 			return c, via, nil
 		case now >= giveUp:
 			return c, nil, os.ErrDeadlineExceeded
 		}
-		s.backedUp.raise()
 		s.await(s.writable, min(wait, giveUp-now))
 	}
 	return chunk{}, nil, s.failure
@@ -257,7 +263,8 @@ func (s *Stream) reportIfDue() {
 	}
 }
 
-func (s *Stream) keepReporting() {
+// keepReporting ends when the stream does, or has a better connection for the purpose.
+func (s *Stream) keepReporting(via *conn) {
 	for {
 		select {
 		case <-s.reportable:
@@ -265,11 +272,15 @@ func (s *Stream) keepReporting() {
 			return
 		}
 		s.mu.Lock()
-		r, via := s.state, cmp.Or(s.conns[reportsConn], s.conns[0])
+		r, best, gap := s.state, cmp.Or(s.conns[reportsConn], via), s.pacer.reportGap()
 		s.told = r
 		s.mu.Unlock()
+		if best != via {
+			s.reportable.raise()
+			return
+		}
 		_ = via.write(r.append) // whoever reads the connection will meet its end too
-		time.Sleep(reportEvery)
+		time.Sleep(gap)
 	}
 }
 

@@ -1,0 +1,208 @@
+package uplink
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const messageSize = 10_000
+
+// flood writes messages that bear their time, until the stream is closed.
+func flood(s *Stream) {
+	message := make([]byte, messageSize)
+	for err := error(nil); err == nil; _, err = s.Write(message) {
+		binary.BigEndian.PutUint64(message, uint64(time.Now().UnixNano()))
+	}
+}
+
+// watch reads a flood for a while. It returns the rate in kbit/s, and the longest that a message took.
+func watch(t *testing.T, s *Stream, d time.Duration) (rate float64, worst time.Duration) {
+	t.Helper()
+	message, began, read := make([]byte, messageSize), time.Now(), 0
+	for ; time.Since(began) < d; read += messageSize {
+		if _, err := io.ReadFull(s, message); err != nil {
+			t.Fatal(err)
+		}
+		worst = max(worst, time.Since(time.Unix(0, int64(binary.BigEndian.Uint64(message)))))
+	}
+	return float64(read) / 125 / time.Since(began).Seconds(), worst
+}
+
+func TestAFloodFillsAnyLinkAndQueuesLittle(t *testing.T) {
+	for name, c := range map[string]struct {
+		roundTrip time.Duration
+		rate      float64
+	}{
+		"leo": {50 * time.Millisecond, 10_000}, "geo up": {600 * time.Millisecond, 2000},
+		"geo down": {600 * time.Millisecond, 10_000}, "thin": {time.Second, 400},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLink(t, c.roundTrip, c.rate, c.rate)
+			l.widen(0)
+			go flood(l.camp)
+			_, atFirst := watch(t, l.voter, 8*time.Second)
+			rate, worst := watch(t, l.voter, 70*time.Second)
+			if t.Logf("%s: %.0f kbit/s, %v at first and then %v", name, rate, atFirst, worst); rate < 0.95*c.rate || atFirst > 4*time.Second || worst > c.roundTrip*3/2+time.Second {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func TestThePaceFollowsTheWeather(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(t, 50*time.Millisecond, 10_000, 10_000)
+		l.widen(0)
+		go flood(l.camp)
+		watch(t, l.voter, 5*time.Second)
+		for _, next := range []struct {
+			rate  float64
+			delay time.Duration
+		}{{400, 500 * time.Millisecond}, {4000, 300 * time.Millisecond}, {2000, 300 * time.Millisecond}, {2000, 900 * time.Millisecond}} {
+			for _, w := range []*wire{l.up, l.down} {
+				w.set(func() { w.rate, w.delay = next.rate*125, next.delay })
+			}
+			watch(t, l.voter, stale+15*time.Second)
+			rate, worst := watch(t, l.voter, 20*time.Second)
+			if t.Logf("%+v: %.0f kbit/s, %v", next, rate, worst); rate < 0.9*next.rate || worst > 3*next.delay+time.Second {
+				t.Fail()
+			}
+		}
+	})
+}
+
+// What a dead connection takes is ahead of any urgent write when it comes back to life.
+func TestALinkThatIsCutTakesLittleHoweverFastItOnceWas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(t, 50*time.Millisecond, 50_000, 50_000)
+		go io.Copy(io.Discard, l.voter)
+		if _, err := l.camp.Write(make([]byte, 10<<20)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * lull)
+		l.up.set(func() { l.up.cut, l.up.given = true, 0 })
+		began := time.Now()
+		_, err := l.camp.Write(make([]byte, 1<<20))
+		l.up.set(func() {
+			if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(began) != patience || l.up.given > windowMin+chunkMax {
+				t.Errorf("it took %d bytes, and gave %v after %v", l.up.given, err, time.Since(began))
+			}
+		})
+	})
+}
+
+func TestAStarvedUplinkDoesNotStallTheDownload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(t, 600*time.Millisecond, 32, 10_000)
+		l.widen(0)
+		l.camp.SetSilence(8 * time.Second)
+		go flood(l.camp)
+		go io.Copy(io.Discard, l.voter)
+		go flood(l.voter)
+		if rate, _ := watch(t, l.camp, 40*time.Second); rate < 8000 {
+			t.Errorf("%.0f kbit/s came down", rate)
+		}
+	})
+}
+
+func TestBytesKeepTheirOrderOnUnequalConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, sent := newLink(t, 100*time.Millisecond, 10_000, 10_000), make([]byte, 3*heldMax)
+		rand.NewChaCha8([32]byte{}).Read(sent)
+		go func() {
+			for i := range time.Duration(ConnsMax - 1) {
+				time.Sleep(time.Second)
+				l.widen(i % 3 * 200 * time.Millisecond)
+			}
+		}()
+		go l.camp.Write(sent)
+		got := make([]byte, len(sent))
+		if _, err := io.ReadFull(l.voter, got); err != nil || !bytes.Equal(got, sent) {
+			t.Errorf("the bytes differ: %v", err)
+		}
+	})
+}
+
+// A voter leaves a backlog unread until its turn, and must go on sending commits meanwhile.
+func TestAReaderThatPausesHoldsUpOnlyItsOwnDirection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(t, 50*time.Millisecond, 10_000, 10_000)
+		go flood(l.camp)
+		go flood(l.voter)
+		if rate, _ := watch(t, l.camp, time.Minute); rate < 9000 {
+			t.Errorf("%.0f kbit/s came down", rate)
+		}
+		if rate, _ := watch(t, l.voter, 10*time.Second); rate < 10_000 {
+			t.Errorf("%.0f kbit/s came up afterwards", rate)
+		}
+	})
+}
+
+func TestAGapIsSilenceWhateverElseComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(t, 50*time.Millisecond, 10_000, 10_000)
+		l.widen(0)
+		l.widen(time.Minute)
+		l.voter.SetSilence(8 * time.Second)
+		go flood(l.camp)
+		go flood(l.voter)
+		go io.Copy(io.Discard, l.camp)
+		began := time.Now()
+		if _, err := io.Copy(io.Discard, l.voter); !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(began) > 9*time.Second {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+// hear gives a stream some bytes and then the end of its connection. It returns what can be read afterwards.
+func hear(frames []byte) ([]byte, error) {
+	s := New(struct {
+		io.Reader
+		io.WriteCloser
+	}{bytes.NewReader(frames), sink{}}, time.Second, patience)
+	defer time.Sleep(time.Second)
+	defer s.Close()
+	_, _ = s.Write(make([]byte, windowMin)) // for reports to be about
+	synctest.Wait()
+	return io.ReadAll(s)
+}
+
+type sink struct{}
+
+func (sink) Write(p []byte) (int, error) { return len(p), nil }
+func (sink) Close() error                { return nil }
+
+func TestAThiefsFramesEndTheStreamAfterWhatCameInOrder(t *testing.T) {
+	var hoard []byte
+	for n := range uint64(heldMax / chunkCost) {
+		hoard = chunk{2 + n, []byte("x")}.append(hoard)
+	}
+	for name, frames := range map[string][]byte{
+		"a chunk twice":             chunk{0, []byte("again")}.append(nil),
+		"a long chunk":              chunk{1, make([]byte, chunkMax+1)}.append(nil),
+		"too much behind a gap":     hoard,
+		"a report of unsent bytes":  report{arrived: [ConnsMax]int64{1 << 30}}.append(nil),
+		"too many connections":      appendNumbers(nil, 0, 0, 0, ConnsMax+1),
+		"a number that would wrap ": report{taken: -1}.append(nil),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if got, err := hear(append(chunk{0, []byte("first")}.append(nil), frames...)); string(got) != "first" || !errors.Is(err, ErrProtocol) {
+				t.Errorf("%s: got %q, %v", name, got, err)
+			}
+		})
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	f.Add(report{at: time.Hour, arrived: [ConnsMax]int64{chunkMin + chunkCost}}.append(chunk{0, []byte("a")}.append(nil)))
+	f.Fuzz(func(t *testing.T, frames []byte) {
+		synctest.Test(t, func(*testing.T) { _, _ = hear(frames) })
+	})
+}

@@ -1,0 +1,90 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"emberline/internal/peer/uplink"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// answering serves a port, and passes on what comes of each connection.
+func answering(t *testing.T, transport *Transport) (addr string, conns chan *Conn, errs chan error) {
+	listener := must(Listen("127.0.0.1:0", ""))
+	t.Cleanup(func() { listener.Close() })
+	conns, errs = make(chan *Conn, 1), make(chan error, uplink.ConnsMax)
+	go func() {
+		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
+			go func() {
+				if conn, err := transport.Answer(context.Background(), raw); err != nil {
+					errs <- err
+				} else {
+					conns <- conn
+				}
+			}()
+		}
+	}()
+	return listener.Addr().String(), conns, errs
+}
+
+func TestOnlyASitesWayToAVoterIsPaced(t *testing.T) {
+	authority := must(trust.NewAuthority())
+	transport := func(role string) *Transport { return NewTransport(must(authority.Enrol(role, role)), Options{}) }
+	oldCamp, oldVoter := transport(trust.Camp), transport(trust.Voter)
+	oldCamp.outward.NextProtos, oldVoter.server.NextProtos = []string{"emberline/1"}, []string{"emberline/1"}
+	for name, c := range map[string]struct {
+		from, to     *Transport
+		local, paced bool
+	}{
+		"a camp to a voter":      {transport(trust.Camp), transport(trust.Voter), false, true},
+		"a laptop in the office": {transport(trust.Laptop), transport(trust.Voter), true, false},
+		"a laptop to its server": {transport(trust.Laptop), transport(trust.Camp), false, false},
+		"two voters":             {transport(trust.Voter), transport(trust.Voter), false, false},
+		"from release 0.1.0":     {oldCamp, transport(trust.Voter), false, false},
+		"to release 0.1.0":       {transport(trust.Camp), oldVoter, false, false},
+	} {
+		addr, conns, errs := answering(t, c.to)
+		dialed, answered := must(c.from.Dial(t.Context(), addr, c.local)), <-conns
+		sent := wire.Group(bytes.Repeat([]byte("backlog"), 100_000))
+		go dialed.Send(dialed.Encode([]wire.Message{sent}))
+		if got, _, err := answered.Receive(); err != nil || !bytes.Equal(got.(wire.Group), sent) {
+			t.Errorf("%s: the message differs: %v", name, err)
+		}
+		if _, paced := answered.stream.(*uplink.Stream); paced != c.paced || answered.Version != dialed.Version || dialed.Version == 0 {
+			t.Errorf("%s: paced is %v, at versions %d and %d", name, paced, dialed.Version, answered.Version)
+		}
+		for n := 1; c.paced && n < connsWanted; n++ {
+			if err := <-errs; err != ErrJoined {
+				t.Errorf("%s: a further connection gives %v", name, err)
+			}
+		}
+		dialed.Close()
+		answered.Close()
+	}
+}
+
+func TestNobodyElseCanJoinAStreamEvenWithItsSecret(t *testing.T) {
+	t.Parallel()
+	authority := must(trust.NewAuthority())
+	transport := func(name, role string) *Transport { return NewTransport(must(authority.Enrol(name, role)), Options{}) }
+	voter := transport("voter", trust.Voter)
+	addr, conns, errs := answering(t, voter)
+	dialed := must(transport("camp", trust.Camp).Dial(t.Context(), addr, false))
+	defer dialed.Close()
+	defer (<-conns).Close()
+	var greeting []byte
+	for ; greeting == nil; time.Sleep(time.Millisecond) {
+		for key := range voter.joinable.streams.Range {
+			secret := key.(streamKey).secret
+			greeting = append(secret[:], 1)
+		}
+	}
+	defer must(transport("thief", trust.Laptop).dialJoin(t.Context(), addr, dialed.Credential, greeting)).Close()
+	if err := <-errs; errors.Is(err, ErrJoined) {
+		t.Error("the thief has joined")
+	}
+}
