@@ -122,6 +122,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [applying-a-flood](applying-a-flood.md): what commits cost when they come back to back.
 - [starved-camps](starved-camps.md): why a busy camp that lags fell further behind, and which moves need no replay.
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.
+- [pacing](pacing.md): learning a link's rate, keeping its sockets nearly empty, and sharing a backlog among connections.
 - [staying-camps](staying-camps.md): why the other camps waited seconds while one returned; learning a link's rate.
 - [short-spells](short-spells.md): links that come and go or work one way, a server that keeps restarting, a laptop that drives.
 - [link-emulation](link-emulation.md): a satellite link without root.
