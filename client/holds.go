@@ -54,16 +54,18 @@ type HoldsPage struct {
 	Next  string `json:"next,omitzero"`
 }
 
-// The causes that concern holds. The last five are values of Result.Breach, as are token_revoked and replica_revoked.
+// The causes that concern holds. Those named Breach are values of Result.Breach, as are token_revoked and replica_revoked.
 const (
 	OnHold  Cause = "on_hold"  // the wanted slot is kept for a site
 	OwnHold Cause = "own_hold" // the site was cut off, and a choice inside its hold came first
 
-	BreachDiverted Cause = "diverted"
-	BreachReleased Cause = "released"
-	BreachSameSite Cause = "same_site"
-	BreachEdited   Cause = "edited"
-	BreachGap      Cause = "gap"
+	BreachDiverted  Cause = "diverted"
+	BreachReleased  Cause = "released"
+	BreachSameSite  Cause = "same_site"
+	BreachEdited    Cause = "edited"
+	BreachGap       Cause = "gap"
+	BreachRetried   Cause = "retried"
+	BreachUnfounded Cause = "unfounded"
 )
 
 // Holds yields the holds of a site, or of all sites if it is empty, by id.

@@ -127,6 +127,11 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A returning camp showed a booking as rejected, and listed no change (P9) | the receipt of a `seen` says only that the owner knows the booking as it stands. The book was another site's, and was replayed after that receipt with another result. Such a notice is now unsure until the log comes | simulation seed 443385 with owners, at 28f1218, then `TestASeenThatComesAheadOfTheLogHidesNoChange` | with that test |
 | A stale `seen` ended a change that the crew had never been told of (P9) | its mark was of an amend that was booked, and committed after the crew's later amend, which was rejected. The state knew the author only of a rejected amend. A mark now says whether the owner's last word was an edit | reading, then "the same, if that amend is booked" in `booking.TestChanges` | with that test |
 | An urgent write was not final after 12 s on `thin` | after a short cut the hub had changed voters, and kept the old link as its standby, with its sockets full both ways. It now [closes a link that it has left](receipts.md#the-standby-must-be-empty) | the drill "crews first", then `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` | with that test |
+| Any crew could keep every dormant hold from coming into force, while its camp said "covered" | the primary's own writes had ids that could be worked out and taken first. After any failure to submit one, as with a full disk, it also waited for a write that it had never made. The ids are now random | an independent check, then `TestTakingIDsDoesNotPutAHoldOff` and `TestASwitchThatFailedIsTriedAgain` | with those tests |
+| Any crew could have a replica refuse others' writes that had no id (P6) | it took the next ids of the replica's series. A replica that finds one taken now starts a new series | the same check, then `TestAWriteWithoutAnIDGetsOneThatIsFree` | with that test |
+| An urgent write passed the write that had ended a hold or an outage, or added its resource, and was rejected | the test of dependence knew nothing of holds, and was skipped for a divert. The rules themselves now fill the needs on the committed state too | the same check, then `TestAnUrgentWriteQueuesIfItWouldFareWorseAhead` | with that test |
+| A booking was covered by a hold that the camp knew only from a receipt, and was lost to an older one | the commits before the hold were missing. The breach was `same_site`, which stood for [all that had no explanation](holds.md#telling-the-causes-apart) | the same check, then `TestAHoldThatIsKnownOnlyFromAReceiptCoversNothing` and `TestABreachBlamesNobodyWithoutProof` | with those tests |
+| A covered booking that was lost to its own retry at another site blamed `same_site` | the loss [can't be avoided](holds.md#a-retry-at-another-site). Its breach and its change now say `retried` | an independent check under load, then `TestACoverThatIsLostToItsOwnRetrySaysSo` | with that test |
 
 ## Known, and not fixed
 

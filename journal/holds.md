@@ -1,7 +1,7 @@
 # Holds
 
 **Decision.** Inside a hold that is in force, a slot goes only to a write of that site which was shown that very slot. A replica says `covered_by` only if nothing tentative can take the slot back,
-and the primary records which of five causes broke a cover. [docs/api.md](../docs/api.md#holds) has the rules.
+and the primary records which cause broke a cover. [docs/api.md](../docs/api.md#holds) has the rules.
 
 **Figure.** In `settle --size small --holds`, 9.5% of the camp's blind books and amends changed, against 20.7% with `keep` alone. Other sites' rejections rose from 14.6% to 15.6%.
 
@@ -20,7 +20,7 @@ The aims were 20 and 10, so **`keep` alone misses its aim**. A write that was ac
 [the rules give without replicas](which-resources-to-hold.md). We think that they come from the benchmark's resending, which puts a session ahead of its replica, at up to 10,000 writes a second.
 
 250 covered results changed, of about 87,000: 221 by `same_site` and 29 by `edited`. None lacked a cause. In the run before, 213 of 218 such `same_site` had lost to a resent copy of the very same write.
-That cause is recorded on the covered copy, which is the duplicate. A client that resends only for want of an answer never sees such a cover.
+That cause, which is now called `retried`, is recorded on the covered copy, which is the duplicate. A client that resends only for want of an answer never sees such a cover.
 
 An earlier run failed the model's check, on one write that was waiting for its commit. Its data was not kept, so the cause is unproved. We found one fault that fits, and mended it:
 a wait that ran out gave a fresh tentative answer, and not the one that the write records. Two whole runs since have agreed with the model.
@@ -52,7 +52,22 @@ So a slot is **in doubt** if an uncovered tentative write has freed it, or was s
 A booking doesn't record its site, and two million of them shouldn't. A hold records two commits instead: when it was last put or stood down, and when it came into force. The write carries the first as its replica knew it.
 If that differs, the hold was released. If what is in the way committed between the two, it fell in the gap. Anything later is a divert, which the hold lists, or else must be the site's own.
 
-One case fits none of the five words well. A covered amend can be broken, and then a covered booking of the slot that it freed is broken too. That second one is put down to `same_site`.
+A covered amend can be broken, and then a covered booking of the slot that it freed is broken too. At first that was put down to `same_site`, as was all else that had no explanation.
+The word then hid a bug: a camp relied on a hold that it knew only from a receipt, and was told that one of its own had taken a slot which an office had booked before the hold.
+Now `same_site` needs a booking in the way that came in while the hold was in force, and the rest is `unfounded`, which blames nobody. One doubt is left: a hold lists only its last 256 diverts, so an older one passes for `same_site`.
+
+## A retry at another site
+
+A request is covered in a cut-off camp, and is also sent to an office. That copy commits first, and the crew's own hold refuses it. We found no sound rule that prevents this,
+because to the primary the copy is exactly an outsider's request, of which no other copy may exist.
+
+| option | why not |
+|-|-|
+| Judge the copy as the hold's own, by its author | A hold belongs to a site, and a token has none. Nor does the office know which slot the camp showed. It might grant one that the camp has promised to another crew. |
+| Let the covered copy decide the id when it comes | The first result is final by then, and may have been read as such (P4). If it got a fallback, the request would take effect twice (P2). |
+| Let a write that meets a hold wait for that hold's site | Every outsider's fallback or rejection would wait as long as the camp is away, with all later writes of its replica. A session that names a write at the camp is no proof of a retry, and a client that got no answer has no such session. |
+
+So it is a cause of its own, `retried`, on the covered copy and in the change. A client that resends only for want of an answer never saw the cover.
 
 ## When the backlog is in
 

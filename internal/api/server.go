@@ -56,12 +56,11 @@ type Config struct {
 // A Server answers for one replica.
 type Server struct {
 	Config
-	mux      *http.ServeMux
-	tokens   tokenCodec
-	idPrefix string
-	assigned atomic.Uint64
-	watches  watchBudget
-	codes    codeBook
+	mux     *http.ServeMux
+	tokens  tokenCodec
+	ids     atomic.Pointer[idSeries]
+	watches watchBudget
+	codes   codeBook
 	// Both are built on first use: most laptops are never asked for either.
 	document func() ([]byte, error)
 	metrics  func() http.Handler
@@ -69,7 +68,8 @@ type Server struct {
 
 // New returns a server for a running node.
 func New(cfg Config) *Server {
-	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: newTokenCodec(cfg.Identity.Cluster), idPrefix: newIDPrefix()}
+	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: newTokenCodec(cfg.Identity.Cluster)}
+	s.ids.Store(newIDSeries())
 	s.document = sync.OnceValues(Document)
 	s.metrics = sync.OnceValue(func() http.Handler { return newMetrics(s) })
 	if cfg.Lab != nil {

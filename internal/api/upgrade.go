@@ -88,7 +88,7 @@ func (s *Server) upgrade(c *call) (any, error) {
 	if c.query.err != nil {
 		return nil, c.query.err
 	}
-	id := cmp.Or(c.query.text(upgradeIDParam), s.newID())
+	id := cmp.Or(c.query.text(upgradeIDParam), newIDSeries().next())
 	if p := fieldProblem(booking.ValidateID(id)); p != nil {
 		return nil, p
 	}

@@ -2,11 +2,8 @@ package api
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"net/http"
-	"strconv"
-	"strings"
 	"time"
 
 	"emberline/client"
@@ -15,17 +12,12 @@ import (
 	"emberline/internal/trust"
 )
 
-// newIDPrefix starts the ids that a Server assigns. They have the form
-// CLIENT:COUNTER, which is cheap on the wire, and 60 random bits keep those of two apart.
-func newIDPrefix() string { return "auto." + strings.ToLower(rand.Text()[:12]) + ":" }
-
-func (s *Server) newID() string { return s.idPrefix + strconv.FormatUint(s.assigned.Add(1), 10) }
-
 // An intake is the writes of one request, on their way to the node.
 type intake struct {
 	batch   bool
 	subs    []replica.Submission
 	changes []change // only a crew's
+	unnamed []int    // the writes that came without an id
 }
 
 // blame says which write a problem is about.
@@ -69,7 +61,7 @@ func (s *Server) postBatch(c *call) (any, error) {
 // take checks a write's form and the caller's rights, and adds it to the intake.
 func (s *Server) take(c *call, in *intake, w *client.Write) *client.Problem {
 	if w.ID == "" {
-		w.ID = s.newID()
+		in.unnamed = append(in.unnamed, len(in.subs))
 	} else if p := fieldProblem(booking.ValidateID(w.ID)); p != nil {
 		return p
 	}
@@ -104,7 +96,7 @@ func (s *Server) submit(c *call, in *intake) ([]client.Result, error) {
 	sent := c.session.Clone()
 	// A write may be answered from a view that catches up with the session only afterwards.
 	c.stale = c.query.staleOK && s.Node.Status().Ready && !s.serves(sent, replica.Tentative)
-	accepted, err := s.Node.Submit(c.r.Context(), &c.session, in.subs, patience)
+	accepted, err := s.submitNamed(c, in, patience)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
 		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
 			"give this write a new id; to change a booking, amend it"))

@@ -29,9 +29,10 @@ type offer struct {
 	reach    Reach
 }
 
-// reliesOn reports whether a hold will keep others from the request's slots.
+// reliesOn reports whether a hold will keep others from the request's slots. A hold leaves earlier
+// bookings alone, so the replica must have the whole log up to it.
 func (o offer) reliesOn(h *state.Hold, req *Request) bool {
-	return h.Site == req.Site && !h.Tentative && (h.InForce || o.reach == CutOff)
+	return h.Site == req.Site && !h.Tentative && !h.Early && (h.InForce || o.reach == CutOff)
 }
 
 // coverFor returns what covers a request that is shown these slots.
@@ -114,6 +115,7 @@ func doubt(r state.Reader, res *state.Result, slots []state.Slot) {
 }
 
 // breach says why a covered request has not got the slots that it was shown. The cause is that of its result.
+// It blames somebody only if the state shows what they did.
 func breach(r state.Reader, req *Request, cause state.Cause) state.Cause {
 	switch cause {
 	case state.CauseTokenRevoked, state.CauseReplicaRevoked:
@@ -125,8 +127,9 @@ func breach(r state.Reader, req *Request, cause state.Cause) state.Cause {
 	if h == nil {
 		return state.CauseReleased
 	}
-	gap := !h.InForce
+	var gap, sameSite bool
 	for _, s := range req.Shown.Slots {
+		gap = gap || !h.InForce && r.Obstacle(s.Resource, s.Window, req.Booking) == state.CauseOutOfService
 		for _, claim := range r.Claims(s.Resource, s.Window, claimsJudgedMax) {
 			if claim.Booking == req.Booking {
 				continue
@@ -135,14 +138,20 @@ func breach(r state.Reader, req *Request, cause state.Cause) state.Cause {
 				return state.CauseDiverted
 			}
 			b, _ := r.Booking(claim.Booking)
-			last, _ := r.Lookup(b.Version)
-			gap = gap || h.Opened < last.Place() && last.Place() < h.Engaged
+			if last, _ := r.Lookup(b.Version); h.InForce && last.Place() > h.Engaged {
+				sameSite = true // the hold has let in nobody else
+			} else if last.Place() > h.Opened {
+				gap = true
+			}
 		}
 	}
-	if gap {
+	switch {
+	case gap:
 		return state.CauseGap
+	case sameSite:
+		return state.CauseSameSite
 	}
-	return state.CauseSameSite
+	return state.CauseUnfounded
 }
 
 // claimsJudgedMax bounds the work of finding out who is in the way of one slot.
@@ -155,6 +164,6 @@ func breachByFirstCopy(r state.Reader, w *bayou.Write, req *Request, res *state.
 	rejected := first.Owner != "" && !first.Active && !first.Cancelled
 	b, _ := r.Booking(cmp.Or(req.Booking, w.ID))
 	if res.Outcome == state.Conflict || rejected || b.Version == w.ID && !state.SameSlots(req.Shown.Slots, b.Slots) {
-		res.SetBreach(state.CauseSameSite)
+		res.SetBreach(state.CauseRetried)
 	}
 }

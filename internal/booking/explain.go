@@ -84,6 +84,7 @@ var breachWords = map[state.Cause]string{
 	state.CauseSameSite:       "another write of the same site came first",
 	state.CauseEdited:         "somebody edited the booking",
 	state.CauseGap:            "the hold was not yet in force when the slot was taken",
+	state.CauseUnfounded:      "it counted on a waiting write that has not taken effect",
 	state.CauseTokenRevoked:   "its token was revoked",
 	state.CauseReplicaRevoked: "its replica was revoked",
 }

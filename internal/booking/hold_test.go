@@ -189,6 +189,50 @@ func TestABrokenCoverNamesItsCause(t *testing.T) {
 	}
 }
 
+func TestAHoldThatIsKnownOnlyFromAReceiptCoversNothing(t *testing.T) {
+	a := newAbsence(t)
+	a.atOffice("missing", wanting("C", 100), "booked C")
+	put := holdFor("camp", true, "C")
+	put.Hold.ID = "second"
+	w := &bayou.Write{Name: next(a, 7), ID: "second", Body: put.Encode()}
+	e, _ := a.commit(t, w)
+	equal(t, "the receipt is shown", a.view.ApplyEarly(uint64(a.commits), 7, w.Seq, w.ID, e.result), true)
+	a.blind("blind", wanting("C", 100), "booked C")
+	a.returns("rejected")
+}
+
+func TestABreachBlamesNobodyWithoutProof(t *testing.T) {
+	a := newAbsence(t)
+	a.blind("away", amending("old", wanting("B", 0)), "booked B, covered")
+	a.blind("in its place", wanting("A", 0), "booked A, covered")
+	a.blind("made", wanting("B", 500), "booked B, covered")
+	a.blind("amended", amending("made", wanting("B", 600)), "booked B, covered")
+	a.atOffice("rival", wanting("B", 0), "booked B")
+	a.atOffice("rival:2", wanting("B", 500), "booked B")
+	a.engage(true)
+	a.returns("rejected, gap", "rejected, unfounded", "rejected, gap", "rejected, unfounded")
+}
+
+// The copy at the office is final before anybody there knows of the covered one. journal/holds.md says why it must be.
+func TestACoverThatIsLostToItsOwnRetrySaysSo(t *testing.T) {
+	for _, shown := range []Shown{{Known: true}, {Pending: true}} {
+		a, r := newAbsence(t), wanting("A", 100)
+		a.blind("twice", r, "booked A, covered")
+		a.engage(true)
+		r.Shown = shown
+		a.atOffice("twice", r, "rejected")
+		covered := a.backlog[0]
+		a.commits++
+		e := entry{covered, a.rules.Repeat(a.Tables, covered, true)}
+		e.applyTo(t, a.Tables, a.commits)
+		equal(t, "the covered copy's result", brief(decoded(t, e.result)), "duplicate, retried")
+		changes := a.Changes(state.Filter{}, 0, state.Cursor{}, 10).Changes
+		if len(changes) != 1 || changes[0].Kind != state.Lost || changes[0].Cause != state.CauseRetried {
+			t.Errorf("after a copy that was shown %+v, the changes are %+v", shown, changes)
+		}
+	}
+}
+
 // levelTwoRequests has each operation and field that concerns dispatchers.
 func levelTwoRequests() []Request {
 	rich := wanting("R1", 60, "R2")

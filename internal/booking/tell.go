@@ -243,6 +243,9 @@ func (e *edit) doubt(cause state.Cause) {
 	} else if said && n.Kind != state.Early {
 		n.Was = shown
 	}
+	if !byOther && e.res.Breach() != state.CauseNone {
+		n.Cause = e.res.Breach()
+	}
 	if n.Unsure = true; place(e.r, e.w.ID) > place(e.r, n.Learnt) {
 		n.Learnt, n.Acknowledged = e.w.ID, false
 	}

@@ -25,8 +25,8 @@ func IsUrgent(w *bayou.Write) bool {
 // Even without that state, waiting knows whether a write with some id has yet to commit.
 //
 // A write queues if it depends on the backlog: if it names a booking that a tentative write has made or
-// changed, or gets a slot that only a tentative write has freed.
-func (rs *Rules) AsUrgent(committed, tentative state.Reader, waiting func(id string) bool, body, result string) (marked, queues string) {
+// changed, if it would fare worse without the backlog, or if only a part of the backlog would be in its way.
+func (rs *Rules) AsUrgent(committed, tentative state.Reader, waiting func(id string) bool, site, body, result string) (marked, queues string) {
 	var req Request
 	switch {
 	case req.Decode(body) != nil || !req.Op.mayBeUrgent():
@@ -47,10 +47,13 @@ func (rs *Rules) AsUrgent(committed, tentative state.Reader, waiting func(id str
 		}
 	}
 	if res := new(state.Result); tentative != nil && res.Decode(result) == nil {
-		for _, s := range res.Slots() {
-			if tentative.Vacated(s) || len(req.Divert) == 0 && committed.Obstacle(s.Resource, s.Window, req.Booking) != state.CauseNone {
-				return "", "it depends on a waiting write, which has made " + s.Resource + " free"
-			}
+		slots := res.Slots()
+		i := slices.IndexFunc(slots, tentative.Vacated)
+		if i < 0 {
+			i = rs.worseAhead(committed, req, site, slots)
+		}
+		if i >= 0 {
+			return "", "it depends on a waiting write, which has made " + slots[i].Resource + " available"
 		}
 	}
 	req.Urgent = true
@@ -58,6 +61,27 @@ func (rs *Rules) AsUrgent(committed, tentative state.Reader, waiting func(id str
 		return "", "it is too large"
 	}
 	return marked, ""
+}
+
+// worseAhead fills a request's needs on the committed state, as the primary would if it came first. It returns
+// the index of a need that can't have the slot that it is shown there, or would get a later choice, or else -1.
+// To get an earlier choice is only to win a clash with the backlog.
+func (rs *Rules) worseAhead(committed state.Reader, req Request, site string, shown []state.Slot) int {
+	if len(shown) == 0 || !req.CouldFill(shown) {
+		return -1
+	}
+	req.Site, req.Shown = site, Shown{Known: true, Slots: shown}
+	for _, keep := range [...]bool{true, req.Keep} {
+		var ahead state.Effect
+		req.Keep = keep
+		rs.merge.fill(committed, &req, new(state.Result), &ahead)
+		for i, s := range shown {
+			if i == len(ahead.Slots) || ahead.Slots[i].Choice > s.Choice || keep && ahead.Slots[i] != s {
+				return i
+			}
+		}
+	}
+	return -1
 }
 
 func dependsOn(booking string) string {

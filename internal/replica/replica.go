@@ -266,6 +266,8 @@ func (r *Replica) switchHolds() {
 	for _, write := range r.steward.tick(r.voter.voting() && r.voter.primary != nil) {
 		if _, err := r.service.Submit(new(Session), []Submission{write}); err != nil {
 			r.Log.Error("a hold could not be switched", "err", err)
+		} else {
+			r.steward.made()
 		}
 	}
 }

@@ -118,15 +118,18 @@ func (s *steward) tick(primary bool) []Submission {
 	var writes []Submission
 	for _, h := range log.Tables().Holds() {
 		if !h.Always && s.wantsSwitching(h, now) {
-			s.lastWrite = bayou.Name{Stream: log.Own().Stream, Seq: log.Own().Seq + uint64(len(writes)) + 1}
 			by := state.Author{Name: s.Self.Name, Rights: state.Admin, Issued: uint32(s.Wall().Unix()), Via: s.Credential}
 			request := booking.Request{Op: booking.SwitchHold, Hold: &state.HoldTerms{ID: h.ID}, IfVersion: h.Version, InForce: !h.InForce, By: by}
-			writes = append(writes, Submission{ID: fmt.Sprintf("hold.%016x:%d", uint64(s.lastWrite.Stream), s.lastWrite.Seq), Body: request.Encode()})
+			// Any client may use any id, so this one must be beyond guessing.
+			writes = append(writes, Submission{ID: fmt.Sprintf("hold.%016x", s.Rand.Uint64()), Body: request.Encode()})
 			s.Log.Info("switching a hold", "hold", h.ID, "site", h.Site, "in_force", !h.InForce)
 		}
 	}
 	return writes
 }
+
+// made notes that one of those writes has been accepted. No more are made until it has committed.
+func (s *steward) made() { s.lastWrite = s.db.log.Own() }
 
 func (s *steward) wantsSwitching(h *state.Hold, now time.Duration) bool {
 	news, heard := s.servers[h.Site]

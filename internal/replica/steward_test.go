@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 	"emberline/internal/wire"
 )
 
-// The camp relies on its hold a minute after the last word, whatever has happened at the office.
-func TestARestartOfEveryVoterDoesNotPutAHoldOff(t *testing.T) {
+// voterThatLostItsCamp returns a primary, 5 s after its last word from a camp that has the dormant hold "ridge".
+func voterThatLostItsCamp(t *testing.T) *rig {
 	g := newVoterAmong(t)
 	g.run()
 	camp := g.greeted(wire.Member{Name: "camp-server", Site: "camp", Role: wire.Camp})
@@ -18,15 +19,43 @@ func TestARestartOfEveryVoterDoesNotPutAHoldOff(t *testing.T) {
 	g.submit(new(Session), Submission{ID: "put", Body: byAdmin(putOfT14)}, Submission{ID: "hold", Body: byAdmin(hold)})
 	g.run()
 	g.drop(camp)
-	expect := func(after time.Duration, inForce bool, when string) {
-		t.Helper()
-		g.pass(after, nil)
-		if h := g.db.log.Tables().Hold("ridge"); h == nil || h.InForce != inForce {
-			t.Fatalf("%s the hold is %+v", when, h)
-		}
+	return g
+}
+
+func (g *rig) expectHold(after time.Duration, inForce bool, when string) {
+	g.t.Helper()
+	g.pass(after, nil)
+	if h := g.db.log.Tables().Hold("ridge"); h == nil || h.InForce != inForce {
+		g.t.Fatalf("%s the hold is %+v", when, h)
 	}
-	expect(23*time.Second, false, "28 s after the last word")
+}
+
+// The camp relies on its hold a minute after the last word, whatever has happened at the office.
+func TestARestartOfEveryVoterDoesNotPutAHoldOff(t *testing.T) {
+	g := voterThatLostItsCamp(t)
+	g.expectHold(23*time.Second, false, "28 s after the last word")
 	g.restart()
-	expect(12*time.Second, false, "before a camp that is in reach would have dialed again")
-	expect(8*time.Second, true, "48 s after the last word")
+	g.expectHold(12*time.Second, false, "before a camp that is in reach would have dialed again")
+	g.expectHold(8*time.Second, true, "48 s after the last word")
+}
+
+func TestTakingIDsDoesNotPutAHoldOff(t *testing.T) {
+	g := voterThatLostItsCamp(t)
+	var guesses []Submission
+	for seq := range 50 {
+		id := fmt.Sprintf("hold.%016x:%d", uint64(g.db.log.Own().Stream), seq+10)
+		guesses = append(guesses, Submission{ID: id, Body: byAdmin(cancelOfOld)})
+	}
+	g.submit(new(Session), guesses...)
+	g.expectHold(30*time.Second, true, "35 s after the last word")
+}
+
+func TestASwitchThatFailedIsTriedAgain(t *testing.T) {
+	g := voterThatLostItsCamp(t)
+	g.pass(20*time.Second, nil)
+	g.db.space = Full
+	g.pass(10*time.Second, func() { g.db.space = Full })
+	g.expectHold(0, false, "with a full disk")
+	g.db.space = 0
+	g.expectHold(3*time.Second, true, "once there is room")
 }

@@ -144,7 +144,7 @@ func (sv *Service) goesAhead(ticket *Ticket, o *offers, prior *priorCopy) bool {
 		ticket.queued = booking.CantTellYet // a copy that is shown nothing can't enter a hold, where the first may have its slots
 		return false
 	}
-	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(sv.db.log.Tables(), view, waiting, sub.Body, result); ticket.queued != "" {
+	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(sv.db.log.Tables(), view, waiting, sv.Self.Site, sub.Body, result); ticket.queued != "" {
 		return false
 	}
 	ticket.subs, *prior = []Submission{sub}, priorCopy{}

@@ -159,7 +159,7 @@ func (v *view) blame(k key, c *Change) string {
 		n, ok := v.fleet.numbers[s.Resource]
 		switch {
 		case !ok:
-		case c.Cause == CauseHeld, CauseDiverted <= c.Cause && c.Cause <= CauseGap:
+		case c.Cause == CauseHeld, CauseDiverted <= c.Cause && c.Cause <= CauseUnfounded:
 			for _, other := range v.rows.appendClaims(nil, n, s.Window, SlotsMax+1) {
 				if other.booking != k {
 					return v.names.owners.name(v.rows.record(other.booking).owner)

@@ -64,6 +64,9 @@ func (o *Overlay) Vacated(s Slot) bool {
 	if !ok {
 		return false
 	}
+	if slices.ContainsFunc(o.replaced, func(old *member) bool { return old.ID == s.Resource && o.fleet.members[n].freerThan(old, s.Window) }) {
+		return true
+	}
 	_, below := o.calendarsOf(n)
 	for h := range below.during(s.Window) {
 		if o.record(h.booking).is(touched) {
@@ -74,6 +77,12 @@ func (o *Overlay) Vacated(s Slot) bool {
 	return slices.ContainsFunc(o.versions, func(v version) bool {
 		return v.previous >= 0 && v.is(touched) && slices.ContainsFunc(o.grantedTo(&o.versions[v.previous]), overlaps)
 	})
+}
+
+// freerThan reports whether an outage or a hold that an earlier version of the resource had during w is gone.
+func (m *member) freerThan(old *member, w Window) bool {
+	return old.downDuring(w) && !m.downDuring(w) ||
+		slices.ContainsFunc(old.holds, func(h holdRef) bool { return h.Overlaps(w) && !slices.Contains(m.holds, h) })
 }
 
 // CoveredBy returns the id of the hold that covers a tentative result, or "".

@@ -23,6 +23,7 @@ type Hold struct {
 	Version   string // the id of the write that last put or switched it
 	By, Note  string // of the last put
 	Tentative bool   // that version is
+	Early     bool   // that version is known from a receipt, so what was booked before it may not be
 
 	// Opened is the Place of the write that last put it or stood it down. From there on, the
 	// hold has let others in only until Engaged, the Place at which it came into force.
@@ -97,7 +98,8 @@ func (v *view) changeHold(c *change, e *Effect) {
 	if h.InForce, h.Engaged = e.InForce, 0; h.InForce {
 		h.Engaged = here
 	}
-	h.Version, h.Tentative = strings.Clone(c.id), v.tentative
+	_, overlaid := v.rows.(*Overlay)
+	h.Version, h.Tentative, h.Early = strings.Clone(c.id), v.tentative, overlaid && !v.tentative
 	v.setHold(&h, e.Kind == PutHold)
 }
 

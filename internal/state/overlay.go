@@ -21,6 +21,7 @@ type Overlay struct {
 	calendars []*ownCalendar
 	used      []resourceNumber // those whose calendars may have something in them
 	ownFleet  fleet            // a copy, which the view uses from the first put on
+	replaced  []*member        // the versions of resources that tentative writes have replaced
 	fences    map[fenceKey]uint64
 	board     map[key]posting // the notices of a key, which hide those in the tables
 	fencers   map[authoredRow][]fencer
@@ -79,7 +80,7 @@ func (o *Overlay) Reset() {
 	clear(o.passed)
 	clear(o.reversals)
 	o.steps, o.versions, o.granted, o.used, o.reversals = o.steps[:0], o.versions[:0], o.granted[:0], o.used[:0], o.reversals[:0]
-	o.fences, o.fencers, o.board, o.taken = nil, nil, nil, takenIndex{}
+	o.fences, o.fencers, o.board, o.replaced, o.taken = nil, nil, nil, nil, takenIndex{}
 
 	t := o.base
 	o.rows, o.names, o.fleet, o.sum, o.revoked = o, t.names, t.fleet, t.sum, t.revoked
@@ -311,7 +312,11 @@ func (o *Overlay) putMember(m *member) {
 		o.fleet = &o.ownFleet
 	}
 	if old := o.fleet.put(m); old != nil {
-		o.reversals = append(o.reversals, func() { o.fleet.put(old) })
+		before := len(o.replaced)
+		if o.tentative {
+			o.replaced = append(o.replaced, old)
+		}
+		o.onUndo(func() { o.fleet.put(old); o.replaced = o.replaced[:before] })
 	} else {
 		o.reversals = append(o.reversals, o.fleet.removeLast)
 	}

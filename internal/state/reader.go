@@ -60,8 +60,8 @@ type Reader interface {
 	Sure(id string) bool
 	// InDoubt reports whether a slot may look free only because of a write that is not sure.
 	InDoubt(s Slot) bool
-	// Vacated reports whether a tentative write has taken a booking out of part of a slot. It looks at
-	// every such write.
+	// Vacated reports whether a tentative write has taken a booking, an outage or a hold out of part of
+	// a slot. It looks at every such write.
 	Vacated(s Slot) bool
 	// Search starts a search, which is good until the next call of Search or Free, or any change.
 	Search(q Query) *Search

@@ -60,18 +60,19 @@ const (
 	CauseOwnHold               // the site was cut off, and so a choice inside its hold came first
 	CauseTooMany               // there is no room for another hold, or another service window of the resource
 
-	// These say why a covered result has changed, as do CauseEdited and the two of revocation.
-	CauseDiverted // a dispatcher diverted the slot from the hold
-	CauseReleased // the hold had been ended, replaced or stood down
-	CauseSameSite // a write of the same site that it hadn't seen came first, or one that it had seen came out otherwise
-	CauseGap      // the slot was taken before the hold had come into force
+	// These say why a covered result has changed, as do CauseEdited, CauseRetried and the two of revocation.
+	CauseDiverted  // a dispatcher diverted the slot from the hold
+	CauseReleased  // the hold had been ended, replaced or stood down
+	CauseSameSite  // a write of the same site that it hadn't seen came first
+	CauseGap       // the slot was taken before the hold had come into force
+	CauseUnfounded // a booking from before the hold had not been freed, or the booking to amend had not been made
 )
 
 var causeNames = [...]string{
 	"", "held", "out_of_service", "unknown_resource", "own_need", "none_nearby", "unknown_booking", "cancelled",
 	"too_costly", "fleet_full", "malformed", "no_rights", "not_owner", "if_own", "cancels_ahead", "token_revoked",
 	"replica_revoked", "superseded", "not_arrived", "changed", "above_level",
-	"on_hold", "own_hold", "too_many", "diverted", "released", "same_site", "gap",
+	"on_hold", "own_hold", "too_many", "diverted", "released", "same_site", "gap", "unfounded",
 	CauseEdited: "edited", CauseBetterChoice: "better_choice", CauseUndone: "undone", CauseWasPending: "was_pending", CauseRetried: "retried",
 }
 

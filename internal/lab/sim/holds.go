@@ -202,6 +202,9 @@ func (p *process) sight() sight {
 	return s
 }
 
+// ownSitesBreaches are those that blame no dispatcher and no other site.
+var ownSitesBreaches = []state.Cause{state.CauseSameSite, state.CauseRetried, state.CauseUnfounded}
+
 // checkCover judges a write that has just committed. If its site is blamed for a breach, then some
 // write that bears on it must have been unseen, or have failed in a way that a cover can't foresee.
 func (l *ledger) checkCover(e *entry) error {
@@ -212,7 +215,7 @@ func (l *ledger) checkCover(e *entry) error {
 		l.tally["covered results kept"]++
 		return nil
 	}
-	if l.tally["covered results broken: "+e.breach.String()]++; e.breach != state.CauseSameSite {
+	if l.tally["covered results broken: "+e.breach.String()]++; !slices.Contains(ownSitesBreaches, e.breach) {
 		return nil
 	}
 	bearing := []string{e.ID, request.Booking}

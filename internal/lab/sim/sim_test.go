@@ -119,6 +119,7 @@ func TestSeedsWithHolds(t *testing.T) {
 	wanted := []string{
 		"holds put in force", "holds stood down", "covered results kept", "covered results broken: diverted", "covered results broken: released",
 		"covered results broken: same_site", "covered results broken: edited", "covered results broken: gap", "covered results broken: token_revoked",
+		"covered results broken: retried",
 		"fault: failover as a hold comes into force", "fault: laptop apart from its camp", "fault: moved laptop", "fault: old disk", "fault: flapping",
 	}
 	s.reach(t, Options{Holds: true}, wanted)

@@ -24,6 +24,7 @@ const CAUSES = {
   released: () => 'this camp’s hold had been ended',
   same_site: () => 'somebody else in this camp booked it first',
   gap: () => 'another site booked it before this camp’s hold came into force',
+  unfounded: () => 'it counted on an earlier request that has not taken effect',
   token_revoked: () => 'the token that it was made with has been revoked',
   replica_revoked: () => 'the machine that it was made on has been revoked',
   above_level: () => 'this cluster must be upgraded first',
