@@ -119,6 +119,9 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | Any link could sign a crew out, or in under another's name, who would then own its bookings | the page took a token or a code from its address without asking | review, then `TestALinkReplacesNobodysTokenUnasked` | ea12cf7 |
 | Any web page could shut sign-in for whoever opened it | a form's POST needs no preflight, and its wrong codes counted against the visitor's address | review, then `TestOtherSitesCannotUseUpSignInGuesses` | ea12cf7 |
 | An import at a cut-off replica returned a unit to service by moving it | it sent all of the resource; it now sends a `move` | review, then `TestImportThatMovesAResourceUndoesNoChangeOfService` | 37c94fb |
+| An earlier amend or put undid a later one of its session | the session had more streams than a write has room to name; see [numbered sessions](numbered-sessions.md) | three of four 30-minute `torture` runs, then `TestALastWordStandsAgainstAnyNumberOfStreams` | with that test |
+| The first copy of an unanswered amend undid a later command's | each run of the command line, and each tab, had a new `CLIENT` in its ids; see [unanswered copies](unanswered-copies.md) | review, then `TestAnUnansweredCopyDoesNotUndoALaterCommand` | with that test |
+| With six tabs open on plain HTTP, the page said that the replica was not answering | each tab's event stream took one of the browser's six connections. One tab now listens for all | use, then `TestManyTabsShareOneStream` | with that test |
 | A laptop answered a new write from a view that then lacked it, so one batch could be shown the same slot twice (P5) | after a thief's stamp beyond 2^62, the write belonged before more writes than a reader can wait to have redone, and the view left it out. Such a write is now answered `pending` | seed 425578, with a thief, at 37e624f | with `TestAWriteThatBelongsTooFarBackIsNotAnswered` |
 | A session could be served from a view without its write (P5) | the view had left that write out in the same way, and a later one of the stream came last, and moved the stream's cursor past both | reading, then `TestAWriteDoesNotPassOneThatTheViewLeftOut` | with that test |
 | After such a stamp, a batch of 1,000 writes ran the rules 2 million times under the replica's lock | each of its writes had the thief's 2,000 redone, and that was not charged to the batch | reading, then `TestABatchPaysForTheWritesThatAreRedoneAfterIt` | with that test |
@@ -127,6 +130,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A returning camp showed a booking as rejected, and listed no change (P9) | the receipt of a `seen` says only that the owner knows the booking as it stands. The book was another site's, and was replayed after that receipt with another result. Such a notice is now unsure until the log comes | simulation seed 443385 with owners, at 28f1218, then `TestASeenThatComesAheadOfTheLogHidesNoChange` | with that test |
 | A stale `seen` ended a change that the crew had never been told of (P9) | its mark was of an amend that was booked, and committed after the crew's later amend, which was rejected. The state knew the author only of a rejected amend. A mark now says whether the owner's last word was an edit | reading, then "the same, if that amend is booked" in `booking.TestChanges` | with that test |
 | An urgent write was not final after 12 s on `thin` | after a short cut the hub had changed voters, and kept the old link as its standby, with its sockets full both ways. It now [closes a link that it has left](receipts.md#the-standby-must-be-empty) | the drill "crews first", then `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` | with that test |
+| A voter grew to 5.5 GB, and was killed | sessions named dozens of writes that were lost with their disks, and each amend then left three map entries for each of them, for good. Fences took 460 of a voter's 650 MB after 15 minutes. A fence is now only its list of positions, and waits for one at a time | 30-minute `torture`, a heap profile, then `TestAFenceAgainstLostWritesWaitsForOneAtATime` | with that test |
 | Any crew could keep every dormant hold from coming into force, while its camp said "covered" | the primary's own writes had ids that could be worked out and taken first. After any failure to submit one, as with a full disk, it also waited for a write that it had never made. The ids are now random | an independent check, then `TestTakingIDsDoesNotPutAHoldOff` and `TestASwitchThatFailedIsTriedAgain` | with those tests |
 | Any crew could have a replica refuse others' writes that had no id (P6) | it took the next ids of the replica's series. A replica that finds one taken now starts a new series | the same check, then `TestAWriteWithoutAnIDGetsOneThatIsFree` | with that test |
 | An urgent write passed the write that had ended a hold or an outage, or added its resource, and was rejected | the test of dependence knew nothing of holds, and was skipped for a divert. The rules themselves now fill the needs on the committed state too | the same check, then `TestAnUrgentWriteQueuesIfItWouldFareWorseAhead` | with that test |
@@ -137,20 +141,16 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 
 The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These could be mended, and have not been.
 
-- The first copy of an unanswered amend is known only by an id `CLIENT:COUNTER`, and each run of the command line has a new `CLIENT`. It takes three replicas, two of them cut off from the primary, and `--if-version` prevents it.
-  [The remedy that we weighed](unanswered-copies.md) puts ids into the session token.
-- **An earlier amend or put can undo a later one of its session, if the session names more than 64 streams in between.** That takes writes at as many starts of replicas, while the earlier write still waits.
-  Three of four 30-minute `torture` runs did it, 5 to 83 times. A write has room for 64 names, and release 0.1.0 refuses more, so a mend needs a rules level.
 - **A retry at a second replica can be answered `pending` and get no change afterwards (P9), if its first copy was never seen there, and commits while the second is being saved.**
   The second has recorded an answer by then, which may no longer be given, and a replica that is not a voter can't tell whether the commit is the same write. A read or an event stream gives the result.
 - An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.
 - **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7).** [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
-- With six tabs open on a replica that serves plain HTTP, the page says that it is not answering. The browser's limit of six connections is the likely cause.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
-- Nothing checks the site that a write names against its replica's certificate, so a thief can use up another site's turn at the primary, and book inside its hold.
-- A fence against writes that never come, as after a lost laptop, stays in every replica's memory. So do a thief's parked writes, except at voters.
+- A thief can name any site in his writes, and so use up another site's turn at the primary, and book inside its hold. A check against his certificate would not do: a laptop's has no site, because an honest laptop
+  that is moved to another camp uses that camp's hold. A camp server's has one, but a stolen server can enrol a laptop. A visitor would need a pass from the camp's server, which may be dead when it arrives.
+- A fence against writes that never come, as after a lost laptop, stays in every replica's memory, and so does that of a [numbered session](numbered-sessions.md). So do a thief's parked writes, except at voters.
 - A voter replays its own clients' tentative writes under its lock, and one write can't be interrupted. The costliest takes 0.15 s, so a primary that gets a fifth of a core or less can lose the lead to it.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
 - Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up the primary, both its followers or the link emulator for about half a second,

@@ -226,7 +226,7 @@ func TestACoverThatIsLostToItsOwnRetrySaysSo(t *testing.T) {
 		e := entry{covered, a.rules.Repeat(a.Tables, covered, true)}
 		e.applyTo(t, a.Tables, a.commits)
 		equal(t, "the covered copy's result", brief(decoded(t, e.result)), "duplicate, retried")
-		changes := a.Changes(state.Filter{}, 0, state.Cursor{}, 10).Changes
+		changes := a.Changes(state.Filter{Window: state.Window{End: 1000}}, 0, state.Cursor{}, 10).Changes
 		if len(changes) != 1 || changes[0].Kind != state.Lost || changes[0].Cause != state.CauseRetried {
 			t.Errorf("after a copy that was shown %+v, the changes are %+v", shown, changes)
 		}
