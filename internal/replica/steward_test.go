@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -52,10 +53,9 @@ func TestTakingIDsDoesNotPutAHoldOff(t *testing.T) {
 
 func TestASwitchThatFailedIsTriedAgain(t *testing.T) {
 	g := voterThatLostItsCamp(t)
-	g.pass(20*time.Second, nil)
-	g.db.space = Full
-	g.pass(10*time.Second, func() { g.db.space = Full })
-	g.expectHold(0, false, "with a full disk")
-	g.db.space = 0
-	g.expectHold(3*time.Second, true, "once there is room")
+	dice := func() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+	g.submit(new(Session), Submission{ID: fmt.Sprintf("hold.%016x", dice().Uint64()), Body: byAdmin(cancelOfOld)})
+	g.expectHold(20*time.Second, false, "25 s after the last word")
+	g.Rand = dice() // so the first switch has an id that is taken
+	g.expectHold(10*time.Second, true, "35 s after the last word")
 }
