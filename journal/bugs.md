@@ -138,6 +138,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | An urgent write passed the write that had ended a hold or an outage, or added its resource, and was rejected | the test of dependence knew nothing of holds, and was skipped for a divert. The rules themselves now fill the needs on the committed state too | the same check, then `TestAnUrgentWriteQueuesIfItWouldFareWorseAhead` | with that test |
 | A booking was covered by a hold that the camp knew only from a receipt, and was lost to an older one | the commits before the hold were missing. The breach was `same_site`, which stood for [all that had no explanation](holds.md#telling-the-causes-apart) | the same check, then `TestAHoldThatIsKnownOnlyFromAReceiptCoversNothing` and `TestABreachBlamesNobodyWithoutProof` | with those tests |
 | A covered booking that was lost to its own retry at another site blamed `same_site` | the loss [can't be avoided](holds.md#a-retry-at-another-site). Its breach and its change now say `retried` | an independent check under load, then `TestACoverThatIsLostToItsOwnRetrySaysSo` | with that test |
+| An amend's retry was answered `pending`, and no change followed (P9) | its unanswered first copy had committed before the booking. The book then counted as the owner's later word, and so the retry as outdated | 5 minutes of `torture`, seed 1615 at 2fa7524, then `booking.TestChanges` | with that test |
 
 ## Known, and not fixed
 

@@ -212,14 +212,15 @@ func (e *edit) cause(was []state.Slot) state.Cause {
 }
 
 // repeat is for a write whose id was taken. If it is a retry, either answer may be the one that
-// reached the crew, unless the owner has learnt more since.
+// reached the crew, unless the owner has learnt more since. The book is the owner's first word, even if
+// this write's first copy came before it.
 func (e *edit) repeat(same bool) {
 	b, _ := owned(e.r, e.id, e.req.By.Name)
 	if s := e.r.Standing(e.id); e.req.Op == Amend && s.Taken && s.Owner != e.req.By.Name {
 		return
 	}
 	n := knowledge(e.r, &b, e.id, e.req.By.Name)
-	if first := place(e.r, e.w.ID); !same || b.By == "" && !n.Acknowledged && n.Learnt == e.id ||
+	if first := place(e.r, e.w.ID); !same || !n.Acknowledged && n.Learnt == e.id ||
 		place(e.r, n.Learnt) < first || n.Learnt == e.w.ID && !n.Acknowledged {
 		e.doubt(state.CauseRetried)
 	}

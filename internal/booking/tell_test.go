@@ -183,6 +183,15 @@ func TestChanges(t *testing.T) {
 			s.write(s, "a:4", asking("a:1", "C", "C"))
 			s.expect("")
 		},
+		"a pending retry of an amend that came before its booking": func(s telling) {
+			s.write(s, "a:2", asking("a:1", "B", "rejected"))
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.expect("")
+			s.retry("a:2", asking("a:1", "B", "pending"))
+			s.expect("amended A>A retried")
+			s.see(anasChanges(s.Tables)[0].Mark)
+			s.expect("")
+		},
 		"a rejection after pending": func(s telling) {
 			s.dispatch("d:1", "", "A")
 			s.write(s, "a:1", asking("", "A", "pending"))
