@@ -133,7 +133,7 @@ func (r *Request) readField(tag uint8, value string, level release.Level) (known
 		r.Shown.Pending = value == "\x01" && r.Op.books() && !r.Shown.Known
 		return true, r.Shown.Pending
 	case tagShown:
-		return true, r.Op.books() && r.readShown(&in)
+		return true, r.Op.shows() && r.readShown(&in)
 	}
 	return false, false
 }

@@ -81,6 +81,9 @@ func (o Op) Needs() state.Rights { return max(operations[o].rights, state.Crew) 
 // books reports whether the operation asks for slots.
 func (o Op) books() bool { return o == Book || o == Amend }
 
+// shows reports whether the operation records what it was answered; see Shown.
+func (o Op) shows() bool { return o.books() || o == Cancel }
+
 func (o Op) overwrites() bool {
 	_, ok := operations[o].operation.(overwriter)
 	return ok

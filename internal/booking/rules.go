@@ -65,6 +65,9 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 		res.SetBreach(breach(r, req, res.Cause))
 	}
 	if level >= tellLevel {
+		if rs.merge.offer.choosing {
+			req.show(res)
+		}
 		tell(r, w, req, res)
 	}
 	if r.IsTentative() && r.HoldCount() > 0 {
@@ -140,7 +143,7 @@ func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) string {
 	if same {
 		res.Outcome = state.Duplicate
 	}
-	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil && req.Op.books() {
+	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil && req.Op.shows() {
 		if req.Shown.Cover.Hold != "" && !r.IsTentative() {
 			breachByFirstCopy(r, w, req, &res)
 		}

@@ -10,8 +10,9 @@ import (
 	"emberline/internal/state"
 )
 
-// Shown is what the accepting replica answered a book or an amend with. It is part of the signed
-// write, so every replica knows what the crew was told.
+// Shown is what the accepting replica answered a book, an amend or a cancel with. It is part of the signed
+// write, so every replica knows what the crew was told. A cancel records only a rejection: after any other
+// answer its crew takes the booking to be gone.
 type Shown struct {
 	// Pending is set if the replica had no answer to give. Its first real result is then a change.
 	Pending bool
@@ -19,6 +20,15 @@ type Shown struct {
 	Slots   []state.Slot // one for each need; none if the answer was a rejection
 	Cause   state.Cause  // why they were not the first choice
 	Cover   Cover
+}
+
+// show records a result as the request's answer.
+func (r *Request) show(res *state.Result) {
+	if r.Shown = (Shown{Slots: r.Shown.Slots[:0]}); r.Op.books() {
+		r.Shown.Known, r.Shown.Slots, r.Shown.Cause = true, append(r.Shown.Slots, res.Slots()...), res.Cause
+	} else {
+		r.Shown.Known = r.Op == Cancel && res.Outcome == state.Rejected
+	}
 }
 
 // A Cover names the hold that an answer said it was covered by, if any.
@@ -153,11 +163,10 @@ func (rs *Rules) Offer(r state.Reader, w *bayou.Write, reach Reach) (body, resul
 	result, work = rs.Decide(r, w)
 	rs.merge.offer = offer{}
 	req, res := &rs.request.Request, &rs.result
-	if !req.Op.books() || !Shows(rs.Level(r)) || res.Cause == state.CauseAboveLevel || res.Cause == state.CauseMalformed {
+	if !req.Shown.Known { // Decide has put the answer there, if it is to be recorded
 		return w.Body, result, work
 	}
-	req.Shown = Shown{Known: true, Slots: append(req.Shown.Slots[:0], res.Slots()...), Cause: res.Cause}
-	holds := r.HoldCount() > 0
+	holds := req.Op.books() && r.HoldCount() > 0
 	if holds {
 		req.Shown.Cover = setting.coverFor(r, req, req.Shown.Slots)
 	}
@@ -165,8 +174,7 @@ func (rs *Rules) Offer(r state.Reader, w *bayou.Write, reach Reach) (body, resul
 	if body = string(rs.row); len(body) > BodyMax && Check(body) != nil {
 		return AsPending(w.Body, rs.Level(r)), "", work
 	}
-	revoked := res.Cause == state.CauseTokenRevoked || res.Cause == state.CauseReplicaRevoked // its notice depends on the answer
-	if !holds && !revoked && (!req.Keep || res.Outcome != state.Booked) {
+	if !holds && (!req.Keep || res.Outcome != state.Booked) {
 		return body, result, work
 	}
 	result, again := rs.Decide(r, &bayou.Write{Name: w.Name, ID: w.ID, Body: body})
@@ -182,7 +190,7 @@ func AsPending(body string, inForce release.Level) string {
 	if !WantsShown(body, inForce) || req.Decode(body) != nil {
 		return body
 	}
-	req.Shown = Shown{Pending: true}
+	req.Shown = Shown{Pending: req.Op.books()}
 	if longer := req.Encode(); len(longer) <= BodyMax || Check(longer) == nil {
 		return longer
 	}
@@ -198,18 +206,20 @@ func AsAnswered(body, result string) (recorded, coveredBy string) {
 	if req.Decode(body) != nil || res.Decode(result) != nil || len(res.Slots()) > 0 && !req.CouldFill(res.Slots()) {
 		return "", ""
 	}
-	if s := &req.Shown; s.Known && slices.Equal(s.Slots, res.Slots()) && (s.Cover.Hold == "" || s.Cover.Hold == res.CoveredBy()) {
-		return body, s.Cover.Hold
+	old := req.Shown
+	req.Shown = Shown{}
+	req.show(&res)
+	if old.Known == req.Shown.Known && slices.Equal(old.Slots, res.Slots()) && (old.Cover.Hold == "" || old.Cover.Hold == res.CoveredBy()) {
+		return body, old.Cover.Hold
 	}
-	req.Shown = Shown{Known: true, Slots: res.Slots(), Cause: res.Cause}
 	if recorded = req.Encode(); len(recorded) > BodyMax && Check(recorded) != nil {
 		return "", ""
 	}
 	return recorded, ""
 }
 
-// Shows reports whether books and amends record their answers at this level.
+// Shows reports whether books, amends and cancels record their answers at this level.
 func Shows(inForce release.Level) bool { return inForce >= fieldLevels[tagShown] }
 
 // WantsShown reports whether a body is one of those, at this level.
-func WantsShown(body string, inForce release.Level) bool { return Shows(inForce) && OpOf(body).books() }
+func WantsShown(body string, inForce release.Level) bool { return Shows(inForce) && OpOf(body).shows() }

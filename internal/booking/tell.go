@@ -24,7 +24,7 @@ const tellLevel release.Level = 2
 
 // tell adds to a write's result the effects on notices.
 func tell(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
-	if !req.Op.books() && req.Op != Cancel || req.Booking == w.ID {
+	if !req.Op.shows() || req.Booking == w.ID {
 		return
 	}
 	e := edit{r: r, w: w, req: req, res: res, id: cmp.Or(req.Booking, w.ID), took: tookEffect(res)}
@@ -121,26 +121,24 @@ type edit struct {
 	took bool
 }
 
-// answered returns the slots that the answer to the edit said the booking holds, if it said so. A write
-// from a replica at level 1 doesn't record its answer, and is taken to have been shown its result.
+// answered returns the slots that the answer to the edit said the booking holds, if it said so.
 func (e *edit) answered() (slots []state.Slot, said bool) {
-	switch shown := &e.req.Shown; {
-	case e.req.Op == Cancel:
-		return nil, e.res.Outcome == state.Applied
-	case shown.Known:
-		return shown.Slots, len(shown.Slots) > 0 || e.req.Op == Book
-	case shown.Pending:
-		return nil, false
+	shown := &e.req.Shown
+	if e.req.Op == Cancel {
+		return nil, !shown.Known
 	}
-	return e.res.Slots(), e.took || e.req.Op == Book
+	return shown.Slots, shown.Known && (len(shown.Slots) > 0 || e.req.Op == Book)
 }
+
+// pending reports whether a book or an amend records no answer. It may have had any, as from a replica at level 1.
+func (e *edit) pending() bool { return e.req.Op.books() && !e.req.Shown.Known }
 
 func (e *edit) own(s state.Standing) {
 	shown, said := e.answered()
-	pending := e.req.Shown.Pending
+	pending, stays := e.pending(), e.req.Op == Cancel && e.res.Outcome == state.Rejected
 	old, noticed := e.r.Notice(e.id, e.req.By.Name)
-	switch asShown := said && state.SameSlots(shown, e.res.Slots()); {
-	case !said && !pending && !e.took: // a rejection, as it was shown
+	switch asShown := said && !stays && state.SameSlots(shown, e.res.Slots()); {
+	case !said && !pending && !(e.took && s.Taken): // it was shown a rejection, and has changed no booking
 		return
 	case !noticed && asShown && (e.req.Op == Book || s.Active):
 		return
@@ -153,7 +151,7 @@ func (e *edit) own(s state.Standing) {
 	if e.took {
 		now = e.res.Slots()
 	}
-	if e.res.Cause == state.CauseCancelled && !b.Diverted {
+	if e.res.Cause == state.CauseCancelled && !b.Diverted || e.req.Op == Cancel && e.took {
 		ended = state.Cancelled
 	}
 	switch {
@@ -161,12 +159,14 @@ func (e *edit) own(s state.Standing) {
 		// What the owner did after this write has come before it.
 	case old.Unsure && e.req.Op == Amend && state.CountedBefore(e.w.ID, old.Learnt):
 		// So it has here, but sent without its session, which leaves no fence. The owner still awaits that result.
+	case old.Unsure && e.req.Op == Amend && len(old.Was) == 0 && old.Learnt != e.id && !state.CountedBefore(old.Learnt, e.w.ID):
+		// So it may have here: the last word may be a rejected cancel, and a cancel never leaves a fence.
 	case n.Acknowledged && e.req.Op != Cancel && overtaken(e.r, e.w, e.req, ""):
 		n.Unsure = n.Unsure || pending || said && !state.SameSlots(n.Was, shown)
 	case pending:
 		n.Learnt, n.Unsure, n.Acknowledged = e.w.ID, true, false
 	case said:
-		n.Was, n.Learnt, n.Unsure, n.Acknowledged = shown, e.w.ID, false, false
+		n.Was, n.Learnt, n.Unsure, n.Acknowledged = shown, e.w.ID, stays && len(now) > 0, false
 	}
 	if e.took || !n.Kind.IsChange() {
 		n.Cause = e.cause(n.Was)
@@ -195,8 +195,10 @@ func (e *edit) cause(was []state.Slot) state.Cause {
 		return e.res.Breach()
 	case !e.took && c != state.CauseNone && !c.AboutSlots():
 		return c
-	case e.req.Shown.Pending:
+	case e.pending():
 		return cmp.Or(c, state.CauseWasPending)
+	case e.req.Op == Cancel:
+		return state.CauseUndone
 	}
 	for _, slot := range was {
 		if cause := e.r.Obstacle(slot.Resource, slot.Window, e.req.Booking); cause != state.CauseNone {
@@ -215,7 +217,7 @@ func (e *edit) cause(was []state.Slot) state.Cause {
 // reached the crew, unless the owner has learnt more since.
 func (e *edit) repeat(same bool) {
 	b, _ := owned(e.r, e.id, e.req.By.Name)
-	if s := e.r.Standing(e.id); e.req.Op == Amend && s.Taken && s.Owner != e.req.By.Name {
+	if s := e.r.Standing(e.id); e.req.Op != Book && s.Taken && s.Owner != e.req.By.Name {
 		return
 	}
 	n := knowledge(e.r, &b, e.id, e.req.By.Name)
@@ -228,13 +230,11 @@ func (e *edit) repeat(same bool) {
 // doubt makes a change of an answer that differs from what the owner was taken to know. It never ends one.
 func (e *edit) doubt(cause state.Cause) {
 	shown, said := e.answered()
-	if !e.req.Shown.Known && !e.req.Shown.Pending {
-		return
-	}
 	b, ended := owned(e.r, e.id, e.req.By.Name)
 	n := knowledge(e.r, &b, e.id, e.req.By.Name)
 	refused := !said && e.req.Shown.Known // which says that the owner learnt nothing from this write
-	if said && state.SameSlots(n.Was, shown) || refused && n.Learnt != e.w.ID {
+	early := e.req.Op != Book && !e.r.Standing(e.id).Taken
+	if said && state.SameSlots(n.Was, shown) && (!early || n.Kind == state.Early) || refused && n.Learnt != e.w.ID {
 		return
 	}
 	byOther := n.Kind.IsChange() && n.Cause == state.CauseEdited
@@ -246,7 +246,7 @@ func (e *edit) doubt(cause state.Cause) {
 	if n.Unsure = true; place(e.r, e.w.ID) > place(e.r, n.Learnt) {
 		n.Learnt, n.Acknowledged = e.w.ID, false
 	}
-	if n.Kind = kindOf(&n, b.Slots, ended, byOther); e.req.Op != Book && !e.r.Standing(e.id).Taken {
+	if n.Kind = kindOf(&n, b.Slots, ended, byOther); early {
 		n.Kind = state.Early
 	}
 	e.put(n, b.Slots)

@@ -41,6 +41,11 @@ func asking(booking, tenders, shown string) Request {
 	return r
 }
 
+// cancelling returns ana's cancel of a:1 as it was booked.
+func cancelling(shown state.Outcome) Request {
+	return Request{Op: Cancel, By: ana, Booking: "a:1", IfVersion: "a:1", Shown: Shown{Known: shown == state.Rejected}}
+}
+
 func (s telling) dispatch(id, booking, tender string) {
 	r := asking(booking, tender, tender)
 	r.By = dispatcher
@@ -212,9 +217,54 @@ func TestChanges(t *testing.T) {
 			s.dispatch("d:1", "", "A")
 			s.write(s, "a:1", asking("", "AB", ""))
 			s.write(s, "a:2", asking("", "A", ""))
+			s.write(s, "a:3", asking("", "C", ""))
+			s.expect("gained >B held; lost > held; gained >C was_pending")
+		},
+		"a cancel that was shown a rejection, and is applied": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:2", cancelling(state.Rejected))
+			s.expect("cancelled A> undone")
+			s.see(anasChanges(s.Tables)[0].Mark)
 			s.expect("")
-			s.dispatch("d:2", "a:1", "C")
-			s.expect("amended B>C edited")
+		},
+		"the same, of a booking that was lost": func(s telling) {
+			s.dispatch("d:1", "", "A")
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:2", cancelling(state.Rejected))
+			s.expect("lost A> held")
+		},
+		"the same, ahead of its booking": func(s telling) {
+			s.write(s, "a:2", cancelling(state.Rejected))
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.expect("cancelled A> cancelled")
+		},
+		"a cancel that is rejected after all": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:2", asking("a:1", "B", "B"))
+			s.write(s, "a:3", cancelling(state.Rejected))
+			s.expect("")
+			s.write(s, "a:4", cancelling(state.Applied))
+			s.expect("gained >B changed")
+			s.write(s, "earlier", asking("a:1", "C", "C"))
+			s.expect("gained >C better_choice")
+			s.write(s, "a:5", asking("a:1", "A", "A"))
+			s.expect("")
+		},
+		"a cancel whose token is revoked": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Name: ana.Name, Before: 1 << 31}})
+			s.write(s, "a:2", cancelling(state.Rejected))
+			s.expect("")
+			s.write(s, "a:3", cancelling(state.Applied))
+			s.expect("gained >A token_revoked")
+		},
+		"a retry of a cancel that was shown something else": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:2", cancelling(state.Applied))
+			s.retry("a:2", cancelling(state.Applied))
+			s.expect("")
+			s.retry("a:2", cancelling(state.Rejected))
+			s.expect("cancelled > retried")
 		},
 		"a revoked token hides nothing": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))

@@ -5,7 +5,7 @@ import (
 	"emberline/internal/booking"
 )
 
-// The answer that a book or an amend is given is the one that its copy records. So a write is answered
+// The answer that a book, an amend or a cancel is given is the one that its copy records. So a write is answered
 // before it is signed, and the answer is fixed from then on, unless the write commits before it is given.
 // A retry is no different: an earlier copy can stand for it only if that records the very same answer.
 
@@ -55,13 +55,16 @@ func (sv *Service) Replaying(s *Session) bool {
 // Lacks reports whether a write would be answered as pending because the replica is behind its session.
 func (sv *Service) Lacks(s *Session) bool { return !sv.holds(s) }
 
-// repeat answers a book or an amend whose id is taken with the result of its first copy, and returns the
+// repeat answers a write whose id is taken with the result of its first copy, and returns the
 // body with that answer in it. A body that records it already comes back as it is. A final result needs no record,
-// and nor does a later one of a write that was pending, since that is a change in any case: Results looks it up.
+// and nor does a later one of a book or an amend that was pending, since that is a change in any case: Results looks it up.
 func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 	db := o.sv.db
 	pending := booking.AsPending(body, db.level())
-	if o.open && pending != body {
+	if !booking.WantsShown(body, db.level()) || pending == body && booking.OpOf(body) != booking.Cancel {
+		return body, Result{}
+	}
+	if o.open {
 		first, err := o.sv.record(db.view.Tentative(), id)
 		switch same, _ := o.sv.matches(body, first.kept, first.result); {
 		case err != nil || !same || first.Pending: // Results has the error or the conflict
@@ -73,7 +76,7 @@ func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 			}
 		}
 	}
-	return pending, Result{}
+	return pending, Result{Unshown: true}
 }
 
 // accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.

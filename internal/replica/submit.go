@@ -30,7 +30,6 @@ type Ticket struct {
 	queued     string       // why an urgent write was accepted as an ordinary one
 	level      release.Level
 	answeredAt bayou.Cursor
-	waited     bool          // the client has waited for commits, so a write that was shown nothing is told how it stands
 	needs      Session       // what a view must hold to give their results
 	blind      bool          // the replica lacked something that the client had seen or done
 	conflicts  *conflictFeed // from the last block on
@@ -215,7 +214,7 @@ func (sv *Service) Durable(ticket *Ticket) bool {
 
 // LookAgain lets Results give outcomes if the replica has caught up with the client since.
 func (sv *Service) LookAgain(ticket *Ticket) {
-	ticket.blind, ticket.waited = ticket.blind && !sv.holds(&ticket.needs), true
+	ticket.blind = ticket.blind && !sv.holds(&ticket.needs)
 }
 
 // OweResults leaves it to the event streams to give the results of writes that are answered as pending.

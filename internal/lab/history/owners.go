@@ -78,9 +78,11 @@ func (c *checker) tellOwner(e *Event, i int) {
 	}
 	switch {
 	case got == nil:
+	case got.Outcome == Rejected && w.Book == nil: // which changes nothing
+	case w.Cancel != nil && latest && c.inOrder(p, e):
+		p.slots, p.since = [][]Slot{nil}, e.At
 	case w.Cancel != nil:
 		p.slots = append(p.slots, nil)
-	case got.Outcome == Rejected && w.Amend != nil: // which changes nothing
 	case got.Outcome == Pending:
 		if latest && c.inOrder(p, e) && !p.cancelled() {
 			p.slots, p.since = nil, e.At

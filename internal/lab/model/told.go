@@ -15,7 +15,7 @@ import (
 
 type knowledge struct {
 	slots   []slot
-	pending bool   // the owner was answered with that, and has acknowledged nothing since
+	pending bool   // the owner was answered with that, or its cancel has failed, and it has acknowledged nothing since
 	awaited string // the write that was so answered
 	outage  bool   // the owner may have acknowledged that the booking is out of service
 	// surprised is set if one of the owner's writes came out otherwise than it was shown. An owner that
@@ -64,9 +64,12 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	if w.Book == nil {
 		b.edits = append(b.edits, w.ID)
 	}
+	answer, repeated := answerTo(e), outcome == client.Duplicate || outcome == client.Conflict
 	switch {
-	case outcome == client.Duplicate || outcome == client.Conflict:
-		known.doubtful = known.doubtful || e.Shown != nil && (b.author != by.Name || e.Shown.Outcome != client.Booked || !same(shown, known.slots))
+	case repeated && w.Cancel != nil:
+		known.doubtful = known.doubtful || b.write == nil || b.author == by.Name && (answer == client.Rejected || len(known.slots)+len(b.slots) > 0)
+	case repeated:
+		known.doubtful = known.doubtful || b.author != by.Name || answer != client.Booked || !same(shown, known.slots)
 	case b.write == nil || b.write.Book == nil:
 		known.doubtful = true
 	case b.author != by.Name:
@@ -75,26 +78,35 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case w.Amend != nil && m.overtaken(e, by.Name):
 		known.doubtful = true
 	case w.Cancel != nil:
-		if outcome == client.Applied {
-			*known = knowledge{doubtful: known.doubtful}
+		if answer == client.Applied {
+			*known = knowledge{doubtful: known.doubtful, pending: len(b.slots) > 0, awaited: w.ID}
 		}
-	case outcome == client.Rejected && m.underWay(e.After) && e.Shown != nil && e.Shown.Outcome != client.Rejected:
+	case outcome == client.Rejected && m.underWay(e.After) && answer != client.Rejected:
 		known.doubtful = true // an earlier amend may follow
 	case known.pending && countedBefore(w.ID, known.awaited): // an earlier word, which ends no wait
+	case known.pending && len(known.slots) == 0 && known.awaited != id && !countedBefore(known.awaited, w.ID):
+		known.doubtful = true // it may be an earlier word
 	case known.surprised && slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }):
 		known.doubtful = true // an earlier word too, which may or may not end the surprise
-	case e.Shown == nil:
-		if outcome == client.Booked {
-			known.slots, known.pending = b.slots, false
-		}
-	case e.Shown.Outcome == client.Pending:
+	case answer == client.Pending:
 		known.pending, known.awaited = true, w.ID
-	case e.Shown.Outcome == client.Booked:
+	case answer == client.Booked:
 		known.slots, known.pending, known.passed = shown, false, false
 	}
 	if b.author == by.Name {
 		known.surprised = known.surprised || !same(known.slots, b.slots)
 	}
+}
+
+// answerTo returns the outcome that a book, an amend or a cancel is taken to have been answered with.
+func answerTo(e *client.Entry) client.Outcome {
+	switch {
+	case e.Shown != nil:
+		return e.Shown.Outcome
+	case e.Write.Cancel != nil:
+		return client.Applied
+	}
+	return client.Pending
 }
 
 // overtaken reports whether a seen that the same session may have made later has committed first.

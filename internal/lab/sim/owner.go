@@ -59,6 +59,7 @@ func (o *owner) compose() []replica.Submission {
 	w, r := o.world, o.world.requests
 	for _, id := range o.inFlight() { // it was refused, and an earlier copy may be under way
 		o.beliefs[id], o.edited[id] = belief{void: true, rests: o.beliefs[id].rests}, true
+		o.cancelled[id] = o.cancelled[id] || o.flight.Cancel != nil
 	}
 	o.counter++
 	o.flight, o.acks, o.attempts = &client.Write{ID: fmt.Sprintf("%s:%d", o.name, o.counter)}, nil, 0
@@ -76,7 +77,9 @@ func (o *owner) compose() []replica.Submission {
 		}
 	case n == 5 && len(own) > 0:
 		o.flight.Cancel = &client.Cancel{Booking: pick(w.chance, own...)}
-		o.cancelled[o.flight.Cancel.Booking] = true
+		if o.counter%2 == 0 { // it is rejected wherever an amend has come first
+			o.flight.Cancel.IfVersion = o.flight.Cancel.Booking
+		}
 	case n > 5 && n < 8 && len(own) > 0:
 		o.flight.Amend = &client.Amend{Booking: pick(w.chance, own...), Needs: r.needs(hoursOfOwners)}
 	default:
@@ -133,14 +136,14 @@ func (o *owner) learn(p *process, r replica.Result, offered bool) {
 	switch {
 	case w.Seen != nil:
 		return
-	case w.Cancel != nil:
-		b.void = r.Outcome != state.Applied && !r.Pending
+	case w.Cancel != nil && (r.Pending || r.Outcome != state.Rejected):
+		b.void, o.cancelled[id] = r.Outcome != state.Applied && !r.Pending, true
 	case r.Pending:
 		// The one exception is a known fault: a copy that the replica had not seen has committed since the offer.
 		b.pending, b.void = true, offered && o.attempts > 1 && o.world.ledger.first[w.ID] != 0
 	case !offered || r.Commit != 0:
 		b.void = true
-	case r.Outcome == state.Rejected && w.Amend != nil:
+	case r.Outcome == state.Rejected && w.Book == nil:
 		old := o.beliefs[id]
 		old.rests = b.rests
 		o.beliefs[id] = old
