@@ -138,7 +138,7 @@ type Entry struct {
 	Write    *Write      `json:"write,omitzero" doc:"Absent from /v1/results."`
 	By       *Author     `json:"by,omitzero" doc:"Absent from /v1/results."`
 	Switched *SwitchHold `json:"switched,omitzero" doc:"In /v1/results: the hold that this write has put in force or stood down."`
-	Shown    *Shown      `json:"shown,omitzero" doc:"What a book or an amend was first answered with. Absent if it was accepted at level 1 or under a known id, and from /v1/results."`
+	Shown    *Shown      `json:"shown,omitzero" doc:"What a book or an amend was first answered with, or a cancel if that was a rejection. Absent if it was accepted at level 1 or under a known id, and from /v1/results."`
 	Result   Result      `json:"result"`
 }
 

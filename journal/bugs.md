@@ -131,6 +131,10 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A stale `seen` ended a change that the crew had never been told of (P9) | its mark was of an amend that was booked, and committed after the crew's later amend, which was rejected. The state knew the author only of a rejected amend. A mark now says whether the owner's last word was an edit | reading, then "the same, if that amend is booked" in `booking.TestChanges` | with that test |
 | An urgent write was not final after 12 s on `thin` | after a short cut the hub had changed voters, and kept the old link as its standby, with its sockets full both ways. It now [closes a link that it has left](receipts.md#the-standby-must-be-empty) | the drill "crews first", then `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` | with that test |
 | A voter grew to 5.5 GB, and was killed | sessions named dozens of writes that were lost with their disks, and each amend then left three map entries for each of them, for good. Fences took 460 of a voter's 650 MB after 15 minutes. A fence is now only its list of positions, and waits for one at a time | 30-minute `torture`, a heap profile, then `TestAFenceAgainstLostWritesWaitsForOneAtATime` | with that test |
+| A cancel that was answered `rejected` was applied, or one that was answered `applied` was rejected, and the crew was not told (P9) | a cancel recorded no answer, and was taken to know its result. It now records a rejection | two independent checks, then the cancels in `booking.TestChanges`, and `TestACancelRecordsOnlyARejection` | with those tests |
+| A booking from a camp that was dark while the level was raised moved or was lost, untold (P9) | a write that records no answer was taken to know its result. It now counts as `pending` | an independent check, then "a write from level 1" in `booking.TestChanges` | with that test |
+| The result of a write of nearly the largest size was never told (P9) | it had no room to record `pending`, and so passed for a write from level 1 | an independent check, then `TestAWriteWithNoRoomForItsAnswerIsAChange` | with that test |
+| A wait that ran out answered with slots that `keep` did not protect | the write had recorded `pending`, and the answer was looked up after the wait. It is now `pending` too | an independent check, then `TestAWaitThatRunsOutGivesNoAnswerThatIsNotRecorded` | with that test |
 
 ## Known, and not fixed
 
@@ -138,6 +142,7 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 
 - **A retry at a second replica can be answered `pending` and get no change afterwards (P9), if its first copy was never seen there, and commits while the second is being saved.**
   The second has recorded an answer by then, which may no longer be given, and a replica that is not a voter can't tell whether the commit is the same write. A read or an event stream gives the result.
+- When one of two outages of a booking ends, the other is listed again, although it was acknowledged. A mark has one hash for them all, and would have to name each.
 - An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.
 - **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7).** [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.

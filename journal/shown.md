@@ -24,7 +24,7 @@ A write used to be signed, saved, and only then executed. So the log could not s
 
 A retry follows the same rule: **the answer that is given is the one that is recorded.** `offers.repeat` puts the first copy's present result into a body, or `pending` if the replica has none to give.
 If that leaves the body of the replica's own copy as it is, that copy stands for the retry. Otherwise there is a new one. Either way the answer is fixed then.
-A copy that says `pending` stands for any later answer, because its result is a change whatever it is. We first gave that case a new copy too, which made a client that retries for its result add to the backlog.
+A cancel that records nothing stands for `applied` and for `pending`. A book or an amend that says `pending` stands for any later answer, because its result is a change whatever it is. We first gave that case a new copy too, which made a client that retries for its result add to the backlog.
 
 A retry's answer used to be looked up once it was on disk, and three special cases tried to foresee what that would find. They missed a view that fell behind in between (simulation seed 332598 with owners, at b603f80).
 The first mend fixed the answer at acceptance and changed nothing else, and we took it back (28f1218). Two more things were needed:

@@ -78,7 +78,7 @@ func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submissio
 		if isBehind(err) {
 			break
 		}
-		if err == nil && isRecordOf(&record, sub) && (record.Commit != 0 || !results[i].Unshown) {
+		if err == nil && isRecordOf(&record, sub) && !(record.NeedsRecord() && results[i].Unshown) {
 			record.Queued = results[i].Queued
 			results[i] = record.Result
 		}

@@ -2,6 +2,7 @@ package booking
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -303,6 +304,20 @@ func TestNothingIsToldAtLevelOne(t *testing.T) {
 	s.write(t, "a:1", asking("", "A", ""))
 	row, _ := s.rules.Decide(s.Tables, &bayou.Write{ID: "d:1", Body: (&Request{Op: Cancel, Booking: "a:1", By: dispatcher}).Encode()})
 	equal(t, "effects", len(decoded(t, row).Effects), 1)
+}
+
+func TestAWriteWithNoRoomForItsAnswerIsAChange(t *testing.T) {
+	s, r := newTelling(t), asking("", "A", "")
+	r.Needs = append(r.Needs, slices.Repeat(bookElse(slices.Repeat([]Fallback{{Resource: strings.Repeat("x", 120)}}, FallbacksMax)...).Needs, 3)...)
+	for len(r.Encode()) < BodyMax {
+		r.WriteNote += "x"
+	}
+	must(t, r.Validate())
+	w := s.accept("a:1", r)
+	body, result, _ := s.rules.Offer(s.Tables, w, Reach{})
+	equal(t, "it is accepted as it is, and not answered", body == w.Body && result == "", true)
+	s.commit(t, w)
+	equal(t, "changes", len(s.Changes(state.Filter{Window: state.Window{End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes), 1)
 }
 
 // A primary that made a result which is too large would stop the cluster.

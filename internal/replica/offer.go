@@ -3,6 +3,7 @@ package replica
 import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // The answer that a book, an amend or a cancel is given is the one that its copy records. So a write is answered
@@ -113,6 +114,9 @@ func (o *offers) preview(sub Submission) (result string) {
 	}
 	return result
 }
+
+// NeedsRecord reports whether a result may be the answer to a book, an amend or a cancel only if its copy records it.
+func (r *Result) NeedsRecord() bool { return r.Commit == 0 && !r.Pending && r.Outcome != state.Applied }
 
 // Answered reports whether the ith write was answered as it was accepted.
 func (t *Ticket) Answered(i int) bool { return t.answers[i].ID != "" }

@@ -105,7 +105,7 @@ func repeatsIn(history *store.History) bayou.Repeats {
 func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result, error) {
 	sub, own := ticket.subs[i], ticket.copies[i]
 	rec, err := sv.record(reader, sub.ID)
-	if rec.Commit == 0 && !rec.Pending && ticket.answers[i].Unshown {
+	if rec.NeedsRecord() && ticket.answers[i].Unshown {
 		rec.Result = Result{ID: sub.ID, Pending: true, Unshown: true}
 	}
 	if err != nil || rec.Name == own {

@@ -62,6 +62,39 @@ func TestASecondCopyThatIsRecordedAsPendingStaysSo(t *testing.T) {
 	}
 }
 
+func TestAWaitThatRunsOutGivesNoAnswerThatIsNotRecorded(t *testing.T) {
+	stale := cancelOfOld
+	stale.IfVersion = "other"
+	for _, r := range []booking.Request{bookingT14, stale} {
+		g := laptopAfter(t, bookingT14)
+		ticket := g.submit(&Session{Commit: 900}, through(1, r))
+		ticket.needs = Session{} // as if the replica caught up during the wait
+		g.service.LookAgain(ticket)
+		if answer, shown := g.acknowledged(ticket); !answer.Pending || shown.Known {
+			t.Errorf("the answer to a %s is %+v, and the record %+v", r.Op, answer, shown)
+		}
+	}
+}
+
+func TestACancelRecordsOnlyARejection(t *testing.T) {
+	for version, want := range map[string]state.Outcome{"old": state.Applied, "other": state.Rejected} {
+		cancel := cancelOfOld
+		cancel.IfVersion = version
+		for _, before := range []*Session{nil, {}, {Commit: 900}} { // a first copy: none, answered, or pending
+			g := laptopAfter(t, bookingT14)
+			if before != nil {
+				g.submit(before, through(1, cancel))
+			}
+			ticket := g.submit(new(Session), through(1, cancel))
+			answer, shown := g.acknowledged(ticket)
+			plain := g.db.log.Find(ticket.copies[0]).Body == booking.Accepted(through(1, cancel).Body, g.service.Self.Site, nil)
+			if answer.Outcome != want || shown.Known != (want == state.Rejected) || plain == shown.Known {
+				t.Errorf("after %v, the answer is %+v, and the record %+v", before, answer, shown)
+			}
+		}
+	}
+}
+
 // A camp gets results without their requests, so it can't tell a retry from a different write.
 func TestARetryThatMeetsOnlyItsResult(t *testing.T) {
 	for _, seenWaiting := range []bool{false, true} {
