@@ -135,6 +135,13 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A booking from a camp that was dark while the level was raised moved or was lost, untold (P9) | a write that records no answer was taken to know its result. It now counts as `pending` | an independent check, then "a write from level 1" in `booking.TestChanges` | with that test |
 | The result of a write of nearly the largest size was never told (P9) | it had no room to record `pending`, and so passed for a write from level 1 | an independent check, then `TestAWriteWithNoRoomForItsAnswerIsAChange` | with that test |
 | A wait that ran out answered with slots that `keep` did not protect | the write had recorded `pending`, and the answer was looked up after the wait. It is now `pending` too | an independent check, then `TestAWaitThatRunsOutGivesNoAnswerThatIsNotRecorded` | with that test |
+| The retry of an earlier amend undid the session's later one, and the crew might not be told | the retry's fence named all that the session had written by then; see [unanswered copies](unanswered-copies.md#the-retry-of-an-earlier-change) | the independent check, then `TestTheRetryOfAnEarlierAmendDoesNotUndoALaterOne` | with that test |
+| On an overloaded machine, acknowledgements took 1.7 and 2.3 s beside others that took under 0.3 | a write could wait half a second for a replay twice, and now does so once in all. A profile also gave a tenth of the time to `Status`, under the lock, for callers that wanted one number of it | `TestShortRunKeepsThePromises`, at a load of 200 | we could not repeat the failure, so this is the likely cause and not a proved one |
+| Any crew could keep every dormant hold from coming into force, while its camp said "covered" | the primary's own writes had ids that could be worked out and taken first. After a failure to submit one, it also waited for a write that it had never made. The ids are now random | an independent check, then `TestTakingIDsDoesNotPutAHoldOff` and `TestASwitchThatFailedIsTriedAgain` | with those tests |
+| Any crew could have a replica refuse others' writes that had no id (P6) | it took the next ids of the replica's series. A replica that finds one taken now starts a new series | the same check, then `TestAWriteWithoutAnIDGetsOneThatIsFree` | with that test |
+| An urgent write passed the write that had ended a hold or an outage, or added its resource, and was rejected | the test of dependence knew nothing of holds, and was skipped for a divert. The rules themselves now fill the needs on the committed state too | the same check, then `TestAnUrgentWriteQueuesIfItWouldFareWorseAhead` | with that test |
+| A booking was covered by a hold that the camp knew only from a receipt, and was lost to an older one | the commits before the hold were missing. The breach was `same_site`, which stood for [all that had no explanation](holds.md#telling-the-causes-apart) | the same check, then `TestAHoldThatIsKnownOnlyFromAReceiptCoversNothing` and `TestABreachBlamesNobodyWithoutProof` | with those tests |
+| A covered booking that was lost to its own retry at another site blamed `same_site` | the loss [can't be avoided](holds.md#a-retry-at-another-site). Its breach and its change now say `retried` | an independent check under load, then `TestACoverThatIsLostToItsOwnRetrySaysSo` | with that test |
 
 ## Known, and not fixed
 

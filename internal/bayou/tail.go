@@ -146,6 +146,12 @@ func beyond(run []*held, seq uint64) []*held {
 	if len(run) == 0 || run[len(run)-1].Seq <= seq {
 		return nil
 	}
+	if seq < run[0].Seq {
+		return run
+	}
+	if i := seq + 1 - run[0].Seq; i < uint64(len(run)) && run[i].Seq == seq+1 { // few runs have a hole
+		return run[i:]
+	}
 	i, _ := slices.BinarySearchFunc(run, seq+1, func(h *held, seq uint64) int { return cmp.Compare(h.Seq, seq) })
 	return run[i:]
 }
@@ -174,6 +180,11 @@ func (rs runs) upTo(v Vector) runs {
 		rs[i] = run[:len(run)-len(beyond(run, v[run[0].Stream]))]
 	}
 	return slices.DeleteFunc(rs, func(run []*held) bool { return len(run) == 0 })
+}
+
+// pick keeps the runs that it likes the first write of, using them up.
+func (rs runs) pick(likes func(*Write) bool) runs {
+	return slices.DeleteFunc(rs, func(run []*held) bool { return !likes(run[0].Write) })
 }
 
 func (rs runs) tips() Vector {

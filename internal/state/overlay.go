@@ -21,6 +21,7 @@ type Overlay struct {
 	calendars []*ownCalendar
 	used      []resourceNumber // those whose calendars may have something in them
 	ownFleet  fleet            // a copy, which the view uses from the first put on
+	replaced  []*member        // the versions of resources that tentative writes have replaced
 	board     map[key]posting  // the notices of a key, which hide those in the tables
 	fencers   map[authoredRow][]fencer
 	passed    map[uint64]uint64
@@ -78,7 +79,7 @@ func (o *Overlay) Reset() {
 	clear(o.passed)
 	clear(o.reversals)
 	o.steps, o.versions, o.granted, o.used, o.reversals = o.steps[:0], o.versions[:0], o.granted[:0], o.used[:0], o.reversals[:0]
-	o.fencers, o.board, o.taken = nil, nil, takenIndex{}
+	o.fencers, o.board, o.replaced, o.taken = nil, nil, nil, takenIndex{}
 
 	t := o.base
 	o.rows, o.names, o.fleet, o.sum, o.revoked = o, t.names, t.fleet, t.sum, t.revoked
@@ -113,9 +114,9 @@ func (o *Overlay) isOverruled(at Position, id, result string) bool {
 	return c.Decode(result) == nil && slices.ContainsFunc(c.Effects, func(e Effect) bool {
 		if e.Kind == AddFence && len(e.Fence.UpTo) > 0 {
 			place, ok := e.Fence.UpTo[len(e.Fence.UpTo)-1].NextInSession()
-			return ok && e.Fence.Target.Table == BookingTable && o.Fenced(e.Fence.Target, c.By, id, place)
+			return ok && e.Fence.Target.Table == BookingTable && o.FencedBy(e.Fence.Target, c.By, id, place) != nil
 		}
-		return e.Kind == MakeBooking && o.Standing(id).IsCancelledFor(c.By) || e.Kind == SetSlots && o.Fenced(Target{BookingTable, e.Booking}, c.By, id, at)
+		return e.Kind == MakeBooking && o.Standing(id).IsCancelledFor(c.By) || e.Kind == SetSlots && o.FencedBy(Target{BookingTable, e.Booking}, c.By, id, at) != nil
 	})
 }
 
@@ -312,7 +313,11 @@ func (o *Overlay) putMember(m *member) {
 		o.fleet = &o.ownFleet
 	}
 	if old := o.fleet.put(m); old != nil {
-		o.reversals = append(o.reversals, func() { o.fleet.put(old) })
+		before := len(o.replaced)
+		if o.tentative {
+			o.replaced = append(o.replaced, old)
+		}
+		o.onUndo(func() { o.fleet.put(old); o.replaced = o.replaced[:before] })
 	} else {
 		o.reversals = append(o.reversals, o.fleet.removeLast)
 	}
