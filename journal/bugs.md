@@ -150,7 +150,6 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 - **A retry at a second replica can be answered `pending` and get no change afterwards (P9), if its first copy was never seen there, and commits while the second is being saved.**
   The second has recorded an answer by then, which may no longer be given, and a replica that is not a voter can't tell whether the commit is the same write. A read or an event stream gives the result.
 - When one of two outages of a booking ends, the other is listed again, although it was acknowledged. A mark has one hash for them all, and would have to name each.
-- An urgent write takes 14 to 19 s after a cut so short that the connections survive it, where it takes 1.2 s after a longer one.
 - **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7).** [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).

@@ -122,6 +122,8 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 		want := client.Entry{Commit: uint64(4 + i), Position: position, Site: "office", Write: &writes[i], By: by, Result: results[i]}
 		if results[i].Outcome == client.Booked {
 			want.Shown = &client.Shown{Outcome: client.Booked, Slots: results[i].Slots}
+		} else if writes[i].Cancel != nil {
+			want.Shown = &client.Shown{Outcome: client.Rejected, Slots: []client.Slot{}}
 		}
 		same(t, entries[i], want)
 	}

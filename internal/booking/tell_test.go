@@ -314,7 +314,7 @@ func TestAWriteWithNoRoomForItsAnswerIsAChange(t *testing.T) {
 	}
 	must(t, r.Validate())
 	w := s.accept("a:1", r)
-	body, result, _ := s.rules.Offer(s.Tables, w, Reach{})
+	body, result, _ := s.rules.Offer(s.Tables, w, 0)
 	equal(t, "it is accepted as it is, and not answered", body == w.Body && result == "", true)
 	s.commit(t, w)
 	equal(t, "changes", len(s.Changes(state.Filter{Window: state.Window{End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes), 1)
