@@ -43,7 +43,9 @@ func newAbsence(t *testing.T) *absence {
 	for _, id := range []string{"A", "B", "C"} {
 		a.write(t, id, putAt(id, 44, -121))
 	}
-	a.write(t, "old", wanting("A", 0))
+	old := wanting("A", 0)
+	old.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: old.Needs[0].Window}}}
+	a.write(t, "old", old)
 	a.write(t, "hold", holdFor("camp", false, "A", "B"))
 	a.view = a.Fork().Overlay()
 	return a
