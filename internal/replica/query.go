@@ -32,8 +32,8 @@ type Result struct {
 	Reason    string
 	Conflicts []bayou.CSN // different writes that were accepted blind under the same ID
 	Queued    string      // why a write that was to be urgent waits its turn; only in its acknowledgement
-	// Unshown is set in the acknowledgement of a write that has just been recorded as pending. Keep and holds
-	// could not honour its tentative result, so it must stay pending.
+	// Unshown is set in the acknowledgement of a write that has just been accepted with no answer. Keep, holds
+	// and the list of changes could not honour a result that NeedsRecord, so it is pending instead.
 	Unshown bool
 
 	name bayou.Name // of the write that has the ID
