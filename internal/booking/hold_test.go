@@ -43,7 +43,9 @@ func newAbsence(t *testing.T) *absence {
 	for _, id := range []string{"A", "B", "C"} {
 		a.write(t, id, putAt(id, 44, -121))
 	}
-	a.write(t, "old", wanting("A", 0))
+	old := wanting("A", 0)
+	old.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: old.Needs[0].Window}}}
+	a.write(t, "old", old)
 	a.write(t, "hold", holdFor("camp", false, "A", "B"))
 	a.view = a.Fork().Overlay()
 	return a
@@ -186,6 +188,50 @@ func TestABrokenCoverNamesItsCause(t *testing.T) {
 			meanwhile(a)
 			a.returns(want)
 		})
+	}
+}
+
+func TestAHoldThatIsKnownOnlyFromAReceiptCoversNothing(t *testing.T) {
+	a := newAbsence(t)
+	a.atOffice("missing", wanting("C", 100), "booked C")
+	put := holdFor("camp", true, "C")
+	put.Hold.ID = "second"
+	w := &bayou.Write{Name: next(a, 7), ID: "second", Body: put.Encode()}
+	e, _ := a.commit(t, w)
+	equal(t, "the receipt is shown", a.view.ApplyEarly(uint64(a.commits), 7, w.Seq, w.ID, e.result), true)
+	a.blind("blind", wanting("C", 100), "booked C")
+	a.returns("rejected")
+}
+
+func TestABreachBlamesNobodyWithoutProof(t *testing.T) {
+	a := newAbsence(t)
+	a.blind("away", amending("old", wanting("B", 0)), "booked B, covered")
+	a.blind("in its place", wanting("A", 0), "booked A, covered")
+	a.blind("made", wanting("B", 500), "booked B, covered")
+	a.blind("amended", amending("made", wanting("B", 600)), "booked B, covered")
+	a.atOffice("rival", wanting("B", 0), "booked B")
+	a.atOffice("rival:2", wanting("B", 500), "booked B")
+	a.engage(true)
+	a.returns("rejected, gap", "rejected, unfounded", "rejected, gap", "rejected, unfounded")
+}
+
+// The copy at the office is final before anybody there knows of the covered one. journal/holds.md says why it must be.
+func TestACoverThatIsLostToItsOwnRetrySaysSo(t *testing.T) {
+	for _, shown := range []Shown{{Known: true}, {Pending: true}} {
+		a, r := newAbsence(t), wanting("A", 100)
+		a.blind("twice", r, "booked A, covered")
+		a.engage(true)
+		r.Shown = shown
+		a.atOffice("twice", r, "rejected")
+		covered := a.backlog[0]
+		a.commits++
+		e := entry{covered, a.rules.Repeat(a.Tables, covered, true)}
+		e.applyTo(t, a.Tables, a.commits)
+		equal(t, "the covered copy's result", brief(decoded(t, e.result)), "duplicate, retried")
+		changes := a.Changes(state.Filter{Window: state.Window{End: 1000}}, 0, state.Cursor{}, 10).Changes
+		if len(changes) != 1 || changes[0].Kind != state.Lost || changes[0].Cause != state.CauseRetried {
+			t.Errorf("after a copy that was shown %+v, the changes are %+v", shown, changes)
+		}
 	}
 }
 

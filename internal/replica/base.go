@@ -13,6 +13,7 @@ import (
 	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/store"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -56,7 +57,8 @@ func (a *archivist) conclude() {
 	if a.wholeAt == 0 {
 		a.wholeAt = a.Now()
 	}
-	a.out.StartAgain = a.Now()-a.wholeAt >= adoptAfter || a.db.head() < a.History.Bases().Newest().Commit
+	due := a.Now()-a.wholeAt >= adoptAfter || a.db.head() < a.History.Bases().Newest().Commit
+	a.out.StartAgain = due && a.db.flush.tail.saved >= a.db.flush.tail.wanted // or a write that is being saved would be dropped
 }
 
 // makeBase runs alongside Step.
@@ -145,12 +147,18 @@ func (a *archivist) offerTo(l *Link) wire.Base {
 	return base
 }
 
-// wishOf returns what to ask of the source.
-func (a *archivist) wishOf(source *Link) wire.BaseWish {
-	if id := source.session.Offered(); !a.isVoter() && id.Commit > a.History.Bases().Newest().Commit {
-		return wire.BaseWish{Base: id, From: a.History.Bases().Held(id)}
+// wishOf returns what to ask on a link. A base comes from the source. A cut-off camp has none, and
+// its views agree only if all start from the same base, so the first neighbour that has one gives it.
+func (a *archivist) wishOf(l *Link, source *topology.Peer, links *links) wire.BaseWish {
+	gives := func(l *Link) bool {
+		fit := l.peer == source || source == nil && !l.peer.Far() && a.db.space == Plenty
+		return fit && l.session.Offered().Commit > a.History.Bases().Newest().Commit
 	}
-	return wire.BaseWish{}
+	if a.isVoter() || !gives(l) || l != links.find(gives) {
+		return wire.BaseWish{}
+	}
+	id := l.session.Offered()
+	return wire.BaseWish{Base: id, From: a.History.Bases().Held(id)}
 }
 
 // receive believes a part as it would a block with the same signer, and reports whether it was new.

@@ -54,7 +54,6 @@ type Config struct {
 	Mark     FolderMark    // as its shell last kept it
 
 	FirstLevel      release.Level // at which the cluster began; zero for the highest
-	DownlinkKbit    uint32        // of its site; zero if unknown
 	CheckpointEvery bayou.CSN     // commits between checkpoints; zero for the default
 	ReceiptLag      bayou.CSN     // commits that a site must lack to be sent receipts; zero for the default
 
@@ -270,6 +269,8 @@ func (r *Replica) switchHolds() {
 	for _, write := range r.steward.tick(r.voter.voting() && r.voter.primary != nil) {
 		if _, err := r.service.Submit(new(Session), []Submission{write}); err != nil {
 			r.Log.Error("a hold could not be switched", "err", err)
+		} else {
+			r.steward.made()
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (r *Replica) wakeLinks(now time.Duration) {
 
 func (r *Replica) send(l *Link, sent bayou.CSN) {
 	pace, out := l.kind.Pace(), &r.out.Send
-	*out = Sending{Silence: pace.Silence, Far: l.peer.Far(), PeerKbit: l.peerKbit}
+	*out = Sending{Silence: pace.Silence, Far: l.peer.Far()}
 	if l.session.Overflowed() && !l.closed {
 		r.hangUp(l)
 	}
@@ -68,9 +68,7 @@ func (r *Replica) termsFor(l *Link, now time.Duration) antientropy.Terms {
 	}
 	t.Status = wire.Status{Commit: head, Ready: r.start.ready, Full: r.db.space != Plenty}
 	t.Base = r.archivist.offerTo(l)
-	if t.Status.Base = t.Base.BaseID; p == r.router.Source() {
-		t.Status.Wish = r.archivist.wishOf(l)
-	}
+	t.Status.Base, t.Status.Wish = t.Base.BaseID, r.archivist.wishOf(l, r.router.Source(), r.links)
 	t.Status.Absence = r.steward.absence()
 	r.router.Describe(&t.Status, p, r.voter.seated())
 	if h := r.horizon(); h > head {
