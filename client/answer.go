@@ -256,3 +256,6 @@ type Link struct {
 	Sent        uint64 `json:"sent" doc:"Bytes."`
 	Received    uint64 `json:"received" doc:"Bytes."`
 }
+
+// Malformed is the cause for a write that no honest replica would have accepted.
+const Malformed Cause = "malformed"

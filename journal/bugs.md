@@ -138,6 +138,8 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | An urgent write passed the write that had ended a hold or an outage, or added its resource, and was rejected | the test of dependence knew nothing of holds, and was skipped for a divert. The rules themselves now fill the needs on the committed state too | the same check, then `TestAnUrgentWriteQueuesIfItWouldFareWorseAhead` | with that test |
 | A booking was covered by a hold that the camp knew only from a receipt, and was lost to an older one | the commits before the hold were missing. The breach was `same_site`, which stood for [all that had no explanation](holds.md#telling-the-causes-apart) | the same check, then `TestAHoldThatIsKnownOnlyFromAReceiptCoversNothing` and `TestABreachBlamesNobodyWithoutProof` | with those tests |
 | A covered booking that was lost to its own retry at another site blamed `same_site` | the loss [can't be avoided](holds.md#a-retry-at-another-site). Its breach and its change now say `retried` | an independent check under load, then `TestACoverThatIsLostToItsOwnRetrySaysSo` | with that test |
+| A session's own committed write was missing from its view at a returning camp (P5) | a receipt's hold named a resource that the camp lacked, and that effect was skipped; or it amended a booking that the camp lacked, which then read as 404 and as the amender's. A receipt is now shown whole, with stand-ins, or not at all, and a read of such a booking waits for the log | the independent check, then `TestAnEarlyHoldMayNameAResourceThatIsNotKnownYet` and `TestABookingKnownOnlyFromAReceiptIsNotDenied` | with those tests |
+| One malformed write from a stolen laptop stopped every later audit | the audit held each write to what a replica asks of its clients, though the log may have worse. It now leaves that to the rules, and `/v1/log` shows no malformed body | the independent check, then `TestAThiefsWriteDoesNotEndTheAudit` | with that test |
 
 ## Known, and not fixed
 

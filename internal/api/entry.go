@@ -12,7 +12,7 @@ import (
 	"emberline/internal/state"
 )
 
-// entryOf spells out a committed write. A body that this release can't read is left out.
+// entryOf spells out a committed write. A body that is malformed, or that this release can't read, is left out.
 func entryOf(r *replica.Record, withBody bool) client.Entry {
 	e := client.Entry{Commit: uint64(r.Commit), Position: positionOf(r.Name), Result: resultOf(&r.Result)}
 	if request := r.Request; withBody && request != nil {
@@ -79,7 +79,7 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 	if err != nil {
 		return booking.Request{}, err
 	}
-	r, p := requestOf(e.Write, author)
+	r, p := translate(e.Write, author) // what is wrong with it is for the rules to say
 	if p != nil {
 		return *r, p
 	}

@@ -37,16 +37,35 @@ func (s *Server) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	var answer client.Booking
 	var found bool
-	if err := s.read(c, func(view state.Reader) { answer, found = bookingOf(view, id) }); err != nil {
+	var amended bayou.CSN // by a receipt, if that is all that the view knows of the booking
+	err := s.read(c, func(view state.Reader) {
+		if answer, found = bookingOf(view, id); found && !view.Standing(id).Taken {
+			last, _ := view.Lookup(answer.Version)
+			amended = bayou.CSN(last.Commit)
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	if !found {
 		return nil, notFound("booking", id)
 	}
 
-	// The words stay with the result that made the booking: no rule reads them.
 	ctx, cancel := c.patience()
 	defer cancel()
+	if amended != 0 && c.query.staleOK {
+		c.stale = true
+		return &answer, nil
+	} else if amended != 0 {
+		if err := s.Node.Read(ctx, &replica.Session{Commit: amended}, replica.Committed, func(state.Reader) {}); isBehind(err) {
+			return nil, &replica.BehindError{Missing: "the commit that made this booking, and has only a later amend of it"}
+		} else if err != nil {
+			return nil, err
+		}
+		return s.getBooking(c)
+	}
+
+	// The words stay with the result that made the booking: no rule reads them.
 	made, err := s.record(ctx, c, id)
 	if errors.Is(err, replica.ErrUnknown) {
 		return nil, notFound("booking", id)

@@ -17,6 +17,14 @@ const timeRemedy = "give an RFC 3339 time in whole minutes, as in 2027-08-03T14:
 // requestOf checks a write and puts it in the terms of the booking rules. It refuses
 // what those terms can't express, and leaves the rest to Request.Validate.
 func requestOf(w *client.Write, by state.Author) (*booking.Request, *client.Problem) {
+	r, p := translate(w, by)
+	if p != nil {
+		return r, p
+	}
+	return r, fieldProblem(r.Validate())
+}
+
+func translate(w *client.Write, by state.Author) (*booking.Request, *client.Problem) {
 	var r booking.Request
 	var p *client.Problem
 	operations := 0
@@ -93,7 +101,7 @@ func requestOf(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 	if r.By, r.WriteNote = by, w.Note; release.Next {
 		r.AsProbe()
 	}
-	return &r, fieldProblem(r.Validate())
+	return &r, nil
 }
 
 // is reports whether a flag was given, with this value.

@@ -38,7 +38,7 @@ func (c *checker) next(e client.Entry, report *Report) error {
 		return err
 	}
 	switch {
-	case e.Write == nil && c.tables != nil && (e.Result.Cause == client.AboveLevel || isCopy(e.Result)):
+	case e.Write == nil && c.tables != nil && (e.Result.Cause == client.AboveLevel || e.Result.Cause == client.Malformed || isCopy(e.Result)):
 		// A voter shows no body that it can't read. The state is still known, since such a write changed nothing.
 		report.Truncated++
 		return c.pass(e)

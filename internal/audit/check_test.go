@@ -62,3 +62,30 @@ func TestWhatEachKindOfCheckCatches(t *testing.T) {
 		}
 	}
 }
+
+func TestAThiefsWriteDoesNotEndTheAudit(t *testing.T) {
+	for name, spoil := range map[string]func(e *client.Entry){
+		"malformed": func(e *client.Entry) {
+			e.Write.Cancel.Booking, e.Result.Outcome, e.Result.Cause = "a\x01", client.Rejected, client.Malformed
+		},
+		"malformed, and so not shown": func(e *client.Entry) {
+			e.Write, e.Result.Outcome, e.Result.Cause = nil, client.Rejected, client.Malformed
+		},
+		"a condition that doesn't compile": func(e *client.Entry) {
+			need := clash()[2].Write.Book.Needs[0]
+			need.Else = []client.Fallback{{Kind: "tender", WithinKM: 5, Where: "(("}}
+			e.Write, e.Result.Outcome, e.Result.Cause = &client.Write{ID: e.Write.ID, Book: &client.Book{Needs: []client.Need{need}}}, client.Rejected, "held"
+		},
+	} {
+		log, check := clash(), newChecker()
+		spoil(&log[5])
+		for _, e := range log {
+			if err := check.next(e, new(Report)); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+		if check.tables == nil {
+			t.Errorf("%s: later writes would not be executed", name)
+		}
+	}
+}

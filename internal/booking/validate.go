@@ -108,6 +108,10 @@ func ValidateID(id string) error {
 	return nil
 }
 
+// WellFormed reports whether the rules will judge r. It is weaker than Validate, which an honest replica asks
+// of its clients: a thief's write may have a condition that doesn't compile, and still take effect.
+func (r *Request) WellFormed() bool { return r.checkForm() == nil }
+
 func (r *Request) checkForm() *FieldError {
 	var e *FieldError
 	if op := operations[r.Op].operation; op != nil {

@@ -45,7 +45,7 @@ type Record struct {
 	Name    bayou.Name
 	By      string
 	Effects []state.Effect
-	Request *booking.Request // nil unless its body is here, and this release can read it
+	Request *booking.Request // nil unless its body is here, is well formed, and this release can read it
 
 	kept   bayou.Request
 	result string
@@ -253,7 +253,7 @@ func describe(reader state.Reader, c bayou.CSN, e bayou.Entry, kept bayou.Reques
 		return Record{}, fmt.Errorf("%w: write %q: %w", store.ErrDamaged, e.ID, err)
 	}
 	request := new(booking.Request)
-	if request.Decode(kept.Body) != nil || booking.LevelOf(kept.Body) > release.LevelMax {
+	if request.Decode(kept.Body) != nil || !request.WellFormed() || booking.LevelOf(kept.Body) > release.LevelMax {
 		request = nil
 	}
 	return Record{

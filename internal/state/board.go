@@ -264,10 +264,10 @@ func (v *view) dropNotice(c *change, id string) {
 // slots are about to be replaced, which is the last moment at which the old ones are known.
 func (v *view) tellOwner(c *change, id string, released []grant) {
 	i := slices.IndexFunc(c.Effects, func(e Effect) bool { return e.Kind == TellOwner && e.Booking == id })
-	if i < 0 {
+	r := v.rows.record(c.booking)
+	if i < 0 || r.owner == anybody && !r.is(known) { // a stand-in, whose owner only the log will say
 		return
 	}
-	r := v.rows.record(c.booking)
 	p, found := v.findNotice(c.booking, v.names.owners.name(r.owner))
 	if !found && r.version != 0 {
 		p.learnt = key(r.version - 1)

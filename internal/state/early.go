@@ -12,7 +12,7 @@ import (
 // state gives way: an older booking loses the slots that it overlaps, and a resource or a booking
 // that is not known yet gets a stand-in.
 //
-// ApplyEarly reports false, and the step is empty, if the result says too little to be shown. That is
+// ApplyEarly reports false, and the step is empty, if the result can't be shown whole. That is
 // so for a later copy of a request whose first copy is among the missing commits.
 func (o *Overlay) ApplyEarly(commit, stream, seq uint64, id, result string) bool {
 	c := &o.change
@@ -36,9 +36,20 @@ func (o *Overlay) ApplyEarly(commit, stream, seq uint64, id, result string) bool
 		o.setRecord(c.key, first)
 	}
 	for i := range c.Effects {
-		// Only an effect on a hold or a window that is not known yet can still fail. It must wait for the log.
-		if e := &c.Effects[i]; errors.Join(o.giveWay(c, e), o.check(c, e)) == nil {
+		switch e := &c.Effects[i]; {
+		case (e.Kind == SwitchHold || e.Kind == YieldHold) && o.holds.get(e.Of) == nil:
+			// The hold is not shown, so nothing false is shown of it.
+		case e.Kind == CloseWindow && o.windows.get(e.Of) == nil:
+			// The write that opened it may be among the tentative ones, and must not open it again.
+			if k := o.names.ids.intern(e.Of); !o.record(k).is(known) {
+				o.setRecord(k, record{bits: cancelled})
+			}
+		case errors.Join(o.giveWay(c, e), o.check(c, e)) == nil:
 			o.carryOut(c, e)
+		default:
+			o.Undo(len(o.steps) - 1)
+			o.beginStep(stream)
+			return false
 		}
 	}
 	return true
@@ -47,10 +58,11 @@ func (o *Overlay) ApplyEarly(commit, stream, seq uint64, id, result string) bool
 // giveWay resolves an effect, and changes the state so that it fits.
 func (o *Overlay) giveWay(c *change, e *Effect) error {
 	for _, s := range e.Slots {
-		if _, ok := o.fleet.numbers[s.Resource]; !ok && o.HasRoomFor(s.Resource) {
-			standIn := newMember(&Resource{ID: s.Resource, InService: true}, &member{}, o.names.tagLists)
-			standIn.tentative = true
-			o.putMember(standIn)
+		o.standInFor(s.Resource)
+	}
+	if e.Kind == PutHold {
+		for _, id := range e.Hold.Resources {
+			o.standInFor(id)
 		}
 	}
 	if err := o.findResources(c, e); err != nil {
@@ -67,7 +79,10 @@ func (o *Overlay) giveWay(c *change, e *Effect) error {
 		return nil
 	}
 	if r := o.record(c.booking); r.bits&(known|active) == 0 { // at most, a cancel of another's has come ahead
-		o.setRecord(c.booking, record{bits: active, owner: o.names.owners.intern(c.By)})
+		o.setRecord(c.booking, record{bits: active, owner: o.ownerOf(c)})
+	} else if !r.is(active) && e.Kind == SetSlots { // a copy that was executed in the place of its receipt came out otherwise
+		r.bits = r.bits&^cancelled | active
+		o.setRecord(c.booking, r)
 	}
 	for _, g := range c.grants {
 		for older := o.claimant(g.resource, g.Window, c.booking); older != noKey; older = o.claimant(g.resource, g.Window, c.booking) {
@@ -75,6 +90,22 @@ func (o *Overlay) giveWay(c *change, e *Effect) error {
 		}
 	}
 	return nil
+}
+
+func (o *Overlay) standInFor(resource string) {
+	if _, ok := o.fleet.numbers[resource]; !ok && o.HasRoomFor(resource) {
+		standIn := newMember(&Resource{ID: resource, InService: true}, &member{}, o.names.tagLists)
+		standIn.tentative = true
+		o.putMember(standIn)
+	}
+}
+
+// ownerOf returns the owner of the booking that c amends. A result doesn't name it, but says if it is not the author.
+func (o *Overlay) ownerOf(c *change) owner {
+	if slices.ContainsFunc(c.Effects, func(e Effect) bool { return e.Kind == TellOwner }) {
+		return anybody
+	}
+	return o.names.owners.intern(c.By)
 }
 
 // hide takes from a booking the slots that overlap g. Some missing commit has moved or ended that
@@ -105,6 +136,9 @@ func (o *Overlay) takeStandIn(c *change, first record) bool {
 	}
 	r, slots := v.record, slices.Clone(o.grantedTo(v))
 	r.order, r.bits = first.order, r.bits|first.bits
+	if i := slices.IndexFunc(c.Effects, func(e Effect) bool { return e.Kind == MakeBooking }); i >= 0 && r.owner == anybody {
+		r.owner = o.names.owners.label(Labels{c.By, c.Effects[i].Crew, c.Effects[i].Incident})
+	}
 	o.removeClaims(v)
 	o.setRecord(c.key, r)
 	o.setBooking(c.key, r, nil, slots)

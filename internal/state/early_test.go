@@ -94,3 +94,44 @@ func TestReapplyDoesNotUndoASessionsLaterAmend(t *testing.T) {
 	equal(t, "fits", o.Reapply(4, 1, "fourth", resultOf(amend(300), numbered(3))), false)
 	equal(t, "fits", o.Reapply(4, 1, "sixth", resultOf(amend(300), numbered(5))), true)
 }
+
+func TestAnEarlyHoldMayNameAResourceThatIsNotKnownYet(t *testing.T) {
+	o := withOneBooking(t)
+	hold := func(resources ...string) string {
+		return resultOf(Effect{Kind: PutHold, Hold: &HoldTerms{ID: "ridge", Site: "camp", Resources: resources, Window: Window{0, 60}}})
+	}
+	o.ApplyEarly(80, 2, 1, "d:1", hold("T"))
+	equal(t, "applied", o.ApplyEarly(90, 2, 2, "d:2", hold("U", "NEW")), true)
+	equal(t, "the hold", o.Hold("ridge").Resources, []string{"U", "NEW"})
+	equal(t, "the fleet", len(o.Resources("", 9)), 2)
+}
+
+func TestAnEarlyResultIsShownWholeOrNotAtAll(t *testing.T) {
+	o := withOneBooking(t)
+	before := o.Sum()
+	equal(t, "applied", o.ApplyEarly(90, 2, 1, "e:1", resultOf(put("V"), book(slotOf("T", 100), slotOf("T", 100)))), false)
+	_, known := o.Lookup("e:1")
+	equal(t, "the state", []any{known, o.Sum(), len(o.steps)}, []any{false, before, 1})
+}
+
+func TestAnEarlyAmendOfAnothersBookingDoesNotMakeItTheAuthors(t *testing.T) {
+	o := withOneBooking(t)
+	amend := Result{Outcome: Booked, By: "desk", Effects: []Effect{
+		{Kind: SetSlots, Booking: "h:1", Slots: []Slot{slotOf("T", 600)}}, {Kind: TellOwner, Booking: "h:1", Change: Amended},
+	}}
+	o.ApplyEarly(90, 2, 1, "d:1", amend.Encode())
+	b, _ := o.Booking("h:1")
+	equal(t, "owner and changes", []any{b.By, len(o.Changes(Filter{Window: Window{0, 900}}, 0, Cursor{}, 9).Changes)}, []any{"", 0})
+
+	made := Result{Outcome: Booked, By: "h7", Effects: []Effect{book(slotOf("U", 300))}}
+	o.Apply(3, 1, "h:1", made.Encode())
+	b, _ = o.Booking("h:1")
+	equal(t, "owner", b.By, "h7")
+}
+
+func TestAWindowThatAnEarlyResultHasClosedIsNotOpenedAgain(t *testing.T) {
+	o := withOneBooking(t)
+	o.ApplyEarly(90, 2, 1, "d:2", resultOf(Effect{Kind: CloseWindow, Of: "d:1"}))
+	equal(t, "fits", o.Reapply(3, 1, "d:1", resultOf(Effect{Kind: OpenWindow, Slots: []Slot{slotOf("T", 600)}})), false)
+	equal(t, "cancelled", o.Standing("d:1").IsCancelledFor("desk"), true)
+}

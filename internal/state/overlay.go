@@ -116,7 +116,7 @@ func (o *Overlay) isOverruled(at Position, id, result string) bool {
 			place, ok := e.Fence.UpTo[len(e.Fence.UpTo)-1].NextInSession()
 			return ok && e.Fence.Target.Table == BookingTable && o.FencedBy(e.Fence.Target, c.By, id, place) != nil
 		}
-		return e.Kind == MakeBooking && o.Standing(id).IsCancelledFor(c.By) || e.Kind == SetSlots && o.FencedBy(Target{BookingTable, e.Booking}, c.By, id, at) != nil
+		return (e.Kind == MakeBooking || e.Kind == OpenWindow) && o.Standing(id).IsCancelledFor(c.By) || e.Kind == SetSlots && o.FencedBy(Target{BookingTable, e.Booking}, c.By, id, at) != nil
 	})
 }
 
