@@ -152,3 +152,23 @@ func TestEventsResumeAtAnotherReplica(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestAnAnswerThatShowsNothingLeavesTheSession(t *testing.T) {
+	for _, c := range []struct {
+		status       int
+		field, after string
+	}{{503, "", "ours"}, {400, "tags", "ours"}, {404, "path", "ours"}, {404, "id", "theirs"}, {200, "", "theirs"}} {
+		url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(client.SessionHeader, "theirs")
+			w.WriteHeader(c.status)
+			fmt.Fprintf(w, `{"field": %q}`, c.field)
+		})
+		crew := client.New(client.Config{URLs: []string{url}, Session: "ours", Attempts: 1})
+		if _, _ = crew.Status(t.Context()); c.status == 200 && crew.Session() != "ours" {
+			t.Errorf("the status left the session %q", crew.Session())
+		}
+		if _, _ = crew.Booking(t.Context(), "a:1"); crew.Session() != c.after {
+			t.Errorf("%+v left the session %q", c, crew.Session())
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -182,13 +183,14 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 		c.onStale()
 	}
 	if resp.StatusCode == http.StatusOK {
-		c.session.advance(sent, resp.Header.Get(SessionHeader))
+		if r.method != http.MethodGet || !slices.Contains(sessionless, r.path) {
+			c.session.advance(sent, resp.Header.Get(SessionHeader))
+		}
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()
 	problem := readProblem(resp)
-	// A replica of another cluster can't read our tokens, and must not replace them.
-	if resp.StatusCode != http.StatusUnauthorized && problem.Field != SessionHeader {
+	if !showsNothing(r.method, problem) {
 		c.session.advance(sent, resp.Header.Get(SessionHeader))
 	}
 	return nil, problem

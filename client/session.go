@@ -1,6 +1,7 @@
 package client
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -48,3 +49,14 @@ func (s *session) advance(sent []string, answer string) {
 }
 
 func joinTokens(tokens []string) string { return strings.Join(tokens, ",") }
+
+// An answer that shows nothing of a view and stores nothing doesn't replace the tokens. A replica of another cluster
+// can't read them. Release 0.1.0 hands back a token that asks for the log where ours needs only results ahead of it.
+
+// sessionless are the routes whose reads show no view.
+var sessionless = []string{"/v1/status", "/v1/replicas", "/v1/keys", "/v1/voters", "/v1/upgrade", "/v1/carry", "/v1/backup"}
+
+func showsNothing(method string, p *Problem) bool {
+	return p.Status == http.StatusBadRequest || p.Status == http.StatusUnauthorized || p.Field == "path" ||
+		p.Status == http.StatusServiceUnavailable && method == http.MethodGet
+}

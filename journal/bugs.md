@@ -140,6 +140,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A covered booking that was lost to its own retry at another site blamed `same_site` | the loss [can't be avoided](holds.md#a-retry-at-another-site). Its breach and its change now say `retried` | an independent check under load, then `TestACoverThatIsLostToItsOwnRetrySaysSo` | with that test |
 | A session's own committed write was missing from its view at a returning camp (P5) | a receipt's hold named a resource that the camp lacked, and that effect was skipped; or it amended a booking that the camp lacked, which then read as 404 and as the amender's. A receipt is now shown whole, with stand-ins, or not at all, and a read of such a booking waits for the log | the independent check, then `TestAnEarlyHoldMayNameAResourceThatIsNotKnownYet` and `TestABookingKnownOnlyFromAReceiptIsNotDenied` | with those tests |
 | One malformed write from a stolen laptop stopped every later audit | the audit held each write to what a replica asks of its clients, though the log may have worse. It now leaves that to the rules, and `/v1/log` shows no malformed body | the independent check, then `TestAThiefsWriteDoesNotEndTheAudit` | with that test |
+| One request at a laptop of release 0.1.0 locked a session out of a returning camp | that release drops the part of a token that says which results came ahead of the log. The clients now keep their own token when an answer shows nothing | the independent check, then `TestAnAnswerThatShowsNothingLeavesTheSession` and its twins in TypeScript and Python | with those tests |
 
 ## Known, and not fixed
 
@@ -148,6 +149,10 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 - **A retry at a second replica can be answered `pending` and get no change afterwards (P9), if its first copy was never seen there, and commits while the second is being saved.**
   The second has recorded an answer by then, which may no longer be given, and a replica that is not a voter can't tell whether the commit is the same write. A read or an event stream gives the result.
 - **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7).** [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
+- A write or a `stale=ok` read at a laptop of release 0.1.0 [still makes a session that has seen a receipt wait for the log](../docs/upgrades.md#before-the-level-is-raised). The token that comes back
+  is the same as that of a session which has really seen the log up to there, so no replica may ask less of it.
+- A `move` supersedes the whole of an earlier `put_resource` of its session, and so a change of service in it. The put could be applied at the present position, if a move's fence guarded only the position.
+  But the API promises `superseded` for a write that would overwrite the same fields, and release 0.1.0 would take such a result for that of a different write.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.

@@ -28,6 +28,7 @@ func (c *auditCmd) Run(ctx context.Context, h home) error {
 		err = c.print(report,
 			[]string{fmt.Sprint(report.Commits), "commits at " + status.Replica},
 			[]string{fmt.Sprint(report.Executed), "executed again, and gave the recorded result"},
+			[]string{fmt.Sprint(report.Unreadable), "malformed or of a later release, and rightly changed nothing"},
 			[]string{fmt.Sprint(report.Fitted), "not executed; the result is one that the write asked for"},
 			[]string{fmt.Sprint(report.Truncated), "truncated; only the order and the ids were checked"})
 		switch {
@@ -35,7 +36,7 @@ func (c *auditCmd) Run(ctx context.Context, h home) error {
 			return exitError{exitMismatch, errors.New(report.Mismatch)}
 		case !report.Complete():
 			return exitError{exitPartial, errors.New("no fault was found, but the audit is partial: the state can't be rebuilt " +
-				"without the writes, which only voters keep; audit a voter whose --keep-log covers the whole log, and whose release can read every write")}
+				"without the writes, which only voters keep; audit a voter whose --keep-log covers the whole log")}
 		}
 		return err
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -36,8 +37,22 @@ func (c *bookCmd) Run(ctx context.Context, h home) error {
 		}
 		book := &client.Book{Needs: needs, Crew: c.Crew, Incident: c.Incident, Note: c.Note, Divert: c.Divert}
 		book.Keep, book.HoldFirst = c.wishes()
+		defer warnOfUnknown(ctx, d, c.Divert) // afterwards, so that it delays no booking
 		return c.submit(ctx, d, client.Write{Book: book})
 	})
+}
+
+// warnOfUnknown only warns, because a replica that is cut off may lack what the dispatcher has heard of by radio.
+func warnOfUnknown(ctx context.Context, d *desk, diverted []string) {
+	for _, id := range diverted {
+		if _, err := d.Booking(ctx, id, client.Timeout(0)); !absent(err) {
+			continue
+		}
+		holds, err := client.Collect(d.Holds(ctx, "", client.Timeout(0)))
+		if (err == nil || absent(err)) && !slices.ContainsFunc(holds, func(h client.Hold) bool { return h.ID == id }) {
+			fmt.Fprintf(os.Stderr, "emberline: warning: --divert: this replica knows no booking or hold %q\n", id)
+		}
+	}
 }
 
 // needArgs say what a booking needs.

@@ -22,12 +22,14 @@ import (
 
 const pageSize = 10_000
 
-// A Report says how each commit was checked. The three counts add up to Commits, unless a
+// A Report says how each commit was checked. The four counts add up to Commits, unless a
 // Mismatch ended the audit.
 type Report struct {
 	Commits uint64 `json:"commits"`
 	// Executed writes gave their recorded results when they were run again.
 	Executed uint64 `json:"executed"`
+	// Unreadable writes changed nothing, which is all that the rules allow such a write.
+	Unreadable uint64 `json:"unreadable"`
 	// Fitted writes have results that they could have had in some state.
 	Fitted uint64 `json:"fitted"`
 	// Truncated writes are gone. Their results are in order, and their ids took effect once.
@@ -35,8 +37,8 @@ type Report struct {
 	Mismatch  string `json:"mismatch,omitzero"`
 }
 
-// Complete reports whether every commit was executed again.
-func (r Report) Complete() bool { return r.Executed == r.Commits }
+// Complete reports whether every commit that can be was executed again.
+func (r Report) Complete() bool { return r.Executed+r.Unreadable == r.Commits }
 
 // Run audits a replica's log up to a commit, and calls step after each entry. An error means
 // that the log couldn't be read; what is wrong with it is in the report.

@@ -40,7 +40,7 @@ func (c *checker) next(e client.Entry, report *Report) error {
 	switch {
 	case e.Write == nil && c.tables != nil && (e.Result.Cause == client.AboveLevel || e.Result.Cause == client.Malformed || isCopy(e.Result)):
 		// A voter shows no body that it can't read. The state is still known, since such a write changed nothing.
-		report.Truncated++
+		report.Unreadable++
 		return c.pass(e)
 	case e.Write == nil:
 		c.tables = nil

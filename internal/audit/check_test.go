@@ -77,15 +77,15 @@ func TestAThiefsWriteDoesNotEndTheAudit(t *testing.T) {
 			e.Write, e.Result.Outcome, e.Result.Cause = &client.Write{ID: e.Write.ID, Book: &client.Book{Needs: []client.Need{need}}}, client.Rejected, "held"
 		},
 	} {
-		log, check := clash(), newChecker()
+		log, check, report := clash(), newChecker(), Report{Commits: 6}
 		spoil(&log[5])
 		for _, e := range log {
-			if err := check.next(e, new(Report)); err != nil {
+			if err := check.next(e, &report); err != nil {
 				t.Errorf("%s: %v", name, err)
 			}
 		}
-		if check.tables == nil {
-			t.Errorf("%s: later writes would not be executed", name)
+		if !report.Complete() {
+			t.Errorf("%s: the audit is partial: %+v", name, report)
 		}
 	}
 }

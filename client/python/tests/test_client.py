@@ -1,5 +1,6 @@
 """These script the answers that a real cluster seldom gives. internal/lab/clients runs the client against one."""
 
+import contextlib
 import json
 import threading
 import unittest
@@ -55,13 +56,24 @@ class ClientTest(unittest.TestCase):
         client, seen = scripted(answer, session="s0")
         with ThreadPoolExecutor(2) as pool:
             list(pool.map(client.submit, [CANCEL, CANCEL]))
-        client.status()
+        client.booking("a:1")
         self.assertEqual((sorted(seen[2].headers[SESSION].split(",")), client.session), (["s1", "s2"], "s3"))
 
     def test_another_cluster_does_not_replace_the_session(self):
         client, _ = scripted(lambda *_: httpx.Response(401, json={}, headers={SESSION: "foreign"}), session="ours")
         self.assertRaises(Failure, client.booking, "a:1")
         self.assertEqual(client.session, "ours")
+
+    def test_an_answer_that_shows_nothing_leaves_the_session(self):
+        for status, field, after in (503, "", "ours"), (400, "tags", "ours"), (404, "path", "ours"), (404, "id", "theirs"), (200, "", "theirs"):
+            body = {"field": field, "detail": "no"}
+            client, _ = scripted(lambda *_: httpx.Response(status, json=body, headers={SESSION: "theirs"}), session="ours", attempts=1)
+            with contextlib.suppress(Failure):
+                client.status()
+            self.assertEqual(client.session, "ours")
+            with contextlib.suppress(Failure):
+                client.booking("a:1")
+            self.assertEqual(client.session, after)
 
     def test_a_stale_answer_is_asked_for_and_told_of(self):
         client, seen = scripted(lambda *_: httpx.Response(200, json={}, headers={"Emberline-Stale": "true"}))

@@ -175,8 +175,10 @@ export class Transport {
     const response = await fetch(url, { method: body === undefined ? "GET" : "POST", headers, body, signal });
 
     const problem = response.status === 200 ? undefined : await readProblem(response);
-    // A replica of another cluster can't read our tokens, and must not replace them.
-    if (response.status !== 401 && problem?.field !== SESSION_HEADER) this.session.advance(sent, response.headers.get(SESSION_HEADER));
+    // An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster
+    // can't read them, and release 0.1.0 hands back one that asks for the log where ours needs only results ahead of it.
+    const refused = [400, 401].includes(response.status) || problem?.field === "path" || (response.status === 503 && body === undefined);
+    if (!refused && request.path !== "/v1/status") this.session.advance(sent, response.headers.get(SESSION_HEADER));
     if (response.headers.get("Emberline-Stale") === "true") onStale?.();
     if (problem) throw new Failure(problem);
     return response;

@@ -39,7 +39,7 @@ test("a refusal is not retried, and a failure has the writes to send again", asy
 test("overlapping writes all stay in the session, and the header stays bounded", async () => {
   const { client, seen } = scripted((_, n) => json({}, `s${n}`), { session: "s0" });
   await Promise.all([client.submit(cancel), client.submit(cancel)]);
-  await client.status();
+  await client.booking("a:1");
   assert.deepEqual([seen[2].headers["Emberline-Session"], client.session], ["s1,s2", "s3"]);
   await Promise.all(Array.from({ length: 2000 }, () => client.submit(cancel)));
   assert.ok(client.session.split(",").length <= 256);
@@ -49,6 +49,16 @@ test("another cluster does not replace the session", async () => {
   const { client } = scripted(() => json({}, "foreign", 401), { session: "ours" });
   await assert.rejects(client.booking("a:1"), Failure);
   assert.equal(client.session, "ours");
+});
+
+test("an answer that shows nothing leaves the session", async () => {
+  for (const [status, field, after] of [[503, "", "ours"], [400, "tags", "ours"], [404, "path", "ours"], [404, "id", "theirs"], [200, "", "theirs"]]) {
+    const { client } = scripted(() => json({ field }, "theirs", status), { session: "ours", attempts: 1 });
+    await client.status().catch(() => {});
+    assert.equal(client.session, "ours");
+    await client.booking("a:1").catch(() => {});
+    assert.equal(client.session, after);
+  }
 });
 
 test("a stale answer is asked for and told of", async () => {

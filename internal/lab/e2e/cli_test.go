@@ -224,6 +224,7 @@ func TestCommandLineMistakes(t *testing.T) {
 	u.expect("show D-1", 5)
 	u.expect("book D-1 teatime", 2, "14:00-18:00")
 	u.expect("book", 2)
+	u.expect("book D-1 now+1h --divert h7:9", 3, `knows no booking or hold "h7:9"`)
 	u.expect("status --token wrong", 6)
 	l.must(l.Kill("voter-1"))
 	u.expect("book D-1 now+1h", 7, "repeat the command with --id")

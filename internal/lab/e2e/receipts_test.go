@@ -152,6 +152,38 @@ func TestResultsComeAheadOfTheLog(t *testing.T) {
 	}
 }
 
+func TestABookingKnownOnlyFromAReceiptIsNotDenied(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.must(l.Cut("camp-1"))
+	l.commitMuch()
+	h7 := l.issue("h7", trust.Crew).at("voter-1")
+	l.submit(h7, bookTender("h7:1"))
+	l.final(h7, "h7:1")
+	desk := l.at(campServer)
+	l.submit(desk, client.Write{ID: "desk:1", Amend: &client.Amend{Booking: "h7:1", Needs: onDay("T-31", 1)}})
+	l.returnOnAThinLink()
+	amended := l.final(desk, "desk:1")
+	l.expect(amended, "committed booked T-31/0")
+
+	b, err := desk.AllowStale(func() {}).Booking(t.Context(), "h7:1", client.Timeout(patience))
+	for deadline := time.Now().Add(patience); errors.Is(err, client.ErrNotFound) && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		b, err = desk.AllowStale(func() {}).Booking(t.Context(), "h7:1") // a stale read doesn't wait for the view to have the receipt
+	}
+	if l.must(err); b.By != "" || b.Version != "desk:1" {
+		t.Errorf("the stale answer is %+v", b)
+	}
+	if b, err := desk.Booking(t.Context(), "h7:1", client.Timeout(50*time.Millisecond)); !errors.Is(err, client.ErrBehind) {
+		t.Errorf("got %+v, %v; it should wait for the log", b, err)
+	}
+	l.expectAhead(campServer, amended)
+
+	l.setLink("leo")
+	b, err = desk.Booking(t.Context(), "h7:1", client.Timeout(patience))
+	if l.must(err); b.By != "h7" || b.Version != "desk:1" {
+		t.Errorf("with the log it is %+v", b)
+	}
+}
+
 func withSession(c client.Config, token string) client.Config {
 	c.Session = token
 	return c

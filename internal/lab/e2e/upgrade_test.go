@@ -101,7 +101,7 @@ func TestWhatIsAboveTheLevelIsRejectedByEitherPrimary(t *testing.T) {
 
 	l.restartAs(emberline, "voter-1", campLaptop) // a rollback, with all that in the log
 	l.expectCommittedOnce(probe("e41:0"), probe("e41:1"), bookTender("e41:2"))
-	l.user("voter-1").expect("audit", 9, "no fault was found", `6 +executed again`) // partial, since two bodies can't be read
+	l.user("voter-1").expect("audit", 0, `6 +executed again`, `2 +malformed or of a later release`, `(?m)^0 +truncated`)
 }
 
 func TestOnlyAllVotersTogetherRaiseTheLevel(t *testing.T) {

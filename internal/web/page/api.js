@@ -45,9 +45,11 @@ async function send(path, params, options) {
     throw new Problem(0);
   });
   // The answer's token covers those that were sent, but not those of overlapping requests.
+  // One that shows nothing is not taken: release 0.1.0 hands back a token that asks for more than ours does.
   const session = response.headers.get('Emberline-Session');
-  if (session) advance(sent, session);
   const problem = !response.ok && new Problem(response.status, await response.json().catch(() => ({})));
+  const showsNothing = !options?.method && (SESSIONLESS.includes(path) || response.status === 503 || problem.field === 'path');
+  if (session && !showsNothing) advance(sent, session);
   // Only a read of the tentative view needs the whole session, and so shows whether the replica has it.
   const telling = !options?.method && path.startsWith('/v1/') && !SESSIONLESS.includes(path) && params.view !== 'committed';
   if (telling && (response.ok || response.status === 404 || problem.missing)) {

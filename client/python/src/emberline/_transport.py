@@ -116,8 +116,10 @@ class Transport:
                 timeout=self._patience + max(timeout or 0, silence),
             ) as response:
                 problem = None if response.status_code == 200 else read_problem(response)
-                # A replica of another cluster can't read our tokens, and must not replace them.
-                if not problem or (problem["status"] != 401 and problem.get("field") != SESSION_HEADER):
+                # An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster can't
+                # read them, and release 0.1.0 hands back one that asks for the log where ours needs only results ahead of it.
+                refusals = (400, 401, 503) if body is None else (400, 401)
+                if response.status_code not in refusals and path != "/v1/status" and not (problem and problem.get("field") == "path"):
                     self._session.advance(sent, response.headers.get(SESSION_HEADER))
                 if on_stale and response.headers.get("Emberline-Stale") == "true":
                     on_stale()
