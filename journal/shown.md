@@ -33,7 +33,8 @@ The first mend fixed the answer at acceptance and changed nothing else, and we t
 - **Event streams repeat the result after an answer that was another copy's.** They follow writes, and which copy comes first in the view can change at any time.
 
 The simulation's owners used to forget a booking after a retry that was answered `pending` with no record. Once they stopped, 2 runs of 400 failed: the first copy committed while the second was being saved,
-and a replica with only the result could no longer tell that it was the same write. It now remembers which write it had compared. A first copy that it [never saw](bugs.md#known-and-not-fixed) can still do that.
+and a replica with only the result could no longer tell that it was the same write. It now remembers which write it had compared. If it never saw the first copy, it must answer `pending`, and the shell submits the write once more to record that.
+Only a disk that fills at that very moment leaves such an answer unrecorded.
 
 ## Wrong guesses
 

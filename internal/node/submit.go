@@ -75,6 +75,11 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		}
 		return !soon, err
 	})
+	if ticket.Withdrawn() {
+		if again, err := sh.submit(ctx, s, subs, time.Time{}); again != nil {
+			return again, err
+		}
+	}
 	if slices.ContainsFunc(results, func(r replica.Result) bool { return r.Pending }) {
 		_ = sh.call(func(sv *replica.Service) error { sv.OweResults(ticket); return nil }) // or its streams end too
 	}

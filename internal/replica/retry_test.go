@@ -120,6 +120,27 @@ func TestARetryThatMeetsOnlyItsResult(t *testing.T) {
 	}
 }
 
+func TestAnAnswerThatIsWithdrawnIsRecordedAsPending(t *testing.T) {
+	g, primary, s := newLaptop(t), newTestPrimary(), new(Session)
+	commit := func(id, body string) {
+		primary.Accept(id, body, time.Unix(1e9, 0))
+		for _, b := range primary.commitAll() {
+			g.commit(b)
+		}
+		g.pass(time.Minute, nil)
+	}
+	commit("put", byAdmin(putOfT14))
+	ticket := g.submit(s, through(2, bookingT14))
+	commit("new", through(1, bookingT14).Body) // the first copy, which was never here
+	if answer, shown := g.acknowledged(ticket); !answer.Pending || !shown.Known || !ticket.Withdrawn() {
+		t.Fatalf("the answer is %+v, and the record %+v, and the shell is not told to submit again", answer, shown)
+	}
+	ticket = g.submit(s, through(2, bookingT14))
+	if answer, shown := g.acknowledged(ticket); !answer.Pending || !shown.Pending || ticket.Withdrawn() {
+		t.Errorf("the second answer is %+v, and the record %+v", answer, shown)
+	}
+}
+
 // A stream may tell of a change before the acknowledgement, which has the older result, has been sent.
 func TestAnAnswerThatWasOvertakenIsFollowedByTheChangeAgain(t *testing.T) {
 	for _, vias := range [][]byte{{1}, {1, 1}, {1, 2}} {

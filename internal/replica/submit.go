@@ -32,6 +32,7 @@ type Ticket struct {
 	answeredAt bayou.Cursor
 	needs      Session       // what a view must hold to give their results
 	blind      bool          // the replica lacked something that the client had seen or done
+	withdrawn  bool          // see Withdrawn
 	conflicts  *conflictFeed // from the last block on
 	tail       store.Mark
 	history    store.Mark
@@ -245,6 +246,7 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 				if results[i], err = sv.resultOf(sv.db.view.Committed(), ticket, i); err != nil {
 					return nil, false, err
 				}
+				ticket.withdrawn = ticket.withdrawn || results[i].Pending
 			case results[i].name != ticket.copies[i]: // it is another copy's, and streams may have told of a newer one
 				sv.db.view.Owe(ticket.copies[i])
 				sv.out.Moved = true
@@ -276,6 +278,11 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 	sv.shorten(s)
 	return results, soon, nil
 }
+
+// Withdrawn reports whether Results has put pending in the place of an answer that a copy records. That happens if its id
+// has committed meanwhile, and only the primary can tell whether with the same write. The shell then submits
+// the writes again, as a client would, so that pending is recorded too.
+func (t *Ticket) Withdrawn() bool { return t.withdrawn }
 
 // soon reports whether the replay in progress will give a session its view. A whole rebase is too
 // long for an acknowledgement to wait.

@@ -165,9 +165,6 @@ func (c *crew) write(p *process) {
 		offered = true
 		c.checkHas(p, c.unsure[0].ID)
 	}
-	if c.owner != nil {
-		c.owner.attempts++
-	}
 	err := p.submit(c.session, w.via(p.machine, c.unsure), wishes, func(session replica.Session, results []replica.Result) {
 		if c.turn != turn {
 			return

@@ -28,9 +28,8 @@ type owner struct {
 	edited    map[string]bool // the bookings of which it has learnt more since
 	blind     map[string]bool // those of which that list lacked some of its writes, as after it gave up on them
 
-	flight   *client.Write  // sent without an answer
-	acks     []state.Change // what that acknowledges
-	attempts int
+	flight *client.Write  // sent without an answer
+	acks   []state.Change // what that acknowledges
 }
 
 // A belief is what an owner takes one booking to hold.
@@ -62,7 +61,7 @@ func (o *owner) compose() []replica.Submission {
 		o.cancelled[id] = o.cancelled[id] || o.flight.Cancel != nil
 	}
 	o.counter++
-	o.flight, o.acks, o.attempts = &client.Write{ID: fmt.Sprintf("%s:%d", o.name, o.counter)}, nil, 0
+	o.flight, o.acks = &client.Write{ID: fmt.Sprintf("%s:%d", o.name, o.counter)}, nil
 	own := slices.Sorted(maps.Keys(o.beliefs))
 	if len(own) > 0 && w.oneIn(8) {
 		o.provoke(pick(w.chance, own...))
@@ -139,8 +138,7 @@ func (o *owner) learn(p *process, r replica.Result, offered bool) {
 	case w.Cancel != nil && (r.Pending || r.Outcome != state.Rejected):
 		b.void, o.cancelled[id] = r.Outcome != state.Applied && !r.Pending, true
 	case r.Pending:
-		// The one exception is a known fault: a copy that the replica had not seen has committed since the offer.
-		b.pending, b.void = true, offered && o.attempts > 1 && o.world.ledger.first[w.ID] != 0
+		b.pending = true
 	case !offered || r.Commit != 0:
 		b.void = true
 	case r.Outcome == state.Rejected && w.Book == nil:

@@ -94,6 +94,12 @@ func (p *process) answerWaiting() {
 			}
 			return nil
 		})
+		if s.ticket.Withdrawn() {
+			p.waiting = slices.DeleteFunc(p.waiting, func(o *submission) bool { return o == s })
+			p.world.tally["answers withdrawn"]++
+			s.waits = false
+			_ = p.submit(s.session, s.subs, s.wishes, s.reply) // if that is refused, the answer is lost
+		}
 	}
 }
 
@@ -114,6 +120,7 @@ func (p *process) answerSaved(sv *replica.Service, s *submission) {
 	switch results, soon, err := sv.Results(&s.session, s.ticket); {
 	case err != nil:
 		p.violate("P6", "has no results for writes that it saved: %v", err)
+	case s.ticket.Withdrawn():
 	case soon && now < s.deadline:
 		p.answer.soon(s.deadline - now)
 	default:
