@@ -358,6 +358,14 @@ func TestPageTellsOfOthersAndOffersStaleAnswers(t *testing.T) {
 	seen := r.write(dispatcher, office, client.Write{Cancel: &client.Cancel{Booking: "nothing"}})[0].Commit
 	const sessionKey = `Object.keys(localStorage).find((key) => key.endsWith('/session'))`
 	crew.page.MustEval(`id => localStorage.setItem(`+sessionKey+`, JSON.stringify([id]))`, strconv.FormatUint(seen, 10))
+	if !crew.page.MustEval(`async (id) => {
+		const api = await import('/page/api.js');
+		await api.get('/v1/status');
+		await api.get('/v1/resources', { timeout: '1ms' }).catch(() => {});
+		return JSON.parse(localStorage.getItem(`+sessionKey+`)).includes(id);
+	}`, strconv.FormatUint(seen, 10)).Bool() {
+		t.Error("an answer that showed nothing has replaced the session")
+	}
 	crew.book("T-22", "Engine 41")
 	crew.sees("#waiting", "no answer yet")
 	crew.sees("#stale", "This machine is behind you. It lacks commits")
