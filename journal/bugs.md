@@ -147,6 +147,8 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | One request at a laptop of release 0.1.0 locked a session out of a returning camp | that release drops the part of a token that says which results came ahead of the log. The clients now keep their own token when an answer shows nothing | the independent check, then `TestAnAnswerThatShowsNothingLeavesTheSession` and its twins in TypeScript and Python | with those tests |
 | A retry at a second replica was answered `pending`, and got no change afterwards (P9) | its first copy, never seen there, committed while the second was being saved with another answer. The write is now submitted again, which records `pending` | the simulation, whose owners no longer excuse it, then `TestAnAnswerThatIsWithdrawnIsRecordedAsPending` | with that test |
 | An amend's retry was answered `pending`, and no change followed (P9) | its unanswered first copy had committed before the booking. The book then counted as the owner's later word, and so the retry as outdated | 5 minutes of `torture`, seed 1615 at 2fa7524, then `booking.TestChanges` | with that test |
+| An amend that was answered `booked` was rejected after its owner's cancel elsewhere, and nobody was told (P9) | a cancel was taken for the owner's last word, wherever it stood in the log. It now is so only if nothing shows a later answer with slots | the independent check, under load, then two stories in `booking.TestChanges` | with those |
+| After `session/reset`, the write that was given up undid the session's later one | the reset took it out of the token, so the later one left no fence. It now stays there for fences, and not for reads | the independent check, then `TestAWriteThatWasGivenUpDoesNotUndoALaterOne` | with that test |
 
 ## Known, and not fixed
 

@@ -26,6 +26,7 @@ Only the rule that finds a write's own number is new, and it is of level 2.
 
 - Nobody can tell when the last numbered write has committed, so such a fence stays in memory. A later change of the same row and `CLIENT` takes its place.
 - A replica of release 0.1.0 drops the numbering from a token, and so all the streams must be named again. A change then guards against the last 63 of them, and against every write that follows.
+- A reset takes nothing out of the count of streams. It stops reads from waiting for a write, but the write may still come, so changes go on naming it.
 - Two copies of one long token count as one session. A change from the copy with the lower count is `superseded` if the other has changed that row.
 
 ## Options that we weighed, and did not build

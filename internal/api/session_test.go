@@ -66,7 +66,10 @@ func TestResetKeepsWhatTheReplicaHolds(t *testing.T) {
 	lost.raw("POST /v1/session/reset?timeout=0s", "", client.SessionHeader, kept.Session()).want(t, 503, "")
 	r := kept.raw("POST /v1/session/reset", "", client.SessionHeader, kept.Session())
 	same(t, r.text, `{"dropped":1}`)
-	same(t, r.Header.Get(client.SessionHeader), before)
+	after := must(kept.server.tokens.decode(r.Header.Get(client.SessionHeader)))
+	same(t, len(after.GivenUp), 1)
+	after.GivenUp = nil
+	same(t, kept.server.tokens.encode(after), before)
 }
 
 func TestCommittedStateNeverGoesBack(t *testing.T) {

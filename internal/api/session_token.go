@@ -23,9 +23,13 @@ import (
 // It is not signed: a client that forges one can only delay its own reads. A client carries its
 // token between replicas of different releases, so every release must read and write this form.
 // With the top bit of the version set, a length (varint) and that many bytes follow the tag. Release
-// 0.1.0 drops those, so the rest alone must ask for all that the session needs. They are either or both of
+// 0.1.0 drops those, so the rest alone must ask for all that the session needs. They are any of
 //
-//	numberingMark (1) | id (8) | count (varint) | length (varint) | a bit for each stream in the rest
+//	givenUpMark (1) | length (varint) | 0 (1) | { stream (8) | seq (varint) }…
+//
+// for a session that has given up on writes,
+//
+//	numberingMark (1) | id (8) | count (varint) | length (varint) | a bit for each stream that it guards against
 //
 // for a session that has a replica.Numbering, and
 //
@@ -40,6 +44,7 @@ const (
 	tokenExtended = 0x80
 	earlyMark     = 'e'
 	numberingMark = 'c'
+	givenUpMark   = 'g'
 	tagBytes      = 4
 	streamBytes   = 8
 	checksumBytes = 4
@@ -68,7 +73,11 @@ func newTokenCodec(cluster string) tokenCodec {
 func (c tokenCodec) encode(s replica.Session) string {
 	b := append(make([]byte, 0, 64), tokenVersion)
 	b = append(b, c.tag...)
-	more := appendNumbering(nil, s)
+	var more []byte
+	if len(s.GivenUp) > 0 {
+		more = state.AppendText(append(more, givenUpMark), string(appendProgress(nil, 0, s.GivenUp)))
+	}
+	more = appendNumbering(more, s)
 	if s.Early.Commit > s.Commit {
 		more = appendProgress(append(more, earlyMark), s.Commit, s.Early.Writes)
 	}
@@ -92,7 +101,7 @@ func appendProgress(b []byte, commit bayou.CSN, names []bayou.Name) []byte {
 // appendNumbering appends nothing for a numbering that covers no write.
 func appendNumbering(b []byte, s replica.Session) []byte {
 	var covered big.Int
-	for i, w := range s.Writes {
+	for i, w := range s.Guarded() {
 		if s.Numbering.Streams[w.Stream] {
 			covered.SetBit(&covered, i, 1)
 		}
@@ -102,6 +111,16 @@ func appendNumbering(b []byte, s replica.Session) []byte {
 	}
 	b = binary.BigEndian.AppendUint64(append(b, numberingMark), uint64(s.Numbering.ID))
 	return state.AppendText(binary.AppendUvarint(b, s.Numbering.Count), string(covered.Bytes()))
+}
+
+// cutGivenUp reads the writes that were given up on, if b begins with them.
+func cutGivenUp(b []byte) (names []bayou.Name, rest []byte, err error) {
+	if len(b) == 0 || b[0] != givenUpMark {
+		return nil, b, nil
+	}
+	in := state.ReadRow(string(b[1:]))
+	s, err := readProgress([]byte(in.Text()))
+	return s.Writes, []byte(in.Rest()), err
 }
 
 // cutNumbering reads the numbering of these writes, if b begins with one.
@@ -179,7 +198,10 @@ func (c tokenCodec) decodeOne(token string) (s replica.Session, err error) {
 	if s, err = readProgress(b); err != nil {
 		return s, err
 	}
-	if s.Numbering, more, err = cutNumbering(more, s.Writes); err != nil || len(more) == 0 || more[0] != earlyMark {
+	if s.GivenUp, more, err = cutGivenUp(more); err != nil {
+		return s, err
+	}
+	if s.Numbering, more, err = cutNumbering(more, s.Guarded()); err != nil || len(more) == 0 || more[0] != earlyMark {
 		return s, err
 	}
 	early, err := readProgress(more[1:])

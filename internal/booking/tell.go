@@ -133,16 +133,30 @@ func (e *edit) answered() (slots []state.Slot, said bool) {
 // pending reports whether a book or an amend records no answer. It may have had any, as from a replica at level 1.
 func (e *edit) pending() bool { return e.req.Op.books() && !e.req.Shown.Known }
 
+// lateCancel reports whether the edit ends a booking that its session has since amended elsewhere.
+// A cancel is never superseded, but the answer to that amend is the later word.
+func (e *edit) lateCancel() bool {
+	return e.req.Op == Cancel && e.took && fenced(e.r, e.w, e.req, state.Target{Table: state.BookingTable, ID: e.id})
+}
+
+// cancelledSince reports whether the owner's cancel of the booking is known to be a later word than this edit.
+// A cancel leaves no fence, so only its id can tell.
+func (e *edit) cancelledSince() bool {
+	b, _ := e.r.Booking(e.id)
+	return state.CountedBefore(e.w.ID, b.Version)
+}
+
 func (e *edit) own(s state.Standing) {
 	shown, said := e.answered()
+	late := e.lateCancel()
 	pending, stays := e.pending(), e.req.Op == Cancel && e.res.Outcome == state.Rejected
 	old, noticed := e.r.Notice(e.id, e.req.By.Name)
-	switch asShown := said && !stays && state.SameSlots(shown, e.res.Slots()); {
+	switch asShown := said && !stays && !late && state.SameSlots(shown, e.res.Slots()); {
 	case !said && !pending && !(e.took && s.Taken): // it was shown a rejection, and has changed no booking
 		return
 	case !noticed && asShown && (e.req.Op == Book || s.Active):
 		return
-	case !noticed && !pending && s.Cancelled && s.Taken: // the owner has cancelled it, and knows
+	case !noticed && !pending && s.Cancelled && s.Taken && (len(shown) == 0 || e.cancelledSince()): // it knows that it has cancelled
 		return
 	}
 
@@ -155,7 +169,7 @@ func (e *edit) own(s state.Standing) {
 		ended = state.Cancelled
 	}
 	switch {
-	case noticed && (e.req.Op == Book || old.Learnt == e.w.ID || overtaken(e.r, e.w, e.req, e.id)):
+	case late, noticed && (e.req.Op == Book || old.Learnt == e.w.ID || overtaken(e.r, e.w, e.req, e.id)):
 		// What the owner did after this write has come before it.
 	case old.Unsure && e.req.Op == Amend && state.CountedBefore(e.w.ID, old.Learnt):
 		// So it has here, but sent without its session, which leaves no fence. The owner still awaits that result.
@@ -197,6 +211,8 @@ func (e *edit) cause(was []state.Slot) state.Cause {
 		return c
 	case e.pending():
 		return cmp.Or(c, state.CauseWasPending)
+	case e.lateCancel():
+		return state.CauseCancelled
 	case e.req.Op == Cancel:
 		return state.CauseUndone
 	}

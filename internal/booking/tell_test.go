@@ -223,6 +223,30 @@ func TestChanges(t *testing.T) {
 			s.write(s, "a:3", asking("", "A", "A"))
 			s.expect("cancelled A> cancelled")
 		},
+		"an amend that was shown a slot, after a cancel elsewhere": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:3", cancelling(state.Applied))
+			s.write(s, "a:2", asking("a:1", "B", "B"))
+			s.write(s, "tablet:1", asking("a:1", "B", "rejected"))
+			s.expect("")
+			s.write(s, "tablet:2", asking("a:1", "C", "C"))
+			s.expect("cancelled C> cancelled")
+			s.see(anasChanges(s.Tables)[0].Mark)
+			s.expect("")
+		},
+		"the same, if the amend commits first": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			cancel := &bayou.Write{Name: bayou.Name{Stream: 77, Seq: 1}, ID: "a:2", Body: (&Request{Op: Cancel, Booking: "a:1", By: ana}).Encode()}
+			amend := asking("a:1", "B", "B")
+			amend.After = []bayou.Name{cancel.Name}
+			s.write(s, "a:3", amend)
+			result, _ := s.rules.Decide(s.Tables, cancel)
+			s.commits++
+			entry{cancel, result}.applyTo(s, s.Tables, s.commits)
+			s.expect("cancelled B> cancelled")
+			s.see(anasChanges(s.Tables)[0].Mark)
+			s.expect("")
+		},
 		"a write from level 1": func(s telling) {
 			s.dispatch("d:1", "", "A")
 			s.write(s, "a:1", asking("", "AB", ""))

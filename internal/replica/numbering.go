@@ -29,16 +29,16 @@ const namedMax = booking.AfterMax * 3 / 4
 // numberIfLong begins or ends a numbering, before the write with this id is accepted. A retry
 // at another replica begins the same one as its first copy did.
 func (s *Session) numberIfLong(id string, level release.Level) {
-	if len(s.Writes) <= namedMax {
+	if names := s.Guarded(); len(names) <= namedMax {
 		s.Numbering = Numbering{}
 	} else if s.Numbering.ID == 0 && level >= booking.NumberingLevel {
-		s.Numbering.ID = bayou.Stream(xxhash.Sum64String(fmt.Sprint(id, s.Writes[len(s.Writes)-1], s.Commit)))
+		s.Numbering.ID = bayou.Stream(xxhash.Sum64String(fmt.Sprint(id, names[len(names)-1], s.Commit)))
 	}
 }
 
 // after returns the positions that a new write carries, less the names that it has no need of.
 func (s *Session) after(needless func(bayou.Name) bool) []bayou.Name {
-	names := slices.DeleteFunc(slices.Clone(s.Writes), func(n bayou.Name) bool { return s.Numbering.Streams[n.Stream] || needless(n) })
+	names := slices.DeleteFunc(slices.Clone(s.Guarded()), func(n bayou.Name) bool { return s.Numbering.Streams[n.Stream] || needless(n) })
 	if s.Numbering.ID != 0 {
 		names = append(names, bayou.Name{Stream: s.Numbering.ID, Seq: state.SessionSeq + s.Numbering.Count})
 	}
@@ -68,7 +68,7 @@ func (s *Session) wroteBefore(w *bayou.Write) {
 // wrote adds a write, which the numbering may cover.
 func (s *Session) wrote(n bayou.Name, covered bool) {
 	if s.Numbering.ID != 0 {
-		first := !slices.ContainsFunc(s.Writes, func(w bayou.Name) bool { return w.Stream == n.Stream })
+		first := !slices.ContainsFunc(s.Guarded(), func(w bayou.Name) bool { return w.Stream == n.Stream })
 		streams := map[bayou.Stream]bool{}
 		maps.Copy(streams, s.Numbering.Streams)
 		streams[n.Stream] = covered && (first || streams[n.Stream])
@@ -89,7 +89,7 @@ func joinNumberings(sessions []Session) Numbering {
 		if same {
 			joined.Count = max(joined.Count, s.Numbering.Count)
 		}
-		for _, n := range s.Writes {
+		for _, n := range s.Guarded() {
 			covered, met := joined.Streams[n.Stream]
 			joined.Streams[n.Stream] = same && s.Numbering.Streams[n.Stream] && (covered || !met)
 		}

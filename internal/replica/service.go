@@ -44,10 +44,10 @@ func (sv *Service) Reset(s *Session) (dropped int, err error) {
 	if err := sv.start.check(); err != nil {
 		return 0, err // it would seem to lack every write
 	}
-	var kept []bayou.Name
+	var kept, lacked []bayou.Name
 	for _, w := range s.Writes {
 		if sv.lacks(w) {
-			dropped++
+			lacked = append(lacked, w)
 			w.Seq = sv.db.log.Held(w.Stream)
 		}
 		if w.Seq > 0 {
@@ -55,7 +55,8 @@ func (sv *Service) Reset(s *Session) (dropped int, err error) {
 		}
 	}
 	s.Writes = kept
-	return dropped, nil
+	s.giveUp(lacked)
+	return len(lacked), nil
 }
 
 // WithinReach returns the part of a session that the view holds, or will once the replay under way is over.
@@ -125,8 +126,10 @@ func (sv *Service) behind(missing string) error {
 
 // shorten keeps a session small: a commit number stands for all its committed writes.
 func (sv *Service) shorten(s *Session) {
-	if slices.ContainsFunc(s.Writes, sv.db.view.IsCommitted) {
-		s.Writes = slices.DeleteFunc(s.Writes, sv.db.view.IsCommitted)
-		s.saw(sv.db.view.Point().Commit)
+	for _, names := range [...]*[]bayou.Name{&s.Writes, &s.GivenUp} {
+		if slices.ContainsFunc(*names, sv.db.view.IsCommitted) {
+			*names = slices.DeleteFunc(*names, sv.db.view.IsCommitted)
+			s.saw(sv.db.view.Point().Commit)
+		}
 	}
 }

@@ -12,6 +12,9 @@ type Session struct {
 	Writes []bayou.Name // its newest write in each stream, until that is known to be committed; the latest last
 	Early  Early
 
+	// GivenUp is the writes that a reset has taken out of Writes. No read waits for them, but
+	// their laptop may yet turn up, so the session's changes guard against them all the same.
+	GivenUp   []bayou.Name
 	Numbering Numbering
 }
 
@@ -26,9 +29,12 @@ type Early struct {
 // tentative view sees all of a camp's streams, and each start of each laptop has made one or two.
 const earlyStreamsMax = 512
 
+// givenUpMax bounds a token too, since a write that is really lost stays in it. The oldest are forgotten.
+const givenUpMax = 512
+
 // Clone returns a session that shares no memory with s.
 func (s Session) Clone() Session {
-	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, s.Numbering}
+	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, slices.Clone(s.GivenUp), s.Numbering}
 }
 
 // Seen returns what the session has seen, without what it has written.
@@ -37,13 +43,27 @@ func (s Session) Seen() Session { return Session{Commit: s.Commit, Early: s.Clon
 // Join adds all of some other sessions.
 func (s *Session) Join(others ...Session) {
 	s.Numbering = joinNumberings(append([]Session{*s}, others...))
-	var writes []bayou.Name
+	var writes, givenUp []bayou.Name
 	for _, o := range others {
-		writes = append(writes, o.Writes...)
+		writes, givenUp = append(writes, o.Writes...), append(givenUp, o.GivenUp...)
 		s.saw(o.Commit)
 		s.sawEarly(o.Early)
 	}
 	s.Writes = joinNames(s.Writes, writes)
+	s.giveUp(givenUp)
+}
+
+func (s *Session) giveUp(names []bayou.Name) {
+	s.GivenUp = joinNames(s.GivenUp, names)
+	s.GivenUp = s.GivenUp[max(len(s.GivenUp)-givenUpMax, 0):]
+}
+
+// Guarded returns the session's newest write in each stream, given up or not. The caller must not change it.
+func (s *Session) Guarded() []bayou.Name {
+	if len(s.GivenUp) == 0 {
+		return s.Writes
+	}
+	return joinNames(s.GivenUp, s.Writes)
 }
 
 func (s *Session) saw(c bayou.CSN) {

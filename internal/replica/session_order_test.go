@@ -28,7 +28,8 @@ func TestAnAmendGuardsAgainstItsSessionsLatestWriteHoweverManyWereLost(t *testin
 	}
 }
 
-// A session writes at random in ever more streams, while some of its writes commit and some answers are lost.
+// A session writes at random in ever more streams, while some of its writes commit, some answers are lost,
+// and now and then it gives up on all that wait.
 func TestAChangeGuardsAgainstEveryWaitingWriteOfItsSession(t *testing.T) {
 	rng, amend := rand.New(rand.NewPCG(1, 2)), (&booking.Request{Op: booking.Amend, Booking: "e41:1"}).Encode()
 	var s Session
@@ -64,14 +65,18 @@ func TestAChangeGuardsAgainstEveryWaitingWriteOfItsSession(t *testing.T) {
 			}
 		}
 
-		waiting = append(waiting, w)
+		if waiting = append(waiting, w); i%90 == 30 {
+			s.giveUp(s.Writes)
+			s.Writes = nil
+		}
 		for rng.IntN(5) == 0 && len(waiting) > 0 || i == 200 && len(waiting) > 10 {
 			committed := waiting[rng.IntN(len(waiting))].Stream
 			waiting = slices.DeleteFunc(waiting, func(w *bayou.Write) bool { return w.Stream == committed })
-			s.Writes = slices.DeleteFunc(s.Writes, func(n bayou.Name) bool { return n.Stream == committed })
+			gone := func(n bayou.Name) bool { return n.Stream == committed }
+			s.Writes, s.GivenUp = slices.DeleteFunc(s.Writes, gone), slices.DeleteFunc(s.GivenUp, gone)
 		}
 	}
-	if len(s.Writes) < 5*booking.AfterMax {
-		t.Fatalf("the session reached only %d streams", len(s.Writes))
+	if len(s.Guarded()) < 5*booking.AfterMax {
+		t.Fatalf("the session reached only %d streams", len(s.Guarded()))
 	}
 }

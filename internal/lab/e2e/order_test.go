@@ -110,6 +110,24 @@ func TestALastWordStandsAgainstAnyNumberOfStreams(t *testing.T) {
 	l.user("voter-1").expect("audit", 0)
 }
 
+// The laptop that was given up for lost turns up after all.
+func TestAWriteThatWasGivenUpDoesNotUndoALaterOne(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.submit(l.at("voter-1"), client.Write{ID: "booking", Book: &client.Book{Needs: onDay("T-14", 0)}})
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	crew := l.at(campServer)
+	l.submit(crew, client.Write{ID: "earlier", Amend: &client.Amend{Booking: "booking", Needs: onDay("T-14", 1)}})
+
+	crew = crew.At(l.replica("voter-1").URL)
+	l.must(crew.ResetSession(t.Context()))
+	l.submit(crew, client.Write{ID: "later", Amend: &client.Amend{Booking: "booking", Needs: onDay("T-14", 2)}})
+	l.expect(l.final(crew, "later"), "committed booked T-14/0")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	l.expectRejected(l.final(crew, "earlier"), client.Superseded)
+}
+
 // The first copy of an amend is in no session, because its answer was lost.
 func TestAnUnansweredCopyDoesNotUndoALaterAmend(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
