@@ -87,6 +87,10 @@ func TestATokenCarriesItsNumbering(t *testing.T) {
 	a := numbered(77, 5, 2, 3)
 	a.Early = replica.Early{Commit: 900, Writes: []bayou.Name{{Stream: 1, Seq: 1}}}
 	same(t, must(codec.decode(codec.encode(a))), a)
+	reset := a
+	reset.Writes, reset.GivenUp = a.Writes[:2], a.Writes[2:]
+	same(t, must(codec.decode(codec.encode(reset))), reset)
+	same(t, join(reset, numbered(77, 6, 4)), numbered(77, 6, 2, 3, 4).Numbering)
 	same(t, join(a, numbered(77, 6, 4)), numbered(77, 6, 2, 3, 4).Numbering)
 	same(t, join(numbered(88, 9, 4), a), a.Numbering)
 	// A replica of release 0.1.0 may have added a write to this stream, which has no number.
@@ -109,6 +113,7 @@ func TestEarlyResultsOfAnyNumberOfStreamsKeepATokenBounded(t *testing.T) {
 
 func FuzzExtendedToken(f *testing.F) {
 	f.Add([]byte("\x0be\x05streamid\x01\x09"))
+	f.Add([]byte("\x0cg\x0a\x00streamid\x02\x09streamid\x01"))
 	f.Add([]byte("\x0ccsession!\x05\x01\x01\x09streamid\x01"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		summed := append(append([]byte{tokenVersion | tokenExtended}, codec.tag...), data...)

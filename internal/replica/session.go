@@ -30,7 +30,7 @@ type Early struct {
 const earlyStreamsMax = 512
 
 // givenUpMax bounds a token too, since a write that is really lost stays in it. The oldest are forgotten.
-const givenUpMax = 512
+const givenUpMax = 4096
 
 // Clone returns a session that shares no memory with s.
 func (s Session) Clone() Session {
