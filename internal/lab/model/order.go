@@ -96,6 +96,11 @@ func (m *Model) underWay(after []client.Position) bool {
 // superseded goes by the positions of all the author's last words, and by their ids.
 func (m *Model) superseded(e *client.Entry, by *client.Author) bool {
 	s, _ := subjectOf(e.Write)
+	return m.followed(s, e, by)
+}
+
+// followed reports whether an entry's session has since changed a subject, with a write that committed first.
+func (m *Model) followed(s subject, e *client.Entry, by *client.Author) bool {
 	return slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool {
 		return l.author == by.Name && (l.covers(e) && !countedBefore(l.id, e.Write.ID) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
 	})
