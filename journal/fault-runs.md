@@ -242,6 +242,7 @@ These runs of `emberlab torture` had the rebuilt core with receipts, changes and
 **The drill's late urgent bookings** have [a cause that is mended](receipts.md#the-standby-must-be-empty). We found it in new runs, so we can't say that it was the only one in these.
 Two runs of 5 minutes followed at 2fa7524, on 8 cores of a shared machine whose load was over 100. **Neither was clean.** Seed 1615 passed every drill, and found [a bug in changes](bugs.md).
 Seed 1604 did not get to the drills: after 60 s three laptops still lacked up to 12,273 of 576,066 commits, which their servers had.
+Seed 1621, at 8c898ce and on the same cores, was clean, and settled in 34 s.
 
 **The cluster falls behind.** Under these faults and on so few cores, it commits fewer writes than its clients make. After 30 minutes some camps had a million writes waiting, and no machine of that size settles those in a minute.
 A run of 30 minutes before level 2, at 90fdbcc, did settle. We have not found out how much of the difference is the product and how much the larger workload.
