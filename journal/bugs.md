@@ -149,6 +149,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | An amend's retry was answered `pending`, and no change followed (P9) | its unanswered first copy had committed before the booking. The book then counted as the owner's later word, and so the retry as outdated | 5 minutes of `torture`, seed 1615 at 2fa7524, then `booking.TestChanges` | with that test |
 | An amend that was answered `booked` was rejected after its owner's cancel elsewhere, and nobody was told (P9) | a cancel was taken for the owner's last word, wherever it stood in the log. It now is so only if nothing shows a later answer with slots | the independent check, under load, then two stories in `booking.TestChanges` | with those |
 | After `session/reset`, the write that was given up undid the session's later one | the reset took it out of the token, so the later one left no fence. It now stays there for fences, and not for reads | the independent check, then `TestAWriteThatWasGivenUpDoesNotUndoALaterOne` | with that test |
+| A voter that had just started refused to remove a lost one, whatever the `timeout` | it answers clients after 300 ms, and has no commit group until it has read its disk. A change of the group now waits for that | the independent check, then `TestAChangeOfTheGroupWaitsForTheDiskToBeRead` | with that test |
 
 ## Known, and not fixed
 

@@ -57,7 +57,13 @@ func VoterOf(id *trust.Identity) commit.Voter { return commit.Voter{Name: id.Nam
 // ChangeGroup has the commit group promote or remove the named member, or hand the primary
 // over. A commit.Refusal means that nothing has changed. If ctx ends first, it still may.
 func (n *Node) ChangeGroup(ctx context.Context, op commit.Op, name string) error {
-	return n.shell.Load().changeGroup(ctx, op, name)
+	sh := n.shell.Load()
+	select { // a replica answers clients before it has read its disk, and knows no group until then
+	case <-sh.loaded:
+	case <-sh.ctx.Done():
+	case <-ctx.Done():
+	}
+	return sh.changeGroup(ctx, op, name)
 }
 
 func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string) error {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,26 @@ func TestNoCommitBeforeTheVoteIsSynced(t *testing.T) {
 		n.AwaitCommit(t.Context(), "e41:2")
 		return t.Context().Err()
 	})
+}
+
+func TestAChangeOfTheGroupWaitsForTheDiskToBeRead(t *testing.T) {
+	n, _, history := startLoneVoter(t)
+	n.Close()
+	cfg := n.cfg
+	cfg.open = func(string, *trust.Identity, int) (_ *store.Folder, err error) {
+		folder := *n.shell.Load().folder
+		folder.History, err = store.OpenHistory(history, DefaultKeepLog)
+		history.onRead.Store(new(func() { time.Sleep(loadPatience + 100*time.Millisecond) }))
+		return &folder, err
+	}
+	n, err := Start(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer n.Close()
+	if err := n.ChangeGroup(t.Context(), commit.Promote, "nobody"); !errors.Is(err, commit.ErrNoMember) {
+		t.Fatalf("the group was not asked: %v", err)
+	}
 }
 
 func expectOnlyAfter(t *testing.T, release func(), call func() error) {
