@@ -150,6 +150,9 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | An amend that was answered `booked` was rejected after its owner's cancel elsewhere, and nobody was told (P9) | a cancel was taken for the owner's last word, wherever it stood in the log. It now is so only if nothing shows a later answer with slots | the independent check, under load, then two stories in `booking.TestChanges` | with those |
 | After `session/reset`, the write that was given up undid the session's later one | the reset took it out of the token, so the later one left no fence. It now stays there for fences, and not for reads | the independent check, then `TestAWriteThatWasGivenUpDoesNotUndoALaterOne` | with that test |
 | A voter that had just started refused to remove a lost one, whatever the `timeout` | it answers clients after 300 ms, and has no commit group until it has read its disk. A change of the group now waits for that | the independent check, then `TestAChangeOfTheGroupWaitsForTheDiskToBeRead` | with that test |
+| A laptop executed the retry of a write that an archive had made it forget, and showed a tentative result after the final one (P4) | a crowded sketch could not tell UUIDs apart, and even a retry that it knew only had its answer held back. [The sketch](seasons.md#retries) is now exact for every write that could take effect again, and the view leaves those out | an independent check, then `TestARetryOfAForgottenWriteIsNotExecuted` | with that test |
+| After an archive, one write by any crew made all of another client's writes `pending` | the sketch took every counter below a client's highest for a retry | the same check, then `TestManyLooseIDsDoNotMakeNewOnesSeemOld` | with that test |
+| After an archive, a laptop listed a committed revocation as tentative (P4) | a base kept the revocation, but not its write | the same check, then `TestABaseKeepsTheWritesOfRevocations` | with that test |
 
 ## Known, and not fixed
 

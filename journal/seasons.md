@@ -25,8 +25,11 @@ A base is a function of the log alone, so all voters make the same bytes, and a 
 ## Retries
 
 The primary knows every id, so a retry of an archived write is a duplicate there, and books nothing. A laptop that doesn't know an id takes a copy, as it always did.
-But it must not answer 404 for a write that has committed, nor show a tentative result for it (P4). So a base has a sketch of the ids that it left out, of a fixed 2^18 cells, which keep the highest counter of each `CLIENT`.
-It never says "new" of an old id. An id that it may have forgotten is answered with 410.
+But it must not answer 404 for a write that has committed, nor show a tentative result for it (P4). Nor may its view execute the retry, which would bring back a cancelled booking or an earlier amend for as long as the camp is cut off.
+So a base has a sketch of the ids that it left out. It never says "new" of an old id. An id that it may have forgotten is answered with 410, and its write changes nothing in the view.
+
+The sketch turns each id into a number of 64 bits, a hash of its `CLIENT` plus its `COUNTER`, and keeps the runs of those numbers. A client that counts by ones is one run, and a UUID is a run of its own.
+Most UUIDs are those of bookings that have ended just as they were asked for. The rules reject such a retry anyway, so those go into a Bloom filter of 2^18 bits, which is allowed to be crowded.
 
 ## Options that we weighed, and did not build
 
@@ -35,7 +38,7 @@ It never says "new" of an old id. An id that it may have forgotten is answered w
 - **Send the checkpoint that a replica already writes.** It is an image of memory, which differs between replicas and between builds, and has indexes that a receiver would have to believe.
 - **Stop commits at the archive until a replica has the base.** Camps would wait for results, and a camp server of 0.1.0 would cut off everything behind it.
 - **Swap the state in place.** The overlay, receipts, parked writes, the shelf and every open read refer to it. A start already rebuilds them all, and the simulation already crashes it at every step.
-- **An exact list of old ids.** It grows with every season, which is what we set out to stop.
+- **An exact list of all old ids.** With UUIDs it grows with every booking, which is what we set out to stop.
 - **An archive that can be undone.** Every replica would have to fetch the old season again before it could apply the next commit.
 
 ## Measured
@@ -46,6 +49,8 @@ It never says "new" of an old id. An id that it may have forgotten is answered w
 
 - **Deleting the segments freed no disk.** Pebble only records the deletion. The store now compacts that range at once.
 - **The first sketch had one answer, "maybe".** A retry was then shown a tentative result after its final one, which the simulation caught (P4). The sketch now also says "likely", and such a retry is `pending`.
+- **The second sketch had a fixed size, and kept each client's highest counter.** Once UUIDs had crowded it, their retries for open time were executed again. And one write with a huge counter, by anybody,
+  made all of that client's later writes `pending`. An independent check found both.
 - **A forgotten id answered 404 while a copy of it was waiting.**
 - **A `seen` for an archived booking could hide a change in open time (P9).** The simulation's owners found it.
 - **A voter that was short of disk skipped its base,** along with the checkpoint that it was written beside.
@@ -53,7 +58,9 @@ It never says "new" of an old id. An id that it may have forgotten is answered w
 
 ## What it costs
 
-- The sketch is crowded once some 7,000 ids without a counter, such as UUIDs, have been archived. A laptop then answers 410 for ids that nobody has used, and may show a tentative result for the retry of such an id.
+- The filter is crowded once some 7,000 ids without a counter, such as UUIDs, have been archived. A laptop then answers 410 for ids that nobody has used.
+- The sketch grows for good, by about 8 bytes in a base and 16 in memory for each run. That matters only if clients send many moves, amends or cancels under UUIDs, or leave gaps between their counters.
+  The figure above was measured before the sketch had runs.
 - Bookings that were cancelled or rejected before the archive are left out even if they were for open time.
 - A replica that takes a base from behind the archive can't check it against its own old digests, so it would not notice that its history had forked.
 - Service windows, holds, revocations and the position of each stream are never archived.

@@ -63,7 +63,8 @@ func isArchived(r state.Reader, booking string) bool {
 }
 
 // MayRepeatArchived reports whether a write whose result has this cause is probably a retry, whose
-// first copy the replica has forgotten. Only the primary can tell, so it is answered as pending.
+// first copy the replica has forgotten. Only the primary can tell, so it changes nothing in a tentative view,
+// and is answered as pending.
 func MayRepeatArchived(r state.Reader, id string, cause state.Cause) bool {
 	forgot := r.Forgot(id)
 	return forgot == state.Likely || forgot == state.Maybe && cause == state.CauseArchived

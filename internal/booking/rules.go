@@ -62,6 +62,10 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 	if res.Outcome == state.Rejected {
 		res.Effects = res.Effects[:0]
 	}
+	if MayRepeatArchived(r, w.ID, res.Cause) { // which is never so at a voter
+		*res = state.Result{Outcome: state.Rejected, Cause: state.CauseArchived, By: res.By, Effects: res.Effects[:0]}
+		return res.Encode(), workPerWrite + work
+	}
 	if !r.IsTentative() && req.Shown.Cover.Hold != "" && !state.SameSlots(req.Shown.Slots, res.Slots()) {
 		res.SetBreach(breach(r, req, res.Cause))
 	}

@@ -163,11 +163,11 @@ func (rs *Rules) Offer(r state.Reader, w *bayou.Write, reach Reach) (body, resul
 	result, work = rs.Decide(r, w)
 	rs.merge.offer = offer{}
 	req, res := &rs.request.Request, &rs.result
-	if !req.Shown.Known { // Decide has put the answer there, if it is to be recorded
-		return w.Body, result, work
-	}
 	if MayRepeatArchived(r, w.ID, res.Cause) {
 		return AsPending(w.Body, rs.Level(r)), "", work
+	}
+	if !req.Shown.Known { // Decide has put the answer there, if it is to be recorded
+		return w.Body, result, work
 	}
 	holds := req.Op.books() && r.HoldCount() > 0
 	if holds {

@@ -2,8 +2,10 @@ package state
 
 import (
 	"encoding/binary"
-	"math"
+	"iter"
+	"math/bits"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,8 +44,8 @@ func (s Season) Archives(slots []Slot) bool {
 	return len(slots) > 0
 }
 
-// Base returns the commit of the base that the tables started from, or zero if they have forgotten nothing.
-func (t *Tables) Base() uint64 { return t.forgotten.commit }
+// Base implements Reader.
+func (v *view) Base() uint64 { return v.forgotten.commit }
 
 // A Likelihood is an answer that is sure only if it is No.
 type Likelihood uint8
@@ -65,62 +67,89 @@ func (t *Tables) standInForForgotten(c *change) {
 	}
 }
 
-// A sketch is all that is left of the ids that a base leaves out. It has a fixed size, so it is sure
-// only when it says that an id is not one of them. It never changes once the base has been loaded.
+// A sketch is all that is left of the ids that a base leaves out. It never changes once the base has been loaded.
 //
-// An id has a few cells, chosen by its client if it is a CLIENT:COUNTER, and each is above the
-// counter. Other ids count as 0, so however many there are, they cast no doubt on a higher counter.
+// A retry must not be executed again, and a new write must be, so the sketch knows most ids exactly, by their
+// numbers. A client's counters make one run of those. Only the bulk of the ids that have no counter is left to
+// a filter of a fixed size: the books for closed time, whose retries the rules reject anyway.
 type sketch struct {
 	commit uint64
-	cells  []uint32 // nil if no id was left out
-	// So few cells are above crowded that chance hardly ever puts all of an id's there.
-	crowded uint32
+	runs   []numberRun // in order, and apart
+	filter string      // a Bloom filter, or empty
+	sparse bool        // so few of its bits are set that chance hardly ever sets all of an id's
 }
+
+type numberRun struct{ first, last uint64 }
 
 const (
-	sketchCells  = 1 << 18
-	sketchProbes = 4
-	sketchSparse = sketchCells / 10 // which errs for one client in 10,000
+	filterBits   = 1 << 18
+	filterProbes = 4
+	filterSparse = filterBits / 10 // which errs for one id in 10,000
 )
 
-// cellsOf returns an id's cells, and how high it would raise them.
-func cellsOf(id string) (cells [sketchProbes]uint32, height uint32) {
-	height = 1
+// numberOf returns a hash of an id, in which a client's counters follow one another.
+func numberOf(id string) (number uint64, counted bool) {
 	if client, counter, ok := splitID(id); ok {
-		id, height = client, uint32(min(counter+1, math.MaxUint32))
+		return ^xxhash.Sum64String(client) + uint64(counter), true
 	}
-	hash := xxhash.Sum64String(id)
-	for i := range cells {
-		cells[i] = (uint32(hash) + uint32(i)*(uint32(hash>>32)|1)) % sketchCells
-	}
-	return cells, height
+	return xxhash.Sum64String(id), false
 }
 
-func (s *sketch) add(id string) {
-	if s.cells == nil {
-		s.cells = make([]uint32, sketchCells)
+func probesOf(number uint64) (probes [filterProbes]uint32) {
+	for i := range probes {
+		probes[i] = (uint32(number) + uint32(i)*(uint32(number>>32)|1)) % filterBits
 	}
-	cells, height := cellsOf(id)
-	for _, i := range cells {
-		s.cells[i] = max(s.cells[i], height)
-	}
+	return probes
 }
 
-func (s *sketch) finish() {
-	if s.cells != nil {
-		s.crowded = slices.Sorted(slices.Values(s.cells))[sketchCells-sketchSparse]
+// sketchOf takes each id with whether it is sure to be that of a book for closed time.
+func sketchOf(commit uint64, ids iter.Seq2[string, bool]) sketch {
+	s, filter := sketch{commit: commit}, make([]byte, filterBits/8)
+	var numbers []uint64
+	for id, closed := range ids {
+		if number, counted := numberOf(id); counted || !closed {
+			numbers = append(numbers, number)
+		} else {
+			for _, p := range probesOf(number) {
+				filter[p/8] |= 1 << (p % 8)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	for _, n := range numbers {
+		if last := len(s.runs) - 1; last >= 0 && n-s.runs[last].last <= 1 {
+			s.runs[last].last = n
+		} else {
+			s.runs = append(s.runs, numberRun{n, n})
+		}
+	}
+	s.setFilter(string(filter))
+	return s
+}
+
+func (s *sketch) setFilter(filter string) {
+	set := 0
+	for i := range len(filter) {
+		set += bits.OnesCount8(filter[i])
+	}
+	if set > 0 {
+		s.filter, s.sparse = filter, set < filterSparse
 	}
 }
 
 func (s *sketch) has(id string) Likelihood {
-	if s.cells == nil {
+	if s.commit == 0 {
 		return No
 	}
-	cells, height := cellsOf(id)
+	number, counted := numberOf(id)
+	if i := sort.Search(len(s.runs), func(i int) bool { return s.runs[i].last >= number }); i < len(s.runs) && s.runs[i].first <= number {
+		return Likely
+	}
+	probes := probesOf(number)
 	switch {
-	case slices.ContainsFunc(cells[:], func(i uint32) bool { return s.cells[i] < height }):
+	case counted, s.filter == "", slices.ContainsFunc(probes[:], func(p uint32) bool { return s.filter[p/8]>>(p%8)&1 == 0 }):
 		return No
-	case height > s.crowded:
+	case s.sparse:
 		return Likely
 	}
 	return Maybe
@@ -131,19 +160,26 @@ func (t *tape) season(s *Tables) {
 	t.long(&s.season.Commit)
 	t.text(&s.season.ID)
 	t.long(&s.forgotten.commit)
-	word(t, &s.forgotten.crowded)
-	var cells []byte
-	for _, height := range s.forgotten.cells {
-		cells = binary.AppendUvarint(cells, uint64(height))
+	filter := s.forgotten.filter
+	if t.text(&filter); filter != "" && len(filter) != filterBits/8 {
+		t.fail()
+	} else if t.loading {
+		s.forgotten.setFilter(filter)
 	}
-	row := string(cells)
-	if t.text(&row); !t.loading || row == "" {
+	var runs []byte
+	var at uint64
+	for _, r := range s.forgotten.runs {
+		runs, at = binary.AppendUvarint(binary.AppendUvarint(runs, r.first-at), r.last-r.first), r.last
+	}
+	row := string(runs)
+	if t.text(&row); !t.loading {
 		return
 	}
 	in := ReadRow(row)
-	s.forgotten.cells = make([]uint32, sketchCells)
-	for i := range s.forgotten.cells {
-		s.forgotten.cells[i] = in.Uint32()
+	for in.Rest() != "" {
+		first := at + in.Uint64()
+		at = first + in.Uint64()
+		s.forgotten.runs = append(s.forgotten.runs, numberRun{first, at})
 	}
 	if !in.Done() {
 		t.fail()

@@ -15,7 +15,7 @@ import (
 
 // A base is the state at an archive, less what the new season has no use for. It has the small
 // tables whole. Of the ids it has the bookings that reach into open time, those with an unseen change
-// there, the service windows, and the writes that any of these name.
+// there, the service windows, the revocations, and the writes that any of these name.
 //
 // A checkpoint is a copy of one replica's memory. A base is signed and passed on, so it spells out
 // ids and names, every voter makes the same one, and every later release must read it. It is a
@@ -82,6 +82,9 @@ func (t *Tables) survivors() keyFlags {
 	for _, w := range t.windows.all() {
 		keep(t.keyOf(w.ID))
 	}
+	for _, r := range t.revoked.All() {
+		keep(t.keyOf(r.ID))
+	}
 	keep(t.keyOf(t.season.ID))
 	return kept
 }
@@ -107,19 +110,29 @@ func (t *Tables) inOrder(kept keyFlags) (list []survivor) {
 	return list
 }
 
-// baseHead returns the small tables, with a sketch of the ids that are left out.
-func (t *Tables) baseHead(kept keyFlags) []byte {
-	head := *t
-	head.forgotten = sketch{commit: t.season.Commit}
-	for n := range t.ledger.chunks {
-		c := &t.ledger.chunks[n]
-		for i := range key(chunkSize) {
-			if k := key(n*chunkSize) + i; (c.shelved.has(i) || c.get(i).is(known)) && !kept[k] {
-				head.forgotten.add(t.names.ids.id(k))
+// leftOut yields the ids that are not kept, each with whether its write is sure to have asked for closed time.
+// That is so for a booking which still holds its first choice, and was never amended.
+func (t *Tables) leftOut(kept keyFlags) iter.Seq2[string, bool] {
+	return func(yield func(string, bool) bool) {
+		for n := range t.ledger.chunks {
+			c := &t.ledger.chunks[n]
+			for i := range key(chunkSize) {
+				k, r := key(n*chunkSize)+i, record{bits: known}
+				if !c.shelved.has(i) {
+					r = c.get(i)
+				}
+				if r.is(known) && !kept[k] && !yield(t.names.ids.id(k), r.is(active) && r.version == 0 && r.firstSlot().choice == 0) {
+					return
+				}
 			}
 		}
 	}
-	head.forgotten.finish()
+}
+
+// baseHead returns the small tables, with a sketch of the ids that are left out.
+func (t *Tables) baseHead(kept keyFlags) []byte {
+	head := *t
+	head.forgotten = sketchOf(t.season.Commit, t.leftOut(kept))
 	var out bytes.Buffer
 	tape := &tape{out: bufio.NewWriter(&out)}
 	tape.head(&head)

@@ -108,20 +108,25 @@ func TestADuplicateOfAForgottenWriteIsApplied(t *testing.T) {
 }
 
 func TestManyLooseIDsDoNotMakeNewOnesSeemOld(t *testing.T) {
-	var s sketch
-	for i := range 500_000 {
-		s.add(fmt.Sprint("loose-", i))
-	}
-	for i := range 5000 {
-		s.add(fmt.Sprint("client-", i, ":1000"))
-	}
-	s.finish()
-	equal(t, "old", []Likelihood{s.has("loose-7"), s.has("client-7:3")}, []Likelihood{Maybe, Likely})
-	mistaken := 0
+	s := sketchOf(1, func(yield func(string, bool) bool) {
+		for i := range 500_000 {
+			yield(fmt.Sprint("loose-", i), i != 8)
+		}
+		for i := range 50_000 {
+			yield(fmt.Sprint("client-", i%5000, ":", i/5000), true)
+		}
+		yield("client-7:999999999", false) // another crew's
+	})
+	equal(t, "old", []Likelihood{s.has("loose-7"), s.has("loose-8"), s.has("client-7:3")}, []Likelihood{Maybe, Likely, Likely})
+	equal(t, "runs", len(s.runs), 5002)
 	for i := range 10_000 {
-		if s.has(fmt.Sprint("new-", i)) == Likely || s.has(fmt.Sprint("new-", i, ":1")) != No || s.has(fmt.Sprint("client-", i%5000, ":1001")) != No {
-			mistaken++
+		if s.has(fmt.Sprint("new-", i)) == Likely || s.has(fmt.Sprint("new-", i, ":1")) != No || s.has(fmt.Sprint("client-", i%5000, ":10")) != No {
+			t.Fatal("mistaken about", i)
 		}
 	}
-	equal(t, "at most 3 mistaken", mistaken <= 3, true)
+}
+
+func TestABaseKeepsTheWritesOfRevocations(t *testing.T) {
+	k, _ := loaded(t, rowsOf(closedSeason(t, New()))).Lookup("w:10")
+	equal(t, "commit", k.Commit, uint64(10))
 }

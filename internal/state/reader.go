@@ -38,6 +38,8 @@ type Reader interface {
 	ServiceWindows(resource string) []*ServiceWindow
 	// Season returns the last archive that is committed, or zero.
 	Season() Season
+	// Base returns the commit of the base that the state started from, or zero if it has forgotten nothing.
+	Base() uint64
 	// Forgot says whether an archive has taken an id from this replica. At a voter it is always No.
 	Forgot(id string) Likelihood
 	// Sum returns a hash of the fleet and its calendars that doesn't depend on how they came about.

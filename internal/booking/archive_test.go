@@ -1,0 +1,59 @@
+package booking
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"emberline/internal/state"
+)
+
+// forgetful archives the time before a minute, and returns the tables of a replica that starts from that base.
+func (s telling) forgetful(before state.Minute) *state.Tables {
+	s.write(s, "archive:1", Request{Op: Archive, By: state.Author{Name: "root", Rights: state.Admin}, Before: before})
+	var rows []string
+	for _, row := range s.Detach().Condense() {
+		rows = append(rows, string(row))
+	}
+	tables, err := state.LoadBase(slices.Values(rows), state.Shelving{})
+	equal(s.T, "error", err, nil)
+	return tables
+}
+
+func TestARetryOfAForgottenWriteIsNotExecuted(t *testing.T) {
+	s := newTelling(t)
+	for i := range 20_000 { // which crowds the filter
+		old := asking("", "C", "C")
+		old.Needs[0].Window = state.Window{Start: state.Minute(1000 + i), End: state.Minute(1001 + i)}
+		old.Shown.Slots[0].Window = old.Needs[0].Window
+		s.write(s, fmt.Sprint("old-", i), old)
+	}
+	open := func(booking, tender string) Request {
+		r := asking(booking, tender, "")
+		r.Needs[0].Window = state.Window{Start: 50_000, End: 50_060}
+		return r
+	}
+	recorded := func(r Request) Request {
+		r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: r.Needs[0].Resource, Window: r.Needs[0].Window}}}
+		return r
+	}
+	for _, id := range []string{"gone", "gone:1"} {
+		s.write(s, id, recorded(open("", "A")))
+		s.write(s, "cancel-"+id, Request{Op: Cancel, By: ana, Booking: id})
+	}
+	s.write(s, "live", recorded(open("", "A")))
+	s.write(s, "earlier", recorded(open("live", "B")))
+	s.write(s, "later", recorded(open("live", "C")))
+	s.write(s, "put", putAt("A", 45, -121))
+	s.write(s, "put-again", putAt("A", 46, -121))
+	view := s.forgetful(40_000).Overlay()
+	for id, r := range map[string]Request{"gone": open("", "A"), "gone:1": open("", "A"), "earlier": open("live", "B"), "put": putAt("A", 45, -121)} {
+		var res state.Result
+		result, _ := s.rules.Decide(view, s.accept(id, r))
+		equal(t, id, []any{res.Decode(result), len(res.Effects), MayRepeatArchived(view, id, res.Cause)}, []any{nil, 0, true})
+	}
+	for _, id := range []string{"new", "gone:0", "gone:2"} {
+		result, _ := s.rules.Decide(view, s.accept(id, open("", "A")))
+		equal(t, id, state.OutcomeOf(result), state.Booked)
+	}
+}
