@@ -15,6 +15,7 @@ import (
 // replayLog checks the final log against what was sent and against the booking rules, and builds the timeline.
 func (c *checker) replayLog() {
 	rules := model.New()
+	rules.FromResults = true
 	follow := func(sent *Event, logged client.Entry) {
 		if rules == nil {
 			return

@@ -17,6 +17,9 @@ import (
 
 // A Model is the state after some prefix of the committed order.
 type Model struct {
+	// FromResults is for entries from /v1/results. One that is superseded doesn't give its place in its session, so that may be any.
+	FromResults bool
+
 	fleet     fleet
 	calendars map[string]*calendar
 	records   map[string]*record // by id
@@ -35,17 +38,18 @@ type Model struct {
 }
 
 type record struct {
-	write       *client.Write // the first under its id; nil until that commits
-	author      string        // of that write, and so the owner of what it booked
-	commit      uint64        // of that write
-	site        string        // likewise
-	down        string        // the resource, while that write is a service window
-	version     string        // of a booking; empty if the write made none
-	slots       []slot        // of an active booking
-	cancelled   bool          // also of a booking that is yet to commit
-	cancelledBy []string      // crews that cancelled it before it committed
-	edits       []string      // the ids of its amends and cancels, whatever came of them
-	lostAt      []string      // the sites whose covered books lost this id to another write
+	write       *client.Write  // the first under its id; nil until that commits
+	author      string         // of that write, and so the owner of what it booked
+	commit      uint64         // of that write
+	site        string         // likewise
+	down        string         // the resource, while that write is a service window
+	version     string         // of a booking; empty if the write made none
+	slots       []slot         // of an active booking
+	cancelled   bool           // also of a booking that is yet to commit
+	cancelledBy []string       // crews that cancelled it before it committed
+	edits       []string       // the ids of its amends and cancels, whatever came of them
+	lostAt      []string       // the sites whose covered books lost this id to another write
+	answer      client.Outcome // what that write was answered, if it is a book, an amend or a cancel
 	known       knowledge
 }
 

@@ -102,7 +102,7 @@ func (m *Model) superseded(e *client.Entry, by *client.Author) bool {
 // followed reports whether an entry's session has since changed a subject, with a write that committed first.
 func (m *Model) followed(s subject, e *client.Entry, by *client.Author) bool {
 	return slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool {
-		return l.author == by.Name && (l.covers(e) && !countedBefore(l.id, e.Write.ID) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
+		return l.author == by.Name && (m.covers(l, e) && !countedBefore(l.id, e.Write.ID) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
 	})
 }
 
@@ -110,14 +110,13 @@ func (m *Model) followed(s subject, e *client.Entry, by *client.Author) bool {
 const sessionSeq = 1 << 52
 
 // covers reports whether an entry is within the positions of a last word, in its stream or in its session.
-// A superseded entry from /v1/results doesn't give its place in its session, so that may be any.
-func (l lastWord) covers(e *client.Entry) bool {
+func (m *Model) covers(l lastWord, e *client.Entry) bool {
 	return slices.ContainsFunc(l.after, func(p client.Position) bool {
 		if p.Seq < sessionSeq {
 			return p.Stream == e.Stream && e.Seq <= p.Seq
 		}
 		earlier := func(own client.Position) bool { return own.Stream == p.Stream && own.Seq < p.Seq }
-		return slices.ContainsFunc(e.After, earlier) || e.After == nil && e.Result.Cause == client.Superseded
+		return slices.ContainsFunc(e.After, earlier) || m.FromResults && e.After == nil && e.Result.Cause == client.Superseded
 	})
 }
 
@@ -133,4 +132,5 @@ func countedBefore(first, second string) bool {
 	return okA && okB && a < b
 }
 
-const counterLimit = 1e18
+// counterLimit is the first number with more digits than the API allows a counter.
+const counterLimit = 1e11

@@ -57,9 +57,14 @@ func TestTheOrderOfChanges(t *testing.T) {
 		"nothing is under way": {
 			story{later(move("e41:10", ""), moved), atCamp(5, putAs("p", "T-1"), applied), plain(move("e41:9", ""), moved)}, rejected(client.Superseded),
 		},
-		"a lower number":      {story{numbered("s", 2, move("b", ""), moved), numbered("s", 1, move("a", ""), rejected(client.Superseded))}, moved},
-		"the same number":     {story{numbered("s", 2, move("b", ""), moved), numbered("s", 2, move("a", ""), moved)}, rejected(client.Superseded)},
-		"another session":     {story{numbered("s", 2, move("b", ""), moved), numbered("t", 1, move("a", ""), moved)}, rejected(client.Superseded)},
+		"a lower number":  {story{numbered("s", 2, move("b", ""), moved), numbered("s", 1, move("a", ""), rejected(client.Superseded))}, moved},
+		"the same number": {story{numbered("s", 2, move("b", ""), moved), numbered("s", 2, move("a", ""), moved)}, rejected(client.Superseded)},
+		"another session": {story{numbered("s", 2, move("b", ""), moved), numbered("t", 1, move("a", ""), moved)}, rejected(client.Superseded)},
+		"no session":      {story{numbered("s", 2, move("b", ""), moved), plain(move("a", ""), moved)}, rejected(client.Superseded)},
+		"a counter of 11 digits": {
+			story{later(move("e41:99999999999", ""), moved), plain(move("e41:9", ""), rejected(client.Superseded))}, moved,
+		},
+		"12 digits":           {story{later(move("e41:100000000000", ""), moved), plain(move("e41:9", ""), moved)}, rejected(client.Superseded)},
 		"a put of another":    {story{later(putAs("b", "T-1"), applied), atCamp(4, putAs("a", "T-2"), applied)}, rejected(client.Superseded)},
 		"beyond the position": {story{later(move("b", ""), moved), atCamp(6, move("a", ""), moved)}, rejected(client.Superseded)},
 		"another's amend":     {story{later(move("b", ""), moved), another(atCamp(5, move("a", ""), moved))}, rejected(client.Superseded)},

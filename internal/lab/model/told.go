@@ -65,7 +65,11 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		b.edits = append(b.edits, w.ID)
 	}
 	answer, repeated := answerTo(e), outcome == client.Duplicate || outcome == client.Conflict
+	if !repeated {
+		m.record(w.ID).answer = answer
+	}
 	switch {
+	case outcome == client.Duplicate && w.Cancel != nil && answer == m.record(w.ID).answer: // it says nothing new
 	case repeated && w.Cancel != nil:
 		known.doubtful = known.doubtful || b.write == nil || b.author == by.Name && (answer == client.Rejected || len(known.slots)+len(b.slots) > 0)
 	case repeated:
@@ -85,8 +89,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case outcome == client.Rejected && m.underWay(e.After) && answer != client.Rejected:
 		known.doubtful = true // an earlier amend may follow
 	case known.pending && countedBefore(w.ID, known.awaited): // an earlier word, which ends no wait
-	case known.pending && len(known.slots) == 0 && known.awaited != id && !countedBefore(known.awaited, w.ID):
-		known.doubtful = true // it may be an earlier word
+	case known.pending && len(known.slots) == 0 && known.awaited != id && !countedBefore(known.awaited, w.ID): // it may be one
 	case known.surprised && slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }):
 		known.doubtful = true // an earlier word too, which may or may not end the surprise
 	case answer == client.Pending:
@@ -113,7 +116,7 @@ func answerTo(e *client.Entry) client.Outcome {
 // overtaken reports whether a seen that the same session may have made later has committed first.
 func (m *Model) overtaken(e *client.Entry, name string) bool {
 	return slices.ContainsFunc(m.seens, func(l lastWord) bool {
-		return l.author == name && (l.covers(e) || countedBefore(e.Write.ID, l.id))
+		return l.author == name && (m.covers(l, e) || countedBefore(e.Write.ID, l.id))
 	})
 }
 

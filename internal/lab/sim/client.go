@@ -304,7 +304,7 @@ func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) er
 	case err == nil:
 		p.checkResult(rec.Result)
 		c.given(p, rec.Result)
-	case errors.Is(err, replica.ErrArchived) && (p.mayLack(id) || p.floor() != 0 && (first == 0 || first > p.shown) && !(own && view == replica.Tentative)):
+	case errors.Is(err, replica.ErrArchived) && c.maySayArchived(p, view, id, own):
 		c.world.tally["reads of what may be archived"]++
 	case !errors.Is(err, replica.ErrUnknown):
 		return err

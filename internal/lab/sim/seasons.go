@@ -73,8 +73,7 @@ func (l *ledger) checkOpenTime(got state.Reader, before state.Minute) error {
 		i := slices.IndexFunc(changes, func(c state.Change) bool { return c.Mark.Booking == want.Mark.Booking && c.Owner == want.Owner })
 		b, _ := l.tables.Booking(want.Mark.Booking)
 		live := slices.ContainsFunc(b.Slots, func(s state.Slot) bool { return s.End > before }) && b.By == want.Owner
-		told := slices.ContainsFunc(want.Was, func(s state.Slot) bool { return s.End > before })
-		if i < 0 && (live || told) || i >= 0 && (changes[i].Kind != want.Kind || live && !reflect.DeepEqual(changes[i].Mark, want.Mark)) {
+		if i < 0 || changes[i].Kind != want.Kind || live && !reflect.DeepEqual(changes[i].Mark, want.Mark) {
 			return fmt.Errorf("has the changes %+v in open time, but the whole log gives %+v%s", changes, want, l.storyOf(want.Mark.Booking))
 		}
 	}
@@ -87,6 +86,14 @@ func (p *process) floor() bayou.CSN { return p.history.Bases().Floor().Commit }
 func (p *process) mayLack(id string) bool {
 	l := p.world.ledger
 	return l.first[id] != 0 && l.first[id] <= p.floor() && !l.seasons[p.floor()].live[id]
+}
+
+// maySayArchived reports whether the replica may give that answer to a crew that asks for a write. It can't tell
+// an id that it has never had from one that it forgot, but it must show what it has, and what the crew has been given.
+func (c *crew) maySayArchived(p *process, view replica.View, id string, own bool) bool {
+	first := c.world.ledger.first[id]
+	owed := first != 0 && first <= p.shown || slices.Contains(c.early, first) || own && view == replica.Tentative
+	return p.mayLack(id) || p.floor() != 0 && !owed && (view == replica.Committed || p.log().FindTentative(id) == nil)
 }
 
 // hasOrForgot reports whether a view has a write, or rightly says that it may have forgotten it.
