@@ -278,10 +278,22 @@ func (e *edit) doubt(cause state.Cause) {
 func (e *edit) put(n state.Notice, now []state.Slot) {
 	if e.req.Op == Book && len(now) == 0 {
 		if n.Crew, n.Incident = e.req.Crew, e.req.Incident; len(n.Was) == 0 {
-			n.Asked = e.req.Needs[0].Window
+			n.Asked = e.req.span()
 		}
 	}
 	addNotice(e.res.Add(state.PutNotices), e.w, n)
+}
+
+// span covers all that a book asks for or was shown, so that its change lasts as long as any of that matters.
+func (r *Request) span() state.Window {
+	span := r.Needs[0].Window
+	for i := range r.Needs {
+		span = span.Spanning(r.Needs[i].Window)
+	}
+	for _, s := range r.Shown.Slots {
+		span = span.Spanning(s.Window)
+	}
+	return span
 }
 
 // addNotice adds n to an effect, less what the state can do without.

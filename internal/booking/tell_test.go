@@ -369,3 +369,14 @@ func TestTheLargestSeenFitsInAResult(t *testing.T) {
 		equal(t, "notices", len(s.write(t, "a:1", r).Effects[0].Notices), len(r.Marks))
 	}
 }
+
+// An archive drops the changes that lie wholly before it, and a list those that are past.
+func TestTheChangeOfARejectedBookSpansAllItsNeeds(t *testing.T) {
+	s := newTelling(t)
+	s.dispatch("d:1", "", "A")
+	book := asking("", "A", "pending")
+	book.Needs = slices.Insert(book.Needs, 0, Need{Resource: "B", Window: state.Window{Start: 1, End: 2}})
+	if s.write(s, "a:1", book); len(anasChanges(s.Tables)) != 1 {
+		t.Error("no change is listed for the hour of the second need")
+	}
+}

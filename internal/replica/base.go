@@ -57,8 +57,11 @@ func (a *archivist) conclude() {
 	if a.wholeAt == 0 {
 		a.wholeAt = a.Now()
 	}
-	due := a.Now()-a.wholeAt >= adoptAfter || a.db.head() < a.History.Bases().Newest().Commit
-	a.out.StartAgain = due && a.db.flush.tail.saved >= a.db.flush.tail.wanted // or a write that is being saved would be dropped
+	if a.Now()-a.wholeAt >= adoptAfter || a.db.head() < a.History.Bases().Newest().Commit {
+		tail := &a.db.flush.tail
+		tail.want(a.Tail.Mark()) // so that the start drops no write, whoever made it
+		a.out.StartAgain = tail.saved >= tail.wanted
+	}
 }
 
 // makeBase runs alongside Step.

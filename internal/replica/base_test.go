@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -12,7 +13,7 @@ var someBase = wire.Base{BaseID: wire.BaseID{Commit: 9, Sum: 1}, Level: 2, Parts
 // Nobody is ahead in a cut-off camp, so there is no source to ask.
 func TestACutOffLaptopAsksOneNeighbourForItsBase(t *testing.T) {
 	g := newLaptop(t)
-	offer := wire.Status{Base: someBase.BaseID}
+	offer := wire.Status{Base: someBase.BaseID, Hops: topology.NoRoute}
 	links := []*Link{g.hear(server, offer), g.hear(neighbour, offer)}
 	g.pass(planEvery, nil)
 	asked := 0

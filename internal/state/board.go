@@ -185,11 +185,11 @@ func (v *view) post(k key, p *posted, now []grant) {
 	span := Window{Start: MinuteMax}
 	var holds uint64
 	for _, g := range now {
-		span = Window{min(span.Start, g.Start), max(span.End, g.End)}
+		span = span.Spanning(g.Window)
 		holds = holds*31 + v.fleet.members[g.resource].idHash + uint64(g.Start)*uint64(g.End)
 	}
 	for _, s := range p.Was {
-		span = Window{min(span.Start, s.Start), max(span.End, s.End)}
+		span = span.Spanning(s.Window)
 	}
 	if p.kind = p.Kind; !p.kind.IsChange() {
 		p.span = Window{}

@@ -29,6 +29,9 @@ func (w Window) Overlaps(o Window) bool { return w.Start < o.End && o.Start < w.
 // Contains reports whether o lies wholly inside w.
 func (w Window) Contains(o Window) bool { return w.Start <= o.Start && o.End <= w.End }
 
+// Spanning returns the shortest window that contains both.
+func (w Window) Spanning(o Window) Window { return Window{min(w.Start, o.Start), max(w.End, o.End)} }
+
 // Shifted moves w, and reports whether the result is a valid window.
 func (w Window) Shifted(minutes int32) (Window, bool) {
 	start, end := int64(w.Start)+int64(minutes), int64(w.End)+int64(minutes)
