@@ -13,6 +13,10 @@ const SessionHeader = "Emberline-Session"
 // StaleHeader is "true" in an answer from a replica that was behind the session; see Client.AllowStale.
 const StaleHeader = "Emberline-Stale"
 
+// ForgottenHeader is in a list that reaches into archived time, from a replica that has forgotten it. It gives
+// the time before which the list is incomplete.
+const ForgottenHeader = "Emberline-Forgotten-Before"
+
 // InFlightMax is the most requests that one session has open; more wait their turn.
 // It is thereby also the most tokens in a header.
 const InFlightMax = 1024

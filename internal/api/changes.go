@@ -83,7 +83,7 @@ func nextOf(c *state.Cursor) string {
 func (s *Server) listBookings(c *call) (any, error) {
 	filter, after, limit := c.filter(), c.query.cursor(), c.query.limit()
 	var page client.BookingsPage
-	err := s.read(c, func(view state.Reader) {
+	err := s.readDuring(c, filter.Window, func(view state.Reader) {
 		bookings, next := view.Bookings(filter, after, limit)
 		page = client.BookingsPage{Bookings: make([]client.Booking, len(bookings)), Next: nextOf(next)}
 		for i, b := range bookings {
@@ -97,7 +97,7 @@ func (s *Server) listBookings(c *call) (any, error) {
 func (s *Server) listChanges(c *call) (any, error) {
 	filter, after, limit := c.changesFilter(), c.query.cursor(), c.query.limit()
 	var list state.ChangeList
-	if err := s.read(c, func(view state.Reader) { list = view.Changes(filter, s.now(), after, limit) }); err != nil {
+	if err := s.readDuring(c, filter.Window, func(view state.Reader) { list = view.Changes(filter, s.now(), after, limit) }); err != nil {
 		return nil, err
 	}
 	page := &client.ChangesPage{Changes: make([]client.Change, len(list.Changes)), Tally: tallyOf(&list), Next: nextOf(list.Next)}

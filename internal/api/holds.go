@@ -125,6 +125,6 @@ func windowOf(start, end time.Time) (w state.Window, p *client.Problem) {
 func available(view state.Reader, site string, tags []string, w state.Window) func(*state.Resource) bool {
 	return func(r *state.Resource) bool {
 		lacks := func(tag string) bool { return !slices.Contains(r.Tags, tag) }
-		return !slices.ContainsFunc(tags, lacks) && !booking.KeptFrom(view, site, state.Slot{Resource: r.ID, Window: w})
+		return w.Start >= view.Season().Before && !slices.ContainsFunc(tags, lacks) && !booking.KeptFrom(view, site, state.Slot{Resource: r.ID, Window: w})
 	}
 }

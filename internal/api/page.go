@@ -33,7 +33,7 @@ func (s *Server) getTimeline(c *call) (any, error) {
 	}
 	window := c.query.window(fromParam, toParam)
 	var timeline client.Timeline
-	err := s.read(c, func(view state.Reader) {
+	err := s.readDuring(c, window, func(view state.Reader) {
 		for _, id := range ids {
 			if r, _, found := view.Resource(id); found {
 				claims, more := cut(view.Claims(id, window, timelineClaimsMax+1), timelineClaimsMax)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/bayou"
@@ -22,6 +23,25 @@ func (s *Server) read(c *call, f func(state.Reader)) error {
 	return s.inSession(ctx, c, func(ctx context.Context, session *replica.Session) error {
 		return s.Node.Read(ctx, session, c.query.view, f)
 	})
+}
+
+// readDuring is read for a list of what lies in a window. A replica that has forgotten part of that time says so,
+// and one that has forgotten all of it gives no list.
+func (s *Server) readDuring(c *call, w state.Window, f func(state.Reader)) error {
+	var before state.Minute
+	err := s.read(c, func(view state.Reader) {
+		if view.Base() != 0 {
+			before = view.Season().Before
+		}
+		f(view)
+	})
+	if w.Start < before {
+		c.w.Header().Set(client.ForgottenHeader, before.Time().Format(time.RFC3339))
+	}
+	if err == nil && w.End <= before {
+		return replica.ErrArchived
+	}
+	return err
 }
 
 // record reads a write and its result, as read does the state.
@@ -123,7 +143,7 @@ func (s *Server) listClaims(c *call) (any, error) {
 	window.Start = max(window.Start, state.Minute(c.query.count(afterNumberParam, 32)))
 	var page client.ClaimsPage
 	var found bool
-	err := s.read(c, func(view state.Reader) {
+	err := s.readDuring(c, window, func(view state.Reader) {
 		if _, _, found = view.Resource(id); !found || window.Start >= window.End {
 			return
 		}

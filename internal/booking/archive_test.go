@@ -57,3 +57,26 @@ func TestARetryOfAForgottenWriteIsNotExecuted(t *testing.T) {
 		equal(t, id, state.OutcomeOf(result), state.Booked)
 	}
 }
+
+func TestAChangeOfAForgottenBookingHasItsCrewAndItsTime(t *testing.T) {
+	s := newTelling(t)
+	gone := asking("", "B", "B")
+	gone.Crew = "E41"
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.write(s, "a:2", gone)
+	s.write(s, "a:3", Request{Op: Cancel, By: ana, Booking: "a:2"})
+	laptop := s.forgetful(1000)
+	late := asking("a:2", "C", "C")
+	late.Needs[0].Window = state.Window{Start: 2000, End: 2060}
+	late.Shown.Slots[0].Window = late.Needs[0].Window
+	for id, r := range map[string]Request{"a:4": cancelling(state.Applied), "a:5": late} {
+		w := s.accept(id, r)
+		result, _ := s.rules.Decide(s.Tables, w)
+		s.commits++
+		entry{w, result}.applyTo(s, s.Tables, s.commits)
+		entry{w, result}.applyTo(s, laptop, s.commits)
+	}
+	list := laptop.Changes(state.Filter{Window: state.Window{Start: 1000, End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes
+	equal(t, "changes in open time", len(list), 1)
+	equal(t, "crew", list[0].Crew, "E41")
+}

@@ -106,14 +106,19 @@ func superseded(r state.Reader, w *bayou.Write, req *Request) bool {
 	return fenced(r, w, req, req.target())
 }
 
-// fenced reports whether a fence on a row stops a write, by its position in its stream or in its session.
+// fenced reports whether a fence on a row stops a write.
 func fenced(r state.Reader, w *bayou.Write, req *Request, row state.Target) bool {
+	return len(fencers(r, w, req, row)) > 0
+}
+
+// fencers returns the ids of the writes whose fences on a row stop a write, by its position in its stream or in its session.
+func fencers(r state.Reader, w *bayou.Write, req *Request, row state.Target) []string {
 	ids := r.FencedBy(row, req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
 	if req.inSession.Seq != 0 {
 		ids = append(ids, r.FencedBy(row, req.By.Name, w.ID, req.inSession)...)
 	}
 	// A retry goes with the session as it is by then, so its fence also names writes that were made after it.
-	return slices.ContainsFunc(ids, func(id string) bool { return req.level < NumberingLevel || !state.CountedBefore(id, w.ID) })
+	return slices.DeleteFunc(ids, func(id string) bool { return req.level >= NumberingLevel && state.CountedBefore(id, w.ID) })
 }
 
 // NumberingLevel is the level from which a write can have a position in its session; see state.SessionSeq.

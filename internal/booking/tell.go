@@ -38,6 +38,9 @@ func tell(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 	case res.Cause != state.CauseSuperseded:
 		e.took = e.took && (s.Active || !s.Taken) // to cancel what has ended frees nothing
 		e.own(s)
+	case !slices.ContainsFunc(fencers(r, w, req, req.target()), func(id string) bool { return state.CountedBefore(w.ID, id) }):
+		// Only counters prove that the other write is the later one. It may be the retry of an earlier one.
+		e.doubt(res.Cause)
 	}
 }
 
@@ -280,6 +283,9 @@ func (e *edit) put(n state.Notice, now []state.Slot) {
 		if n.Crew, n.Incident = e.req.Crew, e.req.Incident; len(n.Was) == 0 {
 			n.Asked = e.req.Needs[0].Window
 		}
+	}
+	if b, _ := owned(e.r, e.id, e.req.By.Name); b.ID != "" && b.Made.Commit != 0 && b.Made.Commit < e.r.Season().Commit && len(now) == 0 {
+		n.Crew, n.Incident = b.Crew, b.Incident // for the replicas that have forgotten the booking
 	}
 	addNotice(e.res.Add(state.PutNotices), e.w, n)
 }

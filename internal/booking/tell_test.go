@@ -369,3 +369,16 @@ func TestTheLargestSeenFitsInAResult(t *testing.T) {
 		equal(t, "notices", len(s.write(t, "a:1", r).Effects[0].Notices), len(r.Marks))
 	}
 }
+
+// The retry of an earlier amend goes with the session as it is by then, and so has a fence against the later one.
+func TestASupersededAmendIsToldUnlessCountersShowItEarlier(t *testing.T) {
+	for _, c := range []struct{ superseded, other, want string }{{"later", "retried", "moved C>B superseded"}, {"a:2", "a:3", ""}} {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "A", "A"))
+		other := asking("a:1", "B", "B")
+		other.After = []bayou.Name{{Stream: 2, Seq: 1}}
+		s.write(s, c.other, other)
+		s.commit(s, &bayou.Write{Name: other.After[0], ID: c.superseded, Body: new(asking("a:1", "C", "C")).Encode()})
+		s.expect(c.want)
+	}
+}

@@ -195,6 +195,8 @@ func (v *view) post(k key, p *posted, now []grant) {
 		p.span = Window{}
 	} else if span.End != 0 {
 		p.span = span
+	} else if p.kind == Gained && v.Base() != 0 { // it holds slots, so they are forgotten ones
+		p.span = Window{End: v.season.Before}
 	} else {
 		p.span = cmp.Or(p.Asked, p.span, Window{End: MinuteMax})
 	}

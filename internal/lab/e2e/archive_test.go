@@ -112,6 +112,9 @@ func TestArchivedBookingsLeaveLaptopsAndStayAtVoters(t *testing.T) {
 		l.awaitForgotten(closed, name)
 		l.expectArchived(name, flights[0].ID)
 		l.expectNoWrite(name, "e41:999999", "an archive")
+		if _, err := client.Collect(l.at(name).Bookings(t.Context(), client.Filter{To: end})); statusOf(err) != http.StatusGone {
+			t.Fatalf("%s lists the bookings of archived time: %v", name, err)
+		}
 		if b, err := l.at(name).Booking(t.Context(), live.ID); err != nil || b.Note != live.Book.Note || len(b.Slots) != 1 {
 			t.Fatalf("at %s, the live booking is %+v: %v", name, b, err)
 		}
