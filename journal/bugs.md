@@ -153,11 +153,15 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A laptop executed the retry of a write that an archive had made it forget, and showed a tentative result after the final one (P4) | a crowded sketch could not tell UUIDs apart, and even a retry that it knew only had its answer held back. [The sketch](seasons.md#retries) is now exact for every write that could take effect again, and the view leaves those out | an independent check, then `TestARetryOfAForgottenWriteIsNotExecuted` | with that test |
 | After an archive, one write by any crew made all of another client's writes `pending` | the sketch took every counter below a client's highest for a retry | the same check, then `TestManyLooseIDsDoNotMakeNewOnesSeemOld` | with that test |
 | After an archive, a laptop listed a committed revocation as tentative (P4) | a base kept the revocation, but not its write | the same check, then `TestABaseKeepsTheWritesOfRevocations` | with that test |
+| After an archive, a laptop called archived time free, and listed no bookings there | nothing told a forgotten calendar from an empty one. Such a list now has a header or is a 410, and closed time is never offered | an independent check, then `TestArchivedBookingsLeaveLaptopsAndStayAtVoters` and `TestArchivedTimeIsNotOffered` | with those tests |
+| At a laptop, a change about a forgotten booking had no crew, or never became past | the state took both from the booking. The result now has the labels, and a forgotten booking's time is the closed one | the same check, then `TestAChangeOfAForgottenBookingHasItsCrewAndItsTime` | with that test |
+| With UUIDs, the retry of an earlier amend still undid the later one, untold (P9) | only counters showed the order. [The first copy now does too](unanswered-copies.md#the-retry-of-an-earlier-change), and without proof the crew is told | the same check, then `TestAFirstCopyLiftsItsRetrysFence` and `TestASupersededAmendIsToldUnlessCountersShowItEarlier` | with those tests |
 
 ## Known, and not fixed
 
 The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These could be mended, and have not been.
 
+- A change about a booking that a laptop has forgotten lacks its old slots there, and its mark has another version than at a voter. Either mark acknowledges it.
 - When one of two outages of a booking ends, the other is listed again, although it was acknowledged. A mark has one hash for them all, and would have to name each.
 - **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7).** [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
 - A write or a `stale=ok` read at a laptop of release 0.1.0 [still makes a session that has seen a receipt wait for the log](../docs/upgrades.md#before-the-level-is-raised). The token that comes back

@@ -23,6 +23,10 @@ A row now keeps each such change while its fence stands, and drops one early onl
 The counter must also work the other way. A crew amends twice in a cut-off camp, and sends the first amend again at an office, because its answer was lost. The retry goes with the session as it is by then.
 So its fence covered the second amend, which was `superseded` by the earlier one. The independent check found that by reading. From level 2 on, no fence stops a write that has its `CLIENT` and a higher `COUNTER`.
 
+With UUIDs only the first copy can show the order. If it commits as a duplicate from behind its own retry's fence, the fence is lifted from the rest of that stream, whose writes would have stood had that copy come first.
+That doesn't help if the later change went to a third replica, or the session is [numbered](numbered-sessions.md). So a superseded amend is listed as a change unless the counters prove it the earlier one.
+A client with UUIDs is thus also told of amends that it really has replaced.
+
 ## Ids that outlast a run
 
 Each run of the command line, and each tab, used to draw a new `CLIENT`, so the rule never helped between them. They did so because a saved counter starts again when its folder is restored, and then reuses ids.

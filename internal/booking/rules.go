@@ -161,13 +161,28 @@ func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) string {
 	if same {
 		res.Outcome = state.Duplicate
 	}
-	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil && req.Op.shows() {
+	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil {
 		if req.Shown.Cover.Hold != "" && !r.IsTentative() {
 			breachByFirstCopy(r, w, req, &res)
 		}
-		(&edit{r: r, w: w, req: req, res: &res, id: cmp.Or(req.Booking, w.ID)}).repeat(same)
+		if req.Op.shows() {
+			(&edit{r: r, w: w, req: req, res: &res, id: cmp.Or(req.Booking, w.ID)}).repeat(same)
+		}
+		if same && req.Op.overwrites() {
+			narrowFence(r, w, req, &res)
+		}
 	}
 	return res.Encode()
+}
+
+// narrowFence is for a duplicate whose other copy went with the session as it was later, and so has a fence against
+// the writes that follow this one. Had this copy committed first, they would have stood. A counter needs no such help.
+func narrowFence(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
+	own := state.Position{Stream: uint64(w.Stream), Seq: w.Seq}
+	next := state.Position{Stream: own.Stream, Seq: own.Seq + 1}
+	if !state.IsCounted(w.ID) && slices.Contains(r.FencedBy(req.target(), req.By.Name, w.ID, next), w.ID) {
+		res.Add(state.NarrowFence).Fence = state.Fence{Target: req.target(), UpTo: []state.Position{own}}
+	}
 }
 
 // nameOf returns the name of a body's author. It is safe in a result even if the body is malformed.

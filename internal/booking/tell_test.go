@@ -382,3 +382,18 @@ func TestASupersededAmendIsToldUnlessCountersShowItEarlier(t *testing.T) {
 		s.expect(c.want)
 	}
 }
+
+func TestAFirstCopyLiftsItsRetrysFence(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	retry := asking("a:1", "B", "B")
+	retry.After = []bayou.Name{{Stream: 2, Seq: 2}}
+	s.write(s, "earlier", retry)
+	first := &bayou.Write{Name: bayou.Name{Stream: 2, Seq: 1}, ID: "earlier", Body: new(asking("a:1", "B", "B")).Encode()}
+	s.commits++
+	entry{first, s.rules.Repeat(s.Tables, first, true)}.applyTo(s, s.Tables, s.commits)
+	s.commit(s, &bayou.Write{Name: retry.After[0], ID: "later", Body: new(asking("a:1", "C", "C")).Encode()})
+	b, _ := s.Booking("a:1")
+	equal(t, "version", b.Version, "later")
+	s.expect("")
+}

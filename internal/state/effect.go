@@ -138,7 +138,7 @@ func (v *view) apply(c *change, first record) error {
 		return fmt.Errorf("state: the outcome is %s, and whether the id is taken is %t", c.Outcome, taken)
 	} else if taken {
 		for i := range c.Effects {
-			v.carryOut(c, &c.Effects[i]) // they are all on notices
+			v.carryOut(c, &c.Effects[i]) // they are all on notices and fences
 		}
 		return nil
 	}
@@ -250,6 +250,8 @@ func (v *view) carryOut(c *change, e *Effect) {
 		}
 	case DropNotice:
 		v.dropNotice(c, e.Booking)
+	case NarrowFence:
+		v.narrowFence(c, &e.Fence)
 	case AddFence:
 		v.addFence(c, &e.Fence)
 	case Archive:

@@ -79,6 +79,29 @@ func (v *view) addFence(c *change, e *Fence) {
 	v.rows.setFencers(row, append(others, f))
 }
 
+// NarrowFence is a duplicate's. The fence of its id then stops nothing that follows it in its stream, since
+// the write had been made by then. It uses Fence, with the duplicate's own position, and always fits the state.
+const NarrowFence EffectKind = 19
+
+func (v *view) narrowFence(c *change, e *Fence) {
+	row := authoredRow{strings.Clone(c.By), Target{e.Target.Table, strings.Clone(e.Target.ID)}}
+	list := slices.Clone(v.rows.fencersOf(row))
+	i := slices.IndexFunc(list, func(f fencer) bool { return f.id == c.id })
+	if i < 0 {
+		return
+	}
+	list[i].upTo = slices.DeleteFunc(slices.Clone(list[i].upTo), func(p Position) bool {
+		return p.Seq <= v.rows.Passed(p.Stream) || slices.ContainsFunc(e.UpTo, func(own Position) bool { return own.Stream == p.Stream })
+	})
+	v.rows.setFencers(row, slices.DeleteFunc(list, func(f fencer) bool { return len(f.upTo) == 0 }))
+}
+
+// IsCounted reports whether an id is a CLIENT:COUNTER.
+func IsCounted(id string) bool {
+	_, _, ok := splitID(id)
+	return ok
+}
+
 // fences holds the fencers that can still stop a write. One is dropped as soon as the last of its
 // positions has passed, so usually there are none.
 //

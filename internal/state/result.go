@@ -261,7 +261,7 @@ func (e *Effect) append(b []byte) []byte {
 		b = AppendText(b, e.Booking)
 	case TellOwner:
 		b = append(AppendText(b, e.Booking), byte(e.Change))
-	case AddFence:
+	case AddFence, NarrowFence:
 		b = AppendText(append(b, byte(e.Fence.Target.Table)), e.Fence.Target.ID)
 		b = binary.AppendUvarint(b, uint64(len(e.Fence.UpTo)))
 		for _, p := range e.Fence.UpTo {
@@ -307,7 +307,7 @@ func (r *Result) Decode(row string) (err error) {
 	for range in.Count(EffectsMax) {
 		e := r.Add(EffectKind(in.Byte()))
 		if fields := ReadRow(in.Text()); fields.effect(e) {
-			in.Require(fields.Done() && (!r.Outcome.Repeats() || e.Kind.OnNotices()))
+			in.Require(fields.Done() && (!r.Outcome.Repeats() || e.Kind.OnNotices() || e.Kind == NarrowFence))
 		} else {
 			err = ErrUnknownEffect
 		}
@@ -345,7 +345,7 @@ func (in *RowReader) effect(e *Effect) bool {
 		e.Booking = in.Text()
 	case TellOwner:
 		e.Booking, e.Change = in.Text(), in.changeKind()
-	case AddFence:
+	case AddFence, NarrowFence:
 		e.Fence.Target = Target{Table(in.Byte()), in.Text()}
 		e.Fence.UpTo = resize(e.Fence.UpTo, in.Count(PositionsMax))
 		for i := range e.Fence.UpTo {

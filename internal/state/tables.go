@@ -96,7 +96,7 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 
 func (c *change) laterMayFail() bool {
 	for i := 1; i < len(c.Effects); i++ {
-		if kind := c.Effects[i].Kind; kind != AddFence && !kind.OnNotices() {
+		if kind := c.Effects[i].Kind; kind != AddFence && kind != NarrowFence && !kind.OnNotices() {
 			return true
 		}
 	}
