@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,7 +32,7 @@ func (c *exportCmd) Run(ctx context.Context, h home) error {
 		} else {
 			bookings, err = c.bookingsOf(ctx, d, c.Resource)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrTruncated) { // which leaves out what is forgotten, as it says next
 			return err
 		}
 		if s, err := d.Status(ctx); err == nil && s.Floor != 0 {
