@@ -14,7 +14,7 @@ claim about the product. It must also run on any developer's machine and in CI, 
 
 **Options.** Only the last was built and measured.
 
-- Kernel shaping (network namespaces, netem). Real packets and real TCP, but it needs root and Linux.
+- Kernel shaping (network namespaces, netem). Real packets and real TCP, but it needs root and Linux. The benchmarks have since gained [something like it](../docs/lab.md#real-packets) as an option.
 - A delay inside the replica's own transport. Cheap, but a camp's rate is shared by 17 processes, and the code being
   measured would be grading itself.
 - A proxy per site. A replica needs only an ordinary `--proxy` flag (SOCKS5), and one process sees all of a site's bytes.

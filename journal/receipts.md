@@ -32,7 +32,7 @@ These we weighed, and did not build:
 
 - **Applying receipts on top of the view, and repairing the writes that they clash with.** It needs no replay, but a repaired view depends on the order in which receipts came, so a camp's laptops would disagree.
 - **Two overlays, merged at each read.** Every query would have to know both.
-- **A window in the program,** so that the socket never holds much. It would help the first result too, but it needs the link's rate, which we don't learn yet.
+- **A window in the program,** so that the socket never holds much. It would help the first result too, but it needs the link's rate, which we did not learn then. It has [since been built](pacing.md).
 - **A copy of an urgent write in a voter's stream.** A second stream of the replica's own needs no new signature, and the first copy to commit wins as with any retry.
 
 ## The standby must be empty
@@ -52,6 +52,7 @@ We weighed giving the parent longer before the hub turns from it. That would slo
 
 On the emulated link it takes 10.1 s, where 6 was the aim. About 7 s of that is spent behind bytes in the buffers of the sockets and the emulator.
 We gave a link's first receipts a head start of 1.5 s over the blocks (a20b2fe). It did not help, and we took it out (2ffc5ac). With real packets, one run took 6.0 s.
+[Pacing](pacing.md#where-the-first-results-time-went-on-thin) has since brought it to 6.6.
 
 ## What it costs
 

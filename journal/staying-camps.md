@@ -1,7 +1,7 @@
 # The camps that stay, while one returns
 
 **Decision.** A connection keeps its congestion window through a lull, so that a camp which stays connected can follow the flood of commits when another returns.
-A camp does not try to learn its link's rate.
+A camp did not then try to learn its link's rate; [now it does](pacing.md).
 
 **Figure.** On the first core, the other camps' p99 to a final result went from about 2 s to 0.8 s on a clean link. With packet loss, later runs gave 2.2 s, which missed the target of 2.
 
