@@ -118,10 +118,13 @@ func doubt(r state.Reader, res *state.Result, slots []state.Slot) {
 // It blames somebody only if the state shows what they did.
 func breach(r state.Reader, req *Request, cause state.Cause) state.Cause {
 	switch cause {
-	case state.CauseTokenRevoked, state.CauseReplicaRevoked:
+	case state.CauseTokenRevoked, state.CauseReplicaRevoked, state.CauseArchived:
 		return cause
 	case state.CauseCancelled, state.CauseChanged, state.CauseSuperseded:
 		return state.CauseEdited
+	}
+	if slices.ContainsFunc(req.Shown.Slots, func(s state.Slot) bool { return s.Start < r.Season().Before }) {
+		return state.CauseArchived
 	}
 	h := coveringHold(r, req)
 	if h == nil {

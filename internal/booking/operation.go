@@ -22,6 +22,7 @@ const (
 	OutOfService
 	PutHold
 	SwitchHold
+	Archive
 
 	Seen Op = 16
 )
@@ -44,6 +45,7 @@ var operations = [256]struct {
 	OutOfService: {"out_of_service", 2, state.Dispatcher, outOfServiceOp{}},
 	PutHold:      {"put_hold", 2, state.Dispatcher, putHoldOp{}},
 	SwitchHold:   {"switch_hold", 2, state.Admin, switchHoldOp{}},
+	Archive:      {"archive", 2, state.Admin, archiveOp{}},
 	Seen:         {"seen", tellLevel, state.Crew, seenOp{}},
 }
 
@@ -80,6 +82,9 @@ func (o Op) Needs() state.Rights { return max(operations[o].rights, state.Crew) 
 
 // books reports whether the operation asks for slots.
 func (o Op) books() bool { return o == Book || o == Amend }
+
+// shows reports whether the operation records what it was answered; see Shown.
+func (o Op) shows() bool { return o.books() || o == Cancel }
 
 func (o Op) overwrites() bool {
 	_, ok := operations[o].operation.(overwriter)

@@ -62,10 +62,17 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 	if res.Outcome == state.Rejected {
 		res.Effects = res.Effects[:0]
 	}
+	if MayRepeatArchived(r, w.ID, res.Cause) { // which is never so at a voter
+		*res = state.Result{Outcome: state.Rejected, Cause: state.CauseArchived, By: res.By, Effects: res.Effects[:0]}
+		return res.Encode(), workPerWrite + work
+	}
 	if !r.IsTentative() && req.Shown.Cover.Hold != "" && !state.SameSlots(req.Shown.Slots, res.Slots()) {
 		res.SetBreach(breach(r, req, res.Cause))
 	}
 	if level >= tellLevel {
+		if rs.merge.offer.choosing {
+			req.show(res)
+		}
 		tell(r, w, req, res)
 	}
 	if r.IsTentative() && r.HoldCount() > 0 {
@@ -82,6 +89,10 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 func (rs *Rules) decide(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
 	if least, _ := req.LeastRights(); max(req.By.Rights, state.Crew) < least {
 		res.Cause = state.CauseNoRights
+		return 0
+	}
+	if comesTooLate(r, req) {
+		res.Cause = state.CauseArchived
 		return 0
 	}
 	if release.Next {
@@ -145,7 +156,7 @@ func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) string {
 	if same {
 		res.Outcome = state.Duplicate
 	}
-	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil && req.Op.books() {
+	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil && req.Op.shows() {
 		if req.Shown.Cover.Hold != "" && !r.IsTentative() {
 			breachByFirstCopy(r, w, req, &res)
 		}

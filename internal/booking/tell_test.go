@@ -2,6 +2,7 @@ package booking
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,6 +40,11 @@ func asking(booking, tenders, shown string) Request {
 		r.Shown.Slots = []state.Slot{{Resource: shown, Window: theHour, Choice: strings.Index(tenders, shown)}}
 	}
 	return r
+}
+
+// cancelling returns ana's cancel of a:1 as it was booked.
+func cancelling(shown state.Outcome) Request {
+	return Request{Op: Cancel, By: ana, Booking: "a:1", IfVersion: "a:1", Shown: Shown{Known: shown == state.Rejected}}
 }
 
 func (s telling) dispatch(id, booking, tender string) {
@@ -183,6 +189,15 @@ func TestChanges(t *testing.T) {
 			s.write(s, "a:4", asking("a:1", "C", "C"))
 			s.expect("")
 		},
+		"a pending retry of an amend that came before its booking": func(s telling) {
+			s.write(s, "a:2", asking("a:1", "B", "rejected"))
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.expect("")
+			s.retry("a:2", asking("a:1", "B", "pending"))
+			s.expect("amended A>A retried")
+			s.see(anasChanges(s.Tables)[0].Mark)
+			s.expect("")
+		},
 		"a rejection after pending": func(s telling) {
 			s.dispatch("d:1", "", "A")
 			s.write(s, "a:1", asking("", "A", "pending"))
@@ -208,13 +223,82 @@ func TestChanges(t *testing.T) {
 			s.write(s, "a:3", asking("", "A", "A"))
 			s.expect("cancelled A> cancelled")
 		},
+		"an amend that was shown a slot, after a cancel elsewhere": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:3", cancelling(state.Applied))
+			s.write(s, "a:2", asking("a:1", "B", "B"))
+			s.write(s, "tablet:1", asking("a:1", "B", "rejected"))
+			s.expect("")
+			s.write(s, "tablet:2", asking("a:1", "C", "C"))
+			s.expect("cancelled C> cancelled")
+			s.see(anasChanges(s.Tables)[0].Mark)
+			s.expect("")
+		},
+		"the same, if the amend commits first": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			cancel := &bayou.Write{Name: bayou.Name{Stream: 77, Seq: 1}, ID: "a:2", Body: (&Request{Op: Cancel, Booking: "a:1", By: ana}).Encode()}
+			amend := asking("a:1", "B", "B")
+			amend.After = []bayou.Name{cancel.Name}
+			s.write(s, "a:3", amend)
+			result, _ := s.rules.Decide(s.Tables, cancel)
+			s.commits++
+			entry{cancel, result}.applyTo(s, s.Tables, s.commits)
+			s.expect("cancelled B> cancelled")
+			s.see(anasChanges(s.Tables)[0].Mark)
+			s.expect("")
+		},
 		"a write from level 1": func(s telling) {
 			s.dispatch("d:1", "", "A")
 			s.write(s, "a:1", asking("", "AB", ""))
 			s.write(s, "a:2", asking("", "A", ""))
+			s.write(s, "a:3", asking("", "C", ""))
+			s.expect("gained >B held; lost > held; gained >C was_pending")
+		},
+		"a cancel that was shown a rejection, and is applied": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:2", cancelling(state.Rejected))
+			s.expect("cancelled A> undone")
+			s.see(anasChanges(s.Tables)[0].Mark)
 			s.expect("")
-			s.dispatch("d:2", "a:1", "C")
-			s.expect("amended B>C edited")
+		},
+		"the same, of a booking that was lost": func(s telling) {
+			s.dispatch("d:1", "", "A")
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:2", cancelling(state.Rejected))
+			s.expect("lost A> held")
+		},
+		"the same, ahead of its booking": func(s telling) {
+			s.write(s, "a:2", cancelling(state.Rejected))
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.expect("cancelled A> cancelled")
+		},
+		"a cancel that is rejected after all": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:2", asking("a:1", "B", "B"))
+			s.write(s, "a:3", cancelling(state.Rejected))
+			s.expect("")
+			s.write(s, "a:4", cancelling(state.Applied))
+			s.expect("gained >B changed")
+			s.write(s, "earlier", asking("a:1", "C", "C"))
+			s.expect("gained >C better_choice")
+			s.write(s, "a:5", asking("a:1", "A", "A"))
+			s.expect("")
+		},
+		"a cancel whose token is revoked": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Name: ana.Name, Before: 1 << 31}})
+			s.write(s, "a:2", cancelling(state.Rejected))
+			s.expect("")
+			s.write(s, "a:3", cancelling(state.Applied))
+			s.expect("gained >A token_revoked")
+		},
+		"a retry of a cancel that was shown something else": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:2", cancelling(state.Applied))
+			s.retry("a:2", cancelling(state.Applied))
+			s.expect("")
+			s.retry("a:2", cancelling(state.Rejected))
+			s.expect("cancelled > retried")
 		},
 		"a revoked token hides nothing": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
@@ -253,6 +337,20 @@ func TestNothingIsToldAtLevelOne(t *testing.T) {
 	s.write(t, "a:1", asking("", "A", ""))
 	row, _ := s.rules.Decide(s.Tables, &bayou.Write{ID: "d:1", Body: (&Request{Op: Cancel, Booking: "a:1", By: dispatcher}).Encode()})
 	equal(t, "effects", len(decoded(t, row).Effects), 1)
+}
+
+func TestAWriteWithNoRoomForItsAnswerIsAChange(t *testing.T) {
+	s, r := newTelling(t), asking("", "A", "")
+	r.Needs = append(r.Needs, slices.Repeat(bookElse(slices.Repeat([]Fallback{{Resource: strings.Repeat("x", 120)}}, FallbacksMax)...).Needs, 3)...)
+	for len(r.Encode()) < BodyMax {
+		r.WriteNote += "x"
+	}
+	must(t, r.Validate())
+	w := s.accept("a:1", r)
+	body, result, _ := s.rules.Offer(s.Tables, w, 0)
+	equal(t, "it is accepted as it is, and not answered", body == w.Body && result == "", true)
+	s.commit(t, w)
+	equal(t, "changes", len(s.Changes(state.Filter{Window: state.Window{End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes), 1)
 }
 
 // A primary that made a result which is too large would stop the cluster.

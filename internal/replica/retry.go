@@ -53,8 +53,10 @@ func (sv *Service) priorCopies(subs []Submission) ([]priorCopy, error) {
 func (sv *Service) priorCopy(sub Submission) (prior priorCopy, err error) {
 	if k, ok := sv.db.log.Tables().Lookup(sub.ID); ok {
 		prior.commit = bayou.CSN(k.Commit)
-		e, kept, err := sv.History.Commit(prior.commit)
-		if err != nil {
+		e, kept, err := sv.firstCopy(prior.commit, sub.ID)
+		if err == ErrArchived {
+			return prior, nil
+		} else if err != nil {
 			return prior, err
 		}
 		prior.same, prior.differs = sv.matches(sub.Body, kept, e.Result)
@@ -105,10 +107,11 @@ func repeatsIn(history *store.History) bayou.Repeats {
 func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result, error) {
 	sub, own := ticket.subs[i], ticket.copies[i]
 	rec, err := sv.record(reader, sub.ID)
-	if rec.Commit == 0 && !rec.Pending && !ticket.waited && ticket.answers[i].Unshown {
+	if rec.NeedsRecord() && ticket.answers[i].Unshown {
 		rec.Result = Result{ID: sub.ID, Pending: true, Unshown: true}
 	}
-	if err != nil || rec.Name == own {
+	forgotten := err == ErrArchived
+	if !forgotten && (err != nil || rec.Name == own) {
 		return rec.Result, err
 	}
 	same, differs := sv.matches(sub.Body, rec.kept, rec.result)
@@ -120,6 +123,8 @@ func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result,
 	switch {
 	case differs || lost.Commit != 0:
 		return lost, nil
+	case forgotten:
+		return Result{ID: sub.ID, Pending: true, Archived: committed, Reason: "a write with this id has been archived, so this one changes nothing; ask a voter for the result"}, nil
 	case same || committed || rec.Name == ticket.answers[i].name: // or the primary has found it so, or the acceptance did
 		return rec.Result, nil
 	}

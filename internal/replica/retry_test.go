@@ -62,6 +62,39 @@ func TestASecondCopyThatIsRecordedAsPendingStaysSo(t *testing.T) {
 	}
 }
 
+func TestAWaitThatRunsOutGivesNoAnswerThatIsNotRecorded(t *testing.T) {
+	stale := cancelOfOld
+	stale.IfVersion = "other"
+	for _, r := range []booking.Request{bookingT14, stale} {
+		g := laptopAfter(t, bookingT14)
+		ticket := g.submit(&Session{Commit: 900}, through(1, r))
+		ticket.needs = Session{} // as if the replica caught up during the wait
+		g.service.LookAgain(ticket)
+		if answer, shown := g.acknowledged(ticket); !answer.Pending || shown.Known {
+			t.Errorf("the answer to a %s is %+v, and the record %+v", r.Op, answer, shown)
+		}
+	}
+}
+
+func TestACancelRecordsOnlyARejection(t *testing.T) {
+	for version, want := range map[string]state.Outcome{"old": state.Applied, "other": state.Rejected} {
+		cancel := cancelOfOld
+		cancel.IfVersion = version
+		for _, before := range []*Session{nil, {}, {Commit: 900}} { // a first copy: none, answered, or pending
+			g := laptopAfter(t, bookingT14)
+			if before != nil {
+				g.submit(before, through(1, cancel))
+			}
+			ticket := g.submit(new(Session), through(1, cancel))
+			answer, shown := g.acknowledged(ticket)
+			plain := g.db.log.Find(ticket.copies[0]).Body == booking.Accepted(through(1, cancel).Body, g.service.Self.Site, nil)
+			if answer.Outcome != want || shown.Known != (want == state.Rejected) || plain == shown.Known {
+				t.Errorf("after %v, the answer is %+v, and the record %+v", before, answer, shown)
+			}
+		}
+	}
+}
+
 // A camp gets results without their requests, so it can't tell a retry from a different write.
 func TestARetryThatMeetsOnlyItsResult(t *testing.T) {
 	for _, seenWaiting := range []bool{false, true} {
@@ -84,6 +117,27 @@ func TestARetryThatMeetsOnlyItsResult(t *testing.T) {
 		if answer, shown := g.acknowledged(ticket); answer.Pending != shown.Pending || answer.Pending == seenWaiting {
 			t.Errorf("the answer is %+v, and the record %+v", answer, shown)
 		}
+	}
+}
+
+func TestAnAnswerThatIsWithdrawnIsRecordedAsPending(t *testing.T) {
+	g, primary, s := newLaptop(t), newTestPrimary(), new(Session)
+	commit := func(id, body string) {
+		primary.Accept(id, body, time.Unix(1e9, 0))
+		for _, b := range primary.commitAll() {
+			g.commit(b)
+		}
+		g.pass(time.Minute, nil)
+	}
+	commit("put", byAdmin(putOfT14))
+	ticket := g.submit(s, through(2, bookingT14))
+	commit("new", through(1, bookingT14).Body) // the first copy, which was never here
+	if answer, shown := g.acknowledged(ticket); !answer.Pending || !shown.Known || !ticket.Withdrawn() {
+		t.Fatalf("the answer is %+v, and the record %+v, and the shell is not told to submit again", answer, shown)
+	}
+	ticket = g.submit(s, through(2, bookingT14))
+	if answer, shown := g.acknowledged(ticket); !answer.Pending || !shown.Pending || ticket.Withdrawn() {
+		t.Errorf("the second answer is %+v, and the record %+v", answer, shown)
 	}
 }
 

@@ -30,9 +30,9 @@ type Ticket struct {
 	queued     string       // why an urgent write was accepted as an ordinary one
 	level      release.Level
 	answeredAt bayou.Cursor
-	waited     bool          // the client has waited for commits, so a write that was shown nothing is told how it stands
 	needs      Session       // what a view must hold to give their results
 	blind      bool          // the replica lacked something that the client had seen or done
+	withdrawn  bool          // see Withdrawn
 	conflicts  *conflictFeed // from the last block on
 	tail       store.Mark
 	history    store.Mark
@@ -215,7 +215,7 @@ func (sv *Service) Durable(ticket *Ticket) bool {
 
 // LookAgain lets Results give outcomes if the replica has caught up with the client since.
 func (sv *Service) LookAgain(ticket *Ticket) {
-	ticket.blind, ticket.waited = ticket.blind && !sv.holds(&ticket.needs), true
+	ticket.blind = ticket.blind && !sv.holds(&ticket.needs)
 }
 
 // OweResults leaves it to the event streams to give the results of writes that are answered as pending.
@@ -246,6 +246,7 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 				if results[i], err = sv.resultOf(sv.db.view.Committed(), ticket, i); err != nil {
 					return nil, false, err
 				}
+				ticket.withdrawn = ticket.withdrawn || results[i].Pending
 			case results[i].name != ticket.copies[i]: // it is another copy's, and streams may have told of a newer one
 				sv.db.view.Owe(ticket.copies[i])
 				sv.out.Moved = true
@@ -277,6 +278,11 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 	sv.shorten(s)
 	return results, soon, nil
 }
+
+// Withdrawn reports whether Results has put pending in the place of an answer that a copy records. That happens if its id
+// has committed meanwhile, and only the primary can tell whether with the same write. The shell then submits
+// the writes again, as a client would, so that pending is recorded too.
+func (t *Ticket) Withdrawn() bool { return t.withdrawn }
 
 // soon reports whether the replay in progress will give a session its view. A whole rebase is too
 // long for an acknowledgement to wait.

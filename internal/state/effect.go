@@ -55,6 +55,8 @@ type view struct {
 	holds     namedRows[Hold]
 	windows   namedRows[ServiceWindow]
 	forecast  forecast
+	season    Season
+	forgotten sketch
 	sum       uint64
 	taken     takenIndex
 	tentative bool // this is an Overlay, and not in the middle of ApplyEarly
@@ -250,6 +252,8 @@ func (v *view) carryOut(c *change, e *Effect) {
 		v.dropNotice(c, e.Booking)
 	case AddFence:
 		v.addFence(c, &e.Fence)
+	case Archive:
+		v.archive(c, e)
 	case RaiseLevel:
 		v.rows.raiseLevel(e.Level)
 	case Probed:

@@ -84,6 +84,7 @@ func (o *Overlay) Reset() {
 	t := o.base
 	o.rows, o.names, o.fleet, o.sum, o.revoked = o, t.names, t.fleet, t.sum, t.revoked
 	o.holds, o.windows, o.forecast = t.holds.overlay(), t.windows.overlay(), forecast{}
+	o.season, o.forgotten = t.season, t.forgotten
 	o.revoked.owned, o.tentative = false, true
 }
 
@@ -116,7 +117,7 @@ func (o *Overlay) isOverruled(at Position, id, result string) bool {
 			place, ok := e.Fence.UpTo[len(e.Fence.UpTo)-1].NextInSession()
 			return ok && e.Fence.Target.Table == BookingTable && o.FencedBy(e.Fence.Target, c.By, id, place) != nil
 		}
-		return e.Kind == MakeBooking && o.Standing(id).IsCancelledFor(c.By) || e.Kind == SetSlots && o.FencedBy(Target{BookingTable, e.Booking}, c.By, id, at) != nil
+		return (e.Kind == MakeBooking || e.Kind == OpenWindow) && o.Standing(id).IsCancelledFor(c.By) || e.Kind == SetSlots && o.FencedBy(Target{BookingTable, e.Booking}, c.By, id, at) != nil
 	})
 }
 

@@ -17,7 +17,7 @@ func explains(found []client.Cause, recorded client.Cause) bool {
 	switch recorded {
 	case "":
 		return true
-	case client.Changed, client.Superseded, client.NotArrived:
+	case client.Changed, client.Superseded, client.NotArrived, client.Archived:
 		return slices.Contains(found, recorded)
 	}
 	return found == nil || slices.Contains(found, otherCause)
@@ -32,6 +32,7 @@ func (m *Model) objections(e *client.Entry, by *client.Author) (causes []client.
 	}
 	w := e.Write
 	object(otherCause, !m.allows(*by, w))
+	object(client.Archived, m.isLate(w))
 	object(client.Superseded, m.superseded(e, by))
 	switch {
 	case w.SwitchHold != nil:
@@ -95,6 +96,11 @@ func (m *Model) underWay(after []client.Position) bool {
 // superseded goes by the positions of all the author's last words, and by their ids.
 func (m *Model) superseded(e *client.Entry, by *client.Author) bool {
 	s, _ := subjectOf(e.Write)
+	return m.followed(s, e, by)
+}
+
+// followed reports whether an entry's session has since changed a subject, with a write that committed first.
+func (m *Model) followed(s subject, e *client.Entry, by *client.Author) bool {
 	return slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool {
 		return l.author == by.Name && (l.covers(e) && !countedBefore(l.id, e.Write.ID) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
 	})

@@ -137,7 +137,7 @@ func (p *process) replayReceipts() (plainState, bayou.Vector) {
 	if view.Receipts() == 0 {
 		t := p.reference.Fork() // and no overlay
 		return plainState{t, func(c bayou.CSN, w *bayou.Write, result string) {
-			must(t, t.Apply(uint64(c), uint64(w.Stream), w.Seq, w.ID, result))
+			must(t, t.Apply(uint64(c), uint64(w.Stream), w.Seq, w.ID, whileTentative(w, result)))
 		}}, have
 	}
 	p.world.tally["views with receipts"]++
@@ -268,7 +268,7 @@ func (c *crew) checkEarly(p *process, view replica.View) {
 	}
 	for _, commit := range c.early {
 		e := c.world.ledger.at(commit)
-		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) {
+		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) && !p.mayLack(e.ID) {
 			p.violate("P4", "answers %s from a view without commit %d, %s, which it has been given", c.name, commit, e.ID)
 		}
 		id := cmp.Or(requestOf(e.Write).Booking, e.ID)

@@ -27,6 +27,7 @@ const CAUSES = {
   unfounded: () => 'it counted on an earlier request that has not taken effect',
   token_revoked: () => 'the token that it was made with has been revoked',
   replica_revoked: () => 'the machine that it was made on has been revoked',
+  archived: () => 'that time has been archived',
   above_level: () => 'this cluster must be upgraded first',
 };
 
