@@ -19,7 +19,7 @@ func addedHeadOf(r *booking.Request) addedHead {
 	return addedHead{r.Keep, r.SkipHold, r.Urgent, r.WriteNote != "", uint8(len(r.Divert)), r.Shown.Known, r.Shown.Pending}
 }
 
-func (m *model) spellAddedHead(h addedHead) addedHead {
+func spellAddedHead(m *model, h addedHead) addedHead {
 	if m.level() < 2 {
 		return addedHead{}
 	}
@@ -29,7 +29,7 @@ func (m *model) spellAddedHead(h addedHead) addedHead {
 	}
 }
 
-func (m *model) added(h addedHead) {
+func (m *writeModel) added(h addedHead) {
 	r := &m.request
 	r.Keep, r.SkipHold, r.Urgent, r.WriteNote = h.keep, h.skipHold, h.urgent, m.note(h.noted, r.WriteNote)
 	r.Divert = resize(r.Divert, int(h.diverts))
@@ -46,7 +46,7 @@ func (m *model) added(h addedHead) {
 
 // shown codes an answer by the pick of each need. The first need's symbol also says whether the
 // answer was a rejection, and whether a hold covered it.
-func (m *model) shown(s *booking.Shown) {
+func (m *writeModel) shown(s *booking.Shown) {
 	const rejected, plain, covered = 0, 1, 2 + booking.FallbacksMax
 	needs, lead := m.request.Needs, rejected
 	if !m.decoding && len(s.Slots) > 0 {
@@ -73,13 +73,13 @@ func (m *model) shown(s *booking.Shown) {
 	if s.Cause = likely ^ state.Cause(m.symbol(colShownCause, byte(likely^s.Cause))); m.err != nil {
 		*s = booking.Shown{}
 	} else if lead >= covered {
-		s.Cover = m.covers.code(m, colCover, s.Cover, nil, (*model).spellCover).key
+		s.Cover = m.covers.code(m.model, colCover, s.Cover, nil, spellCover).key
 	} else {
 		s.Cover = booking.Cover{}
 	}
 }
 
-func (m *model) pick(n *booking.Need, wanted *resource, choice int, slot state.Slot) state.Slot {
+func (m *writeModel) pick(n *booking.Need, wanted *resource, choice int, slot state.Slot) state.Slot {
 	if m.require(choice <= len(n.Else), "no such fallback"); m.err != nil {
 		return slot
 	}
@@ -100,6 +100,6 @@ func (m *model) pick(n *booking.Need, wanted *resource, choice int, slot state.S
 	return slot
 }
 
-func (m *model) spellCover(c booking.Cover) booking.Cover {
+func spellCover(m *model, c booking.Cover) booking.Cover {
 	return booking.Cover{Hold: m.label(c.Hold), Opened: m.number(colRare, c.Opened)}
 }

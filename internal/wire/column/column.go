@@ -62,7 +62,7 @@ func (e *Encoder) AppendWrites(b []byte, ws []*bayou.Write) ([]byte, bool) {
 	return e.append(b, len(ws), func(m *model) {
 		for i := 0; i < len(ws) && m.err == nil; i++ {
 			m.earlier = ws[:i]
-			m.write(*ws[i])
+			m.writes.write(*ws[i])
 		}
 	})
 }
@@ -71,7 +71,7 @@ func (e *Encoder) AppendWrites(b []byte, ws []*bayou.Write) ([]byte, bool) {
 func (e *Encoder) AppendEntries(b []byte, entries []bayou.Entry) ([]byte, bool) {
 	return e.append(b, len(entries), func(m *model) {
 		for i := 0; i < len(entries) && m.err == nil; i++ {
-			m.entry(entries[i])
+			m.entries.entry(entries[i])
 		}
 	})
 }
@@ -83,7 +83,7 @@ func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) 
 		return nil, false
 	}
 	if header := uint64(count) << 1; e.model == nil || e.model.full() {
-		e.model = &model{link: cmp.Or(e.Link, release.LinkMax)}
+		e.model = newModel(cmp.Or(e.Link, release.LinkMax))
 		b = append(binary.AppendUvarint(b, header|1), byte(e.model.link))
 	} else {
 		b = binary.AppendUvarint(b, header)
@@ -92,7 +92,7 @@ func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) 
 	m.borrowSheet(count, false)
 	defer m.returnSheet()
 	code(m)
-	if b = m.pack(b); m.err != nil {
+	if b = m.pack(b, &m.tables); m.err != nil {
 		e.model = nil // it has learned what the decoder never will
 		return nil, false
 	}
@@ -111,7 +111,7 @@ func (d *Decoder) Writes(message []byte) ([]*bayou.Write, error) {
 		ws = make([]*bayou.Write, count)
 		for i := 0; i < count && m.err == nil; i++ {
 			m.earlier = ws[:i]
-			writes[i] = m.write(bayou.Write{})
+			writes[i] = m.writes.write(bayou.Write{})
 			ws[i] = &writes[i]
 		}
 	})
@@ -127,7 +127,7 @@ func (d *Decoder) Entries(message []byte) ([]bayou.Entry, error) {
 	err := d.read(message, func(m *model, count int) {
 		entries = make([]bayou.Entry, count)
 		for i := 0; i < count && m.err == nil; i++ {
-			entries[i] = m.entry(bayou.Entry{})
+			entries[i] = m.entries.entry(bayou.Entry{})
 		}
 	})
 	if err != nil {
@@ -145,7 +145,7 @@ func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 		if n == len(message) || message[n] == 0 || message[n] > release.LinkMax {
 			return errors.New("columns: not of a link version that this release reads")
 		}
-		d.model, n = &model{link: uint16(message[n])}, n+1
+		d.model, n = newModel(uint16(message[n])), n+1
 	}
 	if d.model == nil || d.model.full() {
 		return errors.New("columns: out of step with the sender")
@@ -153,7 +153,7 @@ func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 	m, count := d.model, int(header>>1)
 	m.borrowSheet(count, true)
 	defer m.returnSheet()
-	m.unpack(message[n:])
+	m.unpack(message[n:], &m.tables)
 	code(m, count)
 	if m.require(m.drained(), "more than the entries need"); m.err != nil {
 		d.model = nil

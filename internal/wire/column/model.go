@@ -4,39 +4,34 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
-// A model is what one end of a connection has learned from the messages so far.
+// A model is what one end of a connection has learned from the messages so far. Its own methods
+// code the fields that writes and entries have in common, so that each sort learns from the other.
 type model struct {
 	*sheet         // the message at hand
 	link    uint16 // the link version, which says what has columns of its own
 	learned int    // bytes in dictionaries
-	tables  [columnCount]table
+	tables  tables
 
-	requestHeads dictionary[requestHead, struct{}]
-	noticeHeads  dictionary[noticeHead, struct{}]
-	resultHeads  dictionary[resultHead, struct{}]
-	effectHeads  dictionary[effectHead, struct{}] // of all but a result's first effect
+	writes  writeModel
+	entries entryModel
 
-	streams    dictionary[bayou.Stream, streamMemo]
-	clients    dictionary[string, clientMemo]
-	authors    dictionary[authorKey, struct{}]
-	keys       dictionary[state.KeyID, struct{}]
-	resources  dictionary[string, resourceMemo]
-	kinds      dictionary[string, kindMemo]
-	lengths    dictionary[state.Minute, struct{}]
-	covers     dictionary[booking.Cover, struct{}]
-	labels     names // names, sites, crews, incidents, kinds and tags
-	stems      names // resources' names, less the numbers that end them
-	conditions names
-	words      names
+	streams   dictionary[bayou.Stream, streamMemo]
+	clients   dictionary[string, clientMemo]
+	authors   dictionary[authorKey, struct{}]
+	keys      dictionary[state.KeyID, struct{}]
+	resources dictionary[string, resourceMemo]
+	kinds     dictionary[string, kindMemo]
+	lengths   dictionary[state.Minute, struct{}]
+	labels    names // names, sites, crews, incidents, kinds and tags
+	stems     names // resources' names, less the numbers that end them
+	words     names
 
 	lastStream   *stream
 	lastAuthor   *author
-	lastStamp    bayou.Stamp
 	lastPlace    state.Point
 	lastUUIDTime uint64
 	usualStart   int64    // a slow average, in minutes
@@ -44,14 +39,16 @@ type model struct {
 	recentIDs    recentIDs
 	bookings     bookings
 
-	// The write or entry at hand, and room to build its row.
-	request  booking.Request
-	wanted   []*resource // by each of its needs
-	result   state.Result
-	granted  []claim // by its effects so far
-	repeated int     // bytes of its tags and words, which a few symbols can multiply
+	// Room to build the row of the write or entry at hand.
+	repeated int // bytes of its tags and words, which a few symbols can multiply
 	row      []byte
 	chunk    strings.Builder
+}
+
+func newModel(link uint16) *model {
+	m := &model{link: link}
+	m.writes.model, m.entries.model = m, m
+	return m
 }
 
 // level returns the highest rules level that has columns at this link version. The fields of

@@ -43,7 +43,7 @@ func refOf(id, earlier string) idRef {
 	return refSpelled
 }
 
-func (m *model) spellNoticeHead(h noticeHead) noticeHead {
+func spellNoticeHead(m *model, h noticeHead) noticeHead {
 	return noticeHead{
 		booking: small(m, h.booking, refSpelled), learnt: small(m, h.learnt, refSpelled), target: small(m, h.target, idRecent),
 		kind: small(m, h.kind, state.Diverted), cause: small(m, h.cause, math.MaxUint8),
@@ -55,7 +55,7 @@ func (m *model) spellNoticeHead(h noticeHead) noticeHead {
 }
 
 // onNotices codes an effect of the write with this id. The effect before it named the booking earlier.
-func (m *model) onNotices(e *state.Effect, h effectHead, id, earlier string, from *sender) {
+func (m *entryModel) onNotices(e *state.Effect, h effectHead, id, earlier string, from *sender) {
 	if e.Kind != state.PutNotices {
 		n := state.Notice{Booking: e.Booking, Kind: e.Change}
 		m.notice(&n, id, earlier, from)
@@ -68,7 +68,7 @@ func (m *model) onNotices(e *state.Effect, h effectHead, id, earlier string, fro
 	}
 }
 
-func (m *model) parseNotice(n *state.Notice, earlier string) (h noticeHead, target parsedID) {
+func (m *entryModel) parseNotice(n *state.Notice, earlier string) (h noticeHead, target parsedID) {
 	h = noticeHead{
 		booking: refOf(n.Booking, earlier), learnt: refOf(n.Learnt, n.Booking), kind: n.Kind, cause: n.Cause,
 		unsure: n.Unsure, acknowledged: n.Acknowledged, outages: n.Outages != 0, labelled: n.Labelled(), slots: uint8(len(n.Was)),
@@ -85,13 +85,13 @@ func (m *model) parseNotice(n *state.Notice, earlier string) (h noticeHead, targ
 	return h, target
 }
 
-func (m *model) notice(n *state.Notice, id, earlier string, from *sender) {
+func (m *entryModel) notice(n *state.Notice, id, earlier string, from *sender) {
 	var h noticeHead
 	var target parsedID
 	if !m.decoding {
 		h, target = m.parseNotice(n, earlier)
 	}
-	h = m.noticeHeads.code(m, colNotice, h, nil, (*model).spellNoticeHead).key
+	h = m.noticeHeads.code(m.model, colNotice, h, nil, spellNoticeHead).key
 	given := *n
 	*n = state.Notice{Kind: h.kind, Cause: h.cause, Unsure: h.unsure, Acknowledged: h.acknowledged, Was: resize(n.Was, int(h.slots))}
 	switch h.booking {
@@ -122,7 +122,7 @@ func (m *model) notice(n *state.Notice, id, earlier string, from *sender) {
 
 var wasColumns = claimColumns{colWasHour, colWasMinute, colWasLength}
 
-func (m *model) was(slots []state.Slot, h noticeHead, booking string) {
+func (m *entryModel) was(slots []state.Slot, h noticeHead, booking string) {
 	var c claim
 	for i := range slots {
 		s, choice := &slots[i], int(h.choice)

@@ -53,29 +53,29 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func (m *model) pack(b []byte) []byte {
+func (s *sheet) pack(b []byte, kept *tables) []byte {
 	var used uint64
 	total := 0
 	for col := range columnCount {
-		if n := len(m.columns[col].symbols); n > 0 {
+		if n := len(s.columns[col].symbols); n > 0 {
 			used, total = used|1<<col, total+n
 		}
 	}
-	if m.require(total <= symbolsMax, "too many symbols"); m.err != nil {
+	if s.require(total <= symbolsMax, "too many symbols"); s.err != nil {
 		return nil
 	}
-	m.bits(0, 7) // pushes out the last byte
-	b = binary.AppendUvarint(slices.Grow(b, total/2+len(m.noise)), used)
+	s.bits(0, 7) // pushes out the last byte
+	b = binary.AppendUvarint(slices.Grow(b, total/2+len(s.noise)), used)
 	for col := range columnCount {
 		if used&(1<<col) != 0 {
-			b = m.packColumn(b, col)
+			b = s.packColumn(b, col, &kept[col])
 		}
 	}
-	return append(b, m.noise...)
+	return append(b, s.noise...)
 }
 
-func (m *model) packColumn(b []byte, col column) []byte {
-	symbols := m.columns[col].symbols
+func (s *sheet) packColumn(b []byte, col column, t *table) []byte {
+	symbols := s.columns[col].symbols
 	if bytes.Count(symbols, symbols[:1]) == len(symbols) {
 		return append(binary.AppendUvarint(b, uint64(len(symbols)<<methodBits|methodRepeat)), symbols[0])
 	}
@@ -85,19 +85,19 @@ func (m *model) packColumn(b []byte, col column) []byte {
 			method, best = methodZstd, coded
 		}
 	}
-	if coded, how := m.tables[col].compress(symbols, len(best), &m.huffman); coded != nil {
+	if coded, how := t.compress(symbols, len(best), &s.huffman); coded != nil {
 		method, best = how, coded
 	} else if len(symbols) >= fseSymbolsMin {
-		if coded, err := fse.Compress(symbols, &m.fse); err == nil && len(coded) < len(best) {
+		if coded, err := fse.Compress(symbols, &s.fse); err == nil && len(coded) < len(best) {
 			method, best = methodFSE, coded
 		}
 	}
 	return append(binary.AppendUvarint(b, uint64(len(best)<<methodBits|method)), best...)
 }
 
-func (m *model) unpack(b []byte) {
+func (s *sheet) unpack(b []byte, kept *tables) {
 	used, n := binary.Uvarint(b)
-	if m.require(n > 0 && used < 1<<columnCount, "a bad mask"); m.err != nil {
+	if s.require(n > 0 && used < 1<<columnCount, "a bad mask"); s.err != nil {
 		return
 	}
 	b = b[n:]
@@ -106,20 +106,20 @@ func (m *model) unpack(b []byte) {
 		if used&(1<<col) == 0 {
 			continue
 		}
-		c := &m.columns[col]
-		if c.symbols, b, m.err = m.unpackColumn(col, b); m.err != nil {
+		c := &s.columns[col]
+		if c.symbols, b, s.err = s.unpackColumn(col, b, &kept[col]); s.err != nil {
 			return
 		}
 		room -= len(c.symbols)
-		if m.require(room >= 0, "too many symbols"); m.err != nil {
+		if s.require(room >= 0, "too many symbols"); s.err != nil {
 			return
 		}
 	}
-	m.noise = append(m.noise, b...)
+	s.noise = append(s.noise, b...)
 }
 
 // unpackColumn returns the symbols of the column that leads b, and the rest of b.
-func (m *model) unpackColumn(col column, b []byte) (symbols, rest []byte, err error) {
+func (s *sheet) unpackColumn(col column, b []byte, t *table) (symbols, rest []byte, err error) {
 	header, n := binary.Uvarint(b)
 	if n <= 0 || header>>methodBits > symbolsMax {
 		return nil, nil, errors.New("a bad column header")
@@ -133,18 +133,18 @@ func (m *model) unpackColumn(col column, b []byte) (symbols, rest []byte, err er
 		return nil, nil, errors.New("a column is cut short")
 	}
 	payload, rest := b[n:n+length], b[n+length:]
-	symbols = m.columns[col].symbols
+	symbols = s.columns[col].symbols
 	switch method {
 	case methodPlain:
 	case methodRepeat:
 		payload = bytes.Repeat(payload, size)
 	case methodFSE:
-		m.fse.DecompressLimit = symbolsMax
-		payload, err = fse.Decompress(payload, &m.fse)
+		s.fse.DecompressLimit = symbolsMax
+		payload, err = fse.Decompress(payload, &s.fse)
 	case methodZstd:
 		payload, err = decompressor().DecodeAll(payload, nil)
 	case methodKeptCode, methodNewCode:
-		symbols, err = m.tables[col].decompress(symbols, payload, int(method), &m.huffman)
+		symbols, err = t.decompress(symbols, payload, int(method), &s.huffman)
 		return symbols, rest, err
 	default:
 		err = errors.New("an unknown method")

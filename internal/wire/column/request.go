@@ -7,6 +7,19 @@ import (
 	"emberline/internal/booking"
 )
 
+// A writeModel codes writes, and remembers what only they have.
+type writeModel struct {
+	*model
+	heads      dictionary[requestHead, struct{}]
+	covers     dictionary[booking.Cover, struct{}]
+	conditions names
+	lastStamp  bayou.Stamp
+
+	// The write at hand.
+	request booking.Request
+	wanted  []*resource // by each of its needs
+}
+
 // A requestHead is the outline of a write. Its parts go together and few combinations occur,
 // so it is coded as one term.
 type requestHead struct {
@@ -31,7 +44,7 @@ const (
 	versionOther             // plus the idForm of the id that follows
 )
 
-func (m *model) spellRequestHead(h requestHead) requestHead {
+func spellRequestHead(m *model, h requestHead) requestHead {
 	return requestHead{
 		id:         small(m, h.id, idRecent),
 		opaque:     m.flag(colRare, h.opaque),
@@ -42,7 +55,7 @@ func (m *model) spellRequestHead(h requestHead) requestHead {
 		noted:      m.flag(colRare, h.noted),
 		after:      m.flag(colRare, h.after),
 		attributes: m.flag(colRare, h.attributes),
-		added:      m.spellAddedHead(h.added),
+		added:      spellAddedHead(m, h.added),
 	}
 }
 
@@ -53,7 +66,7 @@ type parsedWrite struct {
 	id, target, version parsedID
 }
 
-func (m *model) parseWrite(w *bayou.Write, p *parsedWrite) {
+func (m *writeModel) parseWrite(w *bayou.Write, p *parsedWrite) {
 	r, h := &m.request, &p.head
 	p.id = parseID(w.ID)
 	if h.id = p.id.form; len(w.Body) > parsedBytesMax || r.DecodeAt(w.Body, m.level()) != nil || r.Op > booking.Revoke { // later operations have no columns
@@ -83,12 +96,12 @@ func (m *model) parseWrite(w *bayou.Write, p *parsedWrite) {
 }
 
 // write codes a write. An encoder has no use for what it returns, and isn't given a faithful copy.
-func (m *model) write(w bayou.Write) bayou.Write {
+func (m *writeModel) write(w bayou.Write) bayou.Write {
 	var p parsedWrite
 	if !m.decoding {
 		m.parseWrite(&w, &p)
 	}
-	p.head = m.requestHeads.code(m, colHead, p.head, nil, (*model).spellRequestHead).key
+	p.head = m.heads.code(m.model, colHead, p.head, nil, spellRequestHead).key
 	previous, r := m.lastStream, &m.request
 	from := m.sender(w.Stream, &p.id, &p.by)
 	r.By, r.Site = from.key.author.key.Author, from.key.author.key.site
@@ -112,7 +125,7 @@ func (m *model) write(w bayou.Write) bayou.Write {
 
 // after codes a write's positions beside the last that its sender had. A session carries the same
 // ones until they commit, or until it writes at another replica again.
-func (m *model) after(present bool, names []bayou.Name, from *sender) []bayou.Name {
+func (m *writeModel) after(present bool, names []bayou.Name, from *sender) []bayou.Name {
 	const nameBytes = 16
 	last := from.memo.after
 	if !present {
@@ -136,7 +149,7 @@ func (m *model) after(present bool, names []bayou.Name, from *sender) []bayou.Na
 }
 
 // operation codes the part of m.request that the client sent.
-func (m *model) operation(p *parsedWrite, id string, from *sender) {
+func (m *writeModel) operation(p *parsedWrite, id string, from *sender) {
 	r, h := &m.request, &p.head
 	r.Op, r.Needs = h.op, resize(r.Needs, int(h.needs))
 	switch h.op {
@@ -164,7 +177,7 @@ func (m *model) operation(p *parsedWrite, id string, from *sender) {
 	r.Attributes = m.attributes(h.attributes, r.Attributes)
 }
 
-func (m *model) needs(id string, amends bool) {
+func (m *writeModel) needs(id string, amends bool) {
 	var first, c claim
 	m.wanted = m.wanted[:0]
 	for i := range m.request.Needs {
@@ -185,7 +198,7 @@ func (m *model) needs(id string, amends bool) {
 }
 
 // stamp predicts the least stamp that keeps the writes in tentative order.
-func (m *model) stamp(s bayou.Stamp, previous *stream) bayou.Stamp {
+func (m *writeModel) stamp(s bayou.Stamp, previous *stream) bayou.Stamp {
 	const shift = bayou.StampCounterBits
 	lastTick := uint64(m.lastStamp >> shift)
 	tick := m.near(colTick, lastTick, uint64(s>>shift))

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 
-	"emberline/internal/booking"
 	"emberline/internal/state"
 )
 
@@ -98,59 +97,6 @@ func (m *model) kindOf(r *resource) *kindMemo {
 		return &m.noKind
 	}
 	return &r.memo.kind.memo
-}
-
-// A fallbackShape is a fallback without the parts that vary most. People and their
-// programs keep to a few of them.
-type fallbackShape struct {
-	kind                      string
-	withinM                   uint32
-	shift, until              int32
-	tags                      uint8
-	named, placed, restricted bool
-}
-
-func (m *model) spellFallback(s fallbackShape) fallbackShape {
-	if m.level() >= 2 {
-		s.until = int32(m.signed(colRare, int64(s.until)))
-	}
-	return fallbackShape{
-		until:      s.until,
-		kind:       m.label(s.kind),
-		withinM:    uint32(m.number(colRare, uint64(s.withinM))),
-		shift:      int32(m.signed(colRare, int64(s.shift))),
-		tags:       uint8(m.count(colRare, int(s.tags), state.TagsMax)),
-		named:      m.flag(colRare, s.named),
-		placed:     m.flag(colRare, s.placed),
-		restricted: m.flag(colRare, s.restricted),
-	}
-}
-
-func (m *model) fallback(f *booking.Fallback, wanted *resource) {
-	shape := fallbackShape{f.Kind, f.WithinM, f.Shift, f.Until, uint8(len(f.Tags)), f.Resource != "", f.Near != nil, f.Where != ""}
-	t := m.kindOf(wanted).fallbacks.code(m, colFallback, shape, nil, (*model).spellFallback)
-	if shape = t.key; shape.kind != "" {
-		if t.memo == nil {
-			t.memo = m.kind(shape.kind)
-		}
-		wanted.memo.kind = t.memo
-	}
-	if m.decoding {
-		*f = booking.Fallback{Kind: shape.kind, WithinM: shape.withinM, Shift: shape.shift, Until: shape.until, Tags: resize(f.Tags, int(shape.tags))}
-		if shape.placed {
-			f.Near = new(state.Point)
-		}
-	}
-	if shape.named {
-		f.Resource = m.alternative(wanted, f.Resource).key
-	}
-	if shape.placed {
-		*f.Near = m.place(wanted, *f.Near)
-	}
-	m.tags(wanted, f.Tags)
-	if shape.restricted {
-		f.Where = m.conditions.code(m, colCondition, f.Where, nil, (*model).spell).key
-	}
 }
 
 func (m *model) kind(v string) *kind { return m.kinds.code(m, colRare, v, nil, (*model).label) }

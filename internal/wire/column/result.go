@@ -8,6 +8,18 @@ import (
 	"emberline/internal/state"
 )
 
+// An entryModel codes the entries of blocks, and remembers what only they have.
+type entryModel struct {
+	*model
+	heads       dictionary[resultHead, struct{}]
+	effectHeads dictionary[effectHead, struct{}] // of all but a result's first effect
+	noticeHeads dictionary[noticeHead, struct{}]
+
+	// The entry at hand.
+	result  state.Result
+	granted []claim // by its effects so far
+}
+
 // A resultHead is the outline of an entry, and is coded as one term like a requestHead.
 type resultHead struct {
 	id         idForm
@@ -31,7 +43,7 @@ type effectHead struct {
 	notices uint8
 }
 
-func (m *model) spellResultHead(h resultHead) resultHead {
+func spellResultHead(m *model, h resultHead) resultHead {
 	return resultHead{
 		id:         small(m, h.id, idText),
 		opaque:     m.flag(colRare, h.opaque),
@@ -40,11 +52,11 @@ func (m *model) spellResultHead(h resultHead) resultHead {
 		need:       small(m, h.need, state.SlotsMax),
 		effects:    small(m, h.effects, state.EffectsMax),
 		attributes: m.flag(colRare, h.attributes),
-		first:      m.spellEffectHead(h.first),
+		first:      spellEffectHead(m, h.first),
 	}
 }
 
-func (m *model) spellEffectHead(h effectHead) effectHead {
+func spellEffectHead(m *model, h effectHead) effectHead {
 	if h.kind = small(m, h.kind, math.MaxUint8); h.kind.OnNotices() && m.level() >= 2 {
 		return effectHead{kind: h.kind, notices: small(m, h.notices, math.MaxUint8)}
 	}
@@ -66,7 +78,7 @@ type parsedEntry struct {
 	id, target parsedID
 }
 
-func (m *model) parseEntry(e *bayou.Entry, p *parsedEntry) {
+func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	r, h := &m.result, &p.head
 	p.id = parseID(e.ID)
 	if h.id = p.id.form; len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil || slices.ContainsFunc(r.Effects, m.hasNoColumns) {
@@ -81,14 +93,14 @@ func (m *model) parseEntry(e *bayou.Entry, p *parsedEntry) {
 }
 
 // hasNoColumns is true of the later kinds of effect. They go as text, which every release can pass on.
-func (m *model) hasNoColumns(e state.Effect) bool {
+func (m *entryModel) hasNoColumns(e state.Effect) bool {
 	if e.Kind.OnNotices() {
 		return m.level() < 2 || len(e.Notices) > math.MaxUint8
 	}
 	return e.Kind > state.AddFence
 }
 
-func (m *model) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
+func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
 	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "", ifOwn: e.IfOwn, notices: uint8(len(e.Notices))}
 	if len(e.Slots) > 0 {
 		h.choice = uint8(e.Slots[0].Choice)
@@ -101,12 +113,12 @@ func (m *model) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
 }
 
 // entry codes an entry. An encoder has no use for what it returns, and isn't given a faithful copy.
-func (m *model) entry(e bayou.Entry) bayou.Entry {
+func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 	var p parsedEntry
 	if !m.decoding {
 		m.parseEntry(&e, &p)
 	}
-	p.head = m.resultHeads.code(m, colHead, p.head, nil, (*model).spellResultHead).key
+	p.head = m.heads.code(m.model, colHead, p.head, nil, spellResultHead).key
 	from := m.sender(e.Stream, &p.id, &p.by)
 	if e.ID = m.id(p.head.id, p.id, from); p.head.opaque {
 		e.Result = m.text(e.Result, rowBytesMax)
@@ -121,7 +133,7 @@ func (m *model) entry(e bayou.Entry) bayou.Entry {
 }
 
 // effects codes what the head leaves out of m.result.
-func (m *model) effects(p *parsedEntry, id string, from *sender) {
+func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 	r := &m.result
 	r.Effects = resize(r.Effects, int(p.head.effects))
 	h, target := p.head.first, p.target
@@ -136,7 +148,7 @@ func (m *model) effects(p *parsedEntry, id string, from *sender) {
 			if !m.decoding {
 				h, target = m.parseEffect(e)
 			}
-			h = m.effectHeads.code(m, further, h, nil, (*model).spellEffectHead).key
+			h = m.effectHeads.code(m.model, further, h, nil, spellEffectHead).key
 		}
 		switch e.Kind = h.kind; h.kind {
 		case state.MakeBooking:
@@ -166,7 +178,7 @@ func (m *model) effects(p *parsedEntry, id string, from *sender) {
 	r.Attributes = m.attributes(p.head.attributes, r.Attributes)
 }
 
-func (m *model) slots(e *state.Effect, h effectHead, booking string) {
+func (m *entryModel) slots(e *state.Effect, h effectHead, booking string) {
 	e.Slots = resize(e.Slots, int(h.slots))
 	var first claim
 	for i := range e.Slots {
@@ -182,11 +194,11 @@ func (m *model) slots(e *state.Effect, h effectHead, booking string) {
 	}
 }
 
-func (m *model) fence(f *state.Fence, likely state.Target) {
+func (m *entryModel) fence(f *state.Fence, likely state.Target) {
 	if m.flag(colRare, f.Target == likely) {
 		f.Target = likely
 	} else {
-		f.Target = state.Target{Table: small(m, f.Target.Table, math.MaxUint8), ID: m.text(f.Target.ID, parsedBytesMax)}
+		f.Target = state.Target{Table: small(m.model, f.Target.Table, math.MaxUint8), ID: m.text(f.Target.ID, parsedBytesMax)}
 	}
 	f.UpTo = resize(f.UpTo, m.count(colRare, len(f.UpTo), state.PositionsMax))
 	for i, p := range f.UpTo {

@@ -15,7 +15,7 @@ import (
 type originals [1024]uint16
 
 // findOriginal returns how far back the write is that the one at hand repeats, or else zero.
-func (m *model) findOriginal(id, body string) int {
+func (m *writeModel) findOriginal(id, body string) int {
 	slot := &m.originals[xxhash.Sum64String(id)%uint64(len(m.originals))]
 	at := int(*slot)
 	*slot = uint16(len(m.earlier))
@@ -26,7 +26,7 @@ func (m *model) findOriginal(id, body string) int {
 }
 
 // retry codes a write that repeats an earlier one.
-func (m *model) retry(back int) (id, body string) {
+func (m *writeModel) retry(back int) (id, body string) {
 	back = m.count(colRetry, back, len(m.earlier))
 	if m.require(back > 0, "no such earlier write"); back == 0 {
 		return "", ""
@@ -37,7 +37,7 @@ func (m *model) retry(back int) (id, body string) {
 
 // asRetried returns body with the author, site and positions of the write at hand. It is empty
 // if the body is opaque.
-func (m *model) asRetried(body string) string {
+func (m *writeModel) asRetried(body string) string {
 	var r booking.Request
 	if r.Decode(body) != nil {
 		return ""

@@ -28,6 +28,9 @@ type table struct {
 	messages uint
 }
 
+// tables has a table for each column.
+type tables [columnCount]table
+
 // A histogram counts each symbol.
 type histogram = [256]uint32
 
