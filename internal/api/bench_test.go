@@ -30,11 +30,11 @@ func reportPerWrite(b *testing.B) {
 // From a batch's JSON to what the node is given.
 func BenchmarkDecodeBatch(b *testing.B) {
 	text := string(must(json.Marshal(client.Batch{Writes: typicalWrites()})))
-	s := Server{Config: Config{Identity: must(newCluster(b).authority.Enrol("laptop", trust.Laptop))}}
+	wr := writer{identity: must(newCluster(b).authority.Enrol("laptop", trust.Laptop))}
 	c := &call{caller: trust.Caller{Name: "tester", Rights: trust.Crew}}
 	for b.Loop() {
 		var in intake
-		err := newBody(strings.NewReader(text)).batch(func(w *client.Write) *client.Problem { return s.take(c, &in, w) })
+		err := newBody(strings.NewReader(text)).batch(func(w *client.Write) *client.Problem { return wr.take(c, &in, w) })
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -24,14 +24,14 @@ var (
 	cursorParam   = param{name: "after", schema: huma.Schema{Type: huma.TypeString, Pattern: `^([0-9]{1,18}\..*)?$`}, doc: afterParam.doc}
 )
 
-func (s *Server) listRoutes() []route {
+func (rd *reader) listRoutes() []route {
 	params := reading(ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, cursorParam, limitParam)
 	return []route{{
-		method: http.MethodGet, path: "/v1/bookings", rights: trust.Crew, serve: s.listBookings,
+		method: http.MethodGet, path: "/v1/bookings", rights: trust.Crew, serve: rd.listBookings,
 		name: "list-bookings", summary: "Active bookings by owner, crew, incident and time, by start",
 		params: params, answer: client.BookingsPage{},
 	}, {
-		method: http.MethodGet, path: "/v1/changes", rights: trust.Crew, serve: s.listChanges,
+		method: http.MethodGet, path: "/v1/changes", rights: trust.Crew, serve: rd.listChanges,
 		name: "list-changes", summary: "What the owners of bookings have yet to acknowledge, soonest first",
 		params: params, answer: client.ChangesPage{},
 	}}
@@ -80,10 +80,10 @@ func nextOf(c *state.Cursor) string {
 	return fmt.Sprint(c.Rank, ".", base64.RawURLEncoding.EncodeToString([]byte(c.Tie)))
 }
 
-func (s *Server) listBookings(c *call) (any, error) {
+func (rd *reader) listBookings(c *call) (any, error) {
 	filter, after, limit := c.filter(), c.query.cursor(), c.query.limit()
 	var page client.BookingsPage
-	err := s.readDuring(c, filter.Window, func(view state.Reader) {
+	err := rd.readDuring(c, filter.Window, func(view state.Reader) {
 		bookings, next := view.Bookings(filter, after, limit)
 		page = client.BookingsPage{Bookings: make([]client.Booking, len(bookings)), Next: nextOf(next)}
 		for i, b := range bookings {
@@ -94,10 +94,10 @@ func (s *Server) listBookings(c *call) (any, error) {
 	return &page, err
 }
 
-func (s *Server) listChanges(c *call) (any, error) {
+func (rd *reader) listChanges(c *call) (any, error) {
 	filter, after, limit := c.changesFilter(), c.query.cursor(), c.query.limit()
 	var list state.ChangeList
-	if err := s.readDuring(c, filter.Window, func(view state.Reader) { list = view.Changes(filter, s.now(), after, limit) }); err != nil {
+	if err := rd.readDuring(c, filter.Window, func(view state.Reader) { list = view.Changes(filter, rd.now(), after, limit) }); err != nil {
 		return nil, err
 	}
 	page := &client.ChangesPage{Changes: make([]client.Change, len(list.Changes)), Tally: tallyOf(&list), Next: nextOf(list.Next)}
@@ -107,9 +107,9 @@ func (s *Server) listChanges(c *call) (any, error) {
 	return page, nil
 }
 
-func (s *Server) now() state.Minute {
-	if s.Lab != nil {
-		return state.MinuteOf(s.Lab.Now())
+func (rd *reader) now() state.Minute {
+	if rd.lab != nil {
+		return state.MinuteOf(rd.lab.Now())
 	}
 	return state.MinuteOf(time.Now())
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strconv"
 	"strings"
@@ -26,6 +27,16 @@ const (
 )
 
 var errCaughtUp = errors.New("the stream was stale, and the replica has caught up with its client")
+
+// A streamer serves /v1/events.
+type streamer struct {
+	node    *node.Node
+	log     *slog.Logger
+	gate    *gate
+	reads   *reader
+	tokens  tokenCodec
+	watches watchBudget
+}
 
 // A feed decides what one client's stream says. It is asked at the client's pace, so nothing
 // queues behind a slow reader.
@@ -50,15 +61,15 @@ type stream struct {
 	sent   time.Time
 }
 
-func (s *Server) getEvents(c *call) (any, error) {
+func (st *streamer) getEvents(c *call) (any, error) {
 	last, token, _ := strings.Cut(c.r.Header.Get(lastEventParam.name), ",")
-	shown, garbled := s.tokens.decode(token)
+	shown, garbled := st.tokens.decode(token)
 	resumed, err := strconv.ParseUint(cmp.Or(last, "0"), 10, 63)
 	if err != nil || garbled != nil {
 		return nil, invalid(lastEventParam.name, quote(last)+" is not an event id", lastEventParam.doc)
 	}
 	writes, bookings := c.query.ids(writesParam), c.query.ids(bookingsParam)
-	watch := s.watchOf(c)
+	watch := st.watchOf(c)
 	named := len(writes)+len(bookings) > 0 || watch != nil
 	if named && c.query.text(clientParam) != "" {
 		c.query.fail(invalid(clientParam.name, "can't be given with writes, bookings or changes", "open a stream for each"))
@@ -67,15 +78,15 @@ func (s *Server) getEvents(c *call) (any, error) {
 		c.session.Join(replica.Session{Commit: max(bayou.CSN(resumed), shown.Commit), Early: shown.Early})
 	}
 	seen, awaitsResults := c.session.Commit, len(c.session.Writes) > 0
-	if err := s.read(c, func(state.Reader) {}); err != nil {
+	if err := st.reads.read(c, func(state.Reader) {}); err != nil {
 		return nil, err
 	}
 
-	out := &stream{w: c.w, tokens: s.tokens, shown: shown, commit: s.Node.Reach().Commit, ended: func() error {
-		if c.stale && s.serves(c.session, c.query.view) {
+	out := &stream{w: c.w, tokens: st.tokens, shown: shown, commit: st.node.Reach().Commit, ended: func() error {
+		if c.stale && serves(st.node, c.session, c.query.view) {
 			return errCaughtUp // the client resumes, and gets a stream without the header
 		}
-		return s.refuseRevoked(c.caller)
+		return st.gate.refuseRevoked(c.caller)
 	}}
 	var source feed
 	if named {
@@ -84,10 +95,10 @@ func (s *Server) getEvents(c *call) (any, error) {
 			session = replica.Session{Commit: out.commit}
 		}
 		out.follow(session)
-		source = newNamedFeed(s.Node, c.query.view, session, writes, bookings, watch)
+		source = newNamedFeed(st.node, c.query.view, session, writes, bookings, watch)
 	} else {
-		log := &logFeed{node: s.Node, view: c.query.view, prefix: c.query.text(clientParam), floor: replica.Session{Commit: out.commit}}
-		switch floor := s.Node.Status().Floor; {
+		log := &logFeed{node: st.node, view: c.query.view, prefix: c.query.text(clientParam), floor: replica.Session{Commit: out.commit}}
+		switch floor := st.node.Status().Floor; {
 		case last != "" && bayou.CSN(resumed) < floor:
 			return nil, replica.ErrArchived
 		case last != "":
@@ -95,7 +106,7 @@ func (s *Server) getEvents(c *call) (any, error) {
 		case awaitsResults: // they may have changed or committed since they were answered
 			out.commit = min(out.commit, max(seen, floor))
 		default:
-			if log.changes, err = s.Node.Cursor(); err != nil {
+			if log.changes, err = st.node.Cursor(); err != nil {
 				return nil, err
 			}
 		}
@@ -107,7 +118,7 @@ func (s *Server) getEvents(c *call) (any, error) {
 	return rawAnswer(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", eventStream)
 		if r.Method != http.MethodHead {
-			s.Log.Debug("event stream ended", "cause", out.run(r.Context(), s.Node, source))
+			st.log.Debug("event stream ended", "cause", out.run(r.Context(), st.node, source))
 		}
 	}), nil
 }

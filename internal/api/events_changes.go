@@ -16,29 +16,29 @@ var changesParam = param{name: "changes", schema: yes,
 // A changesWatch tells a stream's client when its list of changes differs: first at once, and then
 // whenever it has. The event has only the counts, since the list is state and can always be read.
 type changesWatch struct {
-	server *Server
+	reads  *reader
+	budget *watchBudget
 	filter state.Filter
 	sent   bool
 	sum    uint64
 }
 
 // watchOf returns nil unless the call asks for such events.
-func (s *Server) watchOf(c *call) *changesWatch {
+func (st *streamer) watchOf(c *call) *changesWatch {
 	if !c.query.flag(changesParam) {
 		return nil
 	}
-	return &changesWatch{server: s, filter: c.changesFilter()}
+	return &changesWatch{reads: st.reads, budget: &st.watches, filter: c.changesFilter()}
 }
 
 func (w *changesWatch) step(ctx context.Context, out *stream, session *replica.Session, view replica.View) error {
-	s := w.server
-	if err := s.watches.await(ctx); err != nil {
+	if err := w.budget.await(ctx); err != nil {
 		return err
 	}
 	var list state.ChangeList
-	err := s.Node.Read(noWait, session, view, func(r state.Reader) {
-		defer s.watches.charge(time.Now())
-		list = r.Changes(w.filter, s.now(), state.Cursor{}, 0)
+	err := w.reads.node.Read(noWait, session, view, func(r state.Reader) {
+		defer w.budget.charge(time.Now())
+		list = r.Changes(w.filter, w.reads.now(), state.Cursor{}, 0)
 	})
 	if err != nil || w.sent && list.Sum == w.sum {
 		return err

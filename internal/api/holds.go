@@ -16,22 +16,22 @@ import (
 
 var siteParam = param{name: "site", schema: text, doc: "give the name of a site, or leave it out for all"}
 
-func (s *Server) holdRoutes() []route {
+func (rd *reader) holdRoutes() []route {
 	return []route{{
-		method: http.MethodGet, path: "/v1/holds", rights: trust.Crew, serve: s.listHolds,
+		method: http.MethodGet, path: "/v1/holds", rights: trust.Crew, serve: rd.listHolds,
 		name: "list-holds", summary: "The resources that are set aside for sites, by id",
 		params: reading(siteParam, afterParam, limitParam), answer: client.HoldsPage{},
 	}, {
-		method: http.MethodGet, path: "/v1/resources/{id}/service-windows", rights: trust.Crew, serve: s.listServiceWindows,
+		method: http.MethodGet, path: "/v1/resources/{id}/service-windows", rights: trust.Crew, serve: rd.listServiceWindows,
 		name: "list-service-windows", summary: "The times for which a resource is out of service, by start",
 		params: reading(idParam, fromParam, toParam), answer: client.ServiceWindows{}, problems: []int{http.StatusNotFound},
 	}}
 }
 
-func (s *Server) listHolds(c *call) (any, error) {
+func (rd *reader) listHolds(c *call) (any, error) {
 	site, after, limit := c.query.text(siteParam), c.query.text(afterParam), c.query.limit()
 	var holds []*state.Hold
-	err := s.read(c, func(view state.Reader) { holds = view.Holds() })
+	err := rd.read(c, func(view state.Reader) { holds = view.Holds() })
 	holds, more := cut(slices.DeleteFunc(holds, func(h *state.Hold) bool { return h.ID <= after || site != "" && h.Site != site }), limit)
 	var page client.HoldsPage
 	for _, h := range holds {
@@ -50,11 +50,11 @@ func (s *Server) listHolds(c *call) (any, error) {
 	return &page, err
 }
 
-func (s *Server) listServiceWindows(c *call) (any, error) {
+func (rd *reader) listServiceWindows(c *call) (any, error) {
 	id, window := c.r.PathValue("id"), c.query.window(fromParam, toParam)
 	var list client.ServiceWindows
 	var found bool
-	err := s.read(c, func(view state.Reader) {
+	err := rd.read(c, func(view state.Reader) {
 		_, _, found = view.Resource(id)
 		list.Windows = serviceWindowsOf(view, id, window)
 	})

@@ -27,16 +27,16 @@ func (s *idSeries) next() string { return s.prefix + strconv.FormatUint(s.last.A
 
 // submitNamed gives an id to each write that lacks one, and submits them all. Whoever has seen one id
 // of a series can take the next. The writes then start a new series, which nobody has seen.
-func (s *Server) submitNamed(c *call, in *intake, patience time.Duration) ([]replica.Result, error) {
-	old := s.ids.Load()
+func (wr *writer) submitNamed(c *call, in *intake, patience time.Duration) ([]replica.Result, error) {
+	old := wr.ids.Load()
 	for series := old; ; series = newIDSeries() {
 		for _, i := range in.unnamed {
 			in.subs[i].ID = series.next()
 		}
-		results, err := s.Node.Submit(c.r.Context(), &c.session, in.subs, patience)
+		results, err := wr.node.Submit(c.r.Context(), &c.session, in.subs, patience)
 		conflict, ok := errors.AsType[*replica.ConflictError](err)
 		if !ok || !slices.ContainsFunc(in.unnamed, func(i int) bool { return in.subs[i].ID == conflict.ID }) {
-			s.ids.CompareAndSwap(old, series)
+			wr.ids.CompareAndSwap(old, series)
 			return results, err
 		}
 	}

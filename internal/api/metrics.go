@@ -12,17 +12,17 @@ import (
 	"emberline/internal/trust"
 )
 
-func (s *Server) getMetrics(*call) (any, error) { return rawAnswer(s.metrics().ServeHTTP), nil }
+func (o *operator) getMetrics(*call) (any, error) { return rawAnswer(o.metrics().ServeHTTP), nil }
 
-func newMetrics(s *Server) http.Handler {
+func (o *operator) newMetrics() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collect(s.Node.Status(), out) }),
+		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collect(o.node.Status(), out) }),
 	)
-	if s.Identity.Role == trust.Voter {
-		registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(s.replicas(), out) }))
+	if o.identity.Role == trust.Voter {
+		registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(o.replicas(), out) }))
 	}
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

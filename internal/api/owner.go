@@ -19,12 +19,12 @@ type change struct {
 
 // checkOwners refuses a crew's change to a booking that this replica knows to be another's.
 // That is a courtesy, and never waits. Whatever it lets pass, the rules judge at commit.
-func (s *Server) checkOwners(c *call, in *intake) error {
+func (wr *writer) checkOwners(c *call, in *intake) error {
 	for _, ch := range in.changes {
 		if err := c.r.Context().Err(); err != nil {
 			return err // each look may read the disk
 		}
-		if s.isAnothers(c, ch.booking) {
+		if wr.isAnothers(c, ch.booking) {
 			return in.blame(ch.index, problem(http.StatusForbidden, ch.op.String()+".booking",
 				quote(ch.booking)+" was not made by "+c.caller.Name, "ask whoever made it, or a dispatcher"))
 		}
@@ -32,10 +32,10 @@ func (s *Server) checkOwners(c *call, in *intake) error {
 	return nil
 }
 
-func (s *Server) isAnothers(c *call, id string) bool {
+func (wr *writer) isAnothers(c *call, id string) bool {
 	now, cancel := context.WithTimeout(c.r.Context(), 0)
 	defer cancel()
-	made, err := s.Node.Result(now, new(replica.Session), replica.Tentative, id)
+	made, err := wr.node.Result(now, new(replica.Session), replica.Tentative, id)
 	if err == nil && slices.ContainsFunc(made.Effects, func(e state.Effect) bool { return e.Kind == state.OpenWindow }) {
 		return made.Commit != 0 && made.By != c.caller.Name
 	}
@@ -43,5 +43,5 @@ func (s *Server) isAnothers(c *call, id string) bool {
 		return false
 	}
 	// While it is tentative, the caller's own write under that id may be on its way.
-	return made.Commit != 0 || s.Node.Read(now, &c.session, replica.Tentative, func(state.Reader) {}) == nil
+	return made.Commit != 0 || wr.node.Read(now, &c.session, replica.Tentative, func(state.Reader) {}) == nil
 }

@@ -26,14 +26,14 @@ const (
 
 var resourcesParam = param{name: "resources", required: true, schema: filled, doc: "give up to 50 ids, separated by commas"}
 
-func (s *Server) getTimeline(c *call) (any, error) {
+func (rd *reader) getTimeline(c *call) (any, error) {
 	ids := strings.SplitN(c.query.text(resourcesParam), ",", timelineRowsMax+1)
 	if len(ids) > timelineRowsMax {
 		c.query.refuse(resourcesParam)
 	}
 	window := c.query.window(fromParam, toParam)
 	var timeline client.Timeline
-	err := s.readDuring(c, window, func(view state.Reader) {
+	err := rd.readDuring(c, window, func(view state.Reader) {
 		for _, id := range ids {
 			if r, _, found := view.Resource(id); found {
 				claims, more := cut(view.Claims(id, window, timelineClaimsMax+1), timelineClaimsMax)

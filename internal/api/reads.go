@@ -8,28 +8,35 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
+	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 )
 
+// A reader serves the routes that show the state or the log within a client's session.
+type reader struct {
+	node *node.Node
+	lab  *LabClock // or nil
+}
+
 // read runs f on the view that the call asked for, once that view satisfies its session.
 // It holds the node's lock meanwhile. A call with a bad parameter reads nothing.
-func (s *Server) read(c *call, f func(state.Reader)) error {
+func (rd *reader) read(c *call, f func(state.Reader)) error {
 	if c.query.err != nil {
 		return c.query.err
 	}
 	ctx, cancel := c.patience()
 	defer cancel()
-	return s.inSession(ctx, c, func(ctx context.Context, session *replica.Session) error {
-		return s.Node.Read(ctx, session, c.query.view, f)
+	return rd.inSession(ctx, c, func(ctx context.Context, session *replica.Session) error {
+		return rd.node.Read(ctx, session, c.query.view, f)
 	})
 }
 
 // readDuring is read for a list of what lies in a window. A replica that has forgotten part of that time says so,
 // and one that has forgotten all of it gives no list.
-func (s *Server) readDuring(c *call, w state.Window, f func(state.Reader)) error {
+func (rd *reader) readDuring(c *call, w state.Window, f func(state.Reader)) error {
 	var before state.Minute
-	err := s.read(c, func(view state.Reader) {
+	err := rd.read(c, func(view state.Reader) {
 		if view.Base() != 0 {
 			before = view.Season().Before
 		}
@@ -45,20 +52,39 @@ func (s *Server) readDuring(c *call, w state.Window, f func(state.Reader)) error
 }
 
 // record reads a write and its result, as read does the state.
-func (s *Server) record(ctx context.Context, c *call, id string) (record replica.Record, err error) {
-	err = s.inSession(ctx, c, func(ctx context.Context, session *replica.Session) (err error) {
-		record, err = s.Node.Result(ctx, session, c.query.view, id)
+func (rd *reader) record(ctx context.Context, c *call, id string) (record replica.Record, err error) {
+	err = rd.inSession(ctx, c, func(ctx context.Context, session *replica.Session) (err error) {
+		record, err = rd.node.Result(ctx, session, c.query.view, id)
 		return err
 	})
 	return record, err
 }
 
-func (s *Server) getBooking(c *call) (any, error) {
+func (rd *reader) getWrite(c *call) (any, error) {
+	ctx, cancel := c.patience()
+	defer cancel()
+	id := c.r.PathValue("id")
+	if c.query.wait {
+		_ = rd.node.AwaitCommit(ctx, id) // failing that, the answer is the result as it stands
+		if c.query.view == replica.Tentative {
+			c.query.view = replica.Earliest
+		} else { // if it was a receipt that came, the session now has it, and the read waits for the log
+			_, _ = rd.node.Result(noWait, &c.session, replica.Earliest, id)
+		}
+	}
+	record, err := rd.record(ctx, c, id)
+	if errors.Is(err, replica.ErrUnknown) {
+		return nil, notFound("write", id)
+	}
+	return new(resultOf(&record.Result)), err
+}
+
+func (rd *reader) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	var answer client.Booking
 	var found, forgotten bool
 	var amended bayou.CSN // by a receipt, if that is all that the view knows of the booking
-	err := s.read(c, func(view state.Reader) {
+	err := rd.read(c, func(view state.Reader) {
 		forgotten = view.Forgot(id) != state.No
 		if answer, found = bookingOf(view, id); found && !view.Standing(id).Taken {
 			last, _ := view.Lookup(answer.Version)
@@ -80,16 +106,16 @@ func (s *Server) getBooking(c *call) (any, error) {
 		c.stale = true
 		return &answer, nil
 	} else if amended != 0 {
-		if err := s.Node.Read(ctx, &replica.Session{Commit: amended}, replica.Committed, func(state.Reader) {}); isBehind(err) {
+		if err := rd.node.Read(ctx, &replica.Session{Commit: amended}, replica.Committed, func(state.Reader) {}); isBehind(err) {
 			return nil, &replica.BehindError{Missing: "the commit that made this booking, and has only a later amend of it"}
 		} else if err != nil {
 			return nil, err
 		}
-		return s.getBooking(c)
+		return rd.getBooking(c)
 	}
 
 	// The words stay with the result that made the booking: no rule reads them.
-	made, err := s.record(ctx, c, id)
+	made, err := rd.record(ctx, c, id)
 	if errors.Is(err, replica.ErrUnknown) {
 		return nil, notFound("booking", id)
 	}
@@ -102,11 +128,11 @@ func (s *Server) getBooking(c *call) (any, error) {
 	return &answer, err
 }
 
-func (s *Server) getResource(c *call) (any, error) {
+func (rd *reader) getResource(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	var r state.Resource
 	var tentative, found bool
-	if err := s.read(c, func(view state.Reader) { r, tentative, found = view.Resource(id) }); err != nil {
+	if err := rd.read(c, func(view state.Reader) { r, tentative, found = view.Resource(id) }); err != nil {
 		return nil, err
 	}
 	if !found {
@@ -120,10 +146,10 @@ func cut[T any](items []T, limit int) (page []T, more bool) {
 	return items[:min(limit, len(items))], len(items) > limit
 }
 
-func (s *Server) listResources(c *call) (any, error) {
+func (rd *reader) listResources(c *call) (any, error) {
 	after, limit := c.query.text(afterParam), c.query.limit()
 	var page client.FleetPage
-	err := s.read(c, func(view state.Reader) {
+	err := rd.read(c, func(view state.Reader) {
 		resources, more := cut(view.Resources(after, limit+1), limit)
 		page.Resources = make([]client.Listing, len(resources))
 		for i, r := range resources {
@@ -136,14 +162,14 @@ func (s *Server) listResources(c *call) (any, error) {
 	return &page, err
 }
 
-func (s *Server) listClaims(c *call) (any, error) {
+func (rd *reader) listClaims(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	window, limit := c.query.window(fromParam, toParam), c.query.limit()
 	// Claims never overlap, so the next page starts where the last one ended.
 	window.Start = max(window.Start, state.Minute(c.query.count(afterNumberParam, 32)))
 	var page client.ClaimsPage
 	var found bool
-	err := s.readDuring(c, window, func(view state.Reader) {
+	err := rd.readDuring(c, window, func(view state.Reader) {
 		if _, _, found = view.Resource(id); !found || window.Start >= window.End {
 			return
 		}
@@ -159,7 +185,7 @@ func (s *Server) listClaims(c *call) (any, error) {
 	return &page, err
 }
 
-func (s *Server) listFree(c *call) (any, error) {
+func (rd *reader) listFree(c *call) (any, error) {
 	q := &c.query
 	kind, tags := q.text(kindParam), q.ids(tagsParam)
 	at, p := pointOf(q.number(latParam), q.number(lonParam))
@@ -169,9 +195,9 @@ func (s *Server) listFree(c *call) (any, error) {
 	window := q.window(startParam, endParam)
 	skip, limit := int(q.count(afterNumberParam, 30)), q.limit()
 
-	site := s.Node.Site()
+	site := rd.node.Site()
 	var page client.NearbyPage
-	err := s.read(c, func(view state.Reader) {
+	err := rd.read(c, func(view state.Reader) {
 		search := state.Query{Kind: kind, Near: &at, WithinM: metres, Window: window}
 		free, more := cut(view.Free(search, available(view, site, tags, window), skip, limit+1), limit)
 		page.Resources = make([]client.Nearby, len(free))
@@ -185,10 +211,10 @@ func (s *Server) listFree(c *call) (any, error) {
 	return &page, err
 }
 
-func (s *Server) listLog(c *call) (any, error)     { return s.logPage(c, true) }
-func (s *Server) listResults(c *call) (any, error) { return s.logPage(c, false) }
+func (rd *reader) listLog(c *call) (any, error)     { return rd.logPage(c, true) }
+func (rd *reader) listResults(c *call) (any, error) { return rd.logPage(c, false) }
 
-func (s *Server) logPage(c *call, bodies bool) (*client.LogPage, error) {
+func (rd *reader) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	after, limit := bayou.CSN(c.query.count(afterCommitParam, 63)), c.query.limit()
 	if c.query.err != nil {
 		return nil, c.query.err
@@ -196,8 +222,8 @@ func (s *Server) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	ctx, cancel := c.patience()
 	defer cancel()
 	var records []replica.Record
-	err := s.inSession(ctx, c, func(ctx context.Context, session *replica.Session) (err error) {
-		records, err = s.Node.Log(ctx, session, after, limit, bodies)
+	err := rd.inSession(ctx, c, func(ctx context.Context, session *replica.Session) (err error) {
+		records, err = rd.node.Log(ctx, session, after, limit, bodies)
 		return err
 	})
 	if err != nil {
@@ -207,7 +233,7 @@ func (s *Server) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	for i := range records {
 		page.Entries[i] = entryOf(&records[i], bodies)
 	}
-	if last := after + bayou.CSN(len(records)); last < s.Node.Reach().Commit {
+	if last := after + bayou.CSN(len(records)); last < rd.node.Reach().Commit {
 		page.Next = uint64(last)
 	}
 	return page, nil

@@ -12,34 +12,26 @@ import (
 	"emberline/internal/trust"
 )
 
-func (s *Server) revocationRoutes() []route {
+func (rd *reader) revocationRoutes() []route {
 	return []route{{
-		method: http.MethodGet, path: "/v1/revocations", rights: trust.Crew, serve: s.listRevocations,
+		method: http.MethodGet, path: "/v1/revocations", rights: trust.Crew, serve: rd.listRevocations,
 		name: "list-revocations", summary: "The replicas and tokens that are revoked, in order",
 		params: reading(), answer: client.Revocations{},
 	}, {
-		method: http.MethodGet, path: "/v1/keys", rights: trust.Crew, sessionless: true, serve: s.listKeys,
+		method: http.MethodGet, path: "/v1/keys", rights: trust.Crew, sessionless: true, serve: rd.listKeys,
 		name: "list-keys", summary: "The replicas that this one knows of, with the keys that it has seen", answer: client.Keys{},
 	}}
 }
 
-// refuseRevoked is asked before a call, and again by whatever may have waited since.
-func (s *Server) refuseRevoked(caller trust.Caller) error {
-	if s.Node.Barred().Token(s.Identity.Author(caller)) {
-		return problem(http.StatusUnauthorized, "Authorization", "the token has been revoked", "ask this cluster's administrator for another")
-	}
-	return nil
-}
-
-func (s *Server) listRevocations(c *call) (any, error) {
-	if err := s.read(c, func(state.Reader) {}); err != nil {
+func (rd *reader) listRevocations(c *call) (any, error) {
+	if err := rd.read(c, func(state.Reader) {}); err != nil {
 		return nil, err
 	}
 	// A replica heeds a commit's revocation before its view shows that commit. The view
 	// decides what is listed as committed, because the session covers no more than the view.
-	barred := s.Node.Barred()
+	barred := rd.node.Barred()
 	var answer client.Revocations
-	err := s.read(c, func(view state.Reader) {
+	err := rd.read(c, func(view state.Reader) {
 		for i, r := range slices.Concat(barred.Final(), barred.Tentative()) {
 			known, _ := view.Lookup(r.ID)
 			if final := i < len(barred.Final()) && known.Commit != 0; final || c.query.view == replica.Tentative {
@@ -50,9 +42,9 @@ func (s *Server) listRevocations(c *call) (any, error) {
 	return &answer, err
 }
 
-func (s *Server) listKeys(*call) (any, error) {
+func (rd *reader) listKeys(*call) (any, error) {
 	var answer client.Keys
-	for _, k := range s.Node.Keys() {
+	for _, k := range rd.node.Keys() {
 		answer.Keys = append(answer.Keys, client.Key{
 			Name: k.Name, Role: k.Role.String(), Key: k.ID.String(), Issuer: k.Issuer.String(), Linked: k.Linked, Revoked: k.Revoked,
 		})

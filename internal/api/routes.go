@@ -31,66 +31,66 @@ func (s *Server) routes() []route {
 	refusals := []int{http.StatusForbidden, http.StatusRequestTimeout, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusInsufficientStorage}
 	notFound, unknown := []int{http.StatusNotFound}, []int{http.StatusNotFound, http.StatusGone}
 	return []route{{
-		method: http.MethodPost, path: "/v1/writes", rights: trust.Crew, writes: true, serve: s.postWrite,
+		method: http.MethodPost, path: "/v1/writes", rights: trust.Crew, writes: true, serve: s.writes.postWrite,
 		name: "submit", summary: "Accept one write, and answer once it is on disk",
 		params: append(slices.Clip(waiting), urgentParam), body: client.Write{}, answer: client.Result{}, problems: refusals,
 	}, {
-		method: http.MethodPost, path: "/v1/writes/batch", rights: trust.Crew, writes: true, serve: s.postBatch,
+		method: http.MethodPost, path: "/v1/writes/batch", rights: trust.Crew, writes: true, serve: s.writes.postBatch,
 		name: "submit-batch", summary: "Accept up to 10,000 writes in order, all or none",
 		params: waiting, body: client.Batch{}, answer: client.Results{}, problems: refusals,
 	}, {
-		method: http.MethodGet, path: "/v1/writes/{id}", rights: trust.Crew, serve: s.getWrite,
+		method: http.MethodGet, path: "/v1/writes/{id}", rights: trust.Crew, serve: s.reads.getWrite,
 		name: "get-result", summary: "A write's result now",
 		params: reading(idParam, waitParam), answer: client.Result{}, problems: unknown,
 	}, {
-		method: http.MethodGet, path: "/v1/bookings/{id}", rights: trust.Crew, serve: s.getBooking,
+		method: http.MethodGet, path: "/v1/bookings/{id}", rights: trust.Crew, serve: s.reads.getBooking,
 		name: "get-booking", summary: "A booking now",
 		params: reading(idParam), answer: client.Booking{}, problems: unknown,
 	}, {
-		method: http.MethodGet, path: "/v1/resources", rights: trust.Crew, serve: s.listResources,
+		method: http.MethodGet, path: "/v1/resources", rights: trust.Crew, serve: s.reads.listResources,
 		name: "list-resources", summary: "The fleet, by id",
 		params: reading(afterParam, limitParam), answer: client.FleetPage{},
 	}, {
-		method: http.MethodGet, path: "/v1/resources/{id}", rights: trust.Crew, serve: s.getResource,
+		method: http.MethodGet, path: "/v1/resources/{id}", rights: trust.Crew, serve: s.reads.getResource,
 		name: "get-resource", summary: "One resource",
 		params: reading(idParam), answer: client.Listing{}, problems: notFound,
 	}, {
-		method: http.MethodGet, path: "/v1/resources/{id}/bookings", rights: trust.Crew, serve: s.listClaims,
+		method: http.MethodGet, path: "/v1/resources/{id}/bookings", rights: trust.Crew, serve: s.reads.listClaims,
 		name: "list-claims", summary: "A resource's active bookings that overlap a window, by start",
 		params: reading(idParam, fromParam, toParam, afterNumberParam, limitParam), answer: client.ClaimsPage{}, problems: notFound,
 	}, {
-		method: http.MethodGet, path: "/v1/timeline", rights: trust.Crew, serve: s.getTimeline,
+		method: http.MethodGet, path: "/v1/timeline", rights: trust.Crew, serve: s.reads.getTimeline,
 		name: "get-timeline", summary: "The calendars of up to 50 resources, at one moment",
 		params: reading(resourcesParam, fromParam, toParam), answer: client.Timeline{},
 	}, {
-		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.listFree,
+		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.reads.listFree,
 		name: "list-available", summary: "Free resources of a kind, nearest first",
 		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, tagsParam, afterNumberParam, limitParam),
 		answer: client.NearbyPage{},
 	}, {
-		method: http.MethodGet, path: "/v1/log", rights: trust.Crew, serve: s.listLog,
+		method: http.MethodGet, path: "/v1/log", rights: trust.Crew, serve: s.reads.listLog,
 		name: "list-log", summary: "Committed writes and their results, in order",
 		params: []param{afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
 	}, {
-		method: http.MethodGet, path: "/v1/results", rights: trust.Crew, serve: s.listResults,
+		method: http.MethodGet, path: "/v1/results", rights: trust.Crew, serve: s.reads.listResults,
 		name: "list-results", summary: "Committed results, in order; only an archive truncates them, and never at a voter",
 		params: []param{afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
 	}, {
-		method: http.MethodGet, path: "/v1/events", rights: trust.Crew, serve: s.getEvents,
+		method: http.MethodGet, path: "/v1/events", rights: trust.Crew, serve: s.events.getEvents,
 		name: "follow-events", summary: "Server-sent events, each holding a result, a booking or the counts of changes",
 		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, lastEventParam), media: eventStream, problems: []int{http.StatusGone},
 	}, {
-		method: http.MethodPost, path: "/v1/session/reset", rights: trust.Crew, serve: s.resetSession,
+		method: http.MethodPost, path: "/v1/session/reset", rights: trust.Crew, serve: s.reads.resetSession,
 		name: "reset-session", summary: "Give up on the session's writes that this replica lacks",
 		params: []param{timeoutParam}, answer: resetAnswer{},
 	}, {
-		method: http.MethodGet, path: "/v1/status", rights: trust.Crew, sessionless: true, serve: s.getStatus,
+		method: http.MethodGet, path: "/v1/status", rights: trust.Crew, sessionless: true, serve: s.operator.getStatus,
 		name: "get-status", summary: "The replica's account of itself", answer: client.Status{},
 	}, {
-		method: http.MethodGet, path: "/healthz", sessionless: true, serve: s.getHealth,
+		method: http.MethodGet, path: "/healthz", sessionless: true, serve: s.operator.getHealth,
 		name: "get-health", summary: "200 while the replica takes writes", answer: health{},
 	}, {
-		method: http.MethodGet, path: "/metrics", sessionless: true, serve: s.getMetrics,
+		method: http.MethodGet, path: "/metrics", sessionless: true, serve: s.operator.getMetrics,
 		name: "get-metrics", summary: "Prometheus metrics", media: "text/plain",
 	}, {
 		method: http.MethodGet, path: "/openapi.json", sessionless: true, serve: s.getDocument,

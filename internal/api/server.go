@@ -4,6 +4,9 @@
 // the server reads the session token, checks the bearer, and turns the answer or error
 // into JSON. Whatever a client can get wrong becomes a problem document here, before the
 // node sees it.
+//
+// The routes themselves belong to parts, each with only the state that it needs: a reader,
+// a writer, a streamer of events, the sign-ins and the operator.
 package api
 
 import (
@@ -17,7 +20,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -56,22 +58,29 @@ type Config struct {
 // A Server answers for one replica.
 type Server struct {
 	Config
-	mux     *http.ServeMux
-	tokens  tokenCodec
-	ids     atomic.Pointer[idSeries]
-	watches watchBudget
-	codes   codeBook
-	// Both are built on first use: most laptops are never asked for either.
-	document func() ([]byte, error)
-	metrics  func() http.Handler
+	mux      *http.ServeMux
+	tokens   tokenCodec
+	gate     gate
+	document func() ([]byte, error) // built on first use: most laptops are never asked for it
+
+	reads    reader
+	writes   writer
+	events   streamer
+	signIns  signIns
+	operator operator
 }
 
 // New returns a server for a running node.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: newTokenCodec(cfg.Identity.Cluster)}
-	s.ids.Store(newIDSeries())
+	s.gate = gate{node: cfg.Node, identity: cfg.Identity}
 	s.document = sync.OnceValues(Document)
-	s.metrics = sync.OnceValue(func() http.Handler { return newMetrics(s) })
+	s.reads = reader{node: cfg.Node, lab: cfg.Lab}
+	s.writes = writer{node: cfg.Node, identity: cfg.Identity}
+	s.writes.ids.Store(newIDSeries())
+	s.events = streamer{node: cfg.Node, log: cfg.Log, gate: &s.gate, reads: &s.reads, tokens: s.tokens}
+	s.signIns = signIns{log: cfg.Log, gate: &s.gate}
+	s.operator = operator{node: cfg.Node, identity: cfg.Identity, log: cfg.Log, metrics: sync.OnceValue(s.operator.newMetrics)}
 	if cfg.Lab != nil {
 		s.mount(s.labRoutes())
 	}
@@ -82,7 +91,8 @@ func New(cfg Config) *Server {
 
 // documented returns the routes that the OpenAPI document describes.
 func (s *Server) documented() []route {
-	return slices.Concat(s.routes(), s.listRoutes(), s.holdRoutes(), s.signInRoutes(), s.revocationRoutes(), s.fileRoutes(), s.voterRoutes(), s.upgradeRoutes())
+	return slices.Concat(s.routes(), s.reads.listRoutes(), s.reads.holdRoutes(), s.signIns.routes(), s.reads.revocationRoutes(),
+		s.fileRoutes(), s.operator.voterRoutes(), s.operator.upgradeRoutes())
 }
 
 func (s *Server) mount(routes []route) {
@@ -171,7 +181,7 @@ func (s *Server) handler(rt route) routeHandler {
 			answer, err = rt.serve(c)
 		}
 		if err == nil && rt.rights != anybody && rt.method == http.MethodGet {
-			err = s.refuseRevoked(c.caller) // what it waited for may have been its own revocation
+			err = s.gate.refuseRevoked(c.caller) // what it waited for may have been its own revocation
 		}
 		s.respond(c, answer, err)
 	}}
@@ -186,7 +196,7 @@ func (s *Server) admit(c *call, rt route) error {
 		c.unread, garbled = token, nil
 	}
 	if rt.rights != anybody {
-		if err := s.authorize(c, rt.rights); err != nil {
+		if err := s.gate.authorize(c, rt.rights); err != nil {
 			return err
 		}
 	}
@@ -194,25 +204,6 @@ func (s *Server) admit(c *call, rt route) error {
 		return invalid(client.SessionHeader, garbled.Error(), "send the header back exactly as it came, or leave it out to start a new session")
 	}
 	return c.query.parse(c.r.URL.RawQuery)
-}
-
-func (s *Server) authorize(c *call, needed trust.Rights) error {
-	scheme, bearer, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return problem(http.StatusUnauthorized, "Authorization", "no bearer token", "send Authorization: Bearer TOKEN")
-	}
-	var err error
-	c.bearer = strings.TrimSpace(bearer)
-	if c.caller, err = s.Identity.VerifyBy(s.Node.TokenTime, c.bearer); err != nil {
-		return problem(http.StatusUnauthorized, "Authorization", clip(err.Error()), "ask this cluster's administrator for a token")
-	}
-	if err := s.refuseRevoked(c.caller); err != nil {
-		return err
-	}
-	if c.caller.Rights < needed {
-		return forbidden("Authorization", needed)
-	}
-	return nil
 }
 
 // Problems quote the client, whose bytes need not be UTF-8.

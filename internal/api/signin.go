@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"image/color"
+	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -29,21 +30,28 @@ const (
 	guessesMax     = 300
 )
 
-func (s *Server) signInRoutes() []route {
+// signIns serves the routes by which a token passes to another device.
+type signIns struct {
+	log   *slog.Logger
+	gate  *gate
+	codes codeBook
+}
+
+func (si *signIns) routes() []route {
 	return []route{{
-		method: http.MethodPost, path: "/v1/sign-in-codes", rights: trust.Crew, sessionless: true, serve: s.makeCode,
+		method: http.MethodPost, path: "/v1/sign-in-codes", rights: trust.Crew, sessionless: true, serve: si.makeCode,
 		name: "make-sign-in-code", summary: "A short code by which another device gets the caller's own token, once",
 		answer: client.SignInCode{}, problems: []int{http.StatusTooManyRequests},
 	}, {
-		method: http.MethodPost, path: "/v1/sign-in", sessionless: true, serve: s.signIn,
+		method: http.MethodPost, path: "/v1/sign-in", sessionless: true, serve: si.signIn,
 		name: "sign-in", summary: "Use up a code of this replica's, and get its token",
 		body: client.SignIn{}, answer: client.SignedIn{},
 		problems: []int{http.StatusForbidden, http.StatusNotFound, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests},
 	}}
 }
 
-func (s *Server) makeCode(c *call) (any, error) {
-	code, err := s.codes.issue(c.bearer, time.Now())
+func (si *signIns) makeCode(c *call) (any, error) {
+	code, err := si.codes.issue(c.bearer, time.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -56,11 +64,11 @@ func (s *Server) makeCode(c *call) (any, error) {
 	if answer.QR, err = squaresOf(answer.Link); err != nil {
 		return nil, invalid("Host", "is too long for a QR code", "use the replica's own address")
 	}
-	s.Log.Info("a sign-in code was made", "for", c.caller.Name, "token", c.caller.Token.ID)
+	si.log.Info("a sign-in code was made", "for", c.caller.Name, "token", c.caller.Token.ID)
 	return answer, nil
 }
 
-func (s *Server) signIn(c *call) (any, error) {
+func (si *signIns) signIn(c *call) (any, error) {
 	if c.fromOtherSite() { // or any web page could use up the guesses of whoever opens it
 		return nil, problem(http.StatusForbidden, "Origin", "is not allowed", "use the replica's own page, or start it with --allow-origin")
 	}
@@ -69,15 +77,15 @@ func (s *Server) signIn(c *call) (any, error) {
 		return nil, err
 	}
 	address, _, _ := net.SplitHostPort(c.r.RemoteAddr)
-	token, err := s.codes.redeem(given.Code, address, time.Now())
+	token, err := si.codes.redeem(given.Code, address, time.Now())
 	if err != nil {
 		return nil, err
 	}
-	caller, err := s.Identity.VerifyBy(s.Node.TokenTime, token)
-	if err != nil || s.refuseRevoked(caller) != nil {
+	caller, err := si.gate.verify(token)
+	if err != nil || si.gate.refuseRevoked(caller) != nil {
 		return nil, noSuchCode()
 	}
-	s.Log.Info("a sign-in code was used", "for", caller.Name, "token", caller.Token.ID, "from", address)
+	si.log.Info("a sign-in code was used", "for", caller.Name, "token", caller.Token.ID, "from", address)
 	return &client.SignedIn{Token: token}, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 )
@@ -34,14 +35,14 @@ func isBehind(err error) bool {
 // inSession runs a read within the call's session. If the replica is behind and the client allows
 // that, only the client's writes that are here count. Either way the session keeps all it had,
 // and gains what was shown.
-func (s *Server) inSession(ctx context.Context, c *call, read func(context.Context, *replica.Session) error) error {
+func (rd *reader) inSession(ctx context.Context, c *call, read func(context.Context, *replica.Session) error) error {
 	if !c.query.staleOK {
 		return read(ctx, &c.session)
 	}
 	if err := read(noWait, &c.session); !isBehind(err) {
 		return err
 	}
-	shown, err := s.Node.WithinReach(c.session)
+	shown, err := rd.node.WithinReach(c.session)
 	if err != nil {
 		return err
 	}
@@ -53,15 +54,15 @@ func (s *Server) inSession(ctx context.Context, c *call, read func(context.Conte
 }
 
 // serves reports whether the replica could answer a read in this session right now.
-func (s *Server) serves(session replica.Session, view replica.View) bool {
+func serves(n *node.Node, session replica.Session, view replica.View) bool {
 	session = session.Clone() // the read would change them
-	return s.Node.Read(noWait, &session, view, func(state.Reader) {}) == nil
+	return n.Read(noWait, &session, view, func(state.Reader) {}) == nil
 }
 
 // predict marks the answer as stale if the replica is behind the session that the client sent. Most
 // writes have been answered all the same, and it does that for the retries that record no answer.
-func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submission, results []replica.Result) {
-	if !s.Node.Reach().Ready || s.serves(sent, replica.Tentative) {
+func (wr *writer) predict(c *call, sent replica.Session, subs []replica.Submission, results []replica.Result) {
+	if !wr.node.Reach().Ready || serves(wr.node, sent, replica.Tentative) {
 		return
 	}
 	c.stale = true
@@ -74,7 +75,7 @@ func (s *Server) predict(c *call, sent replica.Session, subs []replica.Submissio
 		if !results[i].Pending {
 			continue
 		}
-		record, err := s.Node.Result(ctx, &own, replica.Tentative, sub.ID)
+		record, err := wr.node.Result(ctx, &own, replica.Tentative, sub.ID)
 		if isBehind(err) {
 			break
 		}

@@ -1,21 +1,33 @@
 package api
 
 import (
+	"log/slog"
+	"net/http"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/node"
+	"emberline/internal/trust"
 )
+
+// An operator serves the routes by which a cluster is watched and run. None of them heeds a session.
+type operator struct {
+	node     *node.Node
+	identity *trust.Identity
+	log      *slog.Logger
+	metrics  func() http.Handler // built on first use: most laptops are never scraped
+}
 
 type health struct {
 	Status string `json:"status"`
 }
 
-func (s *Server) getHealth(*call) (any, error) {
-	return &health{Status: "ok"}, s.Node.Err()
+func (o *operator) getHealth(*call) (any, error) {
+	return &health{Status: "ok"}, o.node.Err()
 }
 
-func (s *Server) getStatus(*call) (any, error) {
-	st := s.Node.Status()
+func (o *operator) getStatus(*call) (any, error) {
+	st := o.node.Status()
 	answer := &client.Status{
 		Replica: st.Replica, Site: st.Site, Role: st.Role,
 		Commit: uint64(st.Commit), Digest: st.Digest, Tentative: st.Tentative,
@@ -24,8 +36,8 @@ func (s *Server) getStatus(*call) (any, error) {
 		OutOfTouchS: st.OutOfTouch.Seconds(), OldFolder: st.OldFolder,
 		Progress: client.Progress{ToSend: st.Progress.ToSend, ToFetch: st.Progress.ToFetch, LeftS: st.Progress.Left.Round(time.Second / 10).Seconds()},
 
-		Build: ThisBuild(), Level: uint8(st.Level), FirstLevel: uint8(s.Identity.FirstLevel()),
-		UpgradeNeeded: st.UpgradeNeeded, Mismatches: s.Node.Mismatches(),
+		Build: ThisBuild(), Level: uint8(st.Level), FirstLevel: uint8(o.identity.FirstLevel()),
+		UpgradeNeeded: st.UpgradeNeeded, Mismatches: o.node.Mismatches(),
 
 		TentativeSeen: st.TentativeSeen, Executions: st.Executions, Rollbacks: st.Rollbacks,
 		PrimaryChanges: st.PrimaryChanges, ReplayS: st.ReplayTime.Seconds(),
@@ -39,8 +51,8 @@ func (s *Server) getStatus(*call) (any, error) {
 			Parent: l.Parent, Source: l.Source, Sent: l.Sent, Received: l.Received,
 		})
 	}
-	overview := s.Node.Overview()
-	answer.Cluster, answer.Uncopied = s.Identity.Cluster, overview.Uncopied
+	overview := o.node.Overview()
+	answer.Cluster, answer.Uncopied = o.identity.Cluster, overview.Uncopied
 	answer.Voters = votersOf(overview.Voters)
 	for _, site := range overview.Sites {
 		answer.Sites = append(answer.Sites, client.Site{

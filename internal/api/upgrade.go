@@ -24,17 +24,17 @@ var (
 	yesParam       = param{name: "yes", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true to go on although some replicas would stop"}
 )
 
-func (s *Server) upgradeRoutes() []route {
+func (o *operator) upgradeRoutes() []route {
 	return []route{{
-		method: http.MethodGet, path: "/v1/replicas", rights: trust.Crew, sessionless: true, serve: s.listReplicas,
+		method: http.MethodGet, path: "/v1/replicas", rights: trust.Crew, sessionless: true, serve: o.listReplicas,
 		name: "list-replicas", summary: "At a voter: every replica, as last heard of", answer: client.Replicas{},
 	}, {
 		method: http.MethodGet, path: "/v1/upgrade", rights: trust.Crew, sessionless: true,
-		serve: func(c *call) (any, error) { return s.planUpgrade(c) },
+		serve: func(c *call) (any, error) { return o.planUpgrade(c) },
 		name:  "plan-upgrade", summary: "What raising the rules level would do",
 		params: []param{levelParam}, answer: client.UpgradePlan{},
 	}, {
-		method: http.MethodPost, path: "/v1/upgrade", rights: trust.Admin, sessionless: true, serve: s.upgrade,
+		method: http.MethodPost, path: "/v1/upgrade", rights: trust.Admin, sessionless: true, serve: o.upgrade,
 		name: "upgrade", summary: "Raise the rules level for good, if every voter supports it",
 		params: []param{levelParam, yesParam, upgradeIDParam, timeoutParam}, answer: client.UpgradePlan{},
 		problems: []int{http.StatusForbidden, http.StatusConflict, http.StatusServiceUnavailable, http.StatusInsufficientStorage},
@@ -47,12 +47,12 @@ func ThisBuild() client.Build {
 	return client.Build{Version: b.Name, LinkMin: b.LinkMin, LinkMax: b.LinkMax, FolderFormat: b.Folder, LevelMax: uint8(b.Level)}
 }
 
-func (s *Server) listReplicas(*call) (any, error) {
-	return &client.Replicas{Replicas: s.replicas()}, nil
+func (o *operator) listReplicas(*call) (any, error) {
+	return &client.Replicas{Replicas: o.replicas()}, nil
 }
 
-func (s *Server) replicas() (list []client.Replica) {
-	for _, r := range s.Node.Replicas() {
+func (o *operator) replicas() (list []client.Replica) {
+	for _, r := range o.node.Replicas() {
 		list = append(list, client.Replica{
 			Name: r.Name, Site: r.Site, Role: r.Role.String(), Version: r.Release, LevelMax: uint8(r.Level),
 			Commit: uint64(r.Commit), Lag: uint64(r.Lag), Tentative: int(r.Tentative), WaitedS: r.Waited.Seconds(), SilentS: r.Ago.Seconds(),
@@ -61,8 +61,8 @@ func (s *Server) replicas() (list []client.Replica) {
 	return list
 }
 
-func (s *Server) planUpgrade(c *call) (*client.UpgradePlan, error) {
-	plan := &client.UpgradePlan{Level: uint8(s.Node.Status().Level), To: uint8(release.LevelMax)}
+func (o *operator) planUpgrade(c *call) (*client.UpgradePlan, error) {
+	plan := &client.UpgradePlan{Level: uint8(o.node.Status().Level), To: uint8(release.LevelMax)}
 	if given := c.query.text(levelParam); given != "" {
 		level, err := strconv.ParseUint(given, 10, 8)
 		if plan.To = uint8(level); err != nil || level == 0 {
@@ -73,9 +73,9 @@ func (s *Server) planUpgrade(c *call) (*client.UpgradePlan, error) {
 	if plan.To <= plan.Level {
 		plan.To = plan.Level // it is never lowered
 	} else {
-		plan.Obstacles = s.Node.LevelObstacles(release.Level(plan.To))
+		plan.Obstacles = o.node.LevelObstacles(release.Level(plan.To))
 	}
-	for _, r := range s.replicas() {
+	for _, r := range o.replicas() {
 		if r.LevelMax < plan.To {
 			plan.WouldStop = append(plan.WouldStop, r)
 		}
@@ -83,7 +83,7 @@ func (s *Server) planUpgrade(c *call) (*client.UpgradePlan, error) {
 	return plan, nil
 }
 
-func (s *Server) upgrade(c *call) (any, error) {
+func (o *operator) upgrade(c *call) (any, error) {
 	yes := c.query.flag(yesParam)
 	if c.query.err != nil {
 		return nil, c.query.err
@@ -92,7 +92,7 @@ func (s *Server) upgrade(c *call) (any, error) {
 	if p := fieldProblem(booking.ValidateID(id)); p != nil {
 		return nil, p
 	}
-	plan, err := s.planUpgrade(c)
+	plan, err := o.planUpgrade(c)
 	switch {
 	case err != nil || plan.To == plan.Level:
 		return plan, err
@@ -103,10 +103,10 @@ func (s *Server) upgrade(c *call) (any, error) {
 		return nil, problem(http.StatusConflict, "yes", fmt.Sprintf("%d replicas would stop, such as %s", len(plan.WouldStop), plan.WouldStop[0].Name),
 			"nothing has changed; GET /v1/upgrade lists them, and yes=true goes on all the same")
 	}
-	s.Log.Info("a higher rules level was asked for", "by", c.caller.Name, "level", plan.To)
-	request := booking.Request{Op: booking.Upgrade, Level: release.Level(plan.To), By: s.Identity.Author(c.caller)}
+	o.log.Info("a higher rules level was asked for", "by", c.caller.Name, "level", plan.To)
+	request := booking.Request{Op: booking.Upgrade, Level: release.Level(plan.To), By: o.identity.Author(c.caller)}
 	sub := replica.Submission{ID: id, Body: request.Encode(), Token: c.bearer}
-	results, err := s.Node.Submit(c.r.Context(), new(replica.Session), []replica.Submission{sub}, c.query.timeout)
+	results, err := o.node.Submit(c.r.Context(), new(replica.Session), []replica.Submission{sub}, c.query.timeout)
 	switch {
 	case err != nil:
 		return nil, err

@@ -23,49 +23,49 @@ var (
 )
 
 // voterRoutes may be asked of any voter. A change is answered, with the list, once it has taken effect.
-func (s *Server) voterRoutes() []route {
+func (o *operator) voterRoutes() []route {
 	refusals := []int{http.StatusForbidden, http.StatusNotFound, http.StatusConflict, http.StatusServiceUnavailable}
 	return []route{{
-		method: http.MethodGet, path: "/v1/voters", rights: trust.Crew, sessionless: true, serve: s.listVoters,
+		method: http.MethodGet, path: "/v1/voters", rights: trust.Crew, sessionless: true, serve: o.listVoters,
 		name: "list-voters", summary: "The commit group, as this replica knows it", answer: client.Voters{},
 	}, {
-		method: http.MethodPut, path: "/v1/voters/{name}", rights: trust.Admin, sessionless: true, serve: s.addVoter,
+		method: http.MethodPut, path: "/v1/voters/{name}", rights: trust.Admin, sessionless: true, serve: o.addVoter,
 		name: "add-voter", summary: "Give a learner its vote now, even if the number of voters is then even",
 		params: []param{voterParam, timeoutParam}, answer: client.Voters{}, problems: refusals,
 	}, {
-		method: http.MethodDelete, path: "/v1/voters/{name}", rights: trust.Admin, sessionless: true, serve: s.removeVoter,
+		method: http.MethodDelete, path: "/v1/voters/{name}", rights: trust.Admin, sessionless: true, serve: o.removeVoter,
 		name: "remove-voter", summary: "Take a member out of the commit group, and bar its key for good",
 		params: []param{voterParam, lostParam, timeoutParam}, answer: client.Voters{}, problems: refusals,
 	}, {
-		method: http.MethodPost, path: "/v1/handover", rights: trust.Admin, sessionless: true, serve: s.handOver,
+		method: http.MethodPost, path: "/v1/handover", rights: trust.Admin, sessionless: true, serve: o.handOver,
 		name: "hand-over", summary: "Make another voter the primary",
 		params: []param{heirParam, timeoutParam}, answer: client.Voters{}, problems: refusals,
 	}}
 }
 
-func (s *Server) listVoters(*call) (any, error) { return s.voters(), nil }
+func (o *operator) listVoters(*call) (any, error) { return o.voters(), nil }
 
-func (s *Server) voters() *client.Voters {
-	return &client.Voters{Voters: votersOf(s.Node.Overview().Voters)}
+func (o *operator) voters() *client.Voters {
+	return &client.Voters{Voters: votersOf(o.node.Overview().Voters)}
 }
 
-func (s *Server) addVoter(c *call) (any, error) {
-	return s.changeGroup(c, commit.Promote, c.r.PathValue(voterParam.name))
+func (o *operator) addVoter(c *call) (any, error) {
+	return o.changeGroup(c, commit.Promote, c.r.PathValue(voterParam.name))
 }
 
-func (s *Server) removeVoter(c *call) (any, error) {
+func (o *operator) removeVoter(c *call) (any, error) {
 	name := c.r.PathValue(voterParam.name)
 	switch lost := c.query.flag(lostParam); {
 	case c.query.err != nil:
 		return nil, c.query.err
 	case lost:
-		return s.removeLost(c, name)
+		return o.removeLost(c, name)
 	}
-	return s.changeGroup(c, commit.Remove, name)
+	return o.changeGroup(c, commit.Remove, name)
 }
 
-func (s *Server) removeLost(c *call, names string) (any, error) {
-	group, err := s.changeGroup(c, commit.RemoveLost, names)
+func (o *operator) removeLost(c *call, names string) (any, error) {
+	group, err := o.changeGroup(c, commit.RemoveLost, names)
 	if err != nil {
 		return nil, err
 	}
@@ -73,19 +73,19 @@ func (s *Server) removeLost(c *call, names string) (any, error) {
 		"Nothing final is lost, unless a remaining voter's data folder has been put back from a copy. "+
 		"In that case, commits that only %[1]s and replicas out of reach had are gone too: "+
 		"their numbers are given out again, and a replica that holds them will raise an alarm.", strings.ReplaceAll(names, ",", " and "))
-	s.Log.Warn("removed as lost", "voters", names, "by", c.caller.Name)
+	o.log.Warn("removed as lost", "voters", names, "by", c.caller.Name)
 	return group, nil
 }
 
-func (s *Server) handOver(c *call) (any, error) {
-	return s.changeGroup(c, commit.HandOver, c.query.text(heirParam))
+func (o *operator) handOver(c *call) (any, error) {
+	return o.changeGroup(c, commit.HandOver, c.query.text(heirParam))
 }
 
-func (s *Server) changeGroup(c *call, op commit.Op, name string) (*client.Voters, error) {
+func (o *operator) changeGroup(c *call, op commit.Op, name string) (*client.Voters, error) {
 	ctx, cancel := c.patience()
 	defer cancel()
-	s.Log.Info("a change of the commit group was asked for", "by", c.caller.Name, "method", c.r.Method, "url", clip(c.r.URL.RequestURI()))
-	err := s.Node.ChangeGroup(ctx, op, name)
+	o.log.Info("a change of the commit group was asked for", "by", c.caller.Name, "method", c.r.Method, "url", clip(c.r.URL.RequestURI()))
+	err := o.node.ChangeGroup(ctx, op, name)
 	_, refused := errors.AsType[commit.Refusal](err)
 	_, unfinished := errors.AsType[node.Unfinished](err)
 	switch {
@@ -102,7 +102,7 @@ func (s *Server) changeGroup(c *call, op commit.Op, name string) (*client.Voters
 	case err != nil:
 		return nil, err
 	}
-	return s.voters(), nil
+	return o.voters(), nil
 }
 
 func votersOf(statuses []replica.VoterStatus) (voters []client.Voter) {

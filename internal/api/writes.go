@@ -4,13 +4,22 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/trust"
 )
+
+// A writer serves the routes that accept a client's writes.
+type writer struct {
+	node     *node.Node
+	identity *trust.Identity
+	ids      atomic.Pointer[idSeries]
+}
 
 // An intake is the writes of one request, on their way to the node.
 type intake struct {
@@ -28,44 +37,44 @@ func (in *intake) blame(index int, p *client.Problem) *client.Problem {
 	return p
 }
 
-func (s *Server) postWrite(c *call) (any, error) {
+func (wr *writer) postWrite(c *call) (any, error) {
 	var w client.Write
 	if err := newBody(c.r.Body).only(&w); err != nil {
 		return nil, err
 	}
 	var in intake
-	if p := s.take(c, &in, &w); p != nil {
+	if p := wr.take(c, &in, &w); p != nil {
 		p.Field = cmp.Or(p.Field, "body")
 		return nil, p
 	}
 	if in.subs[0].Urgent = c.query.flag(urgentParam); c.query.err != nil {
 		return nil, c.query.err
 	}
-	results, err := s.submit(c, &in)
+	results, err := wr.submit(c, &in)
 	if err != nil {
 		return nil, err
 	}
 	return &results[0], nil
 }
 
-func (s *Server) postBatch(c *call) (any, error) {
+func (wr *writer) postBatch(c *call) (any, error) {
 	in := intake{batch: true}
-	err := newBody(c.r.Body).batch(func(w *client.Write) *client.Problem { return s.take(c, &in, w) })
+	err := newBody(c.r.Body).batch(func(w *client.Write) *client.Problem { return wr.take(c, &in, w) })
 	if err != nil || len(in.subs) == 0 {
 		return &client.Results{}, err
 	}
-	results, err := s.submit(c, &in)
+	results, err := wr.submit(c, &in)
 	return &client.Results{Results: results}, err
 }
 
 // take checks a write's form and the caller's rights, and adds it to the intake.
-func (s *Server) take(c *call, in *intake, w *client.Write) *client.Problem {
+func (wr *writer) take(c *call, in *intake, w *client.Write) *client.Problem {
 	if w.ID == "" {
 		in.unnamed = append(in.unnamed, len(in.subs))
 	} else if p := fieldProblem(booking.ValidateID(w.ID)); p != nil {
 		return p
 	}
-	request, p := requestOf(w, s.Identity.Author(c.caller))
+	request, p := requestOf(w, wr.identity.Author(c.caller))
 	if p != nil {
 		return p
 	}
@@ -85,8 +94,8 @@ func (s *Server) take(c *call, in *intake, w *client.Write) *client.Problem {
 	return nil
 }
 
-func (s *Server) submit(c *call, in *intake) ([]client.Result, error) {
-	if err := s.checkOwners(c, in); err != nil {
+func (wr *writer) submit(c *call, in *intake) ([]client.Result, error) {
+	if err := wr.checkOwners(c, in); err != nil {
 		return nil, err
 	}
 	var patience time.Duration
@@ -95,8 +104,8 @@ func (s *Server) submit(c *call, in *intake) ([]client.Result, error) {
 	}
 	sent := c.session.Clone()
 	// A write may be answered from a view that catches up with the session only afterwards.
-	c.stale = c.query.staleOK && s.Node.Reach().Ready && !s.serves(sent, replica.Tentative)
-	accepted, err := s.submitNamed(c, in, patience)
+	c.stale = c.query.staleOK && wr.node.Reach().Ready && !serves(wr.node, sent, replica.Tentative)
+	accepted, err := wr.submitNamed(c, in, patience)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
 		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
 			"give this write a new id; to change a booking, amend it"))
@@ -105,30 +114,11 @@ func (s *Server) submit(c *call, in *intake) ([]client.Result, error) {
 		return nil, err
 	}
 	if c.query.staleOK {
-		s.predict(c, sent, in.subs, accepted)
+		wr.predict(c, sent, in.subs, accepted)
 	}
 	results := make([]client.Result, len(accepted))
 	for i := range accepted {
 		results[i] = resultOf(&accepted[i])
 	}
 	return results, nil
-}
-
-func (s *Server) getWrite(c *call) (any, error) {
-	ctx, cancel := c.patience()
-	defer cancel()
-	id := c.r.PathValue("id")
-	if c.query.wait {
-		_ = s.Node.AwaitCommit(ctx, id) // failing that, the answer is the result as it stands
-		if c.query.view == replica.Tentative {
-			c.query.view = replica.Earliest
-		} else { // if it was a receipt that came, the session now has it, and the read waits for the log
-			_, _ = s.Node.Result(noWait, &c.session, replica.Earliest, id)
-		}
-	}
-	record, err := s.record(ctx, c, id)
-	if errors.Is(err, replica.ErrUnknown) {
-		return nil, notFound("write", id)
-	}
-	return new(resultOf(&record.Result)), err
 }
