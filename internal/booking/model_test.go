@@ -93,6 +93,17 @@ func (m *model) underWay(after []bayou.Name) bool {
 	return slices.ContainsFunc(after, func(n bayou.Name) bool { return n.Seq > m.passed[n.Stream] })
 }
 
+// firstCopy takes a duplicate. Unless its id is counted, what follows it in its stream was made later than that id's write.
+func (m *model) firstCopy(r *Request, id string, name bayou.Name) {
+	for i, o := range m.overwrites {
+		same := o.id == id && o.Op == r.Op && o.By.Name == r.By.Name && o.Booking == r.Booking && o.Resource.ID == r.Resource.ID
+		if j := slices.IndexFunc(o.After, func(n bayou.Name) bool { return n.Stream == name.Stream }); same && j >= 0 && !state.IsCounted(id) {
+			m.overwrites[i].After = slices.Clone(o.After)
+			m.overwrites[i].After[j].Seq = min(o.After[j].Seq, name.Seq)
+		}
+	}
+}
+
 // repeat notes a write whose id is taken.
 func (m *model) repeat(id string, same bool, at state.Known) state.Outcome {
 	if same {

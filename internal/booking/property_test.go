@@ -204,6 +204,9 @@ func (b *branch) execute(t *testing.T, c *crowd, id string, r Request, at state.
 	var slots []state.Slot
 	if _, taken := m.writes[id]; taken {
 		same := c.IntN(2) == 0
+		if same {
+			m.firstCopy(&accepted, id, e.Name)
+		}
 		outcome, e.result = m.repeat(id, same, at), b.rules.Repeat(b.reader(), e.Write, same)
 	} else {
 		outcome, slots = m.execute(id, e.Name, &accepted, at)

@@ -89,6 +89,23 @@ func (m *Model) noteLastWord(e *client.Entry, by *client.Author) {
 	}
 }
 
+// noteFirstCopy takes a duplicate. A last word with its id came before all that follows it in its stream,
+// unless the id has a counter, which says so itself.
+func (m *Model) noteFirstCopy(e *client.Entry) {
+	if _, counted := counterOf(e.Write.ID, clientOf(e.Write.ID)); counted {
+		return
+	}
+	s, _ := subjectOf(e.Write)
+	for _, words := range [][]lastWord{m.lastWords[s], m.seens} {
+		for i, l := range words {
+			if j := slices.IndexFunc(l.after, func(p client.Position) bool { return p.Stream == e.Stream }); j >= 0 && l.id == e.Write.ID {
+				words[i].after = slices.Clone(l.after)
+				words[i].after[j].Seq = min(l.after[j].Seq, e.Seq)
+			}
+		}
+	}
+}
+
 func (m *Model) underWay(after []client.Position) bool {
 	return slices.ContainsFunc(after, func(p client.Position) bool { return p.Seq > m.passed[p.Stream] })
 }
@@ -123,14 +140,16 @@ func (l lastWord) covers(e *client.Entry) bool {
 
 // countedBefore reports whether two ids are CLIENT:COUNTER with one client, and the first has the lower counter.
 func countedBefore(first, second string) bool {
-	client := first[:strings.LastIndex(first, ":")+1]
-	counter := func(id string) (uint64, bool) {
-		n, _ := strconv.ParseUint(strings.TrimPrefix(id, client), 10, 64)
-		return n, client != "" && n < counterLimit && id == client+strconv.FormatUint(n, 10)
-	}
-	a, okA := counter(first)
-	b, okB := counter(second)
+	a, okA := counterOf(first, clientOf(first))
+	b, okB := counterOf(second, clientOf(first))
 	return okA && okB && a < b
+}
+
+func clientOf(id string) string { return id[:strings.LastIndex(id, ":")+1] }
+
+func counterOf(id, client string) (n uint64, counted bool) {
+	n, _ = strconv.ParseUint(strings.TrimPrefix(id, client), 10, 64)
+	return n, client != "" && n < counterLimit && id == client+strconv.FormatUint(n, 10)
 }
 
 const counterLimit = 1e18
