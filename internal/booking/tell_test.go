@@ -369,3 +369,42 @@ func TestTheLargestSeenFitsInAResult(t *testing.T) {
 		equal(t, "notices", len(s.write(t, "a:1", r).Effects[0].Notices), len(r.Marks))
 	}
 }
+
+// An archive drops the changes that lie wholly before it, and a list those that are past.
+func TestTheChangeOfARejectedBookSpansAllItsNeeds(t *testing.T) {
+	s := newTelling(t)
+	s.dispatch("d:1", "", "A")
+	book := asking("", "A", "pending")
+	book.Needs = slices.Insert(book.Needs, 0, Need{Resource: "B", Window: state.Window{Start: 1, End: 2}})
+	if s.write(s, "a:1", book); len(anasChanges(s.Tables)) != 1 {
+		t.Error("no change is listed for the hour of the second need")
+	}
+}
+
+// The retry of an earlier amend goes with the session as it is by then, and so has a fence against the later one.
+func TestASupersededAmendIsToldUnlessCountersShowItEarlier(t *testing.T) {
+	for _, c := range []struct{ superseded, other, want string }{{"later", "retried", "moved C>B superseded"}, {"a:2", "a:3", ""}} {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "A", "A"))
+		other := asking("a:1", "B", "B")
+		other.After = []bayou.Name{{Stream: 2, Seq: 1}}
+		s.write(s, c.other, other)
+		s.commit(s, &bayou.Write{Name: other.After[0], ID: c.superseded, Body: new(asking("a:1", "C", "C")).Encode()})
+		s.expect(c.want)
+	}
+}
+
+func TestAFirstCopyLiftsItsRetrysFence(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	retry := asking("a:1", "B", "B")
+	retry.After = []bayou.Name{{Stream: 2, Seq: 2}}
+	s.write(s, "earlier", retry)
+	first := &bayou.Write{Name: bayou.Name{Stream: 2, Seq: 1}, ID: "earlier", Body: new(asking("a:1", "B", "B")).Encode()}
+	s.commits++
+	entry{first, s.rules.Repeat(s.Tables, first, true)}.applyTo(s, s.Tables, s.commits)
+	s.commit(s, &bayou.Write{Name: retry.After[0], ID: "later", Body: new(asking("a:1", "C", "C")).Encode()})
+	b, _ := s.Booking("a:1")
+	equal(t, "version", b.Version, "later")
+	s.expect("")
+}
