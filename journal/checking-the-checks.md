@@ -3,7 +3,7 @@
 **Decision.** When a test or a checker is changed, somebody who did not write the change reads it, and asks whether it is as strict as before.
 Where they can, they plant bugs under the old check and the new.
 
-**Figure.** The first such reading found seven changes that had lost something. A later one found two more, of which one had hidden a regression.
+**Figure.** The first such reading found seven changes that had lost something. A later one found two more, of which one had hidden a regression. The [latest](#after-37e624f) found nine, and took back eight.
 
 **We would undo** it if such readings stopped finding anything.
 
@@ -166,3 +166,29 @@ A reader who had written none of them took the changes to tests since ba85edf, a
 | A spoilt prelude may deliver the pieces before the bad one | By reading: the three old cases remain, with five more, and each states how many pieces may pass |
 
 Searches that a move no longer reruns agreed with plain execution over 12,000 seeds. Of 5 bugs planted there the tests missed two, both near the budget of work. One is now caught. The margin for resources that a search has passed over is still untested.
+
+## After 37e624f
+
+A reader who had written none of them took the changes to tests and checkers since 37e624f, and the eight corrections that the independent check made to its own judge.
+Each planted bug ran under the old check and the new, for 60 seeds.
+
+| change | what it let through | now |
+|-|-|-|
+| A base had to keep only the changes that name a slot in open time | A base that forgets that a `pending` book for open time was rejected (P9). That planted bug failed no seed | It must keep every change that the whole log lists in open time, and the bug fails 52 |
+| A replica with a base could answer "archived" for nearly any id above its last commit | That answer for a write that it holds, or has given to that crew as committed (P5). The planted bug failed no seed | Both are refused, and it fails 3 |
+| A view could lack a result that it had given early, if an archive might have taken it | A view that denies that write | The view must say that it may have forgotten it |
+| The model gave up on a booking that was amended after a `pending` word, or a failed cancel, of unknown order | Silence about that booking, for good (P9). The planted bug failed no seed | The change must be listed, and it fails 1 |
+| The model gave up on a booking after some repeated cancels, even if both copies had the same answer | Any list for it, though a planted bug was still caught under both | A duplicate with the same answer excuses nothing |
+| A `superseded` write without `after` could be of any numbered session, since `/v1/results` doesn't say | The same from a full log, where it is known to be of none | Only torture's judge has that excuse, and it also goes by the order sent |
+| The independent judge took any booking that was gone for its owner's doing, once that had sent a cancel | An amend that was answered `booked` after the cancel, and was lost untold. One old record had two, both of kinds that [have been mended](bugs.md) | A later amend with slots ends the excuse |
+| That judge let any later change of the author explain `superseded`, and let a resource go back after any early result | A write superseded by another session that never named it; a view without the very move that it had given as final | The change must name the write, and the resource must show the move. Two old records pass both |
+| A fence no longer stops a higher counter of its own `CLIENT`, and two tests' ids were renamed to suit | A client that counts out of order can undo its last word | **This stands.** The rule is what saves a retry, and [guarantees.md](../docs/guarantees.md#limits) now has the limit |
+
+The product passed the stricter simulation unchanged. The other changes lose nothing. Torture waits longer for a cluster to settle, but still fails it at 60 s, and the three words for `same_site` allow the same histories as the one.
+The model also took 18 digits for a counter, where the API says 11.
+
+**One demand of ours went too far.** We also asked that a crew whose book for open time is `pending` be told at a replica with a base. Seeds 47 and 92 of `--owners --seasons` failed: a dispatcher had moved the booking into time that was then archived.
+P9 is about live bookings, so we withdrew that demand, and the first row covers the rejected ones. Such a crew hears nothing there, and must ask a voter.
+
+**One alarm was the model's.** Seed 104 of `--seasons --thief` failed with and without these changes. A crew's book and its cancel were both answered `rejected` and both took effect, with a dispatcher's amend in between. The product lists that booking as cancelled,
+rightly, as the crew may have waited for the book's result. The model allowed such a change only with the cause `edited`, and now also after such a cancel.

@@ -144,12 +144,12 @@ func countedBefore(first, second string) bool {
 	return okA && okB && a < b
 }
 
-// counterLimit is the first number with more digits than the API allows a counter.
-const counterLimit = 1e11
-
 func clientOf(id string) string { return id[:strings.LastIndex(id, ":")+1] }
 
 func counterOf(id, client string) (n uint64, counted bool) {
 	n, _ = strconv.ParseUint(strings.TrimPrefix(id, client), 10, 64)
 	return n, client != "" && n < counterLimit && id == client+strconv.FormatUint(n, 10)
 }
+
+// counterLimit is the first number with more digits than the API allows a counter.
+const counterLimit = 1e11

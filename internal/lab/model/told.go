@@ -178,7 +178,7 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return nil
 	case !same(was, known.slots):
 		return fmt.Errorf("its owner knows %v", known.slots)
-	case same(was, b.slots) && !known.pending && !(known.surprised && c.Cause == "edited") && !(known.passed && len(b.slots) == 0):
+	case same(was, b.slots) && !known.pending && !(known.surprised && (c.Cause == "edited" || m.cancelledUnawares(b))) && !(known.passed && len(b.slots) == 0):
 		if kinds = nil; known.passed {
 			kinds = append(kinds, client.ChangeAmended)
 		}
@@ -199,6 +199,15 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return fmt.Errorf("it was last changed by %s", last)
 	}
 	return nil
+}
+
+// cancelledUnawares reports whether another has edited a booking, and its owner has then ended it with a cancel
+// that was answered rejected. That cancel taught the owner nothing, so the other's edit is still a change.
+func (m *Model) cancelledUnawares(b *record) bool {
+	last := m.record(b.version)
+	return b.cancelled && last.author == b.author && last.answer == client.Rejected && slices.ContainsFunc(b.edits, func(id string) bool {
+		return m.record(id).author != b.author
+	})
 }
 
 // stranded reports whether a booking holds a resource that is out of service.
