@@ -19,7 +19,7 @@ type member struct {
 	idHash uint64
 	Resource
 	vector    vector
-	tags      TagList
+	tags      tagList
 	tentative bool   // put by a tentative write
 	outage    outage // while it is out of service
 	windows   []*ServiceWindow
@@ -151,30 +151,30 @@ func (f *fleet) unlist(n resourceNumber) {
 	}
 }
 
-// A TagList stands for one list of tags, in one order. A fleet has far fewer of them than
+// A tagList stands for one list of tags, in one order. A fleet has far fewer of them than
 // resources, so a search can judge all the resources with the same tags at once. Its number
 // means something only to the Reader that gave it.
-type TagList uint32
+type tagList uint32
 
 // A tagListTable gives numbers to lists of tags, for good.
 type tagListTable struct {
 	lists   [][]string
-	numbers map[string]TagList // by row
+	numbers map[string]tagList // by row
 }
 
-func newTagListTable() *tagListTable { return &tagListTable{numbers: map[string]TagList{}} }
+func newTagListTable() *tagListTable { return &tagListTable{numbers: map[string]tagList{}} }
 
 func (t *tagListTable) clone() *tagListTable {
 	return &tagListTable{slices.Clone(t.lists), maps.Clone(t.numbers)}
 }
 
-func (t *tagListTable) intern(tags []string) TagList {
+func (t *tagListTable) intern(tags []string) tagList {
 	row := AppendTags(make([]byte, 0, 128), tags)
 	if n, ok := t.numbers[string(row)]; ok {
 		return n
 	}
 	in := ReadRow(string(row))
-	t.numbers[in.Rest()] = TagList(len(t.lists))
+	t.numbers[in.Rest()] = tagList(len(t.lists))
 	t.lists = append(t.lists, in.Tags(nil))
-	return TagList(len(t.lists) - 1)
+	return tagList(len(t.lists) - 1)
 }

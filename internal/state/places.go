@@ -6,7 +6,7 @@ import "slices"
 type place struct {
 	vector
 	resource resourceNumber
-	tags     TagList
+	tags     tagList
 }
 
 // places is the spatial index of one kind: its resources from south to north. Unlike a

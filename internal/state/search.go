@@ -19,7 +19,6 @@ type Query struct {
 // A Candidate is a resource that a search has found. The caller must not change it.
 type Candidate struct {
 	*Resource
-	TagList  TagList
 	Distance Distance
 	Held     bool // some hold has the resource, at some time
 }
@@ -30,7 +29,7 @@ type Candidate struct {
 type Search struct {
 	sweep
 	waiting []neighbour // a heap of those in the band that are yet to be yielded
-	skipped []uint64    // for each TagList, the last search that was told to skip it
+	skipped []uint64    // for each tagList, the last search that was told to skip it
 	number  uint64      // of this search
 }
 
@@ -46,7 +45,7 @@ type sweep struct {
 	places               places
 	south, middle, north int      // the band is places[south:north], and the centre is at middle
 	reached              Distance // every nearer resource has been dealt with
-	last                 TagList  // of the last candidate
+	last                 tagList  // of the last candidate
 
 	probe   probe
 	indexed bool // probe is set
@@ -59,7 +58,7 @@ type sweep struct {
 type neighbour struct {
 	distance Distance
 	resource resourceNumber
-	tags     TagList
+	tags     tagList
 }
 
 const (
@@ -125,7 +124,7 @@ func (s *Search) Next() (Candidate, bool) {
 				continue
 			}
 			s.reached, s.last = n.distance, n.tags
-			return Candidate{&m.Resource, n.tags, n.distance, len(m.holds) > 0}, true
+			return Candidate{&m.Resource, n.distance, len(m.holds) > 0}, true
 		}
 		if s.misses++; !s.indexed && s.misses == missesBeforeIndex {
 			s.useIndex(true)
@@ -154,7 +153,7 @@ func (s *Search) Breadth() int {
 // earlier searches have left in the index, so no result may depend on it.
 func (s *Search) Work() int { return (s.steps + (s.north-s.south)/2) / stepsPerWork }
 
-func (s *Search) excludes(n resourceNumber, tags TagList) bool {
+func (s *Search) excludes(n resourceNumber, tags tagList) bool {
 	return s.skipped[tags] == s.number || s.indexed && s.probe.taken(n)
 }
 

@@ -16,6 +16,7 @@ import (
 
 // A resident is a crew that seldom leaves its camp, so it is served there when the camp is cut off or far
 // behind. It books from a small fleet that is partly on hold, reads its changes, and meddles with other residents' bookings.
+// A residence is what it remembers for that.
 type residence struct {
 	site   string
 	marks  []string // read, and not yet acknowledged
