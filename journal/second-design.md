@@ -3,7 +3,7 @@
 **Decision.** The core was rebuilt between 3a356a2 and release 0.1.0. A replica is now a few parts behind one `Step`, a commit is its [result](log-of-results.md),
 and [four rules](four-rules.md) have replaced some fifteen mechanisms.
 
-**Figure.** The largest type went from 205 methods to 39, outside the commit group. `settle --size small` went from 9.41 s to 9.87, where a tenth was allowed. The core did not get shorter.
+**Figure.** `Replica` went from 205 methods to 27, and now has 31. The core's largest type outside the commit group [now has 70](#after-the-features-of-020). `settle --size small` went from 9.41 s to 9.87, where a tenth was allowed. The core did not get shorter, and has since grown to 35,900 lines.
 
 **We would undo** a single rule if a measurement showed that it fails crews. We would not go back to one object.
 
@@ -63,3 +63,40 @@ The half second that remains is the start of the backlog, which used to be sent 
 
 **On a machine that is short of CPU the new core is worse.** With all 18 replicas and the load on one VM of 8 cores, `settle_s` was 14 to 30 s against 15 to 21, and the other camps' p99 was 2.6 to 17 s against 2.2 to 5.7.
 Three voters on such a VM held 42,000 commits a second against 60,000. A live camp runs each tentative write about 21 times where the layer ran it once. In `surge --size small` a laptop went from 0.11 cores to 0.15.
+
+## After the features of 0.2.0
+
+Holds, changes, receipts, pacing and seasons came after the table above. This one counts all three commits in the same way, so some figures differ from that one, and most of all the first core's messages.
+A kind of message is a type that implements `wire.Message`. A named duration is a constant of the core that is written with a unit of `time`.
+
+| | 3a356a2 | 0.1.0 (dd8a116) | 54db02a | hoped for |
+|-|-|-|-|-|
+| lines of the core | 25,598 | 27,756 | 35,922 | 19,000 |
+| methods of `Replica` | 205 | 27 | 31 | 40 |
+| `bayou.Log` | 92 | 40 | 59 | 40 |
+| `bayou.View` | | 34 | 50 | 40 |
+| `state.view` | | 25 | 70 | 40 |
+| `replica.Service` | | 29 | 44 | 40 |
+| `node.shell` | 56 | 39 | 41 | 40 |
+| `column.model` | 51 | 65 | 43 | 40 |
+| `api.Server` | 51 | 64 | 19 | 40 |
+| the commit group's `Group` | 81 | 91 | 91 | as it was |
+| kinds of message | 15 | 12 | 15 | 9 |
+| named durations | 91 | 100 | 117 | |
+
+**We miss on lines, on messages and on the size of types.** Three quarters of the new lines are in `state`, `booking`, `replica` and `peer`. The three new messages are `Ask`, `Receipts` and `Part`.
+The table also corrects the one above: 0.1.0 did have types with more than 39 methods, in `api` and `wire/column`.
+
+Two types held several parts, and have been split.
+
+- **`api.Server`** had reached 75 methods. It now routes, answers and moves files. A gate, a reader, a writer, a streamer, the sign-ins and the operator have the other routes, each with its own state. The OpenAPI document is the same, byte for byte.
+- **`column.model`** had reached 78. What only writes have is now in a `writeModel`, what only entries have is in an `entryModel`, and a sheet packs itself. The 21,253 frames that the package's tests carry over a link are the same, byte for byte.
+  The 43 methods that remain code ids, senders, resources and windows. Both sorts of message learn those together and draw on one limit of memory, so the two new types embed the model.
+
+The others were left large.
+
+- **`state.view`** is the one place where an effect or a query is written for both the tables and the overlay. Of its methods, those of notices, holds and service windows could be types of their own. But they change the same rows, sum and undo steps as a booking does, so each would need the whole view.
+- **`bayou.Log`** already keeps its tail, parked writes and receipts in types of their own. Most of its methods need two of those at once, or one and the head. The seven that keep a `Peer` up to date could move there, but would then read the log's insides, and it would still have 52.
+- **`bayou.View`** has one job, which is to choose what is replayed and when. Ten methods for receipts took it over the line. They would be the first to split off, but receipts are steps of the same replay, so we saw no state that they could own.
+- **`replica.Service`**, **`node.shell`** and **`client.Client`** (44) are just over. The first and the last have about one method for each thing that a client can ask.
+- **In the lab**, `history.checker` has 80, `sim.world` 71, `sim.process` 69, `bench.harness` 58 and `model.Model` 48. The checker does hold parts, such as sessions, streams and owners, and should be split next. We did not want to rearrange the judge while it was judging a release.

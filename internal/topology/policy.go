@@ -83,7 +83,7 @@ type Target struct {
 	Local bool
 }
 
-// A Policy is one replica's choice of partners.
+// A Policy is one replica's choice of whom to dial.
 type Policy struct {
 	dir     *Directory
 	seeds   []string
