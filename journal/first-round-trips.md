@@ -1,12 +1,12 @@
 # The seconds in which the link stood idle
 
-**Decision.** A camp that knows its link's rates tells the voter, and neither side sends faster.
+**Decision.** Neither a camp nor its voter sends faster than their link. They were once told its rates, as below, and now [learn them](pacing.md).
 We also built a *prelude*, which sent the start of a backlog during the TLS handshake, and have since removed it.
 
 **Figure.** With real packets, the prelude took a return from 14.4 s to 13.1, and telling the downlink's rate took it to 12.5.
 On the emulated link the prelude was worth half a second, for about 320 lines.
 
-**We would undo** the settings for rates if a connection could learn them as well by itself.
+**We would undo** the learning if it proved much slower in the field than being told.
 
 **What is gone.** The prelude and early writes are gone, and a hub now [sends at once](four-rules.md#sending-at-once). Commit 3a356a2 is the last that has them.
 

@@ -46,6 +46,7 @@ The stream is cut into numbered chunks. The reader sends a report for every 8 KB
 - **The rate** is the highest of the last 4 s. If it has grown within a round trip, as much growth is expected again, so that TCP's slow start is not held back.
 - **A report bears the reader's clock.** From the latest, the writer works out when the link will be free. A plain window would count the queue of the other direction too, and a download would throttle the upload.
 - **Before any report** it sends what a VSAT's uplink carries in a round trip, but between 32 and 112 KB. That is all that a dead link takes.
+  A new link opens with more: up to 176 KB upward, and downward a round trip of `geo` if 32 KB have come up within half a round trip, which no thin link brings.
 - **It forgets** after a lull of 2 s, and every 30 s, since the path may have changed.
 - **Reports have a connection of their own** once a backlog goes up.
 
@@ -57,4 +58,6 @@ The two ends agree on this in the TLS handshake. Release 0.1.0 gets a plain conn
 
 - **Reports behind chunks stalled the download.** On an emulated uplink of 32 kbit/s with 60 KB to send, it took 32 s. With their own connection it takes 14.
   With real packets, where TCP's acknowledgements starve too, 2 MB took 29 and 32 s against 23 and 24 unpaced. That loss stands.
+- **One small opening for all links** cost the emulated `geo` return 0.35 s upward and 1.4 s downward, by a timeline. The voter had also measured its own encoder and taken that for the link.
+  It now doubles its rate until it sees the link lag, and opens as above. Bare, that took the emulated return from 10.3 s to 9.9. With real packets the larger openings do nothing, since slow start is the limit.
 - **Expecting growth before any was seen** overfilled a link that was already full. In the package's own test, a message on `geo` then took up to 1.4 s, and now takes 1.0.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"maps"
 	"net"
 	"strings"
@@ -105,7 +106,7 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 	if conn.ConnectionState().NegotiatedProtocol == "" {
 		return nil, t.hearRange(conn)
 	}
-	c, stream, err := t.newConn(conn, min(connecting, time.Since(began)))
+	c, stream, err := t.newConn(conn, uplink.Dial, min(connecting, time.Since(began)))
 	if stream != nil {
 		go t.widen(ctx, addr, c, stream, secretOf(conn.Conn))
 	}
@@ -154,7 +155,7 @@ func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
 	case !theirs.common:
 		return nil, t.tellRange(conn, theirs)
 	}
-	c, stream, err := t.newConn(conn, time.Since(theirs.at))
+	c, stream, err := t.newConn(conn, uplink.New, time.Since(theirs.at))
 	if stream != nil {
 		go t.joinable.offer(streamKey{secretOf(conn.Conn), c.Credential}, stream)
 	}
@@ -183,8 +184,10 @@ func (t *Transport) endHandshake(addr string, well bool) {
 	}
 }
 
+type streamStarter func(c io.ReadWriteCloser, roundTrip, patience time.Duration) *uplink.Stream
+
 // newConn also returns the uplink stream, if the ends have agreed on one.
-func (t *Transport) newConn(conn *secured, roundTrip time.Duration) (c *Conn, stream *uplink.Stream, err error) {
+func (t *Transport) newConn(conn *secured, start streamStarter, roundTrip time.Duration) (c *Conn, stream *uplink.Stream, err error) {
 	holder := t.id.PeerOf(conn.ConnectionState())
 	role, err := wire.ParseRole(holder.Role)
 	if err != nil {
@@ -198,7 +201,7 @@ func (t *Transport) newConn(conn *secured, roundTrip time.Duration) (c *Conn, st
 		Version: version, stream: conn, encoder: &wire.Encoder{Link: version}, decoder: wire.NewDecoder(),
 	}
 	if paced {
-		stream = uplink.New(conn, roundTrip, stallMax)
+		stream = start(conn, roundTrip, stallMax)
 		c.stream = stream
 	}
 	c.in = bufio.NewReaderSize(c.stream, 512)

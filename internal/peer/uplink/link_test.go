@@ -105,12 +105,14 @@ func newLink(t *testing.T, roundTrip time.Duration, up, down float64) *testLink 
 	l.camp = New(camp, roundTrip, patience)
 	time.Sleep(time.Hour) // so that their clocks differ
 	l.voter = New(voter, roundTrip, patience)
-	t.Cleanup(func() {
-		l.camp.Close()
-		l.voter.Close()
-		time.Sleep(time.Hour) // for the wires to empty
-	})
+	t.Cleanup(l.close)
 	return l
+}
+
+func (l *testLink) close() {
+	l.camp.Close()
+	l.voter.Close()
+	time.Sleep(time.Hour) // for the wires to empty
 }
 
 func (l *testLink) connect(late time.Duration) (camp, voter *end) {

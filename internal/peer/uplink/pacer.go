@@ -18,6 +18,9 @@ const (
 	// An unmeasured link is taken for a VSAT's uplink, up to openingMax: that much holds the
 	// thinnest link for two seconds.
 	openingRate, openingMax = 250_000, 112 << 10
+	// A site opens a new link with more, since a standby link will take its urgent writes. A voter does
+	// so only once the site has shown that the link is not thin, since the first receipts come next.
+	uplinkOpeningMax, downlinkRate = 176 << 10, 1_250_000
 
 	// A rate is measured over sampleSpan if the reports go back so far, and never over less than sampleSpanMin.
 	sampleSpanMin, sampleSpan = 60 * time.Millisecond, 300 * time.Millisecond
@@ -49,6 +52,7 @@ type departure struct {
 
 // A spell is what has been learnt since the link last had a lull.
 type spell struct {
+	opening int64         // may be under way until the link is seen to lag, if it is more than the usual
 	began   time.Duration // zero in a lull
 	samples []sample      // of the last while
 	offset  time.Duration // the least time from a departure by this clock to its arrival by the reader's
@@ -70,7 +74,7 @@ func (p *pacer) wait(now time.Duration) time.Duration {
 		p.spell = spell{}
 	}
 	if !p.queued {
-		window = min(max(windowMin, carried(openingRate, p.roundTrip)), openingMax)
+		window = max(windowMin, min(carried(openingRate, p.roundTrip), openingMax), p.opening)
 	}
 	switch {
 	case under < window:
@@ -79,6 +83,11 @@ func (p *pacer) wait(now time.Duration) time.Duration {
 		return never
 	}
 	return max(p.free-queueAim-now, 0)
+}
+
+// open lets a new link be filled at a guessed rate until the first reports can have measured it.
+func (p *pacer) open(rate float64, most int64, now time.Duration) {
+	p.opening, p.busyAt = min(carried(rate, p.roundTrip+2*sampleSpanMin), most), now
 }
 
 // chunkSize keeps a chunk's headers cheap on a fast link, and its crossing short on a slow one.
@@ -167,7 +176,10 @@ func (p *pacer) measure(s sample) {
 			before = best
 		}
 	}
-	if p.rate = best; before > 0 {
+	switch p.rate = best; {
+	case !p.queued: // so far the writer has been the limit, and not the link
+		p.rate *= growthMax
+	case before > 0:
 		p.rate *= min(best/before, growthMax)
 	}
 }

@@ -71,11 +71,20 @@ type conn struct {
 // New starts a stream on a connection. Write fails once the peer has taken nothing for as long as patience.
 func New(c io.ReadWriteCloser, roundTrip, patience time.Duration) *Stream {
 	s := &Stream{
-		began: time.Now().Add(-time.Second), patience: patience, done: make(chan struct{}),
+		began: time.Now(), patience: patience, done: make(chan struct{}),
 		backedUp: newSignal(), readable: newSignal(), writable: newSignal(), reportable: newSignal(),
 		pacer: pacer{roundTrip: roundTrip}, held: map[uint64]chunk{},
 	}
 	s.Add(0, c)
+	return s
+}
+
+// Dial is New for the site's end.
+func Dial(c io.ReadWriteCloser, roundTrip, patience time.Duration) *Stream {
+	s := New(c, roundTrip, patience)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pacer.open(openingRate, uplinkOpeningMax, s.now())
 	return s
 }
 
@@ -104,7 +113,7 @@ func (s *Stream) BackedUp() <-chan struct{} { return s.backedUp }
 func (s *Stream) Done() <-chan struct{} { return s.done }
 
 // now is never zero.
-func (s *Stream) now() time.Duration { return time.Since(s.began) }
+func (s *Stream) now() time.Duration { return time.Since(s.began) + 1 }
 
 // Write returns when the link is about to carry the last of p.
 func (s *Stream) Write(p []byte) (n int, err error) {
@@ -235,6 +244,10 @@ func (s *Stream) take(via int, c chunk) error {
 	}
 	s.held[c.number] = c
 	s.state.at, s.state.arrived[via] = s.now(), s.state.arrived[via]+c.weight()
+	if s.state.total() >= windowMin && time.Since(s.began) < s.pacer.roundTrip/2 {
+		s.pacer.open(downlinkRate, heldMax, s.now())
+		s.writable.raise()
+	}
 	if c.number == s.next {
 		s.readable.raise()
 	}

@@ -206,3 +206,28 @@ func FuzzFrames(f *testing.F) {
 		synctest.Test(t, func(*testing.T) { _, _ = hear(frames) })
 	})
 }
+
+func TestAVoterOpensBoldlyOnlyIfTheUploadShowsThatTheLinkIsNotThin(t *testing.T) {
+	for name, c := range map[string]struct {
+		roundTrip time.Duration
+		up, down  float64
+		bold      bool
+	}{"geo": {600 * time.Millisecond, 2000, 10_000, true}, "thin": {time.Second, 400, 400, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			l := &testLink{t: t, up: &wire{rate: c.up * 125, delay: c.roundTrip / 2}, down: &wire{rate: c.down * 125, delay: c.roundTrip / 2}}
+			camp, voter := l.connect(0)
+			l.camp = Dial(camp, c.roundTrip, patience)
+			go flood(l.camp)
+			time.Sleep(c.roundTrip / 2)
+			l.voter = New(voter, c.roundTrip, patience)
+			t.Cleanup(l.close)
+			go flood(l.voter)
+			time.Sleep(c.roundTrip * 9 / 10)
+			l.down.set(func() {
+				if bold := l.down.given > 2*openingMax; bold != c.bold {
+					t.Errorf("%s: %d bytes went before the first report", name, l.down.given)
+				}
+			})
+		})
+	}
+}
