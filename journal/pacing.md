@@ -60,4 +60,6 @@ The two ends agree on this in the TLS handshake. Release 0.1.0 gets a plain conn
   With real packets, where TCP's acknowledgements starve too, 2 MB took 29 and 32 s against 23 and 24 unpaced. That loss stands.
 - **One small opening for all links** cost the emulated `geo` return 0.35 s upward and 1.4 s downward, by a timeline. The voter had also measured its own encoder and taken that for the link.
   It now doubles its rate until it sees the link lag, and opens as above. Bare, that took the emulated return from 10.3 s to 9.9. With real packets the larger openings do nothing, since slow start is the limit.
+- **A path that grew longer looked like a queue.** The benchmark's set-up runs on fast links, and the camps that stay keep their connections. Their pacers throttled themselves to 30 KB/s for up to 25 s,
+  and `settle` took 13 to 19 s. Runs with one camp could not show it. A chunk that is sent with next to nothing ahead of it now measures the path afresh, and light traffic counts as a lull. In the package's test the lag fell from 12 s to under 1.
 - **Expecting growth before any was seen** overfilled a link that was already full. In the package's own test, a message on `geo` then took up to 1.4 s, and now takes 1.0.

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -13,7 +14,7 @@ const (
 	// With so many round trips' worth unreported, the link may be gone.
 	tripsMax = 3
 
-	// windowMin may always be under way. It is more than a reader leaves unreported.
+	// windowMin is the least that a link opens with, and that counts as a backlog.
 	windowMin = 32 << 10
 	// An unmeasured link is taken for a VSAT's uplink, up to openingMax: that much holds the
 	// thinnest link for two seconds.
@@ -38,16 +39,19 @@ const (
 //
 // It has no clock of its own. Sizes are in bytes, and rates in bytes a second.
 type pacer struct {
-	roundTrip     time.Duration // the least of the last spell, or at first the handshake's
+	roundTrip     time.Duration // the least of this spell, or in a lull the latest
 	sent, arrived int64
 	flight        []departure // the chunks that have not been reported
 	busyAt        time.Duration
+	waiting       bool
 	spell
 }
 
 type departure struct {
 	size, end int64 // end is the total with this chunk
 	at        time.Duration
+	// alone says that the pacer had all but stopped. If such a chunk is late too, the path has grown longer.
+	alone bool
 }
 
 // A spell is what has been learnt since the link last had a lull.
@@ -68,22 +72,30 @@ type sample struct {
 }
 
 // wait returns how long the next chunk must wait, unless a report comes first.
-func (p *pacer) wait(now time.Duration) time.Duration {
-	under, window := p.sent-p.arrived, int64(2*reportAfter)
-	if now-p.busyAt > lull && under < windowMin {
+func (p *pacer) wait(now time.Duration) (wait time.Duration) {
+	usual := max(windowMin, min(carried(openingRate, p.roundTrip), openingMax))
+	if !p.waiting && p.underWay() < usual && now-p.busyAt > lull {
 		p.spell = spell{}
 	}
-	if !p.queued {
-		window = max(windowMin, min(carried(openingRate, p.roundTrip), openingMax), p.opening)
+	window := max(usual, p.opening)
+	if p.queued {
+		window = 2 * reportAfter
 	}
 	switch {
-	case under < window:
-		return 0
-	case under >= window+carried(p.rate, tripsMax*p.roundTrip+queueAim):
-		return never
+	case p.underWay() < window:
+	case p.underWay() >= window+carried(p.rate, tripsMax*p.roundTrip+queueAim):
+		wait = never
+	default:
+		wait = max(p.free-queueAim-now, 0)
 	}
-	return max(p.free-queueAim-now, 0)
+	if p.waiting || wait > 0 || p.underWay() >= usual {
+		p.busyAt, p.began = now, cmp.Or(p.began, now)
+	}
+	p.waiting = wait > 0
+	return wait
 }
+
+func (p *pacer) underWay() int64 { return p.sent - p.arrived }
 
 // open lets a new link be filled at a guessed rate until the first reports can have measured it.
 func (p *pacer) open(rate float64, most int64, now time.Duration) {
@@ -105,14 +117,9 @@ func (p *pacer) reportGap() time.Duration {
 }
 
 func (p *pacer) send(size int64, now time.Duration) {
+	p.flight = append(p.flight, departure{size, p.sent + size, now, p.queued && p.underWay() < windowMin})
 	p.sent += size
-	p.flight = append(p.flight, departure{size, p.sent, now})
 	p.book(size, now)
-	if p.sent-p.arrived >= windowMin {
-		if p.busyAt = now; p.began == 0 {
-			p.began = now
-		}
-	}
 }
 
 func (p *pacer) book(size int64, at time.Duration) {
@@ -130,21 +137,22 @@ func (p *pacer) hear(arrived int64, then, now time.Duration) {
 	if p.arrived = arrived; n == 0 {
 		return
 	}
-	s := sample{arrived: arrived, sentAt: p.flight[n-1].at, arrivedAt: then, heard: now}
-	if p.flight = p.flight[n:]; p.began == 0 || s.sentAt < p.began-p.roundTrip/2 {
-		return
+	s, alone := sample{arrived: arrived, sentAt: p.flight[n-1].at, arrivedAt: then, heard: now}, p.flight[n-1].alone
+	if p.flight = p.flight[n:]; p.began == 0 {
+		p.roundTrip = now - s.sentAt
 	}
-	if p.busyAt = now; p.sent-p.arrived < windowMin {
-		p.busyAt = s.sentAt
+	if p.began == 0 || s.sentAt < p.began-p.roundTrip/2 {
+		return
 	}
 	if now-p.began > stale {
 		p.spell = spell{began: now, queued: true}
 		return
 	}
-	if len(p.samples) == 0 || now-s.sentAt < p.roundTrip {
+	afresh := len(p.samples) == 0 || alone
+	if afresh || now-s.sentAt < p.roundTrip {
 		p.roundTrip = now - s.sentAt
 	}
-	if delay := s.arrivedAt - s.sentAt; len(p.samples) == 0 || delay < p.offset {
+	if delay := s.arrivedAt - s.sentAt; afresh || delay < p.offset {
 		p.offset = delay
 	} else if delay > p.offset+queueAim {
 		p.queued = true

@@ -144,7 +144,7 @@ func (s *Stream) awaitTurn(p []byte) (chunk, *conn, error) {
 		case wait == 0:
 			via := s.leastBusy()
 			s.written, via.sent = s.written+1, via.sent+c.weight()
-			if s.pacer.send(c.weight(), now); s.pacer.began != 0 {
+			if s.pacer.send(c.weight(), now); s.pacer.underWay() >= windowMin {
 				s.backedUp.raise()
 			}
 			return c, via, nil

@@ -231,3 +231,34 @@ func TestAVoterOpensBoldlyOnlyIfTheUploadShowsThatTheLinkIsNotThin(t *testing.T)
 		})
 	}
 }
+
+// A camp that has stayed must follow the commits of one that returns, also if its own path has just changed.
+func TestLightTrafficTurnsIntoAFloodAtOnce(t *testing.T) {
+	for _, before := range []time.Duration{time.Millisecond, 600 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLink(t, before, 100_000, 100_000)
+			go func() {
+				_, _ = l.voter.Write(make([]byte, 500*messageSize))
+				for _, w := range []*wire{l.up, l.down} {
+					w.set(func() { w.rate, w.delay = 1_250_000, 300*time.Millisecond })
+				}
+				message, due := make([]byte, messageSize), time.Now()
+				for n, err := 0, error(nil); err == nil; n++ {
+					gap := 300 * time.Millisecond
+					if n > 15 {
+						gap /= 10
+					}
+					due = due.Add(gap)
+					time.Sleep(time.Until(due))
+					binary.BigEndian.PutUint64(message, uint64(due.UnixNano()))
+					_, err = l.voter.Write(message)
+				}
+			}()
+			_, _ = io.CopyN(io.Discard, l.camp, 505*messageSize)
+			_, worst := watch(t, l.camp, 20*time.Second)
+			if t.Logf("after a round trip of %v, a message was %v late", before, worst); worst > time.Second {
+				t.Fail()
+			}
+		})
+	}
+}
