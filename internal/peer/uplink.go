@@ -21,7 +21,10 @@ const (
 	pacedSince  = 2
 	// joinProtocol marks a further connection of a stream. Its first bytes are the stream's key and its own number.
 	joinProtocol = "emberline-join"
-	connsWanted  = 2
+	// connsWanted leaves four for chunks. CUBIC takes a satellite's random loss for congestion, and
+	// at 1% one connection of it gets a quarter of a VSAT's uplink.
+	connsWanted = 5
+	thinRate    = 55_000 // bytes a second
 )
 
 // ErrJoined means that a connection has become part of a link that was open already.
@@ -56,19 +59,22 @@ func secretOf(conn *tls.Conn) [16]byte {
 	return [16]byte(secret)
 }
 
-// widen gives a stream its further connections once it has a backlog. It works without them, only worse.
+// widen gives a stream a connection for its reports once it has a backlog, and more for chunks once it
+// has outrun a thin link, whose queue they would only overflow. It works without them, only worse.
 func (t *Transport) widen(ctx context.Context, addr string, c *Conn, stream *uplink.Stream, secret [16]byte) {
-	select {
-	case <-stream.BackedUp():
-	case <-stream.Done():
+	join := func(number int) {
+		if conn, err := t.dialJoin(ctx, addr, c.Credential, append(secret[:], byte(number))); err == nil {
+			stream.Add(number, conn)
+		}
+	}
+	if !stream.AwaitBacklog() {
 		return
 	}
-	for number := 1; number < connsWanted; number++ {
-		go func() {
-			if conn, err := t.dialJoin(ctx, addr, c.Credential, append(secret[:], byte(number))); err == nil {
-				stream.Add(number, conn)
-			}
-		}()
+	go join(uplink.ReportsConn)
+	if stream.AwaitRate(thinRate) {
+		for number := uplink.ReportsConn + 1; number < connsWanted; number++ {
+			go join(number)
+		}
 	}
 }
 

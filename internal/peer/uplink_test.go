@@ -49,7 +49,7 @@ func TestOnlyASitesWayToAVoterIsPaced(t *testing.T) {
 	} {
 		addr, conns, errs := answering(t, c.to)
 		dialed, answered := must(c.from.Dial(t.Context(), addr, c.local)), <-conns
-		sent := wire.Group(bytes.Repeat([]byte("backlog"), 100_000))
+		sent := wire.Group(bytes.Repeat([]byte("backlog"), 500_000))
 		go dialed.Send(dialed.Encode([]wire.Message{sent}))
 		if got, _, err := answered.Receive(); err != nil || !bytes.Equal(got.(wire.Group), sent) {
 			t.Errorf("%s: the message differs: %v", name, err)

@@ -102,7 +102,7 @@ type testLink struct {
 func newLink(t *testing.T, roundTrip time.Duration, up, down float64) *testLink {
 	l := &testLink{t: t, up: &wire{rate: up * 125, delay: roundTrip / 2}, down: &wire{rate: down * 125, delay: roundTrip / 2}}
 	camp, voter := l.connect(0)
-	l.camp = New(camp, roundTrip, patience)
+	l.camp = Dial(camp, roundTrip, patience)
 	time.Sleep(time.Hour) // so that their clocks differ
 	l.voter = New(voter, roundTrip, patience)
 	t.Cleanup(l.close)

@@ -39,6 +39,7 @@ const (
 //
 // It has no clock of its own. Sizes are in bytes, and rates in bytes a second.
 type pacer struct {
+	upward        bool          // it is the site's
 	roundTrip     time.Duration // the least of this spell, or in a lull the latest
 	sent, arrived int64
 	flight        []departure // the chunks that have not been reported
@@ -165,7 +166,7 @@ func (p *pacer) hear(arrived int64, then, now time.Duration) {
 }
 
 // measure expects the highest recent rate, since a lost packet hides what has arrived behind it. If that
-// has grown in the last round trip, it expects as much again, or else TCP's slow start would be held back.
+// has grown in the last round trip, a voter expects as much again, or else TCP's slow start would be held back.
 func (p *pacer) measure(s sample) {
 	for _, from := range slices.Backward(p.samples) {
 		// What a stall has held up arrives all at once, but it was not sent so.
@@ -185,6 +186,7 @@ func (p *pacer) measure(s sample) {
 		}
 	}
 	switch p.rate = best; {
+	case p.upward: // an overshoot would queue ahead of the download's acknowledgements, in its slow start
 	case !p.queued: // so far the writer has been the limit, and not the link
 		p.rate *= growthMax
 	case before > 0:

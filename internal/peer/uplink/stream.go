@@ -24,8 +24,8 @@ const (
 	// heldMax bounds what has been written and not yet taken by Read. The connections are read at
 	// all times, since reports come the same way.
 	heldMax = 4 << 20
-	// reportsConn carries no chunks. Behind those, on a starved uplink, reports would stall the download.
-	reportsConn = 1
+	// ReportsConn carries no chunks. Behind those, on a starved uplink, reports would stall the download.
+	ReportsConn = 1
 )
 
 // ErrProtocol means that the peer has sent what no honest one would.
@@ -84,6 +84,7 @@ func Dial(c io.ReadWriteCloser, roundTrip, patience time.Duration) *Stream {
 	s := New(c, roundTrip, patience)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.pacer.upward = true
 	s.pacer.open(openingRate, uplinkOpeningMax, s.now())
 	return s
 }
@@ -98,16 +99,43 @@ func (s *Stream) Add(number int, c io.ReadWriteCloser) {
 	}
 	s.conns[number] = &conn{ReadWriteCloser: c}
 	go s.receive(number, c)
-	if number <= reportsConn {
+	if number <= ReportsConn {
 		go s.keepReporting(s.conns[number])
 	}
-	if number == reportsConn {
+	if number == ReportsConn {
 		s.reportable.raise() // the last may be stuck behind chunks
 	}
 }
 
-// BackedUp delivers a value once a backlog is under way. The stream could then use more connections.
-func (s *Stream) BackedUp() <-chan struct{} { return s.backedUp }
+// AwaitBacklog returns once much that was written is under way. It reports false if the stream closes first.
+func (s *Stream) AwaitBacklog() bool {
+	select {
+	case <-s.backedUp:
+		return true
+	case <-s.done:
+		return false
+	}
+}
+
+// AwaitRate is the same for bytes having crossed, one way or the other, at more than so many a second.
+// It looks only at stretches that a backlog began, so it costs an idle link nothing.
+func (s *Stream) AwaitRate(rate float64) bool {
+	const stretch, step = 10 * time.Second, 200 * time.Millisecond
+	crossed := func() (in, out int64) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.state.total(), s.heard.total()
+	}
+	for again := true; again; again = s.AwaitBacklog() {
+		inBefore, outBefore := crossed()
+		for began := time.Now(); time.Since(began) < stretch; time.Sleep(step) {
+			if in, out := crossed(); max(in-inBefore, out-outBefore) > carried(rate, time.Since(began))+windowMin {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // Done is closed by Close.
 func (s *Stream) Done() <-chan struct{} { return s.done }
@@ -157,11 +185,15 @@ func (s *Stream) awaitTurn(p []byte) (chunk, *conn, error) {
 }
 
 // leastBusy returns the connection with the least under way. Those that have little take turns.
+// A voter keeps to the first: with BBR it needs no more, and would only wait for their slow starts.
 func (s *Stream) leastBusy() *conn {
+	if !s.pacer.upward {
+		return s.conns[0]
+	}
 	load := func(i int) int64 { return max(s.conns[i].sent-s.heard.arrived[i], reportAfter) }
 	best := -1
 	for step := range ConnsMax {
-		if i := (s.turn + 1 + step) % ConnsMax; s.conns[i] != nil && i != reportsConn && (best < 0 || load(i) < load(best)) {
+		if i := (s.turn + 1 + step) % ConnsMax; s.conns[i] != nil && i != ReportsConn && (best < 0 || load(i) < load(best)) {
 			best = i
 		}
 	}
@@ -285,7 +317,7 @@ func (s *Stream) keepReporting(via *conn) {
 			return
 		}
 		s.mu.Lock()
-		r, best, gap := s.state, cmp.Or(s.conns[reportsConn], via), s.pacer.reportGap()
+		r, best, gap := s.state, cmp.Or(s.conns[ReportsConn], via), s.pacer.reportGap()
 		s.told = r
 		s.mu.Unlock()
 		if best != via {
