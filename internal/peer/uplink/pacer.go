@@ -9,8 +9,8 @@ import (
 const (
 	// queueAim is how long a chunk should wait in sockets and modems. It must cover the gaps between
 	// reports, and it is the room that the rate has to show that it has grown.
-	queueAim  = 200 * time.Millisecond
-	growthMax = 2
+	queueAim, upwardQueueAim = 200 * time.Millisecond, 150 * time.Millisecond
+	growthMax                = 2
 	// With so many round trips' worth unreported, the link may be gone.
 	tripsMax = 3
 
@@ -84,16 +84,24 @@ func (p *pacer) wait(now time.Duration) (wait time.Duration) {
 	}
 	switch {
 	case p.underWay() < window:
-	case p.underWay() >= window+carried(p.rate, tripsMax*p.roundTrip+queueAim):
+	case p.underWay() >= window+carried(p.rate, tripsMax*p.roundTrip+p.aim()):
 		wait = never
 	default:
-		wait = max(p.free-queueAim-now, 0)
+		wait = max(p.free-p.aim()-now, 0)
 	}
 	if p.waiting || wait > 0 || p.underWay() >= usual {
 		p.busyAt, p.began = now, cmp.Or(p.began, now)
 	}
 	p.waiting = wait > 0
 	return wait
+}
+
+// aim is shorter upward, where the download's acknowledgements share the queue.
+func (p *pacer) aim() time.Duration {
+	if p.upward {
+		return upwardQueueAim
+	}
+	return queueAim
 }
 
 func (p *pacer) underWay() int64 { return p.sent - p.arrived }
@@ -155,7 +163,7 @@ func (p *pacer) hear(arrived int64, then, now time.Duration) {
 	}
 	if delay := s.arrivedAt - s.sentAt; afresh || delay < p.offset {
 		p.offset = delay
-	} else if delay > p.offset+queueAim {
+	} else if delay > p.offset+p.aim() {
 		p.queued = true
 	}
 	p.measure(s)

@@ -3,6 +3,9 @@
 // Bytes that a socket has taken can't be overtaken, and sockets and modems take many seconds' worth. So the
 // reader reports what has arrived, and the writer hands over only what the link is about to carry. The
 // rest stays in the log, where an urgent write can pass it. This needs nothing of the operating system.
+//
+// A stream may have several connections. One then carries only reports, and a site spreads its bytes
+// over the others, so that a lost packet slows only a part of them.
 package uplink
 
 import (

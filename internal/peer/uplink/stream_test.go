@@ -39,16 +39,22 @@ func TestAFloodFillsAnyLinkAndQueuesLittle(t *testing.T) {
 	for name, c := range map[string]struct {
 		roundTrip time.Duration
 		rate      float64
+		down      bool
 	}{
-		"leo": {50 * time.Millisecond, 10_000}, "geo up": {600 * time.Millisecond, 2000},
-		"geo down": {600 * time.Millisecond, 10_000}, "thin": {time.Second, 400},
+		"leo up": {50 * time.Millisecond, 10_000, false}, "leo down": {50 * time.Millisecond, 20_000, true},
+		"geo up": {600 * time.Millisecond, 2000, false}, "geo down": {600 * time.Millisecond, 10_000, true},
+		"thin up": {time.Second, 400, false}, "thin down": {time.Second, 400, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l := newLink(t, c.roundTrip, c.rate, c.rate)
 			l.widen(0)
-			go flood(l.camp)
-			_, atFirst := watch(t, l.voter, 8*time.Second)
-			rate, worst := watch(t, l.voter, 70*time.Second)
+			from, to := l.camp, l.voter
+			if c.down {
+				from, to = to, from
+			}
+			go flood(from)
+			_, atFirst := watch(t, to, 8*time.Second)
+			rate, worst := watch(t, to, 70*time.Second)
 			if t.Logf("%s: %.0f kbit/s, %v at first and then %v", name, rate, atFirst, worst); rate < 0.95*c.rate || atFirst > 4*time.Second || worst > c.roundTrip*3/2+time.Second {
 				t.Fail()
 			}
@@ -110,6 +116,20 @@ func TestAStarvedUplinkDoesNotStallTheDownload(t *testing.T) {
 			t.Errorf("%.0f kbit/s came down", rate)
 		}
 	})
+}
+
+func TestAThinLinkNeverSeemsFast(t *testing.T) {
+	for rate, fast := range map[float64]bool{400: false, 2000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLink(t, time.Second, rate, rate)
+			go flood(l.camp)
+			go io.Copy(io.Discard, l.voter)
+			time.AfterFunc(time.Minute, func() { l.camp.Close() })
+			if got := l.camp.AwaitBacklog() && l.camp.AwaitRate(55_000); got != fast {
+				t.Errorf("%v kbit/s seems fast: %v", rate, got)
+			}
+		})
+	}
 }
 
 func TestBytesKeepTheirOrderOnUnequalConnections(t *testing.T) {
