@@ -168,6 +168,7 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
   is the same as that of a session which has really seen the log up to there, so no replica may ask less of it.
 - A `move` supersedes the whole of an earlier `put_resource` of its session, and so a change of service in it. The put could be applied at the present position, if a move's fence guarded only the position.
   But the API promises `superseded` for a write that would overwrite the same fields, and release 0.1.0 would take such a result for that of a different write.
+- The simulation's model can ask for a change that the rules don't list, and the model seems to be at fault: a `seen` without its session commits before the rejected amend whose result it acknowledges. Seed 20245 shows it at 14f38e2, with `--seasons --thief --owners`, before any archive.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.

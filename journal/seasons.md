@@ -3,7 +3,8 @@
 **Decision.** An archive is a write that closes all time before some minute. At its commit each voter condenses its state into a *base*, which leaves out the bookings that had ended, and signs it in parts.
 A replica that is no voter starts from the newest base that it can get, and deletes the log below it. Voters forget nothing.
 
-**Figure.** With 2 million bookings a season, a laptop at the end of the fifth took 103 MB of memory and 84 MB of disk, and a first sync 41.7 MB. In the first season those were 99, 80 and 39.9.
+**Figure.** With 2 million bookings a season, a laptop's memory, disk and the bytes of its first sync were within 5% of the first season's at the end of the fifth.
+Its times were not: a first sync took 6.1 s against 3.8, and a start 1.2 s against 0.7. They rise once, in the second season.
 
 **We would undo it** if voters had to shrink too, since the primary could then no longer know every retry. If seasons overlapped so much that most bookings stayed, a base would need the columns that the log has.
 
@@ -43,7 +44,27 @@ Most UUIDs are those of bookings that have ended just as they were asked for. Th
 
 ## Measured
 
-[The `seasons` benchmark](../docs/benchmarks.md#seasons) gives the figures above.
+This is one run of [`emberlab bench seasons --link lan`](../docs/benchmarks.md#seasons) at c4bf77d, on a shared machine of 32 cores with a load near 30. The aim was to stay within a fifth of the first season, and misses are in bold.
+
+| season | 1 | 2 | 3 | 4 | 5 |
+|-|-|-|-|-|-|
+| At its end: memory, MB | 98 | 101 | 101 | 101 | 101 |
+| disk, MB | 74 | 79 | 77 | 79 | 77 |
+| start, s | 0.68 | **0.99** | **1.15** | **0.85** | **1.24** |
+| first sync, s | 3.8 | **6.1** | **6.3** | **5.3** | **6.1** |
+| first sync, MB | 39.8 | 41.8 | 41.8 | 41.7 | 41.7 |
+| Once archived: memory, MB | 61 | 62 | 61 | 60 | 60 |
+| disk, MB | 5.4 | 5.4 | 5.4 | 5.4 | 5.3 |
+| start, s | 0.10 | **0.14** | 0.08 | **0.14** | 0.12 |
+| first sync, s | 0.28 | **0.50** | 0.30 | **0.44** | **0.36** |
+| first sync, MB | 2.1 | 2.1 | 2.1 | 2.1 | 2.1 |
+
+Three runs of slightly earlier commits agree on the sizes. The times of an archived laptop are mostly noise: in two of those runs its first sync was quicker in the fifth season than in the first.
+A start at a season's end also depends on the age of the last checkpoint, and took from 0.2 to 1.3 s over the four runs.
+
+**The slower first sync at a season's end is real.** It took 21 to 56% more processor time in the fifth season than in the first, in all four runs. About a tenth is the base and the start that adopts it.
+A profile showed six times as many samples in a calendar's search, which guesses from an even spread, and so is misled by the gap after the bookings that were carried over.
+We tried guessing from the first sixteenth of the claims on. The fifth season then took 64% more than the first, so we took that out again, and the cause is not settled.
 
 ## What went wrong on the way
 
@@ -54,6 +75,9 @@ Most UUIDs are those of bookings that have ended just as they were asked for. Th
 - **A forgotten id answered 404 while a copy of it was waiting.**
 - **A `seen` for an archived booking could hide a change in open time (P9).** The simulation's owners found it.
 - **A voter that was short of disk skipped its base,** along with the checkpoint that it was written beside.
+- **A cut-off camp never shared its base,** because a base was asked only of the source, and there is none when nobody is ahead. The camp's views then differed (seed 9138). A neighbour now gives it.
+- **The new start dropped writes that had yet to be saved** (P2, seeds 9139 and 20373). It now waits until the whole tail is on disk, so a steady flood of writes can put it off.
+- **The change of a rejected book had only the window of its first need,** so a base could drop it although its crew had been shown a later slot (P9, seed 20227).
 - **A checkpoint from before the base was read first, and filled the file of old ids again.** A checkpoint's header now names its base.
 
 ## What it costs
