@@ -21,6 +21,7 @@ const tunnelName = "uplink"
 type namespace struct {
 	handle, tunnel *os.File
 	enter          []string
+	cable          string
 }
 
 func newNamespace(addr netip.Addr, congestion string, first bool) (ns namespace, err error) {
@@ -42,7 +43,8 @@ func newNamespace(addr netip.Addr, congestion string, first bool) (ns namespace,
 	if congestion != "" {
 		congestion = "congctl lock " + congestion
 	}
-	names := strings.NewReplacer("CABLE", fmt.Sprint("site", addr.As4()[3]), "TUNNEL", tunnelName, "HOST", addr.String(), "LAB", labAddr.String())
+	ns.cable = fmt.Sprint("site", addr.As4()[3])
+	names := strings.NewReplacer("CABLE", ns.cable, "TUNNEL", tunnelName, "HOST", addr.String(), "LAB", labAddr.String())
 	err = errors.Join(
 		configure(nil, names.Replace(`link set lo up
 			link add CABLE type veth peer name CABLE netns `+path+`
@@ -112,6 +114,9 @@ func configure(enter []string, script string) error {
 }
 
 func (ns namespace) close() {
+	if ns.cable != "" {
+		_ = configure(nil, "link del "+ns.cable) // the kernel would do it too late for the next lab
+	}
 	ns.tunnel.Close()
 	ns.handle.Close()
 }
