@@ -1,9 +1,10 @@
 # Pacing a link whose rate nobody knows
 
 **Decision.** Between a site and a voter, the reader reports what has arrived and when. The writer learns the rate from that, and hands its sockets only 200 ms more than the link is about to carry (`internal/peer/uplink`).
-It needs nothing of the operating system. The flags that told a camp its rates are gone.
+Unless the link is thin, a site spreads a backlog over four connections. None of this needs anything of the operating system. The flags that told a camp its rates are gone.
 
 **Figure.** After a cut so short that the connections survive it, the slowest urgent write on `thin` went from 16 s to 3.5. The first result on that link went from 10.4 s to 6.6.
+At 1% loss with the camp on CUBIC, `settle` went from 33 s to 23.4, where 25 was the aim. On a clean link the bytes cross in 13.6 s instead of 17, but `settle` took 15.8 on a busy machine, which misses the aim of 14.
 
 **We would undo it** if sockets on all three systems could be told to take little, and the modems in the field proved to queue little.
 
@@ -43,7 +44,7 @@ Real packets had only the first of these buffers, which is why they did better. 
 
 The stream is cut into numbered chunks. The reader sends a report for every 8 KB, at most 25 a second, so a quiet link has none.
 
-- **The rate** is the highest of the last 4 s. If it has grown within a round trip, as much growth is expected again, so that TCP's slow start is not held back.
+- **The rate** is the highest of the last 4 s. If it has grown within a round trip, a voter expects as much again, so that TCP's slow start is not held back. A site doesn't, and aims at a queue of only 150 ms.
 - **A report bears the reader's clock.** From the latest, the writer works out when the link will be free. A plain window would count the queue of the other direction too, and a download would throttle the upload.
 - **Before any report** it sends what a VSAT's uplink carries in a round trip, but between 32 and 112 KB. That is all that a dead link takes.
   A new link opens with more: up to 176 KB upward, and downward a round trip of `geo` if 32 KB have come up within half a round trip, which no thin link brings.
@@ -52,9 +53,51 @@ The stream is cut into numbered chunks. The reader sends a report for every 8 KB
 
 The two ends agree on this in the TLS handshake. Release 0.1.0 gets a plain connection, as do neighbours and voters among themselves.
 
-## What we got wrong
+## With real packets
 
-*Bare* figures are from two programs that only move 2.0 MB up and 9.4 MB down through package `peer`, in seconds from the dial. The machine was very busy throughout, and they need little of it.
+These ran on one machine with [`--packets`](../docs/lab.md#real-packets), on `geo`, and nobody was told a rate. *Lossy* is 1% each way, with the camp on CUBIC and none of Linux's socket options.
+Others kept the machine busy throughout. *Bare* figures are from two programs that only move 2.0 MB up and 9.4 MB down through package `peer`, and need little of it.
+They are seconds from the dial until both have arrived, as the range of four to six runs.
+
+| bare | clean | lossy |
+|-|-|-|
+| no pacing, one connection | 16.4 to 18.1 | 19.4 to 49.2 |
+| paced, one connection for chunks | 14.3 to 15.8 | 26.0 to 39.6 |
+| two for chunks, at once and both ways | | 19.6 to 23.2 |
+| four | 14.2 to 15.9 | 16.6 to 21.3 |
+| seven | 14.6 to 17.1 | 17.3 to 19.7 |
+| four, with a queue of 50 ms | 15.1 to 16.4 | |
+| four, with 100 ms | 13.3 to 15.7 | 17.9 to 21.8 |
+| four, with 350 ms | 15.7 to 18.7 | 18.2 to 19.9 |
+| four, but only once the link has outrun a thin one | 16.8 to 17.7 | 19.9 to 24.0 |
+| that, and only upward | 14.1 to 14.8 | 19.8 to 23.8 |
+| that, and the site expects no growth | 13.5 to 14.1 | 17.9 to 24.7 |
+| that, going by the most hopeful report of the last 1.2 s | 13.9 to 14.8 | 18.4 to 25.4 |
+| **the latest report again, and 150 ms upward** | **13.3 to 13.9** | **18.0 to 23.3** |
+
+With the camp on CUBIC and no loss, the last took 14.6 to 15.1. Letting the voter run further ahead (600 ms, or threefold growth) did not shorten a clean return.
+Four connections at once were best under loss, but on `thin` their slow starts overflowed the queue: a message took up to 10 s instead of under 5, and one link in nine died of silence.
+
+| `settle --size small --history 200000 --packets` | `settle_s` | 97% of the bytes down by | `urgent_final_s` | other camps' p99, s | busy cores of 32 |
+|-|-|-|-|-|-|
+| clean, before | 22.4 | 17.1 | 4.1 | 1.8 | 24 |
+| clean, with 200 ms upward | 15.8 | 13.6 | 3.0 | 1.0 | 19 |
+| clean, as it stands; the generator was half a second late | 38.0 | 29.0 | 4.1 | 22.4 | 31 |
+| clean, as it stands, again | 19.2 | 15.4 | 2.9 | 7.9 | 28 |
+| lossy, before | 33.2 | 30.3 | 12.1 | 3.8 | 28 |
+| lossy, with 200 ms upward | 23.4 | 20.6 | 2.9 | 2.0 | 17 |
+| lossy, as it stands | 23.4 | 20.8 | 2.9 | 3.0 | 20 |
+
+These are single runs, and they follow the load of the machine, so the bare figures are the fairer comparison. We take the other camps' long waits for want of processor time, but have no quiet run to show it.
+On the emulated link with three camps, `settle_s` was 11.4 and 11.6, and the other camps' p99 was 1.2 and 1.1 s.
+
+**What it costs.** Bare, a return on `leo` takes 2.4 to 3.2 s instead of 2.2. Under loss the download alone takes about 19 s instead of 16.5, since bytes behind a hole look like a queue.
+`settle --size smoke --thrash` takes 16.4 s instead of 12.7; we have not traced why.
+
+**The kernel's tricks stay.** A voter still asks for BBR, restarts it, and limits its unsent bytes. A download under loss rests on BBR, and links that are not paced need the rest. We did not measure without them.
+Only the kernel's pacing by a given rate is gone.
+
+## What we got wrong
 
 - **Reports behind chunks stalled the download.** On an emulated uplink of 32 kbit/s with 60 KB to send, it took 32 s. With their own connection it takes 14.
   With real packets, where TCP's acknowledgements starve too, 2 MB took 29 and 32 s against 23 and 24 unpaced. That loss stands.
