@@ -235,6 +235,7 @@ func (s *Session) nextCommits(now time.Duration, t Terms) *Commits {
 		s.commitsAt = now + gap
 	}
 	s.fedAt = now
+	s.pursuit.fed(now, s.peer.Commit(), head, t.ReceiptLag)
 	return &Commits{History: s.history, After: s.peer.Commit(), UpTo: head, Kind: t.Kind}
 }
 

@@ -14,6 +14,9 @@ import (
 const (
 	// ReceiptLag is how many commits a peer must usually lack before it is worth sending some out of turn.
 	ReceiptLag = 2 * bayou.BlockEntriesMax
+	// receiptLead is how far ahead of the log a receipt must be. A commit whose receipt has gone takes no
+	// time on the link, so the peer has to apply it when the link could be carrying the next.
+	receiptLead = 6 * time.Second
 	// searchedMax bounds the commits that one Excerpt reads, so that heartbeats needn't wait long.
 	searchedMax = 64 << 10
 )
@@ -34,6 +37,26 @@ type receipting struct {
 	excerpt    *Excerpt     // the last one, until the next call of Next
 	receiptsAt time.Duration
 	asStandby  bool // they were asked for by a peer that gets its commits elsewhere
+	pursuit    pursuit
+}
+
+// A pursuit is the sending of commits to a peer that is far behind. It shows how long the rest will take.
+type pursuit struct {
+	since   time.Duration // zero unless one is under way
+	from    bayou.CSN
+	closing bool // the rest will take less than receiptLead
+}
+
+// fed is called as the commits after some commit are about to be sent.
+func (p *pursuit) fed(now time.Duration, after, head, farBehind bayou.CSN) {
+	switch took := now - p.since; {
+	case after+farBehind >= head:
+		*p = pursuit{}
+	case p.since == 0:
+		*p = pursuit{since: now, from: after}
+	case took > receiptLead/3: // at first, buffers take all that they are given
+		p.closing = float64(head-after)*took.Seconds() < float64(after-p.from)*receiptLead.Seconds()
+	}
 }
 
 // nextAsk names the streams with tentative writes whose receipts have not been asked for on this link.
@@ -69,7 +92,7 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 
 func (s *Session) receiptsDue(t Terms) bool {
 	head := s.log.Head().Commit
-	useful := s.following && s.peer.Commit()+t.ReceiptLag < head || !s.following && s.asStandby
+	useful := s.following && s.peer.Commit()+t.ReceiptLag < head && !s.pursuit.closing || !s.following && s.asStandby
 	return len(s.wanted) > 0 && s.receiptsAt == 0 && s.searched < head && useful
 }
 

@@ -56,6 +56,12 @@ func (r *replay) reuse(old *replay) *replay {
 	return r
 }
 
+// reserve makes room for a long replay.
+func (r *replay) reserve(writes int) {
+	r.overlay, r.done = r.base.Tables.Overlay(), make([]step, 0, writes)
+	r.overlay.Reserve(writes)
+}
+
 func (r *replay) reader() state.Reader {
 	if len(r.done) == 0 {
 		return r.base.Tables

@@ -133,6 +133,7 @@ func (sh *shell) read(ctx context.Context, l *link) error {
 }
 
 func (l *link) decode(ctx context.Context, out chan<- wire.Message) error {
+	var last bayou.Digest
 	for {
 		m, size, err := l.conn.Receive()
 		if err != nil {
@@ -141,6 +142,9 @@ func (l *link) decode(ctx context.Context, out chan<- wire.Message) error {
 		l.Received.Add(uint64(size))
 		if m, err = l.checker.Check(m); err != nil {
 			return err
+		}
+		if commits, ok := m.(wire.Commits); ok { // most follow the one before, and needn't be hashed under the lock
+			m, last = wire.Commits{Block: commits.Verify(last)}, commits.Digest
 		}
 		select {
 		case out <- m:

@@ -80,8 +80,10 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 			view.Rebase()
 			p.out.Moved = p.out.Moved || !view.Rebasing()
 		}
+	} else if p.restingSince, p.wanted = now, false; view.Rebasing() { // a reader whom the next view fails will ask again
+		p.watch(now, p.db.log.Uncommitted())
 	} else {
-		p.restingSince, p.wanted, p.backlog = now, false, 0 // a reader whom the next view fails will ask again
+		p.backlog = 0
 	}
 	if view.Busy() && !p.replaying {
 		// The replay needs the state, so the job only lets other inputs go first.
@@ -148,6 +150,11 @@ const (
 func (p *rebaser) replay(heartbeats bool) {
 	view, began := p.db.view, p.Now()
 	rebasing := view.Rebasing()
+	if rebasing && view.Complete() && began-p.shrankAt < rebaseGapMin {
+		// The backlog is committing, and the head will be shown sooner if this keeps out of its way.
+		p.replaying, p.rest = false, rebaseGapMin/10
+		return
+	}
 	p.out.Moved = view.Work() || p.out.Moved
 	if rebasing && !view.Rebasing() {
 		p.endedAt = p.Now()

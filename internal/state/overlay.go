@@ -64,9 +64,16 @@ func (t *Tables) Overlay() *Overlay {
 	return o
 }
 
+// Reserve makes room in an empty overlay for so many writes. Growing to a long tail's size, step by
+// step, would copy and allocate five times as much.
+func (o *Overlay) Reserve(writes int) {
+	o.steps, o.latest = make([]step, 0, writes), make(map[key]int32, writes)
+	o.versions, o.granted = make([]version, 0, writes*3/2), make([]grant, 0, writes)
+}
+
 // Reset empties the overlay, which is then good again however the tables have changed.
 func (o *Overlay) Reset() {
-	if o.latest == nil || cap(o.steps) > keptStepsMax {
+	if o.latest == nil || cap(o.steps) > keptStepsMax && len(o.steps) > 0 {
 		*o = Overlay{base: o.base, latest: map[key]int32{}, passed: map[uint64]uint64{}}
 	}
 	for i := range o.versions {
