@@ -62,6 +62,10 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 	if res.Outcome == state.Rejected {
 		res.Effects = res.Effects[:0]
 	}
+	if MayRepeatArchived(r, w.ID, res.Cause) { // which is never so at a voter
+		*res = state.Result{Outcome: state.Rejected, Cause: state.CauseArchived, By: res.By, Effects: res.Effects[:0]}
+		return res.Encode(), workPerWrite + work
+	}
 	if !r.IsTentative() && req.Shown.Cover.Hold != "" && !state.SameSlots(req.Shown.Slots, res.Slots()) {
 		res.SetBreach(breach(r, req, res.Cause))
 	}
@@ -102,14 +106,19 @@ func superseded(r state.Reader, w *bayou.Write, req *Request) bool {
 	return fenced(r, w, req, req.target())
 }
 
-// fenced reports whether a fence on a row stops a write, by its position in its stream or in its session.
+// fenced reports whether a fence on a row stops a write.
 func fenced(r state.Reader, w *bayou.Write, req *Request, row state.Target) bool {
+	return len(fencers(r, w, req, row)) > 0
+}
+
+// fencers returns the ids of the writes whose fences on a row stop a write, by its position in its stream or in its session.
+func fencers(r state.Reader, w *bayou.Write, req *Request, row state.Target) []string {
 	ids := r.FencedBy(row, req.By.Name, w.ID, state.Position{Stream: uint64(w.Stream), Seq: w.Seq})
 	if req.inSession.Seq != 0 {
 		ids = append(ids, r.FencedBy(row, req.By.Name, w.ID, req.inSession)...)
 	}
 	// A retry goes with the session as it is by then, so its fence also names writes that were made after it.
-	return slices.ContainsFunc(ids, func(id string) bool { return req.level < NumberingLevel || !state.CountedBefore(id, w.ID) })
+	return slices.DeleteFunc(ids, func(id string) bool { return req.level >= NumberingLevel && state.CountedBefore(id, w.ID) })
 }
 
 // NumberingLevel is the level from which a write can have a position in its session; see state.SessionSeq.
@@ -152,13 +161,28 @@ func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) string {
 	if same {
 		res.Outcome = state.Duplicate
 	}
-	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil && req.Op.shows() {
+	if level, req := min(rs.Level(r), release.LevelMax), &rs.request.Request; level >= tellLevel && rs.request.load(w.Body, level) == nil {
 		if req.Shown.Cover.Hold != "" && !r.IsTentative() {
 			breachByFirstCopy(r, w, req, &res)
 		}
-		(&edit{r: r, w: w, req: req, res: &res, id: cmp.Or(req.Booking, w.ID)}).repeat(same)
+		if req.Op.shows() {
+			(&edit{r: r, w: w, req: req, res: &res, id: cmp.Or(req.Booking, w.ID)}).repeat(same)
+		}
+		if same && req.Op.overwrites() {
+			narrowFence(r, w, req, &res)
+		}
 	}
 	return res.Encode()
+}
+
+// narrowFence is for a duplicate whose other copy went with the session as it was later, and so has a fence against
+// the writes that follow this one. Had this copy committed first, they would have stood. A counter needs no such help.
+func narrowFence(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
+	own := state.Position{Stream: uint64(w.Stream), Seq: w.Seq}
+	next := state.Position{Stream: own.Stream, Seq: own.Seq + 1}
+	if !state.IsCounted(w.ID) && slices.Contains(r.FencedBy(req.target(), req.By.Name, w.ID, next), w.ID) {
+		res.Add(state.NarrowFence).Fence = state.Fence{Target: req.target(), UpTo: []state.Position{own}}
+	}
 }
 
 // nameOf returns the name of a body's author. It is safe in a result even if the body is malformed.
