@@ -24,12 +24,11 @@ type gear struct {
 var (
 	// While history is restored the heap only grows, and collecting finds little.
 	starting = gear{gcPercent: 100, procsMax: 4}
-	// The heap is mostly calendars without pointers, which cost the collector little to
-	// mark. Letting it double between collections, as Go does, would only waste memory.
-	working = gear{gcPercent: 25, procsMax: 4}
-	// A long tail is all pointers, and each collection has to follow them. The further room
-	// is given back once the work is done.
-	towing = gear{gcPercent: 50, procsMax: 4}
+	// Letting the heap double between collections, as Go does, would waste memory. With less room than
+	// this, a flood or a long tail spends a fifth of its time collecting.
+	working = gear{gcPercent: 50, procsMax: 4}
+	// A camp server that only keeps up has mostly calendars without pointers, which cost little to mark.
+	serving = gear{gcPercent: 25, procsMax: 4}
 	// A laptop that only keeps up sleeps between messages. A second processor would be
 	// woken for each of them, and find nothing to do.
 	cruising = gear{gcPercent: 15, procsMax: 1}
@@ -44,8 +43,6 @@ const (
 	calmCommitsPerCheck = 8000
 	calmChecks          = 5
 	gearCheckEvery      = 500 * time.Millisecond
-	// longTailBytes of the heap have pointers in them with about 100,000 tentative writes.
-	longTailBytes = 32 << 20
 )
 
 func (g gear) engage() {
@@ -116,7 +113,7 @@ func (b *gearbox) check(now gauges) {
 	case b.laptop:
 		b.gear = cruising
 	default:
-		b.gear = working
+		b.gear = serving
 	}
 }
 
@@ -125,23 +122,20 @@ func (b *gearbox) shiftUp(now gauges) bool {
 	if now.allocated-b.checked.allocated <= calmBytesPerCheck && now.commit <= b.checked.commit+calmCommitsPerCheck {
 		return false
 	}
-	if b.calm, b.gear = 0, working; now.withPointers >= longTailBytes {
-		b.gear = towing
-	}
+	b.calm, b.gear = 0, working
 	return true
 }
 
 // gauges are what a gearbox goes by.
 type gauges struct {
-	commit       bayou.CSN
-	allocated    uint64 // bytes, ever
-	withPointers uint64 // bytes of the heap
+	commit    bayou.CSN
+	allocated uint64 // bytes, ever
 }
 
 func readGauges(n *node.Node) gauges {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
-	return gauges{n.Reach().Received, samples[0].Value.Uint64(), samples[1].Value.Uint64()}
+	return gauges{n.Reach().Received, samples[0].Value.Uint64()}
 }
 
 // nextCollection returns a channel that the next collection closes.

@@ -3,7 +3,7 @@ package main
 import "testing"
 
 func TestGearsFollowTheWork(t *testing.T) {
-	for laptop, atRest := range map[bool]gear{true: cruising, false: working} {
+	for laptop, atRest := range map[bool]gear{true: cruising, false: serving} {
 		box, now := gearbox{laptop: laptop, gear: working}, gauges{}
 		expect := func(when string, want gear) {
 			t.Helper()
@@ -27,16 +27,13 @@ func TestGearsFollowTheWork(t *testing.T) {
 		expect("calm", atRest)
 		flood()
 		expect("in a flood", working)
-		now.withPointers = longTailBytes
-		flood()
-		expect("in a flood, with a long tail", towing)
 		box.check(now)
 		rest(calmChecks - 1)
-		expect("in a lull", towing)
+		expect("in a lull", working)
 		rest(1)
-		expect("calm, with a long tail", atRest)
+		expect("calm again", atRest)
 		now.commit += 2 * calmCommitsPerCheck
 		box.check(now)
-		expect("catching up slowly", towing)
+		expect("catching up slowly", working)
 	}
 }
