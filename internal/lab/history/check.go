@@ -11,6 +11,10 @@ import (
 // SettleLimit is the time that P7 allows.
 const SettleLimit = 60 * time.Second
 
+// BacklogLimit is the backlog up to which P7 is promised, as the time that the link needs for it. On geo
+// that is 12 MB up, or 60 MB down. A larger backlog is allowed the link's time for the excess, and no more.
+const BacklogLimit = 48 * time.Second
+
 const (
 	// never stands for the commit number of something that did not happen.
 	never   = math.MaxUint64
@@ -215,11 +219,12 @@ func (c *checker) judgeSettling(e *Event) {
 	c.settled = e
 	took := e.At - c.calm
 	c.report.QuietSeconds = max(c.report.QuietSeconds, took.Round(time.Millisecond).Seconds())
+	c.report.LinkFloorSeconds = max(c.report.LinkFloorSeconds, e.LinkFloor.Round(time.Millisecond).Seconds())
 	switch {
 	case !Agree(e.Settled):
 		c.fail(Settles, e, nil, "%v after the last fault and write the replicas stood at %s", took, show(e.Settled))
-	case took > SettleLimit:
-		c.fail(Settles, e, nil, "settling took %v", took)
+	case took > SettleLimit+max(e.LinkFloor-BacklogLimit, 0):
+		c.fail(Settles, e, nil, "settling took %v, of which the links needed %v", took, e.LinkFloor)
 	default:
 		for _, late := range c.log[min(e.Settled[0].Commit, uint64(len(c.log))):] {
 			if r := c.request(late.Result.ID); len(r.bodies) > 0 && r.firstCall < e.At {

@@ -174,6 +174,10 @@ var violations = []struct {
 		s.op(1, "y", refusal(booking("a", 1), http.StatusConflict))
 	}},
 	{"settling is late", Settles, func(s *script) { s.quiet = SettleLimit + time.Second }},
+	{"the largest backlog that is promised settles late", Settles, func(s *script) { s.quiet, s.linkFloor = SettleLimit+time.Second, BacklogLimit }},
+	{"a larger one takes more than the link's time for the excess", Settles, func(s *script) {
+		s.quiet, s.linkFloor = SettleLimit+time.Minute+time.Second, BacklogLimit+time.Minute
+	}},
 	{"a write stays tentative", Settles, func(s *script) {
 		s.end = func(agreed []Status) []Status {
 			agreed[1].Tentative = 1

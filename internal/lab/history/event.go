@@ -26,6 +26,8 @@ type Event struct {
 	Log []Entry `json:"log,omitempty"`
 	// Settled holds a status for every replica: the first set that agreed after the latest Calm, or the last one tried.
 	Settled []Status `json:"settled,omitempty"`
+	// LinkFloor may go with Settled. It is the time that the busiest link needed for the backlog.
+	LinkFloor time.Duration `json:"link_floor,omitempty"`
 }
 
 // A Kind names the route that an Op used.

@@ -57,10 +57,12 @@ type Report struct {
 	Broken       map[Promise]int `json:"broken,omitempty"`
 	Acknowledged int             `json:"acknowledged"` // distinct writes
 	// Excused counts acknowledged writes that never committed and may have been only on destroyed disks.
-	Excused      int            `json:"excused"`
-	Commits      int            `json:"commits"`
-	QuietSeconds float64        `json:"quiet_s"` // the longest that settling took
-	Outcomes     map[string]int `json:"outcomes"`
+	Excused      int     `json:"excused"`
+	Commits      int     `json:"commits"`
+	QuietSeconds float64 `json:"quiet_s"` // the longest that settling took
+	// LinkFloorSeconds is what the links needed for the backlog. Beyond BacklogLimit, P7's 60 s were not tested.
+	LinkFloorSeconds float64        `json:"link_floor_s"`
+	Outcomes         map[string]int `json:"outcomes"`
 	// Answers counts operations by kind and HTTP status, to show that a clean run was not an empty one.
 	Answers map[string]int `json:"answers"`
 	// Met counts the rare situations that some rules are there for, to show that the run reached them.

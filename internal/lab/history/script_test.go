@@ -13,9 +13,9 @@ type script struct {
 	events []Event
 	log    []Entry
 	// end is what the replicas report once all is calm, after quiet.
-	end   func(agreed []Status) []Status
-	quiet time.Duration
-	idle  time.Duration // that has passed without an event
+	end              func(agreed []Status) []Status
+	quiet, linkFloor time.Duration
+	idle             time.Duration // that has passed without an event
 }
 
 // newScript begins with T-1 in service as commit 1.
@@ -88,7 +88,7 @@ func (s *script) finish() Record {
 	s.fault(Calm, "", "")
 	status := Status{Commit: uint64(len(s.log)), Digest: "final"}
 	s.events = append(s.events,
-		Event{At: s.now() + s.quiet, Settled: s.end([]Status{status, status})},
+		Event{At: s.now() + s.quiet, Settled: s.end([]Status{status, status}), LinkFloor: s.linkFloor},
 		Event{At: s.now() + s.quiet, Log: s.log})
 	return func(visit func(*Event)) error {
 		for i := range s.events {

@@ -118,9 +118,18 @@ const overtime = 10 * time.Minute
 
 // settle waits for the replicas to agree, and records how they stand. P7's time counts from now.
 func (l *line) settle(ctx context.Context, replicas []cluster.Replica) []history.Status {
+	return l.settleBacklog(ctx, replicas, nil)
+}
+
+// settleBacklog also records how long the links needed for the backlog, if it is given a meter.
+func (l *line) settleBacklog(ctx context.Context, replicas []cluster.Replica, meter linkMeter) []history.Status {
 	l.record.Add(history.Event{Fault: &history.Fault{Action: history.Calm}})
 	last := l.await(ctx, replicas, history.SettleLimit+overtime, history.Agree)
-	l.record.Add(history.Event{Settled: last})
+	settled := history.Event{Settled: last}
+	if meter != nil && history.Agree(last) {
+		settled.LinkFloor = meter(last)
+	}
+	l.record.Add(settled)
 	return last
 }
 

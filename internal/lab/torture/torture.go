@@ -3,7 +3,6 @@
 package torture
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/history"
-	"emberline/internal/lab/link"
 	"emberline/internal/trust"
 )
 
@@ -53,8 +51,6 @@ type Report struct {
 	Drills map[string]float64 `json:"drills,omitempty"`
 	// Unsent counts writes that were due while every client was waiting for an answer.
 	Unsent int `json:"unsent"`
-	// LinkFloorSeconds is the time that the busiest link needed for what it carried after the faults.
-	LinkFloorSeconds float64 `json:"link_floor_s"`
 }
 
 // Run starts a lab, tortures it and judges the outcome. An error means that the run could not be made;
@@ -140,11 +136,7 @@ func (t *trial) play(ctx context.Context) (err error) {
 		line.await(ctx, t.replicas, returnWait, allAnswer)
 	}
 	t.Log.Info("faults and writes are over; waiting for the replicas to settle")
-	before := t.linkTimes()
-	last := line.settle(ctx, t.replicas)
-	for i, after := range t.linkTimes() {
-		t.report.LinkFloorSeconds = max(t.report.LinkFloorSeconds, (after - before[i]).Round(time.Millisecond).Seconds())
-	}
+	last := line.settleBacklog(ctx, t.replicas, t.meterLinks(ctx, line))
 	if history.Agree(last) {
 		load.endHolds(ctx)
 		last = line.settle(ctx, t.replicas)
@@ -162,25 +154,6 @@ func (t *trial) play(ctx context.Context) (err error) {
 	}
 	load.drain(ctx)
 	return nil
-}
-
-// linkTimes returns how long each camp's link would take, at its usual rate, for all that it has carried
-// up and down.
-func (t *trial) linkTimes() (times []time.Duration) {
-	usual, err := link.Named(cmp.Or(t.Lab.Link, "geo"))
-	if t.lab == nil || err != nil || usual.UpBits == 0 {
-		return nil
-	}
-	at := func(bytes uint64, bits int64) time.Duration {
-		return time.Duration(float64(8*bytes) / float64(bits) * float64(time.Second))
-	}
-	for _, r := range t.replicas {
-		if r.Role == "camp" {
-			up, down, _ := t.lab.Traffic(r.Site) // only a lab that is down fails
-			times = append(times, at(up, usual.UpBits), at(down, usual.DownBits))
-		}
-	}
-	return times
 }
 
 // storm runs the load and the faults for the run's duration, and returns once all faults are undone.
