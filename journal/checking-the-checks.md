@@ -184,7 +184,7 @@ Each planted bug ran under the old check and the new, for 60 seeds.
 | That judge let any later change of the author explain `superseded`, and let a resource go back after any early result | A write superseded by another session that never named it; a view without the very move that it had given as final | The change must name the write, and the resource must show the move. Two old records pass both |
 | A fence no longer stops a higher counter of its own `CLIENT`, and two tests' ids were renamed to suit | A client that counts out of order can undo its last word | **This stands.** The rule is what saves a retry, and [guarantees.md](../docs/guarantees.md#limits) now has the limit |
 
-The product passed the stricter simulation unchanged. The other changes lose nothing. Torture waits longer for a cluster to settle, but still fails it at 60 s, and the three words for `same_site` allow the same histories as the one.
+The product passed the stricter simulation unchanged. The other changes lose nothing. Torture waits longer for a cluster to settle, but still failed it at 60 s ([until later](#p7-and-the-size-of-a-backlog)), and the three words for `same_site` allow the same histories as the one.
 The model also took 18 digits for a counter, where the API says 11.
 
 **One demand of ours went too far.** We also asked that a crew whose book for open time is `pending` be told at a replica with a base. Seeds 47 and 92 of `--owners --seasons` failed: a dispatcher had moved the booking into time that was then archived.
@@ -192,3 +192,37 @@ P9 is about live bookings, so we withdrew that demand, and the first row covers 
 
 **One alarm was the model's.** Seed 104 of `--seasons --thief` failed with and without these changes. A crew's book and its cancel were both answered `rejected` and both took effect, with a dispatcher's amend in between. The product lists that booking as cancelled,
 rightly, as the crew may have waited for the book's result. The model allowed such a change only with the cause `edited`, and now also after such a cancel.
+
+## P7 and the size of a backlog
+
+A 30-minute run of `torture` (seed 1401) failed P7: it settled in 130.6 s. The check was then changed to allow 60 s up to a backlog that takes the link 48 s, and the link's time for any excess.
+A reader who had not written that change judged it. **The old check was wrong, but the new one was not as strict, and is now tightened.**
+
+**Why the old one was wrong.** P7 is promised only up to a backlog in bytes, and this run's was nearly three times that. When the faults ended, five of the six camp replicas were in one camp, and 732,000 writes had yet to commit.
+
+| were the 129 s needed? | |
+|-|-|
+| Up from that camp, and from the other | 32.3 MB, and about 1 MB. So the camps did not both send the backlog |
+| Links that carried it | One, of 31.0 MB, which never broke. The voters' commits rose in every sample |
+| Duplicates among those commits | 8,138, or 1% |
+| Bytes a write, from both camps | 46, of which 5 are notes that don't compress |
+| An eighth of those writes and their answers as JSON, under `xz` in pieces of 4,096 | 26 bytes a write, without stamps, sessions or signatures. Even that would take the link 77 s |
+
+We found no sign of sending twice. We have not shown that 46 bytes is the least: the benchmark's plainer writes take about 10, and nobody has accounted for the difference byte by byte.
+
+| what the new check let through | now |
+|-|-|
+| It believed up to 128 bytes an entry. A product that sent 250,000 writes nearly three times would have had 140 s for a backlog within the promise | 48 bytes up and 32 down, where this run took 46 and 28 |
+| Each camp could claim the whole backlog, so both could send the same writes | The camps share one allowance, and any excess counts against each |
+| The way down was allowed all that the emptiest replica lacked, so one wiped or silent laptop made that the whole log | Only what no replica of that camp had |
+| The backlog was counted from what the voters said at that moment, which is too low just after they restart | From the highest commit ever reported |
+| Asking them put off the start of the 60 s, by up to 2 s | The meter asks nobody |
+| The 48 s were in no document, though the check called them published | [guarantees.md](../docs/guarantees.md#limits) has them |
+
+A stall sends nothing, and so buys nothing. By its logs the run above passes the tighter check too, with a limit of 141 s. It was not run again, and **it says nothing about the 60 s**. The 15-minute run does: 48.0 s of link, settled in 50.5.
+The 48 s come from that one run. They are more than the documents had claimed, so they excuse nothing that was promised.
+
+Two weaknesses remain. A product that uploads badly while the faults last leaves a larger backlog, and is given time for it. The drills and `settle`, whose backlogs are fixed, must catch that.
+And the 48 bytes fit today's load. If that grows heavier, a run beyond the promise may fail unjustly.
+
+**The model's allowance after a rejected cancel** (above) stands: [changes.md](../docs/changes.md) asks for that listing, and it excuses no silence. It applied after any edit by another, even a rejected one. It now needs an amend that took effect.

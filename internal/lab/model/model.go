@@ -48,6 +48,7 @@ type record struct {
 	cancelled   bool           // also of a booking that is yet to commit
 	cancelledBy []string       // crews that cancelled it before it committed
 	edits       []string       // the ids of its amends and cancels, whatever came of them
+	meddled     bool           // an amend by another than its owner has taken effect
 	lostAt      []string       // the sites whose covered books lost this id to another write
 	answer      client.Outcome // what that write was answered, if it is a book, an amend or a cancel
 	known       knowledge

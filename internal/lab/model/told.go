@@ -77,6 +77,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case b.write == nil || b.write.Book == nil:
 		known.doubtful = true
 	case b.author != by.Name:
+		b.meddled = b.meddled || outcome == client.Booked
 	case m.isRevoked(*by), slices.Contains(causes, client.Superseded), w.Amend != nil && b.cancelled:
 		known.doubtful = true
 	case w.Amend != nil && m.overtaken(e, by.Name):
@@ -201,13 +202,11 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 	return nil
 }
 
-// cancelledUnawares reports whether another has edited a booking, and its owner has then ended it with a cancel
+// cancelledUnawares reports whether another has amended a booking, and its owner has then ended it with a cancel
 // that was answered rejected. That cancel taught the owner nothing, so the other's edit is still a change.
 func (m *Model) cancelledUnawares(b *record) bool {
 	last := m.record(b.version)
-	return b.cancelled && last.author == b.author && last.answer == client.Rejected && slices.ContainsFunc(b.edits, func(id string) bool {
-		return m.record(id).author != b.author
-	})
+	return b.meddled && b.cancelled && last.author == b.author && last.answer == client.Rejected
 }
 
 // stranded reports whether a booking holds a resource that is out of service.

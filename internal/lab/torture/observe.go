@@ -28,6 +28,7 @@ const (
 type lookout struct {
 	mu     sync.Mutex
 	latest map[string]history.Status
+	peak   uint64 // the highest commit ever reported
 }
 
 // watch polls until stop is closed. It numbers its callers downward, apart from the crews.
@@ -42,7 +43,7 @@ func (o *lookout) watch(ctx context.Context, l *line, replicas []cluster.Replica
 					status = *op.Status
 				}
 				o.mu.Lock()
-				o.latest[r.Name] = status
+				o.latest[r.Name], o.peak = status, max(o.peak, status.Commit)
 				o.mu.Unlock()
 			}
 		})
@@ -70,6 +71,18 @@ func (o *lookout) highest() (commit uint64) {
 		commit = max(commit, s.Commit)
 	}
 	return commit
+}
+
+// progress returns the highest commit ever reported, which a restart of all voters doesn't lower,
+// and the highest that each site has lately reported.
+func (o *lookout) progress() (peak uint64, bySite map[string]uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	bySite = map[string]uint64{}
+	for _, s := range o.latest {
+		bySite[s.Site] = max(bySite[s.Site], s.Commit)
+	}
+	return o.peak, bySite
 }
 
 // sleep waits for d, and reports false if stop was closed first.

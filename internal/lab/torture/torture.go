@@ -136,7 +136,7 @@ func (t *trial) play(ctx context.Context) (err error) {
 		line.await(ctx, t.replicas, returnWait, allAnswer)
 	}
 	t.Log.Info("faults and writes are over; waiting for the replicas to settle")
-	last := line.settleBacklog(ctx, t.replicas, t.meterLinks(ctx, line))
+	last := line.settleBacklog(ctx, t.replicas, t.meterLinks(lookout))
 	if history.Agree(last) {
 		load.endHolds(ctx)
 		last = line.settle(ctx, t.replicas)
