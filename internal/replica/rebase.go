@@ -104,8 +104,10 @@ func (p *rebaser) watch(now time.Duration, tentative int) {
 }
 
 func (p *rebaser) due(now time.Duration, s staleness) bool {
-	rested := now - p.restingSince
-	if since := now - p.endedAt; s.receipts && (p.wanted && since >= rebaseRestWanted*p.took || p.looked && since >= rebaseRest*p.took) {
+	rested, guess := now-p.restingSince, rebaseRest*rebaseGuess*time.Duration(s.tentative)
+	// Somebody who merely looks can wait for the first receipts too, since the log may be close behind them.
+	worthALook := p.looked && rested >= guess
+	if since := now - p.endedAt; s.receipts && (p.wanted && since >= rebaseRestWanted*p.took || worthALook && since >= rebaseRest*p.took) {
 		return true
 	}
 	if p.wanted || !s.ready && !s.catchingUp {
@@ -115,7 +117,7 @@ func (p *rebaser) due(now time.Duration, s staleness) bool {
 	if s.onlyLate {
 		return rested >= gap
 	}
-	patience := max(rebaseGapMin, rebaseRest*rebaseGuess*time.Duration(s.tentative))
+	patience := max(rebaseGapMin, guess)
 	switch gap = max(gap, patience); {
 	case p.awaited && s.settled > 0:
 		gap = max(rebaseGapMin, rebaseRestAwaited*p.took)

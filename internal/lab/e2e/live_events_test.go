@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -72,12 +73,14 @@ func TestOpenStreamMissesNoChangeWhileALongTailIsRedone(t *testing.T) {
 		for n := range late {
 			late[n] = book(fmt.Sprintf("h7-%d:%d", round, n), client.Fallback{Kind: "water", WithinKM: 20})
 		}
-		l.must(l.Pause(campServer)) // so that the first laptop's writes reach the second one late
+		// The first laptop's writes are to reach the second one late, however long they take to accept.
+		l.must(errors.Join(l.Pause(campServer), l.Pause(two)))
 		l.submitAll(l.at(one), late)
+		l.must(errors.Join(l.Pause(one), l.Resume(two)))
 		time.Sleep(1050 * time.Millisecond) // the stamps of a long tail count whole seconds
 		mine := fmt.Sprint("e41:", round)
 		told := l.submit(l.at(two), book(mine))
-		l.must(l.Resume(campServer))
+		l.must(errors.Join(l.Resume(one), l.Resume(campServer)))
 		l.awaitResult(two, mine, "tentative rejected")
 		if told.Outcome == client.Booked {
 			changed++

@@ -159,11 +159,12 @@ func (c *crew) write(p *process) {
 	}
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
-	turn, first, wishes, offered, final := c.turn, c.unsure[0].ID, c.wish(), false, false
+	turn, wishes, offered, final := c.turn, c.wish(), false, false
 	wishes.answeredFinal = func() { final = true }
 	wishes.offered = func() {
-		offered = true
-		c.checkHas(p, first)
+		if offered = true; c.turn == turn { // or else it is submitted again for a crew that has stopped waiting
+			c.checkHas(p, c.unsure[0].ID)
+		}
 	}
 	err := p.submit(c.session, w.via(p.machine, c.unsure), wishes, func(session replica.Session, results []replica.Result) {
 		if c.turn != turn {
