@@ -156,6 +156,10 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | After an archive, a laptop called archived time free, and listed no bookings there | nothing told a forgotten calendar from an empty one. Such a list now has a header or is a 410, and closed time is never offered | an independent check, then `TestArchivedBookingsLeaveLaptopsAndStayAtVoters` and `TestArchivedTimeIsNotOffered` | with those tests |
 | At a laptop, a change about a forgotten booking had no crew, or never became past | the state took both from the booking. The result now has the labels, and a forgotten booking's time is the closed one | the same check, then `TestAChangeOfAForgottenBookingHasItsCrewAndItsTime` | with that test |
 | With UUIDs, the retry of an earlier amend still undid the later one, untold (P9) | only counters showed the order. [The first copy now does too](unanswered-copies.md#the-retry-of-an-earlier-change), and without proof the crew is told | the same check, then `TestAFirstCopyLiftsItsRetrysFence` and `TestASupersededAmendIsToldUnlessCountersShowItEarlier` | with those tests |
+| An old mark ended a change after the retry of its owner's cancel, so a crew held a slot that it took to be gone (P9) | the owner had been shown no slots before either, so the retry seemed to say nothing new, and outdated no mark | simulation seed 710055 with `--owners --holds` at bca745c, then a story in `booking.TestChanges` | with that story |
+| A camp that was catching up showed a booking which its owner rightly took to be gone, and listed no change (P9) | the receipt of the owner's cancel or `seen` said "no change", and the commit that had ended the booking was missing. Such a result now says that the booking is gone, and the view takes its slots | seeds 780615 with `--owners` and 810175 with `--owners --seasons` at bca745c, then `TestAReceiptOfAnOwnerWhoKnowsABookingGoneEndsItInTheView` | with that test |
+| After an archive, a camp did not list a booking whose cancel had been rejected, though its retry was answered `pending` (P9) | a view left out the retry of a forgotten write altogether, and so what it was answered | seed 650470 with `--owners --seasons` at bca745c, then `TestARetryOfAForgottenCancelIsTold` | with that test |
+| The simulation's model asked for a change that its owner had acknowledged | the model was at fault: a `seen` without its session had committed before the `pending` amend whose result it acknowledged | seed 780044 with `--owners` at bca745c | with that seed only |
 
 ## Known, and not fixed
 
@@ -168,7 +172,6 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
   is the same as that of a session which has really seen the log up to there, so no replica may ask less of it.
 - A `move` supersedes the whole of an earlier `put_resource` of its session, and so a change of service in it. The put could be applied at the present position, if a move's fence guarded only the position.
   But the API promises `superseded` for a write that would overwrite the same fields, and release 0.1.0 would take such a result for that of a different write.
-- The simulation's model can ask for a change that the rules don't list, and the model seems to be at fault: a `seen` without its session commits before the rejected amend whose result it acknowledges. Seed 20245 shows it at 14f38e2, with `--seasons --thief --owners`, before any archive.
 - A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
 - A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.

@@ -27,7 +27,7 @@ A base is a function of the log alone, so all voters make the same bytes, and a 
 
 The primary knows every id, so a retry of an archived write is a duplicate there, and books nothing. A laptop that doesn't know an id takes a copy, as it always did.
 But it must not answer 404 for a write that has committed, nor show a tentative result for it (P4). Nor may its view execute the retry, which would bring back a cancelled booking or an earlier amend for as long as the camp is cut off.
-So a base has a sketch of the ids that it left out. It never says "new" of an old id. An id that it may have forgotten is answered with 410, and its write changes nothing in the view.
+So a base has a sketch of the ids that it left out. It never says "new" of an old id. An id that it may have forgotten is answered with 410, and its write changes nothing in the view but what its owner is taken to know.
 
 The sketch turns each id into a number of 64 bits, a hash of its `CLIENT` plus its `COUNTER`, and keeps the runs of those numbers. A client that counts by ones is one run, and a UUID is a run of its own.
 Most UUIDs are those of bookings that have ended just as they were asked for. The rules reject such a retry anyway, so those go into a Bloom filter of 2^18 bits, which is allowed to be crowded.

@@ -63,7 +63,7 @@ func isArchived(r state.Reader, booking string) bool {
 }
 
 // MayRepeatArchived reports whether a write whose result has this cause is probably a retry, whose
-// first copy the replica has forgotten. Only the primary can tell, so it changes nothing in a tentative view,
+// first copy the replica has forgotten. Only the primary can tell, so it changes only notices in a tentative view,
 // and is answered as pending.
 func MayRepeatArchived(r state.Reader, id string, cause state.Cause) bool {
 	forgot := r.Forgot(id)

@@ -47,10 +47,11 @@ func TestARetryOfAForgottenWriteIsNotExecuted(t *testing.T) {
 	s.write(s, "put", putAt("A", 45, -121))
 	s.write(s, "put-again", putAt("A", 46, -121))
 	view := s.forgetful(40_000).Overlay()
+	takesEffect := func(e state.Effect) bool { return e.Kind != state.PutNotices }
 	for id, r := range map[string]Request{"gone": open("", "A"), "gone:1": open("", "A"), "earlier": open("live", "B"), "put": putAt("A", 45, -121)} {
 		var res state.Result
 		result, _ := s.rules.Decide(view, s.accept(id, r))
-		equal(t, id, []any{res.Decode(result), len(res.Effects), MayRepeatArchived(view, id, res.Cause)}, []any{nil, 0, true})
+		equal(t, id, []any{res.Decode(result), slices.ContainsFunc(res.Effects, takesEffect), MayRepeatArchived(view, id, res.Cause)}, []any{nil, false, true})
 	}
 	for _, id := range []string{"new", "gone:0", "gone:2"} {
 		result, _ := s.rules.Decide(view, s.accept(id, open("", "A")))
@@ -79,4 +80,17 @@ func TestAChangeOfAForgottenBookingHasItsCrewAndItsTime(t *testing.T) {
 	list := laptop.Changes(state.Filter{Window: state.Window{Start: 1000, End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes
 	equal(t, "changes in open time", len(list), 1)
 	equal(t, "crew", list[0].Crew, "E41")
+}
+
+func TestARetryOfAForgottenCancelIsTold(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.write(s, "a:2", asking("a:1", "B", "B"))
+	s.write(s, "a:3", cancelling(state.Rejected))
+	view, w := s.forgetful(10).Overlay(), s.accept("a:3", cancelling(state.Applied))
+	result, _ := s.rules.Decide(view, w)
+	view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
+	if changes := anasChanges(view); len(changes) != 1 || changes[0].Kind != state.Gained {
+		t.Errorf("ana takes a:1 to be gone, the view has it booked, and the changes are %+v", changes)
+	}
 }

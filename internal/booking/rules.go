@@ -64,6 +64,7 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 	}
 	if MayRepeatArchived(r, w.ID, res.Cause) { // which is never so at a voter
 		*res = state.Result{Outcome: state.Rejected, Cause: state.CauseArchived, By: res.By, Effects: res.Effects[:0]}
+		tellForgotten(r, w, req, res)
 		return res.Encode(), workPerWrite + work
 	}
 	if !r.IsTentative() && req.Shown.Cover.Hold != "" && !state.SameSlots(req.Shown.Slots, res.Slots()) {

@@ -44,6 +44,14 @@ func tell(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 	}
 }
 
+// tellForgotten is for the retry of a write that the replica has forgotten. The booking that it
+// edits may still be here, and its owner may go by the answer to this copy.
+func tellForgotten(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
+	if (req.Op == Amend || req.Op == Cancel) && r.Standing(req.Booking).Taken {
+		(&edit{r: r, w: w, req: req, res: res, id: req.Booking}).repeat(true)
+	}
+}
+
 // tookEffect reports whether a result sets or frees the slots of a booking.
 func tookEffect(res *state.Result) bool {
 	return res.Outcome == state.Booked || len(res.Effects) > 0 && res.Effects[0].Kind == state.CancelBooking
@@ -257,7 +265,14 @@ func (e *edit) doubt(cause state.Cause) {
 	n := knowledge(e.r, &b, e.id, e.req.By.Name)
 	refused := !said && e.req.Shown.Known // which says that the owner learnt nothing from this write
 	early := e.req.Op != Book && !e.r.Standing(e.id).Taken
-	if said && state.SameSlots(n.Was, shown) && (!early || n.Kind == state.Early) || refused && n.Learnt != e.w.ID {
+	latest := place(e.r, e.w.ID) > place(e.r, n.Learnt)
+	// An answer that the owner was taken to know adds nothing, but for outdating the marks of a change.
+	known := said && state.SameSlots(n.Was, shown) && (!early || n.Kind == state.Early)
+	if known && latest && n.Kind.IsChange() {
+		n.Learnt, n.Acknowledged, n.Cause = e.w.ID, false, state.CauseNone
+		e.put(n, b.Slots)
+	}
+	if known || refused && n.Learnt != e.w.ID {
 		return
 	}
 	byOther := n.Kind.IsChange() && n.Cause == state.CauseEdited
@@ -269,7 +284,7 @@ func (e *edit) doubt(cause state.Cause) {
 	if !byOther && e.res.Breach() != state.CauseNone {
 		n.Cause = e.res.Breach()
 	}
-	if n.Unsure = true; place(e.r, e.w.ID) > place(e.r, n.Learnt) {
+	if n.Unsure = true; latest {
 		n.Learnt, n.Acknowledged = e.w.ID, false
 	}
 	if n.Kind = kindOf(&n, b.Slots, ended, byOther); early {
@@ -287,7 +302,7 @@ func (e *edit) put(n state.Notice, now []state.Slot) {
 	if b, _ := owned(e.r, e.id, e.req.By.Name); b.ID != "" && b.Made.Commit != 0 && b.Made.Commit < e.r.Season().Commit && len(now) == 0 {
 		n.Crew, n.Incident = b.Crew, b.Incident // for the replicas that have forgotten the booking
 	}
-	addNotice(e.res.Add(state.PutNotices), e.w, n)
+	addNotice(e.res.Add(state.PutNotices), e.w, n, now)
 }
 
 // span covers all that a book asks for or was shown, so that its change lasts as long as any of that matters.
@@ -302,13 +317,16 @@ func (r *Request) span() state.Window {
 	return span
 }
 
-// addNotice adds n to an effect, less what the state can do without.
-func addNotice(e *state.Effect, w *bayou.Write, n state.Notice) {
+// addNotice adds n to an effect, less what the state can do without. The booking holds the slots now.
+func addNotice(e *state.Effect, w *bayou.Write, n state.Notice, now []state.Slot) {
 	if n.Kind == state.Unchanged {
 		n.Was = nil
 	}
 	if !n.Kind.IsChange() {
 		n.Cause = state.CauseNone
+	}
+	if n.Kind == state.Unchanged && len(now) == 0 {
+		n.Cause = state.CauseGone
 	}
 	for _, id := range [...]*string{&n.Booking, &n.Learnt} {
 		if *id == w.ID {
@@ -384,7 +402,7 @@ func (seenOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res
 		} else {
 			n.Cause = state.CauseNone
 		}
-		addNotice(e, w, n)
+		addNotice(e, w, n, b.Slots)
 	}
 	if len(e.Notices) == 0 {
 		res.Effects = res.Effects[:len(res.Effects)-1]

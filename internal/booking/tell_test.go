@@ -300,6 +300,17 @@ func TestChanges(t *testing.T) {
 			s.retry("a:2", cancelling(state.Rejected))
 			s.expect("cancelled > retried")
 		},
+		"a retry of a cancel outdates a mark, though the owner was shown no slots before": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "pending"))
+			s.write(s, "a:2", asking("a:1", "B", "pending"))
+			old := anasChanges(s.Tables)[0].Mark
+			s.write(s, "a:3", cancelling(state.Rejected))
+			s.retry("a:3", cancelling(state.Applied))
+			s.see(old)
+			s.expect("gained >B was_pending")
+			s.see(anasChanges(s.Tables)[0].Mark)
+			s.expect("")
+		},
 		"a revoked token hides nothing": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
 			s.dispatch("d:1", "a:1", "B")
@@ -328,6 +339,22 @@ func TestASeenThatComesAheadOfTheLogHidesNoChange(t *testing.T) {
 	o.Apply(3, 1, "a:1", result)
 	if changes := anasChanges(o); len(changes) != 1 || changes[0].Kind != state.Lost {
 		t.Errorf("ana takes a:1 to hold A, the view has it rejected, and the changes are %+v", changes)
+	}
+}
+
+// The camp has the receipt of the owner's last word, and lacks the commit that had ended the booking.
+func TestAReceiptOfAnOwnerWhoKnowsABookingGoneEndsItInTheView(t *testing.T) {
+	gone := state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "a:1", Learnt: "a:1"}
+	for name, word := range map[string]Request{"seen": {Op: Seen, By: ana, Marks: []state.Mark{gone}}, "cancel": cancelling(state.Applied)} {
+		s, camp := newTelling(t), newTelling(t)
+		s.write(t, "a:1", asking("", "A", "pending"))
+		camp.write(t, "a:1", asking("", "A", "pending"))
+		s.write(t, "d:1", Request{Op: Cancel, Booking: "a:1", By: dispatcher})
+		receipt, o := s.write(t, "a:2", word), camp.Overlay()
+		equal(t, name+" is shown", o.ApplyEarly(90, 2, 1, "a:2", receipt.Encode()), true)
+		if b, _ := o.Booking("a:1"); len(b.Slots) > 0 && len(anasChanges(o)) == 0 {
+			t.Errorf("after her %s ana takes a:1 to be gone, and the view has %+v and no change", name, b)
+		}
 	}
 }
 

@@ -247,6 +247,8 @@ func (v *view) putNotice(c *change, n *Notice) {
 	p := posted{noticeHead: old.noticeHead, Notice: *n, learnt: v.keyIn(c, n.Learnt)}
 	if n.Cause == CauseNone && n.Kind.IsChange() {
 		p.Cause, p.by = old.Cause, old.by
+	} else if n.saysGone() {
+		p.Cause = CauseNone
 	}
 	var now []grant
 	if r := v.rows.record(k); r.isBooking() && v.names.owners.name(r.owner) == c.By {

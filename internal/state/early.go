@@ -71,8 +71,12 @@ func (o *Overlay) giveWay(c *change, e *Effect) error {
 	o.findBooking(c, e)
 	for i := range e.Notices {
 		// This says that the owner knows the booking as a missing commit left it, but not how that is.
-		if n := &e.Notices[i]; n.Kind == Unchanged && !o.record(o.keyIn(c, n.Learnt)).is(known) {
+		n := &e.Notices[i]
+		if n.Kind == Unchanged && !o.record(o.keyIn(c, n.Learnt)).is(known) {
 			n.Unsure = true
+		}
+		if n.saysGone() {
+			o.hideAll(o.keyIn(c, n.Booking), c.By)
 		}
 	}
 	if e.Kind != MakeBooking && e.Kind != SetSlots {
@@ -125,6 +129,15 @@ func (o *Overlay) hide(k key, g grant) {
 	}
 	o.rebook(&change{booking: k, grants: rest}, o.names.ids.id(k), r)
 	o.version(k).bits |= active | touched
+}
+
+// hideAll takes every slot from a name's booking, which some missing commit has ended.
+func (o *Overlay) hideAll(k key, name string) {
+	if r := o.record(k); r.is(active) && o.names.owners.name(r.owner) == name {
+		for _, g := range o.appendSlots(nil, k, r) {
+			o.hide(k, g)
+		}
+	}
 }
 
 // takeStandIn gives a tentative write its id, if that is a booking's stand-in. A commit has already

@@ -88,6 +88,12 @@ const (
 	CauseRetried                         // the owner was given two answers, which differ
 )
 
+// CauseGone is only in an effect, on a notice that is Unchanged. It says that the booking holds nothing,
+// which a view that has the result ahead of the log could not know otherwise.
+const CauseGone = CauseCancelled
+
+func (n *Notice) saysGone() bool { return n.Kind == Unchanged && n.Cause == CauseGone }
+
 // AddNotice appends an empty notice and returns it. Like Result.Add, it reuses memory.
 func (e *Effect) AddNotice() *Notice {
 	e.Notices = slices.Grow(e.Notices, 1)[:len(e.Notices)+1]

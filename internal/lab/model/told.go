@@ -26,6 +26,10 @@ type knowledge struct {
 	// The rules don't record which bookings that one was about, so they may list the booking once more.
 	passed   bool
 	doubtful bool
+	seen     string // the seen with which it last acknowledged the booking
+	// foreseen is set if that seen was made after the awaited write, and committed before it. Its mark was read
+	// with that write in view, so the owner has had its first real result, and only other slots must be listed.
+	foreseen bool
 }
 
 // A mark is what the owner was given with one. It is fresh if it was read after all that the owner
@@ -93,6 +97,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case known.surprised && slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }):
 		known.doubtful = true // an earlier word too, which may or may not end the surprise
 	case answer == client.Pending:
+		known.foreseen = (!known.pending || known.foreseen) && countedBefore(w.ID, known.seen)
 		known.pending, known.awaited = true, w.ID
 	case answer == client.Booked:
 		known.slots, known.pending, known.passed = shown, false, false
@@ -130,7 +135,7 @@ func (m *Model) acknowledge(e *client.Entry, name string) {
 		if b := m.record(c.Booking); c.Owner == name && (b.write == nil || b.author == name) {
 			crossed := !c.fresh || e.After != nil || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(e.Write.ID, id) })
 			passed := late && b.known.acknowledged && (b.known.passed || !same(b.known.slots, slotsOf(c.Now)))
-			b.known = knowledge{slots: slotsOf(c.Now), outage: c.OutOfService, acknowledged: true, passed: passed, doubtful: b.known.doubtful || crossed || m.isArchived(b) || b.write == nil}
+			b.known = knowledge{slots: slotsOf(c.Now), outage: c.OutOfService, acknowledged: true, seen: e.Write.ID, passed: passed, doubtful: b.known.doubtful || crossed || m.isArchived(b) || b.write == nil}
 		}
 	}
 }
@@ -153,7 +158,7 @@ func (m *Model) CheckChanges(changes []client.Change) (booking string, err error
 	var untold []string
 	for id, b := range m.records {
 		known := b.known
-		if !listed[id] && !known.doubtful && (known.pending || !same(known.slots, b.slots) || m.stranded(b) && !known.outage) {
+		if !listed[id] && !known.doubtful && (known.pending && !known.foreseen || !same(known.slots, b.slots) || m.stranded(b) && !known.outage) {
 			untold = append(untold, id)
 		}
 	}

@@ -162,7 +162,7 @@ func (p *process) replayReceipts() (plainState, bayou.Vector) {
 				o.ApplyEarly(uint64(c), uint64(w.Stream), w.Seq, e.ID, e.result)
 			}
 		} else if model != nil {
-			model = p.giveWay(model, e)
+			model = p.giveWay(model, e, o)
 		}
 	}
 	if model != nil && !slices.Equal(model.sorted(), calendarsOf(o).sorted()) {
@@ -198,10 +198,21 @@ func (cs calendars) sorted() calendars {
 }
 
 // giveWay adds a commit that has come early. Its booking has just what it says, whoever held that before.
-func (p *process) giveWay(cs calendars, e *entry) calendars {
+// One that it says is gone has nothing, if the view knows it as the author's.
+func (p *process) giveWay(cs calendars, e *entry, view state.Reader) calendars {
 	var result state.Result
 	must(e, result.Decode(e.result))
 	for _, effect := range result.Effects {
+		for _, n := range effect.Notices {
+			id := cmp.Or(n.Booking, e.ID)
+			if b, _ := view.Booking(id); n.Kind != state.Unchanged || n.Cause != state.CauseGone || b.By != result.By {
+				continue
+			}
+			if b, _ := p.world.ledger.tables.Booking(id); b.By == result.By && len(b.Slots) > 0 {
+				p.violate("P4", "has a receipt of %s which says that %+v is gone", e.ID, b)
+			}
+			cs = slices.DeleteFunc(cs, func(c claim) bool { return c.booking == id })
+		}
 		if effect.Kind > state.CancelBooking {
 			continue
 		}
