@@ -93,7 +93,8 @@ func (k *markKeeper) tailSynced(upTo store.Mark) {
 	}
 }
 
-func (k *markKeeper) commitsSynced(last bayou.CSN) { k.folder.Commit = last }
+// commitsSynced is told less than the folder holds while its history is still being read.
+func (k *markKeeper) commitsSynced(last bayou.CSN) { k.folder.Commit = max(k.folder.Commit, last) }
 
 // advance returns a new mark for the shell to keep, or nil. The mark stands still while the
 // folder is old, so that a restart doesn't make the replica forget that.

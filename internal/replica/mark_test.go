@@ -32,3 +32,11 @@ func TestFolderIsOldUntilTheMarkedCommitIsBothSyncedAndShown(t *testing.T) {
 		}
 	}
 }
+
+func TestASyncDuringAStartDoesNotSetTheMarkBack(t *testing.T) {
+	k := newMarkKeeper(FolderMark{Commit: 376}, 376, nil)
+	k.commitsSynced(44)
+	if mark := k.advance(); mark != nil {
+		t.Errorf("the mark went to %+v", *mark)
+	}
+}
