@@ -124,6 +124,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [starved-camps](starved-camps.md): why a busy camp that lags fell further behind, and which moves need no replay.
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.
 - [pacing](pacing.md): learning a link's rate, keeping its sockets nearly empty, and sharing a backlog among connections.
+- [end-of-a-return](end-of-a-return.md): why receipts stop when the log is near, where a returning laptop spends its time, and the aims for scale that are missed.
 - [staying-camps](staying-camps.md): why the other camps waited seconds while one returned; learning a link's rate.
 - [short-spells](short-spells.md): links that come and go or work one way, a server that keeps restarting, a laptop that drives.
 - [link-emulation](link-emulation.md): a satellite link without root.

@@ -4,7 +4,7 @@
 A client that waits for a write is answered straight from its receipt, and the tentative view follows later. An urgent write goes in a second stream of its replica, and over the standby link.
 
 **Figure.** On `geo` the first result comes after 2.4 to 2.6 s and the slowest urgent booking after 2.1 to 2.4 s. With real packets the first result went from 12.5 s to 3.7.
-The price is high: with what is shown and the notices, `settle` went from about 10 s to between 11.1 and 11.8.
+The price is high: with what is shown and the notices, `settle` went from about 10 s to between 11.1 and 11.8. [Some of that was won back](end-of-a-return.md).
 
 **We would undo** the rebuilding of the view for receipts if it stays this costly, and show them only to those who wait or follow events.
 
@@ -69,7 +69,7 @@ The bytes up are [what was shown](shown.md), and raise the link's floor by half 
 In the first try its hub decoded and applied in one goroutine, and rebuilt its view for every batch of receipts. It now decodes beside applying, and rebuilds only for somebody who is looking (2ffc5ac).
 
 About a second is still lost at the end. The camp's own 200,000 commits are the last in the log, so they are applied in one lump when the link has nothing left to carry.
-Reads in that camp took up to 254 ms at p99, where 100 is the aim. We have not tried to apply that lump ahead of time.
+Reads in that camp took up to 254 ms at p99, where 100 is the aim. [A later round](end-of-a-return.md) halved that lump.
 
 ## What the checks found
 
