@@ -160,6 +160,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 | A camp that was catching up showed a booking which its owner rightly took to be gone, and listed no change (P9) | the receipt of the owner's cancel or `seen` said "no change", and the commit that had ended the booking was missing. Such a result now says that the booking is gone, and the view takes its slots | seeds 780615 with `--owners` and 810175 with `--owners --seasons` at bca745c, then `TestAReceiptOfAnOwnerWhoKnowsABookingGoneEndsItInTheView` | with that test |
 | After an archive, a camp did not list a booking whose cancel had been rejected, though its retry was answered `pending` (P9) | a view left out the retry of a forgotten write altogether, and so what it was answered | seed 650470 with `--owners --seasons` at bca745c, then `TestARetryOfAForgottenCancelIsTold` | with that test |
 | The simulation's model asked for a change that its owner had acknowledged | the model was at fault: a `seen` without its session had committed before the `pending` amend whose result it acknowledged | seed 780044 with `--owners` at bca745c | with that seed only |
+| After an archive, a laptop listed no change for an amend that had been answered `booked`, and whose booking had been archived since (P9) | it had forgotten the booking, and took its book to be yet to come. So it said nothing until the amend committed. An owner who counts on open time under a forgotten id is now told at once | seed 1540174 with `--owners --seasons` at f4b4bf0, then `TestAnAmendOfAForgottenBookingIsTold` | with that test |
 
 ## Known, and not fixed
 

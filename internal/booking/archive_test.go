@@ -94,3 +94,22 @@ func TestARetryOfAForgottenCancelIsTold(t *testing.T) {
 		t.Errorf("ana takes a:1 to be gone, the view has it booked, and the changes are %+v", changes)
 	}
 }
+
+func TestAnAmendOfAForgottenBookingIsTold(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	laptop := s.forgetful(1000)
+	for booking, want := range map[string][]state.ChangeKind{"a:1": {state.Lost}, "to-come:1": nil} {
+		late := asking(booking, "B", "B")
+		late.Needs[0].Window = state.Window{Start: 2000, End: 2060}
+		late.Shown.Slots[0].Window = late.Needs[0].Window
+		view, w := laptop.Overlay(), s.accept("a:2", late)
+		result, _ := s.rules.Decide(view, w)
+		view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
+		var kinds []state.ChangeKind
+		for _, c := range view.Changes(state.Filter{Window: late.Needs[0].Window}, 0, state.Cursor{}, 10).Changes {
+			kinds = append(kinds, c.Kind)
+		}
+		equal(t, booking, kinds, want)
+	}
+}

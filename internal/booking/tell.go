@@ -94,6 +94,13 @@ func kindOf(n *state.Notice, now []state.Slot, ended state.ChangeKind, byOther b
 	return state.Moved
 }
 
+// isEarly reports whether the book of a notice's booking may be yet to come. To a replica with a base, one that
+// it has forgotten looks the same. That holds nothing in open time, so an owner who counts on a slot there is told.
+func isEarly(r state.Reader, n *state.Notice) bool {
+	open := func(s state.Slot) bool { return s.End > r.Season().Before }
+	return !r.Standing(n.Booking).Taken && (r.Forgot(n.Booking) == state.No || !slices.ContainsFunc(n.Was, open))
+}
+
 // owned returns a name's booking under an id, or the zero value, and how it has ended if it holds nothing.
 func owned(r state.Reader, id, name string) (b state.Booking, ended state.ChangeKind) {
 	switch b, ok := r.Booking(id); {
@@ -198,7 +205,7 @@ func (e *edit) own(s state.Standing) {
 	} else {
 		n.Cause = state.CauseNone // an edit that changed nothing is not why
 	}
-	if n.Kind = kindOf(&n, now, ended, n.Cause == state.CauseNone && old.Cause == state.CauseEdited); !s.Taken && e.req.Op != Book {
+	if n.Kind = kindOf(&n, now, ended, n.Cause == state.CauseNone && old.Cause == state.CauseEdited); e.req.Op != Book && isEarly(e.r, &n) {
 		n.Kind = state.Early
 	}
 	if n.Kind == state.Unchanged && e.took && n.Learnt == e.w.ID && !n.Acknowledged {
@@ -264,10 +271,10 @@ func (e *edit) doubt(cause state.Cause) {
 	b, ended := owned(e.r, e.id, e.req.By.Name)
 	n := knowledge(e.r, &b, e.id, e.req.By.Name)
 	refused := !said && e.req.Shown.Known // which says that the owner learnt nothing from this write
-	early := e.req.Op != Book && !e.r.Standing(e.id).Taken
+	early := func() bool { return e.req.Op != Book && isEarly(e.r, &n) }
 	latest := place(e.r, e.w.ID) > place(e.r, n.Learnt)
 	// An answer that the owner was taken to know adds nothing, but for outdating the marks of a change.
-	known := said && state.SameSlots(n.Was, shown) && (!early || n.Kind == state.Early)
+	known := said && state.SameSlots(n.Was, shown) && (!early() || n.Kind == state.Early)
 	if known && latest && n.Kind.IsChange() {
 		n.Learnt, n.Acknowledged, n.Cause = e.w.ID, false, state.CauseNone
 		e.put(n, b.Slots)
@@ -287,7 +294,7 @@ func (e *edit) doubt(cause state.Cause) {
 	if n.Unsure = true; latest {
 		n.Learnt, n.Acknowledged = e.w.ID, false
 	}
-	if n.Kind = kindOf(&n, b.Slots, ended, byOther); early {
+	if n.Kind = kindOf(&n, b.Slots, ended, byOther); early() {
 		n.Kind = state.Early
 	}
 	e.put(n, b.Slots)
@@ -394,7 +401,7 @@ func (seenOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res
 			n.Learnt = m.Learnt
 		}
 		n.Was, n.Outages, n.Acknowledged = m.Slots, m.Outages, true
-		if n.Kind = kindOf(&n, b.Slots, ended, n.Cause == state.CauseEdited); !r.Standing(m.Booking).Taken {
+		if n.Kind = kindOf(&n, b.Slots, ended, n.Cause == state.CauseEdited); isEarly(r, &n) {
 			n.Kind = state.Early
 		}
 		if n.Cause == state.CauseNone {
