@@ -98,8 +98,10 @@ func TestARetryOfAForgottenCancelIsTold(t *testing.T) {
 func TestAnAmendOfAForgottenBookingIsTold(t *testing.T) {
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "A", "A"))
-	laptop := s.forgetful(1000)
-	for booking, want := range map[string][]state.ChangeKind{"a:1": {state.Lost}, "to-come:1": nil} {
+	s.write(s, "retried:1", asking("", "C", "C"))
+	laptop, retry := s.forgetful(1000), s.accept("retried:1", asking("", "C", "C"))
+	entry{retry, s.rules.Repeat(s.Tables, retry, true)}.applyTo(s, laptop, s.commits+1) // the id is taken there, but by nobody
+	for booking, want := range map[string][]state.ChangeKind{"a:1": {state.Lost}, "retried:1": {state.Lost}, "to-come:1": nil} {
 		late := asking(booking, "B", "B")
 		late.Needs[0].Window = state.Window{Start: 2000, End: 2060}
 		late.Shown.Slots[0].Window = late.Needs[0].Window

@@ -29,7 +29,7 @@ func tell(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 	}
 	e := edit{r: r, w: w, req: req, res: res, id: cmp.Or(req.Booking, w.ID), took: tookEffect(res)}
 	switch s := r.Standing(e.id); {
-	case req.Op != Book && s.Taken && s.Owner != req.By.Name:
+	case req.Op != Book && s.Taken && s.Owner != req.By.Name && (s.Owner != "" || !countsOnForgotten(r, e.id, req.Shown.Slots)):
 		if e.took {
 			tellOwner(r, res, e.id, res.Slots(), state.Cancelled)
 		}
@@ -94,11 +94,16 @@ func kindOf(n *state.Notice, now []state.Slot, ended state.ChangeKind, byOther b
 	return state.Moved
 }
 
-// isEarly reports whether the book of a notice's booking may be yet to come. To a replica with a base, one that
-// it has forgotten looks the same. That holds nothing in open time, so an owner who counts on a slot there is told.
+// isEarly reports whether the book of a notice's booking is taken to be yet to come.
 func isEarly(r state.Reader, n *state.Notice) bool {
+	return !r.Standing(n.Booking).Taken && !countsOnForgotten(r, n.Booking, n.Was)
+}
+
+// countsOnForgotten reports whether slots in open time are expected under an id that a replica may have forgotten.
+// It can't tell whose that booking was, or how it ended, but only that it holds no such slot.
+func countsOnForgotten(r state.Reader, id string, slots []state.Slot) bool {
 	open := func(s state.Slot) bool { return s.End > r.Season().Before }
-	return !r.Standing(n.Booking).Taken && (r.Forgot(n.Booking) == state.No || !slices.ContainsFunc(n.Was, open))
+	return r.Forgot(id) != state.No && slices.ContainsFunc(slots, open)
 }
 
 // owned returns a name's booking under an id, or the zero value, and how it has ended if it holds nothing.
