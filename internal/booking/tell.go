@@ -29,7 +29,7 @@ func tell(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 	}
 	e := edit{r: r, w: w, req: req, res: res, id: cmp.Or(req.Booking, w.ID), took: tookEffect(res)}
 	switch s := r.Standing(e.id); {
-	case req.Op != Book && s.Taken && s.Owner != req.By.Name:
+	case req.Op != Book && s.Taken && s.Owner != req.By.Name && (s.Owner != "" || !countsOnForgotten(r, e.id, req.Shown.Slots)):
 		if e.took {
 			tellOwner(r, res, e.id, res.Slots(), state.Cancelled)
 		}
@@ -92,6 +92,18 @@ func kindOf(n *state.Notice, now []state.Slot, ended state.ChangeKind, byOther b
 		return state.Amended
 	}
 	return state.Moved
+}
+
+// isEarly reports whether the book of a notice's booking is taken to be yet to come.
+func isEarly(r state.Reader, n *state.Notice) bool {
+	return !r.Standing(n.Booking).Taken && !countsOnForgotten(r, n.Booking, n.Was)
+}
+
+// countsOnForgotten reports whether slots in open time are expected under an id that a replica may have forgotten.
+// It can't tell whose that booking was, or how it ended, but only that it holds no such slot.
+func countsOnForgotten(r state.Reader, id string, slots []state.Slot) bool {
+	open := func(s state.Slot) bool { return s.End > r.Season().Before }
+	return r.Forgot(id) != state.No && slices.ContainsFunc(slots, open)
 }
 
 // owned returns a name's booking under an id, or the zero value, and how it has ended if it holds nothing.
@@ -198,7 +210,7 @@ func (e *edit) own(s state.Standing) {
 	} else {
 		n.Cause = state.CauseNone // an edit that changed nothing is not why
 	}
-	if n.Kind = kindOf(&n, now, ended, n.Cause == state.CauseNone && old.Cause == state.CauseEdited); !s.Taken && e.req.Op != Book {
+	if n.Kind = kindOf(&n, now, ended, n.Cause == state.CauseNone && old.Cause == state.CauseEdited); e.req.Op != Book && isEarly(e.r, &n) {
 		n.Kind = state.Early
 	}
 	if n.Kind == state.Unchanged && e.took && n.Learnt == e.w.ID && !n.Acknowledged {
@@ -264,10 +276,10 @@ func (e *edit) doubt(cause state.Cause) {
 	b, ended := owned(e.r, e.id, e.req.By.Name)
 	n := knowledge(e.r, &b, e.id, e.req.By.Name)
 	refused := !said && e.req.Shown.Known // which says that the owner learnt nothing from this write
-	early := e.req.Op != Book && !e.r.Standing(e.id).Taken
+	early := func() bool { return e.req.Op != Book && isEarly(e.r, &n) }
 	latest := place(e.r, e.w.ID) > place(e.r, n.Learnt)
 	// An answer that the owner was taken to know adds nothing, but for outdating the marks of a change.
-	known := said && state.SameSlots(n.Was, shown) && (!early || n.Kind == state.Early)
+	known := said && state.SameSlots(n.Was, shown) && (!early() || n.Kind == state.Early)
 	if known && latest && n.Kind.IsChange() {
 		n.Learnt, n.Acknowledged, n.Cause = e.w.ID, false, state.CauseNone
 		e.put(n, b.Slots)
@@ -287,7 +299,7 @@ func (e *edit) doubt(cause state.Cause) {
 	if n.Unsure = true; latest {
 		n.Learnt, n.Acknowledged = e.w.ID, false
 	}
-	if n.Kind = kindOf(&n, b.Slots, ended, byOther); early {
+	if n.Kind = kindOf(&n, b.Slots, ended, byOther); early() {
 		n.Kind = state.Early
 	}
 	e.put(n, b.Slots)
@@ -394,7 +406,7 @@ func (seenOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res
 			n.Learnt = m.Learnt
 		}
 		n.Was, n.Outages, n.Acknowledged = m.Slots, m.Outages, true
-		if n.Kind = kindOf(&n, b.Slots, ended, n.Cause == state.CauseEdited); !r.Standing(m.Booking).Taken {
+		if n.Kind = kindOf(&n, b.Slots, ended, n.Cause == state.CauseEdited); isEarly(r, &n) {
 			n.Kind = state.Early
 		}
 		if n.Cause == state.CauseNone {
