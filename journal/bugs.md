@@ -169,7 +169,9 @@ The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or 
 
 - A change about a booking that a laptop has forgotten lacks its old slots there, and its mark has another version than at a voter. Either mark acknowledges it.
 - When one of two outages of a booking ends, the other is listed again, although it was acknowledged. A mark has one hash for them all, and would have to name each.
-- **On a VM of 8 cores, long `torture` runs don't settle within 60 s (P7).** [fault-runs.md](fault-runs.md#with-rules-level-2) has the runs.
+- These two were found by reading, and have no test. A laptop can't tell whose a forgotten booking was, so a dispatcher who amends one may see a tentative `lost` under their own name until the amend commits.
+  And the retry of an amend of a forgotten booking may be told only at its commit.
+- **A covered result can break for three causes beyond the five that we designed for:** `retried`, `unfounded` and `archived`. The crew is told, with the true cause. [holds.md](holds.md) shows why a retry at another site can't be helped.
 - A write or a `stale=ok` read at a laptop of release 0.1.0 [still makes a session that has seen a receipt wait for the log](../docs/upgrades.md#before-the-level-is-raised). The token that comes back
   is the same as that of a session which has really seen the log up to there, so no replica may ask less of it.
 - A `move` supersedes the whole of an earlier `put_resource` of its session, and so a change of service in it. The put could be applied at the present position, if a move's fence guarded only the position.

@@ -47,8 +47,8 @@ func TestARetryOfAForgottenWriteIsNotExecuted(t *testing.T) {
 	s.write(s, "put", putAt("A", 45, -121))
 	s.write(s, "put-again", putAt("A", 46, -121))
 	view := s.forgetful(40_000).Overlay()
-	takesEffect := func(e state.Effect) bool { return e.Kind != state.PutNotices }
 	for id, r := range map[string]Request{"gone": open("", "A"), "gone:1": open("", "A"), "earlier": open("live", "B"), "put": putAt("A", 45, -121)} {
+		takesEffect := func(e state.Effect) bool { return e.Kind != state.PutNotices || r.Op != Amend }
 		var res state.Result
 		result, _ := s.rules.Decide(view, s.accept(id, r))
 		equal(t, id, []any{res.Decode(result), slices.ContainsFunc(res.Effects, takesEffect), MayRepeatArchived(view, id, res.Cause)}, []any{nil, false, true})
