@@ -6,7 +6,7 @@ and a replay stands aside while the backlog commits. All heavy work has one gear
 **Figure.** In three alternating runs the returning camp was done after 11.8 to 12.2 s with the first rule, and after 12.6 to 13.4 s without it. [docs/performance.md](../docs/performance.md) has the whole as it stands.
 The first version is still quicker, and takes about half the processor time at a returning laptop.
 
-**We would undo** the first rule if applying became so cheap that the camp's own commits no longer mattered. Its price is that about 120,000 of 200,000 results come with the log, and not up to 4 s before it.
+**We would undo** the first rule if applying became so cheap that the camp's own commits no longer mattered. Its price is that 120,000 to 160,000 of 200,000 results come with the log, and not up to 5 s before it.
 
 ## The problem
 
@@ -42,7 +42,7 @@ A returning laptop peaks at over 400 MB, of which 230 are live. The tail's bodie
 | Reserving an overlay's memory before a long replay, and hashing blocks outside the lock | Kept. They were timed only together with the first. Growing slices had been 5% of the profile, and hashing 7% of the lock. |
 | A replay that stands aside while the tail shrinks | Kept. Its first form waited on a clock that a test had frozen, and so hung that test. |
 | One gear, with `GOGC=50` | Kept, and one gear fewer. A laptop in a busy camp had spent a fifth of its time collecting. |
-| No replay for the first receipts, unless a reader needs them | Kept. That replay ended after 7.6 to 10 s, at a different time at each replica, and reads waited up to 1.8 s at p99 for the slowest. |
+| No replay for the first receipts, unless a reader needs them | Kept. That replay ended after 7.6 to 10 s, at a different time at each replica, and reads waited up to 1.8 s at p99 for the slowest. They now wait 0.12 to 0.20 s. The price is that on `geo` only a client that waits for its write hears before the log. Events, changes and other reads show such a backlog's results when it has settled. |
 
 ## Wrong guesses
 

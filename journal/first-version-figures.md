@@ -15,7 +15,7 @@ A camp comes back with 200,000 blind writes, a million commits behind, on a 600 
 With real packets the same return takes 12.1 to 12.6 s on a clean link whose rates the camp has been told, and about 17 s otherwise.
 [Several targets are missed](#every-target), above all a laptop's CPU, memory against history, and how long other camps wait during a return when their machines are full or their links lose packets.
 
-![A camp's return over time](../docs/return.svg)
+![A camp's return over time](first-return.svg)
 
 The plot is of `settle --size small --seed 80 --timeline return.csv` at `19a6b1d`, drawn by `emberlab plot return return.csv`. [benchmarks.md](../docs/benchmarks.md) defines every field. Latencies are in ms.
 Commands begin with `bin/emberlab bench`, after `go build -o bin/ ./cmd/...`. The final product is `1ab1759`. Runs on VMs are of `ae0db0e`, which lacks one fix to how a spare voter dials. Figures that were not measured again are from `19a6b1d`, and say so.
