@@ -5,6 +5,7 @@ Unless the link is thin, a site spreads a backlog over four connections. None of
 
 **Figure.** After a cut so short that the connections survive it, the slowest urgent write on `thin` went from 16 s to 3.5. The first result on that link went from 10.4 s to 6.6.
 At 1% loss with the camp on CUBIC, `settle` went from 33 s to 23.4, where 25 was the aim. On a clean link the bytes cross in 13.6 s instead of 17, but `settle` took 15.8 on a busy machine, which misses the aim of 14.
+On a quiet machine f4b4bf0 took 15.1, 15.3 and 16.3 s, in alternation with 4d399b7 at 20.7 to 21.4. Other changes lie between those two.
 
 **We would undo it** if sockets on all three systems could be told to take little, and the modems in the field proved to queue little.
 
