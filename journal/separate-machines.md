@@ -4,6 +4,7 @@
 
 **Figure.** With 600 replicas the first core settled one returning camp in 21.0 and 23.3 s, and twenty at once in 54.4 s.
 Other camps then waited 9 to 26 s at p99 for a final result, on machines that were full.
+On roomier machines [the second core](#600-replicas-with-the-second-core) took 23 to 26 s where the first took 17 to 18, and 88 s for twenty camps against 43.
 
 **We would undo** it if an emulator came to show slow start, loss and queues as real packets do.
 
@@ -421,3 +422,67 @@ The 400,000 writes were committed within 15 s, and the primary was killed at 22.
 `failover_s` was 0.20 and `quiet_s` 1.0, with no needless election. The median laptop took **0.042 cores** (worst 0.095), 118 MB (worst 126) and 78 MB of disk (worst 87); the primary 0.90 cores.
 The camps' VMs were 23% busy, and 45% at worst, so they were not the limit. **Restarting BBR every 4 s cost nothing that we can see**: those VMs had been 27% busy,
 and an idle link of two camps carried 372 B/s with TCP's acknowledgements, where it had carried 375.
+
+## 600 replicas with the second core
+
+**At this size the second core is slower than the first.** We ran f4b4bf0 and 3a356a2 in turn on the same VMs, each with its own `emberlab`, and told neither any rates.
+Every run is shown, in its order within each table. All had seed 1, finished and passed their checks. We had no time left for 1,008 replicas.
+
+There were 42 VMs: one of 8 cores for the generator, one of 6 for each voter, one of 8 for the busiest camp, two of 8 for the last camp, and one of 4 for each other camp.
+That is roomier than the 23 VMs above, so compare only within this section. Delay, rates and queues were [as before](#the-method) and in force from the start, with all voters 30 ms apart.
+Each of the last camp's VMs had a link, but the second carried at most 0.03 MB in a return. A cut dropped every packet silently.
+
+The links returned within 0.15 s of the start of the clock, and in the mass returns from 0.34 s before it to 0.16 after. The others had then been writing for about 6 s.
+The primary died 1.2 to 1.4 s after the harness asked for that. Processor time and peak memory were read from `/proc` twice a second. "Busy" includes time that a VM's host withheld.
+
+### One camp returns, with both cores
+
+`settle --size full --history 200000`. The aims were 16 s, 2,000 ms at the other camps, half the first core's processor time at an onlooker, and 250 MB.
+
+| commit | `settle_s` | p99 ms: camp final | office final | ack | `first_result_s` | `redo_per_write` | median onlooking laptop: CPU s | median returning laptop: CPU s | its peak MB (worst) |
+|-|-|-|-|-|-|-|-|-|-|
+| f4b4bf0 | **23.5** | **2,297** | 118 | 148 | 3.8 | 10.2 | 2.45 (1.22) | 12.2 | **470** (514) |
+| 3a356a2 | 16.9 | 2,991 | 168 | 45 | | 1.2 | 2.04 (1.24) | 5.9 | 281 (289) |
+| f4b4bf0 | **26.2** | **2,885** | 148 | 188 | 3.8 | 10.6 | 2.62 (1.29) | 14.5 | **447** (474) |
+| 3a356a2 | 17.7 | 3,307 | 252 | 104 | | 1.2 | 2.12 (1.23) | 5.6 | 281 (286) |
+| f4b4bf0 † | **23.2** | **2,252** | 170 | 191 | 3.7 | 10.7 | 2.48 (1.32) | 12.7 | **468** (500) |
+| 3a356a2 | 17.5 | 3,321 | 195 | 28 | | 1.2 | 2.06 (1.25) | 5.4 | 282 (291) |
+
+Processor time is over the return, which is longer for f4b4bf0. The figure in brackets leaves out what the laptop would have used at its rate of the 3 s before, and so estimates the cost of the flood alone.
+The old harness doesn't report `first_result_s`. In the run marked † two laptops were being profiled.
+
+**The flood costs an onlooker as much as it did, and the returning camp over twice as much.** That camp decided `settle_s` at f4b4bf0: `own_results_s` was the same to a tenth of a second.
+In the profile of one of its laptops, taking commits was 42% of 13.2 s, replay 18% and the collector 10%. Its link carried 10.9 to 11.0 MB down, against 10.2.
+The other camps' p99 is a little better, but is taken over a longer time.
+
+The returning camp's VMs were 52 to 74% busy at f4b4bf0, and over 90% for 2.5 to 9.5 s; at 3a356a2 they were 39 to 47% busy. So a laptop with cores of its own would lose less time.
+The median staying camp's VM was 48 to 58% busy and the worst 83%, over 90% for up to 14 s. No voter's passed 45% on average.
+The generator was at most 1.3 ms late at p99, but 46 ms in the second run of 3a356a2.
+
+### Twenty camps return
+
+The same with `--returning 20 --backlog 20000 --kill-primary`. The aims were 30 s, 5,000 ms at the other camps and 250 at the offices.
+
+| commit | `settle_s` | `quiet_s` | p99 ms: camp final | office final | ack | `redo_per_write` | primary killed at | median returning laptop: CPU s; peak MB | MB down, median returning camp |
+|-|-|-|-|-|-|-|-|-|-|
+| f4b4bf0 | **88.1** | 5.9 | **17,069** | **2,286** | 419 | 32.3 | 27 s | 14.2; 202 | 27.8 |
+| 3a356a2 | 43.1 | 2.0 | 13,756 | 667 | 248 | 1.8 | 19 s | 6.9; 133 | 12.6 |
+
+The returning camps' VMs were the limit in both: the median one was over 90% busy for 59 s and for 28.5 s. The voters' were at most 46% busy. The generator was 6 and 47 ms late at p99.
+At f4b4bf0 `first_result_s` was 4.0 and `own_results_s` 32.2, and one read was refused.
+
+**At f4b4bf0 honest peers were taken for liars.** About 26 s in, just before the kill, all 17 replicas of each of 17 camps logged "backing off from a peer", because "it claims a way to the primary, but brings no beacon":
+laptops of their server, and servers of their voter. The two such camps that we looked at had taken 10 MB by then, and went on to take 16 MB more in the next 30 s.
+We guess that a beacon waited behind the catch-up on a starved machine, and that laptops then fetched over the link for themselves. We have not traced it. No other run logged a warning.
+
+### `surge` with both cores
+
+`surge --size full --duration 40s`, with the usual history. The aims were 0.03 cores and 100 MB.
+
+| commit | median laptop: cores (worst) | MB (worst) | p99 ms: camp final / office final / ack | the same in the 10 s after the kill | `failover_s` | the primary's cores |
+|-|-|-|-|-|-|-|
+| f4b4bf0 | **0.050** (0.190) | **128** (157) | 817 / 111 / 25 | 1,831 / 462 / 26 | 0.48 | 0.92 |
+| 3a356a2 | 0.042 (0.111) | 112 (121) | 776 / 95 / 23 | 1,660 / 263 / 20 | 0.24 | 1.04 |
+
+Both committed about 3,030 a second, with no needless election and no refused read. The camps' VMs were 25 and 21% busy, and 54% at worst.
+In the run of f4b4bf0 one voter's host withheld 39% of its time, which may have slowed the offices and the failover.
