@@ -129,7 +129,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []clie
 	own := m.record(w.ID)
 	if m.commit++; own.write != nil {
 		if own.author == by.Name && (own.write == w || reflect.DeepEqual(Asked(own.write), Asked(w))) {
-			m.noteFirstCopy(e)
+			m.NoteFirstCopy(e)
 			return client.Duplicate, nil
 		}
 		return client.Conflict, nil

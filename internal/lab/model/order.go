@@ -89,9 +89,9 @@ func (m *Model) noteLastWord(e *client.Entry, by *client.Author) {
 	}
 }
 
-// noteFirstCopy takes a duplicate. A last word with its id came before all that follows it in its stream,
+// NoteFirstCopy takes a duplicate. A last word with its id came before all that follows it in its stream,
 // unless the id has a counter, which says so itself.
-func (m *Model) noteFirstCopy(e *client.Entry) {
+func (m *Model) NoteFirstCopy(e *client.Entry) {
 	if _, counted := counterOf(e.Write.ID, clientOf(e.Write.ID)); counted {
 		return
 	}
