@@ -167,7 +167,11 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 
 The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These could be mended, and have not been.
 
+- **When twenty camps return at once on full machines, honest servers are taken for liars, and settling took 88 s (P7).** About 26 s in, the replicas of 17 camps backed off from their upstream because it "brings no beacon".
+  The median camp then fetched 28 MB where 13 would have done. Our guess is that the beacon waits behind the commits that its hub has yet to apply. [The run](separate-machines.md#600-replicas-with-the-second-core) was not traced further.
+- **One 30-minute `torture` run took 4 s more than P7 allows** for its backlog: 107.5 s, of which the link needed 91.7. [It](fault-runs.md#the-second-version-checked) is not diagnosed.
 - A change about a booking that a laptop has forgotten lacks its old slots there, and its mark has another version than at a voter. Either mark acknowledges it.
+- On `geo`, with a backlog of 200,000, only a client that waits for its write hears ahead of the log. Events, changes and other reads need a replay of the tail, [which no longer starts in time](end-of-a-return.md). They could be answered from the receipts themselves.
 - When one of two outages of a booking ends, the other is listed again, although it was acknowledged. A mark has one hash for them all, and would have to name each.
 - These two were found by reading, and have no test. A laptop can't tell whose a forgotten booking was, so a dispatcher who amends one may see a tentative `lost` under their own name until the amend commits.
   And the retry of an amend of a forgotten booking may be told only at its commit.

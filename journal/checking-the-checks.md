@@ -226,3 +226,9 @@ Two weaknesses remain. A product that uploads badly while the faults last leaves
 And the 48 bytes fit today's load. If that grows heavier, a run beyond the promise may fail unjustly.
 
 **The model's allowance after a rejected cancel** (above) stands: [changes.md](../docs/changes.md) asks for that listing, and it excuses no silence. It applied after any edit by another, even a rejected one. It now needs an amend that took effect.
+
+## A model that never heard of duplicates
+
+A 30-minute `torture` run at f4b4bf0 called an amend wrongly `booked`. Its session had sent an earlier amend again after it, and the first copy of that had since committed as a duplicate, which [lifts the retry's fence](unanswered-copies.md).
+The model knew that rule, but the history checker never passed it a duplicate. It now does (6386b32). A second person checked the record and the change, and found it as strict for all that the documents promise.
+It newly accepts one history, with ids that have no counter and two retries at three replicas, which is a stated limit. The change has no test of its own.

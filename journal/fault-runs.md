@@ -229,7 +229,7 @@ The whole check then ran once at ae0db0e, with the same seeds and limits, and th
 ## With rules level 2
 
 These runs of `emberlab torture` had the rebuilt core with receipts, changes and holds. Each had a VM of 8 cores for its nine replicas and its clients, which kept that VM about 90% busy.
-**No run of 30 minutes has been clean.** The table has every finished run from 2611c7e on, except four of 6 minutes at that commit, whose findings are in [bugs.md](bugs.md) or were faults of the checker.
+**None of these runs of 30 minutes was clean.** [Later ones](#the-second-version-checked) found out why. The table has every finished run from 2611c7e on, except four of 6 minutes at that commit, whose findings are in [bugs.md](bugs.md) or were faults of the checker.
 
 | commit | length | seeds | result |
 |-|-|-|-|
@@ -255,3 +255,43 @@ The earlier write's stream was missing from the later write in each pair that we
 
 The simulation ran 42,200 seeds at 28f1218: plain, with a thief, with owners, with holds, and with both of those. Two failed, and neither is diagnosed.
 In 443385 (`--owners`) an owner is listed no change for a booking that does not exist. In 425578 (`--thief`) a laptop answers a new write from a view that lacks it; [that is mended](bugs.md).
+
+## The second version, checked
+
+### Why long runs fell behind
+
+The faults of level 2 keep each camp cut off, or on `thin`, for most of a run. So its backlog grows on any machine, and after 30 minutes the link needs more than a minute for it.
+`torture` now waits for replicas that are late, so that it can judge the other promises, and it measures what the link had to carry. [P7's limit](../docs/guarantees.md#limits) was then [put into the check](checking-the-checks.md).
+The voter of 5.5 GB was [a real bug](bugs.md), in the fences.
+
+These runs had a machine of 32 cores, which other work often overloaded. The table has every one of 15 minutes or more that we let finish.
+
+| commit | length, seed | acknowledged; faults | settled in; the link needed | result |
+|-|-|-|-|-|
+| 37e624f | 15 minutes, 1401, without drills | 1.2 million; 512 | 50.5 s; 48.0 | Clean. |
+| c57a169, with the mend of the fences | 30 minutes, 1401 | 2.6 million; 1,033 | 130.6 s; 129.4 | It failed the flat 60 s of that time, and nothing else. |
+| f4b4bf0 | 30 minutes, 1402 | 2.5 million; 1,048 | 107.5 s; 91.7 | **It failed P7,** which allowed 103.7 s. One more alarm was the checker's, which had never told its model of duplicates. With that mended (6386b32) and read by a second person, the same record shows only P7. |
+
+So **no run of 30 minutes has been clean.** We did not run the last again.
+
+### The simulation
+
+At f4b4bf0 it ran 50,400 plain seeds, 50,400 with a thief, and 10,527 with owners, holds or archives. Two failed: 1010465 (P5) and 1540174 (P9). [Both are mended](bugs.md), and the sweep was not repeated.
+One machine's share with archives and a thief was stopped after 527 of its 1,000 seeds, for lack of time. An earlier sweep of 23,589 seeds at bca745c had failed six, of which two were faults of the checks.
+
+### The independent check
+
+[Its two parts](../docs/guarantees.md#the-independent-check) first ran at 37e624f and the commits after it. P1 to P8 held in the recorded histories, also through 13 power cuts, but P9 and covers did not.
+The aimed scripts found 21 faults, far more than random load. [bugs.md](bugs.md) has each. Somebody else repeated both parts at 61c4a82, after the last mend of the product.
+
+| at 61c4a82 | result |
+|-|-|
+| The 13 scripts for the first version's known defects | All pass. |
+| 139 aimed checks | 136 pass. The other three are [known](bugs.md#known-and-not-fixed): a repeated outage, a session at a laptop of 0.1.0, and a mark after an archive. |
+| A recorded history on one machine, first try | No verdict. The recorder fell behind the voters' truncated log, so its reader was replaced, and a second person read that. |
+| The same again: 223,194 requests, 75,455 writes, 92 faults | P1 to P9 held, but the judge raised 23 alarms; see below. Nine covered bookings were lost to their own retry at another site. |
+| The same on 8 VMs: 82,983 writes, and 38 losses of power | P1 to P9 held, and no write was lost. The judge raised 12 alarms, and nine covers were lost in the same way. |
+
+Neither run ended without alarms. Of the 35, 23 were about a retry after `pending`, whose answer the log doesn't record. Twelve were about one retry that left two duplicates, which an answer that is withdrawn does.
+Both are by design, and neither gave a wrong booking or hid a change. But the documents had said otherwise, so we corrected them. The judge still counts them.
+It counts the 18 lost covers apart, as a known miss of the design, and that is a loosening: the rule before was right.
