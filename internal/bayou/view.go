@@ -292,7 +292,7 @@ func (v *View) Rebase() {
 	if v.Long() {
 		v.next = v.log.newReplay()
 		v.next.hasty = v.LacksReceipts()
-		v.next.reserve(v.log.Uncommitted() * 17 / 16)
+		v.next.reserve(v.log.Uncommitted() * 17 / 16) // more writes come while it is built
 	} else {
 		v.showHead()
 	}

@@ -80,10 +80,13 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 			view.Rebase()
 			p.out.Moved = p.out.Moved || !view.Rebasing()
 		}
-	} else if p.restingSince, p.wanted = now, false; view.Rebasing() { // a reader whom the next view fails will ask again
-		p.watch(now, p.db.log.Uncommitted())
 	} else {
-		p.backlog = 0
+		p.restingSince, p.wanted = now, false // a reader whom the next view fails will ask again
+		if view.Rebasing() {
+			p.watch(now, p.db.log.Uncommitted())
+		} else {
+			p.backlog = 0
+		}
 	}
 	if view.Busy() && !p.replaying {
 		// The replay needs the state, so the job only lets other inputs go first.
