@@ -14,7 +14,7 @@ import (
 
 const seedsInFull, seedsWithAThief, seedsWithHolds = 1000, 100, 100
 
-const seedsWithOwners, seedsWithSeasons = 120, 30
+const seedsWithOwners, seedsWithSeasons, seedsOfACombination = 120, 30, 10
 
 var seeds = flag.Int("seeds", 0, "how many seeds TestSeeds runs; by default 1,000, or 25 with -short or -race")
 
@@ -172,6 +172,29 @@ func TestSeedsWithSeasons(t *testing.T) {
 	for _, what := range []string{"starts from a base", "bases in the place of commits", "reads of what may be archived", "thief forges a base"} {
 		if all.Tally[what] == 0 && !light() {
 			t.Errorf("no seed got to: %s", what)
+		}
+	}
+}
+
+// With the tests above, these are all the ways to combine the four options, but for seasons alone.
+func TestSeedsWithOptionsCombined(t *testing.T) {
+	t.Parallel()
+	count, combinations := seedsOfACombination, []Options{
+		{Holds: true, Thief: true, Owners: true, Seasons: true},
+		{Holds: true, Thief: true, Owners: true},
+		{Holds: true, Thief: true, Seasons: true},
+		{Holds: true, Owners: true, Seasons: true},
+		{Thief: true, Owners: true, Seasons: true},
+		{Holds: true, Thief: true},
+		{Thief: true, Owners: true},
+	}
+	if light() {
+		count, combinations = 1, combinations[:1]
+	}
+	for i, opts := range combinations {
+		for _, r := range Sweep(uint64(1+i*count), count, runtime.GOMAXPROCS(0), opts).Failures {
+			t.Errorf("%s\nfor a trace: emberlab sim --holds=%t --thief=%t --owners=%t --seasons=%t --from %d --seeds 1",
+				r.Violation, opts.Holds, opts.Thief, opts.Owners, opts.Seasons, r.Seed)
 		}
 	}
 }
