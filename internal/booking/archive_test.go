@@ -115,3 +115,34 @@ func TestAnAmendOfAForgottenBookingIsTold(t *testing.T) {
 		equal(t, booking, kinds, want)
 	}
 }
+
+// tentatively executes a write in a view, and returns its result.
+func (s telling) tentatively(view *state.Overlay, id string, r Request) *state.Result {
+	w := s.accept(id, r)
+	result, _ := s.rules.Decide(view, w)
+	view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
+	var res state.Result
+	must(s.T, res.Decode(result))
+	return &res
+}
+
+func TestABaseKeepsACancelThatCameAhead(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:2", Request{Op: Cancel, By: ana, Booking: "a:1"})
+	s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:3"})
+	s.write(s, "b:1", Request{Op: Cancel, By: crewNumber(2), Booking: "a:4"})
+	view := s.forgetful(10).Overlay()
+	for id, want := range map[string]state.Cause{"a:1": state.CauseCancelled, "a:3": state.CauseCancelled, "a:4": state.CauseNone} {
+		equal(t, id, s.tentatively(view, id, asking("", "A", "A")).Cause, want)
+		view.Reset()
+	}
+}
+
+func TestABaseKeepsThatAnAmendCameAhead(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:2", asking("a:1", "B", "pending"))
+	view := s.forgetful(10).Overlay()
+	s.tentatively(view, "a:1", asking("", "A", "A"))
+	_, kept := view.Lookup("a:2")
+	equal(t, "changes, and whether the amend is kept", []any{len(anasChanges(view)), kept}, []any{1, true})
+}

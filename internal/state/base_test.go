@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"slices"
 	"testing"
 )
@@ -129,4 +130,29 @@ func TestManyLooseIDsDoNotMakeNewOnesSeemOld(t *testing.T) {
 func TestABaseKeepsTheWritesOfRevocations(t *testing.T) {
 	k, _ := loaded(t, rowsOf(closedSeason(t, New()))).Lookup("w:10")
 	equal(t, "commit", k.Commit, uint64(10))
+}
+
+// A mark may name any id as the write that its owner has learnt of, and so the next of a chain of any length.
+func TestABaseDoesNotFollowAChainOfMarks(t *testing.T) {
+	const links = 100 * NoticesMax
+	defer debug.SetMaxStack(debug.SetMaxStack(1 << 20)) // which a recursion through them would overflow
+	for kind, most := range map[ChangeKind]int{Early: earlyKeptMax + 10, Unchanged: 10} {
+		s := New()
+		commit(t, s, put("T"))
+		commit(t, s, book(slotOf("T", 600)))
+		for n, id := 0, "w:2"; n < links; {
+			e := Effect{Kind: PutNotices}
+			for ; len(e.Notices) < NoticesMax; n++ {
+				next := fmt.Sprint("made-up-", n)
+				e.Notices, id = append(e.Notices, Notice{Booking: id, Kind: kind, Learnt: next, Acknowledged: true}), next
+			}
+			commit(t, s, e)
+		}
+		commit(t, s, Effect{Kind: Archive, Before: 100})
+		if rows := rowsOf(s); len(rows) > most {
+			t.Errorf("the base has %d rows", len(rows))
+		} else if n, _ := loaded(t, rows).Notice("w:2", "ana"); n.Learnt != "made-up-0" {
+			t.Errorf("the notice of the live booking is %+v", n)
+		}
+	}
 }
