@@ -27,10 +27,7 @@ func (g *gate) authorize(c *call, needed trust.Rights) error {
 	}
 	var err error
 	c.bearer = strings.TrimSpace(bearer)
-	if c.caller, err = g.verify(c.bearer); err != nil {
-		return problem(http.StatusUnauthorized, "Authorization", clip(err.Error()), "ask this cluster's administrator for a token")
-	}
-	if err := g.refuseRevoked(c.caller); err != nil {
+	if c.caller, err = g.judge(c.bearer); err != nil {
 		return err
 	}
 	if c.caller.Rights < needed {
@@ -39,7 +36,21 @@ func (g *gate) authorize(c *call, needed trust.Rights) error {
 	return nil
 }
 
-// refuseRevoked is asked before a call, and again by whatever may have waited since.
+// judge says whose a token is, if it is good just now.
+func (g *gate) judge(token string) (trust.Caller, error) {
+	caller, err := g.verify(token)
+	if err != nil {
+		return caller, problem(http.StatusUnauthorized, "Authorization", clip(err.Error()), "ask this cluster's administrator for a token")
+	}
+	return caller, g.refuseRevoked(caller)
+}
+
+// recheck is asked by whatever may have waited, since the token may have expired or been revoked meanwhile.
+func (g *gate) recheck(c *call) error {
+	_, err := g.judge(c.bearer)
+	return err
+}
+
 func (g *gate) refuseRevoked(caller trust.Caller) error {
 	if g.node.Barred().Token(g.identity.Author(caller)) {
 		return problem(http.StatusUnauthorized, "Authorization", "the token has been revoked", "ask this cluster's administrator for another")

@@ -162,8 +162,8 @@ type call struct {
 	caller  trust.Caller
 	session replica.Session
 	stale   bool // the answer does not honour the session
-	// unread is a session token that could not be decoded, at a route that ignores them. It is
-	// handed back as it came.
+	// unread is a session token that could not be decoded, at a route that ignores them, or a
+	// stranger's long one. It is handed back as it came.
 	unread string
 }
 
@@ -177,28 +177,46 @@ func (s *Server) handler(rt route) routeHandler {
 		c := &call{w: w, r: r}
 		var answer any
 		err := s.admit(c, rt)
+		defer s.stopIfPanicking() // only from here on, so that a stranger's headers can stop nothing
 		if err == nil {
 			answer, err = rt.serve(c)
 		}
 		if err == nil && rt.rights != anybody && rt.method == http.MethodGet {
-			err = s.gate.refuseRevoked(c.caller) // what it waited for may have been its own revocation
+			err = s.gate.recheck(c) // what it waited for may have been its own revocation
+		}
+		if s.Node.Panicked() {
+			err = node.ErrStopped
 		}
 		s.respond(c, answer, err)
 	}}
 }
 
-// admit reads what all routes have in common. The session comes first, so that even a
-// refusal hands it back.
+// stopIfPanicking keeps net/http from serving on after a panic, which may have left a lock held.
+func (s *Server) stopIfPanicking() {
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	if cause != http.ErrAbortHandler {
+		s.Node.StopFor(cause)
+	}
+	panic(http.ErrAbortHandler)
+}
+
+// admit reads what all routes have in common. Even a refusal hands the session back.
 func (s *Server) admit(c *call, rt route) error {
 	token := strings.Join(c.r.Header.Values(client.SessionHeader), ",")
-	var garbled error
-	if c.session, garbled = s.tokens.decode(token); garbled != nil && rt.sessionless {
+	var refusal, garbled error
+	if rt.rights != anybody {
+		refusal = s.gate.authorize(c, rt.rights)
+	}
+	if stranger := rt.rights == anybody || refusal != nil; stranger && len(token) > strangerHeaderMax {
+		c.unread = token
+	} else if c.session, garbled = s.tokens.decode(token); garbled != nil && rt.sessionless {
 		c.unread, garbled = token, nil
 	}
-	if rt.rights != anybody {
-		if err := s.gate.authorize(c, rt.rights); err != nil {
-			return err
-		}
+	if refusal != nil {
+		return refusal
 	}
 	if garbled != nil && !rt.writes { // no token stops a booking: it goes on with what could be read
 		return invalid(client.SessionHeader, garbled.Error(), "send the header back exactly as it came, or leave it out to start a new session")

@@ -33,7 +33,7 @@ func (l *lane) takeAll() (jobs []replica.Job) {
 
 // work runs a lane's jobs until the shell ends, which a job that fails brings about.
 func (sh *shell) work(l *lane) {
-	defer sh.stopIfShelfLost()
+	defer sh.stopIfPanicking()
 	for {
 		select {
 		case <-l.added:

@@ -1,0 +1,136 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/origin"
+	"emberline/internal/parcel"
+	"emberline/internal/peer"
+	"emberline/internal/replica"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// hung is long enough for anything that is going to end at all.
+const hung = 30 * time.Second
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func startLaptop(t *testing.T, authority *trust.Authority) *Node {
+	return must(Start(Config{
+		Dir: t.TempDir(), Site: "camp", Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler),
+		Identity: must(authority.Enrol("laptop", "laptop")),
+	}))
+}
+
+func anyCall(ctx context.Context, n *Node) error {
+	return n.whenCaughtUp(ctx, func(*replica.Service) error { return nil })
+}
+
+func TestAPanicStopsTheNode(t *testing.T) {
+	const fault = "a fault in the rules"
+	for place, meet := range map[string]func(*shell){
+		"a call that may wait": func(sh *shell) {
+			_ = sh.whenCaughtUp(t.Context(), func(*replica.Service) error { panic(fault) })
+		},
+		"a call": func(sh *shell) { _ = sh.call(func(*replica.Service) error { panic(fault) }) },
+		"a look": func(sh *shell) { sh.look(func(replica.Reporter) { panic(fault) }) },
+	} {
+		t.Run(place, func(t *testing.T) {
+			n := startLaptop(t, must(trust.NewAuthority()))
+			sh := n.shell.Load()
+			func() {
+				defer func() { _ = recover() }() // as net/http does
+				meet(sh)
+			}()
+			select {
+			case <-n.Done():
+			case <-time.After(hung):
+				t.Fatal("the node has not stopped")
+			}
+			sh.tasks.Wait()
+			defer sh.folder.Close() // as the end of the process would
+			if err := n.Err(); err == nil || !strings.Contains(err.Error(), fault) {
+				t.Errorf("it has stopped with %v", err)
+			}
+			sh.look(func(replica.Reporter) { t.Error("the half-changed replica is still shown") })
+		})
+	}
+}
+
+// A faultyNotary stands for any slip in the code that reads what a peer has sent.
+type faultyNotary struct{ origin.Notary }
+
+func (faultyNotary) Examine(*bayou.Papers) (origin.Mandate, error) { panic("a fault in the checker") }
+
+func TestAPanicInReadingAPeerEndsOnlyItsLinkOrFile(t *testing.T) {
+	authority := must(trust.NewAuthority())
+	n, thief := startLaptop(t, authority), must(authority.Enrol("thief", "laptop"))
+	defer n.Close()
+	sh := n.shell.Load()
+	sh.proofs = faultyNotary{sh.proofs}
+	bad := wire.Signed{Papers: []*bayou.Papers{bayou.NewPapers(7, "papers")}}
+
+	var file bytes.Buffer
+	w := parcel.NewWriter(&file, parcel.Carry, thief)
+	if err := w.Add(wire.NewEncoder().Encode(bad)); err != nil || w.Close() != nil {
+		t.Fatal(err)
+	}
+	if _, err := n.ReadCarried(t.Context(), &file); err == nil || !strings.Contains(err.Error(), "a fault in the checker") {
+		t.Errorf("reading the file gave %v", err)
+	}
+
+	<-sh.loaded
+	conn := must(peer.NewTransport(thief, peer.Options{}).Dial(t.Context(), sh.self.Addr, true))
+	defer conn.Close()
+	conn.SetSilence(hung)
+	for err := conn.Send(conn.Encode([]wire.Message{bad})); err == nil; {
+		_, _, err = conn.Receive()
+	}
+	if err := anyCall(t.Context(), n); err != nil {
+		t.Errorf("a call then gave %v", err)
+	}
+}
+
+// A stalledReader takes nothing until it is let go.
+type stalledReader struct{ reached, letGo func() }
+
+func (r stalledReader) Write([]byte) (int, error) {
+	r.reached()
+	r.letGo()
+	return 0, io.ErrClosedPipe
+}
+
+func TestAStalledDownloadDoesNotKeepTheReplicaFromStartingOver(t *testing.T) {
+	n := startLaptop(t, must(trust.NewAuthority()))
+	defer n.Close()
+	reached, letGo := make(chan struct{}), make(chan struct{})
+	defer close(letGo)
+	sh := n.shell.Load()
+	go sh.writeParcel(stalledReader{sync.OnceFunc(func() { close(reached) }), func() { <-letGo }}, parcel.Backup, func(add func([]byte) error) (err error) {
+		for err == nil {
+			err = add(make([]byte, 1<<16))
+		}
+		return err
+	})
+	<-reached
+	sh.fail(errNewSeason)
+	ctx, cancel := context.WithTimeout(t.Context(), hung)
+	defer cancel()
+	if err := anyCall(ctx, n); err != nil {
+		t.Fatalf("a call gave %v", err)
+	}
+}
