@@ -38,6 +38,8 @@ Each resource lists the holds and service windows that have it. A state without 
 
 ## A free slot may not be free
 
+Since [rules-9](bug-cover-rested-on-another-cover.md), every slot that a waiting write has freed is in doubt. This section tells how it was first built.
+
 A camp amends a booking out of its hold, and books the freed slot. If the amend loses its new slot at the commit, the old booking stays, and the second booking fails.
 So a slot is **in doubt** if an uncovered tentative write has freed it, or was shown it and lacks it. We weighed three ways to know that.
 

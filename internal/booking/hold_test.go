@@ -128,21 +128,46 @@ func TestASitesOwnFallbackStaysOutOfItsHold(t *testing.T) {
 	a.returns("rejected", "booked A")
 }
 
-func TestOnlyASureEditFreesASlotForACover(t *testing.T) {
+func TestNoWaitingEditFreesASlotForACover(t *testing.T) {
 	a := newAbsence(t)
 	a.blind("out", amending("old", wanting("C", 0)), "booked C")
 	a.blind("after", wanting("A", 0), "booked A")
 	a.blind("on the uncovered", amending("after", wanting("A", 500)), "booked A")
 
 	a.blind("made", wanting("B", 0), "booked B, covered")
-	a.blind("within", amending("made", wanting("B", 100)), "booked B, covered")
-	a.blind("next", wanting("B", 0), "booked B, covered")
+	a.blind("within", amending("made", wanting("B", 100)), "booked B")
+	a.blind("next", wanting("B", 0), "booked B")
 	a.blind("cancel", Request{Op: Cancel, By: dispatcher, Booking: "made", IfVersion: "within"}, "applied")
-	a.blind("last", wanting("B", 100), "booked B, covered")
+	a.blind("last", wanting("B", 100), "booked B")
 
 	a.engage(true)
 	a.atOffice("rival", wanting("C", 0), "booked C")
 	a.returns("rejected", "rejected", "rejected", "booked B", "booked B", "booked B", "applied", "booked B")
+}
+
+func TestACoverRestsOnNoOtherCover(t *testing.T) {
+	a := newAbsence(t)
+	a.blind("away", amending("old", wanting("B", 0)), "booked B, covered")
+	a.blind("in its place", wanting("A", 0), "booked A")
+	a.blind("made", wanting("B", 500), "booked B, covered")
+	a.blind("amended", amending("made", wanting("B", 600)), "booked B")
+	a.atOffice("rival", wanting("B", 0), "booked B")
+	a.atOffice("rival:2", wanting("B", 500), "booked B")
+	a.engage(true)
+	a.returns("rejected, gap", "rejected", "rejected, gap", "rejected")
+}
+
+func TestAnEditThatLooksRejectedLeavesItsBookingUncovered(t *testing.T) {
+	a := newAbsence(t)
+	a.atOffice("rival", wanting("C", 0), "booked C")
+	a.view = a.Fork().Overlay()
+	first, second := amending("old", wanting("C", 0)), amending("old", wanting("B", 0))
+	first.IfVersion, second.IfVersion = "old", "old"
+	a.blind("first", first, "rejected")
+	a.blind("second", second, "booked B")
+	a.engage(true)
+	a.atOffice("cancel", Request{Op: Cancel, By: dispatcher, Booking: "rival"}, "applied")
+	a.returns("booked C", "rejected")
 }
 
 func TestABrokenCoverNamesItsCause(t *testing.T) {
@@ -203,16 +228,16 @@ func TestAHoldThatIsKnownOnlyFromAReceiptCoversNothing(t *testing.T) {
 	a.returns("rejected")
 }
 
+// No honest replica would claim these covers.
 func TestABreachBlamesNobodyWithoutProof(t *testing.T) {
 	a := newAbsence(t)
-	a.blind("away", amending("old", wanting("B", 0)), "booked B, covered")
-	a.blind("in its place", wanting("A", 0), "booked A, covered")
-	a.blind("made", wanting("B", 500), "booked B, covered")
-	a.blind("amended", amending("made", wanting("B", 600)), "booked B, covered")
-	a.atOffice("rival", wanting("B", 0), "booked B")
-	a.atOffice("rival:2", wanting("B", 500), "booked B")
+	for i, r := range []Request{wanting("A", 0), amending("never:1", wanting("B", 600))} {
+		slots := []state.Slot{{Resource: r.Needs[0].Resource, Window: r.Needs[0].Window}}
+		r.Site, r.Shown = "camp", Shown{Known: true, Slots: slots, Cover: Cover{"ridge", a.Hold("ridge").Opened}}
+		a.backlog = append(a.backlog, &bayou.Write{Name: bayou.Name{Stream: 7, Seq: uint64(i + 1)}, ID: fmt.Sprint("claim:", i), Body: r.Encode()})
+	}
 	a.engage(true)
-	a.returns("rejected, gap", "rejected, unfounded", "rejected, gap", "rejected, unfounded")
+	a.returns("rejected, unfounded", "rejected, unfounded")
 }
 
 // The copy at the office is final before anybody there knows of the covered one. journal/holds.md says why it must be.

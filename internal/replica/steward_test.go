@@ -40,6 +40,14 @@ func TestARestartOfEveryVoterDoesNotPutAHoldOff(t *testing.T) {
 	g.expectHold(8*time.Second, true, "48 s after the last word")
 }
 
+// A frozen machine hears nobody, so the silence says nothing of the camp.
+func TestAPrimaryThatWakesFromAFreezeListensBeforeItPutsAHoldInForce(t *testing.T) {
+	g := voterThatLostItsCamp(t)
+	g.now += 40 * time.Second
+	g.expectHold(12*time.Second, false, "before a camp that is in reach would have dialed again")
+	g.expectHold(8*time.Second, true, "20 s after waking")
+}
+
 func TestTakingIDsDoesNotPutAHoldOff(t *testing.T) {
 	g := voterThatLostItsCamp(t)
 	var guesses []Submission

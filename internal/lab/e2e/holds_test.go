@@ -108,6 +108,23 @@ func TestHoldComesIntoForceWhileItsSiteIsCutOff(t *testing.T) {
 	office.expect("audit", 0)
 }
 
+// A revoked voter counts until it is removed, but the rules reject its own writes.
+func TestAHoldComesIntoForceUnderARevokedPrimary(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for more than half a minute")
+	}
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
+	l.user("voter-1").expect("hold put ridge camp-1 2040-08-03T00:00+48h T-22 --wait", 0)
+	primary, office := l.primary(), "voter-1"
+	if office == primary {
+		office = "voter-2"
+	}
+	l.submit(l.at(office), client.Write{ID: "admin:1", Revoke: &client.Revoke{Replica: l.keyOf(primary)}})
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.awaitHold(office, true)
+}
+
 // No voter stays up for the 30 s that a hold waits.
 func TestRestartsOfVotersDoNotPutAHoldOff(t *testing.T) {
 	if testing.Short() {
