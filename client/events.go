@@ -72,6 +72,7 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 	return func(yield func(Event, error) bool) {
 		r := get("/v1/events", opts)
 		r.lastEvent = follow.After
+		r.query.Set("ahead", "true")
 		for name, value := range map[string]string{
 			"client": follow.Prefix, "writes": strings.Join(follow.Writes, ","), "bookings": strings.Join(follow.Bookings, ","),
 		} {

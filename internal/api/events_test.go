@@ -5,6 +5,9 @@ import (
 	"context"
 	"iter"
 	"net/http"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,4 +128,33 @@ func TestOpenStreamTellsOfAWriteThatWasMadeElsewhere(t *testing.T) {
 	must(c.start("laptop", "laptop", away).Submit(ctx, book("e41:2", "T-1", 1, 2)))
 	told := next().Result
 	same(t, []any{told.ID, told.Outcome}, []any{"e41:2", client.Rejected})
+}
+
+// Release 0.1.0 promised that an id is a commit number, and its Python client calls int on it.
+func TestAPlainStreamKeepsToTheLog(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	many := slices.Repeat([]client.Write{{Cancel: &client.Cancel{Booking: "nothing"}}}, 5000)
+	last := must(office.SubmitBatch(ctx, many, final))[len(many)-1]
+	camp := c.start("camp", "camp", node.Config{Join: []string{office.peer}})
+	must(office.At(camp.url).Resource(ctx, "T-1", client.Timeout(20*time.Second)))
+	office.stop()
+	must(camp.Submit(ctx, book("e41:1", "T-1", 1, 2)))
+
+	for query, wantPlain := range map[string]bool{"": true, "?ahead=true": false} {
+		req := must(http.NewRequestWithContext(ctx, http.MethodGet, camp.url+"/v1/events"+query, nil))
+		req.Header.Set("Authorization", "Bearer "+camp.token)
+		req.Header.Set("Last-Event-ID", "0")
+		resp := must(http.DefaultClient.Do(req))
+		defer resp.Body.Close()
+		var id string
+		for lines := bufio.NewScanner(resp.Body); lines.Scan() && !strings.Contains(lines.Text(), "e41:1"); {
+			if next, ok := strings.CutPrefix(lines.Text(), "id: "); ok {
+				id = next
+			}
+		}
+		if plain := id == strconv.FormatUint(last.Commit, 10); plain != wantPlain {
+			t.Errorf("with %q the tentative write, which follows commit %d, has the id %q", query, last.Commit, id)
+		}
+	}
 }

@@ -78,7 +78,7 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/events", rights: trust.Crew, serve: s.events.getEvents,
 		name: "follow-events", summary: "Server-sent events, each holding a result, a booking or the counts of changes",
-		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, lastEventParam), media: eventStream, problems: []int{http.StatusGone},
+		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, aheadParam, lastEventParam), media: eventStream, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodPost, path: "/v1/session/reset", rights: trust.Crew, serve: s.reads.resetSession,
 		name: "reset-session", summary: "Give up on the session's writes that this replica lacks",

@@ -170,7 +170,7 @@ export class Client {
 
   /** Yields events until the loop is left or `signal` aborts, and resumes as needed. It throws only if it is refused. */
   async *events({ after, prefix, changes, onInterrupted, ...options }: Follow = {}): AsyncGenerator<Event, void> {
-    const opening = { ...request("/v1/events", { ...options, ...changes, changes: Boolean(changes), client: prefix }), lastEvent: after };
+    const opening = { ...request("/v1/events", { ...options, ...changes, changes: Boolean(changes), client: prefix, ahead: true }), lastEvent: after };
     let shown = "";
     for await (const { id: position = "", event: kind, data = "" } of this.#transport.stream(opening, onInterrupted)) {
       if (kind !== "committed" && kind !== "changed" && kind !== "booking" && kind !== "changes") continue;

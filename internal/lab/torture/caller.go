@@ -172,6 +172,7 @@ func route(op *history.Op, query url.Values) (method, path string, body any) {
 		return http.MethodGet, "/v1/resources/" + key, nil
 	case history.Listen:
 		query.Set("client", op.Key)
+		query.Set("ahead", "true")
 		return http.MethodGet, "/v1/events", nil
 	case history.ReadCalendar:
 		query.Set("from", op.Window.Start.String())

@@ -98,7 +98,7 @@ export async function listen(params, stop, onEvent) {
     const timer = setTimeout(() => silence.abort(), EVENTS_SILENCE_MS);
     return promise.finally(() => clearTimeout(timer));
   };
-  const response = await expect(send('/v1/events', params, { signal: AbortSignal.any([silence.signal, stop]) }));
+  const response = await expect(send('/v1/events', { ...params, ahead: true }, { signal: AbortSignal.any([silence.signal, stop]) }));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = '';
   let shown;

@@ -245,7 +245,7 @@ class Client:
         place of the log. `changes` asks for an event at the start, and whenever the method of that name
         would yield something else for this filter. `on_interrupted` is told why, each time that the stream breaks.
         """
-        query = {"client": prefix, "writes": ",".join(writes), "bookings": ",".join(bookings), **options}
+        query = {"client": prefix, "writes": ",".join(writes), "bookings": ",".join(bookings), "ahead": "true", **options}
         if changes is not None:
             query |= selecting(changes) | {"changes": "true"}
         shown = ""

@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"emberline/client"
+	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
+)
+
+// listenPlainly follows events as a client of release 0.1.0 does, which takes each id for a number.
+func (l *lab) listenPlainly(name, token, query string) func() (id uint64, r client.Result) {
+	ctx, cancel := context.WithTimeout(l.t.Context(), 3*patience)
+	l.t.Cleanup(cancel)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, l.replica(name).URL+"/v1/events?"+query, nil)
+	l.must(err)
+	req.Header.Set("Authorization", "Bearer "+token)
+	req.Header.Set("Last-Event-ID", "0")
+	resp, err := http.DefaultClient.Do(req)
+	l.must(err)
+	lines := bufio.NewScanner(resp.Body)
+	return func() (id uint64, r client.Result) {
+		for lines.Scan() {
+			switch field, value, _ := strings.Cut(lines.Text(), ": "); field {
+			case "id":
+				id, err = strconv.ParseUint(value, 10, 64)
+				l.must(err)
+			case "data":
+				l.must(json.Unmarshal([]byte(value), &r))
+				return id, r
+			}
+		}
+		l.t.Fatalf("the stream has ended: %v", lines.Err())
+		return 0, r
+	}
+}
+
+func TestAPlainStreamGivesNoResultAheadOfTheLog(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.must(l.Cut("camp-1"))
+	e41 := l.issue("e41", trust.Crew)
+	crew := e41.at(campServer)
+	l.submit(crew, bookTender("e41:1"))
+	whole, named := l.listenPlainly(campServer, e41.token, "client=e41:"), l.listenPlainly(campServer, e41.token, "writes=e41:1")
+	l.commitMuch()
+	l.returnOnAThinLink()
+	first := l.final(crew, "e41:1")
+	l.expectFinalBooking(crew, first)
+
+	nextFinal := func(next func() (uint64, client.Result), want client.Result) {
+		t.Helper()
+		id, r := next()
+		for r.State != client.Committed {
+			id, r = next()
+		}
+		if r.ID != want.ID || id != want.Commit {
+			t.Fatalf("event %d gives %+v, where commit %d was due", id, r, want.Commit)
+		}
+	}
+	nextFinal(named, first) // whose id must cover it
+	l.expectAhead(campServer, first)
+	l.setLink("lan")
+	l.submit(crew, cancelOf("e41:2", "e41:1"))
+	nextFinal(whole, first)
+	nextFinal(whole, l.final(crew, "e41:2"))
+}
