@@ -115,7 +115,8 @@ type Move struct {
 
 // Archive closes a season, for good. Bookings that ended by then stay only at the voters.
 type Archive struct {
-	Before time.Time `json:"before" doc:"No slot that starts earlier is granted any more."`
+	Before     time.Time `json:"before" doc:"No slot that starts earlier is granted any more."`
+	SpareHolds bool      `json:"spare_holds,omitzero" doc:"Be rejected if a hold in force reaches into the time to be closed, where a camp may have covered bookings."`
 }
 
 // A Batch is the body of POST /v1/writes/batch.

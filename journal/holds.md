@@ -60,6 +60,8 @@ Now `same_site` needs a booking in the way that came in while the hold was in fo
 
 ## A retry at another site
 
+[Vouchers](bug-cover-lost-to-its-own-retry.md) have since mended this for a client that has had the covered answer. What follows holds for a copy without one.
+
 A request is covered in a cut-off camp, and is also sent to an office. That copy commits first, and the crew's own hold refuses it. We found no sound rule that prevents this,
 because to the primary the copy is exactly an outsider's request, of which no other copy may exist.
 

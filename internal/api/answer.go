@@ -128,7 +128,7 @@ func writeOf(id string, r *booking.Request) *client.Write {
 	case booking.Revoke:
 		w.Revoke = new(revokeOf(r.Revocation, r.Note))
 	case booking.Archive:
-		w.Archive = &client.Archive{Before: r.Before.Time()}
+		w.Archive = &client.Archive{Before: r.Before.Time(), SpareHolds: r.SpareHolds}
 	case booking.Upgrade:
 		w.Upgrade = &client.Upgrade{Level: uint8(r.Level)}
 	case booking.Seen:

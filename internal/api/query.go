@@ -57,6 +57,7 @@ var (
 	afterCommitParam = param{name: "after", schema: huma.Schema{Type: huma.TypeInteger, Format: "int64", Minimum: new(0.0)}, doc: "give a commit number, or 0 for the start"}
 	limitParam       = param{name: "limit", schema: huma.Schema{Type: huma.TypeInteger, Minimum: new(1.0)}, doc: "give a page size from 1 to 10000; the default is 1000"}
 	afterNumberParam = param{name: "after", schema: digits, doc: afterParam.doc}
+	afterRankParam   = param{name: "after", schema: huma.Schema{Type: huma.TypeString, Pattern: `^([0-9]{1,19}-([0-9a-fA-F]{2})*)?$`}, doc: afterParam.doc}
 	clientParam      = param{name: "client", schema: text, doc: "give the start of the ids to follow, or leave it out for all"}
 	writesParam      = param{name: "writes", schema: text, doc: "give the ids of up to 1000 writes to follow, separated by commas"}
 	bookingsParam    = param{name: "bookings", schema: text, doc: "give the ids of up to 1000 bookings to follow, separated by commas"}

@@ -2,8 +2,11 @@ package api
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"emberline/client"
@@ -193,22 +196,39 @@ func (rd *reader) listFree(c *call) (any, error) {
 	metres, p := metresOf(q.number(withinParam))
 	q.fail(p)
 	window := q.window(startParam, endParam)
-	skip, limit := int(q.count(afterNumberParam, 30)), q.limit()
+	after, limit := rankOf(q), q.limit()
 
 	site := rd.node.Site()
 	var page client.NearbyPage
 	err := rd.read(c, func(view state.Reader) {
 		search := state.Query{Kind: kind, Near: &at, WithinM: metres, Window: window}
-		free, more := cut(view.Free(search, available(view, site, tags, window), skip, limit+1), limit)
+		free, more := cut(view.Free(search, available(view, site, tags, window), after, limit+1), limit)
 		page.Resources = make([]client.Nearby, len(free))
 		for i, f := range free {
 			page.Resources[i] = client.Nearby{Listing: listingOf(view, f.Resource), DistanceKM: kilometresOf(f.Metres)}
 		}
 		if more {
-			page.Next = strconv.Itoa(skip + limit)
+			last := free[limit-1].Rank
+			page.Next = fmt.Sprintf("%d-%x", last.Distance, last.ID)
 		}
 	})
 	return &page, err
+}
+
+// rankOf reads where a page of free resources begins. That is after the last one listed, and not after
+// a count, which would skip one if another had been booked meanwhile.
+func rankOf(q *query) state.Rank {
+	text := q.text(afterRankParam)
+	if text == "" {
+		return state.Rank{}
+	}
+	digits, letters, found := strings.Cut(text, "-")
+	distance, badDistance := strconv.ParseUint(digits, 10, 64)
+	id, badID := hex.DecodeString(letters)
+	if !found || badDistance != nil || badID != nil {
+		q.refuse(afterRankParam)
+	}
+	return state.Rank{Distance: state.Distance(distance), ID: string(id)}
 }
 
 func (rd *reader) listLog(c *call) (any, error)     { return rd.logPage(c, true) }

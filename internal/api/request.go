@@ -90,7 +90,7 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 	}
 	if op := w.Archive; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Archive}
+		r = booking.Request{Op: booking.Archive, SpareHolds: op.SpareHolds}
 		r.Before, p = minuteOf("archive.before", op.Before)
 	}
 	if op := w.Upgrade; op != nil {

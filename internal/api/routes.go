@@ -65,7 +65,7 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.reads.listFree,
 		name: "list-available", summary: "Free resources of a kind, nearest first",
-		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, tagsParam, afterNumberParam, limitParam),
+		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, tagsParam, afterRankParam, limitParam),
 		answer: client.NearbyPage{},
 	}, {
 		method: http.MethodGet, path: "/v1/log", rights: trust.Crew, serve: s.reads.listLog,

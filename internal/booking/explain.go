@@ -25,6 +25,13 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		plain.Attributes = ""
 		return strings.TrimSuffix("it was covered, but "+why+"; "+Explain(r, id, req, &plain), "; ")
 	}
+	if req != nil && req.Op == Archive && res.Cause == state.CauseOnHold {
+		name := "a hold"
+		if h := holdInTheWay(r, req.Before); h != nil {
+			name = "the hold " + h.ID
+		}
+		return name + " was in force within that time, so its site may have covered bookings waiting; wait until that site is back, and end the hold if it is still in force"
+	}
 	if req != nil && !req.Op.books() && (res.Cause == state.CauseUnknownResource || res.Cause == state.CauseOnHold) {
 		return explainResource(r, req, res.Cause)
 	}

@@ -15,6 +15,7 @@ const (
 
 	tagWishes = ReplicaTagsFrom // one byte of flags
 	tagShown  = tagWishes + 1   // see appendShown
+	tagSecret = tagWishes + 2   // the bytes
 
 	tagPending = 253 // the byte 1
 )
@@ -28,7 +29,7 @@ const (
 	wishAll    = 1<<iota - 1
 )
 
-var addedTags = [...]uint8{tagNote, tagUntil, tagDivert, tagWishes, tagShown, tagPending}
+var addedTags = [...]uint8{tagNote, tagUntil, tagDivert, tagWishes, tagShown, tagSecret, tagPending}
 
 // appendAttributes appends the added fields of r among its other attributes, in the order of their tags.
 func (r *Request) appendAttributes(b []byte) []byte {
@@ -67,6 +68,8 @@ func (r *Request) appendField(b []byte, tag uint8) []byte {
 		}
 	case tagShown:
 		return r.appendShown(b)
+	case tagSecret:
+		return append(b, r.Secret...)
 	case tagPending:
 		if r.Shown.Pending {
 			return append(b, 1)
@@ -127,6 +130,11 @@ func (r *Request) readField(tag uint8, value string, level release.Level) (known
 		wishes := in.Count(wishAll)
 		if sound = wishes != 0 && in.Done() && (r.Op.books() || wishes == wishUrgent && r.Op.mayBeUrgent()); sound {
 			r.Keep, r.SkipHold, r.Urgent = wishes&wishKeep != 0, wishes&wishSkipHold != 0, wishes&wishUrgent != 0
+		}
+		return true, sound
+	case tagSecret:
+		if sound = r.Op == PutHold && len(value) == holdSecretBytes; sound {
+			r.Secret = value
 		}
 		return true, sound
 	case tagPending:

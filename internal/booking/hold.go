@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -48,8 +49,10 @@ func (putHoldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, 
 		res.Cause = state.CauseTooMany
 	} else if _, res.Cause = obstacleToHold(r, h); res.Cause == state.CauseNone {
 		e := res.Add(state.PutHold)
-		// A site that is away keeps its protection when the terms change.
-		e.Hold, e.Note, e.InForce = h, req.WriteNote, h.Always || old != nil && old.InForce && old.Site == h.Site
+		e.Hold, e.Note, e.InForce, e.Secret = h, req.WriteNote, h.Always, req.Secret
+		if old != nil && old.Site == h.Site { // a site that is away keeps its protection when the terms change
+			e.InForce, e.Secret = e.InForce || old.InForce, cmp.Or(old.Secret, e.Secret)
+		}
 		res.Outcome = state.Applied
 	}
 	return 4 * workPerCheck * len(h.Resources)

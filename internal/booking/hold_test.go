@@ -46,7 +46,9 @@ func newAbsence(t *testing.T) *absence {
 	old := wanting("A", 0)
 	old.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: old.Needs[0].Window}}}
 	a.write(t, "old", old)
-	a.write(t, "hold", holdFor("camp", false, "A", "B"))
+	hold := holdFor("camp", false, "A", "B")
+	hold.Secret = "sixteen of these"
+	a.write(t, "hold", hold)
 	a.view = a.Fork().Overlay()
 	return a
 }
@@ -240,7 +242,7 @@ func TestABreachBlamesNobodyWithoutProof(t *testing.T) {
 	a.returns("rejected, unfounded", "rejected, unfounded")
 }
 
-// The copy at the office is final before anybody there knows of the covered one. journal/holds.md says why it must be.
+// Without a voucher, the copy at the office is final before anybody there knows of the covered one.
 func TestACoverThatIsLostToItsOwnRetrySaysSo(t *testing.T) {
 	for _, shown := range []Shown{{Known: true}, {Pending: true}} {
 		a, r := newAbsence(t), wanting("A", 100)

@@ -269,7 +269,7 @@ func (b *branch) compare(t *testing.T, c *crowd) {
 
 	at, w := c.point(), c.window()
 	var got, want []string
-	for _, r := range s.Free(state.Query{Kind: "tender", Near: &at, WithinM: 3000, Window: w}, nil, 0, 1000) {
+	for _, r := range s.Free(state.Query{Kind: "tender", Near: &at, WithinM: 3000, Window: w}, nil, state.Rank{}, 1000) {
 		got = append(got, r.ID)
 	}
 	for _, r := range m.nearest(Fallback{Kind: "tender", WithinM: 3000}, at) {

@@ -54,6 +54,7 @@ type Request struct {
 	Revocation           state.Revocation // Revoke
 	Level                release.Level    // Upgrade
 	Before               state.Minute     // Archive
+	SpareHolds           bool             // Archive
 	Marks                []state.Mark     // Seen
 	By                   state.Author
 
@@ -64,6 +65,7 @@ type Request struct {
 	SkipHold  bool     // Book, Amend: a site that is cut off is not to try its hold first
 	Urgent    bool     // Book, Amend, Cancel: see AsUrgent
 	Shown     Shown    // Book, Amend: the accepting replica adds it; see Rules.Offer
+	Secret    string   // PutHold: the accepting replica adds it; see Voucher
 
 	// The accepting replica also adds these two; see Accepted. After lists the session's latest
 	// write in each other stream, unless the replica knows that it has committed. A position in the

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
@@ -23,10 +25,12 @@ type offers struct {
 	open  bool // the view has all that comes before the next write
 	spare int  // work
 	reach booking.Reach
+
+	vouchers []booking.Voucher
 }
 
 func (sv *Service) offersFor(s *Session, subs []Submission) offers {
-	return offers{sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs), reach: sv.steward.reach()}
+	return offers{sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs), reach: sv.steward.reach(), vouchers: s.Vouchers}
 }
 
 func (sv *Service) canOffer(s *Session, staleOK bool) bool {
@@ -83,8 +87,16 @@ func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 // accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.
 func (o *offers) accept(name bayou.Name, id, body string, accept func(body string) *bayou.Write) (*bayou.Write, Result) {
 	db := o.sv.db
+	covered := booking.AsCovered(db.log.Tables(), o.vouchers, id, body)
 	if o.open = o.open && o.spare > 0 && (db.view.Complete() || db.view.Look() && db.view.Complete()); !o.open {
-		return accept(booking.AsPending(body, db.level())), Result{}
+		return accept(cmp.Or(covered, booking.AsPending(body, db.level()))), Result{}
+	}
+	if covered != "" { // its crew has had its answer, and this copy must record that one
+		defer db.view.Look()
+		if recorded, answer := o.repeat(id, covered); recorded == covered {
+			return accept(covered), answer
+		}
+		return accept(covered), Result{}
 	}
 	began, view := o.sv.Now(), db.view.Next()
 	if _, taken := view.Lookup(id); taken {

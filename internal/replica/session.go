@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 )
 
 // A Session is what a client has seen and done, which any replica must honour.
@@ -16,6 +17,8 @@ type Session struct {
 	// their laptop may yet turn up, so the session's changes guard against them all the same.
 	GivenUp   []bayou.Name
 	Numbering Numbering
+
+	Vouchers []booking.Voucher // of its latest covered answers, while it has writes that may be waiting
 }
 
 // Early is the results that a client has been given from receipts, ahead of the log. A replica can
@@ -34,7 +37,7 @@ const givenUpMax = 4096
 
 // Clone returns a session that shares no memory with s.
 func (s Session) Clone() Session {
-	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, slices.Clone(s.GivenUp), s.Numbering}
+	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, slices.Clone(s.GivenUp), s.Numbering, slices.Clone(s.Vouchers)}
 }
 
 // Seen returns what the session has seen, without what it has written.
@@ -48,9 +51,29 @@ func (s *Session) Join(others ...Session) {
 		writes, givenUp = append(writes, o.Writes...), append(givenUp, o.GivenUp...)
 		s.saw(o.Commit)
 		s.sawEarly(o.Early)
+		for _, v := range o.Vouchers {
+			s.keep(v)
+		}
 	}
 	s.Writes = joinNames(s.Writes, writes)
 	s.giveUp(givenUp)
+}
+
+// VoucherBytesMax bounds a token too. It is room for about 40 ordinary vouchers, and the oldest are forgotten.
+const VoucherBytesMax = 560
+
+func (s *Session) keep(v booking.Voucher) {
+	if v == "" || len(v) > VoucherBytesMax || slices.Contains(s.Vouchers, v) {
+		return
+	}
+	s.Vouchers = append(slices.Clip(s.Vouchers), v)
+	room := VoucherBytesMax
+	for i, v := range slices.Backward(s.Vouchers) {
+		if room -= len(v); room < 0 {
+			s.Vouchers = s.Vouchers[i+1:]
+			return
+		}
+	}
 }
 
 func (s *Session) giveUp(names []bayou.Name) {

@@ -90,6 +90,11 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 	if err := sv.copyInto(ticket, known, last, &offers, s); err != nil {
 		return nil, err
 	}
+	for i, answer := range ticket.answers {
+		if answer.CoveredBy != "" {
+			s.keep(booking.Vouch(sv.db.log.Tables().Hold(answer.CoveredBy), subs[i].ID, subs[i].Body, answer.Slots, answer.Cause))
+		}
+	}
 	ticket.answeredAt = sv.db.view.Cursor()
 	ticket.needs = s.Clone()
 	sv.flushFor(ticket)
@@ -171,7 +176,7 @@ func (sv *Service) accept(last bayou.Name, subs []Submission, offers *offers, s 
 	}
 	writes, answers := make([]*bayou.Write, len(subs)), make([]Result, len(subs))
 	for i, sub := range subs {
-		body := booking.Accepted(booking.WithHints(sub.Body, level), sv.Self.Site, after)
+		body := booking.Accepted(booking.WithHints(booking.WithSecret(sub.Body, sv.Rand), level), sv.Self.Site, after)
 		last.Seq++
 		writes[i], answers[i] = offers.accept(last, sub.ID, body, func(body string) *bayou.Write {
 			if signer.InRun() {

@@ -62,7 +62,7 @@ func TestFreeIsNearestFirstInACrowd(t *testing.T) {
 		}
 		for range 20 {
 			at, previous, within := near(), 0.0, 0
-			free := s.Free(Query{Kind: "tender", Near: &at, WithinM: 15_000, Window: Window{0, 60}}, nil, 0, len(fleet))
+			free := s.Free(Query{Kind: "tender", Near: &at, WithinM: 15_000, Window: Window{0, 60}}, nil, Rank{}, len(fleet))
 			for _, r := range free {
 				metres := haversine(at, fleet[r.ID])
 				if metres < previous-0.1 {
@@ -77,7 +77,7 @@ func TestFreeIsNearestFirstInACrowd(t *testing.T) {
 			}
 			equal(t, "number in reach", len(free), within)
 			if len(free) > 5 {
-				equal(t, "a page", s.Free(Query{Kind: "tender", Near: &at, WithinM: 15_000, Window: Window{0, 60}}, nil, 2, 3), free[2:5])
+				equal(t, "a page", s.Free(Query{Kind: "tender", Near: &at, WithinM: 15_000, Window: Window{0, 60}}, nil, free[1].Rank, 3), free[2:5])
 			}
 		}
 	}

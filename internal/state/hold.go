@@ -22,6 +22,7 @@ type Hold struct {
 	InForce   bool
 	Version   string // the id of the write that last put or switched it
 	By, Note  string // of the last put
+	Secret    string // known to replicas alone; see booking.Voucher
 	Tentative bool   // that version is
 	Early     bool   // that version is known from a receipt, so what was booked before it may not be
 
@@ -40,7 +41,7 @@ const (
 
 // The effects on holds.
 const (
-	// PutHold adds or replaces a hold, or removes it if it has no resources. It uses Hold, InForce and Note.
+	// PutHold adds or replaces a hold, or removes it if it has no resources. It uses Hold, InForce, Note and Secret.
 	PutHold EffectKind = 9 + iota
 	// SwitchHold puts a hold in force or stands it down. It uses Of and InForce.
 	SwitchHold
@@ -82,7 +83,7 @@ func (v *view) changeHold(c *change, e *Effect) {
 	var h Hold
 	if e.Kind == PutHold {
 		in := ReadRow(string(AppendHoldTerms(nil, e.Hold))) // a copy that keeps no block alive
-		h = Hold{HoldTerms: *in.HoldTerms(), By: strings.Clone(c.By), Note: strings.Clone(e.Note)}
+		h = Hold{HoldTerms: *in.HoldTerms(), By: strings.Clone(c.By), Note: strings.Clone(e.Note), Secret: strings.Clone(e.Secret)}
 	} else {
 		h = *v.holds.get(e.Of)
 	}
@@ -166,7 +167,7 @@ func (t *tape) holds(s *Tables) {
 			h = **row
 		}
 		in := ReadRow(string(appendFlag(AppendHoldTerms(nil, &h.HoldTerms), h.InForce)))
-		for _, text := range [...]*string{&in.rest, &h.Version, &h.By, &h.Note} {
+		for _, text := range [...]*string{&in.rest, &h.Version, &h.By, &h.Note, &h.Secret} {
 			t.text(text)
 		}
 		t.long(&h.Opened)

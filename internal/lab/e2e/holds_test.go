@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 )
 
@@ -19,6 +20,23 @@ func (l *lab) awaitHold(name string, inForce bool) {
 		}
 		return err
 	})
+}
+
+func TestAvailabilitySkipsNoUnitBetweenPages(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	office, start := l.at("voter-1"), time.Date(2040, 8, 3, 14, 0, 0, 0, time.UTC)
+	search := client.Search{Kind: "tender", Near: client.Point{Lat: 44, Lon: -121.3}, WithinKM: 500, Start: start, End: start.Add(time.Hour)}
+	all, err := client.Collect(office.Available(t.Context(), search))
+	l.must(err)
+	listed := 0
+	for unit, err := range office.Available(t.Context(), search, client.PageSize(1)) {
+		l.must(err)
+		l.submit(office, client.Write{Book: &client.Book{Needs: []client.Need{{Resource: unit.ID, Start: search.Start, End: search.End}}}})
+		listed++
+	}
+	if len(all) < 2 || listed != len(all) {
+		t.Errorf("the pages list %d of the %d units that were free", listed, len(all))
+	}
 }
 
 func TestKeepGivesACrewWhatItWasShown(t *testing.T) {
@@ -106,6 +124,92 @@ func TestHoldComesIntoForceWhileItsSiteIsCutOff(t *testing.T) {
 	l.awaitHold("voter-1", false)
 	office.expect("book T-22 2040-08-03T19:00-20:00 --wait", 0, "booked T-22")
 	office.expect("audit", 0)
+}
+
+// cutOffWithAHold returns a cluster whose camp has lost its link, and has T-22 on hold all August.
+func cutOffWithAHold(t *testing.T) *lab {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.user("voter-1").expect("hold put ridge camp-1 2040-08-01T00:00+720h T-22 --always --wait", 0)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	return l
+}
+
+// bookCovered books the nth hour of that hold.
+func (l *lab) bookCovered(c *client.Client, n int) client.Write {
+	l.t.Helper()
+	start := time.Date(2040, 8, 1, n, 0, 0, 0, time.UTC)
+	w := client.Write{ID: fmt.Sprint("e41:", n+1), Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
+	if r := l.submit(c, w); r.CoveredBy != "ridge" {
+		l.t.Fatalf("%s is not covered: %+v", w.ID, r)
+	}
+	return w
+}
+
+// retryAtOffice sends a write again in the session of a crew, and returns its result once the camp is back.
+func (l *lab) retryAtOffice(crew *client.Client, w client.Write) client.Result {
+	office := l.at("voter-1")
+	l.submit(crew.At(l.replica("voter-1").URL), w)
+	l.final(office, w.ID)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	return l.final(office, w.ID)
+}
+
+func TestACoveredBookingOutlivesItsRetryAtAnotherSite(t *testing.T) {
+	l := cutOffWithAHold(t)
+	crew := l.at(campServer)
+	first := l.bookCovered(crew, 0)
+	for n := range 30 {
+		l.bookCovered(crew, n+1)
+	}
+	if r := l.retryAtOffice(crew, first); r.Outcome != client.Booked {
+		t.Errorf("after its retry the covered booking is %+v", r)
+	}
+	l.user("voter-1").expect("audit", 0)
+}
+
+func TestAnOldCoveredBookingOutlivesItsRetryAtAnotherSite(t *testing.T) {
+	l := cutOffWithAHold(t)
+	crew := l.at(campServer)
+	first := l.bookCovered(crew, 0)
+	for n := range 60 {
+		l.bookCovered(crew, n+1)
+	}
+	var symptom error
+	if r := l.retryAtOffice(crew, first); r.Cause == "on_hold" {
+		symptom = fmt.Errorf("its voucher had left the session's token, and it is %s", r.Outcome)
+	}
+	knownbug.Stands(t, "rules-8", symptom)
+}
+
+func TestTheArchiveCommandSparesAHoldThatIsInForce(t *testing.T) {
+	l := cutOffWithAHold(t)
+	w, office := l.bookCovered(l.at(campServer), 0), l.user("voter-1")
+	office.expect("archive --before 2040-08-02 --yes", 3, "nothing has been archived", "ridge")
+	office.expect("archive --before 2040-08-01 --yes", 0)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	if r := l.final(l.at("voter-1"), w.ID); r.Outcome != client.Booked {
+		t.Errorf("the covered booking is %+v", r)
+	}
+	office.expect("hold end ridge --wait", 0)
+	office.expect("archive --before 2040-08-02 --yes", 0)
+	office.expect("audit", 0)
+}
+
+func TestAnArchiveByTheAPISparesAHoldThatIsInForce(t *testing.T) {
+	l := cutOffWithAHold(t)
+	w, office := l.bookCovered(l.at(campServer), 0), l.at("voter-1")
+	l.submit(office, client.Write{ID: "admin:1", Archive: &client.Archive{Before: time.Date(2040, 8, 2, 0, 0, 0, 0, time.UTC)}})
+	l.final(office, "admin:1")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	var symptom error
+	if r := l.final(office, w.ID); r.Breach == client.Archived {
+		symptom = fmt.Errorf("the archive lacked spare_holds, and the covered booking is %s", r.Outcome)
+	}
+	knownbug.Stands(t, "rules-7", symptom)
 }
 
 // A revoked voter counts until it is removed, but the rules reject its own writes.

@@ -28,3 +28,13 @@ func (m *Model) isLate(w *client.Write) bool {
 	}
 	return false
 }
+
+// closesAHold reports whether an archive would close time that is still open in a hold that is in force.
+func (m *Model) closesAHold(before minute) bool {
+	for _, h := range m.holds {
+		if h.inForce && m.open < before && h.overlaps(window{m.open, before}) {
+			return true
+		}
+	}
+	return false
+}

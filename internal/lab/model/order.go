@@ -35,6 +35,8 @@ func (m *Model) objections(e *client.Entry, by *client.Author) (causes []client.
 	object(client.Archived, m.isLate(w))
 	object(client.Superseded, m.superseded(e, by))
 	switch {
+	case w.Archive != nil:
+		object(otherCause, w.Archive.SpareHolds && m.closesAHold(minuteOf(w.Archive.Before)))
 	case w.SwitchHold != nil:
 		object(client.Changed, !m.maySwitch(w.SwitchHold))
 	case w.Book != nil, w.OutOfService != nil:

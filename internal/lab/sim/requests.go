@@ -117,7 +117,7 @@ func (r *requests) repeats(sub replica.Submission, w *bayou.Write) bool {
 // submissionOf returns a write without what the accepting replica added to it.
 func submissionOf(w *bayou.Write) replica.Submission {
 	request := requestOf(w)
-	request.Site, request.After, request.Shown, request.Urgent = "", nil, booking.Shown{}, false
+	request.Site, request.After, request.Shown, request.Urgent, request.Secret = "", nil, booking.Shown{}, false, ""
 	return replica.Submission{ID: w.ID, Body: request.Encode()}
 }
 

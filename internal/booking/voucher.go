@@ -1,0 +1,96 @@
+package booking
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"emberline/internal/state"
+)
+
+// A Voucher is a client's proof that one of its writes was answered as covered. The client may send that write
+// again, to a replica that lacks the covered copy. Without the voucher the new copy would be an outsider
+// to the hold, and if it committed first the crew would lose its slots to its own hold.
+//
+// A voucher is a tag, a code, the hold's Opened and the picks. The tag only saves work, by saying which id the voucher may be for.
+// The code is made with the hold's secret, which every replica has and no crew does, or any crew could enter any hold.
+type Voucher string
+
+const (
+	voucherTagBytes  = 2
+	voucherCodeBytes = 6
+	holdSecretBytes  = 16
+)
+
+// WithSecret returns the body of a put_hold with a new secret in it, and any other body as it is.
+func WithSecret(body string, random *rand.Rand) string {
+	var req Request
+	if OpOf(body) != PutHold || req.Decode(body) != nil || len(req.Hold.Resources) == 0 {
+		return body
+	}
+	req.Secret = string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, random.Uint64()), random.Uint64()))
+	return req.encodeOr(body)
+}
+
+// encodeOr returns the row of r, or the other body if that row is too large.
+func (r *Request) encodeOr(other string) string {
+	if body := r.Encode(); len(body) <= BodyMax || Check(body) == nil {
+		return body
+	}
+	return other
+}
+
+// Vouch returns the voucher for a write that has been answered with these slots, under the cover of h. It is empty if h has no secret.
+func Vouch(h *state.Hold, id, body string, slots []state.Slot, cause state.Cause) Voucher {
+	var req Request
+	if h == nil || h.Secret == "" || req.Decode(body) != nil || !req.CouldFill(slots) {
+		return ""
+	}
+	req.Shown = Shown{Slots: slots, Cause: cause}
+	terms := string(req.appendShown(binary.AppendUvarint(nil, h.Opened)))
+	return Voucher(voucherTag(id) + voucherCode(h, id, body, terms) + terms)
+}
+
+// AsCovered returns a retry's body with the site and the answer of its covered copy, or nothing if no voucher is good for it.
+// A cover rests on no waiting write, so this copy may commit ahead of all the camp's.
+func AsCovered(r state.Reader, vouchers []Voucher, id, body string) string {
+	if len(vouchers) == 0 || !OpOf(body).books() {
+		return ""
+	}
+	tag := voucherTag(id)
+	for _, v := range slices.Backward(vouchers) {
+		var req Request
+		rest, ok := strings.CutPrefix(string(v), tag)
+		if !ok || len(rest) < voucherCodeBytes || req.Decode(body) != nil {
+			continue
+		}
+		code, terms := rest[:voucherCodeBytes], rest[voucherCodeBytes:]
+		in := state.ReadRow(terms)
+		opened := in.Uint64()
+		if req.Shown = (Shown{}); !req.readShown(&in) || len(req.Shown.Slots) == 0 {
+			continue
+		}
+		for _, h := range r.HoldsOn(req.Shown.Slots[0].Resource, req.Shown.Slots[0].Window) {
+			if h.Secret != "" && hmac.Equal([]byte(code), []byte(voucherCode(h, id, body, terms))) {
+				req.Site, req.Shown.Cover = h.Site, Cover{h.ID, opened}
+				return req.encodeOr("")
+			}
+		}
+	}
+	return ""
+}
+
+func voucherTag(id string) string {
+	sum := sha256.Sum256([]byte(id))
+	return string(sum[:voucherTagBytes])
+}
+
+func voucherCode(h *state.Hold, id, body, terms string) string {
+	request := hashOf(body)
+	mac := hmac.New(sha256.New, []byte(h.Secret))
+	mac.Write(state.AppendText(state.AppendText(request[:], id), terms))
+	return string(mac.Sum(nil)[:voucherCodeBytes])
+}
