@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // backlog accepts n writes, and returns them.
@@ -68,4 +69,37 @@ func TestADraftThatTheLogHasOvertakenDoesNotPanic(t *testing.T) {
 	deposed.commit(t, mustPropose(t, successor))
 	deposed.accept("late", getT14, noon)
 	execute(t, draft)
+}
+
+// slipping are rules that give some writes a result which no state can take.
+type slipping struct{ booking.Rules }
+
+func (r *slipping) Decide(reader state.Reader, w *bayou.Write) (string, int) {
+	switch result, work := r.Rules.Decide(reader, w); w.ID {
+	case "garbled":
+		return result[:len(result)-1], work
+	case "unfit":
+		return (&state.Result{Outcome: state.Applied, Effects: []state.Effect{{Kind: state.CloseWindow, Of: "nothing"}}}).Encode(), work
+	default:
+		return result, work
+	}
+}
+
+func TestAResultThatCannotBeAppliedBecomesARejection(t *testing.T) {
+	s := newSite(1, 1)
+	s.Log = bayou.NewLog(new(slipping), 1, nil, func() time.Duration { return 0 })
+	s.view = s.View()
+	ids := []string{"garbled", "unfit", "sound"}
+	for _, id := range ids {
+		s.accept(id, putT14, noon)
+	}
+	s.view.Look()
+	blocks := execute(t, bayou.NewDraft(s.Log, new(slipping), nil))
+	for i, want := range []state.Cause{state.CauseFaulty, state.CauseFaulty, state.CauseNone} {
+		var final state.Result
+		_, tentative := s.view.Execution(i)
+		if e := blocks[0].Entries[i]; final.Decode(e.Result) != nil || final.Cause != want || tentative != e.Result {
+			t.Errorf("%s commits as %q and is shown as %q, want the cause %q", ids[i], e.Result, tentative, want)
+		}
+	}
 }

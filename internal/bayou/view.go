@@ -107,7 +107,7 @@ func (v *View) Extend(w *Write, result string, work int, took time.Duration) (re
 		return redone
 	}
 	work = timed(work, took)
-	r.add(h, result, work)
+	result = r.add(h, result, work)
 	r.seen++
 	v.executed(r, h, result, work)
 	return 0

@@ -70,6 +70,10 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		return "it uses something from a later release, which an administrator had not switched on with `emberline upgrade`"
 	case state.CauseArchived:
 		return "the time before " + r.Season().Before.Time().Format(time.RFC3339) + " has been archived, and nothing changes there any more"
+	case state.CauseTooLarge:
+		return "its result would be too large to store; send it in smaller parts"
+	case state.CauseFaulty:
+		return "a fault in this release kept it from being decided, and it has changed nothing; please report that"
 	case state.CauseMalformed:
 		return "the write is malformed"
 	case state.CauseNoRights:

@@ -145,6 +145,7 @@ func FuzzDecide(f *testing.F) {
 	f.Fuzz(func(t *testing.T, id, body, _ string) {
 		p := &primary{Tables: base.Fork(), commits: base.commits}
 		e, _ := p.decide(&bayou.Write{Name: next(p, 1), ID: id, Body: body})
+		equal(t, "the rules have failed", decoded(t, e.result).Cause == state.CauseFaulty, false)
 		equal(t, "the result contradicts its own body", Contradicts(body, e.result), false)
 		o := p.Overlay()
 		o.Apply(1, e.Seq, id, e.result)

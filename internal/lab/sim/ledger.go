@@ -165,6 +165,9 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	if err := errors.Join(result.Decode(e.result), e.applyTo(l.tables)); err != nil {
 		return err
 	}
+	if result.Cause == state.CauseFaulty {
+		return fmt.Errorf("the rules fail on %s at commit %d", w.ID, c)
+	}
 	e.outcome, e.breach, e.slots, e.sum = result.Outcome, result.Breach(), result.Slots(), l.tables.Sum()
 	l.entries = append(l.entries, e)
 	sent := l.requests.writes[submissionOf(w.Write)]

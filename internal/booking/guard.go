@@ -1,0 +1,58 @@
+package booking
+
+import (
+	"runtime"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// A write that stopped the rules would stop every voter in turn, and again at each start. So one whose
+// result is too large or malformed, or that runs into a slip in the rules, is rejected. That depends
+// on the state and the write alone, like any other result.
+
+// Decide returns the encoded result of a write whose id is new to r. It also returns the work
+// that it really did, in units of about 100 ns, which is counted and never timed.
+func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int) {
+	fault := rs.guard(&result, func() { result, work = rs.judge(r, w, state.CauseNone) })
+	if fault == state.CauseNone {
+		return result, work
+	}
+	if fault == state.CauseFaulty { // nobody knows how far it got
+		work = WorkMax
+	}
+	// An ordinary rejection tells the owner, who may have been shown something else.
+	if rs.guard(&result, func() { result, _ = rs.judge(r, w, fault) }) != state.CauseNone {
+		rs.result = state.Result{Outcome: state.Rejected, Cause: fault, By: nameOf(w.Body)}
+		result = rs.result.Encode()
+	}
+	return result, work
+}
+
+// Repeat returns the result of a write whose id is taken, by the same request or by another.
+func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) (result string) {
+	if rs.guard(&result, func() { result = rs.repeat(r, w, same) }) != state.CauseNone {
+		return new(repeatOf(w, same)).Encode()
+	}
+	return result
+}
+
+// guard calls decide, which sets the result, and returns what is wrong with that. Any panic but a slip in the
+// code goes on, since one such as a failed disk's is no fault of the write.
+func (rs *Rules) guard(result *string, decide func()) (fault state.Cause) {
+	defer func() {
+		switch p := recover(); p.(type) {
+		case nil:
+		case runtime.Error:
+			rs.merge, fault = merge{offer: rs.merge.offer}, state.CauseFaulty
+		default:
+			panic(p)
+		}
+	}()
+	if decide(); len(*result) > state.ResultMax {
+		return state.CauseTooLarge
+	} else if rs.decoded.Decode(*result) != nil {
+		return state.CauseFaulty
+	}
+	return state.CauseNone
+}

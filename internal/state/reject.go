@@ -1,0 +1,29 @@
+package state
+
+// No write may stop whoever decides it: it would stop the next primary too, and each of them at every start.
+// So a result that the state can't take is replaced by one that it always can.
+
+// WithoutEffects returns the result that stands in for a faulty one. It is a rejection, unless the id was taken.
+func WithoutEffects(result string) string {
+	in := ReadRow(result)
+	r := Result{Outcome: Outcome(in.Byte())}
+	in.Byte()
+	in.Byte()
+	if r.By = in.Text(); len(r.By) > ResultMax/2 {
+		r.By = ""
+	}
+	if !r.Outcome.Repeats() {
+		r.Outcome, r.Cause = Rejected, CauseFaulty
+	}
+	return r.Encode()
+}
+
+// ApplyOrReject is Apply for a result that may be faulty. It returns the result that it has carried out.
+func (o *Overlay) ApplyOrReject(stream, seq uint64, id, result string) string {
+	if o.try(stream, seq, id, result) != nil {
+		o.Undo(len(o.steps) - 1)
+		result = WithoutEffects(result)
+		o.Apply(stream, seq, id, result)
+	}
+	return result
+}
