@@ -435,3 +435,95 @@ func TestAFirstCopyLiftsItsRetrysFence(t *testing.T) {
 	equal(t, "version", b.Version, "later")
 	s.expect("")
 }
+
+// The first amend waits in a cut-off camp, where its change was read. The second and the seen commit before it.
+func TestAnOldMarkDoesNotEndTheChangeOfALaterAmend(t *testing.T) {
+	for _, ids := range [][2]string{{"a:2", "a:3"}, {"first", "second"}} {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "A", "A"))
+		s.dispatch("d:1", "", "B")
+		s.dispatch("d:2", "", "C")
+		earlier, later := asking("a:1", "B", "pending"), asking("a:1", "C", "C")
+		old := s.markAfter(ids[0], earlier)
+		later.After = []bayou.Name{{Stream: 2, Seq: 1}}
+		s.write(s, ids[1], later)
+		s.see(old)
+		equal(t, "changes after the mark of "+ids[0], len(anasChanges(s.Tables)), 1)
+		s.commit(s, &bayou.Write{Name: later.After[0], ID: ids[0], Body: earlier.Encode()})
+		equal(t, "changes after "+ids[0], len(anasChanges(s.Tables)), 1)
+		s.see(anasChanges(s.Tables)[0].Mark)
+		s.expect("")
+	}
+}
+
+var nextWeek = state.Window{Start: 10_000, End: 10_060}
+
+// during moves a request, and what it was shown, to another time.
+func during(w state.Window, r Request) Request {
+	if r.Needs[0].Window = w; len(r.Shown.Slots) > 0 {
+		r.Shown.Slots[0].Window = w
+	}
+	return r
+}
+
+func changesFrom(r state.Reader, from state.Minute) []state.Change {
+	return r.Changes(state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: state.Window{Start: from, End: state.MinuteMax}}, from, state.Cursor{}, 10).Changes
+}
+
+// In each story ana may count on next week, while the booking and what the notice takes her to know lie today.
+func TestAChangeLastsWhileItsOwnerMayCountOnASlot(t *testing.T) {
+	for name, story := range map[string]func(s telling){
+		"the retry of an amend was answered rejected": func(s telling) {
+			s.write(s, "a:1", during(nextWeek, asking("", "A", "A")))
+			s.write(s, "a:2", asking("a:1", "B", "B"))
+			s.retry("a:2", asking("a:1", "B", "rejected"))
+		},
+		"a pending book was booked in its retry, and then moved": func(s telling) {
+			s.write(s, "a:1", during(nextWeek, asking("", "A", "pending")))
+			s.retry("a:1", during(nextWeek, asking("", "A", "A")))
+			s.dispatch("d:1", "a:1", "B")
+		},
+		"an amend was booked, and is rejected after a later seen": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "pending"))
+			s.write(s, "b:1", during(nextWeek, Request{Op: Book, By: dispatcher, Needs: []Need{{Resource: "B"}}}))
+			amend := &bayou.Write{Name: bayou.Name{Stream: 2, Seq: 1}, ID: "a:2", Body: new(during(nextWeek, asking("a:1", "B", "B"))).Encode()}
+			s.write(s, "a:3", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}, After: []bayou.Name{amend.Name}})
+			s.commit(s, amend)
+		},
+		"a pending amend may have been booked in a retry that no copy records": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.write(s, "a:2", during(nextWeek, asking("a:1", "X", "pending")))
+		},
+		"so may a fallback of a pending book": func(s telling) {
+			book := asking("", "A", "pending")
+			book.Needs[0].Else = []Fallback{{Shift: 5000, Until: 10_000}}
+			s.write(s, "a:1", book)
+		},
+		"the owner may have waited for a result that another has moved": func(s telling) {
+			s.write(s, "a:1", during(nextWeek, asking("", "A", "rejected")))
+			s.dispatch("d:1", "a:1", "B")
+		},
+		"an amend came ahead of its booking": func(s telling) {
+			s.write(s, "a:2", during(nextWeek, asking("a:1", "B", "pending")))
+			s.write(s, "a:1", asking("", "A", "A"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTelling(t)
+			story(s)
+			for _, r := range []state.Reader{s.Tables, s.forgetful(5000)} {
+				if changes := changesFrom(r, nextWeek.Start); len(changes) != 1 || changes[0].Past {
+					t.Fatalf("with the base %d, the changes of next week are %+v", r.Base(), changes)
+				}
+			}
+			s.see(changesFrom(s.Tables, nextWeek.Start)[0].Mark)
+			equal(t, "changes once it is seen", len(changesFrom(s.Tables, 0)), 0)
+		})
+	}
+}
+
+func TestTheChangeOfAPendingBookPassesWithItsTime(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "pending"))
+	equal(t, "changes", []int{len(changesFrom(s.Tables, theHour.Start)), len(changesFrom(s.Tables, theHour.End))}, []int{1, 0})
+}

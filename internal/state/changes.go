@@ -17,7 +17,7 @@ type Change struct {
 	By           string // who caused it, if that is known
 	OutOfService bool   // a resource that the booking holds is, whatever the Kind
 	Tentative    bool
-	Past         bool // all its slots, old and new, have ended
+	Past         bool // all its slots have ended: the new, the old, and any others that its owner may count on
 	Mark         Mark // has the booking's id, and the slots that it holds
 }
 

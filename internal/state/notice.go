@@ -19,6 +19,9 @@ type Notice struct {
 	Unsure       bool   // nobody can say what the owner knows, so even no difference is a change
 	Acknowledged bool   // the owner's last word was a seen, and not an edit
 	Outages      uint32 // those that the owner has acknowledged; see Mark
+	// Until is only for a notice that is Unsure. The owner may count on other slots than Was, which end by then,
+	// so the change is not past or archived before. The state never lowers it while the notice stays unsure.
+	Until Minute
 
 	// These are only for a book that was rejected, since no booking has them.
 	Crew, Incident string
@@ -108,10 +111,11 @@ const (
 	noticeLabelled // in an effect, the fields of a rejected book follow
 	noticeOutages
 	noticeOfBook // Learnt is Booking, and is left out; so a notice is hardly longer than its mark
+	noticeUntil
 )
 
 func (n *Notice) flags() (flags byte) {
-	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != 0, n.Learnt == n.Booking} {
+	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != 0, n.Learnt == n.Booking, n.Until != 0} {
 		if set {
 			flags |= 1 << i
 		}
@@ -130,6 +134,9 @@ func (n *Notice) append(b []byte) []byte {
 	if n.Outages != 0 {
 		b = binary.AppendUvarint(b, uint64(n.Outages))
 	}
+	if n.Until != 0 {
+		b = binary.AppendUvarint(b, uint64(n.Until))
+	}
 	if n.Labelled() {
 		b = AppendText(AppendText(b, n.Crew), n.Incident)
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(n.Asked.Start)), uint64(n.Asked.End))
@@ -146,6 +153,10 @@ func (in *RowReader) notice(n *Notice) {
 	}
 	if flags&noticeOutages != 0 {
 		n.Outages = in.Uint32()
+	}
+	if flags&noticeUntil != 0 {
+		n.Until = Minute(in.Uint32())
+		in.Require(n.Until <= MinuteMax)
 	}
 	if flags&noticeLabelled != 0 {
 		n.Crew, n.Incident, n.Asked = in.Text(), in.Text(), Window{Minute(in.Uint32()), Minute(in.Uint32())}
@@ -197,6 +208,14 @@ func (in *RowReader) Mark(m *Mark) {
 	outages := in.Uint64()
 	in.Require(outages>>33 == 0)
 	m.Outages, m.Acknowledged, m.Slots = uint32(outages>>1), outages&1 != 0, in.anySlots(m.Slots)
+}
+
+// EndOf returns when the last of some slots ends, or zero if there are none.
+func EndOf(slots []Slot) (end Minute) {
+	for _, s := range slots {
+		end = max(end, s.End)
+	}
+	return end
 }
 
 // SameSlots reports whether two lists hold the same resources at the same times, by whichever choices.

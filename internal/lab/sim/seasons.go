@@ -26,9 +26,13 @@ type season struct {
 	base   *state.Tables
 }
 
-func (w *world) startSeasons() {
+func (w *world) startSeasons(restless bool) {
+	hours := max(hoursContested, w.requests.hours)
+	if restless {
+		hours = hoursOfOwners * 3 / 4
+	}
 	for i := range 1 + w.IntN(3) {
-		before := epoch.Add(time.Duration(1+w.IntN(max(hoursContested, w.requests.hours))) * time.Hour)
+		before := epoch.Add(time.Duration(1+w.IntN(hours)) * time.Hour)
 		w.afterFault(w.between(2*time.Second, w.Stormy), func() {
 			archive := &client.Write{ID: fmt.Sprint("archive:", i+1), Archive: &client.Archive{Before: before}}
 			w.addClient(fmt.Sprint("archivist-", i+1), pick(w.chance, w.honest()...), 2).unsure = []replica.Submission{w.requests.submission(archive)}

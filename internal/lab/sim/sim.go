@@ -33,6 +33,9 @@ type Options struct {
 	Owners bool
 	// Seasons has time archived in the middle of the faults (seasons.go), which also makes another run.
 	Seasons bool
+	// Restless has more owners, who mostly edit their latest bookings, and archives that leave most of their
+	// hours open. It needs Owners.
+	Restless bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -110,7 +113,7 @@ func Run(seed uint64, opts Options) (report Report) {
 	w.build()
 	w.startClients()
 	if opts.Owners {
-		w.startOwners()
+		w.startOwners(opts.Restless)
 	}
 	w.startFaults()
 	if opts.Thief {
@@ -121,7 +124,7 @@ func Run(seed uint64, opts Options) (report Report) {
 	}
 
 	if opts.Seasons {
-		w.startSeasons()
+		w.startSeasons(opts.Restless)
 	}
 	w.runFor(w.Stormy)
 	w.tally["commits under faults"] = len(w.ledger.entries)

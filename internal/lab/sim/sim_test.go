@@ -176,6 +176,20 @@ func TestSeedsWithSeasons(t *testing.T) {
 	}
 }
 
+// Owners who keep editing the same bookings meet the orders of commit, and the archives, that others seldom do.
+func TestSeedsWithRestlessOwners(t *testing.T) {
+	t.Parallel()
+	count := seedsWithSeasons
+	if light() {
+		count = 1
+	}
+	for _, opts := range []Options{{Owners: true, Restless: true, Seasons: true}, {Owners: true, Restless: true, Seasons: true, Holds: true}} {
+		for _, r := range Sweep(1, count, runtime.GOMAXPROCS(0), opts).Failures {
+			t.Errorf("%s\nfor a trace: emberlab sim --owners --restless --seasons --holds=%t --from %d --seeds 1", r.Violation, opts.Holds, r.Seed)
+		}
+	}
+}
+
 // With the tests above, these are all the ways to combine the four options, but for seasons alone.
 func TestSeedsWithOptionsCombined(t *testing.T) {
 	t.Parallel()

@@ -18,6 +18,7 @@ type noticeHead struct {
 	cause                state.Cause
 	unsure, acknowledged bool
 	outages, labelled    bool
+	until                bool
 	slots                uint8
 	choice               uint8 // of the first slot
 	sameResource         bool  // the first slot has the resource that was granted
@@ -48,7 +49,7 @@ func spellNoticeHead(m *model, h noticeHead) noticeHead {
 		booking: small(m, h.booking, refSpelled), learnt: small(m, h.learnt, refSpelled), target: small(m, h.target, idRecent),
 		kind: small(m, h.kind, state.Diverted), cause: small(m, h.cause, math.MaxUint8),
 		unsure: m.flag(colRare, h.unsure), acknowledged: m.flag(colRare, h.acknowledged),
-		outages: m.flag(colRare, h.outages), labelled: m.flag(colRare, h.labelled),
+		outages: m.flag(colRare, h.outages), labelled: m.flag(colRare, h.labelled), until: m.flag(colRare, h.until),
 		slots: small(m, h.slots, state.SlotsMax), choice: small(m, h.choice, state.ChoiceMax),
 		sameResource: m.flag(colRare, h.sameResource), sameWindow: m.flag(colRare, h.sameWindow),
 	}
@@ -71,7 +72,7 @@ func (m *entryModel) onNotices(e *state.Effect, h effectHead, id, earlier string
 func (m *entryModel) parseNotice(n *state.Notice, earlier string) (h noticeHead, target parsedID) {
 	h = noticeHead{
 		booking: refOf(n.Booking, earlier), learnt: refOf(n.Learnt, n.Booking), kind: n.Kind, cause: n.Cause,
-		unsure: n.Unsure, acknowledged: n.Acknowledged, outages: n.Outages != 0, labelled: n.Labelled(), slots: uint8(len(n.Was)),
+		unsure: n.Unsure, acknowledged: n.Acknowledged, outages: n.Outages != 0, labelled: n.Labelled(), until: n.Until != 0, slots: uint8(len(n.Was)),
 	}
 	if h.booking == refSpelled {
 		target = m.parseTarget(n.Booking)
@@ -110,6 +111,9 @@ func (m *entryModel) notice(n *state.Notice, id, earlier string, from *sender) {
 	m.was(n.Was, h, id)
 	if h.outages {
 		n.Outages = uint32(m.bits(uint64(given.Outages), 32))
+	}
+	if h.until {
+		n.Until = state.Minute(m.near(colRare, uint64(m.usualStart), uint64(given.Until)))
 	}
 	if h.labelled {
 		n.Crew, n.Incident = m.repeat(m.crew(from, given.Crew)), m.repeat(m.incident(given.Incident))
