@@ -3,6 +3,7 @@ package bayou
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 )
 
@@ -34,6 +35,19 @@ func (l *Log) Unanswered() int {
 		return l.Uncommitted()
 	}
 	return l.tail.runs(l.Final).writes()
+}
+
+// UnansweredWrites yields those writes, in no order.
+func (l *Log) UnansweredWrites() iter.Seq[*Write] {
+	return func(yield func(*Write) bool) {
+		for _, run := range l.tail.runs(l.Final) {
+			for _, h := range run {
+				if !yield(h.Write) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // TakeReceipts keeps the receipts that are new, and measures them. A voter must have vouched for all.

@@ -115,12 +115,17 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 	return w, rec.Result
 }
 
-// preview returns the result that accept would record for a write, if any.
+// preview returns the tentative result that a write has or would get, if any.
 func (o *offers) preview(sub Submission) (result string) {
 	db := o.sv.db
 	if first, taken := db.view.Tentative().Lookup(sub.ID); !taken {
 		w := &bayou.Write{ID: sub.ID, Body: booking.Accepted(booking.WithHints(sub.Body, db.level()), o.sv.Self.Site, nil)}
-		_, result, _ = db.rules.Offer(db.view.Tentative(), w, o.reach)
+		if o.open {
+			_, result, _ = db.rules.Offer(db.view.Tentative(), w, o.reach)
+		}
+		if result == "" { // it will be shown nothing
+			result, _ = db.rules.Decide(db.view.Tentative(), w)
+		}
 	} else if first.Commit == 0 {
 		_, result = db.view.Execution(first.Depth)
 	}

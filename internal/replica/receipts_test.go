@@ -85,7 +85,7 @@ func TestOnlyASitePutsUrgentWritesFirst(t *testing.T) {
 }
 
 func TestAFloodOfUrgentWritesLeavesRoomForTheBacklog(t *testing.T) {
-	g := newLaptop(t)
+	g := laptopAfter(t)
 	g.write("waiting:1")
 	body := (&booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}}}}).Encode()
 	for i := range 3000 {

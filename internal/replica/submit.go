@@ -81,7 +81,7 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 			}
 		}
 	}
-	if sv.goesAhead(ticket, &offers, &known[0]) {
+	if sv.goesAhead(ticket, &offers, &known[0], s) {
 		last = sv.db.log.Urgent()
 	}
 	if offers.open {
@@ -135,22 +135,29 @@ func (sv *Service) copyInto(ticket *Ticket, known []priorCopy, last bayou.Name, 
 
 // goesAhead decides whether a ticket's one write is accepted as urgent, and if so marks its body. To
 // send a waiting write again as urgent makes a second copy, and the first will commit as its duplicate.
-func (sv *Service) goesAhead(ticket *Ticket, o *offers, prior *priorCopy) bool {
+func (sv *Service) goesAhead(ticket *Ticket, o *offers, prior *priorCopy, s *Session) bool {
 	sub := ticket.subs[0]
 	ahead := prior.tentative != nil && booking.IsUrgent(prior.tentative)
 	if !sub.Urgent || len(ticket.subs) > 1 || sv.isVoter() || ahead || sv.finalOf(sub.ID) != 0 || prior.commit != 0 {
 		return false
 	}
-	waiting := func(id string) bool { return sv.db.log.FindTentative(id) != nil && sv.finalOf(id) == 0 }
-	var view state.Reader
-	var result string
-	if o.open {
-		view, result = sv.db.view.Tentative(), o.preview(sub)
-	} else if waiting(sub.ID) && sv.db.log.Tables().HoldCount() > 0 {
+	backlog := booking.Backlog{
+		Committed: sv.db.log.Tables(), Behind: !o.open || sub.StaleOK && !sv.canOffer(s, false), Writes: sv.db.log.UnansweredWrites(),
+		InSession: func(n bayou.Name) bool {
+			return slices.ContainsFunc(s.Writes, func(last bayou.Name) bool { return last.Stream == n.Stream && last.Seq >= n.Seq })
+		},
+		Waiting: func(id string) bool { return sv.db.log.FindTentative(id) != nil && sv.finalOf(id) == 0 },
+	}
+	if !o.open && backlog.Waiting(sub.ID) && sv.db.log.Tables().HoldCount() > 0 {
 		ticket.queued = booking.CantTellYet // a copy that is shown nothing can't enter a hold, where the first may have its slots
 		return false
 	}
-	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(sv.db.log.Tables(), view, waiting, sv.Self.Site, sub.Body, result); ticket.queued != "" {
+	// A book that can't be answered is judged on the view that is here. An amend or a cancel may name what that lacks.
+	var result string
+	if view := sv.db.view; o.open || booking.OpOf(sub.Body) == booking.Book && sv.start.ready && view.Look() && view.Complete() {
+		backlog.Tentative, result = view.Tentative(), o.preview(sub)
+	}
+	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(&backlog, sv.Self.Site, sub.ID, sub.Body, result); ticket.queued != "" {
 		return false
 	}
 	ticket.subs, *prior = []Submission{sub}, priorCopy{}

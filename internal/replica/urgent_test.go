@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
 )
@@ -127,5 +128,116 @@ func TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer(t *testing.T) {
 	}
 	if why := g.submit(new(Session), sub).Queued(); why != "" || g.db.log.Urgent().Seq != 1 {
 		t.Errorf("a replica that could answer sent no copy: %s", why)
+	}
+}
+
+// A returning is a laptop whose log stands still, and the primary that goes on without it.
+type returning struct {
+	*rig
+	primary *testPrimary
+	missed  []bayou.Block
+}
+
+// newReturning has T-14 committed, and then these writes.
+func newReturning(t *testing.T, committed ...Submission) *returning {
+	g := &returning{rig: newLaptop(t), primary: newTestPrimary()}
+	g.atOffice("T-14", putOfT14)
+	for _, sub := range committed {
+		g.primary.Accept(sub.ID, sub.Body, time.Unix(1e9, 0))
+	}
+	g.catchUp()
+	g.pass(time.Minute, nil)
+	return g
+}
+
+func sending(id string, r booking.Request) Submission { return Submission{ID: id, Body: byAdmin(r)} }
+
+func urgently(id string, r booking.Request) Submission {
+	return Submission{ID: id, Body: byAdmin(r), Urgent: true}
+}
+
+// atOffice commits a write that the laptop doesn't hear of.
+func (g *returning) atOffice(id string, r booking.Request) {
+	g.primary.Accept(id, byAdmin(r), time.Unix(1e9, 0))
+	g.missed = append(g.missed, g.primary.commitAll()...)
+}
+
+// commitAhead commits one of the laptop's writes, and shows the laptop only its receipt.
+func (g *returning) commitAhead(name bayou.Name) {
+	must(g.primary.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.Find(name)}))
+	b := g.primary.commitAll()[0]
+	g.missed = append(g.missed, b)
+	g.say(g.greeted(server), signedReceipts(somePrimary, bayou.Receipt{Commit: b.First, Entry: b.Entries[0]}))
+	g.pass(time.Second, func() { _ = g.read(Session{}, Tentative) })
+}
+
+func (g *returning) catchUp() {
+	for _, b := range append(g.missed, g.primary.commitAll()...) {
+		g.commit(b)
+	}
+	g.missed = nil
+}
+
+func bookingAt(start state.Minute) booking.Request {
+	return booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: start, End: start + 60}}}}
+}
+
+func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
+	old, cancel := sending("old", bookingT14), sending("cancel", cancelOfOld)
+	for name, c := range map[string]struct {
+		committed, own, others []Submission
+		queues                 bool
+	}{
+		"its own cancel":                       {[]Submission{old}, []Submission{cancel}, nil, true},
+		"another's cancel":                     {[]Submission{old}, nil, []Submission{cancel}, true},
+		"a booking that also waits":            {nil, nil, []Submission{old, cancel}, true},
+		"its cancel of what the replica lacks": {nil, []Submission{cancel}, nil, true},
+		"a book of another slot":               {nil, []Submission{sending("other", bookingAt(600))}, nil, false},
+		"a cancel of another slot":             {[]Submission{sending("old", bookingAt(600))}, nil, []Submission{cancel}, false},
+	} {
+		for _, staleOK := range []bool{false, true} {
+			g, s := newReturning(t, c.committed...), new(Session)
+			for _, sub := range c.own {
+				g.submit(s, sub)
+			}
+			for _, sub := range c.others {
+				g.submit(new(Session), sub)
+			}
+			s.saw(900)
+			sub := urgently("new", bookingT14)
+			sub.StaleOK = staleOK
+			if why := g.submit(s, sub).Queued(); (why != "") != c.queues || (g.db.log.Urgent().Seq == 0) != c.queues {
+				t.Errorf("behind %s, with stale=ok %t, the reason to queue is %q", name, staleOK, why)
+			}
+		}
+	}
+}
+
+func TestAnUrgentWriteDoesNotQueueForAWriteThatIsFinal(t *testing.T) {
+	putOfT15, bookingT15 := putOfT14, bookingAt(60)
+	putOfT15.Resource.ID, bookingT15.Needs[0].Resource = "T-15", "T-15"
+	for _, c := range [][2]booking.Request{{cancelOfOld, bookingT14}, {putOfT15, bookingT15}} {
+		g := newReturning(t, sending("old", bookingT14))
+		g.commitAhead(g.submit(new(Session), sending("first", c[0])).copies[0])
+		if why := g.submit(new(Session), urgently("new", c[1])).Queued(); why != "" {
+			t.Errorf("after the receipt of a %s, the reason to queue is %q", c[0].Op, why)
+		}
+	}
+}
+
+func TestAWaitingChangeCanBeSentAgainAsUrgent(t *testing.T) {
+	amend, divert := bookingAt(90), bookingT14
+	amend.Op, amend.Booking, divert.Divert = booking.Amend, "old", []string{"old"}
+	for _, r := range []booking.Request{cancelOfOld, amend, divert} {
+		for _, alone := range []bool{true, false} {
+			g := newReturning(t, sending("old", bookingT14))
+			if !alone {
+				g.submit(new(Session), sending("earlier", amend))
+			}
+			g.submit(new(Session), sending("new", r))
+			if why := g.submit(new(Session), urgently("new", r)).Queued(); (why == "") != alone {
+				t.Errorf("for a %s that is its booking's only change (%t), the reason to queue is %q", r.Op, alone, why)
+			}
+		}
 	}
 }
