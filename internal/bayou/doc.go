@@ -30,4 +30,16 @@ type Rules interface {
 
 	// IsUrgent reports whether a write may pass those that its origin had seen.
 	IsUrgent(w *Write) bool
+
+	// Alters returns the rows that a write may change. If its author's later writes are not to pass it, one stands for that author.
+	Alters(r state.Reader, w *Write, holdsAuthor bool) []Row
+
+	// DependsOn returns the rows whose earlier changes a write must not pass.
+	DependsOn(r state.Reader, w *Write) []Row
+}
+
+// A Row names something that one write can change and another can depend on. Only the rules know its kinds.
+type Row struct {
+	Kind uint8
+	ID   string
 }

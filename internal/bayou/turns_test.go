@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/state"
 )
 
@@ -26,6 +27,9 @@ func (priced) IsUrgent(w *bayou.Write) bool { return strings.HasSuffix(w.Body, "
 func (priced) Repeat(state.Reader, *bayou.Write, bool) string { return noEffect }
 func (priced) Hash(string) bayou.BodyHash                     { return bayou.BodyHash{1} }
 func (priced) Site(body string) string                        { return strings.Fields(body)[0] }
+
+func (priced) Alters(state.Reader, *bayou.Write, bool) []bayou.Row { return nil }
+func (priced) DependsOn(state.Reader, *bayou.Write) []bayou.Row    { return nil }
 
 // A pricedPrimary notes the order in which it commits writes.
 type pricedPrimary struct {
@@ -151,4 +155,100 @@ func TestAnUrgentWriteStaysAheadOfTheBacklogThatItHasPassed(t *testing.T) {
 	if p.commitAll(); p.order[0] != urgent[0] || len(p.order) != 101 {
 		t.Errorf("it has place %d of %d", slices.Index(p.order, urgent[0]), len(p.order))
 	}
+}
+
+// costlyPlans are the real rules, for which a write with the id "plan:N" takes 10 ms.
+type costlyPlans struct{ *booking.Rules }
+
+func (rs costlyPlans) Decide(r state.Reader, w *bayou.Write) (string, int) {
+	result, work := rs.Rules.Decide(r, w)
+	if strings.HasPrefix(w.ID, "plan:") {
+		work = 100_000
+	}
+	return result, work
+}
+
+// newBusyPrimary has a camp whose costly writes make it put off those that follow them.
+func newBusyPrimary(t *testing.T, committed ...booking.Request) *pricedPrimary {
+	p := &pricedPrimary{t: t}
+	p.Log = bayou.NewLog(new(booking.Rules), 1, nil, func() time.Duration { return p.now })
+	p.draft = bayou.NewDraft(p.Log, costlyPlans{new(booking.Rules)}, nil)
+	for _, r := range append([]booking.Request{putT14}, committed...) {
+		p.send(9, "office", r.Op.String(), r)
+	}
+	p.commitAll()
+	for i := range 60 {
+		p.send(2, "camp", fmt.Sprint("plan:", i), booking.Request{Op: booking.Cancel, Booking: "nothing"})
+	}
+	return p
+}
+
+// send adds a write of some site to a stream. Its author is a dispatcher of that site, unless it has one.
+func (p *pricedPrimary) send(s bayou.Stream, site, id string, r booking.Request) {
+	if r.Site = site; r.By.Name == "" || r.By == dispatcher {
+		r.By = state.Author{Name: site + "-desk", Rights: state.Dispatcher}
+	}
+	p.stamp++
+	w := &bayou.Write{Name: bayou.Name{Stream: s, Seq: p.Held(s) + 1}, Stamp: p.stamp, ID: id, Body: r.Encode()}
+	if _, err := p.Receive(bayou.NewPeer(), []*bayou.Write{w}); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+func TestNoWritePassesOneThatItDependsOn(t *testing.T) {
+	type request = booking.Request
+	wanting := func(resource string, divert ...string) request {
+		return request{Op: booking.Book, Needs: []booking.Need{{Resource: resource, Window: getT14.Needs[0].Window}}, Divert: divert}
+	}
+	var (
+		t15      = state.Resource{ID: "T-15", Kind: "tender", InService: true}
+		putT15   = request{Op: booking.Put, Resource: t15}
+		moveT14  = request{Op: booking.Move, Resource: state.Resource{ID: "T-14"}}
+		down     = request{Op: booking.OutOfService, Resource: state.Resource{ID: "T-14"}, Window: state.Window{End: 9000}}
+		held     = request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: down.Window, Always: true}}
+		released = request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far"}}
+		amend    = request{Op: booking.Amend, Booking: "book", Needs: getT14.Needs}
+		cancel   = request{Op: booking.Cancel, Booking: "book"}
+		stranger = request{Op: booking.Cancel, Booking: "book", By: state.Author{Name: "h7", Rights: state.Crew}}
+		book     = []request{getT14}
+	)
+	for name, c := range map[string]struct {
+		committed      []request
+		earlier, later request
+		waits          bool
+	}{
+		"an amend, its booking":             {nil, getT14, request{Op: booking.Amend, Booking: "earlier", Needs: getT14.Needs}, true},
+		"a cancel, the version it asks for": {book, amend, request{Op: booking.Cancel, Booking: "book", IfVersion: "earlier"}, true},
+		"a divert, what it names":           {nil, getT14, wanting("T-14", "earlier"), true},
+		"a book, the cancel that frees it":  {book, cancel, getT14, true},
+		"a book, its resource":              {nil, putT15, wanting("T-15"), true},
+		"a book, an outage":                 {nil, down, getT14, true},
+		"a book, the end of an outage":      {[]request{down}, request{Op: booking.Cancel, Booking: "out_of_service"}, getT14, true},
+		"a book, the end of a hold":         {[]request{held}, released, getT14, true},
+		"a move, its resource":              {nil, putT15, request{Op: booking.Move, Resource: t15}, true},
+		"a book, a move":                    {nil, moveT14, getT14, false},
+		"a book, another resource":          {nil, putT15, getT14, false},
+		"an amend, a stranger's cancel":     {book, stranger, amend, false},
+	} {
+		p := newBusyPrimary(t, c.committed...)
+		p.send(2, "camp", "earlier", c.earlier)
+		p.send(3, "ridge", "later", c.later)
+		p.send(4, "office", "bystander", request{Op: booking.Cancel, Booking: "other"})
+		if p.commitAll(); p.place("later") > p.place("earlier") != c.waits || p.place("bystander") > p.place("plan:59") {
+			t.Errorf("%s: the two have places %d and %d, and a bystander has %d", name, p.place("earlier"), p.place("later"), p.place("bystander"))
+		}
+	}
+}
+
+func TestAWriteThatWaitsForAnotherSiteKeepsItsOwnOrder(t *testing.T) {
+	p, crew := newBusyPrimary(t), state.Author{Name: "e41", Rights: state.Dispatcher}
+	p.send(2, "camp", "book", getT14)
+	p.send(3, "ridge", "amend", booking.Request{Op: booking.Amend, By: crew, Booking: "book", Needs: getT14.Needs})
+	p.send(4, "ridge", "neighbour", booking.Request{Op: booking.Cancel, Booking: "other"})
+	p.send(2, "camp", "cancel", booking.Request{Op: booking.Cancel, Booking: "book"}) // so each site waits for the other
+	p.send(5, "office", "roamer", booking.Request{Op: booking.Cancel, By: crew, Booking: "another"})
+	p.commitAll()
+	p.expectInOrder([]string{"book", "amend", "cancel"})
+	p.expectInOrder([]string{"amend", "neighbour"})
+	p.expectInOrder([]string{"amend", "roamer"})
 }

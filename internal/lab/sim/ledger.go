@@ -107,12 +107,24 @@ func (l *ledger) reorderable(earlier bayou.Name, w *accepted) bool {
 	return l.hasThief && (w.relayed || l.stolen[earlier.Stream] || held.planted || held.Stamp >= max(w.Stamp, wildStamp))
 }
 
-// mayPass reports whether a busy primary may have put a write off for w. Only a site that has
-// sent costly writes waits, and only for another site.
+// mayPass reports whether a busy primary may have put off, for w, a stream's writes up to the named one.
+// A site waits if it has sent costly writes, or depends on one that has. Only another site passes it,
+// and never with a change of the same booking. A write's own author passes it only for the first reason.
 func (l *ledger) mayPass(w *accepted, earlier bayou.Name) bool {
-	site := l.rules.Site(l.writes[earlier].Body)
-	if !l.busySites[site] || site == l.rules.Site(w.Body) {
+	site, later := l.rules.Site(l.writes[earlier].Body), requestOf(w.Write)
+	if len(l.busySites) == 0 || site == l.rules.Site(w.Body) {
 		return false
+	}
+	for ; earlier.Seq > l.committed[earlier.Stream]; earlier.Seq-- {
+		passed := l.writes[earlier]
+		r := requestOf(passed.Write)
+		if r.By.Name != later.By.Name || later.Op == booking.SwitchHold || later.Op == booking.Revoke {
+			continue
+		}
+		sameBooking := later.Booking != "" && l.first[passed.ID] == 0 && (r.Op == booking.Book && passed.ID == later.Booking || r.Booking == later.Booking)
+		if s := l.tables.Standing(later.Booking); !l.busySites[site] || sameBooking && (!s.Active || s.Owner == r.By.Name) {
+			return false
+		}
 	}
 	l.tally["writes that passed a costly site's"]++
 	return true

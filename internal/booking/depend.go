@@ -1,0 +1,149 @@
+package booking
+
+import (
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/release"
+	"emberline/internal/state"
+)
+
+// A busy primary lets one site's writes pass another's. But a write that passes one which it builds on
+// is rejected for good, with no clash. This file says which writes those are. Two books that merely
+// want the same slot don't depend on each other: that is a clash, which either may win.
+
+// The kinds of bayou.Row.
+const (
+	namedRow    = iota // a booking, a service window or a hold, which a divert names alike
+	resourceRow        // whether a resource exists, and may be booked
+	placeRow           // where it is
+	authorRow
+)
+
+type rowList []bayou.Row
+
+func (l *rowList) add(kind uint8, id string) {
+	if id != "" {
+		*l = append(*l, bayou.Row{Kind: kind, ID: id})
+	}
+}
+
+// loadIfAllowed returns a write's request, or nil if it will be rejected whatever comes before it.
+func (rs *Rules) loadIfAllowed(r state.Reader, w *bayou.Write) *Request {
+	req := &rs.request.Request
+	if rs.request.load(w.Body, min(rs.Level(r), release.LevelMax)) != nil {
+		return nil
+	}
+	if least, _ := req.LeastRights(); max(req.By.Rights, state.Crew) < least {
+		return nil
+	}
+	return req
+}
+
+// Alters implements bayou.Rules.
+func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsAuthor bool) []bayou.Row {
+	var rows rowList
+	if holdsAuthor {
+		rows.add(authorRow, nameOf(w.Body))
+	}
+	req := rs.loadIfAllowed(r, w)
+	if req == nil || r.Standing(w.ID).Taken {
+		return rows
+	}
+	switch req.Op {
+	case Book:
+		rows.add(namedRow, w.ID)
+		for _, id := range req.Divert {
+			rows.add(namedRow, id)
+		}
+	case Amend, Cancel:
+		if !notOwner(r.Standing(req.Booking), req) { // or a crew could make everybody wait for its costly writes
+			rows.add(namedRow, req.Booking)
+		}
+	case Put:
+		rows.add(resourceRow, req.Resource.ID)
+	case Move:
+		rows.add(placeRow, req.Resource.ID)
+	case OutOfService:
+		rows.add(namedRow, w.ID)
+		rows.add(resourceRow, req.Resource.ID)
+	case PutHold:
+		rows.add(namedRow, req.Hold.ID)
+		for _, id := range req.Hold.Resources {
+			rows.add(resourceRow, id)
+		}
+	}
+	return rows
+}
+
+// DependsOn implements bayou.Rules. The primary's own switch of a hold waits for nothing, and nor does a revocation.
+func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
+	var rows rowList
+	req := rs.loadIfAllowed(r, w)
+	if req == nil || req.Op == SwitchHold || req.Op == Revoke {
+		return nil
+	}
+	rows.add(authorRow, req.By.Name)
+	switch req.Op {
+	case Book, Amend:
+		for _, id := range req.named() {
+			rows.add(namedRow, id)
+		}
+		for i := range req.Needs {
+			rows.addNeed(r, req, i)
+		}
+	case Cancel:
+		rows.add(namedRow, req.Booking)
+	case Put, Move:
+		rows.add(resourceRow, req.Resource.ID)
+		rows.add(placeRow, req.Resource.ID)
+	case OutOfService:
+		rows.add(resourceRow, req.Resource.ID)
+	case PutHold:
+		rows.add(namedRow, req.Hold.ID)
+		for _, id := range req.Hold.Resources {
+			rows.addResource(r, id, req.Hold.Window)
+		}
+	}
+	return rows
+}
+
+// addNeed adds what decides whether a need gets the slot that it was shown. If it was shown none, any that it names may be the one.
+func (l *rowList) addNeed(r state.Reader, req *Request, i int) {
+	n := &req.Needs[i]
+	searches := slices.ContainsFunc(n.Else, func(f Fallback) bool { return f.Searches() })
+	if l.add(resourceRow, n.Resource); searches {
+		l.add(placeRow, n.Resource)
+	}
+	if i < len(req.Shown.Slots) {
+		if l.addSlot(r, req.Shown.Slots[i]); searches {
+			l.add(placeRow, req.Shown.Slots[i].Resource)
+		}
+		return
+	}
+	for choice := range len(n.Else) + 1 {
+		if slot, ok := n.Slot(Pick{Choice: choice}); ok {
+			l.addSlot(r, slot)
+		}
+	}
+}
+
+// addSlot adds a slot's resource, and whatever is in the slot now. The first few bookings will do, since that bounds the work.
+func (l *rowList) addSlot(r state.Reader, s state.Slot) {
+	l.addResource(r, s.Resource, s.Window)
+	for _, c := range r.Claims(s.Resource, s.Window, DivertMax+1) {
+		l.add(namedRow, c.Booking)
+	}
+	for _, down := range r.ServiceWindows(s.Resource) {
+		if down.Overlaps(s.Window) {
+			l.add(namedRow, down.ID)
+		}
+	}
+}
+
+func (l *rowList) addResource(r state.Reader, id string, w state.Window) {
+	l.add(resourceRow, id)
+	for _, h := range r.HoldsOn(id, w) {
+		l.add(namedRow, h.ID)
+	}
+}
