@@ -63,10 +63,19 @@ func openTab(t *testing.T, browser *rod.Browser, url string) tab {
 	page := browser.MustPage().WithPanic(func(failure any) { t.Fatal(failure) })
 	go page.EachEvent(func(e *proto.RuntimeExceptionThrown) {
 		t.Errorf("the page threw: %s", e.ExceptionDetails.Exception.Description)
+	}, func(e *proto.RuntimeConsoleAPICalled) {
+		if e.Type == proto.RuntimeConsoleAPICalledTypeError {
+			t.Errorf("the page could not draw: %s", e.Args[0].Description)
+		}
 	})()
 	b := tab{t: t, page: page}.on(laptopScreen)
 	page.MustNavigate(url)
 	return b
+}
+
+// openFaultyTab is for a test that makes the page throw.
+func openFaultyTab(t *testing.T, browser *rod.Browser, url string) tab {
+	return tab{t: t, page: browser.MustPage(url).WithPanic(func(failure any) { t.Fatal(failure) })}.on(laptopScreen)
 }
 
 func (b tab) on(s screen) tab {
@@ -87,7 +96,11 @@ func (b tab) fail(format string, args ...any) {
 // sees waits for a visible element whose text matches the pattern.
 func (b tab) sees(selector, pattern string) *rod.Element {
 	b.t.Helper()
-	element, err := b.patient().ElementByJS(rod.Eval(findVisible, selector, pattern))
+	var element *rod.Element
+	err := b.acrossReloads(func(page *rod.Page) (err error) {
+		element, err = page.ElementByJS(rod.Eval(findVisible, selector, pattern))
+		return err
+	})
 	if err != nil {
 		b.fail("no %s matches %q: %v", selector, pattern, err)
 	}
@@ -97,8 +110,21 @@ func (b tab) sees(selector, pattern string) *rod.Element {
 // seesNo waits until no visible element matches.
 func (b tab) seesNo(selector, pattern string) {
 	b.t.Helper()
-	if err := b.patient().Wait(rod.Eval(`(...args) => !(`+findVisible+`)(...args)`, selector, pattern)); err != nil {
+	gone := rod.Eval(`(...args) => !(`+findVisible+`)(...args)`, selector, pattern)
+	if err := b.acrossReloads(func(page *rod.Page) error { return page.Wait(gone) }); err != nil {
 		b.fail("a %s still matches %q: %v", selector, pattern, err)
+	}
+}
+
+var cutShort = regexp.MustCompile(`target navigated|context was destroyed|Cannot find context`)
+
+// acrossReloads goes on with a wait, up to the same deadline, if the page has reloaded itself in the middle of a look.
+func (b tab) acrossReloads(wait func(*rod.Page) error) error {
+	page := b.patient()
+	for {
+		if err := wait(page); err == nil || !cutShort.MatchString(err.Error()) {
+			return err
+		}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -15,12 +17,19 @@ import (
 	"emberline/internal/lab/cluster/clustertest"
 )
 
-var binary func() string
+// binary is today's program, and released that of release 0.1.0.
+var binary, released func() string
 
 func TestMain(m *testing.M) {
 	dir := must(os.MkdirTemp("", "emberline-page-"))
 	defer os.RemoveAll(dir)
 	binary = sync.OnceValue(func() string { return must(clustertest.Build(dir)) })
+	released = sync.OnceValue(func() string {
+		source := must(os.MkdirTemp(dir, ""))
+		check(exec.Command("git", "-C", "../../..", "archive", "-o", filepath.Join(source, "source.tar"), releaseOne).Run())
+		check(exec.Command("tar", "-xf", filepath.Join(source, "source.tar"), "-C", source).Run())
+		return must(clustertest.BuildFrom(source, must(os.MkdirTemp(dir, ""))))
+	})
 	m.Run()
 }
 

@@ -1,5 +1,5 @@
 // The replica's HTTP API, with the bearer token and the session kept in the browser.
-import { settings, token } from './user.js';
+import { commonShelf, knownLevel, settings, token } from './user.js';
 
 const ANSWER_MS = 10_000;
 const EVENTS_SILENCE_MS = 30_000;
@@ -13,15 +13,22 @@ export class Problem extends Error {
     Object.assign(this, { status, field, missing });
   }
 
-  // After any other problem a write may have been stored, and must be sent again.
+  // This speaks for one attempt. After any other problem a write may have been stored, and must be sent again.
   get storedNothing() {
     return (this.status >= 400 && this.status < 500) || this.status === 507;
   }
 }
 
+// The page of release 0.1.0 keeps its session apart, and until level 2 a rollback may bring that page back.
+const tokens = () => [...new Set([...settings.get('session', []), ...commonShelf.get('session', [])])];
+
 // advance replaces some of the session's tokens with one that covers them.
-const advance = (covered, latest) =>
-  settings.set('session', [...new Set([...settings.get('session', []).filter((t) => !covered.includes(t)), latest])]);
+function advance(covered, latest) {
+  const session = [...new Set([...tokens().filter((t) => !covered.includes(t)), latest])];
+  settings.set('session', session);
+  if (knownLevel() < 2) commonShelf.set('session', session);
+  else commonShelf.remove('session');
+}
 
 // While the replica lacks what this browser has seen or written, it either refuses reads, and
 // then `missing` says what it lacks, or gives `stale` answers because the user has allowed them.
@@ -39,7 +46,7 @@ function noteBehind(missing, stale) {
 
 async function send(path, params, options) {
   const query = new URLSearchParams(Object.entries({ ...params, stale: settings.get('staleOK') && 'ok' }).filter(([, value]) => value || value === 0));
-  const sent = settings.get('session', []);
+  const sent = tokens();
   const headers = { Authorization: `Bearer ${token}`, 'Emberline-Session': sent.join(',') };
   const response = await fetch(`${path}?${query}`, { signal: AbortSignal.timeout(ANSWER_MS), ...options, headers }).catch(() => {
     throw new Problem(0);
@@ -70,6 +77,17 @@ async function request(path, params, options) {
 
 export const get = (path, params = {}) => request(path, params);
 export const post = (path, body, params = {}) => request(path, params, { method: 'POST', body: JSON.stringify(body) });
+
+// Release 0.1.0 refuses the field keep. With or without it, a write is the same write.
+export function withoutKeep(write) {
+  const operation = write.book ? 'book' : write.amend && 'amend';
+  return operation ? { ...write, [operation]: { ...write[operation], keep: undefined } } : write;
+}
+
+export const postWrite = (write, params) => post('/v1/writes', write, params).catch((error) => {
+  if (!error.field?.endsWith('.keep')) throw error;
+  return post('/v1/writes', withoutKeep(write), params);
+});
 
 // getAll reads a list to its end.
 export async function getAll(path, field, params) {

@@ -65,28 +65,55 @@ export function report(error) {
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
-// every runs a task again and again. If it fails, the banner already says why.
-export async function every(ms, task) {
-  for (;;) {
-    await task().catch(console.warn);
-    await sleep(ms);
+export const FAULTY = 'This page has met a fault, so what it shows may be old. Reload it.';
+
+const faults = new Map();
+
+// fault says above every view what has stopped working, and why. Without an error it takes that back.
+export function fault(what, error) {
+  if (error && !error.missing) faults.set(what, `${what} The reason: ${String(error.message ?? error).replace(/\.$/, '')}.`); // a machine that is behind has its own notice
+  else faults.delete(what);
+  const texts = [...faults.values()];
+  fill($('#faults'), texts.join(), texts.map((text) => h('p', { class: 'card alarm' }, text)));
+}
+
+// every runs a task again and again. While it fails, the page says so in the given words.
+export async function every(ms, task, what = 'Part of this page has stopped, so what it shows may be old.') {
+  for (let failed = false; ; await sleep(ms)) {
+    try {
+      await task();
+      if (failed) fault(what);
+      failed = false;
+    } catch (error) {
+      fault(what, error);
+      failed = true;
+    }
+  }
+}
+
+function drawingFailure(draw, content) {
+  try {
+    draw(content);
+    return null;
+  } catch (cause) {
+    console.error(cause);
+    return new Error(`This can’t be shown: ${cause.message}`);
   }
 }
 
 // latest returns a function that loads and draws, and reports whether that worked. It drops an
-// answer that a later one overtook.
+// answer that a later one overtook. An answer that can't be drawn is a failure too.
 export function latest(load, draw, fail) {
   let begun = 0;
   let finished = 0;
   return async () => {
     const turn = ++begun;
     const { answer, error } = await load().then((answer) => ({ answer }), (error) => ({ error }));
-    if (turn > finished) {
-      finished = turn;
-      if (error) fail(error);
-      else draw(answer);
-    }
-    return !error;
+    if (turn < finished) return !error;
+    finished = turn;
+    const failure = error ?? drawingFailure(draw, answer);
+    if (failure && drawingFailure(fail, failure)) fault(FAULTY, failure);
+    return !failure;
   };
 }
 

@@ -2,14 +2,16 @@
 import { allowStale, behind, post } from './api.js';
 import { ask } from './dialog.js';
 import { $, busy, button, fill, h, say } from './dom.js';
+import { acknowledge, bookingOf, hasChanged, ledger } from './ledger.js';
 import { abandon, dismiss, entries, submit } from './outbox.js';
+import { ledgerNews } from './story.js';
 import { settings } from './user.js';
 
 // perform submits a write, and says in passing if it was done. Any other answer stays until it is dismissed.
 export async function perform(write, details) {
   say($('#done'), '');
   const result = await submit(write, details);
-  if (!result) say($('#done'), `Not saved yet: ${details.about}. This page will keep trying while it is open.`);
+  if (!result) say($('#done'), `Not saved yet, as far as this page knows: ${details.about}. It may have arrived, so don’t make it again. This page will keep trying while it is open.`);
   else if (result.outcome === 'pending') say($('#done'), `Saved, with no answer yet: ${details.about}.`);
   else if (result.outcome !== 'rejected' && !entries().some((entry) => entry.write.id === result.id && entry.news)) {
     say($('#done'), `Saved${details.urgent ? ' as urgent' : ''}: ${details.about}.`);
@@ -22,14 +24,23 @@ export const clearDone = () => say($('#done'), '');
 
 const notice = (text, ...buttons) => h('div', { class: 'card alarm' }, h('p', {}, text), h('div', { class: 'row' }, buttons));
 
+let changedBefore = 0;
+
 export function drawAnswers() {
   const untold = entries().filter((entry) => entry.news);
-  const ok = (id) => () => {
-    dismiss(id);
+  const covered = new Set(untold.map(({ write }) => bookingOf(write)));
+  const changed = ledger().filter((entry) => hasChanged(entry) && !covered.has(entry.id));
+  if (changed.length > changedBefore) clearDone(); // it may no longer be true
+  changedBefore = changed.length;
+  const cards = [
+    ...untold.map((entry) => [entry.write.id, entry.news, () => dismiss(entry)]),
+    ...changed.map((entry) => [entry.id, ledgerNews(entry), () => acknowledge(entry)]),
+  ];
+  const ok = (done) => () => {
+    done();
     $('[data-view]:not([hidden]) .title').focus();
   };
-  fill($('#answers'), JSON.stringify(untold.map(({ write, news }) => [write.id, news])),
-    untold.map(({ write, news }) => notice(news, button('OK', ok(write.id), { 'data-key': write.id }))));
+  fill($('#answers'), JSON.stringify(cards), cards.map(([key, text, done]) => notice(text, button('OK', ok(done), { 'data-key': key }))));
 }
 
 async function giveUp() {

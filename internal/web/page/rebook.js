@@ -3,6 +3,7 @@ import { find, get } from './api.js';
 import { demanding, lacks } from './capable.js';
 import { fleet } from './fleet.js';
 import { perform } from './notices.js';
+import { replacedMarks } from './outbox.js';
 import { span, thisMinute, unitsOf } from './words.js';
 
 export const REBOOK_KM = 100;
@@ -36,6 +37,7 @@ export async function rebook(change, offer) {
   const needs = slotsToReplace(change).map((slot) => ({ ...slot, resource: offer?.id ?? slot.resource, else: [searchLike(slot.resource)] }));
   const details = { about: `booking ${unitsOf(needs)} for ${span(needs[0])}`, replaces: change.mark };
   const booking = change.kind === 'lost' ? null : await find('bookings', change.booking);
+  if (replacedMarks().has(change.mark)) return null; // by another press meanwhile
   if (!change.now.length) return perform({ book: { needs, keep: true, crew: change.crew, incident: change.incident, note: booking?.note } }, details);
   const essence = (slots) => slots.map(({ resource, start, end }) => [resource, start, end]).join();
   if (essence(booking?.slots ?? []) !== essence(change.now)) throw new Error('That booking has just changed again. Look at it once more.');

@@ -23,6 +23,13 @@ export function showSignIn(problem = '') {
   say($('#refused'), problem);
 }
 
+// showRefused speaks of the writes that wait, since a crew that knew nothing of them would make them again.
+export function showRefused() {
+  const unsent = entries().filter(isUnsent).map(({ about }) => about);
+  const waiting = unsent.length ? ` This browser will send the following when ${user.name} next signs in here, but under no other name: ${unsent.join('; ')}.` : '';
+  showSignIn(`Your token was refused. Ask your camp or your office for a new code.${waiting}`);
+}
+
 const askToReplace = () => ask('Sign in as somebody else?',
   `You are signed in as ${user.name}. This link would sign you out, and what you then book would belong to whoever made it.`, 'Use the link');
 
