@@ -64,6 +64,11 @@ func (b *Barred) Signatures(key state.KeyID) bool {
 	return b.finally(state.Credential{Issuer: key})
 }
 
+// AnySignatures reports whether that is so of any key.
+func (b *Barred) AnySignatures() bool {
+	return slices.ContainsFunc(b.Final(), func(r state.Revoked) bool { return r.Issued })
+}
+
 func (b *Barred) finally(c state.Credential) bool {
 	return b.final.Bars(&state.Author{Via: c}) != state.CauseNone
 }

@@ -183,6 +183,32 @@ func (l *Log) SetAside(n Name) *Write {
 	return nil
 }
 
+// SetAsideBytes estimates the memory that such writes take.
+func (l *Log) SetAsideBytes() (n int) {
+	const perWrite, perStream = 256, 2 << 10 // a proof, and papers
+	for _, s := range l.parked.streams {
+		if s.setAside() {
+			n += perStream
+			for _, w := range s.writes {
+				n += perWrite + len(w.ID) + len(w.Body)
+			}
+		}
+	}
+	return n
+}
+
+// HoldsAny reports whether any write that has not committed, parked or not, is of some sort.
+func (l *Log) HoldsAny(of func(*Write) bool) bool {
+	for _, s := range l.parked.streams {
+		if slices.ContainsFunc(s.writes, of) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(l.uncommitted(), func(run []*held) bool {
+		return slices.ContainsFunc(run, func(h *held) bool { return of(h.Write) })
+	})
+}
+
 // DropSetAside forgets the streams that have only writes which are set aside, unless keep asks for
 // the first of those. It returns where the dropped streams ended.
 func (l *Log) DropSetAside(keep func(*Write) bool) Vector {

@@ -32,6 +32,8 @@ type Notary interface {
 	Sign(chain bayou.Digest) bayou.Signature
 	// Examine checks papers, and says what they show.
 	Examine(*bayou.Papers) (Mandate, error)
+	// Voucher returns the key in sound papers, if they are a voter's. That is cheap if they are not.
+	Voucher(*bayou.Papers) (state.KeyID, bool)
 }
 
 // Own is a replica's stream, with the nonce that gives it.

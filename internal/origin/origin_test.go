@@ -224,20 +224,40 @@ func TestTwoVersionsOfAStreamStillReachAVoter(t *testing.T) {
 	expect(t, "at the voter", connect(relay, enrol("voter", wire.Voter)).send(held), first, second[2:])
 }
 
-func TestOnlyItsOwnServerIsBelievedAndOnlyByALaptop(t *testing.T) {
+func TestNobodyIsBelievedAboutASignature(t *testing.T) {
 	ws := enrol("victim", wire.Laptop).submit(token("e41", trust.Crew), 1, 1)
 	ws[0].ID = "forged:1"
 	for _, c := range []struct {
 		from, to wire.Role
 		site     string
-		taken    int
 	}{
-		{wire.Camp, wire.Laptop, "here", 1}, {wire.Camp, wire.Laptop, "afar", 0}, {wire.Laptop, wire.Laptop, "here", 0},
-		{wire.Camp, wire.Camp, "here", 0}, {wire.Camp, wire.Voter, "here", 0},
+		{wire.Camp, wire.Laptop, "here"}, {wire.Camp, wire.Laptop, "afar"}, {wire.Laptop, wire.Laptop, "here"},
+		{wire.Camp, wire.Camp, "here"}, {wire.Camp, wire.Voter, "here"}, {wire.Voter, wire.Camp, "afar"},
 	} {
 		from, to := enrol("from", c.from), enrol("to", c.to)
 		from.Site, to.Site = c.site, "here"
-		expect(t, fmt.Sprint(c), connect(from, to).send(ws), ws[:c.taken])
+		l := connect(from, to)
+		l.Sender = origin.NewSender(from.keys, wire.Laptop, to.Role) // or a voter would sign for it
+		expect(t, fmt.Sprint(c), l.send(ws), nil)
+	}
+}
+
+// An honest relay may have come by them, and its own writes wait behind.
+func TestLinkOutlastsAnyNumberOfStreamsThatFail(t *testing.T) {
+	from := standIn("laptop", wire.Laptop)
+	l := connect(from, standIn("voter", wire.Voter))
+	const messages, streams = 6, 2048
+	for message := range messages {
+		var ws []*bayou.Write
+		for i := range streams {
+			forged := standIn(fmt.Sprint(message, "-", i), wire.Laptop).submitAs("e41", 1, 1)[0]
+			forged.ID, ws = "forged:1", append(ws, forged)
+		}
+		expect(t, "forged writes", l.send(ws), nil)
+	}
+	own := standIn("other", wire.Laptop).submitAs("e41", 1, 2)
+	if expect(t, "an honest write", l.send(own), own); l.Refused() != messages*streams {
+		t.Errorf("%d streams are counted as refused", l.Refused())
 	}
 }
 

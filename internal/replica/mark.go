@@ -87,6 +87,13 @@ func (k *markKeeper) added(name bayou.Name, at store.Mark) {
 	k.unsynced = append(k.unsynced, unsyncedWrite{name, at})
 }
 
+// dropped notes that the folder is no longer to hold some streams' writes.
+func (k *markKeeper) dropped(upTo bayou.Vector) {
+	if w := k.folder.Write; w.Seq <= upTo[w.Stream] {
+		k.folder.Write = bayou.Name{}
+	}
+}
+
 func (k *markKeeper) tailSynced(upTo store.Mark) {
 	for ; len(k.unsynced) > 0 && k.unsynced[0].at <= upTo; k.unsynced = k.unsynced[1:] {
 		k.folder.Write = k.unsynced[0].name

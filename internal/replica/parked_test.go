@@ -2,11 +2,15 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -156,5 +160,43 @@ func TestAVoterKeepsNothingOfWritesThatFollowNothing(t *testing.T) {
 	}
 	if g.restart(); !g.db.log.Lacks(w.Name) || g.db.isOld() {
 		t.Error("the write is still on disk, or the folder seems old without it")
+	}
+}
+
+func TestARevokedThiefsParkedWritesAreDropped(t *testing.T) {
+	log, g := newTestPrimary(), newLaptop(t)
+	revoke := booking.Request{Op: booking.Revoke, By: state.Author{Name: "ada", Rights: state.Admin}, Revocation: state.Revocation{Replica: keyOf(thief.Name)}}
+	log.Accept("ada:1", revoke.Encode(), time.Unix(1e9, 0))
+	link, honest := g.greeted(thief), honestWrite(7, 2)
+	g.say(link, wire.Writes{honest})
+	var last bayou.Name
+	for seq := range uint64(40) { // more pieces than are deleted one by one, up to the end of the numbers
+		last = bayou.Name{Stream: 100, Seq: math.MaxUint64 - 78 + 2*seq}
+		g.say(link, wire.Writes{{Name: last, ID: "parked:1", Body: cancelVia(thief.Name)}})
+		must(g.Tail.Flush())
+	}
+	voter := g.say(g.inTouch(), wire.Commits{Block: log.commitAll()[0]})
+	if g.passWithBeacons(2*setAsideWithin, voter, 1); !g.report().Bogus(last) {
+		t.Error("retire would wait for them")
+	}
+	if g.restart(); !g.db.log.Lacks(last) || g.db.isOld() {
+		t.Error("they are still here after a restart, or the folder seems old without them")
+	}
+	if g.db.log.Lacks(honest.Name) {
+		t.Error("another replica's write has gone with them")
+	}
+}
+
+func TestWritesThatAreSetAsideHaveACeiling(t *testing.T) {
+	g := newLaptop(t)
+	large := booking.Request{Op: booking.Cancel, Booking: "e41:1", WriteNote: strings.Repeat("x", 4000)}
+	flood, body := make(wire.Writes, 5000), large.Encode()
+	for i := range flood {
+		flood[i] = &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(100 + i%10), Seq: uint64(9 + i)}, ID: "parked:1", Body: body}
+	}
+	g.say(g.greeted(thief), flood)
+	g.passWithBeacons(setAsideWithin, g.inTouch(), 0)
+	if g.restart(); !g.db.log.Lacks(flood[0].Name) || g.db.isOld() {
+		t.Error("20 MB of them are still here after a restart, or the folder seems old without them")
 	}
 }

@@ -176,7 +176,7 @@ func (r Reporter) Roster() commit.Roster { return r.members.roster }
 func (r Reporter) Bogus(n bayou.Name) bool {
 	w, parent := r.db.log.SetAside(n), r.router.Parent()
 	sure := !r.router.Lost() && r.db.head() >= r.horizon() && (r.voter.seated() || !parent.IsLaptop())
-	dropped := r.isVoter() && r.db.log.Lacks(n)
+	dropped := r.db.log.Lacks(n)
 	return sure && (dropped || w != nil && !r.db.acceptedHere(w))
 }
 

@@ -97,7 +97,8 @@ type Output struct {
 	Barred *auth.Barred // whom to shut out, if that has changed
 	Mark   *FolderMark  // to keep outside the data folder, for the next start; nothing waits for that
 
-	// StartAgain asks the shell to stop the replica and make a new one on the same folder, which will forget a season.
+	// StartAgain asks the shell to stop the replica and make a new one on the same folder, which will forget a season,
+	// or the writes that a stolen voter has signed.
 	StartAgain bool
 
 	Loaded bool // the history has been read, and peers may be let in

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/origin/origintest"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -73,5 +74,52 @@ func TestLaptopCannotPassOnSealsThatAVoterMadeAfterItsRevocation(t *testing.T) {
 	}
 	if err := g.deliver(l, sealed("forged:1", cancel)); !errors.Is(err, auth.ErrForged) || g.db.head() != 2 || g.db.alarm != "" {
 		t.Errorf("got %v at commit %d, with the alarm %q", err, g.db.head(), g.db.alarm)
+	}
+}
+
+// A stolen voter's key has signed a revocation, in a stream in which this laptop had acknowledged a write.
+func TestAReplicaDropsWhatARevokedVoterHasSignedAndNothingElse(t *testing.T) {
+	g, log := newLaptop(t), newTestPrimary()
+	g.write("own:1")
+	own := g.db.log.Own()
+	g.restart()
+	revoke := func(name string) string {
+		return byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: keyOf(name), Issued: true}})
+	}
+	vouched := func(voter string, name bayou.Name, body string) *bayou.Write {
+		papers := origintest.Notary{Name: voter, Voter: true}.Vouch(name.Stream)
+		return &bayou.Write{Name: name, Stamp: 1 << 61, ID: voter + ":1", Body: body, Proof: &bayou.Proof{Papers: papers, Signature: bayou.Signature{1}}}
+	}
+	honest, forged := vouched("honest", bayou.Name{Stream: 7, Seq: 1}, cancelBody), vouched("stolen", bayou.Name{Stream: own.Stream, Seq: 2}, revoke(neighbour.Name))
+	startAgain := false
+	g.observe = func(out Output) {
+		if startAgain = startAgain || out.StartAgain; out.Mark != nil {
+			g.cfg.Mark = *out.Mark
+		}
+	}
+	link := g.say(g.greeted(server), wire.Writes{honest, forged})
+	if g.run(); startAgain || g.connect(neighbour, nil) != nil {
+		t.Fatal("the writes were not taken")
+	}
+
+	log.Accept("ada:1", revoke("stolen"), time.Unix(1e9, 0))
+	g.say(link, wire.Commits{Block: log.commitAll()[0]})
+	if g.work(); !startAgain {
+		t.Fatal("the replica goes on with the forged write")
+	}
+	startAgain = false
+	g.switchOn() // as after a crash
+	for range 2 {
+		if g.run(); !g.db.log.Lacks(forged.Name) || g.connect(neighbour, nil) == nil {
+			t.Error("the forged write is still here, or still shuts the neighbour out")
+		}
+		if g.db.log.Lacks(own) || g.db.log.Lacks(honest.Name) || g.db.isOld() || startAgain {
+			t.Error("another write has gone too, or the folder seems old, or the replica starts once more")
+		}
+		g.restart()
+	}
+	g.say(g.greeted(server), wire.Writes{forged}) // which had been checked before the news came
+	if g.work(); !startAgain {
+		t.Error("a late one is kept")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -324,7 +325,7 @@ const deletedSinglyMax = 16
 func appendDeletions(edits []Edit, oldest []piece) []Edit {
 	if n := len(oldest); n > deletedSinglyMax {
 		stream := uint64(oldest[0].stream)
-		return append(edits, Edit{Key: key(piecePrefix, stream, oldest[0].last), End: key(piecePrefix, stream, oldest[n-1].last+1)})
+		return append(edits, Edit{Key: key(piecePrefix, stream, oldest[0].last), End: key(piecePrefix, stream, oldest[n-1].last, math.MaxUint64) + "\x00"})
 	}
 	for _, pc := range oldest {
 		edits = append(edits, Edit{Key: pc.key()})

@@ -7,6 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/origin"
 	"emberline/internal/state"
@@ -61,6 +62,46 @@ func TestStolenVotersKeyVouchesForNothingThroughALaptop(t *testing.T) {
 		l.awaitWrite(name, "after:"+name)
 		l.expectNoWrite(name, "forged:1", "a stolen voter's word")
 	}
+}
+
+// The thief has only the voter's disk, and reaches the honest server of a camp that has not heard.
+func TestStolenVotersKeyVouchesForNothingThroughACutOffServer(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	voter, courier := l.newFormerVoter(), l.newForger("courier")
+	l.must(l.Cut("camp-1"))
+	voter.revoke("admin:1", true)
+	archive := booking.Request{Op: booking.Archive, Before: state.MinuteMax - 1, By: state.Author{Name: "ada", Rights: state.Admin}}
+	courier.link(campServer, wire.Writes{voter.vouch(bayou.Write{Name: bayou.Name{Stream: 7, Seq: 1}, Stamp: 1, ID: "forged:1", Body: archive.Encode()})})
+	l.awaitWrite(campLaptop, "forged:1")
+	l.submit(l.at(campLaptop), cancelOf("e41:1", "nothing:1"))
+
+	l.must(l.Heal("camp-1"))
+	l.final(l.at(campLaptop), "e41:1")
+	l.expectNoWrite("voter-1", "forged:1", "a stolen voter's word")
+	l.settle() // so the camp has dropped it
+	l.submit(l.at(campLaptop), bookTender("e41:2"))
+	l.expect(l.final(l.at(campLaptop), "e41:2"), "committed booked T-14/0")
+}
+
+// The server tells the write's origin that it has it, and the voter refuses that copy.
+func TestHonestWriteGetsPastAServerThatHasItFromAStolenVoter(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	voter, courier := l.newFormerVoter(), l.newForger("courier")
+	l.awaitSaved(campServer)
+	l.must(errors.Join(l.Cut("camp-1"), l.Kill(campServer)))
+	writes := bookFlights("e41", 2)
+	l.submit(l.at(campLaptop), writes[0])
+	vouched := voter.vouch(*courier.overhear(campLaptop))
+	l.must(l.Kill(campLaptop))
+	l.start(campServer)
+	courier.link(campServer, wire.Writes{vouched})
+	l.awaitWrite(campServer, writes[0].ID)
+	l.start(campLaptop)
+	l.submit(l.at(campLaptop), writes[1])
+
+	voter.revoke("admin:1", true)
+	l.must(l.Heal("camp-1"))
+	l.expectCommittedOnce(writes...)
 }
 
 // The laptop that will hold the uplink has another's write only as the voter signed it.

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
 	"emberline/internal/state"
+	"emberline/internal/trust"
 )
 
 // A Notary makes signatures of the real size, which notice any change, but which anybody could
@@ -44,6 +45,12 @@ func (n Notary) Vouch(s bayou.Stream) *bayou.Papers { return papers{Notary: n}.a
 
 func (n Notary) Sign(chain bayou.Digest) bayou.Signature {
 	return sha512.Sum512(append(chain[:], n.Name...))
+}
+
+func (Notary) Voucher(shown *bayou.Papers) (state.KeyID, bool) {
+	var p papers
+	err := json.Unmarshal([]byte(shown.Text), &p)
+	return trust.KeyIDOf([]byte(p.Name)), err == nil && p.Voter
 }
 
 func (Notary) Examine(shown *bayou.Papers) (origin.Mandate, error) {
