@@ -20,6 +20,7 @@ type Write struct {
 	Cancel       *Cancel     `json:"cancel,omitzero"`
 	Seen         *Seen       `json:"seen,omitzero"`
 	PutResource  *Resource   `json:"put_resource,omitzero"`
+	Leave        []string    `json:"leave,omitempty" enum:"tags,in_service" doc:"With put_resource: the fields that stay as they are if the resource is known. From rules level 2 on."`
 	Move         *Move       `json:"move,omitzero"`
 	OutOfService *Downtime   `json:"out_of_service,omitzero"`
 	PutHold      *PutHold    `json:"put_hold,omitzero"`

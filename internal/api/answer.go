@@ -116,6 +116,11 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		w.Cancel = &client.Cancel{Booking: r.Booking, IfVersion: r.IfVersion}
 	case booking.Put:
 		w.PutResource = new(resourceOf(r.Resource))
+		for part, name := range partNames {
+			if r.Left()&booking.Parts(part) != 0 {
+				w.Leave = append(w.Leave, name)
+			}
+		}
 	case booking.Move:
 		w.Move = &client.Move{Resource: r.Resource.ID}
 		w.Move.Lat, w.Move.Lon = r.Resource.At.Degrees()

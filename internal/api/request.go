@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"emberline/client"
@@ -103,11 +104,23 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 	if p != nil {
 		return &r, p
 	}
+	var left booking.Parts
+	for _, name := range w.Leave {
+		i := slices.Index(partNames[:], name)
+		if i <= 0 {
+			return &r, invalid("leave", "names a field that can't be left", "give tags, in_service or both")
+		}
+		left |= booking.Parts(i)
+		r.Leave(left)
+	}
 	if r.By, r.WriteNote = by, w.Note; release.Next {
 		r.AsProbe()
 	}
 	return &r, nil
 }
+
+// partNames are those of the fields that a put can leave.
+var partNames = [...]string{booking.Tags: "tags", booking.Service: "in_service"}
 
 // is reports whether a flag was given, with this value.
 func is(flag *bool, value bool) bool { return flag != nil && *flag == value }

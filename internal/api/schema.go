@@ -131,7 +131,9 @@ func splitWrite(schemas map[string]*huma.Schema) {
 	}
 	for _, op := range slices.Sorted(maps.Keys(operations)) {
 		one := &huma.Schema{Type: huma.TypeObject, AdditionalProperties: false, Required: []string{op}, Properties: maps.Clone(common)}
-		one.Properties[op] = operations[op]
+		if one.Properties[op] = operations[op]; op != "put_resource" {
+			delete(one.Properties, "leave")
+		}
 		name := casing.Camel(op) + "Write"
 		schemas[name], union.OneOf = one, append(union.OneOf, &huma.Schema{Ref: prefix + name})
 	}

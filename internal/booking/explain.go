@@ -58,7 +58,8 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.CauseSuperseded:
 		return "you changed the same thing later at another replica, and that change stands"
 	case state.CauseTooMany:
-		return fmt.Sprintf("there can be only %d holds, and %d service windows of one resource; end some", HoldsMax, ServiceWindowsMax)
+		return fmt.Sprintf("there can be only %d holds, %d service windows of one resource, and %d streams that your changes of one thing guard against; "+
+			"end some, or start a new session", HoldsMax, ServiceWindowsMax, state.FencedStreamsMax)
 	case state.CauseChanged:
 		if req != nil && req.Op == SwitchHold {
 			return "the hold had changed since the primary looked at it"

@@ -12,6 +12,7 @@ const (
 	tagNote   = 1 // the text
 	tagUntil  = 2 // for each fallback that has it: its need's index, its own index, and the minutes
 	tagDivert = 3 // the names, each as a text
+	tagLeave  = 4 // one byte of Parts; it stays among the Attributes, so the columns need not know it
 
 	tagWishes = ReplicaTagsFrom // one byte of flags
 	tagShown  = tagWishes + 1   // see appendShown

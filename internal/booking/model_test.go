@@ -93,15 +93,27 @@ func (m *model) underWay(after []bayou.Name) bool {
 	return slices.ContainsFunc(after, func(n bayou.Name) bool { return n.Seq > m.passed[n.Stream] })
 }
 
-// firstCopy takes a duplicate. Unless its id is counted, what follows it in its stream was made later than that id's write.
+// firstCopy takes a duplicate. If its id's write names it, that was a retry, and this copy says what the write came after.
 func (m *model) firstCopy(r *Request, id string, name bayou.Name) {
 	for i, o := range m.overwrites {
-		same := o.id == id && o.Op == r.Op && o.By.Name == r.By.Name && o.Booking == r.Booking && o.Resource.ID == r.Resource.ID
-		if j := slices.IndexFunc(o.After, func(n bayou.Name) bool { return n.Stream == name.Stream }); same && j >= 0 && !state.IsCounted(id) {
-			m.overwrites[i].After = slices.Clone(o.After)
-			m.overwrites[i].After[j].Seq = min(o.After[j].Seq, name.Seq)
+		if o.id == id && o.overwritesAs(r) && slices.ContainsFunc(o.After, func(n bayou.Name) bool { return n.Stream == name.Stream && n.Seq >= name.Seq }) {
+			m.overwrites[i].After = r.After
 		}
 	}
+}
+
+func (o *overwrite) overwritesAs(r *Request) bool {
+	return o.Op == r.Op && o.By.Name == r.By.Name && o.Booking == r.Booking && o.Resource.ID == r.Resource.ID
+}
+
+// note takes a write that has overwritten something. It replaces its client's earlier ones that name nothing more.
+func (m *model) note(id string, r *Request) {
+	beyond := func(n bayou.Name) bool {
+		return n.Seq > m.passed[n.Stream] && !slices.ContainsFunc(r.After, func(own bayou.Name) bool { return own.Stream == n.Stream && own.Seq >= n.Seq })
+	}
+	m.overwrites = append(slices.DeleteFunc(m.overwrites, func(o overwrite) bool {
+		return o.overwritesAs(r) && state.CountedBefore(o.id, id) && !slices.ContainsFunc(o.After, beyond)
+	}), overwrite{id, *r})
 }
 
 // repeat notes a write whose id is taken.
@@ -120,7 +132,7 @@ func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) 
 	version := id
 	defer func() {
 		if outcome != state.Rejected && (r.Op == Amend || r.Op == Put) && m.underWay(r.After) {
-			m.overwrites = append(m.overwrites, overwrite{version, *r})
+			m.note(version, r)
 		}
 	}()
 	m.writes[id] = at

@@ -76,7 +76,8 @@ type Request struct {
 	// Attributes are the fields of later releases, as state.AppendAttribute wrote them; see level.go.
 	Attributes string
 
-	// Rules.Decide sets these two.
+	// Rules.Decide sets these.
 	level     release.Level  // in force
 	inSession state.Position // the write's own, from After
+	fenceSize int            // of the rows that it has looked at
 }

@@ -122,7 +122,7 @@ func (r *Request) checkForm() *FieldError {
 	if e != nil {
 		return e.under("%s", r.Op)
 	}
-	if e = checkText("note", r.WriteNote, WriteNoteMax); e != nil || r.By.Name == "" {
+	if e = first(checkText("note", r.WriteNote, WriteNoteMax), checkLeave(r)); e != nil || r.By.Name == "" {
 		return e
 	}
 	return checkName("by", r.By.Name, NameMax)

@@ -98,7 +98,7 @@ func (t *tape) state(s *Tables) {
 	t.owners(s.names.owners)
 	t.revocations(&s.revoked)
 	t.passed(s.passed)
-	t.fences(s.fences)
+	t.fences(s)
 	list(t, &s.board, func(p *boardPage) {
 		t.long(&p.keys)
 		t.long(&p.owners)
@@ -238,7 +238,9 @@ func (t *tape) passed(passed map[uint64]uint64) {
 	})
 }
 
-func (t *tape) fences(fs fences) {
+// fences needs the passed positions to have been loaded.
+func (t *tape) fences(s *Tables) {
+	fs := s.fences
 	type rowFencer struct {
 		row authoredRow
 		fencer
@@ -246,7 +248,7 @@ func (t *tape) fences(fs fences) {
 	var all []rowFencer
 	for _, row := range slices.SortedFunc(maps.Keys(fs.fencers), compareRows) {
 		for _, f := range fs.fencers[row] {
-			all = append(all, rowFencer{row, f})
+			all = append(all, rowFencer{row, *f})
 		}
 	}
 	list(t, &all, func(f *rowFencer) {
@@ -254,8 +256,10 @@ func (t *tape) fences(fs fences) {
 		t.text(&f.id)
 		if list(t, &f.upTo, func(p *Position) { t.long(&p.Stream); t.long(&p.Seq) }); len(f.upTo) == 0 {
 			t.fail()
-		} else if t.loading {
-			fs.set(f.row, append(slices.Clip(fs.fencers[f.row]), f.fencer))
+		} else if old := fs.fencers[f.row]; t.loading && len(old) <= FencersMax {
+			fs.setFencers(f.row, append(slices.Clip(old), new(f.fencer)))
+		} else if t.loading { // an earlier release may have saved any number
+			addFencer(fs, f.row, new(f.fencer), s.Passed)
 		}
 	})
 }

@@ -129,7 +129,7 @@ func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit 
 	return t.calendars[n].appendDuring(claims, w, limit)
 }
 
-func (t *Tables) fencersOf(r authoredRow) []fencer { return t.fences.fencers[r] }
+func (t *Tables) fencersOf(r authoredRow) []*fencer { return t.fences.fencers[r] }
 
 func (t *Tables) setRecord(k key, r record) { t.ledger.set(k, r) }
 
@@ -153,7 +153,7 @@ func (t *Tables) onUndo(func()) {}
 
 func (t *Tables) addRevocation(r Revoked) { t.revoked.Add(r) }
 
-func (t *Tables) setFencers(r authoredRow, fs []fencer) { t.fences.set(r, fs) }
+func (t *Tables) setFencers(r authoredRow, fs []*fencer) { t.fences.setFencers(r, fs) }
 
 // Level implements Reader.
 func (t *Tables) Level() release.Level { return t.level }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 )
@@ -166,4 +167,60 @@ func TestConflictsAreBounded(t *testing.T) {
 	}
 	known, _ := s.Lookup(id)
 	equal(t, "conflicts", len(known.Conflicts), ConflictsMax)
+}
+
+// fencedRow commits changes of one row by ana, each with the id and the position that it is given.
+func fencedRow(t *testing.T, changes int, each func(n int) (id string, upTo Position)) (*Tables, Target) {
+	s, target := New(), Target{ResourceTable, "T"}
+	for n := range changes {
+		id, upTo := each(n)
+		equal(t, "error", s.Apply(uint64(1+n), 1, uint64(1+n), id, resultOf(Effect{Kind: AddFence, Fence: Fence{target, []Position{upTo}}})), nil)
+	}
+	return s, target
+}
+
+func TestARowsFencesStayFewAndForgetNothing(t *testing.T) {
+	const changes = 1000
+	for _, form := range []string{"uuid-%d", "run%d:5"} {
+		s, target := fencedRow(t, changes, func(n int) (string, Position) {
+			return fmt.Sprintf(form, n), Position{uint64(2 + n/10), uint64(1 + n%10)}
+		})
+		var saved bytes.Buffer
+		equal(t, "error", s.WriteCheckpoint(&saved), nil)
+		loaded, err := LoadCheckpoint(&io.LimitedReader{R: &saved, N: int64(saved.Len())}, Shelving{})
+		equal(t, "error", err, nil)
+		for _, s := range []*Tables{s, loaded} {
+			equal(t, "the list is short", len(s.fencersOf(authoredRow{"ana", target})) <= 65, true)
+			for stream := range uint64(changes / 10) {
+				equal(t, "a named write is fenced", s.FencedBy(target, "ana", "late", Position{2 + stream, 10}) != nil, true)
+				equal(t, "the next is fenced", s.FencedBy(target, "ana", "late", Position{2 + stream, 11}) != nil, false)
+			}
+			equal(t, "a first copy is fenced", s.FencedBy(target, "ana", "run0:4", Position{999, 1}) != nil, form == "run%d:5")
+			equal(t, "a later change is fenced", s.FencedBy(target, "ana", "run0:6", Position{999, 1}) != nil, false)
+			for n := range uint64(changes) {
+				equal(t, "error", s.Apply(changes+1+n, 2+n/10, 1+n%10, fmt.Sprint("late:", n), resultOf()), nil)
+			}
+			equal(t, "fences left", len(s.fences.due)+len(s.fences.fencers), 0)
+		}
+	}
+}
+
+// A tracker reports one position after another, under UUIDs, in a session that has given up on a lost laptop.
+func TestAFenceCostsNoMoreThanTheOneBefore(t *testing.T) {
+	const changes, bytesEachMax = 4000, 4 << 10
+	o, fence := New().Overlay(), resultOf(Effect{Kind: AddFence, Fence: Fence{Target{ResourceTable, "T"}, []Position{{7, 1}}}})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for n := range uint64(changes) {
+		o.Apply(1, 1+n, fmt.Sprint("uuid-", n), fence)
+	}
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / changes; each > bytesEachMax {
+		t.Errorf("each change took %d bytes", each)
+	}
+}
+
+func TestANumberedSessionLeavesNothingToWaitFor(t *testing.T) {
+	s, _ := fencedRow(t, 100, func(n int) (string, Position) { return fmt.Sprint("a:", n), Position{7, SessionSeq + uint64(n)} })
+	equal(t, "positions waited for", len(s.fences.due), 0)
 }

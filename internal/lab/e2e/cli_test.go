@@ -181,6 +181,22 @@ func TestImportThatMovesAResourceUndoesNoChangeOfService(t *testing.T) {
 	office.expect("list --fleet", 0, `D-1 +dozer +45.0000,\S+ +OUT +final +d6`, `D-2 +grader +46.0000,\S+ +in `)
 }
 
+func TestImportInACutOffCampUndoesNothingThatItHasNotHeardOf(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, camp := l.user("voter-1"), l.user(campServer)
+	office.importDozers()
+	l.settle()
+
+	l.must(l.Cut("camp-1"))
+	office.importFleet("id,kind,lat,lon,tags,in_service\nD-1,dozer,44,-121,,no\nD-9,dozer,44,-121,d9,no\n")
+	camp.importFleet("id,kind,lat,lon,tags\nD-1,dozer,44,-121,d6\n", "Imported 1 resources")
+	camp.importFleet("id,kind,lat,lon\nD-9,dozer,45,-121\n", "Imported 1 resources")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	office.expect("list --fleet", 0, `D-1 +dozer +44.0000,\S+ +OUT +final +d6`, `D-9 +dozer +45.0000,\S+ +OUT +final +d9`)
+	office.expect("audit", 0)
+}
+
 func TestCommandLineClash(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	office, engine := l.user("voter-1"), l.user("camp-1-server")

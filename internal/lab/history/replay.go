@@ -52,7 +52,7 @@ func (c *checker) replayLog() {
 		}
 		if r.entries > 1 {
 			if c.replayLater(sent, r, commit, result); result.Outcome == Duplicate && rules != nil && r.winner != nil {
-				rules.NoteFirstCopy(&client.Entry{Position: entry.Position, Write: r.winner.write})
+				rules.NoteFirstCopy(&client.Entry{Position: entry.Position, After: entry.After, Write: r.winner.write})
 			}
 			continue
 		}

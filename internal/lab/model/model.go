@@ -181,7 +181,7 @@ func (m *Model) try(e *client.Entry, by client.Author, choose chooser) client.Ou
 		m.revoked = append(m.revoked, w.Revoke)
 	case w.Upgrade != nil: // it changes no booking
 	case w.PutResource != nil:
-		m.fleet.put(*w.PutResource)
+		m.put(e, &by)
 	case w.Cancel != nil:
 		m.cancel(by, w.ID, m.record(w.Cancel.Booking))
 	case w.Amend != nil:

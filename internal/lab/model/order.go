@@ -34,6 +34,7 @@ func (m *Model) objections(e *client.Entry, by *client.Author) (causes []client.
 	object(otherCause, !m.allows(*by, w))
 	object(client.Archived, m.isLate(w))
 	object(client.Superseded, m.superseded(e, by))
+	object(otherCause, m.guardsTooMany(e, by))
 	switch {
 	case w.Archive != nil:
 		object(otherCause, w.Archive.SpareHolds && m.closesAHold(minuteOf(w.Archive.Before)))
@@ -61,17 +62,29 @@ func (m *Model) changed(booking, ifVersion string) bool {
 	return ifVersion != "" && version != "" && ifVersion != version
 }
 
-// A subject is what a write overwrites: the slots of a booking, a resource or a hold.
-type subject struct{ booking, resource, hold string }
+// A subject is what a write overwrites: the slots of a booking, a hold, or a resource but for some fields.
+type subject struct {
+	booking, resource, hold string
+	but                     fields
+}
+
+// fields picks among those of a resource.
+type fields struct{ kind, tags, service bool }
+
+var butPosition = fields{kind: true, tags: true, service: true}
+
+func leftBy(w *client.Write) fields {
+	return fields{tags: slices.Contains(w.Leave, "tags"), service: slices.Contains(w.Leave, "in_service")}
+}
 
 func subjectOf(w *client.Write) (s subject, overwrites bool) {
 	switch {
 	case w.Amend != nil:
 		return subject{booking: w.Amend.Booking}, true
 	case w.PutResource != nil:
-		return subject{resource: w.PutResource.ID}, true
+		return subject{resource: w.PutResource.ID, but: leftBy(w)}, true
 	case w.Move != nil:
-		return subject{resource: w.Move.Resource}, true
+		return subject{resource: w.Move.Resource, but: butPosition}, true
 	case w.PutHold != nil:
 		return subject{hold: w.PutHold.ID}, true
 	}
@@ -84,26 +97,60 @@ type lastWord struct {
 	after      []client.Position
 }
 
-// noteLastWord takes a write that has had its effect.
+// noteLastWord takes a write that has had its effect. It replaces those of its client that guard against nothing more.
 func (m *Model) noteLastWord(e *client.Entry, by *client.Author) {
-	if s, ok := subjectOf(e.Write); ok && m.underWay(e.After) {
-		m.lastWords[s] = append(m.lastWords[s], lastWord{by.Name, e.Write.ID, e.After})
-	}
-}
-
-// NoteFirstCopy takes a duplicate. A last word with its id came before all that follows it in its stream,
-// unless the id has a counter, which says so itself.
-func (m *Model) NoteFirstCopy(e *client.Entry) {
-	if _, counted := counterOf(e.Write.ID, clientOf(e.Write.ID)); counted {
+	s, ok := subjectOf(e.Write)
+	if !ok || !m.underWay(e.After) {
 		return
 	}
-	s, _ := subjectOf(e.Write)
-	for _, words := range [][]lastWord{m.lastWords[s], m.seens} {
-		for i, l := range words {
-			if j := slices.IndexFunc(l.after, func(p client.Position) bool { return p.Stream == e.Stream }); j >= 0 && l.id == e.Write.ID {
-				words[i].after = slices.Clone(l.after)
-				words[i].after[j].Seq = min(l.after[j].Seq, e.Seq)
+	beyond := func(p client.Position) bool {
+		return p.Seq > m.passed[p.Stream] && !slices.ContainsFunc(e.After, func(own client.Position) bool { return own.Stream == p.Stream && own.Seq >= p.Seq })
+	}
+	m.lastWords[s] = append(slices.DeleteFunc(m.lastWords[s], func(l lastWord) bool {
+		return l.author == by.Name && countedBefore(l.id, e.Write.ID) && !slices.ContainsFunc(l.after, beyond)
+	}), lastWord{by.Name, e.Write.ID, e.After})
+}
+
+// lastWordsLike returns the last words that a write's own would join.
+func (m *Model) lastWordsLike(w *client.Write) []lastWord {
+	if w.Seen != nil {
+		return m.seens
+	}
+	s, _ := subjectOf(w)
+	return m.lastWords[s]
+}
+
+// guardedStreamsMax is how many streams one author's last words on a subject may wait for.
+const guardedStreamsMax = 256
+
+// guardsTooMany reports whether a write's last word would exceed that.
+func (m *Model) guardsTooMany(e *client.Entry, by *client.Author) bool {
+	if e.After == nil {
+		return false
+	}
+	streams := map[string]bool{}
+	for _, l := range append(slices.Clip(m.lastWordsLike(e.Write)), lastWord{author: by.Name, after: e.After}) {
+		for i := 0; l.author == by.Name && i < len(l.after); i++ {
+			if p := l.after[i]; p.Seq > m.passed[p.Stream] {
+				streams[p.Stream] = true
 			}
+		}
+	}
+	return len(streams) > guardedStreamsMax
+}
+
+// NoteFirstCopy takes a duplicate. If the last word with its id was sent with a session that already had this copy,
+// or a later write of its stream, then this copy says what the write really came after.
+func (m *Model) NoteFirstCopy(e *client.Entry) {
+	words := m.lastWordsLike(e.Write)
+	for i, l := range words {
+		if l.id != e.Write.ID || !m.covers(l, e) {
+			continue
+		}
+		if _, counted := counterOf(l.id, clientOf(l.id)); e.After != nil || !m.FromResults {
+			words[i].after = e.After
+		} else if !counted { // results of level 1 don't say, so only this stream is known
+			words[i].after = slices.DeleteFunc(slices.Clone(l.after), func(p client.Position) bool { return p.Stream == e.Stream })
 		}
 	}
 }
@@ -115,7 +162,44 @@ func (m *Model) underWay(after []client.Position) bool {
 // superseded goes by the positions of all the author's last words, and by their ids.
 func (m *Model) superseded(e *client.Entry, by *client.Author) bool {
 	s, _ := subjectOf(e.Write)
-	return m.followed(s, e, by)
+	if s.resource == "" {
+		return m.followed(s, e, by)
+	}
+	stay, position := m.staying(s, e, by)
+	return position && stay == butPosition
+}
+
+// staying returns the fields of a resource that a write doesn't set: those that it leaves, and those that its session has set since.
+func (m *Model) staying(s subject, e *client.Entry, by *client.Author) (stay fields, position bool) {
+	stay = s.but
+	for _, but := range []fields{{}, {tags: true}, {service: true}, {tags: true, service: true}, butPosition} {
+		if m.followed(subject{resource: s.resource, but: but}, e, by) {
+			stay, position = fields{stay.kind || !but.kind, stay.tags || !but.tags, stay.service || !but.service}, true
+		}
+	}
+	return stay, position
+}
+
+// put sets the other fields.
+func (m *Model) put(e *client.Entry, by *client.Author) {
+	r := *e.Write.PutResource
+	s, _ := subjectOf(e.Write)
+	stay, position := m.staying(s, e, by)
+	if old, known := m.fleet.get(r.ID); known {
+		if position {
+			r.Lat, r.Lon = old.Lat, old.Lon
+		}
+		if stay.kind {
+			r.Kind = old.Kind
+		}
+		if stay.tags {
+			r.Tags = old.Tags
+		}
+		if stay.service {
+			r.InService = old.InService
+		}
+	}
+	m.fleet.put(r)
 }
 
 // followed reports whether an entry's session has since changed a subject, with a write that committed first.

@@ -13,6 +13,7 @@ import (
 type lastWords struct {
 	made   map[string]madeIn   // by id
 	effect map[change][]string // the ids that have taken effect
+	moves  map[string]bool     // those of them that set only a position
 }
 
 // madeIn places a write in a session. A crew starts another when it gives up on its writes.
@@ -24,11 +25,14 @@ type madeIn struct {
 // A change is what one author overwrites.
 type change struct{ author, booking, resource, hold string }
 
-func newLastWords() lastWords { return lastWords{map[string]madeIn{}, map[change][]string{}} }
+func newLastWords() lastWords {
+	return lastWords{map[string]madeIn{}, map[change][]string{}, map[string]bool{}}
+}
 
 // take is given each write that commits first under its id. A stray copy was sent again after its crew
 // had given up its session, so no replica could know what it was made after.
-func (lw lastWords) take(w authored, outcome state.Outcome, stray bool) error {
+// A put undoes a move only if it has displaced its resource.
+func (lw lastWords) take(w authored, outcome state.Outcome, stray, displaced bool) error {
 	of := change{author: w.by.Name}
 	switch {
 	case outcome == state.Rejected:
@@ -38,7 +42,7 @@ func (lw lastWords) take(w authored, outcome state.Outcome, stray bool) error {
 	case w.PutResource != nil:
 		of.resource = w.PutResource.ID
 	case w.Move != nil:
-		of.resource = w.Move.Resource
+		of.resource, lw.moves[w.ID] = w.Move.Resource, true
 	case w.PutHold != nil:
 		of.hold = w.PutHold.ID
 	default:
@@ -46,6 +50,9 @@ func (lw lastWords) take(w authored, outcome state.Outcome, stray bool) error {
 	}
 	if mine, ok := lw.made[w.ID]; ok {
 		for _, id := range lw.effect[of] {
+			if lw.moves[id] && w.Move == nil && !displaced {
+				continue
+			}
 			if other := lw.made[id]; other.crew == mine.crew && other.session == mine.session && other.number > mine.number {
 				return fmt.Errorf("commits %s, which undoes %s, though its session made that later", w.ID, id)
 			}

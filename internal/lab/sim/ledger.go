@@ -174,6 +174,11 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		e.result = l.rules.Repeat(l.tables, w.Write, l.requests.repeats(submissionOf(w.Write), l.at(first).Write))
 	}
 	var result state.Result
+	place := func() state.Point {
+		r, _, _ := l.tables.Resource(requestOf(w.Write).Resource.ID)
+		return r.At
+	}
+	was := place()
 	if err := errors.Join(result.Decode(e.result), e.applyTo(l.tables)); err != nil {
 		return err
 	}
@@ -184,7 +189,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	l.entries = append(l.entries, e)
 	sent := l.requests.writes[submissionOf(w.Write)]
 	if l.first[w.ID] == c && !l.stolen[w.Stream] {
-		if err := l.requests.lastWords.take(sent, e.outcome, w.stray); err != nil {
+		if err := l.requests.lastWords.take(sent, e.outcome, w.stray, place() != was); err != nil {
 			return err
 		}
 	}

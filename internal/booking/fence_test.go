@@ -1,0 +1,135 @@
+package booking
+
+import (
+	"fmt"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
+	"emberline/internal/state"
+)
+
+// at commits the next write of a stream, from a session with these positions. A taken id makes it a duplicate.
+func (s telling) at(stream bayou.Stream, id string, r Request, after ...bayou.Name) *state.Result {
+	r.After = after
+	w := &bayou.Write{Name: next(s, stream), ID: id, Body: r.Encode()}
+	if _, taken := s.Lookup(id); !taken {
+		e, _ := s.commit(s, w)
+		equal(s.T, "the result contradicts its own body", Contradicts(w.Body, e.result), false)
+		return decoded(s, e.result)
+	}
+	e := entry{w, s.rules.Repeat(s.Tables, w, true)}
+	s.commits++
+	e.applyTo(s, s.Tables, s.commits)
+	return decoded(s, e.result)
+}
+
+const (
+	office bayou.Stream = 1 + iota
+	laptop
+	neighbour
+	elsewhere
+)
+
+func upTo(stream bayou.Stream, seq uint64) bayou.Name { return bayou.Name{Stream: stream, Seq: seq} }
+
+func TestAChangeThatWouldFenceTooManyStreamsIsRejected(t *testing.T) {
+	const streamsMax = 256
+	s, amend := newTelling(t), asking("a:1", "B", "B")
+	s.write(s, "a:1", asking("", "A", "A"))
+	for n := range bayou.Stream(streamsMax) {
+		equal(t, "outcome", s.at(office, fmt.Sprint("uuid-", n), amend, upTo(100+n, 1)).Outcome, state.Booked)
+	}
+	equal(t, "one more stream", s.at(office, "more", asking("a:1", "C", "C"), upTo(99, 1)).Cause, state.CauseTooMany)
+	s.expect("moved C>B too_many")
+	equal(t, "a stream that is fenced already", s.at(office, "same", amend, upTo(100, 2)).Outcome, state.Booked)
+	_, work := s.commit(s, s.accept("plain", amend))
+	equal(t, "the fences count as work", work > streamsMax/2, true)
+	equal(t, "the oldest fence", s.at(101, "late", amend).Cause, state.CauseSuperseded)
+	equal(t, "once there is room", s.at(office, "again", amend, upTo(99, 1)).Outcome, state.Booked)
+}
+
+// The tablet's session goes on in the camp after the phone's amend, and then sends its own amend again at the office.
+func TestARetryDoesNotFenceWhatCameAfterItsFirstCopy(t *testing.T) {
+	for _, phoneAt := range []bayou.Stream{laptop, neighbour} {
+		s, earlier := newTelling(t), asking("a:1", "B", "B")
+		s.write(s, "a:1", asking("", "A", "A"))
+		s.at(office, "tablet:2", earlier, upTo(laptop, 1+uint64(2*(neighbour-phoneAt))), upTo(neighbour, 2), upTo(elsewhere, 1))
+		s.at(laptop, "tablet:2", earlier, upTo(elsewhere, 1))
+		equal(t, "the phone's amend", s.at(phoneAt, "phone:1", asking("a:1", "C", "C")).Outcome, state.Booked)
+		equal(t, "what came before the first copy", s.at(elsewhere, "older", earlier).Cause, state.CauseSuperseded)
+	}
+}
+
+func TestALaterCopyWithoutItsSessionLeavesTheFence(t *testing.T) {
+	s, amend := newTelling(t), asking("a:1", "B", "B")
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.at(office, "tablet:2", amend, upTo(elsewhere, 1))
+	s.at(laptop, "tablet:2", amend)
+	equal(t, "the earlier amend", s.at(elsewhere, "older", amend).Cause, state.CauseSuperseded)
+}
+
+func moveTo(id string, lat float64) Request {
+	return Request{Op: Move, By: dispatcher, Resource: state.Resource{ID: id, At: state.PointAt(lat, -121)}}
+}
+
+func brokenAt(id string, lat float64, tags ...string) Request {
+	r := putAt(id, lat, -121, tags...)
+	r.Resource.InService = false
+	return r
+}
+
+func (s telling) expectResource(want Request) {
+	s.Helper()
+	got, _, _ := s.Resource(want.Resource.ID)
+	equal(s.T, "resource", fmt.Sprint(got), fmt.Sprint(want.Resource))
+}
+
+func TestAMoveSupersedesOnlyThePosition(t *testing.T) {
+	s := newTelling(t)
+	s.at(office, "d:3", moveTo("A", 46), upTo(laptop, 2))
+	equal(t, "the earlier move", s.at(laptop, "d:1", moveTo("A", 43)).Cause, state.CauseSuperseded)
+	equal(t, "the earlier put", s.at(laptop, "d:2", brokenAt("A", 45, "foam")).Outcome, state.Applied)
+	s.expectResource(brokenAt("A", 46, "foam"))
+
+	s.at(office, "d:5", putAt("A", 47, -121), upTo(laptop, 3))
+	equal(t, "a move behind a put", s.at(laptop, "d:4", moveTo("A", 43)).Cause, state.CauseSuperseded)
+}
+
+func leaving(p Parts, r Request) Request {
+	r.Leave(p)
+	return r
+}
+
+func TestAPutLeavesWhatItIsToldTo(t *testing.T) {
+	s := newTelling(t)
+	s.at(office, "d:1", brokenAt("A", 44, "pump"))
+	s.at(laptop, "e:1", leaving(Service, putAt("A", 45, -121, "foam")))
+	s.expectResource(brokenAt("A", 45, "foam"))
+	s.at(laptop, "e:2", leaving(Tags|Service, putAt("A", 46, -121)))
+	s.expectResource(brokenAt("A", 46, "foam"))
+	s.at(laptop, "e:3", leaving(Tags|Service, putAt("new", 46, -121)))
+	s.expectResource(putAt("new", 46, -121))
+
+	// What it leaves, an earlier write of its session still sets.
+	s.at(office, "d:4", leaving(Service, putAt("B", 47, -121, "foam")), upTo(neighbour, 2))
+	equal(t, "a put of the same parts", s.at(neighbour, "d:2", leaving(Service, putAt("B", 43, -121))).Cause, state.CauseSuperseded)
+	s.at(neighbour, "d:3", brokenAt("B", 43, "pump"))
+	s.expectResource(brokenAt("B", 47, "foam"))
+
+	equal(t, "level", LevelOf(new(leaving(Tags, putAt("A", 44, -121))).Encode()), 2)
+	equal(t, "a move that leaves is valid", new(leaving(Tags, moveTo("A", 44))).Validate() == nil, false)
+}
+
+// Until the first copy commits, nothing in the log shows that the change at the office was a retry.
+func TestARetryDoesNotFenceALaterChangeThatCommitsBeforeItsFirstCopy(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.at(office, "tablet:2", asking("a:1", "B", "B"), upTo(laptop, 1), upTo(neighbour, 2))
+	var symptom error
+	if res := s.at(neighbour, "phone:1", asking("a:1", "C", "C")); res.Outcome != state.Booked {
+		symptom = fmt.Errorf("the phone's later amend is %s as %s", res.Outcome, res.Cause)
+		s.expect("moved C>B superseded")
+	}
+	knownbug.Stands(t, "replay-1", symptom)
+}
