@@ -3,7 +3,9 @@ package booking
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"emberline/internal/state"
@@ -138,5 +140,68 @@ func TestAnswersFollowAResourceThatChanges(t *testing.T) {
 		equal(t, where+" before", p.write(t, fmt.Sprint("a:", i), r).Outcome, state.Rejected)
 		p.write(t, fmt.Sprint("after:", i), putAt("A", 45, -120, "foam"))
 		equal(t, where+" after", p.write(t, fmt.Sprint("b:", i), r).Outcome, state.Booked)
+	}
+}
+
+// CEL counts nothing for constants, for && and ||, or for a turn of exists_one.
+func TestLoopsOverConstantsAreCharged(t *testing.T) {
+	zeros := func(n int) string { return "[0" + strings.Repeat(",0", n-1) + "]" }
+	where := fmt.Sprintf(`id != "" && %s.exists_one(a, %s.exists_one(b, %sfalse))`, zeros(20), zeros(100), strings.Repeat("true&&", 30))
+	p := newPrimary()
+	for n := range 400 {
+		p.write(t, fmt.Sprint("put:", n), putAt(fmt.Sprint("T-", n), 44, -121))
+	}
+	p.write(t, "first", bookElse())
+	r := bookElse(searchWhere(where))
+	must(t, r.Validate())
+	equal(t, "cause", p.write(t, "a:1", r).Cause, state.CauseTooCostly)
+
+	many := "(tags" + strings.Repeat("+tags", 9) + ")"
+	endless := bookElse(searchWhere(fmt.Sprintf(`%s.exists_one(a, %s.exists_one(b, %sfalse))`, many, zeros(100), strings.Repeat("true&&", 30))))
+	equal(t, "one that could take a large part of the budget at once is valid", endless.Validate() == nil, false)
+}
+
+func TestATrueConditionNeverFailsInSilence(t *testing.T) {
+	var tags []string
+	for n := range TagsMax - 2 {
+		tags = append(tags, fmt.Sprint(strings.Repeat("x", TagMax-2), n))
+	}
+	p := newPrimary()
+	p.write(t, "put:1", putAt("T-14", 44, -121))
+	p.write(t, "put:2", putAt("near", 44.1, -121, append(tags, "night-ops", "type1")...))
+	p.write(t, "put:3", putAt("far", 45, -121, "night-ops", "type1"))
+	p.write(t, "first", bookElse())
+
+	long := `tags.exists(t, ` + strings.Repeat(`t.matches("(a?){40}y") || `, 3) + `t == "type1")`
+	r := bookElse(searchWhere(long))
+	must(t, r.Validate())
+	equal(t, "beyond the limit for one candidate", p.write(t, "a:1", r).Cause, state.CauseTooCostly)
+
+	res := p.write(t, "a:2", bookElse(searchWhere(`tags.exists(a, tags.exists(b, a == "type1" && b == "night-ops"))`)))
+	equal(t, "within its estimate", res.Slots()[0].Resource, "near")
+}
+
+// Memory stands in for time here.
+func TestADivertReadsFewClaimsThatItCannotDisplace(t *testing.T) {
+	const units, claims = 20, 512
+	p, all := newPrimary(), state.Window{End: claims}
+	for n := range units {
+		unit := fmt.Sprint("T-", n)
+		p.write(t, "put:"+unit, putAt(unit, 44, -121))
+		for start := state.Minute(0); start < claims; start++ {
+			p.write(t, fmt.Sprint(unit, ":", start), Request{Op: Book, Needs: []Need{{Resource: unit, Window: state.Window{Start: start, End: start + 1}}}})
+		}
+	}
+	r := Request{Op: Book, By: dispatcher, Needs: []Need{{Resource: "T-0", Window: all, Else: slices.Repeat([]Fallback{searchWhere("")}, FallbacksMax)}}}
+	for n := range DivertMax {
+		r.Divert = append(r.Divert, fmt.Sprint("T-0:", n))
+	}
+	w := p.accept("divert", r)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	p.decide(w)
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; used > 256<<10 {
+		t.Errorf("it took %d KB", used>>10)
 	}
 }
