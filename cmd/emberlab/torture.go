@@ -19,6 +19,7 @@ type tortureCmd struct {
 	Rate     uint          `default:"1000" help:"Writes a second, in all."`
 	Drills   bool          `default:"true" negatable:"" help:"After the faults, run the drills, which take about three minutes."`
 	Backlog  uint          `default:"20000" help:"Bookings with which a camp returns to a fully booked fleet, in a drill. Another drill has a twentieth as many costly ones."`
+	Fenced   bool          `help:"Destroy a disk only once a new write of its replica has committed, so that few losses are excused."`
 	shapeFlags
 	KeepLog int    `default:"2000" help:"Committed writes that a replica keeps; few, so that returning replicas catch up from trimmed history."`
 	Dir     string `type:"path" placeholder:"DIR" help:"Keep the record, data and logs here. Default: a temporary folder, kept only on failure."`
@@ -41,7 +42,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 }
 
 func (c *tortureCmd) runIn(ctx context.Context, dir string) (err error) {
-	cfg := torture.Config{Lab: c.spec(dir, c.KeepLog), Duration: c.Duration, Rate: int(c.Rate), Seed: c.Seed, Drills: c.Drills, Backlog: int(c.Backlog), Next: c.Next, Log: slog.Default()}
+	cfg := torture.Config{Lab: c.spec(dir, c.KeepLog), Duration: c.Duration, Rate: int(c.Rate), Seed: c.Seed, Drills: c.Drills, Backlog: int(c.Backlog), Fenced: c.Fenced, Next: c.Next, Log: slog.Default()}
 	var report *torture.Report
 	if c.Cluster != "" {
 		report, err = torture.Attend(ctx, cfg, c.Cluster)
@@ -56,6 +57,9 @@ func (c *tortureCmd) runIn(ctx context.Context, dir string) (err error) {
 	}
 	for _, v := range report.Examples {
 		fmt.Printf("%s, at %.3fs: %s\n", v.Promise, v.At.Seconds(), v.What)
+	}
+	if report.Inconclusive != "" {
+		fmt.Println(report.Inconclusive)
 	}
 	if report.Violations > 0 {
 		err = errors.Join(err, fmt.Errorf("%d violations; read %s, beside which lie the record and the replicas' logs",

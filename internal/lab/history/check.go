@@ -80,6 +80,7 @@ func Check(record Record) (*Report, error) {
 		return nil, err
 	}
 	c.judgeLosses()
+	c.report.weighExcuses()
 	c.judgeTornBatches()
 	c.judgeEnd()
 	return &c.report, nil

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -56,6 +57,11 @@ var violations = []struct {
 		s.book(1, "x", "a", 1)
 		s.restart("x", Copy, "backup")
 		s.restart("y", Restore, "backup")
+		s.restart("x", Wipe, "")
+	}},
+	{"a write is lost with its disk though a later fence committed", Causality, func(s *script) {
+		s.book(1, "x", "a", 1)
+		s.await(2, "x", "fence", 5)
 		s.restart("x", Wipe, "")
 	}},
 	{"a write is lost after the wipe", Durable, func(s *script) {
@@ -339,6 +345,21 @@ func TestAllowsWhatThePromisesAllow(t *testing.T) {
 				t.Errorf("excused %d, want %d; violations: %+v", report.Excused, a.excused, report.Examples)
 			}
 		})
+	}
+}
+
+func TestARunThatExcusesOverOneInAHundredProvesNothingAboutP1(t *testing.T) {
+	for acknowledged, inconclusive := range map[int]bool{99: true, 100: false} {
+		s := newScript()
+		for i := range acknowledged - 2 { // the script begins with one write, and ends with the lost one
+			s.await(1, "office", fmt.Sprint("kept-", i), Minute(2*i))
+		}
+		s.book(2, "x", "lost", 1)
+		s.restart("x", Wipe, "")
+		r := mustCheck(t, s.finish())
+		if r.Violations > 0 || r.Excused != 1 || r.Acknowledged != acknowledged || strings.Contains(r.Inconclusive, "proves nothing about P1") != inconclusive {
+			t.Errorf("with 1 of %d writes lost, the report is %+v", acknowledged, r)
+		}
 	}
 }
 

@@ -57,7 +57,9 @@ type Report struct {
 	Broken       map[Promise]int `json:"broken,omitempty"`
 	Acknowledged int             `json:"acknowledged"` // distinct writes
 	// Excused counts acknowledged writes that never committed and may have been only on destroyed disks.
-	Excused      int     `json:"excused"`
+	Excused int `json:"excused"`
+	// Inconclusive says so in words if the run has excused too many for a real loss to stand out.
+	Inconclusive string  `json:"inconclusive,omitempty"`
 	Commits      int     `json:"commits"`
 	QuietSeconds float64 `json:"quiet_s"` // the longest that settling took
 	// LinkFloorSeconds is what the links needed for the backlog. Beyond BacklogLimit, P7's 60 s were not tested.
@@ -69,6 +71,16 @@ type Report struct {
 	Met map[string]int `json:"met"`
 
 	Examples []Violation `json:"-"`
+}
+
+// excusedPercentMax is the share of its writes that a run may excuse and still count as a test of P1.
+const excusedPercentMax = 1
+
+func (r *Report) weighExcuses() {
+	if 100*r.Excused > excusedPercentMax*r.Acknowledged {
+		r.Inconclusive = fmt.Sprintf("This run proves nothing about P1: it excused %d of %d acknowledged writes, which is over %d%%.",
+			r.Excused, r.Acknowledged, excusedPercentMax)
+	}
 }
 
 func (r *Report) add(v Violation) {

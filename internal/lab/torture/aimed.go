@@ -43,6 +43,9 @@ func (a *attack) restoreCutOff() {
 		a.awaitReady(r)
 		sleep(a.stop, history.MarkLag+2*time.Second)
 	}
+	if !a.mayDestroy(r) {
+		return
+	}
 	a.must(a.lab.Cut(r.Site))
 	for _, n := range neighbours {
 		a.kill(n.Name)

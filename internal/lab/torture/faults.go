@@ -216,6 +216,9 @@ func (a *attack) heal() {
 }
 
 func (a *attack) wipe() {
+	if !a.mayDestroy(a.targets[0]) {
+		return
+	}
 	name := a.targets[0].Name
 	a.kill(name)
 	a.must(a.lab.Wipe(name))
@@ -231,13 +234,17 @@ func (a *attack) restore() {
 		a.backUp(r)
 		a.linger()
 	}
-	a.overwrite(r, a.latestCopy(r))
+	if a.mayDestroy(r) {
+		a.overwrite(r, a.latestCopy(r))
+	}
 }
 
 // clone restores one laptop from a copy of another, which runs on.
 func (a *attack) clone() {
 	a.backUp(a.targets[1])
-	a.overwrite(a.targets[0], a.latestCopy(a.targets[1]))
+	if a.mayDestroy(a.targets[0]) {
+		a.overwrite(a.targets[0], a.latestCopy(a.targets[1]))
+	}
 }
 
 func (a *attack) latestCopy(r cluster.Replica) string {

@@ -36,6 +36,8 @@ type Config struct {
 	// Drills adds the drills, after the faults. Backlog is how many bookings a camp then returns with.
 	Drills  bool
 	Backlog int
+	// Fenced has the faults destroy a disk only behind a committed write, so that few losses are excused.
+	Fenced bool
 	// Next is the program of a later release, for upgrades and rollbacks among the faults. It may be empty.
 	Next string
 	Log  *slog.Logger
@@ -47,6 +49,9 @@ type Report struct {
 	Faults int    `json:"faults"`
 	*history.Report
 	FaultKinds map[string]int `json:"fault_kinds,omitempty"`
+	// In a fenced run, Fenced counts the disks that faults could go on to destroy, and Spared those that they had to leave.
+	Fenced int64 `json:"fenced,omitempty"`
+	Spared int64 `json:"spared,omitempty"`
 	// Drills gives the seconds that each drill took.
 	Drills map[string]float64 `json:"drills,omitempty"`
 	// Unsent counts writes that were due while every client was waiting for an answer.
@@ -169,6 +174,7 @@ func (t *trial) storm(ctx context.Context, load *load, vandal *vandal) (err erro
 			rollout.Go(func() { upgrades = vandal.rollOut(ctx, timer.Done(), t.Config) })
 		}
 		t.report.FaultKinds, err = vandal.run(ctx, timer.Done())
+		t.report.Fenced, t.report.Spared = vandal.fenced.Load(), vandal.spared.Load()
 		if rollout.Wait(); err == nil {
 			maps.Copy(t.report.FaultKinds, upgrades)
 			err = vandal.failures()

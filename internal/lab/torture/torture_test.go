@@ -15,7 +15,16 @@ func TestShortRunKeepsThePromises(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs real processes")
 	}
-	shortRun(t, 15*time.Second, "")
+	shortRun(t, Config{Duration: 15 * time.Second})
+}
+
+func TestShortFencedRunKeepsThePromises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs real processes")
+	}
+	if report := shortRun(t, Config{Duration: 15 * time.Second, Fenced: true}); report.Fenced+report.Spared == 0 {
+		t.Errorf("no fault aimed at a disk: %v", report.FaultKinds)
+	}
 }
 
 func TestRolloutKeepsThePromises(t *testing.T) {
@@ -26,13 +35,13 @@ func TestRolloutKeepsThePromises(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	kinds := shortRun(t, 40*time.Second, next).FaultKinds
+	kinds := shortRun(t, Config{Duration: 40 * time.Second, Next: next}).FaultKinds
 	if kinds["upgrade"] == 0 || kinds["roll back"] == 0 {
 		t.Errorf("the run tested too little: %v", kinds)
 	}
 }
 
-func shortRun(t *testing.T, duration time.Duration, next string) *Report {
+func shortRun(t *testing.T, cfg Config) *Report {
 	binary, err := clustertest.Build(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -49,14 +58,10 @@ func shortRun(t *testing.T, duration time.Duration, next string) *Report {
 		}
 	})
 
-	report, err := Run(t.Context(), Config{
-		Lab:      cluster.Spec{Dir: dir, Binary: binary, Voters: 3, Camps: 2, Laptops: 1, Link: "leo", KeepLog: 100},
-		Duration: duration,
-		Next:     next,
-		Rate:     200,
-		Seed:     1,
-		Log:      slog.New(slog.NewTextHandler(t.Output(), nil)),
-	})
+	cfg.Lab = cluster.Spec{Dir: dir, Binary: binary, Voters: 3, Camps: 2, Laptops: 1, Link: "leo", KeepLog: 100}
+	cfg.Rate, cfg.Seed = 200, 1
+	cfg.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
+	report, err := Run(t.Context(), cfg)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"emberline/internal/lab/cluster"
@@ -33,6 +34,9 @@ type vandal struct {
 	copyDir string
 	link    string // the camps' usual one
 
+	fenceWait      time.Duration // zero unless the run is fenced
+	fenced, spared atomic.Int64  // disks whose fence committed, and the others
+
 	running sync.WaitGroup
 
 	mu      sync.Mutex
@@ -45,13 +49,17 @@ type vandal struct {
 }
 
 func newVandal(cfg Config, lab *cluster.Cluster, l *load, o *lookout) *vandal {
-	return &vandal{
+	v := &vandal{
 		lab: lab, line: l.line, load: l, lookout: o, log: cfg.Log, seed: cfg.Seed, link: cfg.Lab.Link,
 		copyDir:   filepath.Join(cfg.Lab.Dir, "copies"),
 		claimed:   map[string]bool{},
 		amnesiacs: make(chan struct{}, (cfg.Lab.Voters-1)/2),
 		copies:    map[string]string{},
 	}
+	if cfg.Fenced {
+		v.fenceWait = fenceWait
+	}
+	return v
 }
 
 // run deals faults until stop is closed, then undoes them all. It returns how many there were of each kind.

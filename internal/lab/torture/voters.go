@@ -32,6 +32,9 @@ func (a *attack) handOver() { a.askGroup(a.targets[0], http.MethodPost, "/v1/han
 // replace has a running voter removed, and starts it again as a new machine of the same name.
 func (a *attack) replace() {
 	r := a.targets[0]
+	if !a.mayDestroy(r) {
+		return
+	}
 	others := slices.DeleteFunc(all("voter")(a), func(o cluster.Replica) bool { return o.Name == r.Name })
 	for !a.stands(r, "removed") {
 		a.askGroup(others[a.rng.IntN(len(others))], http.MethodDelete, "/v1/voters/"+r.Name, url.Values{})
