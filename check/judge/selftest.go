@@ -1,0 +1,163 @@
+package judge
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"check/record"
+)
+
+// lie is one wrong thing, planted in a record, and the promise that it breaks.
+type lie struct {
+	title  string
+	breaks *promise
+	plant  func(liar)
+}
+
+// liar alters a record. It finds its way by what the judge has made of the true one.
+type liar struct {
+	*judge
+	place float64 // Which it takes of the places that suit, from 0 for the first to nearly 1 for the last.
+}
+
+// places are tried in turn, since a fault nearby may make a lie into something that the promises allow.
+var places = []float64{0.5, 0.25, 0.75, 0.1, 0.9}
+
+// The verdicts on a lie.
+const (
+	caught  = "caught"
+	missed  = "MISSED"
+	noPlace = "NO PLACE"
+)
+
+var errNoPlace = errors.New("the record has no place for this lie")
+
+// SelfTest plants each lie in a copy of a record, and says whether each adds a violation of the right promise, and every promise has a lie.
+// An error means that some lies could not be tried.
+func SelfTest(recorded []byte, out io.Writer) (passed bool, err error) {
+	r, err := record.Read(bytes.NewReader(recorded))
+	if err != nil {
+		return true, err
+	}
+	truth := Judge(r)
+	if err := truth.Incomplete(); err != nil {
+		return true, err
+	}
+	const workers = 4
+	verdicts := make([]string, len(lies))
+	var all sync.WaitGroup
+	for first := range workers {
+		all.Go(func() {
+			for i := first; i < len(lies); i += workers {
+				verdicts[i] = lies[i].try(recorded, truth)
+			}
+		})
+	}
+	all.Wait()
+	counts := map[string]int{}
+	for i, lie := range lies {
+		counts[verdicts[i]]++
+		fmt.Fprintf(out, "%-8s  %-10s %s\n", verdicts[i], lie.breaks.number, lie.title)
+	}
+	for _, p := range promises {
+		if !slices.ContainsFunc(lies, func(l lie) bool { return l.breaks == p }) {
+			fmt.Fprintf(out, "%-8s  %-10s no lie breaks %q\n", missed, p.number, p.title)
+			counts[missed]++
+		}
+	}
+	fmt.Fprintf(out, "Of %d lies, %d were caught and %d missed.\n", len(lies), counts[caught], counts[missed])
+	if counts[noPlace] > 0 {
+		err = fmt.Errorf("the record has no place for %d of the lies; try a longer run", counts[noPlace])
+	}
+	return counts[missed] == 0, err
+}
+
+func (l lie) try(recorded []byte, truth *Report) (verdict string) {
+	verdict = noPlace
+	for _, place := range places {
+		r, _ := record.Read(bytes.NewReader(recorded)) // SelfTest has read it once.
+		if !l.plantIn(liar{judged(r), place}) {
+			continue
+		}
+		if len(Judge(r).violated[l.breaks]) > len(truth.violated[l.breaks]) {
+			return caught
+		}
+		verdict = missed
+	}
+	return verdict
+}
+
+func (l lie) plantIn(by liar) (planted bool) {
+	defer func() {
+		if p := recover(); p != nil && p != errNoPlace {
+			panic(p)
+		}
+	}()
+	l.plant(by)
+	return true
+}
+
+// among gives the liar's choice of those that suit.
+func among[T any](l liar, all []T, suits func(T) bool) T {
+	found := slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !suits(x) })
+	if len(found) == 0 {
+		panic(errNoPlace)
+	}
+	return found[int(l.place*float64(len(found)))]
+}
+
+// answer gives a call that was answered with 200, in a session and not stale.
+func (l liar) answer(route record.Route, suits func(*record.Call) bool) *record.Call {
+	return among(l, l.Calls, func(c *record.Call) bool { return c.Route == route && c.OK() && !c.Stale && !c.NoSession && suits(c) })
+}
+
+// single gives a request that was sent once and alone, was answered tentatively, and has committed.
+func (l liar) single(suits func(*request) bool) *request {
+	return among(l, l.requests, func(r *request) bool {
+		s := r.sends[0]
+		return len(r.sends) == 1 && s.Route == record.PostWrite && s.result != nil && !s.result.Committed() && !s.Urgent && r.first() != nil && l.only(r.ID) != nil && suits(r)
+	})
+}
+
+// after adds a copy of a call that its client makes straight afterwards.
+func (l liar) after(c *record.Call) *record.Call {
+	next := *c
+	next.Begin, next.End = c.End+1, c.End+2
+	next.Results, next.Bookings = slices.Clone(c.Results), slices.Clone(c.Bookings)
+	l.Calls = append(l.Calls, &next)
+	return &next
+}
+
+// rewrite alters a commit in every reading of the log.
+func (l liar) rewrite(e *entry, alter func(*record.Entry)) {
+	for _, call := range l.Calls {
+		for i := range call.Entries {
+			if call.Entries[i].Commit == e.Commit {
+				alter(&call.Entries[i])
+			}
+		}
+	}
+}
+
+// forget takes one sending of a write out of the record.
+func (l liar) forget(s send) {
+	l.Calls = slices.DeleteFunc(l.Calls, func(c *record.Call) bool { return c == s.Call })
+}
+
+// invent has a replica acknowledge a write, at about time t, which is in no log.
+func (l liar) invent(replica string, t record.Time) {
+	l.Calls = append(l.Calls, &record.Call{Client: "ghost", Rights: "crew", Replica: replica, Begin: t - 2, End: t - 1,
+		Request: record.Request{Route: record.PostWrite, Writes: []record.Write{{ID: "ghost:1", Cancel: &record.Cancel{Booking: "ghost:0"}}}},
+		Answer:  record.Answer{Code: 200, Token: true, Results: []record.Result{{ID: "ghost:1", State: "tentative", Outcome: "applied"}}}})
+}
+
+func refuse(c *record.Call, code int) { c.Answer = record.Answer{Code: code, Token: code != 0} }
+
+func swapTimes(a, b *record.Call) { a.Begin, a.End, b.Begin, b.End = b.Begin, b.End, a.Begin, a.End }
+
+// unbooked is a slot that is always free.
+var unbooked = []record.Slot{{Resource: "B-0", Window: record.Window{Start: 50_000_000, End: 50_000_060}}}

@@ -1,0 +1,120 @@
+// Check records a history of Emberline under faults, and judges it against the promises. See README.md.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"check/drive"
+	"check/judge"
+	"check/record"
+)
+
+const (
+	exitViolated    = 1
+	exitCouldNotRun = 2
+)
+
+func main() {
+	var o drive.Options
+	flag.Uint64Var(&o.Seed, "seed", rand.Uint64N(1e6), "seeds the load and the faults; timing still differs from run to run")
+	flag.DurationVar(&o.Duration, "duration", 3*time.Minute, "how long load and faults last")
+	flag.IntVar(&o.Voters, "voters", 3, "3 or 5")
+	flag.IntVar(&o.Camps, "camps", 2, "camps, each with a server")
+	flag.IntVar(&o.Laptops, "laptops", 2, "laptops in each camp")
+	flag.StringVar(&o.Link, "link", "geo", "the camps' link; the 60 s are promised for geo or better")
+	flag.IntVar(&o.KeepLog, "keep-log", 0, "make the voters keep only about this many writes")
+	flag.IntVar(&o.Archives, "archives", 2, "how often a season is closed")
+	flag.IntVar(&o.Crews, "crews", 48, "how many crews book")
+	flag.Float64Var(&o.Rate, "rate", 6, "actions a second of each crew")
+	flag.DurationVar(&o.Gap, "gap", 2*time.Second, "the mean time between faults")
+	flag.IntVar(&o.Flood, "flood", 8000, "the backlog on each side of the long outage, and of the last cut")
+	flag.StringVar(&o.Dir, "dir", "", "where to keep the record and the replicas' logs (default: a temporary folder, kept only after a failure)")
+	recorded := flag.String("judge", "", "only judge this record")
+	examples := flag.Int("examples", 2, "counterexamples to print for each promise")
+	selfTest := flag.Bool("self-test", false, "judge the judge instead: plant lies in the record, and see that each is caught")
+	flag.Parse()
+
+	examine := func(path string) int { return verdict(path, *examples) }
+	if *selfTest {
+		examine = plantLies
+	}
+	if *recorded != "" {
+		os.Exit(examine(*recorded))
+	}
+	os.Exit(recordAndExamine(o, examine))
+}
+
+// recordAndExamine makes a record, and gives the exit code that examine gives for its file.
+func recordAndExamine(o drive.Options, examine func(path string) int) int {
+	temporary := o.Dir == ""
+	if temporary {
+		o.Dir = filepath.Join(os.TempDir(), fmt.Sprint("emberline-check-", o.Seed, "-", os.Getpid()))
+	}
+	o.Dir, _ = filepath.Abs(o.Dir)
+	o.Bin, _ = filepath.Abs(os.Getenv("EMBERLINE_BIN"))
+	if err := os.MkdirAll(o.Dir, 0o755); err != nil {
+		return couldNotRun(err)
+	}
+	fmt.Printf("Seed %d, %d voters, %v, in %s\n", o.Seed, o.Voters, o.Duration, o.Dir)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := drive.Run(ctx, o)
+	stop()
+	if err != nil {
+		return couldNotRun(err)
+	}
+	code := examine(filepath.Join(o.Dir, drive.RecordFile))
+	if code == 0 && temporary {
+		os.RemoveAll(o.Dir)
+	}
+	return code
+}
+
+func verdict(path string, examples int) int {
+	file, err := os.Open(path)
+	if err != nil {
+		return couldNotRun(err)
+	}
+	defer file.Close()
+	history, err := record.Read(file)
+	if err != nil {
+		return couldNotRun(err)
+	}
+	report := judge.Judge(history)
+	report.Print(os.Stdout, examples)
+	if report.Violations() > 0 {
+		fmt.Printf("FAILED: %d violations. The record is %s\n", report.Violations(), path)
+		return exitViolated
+	}
+	if err := report.Incomplete(); err != nil {
+		return couldNotRun(err)
+	}
+	fmt.Println("No violations.")
+	return 0
+}
+
+func plantLies(path string) int {
+	recorded, err := os.ReadFile(path)
+	if err != nil {
+		return couldNotRun(err)
+	}
+	switch passed, err := judge.SelfTest(recorded, os.Stdout); {
+	case !passed:
+		return exitViolated
+	case err != nil:
+		return couldNotRun(err)
+	}
+	return 0
+}
+
+func couldNotRun(err error) int {
+	fmt.Fprintln(os.Stderr, "The check could not run:", err)
+	return exitCouldNotRun
+}

@@ -1,0 +1,26 @@
+# The independent check is kept
+
+Two earlier checks were written from the documents alone, run, and never saved. The third is in [`check`](../check/README.md), with [its list of promises](../check/PROMISES.md).
+
+**At 74392d7 it failed all of its 19 runs,** of 3 to 5 minutes each, with three voters and with five. Six lines failed in most of them, for the bugs history-1 to history-6. In two runs history-6 also ended a wait early, which fails line "46, 47". All else that it judges held, and the replicas settled within seconds.
+Random histories are not enough, though: aimed tests broke many of the promises that held here.
+
+Its first 12 runs also raised false alarms. Each was traced in the record, and the check was corrected:
+
+- It read the log's `next` as a string, and asked a search with no wanted resource for a `cause`.
+- It held changes in archived time to the promise for live bookings, and counted history-4 a second time.
+- It compared the log's `shown` with the answer `conflict`, and with a later answer after `pending`.
+- It left a contested id out of its state when the voters had dropped the body.
+- It took a connection that a paused replica closed on waking for a refused write.
+
+A run whose clients sent no session tokens failed promises 7, 8 and 18, as it should, and one whose camps were never healed failed 10.
+
+The self-test first planted its lies in a stored record of 1.6 MB, which had been cleaned by hand. It now takes any record, and a lie must add a violation of its promise. All 77 are caught in the old record as before.
+
+## The simulation's checks of holds
+
+Three of them raised false alarms with `--holds --thief`, which no test combined. `TestSeedsWithOptionsCombined` now does.
+
+- A camp whose server a thief has killed is cut off for good, so its hold is rightly in force. The check now demands that, and that every other dormant hold is stood down.
+- A thief can sign several writes under one name. Whether a replica had seen a write now goes by which of them it had.
+- A thief can have a covered write commit before one that it rests on, as [security.md](../docs/security.md#what-a-thief-can-do) says. The check of covers allows that only where the check of the order does.
