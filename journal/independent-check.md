@@ -15,7 +15,7 @@ Its first 12 runs also raised false alarms. Each was traced in the record, and t
 
 A run whose clients sent no session tokens failed promises 7, 8 and 18, as it should, and one whose camps were never healed failed 10.
 
-The self-test first planted its lies in a stored record of 1.6 MB, which had been cleaned by hand. It now takes any record, and a lie must add a violation of its promise. All 77 are caught in the old record as before.
+The self-test first planted its lies in a stored record of 1.6 MB, which had been cleaned by hand. It now takes any record, and a lie must add a violation of its promise. All 77 are caught in the old record as before, and in a new one that nobody had cleaned.
 
 ## The simulation's checks of holds
 
