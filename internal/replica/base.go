@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
@@ -137,17 +138,30 @@ func (a *archivist) keep(p wire.Part) bool {
 	return true
 }
 
-// offerTo returns the base to hand out on a link. A release that doesn't know the base's level gets
-// none, since it must stop at the first effect that it doesn't know, and never skip one.
-func (a *archivist) offerTo(l *Link) wire.Base {
-	base := a.History.Bases().Floor()
+// offerTo says which base to hand out on a link. One that is coming from the source is passed on part by
+// part, or followers would see no progress for as long as it takes, and fetch it for themselves.
+func (a *archivist) offerTo(l *Link, t *antientropy.Terms, source *topology.Peer, links *links) {
+	bases := a.History.Bases()
+	base := bases.Floor()
 	if a.isVoter() {
-		base = a.History.Bases().Newest()
+		base = bases.Newest()
+	} else if l.peer.Status().Follow && l.peer != source && l.session.Commit() >= base.Commit {
+		if from := links.find(func(o *Link) bool { return o.peer == source }); from != nil && from.session.Offered().Commit > base.Commit {
+			if coming, parts := bases.Durable(from.session.Offered()); parts > 0 && l.takes(coming) {
+				t.Base, t.Parts, t.Relaying = coming, parts, true
+				return
+			}
+		}
 	}
-	if l.toVoter() || l.Version < wire.BasesSince || l.build.Level < base.Level {
-		return wire.Base{}
+	if l.takes(base) {
+		t.Base, t.Parts = base, base.Parts
 	}
-	return base
+}
+
+// takes reports whether the peer can start from a base. A release that doesn't know the base's level
+// can't, since it must stop at the first effect that it doesn't know, and never skip one.
+func (l *Link) takes(base wire.Base) bool {
+	return !l.toVoter() && l.Version >= wire.BasesSince && l.build.Level >= base.Level
 }
 
 // wishOf returns what to ask on a link. A base comes from the source. A cut-off camp has none, and

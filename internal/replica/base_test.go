@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"emberline/internal/release"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -37,5 +38,25 @@ func TestANewSeasonWaitsForWritesThatAreBeingSaved(t *testing.T) {
 	}
 	if g.work(); !g.step(Tick{}).StartAgain {
 		t.Error("it doesn't start again once that is saved")
+	}
+}
+
+// The base takes the server's link longer than a laptop waits for progress.
+func TestAServerPassesABaseOnWhileItFetchesThat(t *testing.T) {
+	g, base := install(t, server).switchOn(), wire.Base{BaseID: someBase.BaseID, Level: 2, Parts: 3}
+	g.reach(office, wire.Status{Commit: base.Commit, Hops: 1, Primary: office.Name, Base: base.BaseID})
+	follows := wire.Status{Follow: true, Hops: topology.NoRoute, Wish: wire.BaseWish{Base: base.BaseID}}
+	laptop := g.opened(wire.Hello{Self: neighbour, Build: release.This()}, follows, wire.Have{})
+	for index := range base.Parts - 1 {
+		g.call(func() { g.archivist.keep(wire.Part{PartHeader: wire.PartHeader{Base: base, Index: index}}) })
+		if early := only[wire.Part](g.sent(laptop)); len(early) > 0 {
+			t.Fatalf("part %d went before it was saved", index)
+		}
+		g.work()
+		sent := g.sent(laptop)
+		offered := slices.ContainsFunc(only[wire.Status](sent), func(s wire.Status) bool { return s.Base == base.BaseID })
+		if parts := only[wire.Part](sent); len(parts) != 1 || parts[0].Index != index || index == 0 && !offered {
+			t.Fatalf("once part %d was saved, the laptop was sent %+v", index, sent)
+		}
 	}
 }

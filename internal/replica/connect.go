@@ -130,6 +130,9 @@ const hearOutMax = 10 * time.Second
 // it may be the roster here that is old.
 func (r *Replica) followPlan(plan topology.Plan) {
 	r.out.Dial = append(r.out.Dial, plan.Dial...)
+	if plan.CutOff {
+		r.router.Excuse(r.Now())
+	}
 	for _, name := range plan.Drop {
 		r.hangUp(r.links.named(name, r.members.roster))
 	}

@@ -357,3 +357,58 @@ func TestNoLaptopHoldsReadsBackForGood(t *testing.T) {
 		}
 	}
 }
+
+// A thief swallows a laptop's write, and reports outages so as to be excused. The voters answer at once, if they can be reached.
+func TestOnlyAnOutageThatALaptopSeesForItselfExcusesItsHub(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		claims, reports time.Duration // a way and an outage, in turn
+		deadVoters      int           // of five
+	}{
+		{s, s / 5, 0}, {5 * s, s, 0}, {8 * s, s / 5, 0}, {8 * s, 3 * s, 0}, {19 * s, s, 0}, {8 * s, 12 * s, 0},
+		{s, s / 5, 2}, {8 * s, s / 5, 2}, {8 * s, 5 * s, 2}, {8 * s, 12 * s, 2},
+		{8 * s, 12 * s, 5}, {12 * s, time.Minute, 5},
+	} {
+		g := newLaptop(t)
+		alive := map[string]wire.Member{}
+		for n := range 5 {
+			v := wire.Member{Name: fmt.Sprint("voter-", n), Site: "afar", Role: wire.Voter, Addr: fmt.Sprint("voter-", n)}
+			if g.members.learn(v); n >= c.deadVoters {
+				alive[v.Addr] = v
+			}
+		}
+		hub, way := g.reach(firstThief, allIsWell), wire.Status{Hops: 1, Primary: office.Name}
+		g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
+		var kept time.Duration
+		for g.now < 10*time.Minute && !hub.peer.BackedOff() {
+			status := wire.Status{Hops: topology.NoRoute}
+			if g.now%(c.claims+c.reports) < c.claims {
+				status = allIsWell
+				status.Beacon = g.beacon(0)
+			}
+			g.say(hub, status)
+			for _, addr := range g.dialed() {
+				if v, ok := alive[addr]; ok && g.links.named(v.Name, g.members.roster) == nil {
+					if l := g.dial(v); l != nil {
+						g.say(l, wire.Hello{Self: v}, way, wire.Have{})
+					}
+				}
+			}
+			for _, l := range slices.Clone(g.links.open) {
+				if l.toVoter() && g.now%(3*s) == 0 {
+					g.say(l, way)
+				}
+			}
+			if g.router.Parent() == hub.peer {
+				kept += planEvery
+			}
+			g.pass(planEvery, nil)
+		}
+		if cutOff := len(alive) == 0; hub.peer.BackedOff() == cutOff || !cutOff && kept > falseRouteLasts+s {
+			t.Errorf("%+v: the hub was the parent for %v, and backed off is %v", c, kept, hub.peer.BackedOff())
+		}
+		if g.pass(time.Minute, nil); len(alive) > 0 && !hub.peer.BackedOff() {
+			t.Errorf("%+v: a later outage has ended the back-off", c)
+		}
+	}
+}

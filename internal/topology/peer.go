@@ -24,6 +24,7 @@ type Peer struct {
 	status    wire.Status
 	backedOff bool
 	doubted   bool
+	pleads    bool
 	used      bool
 }
 
@@ -71,6 +72,9 @@ func (p *Peer) BackedOff() bool { return p.backedOff }
 
 // Doubted reports whether it is a server by way of which the waiting writes have not committed.
 func (p *Peer) Doubted() bool { return p.doubted }
+
+// Pleads reports whether it is a neighbour that puts its lack of progress down to an outage.
+func (p *Peer) Pleads() bool { return p.pleads }
 
 // Used reports whether it has ever been the parent or the source on this link.
 func (p *Peer) Used() bool { return p.used }

@@ -72,6 +72,7 @@ type Link struct {
 	Hops    uint8         // the peer's distance from the primary
 	Full    bool          // nothing gets through the peer: its disk is full, or it is backed off
 	Doubted bool          // writes don't commit by way of it
+	Pleads  bool          // it puts its lack of progress down to an outage
 	InUse   bool          // commits come by it, or it is the way to the primary
 	Used    bool          // that has been so at some time
 }
@@ -98,6 +99,7 @@ type Policy struct {
 	checkedAt  time.Duration
 	nextDoubt  time.Duration
 	voterTurn  int
+	lookout    lookout
 
 	lostAt, stillLostAt time.Duration // the first and the latest moment of the last outage; see outage
 }
@@ -115,6 +117,8 @@ func NewPolicy(dir *Directory, seeds []string, rand *rand.Rand, now time.Duratio
 type Plan struct {
 	Dial []Target
 	Drop []string // names of peers
+	// CutOff means that the replica has seen for itself that no voter can be reached.
+	CutOff bool
 }
 
 // planning is the state of one call to Plan.
@@ -150,6 +154,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 		return s.Plan
 	}
 
+	s.CutOff = p.lookout.cutOff(now, links)
 	outage := p.outage(now, outOfTouch)
 	upper, found := s.joinSite()
 	hub := !found && (now-p.lastUpper >= patience || len(p.dir.where(p.isUpper)) == 0)
@@ -271,6 +276,7 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 	if s.now >= s.nextUplink || s.nextUplink-s.now > every { // or a spare's wait is now too long
 		s.voterTurn++
 		s.nextUplink = s.now + every
+		s.lookout.attempt(s.now, len(voters))
 		s.dialAddr(s.targetOf(voters[s.voterTurn%len(voters)]), 0)
 	}
 }
@@ -280,16 +286,25 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 func (s *planning) checkWithVoter(hub Link, outage time.Duration) {
 	voters := s.dir.where(s.dir.isSeated)
 	due := outage >= checkAfter || s.now-s.checkedAt >= checkAnyway || hub.Doubted && s.now >= s.nextDoubt
+	every := min(max(outage, checkAfter)/4, checkEveryMax)
+	if s.hearsPlea() {
+		due, every = true, checkAfter/4
+		s.nextCheck = min(s.nextCheck, s.now+every)
+	}
 	if !due || s.now < s.nextCheck || len(voters) == 0 {
 		return
 	}
 	if slices.ContainsFunc(s.links, func(l Link) bool { return s.dir.isSeated(l.Peer) && l.Hops != NoRoute }) {
 		return
 	}
-	every := min(max(outage, checkAfter)/4, checkEveryMax)
 	s.nextCheck = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every/2)))
 	s.voterTurn++
+	s.lookout.attempt(s.now, len(voters))
 	s.dial(voters[s.voterTurn%len(voters)], 0)
+}
+
+func (s *planning) hearsPlea() bool {
+	return slices.ContainsFunc(s.links, func(l Link) bool { return l.Pleads })
 }
 
 // doubtRoster tries a voter that may be new. A replica whose only way is a laptop that it has backed off
@@ -310,7 +325,7 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 	var uplinks []Link
 	for _, l := range s.links {
 		// Any voter counts as the primary, or a laptop that chanced on it would keep its own uplink.
-		needed := !found || int(upper.Hops) > int(max(l.Hops, 1))+1
+		needed := !found || int(upper.Hops) > int(max(l.Hops, 1))+1 || upper.Pleads && !l.Used
 		if l.Dialed && l.Known && needed && (s.dir.isSeated(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
 			uplinks = append(uplinks, l)
 		}

@@ -32,8 +32,9 @@ type Router struct {
 	lost           bool // the primary is out of reach
 	lostAt         time.Duration
 
-	beacon   *wire.Beacon // the newest
-	accounts map[trust.KeyID]*account
+	beacon       *wire.Beacon // the newest
+	accounts     map[trust.KeyID]*account
+	voterHeardAt time.Duration // by this replica itself
 }
 
 // A Log is what a Router needs to know of its replica's.
@@ -194,7 +195,13 @@ func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
 	isHub := func(o *Peer) bool {
 		return o.Dialed != nil && !o.far && o.greeted && !o.backedOff && now-o.heardAt < doubtAfter && r.dir.outranks(o.Member)
 	}
-	return p.Dialed != nil && p.far && now-p.Opened < holdDown+p.roundTrip && p != r.source && p != r.parent && slices.ContainsFunc(r.peers, isHub)
+	if p.Dialed == nil || !p.far || p == r.source || p == r.parent {
+		return false
+	}
+	return slices.ContainsFunc(r.peers, func(o *Peer) bool {
+		onlyWatches := o.pleads && (o.routed() || now-p.heardAt >= unheardAfter) // see outage.go
+		return isHub(o) && (now-p.Opened < holdDown+p.roundTrip || onlyWatches)
+	})
 }
 
 // routeInGroup is for a seated voter, whose parent is the primary itself.

@@ -249,3 +249,19 @@ func TestASeatedVoterFollowsTheGroupAndFetchesOnlyFromVoters(t *testing.T) {
 	d.pass(2*stallMax, nil)
 	d.expect("once the group feeds it", "v1", "")
 }
+
+// The next beacon waits behind the commits, which a slow machine may take minutes to apply.
+func TestCommitsThatPourInStandForABeaconButNotForEver(t *testing.T) {
+	for _, name := range []string{"v1", "a-server", "a1"} {
+		for bytesPerSecond, want := range map[int]time.Duration{10 << 10: stallMax, 100 << 10: laptopOwingMax} {
+			d := newDesk(t, "a2")
+			p := d.link(name, 2, 0)
+			for !p.BackedOff() && d.now < 2*want {
+				d.pass(tick, func() { d.Fed(bytesPerSecond, d.now) })
+			}
+			if d.now != want {
+				t.Errorf("%s was kept for %v by %d bytes a second, want %v", name, d.now, bytesPerSecond, want)
+			}
+		}
+	}
+}

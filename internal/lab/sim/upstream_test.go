@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/lab/link"
+)
+
+// noteBytes is about what a write with a long note takes on a link, and so does the result of such a booking.
+const noteBytes = 770
+
+// longNotes returns notes that don't compress.
+func longNotes(name string, count int) (notes []string) {
+	noise := rand.NewChaCha8(sha256.Sum256([]byte(name)))
+	for range count {
+		note := make([]byte, 750)
+		must(noise.Read(note))
+		notes = append(notes, base64.StdEncoding.EncodeToString(note))
+	}
+	return notes
+}
+
+// bookWithNotes makes bookings that seldom clash. Each call needs a name of its own.
+func (f *field) bookWithNotes(m *machine, name string, count int) {
+	fleet := f.traffic.Fleet()
+	var writes []client.Write
+	for i, note := range longNotes(name, count) {
+		start := epoch.Add(time.Duration(f.IntN(100_000)) * time.Hour)
+		need := client.Need{Resource: fleet[f.IntN(len(fleet))].PutResource.ID, Start: start, End: start.Add(time.Hour)}
+		writes = append(writes, client.Write{ID: fmt.Sprint(name, ":", i), Book: &client.Book{Note: note, Needs: []client.Need{need}}})
+	}
+	f.submit(m, writes...)
+	f.open = nil
+}
+
+// settleByOneHub fails unless all that run settle within P7's minute, while each camp uses its link once.
+func (f *field) settleByOneHub() {
+	f.t.Helper()
+	unsettled := func(m *machine) bool {
+		return running(m) && (m.process.shown < f.ledger.head() || m.process.log().Uncommitted() > 0)
+	}
+	took, hubs := time.Duration(0), 0
+	for ; slices.ContainsFunc(f.machines, unsettled) && took <= settleMax; took += time.Second {
+		f.run(time.Second)
+		for _, camp := range f.camps() {
+			hubs = max(hubs, len(f.hubsOf(camp)))
+		}
+	}
+	if took > settleMax || hubs > 1 {
+		f.t.Errorf("after %v, settled is %v, and %d replicas of one camp have used its link at once", took, took <= settleMax, hubs)
+	}
+}
+
+// thinCampIsCutOff returns a field whose one camp is so.
+func thinCampIsCutOff(t *testing.T, seed uint64, withServer bool) (*field, *site) {
+	f := newField(t, seed, 1, 5).begin()
+	camp := f.camps()[0]
+	if camp.Profile = must(link.Named("thin")); !withServer {
+		kill(camp.server)
+	}
+	f.run(20 * time.Second)
+	camp.cut(forever)
+	f.run(12 * time.Second)
+	return f, camp
+}
+
+// What is left to fetch in the end takes the link up to 36 s.
+func TestACampKeepsItsHubThroughALinkThatFlaps(t *testing.T) {
+	for _, c := range []struct {
+		spell, outage time.Duration
+		withServer    bool
+	}{{4000 * ms, 15000 * ms, false}, {3500 * ms, 9000 * ms, false}, {3000 * ms, 15000 * ms, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			eachSeed(t, 2, func(t *testing.T, seed uint64) {
+				f, camp := thinCampIsCutOff(t, seed, c.withServer)
+				f.bookWithNotes(f.voters()[0], "office", 2400)
+				for range 10 {
+					camp.cut(0)
+					f.run(c.spell)
+					camp.cut(forever)
+					f.run(c.outage)
+				}
+				camp.cut(0)
+				f.settleByOneHub()
+			})
+		})
+	}
+}
+
+// The link carries these cancels in 46 s. Their results are short, so few bytes come down meanwhile.
+func TestACampKeepsALaptopAsItsHubWhileThatUploads(t *testing.T) {
+	t.Parallel()
+	f, camp := thinCampIsCutOff(t, 1, false)
+	var writes []client.Write
+	for i, note := range longNotes("why", 3000) {
+		writes = append(writes, client.Write{ID: fmt.Sprint("why:", i), Note: note, Cancel: &client.Cancel{Booking: fmt.Sprint("old:", i)}})
+	}
+	f.submit(f.laptopsOf(camp)[2], writes...)
+	f.run(12 * time.Second)
+	camp.cut(0)
+	f.settleByOneHub()
+}

@@ -1,0 +1,108 @@
+package topology
+
+import (
+	"slices"
+	"time"
+)
+
+// A hub learns of a cut only after seconds of silence, and claims a way until then. On a link that
+// flaps, those seconds add up to a back-off. But a thief can report outages too, so no report excuses
+// anybody. It is a plea, on which the replica keeps an idle link to a voter, or tries for one. Time is
+// given back only when the replica has seen for itself that no voter could be reached.
+
+const (
+	// pleadAfter is the least stall that is worth a handshake over the satellite.
+	pleadAfter = 6 * time.Second
+	// unheardAfter is more than a voter takes to answer a dial, and more than its heartbeat.
+	unheardAfter = 4 * time.Second
+	// Dials show an outage only while they follow each other this closely.
+	attemptGapMax = 2 * time.Second
+)
+
+// leadsUp reports whether a link is to a voter that has a way to the primary.
+func (l Link) leadsUp() bool { return isVoter(l.Peer) && l.Hops != NoRoute }
+
+// A lookout is what a replica has seen of its site's link since it last heard from a voter.
+type lookout struct {
+	heardAt     time.Duration
+	silentUntil time.Duration // for so long a link that has fallen silent shows an outage
+
+	attempts                 int // dials in a row, to the voters in turn
+	attemptedAt, mostTriedAt time.Duration
+}
+
+// attempt takes note of a dial. One voter may be dead, but without most of them there is no primary.
+func (o *lookout) attempt(now time.Duration, voters int) {
+	if now-o.attemptedAt > attemptGapMax {
+		o.attempts, o.mostTriedAt = 0, 0
+	}
+	if o.attempts, o.attemptedAt = o.attempts+1, now; o.attempts > voters/2 && o.mostTriedAt == 0 {
+		o.mostTriedAt = now
+	}
+}
+
+// cutOff reports whether the voters are out of this replica's own reach.
+func (o *lookout) cutOff(now time.Duration, links []Link) bool {
+	for _, l := range links {
+		if l.leadsUp() && now-l.Quiet > o.heardAt {
+			*o = lookout{heardAt: now - l.Quiet}
+		}
+	}
+	if slices.ContainsFunc(links, Link.leadsUp) && now-o.heardAt >= unheardAfter {
+		o.silentUntil = now + unheardAfter
+	}
+	unanswered := o.mostTriedAt != 0 && now-o.mostTriedAt >= unheardAfter && now-o.attemptedAt <= attemptGapMax
+	return unanswered || now < o.silentUntil
+}
+
+// hearPleas keeps track of which charges an outage may yet explain. A word from a voter shows that
+// the link was up, and so lets all stand that have been made.
+func (r *Router) hearPleas(now time.Duration) {
+	heard := false
+	for _, p := range r.peers {
+		if isVoter(p.Member) && p.Hops() != NoRoute && p.heardAt > r.voterHeardAt {
+			r.voterHeardAt, heard = p.heardAt, true
+		}
+	}
+	for _, a := range r.accounts {
+		if heard {
+			a.unproven, a.appealUntil = 0, 0
+		}
+		// A way that returns brings a beacon at once, so one that is merely due needs no plea.
+		switch appeals := now < a.appealUntil; {
+		case r.lost && (appeals || a.asParent.stalled >= pleadAfter || a.beaconless.stalled >= 2*BeaconEvery):
+			a.pleads = true
+		case !appeals && max(a.asParent.stalled, a.beaconless.stalled) < time.Second:
+			a.pleads = false
+		}
+	}
+	for _, p := range r.peers {
+		a := r.accounts[p.Key]
+		p.pleads = a != nil && a.pleads && !p.far && (p == r.parent || a.unproven > 0 || now < a.appealUntil)
+	}
+}
+
+// Excuse is called while the voters are out of the replica's own reach. If no peer claims a way either,
+// it takes back what upstreams were charged since a voter was last heard, and a back-off that came of it.
+func (r *Router) Excuse(now time.Duration) {
+	if !r.lost {
+		return
+	}
+	for _, a := range r.accounts {
+		for _, d := range [...]*debt{&a.beaconless, &a.asParent, &a.asCarrier} {
+			d.refund(a.unproven)
+		}
+		if !a.laptop { // a laptop needs no link for the commits that it claims to hold
+			a.asSource.refund(a.unproven)
+		}
+		if now < a.appealUntil {
+			a.backedOffUntil = 0
+		}
+		a.unproven, a.appealUntil = 0, 0
+	}
+}
+
+func (d *debt) refund(charged time.Duration) {
+	charged = min(charged, d.stalled)
+	d.stalled, d.owing = d.stalled-charged, d.owing-charged
+}
