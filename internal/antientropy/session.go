@@ -39,6 +39,12 @@ func NewSession(log *bayou.Log, history *store.History) *Session {
 	return &Session{log: log, history: history, peer: bayou.NewPeer(), receipting: receipting{asked: map[bayou.Stream]bool{}, wanted: bayou.Vector{}}}
 }
 
+// On sets the version of the link, if that is not the latest, and returns s.
+func (s *Session) On(link uint16) *Session {
+	s.peer.Papers.Link = link
+	return s
+}
+
 // Tips names the newest write of as many streams as a message can hold, since a thief can start
 // any number. Of the rest a peer may be sent writes that it has, which does no harm.
 func Tips(log *bayou.Log) []bayou.Name {
@@ -73,6 +79,9 @@ func (s *Session) HearHave(have wire.Have) error {
 	return nil
 }
 
+// repeatsMax tells a backlog that is sent again from a stray copy, where papers have kept a message short.
+const repeatsMax = 128
+
 // HearWrites adds the peer's writes to the log, and returns those that were new, also beside an
 // error. If bytes are dear, a peer that sends a backlog again is told how far this replica is.
 func (s *Session) HearWrites(writes wire.Writes, far bool) (fresh []*bayou.Write, err error) {
@@ -80,7 +89,7 @@ func (s *Session) HearWrites(writes wire.Writes, far bool) (fresh []*bayou.Write
 	if len(writes) > 0 {
 		s.lastWrite = writes[len(writes)-1].Name
 	}
-	if far && len(fresh) < len(writes) && IsBulk(writes) {
+	if far && len(fresh) < len(writes) && (IsBulk(writes) || len(writes)-len(fresh) >= repeatsMax) {
 		var have wire.Have
 		for _, w := range writes {
 			if !slices.ContainsFunc(have.Names, func(n bayou.Name) bool { return n.Stream == w.Stream }) {

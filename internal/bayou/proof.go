@@ -37,6 +37,45 @@ func NewPapers(s Stream, text string) *Papers {
 	return &Papers{ID: PapersID{s, binary.BigEndian.Uint64(sum[:])}, Text: text}
 }
 
+// Shown is the papers that the other end of a link remembers. Its zero value has none.
+type Shown struct {
+	Link uint16 // the version of the link, or zero for the latest
+
+	ids   map[PapersID]bool
+	bytes int
+}
+
+const (
+	// ShownBytesMax bounds what both ends remember, by Size. It is some 35,000 sets of papers.
+	ShownBytesMax = 32 << 20
+	// shownFirstMax is how many sets link version 1 remembers.
+	shownFirstMax = 4096
+)
+
+// Size is about the memory that papers take.
+func (p *Papers) Size() int { return max(len(p.Text), 512) }
+
+// Show takes note of papers, and reports whether they are new.
+func (s *Shown) Show(p *Papers) bool {
+	if s.ids[p.ID] {
+		return false
+	}
+	if s.ids == nil {
+		s.ids = map[PapersID]bool{}
+	}
+	s.ids[p.ID], s.bytes = true, s.bytes+p.Size()
+	return true
+}
+
+// Afresh comes before each message. It forgets all if there are too many, and reports that.
+func (s *Shown) Afresh() bool {
+	full := s.bytes >= ShownBytesMax || s.Link == 1 && len(s.ids) >= shownFirstMax
+	if full {
+		s.ids, s.bytes = nil, 0
+	}
+	return full
+}
+
 // EndsRun reports whether a message may end with this write.
 func (w *Write) EndsRun() bool { return w.Proof == nil || w.Proof.Signature != Signature{} }
 
@@ -79,6 +118,7 @@ func (r *Run) Takes(w *Write) bool {
 type Quota struct {
 	Writes int
 	Bytes  int // by Weight
+	Papers int // the bytes that each set takes which is new to the peer
 
 	begun bool
 	open  Run

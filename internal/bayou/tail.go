@@ -29,6 +29,7 @@ type tail struct {
 	byID    map[string]*held   // the copy of each request that was accepted here, or else came first
 	widest  int                // the most streams that the map has had
 	len     int
+	weight  int    // of all its writes
 	added   uint64 // writes ever added, which tells a view whether it has seen them all
 }
 
@@ -45,7 +46,7 @@ func (t *tail) add(w *Write) {
 	if _, ok := t.byID[w.ID]; !ok {
 		t.byID[w.ID] = h
 	}
-	t.len++
+	t.len, t.weight = t.len+1, t.weight+w.Weight()
 	t.added++
 }
 
@@ -114,6 +115,9 @@ func (t *tail) forget(gone runs) {
 		}
 	}
 	for _, run := range gone {
+		for _, h := range run {
+			t.weight -= h.Weight()
+		}
 		clear(run)
 	}
 }

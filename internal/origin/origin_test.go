@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/origin"
@@ -262,15 +265,104 @@ func TestLinkOutlastsAnyNumberOfStreamsThatFail(t *testing.T) {
 }
 
 func TestLinkOutlastsMorePapersThanItRemembers(t *testing.T) {
-	from := standIn("laptop", wire.Laptop)
-	l := connect(from, standIn("voter", wire.Voter))
-	for message := range 6 {
-		var ws []*bayou.Write
-		for i := range 2000 {
-			ws = append(ws, from.submitAs(fmt.Sprint(i, "-", i%9*message), 1, 1)...)
+	// Release 0.1.0 ends a link that would have it remember more than 8,192.
+	for version, remembers := range map[uint16]int{1: 8192, 2: 70_000} {
+		from, held := standIn("laptop", wire.Laptop), 0
+		l := connect(from, standIn("voter", wire.Voter))
+		l.On(version)
+		for message := range remembers / 1000 {
+			var ws []*bayou.Write
+			for i := range 2000 {
+				ws = append(ws, from.submitAs(fmt.Sprint(i, "-", i%9*message), 1, 1)...)
+			}
+			m := l.Prove(wire.Writes(ws)).(wire.Signed)
+			if m.Afresh {
+				held = 0
+			}
+			if held += len(m.Papers); held > remembers {
+				t.Fatalf("link version %d must remember %d papers", version, held)
+			}
+			expect(t, fmt.Sprint("message ", message), l.deliver(m), ws)
 		}
-		expect(t, fmt.Sprint("message ", message), l.send(ws), ws)
 	}
+}
+
+func TestALinkThatNeverStartsAfreshIsEnded(t *testing.T) {
+	from := standIn("thief", wire.Laptop)
+	l := connect(from, standIn("voter", wire.Voter))
+	for sent := 0; sent < 2*bayou.ShownBytesMax; {
+		var m wire.Signed
+		for range 1000 {
+			p := bayou.NewPapers(from.signer.Stream(), fmt.Sprintf("%*d", wire.PapersBytesMax, sent))
+			m.Papers, sent = append(m.Papers, p), sent+len(p.Text)
+		}
+		if _, err := l.Check(m); err != nil {
+			return
+		}
+	}
+	t.Error("it takes papers without end")
+}
+
+// Each pair of a crew and a replica has papers of its own, and these 5,100 pairs write in turn.
+func TestTheBacklogOfManyCrewsHasItsPapersOnceAndInShortMessages(t *testing.T) {
+	const replicas, crews, rounds = 17, 300, 3
+	var tokens []string
+	for n := range crews {
+		tokens = append(tokens, token(fmt.Sprint("crew-", n), trust.Crew))
+	}
+	hub := bayou.NewLog(&booking.Rules{}, 1, nil, func() time.Duration { return 0 })
+	for r := range replicas {
+		laptop := enrol(fmt.Sprint("laptop-", r), wire.Laptop)
+		for n := range rounds * crews {
+			must(hub.Receive(bayou.NewPeer(), laptop.submit(tokens[n%crews], 1, bayou.Stamp(n+1))))
+		}
+	}
+	l, voter := connect(enrol("server", wire.Camp), enrol("voter", wire.Voter)), bayou.NewPeer()
+	papers, longest := 0, 0
+	for offer := hub.Offer(voter, antientropy.OfferQuota); len(offer) > 0; offer = hub.Offer(voter, antientropy.OfferQuota) {
+		m := l.Prove(wire.Writes(offer)).(wire.Signed)
+		papers, longest = papers+len(m.Papers), max(longest, len(l.encoder.Encode(m)))
+	}
+	if papers != replicas*crews || longest > 64<<10 {
+		t.Errorf("%d sets of papers were sent, in messages of up to %d KiB", papers, longest>>10)
+	}
+}
+
+// counting is a Notary that counts its work.
+type counting struct {
+	origin.Notary
+	examined, verified atomic.Int64
+}
+
+func (c *counting) Examine(p *bayou.Papers) (origin.Mandate, error) {
+	c.examined.Add(1)
+	m, err := c.Notary.Examine(p)
+	signed := m.Signed
+	m.Signed = func(chain bayou.Digest, signature bayou.Signature) bool {
+		c.verified.Add(1)
+		return signed(chain, signature)
+	}
+	return m, err
+}
+
+func TestABacklogThatAllLaptopsSendAtOnceIsCheckedOnce(t *testing.T) {
+	const laptops, writes = 16, 500
+	ws, server := backlog(laptops, writes), enrol("server", wire.Camp)
+	work := &counting{Notary: server.keys}
+	server.keys = origin.Sharing(work)
+	var links sync.WaitGroup
+	for n := range laptops {
+		l := connect(enrol(fmt.Sprint("relay-", n), wire.Laptop), server)
+		links.Go(func() { expect(t, fmt.Sprint("link ", n), l.send(ws), ws) })
+	}
+	if links.Wait(); work.examined.Load() != laptops || work.verified.Load() != writes {
+		t.Errorf("%d sets of papers were examined, and %d signatures verified", work.examined.Load(), work.verified.Load())
+	}
+
+	// A good verdict on one link says nothing of another write under that signature.
+	forged := *ws[0]
+	forged.ID = "another:1"
+	expect(t, "a forgery", connect(enrol("thief", wire.Laptop), server).send([]*bayou.Write{&forged}))
 }
 
 // backlog returns single writes from the replicas of a camp, in the tentative order.

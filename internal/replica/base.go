@@ -164,6 +164,12 @@ func (l *Link) takes(base wire.Base) bool {
 	return !l.toVoter() && l.Version >= wire.BasesSince && l.build.Level >= base.Level
 }
 
+// leavesBehind reports whether a peer is too old for the base here, and lacks commits that are gone.
+func (a *archivist) leavesBehind(l *Link) bool {
+	floor := a.History.Bases().Floor()
+	return l.peer.Greeted() && !l.toVoter() && l.session.Commit() < floor.Commit && !l.takes(floor)
+}
+
 // wishOf returns what to ask on a link. A base comes from the source. A cut-off camp has none, and
 // its views agree only if all start from the same base, so the first neighbour that has one gives it.
 func (a *archivist) wishOf(l *Link, source *topology.Peer, links *links) wire.BaseWish {

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -58,5 +60,26 @@ func TestAServerPassesABaseOnWhileItFetchesThat(t *testing.T) {
 		if parts := only[wire.Part](sent); len(parts) != 1 || parts[0].Index != index || index == 0 && !offered {
 			t.Fatalf("once part %d was saved, the laptop was sent %+v", index, sent)
 		}
+	}
+}
+
+// After a start it would refuse reads until it had them.
+func TestAPeerThatIsTooOldForTheBaseIsPromisedNoCommits(t *testing.T) {
+	g := install(t, server).switchOn()
+	parts, _ := packRows(state.New())
+	parts[0].Base = someBase
+	g.call(func() { g.archivist.keep(parts[0]) })
+	g.work()
+	g.restart()
+	g.reach(office, wire.Status{Commit: 2 * someBase.Commit, Hops: 1, Primary: office.Name})
+	for version, want := range map[uint16]bayou.CSN{wire.BasesSince - 1: 3, wire.BasesSince: 2 * someBase.Commit} {
+		l := NewLink(certified(neighbour), nil)
+		l.Version = version
+		g.must(g.step(Opened{l}).Err)
+		g.say(l, wire.Hello{Self: neighbour, Commit: 3, Build: release.This()}, wire.Status{Commit: 3, Follow: true, Hops: topology.NoRoute})
+		if s := only[wire.Status](g.sent(l))[0]; max(s.Commit, s.Horizon) != want {
+			t.Errorf("link version %d is told %+v", version, s)
+		}
+		g.drop(l)
 	}
 }

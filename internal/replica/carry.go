@@ -68,7 +68,9 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 		commits: antientropy.Commits{History: c.History, After: from, UpTo: head.Commit, Kind: antientropy.Far},
 	}
 	for reader := bayou.NewPeer(); ; {
-		writes := c.db.log.Offer(reader, antientropy.OfferQuota)
+		quota := antientropy.OfferQuota
+		quota.Papers = 0 // a file has no short spells to fit into
+		writes := c.db.log.Offer(reader, quota)
 		if len(writes) == 0 {
 			return s, nil
 		}

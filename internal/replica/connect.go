@@ -22,7 +22,7 @@ func (r *Replica) open(l *Link) error {
 		return ErrUnwanted
 	}
 	l.peer = topology.NewPeer(wire.Member{Name: l.key.Name, Role: l.key.Role}, l.key.ID, l.dialed, r.Now())
-	l.session, l.kind = antientropy.NewSession(r.db.log, r.History), antientropy.Far
+	l.session, l.kind = antientropy.NewSession(r.db.log, r.History).On(l.Version), antientropy.Far
 	// Of overlapping attempts the dialer picks one, and the answerer counts only a
 	// connection that it hears a Hello on. So both ends agree on which is the link.
 	switch {
@@ -83,6 +83,9 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
 	r.members.welcome(l, hello)
 	l.session.Greet(hello)
+	if r.archivist.leavesBehind(l) { // the old program can't know, and so can't say it itself
+		r.Log.Warn("a peer needs an upgrade, since the commits that it lacks are archived", "peer", l.key.Name, "release", l.build.Name)
+	}
 	if release.Next {
 		l.session.Send(wire.Optional{}) // for the present release to ignore
 	}

@@ -27,8 +27,8 @@ func longNotes(name string, count int) (notes []string) {
 	return notes
 }
 
-// bookWithNotes makes bookings that seldom clash. Each call needs a name of its own.
-func (f *field) bookWithNotes(m *machine, name string, count int) {
+// bookLongNotes makes bookings that seldom clash. Each call needs a name of its own.
+func (f *field) bookLongNotes(m *machine, name string, count int) {
 	fleet := f.traffic.Fleet()
 	var writes []client.Write
 	for i, note := range longNotes(name, count) {
@@ -81,7 +81,7 @@ func TestACampKeepsItsHubThroughALinkThatFlaps(t *testing.T) {
 			t.Parallel()
 			eachSeed(t, 2, func(t *testing.T, seed uint64) {
 				f, camp := thinCampIsCutOff(t, seed, c.withServer)
-				f.bookWithNotes(f.voters()[0], "office", 2400)
+				f.bookLongNotes(f.voters()[0], "office", 2400)
 				for range 10 {
 					camp.cut(0)
 					f.run(c.spell)
@@ -107,4 +107,34 @@ func TestACampKeepsALaptopAsItsHubWhileThatUploads(t *testing.T) {
 	f.run(12 * time.Second)
 	camp.cut(0)
 	f.settleByOneHub()
+}
+
+// The offices are out of reach, but the camps reach each other.
+func TestCampsThatTradeInAnOutageSendLittleOfEachOthersWritesUp(t *testing.T) {
+	t.Parallel()
+	const rounds, perRound = 8, 200
+	f := newField(t, 1, 3, 0).begin()
+	for _, voter := range f.voters() {
+		voter.site.cut(forever)
+	}
+	f.run(15 * time.Second)
+	first := f.write(f.camps()[0].server)
+	f.until("the camps to trade a short tail", time.Minute, func() bool { return allHold(f.inCamps(), first) })
+	for round := range rounds {
+		for _, camp := range f.camps() {
+			f.bookLongNotes(camp.server, fmt.Sprint(camp.name, "-", round), perRound)
+			f.run(time.Second)
+		}
+	}
+	f.run(20 * time.Second)
+
+	camp := f.camps()[0]
+	before := camp.up.carried
+	for _, voter := range f.voters() {
+		voter.site.cut(0)
+	}
+	f.settleByOneHub()
+	if sent, own := int(camp.up.carried-before), rounds*perRound*noteBytes; sent > own+750_000 {
+		t.Errorf("a camp sent %d bytes up, for %d of its own", sent, own)
+	}
 }
