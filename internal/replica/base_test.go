@@ -3,8 +3,10 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/topology"
@@ -66,7 +68,10 @@ func TestAServerPassesABaseOnWhileItFetchesThat(t *testing.T) {
 // After a start it would refuse reads until it had them.
 func TestAPeerThatIsTooOldForTheBaseIsPromisedNoCommits(t *testing.T) {
 	g := install(t, server).switchOn()
-	parts, _ := packRows(state.New())
+	primary := newTestPrimary()
+	primary.Accept("archive:1", (&booking.Request{Op: booking.Archive, Before: 1, By: state.Author{Name: "ops", Rights: state.Admin}}).Encode(), time.Unix(1e9, 0))
+	primary.commitAll()
+	parts, _ := packRows(primary.Tables())
 	parts[0].Base = someBase
 	g.call(func() { g.archivist.keep(parts[0]) })
 	g.work()

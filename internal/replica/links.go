@@ -27,6 +27,8 @@ type Link struct {
 	Sent, Received atomic.Uint64
 	// Version is the link version that the shell has agreed on. Send nothing that is later.
 	Version uint16
+	// WaitingSince is when the message at hand began to wait for the replica, if the shell knows. Its reader keeps it.
+	WaitingSince time.Duration
 
 	key    auth.Key
 	dialed *topology.Target

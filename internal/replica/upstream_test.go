@@ -412,3 +412,23 @@ func TestOnlyAnOutageThatALaptopSeesForItselfExcusesItsHub(t *testing.T) {
 		}
 	}
 }
+
+// The hub has all the commits, and the laptop gets one short block a second.
+func TestASlowLaptopDoesNotBlameItsSourceForItsOwnPace(t *testing.T) {
+	blocks := newSealedLog(1, 12, 1).blocks
+	for _, slow := range []string{"laptop", "source"} {
+		g := newLaptop(t)
+		hub := g.hear(neighbour, wire.Status{Commit: endless, Hops: topology.NoRoute})
+		for _, b := range blocks {
+			g.pass(planEvery, nil)
+			hub.WaitingSince = g.now
+			if g.pass(time.Second, nil); slow == "source" {
+				hub.WaitingSince = g.now
+			}
+			g.say(hub, wire.Commits{Block: b})
+		}
+		if hub.peer.BackedOff() != (slow == "source") {
+			t.Errorf("with a slow %s, backed off is %v", slow, hub.peer.BackedOff())
+		}
+	}
+}

@@ -103,6 +103,6 @@ func (r *Router) Excuse(now time.Duration) {
 }
 
 func (d *debt) refund(charged time.Duration) {
-	charged = min(charged, d.stalled)
+	charged = min(charged, max(d.stalled, 0))
 	d.stalled, d.owing = d.stalled-charged, d.owing-charged
 }
