@@ -8,7 +8,7 @@ If that link falls silent, or most voters don't answer, it takes back what it ha
 Dials alone would not do: an outage of 9 s is nearly over when the hub reports it.
 
 `sim.TestACampKeepsItsHubThroughALinkThatFlaps` shows it. `replica.TestOnlyAnOutageThatALaptopSeesForItselfExcusesItsHub` holds a thief to 20 s whatever outages he reports, also with two of five voters dead.
-In simulated time on `thin`, with 1.7 and 1.8 MB to fetch, the camp took 136 and 183 s, and fetched 6.6 and 8.9 MB. AFTER2
+In simulated time on `thin`, with 1.7 and 1.8 MB to fetch, the camp took 136 and 183 s, and fetched 6.6 and 8.9 MB. Now it takes 32 and 40 s, and one laptop fetches what is lacking, once.
 
 The costs: during a plea each laptop dials a voter about once a second until one answers or the outage is plain. A thief's 20 s are now counted only while the link is up, and start afresh at a real outage if the laptop has heard no voter in them.
 A hub that reports no outage is still backed off if its link stays below 13 KB a second for 20 s while it owes something.

@@ -4,4 +4,4 @@ settle-5. A laptop is excused for waiting writes only while commits pour in. Tho
 
 Now the waiting writes that a commit settles count with it. A thief gains nothing, since he could already get long results by booking with long notes. `sim.TestACampKeepsALaptopAsItsHubWhileThatUploads` shows it.
 
-In simulated time on `thin`, a backlog of 2.3 MB took 81 s, in which four laptops sent 4.0 MB. AFTER5
+In simulated time on `thin`, a backlog of 2.3 MB took 81 s, in which four laptops sent 4.0 MB. Now it takes 50 s, and one sends 2.3.

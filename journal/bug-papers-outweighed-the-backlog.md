@@ -3,7 +3,7 @@
 settle-6. Each pair of a token and a stream has papers of its own. A link forgot them all at 4,096, and sent them again, and a message's quota didn't count them. Each set also had its receiver derive the stream again, for a millisecond.
 So 200,000 writes of 300 crews at 17 replicas took 13.5 MB, in messages of up to 253 KiB.
 
-A link of version 2 now remembers 32 MiB of papers, which is some 35,000 sets. Between sites, new papers count toward the quota. A stream is derived once. AFTER6
+A link of version 2 now remembers 32 MiB of papers, which is some 35,000 sets. Between sites, new papers count toward the quota. A stream is derived once. The same writes take 1.5 MB, in messages of up to 47 KiB.
 `origin.TestTheBacklogOfManyCrewsHasItsPapersOnceAndInShortMessages` shows it.
 
 The cost: a member can make one link hold 48 MiB of papers, where it was 32. Links to release 0.1.0 and carried files keep the old limit, since that release would refuse more.
