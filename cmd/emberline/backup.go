@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"emberline/internal/node"
+	"emberline/internal/trust"
 )
 
 type backupCmd struct {
@@ -37,5 +38,8 @@ func (c *restoreCmd) Run() error {
 		return fmt.Errorf("%s: %w", c.File.Name(), err)
 	}
 	fmt.Printf("Restored the backup of %s into %s. Start the replica. It serves reads once it has caught up with what it had before.\n", from, c.Data)
+	if identity.Role == trust.Voter {
+		fmt.Println("A restored voter elects no primary until it has fetched the later commits, if need be from the camps in reach. \"emberline status\" says what it waits for.")
+	}
 	return nil
 }

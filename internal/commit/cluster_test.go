@@ -104,6 +104,9 @@ type voter struct {
 	epoch              uint64 // of the last roster checked
 	leadTerm, proposed uint64 // the last CSN that it has proposed in that term
 
+	marked   bayou.CSN // what its host knows it to have had
+	restored bool      // its host knows that its disk is from a backup
+
 	kept     Roster // apart from the disk
 	disk     disk   // durable
 	cache    disk   // as last written
@@ -199,7 +202,7 @@ func (c *cluster) settle() (primary *voter, followers []*voter) {
 }
 
 func (v *voter) config() Config {
-	return Config{Self: v.Voter, Roster: v.kept, Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
+	return Config{Self: v.Voter, Roster: v.kept, Mark: v.marked, Restored: v.restored, Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
 }
 
 func (v *voter) start() {
@@ -347,7 +350,8 @@ func (v *voter) step() {
 	}
 	v.sync()
 	v.gossip()
-	if v.group.Behind() || v.rand.IntN(200) == 0 {
+	gathering := v.group.Salvaging() && len(v.group.loss.lost) == 0
+	if v.group.Behind() || gathering || v.rand.IntN(200) == 0 {
 		v.fetch(v.voters[v.rand.IntN(len(v.voters))])
 	}
 	if v.group.Salvaging() && len(v.camp) > len(v.cache.history) && v.now >= v.campDelay {

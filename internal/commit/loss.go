@@ -53,9 +53,10 @@ type loss struct {
 	reports map[uint64]heardReport // by voter, this one included
 }
 
-// declare renews the declaration in force, or takes another once that has lapsed.
+// declare renews the declaration in force, or takes another once that has lapsed. One that
+// names nobody (restored.go) gives way to an administrator's.
 func (l *loss) declare(lost []Voter, now time.Duration) {
-	if !l.inForce(now) || slices.Equal(lost, l.lost) {
+	if !l.inForce(now) || len(l.lost) == 0 || slices.Equal(lost, l.lost) {
 		l.lost, l.until = lost, now+declarationLasts
 	}
 }

@@ -20,6 +20,7 @@ const (
 	noteClock    = "clock"     // see clusterClock
 	noteReceipts = "receipts/" // and a number; see receiptFile
 	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
+	noteRestored = "restored"  // at a voter; see commit.Config.Restored
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
 	noteRevoked = "revoked"
@@ -37,3 +38,6 @@ func saveNote(tail *store.Tail, name string, value any) {
 	note, _ := json.Marshal(value) // strings and numbers always encode
 	tail.SetNote(name, note)
 }
+
+// NoteRestored tells the replica that will start on a tail that its folder has come from a backup.
+func NoteRestored(tail *store.Tail) { saveNote(tail, noteRestored, true) }

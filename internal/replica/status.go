@@ -116,7 +116,7 @@ func (r Reporter) stalled() string {
 	case r.db.space != Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
 	case r.voter.seated(), r.voter != nil && r.router.Lost():
-		return r.voter.group.Explain()
+		return r.voter.explain()
 	case len(r.links.open) == 0:
 		return "no other replica is in reach"
 	case r.router.Lost():

@@ -1,0 +1,78 @@
+package commit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+)
+
+// restoredCluster puts every voter back to a backup of its own age. The marks, if any, lag a little.
+func restoredCluster(t *testing.T, size int, seed uint64, marks bool) *cluster {
+	c := newCluster(t, size, seed)
+	c.settle()
+	var backups []disk
+	for _, v := range c.voters {
+		c.run(c.upTo(time.Second))
+		backups = append(backups, v.disk)
+	}
+	c.run(time.Second)
+	mark := bayou.CSN(len(c.commits))
+	c.run(time.Second)
+	for _, v := range c.voters {
+		if v.crash(); marks {
+			v.marked = mark
+		}
+		v.restored = !marks
+	}
+	// Terms and places in the Raft log are forgotten and used again. Commits must not be.
+	clear(c.terms)
+	clear(c.leaders)
+	for i, v := range c.voters {
+		v.restore(backups[i])
+	}
+	return c
+}
+
+func TestVotersThatKnowTheirFoldersAreOldGiveNoCommitNumberOutAgain(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		c := restoredCluster(t, size, 1, true)
+		c.run(time.Minute)
+		for _, v := range c.voters {
+			if why := v.group.Explain(); c.primary() != nil || !strings.Contains(why, "once had the commits") || !strings.Contains(why, "identity/mark") {
+				t.Fatalf("of %d voters, %s says %q", size, v.name, why)
+			}
+		}
+		c.voters[0].camp = slices.Clone(c.commits) // which has more than the marks say
+		c.settle()
+	}
+}
+
+func TestRestoredVotersWithoutMarksFirstAskTheCamps(t *testing.T) {
+	for seed := range uint64(12) {
+		c := restoredCluster(t, 1+2*int(seed%3), seed, false)
+		c.voters[0].camp, c.voters[0].campDelay = slices.Clone(c.commits), c.now+4*reconnectTime
+		c.settle()
+	}
+}
+
+// The voter that is left has no doubts about its disk, but a camp is ahead of it.
+func TestLostMajorityKeepsTheCommitsOfACampInReach(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	primary, followers := c.settle()
+	backup, survivor := primary.disk, followers[0]
+	c.run(time.Second)
+	survivor.cut(true, primary, followers[1])
+	c.run(time.Second)
+	primary.crash()
+	followers[1].restore(disk{})
+	primary.restored = true
+	primary.restore(backup)
+	clear(c.terms)
+	clear(c.leaders)
+	survivor.camp = slices.Clone(c.commits)
+	survivor.cut(false, primary, followers[1])
+	c.settle()
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/release"
+	"emberline/internal/store"
+	"emberline/internal/store/storetest"
+)
+
+const threeVoters = "a voter a\nb voter b\nc voter c\n"
+
+func founded(t *testing.T, machines string) *network {
+	n := &network{t: t, cuts: map[[2]string]bool{}, streams: map[bayou.Stream]string{}}
+	n.found(machines, 0)
+	return n
+}
+
+// roles returns the primary of three voters, and the other two.
+func (n *network) roles() (primary, second, third *machine) {
+	for i, m := range n.hosts[:3] {
+		if m.up && m.voter.primary != nil {
+			return m, n.hosts[(i+1)%3], n.hosts[(i+2)%3]
+		}
+	}
+	n.t.Fatal("there is no primary")
+	return
+}
+
+// commits reports whether a new write is committed at its replica within some time.
+func (n *network) commits(m *machine, id string, within time.Duration) bool {
+	n.submit(m, id+" book T-14")
+	for end := n.now + within; n.now < end && m.report().CommitOf(id) == 0; {
+		n.run(100 * time.Millisecond)
+	}
+	return m.report().CommitOf(id) != 0
+}
+
+func (n *network) mustCommit(m *machine, id string) {
+	n.t.Helper()
+	if !n.commits(m, id, 30*time.Second) {
+		n.t.Fatalf("%s is not committed, and %s says: %s", id, m.name, m.report().Status().Stalled)
+	}
+}
+
+// putBack restarts a voter on another history, with the mark and the roster that it had.
+func (n *network) putBack(m *machine, history *storetest.Memory) {
+	n.crash(m)
+	m.cfg.Mark, m.cfg.Roster = m.db.mark.mark, m.members.roster
+	edits := []store.Edit{{Key: "\x00", End: "\xff"}}
+	for _, p := range must(history.Scan("", "\xff", 1<<30)) {
+		edits = append(edits, store.Edit{Key: p.Key, Value: p.Value})
+	}
+	m.must(m.historyDisk.Commit(edits))
+	n.start(m)
+}
+
+func TestRestoredVotersTakeTheirCommitsBackFromACamp(t *testing.T) {
+	for _, voters := range []string{"a voter a\n", threeVoters} {
+		n := founded(t, voters+"server camp ridge\n")
+		first, camp, group := n.hosts[0], n.machine("server"), n.hosts[:len(n.hosts)-1]
+		var backups []*storetest.Memory
+		for _, m := range group {
+			backups = append(backups, m.historyDisk.Clone())
+		}
+		n.mustCommit(camp, "e41:1")
+		n.run(3 * time.Second)
+		n.crash(camp)
+		for i, m := range group {
+			n.putBack(m, backups[i])
+		}
+		if n.commits(first, "hq:1", 20*time.Second) {
+			t.Fatalf("%d restored voters gave commit %d out again", len(group), first.report().CommitOf("hq:1"))
+		}
+		if why := first.report().Status().Stalled; !strings.Contains(why, "once had the commits up to 2") {
+			t.Errorf("the status says %q", why)
+		}
+		n.start(camp)
+		n.mustCommit(camp, "e41:2")
+		if got := fmt.Sprint(first.report().CommitOf("e41:1"), camp.report().CommitOf("e41:1")); got != "2 2" || first.report().CommitOf("hq:1") <= 2 {
+			t.Errorf("e41:1 was commit 2, and is now %s", got)
+		}
+	}
+}
+
+func TestVoterRestartsBesideOneThatIsLowOnDisk(t *testing.T) {
+	n := founded(t, threeVoters)
+	primary, low, restarted := n.roles()
+	low.step(Low)
+	n.mustCommit(primary, "e41:1")
+	n.crash(restarted)
+	n.start(restarted)
+	n.mustCommit(primary, "e41:2")
+}
+
+func TestStalledVoterNamesThoseThatTakeNoPart(t *testing.T) {
+	n := founded(t, threeVoters)
+	primary, low, old := n.roles()
+	low.step(Low)
+	old.step(Low) // which is all that the others see of a release that has been outgrown
+	n.run(3 * time.Second)
+	primary.links.toVoter(old.members.asVoter()).build = release.Build{Name: "0.1.0", Level: 1}
+	why := primary.report().Status().Stalled
+	if !strings.Contains(why, low.name+" is low on disk") || !strings.Contains(why, old.name+" runs release 0.1.0, which is too old") {
+		t.Errorf("the status says %q", why)
+	}
+}
