@@ -58,6 +58,9 @@ func statusRows(s client.Status) [][]string {
 		left := time.Duration(math.Ceil(p.LeftS)) * time.Second
 		rows = append(rows, []string{"Settling", fmt.Sprintf("%d writes to send and %d to fetch, in about %s", p.ToSend, p.ToFetch, left)})
 	}
+	if s.OldFolder != "" && s.Stalled != "" { // the first line has room for only one of them
+		rows = append(rows, []string{"Stalled", s.Stalled})
+	}
 	for _, why := range s.Mismatches {
 		rows = append(rows, []string{"Mismatch", why})
 	}

@@ -55,6 +55,12 @@ func (r Roster) Votes(v Voter) bool { return slices.Contains(r.Voters, v) }
 // HasRemoved reports whether the key was a member's once, and so can never be again.
 func (r Roster) HasRemoved(key trust.KeyID) bool { return slices.Contains(r.Removed, key) }
 
+// Follows reports whether r can be a later roster than the other. No two have the same members.
+func (r Roster) Follows(other Roster) bool {
+	same := slices.Equal(r.Voters, other.Voters) && slices.Equal(r.Learners, other.Learners) && slices.Equal(r.Removed, other.Removed)
+	return r.Epoch > other.Epoch && !same
+}
+
 // Named returns the member of that name.
 func (r Roster) Named(name string) (Voter, bool) {
 	return r.find(func(v Voter) bool { return v.Name == name })

@@ -5,6 +5,7 @@ package disk
 import (
 	"errors"
 	"os"
+	"syscall"
 )
 
 // SyncDir makes it durable that files have come to a folder or left it.
@@ -15,3 +16,6 @@ func SyncDir(dir string) error {
 	}
 	return errors.Join(f.Sync(), f.Close())
 }
+
+// IsBadSector reports whether a read has failed because the disk has lost that data.
+func IsBadSector(err error) bool { return errors.Is(err, syscall.EIO) }

@@ -23,3 +23,8 @@ func SyncDir(dir string) error {
 	}
 	return err
 }
+
+// IsBadSector reports whether a read has failed because the disk has lost that data.
+func IsBadSector(err error) bool {
+	return errors.Is(err, windows.ERROR_CRC) || errors.Is(err, windows.ERROR_SECTOR_NOT_FOUND) || errors.Is(err, windows.ERROR_FILE_CORRUPT)
+}

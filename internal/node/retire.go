@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"time"
 
 	"emberline/internal/bayou"
@@ -17,17 +19,31 @@ const retireCheckEvery = 200 * time.Millisecond
 // returns how many are left. Writes that peers send meanwhile are theirs to look after, and
 // a thief's parked writes, which can never commit, are not waited for.
 //
+// It refuses a folder that its mark shows to be old or empty, since the real one may hold more.
+//
 // A voter then has itself removed from the commit group, and fails if that is refused.
 func Retire(ctx context.Context, cfg Config) (left int, err error) {
-	names, err := savedNames(cfg)
-	if err != nil || len(names) == 0 && !cfg.isVoter() {
+	if err := cfg.complete(); err != nil {
 		return 0, err
+	}
+	mark := newMarkFile(cfg).load()
+	names, last, err := savedNames(cfg)
+	switch {
+	case err != nil:
+		return 0, err
+	case last < mark.Commit:
+		return 0, notTheFolder(cfg, fmt.Sprint("commits that it once had, up to number ", mark.Commit))
+	case len(names) == 0 && mark.Write.Seq == 0 && !cfg.isVoter():
+		return 0, nil
 	}
 	n, err := Start(cfg)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()
+	if err := n.shell.Load().expectMarkedWrite(ctx); err != nil {
+		return 0, err
+	}
 	checks := time.NewTicker(retireCheckEvery)
 	defer checks.Stop()
 	for left = len(names); left > 0; {
@@ -44,6 +60,27 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 		return 0, n.shell.Load().leaveGroup(ctx)
 	}
 	return 0, nil
+}
+
+func notTheFolder(cfg Config, lacks string) error {
+	return fmt.Errorf("%s is empty or an older copy, and this replica lacks %s. Is its disk mounted? If the real folder is gone, "+
+		"start the replica and let it catch up, or delete %s", cfg.Dir, lacks, filepath.Join(cfg.KeyDir, MarkFile))
+}
+
+// expectMarkedWrite fails unless the folder has the marked write, which may be among its commits.
+func (sh *shell) expectMarkedWrite(ctx context.Context) error {
+	select {
+	case <-sh.loaded:
+	case <-sh.ctx.Done():
+		return ErrStopped
+	case <-ctx.Done():
+		return errors.New("the time ran out while the data folder was being read")
+	}
+	var lacked bool
+	if sh.look(func(r replica.Reporter) { lacked = r.LacksMarkedWrite() }); lacked {
+		return notTheFolder(sh.cfg, "tentative writes that it once had")
+	}
+	return nil
 }
 
 func (sh *shell) leaveGroup(ctx context.Context) error {
@@ -63,16 +100,17 @@ func (sh *shell) leaveGroup(ctx context.Context) error {
 }
 
 // savedNames asks the disk, which has the parked writes too, and none that a peer has just sent.
-func savedNames(cfg Config) (names []bayou.Name, err error) {
+// It also returns the last commit there.
+func savedNames(cfg Config) (names []bayou.Name, last bayou.CSN, err error) {
 	folder, err := openFolder(cfg.Dir, cfg.Identity, DefaultKeepLog)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	writes, err := folder.Tail.Load()
 	for _, w := range writes {
 		names = append(names, w.Name)
 	}
-	return names, errors.Join(err, folder.Close())
+	return names, folder.History.Synced(), errors.Join(err, folder.Close())
 }
 
 func uncommitted(r replica.Reporter, names []bayou.Name) (count int) {

@@ -3,10 +3,13 @@ package node
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"emberline/internal/bayou"
@@ -20,12 +23,43 @@ import (
 // A data folder may be wiped or come from a backup. This tells the voter whom to ask then.
 const rosterFile = "roster"
 
+// checkedRosterFile holds the same, and then a checksum, for which release 0.1.0 leaves no room in rosterFile.
+const checkedRosterFile = "roster.checked"
+
 func saveRoster(keyDir string, id *trust.Identity, r commit.Roster) error {
-	return trust.WriteSecret(filepath.Join(keyDir, rosterFile), append([]byte(id.Cluster), r.Encode()...))
+	data := append([]byte(id.Cluster), r.Encode()...)
+	if err := trust.WriteSecret(filepath.Join(keyDir, checkedRosterFile), withChecksum(data)); err != nil {
+		return err
+	}
+	return trust.WriteSecret(filepath.Join(keyDir, rosterFile), data)
+}
+
+func withChecksum(data []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data))
+}
+
+// checkedRoster returns a zero roster if that copy is missing or damaged.
+func checkedRoster(keyDir string, id *trust.Identity) (r commit.Roster) {
+	file, _ := disk.ReadFile(filepath.Join(keyDir, checkedRosterFile))
+	data := file[:max(0, len(file)-crc32.Size)]
+	if encoded, ours := bytes.CutPrefix(data, []byte(id.Cluster)); ours && bytes.Equal(file, withChecksum(data)) {
+		r, _ = commit.DecodeRoster(encoded)
+	}
+	return r
 }
 
 // KeptRoster returns the last roster that a voter has saved beside its key, if any.
 func KeptRoster(keyDir string, id *trust.Identity) (commit.Roster, error) {
+	plain, err := plainRoster(keyDir, id)
+	// The plain file is the later one only if release 0.1.0 or an operator has written it. It then
+	// differs in both its epoch and its members, which one flipped bit can't bring about.
+	if checked := checkedRoster(keyDir, id); err == nil && checked.Epoch != 0 && !plain.Follows(checked) {
+		return checked, nil
+	}
+	return plain, err
+}
+
+func plainRoster(keyDir string, id *trust.Identity) (commit.Roster, error) {
 	path := filepath.Join(keyDir, rosterFile)
 	data, err := disk.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -44,11 +78,23 @@ func KeptRoster(keyDir string, id *trust.Identity) (commit.Roster, error) {
 	return r, nil
 }
 
+// keptRoster also mends whichever of the two files is behind or damaged.
 func (c *Config) keptRoster() (commit.Roster, error) {
 	if !c.isVoter() {
 		return commit.Roster{}, nil
 	}
-	return KeptRoster(c.KeyDir, c.Identity)
+	r, err := KeptRoster(c.KeyDir, c.Identity)
+	if err != nil {
+		return r, err
+	}
+	plain, _ := plainRoster(c.KeyDir, c.Identity)
+	if !bytes.Equal(plain.Encode(), checkedRoster(c.KeyDir, c.Identity).Encode()) {
+		c.Log.Warn("the two files of the roster differ, so both are written again", "epoch", r.Epoch)
+		if err := saveRoster(c.KeyDir, c.Identity, r); err != nil {
+			c.Log.Warn("can't write the roster", "err", err) // the next start will choose as this one has
+		}
+	}
+	return r, nil
 }
 
 // VoterOf names the holder of an identity as a roster does.

@@ -112,3 +112,7 @@ func (k *markKeeper) advance() *FolderMark {
 	k.mark = k.folder
 	return new(k.mark)
 }
+
+// LacksMarkedWrite reports whether the replica is still looking for a tentative write that it once had.
+// The history must have been read.
+func (r Reporter) LacksMarkedWrite() bool { return r.db.mark.lacksWrite }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
+	"emberline/internal/store"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -40,7 +42,9 @@ type machine struct {
 	up       bool
 	tickAt   time.Duration
 	ends     []*end
-	withheld []string // what a thief keeps it from sending
+	withheld []string  // what a thief keeps it from sending
+	badUpTo  bayou.CSN // it can't read the commits up to here for a peer
+	ended    error     // the damage with which it has asked to stop
 	clients  []func() (done bool)
 
 	upstream string // as last printed
@@ -101,6 +105,9 @@ func (n *network) start(m *machine) {
 func (n *network) crash(m *machine) { m.up, m.ends, m.clients = false, nil, nil }
 
 func (n *network) carryOut(m *machine, out Output) {
+	if errors.Is(out.Err, store.ErrDamaged) {
+		m.ended = out.Err
+	}
 	for _, e := range m.ends {
 		if slices.Contains(out.Wake, e.link) {
 			e.writeAt = n.now
@@ -223,6 +230,12 @@ func (n *network) close(e *end) {
 func (n *network) write(e *end) {
 	out := e.at.step(Writable{e.link, e.sent}).Send
 	e.writeAt, e.silence, e.encoder.Far = n.now+out.Idle, out.Silence, out.Far
+	if out.Commits != nil && out.Commits.After < e.at.badUpTo {
+		e.at.step(Damaged{Err: store.ErrDamaged, Commit: out.Commits.After + 1})
+		n.close(e)
+		e.at.drop(e.link)
+		return
+	}
 	messages, last, err := out.Read()
 	e.at.must(err)
 	if !slices.Contains(e.at.withheld, "blocks") { // or else they are still to be sent

@@ -77,7 +77,7 @@ func (r Reporter) Status() Status {
 		Unsaved:   r.History.Backlog(),
 		Horizon:   r.horizon(),
 		Tentative: db.view.Waiting(),
-		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(), Alarm: db.alarm,
+		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(), Alarm: cmp.Or(db.alarm, r.voter.damageAlarm()),
 		OutOfTouch: r.touch.age(r.Wall(), r.router.OutOfTouch(now)),
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}
@@ -178,6 +178,18 @@ func (r Reporter) Bogus(n bayou.Name) bool {
 	sure := !r.router.Lost() && r.db.head() >= r.horizon() && (r.voter.seated() || !parent.IsLaptop())
 	dropped := r.db.log.Lacks(n)
 	return sure && (dropped || w != nil && !r.db.acceptedHere(w))
+}
+
+// Whole fails with a BehindError unless the data folder is fit to be backed up. A file of one that
+// is old or empty would take the place of a good one, just when that is needed.
+func (r Reporter) Whole() error {
+	if err := r.start.check(); err != nil {
+		return err
+	}
+	if r.voter != nil && !r.voter.group.Whole() && !r.members.roster.HasRemoved(r.Credential.ID) {
+		return &BehindError{"its part of the commit group's log: it was restored or started empty, and has yet to follow a primary"}
+	}
+	return nil
 }
 
 // Group returns the commit group, for a Call to begin an errand with.

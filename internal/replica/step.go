@@ -48,6 +48,13 @@ type (
 	// Closed is a link whose connection has ended.
 	Closed struct{ Link *Link }
 
+	// Damaged is store.ErrDamaged, met in reading the history for a peer or a file. If the step
+	// fails with it, the shell sets the history aside.
+	Damaged struct {
+		Err    error
+		Commit bayou.CSN // the first that was to be read for a peer, or zero
+	}
+
 	// loaded follows the last block of the saved history.
 	loaded struct{}
 
@@ -69,6 +76,7 @@ func (Opened) input()    {}
 func (Received) input()  {}
 func (Writable) input()  {}
 func (Closed) input()    {}
+func (Damaged) input()   {}
 func (loaded) input()    {}
 func (jobResult) input() {}
 func (Job) input()       {}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"emberline/internal/release"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
+	"emberline/internal/wire"
 )
 
 const threeVoters = "a voter a\nb voter b\nc voter c\n"
@@ -107,5 +109,88 @@ func TestStalledVoterNamesThoseThatTakeNoPart(t *testing.T) {
 	why := primary.report().Status().Stalled
 	if !strings.Contains(why, low.name+" is low on disk") || !strings.Contains(why, old.name+" runs release 0.1.0, which is too old") {
 		t.Errorf("the status says %q", why)
+	}
+}
+
+// mend does what a shell would for a voter that has asked to set its history aside.
+func (n *network) mend(m *machine) {
+	m.ended, m.badUpTo = nil, 0
+	n.putBack(m, new(storetest.Memory))
+}
+
+func TestDamagedVoterStaysUntilTheEmptyOneIsWhole(t *testing.T) {
+	n := founded(t, threeVoters)
+	damaged, empty, sound := n.roles()
+	for i := range 1100 { // until the group's own log no longer has the first
+		n.submit(damaged, fmt.Sprint("desk:", i, " put T-15"))
+		n.run(6 * beat)
+	}
+	damaged.badUpTo = 1
+	n.cuts[sitesOf(empty.name, sound.name)] = true // so it has to ask the damaged one
+	n.putBack(empty, new(storetest.Memory))
+	n.run(30 * time.Second)
+	if alarm := damaged.report().Status().Alarm; damaged.ended != nil || !strings.Contains(alarm, empty.name+" has yet to catch up") {
+		t.Fatalf("the primary has ended with %v, and its alarm is %q", damaged.ended, alarm)
+	}
+	if err := empty.report().Whole(); err == nil {
+		t.Error("the empty voter would make a backup")
+	}
+	n.mustCommit(sound, "e41:2")
+
+	clear(n.cuts)
+	for end := n.now + 15*time.Second; damaged.ended == nil; n.run(beat) {
+		if n.now > end {
+			t.Fatalf("it keeps its history for ever: %s", damaged.report().Status().Alarm)
+		}
+	}
+	empty.must(empty.report().Whole())
+	n.mend(damaged)
+	n.mustCommit(damaged, "e41:3")
+}
+
+func TestDamagedVotersSetTheirHistoriesAsideOneAtATime(t *testing.T) {
+	n := founded(t, threeVoters)
+	for _, m := range n.hosts[:2] {
+		err := m.step(Call(func(*Service) error { return store.ErrDamaged })).Err
+		if _, behind := errors.AsType[*BehindError](err); !behind {
+			t.Fatalf("a read that meets damage gets %v", err)
+		}
+	}
+	for i, m := range n.hosts[:2] {
+		if n.run(20 * time.Second); m.ended == nil || n.hosts[1-i].ended != nil {
+			t.Fatalf("in %s's turn, it has ended with %v, and the other with %v", m.name, m.ended, n.hosts[1-i].ended)
+		}
+		n.mend(m)
+	}
+	n.mustCommit(n.hosts[2], "e41:1")
+}
+
+// Such a voter has every commit and serves reads, but a backup of it would restore an empty voter.
+func TestVoterWithoutTheGroupsLogIsNotFitForABackup(t *testing.T) {
+	n := founded(t, threeVoters)
+	for _, m := range n.hosts[:2] {
+		n.putBack(m, new(storetest.Memory))
+	}
+	n.run(20 * time.Second)
+	if m := n.hosts[0]; !m.start.ready || m.report().Whole() == nil {
+		t.Errorf("it is ready: %t, and lacks %v", m.start.ready, m.report().Whole())
+	}
+	n.hosts[2].must(n.hosts[2].report().Whole())
+}
+
+func TestNewSeasonDoesNotStopTheReadsOfAReplicaThatIsBehind(t *testing.T) {
+	for _, wasReady := range []bool{false, true} {
+		g := newLaptop(t)
+		primary := newTestPrimary()
+		primary.Accept("a:1", cancelBody, g.Wall())
+		g.commit(primary.commitAll()[0])
+		g.run()
+		g.cfg.WasReady = wasReady
+		g.restart()
+		l := g.hear(server, wire.Status{Commit: 50_000, Hops: 2, Ready: true})
+		g.pass(3*time.Second, func() { g.say(l, *l.peer.Status()) })
+		if err := g.read(Session{}, Committed); (err == nil) != wasReady {
+			t.Errorf("it had served before: %t, and a read gets %v", wasReady, err)
+		}
 	}
 }

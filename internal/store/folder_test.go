@@ -227,3 +227,45 @@ func FuzzLabelAndWitness(f *testing.F) {
 		}
 	})
 }
+
+func TestGivingTentativeWritesUpSavesTheHistory(t *testing.T) {
+	dir := usedFolder(t)
+	writes := filepath.Join(dir, "writes")
+	for range 2 {
+		damageLog(dir, "writes")
+		if _, err := open(dir); err == nil || !strings.Contains(err.Error(), `move only "writes" to "writes.damaged"`) {
+			t.Fatalf("got %v", err)
+		}
+		check(os.Rename(writes, writes+".damaged"))
+		checkFolder(t, dir, 0, 10)
+
+		f := must(open(dir))
+		f.Tail.Add(writesOf(1, 4, 6))
+		must(f.Tail.Flush())
+		check(f.Close())
+	}
+	if kept := must(filepath.Glob(writes + ".damaged*")); len(kept) != 2 {
+		t.Errorf("kept %v", kept)
+	}
+	check(os.RemoveAll(writes))
+	if _, err := open(dir); err == nil {
+		t.Error("an earlier repair has excused a later loss")
+	}
+}
+
+func TestTheRemedyForADamagedLabelKeepsEverything(t *testing.T) {
+	dir := usedFolder(t)
+	sound := string(must(os.ReadFile(filepath.Join(dir, store.LabelName))))
+	for i := range len(sound) {
+		damaged := []byte(sound)
+		damaged[i] ^= 1
+		writeFile(dir, store.LabelName, string(damaged))
+		_, err := open(dir)
+		_, line, found := strings.Cut(fmt.Sprint(err), "with the line ")
+		if !found || line != strings.TrimSpace(sound) {
+			t.Fatalf("%s is answered with %v", damaged, err)
+		}
+		writeFile(dir, store.LabelName, line)
+	}
+	checkFolder(t, dir, 3, 10)
+}

@@ -1,10 +1,14 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"emberline/internal/disk"
 )
 
 // A guard turns Pebble's fatal errors into returned ones.
@@ -96,17 +100,24 @@ func unlessHalted[T any](g *guard, call func() (T, error)) (zero T, err error) {
 	case <-g.halted:
 		return zero, g.haltErr
 	case err := <-done:
-		if pebble.IsCorruptionError(err) {
+		if isCorruption(err) {
 			return zero, corruptf("%w", err)
 		}
 		return result, err
 	}
 }
 
+// isCorruption counts a read that the disk has failed too. That is how a bad sector shows, and
+// any wrong checksum on a file system that keeps its own.
+func isCorruption(err error) bool {
+	failed, ok := errors.AsType[*fs.PathError](err)
+	return ok && failed.Op == "read" && disk.IsBadSector(failed.Err) || pebble.IsCorruptionError(err)
+}
+
 // backgroundError hears of failed flushes and compactions. Corruption fails the store
 // without halting it, so that it can be closed and set aside.
 func (g *guard) backgroundError(err error) {
-	if pebble.IsCorruptionError(err) {
+	if isCorruption(err) {
 		g.fail(corruptf("%w", err))
 		return
 	}

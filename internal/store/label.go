@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,20 +36,32 @@ func checkLabel(dir string, want label) (labelled bool, err error) {
 	path := filepath.Join(dir, labelName)
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, checkUnused(dir)
+		if err = checkUnused(dir); err != nil && exists(writesStore.in(dir)) {
+			err = want.withRemedy(err)
+		}
+		return false, err
 	}
 	if err != nil {
 		return false, err
 	}
 	if info.Size() > labelBytesMax {
-		return false, fmt.Errorf("its %s is damaged: it has %d bytes", labelName, info.Size())
+		return false, want.withRemedy(fmt.Errorf("its %s is damaged: it has %d bytes", labelName, info.Size()))
 	}
 	data, err := os.ReadFile(path)
-	if err != nil {
+	if err != nil && !isCorruption(err) {
 		return false, err
 	}
-	err = want.check(data)
-	return err == nil, err
+	if err = cmp.Or(err, want.check(data)); err != nil {
+		return false, want.withRemedy(err)
+	}
+	return true, nil
+}
+
+// withRemedy is for any refusal of a label. It has no checksum, so a damaged one may look like another's.
+func (want label) withRemedy(refusal error) error {
+	text, _ := json.Marshal(want) // strings and numbers always encode
+	return fmt.Errorf("%w. But if this replica last ran on this very folder, with this release, only %s is damaged: "+
+		"keep the folder, and replace that file by one with the line %s", refusal, labelName, text)
 }
 
 func (want label) check(data []byte) error {

@@ -117,6 +117,9 @@ func inspectPebble(files vfs.FS, dir string, kind storeKind, check func(KV) erro
 	if err == nil {
 		err = errors.Join(check(kv), kv.Close())
 	}
+	if isCorruption(err) { // the witness is read outside the guard
+		return corruptf("%w", err)
+	}
 	_, fromSystem := errors.AsType[syscall.Errno](err)
 	if err == nil || errors.Is(err, errCorrupt) || fromSystem && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -81,10 +81,15 @@ func damageHistory(t *testing.T, name string, running bool) {
 		l.start(name)
 		l.expectRightResultsUntilDamageIsFound(victim, sound)
 	}
-	l.expect(l.submit(crew, bookTender("e41:2")), "tentative pending")
+	if hasSetHistoryAside(victim) {
+		l.expect(l.submit(crew, bookTender("e41:2")), "tentative pending")
+	} else {
+		l.submit(crew, bookTender("e41:2")) // it may find more damage at any moment
+	}
 
 	l.must(l.Heal(victim.Site))
 	l.start("camp-1-server")
+	l.awaitStatus(name, "whole again", func(s client.Status) bool { return hasSetHistoryAside(victim) && s.Ready && s.Alarm == "" })
 	l.expectCommittedOnce(append(writes, bookTender("e41:2"))...)
 	l.expect(l.result(crew, "e41:1"), "committed booked T-14/0")
 	if now, _ := l.history(name); !slices.Equal(now[:len(sound)], sound) {
@@ -105,12 +110,13 @@ func hasSetHistoryAside(r cluster.Replica) bool {
 	return err == nil
 }
 
-// A replica that is cut off must end up with no history, and so serve no reads.
+// A replica that is cut off must end up with no history, and so serve no reads. A voter that is
+// running keeps its history until the others can spare it, and must raise an alarm instead.
 func (l *lab) expectRightResultsUntilDamageIsFound(r cluster.Replica, sound []string) {
 	l.t.Helper()
 	eventually(l.t, func() error {
 		for entry, err := range l.at(r.Name).Results(l.t.Context(), 0) {
-			if errors.Is(err, client.ErrBehind) && hasSetHistoryAside(r) {
+			if errors.Is(err, client.ErrBehind) && (hasSetHistoryAside(r) || r.Role == "voter" && strings.Contains(l.status(r.Name).Alarm, "damaged")) {
 				return nil
 			}
 			if errors.Is(err, client.ErrBehind) {

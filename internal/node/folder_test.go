@@ -1,0 +1,114 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/commit"
+	"emberline/internal/replica"
+	"emberline/internal/trust"
+)
+
+func mustDo(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newHome returns the settings of a replica that has a key, and no data yet.
+func newHome(t *testing.T, role string) Config {
+	authority, err := trust.NewAuthority()
+	mustDo(t, err)
+	cfg := Config{Dir: t.TempDir(), Site: "office", Listen: "127.0.0.1:0", KeyDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	cfg.Identity, err = authority.Enrol("self", role)
+	mustDo(t, err)
+	return cfg
+}
+
+func TestNoBackupOfAFolderThatIsOldOrEmpty(t *testing.T) {
+	t.Parallel()
+	cfg := newHome(t, trust.Voter)
+	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, commit.FirstRoster(VoterOf(cfg.Identity))))
+	n, err := Start(cfg)
+	mustDo(t, err)
+	mustDo(t, submit(t.Context(), n, "e41:1"))
+	n.AwaitCommit(t.Context(), "e41:1")
+	mustDo(t, errors.Join(n.Backup(t.Context(), io.Discard), n.Close()))
+
+	for _, folder := range []string{"an old", "an empty"} {
+		cfg.Dir = t.TempDir()
+		n, err = Start(cfg)
+		mustDo(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), silence)
+		var file bytes.Buffer
+		if _, behind := errors.AsType[*replica.BehindError](n.Backup(ctx, &file)); !behind || file.Len() > 0 {
+			t.Errorf("%s folder gave a backup of %d bytes", folder, file.Len())
+		}
+		cancel()
+		mustDo(t, errors.Join(n.Close(), os.Remove(filepath.Join(cfg.KeyDir, MarkFile))))
+	}
+}
+
+// The real folder may be on a disk that is not mounted.
+func TestRetireVouchesForNoFolderThatIsShortOfItsMark(t *testing.T) {
+	t.Parallel()
+	for _, mark := range []replica.FolderMark{{Commit: 7}, {Write: bayou.Name{Stream: 1, Seq: 3}}} {
+		cfg := newHome(t, trust.Laptop)
+		mustDo(t, os.WriteFile(filepath.Join(cfg.KeyDir, MarkFile), newMarkFile(cfg).encode(mark), 0o600))
+		for range 2 { // the first try must not move the mark
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			if _, err := Retire(ctx, cfg); err == nil || !strings.Contains(err.Error(), "empty or an older copy") {
+				t.Errorf("with the mark at %+v: %v", mark, err)
+			}
+			cancel()
+		}
+	}
+}
+
+func TestNoFlippedBitChangesTheRoster(t *testing.T) {
+	t.Parallel()
+	cfg := newHome(t, trust.Voter)
+	roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{VoterOf(cfg.Identity), {Name: "east", Key: trust.KeyIDOf([]byte("east"))}}}
+	expect := func(want commit.Roster, got commit.Roster, err error) {
+		t.Helper()
+		if err == nil && !bytes.Equal(got.Encode(), want.Encode()) || err != nil && !strings.Contains(err.Error(), "damaged") {
+			t.Fatalf("the roster %+v is read as %+v: %v", want, got, err)
+		}
+	}
+	mustDo(t, saveRoster(cfg.KeyDir, cfg.Identity, roster))
+	for _, name := range []string{rosterFile, checkedRosterFile} {
+		path := filepath.Join(cfg.KeyDir, name)
+		sound, err := os.ReadFile(path)
+		mustDo(t, err)
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		mustDo(t, err)
+		for bit := range 8 * len(sound) {
+			damaged := bytes.Clone(sound)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			_, err = file.WriteAt(damaged, 0)
+			mustDo(t, err)
+			got, err := KeptRoster(cfg.KeyDir, cfg.Identity)
+			expect(roster, got, err)
+		}
+		_, err = file.WriteAt(sound, 0)
+		mustDo(t, errors.Join(err, file.Close()))
+	}
+
+	// Release 0.1.0 writes only the plain file.
+	later := commit.Roster{Epoch: 3, Voters: roster.Voters[:1], Removed: []trust.KeyID{roster.Voters[1].Key}}
+	mustDo(t, os.WriteFile(filepath.Join(cfg.KeyDir, rosterFile), append([]byte(cfg.Identity.Cluster), later.Encode()...), 0o600))
+	got, err := cfg.keptRoster()
+	mustDo(t, err)
+	expect(later, got, nil)
+	expect(later, checkedRoster(cfg.KeyDir, cfg.Identity), nil)
+}
