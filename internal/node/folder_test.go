@@ -112,3 +112,27 @@ func TestNoFlippedBitChangesTheRoster(t *testing.T) {
 	expect(later, got, nil)
 	expect(later, checkedRoster(cfg.KeyDir, cfg.Identity), nil)
 }
+
+// Its mark says nothing here, so the voter knows only from the history itself to ask the camps first.
+func TestVoterKnowsARestoredHistoryBesideItsOwnWrites(t *testing.T) {
+	t.Parallel()
+	cfg := newHome(t, trust.Voter)
+	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, commit.FirstRoster(VoterOf(cfg.Identity))))
+	n, err := Start(cfg)
+	mustDo(t, err)
+	var backup bytes.Buffer
+	mustDo(t, errors.Join(n.Backup(t.Context(), &backup), n.Close()))
+	restored := t.TempDir()
+	_, err = Restore(restored, cfg.Identity, bytes.NewReader(backup.Bytes()))
+	history := filepath.Join(cfg.Dir, "history")
+	mustDo(t, errors.Join(err, os.RemoveAll(history), os.Rename(filepath.Join(restored, "history"), history)))
+
+	for range 2 {
+		folder, err := openFolder(cfg.Dir, cfg.Identity, DefaultKeepLog)
+		mustDo(t, err)
+		if string(folder.Tail.Note("restored")) != "true" {
+			t.Error("it is not noted")
+		}
+		mustDo(t, folder.Close())
+	}
+}

@@ -39,5 +39,6 @@ func saveNote(tail *store.Tail, name string, value any) {
 	tail.SetNote(name, note)
 }
 
-// NoteRestored tells the replica that will start on a tail that its folder has come from a backup.
+// NoteRestored tells the replica that will start on a tail that its history has come from a backup.
+// The mark can't always tell, since it lags, and may be an old copy itself.
 func NoteRestored(tail *store.Tail) { saveNote(tail, noteRestored, true) }

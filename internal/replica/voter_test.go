@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
 	"emberline/internal/release"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
@@ -193,4 +194,43 @@ func TestNewSeasonDoesNotStopTheReadsOfAReplicaThatIsBehind(t *testing.T) {
 			t.Errorf("it had served before: %t, and a read gets %v", wasReady, err)
 		}
 	}
+}
+
+// The restarted voter may have acknowledged commits that only the dead one holds, and can't know
+// that its folder is current.
+func TestVoterRestartsWhileAnotherIsDown(t *testing.T) {
+	n := founded(t, threeVoters)
+	primary, dead, restarted := n.roles()
+	n.crash(dead)
+	n.mustCommit(primary, "e41:1")
+	n.run(3 * time.Second) // it has saved everything, as at a clean stop
+	n.crash(restarted)
+	n.start(restarted)
+	var symptom error
+	if !n.commits(primary, "e41:2", time.Minute) {
+		symptom = errors.New("two of three voters run, and nothing commits for a minute")
+		if why := restarted.report().Status().Stalled; !strings.Contains(why, "--lost "+dead.name) {
+			t.Errorf("the status says %q", why)
+		}
+	}
+	knownbug.Stands(t, "commit-3", symptom)
+	n.start(dead)
+	n.mustCommit(primary, "e41:3")
+}
+
+// Release 0.1.0 keeps its links once it is outgrown, but drops all the group's messages, polls too.
+func TestVoterRestartsBesideAnOutgrownOneOfTheFirstRelease(t *testing.T) {
+	n := founded(t, threeVoters)
+	restarted, old, other := n.roles()
+	old.step(Low)
+	old.withheld = []string{"group"}
+	n.crash(restarted)
+	n.start(restarted)
+	var symptom error
+	if !n.commits(other, "e41:1", time.Minute) {
+		symptom = errors.New("two of three voters run today's release, and nothing commits for a minute")
+	}
+	knownbug.Stands(t, "upgrade-7", symptom)
+	old.withheld = nil // as a later release does
+	n.mustCommit(other, "e41:2")
 }

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"emberline/internal/disk"
 )
 
 // A backup is a series of frames: the folder's label, then one for each pair, which holds the
@@ -124,10 +126,31 @@ func Restore(dir, cluster, replica string, next func() ([]byte, error), vetter V
 	if err := inspect(dir); err != nil {
 		return err
 	}
+	history := historyStore.in(dir)
+	if err := errors.Join(os.WriteFile(filepath.Join(history, restoredName), nil, 0o600), disk.SyncDir(history)); err != nil {
+		return err
+	}
 	if err := writeNewLabel(dir, want); err != nil {
 		return err
 	}
 	return finishFolder(dir)
+}
+
+// restoredName is an empty file in a history that has come from a backup, and has not been used
+// since. It lies there because an operator may take the history alone.
+const restoredName = "RESTORED"
+
+// NoteIfRestored lets note record in the tail, once and durably, that the history has come from a backup.
+func (f *Folder) NoteIfRestored(note func(*Tail)) error {
+	path := filepath.Join(historyStore.in(f.dir), restoredName)
+	if !exists(path) {
+		return nil
+	}
+	note(f.Tail)
+	if _, err := f.Tail.Flush(); err != nil {
+		return err
+	}
+	return os.Remove(path)
 }
 
 func checkRestorable(dir string) error {

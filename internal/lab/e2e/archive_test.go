@@ -66,7 +66,7 @@ func (l *lab) expectOnceAtVoter(writes ...client.Write) {
 func bytesIn(dir string) (total int64) {
 	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error { // the store deletes files meanwhile
 		if err == nil {
-			if info, err := entry.Info(); err == nil && !entry.IsDir() && filepath.Ext(entry.Name()) != ".log" {
+			if info, err := entry.Info(); err == nil && !entry.IsDir() && filepath.Ext(entry.Name()) != ".log" && entry.Name() != "BALLAST" {
 				total += info.Size()
 			}
 		}

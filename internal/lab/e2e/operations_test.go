@@ -26,24 +26,94 @@ var (
 
 // TestOperationsGuide types every command of docs/deploying.md and then of docs/operations.md. The lines
 // under a command must be in its output, and the pages' comments say which disaster happens where.
+// In the end every booking that was acknowledged on the way must be final.
 func TestOperationsGuide(t *testing.T) {
 	t.Parallel()
-	a := &agency{lab: &lab{t: t, dir: t.TempDir()}, machines: map[string]*machine{}}
-	var guide []byte
+	var guide string
 	for _, name := range []string{"deploying.md", "operations.md"} {
 		page, err := os.ReadFile("../../../docs/" + name)
-		a.must(err)
-		guide = append(guide, page...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		guide += string(page)
 	}
+	repairOf := func(store string) string {
+		return regexp.MustCompile("(?s)<!-- damage " + store + " -->\n```.*?```").FindString(guide)
+	}
+	t.Run("five machines", func(t *testing.T) {
+		a := newAgency(t)
+		a.follow(strings.Replace(guide, repairOf("solo history"), "", 1))
+		a.expectAllFinal("north3")
+	})
+	t.Run("the only voter", func(t *testing.T) {
+		a := newAgency(t)
+		a.follow(console(
+			"solo$ emberline init --name solo --site office",
+			"solo$ systemctl start emberline",
+			"solo$ emberline invite post --role camp --site ridge",
+			"post$ emberline join CODE",
+			"post$ systemctl start emberline",
+			`solo$ printf 'id,kind,lat,lon\nT-14,tender,44,-121\n' > fleet.csv && emberline import fleet.csv --wait`,
+			"solo$ emberline backup solo.backup",
+			`post$ emberline book T-14 "tomorrow 06:00-07:00" --wait`,
+		))
+		a.follow(strings.NewReplacer("camp", "solo", "ridge", "solo", "laptop", "post").Replace(repairOf("camp writes")))
+		a.follow(repairOf("solo history"))
+
+		// One booking is nowhere but in the backup of a camp that is cut off.
+		a.follow("<!-- cut post -->" + console(
+			`post$ emberline book T-14 "tomorrow 12:00-13:00"`,
+			"solo$ emberline token backups --rights admin",
+			"post$ emberline backup post.backup --token TOKEN",
+		))
+		a.machine("post").cut = false
+		a.follow(strings.NewReplacer("camp", "post", "ridge", "post", "laptop", "post", "08:00-09:00", "14:00-15:00").Replace(repairOf("camp writes")))
+		a.expectAllFinal("solo")
+	})
+}
+
+func console(lines ...string) string { return "```console\n" + strings.Join(lines, "\n") + "\n```" }
+
+func newAgency(t *testing.T) *agency {
+	t.Parallel()
+	a := &agency{lab: &lab{t: t, dir: t.TempDir()}, machines: map[string]*machine{}}
 	t.Cleanup(a.close)
-	for _, block := range consoleBlock.FindAllStringSubmatch(string(guide), -1) {
-		if words := strings.Fields(block[2]); len(words) > 0 {
+	return a
+}
+
+func (a *agency) follow(guide string) {
+	blocks := consoleBlock.FindAllStringSubmatch(guide, -1)
+	if len(blocks) == 0 {
+		a.t.Fatal("the guide lacks those commands")
+	}
+	for _, block := range blocks {
+		if words := strings.Fields(block[2]); len(words) > 0 && words[0] == "damage" {
+			a.damage(words[1], words[2])
+		} else if len(words) > 0 {
 			a.befall(words[0], words[1:])
 		}
 		for _, step := range prompt.FindAllStringSubmatch(block[1], -1) {
-			t.Logf("%s$ %s", step[1], step[2])
+			a.t.Logf("%s$ %s", step[1], step[2])
 			a.enter(a.machine(step[1]), step[2], step[3])
 		}
+	}
+}
+
+func (a *agency) expectAllFinal(voter string) {
+	for _, id := range a.booked {
+		eventually(a.t, func() error { return a.shell(a.machine(voter), "emberline show "+id, "final") })
+	}
+}
+
+// damage kills a replica, and spoils one of its two stores.
+func (a *agency) damage(name, store string) {
+	_ = a.machine(name).stop(syscall.SIGKILL) // which Wait reports as an error
+	manifests, err := filepath.Glob(filepath.Join(a.dir, name, "data", store, "MANIFEST-*"))
+	if err != nil || len(manifests) == 0 {
+		a.t.Fatalf("%s has no %s to damage: %v", name, store, err)
+	}
+	for _, path := range manifests {
+		a.must(os.Truncate(path, 10))
 	}
 }
 
@@ -52,7 +122,8 @@ type agency struct {
 	*lab
 	machines map[string]*machine
 	ports    cluster.PortPool
-	secret   string // what the last invite or token printed
+	secret   string   // what the last invite or token printed
+	booked   []string // the ids of all bookings that were acknowledged
 }
 
 type machine struct {
@@ -106,6 +177,9 @@ func (a *agency) shell(m *machine, line, want string) error {
 	told := strings.Join(strings.Fields(string(output)), " ")
 	if strings.HasPrefix(line, "emberline invite") || strings.HasPrefix(line, "emberline token") {
 		a.secret = told
+	}
+	if id, _, _ := strings.Cut(told, " "); strings.HasPrefix(line, "emberline book") {
+		a.booked = append(a.booked, id)
 	}
 	for words := range strings.Lines(want) {
 		if !strings.Contains(told, strings.TrimSpace(words)) {
