@@ -51,7 +51,7 @@ Measured in one process at 12b16de, on a busy machine, with one write to a run. 
 | Accepting them at a voter | 0.01 µs each |
 | Passing them on, for each link | 0.09 s |
 | Checking them at a voter, outside its lock | 0.25 s |
-| At a laptop, from its own camp's server | 0.11 s |
+| At a laptop, from its own camp's server, while it believed that | 0.11 s |
 | At a camp's server, or a laptop that has none | 16 s, as they come; a backlog on half the cores |
 | A laptop's memory | 22 MB more |
 | Its disk | 21 MB more |

@@ -57,6 +57,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	if err := r.db.compare(hello.Commit, hello.Digest); err != nil && l.toVoter() {
 		return err
 	}
+	r.members.anchor([]wire.Member{hello.Self}, l.toVoter())
 	r.members.learn(hello.Self)
 	local := hello.Self.Site == r.Self.Site
 	if l.dialed != nil && l.dialed.Local && !local {

@@ -29,6 +29,8 @@ type Link struct {
 	Version uint16
 	// WaitingSince is when the message at hand began to wait for the replica, if the shell knows. Its reader keeps it.
 	WaitingSince time.Duration
+	// CertifiedSite is the one in the peer's certificate, if that has any. The shell sets it.
+	CertifiedSite string
 
 	key    auth.Key
 	dialed *topology.Target
@@ -55,6 +57,11 @@ func NewLink(key auth.Key, dialed *topology.Target) *Link {
 func (l *Link) voter() commit.Voter { return commit.Voter{Name: l.key.Name, Key: l.key.ID} }
 
 func (l *Link) toVoter() bool { return l.key.Role == wire.Voter }
+
+// posing reports whether the peer is a camp server that names a site other than its certificate's.
+func (l *Link) posing() bool {
+	return l.key.Role == wire.Camp && l.CertifiedSite != "" && l.CertifiedSite != l.peer.Site
+}
 
 // inGroup reports whether the link joins two voters, seated or not.
 func (l *Link) inGroup() bool { return l.kind == antientropy.Group }

@@ -10,6 +10,7 @@ import (
 // set aside, and reach the disk with the tail's next flush.
 const (
 	noteMembers  = "members"   // the directory
+	noteAnchors  = "anchors"   // and its anchors
 	noteKeys     = "keys"      // those that it has met
 	noteRoster   = "roster"    // except at a voter, which keeps it beside its key
 	noteRelayed  = "relayed"   // the roster by the word of a laptop's server

@@ -67,3 +67,12 @@ func TestASwitchThatFailedIsTriedAgain(t *testing.T) {
 	g.Rand = dice() // so the first switch has an id that is taken
 	g.expectHold(10*time.Second, true, "35 s after the last word")
 }
+
+func TestAServerCannotPoseAsAnotherCamps(t *testing.T) {
+	g := voterThatLostItsCamp(t)
+	stolen := wire.Member{Name: "stolen", Site: "camp", Role: wire.Camp}
+	l := g.greeted(stolen)
+	l.CertifiedSite = "elsewhere"
+	g.pass(40*time.Second, func() { g.say(l, wire.Status{Follow: true, Hops: 3}) })
+	g.expectHold(0, true, "45 s after the last word of its own server")
+}

@@ -16,6 +16,7 @@ type Directory struct {
 	self    wire.Member
 	members []wire.Member // by rank, without self
 	rumours []wire.Member
+	anchors []wire.Member
 
 	seats []string // the commit group's names; nil until they are known
 	// An outsider is a voter that is not in the group. Its name may be a member's by now,
@@ -85,7 +86,7 @@ func (d *Directory) Seat(names []string, outsider bool) (news []wire.Member) {
 // heedRival takes a record under this replica's own name, since its clock or its disk may
 // be older than what others remember of it. It reports whether self was dated anew.
 func (d *Directory) heedRival(m wire.Member) bool {
-	if m.Since < d.rival.Since || samePlace(m, d.self) {
+	if m.Since < d.rival.Since || m.Since >= sinceMax || samePlace(m, d.self) {
 		return false
 	}
 	d.rival = m

@@ -97,6 +97,7 @@ type Policy struct {
 	nextVisit  time.Duration
 	nextCheck  time.Duration
 	checkedAt  time.Duration
+	nextSeeds  time.Duration
 	nextDoubt  time.Duration
 	voterTurn  int
 	lookout    lookout
@@ -142,6 +143,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 		}
 	}
 	s.trySeeds(outOfTouch)
+	s.doubtRecords(outOfTouch)
 	if p.dir.self.Role == wire.Voter {
 		for _, m := range p.dir.where(isVoter) {
 			if p.dir.isSeated(m) || outOfTouch >= visitAfter { // the roster here may be old
@@ -214,6 +216,22 @@ func (s *planning) trySeeds(outOfTouch time.Duration) {
 	}
 }
 
+// doubtRecords dials the seeds now and then while there is no good way to the primary, whoever is said
+// to have their addresses. All that this replica has ever been told may have come from a thief.
+func (s *planning) doubtRecords(outOfTouch time.Duration) {
+	stuck := outOfTouch >= checkAfter || slices.ContainsFunc(s.links, func(l Link) bool { return l.InUse && l.Full })
+	if !stuck || s.now < s.nextSeeds || isVoter(s.dir.self) {
+		return
+	}
+	s.nextSeeds = s.now + redialSeed
+	for _, addr := range s.seeds {
+		linked := slices.ContainsFunc(s.links, func(l Link) bool { return l.Peer.Addr == addr && isVoter(l.Peer) })
+		if s.dir.knowsAddr(addr) && addr != s.dir.self.Addr && !linked {
+			s.dialAddr(Target{Addr: addr}, 0)
+		}
+	}
+}
+
 // joinSite keeps the best link upward in this site, and tries for a better one.
 func (s *planning) joinSite() (upper Link, found bool) {
 	first := true // of the facts: a rumour must not take the server's turn
@@ -254,7 +272,7 @@ func (s *planning) gatherSite() {
 func (s *planning) dialVoters(outOfTouch time.Duration) {
 	var voters []wire.Member
 	var linkedSites []string
-	for _, m := range s.dir.where(s.dir.isSeated) {
+	for _, m := range s.dir.seatedVoters() {
 		if l, ok := s.linkTo(m.Name); !ok {
 			voters = append(voters, m)
 		} else if l.Hops != NoRoute {
@@ -274,17 +292,16 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 		return
 	}
 	if s.now >= s.nextUplink || s.nextUplink-s.now > every { // or a spare's wait is now too long
-		s.voterTurn++
 		s.nextUplink = s.now + every
 		s.lookout.attempt(s.now, len(voters))
-		s.dialAddr(s.targetOf(voters[s.voterTurn%len(voters)]), 0)
+		s.dialAddr(s.targetOf(s.nextVoter(voters)), 0)
 	}
 }
 
 // checkWithVoter dials the voters in turn, since a hub that reports no way out may be stolen, or
 // revoked and not know it. If the hub is honest, the new link is soon dropped unused.
 func (s *planning) checkWithVoter(hub Link, outage time.Duration) {
-	voters := s.dir.where(s.dir.isSeated)
+	voters := s.dir.seatedVoters()
 	due := outage >= checkAfter || s.now-s.checkedAt >= checkAnyway || hub.Doubted && s.now >= s.nextDoubt
 	every := min(max(outage, checkAfter)/4, checkEveryMax)
 	if s.hearsPlea() {
@@ -298,9 +315,8 @@ func (s *planning) checkWithVoter(hub Link, outage time.Duration) {
 		return
 	}
 	s.nextCheck = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every/2)))
-	s.voterTurn++
 	s.lookout.attempt(s.now, len(voters))
-	s.dial(voters[s.voterTurn%len(voters)], 0)
+	s.dial(s.nextVoter(voters), 0)
 }
 
 func (s *planning) hearsPlea() bool {

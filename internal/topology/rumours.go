@@ -10,7 +10,7 @@ import (
 // address to try, and never displaces a fact, so a thief can't hide anybody. Rumours are not saved.
 const (
 	rumoursMax = 64 // further ones are ignored, until a server is heard from
-	// sinceMax keeps a rumour about this replica from using up the dates of its record.
+	// sinceMax keeps a lie about this replica from using up the dates of its record.
 	sinceMax = 1 << 61
 )
 
@@ -19,7 +19,7 @@ const (
 func (d *Directory) Overhear(members []wire.Member) (news []wire.Member) {
 	for _, m := range members {
 		if m.Name == d.self.Name {
-			if d.self.Role == wire.Laptop && m.Since < sinceMax && d.heedRival(m) {
+			if d.self.Role == wire.Laptop && d.heedRival(m) {
 				news = with(news, d.self)
 			}
 			continue
@@ -33,10 +33,22 @@ func (d *Directory) Overhear(members []wire.Member) (news []wire.Member) {
 	return news
 }
 
+// OverhearVoters takes another camp's word on the voters, as rumours. It may know of a move that
+// this camp has missed, which a laptop can't.
+func (d *Directory) OverhearVoters(members []wire.Member) {
+	for _, m := range members {
+		fact := indexOf(d.members, m.Name)
+		known := fact >= 0 && (samePlace(m, d.members[fact]) || m.Since <= d.members[fact].Since)
+		if isVoter(m) && !known && len(d.rumours) < rumoursMax {
+			d.rumours = with(d.rumours, m)
+		}
+	}
+}
+
 // Rumours returns the rumours that no fact has settled.
 func (d *Directory) Rumours() []wire.Member { return slices.Clone(d.rumours) }
 
-// ForgetRumours is for when the site's own server has spoken.
+// ForgetRumours is for when the site's own server has spoken, or a voter to a server.
 func (d *Directory) ForgetRumours() { d.rumours = nil }
 
 // settles reports whether the facts leave no room for a rumour. Whoever knows of one voter

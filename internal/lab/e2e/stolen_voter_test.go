@@ -8,6 +8,7 @@ import (
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/origin"
 	"emberline/internal/state"
@@ -81,6 +82,25 @@ func TestStolenVotersKeyVouchesForNothingThroughACutOffServer(t *testing.T) {
 	l.settle() // so the camp has dropped it
 	l.submit(l.at(campLaptop), bookTender("e41:2"))
 	l.expect(l.final(l.at(campLaptop), "e41:2"), "committed booked T-14/0")
+}
+
+// A voter keeps no proofs, and the others take its word.
+func TestStolenVotersKeyThroughACutOffVoter(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 3})
+	voter, courier := l.newFormerVoter(), l.newForger("courier")
+	l.must(l.Cut(l.replica("voter-3").Site))
+	voter.revoke("admin:1", true)
+	body := cancelBy(state.Author{Name: "ada", Rights: state.Admin}, "nothing:1")
+	courier.link("voter-3", wire.Writes{voter.vouch(bayou.Write{Name: bayou.Name{Stream: 7, Seq: 1}, Stamp: 1, ID: "forged:1", Body: body})})
+	l.awaitWrite("voter-3", "forged:1")
+
+	l.must(l.Heal(l.replica("voter-3").Site))
+	l.settle()
+	var symptom error
+	if r, err := l.at("voter-1").Result(t.Context(), "forged:1"); err == nil && r.Outcome == client.Applied {
+		symptom = errors.New("an administrator's write has committed on the word of a key that was revoked before it")
+	}
+	knownbug.Stands(t, "thief-1", symptom)
 }
 
 // The server tells the write's origin that it has it, and the voter refuses that copy.
