@@ -1,6 +1,7 @@
 package bayou_test
 
 import (
+	"reflect"
 	"testing"
 
 	"emberline/internal/bayou"
@@ -90,5 +91,50 @@ func TestAnEarlierAmendDoesNotUndoTheReceiptOfALaterOne(t *testing.T) {
 	camp.finishReplay()
 	if got, _ := camp.view.Tentative().Booking("a:1"); got.Version != "later" {
 		t.Errorf("the booking is shown as %+v", got)
+	}
+}
+
+func TestTheReceiptOfASecondCancelShowsHowTheBookingEnded(t *testing.T) {
+	cancel, divert := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "a:1"}, getT14
+	divert.By, divert.Divert = dispatcher, []string{"a:1"}
+	for _, ending := range []booking.Request{cancel, divert} {
+		primary, camp := newSite(1, 1), newSite(2, 1)
+		primary.accept("put", putT14, noon)
+		primary.accept("a:1", getT14, noon)
+		camp.commit(t, mustPropose(t, primary))
+		primary.accept("first", ending, noon)
+		mustPropose(t, primary)
+		primary.receive(t, bayou.NewPeer(), []*bayou.Write{camp.accept("second", cancel, noon)})
+		b := mustPropose(t, primary)
+		camp.TakeReceipts([]bayou.Receipt{{Commit: b.Last(), Entry: b.Entries[0]}})
+		camp.view.Rebase()
+		camp.finishReplay()
+		want, _ := primary.Tables().Booking("a:1")
+		if got, _ := camp.view.Tentative().Booking("a:1"); !reflect.DeepEqual(got, want) {
+			t.Errorf("the camp shows %+v, and the log has %+v", got, want)
+		}
+	}
+}
+
+// A crew books at the office, and amends that in its cut-off camp, where the booking has not arrived. A dispatcher cancels it meanwhile.
+func TestHasteHidesNoChange(t *testing.T) {
+	crew := state.Author{Name: "e41", Rights: state.Crew}
+	primary, camp := newSite(1, 1), newSite(2, 100_000)
+	primary.accept("put", putT14, noon)
+	camp.commit(t, mustPropose(t, primary))
+	book := getT14
+	book.By, book.Shown = crew, booking.Shown{Known: true, Slots: []state.Slot{{Resource: "T-14", Window: book.Needs[0].Window}}}
+	primary.accept("e41:1", book, noon)
+	primary.accept("desk:1", booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "e41:1"}, noon)
+
+	first := camp.accept("first", putT14, noon)
+	later := []booking.Need{{Resource: "T-14", Window: state.Window{Start: 700, End: 760}}}
+	camp.accept("e41:2", booking.Request{Op: booking.Amend, By: crew, Booking: "e41:1", Needs: later, Shown: booking.Shown{Pending: true}}, noon)
+	camp.finishReplay()
+	camp.commit(t, mustPropose(t, primary))
+	showReceipt(t, primary, camp, first)
+	got := camp.view.Tentative().Changes(state.Filter{Window: state.Window{End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes
+	if len(got) != 1 || got[0].Kind != state.Cancelled {
+		t.Errorf("the changes are %+v", got)
 	}
 }

@@ -135,3 +135,72 @@ func TestAWindowThatAnEarlyResultHasClosedIsNotOpenedAgain(t *testing.T) {
 	equal(t, "fits", o.Reapply(3, 1, "d:1", resultOf(Effect{Kind: OpenWindow, Slots: []Slot{slotOf("T", 600)}})), false)
 	equal(t, "cancelled", o.Standing("d:1").IsCancelledFor("desk"), true)
 }
+
+func changesIn(r Reader) []Change {
+	return r.Changes(Filter{Window: Window{0, MinuteMax}}, 0, Cursor{}, 9).Changes
+}
+
+func outageOf(resource string) Effect {
+	return Effect{Kind: OpenWindow, Slots: []Slot{{Resource: resource, Window: Window{0, 9000}}}}
+}
+
+func TestAnEarlyBookingOfSeveralSlotsIsListedOnce(t *testing.T) {
+	o := withOneBooking(t)
+	o.ApplyEarly(90, 2, 1, "e:1", resultOf(book(slotOf("T", 100), slotOf("U", 200))))
+	page, _ := o.Bookings(Filter{Window: Window{100, 900}}, Cursor{}, 9)
+	equal(t, "bookings", len(page), 1)
+
+	o.Apply(3, 1, "d:1", resultOf(outageOf("T")))
+	changes := o.Changes(Filter{Window: Window{100, 900}}, 180, Cursor{}, 9).Changes
+	equal(t, "changes, and whether the first slot's end makes it past", []any{len(changes), changes[0].Past}, []any{1, false})
+}
+
+func TestAStandInForAResourceIsNeverFinal(t *testing.T) {
+	o := withOneBooking(t)
+	for i, e := range []Effect{outageOf("NEW"), {Kind: CloseWindow, Of: "d:0"}} {
+		o.ApplyEarly(uint64(90+i), 2, uint64(1+i), "d:"+string(rune('0'+i)), resultOf(e))
+		_, tentative, _ := o.Resource("NEW")
+		equal(t, "tentative, and the fleet", []any{tentative, len(o.Resources("", 9))}, []any{true, 2})
+	}
+}
+
+func TestAnEarlySwitchSaysNothingOfAHoldsTerms(t *testing.T) {
+	s := New()
+	commit(t, s, put("T"))
+	commit(t, s, Effect{Kind: PutHold, Hold: &HoldTerms{ID: "ridge", Site: "camp", Resources: []string{"T"}, Window: Window{0, 60}}})
+	o := s.Overlay()
+	o.ApplyEarly(90, 2, 1, "p:1", resultOf(Effect{Kind: SwitchHold, Of: "ridge", InForce: true}))
+	equal(t, "tentative", o.Hold("ridge").Tentative, true)
+}
+
+// The missing commits may have changed the booking, its notice or the outage, so a change is final only if one result has all of it.
+func TestAChangeThatMixesAnEarlyResultWithOlderRowsIsTentative(t *testing.T) {
+	notice := func(id string, kind ChangeKind) Effect {
+		return Effect{Kind: PutNotices, Notices: []Notice{{Booking: id, Kind: kind, Cause: CauseHeld, Was: []Slot{slotOf("T", 300)}}}}
+	}
+	amend := Effect{Kind: SetSlots, Booking: "w:3", Slots: []Slot{slotOf("T", 600)}}
+	for name, c := range map[string]struct {
+		committed, early []Effect
+		tentative        bool
+	}{
+		"a book that came out otherwise":     {nil, []Effect{book(slotOf("T", 600)), notice("", Moved)}, false},
+		"an amend that came out otherwise":   {nil, []Effect{amend, notice("w:3", Moved)}, false},
+		"an amend that found it cancelled":   {nil, []Effect{notice("w:3", Cancelled)}, true},
+		"another's amend":                    {nil, []Effect{amend, {Kind: TellOwner, Booking: "w:3", Change: Amended}}, true},
+		"an amend, and an older notice":      {[]Effect{notice("w:3", Moved)}, []Effect{amend}, true},
+		"a book, and an older outage":        {[]Effect{{Kind: OpenWindow, Slots: []Slot{slotOf("T", 600)}}}, []Effect{book(slotOf("T", 600))}, true},
+		"an outage, and an older booking":    {nil, []Effect{outageOf("T")}, true},
+		"a breakdown, and an older booking":  {nil, []Effect{{Kind: PutResource, Resource: Resource{ID: "T", Kind: "tender"}}}, true},
+		"an older outage, and something new": {[]Effect{outageOf("T")}, []Effect{put("V")}, false},
+	} {
+		s := withOneBooking(t).base
+		for _, e := range c.committed {
+			commit(t, s, e)
+		}
+		o := s.Overlay()
+		o.ApplyEarly(90, 2, 1, "e:1", resultOf(c.early...))
+		if changes := changesIn(o); len(changes) != 1 || changes[0].Tentative != c.tentative {
+			t.Errorf("after %s, the changes are %+v", name, changes)
+		}
+	}
+}

@@ -114,8 +114,7 @@ func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next
 	return page, next
 }
 
-// mayHaveSeveral is sure only of a committed record, since an overlay keeps slots in its own way.
-func (r record) mayHaveSeveral() bool { return r.bits&(several|touched) != 0 }
+func (r record) mayHaveSeveral() bool { return r.is(several) }
 
 // slotsOf returns the slots of k in scratch space.
 func (v *view) slotsOf(k key, r record) []grant {

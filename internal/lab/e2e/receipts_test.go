@@ -283,3 +283,18 @@ func TestALaptopThatKnowsNoReceiptsWaitsForTheLog(t *testing.T) {
 		t.Errorf("it was sent what it can't read:\n%s", log)
 	}
 }
+
+func TestARevocationThatIsFinalAheadOfTheLogIsListedSo(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.must(l.Cut("camp-1"))
+	l.commitMuch()
+	admin := l.at(campServer)
+	l.submit(admin, client.Write{ID: "admin:1", Revoke: &client.Revoke{Token: "00000000000000a1"}})
+	l.returnOnAThinLink()
+	revoked := l.final(admin, "admin:1")
+	list, err := admin.Revocations(t.Context(), client.Timeout(patience))
+	if l.must(err); len(list) != 1 || list[0].State != client.Committed {
+		t.Errorf("after %s, the list is %+v", describe(revoked), list)
+	}
+	l.expectAhead(campServer, revoked)
+}

@@ -170,6 +170,7 @@ func (p *process) checkTentative() {
 	}
 	if early > 0 {
 		p.checkClaims(view.Tentative())
+		p.checkFinalRows(view)
 	}
 	if p.checkChanges(view.Tentative(), plain); view.Tentative().Sum() != plain.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())

@@ -50,7 +50,7 @@ func TestSeeds(t *testing.T) {
 		"errands done", "errands refused", "slices of replay", "ends of segments sent",
 		"old folders noticed", "hashes sent in place of bodies", "views replayed behind the head",
 		"reads of a shelf", "starts with a checkpoint",
-		"results given early", "views with receipts", "bookings that gave way to a receipt", "receipts kept over a restart",
+		"results given early", "views with receipts", "bookings that gave way to a receipt", "receipts kept over a restart", "final rows ahead of the log",
 		"urgent writes", "urgent writes that passed", "urgent writes that queued",
 	}
 	for _, f := range faults {

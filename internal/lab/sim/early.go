@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// A view with receipts has skipped commits, so it is no state that the log ever had. But whatever it
+// shows as final must be as a replica with the whole log would have shown it, at one of those commits.
+
+// Views that reach further than this are too costly to check.
+const earlyReceiptsMax, earlyCommitsMax = 200, 3000
+
+// checkFinalRows holds every kind of read of a view with receipts to that.
+func (p *process) checkFinalRows(view *bayou.View) {
+	l, shown := p.world.ledger, view.Tentative()
+	if view.Receipts() > earlyReceiptsMax || view.Early()-p.viewed > earlyCommitsMax {
+		return
+	}
+	listed := p.checkListed(shown)
+	ahead := map[bayou.CSN]bool{}
+	for i := range view.Receipts() {
+		w, _ := view.Execution(i)
+		e := l.at(l.writes[w.Name].commit)
+		ahead[e.commit] = true
+		var result state.Result
+		must(e, result.Decode(e.result))
+		for _, effect := range result.Effects {
+			listed = append(listed, cmp.Or(effect.Booking, e.ID))
+		}
+	}
+
+	unmatched := finalRows(shown, shown, listed)
+	match := func(whole state.Reader) {
+		for row := range finalRows(whole, shown, slices.Collect(maps.Values(unmatched))) {
+			delete(unmatched, row)
+		}
+	}
+	whole := p.reference.Fork()
+	match(whole)
+	p.world.tally["final rows ahead of the log"] += len(unmatched)
+	for c := p.viewed + 1; c <= view.Early() && len(unmatched) > 0; c++ {
+		if must(whole, l.at(c).applyTo(whole)); ahead[c] {
+			match(whole)
+		}
+	}
+	if len(unmatched) > 0 {
+		p.violate("P4", "shows as committed what no commit from %d to %d left so: %s", p.viewed, view.Early(), slices.Min(slices.Collect(maps.Keys(unmatched))))
+	}
+}
+
+// checkListed returns the list of bookings, which must have each one in the calendars just once.
+func (p *process) checkListed(shown state.Reader) (listed []string) {
+	page, more := shown.Bookings(state.Filter{Window: allTime}, state.Cursor{}, holdsCheckedMax)
+	for _, b := range page {
+		listed = append(listed, b.ID)
+	}
+	if slices.Sort(listed); more != nil {
+		return listed
+	}
+	var claimed []string
+	for _, c := range calendarsOf(shown) {
+		claimed = append(claimed, c.booking)
+	}
+	if slices.Sort(claimed); !slices.Equal(listed, slices.Compact(claimed)) {
+		p.violate("view", "lists the bookings %v, but its calendars have %v", listed, slices.Compact(claimed))
+	}
+	return listed
+}
+
+// finalRows spells out what r has as final: the named bookings, each with its id, and all rows of the other kinds.
+// It leaves out the labels of a booking whose book the shown view has yet to see commit, since no read vouches for them.
+func finalRows(r, shown state.Reader, bookings []string) map[string]string {
+	rows := map[string]string{}
+	add := func(booking string, row ...any) { rows[fmt.Sprintf("%+v", row)] = booking }
+	for _, id := range bookings {
+		if b, ok := r.Booking(id); ok && !b.Tentative {
+			if made, _ := shown.Lookup(id); made.Commit == 0 {
+				b.By, b.Crew, b.Incident = "", "", ""
+			}
+			add(id, "booking", id, b.By, b.Crew, b.Incident, b.Version, b.Cancelled, b.Diverted, b.Slots)
+		}
+	}
+	for n := range fleetSize {
+		if resource, tentative, ok := r.Resource(resourceID(n)); ok && !tentative {
+			add("", "resource", resource)
+		}
+		for _, w := range r.ServiceWindows(resourceID(n)) {
+			if !w.Tentative {
+				add("", "service window", *w)
+			}
+		}
+	}
+	for _, h := range r.Holds() {
+		if !h.Tentative {
+			add("", "hold", h.HoldTerms, h.InForce, h.Version, h.By, h.Note)
+		}
+	}
+	for _, revoked := range r.Revoked() {
+		if made, _ := r.Lookup(revoked.ID); made.Commit != 0 {
+			add("", "revocation", revoked)
+		}
+	}
+	for _, c := range r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
+		if !c.Tentative {
+			add("", "change", c.Mark.Booking, c.Labels, c.Kind, c.Cause, c.Was, c.Mark.Version, c.Mark.Slots)
+		}
+	}
+	return rows
+}
