@@ -93,6 +93,12 @@ func (l *Log) Held(s Stream) uint64 {
 	return l.committed[s]
 }
 
+// Keeps reports whether the named write is here as a tentative one, parked or not.
+func (l *Log) Keeps(n Name) bool {
+	_, parked := l.parked.find(n)
+	return parked || l.tail.find(n) != nil
+}
+
 // Find returns the named write, which must be in the tail.
 func (l *Log) Find(n Name) *Write { return l.tail.find(n).Write }
 

@@ -226,3 +226,6 @@ func Shows(inForce release.Level) bool { return inForce >= fieldLevels[tagShown]
 
 // WantsShown reports whether a body is one of those, at this level.
 func WantsShown(body string, inForce release.Level) bool { return Shows(inForce) && OpOf(body).shows() }
+
+// Keeps reports whether a body asks to keep what it is shown.
+func Keeps(body string) bool { return wishesOf(body)&wishKeep != 0 }

@@ -24,9 +24,28 @@ const urgentPatience = time.Second
 // and only if that runs out are the writes executed tentatively.
 func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Submission, patience time.Duration) ([]replica.Result, error) {
 	var stored []replica.Result
+	var ticket *replica.Ticket // it outlives a shell, or the next would store the writes again
 	deadline := time.Now().Add(patience)
-	err := n.acrossShells(ctx, func(sh *shell) error {
-		results, err := sh.submit(ctx, s, subs, deadline)
+	err := n.acrossShells(ctx, func(sh *shell) (err error) {
+		if len(subs) > 1 {
+			defer sh.recallRetried(subs)()
+		}
+		began := time.Now()
+		if ticket != nil {
+			err = sh.call(func(sv *replica.Service) error {
+				if !sv.Resume(ticket, stored != nil) {
+					ticket = nil
+				}
+				return nil
+			})
+		}
+		if ticket == nil {
+			ticket, err = sh.accept(ctx, s, subs, time.Until(deadline))
+		}
+		if err != nil {
+			return err
+		}
+		results, err := sh.acknowledge(ctx, s, ticket, deadline, resultPatience-time.Since(began))
 		if results != nil {
 			stored = results
 		}
@@ -38,18 +57,10 @@ func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Su
 	return nil, err
 }
 
-// submit returns some results, if only pending ones and beside an error, once the writes are on disk.
-func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.Submission, deadline time.Time) ([]replica.Result, error) {
-	if len(subs) > 1 {
-		defer sh.recallRetried(subs)()
-	}
-	began := time.Now()
-	ticket, err := sh.accept(ctx, s, subs, time.Until(deadline))
-	if err != nil {
-		return nil, err
-	}
-	patience := resultPatience - time.Since(began)
-	err = sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (done bool, err error) {
+// acknowledge returns some results, if only pending ones and beside an error, once a ticket's writes are on disk.
+// It waits until the deadline for final ones, and then has some patience with a replay.
+func (sh *shell) acknowledge(ctx context.Context, s *replica.Session, ticket *replica.Ticket, deadline time.Time, patience time.Duration) ([]replica.Result, error) {
+	err := sh.callUntil(ctx, &sh.saved, func(sv *replica.Service) (done bool, err error) {
 		return sv.Durable(ticket), nil
 	})
 	if err != nil {
@@ -75,11 +86,6 @@ func (sh *shell) submit(ctx context.Context, s *replica.Session, subs []replica.
 		}
 		return !soon, err
 	})
-	if ticket.Withdrawn() {
-		if again, err := sh.submit(ctx, s, subs, time.Time{}); again != nil {
-			return again, err
-		}
-	}
 	if slices.ContainsFunc(results, func(r replica.Result) bool { return r.Pending }) {
 		_ = sh.call(func(sv *replica.Service) error { sv.OweResults(ticket); return nil }) // or its streams end too
 	}

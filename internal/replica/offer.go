@@ -63,11 +63,14 @@ func (sv *Service) Lacks(s *Session) bool { return !sv.holds(s) }
 // repeat answers a write whose id is taken with the result of its first copy, and returns the
 // body with that answer in it. A body that records it already comes back as it is. A final result needs no record,
 // and nor does a later one of a book or an amend that was pending, since that is a change in any case: Results looks it up.
+// But the first copy decides the id, so such a result could not be kept. A write that asks for that is pending again.
 func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 	db := o.sv.db
 	pending := booking.AsPending(body, db.level())
-	if !booking.WantsShown(body, db.level()) || pending == body && booking.OpOf(body) != booking.Cancel {
+	if !booking.WantsShown(body, db.level()) {
 		return body, Result{}
+	} else if pending == body && booking.OpOf(body) != booking.Cancel {
+		return body, Result{Unshown: booking.Keeps(body)}
 	}
 	if o.open {
 		first, err := o.sv.record(db.view.Tentative(), id)
@@ -75,6 +78,7 @@ func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 		case err != nil || !same || first.Pending: // Results has the error or the conflict
 		case first.Commit != 0:
 			return body, first.Result
+		case booking.Keeps(body) && booking.AsPending(first.kept.Body, db.level()) == first.kept.Body:
 		default:
 			if recorded, first.CoveredBy = booking.AsAnswered(body, first.result); recorded != "" {
 				return recorded, first.Result

@@ -108,9 +108,8 @@ func (p *rebaser) watch(now time.Duration, tentative int) {
 
 func (p *rebaser) due(now time.Duration, s staleness) bool {
 	rested, guess := now-p.restingSince, rebaseRest*rebaseGuess*time.Duration(s.tentative)
-	// Somebody who merely looks can wait for the first receipts too, since the log may be close behind them.
-	worthALook := p.looked && rested >= guess
-	if since := now - p.endedAt; s.receipts && (p.wanted && since >= rebaseRestWanted*p.took || worthALook && since >= rebaseRest*p.took) {
+	// Somebody who merely looks, as an event stream does, must hear of receipts within seconds too.
+	if since := now - p.endedAt; s.receipts && (p.wanted && since >= rebaseRestWanted*p.took || p.looked && since >= rebaseRestAwaited*p.took) {
 		return true
 	}
 	if p.wanted || !s.ready && !s.catchingUp {

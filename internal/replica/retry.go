@@ -125,6 +125,7 @@ func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result,
 		return lost, nil
 	case forgotten:
 		return Result{ID: sub.ID, Pending: true, Archived: committed, Reason: "a write with this id has been archived, so this one changes nothing; ask a voter for the result"}, nil
+	case !same && ticket.resumed && len(rec.Conflicts) > 0: // one of those may be this write
 	case same || committed || rec.Name == ticket.answers[i].name: // or the primary has found it so, or the acceptance did
 		return rec.Result, nil
 	}

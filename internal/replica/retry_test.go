@@ -120,24 +120,29 @@ func TestARetryThatMeetsOnlyItsResult(t *testing.T) {
 	}
 }
 
-func TestAnAnswerThatIsWithdrawnIsRecordedAsPending(t *testing.T) {
-	g, primary, s := newLaptop(t), newTestPrimary(), new(Session)
-	commit := func(id, body string) {
-		primary.Accept(id, body, time.Unix(1e9, 0))
-		for _, b := range primary.commitAll() {
-			g.commit(b)
+// Only the primary can tell whether that commit is the same write. To answer pending would take a second copy, to record that.
+func TestAnAnswerStandsIfAnotherCopyCommitsWhileItIsSaved(t *testing.T) {
+	g := newReturning(t)
+	ticket := g.submit(new(Session), through(2, bookingT14))
+	g.primary.Accept("new", through(1, bookingT14).Body, time.Unix(1e9, 0))
+	g.catchUp()
+	g.pass(time.Minute, nil)
+	if answer, shown := g.acknowledged(ticket); answer.Pending || answer.Commit != 0 || !shown.Known || !slices.Equal(answer.Slots, shown.Slots) {
+		t.Errorf("the answer is %+v, and the record %+v", answer, shown)
+	}
+}
+
+// The first copy decides the id, and it has no answer to keep.
+func TestARetryThatAsksToKeepIsPendingAgain(t *testing.T) {
+	for _, via := range []byte{1, 2} {
+		for _, keep := range []bool{false, true} {
+			g, r := laptopAfter(t), bookingT14
+			r.Keep = keep
+			g.submit(&Session{Commit: 900}, through(1, r))
+			if answer, _ := g.acknowledged(g.submit(new(Session), through(via, r))); answer.Pending != keep || g.db.log.Uncommitted() != int(via) {
+				t.Errorf("by way of replica %d, with keep %t, there are %d copies and the answer is %+v", via, keep, g.db.log.Uncommitted(), answer)
+			}
 		}
-		g.pass(time.Minute, nil)
-	}
-	commit("put", byAdmin(putOfT14))
-	ticket := g.submit(s, through(2, bookingT14))
-	commit("new", through(1, bookingT14).Body) // the first copy, which was never here
-	if answer, shown := g.acknowledged(ticket); !answer.Pending || !shown.Known || !ticket.Withdrawn() {
-		t.Fatalf("the answer is %+v, and the record %+v, and the shell is not told to submit again", answer, shown)
-	}
-	ticket = g.submit(s, through(2, bookingT14))
-	if answer, shown := g.acknowledged(ticket); !answer.Pending || !shown.Pending || ticket.Withdrawn() {
-		t.Errorf("the second answer is %+v, and the record %+v", answer, shown)
 	}
 }
 

@@ -32,7 +32,7 @@ type Ticket struct {
 	answeredAt bayou.Cursor
 	needs      Session       // what a view must hold to give their results
 	blind      bool          // the replica lacked something that the client had seen or done
-	withdrawn  bool          // see Withdrawn
+	resumed    bool          // it was made before the replica last started, so conflicts may lack some
 	conflicts  *conflictFeed // from the last block on
 	tail       store.Mark
 	history    store.Mark
@@ -225,6 +225,20 @@ func (sv *Service) Durable(ticket *Ticket) bool {
 	return sv.db.flush.tail.saved >= ticket.tail && sv.db.flush.history.saved >= ticket.history
 }
 
+// Resume takes over a ticket from before the replica started again, so that its writes are not stored twice.
+// Unless they were known to be saved, it reports false if any is missing, and they must be submitted again.
+func (sv *Service) Resume(ticket *Ticket, saved bool) bool {
+	if !saved && slices.ContainsFunc(ticket.copies, func(n bayou.Name) bool { return !sv.db.log.Keeps(n) }) {
+		return false
+	}
+	ticket.resumed, ticket.conflicts, ticket.answeredAt = true, sv.db.conflicts, bayou.Cursor{}
+	ticket.blind = ticket.blind || !sv.holds(&ticket.needs)
+	if ticket.tail, ticket.history = 0, 0; !saved {
+		sv.flushFor(ticket) // a peer may have brought them back
+	}
+	return true
+}
+
 // LookAgain lets Results give outcomes if the replica has caught up with the client since.
 func (sv *Service) LookAgain(ticket *Ticket) {
 	ticket.blind = ticket.blind && !sv.holds(&ticket.needs)
@@ -254,11 +268,16 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 			switch results[i] = ticket.answers[i]; {
 			case results[i].Commit != 0:
 			case sv.commitOf(sub.ID) != 0:
-				s.saw(sv.db.view.Point().Commit)
-				if results[i], err = sv.resultOf(sv.db.view.Committed(), ticket, i); err != nil {
+				final, err := sv.resultOf(sv.db.view.Committed(), ticket, i)
+				if err != nil {
 					return nil, false, err
 				}
-				ticket.withdrawn = ticket.withdrawn || results[i].Pending
+				// If only the primary can tell whose commit that is, the answer stands. The copy records
+				// it, so its own commit makes a change of any difference.
+				if !final.Pending || final.Archived {
+					results[i] = final
+					s.saw(sv.db.view.Point().Commit)
+				}
 			case results[i].name != ticket.copies[i]: // it is another copy's, and streams may have told of a newer one
 				sv.db.view.Owe(ticket.copies[i])
 				sv.out.Moved = true
@@ -290,11 +309,6 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 	sv.shorten(s)
 	return results, soon, nil
 }
-
-// Withdrawn reports whether Results has put pending in the place of an answer that a copy records. That happens if its id
-// has committed meanwhile, and only the primary can tell whether with the same write. The shell then submits
-// the writes again, as a client would, so that pending is recorded too.
-func (t *Ticket) Withdrawn() bool { return t.withdrawn }
 
 // soon reports whether the replay in progress will give a session its view. A whole rebase is too
 // long for an acknowledgement to wait.

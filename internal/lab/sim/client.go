@@ -162,7 +162,7 @@ func (c *crew) write(p *process) {
 	turn, wishes, offered, final := c.turn, c.wish(), false, false
 	wishes.answeredFinal = func() { final = true }
 	wishes.offered = func() {
-		if offered = true; c.turn == turn { // or else it is submitted again for a crew that has stopped waiting
+		if offered = true; c.turn == turn {
 			c.checkHas(p, c.unsure[0].ID)
 		}
 	}

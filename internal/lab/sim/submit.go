@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 // resultPatience follows package node.
@@ -18,6 +19,7 @@ type submission struct {
 	subs     []replica.Submission
 	ticket   *replica.Ticket
 	copies   []bayou.Name // of each request: the write that the replica will vouch for
+	shown    bayou.CSN    // by the replica, when it took them
 	deadline time.Duration
 	wishes
 	reply func(replica.Session, []replica.Result)
@@ -29,7 +31,7 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, wis
 	held := append(p.log().Tips(), namesIn(p.saved)...)
 	err = p.call(func(sv *replica.Service) (err error) {
 		if s.ticket, err = sv.Submit(&s.session, wishes.put(subs)); err == nil {
-			s.copies = p.recordAccepted(subs, held, wishes.stray)
+			s.copies, s.shown = p.recordAccepted(subs, held, wishes.stray), p.shown
 			p.checkUrgent(s)
 			if p.waiting = append(p.waiting, s); s.ticket.Answered(0) && s.offered != nil {
 				s.offered()
@@ -94,12 +96,6 @@ func (p *process) answerWaiting() {
 			}
 			return nil
 		})
-		if s.ticket.Withdrawn() {
-			p.waiting = slices.DeleteFunc(p.waiting, func(o *submission) bool { return o == s })
-			p.world.tally["answers withdrawn"]++
-			s.waits = false
-			_ = p.submit(s.session, s.subs, s.wishes, s.reply) // if that is refused, the answer is lost
-		}
 	}
 }
 
@@ -120,7 +116,6 @@ func (p *process) answerSaved(sv *replica.Service, s *submission) {
 	switch results, soon, err := sv.Results(&s.session, s.ticket); {
 	case err != nil:
 		p.violate("P6", "has no results for writes that it saved: %v", err)
-	case s.ticket.Withdrawn():
 	case soon && now < s.deadline:
 		p.answer.soon(s.deadline - now)
 	default:
@@ -139,9 +134,20 @@ func (p *process) acknowledge(s *submission, results []replica.Result) {
 	}
 	p.world.tally["writes acknowledged"] += len(results)
 	for i, r := range results {
-		if p.checkAnswer(s.subs[i], s.copies[i], r); s.ticket.Answered(i) {
+		if s.ticket.Answered(i) && p.mayStand(s, i, r) {
+			p.noteTold(r)
+			p.checkRecorded(s.copies[i], r)
+		} else if p.checkAnswer(s.subs[i], s.copies[i], r); s.ticket.Answered(i) {
 			p.checkShown(s.copies[i], r)
 		}
 	}
 	s.reply(s.session, results)
+}
+
+// mayStand reports whether an answer may be tentative although its id has committed. That commit
+// must have come since the write was accepted, and be another copy's. The write's own is still to come.
+func (p *process) mayStand(s *submission, i int, r replica.Result) bool {
+	l := p.world.ledger
+	first, own := l.first[r.ID], l.writes[s.copies[i]].commit
+	return r.Commit == 0 && !r.Pending && r.Outcome != state.Conflict && s.shown < first && first <= p.shown && (own == 0 || own > p.shown)
 }
