@@ -13,6 +13,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/antientropy"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
 	"emberline/internal/lab/link"
@@ -297,4 +298,25 @@ func TestARevocationThatIsFinalAheadOfTheLogIsListedSo(t *testing.T) {
 		t.Errorf("after %s, the list is %+v", describe(revoked), list)
 	}
 	l.expectAhead(campServer, revoked)
+}
+
+// Release 0.1.0 hands back the commit of a receipt as one that was seen in the log, although its answer has shown nothing.
+func TestAWriteAtAnOldLaptopDoesNotMakeItsSessionWaitForTheLog(t *testing.T) {
+	old := buildCommit(t, "dd8a116")
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	l.restartAs(old, campLaptop)
+	l.must(l.Cut("camp-1"))
+	crew := l.at(campServer)
+	l.submit(crew, bookTender("e41:1"))
+	l.commitMuch()
+	l.returnOnAThinLink()
+	first := l.final(crew, "e41:1")
+	l.expectFinalBooking(crew, first)
+
+	l.expect(l.submit(crew.At(l.replica(campLaptop).URL), cancelOf("e41:2", "nothing")), "tentative pending")
+	_, err := crew.Result(t.Context(), "e41:1", client.Timeout(3*time.Second))
+	if l.expectAhead(campServer, first); !errors.Is(err, client.ErrBehind) {
+		l.must(err)
+	}
+	knownbug.Stands(t, "reads-13", err)
 }
