@@ -78,7 +78,7 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 			p, _ = v.findNotice(k, v.names.owners.name(r.owner))
 		}
 		if p.Outages != out.hash {
-			c := finding{key: k, owner: r.owner, tentative: out.tentative || v.meetsEarly(k)}
+			c := finding{key: k, owner: r.owner, tentative: out.tentative || v.outageIsMixed(k, out)}
 			if note(c, uint64(out.hash)<<32|uint64(r.version)<<1); !p.Kind.IsChange() {
 				add(c, OutOfService, span)
 			}
@@ -141,7 +141,7 @@ func (v *view) spell(found finding) Change {
 		b := v.booking(id, k, r)
 		out = v.outageOf(v.slotsOf(k, r))
 		c.Mark.Version, c.Mark.Slots, c.Mark.Outages = b.Version, b.Slots, out.hash
-		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || b.Tentative || out.tentative || out.hash != 0 && v.meetsEarly(k)
+		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || b.Tentative || out.tentative || out.hash != 0 && v.outageIsMixed(k, out)
 	}
 	if c.Mark.Learnt = c.Mark.Version; noticed {
 		c.Mark.Learnt, c.Mark.Acknowledged = v.names.ids.id(p.learnt), p.Acknowledged

@@ -191,6 +191,7 @@ func TestAChangeThatMixesAnEarlyResultWithOlderRowsIsTentative(t *testing.T) {
 		"a book, and an older outage":        {[]Effect{{Kind: OpenWindow, Slots: []Slot{slotOf("T", 600)}}}, []Effect{book(slotOf("T", 600))}, true},
 		"an outage, and an older booking":    {nil, []Effect{outageOf("T")}, true},
 		"a breakdown, and an older booking":  {nil, []Effect{{Kind: PutResource, Resource: Resource{ID: "T", Kind: "tender"}}}, true},
+		"a seen, and an older outage":        {[]Effect{outageOf("T"), notice("w:3", Moved)}, []Effect{notice("w:3", Unchanged)}, true},
 		"an older outage, and something new": {[]Effect{outageOf("T")}, []Effect{put("V")}, false},
 	} {
 		s := withOneBooking(t).base

@@ -21,7 +21,6 @@ type member struct {
 	vector    vector
 	tags      tagList
 	tentative bool   // put by a tentative write
-	downEarly bool   // a result ahead of the log has given it an outage
 	outage    outage // while it is out of service
 	windows   []*ServiceWindow
 	holds     []holdRef
@@ -62,7 +61,7 @@ func (f *fleet) copy(from *fleet) {
 // with the member that it will replace, since most puts only move a resource.
 func newMember(r *Resource, old *member, lists *tagListTable) *member {
 	m := &member{Resource: old.Resource, vector: r.At.vector(), idHash: xxhash.Sum64String(r.ID), tags: lists.intern(r.Tags), windows: old.windows, holds: old.holds}
-	m.At, m.Tags, m.InService, m.downEarly = r.At, lists.lists[m.tags], r.InService, old.downEarly
+	m.At, m.Tags, m.InService = r.At, lists.lists[m.tags], r.InService
 	if !m.InService {
 		m.outage = old.outage
 	}
