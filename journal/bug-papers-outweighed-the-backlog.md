@@ -7,3 +7,6 @@ A link of version 2 now remembers 32 MiB of papers, which is some 35,000 sets. B
 `origin.TestTheBacklogOfManyCrewsHasItsPapersOnceAndInShortMessages` shows it.
 
 The cost: a member can make one link hold 48 MiB of papers, where it was 32. Links to release 0.1.0 and carried files keep the old limit, since that release would refuse more.
+
+The meter by which `torture` judges P7 allows 48 bytes for a write that goes up. That load took 50 to 64 before, and took 43 in one run of 150 s afterwards, so the allowance stays.
+The meter also used to allow those bytes for writes that a voter held already, and so could not notice waste in a long run. It no longer does (`torture.TestWritesThatAVoterHoldsBuyNoTime`).

@@ -2,6 +2,7 @@ package torture
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"emberline/internal/lab/history"
@@ -21,7 +22,7 @@ type haul struct {
 	lacked   uint64 // commits that none of the camp's replicas had
 }
 
-// linkFloor returns the time that the busiest link needed for a backlog of so many writes.
+// linkFloor returns the time that the busiest link needed for a backlog of so many writes that no voter held.
 // A write need go up only one camp's link, so any excess of all the links counts against each.
 func linkFloor(hauls []haul, writes uint64, upBits, downBits int64) (floor time.Duration) {
 	var up uint64
@@ -61,13 +62,15 @@ func (t *trial) meterLinks(o *lookout) linkMeter {
 			before[r.Site] = carried(r.Site)
 		}
 	}
-	committed, held := o.progress()
+	atVoters, held := o.atVoters(), o.progress()
 	return func(settled []history.Status) time.Duration {
 		var hauls []haul
 		for site, then := range before {
 			now := carried(site)
 			hauls = append(hauls, haul{now.up - then.up, now.down - then.down, beyond(settled[0].Commit, held[site])})
 		}
-		return linkFloor(hauls, beyond(settled[0].Commit, committed), usual.UpBits, usual.DownBits)
+		writes := beyond(settled[0].Commit, atVoters)
+		t.Log.Info("the links have carried the backlog", "writes_from_camps", writes, "hauls", fmt.Sprintf("%+v", hauls))
+		return linkFloor(hauls, writes, usual.UpBits, usual.DownBits)
 	}
 }

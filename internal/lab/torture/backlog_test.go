@@ -3,6 +3,8 @@ package torture
 import (
 	"testing"
 	"time"
+
+	"emberline/internal/lab/history"
 )
 
 func TestWastedBytesBuyNoTime(t *testing.T) {
@@ -23,5 +25,19 @@ func TestWastedBytesBuyNoTime(t *testing.T) {
 		if got := linkFloor(c.hauls, c.writes, upBits, downBits); got != c.want {
 			t.Errorf("%s: the links needed %v, want %v", c.name, got, c.want)
 		}
+	}
+}
+
+func TestWritesThatAVoterHoldsBuyNoTime(t *testing.T) {
+	o := &lookout{peak: 1000, latest: map[string]history.Status{
+		"restarted": {Role: "voter"},
+		"camp":      {Role: "camp", Commit: 900, Tentative: 9000},
+	}}
+	if got := o.atVoters(); got != 1000 {
+		t.Errorf("with only commits, the voters have %d", got)
+	}
+	o.latest["stranded"] = history.Status{Role: "voter", Commit: 950, Tentative: 5000}
+	if got := o.atVoters(); got != 5950 {
+		t.Errorf("with a tail, the voters have %d", got)
 	}
 }

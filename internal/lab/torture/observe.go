@@ -73,16 +73,29 @@ func (o *lookout) highest() (commit uint64) {
 	return commit
 }
 
-// progress returns the highest commit ever reported, which a restart of all voters doesn't lower,
-// and the highest that each site has lately reported.
-func (o *lookout) progress() (peak uint64, bySite map[string]uint64) {
+// progress returns the highest commit that each site has lately reported.
+func (o *lookout) progress() (bySite map[string]uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	bySite = map[string]uint64{}
 	for _, s := range o.latest {
 		bySite[s.Site] = max(bySite[s.Site], s.Commit)
 	}
-	return o.peak, bySite
+	return bySite
+}
+
+// atVoters returns how long the log will grow without anything from a camp: the most that one
+// voter has lately reported, committed and tentative together, and no less than was ever committed.
+func (o *lookout) atVoters() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	most := o.peak
+	for _, s := range o.latest {
+		if s.Role == "voter" {
+			most = max(most, s.Commit+uint64(s.Tentative))
+		}
+	}
+	return most
 }
 
 // sleep waits for d, and reports false if stop was closed first.
