@@ -34,6 +34,9 @@ const (
 	NotArrived Cause = "not_arrived" // an amend was committed before its booking
 )
 
+// ForeignID is the cause of a conflict whose id has a CLIENT that is another name's. The id stays free.
+const ForeignID Cause = "foreign_id"
+
 // A Denial says why a write's author was not allowed to make it.
 type Denial string
 

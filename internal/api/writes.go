@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"emberline/client"
@@ -18,7 +17,7 @@ import (
 type writer struct {
 	node     *node.Node
 	identity *trust.Identity
-	ids      atomic.Pointer[idSeries]
+	ids      seriesByName
 }
 
 // An intake is the writes of one request, on their way to the node.
@@ -106,7 +105,10 @@ func (wr *writer) submit(c *call, in *intake) ([]client.Result, error) {
 	// A write may be answered from a view that catches up with the session only afterwards.
 	c.stale = c.query.staleOK && wr.node.Reach().Ready && !serves(wr.node, sent, replica.Tentative)
 	accepted, err := wr.submitNamed(c, in, patience)
-	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok {
+	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok && conflict.Foreign {
+		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "another name has written under the CLIENT of "+quote(conflict.ID),
+			"give each name a CLIENT of its own; for the command line, run reset-session"))
+	} else if ok {
 		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
 			"give this write a new id; to change a booking, amend it"))
 	}

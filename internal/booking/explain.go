@@ -18,6 +18,9 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.Duplicate:
 		return "an earlier copy of this request is in the log"
 	case state.Conflict:
+		if res.Cause == state.CauseForeignID {
+			return "the CLIENT of this id is another name's; make it anew under a CLIENT of your own"
+		}
 		return "a different write came first under this id"
 	}
 	if why := breachWords[res.Breach()]; why != "" {

@@ -14,6 +14,9 @@ import (
 // Decide returns the encoded result of a write whose id is new to r. It also returns the work
 // that it really did, in units of about 100 ns, which is counted and never timed.
 func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int) {
+	if rs.IsForeign(r, w.ID, w.Body) {
+		return rs.withoutID(r, w, state.Result{Outcome: state.Conflict, Cause: state.CauseForeignID, By: nameOf(w.Body)}), workPerWrite
+	}
 	fault := rs.guard(&result, func() { result, work = rs.judge(r, w, state.CauseNone) })
 	if fault == state.CauseNone {
 		return result, work
@@ -30,9 +33,14 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 }
 
 // Repeat returns the result of a write whose id is taken, by the same request or by another.
-func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) (result string) {
-	if rs.guard(&result, func() { result = rs.repeat(r, w, same) }) != state.CauseNone {
-		return new(repeatOf(w, same)).Encode()
+func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) string {
+	return rs.withoutID(r, w, repeatOf(w, same))
+}
+
+// withoutID returns the result of a write that doesn't get its id, given the bare one.
+func (rs *Rules) withoutID(r state.Reader, w *bayou.Write, bare state.Result) (result string) {
+	if rs.guard(&result, func() { result = rs.repeat(r, w, bare) }) != state.CauseNone {
+		return bare.Encode()
 	}
 	return result
 }

@@ -19,7 +19,7 @@ func (sh *shell) awaitFinal(ctx context.Context, deadline time.Time, s *replica.
 			if results[last].Settled() {
 				continue
 			}
-			if err := sh.awaitCommit(ctx, results[last].ID); err != nil {
+			if err := sh.awaitCommit(ctx, results[last].ID, ticket.Lost(last)); err != nil {
 				return err
 			}
 			if err := sh.whenCaughtUp(ctx, func(sv *replica.Service) error { return lookUpFinal(sv, s, ticket, results[:last+1], first) }); err != nil {
@@ -53,18 +53,24 @@ func lookUpFinal(sv *replica.Service, s *replica.Session, ticket *replica.Ticket
 
 // AwaitCommit waits until a write with this ID is served as committed.
 func (n *Node) AwaitCommit(ctx context.Context, id string) error {
-	return n.acrossShells(ctx, func(sh *shell) error { return sh.awaitCommit(ctx, id) })
+	return n.acrossShells(ctx, func(sh *shell) error { return sh.awaitCommit(ctx, id, func() bool { return false }) })
+}
+
+// A waiter waits for the commit of an ID, or until its own write has lost that ID, which may then stay free.
+type waiter struct {
+	committed chan struct{}
+	lost      func() bool // called under the lock
 }
 
 // awaitCommit has a channel of its own, since thousands may wait, and a broadcast would have
 // each of them take the lock at every commit.
-func (sh *shell) awaitCommit(ctx context.Context, id string) error {
+func (sh *shell) awaitCommit(ctx context.Context, id string, lost func() bool) error {
 	committed := make(chan struct{})
 	sh.look(func(r replica.Reporter) {
-		if r.CommitOf(id) != 0 {
+		if r.CommitOf(id) != 0 || lost() {
 			close(committed)
 		} else {
-			sh.awaited[id] = append(sh.awaited[id], committed)
+			sh.awaited[id] = append(sh.awaited[id], waiter{committed, lost})
 		}
 	})
 	select {
@@ -75,7 +81,7 @@ func (sh *shell) awaitCommit(ctx context.Context, id string) error {
 	case <-ctx.Done():
 	}
 	sh.look(func(replica.Reporter) {
-		sh.awaited[id] = slices.DeleteFunc(sh.awaited[id], func(c chan struct{}) bool { return c == committed })
+		sh.awaited[id] = slices.DeleteFunc(sh.awaited[id], func(w waiter) bool { return w.committed == committed })
 		if len(sh.awaited[id]) == 0 {
 			delete(sh.awaited, id)
 		}
@@ -90,10 +96,15 @@ func (sh *shell) releaseAwaited() {
 	}
 	sh.awaitedAt = r.Finals()
 	for id, waiters := range sh.awaited {
-		if r.CommitOf(id) != 0 {
-			for _, w := range waiters {
-				close(w)
+		taken := r.CommitOf(id) != 0
+		sh.awaited[id] = slices.DeleteFunc(waiters, func(w waiter) bool {
+			done := taken || w.lost()
+			if done {
+				close(w.committed)
 			}
+			return done
+		})
+		if len(sh.awaited[id]) == 0 {
 			delete(sh.awaited, id)
 		}
 	}

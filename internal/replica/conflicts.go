@@ -40,3 +40,17 @@ func (f *conflictFeed) find(n bayou.Name) bayou.CSN {
 	}
 	return 0
 }
+
+// Lost returns a function that reports whether the ticket's ith write has committed as a conflict. It
+// may be called at every commit, so it looks at no block twice.
+func (t *Ticket) Lost(i int) func() bool {
+	f := t.conflicts
+	return func() bool {
+		for ; f.commits[t.copies[i]] == 0; f = f.next {
+			if f.next == nil {
+				return false
+			}
+		}
+		return true
+	}
+}

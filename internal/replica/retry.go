@@ -11,8 +11,9 @@ import (
 
 // A ConflictError means that an ID is already in use for a different write.
 type ConflictError struct {
-	Index int // in the batch
-	ID    string
+	Index   int // in the batch
+	ID      string
+	Foreign bool // no write has it yet, but its CLIENT is another name's
 }
 
 func (e *ConflictError) Error() string {
@@ -43,6 +44,9 @@ func (sv *Service) priorCopies(subs []Submission) ([]priorCopy, error) {
 		}
 		if prior.differs || repeated && sv.db.rules.Hash(subs[first].Body) != sv.db.rules.Hash(sub.Body) {
 			return nil, &ConflictError{Index: i, ID: sub.ID}
+		}
+		if prior.commit == 0 && !prior.same && sv.db.rules.IsForeign(sv.db.log.Tables(), sub.ID, sub.Body) {
+			return nil, &ConflictError{Index: i, ID: sub.ID, Foreign: true}
 		}
 		prior.same, prior.first = prior.same || repeated, first
 		known[i] = prior
@@ -109,6 +113,10 @@ func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result,
 	rec, err := sv.record(reader, sub.ID)
 	if rec.NeedsRecord() && ticket.answers[i].Unshown {
 		rec.Result = Result{ID: sub.ID, Pending: true, Unshown: true}
+	}
+	if err == ErrUnknown && sv.db.view.IsCommitted(own) && ticket.conflicts.find(own) != 0 { // its CLIENT was another name's, which this replica had not heard
+		res := state.Result{Outcome: state.Conflict, Cause: state.CauseForeignID}
+		return Result{ID: sub.ID, Commit: ticket.conflicts.find(own), Outcome: res.Outcome, Cause: res.Cause, Reason: booking.Explain(reader, sub.ID, nil, &res)}, nil
 	}
 	forgotten := err == ErrArchived
 	if !forgotten && (err != nil || rec.Name == own) {

@@ -62,7 +62,7 @@ func (v *view) Forgot(id string) Likelihood { return v.forgotten.has(id) }
 // standInForForgotten gives a record to an id that a duplicate or a conflict shows to be taken. Its
 // commit is not known, so it gets that of the base, where the log has another id.
 func (t *Tables) standInForForgotten(c *change) {
-	if c.Outcome.Repeats() && !t.record(c.key).is(known) && t.Forgot(c.id) != No {
+	if c.Outcome.Repeats() && !c.isForeign() && !t.record(c.key).is(known) && t.Forgot(c.id) != No {
 		t.setRecord(c.key, record{order: uint32(t.Base()), bits: known})
 	}
 }

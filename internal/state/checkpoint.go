@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 31
+const checkpointVersion = 51
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -99,6 +99,7 @@ func (t *tape) state(s *Tables) {
 	t.revocations(&s.revoked)
 	t.passed(s.passed)
 	t.fences(s)
+	t.clients(s.clients)
 	list(t, &s.board, func(p *boardPage) {
 		t.long(&p.keys)
 		t.long(&p.owners)

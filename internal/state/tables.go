@@ -16,6 +16,7 @@ type Tables struct {
 	ledger    ledger
 	calendars []calendar // by resource
 	fences    fences
+	clients   clientOwners
 	board     board
 	passed    map[uint64]uint64 // the highest Seq of each stream
 	level     release.Level
@@ -26,7 +27,7 @@ type Tables struct {
 
 // New returns the state before the first write.
 func New() *Tables {
-	t := &Tables{fences: newFences(), passed: map[uint64]uint64{}}
+	t := &Tables{fences: newFences(), clients: clientOwners{}, passed: map[uint64]uint64{}}
 	t.view = view{rows: t, names: &names{newIDTable(nil), newOwnerTable(), newTagListTable()}, fleet: newFleet()}
 	t.SetShelving(Shelving{})
 	return t
@@ -50,6 +51,7 @@ func (t *Tables) Fork() *Tables {
 	}
 	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), board: slices.Clone(t.board), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), sum: t.sum}
+	fork.clients = maps.Clone(t.clients)
 	fork.season, fork.forgotten = t.season, t.forgotten
 	return fork
 }
@@ -85,7 +87,9 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
 		return err
 	}
-	if c.Outcome == Conflict {
+	if !c.Outcome.Repeats() {
+		t.clients.note(id, &c.Result)
+	} else if c.Outcome == Conflict && !c.isForeign() {
 		t.ledger.addConflict(c.key, commit)
 	}
 	t.ledger.shelveDue(t.names.ids)

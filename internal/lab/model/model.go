@@ -27,6 +27,7 @@ type Model struct {
 	lastWords map[subject][]lastWord
 	seens     []lastWord // those that overtook writes of their sessions
 	marks     map[string]mark
+	clients   map[string]string // the name that each belongs to
 	holds     map[string]*hold
 	downtimes map[string][]downtime // by resource
 
@@ -62,6 +63,7 @@ func New() *Model {
 		records:   map[string]*record{},
 		lastWords: map[subject][]lastWord{},
 		marks:     map[string]mark{},
+		clients:   map[string]string{},
 		holds:     map[string]*hold{},
 		downtimes: map[string][]downtime{},
 		passed:    map[string]uint64{},
@@ -133,6 +135,11 @@ func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []clie
 			return client.Duplicate, nil
 		}
 		return client.Conflict, nil
+	}
+	if drawn := clientOf(w.ID); e.By != nil && isOwnable(w.ID) {
+		if m.clients[drawn] = cmp.Or(m.clients[drawn], by.Name); m.clients[drawn] != by.Name {
+			return client.Conflict, nil
+		}
 	}
 	causes := m.objections(e, by)
 	own.write, own.author, own.commit, own.site = w, by.Name, m.commit, e.Site

@@ -230,6 +230,13 @@ func countedBefore(first, second string) bool {
 	return okA && okB && a < b
 }
 
+// isOwnable reports whether an id has a counter, and a CLIENT that belongs to the first name to use it.
+func isOwnable(id string) bool {
+	_, counted := counterOf(id, clientOf(id))
+	dots := strings.Count(id, ".")
+	return counted && (dots > 1 || dots == 1 && !strings.HasPrefix(id, "auto."))
+}
+
 func clientOf(id string) string { return id[:strings.LastIndex(id, ":")+1] }
 
 func counterOf(id, client string) (n uint64, counted bool) {

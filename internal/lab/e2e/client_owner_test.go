@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
+)
+
+func TestACrewCannotTakeADarkCampsNextIDs(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	victim, attacker := l.issue("e41", trust.Crew), l.issue("e66", trust.Crew)
+	l.settle()
+	l.must(l.Cut("camp-2")) // so it won't hear whose the CLIENT is
+	l.submit(victim.at(campServer), cancelOf("tablet.k3x9q2:1", "nothing"))
+	l.final(victim.at(campServer), "tablet.k3x9q2:1")
+	l.must(l.Cut("camp-1"))
+	l.submit(victim.at(campServer), bookTender("tablet.k3x9q2:2"))
+
+	squat := cancelOf("tablet.k3x9q2:2", "nothing")
+	if _, err := attacker.at("voter-1").Submit(t.Context(), squat); statusOf(err) != http.StatusConflict {
+		t.Fatalf("the office answers %v", err)
+	}
+	answer := make(chan client.Result, 1)
+	go func() {
+		r, _ := attacker.at("camp-2-server").Submit(t.Context(), squat, client.WaitCommitted(time.Minute))
+		answer <- r
+	}()
+	l.awaitTentative("camp-2-server", 1)
+	l.must(l.Heal("camp-2"))
+	if r := <-answer; r.Outcome != client.Conflict || r.Cause != client.ForeignID || r.State != client.Committed {
+		t.Fatalf("the attacker's write is %+v", r)
+	}
+
+	l.must(l.Heal("camp-1"))
+	if r := l.final(victim.at(campServer), "tablet.k3x9q2:2"); r.Outcome != client.Booked {
+		t.Errorf("the victim's booking is %+v", r)
+	}
+	l.settle()
+	l.user("voter-1").expect("audit", 0)
+}

@@ -1,0 +1,59 @@
+package state
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Anybody can read a CLIENT in the log and count on from there. So one with a dot in it, as all our clients
+// draw, belongs to the name that first commits under it. Other ids stay free for names to share.
+
+// clientOwners has the NameHash of each such CLIENT's name, by a hash of the CLIENT. A base leaves it out:
+// only the primary's decides anything, and the others learn it again from later commits.
+type clientOwners map[uint64]uint32
+
+// ownable returns the key of an id's CLIENT, if that can belong to a name.
+func ownable(id string) (client uint64, ok bool) {
+	name, _, counted := splitID(id)
+	// A replica of release 0.1.0 gives the ids of one such series to all names.
+	if !counted || !strings.Contains(strings.TrimPrefix(name, "auto."), ".") {
+		return 0, false
+	}
+	return xxhash.Sum64String(name), true
+}
+
+// note takes a write that has got its id. One that can't be read doesn't count, since the log shows no author for it.
+func (cs clientOwners) note(id string, r *Result) {
+	if client, ok := ownable(id); ok && r.Cause != CauseMalformed && r.Cause != CauseAboveLevel {
+		if _, owned := cs[client]; !owned {
+			cs[client] = NameHash(r.By)
+		}
+	}
+}
+
+// IsForeign implements Reader.
+func (t *Tables) IsForeign(id, by string) bool {
+	client, ok := ownable(id)
+	owner, owned := t.clients[client]
+	return ok && owned && owner != NameHash(by)
+}
+
+// IsForeign implements Reader.
+func (o *Overlay) IsForeign(string, string) bool { return false }
+
+// isForeign reports whether the write has lost an id that no write has, and that stays free.
+func (r *Result) isForeign() bool { return r.Outcome == Conflict && r.Cause == CauseForeignID }
+
+func (t *tape) clients(cs clientOwners) {
+	clients := slices.Sorted(maps.Keys(cs))
+	list(t, &clients, func(client *uint64) {
+		owner := cs[*client]
+		t.long(client)
+		if word(t, &owner); t.loading {
+			cs[*client] = owner
+		}
+	})
+}
