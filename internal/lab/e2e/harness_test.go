@@ -58,12 +58,18 @@ type lab struct {
 // up starts a cluster on quick links, with the fleet committed everywhere.
 func up(t *testing.T, spec cluster.Spec) *lab {
 	t.Parallel()
-	return upAlone(t, spec)
+	return startLab(t, spec)
 }
 
 // upAlone is for a test that allows no election. All labs' links run in this process, which
-// another test's large allocations can stop for a second under the race detector.
+// another test's large allocations can stop for a second under the race detector. Other programs
+// can hold a voter up for as long, and the rest must then take it for dead.
 func upAlone(t *testing.T, spec cluster.Spec) *lab {
+	goFirst(t)
+	return startLab(t, spec)
+}
+
+func startLab(t *testing.T, spec cluster.Spec) *lab {
 	spec.Dir, spec.Binary, spec.Link = t.TempDir(), emberline, "leo"
 	c, err := cluster.Up(t.Context(), spec)
 	if err != nil {

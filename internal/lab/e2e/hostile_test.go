@@ -104,7 +104,7 @@ func TestCostliestWritesNeitherStallNorUnseatThePrimary(t *testing.T) {
 }
 
 func submitCostly(t *testing.T, dozers int, costly []client.Write) {
-	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
+	l := upAlone(t, cluster.Spec{Voters: 3, Camps: 1})
 	l.addDozers(dozers)
 
 	primary := l.primary()
