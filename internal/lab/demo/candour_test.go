@@ -3,12 +3,14 @@ package demo
 // These tests hold the page to telling the truth when something has gone wrong.
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 )
 
@@ -161,8 +164,8 @@ func TestLostBookingIsRebookedOnce(t *testing.T) {
 	crew.sees("#change-list li", "It is being rebooked")
 }
 
-func TestPageSaysWhichPendingRequestWasLost(t *testing.T) {
-	r := newRig(t, oneCamp)
+// loseRequest has a crew ask for T-14 at a laptop that is behind it, and so can't answer. The request is then rejected.
+func (r rig) loseRequest() tab {
 	crew := r.open(engine, engineLaptop)
 	crew.fillIn("T-14", "Engine 41")
 	r.ok(r.lab.Cut(cutCamp))
@@ -176,7 +179,21 @@ func TestPageSaysWhichPendingRequestWasLost(t *testing.T) {
 
 	r.ok(r.lab.Heal(cutCamp))
 	crew.sees("#summary", "1 lost")
-	crew.sees("#answers", "That did not work: booking T-14 for .*14:00–18:00")
+	return crew
+}
+
+func TestPageSaysWhichPendingRequestWasLost(t *testing.T) {
+	newRig(t, oneCamp).loseRequest().sees("#answers", "That did not work: booking T-14 for .*14:00–18:00")
+}
+
+func TestAnotherDeviceSaysWhichPendingRequestWasLost(t *testing.T) {
+	r := newRig(t, oneCamp)
+	r.loseRequest()
+	var symptom error
+	if card := r.open(engine, "camp-1-server").sees("#change-list li", "^LOST").MustText(); !strings.Contains(card, "T-14") {
+		symptom = fmt.Errorf("the crew's phone says only %q", card)
+	}
+	knownbug.Stands(t, "page-5", symptom)
 }
 
 func TestRefusalDoesNotSpeakForAnUnansweredAttempt(t *testing.T) {
@@ -212,6 +229,7 @@ func TestRefusalDoesNotSpeakForAnUnansweredAttempt(t *testing.T) {
 	refuseAfter("T-31", broken, diskFull)
 	noNews()
 	crew.sees("#waiting li", "T-31[^]*It may have arrived")
+	crew.sees("#faults", "can’t be sent yet.*the disk is full")
 	f.meddle(nil)
 	crew.sees("#mine .card", "T-31")
 
@@ -309,6 +327,22 @@ func TestSheetMarksWhatHasLeftIt(t *testing.T) {
 	dispatch.seesNo("#paper tr", "T-14.*(GONE|CHANGED)")
 	show("Pole Creek") // which was not the last to be printed
 	dispatch.sees("#paper tr", "T-31.*GONE since the sheet of")
+}
+
+func TestSheetSaysWhyItMayBeOutOfDate(t *testing.T) {
+	r := newRig(t, cluster.Spec{Voters: 1})
+	f := r.newFront(dispatcher, office)
+	dispatch := openTab(t, r.browser, f.link)
+	dispatch.press("Sheet")
+	dispatch.enter("#sheet-form [name=incident]", "Cedar Ridge")
+	for words, status := range map[string]string{
+		"CATCHING UP": `{"level": 2, "commit": 1, "progress": {"to_send": 0, "to_fetch": 90000}}`,
+		"TOO OLD":     `{"level": 2, "commit": 2, "progress": {"to_send": 0, "to_fetch": 0}, "upgrade_needed": true}`,
+	} {
+		f.meddle(meddling{"/v1/status": answering(http.StatusOK, status)})
+		dispatch.press("Show")
+		dispatch.sees("#paper", "This machine is "+words+".*later changes are missing")
+	}
 }
 
 // The booking ends at the second 01:30 of the night on which the clocks go back.

@@ -317,3 +317,18 @@ func TestReleaseOneSendsWhatThePageLeft(t *testing.T) {
 	crew.seesNo("#waiting li", "")
 	p.expectOneBookingOf("T-31", "T-32")
 }
+
+// The older page tells of a refusal and forgets the booking, and the crew makes other plans.
+func TestPageDoesNotSendWhatReleaseOneHasGivenUp(t *testing.T) {
+	p := newPilot(t, binary)
+	crew := p.open(engine)
+	crew.fillIn("T-31", "Engine 41")
+	crew.patient().MustWait(`() => Boolean(navigator.serviceWorker.controller)`)
+	p.laptop.stop()
+	crew.send()
+	crew.sees("#waiting li", "Not saved yet[^]*T-31")
+	crew.page.MustEval(`() => Object.keys(localStorage).filter((key) => key.startsWith('booking/')).forEach((key) => localStorage.removeItem(key))`)
+	crew.page.MustReload()
+	crew.sees("#answers", "no longer being sent: booking T-31")
+	crew.seesNo("#waiting li", "")
+}

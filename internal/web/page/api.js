@@ -10,7 +10,7 @@ const SESSIONLESS = ['/v1/status', '/v1/replicas'];
 export class Problem extends Error {
   constructor(status, { detail = 'Emberline is not answering', remedy, field, missing } = {}) {
     super([detail, remedy].filter(Boolean).join(': '));
-    Object.assign(this, { status, field, missing });
+    Object.assign(this, { status, detail, field, missing });
   }
 
   // This speaks for one attempt. After any other problem a write may have been stored, and must be sent again.

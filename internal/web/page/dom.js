@@ -70,8 +70,9 @@ export const FAULTY = 'This page has met a fault, so what it shows may be old. R
 const faults = new Map();
 
 // fault says above every view what has stopped working, and why. Without an error it takes that back.
+// It leaves out a problem's remedy, since "write elsewhere" would have a waiting write made twice.
 export function fault(what, error) {
-  if (error && !error.missing) faults.set(what, `${what} The reason: ${String(error.message ?? error).replace(/\.$/, '')}.`); // a machine that is behind has its own notice
+  if (error && !error.missing) faults.set(what, `${what} The reason: ${String(error.detail ?? error.message ?? error).replace(/\.$/, '')}.`); // a machine that is behind has its own notice
   else faults.delete(what);
   const texts = [...faults.values()];
   fill($('#faults'), texts.join(), texts.map((text) => h('p', { class: 'card alarm' }, text)));
