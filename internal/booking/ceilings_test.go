@@ -2,6 +2,8 @@ package booking
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,4 +54,29 @@ func TestAWriteThatTripsTheRulesIsRejectedAndTold(t *testing.T) {
 	entry{w, result}.applyTo(t, s.Tables, s.commits)
 	s.expect("lost A> faulty")
 	equal(t, "the next write", s.write(s, "a:2", r).Outcome, state.Booked)
+}
+
+// Every replica applies a seen, and nothing counts that work. Memory stands in for time here.
+func TestAMarkCostsNoMoreBesideLargeOnes(t *testing.T) {
+	s, small := newTelling(t), Request{Op: Seen, By: ana}
+	large := slices.Repeat([]state.Slot{{Resource: strings.Repeat("x", NameMax), Window: theHour}}, NeedsMax)
+	for n := range 200 {
+		id := fmt.Sprint("made-up:", n)
+		mark := state.Mark{Booking: id, Owner: state.NameHash(ana.Name), Version: id, Learnt: id}
+		if n%4 == 0 {
+			small.Marks = append(small.Marks, mark)
+		} else {
+			mark.Slots = large
+		}
+		s.see(mark)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	s.write(s, "small", small)
+	runtime.ReadMemStats(&after)
+	if each := int(after.TotalAlloc-before.TotalAlloc) / len(small.Marks); each > 20<<10 {
+		t.Errorf("each mark took %d KB", each>>10)
+	}
+	n, _ := throughCheckpoint(t, s.Tables).Notice("made-up:1", ana.Name)
+	equal(t, "the slots of a large one", len(n.Was), len(large))
 }

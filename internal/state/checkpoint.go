@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 51
+const checkpointVersion = 57
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -104,6 +104,7 @@ func (t *tape) state(s *Tables) {
 		t.long(&p.keys)
 		t.long(&p.owners)
 		t.text(&p.rows)
+		list(t, &p.large, t.text)
 	})
 
 	resources := uint32(len(s.fleet.members))
