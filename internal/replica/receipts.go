@@ -88,7 +88,7 @@ func (rf *receiptFile) passOn(l *Link) {
 		return
 	}
 	for _, f := range rf.filed {
-		if l.session.Commit() < max(f.head, rf.pruned) {
+		if l.session.Commit() < max(f.head, rf.pruned) || l.session.Crowded() {
 			return
 		}
 		if f.number >= l.receiptsFrom && f.from != l && f.last > l.session.Commit() {

@@ -210,3 +210,16 @@ func TestTheSessionHasARetrysFinalAnswer(t *testing.T) {
 		t.Errorf("the answer is %+v, and the session %+v", results[0], s)
 	}
 }
+
+// A hub that is far behind for ten minutes is sent so many.
+func TestANewNeighbourIsPassedMoreReceiptsThanItsLinkCanQueue(t *testing.T) {
+	const filed = 10_000
+	g, m := newLaptop(t), signedReceipts(somePrimary, firstReceipt())
+	for range filed {
+		g.db.receipts.file(m, nil)
+	}
+	l := g.greeted(neighbour)
+	if sent := len(only[wire.Receipts](g.sent(l))); sent != filed || l.closed {
+		t.Errorf("it was sent %d, and its link is closed: %v", sent, l.closed)
+	}
+}
