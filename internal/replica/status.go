@@ -78,7 +78,7 @@ func (r Reporter) Status() Status {
 		Horizon:   r.horizon(),
 		Tentative: db.view.Waiting(),
 		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(), Alarm: cmp.Or(db.alarm, r.voter.damageAlarm()),
-		OutOfTouch: r.touch.age(r.Wall(), r.router.OutOfTouch(now)),
+		OutOfTouch: max(r.touch.age(r.Wall(), r.router.OutOfTouch(now)), r.router.Unproven(now)),
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}
 	s.Progress.ToSend, s.Progress.ToFetch = r.backlogs()
@@ -121,6 +121,8 @@ func (r Reporter) stalled() string {
 		return "no other replica is in reach"
 	case r.router.Lost():
 		return "none of the replicas in reach has a way to the primary"
+	case r.router.Unproven(r.Now()) > 0:
+		return "a replica in reach claims a way to the primary, but nothing comes by it"
 	}
 	return ""
 }

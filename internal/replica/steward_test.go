@@ -76,3 +76,23 @@ func TestAServerCannotPoseAsAnotherCamps(t *testing.T) {
 	g.pass(40*time.Second, func() { g.say(l, wire.Status{Follow: true, Hops: 3}) })
 	g.expectHold(0, true, "45 s after the last word of its own server")
 }
+
+// The primary hears nothing of the camp, so its hold is in force, and the camp's crews should be told so.
+func TestALaptopsFalseWayDoesNotHideThatItsCampIsCutOff(t *testing.T) {
+	for name, honest := range map[string]bool{"a false way": false, "a real one": true} {
+		g, log := install(t, server).switchOn(), newTestPrimary()
+		hold := booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: state.Window{End: 1000}}}
+		log.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
+		log.Accept("hold", byAdmin(hold), time.Unix(1e9, 0))
+		g.commit(log.commitAll()[0])
+		if hub := g.hear(thief, allIsWell); honest {
+			g.passWithBeacons(2*cutOffAfter, hub, g.db.head())
+		} else {
+			g.pass(2*cutOffAfter, func() { g.say(hub, allIsWell) })
+		}
+		s := g.report().Status()
+		if cutOff := g.steward.reach() == booking.CutOff; cutOff == honest || (s.OutOfTouch == 0) != honest || (s.Stalled == "") != honest {
+			t.Errorf("with %s, it takes itself for cut off (%t), and says %v and %q", name, cutOff, s.OutOfTouch, s.Stalled)
+		}
+	}
+}

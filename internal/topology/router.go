@@ -35,6 +35,10 @@ type Router struct {
 	beacon       *wire.Beacon // the newest
 	accounts     map[trust.KeyID]*account
 	voterHeardAt time.Duration // by this replica itself
+
+	// The last sign of the primary that rests on no laptop's word, and the beacon that was the newest then.
+	provenAt     time.Duration
+	provenBeacon *wire.Beacon
 }
 
 // A Log is what a Router needs to know of its replica's.
@@ -76,7 +80,7 @@ const (
 
 // NewRouter returns a router that has no way to the primary yet.
 func NewRouter(dir *Directory, log Log, diary *slog.Logger, now time.Duration) *Router {
-	return &Router{dir: dir, log: log, diary: diary, hops: NoRoute, lost: true, lostAt: now, accounts: map[trust.KeyID]*account{}}
+	return &Router{dir: dir, log: log, diary: diary, hops: NoRoute, lost: true, lostAt: now, provenAt: now, accounts: map[trust.KeyID]*account{}}
 }
 
 // Add takes a peer whose link has opened.
@@ -126,6 +130,18 @@ func (r *Router) OutOfTouch(now time.Duration) time.Duration {
 	return max(now-r.lostAt, 1)
 }
 
+// unprovenMax is longer than any honest way goes without a beacon or a commit, with a back-off to spare.
+const unprovenMax = 2 * stallMax
+
+// Unproven returns for how long a way to the primary has at best been claimed, once that is too long
+// for an honest one, and else zero. A laptop that is backed off stays the parent for want of any other.
+func (r *Router) Unproven(now time.Duration) time.Duration {
+	if since := now - r.provenAt; since >= unprovenMax {
+		return since
+	}
+	return 0
+}
+
 // Describe fills in what a Status tells a peer about the route.
 func (r *Router) Describe(s *wire.Status, to *Peer, seated bool) {
 	s.Hops, s.Primary, s.Follow = r.hops, r.primary, to == r.source
@@ -171,6 +187,10 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 		if r.primary = primary; primary != "" {
 			r.primaryChanges++
 		}
+	}
+	serversWord := r.parent != nil && !r.parent.IsLaptop() && r.parent.status.Absence != wire.CutOff
+	if r.beacon != r.provenBeacon || serversWord || needs.NoCommits || isVoter(r.dir.self) {
+		r.provenAt, r.provenBeacon = now, r.beacon // without room for commits it asks for no beacons
 	}
 	var source *Peer
 	if !needs.NoCommits && (needs.Seat == nil || !needs.Seat.Fed) {
