@@ -19,7 +19,7 @@ An empty laptop needs a state to start from, and can believe it only under a vot
 as can one that slept through three archives, or one whose download broke off. All of them go through the same start, which reads the base, applies the log after it, and replays the tail. The tail is never touched, so no write is lost.
 
 The base need only be enough for the commits that follow. The rules see to that: after an archive they reject whatever would change closed time, with cause `archived`, and decide that without looking at the old booking.
-A base keeps the fleet, service windows, holds, fences, revocations, the bookings that reach into open time, and the changes there that a crew has not seen. It also keeps the results of the writes that those name.
+A base keeps the fleet, service windows, holds, fences, revocations, the bookings that reach into open time, the changes there that a crew has not seen, and what has come ahead of its booking. It also keeps the results of the writes that those name.
 
 A base is a function of the log alone, so all voters make the same bytes, and a camp can go on with another voter's parts. A stolen laptop can pass parts on or withhold them, as it can segments, and can make none.
 

@@ -3,8 +3,10 @@ package booking
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -145,4 +147,121 @@ func TestABaseKeepsThatAnAmendCameAhead(t *testing.T) {
 	s.tentatively(view, "a:1", asking("", "A", "A"))
 	_, kept := view.Lookup("a:2")
 	equal(t, "changes, and whether the amend is kept", []any{len(anasChanges(view)), kept}, []any{1, true})
+}
+
+// follow commits a write at the primary, as a retry if its id is taken, and applies the result at a laptop.
+func (s telling) follow(laptop *state.Tables, id string, r Request) {
+	w := s.accept(id, r)
+	result := s.rules.Repeat(s.Tables, w, true)
+	if !s.Standing(id).Taken {
+		result, _ = s.rules.Decide(s.Tables, w)
+	}
+	s.commits++
+	entry{w, result}.applyTo(s, s.Tables, s.commits)
+	entry{w, result}.applyTo(s, laptop, s.commits)
+}
+
+func ofEngine41(r Request) Request { r.Crew, r.Incident = "E41", "Cedar"; return r }
+
+func TestTheChangeOfAForgottenBookingIsAsAtAVoter(t *testing.T) {
+	pasts := map[string]func(s telling){
+		"booked": func(s telling) { s.write(s, "a:1", ofEngine41(asking("", "A", "A"))) },
+		"amended by another": func(s telling) {
+			s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
+			s.dispatch("d:1", "a:1", "B")
+		},
+		"cancelled by another": func(s telling) {
+			s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
+			s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
+		},
+		"lost": func(s telling) {
+			s.dispatch("d:1", "", "A")
+			s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
+		},
+	}
+	shifted := ofEngine41(during(nextWeek, asking("", "A", "A")))
+	shifted.Needs[0].Window, shifted.Needs[0].Else = theHour, []Fallback{{Shift: int32(nextWeek.Start - theHour.Start)}}
+	shifted.Shown.Slots[0].Choice = 1
+	mark := state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:9", Learnt: "d:9", Slots: shifted.Shown.Slots}
+	for name, past := range pasts {
+		for id, late := range map[string]Request{
+			"amend": during(nextWeek, asking("a:1", "C", "C")), "pending": during(nextWeek, asking("a:1", "C", "pending")),
+			"a:1": shifted, "seen": {Op: Seen, By: ana, Marks: []state.Mark{mark}}, "cancel": {Op: Cancel, By: ana, Booking: "a:1"},
+		} {
+			s := newTelling(t)
+			past(s)
+			laptop := s.forgetful(1000)
+			s.follow(laptop, id, late)
+			cedar := state.Filter{Labels: state.Labels{Crew: "E41", Incident: "Cedar"}, Window: state.Window{End: state.MinuteMax}}
+			want := s.Changes(cedar, 0, state.Cursor{}, 10).Changes
+			for _, r := range []state.Reader{laptop, throughCheckpoint(t, laptop)} {
+				got := r.Changes(cedar, 0, state.Cursor{}, 10).Changes
+				if name == "lost" && len(got) == 1 && len(want) == 1 {
+					got[0].By = want[0].By // it is who has a slot in closed time
+				}
+				equal(t, name+", then "+id, got, want)
+			}
+			equal(t, name+", then "+id+": the sum", laptop.Sum(), s.Sum())
+			if id != "cancel" && id != "a:1" || name == "booked" {
+				equal(t, name+", then "+id+": changes", len(want), 1)
+			}
+		}
+	}
+}
+
+func TestASeenOfManyForgottenBookingsFitsInAResult(t *testing.T) {
+	s, seen := newTelling(t), Request{Op: Seen, By: ana}
+	for i := state.Minute(0); len(seen.Marks) == 0 || seen.Validate() == nil; i++ {
+		id, book := fmt.Sprint("a:", i), during(state.Window{Start: i, End: i + 1}, asking("", "A", "A"))
+		book.Crew = strings.Repeat("c", LabelMax)
+		s.write(s, id, book)
+		seen.Marks = append(seen.Marks, state.Mark{Booking: id, Owner: state.NameHash(ana.Name), Version: id, Learnt: id, Slots: []state.Slot{{Resource: "B", Window: nextWeek}}})
+	}
+	seen.Marks = seen.Marks[:len(seen.Marks)-1]
+	laptop := s.forgetful(1000)
+	s.follow(laptop, "seen", seen)
+	crew := state.Filter{Labels: state.Labels{Crew: strings.Repeat("c", LabelMax)}, Window: nextWeek}
+	equal(t, "changes", len(laptop.Changes(crew, 0, state.Cursor{}, MarksMax).Changes), len(seen.Marks))
+}
+
+// In each case ana was answered with a slot next week, in a copy that waits at a camp with a base.
+func TestACampTellsOfALostSlotUnderAForgottenID(t *testing.T) {
+	book, amend := ofEngine41(during(nextWeek, asking("", "C", "C"))), during(nextWeek, asking("a:1", "C", "C"))
+	for _, c := range []struct {
+		id, booking string
+		Request
+	}{{"a:2", "a:1", amend}, {"a:3", "a:3", book}, {"a:4", "a:1", amend}} {
+		s := newTelling(t)
+		s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
+		other := during(nextWeek, asking("", "C", "C"))
+		other.By = dispatcher
+		s.write(s, "d:1", other)
+		s.write(s, "a:2", during(nextWeek, asking("a:1", "C", "rejected")))
+		s.write(s, "a:3", ofEngine41(during(nextWeek, asking("", "C", "rejected"))))
+		view := s.forgetful(1000).Overlay()
+		s.tentatively(view, c.id, c.Request)
+		for _, labels := range []state.Labels{{Owner: ana.Name}, {Crew: "E41"}, {Incident: "Cedar"}} {
+			changes := view.Changes(state.Filter{Labels: labels, Window: nextWeek}, 0, state.Cursor{}, 10).Changes
+			if len(changes) != 1 || changes[0].Mark.Booking != c.booking || changes[0].Kind != state.Lost {
+				t.Errorf("after %s, the changes of %+v are %+v", c.id, labels, changes)
+			}
+		}
+	}
+}
+
+func TestADispatcherLosesOnlyItsOwnForgottenBooking(t *testing.T) {
+	for booking, want := range map[string]int{"a:1": 0, "d:1": 1} {
+		for _, shown := range []string{"C", "pending"} {
+			s := newTelling(t)
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.dispatch("d:1", "", "B")
+			amend := during(nextWeek, asking(booking, "C", ""))
+			amend.By = dispatcher
+			must(t, amend.Decode(WithOwnership(s.Tables, amend.Encode(), release.LevelMax)))
+			amend.Shown = during(nextWeek, asking(booking, "C", shown)).Shown
+			view := s.forgetful(1000).Overlay()
+			s.tentatively(view, "d:2", amend)
+			equal(t, "changes of "+booking, len(view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 10).Changes), want)
+		}
+	}
 }

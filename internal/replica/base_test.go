@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -86,5 +87,67 @@ func TestAPeerThatIsTooOldForTheBaseIsPromisedNoCommits(t *testing.T) {
 			t.Errorf("link version %d is told %+v", version, s)
 		}
 		g.drop(l)
+	}
+}
+
+// laptopAfterArchive returns a laptop that has forgotten a season of so many books, with their ids made by a format.
+func laptopAfterArchive(t *testing.T, books int, format string) (*rig, []Submission) {
+	voter, g := newVoterAmong(t), newLaptop(t)
+	subs := []Submission{through(1, booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}})}
+	for i := range state.Minute(books) {
+		subs = append(subs, through(1, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: i, End: i + 1}}}}))
+	}
+	subs = append(subs, through(1, booking.Request{Op: booking.Archive, Before: state.Minute(books)}))
+	for i := range subs {
+		subs[i].ID = fmt.Sprintf(format, i+1)
+	}
+	voter.run()
+	voter.submit(new(Session), subs...)
+	voter.run()
+	base := voter.History.Bases().Newest()
+	for i := range base.Parts {
+		part, _, err := voter.History.Bases().Part(base.BaseID, i)
+		g.must(err)
+		g.call(func() { g.archivist.keep(part) })
+	}
+	g.work()
+	g.restart()
+	if g.run(); g.db.log.Tables().Base() != uint64(len(subs)) {
+		t.Fatalf("the laptop starts from commit %d", g.db.log.Tables().Base())
+	}
+	return g, subs[1 : 1+books]
+}
+
+func TestARetryDoesNotMakeAForgottenWriteTentativeOrUnknown(t *testing.T) {
+	for format, want := range map[string]state.Likelihood{"e41:%d": state.Likely, "uuid-%d": state.Maybe} {
+		g, books := laptopAfterArchive(t, 9000, format) // which crowds the filter
+		old, session, cursor := books[0], new(Session), bayou.Cursor{}
+		if got := g.db.log.Tables().Forgot(old.ID); got != want {
+			t.Fatalf("the sketch says %d of %s", got, old.ID)
+		}
+		g.submit(session, old)
+		g.run()
+		g.call(func() {
+			for _, view := range []View{Tentative, Earliest, Committed} {
+				if rec, err := g.service.Record(session, view, old.ID); err != ErrArchived {
+					t.Errorf("view %v gives %+v for %s, with the error %v", view, rec.Result, old.ID, err)
+				}
+			}
+			if changed, _, err := g.service.Changes(session, &cursor, ""); len(changed) > 0 || err != nil {
+				t.Errorf("the events are %+v, with the error %v", changed, err)
+			}
+		})
+	}
+}
+
+func TestADispatchersAmendRecordsWhetherTheBookingIsAnothers(t *testing.T) {
+	for author, want := range map[string]bool{"ada": false, "desk": true} {
+		g := laptopAfter(t, holdOfT14)
+		g.submit(new(Session), through(1, bookingT14))
+		amend := booking.Request{Op: booking.Amend, By: state.Author{Name: author, Rights: state.Dispatcher}, Booking: "new", Needs: bookingT14.Needs}
+		ticket := g.submit(new(Session), Submission{ID: "amend", Body: amend.Encode()})
+		if g.must(amend.Decode(g.db.log.Find(ticket.copies[0]).Body)); (amend.Attributes != "") != want {
+			t.Errorf("the amend of %s has the hints %q", author, amend.Attributes)
+		}
 	}
 }

@@ -91,8 +91,13 @@ func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 // accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.
 func (o *offers) accept(name bayou.Name, id, body string, accept func(body string) *bayou.Write) (*bayou.Write, Result) {
 	db := o.sv.db
+	if o.open = o.open && o.spare > 0 && (db.view.Complete() || db.view.Look() && db.view.Complete()); o.open {
+		body = booking.WithOwnership(db.view.Tentative(), body, db.level())
+	} else {
+		body = booking.WithOwnership(db.log.Tables(), body, db.level())
+	}
 	covered := booking.AsCovered(db.log.Tables(), o.vouchers, id, body)
-	if o.open = o.open && o.spare > 0 && (db.view.Complete() || db.view.Look() && db.view.Complete()); !o.open {
+	if !o.open {
 		return accept(cmp.Or(covered, booking.AsPending(body, db.level()))), Result{}
 	}
 	if covered != "" { // its crew has had its answer, and this copy must record that one

@@ -65,7 +65,7 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 	}
 	for p := range v.rows.postings(ownerBits) {
 		for h := range heads(p.notices) {
-			if h.kind.IsChange() && owners.has(h.owner) && h.span.Overlaps(f.Window) {
+			if h.kind.IsChange() && h.span.Overlaps(f.Window) && (owners.has(h.owner) || v.mayMatch(f.Labels, p.key, h.owner)) {
 				c := finding{key: p.key, owner: h.owner, tentative: p.tentative}
 				note(c, xxhash.Sum64String(p.notices))
 				add(c, h.kind, h.span)
@@ -93,6 +93,19 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 		}
 	}
 	return list
+}
+
+// mayMatch reports whether a change may be of the wanted crew and incident, because its booking has been forgotten
+// and no commit has recalled it yet. To list it for all of them is better than to list it for none.
+func (v *view) mayMatch(want Labels, k key, o owner) bool {
+	if v.Base() == 0 || want.Crew == "" && want.Incident == "" {
+		return false
+	}
+	l := v.names.owners.labels(o)
+	if l.Crew != "" || l.Incident != "" || want.Owner != "" && want.Owner != l.Owner {
+		return false
+	}
+	return v.rows.record(k).owner == anybody && v.Forgot(v.names.ids.id(k)) != No
 }
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of

@@ -76,8 +76,8 @@ const (
 	TellOwner
 )
 
-// OnNotices reports whether an effect of this kind changes nothing but notices.
-func (k EffectKind) OnNotices() bool { return PutNotices <= k && k <= TellOwner }
+// OnNotices reports whether an effect of this kind changes nothing but notices, or what they rest on.
+func (k EffectKind) OnNotices() bool { return PutNotices <= k && k <= TellOwner || k == Recall }
 
 // NoticesMax is the most notices in one effect.
 const NoticesMax = 500

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
@@ -20,7 +21,10 @@ type watch struct {
 	epoch        uint64       // of its roster
 	viewed       bayou.CSN
 	reference    *state.Tables // the ledger's state at viewed, on which to replay its tail
-	syncedCommit bayou.CSN     // the last that its disk holds
+	whole        *state.Tables // the same at wholeAt, but with nothing forgotten; only if it has a floor
+	wholeAt      bayou.CSN
+	wholeDue     time.Duration
+	syncedCommit bayou.CSN // the last that its disk holds
 	listener     listener
 	unflushed    []bayou.Name // the first write of each batch that no flush has taken yet
 	hadAtStart   bayou.CSN    // the last commit that its machine had synced before
@@ -149,7 +153,7 @@ func (p *process) checkTentative() {
 		if _, taken := plain.Lookup(got.ID); !taken {
 			want, _ = l.rules.Decide(plain.Reader, got)
 		}
-		if view.Hasty() && !overrules(want, result) {
+		if want = withoutRecall(want); view.Hasty() && !overrules(want, result) {
 			want = result // which must still fit
 		}
 		plain.apply(at+bayou.CSN(i)+1, got, want)
@@ -171,6 +175,9 @@ func (p *process) checkTentative() {
 	if early > 0 {
 		p.checkClaims(view.Tentative())
 		p.checkFinalRows(view)
+	}
+	if p.floor() != 0 && early == 0 && !view.Hasty() {
+		p.checkAgainstWholeLog()
 	}
 	if p.checkChanges(view.Tentative(), plain); view.Tentative().Sum() != plain.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())

@@ -302,6 +302,8 @@ func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) er
 	switch {
 	case err == nil && view == replica.Committed && rec.Commit == 0:
 		p.violate("P4", "shows tentative %s in its committed view", id)
+	case err == nil && rec.Commit == 0 && first != 0 && first <= p.shown:
+		p.violate("P4", "shows %s as tentative at commit %d, though it committed at %d", id, p.shown, first)
 	case err == nil:
 		p.checkResult(rec.Result)
 		c.given(p, rec.Result)

@@ -213,6 +213,13 @@ func (p *process) giveWay(cs calendars, e *entry, view state.Reader) calendars {
 			}
 			cs = slices.DeleteFunc(cs, func(c claim) bool { return c.booking == id })
 		}
+		if effect.Kind == state.Recall { // which brings back only what lies in closed time
+			for _, c := range calendarsOf(view) {
+				if c.End <= view.Season().Before && !slices.Contains(cs, c) {
+					cs = append(cs, c)
+				}
+			}
+		}
 		if effect.Kind > state.CancelBooking {
 			continue
 		}

@@ -118,6 +118,7 @@ func (r *requests) repeats(sub replica.Submission, w *bayou.Write) bool {
 func submissionOf(w *bayou.Write) replica.Submission {
 	request := requestOf(w)
 	request.Site, request.After, request.Shown, request.Urgent, request.Secret = "", nil, booking.Shown{}, false, ""
+	request.Attributes = "" // the simulation's clients send none, so these are a replica's hints
 	return replica.Submission{ID: w.ID, Body: request.Encode()}
 }
 

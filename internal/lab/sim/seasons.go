@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -21,9 +23,9 @@ import (
 
 // A season is what the ledger notes at an archive.
 type season struct {
-	before state.Minute
-	live   map[string]bool // by the model: the bookings that reach into open time
-	base   *state.Tables
+	before      state.Minute
+	live        map[string]bool // by the model: the bookings that reach into open time
+	base, whole *state.Tables
 }
 
 func (w *world) startSeasons(restless bool) {
@@ -49,7 +51,7 @@ func (l *ledger) noteSeason() error {
 	if bayou.CSN(at.Commit) != l.head() {
 		return nil
 	}
-	s := season{before: at.Before, live: map[string]bool{}}
+	s := season{before: at.Before, live: map[string]bool{}, whole: l.tables.Fork()}
 	for n := range fleetSize {
 		for _, c := range l.model.Calendar(resourceID(n)) {
 			s.live[c.Booking] = s.live[c.Booking] || c.End.After(at.Before.Time())
@@ -62,26 +64,110 @@ func (l *ledger) noteSeason() error {
 	s.base = must(state.LoadBase(slices.Values(rows), state.Shelving{}))
 	l.seasons[l.head()] = s
 	l.tally["seasons archived"]++
-	return l.checkOpenTime(s.base, s.before)
+	return l.checkOpenTime(s.base, l.tables, s.before)
 }
 
-// checkOpenTime holds a state that has forgotten the time before a minute to the ledger's, which has not.
-func (l *ledger) checkOpenTime(got state.Reader, before state.Minute) error {
-	open := state.Filter{Window: state.Window{Start: before, End: state.MinuteMax}}
-	bookings, _ := got.Bookings(open, state.Cursor{}, 1<<20)
-	if want, _ := l.tables.Bookings(open, state.Cursor{}, 1<<20); !reflect.DeepEqual(bookings, want) {
-		return fmt.Errorf("has the bookings %+v in open time, but the whole log gives %+v", bookings, want)
+// checkOpenTime holds a committed state that has forgotten the time before a minute to one that has not.
+func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) error {
+	if err := sameBookings(got, whole, before); err != nil {
+		return err
 	}
-	changes := got.Changes(open, noTimeHasPassed, state.Cursor{}, 1<<20).Changes
-	for _, want := range l.tables.Changes(open, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
-		i := slices.IndexFunc(changes, func(c state.Change) bool { return c.Mark.Booking == want.Mark.Booking && c.Owner == want.Owner })
-		b, _ := l.tables.Booking(want.Mark.Booking)
-		live := slices.ContainsFunc(b.Slots, func(s state.Slot) bool { return s.End > before }) && b.By == want.Owner
-		if i < 0 || changes[i].Kind != want.Kind || live && !reflect.DeepEqual(changes[i].Mark, want.Mark) {
-			return fmt.Errorf("has the changes %+v in open time, but the whole log gives %+v%s", changes, want, l.storyOf(want.Mark.Booking))
+	// It may leave out a change that lies wholly in closed time. What it lists of any time must be true.
+	all, wanted := changesOf(got, state.Filter{Window: allTime}, before), changesOf(whole, state.Filter{Window: allTime}, before)
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		if c := all[key]; !reflect.DeepEqual(c, wanted[key]) {
+			return fmt.Errorf("has the change %+v, but the whole log gives %+v%s", c, wanted[key], l.storyOf(c.Mark.Booking))
+		}
+	}
+	open := changesOf(got, openTime(before), before)
+	wanted = changesOf(whole, openTime(before), before)
+	for _, key := range slices.Sorted(maps.Keys(wanted)) {
+		if _, listed := open[key]; !listed {
+			return fmt.Errorf("lacks the change %+v in open time%s", wanted[key], l.storyOf(wanted[key].Mark.Booking))
 		}
 	}
 	return nil
+}
+
+func openTime(before state.Minute) state.Filter {
+	return state.Filter{Window: state.Window{Start: before, End: state.MinuteMax}}
+}
+
+func sameBookings(got, whole state.Reader, before state.Minute) error {
+	bookings, _ := got.Bookings(openTime(before), state.Cursor{}, 1<<20)
+	if want, _ := whole.Bookings(openTime(before), state.Cursor{}, 1<<20); !reflect.DeepEqual(bookings, want) {
+		return fmt.Errorf("has the bookings %+v in open time, but the whole log gives %+v", bookings, want)
+	}
+	return nil
+}
+
+// changesOf returns changes by booking and owner. It leaves out who has a slot now, if that may be a matter of closed time.
+func changesOf(r state.Reader, f state.Filter, before state.Minute) map[string]state.Change {
+	changes := map[string]state.Change{}
+	for _, c := range r.Changes(f, before, state.Cursor{}, 1<<20).Changes {
+		if c.Cause != state.CauseOutOfService && slices.ContainsFunc(c.Was, func(s state.Slot) bool { return s.Start < before }) {
+			c.By = ""
+		}
+		changes[c.Mark.Booking+" "+c.Owner] = c
+	}
+	return changes
+}
+
+// wholeLogEvery spaces those comparisons out, since each reads every list whole.
+const wholeLogEvery = 2 * time.Second
+
+// checkAgainstWholeLog holds both views of a replica with a base to what a voter would show with the same writes.
+// The tentative one must be a plain replay. It may tell more than the voter's, where only the forgotten says better.
+func (p *process) checkAgainstWholeLog() {
+	l, view := p.world.ledger, p.log().View()
+	if p.world.now < p.wholeDue {
+		return
+	}
+	if p.wholeDue = p.world.now + wholeLogEvery; p.whole == nil {
+		p.whole, p.wholeAt = l.seasons[p.floor()].whole.Fork(), p.floor()
+	}
+	for ; p.wholeAt < view.Point().Commit; p.wholeAt++ {
+		must(p.whole, l.at(p.wholeAt+1).applyTo(p.whole))
+	}
+	p.world.tally["views held to the whole log"]++
+	before := p.whole.Season().Before
+	if err := l.checkOpenTime(view.Committed(), p.whole, before); err != nil {
+		p.violate("P9", "%v", err)
+	}
+
+	voter, unanswered := p.whole.Overlay(), map[string]bool{}
+	for i := range view.Len() {
+		w, _ := view.Execution(i)
+		result, r := l.rules.Repeat(voter, w, true), requestOf(w)
+		if _, taken := voter.Lookup(w.ID); !taken {
+			result, _ = l.rules.Decide(voter, w)
+		} else if id := cmp.Or(r.Booking, w.ID); p.mayLack(w.ID) && p.mayLack(id) && state.EndOf(r.Shown.Slots) <= before {
+			unanswered[id] = true // a forgotten write of a forgotten booking, whose retry has promised nothing
+		}
+		voter.Apply(uint64(w.Stream), w.Seq, w.ID, result)
+	}
+	if err := sameBookings(view.Tentative(), voter, before); err != nil {
+		p.violate("P9", "in its tentative view %v", err)
+	}
+	wanted, listed := changesOf(voter, openTime(before), before), changesOf(view.Tentative(), openTime(before), before)
+	for _, key := range slices.Sorted(maps.Keys(wanted)) {
+		c := wanted[key]
+		got, ok := listed[key]
+		if ok && got.Labels != c.Labels { // then the list of its crew and incident must have it all the same
+			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
+		}
+		if !ok && !unanswered[c.Mark.Booking] {
+			p.violate("P9", "lacks the change %+v in its tentative view%s", c, l.storyOf(c.Mark.Booking))
+		}
+	}
+}
+
+// withoutRecall returns a result as a tentative view has it.
+func withoutRecall(result string) string {
+	var r state.Result
+	must(result, r.Decode(result))
+	r.Effects = slices.DeleteFunc(r.Effects, func(e state.Effect) bool { return e.Kind == state.Recall })
+	return r.Encode()
 }
 
 func (p *process) floor() bayou.CSN { return p.history.Bases().Floor().Commit }
@@ -164,7 +250,7 @@ func (w *world) checkSeasons() {
 	l := w.ledger
 	for _, m := range w.honest() {
 		if p := m.process; p.floor() != 0 {
-			if err := l.checkOpenTime(p.log().Tables(), l.seasons[p.floor()].before); err != nil {
+			if err := l.checkOpenTime(p.log().Tables(), l.tables, l.seasons[p.floor()].before); err != nil {
 				p.violate("P9", "%v", err)
 			}
 			for id, live := range l.seasons[p.floor()].live {

@@ -109,6 +109,9 @@ func Run(seed uint64, opts Options) (report Report) {
 	if opts.Holds {
 		w.makeRoomForHolds(w.chance)
 	}
+	if opts.Restless { // so many readers would spend minutes on checking the views of a bulk of writes
+		w.Bulk = 0
+	}
 	w.trace.printf("world", "seed %d: %+v", seed, w.scenario)
 	w.build()
 	w.startClients()

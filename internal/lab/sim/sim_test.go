@@ -169,7 +169,7 @@ func TestSeedsWithSeasons(t *testing.T) {
 		}
 		all.Add(s)
 	}
-	for _, what := range []string{"starts from a base", "bases in the place of commits", "reads of what may be archived", "thief forges a base"} {
+	for _, what := range []string{"starts from a base", "bases in the place of commits", "reads of what may be archived", "views held to the whole log", "thief forges a base"} {
 		if all.Tally[what] == 0 && !light() {
 			t.Errorf("no seed got to: %s", what)
 		}

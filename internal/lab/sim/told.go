@@ -46,6 +46,9 @@ func (p *process) checkTold(sv *replica.Service) {
 		}
 	}
 	for _, r := range changed {
+		if first := p.world.ledger.first[r.ID]; r.Commit == 0 && first != 0 && first <= p.shown {
+			p.violate("P4", "tells of %s as tentative at commit %d, though it committed at %d", r.ID, p.shown, first)
+		}
 		if was, followed := l.told[r.ID]; followed {
 			if l.told[r.ID] = r; !sameResult(was, r) {
 				p.world.tally["changed results told"]++

@@ -57,7 +57,7 @@ func spellResultHead(m *model, h resultHead) resultHead {
 }
 
 func spellEffectHead(m *model, h effectHead) effectHead {
-	if h.kind = small(m, h.kind, math.MaxUint8); h.kind.OnNotices() && m.level() >= 2 {
+	if h.kind = small(m, h.kind, math.MaxUint8); h.kind.OnNotices() && h.kind != state.Recall && m.level() >= 2 {
 		return effectHead{kind: h.kind, notices: small(m, h.notices, math.MaxUint8)}
 	}
 	m.require(h.kind <= state.AddFence, "no such effect")
@@ -95,7 +95,7 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 // hasNoColumns is true of the later kinds of effect. They go as text, which every release can pass on.
 func (m *entryModel) hasNoColumns(e state.Effect) bool {
 	if e.Kind.OnNotices() {
-		return m.level() < 2 || len(e.Notices) > math.MaxUint8
+		return m.level() < 2 || e.Kind == state.Recall || len(e.Notices) > math.MaxUint8
 	}
 	return e.Kind > state.AddFence
 }

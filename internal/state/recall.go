@@ -1,0 +1,66 @@
+package state
+
+import "slices"
+
+// A notice can be put on a booking that a base has left out, as when a camp's amend commits after the archive.
+// The change is spelled out from the booking and from the notice before it. So the result brings both back first,
+// and from then on the replica treats them as a voter does.
+
+// Recall restores the records of some ids, and their notices that it has. It uses Note, which has a text for each
+// id, with its row as in a base. It changes nothing at a replica that has forgotten nothing.
+const Recall EffectKind = 20
+
+// Recollection implements Reader.
+func (v *view) Recollection(id, author string) string {
+	k, r := v.find(id)
+	if !r.is(known) || r.is(tentative) || uint64(r.order) > v.season.Commit {
+		return ""
+	}
+	if r.version != 0 && uint64(v.rows.record(key(r.version-1)).order) > v.season.Commit {
+		return "" // it has changed since, so it reached into open time
+	}
+	if EndOf(v.export(v.slotsOf(k, r))) > v.season.Before {
+		return ""
+	}
+	// Anybody can leave a notice on any id, so the others' might not fit. Each is recalled when its own owner writes.
+	owner := v.names.owners.name(r.owner)
+	return string(AppendText(nil, string(v.appendRecord(nil, k, nil, func(name string) bool { return name == author || name == owner }))))
+}
+
+func (v *view) recall(rows string) {
+	for in := ReadRow(rows); in.Rest() != "" && v.Base() != 0; {
+		if s, ok := v.readRecord(ReadRow(in.Text())); ok && s.is(known) && v.Forgot(v.names.ids.id(s.key)) != No {
+			v.restore(&s)
+		}
+	}
+}
+
+// A spelledRecord is a row of a base that has been read.
+type spelledRecord struct {
+	key
+	record
+	slots     []grant
+	conflicts []uint64
+	notices   []posted
+}
+
+// restore gives the state a record that it lacks, or has only a stand-in for. The sum has always counted its slots.
+func (v *view) restore(s *spelledRecord) {
+	had := v.rows.record(s.key)
+	taken := func(g grant) bool { return v.rows.claimant(g.resource, g.Window, s.key) != noKey }
+	if had.is(tentative) || slices.ContainsFunc(s.slots, taken) {
+		return
+	}
+	if !had.isBooking() {
+		s.bits |= had.bits & contested
+		v.rows.setRecord(s.key, s.record)
+		v.rows.setBooking(s.key, s.record, nil, s.slots)
+	}
+	for i := range s.notices {
+		if p := &s.notices[i]; v.names.owners.name(p.owner) == v.names.owners.name(s.owner) {
+			v.post(s.key, p, s.slots)
+		} else {
+			v.post(s.key, p, nil)
+		}
+	}
+}
