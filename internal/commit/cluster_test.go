@@ -301,6 +301,8 @@ func (v *voter) Offered() (bayou.CSN, string) {
 	return highest, by
 }
 
+func (v *voter) Overtaken(bayou.CSN, []byte) {}
+
 func (v *voter) Overruled(proposal []byte) bool {
 	var p testProposal
 	_, err := binary.Decode(proposal, binary.BigEndian, &p)

@@ -189,6 +189,9 @@ func (g *Group) apply() {
 			g.wanted = first - 1
 			break
 		}
+		if first != 0 && first <= g.host.Commit() {
+			g.host.Overtaken(first, proposal)
+		}
 		if last > g.host.Commit() {
 			if err := g.host.Apply(proposal); err != nil {
 				g.err = fmt.Errorf("applying commits %d to %d: %w", first, last, err)

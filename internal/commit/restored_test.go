@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -75,4 +76,53 @@ func TestLostMajorityKeepsTheCommitsOfACampInReach(t *testing.T) {
 	survivor.camp = slices.Clone(c.commits)
 	survivor.cut(false, primary, followers[1])
 	c.settle()
+}
+
+// To abstain must cost no progress while only a minority has forgotten anything.
+func TestRandomFaultsWithMarks(t *testing.T) {
+	keepMarks := func(suffered *voter) {
+		for _, v := range suffered.voters {
+			if v.marked = max(v.marked, bayou.CSN(len(v.disk.history))); v.group != nil {
+				v.restored = v.group.Restored()
+			}
+		}
+	}
+	for _, size := range []int{3, 5} {
+		for seed := range *seeds / 6 {
+			t.Run(fmt.Sprintf("voters=%d/seed=%d", size, seed), func(t *testing.T) {
+				t.Parallel()
+				runFaults(t, size, seed, keepMarks)
+			})
+		}
+	}
+}
+
+// Restarts and cuts must not let a voter be elected that has yet to fetch what the camp has brought.
+func TestFaultsWhileRestoredVotersGather(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := restoredCluster(t, 3+2*int(seed%2), seed, seed%4 < 2)
+			camp := slices.Clone(c.commits)
+			for _, v := range c.voters {
+				v.camp, v.campDelay = camp, c.now+c.upTo(4*reconnectTime)
+			}
+			for range 20 {
+				c.run(c.upTo(4 * time.Second))
+				switch v := c.voters[c.rand.IntN(len(c.voters))]; c.rand.IntN(6) {
+				case 0:
+					v.restored = v.group.Restored()
+					v.restart()
+				case 1:
+					v.cut(true, c.voters...)
+				case 2:
+					v.paused = true
+				default:
+					v.mend()
+				}
+			}
+			c.heal()
+			c.settle()
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/commit"
 	"emberline/internal/knownbug"
 	"emberline/internal/release"
 	"emberline/internal/store"
@@ -233,4 +234,40 @@ func TestVoterRestartsBesideAnOutgrownOneOfTheFirstRelease(t *testing.T) {
 	knownbug.Stands(t, "upgrade-7", symptom)
 	old.withheld = nil // as a later release does
 	n.mustCommit(other, "e41:2")
+}
+
+// The primary dies between committing a write and telling its follower so. A camp has the commit.
+func TestRemovalOfALostVoterLosesNoHashThatAnotherHas(t *testing.T) {
+	n := founded(t, threeVoters+"server camp ridge\n")
+	lost, follower, third := n.roles()
+	camp := n.machine("server")
+	n.crash(third)
+	n.cuts[sitesOf("ridge", follower.name)] = true
+	n.run(20 * time.Second)
+	n.submit(lost, "e41:1 book T-14")
+	for lost.db.head() < 2 {
+		n.run(beat)
+	}
+	n.crash(follower)
+	if n.run(2 * time.Second); follower.History.Synced() != 1 || camp.db.head() != 2 {
+		t.Fatalf("the follower has saved commit %d, and the camp has %d", follower.History.Synced(), camp.db.head())
+	}
+	want := must(lost.History.Hash(2))
+	n.crash(lost)
+	clear(n.cuts)
+	n.start(follower)
+	n.start(third)
+	n.run(15 * time.Second)
+	follower.call(func() { must(follower.voter.group.Begin(commit.RemoveLost, lost.name)) })
+	n.mustCommit(follower, "e41:2")
+	n.run(3 * time.Second)
+	for _, m := range []*machine{follower, third} {
+		if m.History.Truncated() != 2 {
+			t.Errorf("%s did not take the commit from the camp", m.name)
+		}
+		saved := must(store.OpenHistory(m.historyDisk.Clone(), 10))
+		if got := must(saved.Hash(2)); got != want || must(m.History.Request(2)).Hash != want {
+			t.Errorf("%s has the hash %x, not %x", m.name, got, want)
+		}
+	}
 }

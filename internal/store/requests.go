@@ -81,6 +81,7 @@ func (h *History) Request(csn bayou.CSN) (bayou.Request, error) {
 	h.mu.Lock()
 	r, inMemory := h.requests.find(csn)
 	durable, now := h.durable.last, h.now
+	hash, mended := h.mended[csn]
 	h.mu.Unlock()
 	if !inMemory {
 		if csn > durable {
@@ -95,6 +96,9 @@ func (h *History) Request(csn bayou.CSN) (bayou.Request, error) {
 		h.mu.Unlock()
 	}
 	request := r.at(csn)
+	if mended {
+		request.Hash = hash
+	}
 	if csn <= now.hashed && request.Hash == (bayou.BodyHash{}) || csn > now.truncated && request.Body == "" {
 		return bayou.Request{}, asDamage(corruptf("the request of commit %d is missing", csn))
 	}
@@ -108,7 +112,11 @@ func (h *History) Request(csn bayou.CSN) (bayou.Request, error) {
 func (h *History) Hash(csn bayou.CSN) (bayou.BodyHash, error) {
 	h.mu.Lock()
 	r, inMemory := h.requests.find(csn)
+	hash, mended := h.mended[csn]
 	h.mu.Unlock()
+	if mended {
+		return hash, nil
+	}
 	if inMemory && r.requests != nil {
 		return r.at(csn).Hash, nil
 	}
@@ -116,7 +124,7 @@ func (h *History) Hash(csn bayou.CSN) (bayou.BodyHash, error) {
 	if err != nil {
 		return bayou.BodyHash{}, asDamage(err)
 	}
-	hash, err := hashIn(hashes, csn)
+	hash, err = hashIn(hashes, csn)
 	return hash, asDamage(err)
 }
 

@@ -9,7 +9,7 @@ func (h *History) AddSealers(certificates [][]byte) {
 	defer h.mu.Unlock()
 	for _, certificate := range certificates {
 		sum := sha256.Sum256(certificate)
-		h.sealers = append(h.sealers, put(key(sealerPrefix)+string(sum[:]), certificate))
+		h.extras = append(h.extras, put(key(sealerPrefix)+string(sum[:]), certificate))
 	}
 	h.mark++
 }
