@@ -14,11 +14,12 @@ import (
 // Recovery (recovery.go) is safe while only a minority of voters has gone back in time. A voter
 // that knows its folder to be old or empty can't tell whether it is in such a minority, so it
 // abstains: it neither campaigns nor votes. That ends once it has the commits that it is known
-// to have had, and one of two things has happened:
+// to have had, and one of two things holds:
 //
 //   - The other voters have elected a primary without it.
 //   - They have not, and all of them have fetched every commit that any replica in reach has.
 //     This is the fetching that precedes the removal of lost voters (loss.go), with nobody lost.
+//     It then votes only for one that has taken part, since a primary goes on from its own last commit.
 //
 // To abstain only prevents elections, so the model needs no rule for it.
 
@@ -29,7 +30,7 @@ const gatherAfter = 2 * time.Second
 // A restoration is what a voter knows of its folder's past.
 type restoration struct {
 	mark    bayou.CSN // it once had the commits up to here
-	pending bool      // there has been no primary since the folder went back, and no gathering
+	pending bool      // there has been no primary since the folder went back
 
 	ledAt time.Duration // when it last had a primary, or was still recovering
 }
@@ -38,28 +39,32 @@ type restoration struct {
 func (g *Group) Restored() bool { return g.restoration.pending }
 
 // Whole reports whether this voter's folder is as good as any other voter's, as far as it knows.
-func (g *Group) Whole() bool { return !g.abstains() && !g.log.empty() }
+func (g *Group) Whole() bool { return !g.restoration.pending && !g.shortOfMark() && !g.log.empty() }
 
-func (g *Group) abstains() bool { return g.restoration.pending || g.shortOfMark() }
+// mayElect reports whether this voter's past lets it help a candidate, which may be itself.
+func (g *Group) mayElect(candidate uint64) bool {
+	if g.shortOfMark() || !g.restoration.pending {
+		return !g.shortOfMark()
+	}
+	v, _ := g.roster.withID(candidate)
+	_, reported := g.loss.reportOf(v, g.clock.now)
+	allHeard := g.clock.now-g.restoration.ledAt >= gatherAfter+declarationLasts // that are in reach
+	return reported && allHeard && g.gatheringDelay() == ""
+}
 
 func (g *Group) shortOfMark() bool { return g.host.Commit() < g.restoration.mark }
 
 func (g *Group) tickRestoration() {
 	r, now := &g.restoration, g.clock.now
-	switch waited := now - r.ledAt; {
+	switch {
 	case g.leader != raft.None:
 		r.pending, r.ledAt = false, now
-	case g.recovering() || !g.abstains() || !g.Seated():
+	case g.recovering() || !g.Seated() || !r.pending && !g.shortOfMark():
 		r.ledAt = now
-	case waited >= gatherAfter:
-		if now >= g.reporter.dueAt {
-			g.loss.declare(nil, now)
-			g.broadcast(append([]byte{kindDeclaration}, encodeCBOR([]Voter{})...))
-		}
-		// By now every voter that could be a candidate has reported.
-		if waited >= gatherAfter+declarationLasts && !g.shortOfMark() && g.gatheringDelay() == "" {
-			r.pending = false
-		}
+	case now-r.ledAt >= gatherAfter && now >= g.reporter.dueAt:
+		r.pending = true
+		g.loss.declare(nil, now)
+		g.broadcast(append([]byte{kindDeclaration}, encodeCBOR([]Voter{})...))
 	}
 }
 

@@ -60,8 +60,8 @@ func TestRestoredVotersWithoutMarksFirstAskTheCamps(t *testing.T) {
 }
 
 // The voter that is left has no doubts about its disk, but a camp is ahead of it.
-func TestLostMajorityKeepsTheCommitsOfACampInReach(t *testing.T) {
-	c := newCluster(t, 3, 1)
+func lostMajority(t *testing.T) (c *cluster, survivor *voter, others []*voter) {
+	c = newCluster(t, 3, 1)
 	primary, followers := c.settle()
 	backup, survivor := primary.disk, followers[0]
 	c.run(time.Second)
@@ -73,8 +73,27 @@ func TestLostMajorityKeepsTheCommitsOfACampInReach(t *testing.T) {
 	primary.restore(backup)
 	clear(c.terms)
 	clear(c.leaders)
-	survivor.camp = slices.Clone(c.commits)
 	survivor.cut(false, primary, followers[1])
+	return c, survivor, []*voter{primary, followers[1]}
+}
+
+func TestLostMajorityKeepsTheCommitsOfACampInReach(t *testing.T) {
+	c, survivor, _ := lostMajority(t)
+	survivor.camp = slices.Clone(c.commits)
+	c.settle()
+}
+
+// The survivor has the newest log, so the others can elect nobody else.
+func TestVoterThatMissedTheGatheringIsNotElectedUntilItHasCaughtUp(t *testing.T) {
+	c, survivor, others := lostMajority(t)
+	c.await("the floors", func() bool { return !others[0].group.recovering() && !others[1].group.recovering() })
+	survivor.cut(true, others...)
+	others[0].camp = slices.Clone(c.commits)
+	c.run(4 * reconnectTime)
+	survivor.noFetching = true
+	survivor.cut(false, others...)
+	c.run(2 * reconnectTime)
+	survivor.noFetching = false
 	c.settle()
 }
 

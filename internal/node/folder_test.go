@@ -12,9 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/parcel"
 	"emberline/internal/replica"
+	"emberline/internal/store"
 	"emberline/internal/trust"
 )
 
@@ -134,5 +137,35 @@ func TestVoterKnowsARestoredHistoryBesideItsOwnWrites(t *testing.T) {
 			t.Error("it is not noted")
 		}
 		mustDo(t, folder.Close())
+	}
+}
+
+func TestVoterThatIsNeededOutlivesDamageMetForOthers(t *testing.T) {
+	for name, meet := range map[string]func(*shell, *store.History) error{
+		"a link": func(sh *shell, damaged *store.History) error {
+			_, _, err := sh.encode(nil, replica.Sending{Outgoing: antientropy.Outgoing{Commits: &antientropy.Commits{History: damaged, UpTo: 1}}})
+			return err
+		},
+		"a backup": func(sh *shell, damaged *store.History) error {
+			return sh.writeParcel(io.Discard, parcel.Backup, func(func([]byte) error) error { _, err := damaged.Read(1); return err })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _, history := startLoneVoter(t)
+			sh := n.shell.Load()
+			mustDo(t, sh.poll(t.Context(), func(r replica.Reporter) (bool, error) { return r.Status().Unsaved == 0, nil }))
+			disk := history.Clone()
+			mustDo(t, disk.Commit([]store.Edit{{Key: "a", End: "c"}})) // all its blocks
+			damaged, err := store.OpenHistory(disk, DefaultKeepLog)
+			mustDo(t, err)
+			if err := meet(sh, damaged); !errors.Is(err, store.ErrDamaged) {
+				t.Fatalf("got %v", err)
+			}
+			if alarm := n.Status().Alarm; !strings.Contains(alarm, "damaged") {
+				t.Fatalf("the alarm is %q", alarm)
+			}
+			mustDo(t, submit(t.Context(), n, "e41:2"))
+			n.AwaitCommit(t.Context(), "e41:2")
+		})
 	}
 }
