@@ -18,7 +18,7 @@ const (
 	tagShown  = tagWishes + 1   // see appendShown
 	tagSecret = tagWishes + 2   // the bytes
 
-	tagOthers  = 252 // the byte 1; see WithOwnership. It stays among the Attributes
+	tagWhose   = 252 // see WithOwnership. It stays among the Attributes
 	tagPending = 253 // the byte 1
 )
 

@@ -527,3 +527,43 @@ func TestTheChangeOfAPendingBookPassesWithItsTime(t *testing.T) {
 	s.write(s, "a:1", asking("", "A", "pending"))
 	equal(t, "changes", []int{len(changesFrom(s.Tables, theHour.Start)), len(changesFrom(s.Tables, theHour.End))}, []int{1, 0})
 }
+
+// The book is answered rejected, holds a slot in the camp's view, and is rejected in the end.
+func TestALostBookingIsListedUnderItsCrewAndIncident(t *testing.T) {
+	for _, word := range []Op{Seen, Amend} {
+		s, camp := newTelling(t), newTelling(t)
+		book, view := ofEngine41(asking("", "A", "rejected")), camp.Overlay()
+		camp.tentatively(view, "a:1", book)
+		next := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(view)[0].Mark}}
+		if word == Amend {
+			next = asking("a:1", "B", "")
+			must(t, next.Decode(WithOwnership(view, next.Encode(), tellLevel)))
+			next.Shown = asking("a:1", "B", "B").Shown
+		}
+		s.dispatch("d:1", "", "A")
+		s.write(s, "a:1", book)
+		s.write(s, "a:2", next)
+		cedar := state.Filter{Labels: state.Labels{Crew: "E41", Incident: "Cedar"}, Window: theHour}
+		equal(t, "lost after "+word.String(), s.Changes(cedar, 0, state.Cursor{}, 10).Counts[state.Lost], 1)
+	}
+}
+
+func TestAnOutageIsAcknowledgedOnce(t *testing.T) {
+	for _, outages := range []int{2, state.OutagesMax} {
+		s := newTelling(t)
+		down := func(i int) {
+			s.write(s, fmt.Sprint("shop:", i), Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: theHour})
+		}
+		s.write(s, "a:1", asking("", "A", "A"))
+		for i := range outages {
+			down(i)
+		}
+		s.see(anasChanges(s.Tables)[0].Mark)
+		s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "shop:0"})
+		s.expect("")
+		down(outages)
+		s.expect("out_of_service A>A out_of_service")
+		s.write(s, "d:2", Request{Op: Cancel, By: dispatcher, Booking: fmt.Sprint("shop:", outages)})
+		s.expect("")
+	}
+}

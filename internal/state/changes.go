@@ -72,12 +72,13 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 			}
 		}
 	}
-	v.eachStranded(owners, f.Window, func(k key, r record, span Window, out outage) {
+	v.eachStranded(owners, f.Window, func(k key, r record, span Window, slots []grant) {
 		var p posted
 		if v.rows.notices(k) != "" {
 			p, _ = v.findNotice(k, v.names.owners.name(r.owner))
 		}
-		if p.Outages != out.hash {
+		if p.Kind.IsChange() || p.Outages == "" || !p.Outages.include(v.outagesOf(slots)) {
+			out := v.outageOf(slots)
 			c := finding{key: k, owner: r.owner, tentative: out.tentative || v.outageIsMixed(k, out)}
 			if note(c, uint64(out.hash)<<32|uint64(r.version)<<1); !p.Kind.IsChange() {
 				add(c, OutOfService, span)
@@ -110,7 +111,7 @@ func (v *view) mayMatch(want Labels, k key, o owner) bool {
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of
 // service within a window.
-func (v *view) eachStranded(owners ownerSet, within Window, f func(k key, r record, span Window, out outage)) {
+func (v *view) eachStranded(owners ownerSet, within Window, f func(k key, r record, span Window, slots []grant)) {
 	var claims []claim
 	var grants []grant
 	var order []uint64 // a key, then the index of its grant
@@ -137,7 +138,7 @@ func (v *view) eachStranded(owners ownerSet, within Window, f func(k key, r reco
 		for _, g := range slots {
 			span = Window{min(span.Start, g.Start), max(span.End, g.End)}
 		}
-		f(k, r, span, v.outageOf(slots))
+		f(k, r, span, slots)
 	}
 }
 
@@ -153,7 +154,10 @@ func (v *view) spell(found finding) Change {
 	if r := v.rows.record(k); r.isBooking() && r.owner == found.owner {
 		b := v.booking(id, k, r)
 		out = v.outageOf(v.slotsOf(k, r))
-		c.Mark.Version, c.Mark.Slots, c.Mark.Outages = b.Version, b.Slots, out.hash
+		c.Mark.Version, c.Mark.Slots, c.Mark.Outages = b.Version, b.Slots, v.outagesOf(v.slotsOf(k, r))
+		if len(b.Slots) > 0 {
+			c.Mark.Crew, c.Mark.Incident = b.Crew, b.Incident
+		}
 		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || b.Tentative || out.tentative || out.hash != 0 && v.outageIsMixed(k, out)
 	}
 	if c.Mark.Learnt = c.Mark.Version; noticed {

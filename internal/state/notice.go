@@ -16,9 +16,9 @@ type Notice struct {
 	// Learnt is the latest write of whose outcome the owner has learnt. In an effect, it and
 	// Booking are empty for the write's own id.
 	Learnt       string
-	Unsure       bool   // nobody can say what the owner knows, so even no difference is a change
-	Acknowledged bool   // the owner's last word was a seen, and not an edit
-	Outages      uint32 // those that the owner has acknowledged; see Mark
+	Unsure       bool    // nobody can say what the owner knows, so even no difference is a change
+	Acknowledged bool    // the owner's last word was a seen, and not an edit
+	Outages      Outages // those that the owner has acknowledged
 	// Until is only for a notice that is Unsure. The owner may count on other slots than Was, which end by then,
 	// so the change is not past or archived before. The state never lowers it while the notice stays unsure.
 	Until Minute
@@ -115,7 +115,7 @@ const (
 )
 
 func (n *Notice) flags() (flags byte) {
-	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != 0, n.Learnt == n.Booking, n.Until != 0} {
+	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != "", n.Learnt == n.Booking, n.Until != 0} {
 		if set {
 			flags |= 1 << i
 		}
@@ -131,8 +131,8 @@ func (n *Notice) append(b []byte) []byte {
 	if b = appendSlots(b, n.Was); n.Learnt != n.Booking {
 		b = AppendText(b, n.Learnt)
 	}
-	if n.Outages != 0 {
-		b = binary.AppendUvarint(b, uint64(n.Outages))
+	if n.Outages != "" {
+		b = AppendText(b, string(n.Outages))
 	}
 	if n.Until != 0 {
 		b = binary.AppendUvarint(b, uint64(n.Until))
@@ -152,7 +152,7 @@ func (in *RowReader) notice(n *Notice) {
 		n.Learnt = in.Text()
 	}
 	if flags&noticeOutages != 0 {
-		n.Outages = in.Uint32()
+		n.Outages = in.outages()
 	}
 	if flags&noticeUntil != 0 {
 		n.Until = Minute(in.Uint32())
@@ -174,8 +174,10 @@ type Mark struct {
 	Owner   uint32 // NameHash of its name
 	Version string // of the booking, or the id of a book that was rejected
 	Learnt  string // as in the notice, when the mark was read
-	Outages uint32 // a hash of the writes that had put its resources out of service, or zero
+	Outages Outages
 	Slots   []Slot
+	// Crew and Incident go with the slots. If the book is rejected after all, the state has them from nowhere else.
+	Crew, Incident string
 	// Acknowledged is as in the notice too. Without it, Learnt is an edit of the owner's own.
 	Acknowledged bool
 }
@@ -189,11 +191,18 @@ func (m *Mark) Append(b []byte) []byte {
 		}
 		b = AppendText(b, id)
 	}
-	outages := uint64(m.Outages) << 1
-	if m.Acknowledged {
-		outages++
+	if b = appendSlots(append(b, m.flags()), m.Slots); m.Outages != "" {
+		b = AppendText(b, string(m.Outages))
 	}
-	return appendSlots(binary.AppendUvarint(b, outages), m.Slots)
+	if m.flags()&noticeLabelled != 0 {
+		b = AppendText(AppendText(b, m.Crew), m.Incident)
+	}
+	return b
+}
+
+func (m *Mark) flags() byte {
+	n := Notice{Booking: m.Booking, Acknowledged: m.Acknowledged, Outages: m.Outages, Crew: m.Crew, Incident: m.Incident}
+	return n.flags() &^ noticeOfBook
 }
 
 // Mark reads what Mark.Append wrote, and reuses m.Slots.
@@ -205,9 +214,15 @@ func (in *RowReader) Mark(m *Mark) {
 			*id = m.Booking
 		}
 	}
-	outages := in.Uint64()
-	in.Require(outages>>33 == 0)
-	m.Outages, m.Acknowledged, m.Slots = uint32(outages>>1), outages&1 != 0, in.anySlots(m.Slots)
+	flags := in.Byte()
+	m.Acknowledged, m.Slots, m.Outages, m.Crew, m.Incident = flags&noticeAcknowledged != 0, in.anySlots(m.Slots), "", "", ""
+	if flags&noticeOutages != 0 {
+		m.Outages = in.outages()
+	}
+	if flags&noticeLabelled != 0 {
+		m.Crew, m.Incident = in.Text(), in.Text()
+	}
+	in.Require(flags == m.flags())
 }
 
 // EndOf returns when the last of some slots ends, or zero if there are none.

@@ -72,7 +72,7 @@ func (m *entryModel) onNotices(e *state.Effect, h effectHead, id, earlier string
 func (m *entryModel) parseNotice(n *state.Notice, earlier string) (h noticeHead, target parsedID) {
 	h = noticeHead{
 		booking: refOf(n.Booking, earlier), learnt: refOf(n.Learnt, n.Booking), kind: n.Kind, cause: n.Cause,
-		unsure: n.Unsure, acknowledged: n.Acknowledged, outages: n.Outages != 0, labelled: n.Labelled(), until: n.Until != 0, slots: uint8(len(n.Was)),
+		unsure: n.Unsure, acknowledged: n.Acknowledged, outages: n.Outages != "", labelled: n.Labelled(), until: n.Until != 0, slots: uint8(len(n.Was)),
 	}
 	if h.booking == refSpelled {
 		target = m.parseTarget(n.Booking)
@@ -110,7 +110,7 @@ func (m *entryModel) notice(n *state.Notice, id, earlier string, from *sender) {
 	}
 	m.was(n.Was, h, id)
 	if h.outages {
-		n.Outages = uint32(m.bits(uint64(given.Outages), 32))
+		n.Outages = state.Outages(m.text(string(given.Outages), parsedBytesMax))
 	}
 	if h.until {
 		n.Until = state.Minute(m.near(colRare, uint64(m.usualStart), uint64(given.Until)))
