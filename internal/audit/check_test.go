@@ -44,6 +44,15 @@ func TestWhatEachKindOfCheckCatches(t *testing.T) {
 		{"a wrong cause", func(log []client.Entry) { log[3].Result.Cause = "out_of_service" }, true, false},
 		{"a put by a crew", func(log []client.Entry) { log[1].By.Rights = "crew" }, true, true},
 		{"a cancel rejected for no reason", func(log []client.Entry) { log[5].Result.Outcome = client.Rejected }, true, true},
+		{"a double booking that is hidden as malformed", func(log []client.Entry) {
+			log[3].Write, log[3].Result.Cause, log[3].Result.Slots = nil, client.Malformed, log[2].Result.Slots
+			log[4].Write = nil
+		}, true, true},
+		{"an effect that is hidden as above the level", func(log []client.Entry) { log[5].Write, log[5].Result.Cause = nil, client.AboveLevel }, true, true},
+		{"a hidden copy with slots", func(log []client.Entry) { log[4].Write, log[4].Result.Slots = nil, log[2].Result.Slots }, true, true},
+		{"a cancel of what may have been archived", func(log []client.Entry) {
+			log[5].Result.Outcome, log[5].Result.Cause = client.Rejected, client.Archived
+		}, true, false},
 		{"a gap", func(log []client.Entry) { log[4].Commit++ }, true, true},
 	} {
 		for truncated, want := range map[bool]bool{false: c.whole, true: c.truncated} {
