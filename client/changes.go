@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"time"
 )
@@ -122,6 +124,11 @@ func (c *Client) Acknowledge(ctx context.Context, changes []Change, opts ...Opti
 	if len(changes) == 0 {
 		return nil
 	}
-	_, err := c.SubmitBatch(ctx, SeenWrites(changes), opts...)
+	results, err := c.SubmitBatch(ctx, SeenWrites(changes), opts...)
+	for _, r := range results {
+		if r.Outcome == Rejected || r.Outcome == Conflict {
+			return fmt.Errorf("%w: %s", ErrNotAcknowledged, cmp.Or(r.Reason, string(r.Outcome)))
+		}
+	}
 	return err
 }

@@ -172,3 +172,61 @@ func TestAnAnswerThatShowsNothingLeavesTheSession(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalDoesNotSpeakForAnAttemptThatWentUnanswered(t *testing.T) {
+	const silence, noKeep = 0, 1
+	for _, c := range []struct {
+		answers []int // the last is repeated
+		stored  bool
+	}{
+		{[]int{507}, false}, {[]int{429, 400}, false}, {[]int{noKeep, 507}, false}, {[]int{504}, true},
+		{[]int{silence, 507}, true}, {[]int{503, 507, 401}, true}, {[]int{silence, noKeep, 507}, true},
+	} {
+		var attempts atomic.Int32
+		url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
+			switch status := c.answers[min(int(attempts.Add(1)), len(c.answers))-1]; status {
+			case silence:
+				panic(http.ErrAbortHandler)
+			case noKeep:
+				http.Error(w, `{"field": "book.keep"}`, http.StatusBadRequest)
+			case http.StatusInsufficientStorage:
+				http.Error(w, `{"detail": "nothing was stored"}`, status)
+			default:
+				http.Error(w, "{}", status)
+			}
+		})
+		_, err := client.New(client.Config{URLs: []string{url}}).Submit(t.Context(), client.Write{Book: new(client.Book)})
+		if client.MayBeStored(err) != c.stored || c.stored && strings.Contains(err.Error(), "nothing was stored") {
+			t.Errorf("%v: may be stored: %t, %v", c.answers, client.MayBeStored(err), err)
+		}
+	}
+}
+
+func TestWhatAnOldReplicaIgnoresDoesNotPassForDone(t *testing.T) {
+	crew := client.New(client.Config{URLs: []string{replica(t, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, map[string]string{
+			"/v1/availability": `{"resources": [{"id": "T-14", "tags": ["4x4"]}, {"id": "T-22", "tags": ["4x4", "foam"]}]}`,
+			"/v1/writes":       `{"state": "tentative"}`,
+			"/v1/events":       "id: 1\nevent: committed\ndata: {}\n\n",
+		}[r.URL.Path])
+	})}})
+	if free, err := client.Collect(crew.Available(t.Context(), client.Search{Tags: []string{"foam", "4x4"}})); len(free) != 1 || free[0].ID != "T-22" {
+		t.Errorf("with foam: %+v, %v", free, err)
+	}
+	if r, err := crew.Submit(t.Context(), cancel, client.Urgent()); r.Queued == "" {
+		t.Errorf("it passes for urgent: %+v, %v", r, err)
+	}
+	for event, err := range crew.Events(t.Context(), client.Follow{Changes: new(client.Filter)}) {
+		if !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("a stream of changes gives %+v, %v", event, err)
+		}
+		break
+	}
+}
+
+func TestARejectedAcknowledgementIsAnError(t *testing.T) {
+	url := replica(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"results": [{"outcome": "rejected"}]}`) })
+	if client.New(client.Config{URLs: []string{url}}).Acknowledge(t.Context(), []client.Change{{Mark: "m"}}) == nil {
+		t.Error("it passes for acknowledged")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"strings"
 	"time"
 
@@ -59,7 +60,7 @@ type Follow struct {
 	// how each one stands, and again whenever that changes, whoever has changed it.
 	Writes, Bookings []string
 	// Changes, if set, also takes the place of the log. The stream has an EventChanges at its start,
-	// and whenever Client.Changes would yield something else for this filter.
+	// and whenever Client.Changes would yield something else for this filter. Release 0.1.0 gives ErrNotFound.
 	Changes *Filter
 
 	// Interrupted, if set, is told why each time that the stream breaks or can't be opened.
@@ -117,6 +118,10 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 		return err
 	}
 	defer body.Close()
+	if r.old && r.query.Has("changes") { // its silence would pass for no changes
+		return &Problem{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Field: "changes",
+			Detail: "this replica's release keeps no changes", Remedy: "upgrade it, or ask another"}
+	}
 
 	lines := bufio.NewScanner(body)
 	lines.Buffer(nil, eventBytesMax)

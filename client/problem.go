@@ -17,6 +17,9 @@ var (
 	ErrDiskFull  = errors.New("disk full")
 )
 
+// ErrNotAcknowledged says that the write which was to acknowledge some changes has been rejected.
+var ErrNotAcknowledged = errors.New("the acknowledgement was rejected")
+
 // A Problem is a replica's refusal, as an RFC 9457 problem document.
 type Problem struct {
 	Title   string `json:"title"`
@@ -25,9 +28,18 @@ type Problem struct {
 	Field   string `json:"field,omitzero" doc:"The JSON path, parameter or header at fault."`
 	Remedy  string `json:"remedy,omitzero"`
 	Missing string `json:"missing,omitzero" doc:"With 503: what the replica lacks."`
+
+	afterSilence bool // it answers a write of which an earlier attempt may have been stored
 }
 
 func (p *Problem) Error() string {
+	if p.afterSilence { // the replica's words and its remedy speak only of the last attempt
+		what := p.Detail
+		if p.Status == http.StatusInsufficientStorage {
+			what = "the disk is full"
+		}
+		return fmt.Sprintf("%d %s: %s; an earlier attempt may have been stored, so send the write again under its id", p.Status, p.Title, what)
+	}
 	text := fmt.Sprintf("%d %s: %s", p.Status, p.Title, p.Detail)
 	if p.Remedy != "" {
 		text += "; " + p.Remedy
@@ -54,6 +66,24 @@ func (p *Problem) Unwrap() error {
 		return ErrDiskFull
 	}
 	return nil
+}
+
+// MayBeStored reports whether a write that failed with err may be stored all the same. It may if any
+// attempt went unanswered, whatever the answer to the last one was.
+func MayBeStored(err error) bool {
+	p, ok := errors.AsType[*Problem](err)
+	if !ok {
+		return err != nil
+	}
+	return p.afterSilence || p.Status >= http.StatusInternalServerError && p.Status != http.StatusInsufficientStorage
+}
+
+// following marks the error of a write's latest attempt, if an earlier one may have been stored.
+func following(earlier, err error) error {
+	if p, ok := errors.AsType[*Problem](err); ok && MayBeStored(earlier) && !MayBeStored(err) {
+		p.afterSilence = true
+	}
+	return err
 }
 
 // refused reports whether err faults the request itself, so that no replica would

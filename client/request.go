@@ -66,6 +66,7 @@ type request struct {
 	wait         time.Duration // how long the replica was asked to hold its answer
 	lastEvent    string
 	stale        bool // the latest answer was
+	old          bool // the latest answer came from release 0.1.0
 }
 
 func newRequest(method, path string, opts []Option) *request {
@@ -85,8 +86,12 @@ func newBackOff() *backoff.ExponentialBackOff {
 // call sends r until a replica answers or refuses it. It is safe to repeat, because every
 // write in it has an id.
 func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
+	var earlier error
 	attempt := func() (answer T, err error) {
 		err = c.atReplica(func(url string) error { return c.exchange(ctx, url, r, &answer) })
+		if r.body != nil {
+			earlier = following(earlier, err)
+		}
 		if err == errNoReplica || refused(err) {
 			err = backoff.Permanent(err)
 		}
@@ -144,6 +149,9 @@ func (c *Client) exchange(ctx context.Context, url string, r *request, answer an
 	if err := json.UnmarshalRead(io.LimitReader(body, answerBytesMax), answer); err != nil {
 		return fmt.Errorf("answer from %s%s: %w", url, r.path, err)
 	}
+	if result, ok := answer.(*Result); ok && r.old && r.query.Has("urgent") && result.State == Tentative {
+		result.Queued = "this replica's release knows no urgent writes"
+	}
 	return nil
 }
 
@@ -179,6 +187,7 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	if err != nil {
 		return nil, err
 	}
+	r.old = resp.Header.Get(ReleaseHeader) == ""
 	if r.stale = resp.Header.Get(StaleHeader) == "true"; r.stale && c.onStale != nil {
 		c.onStale()
 	}

@@ -17,6 +17,10 @@ const StaleHeader = "Emberline-Stale"
 // the time before which the list is incomplete.
 const ForgottenHeader = "Emberline-Forgotten-Before"
 
+// ReleaseHeader names the replica's release. An answer without it is from release 0.1.0, which ignores
+// the query parameters that it doesn't know.
+const ReleaseHeader = "Emberline-Release"
+
 // InFlightMax is the most requests that one session has open; more wait their turn.
 // It is thereby also the most tokens in a header.
 const InFlightMax = 1024

@@ -28,6 +28,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/node"
+	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/trust"
 )
@@ -173,6 +174,7 @@ type routeHandler struct{ http.HandlerFunc }
 
 func (s *Server) handler(rt route) routeHandler {
 	return routeHandler{func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.ReleaseHeader, release.Name)
 		c := &call{w: w, r: r}
 		var answer any
 		err := s.admit(c, rt)

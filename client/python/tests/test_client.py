@@ -112,3 +112,31 @@ class ClientTest(unittest.TestCase):
         for urgent in True, False:
             client.submit(CANCEL, urgent=urgent)
         self.assertEqual([r.url.query for r in seen], [b"urgent=true", b""])
+
+    def test_a_refusal_does_not_speak_for_an_attempt_that_went_unanswered(self):
+        for answers, stored in ([507], False), (["keep", 507], False), ([504], True), (["silence", 507], True), (["silence", "keep", 507], True):
+
+            def answer(_, n):
+                status = answers[min(n, len(answers)) - 1]
+                if status == "silence":
+                    raise httpx.ReadTimeout("silent")
+                if status == "keep":
+                    return httpx.Response(400, json={"field": "book.keep"})
+                return httpx.Response(status, json={"detail": "nothing was stored"} if status == 507 else {})
+
+            with self.assertRaises(Failure) as caught:
+                scripted(answer, attempts=2)[0].submit({"book": {"needs": []}})
+            self.assertEqual(("nothing was stored" not in str(caught.exception), caught.exception.may_be_stored), (stored, stored))
+
+    def test_what_an_old_replica_ignores_does_not_pass_for_done(self):
+        body = {"state": "tentative", "resources": [{"id": "T-14", "tags": ["4x4"]}, {"id": "T-22", "tags": ["4x4", "foam"]}]}
+        client, _ = scripted(lambda *_: httpx.Response(200, json=body))
+        free = client.available("tender", lat=0, lon=0, within_km=1, start="", end="", tags=["foam", "4x4"])
+        self.assertEqual([each["id"] for each in free], ["T-22"])
+        self.assertIn("queued", client.submit(CANCEL, urgent=True))
+        client, _ = scripted(lambda *_: httpx.Response(200, text="id: 1\nevent: committed\ndata: {}\n\n", headers={"Content-Type": "text/event-stream"}))
+        self.assertRaises(Failure, next, client.events(changes={}))
+
+    def test_a_rejected_acknowledgement_is_a_failure(self):
+        client, _ = scripted(lambda *_: httpx.Response(200, json={"results": [{"outcome": "rejected"}]}))
+        self.assertRaises(Failure, client.acknowledge, [{"mark": "m"}])

@@ -90,7 +90,11 @@ export class Client {
       }
       writes.at(-1)!.seen.marks.push(mark);
     }
-    if (writes.length > 0) await this.submitBatch(writes, options);
+    for (const { outcome, reason } of writes.length > 0 ? await this.submitBatch(writes, options) : []) {
+      if (outcome === "rejected" || outcome === "conflict") {
+        throw Object.assign(new Failure(), { message: `the acknowledgement was rejected: ${reason ?? outcome}` });
+      }
+    }
   }
 
   /** Returns the present result of a write. */
@@ -144,8 +148,11 @@ export class Client {
   }
 
   /** Yields free resources, nearest first. */
-  available(search: Query<"/v1/availability">): AsyncGenerator<Nearby, void> {
-    return this.#pages("/v1/availability", "resources", search);
+  async *available(search: Query<"/v1/availability">): AsyncGenerator<Nearby, void> {
+    const tags = String(search.tags ?? "").split(",").filter(Boolean);
+    for await (const free of this.#pages<Nearby>("/v1/availability", "resources", search)) {
+      if (tags.every((tag) => free.tags?.includes(tag))) yield free; // release 0.1.0 ignores the tags
+    }
   }
 
   /** Yields the committed log up to its present end. Only voters serve it. */
@@ -186,11 +193,11 @@ export class Client {
   /** Sends writes with ids, and with `keep`. The caller's objects stay as they are, so they can serve as templates. */
   async #write<T>(path: string, given: Write[], body: (writes: Write[]) => object, options: Options): Promise<T> {
     const writes = given.map((write) => ({ ...write, id: write.id || this.newId() }));
-    const post = (writes: Write[]) => this.#transport.call<T>({ ...request(path, options), body: JSON.stringify(body(writes)) });
+    const post = (writes: Write[], earlier?: Failure) => this.#transport.call<T>({ ...request(path, options), body: JSON.stringify(body(writes)) }, earlier);
     try {
       if (!this.#keep) return await post(writes);
       return await post(writes.map(keeping)).catch((error) => {
-        if (error instanceof Failure && error.problem?.field?.endsWith(".keep")) return post(writes); // release 0.1.0 refuses the field
+        if (error instanceof Failure && error.problem?.field?.endsWith(".keep")) return post(writes, error); // release 0.1.0 refuses the field
         throw error;
       });
     } catch (error) {

@@ -2,6 +2,7 @@ import type { Problem, Write } from "./schema.js";
 import { Session } from "./session.js";
 
 const SESSION_HEADER = "Emberline-Session";
+const RELEASE_HEADER = "Emberline-Release"; // release 0.1.0 lacks it, and ignores the query parameters that it doesn't know
 const ATTEMPTS_PER_REPLICA = 3;
 const PATIENCE_MS = 15_000;
 const KEEP_ALIVE_MS = 10_000; // the longest that a healthy event stream stays silent
@@ -48,10 +49,23 @@ export class Failure extends Error {
   override name = "Failure";
   /** The request's writes with their ids. They may have been stored, so send these again, and not new ones. */
   writes: Write[] = [];
+  /** Whether a write may be stored even so. It may if any attempt went unanswered, whatever the answer to the last one was. */
+  mayBeStored: boolean;
 
   /** `problem` is the last replica's answer, if it gave one. */
   constructor(readonly problem?: Problem, cause?: unknown) {
     super(problem ? [`${problem.status} ${problem.detail}`, problem.remedy].filter(Boolean).join("; ") : `no answer: ${cause}`, { cause });
+    this.mayBeStored = !problem || (problem.status >= 500 && problem.status !== 507);
+  }
+
+  /** Takes an earlier attempt at the same write into account. The replica's words speak only of the last one. */
+  follow(earlier?: Failure): this {
+    if (earlier?.mayBeStored && this.problem && !this.mayBeStored) {
+      const { status, detail } = this.problem;
+      this.mayBeStored = true;
+      this.message = `${status} ${status === 507 ? "the disk is full" : detail}; an earlier attempt may have been stored, so send the write again under its id`;
+    }
+    return this;
   }
 
   /** Whether the request itself is at fault, so that sending it again is of no use. */
@@ -77,14 +91,19 @@ export class Transport {
   }
 
   /** Sends a request until a replica answers or refuses it. That is safe, because every write has an id. */
-  async call<T>(request: Request): Promise<T> {
+  async call<T>(request: Request, earlier?: Failure): Promise<T> {
     const attempts = this.#config.attempts ?? ATTEMPTS_PER_REPLICA * this.#config.urls.length;
     for (let attempt = 1; ; attempt++) {
       const outcome = await this.session.inTurn(async () => {
         const replica = this.#failed;
         const connection = this.#connect(request);
         try {
-          return { answer: (await (await this.#send(replica, request, connection.signal)).json()) as T };
+          const response = await this.#send(replica, request, connection.signal);
+          const answer = await response.json();
+          if (request.query.urgent && !response.headers.has(RELEASE_HEADER) && answer.state === "tentative") {
+            answer.queued = "this replica's release knows no urgent writes";
+          }
+          return { answer: answer as T };
         } catch (error) {
           return this.#blame(replica, request, error);
         } finally {
@@ -92,6 +111,7 @@ export class Transport {
         }
       });
       if (!(outcome instanceof Failure)) return outcome.answer;
+      if (request.body) earlier = outcome.follow(earlier);
       if (outcome.refused || attempt >= attempts) throw outcome;
       await backOff(attempt);
     }
@@ -104,6 +124,10 @@ export class Transport {
       const connection = this.#connect(request);
       try {
         const response = await this.#send(replica, request, connection.signal);
+        if (request.query.changes && !response.headers.has(RELEASE_HEADER)) {
+          // Its silence would pass for no changes.
+          throw new Failure({ status: 404, title: "Not Found", field: "changes", detail: "this replica's release keeps no changes" });
+        }
         const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
         for (let rest = ""; ; ) {
           connection.allow(KEEP_ALIVE_MS);

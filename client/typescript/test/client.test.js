@@ -109,3 +109,26 @@ test("keep is set unless the write or the client says otherwise, or the replica 
   await told.client.submitBatch(writes);
   assert.deepEqual(told.seen.map(kept), [[undefined, undefined, false]]);
 });
+
+test("a refusal does not speak for an attempt that went unanswered", async () => {
+  for (const [answers, stored] of [[[507], false], [["keep", 507], false], [[504], true], [["silence", 507], true], [["silence", "keep", 507], true]]) {
+    const { client } = scripted((_, n) => {
+      const status = answers[Math.min(n, answers.length) - 1];
+      if (status === "silence") throw new Error("silent");
+      return status === "keep" ? json({ field: "book.keep" }, "s", 400) : json(status === 507 ? { detail: "nothing was stored" } : {}, "s", status);
+    }, { attempts: 2 });
+    const failure = await client.submit({ book: {} }).catch((error) => error);
+    assert.deepEqual([!failure.message.includes("nothing was stored"), failure.mayBeStored], [stored, stored]);
+  }
+});
+
+test("what an old replica ignores does not pass for done", async () => {
+  const { client } = scripted(() => json({ state: "tentative", resources: [{ id: "T-14", tags: ["4x4"] }, { id: "T-22", tags: ["4x4", "foam"] }] }));
+  assert.equal((await client.available({ tags: "foam,4x4" }).next()).value.id, "T-22");
+  assert.ok((await client.submit(cancel, { urgent: true })).queued);
+  await assert.rejects(scripted(() => new Response("id: 1\nevent: committed\ndata: {}\n\n")).client.events({ changes: {} }).next(), Failure);
+});
+
+test("a rejected acknowledgement is a failure", async () => {
+  await assert.rejects(scripted(() => json({ results: [{ outcome: "rejected" }] })).client.acknowledge([{ mark: "m" }]), Failure);
+});

@@ -160,8 +160,9 @@ class Client:
                 room = SEEN_BYTES_MAX
             writes[-1]["seen"]["marks"].append(mark)
             room -= len(mark)
-        if writes:
-            self.submit_batch(writes, **options)
+        for result in self.submit_batch(writes, **options) if writes else ():
+            if result["outcome"] in ("rejected", "conflict"):
+                raise Failure(f"the acknowledgement was rejected: {result.get('reason', result['outcome'])}")
 
     def result(self, id: str, **options: Unpack[Awaiting]) -> Result:
         """Returns the present result of a write."""
@@ -209,7 +210,8 @@ class Client:
     ) -> Iterator[Nearby]:
         """Yields free resources, nearest first."""
         search = {"kind": kind, "lat": lat, "lon": lon, "within_km": within_km, "start": start, "end": end, "tags": ",".join(tags)}
-        return self._pages("/v1/availability", "resources", {**search, **options})
+        free = self._pages("/v1/availability", "resources", {**search, **options})
+        return (each for each in free if all(tag in each.get("tags", ()) for tag in tags if tag))  # release 0.1.0 ignores the tags
 
     def log(self, after: int = 0, **options: Unpack[Paging]) -> Iterator[Entry]:
         """Yields the committed log up to its present end. Only voters serve it."""
@@ -265,6 +267,7 @@ class Client:
     def _write(self, path: str, given: Iterable[Write], body: Callable[[list[Write]], object], options: Mapping[str, Any]) -> Any:
         """Sends writes with ids, and with keep. The caller's dicts stay as they are, so they can serve as templates."""
         writes = [cast(Write, {**write, "id": write.get("id") or self.new_id()}) for write in given]
+        earlier = None
         try:
             if self._keep:
                 try:
@@ -272,7 +275,8 @@ class Client:
                 except Failure as failure:
                     if not (failure.problem and failure.problem.get("field", "").endswith(".keep")):  # release 0.1.0 refuses the field
                         raise
-            return self._transport.call(path, options, body(writes))
+                    earlier = failure
+            return self._transport.call(path, options, body(writes), earlier)
         except Failure as failure:
             failure.writes = writes
             raise

@@ -12,6 +12,7 @@ from httpx_sse import EventSource, ServerSentEvent
 from .models import Problem, Write
 
 SESSION_HEADER = "Emberline-Session"
+RELEASE_HEADER = "Emberline-Release"  # release 0.1.0 lacks it, and ignores the query parameters that it doesn't know
 KEEP_ALIVE_S = 10  # the longest that a healthy event stream stays silent
 RETRY_FIRST_S = 0.05
 RETRY_MAX_S = 1.0
@@ -26,6 +27,15 @@ class Failure(Exception):
         """The last replica's answer, if it gave one."""
         self.writes: list[Write] = []
         """The request's writes with their ids. They may have been stored, so send these again, and not new ones."""
+        self.may_be_stored = problem is None or problem["status"] >= 500 and problem["status"] != 507
+        """Whether a write may be stored even so. It may if any attempt went unanswered, whatever the answer to the last one was."""
+
+    def follow(self, earlier: "Failure | None") -> None:
+        """Takes an earlier attempt at the same write into account. The replica's words speak only of the last one."""
+        if earlier and earlier.may_be_stored and self.problem and not self.may_be_stored:
+            self.may_be_stored = True
+            what = "the disk is full" if self.problem["status"] == 507 else self.problem["detail"]
+            self.args = (f"{self.problem['status']} {what}; an earlier attempt may have been stored, so send the write again under its id",)
 
     @property
     def refused(self) -> bool:
@@ -61,17 +71,23 @@ class Transport:
         self._lock = threading.Lock()
         self._failed = 0  # counts moves to the next replica
 
-    def call(self, path: str, options: Mapping[str, Any], body: object = None) -> Any:
+    def call(self, path: str, options: Mapping[str, Any], body: object = None, earlier: Failure | None = None) -> Any:
         """Sends a request until a replica answers or refuses it. That is safe, because every write has an id."""
         for attempt in itertools.count(1):
             try:
                 with self._send(path, options, body=body) as response:
                     response.read()
                     try:
-                        return response.json()
+                        answer = response.json()
                     except ValueError as error:
                         raise Failure(f"the answer is not JSON: {error}") from error
+                    if options.get("urgent") and RELEASE_HEADER not in response.headers and answer.get("state") == "tentative":
+                        answer["queued"] = "this replica's release knows no urgent writes"
+                    return answer
             except Failure as failure:
+                if body:
+                    failure.follow(earlier)
+                    earlier = failure
                 if failure.refused or attempt >= self._attempts:
                     raise
             back_off(attempt)
@@ -84,6 +100,9 @@ class Transport:
         while True:
             try:
                 with self._send(path, options, last_event=after, silence=KEEP_ALIVE_S) as response:
+                    if options.get("changes") and RELEASE_HEADER not in response.headers:  # its silence would pass for no changes
+                        detail = "this replica's release keeps no changes"
+                        raise Failure(f"404 {detail}", {"status": 404, "title": "Not Found", "field": "changes", "detail": detail})
                     for message in EventSource(response).iter_sse():
                         after, attempt = message.id or after, 0
                         yield message
