@@ -32,9 +32,10 @@ func (c *archiveCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) error {
 		wait, w := waitFlags{Wait: true, Timeout: c.Timeout}, client.Write{Archive: &client.Archive{Before: before, SpareHolds: true}}
 		r, err := d.Submit(ctx, w)
-		if err == nil {
-			r, err = wait.await(ctx, d, r)
+		if err != nil {
+			return unsure(err)
 		}
+		r, err = wait.await(ctx, d, r)
 		switch {
 		case err != nil:
 			return err
@@ -43,6 +44,6 @@ func (c *archiveCmd) Run(ctx context.Context, h home) error {
 		case r.State != client.Committed:
 			return wait.failureOf(r)
 		}
-		return c.print(r, []string{fmt.Sprintf("The time before %s is archived, as of commit %d. Each laptop forgets it when it is next in touch.", when, r.Commit)})
+		return c.print(d, r, []string{fmt.Sprintf("The time before %s is archived, as of commit %d. Each laptop forgets it when it is next in touch.", when, r.Commit)})
 	})
 }

@@ -25,7 +25,7 @@ func (c *auditCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		err = c.print(report,
+		err = c.print(d, report,
 			[]string{fmt.Sprint(report.Commits), "commits at " + status.Replica},
 			[]string{fmt.Sprint(report.Executed), "executed again, and gave the recorded result"},
 			[]string{fmt.Sprint(report.Unreadable), "malformed or of a later release, and rightly changed nothing"},

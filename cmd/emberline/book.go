@@ -37,6 +37,9 @@ func (c *bookCmd) Run(ctx context.Context, h home) error {
 		}
 		book := &client.Book{Needs: needs, Crew: c.Crew, Incident: c.Incident, Note: c.Note, Divert: c.Divert}
 		book.Keep, book.HoldFirst = c.wishes()
+		if n := len(d.profile.Writes); n > 0 && c.ID == "" && d.profile.Writes[n-1].Books && d.profile.Writes[n-1].Unanswered {
+			fmt.Fprintf(os.Stderr, "emberline: warning: your last booking, %s, has had no answer and may be stored. This one is another.\n", d.profile.Writes[n-1].Told.ID)
+		}
 		defer warnOfUnknown(ctx, d, c.Divert) // afterwards, so that it delays no booking
 		return c.submit(ctx, d, client.Write{Book: book})
 	})
@@ -85,7 +88,7 @@ func (a *needArgs) needs(ctx context.Context, d *desk) ([]client.Need, error) {
 	if a.Count < 1 || a.Count > booking.NeedsMax {
 		return nil, exitError{exitInvalid, fmt.Errorf("--count: give a number from 1 to %d", booking.NeedsMax)}
 	}
-	window, err := parseWindow(a.Words[last])
+	window, err := d.window(a.Words[last])
 	if err != nil {
 		return nil, err
 	}
@@ -102,8 +105,15 @@ func (a *needArgs) needs(ctx context.Context, d *desk) ([]client.Need, error) {
 	return needs, nil
 }
 
-func parseWindow(text string) (phrase.Window, error) {
-	window, err := phrase.ParseWindow(text, time.Now())
+// window reads the window of a write.
+func (d *desk) window(text string) (phrase.Window, error) {
+	return windowAt(text, d.reading.Now.Local())
+}
+
+func parseWindow(text string) (phrase.Window, error) { return windowAt(text, time.Now()) }
+
+func windowAt(text string, now time.Time) (phrase.Window, error) {
+	window, err := phrase.ParseWindow(text, now)
 	if err != nil {
 		return window, exitError{exitInvalid, err}
 	}
@@ -115,9 +125,12 @@ func locate(ctx context.Context, d *desk, place string) (*client.Point, error) {
 	if point, ok := phrase.ParsePoint(place); ok {
 		return &point, nil
 	}
-	r, err := d.Resource(ctx, place)
-	if err != nil {
-		return nil, fmt.Errorf("the place %q: %w", place, err)
+	if place == "" || place != d.reading.Place {
+		r, err := d.Resource(ctx, place)
+		if err != nil {
+			return nil, fmt.Errorf("the place %q: %w", place, err)
+		}
+		d.reading.Place, d.reading.Point = place, client.Point{Lat: r.Lat, Lon: r.Lon}
 	}
-	return &client.Point{Lat: r.Lat, Lon: r.Lon}, nil
+	return new(d.reading.Point), nil
 }

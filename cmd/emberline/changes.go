@@ -51,7 +51,7 @@ func (c *changesCmd) Run(ctx context.Context, h home) error {
 			}
 			changes = append(changes, change)
 		}
-		if err := c.print(changes, changeRows(changes)...); err != nil || !c.Seen {
+		if err := c.print(d, changes, changeRows(changes)...); err != nil || !c.Seen {
 			return err
 		}
 		return acknowledgeOwn(ctx, d, changes)

@@ -38,8 +38,9 @@ func (e exitError) Unwrap() error { return e.error }
 func withExitCode(err error) error {
 	_, unreachable := errors.AsType[*url.Error](err)
 	problem, answered := errors.AsType[*client.Problem](err)
+	_, coded := errors.AsType[exitError](err)
 	switch {
-	case errors.Is(err, context.Canceled):
+	case coded, errors.Is(err, context.Canceled):
 		return err
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrConflict):
 		return exitError{exitInvalid, err}
@@ -55,4 +56,28 @@ func withExitCode(err error) error {
 		return exitError{exitUnavailable, fmt.Errorf("%w; check that the replica is running, or name another with --url", err)}
 	}
 	return err
+}
+
+// despite words the failure of a request whose write is or may be stored. It leaves out all that
+// would say otherwise: a replica's advice to write anew, and the exit code for what is invalid.
+func despite(err error, advice string) error {
+	code := 1
+	if coded, ok := errors.AsType[exitError](withExitCode(err)); ok && coded.code != exitInvalid {
+		code = coded.code
+	}
+	what := withExitCode(err).Error()
+	if p, ok := errors.AsType[*client.Problem](err); errors.Is(err, client.ErrDiskFull) {
+		what = "the replica's disk is full"
+	} else if ok {
+		what = fmt.Sprintf("%d %s: %s", p.Status, p.Title, p.Detail)
+	}
+	return exitError{code, fmt.Errorf("%s\n%s", what, advice)}
+}
+
+// unsure is for the failure of a write that it is harmless to make twice.
+func unsure(err error) error {
+	if !client.MayBeStored(err) {
+		return err
+	}
+	return despite(err, "The write may have been stored. To be sure, repeat the command, which is harmless.")
 }

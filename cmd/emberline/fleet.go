@@ -29,11 +29,11 @@ type outOfServiceCmd struct {
 }
 
 func (c *outOfServiceCmd) Run(ctx context.Context, h home) error {
-	window, err := parseWindow(c.Window)
-	if err != nil {
-		return err
-	}
 	return c.at(h, func(d *desk) error {
+		window, err := d.window(c.Window)
+		if err != nil {
+			return err
+		}
 		return c.submit(ctx, d, client.Write{OutOfService: &client.Downtime{Resource: c.Resource, Start: window.Start, End: window.End}})
 	})
 }

@@ -46,6 +46,6 @@ func (c *freeCmd) Run(ctx context.Context, h home) error {
 		for _, r := range free {
 			rows = append(rows, append([]string{fmt.Sprintf("%.1f", r.DistanceKM)}, fleetRow(r.Listing)...))
 		}
-		return c.print(free, rows...)
+		return c.print(d, free, rows...)
 	})
 }

@@ -57,7 +57,7 @@ func (c *holdListCmd) Run(ctx context.Context, h home) error {
 			window := phrase.Window{Start: hold.Start, End: hold.End}.In(time.Local)
 			rows = append(rows, []string{hold.ID, phrase.State(hold.State), hold.Site, string(hold.When), now, window, resources})
 		}
-		return c.print(holds, rows...)
+		return c.print(d, holds, rows...)
 	})
 }
 
@@ -71,15 +71,15 @@ type holdPutCmd struct {
 }
 
 func (c *holdPutCmd) Run(ctx context.Context, h home) error {
-	window, err := parseWindow(c.Window)
-	if err != nil {
-		return err
-	}
-	hold := &client.PutHold{ID: c.Hold, Site: c.Site, Resources: c.Resources, Start: window.Start, End: window.End, When: client.CutOff}
-	if c.Always {
-		hold.When = client.Always
-	}
 	return c.at(h, func(d *desk) error {
+		window, err := d.window(c.Window)
+		if err != nil {
+			return err
+		}
+		hold := &client.PutHold{ID: c.Hold, Site: c.Site, Resources: c.Resources, Start: window.Start, End: window.End, When: client.CutOff}
+		if c.Always {
+			hold.When = client.Always
+		}
 		warnOfUnknownSite(ctx, d, c.Site)
 		return c.submit(ctx, d, client.Write{PutHold: hold})
 	})
@@ -99,12 +99,22 @@ func warnOfUnknownSite(ctx context.Context, d *desk, site string) {
 }
 
 type holdEndCmd struct {
-	Hold string `arg:"" help:"The hold's name."`
+	Hold  string `arg:"" help:"The hold's name."`
+	Force bool   `env:"-" help:"End it even if this replica hasn't heard of it yet."`
 	notedFlags
 }
 
 func (c *holdEndCmd) Run(ctx context.Context, h home) error {
-	return c.at(h, func(d *desk) error { return c.submit(ctx, d, client.Write{PutHold: client.EndHold(c.Hold)}) })
+	return c.at(h, func(d *desk) error {
+		// It is always applied, so a mistyped name would pass for success. A replica that can't say must still take the write.
+		if !c.Force && d.profile.Find(c.ID) == nil {
+			holds, err := client.Collect(d.Holds(ctx, "", client.Timeout(0)))
+			if err == nil && !slices.ContainsFunc(holds, func(h client.Hold) bool { return h.ID == c.Hold }) {
+				return exitError{exitNotFound, fmt.Errorf("this replica knows no hold %q; `emberline hold` lists them, and --force ends it unseen", c.Hold)}
+			}
+		}
+		return c.submit(ctx, d, client.Write{PutHold: client.EndHold(c.Hold)})
+	})
 }
 
 type holdSuggestCmd struct {
@@ -123,13 +133,13 @@ func (c *holdSuggestCmd) Run(ctx context.Context, h home) error {
 			return err
 		}
 		if c.Quiet {
-			return c.print(demand.Resources(uses), []string{strings.Join(demand.Resources(uses), " ")})
+			return c.print(d, demand.Resources(uses), []string{strings.Join(demand.Resources(uses), " ")})
 		}
 		rows := [][]string{{"RESOURCE", "WANTED BY " + c.Site, "BY OTHERS"}}
 		for _, u := range uses {
 			rows = append(rows, []string{u.Resource, strconv.Itoa(u.Own), strconv.Itoa(u.Others)})
 		}
-		return c.print(uses, rows...)
+		return c.print(d, uses, rows...)
 	})
 }
 

@@ -34,7 +34,10 @@ func (c *listCmd) Run(ctx context.Context, h home) error {
 		case len(c.Resources) > 0:
 			bookings, err = c.bookingsOf(ctx, d, c.Resources)
 		case c.All || labelled:
-			bookings, err = client.Collect(d.Bookings(ctx, filter, c.view()))
+			bookings, err = c.selected(ctx, d, filter)
+			if noRoute(err) && !labelled { // release 0.1.0 has only the calendars
+				bookings, err = c.bookingsOf(ctx, d, nil)
+			}
 		default:
 			bookings, err = c.ownBookings(ctx, d)
 		}
@@ -50,7 +53,7 @@ func (c *listCmd) Run(ctx context.Context, h home) error {
 				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), s.Resource, slotWindow(s), b.Crew})
 			}
 		}
-		return c.print(bookings, rows...)
+		return c.print(d, bookings, rows...)
 	})
 }
 
@@ -63,7 +66,7 @@ func (c *listCmd) listFleet(ctx context.Context, d *desk) error {
 	for _, r := range fleet {
 		rows = append(rows, fleetRow(r))
 	}
-	return c.print(fleet, rows...)
+	return c.print(d, fleet, rows...)
 }
 
 func fleetHeader() []string { return []string{"RESOURCE", "KIND", "PLACE", "SERVICE", "STATE", "TAGS"} }

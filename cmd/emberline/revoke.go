@@ -12,6 +12,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/phrase"
+	"emberline/internal/profile"
 	"emberline/internal/state"
 )
 
@@ -40,14 +41,19 @@ func (f *revokeFlags) submit(ctx context.Context, d *desk, revokes ...client.Rev
 	}
 	results, err := d.SubmitBatch(ctx, writes)
 	if err != nil {
-		return err
+		return unsure(err)
 	}
+	d.remember(func(p *profile.Profile) {
+		for i, r := range results {
+			p.Add(d.entryOf(writes[i], r))
+		}
+	})
 	var failure error
 	for i, r := range results {
 		if r, err = f.follow(ctx, d, writes[i], r); err != nil {
 			return err
 		}
-		if err := f.print(r, []string{phrase.Result(r, time.Local), phrase.Revoke(revokes[i], time.Local)}); err != nil {
+		if err := f.print(d, r, []string{phrase.Result(r, time.Local), phrase.Revoke(revokes[i], time.Local)}); err != nil {
 			return err
 		}
 		if r.Outcome == client.Conflict {

@@ -28,7 +28,7 @@ func (c *revokeListCmd) Run(ctx context.Context, h home) error {
 		for _, r := range list {
 			rows = append(rows, []string{phrase.Revoke(r.Revoke, time.Local), phrase.State(r.State), r.By, r.Revoke.Note})
 		}
-		return c.print(client.Revocations{Revocations: list}, rows...)
+		return c.print(d, client.Revocations{Revocations: list}, rows...)
 	})
 }
 
@@ -59,7 +59,7 @@ func (c *revokeFindCmd) Run(ctx context.Context, h home) error {
 		if len(f.Keys)+len(f.Authors) == 0 {
 			return exitError{exitNotFound, fmt.Errorf("neither this replica nor its log knows %s; ask at the server that enrolled it", c.Wanted)}
 		}
-		return c.print(f, f.rows()...)
+		return c.print(d, f, f.rows()...)
 	})
 }
 

@@ -3,7 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
+	"math"
+	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +17,10 @@ import (
 
 // readersMax is how many requests a long listing has under way.
 const readersMax = 8
+
+// passes is how often a list of several requests is read. A booking that is amended meanwhile may move
+// to a part that has been read, but one amend can hide it from only one pass.
+const passes = 2
 
 // selectionFlags are shared by the commands that gather bookings.
 type selectionFlags struct {
@@ -36,20 +43,77 @@ func (f selectionFlags) bookingsOf(ctx context.Context, d *desk, resources []str
 		return nil, err
 	}
 	if len(resources) == 0 {
-		for r, err := range d.Resources(ctx, f.view()) {
+		if resources, err = fleetIDs(ctx, d, f.view()); err != nil {
+			return nil, err
+		}
+	}
+	var claims []client.Claim
+	for range passes {
+		calendars, err := readEach(ctx, "Reading calendars", resources, func(ctx context.Context, id string) ([]client.Claim, error) {
+			return client.Collect(d.Claims(ctx, id, window.Start, window.End, f.view()))
+		})
+		if err != nil {
+			return nil, err
+		}
+		claims = append(claims, slices.Concat(calendars...)...)
+	}
+	return f.bookingsBehind(ctx, d, claims)
+}
+
+func fleetIDs(ctx context.Context, d *desk, opts ...client.Option) (ids []string, err error) {
+	fleet, err := client.Collect(d.Resources(ctx, opts...))
+	for _, r := range fleet {
+		ids = append(ids, r.ID)
+	}
+	return ids, err
+}
+
+// selected returns the active bookings that a filter selects, each once, by start and perhaps without their notes.
+func (f selectionFlags) selected(ctx context.Context, d *desk, filter client.Filter) ([]client.Booking, error) {
+	found, latest := map[string]bool{}, map[string]client.Booking{}
+	for range passes {
+		clear(latest)
+		for b, err := range d.Bookings(ctx, filter, f.view()) {
 			if err != nil {
 				return nil, err
 			}
-			resources = append(resources, r.ID)
+			found[b.ID], latest[b.ID] = true, b
 		}
 	}
-	calendars, err := readEach(ctx, "Reading calendars", resources, func(ctx context.Context, id string) ([]client.Claim, error) {
-		return client.Collect(d.Claims(ctx, id, window.Start, window.End, f.view()))
-	})
+	maps.DeleteFunc(found, func(id string, _ bool) bool { return latest[id].ID != "" })
+	missed, err := f.readDuring(ctx, d, slices.Collect(maps.Keys(found)))
+	missed = slices.DeleteFunc(missed, func(b client.Booking) bool { return b.Status != client.Active })
+	start := func(b client.Booking) (first int64) {
+		first = math.MaxInt64
+		for _, s := range b.Slots {
+			first = min(first, s.Start.Unix())
+		}
+		return first
+	}
+	bookings := slices.AppendSeq(missed, maps.Values(latest))
+	slices.SortFunc(bookings, func(a, b client.Booking) int { return cmp.Or(cmp.Compare(start(a), start(b)), cmp.Compare(a.ID, b.ID)) })
+	return bookings, err
+}
+
+// mine returns ownBookings, and the active bookings of the user's name that the profile has forgotten or never had.
+func (f selectionFlags) mine(ctx context.Context, d *desk) ([]client.Booking, error) {
+	filter, err := labelFlags{Mine: true}.filter(f)
 	if err != nil {
 		return nil, err
 	}
-	return f.bookingsBehind(ctx, d, slices.Concat(calendars...))
+	active, err := f.selected(ctx, d, filter)
+	if noRoute(err) {
+		fmt.Fprintln(os.Stderr, "emberline: warning: this replica's release can't list your bookings, so only those among this home's latest writes are included.")
+	} else if err != nil {
+		return nil, err
+	}
+	ids := bookingIDs(d)
+	for _, b := range active {
+		if own := d.profile.Find(b.ID); own == nil || !own.Books {
+			ids = append(ids, b.ID)
+		}
+	}
+	return f.readDuring(ctx, d, ids)
 }
 
 // bookingsBehind returns the bookings of some holds, in their order, if they are still active.
@@ -67,16 +131,24 @@ func (f selectionFlags) bookingsBehind(ctx context.Context, d *desk, claims []cl
 
 // ownBookings returns those that were made from this home, including any that came to nothing.
 func (f selectionFlags) ownBookings(ctx context.Context, d *desk) ([]client.Booking, error) {
+	return f.readDuring(ctx, d, bookingIDs(d))
+}
+
+// readDuring is readBookings within the chosen window.
+func (f selectionFlags) readDuring(ctx context.Context, d *desk, ids []string) ([]client.Booking, error) {
 	window, err := f.window()
 	if err != nil {
 		return nil, err
 	}
-	bookings, err := f.readBookings(ctx, d, bookingIDs(d))
+	bookings, err := f.readBookings(ctx, d, ids)
 	overlaps := func(s client.Slot) bool { return s.Start.Before(window.End) && window.Start.Before(s.End) }
 	return slices.DeleteFunc(bookings, func(b client.Booking) bool {
 		return f.During != "" && !slices.ContainsFunc(b.Slots, overlaps)
 	}), err
 }
+
+// unanswered is the status of a book that got no answer, and that this replica lacks. Another may have stored it.
+const unanswered client.BookingStatus = "unanswered"
 
 // readBookings leaves out the ids that the view lacks. A write that made no booking stands in
 // for one, with its outcome as the status, so that a rejection is seen and not just a gap.
@@ -87,7 +159,9 @@ func (f selectionFlags) readBookings(ctx context.Context, d *desk, ids []string)
 			return b, err
 		}
 		r, err := d.Result(ctx, id, f.view())
-		if absent(err) {
+		if own := d.profile.Find(id); absent(err) && own != nil && own.Unanswered && !f.Final {
+			return client.Booking{ID: id, State: client.Tentative, Status: unanswered}, nil
+		} else if absent(err) {
 			return client.Booking{}, nil
 		}
 		return client.Booking{ID: id, State: r.State, Status: client.BookingStatus(r.Outcome), Slots: r.Slots}, err

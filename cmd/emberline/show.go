@@ -36,7 +36,7 @@ func (c *showCmd) Run(ctx context.Context, h home) error {
 		}
 		result, err := d.Result(ctx, c.ID, view)
 		if absent(err) {
-			return c.showResource(ctx, d, err)
+			return c.showResource(ctx, d, view, err)
 		}
 		if err == nil && c.Wait {
 			result, err = c.await(ctx, d, result)
@@ -51,12 +51,16 @@ func (c *showCmd) Run(ctx context.Context, h home) error {
 		} else if !absent(err) {
 			return err
 		}
-		return errors.Join(c.print(answer, rows...), c.failureOf(result))
+		return errors.Join(c.print(d, answer, rows...), c.failureOf(result))
 	})
 }
 
-func (c *showCmd) showResource(ctx context.Context, d *desk, noWrite error) error {
-	r, err := d.Resource(ctx, c.ID, c.view())
+func (c *showCmd) showResource(ctx context.Context, d *desk, view client.Option, noWrite error) error {
+	r, err := d.Resource(ctx, c.ID, view)
+	for deadline := time.Now().Add(c.Timeout); c.Wait && err == nil && r.State != client.Committed && time.Now().Before(deadline); {
+		time.Sleep(profilePoll)
+		r, err = d.Resource(ctx, c.ID, view)
+	}
 	if absent(err) && errors.Is(noWrite, client.ErrTruncated) {
 		return noWrite
 	} else if absent(err) {
@@ -73,7 +77,7 @@ func (c *showCmd) showResource(ctx context.Context, d *desk, noWrite error) erro
 		when := phrase.Window{Start: w.Start, End: w.End}.In(time.Local)
 		rows = append(rows, []string{fmt.Sprintf("Out of service %s  %s  %s  %s", when, w.ID, phrase.State(w.State), w.Note)})
 	}
-	return c.print(shown{Resource: &r, ServiceWindows: windows}, rows...)
+	return errors.Join(c.print(d, shown{Resource: &r, ServiceWindows: windows}, rows...), c.failureOf(client.Result{ID: r.ID, State: r.State}))
 }
 
 func bookingDetails(b client.Booking) [][]string {

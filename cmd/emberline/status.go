@@ -23,7 +23,7 @@ func (c *statusCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		return c.print(s, statusRows(s)...)
+		return c.print(d, s, statusRows(s)...)
 	})
 }
 

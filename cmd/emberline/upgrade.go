@@ -37,7 +37,7 @@ func (c *versionCmd) Run(ctx context.Context, h home) error {
 			answer.Level, inForce = s.Level, fmt.Sprintf("%d at %s, which runs release %s", s.Level, s.Replica, s.Version)
 		}
 	}
-	return c.print(answer,
+	return c.print(nil, answer,
 		[]string{"Release", b.Version},
 		[]string{"Built from", builtFrom()},
 		[]string{"Link versions", fmt.Sprintf("%d to %d", b.LinkMin, b.LinkMax)},
@@ -57,7 +57,7 @@ func (c *replicasCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		return c.print(list, replicaRows(list.Replicas)...)
+		return c.print(d, list, replicaRows(list.Replicas)...)
 	})
 }
 
@@ -98,7 +98,7 @@ func (c *upgradeCmd) Run(ctx context.Context, h home) error {
 		fmt.Printf("Every voter supports rules level %d. Once it is in force, no voter can be rolled back.\n", plan.To)
 		if len(plan.WouldStop) > 0 {
 			fmt.Println("These replicas would stop showing new commits until they are upgraded. They would still take bookings.")
-			if err := (jsonFlag{}).print(nil, replicaRows(plan.WouldStop)...); err != nil {
+			if err := (jsonFlag{}).print(d, nil, replicaRows(plan.WouldStop)...); err != nil {
 				return err
 			}
 		}

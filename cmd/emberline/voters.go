@@ -35,7 +35,7 @@ func (f *groupFlags) show(h home, ask func(*desk) (client.Voters, error)) error 
 			}
 			rows = append(rows, []string{v.Name, v.Standing, v.Site, v.Key, commit, v.Why})
 		}
-		if err := f.print(group, rows...); err != nil || f.JSON || group.AtRisk == "" {
+		if err := f.print(d, group, rows...); err != nil || f.JSON || group.AtRisk == "" {
 			return err
 		}
 		_, err = fmt.Printf("\nAt risk: %s\n", group.AtRisk)

@@ -34,3 +34,12 @@ func TestOverlappingCallsLoseNothing(t *testing.T) {
 		t.Errorf("got %+v, %v", p, err)
 	}
 }
+
+func TestATokenThatWasReplacedIsNotPutBack(t *testing.T) {
+	p := Profile{Session: []string{"lost"}}
+	p.Advance([]string{"lost"}, "reset")
+	p.Advance([]string{"lost"}, "lost")
+	if p.Advance([]string{"reset"}, "reset"); len(p.Session) != 1 || p.Session[0] != "reset" {
+		t.Errorf("the session is %q", p.Session)
+	}
+}

@@ -1,0 +1,355 @@
+package e2e
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"emberline/client"
+	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
+)
+
+// These tests hold the command line to telling no more and no less than is so.
+
+const thatDay = " 2040-08-03T14:00-18:00 "
+
+// through returns the flag for a way to a replica. Its handler passes a request on by calling replica.
+func (l *lab) through(name string, handle func(w http.ResponseWriter, r *http.Request, replica http.Handler)) string {
+	target, err := url.Parse(l.replica(name).URL)
+	l.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(w, r, proxy) }))
+	l.t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
+	return " --url " + server.URL
+}
+
+func losingAnswersToWrites(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+	if r.Method == http.MethodPost {
+		replica.ServeHTTP(httptest.NewRecorder(), r)
+		panic(http.ErrAbortHandler)
+	}
+	replica.ServeHTTP(w, r)
+}
+
+func withAFullDisk(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+	http.Error(w, `{"detail": "the disk is full, and nothing was stored"}`, http.StatusInsufficientStorage)
+}
+
+// fails runs a command that must fail without saying that nothing was stored, and returns what the pattern's group matches.
+func (u user) fails(line, pattern string) string {
+	u.t.Helper()
+	cmd := u.command(line)
+	output, _ := cmd.CombinedOutput()
+	code, match := cmd.ProcessState.ExitCode(), regexp.MustCompile(pattern).FindSubmatch(output)
+	if code == 0 || code == 2 || match == nil || strings.Contains(string(output), "nothing was stored") {
+		u.t.Fatalf("%s: exit code %d, want %s\n%s", line, code, pattern, output)
+	}
+	return string(match[1])
+}
+
+// screen starts a command, and returns a function that waits until either of its outputs has matched a pattern.
+func (u user) screen(line string) (await func(pattern string)) {
+	file, err := os.Create(filepath.Join(u.t.TempDir(), "screen"))
+	u.must(err)
+	cmd := u.command(line)
+	cmd.Stdout, cmd.Stderr = file, file
+	u.must(cmd.Start())
+	u.t.Cleanup(func() { _, _, _ = cmd.Process.Kill(), cmd.Wait(), file.Close() })
+	return func(pattern string) {
+		u.t.Helper()
+		eventually(u.t, func() error {
+			if shown, _ := os.ReadFile(file.Name()); !regexp.MustCompile(pattern).Match(shown) {
+				return fmt.Errorf("%s lacks %s:\n%s", line, pattern, shown)
+			}
+			return nil
+		})
+	}
+}
+
+func TestWatchPrintsAChangeBeforeItAcknowledgesIt(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	e41 := l.issue("e41", trust.Crew)
+	laptop, crew := l.user("voter-1"), " --token "+e41.token
+	laptop.expect("book T-14"+thatDay+"--id e41:1 --wait"+crew, 0)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.user(campServer).expect("amend e41:1 T-22"+thatDay+crew, 0, "booked T-22")
+	l.user("voter-1").expect("book T-22"+thatDay+"--wait", 0)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+
+	next, _ := laptop.watch("--seen" + crew)
+	next("^CHANGED  e41:1  final  moved: holding T-14 .*it was holding T-22")
+	l.awaitChanges(e41.at("voter-1"), "")
+
+	// What a line on the booking has told is acknowledged, and not told twice.
+	l.user("voter-1").expect("amend e41:1 T-31"+thatDay+"--wait", 0)
+	next("^CHANGED  e41:1 .* holding T-31")
+	l.awaitChanges(e41.at("voter-1"), "")
+}
+
+func TestCancelRefusesWhatItWouldNotFree(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u, other := l.user("voter-1"), l.user("voter-1")
+	u.expect("book T-14"+thatDay+"--id e41:1", 0)
+	u.expect("amend e41:1 T-22"+thatDay+"--id e41:2", 0)
+	u.expect("move T-14 44,-121 --id e41:3", 0)
+	u.expect("out-of-service T-31"+thatDay+"--id e41:4 --wait", 0)
+	u.expect("cancel e41:2", 5, "booking e41:1")
+	other.expect("cancel e41:2", 5, "amend")
+	other.expect("cancel e41:3", 5, "no booking or service window")
+	other.expect("hold end rigde", 5, "no hold")
+	for range 2 { // a repeat is not refused
+		other.expect("cancel e41:4 --id desk:1 --wait", 0, "applied")
+	}
+	other.expect("amend e41:1 T-31"+thatDay, 0, "booking is still e41:1")
+	other.expect("cancel e41:1", 0, "applied")
+}
+
+func TestTheSessionIsSavedBeforeAListIsShown(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.must(l.Cut("camp-1"))
+	var writes []client.Write
+	for day := range 400 { // more than a pipe holds
+		writes = append(writes, client.Write{Book: &client.Book{Needs: onDay("T-14", day), Crew: strings.Repeat("x", 64)}, ID: fmt.Sprintf("h7:%0120d", day)})
+	}
+	office := l.at("voter-1")
+	l.submitAll(office, writes)
+	l.final(office, writes[len(writes)-1].ID)
+	for _, line := range []string{"list --all", "export"} {
+		u := l.user("voter-1")
+		cmd := u.command(line)
+		output, err := cmd.StdoutPipe()
+		l.must(errors.Join(err, cmd.Start()))
+		_, err = bufio.NewReader(output).ReadString('\n')
+		_, _ = output.Close(), cmd.Wait() // as head does
+		l.must(err)
+		u.expect("list --fleet --url "+l.replica(campServer).URL, 7)
+	}
+}
+
+// A heldWriter waits before it passes the status of an answer on.
+type heldWriter struct {
+	http.ResponseWriter
+	wait func()
+}
+
+func (w heldWriter) WriteHeader(status int)      { w.wait(); w.ResponseWriter.WriteHeader(status) }
+func (w heldWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func TestWatchOfAllSavesTheSessionBeforeTheEndOfABurst(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u, office := l.user("voter-1"), l.at("voter-1")
+	opened, both := make(chan struct{}), make(chan struct{})
+	var once sync.Once
+	next, _ := u.watch("--all" + l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if r.URL.Path == "/v1/events" {
+			if r.URL.Query().Has("changes") { // that stream would save the session too
+				<-r.Context().Done()
+				return
+			}
+			w = heldWriter{w, func() {
+				once.Do(func() { close(opened) })
+				select {
+				case <-both:
+				case <-r.Context().Done():
+				}
+			}}
+		}
+		replica.ServeHTTP(w, r)
+	}))
+	<-opened
+	l.final(office, l.submit(office, bookTender("h7:1")).ID)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.final(office, l.submit(office, bookTender("h7:2")).ID)
+	close(both)
+	next("^h7:1  final")
+	next("^h7:2  final")
+	u.expect("list --fleet --url "+l.replica(campServer).URL, 7)
+}
+
+func TestARepeatAfterALostAnswerIsTheSameWrite(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u := l.user(campServer)
+	l.must(l.Cut("camp-1"))
+	const book = "book tender:500km now+4h --near T-14"
+	id := u.fails(book+l.through(campServer, losingAnswersToWrites), `--id (\S+)`)
+	u.expect("list", 0, id+" +TENTATIVE +active")
+	u.expect("list --url "+l.replica("voter-1").URL, 0, id+" +TENTATIVE +unanswered")
+	u.expect("move T-14 44.5,-121", 0)
+	u.fails(book+" --id "+id+l.through(campServer, withAFullDisk), "(may have been stored)")
+	u.expect(book+" --id "+id, 0, id+"  TENTATIVE  booked")
+	u.expect("book H-1 now+4h --id "+id, 2, "emberline show "+id)
+}
+
+func TestABookThatIsKilledIsNotForgotten(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u, stored := l.user("voter-1"), make(chan struct{}, 3)
+	next, _ := u.watch("")
+	cmd := u.command("book T-14" + thatDay + l.through("voter-1", func(_ http.ResponseWriter, r *http.Request, replica http.Handler) {
+		replica.ServeHTTP(httptest.NewRecorder(), r)
+		stored <- struct{}{}
+		<-r.Context().Done()
+	}))
+	l.must(cmd.Start())
+	<-stored
+	_, _ = cmd.Process.Kill(), cmd.Wait()
+	u.expect("list", 0, "active +T-14")
+	next("booked T-14")
+}
+
+func TestAFullDiskDoesNotSpeakForAnotherReplica(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u, full := l.user(campServer), l.through(campServer, withAFullDisk)
+	l.must(l.Cut("camp-1"))
+	u.expect("book T-14"+thatDay+full, 7, "nothing was stored")
+	u.expect("list --json", 0, `^\[\]`)
+	id := u.fails("book T-14"+thatDay+l.through(campServer, losingAnswersToWrites)+full, `--id (\S+)`)
+	u.expect("show "+id, 0, "booked T-14")
+
+	var requests atomic.Int32
+	u.fails("book T-22"+thatDay+"--wait"+l.through(campServer, func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if requests.Add(1) == 1 {
+			replica.ServeHTTP(w, r)
+		} else {
+			withAFullDisk(w, r, replica)
+		}
+	}), "(is stored)")
+}
+
+func TestWaitEndsWellOnlyIfAllIsFinal(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u := l.user(campServer)
+	l.must(l.Cut("camp-1"))
+	u.importFleet(dozers)
+	u.expect("import fleet.csv --wait --timeout 100ms", 4)
+	u.expect("show D-1 --wait --timeout 100ms", 4)
+	l.must(l.Heal("camp-1"))
+	u.expect("import fleet.csv --wait", 0)
+}
+
+func TestImportTellsOfAnEarlierRowThatIsRejectedAtCommit(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u := l.user("voter-1")
+	l.must(os.WriteFile(filepath.Join(u.home, "fleet.csv"), []byte("id,kind,lat,lon,tags,in_service\nD-1,dozer,44,-121,,yes\nD-2,dozer,44,-121,,yes\n"), 0o600))
+	var batches atomic.Int32
+	u.expect("import fleet.csv --wait"+l.through("voter-1", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		const tentative, final = `{"id": "a", "state": "tentative", "outcome": "applied"}`, `{"id": "a", "state": "committed", "outcome": "applied"}`
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, final)
+		} else if batches.Add(1) == 1 {
+			fmt.Fprintf(w, `{"results": [%s, %[1]s]}`, tentative)
+		} else {
+			fmt.Fprintf(w, `{"results": [{"state": "committed", "outcome": "rejected"}, %s]}`, final)
+		}
+	}), 3, "D-1")
+}
+
+func TestExportOfMineHasWhatTheProfileLacks(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	l.user("voter-1").expect("book T-14"+thatDay+"--id e41:1 --note foam --wait", 0)
+	l.user("voter-1").expect("book T-22"+thatDay+"--id a:1 --wait --token "+l.issue("h7", trust.Crew).token, 0)
+	l.user("voter-1").expect("export --mine", 0, `by\ne41:1,.*,foam,.*\n$`)
+}
+
+func TestAListHasABookingThatMovesWhileItIsRead(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u, office := l.user("voter-1"), l.at("voter-1")
+	moveAfter := func(path, id, resource string, day int) string {
+		var once sync.Once
+		moved := make(chan struct{})
+		return l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+			if r.URL.Path == "/v1/resources/T-22/bookings" {
+				<-moved
+			}
+			if r.URL.Path != path {
+				replica.ServeHTTP(w, r)
+				return
+			}
+			r.URL.RawQuery += "&limit=1"
+			answer := httptest.NewRecorder()
+			replica.ServeHTTP(answer, r)
+			once.Do(func() {
+				defer close(moved)
+				if _, err := office.Submit(t.Context(), client.Write{Amend: &client.Amend{Booking: id, Needs: onDay(resource, day)}}, client.WaitCommitted(patience)); err != nil {
+					t.Error(err)
+				}
+			})
+			_, _ = answer.Body.WriteTo(w)
+		})
+	}
+	l.submit(office, client.Write{ID: "e41:1", Book: &client.Book{Needs: onDay("T-22", 3)}})
+	l.final(office, l.submit(office, client.Write{ID: "e41:2", Book: &client.Book{Needs: onDay("T-31", 2)}}).ID)
+	u.expect("export"+moveAfter("/v1/resources/T-14/bookings", "e41:1", "T-14", 3), 0, "e41:1,committed,active,T-14")
+	u.expect("list --all"+moveAfter("/v1/bookings", "e41:1", "T-14", 1), 0, "(?s)e41:1 .*e41:2 ")
+}
+
+func TestWatchGivesWayToAResetOfTheSession(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u := l.user("voter-1")
+	l.must(l.Cut("camp-1"))
+	u.expect("book T-14"+thatDay+"--url "+l.replica(campServer).URL, 0)
+	waiting, stale := u.screen("watch --all"), u.screen("watch --all --stale")
+	waiting("reset-session")
+	l.user("voter-1").expect("book T-31"+thatDay+"--id h7:1 --wait", 0)
+	stale("Watching")
+	u.expect("reset-session", 0)
+	u.expect("book T-22"+thatDay+"--wait", 0)
+	l.user("voter-1").expect("book H-1"+thatDay+"--id h7:2 --wait", 0)
+	waiting("h7:2  final")
+	stale("h7:2  final")
+	u.expect("list", 0)
+}
+
+func TestWatchSaysThatItIsOutOfTouch(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	await := l.user("voter-1").screen("watch")
+	await("Watching")
+	l.must(l.Kill("voter-1"))
+	await("OUT OF TOUCH")
+	l.start("voter-1")
+	await("Watching again")
+}
+
+func TestWatchFollowsChangesOnceTheLevelIsRaised(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	crew := " --token " + l.issue("e41", trust.Crew).token
+	l.user("voter-1").expect("book T-14"+thatDay+"--id e41:1"+crew, 0)
+	l.user("voter-1").expect("cancel e41:1 --wait", 0)
+	var requests atomic.Int32
+	next, _ := l.user("voter-1").watch(crew + l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if requests.Add(1) == 1 {
+			fmt.Fprint(w, `{"level": 1, "level_max": 2}`)
+		} else {
+			replica.ServeHTTP(w, r)
+		}
+	}))
+	next("^CHANGED  e41:1  final  cancelled")
+}
+
+func TestListOfAllWorksAtAReplicaWithoutThatRoute(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u := l.user("voter-1")
+	u.expect("book T-14"+thatDay+"--id e41:1", 0)
+	old := l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if r.URL.Path == "/v1/bookings" {
+			r.URL.Path = "/v1/unknown"
+		}
+		replica.ServeHTTP(w, r)
+	})
+	u.expect("list --all"+old, 0, "e41:1")
+	u.expect("export --mine"+old, 0, "warning", "e41:1")
+}
