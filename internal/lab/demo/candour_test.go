@@ -182,7 +182,7 @@ func (r rig) loseRequest() tab {
 	return crew
 }
 
-func TestPageSaysWhichPendingRequestWasLost(t *testing.T) {
+func TestPageNamesALostPendingRequest(t *testing.T) {
 	newRig(t, oneCamp).loseRequest().sees("#answers", "That did not work: booking T-14 for .*14:00–18:00")
 }
 
@@ -254,7 +254,7 @@ func TestRefusedTokenLeavesNoWriteUnmentioned(t *testing.T) {
 	crew.sees("#refused", "when e41 next signs in here.*booking T-14")
 }
 
-func TestDispatcherIsToldThatAChangeWentThroughAfterAll(t *testing.T) {
+func TestDispatcherIsToldOfWhatWentThroughAfterAll(t *testing.T) {
 	r := newRig(t, oneCamp)
 	r.write(engine, office, booking("Engine 41", "", "T-14", hour(14), hour(18)))
 	inTheWay := r.write(hotshots, office, booking("Hotshots 7", "", "T-22", hour(14), hour(18)))[0]
@@ -346,7 +346,7 @@ func TestSheetSaysWhyItMayBeOutOfDate(t *testing.T) {
 }
 
 // The booking ends at the second 01:30 of the night on which the clocks go back.
-func TestChangeFormKeepsTimesThatWereNotTouched(t *testing.T) {
+func TestChangeFormKeepsTheRepeatedHour(t *testing.T) {
 	r := newRig(t, cluster.Spec{Voters: 1})
 	start, end := time.Date(2099, 11, 1, 5, 0, 0, 0, time.UTC), time.Date(2099, 11, 1, 9, 30, 0, 0, time.UTC)
 	r.write(engine, office, booking("Engine 41", "", "T-14", start, end))

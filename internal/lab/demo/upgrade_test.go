@@ -17,23 +17,23 @@ import (
 
 const releaseOne = "dd8a116" // 0.1.0
 
-// A machine is one replica, set up as docs/deploying.md has it, whose program can be changed.
-type machine struct {
+// A computer is one replica, set up as docs/deploying.md has it, whose program can be changed.
+type computer struct {
 	t               *testing.T
 	home, api, peer string
 	server          *exec.Cmd
 }
 
-// A pilot is a cluster that release 0.1.0 has founded, so it is at rules level 1.
-type pilot struct {
+// An oldCluster is one that release 0.1.0 has founded, so it is at rules level 1.
+type oldCluster struct {
 	t          *testing.T
-	hq, laptop *machine
+	hq, laptop *computer
 	browser    *rod.Browser
 	tokens     map[string]string
 }
 
-// newPilot returns it with the fleet, and with both machines running a program.
-func newPilot(t *testing.T, program func() string) pilot {
+// newOldCluster returns it with the fleet, and with both machines running a program.
+func newOldCluster(t *testing.T, program func() string) oldCluster {
 	if testing.Short() {
 		t.Skip("starts a cluster and a browser")
 	}
@@ -43,12 +43,12 @@ func newPilot(t *testing.T, program func() string) pilot {
 	t.Parallel()
 	var ports cluster.PortPool
 	t.Cleanup(ports.Release)
-	newMachine := func() *machine {
-		m := &machine{t: t, home: t.TempDir(), api: must(ports.Take()), peer: must(ports.Take())}
+	newComputer := func() *computer {
+		m := &computer{t: t, home: t.TempDir(), api: must(ports.Take()), peer: must(ports.Take())}
 		t.Cleanup(m.stop)
 		return m
 	}
-	p := pilot{t: t, hq: newMachine(), laptop: newMachine(), browser: startBrowser(t), tokens: map[string]string{}}
+	p := oldCluster{t: t, hq: newComputer(), laptop: newComputer(), browser: startBrowser(t), tokens: map[string]string{}}
 	p.hq.run(released, "", "init", "--name", "hq", "--api", p.hq.api, "--listen", p.hq.peer)
 	p.hq.start(released)
 	p.hq.commit(fleet()...)
@@ -62,21 +62,21 @@ func newPilot(t *testing.T, program func() string) pilot {
 	return p
 }
 
-func (m *machine) run(program func() string, input string, args ...string) string {
+func (m *computer) run(program func() string, input string, args ...string) string {
 	command := exec.Command(program(), append(args, "--home", m.home)...)
 	command.Stdin, command.Stderr = strings.NewReader(input), m.t.Output()
 	return strings.TrimSpace(string(must(command.Output())))
 }
 
 // start stops whatever runs, and returns once the program answers.
-func (m *machine) start(program func() string) {
+func (m *computer) start(program func() string) {
 	m.stop()
 	m.server = exec.Command(program(), "serve", "--home", m.home, "--log-level", "error")
 	check(m.server.Start())
 	must(m.client().Status(m.t.Context()))
 }
 
-func (m *machine) stop() {
+func (m *computer) stop() {
 	if m.server != nil {
 		m.server.Process.Kill()
 		m.server.Wait()
@@ -84,12 +84,12 @@ func (m *machine) stop() {
 	}
 }
 
-func (m *machine) client() *client.Client {
+func (m *computer) client() *client.Client {
 	token := strings.TrimSpace(string(must(os.ReadFile(filepath.Join(m.home, "token")))))
 	return client.New(client.Config{URLs: []string{"http://" + m.api}, Token: token, Attempts: 120})
 }
 
-func (m *machine) commit(writes ...client.Write) {
+func (m *computer) commit(writes ...client.Write) {
 	m.t.Helper()
 	results, err := m.client().SubmitBatch(m.t.Context(), writes, client.WaitCommitted(*patience))
 	if err != nil || results[len(results)-1].State != client.Committed {
@@ -98,31 +98,33 @@ func (m *machine) commit(writes ...client.Write) {
 }
 
 // settle waits until the laptop's writes have committed, and it has all earlier commits.
-func (p pilot) settle() { p.laptop.commit(client.Write{Cancel: &client.Cancel{Booking: "nothing"}}) }
+func (p oldCluster) settle() {
+	p.laptop.commit(client.Write{Cancel: &client.Cancel{Booking: "nothing"}})
+}
 
-func (p pilot) raiseLevel() {
+func (p oldCluster) raiseLevel() {
 	p.hq.run(binary, "", "upgrade", "--yes")
 	p.settle()
 }
 
-func (p pilot) open(user string) tab {
+func (p oldCluster) open(user string) tab {
 	return openTab(p.t, p.browser, "http://"+p.laptop.api+"/#token="+url.QueryEscape(p.tokens[user]))
 }
 
 // claims returns the ids of a unit's bookings.
-func (p pilot) claims(unit string) (ids []string) {
+func (p oldCluster) claims(unit string) (ids []string) {
 	for _, claim := range must(client.Collect(p.hq.client().Claims(p.t.Context(), unit, hour(0), hour(24)))) {
 		ids = append(ids, claim.ID)
 	}
 	return ids
 }
 
-func (p pilot) cancel(unit string) {
+func (p oldCluster) cancel(unit string) {
 	p.hq.commit(client.Write{Cancel: &client.Cancel{Booking: p.claims(unit)[0]}})
 }
 
 // takeFirst gives T-14 and its only fallback to another crew, before the laptop's waiting writes can commit.
-func (p pilot) takeFirst() {
+func (p oldCluster) takeFirst() {
 	p.laptop.stop()
 	p.hq.start(binary)
 	p.hq.commit(booking("Hotshots 7", "", "T-14", hour(0), hour(24)), booking("Hotshots 7", "", "T-22", hour(0), hour(24)))
@@ -130,7 +132,7 @@ func (p pilot) takeFirst() {
 	p.settle()
 }
 
-func (p pilot) expectOneBookingOf(unit string, fallbacks ...string) {
+func (p oldCluster) expectOneBookingOf(unit string, fallbacks ...string) {
 	p.t.Helper()
 	p.settle()
 	if len(p.claims(unit)) != 1 || slices.ContainsFunc(fallbacks, func(other string) bool { return len(p.claims(other)) > 0 }) {
@@ -155,7 +157,7 @@ func TestPageGoesOnFromWhatReleaseOneKept(t *testing.T) {
 }
 
 func goOnFromReleaseOne(t *testing.T, raised bool) {
-	p := newPilot(t, released)
+	p := newOldCluster(t, released)
 	old := p.open(engine)
 	for _, unit := range []string{"H-1", "H-3"} {
 		old.bookInReleaseOne(unit)
@@ -191,7 +193,7 @@ func goOnFromReleaseOne(t *testing.T, raised bool) {
 }
 
 func TestPageGoesOnWithTheSessionOfReleaseOne(t *testing.T) {
-	p := newPilot(t, released)
+	p := newOldCluster(t, released)
 	old := p.open(engine)
 	old.sees("#needs select", "any tender")
 	p.laptop.stop()
@@ -202,7 +204,7 @@ func TestPageGoesOnWithTheSessionOfReleaseOne(t *testing.T) {
 }
 
 func TestPageTellsOfOthersEditsAtLevelOne(t *testing.T) {
-	p := newPilot(t, binary)
+	p := newOldCluster(t, binary)
 	crew := p.open(engine)
 	for _, unit := range []string{"T-14", "H-1", "AT-101"} {
 		crew.book(unit, "Engine 41")
@@ -241,7 +243,7 @@ func TestPageTellsOfOthersEditsAtLevelOne(t *testing.T) {
 }
 
 func TestPageClaimsNothingThatLevelOneCannotKnow(t *testing.T) {
-	p := newPilot(t, binary)
+	p := newOldCluster(t, binary)
 	p.tokens[dispatcher] = p.hq.run(binary, "", "token", dispatcher, "--rights", "dispatcher")
 	dispatch := p.open(dispatcher)
 	dispatch.book("T-14", "Engine 41")
@@ -257,7 +259,7 @@ func TestPageClaimsNothingThatLevelOneCannotKnow(t *testing.T) {
 }
 
 func TestLossAtLevelOneIsToldAfterTheLevelIsRaised(t *testing.T) {
-	p := newPilot(t, binary)
+	p := newOldCluster(t, binary)
 	crew := p.open(engine)
 	crew.fillIn("T-14", "Engine 41")
 	p.hq.stop()
@@ -274,7 +276,7 @@ func TestLossAtLevelOneIsToldAfterTheLevelIsRaised(t *testing.T) {
 }
 
 func TestOpenPageGoesOnAfterARollback(t *testing.T) {
-	p := newPilot(t, binary)
+	p := newOldCluster(t, binary)
 	crew := p.open(engine)
 	crew.book("H-1", "Engine 41")
 	crew.sees("#mine .card.final", "H-1")
@@ -297,7 +299,7 @@ func TestOpenPageGoesOnAfterARollback(t *testing.T) {
 
 // A phone on plain HTTP has no service worker, so after a rollback its next visit is to the older page.
 func TestReleaseOneSendsWhatThePageLeft(t *testing.T) {
-	p := newPilot(t, binary)
+	p := newOldCluster(t, binary)
 	crew := p.open(engine)
 	crew.fillIn("T-31", "Engine 41")
 	crew.page.MustEval(`async () => (await navigator.serviceWorker.ready).unregister()`)
@@ -320,7 +322,7 @@ func TestReleaseOneSendsWhatThePageLeft(t *testing.T) {
 
 // The older page tells of a refusal and forgets the booking, and the crew makes other plans.
 func TestPageDoesNotSendWhatReleaseOneHasGivenUp(t *testing.T) {
-	p := newPilot(t, binary)
+	p := newOldCluster(t, binary)
 	crew := p.open(engine)
 	crew.fillIn("T-31", "Engine 41")
 	crew.patient().MustWait(`() => Boolean(navigator.serviceWorker.controller)`)
