@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
+
+	"emberline/internal/state"
 )
 
 // A Receipt is an entry of the log that has come ahead of its turn. A site that is far behind gets
@@ -18,10 +21,11 @@ type Receipt struct {
 
 // receipts are those that lie beyond the head.
 type receipts struct {
-	list   []Receipt // by Commit
-	shared bool      // with a replay, so it may only be added to
-	upTo   Vector    // each stream's receipts follow its commits without a gap
-	added  uint64    // ever, which tells a view whether it has seen them all
+	list   []Receipt  // by Commit
+	shared bool       // with a replay, so it may only be added to
+	upTo   Vector     // each stream's receipts follow its commits without a gap
+	latest []*Receipt // the last of those that were added, in the order in which they came
+	added  uint64     // ever, which tells a view whether it has seen them all
 }
 
 func byCommit(r Receipt, c CSN) int { return cmp.Compare(r.Commit, c) }
@@ -68,7 +72,7 @@ func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
 		if h := l.writeOf(&r); h != nil {
 			h.receipt = &r
 		}
-		rs.added++
+		rs.latest, rs.added = append(rs.latest, &r), rs.added+1
 	}
 	if fresh.Entries > 0 {
 		rs.sortIn(had)
@@ -136,7 +140,7 @@ func (l *Log) redeem(b Block) {
 		}
 	}
 	if len(rs.list) == 0 {
-		rs.list, rs.upTo = nil, nil
+		rs.list, rs.upTo, rs.latest = nil, nil, nil
 	}
 }
 
@@ -179,6 +183,23 @@ func (v *View) couldReveal() bool {
 
 // LacksReceipts reports whether some have come since the view was begun.
 func (v *View) LacksReceipts() bool { return v.shown.receiptsSeen != v.log.receipts.added }
+
+// Unshown returns up to limit receipts that the view has yet to show, of writes whose ID has the prefix. It goes
+// on after so many of all that have come, and returns how far it has got. One for a later copy says nothing, and is left out.
+func (v *View) Unshown(after uint64, prefix string, limit int) (found []*Receipt, next uint64) {
+	rs := &v.log.receipts
+	first := rs.added - uint64(len(rs.latest))
+	if after < first || after > rs.added {
+		after = first
+	}
+	end := min(rs.added, after+changesPassedMax)
+	for next = after; next < end && len(found) < limit && v.log.stopped == nil; next++ {
+		if r := rs.latest[next-first]; strings.HasPrefix(r.ID, prefix) && !v.IsFinal(r.Name) && !state.OutcomeOf(r.Result).Repeats() {
+			found = append(found, r)
+		}
+	}
+	return found, next
+}
 
 // Receipts counts those in the tentative view. It is zero until that view is fit to be shown.
 func (v *View) Receipts() int {

@@ -153,6 +153,15 @@ func (n *Node) Changes(s *replica.Session, cursor *bayou.Cursor, prefix string) 
 	return changed, more, err
 }
 
+// Receipted returns the next final results that have come ahead of the view; see replica.Service.Receipted.
+func (n *Node) Receipted(s *replica.Session, cursor *uint64, prefix string, limit int) (results []replica.Result, more bool, err error) {
+	err = n.shell.Load().call(func(sv *replica.Service) error {
+		results, more = sv.Receipted(s, cursor, prefix, min(limit, recordsPerCall))
+		return nil
+	})
+	return results, more, err
+}
+
 // Cursor returns the cursor after which Changes finds nothing yet.
 func (n *Node) Cursor() (cursor bayou.Cursor, err error) {
 	err = n.shell.Load().call(func(sv *replica.Service) error {

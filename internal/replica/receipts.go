@@ -98,6 +98,29 @@ func (rf *receiptFile) passOn(l *Link) {
 	}
 }
 
+// Receipted returns up to limit final results that the view has yet to show, of writes whose ID has the prefix. It adds them to the
+// session, moves the cursor past them, and reports whether it has moved. Changes gives them again once the view has them.
+func (sv *Service) Receipted(s *Session, cursor *uint64, prefix string, limit int) (results []Result, moved bool) {
+	if !sv.start.ready {
+		return nil, false
+	}
+	found, next := sv.db.view.Unshown(*cursor, prefix, limit)
+	for _, r := range found {
+		var kept bayou.Request
+		if w := sv.db.log.FindTentative(r.ID); w != nil && w.Name == r.Name {
+			kept.Body = w.Body
+		}
+		rec, err := describe(sv.db.view.Committed(), r.Commit, r.Entry, kept)
+		if err != nil {
+			continue // it is of a later release, and the log will say so
+		}
+		sv.told(s, &rec.Result)
+		results = append(results, rec.Result)
+	}
+	moved, *cursor = next != *cursor, next
+	return results, moved
+}
+
 // receiptsLevel is the rules level from which results say enough to be shown out of turn. A replica takes
 // none until its own log has come to that level, since only then were all later commits decided at it.
 const receiptsLevel release.Level = 2

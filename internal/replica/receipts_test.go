@@ -223,3 +223,26 @@ func TestANewNeighbourIsPassedMoreReceiptsThanItsLinkCanQueue(t *testing.T) {
 		t.Errorf("it was sent %d, and its link is closed: %v", sent, l.closed)
 	}
 }
+
+func TestAStreamIsGivenAReceiptBeforeTheViewIsRebuilt(t *testing.T) {
+	g, l := pinnedLaptop(t)
+	g.held[Replaying] = true
+	entry := func(seq uint64, outcome state.Outcome) bayou.Receipt {
+		w := g.db.log.Find(bayou.Name{Stream: g.db.log.Own().Stream, Seq: seq})
+		return bayou.Receipt{Commit: bayou.CSN(900 + seq), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&state.Result{Outcome: outcome}).Encode()}}
+	}
+	g.say(l, signedReceipts(somePrimary, entry(1, state.Applied), entry(2, state.Duplicate), entry(3, state.Rejected)))
+	var s Session
+	var cursor uint64
+	var ids []string
+	for more := true; more; {
+		var results []Result
+		results, more = g.service.Receipted(&s, &cursor, "own:", 1)
+		for _, r := range results {
+			ids = append(ids, r.ID)
+		}
+	}
+	if !slices.Equal(ids, []string{"own:0", "own:2"}) || s.Early.Commit != 903 || g.db.view.Receipts() != 0 {
+		t.Errorf("it is given %v, with the session %+v, and the view has %d receipts", ids, s, g.db.view.Receipts())
+	}
+}

@@ -63,11 +63,13 @@ func TestCrewThatHasBeenAtTheOfficeChoosesStaleAnswers(t *testing.T) {
 		}
 		staleAnswers = 0
 	}
-	l.expect(l.submit(crew, bookTender("e41:1")), "tentative pending")
+	unkept := bookTender("e41:1")
+	unkept.Book.Keep = new(false)
+	l.expect(l.submit(crew, unkept), "tentative pending")
 	l.expectBehind(crew, "e41:1")
 
 	l.expect(l.result(willing, "e41:1"), "tentative booked T-14/0")
-	l.expect(l.submit(willing, bookTender("e41:1")), "tentative booked T-14/0")
+	l.expect(l.submit(willing, unkept), "tentative booked T-14/0")
 	l.expect(l.submit(willing, bookTender("e41:2")), "tentative booked T-22/2")
 	if _, err := willing.Result(t.Context(), "office:1"); !errors.Is(err, client.ErrNotFound) {
 		t.Fatalf("the camp can't know the office's write: %v", err)
@@ -76,6 +78,12 @@ func TestCrewThatHasBeenAtTheOfficeChoosesStaleAnswers(t *testing.T) {
 	l.must(err)
 	expectStale(5)
 	l.awaitTentative(campServer, 2)
+
+	// An answer after pending could not be kept, so a write that asks for that gets none.
+	kept := client.Write{ID: "kept:1", Book: &client.Book{Needs: onDay("T-14", 1)}}
+	l.expect(l.submit(crew, kept), "tentative pending")
+	l.expect(l.submit(willing, kept), "tentative pending")
+	expectStale(1)
 
 	// The session has lost neither the office's commit nor the camp's writes.
 	l.expectBehind(crew, "e41:1")
