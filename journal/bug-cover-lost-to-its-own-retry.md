@@ -4,6 +4,7 @@ rules-8, history-2. **Open** only for a retry that comes after about 40 later co
 
 Only a write that records its site and the slot as shown may enter a hold, and the second replica knew neither. Now the session token carries a voucher of about 14 bytes for each covered answer, and a replica copies what it says into a retry.
 A voucher has a code that is made with a secret of the hold, so a crew can't make one up. The copy may pass its camp's backlog safely, because [a cover rests on no waiting write](bug-cover-rested-on-another-cover.md).
+At first a voucher was used even for an id that was final, so a late retry broke its cover a second time. The simulation found that, and `e2e.TestAVoucherIsNotUsedOnceItsWriteIsFinal` shows it.
 
 We weighed holding the copy back until the covered one comes. That needs a second store of acknowledged writes, and it still loses the slot when the first laptop is dead. A replica's own signature would need its certificates too, which don't fit in a token.
 Either way the token must name each covered write, and a token has a bounded size.

@@ -97,6 +97,9 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 		body = booking.WithOwnership(db.log.Tables(), body, db.level())
 	}
 	covered := booking.AsCovered(db.log.Tables(), o.vouchers, id, body)
+	if covered != "" && (db.log.Tables().Standing(id).Taken || o.sv.finalOf(id) != 0) {
+		covered = "" // the cover has been kept or broken by now
+	}
 	if !o.open {
 		return accept(cmp.Or(covered, booking.AsPending(body, db.level()))), Result{}
 	}

@@ -169,6 +169,24 @@ func TestACoveredBookingOutlivesItsRetryAtAnotherSite(t *testing.T) {
 	l.user("voter-1").expect("audit", 0)
 }
 
+// Otherwise the retry would claim a cover that its replica knows to be broken.
+func TestAVoucherIsNotUsedOnceItsWriteIsFinal(t *testing.T) {
+	l := cutOffWithAHold(t)
+	crew, office := l.at(campServer), l.at("voter-1")
+	w := l.bookCovered(crew, 0)
+	l.submit(office, w) // by a client without the session
+	l.final(office, w.ID)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	l.submit(crew, w)
+	l.settle()
+	entries, err := client.Collect(office.Log(t.Context(), 0))
+	l.must(err)
+	if broken := slices.DeleteFunc(entries, func(e client.Entry) bool { return e.Result.Breach == "" }); len(broken) != 1 {
+		t.Errorf("one cover was given, and %d were broken", len(broken))
+	}
+}
+
 func TestAnOldCoveredBookingOutlivesItsRetryAtAnotherSite(t *testing.T) {
 	l := cutOffWithAHold(t)
 	crew := l.at(campServer)

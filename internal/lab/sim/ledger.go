@@ -32,6 +32,8 @@ type ledger struct {
 	seasons   map[bayou.CSN]season
 	digests   map[bayou.CSN]bayou.Digest
 
+	covers map[coveredRequest]sight
+
 	tables *state.Tables
 	rules  booking.Rules
 	model  *model.Model
@@ -62,7 +64,7 @@ func newLedger(r *requests, tally Tally) *ledger {
 		requests: r, tally: tally, busySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		first: map[string]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
-		tables: state.New(), model: model.New(), seasons: map[bayou.CSN]season{},
+		tables: state.New(), model: model.New(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
 	}
 }
 

@@ -65,7 +65,7 @@ func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name, s
 		if err := l.accept(w, held); err != nil {
 			p.violate("P2", "%v", err)
 		}
-		fresh[submissionOf(w)], l.writes[w.Name].saw, l.writes[w.Name].stray = w.Name, saw, stray
+		fresh[submissionOf(w)], l.writes[w.Name].saw, l.writes[w.Name].stray = w.Name, l.sightBehind(w, saw), stray
 	}
 	for _, sub := range subs {
 		c, tentative := l.first[sub.ID], log.FindTentative(sub.ID)
