@@ -239,6 +239,7 @@ func TestACampTellsOfALostSlotUnderAForgottenID(t *testing.T) {
 		s.write(s, "a:2", during(nextWeek, asking("a:1", "C", "rejected")))
 		s.write(s, "a:3", ofEngine41(during(nextWeek, asking("", "C", "rejected"))))
 		view := s.forgetful(1000).Overlay()
+		s.tentatively(view, "a:0", cancelling(state.Applied)) // which takes the id for one that is yet to come
 		s.tentatively(view, c.id, c.Request)
 		for _, labels := range []state.Labels{{Owner: ana.Name}, {Crew: "E41"}, {Incident: "Cedar"}} {
 			changes := view.Changes(state.Filter{Labels: labels, Window: nextWeek}, 0, state.Cursor{}, 10).Changes

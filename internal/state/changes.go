@@ -106,7 +106,8 @@ func (v *view) mayMatch(want Labels, k key, o owner) bool {
 	if l.Crew != "" || l.Incident != "" || want.Owner != "" && want.Owner != l.Owner {
 		return false
 	}
-	return v.rows.record(k).owner == anybody && v.Forgot(v.names.ids.id(k)) != No
+	r := v.rows.record(k)
+	return (!r.is(known) || r.is(tentative) || r.owner == anybody) && v.Forgot(v.names.ids.id(k)) != No
 }
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of

@@ -157,9 +157,21 @@ func (p *process) checkAgainstWholeLog() {
 			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
 		}
 		if !ok && !unanswered[c.Mark.Booking] {
-			p.violate("P9", "lacks the change %+v in its tentative view%s", c, l.storyOf(c.Mark.Booking))
+			p.violate("P9", "lacks the change %+v in its tentative view, over commit %d and base %d%s%s",
+				c, p.wholeAt, p.floor(), l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
 		}
 	}
+}
+
+// tailOf lists the tentative writes that concern a booking.
+func (p *process) tailOf(id string) (story string) {
+	for view, i := p.log().View(), 0; i < view.Len(); i++ {
+		w, result := view.Execution(i)
+		if r := requestOf(w); w.ID == id || r.Booking == id || slices.ContainsFunc(r.Marks, func(m state.Mark) bool { return m.Booking == id }) {
+			story += fmt.Sprintf("\n  tentative: %s %s by %s for %v, shown %v: %s", r.Op, w.ID, r.By.Name, r.Needs, r.Shown, state.OutcomeOf(result))
+		}
+	}
+	return fmt.Sprintf("%s\n  open time begins at %d", story, p.whole.Season().Before)
 }
 
 // withoutRecall returns a result as a tentative view has it.
