@@ -135,14 +135,17 @@ func (p *process) checkAgainstWholeLog() {
 		p.violate("P9", "%v", err)
 	}
 
-	voter, unanswered := p.whole.Overlay(), map[string]bool{}
+	voter, unknowable := p.whole.Overlay(), map[string]bool{}
 	for i := range view.Len() {
 		w, _ := view.Execution(i)
 		result, r := l.rules.Repeat(voter, w, true), requestOf(w)
 		if _, taken := voter.Lookup(w.ID); !taken {
 			result, _ = l.rules.Decide(voter, w)
 		} else if id := cmp.Or(r.Booking, w.ID); p.mayLack(w.ID) && p.mayLack(id) && state.EndOf(r.Shown.Slots) <= before {
-			unanswered[id] = true // a forgotten write of a forgotten booking, whose retry has promised nothing
+			unknowable[id+" "+r.By.Name] = true // a forgotten write of a forgotten booking, whose retry has promised nothing
+		}
+		if p.mayLack(r.Booking) && voter.Standing(r.Booking).Owner != r.By.Name {
+			unknowable[r.Booking+" "+r.By.Name] = true // its author may have lost the id, and has then said more of it
 		}
 		voter.Apply(uint64(w.Stream), w.Seq, w.ID, result)
 	}
@@ -156,7 +159,7 @@ func (p *process) checkAgainstWholeLog() {
 		if ok && got.Labels != c.Labels { // then the list of its crew and incident must have it all the same
 			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
 		}
-		if !ok && !unanswered[c.Mark.Booking] {
+		if !ok && !unknowable[key] {
 			p.violate("P9", "lacks the change %+v in its tentative view, over commit %d and base %d%s%s",
 				c, p.wholeAt, p.floor(), l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
 		}
