@@ -105,6 +105,7 @@ func TestOverlappingWritesAllStayInTheSession(t *testing.T) {
 		ids := strings.FieldsFunc(r.Header.Get(client.SessionHeader), func(r rune) bool { return r == ',' || r == '+' })
 		ids = append(ids, idOf(t, r))
 		slices.Sort(ids)
+		w.Header().Set(client.ReleaseHeader, "today")
 		w.Header().Set(client.SessionHeader, strings.Join(slices.Compact(ids), "+"))
 		fmt.Fprint(w, "{}")
 	})
@@ -159,6 +160,7 @@ func TestAnAnswerThatShowsNothingLeavesTheSession(t *testing.T) {
 		field, after string
 	}{{503, "", "ours"}, {400, "tags", "ours"}, {404, "path", "ours"}, {404, "id", "theirs"}, {200, "", "theirs"}} {
 		url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(client.ReleaseHeader, "today")
 			w.Header().Set(client.SessionHeader, "theirs")
 			w.WriteHeader(c.status)
 			fmt.Fprintf(w, `{"field": %q}`, c.field)
@@ -228,5 +230,21 @@ func TestARejectedAcknowledgementIsAnError(t *testing.T) {
 	url := replica(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"results": [{"outcome": "rejected"}]}`) })
 	if client.New(client.Config{URLs: []string{url}}).Acknowledge(t.Context(), []client.Change{{Mark: "m"}}) == nil {
 		t.Error("it passes for acknowledged")
+	}
+}
+
+func TestAnOldReplicasTokenStandsBesideOurs(t *testing.T) {
+	var n atomic.Int32
+	url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(client.SessionHeader, fmt.Sprint("s", n.Add(1)))
+		fmt.Fprint(w, "{}")
+	})
+	crew := client.New(client.Config{URLs: []string{url}, Session: "ours"})
+	_, _ = crew.Booking(t.Context(), "a:1")
+	if _, _ = crew.Booking(t.Context(), "a:1"); crew.Session() != "ours,s2" {
+		t.Errorf("the session is %q", crew.Session())
+	}
+	if _ = crew.ResetSession(t.Context()); crew.Session() != "s3" {
+		t.Errorf("a reset leaves %q", crew.Session())
 	}
 }

@@ -188,6 +188,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 		return nil, err
 	}
 	r.old = resp.Header.Get(ReleaseHeader) == ""
+	if r.old && len(sent) > 0 && r.path != resetPath {
+		sent = sent[1:] // its token lacks what only later releases record, such as the writes that were given up on
+	}
 	if r.stale = resp.Header.Get(StaleHeader) == "true"; r.stale && c.onStale != nil {
 		c.onStale()
 	}

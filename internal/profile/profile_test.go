@@ -43,3 +43,15 @@ func TestATokenThatWasReplacedIsNotPutBack(t *testing.T) {
 		t.Errorf("the session is %q", p.Session)
 	}
 }
+
+func TestASessionOutlastsTheUseOfManyOtherTokens(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "session")
+	for i := range 20 {
+		if err := (File{Path: path, Bearer: strconv.Itoa(i)}).Update(func(p *Profile) { p.Advance(nil, "seen") }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if p, err := (File{Path: path, Bearer: "0"}).Load(); len(p.Session) != 1 {
+		t.Errorf("got %+v, %v", p, err)
+	}
+}

@@ -12,6 +12,7 @@ from emberline import Client, Failure, ResultEvent
 
 CANCEL = {"cancel": {"booking": "a:1"}}
 SESSION = "Emberline-Session"
+TODAY = {"Emberline-Release": "today"}
 
 
 def scripted(answer, **config):
@@ -51,7 +52,7 @@ class ClientTest(unittest.TestCase):
         def answer(_, n):
             if n <= 2:
                 both.wait()
-            return httpx.Response(200, json={}, headers={SESSION: f"s{n}"})
+            return httpx.Response(200, json={}, headers={SESSION: f"s{n}", **TODAY})
 
         client, seen = scripted(answer, session="s0")
         with ThreadPoolExecutor(2) as pool:
@@ -67,7 +68,7 @@ class ClientTest(unittest.TestCase):
     def test_an_answer_that_shows_nothing_leaves_the_session(self):
         for status, field, after in (503, "", "ours"), (400, "tags", "ours"), (404, "path", "ours"), (404, "id", "theirs"), (200, "", "theirs"):
             body = {"field": field, "detail": "no"}
-            client, _ = scripted(lambda *_: httpx.Response(status, json=body, headers={SESSION: "theirs"}), session="ours", attempts=1)
+            client, _ = scripted(lambda *_: httpx.Response(status, json=body, headers={SESSION: "theirs", **TODAY}), session="ours", attempts=1)
             with contextlib.suppress(Failure):
                 client.status()
             self.assertEqual(client.session, "ours")
@@ -140,3 +141,11 @@ class ClientTest(unittest.TestCase):
     def test_a_rejected_acknowledgement_is_a_failure(self):
         client, _ = scripted(lambda *_: httpx.Response(200, json={"results": [{"outcome": "rejected"}]}))
         self.assertRaises(Failure, client.acknowledge, [{"mark": "m"}])
+
+    def test_an_old_replicas_token_stands_beside_ours(self):
+        client, _ = scripted(lambda _, n: httpx.Response(200, json={}, headers={SESSION: f"s{n}"}), session="ours")
+        client.booking("a:1")
+        client.booking("a:1")
+        self.assertEqual(client.session, "ours,s2")
+        client.reset_session()
+        self.assertEqual(client.session, "s3")

@@ -202,7 +202,9 @@ export class Transport {
     // An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster
     // can't read them, and release 0.1.0 hands back one that asks for the log where ours needs only results ahead of it.
     const refused = [400, 401].includes(response.status) || problem?.field === "path" || (response.status === 503 && body === undefined);
-    if (!refused && request.path !== "/v1/status") this.session.advance(sent, response.headers.get(SESSION_HEADER));
+    // That release's token also lacks what only later ones record, such as the writes that were given up on.
+    const covered = response.headers.has(RELEASE_HEADER) || request.path === "/v1/session/reset" ? sent : sent.slice(1);
+    if (!refused && request.path !== "/v1/status") this.session.advance(covered, response.headers.get(SESSION_HEADER));
     if (response.headers.get("Emberline-Stale") === "true") onStale?.();
     if (problem) throw new Failure(problem);
     return response;

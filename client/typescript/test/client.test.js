@@ -14,7 +14,7 @@ function scripted(answer, config) {
   return { seen, client: new Client({ urls: ["http://a", "http://b/"], token: "t", fetch, ...config }) };
 }
 
-const json = (body, session, status = 200) => Response.json(body, { status, headers: session && { "Emberline-Session": session } });
+const json = (body, session, status = 200) => Response.json(body, { status, headers: session && { "Emberline-Session": session, "Emberline-Release": "today" } });
 
 test("a retry keeps its id and moves on, past a silent replica and an answer that is cut short", async () => {
   const { client, seen } = scripted(({ signal, body }, n) => {
@@ -131,4 +131,13 @@ test("what an old replica ignores does not pass for done", async () => {
 
 test("a rejected acknowledgement is a failure", async () => {
   await assert.rejects(scripted(() => json({ results: [{ outcome: "rejected" }] })).client.acknowledge([{ mark: "m" }]), Failure);
+});
+
+test("an old replica's token stands beside ours", async () => {
+  const { client } = scripted((_, n) => Response.json({}, { headers: { "Emberline-Session": `s${n}` } }), { session: "ours" });
+  await client.booking("a:1");
+  await client.booking("a:1");
+  assert.equal(client.session, "ours,s2");
+  await client.resetSession();
+  assert.equal(client.session, "s3");
 });

@@ -260,3 +260,35 @@ func TestKeptHomesOfReleasesOpen(t *testing.T) {
 		office.run("restore", filepath.Join(office.home, "backup"), "--data", t.TempDir())
 	})
 }
+
+// The laptop that was given up for lost turns up, after the session has been at a replica of a release.
+func TestAReadAtAReleasedReplicaForgetsNoWriteThatWasGivenUp(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, _, commit string) {
+		office, server, laptop := foundWith(t, buildCommit(t, commit))
+		booking := client.Write{ID: "booking", Book: &client.Book{Needs: onDay("T-14", 0)}}
+		amend := func(crew *client.Client, id string, day int) {
+			_, err := crew.Submit(t.Context(), client.Write{ID: id, Amend: &client.Amend{Booking: booking.ID, Needs: onDay("T-14", day)}})
+			office.must(err)
+		}
+		office.commits(booking)
+		expectAgreement([]*computer{office, server, laptop}, []client.Write{booking})
+		office.switchOff()
+		server.switchOff()
+		crew := laptop.as(office.token())
+		amend(crew, "earlier", 1)
+		laptop.switchOff()
+		office.binary = emberline
+		office.switchOn()
+		server.switchOn()
+
+		crew = crew.At("http://" + office.api)
+		eventually(t, func() error { return crew.ResetSession(t.Context()) })
+		eventually(t, func() error { _, err := crew.At("http://"+server.api).Booking(t.Context(), booking.ID); return err })
+		amend(crew, "later", 2)
+		office.final(crew, "later")
+		laptop.switchOn()
+		if r := office.final(crew, "earlier"); r.Cause != client.Superseded {
+			t.Errorf("the earlier amend is %+v", r)
+		}
+	})
+}

@@ -139,6 +139,8 @@ class Transport:
                 # read them, and release 0.1.0 hands back one that asks for the log where ours needs only results ahead of it.
                 refusals = (400, 401, 503) if body is None else (400, 401)
                 if response.status_code not in refusals and path != "/v1/status" and not (problem and problem.get("field") == "path"):
+                    if RELEASE_HEADER not in response.headers and path != "/v1/session/reset":
+                        sent = sent[1:]  # its token lacks what only later releases record, such as the writes that were given up on
                     self._session.advance(sent, response.headers.get(SESSION_HEADER))
                 if on_stale and response.headers.get("Emberline-Stale") == "true":
                     on_stale()
