@@ -2,10 +2,12 @@ package booking
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"emberline/internal/knownbug"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -174,6 +176,12 @@ func TestTheChangeOfAForgottenBookingIsAsAtAVoter(t *testing.T) {
 			s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
 			s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
 		},
+		"diverted": func(s telling) {
+			s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
+			divert := asking("", "A", "A")
+			divert.By, divert.Divert = dispatcher, []string{"a:1"}
+			s.write(s, "d:1", divert)
+		},
 		"lost": func(s telling) {
 			s.dispatch("d:1", "", "A")
 			s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
@@ -200,6 +208,10 @@ func TestTheChangeOfAForgottenBookingIsAsAtAVoter(t *testing.T) {
 					got[0].By = want[0].By // it is who has a slot in closed time
 				}
 				equal(t, name+", then "+id, got, want)
+				b, recalled := r.Booking("a:1")
+				if whole, _ := s.Booking("a:1"); recalled {
+					equal(t, name+", then "+id+": the booking", b, whole)
+				}
 			}
 			equal(t, name+", then "+id+": the sum", laptop.Sum(), s.Sum())
 			if id != "cancel" && id != "a:1" || name == "booked" {
@@ -265,4 +277,21 @@ func TestADispatcherLosesOnlyItsOwnForgottenBooking(t *testing.T) {
 			equal(t, "changes of "+booking, len(view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 10).Changes), want)
 		}
 	}
+}
+
+// Only the commit brings a forgotten booking back. Until then nothing at the camp says how it stands.
+func TestTheTentativeChangeOfAForgottenBookingIsAsAtAVoter(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
+	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
+	for _, view := range []*state.Overlay{camp, voter} {
+		s.tentatively(view, "a:2", during(nextWeek, asking("a:1", "C", "C")))
+	}
+	got, want := changesFrom(camp, nextWeek.Start), changesFrom(voter, nextWeek.Start)
+	equal(t, "changes", []int{len(got), len(want)}, []int{1, 1})
+	var symptom error
+	if !reflect.DeepEqual(got, want) {
+		symptom = fmt.Errorf("the camp lists %+v, and a voter %+v", got, want)
+	}
+	knownbug.Stands(t, "archive-3", symptom)
 }

@@ -12,19 +12,23 @@ const Recall EffectKind = 20
 
 // Recollection implements Reader.
 func (v *view) Recollection(id, author string) string {
-	k, r := v.find(id)
-	if !r.is(known) || r.is(tentative) || uint64(r.order) > v.season.Commit {
-		return ""
+	var rows []byte
+	for k, r := v.find(id); v.mayBeLeftOut(k, r) && len(rows) < ResultMax; r = v.rows.record(k) {
+		// Anybody can leave a notice on any id, so the others' might not fit. Each is recalled when its own owner writes.
+		owner := v.names.owners.name(r.owner)
+		rows = AppendText(rows, string(v.appendRecord(nil, k, nil, func(name string) bool { return name == author || name == owner })))
+		// Only the book that is its version shows that a booking was diverted.
+		if k = key(r.version - 1); r.version == 0 || !v.rows.record(k).isBooking() {
+			break
+		}
 	}
-	if r.version != 0 && uint64(v.rows.record(key(r.version-1)).order) > v.season.Commit {
-		return "" // it has changed since, so it reached into open time
-	}
-	if EndOf(v.export(v.slotsOf(k, r))) > v.season.Before {
-		return ""
-	}
-	// Anybody can leave a notice on any id, so the others' might not fit. Each is recalled when its own owner writes.
-	owner := v.names.owners.name(r.owner)
-	return string(AppendText(nil, string(v.appendRecord(nil, k, nil, func(name string) bool { return name == author || name == owner }))))
+	return string(rows)
+}
+
+// mayBeLeftOut reports whether a write came before the last archive, and held nothing in open time then.
+func (v *view) mayBeLeftOut(k key, r record) bool {
+	old := func(r record) bool { return r.is(known) && !r.is(tentative) && uint64(r.order) <= v.season.Commit }
+	return old(r) && (r.version == 0 || old(v.rows.record(key(r.version-1)))) && EndOf(v.export(v.slotsOf(k, r))) <= v.season.Before
 }
 
 func (v *view) recall(rows string) {

@@ -1,0 +1,10 @@
+# While its write is tentative, the change of a forgotten booking lacks that booking
+
+archive-3. **Open.** An amend that was answered `booked` is still waiting when its camp takes a base without the booking. The camp tells the crew that the new slot is lost, which is true.
+But it calls the change `lost`, with an empty `now`, where a voter would say `moved` and name the slots in archived time. It lists it under every crew and incident, since it knows neither.
+If the amend has no [hint of whose booking it is](bug-a-dispatcher-was-listed-as-the-owner.md), its author is taken for the owner. All this ends when the amend commits, since [its result recalls the booking](bug-a-camp-misspelled-the-change-of-a-forgotten-booking.md).
+
+Nothing at a cut-off camp says how the booking stands. To answer 410 for the list would hide the crew's other changes for as long, and to leave this one out would hide a lost slot.
+To put the booking into every amend would cost more than the amend itself, and would still not say how it stood at the archive. To keep it in the base is not to archive.
+
+`TestTheTentativeChangeOfAForgottenBookingIsAsAtAVoter` shows it. To avoid it, archive only when no camp is cut off.
