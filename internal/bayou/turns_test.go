@@ -247,7 +247,9 @@ func TestAWriteThatWaitsForAnotherSiteKeepsItsOwnOrder(t *testing.T) {
 	p.send(4, "ridge", "neighbour", booking.Request{Op: booking.Cancel, Booking: "other"})
 	p.send(2, "camp", "cancel", booking.Request{Op: booking.Cancel, Booking: "book"}) // so each site waits for the other
 	p.send(5, "office", "roamer", booking.Request{Op: booking.Cancel, By: crew, Booking: "another"})
+	p.send(6, "depot", "refused", booking.Request{Op: booking.Put, By: state.Author{Name: crew.Name, Rights: state.Crew}, Resource: putT14.Resource})
 	p.commitAll()
+	p.expectInOrder([]string{"amend", "refused"})
 	p.expectInOrder([]string{"book", "amend", "cancel"})
 	p.expectInOrder([]string{"amend", "neighbour"})
 	p.expectInOrder([]string{"amend", "roamer"})

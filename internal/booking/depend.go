@@ -79,11 +79,14 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsAuthor bool) []bayo
 // DependsOn implements bayou.Rules. The primary's own switch of a hold waits for nothing, and nor does a revocation.
 func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	var rows rowList
-	req := rs.loadIfAllowed(r, w)
-	if req == nil || req.Op == SwitchHold || req.Op == Revoke {
+	if op := OpOf(w.Body); op == SwitchHold || op == Revoke {
 		return nil
 	}
-	rows.add(authorRow, req.By.Name)
+	rows.add(authorRow, nameOf(w.Body))
+	req := rs.loadIfAllowed(r, w)
+	if req == nil {
+		return rows
+	}
 	switch req.Op {
 	case Book, Amend:
 		for _, id := range req.named() {
