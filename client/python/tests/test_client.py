@@ -149,3 +149,9 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(client.session, "ours,s2")
         client.reset_session()
         self.assertEqual(client.session, "s3")
+
+    def test_a_stream_can_name_as_many_of_our_ids_as_the_api_allows(self):
+        client, seen = scripted(lambda *_: httpx.Response(200, text="id: 1\nevent: committed\ndata: {}\n\n", headers={"Content-Type": "text/event-stream"}), name="engine-41")
+        ids = [client.new_id() for _ in range(1000)]
+        next(client.events(writes=ids, bookings=ids))
+        self.assertEqual((seen[0].url.params["writes"].split(","), seen[0].url.params["ahead"]), (ids, "true"))

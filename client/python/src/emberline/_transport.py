@@ -128,8 +128,7 @@ class Transport:
         try:
             with self._http.stream(
                 "GET" if body is None else "POST",
-                self._urls[replica % len(self._urls)] + path,
-                params=present(query),
+                self._urls[replica % len(self._urls)] + path + query_of(present(query)),
                 headers=present(headers),
                 json=body,
                 timeout=self._patience + max(timeout or 0, silence),
@@ -163,6 +162,12 @@ class Transport:
 
 def present(fields: Mapping[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value not in (None, "") and value is not False}
+
+
+def query_of(fields: Mapping[str, Any]) -> str:
+    """Leaves the colons and commas of a list of ids as they are, since httpx refuses a URL of more than 64 KiB."""
+    text = str(httpx.QueryParams(fields)).replace("%3A", ":").replace("%2C", ",")
+    return text and "?" + text
 
 
 def read_problem(response: httpx.Response) -> Problem:
