@@ -15,7 +15,8 @@ Its first 12 runs also raised false alarms. Each was traced in the record, and t
 
 A run whose clients sent no session tokens failed promises 7, 8 and 18, as it should, and one whose camps were never healed failed 10.
 
-The self-test first planted its lies in a stored record of 1.6 MB, which had been cleaned by hand. It now takes any record, and a lie must add a violation of its promise. All 77 are caught in the old record as before, and in a new one that nobody had cleaned.
+The self-test first planted its lies in a stored record of 1.6 MB, which had been cleaned by hand. It now makes its own, or takes one that was kept. For a while it let that record fail, and tried each lie in five places. That was looser, and a second reader put back both rules: the record must pass, and each lie has one place.
+The judge has since become stricter. It excuses no `unfounded` cover, and no retry within the site that had its token. Some of its streams are plain ones, which must give no result early and no token in an id.
 
 ## The simulation's checks of holds
 
@@ -23,4 +24,4 @@ Three of them raised false alarms with `--holds --thief`, which no test combined
 
 - A camp whose server a thief has killed is cut off for good, so its hold is rightly in force. The check now demands that, and that every other dormant hold is stood down.
 - A thief can sign several writes under one name. Whether a replica had seen a write now goes by which of them it had.
-- A thief can have a covered write commit before one that it rests on, as [security.md](../docs/security.md#what-a-thief-can-do) says. The check of covers allows that only where the check of the order does.
+- A thief can have a covered write commit before one that it rests on, as [security.md](../docs/security.md#what-a-thief-can-do) says. The check of covers allowed that, until [covers ceased to rest on waiting writes](bug-cover-rested-on-another-cover.md).

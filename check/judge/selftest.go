@@ -19,13 +19,7 @@ type lie struct {
 }
 
 // liar alters a record. It finds its way by what the judge has made of the true one.
-type liar struct {
-	*judge
-	place float64 // Which it takes of the places that suit, from 0 for the first to nearly 1 for the last.
-}
-
-// places are tried in turn, since a fault nearby may make a lie into something that the promises allow.
-var places = []float64{0.5, 0.25, 0.75, 0.1, 0.9}
+type liar struct{ *judge }
 
 // The verdicts on a lie.
 const (
@@ -36,7 +30,7 @@ const (
 
 var errNoPlace = errors.New("the record has no place for this lie")
 
-// SelfTest plants each lie in a copy of a record, and says whether each adds a violation of the right promise, and every promise has a lie.
+// SelfTest says whether the judge passes a record, catches each lie in a copy of it under the right promise, and has a lie for every promise.
 // An error means that some lies could not be tried.
 func SelfTest(recorded []byte, out io.Writer) (passed bool, err error) {
 	r, err := record.Read(bytes.NewReader(recorded))
@@ -73,22 +67,22 @@ func SelfTest(recorded []byte, out io.Writer) (passed bool, err error) {
 	if counts[noPlace] > 0 {
 		err = fmt.Errorf("the record has no place for %d of the lies; try a longer run", counts[noPlace])
 	}
-	return counts[missed] == 0, err
+	if truth.Violations() > 0 {
+		truth.Print(out, 2)
+		fmt.Fprintln(out, "FAILED: the record itself does not pass.")
+	}
+	return counts[missed] == 0 && truth.Violations() == 0, err
 }
 
 func (l lie) try(recorded []byte, truth *Report) (verdict string) {
-	verdict = noPlace
-	for _, place := range places {
-		r, _ := record.Read(bytes.NewReader(recorded)) // SelfTest has read it once.
-		if !l.plantIn(liar{judged(r), place}) {
-			continue
-		}
-		if len(Judge(r).violated[l.breaks]) > len(truth.violated[l.breaks]) {
-			return caught
-		}
-		verdict = missed
+	r, _ := record.Read(bytes.NewReader(recorded)) // SelfTest has read it once.
+	switch {
+	case !l.plantIn(liar{judged(r)}):
+		return noPlace
+	case len(Judge(r).violated[l.breaks]) > len(truth.violated[l.breaks]):
+		return caught
 	}
-	return verdict
+	return missed
 }
 
 func (l lie) plantIn(by liar) (planted bool) {
@@ -101,23 +95,23 @@ func (l lie) plantIn(by liar) (planted bool) {
 	return true
 }
 
-// among gives the liar's choice of those that suit.
-func among[T any](l liar, all []T, suits func(T) bool) T {
+// middle gives the middle one of those that suit.
+func middle[T any](all []T, suits func(T) bool) T {
 	found := slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !suits(x) })
 	if len(found) == 0 {
 		panic(errNoPlace)
 	}
-	return found[int(l.place*float64(len(found)))]
+	return found[len(found)/2]
 }
 
 // answer gives a call that was answered with 200, in a session and not stale.
 func (l liar) answer(route record.Route, suits func(*record.Call) bool) *record.Call {
-	return among(l, l.Calls, func(c *record.Call) bool { return c.Route == route && c.OK() && !c.Stale && !c.NoSession && suits(c) })
+	return middle(l.Calls, func(c *record.Call) bool { return c.Route == route && c.OK() && !c.Stale && !c.NoSession && suits(c) })
 }
 
 // single gives a request that was sent once and alone, was answered tentatively, and has committed.
 func (l liar) single(suits func(*request) bool) *request {
-	return among(l, l.requests, func(r *request) bool {
+	return middle(l.requests, func(r *request) bool {
 		s := r.sends[0]
 		return len(r.sends) == 1 && s.Route == record.PostWrite && s.result != nil && !s.result.Committed() && !s.Urgent && r.first() != nil && l.only(r.ID) != nil && suits(r)
 	})
