@@ -35,7 +35,8 @@ import (
 
 // What a slow or hostile client may cost.
 const (
-	connectionsMax = 16_384 // more wait in the listen queue
+	connectionsMax = 16_384  // more wait in the listen queue
+	headerBytesMax = 2 << 20 // room for the tokens of all a session's open requests, with their vouchers
 	headerTimeout  = 10 * time.Second
 	requestTimeout = time.Minute // enough for a full batch over a slow link
 	answerTimeout  = time.Minute // from when the answer is ready
@@ -126,6 +127,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	defer endRequests()
 	server := &http.Server{
 		Handler:           s.Origins.allow(s),
+		MaxHeaderBytes:    headerBytesMax,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestTimeout,
 		IdleTimeout:       idleTimeout,

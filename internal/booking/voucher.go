@@ -23,6 +23,9 @@ const (
 	voucherTagBytes  = 2
 	voucherCodeBytes = 6
 	holdSecretBytes  = 16
+
+	// VoucherBytesMin is less than any real voucher has.
+	VoucherBytesMin = voucherTagBytes + voucherCodeBytes
 )
 
 // WithSecret returns the body of a put_hold with a new secret in it, and any other body as it is.

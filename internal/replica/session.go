@@ -51,10 +51,8 @@ func (s *Session) Join(others ...Session) {
 		writes, givenUp = append(writes, o.Writes...), append(givenUp, o.GivenUp...)
 		s.saw(o.Commit)
 		s.sawEarly(o.Early)
-		for _, v := range o.Vouchers {
-			s.keep(v)
-		}
 	}
+	s.joinVouchers(others)
 	s.Writes = joinNames(s.Writes, writes)
 	s.giveUp(givenUp)
 }
@@ -62,18 +60,51 @@ func (s *Session) Join(others ...Session) {
 // VoucherBytesMax bounds a token too. It is room for about 40 ordinary vouchers, and the oldest are forgotten.
 const VoucherBytesMax = 560
 
+// keep makes a voucher the latest.
 func (s *Session) keep(v booking.Voucher) {
-	if v == "" || len(v) > VoucherBytesMax || slices.Contains(s.Vouchers, v) {
+	if v != "" && len(v) <= VoucherBytesMax {
+		others := slices.DeleteFunc(slices.Clone(s.Vouchers), func(o booking.Voucher) bool { return o == v })
+		s.Vouchers = latestVouchers(append(others, v))
+	}
+}
+
+// joinVouchers keeps the vouchers in the order of their answers, so that an old token doesn't push those of a new one out.
+func (s *Session) joinVouchers(others []Session) {
+	if !slices.ContainsFunc(others, func(o Session) bool { return len(o.Vouchers) > 0 }) {
 		return
 	}
-	s.Vouchers = append(slices.Clip(s.Vouchers), v)
+	reached := bayou.Vector{}
+	goesFurther := func(o Session) (further bool) {
+		for _, n := range o.Writes {
+			further, reached[n.Stream] = further || n.Seq > reached[n.Stream], max(n.Seq, reached[n.Stream])
+		}
+		return further
+	}
+	goesFurther(*s)
+	for _, o := range others {
+		all, at := slices.Clone(s.Vouchers), 0
+		if goesFurther(o) || slices.ContainsFunc(o.Vouchers, func(v booking.Voucher) bool { return slices.Contains(all, v) }) {
+			at = len(all)
+		}
+		for _, v := range slices.Backward(o.Vouchers) { // each goes before the one that follows it
+			if known := slices.Index(all, v); known >= 0 {
+				at = known
+			} else {
+				all = slices.Insert(all, at, v)
+			}
+		}
+		s.Vouchers = latestVouchers(all)
+	}
+}
+
+func latestVouchers(all []booking.Voucher) []booking.Voucher {
 	room := VoucherBytesMax
-	for i, v := range slices.Backward(s.Vouchers) {
+	for i, v := range slices.Backward(all) {
 		if room -= len(v); room < 0 {
-			s.Vouchers = s.Vouchers[i+1:]
-			return
+			return all[i+1:]
 		}
 	}
+	return all
 }
 
 func (s *Session) giveUp(names []bayou.Name) {
