@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/booking"
 	"emberline/internal/state"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -46,6 +47,24 @@ func TestAPrimaryThatWakesFromAFreezeListensBeforeItPutsAHoldInForce(t *testing.
 	g.now += 40 * time.Second
 	g.expectHold(12*time.Second, false, "before a camp that is in reach would have dialed again")
 	g.expectHold(8*time.Second, true, "20 s after waking")
+}
+
+// A voter that is low on disk is no way to the primary, so the camp soon relies on its hold.
+func TestACampThatIsHeardButHasNoWayGetsItsHold(t *testing.T) {
+	for name, c := range map[string]struct {
+		space   Space
+		absence wire.Absence
+		inForce bool
+	}{"it only has a backlog": {Plenty, wire.Behind, false}, "the voter is low on disk": {Low, wire.Behind, true}, "it says that it is cut off": {Plenty, wire.CutOff, true}} {
+		g := voterThatLostItsCamp(t)
+		g.db.space = c.space
+		l := g.greeted(wire.Member{Name: "camp-server", Site: "camp", Role: wire.Camp})
+		g.pass(35*time.Second, func() { g.say(l, wire.Status{Hops: topology.NoRoute, Absence: c.absence}) })
+		// A voter that is low on disk writes nothing, but the primary goes by what it has heard.
+		if h := g.db.log.Tables().Hold("ridge"); (h.InForce || g.steward.wantsSwitching(h, g.now)) != c.inForce {
+			t.Errorf("when %s, the hold should have in_force %t", name, c.inForce)
+		}
+	}
 }
 
 func TestTakingIDsDoesNotPutAHoldOff(t *testing.T) {
