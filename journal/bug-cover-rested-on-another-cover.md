@@ -7,3 +7,4 @@ Doubting only the slots of amends was not enough, since a cancel can be rejected
 
 `booking.TestACoverRestsOnNoOtherCover` shows it. `TestNoWaitingEditFreesASlotForACover` had expected three covers that are no longer given.
 The cost is that those answers are plain tentative ones. Their results are the same as before, since the hold keeps other sites out whatever the answer is called.
+The model, the simulation and both judges now count any `unfounded` cover as a violation.

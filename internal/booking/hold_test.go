@@ -172,6 +172,41 @@ func TestAnEditThatLooksRejectedLeavesItsBookingUncovered(t *testing.T) {
 	a.returns("booked C", "rejected")
 }
 
+// An archive that spares a hold may still close all the time before it.
+func TestACoverRestsOnNoTimeBeforeItsHold(t *testing.T) {
+	a := newAbsence(t)
+	hold := holdFor("camp", true, "A", "B")
+	hold.Hold.Start = 100
+	a.write(t, "later", hold)
+	a.view = a.Fork().Overlay()
+	shifted := wanting("A", 0)
+	shifted.Needs[0].Else = []Fallback{{Shift: 200}}
+	a.blind("shifted", shifted, "booked A")
+	a.blind("moved", amending("old", wanting("B", 300)), "booked B")
+	a.blind("within", wanting("B", 100), "booked B, covered")
+	a.atOffice("archive", Request{Op: Archive, By: state.Author{Rights: state.Admin}, Before: 100, SpareHolds: true}, "applied")
+	a.returns("rejected", "rejected", "booked B")
+}
+
+// The primary may get two writes of one id in another order than the camp's view has them.
+func TestACoverAllowsForAWriteWhoseIDLooksTaken(t *testing.T) {
+	a, r := newAbsence(t), wanting("C", 100, "A")
+	a.reach = InTouch
+	a.blind("twice", r, "booked C")
+	a.blind("contested", wanting("C", 300), "booked C")
+	second := func(seq uint64, id string, r Request, same bool) {
+		w := &bayou.Write{Name: bayou.Name{Stream: 8, Seq: seq}, ID: id, Body: Accepted(r.Encode(), "camp", nil)}
+		a.view.Apply(8, seq, id, a.rules.Repeat(a.view, w, same))
+	}
+	r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window, Choice: 1}}}
+	second(1, "twice", r, true)
+	second(2, "contested", Request{Op: Cancel, By: dispatcher, Booking: "old"}, false)
+	a.reach = CutOff
+	a.blind("on its slot", wanting("A", 100), "booked A")
+	a.blind("on its booking", amending("old", wanting("B", 0)), "booked B")
+	a.blind("elsewhere", wanting("B", 100), "booked B, covered")
+}
+
 func TestABrokenCoverNamesItsCause(t *testing.T) {
 	for want, meanwhile := range map[string]func(*absence){
 		"booked A": func(a *absence) {

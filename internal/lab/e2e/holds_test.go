@@ -201,6 +201,23 @@ func TestAnOldCoveredBookingOutlivesItsRetryAtAnotherSite(t *testing.T) {
 	knownbug.Stands(t, "rules-8", symptom)
 }
 
+func TestACoveredBookingOutlivesItsRetryWhereItsHoldIsUnknown(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	l.must(l.Cut("camp-2"))
+	l.user("voter-1").expect("hold put ridge camp-1 2040-08-01T00:00+720h T-22 --always --wait", 0)
+	l.awaitHold(campServer, true)
+	l.must(l.Cut("camp-1"))
+	crew := l.at(campServer)
+	w := l.bookCovered(crew, 0)
+	l.submit(crew.At(l.replica("camp-2-server").URL), w)
+	l.must(l.Heal("camp-2"))
+	var symptom error
+	if r := l.final(l.at("camp-2-server"), w.ID); r.Cause == "on_hold" {
+		symptom = fmt.Errorf("the second replica could not check its voucher, and it is %s", r.Outcome)
+	}
+	knownbug.Stands(t, "rules-8", symptom)
+}
+
 func TestTheArchiveCommandSparesAHoldThatIsInForce(t *testing.T) {
 	l := cutOffWithAHold(t)
 	w, office := l.bookCovered(l.at(campServer), 0), l.user("voter-1")

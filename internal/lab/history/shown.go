@@ -112,7 +112,7 @@ func (c *checker) replaySwitch(entry Entry) client.Entry {
 
 var breaches = []client.Cause{
 	client.BreachDiverted, client.BreachReleased, client.BreachSameSite, client.BreachEdited, client.BreachGap,
-	client.BreachRetried, client.BreachUnfounded, "token_revoked", "replica_revoked",
+	client.BreachRetried, "token_revoked", "replica_revoked",
 }
 
 // judgeCover takes a tentative result from any route. If it is covered, it must commit as it is, or else

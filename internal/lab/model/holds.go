@@ -150,8 +150,6 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	edited := booking.cancelled || booking.cancelledBy != nil || ifVersion != "" && ifVersion != booking.version
 	add(client.BreachEdited, edited || e.By != nil && m.superseded(e, e.By))
 	add(client.BreachRetried, own.write != nil)
-	// The write rests on an earlier one of its site, which has come out otherwise or has yet to come.
-	add(client.BreachUnfounded, booking != own && (booking.slots == nil || slices.Contains(booking.lostAt, e.Site)))
 
 	h := m.holds[e.Shown.CoveredBy]
 	if h == nil || e.Shown.HoldOpened != 0 && h.opened != e.Shown.HoldOpened {
@@ -166,7 +164,6 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 				add(client.BreachDiverted, slices.Contains(h.yields, id))
 				add(client.BreachGap, h.opened < last.commit && last.commit < h.engaged)
 				add(client.BreachSameSite, last.site == e.Site && last.commit > h.opened)
-				add(client.BreachUnfounded, last.commit < h.opened)
 			}
 		}
 	}

@@ -50,7 +50,6 @@ type record struct {
 	cancelledBy []string       // crews that cancelled it before it committed
 	edits       []string       // the ids of its amends and cancels, whatever came of them
 	meddled     bool           // an amend by another than its owner has taken effect
-	lostAt      []string       // the sites whose covered books lost this id to another write
 	answer      client.Outcome // what that write was answered, if it is a book, an amend or a cancel
 	known       knowledge
 }
@@ -89,9 +88,6 @@ func (m *Model) Commit(e client.Entry) error {
 		return ways[0]
 	})
 	m.passed[e.Stream] = e.Seq
-	if own := m.record(id); broken && outcome == client.Conflict && e.Write.Book != nil {
-		own.lostAt = append(own.lostAt, e.Site)
-	}
 	m.learn(&e, outcome, causes)
 	switch {
 	case instead != nil:
