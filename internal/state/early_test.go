@@ -205,3 +205,14 @@ func TestAChangeThatMixesAnEarlyResultWithOlderRowsIsTentative(t *testing.T) {
 		}
 	}
 }
+
+// The notices of one id share a flag, and there are several if authors have clashed over it.
+func TestAnEarlyResultDoesNotMakeAnothersChangeFinal(t *testing.T) {
+	lost := Effect{Kind: PutNotices, Notices: []Notice{{Booking: "e:1", Kind: Lost, Cause: CauseHeld, Was: []Slot{slotOf("T", 300)}}}}
+	for _, e := range []Effect{lost, {Kind: DropNotice, Booking: "e:1"}} {
+		o := withOneBooking(t)
+		o.ApplyEarly(80, 2, 1, "e:2", resultOf(lost))
+		o.ApplyEarly(90, 2, 2, "e:1", (&Result{Outcome: Rejected, By: "bo", Effects: []Effect{e}}).Encode())
+		equal(t, "tentative", changesIn(o)[0].Tentative, true)
+	}
+}
