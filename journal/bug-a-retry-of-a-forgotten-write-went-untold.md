@@ -1,8 +1,10 @@
 # After an archive, a retry that was answered `booked` lost its slot untold
 
-sim-5, disk-9, archive-1. The office rejected a book or an amend, the answer was lost, and a cut-off laptop answered the retry `booked`, for a time that stayed open. Once the camp had a base, it took the waiting copy for a retry of a forgotten write.
+sim-5, disk-9, archive-1, archive-4. The office rejected a book or an amend, the answer was lost, and a cut-off laptop answered the retry `booked`, for a time that stayed open. Once the camp had a base, it took the waiting copy for a retry of a forgotten write.
 It showed no booking and listed no change until the copy committed. If the first copy had got a slot that was archived since, the crew was never told (archive-1).
 
 Such a copy left a notice only if it edited a booking that was still there, and the primary left none for the retry of an archived book. Now any copy that was answered with a slot in open time leaves one.
+The simulation's comparison with the whole log found two more (archive-4). A forgotten write that the owner had acknowledged was taken to be yet to come, and so later than any retry.
+And another author's waiting copy under a forgotten id passed for the owner's book. `TestARetryIsLaterThanAForgottenWriteThatWasAcknowledged` and `TestAnothersCopyUnderAForgottenIDHidesNoChange` show those.
 
 `TestACampTellsOfALostSlotUnderAForgottenID` and `TestTheChangeOfAForgottenBookingIsAsAtAVoter` show it. If the crew had itself cancelled the forgotten booking, the camp lists it as `lost` needlessly, until the copy commits.

@@ -295,3 +295,25 @@ func TestTheTentativeChangeOfAForgottenBookingIsAsAtAVoter(t *testing.T) {
 	}
 	knownbug.Stands(t, "archive-3", symptom)
 }
+
+func TestAnothersCopyUnderAForgottenIDHidesNoChange(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	view, other := s.forgetful(1000).Overlay(), asking("", "B", "pending")
+	other.By = dispatcher
+	s.tentatively(view, "a:1", other)
+	s.tentatively(view, "a:2", during(nextWeek, asking("a:1", "C", "C")))
+	equal(t, "changes", len(changesFrom(view, nextWeek.Start)), 1)
+}
+
+func TestARetryIsLaterThanAForgottenWriteThatWasAcknowledged(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.dispatch("d:1", "a:1", "B")
+	mark, laptop := anasChanges(s.Tables)[0].Mark, s.forgetful(1000)
+	s.follow(laptop, "a:2", Request{Op: Seen, By: ana, Marks: []state.Mark{mark}})
+	s.follow(laptop, "a:3", during(nextWeek, asking("a:1", "C", "rejected")))
+	view, w := laptop.Overlay(), s.accept("a:3", during(nextWeek, asking("a:1", "C", "C")))
+	view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true))
+	equal(t, "changes", len(changesFrom(view, nextWeek.Start)), 1)
+}

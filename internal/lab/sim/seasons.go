@@ -113,7 +113,7 @@ func changesOf(r state.Reader, f state.Filter, before state.Minute) map[string]s
 	return changes
 }
 
-// wholeLogEvery spaces those comparisons out, since each reads every list whole.
+// wholeLogEvery spaces those comparisons out, since each reads every list whole. It is for up to 5,000 commits.
 const wholeLogEvery = 2 * time.Second
 
 // checkAgainstWholeLog holds both views of a replica with a base to what a voter would show with the same writes.
@@ -123,7 +123,7 @@ func (p *process) checkAgainstWholeLog() {
 	if p.world.now < p.wholeDue {
 		return
 	}
-	if p.wholeDue = p.world.now + wholeLogEvery; p.whole == nil {
+	if p.wholeDue = p.world.now + wholeLogEvery*time.Duration(1+l.head()/5000); p.whole == nil {
 		p.whole, p.wholeAt = l.seasons[p.floor()].whole.Fork(), p.floor()
 	}
 	for ; p.wholeAt < view.Point().Commit; p.wholeAt++ {
