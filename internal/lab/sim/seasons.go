@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -141,8 +140,6 @@ func (p *process) checkAgainstWholeLog() {
 		result, r := l.rules.Repeat(voter, w, true), requestOf(w)
 		if _, taken := voter.Lookup(w.ID); !taken {
 			result, _ = l.rules.Decide(voter, w)
-		} else if id := cmp.Or(r.Booking, w.ID); p.mayLack(w.ID) && p.mayLack(id) && state.EndOf(r.Shown.Slots) <= before {
-			unknowable[id+" "+r.By.Name] = true // a forgotten write of a forgotten booking, whose retry has promised nothing
 		}
 		if p.mayLack(r.Booking) && voter.Standing(r.Booking).Owner != r.By.Name {
 			unknowable[r.Booking+" "+r.By.Name] = true // its author may have lost the id, and has then said more of it
@@ -159,7 +156,9 @@ func (p *process) checkAgainstWholeLog() {
 		if ok && got.Labels != c.Labels { // then the list of its crew and incident must have it all the same
 			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
 		}
-		if !ok && !unknowable[key] {
+		// A voter may let the change of an archived booking last longer than any slot that the owner was shown.
+		closed := p.mayLack(c.Mark.Booking) && state.EndOf(c.Was) <= before
+		if !ok && !closed && !unknowable[key] {
 			p.violate("P9", "lacks the change %+v in its tentative view, over commit %d and base %d%s%s",
 				c, p.wholeAt, p.floor(), l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
 		}
