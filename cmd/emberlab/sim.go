@@ -20,21 +20,22 @@ import (
 )
 
 type simCmd struct {
-	Seeds    uint64 `default:"1000" help:"How many seeds to run."`
-	From     uint64 `default:"1" help:"The first seed."`
-	Replicas uint   `placeholder:"N" help:"Simulate about this many replicas, in camps of 17. Default: each seed draws a small cluster."`
-	Parallel uint64 `placeholder:"N" help:"Seeds to run at a time. Default: one for each core."`
-	Thief    bool   `help:"Put one laptop in the hands of a thief who lies."`
-	Holds    bool   `help:"Give the camps holds, and cut one off for long enough to rely on them."`
-	Owners   bool   `help:"Add crews that go by the list of changes, and acknowledge them."`
-	Seasons  bool   `help:"Archive a few times in the middle of the faults."`
-	Restless bool   `help:"With --owners: more of them, who edit more often, and archives that end among their bookings."`
-	Trace    bool   `help:"Run only the first seed, and print its every message."`
-	Worker   bool   `hidden:"" help:"Run the seeds in this process, and print their summary as JSON."`
+	Seeds     uint64 `default:"1000" help:"How many seeds to run."`
+	From      uint64 `default:"1" help:"The first seed."`
+	Replicas  uint   `placeholder:"N" help:"Simulate about this many replicas, in camps of 17. Default: each seed draws a small cluster."`
+	Parallel  uint64 `placeholder:"N" help:"Seeds to run at a time. Default: one for each core."`
+	Thief     bool   `help:"Put one laptop in the hands of a thief who lies."`
+	Holds     bool   `help:"Give the camps holds, and cut one off for long enough to rely on them."`
+	Owners    bool   `help:"Add crews that go by the list of changes, and acknowledge them."`
+	Seasons   bool   `help:"Archive a few times in the middle of the faults."`
+	Restless  bool   `help:"With --owners: more of them, who edit more often, and archives that end among their bookings."`
+	Squatters bool   `help:"With --owners: other crews write under their next ids."`
+	Trace     bool   `help:"Run only the first seed, and print its every message."`
+	Worker    bool   `hidden:"" help:"Run the seeds in this process, and print their summary as JSON."`
 }
 
 func (c *simCmd) Run(ctx context.Context) error {
-	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Trace: os.Stdout, Messages: c.Trace}
+	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Squatters: c.Squatters, Trace: os.Stdout, Messages: c.Trace}
 	switch {
 	case c.Trace:
 		return sim.Run(c.From, opts).Err
@@ -92,7 +93,7 @@ func (c *simCmd) runWorker(ctx context.Context, from, seeds uint64) (s sim.Summa
 	worker := exec.CommandContext(ctx, self, "sim", "--worker",
 		fmt.Sprint("--from=", from), fmt.Sprint("--seeds=", seeds), fmt.Sprint("--replicas=", c.Replicas),
 		fmt.Sprint("--thief=", c.Thief), fmt.Sprint("--holds=", c.Holds), fmt.Sprint("--owners=", c.Owners), fmt.Sprint("--seasons=", c.Seasons),
-		fmt.Sprint("--restless=", c.Restless))
+		fmt.Sprint("--restless=", c.Restless), fmt.Sprint("--squatters=", c.Squatters))
 	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400") // a run keeps little and allocates much
 	worker.Stderr = os.Stderr
 	out, err := worker.Output()

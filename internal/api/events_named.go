@@ -18,6 +18,7 @@ import (
 type namedFeed struct {
 	node     *node.Node
 	view     replica.View
+	by       string // the reader's name
 	session  replica.Session
 	writes   []string
 	bookings []string
@@ -27,9 +28,9 @@ type namedFeed struct {
 	sentBookings map[string]client.Booking
 }
 
-func newNamedFeed(n *node.Node, view replica.View, session replica.Session, writes, bookings []string, watch *changesWatch) *namedFeed {
+func newNamedFeed(n *node.Node, view replica.View, by string, session replica.Session, writes, bookings []string, watch *changesWatch) *namedFeed {
 	return &namedFeed{
-		node: n, view: view, session: session, writes: writes, bookings: bookings, watch: watch,
+		node: n, view: view, by: by, session: session, writes: writes, bookings: bookings, watch: watch,
 		sentResults: map[string]client.Result{}, sentBookings: map[string]client.Booking{},
 	}
 }
@@ -58,7 +59,7 @@ func (f *namedFeed) sendResult(out *stream, id string) error {
 	if f.sentResults[id].State == client.Committed {
 		return nil
 	}
-	record, err := f.node.Result(noWait, &f.session, f.view, id)
+	record, err := f.node.ResultFor(noWait, &f.session, f.view, id, f.by)
 	if errors.Is(err, replica.ErrUnknown) || errors.Is(err, replica.ErrArchived) || isBehind(err) { // which must not hold up the others
 		return nil
 	}

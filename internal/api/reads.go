@@ -57,7 +57,7 @@ func (rd *reader) readDuring(c *call, w state.Window, f func(state.Reader)) erro
 // record reads a write and its result, as read does the state.
 func (rd *reader) record(ctx context.Context, c *call, id string) (record replica.Record, err error) {
 	err = rd.inSession(ctx, c, func(ctx context.Context, session *replica.Session) (err error) {
-		record, err = rd.node.Result(ctx, session, c.query.view, id)
+		record, err = rd.node.ResultFor(ctx, session, c.query.view, id, c.caller.Name)
 		return err
 	})
 	return record, err
@@ -68,7 +68,7 @@ func (rd *reader) getWrite(c *call) (any, error) {
 	defer cancel()
 	id := c.r.PathValue("id")
 	if c.query.wait {
-		_ = rd.node.AwaitCommit(ctx, id) // failing that, the answer is the result as it stands
+		_ = rd.node.AwaitCommit(ctx, id, c.caller.Name) // failing that, the answer is the result as it stands
 		if c.query.view == replica.Tentative {
 			c.query.view = replica.Earliest
 		} else { // if it was a receipt that came, the session now has it, and the read waits for the log

@@ -1,8 +1,10 @@
 package booking
 
 import (
+	"fmt"
 	"testing"
 
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -25,4 +27,39 @@ func TestNobodyTakesTheNextIDsOfAnothersClient(t *testing.T) {
 		told := s.Changes(state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: theHour}, 0, state.Cursor{}, 10).Changes
 		equal(t, c.client+": the other is told", len(told) == 1, c.owned)
 	}
+}
+
+// ownedByAnother returns a primary at which the CLIENT a.x is the dispatcher's.
+func ownedByAnother(t *testing.T) telling {
+	s := newTelling(t)
+	s.dispatch("a.x:1", "", "C")
+	return s
+}
+
+// Its id stays free, like that of a book which has yet to come.
+func TestTheLossOfABookThatWasTurnedAwayStaysListed(t *testing.T) {
+	s := ownedByAnother(t)
+	s.write(s, "a.x:2", asking("", "A", "A"))
+	s.expect("lost A> foreign_id")
+	s.write(s, "a.x:3", asking("a.x:2", "B", "B"))
+	equal(t, "changes after its amend", len(anasChanges(s.Tables)), 1)
+	s.see(anasChanges(s.Tables)[0].Mark)
+	s.expect("")
+	s.write(s, "a.y:1", asking("a.x:2", "B", "B"))
+	equal(t, "changes after another", len(anasChanges(s.Tables)), 1)
+
+	s = ownedByAnother(t)
+	s.write(s, "a.y:1", asking("a.x:2", "B", "pending"))
+	s.write(s, "a.x:2", asking("", "C", "rejected"))
+	equal(t, "changes if the amend came first", len(anasChanges(s.Tables)), 1)
+	equal(t, "its commit, through a checkpoint", throughCheckpoint(t, s.Tables).Fork().TurnedAway("a.x:2", ana.Name), uint64(s.commits))
+}
+
+// A crew in the same camp can read the CLIENT on a tentative write, and reach an office first.
+func TestNobodyTakesAClientBeforeItsFirstCommit(t *testing.T) {
+	var symptom error
+	if res := ownedByAnother(t).write(t, "a.x:2", asking("", "A", "A")); res.Outcome != state.Booked {
+		symptom = fmt.Errorf("the book of the crew that drew the CLIENT is a %s", res.Outcome)
+	}
+	knownbug.Stands(t, "security-9", symptom)
 }

@@ -133,3 +133,14 @@ func TestARetryDoesNotFenceALaterChangeThatCommitsBeforeItsFirstCopy(t *testing.
 	}
 	knownbug.Stands(t, "replay-1", symptom)
 }
+
+func TestAnEarlierPutDoesNotMakeNewsOfAnAcknowledgedOutage(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.at(office, "d:2", leaving(Tags, brokenAt("A", 44)), upTo(laptop, 1))
+	s.see(anasChanges(s.Tables)[0].Mark)
+	s.expect("")
+	s.at(laptop, "d:1", putAt("A", 44, -121, "foam"))
+	s.expectResource(brokenAt("A", 44, "foam"))
+	s.expect("")
+}

@@ -161,6 +161,28 @@ func TestLoopsOverConstantsAreCharged(t *testing.T) {
 	equal(t, "one that could take a large part of the budget at once is valid", endless.Validate() == nil, false)
 }
 
+// One answer serves all candidates that agree in what the condition reads, and is kept from write to write.
+func TestAConditionCostsTheSameWhicheverCandidateCameFirst(t *testing.T) {
+	where := `(kind == "tender" ? [0] : [1]).exists_one(a, [0` + strings.Repeat(",0", 150) + `].exists_one(b, true&&true&&true&&false))`
+	var tags []string
+	for n := range TagsMax {
+		tags = append(tags, fmt.Sprint("t", n))
+	}
+	p := newPrimary()
+	p.write(t, "put:1", putAt("T-14", 44, -121))
+	p.write(t, "put:2", putAt("tagged", 44.1, -121, tags...))
+	p.write(t, "first", bookElse())
+	r := bookElse(searchWhere(where))
+	must(t, r.Validate())
+	p.write(t, "a:1", r)
+	p.write(t, "put:3", putAt("tagged", 44.1, -121))
+
+	w, restarted := p.accept("a:2", r), new(Rules)
+	p.rules.Decide(p.Tables, w)
+	restarted.Decide(p.Tables, w)
+	equal(t, "the budget that is left", p.rules.merge.budget.left, restarted.merge.budget.left)
+}
+
 func TestATrueConditionNeverFailsInSilence(t *testing.T) {
 	var tags []string
 	for n := range TagsMax - 2 {

@@ -51,9 +51,11 @@ func lookUpFinal(sv *replica.Service, s *replica.Session, ticket *replica.Ticket
 	return nil
 }
 
-// AwaitCommit waits until a write with this ID is served as committed.
-func (n *Node) AwaitCommit(ctx context.Context, id string) error {
-	return n.acrossShells(ctx, func(sh *shell) error { return sh.awaitCommit(ctx, id, func() bool { return false }) })
+// AwaitCommit waits until a write with this ID is served as committed to a name; see ResultFor.
+func (n *Node) AwaitCommit(ctx context.Context, id, by string) error {
+	return n.acrossShells(ctx, func(sh *shell) error {
+		return sh.awaitCommit(ctx, id, func() bool { return replica.Reporter{Replica: sh.replica}.TurnedAway(id, by) })
+	})
 }
 
 // A waiter waits for the commit of an ID, or until its own write has lost that ID, which may then stay free.

@@ -45,7 +45,7 @@ func TestNoBackupOfAFolderThatIsOldOrEmpty(t *testing.T) {
 	n, err := Start(cfg)
 	mustDo(t, err)
 	mustDo(t, submit(t.Context(), n, "e41:1"))
-	n.AwaitCommit(t.Context(), "e41:1")
+	n.AwaitCommit(t.Context(), "e41:1", "")
 	mustDo(t, errors.Join(n.Backup(t.Context(), io.Discard), n.Close()))
 
 	for _, folder := range []string{"an old", "an empty"} {
@@ -165,7 +165,7 @@ func TestVoterThatIsNeededOutlivesDamageMetForOthers(t *testing.T) {
 				t.Fatalf("the alarm is %q", alarm)
 			}
 			mustDo(t, submit(t.Context(), n, "e41:2"))
-			n.AwaitCommit(t.Context(), "e41:2")
+			n.AwaitCommit(t.Context(), "e41:2", "")
 		})
 	}
 }

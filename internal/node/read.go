@@ -47,10 +47,15 @@ func (n *Node) WithinReach(s replica.Session) (part replica.Session, err error) 
 }
 
 // Result returns a write and its result.
-func (n *Node) Result(ctx context.Context, s *replica.Session, view replica.View, id string) (rec replica.Record, err error) {
+func (n *Node) Result(ctx context.Context, s *replica.Session, view replica.View, id string) (replica.Record, error) {
+	return n.ResultFor(ctx, s, view, id, "")
+}
+
+// ResultFor is Result for a name, which is shown its own write if that has lost the ID and left it free.
+func (n *Node) ResultFor(ctx context.Context, s *replica.Session, view replica.View, id, by string) (rec replica.Record, err error) {
 	n.shell.Load().prefetch(func(r replica.Reporter) bayou.CSN { return r.CommitOf(id) })
 	err = n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
-		rec, err = sv.Record(s, view, id)
+		rec, err = sv.RecordFor(s, view, id, by)
 		return err
 	})
 	return rec, err

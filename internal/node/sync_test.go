@@ -36,7 +36,7 @@ func TestNoCommitBeforeTheVoteIsSynced(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectOnlyAfter(t, release, func() error {
-		n.AwaitCommit(t.Context(), "e41:2")
+		n.AwaitCommit(t.Context(), "e41:2", "")
 		return t.Context().Err()
 	})
 }
@@ -132,7 +132,7 @@ func startLoneVoter(t *testing.T) (n *Node, writes, history *slowDisk) {
 	check(err)
 	t.Cleanup(func() { check(n.Close()) })
 	check(submit(t.Context(), n, "e41:1"))
-	n.AwaitCommit(t.Context(), "e41:1")
+	n.AwaitCommit(t.Context(), "e41:1", "")
 	return n, writes, history
 }
 

@@ -42,6 +42,7 @@ var causes = map[client.Cause]string{
 	"undone":        "what you acknowledged was tentative",
 	"was_pending":   "its first result",
 	"retried":       "it was sent twice, and the answers differed",
+	"foreign_id":    "another name had taken its id",
 	"superseded":    "another change of yours stands in its place",
 	"changed":       "it had been changed meanwhile",
 }

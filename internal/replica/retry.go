@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"emberline/internal/bayou"
@@ -114,9 +115,11 @@ func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result,
 	if rec.NeedsRecord() && ticket.answers[i].Unshown {
 		rec.Result = Result{ID: sub.ID, Pending: true, Unshown: true}
 	}
-	if err == ErrUnknown && sv.db.view.IsCommitted(own) && ticket.conflicts.find(own) != 0 { // its CLIENT was another name's, which this replica had not heard
-		res := state.Result{Outcome: state.Conflict, Cause: state.CauseForeignID}
-		return Result{ID: sub.ID, Commit: ticket.conflicts.find(own), Outcome: res.Outcome, Cause: res.Cause, Reason: booking.Explain(reader, sub.ID, nil, &res)}, nil
+	if first := sv.turnedAway(sub.ID, booking.AuthorOf(sub.Body).Name); first != 0 && sv.db.view.IsCommitted(own) {
+		rec, err = sv.committedRecord(cmp.Or(ticket.conflicts.find(own), first), sub.ID)
+		return rec.Result, err
+	} else if err == ErrUnknown && sv.db.log.Final(own.Stream) >= own.Seq { // it is turned away by a receipt, or before a base
+		return Result{ID: sub.ID, Pending: true}, nil
 	}
 	forgotten := err == ErrArchived
 	if !forgotten && (err != nil || rec.Name == own) {

@@ -154,6 +154,9 @@ func (r Reporter) Finals() Finals {
 // Markable returns the commit for the folder's mark, once the history has been flushed for the last time.
 func (r Reporter) Markable() bayou.CSN { return r.db.markable() }
 
+// TurnedAway reports whether readers see that a name's write has lost an ID, and left it free.
+func (r Reporter) TurnedAway(id, by string) bool { return r.service.turnedAway(id, by) != 0 }
+
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
 func (r Reporter) CommitOf(id string) bayou.CSN { return r.service.finalOf(id) }
 

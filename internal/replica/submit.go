@@ -267,7 +267,7 @@ func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon b
 		if ticket.Answered(i) {
 			switch results[i] = ticket.answers[i]; {
 			case results[i].Commit != 0:
-			case sv.commitOf(sub.ID) != 0:
+			case sv.commitOf(sub.ID) != 0, sv.db.view.IsCommitted(ticket.copies[i]) && ticket.conflicts.find(ticket.copies[i]) != 0:
 				final, err := sv.resultOf(sv.db.view.Committed(), ticket, i)
 				if err != nil {
 					return nil, false, err

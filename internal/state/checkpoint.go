@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 67
+const checkpointVersion = 83
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -99,7 +99,8 @@ func (t *tape) state(s *Tables) {
 	t.revocations(&s.revoked)
 	t.passed(s.passed)
 	t.fences(s)
-	t.clients(s.clients)
+	t.byHash(s.clients)
+	t.byHash(s.turnedAway)
 	list(t, &s.board, func(p *boardPage) {
 		t.long(&p.keys)
 		t.long(&p.owners)

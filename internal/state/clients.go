@@ -47,13 +47,36 @@ func (o *Overlay) IsForeign(string, string) bool { return false }
 // isForeign reports whether the write has lost an id that no write has, and that stays free.
 func (r *Result) isForeign() bool { return r.Outcome == Conflict && r.Cause == CauseForeignID }
 
-func (t *tape) clients(cs clientOwners) {
-	clients := slices.Sorted(maps.Keys(cs))
-	list(t, &clients, func(client *uint64) {
-		owner := cs[*client]
-		t.long(client)
-		if word(t, &owner); t.loading {
-			cs[*client] = owner
+// turnedAway has the commit of a name's first such write under an id, by a hash of both, so that its author can read it.
+// A base leaves it out too.
+type turnedAway map[uint64]uint32
+
+func authoredID(id, by string) uint64 { return xxhash.Sum64String(id + " " + by) }
+
+func (ta turnedAway) note(id, by string, commit uint64) {
+	if k := authoredID(id, by); ta[k] == 0 {
+		ta[k] = uint32(commit)
+	}
+}
+
+// TurnedAway returns the commit at which a name's write lost an id to the owner of its CLIENT, and left it free, or zero.
+func (t *Tables) TurnedAway(id, by string) uint64 {
+	if len(t.turnedAway) == 0 {
+		return 0
+	}
+	return uint64(t.turnedAway[authoredID(id, by)])
+}
+
+// TurnedAway implements Reader.
+func (o *Overlay) TurnedAway(id, by string) uint64 { return o.base.TurnedAway(id, by) }
+
+func (t *tape) byHash(m map[uint64]uint32) {
+	hashes := slices.Sorted(maps.Keys(m))
+	list(t, &hashes, func(hash *uint64) {
+		value := m[*hash]
+		t.long(hash)
+		if word(t, &value); t.loading {
+			m[*hash] = value
 		}
 	})
 }

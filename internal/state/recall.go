@@ -16,11 +16,14 @@ func (v *view) Recollection(id, author string) string {
 	for k, r := v.find(id); v.mayBeLeftOut(k, r) && len(rows) < ResultMax; r = v.rows.record(k) {
 		// Anybody can leave a notice on any id, so the others' might not fit. Each is recalled when its own owner writes.
 		owner := v.names.owners.name(r.owner)
-		rows = AppendText(rows, string(v.appendRecord(nil, k, nil, func(name string) bool { return name == author || name == owner })))
+		rows = AppendText(rows, string(v.appendRecord(nil, k, r, nil, func(name string) bool { return name == author || name == owner })))
 		// Only the book that is its version shows that a booking was diverted.
 		if k = key(r.version - 1); r.version == 0 || !v.rows.record(k).isBooking() {
 			break
 		}
+	}
+	if c := v.rows.TurnedAway(id, author); rows == nil && c != 0 && c <= v.season.Commit { // all that it has left is its notice
+		rows = AppendText(rows, string(v.appendRecord(nil, v.keyOf(id), record{}, nil, func(name string) bool { return name == author })))
 	}
 	return string(rows)
 }
@@ -33,7 +36,9 @@ func (v *view) mayBeLeftOut(k key, r record) bool {
 
 func (v *view) recall(rows string) {
 	for in := ReadRow(rows); in.Rest() != "" && v.Base() != 0; {
-		if s, ok := v.readRecord(ReadRow(in.Text())); ok && s.is(known) && v.Forgot(v.names.ids.id(s.key)) != No {
+		if s, ok := v.readRecord(ReadRow(in.Text())); ok && !s.is(known) {
+			v.restoreNotices(&s)
+		} else if ok && v.Forgot(v.names.ids.id(s.key)) != No {
 			v.restore(&s)
 		}
 	}
@@ -60,6 +65,10 @@ func (v *view) restore(s *spelledRecord) {
 		v.rows.setRecord(s.key, s.record)
 		v.rows.setBooking(s.key, s.record, nil, s.slots)
 	}
+	v.restoreNotices(s)
+}
+
+func (v *view) restoreNotices(s *spelledRecord) {
 	for i := range s.notices {
 		if p := &s.notices[i]; v.names.owners.name(p.owner) == v.names.owners.name(s.owner) {
 			v.post(s.key, p, s.slots)

@@ -7,7 +7,9 @@ package state
 func WithoutEffects(result string) string {
 	in := ReadRow(result)
 	r := Result{Outcome: Outcome(in.Byte())}
-	in.Byte()
+	if Cause(in.Byte()) == CauseForeignID { // without which it would not fit a free id
+		r.Cause = CauseForeignID
+	}
 	in.Byte()
 	if r.By = in.Text(); len(r.By) > ResultMax/2 {
 		r.By = ""

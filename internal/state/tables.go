@@ -21,13 +21,15 @@ type Tables struct {
 	passed    map[uint64]uint64 // the highest Seq of each stream
 	level     release.Level
 
+	turnedAway turnedAway
+
 	prefetch prefetch
 	trial    *Overlay // nil until it is first needed
 }
 
 // New returns the state before the first write.
 func New() *Tables {
-	t := &Tables{fences: newFences(), clients: clientOwners{}, passed: map[uint64]uint64{}}
+	t := &Tables{fences: newFences(), clients: clientOwners{}, turnedAway: turnedAway{}, passed: map[uint64]uint64{}}
 	t.view = view{rows: t, names: &names{newIDTable(nil), newOwnerTable(), newTagListTable()}, fleet: newFleet()}
 	t.SetShelving(Shelving{})
 	return t
@@ -51,7 +53,7 @@ func (t *Tables) Fork() *Tables {
 	}
 	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), board: slices.Clone(t.board), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), sum: t.sum}
-	fork.clients = maps.Clone(t.clients)
+	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
 	fork.season, fork.forgotten = t.season, t.forgotten
 	return fork
 }
@@ -89,7 +91,9 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 	}
 	if !c.Outcome.Repeats() {
 		t.clients.note(id, &c.Result)
-	} else if c.Outcome == Conflict && !c.isForeign() {
+	} else if c.isForeign() {
+		t.turnedAway.note(id, c.By, commit)
+	} else if c.Outcome == Conflict {
 		t.ledger.addConflict(c.key, commit)
 	}
 	t.ledger.shelveDue(t.names.ids)

@@ -35,10 +35,30 @@ func TestACrewCannotTakeADarkCampsNextIDs(t *testing.T) {
 		t.Fatalf("the attacker's write is %+v", r)
 	}
 
+	readsItsOwn := func() {
+		t.Helper()
+		for _, at := range []string{"voter-1", "camp-2-server"} {
+			if r, err := attacker.at(at).Result(t.Context(), squat.ID, client.WaitCommitted(time.Minute)); r.Cause != client.ForeignID || r.State != client.Committed {
+				t.Fatalf("the attacker reads its write at %s as %+v, %v", at, r, err)
+			}
+		}
+		for e, err := range attacker.at("voter-1").Events(t.Context(), client.Follow{Writes: []string{squat.ID}}) {
+			if err != nil || e.Result.Cause != client.ForeignID {
+				t.Fatalf("the attacker's stream gives %+v, %v", e, err)
+			}
+			break
+		}
+	}
+	readsItsOwn()
+	if r, err := victim.at("voter-1").AllowStale(func() {}).Result(t.Context(), squat.ID, client.View(client.Committed)); statusOf(err) != http.StatusNotFound {
+		t.Fatalf("the victim reads %+v, %v", r, err)
+	}
+
 	l.must(l.Heal("camp-1"))
 	if r := l.final(victim.at(campServer), "tablet.k3x9q2:2"); r.Outcome != client.Booked {
 		t.Errorf("the victim's booking is %+v", r)
 	}
 	l.settle()
+	readsItsOwn()
 	l.user("voter-1").expect("audit", 0)
 }

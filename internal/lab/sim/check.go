@@ -227,7 +227,7 @@ func (p *process) checkAnswer(sub replica.Submission, own bayou.Name, r replica.
 	switch {
 	case !lost:
 		p.checkResult(r)
-	case !w.requests.reused[r.ID]:
+	case !w.requests.reused[r.ID] && !w.ledger.isForeign(sub):
 		p.violate("P2", "calls %s a conflict, though no other write has its ID", r.ID)
 	case r.Commit != 0:
 		p.checkFinal(r)

@@ -116,6 +116,8 @@ func (c *crew) compose() (subs []replica.Submission) {
 	if c.bulk > 0 {
 		size, hours = min(c.bulk, 1+w.IntN(bulkBatchMax)), hoursOfBulk
 		c.bulk -= size
+	} else if w.squatted != nil && w.oneIn(4) {
+		return []replica.Submission{w.squat()}
 	} else if w.oneIn(25) {
 		subs = append(subs, w.requests.clash())
 	} else if w.oneIn(40) {
@@ -177,6 +179,9 @@ func (c *crew) write(p *process) {
 	})
 	if err != nil {
 		if !errors.Is(err, replica.ErrDiskFull) {
+			if c.owner != nil && w.squatted != nil {
+				c.owner.refused[c.unsure[0].ID] = true
+			}
 			c.unsure = nil
 			c.resets++ // an earlier copy may be under way, of which its session will never know
 		}
@@ -294,6 +299,9 @@ func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) er
 	if len(c.early) > 0 && c.world.oneIn(3) {
 		id, own = c.world.ledger.at(pick(c.world.chance, c.early...)).ID, false
 	}
+	if c.world.ledger.foreign[id] != nil && c.world.oneIn(2) {
+		return c.readTurnedAway(p, sv, view, id)
+	}
 	if view == replica.Tentative && c.world.oneIn(2) && c.readEarliest(p, sv, id) {
 		return errAnsweredEarly
 	}
@@ -311,7 +319,7 @@ func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) er
 		c.world.tally["reads of what may be archived"]++
 	case !errors.Is(err, replica.ErrUnknown):
 		return err
-	case own && view == replica.Tentative, first != 0 && first <= p.shown, slices.Contains(c.early, first):
+	case own && view == replica.Tentative && !p.leftFree(id), first != 0 && first <= p.shown, slices.Contains(c.early, first):
 		p.violate("P5", "tells %s that there is no write %s", c.name, id)
 	}
 	c.checkSession(p, replica.Committed)

@@ -32,7 +32,8 @@ type ledger struct {
 	seasons   map[bayou.CSN]season
 	digests   map[bayou.CSN]bayou.Digest
 
-	covers map[coveredRequest]sight
+	covers  map[coveredRequest]sight
+	foreign map[string][]bayou.CSN // by ID, the conflicts that have left it free
 
 	tables *state.Tables
 	rules  booking.Rules
@@ -63,8 +64,8 @@ func newLedger(r *requests, tally Tally) *ledger {
 	return &ledger{
 		requests: r, tally: tally, busySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
-		first: map[string]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 		tables: state.New(), model: model.New(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
+		first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
 }
 
@@ -170,8 +171,12 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	w.commit, l.committed[w.Stream] = c, w.Seq
 	e := entry{accepted: w}
 	if first := l.first[w.ID]; first == 0 {
-		l.first[w.ID] = c
-		e.result, _ = l.rules.Decide(l.tables, w.Write)
+		if e.result, _ = l.rules.Decide(l.tables, w.Write); state.OutcomeOf(e.result) != state.Conflict {
+			l.first[w.ID] = c
+		} else {
+			l.foreign[w.ID] = append(l.foreign[w.ID], c)
+			l.tally["writes under another's CLIENT"]++
+		}
 	} else {
 		e.result = l.rules.Repeat(l.tables, w.Write, l.requests.repeats(submissionOf(w.Write), l.at(first).Write))
 	}

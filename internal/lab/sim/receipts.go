@@ -136,7 +136,7 @@ func (p *process) replayReceipts() (plainState, bayou.Vector) {
 	l, view, have := p.world.ledger, p.log().View(), bayou.Vector{}
 	if view.Receipts() == 0 {
 		t := p.reference.Fork() // and no overlay
-		return plainState{t, func(c bayou.CSN, w *bayou.Write, result string) {
+		return plainState{tentatively{t}, func(c bayou.CSN, w *bayou.Write, result string) {
 			must(t, t.Apply(uint64(c), uint64(w.Stream), w.Seq, w.ID, whileTentative(w, result)))
 		}}, have
 	}

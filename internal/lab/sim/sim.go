@@ -36,6 +36,8 @@ type Options struct {
 	// Restless has more owners, who mostly edit their latest bookings, and archives that leave most of their
 	// hours open. It needs Owners.
 	Restless bool
+	// Squatters has other crews write under the owners' next ids (squat.go). It needs Owners.
+	Squatters bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -71,6 +73,7 @@ type world struct {
 	ledger   *ledger
 	requests *requests
 	clients  []*crew
+	squatted []*owner // usually nil
 	batches  []batch
 	thief    *thief                                  // usually nil
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
@@ -117,6 +120,9 @@ func Run(seed uint64, opts Options) (report Report) {
 	w.startClients()
 	if opts.Owners {
 		w.startOwners(opts.Restless)
+	}
+	if opts.Squatters {
+		w.startSquatters()
 	}
 	w.startFaults()
 	if opts.Thief {

@@ -190,6 +190,22 @@ func TestSeedsWithRestlessOwners(t *testing.T) {
 	}
 }
 
+// A write under another name's CLIENT leaves its id free. Its author must still be able to read it, and be told.
+func TestSeedsWithSquatters(t *testing.T) {
+	t.Parallel()
+	count := seedsWithSeasons
+	if light() {
+		count = 1
+	}
+	for _, opts := range []Options{{Owners: true, Squatters: true}, {Owners: true, Squatters: true, Seasons: true}} {
+		s := Sweep(1, count, runtime.GOMAXPROCS(0), opts)
+		s.reach(t, opts, []string{"writes under another's CLIENT", "writes read as turned away"})
+		for _, r := range s.Failures {
+			t.Errorf("%s\nfor a trace: emberlab sim --owners --squatters --seasons=%t --from %d --seeds 1", r.Violation, opts.Seasons, r.Seed)
+		}
+	}
+}
+
 // With the tests above, these are all the ways to combine the four options, but for seasons alone.
 func TestSeedsWithOptionsCombined(t *testing.T) {
 	t.Parallel()

@@ -17,6 +17,7 @@ const CAUSES = {
   was_pending: () => 'this is the first answer to your request',
   undone: () => 'what you acknowledged was tentative, and has not stood',
   retried: () => 'your request got two different answers',
+  foreign_id: () => 'somebody else had taken the id of your request',
   superseded: () => 'another change of yours stands in its place',
   changed: () => 'the booking was no longer as you saw it',
   cancelled: () => 'the booking had been cancelled',
