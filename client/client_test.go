@@ -248,3 +248,34 @@ func TestAnOldReplicasTokenStandsBesideOurs(t *testing.T) {
 		t.Errorf("a reset leaves %q", crew.Session())
 	}
 }
+
+// With the session as it is by then, a retry would supersede changes that were made after its first copy.
+func TestARetryGoesWithTheSessionThatItsWriteFirstHad(t *testing.T) {
+	var crew *client.Client
+	var mu sync.Mutex
+	var sent []string
+	url := replica(t, func(w http.ResponseWriter, r *http.Request) {
+		id := idOf(t, r)
+		mu.Lock()
+		sent = append(sent, id+" "+r.Header.Get(client.SessionHeader))
+		n := len(sent)
+		mu.Unlock()
+		w.Header().Set(client.SessionHeader, fmt.Sprint("s", n))
+		w.Header().Set(client.ReleaseHeader, "any")
+		switch n {
+		case 1:
+			if _, err := crew.Submit(t.Context(), client.Write{ID: "later", Cancel: cancel.Cancel}); err != nil {
+				t.Error(err)
+			}
+			panic(http.ErrAbortHandler)
+		case 3:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(w, "{}")
+	})
+	crew = client.New(client.Config{URLs: []string{url}, Session: "s0"})
+	_, err := crew.Submit(t.Context(), client.Write{ID: "first", Cancel: cancel.Cancel})
+	if want := []string{"first s0", "later s0", "first s0", "first s3"}; err != nil || !slices.Equal(sent, want) || crew.Session() != "s2,s4" {
+		t.Errorf("it sent %q, and ends with the session %q, %v", sent, crew.Session(), err)
+	}
+}

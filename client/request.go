@@ -67,6 +67,11 @@ type request struct {
 	lastEvent    string
 	stale        bool // the latest answer was
 	old          bool // the latest answer came from release 0.1.0
+
+	// A write keeps its place in flight and its tokens from one attempt to the next. With the session as it is
+	// by then, it would supersede changes that were made after its first copy.
+	placed bool
+	tokens []string
 }
 
 func newRequest(method, path string, opts []Option) *request {
@@ -86,6 +91,14 @@ func newBackOff() *backoff.ExponentialBackOff {
 // call sends r until a replica answers or refuses it. It is safe to repeat, because every
 // write in it has an id.
 func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
+	if r.body != nil {
+		leave, err := c.enter(ctx)
+		if err != nil {
+			return *new(T), err
+		}
+		defer leave()
+		r.placed, r.tokens = true, c.session.current()
+	}
 	var earlier error
 	attempt := func() (answer T, err error) {
 		err = c.atReplica(func(url string) error { return c.exchange(ctx, url, r, &answer) })
@@ -173,13 +186,15 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 		req.Header.Set("Last-Event-ID", r.lastEvent)
 	}
 
-	select {
-	case c.inFlight <- struct{}{}:
-		defer func() { <-c.inFlight }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	sent := r.tokens
+	if !r.placed {
+		leave, err := c.enter(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+		sent = c.session.current()
 	}
-	sent := c.session.current()
 	if len(sent) > 0 {
 		req.Header.Set(SessionHeader, joinTokens(sent))
 	}
@@ -188,8 +203,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 		return nil, err
 	}
 	r.old = resp.Header.Get(ReleaseHeader) == ""
+	var uncovered []string
 	if r.old && len(sent) > 0 && r.path != resetPath {
-		sent = sent[1:] // its token lacks what only later releases record, such as the writes that were given up on
+		uncovered, sent = sent[:1:1], sent[1:] // its token lacks what only later releases record, such as the writes that were given up on
 	}
 	if r.stale = resp.Header.Get(StaleHeader) == "true"; r.stale && c.onStale != nil {
 		c.onStale()
@@ -202,10 +218,21 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	}
 	defer resp.Body.Close()
 	problem := readProblem(resp)
-	if !showsNothing(r.method, problem) {
-		c.session.advance(sent, resp.Header.Get(SessionHeader))
+	if token := resp.Header.Get(SessionHeader); token != "" && !showsNothing(r.method, problem) {
+		c.session.advance(sent, token)
+		r.tokens = append(uncovered, token)
 	}
 	return nil, problem
+}
+
+// enter waits for a place among the requests in flight.
+func (c *Client) enter(ctx context.Context) (leave func(), err error) {
+	select {
+	case c.inFlight <- struct{}{}:
+		return func() { <-c.inFlight }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func readProblem(resp *http.Response) *Problem {

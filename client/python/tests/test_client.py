@@ -38,6 +38,17 @@ class ClientTest(unittest.TestCase):
         self.assertNotEqual(client.submit(CANCEL)["id"], id)
         self.assertNotEqual(scripted(None)[0].id_prefix, client.id_prefix)
 
+    def test_a_retry_goes_with_the_session_that_its_write_first_had(self):
+        def answer(_, n):
+            if n > 1:
+                return httpx.Response(503 if n == 3 else 200, json={}, headers={SESSION: f"s{n}", **TODAY})
+            client.submit(CANCEL)
+            raise httpx.ReadTimeout("the answer is lost")
+
+        client, seen = scripted(answer, session="s0")
+        client.submit(CANCEL)
+        self.assertEqual(([r.headers[SESSION] for r in seen], client.session), (["s0", "s0", "s0", "s3"], "s2,s4"))
+
     def test_a_refusal_is_not_retried_and_a_failure_has_the_writes(self):
         for status, attempts in (409, 1), (503, 6):
             client, seen = scripted(lambda *_: httpx.Response(status, text="from a proxy"))

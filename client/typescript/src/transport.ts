@@ -42,6 +42,8 @@ export interface Request extends Options {
   /** The JSON to post. */
   body?: string;
   lastEvent?: string;
+  /** What a write is sent again with. With the session as it is by then, it would supersede changes that were made after its first copy. */
+  tokens?: string[];
 }
 
 /** A request that was refused, or that no replica could answer. */
@@ -91,10 +93,16 @@ export class Transport {
   }
 
   /** Sends a request until a replica answers or refuses it. That is safe, because every write has an id. */
-  async call<T>(request: Request, earlier?: Failure): Promise<T> {
+  call<T>(request: Request, earlier?: Failure): Promise<T> {
+    if (!request.body) return this.#repeat(request, (attempt) => this.session.inTurn(attempt), earlier);
+    // A write keeps its turn between attempts, since each may add a token.
+    return this.session.inTurn(() => this.#repeat({ ...request, tokens: this.session.current() }, (attempt) => attempt(), earlier));
+  }
+
+  async #repeat<T>(request: Request, inTurn: <U>(attempt: () => Promise<U>) => Promise<U>, earlier?: Failure): Promise<T> {
     const attempts = this.#config.attempts ?? ATTEMPTS_PER_REPLICA * this.#config.urls.length;
     for (let attempt = 1; ; attempt++) {
-      const outcome = await this.session.inTurn(async () => {
+      const outcome = await inTurn(async () => {
         const replica = this.#failed;
         const connection = this.#connect(request);
         try {
@@ -187,7 +195,7 @@ export class Transport {
     request.signal?.throwIfAborted();
     const { urls, token, fetch = globalThis.fetch } = this.#config;
     const { body, lastEvent, timeoutMs, onStale } = request;
-    const sent = this.session.current();
+    const sent = request.tokens ?? this.session.current();
     const query = present({ ...request.query, timeout: timeoutMs === undefined ? undefined : `${timeoutMs}ms`, stale: onStale && "ok" });
     const headers = present({
       Authorization: `Bearer ${token}`,
@@ -204,7 +212,9 @@ export class Transport {
     const refused = [400, 401].includes(response.status) || problem?.field === "path" || (response.status === 503 && body === undefined);
     // That release's token also lacks what only later ones record, such as the writes that were given up on.
     const covered = response.headers.has(RELEASE_HEADER) || request.path === "/v1/session/reset" ? sent : sent.slice(1);
-    if (!refused && request.path !== "/v1/status") this.session.advance(covered, response.headers.get(SESSION_HEADER));
+    const answer = refused || request.path === "/v1/status" ? null : response.headers.get(SESSION_HEADER);
+    this.session.advance(covered, answer);
+    if (answer && request.tokens) request.tokens = [...sent.filter((token) => !covered.includes(token)), answer];
     if (response.headers.get("Emberline-Stale") === "true") onStale?.();
     if (problem) throw new Failure(problem);
     return response;

@@ -141,3 +141,13 @@ test("an old replica's token stands beside ours", async () => {
   await client.resetSession();
   assert.equal(client.session, "s3");
 });
+
+test("a retry goes with the session that its write first had", async () => {
+  const { client, seen } = scripted(async (_, n) => {
+    if (n > 1) return json({}, `s${n}`, n === 3 ? 503 : 200);
+    await client.submit(cancel);
+    throw new Error("the answer is lost");
+  }, { session: "s0" });
+  await client.submit(cancel);
+  assert.deepEqual([seen.map((r) => r.headers["Emberline-Session"]), client.session], [["s0", "s0", "s0", "s3"], "s2,s4"]);
+});

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-rod/rod/lib/proto"
 
 	"emberline/client"
@@ -398,4 +399,24 @@ func TestPageGoesOnThoughTheStorageIsFull(t *testing.T) {
 	crew.send()
 	crew.sees("#booking-problem", "storage is full")
 	crew.sees("#faults", "storage is full")
+}
+
+func TestThePageGivesUpAClientThatAnotherNameHasTaken(t *testing.T) {
+	r := newRig(t, cluster.Spec{Voters: 1})
+	dispatch := r.open(dispatcher, office)
+	const shared = "web.taken"
+	own := dispatch.page.MustEval(`async (client) => {
+		(await import('/page/user.js')).settings.set('lastID', { client, counter: 0 });
+		return (await import('/page/outbox.js')).newID();
+	}`, shared).Str()
+	nothing := &client.Cancel{Booking: "nothing"}
+	r.write(engine, office, client.Write{ID: own, Cancel: nothing}, client.Write{ID: shared + ":1", Cancel: nothing})
+	for _, write := range []client.Write{{Cancel: nothing}, {Move: &client.Move{Resource: "T-14", Lat: 44, Lon: -121}}} {
+		for _, want := range []string{"rejected", "applied"} {
+			const submit = `async (text) => (await (await import('/page/outbox.js')).submit(JSON.parse(text), { about: 'a test' })).outcome`
+			if got := dispatch.page.MustEval(submit, string(must(json.Marshal(write)))).Str(); got != want {
+				t.Fatalf("%+v is %s, want %s", write, got, want)
+			}
+		}
+	}
 }

@@ -149,7 +149,7 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	}
 	edited := booking.cancelled || booking.cancelledBy != nil || ifVersion != "" && ifVersion != booking.version
 	add(client.BreachEdited, edited || e.By != nil && m.superseded(e, e.By))
-	add(client.BreachRetried, own.write != nil)
+	add(client.BreachRetried, own.write != nil || m.isForeign(e))
 
 	h := m.holds[e.Shown.CoveredBy]
 	if h == nil || e.Shown.HoldOpened != 0 && h.opened != e.Shown.HoldOpened {

@@ -132,10 +132,10 @@ func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []clie
 		}
 		return client.Conflict, nil
 	}
-	if drawn := clientOf(w.ID); e.By != nil && isOwnable(w.ID) {
-		if m.clients[drawn] = cmp.Or(m.clients[drawn], by.Name); m.clients[drawn] != by.Name {
-			return client.Conflict, nil
-		}
+	if m.isForeign(e) {
+		return client.Conflict, nil
+	} else if e.By != nil && isOwnable(w.ID) {
+		m.clients[clientOf(w.ID)] = by.Name
 	}
 	causes := m.objections(e, by)
 	own.write, own.author, own.commit, own.site = w, by.Name, m.commit, e.Site

@@ -237,6 +237,12 @@ func isOwnable(id string) bool {
 	return counted && (dots > 1 || dots == 1 && !strings.HasPrefix(id, "auto."))
 }
 
+// isForeign reports whether the CLIENT of a write's id is another name's.
+func (m *Model) isForeign(e *client.Entry) bool {
+	owner, owned := m.clients[clientOf(e.Write.ID)]
+	return owned && isOwnable(e.Write.ID) && e.By != nil && owner != e.By.Name
+}
+
 func clientOf(id string) string { return id[:strings.LastIndex(id, ":")+1] }
 
 func counterOf(id, client string) (n uint64, counted bool) {

@@ -73,9 +73,11 @@ class Transport:
 
     def call(self, path: str, options: Mapping[str, Any], body: object = None, earlier: Failure | None = None) -> Any:
         """Sends a request until a replica answers or refuses it. That is safe, because every write has an id."""
+        # With the session as it is by then, a retry would supersede changes that were made after its first copy.
+        tokens = list(self._session.tokens) if body else None
         for attempt in itertools.count(1):
             try:
-                with self._send(path, options, body=body) as response:
+                with self._send(path, options, body=body, tokens=tokens) as response:
                     response.read()
                     try:
                         answer = response.json()
@@ -117,13 +119,16 @@ class Transport:
 
     @contextmanager
     def _send(
-        self, path: str, options: Mapping[str, Any], body: object = None, last_event: str = "", silence: float = 0
+        self, path: str, options: Mapping[str, Any], body: object = None, last_event: str = "", silence: float = 0, tokens: list[str] | None = None
     ) -> Iterator[httpx.Response]:
-        """Makes one request within the session. Whatever fails, here or in reading the answer, is a Failure."""
+        """Makes one request within the session. Whatever fails, here or in reading the answer, is a Failure.
+
+        Any tokens are sent in place of the session's, and are replaced by the one that answers them.
+        """
         query = dict(options)
         timeout, on_stale = query.pop("timeout", None), query.pop("on_stale", None)
         query |= {"timeout": None if timeout is None else f"{timeout:.3f}s", "stale": on_stale and "ok"}
-        replica, sent = self._failed, self._session.tokens
+        replica, sent = self._failed, self._session.tokens if tokens is None else tuple(tokens)
         headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(sent), "Last-Event-ID": last_event}
         try:
             with self._http.stream(
@@ -140,7 +145,9 @@ class Transport:
                 if response.status_code not in refusals and path != "/v1/status" and not (problem and problem.get("field") == "path"):
                     if RELEASE_HEADER not in response.headers and path != "/v1/session/reset":
                         sent = sent[1:]  # its token lacks what only later releases record, such as the writes that were given up on
-                    self._session.advance(sent, response.headers.get(SESSION_HEADER))
+                    self._session.advance(sent, answer := response.headers.get(SESSION_HEADER))
+                    if answer and tokens is not None:
+                        tokens[:] = [*(token for token in tokens if token not in sent), answer]
                 if on_stale and response.headers.get("Emberline-Stale") == "true":
                     on_stale()
                 if problem:
