@@ -301,6 +301,15 @@ func (v *voter) Offered() (bayou.CSN, string) {
 	return highest, by
 }
 
+func (v *voter) CommitAt(of Voter) bayou.CSN {
+	for _, peer := range v.voters {
+		if peer.Voter == of && v.links[peer.index].live != 0 {
+			return peer.Commit()
+		}
+	}
+	return 0
+}
+
 func (v *voter) Overtaken(bayou.CSN, []byte) {}
 
 func (v *voter) Overruled(proposal []byte) bool {
@@ -353,7 +362,8 @@ func (v *voter) step() {
 	v.sync()
 	v.gossip()
 	gathering := v.group.Salvaging() && len(v.group.loss.lost) == 0
-	if v.group.Behind() || gathering || v.rand.IntN(200) == 0 {
+	unfed := slices.ContainsFunc(v.voters, func(o *voter) bool { return o.group != nil && o.group.unlogged > v.Commit() }) && !v.group.Current()
+	if v.group.Behind() || gathering || unfed || v.rand.IntN(200) == 0 {
 		v.fetch(v.voters[v.rand.IntN(len(v.voters))])
 	}
 	if v.group.Salvaging() && len(v.camp) > len(v.cache.history) && v.now >= v.campDelay {

@@ -167,6 +167,23 @@ func (l *raftLog) rosters(after, upTo uint64) iter.Seq[Roster] {
 	}
 }
 
+// lastUnlogged returns the highest commit that was made but for which neither the snapshot nor an
+// entry stands, or zero. There are such only after commits have come back from a camp.
+func (l *raftLog) lastUnlogged(commit bayou.CSN) (unlogged bayou.CSN) {
+	logged := l.baseCSN
+	for index := l.base.Index + 1; index <= l.last().Index; index++ {
+		first, last, _ := proposalIn(l.entry(index))
+		if first > logged+1 {
+			unlogged = first - 1
+		}
+		logged = max(logged, last)
+	}
+	if commit > logged {
+		return commit
+	}
+	return unlogged
+}
+
 // holds reports whether the log agrees up to p with that of a current leader.
 func (l *raftLog) holds(p position) bool {
 	if p.Index <= l.hard.GetCommit() {
@@ -201,6 +218,13 @@ func (l *raftLog) truncate(from uint64) store.GroupChange {
 	must(l.ApplySnapshot(snapshot))
 	must(l.Append(kept))
 	return store.GroupChange{Hard: marshal(l.hard), From: from}
+}
+
+// clear leaves only the term. It is not for use while the library runs.
+func (l *raftLog) clear() store.GroupChange {
+	end := l.last().Index + 1
+	*l = raftLog{MemoryStorage: raft.NewMemoryStorage(), hard: &pb.HardState{Term: l.hard.Term}, self: l.self}
+	return store.GroupChange{Hard: marshal(l.hard), Snapshot: []byte{}, DropBefore: end}
 }
 
 func (l *raftLog) saveHard() store.GroupChange { return store.GroupChange{Hard: marshal(l.hard)} }

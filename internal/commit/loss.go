@@ -179,7 +179,7 @@ func (g *Group) tickReport() {
 		Settled:     now >= reconnectTime && p.saving && p.commit == commit && g.durable >= p.mark,
 		Commit:      commit,
 	}
-	r.Offered, r.OfferedBy = g.host.Offered()
+	r.Offered, r.OfferedBy = g.offered()
 	if g.rosterKept() {
 		r.Voters = g.roster.Voters
 	}

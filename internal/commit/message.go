@@ -17,6 +17,7 @@ const (
 	kindRefusal
 	kindDeclaration
 	kindReport
+	kindStartOver
 )
 
 const (
@@ -131,6 +132,8 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 			return err
 		}
 		g.loss.note(from, r, g.clock.now)
+	case kindStartOver:
+		g.stepStartOver(from)
 	default:
 		return fmt.Errorf("unknown kind %d", kind)
 	}

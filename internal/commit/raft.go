@@ -57,6 +57,10 @@ func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
 	if g.recovering() || len(g.unsaved) >= unsavedMax {
 		return nil
 	}
+	if g.isFromLearnerAhead(m) {
+		g.send(m.GetFrom(), []byte{kindStartOver})
+		return nil
+	}
 	if err := g.checkInPlace(m); err != nil {
 		return err
 	}
@@ -105,6 +109,9 @@ func (g *Group) drain() {
 		return
 	}
 	for g.heedDisk(); g.raft.HasReady(); g.heedDisk() {
+		if status := g.raft.BasicStatus(); status.Lead == g.self.id() && (!g.leading() || status.GetTerm() != g.term) {
+			g.unlogged = g.log.lastUnlogged(g.host.Commit()) // before its first entry leaves
+		}
 		for _, m := range g.raft.Ready().Messages {
 			g.route(m)
 		}
@@ -129,7 +136,9 @@ func (g *Group) route(m *pb.Message) {
 	case g.self.id():
 		must(g.raft.Step(m))
 	default:
-		g.send(m.GetTo(), encodeRaft(m, g.roster.Epoch))
+		if !g.withholds(m) {
+			g.send(m.GetTo(), encodeRaft(m, g.roster.Epoch))
+		}
 		if m.GetType() == pb.MsgSnap {
 			// A snapshot is a few bytes, so the leader repeats it until it is
 			// acknowledged, and needn't know whether it was lost or came too early.

@@ -7,21 +7,27 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"emberline/internal/bayou"
 )
 
 // Recovery (recovery.go) is safe while only a minority of voters has gone back in time. A voter
 // that knows its folder to be old or empty can't tell whether it is in such a minority, so it
-// abstains: it neither campaigns nor votes. That ends once it has the commits that it is known
-// to have had, and one of two things holds:
+// abstains: it neither campaigns nor votes. It also starts a new term (recovery.go), or it could
+// follow a primary that has slept through all that was forgotten. It votes again once it has
+// the commits that it is known to have had, and one of two things holds:
 //
-//   - The other voters have elected a primary without it.
-//   - They have not, and all of them have fetched every commit that any replica in reach has.
-//     This is the fetching that precedes the removal of lost voters (loss.go), with nobody lost.
-//     It then votes only for one that has taken part, since a primary goes on from its own last commit.
+//   - It has applied an entry of a primary that was elected without it.
+//   - There is no primary, and the voters in reach have fetched every commit that any replica in
+//     reach has, or that one of their marks names. This is the fetching that precedes the removal
+//     of lost voters (loss.go), with nobody lost. It then votes only for one that has taken part,
+//     since a primary goes on from its own last commit.
 //
-// To abstain only prevents elections, so the model needs no rule for it.
+// Such commits are in no Raft log, so Raft would not see that a later candidate lacks them.
+// A primary therefore gives its entries only to members that have those commits.
+//
+// model/restored.pml checks these rules.
 
 // gatherAfter is how long a voter that abstains gives the others to elect a primary. It outlasts
 // an election, since commits that come from a camp lack their hashes.
@@ -30,7 +36,7 @@ const gatherAfter = 2 * time.Second
 // A restoration is what a voter knows of its folder's past.
 type restoration struct {
 	mark    bayou.CSN // it once had the commits up to here
-	pending bool      // there has been no primary since the folder went back
+	pending bool      // it has not caught up with a primary since the folder went back
 
 	ledAt time.Duration // when it last had a primary, or was still recovering
 }
@@ -58,7 +64,7 @@ func (g *Group) tickRestoration() {
 	r, now := &g.restoration, g.clock.now
 	switch {
 	case g.leader != raft.None:
-		r.pending, r.ledAt = false, now
+		r.pending, r.ledAt = r.pending && !g.Current(), now
 	case g.recovering() || !g.Seated() || !r.pending && !g.shortOfMark():
 		r.ledAt = now
 	case now-r.ledAt >= gatherAfter && now >= g.reporter.dueAt:
@@ -66,6 +72,42 @@ func (g *Group) tickRestoration() {
 		g.loss.declare(nil, now)
 		g.broadcast(append([]byte{kindDeclaration}, encodeCBOR([]Voter{})...))
 	}
+}
+
+// offered returns the highest commit that this voter knows to have been made, and who vouches for it.
+func (g *Group) offered() (bayou.CSN, string) {
+	commit, by := g.host.Offered()
+	if g.shortOfMark() && commit < g.restoration.mark {
+		return g.restoration.mark, "the mark of " + g.self.Name
+	}
+	return commit, by
+}
+
+// withholds reports whether a message would bring entries to a member that lacks commits which no entry has.
+func (g *Group) withholds(m *pb.Message) bool {
+	if g.unlogged == 0 || m.GetType() != pb.MsgApp && m.GetType() != pb.MsgSnap {
+		return false
+	}
+	member, _ := g.roster.withID(m.GetTo())
+	return g.host.CommitAt(member) < g.unlogged
+}
+
+// isFromLearnerAhead reports whether a learner claims entries beyond this leader's log. Restored
+// voters have forgotten those, and since nobody polls a learner, they use the places again.
+func (g *Group) isFromLearnerAhead(m *pb.Message) bool {
+	from, _ := g.roster.withID(m.GetFrom())
+	return g.leading() && m.GetTerm() == g.term && m.GetType() == pb.MsgAppResp && m.GetIndex() > g.log.last().Index && !g.roster.Votes(from)
+}
+
+// stepStartOver drops the Raft log of such a learner, which has promised nothing. Its commits stay.
+func (g *Group) stepStartOver(from uint64) {
+	if from != g.leader || g.roster.Votes(g.self) {
+		return
+	}
+	g.logger.Warn("dropping the group's log, since the voters were restored from before its end")
+	g.written = g.host.Save(g.log.clear())
+	g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
+	g.leader, g.applied, g.appliable, g.wanted, g.restoration.pending = raft.None, position{}, 0, 0, true
 }
 
 // gatheringDelay says what the voters that report still have to fetch, or returns "".

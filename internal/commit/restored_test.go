@@ -145,3 +145,151 @@ func TestFaultsWhileRestoredVotersGather(t *testing.T) {
 		})
 	}
 }
+
+// mustNotCommit lets some time pass, in which the harness would see a fork.
+func (c *cluster) mustNotCommit() {
+	c.t.Helper()
+	before := len(c.commits)
+	c.proposing = true
+	if c.run(4 * reconnectTime); len(c.commits) > before {
+		c.t.Fatal("a commit was made")
+	}
+}
+
+// The other two have no marks, and would go on without the third.
+func TestOneVotersMarkHoldsAllTheRestoredOnesBack(t *testing.T) {
+	c := restoredCluster(t, 3, 1, false)
+	c.voters[0].marked = bayou.CSN(len(c.commits))
+	c.voters[0].restart()
+	c.mustNotCommit()
+	if why := c.voters[1].group.Explain(); !strings.Contains(why, "the mark of voter-1") {
+		t.Errorf("voter-2 says %q", why)
+	}
+	c.voters[1].camp = slices.Clone(c.commits)
+	c.settle()
+}
+
+// A primary's first entry names no commit, so a log that has it may still lack those from the camp.
+func TestSecondPrimaryAfterARestoreHasTheCampsCommitsToo(t *testing.T) {
+	for seed := range uint64(6) {
+		c := restoredCluster(t, 3, seed, false)
+		c.proposing = false
+		c.await("the floors", func() bool {
+			return !slices.ContainsFunc(c.voters, func(v *voter) bool { return v.group.recovering() })
+		})
+		late, others := c.voters[0], c.voters[1:] // it has the oldest backup
+		late.cut(true, others...)
+		others[0].camp = slices.Clone(c.commits)
+		c.await("a primary", func() bool { return c.primary() != nil })
+		late.noFetching = true
+		late.cut(false, others...)
+		c.run(time.Second)
+		c.primary().crash()
+		c.proposing = true
+		c.run(4 * reconnectTime)
+		late.noFetching = false
+		c.heal()
+		c.settle()
+	}
+}
+
+// Nobody has to vote for a primary that has slept through its successor's term.
+func TestRestoredVotersDoNotFollowAPrimaryOfThePast(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	sleeper, others := c.settle()
+	c.proposing = false
+	c.run(time.Second)
+	backups := []disk{others[0].disk, others[1].disk}
+	sleeper.paused, c.proposing = true, true
+	sleeper.cut(true, others...)
+	c.settle()
+	for _, v := range others {
+		v.crash()
+	}
+	clear(c.terms)
+	clear(c.leaders)
+	sleeper.paused, sleeper.noFetching, c.proposing = false, true, false
+	sleeper.cut(false, others...)
+	for i, v := range others {
+		v.marked = bayou.CSN(len(c.commits))
+		v.restore(backups[i])
+	}
+	c.run(time.Second)
+	c.mustNotCommit()
+	sleeper.noFetching, others[0].camp = false, slices.Clone(c.commits)
+	c.settle()
+}
+
+// The learner has committed places in the Raft log that the voters have forgotten.
+func TestLearnerFollowsVotersThatWereRestored(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		c := newCluster(t, size, 1)
+		c.enrol("learner").start()
+		c.await("its admission", func() bool { return len(c.roster.Learners) == 1 })
+		c.settle()
+		c.run(time.Second)
+		var backups []disk
+		for _, v := range c.voters[:size] {
+			backups = append(backups, v.disk)
+		}
+		c.primary().restart() // so the learner has a later term too
+		c.settle()
+		c.run(10 * time.Second)
+		c.proposing = false
+		c.run(time.Second)
+		for i, v := range c.voters[:size] {
+			v.crash()
+			v.marked, v.disk = bayou.CSN(len(c.commits)), backups[i]
+		}
+		clear(c.terms)
+		clear(c.leaders)
+		learner := c.voters[size]
+		c.heal()
+		c.settle()
+		learner.restart()
+		c.settle()
+	}
+}
+
+// The faults go on after the first election, and in a cluster so quiet that no proposal may follow it.
+func TestFaultsAfterRestoredVotersHaveElected(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := restoredCluster(t, 3+2*int(seed%2), seed, seed%4 < 2)
+			camp := slices.Clone(c.commits)
+			c.proposing = false
+			c.run(time.Second)
+			for _, v := range c.voters {
+				v.camp, v.campDelay = camp, c.now+c.upTo(reconnectTime)
+			}
+			late := c.voters[0] // it has the oldest backup, so the others can do without it
+			late.campDelay, late.noFetching = c.now+time.Hour, true
+			late.cut(true, c.voters...)
+			c.await("a primary", func() bool { return c.primary() != nil })
+			late.mend()
+			for range 20 {
+				c.run(c.upTo([]time.Duration{50 * time.Millisecond, 3 * time.Second}[c.rand.IntN(2)]))
+				v := c.voters[c.rand.IntN(len(c.voters))]
+				if primary := c.primary(); primary != nil && c.rand.IntN(2) == 0 {
+					v = primary
+				}
+				switch c.rand.IntN(5) {
+				case 0:
+					v.restored = v.group.Restored()
+					v.restart()
+				case 1:
+					v.cut(true, c.voters...)
+				default:
+					v.mend()
+				}
+				if p := c.primary(); p != nil && p.group.LeadTerm() != 0 && int(p.Commit()) < len(camp) {
+					t.Fatalf("%s is the primary at commit %d of %d", p.name, p.Commit(), len(camp))
+				}
+			}
+			late.campDelay, late.noFetching = 0, false
+			c.heal()
+			c.settle()
+		})
+	}
+}

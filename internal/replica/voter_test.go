@@ -7,12 +7,16 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/knownbug"
 	"emberline/internal/release"
+	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -88,6 +92,77 @@ func TestRestoredVotersTakeTheirCommitsBackFromACamp(t *testing.T) {
 		if got := fmt.Sprint(first.report().CommitOf("e41:1"), camp.report().CommitOf("e41:1")); got != "2 2" || first.report().CommitOf("hq:1") <= 2 {
 			t.Errorf("e41:1 was commit 2, and is now %s", got)
 		}
+	}
+}
+
+// restoreVoters has the camp commit a write, and then puts the first three voters back to before it.
+func (n *network) restoreVoters(camp *machine) {
+	var backups []*storetest.Memory
+	for _, m := range n.hosts[:3] {
+		backups = append(backups, m.historyDisk.Clone())
+	}
+	n.mustCommit(camp, "e41:1")
+	n.run(3 * time.Second)
+	n.crash(camp)
+	for i, m := range n.hosts[:3] {
+		n.putBack(m, backups[i])
+	}
+	n.run(10 * time.Second)
+}
+
+func TestRestoredVoterThatMissedTheElectionCatchesUp(t *testing.T) {
+	n := founded(t, threeVoters+"server camp ridge\n")
+	camp, late := n.machine("server"), n.machine("c")
+	n.restoreVoters(camp)
+	for _, site := range []string{"a", "b", "ridge"} {
+		n.cuts[sitesOf(site, late.name)] = true
+	}
+	n.start(camp)
+	n.run(20 * time.Second)
+	primary, _, _ := n.roles()
+	clear(n.cuts)
+	n.run(20 * time.Second)
+	late.must(late.report().Whole())
+	n.crash(primary)
+	if n.mustCommit(late, "hq:1"); late.report().CommitOf("hq:1") != 3 {
+		t.Errorf("the next commit is %d", late.report().CommitOf("hq:1"))
+	}
+}
+
+func TestStolenLaptopDoesNotHoldRestoredVotersUp(t *testing.T) {
+	n := founded(t, threeVoters+"server camp ridge\n")
+	camp, first := n.machine("server"), n.hosts[0]
+	n.restoreVoters(camp)
+	n.start(camp)
+	n.submit(first, "hq:1 book T-14")
+	for round := 0; first.report().CommitOf("hq:1") == 0; round++ { // with a new link each time
+		if round == 15 {
+			t.Fatal(first.report().Status().Stalled)
+		}
+		l := first.hear(thief, wire.Status{Commit: 1000, Hops: 2, Ready: true})
+		n.run(2 * time.Second)
+		first.drop(l)
+	}
+}
+
+// The thief has a voter's key, and a server's that it had issued.
+func TestRestoredVoterTakesNoSealsThatAVoterMadeAfterItsRevocation(t *testing.T) {
+	log := newTestPrimary()
+	sealed := func(id string, r booking.Request) wire.Commits {
+		log.Accept(id, r.Encode(), time.Unix(1e9, 0))
+		return wire.Commits{Block: log.commitAll()[0]}
+	}
+	g := install(t, office, office.Name)
+	g.cfg.Roster = commit.Roster{Epoch: 5, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
+	g.cfg.Mark.Commit = 2
+	for g.switchOn(); !g.voter.salvaging() && g.now < time.Minute; {
+		g.pass(time.Second, nil)
+	}
+	l := g.say(g.greeted(server), sealed("ada:1", booking.Request{
+		Op: booking.Revoke, By: state.Author{Name: "ada", Rights: state.Admin}, Revocation: state.Revocation{Replica: somePrimaryKey},
+	}))
+	if err := g.deliver(l, sealed("forged:1", booking.Request{Op: booking.Cancel, Booking: "e41:1"})); !errors.Is(err, auth.ErrForged) || g.db.head() != 1 {
+		t.Errorf("got %v at commit %d", err, g.db.head())
 	}
 }
 
