@@ -10,3 +10,5 @@ A first version stopped abstaining once the voters in reach had fetched everythi
 
 `TestVotersThatKnowTheirFoldersAreOldGiveNoCommitNumberOutAgain`, `TestRestoredVotersWithoutMarksFirstAskTheCamps`, `TestLostMajorityKeepsTheCommitsOfACampInReach` and `TestRestoredVotersTakeTheirCommitsBackFromACamp` show it.
 Such voters take at least 5 s to commit again, and wait for good if nobody has the marked commits, or a server claims commits that it doesn't deliver. Commits that come from a camp lack their hashes.
+
+This fix left three ways to a fork, which [were mended later](bug-restored-voters-could-still-fork-the-log.md).

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks recovery.pml with Spin: no fork with the whole rule, and a fork without each part
+# Checks recovery.pml and restored.pml with Spin: no fork with the whole rule, and a fork without each part
 # of it. Exits non-zero on any other outcome. Needs spin and a C compiler.
 #
 #   check.sh          the cases below, about three minutes of CPU time
@@ -34,6 +34,13 @@ cases() {
 		fork     EVERY_ANSWER   3      3     3       1
 		fork     FRESH_MARKER   3      3     3       1
 		fork     NOTHING        3      2     2       2        -DFORGETFUL=2
+		safe     NOTHING        3      5     -       -        -DRESTORED
+		fork     ABSTAINING     3      5     -       -        -DRESTORED
+		fork     CANDIDATE_TOO  3      5     -       -        -DRESTORED
+		fork     SHARED_MARK    3      5     -       -        -DRESTORED -DMARKED=1
+		fork     LATER_TERM     3      5     -       -        -DRESTORED
+		fork     CATCHING_UP    3      5     -       -        -DRESTORED
+		fork     WITHHOLDING    3      5     -       -        -DRESTORED
 	EOF
 }
 
@@ -49,12 +56,15 @@ outcome() {
 }
 
 check() {
-	local expect=$1 found states
+	local expect=$1 found states file=recovery.pml
+	if [[ " $* " == *' -DRESTORED '* ]]; then
+		file=restored.pml
+	fi
 	scratch=$(mktemp -d)
 	trap 'rm -rf "$scratch"' EXIT
 	cd "$scratch"
 	cp "$model"/*.pml .
-	spin -DWITHOUT="$2" -DVOTERS="$3" -DTERMS="$4" -DENTRIES="$5" -DRESTARTS="$6" "${@:7}" -a recovery.pml
+	spin -DWITHOUT="$2" -DVOTERS="$3" -DTERMS="$4" -DENTRIES="$5" -DRESTARTS="$6" "${@:7}" -a "$file"
 	"${CC:-cc}" -O1 -w -DSAFETY -DNOREDUCE -DNOFAIR -o pan pan.c
 	./pan -n -m200000 -w23 >report || true
 	found=$(outcome)
