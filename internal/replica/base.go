@@ -175,7 +175,7 @@ func (a *archivist) leavesBehind(l *Link) bool {
 func (a *archivist) wishOf(l *Link, source *topology.Peer, links *links) wire.BaseWish {
 	gives := func(l *Link) bool {
 		fit := l.peer == source || source == nil && !l.peer.Far() && a.db.space == Plenty
-		return fit && l.session.Offered().Commit > a.History.Bases().Newest().Commit
+		return fit && l.session.Offered() != l.disownedBase && l.session.Offered().Commit > a.History.Bases().Newest().Commit
 	}
 	if a.isVoter() || !gives(l) || l != links.find(gives) {
 		return wire.BaseWish{}
@@ -193,7 +193,8 @@ func (a *archivist) receive(from *Link, p wire.Part) (fresh bool, err error) {
 		return false, err
 	}
 	if from.key.Role == wire.Laptop && auth.Disowned(p.Sealer, a.db.log.Tables(), a.members.roster) {
-		return false, fmt.Errorf("%w: the base at commit %d is signed by key %x, which has been revoked", auth.ErrForged, p.Commit, p.Sealer)
+		from.disownedBase = p.BaseID // it may well be from before the revocation, so the laptop is not to blame
+		return false, nil
 	}
 	if p.Index == 0 && a.History.Bases().Floor().Commit < p.Commit && p.Commit <= a.db.head() {
 		if err := a.matchLog(from, p.Base); err != nil {

@@ -8,9 +8,11 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/commit"
 	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/topology"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -30,6 +32,32 @@ func TestACutOffLaptopAsksOneNeighbourForItsBase(t *testing.T) {
 	}
 	if source := g.router.Source(); asked != 1 || source != nil {
 		t.Errorf("it asks %d neighbours, and its source is %s", asked, nameOf(source))
+	}
+}
+
+// The voter signed the base while it was honest. A thief could have done so since, and no log tells.
+func TestALaptopWithTheBaseOfARevokedVoterIsNoForger(t *testing.T) {
+	g, log := newLaptop(t), newTestPrimary()
+	roster := commit.Roster{Epoch: 2, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
+	log.Accept("ada:1", byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: somePrimaryKey}}), time.Unix(1e9, 0))
+	g.drop(g.say(g.greeted(office), wire.Config{Roster: roster.Encode()}, wire.Commits{Block: log.commitAll()[0]}))
+	offer := wire.Status{Base: someBase.BaseID, Hops: topology.NoRoute}
+	asks := func(l *Link) bool {
+		g.pass(planEvery, nil)
+		return g.archivist.wishOf(l, g.router.Source(), g.links).Base == someBase.BaseID
+	}
+	l := g.hear(neighbour, offer)
+	if !asks(l) {
+		t.Fatal("it doesn't ask for the base")
+	}
+	part := wire.Part{PartHeader: wire.PartHeader{Base: someBase}}
+	part.Sealer = somePrimaryKey
+	part.Signature = somePrimary.Sign(part.Statement())
+	if err := g.deliver(l, part); err != nil || g.links.refuses(keyOf(neighbour.Name)) {
+		t.Fatalf("it shuts its neighbour out: %v", err)
+	}
+	if g.History.Bases().Held(someBase.BaseID) != 0 || asks(l) || !asks(g.hear(server, offer)) {
+		t.Error("it has taken the part, or asks for it again, or doesn't turn to its server")
 	}
 }
 
