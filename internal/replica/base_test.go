@@ -119,8 +119,8 @@ func TestAPeerThatIsTooOldForTheBaseIsPromisedNoCommits(t *testing.T) {
 }
 
 // laptopAfterArchive returns a laptop that has forgotten a season of so many books, with their ids made by a format.
-func laptopAfterArchive(t *testing.T, books int, format string) (*rig, []Submission) {
-	voter, g := newVoterAmong(t), newLaptop(t)
+func laptopAfterArchive(t *testing.T, books int, format string) (g, voter *rig, forgotten []Submission) {
+	voter, g = newVoterAmong(t), newLaptop(t)
 	subs := []Submission{through(1, booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}})}
 	for i := range state.Minute(books) {
 		subs = append(subs, through(1, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: i, End: i + 1}}}}))
@@ -143,12 +143,12 @@ func laptopAfterArchive(t *testing.T, books int, format string) (*rig, []Submiss
 	if g.run(); g.db.log.Tables().Base() != uint64(len(subs)) {
 		t.Fatalf("the laptop starts from commit %d", g.db.log.Tables().Base())
 	}
-	return g, subs[1 : 1+books]
+	return g, voter, subs[1 : 1+books]
 }
 
 func TestARetryDoesNotMakeAForgottenWriteTentativeOrUnknown(t *testing.T) {
 	for format, want := range map[string]state.Likelihood{"e41:%d": state.Likely, "uuid-%d": state.Maybe} {
-		g, books := laptopAfterArchive(t, 9000, format) // which crowds the filter
+		g, _, books := laptopAfterArchive(t, 9000, format) // which crowds the filter
 		old, session, cursor := books[0], new(Session), bayou.Cursor{}
 		if got := g.db.log.Tables().Forgot(old.ID); got != want {
 			t.Fatalf("the sketch says %d of %s", got, old.ID)
@@ -178,4 +178,24 @@ func TestADispatchersAmendRecordsWhetherTheBookingIsAnothers(t *testing.T) {
 			t.Errorf("the amend of %s has the hints %q", author, amend.Attributes)
 		}
 	}
+}
+
+func TestAStreamGoesOnWhenAReceiptRecallsAWriteWhoseRetryWaits(t *testing.T) {
+	g, voter, books := laptopAfterArchive(t, 2, "e41:%d")
+	g.submit(new(Session), books[0])
+	cancel := &bayou.Write{Name: bayou.Name{Stream: 99, Seq: 1}, ID: "late", Body: through(1, booking.Request{Op: booking.Cancel, Booking: books[0].ID}).Body}
+	result, _ := voter.db.rules.Decide(voter.db.log.Tables(), cancel)
+	g.say(g.greeted(neighbour), signedReceipts(somePrimary, bayou.Receipt{Commit: 900, Entry: bayou.Entry{Name: cancel.Name, ID: cancel.ID, Result: result}}))
+	g.run()
+	if g.must(g.read(Session{}, Tentative)); g.db.view.Receipts() != 1 {
+		t.Fatal("the view lacks the receipt")
+	}
+	g.call(func() {
+		for cursor, more := (bayou.Cursor{}), true; more; {
+			changed, rest, err := g.service.Changes(new(Session), &cursor, books[0].ID)
+			if more = rest; len(changed) > 0 || err != nil {
+				t.Errorf("the events are %+v, with the error %v", changed, err)
+			}
+		}
+	})
 }
