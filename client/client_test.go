@@ -239,9 +239,9 @@ func TestAnOldReplicasTokenStandsBesideOurs(t *testing.T) {
 		w.Header().Set(client.SessionHeader, fmt.Sprint("s", n.Add(1)))
 		fmt.Fprint(w, "{}")
 	})
-	crew := client.New(client.Config{URLs: []string{url}, Session: "ours"})
+	crew := client.New(client.Config{URLs: []string{url}, Session: "57,gOurs,gOther"}) // an event came first
 	_, _ = crew.Booking(t.Context(), "a:1")
-	if _, _ = crew.Booking(t.Context(), "a:1"); crew.Session() != "ours,s2" {
+	if _, _ = crew.Booking(t.Context(), "a:1"); crew.Session() != "gOurs,gOther,s2" {
 		t.Errorf("the session is %q", crew.Session())
 	}
 	if _ = crew.ResetSession(t.Context()); crew.Session() != "s3" {
@@ -277,5 +277,16 @@ func TestARetryGoesWithTheSessionThatItsWriteFirstHad(t *testing.T) {
 	_, err := crew.Submit(t.Context(), client.Write{ID: "first", Cancel: cancel.Cancel})
 	if want := []string{"first s0", "later s0", "first s0", "first s3"}; err != nil || !slices.Equal(sent, want) || crew.Session() != "s2,s4" {
 		t.Errorf("it sent %q, and ends with the session %q, %v", sent, crew.Session(), err)
+	}
+}
+
+func TestTokensDoNotPileUpBehindAProxyThatDropsTheRelease(t *testing.T) {
+	url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(client.SessionHeader, "gNew")
+		fmt.Fprint(w, "{}")
+	})
+	crew := client.New(client.Config{URLs: []string{url}, Session: "gOurs"})
+	if _, _ = crew.Booking(t.Context(), "a:1"); crew.Session() != "gNew" {
+		t.Errorf("the session is %q", crew.Session())
 	}
 }

@@ -120,7 +120,7 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 	defer body.Close()
 	if r.old && r.query.Has("changes") { // its silence would pass for no changes
 		return &Problem{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Field: "changes",
-			Detail: "this replica's release keeps no changes", Remedy: "upgrade it, or ask another"}
+			Detail: "this replica's release keeps no changes, or a proxy drops the header " + ReleaseHeader, Remedy: "upgrade it, or ask another"}
 	}
 
 	lines := bufio.NewScanner(body)

@@ -204,8 +204,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	}
 	r.old = resp.Header.Get(ReleaseHeader) == ""
 	var uncovered []string
-	if r.old && len(sent) > 0 && r.path != resetPath {
-		uncovered, sent = sent[:1:1], sent[1:] // its token lacks what only later releases record, such as the writes that were given up on
+	if r.old && r.path != resetPath && !extended(resp.Header.Get(SessionHeader)) {
+		uncovered = slices.DeleteFunc(slices.Clone(sent), func(token string) bool { return !extended(token) })
+		sent = slices.DeleteFunc(slices.Clone(sent), extended)
 	}
 	if r.stale = resp.Header.Get(StaleHeader) == "true"; r.stale && c.onStale != nil {
 		c.onStale()

@@ -56,6 +56,10 @@ func (s *session) advance(sent []string, answer string) {
 	s.tokens = append(kept, answer)
 }
 
+// extended reports whether a token records what release 0.1.0 drops, such as the writes that were given up on.
+// So no token of that release replaces it.
+func extended(token string) bool { return strings.HasPrefix(token, "g") }
+
 func joinTokens(tokens []string) string { return strings.Join(tokens, ",") }
 
 // An answer that shows nothing of a view and stores nothing doesn't replace the tokens. A replica of another cluster

@@ -109,7 +109,7 @@ func (c *holdEndCmd) Run(ctx context.Context, h home) error {
 		// It is always applied, so a mistyped name would pass for success. A replica that can't say must still take the write.
 		if !c.Force && d.profile.Find(c.ID) == nil {
 			holds, err := client.Collect(d.Holds(ctx, "", client.Timeout(0)))
-			if err == nil && !slices.ContainsFunc(holds, func(h client.Hold) bool { return h.ID == c.Hold }) {
+			if warnIfBehind(err, c.Hold); err == nil && !slices.ContainsFunc(holds, func(h client.Hold) bool { return h.ID == c.Hold }) {
 				return exitError{exitNotFound, fmt.Errorf("this replica knows no hold %q; `emberline hold` lists them, and --force ends it unseen", c.Hold)}
 			}
 		}

@@ -23,7 +23,7 @@ func (c *resetSessionCmd) Run(ctx context.Context, h home) error {
 			}
 			saved := d.remember(func(p *profile.Profile) {
 				p.Resets, p.Client = p.Resets+1, "" // a thief may have fenced its ids
-				alone = len(p.Session) <= 1
+				d.profile.Resets, alone = p.Resets, len(p.Session) <= 1
 			})
 			if !saved {
 				return errors.New("the session is not reset")

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socketserver
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -154,10 +155,10 @@ class ClientTest(unittest.TestCase):
         self.assertRaises(Failure, client.acknowledge, [{"mark": "m"}])
 
     def test_an_old_replicas_token_stands_beside_ours(self):
-        client, _ = scripted(lambda _, n: httpx.Response(200, json={}, headers={SESSION: f"s{n}"}), session="ours")
+        client, _ = scripted(lambda _, n: httpx.Response(200, json={}, headers={SESSION: f"s{n}"}), session="57,gOurs,gOther")
         client.booking("a:1")
         client.booking("a:1")
-        self.assertEqual(client.session, "ours,s2")
+        self.assertEqual(client.session, "gOurs,gOther,s2")
         client.reset_session()
         self.assertEqual(client.session, "s3")
 
@@ -166,3 +167,21 @@ class ClientTest(unittest.TestCase):
         ids = [client.new_id() for _ in range(1000)]
         next(client.events(writes=ids, bookings=ids))
         self.assertEqual((seen[0].url.params["writes"].split(","), seen[0].url.params["ahead"]), (ids, "true"))
+
+    def test_tokens_do_not_pile_up_behind_a_proxy_that_drops_the_release(self):
+        client, _ = scripted(lambda *_: httpx.Response(200, json={}, headers={SESSION: "gNew"}), session="gOurs")
+        client.booking("a:1")
+        self.assertEqual(client.session, "gNew")
+
+    def test_a_stream_can_name_the_longest_ids(self):
+        ids, lines = [f"a:{i:0126}" for i in range(1000)], []
+
+        class Replica(socketserver.StreamRequestHandler):
+            def handle(self):
+                lines.extend(iter(self.rfile.readline, b"\r\n"))
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\nid: 1\nevent: committed\ndata: {}\n\n")
+
+        with socketserver.TCPServer(("127.0.0.1", 0), Replica) as server, httpx.Client(trust_env=False) as http:
+            threading.Thread(target=server.handle_request, daemon=True).start()
+            next(Client([f"http://127.0.0.1:{server.server_address[1]}/behind"], "t", http=http).events(writes=ids, bookings=ids))
+        self.assertTrue(lines[0].startswith(f"GET /behind/v1/events?writes={','.join(ids)}&bookings={','.join(ids)}&".encode()))

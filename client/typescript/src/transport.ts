@@ -134,7 +134,8 @@ export class Transport {
         const response = await this.#send(replica, request, connection.signal);
         if (request.query.changes && !response.headers.has(RELEASE_HEADER)) {
           // Its silence would pass for no changes.
-          throw new Failure({ status: 404, title: "Not Found", field: "changes", detail: "this replica's release keeps no changes" });
+          const detail = `this replica's release keeps no changes, or a proxy drops the header ${RELEASE_HEADER}`;
+          throw new Failure({ status: 404, title: "Not Found", field: "changes", detail });
         }
         const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
         for (let rest = ""; ; ) {
@@ -210,9 +211,9 @@ export class Transport {
     // An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster
     // can't read them, and release 0.1.0 hands back one that asks for the log where ours needs only results ahead of it.
     const refused = [400, 401].includes(response.status) || problem?.field === "path" || (response.status === 503 && body === undefined);
-    // That release's token also lacks what only later ones record, such as the writes that were given up on.
-    const covered = response.headers.has(RELEASE_HEADER) || request.path === "/v1/session/reset" ? sent : sent.slice(1);
     const answer = refused || request.path === "/v1/status" ? null : response.headers.get(SESSION_HEADER);
+    const whole = response.headers.has(RELEASE_HEADER) || request.path === "/v1/session/reset" || isExtended(answer ?? "");
+    const covered = whole ? sent : sent.filter((token) => !isExtended(token));
     this.session.advance(covered, answer);
     if (answer && request.tokens) request.tokens = [...sent.filter((token) => !covered.includes(token)), answer];
     if (response.headers.get("Emberline-Stale") === "true") onStale?.();
@@ -220,6 +221,9 @@ export class Transport {
     return response;
   }
 }
+
+/** Whether a token records what release 0.1.0 drops, such as the writes that were given up on. So no token of that release replaces it. */
+const isExtended = (token: string) => token.startsWith("g");
 
 /** Lists the fields that have a value other than false. A list becomes its items with commas between them. */
 function present(fields: Record<string, unknown>): [string, string][] {

@@ -134,10 +134,10 @@ test("a rejected acknowledgement is a failure", async () => {
 });
 
 test("an old replica's token stands beside ours", async () => {
-  const { client } = scripted((_, n) => Response.json({}, { headers: { "Emberline-Session": `s${n}` } }), { session: "ours" });
+  const { client } = scripted((_, n) => Response.json({}, { headers: { "Emberline-Session": `s${n}` } }), { session: "57,gOurs,gOther" });
   await client.booking("a:1");
   await client.booking("a:1");
-  assert.equal(client.session, "ours,s2");
+  assert.equal(client.session, "gOurs,gOther,s2");
   await client.resetSession();
   assert.equal(client.session, "s3");
 });
@@ -150,4 +150,10 @@ test("a retry goes with the session that its write first had", async () => {
   }, { session: "s0" });
   await client.submit(cancel);
   assert.deepEqual([seen.map((r) => r.headers["Emberline-Session"]), client.session], [["s0", "s0", "s0", "s3"], "s2,s4"]);
+});
+
+test("tokens don't pile up behind a proxy that drops the release", async () => {
+  const { client } = scripted(() => Response.json({}, { headers: { "Emberline-Session": "gNew" } }), { session: "gOurs" });
+  await client.booking("a:1");
+  assert.equal(client.session, "gNew");
 });

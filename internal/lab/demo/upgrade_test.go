@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"errors"
 	"net/url"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"github.com/go-rod/rod"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 )
 
@@ -333,4 +335,56 @@ func TestPageDoesNotSendWhatReleaseOneHasGivenUp(t *testing.T) {
 	crew.page.MustReload()
 	crew.sees("#answers", "no longer being sent: booking T-31")
 	crew.seesNo("#waiting li", "")
+}
+
+// The laptop may learn of level 2 while its own writes are still on their way. The list can't say what those were shown.
+func TestLedgerKeepsATentativeBookingWhenTheLevelIsRaised(t *testing.T) {
+	p := newOldCluster(t, released)
+	old := p.open(engine)
+	old.sees("#needs select", "any tender")
+	p.hq.stop()
+	old.bookInReleaseOne("T-14")
+	old.sees("#mine .card", "Tentative[^]*T-14")
+	old.page.MustClose()
+	p.laptop.start(binary)
+
+	crew := p.open(engine)
+	crew.sees("#mine .card.tentative", "T-14")
+	crew.page.MustEval(`async () => {
+		const [{ settings }, { checkLedger }] = [await import('/page/user.js'), await import('/page/ledger.js')];
+		const { get } = settings;
+		settings.get = (key, absent) => (key === 'level' ? 2 : get(key, absent));
+		await checkLedger();
+		await checkLedger();
+	}`)
+	crew.page.MustClose()
+	p.takeFirst()
+	p.raiseLevel()
+	p.open(engine).sees("#answers", "You had T-14 .*nothing in its place")
+}
+
+func TestReleaseOneSendsWhatASignedOutCrewLeft(t *testing.T) {
+	p := newOldCluster(t, binary)
+	crew := p.open(engine)
+	crew.fillIn("T-31", "Engine 41")
+	crew.patient().MustWait(`() => Boolean(navigator.serviceWorker.controller)`)
+	p.laptop.stop()
+	crew.send()
+	crew.sees("#waiting li", "Not saved yet[^]*T-31")
+	crew.press(engine)
+	crew.press("Sign out")
+	crew.press("Sign out now")
+	crew.sees("#sign-in", "")
+	crew.page.MustEval(`async () => (await navigator.serviceWorker.ready).unregister()`) // as a phone on plain HTTP has none
+	crew.page.MustClose()
+
+	p.laptop.start(released)
+	old := p.open(engine)
+	old.bookInReleaseOne("H-1")
+	old.sees("#mine article", "Final[^]*H-1")
+	var symptom error
+	if p.settle(); len(p.claims("T-31")) == 0 {
+		symptom = errors.New("the waiting booking is neither sent nor mentioned")
+	}
+	knownbug.Stands(t, "xclients-9", symptom)
 }

@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -352,4 +353,87 @@ func TestListOfAllWorksAtAReplicaWithoutThatRoute(t *testing.T) {
 	})
 	u.expect("list --all"+old, 0, "e41:1")
 	u.expect("export --mine"+old, 0, "warning", "e41:1")
+}
+
+func TestAWaitThatSpansAResetDoesNotUndoIt(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u := l.user("voter-1")
+	l.must(l.Cut("camp-1"))
+	u.expect("book T-14"+thatDay+"--url "+l.replica(campServer).URL, 0)
+	sending, reset := make(chan struct{}), make(chan struct{})
+	var once sync.Once
+	waiting := u.command("book T-22" + thatDay + "--wait" + l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		once.Do(func() { close(sending) })
+		select {
+		case <-reset:
+			replica.ServeHTTP(w, r)
+		case <-t.Context().Done():
+		}
+	}))
+	l.must(waiting.Start())
+	<-sending
+	u.expect("reset-session", 0)
+	close(reset)
+	l.must(waiting.Wait())
+	u.expect("list", 0, "final +active +T-22")
+	u.expect("list --final --url "+l.replica(campServer).URL, 7) // what the wait has shown is in the session
+}
+
+func TestACancelThatCannotBeCheckedSaysSo(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u, camp := l.user("voter-1"), " --url "+l.replica(campServer).URL
+	l.must(l.Cut("camp-1"))
+	u.expect("book T-14"+thatDay+"--id e41:1 --wait", 0)
+	u.expect("cancel e14:1"+camp, 0, "can't check e14:1")
+	u.expect("hold end rigde"+camp, 0, "can't check rigde")
+}
+
+func TestTheRemedyForASquattedClientReachesTheUser(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u, thief := l.user("voter-1"), l.issue("h7", trust.Crew).at("voter-1")
+	u.expect("book T-14"+thatDay+"--id e41:1 --wait", 0)
+	const amend = "amend e41:1 T-22" + thatDay
+	id := u.fails(amend+l.through("voter-1", func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }), `--id (\S+)`)
+	l.final(thief, l.submit(thief, bookTender(strings.Split(id, ":")[0]+":1")).ID)
+	u.expect(amend, 2, "another name", "reset-session")
+	u.expect("reset-session", 0)
+	u.expect(amend, 0)
+}
+
+func TestBehindAProxyThatDropsTheReleaseWatchSaysSoAndGoesOn(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u := l.user("voter-1")
+	proxy := l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		replica.ServeHTTP(heldWriter{w, func() { w.Header().Del(client.ReleaseHeader) }}, r)
+	})
+	u.expect("book T-14"+thatDay+"--id e41:1 --wait"+proxy, 0)
+	await := u.screen("watch" + proxy)
+	await("proxy drops the header " + client.ReleaseHeader)
+	l.user("voter-1").expect("amend e41:1 T-22"+thatDay+"--wait", 0)
+	await("CHANGED  e41:1 .*T-22")
+	u.expect("changes"+proxy, 0)
+}
+
+func TestExportHasABookingThatMovesAgainAndAgain(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	office := l.at("voter-1")
+	l.final(office, l.submit(office, client.Write{ID: "e41:1", Book: &client.Book{Needs: onDay("T-14", 0)}}).ID)
+	away := map[string]string{"/v1/resources/T-14/bookings": "T-22", "/v1/resources/T-22/bookings": "T-14"}
+	var inTurn sync.Mutex
+	output, err := l.user("voter-1").command("export" + l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		inTurn.Lock()
+		defer inTurn.Unlock()
+		if to := away[r.URL.Path]; to != "" {
+			if _, err := office.Submit(t.Context(), client.Write{Amend: &client.Amend{Booking: "e41:1", Needs: onDay(to, 0)}}, client.WaitCommitted(patience)); err != nil {
+				t.Error(err)
+			}
+		}
+		replica.ServeHTTP(w, r)
+	})).Output()
+	l.must(err)
+	var symptom error
+	if !strings.Contains(string(output), "e41:1,") {
+		symptom = errors.New("a booking that was active throughout is missing")
+	}
+	knownbug.Stands(t, "xclients-7", symptom)
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster/clustertest"
 )
 
@@ -261,34 +262,57 @@ func TestKeptHomesOfReleasesOpen(t *testing.T) {
 	})
 }
 
-// The laptop that was given up for lost turns up, after the session has been at a replica of a release.
 func TestAReadAtAReleasedReplicaForgetsNoWriteThatWasGivenUp(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, _, commit string) {
-		office, server, laptop := foundWith(t, buildCommit(t, commit))
-		booking := client.Write{ID: "booking", Book: &client.Book{Needs: onDay("T-14", 0)}}
-		amend := func(crew *client.Client, id string, day int) {
-			_, err := crew.Submit(t.Context(), client.Write{ID: id, Amend: &client.Amend{Booking: booking.ID, Needs: onDay("T-14", day)}})
-			office.must(err)
-		}
-		office.commits(booking)
-		expectAgreement([]*computer{office, server, laptop}, []client.Write{booking})
-		office.switchOff()
-		server.switchOff()
-		crew := laptop.as(office.token())
-		amend(crew, "earlier", 1)
-		laptop.switchOff()
-		office.binary = emberline
-		office.switchOn()
-		server.switchOn()
-
-		crew = crew.At("http://" + office.api)
-		eventually(t, func() error { return crew.ResetSession(t.Context()) })
-		eventually(t, func() error { _, err := crew.At("http://"+server.api).Booking(t.Context(), booking.ID); return err })
-		amend(crew, "later", 2)
-		office.final(crew, "later")
-		laptop.switchOn()
-		if r := office.final(crew, "earlier"); r.Cause != client.Superseded {
+		if r := turnUpAfterALaterAmend(t, commit, false); r.Cause != client.Superseded {
 			t.Errorf("the earlier amend is %+v", r)
 		}
 	})
+}
+
+func TestAnAmendAtReleaseOneGuardsAgainstAWriteThatWasGivenUp(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, name, commit string) {
+		if name != "0.1.0" {
+			t.Skip("later releases read all of a token")
+		}
+		var symptom error
+		if r := turnUpAfterALaterAmend(t, commit, true); r.Cause != client.Superseded {
+			symptom = fmt.Errorf("the earlier amend is %s", r.Outcome)
+		}
+		knownbug.Stands(t, "xclients-8", symptom)
+	})
+}
+
+// turnUpAfterALaterAmend returns the result of an amend whose laptop was given up for lost. Before that turns up,
+// the session reads at a replica of a release, and amends the booking again: there, or at one of today.
+func turnUpAfterALaterAmend(t *testing.T, commit string, there bool) client.Result {
+	office, server, laptop := foundWith(t, buildCommit(t, commit))
+	booking := client.Write{ID: "booking", Book: &client.Book{Needs: onDay("T-14", 0)}}
+	amend := func(crew *client.Client, id string, day int) {
+		_, err := crew.Submit(t.Context(), client.Write{ID: id, Amend: &client.Amend{Booking: booking.ID, Needs: onDay("T-14", day)}})
+		office.must(err)
+	}
+	office.commits(booking)
+	expectAgreement([]*computer{office, server, laptop}, []client.Write{booking})
+	office.switchOff()
+	server.switchOff()
+	crew := laptop.as(office.token())
+	amend(crew, "earlier", 1)
+	laptop.switchOff()
+	office.binary = emberline
+	office.switchOn()
+	server.switchOn()
+
+	crew = crew.At("http://" + office.api)
+	old := crew.At("http://" + server.api)
+	eventually(t, func() error { return crew.ResetSession(t.Context()) })
+	eventually(t, func() error { _, err := old.Booking(t.Context(), booking.ID); return err })
+	if there {
+		amend(old, "later", 2)
+	} else {
+		amend(crew, "later", 2)
+	}
+	office.final(crew, "later")
+	laptop.switchOn()
+	return office.final(crew, "earlier")
 }

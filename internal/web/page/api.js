@@ -22,6 +22,9 @@ export class Problem extends Error {
 // The page of release 0.1.0 keeps its session apart, and until level 2 a rollback may bring that page back.
 const tokens = () => [...new Set([...settings.get('session', []), ...commonShelf.get('session', [])])];
 
+// Such a token records what release 0.1.0 drops, such as the writes that were given up on. So no token of that release replaces it.
+const isExtended = (sessionToken) => sessionToken.startsWith('g');
+
 // advance replaces some of the session's tokens with one that covers them.
 function advance(covered, latest) {
   const session = [...new Set([...tokens().filter((t) => !covered.includes(t)), latest])];
@@ -56,7 +59,10 @@ async function send(path, params, options) {
   const session = response.headers.get('Emberline-Session');
   const problem = !response.ok && new Problem(response.status, await response.json().catch(() => ({})));
   const showsNothing = !options?.method && (SESSIONLESS.includes(path) || response.status === 503 || problem.field === 'path');
-  if (session && !showsNothing) advance(sent, session);
+  if (session && !showsNothing) {
+    const whole = response.headers.has('Emberline-Release') || path === '/v1/session/reset' || isExtended(session);
+    advance(whole ? sent : sent.filter((each) => !isExtended(each)), session);
+  }
   // Only a read of the tentative view needs the whole session, and so shows whether the replica has it.
   const telling = !options?.method && path.startsWith('/v1/') && !SESSIONLESS.includes(path) && params.view !== 'committed';
   if (telling && (response.ok || response.status === 404 || problem.missing)) {

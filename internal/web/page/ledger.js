@@ -89,7 +89,7 @@ async function look({ id, now }) {
 }
 
 // checkLedger finds how each booking stands. Once level 2 is in force, the list of changes has all that happens
-// from then on. So an entry is dropped after one more look, as soon as nothing of it is left to tell.
+// from then on, but can't say what an earlier write was shown. So an entry is dropped once it is final and all told.
 export async function checkLedger() {
   const [level, before] = [knownLevel(), ledger()];
   if (!level || (level >= 2 && !before.length)) return;
@@ -100,7 +100,7 @@ export async function checkLedger() {
     const entry = { ...old, now: ahead.get(old.id) ?? await look(old) };
     if (JSON.stringify(shelf.get(old.id)) !== JSON.stringify(old)) continue; // a write's answer has overtaken this
     const told = !hasChanged(entry) || (entry.now.status === 'unknown' && isOver(entry)); // it may have been archived
-    if (told && !entry.unsent && !behind.stale && (level >= 2 || isGone(entry.now) || isOver(entry))) shelf.remove(old.id);
+    if (told && !entry.unsent && !behind.stale && ((level >= 2 && entry.now.final) || isGone(entry.now) || isOver(entry))) shelf.remove(old.id);
     else if (JSON.stringify(entry) !== JSON.stringify(old)) shelf.set(old.id, entry);
   }
   announce();

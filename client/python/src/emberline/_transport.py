@@ -14,6 +14,7 @@ from .models import Problem, Write
 SESSION_HEADER = "Emberline-Session"
 RELEASE_HEADER = "Emberline-Release"  # release 0.1.0 lacks it, and ignores the query parameters that it doesn't know
 KEEP_ALIVE_S = 10  # the longest that a healthy event stream stays silent
+URL_MAX = 65536  # of httpx
 RETRY_FIRST_S = 0.05
 RETRY_MAX_S = 1.0
 
@@ -103,7 +104,7 @@ class Transport:
             try:
                 with self._send(path, options, last_event=after, silence=KEEP_ALIVE_S) as response:
                     if options.get("changes") and RELEASE_HEADER not in response.headers:  # its silence would pass for no changes
-                        detail = "this replica's release keeps no changes"
+                        detail = f"this replica's release keeps no changes, or a proxy drops the header {RELEASE_HEADER}"
                         raise Failure(f"404 {detail}", {"status": 404, "title": "Not Found", "field": "changes", "detail": detail})
                     for message in EventSource(response).iter_sse():
                         after, attempt = message.id or after, 0
@@ -130,10 +131,12 @@ class Transport:
         query |= {"timeout": None if timeout is None else f"{timeout:.3f}s", "stale": on_stale and "ok"}
         replica, sent = self._failed, self._session.tokens if tokens is None else tuple(tokens)
         headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(sent), "Last-Event-ID": last_event}
+        url, extensions = target_of(self._urls[replica % len(self._urls)] + path, present(query))
         try:
             with self._http.stream(
                 "GET" if body is None else "POST",
-                self._urls[replica % len(self._urls)] + path + query_of(present(query)),
+                url,
+                extensions=extensions,
                 headers=present(headers),
                 json=body,
                 timeout=self._patience + max(timeout or 0, silence),
@@ -143,9 +146,10 @@ class Transport:
                 # read them, and release 0.1.0 hands back one that asks for the log where ours needs only results ahead of it.
                 refusals = (400, 401, 503) if body is None else (400, 401)
                 if response.status_code not in refusals and path != "/v1/status" and not (problem and problem.get("field") == "path"):
-                    if RELEASE_HEADER not in response.headers and path != "/v1/session/reset":
-                        sent = sent[1:]  # its token lacks what only later releases record, such as the writes that were given up on
-                    self._session.advance(sent, answer := response.headers.get(SESSION_HEADER))
+                    answer = response.headers.get(SESSION_HEADER, "")
+                    if RELEASE_HEADER not in response.headers and path != "/v1/session/reset" and not extended(answer):
+                        sent = tuple(token for token in sent if not extended(token))
+                    self._session.advance(sent, answer)
                     if answer and tokens is not None:
                         tokens[:] = [*(token for token in tokens if token not in sent), answer]
                 if on_stale and response.headers.get("Emberline-Stale") == "true":
@@ -167,14 +171,21 @@ class Transport:
             self._failed = max(self._failed, replica + 1)  # concurrent failures move on only once
 
 
+def extended(token: str) -> bool:
+    """Reports whether a token records what release 0.1.0 drops, such as the writes that were given up on. So no token of that release replaces it."""
+    return token.startswith("g")
+
+
 def present(fields: Mapping[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value not in (None, "") and value is not False}
 
 
-def query_of(fields: Mapping[str, Any]) -> str:
-    """Leaves the colons and commas of a list of ids as they are, since httpx refuses a URL of more than 64 KiB."""
-    text = str(httpx.QueryParams(fields)).replace("%3A", ":").replace("%2C", ",")
-    return text and "?" + text
+def target_of(url: str, fields: Mapping[str, Any]) -> tuple[str, dict[str, Any]]:
+    """Returns a request's URL and its extensions. A list of ids can be longer than httpx allows a URL to be, and then goes beside it."""
+    query = str(httpx.QueryParams(fields)).replace("%3A", ":").replace("%2C", ",")
+    if len(url) + len(query) < URL_MAX:
+        return url + (query and "?" + query), {}
+    return url, {"target": httpx.URL(url).raw_path + b"?" + query.encode()}
 
 
 def read_problem(response: httpx.Response) -> Problem:
