@@ -63,3 +63,76 @@ func TestABaseIsGatheredAcrossStartsAndBecomesTheFloor(t *testing.T) {
 		})
 	}
 }
+
+// seasons is a workload in which each segment ends with an archive. The next three steps bring the
+// parts of its base, and the one after those begins with a new start, which adopts it.
+var seasons = workload{"seasons", startSeasons, seasonsSteps}
+
+const seasonSteps = segmentSize / stepEntries
+
+func startSeasons(t *testing.T, kv store.KV) (func(int) error, error) {
+	h, _, err := adoptAndReplay(t, kv)
+	return func(n int) error {
+		archive, index := bayou.CSN((n-1)/seasonSteps*segmentSize), (n-1)%seasonSteps
+		if err == nil && archive > 0 && index == 3 {
+			h, _, err = adoptAndReplay(t, kv)
+		}
+		if err != nil { // the replica would not have started
+			return err
+		}
+		appendFull(h, bayou.CSN((n-1)*stepEntries+1), bayou.CSN(n*stepEntries), stepEntries)
+		if archive > 0 && index < 3 && !h.Bases().Add(partsAt(archive)[index]) {
+			t.Fatalf("the part of step %d is not the next", n)
+		}
+		h.SaveGroup(store.GroupChange{Hard: groupEntry(n)}) // fills memtables
+		_, _, err := h.Flush()
+		return err
+	}, err
+}
+
+// adoptAndReplay does what a camp's replica does at its start, and returns the last commit.
+func adoptAndReplay(t *testing.T, kv store.KV) (h *store.History, last bayou.CSN, err error) {
+	if h, err = store.OpenHistory(kv, faultKeepLog); err == nil {
+		err = h.Bases().Adopt()
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	floor := h.Bases().Floor()
+	last = floor.Commit
+	for b, err := range h.Replay(last, floor.Digest) {
+		if err != nil {
+			return nil, 0, err
+		}
+		if checkBlock(t, b); b.First != last+1 {
+			t.Fatalf("replayed commit %d after %d", b.First, last)
+		}
+		h.Append(b)
+		last = b.Last()
+	}
+	return h, last, h.Bases().Reclaim()
+}
+
+func seasonsSteps(t *testing.T, kv store.KV) (int, error) {
+	h, last, err := adoptAndReplay(t, kv)
+	if err != nil || last == 0 {
+		return 0, err
+	}
+	n := int(last / stepEntries)
+	floor := h.Bases().Floor()
+	if want := bayou.CSN(max(n-3, 0) / seasonSteps * segmentSize); last%stepEntries != 0 || floor.Commit != want {
+		t.Fatalf("commit %d goes with the floor %d, not %d", last, floor.Commit, want)
+	}
+	for index := range floor.Parts {
+		if _, ok, err := h.Bases().Part(floor.BaseID, index); err != nil {
+			return 0, err
+		} else if !ok {
+			t.Fatalf("the floor lacks part %d", index)
+		}
+	}
+	kept, _, err := h.Commit(7)
+	if err == nil && kept != entries[6] {
+		t.Fatalf("commit 7 is %+v", kept)
+	}
+	return n, err
+}

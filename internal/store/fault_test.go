@@ -91,9 +91,9 @@ func historySteps(t *testing.T, kv store.KV) (int, error) {
 	return n, nil
 }
 
-func forEachWorkload(t *testing.T, test func(*testing.T, workload)) {
+func forEachWorkload(t *testing.T, test func(*testing.T, workload), more ...workload) {
 	t.Parallel()
-	for _, w := range workloads {
+	for _, w := range slices.Concat(workloads, more) {
 		t.Run(w.name, func(t *testing.T) {
 			t.Parallel()
 			test(t, w)
@@ -170,7 +170,7 @@ func TestNoAcknowledgedFlushIsLostInACrash(t *testing.T) {
 			}
 			crashes = nil
 		}
-	})
+	}, seasons)
 }
 
 // The nth operation of some kinds fails, either once or from then on.
@@ -209,7 +209,7 @@ func TestAFailingDiskNeverYieldsAFalseSuccess(t *testing.T) {
 				}
 			}
 		}
-	})
+	}, seasons)
 }
 
 func (w workload) runUntilFailure(t *testing.T, files vfs.FS) (acked int, err error) {
