@@ -36,6 +36,7 @@ type report struct {
 	Voters      []Voter // of the roster that it has kept; none while that is not durable
 	Empty, Old  bool    // its data folder
 	Settled     bool    // it has been running for reconnectTime, and Commit is durable
+	Led         bool    // it has a primary; release 0.1.0 doesn't say
 	Commit      bayou.CSN
 	Offered     bayou.CSN // the highest commit of any replica that it has a link to
 	OfferedBy   string
@@ -136,7 +137,9 @@ func (l *loss) keptBy(remaining, lost []Voter) bool {
 
 // Salvaging reports whether the host should take commits from any replica that has more,
 // and not only from voters.
-func (g *Group) Salvaging() bool { return g.loss.inForce(g.clock.now) && g.leader == raft.None }
+func (g *Group) Salvaging() bool {
+	return g.loss.inForce(g.clock.now) && g.leader == raft.None && (len(g.loss.lost) > 0 || g.majorityLacksPrimary())
+}
 
 // excused lists the voters that a poll may leave out just now.
 func (g *Group) excused() []Voter {
@@ -177,6 +180,7 @@ func (g *Group) tickReport() {
 		Empty:       g.log.empty(),
 		Old:         g.oldFolder && !g.recovery.held,
 		Settled:     now >= reconnectTime && p.saving && p.commit == commit && g.durable >= p.mark,
+		Led:         g.leader != raft.None,
 		Commit:      commit,
 	}
 	r.Offered, r.OfferedBy = g.offered()

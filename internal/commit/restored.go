@@ -74,6 +74,18 @@ func (g *Group) tickRestoration() {
 	}
 }
 
+// majorityLacksPrimary reports whether enough voters for an election say that they need one. Otherwise
+// the camps' commits may well be a primary's, which has their hashes too.
+func (g *Group) majorityLacksPrimary() bool {
+	count := 0
+	for _, v := range g.roster.Voters {
+		if r, heard := g.loss.reportOf(v, g.clock.now); heard && !r.Led {
+			count++
+		}
+	}
+	return count >= g.roster.majority()
+}
+
 // offered returns the highest commit that this voter knows to have been made, and who vouches for it.
 func (g *Group) offered() (bayou.CSN, string) {
 	commit, by := g.host.Offered()
@@ -125,6 +137,9 @@ func (g *Group) explainAbstention() string {
 			"If none has them any more, stop this voter and delete identity/mark: those commits are then lost, and their numbers are given out again.",
 			g.restoration.mark, g.host.Commit())
 	}
-	return fmt.Sprintf("This voter was restored or started empty, so it elects no primary until the voters have every commit that a replica in reach has: %s.",
-		cmp.Or(g.gatheringDelay(), "they are about to ask"))
+	delay := cmp.Or(g.gatheringDelay(), "they are about to ask")
+	if !g.majorityLacksPrimary() {
+		delay = "they ask once a majority of them is in reach and has no primary"
+	}
+	return fmt.Sprintf("This voter was restored or started empty, so it elects no primary until the voters have every commit that a replica in reach has: %s.", delay)
 }

@@ -293,3 +293,22 @@ func TestFaultsAfterRestoredVotersHaveElected(t *testing.T) {
 		})
 	}
 }
+
+// Commits from a camp lack their hashes, so they are no substitute for a primary that is only out of reach.
+func TestRestoredVoterThatIsCutOffTakesNothingFromACamp(t *testing.T) {
+	for _, alone := range []bool{true, false} {
+		c := newCluster(t, 3, 1)
+		primary, followers := c.settle()
+		cutOff := followers[0]
+		cutOff.restored, cutOff.noFetching = true, true
+		cutOff.restore(disk{})
+		c.await("its floor", func() bool { return !cutOff.group.recovering() })
+		cutOff.cut(true, primary)
+		cutOff.cut(alone, followers[1])
+		for c.run(time.Second); c.now < 4*reconnectTime; c.run(simStep) {
+			if cutOff.group.Salvaging() {
+				t.Fatalf("alone: %t; it asks the camps, although %s is the primary", alone, c.primary().name)
+			}
+		}
+	}
+}
