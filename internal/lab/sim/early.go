@@ -22,7 +22,8 @@ func (p *process) checkFinalRows(view *bayou.View) {
 	if view.Receipts() > earlyReceiptsMax || view.Early()-p.viewed > earlyCommitsMax {
 		return
 	}
-	listed := p.checkListed(shown)
+	p.checkListed(shown)
+	var named []string // the bookings of the receipts; any other is as the log has it, or tentative
 	ahead := map[bayou.CSN]bool{}
 	for i := range view.Receipts() {
 		w, _ := view.Execution(i)
@@ -31,11 +32,11 @@ func (p *process) checkFinalRows(view *bayou.View) {
 		var result state.Result
 		must(e, result.Decode(e.result))
 		for _, effect := range result.Effects {
-			listed = append(listed, cmp.Or(effect.Booking, e.ID))
+			named = append(named, cmp.Or(effect.Booking, e.ID))
 		}
 	}
 
-	unmatched := finalRows(shown, shown, listed)
+	unmatched := finalRows(shown, shown, named)
 	match := func(whole state.Reader) {
 		for row := range finalRows(whole, shown, slices.Collect(maps.Values(unmatched))) {
 			delete(unmatched, row)
@@ -54,14 +55,15 @@ func (p *process) checkFinalRows(view *bayou.View) {
 	}
 }
 
-// checkListed returns the list of bookings, which must have each one in the calendars just once.
-func (p *process) checkListed(shown state.Reader) (listed []string) {
+// checkListed checks that the list of bookings has each one in the calendars just once.
+func (p *process) checkListed(shown state.Reader) {
+	var listed []string
 	page, more := shown.Bookings(state.Filter{Window: allTime}, state.Cursor{}, holdsCheckedMax)
 	for _, b := range page {
 		listed = append(listed, b.ID)
 	}
 	if slices.Sort(listed); more != nil {
-		return listed
+		return
 	}
 	var claimed []string
 	for _, c := range calendarsOf(shown) {
@@ -70,7 +72,6 @@ func (p *process) checkListed(shown state.Reader) (listed []string) {
 	if slices.Sort(claimed); !slices.Equal(listed, slices.Compact(claimed)) {
 		p.violate("view", "lists the bookings %v, but its calendars have %v", listed, slices.Compact(claimed))
 	}
-	return listed
 }
 
 // finalRows spells out what r has as final: the named bookings, each with its id, and all rows of the other kinds.
