@@ -7,4 +7,4 @@ Both now happen only in a stream that asks with `ahead=true`, as the three libra
 A plain stream of the log gives changes once it has caught up, and a final result only in its place. A plain stream of named writes still gives early results, and its id is then the last of their commits, so that it covers them.
 `TestAPlainStreamKeepsToTheLog` and `TestAPlainStreamGivesNoResultAheadOfTheLog` show it.
 
-The cost falls on programs that don't ask: in a large return they hear of a final result only when the log brings it.
+The cost falls on programs that don't ask: in a large return they hear that a result is final only when the log brings it. At first [they heard nothing of it](bug-plain-stream-hid-a-lost-slot.md) until then.

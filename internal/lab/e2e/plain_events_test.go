@@ -71,3 +71,28 @@ func TestAPlainStreamGivesNoResultAheadOfTheLog(t *testing.T) {
 	nextFinal(whole, first)
 	nextFinal(whole, l.final(crew, "e41:2"))
 }
+
+// The link may go again before the log has come, and the crew must not go on counting on its first choice.
+func TestAPlainStreamTellsOfALossThatIsAheadOfTheLog(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.must(l.Cut("camp-1"))
+	e41 := l.issue("e41", trust.Crew)
+	crew := e41.at(campServer)
+	l.submit(crew, bookTender("e41:1"))
+	next := l.listenPlainly(campServer, e41.token, "client=e41:")
+	l.commitMuch()
+	l.submit(l.at("voter-1"), bookTender("rival:1"))
+	l.final(l.at("voter-1"), "rival:1")
+	l.returnOnAThinLink()
+	lost := l.final(crew, "e41:1")
+	l.must(l.Cut("camp-1"))
+	l.expectAhead(campServer, lost)
+
+	id, r := next()
+	for r.Slots[0].Resource == "T-14" {
+		id, r = next()
+	}
+	if r.Slots[0].Resource != lost.Slots[0].Resource || r.State != client.Tentative || r.Commit != 0 || id >= lost.Commit {
+		t.Errorf("event %d gives %+v, after %+v", id, r, lost)
+	}
+}
