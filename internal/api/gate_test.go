@@ -76,10 +76,12 @@ func TestAPanicInARouteStopsTheNode(t *testing.T) {
 		return w.Code
 	}
 	server.mount([]route{
-		{method: http.MethodGet, path: "/abort", serve: func(*call) (any, error) { panic(http.ErrAbortHandler) }},
-		{method: http.MethodGet, path: "/fault", serve: func(*call) (any, error) { panic("a fault") }},
+		{method: http.MethodGet, path: "/abort", rights: trust.Crew, serve: func(*call) (any, error) { panic(http.ErrAbortHandler) }},
+		{method: http.MethodGet, path: "/open", serve: func(*call) (any, error) { panic("a stranger has found a fault") }},
+		{method: http.MethodGet, path: "/fault", rights: trust.Crew, serve: func(*call) (any, error) { panic("a fault") }},
 	})
 	ask("/abort")
+	ask("/open")
 	same(t, ask("/healthz"), http.StatusOK)
 	ask("/fault")
 	same(t, []int{ask("/healthz"), ask("/v1/status")}, []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable})

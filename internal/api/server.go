@@ -180,7 +180,9 @@ func (s *Server) handler(rt route) routeHandler {
 		c := &call{w: w, r: r}
 		var answer any
 		err := s.admit(c, rt)
-		defer s.stopIfPanicking() // only from here on, so that a stranger's headers can stop nothing
+		if rt.rights != anybody && err == nil { // no stranger may stop the node, and the open routes leave nothing locked
+			defer s.stopIfPanicking()
+		}
 		if err == nil {
 			answer, err = rt.serve(c)
 		}
