@@ -16,6 +16,15 @@ type Proof struct {
 	Papers    *Papers
 }
 
+// Hearsay returns what stands for a proof at a voter that has a write only on other voters' word.
+// It has no chain and no signature, and the papers name those voters.
+func Hearsay(p *Papers) *Proof { return &Proof{Papers: p, Signature: hearsay} }
+
+var hearsay = Signature{0: 'h'} // which no key has made
+
+// IsHearsay reports whether the write has such a proof.
+func (w *Write) IsHearsay() bool { return w.Proof != nil && w.Proof.Signature == hearsay }
+
 // A Signature is one of Ed25519.
 type Signature [64]byte
 

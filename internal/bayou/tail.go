@@ -64,8 +64,8 @@ func (t *tail) fit(w *Write) *Write {
 	switch last := t.last(w.Stream); {
 	case last == nil || last.Stamp <= w.Stamp:
 		return w
-	case w.Proof == nil:
-		return &Write{Name: w.Name, Stamp: last.Stamp, ID: w.ID, Body: w.Body}
+	case w.Proof == nil || w.IsHearsay():
+		return &Write{Name: w.Name, Stamp: last.Stamp, ID: w.ID, Body: w.Body, Proof: w.Proof}
 	}
 	return nil
 }

@@ -7,7 +7,9 @@
 // writes checks them before its replica sees them (checker.go).
 //
 // Voters are trusted. They keep no proofs, need none from each other, and sign in the
-// origin's stead what they pass to others.
+// origin's stead what they pass to others. But a voter may have missed
+// another's revocation. So if it has a write only on other voters' word, it names those *sources*
+// in its papers and signs the write for everybody, and whoever knows better can refuse it.
 //
 // The package is deterministic. journal/signed-writes.md has its costs.
 package origin
@@ -15,6 +17,7 @@ package origin
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/state"
@@ -27,13 +30,14 @@ type Notary interface {
 	// Warrant returns the papers by which its stream may hold writes of the token's bearer.
 	Warrant(own Own, bearer state.Author, token string) (*bayou.Papers, error)
 	// Vouch returns the papers by which this replica, a voter, signs for any stream.
-	Vouch(bayou.Stream) *bayou.Papers
+	Vouch(s bayou.Stream, sources ...state.KeyID) *bayou.Papers
 	// Sign signs a chain.
 	Sign(chain bayou.Digest) bayou.Signature
 	// Examine checks papers, and says what they show.
 	Examine(*bayou.Papers) (Mandate, error)
-	// Voucher returns the key in sound papers, if they are a voter's. That is cheap if they are not.
-	Voucher(*bayou.Papers) (state.KeyID, bool)
+	// Vouchers returns the key in sound papers and then their sources, if they are a voter's. That
+	// is cheap if they are not.
+	Vouchers(*bayou.Papers) []state.KeyID
 }
 
 // Own is a replica's stream, with the nonce that gives it.
@@ -44,11 +48,22 @@ type Own struct {
 
 // A Mandate is what sound papers show: whose writes a key may sign.
 type Mandate struct {
-	Key    state.KeyID
-	Voter  bool         // the key is a voter's, and may sign for any author
-	Author state.Author // otherwise it is the origin's, and may sign for this one
+	Key     state.KeyID
+	Voter   bool          // the key is a voter's, and may sign for any author
+	Author  state.Author  // otherwise it is the origin's, and may sign for this one
+	Sources []state.KeyID // the voters on whose word a voter has the writes, the nearest first
 	// Signed reports whether the key made a signature.
 	Signed func(chain bayou.Digest, signature bayou.Signature) bool
+}
+
+// SourcesMax is more voters than a write honestly passes. The nearest are kept, so a thief can't
+// hide behind keys that he makes up.
+const SourcesMax = 16
+
+// withSources returns what is signed in place of a chain if the papers have sources. A relay could
+// otherwise show the same voter's plain papers.
+func withSources(chain bayou.Digest, p *bayou.Papers) bayou.Digest {
+	return sha256.Sum256(slices.Concat([]byte("sources"), chain[:], []byte(p.Text)))
 }
 
 // extend adds a write to a chain.

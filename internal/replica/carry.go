@@ -107,6 +107,7 @@ type Delivery struct {
 	// Writes counts the tentative writes in the file. The others count what was new here.
 	Writes, NewWrites, NewCommits int
 
+	signer  auth.Key
 	session *antientropy.Session // nothing is ever sent on it
 	tips    bayou.Vector
 }
@@ -137,7 +138,7 @@ func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, 
 	c.census.note(signer.Name, wire.Report{
 		Name: signer.Name, Site: hello.Self.Site, Role: signer.Role, Release: hello.Build.Name, Level: hello.Build.Level, Commit: hello.Commit,
 	})
-	return &Delivery{From: hello.Self, Stated: hello.Commit, session: antientropy.NewSession(c.db.log, c.History), tips: bayou.Vector{}}, nil
+	return &Delivery{From: hello.Self, Stated: hello.Commit, signer: signer, session: antientropy.NewSession(c.db.log, c.History), tips: bayou.Vector{}}, nil
 }
 
 // Deliver takes a file's next message, with the checks that a link has. If it is not taken,
@@ -176,7 +177,7 @@ func (c Courier) deliver(d *Delivery, m wire.Message) error {
 		if c.db.head() < d.Stated {
 			return c.lacking(d.Stated) // the writes may follow any of them
 		}
-		err := c.receiveWrites(d.session, m, false)
+		err := c.receiveWrites(d.signer, d.session, m, false)
 		for _, w := range m {
 			d.tips[w.Stream] = min(w.Seq, c.db.log.Held(w.Stream)) // a parked write is not waited for
 		}

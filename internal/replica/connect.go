@@ -82,6 +82,9 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	}
 	l.build = hello.Build
 	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
+	if l.posing() {
+		r.Log.Warn("a camp's server counts for no holds until it is enrolled at its site", "peer", l.key.Name, "site", hello.Self.Site, "enrolled_at", l.CertifiedSite)
+	}
 	r.members.welcome(l, hello)
 	l.session.Greet(hello)
 	if r.archivist.leavesBehind(l) { // the old program can't know, and so can't say it itself

@@ -3,8 +3,12 @@ package replica
 import (
 	"slices"
 
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/commit"
+	"emberline/internal/origin"
 	"emberline/internal/state"
+	"emberline/internal/wire"
 )
 
 // A voter may sign for any write. Once its key is revoked with all that it has signed, a write that
@@ -12,6 +16,54 @@ import (
 // and then must leave the view. Or it may be honest, and then its origin must send it again, which it
 // does only to a peer that lacks it. So a replica drops such writes. It does that at a start, when no
 // view and no link counts on them, and starts again for the purpose.
+//
+// Voters keep no signatures, so they note on whose word they have a write, and pass that on with it.
+
+// hearsayLevel is the rules level from which every voter understands such notes.
+const hearsayLevel = 2
+
+// A hearing is how some writes have come to a voter: under another's papers, or else on its bare word.
+type hearing struct {
+	stream bayou.Stream
+	under  *bayou.Papers
+	from   state.KeyID
+}
+
+// hearingsMax bounds the notes that are at hand. The same ones are made again.
+const hearingsMax = 4096
+
+// noteHearsay gives the writes that have reached a voter the proofs with which it is to keep them.
+func (r *Replica) noteHearsay(from auth.Key, writes []*bayou.Write) {
+	// A revoked voter that still has its seat would otherwise cause one start after another, here or at itself.
+	barred := r.db.revocations.Barred()
+	exempt := r.db.level() < hearsayLevel || barred.Signatures(r.Credential.ID) || from.Role == wire.Voter && barred.Signatures(from.ID)
+	// Most writes come to the primary from its own group, and commit at once.
+	routine := r.voter != nil && r.voter.primary != nil && r.members.roster.Has(commit.Voter{Name: from.Name, Key: from.ID})
+	for _, w := range writes {
+		switch {
+		case exempt:
+			w.Proof = nil
+		case w.Proof != nil:
+			w.Proof = r.db.hearsay(hearing{stream: w.Stream, under: w.Proof.Papers})
+		case from.Role == wire.Voter && !routine:
+			w.Proof = r.db.hearsay(hearing{stream: w.Stream, from: from.ID})
+		}
+	}
+}
+
+func (db *database) hearsay(h hearing) *bayou.Proof {
+	if db.hearings == nil || len(db.hearings) >= hearingsMax {
+		db.hearings = map[hearing]*bayou.Proof{}
+	}
+	if db.hearings[h] == nil {
+		sources := []state.KeyID{h.from}
+		if h.under != nil {
+			sources = db.Proofs.Vouchers(h.under)
+		}
+		db.hearings[h] = bayou.Hearsay(db.Proofs.Vouch(h.stream, sources[:min(len(sources), origin.SourcesMax)]...))
+	}
+	return db.hearings[h]
+}
 
 // disowned returns a test for such writes.
 func (db *database) disowned() func(*bayou.Write) bool {
@@ -25,8 +77,7 @@ func (db *database) disowned() func(*bayou.Write) bool {
 		}
 		stolen, known := judged[w.Proof.Papers]
 		if !known {
-			key, vouched := db.Proofs.Voucher(w.Proof.Papers)
-			stolen = vouched && barred.Signatures(key)
+			stolen = slices.ContainsFunc(db.Proofs.Vouchers(w.Proof.Papers), barred.Signatures)
 			judged[w.Proof.Papers] = stolen
 		}
 		return stolen

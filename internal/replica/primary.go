@@ -78,7 +78,7 @@ func (p *primary) conclude() {
 }
 
 func (p *primary) batchDue() bool {
-	if !p.group.CanPropose() || p.draft.Ahead() >= draftedMax {
+	if !p.group.CanPropose() || p.draft.Ahead() >= draftedMax || p.db.holdsDisowned {
 		return false
 	}
 	n, gap := p.draft.Untaken(), proposeGap

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/origin/origintest"
 	"emberline/internal/state"
+	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -121,5 +123,58 @@ func TestAReplicaDropsWhatARevokedVoterHasSignedAndNothingElse(t *testing.T) {
 	g.say(g.greeted(server), wire.Writes{forged}) // which had been checked before the news came
 	if g.work(); !startAgain {
 		t.Error("a late one is kept")
+	}
+}
+
+// stolenVoter has no seat. Its address leads to nobody new.
+var stolenVoter = wire.Member{Name: "stolen", Role: wire.Voter, Site: "afar", Addr: "c"}
+
+// Two voters are out of reach of the others, and a stolen one has given the first a write.
+func TestVotersPassOnOnWhoseWordTheyHaveAWrite(t *testing.T) {
+	n := founded(t, threeVoters+"d voter d\ne voter e\n")
+	first, second := n.machine("a"), n.machine("b")
+	for _, m := range n.hosts[2:] {
+		n.crash(m)
+	}
+	n.run(voterPatience)
+	forged := bayou.Name{Stream: 7, Seq: 1}
+	first.say(first.hear(stolenVoter, wire.Status{Hops: topology.NoRoute}), wire.Writes{{Name: forged, ID: "forged:1", Body: cancelBody}})
+	n.run(2 * voterPatience)
+	n.crash(second)
+	n.start(second)
+	n.crash(first)
+	n.run(time.Second)
+	if w := second.db.log.Find(forged); !w.IsHearsay() || !slices.Contains(second.Proofs.Vouchers(w.Proof.Papers), keyOf(stolenVoter.Name)) {
+		t.Errorf("the second voter has it under %+v", w.Proof)
+	}
+}
+
+// It hears of the revocation, and is then elected before it has started again.
+func TestNewPrimaryDraftsNothingThatARevokedVoterHasGivenIt(t *testing.T) {
+	n := founded(t, threeVoters)
+	primary, second, third := n.roles()
+	third.withheld, n.cuts[sitesOf(third.name, primary.name)], n.cuts[sitesOf(third.name, second.name)] = []string{"writes"}, true, true
+	revocation := state.Revocation{Replica: keyOf("stolen"), Issued: true}
+	primary.submit(new(Session), Submission{ID: "ada:1", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: revocation})})
+	n.run(time.Second)
+	third.say(third.hear(stolenVoter, wire.Status{Hops: topology.NoRoute}), wire.Writes{{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "forged:1", Body: cancelBody}})
+	clear(n.cuts)
+	n.run(30 * time.Second)
+	for tries := 0; third.voter.primary == nil && tries < 50; tries++ {
+		leader, _, _ := n.roles()
+		n.crash(leader)
+		n.run(10 * time.Second)
+		n.start(leader)
+		n.run(10 * time.Second)
+	}
+	if third.voter.primary == nil || third.report().CommitOf("forged:1") != 0 {
+		t.Fatal("the forged write has committed, or its holder was never elected")
+	}
+	n.crash(third)
+	third.withheld = nil
+	n.start(third)
+	n.run(10 * time.Second)
+	if n.mustCommit(third, "e41:1"); third.db.log.Uncommitted() != 0 || third.report().CommitOf("forged:1") != 0 {
+		t.Error("the forged write has outlasted the start")
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A stored piece is a count, that many proofs, and then its packed writes. The count is zero
-// at a voter. Proofs are stored whole, so that a start neither hashes nor verifies.
+// at a voter, except for hearsay. Proofs are stored whole, so that a start neither hashes nor verifies.
 //
 //	proof = chain before, hash of the papers, 1 and the signature or else 0
 //

@@ -275,7 +275,7 @@ func pieceLength(ws []*bayou.Write) int {
 	size := 0
 	for i, w := range ws {
 		size += len(w.ID) + len(w.Body)
-		if i > 0 && (w.Seq != ws[i-1].Seq+1 || i == bayou.BlockEntriesMax || size > wire.BatchBytesMax) {
+		if i > 0 && (w.Seq != ws[i-1].Seq+1 || (w.Proof == nil) != (ws[0].Proof == nil) || i == bayou.BlockEntriesMax || size > wire.BatchBytesMax) {
 			return i
 		}
 	}

@@ -2,15 +2,17 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/origin"
+	"emberline/internal/peer"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -84,23 +86,47 @@ func TestStolenVotersKeyVouchesForNothingThroughACutOffServer(t *testing.T) {
 	l.expect(l.final(l.at(campLaptop), "e41:2"), "committed booked T-14/0")
 }
 
-// A voter keeps no proofs, and the others take its word.
-func TestStolenVotersKeyThroughACutOffVoter(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 3})
-	voter, courier := l.newFormerVoter(), l.newForger("courier")
-	l.must(l.Cut(l.replica("voter-3").Site))
-	voter.revoke("admin:1", true)
-	body := cancelBy(state.Author{Name: "ada", Rights: state.Admin}, "nothing:1")
-	courier.link("voter-3", wire.Writes{voter.vouch(bayou.Write{Name: bayou.Name{Stream: 7, Seq: 1}, Stamp: 1, ID: "forged:1", Body: body})})
-	l.awaitWrite("voter-3", "forged:1")
+// tell links to a voter as a voter, and so needs no signatures.
+func (v formerVoter) tell(name string, writes wire.Writes) {
+	conn, err := peer.NewTransport(v.id, peer.Options{}).Dial(v.t.Context(), v.replica(name).Peer, true)
+	v.must(err)
+	v.t.Cleanup(func() { conn.Close() })
+	self := wire.Member{Name: v.id.Name, Role: wire.Voter, Site: "nowhere"}
+	v.must(conn.Send(conn.Encode([]wire.Message{wire.Hello{Self: self}, wire.Have{}, writes})))
+}
 
-	l.must(l.Heal(l.replica("voter-3").Site))
-	l.settle()
-	var symptom error
-	if r, err := l.at("voter-1").Result(t.Context(), "forged:1"); err == nil && r.Outcome == client.Applied {
-		symptom = errors.New("an administrator's write has committed on the word of a key that was revoked before it")
+// The thief reaches a voter that has not heard, both through a laptop and by himself. That voter
+// restarts, and passes his writes on to a laptop, which is the first to return.
+func TestStolenVotersKeyVouchesForNothingThroughACutOffVoter(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 3})
+	voter, courier, site := l.newFormerVoter(), l.newForger("courier"), l.replica("voter-3").Site
+	l.awaitSaved("voter-3")
+	l.must(l.Cut(site))
+	voter.revoke("admin:1", true)
+	forged := func(stream bayou.Stream) bayou.Write {
+		body := cancelBy(state.Author{Name: "ada", Rights: state.Admin}, "nothing:1")
+		return bayou.Write{Name: bayou.Name{Stream: stream, Seq: 1}, Stamp: 1, ID: fmt.Sprintf("forged:%d", stream), Body: body}
 	}
-	knownbug.Stands(t, "thief-1", symptom)
+	courier.link("voter-3", wire.Writes{voter.vouch(forged(1))})
+	l.awaitWrite("voter-3", "forged:1")
+	voter.tell("voter-3", wire.Writes{new(forged(2))})
+	l.awaitWrite("voter-3", "forged:2")
+	l.submit(l.at("voter-3"), cancelOf("e41:1", "nothing:1")) // which also saves them
+	l.must(l.Kill("voter-3"))
+	l.start("voter-3")
+	time.Sleep(10 * time.Second) // only then does a voter give up on the primary, and pass writes on
+	passedOn := courier.overhear("voter-3")
+	courier.link("voter-1", wire.Writes{passedOn, courier.next("after:1", 2)})
+	l.awaitWrite("voter-1", "after:1")
+	l.expectNoWrite("voter-1", passedOn.ID, "a laptop has brought it")
+
+	l.must(l.Heal(site))
+	l.awaitWrite("voter-1", "e41:1")
+	l.settle()
+	for _, name := range l.running() {
+		l.expectNoWrite(name, "forged:1", "a stolen voter's signature")
+		l.expectNoWrite(name, "forged:2", "a stolen voter's bare word")
+	}
 }
 
 // The server tells the write's origin that it has it, and the voter refuses that copy.

@@ -23,8 +23,9 @@ type Notary struct {
 
 type papers struct {
 	Notary
-	Nonce  uint64
-	Author state.Author
+	Nonce   uint64
+	Author  state.Author
+	Sources []state.KeyID `json:",omitempty"`
 }
 
 func (p papers) about(s bayou.Stream) *bayou.Papers {
@@ -41,16 +42,20 @@ func (n Notary) Warrant(own origin.Own, bearer state.Author, _ string) (*bayou.P
 	return papers{Notary: n, Nonce: own.Nonce, Author: bearer}.about(own.Stream), nil
 }
 
-func (n Notary) Vouch(s bayou.Stream) *bayou.Papers { return papers{Notary: n}.about(s) }
+func (n Notary) Vouch(s bayou.Stream, sources ...state.KeyID) *bayou.Papers {
+	return papers{Notary: n, Sources: sources}.about(s)
+}
 
 func (n Notary) Sign(chain bayou.Digest) bayou.Signature {
 	return sha512.Sum512(append(chain[:], n.Name...))
 }
 
-func (Notary) Voucher(shown *bayou.Papers) (state.KeyID, bool) {
+func (Notary) Vouchers(shown *bayou.Papers) []state.KeyID {
 	var p papers
-	err := json.Unmarshal([]byte(shown.Text), &p)
-	return trust.KeyIDOf([]byte(p.Name)), err == nil && p.Voter
+	if json.Unmarshal([]byte(shown.Text), &p) != nil || !p.Voter {
+		return nil
+	}
+	return append([]state.KeyID{trust.KeyIDOf([]byte(p.Name))}, p.Sources...)
 }
 
 func (Notary) Examine(shown *bayou.Papers) (origin.Mandate, error) {
@@ -62,5 +67,5 @@ func (Notary) Examine(shown *bayou.Papers) (origin.Mandate, error) {
 		return origin.Mandate{}, errors.New("the papers are those of another stream")
 	}
 	signed := func(chain bayou.Digest, signature bayou.Signature) bool { return p.Sign(chain) == signature }
-	return origin.Mandate{Voter: p.Voter, Author: p.Author, Signed: signed}, nil
+	return origin.Mandate{Key: trust.KeyIDOf([]byte(p.Name)), Voter: p.Voter, Author: p.Author, Sources: p.Sources, Signed: signed}, nil
 }
