@@ -39,7 +39,9 @@ func (v *vandal) number() uint64 {
 	return oneOf(v, 0, 1, v.Uint64N(8), v.Uint64N(300), math.MaxInt32, math.MaxUint32, math.MaxInt64, math.MaxUint64)
 }
 
-func (v *vandal) id() string { return fmt.Sprint(oneOf(v, "e41:", "e41.x:", "w"), v.IntN(*randomRequests/10)) }
+func (v *vandal) id() string {
+	return fmt.Sprint(oneOf(v, "e41:", "e41.x:", "w"), v.IntN(*randomRequests/10))
+}
 
 func (v *vandal) odd() string {
 	return oneOf(v, "", "\xff", "\x00", ",", ":", ".", "-1", "NaN", "Inf", "1e308", "..", "é", strings.Repeat("a", v.IntN(5000)), fmt.Sprint(v.number()), v.id())
