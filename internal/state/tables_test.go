@@ -195,8 +195,10 @@ func TestARowsFencesStayFewAndForgetNothing(t *testing.T) {
 				equal(t, "a named write is fenced", s.FencedBy(target, "ana", "late", Position{2 + stream, 10}) != nil, true)
 				equal(t, "the next is fenced", s.FencedBy(target, "ana", "late", Position{2 + stream, 11}) != nil, false)
 			}
-			equal(t, "a first copy is fenced", s.FencedBy(target, "ana", "run0:4", Position{999, 1}) != nil, form == "run%d:5")
-			equal(t, "a later change is fenced", s.FencedBy(target, "ana", "run0:6", Position{999, 1}) != nil, false)
+			for run := range changes {
+				equal(t, "a first copy is fenced", s.FencedBy(target, "ana", fmt.Sprintf("run%d:4", run), Position{999, 1}) != nil, form == "run%d:5")
+				equal(t, "a later change is fenced", s.FencedBy(target, "ana", fmt.Sprintf("run%d:6", run), Position{999, 1}) != nil, false)
+			}
 			for n := range uint64(changes) {
 				equal(t, "error", s.Apply(changes+1+n, 2+n/10, 1+n%10, fmt.Sprint("late:", n), resultOf()), nil)
 			}
