@@ -138,7 +138,7 @@ const hearOutMax = 10 * time.Second
 func (r *Replica) followPlan(plan topology.Plan) {
 	r.out.Dial = append(r.out.Dial, plan.Dial...)
 	if plan.CutOff {
-		r.router.Excuse(r.Now())
+		r.router.Excuse()
 	}
 	for _, name := range plan.Drop {
 		r.hangUp(r.links.named(name, r.members.roster))

@@ -432,3 +432,146 @@ func TestASlowLaptopDoesNotBlameItsSourceForItsOwnPace(t *testing.T) {
 		}
 	}
 }
+
+// The link really flaps, and a thief swallows a laptop's write in every spell. He may go on claiming a way into the outage.
+func TestRealOutagesGiveAThiefNoMoreTime(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct{ spell, outage, overstay time.Duration }{
+		{15 * s, 30 * s, 0}, {19 * s, 30 * s, 2 * s}, {8 * s, 20 * s, 0}, {8 * s, 20 * s, 8 * s}, {5900 * time.Millisecond, 12 * s, 0}, {12 * s, 2 * time.Minute, 9 * s},
+	} {
+		g, hub := under(t, firstThief, allIsWell)
+		way := wire.Status{Hops: 1, Primary: office.Name}
+		g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
+		var kept time.Duration
+		for g.now < 10*(c.spell+c.outage) {
+			at, status := g.now%(c.spell+c.outage), wire.Status{Hops: topology.NoRoute}
+			if at < c.spell+c.overstay {
+				status = allIsWell
+				status.Beacon = g.beacon(0)
+			}
+			g.say(hub, status)
+			voter := g.links.named(office.Name, g.members.roster)
+			switch dialed, up := slices.Contains(g.dialed(), office.Addr), at < c.spell; {
+			case up && voter == nil && dialed:
+				if l := g.dial(office); l != nil {
+					g.say(l, wire.Hello{Self: office}, way, wire.Have{})
+				}
+			case up && voter != nil && g.now-voter.peer.HeardAt() >= 3*s:
+				g.say(voter, way)
+			case voter != nil && g.now-voter.peer.HeardAt() >= 8*s:
+				g.drop(voter)
+			}
+			if at < c.spell && g.router.Parent() == hub.peer && !hub.peer.BackedOff() {
+				kept += planEvery
+			}
+			g.pass(planEvery, nil)
+		}
+		if kept > falseRouteLasts+s {
+			t.Errorf("%+v: he was trusted for %v while the link was up", c, kept)
+		}
+	}
+}
+
+// A thief has commits that a laptop lacks, and no way to the primary. He hands them out in place of beacons.
+func TestCommitsFromALaptopOrAServerDoNotStandForBeacons(t *testing.T) {
+	blocks := newSealedLog(1, 30, 1000).blocks
+	for _, c := range []struct {
+		hub  wire.Member
+		slow bool // the laptop itself takes most of each second over them
+	}{{firstThief, false}, {server, false}, {firstThief, true}, {server, true}} {
+		g, hub := under(t, c.hub, allIsWell)
+		for _, b := range blocks[:falseRouteLasts/time.Second+2] {
+			g.pass(planEvery, nil)
+			hub.WaitingSince = g.now
+			if g.pass(time.Second-planEvery, nil); !c.slow {
+				hub.WaitingSince = g.now
+			}
+			g.say(hub, wire.Commits{Block: b})
+		}
+		if hub.peer.BackedOff() == c.slow {
+			t.Errorf("%+v: backed off is %v", c, hub.peer.BackedOff())
+		}
+	}
+}
+
+// Or a thief could report outages so as to have the laptop fetch the beacons that he owes.
+func TestABeaconThatALaptopFetchesOnAPleaIsNoCreditToItsHub(t *testing.T) {
+	for _, honest := range []bool{false, true} {
+		g, hub := under(t, firstThief, allIsWell)
+		g.pass(2*topology.BeaconEvery, func() { g.say(hub, allIsWell) })
+		g.say(hub, wire.Status{Hops: topology.NoRoute})
+		g.pass(2*planEvery, nil)
+		claim, beacon := allIsWell, g.beacon(0)
+		g.say(hub, claim)
+		g.pass(planEvery, nil)
+		way := wire.Status{Hops: 1, Primary: office.Name, Beacon: beacon}
+		voter := g.reach(office, way)
+		if honest {
+			claim.Beacon = beacon
+		}
+		if g.pass(falseRouteLasts/4, func() { g.say(hub, claim); g.say(voter, way) }); hub.peer.BackedOff() == honest {
+			t.Errorf("honest is %v, and backed off is %v", honest, hub.peer.BackedOff())
+		}
+	}
+}
+
+// All the voters that it knows of have moved or been replaced, so its own dials seem to show an outage.
+func TestAPleaDoesNotKeepALaptopFromItsSeeds(t *testing.T) {
+	g := install(t, self)
+	g.cfg.Seeds = []string{office.Addr}
+	g.switchOn()
+	g.drop(g.say(g.greeted(server), falseAddresses()))
+	hub := g.reach(firstThief, allIsWell)
+	g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
+	for g.dialed(); !slices.Contains(g.dialed(), office.Addr) || g.now < time.Second; g.pass(planEvery, nil) {
+		status := allIsWell
+		if status.Beacon = g.beacon(0); g.now%(8*time.Second) > 7*time.Second {
+			status = wire.Status{Hops: topology.NoRoute}
+		}
+		if g.say(hub, status); g.now > falseRouteLasts+3*time.Second {
+			t.Fatal("it has never dialed its seed")
+		}
+	}
+}
+
+// A beacon waits behind the commits that were sent before it, and the server's laptops will wait only 20 s.
+func TestAHubWhoseBeaconIsLateGetsOneFromAnotherVoter(t *testing.T) {
+	second := wire.Member{Name: "second", Site: office.Site, Role: wire.Voter, Addr: "second"}
+	g, way := install(t, server).switchOn(), wire.Status{Hops: 1, Primary: office.Name}
+	g.members.learn(office, second)
+	source := g.reach(office, way)
+	g.passWithBeacons(time.Second, source, 0)
+	g.dialed()
+	if g.pass(topology.BeaconEvery, func() { g.say(source, way) }); len(g.dialed()) > 0 {
+		t.Error("it dials before the beacon is late")
+	}
+	if g.pass(2*time.Second, func() { g.say(source, way) }); !slices.Contains(g.dialed(), second.Addr) {
+		t.Fatal("it doesn't dial the only other voter")
+	}
+	statusOn := func(g *rig, l *Link) (last wire.Status) {
+		for _, m := range g.sent(l) {
+			if s, ok := m.(wire.Status); ok {
+				last = s
+			}
+		}
+		return last
+	}
+	if !statusOn(g, g.reach(second, way)).Beckons {
+		t.Error("it doesn't ask for a beacon")
+	}
+
+	// Whoever is asked answers alike.
+	for _, beckons := range []bool{false, true} {
+		g := newLaptop(t)
+		upper := g.inTouch()
+		idle := g.hear(wire.Member{Name: "visitor", Site: "elsewhere", Role: wire.Camp}, wire.Status{Hops: topology.NoRoute, Beckons: beckons})
+		var got *wire.Beacon
+		for range 3 {
+			g.passWithBeacons(time.Second, upper, 0)
+			got = statusOn(g, idle).Beacon
+		}
+		if (got != nil) != beckons {
+			t.Errorf("beckons is %v, and an idle link got %v", beckons, got)
+		}
+	}
+}

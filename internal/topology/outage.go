@@ -1,18 +1,24 @@
 package topology
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 // A hub learns of a cut only after seconds of silence, and claims a way until then. On a link that
 // flaps, those seconds add up to a back-off. But a thief can report outages too, so no report excuses
-// anybody. It is a plea, on which the replica keeps an idle link to a voter, or tries for one. Time is
-// given back only when the replica has seen for itself that no voter could be reached.
+// anybody. It is a plea, on which the replica keeps an idle link to a voter, or tries for one, until the
+// hub has paid. Only time in which it has watched, and seen that no voter could be reached, is given back.
 
 const (
 	// pleadAfter is the least stall that is worth a handshake over the satellite.
 	pleadAfter = 6 * time.Second
+	// voterHeartbeat is how long an idle link to a voter may be silent though it is up.
+	voterHeartbeat = 3 * time.Second
+	// spellMin is the least that voters must be heard for, if the time is to count. A shorter spell
+	// is of no use to this replica, since any hub can keep a new link idle for longer (holdDown).
+	spellMin = 2 * time.Second
 	// unheardAfter is more than a voter takes to answer a dial, and more than its heartbeat.
 	unheardAfter = 4 * time.Second
 	// Dials show an outage only while they follow each other this closely.
@@ -55,8 +61,8 @@ func (o *lookout) cutOff(now time.Duration, links []Link) bool {
 	return unanswered || now < o.silentUntil
 }
 
-// hearPleas keeps track of which charges an outage may yet explain. A word from a voter shows that
-// the link was up, and so lets all stand that have been made.
+// hearPleas keeps track of which charges an outage may yet explain. Words from voters show that
+// the link was up, and so let all stand that have been made.
 func (r *Router) hearPleas(now time.Duration) {
 	heard := false
 	for _, p := range r.peers {
@@ -65,40 +71,45 @@ func (r *Router) hearPleas(now time.Duration) {
 		}
 	}
 	for _, a := range r.accounts {
-		if heard {
-			a.unproven, a.appealUntil = 0, 0
+		if !a.pleads && !a.voter {
+			a.heardSince = 0
+		} else if heard {
+			a.heardSince = cmp.Or(a.heardSince, now)
 		}
+		if heard && now-a.heardSince >= spellMin {
+			a.unproven, a.upUntil = 0, now+voterHeartbeat
+		}
+		if a.appealUntil != 0 && (heard || now >= a.appealUntil) {
+			*a = account{usedAt: a.usedAt, backedOffUntil: a.backedOffUntil}
+		}
+		switch {
 		// A way that returns brings a beacon at once, so one that is merely due needs no plea.
-		switch appeals := now < a.appealUntil; {
-		case r.lost && (appeals || a.asParent.stalled >= pleadAfter || a.beaconless.stalled >= 2*BeaconEvery):
+		case r.lost && (a.asParent.stalled >= pleadAfter || a.beaconless.stalled >= 2*BeaconEvery):
 			a.pleads = true
-		case !appeals && max(a.asParent.stalled, a.beaconless.stalled) < time.Second:
+		case max(a.asParent.owing, a.beaconless.stalled) < time.Second:
 			a.pleads = false
 		}
 	}
 	for _, p := range r.peers {
 		a := r.accounts[p.Key]
-		p.pleads = a != nil && a.pleads && !p.far && (p == r.parent || a.unproven > 0 || now < a.appealUntil)
+		p.pleads = a != nil && a.pleads && !p.far && (p == r.parent || a.unproven > 0)
 	}
 }
 
-// Excuse is called while the voters are out of the replica's own reach. If no peer claims a way either,
-// it takes back what upstreams were charged since a voter was last heard, and a back-off that came of it.
-func (r *Router) Excuse(now time.Duration) {
-	if !r.lost {
-		return
-	}
+// Excuse is called while the voters are out of the replica's own reach. It takes back the unproven
+// time, and with it a back-off, which comes again if the rest is enough for one.
+func (r *Router) Excuse() {
 	for _, a := range r.accounts {
 		for _, d := range [...]*debt{&a.beaconless, &a.asParent, &a.asCarrier} {
 			d.refund(a.unproven)
 		}
-		if !a.laptop { // a laptop needs no link for the commits that it claims to hold
+		if a.voter { // others may be stolen, and neighbours need no link for what they claim to hold
 			a.asSource.refund(a.unproven)
 		}
-		if now < a.appealUntil {
+		if a.appealUntil != 0 {
 			a.backedOffUntil = 0
 		}
-		a.unproven, a.appealUntil = 0, 0
+		a.unproven, a.heardSince, a.appealUntil = 0, 0, 0
 	}
 }
 

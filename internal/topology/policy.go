@@ -73,6 +73,7 @@ type Link struct {
 	Full    bool          // nothing gets through the peer: its disk is full, or it is backed off
 	Doubted bool          // writes don't commit by way of it
 	Pleads  bool          // it puts its lack of progress down to an outage
+	Late    bool          // it is a voter whose beacon is overdue
 	InUse   bool          // commits come by it, or it is the way to the primary
 	Used    bool          // that has been so at some time
 }
@@ -101,6 +102,7 @@ type Policy struct {
 	nextDoubt  time.Duration
 	voterTurn  int
 	lookout    lookout
+	watching   bool // for a plea, as of the last plan
 
 	lostAt, stillLostAt time.Duration // the first and the latest moment of the last outage; see outage
 }
@@ -142,6 +144,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 			p.nextDoubt = now + checkDoubted
 		}
 	}
+	s.CutOff = !isVoter(p.dir.self) && p.lookout.cutOff(now, links)
 	s.trySeeds(outOfTouch)
 	s.doubtRecords(outOfTouch)
 	if p.dir.self.Role == wire.Voter {
@@ -156,7 +159,6 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 		return s.Plan
 	}
 
-	s.CutOff = p.lookout.cutOff(now, links)
 	outage := p.outage(now, outOfTouch)
 	upper, found := s.joinSite()
 	hub := !found && (now-p.lastUpper >= patience || len(p.dir.where(p.isUpper)) == 0)
@@ -169,7 +171,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	s.keepUplinks(upper, found, outOfTouch)
 	if outOfTouch >= visitAfter {
 		s.visit(hub)
-	} else if hub && slices.ContainsFunc(links, func(l Link) bool { return l.InUse && l.Full }) {
+	} else if (hub || s.hearsPlea()) && s.stuck() {
 		s.doubtRoster()
 	}
 	for _, l := range links {
@@ -219,8 +221,7 @@ func (s *planning) trySeeds(outOfTouch time.Duration) {
 // doubtRecords dials the seeds now and then while there is no good way to the primary, whoever is said
 // to have their addresses. All that this replica has ever been told may have come from a thief.
 func (s *planning) doubtRecords(outOfTouch time.Duration) {
-	stuck := outOfTouch >= checkAfter || slices.ContainsFunc(s.links, func(l Link) bool { return l.InUse && l.Full })
-	if !stuck || s.now < s.nextSeeds || isVoter(s.dir.self) {
+	if outOfTouch < checkAfter && !s.stuck() || s.now < s.nextSeeds || isVoter(s.dir.self) {
 		return
 	}
 	s.nextSeeds = s.now + redialSeed
@@ -283,8 +284,10 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 	}
 	every := redialVoter
 	if outOfTouch == 0 {
-		// A standby is of little use in the office that it stands by for.
-		voters = slices.DeleteFunc(voters, func(m wire.Member) bool { return slices.Contains(linkedSites, m.Site) })
+		// A standby is of little use in the office that it stands by for, except to bring a beacon.
+		if len(linkedSites) >= uplinksWanted || !slices.ContainsFunc(s.links, func(l Link) bool { return l.Late }) {
+			voters = slices.DeleteFunc(voters, func(m wire.Member) bool { return slices.Contains(linkedSites, m.Site) })
+		}
 		every = redialSpare
 	}
 	slices.Sort(linkedSites)
@@ -304,9 +307,11 @@ func (s *planning) checkWithVoter(hub Link, outage time.Duration) {
 	voters := s.dir.seatedVoters()
 	due := outage >= checkAfter || s.now-s.checkedAt >= checkAnyway || hub.Doubted && s.now >= s.nextDoubt
 	every := min(max(outage, checkAfter)/4, checkEveryMax)
-	if s.hearsPlea() {
-		due, every = true, checkAfter/4
-		s.nextCheck = min(s.nextCheck, s.now+every)
+	watched := s.watching
+	if s.watching = s.hearsPlea(); s.watching {
+		if due, every = true, checkAfter/4; !watched {
+			s.nextCheck = s.now
+		}
 	}
 	if !due || s.now < s.nextCheck || len(voters) == 0 {
 		return
@@ -321,6 +326,12 @@ func (s *planning) checkWithVoter(hub Link, outage time.Duration) {
 
 func (s *planning) hearsPlea() bool {
 	return slices.ContainsFunc(s.links, func(l Link) bool { return l.Pleads })
+}
+
+// stuck reports whether the only way is one that has been backed off, or would be but for an outage.
+// What looks like one may be only that this replica dials the wrong addresses.
+func (s *planning) stuck() bool {
+	return slices.ContainsFunc(s.links, func(l Link) bool { return l.InUse && (l.Full || l.Pleads && s.CutOff) })
 }
 
 // doubtRoster tries a voter that may be new. A replica whose only way is a laptop that it has backed off

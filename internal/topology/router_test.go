@@ -251,11 +251,14 @@ func TestASeatedVoterFollowsTheGroupAndFetchesOnlyFromVoters(t *testing.T) {
 }
 
 // The next beacon waits behind the commits, which a slow machine may take minutes to apply.
-func TestCommitsThatPourInStandForABeaconButNotForEver(t *testing.T) {
+func TestOnlyAVotersCommitsStandForABeaconAndNotForEver(t *testing.T) {
 	for _, name := range []string{"v1", "a-server", "a1"} {
 		for bytesPerSecond, want := range map[int]time.Duration{10 << 10: stallMax, 100 << 10: laptopOwingMax} {
 			d := newDesk(t, "a2")
 			p := d.link(name, 2, 0)
+			if name != "v1" {
+				want = stallMax
+			}
 			for !p.BackedOff() && d.now < 2*want {
 				d.pass(tick, func() { d.Fed(bytesPerSecond, d.now) })
 			}
