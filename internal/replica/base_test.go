@@ -94,27 +94,35 @@ func TestAServerPassesABaseOnWhileItFetchesThat(t *testing.T) {
 	}
 }
 
-// After a start it would refuse reads until it had them.
+// After a start it would refuse reads until it had them. So it should, if it is empty or can get them from a voter.
 func TestAPeerThatIsTooOldForTheBaseIsPromisedNoCommits(t *testing.T) {
-	g := install(t, server).switchOn()
-	primary := newTestPrimary()
-	primary.Accept("archive:1", (&booking.Request{Op: booking.Archive, Before: 1, By: state.Author{Name: "ops", Rights: state.Admin}}).Encode(), time.Unix(1e9, 0))
-	primary.commitAll()
-	parts, _ := packRows(primary.Tables())
-	parts[0].Base = someBase
-	g.call(func() { g.archivist.keep(parts[0]) })
-	g.work()
-	g.restart()
-	g.reach(office, wire.Status{Commit: 2 * someBase.Commit, Hops: 1, Primary: office.Name})
-	for version, want := range map[uint16]bayou.CSN{wire.BasesSince - 1: 3, wire.BasesSince: 2 * someBase.Commit} {
-		l := NewLink(certified(neighbour), nil)
-		l.Version = version
-		g.must(g.step(Opened{l}).Err)
-		g.say(l, wire.Hello{Self: neighbour, Commit: 3, Build: release.This()}, wire.Status{Commit: 3, Follow: true, Hops: topology.NoRoute})
-		if s := only[wire.Status](g.sent(l))[0]; max(s.Commit, s.Horizon) != want {
-			t.Errorf("link version %d is told %+v", version, s)
+	const old = wire.BasesSince - 1
+	for _, c := range []struct {
+		version   uint16
+		inTouch   bool
+		has, want bayou.CSN
+	}{
+		{old, false, 3, 3}, {old, false, 0, someBase.Commit}, {old, true, 3, 2 * someBase.Commit},
+		{wire.BasesSince, false, 3, someBase.Commit}, {wire.BasesSince, true, 3, 2 * someBase.Commit},
+	} {
+		g := install(t, server).switchOn()
+		primary := newTestPrimary()
+		primary.Accept("archive:1", (&booking.Request{Op: booking.Archive, Before: 1, By: state.Author{Name: "ops", Rights: state.Admin}}).Encode(), time.Unix(1e9, 0))
+		primary.commitAll()
+		parts, _ := packRows(primary.Tables())
+		parts[0].Base = someBase
+		g.call(func() { g.archivist.keep(parts[0]) })
+		g.work()
+		if g.restart(); c.inTouch {
+			g.reach(office, wire.Status{Commit: 2 * someBase.Commit, Hops: 1, Primary: office.Name})
 		}
-		g.drop(l)
+		l := NewLink(certified(neighbour), nil)
+		l.Version = c.version
+		g.must(g.step(Opened{l}).Err)
+		g.say(l, wire.Hello{Self: neighbour, Commit: c.has, Build: release.This()}, wire.Status{Commit: c.has, Follow: true, Hops: topology.NoRoute})
+		if s := only[wire.Status](g.sent(l))[0]; max(s.Commit, s.Horizon) != c.want {
+			t.Errorf("%+v is told %+v", c, s)
+		}
 	}
 }
 

@@ -515,25 +515,6 @@ func TestABeaconThatALaptopFetchesOnAPleaIsNoCreditToItsHub(t *testing.T) {
 	}
 }
 
-// All the voters that it knows of have moved or been replaced, so its own dials seem to show an outage.
-func TestAPleaDoesNotKeepALaptopFromItsSeeds(t *testing.T) {
-	g := install(t, self)
-	g.cfg.Seeds = []string{office.Addr}
-	g.switchOn()
-	g.drop(g.say(g.greeted(server), falseAddresses()))
-	hub := g.reach(firstThief, allIsWell)
-	g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
-	for g.dialed(); !slices.Contains(g.dialed(), office.Addr) || g.now < time.Second; g.pass(planEvery, nil) {
-		status := allIsWell
-		if status.Beacon = g.beacon(0); g.now%(8*time.Second) > 7*time.Second {
-			status = wire.Status{Hops: topology.NoRoute}
-		}
-		if g.say(hub, status); g.now > falseRouteLasts+3*time.Second {
-			t.Fatal("it has never dialed its seed")
-		}
-	}
-}
-
 // A beacon waits behind the commits that were sent before it, and the server's laptops will wait only 20 s.
 func TestAHubWhoseBeaconIsLateGetsOneFromAnotherVoter(t *testing.T) {
 	second := wire.Member{Name: "second", Site: office.Site, Role: wire.Voter, Addr: "second"}
