@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -555,4 +556,29 @@ func TestAHubWhoseBeaconIsLateGetsOneFromAnotherVoter(t *testing.T) {
 			t.Errorf("beckons is %v, and an idle link got %v", beckons, got)
 		}
 	}
+}
+
+// The only voter's beacon waits behind a backlog that the server is slow to apply.
+func TestALaptopKeepsASlowServerThatHasOnlyOneVoter(t *testing.T) {
+	hub := install(t, server).switchOn()
+	voter := hub.reach(office, wire.Status{Commit: endless, Hops: 1, Primary: office.Name})
+	down := hub.greeted(self)
+	g, up := under(t, server, allIsWell)
+	for _, b := range newSealedLog(1, 22, 1000).blocks {
+		hub.say(voter, wire.Commits{Block: b})
+		hub.pass(time.Second, nil)
+		for _, s := range only[wire.Status](hub.sent(down)) {
+			g.say(up, s)
+		}
+		g.say(up, wire.Commits{Block: b})
+		g.pass(time.Second, nil)
+	}
+	if voter.peer.BackedOff() {
+		t.Error("the server has backed off from its voter")
+	}
+	var symptom error
+	if up.peer.BackedOff() {
+		symptom = errors.New("the laptop has backed off from its honest server, and will fetch the backlog itself")
+	}
+	knownbug.Stands(t, "xsettle-2", symptom)
 }
