@@ -439,6 +439,7 @@ func TestRealOutagesGiveAThiefNoMoreTime(t *testing.T) {
 	const s = time.Second
 	for _, c := range []struct{ spell, outage, overstay time.Duration }{
 		{15 * s, 30 * s, 0}, {19 * s, 30 * s, 2 * s}, {8 * s, 20 * s, 0}, {8 * s, 20 * s, 8 * s}, {5900 * time.Millisecond, 12 * s, 0}, {12 * s, 2 * time.Minute, 9 * s},
+		{s, 5 * s, 4500 * time.Millisecond}, // so lossy that every heartbeat is late
 	} {
 		g, hub := under(t, firstThief, allIsWell)
 		way := wire.Status{Hops: 1, Primary: office.Name}
@@ -467,8 +468,8 @@ func TestRealOutagesGiveAThiefNoMoreTime(t *testing.T) {
 			}
 			g.pass(planEvery, nil)
 		}
-		if kept > falseRouteLasts+s {
-			t.Errorf("%+v: he was trusted for %v while the link was up", c, kept)
+		if kept > falseRouteLasts+s || !hub.peer.BackedOff() {
+			t.Errorf("%+v: he was trusted for %v while the link was up, and backed off is %v", c, kept, hub.peer.BackedOff())
 		}
 	}
 }

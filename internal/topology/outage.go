@@ -64,10 +64,11 @@ func (o *lookout) cutOff(now time.Duration, links []Link) bool {
 // hearPleas keeps track of which charges an outage may yet explain. Words from voters show that
 // the link was up, and so let all stand that have been made.
 func (r *Router) hearPleas(now time.Duration) {
-	heard := false
+	heard, lasting := false, false
 	for _, p := range r.peers {
 		if isVoter(p.Member) && p.Hops() != NoRoute && p.heardAt > r.voterHeardAt {
 			r.voterHeardAt, heard = p.heardAt, true
+			lasting = lasting || p.heardAt-p.Opened >= holdDown // such a link is of use, however lossy
 		}
 	}
 	for _, a := range r.accounts {
@@ -76,7 +77,7 @@ func (r *Router) hearPleas(now time.Duration) {
 		} else if heard {
 			a.heardSince = cmp.Or(a.heardSince, now)
 		}
-		if heard && now-a.heardSince >= spellMin {
+		if lasting || heard && now-a.heardSince >= spellMin {
 			a.unproven, a.upUntil = 0, now+voterHeartbeat
 		}
 		if a.appealUntil != 0 && (heard || now >= a.appealUntil) {
