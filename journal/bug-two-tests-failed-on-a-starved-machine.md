@@ -12,3 +12,6 @@ Each now does run alone, and on Linux it takes the highest priority for itself a
 
 The second now takes as long as its cases together. Raising a priority takes root, and doesn't help against other containers or a host that stops the whole machine. Without root the tests say so in their log, and run as before.
 A longer election timeout for these tests would have hidden a primary that an attack holds up, so we didn't take that way.
+
+The tests of other packages run beside these two, and now give way to them. On two cores, a program that wanted 10 ms of computing in every 50 waited for at most 0.54 s, and the short tests of `node` and `api` passed.
+No other test on real time forbids an election.

@@ -190,6 +190,9 @@ func goOnFromReleaseOne(t *testing.T, raised bool) {
 	}
 	crew.seesNo("#answers .card", "")
 	if raised {
+		crew.awaitEmptyLedger()
+		// The last entry, of the booking that stands, goes when that is over.
+		crew.page.MustEval(`() => { const later = Date.now() + 5 * 86400e3; Date.now = () => later; }`)
 		crew.patient().MustWait(`() => !Object.keys(localStorage).some((key) => key.startsWith('booking/'))`)
 	}
 }
@@ -387,4 +390,29 @@ func TestReleaseOneSendsWhatASignedOutCrewLeft(t *testing.T) {
 		symptom = errors.New("the waiting booking is neither sent nor mentioned")
 	}
 	knownbug.Stands(t, "xclients-9", symptom)
+}
+
+// A tab that was opened before the upgrade still runs the older page, which shows only what is in the ledger.
+func TestAnOpenTabOfReleaseOneKeepsItsBookings(t *testing.T) {
+	p := newOldCluster(t, released)
+	old := p.open(engine)
+	old.bookInReleaseOne("H-1")
+	old.sees("#mine .card", "Final[^]*H-1")
+	p.hq.start(binary)
+	p.laptop.start(binary)
+	p.settle()
+	p.raiseLevel()
+
+	crew := p.open(engine)
+	crew.sees("#mine .card.final", "H-1")
+	crew.awaitEmptyLedger()
+	p.cancel("H-1")
+	crew.sees("#summary", "1 cancelled")
+	old.sees("#inbox", "H-1[^]*cancelled")
+	crew.seesNo("#answers .card", "")
+}
+
+func (b tab) awaitEmptyLedger() {
+	b.page.MustEval(`async () => { window.ledger = (await import('/page/ledger.js')).ledger; }`)
+	b.patient().MustWait(`() => !ledger().length`)
 }

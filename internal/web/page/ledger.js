@@ -8,14 +8,17 @@
 //   now                   how it stands: {status, final, version, slots, outOfService}
 //   seen                  how it stood when the user last made or acknowledged it
 //   owner                 whose it is; 0.1.0 doesn't say, and takes all to be those of whoever is signed in
+//   retired               true if it is kept only for a tab that still runs the page of 0.1.0
 import { behind, find, get, withoutKeep } from './api.js';
 import { knownLevel, ledgerShelf as shelf, user } from './user.js';
 import { thisMinute } from './words.js';
 
 const BOOKINGS_MAX = 1000;
 
-export const ledger = () => shelf.keys().map((id) => shelf.get(id))
-  .filter((entry) => entry && (entry.owner ?? user.name) === user.name).sort((a, b) => a.added - b.added);
+const own = () => shelf.keys().map((id) => shelf.get(id)).filter((entry) => entry && (entry.owner ?? user.name) === user.name);
+const isRetired = ({ retired, unsent }) => retired && !unsent;
+
+export const ledger = () => own().filter((entry) => !isRetired(entry)).sort((a, b) => a.added - b.added);
 
 export const bookingOf = (write) => (write.book ? write.id : (write.amend ?? write.cancel)?.booking);
 
@@ -89,9 +92,10 @@ async function look({ id, now }) {
 }
 
 // checkLedger finds how each booking stands. Once level 2 is in force, the list of changes has all that happens
-// from then on, but can't say what an earlier write was shown. So an entry is dropped once it is final and all told.
+// from then on, but can't say what an earlier write was shown. So an entry retires once it is final and all told.
 export async function checkLedger() {
   const [level, before] = [knownLevel(), ledger()];
+  for (const { id } of own().filter((entry) => isRetired(entry) && isOver(entry))) shelf.remove(id);
   if (!level || (level >= 2 && !before.length)) return;
   const { bookings } = await get('/v1/bookings', { mine: true, from: thisMinute(), limit: BOOKINGS_MAX });
   const ahead = new Map(bookings.map((booking) => [booking.id, standingOf(booking)]));
@@ -100,7 +104,9 @@ export async function checkLedger() {
     const entry = { ...old, now: ahead.get(old.id) ?? await look(old) };
     if (JSON.stringify(shelf.get(old.id)) !== JSON.stringify(old)) continue; // a write's answer has overtaken this
     const told = !hasChanged(entry) || (entry.now.status === 'unknown' && isOver(entry)); // it may have been archived
-    if (told && !entry.unsent && !behind.stale && ((level >= 2 && entry.now.final) || isGone(entry.now) || isOver(entry))) shelf.remove(old.id);
+    const done = told && !entry.unsent && !behind.stale;
+    if (done && level >= 2 && entry.now.final) entry.retired = true;
+    if (done && (isGone(entry.now) || isOver(entry))) shelf.remove(old.id);
     else if (JSON.stringify(entry) !== JSON.stringify(old)) shelf.set(old.id, entry);
   }
   announce();
