@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/knownbug"
 	"emberline/internal/origin/origintest"
 	"emberline/internal/state"
 	"emberline/internal/topology"
@@ -177,4 +178,18 @@ func TestNewPrimaryDraftsNothingThatARevokedVoterHasGivenIt(t *testing.T) {
 	if n.mustCommit(third, "e41:1"); third.db.log.Uncommitted() != 0 || third.report().CommitOf("forged:1") != 0 {
 		t.Error("the forged write has outlasted the start")
 	}
+}
+
+// Release 0.1.0 could not check the signature under which it would be passed on.
+func TestAtLevelOneAVoterForgetsOnWhoseWordItHasAWrite(t *testing.T) {
+	g := install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name, "b", "c")
+	g.cfg.FirstLevel = 1
+	g.switchOn()
+	forged := bayou.Name{Stream: 7, Seq: 1}
+	g.say(g.hear(stolenVoter, wire.Status{Hops: topology.NoRoute}), wire.Writes{{Name: forged, ID: "forged:1", Body: cancelBody}})
+	var symptom error
+	if !g.db.log.Find(forged).IsHearsay() {
+		symptom = errors.New("a voter that is cut off will pass a stolen voter's write on as its own word")
+	}
+	knownbug.Stands(t, "xthief-3", symptom)
 }
