@@ -183,7 +183,9 @@ func TestSecondPrimaryAfterARestoreHasTheCampsCommitsToo(t *testing.T) {
 		c.await("a primary", func() bool { return c.primary() != nil })
 		late.noFetching = true
 		late.cut(false, others...)
-		c.run(time.Second)
+		if c.run(time.Second); late.group.Leader() == "" || !late.group.Restored() {
+			t.Errorf("it follows %q without the camp's commits, and counts as restored: %t", late.group.Leader(), late.group.Restored())
+		}
 		c.primary().crash()
 		c.proposing = true
 		c.run(4 * reconnectTime)
