@@ -255,7 +255,11 @@ func TestLearnerFollowsVotersThatWereRestored(t *testing.T) {
 
 // The faults go on after the first election, and in a cluster so quiet that no proposal may follow it.
 func TestFaultsAfterRestoredVotersHaveElected(t *testing.T) {
-	for seed := range *seeds {
+	count := *seeds
+	if testing.Short() {
+		count = 2 // a run has one goroutine, so the race detector is slow and finds nothing
+	}
+	for seed := range count {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			c := restoredCluster(t, 3+2*int(seed%2), seed, seed%4 < 2)
