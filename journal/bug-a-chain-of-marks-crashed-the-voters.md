@@ -5,6 +5,7 @@ Nothing seemed wrong until the season was closed. Then every voter overflowed it
 
 A base keeps the write of which an owner has last learnt, and `survivors` went on from there by recursion, to that id's own notices. A mark may name any id.
 It now keeps that one write, if there is one, and doesn't follow its notices. Nothing recurses, and the chain is in no base.
-The notices of bookings that have yet to come [must stay](bug-a-base-forgot-what-came-ahead.md), and made-up marks leave such notices too. So a base keeps at most 4,096 of them for one owner.
+The notices of bookings that have yet to come [must stay](bug-a-base-forgot-what-came-ahead.md), and made-up marks leave such notices too. Those are kept one by one, like the cancels that came ahead.
 
-`TestABaseDoesNotFollowAChainOfMarks` shows it. The cost is that ceiling: beyond it a cut-off camp may not list a change of such a booking until its book commits. It touches only the owner that has exceeded it.
+`TestABaseDoesNotFollowAChainOfMarks` shows it. A crew that makes up marks still makes every later base larger, by about what it has sent, as it can with cancels or with bookings for a far date.
+The first form of this fix kept only 4,096 such notices for one owner (xarchive-3). Beyond that a camp did not tell of a failed amend, so the ceiling is gone; see `TestABaseKeepsEveryAmendThatCameAhead`.

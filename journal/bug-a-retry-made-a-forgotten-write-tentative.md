@@ -8,3 +8,4 @@ Now a tentative copy that may repeat a forgotten write is read as 410, and makes
 
 `replica.TestARetryDoesNotMakeAForgottenWriteTentativeOrUnknown` shows both, and the simulation no longer lets a `pending` read or event of a committed write pass.
 The cost falls on new ids without a counter that the filter matches: until they commit, the committed view answers 410 for them and not 404. So does the tentative view, for up to one in 10,000 and for those that ask for closed time.
+Where the filter was crowded, a waiting copy whose token had been revoked since still read as a tentative rejection (xarchive-5). Its closed time now counts whatever the cause; see `TestARevocationDoesNotMakeAForgottenWriteARejectedOne`.

@@ -7,4 +7,6 @@ The state now keeps the commit of each such write by its id and name (`Tables.Tu
 and a later result recalls its notice for the replicas that have started from a base. The page draws a new `CLIENT` when it has lost an id, since it would otherwise keep a useless one for good.
 
 The simulation found it once it sent such writes (`--squatters`, `TestSeedsWithSquatters`). `TestTheLossOfABookThatWasTurnedAwayStaysListed` and `TestACrewCannotTakeADarkCampsNextIDs` show it too.
-It costs a map entry for each such write, and a new version of the checkpoint. A base leaves the map out, so a camp answers 404 for such a write from before its archive.
+It costs a map entry for each such write, and a new version of the checkpoint.
+At first a base left the map out (xarchive-4). A camp then gave the author 404, or another's write, and took a waiting amend of that book for one that had come ahead. A base now has the map, for about 12 bytes a write, and the answer is 410.
+`TestABaseKeepsThatAWriteWasTurnedAway` shows it, and the simulation no longer excuses it.

@@ -233,7 +233,15 @@ func TestASeenOfManyForgottenBookingsFitsInAResult(t *testing.T) {
 	laptop := s.forgetful(1000)
 	s.follow(laptop, "seen", seen)
 	crew := state.Filter{Labels: state.Labels{Crew: strings.Repeat("c", LabelMax)}, Window: nextWeek}
-	equal(t, "changes", len(laptop.Changes(crew, 0, state.Cursor{}, MarksMax).Changes), len(seen.Marks))
+	got, want := laptop.Changes(crew, 0, state.Cursor{}, MarksMax).Changes, s.Changes(crew, 0, state.Cursor{}, MarksMax).Changes
+	equal(t, "changes", []int{len(got), len(want)}, []int{len(seen.Marks), len(seen.Marks)})
+	var symptom error
+	if i := slices.IndexFunc(got, func(c state.Change) bool { return len(c.Mark.Slots) == 0 }); i >= 0 {
+		symptom = fmt.Errorf("there was no room to recall the booking of %+v, which still holds a slot", got[i])
+	} else {
+		equal(t, "changes", got, want)
+	}
+	knownbug.Stands(t, "xarchive-6", symptom)
 }
 
 // In each case ana was answered with a slot next week, in a copy that waits at a camp with a base.
@@ -316,4 +324,63 @@ func TestARetryIsLaterThanAForgottenWriteThatWasAcknowledged(t *testing.T) {
 	view, w := laptop.Overlay(), s.accept("a:3", during(nextWeek, asking("a:1", "C", "C")))
 	view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true))
 	equal(t, "changes", len(changesFrom(view, nextWeek.Start)), 1)
+}
+
+func TestABaseKeepsEveryAmendThatCameAhead(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:2", asking("a:1", "B", "pending"))
+	for i := range 5000 {
+		s.write(s, fmt.Sprint("b:", i+1), asking(fmt.Sprint("mistyped-", i), "B", "pending"))
+	}
+	view := s.forgetful(10).Overlay()
+	s.tentatively(view, "a:1", asking("", "A", "A"))
+	equal(t, "changes", len(anasChanges(view)), 1)
+}
+
+func TestABaseKeepsThatAWriteWasTurnedAway(t *testing.T) {
+	s := ownedByAnother(t)
+	s.write(s, "a.x:2", asking("", "A", "A"))
+	commit := uint64(s.commits)
+	view := s.forgetful(1000).Overlay()
+	equal(t, "its commit", view.TurnedAway("a.x:2", ana.Name), commit)
+	s.tentatively(view, "a.y:1", during(nextWeek, asking("a.x:2", "B", "B")))
+	equal(t, "changes after its amend", len(changesFrom(view, nextWeek.Start)), 1)
+}
+
+// Where the filter is crowded, only its closed time shows that a book may have been forgotten.
+func TestARevocationDoesNotMakeAForgottenWriteARejectedOne(t *testing.T) {
+	s := newTelling(t)
+	book := func(i state.Minute) Request { return during(state.Window{Start: i, End: i + 1}, asking("", "A", "A")) }
+	for i := range state.Minute(9000) {
+		s.write(s, fmt.Sprint("uuid-", i), book(i))
+	}
+	s.write(s, "root:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Name: ana.Name, Before: 1 << 31}})
+	view := s.forgetful(9000).Overlay()
+	equal(t, "the sketch, and the bar", []any{view.Forgot("uuid-7"), view.Bars(&ana)}, []any{state.Maybe, state.CauseTokenRevoked})
+	equal(t, "taken for a retry", MayRepeatArchived(view, "uuid-7", s.tentatively(view, "uuid-7", book(7)).Cause), true)
+}
+
+// The crowded filter matches a booking that the camp has kept. A result from after the next archive recalls it as it is by then.
+func TestAReceiptRecallsNoChangeOntoAnOlderBooking(t *testing.T) {
+	s := newTelling(t)
+	for i := range state.Minute(60_000) {
+		s.write(s, fmt.Sprint("uuid-", i), during(state.Window{Start: i, End: i + 1}, asking("", "C", "C")))
+	}
+	open := state.Window{Start: 70_000, End: 70_060}
+	divert := during(open, asking("", "A", "A"))
+	divert.By, divert.Divert = dispatcher, []string{"a:1"}
+	s.write(s, "a:1", during(open, asking("", "A", "A")))
+	s.write(s, "diverting", divert)
+	s.see(changesFrom(s.Tables, open.Start)[0].Mark)
+	view := s.forgetful(60_000).Overlay()
+	equal(t, "the sketch", view.Forgot("diverting"), state.Maybe)
+
+	amend := during(open, asking("diverting", "B", "pending"))
+	amend.By = dispatcher
+	s.write(s, "d:1", amend)
+	s.write(s, "archive:2", Request{Op: Archive, By: state.Author{Name: "root", Rights: state.Admin}, Before: 80_000})
+	e, _ := s.commit(s, s.accept("a:2", during(open, asking("a:1", "B", "B"))))
+	equal(t, "shown", view.ApplyEarly(uint64(s.commits), uint64(e.Stream), e.Seq, e.ID, e.result), true)
+	theirs := state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: open}
+	equal(t, "changes of the diverting booking", view.Changes(theirs, 0, state.Cursor{}, 10).Changes, []state.Change(nil))
 }

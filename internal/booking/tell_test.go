@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -503,6 +504,17 @@ func TestAChangeLastsWhileItsOwnerMayCountOnASlot(t *testing.T) {
 			s.write(s, "a:1", during(nextWeek, asking("", "A", "rejected")))
 			s.dispatch("d:1", "a:1", "B")
 		},
+		"a mark is ignored for a pending copy, whose answer may not have reached the owner": func(s telling) {
+			s.write(s, "a:1", asking("", "A", "A"))
+			move := during(nextWeek, asking("a:1", "B", "B"))
+			move.By = dispatcher
+			o := s.Overlay()
+			s.tentatively(o, "d:1", move)
+			mark := anasChanges(o)[0].Mark
+			s.write(s, "a:2", asking("a:1", "X", "rejected"))
+			s.retry("a:2", asking("a:1", "X", "pending"))
+			s.see(mark)
+		},
 		"an amend came ahead of its booking": func(s telling) {
 			s.write(s, "a:2", during(nextWeek, asking("a:1", "B", "pending")))
 			s.write(s, "a:1", asking("", "A", "A"))
@@ -566,4 +578,23 @@ func TestAnOutageIsAcknowledgedOnce(t *testing.T) {
 		s.write(s, "d:2", Request{Op: Cancel, By: dispatcher, Booking: fmt.Sprint("shop:", outages)})
 		s.expect("")
 	}
+}
+
+func TestMoreOutagesThanAMarkNamesAreAcknowledgedOnce(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	for i := range state.OutagesMax + 1 {
+		s.write(s, fmt.Sprint("shop:", i), Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: theHour})
+	}
+	s.see(anasChanges(s.Tables)[0].Mark)
+	s.expect("")
+	s.write(s, "shop:new", Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: theHour})
+	s.expect("out_of_service A>A out_of_service")
+	s.see(anasChanges(s.Tables)[0].Mark)
+	s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "shop:0"})
+	var symptom error
+	if changes := anasChanges(s.Tables); len(changes) > 0 {
+		symptom = fmt.Errorf("the end of an outage is listed as %+v", changes)
+	}
+	knownbug.Stands(t, "xarchive-7", symptom)
 }

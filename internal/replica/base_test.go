@@ -207,3 +207,28 @@ func TestAStreamGoesOnWhenAReceiptRecallsAWriteWhoseRetryWaits(t *testing.T) {
 		}
 	})
 }
+
+// A later archive has the primary recall bookings that this laptop has never had, and its crowded filter matches their ids.
+func TestAReceiptRecallsOnlyWhatWasForgotten(t *testing.T) {
+	g, voter, _ := laptopAfterArchive(t, 9000, "uuid-%d")
+	book := through(1, booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 9000, End: 9060}}}})
+	for i := 0; i == 0 || g.db.log.Tables().Forgot(book.ID) == state.No; i++ {
+		book.ID = fmt.Sprint("new-", i)
+	}
+	archive := through(1, booking.Request{Op: booking.Archive, Before: 9100})
+	archive.ID = "next-archive"
+	voter.submit(new(Session), book, archive)
+	voter.run()
+	cancel := &bayou.Write{Name: bayou.Name{Stream: 99, Seq: 1}, ID: "late", Body: through(1, booking.Request{Op: booking.Cancel, Booking: book.ID}).Body}
+	result, _ := voter.db.rules.Decide(voter.db.log.Tables(), cancel)
+	g.say(g.greeted(neighbour), signedReceipts(somePrimary, bayou.Receipt{Commit: 9900, Entry: bayou.Entry{Name: cancel.Name, ID: cancel.ID, Result: result}}))
+	g.run()
+	if g.must(g.read(Session{}, Tentative)); g.db.view.Receipts() != 1 {
+		t.Fatal("the view lacks the receipt")
+	}
+	g.call(func() {
+		if rec, err := g.service.Record(new(Session), Tentative, book.ID); err != ErrArchived {
+			t.Errorf("the book reads as %+v, with the error %v", rec.Result, err)
+		}
+	})
+}

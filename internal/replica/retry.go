@@ -116,9 +116,10 @@ func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result,
 		rec.Result = Result{ID: sub.ID, Pending: true, Unshown: true}
 	}
 	if first := sv.turnedAway(sub.ID, booking.AuthorOf(sub.Body).Name); first != 0 && sv.db.view.IsCommitted(own) {
-		rec, err = sv.committedRecord(cmp.Or(ticket.conflicts.find(own), first), sub.ID)
-		return rec.Result, err
-	} else if err == ErrUnknown && sv.db.log.Final(own.Stream) >= own.Seq { // it is turned away by a receipt, or before a base
+		if rec, err = sv.committedRecord(cmp.Or(ticket.conflicts.find(own), first), sub.ID); err != ErrArchived {
+			return rec.Result, err
+		}
+	} else if err == ErrUnknown && sv.db.log.Final(own.Stream) >= own.Seq { // it is turned away by a receipt
 		return Result{ID: sub.ID, Pending: true}, nil
 	}
 	forgotten := err == ErrArchived

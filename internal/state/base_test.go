@@ -136,7 +136,8 @@ func TestABaseKeepsTheWritesOfRevocations(t *testing.T) {
 func TestABaseDoesNotFollowAChainOfMarks(t *testing.T) {
 	const links = 100 * NoticesMax
 	defer debug.SetMaxStack(debug.SetMaxStack(1 << 20)) // which a recursion through them would overflow
-	for kind, most := range map[ChangeKind]int{Early: earlyKeptMax + 10, Unchanged: 10} {
+	// A notice that came ahead stays for its own sake, since its book may yet come.
+	for kind, most := range map[ChangeKind]int{Early: links + 10, Unchanged: 10} {
 		s := New()
 		commit(t, s, put("T"))
 		commit(t, s, book(slotOf("T", 600)))

@@ -48,7 +48,7 @@ func (o *Overlay) IsForeign(string, string) bool { return false }
 func (r *Result) isForeign() bool { return r.Outcome == Conflict && r.Cause == CauseForeignID }
 
 // turnedAway has the commit of a name's first such write under an id, by a hash of both, so that its author can read it.
-// A base leaves it out too.
+// A base keeps it, since no sketch has an id that was left free.
 type turnedAway map[uint64]uint32
 
 func authoredID(id, by string) uint64 { return xxhash.Sum64String(id + " " + by) }

@@ -38,10 +38,17 @@ func (v *view) recall(rows string) {
 	for in := ReadRow(rows); in.Rest() != "" && v.Base() != 0; {
 		if s, ok := v.readRecord(ReadRow(in.Text())); ok && !s.is(known) {
 			v.restoreNotices(&s)
-		} else if ok && v.Forgot(v.names.ids.id(s.key)) != No {
+		} else if ok && v.mayHaveForgotten(&s) {
 			v.restore(&s)
 		}
 	}
+}
+
+// mayHaveForgotten reports whether a row may be one that the base has left out. The sketch alone can't say:
+// a result that comes ahead of the log may recall what commits that are still missing have made or changed.
+func (v *view) mayHaveForgotten(s *spelledRecord) bool {
+	had := v.rows.record(s.key)
+	return uint64(s.order) <= v.Base() && v.Forgot(v.names.ids.id(s.key)) != No && (!had.isBooking() || had.version == s.version)
 }
 
 // A spelledRecord is a row of a base that has been read.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -134,12 +135,18 @@ func (p *process) checkAgainstWholeLog() {
 		p.violate("P9", "%v", err)
 	}
 
-	voter, unknowable := p.whole.Overlay(), map[string]bool{}
+	voter, forgotten, unknowable := p.whole.Overlay(), map[string]bool{}, map[string]bool{}
 	for i := range view.Len() {
 		w, _ := view.Execution(i)
 		result, r := l.rules.Repeat(voter, w, true), requestOf(w)
 		if _, taken := voter.Lookup(w.ID); !taken {
 			result, _ = l.rules.Decide(voter, w)
+		}
+		if id := cmp.Or(r.Booking, w.ID); p.mayLack(id) || p.mayLack(w.ID) {
+			forgotten[id] = true
+		}
+		for _, m := range r.Marks {
+			forgotten[m.Booking] = forgotten[m.Booking] || p.mayLack(m.Booking) || p.mayLack(w.ID)
 		}
 		if p.mayLack(r.Booking) && voter.Standing(r.Booking).Owner != r.By.Name {
 			unknowable[r.Booking+" "+r.By.Name] = true // its author may have lost the id, and has then said more of it
@@ -156,11 +163,18 @@ func (p *process) checkAgainstWholeLog() {
 		if ok && got.Labels != c.Labels { // then the list of its crew and incident must have it all the same
 			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
 		}
-		// A voter may let a change last longer than any slot that the booking holds, or that its owner was shown.
-		closed := max(state.EndOf(c.Was), state.EndOf(c.Mark.Slots)) <= before
+		// A voter may let the change of a forgotten write last longer than any slot that it holds, or that its owner was shown.
+		closed := forgotten[c.Mark.Booking] && max(state.EndOf(c.Was), state.EndOf(c.Mark.Slots)) <= before
 		if !ok && !closed && !unknowable[key] {
 			p.violate("P9", "lacks the change %+v in its tentative view, over commit %d and base %d%s%s",
 				c, p.wholeAt, p.floor(), l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
+		}
+	}
+	// What no waiting write has said of a forgotten one must be just as at the voter.
+	for _, key := range slices.Sorted(maps.Keys(listed)) {
+		if c := listed[key]; !forgotten[c.Mark.Booking] && !reflect.DeepEqual(c, wanted[key]) {
+			p.violate("P9", "has the change %+v in its tentative view, but the whole log gives %+v%s%s",
+				c, wanted[key], l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (tentatively) IsForeign(string, string) bool { return false }
 // turnedAwayAt returns the first commit at which a name's write has lost an id and left it free, if a replica shows that.
 func (p *process) turnedAwayAt(id, by string) bayou.CSN {
 	for _, c := range p.world.ledger.foreign[id] {
-		if p.floor() < c && c <= p.shown && requestOf(p.world.ledger.at(c).Write).By.Name == by {
+		if c <= p.shown && requestOf(p.world.ledger.at(c).Write).By.Name == by {
 			return c
 		}
 	}
@@ -68,6 +68,8 @@ func (c *crew) readTurnedAway(p *process, sv *replica.Service, view replica.View
 	by := pick(c.world.chance, c.name, requestOf(l.at(pick(c.world.chance, l.foreign[id]...)).Write).By.Name)
 	rec, err := sv.RecordFor(&c.session, view, id, by)
 	switch want := p.turnedAwayAt(id, by); {
+	case want != 0 && want <= p.floor() && err == replica.ErrArchived:
+		return errAnsweredEarly
 	case want != 0 && err == nil && rec.Commit == want:
 		c.world.tally["writes read as turned away"]++
 		p.checkFinal(rec.Result)
@@ -75,7 +77,7 @@ func (c *crew) readTurnedAway(p *process, sv *replica.Service, view replica.View
 		p.checkResult(rec.Result)
 	case want == 0 && (err == replica.ErrUnknown || err == replica.ErrArchived):
 		return errAnsweredEarly // the ordinary reads judge that
-	case err == nil:
+	case err == nil, err == replica.ErrUnknown:
 		p.violate("P5", "gives %s %+v, though its write lost that id at commit %d", by, rec.Result, want)
 	}
 	if err == nil {
