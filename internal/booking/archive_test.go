@@ -52,7 +52,7 @@ func TestARetryOfAForgottenWriteIsNotExecuted(t *testing.T) {
 	s.write(s, "put-again", putAt("A", 46, -121))
 	view := s.forgetful(40_000).Overlay()
 	for id, r := range map[string]Request{"gone": open("", "A"), "gone:1": open("", "A"), "earlier": open("live", "B"), "put": putAt("A", 45, -121)} {
-		takesEffect := func(e state.Effect) bool { return e.Kind != state.PutNotices || r.Op != Amend }
+		takesEffect := func(e state.Effect) bool { return e.Kind != state.PutNotices || r.Op == Put }
 		var res state.Result
 		result, _ := s.rules.Decide(view, s.accept(id, r))
 		equal(t, id, []any{res.Decode(result), slices.ContainsFunc(res.Effects, takesEffect), MayRepeatArchived(view, id, res.Cause)}, []any{nil, false, true})
@@ -383,4 +383,35 @@ func TestAReceiptRecallsNoChangeOntoAnOlderBooking(t *testing.T) {
 	equal(t, "shown", view.ApplyEarly(uint64(s.commits), uint64(e.Stream), e.Seq, e.ID, e.result), true)
 	theirs := state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: open}
 	equal(t, "changes of the diverting booking", view.Changes(theirs, 0, state.Cursor{}, 10).Changes, []state.Change(nil))
+}
+
+// The first copy took ana's slot of next week, but its answer was lost. The other waits at a camp that has forgotten both.
+func TestACampTellsOfTheRefusedRetryOfAForgottenEdit(t *testing.T) {
+	for name, copies := range map[string][2]Request{
+		"amend":         {asking("a:1", "B", "B"), asking("a:1", "B", "rejected")},
+		"pending amend": {asking("a:1", "B", "B"), asking("a:1", "B", "pending")},
+		"cancel":        {cancelling(state.Applied), cancelling(state.Rejected)},
+	} {
+		for _, by := range []state.Author{ana, dispatcher} {
+			s := newTelling(t)
+			s.write(s, "a:1", during(nextWeek, asking("", "A", "A")))
+			copies[0].By, copies[1].By = by, by
+			retry, shown := copies[1], copies[1].Shown
+			retry.Shown = Shown{}
+			must(t, retry.Decode(WithOwnership(s.Tables, retry.Encode(), release.LevelMax)))
+			retry.Shown = shown
+			if s.write(s, "e:2", copies[0]); by != ana {
+				s.see(changesFrom(s.Tables, 0)[0].Mark)
+			}
+			camp, voter, w := s.forgetful(1000).Overlay(), s.Overlay(), s.accept("e:2", retry)
+			voter.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(voter, w, true))
+			s.tentatively(camp, "e:2", retry)
+			count := func(r state.Reader) int {
+				return len(r.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 10).Changes)
+			}
+			if want := count(voter); count(camp) != want || (want == 1) != (by == ana) {
+				t.Errorf("after the %s of %s, the camp has %d changes next week, and a voter %d", name, by.Name, count(camp), want)
+			}
+		}
+	}
 }

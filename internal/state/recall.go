@@ -22,8 +22,8 @@ func (v *view) Recollection(id, author string) string {
 			break
 		}
 	}
-	if c := v.rows.TurnedAway(id, author); rows == nil && c != 0 && c <= v.season.Commit { // all that it has left is its notice
-		rows = AppendText(rows, string(v.appendRecord(nil, v.keyOf(id), record{}, nil, func(name string) bool { return name == author })))
+	if k, c := v.keyOf(id), v.rows.TurnedAway(id, author); rows == nil && k != noKey && c != 0 && c <= v.season.Commit { // all that it has left is its notice
+		rows = AppendText(rows, string(v.appendRecord(nil, k, record{}, nil, func(name string) bool { return name == author })))
 	}
 	return string(rows)
 }

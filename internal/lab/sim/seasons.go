@@ -163,9 +163,7 @@ func (p *process) checkAgainstWholeLog() {
 		if ok && got.Labels != c.Labels { // then the list of its crew and incident must have it all the same
 			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
 		}
-		// A voter may let the change of a forgotten write last longer than any slot that it holds, or that its owner was shown.
-		closed := forgotten[c.Mark.Booking] && max(state.EndOf(c.Was), state.EndOf(c.Mark.Slots)) <= before
-		if !ok && !closed && !unknowable[key] {
+		if !ok && !unknowable[key] {
 			p.violate("P9", "lacks the change %+v in its tentative view, over commit %d and base %d%s%s",
 				c, p.wholeAt, p.floor(), l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
 		}
