@@ -343,6 +343,7 @@ func TestABaseKeepsThatAWriteWasTurnedAway(t *testing.T) {
 	commit := uint64(s.commits)
 	view := s.forgetful(1000).Overlay()
 	equal(t, "its commit", view.TurnedAway("a.x:2", ana.Name), commit)
+	equal(t, "what is left to recall", view.Recollection("a.x:2", ana.Name), "")
 	s.tentatively(view, "a.y:1", during(nextWeek, asking("a.x:2", "B", "B")))
 	equal(t, "changes after its amend", len(changesFrom(view, nextWeek.Start)), 1)
 }
