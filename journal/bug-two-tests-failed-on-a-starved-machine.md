@@ -13,5 +13,5 @@ Each now does run alone, and on Linux it takes the highest priority for itself a
 The second now takes as long as its cases together. Raising a priority takes root, and doesn't help against other containers or a host that stops the whole machine. Without root the tests say so in their log, and run as before.
 A longer election timeout for these tests would have hidden a primary that an attack holds up, so we didn't take that way.
 
-The tests of other packages run beside these two, and now give way to them. On two cores, a program that wanted 10 ms of computing in every 50 waited for at most 0.54 s, and the short tests of `node` and `api` passed.
-No other test on real time forbids an election.
+That priority starved the tests of other packages in turn (xclients-11). On two cores beside the second test, `TestShortRunKeepsThePromises` failed in 2 of 5 runs, and in none of 4 without the priority.
+So `.ci/run` now runs these two after all the others, which adds their own time to it. A plain `go test ./...` as root on a small machine can still meet this.
