@@ -5,5 +5,5 @@ xcovers-1. A client whose read overlapped a write sends both tokens. If they wer
 Each voucher of the older token counted as new and pushed out the next, until the older token's were all that was left. Now a merge keeps them in the order of their answers, and trims afterwards.
 `api.TestMergedTokensKeepTheLatestVouchers` shows it. It cost nothing.
 
-Vouchers also left little room in the 1 MB of a request's headers. A session with 1,024 open requests and about ten streams would have been refused for good, so headers may now have 2 MiB, which a stranger can make a replica hold too.
+Vouchers also left little room in the 1 MB of a request's headers. A session with 1,024 open requests and about ten streams would have been refused for good, so headers may now have 1.75 MiB, which a stranger can make a replica hold too. The first choice was 2 MiB, which is more than the tokens need and failed `TestOversizedRequestsAndBombsStoreNothing`.
 `api.TestAHeaderHasRoomForTheVouchersOfAllOpenRequests` shows that.
