@@ -13,7 +13,7 @@ Follow a camp's return from 32 s to 10: [baseline](baseline.md), [bytes-on-the-l
 [time-to-settle](time-to-settle.md). Then see what real packets make of it, in [separate-machines](separate-machines.md).
 For what a crew is promised without a link, read [shown](shown.md), [holds](holds.md) and [changes](changes.md).
 For the hardest part of being correct, read [voter-recovery](voter-recovery.md) and then [changing-voters](changing-voters.md).
-For what is still wrong, read [laptop-cost](laptop-cost.md) and [the end of bugs](bugs.md#known-and-not-fixed).
+For what is still wrong, read [the known issues](../README.md#known-issues), [bugs](bugs.md) and [laptop-cost](laptop-cost.md).
 
 These rival designs were built and measured, and can be checked out:
 
@@ -137,4 +137,5 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [planted-bugs](planted-bugs.md): whether the checks can fail, in the first core and in the rebuilt one.
 - [aimed-checks](aimed-checks.md): why random faults missed fifteen defects, and how torture now catches them.
 - [checking-the-checks](checking-the-checks.md): which changed tests had lost strictness, a hunt for flakes, and a log that passed too quickly to be read.
-- [bugs](bugs.md): bugs in the product, and what found each.
+- [independent-check](independent-check.md): the check that is kept in the repository, and all its runs.
+- [bugs](bugs.md): bugs in the product, and what found each. Every bug since 74392d7 has a file of its own.

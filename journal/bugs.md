@@ -1,6 +1,165 @@
 # Bugs in the product, and what found them
 
 P1 to P9 are [the promises](../docs/promises.md#the-promises). Bugs that we put in on purpose are in [planted bugs](planted-bugs.md).
+
+## Since 74392d7
+
+Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with its cause, its fix, its test and what the fix cost. An id names the area or the review that found it.
+
+### Open, in whole or in part
+
+[The README](../README.md#known-issues) says what each means to a user.
+
+| id | what went wrong |
+|-|-|
+| security-9 | [Any crew could take a dark camp's next ids](bug-a-crew-took-anothers-next-ids.md) |
+| replay-1 | [The retry of an earlier amend made a later one from another device fail](bug-a-retry-fenced-another-device.md) |
+| rules-7 | [An archive took a covered booking from a dark camp](bug-archive-took-a-covered-booking.md) |
+| rules-8, history-2 | [A covered booking was lost to its own retry](bug-cover-lost-to-its-own-retry.md) |
+| reads-13 | [A write at a laptop of 0.1.0 makes a session wait for the log](bug-old-laptop-makes-a-session-wait.md) |
+| commit-3 | [While one voter is down, a restart of another stops commits](bug-a-restart-beside-a-dead-voter-stops-commits.md) |
+| upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |
+| archive-3 | [While its write is tentative, the change of a forgotten booking lacks that booking](bug-a-tentative-change-lacks-its-forgotten-booking.md) |
+| page-5 | [Only the browser that made a `pending` request can say which one was lost](bug-other-devices-cannot-name-a-lost-request.md) |
+| xarchive-6 | [One `seen` has no room to recall all its forgotten bookings](bug-a-seen-has-no-room-to-recall-all.md) |
+| xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
+| xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
+| xclients-8 | [An amend that is made at release 0.1.0 can be undone by one that was given up on](bug-an-amend-at-release-one-guards-no-lost-write.md) |
+| xclients-9 | [A rollback strands some of the page's waiting writes](bug-a-rollback-strands-some-waiting-writes.md) |
+| xsettle-2 | [A slow hub with only one voter to ask is still taken for a liar](bug-a-slow-hub-with-one-voter-is-taken-for-a-liar.md) |
+| xthief-3 | [At rules level 1, a voter that is cut off still passes on a stolen voter's writes](bug-at-level-1-a-cut-off-voter-passes-on-stolen-writes.md) |
+
+### Mended, worst first
+
+| id | what went wrong |
+|-|-|
+| security-1 | [One write crashed every voter that became the primary](bug-one-write-crashed-every-primary.md) |
+| security-4 | [A chain of made-up marks crashed every voter at the next archive](bug-a-chain-of-marks-crashed-the-voters.md) |
+| security-2 | [One frame from any laptop crashed any replica](bug-one-frame-crashed-any-replica.md) |
+| reads-3 | [A panic in a request left the replica locked for ever](bug-panic-left-the-replica-locked.md) |
+| security-3, rules-2, reads-4 | [Changes of one row made its fences grow until commits stopped](bug-fences-grew-without-a-ceiling.md) |
+| rules-1 | [One valid condition stopped all commits for 12 s](bug-a-condition-stopped-all-commits.md) |
+| security-5 | [A stranger took 250 MB with each request](bug-session-header-filled-memory.md) |
+| commit-1, voters-1 | [Voters that knew their folders to be old gave out commit numbers again](bug-restored-voters-reused-commit-numbers.md) |
+| disk-1, voters-2, voters-3 | [The repair of damaged tentative writes threw a sound history away](bug-a-damaged-tail-cost-the-history.md) |
+| disk-3, voters-4 | [A backup of an emptied replica replaced the last good one](bug-an-empty-backup-replaced-a-good-one.md) |
+| disk-4 | [A bad sector in the history kept a replica from starting](bug-a-bad-sector-kept-a-replica-down.md) |
+| rules-3 | [A move dropped its session's change of service](bug-a-move-dropped-a-change-of-service.md) |
+| rules-5, clients-14 | [An import undid changes that its replica had not heard of](bug-import-undid-changes-elsewhere.md) |
+| clients-11 | [After an upgrade the page forgot its unsent bookings and its untold losses](bug-page-forgot-what-release-one-kept.md) |
+| commit-2 | [One voter was low on disk, another restarted, and commits stopped](bug-a-full-voter-answered-no-poll.md) |
+| disk-2 | [Refilling one voter emptied a second, for one bad byte in an old segment](bug-one-bad-byte-emptied-a-second-voter.md) |
+| disk-5 | [A replica could not start on a full disk](bug-no-start-on-a-full-disk.md) |
+| security-6 | [A voter's key that was revoked for good could archive all time](bug-revoked-voters-key-archived-all-time.md) |
+| security-7 | [One message of a stolen camp server cut another camp off for good](bug-stolen-server-cut-another-camp-off.md) |
+| security-8 | [A stolen camp server could keep its laptops' writes from ever committing](bug-stolen-server-wedged-its-laptops.md) |
+| security-10 | [An expired token went on reading events](bug-expired-token-read-events.md) |
+| security-11 | [A revoked thief's parked writes stayed in memory for good](bug-thiefs-parked-writes-stayed.md) |
+| reads-5 | [A stalled download held all writes up for a minute](bug-stalled-download-held-up-writes.md) |
+| disk-12 | [A flipped bit in the roster went unnoticed, and failover failed](bug-a-flipped-bit-in-the-roster.md) |
+| reads-1 | [An urgent book passed the cancel that freed its slot, and was rejected for good](bug-urgent-book-passed-its-own-cancel.md) |
+| reads-2 | [At a busy primary an amend passed its own booking, and was rejected for good](bug-amend-passed-its-booking-at-a-busy-primary.md) |
+| sim-1 | [An old mark ended the change of a later amend for good](bug-an-old-mark-hid-a-failed-amend.md) |
+| sim-2 | [A change was taken for past, or archived, while the crew counted on next week](bug-a-lost-slot-passed-for-past.md) |
+| commit-4 | [A primary that woke from a freeze put every dormant hold in force](bug-woken-primary-put-holds-in-force.md) |
+| rules-4 | [A covered amend was lost to the crew's own amend that had been answered `rejected`](bug-cover-lost-to-an-amend-that-looked-rejected.md) |
+| upgrade-2 | [At rules level 1, a booking was active again just after its cancel had become final](bug-cancelled-booking-came-back-at-level-1.md) |
+| reads-6, early-1 | [Beside results ahead of the log, a camp showed as committed what no commit had left so](bug-early-view-showed-rows-that-no-commit-left.md) |
+| reads-8 | [A revocation that had been given as committed was listed as tentative](bug-final-revocation-was-listed-as-tentative.md) |
+| reads-9 | [A retry was answered `committed` with a token that didn't record it](bug-token-missed-a-final-answer.md) |
+| rules-6, reads-7 | [During a return, a booking was listed once for each of its slots](bug-early-booking-was-listed-for-each-slot.md) |
+| sim-3 | [A view that was rebuilt in haste hid changes](bug-haste-hid-changes.md) |
+| reads-11 | [Events told of an early result 18 s after a waiting client had it](bug-events-told-of-early-results-late.md) |
+| reads-10 | [Urgent writes queued although they depended on nothing](bug-urgent-writes-queued-for-nothing.md) |
+| history-1, disk-11 | [After an archive, a retry made a committed write tentative, or unknown](bug-a-retry-made-a-forgotten-write-tentative.md) |
+| disk-8, history-4, disk-6 | [A camp said that a forgotten booking held nothing, and left its change out of the crew's list](bug-a-camp-misspelled-the-change-of-a-forgotten-booking.md) |
+| disk-7, sim-4 | [A base forgot a cancel or an amend that had come ahead of its booking](bug-a-base-forgot-what-came-ahead.md) |
+| sim-5, disk-9, archive-1, archive-4 | [After an archive, a retry that was answered `booked` lost its slot untold](bug-a-retry-of-a-forgotten-write-went-untold.md) |
+| rules-11, archive-2 | [A lost booking was missing from the changes of its crew and its incident](bug-a-lost-booking-had-no-crew.md) |
+| rules-10 | [A condition that was true of a resource failed it in silence](bug-a-true-condition-failed-in-silence.md) |
+| rules-13 | [Availability skipped a free unit between two pages](bug-availability-skipped-a-free-unit.md) |
+| rules-12, history-3 | [`keep` didn't hold the answer to a retry after `pending`](bug-answer-after-pending-was-not-kept.md) |
+| rules-14, history-5 | [An acknowledged outage was listed again when another one ended](bug-an-acknowledged-outage-was-listed-again.md) |
+| reads-12, history-6 | [The log had a write more often than it was sent](bug-write-was-logged-more-often-than-sent.md) |
+| rules-9 | [A covered booking was lost when a different slot was diverted](bug-cover-rested-on-another-cover.md) |
+| commit-6 | [A revoked primary put no hold in force](bug-revoked-primary-put-no-hold-in-force.md) |
+| disk-13 | [A server that adopted a base refused reads until it had caught up](bug-a-new-season-stopped-reads.md) |
+| commit-5 | [The removal of a lost voter lost hashes that another voter still had](bug-a-lost-voter-took-hashes-along.md) |
+| disk-10 | [A dispatcher was listed as the owner of a crew's forgotten booking](bug-a-dispatcher-was-listed-as-the-owner.md) |
+| settle-1 | [A slow camp took its honest upstream for a liar](bug-a-slow-hub-was-taken-for-a-liar.md) |
+| settle-2 | [After a link had flapped, every laptop fetched the backlog for itself](bug-a-flapping-link-made-every-laptop-a-hub.md) |
+| settle-4 | [Laptops left a hub that was fetching a base](bug-laptops-left-a-hub-that-fetched-a-base.md) |
+| settle-5 | [A laptop that was the hub was backed off while it uploaded at full speed](bug-a-hub-was-backed-off-while-it-uploaded.md) |
+| excused-2 | [A returning camp server checked each signature 16 times](bug-a-returning-server-checked-each-signature-16-times.md) |
+| settle-3 | [Camps that had traded writes each uploaded all of them](bug-camps-that-traded-each-uploaded-everything.md) |
+| settle-6 | [With many crews, papers outweighed the writes](bug-papers-outweighed-the-backlog.md) |
+| upgrade-5 | [An old laptop that had slept through an archive refused all reads](bug-an-old-laptop-waited-for-archived-commits.md) |
+| clients-1 | [The dispatcher's "Not seen" view froze, and went on saying that every crew had seen its changes](bug-not-seen-froze-in-silence.md) |
+| clients-2 | [`watch --seen` acknowledged a change that it had never printed](bug-watch-acknowledged-what-it-never-printed.md) |
+| clients-3 | [`cancel` with an amend's id said "applied", and the booking stood](bug-cancel-by-an-amends-id-freed-nothing.md) |
+| clients-4 | [*Rebook* was offered again, and booked a second unit](bug-rebook-was-offered-twice.md) |
+| clients-5 | [The page said that a request was lost, but not which](bug-lost-request-was-not-named.md) |
+| clients-6, clients-7 | [Output came before the session was saved](bug-output-came-before-the-session-was-saved.md) |
+| clients-8, clients-10 | [The advice after a lost answer led to booking twice](bug-advice-after-a-lost-answer-booked-twice.md) |
+| clients-9, page-4 | [The page said "nothing was saved" of a booking that was final](bug-page-disowned-a-stored-booking.md) |
+| upgrade-1, page-2 | [At rules level 1 the page no longer told of a dispatcher's cancel](bug-page-hid-a-dispatchers-cancel-at-level-one.md) |
+| clients-12 | [A loss at rules level 1 was never told once the level had been raised](bug-raising-the-level-hid-a-loss.md) |
+| upgrade-4 | [After a rollback an open page had its bookings refused, and dropped them](bug-open-page-dropped-bookings-after-a-rollback.md) |
+| upgrade-3 | [The event stream crashed the Python client of 0.1.0, and repeated commits to it](bug-event-ids-crashed-old-clients.md) |
+| upgrade-6, cli-1 | [An old replica ignored query parameters in silence](bug-an-old-replica-ignored-parameters-in-silence.md) |
+| clients-13, cli-2 | [`--wait` ended with 0 though nothing was final](bug-wait-ended-well-though-nothing-was-final.md) |
+| clients-15 | [`export --mine` left older bookings out](bug-export-of-mine-left-older-bookings-out.md) |
+| clients-16 | [`export` dropped a booking that moved while it ran](bug-export-dropped-a-booking-that-moved.md) |
+| clients-17, clients-18 | [`audit` passed a double booking, and raised an alarm at a true log](bug-audit-passed-a-double-booking.md) |
+| clients-19 | [A dispatcher was promised to be told, and was not](bug-dispatcher-was-not-told-after-all.md) |
+| clients-20 | [A running `watch` undid `reset-session`](bug-watch-undid-a-reset-of-the-session.md) |
+| clients-21, page-3 | [The sheet didn't mark a unit that had left a booking](bug-sheet-hid-a-withdrawn-unit.md) |
+| clients-22 | [*Change* moved a time in the hour that repeats](bug-change-form-moved-the-repeated-hour.md) |
+| clients-23 | [With full storage the page stopped reading its changes, and said "Connected"](bug-full-storage-stopped-the-changes.md) |
+
+### Found while those were mended and reviewed, and mended too
+
+| id | what went wrong |
+|-|-|
+| ceilings-1 | [A divert read hundreds of claims for each resource, uncounted](bug-a-divert-read-claims-uncounted.md) |
+| ceilings-2 | [Large made-up marks made each later seen slow at every replica](bug-large-marks-made-every-seen-slow.md) |
+| cli-3, cli-4, cli-5 | [The silence of `watch` and of an acknowledgement passed for good news](bug-silence-passed-for-good-news.md) |
+| cli-6, cli-7 | [A session was forgotten, in part or whole](bug-a-session-was-forgotten-in-part.md) |
+| cli-8 | [The Python client could not follow as many ids as the API allows](bug-python-could-not-follow-many-ids.md) |
+| excused-1 | [Torture excused the writes of a replica that never passed them on](bug-torture-excused-lost-writes.md) |
+| page-1 | [*Acknowledge all* took changes that had never been shown](bug-acknowledge-all-took-changes-that-were-never-shown.md) |
+| page-6 | [A printed sheet didn't say that its machine was catching up, or too old](bug-sheet-did-not-say-that-it-was-behind.md) |
+| page-7 | [Two tests of hostile peers failed on a starved machine](bug-two-tests-failed-on-a-starved-machine.md) |
+| settle-7 | [A slow laptop blamed its source for its own pace](bug-a-slow-laptop-blamed-its-source.md) |
+| settle-8 | [Receipts overflowed each new link in a long return](bug-receipts-overflowed-a-new-link.md) |
+| thief-1 | [A voter that was cut off passed on what a revoked voter's key had signed](bug-cut-off-voter-passed-on-a-stolen-voters-writes.md) |
+| thief-2 | [A stolen camp server could pose as another camp's, and keep its holds from coming into force](bug-server-posed-as-another-camps.md) |
+| thief-3 | [A laptop's false way to the primary hid that its camp was cut off](bug-false-way-hid-a-cut.md) |
+| xarchive-1 | [A receipt recalled a booking that the camp had never had](bug-a-receipt-recalled-what-was-never-forgotten.md) |
+| xclients-1 | [The page's ledger let go of a tentative booking when the level was raised](bug-ledger-let-go-of-a-tentative-booking.md) |
+| xclients-2 | [Beside an old replica's token, the clients kept the wrong one of their own](bug-the-wrong-token-was-kept-beside-an-old-one.md) |
+| xclients-3 | [Behind a proxy, `watch` blamed the replica's release every two seconds](bug-watch-blamed-the-release-behind-a-proxy.md) |
+| xclients-4 | [A long `--wait` undid `reset-session`](bug-a-long-wait-undid-a-reset.md) |
+| xclients-5 | [`cancel` did not say that its id had gone unchecked](bug-cancel-did-not-say-that-it-was-unchecked.md) |
+| xclients-6 | [The command line hid the remedy for ids that another name had taken](bug-the-remedy-for-a-squatted-client-was-hidden.md) |
+| xclients-10 | [A new tab emptied one that still ran the page of 0.1.0](bug-a-new-tab-emptied-an-old-one.md) |
+| xcovers-1 | [An old token pushed out the newest vouchers](bug-old-token-pushed-out-new-vouchers.md) |
+| xcovers-2 | [An archive that spared a hold still broke its cover](bug-archive-before-a-hold-broke-a-cover.md) |
+| xcovers-3 | [A cover overlooked a waiting write whose id looked taken](bug-cover-overlooked-a-repeated-id.md) |
+| xcovers-4 | [A camp that reached only a full voter got no hold](bug-stranded-camp-got-no-hold.md) |
+| xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
+| xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
+| xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |
+| xsettle-1 | [Real outages renewed a thief's time for ever](bug-real-outages-renewed-a-thiefs-time.md) |
+| xthief-1 | [A plain event stream did not say that a slot was lost, though its replica knew](bug-plain-stream-hid-a-lost-slot.md) |
+| xvoters-1, xvoters-2, xvoters-3 | [Restored voters could still fork the log, in three ways](bug-restored-voters-could-still-fork-the-log.md) |
+| xvoters-4 | [A learner could not follow voters that had been restored](bug-a-learner-could-not-follow-restored-voters.md) |
+| xvoters-5 | [A restored voter took commits that a stolen voter had sealed after its revocation](bug-a-restored-voter-took-a-stolen-voters-seals.md) |
+| xvoters-6 | [A laptop with the base of a voter that was revoked since was taken for a forger](bug-a-laptop-with-an-old-voters-base-was-taken-for-a-forger.md) |
+| xvoters-7 | [A restored voter that was only cut off took commits without their hashes](bug-a-cut-off-voter-took-commits-without-hashes.md) |
+
+## Up to 74392d7
+
 A test is named as it was when the bug was fixed. Some went with [the first core](second-design.md), and commit 3a356a2 has those.
 
 | symptom | cause | found by | fixed in |
@@ -165,28 +324,13 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 
 ## Known, and not fixed
 
-The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These could be mended, and have not been.
+The open bugs are [above](#open-in-whole-or-in-part). The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These are left besides.
 
-- **When twenty camps return at once on full machines, honest servers are taken for liars, and settling took 88 s (P7).** About 26 s in, the replicas of 17 camps backed off from their upstream because it "brings no beacon".
-  The median camp then fetched 28 MB where 13 would have done. Our guess is that the beacon waits behind the commits that its hub has yet to apply. [The run](separate-machines.md#600-replicas-with-the-second-core) was not traced further.
-- **One 30-minute `torture` run took 4 s more than P7 allows** for its backlog: 107.5 s, of which the link needed 91.7. [It](fault-runs.md#the-second-version-checked) is not diagnosed.
-- A change about a booking that a laptop has forgotten lacks its old slots there, and its mark has another version than at a voter. Either mark acknowledges it.
-- On `geo`, with a backlog of 200,000, only a client that waits for its write hears ahead of the log. Events, changes and other reads need a replay of the tail, [which no longer starts in time](end-of-a-return.md). They could be answered from the receipts themselves.
-- When one of two outages of a booking ends, the other is listed again, although it was acknowledged. A mark has one hash for them all, and would have to name each.
-- These two were found by reading, and have no test. A laptop can't tell whose a forgotten booking was, so a dispatcher who amends one may see a tentative `lost` under their own name until the amend commits.
-  And the retry of an amend of a forgotten booking may be told only at its commit.
-- **A covered result can break for three causes beyond the five that we designed for:** `retried`, `unfounded` and `archived`. The crew is told, with the true cause. [holds.md](holds.md) shows why a retry at another site can't be helped.
-- A write or a `stale=ok` read at a laptop of release 0.1.0 [still makes a session that has seen a receipt wait for the log](../docs/upgrades.md#before-the-level-is-raised). The token that comes back
-  is the same as that of a session which has really seen the log up to there, so no replica may ask less of it.
-- A `move` supersedes the whole of an earlier `put_resource` of its session, and so a change of service in it. The put could be applied at the present position, if a move's fence guarded only the position.
-  But the API promises `superseded` for a write that would overwrite the same fields, and release 0.1.0 would take such a result for that of a different write.
-- A stolen camp server can [give other camps false addresses for good](../docs/security.md#claims-that-nobody-signs). To stop that, members would have to sign their own records.
-- A revoked voter's key can still sign tentative writes for any stream, by way of a camp server that is stolen or has not heard. That and what else a thief can do are in [security.md](../docs/security.md#what-a-thief-can-do).
+- **Two late runs have not been repeated.** [Twenty camps](separate-machines.md#600-replicas-with-the-second-core) took 88 s to settle, and [no 30-minute run of `torture`](fault-runs.md#the-second-version-checked) has been clean. The causes that were found are settle-1 to settle-8 and excused-2.
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
 - A thief can name any site in his writes, and so use up another site's turn at the primary, and book inside its hold. A check against his certificate would not do: a laptop's has no site, because an honest laptop
   that is moved to another camp uses that camp's hold. A camp server's has one, but a stolen server can enrol a laptop. A visitor would need a pass from the camp's server, which may be dead when it arrives.
-- A fence against writes that never come, as after a lost laptop, stays in every replica's memory, and so does that of a [numbered session](numbered-sessions.md). So do a thief's parked writes, except at voters.
+- A fence against writes that never come, as after a lost laptop, stays in every replica's memory, and so does that of a [numbered session](numbered-sessions.md). Each row's fences have a ceiling.
 - A voter replays its own clients' tentative writes under its lock, and one write can't be interrupted. The costliest takes 0.15 s, so a primary that gets a fifth of a core or less can lose the lead to it.
+- Compiling a condition is charged as 5 ms, and has been seen to take 18 ms on a busy machine.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
-- Two end-to-end tests in `hostile_test.go` require that the primary keeps the lead. They fail if the machine holds up the primary, both its followers or the link emulator for about half a second,
-  which is [what should cause an election](checking-the-checks.md#two-tests-that-need-a-fair-machine). So each runs alone in its process, and CI gives the simulation the lower priority.
