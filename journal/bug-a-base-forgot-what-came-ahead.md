@@ -5,4 +5,4 @@ The camp showed the cancelled booking as active, and refused its tender to other
 
 A base kept only what had a claim or a change in open time, and an id that no write has yet has neither. It now also keeps the ids that have been cancelled ahead, and the notices of bookings that have yet to come, with the writes that those name.
 
-`TestABaseKeepsACancelThatCameAhead` and `TestABaseKeepsThatAnAmendCameAhead` show it. The format is the same. A cancel of a book that never comes stays in every base, as a fence does, for about 30 bytes.
+`TestABaseKeepsACancelThatCameAhead`, `state.TestABaseKeepsACancelAheadWithoutANotice` and `TestABaseKeepsThatAnAmendCameAhead` show it. The format is the same. A cancel of a book that never comes stays in every base, as a fence does, for about 30 bytes.

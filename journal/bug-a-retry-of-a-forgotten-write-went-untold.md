@@ -11,4 +11,4 @@ And another author's waiting copy under a forgotten id passed for the owner's bo
 
 A copy that was answered `rejected` or `pending` went untold too (xarchive-8), and the simulation excused it. The first copy of an amend or a cancel had taken next week's slot away, and the crew still went by it.
 A camp can't know what that copy did, so it now lists the booking as `lost`, for all time, until the retry commits. So it does for a pending book in open time. A dispatcher's cancel now has the hint of whose booking it is, as an amend has.
-`TestACampTellsOfTheRefusedRetryOfAForgottenEdit` shows it. The cost is a needless tentative change where the first copy had changed nothing, or was not the owner's last word.
+`TestACampTellsOfTheRefusedRetryOfAForgottenEdit` and `TestACampTellsOfAnAmendOfAForgottenBookingThatWasPendingTwice` show it. The cost is a needless tentative change where the first copy had changed nothing, or was not the owner's last word.

@@ -416,3 +416,16 @@ func TestACampTellsOfTheRefusedRetryOfAForgottenEdit(t *testing.T) {
 		}
 	}
 }
+
+func TestACampTellsOfAnAmendOfAForgottenBookingThatWasPendingTwice(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	laptop, amend := s.forgetful(1000), asking("a:1", "B", "pending")
+	s.follow(laptop, "a:1", asking("", "A", "A")) // the id is taken there, but by nobody
+	for _, view := range []*state.Overlay{s.Overlay(), laptop.Overlay()} {
+		s.tentatively(view, "a:2", amend)
+		w := s.accept("a:2", amend)
+		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true))
+		equal(t, fmt.Sprint("changes with the base ", view.Base()), len(changesFrom(view, nextWeek.Start)), 1)
+	}
+}

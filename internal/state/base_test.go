@@ -157,3 +157,11 @@ func TestABaseDoesNotFollowAChainOfMarks(t *testing.T) {
 		}
 	}
 }
+
+// A cancel that has committed at level 1 has left no notice that would keep its id.
+func TestABaseKeepsACancelAheadWithoutANotice(t *testing.T) {
+	s := New()
+	commit(t, s, Effect{Kind: CancelBooking, Booking: "to-come"})
+	commit(t, s, Effect{Kind: Archive, Before: 100})
+	equal(t, "cancelled", loaded(t, rowsOf(s)).Standing("to-come").IsCancelledFor("ana"), true)
+}

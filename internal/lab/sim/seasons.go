@@ -135,7 +135,7 @@ func (p *process) checkAgainstWholeLog() {
 		p.violate("P9", "%v", err)
 	}
 
-	voter, forgotten, unknowable := p.whole.Overlay(), map[string]bool{}, map[string]bool{}
+	voter, forgotten, unknowable, letGo := p.whole.Overlay(), map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for i := range view.Len() {
 		w, _ := view.Execution(i)
 		result, r := l.rules.Repeat(voter, w, true), requestOf(w)
@@ -147,6 +147,10 @@ func (p *process) checkAgainstWholeLog() {
 		}
 		for _, m := range r.Marks {
 			forgotten[m.Booking] = forgotten[m.Booking] || p.mayLack(m.Booking) || p.mayLack(w.ID)
+			letGo[m.Booking+" "+r.By.Name] = true
+		}
+		if r.Op == booking.Cancel && !r.Shown.Known {
+			letGo[r.Booking+" "+r.By.Name] = true
 		}
 		if p.mayLack(r.Booking) && voter.Standing(r.Booking).Owner != r.By.Name {
 			unknowable[r.Booking+" "+r.By.Name] = true // its author may have lost the id, and has then said more of it
@@ -163,7 +167,9 @@ func (p *process) checkAgainstWholeLog() {
 		if ok && got.Labels != c.Labels { // then the list of its crew and incident must have it all the same
 			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
 		}
-		if !ok && !unknowable[key] {
+		// A voter may go on listing what the owner has since cancelled or acknowledged, with no slot in open time.
+		over := forgotten[c.Mark.Booking] && letGo[key] && max(state.EndOf(c.Was), state.EndOf(c.Mark.Slots)) <= before
+		if !ok && !over && !unknowable[key] {
 			p.violate("P9", "lacks the change %+v in its tentative view, over commit %d and base %d%s%s",
 				c, p.wholeAt, p.floor(), l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
 		}
