@@ -172,7 +172,7 @@ func (rs costlyPlans) Decide(r state.Reader, w *bayou.Write) (string, int) {
 func newBusyPrimary(t *testing.T, committed ...booking.Request) *pricedPrimary {
 	p := &pricedPrimary{t: t}
 	p.Log = bayou.NewLog(new(booking.Rules), 1, nil, func() time.Duration { return p.now })
-	p.draft = bayou.NewDraft(p.Log, costlyPlans{new(booking.Rules)}, nil)
+	p.draft = bayou.NewDraft(p.Log, costlyPlans{new(booking.Rules)}, func(bayou.CSN, bayou.Request) (bool, error) { return false, nil })
 	for _, r := range append([]booking.Request{putT14}, committed...) {
 		p.send(9, "office", r.Op.String(), r)
 	}
@@ -238,6 +238,57 @@ func TestNoWritePassesOneThatItDependsOn(t *testing.T) {
 			t.Errorf("%s: the two have places %d and %d, and a bystander has %d", name, p.place("earlier"), p.place("later"), p.place("bystander"))
 		}
 	}
+}
+
+// Behind its costly writes a crew names what is not its own, or not yet anybody's.
+func TestACrewHoldsUpNoSiteThatDoesNotNeedItsWrites(t *testing.T) {
+	type request = booking.Request
+	var (
+		crew    = state.Author{Name: "h7", Rights: state.Crew}
+		window  = getT14.Needs[0].Window
+		down    = request{Op: booking.OutOfService, Resource: state.Resource{ID: "T-14"}, Window: window}
+		held    = request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: window, Always: true}}
+		book    = request{Op: booking.Book, Needs: getT14.Needs}
+		ownBook = request{Op: booking.Book, Needs: getT14.Needs, By: crew}
+		cancel  = func(id string) request { return request{Op: booking.Cancel, Booking: id, By: crew} }
+	)
+	for name, c := range map[string]struct {
+		committed []request
+		id        string
+		crews     request
+		later     request
+	}{
+		"a book under a hold's id":       {[]request{held}, "far", ownBook, book},
+		"the same, and a divert":         {[]request{held}, "far", ownBook, request{Op: booking.Book, Needs: getT14.Needs, Divert: []string{"far"}}},
+		"a cancel of a hold":             {[]request{held}, "crews", cancel("far"), book},
+		"a cancel of an outage":          {[]request{down}, "crews", cancel("out_of_service"), book},
+		"a book under another's next id": {nil, "next", ownBook, request{Op: booking.Cancel, Booking: "next"}},
+		"a cancel of another's next id":  {nil, "crews", cancel("next"), request{Op: booking.Cancel, Booking: "next"}},
+		"a book that was shown no slot":  {[]request{ownBook}, "crews", cancel("book"), request{Op: booking.Book, Needs: getT14.Needs, Shown: booking.Shown{Known: true}}},
+	} {
+		p := newBusyPrimary(t, c.committed...)
+		p.send(2, "camp", c.id, c.crews)
+		if c.later.Booking == "next" {
+			p.send(3, "ridge", "next", book)
+		}
+		p.send(3, "ridge", "later", c.later)
+		if p.commitAll(); p.place("later") > p.place("plan:59") {
+			t.Errorf("%s: the other site has waited for all the costly writes", name)
+		}
+	}
+}
+
+// When the cancel is taken, nobody can tell yet that the booking will be the crew's.
+func TestAWriteWaitsForTheOwnersChangeOfABookingThatWasPutOffToo(t *testing.T) {
+	p, crew := newBusyPrimary(t), state.Author{Name: "h7", Rights: state.Crew}
+	p.send(2, "camp", "book", booking.Request{Op: booking.Book, Needs: getT14.Needs, By: crew})
+	for i := range 10 {
+		p.send(2, "camp", fmt.Sprint("plan:6", i), booking.Request{Op: booking.Cancel, Booking: "nothing"})
+	}
+	p.send(2, "camp", "amend", booking.Request{Op: booking.Amend, Booking: "book", Needs: getT14.Needs, By: crew})
+	p.send(3, "ridge", "cancel", booking.Request{Op: booking.Cancel, Booking: "book", IfVersion: "amend"})
+	p.commitAll()
+	p.expectInOrder([]string{"book", "amend", "cancel"})
 }
 
 func TestAWriteThatWaitsForAnotherSiteKeepsItsOwnOrder(t *testing.T) {

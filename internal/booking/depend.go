@@ -12,9 +12,12 @@ import (
 // is rejected for good, with no clash. This file says which writes those are. Two books that merely
 // want the same slot don't depend on each other: that is a clash, which either may win.
 
-// The kinds of bayou.Row.
+// The kinds of bayou.Row. A crew can name any id, so what it alters counts only while the id is free, or if
+// the booking is its own. Otherwise it could make every site wait for its costly writes.
 const (
-	namedRow    = iota // a booking, a service window or a hold, which a divert names alike
+	namedRow    = iota // a booking, a service window or a hold, as a dispatcher may change it
+	freeRow            // an id that a book may take
+	ownedRow           // a booking, and the crew that may change it if it is the owner
 	resourceRow        // whether a resource exists, and may be booked
 	placeRow           // where it is
 	authorRow
@@ -25,6 +28,26 @@ type rowList []bayou.Row
 func (l *rowList) add(kind uint8, id string) {
 	if id != "" {
 		*l = append(*l, bayou.Row{Kind: kind, ID: id})
+	}
+}
+
+func ownedBy(booking, name string) string { return booking + " " + name }
+
+// addBooking adds what may make or change the booking with an id.
+func (l *rowList) addBooking(r state.Reader, id string) {
+	l.add(namedRow, id)
+	if s := r.Standing(id); s.Taken {
+		l.add(ownedRow, ownedBy(id, s.Owner))
+	} else if r.Hold(id) == nil {
+		l.add(freeRow, id)
+	}
+}
+
+// addNamed adds the same for all that a request names, and its author's own changes of those.
+func (l *rowList) addNamed(r state.Reader, req *Request) {
+	for _, id := range req.named() {
+		l.addBooking(r, id)
+		l.add(ownedRow, ownedBy(id, req.By.Name))
 	}
 }
 
@@ -52,12 +75,14 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsAuthor bool) []bayo
 	}
 	switch req.Op {
 	case Book:
-		rows.add(namedRow, w.ID)
+		rows.add(freeRow, w.ID)
 		for _, id := range req.Divert {
 			rows.add(namedRow, id)
 		}
 	case Amend, Cancel:
-		if !notOwner(r.Standing(req.Booking), req) { // or a crew could make everybody wait for its costly writes
+		if req.By.Rights < state.Dispatcher {
+			rows.add(ownedRow, ownedBy(req.Booking, req.By.Name))
+		} else {
 			rows.add(namedRow, req.Booking)
 		}
 	case Put:
@@ -89,14 +114,12 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	}
 	switch req.Op {
 	case Book, Amend:
-		for _, id := range req.named() {
-			rows.add(namedRow, id)
-		}
+		rows.addNamed(r, req)
 		for i := range req.Needs {
 			rows.addNeed(r, req, i)
 		}
 	case Cancel:
-		rows.add(namedRow, req.Booking)
+		rows.addNamed(r, req)
 	case Put, Move:
 		rows.add(resourceRow, req.Resource.ID)
 		rows.add(placeRow, req.Resource.ID)
@@ -111,7 +134,7 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	return rows
 }
 
-// addNeed adds what decides whether a need gets the slot that it was shown. If it was shown none, any that it names may be the one.
+// addNeed adds what decides whether a need gets the slot that it was shown. If it had no answer, any that it names may be the one.
 func (l *rowList) addNeed(r state.Reader, req *Request, i int) {
 	n := &req.Needs[i]
 	searches := slices.ContainsFunc(n.Else, func(f Fallback) bool { return f.Searches() })
@@ -122,6 +145,8 @@ func (l *rowList) addNeed(r state.Reader, req *Request, i int) {
 		if l.addSlot(r, req.Shown.Slots[i]); searches {
 			l.add(placeRow, req.Shown.Slots[i].Resource)
 		}
+	}
+	if req.Shown.Known {
 		return
 	}
 	for choice := range len(n.Else) + 1 {
@@ -135,7 +160,7 @@ func (l *rowList) addNeed(r state.Reader, req *Request, i int) {
 func (l *rowList) addSlot(r state.Reader, s state.Slot) {
 	l.addResource(r, s.Resource, s.Window)
 	for _, c := range r.Claims(s.Resource, s.Window, DivertMax+1) {
-		l.add(namedRow, c.Booking)
+		l.addBooking(r, c.Booking)
 	}
 	for _, down := range r.ServiceWindows(s.Resource) {
 		if down.Overlaps(s.Window) {

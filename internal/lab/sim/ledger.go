@@ -24,6 +24,8 @@ type ledger struct {
 	hasThief  bool
 	tally     Tally
 	busySites map[string]bool            // that have accepted costly writes
+	costly    int                        // how many of those have yet to commit
+	busyAt    bayou.CSN                  // the last commit of one, or of a write that was passed
 	stolen    map[bayou.Stream]bool      // the thief's
 	twins     map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
 	entries   []entry                    // by CSN, less one
@@ -44,7 +46,9 @@ type accepted struct {
 	*bayou.Write
 	after   []bayou.Name // the tentative writes that its origin held
 	saw     sight
+	head    bayou.CSN // of the ledger, when it was accepted
 	commit  bayou.CSN
+	passed  bool // a busy primary has put it off
 	urgent  bool // its client asked for that, and was not told that it must queue
 	stray   bool // it is a copy that another session sent; see lastWords.take
 	relayed bool // the thief has passed it on, perhaps without those
@@ -84,7 +88,7 @@ func (l *ledger) accept(w *bayou.Write, after []bayou.Name) error {
 	if _, taken := l.writes[w.Name]; taken {
 		return fmt.Errorf("reuses the name %v for %s", w.Name, w.ID)
 	}
-	l.writes[w.Name] = &accepted{Write: w, after: after}
+	l.writes[w.Name] = &accepted{Write: w, after: after, head: l.head()}
 	l.noteCost(w)
 	return nil
 }
@@ -111,20 +115,26 @@ func (l *ledger) reorderable(earlier bayou.Name, w *accepted) bool {
 }
 
 // mayPass reports whether a busy primary may have put off, for w, a stream's writes up to the named one.
-// A site waits if it has sent costly writes, or depends on one that has. Only another site passes it,
-// and never with a change of the same booking. A write's own author passes it only for the first reason.
+// A site waits if it has sent costly writes, or depends on one that has. Only another site passes it, and never the book that it
+// names, or its author's change of the same booking. A write's own author passes it only for the first reason.
 func (l *ledger) mayPass(w *accepted, earlier bayou.Name) bool {
 	site, later := l.rules.Site(l.writes[earlier].Body), requestOf(w.Write)
-	if len(l.busySites) == 0 || site == l.rules.Site(w.Body) {
+	first := l.writes[bayou.Name{Stream: earlier.Stream, Seq: l.committed[earlier.Stream] + 1}]
+	if site == l.rules.Site(w.Body) || !l.busySites[site] && !l.mayDepend(first) {
 		return false
 	}
 	for ; earlier.Seq > l.committed[earlier.Stream]; earlier.Seq-- {
 		passed := l.writes[earlier]
 		r := requestOf(passed.Write)
+		passed.passed = true
+		fresh := later.Booking != "" && l.first[passed.ID] == 0
+		if fresh && r.Op == booking.Book && passed.ID == later.Booking && len(r.Divert) == 0 {
+			return false
+		}
 		if r.By.Name != later.By.Name || later.Op == booking.SwitchHold || later.Op == booking.Revoke {
 			continue
 		}
-		sameBooking := later.Booking != "" && l.first[passed.ID] == 0 && (r.Op == booking.Book && passed.ID == later.Booking || r.Booking == later.Booking)
+		sameBooking := fresh && (r.Op == booking.Book && passed.ID == later.Booking || r.Booking == later.Booking)
 		if s := l.tables.Standing(later.Booking); !l.busySites[site] || sameBooking && (!s.Active || s.Owner == r.By.Name) {
 			return false
 		}
@@ -133,9 +143,18 @@ func (l *ledger) mayPass(w *accepted, earlier bayou.Name) bool {
 	return true
 }
 
+// mayDepend reports whether a write can have met a backlog that was put off. That begins with the commit of a
+// costly write. It lasts while others are to come, and until the last of them, or of those that were passed, has committed.
+func (l *ledger) mayDepend(w *accepted) bool {
+	return l.busyAt != 0 && (l.costly > 0 || w.head < l.busyAt)
+}
+
+func isCostly(w *bayou.Write) bool { return strings.HasPrefix(w.ID, costlyPrefix) }
+
 func (l *ledger) noteCost(w *bayou.Write) {
-	if strings.HasPrefix(w.ID, costlyPrefix) {
+	if isCostly(w) {
 		l.busySites[l.rules.Site(w.Body)] = true
+		l.costly++
 	}
 }
 
@@ -163,12 +182,18 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		return fmt.Errorf("commits %v at %d, when its stream stands at %d", name, c, l.committed[w.Stream])
 	}
 	for _, earlier := range w.after {
-		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.mayPass(w, earlier) && !l.passesAsUrgent(w) {
+		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.passesAsUrgent(w) && !l.mayPass(w, earlier) {
 			return fmt.Errorf("commits %s %v at %d, before %s %v which its origin held; their stamps are %x and %x",
 				w.ID, name, c, l.writes[earlier].ID, earlier, w.Stamp, l.writes[earlier].Stamp)
 		}
 	}
 	w.commit, l.committed[w.Stream] = c, w.Seq
+	if isCostly(w.Write) {
+		l.costly--
+	}
+	if isCostly(w.Write) || w.passed {
+		l.busyAt = c
+	}
 	e := entry{accepted: w}
 	if first := l.first[w.ID]; first == 0 {
 		if e.result, _ = l.rules.Decide(l.tables, w.Write); state.OutcomeOf(e.result) != state.Conflict {
