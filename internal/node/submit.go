@@ -25,7 +25,7 @@ const urgentPatience = time.Second
 func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Submission, patience time.Duration) ([]replica.Result, error) {
 	var stored []replica.Result
 	var ticket *replica.Ticket // it outlives a shell, or the next would store the writes again
-	deadline := time.Now().Add(patience)
+	deadline, before := time.Now().Add(patience), slices.Clone(s.Writes)
 	err := n.acrossShells(ctx, func(sh *shell) (err error) {
 		if len(subs) > 1 {
 			defer sh.recallRetried(subs)()
@@ -35,6 +35,7 @@ func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Su
 			err = sh.call(func(sv *replica.Service) error {
 				if !sv.Resume(ticket, stored != nil) {
 					ticket = nil
+					s.Doubt(before)
 				}
 				return nil
 			})
@@ -54,6 +55,7 @@ func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Su
 	if stored != nil {
 		return stored, nil // whatever has gone wrong since, the client must be told of that
 	}
+	s.Doubt(before)
 	return nil, err
 }
 

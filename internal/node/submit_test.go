@@ -1,12 +1,16 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/replica"
@@ -62,5 +66,57 @@ func TestAWaitingWriteIsNotStoredAgainAfterStartingOver(t *testing.T) {
 	answer := startOverDuringAWait(t, authority, n, book, func() {})
 	if waited, copies := time.Since(began), n.Status().Tentative; copies != 1 || answer.Cause != state.CauseUnknownResource || waited < 5*time.Second {
 		t.Errorf("after %v there are %d copies, and the answer is %+v", waited, copies, answer)
+	}
+}
+
+// laptopWithAHeldSync has a write under way, which is accepted and can't be saved until the release.
+func laptopWithAHeldSync(ctx context.Context, t *testing.T, s *replica.Session) (n *Node, disk *atomic.Pointer[slowDisk], release func(), answered chan error) {
+	authority, disk, answered := must(trust.NewAuthority()), new(atomic.Pointer[slowDisk]), make(chan error, 1)
+	disk.Store(new(slowDisk))
+	cfg := Config{Dir: t.TempDir(), Site: "camp", Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler), Identity: must(authority.Enrol("laptop", "laptop"))}
+	cfg.open = func(dir string, id *trust.Identity, keepLog int) (*store.Folder, error) {
+		folder := must(openFolder(dir, id, keepLog))
+		folder.Tail = must(store.OpenTail(disk.Load()))
+		return folder, nil
+	}
+	n = must(Start(cfg))
+	t.Cleanup(func() { n.Close() })
+	release = disk.Load().hold(t)
+	token := must(authority.Token("e41", trust.Crew, time.Now().Add(time.Hour)))
+	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1", By: cfg.Identity.Author(must(cfg.Identity.Verify(token)))}
+	go func() {
+		_, err := n.Submit(ctx, s, []replica.Submission{{ID: "a:1", Body: cancel.Encode(), Token: token}}, 0)
+		answered <- err
+	}()
+	for n.Status().Tentative == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	return n, disk, release, answered
+}
+
+func TestASessionDoesNotWaitForAWriteThatWasNeverSaved(t *testing.T) {
+	var s replica.Session
+	ctx, giveUp := context.WithCancel(t.Context())
+	_, _, _, answered := laptopWithAHeldSync(ctx, t, &s)
+	giveUp()
+	if err := <-answered; err == nil || len(s.Writes) != 0 || len(s.Guarded()) != 1 {
+		t.Errorf("the answer is %v, with the session %+v", err, s)
+	}
+}
+
+func TestAWriteThatIsUnsavedAtAStartIsOnDiskOnceBeforeItsAnswer(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		var s replica.Session
+		n, disk, release, answered := laptopWithAHeldSync(t.Context(), t, &s)
+		if lost {
+			disk.Store(new(slowDisk))
+		}
+		n.shell.Load().fail(store.ErrShelfLost)
+		release()
+		must(0, <-answered)
+		saved := must(must(store.OpenTail(disk.Load())).Load())
+		if len(saved) != 1 || !slices.Equal(s.Writes, []bayou.Name{saved[0].Name}) {
+			t.Errorf("with the first copy lost (%t), the disk has %d, and the session is %+v", lost, len(saved), s)
+		}
 	}
 }

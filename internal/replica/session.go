@@ -112,6 +112,13 @@ func (s *Session) giveUp(names []bayou.Name) {
 	s.GivenUp = s.GivenUp[max(len(s.GivenUp)-givenUpMax, 0):]
 }
 
+// Doubt gives up on the writes that the session has gained since it had these. They were never
+// answered and may be on no disk, so a read that waited for them might do so for ever.
+func (s *Session) Doubt(before []bayou.Name) {
+	s.giveUp(slices.DeleteFunc(slices.Clone(s.Writes), func(n bayou.Name) bool { return slices.Contains(before, n) }))
+	s.Writes = slices.Clone(before)
+}
+
 // Guarded returns the session's newest write in each stream, given up or not. The caller must not change it.
 func (s *Session) Guarded() []bayou.Name {
 	if len(s.GivenUp) == 0 {
