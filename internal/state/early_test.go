@@ -216,3 +216,12 @@ func TestAnEarlyResultDoesNotMakeAnothersChangeFinal(t *testing.T) {
 		equal(t, "tentative", changesIn(o)[0].Tentative, true)
 	}
 }
+
+// Another write may have won that id, so its owner need not be the booking's.
+func TestABookingIsNotFinalWithTheOwnerOfATentativeBook(t *testing.T) {
+	o := withOneBooking(t)
+	o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: SetSlots, Booking: "new", Slots: []Slot{slotOf("T", 600)}}, Effect{Kind: TellOwner, Booking: "new", Change: Amended}))
+	o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: "rival", Effects: []Effect{book(slotOf("T", 900))}}).Encode())
+	b, _ := o.Booking("new")
+	equal(t, "the owner, the slots, and tentative", []any{b.By, b.Slots, b.Tentative}, []any{"rival", []Slot{slotOf("T", 600)}, true})
+}

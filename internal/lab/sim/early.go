@@ -75,14 +75,17 @@ func (p *process) checkListed(shown state.Reader) {
 }
 
 // finalRows spells out what r has as final: the named bookings, each with its id, and all rows of the other kinds.
-// It leaves out the labels of a booking whose book the shown view has yet to see commit, since no read vouches for them.
+// A booking whose book the shown view has yet to see commit has no crew or incident there, and may have no owner.
 func finalRows(r, shown state.Reader, bookings []string) map[string]string {
 	rows := map[string]string{}
 	add := func(booking string, row ...any) { rows[fmt.Sprintf("%+v", row)] = booking }
 	for _, id := range bookings {
 		if b, ok := r.Booking(id); ok && !b.Tentative {
 			if made, _ := shown.Lookup(id); made.Commit == 0 {
-				b.By, b.Crew, b.Incident = "", "", ""
+				here, _ := shown.Booking(id)
+				if b.Crew, b.Incident = "", ""; here.By == "" {
+					b.By = ""
+				}
 			}
 			add(id, "booking", id, b.By, b.Crew, b.Incident, b.Version, b.Cancelled, b.Diverted, b.Slots)
 		}
