@@ -12,6 +12,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -245,4 +246,31 @@ func TestAStreamIsGivenAReceiptBeforeTheViewIsRebuilt(t *testing.T) {
 	if !slices.Equal(ids, []string{"own:0", "own:2"}) || s.Early.Commit != 903 || g.db.view.Receipts() != 0 {
 		t.Errorf("it is given %v, with the session %+v, and the view has %d receipts", ids, s, g.db.view.Receipts())
 	}
+}
+
+// Lists, changes and streams of named writes read the view. See journal/bug-events-told-of-early-results-late.md.
+func TestAListHasAnEarlyResultAsSoonAsAWaitingClient(t *testing.T) {
+	g, l := pinnedLaptop(t)
+	g.held[Replaying] = true
+	w := g.db.log.Find(bayou.Name{Stream: g.db.log.Own().Stream, Seq: 1})
+	g.say(l, signedReceipts(somePrimary, bayou.Receipt{Commit: 901, Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&state.Result{Outcome: state.Applied}).Encode()}}))
+	if _, ok := g.service.receipted(w.ID); !ok {
+		t.Fatal("setup: a waiting client would not have the result")
+	}
+	shown := func() bool {
+		view, err := g.service.open(new(Session), Tentative)
+		g.must(err)
+		known, _ := view.Lookup(w.ID)
+		return known.Commit == 901
+	}
+	var symptom error
+	if !shown() {
+		symptom = errors.New("the view calls the write tentative until all waiting writes have been replayed")
+	}
+	g.held[Replaying] = false
+	g.call(func() {})
+	if g.work(); !shown() {
+		t.Fatal("even the replay doesn't show the result")
+	}
+	knownbug.Stands(t, "reads-11", symptom)
 }

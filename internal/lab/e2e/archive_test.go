@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -298,4 +299,34 @@ func TestBaseResumesAfterACrash(t *testing.T) {
 		t.Fatalf("%d more bytes came, as if the base had begun again: %v", down-before, err)
 	}
 	l.settle()
+}
+
+// The stream would have to begin at that answer, and the camp no longer has the commits that followed it.
+func TestANewStreamDoesNotSkipAnArchivedResultThatItsSessionAwaits(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.must(l.Cut("camp-1"))
+	crew := l.at(campServer)
+	l.submit(crew, bookTender("e41:1"))
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	l.awaitForgotten(l.archive("voter-1", afternoon.Add(-time.Hour)), campServer)
+
+	first := func() error {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() { // so that a stream which opens has something to say
+			for i := 0; ctx.Err() == nil; i++ {
+				_, _ = l.at(campServer).Submit(ctx, cancelOf(fmt.Sprint("other:", i), "nothing"))
+				time.Sleep(50 * time.Millisecond)
+			}
+		}()
+		for _, err := range crew.Events(ctx, client.Follow{}) {
+			return err
+		}
+		return ctx.Err()
+	}
+	if err := first(); !errors.Is(err, client.ErrTruncated) {
+		t.Fatalf("the stream has passed over the crew's result: %v", err)
+	}
+	l.must(first()) // it has been told once
 }

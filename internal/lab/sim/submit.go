@@ -8,6 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
 	"emberline/internal/state"
+	"emberline/internal/wire"
 )
 
 // resultPatience follows package node.
@@ -147,8 +148,9 @@ func (p *process) acknowledge(s *submission, results []replica.Result) {
 
 // mayStand reports whether an answer may be tentative although its id has committed. That commit
 // must have come since the write was accepted, and be another copy's. The write's own is still to come.
+// A voter has every request, so it can always tell whose commit that is.
 func (p *process) mayStand(s *submission, i int, r replica.Result) bool {
 	l := p.world.ledger
 	first, own := l.first[r.ID], l.writes[s.copies[i]].commit
-	return r.Commit == 0 && !r.Pending && r.Outcome != state.Conflict && s.shown < first && first <= p.shown && (own == 0 || own > p.shown)
+	return p.machine.role != wire.Voter && r.Commit == 0 && !r.Pending && r.Outcome != state.Conflict && s.shown < first && first <= p.shown && (own == 0 || own > p.shown)
 }
