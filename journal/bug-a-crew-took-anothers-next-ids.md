@@ -14,3 +14,6 @@ It costs a map entry for each such `CLIENT` at every replica, and a new version 
 What is left is any id at level 1 or without a dot, and a `CLIENT` before its first commit: a crew in the same camp can read that on a tentative write, and reach an office first. One write then takes the whole `CLIENT`.
 The victim is told, and the page then draws another. A stolen laptop can also take ids tentatively in its own camp, so that their owner gets 409 until those writes commit.
 `TestNobodyTakesAClientBeforeItsFirstCommit` is expected to fail. To mend it an id would have to show its name, which every client and every program of an agency's would have to learn.
+
+CI doesn't combine `--squatters` with `--holds` or `--thief`, and with all the options about one seed in twenty fails. The simulation doesn't excuse a covered write that is turned away, as this bug allows.
+It also goes on following an id whose write was turned away, and then misses the first result of a later write that was answered `pending`, which a node gives to its streams and the simulation doesn't.

@@ -143,7 +143,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xclients-5 | [`cancel` did not say that its id had gone unchecked](bug-cancel-did-not-say-that-it-was-unchecked.md) |
 | xclients-6 | [The command line hid the remedy for ids that another name had taken](bug-the-remedy-for-a-squatted-client-was-hidden.md) |
 | xclients-10 | [A new tab emptied one that still ran the page of 0.1.0](bug-a-new-tab-emptied-an-old-one.md) |
-| xcovers-1 | [An old token pushed out the newest vouchers](bug-old-token-pushed-out-new-vouchers.md) |
+| xcovers-1, review-1 | [An old token pushed out the newest vouchers](bug-old-token-pushed-out-new-vouchers.md) |
 | xcovers-2 | [An archive that spared a hold still broke its cover](bug-archive-before-a-hold-broke-a-cover.md) |
 | xcovers-3 | [A cover overlooked a waiting write whose id looked taken](bug-cover-overlooked-a-repeated-id.md) |
 | xcovers-4 | [A camp that reached only a full voter got no hold](bug-stranded-camp-got-no-hold.md) |

@@ -62,3 +62,22 @@ func TestAHeaderHasRoomForTheVouchersOfAllOpenRequests(t *testing.T) {
 		t.Errorf("a header of %d bytes got %s", len(header), r.Status)
 	}
 }
+
+// Overlapping writes all go with one token, so each answer has its old vouchers and one new one.
+func TestABurstOfCoveredAnswersKeepsItsLatestVouchers(t *testing.T) {
+	var c tokenCodec
+	c.tag = []byte("tag!")
+	const before = 100
+	for _, burst := range []int{2, 40, 41, 64, 200} {
+		var tokens []string
+		for n := before + 1; n <= before+burst; n++ {
+			s := vouched(n)
+			copy(s.Vouchers, vouched(before).Vouchers[1:])
+			tokens = append(tokens, c.encode(s))
+		}
+		got, err := c.decode(strings.Join(tokens, ","))
+		if err != nil || !slices.Equal(got.Vouchers, vouched(before+burst).Vouchers) {
+			t.Errorf("%d overlapping answers give the vouchers %v, and the error %v", burst, strings.Fields(fmt.Sprint(got.Vouchers)), err)
+		}
+	}
+}

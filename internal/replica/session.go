@@ -81,6 +81,7 @@ func (s *Session) joinVouchers(others []Session) {
 		return further
 	}
 	goesFurther(*s)
+	dropped := map[booking.Voucher]bool{} // another token that has one of these doesn't make it new again
 	for _, o := range others {
 		all, at := slices.Clone(s.Vouchers), 0
 		if goesFurther(o) || slices.ContainsFunc(o.Vouchers, func(v booking.Voucher) bool { return slices.Contains(all, v) }) {
@@ -89,11 +90,16 @@ func (s *Session) joinVouchers(others []Session) {
 		for _, v := range slices.Backward(o.Vouchers) { // each goes before the one that follows it
 			if known := slices.Index(all, v); known >= 0 {
 				at = known
+			} else if dropped[v] {
+				break // and those before it are older still
 			} else {
 				all = slices.Insert(all, at, v)
 			}
 		}
 		s.Vouchers = latestVouchers(all)
+		for _, v := range all[:len(all)-len(s.Vouchers)] {
+			dropped[v] = true
+		}
 	}
 }
 
