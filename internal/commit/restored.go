@@ -38,7 +38,8 @@ type restoration struct {
 	mark    bayou.CSN // it once had the commits up to here
 	pending bool      // it has not caught up with a primary since the folder went back
 
-	ledAt time.Duration // when it last had a primary, or was still recovering
+	ledAt  time.Duration // when it last had a primary, or was still recovering, or was whole
+	freeAt time.Duration // since when it has had no primary, though it could take part in an election
 }
 
 // Restored reports whether the host must still set Config.Restored at the next start.
@@ -62,6 +63,9 @@ func (g *Group) shortOfMark() bool { return g.host.Commit() < g.restoration.mark
 
 func (g *Group) tickRestoration() {
 	r, now := &g.restoration, g.clock.now
+	if g.leader != raft.None || g.recovering() {
+		r.freeAt = now
+	}
 	switch {
 	case g.leader != raft.None:
 		r.pending, r.ledAt = r.pending && !g.Current(), now
@@ -72,6 +76,11 @@ func (g *Group) tickRestoration() {
 		g.loss.declare(nil, now)
 		g.broadcast(append([]byte{kindDeclaration}, encodeCBOR([]Voter{})...))
 	}
+}
+
+// expectsPrimary reports whether this voter has a primary, or has yet to give an election its time.
+func (g *Group) expectsPrimary() bool {
+	return g.leader != raft.None || g.clock.now-g.restoration.freeAt < gatherAfter
 }
 
 // majorityLacksPrimary reports whether enough voters for an election say that they need one. Otherwise

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"emberline/internal/bayou"
 )
 
@@ -316,5 +318,24 @@ func TestRestoredVoterThatIsCutOffTakesNothingFromACamp(t *testing.T) {
 				t.Fatalf("alone: %t; it asks the camps, although %s is the primary", alone, c.primary().name)
 			}
 		}
+	}
+}
+
+// The voter that has the newest commit in its log, hash and all, may be about to win an election.
+func TestVotersGiveAnElectionItsTimeBeforeTheyAskTheCamps(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	primary, followers := c.settle()
+	restored, whole := followers[0], followers[1]
+	restored.restored, restored.noFetching = true, true
+	restored.restore(disk{})
+	c.await("its floor", func() bool { return !restored.group.recovering() })
+	restored.cut(true, primary)
+	c.run(2 * gatherAfter)
+	whole.cut(true, primary)
+	c.await("the loss of the primary", func() bool { return whole.group.leader == raft.None })
+	lostAt := c.now
+	c.await("a call on the camps", func() bool { return whole.group.Salvaging() || restored.group.Salvaging() })
+	if waited := c.now - lostAt; waited < gatherAfter-askEvery {
+		t.Errorf("they ask the camps after %v without a primary", waited)
 	}
 }
