@@ -339,13 +339,14 @@ func TestABaseKeepsEveryAmendThatCameAhead(t *testing.T) {
 
 func TestABaseKeepsThatAWriteWasTurnedAway(t *testing.T) {
 	s := ownedByAnother(t)
-	s.write(s, "a.x:2", asking("", "A", "A"))
+	s.write(s, "a.x:2", ofEngine41(asking("", "A", "A")))
 	commit := uint64(s.commits)
 	view := s.forgetful(1000).Overlay()
 	equal(t, "its commit", view.TurnedAway("a.x:2", ana.Name), commit)
 	equal(t, "what is left to recall", view.Recollection("a.x:2", ana.Name), "")
 	s.tentatively(view, "a.y:1", during(nextWeek, asking("a.x:2", "B", "B")))
-	equal(t, "changes after its amend", len(changesFrom(view, nextWeek.Start)), 1)
+	crew := state.Filter{Labels: state.Labels{Crew: "E41"}, Window: nextWeek}
+	equal(t, "the crew's changes after its amend", len(view.Changes(crew, 0, state.Cursor{}, 10).Changes), 1)
 }
 
 // Where the filter is crowded, only its closed time shows that a book may have been forgotten.

@@ -106,8 +106,11 @@ func (v *view) mayMatch(want Labels, k key, o owner) bool {
 	if l.Crew != "" || l.Incident != "" || want.Owner != "" && want.Owner != l.Owner {
 		return false
 	}
-	r := v.rows.record(k)
-	return (!r.is(known) || r.is(tentative) || r.owner == anybody) && v.Forgot(v.names.ids.id(k)) != No
+	r, id := v.rows.record(k), v.names.ids.id(k)
+	if c := v.rows.TurnedAway(id, l.Owner); c != 0 && c <= v.Base() { // only its notice had the labels
+		return true
+	}
+	return (!r.is(known) || r.is(tentative) || r.owner == anybody) && v.Forgot(id) != No
 }
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of

@@ -135,6 +135,7 @@ func (p *process) checkAgainstWholeLog() {
 		p.violate("P9", "%v", err)
 	}
 
+	lacks := func(id string) bool { return p.mayLack(id) || p.turnedAwayBeforeFloor(id) }
 	voter, forgotten, unknowable, letGo := p.whole.Overlay(), map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for i := range view.Len() {
 		w, _ := view.Execution(i)
@@ -142,11 +143,11 @@ func (p *process) checkAgainstWholeLog() {
 		if _, taken := voter.Lookup(w.ID); !taken {
 			result, _ = l.rules.Decide(voter, w)
 		}
-		if id := cmp.Or(r.Booking, w.ID); p.mayLack(id) || p.mayLack(w.ID) {
+		if id := cmp.Or(r.Booking, w.ID); lacks(id) || lacks(w.ID) {
 			forgotten[id] = true
 		}
 		for _, m := range r.Marks {
-			forgotten[m.Booking] = forgotten[m.Booking] || p.mayLack(m.Booking) || p.mayLack(w.ID)
+			forgotten[m.Booking] = forgotten[m.Booking] || lacks(m.Booking) || lacks(w.ID)
 			letGo[m.Booking+" "+r.By.Name] = true
 		}
 		if r.Op == booking.Cancel && !r.Shown.Known {

@@ -30,6 +30,7 @@ type submission struct {
 func (p *process) submit(session replica.Session, subs []replica.Submission, wishes wishes, reply func(replica.Session, []replica.Result)) (err error) {
 	s := &submission{session: session.Clone(), subs: subs, wishes: wishes, reply: reply}
 	held := append(p.log().Tips(), namesIn(p.saved)...)
+	p.forgetTurnedAway(subs)
 	err = p.call(func(sv *replica.Service) (err error) {
 		if s.ticket, err = sv.Submit(&s.session, wishes.put(subs)); err == nil {
 			s.copies, s.shown = p.recordAccepted(subs, held, wishes.stray), p.shown

@@ -31,6 +31,16 @@ func (p *process) noteTold(r replica.Result) {
 	}
 }
 
+// forgetTurnedAway is for ids that are about to be used again. If every write under one has been turned away,
+// the log has had the last word on those, and the first on the next write is its acknowledgement.
+func (p *process) forgetTurnedAway(subs []replica.Submission) {
+	for _, sub := range subs {
+		if p.leftFree(sub.ID) && p.log().FindTentative(sub.ID) == nil {
+			delete(p.listener.told, sub.ID)
+		}
+	}
+}
+
 // checkTold reads the stream. Unless a replay is under way, its last word on each result must
 // then be what a read gives.
 func (p *process) checkTold(sv *replica.Service) {
