@@ -64,6 +64,10 @@ func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
 	if err := g.checkInPlace(m); err != nil {
 		return err
 	}
+	if g.isLearnerAstray(m) {
+		g.startOver()
+		return nil
+	}
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
 		if epoch > g.roster.Epoch {

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -120,11 +121,37 @@ func (g *Group) isFromLearnerAhead(m *pb.Message) bool {
 	return g.leading() && m.GetTerm() == g.term && m.GetType() == pb.MsgAppResp && m.GetIndex() > g.log.last().Index && !g.roster.Votes(from)
 }
 
-// stepStartOver drops the Raft log of such a learner, which has promised nothing. Its commits stay.
-func (g *Group) stepStartOver(from uint64) {
-	if from != g.leader || g.roster.Votes(g.self) {
-		return
+// isLearnerAstray reports whether a leader's entries contradict this learner's as Raft never lets them.
+// So it is if the restored voters' log has outgrown the learner's while that was away. They may
+// even have come to the same term again.
+func (g *Group) isLearnerAstray(m *pb.Message) bool {
+	if m.GetType() != pb.MsgApp || m.GetTerm() < g.term || g.roster.Votes(g.self) {
+		return false
 	}
+	committed := g.log.hard.GetCommit()
+	if term, err := g.log.Term(m.GetIndex()); err == nil && term != m.GetLogTerm() {
+		return m.GetIndex() <= committed
+	}
+	return slices.ContainsFunc(m.GetEntries(), func(e *pb.Entry) bool {
+		if e.GetIndex() <= g.log.base.Index || e.GetIndex() > g.log.last().Index {
+			return false
+		}
+		own := g.log.entry(e.GetIndex())
+		if own.GetTerm() != e.GetTerm() {
+			return e.GetIndex() <= committed
+		}
+		return !bytes.Equal(own.GetData(), e.GetData())
+	})
+}
+
+func (g *Group) stepStartOver(from uint64) {
+	if from == g.leader && !g.roster.Votes(g.self) {
+		g.startOver()
+	}
+}
+
+// startOver drops the Raft log of such a learner, which has promised nothing. Its commits stay.
+func (g *Group) startOver() {
 	g.logger.Warn("dropping the group's log, since the voters were restored from before its end")
 	g.written = g.host.Save(g.log.clear())
 	g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())

@@ -255,6 +255,78 @@ func TestLearnerFollowsVotersThatWereRestored(t *testing.T) {
 	}
 }
 
+// restoreBehindLearner puts three voters back while their learner is away, and runs until their log is longer than
+// the learner's. They die with a proposal that only the learner has. The elections are those that they forget.
+func restoreBehindLearner(t *testing.T, elections int) (c *cluster, learner *voter) {
+	c = newCluster(t, 3, 1)
+	voters, learner := slices.Clone(c.voters), c.enrol("learner")
+	learner.start()
+	c.await("its admission", func() bool { return len(c.roster.Learners) == 1 })
+	c.settle()
+	c.run(200 * time.Millisecond)
+	var backups []disk
+	for _, v := range voters {
+		backups = append(backups, v.disk)
+	}
+	for range elections {
+		c.primary().restart()
+		c.settle()
+	}
+	c.proposing = false
+	c.run(time.Second)
+	c.primary().cut(true, voters...)
+	c.primary().propose(1)
+	c.run(100 * time.Millisecond)
+
+	learner.paused, learner.noFetching, c.proposing = true, true, true
+	for i, v := range voters {
+		v.crash()
+		v.cut(false, voters...)
+		v.marked, v.disk, v.camp, v.leadTerm = bayou.CSN(len(c.commits)), backups[i], slices.Clone(c.commits), 0
+	}
+	learner.cut(true, voters...)
+	clear(c.terms)
+	clear(c.leaders)
+	for _, v := range voters {
+		v.start()
+	}
+	c.await("a longer log", func() bool {
+		return c.primary() != nil && c.primary().group.applied.Index > learner.group.log.last().Index+2*inFlightMax
+	})
+	return c, learner
+}
+
+// comeBack ends the absence of such a learner.
+func (v *voter) comeBack() {
+	clear(v.terms)
+	v.paused = false
+	v.cut(false, v.voters...)
+}
+
+// The primary takes its word for the places that it has committed, and would count on it if it were promoted.
+func TestLearnerThatMissedARestoreFollowsInAQuietCluster(t *testing.T) {
+	c, learner := restoreBehindLearner(t, 0)
+	learner.comeBack()
+	c.proposing, learner.noFetching = false, false
+	c.await("the learner", func() bool {
+		clear(c.terms) // it has applied other entries in these places
+		return c.primary() != nil && learner.group.applied == c.primary().group.log.last()
+	})
+	c.proposing = true
+	c.settle()
+}
+
+// After two forgotten elections, the restored voters come to the very term that the learner's entries have.
+func TestLearnerThatMissedARestoreAppliesNoProposalOfThePast(t *testing.T) {
+	for elections := range 5 {
+		c, learner := restoreBehindLearner(t, elections)
+		learner.comeBack()
+		c.run(time.Second)
+		learner.noFetching = false
+		c.settle()
+	}
+}
+
 // The faults go on after the first election, and in a cluster so quiet that no proposal may follow it.
 func TestFaultsAfterRestoredVotersHaveElected(t *testing.T) {
 	count := *seeds
