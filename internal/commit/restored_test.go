@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
 )
 
 // restoredCluster puts every voter back to a backup of its own age. The marks, if any, lag a little.
@@ -325,6 +328,22 @@ func TestLearnerThatMissedARestoreAppliesNoProposalOfThePast(t *testing.T) {
 		learner.noFetching = false
 		c.settle()
 	}
+}
+
+// A later primary sends only what follows the learner's log, so the learner has nothing to compare.
+func TestLearnerThatMissedARestoreAndAnElectionKeepsNoProposalOfThePast(t *testing.T) {
+	c, learner := restoreBehindLearner(t, 2)
+	c.primary().restart()
+	c.settle()
+	stale := learner.group.log.last().Index
+	learner.cache.history = slices.Clone(c.commits) // or it would apply that proposal, and the harness would end the test
+	learner.comeBack()
+	c.await("the learner", func() bool { return learner.group.applied.Index > stale })
+	var symptom error
+	if !bytes.Equal(learner.group.log.entry(stale).GetData(), c.primary().group.log.entry(stale).GetData()) {
+		symptom = errors.New("the learner takes a proposal for committed that the voters have forgotten")
+	}
+	knownbug.Stands(t, "restore-2", symptom)
 }
 
 // The faults go on after the first election, and in a cluster so quiet that no proposal may follow it.
