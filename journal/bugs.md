@@ -14,6 +14,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 |-|-|
 | security-9 | [Any crew could take a dark camp's next ids](bug-a-crew-took-anothers-next-ids.md) |
 | replay-1 | [The retry of an earlier amend made a later one from another device fail](bug-a-retry-fenced-another-device.md) |
+| reads-11 | [Events told of an early result 18 s after a waiting client had it](bug-events-told-of-early-results-late.md) |
 | rules-7 | [An archive took a covered booking from a dark camp](bug-archive-took-a-covered-booking.md) |
 | rules-8, history-2 | [A covered booking was lost to its own retry](bug-cover-lost-to-its-own-retry.md) |
 | reads-13 | [A write at a laptop of 0.1.0 makes a session wait for the log](bug-old-laptop-makes-a-session-wait.md) |
@@ -21,6 +22,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |
 | archive-3 | [While its write is tentative, the change of a forgotten booking lacks that booking](bug-a-tentative-change-lacks-its-forgotten-booking.md) |
 | page-5 | [Only the browser that made a `pending` request can say which one was lost](bug-other-devices-cannot-name-a-lost-request.md) |
+| restore-2 | [A learner that misses a restore and a later election can commit a proposal of the past](bug-a-learner-keeps-a-forgotten-proposal.md) |
 | xarchive-6 | [One `seen` has no room to recall all its forgotten bookings](bug-a-seen-has-no-room-to-recall-all.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
@@ -28,6 +30,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xclients-9 | [A rollback strands some of the page's waiting writes](bug-a-rollback-strands-some-waiting-writes.md) |
 | xsettle-2 | [A slow hub with only one voter to ask is still taken for a liar](bug-a-slow-hub-with-one-voter-is-taken-for-a-liar.md) |
 | xthief-3 | [At rules level 1, a voter that is cut off still passes on a stolen voter's writes](bug-at-level-1-a-cut-off-voter-passes-on-stolen-writes.md) |
+| xthief-4 | [A plain event stream can call tentative what its client has just read as final](bug-plain-stream-calls-a-final-result-tentative.md) |
 
 ### Mended, worst first
 
@@ -69,7 +72,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | reads-9 | [A retry was answered `committed` with a token that didn't record it](bug-token-missed-a-final-answer.md) |
 | rules-6, reads-7 | [During a return, a booking was listed once for each of its slots](bug-early-booking-was-listed-for-each-slot.md) |
 | sim-3 | [A view that was rebuilt in haste hid changes](bug-haste-hid-changes.md) |
-| reads-11 | [Events told of an early result 18 s after a waiting client had it](bug-events-told-of-early-results-late.md) |
 | reads-10 | [Urgent writes queued although they depended on nothing](bug-urgent-writes-queued-for-nothing.md) |
 | history-1, disk-11 | [After an archive, a retry made a committed write tentative, or unknown](bug-a-retry-made-a-forgotten-write-tentative.md) |
 | disk-8, history-4, disk-6 | [A camp said that a forgotten booking held nothing, and left its change out of the crew's list](bug-a-camp-misspelled-the-change-of-a-forgotten-booking.md) |
@@ -130,6 +132,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | page-1 | [*Acknowledge all* took changes that had never been shown](bug-acknowledge-all-took-changes-that-were-never-shown.md) |
 | page-6 | [A printed sheet didn't say that its machine was catching up, or too old](bug-sheet-did-not-say-that-it-was-behind.md) |
 | page-7 | [Two tests of hostile peers failed on a starved machine](bug-two-tests-failed-on-a-starved-machine.md) |
+| restore-1 | [A learner that was away during a restore stopped following, or committed a proposal of the past](bug-a-learner-that-missed-a-restore-went-astray.md) |
 | settle-7 | [A slow laptop blamed its source for its own pace](bug-a-slow-laptop-blamed-its-source.md) |
 | settle-8 | [Receipts overflowed each new link in a long return](bug-receipts-overflowed-a-new-link.md) |
 | thief-1 | [A voter that was cut off passed on what a revoked voter's key had signed](bug-cut-off-voter-passed-on-a-stolen-voters-writes.md) |
@@ -147,6 +150,11 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xcovers-2 | [An archive that spared a hold still broke its cover](bug-archive-before-a-hold-broke-a-cover.md) |
 | xcovers-3 | [A cover overlooked a waiting write whose id looked taken](bug-cover-overlooked-a-repeated-id.md) |
 | xcovers-4 | [A camp that reached only a full voter got no hold](bug-stranded-camp-got-no-hold.md) |
+| xearly-1 | [A crew could make every site wait for its costly writes](bug-a-crew-made-every-site-wait.md) |
+| xearly-2 | [A session waited for ever for a write that was never saved](bug-session-waited-for-a-write-that-was-never-saved.md) |
+| xearly-3 | [A new stream passed over a result that its session awaited](bug-new-stream-skipped-an-archived-result.md) |
+| xearly-4 | [A booking was shown as committed with the owner of a tentative book](bug-final-booking-had-a-tentative-owner.md) |
+| xearly-5 | [Voters asked the camps for commits just as they could have elected a primary](bug-voters-asked-the-camps-before-an-election.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |

@@ -56,7 +56,7 @@ func (u user) importDozers() {
 }
 
 // watch starts that command. Its next line of output must match the pattern that is given to next.
-func (u user) watch(flags string) (next func(pattern string), kill func()) {
+func (u user) watch(flags string) (next func(pattern string, maybeFirst ...string), kill func()) {
 	watch := u.command("watch " + flags)
 	output, err := watch.StdoutPipe()
 	u.must(err)
@@ -65,9 +65,15 @@ func (u user) watch(flags string) (next func(pattern string), kill func()) {
 	timer := time.AfterFunc(patience, func() { watch.Process.Kill() })
 	u.t.Cleanup(func() { timer.Stop(); kill() })
 	lines := bufio.NewScanner(output)
-	return func(pattern string) {
+	return func(pattern string, maybeFirst ...string) {
 		u.t.Helper()
-		if lines.Scan(); !regexp.MustCompile(pattern).MatchString(lines.Text()) {
+		lines.Scan()
+		for _, earlier := range maybeFirst {
+			if regexp.MustCompile(earlier).MatchString(lines.Text()) {
+				lines.Scan()
+			}
+		}
+		if !regexp.MustCompile(pattern).MatchString(lines.Text()) {
 			u.t.Fatalf("watch printed %q, want %s", lines.Text(), pattern)
 		}
 	}, kill
@@ -137,11 +143,12 @@ func TestNoCommandGoesBackOnWhatWatchHasTold(t *testing.T) {
 	engine.expect("book T-14 2040-08-03T14:00-18:00 --id e41:1 --wait", 0)
 	next, _ := engine.watch("")
 	office.expect("amend e41:1 T-31 2040-08-03T14:00-18:00 --wait", 0)
-	next("holding T-31") // so the stream is open
+	// That shows the stream to be open. Even a voter has each amend as tentative for a moment.
+	next("final  holding T-31", "TENTATIVE  holding T-31")
 	l.settle()
 	l.must(l.Cut("camp-1"))
 	office.expect("amend e41:1 T-22 2040-08-03T14:00-18:00 --wait", 0)
-	next("holding T-22")
+	next("final  holding T-22", "TENTATIVE  holding T-22")
 	engine.expect("show e41:1 --url "+l.replica(campServer).URL, 7)
 }
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -95,4 +97,9 @@ func TestAPlainStreamTellsOfALossThatIsAheadOfTheLog(t *testing.T) {
 	if r.Slots[0].Resource != lost.Slots[0].Resource || r.State != client.Tentative || r.Commit != 0 || id >= lost.Commit {
 		t.Errorf("event %d gives %+v, after %+v", id, r, lost)
 	}
+	var symptom error
+	if r.State != lost.State {
+		symptom = fmt.Errorf("the crew has read %s as %s, and its stream calls it %s", r.ID, lost.State, r.State)
+	}
+	knownbug.Stands(t, "xthief-4", symptom)
 }
