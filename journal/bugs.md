@@ -23,6 +23,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | archive-3 | [While its write is tentative, the change of a forgotten booking lacks that booking](bug-a-tentative-change-lacks-its-forgotten-booking.md) |
 | page-5 | [Only the browser that made a `pending` request can say which one was lost](bug-other-devices-cannot-name-a-lost-request.md) |
 | restore-2 | [A learner that misses a restore and a later election can commit a proposal of the past](bug-a-learner-keeps-a-forgotten-proposal.md) |
+| xarchive-9 | [A cover that is lost to its own retry names no breach once the booking has been edited](bug-a-lost-cover-names-no-breach-after-an-edit.md) |
 | xarchive-6 | [One `seen` has no room to recall all its forgotten bookings](bug-a-seen-has-no-room-to-recall-all.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
