@@ -201,7 +201,7 @@ func (c *crew) write(p *process) {
 func (c *crew) checkHas(p *process, id string) {
 	c.checkSession(p, replica.Tentative)
 	c.checkEarly(p, replica.Tentative)
-	if !p.hasOrForgot(p.log().View().Tentative(), id) {
+	if !p.hasOrForgot(p.log().View().Tentative(), id) && !c.mayHaveLost(p, id) {
 		p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 	}
 }
@@ -319,7 +319,7 @@ func (c *crew) readRecord(p *process, sv *replica.Service, view replica.View) er
 		c.world.tally["reads of what may be archived"]++
 	case !errors.Is(err, replica.ErrUnknown):
 		return err
-	case own && view == replica.Tentative && !p.leftFree(id), first != 0 && first <= p.shown, slices.Contains(c.early, first):
+	case own && view == replica.Tentative && !c.mayHaveLost(p, id), first != 0 && first <= p.shown, slices.Contains(c.early, first):
 		p.violate("P5", "tells %s that there is no write %s", c.name, id)
 	}
 	c.checkSession(p, replica.Committed)
@@ -358,7 +358,7 @@ func (c *crew) checkSession(p *process, view replica.View) {
 		return
 	}
 	for _, id := range c.own {
-		if !p.hasOrForgot(p.log().View().Tentative(), id) {
+		if !p.hasOrForgot(p.log().View().Tentative(), id) && !c.mayHaveLost(p, id) {
 			p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 		}
 	}

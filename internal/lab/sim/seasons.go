@@ -222,7 +222,7 @@ func (c *crew) maySayArchived(p *process, view replica.View, id string, own bool
 // hasOrForgot reports whether a view has a write, or rightly says that it may have forgotten it.
 func (p *process) hasOrForgot(view state.Reader, id string) bool {
 	_, ok := view.Lookup(id)
-	return ok || p.leftFree(id) || p.mayLack(id) && view.Forgot(id) != state.No
+	return ok || p.mayLack(id) && view.Forgot(id) != state.No
 }
 
 // passFloor runs before the commits that a replica has just applied are checked.

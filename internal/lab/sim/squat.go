@@ -91,3 +91,9 @@ func (c *crew) readTurnedAway(p *process, sv *replica.Service, view replica.View
 func (p *process) leftFree(id string) bool {
 	return slices.ContainsFunc(p.world.ledger.foreign[id], func(c bayou.CSN) bool { return c <= p.shown || p.hasReceipt(c) })
 }
+
+// mayHaveLost is leftFree for a crew's own write. An owner has one name, so a squatter's loss of its id excuses nothing.
+func (c *crew) mayHaveLost(p *process, id string) bool {
+	own := func(at bayou.CSN) bool { return requestOf(p.world.ledger.at(at).Write).By.Name == c.name }
+	return p.leftFree(id) && (c.owner == nil || slices.ContainsFunc(p.world.ledger.foreign[id], own))
+}
