@@ -122,6 +122,10 @@ func (a *audit) complete(e *client.Entry, known *fate) {
 		a.streams[e.Stream] = r.replica
 	} else if at := a.streams[e.Stream]; at != nil && at != r.replica {
 		r = known.again
+		// With a voucher, a retry that was answered pending records the covered answer, and must keep or break that.
+		if first := known.first; r.pending && first.shown != nil && first.shown.CoveredBy != "" && (first.slots == slotsSum(e.Result) || e.Result.Breach != "") {
+			r = first
+		}
 	}
 	e.Site = r.replica.Site
 	if !r.acked || r.told.commit != 0 { // the client never saw it
