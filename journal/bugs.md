@@ -23,9 +23,9 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | archive-3 | [While its write is tentative, the change of a forgotten booking lacks that booking](bug-a-tentative-change-lacks-its-forgotten-booking.md) |
 | page-5 | [Only the browser that made a `pending` request can say which one was lost](bug-other-devices-cannot-name-a-lost-request.md) |
 | restore-2 | [A learner that misses a restore and a later election can commit a proposal of the past](bug-a-learner-keeps-a-forgotten-proposal.md) |
-| xarchive-9 | [A cover that is lost to its own retry names no breach once the booking has been edited](bug-a-lost-cover-names-no-breach-after-an-edit.md) |
 | xarchive-6 | [One `seen` has no room to recall all its forgotten bookings](bug-a-seen-has-no-room-to-recall-all.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
+| xarchive-9 | [A cover that is lost to its own retry names no breach once the booking has been edited](bug-a-lost-cover-names-no-breach-after-an-edit.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xclients-8 | [An amend that is made at release 0.1.0 can be undone by one that was given up on](bug-an-amend-at-release-one-guards-no-lost-write.md) |
 | xclients-9 | [A rollback strands some of the page's waiting writes](bug-a-rollback-strands-some-waiting-writes.md) |
@@ -133,6 +133,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | page-1 | [*Acknowledge all* took changes that had never been shown](bug-acknowledge-all-took-changes-that-were-never-shown.md) |
 | page-6 | [A printed sheet didn't say that its machine was catching up, or too old](bug-sheet-did-not-say-that-it-was-behind.md) |
 | page-7 | [Two tests of hostile peers failed on a starved machine](bug-two-tests-failed-on-a-starved-machine.md) |
+| page-8 | [A late answer took the keyboard away](bug-a-late-answer-moved-the-keyboard.md) |
 | restore-1 | [A learner that was away during a restore stopped following, or committed a proposal of the past](bug-a-learner-that-missed-a-restore-went-astray.md) |
 | settle-7 | [A slow laptop blamed its source for its own pace](bug-a-slow-laptop-blamed-its-source.md) |
 | settle-8 | [Receipts overflowed each new link in a long return](bug-receipts-overflowed-a-new-link.md) |

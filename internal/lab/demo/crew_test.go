@@ -385,3 +385,35 @@ func TestPageTellsOfOthersAndOffersStaleAnswers(t *testing.T) {
 	crew.seesNo("#mine .card", "T-14")
 	crew.seesNo("#stale .card", "")
 }
+
+// The list can empty before the answer comes, and by then the crew may be about to press something else.
+func TestALateAnswerToGotItLeavesTheKeyboardAlone(t *testing.T) {
+	r := newRig(t, oneCamp)
+	crew := r.open(engine, engineLaptop)
+	crew.book("T-14", "Engine 41")
+	crew.sees("#mine .card.final", "T-14")
+	r.write(dispatcher, office, client.Write{Amend: &client.Amend{Booking: r.bookingsOf(engine)[0].ID, Needs: []client.Need{{Resource: "T-22", Start: hour(14), End: hour(18)}}}})
+	crew.sees("#changes", "You now have T-22")
+	crew.page.MustEval(`() => {
+		const plain = fetch;
+		const late = new Promise((resolve) => { window.answer = resolve; });
+		window.fetch = async (url, options) => {
+			const response = await plain(url, options);
+			if (String(url).includes('/writes/batch')) await late;
+			return response;
+		};
+		window.gotIt = [...document.querySelectorAll('#changes button')].find((button) => button.innerText.includes('Got it'));
+		gotIt.focus();
+		gotIt.click();
+	}`)
+	crew.seesNo("#changes", "")
+	focused := crew.page.MustEval(`async () => {
+		document.querySelector('#mine button').focus();
+		answer();
+		while (gotIt.ariaDisabled) await new Promise((resolve) => setTimeout(resolve, 10));
+		return document.activeElement.innerText;
+	}`).Str()
+	if focused != "Change" {
+		t.Errorf("the keyboard has moved to %q", focused)
+	}
+}

@@ -53,6 +53,15 @@ export function fill(element, version, ...children) {
   if (key) $(`[data-key="${CSS.escape(key)}"]`, element)?.focus();
 }
 
+// laterFocus returns a function that moves the keyboard on after a slow task, unless the user has moved it meanwhile.
+export function laterFocus() {
+  const from = document.activeElement;
+  return (selector) => {
+    const now = document.activeElement;
+    if (now === from || now === document.body || (now.dataset.key && now.dataset.key === from.dataset.key)) $(selector).focus();
+  };
+}
+
 // say sets an element's text, and leaves it alone if that is the same.
 export const say = (element, text) => fill(element, text, text);
 
