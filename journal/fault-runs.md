@@ -287,7 +287,7 @@ The aimed scripts found 21 faults, far more than random load. [bugs.md](bugs.md)
 | at 61c4a82 | result |
 |-|-|
 | The 13 scripts for the first version's known defects | All pass. |
-| 139 aimed checks | 136 pass. The other three are [known](bugs.md#known-and-not-fixed): a repeated outage, a session at a laptop of 0.1.0, and a mark after an archive. |
+| 139 aimed checks | 136 pass. The other three were [known](bugs.md#since-74392d7): a repeated outage, a session at a laptop of 0.1.0, and a mark after an archive. |
 | A recorded history on one machine, first try | No verdict. The recorder fell behind the voters' truncated log, so its reader was replaced, and a second person read that. |
 | The same again: 223,194 requests, 75,455 writes, 92 faults | P1 to P9 held, but the judge raised 23 alarms; see below. Nine covered bookings were lost to their own retry at another site. |
 | The same on 8 VMs: 82,983 writes, and 38 losses of power | P1 to P9 held, and no write was lost. The judge raised 12 alarms, and nine covers were lost in the same way. |

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -210,6 +212,54 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 				t.Errorf("behind %s, with stale=ok %t, the reason to queue is %q", name, staleOK, why)
 			}
 		}
+	}
+}
+
+// The camp has missed the commit that put the booking into the slot, so it can't see what the cancel frees.
+func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.T) {
+	moved := bookingT14
+	moved.Op, moved.Booking = booking.Amend, "old"
+	for name, c := range map[string]struct {
+		committed []Submission
+		id        string
+		missed    booking.Request
+		own       bool // the cancel is of the book's session
+	}{
+		"made":       {nil, "old", bookingT14, false},
+		"moved":      {[]Submission{sending("old", bookingAt(600))}, "amend", moved, false},
+		"own cancel": {[]Submission{sending("old", bookingAt(600))}, "amend", moved, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outcome := func(sub Submission) state.Outcome {
+				g := newReturning(t, c.committed...)
+				g.atOffice(c.id, c.missed)
+				s := new(Session)
+				cancel := g.submit(s, sending("cancel", cancelOfOld)).copies[0]
+				if !c.own {
+					s = new(Session)
+				}
+				ticket := g.submit(s, sub)
+				order := []bayou.Name{cancel, ticket.copies[0]}
+				if sub.Urgent && ticket.Queued() == "" {
+					slices.Reverse(order)
+				}
+				for _, name := range order {
+					g.commitAhead(name)
+				}
+				g.catchUp()
+				var rec Record
+				g.call(func() { rec = must(g.service.Record(new(Session), Committed, "new")) })
+				return rec.Outcome
+			}
+			if got := outcome(sending("new", bookingT14)); got != state.Booked {
+				t.Fatalf("in its turn the book is %v", got)
+			}
+			var symptom error
+			if got := outcome(urgently("new", bookingT14)); got != state.Booked {
+				symptom = fmt.Errorf("the urgent book has passed the cancel, and is %v", got)
+			}
+			knownbug.Stands(t, "last-1", symptom)
+		})
 	}
 }
 
