@@ -18,6 +18,29 @@ A run whose clients sent no session tokens failed promises 7, 8 and 18, as it sh
 The self-test first planted its lies in a stored record of 1.6 MB, which had been cleaned by hand. It now makes its own, or takes one that was kept. For a while it let that record fail, and tried each lie in five places. That was looser, and a second reader put back both rules: the record must pass, and each lie has one place.
 The judge has since become stricter. It excuses no `unfounded` cover, and no retry within the site that had its token. Some of its streams are plain ones, which must give no result early and no token in an id.
 
+## After the fixes
+
+Somebody who had written no fix ran it at a0dc8fd, on new seeds and beside other work. The product's code has not changed since. The first four runs used the judge as it was at 74392d7, and the last the stricter one in `check`.
+
+| seed | voters | commits | faults | violations |
+|-|-|-|-|-|
+| 771301 | 3 | 71,667 | 73 | none |
+| 771302 | 5 | 69,450 | 82 | none |
+| 771303 | 3 | 62,838 | 78 | **1 of "15, 16", and 6 of "21 ... before an archive"** |
+| 771304 | 5 | 72,512 | 75 | none |
+| 771305 | 3 | 77,457 | 79 | **6 of "21 ... before an archive"** |
+
+All settled within 2 s. None reached "17 ... the answer to a retry after pending", since that answer is now `pending` again.
+
+- The violation of "15, 16" is xarchive-9, which is open. An earlier run, with seed 146335, showed it twice.
+- Each six of "21" are one change, which six camp replicas leave out. A book for open time was answered `rejected`, and its `pending` amend was for time that was then archived. So the crew counted on nothing in open time, and [the API](../docs/api.md#archiving) lets a camp forget that.
+  `mayLeaveOut` in `check/judge/changes.go` goes by the book's needs and ignores the amend's. We think that the judge is wrong, but have not changed it, so it can fail this way again.
+
+While the fixes were being made it ran about a dozen more times, and failed on nothing else but history-1 to history-6 before they were mended.
+
+At the same commit, 2,000 new seeds of the simulation ran, 125 for each combination of `--holds`, `--thief`, `--owners` and `--seasons`. One failed, by [a form of archive-3](bug-a-tentative-change-lacks-its-forgotten-booking.md).
+With `--squatters` added to all four, 3 of 60 seeds had failed a little earlier; [security-9](bug-a-crew-took-anothers-next-ids.md) says why.
+
 ## The simulation's checks of holds
 
 Three of them raised false alarms with `--holds --thief`, which no test combined. `TestSeedsWithOptionsCombined` now does.
