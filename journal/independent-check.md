@@ -36,7 +36,7 @@ All settled within 2 s. None reached "17 ... the answer to a retry after pending
 - Each six of "21" are one change, which six camp replicas leave out. A book for open time was answered `rejected`, and its `pending` amend was for time that was then archived. So the crew counted on nothing in open time, and [the API](../docs/api.md#archiving) lets a camp forget that.
   `mayLeaveOut` in `check/judge/changes.go` goes by the book's needs and ignores the amend's. We think that the judge is wrong, but have not changed it, so it can fail this way again.
 
-While the fixes were being made it ran about a dozen more times, and failed on nothing else but history-1 to history-6 before they were mended.
+It also ran several times while the fixes were being made. Apart from seed 146335, those runs failed only on history-1 to history-6, before they were mended.
 
 At the same commit, 2,000 new seeds of the simulation ran, 125 for each combination of `--holds`, `--thief`, `--owners` and `--seasons`. One failed, by [a form of archive-3](bug-a-tentative-change-lacks-its-forgotten-booking.md).
 With `--squatters` added to all four, 3 of 60 seeds had failed a little earlier; [security-9](bug-a-crew-took-anothers-next-ids.md) says why.
