@@ -232,3 +232,9 @@ And the 48 bytes fit today's load. If that grows heavier, a run beyond the promi
 A 30-minute `torture` run at f4b4bf0 called an amend wrongly `booked`. Its session had sent an earlier amend again after it, and the first copy of that had since committed as a duplicate, which [lifts the retry's fence](unanswered-copies.md).
 The model knew that rule, but the history checker never passed it a duplicate. It now does (6386b32). A second person checked the record and the change, and found it as strict for all that the documents promise.
 It newly accepts one history, with ids that have no counter and two retries at three replicas, which is a stated limit. The change has no test of its own.
+
+## Three tests that failed after the fixes of 74392d7's bugs
+
+- `TestDamagedHistoryIsFetchedAgain` failed once because the laptop gave all its history rightly, and never met the damage. That did not recur in 164 runs. Listings showed that the store writes its first tables just when the test flips their bits, so we infer that they were still empty. The test now waits until they hold 2 MiB.
+- `TestNoCommandGoesBackOnWhatWatchHasTold` expected one line for each amend, but even a voter shows one as tentative for a moment. It now allows that line, and demands the final one.
+- `bench.TestSmoke/holds` took a retry that was answered `pending` for one that records nothing. With [a voucher](bug-cover-lost-to-its-own-retry.md) it records the covered answer, and the check now knows that.

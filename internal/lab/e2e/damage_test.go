@@ -43,6 +43,25 @@ func (l *lab) flipBits(pattern string) {
 	}
 }
 
+// awaitTables waits until the files hold more than a store caches. A replica writes them some time after it has
+// shown their commits, and damage to one that is still empty would never be met.
+func (l *lab) awaitTables(pattern string) {
+	l.t.Helper()
+	eventually(l.t, func() error {
+		var size int64
+		paths, err := filepath.Glob(pattern)
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil {
+				size += info.Size()
+			}
+		}
+		if err == nil && size < 2<<20 {
+			err = fmt.Errorf("%s has only %d bytes", pattern, size)
+		}
+		return err
+	})
+}
+
 func TestDamagedHistoryIsFetchedAgain(t *testing.T) {
 	for _, victim := range []string{"camp-1-laptop-1", "voter-2"} {
 		t.Run(victim+" at start", func(t *testing.T) { damageHistory(t, victim, false) })
@@ -69,6 +88,7 @@ func damageHistory(t *testing.T, name string, running bool) {
 	tables := filepath.Join(victim.Dir, "history", "*.sst")
 	if running {
 		stop := l.keepWriting(name, "busy")
+		l.awaitTables(tables)
 		l.flipBits(tables)
 		l.expectRightResultsUntilDamageIsFound(victim, sound)
 		writes = append(writes, stop()...)
@@ -76,6 +96,7 @@ func damageHistory(t *testing.T, name string, running bool) {
 			t.Fatalf("%s has exited", name)
 		}
 	} else {
+		l.awaitTables(tables)
 		l.must(l.Kill(name))
 		l.flipBits(tables)
 		l.start(name)
