@@ -32,6 +32,7 @@ type SettleOptions struct {
 	Drops         int    `placeholder:"N" help:"Drop the link this often during the return."`
 	CrashServer   bool   `help:"Crash and restart the camp server halfway through the return."`
 	KillPrimary   bool   `help:"Kill the primary halfway through the return."`
+	StopWrites    bool   `help:"Stop all writes when the link returns."`
 	Thrash        bool   `help:"Starve the camp's uplink for a while, as commits keep landing ahead of its tail."`
 	Join          bool   `help:"Afterwards, add an empty laptop to the camp."`
 	KeepShown     bool   `help:"Send every book and amend with keep."`

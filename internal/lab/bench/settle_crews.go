@@ -53,7 +53,9 @@ func (s *absenceRun) listen(ctx context.Context) *listeners {
 		l.await(ctx, r, id, &l.heard.OwnResultsS)
 	}
 	booking, halt := context.WithCancel(ctx)
-	l.halt = halt
+	if l.halt = halt; s.variant.StopWrites {
+		return l
+	}
 	camp := s.at(s.away[0])
 	at := camp[len(camp)-1]
 	from := &sender{replica: at, requests: s.world.NewClient(slices.Index(s.camps, at.Site))}

@@ -79,9 +79,14 @@ func (s *absenceRun) heal(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	rate := returningRate
+	if s.variant.StopWrites {
+		s.others.halt()
+		rate = 0
+	}
 	s.say("the link returns")
 	s.healed = s.now()
-	s.camp = s.startLoad(ctx, returningPhase, s.at(s.away...), returningRate, 1)
+	s.camp = s.startLoad(ctx, returningPhase, s.at(s.away...), rate, 1)
 	return each(s.away, s.lab.Heal)
 }
 
