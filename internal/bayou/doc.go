@@ -20,7 +20,8 @@ type Rules interface {
 	Decide(r state.Reader, w *Write) (result string, work int)
 
 	// Repeat returns the result of a write whose id is taken, by the same request or by another.
-	Repeat(r state.Reader, w *Write, same bool) string
+	// First fetches the result of the write that took the id. It is nil for a tentative result.
+	Repeat(r state.Reader, w *Write, same bool, first func() string) string
 
 	// Hash covers the author's name and all that the client sent, and nothing that a replica added.
 	Hash(body string) BodyHash

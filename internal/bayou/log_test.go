@@ -47,10 +47,21 @@ func newSite(stream bayou.Stream, factor int, saved ...*bayou.Write) *site {
 
 // newDraft is for a site that has made all its blocks itself, and so has every hash.
 func (s *site) newDraft() *bayou.Draft {
-	return bayou.NewDraft(s.Log, &weighted{factor: s.factor}, func(c bayou.CSN, r bayou.Request) (bool, error) {
-		b := s.blocks[slices.IndexFunc(s.blocks, func(b bayou.Block) bool { return b.Last() >= c })]
-		return b.Requests[c-b.First].Hash == r.Hash, nil
-	})
+	return bayou.NewDraft(s.Log, &weighted{factor: s.factor}, s)
+}
+
+func (s *site) blockWith(c bayou.CSN) bayou.Block {
+	return s.blocks[slices.IndexFunc(s.blocks, func(b bayou.Block) bool { return b.Last() >= c })]
+}
+
+func (s *site) Repeats(c bayou.CSN, r bayou.Request) (bool, error) {
+	b := s.blockWith(c)
+	return b.Requests[c-b.First].Hash == r.Hash, nil
+}
+
+func (s *site) Result(c bayou.CSN) (string, error) {
+	b := s.blockWith(c)
+	return b.Entries[c-b.First].Result, nil
 }
 
 // execute returns the blocks of a draft's next batch.
@@ -126,7 +137,7 @@ func (s *site) finishReplay() {
 func plainly(t *testing.T, tables *state.Tables, commit bayou.CSN, w *bayou.Write, same bool) string {
 	t.Helper()
 	var rules booking.Rules
-	result := rules.Repeat(tables, w, same)
+	result := rules.Repeat(tables, w, same, nil)
 	if _, taken := tables.Lookup(w.ID); !taken {
 		result, _ = rules.Decide(tables, w)
 	}

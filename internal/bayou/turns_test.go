@@ -24,9 +24,9 @@ func (priced) Decide(_ state.Reader, w *bayou.Write) (string, int) {
 
 func (priced) IsUrgent(w *bayou.Write) bool { return strings.HasSuffix(w.Body, "urgent") }
 
-func (priced) Repeat(state.Reader, *bayou.Write, bool) string { return noEffect }
-func (priced) Hash(string) bayou.BodyHash                     { return bayou.BodyHash{1} }
-func (priced) Site(body string) string                        { return strings.Fields(body)[0] }
+func (priced) Repeat(state.Reader, *bayou.Write, bool, func() string) string { return noEffect }
+func (priced) Hash(string) bayou.BodyHash                                    { return bayou.BodyHash{1} }
+func (priced) Site(body string) string                                       { return strings.Fields(body)[0] }
 
 func (priced) Alters(state.Reader, *bayou.Write, bool) []bayou.Row { return nil }
 func (priced) DependsOn(state.Reader, *bayou.Write) []bayou.Row    { return nil }
@@ -168,11 +168,16 @@ func (rs costlyPlans) Decide(r state.Reader, w *bayou.Write) (string, int) {
 	return result, work
 }
 
+// noPast takes every write under a committed id for a different one.
+type noPast struct{ bayou.Past }
+
+func (noPast) Repeats(bayou.CSN, bayou.Request) (bool, error) { return false, nil }
+
 // newBusyPrimary has a camp whose costly writes make it put off those that follow them.
 func newBusyPrimary(t *testing.T, committed ...booking.Request) *pricedPrimary {
 	p := &pricedPrimary{t: t}
 	p.Log = bayou.NewLog(new(booking.Rules), 1, nil, func() time.Duration { return p.now })
-	p.draft = bayou.NewDraft(p.Log, costlyPlans{new(booking.Rules)}, func(bayou.CSN, bayou.Request) (bool, error) { return false, nil })
+	p.draft = bayou.NewDraft(p.Log, costlyPlans{new(booking.Rules)}, noPast{})
 	for _, r := range append([]booking.Request{putT14}, committed...) {
 		p.send(9, "office", r.Op.String(), r)
 	}

@@ -104,7 +104,7 @@ func TestAnAmendOfAForgottenBookingIsTold(t *testing.T) {
 	s.write(s, "a:1", asking("", "A", "A"))
 	s.write(s, "retried:1", asking("", "C", "C"))
 	laptop, retry := s.forgetful(1000), s.accept("retried:1", asking("", "C", "C"))
-	entry{retry, s.rules.Repeat(s.Tables, retry, true)}.applyTo(s, laptop, s.commits+1) // the id is taken there, but by nobody
+	entry{retry, s.rules.Repeat(s.Tables, retry, true, nil)}.applyTo(s, laptop, s.commits+1) // the id is taken there, but by nobody
 	for booking, want := range map[string][]state.ChangeKind{"a:1": {state.Lost}, "retried:1": {state.Lost}, "to-come:1": nil} {
 		late := asking(booking, "B", "B")
 		late.Needs[0].Window = state.Window{Start: 2000, End: 2060}
@@ -154,7 +154,7 @@ func TestABaseKeepsThatAnAmendCameAhead(t *testing.T) {
 // follow commits a write at the primary, as a retry if its id is taken, and applies the result at a laptop.
 func (s telling) follow(laptop *state.Tables, id string, r Request) {
 	w := s.accept(id, r)
-	result := s.rules.Repeat(s.Tables, w, true)
+	result := s.rules.Repeat(s.Tables, w, true, nil)
 	if !s.Standing(id).Taken {
 		result, _ = s.rules.Decide(s.Tables, w)
 	}
@@ -322,7 +322,7 @@ func TestARetryIsLaterThanAForgottenWriteThatWasAcknowledged(t *testing.T) {
 	s.follow(laptop, "a:2", Request{Op: Seen, By: ana, Marks: []state.Mark{mark}})
 	s.follow(laptop, "a:3", during(nextWeek, asking("a:1", "C", "rejected")))
 	view, w := laptop.Overlay(), s.accept("a:3", during(nextWeek, asking("a:1", "C", "C")))
-	view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true))
+	view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
 	equal(t, "changes", len(changesFrom(view, nextWeek.Start)), 1)
 }
 
@@ -406,7 +406,7 @@ func TestACampTellsOfTheRefusedRetryOfAForgottenEdit(t *testing.T) {
 				s.see(changesFrom(s.Tables, 0)[0].Mark)
 			}
 			camp, voter, w := s.forgetful(1000).Overlay(), s.Overlay(), s.accept("e:2", retry)
-			voter.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(voter, w, true))
+			voter.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(voter, w, true, nil))
 			s.tentatively(camp, "e:2", retry)
 			count := func(r state.Reader) int {
 				return len(r.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 10).Changes)
@@ -426,7 +426,7 @@ func TestACampTellsOfAnAmendOfAForgottenBookingThatWasPendingTwice(t *testing.T)
 	for _, view := range []*state.Overlay{s.Overlay(), laptop.Overlay()} {
 		s.tentatively(view, "a:2", amend)
 		w := s.accept("a:2", amend)
-		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true))
+		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
 		equal(t, fmt.Sprint("changes with the base ", view.Base()), len(changesFrom(view, nextWeek.Start)), 1)
 	}
 }

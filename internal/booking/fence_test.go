@@ -18,7 +18,7 @@ func (s telling) at(stream bayou.Stream, id string, r Request, after ...bayou.Na
 		equal(s.T, "the result contradicts its own body", Contradicts(w.Body, e.result), false)
 		return decoded(s, e.result)
 	}
-	e := entry{w, s.rules.Repeat(s.Tables, w, true)}
+	e := entry{w, s.rules.Repeat(s.Tables, w, true, nil)}
 	s.commits++
 	e.applyTo(s, s.Tables, s.commits)
 	return decoded(s, e.result)

@@ -15,7 +15,7 @@ import (
 // that it really did, in units of about 100 ns, which is counted and never timed.
 func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int) {
 	if rs.IsForeign(r, w.ID, w.Body) {
-		return rs.withoutID(r, w, state.Result{Outcome: state.Conflict, Cause: state.CauseForeignID, By: nameOf(w.Body)}), workPerWrite
+		return rs.withoutID(r, w, state.Result{Outcome: state.Conflict, Cause: state.CauseForeignID, By: nameOf(w.Body)}, nil), workPerWrite
 	}
 	fault := rs.guard(&result, func() { result, work = rs.judge(r, w, state.CauseNone) })
 	if fault == state.CauseNone {
@@ -33,13 +33,13 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 }
 
 // Repeat returns the result of a write whose id is taken, by the same request or by another.
-func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool) string {
-	return rs.withoutID(r, w, repeatOf(w, same))
+func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool, first func() string) string {
+	return rs.withoutID(r, w, repeatOf(w, same), first)
 }
 
 // withoutID returns the result of a write that doesn't get its id, given the bare one.
-func (rs *Rules) withoutID(r state.Reader, w *bayou.Write, bare state.Result) (result string) {
-	if rs.guard(&result, func() { result = rs.repeat(r, w, bare) }) != state.CauseNone {
+func (rs *Rules) withoutID(r state.Reader, w *bayou.Write, bare state.Result, first func() string) (result string) {
+	if rs.guard(&result, func() { result = rs.repeat(r, w, bare, first) }) != state.CauseNone {
 		return bare.Encode()
 	}
 	return result

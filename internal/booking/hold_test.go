@@ -73,11 +73,12 @@ func brief(res *state.Result) string {
 }
 
 // atOffice commits a write of another site.
-func (a *absence) atOffice(id string, r Request, want string) {
+func (a *absence) atOffice(id string, r Request, want string) (result string) {
 	a.t.Helper()
 	r.Site = "office"
 	e, _ := a.commit(a.t, &bayou.Write{Name: next(a, 1), ID: id, Body: r.Encode()})
 	equal(a.t, id, brief(decoded(a.t, e.result)), want)
+	return e.result
 }
 
 // blind has the camp accept a write.
@@ -196,7 +197,7 @@ func TestACoverAllowsForAWriteWhoseIDLooksTaken(t *testing.T) {
 	a.blind("contested", wanting("C", 300), "booked C")
 	second := func(seq uint64, id string, r Request, same bool) {
 		w := &bayou.Write{Name: bayou.Name{Stream: 8, Seq: seq}, ID: id, Body: Accepted(r.Encode(), "camp", nil)}
-		a.view.Apply(8, seq, id, a.rules.Repeat(a.view, w, same))
+		a.view.Apply(8, seq, id, a.rules.Repeat(a.view, w, same, nil))
 	}
 	r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window, Choice: 1}}}
 	second(1, "twice", r, true)
@@ -284,10 +285,10 @@ func TestACoverThatIsLostToItsOwnRetrySaysSo(t *testing.T) {
 		a.blind("twice", r, "booked A, covered")
 		a.engage(true)
 		r.Shown = shown
-		a.atOffice("twice", r, "rejected")
+		first := a.atOffice("twice", r, "rejected")
 		covered := a.backlog[0]
 		a.commits++
-		e := entry{covered, a.rules.Repeat(a.Tables, covered, true)}
+		e := entry{covered, a.rules.Repeat(a.Tables, covered, true, func() string { return first })}
 		e.applyTo(t, a.Tables, a.commits)
 		equal(t, "the covered copy's result", brief(decoded(t, e.result)), "duplicate, retried")
 		changes := a.Changes(state.Filter{Window: state.Window{End: 1000}}, 0, state.Cursor{}, 10).Changes

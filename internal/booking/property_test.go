@@ -207,7 +207,7 @@ func (b *branch) execute(t *testing.T, c *crowd, id string, r Request, at state.
 		if same {
 			m.firstCopy(&accepted, id, e.Name)
 		}
-		outcome, e.result = m.repeat(id, same, at), b.rules.Repeat(b.reader(), e.Write, same)
+		outcome, e.result = m.repeat(id, same, at), b.rules.Repeat(b.reader(), e.Write, same, nil)
 	} else {
 		outcome, slots = m.execute(id, e.Name, &accepted, at)
 		e.result, _ = b.rules.Decide(b.reader(), e.Write)

@@ -22,7 +22,7 @@ func newPrimary() *primary { return &primary{Tables: state.New()} }
 
 func (p *primary) decide(w *bayou.Write) (e entry, work int) {
 	if _, taken := p.Lookup(w.ID); taken {
-		return entry{w, p.rules.Repeat(p.Tables, w, false)}, 0
+		return entry{w, p.rules.Repeat(p.Tables, w, false, nil)}, 0
 	}
 	result, work := p.rules.Decide(p.Tables, w)
 	return entry{w, result}, work

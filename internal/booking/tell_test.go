@@ -57,7 +57,7 @@ func (s telling) dispatch(id, booking, tender string) {
 func (s telling) retry(id string, r Request) {
 	w := s.accept(id, r)
 	s.commits++
-	entry{w, s.rules.Repeat(s.Tables, w, true)}.applyTo(s, s.Tables, s.commits)
+	entry{w, s.rules.Repeat(s.Tables, w, true, nil)}.applyTo(s, s.Tables, s.commits)
 }
 
 func anasChanges(r state.Reader) []state.Change {
@@ -430,7 +430,7 @@ func TestAFirstCopyLiftsItsRetrysFence(t *testing.T) {
 	s.write(s, "earlier", retry)
 	first := &bayou.Write{Name: bayou.Name{Stream: 2, Seq: 1}, ID: "earlier", Body: new(asking("a:1", "B", "B")).Encode()}
 	s.commits++
-	entry{first, s.rules.Repeat(s.Tables, first, true)}.applyTo(s, s.Tables, s.commits)
+	entry{first, s.rules.Repeat(s.Tables, first, true, nil)}.applyTo(s, s.Tables, s.commits)
 	s.commit(s, &bayou.Write{Name: retry.After[0], ID: "later", Body: new(asking("a:1", "C", "C")).Encode()})
 	b, _ := s.Booking("a:1")
 	equal(t, "version", b.Version, "later")

@@ -148,7 +148,7 @@ func (s *script) write(id string, r Request) string {
 	w := &bayou.Write{Name: next(s.overlay, s.stream), ID: id, Body: Accepted(r.Encode(), "camp", s.after)}
 	var row string
 	if _, taken := s.overlay.Lookup(id); taken {
-		row = s.rules.Repeat(s.overlay, w, s.rules.Hash(w.Body) == s.hashes[id])
+		row = s.rules.Repeat(s.overlay, w, s.rules.Hash(w.Body) == s.hashes[id], nil)
 	} else {
 		row, _ = s.rules.Decide(s.overlay, w)
 		s.hashes[id] = s.rules.Hash(w.Body)

@@ -31,7 +31,7 @@ func commitTo(t testing.TB, from, n int, states ...*state.Tables) {
 		w := &bayou.Write{Name: bayou.Name{Stream: 1, Seq: uint64(i + 1)}, ID: checkpointID(i), Body: randomRequest(rng, i).Encode()}
 		var results []string
 		for _, s := range states {
-			result := rules.Repeat(s, w, false)
+			result := rules.Repeat(s, w, false, nil)
 			if _, taken := s.Lookup(w.ID); !taken {
 				result, _ = rules.Decide(s, w)
 			}

@@ -56,7 +56,7 @@ const (
 )
 
 func newPrimary(e *env, db *database, group *commit.Group, sealer trust.KeyID) *primary {
-	draft := bayou.NewDraft(db.log, &booking.Rules{FirstLevel: e.FirstLevel}, repeatsIn(e.History))
+	draft := bayou.NewDraft(db.log, &booking.Rules{FirstLevel: e.FirstLevel}, past{e.History})
 	return &primary{env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft}
 }
 

@@ -94,17 +94,22 @@ func (sv *Service) matches(body string, kept bayou.Request, result string) (same
 // lostHash stands for the hash of a commit that a voter has salvaged from a replica which had none.
 var lostHash = bayou.BodyHash{0: 1}
 
-// repeatsIn is how the primary tells a retry from a different write under a committed id. Where
-// the hash is lost, a write is a retry if the result could be its own.
-func repeatsIn(history *store.History) bayou.Repeats {
-	return func(c bayou.CSN, request bayou.Request) (bool, error) {
-		hash, err := history.Hash(c)
-		if hash != lostHash {
-			return hash == request.Hash, err
-		}
-		e, _, err := history.Commit(c)
-		return !booking.Contradicts(request.Body, e.Result), err
+// past gives the primary what its history has of a committed id.
+type past struct{ history *store.History }
+
+// Repeats tells a retry from a different write. Where the hash is lost, a write is a retry if the result could be its own.
+func (p past) Repeats(c bayou.CSN, request bayou.Request) (bool, error) {
+	hash, err := p.history.Hash(c)
+	if hash != lostHash {
+		return hash == request.Hash, err
 	}
+	result, err := p.Result(c)
+	return !booking.Contradicts(request.Body, result), err
+}
+
+func (p past) Result(c bayou.CSN) (string, error) {
+	e, _, err := p.history.Commit(c)
+	return e.Result, err
 }
 
 // resultOf returns the result of a ticket's ith write. That is its ID's, unless a different

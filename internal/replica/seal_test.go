@@ -27,17 +27,22 @@ func enrolled(name, role string) trust.Notary { return must(authority.Enrol(name
 // A testPrimary commits and seals whatever is in its log.
 type testPrimary struct {
 	*bayou.Log
-	draft  *bayou.Draft
-	hashes []bayou.BodyHash
+	draft   *bayou.Draft
+	hashes  []bayou.BodyHash
+	results []string
 }
 
 func newTestPrimary() *testPrimary {
 	p := &testPrimary{Log: bayou.NewLog(new(booking.Rules), 7, nil, func() time.Duration { return 0 })}
-	p.draft = bayou.NewDraft(p.Log, new(booking.Rules), func(c bayou.CSN, r bayou.Request) (bool, error) {
-		return p.hashes[c-1] == r.Hash, nil
-	})
+	p.draft = bayou.NewDraft(p.Log, new(booking.Rules), p)
 	return p
 }
+
+func (p *testPrimary) Repeats(c bayou.CSN, r bayou.Request) (bool, error) {
+	return p.hashes[c-1] == r.Hash, nil
+}
+
+func (p *testPrimary) Result(c bayou.CSN) (string, error) { return p.results[c-1], nil }
 
 var somePrimaryKey = must(somePrimary.Voter(somePrimary.Certificates())).ID
 
@@ -45,6 +50,9 @@ var somePrimaryKey = must(somePrimary.Voter(somePrimary.Certificates())).ID
 func (p *testPrimary) commitAll() (blocks []bayou.Block) {
 	for p.Uncommitted() > 0 {
 		for b, err := range p.draft.Take().Execute() {
+			for _, e := range b.Entries {
+				p.results = append(p.results, e.Result)
+			}
 			for _, r := range must(p.Commit(must(b, err))).Requests {
 				p.hashes = append(p.hashes, r.Hash)
 			}

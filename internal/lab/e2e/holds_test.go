@@ -279,3 +279,24 @@ func TestRestartsOfVotersDoNotPutAHoldOff(t *testing.T) {
 	}
 	l.user("voter-1").expect("hold list", 0, "IN FORCE")
 }
+
+func TestACoverThatIsLostToItsOwnRetryNamesItsBreachAfterAnEdit(t *testing.T) {
+	l := cutOffWithAHold(t)
+	office, start := l.at("voter-1"), time.Date(2040, 8, 1, 0, 0, 0, 0, time.UTC)
+	need := client.Need{Resource: "T-22", Start: start, End: start.Add(time.Hour), Else: []client.Fallback{{Resource: "T-14"}}}
+	w := client.Write{ID: "e41:1", Book: &client.Book{Needs: []client.Need{need}}}
+	if r := l.submit(l.at(campServer), w); r.CoveredBy != "ridge" {
+		t.Fatalf("it is not covered: %+v", r)
+	}
+	l.submit(office, w) // by a client without the session
+	l.submit(office, client.Write{ID: "e41:2", Cancel: &client.Cancel{Booking: w.ID}})
+	l.final(office, "e41:2")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	entries, err := client.Collect(office.Log(t.Context(), 0))
+	l.must(err)
+	if !slices.ContainsFunc(entries, func(e client.Entry) bool { return e.Result.Breach == client.BreachRetried }) {
+		t.Error("the first copy got T-14, and the covered one names no breach")
+	}
+	l.user("voter-1").expect("audit", 0)
+}

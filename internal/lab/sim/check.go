@@ -149,7 +149,7 @@ func (p *process) checkTentative() {
 	var previous *bayou.Write
 	for i := early; i < view.Len(); i++ {
 		got, result := view.Execution(i)
-		want := l.rules.Repeat(plain.Reader, got, true)
+		want := l.rules.Repeat(plain.Reader, got, true, nil)
 		if _, taken := plain.Lookup(got.ID); !taken {
 			want, _ = l.rules.Decide(plain.Reader, got)
 		}

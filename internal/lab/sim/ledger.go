@@ -203,7 +203,8 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 			l.tally["writes under another's CLIENT"]++
 		}
 	} else {
-		e.result = l.rules.Repeat(l.tables, w.Write, l.requests.repeats(submissionOf(w.Write), l.at(first).Write))
+		same := l.requests.repeats(submissionOf(w.Write), l.at(first).Write)
+		e.result = l.rules.Repeat(l.tables, w.Write, same, func() string { return l.at(first).result })
 	}
 	var result state.Result
 	place := func() state.Point {

@@ -139,7 +139,7 @@ func (p *process) checkAgainstWholeLog() {
 	voter, forgotten, unknowable, letGo := p.whole.Overlay(), map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for i := range view.Len() {
 		w, _ := view.Execution(i)
-		result, r := l.rules.Repeat(voter, w, true), requestOf(w)
+		result, r := l.rules.Repeat(voter, w, true, nil), requestOf(w)
 		if _, taken := voter.Lookup(w.ID); !taken {
 			result, _ = l.rules.Decide(voter, w)
 		}

@@ -296,8 +296,7 @@ func (t *thief) commit(*end) wire.Message {
 	if p.head <= p.floor() {
 		return nil
 	}
-	neverRepeats := func(bayou.CSN, bayou.Request) (bool, error) { return false, nil }
-	draft, last := bayou.NewDraft(p.log(), new(booking.Rules), neverRepeats), must(p.history.Read(p.head)).Seal
+	draft, last := bayou.NewDraft(p.log(), new(booking.Rules), noPast{}), must(p.history.Read(p.head)).Seal
 	for b := range draft.Take().Execute() {
 		b.Seal.Sealer, b.Requests = pick(t.world.chance, last.Sealer, t.key), nil
 		b.Seal.Signature = newNotary(t.machine).Sign(b.Statement())
@@ -310,3 +309,9 @@ func writesIn(m wire.Message) []*bayou.Write {
 	writes, _ := m.(wire.Writes)
 	return writes
 }
+
+// noPast takes every write under a committed id for a different one.
+type noPast struct{}
+
+func (noPast) Repeats(bayou.CSN, bayou.Request) (bool, error) { return false, nil }
+func (noPast) Result(bayou.CSN) (string, error)               { return "", nil }
