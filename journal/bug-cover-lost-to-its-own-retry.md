@@ -11,3 +11,7 @@ Either way the token must name each covered write, and a token has a bounded siz
 
 `e2e.TestACoveredBookingOutlivesItsRetryAtAnotherSite` and `booking.TestAVoucherLetsOnlyItsOwnWriteIntoTheHold` show the fix, and `e2e.TestAnOldCoveredBookingOutlivesItsRetryAtAnotherSite` and `e2e.TestACoveredBookingOutlivesItsRetryWhereItsHoldIsUnknown` what is left.
 The cost is up to 850 bytes in a token while its writes wait. At level 2, `put_hold`, its effect and the checkpoint have gained the secret. A replica of release 0.1.0 drops the vouchers from a token.
+
+What is left has two parts. Without a voucher no mend is possible: the office then has the same request and token whether or not a covered copy waits, and whatever it was shown. A token of bounded size must drop some voucher.
+A replica that lacks the hold could pass the voucher on unchecked, for the primary to check. We designed that and did not build it. Any crew could then name any site at any replica, by claiming a hold from the future,
+and so get round the turns of a busy primary. And `audit`, which must not have the secret, would have to take the primary's word on every such write. That is worse than a retry which the guide says not to send.
