@@ -10,4 +10,4 @@ To put the booking into every amend would cost more than the amend itself, and w
 `TestTheTentativeChangeOfAForgottenBookingIsAsAtAVoter` shows it. To avoid it, archive only when no camp is cut off.
 
 A sweep at a0dc8fd met one more form, in `emberlab sim --seeds 1 --from 7001598 --holds --thief --owners --seasons`. An owner used an archived id again for another crew, and the camp listed the tentative change under that crew, where a voter has the first one's.
-`tellForgotten` has only the waiting write's labels. No mend has been tried, and the seed is that form's only test.
+`tellForgotten` has only the waiting write's labels. It now uses none; see `TestAnotherBookUnderAForgottenIDHidesNoChangeFromTheFirstOnesCrew`.

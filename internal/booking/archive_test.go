@@ -430,3 +430,46 @@ func TestACampTellsOfAnAmendOfAForgottenBookingThatWasPendingTwice(t *testing.T)
 		equal(t, fmt.Sprint("changes with the base ", view.Base()), len(changesFrom(view, nextWeek.Start)), 1)
 	}
 }
+
+// The camp can't tell a retry from a different write under the same id, so it can't go by the labels of either.
+func TestAnotherBookUnderAForgottenIDHidesNoChangeFromTheFirstOnesCrew(t *testing.T) {
+	for _, standIn := range []bool{false, true} {
+		s := newTelling(t)
+		first, other := ofEngine41(asking("", "A", "A")), during(nextWeek, asking("", "B", "B"))
+		other.Crew = "H7"
+		s.write(s, "a:1", first)
+		s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
+		laptop := s.forgetful(1000)
+		if standIn {
+			first.By = dispatcher
+			s.follow(laptop, "a:1", first)
+		}
+		for _, view := range []*state.Overlay{s.Overlay(), laptop.Overlay()} {
+			if w := s.accept("a:1", other); view.Standing("a:1").Taken {
+				view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, false, nil))
+			} else {
+				s.tentatively(view, "a:1", other)
+			}
+			crew := state.Filter{Labels: state.Labels{Crew: "E41"}, Window: nextWeek}
+			equal(t, fmt.Sprint("changes with the base ", view.Base()), len(view.Changes(crew, 0, state.Cursor{}, 10).Changes), 1)
+		}
+	}
+}
+
+// In each story the book was for next week, and the change has no slot to say so.
+func TestABaseKeepsAChangeWithoutSlots(t *testing.T) {
+	for name, story := range map[string]func(s telling){
+		"rejected": func(s telling) { s.write(s, "a:1", during(nextWeek, asking("", "X", "rejected"))) },
+		"cancelled": func(s telling) {
+			s.write(s, "a:1", during(nextWeek, asking("", "A", "A")))
+			s.write(s, "a:2", cancelling(state.Applied))
+		},
+	} {
+		s := newTelling(t)
+		story(s)
+		s.write(s, "a:3", asking("a:1", "B", "pending"))
+		want := changesFrom(s.Tables, 0)
+		equal(t, name+": changes at a voter", len(want), 1)
+		equal(t, name+": changes at a camp", changesFrom(s.forgetful(1000), 0), want)
+	}
+}
