@@ -1,7 +1,17 @@
-# A learner that misses a restore and a later election can commit a proposal of the past
+# Restored voters used their forgotten terms again, and a learner committed a proposal of the past
 
-restore-2. **Open.** A majority of the voters is restored while a learner is away with a proposal that never committed. They come to that proposal's term again, write past its place, and elect once more.
-The new primary sends only what follows the learner's log, so the learner [has nothing to compare](bug-a-learner-that-missed-a-restore-went-astray.md). Unless it has fetched the real commits first, it applies the proposal, and shows results as final that are not.
-`TestLearnerThatMissedARestoreAndAnElectionKeepsNoProposalOfThePast` shows the entry that it keeps. To avoid it, have every learner running during a restore, or start it on an empty history afterwards.
+restore-2, voters-5. A majority of the voters was restored while a learner was away with a proposal that had never committed. They came to that proposal's term again, wrote past its place, and elected once more.
+The new primary sent only what followed the learner's log, so the learner [had nothing to compare](bug-a-learner-that-missed-a-restore-went-astray.md). It applied the proposal, and showed results as final that were not (restore-2).
+Beacons are ordered by their terms too. So after such a restore a laptop ignored the new ones, and backed off from its honest server for bringing none (voters-5).
 
-One attempt had restored voters skip a random number of terms. That ended the fork, but beacons are ordered by their terms, which a later restore would then set far back, and a restored voter that came late deposed the primary. It was undone.
+Both had one cause, and the mend is that no term is used twice. A restored voter that has fetched the camps' commits leaps before it votes: to the time of its start in seconds, times 2^20, plus a random number below that.
+Every majority then has one that has leapt. The time keeps successive restores in order. If a clock is wrong, chance still keeps the terms apart, but for a few times in a million, and only the order of beacons is lost.
+Learners and laptops of release 0.1.0 gain as much, since no message changes.
+
+`TestLearnerThatMissedARestoreAndAnElectionKeepsNoProposalOfThePast`, `TestLearnerThatMissedARestoreAndElectionsAppliesNoProposalOfThePast`, `TestRestoredVotersUseNoTermAgain` and `TestLaptopBelievesTheBeaconsOfRestoredVoters` show it.
+A voter that is away never had the trouble, because restored ones wait for its answer (`TestVoterThatMissedARestoreAppliesNoProposalOfThePast`).
+
+It costs terms of 16 digits in the logs, and may cost one more election. Voters that don't know that they were restored don't leap; that is [the limit](../docs/guarantees.md#voters-and-thieves) of whole machines.
+
+A first attempt skipped a random number of terms. A later restore then set the beacons far back, and a voter that came late deposed the primary. Now a voter leaps only while a majority says that it has no primary.
+We also weighed having a learner drop what it has not committed. But it may have been promoted without knowing, and then those entries have counted toward a majority.

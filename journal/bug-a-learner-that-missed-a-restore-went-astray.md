@@ -5,4 +5,4 @@ It then refused every entry, while the primary held it fit for promotion. And if
 One of those could be a proposal that had never committed, and the learner then applied it under a number that the voters had given to another write.
 
 A learner now compares what a primary sends with what it holds. Another term in a place that it has committed, or other data under the same place and term, can't happen in Raft, so it starts over.
-`TestLearnerThatMissedARestoreFollowsInAQuietCluster` and `TestLearnerThatMissedARestoreAppliesNoProposalOfThePast` show it. No message changes. [One case is left](bug-a-learner-keeps-a-forgotten-proposal.md).
+`TestLearnerThatMissedARestoreFollowsInAQuietCluster` and `TestLearnerThatMissedARestoreAppliesNoProposalOfThePast` show it. No message changes. [One case was left](bug-a-learner-keeps-a-forgotten-proposal.md), and mended later.

@@ -20,12 +20,15 @@ const (
 	simTick = 10 * time.Millisecond
 )
 
+var simEpoch = time.Unix(1.8e9, 0)
+
 // A cluster runs voters on a simulated clock, network and disks, and fails the test as
 // soon as two of them disagree about a commit.
 type cluster struct {
 	t       testing.TB
 	rand    *rand.Rand
 	now     time.Duration
+	wall    func(now time.Duration) time.Time
 	roster  Roster            // the newest that any voter has heard of
 	rosters map[uint64]string // all of them, by epoch
 	voters  []*voter
@@ -118,7 +121,7 @@ type voter struct {
 
 func newCluster(t testing.TB, size int, seed uint64) *cluster {
 	c := &cluster{
-		t: t, rand: rand.New(rand.NewPCG(seed, 0)), trace: fnv.New64a(),
+		t: t, rand: rand.New(rand.NewPCG(seed, 0)), trace: fnv.New64a(), wall: simEpoch.Add,
 		latency: 15 * time.Millisecond, syncTime: 10 * time.Millisecond, proposing: true,
 		terms: make(map[uint64]uint64), leaders: make(map[uint64]string), rosters: make(map[uint64]string),
 	}
@@ -202,7 +205,7 @@ func (c *cluster) settle() (primary *voter, followers []*voter) {
 }
 
 func (v *voter) config() Config {
-	return Config{Self: v.Voter, Roster: v.kept, Mark: v.marked, Restored: v.restored, Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
+	return Config{Self: v.Voter, Roster: v.kept, Mark: v.marked, Restored: v.restored, Started: v.wall(v.now), Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
 }
 
 func (v *voter) start() {

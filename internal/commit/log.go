@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -193,6 +194,25 @@ func (l *raftLog) holds(p position) bool {
 	return err == nil && term == p.Term
 }
 
+// rulesOut reports whether this log has committed the place of p in another term.
+func (l *raftLog) rulesOut(p position) bool {
+	if p.Index < l.base.Index {
+		return p.Term > l.base.Term
+	}
+	term, err := l.Term(p.Index)
+	return err == nil && term != p.Term && p.Index <= l.hard.GetCommit()
+}
+
+// contradicts reports whether this log rules an entry out, or has another in its place and term.
+func (l *raftLog) contradicts(e *pb.Entry) bool {
+	if e.GetIndex() > l.base.Index && e.GetIndex() <= l.last().Index {
+		if own := l.entry(e.GetIndex()); own.GetTerm() == e.GetTerm() {
+			return !bytes.Equal(own.GetData(), e.GetData())
+		}
+	}
+	return l.rulesOut(position{Term: e.GetTerm(), Index: e.GetIndex()})
+}
+
 func (l *raftLog) restore(snapshot *pb.Snapshot) {
 	must(l.ApplySnapshot(snapshot))
 	l.base = snapshotPosition(snapshot)
@@ -220,11 +240,15 @@ func (l *raftLog) truncate(from uint64) store.GroupChange {
 	return store.GroupChange{Hard: marshal(l.hard), From: from}
 }
 
-// clear leaves only the term. It is not for use while the library runs.
-func (l *raftLog) clear() store.GroupChange {
-	end := l.last().Index + 1
-	*l = raftLog{MemoryStorage: raft.NewMemoryStorage(), hard: &pb.HardState{Term: l.hard.Term}, self: l.self}
-	return store.GroupChange{Hard: marshal(l.hard), Snapshot: []byte{}, DropBefore: end}
+// rewind leaves only the term, and the founding entry, with which all logs begin. It is not for use while the library runs.
+func (l *raftLog) rewind(r Roster) store.GroupChange {
+	change, term := Genesis(r), l.hard.Term
+	change.DropBefore = l.last().Index + 1
+	*l = raftLog{MemoryStorage: raft.NewMemoryStorage(), hard: new(pb.HardState), self: l.self}
+	must(l.load(store.GroupState{Hard: change.Hard, Snapshot: change.Snapshot}))
+	l.hard.Term = term
+	change.Hard = marshal(l.hard)
+	return change
 }
 
 func (l *raftLog) saveHard() store.GroupChange { return store.GroupChange{Hard: marshal(l.hard)} }

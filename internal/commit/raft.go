@@ -64,7 +64,7 @@ func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
 	if err := g.checkInPlace(m); err != nil {
 		return err
 	}
-	if g.isLearnerAstray(m) {
+	if g.isAstray(m) {
 		g.startOver()
 		return nil
 	}

@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -29,6 +28,10 @@ import (
 // A primary therefore gives its entries only to members that have those commits.
 //
 // model/restored.pml checks these rules.
+//
+// Raft takes two entries with the same term and index for the same, and laptops order beacons by
+// their terms. A learner, a backup or a camp may hold terms that every voter has forgotten. So
+// before it votes without a primary, such a voter leaps to a term that nobody has used.
 
 // gatherAfter is how long a voter that abstains gives the others to elect a primary. It outlasts
 // an election, since commits that come from a camp lack their hashes.
@@ -38,6 +41,9 @@ const gatherAfter = 2 * time.Second
 type restoration struct {
 	mark    bayou.CSN // it once had the commits up to here
 	pending bool      // it has not caught up with a primary since the folder went back
+
+	started time.Time
+	leapt   bool // since this start
 
 	ledAt  time.Duration // when it last had a primary, or was still recovering, or was whole
 	freeAt time.Duration // since when it has had no primary, though it could take part in an election
@@ -56,8 +62,29 @@ func (g *Group) mayElect(candidate uint64) bool {
 	}
 	v, _ := g.roster.withID(candidate)
 	_, reported := g.loss.reportOf(v, g.clock.now)
+	return reported && g.gathered() && g.restoration.leapt
+}
+
+// gathered reports whether the voters in reach have fetched all that there is to fetch.
+func (g *Group) gathered() bool {
 	allHeard := g.clock.now-g.restoration.ledAt >= gatherAfter+declarationLasts // that are in reach
-	return reported && allHeard && g.gatheringDelay() == ""
+	return allHeard && g.gatheringDelay() == ""
+}
+
+const (
+	termsPerSecond = 1 << 20
+	leapSecondsMax = 1 << 33 // in the year 2242, which leaves terms far below counterMax
+)
+
+// leap takes the term from the time, so that it is beyond those of every earlier restore. Chance keeps
+// it apart from them even if the clock is wrong. It would depose a primary, so it comes last.
+func (g *Group) leap() {
+	g.restoration.leapt = true
+	seconds := uint64(min(max(g.restoration.started.Unix(), 0), leapSecondsMax))
+	term := max(g.term, seconds*termsPerSecond) + 1 + g.rand.Uint64N(termsPerSecond)
+	// The library takes a term only from a message.
+	must(g.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(g.self.id()), To: new(g.self.id()), Term: &term}))
+	g.drain()
 }
 
 func (g *Group) shortOfMark() bool { return g.host.Commit() < g.restoration.mark }
@@ -76,6 +103,9 @@ func (g *Group) tickRestoration() {
 		r.pending = true
 		g.loss.declare(nil, now)
 		g.broadcast(append([]byte{kindDeclaration}, encodeCBOR([]Voter{})...))
+	}
+	if r.pending && !r.leapt && g.roster.Votes(g.self) && g.Salvaging() && g.gathered() {
+		g.leap()
 	}
 }
 
@@ -121,27 +151,18 @@ func (g *Group) isFromLearnerAhead(m *pb.Message) bool {
 	return g.leading() && m.GetTerm() == g.term && m.GetType() == pb.MsgAppResp && m.GetIndex() > g.log.last().Index && !g.roster.Votes(from)
 }
 
-// isLearnerAstray reports whether a leader's entries contradict this learner's as Raft never lets them.
-// So it is if the restored voters' log has outgrown the learner's while that was away. They may
-// even have come to the same term again.
-func (g *Group) isLearnerAstray(m *pb.Message) bool {
-	if m.GetType() != pb.MsgApp || m.GetTerm() < g.term || g.roster.Votes(g.self) {
+// isAstray reports whether a leader's log contradicts this member's as Raft never lets it. Then this log
+// is one that restored voters have forgotten: a learner's that was away, or one from a backup that they did not use.
+func (g *Group) isAstray(m *pb.Message) bool {
+	switch {
+	case m.GetTerm() < g.term:
+		return false
+	case m.GetType() == pb.MsgSnap:
+		return g.log.rulesOut(snapshotPosition(m.GetSnapshot()))
+	case m.GetType() != pb.MsgApp:
 		return false
 	}
-	committed := g.log.hard.GetCommit()
-	if term, err := g.log.Term(m.GetIndex()); err == nil && term != m.GetLogTerm() {
-		return m.GetIndex() <= committed
-	}
-	return slices.ContainsFunc(m.GetEntries(), func(e *pb.Entry) bool {
-		if e.GetIndex() <= g.log.base.Index || e.GetIndex() > g.log.last().Index {
-			return false
-		}
-		own := g.log.entry(e.GetIndex())
-		if own.GetTerm() != e.GetTerm() {
-			return e.GetIndex() <= committed
-		}
-		return !bytes.Equal(own.GetData(), e.GetData())
-	})
+	return g.log.rulesOut(position{Term: m.GetLogTerm(), Index: m.GetIndex()}) || slices.ContainsFunc(m.GetEntries(), g.log.contradicts)
 }
 
 func (g *Group) stepStartOver(from uint64) {
@@ -150,12 +171,13 @@ func (g *Group) stepStartOver(from uint64) {
 	}
 }
 
-// startOver drops the Raft log of such a learner, which has promised nothing. Its commits stay.
+// startOver drops such a log, and leaves the member as if it had been restored to the group's first day. Its commits stay.
 func (g *Group) startOver() {
-	g.logger.Warn("dropping the group's log, since the voters were restored from before its end")
-	g.written = g.host.Save(g.log.clear())
+	g.logger.Warn("dropping the group's log, which the voters have forgotten in a restore")
+	g.written = g.host.Save(g.log.rewind(g.roster))
 	g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
-	g.leader, g.applied, g.appliable, g.wanted, g.restoration.pending = raft.None, position{}, 0, 0, true
+	g.leader, g.applied, g.appliable, g.wanted = raft.None, g.log.base, 0, 0
+	g.restoration.pending, g.oldFolder = true, true
 }
 
 // gatheringDelay says what the voters that report still have to fetch, or returns "".

@@ -2,7 +2,6 @@ package commit
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
 )
 
 // restoredCluster puts every voter back to a backup of its own age. The marks, if any, lag a little.
@@ -339,11 +337,158 @@ func TestLearnerThatMissedARestoreAndAnElectionKeepsNoProposalOfThePast(t *testi
 	learner.cache.history = slices.Clone(c.commits) // or it would apply that proposal, and the harness would end the test
 	learner.comeBack()
 	c.await("the learner", func() bool { return learner.group.applied.Index > stale })
-	var symptom error
 	if !bytes.Equal(learner.group.log.entry(stale).GetData(), c.primary().group.log.entry(stale).GetData()) {
-		symptom = errors.New("the learner takes a proposal for committed that the voters have forgotten")
+		t.Error("the learner takes a proposal for committed that the voters have forgotten")
 	}
-	knownbug.Stands(t, "restore-2", symptom)
+}
+
+// Here the learner has to apply what it holds, and the harness would see a fork.
+func TestLearnerThatMissedARestoreAndElectionsAppliesNoProposalOfThePast(t *testing.T) {
+	for forgotten := range 6 {
+		for missed := range 3 {
+			c, learner := restoreBehindLearner(t, forgotten)
+			for range missed {
+				c.primary().restart()
+				c.settle()
+			}
+			learner.comeBack()
+			c.run(time.Second)
+			learner.noFetching = false
+			c.settle()
+		}
+	}
+}
+
+// Learners and beacons go by terms. A wrong clock may cost their order, but must bring none back.
+func TestRestoredVotersUseNoTermAgain(t *testing.T) {
+	for name, clock := range map[string]func(time.Duration) time.Time{
+		"right":    func(now time.Duration) time.Time { return simEpoch.Add(now) },
+		"stopped":  func(time.Duration) time.Time { return simEpoch },
+		"unset":    func(time.Duration) time.Time { return time.Time{} },
+		"far gone": func(time.Duration) time.Time { return time.Unix(1<<60, 0) },
+	} {
+		for _, size := range []int{1, 3, 5} {
+			c := newCluster(t, size, 1)
+			c.wall = clock
+			c.settle()
+			backups := c.backups()
+			for range 4 {
+				for range 3 {
+					c.primary().restart()
+					c.settle()
+				}
+				latest := c.primary().group.term
+				c.restoreAll(backups) // and the harness, which keeps its leaders by term, lets none be used twice
+				if primary, _ := c.settle(); primary.group.term <= latest && name == "right" {
+					t.Fatalf("%d voters go from term %d to %d", size, latest, primary.group.term)
+				}
+			}
+		}
+	}
+}
+
+func (c *cluster) backups() (disks []disk) {
+	for _, v := range c.voters {
+		disks = append(disks, v.disk)
+	}
+	return disks
+}
+
+// restoreAll puts the voters back beside a camp that has every commit.
+func (c *cluster) restoreAll(backups []disk) {
+	for i, v := range c.voters {
+		v.crash()
+		v.restored, v.disk, v.camp, v.leadTerm = true, backups[i], slices.Clone(c.commits), 0
+	}
+	clear(c.terms)
+	c.heal()
+	for _, v := range c.voters {
+		v.restored = false
+	}
+}
+
+// Its backup is newer than those that all the voters were once restored from, so it has committed
+// places in the log that they have used again. The primary must not take its word for those.
+func TestVoterFromABackupThatARestoreHasPassedOverCatchesUp(t *testing.T) {
+	for _, forgotten := range []time.Duration{time.Second, 30 * time.Second} {
+		for _, since := range []time.Duration{0, 3 * time.Second, 15 * time.Second, time.Minute} {
+			for _, noticed := range []bool{true, false} {
+				c := newCluster(t, 3, 1)
+				c.settle()
+				early := c.backups()
+				c.run(forgotten)
+				late := c.backups()
+				c.restoreAll(early)
+				c.settle()
+				c.run(since)
+				c.proposing = false
+				c.run(time.Second)
+				old := c.voters[(c.primary().index+1)%3]
+				old.restored = noticed
+				old.restore(late[old.index])
+				for end := c.now + 10*time.Second; c.now < end; c.run(simStep) {
+					clear(c.terms) // it has applied other entries in these places
+				}
+				if old.group.applied != c.primary().group.log.last() {
+					t.Fatalf("%v forgotten, %v since: it has applied %+v of %+v", forgotten, since, old.group.applied, c.primary().group.log.last())
+				}
+				c.proposing = true
+				c.primary().crash()
+				c.settle()
+			}
+		}
+	}
+}
+
+// Had they dropped their logs altogether, they would be a majority of empty folders.
+func TestMostVotersFromBackupsThatARestoreHasPassedOverCatchUp(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.settle()
+	early := c.backups()
+	c.run(time.Second)
+	late := c.backups()
+	c.restoreAll(early)
+	_, others := c.settle()
+	for _, v := range others {
+		v.crash()
+	}
+	for _, v := range others {
+		v.restored = true
+		v.restore(late[v.index])
+	}
+	for end := c.now + 6*reconnectTime; c.now < end; c.run(simStep) {
+		clear(c.terms)
+	}
+	c.settle()
+}
+
+// A voter is asked before restored ones go on, so what it holds is never of the past.
+func TestVoterThatMissedARestoreAppliesNoProposalOfThePast(t *testing.T) {
+	for elections := range 4 {
+		c := newCluster(t, 3, 1)
+		c.settle()
+		backups := c.backups()
+		for range elections {
+			c.primary().restart()
+			c.settle()
+		}
+		away, others := c.settle()
+		away.cut(true, others...) // with proposals that will never commit
+		c.run(100 * time.Millisecond)
+		away.paused = true
+		c.settle()
+		for _, v := range others {
+			v.crash()
+		}
+		clear(c.terms)
+		for _, v := range others {
+			v.restored, v.camp, v.leadTerm = true, slices.Clone(c.commits), 0
+			v.restore(backups[v.index])
+		}
+		c.mustNotCommit()
+		c.heal()
+		c.settle()
+	}
 }
 
 // The faults go on after the first election, and in a cluster so quiet that no proposal may follow it.

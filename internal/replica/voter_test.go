@@ -129,6 +129,36 @@ func TestRestoredVoterThatMissedTheElectionCatchesUp(t *testing.T) {
 	}
 }
 
+// A laptop believes only a beacon that is later than its last, and backs off from a server that brings none.
+func TestLaptopBelievesTheBeaconsOfRestoredVoters(t *testing.T) {
+	n := founded(t, threeVoters+"server camp ridge\ne41 laptop ridge\n")
+	laptop := n.machine("e41")
+	var backups []*storetest.Memory
+	for _, m := range n.hosts[:3] {
+		backups = append(backups, m.historyDisk.Clone())
+	}
+	for round := range 2 {
+		for i := range 5 {
+			primary, _, _ := n.roles()
+			n.crash(primary)
+			n.start(primary)
+			n.mustCommit(laptop, fmt.Sprint("e41:", 5*round+i+1))
+		}
+		n.run(20 * time.Second)
+		for i, m := range n.hosts[:3] {
+			n.putBack(m, backups[i])
+		}
+		for end := n.now + 90*time.Second; n.now < end; n.run(time.Second) {
+			if laptop.links.find(func(l *Link) bool { return l.peer.BackedOff() }) != nil {
+				t.Fatalf("after restore %d, the laptop backs off from its server", round+1)
+			}
+		}
+		if primary, _, _ := n.roles(); laptop.router.Beacon().Term != primary.voter.primary.term {
+			t.Fatalf("after restore %d, the laptop's last beacon is %+v", round+1, laptop.router.Beacon())
+		}
+	}
+}
+
 func TestStolenLaptopDoesNotHoldRestoredVotersUp(t *testing.T) {
 	n := founded(t, threeVoters+"server camp ridge\n")
 	camp, first := n.machine("server"), n.hosts[0]
