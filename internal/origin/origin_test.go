@@ -477,3 +477,15 @@ func FuzzExamine(f *testing.F) {
 		}
 	})
 }
+
+// A voter that is cut off has signed for the thief's first write. He signs his next, in another
+// name, as if it went on from the voter's chain.
+func TestAThiefWhoGoesOnFromAVotersChainLeavesNothingThatVotersRefuse(t *testing.T) {
+	thief, relay, stranded, voter := enrol("thief", wire.Laptop), enrol("relay", wire.Camp), enrol("v", wire.Voter), enrol("w", wire.Voter)
+	held := connect(stranded, relay).send(thief.submit(token("e41", trust.Crew), 1, 1))
+	next := thief.submit(token("e42", trust.Crew), 1, 2)[0]
+	next.Proof.Before = origin.Extend(held[0].Proof.Before, held[0])
+	next.Proof.Signature = thief.keys.Sign(origin.Extend(next.Proof.Before, next))
+	held = append(held, connect(thief, relay).send([]*bayou.Write{next})...)
+	expect(t, "from the relay to a voter", connect(relay, voter).send(held), held)
+}

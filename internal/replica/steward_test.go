@@ -115,3 +115,19 @@ func TestALaptopsFalseWayDoesNotHideThatItsCampIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+// A server that said Behind for good would keep its camp's holds in force.
+func TestAWriteThatFollowsNothingDoesNotKeepAServerBehind(t *testing.T) {
+	g, log := install(t, server).switchOn(), newTestPrimary()
+	hold := booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: state.Window{End: 1000}}}
+	log.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
+	log.Accept("hold", byAdmin(hold), time.Unix(1e9, 0))
+	g.commit(log.commitAll()[0])
+	g.say(g.greeted(thief), wire.Writes{honestWrite(7, 2)})
+	if g.pass(2*cutOffAfter, nil); g.steward.absence() != wire.CutOff {
+		t.Fatal("it is not cut off")
+	}
+	if g.passWithBeacons(setAsideWithin, g.inTouch(), g.db.head()); g.steward.absence() != wire.Present {
+		t.Errorf("it still waits for %v", g.steward.backlog)
+	}
+}

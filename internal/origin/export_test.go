@@ -1,0 +1,4 @@
+package origin
+
+// Extend lets a test forge what a thief could.
+var Extend = extend
