@@ -2,7 +2,7 @@
 //
 // Replicas apply the results that the primary recorded and never run the rules on them, so a
 // primary with a fault or other rules would go unnoticed. An audit runs this program's rules
-// over the log from its start and compares.
+// over the log from its start and compares, first each result and then the bookings that they leave.
 //
 // That takes every write, and only voters keep them. /v1/results doesn't say which resource was put
 // or which booking was amended or cancelled, so no state can be rebuilt across truncated writes.
@@ -62,7 +62,10 @@ func Run(ctx context.Context, c *client.Client, upTo uint64, step func()) (Repor
 		}
 		step()
 	}
-	return report, nil
+	if report.Mismatch == "" && report.Complete() {
+		report.Mismatch, err = check.compareBookings(ctx, c)
+	}
+	return report, err
 }
 
 // entries yields the log with its writes wherever the replica still has them, which may

@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"emberline/client"
+	"emberline/internal/state"
+)
+
+// compareBookings returns the first difference between the replica's bookings and those that the rules have
+// left, or "". The log shows no effects, so only this finds a right answer with a wrong effect.
+func (c *checker) compareBookings(ctx context.Context, replica *client.Client) (mismatch string, err error) {
+	committed, listed := client.View(client.Committed), map[string]bool{}
+	for b, err := range replica.Bookings(ctx, client.Filter{}, committed) {
+		if errors.Is(err, client.ErrNotFound) {
+			return "", nil // release 0.1.0 has no such list
+		} else if err != nil {
+			return "", err
+		}
+		if listed[b.ID], mismatch = true, c.compareBooking(b); mismatch != "" {
+			return mismatch, nil
+		}
+	}
+	// The rest have been cancelled or moved since, or else are wrong.
+	all := state.Filter{Window: state.Window{End: state.MinuteMax}}
+	for after := new(state.Cursor); after != nil; {
+		var page []state.Booking
+		page, after = c.tables.Bookings(all, *after, pageSize)
+		for _, want := range page {
+			if listed[want.ID] {
+				continue
+			}
+			b, err := replica.Booking(ctx, want.ID, committed)
+			if errors.Is(err, client.ErrNotFound) {
+				return fmt.Sprintf("the booking %s is missing", want.ID), nil
+			} else if err != nil {
+				return "", err
+			}
+			if mismatch = c.compareBooking(b); mismatch != "" {
+				return mismatch, nil
+			}
+		}
+	}
+	return "", nil
+}
+
+// compareBooking passes a booking that a commit after the audited ones has changed.
+func (c *checker) compareBooking(got client.Booking) (mismatch string) {
+	if _, audited := c.owners[got.Version]; !audited {
+		return ""
+	}
+	want, made := c.tables.Booking(got.ID)
+	slots := clientSlots(want.Slots)
+	if made && want.Version == got.Version && want.Cancelled == (got.Status != client.Active) && slices.EqualFunc(slots, got.Slots, sameSlot) {
+		return ""
+	}
+	return fmt.Sprintf("the booking %s is %s with %v since %s, but the rules leave it %v since %s", got.ID, got.Status, got.Slots, got.Version, slots, want.Version)
+}
+
+func clientSlots(slots []state.Slot) (converted []client.Slot) {
+	for _, s := range slots {
+		converted = append(converted, client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time(), Choice: s.Choice})
+	}
+	return converted
+}
