@@ -227,3 +227,30 @@ func TestADivertReadsFewClaimsThatItCannotDisplace(t *testing.T) {
 		t.Errorf("it took %d KB", used>>10)
 	}
 }
+
+// CEL goes on after an error, and words each one. Memory stands in for time here.
+func TestAConditionThatDoesNotCompileIsChargedForItsErrors(t *testing.T) {
+	p := newPrimary()
+	p.write(t, "put:1", putAt("T-14", 44, -121))
+	p.write(t, "put:2", putAt("T-15", 44, -121))
+	p.write(t, "first", bookElse())
+	bytesPerWork := func(part string) uint64 {
+		r := bookElse()
+		for i := range 4 {
+			where := fmt.Sprintf("%s%d<%d", strings.Repeat(part, (WhereMax-30)/len(part)), rand.Int64(), i) // which no cache has
+			r.Needs[0].Else = append(r.Needs[0].Else, searchWhere(where))
+		}
+		w := p.accept("a:1", r)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, work := p.decide(w)
+		runtime.ReadMemStats(&after)
+		return (after.TotalAlloc - before.TotalAlloc) / uint64(work)
+	}
+	sound := bytesPerWork("1<1||")
+	for _, part := range []string{"a<a||", "a+a||", "$[1.0]", "id<=="} {
+		if got := bytesPerWork(part); got > sound {
+			t.Errorf("%s: a unit of work takes %d bytes, and with a sound condition %d", part, got, sound)
+		}
+	}
+}
