@@ -598,3 +598,28 @@ func TestMoreOutagesThanAMarkNamesAreAcknowledgedOnce(t *testing.T) {
 	}
 	knownbug.Stands(t, "xarchive-7", symptom)
 }
+
+// A device whose seen went unanswered sends it again, perhaps after another has acknowledged more.
+func TestAMarkThatIsSentAgainTakesNoAcknowledgementBack(t *testing.T) {
+	s := newTelling(t)
+	down := func(id string) {
+		s.write(s, id, Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "B"}, Window: theHour})
+	}
+	var marks []state.Mark
+	seeAllAgain := func() {
+		marks = append(marks, anasChanges(s.Tables)[0].Mark)
+		for _, m := range slices.Backward(marks) {
+			s.see(m)
+			s.expect("")
+		}
+	}
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.dispatch("d:1", "a:1", "B")
+	seeAllAgain()
+	down("shop:1")
+	seeAllAgain()
+	s.write(s, "d:2", Request{Op: Cancel, By: dispatcher, Booking: "shop:1"})
+	down("shop:2")
+	s.expect("out_of_service B>B out_of_service")
+	seeAllAgain()
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -79,6 +80,18 @@ func (o Outages) include(others Outages) bool {
 		}
 	}
 	return others == ""
+}
+
+// With adds others to o, as far as there is room.
+func (o Outages) With(others Outages) Outages {
+	var all []string
+	for rest := string(o + others); rest != "" && len(all) < OutagesMax; rest = rest[outageBytes:] {
+		if !slices.Contains(all, rest[:outageBytes]) {
+			all = append(all, rest[:outageBytes])
+		}
+	}
+	slices.Sort(all)
+	return Outages(strings.Join(all, ""))
 }
 
 func (in *RowReader) outages() Outages {
