@@ -149,7 +149,7 @@ func (p *process) checkTentative() {
 	var previous *bayou.Write
 	for i := early; i < view.Len(); i++ {
 		got, result := view.Execution(i)
-		want := l.rules.Repeat(plain.Reader, got, true, nil)
+		want := l.rules.Repeat(plain.Reader, got, true, func() string { return p.firstResult(got.ID) })
 		if _, taken := plain.Lookup(got.ID); !taken {
 			want, _ = l.rules.Decide(plain.Reader, got)
 		}
@@ -182,6 +182,19 @@ func (p *process) checkTentative() {
 	if p.checkChanges(view.Tentative(), plain); view.Tentative().Sum() != plain.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
 	}
+}
+
+// firstResult returns the result of the write that has an id in the tentative view. Plain tables are not tentative, so the rules may ask for it.
+func (p *process) firstResult(id string) string {
+	l, view := p.world.ledger, p.log().View()
+	switch k, taken := view.Tentative().Lookup(id); {
+	case !taken:
+		return ""
+	case k.Commit == 0:
+		_, result := view.Execution(k.Depth)
+		return result
+	}
+	return l.at(l.first[id]).result
 }
 
 // overrules reports whether the rules' result forbids even a hasty view to keep an older one. Haste may cost a
