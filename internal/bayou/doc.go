@@ -32,6 +32,9 @@ type Rules interface {
 	// IsUrgent reports whether a write may pass those that its origin had seen.
 	IsUrgent(w *Write) bool
 
+	// Awaits names a write that an urgent one has passed, and without which it may fare worse on r. Otherwise the name is zero.
+	Awaits(r state.Reader, w *Write) (awaited Name, work int)
+
 	// Alters returns the rows that a write may change. If its author's later writes are not to pass it, one stands for that author.
 	Alters(r state.Reader, w *Write, holdsAuthor bool) []Row
 

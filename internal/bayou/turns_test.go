@@ -28,6 +28,7 @@ func (priced) Repeat(state.Reader, *bayou.Write, bool, func() string) string { r
 func (priced) Hash(string) bayou.BodyHash                                    { return bayou.BodyHash{1} }
 func (priced) Site(body string) string                                       { return strings.Fields(body)[0] }
 
+func (priced) Awaits(state.Reader, *bayou.Write) (bayou.Name, int) { return bayou.Name{}, 0 }
 func (priced) Alters(state.Reader, *bayou.Write, bool) []bayou.Row { return nil }
 func (priced) DependsOn(state.Reader, *bayou.Write) []bayou.Row    { return nil }
 
@@ -63,12 +64,16 @@ func (p *pricedPrimary) arrive(s bayou.Stream, n int, body string) (ids []string
 
 func (p *pricedPrimary) commitBatch() {
 	for _, b := range execute(p.t, p.draft) {
-		if _, err := p.Commit(b); err != nil {
-			p.t.Fatal(err)
-		}
-		for _, e := range b.Entries {
-			p.order = append(p.order, e.ID)
-		}
+		p.commit(b)
+	}
+}
+
+func (p *pricedPrimary) commit(b bayou.Block) {
+	if _, err := p.Commit(b); err != nil {
+		p.t.Fatal(err)
+	}
+	for _, e := range b.Entries {
+		p.order = append(p.order, e.ID)
 	}
 }
 

@@ -146,9 +146,13 @@ func (l *rowList) addNeed(r state.Reader, req *Request, i int) {
 			l.add(placeRow, req.Shown.Slots[i].Resource)
 		}
 	}
-	if req.Shown.Known {
-		return
+	if !req.Shown.Known {
+		l.addChoices(r, n)
 	}
+}
+
+// addChoices adds the slots that a need names.
+func (l *rowList) addChoices(r state.Reader, n *Need) {
 	for choice := range len(n.Else) + 1 {
 		if slot, ok := n.Slot(Pick{Choice: choice}); ok {
 			l.addSlot(r, slot)

@@ -18,6 +18,7 @@ const (
 	tagShown  = tagWishes + 1   // see appendShown
 	tagSecret = tagWishes + 2   // the bytes
 
+	tagPassed  = 251 // see passed.go. It stays among the Attributes
 	tagWhose   = 252 // see WithOwnership. It stays among the Attributes
 	tagPending = 253 // the byte 1
 )

@@ -13,7 +13,7 @@ import (
 )
 
 // A census is a voter's list of every replica, as last heard of. It tells an administrator how the
-// fleet is, and who would stop after an upgrade. No decision rests on it.
+// fleet is, and who would stop after an upgrade. No result rests on it, only how long an urgent write waits.
 //
 // Voters don't link to laptops, so each replica with a link to a voter reports on its own site. It
 // reports only changes, and the voter takes a linked laptop to be heard whenever the reporter is.
@@ -170,6 +170,17 @@ func (c *census) hear(from *Link, reports wire.Census) {
 		}
 		c.note(from.key.Name, r)
 	}
+}
+
+// sitesInTouch returns the sites of which some voter has lately heard a replica.
+func (c *census) sitesInTouch() map[string]bool {
+	sites := map[string]bool{c.Self.Site: true}
+	for _, e := range c.entries {
+		if c.Wall().Sub(e.Heard) < 2*censusEveryNear {
+			sites[e.Site] = true
+		}
+	}
+	return sites
 }
 
 // censusSlack keeps a report that has gone round the voters from passing for a later one.

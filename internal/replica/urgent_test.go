@@ -2,14 +2,12 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -215,50 +213,94 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 	}
 }
 
-// The camp has missed the commit that put the booking into the slot, so it can't see what the cancel frees.
+// deliver gives the primary one of the laptop's writes, and returns the results that it then commits.
+func (g *returning) deliver(name bayou.Name) map[string]state.Result {
+	must(g.primary.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.Find(name)}))
+	results := map[string]state.Result{}
+	for b, err := range g.primary.draft.Take().Execute() {
+		for _, e := range must(g.primary.Commit(must(b, err))).Entries {
+			var r state.Result
+			g.must(r.Decode(e.Result))
+			results[e.ID] = r
+		}
+	}
+	return results
+}
+
+// The camp has missed the commit that took the slot, so it can't see what its waiting write frees.
 func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.T) {
-	moved := bookingT14
-	moved.Op, moved.Booking = booking.Amend, "old"
+	type subs = []Submission
+	byCrew := func(name, id string, r booking.Request) Submission {
+		r.By = state.Author{Name: name, Rights: state.Crew}
+		return Submission{ID: id, Body: r.Encode()}
+	}
+	amend := func(id string, start state.Minute) booking.Request {
+		r := bookingAt(start)
+		r.Op, r.Booking = booking.Amend, id
+		return r
+	}
+	wanting := func(resource string, fallback booking.Fallback) booking.Request {
+		r := bookingAt(60)
+		r.Needs[0].Resource, r.Needs[0].Else = resource, []booking.Fallback{fallback}
+		return r
+	}
+	var (
+		made, elsewhere = subs{sending("old", bookingT14)}, subs{sending("old", bookingAt(600))}
+		moved, cancel   = subs{sending("amend", amend("old", 60))}, sending("cancel", cancelOfOld)
+		putOfT15        = sending("T-15", booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-15", Kind: "tender", InService: true}})
+		retired         = booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender"}}
+		down            = booking.Request{Op: booking.OutOfService, Resource: state.Resource{ID: "T-14"}, Window: state.Window{End: 1000}}
+		held            = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far", Site: "far", Resources: []string{"T-14"}, Window: down.Window, Always: true}}
+		released        = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "far"}}
+		divert          = booking.Request{Op: booking.Book, Needs: bookingAt(10).Needs, Divert: []string{"old"}}
+		inT15           = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-15", Window: bookingT14.Needs[0].Window}}}
+		search          = booking.Fallback{Kind: "tender", WithinM: 1000}
+	)
+	divert.Needs[0].End = 60
 	for name, c := range map[string]struct {
-		committed []Submission
-		id        string
-		missed    booking.Request
-		own       bool // the cancel is of the book's session
+		committed, missed subs
+		waiting           Submission
+		urgent            booking.Request
+		own               bool // the waiting write is of the urgent one's session
+		clashes           bool
 	}{
-		"made":       {nil, "old", bookingT14, false},
-		"moved":      {[]Submission{sending("old", bookingAt(600))}, "amend", moved, false},
-		"own cancel": {[]Submission{sending("old", bookingAt(600))}, "amend", moved, true},
+		"made":            {missed: made, waiting: cancel, urgent: bookingT14},
+		"moved":           {committed: elsewhere, missed: moved, waiting: cancel, urgent: bookingT14},
+		"own cancel":      {committed: elsewhere, missed: moved, waiting: cancel, urgent: bookingT14, own: true},
+		"a crew's cancel": {missed: subs{byCrew("e41", "old", bookingT14)}, waiting: byCrew("e41", "cancel", cancelOfOld), urgent: bookingT14},
+		"amended away":    {committed: elsewhere, missed: moved, waiting: sending("away", amend("old", 900)), urgent: bookingT14},
+		"diverted":        {committed: elsewhere, missed: subs{sending("amend", amend("old", 30))}, waiting: sending("divert", divert), urgent: bookingT14},
+		"an outage":       {missed: subs{sending("old", down)}, waiting: cancel, urgent: bookingT14},
+		"a hold":          {missed: subs{sending("hold", held)}, waiting: sending("release", released), urgent: bookingT14},
+		"a resource":      {missed: subs{sending("retire", retired)}, waiting: sending("put", putOfT14), urgent: bookingT14},
+		"an urgent amend": {committed: subs{sending("mine", bookingAt(600))}, missed: made, waiting: cancel, urgent: amend("mine", 60)},
+		"a fallback left": {committed: subs{putOfT15}, missed: made, waiting: cancel, urgent: wanting("T-14", booking.Fallback{Resource: "T-15"})},
+		"its fallback":    {committed: subs{putOfT15}, missed: subs{made[0], sending("rival", inT15)}, waiting: cancel, urgent: wanting("T-15", booking.Fallback{Resource: "T-14"})},
+		"its search":      {committed: subs{putOfT15}, missed: subs{made[0], sending("rival", inT15)}, waiting: cancel, urgent: wanting("T-15", search)},
+
+		"a clash":             {committed: elsewhere, missed: subs{sending("rival", bookingT14)}, waiting: cancel, urgent: bookingT14, clashes: true},
+		"a clash with a crew": {missed: subs{byCrew("h7", "old", bookingT14)}, waiting: byCrew("e41", "cancel", cancelOfOld), urgent: bookingT14, clashes: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			outcome := func(sub Submission) state.Outcome {
-				g := newReturning(t, c.committed...)
-				g.atOffice(c.id, c.missed)
-				s := new(Session)
-				cancel := g.submit(s, sending("cancel", cancelOfOld)).copies[0]
-				if !c.own {
-					s = new(Session)
-				}
-				ticket := g.submit(s, sub)
-				order := []bayou.Name{cancel, ticket.copies[0]}
-				if sub.Urgent && ticket.Queued() == "" {
-					slices.Reverse(order)
-				}
-				for _, name := range order {
-					g.commitAhead(name)
-				}
-				g.catchUp()
-				var rec Record
-				g.call(func() { rec = must(g.service.Record(new(Session), Committed, "new")) })
-				return rec.Outcome
+			g, s := newReturning(t, c.committed...), new(Session)
+			for _, sub := range c.missed {
+				g.primary.Accept(sub.ID, sub.Body, time.Unix(1e9, 0))
 			}
-			if got := outcome(sending("new", bookingT14)); got != state.Booked {
-				t.Fatalf("in its turn the book is %v", got)
+			g.primary.commitAll()
+			waiting := g.submit(s, c.waiting).copies[0]
+			if !c.own {
+				s = new(Session)
 			}
-			var symptom error
-			if got := outcome(urgently("new", bookingT14)); got != state.Booked {
-				symptom = fmt.Errorf("the urgent book has passed the cancel, and is %v", got)
+			ticket := g.submit(s, urgently("new", c.urgent))
+			if ticket.Queued() != "" {
+				t.Fatalf("setup: it queues, since %s", ticket.Queued())
 			}
-			knownbug.Stands(t, "last-1", symptom)
+			if got, early := g.deliver(ticket.copies[0])["new"]; early != c.clashes {
+				t.Fatalf("whether it has passed the waiting write is %t, with the result %+v", early, got)
+			}
+			if got := g.deliver(waiting)["new"]; !c.clashes && (got.Outcome != state.Booked || got.Slots()[0].Resource != "T-14") {
+				t.Errorf("after the waiting write its result is %+v", got)
+			}
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -112,10 +113,25 @@ func (c *checker) judgeSessionOrder(e *Event, r *request, b *body, wrote precede
 		p := wrote[site]
 		if r.commit < p.commit && p.commit != never && r.copies() == 1 && !slices.Contains(b.sites, site) && c.backlogged(site, e.Op.Call, r.commit) {
 			c.report.Met["write that passed another site's backlog"]++
+		} else if r.commit < p.commit && p.commit != never && c.mayWait(c.request(p.id), r.commit, b.write) {
+			c.report.Met["write that passed an urgent one that waited"]++
 		} else {
 			c.judgeOrder(e, r, p, "in the client's session, which the replica claimed to cover")
 		}
 	}
+}
+
+// mayWait reports whether the primary may have let an urgent write wait while another write took some commit. A write of
+// its site that could free a slot must have come in between. A write that names its booking never passes it.
+func (c *checker) mayWait(urgent *request, commit uint64, passing *client.Write) bool {
+	u := urgent.winner
+	if !urgent.wentAhead || u == nil || target(passing) != "" && target(passing) == cmp.Or(target(u.write), urgent.id) {
+		return false
+	}
+	return slices.ContainsFunc(c.log[commit:urgent.commit-1], func(entry Entry) bool {
+		b := c.request(entry.Result.ID).winner
+		return b != nil && (b.write.Book == nil || len(b.write.Book.Divert) > 0) && slices.ContainsFunc(b.sites, func(s string) bool { return slices.Contains(u.sites, s) })
+	})
 }
 
 // backlogged reports whether much has committed for a site, from just before the given time up to the given commit.

@@ -16,6 +16,7 @@ type request struct {
 	bodies    []*body // more than one if the id was reused
 	firstCall time.Duration
 	acks      []ack
+	wentAhead bool       // it was sent as urgent, and not told that it must queue
 	changes   []*request // the amends, cancels and diverts that name it
 
 	made *Booking // what a committed read showed of its booking, if the id was reused
@@ -102,6 +103,7 @@ func (c *checker) learnSubmit(e *Event) {
 			b.acks++
 			a := ack{b, op.Client, op.Replica, op.Call, e.At, Pending, nil}
 			if i < len(op.Results) {
+				r.wentAhead = r.wentAhead || op.Urgent && op.Results[i].Queued == ""
 				if a.outcome = op.Results[i].Outcome; op.Results[i].State == Tentative && !op.Waited {
 					a.shown = &op.Results[i]
 				}

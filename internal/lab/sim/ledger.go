@@ -143,6 +143,25 @@ func (l *ledger) mayPass(w *accepted, earlier bayou.Name) bool {
 	return true
 }
 
+// uncommitted returns a stream's writes up to the named one that have yet to commit.
+func (l *ledger) uncommitted(upTo bayou.Name) (writes []*accepted) {
+	for n := (bayou.Name{Stream: upTo.Stream, Seq: l.committed[upTo.Stream] + 1}); n.Seq <= upTo.Seq; n.Seq++ {
+		writes = append(writes, l.writes[n])
+	}
+	return writes
+}
+
+// buildsOn reports whether w names the booking that an earlier write makes, or that the same author has changed with it.
+func (l *ledger) buildsOn(w, earlier *accepted) bool {
+	later, r := requestOf(w.Write), requestOf(earlier.Write)
+	if later.Booking == "" || l.first[earlier.ID] != 0 {
+		return false
+	}
+	made, s := r.Op == booking.Book && earlier.ID == later.Booking, l.tables.Standing(later.Booking)
+	own := r.By.Name == later.By.Name && (made || r.Booking == later.Booking) && (!s.Active || s.Owner == r.By.Name)
+	return own || made && len(r.Divert) == 0
+}
+
 // mayDepend reports whether a write can have met a backlog that was put off. That begins with the commit of a
 // costly write. It lasts while others are to come, and until the last of them, or of those that were passed, has committed.
 func (l *ledger) mayDepend(w *accepted) bool {
@@ -182,7 +201,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		return fmt.Errorf("commits %v at %d, when its stream stands at %d", name, c, l.committed[w.Stream])
 	}
 	for _, earlier := range w.after {
-		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.passesAsUrgent(w) && !l.mayPass(w, earlier) {
+		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.passesAsUrgent(w) && !l.mayPassUrgent(w, earlier) && !l.mayPass(w, earlier) {
 			return fmt.Errorf("commits %s %v at %d, before %s %v which its origin held; their stamps are %x and %x",
 				w.ID, name, c, l.writes[earlier].ID, earlier, w.Stamp, l.writes[earlier].Stamp)
 		}

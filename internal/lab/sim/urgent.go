@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/client"
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/wire"
@@ -75,6 +76,22 @@ func (l *ledger) passesAsUrgent(w *accepted) bool {
 		l.tally["urgent writes that passed"]++
 	}
 	return w.urgent
+}
+
+// mayPassUrgent reports whether an urgent stream may be waiting at the primary, up to the named write, when w commits. Its next
+// write must have passed one that could free a slot, and that is still to come. And w must name no booking that it passes a change of.
+func (l *ledger) mayPassUrgent(w *accepted, earlier bayou.Name) bool {
+	passed := l.uncommitted(earlier)
+	frees := func(a *accepted) bool {
+		r := requestOf(a.Write)
+		return r.Op != booking.Book && r.Op != booking.Seen || len(r.Divert) > 0
+	}
+	toCome := func(n bayou.Name) bool { return slices.ContainsFunc(l.uncommitted(n), frees) }
+	if first := requestOf(passed[0].Write); !first.Urgent || len(first.Needs) == 0 || !slices.ContainsFunc(passed[0].after, toCome) {
+		return false
+	}
+	l.tally["writes that passed an urgent one that waited"]++
+	return !slices.ContainsFunc(passed, func(a *accepted) bool { return l.buildsOn(w, a) })
 }
 
 // flood sends writes that all call themselves urgent.

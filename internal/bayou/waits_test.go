@@ -1,0 +1,116 @@
+package bayou_test
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// waiting are priced rules with further words. "awaits=N" is write N of stream 2, "alters" changes the one row, and "needs" depends on it.
+type waiting struct{ priced }
+
+func (waiting) Awaits(r state.Reader, w *bayou.Write) (bayou.Name, int) {
+	_, rest, _ := strings.Cut(w.Body, "awaits=")
+	if seq, _ := strconv.ParseUint(strings.TrimSuffix(rest, " urgent"), 10, 64); seq > r.Passed(2) {
+		return bayou.Name{Stream: 2, Seq: seq}, 0
+	}
+	return bayou.Name{}, 0
+}
+
+func rowIf(w *bayou.Write, word string) []bayou.Row {
+	if strings.Contains(w.Body, word) {
+		return []bayou.Row{{}}
+	}
+	return nil
+}
+
+func (waiting) Alters(_ state.Reader, w *bayou.Write, _ bool) []bayou.Row { return rowIf(w, "alters") }
+func (waiting) DependsOn(_ state.Reader, w *bayou.Write) []bayou.Row      { return rowIf(w, "needs") }
+
+// newWaitingPrimary has had two urgent writes of a camp, of which the first awaits write 100 of the backlog.
+func newWaitingPrimary(t *testing.T) (p *pricedPrimary, urgent []string) {
+	p = newPricedPrimary(t)
+	p.draft, p.stamp = bayou.NewDraft(p.Log, waiting{}, nil), 1000
+	urgent = slices.Concat(p.arrive(3, 1, "camp 1us awaits=100 urgent"), p.arrive(3, 1, "camp 1us alters urgent"))
+	if p.commitBatch(); len(p.order) > 0 || !p.draft.Waiting() || p.draft.Ahead() != 0 || p.draft.TurnWanted() {
+		t.Fatalf("%v have committed, and the draft is %d ahead", p.order, p.draft.Ahead())
+	}
+	return p, urgent
+}
+
+// backlog is arrive for writes of stream 2 that are older than the urgent ones.
+func (p *pricedPrimary) backlog(n int, body string) []string {
+	now := p.stamp
+	defer func() { p.stamp = now }()
+	p.stamp = bayou.Stamp(p.Held(2))
+	return p.arrive(2, n, body)
+}
+
+func (p *pricedPrimary) pass(d time.Duration, inTouch bool) {
+	batch := p.draft.Take()
+	batch.After(d, map[string]bool{"camp": inTouch})
+	for b, err := range batch.Execute() {
+		if err != nil {
+			p.t.Fatal(err)
+		}
+		p.commit(b)
+	}
+}
+
+func TestAnUrgentWriteFollowsTheWriteThatItAwaitsAtOnce(t *testing.T) {
+	for _, cost := range []string{"1us", "10ms"} {
+		p, urgent := newWaitingPrimary(t)
+		office := p.arrive(4, 1, "office 1us")
+		p.commitBatch()
+		backlog := p.backlog(200, "camp "+cost)
+		urgent = append(urgent, p.arrive(3, 1, "camp 1us urgent")...)
+		p.commitAll()
+		p.expectInOrder(slices.Concat(office, backlog[:100], urgent, backlog[100:]))
+	}
+}
+
+func TestUrgentWritesThatHaveWaitedStillTakeTurns(t *testing.T) {
+	p, urgent := newWaitingPrimary(t)
+	urgent = append(urgent, p.arrive(3, 100, "camp 10ms urgent")...)
+	p.commitBatch()
+	p.backlog(100, "camp 1us")
+	office, needy := p.arrive(4, 1, "office 1us")[0], p.arrive(5, 1, "ridge 1us needs")[0]
+	p.commitAll()
+	p.expectInOrder(urgent)
+	p.expectInOrder([]string{urgent[1], needy})
+	p.expectInOrder([]string{office, urgent[30]})
+}
+
+func TestNoWritePassesAnUrgentOneThatItDependsOn(t *testing.T) {
+	p, urgent := newWaitingPrimary(t)
+	p.backlog(1, "camp 1us needs") // it is older, so it can't have seen them
+	if p.commitBatch(); len(p.order) != 1 {
+		t.Fatalf("%v have committed", p.order)
+	}
+	needy := p.arrive(4, 1, "office 1us needs")
+	p.commitAll()
+	p.expectInOrder(append(urgent, needy...))
+}
+
+func TestAnUrgentWriteDoesNotWaitForEverForALostWrite(t *testing.T) {
+	p, urgent := newWaitingPrimary(t)
+	p.pass(36*time.Hour, false)
+	for range 5 {
+		p.pass(20*time.Second, true)
+		p.backlog(1, "camp 1us")
+	}
+	if p.pass(time.Second, true); p.place(urgent[0]) >= 0 {
+		t.Fatal("it has not waited while its site was cut off, or while the backlog was coming")
+	}
+	p.pass(30*time.Second, true)
+	p.expectInOrder(urgent)
+
+	p, urgent = newWaitingPrimary(t)
+	p.pass(48*time.Hour, false)
+	p.expectInOrder(urgent)
+}

@@ -1,0 +1,127 @@
+package booking
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"strings"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// A camp that is behind can't know where a booking is by now, and so which slot a waiting cancel will free. The primary
+// knows, but has yet to get the cancel. So an urgent write has a hint that says what it passes, of all that may free
+// a slot: the last such write in each stream, and marks for what they act on. No result depends on it, only the order.
+
+// marksMax bounds the hint. One without marks stands for writes that may free anything.
+const marksMax = 128
+
+// A mark stands for a name or an id. Two may have the same one, which only makes a write wait for nothing.
+func markOf(s string) uint16 { return uint16(crc32.ChecksumIEEE([]byte(s))) }
+
+// passedHint returns the hint for an urgent write with some id, or nothing if its backlog can free no slot.
+func (b *Backlog) passedHint(id string) string {
+	last, marks := bayou.Vector{}, map[uint16]bool{}
+	var req Request
+	for w := range b.Writes {
+		if w.ID == id || !mayFree(w.Body) || req.Decode(w.Body) != nil {
+			continue
+		}
+		last[w.Stream] = max(last[w.Stream], w.Seq)
+		for _, name := range req.actsOn() {
+			marks[markOf(name)] = true
+		}
+	}
+	if len(last) == 0 {
+		return ""
+	}
+	hint := binary.AppendUvarint(nil, uint64(len(last)))
+	for _, s := range slices.Sorted(maps.Keys(last)) {
+		hint = binary.AppendUvarint(binary.AppendUvarint(hint, uint64(s)), last[s])
+	}
+	if len(marks) <= marksMax {
+		for _, m := range slices.Sorted(maps.Keys(marks)) {
+			hint = binary.BigEndian.AppendUint16(hint, m)
+		}
+	}
+	return string(hint)
+}
+
+// mayFree reports whether a write could make a slot available.
+func mayFree(body string) bool {
+	op := OpOf(body)
+	return op != Book && op != Seen || diverts(split(body).attributes())
+}
+
+// actsOn names what a request may free. A crew frees only its own bookings, so its name stands for them all.
+func (r *Request) actsOn() []string {
+	switch {
+	case r.By.Rights < state.Dispatcher:
+		return []string{r.By.Name}
+	case r.Hold != nil:
+		return []string{r.Hold.ID}
+	}
+	return append(r.named(), r.Resource.ID)
+}
+
+// Awaits implements bayou.Rules.
+func (rs *Rules) Awaits(r state.Reader, w *bayou.Write) (awaited bayou.Name, work int) {
+	if !IsUrgent(w) || r.Standing(w.ID).Taken {
+		return bayou.Name{}, 0
+	}
+	req := rs.loadIfAllowed(r, w)
+	if req == nil || !req.Op.books() {
+		return bayou.Name{}, 0
+	}
+	hint, _ := req.Field(tagPassed, rs.Level(r))
+	awaited, marks := readPassed(r, hint)
+	if awaited.Seq == 0 {
+		return bayou.Name{}, 0
+	}
+	result, work := rs.Decide(r, w)
+	var res state.Result
+	if req = rs.loadIfAllowed(r, w); res.Decode(result) != nil || !needCauses[res.Cause] {
+		return bayou.Name{}, work // it has its first choice, or fails for something else than a slot
+	}
+	if res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) || !mayBeFreed(r, req, &res, marks) {
+		return bayou.Name{}, work
+	}
+	return awaited, work
+}
+
+// readPassed returns a write of the hint that has yet to commit, if there is one, and the marks.
+func readPassed(r state.Reader, hint string) (awaited bayou.Name, marks string) {
+	in := state.ReadRow(hint)
+	for range in.Count(len(hint)) {
+		if n := (bayou.Name{Stream: bayou.Stream(in.Uint64()), Seq: in.Uint64()}); n.Seq > r.Passed(uint64(n.Stream)) {
+			awaited = n
+		}
+	}
+	return awaited, in.Rest()
+}
+
+// mayBeFreed reports whether the marks fit anything that stands between a request and a slot that it names or was shown.
+func mayBeFreed(r state.Reader, req *Request, res *state.Result, marks string) bool {
+	var rows rowList
+	for i := range req.Needs {
+		n := &req.Needs[i]
+		if res.Outcome == state.Rejected && slices.ContainsFunc(n.Else, func(f Fallback) bool { return f.Searches() || f.steps() > 1 }) {
+			return true // any slot might have done
+		}
+		rows.addNeed(r, req, i)
+		rows.addChoices(r, n)
+	}
+	return marks == "" || slices.ContainsFunc(rows, func(row bayou.Row) bool {
+		if row.Kind == ownedRow {
+			_, row.ID, _ = strings.Cut(row.ID, " ")
+		}
+		for rest, m := marks, markOf(row.ID); len(rest) >= 2; rest = rest[2:] {
+			if uint16(rest[0])<<8|uint16(rest[1]) == m {
+				return true
+			}
+		}
+		return false
+	})
+}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/lab/link"
+	"emberline/internal/replica"
+	"emberline/internal/state"
+)
+
+// An urgent book has reached the primary, and the cancel that frees its slot is behind a long backlog. Then the link goes again.
+func TestAnUrgentBookWaitsForItsCancelUnlessThatIsLost(t *testing.T) {
+	t.Parallel()
+	for fate, want := range map[string]state.Outcome{"late": state.Booked, "lost": state.Rejected} {
+		t.Run(fate, func(t *testing.T) {
+			t.Parallel()
+			eachSeed(t, 3, func(t *testing.T, seed uint64) {
+				f := newField(t, seed, 1, 0).begin()
+				camp := f.camps()[0]
+				camp.Profile = must(link.Named("thin"))
+				camp.cut(forever)
+				book := &client.Book{Needs: []client.Need{{Resource: f.traffic.Fleet()[1].PutResource.ID, Start: epoch, End: epoch.Add(time.Hour)}}}
+				send := func(m *machine, w client.Write, wishes wishes) {
+					sub := f.requests.submissionBy(authorOf("crew:1"), &w)
+					must(w, m.process.submit(replica.Session{}, []replica.Submission{sub}, wishes, func(replica.Session, []replica.Result) {}))
+					f.run(time.Second)
+				}
+				send(f.voters()[0], client.Write{ID: "crew:1", Book: book}, wishes{})
+				f.writeLongNotes(camp.server)
+				send(camp.server, client.Write{ID: "crew:2", Cancel: &client.Cancel{Booking: "crew:1"}}, wishes{})
+				send(camp.server, client.Write{ID: "crew:3", Book: book}, wishes{urgent: true})
+
+				camp.cut(0)
+				f.until("the voters to have it", time.Minute, func() bool {
+					return f.ledger.first["crew:3"] != 0 || slices.ContainsFunc(f.voters(), func(m *machine) bool { return m.process.log().FindTentative("crew:3") != nil })
+				})
+				f.run(5 * time.Second)
+				camp.cut(forever)
+				if f.run(3 * time.Minute); f.ledger.first["crew:3"] != 0 {
+					t.Fatal("it has committed without the cancel")
+				}
+				limit := 3 * time.Minute
+				if fate == "lost" {
+					if limit = time.Minute; !f.wipe(camp.server) {
+						t.Fatal("setup: the disk was not wiped")
+					}
+				}
+				camp.cut(0)
+				f.until("its commit", limit, func() bool { return f.ledger.first["crew:3"] != 0 })
+				if got := f.ledger.at(f.ledger.first["crew:3"]).outcome; got != want {
+					t.Errorf("it is %v", got)
+				}
+			})
+		})
+	}
+}
