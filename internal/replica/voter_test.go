@@ -376,3 +376,39 @@ func TestRemovalOfALostVoterLosesNoHashThatAnotherHas(t *testing.T) {
 		}
 	}
 }
+
+// The follower has saved an archive, and not heard that it is committed. The camp has started from its base, so it can't say.
+func TestRemovalOfALostVoterDoesNotWaitForACommitThatACampHasArchived(t *testing.T) {
+	for name, saved := range map[string]bool{"the follower has the proposal": true, "its disk has gone back unnoticed": false} {
+		n := founded(t, threeVoters+"server camp ridge\n")
+		lost, follower, third := n.roles()
+		camp := n.machine("server")
+		n.crash(third)
+		n.cuts[sitesOf("ridge", follower.name)] = true
+		n.run(20 * time.Second)
+		before := follower.historyDisk.Clone()
+		lost.submit(new(Session), Submission{ID: "archive", Body: byAdmin(booking.Request{Op: booking.Archive, Before: 1})})
+		for lost.db.head() < 2 {
+			n.run(beat)
+		}
+		n.crash(follower)
+		n.run(5 * time.Second)
+		n.crash(lost)
+		n.crash(camp)
+		if clear(n.cuts); !saved {
+			follower.historyDisk = *before.Clone()
+		}
+		for _, m := range []*machine{camp, follower, third} {
+			n.start(m)
+		}
+		if n.run(15 * time.Second); camp.History.Bases().Floor().Commit != 2 || follower.db.head() != 1 {
+			t.Fatalf("the camp starts from commit %d, and the follower is at %d", camp.History.Bases().Floor().Commit, follower.db.head())
+		}
+		third.call(func() { must(third.voter.group.Begin(commit.RemoveLost, lost.name)) })
+		if goesOn := n.commits(third, "e41:1", time.Minute); goesOn != saved {
+			t.Errorf("when %s, commits go on: %t", name, goesOn)
+		} else if n.run(10 * time.Second); goesOn && camp.db.log.Head() != third.db.log.Head() {
+			t.Errorf("the camp is at %+v, and the voters are at %+v", camp.db.log.Head(), third.db.log.Head())
+		}
+	}
+}
