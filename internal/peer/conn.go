@@ -40,6 +40,7 @@ type Conn struct {
 	Version uint16 // of the link: the highest that both ends speak
 
 	stream  stream
+	buffers *net.TCPConn // until their size has been set
 	in      *bufio.Reader
 	encoder *wire.Encoder
 	decoder *wire.Decoder
@@ -55,6 +56,7 @@ type stream interface {
 func (c *Conn) Encode(messages []wire.Message) (buf []byte) {
 	for _, m := range messages {
 		buf = appendFrame(buf, c.encoder.Encode(m))
+		c.hasten(m)
 	}
 	return buf
 }
@@ -71,6 +73,19 @@ func (c *Conn) Send(buf []byte) error {
 // SetFar says whether the link crosses the uplink, so that Encode should work harder for
 // fewer bytes. Only the goroutine that sends may call it.
 func (c *Conn) SetFar(far bool) { c.encoder.Far = far }
+
+// nearBuffer is ample for a local network. Left to itself the system takes megabytes, and a slow
+// laptop would blame its hub for the beacon that waits behind them.
+const nearBuffer = 96 << 10
+
+// SetNear says that the link stays within a site, so that little need be under way on it. Only the
+// goroutine that sends may call it.
+func (c *Conn) SetNear() {
+	if c.buffers != nil {
+		_, _ = c.buffers.SetReadBuffer(nearBuffer), c.buffers.SetWriteBuffer(nearBuffer) // it works without them
+		c.buffers = nil
+	}
+}
 
 // Receive returns the next message and its size.
 func (c *Conn) Receive() (wire.Message, int, error) {
@@ -116,6 +131,7 @@ func (c *Conn) Close() error { return c.stream.Close() }
 // secured is TLS on a socket.
 type secured struct {
 	*tls.Conn
+	raw     net.Conn
 	socket  *socket
 	starter starter
 }

@@ -136,7 +136,7 @@ func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn 
 // secure puts one end of TLS on a connection: tls.Client or tls.Server.
 func (t *Transport) secure(raw net.Conn, end func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secured {
 	s := &socket{Conn: quiet(raw)}
-	return &secured{Conn: end(s, config), socket: s, starter: newStarter(raw, t.congestion)}
+	return &secured{Conn: end(s, config), raw: raw, socket: s, starter: newStarter(raw, t.congestion)}
 }
 
 // Answer completes a connection that a listener accepted. A guest's it serves to the end,
@@ -203,6 +203,8 @@ func (t *Transport) newConn(conn *secured, start streamStarter, roundTrip time.D
 	if paced {
 		stream = start(conn, roundTrip, stallMax)
 		c.stream = stream
+	} else {
+		c.buffers, _ = conn.raw.(*net.TCPConn)
 	}
 	c.in = bufio.NewReaderSize(c.stream, 512)
 	return c, stream, nil

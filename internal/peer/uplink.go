@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"emberline/internal/peer/uplink"
 	"emberline/internal/release"
 	"emberline/internal/state"
+	"emberline/internal/wire"
 )
 
 // A link from a site to a voter runs on an uplink.Stream if both ends know how. They agree on that in the
@@ -45,6 +47,30 @@ func withProtocols(config *tls.Config, names ...string) *tls.Config {
 	config = config.Clone()
 	config.NextProtos = names
 	return config
+}
+
+// hasten sends a copy of a beacon past the commits that a slow site has yet to read. They may be
+// minutes of work, and its laptops take it for a thief after 20 s without a beacon.
+func (c *Conn) hasten(m wire.Message) {
+	stream, paced := c.stream.(*uplink.Stream)
+	if status, ok := m.(wire.Status); ok && paced && status.Beacon != nil {
+		notice, _ := binary.Append(nil, binary.BigEndian, status.Beacon) // its size is fixed
+		stream.Notify(notice)
+	}
+}
+
+// AwaitBeacon returns the next beacon that has passed other messages, or nil if no more will. Receive
+// returns it too, in its turn. It may be called alongside that.
+func (c *Conn) AwaitBeacon() *wire.Beacon {
+	stream, paced := c.stream.(*uplink.Stream)
+	if !paced || c.Role != wire.Voter {
+		return nil
+	}
+	b := new(wire.Beacon)
+	if _, err := binary.Decode(stream.AwaitNotice(), binary.BigEndian, b); err != nil {
+		return nil
+	}
+	return b
 }
 
 // A streamKey is known to both ends of a stream's first connection, and to nobody else.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,5 +87,57 @@ func TestNobodyElseCanJoinAStreamEvenWithItsSecret(t *testing.T) {
 	defer must(transport("thief", trust.Laptop).dialJoin(t.Context(), addr, dialed.Credential, greeting)).Close()
 	if err := <-errs; errors.Is(err, ErrJoined) {
 		t.Error("the thief has joined")
+	}
+}
+
+// linked returns both ends of a new link.
+func linked(t *testing.T, from, to string, local bool) (dialed, answered *Conn) {
+	authority := must(trust.NewAuthority())
+	addr, conns, _ := answering(t, NewTransport(must(authority.Enrol(to, to)), Options{}))
+	dialed, answered = must(NewTransport(must(authority.Enrol(from, from)), Options{}).Dial(t.Context(), addr, local)), <-conns
+	t.Cleanup(func() {
+		dialed.Close()
+		answered.Close()
+	})
+	return dialed, answered
+}
+
+func TestABeaconReachesAHubThatHasYetToReadItsBacklog(t *testing.T) {
+	hub, voter := linked(t, trust.Camp, trust.Voter, false)
+	beacon := wire.Beacon{Term: 1, Count: 2, Commit: 3, Time: 4, Sealer: [8]byte{5}, Signature: [64]byte{6}}
+	for _, m := range []wire.Message{wire.Group(make([]byte, 1<<20)), wire.Status{Beacon: &beacon}} {
+		if err := voter.Send(voter.Encode([]wire.Message{m})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	defer time.AfterFunc(time.Minute, func() { hub.Close() }).Stop()
+	if got := hub.AwaitBeacon(); got == nil || *got != beacon {
+		t.Errorf("got %v", got)
+	}
+}
+
+// A beacon waits behind all that a hub has sent and its laptop has not read. The laptop reads fast at
+// first, which makes the system's buffers grow.
+func TestLittleWaitsBetweenNeighbours(t *testing.T) {
+	const size, fast, waitingMax = 16 << 10, 4000, 512 << 10
+	laptop, hub := linked(t, trust.Laptop, trust.Camp, true)
+	laptop.SetNear()
+	hub.SetNear()
+	var sent atomic.Int64
+	go func() {
+		for hub.Send(hub.Encode([]wire.Message{wire.Group(make([]byte, size))})) == nil {
+			sent.Add(size)
+		}
+	}()
+	for n := range int64(fast + 20) {
+		if _, _, err := laptop.Receive(); err != nil {
+			t.Fatal(err)
+		}
+		if n >= fast {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if waiting := sent.Load() - n*size; waiting > waitingMax {
+			t.Fatalf("%d bytes are waiting", waiting)
+		}
 	}
 }

@@ -155,7 +155,7 @@ func (ls *links) forPolicy(router *topology.Router, roster commit.Roster) []topo
 			list = append(list, topology.Link{
 				Peer: p.Member, Dialed: l.dialed != nil, Opened: p.Opened, Known: l.session.Answered(), Quiet: ls.Now() - p.HeardAt(),
 				Hops: p.Hops(), Full: p.Status().Full || p.BackedOff(), InUse: p == router.Parent() || p == router.Source(),
-				Doubted: p.Doubted(), Pleads: p.Pleads(), Late: p == router.Parent() && router.BeaconLate(), Used: p.Used(),
+				Doubted: p.Doubted(), Pleads: p.Pleads(), Used: p.Used(),
 			})
 		}
 	}

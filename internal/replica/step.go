@@ -39,6 +39,12 @@ type (
 		Message wire.Message
 	}
 
+	// Hastened is a copy of a voter's beacon, which has passed messages that are still to be Received.
+	Hastened struct {
+		Link   *Link
+		Beacon *wire.Beacon
+	}
+
 	// Writable asks what to send on a link whose connection has room. The answer is Output.Send.
 	Writable struct {
 		Link *Link
@@ -74,6 +80,7 @@ func (Space) input()     {}
 func (Enrolled) input()  {}
 func (Opened) input()    {}
 func (Received) input()  {}
+func (Hastened) input()  {}
 func (Writable) input()  {}
 func (Closed) input()    {}
 func (Damaged) input()   {}
@@ -119,6 +126,7 @@ type Sending struct {
 	antientropy.Outgoing
 	Silence time.Duration // for which the peer may send nothing before the link counts as dead
 	Far     bool          // bytes are scarcer than time to encode
+	Near    bool          // it stays within a site, and is not the commit group's
 }
 
 // A Job is slow work, which runs alongside Step. The jobs of one lane run one after another.

@@ -9,7 +9,6 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -490,8 +489,8 @@ func TestCommitsFromALaptopOrAServerDoNotStandForBeacons(t *testing.T) {
 			}
 			g.say(hub, wire.Commits{Block: b})
 		}
-		if hub.peer.BackedOff() == c.slow {
-			t.Errorf("%+v: backed off is %v", c, hub.peer.BackedOff())
+		if !hub.peer.BackedOff() {
+			t.Errorf("%+v: it has not been backed off", c)
 		}
 	}
 }
@@ -517,55 +516,21 @@ func TestABeaconThatALaptopFetchesOnAPleaIsNoCreditToItsHub(t *testing.T) {
 	}
 }
 
-// A beacon waits behind the commits that were sent before it, and the server's laptops will wait only 20 s.
-func TestAHubWhoseBeaconIsLateGetsOneFromAnotherVoter(t *testing.T) {
-	second := wire.Member{Name: "second", Site: office.Site, Role: wire.Voter, Addr: "second"}
-	g, way := install(t, server).switchOn(), wire.Status{Hops: 1, Primary: office.Name}
-	g.members.learn(office, second)
-	source := g.reach(office, way)
-	g.passWithBeacons(time.Second, source, 0)
-	g.dialed()
-	if g.pass(topology.BeaconEvery, func() { g.say(source, way) }); len(g.dialed()) > 0 {
-		t.Error("it dials before the beacon is late")
-	}
-	if g.pass(2*time.Second, func() { g.say(source, way) }); !slices.Contains(g.dialed(), second.Addr) {
-		t.Fatal("it doesn't dial the only other voter")
-	}
-	statusOn := func(g *rig, l *Link) (last wire.Status) {
-		for _, m := range g.sent(l) {
-			if s, ok := m.(wire.Status); ok {
-				last = s
-			}
-		}
-		return last
-	}
-	if !statusOn(g, g.reach(second, way)).Beckons {
-		t.Error("it doesn't ask for a beacon")
-	}
-
-	// Whoever is asked answers alike.
-	for _, beckons := range []bool{false, true} {
-		g := newLaptop(t)
-		upper := g.inTouch()
-		idle := g.hear(wire.Member{Name: "visitor", Site: "elsewhere", Role: wire.Camp}, wire.Status{Hops: topology.NoRoute, Beckons: beckons})
-		var got *wire.Beacon
-		for range 3 {
-			g.passWithBeacons(time.Second, upper, 0)
-			got = statusOn(g, idle).Beacon
-		}
-		if (got != nil) != beckons {
-			t.Errorf("beckons is %v, and an idle link got %v", beckons, got)
-		}
-	}
-}
-
-// The only voter's beacon waits behind a backlog that the server is slow to apply.
+// The only voter's beacons pass a backlog that the server is slow to apply.
 func TestALaptopKeepsASlowServerThatHasOnlyOneVoter(t *testing.T) {
 	hub := install(t, server).switchOn()
 	voter := hub.reach(office, wire.Status{Commit: endless, Hops: 1, Primary: office.Name})
 	down := hub.greeted(self)
 	g, up := under(t, server, allIsWell)
-	for _, b := range newSealedLog(1, 22, 1000).blocks {
+	blocks := newSealedLog(1, 45, 1000).blocks
+	for _, b := range blocks {
+		if hub.now > 0 && hub.now%topology.BeaconEvery == 0 {
+			beacon := hub.beacon(blocks[len(blocks)-1].Last())
+			unknown := *beacon
+			unknown.Sealer = keyOf("a voter whose certificate is still on its way")
+			hub.step(Hastened{voter, &unknown})
+			hub.step(Hastened{voter, beacon})
+		}
 		hub.say(voter, wire.Commits{Block: b})
 		hub.pass(time.Second, nil)
 		for _, s := range only[wire.Status](hub.sent(down)) {
@@ -577,9 +542,25 @@ func TestALaptopKeepsASlowServerThatHasOnlyOneVoter(t *testing.T) {
 	if voter.peer.BackedOff() {
 		t.Error("the server has backed off from its voter")
 	}
-	var symptom error
 	if up.peer.BackedOff() {
-		symptom = errors.New("the laptop has backed off from its honest server, and will fetch the backlog itself")
+		t.Error("the laptop has backed off from its honest server, and will fetch the backlog itself")
 	}
-	knownbug.Stands(t, "xsettle-2", symptom)
+	if !hub.step(Writable{Link: down}).Send.Near || hub.step(Writable{Link: voter}).Send.Near {
+		t.Error("the shell is not told which link is to have little under way")
+	}
+}
+
+// A thief brings a little under a megabyte in 5 s. To apply that takes the laptop half the time.
+func TestTheTimeThatALaptopSpendsOnHisCommitsDoesNotAddToASourcesFiveSeconds(t *testing.T) {
+	g := newLaptop(t)
+	liar := g.hear(thief, wire.Status{Commit: endless, Hops: topology.NoRoute})
+	for _, b := range newSealedLog(1, int(falseCommitsLast/time.Second)+1, 1).blocks {
+		g.pass(time.Second/2, nil)
+		liar.WaitingSince = g.now
+		g.pass(time.Second/2, nil)
+		g.say(liar, wire.Commits{Block: b})
+	}
+	if !liar.peer.BackedOff() {
+		t.Errorf("he is still trusted after %v", g.now)
+	}
 }

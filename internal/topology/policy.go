@@ -73,7 +73,6 @@ type Link struct {
 	Full    bool          // nothing gets through the peer: its disk is full, or it is backed off
 	Doubted bool          // writes don't commit by way of it
 	Pleads  bool          // it puts its lack of progress down to an outage
-	Late    bool          // it is a voter whose beacon is overdue
 	InUse   bool          // commits come by it, or it is the way to the primary
 	Used    bool          // that has been so at some time
 }
@@ -284,10 +283,8 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 	}
 	every := redialVoter
 	if outOfTouch == 0 {
-		// A standby is of little use in the office that it stands by for, except to bring a beacon.
-		if len(linkedSites) >= uplinksWanted || !slices.ContainsFunc(s.links, func(l Link) bool { return l.Late }) {
-			voters = slices.DeleteFunc(voters, func(m wire.Member) bool { return slices.Contains(linkedSites, m.Site) })
-		}
+		// A standby is of little use in the office that it stands by for.
+		voters = slices.DeleteFunc(voters, func(m wire.Member) bool { return slices.Contains(linkedSites, m.Site) })
 		every = redialSpare
 	}
 	slices.Sort(linkedSites)

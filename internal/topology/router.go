@@ -60,6 +60,7 @@ type Needs struct {
 	Seat       *Seat // nil if it has none
 	VotersOnly bool  // it can take commits from no others
 	NoCommits  bool  // it has no room for any
+	Saving     bool  // it takes none until its disk has caught up
 }
 
 const (

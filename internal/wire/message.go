@@ -91,7 +91,6 @@ type Status struct {
 	Base      BaseID    `cbor:"21,keyasint,omitempty"` // the one that the sender hands out
 	Wish      BaseWish  `cbor:"22,keyasint,omitempty"`
 	Laden     bool      `cbor:"27,keyasint,omitempty"` // its tail is too long to trade writes with another site
-	Beckons   bool      `cbor:"28,keyasint,omitempty"` // send a beacon, though the receiver is not its source
 }
 
 // An Absence is what a camp's server says for the sake of its site's holds.

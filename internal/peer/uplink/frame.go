@@ -11,7 +11,7 @@ import (
 // A frame is a row of varints, and for a chunk its bytes:
 //
 //	chunk  = size (never 0), number, bytes
-//	report = 0, clock in µs, taken, count of connections, arrived on each...
+//	report = 0, clock in µs, taken, count of connections, arrived on each..., size of the notice, its bytes
 //
 // Totals count chunkCost beside each chunk's bytes. That is about what its headers take on the link,
 // and it bounds the memory that tiny chunks can hold.
@@ -20,6 +20,8 @@ const (
 	chunkCost          = 64
 	// ConnsMax bounds the connections of a stream.
 	ConnsMax = 8
+	// NoticeMax bounds the bytes of a notice.
+	NoticeMax = 256
 )
 
 type chunk struct {
@@ -38,6 +40,7 @@ type report struct {
 	at      time.Duration // when the last chunk arrived
 	taken   int64         // by Read
 	arrived [ConnsMax]int64
+	notice  string // see Stream.Notify
 }
 
 func (r report) total() (sum int64) {
@@ -52,7 +55,8 @@ func (r report) append(b []byte) []byte {
 	for used > 0 && r.arrived[used-1] == 0 {
 		used--
 	}
-	return appendNumbers(appendNumbers(b, 0, r.at.Microseconds(), r.taken, int64(used)), r.arrived[:used]...)
+	b = appendNumbers(appendNumbers(b, 0, r.at.Microseconds(), r.taken, int64(used)), r.arrived[:used]...)
+	return append(appendNumbers(b, int64(len(r.notice))), r.notice...)
 }
 
 func appendNumbers(b []byte, numbers ...int64) []byte {
@@ -87,6 +91,10 @@ func readFrame(in *bufio.Reader) (c chunk, r report, err error) {
 	r.at, r.taken = time.Duration(number(huge))*time.Microsecond, number(huge)
 	for i := range number(ConnsMax) {
 		r.arrived[i] = number(huge)
+	}
+	if notice := make([]byte, number(NoticeMax)); len(notice) > 0 {
+		_, err = io.ReadFull(in, notice)
+		r.notice = string(notice)
 	}
 	return c, r, err
 }

@@ -27,6 +27,8 @@ const (
 	// heldMax bounds what has been written and not yet taken by Read. The connections are read at
 	// all times, since reports come the same way.
 	heldMax = 4 << 20
+	// What Read has taken is reported in such steps, so that a slow reader holds no Write up for long.
+	takenStep = 32 << 10
 	// ReportsConn carries no chunks. Behind those, on a starved uplink, reports would stall the download.
 	ReportsConn = 1
 )
@@ -41,7 +43,7 @@ type Stream struct {
 	done     chan struct{} // closed by Close
 	backedUp signal
 
-	readable, writable, reportable signal
+	readable, writable, reportable, noticed signal
 
 	mu      sync.Mutex
 	conns   [ConnsMax]*conn
@@ -59,6 +61,7 @@ type Stream struct {
 	next        uint64 // the chunk that Read needs
 	rest        []byte // of the one before it
 	state, told report
+	notice      string // the peer's latest
 	silence     time.Duration
 	renewedAt   time.Duration
 }
@@ -75,7 +78,7 @@ type conn struct {
 func New(c io.ReadWriteCloser, roundTrip, patience time.Duration) *Stream {
 	s := &Stream{
 		began: time.Now(), patience: patience, done: make(chan struct{}),
-		backedUp: newSignal(), readable: newSignal(), writable: newSignal(), reportable: newSignal(),
+		backedUp: newSignal(), readable: newSignal(), writable: newSignal(), reportable: newSignal(), noticed: newSignal(),
 		pacer: pacer{roundTrip: roundTrip}, held: map[uint64]chunk{},
 	}
 	s.Add(0, c)
@@ -241,6 +244,29 @@ func (s *Stream) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// Notify sends a few bytes past all that the peer has yet to read, with the next report. It does nothing
+// if there is little to pass, and a later notice may replace it. So write the same in its turn as well.
+func (s *Stream) Notify(notice []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pacer.sent-s.heard.taken > 2*takenStep {
+		s.state.notice = string(notice)
+		s.reportable.raise()
+	}
+}
+
+// AwaitNotice returns the peer's next notice, or nil once the stream is closed.
+func (s *Stream) AwaitNotice() []byte {
+	select {
+	case <-s.noticed:
+	case <-s.done:
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return []byte(s.notice)
+}
+
 // SetSilence makes Read fail once it has waited this long.
 func (s *Stream) SetSilence(d time.Duration) {
 	s.mu.Lock()
@@ -294,6 +320,10 @@ func (s *Stream) hear(r report) error {
 	if r.total() > s.pacer.sent || r.taken > r.total() {
 		return fmt.Errorf("%w: more is reported than was sent", ErrProtocol)
 	}
+	if r.notice != "" {
+		s.notice = r.notice
+		s.noticed.raise()
+	}
 	if len(s.held) == 0 {
 		s.renewedAt = s.now() // the peer is alive, and may be waiting for reports itself
 	}
@@ -306,7 +336,7 @@ func (s *Stream) hear(r report) error {
 }
 
 func (s *Stream) reportIfDue() {
-	if s.state.total()-s.told.total() >= reportAfter || s.state.taken-s.told.taken >= heldMax/4 {
+	if s.state.total()-s.told.total() >= reportAfter || s.state.taken-s.told.taken >= takenStep {
 		s.reportable.raise()
 	}
 }
@@ -321,7 +351,9 @@ func (s *Stream) keepReporting(via *conn) {
 		}
 		s.mu.Lock()
 		r, best, gap := s.state, cmp.Or(s.conns[ReportsConn], via), s.pacer.reportGap()
-		s.told = r
+		if best == via {
+			s.told, s.state.notice = r, ""
+		}
 		s.mu.Unlock()
 		if best != via {
 			s.reportable.raise()

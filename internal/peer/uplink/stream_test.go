@@ -210,6 +210,7 @@ func TestAThiefsFramesEndTheStreamAfterWhatCameInOrder(t *testing.T) {
 		"too much behind a gap":     hoard,
 		"a report of unsent bytes":  report{arrived: [ConnsMax]int64{1 << 30}}.append(nil),
 		"too many connections":      appendNumbers(nil, 0, 0, 0, ConnsMax+1),
+		"a long notice":             report{notice: string(make([]byte, NoticeMax+1))}.append(nil),
 		"a number that would wrap ": report{taken: -1}.append(nil),
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -281,4 +282,34 @@ func TestLightTrafficTurnsIntoAFloodAtOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The camp reads 3,000 commits a second, so what waits in the stream is over two minutes' work.
+func TestANoticePassesAllThatASlowReaderHasYetToRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(t, 600*time.Millisecond, 2000, 10_000)
+		l.widen(0)
+		l.voter.Notify([]byte("nothing to pass"))
+		go func() { // as on a link, one goroutine writes and notifies
+			var err error
+			for due := time.Now().Add(8 * time.Second); err == nil; _, err = l.voter.Write(make([]byte, messageSize)) {
+				if time.Now().After(due) {
+					l.voter.Notify(binary.AppendVarint(nil, due.UnixNano()))
+					due = due.Add(8 * time.Second)
+				}
+			}
+		}()
+		go func() {
+			for err := error(nil); err == nil; _, err = io.CopyN(io.Discard, l.camp, 3000) {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}()
+		defer time.AfterFunc(10*time.Minute, func() { l.camp.Close() }).Stop()
+		for n := range 30 {
+			due, _ := binary.Varint(l.camp.AwaitNotice())
+			if late := time.Since(time.Unix(0, due)); late > 3*time.Second {
+				t.Fatalf("notice %d is %v late", n, late)
+			}
+		}
+	})
 }
