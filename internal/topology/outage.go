@@ -14,6 +14,8 @@ import (
 const (
 	// pleadAfter is the least stall that is worth a handshake over the satellite.
 	pleadAfter = 6 * time.Second
+	// beaconAtOnce allows for one message ahead of the beacon, on the slowest link.
+	beaconAtOnce = 1500 * time.Millisecond
 	// voterHeartbeat is how long an idle link to a voter may be silent though it is up.
 	voterHeartbeat = 3 * time.Second
 	// spellMin is the least that voters must be heard for, if the time is to count. A shorter spell
@@ -83,9 +85,15 @@ func (r *Router) hearPleas(now time.Duration) {
 		if a.appealUntil != 0 && (heard || now >= a.appealUntil) {
 			*a = account{usedAt: a.usedAt, backedOffUntil: a.backedOffUntil}
 		}
+		d := &a.beaconless
+		if r.lost {
+			d.lostAfter = cmp.Or(d.lostAfter, d.stalled)
+		}
 		switch {
 		// A way that returns brings a beacon at once, so one that is merely due needs no plea.
-		case r.lost && (a.asParent.stalled >= pleadAfter || a.beaconless.stalled >= 2*BeaconEvery):
+		case r.lost && (a.asParent.stalled >= pleadAfter || d.stalled >= 2*BeaconEvery):
+			a.pleads = true
+		case d.lostAfter > 0 && d.stalled >= max(d.lostAfter+beaconAtOnce, pleadAfter): // unless it is gone again
 			a.pleads = true
 		case max(a.asParent.owing, a.beaconless.stalled) < time.Second:
 			a.pleads = false
@@ -98,9 +106,13 @@ func (r *Router) hearPleas(now time.Duration) {
 }
 
 // Excuse is called while the voters are out of the replica's own reach. It takes back the unproven
-// time, and with it a back-off, which comes again if the rest is enough for one.
+// time, and with it a back-off, which comes again if the rest is enough for one. A neighbour must wait
+// for that while another has an uplink, since the outage may be this replica's alone.
 func (r *Router) Excuse() {
-	for _, a := range r.accounts {
+	for key, a := range r.accounts {
+		if !a.voter && slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Key != key && p.claimsUplink() }) {
+			continue
+		}
 		for _, d := range [...]*debt{&a.beaconless, &a.asParent, &a.asCarrier} {
 			d.refund(a.unproven)
 		}

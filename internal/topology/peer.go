@@ -93,6 +93,9 @@ func (p *Peer) Hops() uint8 {
 
 func (p *Peer) routed() bool { return p != nil && p.status.Hops < HopsMax && !p.status.Full }
 
+// claimsUplink reports whether it is a neighbour that says it has its own way to a voter.
+func (p *Peer) claimsUplink() bool { return !p.far && p.routed() && p.distance() <= 2 }
+
 // backOffHops is added to the distance of a peer that has been backed off, or names no primary.
 const backOffHops = 4
 

@@ -54,6 +54,9 @@ const (
 	// gatherEvery is also how long a new hub waits for its site to come to it unasked.
 	gatherEvery = 3 * time.Second
 
+	// lookPastFor outlasts the outages that a hub may report between its claims of a way.
+	lookPastFor = 30 * time.Second
+
 	uplinksWanted = 2
 
 	visitAfter    = 3 * time.Second
@@ -102,6 +105,9 @@ type Policy struct {
 	voterTurn  int
 	lookout    lookout
 	watching   bool // for a plea, as of the last plan
+
+	lookPastUntil time.Duration // after a plea of the hub's
+	lastOther     time.Duration // when there last was no need to look past it, or a link to another of better rank
 
 	lostAt, stillLostAt time.Duration // the first and the latest moment of the last outage; see outage
 }
@@ -167,6 +173,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	} else if found && p.dir.self.Role == wire.Laptop && !isVoter(upper.Peer) {
 		s.checkWithVoter(upper, outage)
 	}
+	s.lookPast(upper)
 	s.keepUplinks(upper, found, outOfTouch)
 	if outOfTouch >= visitAfter {
 		s.visit(hub)
@@ -262,6 +269,32 @@ func (s *planning) gatherSite() {
 	for _, m := range s.dir.where(s.isLower) {
 		s.keep = append(s.keep, m.Name)
 		if s.now-s.lastUpper >= gatherEvery {
+			s.dial(m, gatherEvery)
+		}
+	}
+}
+
+// lookPast links the site together without a hub that pleads, as a back-off would. It may be only
+// this replica that can't reach a voter, and then its writes must get to a neighbour that can.
+func (s *planning) lookPast(hub Link) {
+	if hub.Pleads {
+		s.lookPastUntil = s.now + lookPastFor
+	}
+	if s.now >= s.lookPastUntil {
+		s.lastOther = s.now
+		return
+	}
+	for _, m := range s.dir.where(s.isUpper) {
+		s.keep = append(s.keep, m.Name)
+		l, linked := s.linkTo(m.Name)
+		if linked && m.Name != hub.Peer.Name && !l.Full && !l.Pleads && l.Quiet < doubtAfter && !slices.Contains(s.dir.rumours, m) {
+			s.lastOther = s.now
+			return
+		}
+		s.dial(m, gatherEvery)
+	}
+	for _, m := range s.dir.where(s.isLower) {
+		if s.keep = append(s.keep, m.Name); s.now-s.lastOther >= gatherEvery {
 			s.dial(m, gatherEvery)
 		}
 	}
