@@ -86,7 +86,9 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		r.Log.Warn("a camp's server counts for no holds until it is enrolled at its site", "peer", l.key.Name, "site", hello.Self.Site, "enrolled_at", l.CertifiedSite)
 	}
 	r.members.welcome(l, hello)
-	l.session.Greet(hello)
+	if l.session.Greet(hello); !r.isVoter() { // a voter leaves backlogs unread instead; see hasRoomFor
+		r.intake.admit(l, r.Now())
+	}
 	if r.archivist.leavesBehind(l) { // the old program can't know, and so can't say it itself
 		r.Log.Warn("a peer needs an upgrade, since the commits that it lacks are archived", "peer", l.key.Name, "release", l.build.Name)
 	}

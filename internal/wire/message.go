@@ -91,6 +91,7 @@ type Status struct {
 	Base      BaseID    `cbor:"21,keyasint,omitempty"` // the one that the sender hands out
 	Wish      BaseWish  `cbor:"22,keyasint,omitempty"`
 	Laden     bool      `cbor:"27,keyasint,omitempty"` // its tail is too long to trade writes with another site
+	Defer     bool      `cbor:"29,keyasint,omitempty"` // send no backlog yet: it is taking another neighbour's
 }
 
 // An Absence is what a camp's server says for the sake of its site's holds.

@@ -11,6 +11,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/link"
+	"emberline/internal/wire"
 )
 
 // noteBytes is about what a write with a long note takes on a link, and so does the result of such a booking.
@@ -137,4 +138,41 @@ func TestCampsThatTradeInAnOutageSendLittleOfEachOthersWritesUp(t *testing.T) {
 	if sent, own := int(camp.up.carried-before), rounds*perRound*noteBytes; sent > own+750_000 {
 		t.Errorf("a camp sent %d bytes up, for %d of its own", sent, own)
 	}
+}
+
+// The server lacks some commits too, so the backlog that each laptop holds doesn't follow on from its log at first.
+func TestAServerThatReturnsBehindIsSentItsLaptopsBacklogAboutOnce(t *testing.T) {
+	t.Parallel()
+	const missed, backlog = 3000, 8000
+	f := newField(t, 1, 1, 8).begin()
+	camp := f.camps()[0]
+	laptops := f.laptopsOf(camp)
+	book := func(count int) {
+		for _, m := range laptops {
+			for range count / len(laptops) {
+				f.write(m)
+			}
+			f.open = nil
+			f.run(time.Second)
+		}
+		f.run(10 * time.Second)
+	}
+	kill(camp.server)
+	book(missed)
+	camp.cut(forever)
+	book(backlog)
+
+	sent := 0
+	f.overhear = func(_, to *machine, m wire.Message) {
+		if writes, ok := m.(wire.Writes); ok && to == camp.server {
+			sent += len(writes)
+		}
+	}
+	camp.server.start()
+	f.until("the server to hold the backlog", 10*time.Second, func() bool { return camp.server.process.log().Uncommitted() >= backlog })
+	if f.run(15 * time.Second); sent > backlog*3/2 {
+		t.Errorf("it was sent %d writes for a backlog of %d", sent, backlog)
+	}
+	camp.cut(0)
+	f.settleByOneHub()
 }
