@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -563,4 +564,124 @@ func TestTheTimeThatALaptopSpendsOnHisCommitsDoesNotAddToASourcesFiveSeconds(t *
 	if !liar.peer.BackedOff() {
 		t.Errorf("he is still trusted after %v", g.now)
 	}
+}
+
+// The laptop can't reach a voter, as if cut off. A thief swallows its write and reports outages, while
+// another neighbour has an uplink. That one ranks above the laptop or below it, and doesn't dial it.
+func TestALaptopThatReachesNoVoterLeavesAPleadingHubForANeighbourWithAWay(t *testing.T) {
+	const s = time.Second
+	for _, name := range []string{"b-neighbour", "z-neighbour"} {
+		for _, c := range []struct{ claims, reports time.Duration }{{8 * s, s / 5}, {2 * s, 2 * s}, {15 * s, s}, {19 * s, s / 5}, {8 * s, 0}} {
+			g, hub := under(t, firstThief, allIsWell)
+			other := wire.Member{Name: name, Site: "here", Role: wire.Laptop, Addr: name}
+			g.members.learn(other)
+			g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
+			var kept, withheld time.Duration // while he claimed a way
+			for offered := false; g.now < 2*time.Minute && !(offered && nameOf(g.router.Parent()) == name); g.pass(planEvery, nil) {
+				way, status := allIsWell, wire.Status{Hops: topology.NoRoute}
+				way.Beacon = g.beacon(0)
+				claims := g.now%(c.claims+c.reports) < c.claims
+				if c.reports == 0 { // he reports only one, and briefly
+					claims = g.now < c.claims || g.now > c.claims+planEvery
+				}
+				if claims {
+					status = way
+				}
+				g.say(hub, status)
+				l := g.links.named(name, g.members.roster)
+				if slices.Contains(g.dialed(), name) && l == nil {
+					l = g.reach(other, way)
+				}
+				if l != nil {
+					offered = offered || len(idsIn(g.sent(g.say(l, way))...)) > 0
+				}
+				if claims && !offered {
+					withheld += planEvery
+				}
+				if g.router.Parent() == hub.peer && !hub.peer.BackedOff() {
+					kept += planEvery
+				}
+			}
+			if gathering := 3 * s; kept > falseRouteLasts+s || withheld > falseRouteLasts+gathering+s {
+				t.Errorf("%s, %+v: he was trusted for %v, and kept the write from the neighbour for %v", name, c, kept, withheld)
+			}
+		}
+	}
+}
+
+// The link comes back for a moment, too briefly for a beacon, and the hub takes 8 s to notice each cut. Then it comes back for good.
+func TestASpellThatBringsNoBeaconDoesNotUseUpAnHonestHubsTime(t *testing.T) {
+	const s, noticing = time.Second, 8 * time.Second
+	for sinceBeacon := time.Duration(0); sinceBeacon < topology.BeaconEvery; sinceBeacon += s / 2 {
+		g, hub := under(t, firstThief, allIsWell)
+		says := func(d time.Duration, status wire.Status) { g.pass(d, func() { g.say(hub, status) }) }
+		g.passWithBeacons(s, hub, 0)
+		for _, claims := range []time.Duration{sinceBeacon + noticing - s, noticing + s/5} {
+			says(claims, allIsWell)
+			says(10*s, wire.Status{Hops: topology.NoRoute})
+		}
+		if says(2*s, allIsWell); hub.peer.BackedOff() {
+			t.Errorf("with the first cut %v after a beacon, the hub has been backed off", sinceBeacon)
+		}
+	}
+}
+
+// getsPast reports whether a laptop under a thief gets its write to a voter, in twenty spells of a satellite link.
+func getsPast(t *testing.T, spell time.Duration, claimsAWay bool) bool {
+	const outage, trip = 12 * time.Second, 600 * time.Millisecond
+	g, hub := under(t, firstThief, allIsWell)
+	way := wire.Status{Hops: 1, Primary: office.Name}
+	g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
+	var opens time.Duration // when the handshake that is under way ends
+	for ; g.now < 20*(spell+outage); g.pass(planEvery, nil) {
+		at, status := g.now%(spell+outage), wire.Status{Hops: topology.NoRoute}
+		up := at < spell
+		if up && claimsAWay {
+			status = allIsWell
+			status.Beacon = g.beacon(0)
+		}
+		g.say(hub, status)
+		voter := g.links.named(office.Name, g.members.roster)
+		switch dialed := slices.Contains(g.dialed(), office.Addr); {
+		case !up:
+			opens = 0
+		case dialed && opens == 0:
+			opens = g.now + 2*trip
+		case voter == nil && opens != 0 && g.now >= opens:
+			voter, opens = g.dial(office), 0
+		}
+		if voter == nil {
+			continue
+		}
+		switch quiet := g.now - voter.peer.HeardAt(); {
+		case quiet >= 8*time.Second:
+			g.drop(voter)
+		case up && !voter.peer.Greeted() && quiet >= trip:
+			g.say(voter, wire.Hello{Self: office}, way, wire.Have{})
+		case up && quiet >= 3*time.Second:
+			g.say(voter, way)
+		}
+		if len(idsIn(g.sent(voter)...)) > 0 {
+			if at+trip/2 < spell {
+				return true
+			}
+			g.drop(voter)
+		}
+	}
+	return false
+}
+
+// A claim must at least gain him nothing over reporting no way, for which nobody can be blamed.
+func TestAThiefIsBackedOffThoughTheLinkIsUpOnlyForMoments(t *testing.T) {
+	var symptom error
+	for spell := 3 * time.Second; spell <= 7*time.Second; spell += time.Second {
+		switch {
+		case getsPast(t, spell, true):
+		case spell > 4*time.Second || getsPast(t, spell, false):
+			t.Errorf("in spells of %v, he gains by claiming a way", spell)
+		default:
+			symptom = fmt.Errorf("in spells of %v he claims a way, and withholds the write for good", spell)
+		}
+	}
+	knownbug.Stands(t, "settle-11", symptom)
 }
