@@ -33,6 +33,7 @@ type SettleOptions struct {
 	CrashServer   bool   `help:"Crash and restart the camp server halfway through the return."`
 	KillPrimary   bool   `help:"Kill the primary halfway through the return."`
 	StopWrites    bool   `help:"Stop all writes when the link returns."`
+	Starve        string `placeholder:"CPUS" help:"Confine the returning camps to these processors, such as 0-2, when the link returns. Needs taskset."`
 	Thrash        bool   `help:"Starve the camp's uplink for a while, as commits keep landing ahead of its tail."`
 	Join          bool   `help:"Afterwards, add an empty laptop to the camp."`
 	KeepShown     bool   `help:"Send every book and amend with keep."`

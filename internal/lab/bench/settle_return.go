@@ -79,6 +79,9 @@ func (s *absenceRun) heal(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := s.starve(ctx); err != nil {
+		return err
+	}
 	rate := returningRate
 	if s.variant.StopWrites {
 		s.others.halt()

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os/exec"
+	"strconv"
 	"time"
 
 	"emberline/client"
@@ -32,6 +34,22 @@ type ThrashReport struct {
 type JoinReport struct {
 	Seconds   float64 `json:"seconds"`
 	LinkBytes uint64  `json:"link_bytes"` // both ways, heartbeats included
+}
+
+// starve confines the returning camps' processes, if the options ask for that.
+func (s *absenceRun) starve(ctx context.Context) error {
+	if s.variant.Starve == "" {
+		return nil
+	}
+	for _, r := range s.at(s.away...) {
+		if !r.local() {
+			return fmt.Errorf("%s is not on this machine, and can't be starved", r.Name)
+		}
+		if out, err := exec.CommandContext(ctx, "taskset", "-a", "-c", "-p", s.variant.Starve, strconv.Itoa(r.PID)).CombinedOutput(); err != nil {
+			return fmt.Errorf("taskset: %w: %s", err, out)
+		}
+	}
+	return nil
 }
 
 // disturb does to the return what the options ask for.
