@@ -114,9 +114,7 @@ func (m *merge) holdsObject(slot state.Slot) state.Cause {
 	inside := false
 	for _, h := range m.reader.HoldsOn(slot.Resource, slot.Window) {
 		own := h.Site == m.req.Site
-		// A site that is cut off can't hear that its hold has come into force, and one that is not soon has the final result.
-		inForce := h.InForce || own && m.reader.IsTentative()
-		if inForce && !(own && m.isShown(slot)) && !slices.Contains(m.req.Divert, h.ID) {
+		if h.InForce && !(own && m.isShown(slot)) && !slices.Contains(m.req.Divert, h.ID) {
 			return state.CauseOnHold
 		}
 		inside = inside || h.Contains(slot.Window) && m.offer.reliesOn(h, m.req)

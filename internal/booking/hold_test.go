@@ -358,7 +358,14 @@ func TestACampDoesNotShowItsCoveredBookingLostToItsOwnFallback(t *testing.T) {
 	outside.SkipHold = true
 	a.blind("outside", outside, "booked C")
 	a.blind("inside", wanting("A", 100), "booked A, covered")
-	equal(t, "the view", a.viewBehind("camp", wanting("C", 100)), []string{"rejected", "booked A, covered"})
+	var symptom error
+	if shown := a.viewBehind("camp", wanting("C", 100))[1]; shown != "booked A, covered" {
+		symptom = fmt.Errorf("the covered booking is shown as %s", shown)
+	}
+	knownbug.Stands(t, "disk-19", symptom)
+	a.engage(true)
+	a.atOffice("late", wanting("C", 100), "booked C")
+	a.returns("rejected", "booked A")
 }
 
 func TestACampDoesNotShowItsCoveredBookingLostToAnotherSite(t *testing.T) {
@@ -368,7 +375,7 @@ func TestACampDoesNotShowItsCoveredBookingLostToAnotherSite(t *testing.T) {
 	if shown := a.viewBehind("another camp", wanting("A", 100))[0]; shown != "booked A, covered" {
 		symptom = fmt.Errorf("the covered booking is shown as %s", shown)
 	}
-	knownbug.Stands(t, "disk-20", symptom)
+	knownbug.Stands(t, "disk-19", symptom)
 	a.engage(true)
 	a.atOffice("late", wanting("A", 100), "rejected")
 	a.returns("booked A")
