@@ -19,7 +19,7 @@ type waits struct {
 
 type wait struct {
 	writes  []*Write // of one stream
-	alters  []Row
+	alters  map[Row]bool
 	awaited Name
 	age     time.Duration
 	idle    time.Duration // for which its site has been in touch, and no older write has come
@@ -30,6 +30,8 @@ const (
 	waitIdleMax = 30 * time.Second
 	// waitAgeMax is for a site that never comes back. It outlasts the time for which a camp may be cut off.
 	waitAgeMax = 48 * time.Hour
+	// waitingMax keeps a thief from piling writes up at the voters. Beyond it, the streams that have the most give up.
+	waitingMax = 4096
 )
 
 // Waiting reports whether some urgent write waits for another. Now and then a batch must then be told of the time.
@@ -68,7 +70,7 @@ func (m *blockMaker) clearWayFor(w *Write) bool {
 	}
 	rows := slices.DeleteFunc(d.rules.DependsOn(d.tables, w), func(r Row) bool { return d.waits.altering[r] == 0 })
 	return len(rows) == 0 || m.endWaits(true, func(t *wait) bool {
-		return t.writes[0].Compare(w) < 0 && slices.ContainsFunc(t.alters, func(r Row) bool { return slices.Contains(rows, r) })
+		return t.writes[0].Compare(w) < 0 && slices.ContainsFunc(rows, func(r Row) bool { return t.alters[r] })
 	})
 }
 
@@ -78,6 +80,7 @@ func (m *blockMaker) giveUpWaits(b *Batch) bool {
 	if len(d.waits.list) == 0 {
 		return true
 	}
+	all, streams := int(d.waiting.Load()), len(d.waits.list)
 	var oldest *Write
 	if len(b.writes) > 0 {
 		oldest = slices.MinFunc(b.writes, (*Write).Compare)
@@ -89,7 +92,7 @@ func (m *blockMaker) giveUpWaits(b *Batch) bool {
 		if coming || b.elapsed > 0 && !b.inTouch[d.rules.Site(w.Body)] {
 			t.idle = 0
 		}
-		return t.idle >= waitIdleMax || t.age >= waitAgeMax
+		return t.idle >= waitIdleMax || t.age >= waitAgeMax || all > waitingMax && len(t.writes)*streams >= all
 	})
 }
 
@@ -116,16 +119,19 @@ func (ws *waits) begin(s Stream, awaited Name) *wait {
 	if ws.streams == nil {
 		*ws = waits{streams: map[Stream]*wait{}, awaited: map[Name]int{}, altering: map[Row]int{}, waived: Vector{}}
 	}
-	t := &wait{awaited: awaited}
+	t := &wait{awaited: awaited, alters: map[Row]bool{}}
 	ws.list, ws.streams[s] = append(ws.list, t), t
 	ws.awaited[awaited]++
 	return t
 }
 
 func (ws *waits) join(t *wait, w *Write, alters []Row) {
-	t.writes, t.alters = append(t.writes, w), append(t.alters, alters...)
+	t.writes = append(t.writes, w)
 	for _, r := range alters {
-		ws.altering[r]++
+		if !t.alters[r] {
+			t.alters[r] = true
+			ws.altering[r]++
+		}
 	}
 }
 
@@ -139,7 +145,7 @@ func (ws *waits) end(forGood bool, ends func(*wait) bool) (ended []*wait) {
 			ws.waived[last.Stream] = last.Seq
 		}
 		countDown(ws.awaited, t.awaited)
-		for _, r := range t.alters {
+		for r := range t.alters {
 			countDown(ws.altering, r)
 		}
 		ended = append(ended, t)

@@ -114,3 +114,14 @@ func TestAnUrgentWriteDoesNotWaitForEverForALostWrite(t *testing.T) {
 	p.pass(48*time.Hour, false)
 	p.expectInOrder(urgent)
 }
+
+func TestAFloodDoesNotPileUpBehindAnUrgentWriteThatWaits(t *testing.T) {
+	p, honest := newWaitingPrimary(t)
+	flood := p.arrive(4, 5000, "ridge 1us awaits=999 urgent")
+	for p.draft.Untaken() > 0 {
+		p.commitBatch()
+	}
+	if p.commitBatch(); p.place(honest[0]) >= 0 || len(p.order) != len(flood) {
+		t.Errorf("%d writes have committed, and the other site's has place %d", len(p.order), p.place(honest[0]))
+	}
+}
