@@ -43,6 +43,12 @@ func (s Session) Clone() Session {
 // Seen returns what the session has seen, without what it has written.
 func (s Session) Seen() Session { return Session{Commit: s.Commit, Early: s.Clone().Early} }
 
+// Covers reports whether every replica that honours the session has a result as final.
+func (s *Session) Covers(r *Result) bool {
+	named := func(n bayou.Name) bool { return n.Stream == r.name.Stream && n.Seq >= r.name.Seq }
+	return r.Commit <= s.Commit || r.Commit <= s.Early.Commit && slices.ContainsFunc(s.Early.Writes, named)
+}
+
 // Join adds all of some other sessions.
 func (s *Session) Join(others ...Session) {
 	s.Numbering = joinNumberings(append([]Session{*s}, others...))

@@ -12,35 +12,50 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
 
-// listenPlainly follows events as a client of release 0.1.0 does, which takes each id for a number.
-func (l *lab) listenPlainly(name, token, query string) func() (id uint64, r client.Result) {
+// listenPlainly follows events as a client of release 0.1.0 does, which takes each id for a number, and resumes
+// a stream that ends. It sends the session of a client, if one is given.
+func (l *lab) listenPlainly(name, token, query string, of *client.Client) func() (id uint64, r client.Result) {
 	ctx, cancel := context.WithTimeout(l.t.Context(), 3*patience)
 	l.t.Cleanup(cancel)
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, l.replica(name).URL+"/v1/events?"+query, nil)
-	l.must(err)
-	req.Header.Set("Authorization", "Bearer "+token)
-	req.Header.Set("Last-Event-ID", "0")
-	resp, err := http.DefaultClient.Do(req)
-	l.must(err)
-	lines := bufio.NewScanner(resp.Body)
-	return func() (id uint64, r client.Result) {
-		for lines.Scan() {
-			switch field, value, _ := strings.Cut(lines.Text(), ": "); field {
-			case "id":
-				id, err = strconv.ParseUint(value, 10, 64)
-				l.must(err)
-			case "data":
-				l.must(json.Unmarshal([]byte(value), &r))
-				return id, r
-			}
+	var last uint64
+	open := func() *bufio.Scanner {
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet, l.replica(name).URL+"/v1/events?"+query, nil)
+		l.must(err)
+		req.Header.Set("Authorization", "Bearer "+token)
+		req.Header.Set("Last-Event-ID", fmt.Sprint(last))
+		if of != nil {
+			req.Header.Set(client.SessionHeader, of.Session())
 		}
-		l.t.Fatalf("the stream has ended: %v", lines.Err())
-		return 0, r
+		resp, err := http.DefaultClient.Do(req)
+		l.must(err)
+		return bufio.NewScanner(resp.Body)
+	}
+	lines := open()
+	return func() (id uint64, r client.Result) {
+		var kind client.EventKind
+		for ; ; lines = open() {
+			for lines.Scan() {
+				switch field, value, _ := strings.Cut(lines.Text(), ": "); field {
+				case "id":
+					n, err := strconv.ParseUint(value, 10, 64)
+					l.must(err)
+					last = n
+				case "event":
+					kind = client.EventKind(value)
+				case "data":
+					l.must(json.Unmarshal([]byte(value), &r))
+					if (kind == client.EventCommitted) != (r.Commit != 0 && r.Commit <= last) {
+						l.t.Fatalf("event %d, of the kind %s, gives %+v", last, kind, r)
+					}
+					return last, r
+				}
+			}
+			l.must(lines.Err())
+		}
 	}
 }
 
@@ -50,7 +65,7 @@ func TestAPlainStreamGivesNoResultAheadOfTheLog(t *testing.T) {
 	e41 := l.issue("e41", trust.Crew)
 	crew := e41.at(campServer)
 	l.submit(crew, bookTender("e41:1"))
-	whole, named := l.listenPlainly(campServer, e41.token, "client=e41:"), l.listenPlainly(campServer, e41.token, "writes=e41:1")
+	whole, named := l.listenPlainly(campServer, e41.token, "client=e41:", nil), l.listenPlainly(campServer, e41.token, "writes=e41:1", nil)
 	l.commitMuch()
 	l.returnOnAThinLink()
 	first := l.final(crew, "e41:1")
@@ -81,7 +96,7 @@ func TestAPlainStreamTellsOfALossThatIsAheadOfTheLog(t *testing.T) {
 	e41 := l.issue("e41", trust.Crew)
 	crew := e41.at(campServer)
 	l.submit(crew, bookTender("e41:1"))
-	next := l.listenPlainly(campServer, e41.token, "client=e41:")
+	reader, bystander := l.listenPlainly(campServer, e41.token, "client=e41:", crew), l.listenPlainly(campServer, e41.token, "client=e41:", nil)
 	l.commitMuch()
 	l.submit(l.at("voter-1"), bookTender("rival:1"))
 	l.final(l.at("voter-1"), "rival:1")
@@ -90,16 +105,20 @@ func TestAPlainStreamTellsOfALossThatIsAheadOfTheLog(t *testing.T) {
 	l.must(l.Cut("camp-1"))
 	l.expectAhead(campServer, lost)
 
-	id, r := next()
-	for r.Slots[0].Resource == "T-14" {
-		id, r = next()
+	moved := func(next func() (uint64, client.Result)) client.Result {
+		id, r := next()
+		for r.Slots[0].Resource == "T-14" {
+			id, r = next()
+		}
+		if r.Slots[0].Resource != lost.Slots[0].Resource || id >= lost.Commit {
+			t.Errorf("event %d gives %+v, after %+v", id, r, lost)
+		}
+		return r
 	}
-	if r.Slots[0].Resource != lost.Slots[0].Resource || r.State != client.Tentative || r.Commit != 0 || id >= lost.Commit {
-		t.Errorf("event %d gives %+v, after %+v", id, r, lost)
+	if r := moved(reader); r.State != client.Committed || r.Commit != lost.Commit {
+		t.Errorf("the crew has read %+v, and its stream gives %+v", lost, r)
 	}
-	var symptom error
-	if r.State != lost.State {
-		symptom = fmt.Errorf("the crew has read %s as %s, and its stream calls it %s", r.ID, lost.State, r.State)
+	if r := moved(bystander); r.State != client.Tentative || r.Commit != 0 {
+		t.Errorf("a client whose session doesn't cover it is given %+v", r)
 	}
-	knownbug.Stands(t, "xthief-4", symptom)
 }
