@@ -35,8 +35,8 @@ type Rules interface {
 	// Awaits names a write that an urgent one has passed, and without which it may fare worse on r. Otherwise the name is zero.
 	Awaits(r state.Reader, w *Write) (awaited Name, work int)
 
-	// Alters returns the rows that a write may change. If its author's later writes are not to pass it, one stands for that author.
-	Alters(r state.Reader, w *Write, holdsAuthor bool) []Row
+	// Alters returns the rows that a write may change. If its session's later writes are not to pass it, some stand for that session.
+	Alters(r state.Reader, w *Write, holdsSession bool) []Row
 
 	// DependsOn returns the rows whose earlier changes a write must not pass.
 	DependsOn(r state.Reader, w *Write) []Row

@@ -301,17 +301,57 @@ func TestAWriteWaitsForTheOwnersChangeOfABookingThatWasPutOffToo(t *testing.T) {
 	p.expectInOrder([]string{"book", "amend", "cancel"})
 }
 
+// inSession returns a request as a replica accepts it from a session that has these writes elsewhere.
+func inSession(t *testing.T, r booking.Request, after ...bayou.Name) (with booking.Request) {
+	if err := with.Decode(booking.WithSession(r.Encode(), after)); err != nil {
+		t.Fatal(err)
+	}
+	return with
+}
+
 func TestAWriteThatWaitsForAnotherSiteKeepsItsOwnOrder(t *testing.T) {
 	p, crew := newBusyPrimary(t), state.Author{Name: "e41", Rights: state.Dispatcher}
+	roamed := inSession(t, booking.Request{Op: booking.Cancel, By: crew, Booking: "another"}, bayou.Name{Stream: 3, Seq: 1})
 	p.send(2, "camp", "book", getT14)
 	p.send(3, "ridge", "amend", booking.Request{Op: booking.Amend, By: crew, Booking: "book", Needs: getT14.Needs})
 	p.send(4, "ridge", "neighbour", booking.Request{Op: booking.Cancel, Booking: "other"})
 	p.send(2, "camp", "cancel", booking.Request{Op: booking.Cancel, Booking: "book"}) // so each site waits for the other
-	p.send(5, "office", "roamer", booking.Request{Op: booking.Cancel, By: crew, Booking: "another"})
+	p.send(5, "office", "roamer", roamed)
 	p.send(6, "depot", "refused", booking.Request{Op: booking.Put, By: state.Author{Name: crew.Name, Rights: state.Crew}, Resource: putT14.Resource})
 	p.commitAll()
 	p.expectInOrder([]string{"amend", "refused"})
 	p.expectInOrder([]string{"book", "amend", "cancel"})
 	p.expectInOrder([]string{"amend", "neighbour"})
 	p.expectInOrder([]string{"amend", "roamer"})
+}
+
+// Dispatchers at several sites share a name, and one of them has a write that waits for a costly site's.
+func TestOnlyAWaitingWritesOwnSessionWaitsWithIt(t *testing.T) {
+	by, waits := state.Author{Name: "ops", Rights: state.Dispatcher}, []bayou.Name{{Stream: 3, Seq: 1}}
+	book := func(after []bayou.Name) booking.Request {
+		return inSession(t, booking.Request{Op: booking.Book, By: by, Needs: getT14.Needs, Shown: booking.Shown{Known: true}}, after...)
+	}
+	cancel := booking.Request{Op: booking.Cancel, By: by, Booking: "other"}
+	for name, c := range map[string]struct {
+		later booking.Request
+		waits bool
+	}{
+		"a book of that session":            {book(waits), true},
+		"a cancel of that session":          {inSession(t, cancel, waits...), true},
+		"an amend of that session":          {booking.Request{Op: booking.Amend, By: by, Booking: "other", Needs: getT14.Needs, After: waits}, true},
+		"an amend of another session":       {booking.Request{Op: booking.Amend, By: by, Booking: "other", Needs: getT14.Needs, Shown: booking.Shown{Known: true}}, false},
+		"a book of a long session":          {book(slices.Repeat([]bayou.Name{{Stream: 77, Seq: 1}}, 9)), true},
+		"a book that was accepted by 0.1.0": {booking.Request{Op: booking.Book, By: by, Needs: getT14.Needs}, true},
+		"a book of another session":         {book(nil), false},
+		"a book of one that has moved too":  {book([]bayou.Name{{Stream: 77, Seq: 1}}), false},
+		"a cancel of another session":       {cancel, false},
+	} {
+		p := newBusyPrimary(t)
+		p.send(2, "camp", "book", getT14)
+		p.send(3, "ridge", "amend", booking.Request{Op: booking.Amend, By: by, Booking: "book", Needs: getT14.Needs})
+		p.send(4, "office", "later", c.later)
+		if p.commitAll(); p.place("later") > p.place("amend") != c.waits || !c.waits && p.place("later") > p.place("plan:59") {
+			t.Errorf("%s has place %d, and the write that waits has %d", name, p.place("later"), p.place("amend"))
+		}
+	}
 }

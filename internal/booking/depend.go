@@ -20,7 +20,8 @@ const (
 	ownedRow           // a booking, and the crew that may change it if it is the owner
 	resourceRow        // whether a resource exists, and may be booked
 	placeRow           // where it is
-	authorRow
+	authorRow          // an author's writes, and those in one stream
+	streamRow
 )
 
 type rowList []bayou.Row
@@ -64,10 +65,11 @@ func (rs *Rules) loadIfAllowed(r state.Reader, w *bayou.Write) *Request {
 }
 
 // Alters implements bayou.Rules.
-func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsAuthor bool) []bayou.Row {
+func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsSession bool) []bayou.Row {
 	var rows rowList
-	if holdsAuthor {
+	if holdsSession {
 		rows.add(authorRow, nameOf(w.Body))
+		rows.add(streamRow, streamMark(w.Stream)+nameOf(w.Body))
 	}
 	req := rs.loadIfAllowed(r, w)
 	if req == nil || r.Standing(w.ID).Taken {
@@ -107,11 +109,12 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	if op := OpOf(w.Body); op == SwitchHold || op == Revoke {
 		return nil
 	}
-	rows.add(authorRow, nameOf(w.Body))
 	req := rs.loadIfAllowed(r, w)
 	if req == nil {
+		rows.add(authorRow, nameOf(w.Body))
 		return rows
 	}
+	rows.addSession(req, rs.Level(r))
 	switch req.Op {
 	case Book, Amend:
 		rows.addNamed(r, req)
@@ -132,6 +135,53 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 		}
 	}
 	return rows
+}
+
+// sessionStreamsMax bounds the hint of WithSession. A session with more is taken to have all its author's writes.
+const sessionStreamsMax = 8
+
+const anyStream = "\xff"
+
+func streamMark(s bayou.Stream) string { return string([]byte{byte(s >> 8), byte(s)}) }
+
+// sessionMarks stands for the streams in which a session has writes that may be waiting.
+func sessionMarks(after []bayou.Name) (marks string) {
+	if len(after) > sessionStreamsMax || placeInSession(after).Seq != 0 {
+		return anyStream
+	}
+	for _, n := range after {
+		marks += streamMark(n.Stream)
+	}
+	return marks
+}
+
+// hintsSession picks the common operations that have no After.
+func (o Op) hintsSession() bool { return o == Book || o == Cancel || o == Seen }
+
+// WithSession returns a body with a hint that says where else its session has such writes, if it has any. An urgent write follows none.
+func WithSession(body string, after []bayou.Name) string {
+	if len(after) == 0 || !OpOf(body).hintsSession() || wishesOf(body)&wishUrgent != 0 {
+		return body
+	}
+	return withHint(body, tagSession, sessionMarks(after))
+}
+
+// addSession adds the earlier writes of a request's session. If it doesn't say which those are, any of its author's may be.
+func (l *rowList) addSession(req *Request, level release.Level) {
+	marks := anyStream
+	fromLevel1 := req.Op == Book && !req.Shown.Known && !req.Shown.Pending
+	if req.Op.overwrites() {
+		marks = sessionMarks(req.After)
+	} else if req.Op.hintsSession() && level >= fieldLevels[tagSession] && !fromLevel1 {
+		marks, _ = req.Field(tagSession, level)
+	}
+	if len(marks)%2 != 0 || len(marks) > 2*sessionStreamsMax {
+		l.add(authorRow, req.By.Name)
+		return
+	}
+	for ; marks != ""; marks = marks[2:] {
+		l.add(streamRow, marks[:2]+req.By.Name)
+	}
 }
 
 // addNeed adds what decides whether a need gets the slot that it was shown. If it had no answer, any that it names may be the one.

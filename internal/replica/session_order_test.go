@@ -80,3 +80,16 @@ func TestAChangeGuardsAgainstEveryWaitingWriteOfItsSession(t *testing.T) {
 		t.Fatalf("the session reached only %d streams", len(s.Guarded()))
 	}
 }
+
+func TestABookSaysWhereElseItsSessionHasWrites(t *testing.T) {
+	g, rules := laptopAfter(t), new(booking.Rules)
+	waiting := &bayou.Write{Name: bayou.Name{Stream: 77, Seq: 1}, ID: "waiting", Body: byAdmin(cancelOfOld)}
+	held := rules.Alters(g.db.log.Tables(), waiting, true)
+	for id, s := range map[string]*Session{"roams": {Writes: []bayou.Name{waiting.Name}}, "stays": {}} {
+		w := g.db.log.Find(g.submit(s, sending(id, bookingT14)).copies[0])
+		waits := slices.ContainsFunc(rules.DependsOn(g.db.log.Tables(), w), func(r bayou.Row) bool { return slices.Contains(held, r) })
+		if waits != (id == "roams") {
+			t.Errorf("whether the book of a session that %s would wait is %t", id, waits)
+		}
+	}
+}

@@ -19,20 +19,22 @@ import (
 // one committed order. The first replica to reach a CSN says which write has it. The ledger
 // works out the result for itself, and the model must agree.
 type ledger struct {
-	requests  *requests
-	writes    map[bayou.Name]*accepted
-	hasThief  bool
-	tally     Tally
-	busySites map[string]bool            // that have accepted costly writes
-	costly    int                        // how many of those have yet to commit
-	busyAt    bayou.CSN                  // the last commit of one, or of a write that was passed
-	stolen    map[bayou.Stream]bool      // the thief's
-	twins     map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
-	entries   []entry                    // by CSN, less one
-	committed bayou.Vector
-	first     map[string]bayou.CSN // by ID
-	seasons   map[bayou.CSN]season
-	digests   map[bayou.CSN]bayou.Digest
+	requests   *requests
+	writes     map[bayou.Name]*accepted
+	hasThief   bool
+	tally      Tally
+	busySites  map[string]bool            // that have accepted costly writes
+	needySites map[string]bool            // see mayNeedOthers
+	busyFrom   bayou.CSN                  // the first commit of a costly write
+	costly     int                        // how many of those have yet to commit
+	busyAt     bayou.CSN                  // the last commit of one, or of a write that was passed
+	stolen     map[bayou.Stream]bool      // the thief's
+	twins      map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
+	entries    []entry                    // by CSN, less one
+	committed  bayou.Vector
+	first      map[string]bayou.CSN // by ID
+	seasons    map[bayou.CSN]season
+	digests    map[bayou.CSN]bayou.Digest
 
 	covers  map[coveredRequest]sight
 	foreign map[string][]bayou.CSN // by ID, the conflicts that have left it free
@@ -45,6 +47,7 @@ type ledger struct {
 type accepted struct {
 	*bayou.Write
 	after   []bayou.Name // the tentative writes that its origin held
+	session []bayou.Name // and those of its session
 	saw     sight
 	head    bayou.CSN // of the ledger, when it was accepted
 	commit  bayou.CSN
@@ -66,7 +69,7 @@ type entry struct {
 
 func newLedger(r *requests, tally Tally) *ledger {
 	return &ledger{
-		requests: r, tally: tally, busySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
+		requests: r, tally: tally, busySites: map[string]bool{}, needySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		tables: state.New(), model: model.New(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
 		first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
@@ -114,33 +117,63 @@ func (l *ledger) reorderable(earlier bayou.Name, w *accepted) bool {
 	return l.hasThief && (w.relayed || l.stolen[earlier.Stream] || held.planted || held.Stamp >= max(w.Stamp, wildStamp))
 }
 
-// mayPass reports whether a busy primary may have put off, for w, a stream's writes up to the named one.
-// A site waits if it has sent costly writes, or depends on one that has. Only another site passes it, and never the book that it
-// names, or its author's change of the same booking. A write's own author passes it only for the first reason.
+// mayPass reports whether a busy primary may have put off, for w, a stream's writes up to the named one. A site waits only
+// while there is a backlog, and only if it has sent costly writes or has one that may need another site's. Only another site passes it,
+// and never a write that it builds on. A write's own session passes it only for the first reason.
 func (l *ledger) mayPass(w *accepted, earlier bayou.Name) bool {
-	site, later := l.rules.Site(l.writes[earlier].Body), requestOf(w.Write)
-	first := l.writes[bayou.Name{Stream: earlier.Stream, Seq: l.committed[earlier.Stream] + 1}]
-	if site == l.rules.Site(w.Body) || !l.busySites[site] && !l.mayDepend(first) {
+	site, op, passed := l.rules.Site(l.writes[earlier].Body), booking.OpOf(w.Body), l.uncommitted(earlier)
+	if site == l.rules.Site(w.Body) || !l.mayDepend(passed[0]) || !l.busySites[site] && !l.mayNeedOthers(site) {
 		return false
 	}
-	for ; earlier.Seq > l.committed[earlier.Stream]; earlier.Seq-- {
-		passed := l.writes[earlier]
-		r := requestOf(passed.Write)
-		passed.passed = true
-		fresh := later.Booking != "" && l.first[passed.ID] == 0
-		if fresh && r.Op == booking.Book && passed.ID == later.Booking && len(r.Divert) == 0 {
-			return false
-		}
-		if r.By.Name != later.By.Name || later.Op == booking.SwitchHold || later.Op == booking.Revoke {
-			continue
-		}
-		sameBooking := fresh && (r.Op == booking.Book && passed.ID == later.Booking || r.Booking == later.Booking)
-		if s := l.tables.Standing(later.Booking); !l.busySites[site] || sameBooking && (!s.Active || s.Owner == r.By.Name) {
+	for _, a := range passed {
+		a.passed = true
+		held := w.follows(a) && op != booking.SwitchHold && op != booking.Revoke
+		if l.buildsOn(w, a) || held && !l.busySites[site] {
 			return false
 		}
 	}
 	l.tally["writes that passed a costly site's"]++
 	return true
+}
+
+// follows reports whether an earlier write of the same author is in a write's session.
+func (a *accepted) follows(earlier *accepted) bool {
+	return requestOf(a.Write).By.Name == requestOf(earlier.Write).By.Name &&
+		slices.ContainsFunc(a.session, func(n bayou.Name) bool { return n.Stream == earlier.Stream && n.Seq >= earlier.Seq })
+}
+
+// mayNeedOthers reports whether, since the first costly write committed, a site has had a write waiting together with one
+// of another site that it may depend on. That is any but a plain book of somebody else, which it doesn't name.
+func (l *ledger) mayNeedOthers(site string) bool {
+	if l.needySites[site] {
+		return true
+	}
+	var own, others []*accepted
+	for _, a := range l.writes {
+		if a.commit != 0 && a.commit < l.busyFrom {
+			continue
+		}
+		if l.rules.Site(a.Body) == site {
+			own = append(own, a)
+		} else {
+			others = append(others, a)
+		}
+	}
+	l.needySites[site] = slices.ContainsFunc(own, func(w *accepted) bool {
+		later := requestOf(w.Write)
+		return slices.ContainsFunc(others, func(o *accepted) bool {
+			if o.commit != 0 && o.commit <= w.head || w.commit != 0 && w.commit <= o.head {
+				return false
+			}
+			r := requestOf(o.Write)
+			return mayFree(r) || r.By.Name == later.By.Name || o.ID == later.Booking || slices.Contains(later.Divert, o.ID)
+		})
+	})
+	return l.needySites[site]
+}
+
+func mayFree(r *booking.Request) bool {
+	return r.Op != booking.Book && r.Op != booking.Seen || len(r.Divert) > 0
 }
 
 // uncommitted returns a stream's writes up to the named one that have yet to commit.
@@ -208,7 +241,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	}
 	w.commit, l.committed[w.Stream] = c, w.Seq
 	if isCostly(w.Write) {
-		l.costly--
+		l.costly, l.busyFrom = l.costly-1, cmp.Or(l.busyFrom, c)
 	}
 	if isCostly(w.Write) || w.passed {
 		l.busyAt = c

@@ -33,7 +33,7 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, wis
 	p.forgetTurnedAway(subs)
 	err = p.call(func(sv *replica.Service) (err error) {
 		if s.ticket, err = sv.Submit(&s.session, wishes.put(subs)); err == nil {
-			s.copies, s.shown = p.recordAccepted(subs, held, wishes.stray), p.shown
+			s.copies, s.shown = p.recordAccepted(subs, held, session.Writes, wishes.stray), p.shown
 			p.checkUrgent(s)
 			if p.waiting = append(p.waiting, s); s.ticket.Answered(0) && s.offered != nil {
 				s.offered()
@@ -57,7 +57,7 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, wis
 
 // recordAccepted enters a replica's new writes in the ledger, and finds its copy of each
 // request, new or not.
-func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name, stray bool) (copies []bayou.Name) {
+func (p *process) recordAccepted(subs []replica.Submission, held, session []bayou.Name, stray bool) (copies []bayou.Name) {
 	l, log := p.world.ledger, p.log()
 	fresh := map[replica.Submission]bayou.Name{}
 	writes := append(log.AcceptedAfter(p.ownSeq), log.WritesAfter(bayou.Name{Stream: log.Urgent().Stream, Seq: p.urgentSeq})...)
@@ -69,6 +69,7 @@ func (p *process) recordAccepted(subs []replica.Submission, held []bayou.Name, s
 			p.violate("P2", "%v", err)
 		}
 		fresh[submissionOf(w)], l.writes[w.Name].saw, l.writes[w.Name].stray = w.Name, l.sightBehind(w, saw), stray
+		l.writes[w.Name].session = slices.Clone(session)
 	}
 	for _, sub := range subs {
 		c, tentative := l.first[sub.ID], log.FindTentative(sub.ID)

@@ -82,10 +82,7 @@ func (l *ledger) passesAsUrgent(w *accepted) bool {
 // write must have passed one that could free a slot, and that is still to come. And w must name no booking that it passes a change of.
 func (l *ledger) mayPassUrgent(w *accepted, earlier bayou.Name) bool {
 	passed := l.uncommitted(earlier)
-	frees := func(a *accepted) bool {
-		r := requestOf(a.Write)
-		return r.Op != booking.Book && r.Op != booking.Seen || len(r.Divert) > 0
-	}
+	frees := func(a *accepted) bool { return mayFree(requestOf(a.Write)) }
 	toCome := func(n bayou.Name) bool { return slices.ContainsFunc(l.uncommitted(n), frees) }
 	if first := requestOf(passed[0].Write); !first.Urgent || len(first.Needs) == 0 || !slices.ContainsFunc(passed[0].after, toCome) {
 		return false
