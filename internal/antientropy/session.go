@@ -109,7 +109,8 @@ const repeatsMax = 128
 // error. If bytes are dear, a peer that sends a backlog again is told how far this replica is.
 func (s *Session) HearWrites(writes wire.Writes, far bool) (fresh []*bayou.Write, err error) {
 	fresh, err = s.log.Receive(s.peer, writes)
-	if len(writes) > 0 {
+	// An urgent write may wait for the very backlog that is held off until the session has drained.
+	if len(writes) > 0 && (IsBulk(writes) || !s.log.IsUrgent(writes[len(writes)-1])) {
 		s.lastWrite = writes[len(writes)-1].Name
 	}
 	if far && len(fresh) < len(writes) && (IsBulk(writes) || len(writes)-len(fresh) >= repeatsMax) {

@@ -201,3 +201,13 @@ func TestAPeerCannotMakeASessionGrowWithoutBound(t *testing.T) {
 		t.Error("it remembers any number of streams")
 	}
 }
+
+func TestAnUrgentWriteThatWaitsDoesNotHoldItsBacklogOff(t *testing.T) {
+	s, urgent := newSide(t, Far), (&booking.Request{Op: booking.Cancel, Booking: "e41:1", Urgent: true}).Encode()
+	for i, body := range []string{urgent, someBody} {
+		_, err := s.HearWrites(wire.Writes{{Name: bayou.Name{Stream: bayou.Stream(2 + i), Seq: 1}, ID: fmt.Sprint("b:", i), Body: body}}, true)
+		if s.must(err); s.Drained() != (body == urgent) {
+			t.Errorf("after write %d, whether the session has drained is %t", i, s.Drained())
+		}
+	}
+}

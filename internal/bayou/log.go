@@ -122,6 +122,9 @@ func (l *Log) OpenUrgent(s Stream) { l.urgent = Name{Stream: s} }
 // Urgent is Own for that stream.
 func (l *Log) Urgent() Name { return l.urgent }
 
+// IsUrgent asks the rules whether a write is urgent.
+func (l *Log) IsUrgent(w *Write) bool { return l.view.rules.IsUrgent(w) }
+
 // AcceptUrgent is Accept for that stream.
 func (l *Log) AcceptUrgent(id, body string, wall time.Time) *Write {
 	return l.accept(&l.urgent, id, body, l.clock.next(wall, l.tail.len < preciseBelow))
