@@ -7,4 +7,4 @@ Turns went by site alone. Now the rules say which rows a write may change and wh
 It waits only for writes that were taken before it, so the oldest can always go on. `bayou.TestNoWritePassesOneThatItDependsOn` and `bayou.TestAWriteThatWaitsForAnotherSiteKeepsItsOwnOrder` show it.
 
 The cost is that such a site waits for the other's backlog as far as the write that it needs, and that the primary reads a write up to twice more while sites take turns.
-We did not move just the one stream into the other site's queue, since that would break the order within its own site. Nor does every write wait for its author's earlier ones: one busy dispatcher would hold all sites up.
+We did not move just the one stream into the other site's queue, since that would break the order within its own site. Nor does every write wait for its author's earlier ones: one busy dispatcher would hold all sites up. [Only its session waits with it](bug-a-shared-name-made-other-sites-wait.md).

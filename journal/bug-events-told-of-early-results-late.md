@@ -9,3 +9,12 @@ Lists, changes and streams of named writes still need the view. Its replay now b
 That costs up to a quarter of a core in place of an eighth, while receipts come and somebody reads.
 
 They can still be seconds behind a waiting client, which `replica.TestAListHasAnEarlyResultAsSoonAsAWaitingClient` shows. A result can't be put into the view alone, since every waiting write after it may then come out otherwise.
+
+Two more ways were built, and tried with 200,000 waiting writes on `thin`, in one run each on a machine that was several times overloaded. Without either, a list and a named stream had two results 16 s and 44 s after a stream of the log.
+The second is later because the replay rests for three times as long as it took.
+
+- **A tentative read waits while the view lacks receipts.** It then never calls a final write tentative, but shows nothing sooner. Receipts keep coming, so 21 of 82 reads were refused, where none had been, and even the first result took 44 s. It was undone.
+- **A named stream takes its results from the receipts.** They came within 0.1 s. But its session must then wait for the view, so its bookings, its changes and its other writes fall silent until the replay is over, and so does news of a loss in the camp. Lists gained nothing.
+  We judged that worse than a late word that a result is final, and undid it.
+
+A stream of the log without `ahead=true` can't give its `committed` event sooner at all. That must come once and in order, under a number from which the stream resumes ([upgrade-3](bug-event-ids-crashed-old-clients.md)), and the commits before it have yet to arrive.
