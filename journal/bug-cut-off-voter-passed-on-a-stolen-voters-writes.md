@@ -9,5 +9,5 @@ To refuse other voters' word while out of touch was rejected, since offices that
 `TestStolenVotersKeyVouchesForNothingThroughACutOffVoter`, `TestVotersPassOnOnWhoseWordTheyHaveAWrite`, `TestNewPrimaryDraftsNothingThatARevokedVoterHasGivenIt` and `TestNoRelayCanHideOnWhoseWordAVoterHasAWrite` show it.
 
 It costs about 100 bytes on disk and a signature for each write that goes from voter to voter by a detour, and one restart of a voter that holds any when the revocation reaches it. An honest write that is left only on that key's word is lost, as in a camp.
-A voter's papers may now end with up to 16 keys. Release 0.1.0 can't check such a signature, so sources are noted only from rules level 2 on, and at level 1 the way in remains.
+A voter's papers may now end with up to 16 keys. Release 0.1.0 can't check such a signature, so level 1 [signs in another way](bug-at-level-1-a-cut-off-voter-passes-on-stolen-writes.md).
 A thief whose key still has a seat in the cut-off voter's roster can also lie to it in the commit group, which nothing guards against.

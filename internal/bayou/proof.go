@@ -20,10 +20,18 @@ type Proof struct {
 // It has no chain and no signature, and the papers name those voters.
 func Hearsay(p *Papers) *Proof { return &Proof{Papers: p, Signature: hearsay} }
 
-var hearsay = Signature{0: 'h'} // which no key has made
+// LoneHearsay is Hearsay for a write that is to be signed alone, in the way that release 0.1.0 can check.
+func LoneHearsay(p *Papers) *Proof { return &Proof{Papers: p, Signature: loneHearsay} }
 
-// IsHearsay reports whether the write has such a proof.
-func (w *Write) IsHearsay() bool { return w.Proof != nil && w.Proof.Signature == hearsay }
+var hearsay, loneHearsay = Signature{0: 'h'}, Signature{0: 'l'} // which no key has made
+
+// IsHearsay reports whether the write has either of those proofs.
+func (w *Write) IsHearsay() bool {
+	return w.Proof != nil && w.Proof.Signature == hearsay || w.IsLoneHearsay()
+}
+
+// IsLoneHearsay reports whether it has the second.
+func (w *Write) IsLoneHearsay() bool { return w.Proof != nil && w.Proof.Signature == loneHearsay }
 
 // A Signature is one of Ed25519.
 type Signature [64]byte

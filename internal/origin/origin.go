@@ -66,6 +66,19 @@ func withSources(chain bayou.Digest, p *bayou.Papers) bayou.Digest {
 	return sha256.Sum256(slices.Concat([]byte("sources"), chain[:], []byte(p.Text)))
 }
 
+// Release 0.1.0 checks a signature only against the chain. So while the cluster may have such a voter, the sources go
+// into the start of the chain. Each such write has a chain of its own, or a relay could leave that start out.
+const loneMark = "sources:"
+
+// loneStart returns the start of such a chain.
+func loneStart(p *bayou.Papers) bayou.Digest {
+	start := sha256.Sum256([]byte(p.Text))
+	copy(start[:], loneMark)
+	return start
+}
+
+func isLoneStart(chain bayou.Digest) bool { return string(chain[:len(loneMark)]) == loneMark }
+
 // extend adds a write to a chain.
 func extend(chain bayou.Digest, w *bayou.Write) bayou.Digest {
 	b := append(make([]byte, 0, 512), chain[:]...)

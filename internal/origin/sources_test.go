@@ -13,10 +13,15 @@ import (
 
 // A voter has the middle of a run only on a stolen voter's word.
 func TestNoRelayCanHideOnWhoseWordAVoterHasAWrite(t *testing.T) {
+	t.Run("in a run", func(t *testing.T) { noRelayCanHideSources(t, bayou.Hearsay) })
+	t.Run("alone", func(t *testing.T) { noRelayCanHideSources(t, bayou.LoneHearsay) })
+}
+
+func noRelayCanHideSources(t *testing.T, hearsay func(*bayou.Papers) *bayou.Proof) {
 	voter, stolen, relay := enrol("v", wire.Voter), enrol("stolen", wire.Voter), enrol("relay", wire.Laptop)
 	held := voter.submit(token("e41", trust.Crew), 3, 1)
 	plain := voter.keys.Vouch(held[0].Stream)
-	held[1].Proof = bayou.Hearsay(voter.keys.Vouch(held[0].Stream, stolen.id.KeyID()))
+	held[1].Proof = hearsay(voter.keys.Vouch(held[0].Stream, stolen.id.KeyID()))
 	trusting, wary := enrol("trusting", wire.Voter), enrol("wary", wire.Voter)
 	wary.keys = origin.Distrusting(wary.keys, func(key state.KeyID) bool { return key == stolen.id.KeyID() })
 
@@ -33,4 +38,22 @@ func TestNoRelayCanHideOnWhoseWordAVoterHasAWrite(t *testing.T) {
 	relayed[1].Proof.Papers = plain
 	expect(t, "under the voter's plain papers", connect(relay, wary).send(relayed[1:2]))
 	expect(t, "under its next signature", connect(relay, wary).send(relayed[1:]))
+}
+
+// Only the start of a chain names the sources, so no signature may reach further than one write.
+func TestNoRelayCanHideTheSourcesOfALoneWriteBehindAnother(t *testing.T) {
+	voter, relay, other := enrol("v", wire.Voter), enrol("relay", wire.Laptop), enrol("other", wire.Voter)
+	held := voter.submit(token("e41", trust.Crew), 3, 1)
+	proof := bayou.LoneHearsay(voter.keys.Vouch(held[0].Stream, state.KeyID{1}))
+	for _, w := range held {
+		w.Proof = proof
+	}
+	relayed := connect(voter, relay).send(held)
+	expect(t, "as they are", connect(relay, other).send(relayed), held)
+	for _, w := range relayed {
+		w.Proof.Papers = voter.keys.Vouch(w.Stream)
+	}
+	for i := range relayed {
+		expect(t, "under plain papers", connect(relay, other).send(relayed[i:]))
+	}
 }

@@ -19,7 +19,7 @@ import (
 //
 // Voters keep no signatures, so they note on whose word they have a write, and pass that on with it.
 
-// hearsayLevel is the rules level from which every voter understands such notes.
+// hearsayLevel is the rules level from which every voter can check one signature for a run of such writes.
 const hearsayLevel = 2
 
 // A hearing is how some writes have come to a voter: under another's papers, or else on its bare word.
@@ -27,6 +27,7 @@ type hearing struct {
 	stream bayou.Stream
 	under  *bayou.Papers
 	from   state.KeyID
+	lone   bool
 }
 
 // hearingsMax bounds the notes that are at hand. The same ones are made again.
@@ -34,9 +35,10 @@ const hearingsMax = 4096
 
 // noteHearsay gives the writes that have reached a voter the proofs with which it is to keep them.
 func (r *Replica) noteHearsay(from auth.Key, writes []*bayou.Write) {
+	lone := r.db.level() < hearsayLevel
 	// A revoked voter that still has its seat would otherwise cause one start after another, here or at itself.
 	barred := r.db.revocations.Barred()
-	exempt := r.db.level() < hearsayLevel || barred.Signatures(r.Credential.ID) || from.Role == wire.Voter && barred.Signatures(from.ID)
+	exempt := barred.Signatures(r.Credential.ID) || from.Role == wire.Voter && barred.Signatures(from.ID)
 	// Most writes come to the primary from its own group, and commit at once.
 	routine := r.voter != nil && r.voter.primary != nil && r.members.roster.Has(commit.Voter{Name: from.Name, Key: from.ID})
 	for _, w := range writes {
@@ -44,9 +46,9 @@ func (r *Replica) noteHearsay(from auth.Key, writes []*bayou.Write) {
 		case exempt:
 			w.Proof = nil
 		case w.Proof != nil:
-			w.Proof = r.db.hearsay(hearing{stream: w.Stream, under: w.Proof.Papers})
+			w.Proof = r.db.hearsay(hearing{stream: w.Stream, under: w.Proof.Papers, lone: lone})
 		case from.Role == wire.Voter && !routine:
-			w.Proof = r.db.hearsay(hearing{stream: w.Stream, from: from.ID})
+			w.Proof = r.db.hearsay(hearing{stream: w.Stream, from: from.ID, lone: lone})
 		}
 	}
 }
@@ -60,7 +62,10 @@ func (db *database) hearsay(h hearing) *bayou.Proof {
 		if h.under != nil {
 			sources = db.Proofs.Vouchers(h.under)
 		}
-		db.hearings[h] = bayou.Hearsay(db.Proofs.Vouch(h.stream, sources[:min(len(sources), origin.SourcesMax)]...))
+		papers := db.Proofs.Vouch(h.stream, sources[:min(len(sources), origin.SourcesMax)]...)
+		if db.hearings[h] = bayou.Hearsay(papers); h.lone {
+			db.hearings[h] = bayou.LoneHearsay(papers)
+		}
 	}
 	return db.hearings[h]
 }

@@ -10,7 +10,6 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
-	"emberline/internal/knownbug"
 	"emberline/internal/origin/origintest"
 	"emberline/internal/state"
 	"emberline/internal/topology"
@@ -180,16 +179,14 @@ func TestNewPrimaryDraftsNothingThatARevokedVoterHasGivenIt(t *testing.T) {
 	}
 }
 
-// Release 0.1.0 could not check the signature under which it would be passed on.
-func TestAtLevelOneAVoterForgetsOnWhoseWordItHasAWrite(t *testing.T) {
+// It will pass the write on under a signature that release 0.1.0 can check.
+func TestAtLevelOneAVoterKeepsOnWhoseWordItHasAWrite(t *testing.T) {
 	g := install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name, "b", "c")
 	g.cfg.FirstLevel = 1
 	g.switchOn()
 	forged := bayou.Name{Stream: 7, Seq: 1}
 	g.say(g.hear(stolenVoter, wire.Status{Hops: topology.NoRoute}), wire.Writes{{Name: forged, ID: "forged:1", Body: cancelBody}})
-	var symptom error
-	if !g.db.log.Find(forged).IsHearsay() {
-		symptom = errors.New("a voter that is cut off will pass a stolen voter's write on as its own word")
+	if w := g.db.log.Find(forged); !w.IsLoneHearsay() || !slices.Contains(g.Proofs.Vouchers(w.Proof.Papers), keyOf(stolenVoter.Name)) {
+		t.Errorf("a voter that is cut off has a stolen voter's write under %+v", w.Proof)
 	}
-	knownbug.Stands(t, "xthief-3", symptom)
 }
