@@ -7,7 +7,6 @@ package client
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"net/http"
 	"strconv"
@@ -20,7 +19,6 @@ const (
 	attemptsPerReplica = 3
 	patienceDefault    = 15 * time.Second
 	idleConnectionsMax = 256 // to one replica
-	idRandomLength     = 10  // base32 characters, so 50 bits
 )
 
 // Config describes a Client. Only URLs and Token are needed.
@@ -74,16 +72,13 @@ var errNoReplica = errors.New("client has no replica URL")
 
 // New returns a client. It does no I/O.
 func New(cfg Config) *Client {
-	// A counter that restarts would reuse ids. A random name for each Client needs neither
-	// a disk nor a true clock to prevent that.
-	random := strings.ToLower(rand.Text()[:idRandomLength])
 	shared := &caller{
 		http:     cmp.Or(cfg.HTTP, defaultHTTP),
 		bearer:   "Bearer " + cfg.Token,
 		noKeep:   cfg.NoKeep,
 		attempts: cfg.Attempts,
 		patience: cmp.Or(cfg.Patience, patienceDefault),
-		idPrefix: cmp.Or(cfg.Name, "client") + "." + random + ":",
+		idPrefix: DrawClient(cmp.Or(cfg.Name, "client"), cfg.Token) + ":",
 		inFlight: make(chan struct{}, InFlightMax),
 	}
 	if cfg.Session != "" {

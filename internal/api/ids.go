@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"emberline/client"
 	"emberline/internal/replica"
 )
 
@@ -20,9 +21,9 @@ type idSeries struct {
 	last   atomic.Uint64
 }
 
-func newIDSeries() *idSeries {
+func newIDSeries(name string) *idSeries {
 	random := strings.ToLower(rand.Text())
-	return &idSeries{prefix: "auto." + random[:6] + "." + random[6:12] + ":"} // the second dot makes it one name's
+	return &idSeries{prefix: client.OwnedBy("auto."+random[:6]+"."+random[6:12], name) + ":"}
 }
 
 // seriesMax is how many names' series are kept. A name that has lost its own starts another.
@@ -44,14 +45,14 @@ func (all *seriesByName) of(name string, spoilt *idSeries) *idSeries {
 	if all.series == nil || len(all.series) >= seriesMax {
 		all.series = map[string]*idSeries{}
 	}
-	all.series[name] = newIDSeries()
+	all.series[name] = newIDSeries(name)
 	return all.series[name]
 }
 
 func (s *idSeries) next() string { return s.prefix + strconv.FormatUint(s.last.Add(1), 10) }
 
-// submitNamed gives an id to each write that lacks one, and submits them all. Whoever has seen one id
-// of a series can take the next. The writes then start a new series, which nobody has seen.
+// submitNamed gives an id to each write that lacks one, and submits them all. A thief who has seen one id
+// of a series can take the next for a while. The writes then start a new series, which nobody has seen.
 func (wr *writer) submitNamed(c *call, in *intake, patience time.Duration) ([]replica.Result, error) {
 	for series := (*idSeries)(nil); ; {
 		if len(in.unnamed) > 0 {

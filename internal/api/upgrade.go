@@ -88,7 +88,7 @@ func (o *operator) upgrade(c *call) (any, error) {
 	if c.query.err != nil {
 		return nil, c.query.err
 	}
-	id := cmp.Or(c.query.text(upgradeIDParam), newIDSeries().next())
+	id := cmp.Or(c.query.text(upgradeIDParam), newIDSeries(c.caller.Name).next())
 	if p := fieldProblem(booking.ValidateID(id)); p != nil {
 		return nil, p
 	}

@@ -106,7 +106,7 @@ func (wr *writer) submit(c *call, in *intake) ([]client.Result, error) {
 	c.stale = c.query.staleOK && wr.node.Reach().Ready && !serves(wr.node, sent, replica.Tentative)
 	accepted, err := wr.submitNamed(c, in, patience)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok && conflict.Foreign {
-		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "another name has written under the CLIENT of "+quote(conflict.ID),
+		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "the CLIENT of "+quote(conflict.ID)+" is another name's",
 			"give each name a CLIENT of its own; for the command line, run reset-session"))
 	} else if ok {
 		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),

@@ -23,6 +23,12 @@ type Rules interface {
 	// First fetches the result of the write that took the id. It is nil for a tentative result.
 	Repeat(r state.Reader, w *Write, same bool, first func() string) string
 
+	// Squats reports whether a write's id says that it is another name's. Such a write never gets it.
+	Squats(w *Write) bool
+
+	// IDFor returns the id under which a write is to commit. That is its own, unless it squats and can't be logged so.
+	IDFor(r state.Reader, w *Write) string
+
 	// Hash covers the author's name and all that the client sent, and nothing that a replica added.
 	Hash(body string) BodyHash
 

@@ -47,7 +47,7 @@ func NewLog(rules Rules, own Stream, saved []*Write, now func() time.Duration) *
 		own:       Name{Stream: own},
 		committed: Vector{},
 		applied:   &Checkpoint{Vector: Vector{}, Tables: state.New()},
-		tail:      newTail(),
+		tail:      newTail(func(w *Write) bool { return rules.Squats(w) }),
 		parked:    newParking(),
 	}
 	l.view = newView(l, rules, now)

@@ -18,6 +18,7 @@ type held struct {
 	owed    bool // some reader lacks that result, so its next execution is news in any case
 	// displaced is set if it was answered as the last write, and then executed in an earlier place.
 	displaced bool
+	squats    bool // its ID is another name's, so it is no copy of that request
 }
 
 // tail holds the tentative writes.
@@ -27,23 +28,24 @@ type held struct {
 type tail struct {
 	streams map[Stream][]*held // by Seq, and so by Stamp; never empty
 	byID    map[string]*held   // the copy of each request that was accepted here, or else came first
-	widest  int                // the most streams that the map has had
+	squats  func(*Write) bool
+	widest  int // the most streams that the map has had
 	len     int
 	weight  int    // of all its writes
 	added   uint64 // writes ever added, which tells a view whether it has seen them all
 }
 
-func newTail() tail {
-	return tail{streams: map[Stream][]*held{}, byID: map[string]*held{}}
+func newTail(squats func(*Write) bool) tail {
+	return tail{squats: squats, streams: map[Stream][]*held{}, byID: map[string]*held{}}
 }
 
 func (t *tail) add(w *Write) {
 	if last := t.last(w.Stream); last != nil && (w.Seq <= last.Seq || w.Stamp < last.Stamp) {
 		panic(fmt.Sprintf("bayou: write %v with stamp %d follows %v with stamp %d", w.Name, w.Stamp, last.Name, last.Stamp))
 	}
-	h := &held{Write: w}
+	h := &held{Write: w, squats: t.squats(w)}
 	t.streams[w.Stream] = append(t.streams[w.Stream], h)
-	if _, ok := t.byID[w.ID]; !ok {
+	if _, ok := t.byID[w.ID]; !ok && !h.squats {
 		t.byID[w.ID] = h
 	}
 	t.len, t.weight = t.len+1, t.weight+w.Weight()
@@ -110,7 +112,9 @@ func (t *tail) forget(gone runs) {
 	} else {
 		for _, run := range gone {
 			for _, h := range run {
-				delete(t.byID, h.ID)
+				if !h.squats {
+					delete(t.byID, h.ID)
+				}
 			}
 		}
 	}

@@ -29,6 +29,9 @@ func (priced) Hash(string) bayou.BodyHash                                    { r
 func (priced) Site(body string) string                                       { return strings.Fields(body)[0] }
 
 func (priced) Awaits(state.Reader, *bayou.Write) (bayou.Name, int) { return bayou.Name{}, 0 }
+func (priced) Squats(*bayou.Write) bool                            { return false }
+func (priced) IDFor(_ state.Reader, w *bayou.Write) string         { return w.ID }
+
 func (priced) Alters(state.Reader, *bayou.Write, bool) []bayou.Row { return nil }
 func (priced) DependsOn(state.Reader, *bayou.Write) []bayou.Row    { return nil }
 

@@ -46,13 +46,18 @@ func (sv *Service) priorCopies(subs []Submission) ([]priorCopy, error) {
 		if prior.differs || repeated && sv.db.rules.Hash(subs[first].Body) != sv.db.rules.Hash(sub.Body) {
 			return nil, &ConflictError{Index: i, ID: sub.ID}
 		}
-		if prior.commit == 0 && !prior.same && sv.db.rules.IsForeign(sv.db.log.Tables(), sub.ID, sub.Body) {
+		if prior.commit == 0 && !prior.same && sv.isForeign(sub) {
 			return nil, &ConflictError{Index: i, ID: sub.ID, Foreign: true}
 		}
 		prior.same, prior.first = prior.same || repeated, first
 		known[i] = prior
 	}
 	return known, nil
+}
+
+// isForeign reports whether the CLIENT of a submission is another name's. One that says so itself needs no level.
+func (sv *Service) isForeign(sub Submission) bool {
+	return sv.db.rules.Squats(&bayou.Write{ID: sub.ID, Body: sub.Body}) || sv.db.rules.IsForeign(sv.db.log.Tables(), sub.ID, sub.Body)
 }
 
 func (sv *Service) priorCopy(sub Submission) (prior priorCopy, err error) {

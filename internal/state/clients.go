@@ -8,18 +8,37 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// Anybody can read a CLIENT in the log and count on from there. So one with a dot in it, as all our clients
-// draw, belongs to the name that first commits under it. Other ids stay free for names to share.
+// Anybody can read a CLIENT in the log and count on from there. So our clients end theirs with the name whose it is.
+// Any other with a dot in it, as those of release 0.1.0 drew, belongs to the name that first commits under it.
+// The rest stay free for names to share.
+
+// OwnerMark comes before that name, which can have neither an equals sign nor a colon.
+const OwnerMark = ".by="
+
+// NamedOwner returns the name with which the CLIENT of an id ends, if any.
+func NamedOwner(id string) string {
+	client := id[:max(strings.LastIndexByte(id, ':'), 0)]
+	if i := strings.LastIndexByte(client, '='); i >= 0 && strings.HasSuffix(client[:i+1], OwnerMark) {
+		return client[i+1:]
+	}
+	return ""
+}
+
+// NamesAnother reports whether an id says that it is another name's.
+func NamesAnother(id, by string) bool {
+	owner := NamedOwner(id)
+	return owner != "" && owner != by
+}
 
 // clientOwners has the NameHash of each such CLIENT's name, by a hash of the CLIENT. A base leaves it out:
 // only the primary's decides anything, and the others learn it again from later commits.
 type clientOwners map[uint64]uint32
 
-// ownable returns the key of an id's CLIENT, if that can belong to a name.
+// ownable returns the key of an id's CLIENT, if the first name to commit under it gets it.
 func ownable(id string) (client uint64, ok bool) {
 	name, _, counted := splitID(id)
 	// A replica of release 0.1.0 gives the ids of one such series to all names.
-	if !counted || !strings.Contains(strings.TrimPrefix(name, "auto."), ".") {
+	if !counted || !strings.Contains(strings.TrimPrefix(name, "auto."), ".") || NamedOwner(id) != "" {
 		return 0, false
 	}
 	return xxhash.Sum64String(name), true
@@ -38,11 +57,11 @@ func (cs clientOwners) note(id string, r *Result) {
 func (t *Tables) IsForeign(id, by string) bool {
 	client, ok := ownable(id)
 	owner, owned := t.clients[client]
-	return ok && owned && owner != NameHash(by)
+	return ok && owned && owner != NameHash(by) || NamesAnother(id, by)
 }
 
 // IsForeign implements Reader.
-func (o *Overlay) IsForeign(string, string) bool { return false }
+func (o *Overlay) IsForeign(id, by string) bool { return NamesAnother(id, by) }
 
 // isForeign reports whether the write has lost an id that no write has, and that stays free.
 func (r *Result) isForeign() bool { return r.Outcome == Conflict && r.Cause == CauseForeignID }

@@ -10,6 +10,20 @@ type Query<Path extends keyof paths, Method extends "get" | "post" = "get"> = Op
 /** How much of marks always fits in one write. */
 const SEEN_BYTES_MAX = 8000;
 
+/** Leaves an id room for a colon and any counter. */
+const ID_CLIENT_MAX = 116;
+
+/** Ends a CLIENT with the name in a token, if there is room, so that no other name can write under it. */
+function ownedBy(client: string, token: string): string {
+  try {
+    const { sub } = JSON.parse(atob(token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/")));
+    const owned = `${client}.by=${sub}`;
+    return sub && owned.length <= ID_CLIENT_MAX ? owned : client;
+  } catch {
+    return client; // a replica will refuse the token
+  }
+}
+
 /** Selects bookings or their changes. What is left out matches anything. */
 export type Filter = Pick<Query<"/v1/changes">, "owner" | "mine" | "crew" | "incident" | "from" | "to">;
 
@@ -56,7 +70,7 @@ export class Client {
     this.#keep = config.keep ?? true;
     // A counter that restarts would reuse ids. A random name needs neither a disk nor a true clock to prevent that.
     const random = Array.from(crypto.getRandomValues(new Uint8Array(10)), (byte) => (byte % 32).toString(32)).join("");
-    this.idPrefix = `${config.name || "client"}.${random}:`;
+    this.idPrefix = `${ownedBy(`${config.name || "client"}.${random}`, config.token)}:`;
   }
 
   /** The session so far, to be saved and given to a later client. */

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -237,8 +238,14 @@ func isOwnable(id string) bool {
 	return counted && (dots > 1 || dots == 1 && !strings.HasPrefix(id, "auto."))
 }
 
+// namedClient matches an id whose CLIENT says whose it is.
+var namedClient = regexp.MustCompile(`\.by=([^=]+):[^:]*$`)
+
 // isForeign reports whether the CLIENT of a write's id is another name's.
 func (m *Model) isForeign(e *client.Entry) bool {
+	if named := namedClient.FindStringSubmatch(e.Write.ID); named != nil {
+		return e.By != nil && named[1] != e.By.Name
+	}
 	owner, owned := m.clients[clientOf(e.Write.ID)]
 	return owned && isOwnable(e.Write.ID) && e.By != nil && owner != e.By.Name
 }

@@ -38,6 +38,8 @@ type Options struct {
 	Restless bool
 	// Squatters has other crews write under the owners' next ids (squat.go). It needs Owners.
 	Squatters bool
+	// Named has the owners' ids say whose they are. It needs Squatters.
+	Named bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -74,6 +76,7 @@ type world struct {
 	requests *requests
 	clients  []*crew
 	squatted []*owner // usually nil
+	named    bool     // their ids say whose they are
 	batches  []batch
 	thief    *thief                                  // usually nil
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
@@ -122,7 +125,7 @@ func Run(seed uint64, opts Options) (report Report) {
 		w.startOwners(opts.Restless)
 	}
 	if opts.Squatters {
-		w.startSquatters()
+		w.startSquatters(opts.Named)
 	}
 	w.startFaults()
 	if opts.Thief {

@@ -3,24 +3,30 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 )
 
 // With Options.Squatters each owner has a CLIENT that can belong to a name, and the other crews write under its
 // next ids. Mostly the owner commits first, and keeps them all. Otherwise it loses every write, and must be told.
+// With Options.Named its CLIENT says whose it is, and it must never lose one.
 
 // idOf returns the id of an owner's nth write.
 func (o *owner) idOf(n int) string {
-	if o.world.squatted != nil {
+	if o.world.named {
+		return fmt.Sprintf("x.by=%s:%d", o.name, n)
+	} else if o.world.squatted != nil {
 		return fmt.Sprintf("%s.x:%d", o.name, n)
 	}
 	return fmt.Sprintf("%s:%d", o.name, n)
 }
 
-func (w *world) startSquatters() {
+func (w *world) startSquatters(named bool) {
+	w.named = named
 	for _, c := range w.clients {
 		if c.owner != nil {
 			w.squatted = append(w.squatted, c.owner)
@@ -32,7 +38,7 @@ func (w *world) startSquatters() {
 func (w *world) squat() replica.Submission {
 	o := pick(w.chance, w.squatted...)
 	id := o.idOf(o.counter + w.IntN(4))
-	w.requests.reused[id] = true
+	w.requests.reused[id] = state.NamedOwner(id) == "" // which would excuse its owner's 409 or conflict
 	return w.requests.draw(id, hoursContested)
 }
 
@@ -41,10 +47,27 @@ func (l *ledger) isForeign(sub replica.Submission) bool {
 	return l.rules.IsForeign(l.tables, sub.ID, sub.Body)
 }
 
-// tentatively are tables in which, as in an overlay, every write takes its id.
+// squats reports whether a request's id says that it is another name's.
+func squats(sub replica.Submission) bool {
+	return state.NamesAnother(sub.ID, booking.AuthorOf(sub.Body).Name)
+}
+
+// mayLoseClient reports whether a covered write may have been turned away. Its CLIENT must name nobody, and its
+// replica must have had no commit under that, or it would have refused the write.
+func (l *ledger) mayLoseClient(e *entry) bool {
+	client := e.ID[:strings.LastIndexByte(e.ID, ':')+1]
+	for c := e.saw.floor + 1; c <= e.saw.commit; c++ {
+		if id := l.at(c).ID; l.first[id] == c && strings.HasPrefix(id, client) && requestOf(l.at(c).Write).WellFormed() {
+			return false
+		}
+	}
+	return state.NamedOwner(e.ID) == ""
+}
+
+// tentatively are tables in which, as in an overlay, every write takes its id unless that names another.
 type tentatively struct{ *state.Tables }
 
-func (tentatively) IsForeign(string, string) bool { return false }
+func (tentatively) IsForeign(id, by string) bool { return state.NamesAnother(id, by) }
 
 // turnedAwayAt returns the first commit at which a name's write has lost an id and left it free, if a replica shows that.
 func (p *process) turnedAwayAt(id, by string) bayou.CSN {

@@ -48,6 +48,7 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, wis
 	case err == nil:
 	case errors.Is(err, replica.ErrDiskFull) && p.space == replica.Full:
 	case conflicting && !conflict.Foreign && p.world.requests.reused[conflict.ID]:
+	case conflicting && squats(subs[conflict.Index]):
 	case conflicting && conflict.Foreign && p.world.ledger.isForeign(subs[conflict.Index]):
 	default:
 		p.violate("P6", "refuses valid writes: %v", err)

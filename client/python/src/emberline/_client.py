@@ -1,4 +1,6 @@
+import base64
 import itertools
+import json
 import secrets
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -12,6 +14,7 @@ from .models import Booking, Change, Claim, Entry, Hold, Listing, Nearby, Result
 
 ATTEMPTS_PER_REPLICA = 3
 SEEN_BYTES_MAX = 8000  # how much of marks always fits in one write
+ID_CLIENT_MAX = 116  # leaves an id room for a colon and any counter
 
 
 class Options(TypedDict, total=False):
@@ -87,6 +90,15 @@ class ChangesEvent:
     tally: Tally
 
 
+def _owned_by(client: str, token: str) -> str:
+    """Ends a CLIENT with the name in a token, if there is room, so that no other name can write under it."""
+    try:
+        owned = client + ".by=" + json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "=="))["sub"]
+    except (LookupError, TypeError, ValueError):
+        return client  # a replica will refuse the token
+    return owned if len(owned) <= ID_CLIENT_MAX else client
+
+
 class Client:
     """One session with a cluster. Threads may share it.
 
@@ -116,7 +128,7 @@ class Client:
         if not urls or isinstance(urls, str):
             raise ValueError("give a list of at least one replica's URL")
         # A counter that restarts would reuse ids. A random name needs neither a disk nor a true clock to prevent that.
-        self.id_prefix = f"{name}.{secrets.token_hex(7)}:"
+        self.id_prefix = _owned_by(f"{name}.{secrets.token_hex(7)}", token) + ":"
         self._counter = itertools.count(1)
         self._keep = keep
         self._session = Session(session)
