@@ -5,4 +5,4 @@ rules-3. A dispatcher took a tender out of service in a cut-off camp, and then m
 A fence on a resource now says, by its table, which parts the write has set. A put sets the parts that no later write of its session has, and is `superseded` only if none is left. `TestAMoveSupersedesOnlyThePosition` shows it.
 
 Such a result has two effects, the put as it was sent and the put as it stands, because release 0.1.0 knows a retry by the first. Results of level 1 are unchanged.
-The simulation's check of last words now lets a put follow a later move if it leaves the position alone.
+The simulation's check of last words now lets a put follow a later move if it leaves the position alone. It also demands that only a put supersedes a put, and that one which is applied sets all that no move has.

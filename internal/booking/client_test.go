@@ -1,10 +1,8 @@
 package booking
 
 import (
-	"fmt"
 	"testing"
 
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -57,9 +55,19 @@ func TestTheLossOfABookThatWasTurnedAwayStaysListed(t *testing.T) {
 
 // A crew in the same camp can read the CLIENT on a tentative write, and reach an office first.
 func TestNobodyTakesAClientBeforeItsFirstCommit(t *testing.T) {
-	var symptom error
-	if res := ownedByAnother(t).write(t, "a.x:2", asking("", "A", "A")); res.Outcome != state.Booked {
-		symptom = fmt.Errorf("the book of the crew that drew the CLIENT is a %s", res.Outcome)
+	s, client := newTelling(t), "a.x.by="+ana.Name
+	s.dispatch(client+":1", "", "C")
+	s.dispatch(client+":2", "", "C")
+	equal(t, "the book of the crew that drew the CLIENT", s.write(s, client+":2", asking("", "A", "A")).Outcome, state.Booked)
+	equal(t, "its next", s.write(s, client+":3", asking("", "C", "C")).Outcome, state.Booked)
+	equal(t, "the other can read its loss", s.TurnedAway(client+":2", dispatcher.Name) != 0, true)
+}
+
+func TestWhoseNameAnIDHas(t *testing.T) {
+	for id, want := range map[string]string{
+		"a.by=e41@ridge:7": "e41@ridge", "a.by=x.by=e.41:f00d": "e.41", "a:b.by=e41:7": "e41",
+		"a.by=e41": "", "a.by=:7": "", "aby=e41:7": "", "a.by=e41=:7": "", "a:7.by=e41": "", "": "",
+	} {
+		equal(t, id, state.NamedOwner(id), want)
 	}
-	knownbug.Stands(t, "security-9", symptom)
 }

@@ -39,6 +39,11 @@ class ClientTest(unittest.TestCase):
         self.assertNotEqual(client.submit(CANCEL)["id"], id)
         self.assertNotEqual(scripted(None)[0].id_prefix, client.id_prefix)
 
+    def test_ids_end_with_the_tokens_name_if_there_is_room(self):
+        token = "e30.eyJzdWIiOiJlNDFAcmlkZ2UifQ.x~y"
+        self.assertRegex(Client(["http://a"], token).new_id(), r"^client\.\w{14}\.by=e41@ridge:1$")
+        self.assertRegex(Client(["http://a"], token, name="x" * 93).new_id(), r"^x+\.\w{14}:1$")
+
     def test_a_retry_goes_with_the_session_that_its_write_first_had(self):
         def answer(_, n):
             if n > 1:

@@ -27,6 +27,12 @@ test("a retry keeps its id and moves on, past a silent replica and an answer tha
   assert.notEqual(scripted().client.idPrefix, client.idPrefix);
 });
 
+test("ids end with the token's name if there is room", () => {
+  const token = "e30.eyJzdWIiOiJlNDFAcmlkZ2UifQ.x~y";
+  assert.match(scripted(null, { token }).client.newId(), /^client\.\w{10}\.by=e41@ridge:1$/);
+  assert.match(scripted(null, { token, name: "x".repeat(93) }).client.newId(), /^x+\.\w{10}:1$/);
+});
+
 test("a refusal is not retried, and a failure has the writes to send again", async () => {
   for (const [status, attempts] of [[409, 1], [503, 6]]) {
     const { client, seen } = scripted(() => json({ detail: "no" }, "s", status));

@@ -410,7 +410,11 @@ func TestThePageGivesUpAClientThatAnotherNameHasTaken(t *testing.T) {
 		return (await import('/page/outbox.js')).newID();
 	}`, shared).Str()
 	nothing := &client.Cancel{Booking: "nothing"}
-	r.write(engine, office, client.Write{ID: own, Cancel: nothing}, client.Write{ID: shared + ":1", Cancel: nothing})
+	if _, err := r.client(engine, office).Submit(t.Context(), client.Write{ID: own, Cancel: nothing}); err == nil {
+		t.Fatalf("another name has taken %s", own)
+	}
+	r.write(dispatcher, office, client.Write{ID: strings.TrimSuffix(own, "1") + "2", Cancel: &client.Cancel{Booking: "other"}})
+	r.write(engine, office, client.Write{ID: shared + ":1", Cancel: nothing})
 	for _, write := range []client.Write{{Cancel: nothing}, {Move: &client.Move{Resource: "T-14", Lat: 44, Lon: -121}}} {
 		for _, want := range []string{"rejected", "applied"} {
 			const submit = `async (text) => (await (await import('/page/outbox.js')).submit(JSON.parse(text), { about: 'a test' })).outcome`

@@ -62,3 +62,27 @@ func TestACrewCannotTakeADarkCampsNextIDs(t *testing.T) {
 	readsItsOwn()
 	l.user("voter-1").expect("audit", 0)
 }
+
+// The attacker has read the CLIENT, and goes to a laptop whose release knows nothing of names in ids.
+func TestNobodyTakesOurClientsIDsAtLevelOne(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, _, commit string) {
+		office, server, laptop := foundWith(t, buildCommit(t, commit))
+		office.shutDown()
+		office.binary = emberline
+		office.switchOn()
+		victim, attacker := office.as(office.run("token", "e41")), office.run("token", "e66")
+		squat := cancelOf(victim.NewID(), "nothing")
+		if _, err := office.as(attacker).Submit(t.Context(), squat); statusOf(err) != http.StatusConflict {
+			t.Fatalf("the office answers %v", err)
+		}
+		_, err := laptop.as(attacker).Submit(t.Context(), squat)
+		laptop.must(err)
+		laptop.commits(cancelOf("after:1", "nothing"))
+
+		book := bookTender(squat.ID)
+		office.submit(victim, book)
+		office.expect(office.final(victim, book.ID), "committed booked T-14/0")
+		expectAgreement([]*computer{office, server, laptop}, []client.Write{book})
+		office.run("audit")
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"emberline/client"
+	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 )
@@ -14,6 +15,7 @@ type lastWords struct {
 	made   map[string]madeIn   // by id
 	effect map[change][]string // the ids that have taken effect
 	moves  map[string]bool     // those of them that set only a position
+	placed map[placing]bool    // those that have taken effect, in any session
 }
 
 // madeIn places a write in a session. A crew starts another when it gives up on its writes.
@@ -25,8 +27,14 @@ type madeIn struct {
 // A change is what one author overwrites.
 type change struct{ author, booking, resource, hold string }
 
+// A placing is one author's puts of a resource, or its moves.
+type placing struct {
+	author, resource string
+	op               booking.Op
+}
+
 func newLastWords() lastWords {
-	return lastWords{map[string]madeIn{}, map[change][]string{}, map[string]bool{}}
+	return lastWords{map[string]madeIn{}, map[change][]string{}, map[string]bool{}, map[placing]bool{}}
 }
 
 // take is given each write that commits first under its id. A stray copy was sent again after its crew
@@ -61,6 +69,23 @@ func (lw lastWords) take(w authored, outcome state.Outcome, stray, displaced boo
 	if !stray {
 		lw.effect[of] = append(lw.effect[of], w.ID)
 	}
+	return nil
+}
+
+// takePlacing is given each put or move that commits first under its id, and its resource before and after. A later move
+// costs a put only its position. So nothing but a put supersedes one, and one that is applied sets all that no move has.
+func (lw lastWords) takePlacing(id string, r *booking.Request, res *state.Result, was, now state.Resource) error {
+	has := func(op booking.Op) bool { return lw.placed[placing{r.By.Name, r.Resource.ID, op}] }
+	sent, put := r.Resource, r.Op == booking.Put
+	switch {
+	case put && res.Cause == state.CauseSuperseded && !has(booking.Put):
+		return fmt.Errorf("supersedes %s, though its author has made no other put of %s", id, sent.ID)
+	case res.Outcome == state.Rejected:
+		return nil
+	case now.At != sent.At && (now.At != was.At || !put || !has(booking.Move)), put && (now.Kind != sent.Kind || now.InService != sent.InService):
+		return fmt.Errorf("applies %s, which is %+v, and leaves %+v", id, sent, now)
+	}
+	lw.placed[placing{r.By.Name, sent.ID, r.Op}] = true
 	return nil
 }
 

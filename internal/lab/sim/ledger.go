@@ -259,11 +259,12 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		e.result = l.rules.Repeat(l.tables, w.Write, same, func() string { return l.at(first).result })
 	}
 	var result state.Result
-	place := func() state.Point {
-		r, _, _ := l.tables.Resource(requestOf(w.Write).Resource.ID)
-		return r.At
+	asked := requestOf(w.Write)
+	resource := func() state.Resource {
+		r, _, _ := l.tables.Resource(asked.Resource.ID)
+		return r
 	}
-	was := place()
+	was := resource()
 	if err := errors.Join(result.Decode(e.result), e.applyTo(l.tables)); err != nil {
 		return err
 	}
@@ -274,7 +275,12 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	l.entries = append(l.entries, e)
 	sent := l.requests.writes[submissionOf(w.Write)]
 	if l.first[w.ID] == c && !l.stolen[w.Stream] {
-		if err := l.requests.lastWords.take(sent, e.outcome, w.stray, place() != was); err != nil {
+		if err := l.requests.lastWords.take(sent, e.outcome, w.stray, resource().At != was.At); err != nil {
+			return err
+		}
+	}
+	if l.first[w.ID] == c && (asked.Op == booking.Put || asked.Op == booking.Move) {
+		if err := l.requests.lastWords.takePlacing(w.ID, asked, &result, was, resource()); err != nil {
 			return err
 		}
 	}

@@ -206,6 +206,25 @@ func TestSeedsWithSquatters(t *testing.T) {
 	}
 }
 
+// An owner whose ids say whose they are must lose none, even to the thief.
+func TestSeedsWithSquattersAndAllOtherOptions(t *testing.T) {
+	t.Parallel()
+	for _, named := range []bool{false, true} {
+		opts, count := Options{Holds: true, Thief: true, Owners: true, Seasons: true, Squatters: true, Named: named}, seedsOfACombination
+		var failures []Failure
+		if light() {
+			count = 1
+		} else {
+			for _, seed := range []uint64{880011, 880030, 880059} {
+				failures = append(failures, Sweep(seed, 1, 1, opts).Failures...)
+			}
+		}
+		for _, r := range append(failures, Sweep(1, count, runtime.GOMAXPROCS(0), opts).Failures...) {
+			t.Errorf("%s\nfor a trace: emberlab sim --holds --thief --owners --seasons --squatters --named=%t --from %d --seeds 1", r.Violation, named, r.Seed)
+		}
+	}
+}
+
 // With the tests above, these are all the ways to combine the four options, but for seasons alone.
 func TestSeedsWithOptionsCombined(t *testing.T) {
 	t.Parallel()
