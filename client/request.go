@@ -53,6 +53,12 @@ func Urgent() Option {
 	return func(r *request) { r.query.Set("urgent", "true") }
 }
 
+// FirstSentWith is for one write that is sent again in a later call. Given what Session returned just before the
+// first, the write supersedes no more than it would have then.
+func FirstSentWith(session string) Option {
+	return func(r *request) { r.firstSession = cmp.Or(session, "0") }
+}
+
 // PageSize is how many items of a list are fetched at a time.
 func PageSize(n int) Option {
 	return func(r *request) { r.query.Set("limit", strconv.Itoa(n)) }
@@ -65,6 +71,7 @@ type request struct {
 	file         io.Reader     // sent in place of body
 	wait         time.Duration // how long the replica was asked to hold its answer
 	lastEvent    string
+	firstSession string
 	stale        bool // the latest answer was
 	old          bool // the latest answer came from release 0.1.0
 
@@ -181,6 +188,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	req.Header.Set("Authorization", c.bearer)
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
+	}
+	if r.firstSession != "" {
+		req.Header.Set(FirstSessionHeader, r.firstSession)
 	}
 	if r.lastEvent != "" {
 		req.Header.Set("Last-Event-ID", r.lastEvent)

@@ -10,6 +10,9 @@ import (
 // SessionHeader carries the session token, in requests and in answers.
 const SessionHeader = "Emberline-Session"
 
+// FirstSessionHeader carries, beside that, the session token with which a write was first sent; see FirstSentWith.
+const FirstSessionHeader = "Emberline-First-Session"
+
 // StaleHeader is "true" in an answer from a replica that was behind the session; see Client.AllowStale.
 const StaleHeader = "Emberline-Stale"
 

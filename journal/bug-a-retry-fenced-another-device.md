@@ -14,3 +14,11 @@ A second attempt went to the sender, which alone knows that a write is a retry. 
 `client.TestARetryGoesWithTheSessionThatItsWriteFirstHad` and its two twins show it. A write now keeps its place among the requests in flight between attempts, so that a header stays bounded. The page sends nothing new while a write is unanswered.
 That leaves a write which a person or a program sends again in a later call, as with `--id`. Its old token would let that answer go back on what the session has seen since, and call a final write tentative.
 Nor can a replica tell such a retry by a counter lower than one in the token: overlapping requests look the same, and must keep their fences.
+
+A third attempt lets the sender give both tokens. The header `Emberline-First-Session` only cuts the fence down to what the first copy had, and the answer still honours the present session.
+The command line keeps that token with each change until it is final, and sends it when `--id` repeats the very same write. Go programs have `client.FirstSentWith`.
+`TestARetryGuardsAgainstJustWhatItsFirstCopyDid` and `TestARepeatedCommandDoesNotSupersedeAnotherDevicesLaterAmend` show it. It costs one header, and a token in the profile for each waiting change.
+What is left is a sender that doesn't say, a batch, a replica of 0.1.0, and a numbered session. The page's "make it urgent" sends a write again without the header too.
+
+Two ways to mend those were weighed, and not built. An id for each session would change the token, every change, and every fence in the state, with its checkpoint, base and digest. A token that lists which rows its session has changed
+needs no new rule, but must be extended at every write. Both must fall back on today's fence once release 0.1.0 has handed a token back, so neither ends the bug. And a slip in either would let an earlier change undo a later one in silence, where this bug is told.

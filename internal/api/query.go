@@ -50,8 +50,9 @@ var (
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{client.Committed}}}
 	staleParam = param{name: "stale", doc: "give ok to be answered by a replica that is behind the session, or leave it out",
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{"ok"}}}
-	urgentParam  = param{name: "urgent", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true to let the write pass its site's backlog, or leave it out"}
-	timeoutParam = param{name: "timeout", schema: duration, doc: "give the longest wait with its unit, as in 500ms or 30s; the default is 2s"}
+	firstSessionParam = param{name: client.FirstSessionHeader, in: "header", schema: text, doc: "for a write that is sent again: the session token that it first had, or 0 for none"}
+	urgentParam       = param{name: "urgent", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true to let the write pass its site's backlog, or leave it out"}
+	timeoutParam      = param{name: "timeout", schema: duration, doc: "give the longest wait with its unit, as in 500ms or 30s; the default is 2s"}
 
 	afterParam       = param{name: "after", schema: text, doc: "give the next of the previous page, or leave it out for the first"}
 	afterCommitParam = param{name: "after", schema: huma.Schema{Type: huma.TypeInteger, Format: "int64", Minimum: new(0.0)}, doc: "give a commit number, or 0 for the start"}

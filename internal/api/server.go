@@ -78,7 +78,7 @@ func New(cfg Config) *Server {
 	s.gate = gate{node: cfg.Node, identity: cfg.Identity}
 	s.document = sync.OnceValues(Document)
 	s.reads = reader{node: cfg.Node, lab: cfg.Lab}
-	s.writes = writer{node: cfg.Node, identity: cfg.Identity}
+	s.writes = writer{node: cfg.Node, identity: cfg.Identity, tokens: s.tokens}
 	s.events = streamer{node: cfg.Node, log: cfg.Log, gate: &s.gate, reads: &s.reads, tokens: s.tokens}
 	s.signIns = signIns{log: cfg.Log, gate: &s.gate}
 	s.operator = operator{node: cfg.Node, identity: cfg.Identity, log: cfg.Log, metrics: sync.OnceValue(s.operator.newMetrics)}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"emberline/client"
@@ -17,6 +18,7 @@ import (
 type writer struct {
 	node     *node.Node
 	identity *trust.Identity
+	tokens   tokenCodec
 	ids      seriesByName
 }
 
@@ -48,6 +50,11 @@ func (wr *writer) postWrite(c *call) (any, error) {
 	}
 	if in.subs[0].Urgent = c.query.flag(urgentParam); c.query.err != nil {
 		return nil, c.query.err
+	}
+	if token := strings.Join(c.r.Header.Values(client.FirstSessionHeader), ","); token != "" {
+		if first, err := wr.tokens.decode(token); err == nil { // no token stops a booking
+			in.subs[0].First = &first
+		}
 	}
 	results, err := wr.submit(c, &in)
 	if err != nil {

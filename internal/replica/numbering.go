@@ -45,6 +45,21 @@ func (s *Session) after(needless func(bayou.Name) bool) []bayou.Name {
 	return names
 }
 
+// within cuts positions down to the writes that the session had made, or to zero. A retry must not guard against those that came
+// after its first copy, since the author's other devices may have made later changes among them. A count stays as it is.
+func (s *Session) within(after []bayou.Name) []bayou.Name {
+	made := bayou.Vector{}
+	for _, n := range s.Guarded() {
+		made[n.Stream] = n.Seq
+	}
+	for i, n := range after {
+		if n.Seq < state.SessionSeq {
+			after[i].Seq = min(n.Seq, made[n.Stream])
+		}
+	}
+	return after
+}
+
 // wroteNew adds the last of the writes that have just been accepted with the positions from after.
 func (s *Session) wroteNew(n bayou.Name) {
 	if s.wrote(n, true); s.Numbering.ID != 0 {

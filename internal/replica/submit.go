@@ -17,6 +17,9 @@ type Submission struct {
 	Token    string // of the body's author
 	StaleOK  bool   // a replica that is behind the session may answer; the same throughout a batch
 	Urgent   bool   // it is to pass the site's backlog; not in a batch
+
+	// First is the session with which a retry was first sent, if the client says. Not in a batch.
+	First *Session
 }
 
 // ErrDiskFull is the only refusal that a valid new write can meet.
@@ -175,6 +178,9 @@ func (sv *Service) accept(last bayou.Name, subs []Submission, offers *offers, s 
 		signer, begin = sv.urgent, log.AcceptUrgent
 	}
 	after := s.after(func(n bayou.Name) bool { return n.Stream == last.Stream || log.IsCommitted(n) })
+	if first := subs[0].First; first != nil {
+		after = slices.DeleteFunc(first.within(after), func(n bayou.Name) bool { return n.Seq == 0 || log.IsCommitted(n) })
+	}
 	papers := make([]*bayou.Papers, len(subs))
 	for i, sub := range subs {
 		if papers[i], err = signer.Papers(sub.Body, sub.Token); err != nil {

@@ -157,6 +157,34 @@ func TestAnUnansweredCopyDoesNotUndoALaterAmend(t *testing.T) {
 	l.user("voter-1").expect("audit", 0)
 }
 
+// The phone's amend is at another machine than the tablet's first copy, and commits before that.
+func TestARepeatedCommandDoesNotSupersedeAnotherDevicesLaterAmend(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	const window = " 2027-08-03T14:00-18:00 "
+	tablet, phone := l.user("voter-1"), l.user("camp-2-server")
+	tablet.expect("book T-14"+window+"--id e41:1 --wait", 0)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+
+	amend := "amend e41:1 T-22" + window + "--id tablet:2"
+	tablet.replica = campServer
+	tablet.expect(amend, 0)
+	phone.expect("amend e41:1 T-31"+window+"--id phone:1", 0)
+	tablet.replica = phone.replica
+	tablet.expect("book H-1"+window+"--id tablet:3 --stale", 0)
+	tablet.replica = "voter-1"
+	tablet.expect(amend+" --wait", 0)
+
+	l.must(l.Heal("camp-2"))
+	l.expect(l.final(l.at(phone.replica), "phone:1"), "committed booked T-31/0")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	if b, err := l.at("voter-1").Booking(t.Context(), "e41:1"); err != nil || b.Version != "phone:1" {
+		t.Errorf("the booking is %+v, %v", b, err)
+	}
+}
+
 func TestTheRetryOfAnEarlierAmendDoesNotUndoALaterOne(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	l.submit(l.at("voter-1"), client.Write{ID: "e41:1", Book: &client.Book{Needs: onDay("T-14", 0)}})
