@@ -8,5 +8,5 @@ Its links are then new, and the origins send the real ones. Taking writes out of
 To refuse only writes with more than a crew's rights was rejected, since the thief could still cancel any crew's bookings.
 `TestStolenVotersKeyVouchesForNothingThroughACutOffServer`, `TestHonestWriteGetsPastAServerThatHasItFromAStolenVoter` and `TestAReplicaDropsWhatARevokedVoterHasSignedAndNothingElse` show it.
 
-The cost is one restart of such a replica, and the loss of an honest write that nobody holds but under that key. To keep such a write and have the rules reject it would be worse, since a forged one would then take the place of a real one in its stream. A voter's papers must now have no nonce, as all releases make them.
+The cost is one restart of such a replica, and the loss of an honest write that nobody holds but under that key. To keep such a write and have the rules reject it would be worse, since a forged one would then take the place of a real one in its stream. The papers by which a voter vouches must now have no nonce, as all releases make them. [Its own clients' writes](bug-a-revoked-voters-own-writes-vanished.md) are kept.
 A voter that has not heard [was still a way in](bug-cut-off-voter-passed-on-a-stolen-voters-writes.md).

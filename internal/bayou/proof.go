@@ -23,14 +23,22 @@ func Hearsay(p *Papers) *Proof { return &Proof{Papers: p, Signature: hearsay} }
 // LoneHearsay is Hearsay for a write that is to be signed alone, in the way that release 0.1.0 can check.
 func LoneHearsay(p *Papers) *Proof { return &Proof{Papers: p, Signature: loneHearsay} }
 
-var hearsay, loneHearsay = Signature{0: 'h'}, Signature{0: 'l'} // which no key has made
+// Warranted stands for a proof at a voter whose own client has made the write. The papers are those of an origin.
+func Warranted(p *Papers) *Proof { return &Proof{Papers: p, Signature: warranted} }
 
-// IsHearsay reports whether the write has either of those proofs.
+var hearsay, loneHearsay, warranted = Signature{0: 'h'}, Signature{0: 'l'}, Signature{0: 'w'} // which no key has made
+
+// HasOnlyPapers reports whether a voter has yet to sign the write under the papers of its proof.
+func (w *Write) HasOnlyPapers() bool {
+	return w.IsHearsay() || w.Proof != nil && w.Proof.Signature == warranted
+}
+
+// IsHearsay reports whether the write has a proof from Hearsay or LoneHearsay.
 func (w *Write) IsHearsay() bool {
 	return w.Proof != nil && w.Proof.Signature == hearsay || w.IsLoneHearsay()
 }
 
-// IsLoneHearsay reports whether it has the second.
+// IsLoneHearsay reports whether it has one from LoneHearsay.
 func (w *Write) IsLoneHearsay() bool { return w.Proof != nil && w.Proof.Signature == loneHearsay }
 
 // A Signature is one of Ed25519.

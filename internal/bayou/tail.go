@@ -66,7 +66,7 @@ func (t *tail) fit(w *Write) *Write {
 	switch last := t.last(w.Stream); {
 	case last == nil || last.Stamp <= w.Stamp:
 		return w
-	case w.Proof == nil || w.IsHearsay():
+	case w.Proof == nil || w.HasOnlyPapers():
 		return &Write{Name: w.Name, Stamp: last.Stamp, ID: w.ID, Body: w.Body, Proof: w.Proof}
 	}
 	return nil

@@ -9,7 +9,8 @@
 // Voters are trusted. They keep no proofs, need none from each other, and sign in the
 // origin's stead what they pass to others. But a voter may have missed
 // another's revocation. So if it has a write only on other voters' word, it names those *sources*
-// in its papers and signs the write for everybody, and whoever knows better can refuse it.
+// in its papers and signs the write for everybody, and whoever knows better can refuse it. It signs its own
+// clients' writes as any origin does, so those rest on nobody's word.
 //
 // The package is deterministic. journal/signed-writes.md has its costs.
 package origin
@@ -49,7 +50,7 @@ type Own struct {
 // A Mandate is what sound papers show: whose writes a key may sign.
 type Mandate struct {
 	Key     state.KeyID
-	Voter   bool          // the key is a voter's, and may sign for any author
+	Voter   bool          // the key is a voter's that vouches, and may sign for any author
 	Author  state.Author  // otherwise it is the origin's, and may sign for this one
 	Sources []state.KeyID // the voters on whose word a voter has the writes, the nearest first
 	// Signed reports whether the key made a signature.

@@ -13,7 +13,7 @@ const warrantsMax = 4096
 type Signer struct {
 	notary Notary
 	own    Own
-	voter  bool // then it only divides the writes into runs
+	voter  bool // then a Sender signs the writes as they leave
 	papers map[state.Author]*bayou.Papers
 
 	chain bayou.Digest
@@ -30,7 +30,8 @@ func (s *Signer) Stream() bayou.Stream { return s.own.Stream }
 
 // Papers returns what Add needs for a body that was made under the token.
 func (s *Signer) Papers(body, token string) (*bayou.Papers, error) {
-	if s.voter {
+	// A voter needs no warrant, but a write that has one outlasts the revocation of its word. Only its word raises the level.
+	if s.voter && (token == "" || booking.OpOf(body) == booking.Upgrade) {
 		return nil, nil
 	}
 	author := booking.AuthorOf(body)
@@ -56,6 +57,8 @@ func (s *Signer) Add(w *bayou.Write, papers *bayou.Papers) {
 	if !s.voter {
 		w.Proof = &bayou.Proof{Before: s.chain, Papers: papers}
 		s.chain = extend(s.chain, w)
+	} else if papers != nil {
+		w.Proof = bayou.Warranted(papers)
 	}
 	if s.run.Add(w); s.run.Full() {
 		s.EndRun()

@@ -21,6 +21,7 @@ func noRelayCanHideSources(t *testing.T, hearsay func(*bayou.Papers) *bayou.Proo
 	voter, stolen, relay := enrol("v", wire.Voter), enrol("stolen", wire.Voter), enrol("relay", wire.Laptop)
 	held := voter.submit(token("e41", trust.Crew), 3, 1)
 	plain := voter.keys.Vouch(held[0].Stream)
+	held[0].Proof, held[2].Proof = nil, nil
 	held[1].Proof = hearsay(voter.keys.Vouch(held[0].Stream, stolen.id.KeyID()))
 	trusting, wary := enrol("trusting", wire.Voter), enrol("wary", wire.Voter)
 	wary.keys = origin.Distrusting(wary.keys, func(key state.KeyID) bool { return key == stolen.id.KeyID() })
@@ -56,4 +57,22 @@ func TestNoRelayCanHideTheSourcesOfALoneWriteBehindAnother(t *testing.T) {
 	for i := range relayed {
 		expect(t, "under plain papers", connect(relay, other).send(relayed[i:]))
 	}
+}
+
+func TestARevokedVotersOwnWritesNeedTheirWarrantsAndNotItsWord(t *testing.T) {
+	stolen, relay, wary := enrol("stolen", wire.Voter), enrol("relay", wire.Laptop), enrol("wary", wire.Voter)
+	wary.keys = origin.Distrusting(wary.keys, func(key state.KeyID) bool { return key == stolen.id.KeyID() })
+	own := stolen.submit(token("e41", trust.Crew), 2, 1)
+	expect(t, "through a relay", connect(relay, wary).send(connect(stolen, relay).send(own)), own)
+	got := connect(stolen, wary).send(own)
+	if expect(t, "from the voter", got, own); got[0].Proof != origin.Proven {
+		t.Error("it passes for the voter's bare word")
+	}
+
+	inAnotherName, inAnotherStream := *own[0], *own[0]
+	inAnotherName.Body = stolen.body(token("ada", trust.Admin))
+	expect(t, "in another name", connect(stolen, wary).send([]*bayou.Write{&inAnotherName}))
+	inAnotherStream.Stream++
+	inAnotherStream.Proof = bayou.Warranted(bayou.NewPapers(inAnotherStream.Stream, own[0].Proof.Papers.Text))
+	expect(t, "in another stream", connect(stolen, wary).send([]*bayou.Write{&inAnotherStream}))
 }

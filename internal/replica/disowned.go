@@ -43,7 +43,7 @@ func (r *Replica) noteHearsay(from auth.Key, writes []*bayou.Write) {
 	routine := r.voter != nil && r.voter.primary != nil && r.members.roster.Has(commit.Voter{Name: from.Name, Key: from.ID})
 	for _, w := range writes {
 		switch {
-		case exempt:
+		case exempt, w.Proof == origin.Proven:
 			w.Proof = nil
 		case w.Proof != nil:
 			w.Proof = r.db.hearsay(hearing{stream: w.Stream, under: w.Proof.Papers, lone: lone})

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/origin"
 	"emberline/internal/origin/origintest"
 	"emberline/internal/release"
 	"emberline/internal/state"
@@ -116,6 +117,9 @@ func TestAReplicaDropsWhatARevokedVoterHasSignedAndNothingElse(t *testing.T) {
 		if g.run(); !g.db.log.Lacks(forged.Name) || g.connect(neighbour, nil) == nil {
 			t.Error("the forged write is still here, or still shuts the neighbour out")
 		}
+		if _, behind := errors.AsType[*BehindError](g.read(Session{Writes: []bayou.Name{forged.Name}}, Tentative)); !behind || g.read(Session{}, Tentative) != nil {
+			t.Error("had it been honest, its session would not be told that it is missing")
+		}
 		if g.db.log.Lacks(own) || g.db.log.Lacks(honest.Name) || g.db.isOld() || startAgain {
 			t.Error("another write has gone too, or the folder seems old, or the replica starts once more")
 		}
@@ -147,6 +151,16 @@ func TestVotersPassOnOnWhoseWordTheyHaveAWrite(t *testing.T) {
 	n.run(time.Second)
 	if w := second.db.log.Find(forged); !w.IsHearsay() || !slices.Contains(second.Proofs.Vouchers(w.Proof.Papers), keyOf(stolenVoter.Name)) {
 		t.Errorf("the second voter has it under %+v", w.Proof)
+	}
+}
+
+// The second voter has it from the first while both are cut off, and will keep it if the first is revoked.
+func TestAVotersOwnWriteIsNoHearsayAtAnother(t *testing.T) {
+	g := install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name, "b", "c")
+	g.switchOn()
+	w := &bayou.Write{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "e41:1", Body: cancelBody, Proof: origin.Proven}
+	if g.say(g.hear(stolenVoter, wire.Status{Hops: topology.NoRoute}), wire.Writes{w}); g.db.log.Find(w.Name).Proof != nil {
+		t.Error("it is kept on that voter's word")
 	}
 }
 
@@ -228,5 +242,33 @@ func TestAnIDThatNamesItsOwnerIsNobodyElsesAtAnyLevel(t *testing.T) {
 		if level == 1 && state.OutcomeOf(primary.results[1]).Repeats() {
 			t.Error("release 0.1.0 could not apply the thief's result")
 		}
+	}
+}
+
+// The voter had accepted the write before it was revoked, and had passed it to this laptop while it was cut off.
+func TestAWriteThatARevokedVoterHadAcceptedIsKeptToBeRejected(t *testing.T) {
+	voter := install(t, wire.Member{Name: "stolen", Site: "afar", Role: wire.Voter}, "stolen", "b", "c")
+	voter.switchOn()
+	var session Session
+	voter.submit(&session, Submission{ID: "e41:1", Body: cancelVia("stolen"), Token: "e41's"})
+	sent := origin.NewSender(voter.Proofs, wire.Voter, wire.Laptop).Prove(wire.Writes{new(*voter.db.log.FindTentative("e41:1"))})
+
+	g, log := newLaptop(t), newTestPrimary()
+	g.observe = func(out Output) {
+		if out.Mark != nil {
+			g.cfg.Mark = *out.Mark
+		}
+	}
+	checker := origin.NewChecker(g.Proofs, self, stolenVoter, func(err error) { t.Error(err) })
+	g.say(g.greeted(server), must(checker.Check(sent)))
+	g.pass(time.Minute, nil)
+	log.Accept("ada:1", byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: keyOf("stolen"), Issued: true}}), time.Unix(1e9, 0))
+	g.say(g.greeted(server), wire.Commits{Block: log.commitAll()[0]})
+	g.work()
+	g.restart()
+	g.pass(time.Minute, nil)
+
+	if g.db.log.Lacks(session.Writes[0]) {
+		t.Error("it is dropped")
 	}
 }

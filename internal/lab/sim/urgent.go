@@ -30,6 +30,9 @@ func (c *crew) wish() wishes {
 func (w wishes) put(subs []replica.Submission) []replica.Submission {
 	subs = slices.Clone(subs)
 	subs[0].Urgent = w.urgent
+	for i := range subs {
+		subs[i].Token = "any" // with which a voter warrants a write too
+	}
 	return subs
 }
 

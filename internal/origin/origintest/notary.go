@@ -39,6 +39,7 @@ func (n Notary) Stream(nonce uint64) bayou.Stream {
 }
 
 func (n Notary) Warrant(own origin.Own, bearer state.Author, _ string) (*bayou.Papers, error) {
+	n.Voter = false
 	return papers{Notary: n, Nonce: own.Nonce, Author: bearer}.about(own.Stream), nil
 }
 
