@@ -34,6 +34,7 @@ cases() {
 		fork     EVERY_ANSWER   3      3     3       1
 		fork     FRESH_MARKER   3      3     3       1
 		fork     NOTHING        3      2     2       2        -DFORGETFUL=2
+		fork     NOTHING        3      2     2       2        -DCLEAN=1 -DLOST=1
 		safe     NOTHING        3      5     -       -        -DRESTORED
 		fork     ABSTAINING     3      5     -       -        -DRESTORED
 		fork     CANDIDATE_TOO  3      5     -       -        -DRESTORED

@@ -7,6 +7,7 @@
  *          STAGED (1: only one family of long schedules, see MAY_RESTART)
  *          CHANGES (of the roster), FOUNDERS (how many of the VOTERS the first roster has)
  *          LOST (1: any minority may be declared lost at any time, whether or not it is)
+ *          CLEAN (1: a witness may vouch for a clean stop, as in clean.pml; the code has no such rule)
  * Rule:    WITHOUT names the part to leave out.
  */
 
@@ -25,6 +26,9 @@
 #define SAME_ROSTER    12 /* count only the answers of those who know the same roster */
 #define KEEPING_FIRST  13 /* nobody counts by a roster before a voter has kept it */
 #define OLD_CHECK      14 /* lost voters are excused only if no remaining one has an old disk */
+#define ONCE           15 /* clean.pml: a witness vouches only once */
+#define SEEN_POLL      16 /* and not after a poll from that voter */
+#define SEEN_MARKER    17 /* nor after it has taken an entry from a leader */
 
 #ifndef WITHOUT
 #define WITHOUT NOTHING
@@ -42,6 +46,10 @@
 
 #ifndef LOST
 #define LOST 0
+#endif
+
+#ifndef CLEAN
+#define CLEAN 0
 #endif
 
 #ifndef CHANGES
@@ -112,6 +120,22 @@ inline endPoll(v) {
 }
 
 #include "roster.pml"
+
+#if CLEAN
+#include "clean.pml"
+#else
+#define onRestart(v)      skip
+#define onPoll(w, v)      skip
+#define onEntry(w)        skip
+#define onMarker(e, v)    skip
+#define onExtend(e, l)    skip
+#define onOtherFolder(v)  skip
+#define SPARES_WITNESS(v) true
+#define CLEAN_STEPS
+#endif
+
+/* Where a fork is expected, the search must not end at a lesser fault. */
+#define SOUND (WITHOUT == NOTHING && FORGETFUL < MAJORITY && !(CLEAN && LOST && !SPARING))
 
 inline commit(e) {
 	if
@@ -197,6 +221,7 @@ inline extend(l) {
 	entry[entries].index = entry[voter[l].log].index + 1;
 	entry[entries].prefix = entry[voter[l].log].prefix | BIT(entries);
 	inheritRoster(entries, voter[l].log);
+	onExtend(entries, l);
 	voter[l].log = entries
 }
 
@@ -220,6 +245,7 @@ inline restart(v) {
 	restarts = (RESTARTS -> restarts + 1 : 0);
 	resign(v);
 	endPoll(v);
+	onRestart(v);
 	voter[v].term = voter[v].diskTerm;
 	voter[v].log = voter[v].diskLog;
 	voter[v].floor = 0;
@@ -241,6 +267,7 @@ inline restart(v) {
 }
 
 inline join(v, floorTerm, floorLog) {
+	onOtherFolder(v);
 	voter[v].floor = floorLog;
 	if
 	:: WITHOUT != FLOOR_TERM && floorTerm > voter[v].term -> voter[v].term = floorTerm
@@ -316,7 +343,7 @@ end:
 		}
 	}
 	:: d_step { me.role == CANDIDATE && QUORUM(me.heard, me.counts) && entries < ENTRIES ->
-#if WITHOUT == NOTHING && FORGETFUL < MAJORITY
+#if SOUND
 		for (j : 1 .. entries) { assert(entry[j].term != me.term) } /* one leader a term */
 #endif
 		me.heard = 0;
@@ -350,6 +377,7 @@ end:
 			me.forgetful = true;
 			me.diskTerm = oldTerm;
 			me.diskLog = oldLog;
+			onOtherFolder(self);
 			me.voted = false;
 			me.known = (WITHOUT == KEPT_ROSTER -> entry[oldLog].earlier : me.known);
 			restart(self);
@@ -366,6 +394,7 @@ end:
 			if
 			:: entry[oldLog].committed && (oldLog > me.made || WITHOUT == FRESH_MARKER) ->
 				printf("%d recovers by the marker %d\n", self, oldLog);
+				onMarker(oldLog, self);
 				join(self, entry[oldLog].term, oldLog)
 			:: else
 			fi;
@@ -385,7 +414,7 @@ end:
  * nobody else: they may be alive, and other voters may be told that others are lost.
  */
 #define REMAINING (me.heard | BIT(self))
-#define EXCUSED   (LOST && IN(ROSTER(me.known), self) && QUORUM(REMAINING, me.known) && (WITHOUT == OLD_CHECK || (FORGETFULS & REMAINING) == 0))
+#define EXCUSED   (LOST && SPARES_WITNESS(self) && IN(ROSTER(me.known), self) && QUORUM(REMAINING, me.known) && (WITHOUT == OLD_CHECK || (FORGETFULS & REMAINING) == 0))
 #define ANSWERED  (WITHOUT == EVERY_ANSWER -> SIZE(me.heard) >= MAJORITY - 1 : me.heard == WITNESSES || EXCUSED)
 #define CONFIRMS(v) ((v) < VOTERS && voter[(v) % VOTERS].role != RECOVERING && voter[(v) % VOTERS].term <= peer.term)
 
@@ -408,7 +437,7 @@ end:
 		select (oldLog : 1 .. peer.log);
 		d_step {
 			findMatch(other, self);
-#if WITHOUT == NOTHING && FORGETFUL < MAJORITY
+#if SOUND
 			assert(HOLDS(me.log, match)); /* else the library panics */
 #endif
 			if
@@ -428,6 +457,7 @@ end:
 				learn(self, entry[me.log].earlier); /* an append tells of the commit index */
 				sync(self);
 				noteFloorHeld(self);
+				onEntry(self);
 				printf("%d takes log %d from %d\n", self, oldLog, other);
 				acknowledge(other, self, oldLog)
 			:: else
@@ -439,6 +469,7 @@ end:
 	:: d_step { (me.role == RECOVERING || me.role == FOLLOWER && me.floor != 0 && !STAGED) && IN(WITNESSES & ~me.heard, other) &&
 		(me.known == peer.known || WITHOUT == SAME_ROSTER) ->
 		me.heard = me.heard | BIT(other);
+		onPoll(other, self);
 		me.pollTerm = (me.role == RECOVERING && peer.term >= me.term && peer.term > me.pollTerm -> peer.term : me.pollTerm);
 		me.pollLog = ((me.role != RECOVERING || POSITION(peer.log) > POSITION(me.log)) &&
 			POSITION(peer.log) > POSITION(me.pollLog) -> peer.log : me.pollLog);
@@ -446,6 +477,12 @@ end:
 		sortVoters()
 	}
 	:: d_step { me.role < CANDIDATE && ANSWERED && IN(me.heard, other) ->
+#if LOST
+		if
+		:: me.heard != WITNESSES -> printf("%d does without those that are declared lost\n", self)
+		:: else
+		fi;
+#endif
 		printf("%d takes the floor %d from its answers\n", self, me.pollLog);
 		if
 		:: me.role == RECOVERING -> join(self, me.pollTerm, me.pollLog)
@@ -453,6 +490,7 @@ end:
 		fi;
 		sortVoters()
 	}
+	CLEAN_STEPS
 #if WITHOUT == MARKER
 	:: d_step { me.role == RECOVERING && peer.role == LEADER && (peer.log == 0 || entry[peer.log].committed) &&
 		CONFIRMS(0) + CONFIRMS(1) + CONFIRMS(2) + CONFIRMS(3) + CONFIRMS(4) >= MAJORITY ->

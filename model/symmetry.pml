@@ -25,7 +25,7 @@ inline rank(v) {
 #define SWAP(field) spare = voter[n].field; voter[n].field = voter[n + 1].field; voter[n + 1].field = spare
 
 inline sortVoters() {
-#if !defined(NAMED) && !STAGED
+#if !defined(NAMED) && !STAGED && !CLEAN
 	for (i : 0 .. VOTERS - 1) { rank(i) }
 	n = 0;
 	do
