@@ -7,4 +7,5 @@ A replica now makes a new store if `writes` has been moved to `writes.damaged`, 
 The refusal of a label prints the line that belongs in it.
 
 `TestGivingTentativeWritesUpSavesTheHistory` and `TestTheRemedyForADamagedLabelKeepsEverything` show it. `TestOperationsGuide` now does real damage, also to an only voter, and ends by looking for every booking that was acknowledged.
+One of its runs starts a voter empty, books there, and types the guide's remedy. With the commands that the guide had before, that booking is lost (voters-3).
 The sound pieces of a damaged `writes` are still not salvaged.

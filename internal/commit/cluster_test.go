@@ -107,6 +107,8 @@ type voter struct {
 	epoch              uint64 // of the last roster checked
 	leadTerm, proposed uint64 // the last CSN that it has proposed in that term
 
+	firstRelease bool // like 0.1.0, it never counts as restored, and its reports lack Led
+
 	marked   bayou.CSN // what its host knows it to have had
 	restored bool      // its host knows that its disk is from a backup
 
@@ -275,6 +277,12 @@ func (v *voter) cut(lost bool, others ...*voter) {
 }
 
 func (v *voter) Send(to Voter, msg []byte) {
+	if v.firstRelease && msg[0] == kindReport {
+		var r report
+		must(decodeCBOR(msg[1:], &r))
+		r.Led = false
+		msg = append([]byte{kindReport}, encodeCBOR(r)...)
+	}
 	fmt.Fprint(v.trace, v.now, v.name, to.Name)
 	v.trace.Write(msg)
 	peer := v.voters[slices.IndexFunc(v.voters, func(o *voter) bool { return o.Voter == to })]
@@ -311,6 +319,10 @@ func (v *voter) CommitAt(of Voter) bayou.CSN {
 		}
 	}
 	return 0
+}
+
+func (v *voter) RunsFirstRelease(of Voter) bool {
+	return slices.ContainsFunc(v.voters, func(peer *voter) bool { return peer.Voter == of && peer.firstRelease })
 }
 
 func (v *voter) Overtaken(bayou.CSN, []byte) {}
@@ -356,6 +368,9 @@ func (v *voter) propose(count uint64) {
 }
 
 func (v *voter) step() {
+	if v.firstRelease {
+		v.group.restoration.pending = false
+	}
 	if v.now%simTick == 0 {
 		v.group.Tick(v.now)
 	}

@@ -71,6 +71,21 @@ func (g *Group) gathered() bool {
 	return allHeard && g.gatheringDelay() == ""
 }
 
+// holdsBack reports whether a poll must go unanswered for now. Release 0.1.0 doesn't abstain when it is
+// restored. But it can't recover without this voter's answer, and meanwhile it fetches like the others.
+func (g *Group) holdsBack(poller uint64) bool {
+	v, _ := g.roster.withID(poller)
+	abstains := g.leader == raft.None && g.roster.Votes(g.self) && (g.restoration.pending || g.shortOfMark())
+	if !abstains || !g.host.RunsFirstRelease(v) {
+		return false
+	}
+	// Its primary would give entries to one that lacks the camps' commits, so all must have them.
+	return !g.mayElect(g.self.id()) || slices.ContainsFunc(g.roster.votersBut(g.loss.lost), func(v Voter) bool {
+		_, heard := g.loss.reportOf(v, g.clock.now)
+		return !heard
+	})
+}
+
 const (
 	termsPerSecond = 1 << 20
 	leapSecondsMax = 1 << 33 // in the year 2242, which leaves terms far below counterMax

@@ -172,6 +172,39 @@ func TestOneVotersMarkHoldsAllTheRestoredOnesBack(t *testing.T) {
 	c.settle()
 }
 
+// Release 0.1.0 takes no notice of a restore, but it does fetch the camps' commits when another voter asks.
+func TestOneRestoredVoterHoldsThoseOfTheFirstReleaseBack(t *testing.T) {
+	for seed := range uint64(8) {
+		c := restoredCluster(t, 3+2*int(seed%2), seed, false)
+		for _, v := range c.voters[1:] {
+			v.firstRelease = true
+		}
+		late := c.voters[1]
+		late.noFetching = true
+		c.voters[0].camp = slices.Clone(c.commits)
+		c.mustNotCommit()
+		if why := c.voters[0].group.Explain(); !strings.Contains(why, late.Name+" has the commits up to") {
+			t.Errorf("voter-1 says %q", why)
+		}
+		late.noFetching = false
+		c.settle()
+	}
+}
+
+// To hold them back must cost no progress while only a minority has forgotten anything.
+func TestRandomFaultsBesideTheFirstRelease(t *testing.T) {
+	for seed := range *seeds / 3 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runFaults(t, 3+2*int(seed%2), seed, func(suffered *voter) {
+				for _, v := range suffered.voters {
+					v.firstRelease = v.index > int(seed%3)
+				}
+			})
+		})
+	}
+}
+
 // A primary's first entry names no commit, so a log that has it may still lack those from the camp.
 func TestSecondPrimaryAfterARestoreHasTheCampsCommitsToo(t *testing.T) {
 	for seed := range uint64(6) {

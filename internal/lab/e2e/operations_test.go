@@ -37,13 +37,30 @@ func TestOperationsGuide(t *testing.T) {
 		}
 		guide += string(page)
 	}
-	repairOf := func(store string) string {
-		return regexp.MustCompile("(?s)<!-- damage " + store + " -->\n```.*?```").FindString(guide)
+	blockAfter := func(comment string) string {
+		return regexp.MustCompile("(?s)<!-- " + comment + " -->\n```.*?```").FindString(guide)
 	}
+	repairOf := func(store string) string { return blockAfter("damage " + store) }
 	t.Run("five machines", func(t *testing.T) {
 		a := newAgency(t)
-		a.follow(strings.Replace(guide, repairOf("solo history"), "", 1))
+		a.follow(strings.NewReplacer(repairOf("solo history"), "", blockAfter("started empty"), "").Replace(guide))
 		a.expectAllFinal("north3")
+	})
+	t.Run("a voter that was started empty", func(t *testing.T) {
+		a := newAgency(t)
+		a.follow(console(
+			"east2$ emberline init --name east --site office",
+			"east2$ systemctl start emberline",
+			`east2$ printf 'id,kind,lat,lon\nT-14,tender,44,-121\n' > fleet.csv && emberline import fleet.csv --wait`,
+			"east2$ emberline backup east.backup",
+			"east2$ systemctl stop emberline",
+			"east2$ rm -r $EMBERLINE_HOME/data $EMBERLINE_HOME/identity/mark",
+			"east2$ systemctl start emberline",
+			"east2$ emberline status\nMost voters have empty data folders",
+			`east2$ emberline book T-14 "tomorrow 06:00-07:00"`, // which no other replica has
+		))
+		a.follow(strings.TrimPrefix(blockAfter("started empty"), "<!-- started empty -->"))
+		a.expectAllFinal("east2")
 	})
 	t.Run("the only voter", func(t *testing.T) {
 		a := newAgency(t)

@@ -167,6 +167,40 @@ func TestReleasesWorkBesideToday(t *testing.T) {
 	})
 }
 
+// Voters of release 0.1.0 would elect at once, and give the camp's commit numbers out again.
+func TestOneVoterOfTodayHoldsRestoredOnesOfAReleaseBack(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, _, commit string) {
+		a, server, laptop := foundWith(t, buildCommit(t, commit))
+		voters := []*computer{a, a.enrolsVoter("b"), a.enrolsVoter("c")}
+		a.awaitGroup("a b c")
+		all := append([]*computer{server, laptop}, voters...)
+		expectAgreement(all, nil)
+		for _, v := range voters {
+			v.run("backup", filepath.Join(v.home, "backup"), "--token", a.token())
+		}
+		writes := everyOperation("before")
+		laptop.commits(writes...)
+		expectAgreement(all, writes)
+
+		voters[2].shutDown() // which saves its mark, so that it waits for the camp however slow that is
+		voters[2].binary = emberline
+		for _, v := range voters {
+			v.switchOff()
+		}
+		for i, v := range voters {
+			v.must(os.RemoveAll(filepath.Join(v.home, "data")))
+			v.run("restore", filepath.Join(v.home, "backup"))
+			v.switchOn()
+			after := everyOperation(fmt.Sprint("after", i))
+			_, err := v.user().SubmitBatch(t.Context(), after)
+			v.must(err)
+			writes = append(writes, after...)
+		}
+		laptop.commits(bookTender("later:1"))
+		expectAgreement(all, writes)
+	})
+}
+
 // A release's kept homes are those of a voter, a camp's server, and a laptop that was killed with
 // unsent writes. Beside them lie a backup of the voter and a carried file from the server.
 //
