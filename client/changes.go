@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"strings"
 	"time"
 )
 
@@ -85,8 +86,20 @@ func (r *request) setFilter(f Filter) *request {
 }
 
 // Bookings yields the active bookings that a filter selects, by start and without their notes.
+// One that is amended between two pages may be missed.
 func (c *Client) Bookings(ctx context.Context, f Filter, opts ...Option) iter.Seq2[Booking, error] {
 	return pages(ctx, c, get("/v1/bookings", opts).setFilter(f), func(p BookingsPage) ([]Booking, string) { return p.Bookings, p.Next })
+}
+
+// SteadyBookings is Bookings in an order that no amend changes. So it misses none that the filter selects throughout,
+// though it may yield one twice. Up to FollowMax resources narrow it to those that have a slot on any of them.
+func (c *Client) SteadyBookings(ctx context.Context, f Filter, resources []string, opts ...Option) iter.Seq2[Booking, error] {
+	r := get("/v1/bookings", opts).setFilter(f)
+	r.query.Set("steady", "true")
+	if len(resources) > 0 {
+		r.query.Set("resources", strings.Join(resources, ","))
+	}
+	return pages(ctx, c, r, func(p BookingsPage) ([]Booking, string) { return p.Bookings, p.Next })
 }
 
 // Changes yields the changes that their owners have yet to acknowledge: soonest first, and then those

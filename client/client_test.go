@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -288,5 +291,51 @@ func TestTokensDoNotPileUpBehindAProxyThatDropsTheRelease(t *testing.T) {
 	crew := client.New(client.Config{URLs: []string{url}, Session: "gOurs"})
 	if _, _ = crew.Booking(t.Context(), "a:1"); crew.Session() != "gNew" {
 		t.Errorf("the session is %q", crew.Session())
+	}
+}
+
+// The libraries in other languages have the same cases.
+func TestWhatAnOldReplicaMakesOfATokenIsMadeUpFor(t *testing.T) {
+	var script struct {
+		Tokens map[string]string
+		Cases  []struct {
+			Name, Session, Call, Ends string
+			Stored                    bool
+			Exchanges                 []struct {
+				Sent, Token, Outcome, Release string
+				Status                        int
+			}
+		}
+	}
+	text, err := os.ReadFile("testdata/old_replica.json")
+	if err = cmp.Or(err, json.Unmarshal(text, &script, json.MatchCaseInsensitiveNames(true))); err != nil {
+		t.Fatal(err)
+	}
+	spelled := func(names string) string {
+		return regexp.MustCompile(`[a-zA-Z]+`).ReplaceAllStringFunc(names, func(name string) string { return script.Tokens[name] })
+	}
+	for _, c := range script.Cases {
+		var n atomic.Int32
+		crew := client.New(client.Config{Session: spelled(c.Session), NoKeep: true, Attempts: 1, URLs: []string{replica(t, func(w http.ResponseWriter, r *http.Request) {
+			x := c.Exchanges[min(int(n.Add(1)), len(c.Exchanges))-1]
+			if sent := r.Header.Get(client.SessionHeader); sent != spelled(x.Sent) {
+				t.Errorf("%s: sent %s for %s", c.Name, sent, x.Sent)
+			}
+			if w.Header().Set(client.SessionHeader, spelled(x.Token)); x.Release != "" {
+				w.Header().Set(client.ReleaseHeader, x.Release)
+			}
+			w.WriteHeader(x.Status)
+			fmt.Fprintf(w, `{"outcome": %q}`, x.Outcome)
+		})}})
+		var r client.Result
+		if c.Call == "reset" {
+			err = crew.ResetSession(t.Context())
+		} else {
+			r, err = crew.Submit(t.Context(), map[string]client.Write{"cancel": cancel, "amend": {Amend: new(client.Amend)}}[c.Call])
+		}
+		garbled := err == nil && c.Call != "reset" && string(r.Outcome) != c.Exchanges[len(c.Exchanges)-1].Outcome
+		if garbled || client.MayBeStored(err) != c.Stored || int(n.Load()) != len(c.Exchanges) || crew.Session() != spelled(c.Ends) {
+			t.Errorf("%s: %+v, %v after %d requests, with the session %s", c.Name, r, err, n.Load(), crew.Session())
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -79,6 +80,7 @@ type request struct {
 	// by then, it would supersede changes that were made after its first copy.
 	placed bool
 	tokens []string
+	guard  string // sent beside them; see guardFor
 }
 
 func newRequest(method, path string, opts []Option) *request {
@@ -95,6 +97,10 @@ func newBackOff() *backoff.ExponentialBackOff {
 	return b
 }
 
+// errGuarded says that release 0.1.0 has stored a write with its guard. The answer is of no use, since its token
+// would have reads wait for the lost writes again. A retry without the guard stores nothing more, and gets a good one.
+var errGuarded = errors.New("the write is stored, but has yet to be answered")
+
 // call sends r until a replica answers or refuses it. It is safe to repeat, because every
 // write in it has an id.
 func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
@@ -108,7 +114,15 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 	}
 	var earlier error
 	attempt := func() (answer T, err error) {
-		err = c.atReplica(func(url string) error { return c.exchange(ctx, url, r, &answer) })
+		err = c.atReplica(func(url string) error {
+			r.guard = guardFor(r.body, r.tokens)
+			err := c.exchange(ctx, url, r, &answer)
+			if err == errGuarded {
+				earlier, r.guard = err, ""
+				err = c.exchange(ctx, url, r, &answer)
+			}
+			return err
+		})
 		if r.body != nil {
 			earlier = following(earlier, err)
 		}
@@ -205,7 +219,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 		defer leave()
 		sent = c.session.current()
 	}
-	if len(sent) > 0 {
+	if r.guard != "" {
+		req.Header.Set(SessionHeader, joinTokens(sent)+","+r.guard)
+	} else if len(sent) > 0 {
 		req.Header.Set(SessionHeader, joinTokens(sent))
 	}
 	resp, err := c.http.Do(req)
@@ -213,8 +229,21 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 		return nil, err
 	}
 	r.old = resp.Header.Get(ReleaseHeader) == ""
+	token := resp.Header.Get(SessionHeader)
 	var uncovered []string
-	if r.old && r.path != resetPath && !extended(resp.Header.Get(SessionHeader)) {
+	switch {
+	case !r.old || extended(token):
+	case r.guard != "" && resp.StatusCode == http.StatusOK:
+		resp.Body.Close()
+		return nil, errGuarded
+	case r.guard != "":
+		token = ""
+	case r.path == resetPath:
+		token = afterOldReset(sent, token)
+	case slices.ContainsFunc(sent, extended):
+		if r.path == writePath && resp.StatusCode == http.StatusOK && isPending(resp) {
+			token = afterOldPending(sent, token)
+		}
 		uncovered = slices.DeleteFunc(slices.Clone(sent), func(token string) bool { return !extended(token) })
 		sent = slices.DeleteFunc(slices.Clone(sent), extended)
 	}
@@ -223,17 +252,29 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	}
 	if resp.StatusCode == http.StatusOK {
 		if r.method != http.MethodGet || !slices.Contains(sessionless, r.path) {
-			c.session.advance(sent, resp.Header.Get(SessionHeader))
+			c.session.advance(sent, token)
 		}
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()
 	problem := readProblem(resp)
-	if token := resp.Header.Get(SessionHeader); token != "" && !showsNothing(r.method, problem) {
+	if token != "" && !showsNothing(r.method, problem) {
 		c.session.advance(sent, token)
 		r.tokens = append(uncovered, token)
 	}
 	return nil, problem
+}
+
+// isPending looks at the answer to one write, and leaves it to be read.
+func isPending(resp *http.Response) bool {
+	var read bytes.Buffer
+	var result Result
+	err := json.UnmarshalRead(io.TeeReader(io.LimitReader(resp.Body, answerBytesMax), &read), &result)
+	resp.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(&read, resp.Body), resp.Body}
+	return err == nil && result.Outcome == Pending
 }
 
 // enter waits for a place among the requests in flight.

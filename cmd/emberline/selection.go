@@ -18,9 +18,8 @@ import (
 // readersMax is how many requests a long listing has under way.
 const readersMax = 8
 
-// passes is how often a list of several requests is read. A booking that is amended meanwhile may move
-// to a part that has been read, but one amend can hide it from only one pass.
-const passes = 2
+// steadyPage is as large as a page can be, since each costs the replica a pass over all its bookings.
+const steadyPage = 10_000
 
 // selectionFlags are shared by the commands that gather bookings.
 type selectionFlags struct {
@@ -42,22 +41,72 @@ func (f selectionFlags) bookingsOf(ctx context.Context, d *desk, resources []str
 	if err != nil {
 		return nil, err
 	}
+	calendars := resources
 	if len(resources) == 0 {
-		if resources, err = fleetIDs(ctx, d, f.view()); err != nil {
+		if calendars, err = fleetIDs(ctx, d, f.view()); err != nil {
 			return nil, err
 		}
 	}
-	var claims []client.Claim
-	for range passes {
-		calendars, err := readEach(ctx, "Reading calendars", resources, func(ctx context.Context, id string) ([]client.Claim, error) {
+	readCalendars := func() ([]client.Claim, error) {
+		claims, err := readEach(ctx, "Reading calendars", calendars, func(ctx context.Context, id string) ([]client.Claim, error) {
 			return client.Collect(d.Claims(ctx, id, window.Start, window.End, f.view()))
 		})
+		return slices.Concat(claims...), err
+	}
+	claims, err := readCalendars()
+	if err != nil {
+		return nil, err
+	}
+	// A booking that was amended meanwhile may have moved into a calendar that had been read.
+	ids, err := f.steadyIDs(ctx, d, client.Filter{From: window.Start, To: window.End}, resources)
+	var again []client.Claim
+	if noRoute(err) {
+		again, err = rereadAtOld(ctx, d, readCalendars)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		again = append(again, client.Claim{ID: id})
+	}
+	return f.bookingsBehind(ctx, d, append(claims, again...))
+}
+
+// steadyIDs returns the ids of all the bookings that are selected throughout, however often they are amended meanwhile.
+func (f selectionFlags) steadyIDs(ctx context.Context, d *desk, filter client.Filter, resources []string) (ids []string, err error) {
+	all := len(resources) > client.FollowMax // they are too many to name
+	named := resources
+	if all {
+		named = nil
+	}
+	chosen := func(s client.Slot) bool { return slices.Contains(resources, s.Resource) }
+	for b, err := range d.SteadyBookings(ctx, filter, named, f.view(), client.PageSize(steadyPage)) {
 		if err != nil {
 			return nil, err
 		}
-		claims = append(claims, slices.Concat(calendars...)...)
+		if !all || slices.ContainsFunc(b.Slots, chosen) {
+			ids = append(ids, b.ID)
+		}
 	}
-	return f.bookingsBehind(ctx, d, claims)
+	return ids, nil
+}
+
+// rereadAtOld reads the calendars again at release 0.1.0, which has no steady list. One amend can hide a booking
+// from only one reading, but two can hide it from both, so it says if the replica did not stand still.
+func rereadAtOld(ctx context.Context, d *desk, read func() ([]client.Claim, error)) ([]client.Claim, error) {
+	before, err := d.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	claims, err := read()
+	if err != nil {
+		return nil, err
+	}
+	after, err := d.Status(ctx)
+	if err == nil && (after.Replica != before.Replica || after.Commit != before.Commit || after.Tentative != before.Tentative) {
+		fmt.Fprintln(os.Stderr, "emberline: warning: this replica took writes while it was read, and at its release a booking that was amended twice meanwhile may be missing. Ask an upgraded one to be sure.")
+	}
+	return claims, err
 }
 
 func fleetIDs(ctx context.Context, d *desk, opts ...client.Option) (ids []string, err error) {
@@ -70,18 +119,19 @@ func fleetIDs(ctx context.Context, d *desk, opts ...client.Option) (ids []string
 
 // selected returns the active bookings that a filter selects, each once, by start and perhaps without their notes.
 func (f selectionFlags) selected(ctx context.Context, d *desk, filter client.Filter) ([]client.Booking, error) {
-	found, latest := map[string]bool{}, map[string]client.Booking{}
-	for range passes {
-		clear(latest)
-		for b, err := range d.Bookings(ctx, filter, f.view()) {
-			if err != nil {
-				return nil, err
-			}
-			found[b.ID], latest[b.ID] = true, b
-		}
+	found, err := f.steadyIDs(ctx, d, filter, nil)
+	if err != nil {
+		return nil, err
 	}
-	maps.DeleteFunc(found, func(id string, _ bool) bool { return latest[id].ID != "" })
-	missed, err := f.readDuring(ctx, d, slices.Collect(maps.Keys(found)))
+	latest := map[string]client.Booking{}
+	for b, err := range d.Bookings(ctx, filter, f.view()) {
+		if err != nil {
+			return nil, err
+		}
+		latest[b.ID] = b
+	}
+	found = slices.DeleteFunc(found, func(id string) bool { return latest[id].ID != "" })
+	missed, err := f.readDuring(ctx, d, slices.Compact(slices.Sorted(slices.Values(found))))
 	missed = slices.DeleteFunc(missed, func(b client.Booking) bool { return b.Status != client.Active })
 	start := func(b client.Booking) (first int64) {
 		first = math.MaxInt64

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +22,8 @@ var (
 	mineParam     = param{name: "mine", schema: yes, doc: "give true for the owner to be the caller, or leave it out"}
 	crewParam     = param{name: "crew", schema: text, doc: "give a crew, exactly as the bookings have it"}
 	incidentParam = param{name: "incident", schema: text, doc: "give an incident, exactly as the bookings have it"}
+	onParam       = param{name: "resources", schema: text, doc: "give the ids of up to 1000 resources, separated by commas, or leave it out for all"}
+	steadyParam   = param{name: "steady", schema: yes, doc: "give true for an order that no amend changes, or leave it out for the order by start"}
 	cursorParam   = param{name: "after", schema: huma.Schema{Type: huma.TypeString, Pattern: `^([0-9]{1,18}\..*)?$`}, doc: afterParam.doc}
 )
 
@@ -29,7 +32,7 @@ func (rd *reader) listRoutes() []route {
 	return []route{{
 		method: http.MethodGet, path: "/v1/bookings", rights: trust.Crew, serve: rd.listBookings,
 		name: "list-bookings", summary: "Active bookings by owner, crew, incident and time, by start",
-		params: params, answer: client.BookingsPage{},
+		params: slices.Concat(params, []param{onParam, steadyParam}), answer: client.BookingsPage{},
 	}, {
 		method: http.MethodGet, path: "/v1/changes", rights: trust.Crew, serve: rd.listChanges,
 		name: "list-changes", summary: "What the owners of bookings have yet to acknowledge, soonest first",
@@ -82,6 +85,7 @@ func nextOf(c *state.Cursor) string {
 
 func (rd *reader) listBookings(c *call) (any, error) {
 	filter, after, limit := c.filter(), c.query.cursor(), c.query.limit()
+	filter.Resources, filter.Steady = c.query.ids(onParam), c.query.flag(steadyParam)
 	var page client.BookingsPage
 	err := rd.readDuring(c, filter.Window, func(view state.Reader) {
 		bookings, next := view.Bookings(filter, after, limit)

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Lists of bookings and of changes have no index, since every commit would have to keep one up.
@@ -16,11 +18,15 @@ import (
 type Filter struct {
 	Labels
 	Window
+
+	// These are only for a list of bookings.
+	Resources []string // if there are any, only their slots count
+	Steady    bool     // the list is in an order that no amend changes, and not by start
 }
 
 // A Cursor is a place in a list, which means the same at every replica. The zero value is the start.
 type Cursor struct {
-	Rank uint64 // lists are in order of time, which this stands for
+	Rank uint64 // most lists are in order of time, which this stands for
 	Tie  string
 }
 
@@ -94,17 +100,28 @@ func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next
 			opens[n] = claims[0].Start
 		}
 	}
+	chosen := make([]bool, len(opens))
+	for _, id := range f.Resources {
+		if n, ok := v.fleet.numbers[id]; ok {
+			chosen[n] = true
+		}
+	}
+	counts := func(n resourceNumber) bool { return len(f.Resources) == 0 || chosen[n] }
 	list := newShortlist(after, limit, v.names.ids.id)
 	wanted := func(s slotRef) bool {
-		return list.wants(uint64(s.start)) && s.start < f.End && s.start >= opens[s.resource]
+		return (f.Steady || list.wants(uint64(s.start))) && counts(s.resource) && s.start < f.End && s.start >= opens[s.resource]
 	}
 	for k, s := range v.rows.slotsWhere(v.names.owners.matching(f.Labels), wanted) {
 		// A booking with several slots takes the place of the first that is in the window.
 		earlier := func(g grant) bool {
-			return g.Overlaps(f.Window) && (g.Start < s.start || g.Start == s.start && g.resource < s.resource)
+			return counts(g.resource) && g.Overlaps(f.Window) && (g.Start < s.start || g.Start == s.start && g.resource < s.resource)
 		}
-		if r := v.rows.record(k); !r.mayHaveSeveral() || !slices.ContainsFunc(v.slotsOf(k, r), earlier) {
-			list.add(uint64(s.start), k)
+		r, rank := v.rows.record(k), uint64(s.start)
+		if f.Steady {
+			rank = v.steadyRank(k, r)
+		}
+		if list.wants(rank) && (!r.mayHaveSeveral() || !slices.ContainsFunc(v.slotsOf(k, r), earlier)) {
+			list.add(rank, k)
 		}
 	}
 	keys, next := list.page()
@@ -112,6 +129,15 @@ func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next
 		page = append(page, v.booking(v.names.ids.id(k), k, v.rows.record(k)))
 	}
 	return page, next
+}
+
+// steadyRank orders bookings by the commits that made them. Those that have none yet come first, so a booking
+// can only move ahead of a reader, and never behind.
+func (v *view) steadyRank(k key, r record) uint64 {
+	if r.is(known) && !r.is(tentative) {
+		return 1<<32 + uint64(r.order)
+	}
+	return xxhash.Sum64String(v.names.ids.id(k)) >> 32
 }
 
 func (r record) mayHaveSeveral() bool { return r.is(several) }

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import pathlib
+import re
 import socketserver
 import threading
 import unittest
@@ -13,6 +15,7 @@ from emberline import Client, Failure, ResultEvent
 
 CANCEL = {"cancel": {"booking": "a:1"}}
 SESSION = "Emberline-Session"
+OLD_REPLICA = [pathlib.Path(__file__).parent / folder / "old_replica.json" for folder in (".", "../../testdata")]  # beside a copy of this file, or in place
 TODAY = {"Emberline-Release": "today"}
 
 
@@ -177,6 +180,30 @@ class ClientTest(unittest.TestCase):
         client, _ = scripted(lambda *_: httpx.Response(200, json={}, headers={SESSION: "gNew"}), session="gOurs")
         client.booking("a:1")
         self.assertEqual(client.session, "gNew")
+
+    def test_what_an_old_replica_makes_of_a_token_is_made_up_for(self):
+        script = json.loads(next(path for path in OLD_REPLICA if path.exists()).read_text())
+
+        def spelled(names):
+            return re.sub("[a-zA-Z]+", lambda name: script["tokens"][name[0]], names)
+
+        for case in script["cases"]:
+
+            def answer(_, n):
+                x = case["exchanges"][n - 1]
+                return httpx.Response(x["status"], json={"outcome": x["outcome"]}, headers={SESSION: spelled(x["token"]), **(TODAY if "release" in x else {})})
+
+            client, seen = scripted(answer, session=spelled(case["session"]), attempts=1)
+            stored = False
+            try:
+                if case["call"] == "reset":
+                    client.reset_session()
+                else:
+                    self.assertEqual(client.submit({case["call"]: {"booking": "a:1"}})["outcome"], case["exchanges"][-1]["outcome"])
+            except Failure as failure:
+                stored = failure.may_be_stored
+            want = [spelled(x["sent"]) for x in case["exchanges"]], spelled(case["ends"]), "stored" in case
+            self.assertEqual(([r.headers[SESSION] for r in seen], client.session, stored), want, case["name"])
 
     def test_a_stream_can_name_the_longest_ids(self):
         ids, lines = [f"a:{i:0126}" for i in range(1000)], []

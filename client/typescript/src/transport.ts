@@ -1,5 +1,6 @@
 import type { Problem, Write } from "./schema.js";
 import { Session } from "./session.js";
+import { afterOldPending, afterOldReset, guardFor, isExtended } from "./token.js";
 
 const SESSION_HEADER = "Emberline-Session";
 const RELEASE_HEADER = "Emberline-Release"; // release 0.1.0 lacks it, and ignores the query parameters that it doesn't know
@@ -106,7 +107,11 @@ export class Transport {
         const replica = this.#failed;
         const connection = this.#connect(request);
         try {
-          const response = await this.#send(replica, request, connection.signal);
+          const again = () => {
+            earlier = new Failure(); // the write is stored, whatever comes of the retry
+            connection.allow(request.timeoutMs ?? 0);
+          };
+          const response = await this.#send(replica, request, connection.signal, guardFor(request.body, request.tokens), again);
           const answer = await response.json();
           if (request.query.urgent && !response.headers.has(RELEASE_HEADER) && answer.state === "tentative") {
             answer.queued = "this replica's release knows no urgent writes";
@@ -191,8 +196,8 @@ export class Transport {
     return failure;
   }
 
-  /** Makes one request within the session, and returns a good answer. */
-  async #send(replica: number, request: Request, signal: AbortSignal): Promise<Response> {
+  /** Makes one request within the session, and returns a good answer. If a guard makes it take two, `again` is called between them. */
+  async #send(replica: number, request: Request, signal: AbortSignal, guard?: string, again?: () => void): Promise<Response> {
     request.signal?.throwIfAborted();
     const { urls, token, fetch = globalThis.fetch } = this.#config;
     const { body, lastEvent, timeoutMs, onStale } = request;
@@ -202,7 +207,7 @@ export class Transport {
       Authorization: `Bearer ${token}`,
       "Content-Type": body && "application/json",
       "Last-Event-ID": lastEvent,
-      [SESSION_HEADER]: sent.join(","),
+      [SESSION_HEADER]: (guard ? [...sent, guard] : sent).join(","),
     });
     const url = `${urls[replica % urls.length].replace(/\/+$/, "")}${request.path}?${new URLSearchParams(query)}`;
     const response = await fetch(url, { method: body === undefined ? "GET" : "POST", headers, body, signal });
@@ -211,9 +216,19 @@ export class Transport {
     // An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster
     // can't read them, and release 0.1.0 hands back one that asks for the log where ours needs only results ahead of it.
     const refused = [400, 401].includes(response.status) || problem?.field === "path" || (response.status === 503 && body === undefined);
-    const answer = refused || request.path === "/v1/status" ? null : response.headers.get(SESSION_HEADER);
-    const whole = response.headers.has(RELEASE_HEADER) || request.path === "/v1/session/reset" || isExtended(answer ?? "");
-    const covered = whole ? sent : sent.filter((token) => !isExtended(token));
+    let answer = refused || request.path === "/v1/status" ? null : response.headers.get(SESSION_HEADER);
+    const old = !response.headers.has(RELEASE_HEADER) && !isExtended(answer ?? "");
+    const reset = request.path === "/v1/session/reset";
+    if (old && guard) {
+      // This token would have reads wait for the lost writes again. A retry without the guard stores nothing more, and gets a good one.
+      if (problem) throw new Failure(problem);
+      again?.();
+      await response.body?.cancel();
+      return this.#send(replica, request, signal);
+    }
+    if (old && answer && reset) answer = afterOldReset(sent, answer);
+    else if (old && answer && request.path === "/v1/writes" && !problem && sent.some(isExtended) && await isPending(response)) answer = afterOldPending(sent, answer);
+    const covered = !old || reset ? sent : sent.filter((token) => !isExtended(token));
     this.session.advance(covered, answer);
     if (answer && request.tokens) request.tokens = [...sent.filter((token) => !covered.includes(token)), answer];
     if (response.headers.get("Emberline-Stale") === "true") onStale?.();
@@ -222,8 +237,7 @@ export class Transport {
   }
 }
 
-/** Whether a token records what release 0.1.0 drops, such as the writes that were given up on. So no token of that release replaces it. */
-const isExtended = (token: string) => token.startsWith("g");
+const isPending = (response: Response) => response.clone().json().then((result) => result?.outcome === "pending", () => false);
 
 /** Lists the fields that have a value other than false. A list becomes its items with commas between them. */
 function present(fields: Record<string, unknown>): [string, string][] {

@@ -1,5 +1,6 @@
 // These script the answers that a real cluster seldom gives. internal/lab/clients runs the client against one.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import test from "node:test";
 import { Client, Failure } from "../dist/index.js";
 
@@ -162,4 +163,19 @@ test("tokens don't pile up behind a proxy that drops the release", async () => {
   const { client } = scripted(() => Response.json({}, { headers: { "Emberline-Session": "gNew" } }), { session: "gOurs" });
   await client.booking("a:1");
   assert.equal(client.session, "gNew");
+});
+
+test("what an old replica makes of a token is made up for", async () => {
+  const { tokens, cases } = JSON.parse(readFileSync(new URL("../../testdata/old_replica.json", import.meta.url)));
+  const spelled = (names) => names.replace(/[a-z]+/gi, (name) => tokens[name]);
+  for (const { name, session, call, exchanges, ends, stored = false } of cases) {
+    const { client, seen } = scripted((_, n) => {
+      const { status, token, outcome, release } = exchanges[n - 1];
+      return Response.json({ outcome }, { status, headers: { "Emberline-Session": spelled(token), ...(release && { "Emberline-Release": release }) } });
+    }, { session: spelled(session), attempts: 1 });
+    const answer = await (call === "reset" ? client.resetSession() : client.submit({ [call]: {} })).catch((error) => error);
+    if (answer && !(answer instanceof Failure)) assert.equal(answer.outcome, exchanges.at(-1).outcome, name);
+    assert.deepEqual([seen.map((r) => r.headers["Emberline-Session"]), client.session, answer?.mayBeStored ?? false],
+      [exchanges.map(({ sent }) => spelled(sent)), spelled(ends), stored], name);
+  }
 });

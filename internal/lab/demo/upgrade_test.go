@@ -1,7 +1,6 @@
 package demo
 
 import (
-	"errors"
 	"net/url"
 	"os"
 	"os/exec"
@@ -13,7 +12,6 @@ import (
 	"github.com/go-rod/rod"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 )
 
@@ -366,7 +364,8 @@ func TestLedgerKeepsATentativeBookingWhenTheLevelIsRaised(t *testing.T) {
 	p.open(engine).sees("#answers", "You had T-14 .*nothing in its place")
 }
 
-func TestReleaseOneSendsWhatASignedOutCrewLeft(t *testing.T) {
+// The older page would send it in the name of whoever signs in next.
+func TestReleaseOneTellsOfWhatASignedOutCrewLeft(t *testing.T) {
 	p := newOldCluster(t, binary)
 	crew := p.open(engine)
 	crew.fillIn("T-31", "Engine 41")
@@ -383,13 +382,66 @@ func TestReleaseOneSendsWhatASignedOutCrewLeft(t *testing.T) {
 
 	p.laptop.start(released)
 	old := p.open(engine)
-	old.bookInReleaseOne("H-1")
-	old.sees("#mine article", "Final[^]*H-1")
-	var symptom error
-	if p.settle(); len(p.claims("T-31")) == 0 {
-		symptom = errors.New("the waiting booking is neither sent nor mentioned")
-	}
-	knownbug.Stands(t, "xclients-9", symptom)
+	old.sees("#inbox", "will not be sent: booking T-31[^]*"+engine+" must check it and make it again")
+	old.bookInReleaseOne("T-31")
+	old.sees("#mine article", "Final[^]*T-31")
+	old.page.MustClose()
+
+	p.laptop.start(binary)
+	crew = p.open(engine)
+	crew.sees("#answers", "no longer being sent: booking T-31")
+	crew.seesNo("#waiting li", "")
+	p.expectOneBookingOf("T-31", "T-32")
+}
+
+func TestWhatASignedOutCrewLeftIsSentIfThereIsNoRollback(t *testing.T) {
+	p := newOldCluster(t, binary)
+	crew := p.open(engine)
+	crew.fillIn("T-31", "Engine 41")
+	crew.patient().MustWait(`() => Boolean(navigator.serviceWorker.controller)`)
+	p.laptop.stop()
+	crew.send()
+	crew.sees("#waiting li", "Not saved yet[^]*T-31")
+	crew.press(engine)
+	crew.press("Sign out")
+	crew.press("Sign out now")
+	crew.sees("#sign-in", "")
+	crew.page.MustClose()
+
+	p.laptop.start(binary)
+	other := p.open(hotshots)
+	other.sees("#mine-note", "You have no bookings ahead")
+	other.seesNo("#answers .card", "")
+	other.press(hotshots)
+	other.press("Sign out")
+	other.sees("#sign-in", "")
+	other.page.MustClose()
+	crew = p.open(engine)
+	crew.sees("#mine li.final", "T-31")
+	crew.seesNo("#answers .card", "")
+	crew.patient().MustWait(`() => !Object.keys(localStorage).some((key) => key.includes('unsent.'))`)
+}
+
+func TestReleaseOneTellsOfASecondWriteToABooking(t *testing.T) {
+	p := newOldCluster(t, binary)
+	crew := p.open(engine)
+	crew.book("H-1", "Engine 41")
+	crew.sees("#mine .card.final", "H-1")
+	crew.page.MustEval(`async () => (await navigator.serviceWorker.ready).unregister()`)
+	crew.press("Change")
+	crew.enter("#needs [name=resource]", "T-31")
+	p.laptop.stop()
+	crew.press("Save the change")
+	crew.sees("#waiting li", "Not saved yet[^]*T-31")
+	crew.press("Cancel booking")
+	crew.press("Yes, cancel it")
+	crew.sees("#waiting li", "Not saved yet[^]*cancelling H-1")
+	crew.page.MustClose()
+
+	p.laptop.start(released)
+	old := p.open(engine)
+	old.sees("#mine article", "Final[^]*T-31")
+	old.sees("#inbox", "will not be sent: cancelling H-1")
 }
 
 // A tab that was opened before the upgrade still runs the older page, which shows only what is in the ledger.

@@ -17,7 +17,6 @@ import (
 	"testing"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -414,26 +413,86 @@ func TestBehindAProxyThatDropsTheReleaseWatchSaysSoAndGoesOn(t *testing.T) {
 	u.expect("changes"+proxy, 0)
 }
 
+// Before each request the booking moves to wherever that request won't find it: to the other calendar, or among the pages that have been read.
 func TestExportHasABookingThatMovesAgainAndAgain(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1})
-	office := l.at("voter-1")
+	u, office := l.user("voter-1"), l.at("voter-1")
+	for day, id := range []string{"e41:1", "e41:2", "e41:3"} {
+		l.final(office, l.submit(office, client.Write{ID: id, Book: &client.Book{Needs: onDay("T-14", day+1)}}).ID)
+	}
+	proxy := l.through("voter-1", dodging(t, office, "e41:2"))
+	u.expect("export"+proxy, 0, "e41:2,")
+	u.expect("export --resource T-14 --resource T-22"+proxy, 0, "e41:2,")
+	u.expect("list T-14 T-22"+proxy, 0, "e41:2 ")
+	u.expect("list --all"+proxy, 0, "e41:2 ")
+	if output, err := u.command("list T-31" + proxy).Output(); err != nil || strings.Contains(string(output), "e41:") {
+		t.Errorf("another resource has %s, %v", output, err)
+	}
+}
+
+func TestExportAtAnOldReplicaSaysWhenItMayHaveMissedABooking(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u, office := l.user("voter-1"), l.at("voter-1")
 	l.final(office, l.submit(office, client.Write{ID: "e41:1", Book: &client.Book{Needs: onDay("T-14", 0)}}).ID)
-	away := map[string]string{"/v1/resources/T-14/bookings": "T-22", "/v1/resources/T-22/bookings": "T-14"}
+	old := func(next func(http.ResponseWriter, *http.Request, http.Handler)) string {
+		return l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+			if r.URL.Path == "/v1/bookings" {
+				r.URL.Path = "/v1/no-such-route"
+			}
+			next(w, r, replica)
+		})
+	}
+	u.expect("export"+old(dodging(t, office, "e41:1")), 0, "may be missing")
+	still := old(func(w http.ResponseWriter, r *http.Request, replica http.Handler) { replica.ServeHTTP(w, r) })
+	if output, err := u.command("export" + still).CombinedOutput(); err != nil || strings.Contains(string(output), "missing") {
+		t.Errorf("at a replica that stands still: %s, %v", output, err)
+	}
+}
+
+func TestASteadyListHasTheBookingsThatCommitWhileItIsRead(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	crew, missing := l.at(campServer), map[string]bool{}
+	book := func(day int) string {
+		id := l.submit(crew, client.Write{Book: &client.Book{Needs: onDay("T-14", day)}}).ID
+		missing[id] = true
+		return id
+	}
+	l.final(crew, book(0))
+	l.must(l.Cut("camp-1"))
+	var last string
+	for day := range 8 {
+		last = book(day + 1)
+	}
+	for b, err := range crew.SteadyBookings(t.Context(), client.Filter{}, nil, client.PageSize(1), client.Timeout(patience)) {
+		l.must(err)
+		if delete(missing, b.ID); len(missing) == 6 {
+			l.must(l.Heal("camp-1"))
+			l.final(crew, last)
+		}
+	}
+	if len(missing) > 0 {
+		t.Errorf("it lacks %v", missing)
+	}
+}
+
+func dodging(t *testing.T, office *client.Client, id string) func(http.ResponseWriter, *http.Request, http.Handler) {
+	away := map[string][]client.Need{"/v1/resources/T-14/bookings": onDay("T-22", 0), "/v1/resources/T-22/bookings": onDay("T-14", 0)}
 	var inTurn sync.Mutex
-	output, err := l.user("voter-1").command("export" + l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+	return func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
 		inTurn.Lock()
 		defer inTurn.Unlock()
-		if to := away[r.URL.Path]; to != "" {
-			if _, err := office.Submit(t.Context(), client.Write{Amend: &client.Amend{Booking: "e41:1", Needs: onDay(to, 0)}}, client.WaitCommitted(patience)); err != nil {
+		to := away[r.URL.Path]
+		if r.URL.Path == "/v1/bookings" {
+			r.URL.RawQuery = "limit=1&" + r.URL.RawQuery
+			if to = onDay("T-22", 0); !r.URL.Query().Has("after") {
+				to = onDay("T-22", 9)
+			}
+		}
+		if to != nil {
+			if _, err := office.Submit(t.Context(), client.Write{Amend: &client.Amend{Booking: id, Needs: to}}, client.WaitCommitted(patience)); err != nil {
 				t.Error(err)
 			}
 		}
 		replica.ServeHTTP(w, r)
-	})).Output()
-	l.must(err)
-	var symptom error
-	if !strings.Contains(string(output), "e41:1,") {
-		symptom = errors.New("a booking that was active throughout is missing")
 	}
-	knownbug.Stands(t, "xclients-7", symptom)
 }

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster/clustertest"
 )
 
@@ -298,28 +297,33 @@ func TestKeptHomesOfReleasesOpen(t *testing.T) {
 
 func TestAReadAtAReleasedReplicaForgetsNoWriteThatWasGivenUp(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, _, commit string) {
-		if r := turnUpAfterALaterAmend(t, commit, false); r.Cause != client.Superseded {
+		if r := turnUpAfterALaterAmend(t, commit, false, false); r.Cause != client.Superseded {
 			t.Errorf("the earlier amend is %+v", r)
 		}
 	})
 }
 
 func TestAnAmendAtReleaseOneGuardsAgainstAWriteThatWasGivenUp(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, name, commit string) {
-		if name != "0.1.0" {
-			t.Skip("later releases read all of a token")
+	forEachRelease(t, func(t *testing.T, _, commit string) {
+		if r := turnUpAfterALaterAmend(t, commit, false, true); r.Cause != client.Superseded {
+			t.Errorf("the earlier amend is %+v", r)
 		}
-		var symptom error
-		if r := turnUpAfterALaterAmend(t, commit, true); r.Cause != client.Superseded {
-			symptom = fmt.Errorf("the earlier amend is %s", r.Outcome)
-		}
-		knownbug.Stands(t, "xclients-8", symptom)
 	})
 }
 
-// turnUpAfterALaterAmend returns the result of an amend whose laptop was given up for lost. Before that turns up,
-// the session reads at a replica of a release, and amends the booking again: there, or at one of today.
-func turnUpAfterALaterAmend(t *testing.T, commit string, there bool) client.Result {
+func TestAResetAtAReleasedReplicaForgetsNoWrite(t *testing.T) {
+	for _, there := range []bool{false, true} {
+		forEachRelease(t, func(t *testing.T, _, commit string) {
+			if r := turnUpAfterALaterAmend(t, commit, true, there); r.Cause != client.Superseded {
+				t.Errorf("the earlier amend is %+v", r)
+			}
+		})
+	}
+}
+
+// turnUpAfterALaterAmend returns the result of an amend whose laptop was given up for lost. Before that turns up, the
+// session is reset, reads at a replica of a release, and amends the booking again. The reset and the amend are there, or at one of today.
+func turnUpAfterALaterAmend(t *testing.T, commit string, resetThere, amendThere bool) client.Result {
 	office, server, laptop := foundWith(t, buildCommit(t, commit))
 	booking := client.Write{ID: "booking", Book: &client.Book{Needs: onDay("T-14", 0)}}
 	amend := func(crew *client.Client, id string, day int) {
@@ -339,13 +343,14 @@ func turnUpAfterALaterAmend(t *testing.T, commit string, there bool) client.Resu
 
 	crew = crew.At("http://" + office.api)
 	old := crew.At("http://" + server.api)
-	eventually(t, func() error { return crew.ResetSession(t.Context()) })
-	eventually(t, func() error { _, err := old.Booking(t.Context(), booking.ID); return err })
-	if there {
-		amend(old, "later", 2)
-	} else {
-		amend(crew, "later", 2)
+	at := map[bool]*client.Client{false: crew, true: old}
+	read := func(c *client.Client) {
+		eventually(t, func() error { _, err := c.Booking(t.Context(), booking.ID); return err })
 	}
+	eventually(t, func() error { return at[resetThere].ResetSession(t.Context()) })
+	read(old)
+	amend(at[amendThere], "later", 2)
+	read(old) // no read waits for the lost write again
 	office.final(crew, "later")
 	laptop.switchOn()
 	return office.final(crew, "earlier")

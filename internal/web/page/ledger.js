@@ -10,17 +10,16 @@
 //   owner                 whose it is; 0.1.0 doesn't say, and takes all to be those of whoever is signed in
 //   retired               true if it is kept only for a tab that still runs the page of 0.1.0
 import { behind, find, get, withoutKeep } from './api.js';
+import { bookingOf } from './stranded.js';
 import { knownLevel, ledgerShelf as shelf, user } from './user.js';
 import { thisMinute } from './words.js';
 
 const BOOKINGS_MAX = 1000;
 
-const own = () => shelf.keys().map((id) => shelf.get(id)).filter((entry) => entry && (entry.owner ?? user.name) === user.name);
+const own = () => shelf.keys().map((id) => shelf.get(id)).filter((entry) => entry && !entry.stranded && (entry.owner ?? user.name) === user.name);
 const isRetired = ({ retired, unsent }) => retired && !unsent;
 
 export const ledger = () => own().filter((entry) => !isRetired(entry)).sort((a, b) => a.added - b.added);
-
-export const bookingOf = (write) => (write.book ? write.id : (write.amend ?? write.cancel)?.booking);
 
 const fresh = (id, { needs, crew, incident }) => ({ id, needs, crew, incident, changing: [], added: Date.now(), owner: user.name });
 const standing = (status, slots = [], final = false, version = undefined) =>

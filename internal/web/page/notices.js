@@ -2,9 +2,10 @@
 import { allowStale, behind, post } from './api.js';
 import { ask } from './dialog.js';
 import { $, busy, button, fill, h, say } from './dom.js';
-import { acknowledge, bookingOf, hasChanged, ledger } from './ledger.js';
+import { acknowledge, hasChanged, ledger } from './ledger.js';
 import { abandon, dismiss, entries, submit } from './outbox.js';
 import { ledgerNews } from './story.js';
+import { bookingOf } from './stranded.js';
 import { settings } from './user.js';
 
 // perform submits a write, and says in passing if it was done. Any other answer stays until it is dismissed.

@@ -1,4 +1,5 @@
 import itertools
+import json
 import random
 import threading
 import time
@@ -9,6 +10,7 @@ from typing import Any
 import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
+from ._token import after_old_pending, after_old_reset, extended, guard_for
 from .models import Problem, Write
 
 SESSION_HEADER = "Emberline-Session"
@@ -42,6 +44,13 @@ class Failure(Exception):
     def refused(self) -> bool:
         """Whether the request itself is at fault, so that sending it again is of no use."""
         return self.problem is not None and self.problem["status"] < 500 and self.problem["status"] not in (408, 429)
+
+
+class Guarded(Exception):
+    """Says that release 0.1.0 has stored a write with its guard.
+
+    The answer's token would have reads wait for the lost writes again. A retry without the guard stores nothing more, and gets a good one.
+    """
 
 
 class Session:
@@ -78,15 +87,12 @@ class Transport:
         tokens = list(self._session.tokens) if body else None
         for attempt in itertools.count(1):
             try:
-                with self._send(path, options, body=body, tokens=tokens) as response:
-                    response.read()
-                    try:
-                        answer = response.json()
-                    except ValueError as error:
-                        raise Failure(f"the answer is not JSON: {error}") from error
-                    if options.get("urgent") and RELEASE_HEADER not in response.headers and answer.get("state") == "tentative":
-                        answer["queued"] = "this replica's release knows no urgent writes"
-                    return answer
+                replica = self._failed
+                try:
+                    return self._exchange(replica, path, options, body, tokens, guard_for(body, tokens or ()))
+                except Guarded:
+                    earlier = Failure("the write is stored, but has yet to be answered")
+                    return self._exchange(replica, path, options, body, tokens, "")
             except Failure as failure:
                 if body:
                     failure.follow(earlier)
@@ -95,6 +101,17 @@ class Transport:
                     raise
             back_off(attempt)
 
+    def _exchange(self, replica: int, path: str, options: Mapping[str, Any], body: object, tokens: list[str] | None, guard: str) -> Any:
+        with self._send(replica, path, options, body=body, tokens=tokens, guard=guard) as response:
+            response.read()
+            try:
+                answer = response.json()
+            except ValueError as error:
+                raise Failure(f"the answer is not JSON: {error}") from error
+            if options.get("urgent") and RELEASE_HEADER not in response.headers and answer.get("state") == "tentative":
+                answer["queued"] = "this replica's release knows no urgent writes"
+            return answer
+
     def stream(
         self, path: str, options: Mapping[str, Any], after: str, on_interrupted: Callable[[Failure], object] | None
     ) -> Iterator[ServerSentEvent]:
@@ -102,7 +119,7 @@ class Transport:
         attempt = 0
         while True:
             try:
-                with self._send(path, options, last_event=after, silence=KEEP_ALIVE_S) as response:
+                with self._send(self._failed, path, options, last_event=after, silence=KEEP_ALIVE_S) as response:
                     if options.get("changes") and RELEASE_HEADER not in response.headers:  # its silence would pass for no changes
                         detail = f"this replica's release keeps no changes, or a proxy drops the header {RELEASE_HEADER}"
                         raise Failure(f"404 {detail}", {"status": 404, "title": "Not Found", "field": "changes", "detail": detail})
@@ -120,7 +137,15 @@ class Transport:
 
     @contextmanager
     def _send(
-        self, path: str, options: Mapping[str, Any], body: object = None, last_event: str = "", silence: float = 0, tokens: list[str] | None = None
+        self,
+        replica: int,
+        path: str,
+        options: Mapping[str, Any],
+        body: object = None,
+        last_event: str = "",
+        silence: float = 0,
+        tokens: list[str] | None = None,
+        guard: str = "",
     ) -> Iterator[httpx.Response]:
         """Makes one request within the session. Whatever fails, here or in reading the answer, is a Failure.
 
@@ -129,8 +154,8 @@ class Transport:
         query = dict(options)
         timeout, on_stale = query.pop("timeout", None), query.pop("on_stale", None)
         query |= {"timeout": None if timeout is None else f"{timeout:.3f}s", "stale": on_stale and "ok"}
-        replica, sent = self._failed, self._session.tokens if tokens is None else tuple(tokens)
-        headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(sent), "Last-Event-ID": last_event}
+        sent = self._session.tokens if tokens is None else tuple(tokens)
+        headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join((*sent, guard) if guard else sent), "Last-Event-ID": last_event}
         url, extensions = target_of(self._urls[replica % len(self._urls)] + path, present(query))
         try:
             with self._http.stream(
@@ -147,7 +172,16 @@ class Transport:
                 refusals = (400, 401, 503) if body is None else (400, 401)
                 if response.status_code not in refusals and path != "/v1/status" and not (problem and problem.get("field") == "path"):
                     answer = response.headers.get(SESSION_HEADER, "")
-                    if RELEASE_HEADER not in response.headers and path != "/v1/session/reset" and not extended(answer):
+                    old = RELEASE_HEADER not in response.headers and not extended(answer)
+                    if old and guard:
+                        if not problem:
+                            raise Guarded
+                        answer = ""
+                    elif old and path == "/v1/session/reset":
+                        answer = after_old_reset(sent, answer)
+                    elif old and any(map(extended, sent)):
+                        if path == "/v1/writes" and not problem and is_pending(response):
+                            answer = after_old_pending(sent, answer)
                         sent = tuple(token for token in sent if not extended(token))
                     self._session.advance(sent, answer)
                     if answer and tokens is not None:
@@ -171,9 +205,11 @@ class Transport:
             self._failed = max(self._failed, replica + 1)  # concurrent failures move on only once
 
 
-def extended(token: str) -> bool:
-    """Reports whether a token records what release 0.1.0 drops, such as the writes that were given up on. So no token of that release replaces it."""
-    return token.startswith("g")
+def is_pending(response: httpx.Response) -> bool:
+    try:
+        return bool(json.loads(response.read()).get("outcome") == "pending")
+    except ValueError:
+        return False
 
 
 def present(fields: Mapping[str, Any]) -> dict[str, Any]:
