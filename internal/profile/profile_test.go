@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"emberline/client"
 )
@@ -53,5 +54,41 @@ func TestASessionOutlastsTheUseOfManyOtherTokens(t *testing.T) {
 	}
 	if p, err := (File{Path: path, Bearer: "0"}).Load(); len(p.Session) != 1 {
 		t.Errorf("got %+v, %v", p, err)
+	}
+}
+
+func TestARestoredProfileGivesNoIDAgain(t *testing.T) {
+	began := time.Date(2027, time.August, 3, 12, 0, 0, 0, time.UTC)
+	for name, c := range map[string]struct {
+		rows              int
+		written, restored time.Time
+	}{
+		"a minute after an import":    {10_000, began.Add(time.Hour), began.Add(time.Hour + time.Minute)},
+		"with a clock that is behind": {1, began.AddDate(-1, 0, 0), began.AddDate(-1, 0, 1)},
+	} {
+		var p Profile
+		p.NextID("e41", "token", began)
+		backup, given := p, map[string]bool{}
+		for range c.rows {
+			given[p.NextID("e41", "token", c.written)] = true
+		}
+		if id := backup.NextID("e41", "token", c.restored); given[id] {
+			t.Errorf("%s, it gives %s again", name, id)
+		}
+	}
+}
+
+// Only a counter of up to 11 digits shows which of two changes came first.
+func TestCountersRiseAndStayShort(t *testing.T) {
+	var p Profile
+	var last Profile
+	now := time.Date(2027, time.August, 3, 12, 0, 0, 0, time.UTC)
+	for _, days := range []int{0, 0, 1, -400, 0, 1, 900, 900, 0} {
+		now = now.AddDate(0, 0, days)
+		p.NextID("e41", "token", now)
+		if same := p.Client == last.Client; p.Counter < 1 || p.Counter >= 1e11 || same && p.Counter <= last.Counter || !same && last.Client != "" && days < 900 {
+			t.Fatalf("%d days after %s:%d it gives %s:%d", days, last.Client, last.Counter, p.Client, p.Counter)
+		}
+		last = p
 	}
 }

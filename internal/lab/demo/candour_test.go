@@ -425,6 +425,20 @@ func TestThePageGivesUpAClientThatAnotherNameHasTaken(t *testing.T) {
 	}
 }
 
+// The clock has been set back, so the counter can't follow it.
+func TestARestoredBrowserGivesNoIDAgain(t *testing.T) {
+	dispatch := newRig(t, cluster.Spec{Voters: 1}).open(dispatcher, office)
+	const move = `async (lon) => {
+		(await import('/page/user.js')).settings.set('lastID', { client: 'web.restored', counter: 9e10 });
+		return (await (await import('/page/outbox.js')).submit({ move: { resource: 'T-14', lat: 44, lon } }, { about: 'a test' })).outcome;
+	}`
+	for _, lon := range []int{-121, -122} {
+		if got := dispatch.page.MustEval(move, lon).Str(); got != "applied" {
+			t.Errorf("the move to %d is %s", lon, got)
+		}
+	}
+}
+
 func TestAnOldReplicasTokenStandsBesideThePages(t *testing.T) {
 	r := newRig(t, oneCamp)
 	r.ok(r.lab.Cut(cutCamp))
