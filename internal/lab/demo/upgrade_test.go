@@ -435,7 +435,7 @@ func TestReleaseOneTellsOfASecondWriteToABooking(t *testing.T) {
 	crew.sees("#waiting li", "Not saved yet[^]*T-31")
 	crew.press("Cancel booking")
 	crew.press("Yes, cancel it")
-	crew.sees("#waiting li", "Not saved yet[^]*cancelling H-1")
+	crew.sees("#waiting li", "Not saved yet[^]*Cancelling H-1")
 	crew.page.MustClose()
 
 	p.laptop.start(released)

@@ -312,13 +312,13 @@ func TestAnAmendAtReleaseOneGuardsAgainstAWriteThatWasGivenUp(t *testing.T) {
 }
 
 func TestAResetAtAReleasedReplicaForgetsNoWrite(t *testing.T) {
-	for _, there := range []bool{false, true} {
-		forEachRelease(t, func(t *testing.T, _, commit string) {
+	forEachRelease(t, func(t *testing.T, _, commit string) {
+		for _, there := range []bool{false, true} {
 			if r := turnUpAfterALaterAmend(t, commit, true, there); r.Cause != client.Superseded {
 				t.Errorf("the earlier amend is %+v", r)
 			}
-		})
-	}
+		}
+	})
 }
 
 // turnUpAfterALaterAmend returns the result of an amend whose laptop was given up for lost. Before that turns up, the
