@@ -9,7 +9,7 @@ import (
 	"check/record"
 )
 
-var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfReads, liesOfChanges, liesOfReplicas)
+var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfReads, liesOfChanges, liesOfReplicas, liesOfWideRuns)
 
 var liesOfTheLog = []lie{
 	{"an acknowledged write never commits", exactlyOnce, func(l liar) {
@@ -393,5 +393,73 @@ var liesOfReplicas = []lie{
 	{"a replica ends by itself", staysUp, func(l liar) { refuse(last(l.polls[l.Replicas[0].Name]), 0) }},
 	{"a replica does not start", staysUp, func(l liar) {
 		middle(l.Steps, func(s *record.Step) bool { return s.Kind == "start" }).Error = "exit status 1"
+	}},
+}
+
+var liesOfWideRuns = []lie{
+	{"an urgent book passes the cancel that frees its slot", urgentFreed, func(l liar) {
+		freedBy := func(r *request) *request {
+			need := r.Book.Needs[0]
+			lines := slices.DeleteFunc(slices.Clone(l.world.lines[need.Resource]), func(l *line) bool { return !l.Overlaps(need.Window) })
+			if len(lines) != 1 || !lines[0].has(r.first().Commit) || lines[0].live() {
+				return nil
+			}
+			return l.at(lines[0].to).request
+		}
+		book := l.single(func(r *request) bool {
+			return r.Book != nil && len(r.Book.Needs) == 1 && r.first().Result.Cause == "held" && strings.HasPrefix(r.Book.Needs[0].Resource, "H-") &&
+				!l.faults.lostDisk(r.sends[0].Replica, during(r.sends[0].Call)) && freedBy(r) != nil && len(freedBy(r).acknowledged()) > 0
+		})
+		cancel := freedBy(book).acknowledged()[0]
+		book.sends[0].Urgent, cancel.Replica, cancel.Begin, cancel.End = true, book.sends[0].Replica, book.sent()-2, book.sent()-1
+	}},
+	{"a retry supersedes a later amend from the crew's phone", otherDevice, func(l liar) {
+		r := l.single(func(r *request) bool {
+			others := l.about[r.Booking()]
+			return r.Amend != nil && len(others) == 3 && r == others[2] && others[1].client() != r.client() && others[1].author == r.author &&
+				others[1].sends[len(others[1].sends)-1].FirstToken && others[1].first() != nil && others[1].first().tookEffect() && others[1].first().Commit < r.first().Commit
+		})
+		l.rewrite(r.first(), func(e *record.Entry) {
+			e.Result.Outcome, e.Result.Slots, e.Result.Cause = "rejected", nil, "superseded"
+		})
+	}},
+	{"an archive that is to spare the holds does not", followsRules, func(l liar) {
+		e := middle(l.log, func(e *entry) bool { return e.Write != nil && e.Write.Archive != nil && e.Result.Cause == "on_hold" })
+		l.rewrite(e, func(e *record.Entry) { e.Result.Outcome, e.Result.Cause = "applied", "" })
+	}},
+	{"a crew's list lacks its lost bookings", filtered, func(l liar) {
+		for _, c := range l.Calls {
+			c.Changes = slices.DeleteFunc(c.Changes, func(change record.Change) bool { return c.Crew != "" && change.Kind == "lost" })
+		}
+	}},
+	{"a list by time lacks what the owner has lost in that time", filtered, func(l liar) {
+		for _, c := range l.Calls {
+			c.Changes = slices.DeleteFunc(c.Changes, func(change record.Change) bool { return c.During.End != 0 && len(change.Now) == 0 })
+		}
+	}},
+	{"a camp forgets an amend for open time whose result is awaited", sameArchived, func(l liar) {
+		c := changes{judge: l.judge}
+		awaited := func(list *record.Call) int {
+			return slices.IndexFunc(list.Changes, func(change record.Change) bool {
+				book, closed := l.only(change.Booking), l.world.archived(forever)
+				open := func(need record.Need) bool { return need.End > closed }
+				return len(change.Was)+len(change.Now) == 0 && book != nil && book.Book != nil && l.mayForget(list, book.ID) && l.world.bookings[book.ID] == nil &&
+					!slices.ContainsFunc(book.Book.Needs, open) && slices.ContainsFunc(c.awaited(book, list), open)
+			})
+		}
+		list := l.answer(record.GetChanges, func(list *record.Call) bool { return audited(list) && list.Forgotten && awaited(list) >= 0 })
+		list.Changes = slices.Delete(list.Changes, awaited(list), awaited(list)+1)
+	}},
+	{"streams of changes speak only when they open", changeStreams, func(l liar) {
+		spoken := map[int]int{}
+		l.Events = slices.DeleteFunc(l.Events, func(e *record.Event) bool {
+			if e.Kind == "changes" {
+				spoken[e.Stream]++
+			}
+			return e.Kind == "changes" && spoken[e.Stream] > 1
+		})
+	}},
+	{"a replica does not stop when it is asked to", staysUp, func(l liar) {
+		middle(l.Steps, func(s *record.Step) bool { return s.Kind == record.Stop }).Error = "it has not ended"
 	}},
 }

@@ -75,7 +75,7 @@ func (j *judge) judgeStep(s *record.Step) {
 	switch {
 	case s.Kind == record.Scene:
 		j.scenes[s.Target]++
-	case s.Kind == "start":
+	case s.Kind == "start", s.Kind == record.Stop:
 		j.expect(staysUp, s.Error == "", "%s", what)
 	case s.Kind == record.Restore && j.faults.copies[s.Copy].Kind == record.Backup:
 		j.met["backups restored"]++
