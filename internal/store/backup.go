@@ -130,10 +130,12 @@ func Restore(dir, cluster, replica string, next func() ([]byte, error), vetter V
 	if err := errors.Join(os.WriteFile(filepath.Join(history, restoredName), nil, 0o600), disk.SyncDir(history)); err != nil {
 		return err
 	}
-	if err := writeNewLabel(dir, want); err != nil {
+	// It must not pass through the name of an unfinished folder's label, or a start would empty the stores.
+	if err := disk.Replace(filepath.Join(dir, labelName), want.write); err != nil {
 		return err
 	}
-	return finishFolder(dir)
+	syncParents(dir)
+	return nil
 }
 
 // restoredName is an empty file in a history that has come from a backup, and has not been used

@@ -37,6 +37,19 @@ func (guardedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil
 // Create syncs the directory before it makes a marker. Pebble syncs it only after making both
 // a manifest and the marker that names it, so a power cut could keep the marker alone.
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	g.syncDirIfMarker(name)
+	file, err := g.FS.Create(name, category)
+	return guardedFile{file, g.guard}, g.guard.haltOn(err)
+}
+
+// Remove does the same. Pebble removes the old marker before it has synced the name of the
+// new one, so a power cut could leave neither, and then there is no store.
+func (g guardedFS) Remove(name string) error {
+	g.syncDirIfMarker(name)
+	return g.FS.Remove(name)
+}
+
+func (g guardedFS) syncDirIfMarker(name string) {
 	if strings.HasPrefix(g.PathBase(name), "marker.") {
 		dir, err := g.FS.OpenDir(g.PathDir(name))
 		if err == nil {
@@ -44,8 +57,6 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		}
 		_ = g.guard.haltOn(err)
 	}
-	file, err := g.FS.Create(name, category)
-	return guardedFile{file, g.guard}, g.guard.haltOn(err)
 }
 
 func (g guardedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {

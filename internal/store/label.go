@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -26,6 +27,8 @@ type label struct {
 	Cluster string `json:"cluster"`
 	Replica string `json:"replica"`
 }
+
+func (l label) write(w io.Writer) error { return json.NewEncoder(w).Encode(l) }
 
 // harmless are the names that an otherwise empty folder may hold.
 var harmless = []string{lockName, "lost+found", ".DS_Store", "desktop.ini"}
@@ -117,15 +120,11 @@ func beginFolder(dir string, l label) error {
 			return err
 		}
 	}
-	return writeNewLabel(dir, l)
-}
-
-func writeNewLabel(dir string, l label) error {
 	file, err := os.Create(filepath.Join(dir, newLabelName))
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(l), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(l.write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return disk.SyncDir(dir)
@@ -135,5 +134,13 @@ func finishFolder(dir string) error {
 	if err := disk.Rename(filepath.Join(dir, newLabelName), filepath.Join(dir, labelName)); err != nil {
 		return err
 	}
-	return errors.Join(disk.SyncDir(dir), disk.SyncDir(filepath.Join(dir, "..")))
+	return disk.SyncDir(dir)
+}
+
+// syncParents makes the way to a folder durable. Whoever has made or moved it may have been killed
+// first, so each start does that. A parent that can't be read is no reason not to start.
+func syncParents(dir string) {
+	for dir, _ = filepath.Abs(dir); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		_ = disk.SyncDir(filepath.Dir(dir))
+	}
 }
