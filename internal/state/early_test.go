@@ -1,6 +1,11 @@
 package state
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"emberline/internal/knownbug"
+)
 
 func slotOf(resource string, start Minute) Slot {
 	return Slot{Resource: resource, Window: Window{start, start + 60}}
@@ -224,4 +229,42 @@ func TestABookingIsNotFinalWithTheOwnerOfATentativeBook(t *testing.T) {
 	o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: "rival", Effects: []Effect{book(slotOf("T", 900))}}).Encode())
 	b, _ := o.Booking("new")
 	equal(t, "the owner, the slots, and tentative", []any{b.By, b.Slots, b.Tentative}, []any{"rival", []Slot{slotOf("T", 600)}, true})
+}
+
+func TestTheKindOfAnEarlyChangeFitsWhatItsBookingHolds(t *testing.T) {
+	notice := func(kind ChangeKind) Effect {
+		return Effect{Kind: PutNotices, Notices: []Notice{{Booking: "w:3", Kind: kind, Cause: CauseHeld, Was: []Slot{slotOf("T", 300)}}}}
+	}
+	for name, c := range map[string]struct {
+		committed []Effect
+		early     Effect
+		want      ChangeKind
+	}{
+		"an amend that found it cancelled":          {nil, notice(Cancelled), Cancelled},
+		"one that found it diverted":                {nil, notice(Diverted), Diverted},
+		"a book that has all the slots of a change": {[]Effect{notice(Moved)}, book(slotOf("T", 0), slotOf("U", 0)), Lost},
+	} {
+		s := withOneBooking(t).base
+		for _, e := range c.committed {
+			commit(t, s, e)
+		}
+		o := s.Overlay()
+		o.ApplyEarly(90, 2, 1, "e:1", resultOf(c.early))
+		if changes := changesIn(o); len(changes) != 1 || changes[0].Kind != c.want || len(changes[0].Mark.Slots) > 0 || !changes[0].Tentative {
+			t.Errorf("after %s, the changes are %+v", name, changes)
+		}
+	}
+}
+
+// A result leaves out the cause that its notice has already, and the slots of a booking that it doesn't change.
+func TestAnEarlyNoticeOfABookingThatHasYetToComeIsDescribed(t *testing.T) {
+	o := withOneBooking(t)
+	o.ApplyEarly(90, 2, 1, "e:1", resultOf(Effect{Kind: PutNotices, Notices: []Notice{{Booking: "missing", Kind: Gained}}}))
+	var symptom error
+	for _, c := range changesIn(o) {
+		if c.Cause == CauseNone || c.Kind == Gained && len(c.Mark.Slots) == 0 {
+			symptom = fmt.Errorf("the change is %v, with the slots %v and the cause %q", c.Kind, c.Mark.Slots, c.Cause)
+		}
+	}
+	knownbug.Stands(t, "disk-24", symptom)
 }

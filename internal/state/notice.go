@@ -53,6 +53,9 @@ const (
 
 var changeNames = [ChangeKinds]string{"", "", "moved", "lost", "gained", "amended", "cancelled", "diverted", "out_of_service"}
 
+// holdsNothing reports whether the kind is one of a booking without slots.
+func (k ChangeKind) holdsNothing() bool { return k == Lost || k == Cancelled || k == Diverted }
+
 // String returns the kind's name in the HTTP API.
 func (k ChangeKind) String() string {
 	if int(k) < len(changeNames) {

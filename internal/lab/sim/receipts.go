@@ -205,7 +205,8 @@ func (p *process) giveWay(cs calendars, e *entry, view state.Reader) calendars {
 	for _, effect := range result.Effects {
 		for _, n := range effect.Notices {
 			id := cmp.Or(n.Booking, e.ID)
-			if b, _ := view.Booking(id); n.Kind != state.Unchanged || n.Cause != state.CauseGone || b.By != result.By {
+			gone := n.Kind == state.Unchanged && n.Cause == state.CauseGone || n.Kind == state.Lost || n.Kind == state.Cancelled || n.Kind == state.Diverted
+			if b, _ := view.Booking(id); !gone || b.By != result.By {
 				continue
 			}
 			if b, _ := p.world.ledger.tables.Booking(id); b.By == result.By && len(b.Slots) > 0 {
