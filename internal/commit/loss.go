@@ -37,6 +37,7 @@ type report struct {
 	Incarnation uint64
 	Voters      []Voter // of the roster that it has kept; none while that is not durable
 	Empty, Old  bool    // its data folder
+	Restored    bool    // though no mark shows it to be old; release 0.1.0 doesn't say
 	Settled     bool    // it has been running for reconnectTime, and Commit is durable
 	Led         bool    // it has a primary, or may soon; release 0.1.0 doesn't say
 	Commit      bayou.CSN
@@ -112,6 +113,9 @@ func (l *loss) delay(remaining []Voter) string {
 	for _, v := range remaining {
 		proposed = max(proposed, l.reports[v.id()].Proposed)
 	}
+	if slices.ContainsFunc(remaining, func(v Voter) bool { return l.reports[v.id()].Restored }) {
+		proposed = 0 // it may have forgotten the primary that overruled them
+	}
 	for _, v := range remaining {
 		r := l.reports[v.id()]
 		if r.Commit > highest {
@@ -186,6 +190,7 @@ func (g *Group) tickReport() {
 		Incarnation: g.recovery.incarnation,
 		Empty:       g.log.empty(),
 		Old:         g.oldFolder && !g.recovery.held,
+		Restored:    g.restoration.pending,
 		Settled:     now >= reconnectTime && p.saving && p.commit == commit && g.durable >= p.mark,
 		Led:         g.expectsPrimary(),
 		Commit:      commit,
