@@ -15,7 +15,7 @@ Then all must agree again, with the base of the last archive, every acknowledged
 We chose a trace over a file system in memory because it needs no seam in the product, and so sees every file, also one that is added later.
 
 The stories are: a first start; two archives, one of which the laptop sleeps through; logs that fill and are reused; a restore; a damaged history; tentative writes that are given up; a full and a low disk; and a group that grows to three voters.
-They give some 6,500 different disks. CI tries a few hundred: an even sample, and one for each shape that a home's folders pass through. `-every-cut` tries all:
+They give some 6,000 different disks. CI tries a few hundred: an even sample, and one for each shape that a home's folders pass through. `-every-cut` tries all:
 
     go test ./internal/node -run PowerIsCut -every-cut -timeout 1h
 
@@ -32,6 +32,11 @@ It found nothing wrong in the order of the tail, the history, the base, the chec
 | A write is acknowledged before its sync. | An acknowledged write is lost. |
 | A file is renamed before it is synced. | A restored laptop doesn't start. |
 | The folder above `data` is not synced. | A laptop lacks a write that it had acknowledged. |
+| A write leaves the tail before its commit is synced. | The same. |
+| The record of a base is saved before its parts. | A laptop's history is taken for damaged. |
+| The mark names a commit that is not synced yet. | A laptop refuses reads. |
+
+The last three were tried with `-every-cut`. Deleting the old log in one batch, and then adopting the base in the next, passed every cut that we tried, and rightly: the next start adopts it again.
 
 ## What it doesn't try
 
