@@ -20,15 +20,19 @@ const (
 	ChangeCancelled    ChangeKind = "cancelled"
 	ChangeDiverted     ChangeKind = "diverted"
 	ChangeOutOfService ChangeKind = "out_of_service"
+	// ChangeArchived says that the replica can't tell what has changed, since it has forgotten the booking or a write
+	// about it. Now has all that the booking holds in open time. A voter has the rest.
+	ChangeArchived ChangeKind = "archived"
 )
 
 // A Change is the difference between what the owner of a booking was last shown or has
 // acknowledged, and what the booking is now.
 type Change struct {
 	Booking      string     `json:"booking"`
-	Kind         ChangeKind `json:"kind" enum:"moved,lost,gained,amended,cancelled,diverted,out_of_service"`
+	Kind         ChangeKind `json:"kind" enum:"moved,lost,gained,amended,cancelled,diverted,out_of_service,archived" doc:"With archived, this replica has forgotten too much to say. Then now has only open time, and was, crew and incident may be missing. Ask a voter."`
 	Was          []Slot     `json:"was" doc:"What the owner was last shown or has acknowledged."`
 	Now          []Slot     `json:"now"`
+	Asked        []Asked    `json:"asked,omitempty" doc:"What the owner had asked for. It is given only if was and now are both empty."`
 	State        State      `json:"state" enum:"tentative,committed"`
 	Cause        Cause      `json:"cause" doc:"What caused it, for programs. A later release may add values."`
 	By           string     `json:"by" doc:"Who caused it, or now holds what was shown. Empty if that is nobody, or not known."`
@@ -38,6 +42,14 @@ type Change struct {
 	Incident     string     `json:"incident,omitzero"`
 	OutOfService bool       `json:"out_of_service,omitzero" doc:"A resource that it now holds is out of service, whatever the kind."`
 	Past         bool       `json:"past,omitzero" doc:"All its slots, old and new, have ended by this replica's clock."`
+}
+
+// Asked is the first choice of one need: a resource, or else any of a kind.
+type Asked struct {
+	Resource string    `json:"resource,omitzero"`
+	Kind     string    `json:"kind,omitzero"`
+	Start    time.Time `json:"start"`
+	End      time.Time `json:"end"`
 }
 
 // Tally counts a whole list of changes, whatever the page.

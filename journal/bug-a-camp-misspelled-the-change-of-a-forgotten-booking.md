@@ -9,4 +9,4 @@ While the write is tentative there is no such row. The change then has no crew o
 
 `TestTheChangeOfAForgottenBookingIsAsAtAVoter` and `TestACampTellsOfALostSlotUnderAForgottenID` show it. The simulation now holds both views of every replica with a base to tables that have the whole log.
 The first form of this fix ended an event stream with 410 if a receipt recalled a write whose retry was waiting; see `replica.TestAStreamGoesOnWhenAReceiptRecallsAWriteWhoseRetryWaits`.
-The effect is new at rules level 2. It is about 100 bytes and has no columns, and only such late writes have it. A `seen` that makes changes of a hundred or so forgotten bookings at once has [no room to recall them all](bug-a-seen-has-no-room-to-recall-all.md).
+The effect is new at rules level 2. It is about 100 bytes and has no columns, and only such late writes have it. A `seen` that makes changes of a hundred or so forgotten bookings at once has [no room to recall them all](bug-a-seen-has-no-room-to-recall-all.md), and the rest are listed as `archived`.

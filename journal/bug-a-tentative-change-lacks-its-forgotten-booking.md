@@ -1,13 +1,17 @@
-# While its write is tentative, the change of a forgotten booking lacks that booking
+# While its write was tentative, a camp misdescribed the change of a forgotten booking
 
-archive-3. **Open.** An amend that was answered `booked` is still waiting when its camp takes a base without the booking. The camp tells the crew that the new slot is lost, which is true.
-But it calls the change `lost`, with an empty `now`, where a voter would say `moved` and name the slots in archived time. It lists it under every crew and incident, since it knows neither.
-If the amend has no [hint of whose booking it is](bug-a-dispatcher-was-listed-as-the-owner.md), its author is taken for the owner. The waiting retry of a forgotten write may also be listed where a voter lists nothing, and a waiting cancel or `seen` may end a change that a voter goes on listing, though it has no slot in open time. All this ends when the amend commits, since [its result recalls the booking](bug-a-camp-misspelled-the-change-of-a-forgotten-booking.md).
+archive-3. An amend that was answered `booked` was still waiting when its camp took a base without the booking. The camp told the crew that the new slot was lost, which was true.
+But it called the change `lost`, with an empty `now`, where a voter said `moved` and named the slots in archived time. It listed it as such under every crew and incident, and it listed the waiting retry of a forgotten write where a voter listed nothing.
+`emberlab sim --seeds 1 --from 7001598 --holds --thief --owners --seasons` met one more form: a different book under a forgotten id lent the change its own crew, so the first one's crew didn't have it.
 
-Nothing at a cut-off camp says how the booking stands. To answer 410 for the list would hide this lost slot for as long, which is [a worse bug](bug-a-retry-of-a-forgotten-write-went-untold.md), and so would leaving this one out.
-To put the booking into every amend would cost more than the amend itself, and would still not say how it stood at the archive. To keep it in the base is not to archive.
+Nothing at a cut-off camp says how the booking stands. To answer 410 for the list would hide this lost slot, which is [a worse bug](bug-a-retry-of-a-forgotten-write-went-untold.md). To put the booking into every amend would cost more than the amend, and would still not say how it stood at the archive.
+So the camp now says that it doesn't know. The rules flag each notice that may rest on something forgotten, and the list gives its change [the kind `archived`](../docs/changes.md#after-an-archive), with no labels from the waiting write. The page and the command line say so in words, and still name the slot that is not held.
+The commit [recalls the booking](bug-a-camp-misspelled-the-change-of-a-forgotten-booking.md), and clears the flag.
 
-`TestTheTentativeChangeOfAForgottenBookingIsAsAtAVoter` shows it. To avoid it, archive only when no camp is cut off.
+archive-6 went with it. A camp had guessed from missing labels that it had forgotten them, and so listed the committed change of a turned-away book without a crew under every crew.
 
-A sweep at a0dc8fd met one more form, in `emberlab sim --seeds 1 --from 7001598 --holds --thief --owners --seasons`. An owner used an archived id again for another crew, and the camp listed the tentative change under that crew, where a voter has the first one's.
-`tellForgotten` has only the waiting write's labels. It now uses none; see `TestAnotherBookUnderAForgottenIDHidesNoChangeFromTheFirstOnesCrew`.
+`TestTheTentativeChangeOfAForgottenBookingSaysThatItIsArchived`, `TestAnotherBookUnderAForgottenIDHidesNoChangeFromTheFirstOnesCrew`, `TestACampListsNoCommittedChangeUnderAnotherCrew` and `TestPageSaysThatItCannotDescribeAnArchivedChange` show it.
+The simulation used to excuse any change of a booking that a waiting write had touched in this way. It now demands the voter's change or the kind `archived`.
+
+The cost is a new kind in the API, and a flag in notices at rules level 2 and link version 2. A camp also says `archived` of some changes that it would have guessed rightly, such as one by the retry of a forgotten edit of a live booking.
+A waiting cancel or `seen` can still end at a camp a change with no slot in open time, which a voter goes on listing. A camp may leave those out in any case.

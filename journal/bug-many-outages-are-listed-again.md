@@ -1,8 +1,11 @@
 # A booking with more than 64 outages is listed again when one ends
 
-xarchive-7. **Open.** This is what is left of [rules-14](bug-an-acknowledged-outage-was-listed-again.md). A mark names up to 64 outages one by one, and more by one sum, which the end of any changes.
-The owner is then told once more that the booking is out of service, which is true. No new outage goes untold.
+xarchive-7. **Open** in part. This is what was left of [rules-14](bug-an-acknowledged-outage-was-listed-again.md). A mark named up to 64 outages one by one, and more by one sum, which the end of any changed.
+The owner was then told once more that the booking is out of service, which is true. No new outage went untold.
 
-A booking can have thousands of outages, and a mark that named them all would not fit in a write.
+A booking can have 32,768 service windows, and a mark that named them all would not fit in a write. But a window never opens again, so one commit number can stand for all that had committed when the change was read.
+A mark of more than 32 now has that number, a hash of the slots that it is good for, and the other outages one by one. The number stops short of any window whose end is only tentative.
+`TestMoreOutagesThanAMarkNamesAreAcknowledgedOnce` and `TestAMarkOfManyOutagesHidesNoneThatItsOwnerDidNotSee` show it. Smaller marks are as they were.
 
-`TestMoreOutagesThanAMarkNamesAreAcknowledgedOnce` shows it. Acknowledge the change again.
+That mends it for committed outages, and fails for the others. Waiting writes have no order that all replicas agree on, so if more than 61 are left to name, they still go by a sum.
+A window whose end is tentative leaves all later ones to be named too. `TestManyTentativeOutagesAreAcknowledgedOnce` shows it. Acknowledge the change again.

@@ -64,7 +64,7 @@ func changeRows(changes []client.Change) [][]string {
 	}
 	rows := [][]string{{"BOOKING", "STATE", "CHANGE", "NOW", "WAS", "WHY", "OWNER", "CREW"}}
 	for _, c := range changes {
-		now, was := phrase.Slots(c.Now, time.Local), phrase.Slots(c.Was, time.Local)
+		now, was := phrase.Now(c, time.Local), phrase.Was(c, time.Local)
 		if c.Kind == client.ChangeOutOfService {
 			was = "the same"
 		}

@@ -131,10 +131,21 @@ func tallyOf(list *state.ChangeList) client.Tally {
 // ChangeOf spells out a change.
 func ChangeOf(c *state.Change) client.Change {
 	return client.Change{
-		Booking: c.Mark.Booking, Kind: client.ChangeKind(c.Kind.String()), Was: slotsOf(c.Was), Now: slotsOf(c.Mark.Slots),
+		Booking: c.Mark.Booking, Kind: client.ChangeKind(c.Kind.String()), Was: slotsOf(c.Was), Now: slotsOf(c.Mark.Slots), Asked: askedOf(c.Asked),
 		State: stateOf(c.Tentative), Cause: client.Cause(c.Cause.String()), By: c.By, Mark: markAsSent(&c.Mark),
 		Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, OutOfService: c.OutOfService, Past: c.Past,
 	}
+}
+
+func askedOf(slots []state.Slot) (asked []client.Asked) {
+	for _, s := range slots {
+		a := client.Asked{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time()}
+		if s.Choice != 0 {
+			a.Resource, a.Kind = "", s.Resource
+		}
+		asked = append(asked, a)
+	}
+	return asked
 }
 
 var markEncoding = base64.RawURLEncoding.Strict()

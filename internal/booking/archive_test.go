@@ -2,12 +2,10 @@ package booking
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
-	"emberline/internal/knownbug"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -94,7 +92,7 @@ func TestARetryOfAForgottenCancelIsTold(t *testing.T) {
 	view, w := s.forgetful(10).Overlay(), s.accept("a:3", cancelling(state.Applied))
 	result, _ := s.rules.Decide(view, w)
 	view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
-	if changes := anasChanges(view); len(changes) != 1 || changes[0].Kind != state.Gained {
+	if changes := anasChanges(view); len(changes) != 1 || changes[0].Kind != state.Archived || len(changes[0].Mark.Slots) != 1 {
 		t.Errorf("ana takes a:1 to be gone, the view has it booked, and the changes are %+v", changes)
 	}
 }
@@ -105,7 +103,7 @@ func TestAnAmendOfAForgottenBookingIsTold(t *testing.T) {
 	s.write(s, "retried:1", asking("", "C", "C"))
 	laptop, retry := s.forgetful(1000), s.accept("retried:1", asking("", "C", "C"))
 	entry{retry, s.rules.Repeat(s.Tables, retry, true, nil)}.applyTo(s, laptop, s.commits+1) // the id is taken there, but by nobody
-	for booking, want := range map[string][]state.ChangeKind{"a:1": {state.Lost}, "retried:1": {state.Lost}, "to-come:1": nil} {
+	for booking, want := range map[string][]state.ChangeKind{"a:1": {state.Archived}, "retried:1": {state.Archived}, "to-come:1": nil} {
 		late := asking(booking, "B", "B")
 		late.Needs[0].Window = state.Window{Start: 2000, End: 2060}
 		late.Shown.Slots[0].Window = late.Needs[0].Window
@@ -235,13 +233,23 @@ func TestASeenOfManyForgottenBookingsFitsInAResult(t *testing.T) {
 	crew := state.Filter{Labels: state.Labels{Crew: strings.Repeat("c", LabelMax)}, Window: nextWeek}
 	got, want := laptop.Changes(crew, 0, state.Cursor{}, MarksMax).Changes, s.Changes(crew, 0, state.Cursor{}, MarksMax).Changes
 	equal(t, "changes", []int{len(got), len(want)}, []int{len(seen.Marks), len(seen.Marks)})
-	var symptom error
-	if i := slices.IndexFunc(got, func(c state.Change) bool { return len(c.Mark.Slots) == 0 }); i >= 0 {
-		symptom = fmt.Errorf("there was no room to recall the booking of %+v, which still holds a slot", got[i])
-	} else {
-		equal(t, "changes", got, want)
+	unrecalled := 0
+	for _, w := range want {
+		c := got[slices.IndexFunc(got, func(c state.Change) bool { return c.Mark.Booking == w.Mark.Booking })]
+		if c.Kind == state.Archived {
+			w, unrecalled = asArchived(w), unrecalled+1
+		}
+		equal(t, "change", c, w)
 	}
-	knownbug.Stands(t, "xarchive-6", symptom)
+	equal(t, "some are recalled, and some not", 0 < unrecalled && unrecalled < len(want), true)
+	equal(t, "counted", throughCheckpoint(t, laptop).Changes(crew, 0, state.Cursor{}, 0).Counts[state.Archived], unrecalled)
+}
+
+// asArchived takes from a voter's change all that rests on its booking, which was never amended.
+func asArchived(c state.Change) state.Change {
+	c.Kind, c.Cause, c.By, c.Crew, c.Incident = state.Archived, state.CauseArchived, "", "", ""
+	c.Mark.Slots, c.Mark.Crew, c.Mark.Incident = nil, "", ""
+	return c
 }
 
 // In each case ana was answered with a slot next week, in a copy that waits at a camp with a base.
@@ -263,7 +271,7 @@ func TestACampTellsOfALostSlotUnderAForgottenID(t *testing.T) {
 		s.tentatively(view, c.id, c.Request)
 		for _, labels := range []state.Labels{{Owner: ana.Name}, {Crew: "E41"}, {Incident: "Cedar"}} {
 			changes := view.Changes(state.Filter{Labels: labels, Window: nextWeek}, 0, state.Cursor{}, 10).Changes
-			if len(changes) != 1 || changes[0].Mark.Booking != c.booking || changes[0].Kind != state.Lost {
+			if len(changes) != 1 || changes[0].Mark.Booking != c.booking || changes[0].Kind != state.Archived {
 				t.Errorf("after %s, the changes of %+v are %+v", c.id, labels, changes)
 			}
 		}
@@ -288,20 +296,30 @@ func TestADispatcherLosesOnlyItsOwnForgottenBooking(t *testing.T) {
 }
 
 // Only the commit brings a forgotten booking back. Until then nothing at the camp says how it stands.
-func TestTheTentativeChangeOfAForgottenBookingIsAsAtAVoter(t *testing.T) {
+func TestTheTentativeChangeOfAForgottenBookingSaysThatItIsArchived(t *testing.T) {
 	s := newTelling(t)
 	s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
-	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
+	laptop, amend := s.forgetful(1000), during(nextWeek, asking("a:1", "C", "C"))
+	camp, voter := laptop.Overlay(), s.Overlay()
 	for _, view := range []*state.Overlay{camp, voter} {
-		s.tentatively(view, "a:2", during(nextWeek, asking("a:1", "C", "C")))
+		s.tentatively(view, "a:2", amend)
 	}
-	got, want := changesFrom(camp, nextWeek.Start), changesFrom(voter, nextWeek.Start)
-	equal(t, "changes", []int{len(got), len(want)}, []int{1, 1})
-	var symptom error
-	if !reflect.DeepEqual(got, want) {
-		symptom = fmt.Errorf("the camp lists %+v, and a voter %+v", got, want)
+	for _, w := range []state.Window{nextWeek, {Start: 1000, End: 1001}} {
+		f := state.Filter{Labels: state.Labels{Crew: "E41"}, Window: w}
+		got, want := camp.Changes(f, 0, state.Cursor{}, 10), voter.Changes(f, 0, state.Cursor{}, 10)
+		equal(t, "changes", got.Changes, []state.Change{asArchived(want.Changes[0])})
+		equal(t, "counts", got.Counts, [state.ChangeKinds]int{state.Archived: 1})
 	}
-	knownbug.Stands(t, "archive-3", symptom)
+	s.follow(laptop, "a:2", amend)
+	equal(t, "changes once it has committed", changesFrom(laptop, 0), changesFrom(s.Tables, 0))
+}
+
+// The base has kept the notice of a book that was turned away, and so knows that it had no crew.
+func TestACampListsNoCommittedChangeUnderAnotherCrew(t *testing.T) {
+	s := ownedByAnother(t)
+	s.write(s, "a.x:2", during(nextWeek, asking("", "A", "A")))
+	laptop, crew := s.forgetful(1000), state.Filter{Labels: state.Labels{Crew: "E41"}, Window: nextWeek}
+	equal(t, "changes, and those of the crew", []int{len(changesFrom(laptop, 0)), len(laptop.Changes(crew, 0, state.Cursor{}, 10).Changes)}, []int{1, 0})
 }
 
 func TestAnothersCopyUnderAForgottenIDHidesNoChange(t *testing.T) {

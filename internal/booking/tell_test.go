@@ -543,20 +543,22 @@ func TestTheChangeOfAPendingBookPassesWithItsTime(t *testing.T) {
 // The book is answered rejected, holds a slot in the camp's view, and is rejected in the end.
 func TestALostBookingIsListedUnderItsCrewAndIncident(t *testing.T) {
 	for _, word := range []Op{Seen, Amend} {
-		s, camp := newTelling(t), newTelling(t)
-		book, view := ofEngine41(asking("", "A", "rejected")), camp.Overlay()
-		camp.tentatively(view, "a:1", book)
-		next := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(view)[0].Mark}}
-		if word == Amend {
-			next = asking("a:1", "B", "")
-			must(t, next.Decode(WithOwnership(view, next.Encode(), tellLevel)))
-			next.Shown = asking("a:1", "B", "B").Shown
-		}
-		s.dispatch("d:1", "", "A")
-		s.write(s, "a:1", book)
-		s.write(s, "a:2", next)
-		cedar := state.Filter{Labels: state.Labels{Crew: "E41", Incident: "Cedar"}, Window: theHour}
-		equal(t, "lost after "+word.String(), s.Changes(cedar, 0, state.Cursor{}, 10).Counts[state.Lost], 1)
+		t.Run(word.String(), func(t *testing.T) {
+			s, camp := newTelling(t), newTelling(t)
+			book, view := ofEngine41(asking("", "A", "rejected")), camp.Overlay()
+			camp.tentatively(view, "a:1", book)
+			next := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(view)[0].Mark}}
+			if word == Amend {
+				next = asking("a:1", "B", "")
+				must(t, next.Decode(WithOwnership(view, next.Encode(), tellLevel)))
+				next.Shown = asking("a:1", "B", "B").Shown
+			}
+			s.dispatch("d:1", "", "A")
+			s.write(s, "a:1", book)
+			s.write(s, "a:2", next)
+			cedar := state.Filter{Labels: state.Labels{Crew: "E41", Incident: "Cedar"}, Window: theHour}
+			equal(t, "lost after "+word.String(), s.Changes(cedar, 0, state.Cursor{}, 10).Counts[state.Lost], 1)
+		})
 	}
 }
 
@@ -580,20 +582,82 @@ func TestAnOutageIsAcknowledgedOnce(t *testing.T) {
 	}
 }
 
+func outageOf(tender string) Request {
+	return Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: tender}, Window: theHour}
+}
+
 func TestMoreOutagesThanAMarkNamesAreAcknowledgedOnce(t *testing.T) {
+	for _, outages := range []int{state.OutagesMax / 2, state.OutagesMax, state.OutagesMax + 1, ServiceWindowsMax - 1} {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "A", "A"))
+		for i := range outages {
+			s.write(s, fmt.Sprint("shop:", i), outageOf("A"))
+		}
+		first := anasChanges(s.Tables)[0].Mark
+		s.see(first)
+		s.expect("")
+		s.write(s, "shop:new", outageOf("A"))
+		s.expect("out_of_service A>A out_of_service")
+		s.see(anasChanges(s.Tables)[0].Mark)
+		s.see(first) // which takes nothing back
+		for i := range 3 {
+			s.write(s, fmt.Sprint("d:", i), Request{Op: Cancel, By: dispatcher, Booking: fmt.Sprint("shop:", i)})
+			s.expect("")
+		}
+		equal(t, "changes at a camp", len(anasChanges(s.forgetful(10))), 0)
+
+		s.write(s, "shop:newer", outageOf("A"))
+		s.see(s.markAfter("camp:1", outageOf("A")))
+		s.write(s, "camp:1", outageOf("A"))
+		s.write(s, "d:4", Request{Op: Cancel, By: dispatcher, Booking: "shop:new"})
+		s.expect("")
+	}
+}
+
+func TestAMarkOfManyOutagesHidesNoneThatItsOwnerDidNotSee(t *testing.T) {
+	for name, story := range map[string]func(s telling){
+		"its end was tentative": func(s telling) {
+			s.see(s.markAfter("d:1", Request{Op: Cancel, By: dispatcher, Booking: "shop:70"}))
+			s.expect("out_of_service A>A out_of_service")
+		},
+		"it is of other slots": func(s telling) {
+			mark := anasChanges(s.Tables)[0].Mark
+			s.write(s, "b:1", asking("", "C", "C"))
+			s.write(s, "shop:c", outageOf("C"))
+			s.write(s, "shop:last", outageOf("A"))
+			for _, c := range anasChanges(s.Tables) {
+				if c.Mark.Booking == "a:1" {
+					mark.Outages = c.Mark.Outages
+				}
+			}
+			mark.Booking, mark.Version, mark.Learnt, mark.Slots = "b:1", "b:1", "b:1", asking("", "C", "C").Shown.Slots
+			s.see(mark)
+			s.expect("out_of_service A>A out_of_service; out_of_service C>C out_of_service")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTelling(t)
+			s.write(s, "a:1", asking("", "A", "A"))
+			for i := range 80 {
+				s.write(s, fmt.Sprint("shop:", i), outageOf("A"))
+			}
+			story(s)
+		})
+	}
+}
+
+func TestManyTentativeOutagesAreAcknowledgedOnce(t *testing.T) {
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "A", "A"))
+	view := s.Overlay()
 	for i := range state.OutagesMax + 1 {
-		s.write(s, fmt.Sprint("shop:", i), Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: theHour})
+		s.tentatively(view, fmt.Sprint("shop:", i), outageOf("A"))
 	}
-	s.see(anasChanges(s.Tables)[0].Mark)
-	s.expect("")
-	s.write(s, "shop:new", Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: theHour})
-	s.expect("out_of_service A>A out_of_service")
-	s.see(anasChanges(s.Tables)[0].Mark)
-	s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "shop:0"})
+	s.tentatively(view, "a:2", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(view)[0].Mark}})
+	equal(t, "changes", len(anasChanges(view)), 0)
+	s.tentatively(view, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "shop:0"})
 	var symptom error
-	if changes := anasChanges(s.Tables); len(changes) > 0 {
+	if changes := anasChanges(view); len(changes) > 0 {
 		symptom = fmt.Errorf("the end of an outage is listed as %+v", changes)
 	}
 	knownbug.Stands(t, "xarchive-7", symptom)
@@ -622,4 +686,36 @@ func TestAMarkThatIsSentAgainTakesNoAcknowledgementBack(t *testing.T) {
 	down("shop:2")
 	s.expect("out_of_service B>B out_of_service")
 	seeAllAgain()
+}
+
+func TestAChangeWithoutSlotsSaysWhatWasAskedFor(t *testing.T) {
+	s := newTelling(t)
+	book := ofEngine41(asking("", "X", "pending"))
+	book.Needs = append(book.Needs, Need{Window: nextWeek, Else: []Fallback{{Kind: "dozer", Near: &state.Point{}}}})
+	expect := func(what string, want ...state.Slot) {
+		t.Helper()
+		for _, r := range []state.Reader{s.Tables, throughCheckpoint(t, s.Tables)} {
+			c := anasChanges(r)[0]
+			equal(t, what, []any{c.Asked, c.Crew}, []any{want, "E41"})
+		}
+	}
+	s.write(s, "a:1", book)
+	expect("the book", state.Slot{Resource: "X", Window: theHour}, state.Slot{Resource: "dozer", Window: nextWeek, Choice: 1})
+	s.write(s, "a:2", during(nextWeek, asking("a:1", "B", "pending")))
+	expect("its amend", state.Slot{Resource: "B", Window: nextWeek})
+	equal(t, "at a camp", anasChanges(s.forgetful(1000)), anasChanges(s.Tables))
+	s.write(s, "a:3", asking("a:1", "C", "C"))
+	expect("an amend that was shown a slot")
+}
+
+func TestTheLargestRequestThatIsLostFitsInAResult(t *testing.T) {
+	s, book := newTelling(t), asking("", "X", "pending")
+	book.Crew, book.Incident = strings.Repeat("c", LabelMax), strings.Repeat("i", LabelMax)
+	book.Needs = slices.Repeat([]Need{{Resource: strings.Repeat("x", NameMax), Window: state.Window{Start: 60, End: state.MinuteMax}}}, NeedsMax)
+	s.write(s, "a:1", book)
+	laptop := s.forgetful(10)
+	book.Op, book.Booking, book.Crew, book.Incident = Amend, "a:1", "", ""
+	s.follow(laptop, "a:2", book)
+	equal(t, "needs", len(anasChanges(s.Tables)[0].Asked), NeedsMax)
+	equal(t, "at a camp", anasChanges(laptop), anasChanges(s.Tables))
 }

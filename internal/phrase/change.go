@@ -15,13 +15,37 @@ func Slots(all []client.Slot, zone *time.Location) string { return cmp.Or(slots(
 // Change words a change in one line.
 func Change(c client.Change, zone *time.Location) string {
 	line := fmt.Sprintf("%s  %s  %s", c.Booking, State(c.State), Kind(c))
-	if len(c.Now) > 0 {
-		line += ": holding " + slots(c.Now, zone)
+	if len(c.Now) > 0 || c.Kind == client.ChangeArchived {
+		line += ": holding " + Now(c, zone)
 	}
 	if line += " (" + Why(c) + ")"; c.Kind != client.ChangeOutOfService {
-		line += "; it was holding " + Slots(c.Was, zone)
+		line += "; it was holding " + Was(c, zone)
 	}
 	return Plain(line)
+}
+
+// Now words what a changed booking holds.
+func Now(c client.Change, zone *time.Location) string {
+	if len(c.Now) == 0 && c.Kind == client.ChangeArchived {
+		return "nothing in open time"
+	}
+	return Slots(c.Now, zone)
+}
+
+// Was words what its owner took it to hold, and what the owner had asked for if there is nothing else to name it by.
+func Was(c client.Change, zone *time.Location) string {
+	was := Slots(c.Was, zone)
+	if len(c.Was) == 0 && c.Kind == client.ChangeArchived {
+		was = "something or nothing"
+	}
+	var asked []client.Slot
+	for _, a := range c.Asked {
+		asked = append(asked, client.Slot{Resource: cmp.Or(a.Resource, "any "+a.Kind), Start: a.Start, End: a.End})
+	}
+	if asked != nil {
+		was += ", and asked for " + slots(asked, zone)
+	}
+	return was
 }
 
 // Kind words what sort of change it is.
@@ -51,6 +75,8 @@ var causes = map[client.Cause]string{
 func Why(c client.Change) string {
 	what := cmp.Or(causes[c.Cause], strings.ReplaceAll(string(c.Cause), "_", " "))
 	switch {
+	case c.Kind == client.ChangeArchived:
+		return "this replica has forgotten the rest; ask a voter"
 	case c.By == "":
 		return what
 	case c.Cause == "edited" || c.Kind == client.ChangeOutOfService:

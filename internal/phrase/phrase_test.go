@@ -1,6 +1,7 @@
 package phrase
 
 import (
+	"strings"
 	"testing"
 	"time"
 	_ "time/tzdata"
@@ -65,5 +66,23 @@ func TestParseFallback(t *testing.T) {
 func TestPlainDisarmsEscapes(t *testing.T) {
 	if got := Plain("a\x1b[2J\tb\n"); got != "a [2J b " {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAChangeSaysNoMoreThanIsKnown(t *testing.T) {
+	start := time.Date(2027, 8, 3, 14, 0, 0, 0, time.UTC)
+	end := start.Add(time.Hour)
+	when := Window{start, end}.In(time.UTC)
+	for want, c := range map[string]client.Change{
+		"archived: holding nothing in open time (this replica has forgotten the rest; ask a voter); it was holding T-14 " + when: {
+			Kind: client.ChangeArchived, Cause: client.Archived, Was: []client.Slot{{Resource: "T-14", Start: start, End: end}},
+		},
+		"lost (taken); it was holding nothing, and asked for T-14 " + when + ", any dozer " + when: {
+			Kind: client.ChangeLost, Cause: "held", Asked: []client.Asked{{Resource: "T-14", Start: start, End: end}, {Kind: "dozer", Start: start, End: end}},
+		},
+	} {
+		if got := Change(c, time.UTC); !strings.HasSuffix(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
 	}
 }

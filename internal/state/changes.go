@@ -13,6 +13,7 @@ type Change struct {
 	Labels
 	Kind         ChangeKind
 	Was          []Slot
+	Asked        []Slot // as in a Notice
 	Cause        Cause
 	By           string // who caused it, if that is known
 	OutOfService bool   // a resource that the booking holds is, whatever the Kind
@@ -65,10 +66,10 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 	}
 	for p := range v.rows.postings(ownerBits) {
 		for h := range heads(p.notices) {
-			if h.kind.IsChange() && h.span.Overlaps(f.Window) && (owners.has(h.owner) || v.mayMatch(f.Labels, p.key, h.owner)) {
+			if h.kind.IsChange() && h.span.Overlaps(f.Window) && (owners.has(h.owner) || v.mayMatch(f.Labels, p.key, h)) {
 				c := finding{key: p.key, owner: h.owner, tentative: p.tentative}
 				note(c, xxhash.Sum64String(p.notices))
-				add(c, h.kind, h.span)
+				add(c, h.listedAs(), h.span)
 			}
 		}
 	}
@@ -77,7 +78,7 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 		if v.rows.notices(k) != "" {
 			p, _ = v.findNotice(k, v.names.owners.name(r.owner))
 		}
-		if p.Kind.IsChange() || p.Outages == "" || !p.Outages.include(v.outagesOf(slots)) {
+		if p.Kind.IsChange() || p.Outages == "" || !v.namesAll(p.Outages, slots) {
 			out := v.outageOf(slots)
 			c := finding{key: k, owner: r.owner, tentative: out.tentative || v.outageIsMixed(k, out)}
 			if note(c, uint64(out.hash)<<32|uint64(r.version)<<1); !p.Kind.IsChange() {
@@ -96,21 +97,14 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 	return list
 }
 
-// mayMatch reports whether a change may be of the wanted crew and incident, because its booking has been forgotten
-// and no commit has recalled it yet. To list it for all of them is better than to list it for none.
-func (v *view) mayMatch(want Labels, k key, o owner) bool {
-	if v.Base() == 0 || want.Crew == "" && want.Incident == "" {
+// mayMatch reports whether a change may be of the wanted crew and incident, which have been forgotten with its booking.
+// To list it for all of them, as one that this replica can't describe, is better than to list it for none.
+func (v *view) mayMatch(want Labels, k key, h noticeHead) bool {
+	if h.listedAs() != Archived {
 		return false
 	}
-	l := v.names.owners.labels(o)
-	if l.Crew != "" || l.Incident != "" || want.Owner != "" && want.Owner != l.Owner {
-		return false
-	}
-	r, id := v.rows.record(k), v.names.ids.id(k)
-	if c := v.rows.TurnedAway(id, l.Owner); c != 0 && c <= v.Base() { // only its notice had the labels
-		return true
-	}
-	return (!r.is(known) || r.is(tentative) || r.owner == anybody) && v.Forgot(id) != No
+	l, r := v.names.owners.labels(h.owner), v.rows.record(k)
+	return l.Crew == "" && l.Incident == "" && (want.Owner == "" || want.Owner == l.Owner) && !(r.isBooking() && r.owner == h.owner)
 }
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of
@@ -151,7 +145,7 @@ func (v *view) spell(found finding) Change {
 	id := v.names.ids.id(k)
 	p, noticed := v.findNotice(k, labels.Owner)
 	c := Change{
-		Labels: labels, Kind: p.Kind, Was: p.Was, Cause: p.Cause, By: v.names.owners.name(p.by),
+		Labels: labels, Kind: p.Kind, Was: p.Was, Asked: p.Asked, Cause: p.Cause, By: v.names.owners.name(p.by),
 		Tentative: found.tentative, Past: found.past, Mark: Mark{Booking: id, Owner: NameHash(labels.Owner), Version: id},
 	}
 	var out outage
@@ -170,7 +164,9 @@ func (v *view) spell(found finding) Change {
 	if !c.Kind.IsChange() {
 		c.Kind, c.Was, c.Cause, c.By = OutOfService, slices.Clone(c.Mark.Slots), CauseOutOfService, v.names.owners.name(out.by)
 	}
-	c.By = cmp.Or(c.By, v.blame(k, &c))
+	if c.By = cmp.Or(c.By, v.blame(k, &c)); p.Forgotten && p.Kind.IsChange() {
+		c.Kind, c.Cause, c.By = Archived, CauseArchived, ""
+	}
 	return c
 }
 

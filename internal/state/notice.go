@@ -23,9 +23,15 @@ type Notice struct {
 	// so the change is not past or archived before. The state never lowers it while the notice stays unsure.
 	Until Minute
 
+	// Forgotten is set if a replica with a base may lack what the notice rests on, and no Recall brings that back.
+	// Such a replica lists the change as Archived. One with the whole log ignores the flag.
+	Forgotten bool
+
 	// These are only for a book that was rejected, since no booking has them.
 	Crew, Incident string
-	Asked          Window // if the owner was shown no slots either
+	// Asked is only for a change that has no slots, old or new. It has the first choice of each need of the
+	// owner's request. Where that is a search, the Choice is 1 and the Resource is the kind.
+	Asked []Slot
 }
 
 // UnsureOnceEdited returns what Unsure becomes when somebody else edits the booking. An owner that waited
@@ -47,11 +53,12 @@ const (
 	Cancelled
 	Diverted
 	OutOfService // never in a notice: outages are found when somebody asks
+	Archived     // never in a notice: it stands for any kind, where the notice is Forgotten
 
 	ChangeKinds = iota
 )
 
-var changeNames = [ChangeKinds]string{"", "", "moved", "lost", "gained", "amended", "cancelled", "diverted", "out_of_service"}
+var changeNames = [ChangeKinds]string{"", "", "moved", "lost", "gained", "amended", "cancelled", "diverted", "out_of_service", "archived"}
 
 // holdsNothing reports whether the kind is one of a booking without slots.
 func (k ChangeKind) holdsNothing() bool { return k == Lost || k == Cancelled || k == Diverted }
@@ -104,21 +111,23 @@ func (n *Notice) saysGone() bool { return n.Kind == Unchanged && n.Cause == Caus
 func (e *Effect) AddNotice() *Notice {
 	e.Notices = slices.Grow(e.Notices, 1)[:len(e.Notices)+1]
 	n := &e.Notices[len(e.Notices)-1]
-	*n = Notice{Was: n.Was[:0]}
+	*n = Notice{Was: n.Was[:0], Asked: n.Asked[:0]}
 	return n
 }
 
 const (
 	noticeUnsure = 1 << iota
 	noticeAcknowledged
-	noticeLabelled // in an effect, the fields of a rejected book follow
+	noticeLabelled // in an effect, the crew and the incident follow
 	noticeOutages
 	noticeOfBook // Learnt is Booking, and is left out; so a notice is hardly longer than its mark
 	noticeUntil
+	noticeAsked
+	noticeForgotten
 )
 
 func (n *Notice) flags() (flags byte) {
-	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != "", n.Learnt == n.Booking, n.Until != 0} {
+	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != "", n.Learnt == n.Booking, n.Until != 0, len(n.Asked) > 0, n.Forgotten} {
 		if set {
 			flags |= 1 << i
 		}
@@ -126,8 +135,13 @@ func (n *Notice) flags() (flags byte) {
 	return flags
 }
 
-// Labelled reports whether n has any of the fields of a rejected book.
-func (n *Notice) Labelled() bool { return n.Crew != "" || n.Incident != "" || n.Asked != Window{} }
+// setFlags sets the fields that are no more than a flag.
+func (n *Notice) setFlags(flags byte) {
+	n.Unsure, n.Acknowledged, n.Forgotten = flags&noticeUnsure != 0, flags&noticeAcknowledged != 0, flags&noticeForgotten != 0
+}
+
+// Labelled reports whether n has a crew or an incident.
+func (n *Notice) Labelled() bool { return n.Crew != "" || n.Incident != "" }
 
 func (n *Notice) append(b []byte) []byte {
 	b = append(AppendText(b, n.Booking), byte(n.Kind), byte(n.Cause), n.flags())
@@ -142,7 +156,9 @@ func (n *Notice) append(b []byte) []byte {
 	}
 	if n.Labelled() {
 		b = AppendText(AppendText(b, n.Crew), n.Incident)
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(n.Asked.Start)), uint64(n.Asked.End))
+	}
+	if len(n.Asked) > 0 {
+		b = appendSlots(b, n.Asked)
 	}
 	return b
 }
@@ -150,7 +166,7 @@ func (n *Notice) append(b []byte) []byte {
 func (in *RowReader) notice(n *Notice) {
 	n.Booking, n.Kind, n.Cause = in.Text(), in.changeKind(), Cause(in.Byte())
 	flags := in.Byte()
-	n.Unsure, n.Acknowledged = flags&noticeUnsure != 0, flags&noticeAcknowledged != 0
+	n.setFlags(flags)
 	if n.Was, n.Learnt = in.anySlots(n.Was), n.Booking; flags&noticeOfBook == 0 {
 		n.Learnt = in.Text()
 	}
@@ -162,8 +178,10 @@ func (in *RowReader) notice(n *Notice) {
 		in.Require(n.Until <= MinuteMax)
 	}
 	if flags&noticeLabelled != 0 {
-		n.Crew, n.Incident, n.Asked = in.Text(), in.Text(), Window{Minute(in.Uint32()), Minute(in.Uint32())}
-		in.Require(n.Asked == Window{} || n.Asked.Start < n.Asked.End && n.Asked.End <= MinuteMax && len(n.Was) == 0)
+		n.Crew, n.Incident = in.Text(), in.Text()
+	}
+	if flags&noticeAsked != 0 {
+		n.Asked = in.slots(n.Asked)
 	}
 	in.Require(flags == n.flags())
 }

@@ -3,14 +3,12 @@ package demo
 // These tests hold the page to telling the truth when something has gone wrong.
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,7 +17,6 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 )
 
@@ -190,11 +187,38 @@ func TestPageNamesALostPendingRequest(t *testing.T) {
 func TestAnotherDeviceSaysWhichPendingRequestWasLost(t *testing.T) {
 	r := newRig(t, oneCamp)
 	r.loseRequest()
-	var symptom error
-	if card := r.open(engine, "camp-1-server").sees("#change-list li", "^LOST").MustText(); !strings.Contains(card, "T-14") {
-		symptom = fmt.Errorf("the crew's phone says only %q", card)
+	r.open(engine, "camp-1-server").sees("#change-list li", "^LOST[^]*You asked for T-14 for .*14:00–18:00")
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Not seen")
+	dispatch.sees("#unseen-list summary", "Engine 41: 1 lost").MustClick()
+	dispatch.sees("#unseen-list li li", "lost: a request for T-14 for .*14:00–18:00")
+}
+
+func TestPageSaysThatItCannotDescribeAnArchivedChange(t *testing.T) {
+	r := newRig(t, cluster.Spec{Voters: 1})
+	change := client.Change{
+		Booking: "old:1", Kind: client.ChangeArchived, Cause: client.Archived, State: client.Tentative, Owner: engine, Mark: "mark",
+		Was: []client.Slot{{Resource: "T-14", Start: hour(14), End: hour(18)}},
 	}
-	knownbug.Stands(t, "page-5", symptom)
+	list := client.ChangesPage{Changes: []client.Change{change}, Tally: client.Tally{Counts: map[client.ChangeKind]int{change.Kind: 1}}}
+	open := func(user string) tab {
+		f := r.newFront(user, office)
+		f.meddle(meddling{
+			"/v1/changes":        answering(http.StatusOK, string(must(json.Marshal(list)))),
+			"/v1/bookings/old:1": answering(http.StatusGone, `{"detail": "archived"}`),
+		})
+		return openTab(t, r.browser, f.link)
+	}
+	dispatch := open(dispatcher)
+	dispatch.press("Not seen")
+	dispatch.sees("#unseen-list summary", "1 in doubt").MustClick()
+	dispatch.sees("#unseen-list li li", "not held: T-14 .*is archived")
+
+	crew := open(engine)
+	crew.sees("#summary.alarm", "1 in doubt")
+	crew.sees("#change-list li", "^IN DOUBT[^]*You had T-14.*has been archived.*Ask the office. It holds nothing since the archived time")
+	crew.sees("#change-list button", "^Rebook with").MustClick()
+	crew.sees("#mine .card", "T-")
 }
 
 func TestRefusalDoesNotSpeakForAnUnansweredAttempt(t *testing.T) {

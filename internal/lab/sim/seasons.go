@@ -175,9 +175,15 @@ func (p *process) checkAgainstWholeLog() {
 				c, p.wholeAt, p.floor(), l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
 		}
 	}
-	// What no waiting write has said of a forgotten one must be just as at the voter.
+	// A change is just as at the voter, or says that it is not. That takes a waiting write about a forgotten one.
 	for _, key := range slices.Sorted(maps.Keys(listed)) {
-		if c := listed[key]; !forgotten[c.Mark.Booking] && !reflect.DeepEqual(c, wanted[key]) {
+		c := listed[key]
+		if b, _ := voter.Booking(c.Mark.Booking); c.Kind == state.Archived && forgotten[c.Mark.Booking] {
+			if b.By == c.Owner && state.EndOf(b.Slots) > before && !state.SameSlots(b.Slots, c.Mark.Slots) {
+				p.violate("P9", "has the change %+v in its tentative view, but the booking holds %v", c, b.Slots)
+			}
+			p.world.tally["changes that a camp can't describe"]++
+		} else if !reflect.DeepEqual(c, wanted[key]) {
 			p.violate("P9", "has the change %+v in its tentative view, but the whole log gives %+v%s%s",
 				c, wanted[key], l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
 		}

@@ -36,7 +36,7 @@ export async function offerFor({ resource, start, end }) {
 export async function rebook(change, offer) {
   const needs = slotsToReplace(change).map((slot) => ({ ...slot, resource: offer?.id ?? slot.resource, else: [searchLike(slot.resource)] }));
   const details = { about: `booking ${unitsOf(needs)} for ${span(needs[0])}`, replaces: change.mark };
-  const booking = change.kind === 'lost' ? null : await find('bookings', change.booking);
+  const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await find('bookings', change.booking);
   if (replacedMarks().has(change.mark)) return null; // by another press meanwhile
   if (!change.now.length) return perform({ book: { needs, keep: true, crew: change.crew, incident: change.incident, note: booking?.note } }, details);
   const essence = (slots) => slots.map(({ resource, start, end }) => [resource, start, end]).join();

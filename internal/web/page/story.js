@@ -45,19 +45,20 @@ const replacements = (slots, before) => list(slots.flatMap((slot, i) => (same(sl
   : [compared(slot.resource, before[i]?.resource) + (before[i] && sameTime(slot, before[i]) ? '' : ` for ${span(slot)}`)])));
 
 // The sorts of change, most pressing first. After the first three, a crew has nothing that it can use.
-export const SORTS = ['lost', 'out of service', 'cancelled', 'moved', 'gained'];
+export const SORTS = ['lost', 'out of service', 'cancelled', 'in doubt', 'moved', 'gained'];
 
 export function sortOf({ kind, now, was, out_of_service: broken }) {
   if (kind === 'cancelled') return 'cancelled';
+  if (kind === 'archived' && !broken) return 'in doubt';
   if (!now.length) return 'lost';
   if (broken) return 'out of service';
   return was.length ? 'moved' : 'gained';
 }
 
-export const isDire = (change) => !change.past && SORTS.indexOf(sortOf(change)) < 3;
+export const isDire = (change) => !change.past && (!change.now.length || SORTS.indexOf(sortOf(change)) < 3);
 
 // A change that moves a booking to another time concerns both.
-export const startOf = ({ was, now }) => Math.min(...[...was, ...now].map((slot) => Date.parse(slot.start)));
+export const startOf = ({ was, now, asked = [] }) => Math.min(...[...was, ...now, ...asked].map((slot) => Date.parse(slot.start)));
 
 export const isSoon = (change) => !change.past && startOf(change) < Date.now() + SOON_HOURS * HOUR_MS;
 
@@ -78,26 +79,34 @@ export function summary(changes) {
   ].filter(([n]) => n).map(([n, what]) => `${n.toLocaleString()} ${what}`).join(', ');
 }
 
+const FORGOTTEN = 'Part of its history has been archived, so this machine can’t say what has changed. Ask the office.';
+
+// A change that has no slots says what was asked for.
+const askedWords = (asked) => list(asked.map((need) => `${need.resource || `any ${need.kind}`} for ${span(need)}`));
+
 export function storyOf(change) {
-  const { kind, was, now, by } = change;
+  const { kind, was, now, by, asked } = change;
   const gone = was.filter((slot, i) => !same(slot, now[i]));
   const gained = replacements(now, was);
   const doer = by || 'a dispatcher';
-  const causes = { cancelled: `It was cancelled by ${doer}.`, diverted: `It was diverted by ${doer}.`, out_of_service: '' };
+  const causes = { cancelled: `It was cancelled by ${doer}.`, diverted: `It was diverted by ${doer}.`, out_of_service: '', archived: FORGOTTEN };
   return told(
+    asked && `You asked for ${askedWords(asked)}.`,
     gone.length && `You had ${unitsOf(gone)}.`,
     causes[kind] ?? why(change),
     gained && `You now have ${gained}.`,
     !gained && now.length && !change.out_of_service && `You still have ${unitsOf(now)}.`,
-    !now.length && 'You have nothing in its place.',
+    !now.length && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
     change.out_of_service && `${now.length > 1 ? `One of ${unitsOf(now)}` : unitsOf(now)} is out of service.`);
 }
 
 // inBrief tells a dispatcher of another's change.
-export function inBrief({ was, now, kind, out_of_service: broken }) {
+export function inBrief({ was, now, asked, kind, out_of_service: broken }) {
   const slots = (some) => list(some.map((slot) => `${slot.resource} (${span(slot)})`));
-  if (!now.length) return `${kind}: ${slots(was) || 'a request that had no answer'}`;
+  const what = slots(was) || (asked ? `a request for ${askedWords(asked)}` : 'a request that had no answer');
+  if (!now.length) return kind === 'archived' ? `not held: ${what}; the booking is archived, so ask the office whose it is and what it had` : `${kind}: ${what}`;
   const broke = broken ? ', out of service' : '';
+  if (kind === 'archived') return `${slots(now)}${broke}; part of its history is archived, so ask the office what has changed`;
   if (!was.length) return `gained ${slots(now)}${broke}`;
   return kind === 'out_of_service' ? `${slots(now)}${broke}` : `${slots(was)} is now ${replacements(now, was) || 'the same'}${broke}`;
 }

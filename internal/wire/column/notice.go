@@ -18,8 +18,8 @@ type noticeHead struct {
 	cause                state.Cause
 	unsure, acknowledged bool
 	outages, labelled    bool
-	until                bool
-	slots                uint8
+	until, forgotten     bool
+	slots, asked         uint8
 	choice               uint8 // of the first slot
 	sameResource         bool  // the first slot has the resource that was granted
 	sameWindow           bool
@@ -50,6 +50,7 @@ func spellNoticeHead(m *model, h noticeHead) noticeHead {
 		kind: small(m, h.kind, state.Diverted), cause: small(m, h.cause, math.MaxUint8),
 		unsure: m.flag(colRare, h.unsure), acknowledged: m.flag(colRare, h.acknowledged),
 		outages: m.flag(colRare, h.outages), labelled: m.flag(colRare, h.labelled), until: m.flag(colRare, h.until),
+		forgotten: m.flag(colRare, h.forgotten), asked: small(m, h.asked, state.SlotsMax),
 		slots: small(m, h.slots, state.SlotsMax), choice: small(m, h.choice, state.ChoiceMax),
 		sameResource: m.flag(colRare, h.sameResource), sameWindow: m.flag(colRare, h.sameWindow),
 	}
@@ -73,6 +74,7 @@ func (m *entryModel) parseNotice(n *state.Notice, earlier string) (h noticeHead,
 	h = noticeHead{
 		booking: refOf(n.Booking, earlier), learnt: refOf(n.Learnt, n.Booking), kind: n.Kind, cause: n.Cause,
 		unsure: n.Unsure, acknowledged: n.Acknowledged, outages: n.Outages != "", labelled: n.Labelled(), until: n.Until != 0, slots: uint8(len(n.Was)),
+		forgotten: n.Forgotten, asked: uint8(len(n.Asked)),
 	}
 	if h.booking == refSpelled {
 		target = m.parseTarget(n.Booking)
@@ -94,7 +96,8 @@ func (m *entryModel) notice(n *state.Notice, id, earlier string, from *sender) {
 	}
 	h = m.noticeHeads.code(m.model, colNotice, h, nil, spellNoticeHead).key
 	given := *n
-	*n = state.Notice{Kind: h.kind, Cause: h.cause, Unsure: h.unsure, Acknowledged: h.acknowledged, Was: resize(n.Was, int(h.slots))}
+	*n = state.Notice{Kind: h.kind, Cause: h.cause, Unsure: h.unsure, Acknowledged: h.acknowledged, Forgotten: h.forgotten}
+	n.Was, n.Asked = resize(given.Was, int(h.slots)), resize(given.Asked, int(h.asked))
 	switch h.booking {
 	case refEarlier:
 		n.Booking, id = m.repeat(earlier), earlier
@@ -117,10 +120,9 @@ func (m *entryModel) notice(n *state.Notice, id, earlier string, from *sender) {
 	}
 	if h.labelled {
 		n.Crew, n.Incident = m.repeat(m.crew(from, given.Crew)), m.repeat(m.incident(given.Incident))
-		if len(n.Was) == 0 {
-			n.Asked.Start = state.Minute(m.near(colRare, uint64(m.usualStart), uint64(given.Asked.Start)))
-			n.Asked.End = n.Asked.Start + m.spellLength(given.Asked.End-given.Asked.Start)
-		}
+	}
+	if h.asked > 0 {
+		m.was(n.Asked, noticeHead{booking: h.booking, choice: uint8(m.count(colChoice, n.Asked[0].Choice, state.ChoiceMax))}, id)
 	}
 }
 
