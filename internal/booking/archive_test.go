@@ -491,3 +491,17 @@ func TestABaseKeepsAChangeWithoutSlots(t *testing.T) {
 		equal(t, name+": changes at a camp", changesFrom(s.forgetful(1000), 0), want)
 	}
 }
+
+// The amend is accepted where that copy waits, and so must not record that the booking is another's.
+func TestAnothersCopyUnderAForgottenIDDoesNotDisownAnAmend(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	view, other := s.forgetful(1000).Overlay(), asking("", "B", "pending")
+	other.By = dispatcher
+	s.tentatively(view, "a:1", other)
+	amend := during(nextWeek, asking("a:1", "C", ""))
+	must(t, amend.Decode(WithOwnership(view, amend.Encode(), release.LevelMax)))
+	amend.Shown = Shown{Pending: true}
+	s.tentatively(view, "a:2", amend)
+	equal(t, "changes", len(changesFrom(view, nextWeek.Start)), 1)
+}

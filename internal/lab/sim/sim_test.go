@@ -144,7 +144,7 @@ func TestSeedsWithOwners(t *testing.T) {
 		t.Errorf("%s\nfor a trace: emberlab sim --owners [--holds] --from %d --seeds 1", r.Violation, r.Seed)
 	}
 	wanted := []string{"changes acknowledged"}
-	for kind := state.Moved; kind < state.ChangeKinds; kind++ {
+	for kind := state.Moved; kind < state.Archived; kind++ { // which takes an archive
 		wanted = append(wanted, "changes told: "+kind.String())
 	}
 	for _, what := range wanted {
@@ -169,7 +169,7 @@ func TestSeedsWithSeasons(t *testing.T) {
 		}
 		all.Add(s)
 	}
-	for _, what := range []string{"starts from a base", "bases in the place of commits", "reads of what may be archived", "views held to the whole log", "thief forges a base"} {
+	for _, what := range []string{"starts from a base", "bases in the place of commits", "reads of what may be archived", "views held to the whole log", "changes that a camp can't describe", "thief forges a base"} {
 		if all.Tally[what] == 0 && !light() {
 			t.Errorf("no seed got to: %s", what)
 		}
