@@ -21,3 +21,4 @@ For an id that names nobody no more can be done. Say that two names each write u
 The two writes, their signatures and the log are the same in both, and the primary must decide the second's write before it has heard of the first's. One history wants it refused, and the other wants it to stand. It is now one of the [limits](../docs/guarantees.md#limits).
 
 The simulation's squatters now run beside all its other options in CI. It allows a covered write to be turned away only if its id names nobody, and its replica had no commit under that `CLIENT`.
+Seed 880011 had raised a false alarm under P9: a node owes its streams the first result of a write that it answers `pending`, and the simulation left that call out. It now makes it, and the check is unchanged.

@@ -124,6 +124,9 @@ func (p *process) answerSaved(sv *replica.Service, s *submission) {
 	case soon && now < s.deadline:
 		p.answer.soon(s.deadline - now)
 	default:
+		if slices.ContainsFunc(results, func(r replica.Result) bool { return r.Pending }) {
+			sv.OweResults(s.ticket) // as a node does
+		}
 		p.acknowledge(s, results)
 	}
 }
