@@ -391,7 +391,7 @@ func TestTheRemedyForASquattedClientReachesTheUser(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1})
 	u, thief := l.user("voter-1"), l.issue("h7", trust.Crew).at("voter-1")
 	u.expect("book T-14"+thatDay+"--id e41:1 --wait", 0)
-	const amend = "amend e41:1 T-22" + thatDay
+	amend := "amend e41:1 T-22" + thatDay + "--client " + strings.Repeat("x", 102) + " " // which leaves no room for its owner's name
 	id := u.fails(amend+l.through("voter-1", func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }), `--id (\S+)`)
 	l.final(thief, l.submit(thief, bookTender(strings.Split(id, ":")[0]+":1")).ID)
 	u.expect(amend, 2, "another name", "reset-session")

@@ -333,7 +333,7 @@ func TestStolenCampServerTakesWhatItSigned(t *testing.T) {
 	office.run("status", "--token", office.run("token", "e41"))
 }
 
-// Ids belong to whoever commits first, and any token can read a tentative revocation's.
+// An id that names nobody belongs to whoever commits first, and any token can read a tentative revocation's.
 func TestRevokeSaysWhenAnotherWriteHasTakenItsID(t *testing.T) {
 	const server = "camp-1-server"
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
@@ -341,7 +341,7 @@ func TestRevokeSaysWhenAnotherWriteHasTakenItsID(t *testing.T) {
 	l.must(l.Cut("camp-1"))
 
 	var output bytes.Buffer
-	revoke := l.user(server).command("revoke name thief --wait")
+	revoke := l.user(server).command("revoke name thief --wait --client " + strings.Repeat("x", 102)) // which leaves no room for its name
 	revoke.Stdout, revoke.Stderr = &output, &output
 	l.must(revoke.Start())
 	var seen []client.Revocation
