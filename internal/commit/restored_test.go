@@ -174,6 +174,7 @@ func TestOneVotersMarkHoldsAllTheRestoredOnesBack(t *testing.T) {
 
 // Release 0.1.0 takes no notice of a restore, but it does fetch the camps' commits when another voter asks.
 func TestOneRestoredVoterHoldsThoseOfTheFirstReleaseBack(t *testing.T) {
+	manyRuns(t)
 	for seed := range uint64(8) {
 		c := restoredCluster(t, 3+2*int(seed%2), seed, false)
 		for _, v := range c.voters[1:] {
@@ -193,6 +194,7 @@ func TestOneRestoredVoterHoldsThoseOfTheFirstReleaseBack(t *testing.T) {
 
 // To hold them back must cost no progress while only a minority has forgotten anything.
 func TestRandomFaultsBesideTheFirstRelease(t *testing.T) {
+	manyRuns(t)
 	for seed := range *seeds / 3 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -377,6 +379,7 @@ func TestLearnerThatMissedARestoreAndAnElectionKeepsNoProposalOfThePast(t *testi
 
 // Here the learner has to apply what it holds, and the harness would see a fork.
 func TestLearnerThatMissedARestoreAndElectionsAppliesNoProposalOfThePast(t *testing.T) {
+	manyRuns(t)
 	for forgotten := range 6 {
 		for missed := range 3 {
 			c, learner := restoreBehindLearner(t, forgotten)
@@ -394,6 +397,7 @@ func TestLearnerThatMissedARestoreAndElectionsAppliesNoProposalOfThePast(t *test
 
 // Learners and beacons go by terms. A wrong clock may cost their order, but must bring none back.
 func TestRestoredVotersUseNoTermAgain(t *testing.T) {
+	manyRuns(t)
 	for name, clock := range map[string]func(time.Duration) time.Time{
 		"right":    func(now time.Duration) time.Time { return simEpoch.Add(now) },
 		"stopped":  func(time.Duration) time.Time { return simEpoch },
@@ -420,6 +424,14 @@ func TestRestoredVotersUseNoTermAgain(t *testing.T) {
 	}
 }
 
+// manyRuns leaves a test to the long suite. A run has one goroutine, so the race detector is slow and finds nothing.
+func manyRuns(t *testing.T) {
+	if testing.Short() {
+		t.Skip("many simulated runs")
+	}
+	t.Parallel()
+}
+
 func (c *cluster) backups() (disks []disk) {
 	for _, v := range c.voters {
 		disks = append(disks, v.disk)
@@ -443,6 +455,7 @@ func (c *cluster) restoreAll(backups []disk) {
 // Its backup is newer than those that all the voters were once restored from, so it has committed
 // places in the log that they have used again. The primary must not take its word for those.
 func TestVoterFromABackupThatARestoreHasPassedOverCatchesUp(t *testing.T) {
+	manyRuns(t)
 	for _, forgotten := range []time.Duration{time.Second, 30 * time.Second} {
 		for _, since := range []time.Duration{0, 3 * time.Second, 15 * time.Second, time.Minute} {
 			for _, noticed := range []bool{true, false} {
