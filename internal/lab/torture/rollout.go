@@ -92,14 +92,20 @@ func (r *rollout) upgrade(replicas []cluster.Replica) {
 func (r *rollout) raise() {
 	r.upgrade(all("voter")(r.attack))
 	at, id := some(1, "voter")(r.attack)[0], fmt.Sprint("rollout:", r.number)
+	operator := &caller{line: r.line, number: -r.number - 1}
+	before := operator.do(r.ctx, at, &history.Op{Kind: history.ReadStatus, Aside: true}, url.Values{}).Status
+	if before == nil {
+		return
+	}
 	r.number, r.asked = r.number+1, true
 
-	// The checker must know of every write that may be in the log.
+	// The checker must know of every write that may be in the log, as it will stand there.
 	op := &history.Op{Replica: at.Name, Call: r.line.record.Now(), Kind: history.Upgrade, Aside: true}
-	op.Writes = []client.Write{{ID: id, Upgrade: new(client.Upgrade)}}
+	op.Writes = []client.Write{{ID: id, Upgrade: &client.Upgrade{Level: before.LevelMax}}}
 	r.raised = r.askGroup(at, http.MethodPost, "/v1/upgrade", url.Values{"yes": {"true"}, "id": {id}})
 	if r.line.record.Add(history.Event{Op: op}); r.raised {
 		r.note("raise the level", at.Name)
+		operator.do(r.ctx, at, &history.Op{Kind: history.ReadLog, Key: logRoute, After: before.Commit, Aside: true}, url.Values{})
 	}
 }
 
