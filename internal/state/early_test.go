@@ -268,3 +268,16 @@ func TestAnEarlyNoticeOfABookingThatHasYetToComeIsDescribed(t *testing.T) {
 	}
 	knownbug.Stands(t, "disk-24", symptom)
 }
+
+// The id is the cancel's in the log. Until that has come, a book that will lose the id has it here.
+func TestARivalForACancelsIDDoesNotTurnItIntoADivert(t *testing.T) {
+	for _, diverted := range []bool{false, true} {
+		o := withOneBooking(t)
+		second := Result{Outcome: Applied, Effects: []Effect{{Kind: CancelBooking, Booking: "w:3"}}}
+		second.SetHadEnded(&Booking{Version: "first", Diverted: diverted})
+		o.ApplyEarly(90, 2, 1, "second", second.Encode())
+		o.Apply(3, 1, "first", resultOf(book(slotOf("T", 600))))
+		b, _ := o.Booking("w:3")
+		equal(t, "cancelled, diverted and tentative", []bool{b.Cancelled, b.Diverted, b.Tentative}, []bool{true, diverted, false})
+	}
+}
