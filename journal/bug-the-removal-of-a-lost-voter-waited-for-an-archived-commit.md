@@ -1,10 +1,13 @@
-# The removal of a lost voter waited for ever for a commit that a camp had archived
+# The removal of a lost voter waits for ever for a commit that a camp has archived
 
-disk-22. Before `voters remove --lost` lets them elect, the remaining voters fetch every commit that a camp claims. A camp that has started from a base can't deliver those up to it.
-It takes a follower that stops just after it has saved an archive, while the third voter is down, and then the loss of the primary. Commits stayed stopped until that camp was disconnected, although the follower's log had the archive as a proposal.
+disk-22. **Open.** Before `voters remove --lost` lets them elect, the remaining voters fetch every commit that a camp claims. A camp that has started from a base can't deliver those up to it.
+It takes a follower that stops just after it has saved an archive, while the third voter is down, and then the loss of the primary. Commits stay stopped until that camp is out of reach, although the follower's log has the archive as a proposal.
 
-A voter that has fetched nothing for 30 s now reports the last commit that its log proposes, and nobody waits for a claim that goes no further. The election then commits it.
-A claim beyond all their logs means that a voter has gone back in time, and they still wait for that. `TestRemovalOfALostVoterDoesNotWaitForACommitThatACampHasArchived` shows both.
+**A mend was built, forked the log, and was undone.** A voter that had fetched nothing for 30 s reported the last commit that its log proposed, and nobody waited for a claim that went no further.
+That compared numbers, since a camp doesn't say the digest of its last commit. But a voter that has gone back may have forgotten the primary that overruled those proposals, and they were then
+[committed under the camp's numbers](bug-a-restored-voter-stopped-waiting-for-a-camp.md). An exception for voters that know of their restore left the same fork for those that don't. To guard against these is the whole purpose of the wait.
 
-The report has a new field, which release 0.1.0 ignores, so beside such a voter the wait is as before. Only the numbers are compared, since a camp doesn't say the digest of its last commit.
-A voter that has gone back unnoticed, and holds an overruled proposal for those very numbers, could therefore commit that. The guide names this risk, and disconnecting the camp had it too.
+By numbers alone the two histories look the same: a camp claims commit N and delivers nothing, and a log proposes N. In one that proposal is the camp's commit, and in the other it is not.
+A safe mend must have the camp say its digest, which is a change of the link protocol that we have not made.
+
+`TestRemovalOfALostVoterBesideACampThatHasArchivedACommit` is expected to fail. It also tries [the remedy](../docs/operations.md#a-lost-voter-and-no-primary), and shows that the voters rightly wait if the follower's disk has gone back.

@@ -28,8 +28,6 @@ const (
 	declarationLasts = time.Second
 	// Camps need this long to find a voter that has just started, and to tell it of their commits.
 	reconnectTime = 5 * time.Second
-	// A camp that has brought no commit for this long may be unable to, as it has started from a later base.
-	fetchPatience = 30 * time.Second
 )
 
 // A report is what a voter tells the others while a declaration is in force.
@@ -37,13 +35,11 @@ type report struct {
 	Incarnation uint64
 	Voters      []Voter // of the roster that it has kept; none while that is not durable
 	Empty, Old  bool    // its data folder
-	Restored    bool    // though no mark shows it to be old; release 0.1.0 doesn't say
 	Settled     bool    // it has been running for reconnectTime, and Commit is durable
 	Led         bool    // it has a primary, or may soon; release 0.1.0 doesn't say
 	Commit      bayou.CSN
 	Offered     bayou.CSN // the highest commit of any replica that it has a link to
 	OfferedBy   string
-	Proposed    bayou.CSN // the last commit that its log proposes, once it has fetched nothing for fetchPatience
 }
 
 type heardReport struct {
@@ -108,20 +104,14 @@ func tooFewRemain(roster Roster, lost []Voter) Refusal {
 // delay says what the remaining voters still have to do before they may elect a primary,
 // or returns "". It assumes that there is no refusal.
 func (l *loss) delay(remaining []Voter) string {
-	var highest, proposed bayou.CSN
+	var highest bayou.CSN
 	var holder string
-	for _, v := range remaining {
-		proposed = max(proposed, l.reports[v.id()].Proposed)
-	}
-	if slices.ContainsFunc(remaining, func(v Voter) bool { return l.reports[v.id()].Restored }) {
-		proposed = 0 // it may have forgotten the primary that overruled them
-	}
 	for _, v := range remaining {
 		r := l.reports[v.id()]
 		if r.Commit > highest {
 			highest, holder = r.Commit, v.Name
 		}
-		if r.Offered > max(highest, proposed) { // an election commits those of the proposals that a majority had
+		if r.Offered > highest {
 			highest, holder = r.Offered, r.OfferedBy
 		}
 	}
@@ -172,7 +162,6 @@ type reporter struct {
 	saving bool // a change has been saved since the history reached commit
 	commit bayou.CSN
 	mark   store.Mark
-	since  time.Duration // when it did
 }
 
 func (g *Group) tickReport() {
@@ -184,36 +173,22 @@ func (g *Group) tickReport() {
 	commit := g.host.Commit()
 	if g.Salvaging() && (!p.saving || p.commit != commit) {
 		g.dropOverruled()
-		p.saving, p.commit, p.mark, p.since = true, commit, g.host.Save(g.log.saveHard()), now
+		p.saving, p.commit, p.mark = true, commit, g.host.Save(g.log.saveHard())
 	}
 	r := report{
 		Incarnation: g.recovery.incarnation,
 		Empty:       g.log.empty(),
 		Old:         g.oldFolder && !g.recovery.held,
-		Restored:    g.restoration.pending,
 		Settled:     now >= reconnectTime && p.saving && p.commit == commit && g.durable >= p.mark,
 		Led:         g.expectsPrimary(),
 		Commit:      commit,
 	}
 	r.Offered, r.OfferedBy = g.offered()
-	if len(g.loss.lost) > 0 && r.Settled && now-p.since >= fetchPatience {
-		r.Proposed = g.lastProposed()
-	}
 	if g.rosterKept() {
 		r.Voters = g.roster.Voters
 	}
 	g.loss.note(g.self.id(), r, now)
 	g.broadcast(append([]byte{kindReport}, encodeCBOR(r)...))
-}
-
-// lastProposed returns the last commit among the entries that are not known to be committed, or zero.
-func (g *Group) lastProposed() bayou.CSN {
-	for index := g.log.last().Index; index > g.log.hard.GetCommit(); index-- {
-		if _, last, _ := proposalIn(g.log.entry(index)); last != 0 {
-			return last
-		}
-	}
-	return 0
 }
 
 // dropOverruled cuts the log back to before the first proposal whose commit numbers went to

@@ -622,32 +622,34 @@ func TestVotersGiveAnElectionItsTimeBeforeTheyAskTheCamps(t *testing.T) {
 	}
 }
 
-// The removal of a lost voter stops waiting for a camp whose commits a remaining log proposes. But a
-// restored voter may have forgotten the primary that overruled those proposals.
+// That a remaining log proposes a camp's commit numbers is no reason to stop waiting for the camp. A voter
+// that has gone back, knowingly or not, may have forgotten the primary that overruled those proposals.
 func TestRestoredVoterWaitsForACampThoughItsCommitsAreProposed(t *testing.T) {
-	c := newCluster(t, 3, 1)
-	deposed, others := c.settle()
-	lost, restored := others[0], others[1]
-	c.proposing = false
-	c.run(time.Second)
-	backup := restored.disk
-	deposed.cut(true, others...)
-	deposed.propose(1)
-	c.await("a successor", func() bool { return c.primary() != nil && c.primary() != deposed && c.primary().group.CanPropose() })
-	c.primary().propose(1)
-	c.run(time.Second)
-	lost.crash()
-	clear(c.terms)
-	clear(c.leaders)
-	restored.restored, restored.unnoticed = true, true // it has no mark
-	restored.restore(backup)
-	restored.camp, restored.campDelay = slices.Clone(c.commits), c.now+time.Hour
-	deposed.cut(false, restored)
-	if _, err := deposed.group.Begin(RemoveLost, lost.Name); err != nil {
-		t.Fatal(err)
+	for _, knows := range []bool{true, false} {
+		c := newCluster(t, 3, 1)
+		deposed, others := c.settle()
+		lost, restored := others[0], others[1]
+		c.proposing = false
+		c.run(time.Second)
+		backup := restored.disk
+		deposed.cut(true, others...)
+		deposed.propose(1)
+		c.await("a successor", func() bool { return c.primary() != nil && c.primary() != deposed && c.primary().group.CanPropose() })
+		c.primary().propose(1)
+		c.run(time.Second)
+		lost.crash()
+		clear(c.terms)
+		clear(c.leaders)
+		restored.restored, restored.unnoticed = knows, true // it has no mark
+		restored.restore(backup)
+		restored.camp, restored.campDelay = slices.Clone(c.commits), c.now+time.Hour
+		deposed.cut(false, restored)
+		if _, err := deposed.group.Begin(RemoveLost, lost.Name); err != nil {
+			t.Fatal(err)
+		}
+		c.run(time.Minute)
+		c.mustNotCommit()
+		restored.campDelay = 0
+		c.settle()
 	}
-	c.run(2 * fetchPatience)
-	c.mustNotCommit()
-	restored.campDelay = 0
-	c.settle()
 }

@@ -378,7 +378,7 @@ func TestRemovalOfALostVoterLosesNoHashThatAnotherHas(t *testing.T) {
 }
 
 // The follower has saved an archive, and not heard that it is committed. The camp has started from its base, so it can't say.
-func TestRemovalOfALostVoterDoesNotWaitForACommitThatACampHasArchived(t *testing.T) {
+func TestRemovalOfALostVoterBesideACampThatHasArchivedACommit(t *testing.T) {
 	for name, saved := range map[string]bool{"the follower has the proposal": true, "its disk has gone back unnoticed": false} {
 		n := founded(t, threeVoters+"server camp ridge\n")
 		lost, follower, third := n.roles()
@@ -405,9 +405,23 @@ func TestRemovalOfALostVoterDoesNotWaitForACommitThatACampHasArchived(t *testing
 			t.Fatalf("the camp starts from commit %d, and the follower is at %d", camp.History.Bases().Floor().Commit, follower.db.head())
 		}
 		third.call(func() { must(third.voter.group.Begin(commit.RemoveLost, lost.name)) })
-		if goesOn := n.commits(third, "e41:1", time.Minute); goesOn != saved {
-			t.Errorf("when %s, commits go on: %t", name, goesOn)
-		} else if n.run(10 * time.Second); goesOn && camp.db.log.Head() != third.db.log.Head() {
+		var symptom error
+		if !n.commits(third, "e41:1", time.Minute) {
+			symptom = errors.New("the voters wait for a commit that the camp can't deliver")
+		} else if !saved {
+			t.Errorf("commits go on when %s", name)
+		}
+		if !saved {
+			continue
+		}
+		knownbug.Stands(t, "disk-22", symptom)
+
+		// The guide's remedy is to stop the camp for a while.
+		if n.crash(camp); !n.commits(third, "e41:2", time.Minute) {
+			t.Fatal("commits don't go on without the camp")
+		}
+		n.start(camp)
+		if n.run(30 * time.Second); camp.db.log.Head() != third.db.log.Head() {
 			t.Errorf("the camp is at %+v, and the voters are at %+v", camp.db.log.Head(), third.db.log.Head())
 		}
 	}
