@@ -218,6 +218,20 @@ func TestACoveredBookingOutlivesItsRetryWhereItsHoldIsUnknown(t *testing.T) {
 	knownbug.Stands(t, "rules-8", symptom)
 }
 
+func TestACoveredBookingOutlivesItsRetryAfterItsHoldWasEndedAndPutAgain(t *testing.T) {
+	l := cutOffWithAHold(t)
+	l.user("voter-1").expect("hold end ridge --wait", 0)
+	l.user("voter-1").expect("hold put ridge camp-1 2040-08-01T00:00+720h T-22 --always --wait", 0)
+	crew := l.at(campServer)
+	w := l.bookCovered(crew, 0)
+	l.submit(crew.At(l.replica("voter-1").URL), w)
+	var symptom error
+	if r := l.final(l.at("voter-1"), w.ID); r.Cause == "on_hold" {
+		symptom = fmt.Errorf("the hold's new secret does not fit the voucher, and it is %s with the breach %q", r.Outcome, r.Breach)
+	}
+	knownbug.Stands(t, "rules-8", symptom)
+}
+
 func TestTheArchiveCommandSparesAHoldThatIsInForce(t *testing.T) {
 	l := cutOffWithAHold(t)
 	w, office := l.bookCovered(l.at(campServer), 0), l.user("voter-1")
