@@ -52,7 +52,7 @@ func (r *run) newPair(n int) *pair {
 	device := func(kind string) *client {
 		return &client{run: r, name: crew.name + "." + kind, as: crew.name, rights: crew.rights, token: crew.token, firstTokens: map[string]string{}}
 	}
-	return &pair{run: r, dice: crew.dice, tablet: device("tablet"), phone: device("phone"), unit: spareUnit(n)}
+	return &pair{run: r, dice: crew.dice, tablet: device("tablet"), phone: device("phone.by=" + crew.name), unit: spareUnit(n)}
 }
 
 func (p *pair) work() {
@@ -111,7 +111,12 @@ func (p *pair) retryLate() {
 	earlier, camp := p.amend(p.tablet, p.anywhere(), booking), pick(p.dice, p.inCamps())
 	p.amend(p.phone, camp, booking)
 	p.book(p.tablet, camp, p.freeSlot(), record.Request{}) // Its session is now past the phone's amend.
-	p.send(p.tablet, p.anywhere(), earlier, record.Request{FirstToken: !p.Provoke || p.percent(50)})
+	var q record.Request
+	if !p.Provoke || p.percent(50) {
+		q.FirstToken = p.percent(50)
+		q.FirstHeader = !q.FirstToken
+	}
+	p.send(p.tablet, p.anywhere(), earlier, q)
 }
 
 // resetAndAmend gives up on an amend that waits in a camp, and amends again elsewhere.
