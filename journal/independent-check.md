@@ -34,12 +34,40 @@ All settled within 2 s. None reached "17 ... the answer to a retry after pending
 
 - The violation of "15, 16" is xarchive-9, which is open. An earlier run, with seed 146335, showed it twice.
 - Each six of "21" are one change, which six camp replicas leave out. A book for open time was answered `rejected`, and its `pending` amend was for time that was then archived. So the crew counted on nothing in open time, and [the API](../docs/api.md#archiving) lets a camp forget that.
-  `mayLeaveOut` in `check/judge/changes.go` goes by the book's needs and ignores the amend's. We think that the judge is wrong, but have not changed it, so it can fail this way again.
+  `mayLeaveOut` in `check/judge/changes.go` goes by the book's needs and ignores the amend's. We thought that the judge was wrong. A second reader found that it was not: promise 21 allows no omission at all, and the judge's exception is only a concession. So the product was mended.
 
 It also ran several times while the fixes were being made. Apart from seed 146335, those runs failed only on history-1 to history-6, before they were mended.
 
 At the same commit, 2,000 new seeds of the simulation ran, 125 for each combination of `--holds`, `--thief`, `--owners` and `--seasons`. One failed, by [a form of archive-3](bug-a-tentative-change-lacks-its-forgotten-booking.md).
 With `--squatters` added to all four, 3 of 60 seeds had failed a little earlier; [security-9](bug-a-crew-took-anothers-next-ids.md) says why.
+
+## After the second round of fixes
+
+Somebody who had written no fix ran it on new seeds while the last fixes were landing, each time on the newest code, on a machine with a load of up to 360. "Saved" is the judge as it was at 74392d7. No seed was run twice.
+
+| seed | judge and flags | code | voters | commits | faults | violations |
+|-|-|-|-|-|-|-|
+| 882001 | saved | 652b358 | 3 | 60,831 | 79 | none |
+| 882002 | saved | 32849d3 | 5 | 72,906 | 78 | none |
+| 882003 | saved | 13232dd | 3 | 68,548 | 82 | none |
+| 882004 | saved | 483b6da | 5 | 74,423 | 85 | none |
+| 882009 | saved | 5a18b65 | 3 | 68,988 | 75 | none |
+| 882006 | `check` | 32849d3 | 3 | 70,634 | 74 | **1 of "15 ... sends it again"** |
+| 882005 | `--wide` | 652b358 | 3 | 68,876 | 93 | none |
+| 882008 | `--wide` | c33e4c3 | 5 | 78,543 | 98 | none |
+| 882010 | `--wide` | 5a18b65 | 3 | 77,214 | 96 | **3 of "15 ... sends it again", 6 of "20, 42", and 1 of "55"** |
+| 882007 | `--provoke` | 13232dd | 3 | 65,372 | 96 | **6 of "19 ... another device"** |
+
+All settled within 2 s. None reached "17 ... the answer to a retry after pending".
+
+- All four of "15" are a new form of [rules-8](bug-cover-lost-to-its-own-retry.md): the hold had been ended and put again, unknown to the camp. The usual load does that, so the saved judge can meet it too.
+- The six of "20, 42" are one change, which six camp replicas leave out. That is [check-2](bug-a-superseded-amend-is-not-told-behind-a-rejected-one.md).
+- The one of "55" is a backup that got 503, "the replica has stopped", from a ready camp server at the moment when it took up its base after an archive. Nothing was lost, and the command said to try again.
+  The judge allows a backup to fail only at a replica that is not ready, and has not been changed, so either judge can fail this way again. It has no test.
+- The six of "19" are replay-1: each retry went with the session as it was by then. No retry that had its first token, as its session or in `Emberline-First-Session`, superseded anything.
+
+`--wide` and `--provoke` are new, and [the check's README](../check/README.md#what-it-does) says what they add. The judge has four more lines, and a camp may no longer leave out a change whose `pending` amend was for open time.
+The self-test caught all 88 lies in the record of 882005.
 
 ## The simulation's checks of holds
 

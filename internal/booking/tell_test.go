@@ -422,6 +422,23 @@ func TestASupersededAmendIsToldUnlessCountersShowItEarlier(t *testing.T) {
 	}
 }
 
+// The owner takes a rejected amend to have changed nothing, so it goes on counting on what the earlier one was shown.
+func TestASupersededAmendIsToldIfTheLaterOneWasAnsweredRejected(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	later := asking("a:1", "B", "rejected")
+	later.After = []bayou.Name{{Stream: 2, Seq: 1}}
+	s.write(s, "a:3", later)
+	earlier, nextWeek := asking("a:1", "C", "C"), state.Window{Start: 10080, End: 10140}
+	earlier.Needs[0].Window, earlier.Shown.Slots[0].Window = nextWeek, nextWeek
+	s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: earlier.Encode()})
+	var symptom error
+	if len(s.Tables.Changes(state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: nextWeek}, 0, state.Cursor{}, 10).Changes) == 0 {
+		symptom = fmt.Errorf("no change is listed for the hour that the owner counts on, and for the first hour %d", len(anasChanges(s.Tables)))
+	}
+	knownbug.Stands(t, "check-2", symptom)
+}
+
 func TestAFirstCopyLiftsItsRetrysFence(t *testing.T) {
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "A", "A"))
