@@ -12,6 +12,7 @@ archive-6 went with it. A camp had guessed from missing labels that it had forgo
 
 `TestTheTentativeChangeOfAForgottenBookingSaysThatItIsArchived`, `TestAnotherBookUnderAForgottenIDHidesNoChangeFromTheFirstOnesCrew`, `TestACampListsNoCommittedChangeUnderAnotherCrew` and `TestPageSaysThatItCannotDescribeAnArchivedChange` show it.
 The simulation used to excuse any change of a booking that a waiting write had touched in this way. It now demands the voter's change or the kind `archived`.
+That found a fault in the first form of this mend, which trusted a booking once it had been recalled; see `TestACampDoesNotGuessTheOrderOfAForgottenWordOnARecalledBooking`.
 
 The cost is a new kind in the API, and a flag in notices at rules level 2 and link version 2. A camp also says `archived` of some changes that it would have guessed rightly, such as one by the retry of a forgotten edit of a live booking.
 A waiting cancel or `seen` can still end at a camp a change with no slot in open time, which a voter goes on listing. A camp may leave those out in any case.

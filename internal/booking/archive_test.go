@@ -505,3 +505,15 @@ func TestAnothersCopyUnderAForgottenIDDoesNotDisownAnAmend(t *testing.T) {
 	s.tentatively(view, "a:2", amend)
 	equal(t, "changes", len(changesFrom(view, nextWeek.Start)), 1)
 }
+
+// A result recalls a booking without the other writes about it, whose order may decide what its owner knows.
+func TestACampDoesNotGuessTheOrderOfAForgottenWordOnARecalledBooking(t *testing.T) {
+	s, book := newTelling(t), asking("", "X", "pending")
+	s.write(s, "a:1", book)
+	s.write(s, "a:2", asking("a:1", "B", "B"))
+	laptop, w := s.forgetful(1000), s.accept("a:1", during(nextWeek, asking("", "A", "A")))
+	s.follow(laptop, "a:3", asking("a:1", "C", "C"))
+	view := laptop.Overlay()
+	view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, false, nil))
+	equal(t, "kind", changesFrom(view, nextWeek.Start)[0].Kind, state.Archived)
+}
