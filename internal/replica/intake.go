@@ -15,11 +15,16 @@ type intake struct {
 	line  []*Link // the first has the turn
 	since time.Duration
 	fresh int // the new writes that it has brought in that
+
+	wasted int // turns that ran out and brought little, since the line was last empty
 }
 
 const (
 	// intakeTurn is long beside what is under way at its end, which the next one sends again.
 	intakeTurn = 5 * time.Second
+	// wastedMax such turns end the waiting. One may be a thief's. But if this replica can't take some
+	// write that all its neighbours hold, each of them would sit out a whole turn over it.
+	wastedMax = 2
 	// intakeSince is the first link version that can be asked to wait.
 	intakeSince = 2
 )
@@ -30,7 +35,7 @@ func (in *intake) admit(l *Link, now time.Duration) {
 		return
 	}
 	if in.line = append(in.line, l); len(in.line) == 1 {
-		in.since, in.fresh = now, 0
+		in.since, in.fresh, in.wasted = now, 0, 0
 	}
 }
 
@@ -43,15 +48,18 @@ func (in *intake) took(from *antientropy.Session, fresh int) {
 }
 
 // tick passes the turn on. One that has made little use of its turn is not waited for again, and sends as it likes.
+// After wastedMax of those the turn passes through the whole line at once.
 func (in *intake) tick(now time.Duration) {
 	for len(in.line) > 0 {
 		l := in.line[0]
 		more := !l.closed && l.session.Brings(1)
-		if more && now-in.since < intakeTurn {
+		if more && now-in.since < intakeTurn && in.wasted < wastedMax {
 			break
 		}
 		if in.line = in.line[1:]; more && in.fresh >= antientropy.BacklogMin {
 			in.line = append(in.line, l)
+		} else if more {
+			in.wasted++
 		}
 		if in.since, in.fresh = now, 0; len(in.line) > 0 {
 			in.line[0].session.AnswerAgain()

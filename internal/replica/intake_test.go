@@ -19,33 +19,15 @@ func TestAServerThatReturnsToSixteenLaptopsIsSentTheirBacklogAboutOnce(t *testin
 	for n := range uint64(backlog) {
 		writes = append(writes, honestWrite(bayou.Stream(1+n%streams), 1+n/streams))
 	}
-	type pair struct {
-		*rig
-		up, down *Link
-	}
-	hub := install(t, server).switchOn()
-	var pairs []pair
-	for n := range laptops {
-		m := wire.Member{Name: fmt.Sprint("laptop-", n), Site: "here", Role: wire.Laptop}
-		g := install(t, m).switchOn()
-		g.drop(g.say(g.greeted(neighbour), writes))
-		pairs = append(pairs, pair{g, g.dial(server), hub.connect(m, nil)})
-	}
-	sent, whole := 0, time.Duration(0)
+	hub, whole := install(t, server).switchOn(), time.Duration(0)
+	exchange, sent := neighboursOf(hub, laptops, func(int) wire.Writes { return writes })
 	for hub.now < 6*intakeTurn {
-		for _, p := range pairs {
-			p.say(p.up, hub.sent(p.down)...)
-			messages := p.step(Writable{Link: p.up}).Send.Messages
-			sent += len(idsIn(messages...))
-			hub.say(p.down, messages...)
-			p.pass(time.Second/2, nil)
-		}
-		if hub.pass(time.Second/2, nil); hub.db.log.Uncommitted() < backlog {
+		if exchange(); hub.db.log.Uncommitted() < backlog {
 			whole = hub.now
 		}
 	}
-	if whole <= intakeTurn || whole > 3*intakeTurn || sent > backlog*5/4 {
-		t.Errorf("it had the backlog of %d writes after %v, and was sent %d", backlog, whole, sent)
+	if whole <= intakeTurn || whole > 3*intakeTurn || *sent > backlog*5/4 {
+		t.Errorf("it had the backlog of %d writes after %v, and was sent %d", backlog, whole, *sent)
 	}
 }
 
@@ -111,4 +93,60 @@ func TestOnlyABacklogWaitsForItsTurn(t *testing.T) {
 			t.Errorf("of %d writes it sent %d in the end", count, len(ids))
 		}
 	}
+}
+
+// A thief has signed two versions of his stream. The server has one and its laptops the other, so
+// a write that each of their Hellos names will never be taken.
+func TestAWriteThatCannotBeTakenDoesNotCostEveryNeighbourATurn(t *testing.T) {
+	const laptops, forked = 16, bayou.Stream(9)
+	signed := func(seq uint64, stamp bayou.Stamp) *bayou.Write {
+		w := honestWrite(forked, seq)
+		w.Stamp, w.Proof = stamp, &bayou.Proof{Signature: bayou.Signature{1}, Papers: bayou.NewPapers(forked, "his")}
+		return w
+	}
+	backlog := wire.Writes{signed(1, 1), signed(2, 2)}
+	for n := range uint64(antientropy.BacklogMin) {
+		backlog = append(backlog, honestWrite(7, n+1))
+	}
+	hub := install(t, server).switchOn()
+	hub.drop(hub.say(hub.greeted(thief), wire.Writes{signed(1, 100)}))
+	exchange, sent := neighboursOf(hub, laptops, func(n int) wire.Writes {
+		return append(slices.Clone(backlog), honestWrite(bayou.Stream(100+n), 1))
+	})
+	for hub.db.log.Held(100+laptops-1) == 0 && hub.now < 2*laptops*intakeTurn {
+		exchange()
+	}
+	if hub.db.log.Held(forked) != 1 {
+		t.Fatal("the versions fit together")
+	}
+	if hub.now > 4*intakeTurn || *sent > 2*len(backlog) {
+		t.Errorf("the last laptop's own write came after %v, and %d were sent for a backlog of %d", hub.now, *sent, len(backlog))
+	}
+}
+
+// neighboursOf links laptops with these tails to a hub. In each exchange, which takes half a second,
+// every link carries one message of writes.
+func neighboursOf(hub *rig, laptops int, tailOf func(n int) wire.Writes) (exchange func(), sent *int) {
+	type pair struct {
+		*rig
+		up, down *Link
+	}
+	var pairs []pair
+	for n := range laptops {
+		m := wire.Member{Name: fmt.Sprint("laptop-", n), Site: "here", Role: wire.Laptop}
+		g := install(hub.t, m).switchOn()
+		g.drop(g.say(g.greeted(neighbour), tailOf(n)))
+		pairs = append(pairs, pair{g, g.dial(server), hub.connect(m, nil)})
+	}
+	sent = new(int)
+	return func() {
+		for _, p := range pairs {
+			p.say(p.up, hub.sent(p.down)...)
+			messages := p.step(Writable{Link: p.up}).Send.Messages
+			*sent += len(idsIn(messages...))
+			hub.say(p.down, messages...)
+			p.pass(time.Second/2, nil)
+		}
+		hub.pass(time.Second/2, nil)
+	}, sent
 }
