@@ -423,20 +423,30 @@ func TestASupersededAmendIsToldUnlessCountersShowItEarlier(t *testing.T) {
 }
 
 // The owner takes a rejected amend to have changed nothing, so it goes on counting on what the earlier one was shown.
-func TestASupersededAmendIsToldIfTheLaterOneWasAnsweredRejected(t *testing.T) {
-	s := newTelling(t)
-	s.write(s, "a:1", asking("", "A", "A"))
-	later := asking("a:1", "B", "rejected")
-	later.After = []bayou.Name{{Stream: 2, Seq: 1}}
-	s.write(s, "a:3", later)
-	earlier, nextWeek := asking("a:1", "C", "C"), state.Window{Start: 10080, End: 10140}
-	earlier.Needs[0].Window, earlier.Shown.Slots[0].Window = nextWeek, nextWeek
-	s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: earlier.Encode()})
-	var symptom error
-	if len(s.Tables.Changes(state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: nextWeek}, 0, state.Cursor{}, 10).Changes) == 0 {
-		symptom = fmt.Errorf("no change is listed for the hour that the owner counts on, and for the first hour %d", len(anasChanges(s.Tables)))
+func TestASupersededAmendIsToldUnlessTheLaterOneWasAnsweredBooked(t *testing.T) {
+	for _, c := range []struct {
+		tender, answer string
+		seen           bool
+		changes        int
+	}{{"B", "rejected", false, 1}, {"A", "rejected", false, 1}, {"B", "pending", false, 1}, {"B", "B", false, 0}, {"B", "rejected", true, 0}, {"B", "pending", true, 0}} {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "A", "A"))
+		later := asking("a:1", c.tender, c.answer)
+		later.After = []bayou.Name{{Stream: 2, Seq: 1}}
+		s.write(s, "a:3", later)
+		if c.seen {
+			s.see(anasChanges(s.Tables)[0].Mark)
+		}
+		earlier, nextWeek := asking("a:1", "C", "C"), state.Window{Start: 10080, End: 10140}
+		earlier.Needs[0].Window, earlier.Shown.Slots[0].Window = nextWeek, nextWeek
+		s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: earlier.Encode()})
+		listed := s.Tables.Changes(state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: nextWeek}, 0, state.Cursor{}, 10).Changes
+		equal(t, fmt.Sprintf("with %+v, the changes in the hour that the earlier amend was shown", c), len(listed), c.changes)
+		if len(listed) > 0 {
+			s.see(listed[0].Mark)
+		}
+		s.expect("")
 	}
-	knownbug.Stands(t, "check-2", symptom)
 }
 
 func TestAFirstCopyLiftsItsRetrysFence(t *testing.T) {
