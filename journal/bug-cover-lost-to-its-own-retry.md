@@ -1,6 +1,6 @@
 # A covered booking was lost to its own retry
 
-rules-8, history-2. **Open** only for a retry that comes after about 40 later covered answers, goes to a replica that has yet to hear of the hold and so can't check a voucher, or comes after the hold was ended and put again. A crew was answered `covered`, and sent the same request to an office, or to a laptop of its camp that lacked it. That copy committed first, and the camp's own hold refused it.
+rules-8, history-2. **Open** only for a retry that comes after about 40 later covered answers, or goes to a replica that has yet to hear of the hold and so can't check a voucher. A crew was answered `covered`, and sent the same request to an office, or to a laptop of its camp that lacked it. That copy committed first, and the camp's own hold refused it.
 
 Only a write that records its site and the slot as shown may enter a hold, and the second replica knew neither. Now the session token carries a voucher of about 14 bytes for each covered answer, and a replica copies what it says into a retry.
 A voucher has a code that is made with a secret of the hold, so a crew can't make one up. The copy may pass its camp's backlog safely, because [a cover rests on no waiting write](bug-cover-rested-on-another-cover.md).
@@ -16,6 +16,4 @@ What is left has two parts. Without a voucher no mend is possible: the office th
 A replica that lacks the hold could pass the voucher on unchecked, for the primary to check. We designed that and did not build it. Any crew could then name any site at any replica, by claiming a hold from the future,
 and so get round the turns of a busy primary. And `audit`, which must not have the secret, would have to take the primary's word on every such write. That is worse than a retry which the guide says not to send.
 
-[The independent check](independent-check.md#after-the-second-round-of-fixes) then found a third part. A hold that is ended and put again gets a new secret, while a camp that is cut off goes on making vouchers with the old one.
-The retry is then an outsider, though the camp's own copy would have had the slot, and its result names no breach. A hold that is merely replaced keeps its secret. No mend has been tried; a site's secret would have to outlast its hold.
-`e2e.TestACoveredBookingOutlivesItsRetryAfterItsHoldWasEndedAndPutAgain` shows it, and is expected to fail.
+A voucher also [failed once its hold had been ended](bug-a-voucher-died-with-its-hold.md), which is mended.

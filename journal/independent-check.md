@@ -60,10 +60,9 @@ Somebody who had written no fix ran it on new seeds while the last fixes were la
 
 All settled within 2 s. None reached "17 ... the answer to a retry after pending".
 
-- All four of "15" are a new form of [rules-8](bug-cover-lost-to-its-own-retry.md): the hold had been ended and put again, unknown to the camp. The usual load does that, so the saved judge can meet it too.
+- All four of "15" are [check-1](bug-a-voucher-died-with-its-hold.md): the hold had been ended and put again, unknown to the camp.
 - The six of "20, 42" are one change, which six camp replicas leave out. That is [check-2](bug-a-superseded-amend-is-not-told-behind-a-rejected-one.md).
-- The one of "55" is a backup that got 503, "the replica has stopped", from a ready camp server at the moment when it took up its base after an archive. Nothing was lost, and the command said to try again.
-  The judge allows a backup to fail only at a replica that is not ready, and has not been changed, so either judge can fail this way again. It has no test.
+- The one of "55" is a backup that got 503, "the replica has stopped", from a ready camp server at the moment when it took up its base after an archive. Nothing was lost, and the command said to try again. That is [check-3](bug-a-backup-failed-as-its-replica-took-a-base.md).
 - The six of "19" are replay-1: each retry went with the session as it was by then. No retry that had its first token, as its session or in `Emberline-First-Session`, superseded anything.
 
 `--wide` and `--provoke` are new, and [the check's README](../check/README.md#what-it-does) says what they add. The judge has four more lines, and a camp may no longer leave out a change whose `pending` amend was for open time.

@@ -28,14 +28,28 @@ const (
 	VoucherBytesMin = voucherTagBytes + voucherCodeBytes
 )
 
-// WithSecret returns the body of a put_hold with a new secret in it, and any other body as it is.
-func WithSecret(body string, random *rand.Rand) string {
+// WithSecret returns the body of a put_hold with a secret in it, and any other body as it is. A hold that is put
+// again gets the secret that it had, so that a replica which knows it only as it was can check its vouchers.
+func WithSecret(t *state.Tables, body string, random *rand.Rand) string {
 	var req Request
 	if OpOf(body) != PutHold || req.Decode(body) != nil || len(req.Hold.Resources) == 0 {
 		return body
 	}
 	req.Secret = string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, random.Uint64()), random.Uint64()))
+	known := slices.Clip(t.FormerHolds())
+	if h := t.Hold(req.Hold.ID); h != nil { // whose end may be waiting
+		known = append(known, formerOf(h))
+	}
+	for _, h := range known {
+		if h.ID == req.Hold.ID && h.Site == req.Hold.Site && h.Secret != "" {
+			req.Secret = h.Secret
+		}
+	}
 	return req.encodeOr(body)
+}
+
+func formerOf(h *state.Hold) state.FormerHold {
+	return state.FormerHold{ID: h.ID, Site: h.Site, Secret: h.Secret, Opened: h.Opened}
 }
 
 // encodeOr returns the row of r, or the other body if that row is too large.
@@ -54,12 +68,12 @@ func Vouch(h *state.Hold, id, body string, slots []state.Slot, cause state.Cause
 	}
 	req.Shown = Shown{Slots: slots, Cause: cause}
 	terms := string(req.appendShown(binary.AppendUvarint(nil, h.Opened)))
-	return Voucher(voucherTag(id) + voucherCode(h, id, body, terms) + terms)
+	return Voucher(voucherTag(id) + voucherCode(h.Secret, id, body, terms) + terms)
 }
 
 // AsCovered returns a retry's body with the site and the answer of its covered copy, or nothing if no voucher is good for it.
 // A cover rests on no waiting write, so this copy may commit ahead of all the camp's.
-func AsCovered(r state.Reader, vouchers []Voucher, id, body string) string {
+func AsCovered(t *state.Tables, vouchers []Voucher, id, body string) string {
 	if len(vouchers) == 0 || !OpOf(body).books() {
 		return ""
 	}
@@ -76,8 +90,8 @@ func AsCovered(r state.Reader, vouchers []Voucher, id, body string) string {
 		if req.Shown = (Shown{}); !req.readShown(&in) || len(req.Shown.Slots) == 0 {
 			continue
 		}
-		for _, h := range r.HoldsOn(req.Shown.Slots[0].Resource, req.Shown.Slots[0].Window) {
-			if h.Secret != "" && hmac.Equal([]byte(code), []byte(voucherCode(h, id, body, terms))) {
+		for _, h := range possibleCovers(t, req.Shown.Slots[0], opened) {
+			if h.Secret != "" && hmac.Equal([]byte(code), []byte(voucherCode(h.Secret, id, body, terms))) {
 				req.Site, req.Shown.Cover = h.Site, Cover{h.ID, opened}
 				return req.encodeOr("")
 			}
@@ -86,14 +100,26 @@ func AsCovered(r state.Reader, vouchers []Voucher, id, body string) string {
 	return ""
 }
 
+// possibleCovers returns the holds that a voucher for a slot may be of. The hold may have changed or ended unknown to its camp.
+func possibleCovers(t *state.Tables, slot state.Slot, opened uint64) (holds []state.FormerHold) {
+	for _, h := range t.HoldsOn(slot.Resource, slot.Window) {
+		holds = append(holds, formerOf(h))
+	}
+	former := t.FormerHolds()
+	if i := slices.IndexFunc(former, func(h state.FormerHold) bool { return h.Opened == opened }); i >= 0 {
+		holds = append(holds, former[i])
+	}
+	return holds
+}
+
 func voucherTag(id string) string {
 	sum := sha256.Sum256([]byte(id))
 	return string(sum[:voucherTagBytes])
 }
 
-func voucherCode(h *state.Hold, id, body, terms string) string {
+func voucherCode(secret, id, body, terms string) string {
 	request := hashOf(body)
-	mac := hmac.New(sha256.New, []byte(h.Secret))
+	mac := hmac.New(sha256.New, []byte(secret))
 	mac.Write(state.AppendText(state.AppendText(request[:], id), terms))
 	return string(mac.Sum(nil)[:voucherCodeBytes])
 }

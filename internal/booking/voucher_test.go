@@ -40,3 +40,15 @@ func TestAVoucherLetsOnlyItsOwnWriteIntoTheHold(t *testing.T) {
 	e, _ := a.commit(t, &bayou.Write{Name: next(a, 1), ID: "twice", Body: retry})
 	equal(t, "its result", brief(decoded(t, e.result)), "booked A")
 }
+
+func TestAVoucherOutlastsItsHoldAndACheckpoint(t *testing.T) {
+	a, r := newAbsence(t), wanting("C", 100, "A")
+	a.blind("twice", r, "booked A, covered")
+	var first Request
+	must(t, first.Decode(a.backlog[0].Body))
+	voucher := Vouch(a.Hold("ridge"), "twice", r.Encode(), first.Shown.Slots, first.Shown.Cause)
+	a.write(t, "end", holdFor("camp", false))
+	equal(t, "holds", a.HoldCount(), 0)
+	retry := AsCovered(throughCheckpoint(t, a.Tables), []Voucher{voucher}, "twice", Accepted(r.Encode(), "office", nil))
+	equal(t, "the retry's body", retry, a.backlog[0].Body)
+}

@@ -114,6 +114,17 @@ func (r stalledReader) Write([]byte) (int, error) {
 	return 0, io.ErrClosedPipe
 }
 
+func TestABackupThatHasYetToBeginOutlivesAStartingOver(t *testing.T) {
+	n := startLaptop(t, must(trust.NewAuthority()))
+	defer n.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), hung)
+	defer cancel()
+	n.shell.Load().fail(errNewSeason)
+	if err := n.Backup(ctx, io.Discard); err == ErrStopped { // a lone laptop may well refuse it
+		t.Errorf("the backup gave %v", err)
+	}
+}
+
 func TestAStalledDownloadDoesNotKeepTheReplicaFromStartingOver(t *testing.T) {
 	n := startLaptop(t, must(trust.NewAuthority()))
 	defer n.Close()

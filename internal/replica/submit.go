@@ -189,7 +189,7 @@ func (sv *Service) accept(last bayou.Name, subs []Submission, offers *offers, s 
 	}
 	writes, answers := make([]*bayou.Write, len(subs)), make([]Result, len(subs))
 	for i, sub := range subs {
-		body := booking.Accepted(booking.WithHints(booking.WithSession(booking.WithSecret(sub.Body, sv.Rand), after), level), sv.Self.Site, after)
+		body := booking.Accepted(booking.WithHints(booking.WithSession(booking.WithSecret(sv.db.log.Tables(), sub.Body, sv.Rand), after), level), sv.Self.Site, after)
 		last.Seq++
 		writes[i], answers[i] = offers.accept(last, sub.ID, body, func(body string) *bayou.Write {
 			if signer.InRun() {

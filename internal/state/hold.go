@@ -33,10 +33,18 @@ type Hold struct {
 	Yields []string
 }
 
+// A FormerHold is what checks the covers that a hold gave before it was last put, ended or stood down.
+// A camp that is cut off goes on giving those.
+type FormerHold struct {
+	ID, Site, Secret string
+	Opened           uint64
+}
+
 // Limits on holds.
 const (
 	HoldResourcesMax = 1000 // of one hold
 	YieldsMax        = 256
+	formerHoldsMax   = 4096 // the latest are kept
 )
 
 // The effects on holds.
@@ -95,6 +103,9 @@ func (v *view) changeHold(c *change, e *Effect) {
 	here := v.known(c.key, v.rows.record(c.key)).Place()
 	if e.Kind == PutHold || !e.InForce {
 		h.Opened, h.Yields = here, nil
+		if t, committed := v.rows.(*Tables); committed {
+			t.rememberHold(h.ID)
+		}
 	}
 	if h.InForce, h.Engaged = e.InForce, 0; h.InForce {
 		h.Engaged = here
@@ -103,6 +114,16 @@ func (v *view) changeHold(c *change, e *Effect) {
 	h.Version, h.Tentative, h.Early = strings.Clone(c.id), v.tentative, overlaid && !v.tentative
 	v.setHold(&h, e.Kind == PutHold)
 }
+
+func (t *Tables) rememberHold(id string) {
+	if h := t.holds.get(id); h != nil && h.Secret != "" {
+		latest := t.former[max(len(t.former)+1-formerHoldsMax, 0):]
+		t.former = append(latest, FormerHold{h.ID, h.Site, h.Secret, h.Opened})
+	}
+}
+
+// FormerHolds returns the holds as they once were, oldest first. The caller must not change them.
+func (t *Tables) FormerHolds() []FormerHold { return t.former }
 
 func (v *view) setHold(h *Hold, newTerms bool) {
 	id, old := h.ID, v.holds.get(h.ID)
@@ -160,6 +181,12 @@ func (v *view) HoldsOn(resource string, w Window) []*Hold {
 }
 
 func (t *tape) holds(s *Tables) {
+	list(t, &s.former, func(h *FormerHold) {
+		t.text(&h.ID)
+		t.text(&h.Site)
+		t.text(&h.Secret)
+		t.long(&h.Opened)
+	})
 	all := s.holds.all()
 	list(t, &all, func(row **Hold) {
 		var h Hold

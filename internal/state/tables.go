@@ -22,6 +22,7 @@ type Tables struct {
 	level     release.Level
 
 	turnedAway turnedAway
+	former     []FormerHold
 
 	prefetch prefetch
 	trial    *Overlay // nil until it is first needed
@@ -54,7 +55,7 @@ func (t *Tables) Fork() *Tables {
 	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), board: slices.Clone(t.board), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), sum: t.sum}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
-	fork.season, fork.forgotten = t.season, t.forgotten
+	fork.season, fork.forgotten, fork.former = t.season, t.forgotten, slices.Clip(t.former)
 	return fork
 }
 

@@ -129,7 +129,7 @@ func TestHoldComesIntoForceWhileItsSiteIsCutOff(t *testing.T) {
 // cutOffWithAHold returns a cluster whose camp has lost its link, and has T-22 on hold all August.
 func cutOffWithAHold(t *testing.T) *lab {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
-	l.user("voter-1").expect("hold put ridge camp-1 2040-08-01T00:00+720h T-22 --always --wait", 0)
+	l.user("voter-1").expect(putRidge, 0)
 	l.settle()
 	l.must(l.Cut("camp-1"))
 	return l
@@ -204,7 +204,7 @@ func TestAnOldCoveredBookingOutlivesItsRetryAtAnotherSite(t *testing.T) {
 func TestACoveredBookingOutlivesItsRetryWhereItsHoldIsUnknown(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
 	l.must(l.Cut("camp-2"))
-	l.user("voter-1").expect("hold put ridge camp-1 2040-08-01T00:00+720h T-22 --always --wait", 0)
+	l.user("voter-1").expect(putRidge, 0)
 	l.awaitHold(campServer, true)
 	l.must(l.Cut("camp-1"))
 	crew := l.at(campServer)
@@ -218,18 +218,45 @@ func TestACoveredBookingOutlivesItsRetryWhereItsHoldIsUnknown(t *testing.T) {
 	knownbug.Stands(t, "rules-8", symptom)
 }
 
+const putRidge = "hold put ridge camp-1 2040-08-01T00:00+720h T-22 --always --wait"
+
 func TestACoveredBookingOutlivesItsRetryAfterItsHoldWasEndedAndPutAgain(t *testing.T) {
 	l := cutOffWithAHold(t)
 	l.user("voter-1").expect("hold end ridge --wait", 0)
-	l.user("voter-1").expect("hold put ridge camp-1 2040-08-01T00:00+720h T-22 --always --wait", 0)
+	l.user("voter-1").expect(putRidge, 0)
+	crew := l.at(campServer)
+	if r := l.retryAtOffice(crew, l.bookCovered(crew, 0)); r.Outcome != client.Booked {
+		t.Errorf("after its retry the covered booking is %+v", r)
+	}
+}
+
+func TestTheRetryOfACoveredBookingNamesTheEndOfItsHoldAsItsBreach(t *testing.T) {
+	l := cutOffWithAHold(t)
+	l.user("voter-1").expect("hold end ridge --wait", 0)
+	l.user("voter-1").expect("book T-22 2040-08-01T00:00+720h --wait", 0)
+	crew := l.at(campServer)
+	if r := l.retryAtOffice(crew, l.bookCovered(crew, 0)); r.Breach != client.BreachReleased {
+		t.Errorf("after its retry the covered booking is %+v", r)
+	}
+	l.user("voter-1").expect("audit", 0)
+}
+
+func TestACoveredBookingOutlivesItsRetryWhereItsHoldIsKnownAsItWas(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	l.user("voter-1").expect(putRidge, 0)
+	l.settle()
+	l.must(l.Cut("camp-2"))
+	l.user("voter-1").expect("hold end ridge --wait", 0)
+	l.user("voter-1").expect(putRidge, 0)
+	l.awaitStatus(campServer, "the new hold", func(s client.Status) bool { return s.Commit >= l.status("voter-1").Commit })
+	l.must(l.Cut("camp-1"))
 	crew := l.at(campServer)
 	w := l.bookCovered(crew, 0)
-	l.submit(crew.At(l.replica("voter-1").URL), w)
-	var symptom error
-	if r := l.final(l.at("voter-1"), w.ID); r.Cause == "on_hold" {
-		symptom = fmt.Errorf("the hold's new secret does not fit the voucher, and it is %s with the breach %q", r.Outcome, r.Breach)
+	l.submit(crew.At(l.replica("camp-2-server").URL), w)
+	l.must(l.Heal("camp-2"))
+	if r := l.final(l.at("camp-2-server"), w.ID); r.Outcome != client.Booked {
+		t.Errorf("after its retry the covered booking is %+v", r)
 	}
-	knownbug.Stands(t, "rules-8", symptom)
 }
 
 func TestTheArchiveCommandSparesAHoldThatIsInForce(t *testing.T) {
