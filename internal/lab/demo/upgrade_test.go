@@ -364,8 +364,8 @@ func TestLedgerKeepsATentativeBookingWhenTheLevelIsRaised(t *testing.T) {
 	p.open(engine).sees("#answers", "You had T-14 .*nothing in its place")
 }
 
-// The older page would send it in the name of whoever signs in next.
-func TestReleaseOneTellsOfWhatASignedOutCrewLeft(t *testing.T) {
+// leftBySignedOutCrew returns a browser with an unsent booking of T-31, and the tab in which its crew has signed out.
+func leftBySignedOutCrew(t *testing.T) (oldCluster, tab) {
 	p := newOldCluster(t, binary)
 	crew := p.open(engine)
 	crew.fillIn("T-31", "Engine 41")
@@ -378,6 +378,12 @@ func TestReleaseOneTellsOfWhatASignedOutCrewLeft(t *testing.T) {
 	crew.press("Sign out now")
 	crew.sees("#sign-in", "")
 	crew.page.MustEval(`async () => (await navigator.serviceWorker.ready).unregister()`) // as a phone on plain HTTP has none
+	return p, crew
+}
+
+// The older page would send it in the name of whoever signs in next.
+func TestReleaseOneTellsOfWhatASignedOutCrewLeft(t *testing.T) {
+	p, crew := leftBySignedOutCrew(t)
 	crew.page.MustClose()
 
 	p.laptop.start(released)
@@ -391,7 +397,46 @@ func TestReleaseOneTellsOfWhatASignedOutCrewLeft(t *testing.T) {
 	crew = p.open(engine)
 	crew.sees("#answers", "no longer being sent: booking T-31")
 	crew.seesNo("#waiting li", "")
+	crew.press("Don’t send it")
+	crew.seesNo("#answers .card", "")
 	p.expectOneBookingOf("T-31", "T-32")
+}
+
+// Only another crew has seen the note, so the write is still wanted.
+func TestARollbackTakesNoWriteFromACrewThatWasAway(t *testing.T) {
+	p, crew := leftBySignedOutCrew(t)
+	crew.page.MustClose()
+
+	p.laptop.start(released)
+	old := p.open(hotshots)
+	old.sees("#inbox", "will not be sent: booking T-31")
+	old.bookInReleaseOne("H-1")
+	old.sees("#mine article", "Final[^]*H-1")
+	old.page.MustEval(`() => localStorage.setItem('token', null)`)
+	old.page.MustClose()
+
+	p.laptop.start(binary)
+	crew = p.open(engine)
+	crew.sees("#answers", "no longer being sent: booking T-31")
+	crew.press("Send it now")
+	crew.sees("#mine li.final", "T-31")
+	crew.seesNo("#answers .card", "")
+	p.expectOneBookingOf("T-31", "T-32")
+}
+
+// The older page shows a note and takes bookings even while its replica refuses all its reads.
+func TestAWriteIsNotSentAfterItsNoteWasShownWithoutARead(t *testing.T) {
+	p, crew := leftBySignedOutCrew(t)
+	crew.page.MustEval(`() => localStorage.setItem('session', JSON.stringify([...JSON.parse(localStorage.getItem('session')), '1000000']))`)
+	crew.page.MustClose()
+
+	p.laptop.start(released)
+	old := p.open(engine)
+	old.sees("#inbox", "will not be sent: booking T-31")
+	old.page.MustClose()
+
+	p.laptop.start(binary)
+	p.open(engine).sees("#answers", "no longer being sent: booking T-31")
 }
 
 func TestWhatASignedOutCrewLeftIsSentIfThereIsNoRollback(t *testing.T) {

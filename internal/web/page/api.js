@@ -20,7 +20,11 @@ export class Problem extends Error {
 }
 
 // The page of release 0.1.0 keeps its session apart, and until level 2 a rollback may bring that page back.
-const tokens = () => [...new Set([...settings.get('session', []), ...commonShelf.get('session', [])])];
+const tokens = () => [...new Set([...settings.get('session', []), ...commonShelf.get('session', [])])].filter((each) => each !== OURS);
+
+// This token asks for nothing. That page replaces it at its first answer, which shows that it has been in use.
+const OURS = '00';
+export const olderPageHasRun = () => !commonShelf.get('session', [OURS]).includes(OURS);
 
 // Such a token records what release 0.1.0 drops, such as the writes that were given up on. So no token of that release replaces it.
 const isExtended = (sessionToken) => sessionToken.startsWith('g');
@@ -29,7 +33,7 @@ const isExtended = (sessionToken) => sessionToken.startsWith('g');
 function advance(covered, latest) {
   const session = [...new Set([...tokens().filter((t) => !covered.includes(t)), latest])];
   settings.set('session', session);
-  if (knownLevel() < 2) commonShelf.set('session', session);
+  if (knownLevel() < 2) commonShelf.set('session', [...session, OURS]);
   else commonShelf.remove('session');
 }
 

@@ -3,7 +3,7 @@ import { allowStale, behind, post } from './api.js';
 import { ask } from './dialog.js';
 import { $, busy, button, fill, h, say } from './dom.js';
 import { acknowledge, hasChanged, ledger } from './ledger.js';
-import { abandon, dismiss, entries, submit } from './outbox.js';
+import { abandon, dismiss, entries, sendHeld, submit } from './outbox.js';
 import { ledgerNews } from './story.js';
 import { bookingOf } from './stranded.js';
 import { settings } from './user.js';
@@ -34,14 +34,15 @@ export function drawAnswers() {
   if (changed.length > changedBefore) clearDone(); // it may no longer be true
   changedBefore = changed.length;
   const cards = [
-    ...untold.map((entry) => [entry.write.id, entry.news, () => dismiss(entry)]),
+    ...untold.map((entry) => [entry.write.id, entry.news, () => dismiss(entry), entry.held && (() => sendHeld(entry))]),
     ...changed.map((entry) => [entry.id, ledgerNews(entry), () => acknowledge(entry)]),
   ];
   const ok = (done) => () => {
     done();
     $('[data-view]:not([hidden]) .title').focus();
   };
-  fill($('#answers'), JSON.stringify(cards), cards.map(([key, text, done]) => notice(text, button('OK', ok(done), { 'data-key': key }))));
+  fill($('#answers'), JSON.stringify(cards), cards.map(([key, text, done, send]) => notice(text,
+    send && button('Send it now', ok(send), { 'data-key': `${key} send` }), button(send ? 'Don’t send it' : 'OK', ok(done), { 'data-key': key }))));
 }
 
 async function giveUp() {

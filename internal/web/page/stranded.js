@@ -1,6 +1,7 @@
 // After a rollback, a browser without a service worker opens the page of release 0.1.0. That has room for one unsent
 // write for each booking, and sends all that it finds as whoever is signed in. So it can't be left a second write, nor
 // those of a crew that has signed out. For each of these it is left a note, which it shows as a booking to be checked.
+import { olderPageHasRun } from './api.js';
 import { commonShelf as all, knownLevel } from './user.js';
 
 const UNKNOWN = { status: 'unknown', final: false, slots: [], outOfService: false };
@@ -43,11 +44,12 @@ export function noteStranded() {
 
 export const leftToOlderPage = (about) => `This was left to an older release’s page, and is no longer being sent: ${about}. Check whether you have it.`;
 
-// giveUpShown lets go of the writes whose notes that page has shown, since the crew may have made them again.
-// It changes each entry that it looks at.
-export function giveUpShown() {
+// holdShown stops sending the writes whose notes that page may have shown, since the crew may have made them again.
+// Only the crew knows whether it has, so it is asked. That page changes each entry that it has looked up.
+export function holdShown() {
   for (const { key, entry, noteKey } of waiting()) {
     const note = all.get(noteKey);
-    if (entry.noted && (!note || note.seen || 'stale' in note.now)) all.set(key, { ...entry, refused: true, news: leftToOlderPage(entry.about) });
+    if (!entry.noted || !(olderPageHasRun() || !note || note.seen || 'stale' in note.now)) continue;
+    all.set(key, { ...entry, refused: true, held: true, news: `${leftToOlderPage(entry.about)} Send it now, unless you have made it again.` });
   }
 }
