@@ -15,4 +15,4 @@ So these runs don't show that [the objections under P4 and P9](bug-plain-stream-
 [Promise 25](../check/PROMISES.md) wants a read to call that result final. The P9 of 0.1.0 then wants the stream to give it as `committed` within 5 s, and also after the same client's writes among commits 6 to 899, which the camp may lack.
 That judge sends the same plain requests as any other program, so no replica can keep both. It would also object to a `changed` event that is final, which [a resumed stream may now give](bug-plain-stream-calls-a-final-result-tentative.md).
 To show early results only to clients that ask for them would satisfy it, but would take promise 25 from all others. We did not build that.
-Today's `emberlab` could not stand in as the judge: its lab did not start with every replica at 0.1.0.
+So [today's `emberlab` is the judge](bug-the-lab-could-not-begin-with-an-earlier-release.md).

@@ -49,7 +49,10 @@ type Authority struct {
 const levelFormat = "level:%d"
 
 // NewAuthority creates the authority of a new cluster, which starts at the highest rules level.
-func NewAuthority() (*Authority, error) {
+func NewAuthority() (*Authority, error) { return NewAuthorityAt(release.LevelMax) }
+
+// NewAuthorityAt is for a cluster that begins with an earlier release, whose highest level this is.
+func NewAuthorityAt(first release.Level) (*Authority, error) {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -57,7 +60,7 @@ func NewAuthority() (*Authority, error) {
 	cluster := clusterOf(public)
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "emberline " + cluster},
-		URIs:                  []*url.URL{{Scheme: "emberline", Opaque: fmt.Sprintf(levelFormat, release.LevelMax)}},
+		URIs:                  []*url.URL{{Scheme: "emberline", Opaque: fmt.Sprintf(levelFormat, first)}},
 		NotBefore:             validFrom,
 		NotAfter:              validUntil,
 		KeyUsage:              x509.KeyUsageCertSign,

@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -447,6 +448,24 @@ func TestExportAtAnOldReplicaSaysWhenItMayHaveMissedABooking(t *testing.T) {
 	if output, err := u.command("export" + still).CombinedOutput(); err != nil || strings.Contains(string(output), "missing") {
 		t.Errorf("at a replica that stands still: %s, %v", output, err)
 	}
+}
+
+func TestExportAtReleaseOneHasABookingThatMovesAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	spec, err := cluster.Spec{Voters: 1}.From(t.Context(), buildCommit(t, "dd8a116"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := startLab(t, spec)
+	office := l.at("voter-1")
+	l.final(office, l.submit(office, client.Write{ID: "e41:1", Book: &client.Book{Needs: onDay("T-14", 0)}}).ID)
+	output, err := l.user("voter-1").command("export" + l.through("voter-1", dodging(t, office, "e41:1"))).Output()
+	l.must(err)
+	var symptom error
+	if !strings.Contains(string(output), "e41:1,") {
+		symptom = errors.New("a booking that was active throughout is missing")
+	}
+	knownbug.Stands(t, "xclients-7", symptom)
 }
 
 func TestASteadyListHasTheBookingsThatCommitWhileItIsRead(t *testing.T) {

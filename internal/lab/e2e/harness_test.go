@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -71,7 +72,7 @@ func upAlone(t *testing.T, spec cluster.Spec) *lab {
 }
 
 func startLab(t *testing.T, spec cluster.Spec) *lab {
-	spec.Dir, spec.Binary, spec.Link = t.TempDir(), emberline, "leo"
+	spec.Dir, spec.Binary, spec.Link = t.TempDir(), cmp.Or(spec.Binary, emberline), "leo"
 	c, err := cluster.Up(t.Context(), spec)
 	if err != nil {
 		t.Fatal(err)

@@ -53,7 +53,9 @@ func (l *load) holdFleet() (writes []client.Write) {
 		for _, when := range []client.When{client.Always, client.CutOff} {
 			id := fmt.Sprintf("%s-%s", r.Site, when)
 			hold := &client.PutHold{ID: id, Site: r.Site, Resources: enlist(id), Start: heldSeason, End: traffic.SeasonStart.AddDate(9, 0, 0), When: when}
-			l.holds, writes = append(l.holds, hold), append(writes, client.Write{ID: "put-" + id, PutHold: hold})
+			if l.holds = append(l.holds, hold); !l.plain {
+				writes = append(writes, client.Write{ID: "put-" + id, PutHold: hold})
+			}
 		}
 	}
 	return writes
@@ -153,6 +155,7 @@ func (c *crew) meddle(w, other *client.Write) {
 // wish sets keep on some books and amends.
 func (c *crew) wish(w *client.Write) {
 	switch {
+	case c.plain:
 	case w.Book != nil && c.chance(40):
 		w.Book.Keep = new(true)
 	case w.Amend != nil && c.chance(40):
