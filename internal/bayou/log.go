@@ -18,7 +18,7 @@ type Point struct {
 type Log struct {
 	clock  clock
 	own    Name // the last write accepted here
-	urgent Name // the same for its second stream, which has the urgent writes
+	urgent Name // the same for its second stream, which has the urgent writes, or a voter's that have no warrant
 	// withheld is the Seq from which the writes accepted here must not leave yet, or zero.
 	withheld uint64
 
@@ -119,6 +119,8 @@ func (l *Log) Accept(id, body string, wall time.Time) *Write {
 // one that is to pass the others needs another.
 func (l *Log) OpenUrgent(s Stream) { l.urgent = Name{Stream: s} }
 
+func (l *Log) isOwn(s Stream) bool { return s == l.own.Stream || s == l.urgent.Stream && s != 0 }
+
 // Urgent is Own for that stream.
 func (l *Log) Urgent() Name { return l.urgent }
 
@@ -173,7 +175,7 @@ func (l *Log) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 		switch have := l.Held(w.Stream); {
 		case w.Seq <= have || from.diverged[w.Stream]:
 			l.noteSent(from, w.Name)
-		case w.Stream == l.own.Stream || w.Stream == l.urgent.Stream && w.Stream != 0:
+		case l.isOwn(w.Stream):
 			return fresh, fmt.Errorf("write %d of this replica's own stream, which stands at %d", w.Seq, have)
 		case w.Seq > have+1:
 			afterGaps = append(afterGaps, w)

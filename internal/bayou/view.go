@@ -125,7 +125,7 @@ func (v *View) Excludes(n Name) bool {
 	switch h := v.log.tail.find(Name{n.Stream, v.shown.cursor(n.Stream) + 1}); {
 	case v.Has(n):
 		return false
-	case h == nil || v.log.tail.find(n) == nil || v.ownOnly && n.Stream != v.log.own.Stream:
+	case h == nil || v.log.tail.find(n) == nil || v.ownOnly && !v.log.isOwn(n.Stream):
 		return true
 	default:
 		return v.shown.tooFarBack(v.shown.place(h))
@@ -158,13 +158,13 @@ func (v *View) lacking(r *replay) runs {
 		return v.log.tail.runs(r.cursor)
 	}
 	var rs runs
-	own := v.log.own.Stream
 	for s := range r.undone { // what it had from before the limit must come back after a rollback
-		if s != own {
+		if !v.log.isOwn(s) {
 			rs = rs.with(v.log.tail.streams[s], r.cursor(s))
 		}
 	}
-	return rs.upTo(r.undone).with(v.log.tail.streams[own], r.cursor(own))
+	own, second := v.log.own.Stream, v.log.urgent.Stream
+	return rs.upTo(r.undone).with(v.log.tail.streams[own], r.cursor(own)).with(v.log.tail.streams[second], r.cursor(second))
 }
 
 func (v *View) complete(r *replay) bool { return r.filled && r.seen == v.log.tail.added }

@@ -76,3 +76,37 @@ func TestARevokedVotersOwnWritesNeedTheirWarrantsAndNotItsWord(t *testing.T) {
 	inAnotherStream.Proof = bayou.Warranted(bayou.NewPapers(inAnotherStream.Stream, own[0].Proof.Papers.Text))
 	expect(t, "in another stream", connect(stolen, wary).send([]*bayou.Write{&inAnotherStream}))
 }
+
+// It has been enrolled again under its name, and has its old data folder or a backup of that.
+func TestAVoterWithANewKeyPassesOnWhatItKeptUnderItsOldOne(t *testing.T) {
+	old, renewed, other, relay := enrol("v", wire.Voter), enrol("v", wire.Voter), enrol("other", wire.Voter), enrol("relay", wire.Laptop)
+	held, source := old.submit(token("e41", trust.Crew), 5, 1), state.KeyID{1}
+	heard := old.keys.Vouch(held[0].Stream, source)
+	held[2].Proof, held[3].Proof = bayou.Hearsay(heard), bayou.LoneHearsay(heard)
+
+	expect(t, "through a relay", connect(relay, other).send(connect(renewed, relay).send(held)), held)
+	got := connect(renewed, other).send(held)
+	if expect(t, "at a voter", got, held); t.Failed() {
+		return
+	}
+	for _, w := range got[2:4] {
+		if !slices.Contains(other.keys.Vouchers(w.Proof.Papers), source) {
+			t.Errorf("write %d has lost its source", w.Seq)
+		}
+	}
+}
+
+// He signs under one author's warrant, and the relay would show the other's.
+func TestAThiefWhoStartsAChainAsAVoterDoesLeavesNothingThatVotersRefuse(t *testing.T) {
+	thief, relay, voter := enrol("thief", wire.Laptop), enrol("relay", wire.Camp), enrol("v", wire.Voter)
+	held := slices.Concat(thief.submit(token("e41", trust.Crew), 1, 1), thief.submit(token("e42", trust.Crew), 1, 2))
+	first, next := held[0].Proof, held[1].Proof
+	next.Before = origin.LoneStart(first.Papers)
+	next.Signature = thief.keys.Sign(origin.Extend(next.Before, held[1]))
+	link := connect(thief, relay)
+	m := link.Prove(wire.Writes(held)).(wire.Signed)
+	m.Marks[1].Signer = first.Papers.ID.Hash
+	if taken := link.deliver(m); len(taken) > 0 {
+		expect(t, "from the relay to a voter", connect(relay, voter).send(taken), taken)
+	}
+}

@@ -84,7 +84,7 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 			}
 		}
 	}
-	if sv.goesAhead(ticket, &offers, &known[0], s) {
+	if sv.goesAhead(ticket, &offers, &known[0], s) || sv.restsOnItsWord(subs) {
 		last = sv.db.log.Urgent()
 	}
 	if offers.open {
@@ -165,6 +165,13 @@ func (sv *Service) goesAhead(ticket *Ticket, o *offers, prior *priorCopy, s *Ses
 	}
 	ticket.subs, *prior = []Submission{sub}, priorCopy{}
 	return true
+}
+
+// restsOnItsWord reports whether a voter's one write can have no warrant. That goes into its second stream,
+// since it is dropped if the voter is revoked, and no client's write must then be left behind the gap.
+func (sv *Service) restsOnItsWord(subs []Submission) bool {
+	op := booking.OpOf(subs[0].Body)
+	return sv.isVoter() && len(subs) == 1 && (op == booking.SwitchHold || op == booking.Upgrade)
 }
 
 // Queued says why a write that was to be urgent waits its turn, if it does.

@@ -251,7 +251,18 @@ func TestAWriteThatARevokedVoterHadAcceptedIsKeptToBeRejected(t *testing.T) {
 	voter.switchOn()
 	var session Session
 	voter.submit(&session, Submission{ID: "e41:1", Body: cancelVia("stolen"), Token: "e41's"})
-	sent := origin.NewSender(voter.Proofs, wire.Voter, wire.Laptop).Prove(wire.Writes{new(*voter.db.log.FindTentative("e41:1"))})
+	if laptopThatHearsOfTheTheft(t, voter, "e41:1").db.log.Lacks(session.Writes[0]) {
+		t.Error("it is dropped")
+	}
+}
+
+// laptopThatHearsOfTheTheft has got some of the voter's writes before that is revoked with all that it has signed.
+func laptopThatHearsOfTheTheft(t *testing.T, voter *rig, ids ...string) *rig {
+	var writes wire.Writes
+	for _, id := range ids {
+		writes = append(writes, new(*voter.db.log.FindTentative(id)))
+	}
+	sent := origin.NewSender(voter.Proofs, wire.Voter, wire.Laptop).Prove(writes)
 
 	g, log := newLaptop(t), newTestPrimary()
 	g.observe = func(out Output) {
@@ -267,8 +278,24 @@ func TestAWriteThatARevokedVoterHadAcceptedIsKeptToBeRejected(t *testing.T) {
 	g.work()
 	g.restart()
 	g.pass(time.Minute, nil)
+	return g
+}
 
-	if g.db.log.Lacks(session.Writes[0]) {
-		t.Error("it is dropped")
+// Those two have no warrant, and are dropped. A write that followed one in its stream could then never commit.
+func TestNoClientsWriteWaitsBehindARevokedVotersSwitchOrRaise(t *testing.T) {
+	for _, unwarranted := range []booking.Request{{Op: booking.SwitchHold, Hold: &state.HoldTerms{ID: "ridge"}, InForce: true}, {Op: booking.Upgrade, Level: 2}} {
+		voter := install(t, wire.Member{Name: "stolen", Site: "afar", Role: wire.Voter}, "stolen", "b", "c")
+		voter.switchOn()
+		var session Session
+		voter.submit(new(Session), Submission{ID: "own", Body: byAdmin(unwarranted)})
+		ticket := voter.submit(&session, Submission{ID: "e41:1", Body: cancelVia("stolen"), Token: "e41's"})
+		if voter.work(); !voter.service.Durable(ticket) {
+			t.Fatal("the write is not acknowledged")
+		}
+
+		g := laptopThatHearsOfTheTheft(t, voter, "own", "e41:1")
+		if g.db.log.FindTentative("own") != nil || g.db.log.FindTentative("e41:1") == nil {
+			t.Errorf("the %s should be dropped, and the client's write be ready to go on", unwarranted.Op)
+		}
 	}
 }

@@ -117,7 +117,7 @@ func (p *process) checkTentative() {
 	w, l, view := p.world, p.world.ledger, p.log().View()
 	at, due := view.Point().Commit, p.log().Uncommitted()
 	if view.OwnOnly() && p.machine.role == wire.Voter {
-		due = len(slices.DeleteFunc(p.log().AcceptedAfter(0), func(w *bayou.Write) bool { return p.log().IsCommitted(w.Name) }))
+		due = len(slices.DeleteFunc(acceptedAfter(p.log(), 0, 0), func(w *bayou.Write) bool { return p.log().IsCommitted(w.Name) }))
 	}
 	early := view.Receipts()
 	if early > 0 && !view.Stale() {

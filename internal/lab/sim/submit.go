@@ -56,12 +56,17 @@ func (p *process) submit(session replica.Session, subs []replica.Submission, wis
 	return err
 }
 
+// acceptedAfter returns the writes in the tail that go beyond these places in a replica's own two streams.
+func acceptedAfter(log *bayou.Log, own, urgent uint64) []*bayou.Write {
+	return append(log.AcceptedAfter(own), log.WritesAfter(bayou.Name{Stream: log.Urgent().Stream, Seq: urgent})...)
+}
+
 // recordAccepted enters a replica's new writes in the ledger, and finds its copy of each
 // request, new or not.
 func (p *process) recordAccepted(subs []replica.Submission, held, session []bayou.Name, stray bool) (copies []bayou.Name) {
 	l, log := p.world.ledger, p.log()
 	fresh := map[replica.Submission]bayou.Name{}
-	writes := append(log.AcceptedAfter(p.ownSeq), log.WritesAfter(bayou.Name{Stream: log.Urgent().Stream, Seq: p.urgentSeq})...)
+	writes := acceptedAfter(log, p.ownSeq, p.urgentSeq)
 	p.ownSeq, p.urgentSeq = log.Own().Seq, log.Urgent().Seq
 	p.noteBatch(writes)
 	saw := p.sight()
