@@ -7,7 +7,10 @@ A voter now makes a warrant for its client's write, as a laptop does, and signs 
 Release 0.1.0 takes them for a voter's ordinary papers. `TestAWriteThatARevokedVoterHadAcceptedIsKeptToBeRejected` and `TestARevokedVotersOwnWritesNeedTheirWarrantsAndNotItsWord` show it.
 It costs about 100 bytes in the tail for each write that a voter accepts. One that is not the primary also signs each request, and the primary checks that. We have not measured what that does to throughput.
 
-A write is still dropped if no copy has a warrant: its origin's disk is lost too, or it was accepted by that voter at release 0.1.0. The voter's own switch of a hold has none either, and what waits behind it in its stream goes with it.
+The voter's own switch of a hold or raise of the level has no warrant, and is dropped. At first the clients' writes that followed it in the stream were then left behind a gap for good.
+Those two now go into the voter's second stream, for which it had no other use. `TestNoClientsWriteWaitsBehindARevokedVotersSwitchOrRaise` shows it.
+
+A write is still dropped if no copy has a warrant: its origin's disk is lost too, or it was accepted by that voter at release 0.1.0.
 Such a write can't be logged. In one history a laptop accepted it and was then lost. In another the thief made it up, in the place and under the id of a write that a laptop in a dark camp has acknowledged.
 The bytes are the same, and the camp may stay dark for any time. The first history wants a final `rejected`, and the second wants that place and that id kept for a write that must commit.
 The crew is told as when a disk is lost: its session gets 503 until it is reset, and never a list without the write. `TestAReplicaDropsWhatARevokedVoterHasSignedAndNothingElse` checks that. Its other devices are not told.

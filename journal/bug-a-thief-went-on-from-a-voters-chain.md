@@ -7,3 +7,6 @@ Until the first voter came back, those writes stayed tentative. A camp server th
 
 A relay now begins a new chain wherever a voter's papers give way to others, so the voter's signature goes along. Honest writes never do that within a chain, so it costs them no byte.
 `TestAThiefWhoGoesOnFromAVotersChainLeavesNothingThatVotersRefuse` shows it. A relay of release 0.1.0 still drops the signature, until it is upgraded.
+
+[The mend of xthief-3](bug-at-level-1-a-cut-off-voter-passes-on-stolen-writes.md) opened another way to the same end. A thief began a chain with the mark that binds it to one set of papers, and wrote in it for another author.
+A relay took that, and passed it on under that author's papers, which everybody refused. Only a voter's chain may now have the mark. `TestAThiefWhoStartsAChainAsAVoterDoesLeavesNothingThatVotersRefuse` shows it.

@@ -86,3 +86,40 @@ func TestNobodyTakesOurClientsIDsAtLevelOne(t *testing.T) {
 		office.run("audit")
 	})
 }
+
+// A primary of the older release has given it the id. Its retry has waited at a laptop until after the upgrade.
+func TestAWriteUnderAnothersNameTakesEffectOnceAcrossAnUpgrade(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, _, commit string) {
+		old := buildCommit(t, commit)
+		office, server, laptop := foundWith(t, old)
+		token, book := office.run("token", "gateway"), bookTender("desk.by=dispatch:1")
+		expectAgreement([]*computer{office, server, laptop}, nil)
+		server.shutDown()
+		laptop.shutDown()
+		gateway := office.as(token)
+		office.submit(gateway, book)
+		office.expect(office.final(gateway, book.ID), "committed booked T-14/0")
+		office.shutDown()
+		laptop.switchOn()
+		laptop.submit(laptop.as(token), book)
+		laptop.submit(laptop.as(token), cancelOf("desk.by=dispatch:2", "nothing"))
+
+		office.binary = emberline
+		office.switchOn()
+		server.switchOn()
+		laptop.commits(cancelOf("after:1", "nothing"))
+		booked := 0
+		for e, err := range gateway.Log(t.Context(), 0) {
+			if office.must(err); e.Result.Outcome == client.Booked {
+				booked++
+			}
+		}
+		if booked != 1 {
+			t.Errorf("it is booked %d times", booked)
+		}
+		expectAgreement([]*computer{office, server, laptop}, nil)
+		office.run("audit")
+		office.binary = old
+		office.run("audit")
+	})
+}
