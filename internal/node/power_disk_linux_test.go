@@ -220,7 +220,9 @@ func (p *pageCache) play(root string, calls []call, said func([]byte), atRisk fu
 				break
 			}
 			n := dir.now.names[name]
-			if n == nil {
+			if n == nil && c.name == "openat" && !strings.Contains(c.args[2], "O_CREAT") {
+				break // another thread has removed it, and was quicker to return
+			} else if n == nil {
 				n = newInode(c.name == "mkdirat")
 				p.change(dir, naming, func(c *contents) { c.names[name] = n })
 			} else if strings.Contains(c.args[2], "O_TRUNC") {

@@ -48,6 +48,9 @@ type story struct {
 
 var voterAndLaptop = []string{"voter-a", "laptop"}
 
+// noFreeBlocks makes the first answer in each thread say that no block is free.
+var noFreeBlocks = "inject=statfs:when=1:poke_exit=@arg2=" + strings.Repeat("00", 40)
+
 var stories = []story{{
 	name: "a first start", homes: voterAndLaptop,
 	act: func(r *powerRig) {
@@ -143,8 +146,7 @@ var stories = []story{{
 	act: (*powerRig).goOn,
 }, {
 	name: "a disk that is full, and then only low", homes: voterAndLaptop, prepare: (*powerRig).useAll,
-	// The first answer in each thread is that no block is free.
-	strace: []string{"-e", "inject=statfs:when=1:poke_exit=@arg2=" + strings.Repeat("00", 40)},
+	strace: []string{"-e", noFreeBlocks},
 	act: func(r *powerRig) {
 		r.start("laptop")
 		r.stop("laptop")
@@ -180,8 +182,8 @@ func TestPowerIsCutAtAnySync(t *testing.T) {
 		actUnderTrace(t, name)
 		return
 	}
-	if out, err := exec.Command("strace", "-o", os.DevNull, "true").CombinedOutput(); err != nil {
-		t.Skipf("this takes strace: %v %s", err, out)
+	if out, err := exec.Command("strace", "-f", "--seccomp-bpf", "-e", "trace=statfs", "-e", noFreeBlocks, "-o", os.DevNull, "true").CombinedOutput(); err != nil {
+		t.Skipf("this takes strace 5.11 or later, and leave to trace: %v %s", err, out)
 	}
 	for _, s := range stories {
 		t.Run(s.name, func(t *testing.T) {
