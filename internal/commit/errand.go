@@ -44,6 +44,7 @@ type Errand struct {
 	request
 	from      uint64 // the leader when it began
 	askAt     time.Duration
+	term      uint64 // in which it last asked
 	refused   bool
 	refusedAt time.Duration // first
 	refusal   error         // once it has stood
@@ -182,7 +183,9 @@ func (g *Group) tickErrands() {
 				e.Voter, e.refused = left[0], false // a roster changes by one voter at a time
 			}
 		}
-		e.askAt = g.clock.now + askEvery
+		if e.askAt = g.clock.now + askEvery; e.term != g.term {
+			e.term, e.refused = g.term, false // a new primary has yet to hear from everybody
+		}
 		if !g.leading() {
 			g.send(g.leader, append([]byte{kindRequest}, encodeCBOR(e.request)...))
 		} else if why := g.serve(e.request); why != "" {

@@ -238,3 +238,31 @@ func FuzzDecodeRoster(f *testing.F) {
 		}
 	})
 }
+
+// A new primary has yet to hear from the slowest voter. What its predecessor said long ago must not make that final.
+func TestRefusalMustStandUnderOnePrimary(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	primary, others := c.settle()
+	leaving, slow := others[0], others[1]
+	slow.paused = true
+	c.run(2 * fitSilenceMax)
+	e, err := leaving.group.Begin(Remove, leaving.Name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.await("a first refusal", func() bool { return e.refused })
+	term := primary.group.term
+	primary.cut(true, leaving)
+	c.run(2 * refusalPatience)
+	primary.cut(false, leaving)
+	c.await("a primary", func() bool { return leaving.group.term > term && leaving.group.Current() })
+	c.run(refusalPatience / 3)
+	slow.paused = false
+	c.await("the end of the errand", func() (over bool) {
+		over, err = leaving.group.Outcome(e)
+		return over
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
