@@ -5,7 +5,7 @@ The new primary sent only what followed the learner's log, so the learner [had n
 Beacons are ordered by their terms too. So after such a restore a laptop ignored the new ones, and backed off from its honest server for bringing none (voters-5).
 
 Both had one cause, and the mend is that no term is used twice. A restored voter that has fetched the camps' commits leaps before it votes: to the time of its start in seconds, times 2^20, plus a random number below that.
-Every majority then has one that has leapt. The time keeps successive restores in order. If a clock is wrong, chance still keeps the terms apart, but for a few times in a million, and only the order of beacons is lost.
+Every majority then has one that has leapt. The time keeps successive restores in order. If a clock is wrong, chance still keeps the terms apart, but for a few times in a million. But their order is lost. Beacons go by that, and so do [elections beside an old snapshot](bug-a-passed-over-snapshot-won-an-election.md).
 Learners and laptops of release 0.1.0 gain as much, since no message changes.
 
 `TestLearnerThatMissedARestoreAndAnElectionKeepsNoProposalOfThePast`, `TestLearnerThatMissedARestoreAndElectionsAppliesNoProposalOfThePast`, `TestRestoredVotersUseNoTermAgain` and `TestLaptopBelievesTheBeaconsOfRestoredVoters` show it.

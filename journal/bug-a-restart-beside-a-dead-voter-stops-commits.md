@@ -14,7 +14,8 @@ is polled by that voter, or takes an entry that could be a marker. That is `mode
 No other token or witness would help. To V and W, step 3 looks exactly like a plain restart after step 1 with X down throughout, which is commit-3. There they must commit, and here they must not.
 Today that history is safe, because V waits for X. `model/check.sh` keeps the fork.
 
-The only way out is to forbid step 2: a voter with a token refuses to declare its witness lost. Spin finds no fork then. But if the witness really dies while V is stopped, two sound voters can never commit again, where today one command ends the wait.
+A token that expires, and that `--lost` waits out, would make the order of commits depend on the clock of W, which stands still while its machine is paused.
+The other way out is to forbid step 2: a voter with a token refuses to declare its witness lost. Spin finds no fork then. But if the witness really dies while V is stopped, two sound voters can never commit again, where today one command ends the wait.
 That is worse than the bug, so no code was written.
 
 `TestVoterRestartsWhileAnotherIsDown` is expected to fail.

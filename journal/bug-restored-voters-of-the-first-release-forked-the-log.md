@@ -9,4 +9,4 @@ It takes its term from the answer too, so it [uses none again](bug-a-learner-kee
 `TestOneVoterOfTodayHoldsRestoredOnesOfAReleaseBack` shows it with the released program, and `TestOneRestoredVoterHoldsThoseOfTheFirstReleaseBack` in the group's harness.
 `TestRandomFaultsBesideTheFirstRelease` looks for stalls. No message changes.
 
-While a voter of today is being refilled and has no primary, one of 0.1.0 that restarts waits about five seconds longer. If every restored voter runs 0.1.0, they still fork, as that release always did.
+While a voter of today is being refilled and has no primary, one of 0.1.0 that restarts waits about five seconds longer. They can also [wait for each other](bug-a-wiped-voter-holds-those-of-a-release-back.md). If every restored voter runs 0.1.0, they still fork, as that release always did.

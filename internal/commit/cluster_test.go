@@ -43,6 +43,8 @@ type cluster struct {
 	commits []uint64          // the one true history
 	terms   map[uint64]uint64 // of applied entries, by index
 	leaders map[uint64]string // by term
+
+	unbroken bool // no majority is ever restored, so no log may be dropped as forgotten
 }
 
 type disk struct {
@@ -293,6 +295,9 @@ func (v *voter) Send(to Voter, msg []byte) {
 }
 
 func (v *voter) Save(c store.GroupChange) store.Mark {
+	if v.unbroken && c.Snapshot != nil && v.group != nil && v.group.log.base.Index == 1 && c.From == 0 {
+		v.t.Fatalf("%s drops its log at %v", v.name, v.now)
+	}
 	v.cache.change(c)
 	v.mark++
 	return v.mark
@@ -444,6 +449,9 @@ func (v *voter) check() {
 	g := v.group
 	if g.Err() != nil {
 		v.t.Fatal(g.Err())
+	}
+	if v.unbroken && g.doubting() {
+		v.t.Fatalf("%s at %v: %s", v.name, v.now, g.Explain())
 	}
 	if term, ok := v.terms[g.applied.Index]; ok && term != g.applied.Term {
 		v.t.Fatalf("fork at %v: %s applied %+v, another voter term %d", v.now, v.name, g.applied, term)

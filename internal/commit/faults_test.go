@@ -63,6 +63,7 @@ func TestSeedReproducesRun(t *testing.T) {
 // After each fault, the voter that suffered it gets to do something more.
 func runFaults(t *testing.T, size int, seed uint64, more func(*voter)) uint64 {
 	c := newCluster(t, size, seed)
+	c.unbroken = true
 	c.latency = c.upTo(40 * time.Millisecond)
 	c.syncTime = c.upTo(80 * time.Millisecond)
 	backups := make([][]disk, machinesMax)

@@ -203,6 +203,16 @@ func (l *raftLog) rulesOut(p position) bool {
 	return err == nil && term != p.Term && p.Index <= l.hard.GetCommit()
 }
 
+// rulesOutSnapshot also holds for one that stands for all that this log has committed, and yet for fewer commits.
+func (l *raftLog) rulesOutSnapshot(s *pb.Snapshot) bool {
+	p, committed := snapshotPosition(s), l.baseCSN
+	for index := l.base.Index + 1; index <= l.hard.GetCommit(); index++ {
+		_, last, _ := proposalIn(l.entry(index))
+		committed = max(committed, last)
+	}
+	return l.rulesOut(p) || p.Index >= l.hard.GetCommit() && snapshotCSN(s) < committed
+}
+
 // contradicts reports whether this log rules an entry out, or has another in its place and term.
 func (l *raftLog) contradicts(e *pb.Entry) bool {
 	if e.GetIndex() > l.base.Index && e.GetIndex() <= l.last().Index {

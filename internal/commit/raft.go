@@ -65,7 +65,7 @@ func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
 		return err
 	}
 	if g.isAstray(m) {
-		g.startOver()
+		g.doubt(m.GetFrom(), m.GetTerm())
 		return nil
 	}
 	switch m.GetType() {

@@ -45,6 +45,8 @@ type restoration struct {
 	started time.Time
 	leapt   bool // since this start
 
+	doubted, doubtedTerm uint64 // the last leader whose log contradicted this one
+
 	ledAt  time.Duration // when it last had a primary, or was still recovering, or was whole
 	freeAt time.Duration // since when it has had no primary, though it could take part in an election
 }
@@ -166,18 +168,41 @@ func (g *Group) isFromLearnerAhead(m *pb.Message) bool {
 	return g.leading() && m.GetTerm() == g.term && m.GetType() == pb.MsgAppResp && m.GetIndex() > g.log.last().Index && !g.roster.Votes(from)
 }
 
-// isAstray reports whether a leader's log contradicts this member's as Raft never lets it. Then this log
-// is one that restored voters have forgotten: a learner's that was away, or one from a backup that they did not use.
+// isAstray reports whether a leader's log contradicts this member's as Raft never lets it. Then one of the two
+// is a log that restored voters have forgotten: a learner's that was away, or one from a backup that they did not use.
 func (g *Group) isAstray(m *pb.Message) bool {
-	switch {
-	case m.GetTerm() < g.term:
-		return false
-	case m.GetType() == pb.MsgSnap:
-		return g.log.rulesOut(snapshotPosition(m.GetSnapshot()))
-	case m.GetType() != pb.MsgApp:
+	if m.GetTerm() < g.term {
 		return false
 	}
-	return g.log.rulesOut(position{Term: m.GetLogTerm(), Index: m.GetIndex()}) || slices.ContainsFunc(m.GetEntries(), g.log.contradicts)
+	known := m.GetTerm() == g.restoration.doubtedTerm
+	switch m.GetType() {
+	case pb.MsgHeartbeat:
+		return known
+	case pb.MsgSnap:
+		return known || g.log.rulesOutSnapshot(m.GetSnapshot())
+	case pb.MsgApp:
+		return known || g.log.rulesOut(position{Term: m.GetLogTerm(), Index: m.GetIndex()}) || slices.ContainsFunc(m.GetEntries(), g.log.contradicts)
+	}
+	return false
+}
+
+// doubt settles whose log is the forgotten one. It may be the leader's, so a voter that knows of no restore
+// keeps its own, and heeds that leader no more, until a majority without it has committed a marker there.
+func (g *Group) doubt(leader, term uint64) {
+	if g.restoration.pending || !g.roster.Votes(g.self) {
+		g.startOver()
+		return
+	}
+	g.restoration.doubted, g.restoration.doubtedTerm = leader, term
+	g.sendPoll(leader)
+}
+
+func (g *Group) doubting() bool { return g.restoration.doubtedTerm >= max(g.term, 1) }
+
+func (g *Group) explainDoubt() string {
+	v, _ := g.roster.withID(g.restoration.doubted)
+	return fmt.Sprintf("The log of %s contradicts this voter's. One of the two machines was put back to a snapshot that a restore of the voters had passed over: "+
+		"stop that one, move its data folder aside, and start it again.", v.Name)
 }
 
 func (g *Group) stepStartOver(from uint64) {
@@ -192,7 +217,7 @@ func (g *Group) startOver() {
 	g.written = g.host.Save(g.log.rewind(g.roster))
 	g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
 	g.leader, g.applied, g.appliable, g.wanted = raft.None, g.log.base, 0, 0
-	g.restoration.pending, g.oldFolder = true, true
+	g.restoration.pending, g.restoration.doubtedTerm, g.oldFolder = true, 0, true
 }
 
 // gatheringDelay says what the voters that report still have to fetch, or returns "".

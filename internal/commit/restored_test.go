@@ -2,6 +2,7 @@ package commit
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
 )
 
 // restoredCluster puts every voter back to a backup of its own age. The marks, if any, lag a little.
@@ -652,4 +654,94 @@ func TestRestoredVoterWaitsForACampThoughItsCommitsAreProposed(t *testing.T) {
 		restored.campDelay = 0
 		c.settle()
 	}
+}
+
+// One restore went by a clock that was far ahead, and a later one passed over the terms that came of it.
+// So a snapshot from between the two wins an election. The sound voters must keep their logs.
+func TestSnapshotWithLaterTermsThatARestoreHasPassedOverLosesNoCommit(t *testing.T) {
+	manyRuns(t)
+	for seed, forgotten := range []time.Duration{time.Second, 5 * time.Second, 30 * time.Second} {
+		c, old, lost := electPassedOver(t, uint64(seed), forgotten, true)
+		if lost != nil {
+			t.Fatal(lost)
+		}
+		if why := c.voters[(old.index+1)%3].group.Explain(); !strings.Contains(why, old.Name+" contradicts") {
+			t.Errorf("a sound voter says %q", why)
+		}
+		clear(c.terms)
+		old.restore(disk{}) // as it advises
+		c.proposing = true
+		c.settle()
+	}
+	// Here its log begins beyond the end of theirs, which name no commit yet, so they see no contradiction.
+	_, _, lost := electPassedOver(t, 1, 30*time.Second, false)
+	knownbug.Stands(t, "xvoters-2", lost)
+}
+
+// electPassedOver starts all the voters, one of them from such a snapshot, and says whether a primary then lacks commits.
+func electPassedOver(t *testing.T, seed uint64, forgotten time.Duration, busy bool) (c *cluster, old *voter, lost error) {
+	c = newCluster(t, 3, seed)
+	c.settle()
+	early := c.backups()
+	c.wall = simEpoch.AddDate(20, 0, 0).Add
+	c.restoreAll(early)
+	c.settle()
+	c.run(forgotten)
+	late := c.backups()
+	c.run(time.Second)
+	c.wall = simEpoch.Add
+	c.restoreAll(early)
+	if c.proposing = busy; busy {
+		c.commitOneMore()
+	} else {
+		c.run(4 * reconnectTime)
+	}
+	for _, v := range c.voters {
+		v.crash()
+	}
+	old = c.voters[0]
+	old.unnoticed, old.forgetful, old.disk = true, true, late[old.index]
+	c.heal()
+	c.proposing = false
+	for end := c.now + 4*reconnectTime; c.now < end && lost == nil; c.run(simStep) {
+		clear(c.terms) // they have applied other entries in these places
+		if p := c.primary(); p != nil && p.group.CanPropose() && int(p.Commit()) < len(c.commits) {
+			lost = fmt.Errorf("the primary goes on from commit %d of %d", p.Commit(), len(c.commits))
+		}
+	}
+	return c, old, lost
+}
+
+// commitOneMore cuts the power of all voters just as the primary has applied a commit. That is then only in their Raft logs.
+func (c *cluster) commitOneMore() (primary *voter, others []*voter) {
+	primary, others = c.settle()
+	c.proposing = false
+	c.run(time.Second)
+	before := primary.Commit()
+	primary.propose(1)
+	c.await("the commit", func() bool { return primary.Commit() > before })
+	for _, v := range c.voters {
+		v.crash()
+	}
+	return primary, others
+}
+
+// Only one voter has lost its folder, but it can't tell that from a restore of all three, and holds the others back.
+func TestWipedVoterLetsThoseOfTheFirstReleaseCommitWhatItsMarkNames(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	wiped, others := c.commitOneMore()
+	wiped.marked, wiped.disk, wiped.forgetful = bayou.CSN(len(c.commits)), disk{}, true
+	for _, v := range others {
+		v.firstRelease = true
+	}
+	c.heal()
+	var symptom error
+	if c.run(time.Minute); c.primary() == nil {
+		symptom = errors.New(wiped.group.Explain())
+	}
+	knownbug.Stands(t, "xvoters-1", symptom)
+
+	wiped.marked = 0 // which is the remedy that it names
+	wiped.restart()
+	c.settle()
 }
