@@ -15,3 +15,11 @@ A longer election timeout for these tests would have hidden a primary that an at
 
 That priority starved the tests of other packages in turn (xclients-11). On two cores beside the second test, `TestShortRunKeepsThePromises` failed in 2 of 5 runs, and in none of 4 without the priority.
 So `.ci/run` now runs these two after all the others, which adds their own time to it. A plain `go test ./...` as root on a small machine can still meet this.
+
+Two more tests each failed once at a load of 300 (xids-3). Starving them did not bring that back, so we forced what we suspected, and in both cases the test was wrong.
+
+`TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot` allows no election either. With the primary paused, its successor got the neighbour's write before the rest of the batch. That neighbour had never seen the batch, so no order is promised.
+The test now runs as those two do, with its checks unchanged.
+
+`TestOldCampServerPassesOnWhatItCannotRead` killed a server that can't apply commits, and then waited for it to count just 102 tentative writes. With its disk stalled, the kill cost it a commit, and it went on counting that write, whose commit it can never show.
+The test now waits for the server to have every commit, and 102 writes without a result. The kill comes when it did, and the office must still find just 102 new writes in the carried file.

@@ -12,14 +12,15 @@ import (
 	"emberline/internal/lab/cluster"
 )
 
-// The test goes by the order of commits, so a slow machine changes nothing.
+// The test goes by the order of commits. It allows no election, since a new primary may get the neighbour's
+// write before the rest of the batch, which that neighbour has never seen.
 func TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot(t *testing.T) {
 	for name, c := range map[string]struct{ origin, neighbour, elsewhere string }{
 		"from a camp":    {campServer, campLaptop, "voter-3"},
 		"from an office": {"voter-1", "", campServer},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := up(t, cluster.Spec{Voters: 5, Camps: 1, Laptops: 1})
+			l := upAlone(t, cluster.Spec{Voters: 5, Camps: 1, Laptops: 1})
 			for _, r := range l.Replicas() {
 				if r.Name != c.origin && r.Site == l.replica(c.origin).Site {
 					c.neighbour = r.Name

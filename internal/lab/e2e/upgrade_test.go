@@ -178,7 +178,10 @@ func TestOldCampServerPassesOnWhatItCannotRead(t *testing.T) {
 	l.restartAs(emberline, campServer)
 	l.submitAll(crew, append(bookFlights("e42", 100), probe("probe:2")))
 	l.submit(l.at(campServer), bookTender("desk:1"))
-	l.awaitTentative(campServer, 102)
+	// If the kill has cost it the commit of h7:1, it counts that as tentative too, since it can't show the commit.
+	l.awaitStatus(campServer, "holding 102 writes that have no result", func(s client.Status) bool {
+		return s.Progress.ToSend == 102 && s.Received == l.status(office).Commit
+	})
 	if got := l.readCarried(office, l.writeCarried(campServer)); got.NewWrites != 102 || got.Awaiting != 0 {
 		t.Fatalf("the office made %+v of the file", got)
 	}
