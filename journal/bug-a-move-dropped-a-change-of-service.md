@@ -6,3 +6,4 @@ A fence on a resource now says, by its table, which parts the write has set. A p
 
 Such a result has two effects, the put as it was sent and the put as it stands, because release 0.1.0 knows a retry by the first. Results of level 1 are unchanged.
 The simulation's check of last words now lets a put follow a later move if it leaves the position alone. It also demands that only a put supersedes a put, and that one which is applied sets all that no move has.
+A planted return of this bug failed only 1 of 60 seeds with `--holds` and none of 106 without, since a crew seldom moved what it had just put. With `--movers` it does: that fault, and a put that keeps the wrong part, each fail 3 of the 60 seeds of `TestSeedsWithMovers`.

@@ -140,7 +140,7 @@ func (c *crew) draw(hours int) (sub replica.Submission) {
 	} else {
 		sub = r.draw(id, hours)
 	}
-	if w := r.writes[sub]; hours == hoursContested && (w.PutResource != nil || w.booking() != "") {
+	if w := r.writes[sub]; hours == hoursContested && (w.PutResource != nil || w.Move != nil && r.movers || w.booking() != "") {
 		c.last, r.lastWords.made[sub.ID] = w, madeIn{c, c.resets, c.counter}
 	}
 	return sub

@@ -91,10 +91,25 @@ func (lw lastWords) takePlacing(id string, r *booking.Request, res *state.Result
 
 // changeAgain returns a new request that overwrites what an earlier one did, in the same name.
 func (r *requests) changeAgain(id string, earlier authored) replica.Submission {
-	if earlier.PutResource != nil {
-		return r.submissionBy(earlier.by, &client.Write{ID: id, PutResource: r.place(earlier.PutResource.ID, !r.oneIn(4))})
+	if resource := earlier.resource(); resource != "" {
+		to := r.place(resource, !r.oneIn(4))
+		if r.movers && r.oneIn(2) {
+			return r.submissionBy(earlier.by, &client.Write{ID: id, Move: &client.Move{Resource: resource, Lat: to.Lat, Lon: to.Lon}})
+		}
+		return r.submissionBy(earlier.by, &client.Write{ID: id, PutResource: to})
 	}
 	return r.submissionBy(earlier.by, &client.Write{ID: id, Amend: &client.Amend{Booking: earlier.booking(), Needs: r.needs(hoursContested)}})
+}
+
+// resource returns the id of the resource that a request puts or moves, if any.
+func (w authored) resource() string {
+	switch {
+	case w.PutResource != nil:
+		return w.PutResource.ID
+	case w.Move != nil:
+		return w.Move.Resource
+	}
+	return ""
 }
 
 // booking returns the id of the booking that a request makes or amends, if any.

@@ -31,6 +31,7 @@ type requests struct {
 
 	sites     []string // that have holds, if any do
 	hours     int      // that those cover
+	movers    bool     // see Options
 	lastWords lastWords
 }
 

@@ -40,6 +40,8 @@ type Options struct {
 	Squatters bool
 	// Named has the owners' ids say whose they are. It needs Squatters.
 	Named bool
+	// Movers has crews follow a put with a move of its resource, and a move with either. That makes another run.
+	Movers bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -94,6 +96,7 @@ func newWorld(seed uint64, opts Options) *world {
 	}
 	w.trace = newTrace(opts, &w.now)
 	w.requests = newRequests(w.chance)
+	w.requests.movers = opts.Movers
 	w.ledger = newLedger(w.requests, w.tally)
 	return w
 }

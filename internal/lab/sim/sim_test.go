@@ -190,6 +190,18 @@ func TestSeedsWithRestlessOwners(t *testing.T) {
 	}
 }
 
+// A put that commits after its session's later move must lose its position, and nothing else.
+func TestSeedsWithMovers(t *testing.T) {
+	t.Parallel()
+	count := 2 * seedsWithSeasons
+	if light() {
+		count = 1
+	}
+	for _, r := range Sweep(1, count, runtime.GOMAXPROCS(0), Options{Movers: true}).Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --movers --from %d --seeds 1", r.Violation, r.Seed)
+	}
+}
+
 // A write under another name's CLIENT leaves its id free. Its author must still be able to read it, and be told.
 func TestSeedsWithSquatters(t *testing.T) {
 	t.Parallel()
