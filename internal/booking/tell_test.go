@@ -746,3 +746,20 @@ func TestTheLargestRequestThatIsLostFitsInAResult(t *testing.T) {
 	equal(t, "needs", len(anasChanges(s.Tables)[0].Asked), NeedsMax)
 	equal(t, "at a camp", anasChanges(laptop), anasChanges(s.Tables))
 }
+
+// The owner's last word is the amend, which it made after the cancel, and so it counts on B.
+func TestALateCancelDoesNotEndTheChangeOfAnothersCancel(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	cancel := &bayou.Write{Name: bayou.Name{Stream: 77, Seq: 1}, ID: "a:2", Body: (&Request{Op: Cancel, Booking: "a:1", By: ana}).Encode()}
+	amend := asking("a:1", "B", "B")
+	amend.After = []bayou.Name{cancel.Name}
+	s.write(s, "a:3", amend)
+	s.write(s, "d:1", Request{Op: Cancel, Booking: "a:1", By: dispatcher})
+	result, _ := s.rules.Decide(s.Tables, cancel)
+	s.commits++
+	entry{cancel, result}.applyTo(s, s.Tables, s.commits)
+	s.expect("cancelled B> edited")
+	s.see(anasChanges(s.Tables)[0].Mark)
+	s.expect("")
+}

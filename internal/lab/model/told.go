@@ -86,7 +86,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		known.doubtful = true
 	case w.Amend != nil && m.overtaken(e, by.Name):
 		known.doubtful = true
-	case w.Cancel != nil && b.version == w.ID && m.followed(subject{booking: id}, e, by): // its session's later amend is the last word
+	case w.Cancel != nil && outcome == client.Applied && m.followed(subject{booking: id}, e, by): // its session's later amend is the last word
 	case w.Cancel != nil:
 		if answer == client.Applied {
 			*known = knowledge{doubtful: known.doubtful, pending: len(b.slots) > 0, awaited: w.ID}
