@@ -517,3 +517,15 @@ func TestACampDoesNotGuessTheOrderOfAForgottenWordOnARecalledBooking(t *testing.
 	view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, false, nil))
 	equal(t, "kind", changesFrom(view, nextWeek.Start)[0].Kind, state.Archived)
 }
+
+// A voter rejects the cancel, and so takes the amend for one of ana's own that is lost. The camp can't tell.
+func TestACampTellsOfAnAmendThatNamesACancelOfAForgottenBooking(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
+	for view, want := range map[*state.Overlay]state.ChangeKind{camp: state.Archived, voter: state.Lost} {
+		s.tentatively(view, "a:2", Request{Op: Cancel, By: ana, Booking: "a:1"})
+		s.tentatively(view, "a:3", during(nextWeek, asking("a:2", "B", "pending")))
+		equal(t, "changes", view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 0).Counts[want], 1)
+	}
+}

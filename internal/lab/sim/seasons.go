@@ -137,6 +137,7 @@ func (p *process) checkAgainstWholeLog() {
 
 	lacks := func(id string) bool { return p.mayLack(id) || p.turnedAwayBeforeFloor(id) }
 	voter, forgotten, unknowable, letGo := p.whole.Overlay(), map[string]bool{}, map[string]bool{}, map[string]bool{}
+	cancelsForgotten := map[string]bool{} // only a voter knows whether these are rejected
 	for i := range view.Len() {
 		w, _ := view.Execution(i)
 		result, r := l.rules.Repeat(voter, w, true, nil), requestOf(w)
@@ -146,6 +147,7 @@ func (p *process) checkAgainstWholeLog() {
 		if id := cmp.Or(r.Booking, w.ID); lacks(id) || lacks(w.ID) {
 			forgotten[id] = true
 		}
+		cancelsForgotten[w.ID] = cancelsForgotten[w.ID] || r.Op == booking.Cancel && lacks(r.Booking)
 		for _, m := range r.Marks {
 			forgotten[m.Booking] = forgotten[m.Booking] || lacks(m.Booking) || lacks(w.ID)
 			letGo[m.Booking+" "+r.By.Name] = true
@@ -178,7 +180,7 @@ func (p *process) checkAgainstWholeLog() {
 	// A change is just as at the voter, or says that it is not. That takes a waiting write about a forgotten one.
 	for _, key := range slices.Sorted(maps.Keys(listed)) {
 		c := listed[key]
-		if b, _ := voter.Booking(c.Mark.Booking); c.Kind == state.Archived && forgotten[c.Mark.Booking] {
+		if b, _ := voter.Booking(c.Mark.Booking); c.Kind == state.Archived && (forgotten[c.Mark.Booking] || cancelsForgotten[c.Mark.Booking]) {
 			if b.By == c.Owner && state.EndOf(b.Slots) > before && !state.SameSlots(b.Slots, c.Mark.Slots) {
 				p.violate("P9", "has the change %+v in its tentative view, but the booking holds %v", c, b.Slots)
 			}
