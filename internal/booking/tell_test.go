@@ -763,3 +763,18 @@ func TestALateCancelDoesNotEndTheChangeOfAnothersCancel(t *testing.T) {
 	s.see(anasChanges(s.Tables)[0].Mark)
 	s.expect("")
 }
+
+// The seen was made before the amend, so the owner still awaits a result after the answer pending.
+func TestAPendingRetryIsToldAfterAnOlderSeen(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.write(s, "a:3", asking("a:1", "X", "rejected"))
+	s.write(s, "d:1", Request{Op: Cancel, Booking: "a:1", By: dispatcher})
+	s.write(s, "a:2", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}})
+	s.retry("a:3", asking("a:1", "X", "pending"))
+	var symptom error
+	if len(anasChanges(s.Tables)) == 0 {
+		symptom = fmt.Errorf("no change of a:1 is listed")
+	}
+	knownbug.Stands(t, "archive-10", symptom)
+}
