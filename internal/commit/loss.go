@@ -191,6 +191,16 @@ func (g *Group) tickReport() {
 	g.broadcast(append([]byte{kindReport}, encodeCBOR(r)...))
 }
 
+// ShowOvertaken gives the host the proposals that overlap some commits which it has just fetched. They may not be
+// known to be committed for a long time, and a snapshot may take their place.
+func (g *Group) ShowOvertaken(from, to bayou.CSN) {
+	for index := g.applied.Index + 1; index <= g.log.last().Index; index++ {
+		if first, last, proposal := proposalIn(g.log.entry(index)); first != 0 && first <= to && last >= from {
+			g.host.Overtaken(first, proposal)
+		}
+	}
+}
+
 // dropOverruled cuts the log back to before the first proposal whose commit numbers went to
 // other writes. A deposed primary holds such proposals, and ordinarily its successor's log
 // replaces them. That log may be among the lost ones.

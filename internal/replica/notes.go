@@ -22,6 +22,7 @@ const (
 	noteReceipts = "receipts/" // and a number; see receiptFile
 	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
 	noteRestored = "restored"  // at a voter; see commit.Config.Restored
+	noteUnhashed = "unhashed"  // at a voter; see seekHashes
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
 	noteRevoked = "revoked"

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -341,10 +342,10 @@ func TestVoterRestartsBesideAnOutgrownOneOfTheFirstRelease(t *testing.T) {
 	n.mustCommit(other, "e41:2")
 }
 
-// The primary dies between committing a write and telling its follower so. A camp has the commit.
-func TestRemovalOfALostVoterLosesNoHashThatAnotherHas(t *testing.T) {
-	n := founded(t, threeVoters+"server camp ridge\n")
-	lost, follower, third := n.roles()
+// withACommitThatOnlyACampKnowsOf has the primary die between committing a write and telling its follower so. It returns the write's hash.
+func withACommitThatOnlyACampKnowsOf(t *testing.T) (n *network, lost, follower, third *machine, want bayou.BodyHash) {
+	n = founded(t, threeVoters+"server camp ridge\n")
+	lost, follower, third = n.roles()
 	camp := n.machine("server")
 	n.crash(third)
 	n.cuts[sitesOf("ridge", follower.name)] = true
@@ -357,12 +358,17 @@ func TestRemovalOfALostVoterLosesNoHashThatAnotherHas(t *testing.T) {
 	if n.run(2 * time.Second); follower.History.Synced() != 1 || camp.db.head() != 2 {
 		t.Fatalf("the follower has saved commit %d, and the camp has %d", follower.History.Synced(), camp.db.head())
 	}
-	want := must(lost.History.Hash(2))
+	want = must(lost.History.Hash(2))
 	n.crash(lost)
 	clear(n.cuts)
 	n.start(follower)
 	n.start(third)
 	n.run(15 * time.Second)
+	return n, lost, follower, third, want
+}
+
+func TestRemovalOfALostVoterLosesNoHashThatAnotherHas(t *testing.T) {
+	n, lost, follower, third, want := withACommitThatOnlyACampKnowsOf(t)
 	follower.call(func() { must(follower.voter.group.Begin(commit.RemoveLost, lost.name)) })
 	n.mustCommit(follower, "e41:2")
 	n.run(3 * time.Second)
@@ -374,6 +380,65 @@ func TestRemovalOfALostVoterLosesNoHashThatAnotherHas(t *testing.T) {
 		if got := must(saved.Hash(2)); got != want || must(m.History.Request(2)).Hash != want {
 			t.Errorf("%s has the hash %x, not %x", m.name, got, want)
 		}
+	}
+}
+
+// The proposal may not be known to be committed for a long time, and the voter answers clients meanwhile.
+func TestAVoterTakesTheHashOfACampsCommitFromItsOwnProposalAtOnce(t *testing.T) {
+	n, lost, follower, _, want := withACommitThatOnlyACampKnowsOf(t)
+	follower.call(func() { must(follower.voter.group.Begin(commit.RemoveLost, lost.name)) })
+	for end := n.now + time.Minute; follower.db.head() < 2 && n.now < end; {
+		n.run(beat)
+	}
+	if got := must(follower.History.Hash(2)); got != want || follower.History.Truncated() != 2 {
+		t.Errorf("it has the hash %x, not %x, and no bodies up to commit %d", got, want, follower.History.Truncated())
+	}
+}
+
+// The last voter lacks the proposal. It takes the commit from the camp, and is down until the entry has left the group's log.
+func TestAVoterThatMissesTheProposalOfACampsCommitGetsItsHash(t *testing.T) {
+	n := founded(t, threeVoters+"d voter d\ne voter e\nserver camp ridge\n")
+	voters := slices.Clone(n.hosts[:5])
+	leading := func() int {
+		return slices.IndexFunc(voters, func(m *machine) bool { return m.up && m.voter.primary != nil })
+	}
+	lost := voters[leading()]
+	voters = slices.DeleteFunc(voters, func(m *machine) bool { return m == lost })
+	last := voters[3]
+	n.crash(last)
+	for _, m := range voters {
+		n.cuts[sitesOf("ridge", m.name)] = true
+	}
+	n.run(20 * time.Second)
+	n.submit(lost, "e41:1 book T-14")
+	for lost.db.head() < 2 {
+		n.run(beat)
+	}
+	for _, m := range voters {
+		n.crash(m)
+	}
+	n.run(2 * time.Second)
+	want := must(lost.History.Hash(2))
+	n.crash(lost)
+	clear(n.cuts)
+	for _, m := range voters {
+		n.start(m)
+	}
+	n.run(15 * time.Second)
+	voters[0].call(func() { must(voters[0].voter.group.Begin(commit.RemoveLost, lost.name)) })
+	for end := n.now + time.Minute; leading() < 0 && n.now < end; {
+		n.run(beat)
+	}
+	n.crash(last)
+	primary := voters[leading()]
+	for i := range 1100 {
+		n.submit(primary, fmt.Sprint("h7:", i+1, " book T-14"))
+		n.run(30 * time.Millisecond)
+	}
+	n.start(last)
+	n.mustCommit(last, "e41:2")
+	if got := must(last.History.Hash(2)); got != want {
+		t.Errorf("it has the hash %x, and the primary has %x", got, must(primary.History.Hash(2)))
 	}
 }
 

@@ -136,6 +136,16 @@ func decodeSites(body []byte) (Sites, error) {
 	return sites, nil
 }
 
+func decodeHashes(body []byte) (m Hashes, err error) {
+	if err := decodeControl(body, &m); err != nil {
+		return m, err
+	}
+	if n := len(m.Commits); n == 0 || n > HashesMax || len(m.Hashes) != 0 && len(m.Hashes) != n {
+		return m, fmt.Errorf("%d hashes for %d commits", len(m.Hashes), n)
+	}
+	return m, nil
+}
+
 func decodeCensus(body []byte) (Census, error) {
 	var census Census
 	if err := decodeControl(body, &census); err != nil {

@@ -59,7 +59,7 @@ func (e *Encoder) Encode(m Message) []byte {
 	switch m := m.(type) {
 	case Hello:
 		return appendControl(head, helloBody{m, pairsOf(m.Tips)})
-	case Status, Config, Sites, Census:
+	case Status, Config, Sites, Census, Hashes:
 		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
@@ -128,6 +128,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeSites(body)
 	case kindCensus:
 		return decodeCensus(body)
+	case kindHashes:
+		return decodeHashes(body)
 	case kindRevoked:
 		if len(body) > 0 {
 			return nil, errors.New("it should be empty")

@@ -171,6 +171,15 @@ type Report struct {
 	Linked bool `cbor:"10,keyasint,omitempty"`
 }
 
+// Hashes asks another voter for the hashes of some commits' requests, or gives them.
+type Hashes struct {
+	Commits []bayou.CSN      `cbor:"1,keyasint,omitempty"`
+	Hashes  []bayou.BodyHash `cbor:"2,keyasint,omitempty"` // none in a question, and otherwise one for each
+}
+
+// HashesMax bounds the commits in one such message.
+const HashesMax = 256
+
 // Optional stands for a message of a later release that its receiver may ignore.
 type Optional struct{}
 
@@ -214,6 +223,8 @@ const (
 	// no new link version. They must not use the column coder, whose two ends would fall out of
 	// step. Any other unknown kind ends the link, so send it only if the link's version allows.
 	kindOptional, kindOptionalLast kind = 128, 191
+
+	kindHashes = kindOptional + 1
 )
 
 func (Hello) kind() kind    { return kindHello }
@@ -221,6 +232,7 @@ func (Status) kind() kind   { return kindStatus }
 func (Have) kind() kind     { return kindHave }
 func (Config) kind() kind   { return kindConfig }
 func (Sites) kind() kind    { return kindSites }
+func (Hashes) kind() kind   { return kindHashes }
 func (Census) kind() kind   { return kindCensus }
 func (Ask) kind() kind      { return kindAsk }
 func (Receipts) kind() kind { return kindReceipts }

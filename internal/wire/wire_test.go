@@ -66,6 +66,8 @@ func someMessages() []Message {
 		someReceipts(1),
 		someReceipts(2, 3, 4, 300),
 		Sites{{Name: "camp-1", Commit: 7, Waiting: 3, Ago: 1500}},
+		Hashes{Commits: []bayou.CSN{7, 9}},
+		Hashes{Commits: []bayou.CSN{7, 9}, Hashes: []bayou.BodyHash{{1}, {}}},
 		Config{},
 		Config{Members: []Member{self, {Name: "voter-1", Role: Voter}}, Sealers: [][]byte{[]byte("a certificate"), []byte("another")}, Roster: []byte("opaque")},
 		Group("opaque"),

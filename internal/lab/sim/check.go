@@ -87,15 +87,32 @@ func (p *process) checkCommits(head bayou.Point) {
 	}
 }
 
-// checkRequest judges what a replica keeps of a commit's body. A voter must have its hash.
+// lostHash is what a voter notes for a commit that it has taken from a camp.
+var lostHash = bayou.BodyHash{0: 1}
+
+// checkRequest judges what a replica keeps of a commit's body. A voter must have its hash. If voters
+// without a primary have had to take the commit from a camp, that may come later; see checkHashes.
 // Anybody else may have nothing, or a twin of a write of the thief's.
 func (p *process) checkRequest(e *entry, got bayou.Request) {
 	l, voter := p.world.ledger, p.machine.role == wire.Voter
 	switch {
+	case voter && got.Hash == lostHash && (e.salvaged || p.group() != nil && p.group().Salvaging()):
+		e.salvaged = true
+		p.world.tally["commits that a voter took without their hashes"]++
 	case (voter || got.Hash != bayou.BodyHash{}) && got.Hash != l.rules.Hash(e.Body):
 		p.violate("P2", "can't tell a retry of %s from a different write", e.ID)
 	case got.Body != "" && got.Body != e.Body && (voter || !l.stolen[e.Stream]):
 		p.violate("P2", "has another body for %s", e.ID)
+	}
+}
+
+// checkHashes runs once all has settled.
+func (p *process) checkHashes() {
+	l := p.world.ledger
+	for c := bayou.CSN(1); c <= p.head; c++ {
+		if e := l.at(c); e.salvaged && must(p.history.Hash(c)) != l.rules.Hash(e.Body) {
+			p.violate("P2", "still can't tell a retry of %s from a different write", e.ID)
+		}
 	}
 }
 

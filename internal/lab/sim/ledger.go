@@ -59,6 +59,7 @@ type accepted struct {
 }
 
 type entry struct {
+	salvaged bool // a voter without a primary has taken it from a camp
 	*accepted
 	result  string
 	outcome state.Outcome
@@ -184,15 +185,32 @@ func (l *ledger) uncommitted(upTo bayou.Name) (writes []*accepted) {
 	return writes
 }
 
-// buildsOn reports whether w names the booking that an earlier write makes, or that the same author has changed with it.
+// buildsOn reports whether an earlier write makes or changes a booking that w names, or that is in a slot which w was shown.
+// One whose id is taken does neither, and nothing matters to or of a write that lacks its rights.
 func (l *ledger) buildsOn(w, earlier *accepted) bool {
 	later, r := requestOf(w.Write), requestOf(earlier.Write)
-	if later.Booking == "" || l.first[earlier.ID] != 0 {
+	if l.first[earlier.ID] != 0 || !hasRights(r) || !hasRights(later) {
 		return false
 	}
-	made, s := r.Op == booking.Book && earlier.ID == later.Booking, l.tables.Standing(later.Booking)
-	own := r.By.Name == later.By.Name && (made || r.Booking == later.Booking) && (!s.Active || s.Owner == r.By.Name)
-	return own || made && len(r.Divert) == 0
+	changes := func(id string) bool {
+		s := l.tables.Standing(id)
+		mayChange := r.By.Rights >= state.Dispatcher || s.Active && s.Owner == r.By.Name
+		return id != "" && mayChange && (r.Booking == id || slices.Contains(r.Divert, id))
+	}
+	for _, id := range append(slices.Clip(later.Divert), later.Booking) {
+		own := id != "" && r.Booking == id && r.By.Name == later.By.Name && !l.tables.Standing(id).Active
+		if own || changes(id) || r.Op == booking.Book && earlier.ID == id && l.tables.Hold(id) == nil {
+			return true
+		}
+	}
+	return slices.ContainsFunc(later.Shown.Slots, func(s state.Slot) bool {
+		return slices.ContainsFunc(l.tables.Claims(s.Resource, s.Window, booking.DivertMax+1), func(c state.Claim) bool { return changes(c.Booking) })
+	})
+}
+
+func hasRights(r *booking.Request) bool {
+	least, _ := r.LeastRights()
+	return max(r.By.Rights, state.Crew) >= least
 }
 
 // mayDepend reports whether a write can have met a backlog that was put off. That begins with the commit of a

@@ -137,6 +137,11 @@ func (w *world) settle() time.Duration {
 			w.violate("P2", "%s %v was on a surviving replica, but never committed", w.ledger.writes[name].ID, name)
 		}
 	}
+	for _, m := range w.honest() {
+		if m.role == wire.Voter {
+			m.process.checkHashes()
+		}
+	}
 	if w.checkBatches(); w.err == nil {
 		w.checkSeasons()
 		whole := slices.DeleteFunc(w.honest(), func(m *machine) bool { return m.process.floor() != 0 })

@@ -82,10 +82,12 @@ func (l *ledger) passesAsUrgent(w *accepted) bool {
 }
 
 // mayPassUrgent reports whether an urgent stream may be waiting at the primary, up to the named write, when w commits. Its next
-// write must have passed one that could free a slot, and that is still to come. And w must name no booking that it passes a change of.
+// write must have passed one that could free a slot, and that is still to come. And w must build on none that it passes.
 func (l *ledger) mayPassUrgent(w *accepted, earlier bayou.Name) bool {
 	passed := l.uncommitted(earlier)
-	frees := func(a *accepted) bool { return mayFree(requestOf(a.Write)) }
+	frees := func(a *accepted) bool { // its origin may have held any of a thief's twins
+		return slices.ContainsFunc(append([]*accepted{a}, l.twins[a.Name]...), func(t *accepted) bool { return mayFree(requestOf(t.Write)) })
+	}
 	toCome := func(n bayou.Name) bool { return slices.ContainsFunc(l.uncommitted(n), frees) }
 	if first := requestOf(passed[0].Write); !first.Urgent || len(first.Needs) == 0 || !slices.ContainsFunc(passed[0].after, toCome) {
 		return false
