@@ -100,13 +100,16 @@ func (m *blockMaker) giveUpWaits(b *Batch) bool {
 func (m *blockMaker) endWaits(forGood bool, ends func(*wait) bool) bool {
 	d := m.draft
 	for _, t := range d.waits.end(forGood, ends) {
-		from := d.turns.siteOf(t.writes[0], d.rules)
+		from, stream := d.turns.siteOf(t.writes[0], d.rules), t.writes[0].Stream
 		for len(t.writes) > 0 && !d.turns.hadShare(from) {
 			w := t.writes[0]
 			t.writes = t.writes[1:]
 			if d.waiting.Add(-1); !m.place(w, from) {
 				return false
 			}
+		}
+		if again := d.waits.streams[stream]; again != nil { // or a chain of writes would each wait in turn for the same lost one
+			again.age, again.idle = t.age, t.idle
 		}
 		d.turns.putBack(from, t.writes, func(w *Write) []Row { return d.rules.Alters(d.tables, w, false) })
 		d.putOff.Add(int64(len(t.writes)))

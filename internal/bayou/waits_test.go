@@ -125,3 +125,30 @@ func TestAFloodDoesNotPileUpBehindAnUrgentWriteThatWaits(t *testing.T) {
 		t.Errorf("%d writes have committed, and the other site's has place %d", len(p.order), p.place(honest[0]))
 	}
 }
+
+// chained are waiting rules by which a write of a stream beyond 3 first awaits the stream before its own.
+type chained struct{ waiting }
+
+func (c chained) Awaits(r state.Reader, w *bayou.Write) (bayou.Name, int) {
+	if before := w.Stream - 1; before >= 3 && r.Passed(uint64(before)) == 0 {
+		return bayou.Name{Stream: before, Seq: 1}, 0
+	}
+	return c.waiting.Awaits(r, w)
+}
+
+// Each laptop has an urgent amend that passes the one before it, and all of them pass a cancel that is lost.
+func TestUrgentWritesThatAwaitEachOtherWaitOnlyOnceForALostWrite(t *testing.T) {
+	p := newPricedPrimary(t)
+	p.draft = bayou.NewDraft(p.Log, chained{}, nil)
+	for laptop := range bayou.Stream(3) {
+		p.arrive(3+laptop, 1, "camp 1us awaits=100 urgent")
+		p.commitBatch()
+		p.pass(time.Second, true)
+	}
+	for range 30 {
+		p.pass(time.Second, true)
+	}
+	if len(p.order) != 3 {
+		t.Errorf("30 s after the last one came, only %v have committed", p.order)
+	}
+}

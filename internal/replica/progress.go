@@ -2,7 +2,11 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
 )
 
 // Progress is how far a replica is from having settled.
@@ -76,4 +80,18 @@ func (g *gauge) left() time.Duration {
 
 func (r *Replica) backlogs() (toSend, toFetch int) {
 	return r.db.log.Unanswered(), max(int(r.horizon()-r.db.head())-r.db.log.Ahead(), 0)
+}
+
+// An owedLog leaves out the writes that a site can't count on to commit while it is in touch. Another site's
+// urgent write may wait at the primary for as long as that site is cut off.
+type owedLog struct {
+	*bayou.Log
+	site string
+}
+
+func (l owedLog) Tips() []bayou.Name {
+	return slices.DeleteFunc(l.Log.Tips(), func(tip bayou.Name) bool {
+		w := l.Find(tip)
+		return booking.IsUrgent(w) && new(booking.Rules).Site(w.Body) != l.site
+	})
 }

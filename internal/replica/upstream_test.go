@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/knownbug"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -684,4 +685,29 @@ func TestAThiefIsBackedOffThoughTheLinkIsUpOnlyForMoments(t *testing.T) {
 		}
 	}
 	knownbug.Stands(t, "settle-11", symptom)
+}
+
+// Another site's urgent write may wait at the primary for as long as that site is cut off.
+func TestNobodyHereIsBlamedForAnotherSitesUrgentWrite(t *testing.T) {
+	for _, c := range []struct {
+		site         string
+		urgent, owed bool
+	}{{"far", true, false}, {"far", false, true}, {self.Site, true, true}} {
+		r := bookingT14
+		r.Urgent = c.urgent
+		w := &bayou.Write{Name: bayou.Name{Stream: 77, Seq: 1}, Stamp: 1, ID: "e41:1", Body: booking.Accepted(byAdmin(r), c.site, nil)}
+		hold := func(g *rig) { g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{w})) }) }
+
+		laptop := newLaptop(t)
+		hub := laptop.reach(firstThief, allIsWell)
+		hold(laptop)
+		if laptop.passWithBeacons(2*falseRouteLasts, hub, 0); hub.peer.BackedOff() != c.owed {
+			t.Errorf("%+v: backed off is %t", c, !c.owed)
+		}
+		camp := install(t, server).switchOn()
+		hold(camp)
+		if camp.pass(time.Minute, nil); (len(camp.steward.backlog) > 0) != c.owed {
+			t.Errorf("%+v: the server's holds stay in force for %v", c, camp.steward.backlog)
+		}
+	}
 }

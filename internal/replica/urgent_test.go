@@ -2,12 +2,14 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -303,6 +305,26 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 			}
 		})
 	}
+}
+
+// The primary can neither let the crew's cancel pass the book that it names, nor stop the office for as long as the camp is cut off.
+func TestAStrangerCannotEndTheWaitOfAnUrgentBook(t *testing.T) {
+	g := newReturning(t)
+	g.atOffice("old", bookingT14)
+	waiting := g.submit(new(Session), sending("cancel", cancelOfOld)).copies[0]
+	urgent := g.submit(new(Session), urgently("new", bookingT14)).copies[0]
+	if got := g.deliver(urgent); len(got) > 0 {
+		t.Fatalf("setup: it doesn't wait, and has the result %+v", got)
+	}
+	stranger := booking.Request{Op: booking.Cancel, Booking: "new", By: state.Author{Name: "h7", Rights: state.Crew}}
+	g.primary.Accept("h7:1", stranger.Encode(), g.Wall().Add(time.Minute))
+	results := g.deliver(urgent) // which it has already
+	maps.Copy(results, g.deliver(waiting))
+	var symptom error
+	if got := results["new"]; got.Outcome != state.Booked {
+		symptom = fmt.Errorf("it is %v, as its slot is %v", got.Outcome, got.Cause)
+	}
+	knownbug.Stands(t, "xorder-5", symptom)
 }
 
 func TestAnUrgentWriteDoesNotQueueForAWriteThatIsFinal(t *testing.T) {

@@ -90,6 +90,23 @@ func TestPromisesOfLevel2(t *testing.T) {
 		s.flood(2, "laptop", after)
 		s.commit("a", Booked, slot(1))
 	}
+	// The session has an urgent book in the camp, and then books at the office. A write of some client there commits in between.
+	passesUrgent := func(s *script, by int, between client.Write, late bool) {
+		s.statusOf("camp", "camp", "ridge", 1)
+		s.statusOf("office", "voter", "town", 1)
+		if !late {
+			s.submit(by, "camp", between, tentative("x", Applied))
+		}
+		s.urgent(booking("u", 1), tentative("u", Booked, slot(1)))
+		if late {
+			s.submit(by, "camp", between, tentative("x", Applied))
+		}
+		s.book(1, "office", "b", 3)
+		s.commit("b", Booked, slot(3))
+		s.commit("x", Applied)
+		s.commit("u", Booked, slot(1))
+	}
+	cancel, seen := client.Write{ID: "x", Cancel: &client.Cancel{Booking: "old"}}, client.Write{ID: "x", Seen: &client.Seen{Marks: []string{"m1"}}}
 	keep := func(s *script, choice int) {
 		w, shifted := booking("a", 1), slot(3)
 		w.Book.Keep, w.Book.Needs[0].Else, shifted.Choice = new(true), []client.Fallback{{ShiftMinutes: 120}}, 1
@@ -133,6 +150,10 @@ func TestPromisesOfLevel2(t *testing.T) {
 			s.commit("u", Rejected)
 			s.commit("a", Booked, slot(1))
 		}},
+		{"a write passes an urgent one that waits", "", func(s *script) { passesUrgent(s, 2, cancel, false) }},
+		{"and its session's cancel with it", Causality, func(s *script) { passesUrgent(s, 1, cancel, false) }},
+		{"it waits for what frees nothing", Causality, func(s *script) { passesUrgent(s, 2, seen, false) }},
+		{"it waits for a later write", Causality, func(s *script) { passesUrgent(s, 2, cancel, true) }},
 		{"a write passes another site's backlog", "", func(s *script) { passes(s, 1000, 0, "town") }},
 		{"a write passes a backlog that the primary has not begun", Causality, func(s *script) { passes(s, 0, 1000, "town") }},
 		{"a write passes another site that has none", Causality, func(s *script) { passes(s, 10, 0, "town") }},

@@ -91,17 +91,23 @@ func (p precedent) raise(r *request) precedent {
 	return p
 }
 
-// precedents has the precedent of each site's writes.
-type precedents map[string]precedent
+// precedents has the precedent of each site's writes. Its urgent ones have their own, since they may have an excuse that the others lack.
+type precedents map[lane]precedent
+
+type lane struct {
+	site   string
+	urgent bool
+}
 
 // raise returns a copy if there is any change, since a cover may share the map.
 func (all precedents) raise(site string, r *request) precedents {
-	if r.commit <= all[site].commit {
+	l := lane{site, r.wentAhead}
+	if r.commit <= all[l].commit {
 		return all
 	}
 	raised := precedents{}
 	maps.Copy(raised, all)
-	raised[site] = all[site].raise(r)
+	raised[l] = all[l].raise(r)
 	return raised
 }
 
@@ -109,8 +115,8 @@ func (all precedents) raise(site string, r *request) precedents {
 // site while the primary is working through a backlog of that site, since sites then take turns. That site must
 // have had its share before r commits: a backlog that comes only afterwards may not have reached the primary at all.
 func (c *checker) judgeSessionOrder(e *Event, r *request, b *body, wrote precedents) {
-	for _, site := range slices.Sorted(maps.Keys(wrote)) {
-		p := wrote[site]
+	for _, l := range slices.SortedFunc(maps.Keys(wrote), func(a, b lane) int { return cmp.Compare(wrote[a].commit, wrote[b].commit) }) {
+		site, p := l.site, wrote[l]
 		if r.commit < p.commit && p.commit != never && r.copies() == 1 && !slices.Contains(b.sites, site) && c.backlogged(site, e.Op.Call, r.commit) {
 			c.report.Met["write that passed another site's backlog"]++
 		} else if r.commit < p.commit && p.commit != never && c.mayWait(c.request(p.id), r.commit, b.write) {
@@ -122,15 +128,19 @@ func (c *checker) judgeSessionOrder(e *Event, r *request, b *body, wrote precede
 }
 
 // mayWait reports whether the primary may have let an urgent write wait while another write took some commit. A write of
-// its site that could free a slot must have come in between. A write that names its booking never passes it.
+// its site that could free a slot, and was sent before it was answered, must have come in between. A write that names its booking never passes it.
 func (c *checker) mayWait(urgent *request, commit uint64, passing *client.Write) bool {
 	u := urgent.winner
-	if !urgent.wentAhead || u == nil || target(passing) != "" && target(passing) == cmp.Or(target(u.write), urgent.id) {
+	if !urgent.wentAhead || u == nil {
+		return false
+	}
+	if booking := cmp.Or(target(u.write), urgent.id); target(passing) == booking || passing.Book != nil && slices.Contains(passing.Book.Divert, booking) {
 		return false
 	}
 	return slices.ContainsFunc(c.log[commit:urgent.commit-1], func(entry Entry) bool {
 		b := c.request(entry.Result.ID).winner
-		return b != nil && (b.write.Book == nil || len(b.write.Book.Divert) > 0) && slices.ContainsFunc(b.sites, func(s string) bool { return slices.Contains(u.sites, s) })
+		frees := b != nil && b.firstCall <= u.lastAnswer && b.write.Seen == nil && (b.write.Book == nil || len(b.write.Book.Divert) > 0)
+		return frees && slices.ContainsFunc(b.sites, func(s string) bool { return slices.Contains(u.sites, s) })
 	})
 }
 
