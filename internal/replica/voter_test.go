@@ -397,6 +397,9 @@ func TestAVoterTakesTheHashOfACampsCommitFromItsOwnProposalAtOnce(t *testing.T) 
 
 // The last voter lacks the proposal. It takes the commit from the camp, and is down until the entry has left the group's log.
 func TestAVoterThatMissesTheProposalOfACampsCommitGetsItsHash(t *testing.T) {
+	if testing.Short() {
+		t.Skip("over a thousand blocks")
+	}
 	n := founded(t, threeVoters+"d voter d\ne voter e\nserver camp ridge\n")
 	voters := slices.Clone(n.hosts[:5])
 	leading := func() int {
