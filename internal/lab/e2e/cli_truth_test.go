@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -487,6 +489,37 @@ func TestASteadyListHasTheBookingsThatCommitWhileItIsRead(t *testing.T) {
 		if delete(missing, b.ID); len(missing) == 6 {
 			l.must(l.Heal("camp-1"))
 			l.final(crew, last)
+		}
+	}
+	if len(missing) > 0 {
+		t.Errorf("it lacks %v", missing)
+	}
+}
+
+// Every page comes from the other replica, and half way the camp forgets every second booking.
+func TestASteadyListGoesOnAtAnotherReplicaAndAfterAnArchive(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, missing := l.at("voter-1"), map[string]bool{}
+	for n := range 8 {
+		l.submit(office, client.Write{ID: fmt.Sprint("past:", n), Book: &client.Book{Needs: onDay("T-14", n)}})
+		missing[l.final(office, l.submit(office, client.Write{Book: &client.Book{Needs: onDay("T-14", 20+n)}}).ID).ID] = true
+	}
+	var pages atomic.Int64
+	camp := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(l.replica(campServer).URL, "http://")})
+	proxy := l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if pages.Add(1)%2 == 0 {
+			replica = camp
+		}
+		replica.ServeHTTP(w, r)
+	})
+	for b, err := range office.At(strings.TrimPrefix(proxy, " --url ")).SteadyBookings(t.Context(), client.Filter{From: afternoon.AddDate(0, 0, 10)}, nil, client.PageSize(1), client.Timeout(patience)) {
+		l.must(err)
+		if delete(missing, b.ID); len(missing) == 4 {
+			l.awaitForgotten(l.archive("voter-1", afternoon.AddDate(0, 0, 9)), campServer)
+			l.expectArchived(campServer, "past:0")
+			for n, id := range slices.Sorted(maps.Keys(missing)) {
+				l.final(office, l.submit(office, client.Write{Amend: &client.Amend{Booking: id, Needs: onDay("T-14", 12+n)}}).ID)
+			}
 		}
 	}
 	if len(missing) > 0 {
