@@ -1,7 +1,11 @@
-# An older `seen` hides the result of a `pending` retry
+# An older word hid the answer to a retry
 
-archive-10. **Open.** One copy of an amend commits as rejected. A dispatcher then cancels the booking, and the owner's `seen` of that commits, though the owner had made it before the amend.
-The amend's other copy, which was answered `pending`, commits last, and no change is listed. The owner rightly takes the booking to hold nothing, but is not told by the list that its amend has failed. A sweep met it once in 200 seeds.
+archive-10. One copy of an amend committed as rejected. A dispatcher then cancelled the booking, and the owner's `seen` of that committed, though the owner had made it before the amend.
+The amend's other copy, which was answered `pending`, committed last, and no change was listed. The simulation met that with seed 9400085 and all four options.
+The same hid a retry that was answered `booked`, so that a crew counted on a slot that it didn't have. An earlier amend in the place of the `seen` did so too.
 
-`repeat` in `booking/tell.go` goes by the order of commits, in which the owner has learnt more since the first copy. No mend has been tried.
-`TestAPendingRetryIsToldAfterAnOlderSeen` shows it. Read the result of a write that was answered `pending`.
+The rules went by the order of commits, in which the owner had learnt more since the first copy. That is sound only if the first copy has left a notice, which sets earlier words aside, and a rejected one may leave none.
+After a rejected first copy the retry's answer is now told, unless a counter or the session shows the other word to be the later. An amend whose id has no counter to compare is still taken for the later.
+
+`TestAPendingRetryIsToldAfterAnOlderSeen` and `TestTheAnswerToARetryIsToldThoughAnEarlierWordCommitsAfterItsFirstCopy` show it.
+It costs a needless change where such a copy commits after a later `seen` whose session doesn't name it.

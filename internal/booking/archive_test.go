@@ -529,3 +529,25 @@ func TestACampTellsOfAnAmendThatNamesACancelOfAForgottenBooking(t *testing.T) {
 		equal(t, "changes", view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 0).Counts[want], 1)
 	}
 }
+
+// The camp takes the retry of the forgotten amend for the last word. A voter knows that the other amend is,
+// and that its owner may go by slots of any time.
+func TestACampTellsOfARetryBehindThatOfAForgottenAmend(t *testing.T) {
+	s := newTelling(t)
+	s.dispatch("d:1", "", "A")
+	s.write(s, "a:1", asking("", "A", "rejected"))
+	s.write(s, "a:2", asking("a:1", "A", "pending"))
+	s.write(s, "a:3", asking("a:1", "A", "pending"))
+	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
+	for view, want := range map[*state.Overlay]state.ChangeKind{camp: state.Archived, voter: state.Lost} {
+		for _, id := range []string{"a:2", "a:3"} {
+			w := s.accept(id, asking("a:1", "A", "pending"))
+			result := s.rules.Repeat(view, w, true, nil)
+			if !view.Standing(id).Taken {
+				result, _ = s.rules.Decide(view, w)
+			}
+			view.Apply(uint64(w.Stream), w.Seq, id, result)
+		}
+		equal(t, "changes that are "+want.String(), view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 0).Counts[want], 1)
+	}
+}

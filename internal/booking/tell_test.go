@@ -772,9 +772,64 @@ func TestAPendingRetryIsToldAfterAnOlderSeen(t *testing.T) {
 	s.write(s, "d:1", Request{Op: Cancel, Booking: "a:1", By: dispatcher})
 	s.write(s, "a:2", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}})
 	s.retry("a:3", asking("a:1", "X", "pending"))
-	var symptom error
-	if len(anasChanges(s.Tables)) == 0 {
-		symptom = fmt.Errorf("no change of a:1 is listed")
+	s.expect("cancelled > retried")
+}
+
+// The owner acknowledged a dispatcher's edit in its camp before it made either amend. That the edit
+// commits after the later amend doesn't make it the last thing that the owner learnt.
+func TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate(t *testing.T) {
+	for seenLast, want := range map[bool]string{false: "moved C>A superseded", true: ""} {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "B", "B"))
+		edit := asking("a:1", "A", "A")
+		edit.By = dispatcher
+		seen := Request{Op: Seen, By: ana, Marks: []state.Mark{s.markAfter("d:1", edit)}}
+		later := asking("a:1", "B", "rejected")
+		later.After = []bayou.Name{{Stream: 2, Seq: 1}}
+		s.write(s, "a:4", later)
+		s.write(s, "d:1", edit)
+		if seenLast {
+			seen.After = later.After
+		}
+		s.write(s, map[bool]string{false: "a:2", true: "a:5"}[seenLast], seen)
+		s.expect("")
+		s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:3", Body: new(asking("a:1", "C", "C")).Encode()})
+		s.expect(want)
 	}
-	knownbug.Stands(t, "archive-10", symptom)
+}
+
+// The first copy of an amend leaves no notice if it is rejected as it was shown. What commits after it may yet be an earlier word.
+func TestTheAnswerToARetryIsToldThoughAnEarlierWordCommitsAfterItsFirstCopy(t *testing.T) {
+	edit := asking("a:1", "B", "B")
+	edit.By = dispatcher
+	acknowledge := func(s telling, id string, after ...bayou.Name) {
+		mark := s.markAfter("d:2", edit)
+		s.write(s, "d:2", edit)
+		s.write(s, id, Request{Op: Seen, By: ana, Marks: []state.Mark{mark}, After: after})
+	}
+	retry := bayou.Name{Stream: 77, Seq: 1}
+	for name, c := range map[string]struct {
+		between func(telling)
+		want    string
+	}{
+		"an earlier seen":  {func(s telling) { acknowledge(s, "a:2") }, "moved C>B retried"},
+		"an earlier amend": {func(s telling) { s.write(s, "a:2", asking("a:1", "B", "B")) }, "moved C>B retried"},
+		"a later seen":     {func(s telling) { acknowledge(s, "a:4", retry) }, ""},
+		"a later amend":    {func(s telling) { s.write(s, "a:4", asking("a:1", "B", "B")) }, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTelling(t)
+			s.write(s, "a:1", asking("", "A", "A"))
+			s.dispatch("d:1", "", "C")
+			s.write(s, "a:3", asking("a:1", "C", "rejected"))
+			c.between(s)
+			w := &bayou.Write{Name: retry, ID: "a:3", Body: new(asking("a:1", "C", "C")).Encode()}
+			s.commits++
+			entry{w, s.rules.Repeat(s.Tables, w, true, nil)}.applyTo(s, s.Tables, s.commits)
+			if s.expect(c.want); c.want != "" {
+				s.see(anasChanges(s.Tables)[0].Mark)
+				s.expect("")
+			}
+		})
+	}
 }
