@@ -551,3 +551,27 @@ func TestACampTellsOfARetryBehindThatOfAForgottenAmend(t *testing.T) {
 		equal(t, "changes that are "+want.String(), view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 0).Counts[want], 1)
 	}
 }
+
+// The base has the book, but not the dispatcher's amend that the waiting mark names.
+func TestACampPutsAForgottenVersionAfterItsBook(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", during(nextWeek, asking("", "A", "A")))
+	s.dispatch("d:1", "a:1", "B")
+	seen := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}}
+	s.write(s, "d:2", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
+	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
+	s.tentatively(camp, "a:2", seen)
+	s.tentatively(voter, "a:2", seen)
+	equal(t, "mark", anasChanges(camp)[0].Mark, anasChanges(voter)[0].Mark)
+}
+
+// A camp that has forgotten whose an id is can give such a result to a dispatcher's amend, where a voter leaves no notice.
+func TestAnothersWaitingNoticeLeavesAChangeCommitted(t *testing.T) {
+	s := newTelling(t)
+	s.dispatch("d:1", "", "A")
+	s.write(s, "a:2", asking("", "A", "pending"))
+	view := s.Overlay()
+	view.Apply(77, 1, "d:2", (&state.Result{Outcome: state.Rejected, By: dispatcher.Name, Effects: []state.Effect{
+		{Kind: state.PutNotices, Notices: []state.Notice{{Booking: "a:2", Kind: state.Lost, Cause: state.CauseArchived}}}}}).Encode())
+	equal(t, "changes", anasChanges(view), anasChanges(s.Tables))
+}

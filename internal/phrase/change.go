@@ -65,6 +65,7 @@ var causes = map[client.Cause]string{
 	"better_choice": "a better choice came free",
 	"undone":        "what you acknowledged was tentative",
 	"was_pending":   "its first result",
+	"catching_up":   "this replica is catching up; look again",
 	"retried":       "it was sent twice, and the answers differed",
 	"foreign_id":    "another name had taken its id",
 	"superseded":    "another change of yours stands in its place",

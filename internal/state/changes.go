@@ -67,9 +67,9 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 	for p := range v.rows.postings(ownerBits) {
 		for h := range heads(p.notices) {
 			if h.kind.IsChange() && h.span.Overlaps(f.Window) && (owners.has(h.owner) || v.mayMatch(f.Labels, p.key, h)) {
-				c := finding{key: p.key, owner: h.owner, tentative: p.tentative}
+				c := finding{key: p.key, owner: h.owner, tentative: p.tentative && !v.isAsCommitted(p.key, h)}
 				note(c, xxhash.Sum64String(p.notices))
-				add(c, h.listedAs(), h.span)
+				add(c, v.fitting(c, h.listedAs()), h.span)
 			}
 		}
 	}
@@ -95,6 +95,28 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 		}
 	}
 	return list
+}
+
+// fitting returns the kind to list for a notice's. A result that is ahead of the log may be about slots which only
+// the missing commits have, or may free a booking whose notice they change. To leave the change out could hide a loss.
+func (v *view) fitting(c finding, kind ChangeKind) ChangeKind {
+	if !c.tentative || kind == Archived || kind.holdsNothing() {
+		return kind
+	}
+	if r := v.rows.record(c.key); !r.isBooking() || r.owner != c.owner || len(v.slotsOf(c.key, r)) == 0 {
+		return Lost
+	}
+	return kind
+}
+
+// isAsCommitted reports whether an overlay has left a change as it was, which rests on nothing but its notice.
+// All the notices of an id are kept together, so another name's write makes them all look tentative.
+func (v *view) isAsCommitted(k key, h noticeHead) bool {
+	o, overlaid := v.rows.(*Overlay)
+	if r := v.rows.record(k); !overlaid || r.isBooking() && v.names.owners.name(r.owner) == v.names.owners.name(h.owner) {
+		return false
+	}
+	return slices.Contains(slices.Collect(heads(o.base.notices(k))), h)
 }
 
 // mayMatch reports whether a change may be of the wanted crew and incident, which have been forgotten with its booking.
@@ -163,6 +185,8 @@ func (v *view) spell(found finding) Change {
 	}
 	if !c.Kind.IsChange() {
 		c.Kind, c.Was, c.Cause, c.By = OutOfService, slices.Clone(c.Mark.Slots), CauseOutOfService, v.names.owners.name(out.by)
+	} else if kind := v.fitting(found, c.Kind); kind != c.Kind || found.tentative && c.Cause == CauseNone {
+		c.Kind, c.Cause, c.By = kind, CauseCatchingUp, ""
 	}
 	if c.By = cmp.Or(c.By, v.blame(k, &c)); p.Forgotten && p.Kind.IsChange() {
 		c.Kind, c.Cause, c.By = Archived, CauseArchived, ""

@@ -1,10 +1,7 @@
 package state
 
 import (
-	"fmt"
 	"testing"
-
-	"emberline/internal/knownbug"
 )
 
 func slotOf(resource string, start Minute) Slot {
@@ -258,15 +255,29 @@ func TestTheKindOfAnEarlyChangeFitsWhatItsBookingHolds(t *testing.T) {
 
 // A result leaves out the cause that its notice has already, and the slots of a booking that it doesn't change.
 func TestAnEarlyNoticeOfABookingThatHasYetToComeIsDescribed(t *testing.T) {
-	o := withOneBooking(t)
-	o.ApplyEarly(90, 2, 1, "e:1", resultOf(Effect{Kind: PutNotices, Notices: []Notice{{Booking: "missing", Kind: Gained}}}))
-	var symptom error
-	for _, c := range changesIn(o) {
-		if c.Cause == CauseNone || c.Kind == Gained && len(c.Mark.Slots) == 0 {
-			symptom = fmt.Errorf("the change is %v, with the slots %v and the cause %q", c.Kind, c.Mark.Slots, c.Cause)
+	was := []Slot{slotOf("T", 300)}
+	for _, c := range []struct {
+		notice Notice
+		kind   ChangeKind
+	}{
+		{Notice{Booking: "missing", Kind: Gained}, Lost},
+		{Notice{Booking: "missing", Kind: Moved, Cause: CauseHeld, Was: was}, Lost},
+		{Notice{Booking: "missing", Kind: Cancelled, Was: was}, Cancelled},
+		{Notice{Booking: "w:3", Kind: Moved, Was: was}, Moved},
+	} {
+		o := withOneBooking(t)
+		o.ApplyEarly(90, 2, 1, "e:1", resultOf(Effect{Kind: PutNotices, Notices: []Notice{c.notice}}))
+		if got := changesIn(o); len(got) != 1 || got[0].Kind != c.kind || got[0].Cause.String() != "catching_up" || !got[0].Tentative {
+			t.Errorf("after %+v, the changes are %+v", c.notice, got)
 		}
 	}
-	knownbug.Stands(t, "disk-24", symptom)
+
+	// A second cancel says nothing of the notice that the first one dropped.
+	s := withOneBooking(t).base
+	commit(t, s, Effect{Kind: PutNotices, Notices: []Notice{{Booking: "w:3", Kind: Gained, Cause: CauseWasPending}}})
+	o := s.Overlay()
+	o.ApplyEarly(90, 2, 1, "e:1", resultOf(Effect{Kind: CancelBooking, Booking: "w:3"}))
+	equal(t, "kind", changesIn(o)[0].Kind, Lost)
 }
 
 // The id is the cancel's in the log. Until that has come, a book that will lose the id has it here.

@@ -99,6 +99,7 @@ const (
 	CauseUndone                          // what the owner acknowledged was tentative, and has not stood
 	CauseWasPending                      // this is the first real result
 	CauseRetried                         // the owner was given two answers, which differ
+	CauseCatchingUp                      // never in a notice: a view has the change ahead of the commits that explain it
 )
 
 // CauseGone is only in an effect, on a notice that is Unchanged. It says that the booking holds nothing,

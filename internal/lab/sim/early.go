@@ -23,6 +23,7 @@ func (p *process) checkFinalRows(view *bayou.View) {
 		return
 	}
 	p.checkListed(shown)
+	p.checkDescribed(shown)
 	var named []string // the bookings of the receipts; any other is as the log has it, or tentative
 	ahead := map[bayou.CSN]bool{}
 	for i := range view.Receipts() {
@@ -52,6 +53,18 @@ func (p *process) checkFinalRows(view *bayou.View) {
 	}
 	if len(unmatched) > 0 {
 		p.violate("P4", "shows as committed what no commit from %d to %d left so: %s", p.viewed, view.Early(), slices.Min(slices.Collect(maps.Keys(unmatched))))
+	}
+}
+
+// checkDescribed checks that each change has a cause, and a kind that fits its slots.
+func (p *process) checkDescribed(shown state.Reader) {
+	for _, c := range shown.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
+		empty := c.Kind == state.Lost || c.Kind == state.Cancelled || c.Kind == state.Diverted
+		if c.Cause == state.CauseNone || c.Kind != state.Archived && empty != (len(c.Mark.Slots) == 0) {
+			p.violate("P9", "lists %+v, which lacks a cause or has a kind that doesn't fit its slots%s%s", c, p.world.ledger.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
+		} else if c.Cause == state.CauseCatchingUp {
+			p.world.tally["changes ahead of their causes"]++
+		}
 	}
 }
 

@@ -200,7 +200,7 @@ func (p *process) tailOf(id string) (story string) {
 			story += fmt.Sprintf("\n  tentative: %s %s by %s for %v, shown %v: %s", r.Op, w.ID, r.By.Name, r.Needs, r.Shown, state.OutcomeOf(result))
 		}
 	}
-	return fmt.Sprintf("%s\n  open time begins at %d", story, p.whole.Season().Before)
+	return fmt.Sprintf("%s\n  open time begins at %d", story, p.log().View().Tentative().Season().Before)
 }
 
 // withoutRecall returns a result as a tentative view has it.

@@ -16,6 +16,7 @@ const CAUSES = {
   better_choice: () => 'one that you preferred came free',
   was_pending: () => 'this is the first answer to your request',
   undone: () => 'what you acknowledged was tentative, and has not stood',
+  catching_up: () => 'this machine is catching up, and has yet to learn all that became of it',
   retried: () => 'your request got two different answers',
   foreign_id: () => 'somebody else had taken the id of your request',
   superseded: () => 'another change of yours stands in its place',

@@ -1,0 +1,9 @@
+# A camp's waiting change differed from a voter's in its mark, or in its state
+
+xarchive-22, xarchive-23. The simulation with `--owners --seasons` found both. Neither hid a change.
+
+A waiting `seen` named a version that the camp had forgotten, and the camp put that before the book. Its next mark then named the book as the last that the owner had learnt. A forgotten version now comes after its book.
+`TestACampPutsAForgottenVersionAfterItsBook` shows that (xarchive-22). A forgotten version is still put before an amend of the owner's that the base has kept, which no sweep has met.
+
+All the notices of an id are kept together, so one name's waiting write made another's change look tentative, and only at the camp, which had forgotten whose the id was. A change that rests on nothing but an untouched notice now stays committed.
+`TestAnothersWaitingNoticeLeavesAChangeCommitted` shows that (xarchive-23). Neither costs anything.
