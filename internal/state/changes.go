@@ -67,7 +67,8 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 	for p := range v.rows.postings(ownerBits) {
 		for h := range heads(p.notices) {
 			if h.kind.IsChange() && h.span.Overlaps(f.Window) && (owners.has(h.owner) || v.mayMatch(f.Labels, p.key, h)) {
-				c := finding{key: p.key, owner: h.owner, tentative: p.tentative && !v.isAsCommitted(p.key, h)}
+				touched := p.touched != 0 && p.touched&ownerBit(v.names.owners.name(h.owner)) != 0
+				c := finding{key: p.key, owner: h.owner, tentative: p.tentative || touched}
 				note(c, xxhash.Sum64String(p.notices))
 				add(c, v.fitting(c, h.listedAs()), h.span)
 			}
@@ -107,16 +108,6 @@ func (v *view) fitting(c finding, kind ChangeKind) ChangeKind {
 		return Lost
 	}
 	return kind
-}
-
-// isAsCommitted reports whether an overlay has left a change as it was, which rests on nothing but its notice.
-// All the notices of an id are kept together, so another name's write makes them all look tentative.
-func (v *view) isAsCommitted(k key, h noticeHead) bool {
-	o, overlaid := v.rows.(*Overlay)
-	if r := v.rows.record(k); !overlaid || r.isBooking() && v.names.owners.name(r.owner) == v.names.owners.name(h.owner) {
-		return false
-	}
-	return slices.Contains(slices.Collect(heads(o.base.notices(k))), h)
 }
 
 // mayMatch reports whether a change may be of the wanted crew and incident, which have been forgotten with its booking.
