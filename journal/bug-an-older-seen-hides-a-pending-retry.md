@@ -5,7 +5,7 @@ The amend's other copy, which was answered `pending`, committed last, and no cha
 The same hid a retry that was answered `booked`, so that a crew counted on a slot that it didn't have. An earlier amend in the place of the `seen` did so too.
 
 The rules went by the order of commits, in which the owner had learnt more since the first copy. That is sound only if the first copy has left a notice, which sets earlier words aside, and a rejected one may leave none.
-After a rejected first copy the retry's answer is now told, unless a counter or the session shows the other word to be the later. An amend whose id has no counter to compare is still taken for the later.
+The retry's answer is now told, unless a counter shows the other word to be the later. The first mend was narrower, and [left siblings](bug-late-words-of-an-owner-hid-its-last.md). An amend whose id has no counter to compare is still taken for the later.
 
 `TestAPendingRetryIsToldAfterAnOlderSeen` and `TestTheAnswerToARetryIsToldThoughAnEarlierWordCommitsAfterItsFirstCopy` show it.
-It costs a needless change where such a copy commits after a later `seen` whose session doesn't name it.
+It costs a needless change where such a copy commits after a later `seen` of another's edit.

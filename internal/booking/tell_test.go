@@ -777,8 +777,9 @@ func TestAPendingRetryIsToldAfterAnOlderSeen(t *testing.T) {
 
 // The owner acknowledged a dispatcher's edit in its camp before it made either amend. That the edit
 // commits after the later amend doesn't make it the last thing that the owner learnt.
+// Nor does a seen that it sent last, since its mark may be as old.
 func TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate(t *testing.T) {
-	for seenLast, want := range map[bool]string{false: "moved C>A superseded", true: ""} {
+	for seenLast, want := range map[bool]string{false: "moved C>A superseded", true: "amended A>A superseded"} {
 		s := newTelling(t)
 		s.write(s, "a:1", asking("", "B", "B"))
 		edit := asking("a:1", "A", "A")
@@ -814,7 +815,7 @@ func TestTheAnswerToARetryIsToldThoughAnEarlierWordCommitsAfterItsFirstCopy(t *t
 	}{
 		"an earlier seen":  {func(s telling) { acknowledge(s, "a:2") }, "moved C>B retried"},
 		"an earlier amend": {func(s telling) { s.write(s, "a:2", asking("a:1", "B", "B")) }, "moved C>B retried"},
-		"a later seen":     {func(s telling) { acknowledge(s, "a:4", retry) }, ""},
+		"a later seen":     {func(s telling) { acknowledge(s, "a:4", retry) }, "moved C>B retried"}, // of a mark from before the answer
 		"a later amend":    {func(s telling) { s.write(s, "a:4", asking("a:1", "B", "B")) }, ""},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -87,6 +87,8 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case w.Amend != nil && m.overtaken(e, by.Name):
 		known.doubtful = true
 	case w.Cancel != nil && outcome == client.Applied && m.followed(subject{booking: id}, e, by): // its session's later amend is the last word
+	case w.Cancel != nil && (slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }) || known.acknowledged && m.overtaken(e, by.Name)):
+		known.doubtful = true // the owner has spoken since, and may go by that
 	case w.Cancel != nil:
 		if answer == client.Applied {
 			*known = knowledge{doubtful: known.doubtful, pending: len(b.slots) > 0, awaited: w.ID}

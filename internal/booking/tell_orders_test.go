@@ -1,0 +1,277 @@
+package booking
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// A saga is what ana and a dispatcher have sent about a:1, each write to a replica of its own, and what ana
+// believes by the answers that have reached her. Its writes may commit in any order.
+type saga struct {
+	writes  []sagaWrite
+	session []bayou.Name
+	words   int
+
+	slots     []state.Slot
+	pending   bool // she awaits a first result
+	cancelled bool // so an end is her own doing
+	read      *state.Mark
+	stale     bool // she has learnt more since she read that mark
+}
+
+type sagaWrite struct {
+	*bayou.Write
+	story string
+	heard bool // its answer has reached ana
+}
+
+// A word is a request with the answers to its copies. Only the first of those reaches ana.
+type word struct {
+	name   string
+	copies []Request
+}
+
+func (g saga) with(id, story string, r Request, heard bool) saga {
+	w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(10 + len(g.writes)), Seq: 1}, ID: id, Body: r.Encode()}
+	if g.writes = append(slices.Clip(g.writes), sagaWrite{w, id + " " + story, heard}); heard {
+		g.session = append(slices.Clip(g.session), w.Name)
+	}
+	return g
+}
+
+func answerIn(r *Request) string {
+	switch {
+	case r.Op == Seen, r.Op == Cancel && !r.Shown.Known:
+		return "applied"
+	case !r.Shown.Known:
+		return "pending"
+	case len(r.Shown.Slots) == 0:
+		return "rejected"
+	}
+	return "booked"
+}
+
+func (g saga) say(w word) saga {
+	g.words++
+	after := g.session
+	for i, r := range w.copies {
+		r.After = after
+		g = g.with(fmt.Sprint("a:", 1+g.words), w.name+" "+answerIn(&r)+strings.Repeat("(lost)", i), r, i == 0)
+	}
+	switch r := &w.copies[0]; {
+	case r.Op == Seen && !g.stale:
+		g.slots, g.pending = r.Marks[0].Slots, false
+	case r.Op != Seen && answerIn(r) != "rejected":
+		g.slots, g.pending, g.stale = r.Shown.Slots, answerIn(r) == "pending", true
+		g.cancelled = r.Op == Cancel || g.cancelled && g.pending
+	}
+	return g
+}
+
+// A sagaView applies writes on top of ana's booking, and takes them back.
+type sagaView struct {
+	telling
+	view   *state.Overlay
+	order  []sagaWrite
+	faults int
+}
+
+func (v *sagaView) push(w sagaWrite) {
+	var result string
+	if _, taken := v.view.Lookup(w.ID); taken {
+		result = v.rules.Repeat(v.view, w.Write, true, nil)
+	} else {
+		result, _ = v.rules.Decide(v.view, w.Write)
+	}
+	v.view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
+	v.order = append(v.order, w)
+}
+
+func (v *sagaView) pop() {
+	v.order = v.order[:len(v.order)-1]
+	v.view.Undo(len(v.order))
+}
+
+// eachOrder visits every order of every subset of some writes, with those that it leaves out.
+func (v *sagaView) eachOrder(left []sagaWrite, visit func(left []sagaWrite)) {
+	visit(left)
+	for i, w := range left {
+		v.push(w)
+		v.eachOrder(slices.Concat(left[:i], left[i+1:]), visit)
+		v.pop()
+	}
+}
+
+func honoursSession(left []sagaWrite) bool {
+	return !slices.ContainsFunc(left, func(w sagaWrite) bool { return w.heard })
+}
+
+// marks returns all that ana could read by now.
+func (v *sagaView) marks(g saga) (marks []state.Mark) {
+	met := map[string]bool{}
+	v.eachOrder(g.writes, func(left []sagaWrite) {
+		if !honoursSession(left) {
+			return
+		}
+		for _, c := range anasChanges(v.view) {
+			if row := string(c.Mark.Append(nil)); !met[row] {
+				c.Mark.Slots = slices.Clone(c.Mark.Slots)
+				met[row], marks = true, append(marks, c.Mark)
+			}
+		}
+	})
+	return marks
+}
+
+// check holds every order of a saga's writes to P9, and has ana acknowledge what is then listed.
+func (v *sagaView) check(g saga) {
+	v.eachOrder(g.writes, func(left []sagaWrite) {
+		if len(left) > 0 {
+			return
+		}
+		b, _ := v.view.Booking("a:1")
+		differs := (g.pending || !state.SameSlots(g.slots, b.Slots)) && (len(b.Slots) > 0 || !g.cancelled)
+		changes := anasChanges(v.view)
+		if len(changes) == 0 {
+			if differs {
+				v.fail(fmt.Sprintf("no change is listed, though ana believes %s (pending: %t) and a:1 holds %s", tendersOf(g.slots), g.pending, tendersOf(b.Slots)))
+			}
+			return
+		}
+		last := g.say(seenOf(changes[0].Mark))
+		v.push(last.writes[len(g.writes)])
+		if len(anasChanges(v.view)) > 0 {
+			v.fail("the change stays though it has been acknowledged")
+		}
+		v.pop()
+	})
+}
+
+func (v *sagaView) fail(what string) {
+	var order []string
+	for _, w := range v.order {
+		order = append(order, w.story)
+	}
+	if v.faults++; v.faults <= 3 {
+		v.Errorf("after %s: %s", strings.Join(order, "; "), what)
+	}
+}
+
+func tendersOf(slots []state.Slot) (tenders string) {
+	for _, s := range slots {
+		tenders += s.Resource
+	}
+	return "[" + tenders + "]"
+}
+
+func seenOf(m state.Mark) word {
+	return word{fmt.Sprintf("seen{%s v=%s l=%s ack=%t}", tendersOf(m.Slots), m.Version, m.Learnt, m.Acknowledged), []Request{{Op: Seen, By: ana, Marks: []state.Mark{m}}}}
+}
+
+// edits returns ana's amends and cancels with every answer, and with one copy or two. X is never to be had.
+func edits(free string, twice bool) (words []word) {
+	add := func(name string, answers ...Request) {
+		for _, heard := range answers {
+			words = append(words, word{name, []Request{heard}})
+			for _, lost := range answers {
+				if twice {
+					words = append(words, word{name, []Request{heard, lost}})
+				}
+			}
+		}
+	}
+	for _, tender := range []string{free, "X"} {
+		add("amend-"+tender, asking("a:1", tender, tender), asking("a:1", tender, "pending"), asking("a:1", tender, "rejected"))
+	}
+	add("cancel-if", cancelling(state.Applied), cancelling(state.Rejected))
+	add("cancel", Request{Op: Cancel, By: ana, Booking: "a:1"})
+	return words
+}
+
+// unfold checks a saga and all that go on from it, up to a number of writes. A mark may be kept over edits, and so go stale.
+func (v *sagaView) unfold(g saga, writes, editsLeft int, twice, seen bool) {
+	if v.check(g); len(g.writes) >= writes {
+		return
+	}
+	if g.read != nil {
+		next := g.say(seenOf(*g.read))
+		next.read = nil
+		v.unfold(next, writes, editsLeft, twice, true)
+	}
+	var readings []saga
+	if g.read == nil && !seen {
+		for _, m := range v.marks(g) {
+			next := g
+			next.read, next.stale = &m, false
+			readings = append(readings, next)
+			next = next.say(seenOf(m))
+			next.read = nil
+			v.unfold(next, writes, editsLeft, twice, true)
+		}
+	}
+	if editsLeft == 0 {
+		return
+	}
+	for _, from := range append(readings, g) {
+		for _, w := range edits(string("CB"[editsLeft-1]), twice) {
+			if n := len(g.writes) + len(w.copies); n < writes || n == writes && from.read == nil {
+				v.unfold(from.say(w), writes, editsLeft-1, twice && len(w.copies) == 1, seen)
+			}
+		}
+	}
+}
+
+var sagaWrites = flag.Int("saga-writes", 4, "the most writes whose orders TestEveryOrderOfCommitTellsTheOwner tries; 5 takes minutes")
+
+// Ana makes up to two edits, of which one may have a second copy, and sends one mark at any time after she has read it.
+func TestEveryOrderOfCommitTellsTheOwner(t *testing.T) {
+	writes := *sagaWrites
+	if testing.Short() {
+		writes--
+	}
+	move := asking("a:1", "D", "D")
+	move.By = dispatcher
+	for name, others := range map[string][]Request{"alone": nil, "moved": {move}, "cancelled": {{Op: Cancel, By: dispatcher, Booking: "a:1"}}} {
+		for _, answer := range []string{"A", "pending"} {
+			t.Run(name+"/"+answer, func(t *testing.T) {
+				t.Parallel()
+				s, book := newTelling(t), asking("", "A", answer)
+				s.write(t, "put:D", putAt("D", 44, -121))
+				s.write(t, "a:1", book)
+				v, g := &sagaView{telling: s, view: s.Overlay()}, saga{slots: book.Shown.Slots, pending: answer == "pending"}
+				for _, r := range others {
+					g = g.with("d:1", name, r, false)
+				}
+				v.unfold(g, writes, 2, true, false)
+			})
+		}
+	}
+}
+
+// These need five writes. Nobody can say whether the retry or the seen is ana's last word, and the other amend must outrank neither.
+func TestARetryAndASeenBothOutlastAnAmendThatCommitsLate(t *testing.T) {
+	move := asking("a:1", "B", "B")
+	move.By = dispatcher
+	amend := func(tender string, answers ...string) (w word) {
+		for _, answer := range answers {
+			w.name, w.copies = "amend-"+tender, append(w.copies, asking("a:1", tender, answer))
+		}
+		return w
+	}
+	readAfter := func(learnt string) word {
+		return seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:1", Learnt: learnt, Slots: move.Shown.Slots})
+	}
+	s := newTelling(t)
+	s.write(t, "a:1", asking("", "A", "A"))
+	v, g := &sagaView{telling: s, view: s.Overlay()}, saga{}.with("d:1", "moved", move, false)
+	amended := g.say(amend("X", "X", "X")).say(amend("C", "C"))
+	amended.stale = false // she reads the mark now
+	v.check(amended.say(readAfter("a:3")))
+	v.check(g.say(readAfter("a:1")).say(amend("C", "C")).say(amend("X", "X", "rejected")))
+}
