@@ -6,7 +6,7 @@ import (
 	"emberline/internal/state"
 )
 
-type author = term[authorKey, struct{}]
+type author = term[authorKey, trail]
 
 // An authorKey is who made a write, and where.
 type authorKey struct {

@@ -21,7 +21,7 @@ type model struct {
 
 	streams   dictionary[bayou.Stream, streamMemo]
 	clients   dictionary[string, clientMemo]
-	authors   dictionary[authorKey, struct{}]
+	authors   dictionary[authorKey, trail]
 	keys      dictionary[state.KeyID, struct{}]
 	resources dictionary[string, resourceMemo]
 	kinds     dictionary[string, kindMemo]

@@ -18,6 +18,7 @@ type entryModel struct {
 	// The entry at hand.
 	result  state.Result
 	granted []claim // by its effects so far
+	fenced  []bayou.Name
 }
 
 // A resultHead is the outline of an entry, and is coded as one term like a requestHead.
@@ -167,7 +168,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		case state.AddRevocation:
 			e.Revocation, e.Note = m.revocation(e.Revocation), m.note(h.noted, e.Note)
 		case state.AddFence:
-			m.fence(&e.Fence, changed)
+			m.fence(&e.Fence, changed, trailOf(from, p.head.id))
 		case state.PutNotices, state.DropNotice, state.TellOwner:
 			m.onNotices(e, h, id, earlier, from)
 		}
@@ -194,15 +195,26 @@ func (m *entryModel) slots(e *state.Effect, h effectHead, booking string) {
 	}
 }
 
-func (m *entryModel) fence(f *state.Fence, likely state.Target) {
+func (m *entryModel) fence(f *state.Fence, likely state.Target, t *trail) {
 	if m.flag(colRare, f.Target == likely) {
 		f.Target = likely
 	} else {
 		f.Target = state.Target{Table: small(m.model, f.Target.Table, math.MaxUint8), ID: m.text(f.Target.ID, parsedBytesMax)}
 	}
-	f.UpTo = resize(f.UpTo, m.count(colRare, len(f.UpTo), state.PositionsMax))
-	for i, p := range f.UpTo {
-		name := m.position(bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq})
-		f.UpTo[i] = state.Position{Stream: uint64(name.Stream), Seq: name.Seq}
+	m.fenced = m.fenced[:0]
+	for _, p := range f.UpTo {
+		m.fenced = append(m.fenced, bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq})
+	}
+	if m.level() >= 2 {
+		m.fenced = m.positions(m.fenced, state.PositionsMax, t)
+	} else {
+		m.fenced = resize(m.fenced, m.count(colRare, len(m.fenced), state.PositionsMax))
+		for i, name := range m.fenced {
+			m.fenced[i] = m.position(name)
+		}
+	}
+	f.UpTo = f.UpTo[:0]
+	for _, name := range m.fenced {
+		f.UpTo = append(f.UpTo, state.Position{Stream: uint64(name.Stream), Seq: name.Seq})
 	}
 }

@@ -18,6 +18,7 @@ type (
 		counter  uint64
 		author   *author
 		standing standing
+		trail    trail
 	}
 
 	// A sender is a client of one stream, and the author it writes as. These seldom part,

@@ -74,6 +74,9 @@ const (
 	colWasHour
 	colWasMinute
 	colWasLength
+	colPositions
+	colPositionStep
+	colPositionRun
 	columnCount
 )
 
