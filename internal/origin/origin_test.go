@@ -328,6 +328,30 @@ func TestTheBacklogOfManyCrewsHasItsPapersOnceAndInShortMessages(t *testing.T) {
 	}
 }
 
+// A replica draws a new stream at each start, so its crews need new papers. Only one signature in those is new.
+func TestATokenCrossesALinkOnceHoweverManyStreamsItWritesIn(t *testing.T) {
+	const streams, crews, bytesMax = 10, 50, 100
+	var tokens []string
+	for n := range crews {
+		tokens = append(tokens, token(fmt.Sprint("crew-", n), trust.Crew))
+	}
+	l, sent := connect(enrol("server", wire.Camp), enrol("voter", wire.Voter)), 0
+	for n := range 1 + streams {
+		laptop := enrol(fmt.Sprint("laptop-", n), wire.Laptop)
+		var ws wire.Writes
+		for i, crew := range tokens {
+			ws = append(ws, laptop.submit(crew, 1, bayou.Stamp(i+1))...)
+		}
+		m := l.Prove(ws).(wire.Signed)
+		if size := len(l.encoder.Encode(wire.Signed{Papers: m.Papers})); n > 0 {
+			sent += size
+		}
+	}
+	if each := sent / (streams * crews); each > bytesMax {
+		t.Errorf("the papers of a token that had crossed before took %d bytes", each)
+	}
+}
+
 // counting is a Notary that counts its work.
 type counting struct {
 	origin.Notary

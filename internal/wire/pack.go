@@ -14,6 +14,8 @@ import (
 const (
 	methodPlain = 0 // the rows themselves
 	methodZstd  = 1 // their size, then one zstd frame
+	// Only papers on a far link have this one, and they don't stand alone.
+	methodColumns = 2
 )
 
 const (

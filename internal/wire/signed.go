@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ type Mark struct {
 }
 
 // The layout. Only marks that aren't empty are sent, and papers are a packed form, since
-// those of one camp have much in common.
+// those of one camp have much in common. Between sites they go as columns, which remember those parts.
 //
 //	signed = count of marks and flags, [size, papers], mark..., a frame of Writes
 //	papers = count, (stream, text)...
@@ -72,7 +73,7 @@ func (e *Encoder) appendSigned(frame []byte, m Signed) []byte {
 	}
 	frame = binary.AppendUvarint(frame, count<<flagBits|flag(flagAfresh, m.Afresh)|flag(flagPapers, len(m.Papers) > 0))
 	if len(m.Papers) > 0 {
-		frame = appendText(frame, string(packPapers(m.Papers)))
+		frame = appendText(frame, string(e.papers(m.Papers)))
 	}
 	frame = append(frame, marks...)
 	return append(frame, e.Encode(Writes(m.Writes))...)
@@ -82,7 +83,7 @@ func (d *Decoder) signed(body []byte) (m Signed, err error) {
 	r := rowReader{rest: string(body)}
 	head := r.uvarint()
 	if m.Afresh = head&flagAfresh != 0; head&flagPapers != 0 {
-		if m.Papers, err = unpackPapers([]byte(r.text())); err != nil {
+		if m.Papers, err = d.papers([]byte(r.text())); err != nil {
 			return Signed{}, fmt.Errorf("papers: %w", err)
 		}
 	}
@@ -133,6 +134,22 @@ func (d *Decoder) signedWrites(frame []byte) ([]*bayou.Write, error) {
 		return d.columnWrites(frame[1:])
 	}
 	return nil, errors.New("only writes are signed")
+}
+
+func (e *Encoder) papers(papers []*bayou.Papers) []byte {
+	if e.columns.Link = e.Link; e.Far {
+		if packed, ok := e.columns.AppendPapers([]byte{Version, methodColumns}, papers); ok {
+			return packed
+		}
+	}
+	return packPapers(papers)
+}
+
+func (d *Decoder) papers(packed []byte) ([]*bayou.Papers, error) {
+	if columns, ok := bytes.CutPrefix(packed, []byte{Version, methodColumns}); ok {
+		return d.columns.Papers(columns)
+	}
+	return unpackPapers(packed)
 }
 
 func packPapers(papers []*bayou.Papers) []byte {

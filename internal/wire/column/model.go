@@ -30,6 +30,8 @@ type model struct {
 	stems     names // resources' names, less the numbers that end them
 	words     names
 
+	papersParts names
+
 	lastStream   *stream
 	lastAuthor   *author
 	lastPlace    state.Point

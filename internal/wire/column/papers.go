@@ -1,0 +1,61 @@
+package column
+
+import "emberline/internal/bayou"
+
+// This file codes papers, from link version 2 on. Each pair of a stream and a token has its own, but only a
+// signature in them is new. What comes before it is the stream's, and what follows is the token's.
+
+// AppendPapers appends the encoding of papers to b. It reports false at link version 1.
+func (e *Encoder) AppendPapers(b []byte, papers []*bayou.Papers) ([]byte, bool) {
+	if e.Link == 1 {
+		return nil, false
+	}
+	return e.append(b, len(papers), func(m *model) {
+		for i := 0; i < len(papers) && m.err == nil; i++ {
+			m.papers(papers[i].ID.Stream, papers[i].Text)
+		}
+	})
+}
+
+// Papers is the inverse of Encoder.AppendPapers.
+func (d *Decoder) Papers(message []byte) ([]*bayou.Papers, error) {
+	var papers []*bayou.Papers
+	err := d.read(message, func(m *model, count int) {
+		for i := 0; i < count && m.err == nil; i++ {
+			papers = append(papers, bayou.NewPapers(m.papers(0, "")))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return papers, nil
+}
+
+// splitPapers goes by the layout of origin.NotaryOf. Any other text is still carried, in more bytes.
+func splitPapers(text string) (head, signature, grant string) {
+	const nonceBytes, sizeBytes = 8, 2
+	end := nonceBytes + sizeBytes
+	if len(text) >= end {
+		end += int(text[nonceBytes])<<8 | int(text[nonceBytes+1])
+	}
+	head, text = text[:min(end, len(text))], text[min(end, len(text)):]
+	end = min(len(bayou.Signature{}), len(text))
+	return head, text[:end], text[end:]
+}
+
+func (m *model) papers(s bayou.Stream, text string) (bayou.Stream, string) {
+	head, signature, grant := splitPapers(text)
+	s = m.streams.code(m, colRare, s, nil, (*model).spellStream).key
+	m.row = append(m.row[:0], m.papersParts.code(m, colRare, head, nil, (*model).spell).key...)
+	for i := range m.count(colTextLength, len(signature), len(bayou.Signature{})) {
+		var char byte
+		if !m.decoding {
+			char = signature[i]
+		}
+		m.row = append(m.row, byte(m.bits(uint64(char), 8)))
+	}
+	m.row = append(m.row, m.papersParts.code(m, colRare, grant, nil, (*model).spell).key...)
+	m.carried += len(m.row)
+	m.require(len(m.row) <= parsedBytesMax && m.carried <= messageBytesMax, "too large")
+	return s, string(m.row)
+}

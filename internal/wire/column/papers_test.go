@@ -1,0 +1,54 @@
+package column_test
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+	"emberline/internal/wire/column"
+)
+
+func oddPapers() (papers []*bayou.Papers) {
+	head := "a nonce.\x00\x05certs"
+	for i, text := range []string{
+		"", "short", "a nonce.\xff\xffcut short", head, head + "half a signature",
+		head + strings.Repeat("s", 64) + "a grant", head + strings.Repeat("t", 64) + "a grant", strings.Repeat("\x00", wire.PapersBytesMax),
+	} {
+		papers = append(papers, bayou.NewPapers(bayou.Stream(i%3), text))
+	}
+	return papers
+}
+
+func TestPapersOfAnyShapeArriveUnchanged(t *testing.T) {
+	longest := oddPapers()[len(oddPapers())-1:]
+	for version := range uint16(2) {
+		e, d := wire.Encoder{Far: true, Link: version + 1}, wire.NewDecoder()
+		// The third message is too large for columns.
+		for _, papers := range [][]*bayou.Papers{oddPapers(), slices.Repeat(oddPapers(), 5), slices.Repeat(longest, 2000), oddPapers()} {
+			got, err := d.Decode(e.Encode(wire.Signed{Papers: papers, Writes: addedWrites()}))
+			if m, _ := got.(wire.Signed); err != nil || !reflect.DeepEqual(m.Papers, papers) || !reflect.DeepEqual(m.Writes, addedWrites()) {
+				t.Fatalf("%d sets at link version %d did not arrive as they were sent: %v", len(papers), version+1, err)
+			}
+		}
+	}
+}
+
+// Release 0.1.0 can't read them so.
+func TestPapersHaveNoColumnsAtLinkOne(t *testing.T) {
+	if _, ok := (&column.Encoder{Link: 1}).AppendPapers(nil, oddPapers()); ok {
+		t.Error("they went as columns")
+	}
+}
+
+func TestDamagedPapersDoNotPanic(t *testing.T) {
+	frame, rng := (&wire.Encoder{Far: true}).Encode(wire.Signed{Papers: slices.Repeat(oddPapers()[:7], 4)}), rand.New(rand.NewPCG(1, 1))
+	for range 5000 {
+		damaged := slices.Clone(frame)
+		damaged[rng.IntN(len(damaged))] ^= 1 << rng.IntN(8)
+		_, _ = wire.NewDecoder().Decode(damaged) // a flip in a text is no error
+	}
+}
