@@ -8,4 +8,4 @@ Writes still go without limit to any voter, to any peer that has a way to the pr
 In simulated time, four camps with 4.4 MB each took 74 s, and one sent 17.8 MB up. Now they take 23 s, and it sends 4.8.
 
 The cost: in a long outage of the offices, camps stop seeing each other's tentative writes, revocations included, and stop keeping copies of them. To send a site's own writes first was tried, and breaks the promise that what an origin had seen commits before its write.
-For the same reason, a backlog that a laptop carries to another camp becomes part of that camp's, and may go up both links.
+For the same reason, a backlog that a laptop carries to another camp becomes part of that camp's, and may go up both links. That is [still open](bug-camps-with-one-backlog-each-send-all-of-it.md).

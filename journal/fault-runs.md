@@ -295,3 +295,40 @@ The aimed scripts found 21 faults, far more than random load. [bugs.md](bugs.md)
 Neither run ended without alarms. Of the 35, 23 were about a retry after `pending`, whose answer the log doesn't record. Twelve were about one retry that left two duplicates, which an answer that is withdrawn does.
 Both are by design, and neither gave a wrong booking or hid a change. But the documents had said otherwise, so we corrected them. The judge still counts them.
 It counts the 18 lost covers apart, as a known miss of the design, and that is a loosening: the rule before was right.
+
+## The run of 30 minutes after the fixes
+
+`emberlab torture --duration 30m --rate 3000 --seed 1402` ran at c01a369, on 32 cores, beside light work that was confined to 6 of them. **It failed P7,** and nothing else.
+
+| operations | faults | commits | acknowledged | excused | settled in | the links needed | P7 allowed |
+|-|-|-|-|-|-|-|-|
+| 8,967,278 | 1,052 | 4,108,455 | 6,331,762 | 3,321,624 | 130.2 s | 70.2 s | 82.2 s |
+
+It excused over half of the acknowledged writes, so it proves nothing about P1, as it says itself.
+
+When the faults ended, the voters lacked 726,114 writes. One camp then sent 31.8 MB and fetched 123.3 MB for 2,740,683 commits. The other sent 30.1 MB and fetched 122.5 MB for 2,714,200.
+On `geo` that is 127 s up and 99 s down, so the uplinks were full nearly all the time. We coded a voter's log again to account for the bytes down. The requests were gone, so for the bytes up we counted the messages
+of a run of 5 minutes with the same seed. That had backlog-1 mended, and an overloaded machine, and we coded its writes again in the old way and the new.
+
+| bytes | as it was | now |
+|-|-|-|
+| a commit: its fence ([backlog-1](bug-every-fence-spelled-its-session-out-again.md)) | 22.1 | 2.4 |
+| its notices | 1.7 | 1.7 |
+| the rest of it, mostly ids and notes | 18.7 | 18.7 |
+| the blocks' digests and seals | 0.3 | 0.3 |
+| all else that came down, with TLS | 2.2 | not measured |
+| a write: its papers ([backlog-2](bug-a-token-crossed-a-link-once-for-each-stream.md)) | 20.8 | 8.2 |
+| the write itself, with its positions (backlog-1) | 30.8 | 26.7 |
+| its signatures | 0.5 | 0.5 |
+
+So no commit came down twice, and neither did the camps' own writes. In the short run, receipts were 0.4% of the bytes down, and all other small messages 0.1%.
+
+**Both camps sent nearly the same writes** ([backlog-3](bug-camps-with-one-backlog-each-send-all-of-it.md), which is open). We infer that: laptops had moved 49 times, twice in the last 30 s, and each camp sent 41 to 44 bytes for every write that the voters lacked.
+The meter allows 48 bytes for a write on all links together, and takes the excess from each. So it granted the uplinks 19 s, and its 70.2 s were for 32 bytes a commit down.
+Two links that shared the work perfectly would have needed 64 s, which is less than that, so the verdict was fair.
+
+**What it would take now** is an estimate, since the run has not been repeated. Its last 726,114 commits have 70,976 pairs of an author and a stream, so about half of its bytes up were papers.
+With both fixes a write would take about 25 bytes, and each camp 73 s up and 54 s down. The run would settle in about 76 s if the processors kept up, and would pass while a write takes at most 26 bytes. That is too close to call.
+
+The run of 5 minutes also failed P7: 109.9 s, where the links needed 88.1, for one camp's 23.6 MB at 49 bytes a write. And 47 times a stream that was resumed after the calm had said nothing for over 5 s, which fails P9.
+The one that we followed told of its result after 13 s. The machine's load was over 200, and we have not shown that this was the only cause. It excused 175,665 of 1,121,628 writes.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/link"
 	"emberline/internal/wire"
 )
@@ -138,6 +139,46 @@ func TestCampsThatTradeInAnOutageSendLittleOfEachOthersWritesUp(t *testing.T) {
 	if sent, own := int(camp.up.carried-before), rounds*perRound*noteBytes; sent > own+750_000 {
 		t.Errorf("a camp sent %d bytes up, for %d of its own", sent, own)
 	}
+}
+
+// A laptop has carried one camp's backlog to another. One link takes 77 s for it, so the two could do it in 39.
+func TestTwoCampsShareTheUploadOfABacklogThatBothHold(t *testing.T) {
+	t.Parallel()
+	const count = 5000
+	f := newField(t, 1, 2, 1).begin()
+	for _, camp := range f.camps() {
+		camp.Profile = must(link.Named("thin"))
+		camp.cut(forever)
+	}
+	f.run(12 * time.Second)
+	var writes []client.Write
+	for i, note := range longNotes("why", count) {
+		writes = append(writes, client.Write{ID: fmt.Sprint("why:", i), Note: note, Cancel: &client.Cancel{Booking: fmt.Sprint("old:", i)}})
+	}
+	traveller, other := f.laptopsOf(f.camps()[0])[0], f.camps()[1]
+	for batch := range slices.Chunk(writes, 50) {
+		f.submit(traveller, batch...)
+		f.run(20 * ms)
+	}
+	f.open = nil
+	f.run(5 * time.Second)
+	f.restartAt(traveller, other, other.server.addr)
+	f.until("both camps to hold the backlog", time.Minute, func() bool { return allHold(f.inCamps(), writes[count-1].ID) })
+
+	var sent int
+	for _, camp := range f.camps() {
+		sent -= int(camp.up.carried)
+		camp.cut(0)
+	}
+	took := f.until("the backlog to commit", 2*time.Minute, func() bool { return f.ledger.first[writes[count-1].ID] != 0 })
+	for _, camp := range f.camps() {
+		sent += int(camp.up.carried)
+	}
+	var symptom error
+	if backlog := count * noteBytes; took > settleMax || sent > backlog*3/2 {
+		symptom = fmt.Errorf("it took %v, and the camps sent %d bytes for a backlog of %d", took, sent, backlog)
+	}
+	knownbug.Stands(t, "backlog-3", symptom)
 }
 
 // The server lacks some commits too, so the backlog that each laptop holds doesn't follow on from its log at first.
