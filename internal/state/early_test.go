@@ -52,6 +52,24 @@ func TestAnEarlyCopyOfAnUnknownWriteSaysNothing(t *testing.T) {
 	}
 }
 
+// A duplicate sets no record of its own, so the booking that it hides is the first row of its step.
+func TestAnEarlyDuplicateHidesABookingAndIsUndone(t *testing.T) {
+	for _, afterAnAmend := range []bool{true, false} {
+		o, slots := withOneBooking(t), []Slot{slotOf("T", 0), slotOf("U", 0)}
+		if afterAnAmend {
+			slots = []Slot{slotOf("T", 600)}
+			o.ApplyEarly(80, 3, 1, "e:1", resultOf(Effect{Kind: SetSlots, Booking: "w:3", Slots: slots}))
+		}
+		steps, sum := len(o.steps), o.Sum()
+		told := Result{Outcome: Duplicate, By: "ana", Effects: []Effect{{Kind: PutNotices, Notices: []Notice{{Booking: "w:3", Kind: Cancelled, Was: slots}}}}}
+		equal(t, "applied", o.ApplyEarly(90, 2, 1, "w:3", told.Encode()), true)
+		equal(t, "the claims that are left", len(o.Claims("T", slots[0].Window, 9)), 0)
+		o.Undo(steps)
+		equal(t, "sum", o.Sum(), sum)
+		expectBooking(t, o, "w:3", false, slots...)
+	}
+}
+
 func TestATentativeWriteLeavesAloneWhatAnEarlyAmendMadeOfItsBooking(t *testing.T) {
 	o := withOneBooking(t)
 	o.ApplyEarly(90, 2, 1, "e:2", resultOf(Effect{Kind: SetSlots, Booking: "e:1", Slots: []Slot{slotOf("T", 600)}}))
