@@ -310,3 +310,12 @@ func TestARivalForACancelsIDDoesNotTurnItIntoADivert(t *testing.T) {
 		equal(t, "cancelled, diverted and tentative", []bool{b.Cancelled, b.Diverted, b.Tentative}, []bool{true, diverted, false})
 	}
 }
+
+// A book that has lost its id is executed in the place of its early result, which can't be shown without the winner.
+func TestAnEarlyCancelDoesNotMakeARivalsTentativeBookFinal(t *testing.T) {
+	o := withOneBooking(t)
+	o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: "rival", Effects: []Effect{book(slotOf("T", 900))}}).Encode())
+	o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: CancelBooking, Booking: "new"}))
+	b, _ := o.Booking("new")
+	equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{"rival", true, true})
+}
