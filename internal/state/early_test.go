@@ -318,4 +318,9 @@ func TestAnEarlyCancelDoesNotMakeARivalsTentativeBookFinal(t *testing.T) {
 	o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: CancelBooking, Booking: "new"}))
 	b, _ := o.Booking("new")
 	equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{"rival", true, true})
+
+	o.Apply(3, 2, "own", resultOf(book(slotOf("T", 900))))
+	o.ApplyEarly(91, 2, 2, "d:2", resultOf(Effect{Kind: CancelBooking, Booking: "own"}))
+	b, _ = o.Booking("own")
+	equal(t, "tentative, after its owner's own cancel", b.Tentative, false)
 }
