@@ -110,6 +110,7 @@ The price is that a camp which takes longer to find a restarted office has its h
 
 `emberlab sim --holds` cuts a camp off for over a minute, amid the usual faults, with a failover at the moment of the switch, a flapping return, and laptops that are apart, restored or moved.
 The plain model judges every result and every cause. The simulation also knows which writes a replica had seen, so it refuses `same_site` unless something really was unseen or broken.
+The seeds hardly ever reach `same_site`, so a script does, under the same checks (`TestPartsOfACampTakeTheSameCoveredSlot`).
 
 | planted bug | seeds of 100 that failed | also caught by |
 |-|-|-|

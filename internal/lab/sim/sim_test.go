@@ -116,9 +116,9 @@ func TestSeedsWithHolds(t *testing.T) {
 		count = 3
 	}
 	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{Holds: true})
-	wanted := []string{
+	wanted := []string{ // TestPartsOfACampTakeTheSameCoveredSlot demands same_site, which is too rare here
 		"holds put in force", "holds stood down", "covered results kept", "covered results broken: diverted", "covered results broken: released",
-		"covered results broken: same_site", "covered results broken: edited", "covered results broken: gap", "covered results broken: token_revoked",
+		"covered results broken: edited", "covered results broken: gap", "covered results broken: token_revoked",
 		"covered results broken: retried",
 		"fault: failover as a hold comes into force", "fault: laptop apart from its camp", "fault: moved laptop", "fault: old disk", "fault: flapping",
 	}
