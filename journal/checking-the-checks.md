@@ -238,3 +238,29 @@ It newly accepts one history, with ids that have no counter and two retries at t
 - `TestDamagedHistoryIsFetchedAgain` failed once because the laptop gave all its history rightly, and never met the damage. That did not recur in 164 runs. Listings showed that the store writes its first tables just when the test flips their bits, so we infer that they were still empty. The test now waits until they hold 2 MiB.
 - `TestNoCommandGoesBackOnWhatWatchHasTold` expected one line for each amend, but even a voter shows one as tentative for a moment. It now allows that line, and demands the final one.
 - `bench.TestSmoke/holds` took a retry that was answered `pending` for one that records nothing. With [a voucher](bug-cover-lost-to-its-own-retry.md) it records the covered answer, and the check now knows that.
+
+## After c01a369
+
+A reader who had written none of them took these changes. The verdicts are by reading, but for the last row, and no check was changed in answer. **One excuses too much, and one follows a narrowed promise.**
+
+**The model gives up on too much after a late cancel.** The old check took such a cancel for the owner's last word, which [changes.md](../docs/changes.md#limits) does not promise if the owner has spoken since.
+But the booking now becomes `doubtful` for good, so the model also accepts silence about it, even after a later divert, and P9 forbids that. It should keep what the owner knew, and allow only a listing too many.
+`booking.TestEveryOrderOfCommitTellsTheOwner` and the simulation's own check of owners still look for such silence.
+
+**A write may now pass an urgent one that waits.** `mayPassUrgent` in the simulation and `mayWait` in torture's judge are stricter than when they were first written, but c01a369 had neither excuse.
+It promised that what a write's origin had seen commits first, unless that later write is urgent or sites take turns. The [mend of last-1](bug-urgent-book-passes-a-cancel-that-its-camp-cannot-place.md) gave up some of that, and the limits say so.
+Neither excuse checks that the urgent write needed to wait. `mayWait` also guards only the booking that the passing write names, not its slot, and only against that site's last urgent write of the session.
+
+| change | verdict |
+|-|-|
+| `checkRequest` lets a voter lack a hash for a while | Looser, rightly. The limits already said that commits which come back from a camp may lack their hashes. A wrong hash or result still fails at once, and a missing hash at the end |
+| The order checks pass over a write that lacks its rights, and count a thief's twin as freeing a slot | Looser, rightly. The first is rejected in any order, so nothing depends on it, and the order between writes ends at a thief |
+| A repeated cover is known by its id and hash | Looser, rightly. That is what makes a retry the same write under P2, at any replica |
+| `mayPass` also guards others' changes, diverts and the slot that was shown | Stricter, but for the rights above |
+| Two cases in `booking` want a change where they wanted none | As strict, and right. Their marks were read without the amend, and such a mark is ignored |
+| `TestOldCampServerPassesOnWhatItCannotRead` waits for `to_send` in place of `tentative` | Looser, rightly. A replica that is too old is outside P7, and a write stays tentative at the commit where it stopped. The test now also demands every commit, and the carried file must still hold just 102 new writes |
+| `TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot` runs alone, at the highest priority | Its checks, limits and load are the same, and it injects no fault. But this does change its timing, to keep elections out. That is right, since the order between writes binds only what an origin had seen, and the neighbour need not have seen the batch. That an election caused the one failure is inferred |
+| Torture's crews write only level 1 under `--from` | As strict for every run that there was. The new runs say nothing of holds, `keep` or the list of changes, even after the level is raised |
+| The test of power cuts skips beside an old strace, and its disk invents no file for a plain open | As strict wherever it could run before, since only `O_CREAT` makes a file. A skip is silent in CI |
+| `checkDescribed` is new, and `tailOf` needs no base | Stricter. The second only words a failure |
+| `TestPartsOfACampTakeTheSameCoveredSlot` demands the breach `same_site`, in place of the sweep with holds | As strict. The sweep had to meet it once, and the script must at every run, under the same checks. It fails with a wrong cause planted. The sweep still judges that breach, but met it in none of 1,100 seeds, so it is hardly tried among other faults |
