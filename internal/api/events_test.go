@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"iter"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/node"
 )
 
@@ -54,6 +56,30 @@ func TestStreamThatResumesFarBackPassesOverOthersInFewSteps(t *testing.T) {
 	records, upTo, more, err := s.server.Node.Commits(ctx, 0, "mine:")
 	same(t, []any{len(records), uint64(upTo), more, err}, []any{1, own.Commit, false, nil})
 	same(t, follow(t, s, client.Follow{After: "0", Prefix: "mine:"})().Result, own)
+}
+
+// P9 gives a stream 5 s however far back it resumes, so its work must not grow with the commits of others.
+func TestStreamThatResumesFarBackFindsItsOwnCommitAtOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it commits 70,000 writes")
+	}
+	s, ctx := newVoter(t), t.Context()
+	for range 14 {
+		others := slices.Repeat([]client.Write{{Cancel: &client.Cancel{Booking: "nothing"}}}, 5000)
+		must(s.SubmitBatch(ctx, others, final))
+	}
+	must(s.Submit(ctx, book("mine:1", "T-1", 1, 2), final))
+	records, upTo, more, err := s.server.Node.Commits(ctx, 0, "mine:")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if len(records) == 0 {
+		symptom = fmt.Errorf("the stream's first step read %d commits of others, and told of nothing", upTo)
+		records, _, more, err = s.server.Node.Commits(ctx, upTo, "mine:")
+	}
+	same(t, []any{len(records), more, err}, []any{1, false, nil})
+	knownbug.Stands(t, "late-1", symptom)
 }
 
 func TestEventStreamOpensAtOnceFromNow(t *testing.T) {
