@@ -324,3 +324,16 @@ func TestAnEarlyCancelDoesNotMakeARivalsTentativeBookFinal(t *testing.T) {
 	b, _ = o.Booking("own")
 	equal(t, "tentative, after its owner's own cancel", b.Tentative, false)
 }
+
+// A duplicate is executed in the place of its early result too, but that result says whose the id is.
+func TestAnEarlyCancelMakesADuplicatesBookingFinal(t *testing.T) {
+	for by, tentative := range map[string]bool{"owner": false, "rival": true} {
+		o := withOneBooking(t)
+		equal(t, "shown", o.ApplyEarly(89, 3, 1, "new", (&Result{Outcome: Duplicate, By: "owner"}).Encode()), false)
+		o.Undo(0)
+		o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: by, Effects: []Effect{book(slotOf("T", 900))}}).Encode())
+		o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: CancelBooking, Booking: "new"}))
+		b, _ := o.Booking("new")
+		equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{by, true, tentative})
+	}
+}
