@@ -138,4 +138,6 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [aimed-checks](aimed-checks.md): why random faults missed fifteen defects, and how torture now catches them.
 - [checking-the-checks](checking-the-checks.md): which changed tests had lost strictness, a hunt for flakes, and a log that passed too quickly to be read.
 - [independent-check](independent-check.md): the check that is kept in the repository, and all its runs.
+- [power-cuts](power-cuts.md): real replicas, restarted on the disks that a cut before any sync could leave.
+- [suspicions](suspicions.md): what was suspected at 74392d7 and not reproduced, and what came of each.
 - [bugs](bugs.md): bugs in the product, and what found each. Every bug since 74392d7 has a file of its own.

@@ -12,27 +12,22 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 
 | id | what went wrong |
 |-|-|
-| security-9 | [Any crew could take a dark camp's next ids](bug-a-crew-took-anothers-next-ids.md) |
 | replay-1 | [The retry of an earlier amend made a later one from another device fail](bug-a-retry-fenced-another-device.md) |
 | reads-11 | [Events told of an early result 18 s after a waiting client had it](bug-events-told-of-early-results-late.md) |
 | rules-7 | [An archive took a covered booking from a dark camp](bug-archive-took-a-covered-booking.md) |
 | rules-8, history-2 | [A covered booking was lost to its own retry](bug-cover-lost-to-its-own-retry.md) |
-| last-1 | [An urgent book can pass a cancel whose slot its camp doesn't know](bug-urgent-book-passes-a-cancel-that-its-camp-cannot-place.md) |
 | reads-13 | [A write at a laptop of 0.1.0 makes a session wait for the log](bug-old-laptop-makes-a-session-wait.md) |
 | commit-3 | [While one voter is down, a restart of another stops commits](bug-a-restart-beside-a-dead-voter-stops-commits.md) |
 | upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |
-| archive-3 | [While its write is tentative, the change of a forgotten booking lacks that booking](bug-a-tentative-change-lacks-its-forgotten-booking.md) |
-| page-5 | [Only the browser that made a `pending` request can say which one was lost](bug-other-devices-cannot-name-a-lost-request.md) |
-| restore-2 | [A learner that misses a restore and a later election can commit a proposal of the past](bug-a-learner-keeps-a-forgotten-proposal.md) |
-| xarchive-6 | [One `seen` has no room to recall all its forgotten bookings](bug-a-seen-has-no-room-to-recall-all.md) |
+| backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
+| disk-19 | [A cut-off camp can show a covered booking as lost](bug-a-camp-shows-its-covered-booking-lost.md) |
+| disk-22 | [The removal of a lost voter waits for ever for a commit that a camp has archived](bug-the-removal-of-a-lost-voter-waited-for-an-archived-commit.md) |
+| settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
-| xarchive-9 | [A cover that is lost to its own retry names no breach once the booking has been edited](bug-a-lost-cover-names-no-breach-after-an-edit.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
-| xclients-8 | [An amend that is made at release 0.1.0 can be undone by one that was given up on](bug-an-amend-at-release-one-guards-no-lost-write.md) |
-| xclients-9 | [A rollback strands some of the page's waiting writes](bug-a-rollback-strands-some-waiting-writes.md) |
-| xsettle-2 | [A slow hub with only one voter to ask is still taken for a liar](bug-a-slow-hub-with-one-voter-is-taken-for-a-liar.md) |
-| xthief-3 | [At rules level 1, a voter that is cut off still passes on a stolen voter's writes](bug-at-level-1-a-cut-off-voter-passes-on-stolen-writes.md) |
-| xthief-4 | [A plain event stream can call tentative what its client has just read as final](bug-plain-stream-calls-a-final-result-tentative.md) |
+| xorder-5 | [Others can end the wait of an urgent write, which then passes its cancel after all](bug-others-can-end-an-urgent-writes-wait.md) |
+| xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
+| xvoters-2 | [A snapshot that a restore had passed over won an election, and sound voters dropped their logs](bug-a-passed-over-snapshot-won-an-election.md) |
 
 ### Mended, worst first
 
@@ -58,6 +53,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | security-6 | [A voter's key that was revoked for good could archive all time](bug-revoked-voters-key-archived-all-time.md) |
 | security-7 | [One message of a stolen camp server cut another camp off for good](bug-stolen-server-cut-another-camp-off.md) |
 | security-8 | [A stolen camp server could keep its laptops' writes from ever committing](bug-stolen-server-wedged-its-laptops.md) |
+| security-9 | [Any crew could take a dark camp's next ids](bug-a-crew-took-anothers-next-ids.md) |
 | security-10 | [An expired token went on reading events](bug-expired-token-read-events.md) |
 | security-11 | [A revoked thief's parked writes stayed in memory for good](bug-thiefs-parked-writes-stayed.md) |
 | reads-5 | [A stalled download held all writes up for a minute](bug-stalled-download-held-up-writes.md) |
@@ -125,30 +121,74 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 
 | id | what went wrong |
 |-|-|
+| archive-3 | [While its write was tentative, a camp misdescribed the change of a forgotten booking](bug-a-tentative-change-lacks-its-forgotten-booking.md) |
+| archive-5 | [A base dropped the change of a book for open time](bug-a-base-dropped-a-change-without-slots.md) |
+| archive-7 | [Another's copy of a forgotten id hid the owner's change](bug-anothers-copy-disowned-an-amend.md) |
+| archive-8 | [A crew's earlier cancel hid a dispatcher's](bug-a-late-cancel-hid-anothers-cancel.md) |
+| archive-9 | [A camp left out the change of an amend that named a cancel](bug-an-amend-named-a-cancel-of-a-forgotten-booking.md) |
+| archive-10 | [An older word hid the answer to a retry](bug-an-older-seen-hides-a-pending-retry.md) |
+| backlog-1 | [Every fence spelled its session's positions out again](bug-every-fence-spelled-its-session-out-again.md) |
+| backlog-2 | [A token crossed a link once for each stream that it wrote in](bug-a-token-crossed-a-link-once-for-each-stream.md) |
+| backlog-4 | [An early duplicate crashed a camp's replica](bug-an-early-duplicate-crashed-a-camps-replica.md) |
 | ceilings-1 | [A divert read hundreds of claims for each resource, uncounted](bug-a-divert-read-claims-uncounted.md) |
 | ceilings-2 | [Large made-up marks made each later seen slow at every replica](bug-large-marks-made-every-seen-slow.md) |
+| check-1 | [A voucher was no good once its hold had been ended, or put again](bug-a-voucher-died-with-its-hold.md) |
+| check-2 | [A crew counted on a superseded amend, and its change didn't say so](bug-a-superseded-amend-is-not-told-behind-a-rejected-one.md) |
+| check-3 | [A backup failed when its replica took up a base](bug-a-backup-failed-as-its-replica-took-a-base.md) |
 | cli-3, cli-4, cli-5 | [The silence of `watch` and of an acknowledgement passed for good news](bug-silence-passed-for-good-news.md) |
 | cli-6, cli-7 | [A session was forgotten, in part or whole](bug-a-session-was-forgotten-in-part.md) |
 | cli-8 | [The Python client could not follow as many ids as the API allows](bug-python-could-not-follow-many-ids.md) |
+| clients-25 | [A profile that was restored from a backup gave an id again](bug-a-restored-profile-gave-an-id-again.md) |
+| clients-26 | [`torture --next` objected to its own raising of the level](bug-torture-objected-to-its-own-upgrade.md) |
+| disk-14 | [A power cut during a start could leave a store that no longer opened](bug-a-power-cut-at-a-start-could-lose-a-store.md) |
+| disk-15, disk-20 | [A power cut could spoil a restore or a repair](bug-a-power-cut-spoiled-a-restore-or-a-repair.md) |
+| disk-16 | [A thief who went on from a voter's chain left writes that no voter would take](bug-a-thief-went-on-from-a-voters-chain.md) |
+| disk-17 | [A condition that didn't compile cost several times what it was charged](bug-a-condition-that-failed-to-compile-was-undercharged.md) |
+| disk-18 | [A mark that was sent again listed an acknowledged outage again](bug-a-resent-mark-listed-an-outage-again.md) |
+| disk-21 | [`audit` passed a right answer with a wrong effect](bug-audit-passed-a-wrong-effect.md) |
+| disk-23 | [Beside results ahead of the log, a change said `cancelled` of a booking with slots](bug-an-early-change-did-not-fit-its-booking.md) |
+| disk-24 | [Beside results ahead of the log, a change could lack its cause or its slots](bug-an-early-change-can-lack-its-cause.md) |
 | excused-1 | [Torture excused the writes of a replica that never passed them on](bug-torture-excused-lost-writes.md) |
+| ids-1 | [The writes that a revoked voter had accepted vanished](bug-a-revoked-voters-own-writes-vanished.md) |
+| last-1 | [An urgent book passed a cancel whose slot its camp didn't know](bug-urgent-book-passes-a-cancel-that-its-camp-cannot-place.md) |
+| marks-1, marks-2, marks-3, marks-4 | [An owner's earlier words, committing late, hid the change of its last one](bug-late-words-of-an-owner-hid-its-last.md) |
+| order-1 | [One site's costly writes held up sites that only shared an author's name](bug-a-shared-name-made-other-sites-wait.md) |
 | page-1 | [*Acknowledge all* took changes that had never been shown](bug-acknowledge-all-took-changes-that-were-never-shown.md) |
+| page-5 | [Only the browser that made a `pending` request could say which one was lost](bug-other-devices-cannot-name-a-lost-request.md) |
 | page-6 | [A printed sheet didn't say that its machine was catching up, or too old](bug-sheet-did-not-say-that-it-was-behind.md) |
 | page-7 | [Two tests of hostile peers failed on a starved machine](bug-two-tests-failed-on-a-starved-machine.md) |
 | page-8 | [A late answer took the keyboard away](bug-a-late-answer-moved-the-keyboard.md) |
 | restore-1 | [A learner that was away during a restore stopped following, or committed a proposal of the past](bug-a-learner-that-missed-a-restore-went-astray.md) |
+| restore-2, voters-5 | [Restored voters used their forgotten terms again, and a learner committed a proposal of the past](bug-a-learner-keeps-a-forgotten-proposal.md) |
 | settle-7 | [A slow laptop blamed its source for its own pace](bug-a-slow-laptop-blamed-its-source.md) |
 | settle-8 | [Receipts overflowed each new link in a long return](bug-receipts-overflowed-a-new-link.md) |
+| settle-9 | [The time that a laptop spent on a thief's commits was added to his own](bug-applying-a-thiefs-commits-bought-him-time.md) |
+| settle-10 | [A thief's plea kept a laptop from a neighbour that had a way](bug-a-plea-kept-a-laptop-from-a-neighbour-with-a-way.md) |
+| settle-12 | [A spell that brought no beacon used up an honest hub's time](bug-a-spell-without-a-beacon-used-up-a-hubs-time.md) |
+| settle-13 | [Each laptop sent a returning server the whole backlog](bug-each-laptop-sent-a-returning-server-the-backlog.md) |
 | thief-1 | [A voter that was cut off passed on what a revoked voter's key had signed](bug-cut-off-voter-passed-on-a-stolen-voters-writes.md) |
 | thief-2 | [A stolen camp server could pose as another camp's, and keep its holds from coming into force](bug-server-posed-as-another-camps.md) |
 | thief-3 | [A laptop's false way to the primary hid that its camp was cut off](bug-false-way-hid-a-cut.md) |
+| voters-6 | [A voter from a backup that an earlier restore had passed over never caught up](bug-a-backup-that-a-restore-had-passed-over.md) |
+| voters-7 | [Two restored voters of release 0.1.0 forked the log beside one of today](bug-restored-voters-of-the-first-release-forked-the-log.md) |
+| voters-8 | [The removal of a lost voter gave up on a camp's commit beside a restored voter](bug-a-restored-voter-stopped-waiting-for-a-camp.md) |
 | xarchive-1 | [A receipt recalled a booking that the camp had never had](bug-a-receipt-recalled-what-was-never-forgotten.md) |
+| xarchive-6 | [One `seen` had no room to recall all its forgotten bookings](bug-a-seen-has-no-room-to-recall-all.md) |
+| xarchive-9 | [A cover that was lost to its own retry named no breach once the booking had been edited](bug-a-lost-cover-names-no-breach-after-an-edit.md) |
+| xarchive-20 | [A `seen` that committed late hid a superseded amend](bug-a-late-seen-hid-a-superseded-amend.md) |
+| xarchive-21 | [A camp left out the change of a retry that followed the retry of a forgotten amend](bug-a-camp-left-out-a-retry-behind-a-forgotten-one.md) |
+| xarchive-22, xarchive-23 | [A camp's waiting change differed from a voter's in its mark, or in its state](bug-a-camps-waiting-change-differed-from-a-voters.md) |
+| xarchive-24 | [A book that had lost its id was shown as a final booking](bug-a-rivals-book-was-shown-as-final.md) |
 | xclients-1 | [The page's ledger let go of a tentative booking when the level was raised](bug-ledger-let-go-of-a-tentative-booking.md) |
 | xclients-2 | [Beside an old replica's token, the clients kept the wrong one of their own](bug-the-wrong-token-was-kept-beside-an-old-one.md) |
 | xclients-3 | [Behind a proxy, `watch` blamed the replica's release every two seconds](bug-watch-blamed-the-release-behind-a-proxy.md) |
 | xclients-4 | [A long `--wait` undid `reset-session`](bug-a-long-wait-undid-a-reset.md) |
 | xclients-5 | [`cancel` did not say that its id had gone unchecked](bug-cancel-did-not-say-that-it-was-unchecked.md) |
 | xclients-6 | [The command line hid the remedy for ids that another name had taken](bug-the-remedy-for-a-squatted-client-was-hidden.md) |
+| xclients-8, clients-24 | [An amend that was made at release 0.1.0 could be undone by one that was given up on](bug-an-amend-at-release-one-guards-no-lost-write.md) |
+| xclients-9, xclients-20, xclients-21 | [A rollback stranded some of the page's waiting writes without a word](bug-a-rollback-strands-some-waiting-writes.md) |
 | xclients-10 | [A new tab emptied one that still ran the page of 0.1.0](bug-a-new-tab-emptied-an-old-one.md) |
+| xclients-22 | [The lab could not begin with an earlier release](bug-the-lab-could-not-begin-with-an-earlier-release.md) |
 | xcovers-1, review-1 | [An old token pushed out the newest vouchers](bug-old-token-pushed-out-new-vouchers.md) |
 | xcovers-2 | [An archive that spared a hold still broke its cover](bug-archive-before-a-hold-broke-a-cover.md) |
 | xcovers-3 | [A cover overlooked a waiting write whose id looked taken](bug-cover-overlooked-a-repeated-id.md) |
@@ -158,12 +198,23 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xearly-3 | [A new stream passed over a result that its session awaited](bug-new-stream-skipped-an-archived-result.md) |
 | xearly-4 | [A booking was shown as committed with the owner of a tentative book](bug-final-booking-had-a-tentative-owner.md) |
 | xearly-5 | [Voters asked the camps for commits just as they could have elected a primary](bug-voters-asked-the-camps-before-an-election.md) |
+| xids-1 | [A voter with a new key could not pass on the writes that it had kept](bug-a-voter-with-a-new-key-stranded-its-writes.md) |
+| xids-2 | [A write under another name's id took effect twice across an upgrade](bug-a-write-under-anothers-name-took-effect-twice.md) |
+| xorder-1 | [A camp that was catching up showed a cancelled booking as diverted, and as final](bug-an-early-view-called-a-cancel-a-divert.md) |
+| xorder-2 | [A voter that took a commit from a camp got its hash late, or never](bug-a-voter-could-stay-without-the-hash-of-a-camps-commit.md) |
+| xorder-3 | [Urgent writes that awaited each other each waited afresh for the same lost cancel](bug-urgent-writes-waited-in-turn-for-one-lost-cancel.md) |
+| xorder-4 | [A camp blamed its hub, and kept its holds in force, for another camp's urgent write](bug-a-camp-blamed-its-hub-for-another-camps-urgent-write.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |
 | xsettle-1 | [Real outages renewed a thief's time for ever](bug-real-outages-renewed-a-thiefs-time.md) |
+| xsettle-2 | [A slow hub with only one voter to ask was still taken for a liar](bug-a-slow-hub-with-one-voter-is-taken-for-a-liar.md) |
+| xsettle-3 | [One write that a server couldn't take cost every laptop a turn](bug-one-write-cost-every-laptop-a-turn.md) |
 | xthief-1 | [A plain event stream did not say that a slot was lost, though its replica knew](bug-plain-stream-hid-a-lost-slot.md) |
+| xthief-3 | [At rules level 1, a voter that was cut off passed on a stolen voter's writes](bug-at-level-1-a-cut-off-voter-passes-on-stolen-writes.md) |
+| xthief-4 | [A plain event stream called tentative what its client had just read as final](bug-plain-stream-calls-a-final-result-tentative.md) |
 | xvoters-1, xvoters-2, xvoters-3 | [Restored voters could still fork the log, in three ways](bug-restored-voters-could-still-fork-the-log.md) |
+| xvoters-3 | [A change of the voters was refused on the first word of a new primary](bug-a-refusal-outlived-its-primary.md) |
 | xvoters-4 | [A learner could not follow voters that had been restored](bug-a-learner-could-not-follow-restored-voters.md) |
 | xvoters-5 | [A restored voter took commits that a stolen voter had sealed after its revocation](bug-a-restored-voter-took-a-stolen-voters-seals.md) |
 | xvoters-6 | [A laptop with the base of a voter that was revoked since was taken for a forger](bug-a-laptop-with-an-old-voters-base-was-taken-for-a-forger.md) |
