@@ -22,6 +22,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
 | disk-19 | [A cut-off camp can show a covered booking as lost](bug-a-camp-shows-its-covered-booking-lost.md) |
 | disk-22 | [The removal of a lost voter waits for ever for a commit that a camp has archived](bug-the-removal-of-a-lost-voter-waited-for-an-archived-commit.md) |
+| late-1 | [A stream that resumed far back told of a result 13 s late](bug-a-stream-that-resumes-far-back-is-late.md) |
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
@@ -158,6 +159,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | page-6 | [A printed sheet didn't say that its machine was catching up, or too old](bug-sheet-did-not-say-that-it-was-behind.md) |
 | page-7 | [Two tests of hostile peers failed on a starved machine](bug-two-tests-failed-on-a-starved-machine.md) |
 | page-8 | [A late answer took the keyboard away](bug-a-late-answer-moved-the-keyboard.md) |
+| reach-1 | [A booking stayed tentative after a dispatcher's committed cancel](bug-a-duplicates-booking-stayed-tentative.md) |
 | restore-1 | [A learner that was away during a restore stopped following, or committed a proposal of the past](bug-a-learner-that-missed-a-restore-went-astray.md) |
 | restore-2, voters-5 | [Restored voters used their forgotten terms again, and a learner committed a proposal of the past](bug-a-learner-keeps-a-forgotten-proposal.md) |
 | settle-7 | [A slow laptop blamed its source for its own pace](bug-a-slow-laptop-blamed-its-source.md) |

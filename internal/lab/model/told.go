@@ -87,9 +87,8 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case w.Amend != nil && m.overtaken(e, by.Name):
 		known.doubtful = true
 	case w.Cancel != nil && outcome == client.Applied && m.followed(subject{booking: id}, e, by): // its session's later amend is the last word
-	case w.Cancel != nil && (slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }) || known.acknowledged && m.overtaken(e, by.Name)):
-		known.doubtful = true // the owner has spoken since, and may go by that
 	case w.Cancel != nil:
+		b.spokenSince = b.spokenSince || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }) || known.acknowledged && m.overtaken(e, by.Name)
 		if answer == client.Applied {
 			*known = knowledge{doubtful: known.doubtful, pending: len(b.slots) > 0, awaited: w.ID}
 		}
@@ -182,7 +181,7 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return fmt.Errorf("it is a booking of %s and holds %v", b.author, b.slots)
 	case b.write.Book != nil && !known.doubtful && len(b.slots) > 0 && (c.Crew != b.write.Book.Crew || c.Incident != b.write.Book.Incident):
 		return fmt.Errorf("it was made as %+v", b.write.Book)
-	case known.doubtful:
+	case known.doubtful, b.spokenSince:
 		return nil
 	case !same(was, known.slots):
 		return fmt.Errorf("its owner knows %v", known.slots)
