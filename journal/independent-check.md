@@ -68,6 +68,31 @@ All settled within 2 s. None reached "17 ... the answer to a retry after pending
 `--wide` and `--provoke` are new, and [the check's README](../check/README.md#what-it-does) says what they add. The judge has four more lines, and a camp may no longer leave out a change whose `pending` amend was for open time.
 The self-test caught all 88 lies in the record of 882005.
 
+## Once more, at 57cc472
+
+Somebody else who had written no fix ran it on five new seeds, all on that one commit, at a load of about 50 to 110. Nothing was run twice.
+
+| seed | judge and flags | voters | commits | faults | violations |
+|-|-|-|-|-|-|
+| 883101 | saved | 3 | 71,347 | 83 | none |
+| 883102 | saved | 5 | 76,502 | 82 | none |
+| 883103 | saved | 3 | 67,868 | 77 | none |
+| 883104 | saved | 5 | 70,995 | 74 | none |
+| 883105 | `--wide` | 3 | 71,627 | 95 | none |
+
+All settled within 2 s. None reached "17 ... the answer to a retry after pending", and none used `--provoke`.
+A clean run still has what [the judge allows](../check/README.md#what-it-allows). In all, 68 writes were lost with their only disk, 352 covers broke as `archived`, and 8 broke to another copy of their request. The last two are the symptoms of rules-7 and rules-8, but these cases were not traced.
+
+The 13 cases that show the defects of 3a356a2 all passed. Of the 110 reproductions of the bugs of 74392d7, 106 passed and four stand. All four are in the known issues:
+
+- commit-3: nothing committed for 60 s after a restart beside a dead voter.
+- upgrade-7: nothing committed for 30 s after a restart beside a voter of 0.1.0.
+- rules-7: an archive through the API had a cut-off camp's covered booking rejected.
+- reads-11: a stream without `ahead=true` was at least 30 s behind a waiting client.
+
+The reproductions of replay-1, rules-8 and reads-13 pass, but narrower forms of those bugs are open.
+These runs don't cover what changed after 57cc472, which includes [a mend to early results](bug-a-duplicates-booking-stayed-tentative.md).
+
 ## The simulation's checks of holds
 
 Three of them raised false alarms with `--holds --thief`, which no test combined. `TestSeedsWithOptionsCombined` now does.
