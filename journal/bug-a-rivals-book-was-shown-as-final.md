@@ -5,3 +5,4 @@ It can't show a `conflict` without the winner, so it executed the loser's book i
 
 An early result made a booking final whoever had made it. One that a tentative write has made now stays tentative, unless the result is its owner's own. Seed 9712003 showed the need for that exception.
 `TestAnEarlyCancelDoesNotMakeARivalsTentativeBookFinal` shows it. It costs nothing.
+That mend fell short, and [a more general one](bug-an-early-edit-made-a-losers-book-final.md) has replaced it.

@@ -206,6 +206,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xorder-2 | [A voter that took a commit from a camp got its hash late, or never](bug-a-voter-could-stay-without-the-hash-of-a-camps-commit.md) |
 | xorder-3 | [Urgent writes that awaited each other each waited afresh for the same lost cancel](bug-urgent-writes-waited-in-turn-for-one-lost-cancel.md) |
 | xorder-4 | [A camp blamed its hub, and kept its holds in force, for another camp's urgent write](bug-a-camp-blamed-its-hub-for-another-camps-urgent-write.md) |
+| xreach-1, xreach-2, xreach-3 | [An early edit made a loser's book final, or left its booking tentative](bug-an-early-edit-made-a-losers-book-final.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |

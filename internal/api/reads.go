@@ -85,13 +85,16 @@ func (rd *reader) getWrite(c *call) (any, error) {
 func (rd *reader) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	var answer client.Booking
-	var found, forgotten bool
-	var amended bayou.CSN // by a receipt, if that is all that the view knows of the booking
+	var found, forgotten, partial bool
+	var edited bayou.CSN // by its version, if the view has that as final
 	err := rd.read(c, func(view state.Reader) {
 		forgotten = view.Forgot(id) != state.No
-		if answer, found = bookingOf(view, id); found && !view.Standing(id).Taken {
+		if answer, found = bookingOf(view, id); found {
+			// A waiting book may have lost the id, so it can't give its words to a booking that is final.
+			made, taken := view.Lookup(id)
+			partial = !taken || made.Commit == 0 && answer.State == client.Committed
 			last, _ := view.Lookup(answer.Version)
-			amended = bayou.CSN(last.Commit)
+			edited = bayou.CSN(last.Commit)
 		}
 	})
 	if err != nil {
@@ -105,12 +108,15 @@ func (rd *reader) getBooking(c *call) (any, error) {
 
 	ctx, cancel := c.patience()
 	defer cancel()
-	if amended != 0 && c.query.staleOK {
+	if partial && c.query.staleOK {
 		c.stale = true
 		return &answer, nil
-	} else if amended != 0 {
-		if err := rd.node.Read(ctx, &replica.Session{Commit: amended}, replica.Committed, func(state.Reader) {}); isBehind(err) {
-			return nil, &replica.BehindError{Missing: "the commit that made this booking, and has only a later amend of it"}
+	} else if partial {
+		if edited <= c.session.Commit { // then its version is not what the view has ahead of the log
+			edited = max(c.session.Early.Commit, c.session.Commit+1)
+		}
+		if err := rd.node.Read(ctx, &replica.Session{Commit: edited}, replica.Committed, func(state.Reader) {}); isBehind(err) {
+			return nil, &replica.BehindError{Missing: "the commit that made this booking, and has only a later edit of it"}
 		} else if err != nil {
 			return nil, err
 		}

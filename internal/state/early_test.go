@@ -146,7 +146,7 @@ func TestAnEarlyAmendOfAnothersBookingDoesNotMakeItTheAuthors(t *testing.T) {
 	made := Result{Outcome: Booked, By: "h7", Effects: []Effect{book(slotOf("U", 300))}}
 	o.Apply(3, 1, "h:1", made.Encode())
 	b, _ = o.Booking("h:1")
-	equal(t, "owner", b.By, "h7")
+	equal(t, "owner, beside a book that may lose the id", b.By, "")
 }
 
 func TestAWindowThatAnEarlyResultHasClosedIsNotOpenedAgain(t *testing.T) {
@@ -240,10 +240,12 @@ func TestAnEarlyResultDoesNotMakeAnothersChangeFinal(t *testing.T) {
 // Another write may have won that id, so its owner need not be the booking's.
 func TestABookingIsNotFinalWithTheOwnerOfATentativeBook(t *testing.T) {
 	o := withOneBooking(t)
-	o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: SetSlots, Booking: "new", Slots: []Slot{slotOf("T", 600)}}, Effect{Kind: TellOwner, Booking: "new", Change: Amended}))
+	amend := Result{Outcome: Booked, By: "desk", Effects: []Effect{{Kind: SetSlots, Booking: "new", Slots: []Slot{slotOf("T", 600)}}, {Kind: TellOwner, Booking: "new", Change: Amended}}}
+	amend.SetWhose(&Booking{By: "owner", Crew: "E41", Incident: "Cedar"})
+	o.ApplyEarly(90, 2, 1, "d:1", amend.Encode())
 	o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: "rival", Effects: []Effect{book(slotOf("T", 900))}}).Encode())
 	b, _ := o.Booking("new")
-	equal(t, "the owner, the slots, and tentative", []any{b.By, b.Slots, b.Tentative}, []any{"rival", []Slot{slotOf("T", 600)}, true})
+	equal(t, "the labels, the slots, and tentative", []any{b.By, b.Crew, b.Incident, b.Slots, b.Tentative}, []any{"owner", "E41", "Cedar", []Slot{slotOf("T", 600)}, false})
 }
 
 func TestTheKindOfAnEarlyChangeFitsWhatItsBookingHolds(t *testing.T) {
@@ -315,9 +317,9 @@ func TestARivalForACancelsIDDoesNotTurnItIntoADivert(t *testing.T) {
 func TestAnEarlyCancelDoesNotMakeARivalsTentativeBookFinal(t *testing.T) {
 	o := withOneBooking(t)
 	o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: "rival", Effects: []Effect{book(slotOf("T", 900))}}).Encode())
-	o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: CancelBooking, Booking: "new"}))
+	o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: CancelBooking, Booking: "new"}, Effect{Kind: TellOwner, Booking: "new", Change: Cancelled}))
 	b, _ := o.Booking("new")
-	equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{"rival", true, true})
+	equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{"", true, false})
 
 	o.Apply(3, 2, "own", resultOf(book(slotOf("T", 900))))
 	o.ApplyEarly(91, 2, 2, "d:2", resultOf(Effect{Kind: CancelBooking, Booking: "own"}))
@@ -327,13 +329,13 @@ func TestAnEarlyCancelDoesNotMakeARivalsTentativeBookFinal(t *testing.T) {
 
 // A duplicate is executed in the place of its early result too, but that result says whose the id is.
 func TestAnEarlyCancelMakesADuplicatesBookingFinal(t *testing.T) {
-	for by, tentative := range map[string]bool{"owner": false, "rival": true} {
+	for by, shown := range map[string]string{"owner": "owner", "rival": ""} {
 		o := withOneBooking(t)
 		equal(t, "shown", o.ApplyEarly(89, 3, 1, "new", (&Result{Outcome: Duplicate, By: "owner"}).Encode()), false)
 		o.Undo(0)
 		o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: by, Effects: []Effect{book(slotOf("T", 900))}}).Encode())
-		o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: CancelBooking, Booking: "new"}))
+		o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: CancelBooking, Booking: "new"}, Effect{Kind: TellOwner, Booking: "new", Change: Cancelled}))
 		b, _ := o.Booking("new")
-		equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{by, true, tentative})
+		equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{shown, true, false})
 	}
 }

@@ -185,6 +185,34 @@ func TestABookingKnownOnlyFromAReceiptIsNotDenied(t *testing.T) {
 	}
 }
 
+func TestAFinalBookingDoesNotTakeTheWordsOfARivalsBook(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	l.must(l.Cut("camp-1"))
+	l.commitMuch()
+	h7 := l.issue("h7", trust.Crew)
+	office, camp := h7.at("voter-1"), h7.at(campServer)
+	l.submit(office, bookTender("h7:1"))
+	l.final(office, "h7:1")
+	l.submit(camp, client.Write{ID: "h7:2", Amend: &client.Amend{Booking: "h7:1", Needs: onDay("T-31", 1)}})
+	l.submit(l.issue("e41", trust.Crew).at(campServer), bookTender("h7:1"))
+	l.returnOnAThinLink()
+	amended := l.final(camp, "h7:2")
+	l.expect(amended, "committed booked T-31/0")
+	_, err := camp.Result(t.Context(), "h7:2", client.Timeout(patience)) // which waits until the view has it
+	l.must(err)
+
+	if b, err := camp.Booking(t.Context(), "h7:1", client.Timeout(50*time.Millisecond)); !errors.Is(err, client.ErrBehind) {
+		t.Errorf("got %+v, %v; it should wait for the log", b, err)
+	}
+	l.expectAhead(campServer, amended)
+
+	l.setLink("leo")
+	b, err := camp.Booking(t.Context(), "h7:1", client.Timeout(patience))
+	if l.must(err); b.By != "h7" || b.Version != "h7:2" {
+		t.Errorf("with the log it is %+v", b)
+	}
+}
+
 func withSession(c client.Config, token string) client.Config {
 	c.Session = token
 	return c
