@@ -22,7 +22,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
 | disk-19 | [A cut-off camp can show a covered booking as lost](bug-a-camp-shows-its-covered-booking-lost.md) |
 | disk-22 | [The removal of a lost voter waits for ever for a commit that a camp has archived](bug-the-removal-of-a-lost-voter-waited-for-an-archived-commit.md) |
-| late-1 | [A stream that resumed far back told of a result 13 s late](bug-a-stream-that-resumes-far-back-is-late.md) |
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
@@ -153,6 +152,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | ids-1 | [The writes that a revoked voter had accepted vanished](bug-a-revoked-voters-own-writes-vanished.md) |
 | last-1 | [An urgent book passed a cancel whose slot its camp didn't know](bug-urgent-book-passes-a-cancel-that-its-camp-cannot-place.md) |
 | marks-1, marks-2, marks-3, marks-4 | [An owner's earlier words, committing late, hid the change of its last one](bug-late-words-of-an-owner-hid-its-last.md) |
+| late-1 | [A stream that resumed far back told of a result 13 s late](bug-a-stream-that-resumes-far-back-is-late.md) |
 | order-1 | [One site's costly writes held up sites that only shared an author's name](bug-a-shared-name-made-other-sites-wait.md) |
 | page-1 | [*Acknowledge all* took changes that had never been shown](bug-acknowledge-all-took-changes-that-were-never-shown.md) |
 | page-5 | [Only the browser that made a `pending` request could say which one was lost](bug-other-devices-cannot-name-a-lost-request.md) |

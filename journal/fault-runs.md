@@ -333,7 +333,7 @@ With both fixes a write would take about 25 bytes, and each camp 73 s up and 54 
 The run of 5 minutes also failed P7: 109.9 s, where the links needed 88.1, for one camp's 23.6 MB at 49 bytes a write. And 47 times a stream that was resumed after the calm had said nothing for over 5 s, which fails P9.
 It excused 175,665 of 1,121,628 writes.
 
-**Those streams were working through the log, on a starved machine** ([late-1](bug-a-stream-that-resumes-far-back-is-late.md), which is open). The record has 12 that were over 5 s late, all in camp 2, whose replicas had refused reads until just before the calm.
+**Those streams were working through the log, on a starved machine** ([late-1](bug-a-stream-that-resumes-far-back-is-late.md), since mended). The record has 12 that were over 5 s late, all in camp 2, whose replicas had refused reads until just before the calm.
 Each resumed at commit 150,663 or lower, of 1,055,705, and told of every result that we followed, the last after 13.5 s. Those results were in the log by then, so this is not reads-11. The streams had `ahead=true`, so the mend of xthief-4 has no part in it.
 The machine's load was over 200. In those 15 s the camp's server took 0.4 s for the median `status`, and 1 ms afterwards. One stream alone passes a million commits in 0.2 s.
-So we put the failure at this size down to starvation, but have not repeated the run on a quiet machine. The delay grows with the log on any machine.
+So we put the failure at this size down to starvation, but have not repeated the run on a quiet machine. The delay grew with the log on any machine.

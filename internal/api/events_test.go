@@ -3,7 +3,6 @@ package api
 import (
 	"bufio"
 	"context"
-	"fmt"
 	"iter"
 	"net/http"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 	"emberline/internal/node"
 )
 
@@ -68,18 +66,9 @@ func TestStreamThatResumesFarBackFindsItsOwnCommitAtOnce(t *testing.T) {
 		others := slices.Repeat([]client.Write{{Cancel: &client.Cancel{Booking: "nothing"}}}, 5000)
 		must(s.SubmitBatch(ctx, others, final))
 	}
-	must(s.Submit(ctx, book("mine:1", "T-1", 1, 2), final))
+	own := must(s.Submit(ctx, book("mine:1", "T-1", 1, 2), final))
 	records, upTo, more, err := s.server.Node.Commits(ctx, 0, "mine:")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var symptom error
-	if len(records) == 0 {
-		symptom = fmt.Errorf("the stream's first step read %d commits of others, and told of nothing", upTo)
-		records, _, more, err = s.server.Node.Commits(ctx, upTo, "mine:")
-	}
-	same(t, []any{len(records), more, err}, []any{1, false, nil})
-	knownbug.Stands(t, "late-1", symptom)
+	same(t, []any{len(records), uint64(upTo), more, err}, []any{1, own.Commit, false, nil})
 }
 
 func TestEventStreamOpensAtOnceFromNow(t *testing.T) {

@@ -92,7 +92,7 @@ func (n *Node) Commits(ctx context.Context, after bayou.CSN, prefix string) (rec
 			upTo = after
 			return nil
 		}
-		found, end, err := sh.search(after, min(shown, after+searchedPerCall), prefix)
+		found, end, err := sh.search(after, shown, prefix)
 		if err != nil {
 			return sh.call(func(*replica.Service) error { return err }) // so that damage is dealt with
 		}
@@ -105,6 +105,7 @@ func (n *Node) Commits(ctx context.Context, after bayou.CSN, prefix string) (rec
 	return records, upTo, more, err
 }
 
+// searchedPerCall bounds the commits that one call looks at. Those that the store passes over don't count.
 const searchedPerCall = 64 << 10
 
 func (sh *shell) search(after, end bayou.CSN, prefix string) (found []replica.Logged, upTo bayou.CSN, err error) {
@@ -114,19 +115,20 @@ func (sh *shell) search(after, end bayou.CSN, prefix string) (found []replica.Lo
 	}
 	defer release()
 	var b bayou.Block
-	for upTo = after; upTo < end && len(found) < recordsPerCall; upTo++ {
-		c := upTo + 1
-		if len(b.Entries) == 0 || c > b.Last() {
-			if b, err = sh.folder.History.Read(c); err != nil {
+	search, upTo := sh.folder.History.Search(prefix), after
+	for searched := 0; upTo < end && searched < searchedPerCall && len(found) < recordsPerCall; searched++ {
+		if upTo++; len(b.Entries) == 0 || upTo > b.Last() {
+			if b, err = search.Next(upTo, end); err != nil {
 				return nil, after, err
 			}
+			upTo = b.First
 		}
-		if e := b.Entries[c-b.First]; strings.HasPrefix(e.ID, prefix) {
-			kept, err := sh.folder.History.Request(c)
+		if e := b.Entries[upTo-b.First]; strings.HasPrefix(e.ID, prefix) {
+			kept, err := sh.folder.History.Request(upTo)
 			if err != nil {
 				return nil, after, err
 			}
-			found = append(found, replica.Logged{Commit: c, Entry: e, Kept: kept})
+			found = append(found, replica.Logged{Commit: upTo, Entry: e, Kept: kept})
 		}
 	}
 	return found, upTo, nil

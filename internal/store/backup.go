@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -188,6 +189,9 @@ func restoreStores(dir string, next func() ([]byte, error)) (err error) {
 		store, edit, err := readPair(frame)
 		if err != nil {
 			return err
+		}
+		if store == historyStore && strings.HasPrefix(edit.Key, key(summaryPrefix)) {
+			continue // no seal covers it, and a false one would hide commits from streams
 		}
 		batches[store] = append(batches[store], edit)
 		if size += len(frame); size >= restoreBatchBytes {

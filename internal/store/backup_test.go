@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -33,6 +34,29 @@ func TestRestoreCutShortLeavesNoDataFolder(t *testing.T) {
 		if whole := end == io.EOF; whole != (restoreErr == nil) || whole != (openErr == nil) {
 			t.Errorf("a backup that ends with %v: %v", end, errors.Join(restoreErr, openErr))
 		}
+	}
+}
+
+// A thief's backup must not hide commits from the streams of the replica that is restored from it.
+func TestRestoreTakesNoSummaries(t *testing.T) {
+	e, dir := put(recordKey(summaryPrefix, 1, 100), make([]byte, summaryBytesMin)), t.TempDir()
+	frame := slices.Concat([]byte{byte(historyStore), byte(len(e.Key))}, []byte(e.Key), e.Value)
+	err := restoreStores(dir, func() (next []byte, err error) {
+		if next, frame = frame, nil; next == nil {
+			err = io.EOF
+		}
+		return next, err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	kv, err := historyStore.open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer kv.Close()
+	if value, err := get(kv, e.Key); value != nil || err != nil {
+		t.Errorf("the summary is %x: %v", value, err)
 	}
 }
 

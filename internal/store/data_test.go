@@ -116,6 +116,11 @@ func readHistory(t testing.TB, kv store.KV, keepLog int) (bayou.CSN, store.Group
 			t.Fatalf("commit %d is %+v, with %+v", c, e, request)
 		}
 	}
+	if last > 0 { // from the second commit, since the replay has made the first summary anew
+		if _, err := h.Search("stranger:").Next(min(2, last), last); err != nil {
+			return 0, store.GroupState{}, err
+		}
+	}
 	group, err := h.LoadGroup()
 	return last, group, err
 }

@@ -11,8 +11,9 @@ import (
 type PebbleKV = pebbleKV
 
 const (
-	LabelName   = labelName
-	WitnessName = witnessName
+	LabelName     = labelName
+	WitnessName   = witnessName
+	SummaryPrefix = summaryPrefix
 )
 
 var (

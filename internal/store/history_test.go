@@ -210,8 +210,8 @@ func TestASegmentIsStoredOnceAsItCame(t *testing.T) {
 	b.Packed, b.Requests = []byte("as it came"), nil
 	h.Append(b)
 	flush(h)
-	if pairs := allPairs(kv); len(pairs) != 2 || !bytes.HasPrefix(pairs[0].Value, b.Packed) {
-		t.Fatalf("stored %d keys, want only the segment and the extent", len(pairs))
+	if pairs := allPairs(kv); len(pairs) != 3 || !bytes.HasPrefix(pairs[1].Value, b.Packed) {
+		t.Fatalf("stored %d keys, want only the segment, its summary and the extent", len(pairs))
 	}
 }
 
@@ -241,13 +241,14 @@ func TestFollowersNeverTouchTheDiskAndNothingPilesUp(t *testing.T) {
 		behind := max(last, 2001) - 2000
 		must(h.Read(behind))
 		must(h.Request(behind))
+		must(h.Search("stranger:").Next(behind, last))
 		if n, _ := h.InMemory(); n > 3*bayou.BlockEntriesMax {
 			t.Fatalf("%d entries in memory at commit %d", n, last)
 		}
 	}
 	const segments, hashes, bodies = csnMax / segmentSize, csnMax / 512, 2 * bayou.BlockEntriesMax / 512
-	if got := len(allPairs(kv.KV)); got != segments+hashes+bodies+1 {
-		t.Errorf("%d keys are left, want %d segments, %d of hashes, %d of bodies and the extent", got, segments, hashes, bodies)
+	if got := len(allPairs(kv.KV)); got != 2*segments+hashes+bodies+1 {
+		t.Errorf("%d keys are left, want %d segments with their summaries, %d of hashes, %d of bodies and the extent", got, segments, hashes, bodies)
 	}
 }
 
@@ -319,6 +320,9 @@ func TestAnyLostOrChangedKeyIsDamage(t *testing.T) {
 			if p.Key[0] == 'g' && bytes.HasPrefix(value, []byte("nonsense")) {
 				continue // the group's entries are opaque
 			}
+			if p.Key[0] == store.SummaryPrefix && value == nil {
+				continue // release 0.1.0 wrote none; see TestASearchFindsWhatAPlainScanDoes
+			}
 			kv := sound.Clone()
 			check(kv.Commit([]store.Edit{{Key: p.Key, Value: value}}))
 			if _, _, err := readHistory(t, kv, 1<<30); !errors.Is(err, store.ErrDamaged) {
@@ -356,6 +360,7 @@ func FuzzStoredPair(f *testing.F) {
 		_, _ = h.Read(3)
 		_, _ = h.Request(3)
 		_, _ = h.Hash(3)
+		_, _ = h.Search("stranger:").Next(3, csnMax)
 		for b, err := range h.Replay(0, bayou.Digest{}) {
 			if err == nil {
 				h.Append(b)

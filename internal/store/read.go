@@ -91,11 +91,15 @@ func recordKey(prefix byte, first, last bayou.CSN) string {
 }
 
 // seekRecord returns the first record with the prefix that ends at or after csn, or the zero record.
-func seekRecord(kv KV, prefix byte, csn bayou.CSN) (r record, err error) {
+func seekRecord(kv KV, prefix byte, csn bayou.CSN) (record, error) {
 	p, err := seek(kv, key(prefix, uint64(csn)), key(prefix+1))
 	if err != nil || p.Key == "" {
 		return record{}, err
 	}
+	return recordIn(p)
+}
+
+func recordIn(p Pair) (r record, err error) {
 	r.packed = p.Value
 	err = readNumbers([]byte(p.Key[1:]), (*uint64)(&r.last), (*uint64)(&r.first))
 	return r, err
