@@ -23,6 +23,9 @@ type Rules interface {
 	// First fetches the result of the write that took the id. It is nil for a tentative result.
 	Repeat(r state.Reader, w *Write, same bool, first func() string) string
 
+	// Presumes returns a dormant hold that a tentative write needs to be in force, if it is to be decided next on r.
+	Presumes(r state.Reader, w *Write) *state.Hold
+
 	// Squats reports whether a write's id says that it is another name's. Such a write never gets it.
 	Squats(w *Write) bool
 

@@ -29,6 +29,7 @@ func (priced) Hash(string) bayou.BodyHash                                    { r
 func (priced) Site(body string) string                                       { return strings.Fields(body)[0] }
 
 func (priced) Awaits(state.Reader, *bayou.Write) (bayou.Name, int) { return bayou.Name{}, 0 }
+func (priced) Presumes(state.Reader, *bayou.Write) *state.Hold     { return nil }
 func (priced) Squats(*bayou.Write) bool                            { return false }
 func (priced) IDFor(_ state.Reader, w *bayou.Write) string         { return w.ID }
 

@@ -183,9 +183,18 @@ func (v *View) advance(r *replay, budget int) bool {
 		}
 		v.applyReceipt(r)
 	}
+	return v.executeLacking(r, budget)
+}
+
+// executeLacking goes on until all the work of r exceeds the limit, and reports whether it got to the end.
+func (v *View) executeLacking(r *replay, limit int) bool {
 	for h := range v.makeRoom(r).inOrder() {
-		if r.work() > budget {
+		if r.work() > limit {
 			return false
+		}
+		if r.presume(v.rules, h) {
+			v.counters.Rollbacks++
+			return v.executeLacking(r, min(limit, r.work()+2*lookWorkMax))
 		}
 		result, work := r.execute(v.rules, h, v.now)
 		v.executed(r, h, result, work)

@@ -105,7 +105,7 @@ func (switchHoldOp) decide(_ *Rules, r state.Reader, _ *bayou.Write, req *Reques
 
 // KeptFrom reports whether a hold that is in force keeps a slot from a site.
 func KeptFrom(r state.Reader, site string, slot state.Slot) bool {
-	return slices.ContainsFunc(r.HoldsOn(slot.Resource, slot.Window), func(h *state.Hold) bool { return h.InForce && h.Site != site })
+	return slices.ContainsFunc(r.HoldsOn(slot.Resource, slot.Window), func(h *state.Hold) bool { return h.Binds() && h.Site != site })
 }
 
 // holdsObject returns why the holds on a slot keep the request from it, if they do.
@@ -114,7 +114,7 @@ func (m *merge) holdsObject(slot state.Slot) state.Cause {
 	inside := false
 	for _, h := range m.reader.HoldsOn(slot.Resource, slot.Window) {
 		own := h.Site == m.req.Site
-		if h.InForce && !(own && m.isShown(slot)) && !slices.Contains(m.req.Divert, h.ID) {
+		if h.Binds() && !(own && m.isShown(slot)) && !slices.Contains(m.req.Divert, h.ID) {
 			return state.CauseOnHold
 		}
 		inside = inside || h.Contains(slot.Window) && m.offer.reliesOn(h, m.req)
@@ -140,7 +140,7 @@ func (m *merge) meetsOwnHold(slot state.Slot) bool {
 // inOwnHold reports whether a slot lies wholly inside such a hold that is in force.
 func (m *merge) inOwnHold(slot state.Slot) bool {
 	return slices.ContainsFunc(m.reader.HoldsOn(slot.Resource, slot.Window), func(h *state.Hold) bool {
-		return h.Site == m.req.Site && h.InForce && h.Contains(slot.Window)
+		return h.Site == m.req.Site && h.Binds() && h.Contains(slot.Window)
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -334,49 +333,4 @@ func TestARevokedAuthorIsOfferedWhatAReplayGives(t *testing.T) {
 	a.write(t, "revoke", Request{Op: Revoke, By: state.Author{Rights: state.Admin}, Revocation: state.Revocation{Name: dispatcher.Name, Before: 1 << 31}})
 	a.view = a.Fork().Overlay()
 	a.blind("new", wanting("C", 0), "rejected")
-}
-
-// viewBehind returns what the camp shows of its backlog once an earlier write has come late.
-func (a *absence) viewBehind(site string, r Request) (results []string) {
-	view := a.Fork().Overlay()
-	late := &bayou.Write{Name: next(view, 8), ID: "late", Body: Accepted(r.Encode(), site, nil)}
-	body, answer, _ := a.rules.Offer(view, late, Apart)
-	late.Body = body
-	equal(a.t, "the answer to the late write", decoded(a.t, answer).Outcome, state.Booked)
-	for _, w := range append([]*bayou.Write{late}, a.backlog...) {
-		result, _ := a.rules.Decide(view, w)
-		view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
-		results = append(results, brief(decoded(a.t, result)))
-	}
-	return results[1:]
-}
-
-// The camp can't hear that its hold has come into force.
-func TestACampDoesNotShowItsCoveredBookingLostToItsOwnFallback(t *testing.T) {
-	a := newAbsence(t)
-	outside := wanting("C", 100, "A")
-	outside.SkipHold = true
-	a.blind("outside", outside, "booked C")
-	a.blind("inside", wanting("A", 100), "booked A, covered")
-	var symptom error
-	if shown := a.viewBehind("camp", wanting("C", 100))[1]; shown != "booked A, covered" {
-		symptom = fmt.Errorf("the covered booking is shown as %s", shown)
-	}
-	knownbug.Stands(t, "disk-19", symptom)
-	a.engage(true)
-	a.atOffice("late", wanting("C", 100), "booked C")
-	a.returns("rejected", "booked A")
-}
-
-func TestACampDoesNotShowItsCoveredBookingLostToAnotherSite(t *testing.T) {
-	a := newAbsence(t)
-	a.blind("inside", wanting("A", 100), "booked A, covered")
-	var symptom error
-	if shown := a.viewBehind("another camp", wanting("A", 100))[0]; shown != "booked A, covered" {
-		symptom = fmt.Errorf("the covered booking is shown as %s", shown)
-	}
-	knownbug.Stands(t, "disk-19", symptom)
-	a.engage(true)
-	a.atOffice("late", wanting("A", 100), "rejected")
-	a.returns("booked A")
 }

@@ -195,6 +195,16 @@ func (p parts) attributes() string {
 	return in.Rest()
 }
 
+// attributeOf returns the value of one attribute of a body, or nothing.
+func attributeOf(body string, tag uint8) string {
+	for in := state.ReadRow(split(body).attributes()); in.Rest() != ""; {
+		if found, value := in.Byte(), in.Text(); found == tag && value != "" {
+			return value
+		}
+	}
+	return ""
+}
+
 // sent returns what the client sent: the operation, less any attributes that a replica added.
 func (p parts) sent() string {
 	in := state.ReadRow(p.operation)

@@ -25,12 +25,26 @@ type Hold struct {
 	Secret    string // known to replicas alone; see booking.Voucher
 	Tentative bool   // that version is
 	Early     bool   // that version is known from a receipt, so what was booked before it may not be
+	Presumed  bool   // it is dormant, but a tentative view takes it to be in force; see Presume
 
 	// Opened is the Place of the write that last put it or stood it down. From there on, the
 	// hold has let others in only until Engaged, the Place at which it came into force.
 	Opened, Engaged uint64
 	// Yields lists the latest bookings that have diverted slots from it since it was opened.
 	Yields []string
+}
+
+// Binds reports whether the hold keeps others out.
+func (h *Hold) Binds() bool { return h.InForce || h.Presumed }
+
+// Presume has a dormant hold bind, unless it has been put again or stood down since it was h. A camp that is
+// cut off can't hear that its hold has come into force. This is for tentative views alone, and no Undo takes it back.
+func (v *view) Presume(h *Hold) {
+	if now := v.holds.get(h.ID); now != nil && now.Opened == h.Opened && !now.Binds() {
+		presumed := *now
+		presumed.Presumed = true
+		v.holds.set(h.ID, &presumed)
+	}
 }
 
 // A FormerHold is what checks the covers that a hold gave before it was last put, ended or stood down.
@@ -102,7 +116,7 @@ func (v *view) changeHold(c *change, e *Effect) {
 	}
 	here := v.known(c.key, v.rows.record(c.key)).Place()
 	if e.Kind == PutHold || !e.InForce {
-		h.Opened, h.Yields = here, nil
+		h.Opened, h.Yields, h.Presumed = here, nil, false
 		if t, committed := v.rows.(*Tables); committed {
 			t.rememberHold(h.ID)
 		}

@@ -161,6 +161,7 @@ func (p *process) checkTentative() {
 		must(p.reference, l.at(p.viewed+1).applyTo(p.reference))
 	}
 	plain, have := p.replayReceipts()
+	p.presumeAsView(plain.presume)
 
 	isCommitted := func(n bayou.Name) bool { return n.Seq == 0 || l.writes[n].commit != 0 && l.writes[n].commit <= at }
 	var previous *bayou.Write
@@ -173,6 +174,7 @@ func (p *process) checkTentative() {
 		if want = withoutRecall(want); view.Hasty() && !overrules(want, result) {
 			want = result // which must still fit
 		}
+		p.checkCoverIsShown(plain.Reader, got, want)
 		plain.apply(at+bayou.CSN(i)+1, got, want)
 		before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
 		switch {

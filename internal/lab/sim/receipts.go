@@ -127,7 +127,8 @@ func (p *process) checkReceiptsKept() {
 // A plainState is what a view is compared with: tables, or a new overlay if there are receipts.
 type plainState struct {
 	state.Reader
-	apply func(place bayou.CSN, w *bayou.Write, result string)
+	apply   func(place bayou.CSN, w *bayou.Write, result string)
+	presume func(*state.Hold)
 }
 
 // replayReceipts returns the state that the view's receipts should give, taking their results from the
@@ -138,11 +139,11 @@ func (p *process) replayReceipts() (plainState, bayou.Vector) {
 		t := p.reference.Fork() // and no overlay
 		return plainState{tentatively{t}, func(c bayou.CSN, w *bayou.Write, result string) {
 			must(t, t.Apply(uint64(c), uint64(w.Stream), w.Seq, w.ID, whileTentative(w, result)))
-		}}, have
+		}, t.Presume}, have
 	}
 	p.world.tally["views with receipts"]++
 	o, model, last := p.reference.Overlay(), calendarsOf(p.reference), p.viewed
-	plain := plainState{o, func(_ bayou.CSN, w *bayou.Write, result string) { o.Apply(uint64(w.Stream), w.Seq, w.ID, result) }}
+	plain := plainState{o, func(_ bayou.CSN, w *bayou.Write, result string) { o.Apply(uint64(w.Stream), w.Seq, w.ID, result) }, o.Presume}
 	for i := range view.Receipts() {
 		w, result := view.Execution(i)
 		c := l.writes[w.Name].commit

@@ -138,6 +138,7 @@ func (p *process) checkAgainstWholeLog() {
 	lacks := func(id string) bool { return p.mayLack(id) || p.turnedAwayBeforeFloor(id) }
 	voter, forgotten, unknowable, letGo := p.whole.Overlay(), map[string]bool{}, map[string]bool{}, map[string]bool{}
 	cancelsForgotten := map[string]bool{} // only a voter knows whether these are rejected
+	p.presumeAsView(voter.Presume)
 	for i := range view.Len() {
 		w, _ := view.Execution(i)
 		result, r := l.rules.Repeat(voter, w, true, nil), requestOf(w)

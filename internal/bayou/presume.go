@@ -1,0 +1,45 @@
+package bayou
+
+import (
+	"maps"
+	"slices"
+
+	"emberline/internal/state"
+)
+
+// A camp that is cut off can't hear that its hold has come into force, so its view would let other writes take the
+// slots that the hold covers. When that happens, the replay starts again and presumes the hold to be in force.
+// It goes by the waiting writes alone, and not by its replica's links, so replicas that have the same writes still agree.
+
+// A presumption is a dormant hold that binds all the tentative writes of a replay.
+type presumption struct {
+	hold   *state.Hold
+	write  *Write // that needed it
+	before Vector // the writes that had been executed by then
+}
+
+// presume is called before h is executed. It reports whether r has been rolled back to its receipts for the sake of h.
+func (r *replay) presume(rules Rules, h *held) bool {
+	for _, p := range r.presumed {
+		// With this write, a new replay might not have needed the presumption.
+		r.skipped = r.skipped || h.Seq > p.before[h.Stream] && h.Compare(p.write) < 0
+	}
+	hold := rules.Presumes(r.prepare(), h.Write)
+	// Whatever the rules say, no hold starts the replay again more than once.
+	if hold == nil || slices.ContainsFunc(r.presumed, func(p presumption) bool { return p.hold.ID == hold.ID }) {
+		return false
+	}
+	r.presumed = append(r.presumed, presumption{hold, h.Write, maps.Clone(r.have)})
+	// Readers wait, since the view is about to lack what it has shown. Haste would keep the result that is in the way.
+	r.filled, r.hasty = false, false
+	r.rollBack(len(r.receipts))
+	return true
+}
+
+// Presumed returns the dormant holds that the tentative view takes to be in force.
+func (v *View) Presumed() (holds []*state.Hold) {
+	for _, p := range v.shown.presumed {
+		holds = append(holds, p.hold)
+	}
+	return holds
+}
