@@ -23,6 +23,10 @@ type Rules interface {
 	// First fetches the result of the write that took the id. It is nil for a tentative result.
 	Repeat(r state.Reader, w *Write, same bool, first func() string) string
 
+	// Redeem returns a write as Decide takes it on r, and as the log is to keep it. That is w, unless
+	// it passes on a proof which its replica could not check. The id and the hash stay the same.
+	Redeem(r state.Reader, w *Write) *Write
+
 	// Presumes returns a dormant hold that a tentative write needs to be in force, if it is to be decided next on r.
 	Presumes(r state.Reader, w *Write) *state.Hold
 

@@ -30,6 +30,7 @@ func (priced) Site(body string) string                                       { r
 
 func (priced) Awaits(state.Reader, *bayou.Write) (bayou.Name, int) { return bayou.Name{}, 0 }
 func (priced) Presumes(state.Reader, *bayou.Write) *state.Hold     { return nil }
+func (priced) Redeem(_ state.Reader, w *bayou.Write) *bayou.Write  { return w }
 func (priced) Squats(*bayou.Write) bool                            { return false }
 func (priced) IDFor(_ state.Reader, w *bayou.Write) string         { return w.ID }
 

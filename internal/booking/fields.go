@@ -18,10 +18,11 @@ const (
 	tagShown  = tagWishes + 1   // see appendShown
 	tagSecret = tagWishes + 2   // the bytes
 
-	tagSession = 250 // see WithSession. It stays among the Attributes
-	tagPassed  = 251 // see passed.go. It stays among the Attributes
-	tagWhose   = 252 // see WithOwnership. It stays among the Attributes
-	tagPending = 253 // the byte 1
+	tagVouchers = 249 // see WithVouchers. It stays among the Attributes
+	tagSession  = 250 // see WithSession. It stays among the Attributes
+	tagPassed   = 251 // see passed.go. It stays among the Attributes
+	tagWhose    = 252 // see WithOwnership. It stays among the Attributes
+	tagPending  = 253 // the byte 1
 )
 
 // A client's wishes are hints, although it sent them. Clients ask for keep unless told not to, and

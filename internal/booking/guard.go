@@ -14,6 +14,7 @@ import (
 // Decide returns the encoded result of a write whose id is new to r. It also returns the work
 // that it really did, in units of about 100 ns, which is counted and never timed.
 func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int) {
+	w = rs.Redeem(r, w)
 	if rs.IsForeign(r, w.ID, w.Body) {
 		return rs.withoutID(r, w, state.Result{Outcome: state.Conflict, Cause: state.CauseForeignID, By: nameOf(w.Body)}, nil), workPerWrite
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
 
@@ -73,7 +74,7 @@ func Vouch(h *state.Hold, id, body string, slots []state.Slot, cause state.Cause
 
 // AsCovered returns a retry's body with the site and the answer of its covered copy, or nothing if no voucher is good for it.
 // A cover rests on no waiting write, so this copy may commit ahead of all the camp's.
-func AsCovered(t *state.Tables, vouchers []Voucher, id, body string) string {
+func AsCovered(r state.Reader, vouchers []Voucher, id, body string) string {
 	if len(vouchers) == 0 || !OpOf(body).books() {
 		return ""
 	}
@@ -90,7 +91,7 @@ func AsCovered(t *state.Tables, vouchers []Voucher, id, body string) string {
 		if req.Shown = (Shown{}); !req.readShown(&in) || len(req.Shown.Slots) == 0 {
 			continue
 		}
-		for _, h := range possibleCovers(t, req.Shown.Slots[0], opened) {
+		for _, h := range possibleCovers(r, req.Shown.Slots[0], opened) {
 			if h.Secret != "" && hmac.Equal([]byte(code), []byte(voucherCode(h.Secret, id, body, terms))) {
 				req.Site, req.Shown.Cover = h.Site, Cover{h.ID, opened}
 				return req.encodeOr("")
@@ -100,12 +101,80 @@ func AsCovered(t *state.Tables, vouchers []Voucher, id, body string) string {
 	return ""
 }
 
+// vouchersPassedMax bounds the work of redeeming one write. Several vouchers seldom have the same tag.
+const vouchersPassedMax = 4
+
+// WithVouchers is for a replica that can't check a voucher, since its log ends before the hold was opened. It returns the body
+// with a hint that passes on the vouchers which may be for it, or nothing if there are none. The body should record no answer.
+func WithVouchers(head bayou.CSN, vouchers []Voucher, id, body string) string {
+	if len(vouchers) == 0 || !OpOf(body).books() {
+		return ""
+	}
+	var hint []byte
+	tag, room := voucherTag(id), vouchersPassedMax
+	for _, v := range slices.Backward(vouchers) {
+		if room == 0 || len(v) < VoucherBytesMin || !strings.HasPrefix(string(v), tag) {
+			continue
+		}
+		if terms := state.ReadRow(string(v[VoucherBytesMin:])); terms.Uint64() > uint64(head) {
+			hint, room = state.AppendText(hint, string(v)), room-1
+		}
+	}
+	var req Request
+	if hint == nil || req.Decode(body) != nil {
+		return ""
+	}
+	req.setVouchers(string(hint))
+	return req.encodeOr("")
+}
+
+// setVouchers puts that hint in its place among the attributes. An empty one is taken out.
+func (r *Request) setVouchers(hint string) {
+	var before, after []byte
+	for in := state.ReadRow(r.Attributes); in.Rest() != ""; {
+		if tag, value := in.Byte(), in.Text(); tag < tagVouchers {
+			before = state.AppendAttribute(before, tag, value)
+		} else if tag > tagVouchers {
+			after = state.AppendAttribute(after, tag, value)
+		}
+	}
+	if hint != "" {
+		before = state.AppendAttribute(before, tagVouchers, hint)
+	}
+	r.Attributes = string(before) + string(after)
+}
+
+// Redeem implements bayou.Rules. It does for a voucher that was passed on what AsCovered would have done
+// where the write was accepted. Until then the write has that replica's site, so a false voucher gains nothing.
+func (*Rules) Redeem(r state.Reader, w *bayou.Write) *bayou.Write {
+	if r.HoldCount() == 0 && len(r.FormerHolds()) == 0 {
+		return w
+	}
+	hint := state.ReadRow(attributeOf(w.Body, tagVouchers))
+	if hint.Rest() == "" {
+		return w
+	}
+	var req Request
+	if r.Standing(w.ID).Taken || req.Decode(w.Body) != nil {
+		return w
+	}
+	var vouchers []Voucher
+	for hint.Rest() != "" && len(vouchers) < vouchersPassedMax {
+		vouchers = append(vouchers, Voucher(hint.Text()))
+	}
+	req.setVouchers("")
+	if covered := AsCovered(r, vouchers, w.ID, req.Encode()); covered != "" && Check(covered) == nil {
+		return &bayou.Write{Name: w.Name, Stamp: w.Stamp, ID: w.ID, Body: covered}
+	}
+	return w
+}
+
 // possibleCovers returns the holds that a voucher for a slot may be of. The hold may have changed or ended unknown to its camp.
-func possibleCovers(t *state.Tables, slot state.Slot, opened uint64) (holds []state.FormerHold) {
-	for _, h := range t.HoldsOn(slot.Resource, slot.Window) {
+func possibleCovers(r state.Reader, slot state.Slot, opened uint64) (holds []state.FormerHold) {
+	for _, h := range r.HoldsOn(slot.Resource, slot.Window) {
 		holds = append(holds, formerOf(h))
 	}
-	former := t.FormerHolds()
+	former := r.FormerHolds()
 	if i := slices.IndexFunc(former, func(h state.FormerHold) bool { return h.Opened == opened }); i >= 0 {
 		holds = append(holds, former[i])
 	}

@@ -100,6 +100,11 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 	if covered != "" && (db.log.Tables().Standing(id).Taken || o.sv.finalOf(id) != 0) {
 		covered = "" // the cover has been kept or broken by now
 	}
+	if covered == "" && len(o.vouchers) > 0 {
+		if passed := booking.WithVouchers(db.head(), o.vouchers, id, booking.AsPending(body, db.level())); passed != "" {
+			return accept(passed), Result{}
+		}
+	}
 	if !o.open {
 		return accept(cmp.Or(covered, booking.AsPending(body, db.level()))), Result{}
 	}

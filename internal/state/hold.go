@@ -136,8 +136,11 @@ func (t *Tables) rememberHold(id string) {
 	}
 }
 
-// FormerHolds returns the holds as they once were, oldest first. The caller must not change them.
+// FormerHolds implements Reader.
 func (t *Tables) FormerHolds() []FormerHold { return t.former }
+
+// FormerHolds implements Reader.
+func (o *Overlay) FormerHolds() []FormerHold { return o.base.former }
 
 func (v *view) setHold(h *Hold, newTerms bool) {
 	id, old := h.ID, v.holds.get(h.ID)

@@ -211,11 +211,12 @@ func TestACoveredBookingOutlivesItsRetryWhereItsHoldIsUnknown(t *testing.T) {
 	w := l.bookCovered(crew, 0)
 	l.submit(crew.At(l.replica("camp-2-server").URL), w)
 	l.must(l.Heal("camp-2"))
-	var symptom error
-	if r := l.final(l.at("camp-2-server"), w.ID); r.Cause == "on_hold" {
-		symptom = fmt.Errorf("the second replica could not check its voucher, and it is %s", r.Outcome)
+	if r := l.final(l.at("camp-2-server"), w.ID); r.Outcome != client.Booked {
+		t.Errorf("after its retry the covered booking is %+v", r)
 	}
-	knownbug.Stands(t, "rules-8", symptom)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	l.user("voter-1").expect("audit", 0)
 }
 
 const putRidge = "hold put ridge camp-1 2040-08-01T00:00+720h T-22 --always --wait"

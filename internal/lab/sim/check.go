@@ -101,6 +101,7 @@ func (p *process) checkRequest(e *entry, got bayou.Request) {
 		p.world.tally["commits that a voter took without their hashes"]++
 	case (voter || got.Hash != bayou.BodyHash{}) && got.Hash != l.rules.Hash(e.Body):
 		p.violate("P2", "can't tell a retry of %s from a different write", e.ID)
+	case !voter && got.Body == l.writes[e.Name].Body: // as it waited here, before any voucher was redeemed
 	case got.Body != "" && got.Body != e.Body && (voter || !l.stolen[e.Stream]):
 		p.violate("P2", "has another body for %s", e.ID)
 	}

@@ -264,6 +264,10 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	if isCostly(w.Write) || w.passed {
 		l.busyAt = c
 	}
+	w, err := l.redeemed(w)
+	if err != nil {
+		return err
+	}
 	e := entry{accepted: w}
 	if first := l.first[w.ID]; first == 0 {
 		if e.result, _ = l.rules.Decide(l.tables, w.Write); state.OutcomeOf(e.result) != state.Conflict {
