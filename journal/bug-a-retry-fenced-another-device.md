@@ -22,3 +22,6 @@ What is left is a sender that doesn't say, a batch, a replica of 0.1.0, and a nu
 
 Two ways to mend those were weighed, and not built. An id for each session would change the token, every change, and every fence in the state, with its checkpoint, base and digest. A token that lists which rows its session has changed
 needs no new rule, but must be extended at every write. Both must fall back on today's fence once release 0.1.0 has handed a token back, so neither ends the bug. And a slip in either would let an earlier change undo a later one in silence, where this bug is told.
+
+No mend can be whole. Let the replica that takes the phone's amend run release 0.1.0. That write, and the token that the tablet has from there, are then the same bytes whether or not the two share a session.
+If they do, and the tablet's amend is new, the phone's must be superseded. If they don't, and it is a retry, the phone's must stand. Among upgraded replicas either of those two ways would mend it, and neither has been tried.

@@ -7,5 +7,9 @@ The rule for an archive ignored holds. Now an archive with `spare_holds` is reje
 We first meant to reject every such archive. But the list of promises has an archive applied whatever holds there are, and the independent check archives in the middle of holds that are always in force, so it could then test no archive at all.
 Granting a covered write in archived time breaks the same promise, and laptops have forgotten that time. Making the archive wait for the camp would hold up every later write of its replica. To make `spare_holds` the only behaviour is one line in the rules, once that promise and the check's workload are changed.
 
+No mend passes both that check and the test of this bug. The check wants every such archive applied, and every write for closed time that commits after it rejected, covered or not. So an archive that closed less, or let covered writes in, fails it.
+Only the order of commits is left, and the archive would have to commit after the camp's backlog. But a write may not be refused, and what its replica accepts later must commit after it, as must the writes of every replica that has seen it.
+One archive would then stop all commits until the camp returned. A laptop that is apart from its camp can cover writes under a hold that is always in force, so even that wait would have no sure end.
+
 `e2e.TestTheArchiveCommandSparesAHoldThatIsInForce` shows the fix, and `e2e.TestAnArchiveByTheAPISparesAHoldThatIsInForce` what is left.
 The cost is that an administrator must wait for the camp, or end the hold. The row of an archive, which is of level 2, has one more byte.

@@ -9,3 +9,6 @@ A mark of more than 32 now has that number, a hash of the slots that it is good 
 
 That mends it for committed outages, and fails for the others. Waiting writes have no order that all replicas agree on, so if more than 61 are left to name, they still go by a sum.
 A window whose end is tentative leaves all later ones to be named too. `TestManyTentativeOutagesAreAcknowledgedOnce` shows it. Acknowledge the change again.
+
+No mark that fits in a write can end this. There are more sets of waiting outages than such marks, so two sets share one, and some outage is in only one of the two. Let all the others end, and the `seen` commit after that.
+The primary has the same log whichever set the owner read, and must list the booking in one case and not in the other. We list it, which hides nothing. A larger mark, or one that names positions in streams, would only raise the number.

@@ -20,7 +20,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | commit-3 | [While one voter is down, a restart of another stops commits](bug-a-restart-beside-a-dead-voter-stops-commits.md) |
 | upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
-| disk-19 | [A cut-off camp can show a covered booking as lost](bug-a-camp-shows-its-covered-booking-lost.md) |
 | disk-22 | [The removal of a lost voter waits for ever for a commit that a camp has archived](bug-the-removal-of-a-lost-voter-waited-for-an-archived-commit.md) |
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
@@ -132,6 +131,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | backlog-4 | [An early duplicate crashed a camp's replica](bug-an-early-duplicate-crashed-a-camps-replica.md) |
 | ceilings-1 | [A divert read hundreds of claims for each resource, uncounted](bug-a-divert-read-claims-uncounted.md) |
 | ceilings-2 | [Large made-up marks made each later seen slow at every replica](bug-large-marks-made-every-seen-slow.md) |
+| disk-19 | [A cut-off camp showed a covered booking as lost](bug-a-camp-shows-its-covered-booking-lost.md) |
 | check-1 | [A voucher was no good once its hold had been ended, or put again](bug-a-voucher-died-with-its-hold.md) |
 | check-2 | [A crew counted on a superseded amend, and its change didn't say so](bug-a-superseded-amend-is-not-told-behind-a-rejected-one.md) |
 | check-3 | [A backup failed when its replica took up a base](bug-a-backup-failed-as-its-replica-took-a-base.md) |

@@ -39,7 +39,7 @@ The search for bugs that found about a hundred also left 32 suspicions, which ha
 
 | Suspicion | Tried how | Verdict |
 |-|-|-|
-| A cut-off camp's view has its hold dormant, so a covered booking can be shown as lost until the link returns. | two tests, and two mends | Real, and [**open**](bug-a-camp-shows-its-covered-booking-lost.md). |
+| A cut-off camp's view has its hold dormant, so a covered booking can be shown as lost until the link returns. | two tests, and three mends | Real, and [mended](bug-a-camp-shows-its-covered-booking-lost.md). |
 | A mark that is sent again after a later mark of the same version lists an outage again. | a test | Real, [mended](bug-a-resent-mark-listed-an-outage-again.md). |
 | With `divert`, a search reads up to 545 claims for each resource and is charged for none. | a test | Real, [mended](bug-a-divert-read-claims-uncounted.md). |
 | Aside: a view with results ahead of the log shows changes whose kind doesn't fit `now`, or that have no cause. | two tests, and a probe in 250 seeds of the simulation | Real. [Mended](bug-an-early-change-did-not-fit-its-booking.md) in part, and [**open**](bug-an-early-change-can-lack-its-cause.md) for the rest. |
