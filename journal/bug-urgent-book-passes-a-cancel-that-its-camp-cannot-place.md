@@ -17,4 +17,4 @@ Other replicas' writes may pass it, which the simulation and the judge of `tortu
 
 We did not have the camp queue every urgent book behind any waiting cancel. That is simpler, but in a real return it would leave no urgent writes at all.
 
-Breaking this fix found [xorder-3](bug-urgent-writes-waited-in-turn-for-one-lost-cancel.md) and [xorder-4](bug-a-camp-blamed-its-hub-for-another-camps-urgent-write.md), which are mended, and [xorder-5](bug-others-can-end-an-urgent-writes-wait.md), which is what is left.
+Breaking this fix found [xorder-3](bug-urgent-writes-waited-in-turn-for-one-lost-cancel.md) and [xorder-4](bug-a-camp-blamed-its-hub-for-another-camps-urgent-write.md), and also [xorder-5](bug-others-can-end-an-urgent-writes-wait.md). All three are mended.

@@ -24,7 +24,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
-| xorder-5 | [Others can end the wait of an urgent write, which then passes its cancel after all](bug-others-can-end-an-urgent-writes-wait.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
 | xvoters-2 | [A snapshot that a restore had passed over won an election, and sound voters dropped their logs](bug-a-passed-over-snapshot-won-an-election.md) |
 
@@ -151,6 +150,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | excused-1 | [Torture excused the writes of a replica that never passed them on](bug-torture-excused-lost-writes.md) |
 | ids-1 | [The writes that a revoked voter had accepted vanished](bug-a-revoked-voters-own-writes-vanished.md) |
 | last-1 | [An urgent book passed a cancel whose slot its camp didn't know](bug-urgent-book-passes-a-cancel-that-its-camp-cannot-place.md) |
+| xorder-5 | [Others could end the wait of an urgent write, which then passed its cancel after all](bug-others-can-end-an-urgent-writes-wait.md) |
 | marks-1, marks-2, marks-3, marks-4 | [An owner's earlier words, committing late, hid the change of its last one](bug-late-words-of-an-owner-hid-its-last.md) |
 | late-1 | [A stream that resumed far back told of a result 13 s late](bug-a-stream-that-resumes-far-back-is-late.md) |
 | order-1 | [One site's costly writes held up sites that only shared an author's name](bug-a-shared-name-made-other-sites-wait.md) |

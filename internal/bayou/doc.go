@@ -45,14 +45,22 @@ type Rules interface {
 	// IsUrgent reports whether a write may pass those that its origin had seen.
 	IsUrgent(w *Write) bool
 
-	// Awaits names a write that an urgent one has passed, and without which it may fare worse on r. Otherwise the name is zero.
-	Awaits(r state.Reader, w *Write) (awaited Name, work int)
+	// Origin returns the replica that accepted a write. Unlike the site, a thief can't choose it.
+	Origin(body string) state.Credential
+
+	// Awaits names the writes that an urgent one has passed, each with all before it in its stream, if it may fare worse
+	// on r without them. To help it they must change one of the rows, or anything at all if there are none.
+	Awaits(r state.Reader, w *Write) (passed []Name, inWay []Row, work int)
 
 	// Alters returns the rows that a write may change. If its session's later writes are not to pass it, some stand for that session.
 	Alters(r state.Reader, w *Write, holdsSession bool) []Row
 
 	// DependsOn returns the rows whose earlier changes a write must not pass.
 	DependsOn(r state.Reader, w *Write) []Row
+
+	// BuildsOn is DependsOn, less what a write names but can do nothing to. Named are those of the rows that stand for
+	// what it names. The others matter to it only if an earlier write does change them.
+	BuildsOn(r state.Reader, w *Write) (rows, named []Row)
 }
 
 // A Row names something that one write can change and another can depend on. Only the rules know its kinds.

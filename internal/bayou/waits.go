@@ -3,6 +3,8 @@ package bayou
 import (
 	"slices"
 	"time"
+
+	"emberline/internal/state"
 )
 
 // waits are the urgent writes that have come ahead of a write which they turn out to need.
@@ -19,8 +21,10 @@ type waits struct {
 
 type wait struct {
 	writes  []*Write // of one stream
-	alters  map[Row]bool
+	origin  state.Credential
+	alters  map[Row]int // the last of them that may, counting from 1
 	awaited Name
+	absent  bool // the awaited write had yet to come, so it may turn out to be of no help
 	age     time.Duration
 	idle    time.Duration // for which its site has been in touch, and no older write has come
 }
@@ -30,8 +34,13 @@ const (
 	waitIdleMax = 30 * time.Second
 	// waitAgeMax is for a site that never comes back. It outlasts the time for which a camp may be cut off.
 	waitAgeMax = 48 * time.Hour
-	// waitingMax keeps a thief from piling writes up at the voters. Beyond it, the streams that have the most give up.
-	waitingMax = 4096
+	// WaitingMax is how many writes of one replica may wait, so that a thief can't pile his up at the voters.
+	// Beyond it that replica's waits end, and no other's. An honest one sends no more ahead.
+	WaitingMax = 128
+	// issuerWaitingMax is the same for all that one key has enrolled, since a stolen server can make up replicas.
+	issuerWaitingMax = 32 * WaitingMax
+	// trialWorkMax keeps a costly write that waits from being tried again for each of another site's.
+	trialWorkMax = int(time.Millisecond / workUnit)
 )
 
 // Waiting reports whether some urgent write waits for another. Now and then a batch must then be told of the time.
@@ -49,9 +58,10 @@ func (m *blockMaker) place(w *Write, from *site) bool {
 	if last, waived := ws.waived[w.Stream]; waived && w.Seq == last {
 		delete(ws.waived, w.Stream)
 	} else if t == nil && !waived {
-		awaited, work := d.rules.Awaits(d.tables, w)
-		if d.turns.charge(from, work); awaited.Seq != 0 {
-			t = ws.begin(w.Stream, awaited)
+		passed, inWay, work := d.rules.Awaits(d.tables, w)
+		d.turns.charge(from, work+len(passed)*len(inWay))
+		if i := slices.IndexFunc(passed, func(n Name) bool { return ws.mayHelp(n, inWay) }); i >= 0 {
+			t = ws.begin(w.Stream, d.rules.Origin(w.Body), passed[i])
 		}
 	}
 	if t != nil {
@@ -62,25 +72,44 @@ func (m *blockMaker) place(w *Write, from *site) bool {
 	return m.add(w, from) && (ws.awaited[w.Name] == 0 || m.endWaits(false, func(t *wait) bool { return t.awaited == w.Name }))
 }
 
-// clearWayFor ends the waits of the writes that a later one depends on. To wait with them could stop a site for as long as another is cut off.
+// clearWayFor ends the waits of the writes that a later one builds on. To wait with them could stop a site for as long as another is cut off.
 func (m *blockMaker) clearWayFor(w *Write) bool {
 	d := m.draft
 	if len(d.waits.altering) == 0 || d.rules.IsUrgent(w) { // an urgent write depends on none that its origin had
 		return true
 	}
-	rows := slices.DeleteFunc(d.rules.DependsOn(d.tables, w), func(r Row) bool { return d.waits.altering[r] == 0 })
-	return len(rows) == 0 || m.endWaits(true, func(t *wait) bool {
-		return t.writes[0].Compare(w) < 0 && slices.ContainsFunc(rows, func(r Row) bool { return t.alters[r] })
-	})
+	rows, named := d.rules.BuildsOn(d.tables, w)
+	if !slices.ContainsFunc(rows, func(r Row) bool { return d.waits.altering[r] > 0 }) {
+		return true
+	}
+	some := false
+	return m.endWaits(true, func(t *wait) bool {
+		needed := t.writes[0].Compare(w) < 0 && t.altersAny(rows) && (t.altersAny(named) || d.wouldAlter(t, rows, w))
+		some = some || needed
+		return needed
+	}) && (!some || m.clearWayFor(w)) // that may have made its booking, and then it builds on more
+}
+
+// wouldAlter reports whether to end a wait for a write's sake could change one of the rows. If its first write would only be rejected, nobody gains by that one.
+func (d *Draft) wouldAlter(t *wait, rows []Row, w *Write) bool {
+	if slices.ContainsFunc(rows, func(r Row) bool { return t.alters[r] > 1 }) {
+		return true
+	}
+	if _, taken := d.tables.Lookup(t.writes[0].ID); taken {
+		return false
+	}
+	result, work := d.rules.Decide(d.tables, d.rules.Redeem(d.tables, t.writes[0]))
+	d.turns.charge(d.turns.siteOf(w, d.rules), work)
+	return state.OutcomeOf(result) != state.Rejected || work > trialWorkMax
 }
 
 // giveUpWaits ends those that are in vain.
 func (m *blockMaker) giveUpWaits(b *Batch) bool {
-	d := m.draft
-	if len(d.waits.list) == 0 {
+	d, ws := m.draft, &m.draft.waits
+	if len(ws.list) == 0 {
 		return true
 	}
-	all, streams := int(d.waiting.Load()), len(d.waits.list)
+	overfull := ws.overfull()
 	var oldest *Write
 	if len(b.writes) > 0 {
 		oldest = slices.MinFunc(b.writes, (*Write).Compare)
@@ -92,8 +121,37 @@ func (m *blockMaker) giveUpWaits(b *Batch) bool {
 		if coming || b.elapsed > 0 && !b.inTouch[d.rules.Site(w.Body)] {
 			t.idle = 0
 		}
-		return t.idle >= waitIdleMax || t.age >= waitAgeMax || all > waitingMax && len(t.writes)*streams >= all
-	})
+		return t.idle >= waitIdleMax || t.age >= waitAgeMax || overfull(t.origin)
+	}) && m.endWaits(false, func(t *wait) bool { return t.absent && ws.has(t.awaited) })
+}
+
+// overfull returns a test for the replicas that have more writes waiting than they may.
+func (ws *waits) overfull() func(state.Credential) bool {
+	replicas, issuers := map[state.Credential]int{}, map[state.KeyID]int{}
+	for _, t := range ws.list {
+		replicas[t.origin] += len(t.writes)
+	}
+	for origin, n := range replicas {
+		issuers[origin.Issuer] += min(n, WaitingMax)
+	}
+	return func(origin state.Credential) bool {
+		return replicas[origin] > WaitingMax || issuers[origin.Issuer] > issuerWaitingMax
+	}
+}
+
+// has reports whether a write that has yet to commit is among those that wait.
+func (ws *waits) has(n Name) bool {
+	t := ws.streams[n.Stream]
+	return t != nil && t.writes[len(t.writes)-1].Seq >= n.Seq
+}
+
+// mayHelp reports whether a write is worth waiting for. One that waits here itself can be looked at, or a thief could hold others up with his.
+func (ws *waits) mayHelp(n Name, inWay []Row) bool {
+	return !ws.has(n) || len(inWay) == 0 || ws.streams[n.Stream].altersAny(inWay)
+}
+
+func (t *wait) altersAny(rows []Row) bool {
+	return slices.ContainsFunc(rows, func(r Row) bool { return t.alters[r] > 0 })
 }
 
 // endWaits places the writes of some waits again. Those of a site that has had its share go to the head of its turns.
@@ -118,11 +176,11 @@ func (m *blockMaker) endWaits(forGood bool, ends func(*wait) bool) bool {
 	return true
 }
 
-func (ws *waits) begin(s Stream, awaited Name) *wait {
+func (ws *waits) begin(s Stream, origin state.Credential, awaited Name) *wait {
 	if ws.streams == nil {
 		*ws = waits{streams: map[Stream]*wait{}, awaited: map[Name]int{}, altering: map[Row]int{}, waived: Vector{}}
 	}
-	t := &wait{awaited: awaited, alters: map[Row]bool{}}
+	t := &wait{origin: origin, awaited: awaited, absent: !ws.has(awaited), alters: map[Row]int{}}
 	ws.list, ws.streams[s] = append(ws.list, t), t
 	ws.awaited[awaited]++
 	return t
@@ -131,10 +189,10 @@ func (ws *waits) begin(s Stream, awaited Name) *wait {
 func (ws *waits) join(t *wait, w *Write, alters []Row) {
 	t.writes = append(t.writes, w)
 	for _, r := range alters {
-		if !t.alters[r] {
-			t.alters[r] = true
+		if t.alters[r] == 0 {
 			ws.altering[r]++
 		}
+		t.alters[r] = len(t.writes)
 	}
 }
 

@@ -1,8 +1,9 @@
 package bayou_test
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -11,15 +12,31 @@ import (
 	"emberline/internal/state"
 )
 
-// waiting are priced rules with further words. "awaits=N" is write N of stream 2, "alters" changes the one row, and "needs" depends on it.
+// waiting are priced rules with further words. "awaits=N" is write N of stream 2, and "passes=N" the first of stream N.
+// "alters" changes the one row, which is in the way of all that wait, "needs" names it, and "wants" would have it changed.
+// "via=N" is replica N of its site.
 type waiting struct{ priced }
 
-func (waiting) Awaits(r state.Reader, w *bayou.Write) (bayou.Name, int) {
-	_, rest, _ := strings.Cut(w.Body, "awaits=")
-	if seq, _ := strconv.ParseUint(strings.TrimSuffix(rest, " urgent"), 10, 64); seq > r.Passed(2) {
-		return bayou.Name{Stream: 2, Seq: seq}, 0
+func numberIn(body, word string) (n uint64) {
+	_, rest, _ := strings.Cut(body, word+"=")
+	_, _ = fmt.Sscan(rest, &n)
+	return n
+}
+
+func (waiting) Awaits(r state.Reader, w *bayou.Write) (passed []bayou.Name, inWay []bayou.Row, work int) {
+	if s := numberIn(w.Body, "passes"); s != 0 && r.Passed(s) == 0 {
+		passed = append(passed, bayou.Name{Stream: bayou.Stream(s), Seq: 1})
 	}
-	return bayou.Name{}, 0
+	if seq := numberIn(w.Body, "awaits"); seq > r.Passed(2) {
+		passed = append(passed, bayou.Name{Stream: 2, Seq: seq})
+	}
+	return passed, []bayou.Row{{}}, 0
+}
+
+func (rules waiting) Origin(body string) (c state.Credential) {
+	copy(c.Issuer[:], rules.Site(body))
+	binary.BigEndian.PutUint64(c.ID[:], numberIn(body, "via"))
+	return c
 }
 
 func rowIf(w *bayou.Write, word string) []bayou.Row {
@@ -31,6 +48,10 @@ func rowIf(w *bayou.Write, word string) []bayou.Row {
 
 func (waiting) Alters(_ state.Reader, w *bayou.Write, _ bool) []bayou.Row { return rowIf(w, "alters") }
 func (waiting) DependsOn(_ state.Reader, w *bayou.Write) []bayou.Row      { return rowIf(w, "needs") }
+
+func (waiting) BuildsOn(_ state.Reader, w *bayou.Write) (rows, named []bayou.Row) {
+	return append(rowIf(w, "needs"), rowIf(w, "wants")...), rowIf(w, "needs")
+}
 
 // newWaitingPrimary has had two urgent writes of a camp, of which the first awaits write 100 of the backlog.
 func newWaitingPrimary(t *testing.T) (p *pricedPrimary, urgent []string) {
@@ -97,6 +118,28 @@ func TestNoWritePassesAnUrgentOneThatItDependsOn(t *testing.T) {
 	p.expectInOrder(append(urgent, needy...))
 }
 
+// These rules reject every write, which the primary can know only of the first in a wait, and only if that is cheap.
+func TestAWaitIsNotEndedForAChangeThatItWouldNotMake(t *testing.T) {
+	for _, c := range []struct {
+		bodies []string
+		ends   bool
+	}{
+		{[]string{"camp 1us awaits=100 alters urgent", "camp 1us urgent"}, false},
+		{[]string{"camp 1us awaits=100 alters urgent", "camp 1us alters urgent"}, true},
+		{[]string{"camp 10ms awaits=100 alters urgent"}, true},
+	} {
+		p := newPricedPrimary(t)
+		p.draft = bayou.NewDraft(p.Log, waiting{}, nil)
+		for _, body := range c.bodies {
+			p.arrive(3, 1, body)
+		}
+		office := p.arrive(4, 1, "office 1us wants")[0]
+		if p.commitBatch(); p.place(office) < 0 || p.draft.Waiting() == c.ends {
+			t.Errorf("behind %q, %v have committed", c.bodies, p.order)
+		}
+	}
+}
+
 func TestAnUrgentWriteDoesNotWaitForEverForALostWrite(t *testing.T) {
 	p, urgent := newWaitingPrimary(t)
 	p.pass(36*time.Hour, false)
@@ -126,12 +169,69 @@ func TestAFloodDoesNotPileUpBehindAnUrgentWriteThatWaits(t *testing.T) {
 	}
 }
 
+func TestAThiefWithManyStreamsEndsNoWaitButHisOwn(t *testing.T) {
+	for thief, c := range map[string]struct {
+		body func(i int) string
+		left int
+	}{
+		"a laptop of the same camp": {func(int) string { return "camp 1us via=1" }, bayou.WaitingMax},
+		"another camp's server":     {func(i int) string { return fmt.Sprint("ridge 1us via=", i) }, 4096},
+	} {
+		p, honest := newWaitingPrimary(t)
+		for i := range 5000 {
+			p.arrive(bayou.Stream(10+i), 1, c.body(i)+" awaits=999 urgent")
+		}
+		for p.draft.Untaken() > 0 {
+			p.commitBatch()
+		}
+		if p.commitBatch(); p.place(honest[0]) >= 0 || p.Uncommitted() > len(honest)+c.left {
+			t.Errorf("with %s, %d writes still wait, and the honest one has place %d", thief, p.Uncommitted(), p.place(honest[0]))
+		}
+	}
+}
+
+// A thief's write waits for ever, and his old stamps keep the time from running out. It may come before or after the one that has passed it.
+func TestAnUrgentWriteAwaitsOneThatWaitsOnlyIfThatCanHelpIt(t *testing.T) {
+	for _, other := range []string{"camp 1us via=1 awaits=999 urgent", "camp 1us via=1 awaits=999 alters urgent"} {
+		for _, first := range []bool{true, false} {
+			p := newPricedPrimary(t)
+			p.draft, p.stamp = bayou.NewDraft(p.Log, waiting{}, nil), 1000
+			if first {
+				p.arrive(4, 1, other)
+			}
+			urgent := p.arrive(3, 1, "camp 1us passes=4 awaits=1 urgent")[0]
+			if p.commitBatch(); !first {
+				p.arrive(4, 1, other)
+			}
+			p.pass(time.Second, true)
+			if p.pass(time.Second, true); p.place(urgent) >= 0 {
+				t.Fatal("it has passed its cancel")
+			}
+			p.backlog(1, "camp 1us")
+			if p.pass(time.Second, true); (p.place(urgent) < 0) != strings.Contains(other, "alters") {
+				t.Errorf("with %q, which came first (%t), it has place %d", other, first, p.place(urgent))
+			}
+		}
+	}
+}
+
+// Older writes of any stream and site may be ahead of the cancel on its link, since camps trade their backlogs.
+func TestAnUrgentWriteWaitsWhileAnothersBacklogIsComing(t *testing.T) {
+	p, urgent := newWaitingPrimary(t)
+	for p.stamp = 0; p.stamp < 10; p.pass(20*time.Second, true) {
+		p.arrive(4, 1, "ridge 1us")
+	}
+	if p.place(urgent[0]) >= 0 {
+		t.Error("it has given up")
+	}
+}
+
 // chained are waiting rules by which a write of a stream beyond 3 first awaits the stream before its own.
 type chained struct{ waiting }
 
-func (c chained) Awaits(r state.Reader, w *bayou.Write) (bayou.Name, int) {
+func (c chained) Awaits(r state.Reader, w *bayou.Write) ([]bayou.Name, []bayou.Row, int) {
 	if before := w.Stream - 1; before >= 3 && r.Passed(uint64(before)) == 0 {
-		return bayou.Name{Stream: before, Seq: 1}, 0
+		return []bayou.Name{{Stream: before, Seq: 1}}, nil, 0
 	}
 	return c.waiting.Awaits(r, w)
 }

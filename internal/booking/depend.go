@@ -78,6 +78,7 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsSession bool) []bay
 	switch req.Op {
 	case Book:
 		rows.add(freeRow, w.ID)
+		rows.add(ownedRow, ownedBy(w.ID, req.By.Name))
 		for _, id := range req.Divert {
 			rows.add(namedRow, id)
 		}
@@ -135,6 +136,21 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 		}
 	}
 	return rows
+}
+
+// BuildsOn implements bayou.Rules. A crew's edit can do nothing to a booking unless that is, or becomes, its own.
+func (rs *Rules) BuildsOn(r state.Reader, w *bayou.Write) (rows, named []bayou.Row) {
+	req := rs.loadIfAllowed(r, w)
+	if req == nil || r.Bars(&req.By) != state.CauseNone {
+		return nil, nil
+	}
+	var names rowList
+	if (req.Op == Amend || req.Op == Cancel) && req.By.Rights < state.Dispatcher && r.Standing(req.Booking).Owner != req.By.Name {
+		names.add(ownedRow, ownedBy(req.Booking, req.By.Name))
+		return names, names
+	}
+	names.addNamed(r, req)
+	return rs.DependsOn(r, w), names
 }
 
 // sessionStreamsMax bounds the hint of WithSession. A session with more is taken to have all its author's writes.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -66,53 +67,74 @@ func (r *Request) actsOn() []string {
 	return append(r.named(), r.Resource.ID)
 }
 
+// isFull reports whether the primary may have as many of a replica's writes waiting as it allows. None waits before one with the hint.
+func (b *Backlog) isFull(origin state.Credential, level release.Level) bool {
+	var req Request
+	n, hinted := 0, map[bayou.Stream]bool{}
+	for w := range b.Writes {
+		if !IsUrgent(w) || req.Decode(w.Body) != nil || req.By.Via != origin {
+			continue
+		}
+		if hint, _ := req.Field(tagPassed, level); hint != "" || hinted[w.Stream] {
+			n, hinted[w.Stream] = n+1, true
+		}
+	}
+	return n >= bayou.WaitingMax
+}
+
 // Awaits implements bayou.Rules.
-func (rs *Rules) Awaits(r state.Reader, w *bayou.Write) (awaited bayou.Name, work int) {
+func (rs *Rules) Awaits(r state.Reader, w *bayou.Write) (passed []bayou.Name, inWay []bayou.Row, work int) {
 	if !IsUrgent(w) || r.Standing(w.ID).Taken {
-		return bayou.Name{}, 0
+		return nil, nil, 0
 	}
 	req := rs.loadIfAllowed(r, w)
 	if req == nil || !req.Op.books() {
-		return bayou.Name{}, 0
+		return nil, nil, 0
 	}
 	hint, _ := req.Field(tagPassed, rs.Level(r))
-	awaited, marks := readPassed(r, hint)
-	if awaited.Seq == 0 {
-		return bayou.Name{}, 0
+	passed, marks := readPassed(r, hint)
+	if len(passed) == 0 {
+		return nil, nil, 0
 	}
 	result, work := rs.Decide(r, w)
 	var res state.Result
 	if req = rs.loadIfAllowed(r, w); res.Decode(result) != nil || !needCauses[res.Cause] {
-		return bayou.Name{}, work // it has its first choice, or fails for something else than a slot
+		return nil, nil, work // it has its first choice, or fails for something else than a slot
 	}
-	if res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) || !mayBeFreed(r, req, &res, marks) {
-		return bayou.Name{}, work
+	if res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) {
+		return nil, nil, work
 	}
-	return awaited, work
+	if inWay = inWayOf(r, req, &res); len(inWay) > 0 && !marksFit(marks, inWay) {
+		return nil, nil, work
+	}
+	return passed, inWay, work
 }
 
-// readPassed returns a write of the hint that has yet to commit, if there is one, and the marks.
-func readPassed(r state.Reader, hint string) (awaited bayou.Name, marks string) {
+// readPassed returns the writes of the hint that have yet to commit, and the marks.
+func readPassed(r state.Reader, hint string) (passed []bayou.Name, marks string) {
 	in := state.ReadRow(hint)
 	for range in.Count(len(hint)) {
 		if n := (bayou.Name{Stream: bayou.Stream(in.Uint64()), Seq: in.Uint64()}); n.Seq > r.Passed(uint64(n.Stream)) {
-			awaited = n
+			passed = append(passed, n)
 		}
 	}
-	return awaited, in.Rest()
+	return passed, in.Rest()
 }
 
-// mayBeFreed reports whether the marks fit anything that stands between a request and a slot that it names or was shown.
-func mayBeFreed(r state.Reader, req *Request, res *state.Result, marks string) bool {
-	var rows rowList
+// inWayOf returns what stands between a request and a slot that it names or was shown, or nothing if any slot might have done.
+func inWayOf(r state.Reader, req *Request, res *state.Result) (rows rowList) {
 	for i := range req.Needs {
 		n := &req.Needs[i]
 		if res.Outcome == state.Rejected && slices.ContainsFunc(n.Else, func(f Fallback) bool { return f.Searches() || f.steps() > 1 }) {
-			return true // any slot might have done
+			return nil
 		}
 		rows.addNeed(r, req, i)
 		rows.addChoices(r, n)
 	}
+	return rows
+}
+
+func marksFit(marks string, rows []bayou.Row) bool {
 	return marks == "" || slices.ContainsFunc(rows, func(row bayou.Row) bool {
 		if row.Kind == ownedRow {
 			_, row.ID, _ = strings.Cut(row.ID, " ")

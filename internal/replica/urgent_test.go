@@ -2,14 +2,12 @@ package replica
 
 import (
 	"fmt"
-	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -233,13 +231,7 @@ func (g *returning) deliver(name bayou.Name) map[string]state.Result {
 func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.T) {
 	type subs = []Submission
 	byCrew := func(name, id string, r booking.Request) Submission {
-		r.By = state.Author{Name: name, Rights: state.Crew}
-		return Submission{ID: id, Body: r.Encode()}
-	}
-	amend := func(id string, start state.Minute) booking.Request {
-		r := bookingAt(start)
-		r.Op, r.Booking = booking.Amend, id
-		return r
+		return Submission{ID: id, Body: by(name, state.Crew, r)}
 	}
 	wanting := func(resource string, fallback booking.Fallback) booking.Request {
 		r := bookingAt(60)
@@ -248,7 +240,7 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 	}
 	var (
 		made, elsewhere = subs{sending("old", bookingT14)}, subs{sending("old", bookingAt(600))}
-		moved, cancel   = subs{sending("amend", amend("old", 60))}, sending("cancel", cancelOfOld)
+		moved, cancel   = subs{sending("amend", amendOf("old", 60))}, sending("cancel", cancelOfOld)
 		putOfT15        = sending("T-15", booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-15", Kind: "tender", InService: true}})
 		retired         = booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender"}}
 		down            = booking.Request{Op: booking.OutOfService, Resource: state.Resource{ID: "T-14"}, Window: state.Window{End: 1000}}
@@ -270,12 +262,12 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 		"moved":           {committed: elsewhere, missed: moved, waiting: cancel, urgent: bookingT14},
 		"own cancel":      {committed: elsewhere, missed: moved, waiting: cancel, urgent: bookingT14, own: true},
 		"a crew's cancel": {missed: subs{byCrew("e41", "old", bookingT14)}, waiting: byCrew("e41", "cancel", cancelOfOld), urgent: bookingT14},
-		"amended away":    {committed: elsewhere, missed: moved, waiting: sending("away", amend("old", 900)), urgent: bookingT14},
-		"diverted":        {committed: elsewhere, missed: subs{sending("amend", amend("old", 30))}, waiting: sending("divert", divert), urgent: bookingT14},
+		"amended away":    {committed: elsewhere, missed: moved, waiting: sending("away", amendOf("old", 900)), urgent: bookingT14},
+		"diverted":        {committed: elsewhere, missed: subs{sending("amend", amendOf("old", 30))}, waiting: sending("divert", divert), urgent: bookingT14},
 		"an outage":       {missed: subs{sending("old", down)}, waiting: cancel, urgent: bookingT14},
 		"a hold":          {missed: subs{sending("hold", held)}, waiting: sending("release", released), urgent: bookingT14},
 		"a resource":      {missed: subs{sending("retire", retired)}, waiting: sending("put", putOfT14), urgent: bookingT14},
-		"an urgent amend": {committed: subs{sending("mine", bookingAt(600))}, missed: made, waiting: cancel, urgent: amend("mine", 60)},
+		"an urgent amend": {committed: subs{sending("mine", bookingAt(600))}, missed: made, waiting: cancel, urgent: amendOf("mine", 60)},
 		"a fallback left": {committed: subs{putOfT15}, missed: made, waiting: cancel, urgent: wanting("T-14", booking.Fallback{Resource: "T-15"})},
 		"its fallback":    {committed: subs{putOfT15}, missed: subs{made[0], sending("rival", inT15)}, waiting: cancel, urgent: wanting("T-15", booking.Fallback{Resource: "T-14"})},
 		"its search":      {committed: subs{putOfT15}, missed: subs{made[0], sending("rival", inT15)}, waiting: cancel, urgent: wanting("T-15", search)},
@@ -307,24 +299,87 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 	}
 }
 
-// The primary can neither let the crew's cancel pass the book that it names, nor stop the office for as long as the camp is cut off.
+func by(name string, rights state.Rights, r booking.Request) string {
+	r.By = state.Author{Name: name, Rights: rights}
+	return r.Encode()
+}
+
+func amendOf(id string, start state.Minute) booking.Request {
+	r := bookingAt(start)
+	r.Op, r.Booking = booking.Amend, id
+	return r
+}
+
+// The office's write commits at once in every case. It takes the urgent one along only if it may change that one's booking, or gets its slot so.
 func TestAStrangerCannotEndTheWaitOfAnUrgentBook(t *testing.T) {
+	cancelOf := func(id string) booking.Request { return booking.Request{Op: booking.Cancel, Booking: id} }
+	shifting := amendOf("mine", 60)
+	shifting.Needs[0].Else = []booking.Fallback{{Shift: 120}}
+	for name, c := range map[string]struct {
+		urgent booking.Request
+		office string
+		ends   bool
+	}{
+		"a stranger's cancel":          {bookingT14, by("h7", state.Crew, cancelOf("new")), false},
+		"a stranger's amend":           {bookingT14, by("h7", state.Crew, amendOf("new", 900)), false},
+		"a revoked dispatcher's":       {bookingT14, by("gone", state.Dispatcher, cancelOf("new")), false},
+		"its owner's amend":            {bookingT14, by("e41", state.Crew, amendOf("new", 900)), true},
+		"a dispatcher's cancel":        {bookingT14, by("desk", state.Dispatcher, cancelOf("new")), true},
+		"an amend, and a stranger":     {amendOf("mine", 60), by("h7", state.Crew, cancelOf("mine")), false},
+		"an amend, and its owner":      {amendOf("mine", 60), by("e41", state.Crew, cancelOf("mine")), true},
+		"an amend, and a dispatcher's": {amendOf("mine", 60), by("desk", state.Dispatcher, cancelOf("mine")), true},
+		"a slot that it can't leave":   {amendOf("mine", 60), by("h7", state.Crew, bookingAt(600)), false},
+		"a slot that it would leave":   {shifting, by("h7", state.Crew, bookingAt(600)), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newReturning(t, Submission{ID: "mine", Body: by("e41", state.Crew, bookingAt(600))})
+			g.atOffice("old", bookingT14)
+			g.atOffice("revoke", booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Name: "gone", Before: 1}})
+			waiting := g.submit(new(Session), sending("cancel", cancelOfOld)).copies[0]
+			urgent := g.submit(new(Session), Submission{ID: "new", Body: by("e41", state.Crew, c.urgent), Urgent: true}).copies[0]
+			if got := g.deliver(urgent); len(got) > 0 {
+				t.Fatalf("setup: it doesn't wait, and has the result %+v", got)
+			}
+			g.primary.Accept("office", c.office, g.Wall().Add(time.Minute))
+			results := g.deliver(urgent) // which it has already
+			_, went := results["office"]
+			if _, ended := results["new"]; !went || ended != c.ends {
+				t.Fatalf("before the cancel has come, the results are %+v", results)
+			}
+			if got := g.deliver(waiting)["new"]; !c.ends && got.Outcome != state.Booked {
+				t.Errorf("it is %v, as its slot is %v", got.Outcome, got.Cause)
+			}
+		})
+	}
+}
+
+// The primary would end the wait of a replica that had more, so a crew could do that to another with urgent writes of its own.
+func TestAReplicaSendsNoMoreWritesAheadThanMayWait(t *testing.T) {
 	g := newReturning(t)
 	g.atOffice("old", bookingT14)
+	bookUrgently := func(i int) *Ticket {
+		return g.submit(new(Session), urgently(fmt.Sprint("other:", i), bookingAt(state.Minute(600+60*i))))
+	}
+	var ahead []bayou.Name
+	for i := range 2 * bayou.WaitingMax { // none of these can wait, so they don't count
+		ahead = append(ahead, bookUrgently(1000 + i).copies[0])
+	}
 	waiting := g.submit(new(Session), sending("cancel", cancelOfOld)).copies[0]
-	urgent := g.submit(new(Session), urgently("new", bookingT14)).copies[0]
-	if got := g.deliver(urgent); len(got) > 0 {
-		t.Fatalf("setup: it doesn't wait, and has the result %+v", got)
+	ahead = append(ahead, g.submit(new(Session), urgently("new", bookingT14)).copies[0])
+	for i := range 2 * bayou.WaitingMax {
+		if ticket := bookUrgently(i); ticket.Queued() == "" {
+			ahead = append(ahead, ticket.copies[0])
+		}
 	}
-	stranger := booking.Request{Op: booking.Cancel, Booking: "new", By: state.Author{Name: "h7", Rights: state.Crew}}
-	g.primary.Accept("h7:1", stranger.Encode(), g.Wall().Add(time.Minute))
-	results := g.deliver(urgent) // which it has already
-	maps.Copy(results, g.deliver(waiting))
-	var symptom error
-	if got := results["new"]; got.Outcome != state.Booked {
-		symptom = fmt.Errorf("it is %v, as its slot is %v", got.Outcome, got.Cause)
+	if len(ahead) != 3*bayou.WaitingMax || g.db.log.Urgent().Seq != 3*bayou.WaitingMax {
+		t.Errorf("%d of %d writes have gone ahead", g.db.log.Urgent().Seq, len(ahead))
 	}
-	knownbug.Stands(t, "xorder-5", symptom)
+	for _, name := range ahead {
+		g.deliver(name)
+	}
+	if got := g.deliver(waiting)["new"]; got.Outcome != state.Booked {
+		t.Errorf("after its cancel it has the result %+v", got)
+	}
 }
 
 func TestAnUrgentWriteDoesNotQueueForAWriteThatIsFinal(t *testing.T) {

@@ -188,9 +188,14 @@ func (l *ledger) uncommitted(upTo bayou.Name) (writes []*accepted) {
 // buildsOn reports whether an earlier write makes or changes a booking that w names, or that is in a slot which w was shown.
 // One whose id is taken does neither, and nothing matters to or of a write that lacks its rights.
 func (l *ledger) buildsOn(w, earlier *accepted) bool {
+	byName, bySlot := l.howBuildsOn(w, earlier)
+	return byName || bySlot
+}
+
+func (l *ledger) howBuildsOn(w, earlier *accepted) (byName, bySlot bool) {
 	later, r := requestOf(w.Write), requestOf(earlier.Write)
 	if l.first[earlier.ID] != 0 || !hasRights(r) || !hasRights(later) {
-		return false
+		return false, false
 	}
 	changes := func(id string) bool {
 		s := l.tables.Standing(id)
@@ -200,10 +205,10 @@ func (l *ledger) buildsOn(w, earlier *accepted) bool {
 	for _, id := range append(slices.Clip(later.Divert), later.Booking) {
 		own := id != "" && r.Booking == id && r.By.Name == later.By.Name && !l.tables.Standing(id).Active
 		if own || changes(id) || r.Op == booking.Book && earlier.ID == id && l.tables.Hold(id) == nil {
-			return true
+			byName = true
 		}
 	}
-	return slices.ContainsFunc(later.Shown.Slots, func(s state.Slot) bool {
+	return byName, slices.ContainsFunc(later.Shown.Slots, func(s state.Slot) bool {
 		return slices.ContainsFunc(l.tables.Claims(s.Resource, s.Window, booking.DivertMax+1), func(c state.Claim) bool { return changes(c.Booking) })
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -82,7 +83,8 @@ func (l *ledger) passesAsUrgent(w *accepted) bool {
 }
 
 // mayPassUrgent reports whether an urgent stream may be waiting at the primary, up to the named write, when w commits. Its next
-// write must have passed one that could free a slot, and that is still to come. And w must build on none that it passes.
+// write must have passed one that could free a slot, and that is still to come. And w must build on none that it passes,
+// unless it is a stranger to that, or only wants a slot which the next write would fail to free.
 func (l *ledger) mayPassUrgent(w *accepted, earlier bayou.Name) bool {
 	passed := l.uncommitted(earlier)
 	frees := func(a *accepted) bool { // its origin may have held any of a thief's twins
@@ -93,7 +95,26 @@ func (l *ledger) mayPassUrgent(w *accepted, earlier bayou.Name) bool {
 		return false
 	}
 	l.tally["writes that passed an urgent one that waited"]++
-	return !slices.ContainsFunc(passed, func(a *accepted) bool { return l.buildsOn(w, a) })
+	return !slices.ContainsFunc(passed, func(a *accepted) bool {
+		byName, bySlot := l.howBuildsOn(w, a)
+		return (byName || bySlot && (a != passed[0] || l.wouldTakeEffect(a))) && !l.isStranger(w, a)
+	})
+}
+
+// wouldTakeEffect reports whether a write with a free id would not be rejected as the next commit.
+func (l *ledger) wouldTakeEffect(a *accepted) bool {
+	result, _ := l.rules.Decide(l.tables, l.rules.Redeem(l.tables, a.Write))
+	return state.OutcomeOf(result) != state.Rejected
+}
+
+// isStranger reports whether a write can do nothing to what an earlier one makes or changes. Either its author is revoked,
+// or it is a crew's edit of a booking that is not that crew's, and of which the earlier one is no write by that crew.
+func (l *ledger) isStranger(w, earlier *accepted) bool {
+	r := requestOf(w.Write)
+	edits := (r.Op == booking.Amend || r.Op == booking.Cancel) && r.By.Rights < state.Dispatcher
+	other := requestOf(earlier.Write)
+	own := l.tables.Standing(r.Booking).Owner == r.By.Name || other.By.Name == r.By.Name && (earlier.ID == r.Booking || other.Booking == r.Booking)
+	return edits && !own || l.tables.Bars(&r.By) != state.CauseNone
 }
 
 // flood sends writes that all call themselves urgent.

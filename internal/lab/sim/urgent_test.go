@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // An urgent book has reached the primary, and the cancel that frees its slot is behind a long backlog. Then the link goes again.
 func TestAnUrgentBookWaitsForItsCancelUnlessThatIsLost(t *testing.T) {
 	t.Parallel()
-	for fate, want := range map[string]state.Outcome{"late": state.Booked, "lost": state.Rejected} {
+	for fate, want := range map[string]state.Outcome{"late": state.Booked, "late, and a stranger names the book": state.Booked, "lost": state.Rejected} {
 		t.Run(fate, func(t *testing.T) {
 			t.Parallel()
 			eachSeed(t, 3, func(t *testing.T, seed uint64) {
@@ -39,6 +40,9 @@ func TestAnUrgentBookWaitsForItsCancelUnlessThatIsLost(t *testing.T) {
 				})
 				f.run(5 * time.Second)
 				camp.cut(forever)
+				if strings.Contains(fate, "stranger") {
+					nameAtOffice(t, f, "crew:3", book.Needs)
+				}
 				if f.run(3 * time.Minute); f.ledger.first["crew:3"] != 0 {
 					t.Fatal("it has committed without the cancel")
 				}
@@ -55,5 +59,18 @@ func TestAnUrgentBookWaitsForItsCancelUnlessThatIsLost(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// nameAtOffice has a crew amend and cancel a booking that is not its own. Neither write may be held up.
+func nameAtOffice(t *testing.T, f *field, id string, needs []client.Need) {
+	stranger := authorOf("crew:1")
+	stranger.Name, stranger.Rights = "stranger", "crew"
+	for _, w := range []client.Write{{ID: "stranger:1", Amend: &client.Amend{Booking: id, Needs: needs}}, {ID: "stranger:2", Cancel: &client.Cancel{Booking: id}}} {
+		sub := f.requests.submissionBy(stranger, &w)
+		must(w, f.voters()[0].process.submit(replica.Session{}, []replica.Submission{sub}, wishes{}, func(replica.Session, []replica.Result) {}))
+		if f.run(5 * time.Second); f.ledger.first[w.ID] == 0 {
+			t.Fatalf("%s has not committed", w.ID)
+		}
 	}
 }
