@@ -22,6 +22,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
 | disk-22 | [The removal of a lost voter waits for ever for a commit that a camp has archived](bug-the-removal-of-a-lost-voter-waited-for-an-archived-commit.md) |
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
+| weak-2 | [A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry](bug-a-write-under-anothers-name-takes-effect-twice-after-a-rollback.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
@@ -201,6 +202,8 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xearly-4 | [A booking was shown as committed with the owner of a tentative book](bug-final-booking-had-a-tentative-owner.md) |
 | xearly-5 | [Voters asked the camps for commits just as they could have elected a primary](bug-voters-asked-the-camps-before-an-election.md) |
 | xids-1 | [A voter with a new key could not pass on the writes that it had kept](bug-a-voter-with-a-new-key-stranded-its-writes.md) |
+| weak-1 | [Receipts of two histories crashed a replica at every start](bug-receipts-of-two-histories-crashed-a-replica.md) |
+| weak-3 | [A primary asked nobody for the hashes that it lacked](bug-a-primary-asked-nobody-for-its-hashes.md) |
 | xids-2 | [A write under another name's id took effect twice across an upgrade](bug-a-write-under-anothers-name-took-effect-twice.md) |
 | xorder-1 | [A camp that was catching up showed a cancelled booking as diverted, and as final](bug-an-early-view-called-a-cancel-a-divert.md) |
 | xorder-2 | [A voter that took a commit from a camp got its hash late, or never](bug-a-voter-could-stay-without-the-hash-of-a-camps-commit.md) |

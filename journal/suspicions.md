@@ -34,6 +34,7 @@ The search for bugs that found about a hundred also left 32 suspicions, which ha
 | A thief's condition that doesn't compile takes several times what the rules charge. | 4,000 random conditions, and a test | Real, [mended](bug-a-condition-that-failed-to-compile-was-undercharged.md). |
 | A thief whose writes a stranded voter has signed could continue their chain under another token. A relay would take those, and a voter refuse them. | a test | Real, [mended](bug-a-thief-went-on-from-a-voters-chain.md). |
 | Aside: a voter's deletion does nothing if a parked stream ends at the highest `Seq`. | it had been seen | Real, [mended](bug-thiefs-parked-writes-stayed.md). |
+| The link's new coding of papers, positions and fences could let a peer's frame panic a decoder. | by reading, five minutes of drawn symbols, and half a minute of each fuzz test | None found. Besides, a panic in decoding ends only that link. |
 
 ## Rules and reads
 

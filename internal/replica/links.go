@@ -47,7 +47,8 @@ type Link struct {
 	receiptsFrom uint64    // the number of the first filed receipts that have not been passed on
 	horizon      bayou.CSN // the commits that a replica which has just started waits for; see startup
 
-	disownedBase wire.BaseID // the peer's, if a revoked voter has signed it
+	disownedBase   wire.BaseID // the peer's, if a revoked voter has signed it
+	askedForHashes string      // the name of the primary under which the peer was last asked
 }
 
 // NewLink returns the link for a connection whose peer has proved its key. The target is the one

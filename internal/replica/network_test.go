@@ -270,6 +270,10 @@ func withhold(m wire.Message, what []string) wire.Message {
 		if slices.Contains(what, "group") {
 			return nil
 		}
+	case wire.Hashes:
+		if slices.Contains(what, "hashes") {
+			return nil
+		}
 	case wire.Writes:
 		m = slices.DeleteFunc(m, func(w *bayou.Write) bool { return slices.Contains(what, "writes") || slices.Contains(what, w.ID) })
 		if len(m) == 0 {

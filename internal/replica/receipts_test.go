@@ -274,3 +274,26 @@ func TestAListHasAnEarlyResultAsSoonAsAWaitingClient(t *testing.T) {
 	}
 	knownbug.Stands(t, "reads-11", symptom)
 }
+
+// The voters were restored, and the book has committed again, later than its amend had. Both receipts are genuine.
+func TestReceiptsOfTwoHistoriesStopNoReplica(t *testing.T) {
+	receipt := func(commit bayou.CSN, id string, e state.Effect, start state.Minute) wire.Receipts {
+		e.Slots = []state.Slot{{Resource: "T-14", Window: state.Window{Start: start, End: start + 60}}}
+		result := state.Result{Outcome: state.Booked, By: "e41", Effects: []state.Effect{e}}
+		entry := bayou.Entry{Name: bayou.Name{Stream: bayou.Stream(commit), Seq: 1}, ID: id, Result: result.Encode()}
+		return signedReceipts(somePrimary, bayou.Receipt{Commit: commit, Entry: entry})
+	}
+	g := newLaptop(t)
+	g.say(g.greeted(thief), wire.Commits{Block: someLog.span(0, 0)},
+		receipt(800, "e41:2", state.Effect{Kind: state.SetSlots, Booking: "e41:1"}, 600),
+		receipt(900, "e41:1", state.Effect{Kind: state.MakeBooking}, 60),
+		receipt(901, "e41:3", state.Effect{Kind: state.SetSlots, Booking: "e41:1"}, 600))
+	for range 2 {
+		l := g.greeted(neighbour)
+		g.pass(time.Minute, func() { g.say(l, wire.Status{Follow: true, Hops: 3}) })
+		if g.must(g.read(Session{}, Tentative)); g.db.view.Receipts() != 3 {
+			t.Fatalf("the view has %d receipts", g.db.view.Receipts())
+		}
+		g.restart()
+	}
+}

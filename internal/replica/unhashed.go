@@ -8,7 +8,7 @@ import (
 )
 
 // A commit that comes from a camp has no hash. A voter finds that in the commit's proposal, if its log has or gets one.
-// But it may be down until a snapshot has taken the proposal's place, so it also asks each primary that it follows.
+// But it may be down until a snapshot has taken the proposal's place, so it also asks the other voters, anew under each primary.
 
 // unhashedMax is more than a primary can have committed without telling a voter. Any older ones have come
 // back after a restore of most voters, and nobody has their hashes.
@@ -25,7 +25,10 @@ func (v *voter) seekHashes(fresh bayou.Block) {
 			v.unhashed = append(v.unhashed, c)
 		}
 	}
-	v.unhashed, v.askedForHashes = v.unhashed[max(len(v.unhashed)-unhashedMax, 0):], nil
+	v.unhashed = v.unhashed[max(len(v.unhashed)-unhashedMax, 0):]
+	for _, l := range v.links.open {
+		l.askedForHashes = ""
+	}
 	saveNote(v.Tail, noteUnhashed, v.unhashed)
 	v.db.flush.tail.want(v.Tail.Mark())
 }
@@ -46,15 +49,17 @@ func (v *voter) askForHashes() {
 	if len(v.unhashed) == 0 || !v.group.Current() {
 		return
 	}
-	leader, _ := v.members.roster.Named(v.group.Leader())
-	l := v.links.toVoter(leader)
-	if l == nil || l == v.askedForHashes || !l.session.Answered() {
-		return
-	}
-	v.askedForHashes = l
-	v.unhashed = slices.DeleteFunc(v.unhashed, func(c bayou.CSN) bool { return !v.lacksHash(c) })
-	for some := range slices.Chunk(v.unhashed, wire.HashesMax) {
-		l.session.Send(wire.Hashes{Commits: slices.Clone(some)})
+	leader, last := v.group.Leader(), min(v.unhashed[len(v.unhashed)-1], v.db.head())
+	for _, l := range v.links.open {
+		// One that has yet to get these commits could not answer.
+		if s := l.peer.Status(); !l.inGroup() || l.askedForHashes == leader || !l.session.Answered() || s.Primary != leader || s.Commit < last {
+			continue
+		}
+		l.askedForHashes = leader
+		v.unhashed = slices.DeleteFunc(v.unhashed, func(c bayou.CSN) bool { return !v.lacksHash(c) })
+		for some := range slices.Chunk(v.unhashed, wire.HashesMax) {
+			l.session.Send(wire.Hashes{Commits: slices.Clone(some)})
+		}
 	}
 }
 

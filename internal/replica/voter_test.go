@@ -395,13 +395,14 @@ func TestAVoterTakesTheHashOfACampsCommitFromItsOwnProposalAtOnce(t *testing.T) 
 	}
 }
 
-// The last voter lacks the proposal. It takes the commit from the camp, and is down until the entry has left the group's log.
-func TestAVoterThatMissesTheProposalOfACampsCommitGetsItsHash(t *testing.T) {
+// withAVoterThatMissedAProposal has the last of four voters take a commit from the camp, and be down until the entry
+// has left the group's log. It returns that commit's hash.
+func withAVoterThatMissedAProposal(t *testing.T) (n *network, voters []*machine, want bayou.BodyHash) {
 	if testing.Short() {
 		t.Skip("over a thousand blocks")
 	}
-	n := founded(t, threeVoters+"d voter d\ne voter e\nserver camp ridge\n")
-	voters := slices.Clone(n.hosts[:5])
+	n = founded(t, threeVoters+"d voter d\ne voter e\nserver camp ridge\n")
+	voters = slices.Clone(n.hosts[:5])
 	leading := func() int {
 		return slices.IndexFunc(voters, func(m *machine) bool { return m.up && m.voter.primary != nil })
 	}
@@ -421,7 +422,7 @@ func TestAVoterThatMissesTheProposalOfACampsCommitGetsItsHash(t *testing.T) {
 		n.crash(m)
 	}
 	n.run(2 * time.Second)
-	want := must(lost.History.Hash(2))
+	want = must(lost.History.Hash(2))
 	n.crash(lost)
 	clear(n.cuts)
 	for _, m := range voters {
@@ -438,10 +439,47 @@ func TestAVoterThatMissesTheProposalOfACampsCommitGetsItsHash(t *testing.T) {
 		n.submit(primary, fmt.Sprint("h7:", i+1, " book T-14"))
 		n.run(30 * time.Millisecond)
 	}
+	return n, voters, want
+}
+
+func TestAVoterThatMissesTheProposalOfACampsCommitGetsItsHash(t *testing.T) {
+	n, voters, want := withAVoterThatMissedAProposal(t)
+	last := voters[3]
 	n.start(last)
 	n.mustCommit(last, "e41:2")
 	if got := must(last.History.Hash(2)); got != want {
-		t.Errorf("it has the hash %x, and the primary has %x", got, must(primary.History.Hash(2)))
+		t.Errorf("it has the hash %x, not %x", got, want)
+	}
+}
+
+// No primary answers it before it is elected itself.
+func TestAPrimaryGetsTheHashOfACampsCommitFromItsFollowers(t *testing.T) {
+	n, voters, want := withAVoterThatMissedAProposal(t)
+	last, others := voters[3], voters[:3]
+	for _, m := range others {
+		m.withheld = []string{"hashes"}
+	}
+	n.start(last)
+	n.mustCommit(last, "e41:2")
+	for end := n.now + 10*time.Minute; last.voter.primary == nil; n.run(beat) {
+		if i := slices.IndexFunc(others, func(m *machine) bool { return m.voter.primary != nil }); i >= 0 {
+			n.run(3 * time.Second)
+			n.crash(others[i])
+			n.start(others[i])
+		}
+		if n.now > end {
+			t.Fatal("it is never elected")
+		}
+	}
+	if !last.voter.lacksHash(2) {
+		t.Fatal("it has the hash already")
+	}
+	for _, m := range others {
+		m.withheld = nil
+	}
+	n.run(3 * time.Second)
+	if got := must(last.History.Hash(2)); got != want {
+		t.Errorf("it has the hash %x, not %x", got, want)
 	}
 }
 

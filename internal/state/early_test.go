@@ -339,3 +339,16 @@ func TestAnEarlyCancelMakesADuplicatesBookingFinal(t *testing.T) {
 		equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{shown, true, false})
 	}
 }
+
+// No one history has these after an amend of e:1. Each would set the stand-in's record, and leave its claim behind.
+func TestAnEarlyResultOfAnotherHistoryLeavesAStandInWhole(t *testing.T) {
+	for id, e := range map[string]Effect{"e:1": book(slotOf("U", 600)), "e:3": {Kind: CloseWindow, Of: "e:1"}} {
+		o := withOneBooking(t)
+		sum := o.Sum()
+		o.ApplyEarly(80, 2, 1, "e:2", resultOf(Effect{Kind: SetSlots, Booking: "e:1", Slots: []Slot{slotOf("T", 600)}}))
+		o.ApplyEarly(90, 3, 1, id, resultOf(e))
+		expectBooking(t, o, "e:1", false, slotOf("T", 600))
+		o.Undo(0)
+		equal(t, "sum", o.Sum(), sum)
+	}
+}

@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -121,5 +123,39 @@ func TestAWriteUnderAnothersNameTakesEffectOnceAcrossAnUpgrade(t *testing.T) {
 		office.run("audit")
 		office.binary = old
 		office.run("audit")
+	})
+}
+
+// Today's primary logs it under an id of its own. So the older release finds the id free, after a rollback.
+func TestAWriteUnderAnothersNameTakesEffectOnceAcrossARollback(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, _, commit string) {
+		old := buildCommit(t, commit)
+		office, _, laptop := foundWith(t, old)
+		token, book := office.run("token", "gateway"), bookTender("desk.by=dispatch:1")
+		office.shutDown()
+		office.binary = emberline
+		office.switchOn()
+		laptop.submit(laptop.as(token), book)
+		laptop.commits(cancelOf("after:1", "nothing"))
+
+		office.shutDown()
+		office.binary = old
+		office.switchOn()
+		gateway := office.as(token)
+		office.submit(gateway, book)
+		office.final(gateway, book.ID)
+		var booked []string
+		for e, err := range gateway.Log(t.Context(), 0) {
+			if office.must(err); e.Result.Outcome == client.Booked {
+				booked = append(booked, e.Result.ID)
+			}
+		}
+		var symptom error
+		if len(booked) == 0 {
+			t.Fatal("it is not booked")
+		} else if len(booked) > 1 {
+			symptom = fmt.Errorf("it is booked as %v", booked)
+		}
+		knownbug.Stands(t, "weak-2", symptom)
 	})
 }

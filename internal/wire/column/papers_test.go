@@ -52,3 +52,22 @@ func TestDamagedPapersDoNotPanic(t *testing.T) {
 		_, _ = wire.NewDecoder().Decode(damaged) // a flip in a text is no error
 	}
 }
+
+// FuzzSigned gives one decoder two frames, since the second may name the parts of the first's papers.
+func FuzzSigned(f *testing.F) {
+	e := wire.Encoder{Far: true}
+	f.Add(e.Encode(wire.Signed{Papers: oddPapers()[:7], Writes: addedWrites()}), e.Encode(wire.Signed{Papers: oddPapers()[4:7], Writes: addedWrites()}))
+	e = wire.Encoder{Far: true}
+	f.Add(e.Encode(wire.Signed{Papers: oddPapers()[5:6]}), e.Encode(wire.Signed{Papers: oddPapers()[5:7]}))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		d, onward, beyond := wire.NewDecoder(), wire.Encoder{Far: true}, wire.NewDecoder()
+		for _, frame := range [][]byte{first, second} {
+			got, err := d.Decode(frame)
+			if m, signed := got.(wire.Signed); err == nil && signed {
+				if again, err := beyond.Decode(onward.Encode(m)); err != nil || !reflect.DeepEqual(again, got) {
+					t.Fatalf("%+v came back as %+v, %v", got, again, err)
+				}
+			}
+		}
+	})
+}
