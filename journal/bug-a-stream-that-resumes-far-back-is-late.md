@@ -12,6 +12,8 @@ A start makes those of the segments that it replays, which are all after an upgr
 
 `api.TestStreamThatResumesFarBackFindsItsOwnCommitAtOnce` and `store.TestASearchPassesOverTheSegmentsOfOthers` fail without the summaries. `store.TestASearchFindsWhatAPlainScanDoes` compares with a plain scan across restarts, archives and lost summaries.
 The fault run has not been repeated at that load.
+A second person compared five streams with what had been written, by hand, after a rollback to the real 0.1.0, kills, and a restore by each release. None missed a commit, and 0.1.0 audited and backed up that folder.
+A restore by 0.1.0 keeps a backup's summaries, which is one more reason to [restore none from a machine that you don't trust](../docs/security.md).
 
 We measured the store alone, once, on a busy machine, with 30 million commits and a client that had none of them:
 

@@ -205,6 +205,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | weak-1 | [Receipts of two histories crashed a replica at every start](bug-receipts-of-two-histories-crashed-a-replica.md) |
 | weak-3 | [A primary asked nobody for the hashes that it lacked](bug-a-primary-asked-nobody-for-its-hashes.md) |
 | xids-2 | [A write under another name's id took effect twice across an upgrade](bug-a-write-under-anothers-name-took-effect-twice.md) |
+| xlate-1, xlate-2 | [An early cancel made a final booking unknown, or tentative again](bug-an-early-cancel-undid-a-final-booking.md) |
 | xorder-1 | [A camp that was catching up showed a cancelled booking as diverted, and as final](bug-an-early-view-called-a-cancel-a-divert.md) |
 | xorder-2 | [A voter that took a commit from a camp got its hash late, or never](bug-a-voter-could-stay-without-the-hash-of-a-camps-commit.md) |
 | xorder-3 | [Urgent writes that awaited each other each waited afresh for the same lost cancel](bug-urgent-writes-waited-in-turn-for-one-lost-cancel.md) |

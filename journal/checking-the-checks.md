@@ -264,3 +264,16 @@ Neither excuse checks that the urgent write needed to wait. `mayWait` also guard
 | The test of power cuts skips beside an old strace, and its disk invents no file for a plain open | As strict wherever it could run before, since only `O_CREAT` makes a file. A skip is silent in CI |
 | `checkDescribed` is new, and `tailOf` needs no base | Stricter. The second only words a failure |
 | `TestPartsOfACampTakeTheSameCoveredSlot` demands the breach `same_site`, in place of the sweep with holds | As strict. The sweep had to meet it once, and the script must at every run, under the same checks. It fails with a wrong cause planted. The sweep still judges that breach, but met it in none of 1,100 seeds, so it is hardly tried among other faults |
+
+## Summaries, early edits and urgent writes
+
+A reader who had written none of them took the checks that f823822e, e6872ae3 and 53a85f28 changed. The verdicts are by reading.
+
+| change | verdict |
+|-|-|
+| `TestASegmentIsStoredOnceAsItCame` and `TestFollowersNeverTouchTheDiskAndNothingPilesUp` count a summary for each segment | As strict. Both counts are still exact, and the second now also forbids a search near the end to touch the disk |
+| `TestAnyLostOrChangedKeyIsDamage` lets a summary be lost | As strict. Every key that there was must still be missed, and a summary that is empty, changed or nonsense must be damage. A lost one only makes a search read its segment, which another test compares with a plain scan |
+| `readHistory` and `FuzzStoredPair` also search | Stricter. The search comes after the replay and the reads, and reads no old key that they don't, so it can't cover for them |
+| Four tests in `state` expect a final booking without the rival's name | As strict, and right. The tentative booking that they had demanded was itself a bug |
+| `TestAnEarlyEditIsFinalAndHasNoRivalsLabels` is new | It finds no fault with a booking that is missing, and so let [xlate-1](bug-an-early-cancel-undid-a-final-booking.md) through. A second test now demands that booking |
+| `mayPassUrgent` lets a stranger's edit pass, and a book of a slot that the waiting write would fail to leave | Looser, rightly, and the limits say so. The first changes no booking in either order. The second would not get its slot if the wait ended, and the check asks the rules whether that is so |

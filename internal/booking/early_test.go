@@ -139,3 +139,32 @@ func TestAnEarlyEditIsFinalAndHasNoRivalsLabels(t *testing.T) {
 	}
 	unfold(nil, sequels())
 }
+
+// Once a camp has shown a booking as final, no later result makes it unknown or tentative, and nor does a write that lost its id.
+func TestAnEarlyCancelLeavesAFinalBookingFinal(t *testing.T) {
+	named := map[string]sequel{}
+	for _, s := range sequels() {
+		named[s.name] = s
+	}
+	// The first of these takes the id, and is never at the camp.
+	takesID, lost := sequel{"another write", "x:1", Request{Op: Cancel, Booking: "nothing", By: ana}}, named["a dispatcher's cancel"]
+	lost.name, lost.id = "a cancel that lost its id", takesID.id
+	for _, amend := range []string{"ana's amend", "a dispatcher's amend"} {
+		for _, ends := range [][]sequel{{named["ana's cancel"]}, {named["a dispatcher's cancel"]}, {lost, named["ana's cancel"]}, {lost, named["a dispatcher's cancel"]}} {
+			for _, book := range []string{"retry", "ana's other book", "a crew's book", "a crew's hopeless book"} {
+				l := newEarlyLog(t, slices.Concat([]sequel{takesID, named[amend]}, ends, []sequel{named[book]}))
+				last := 1 << (len(l.entries) - 1)
+				for _, has := range [][2]int{{last - 4, 0}, {last - 4, 1}, {last - 4, last}, {2*last - 4, 0}} {
+					view := l.view(has[0], has[1])
+					b, ok := view.Booking("a:1")
+					if !ok || b.Tentative || !b.Cancelled || b.Version != ends[len(ends)-1].id || l.fault(view) != "" {
+						t.Errorf("after %s, from the right early %b and waiting %b: %+v", strings.Join(l.names, ", "), has[0], has[1], b)
+					}
+					if n, _ := view.Notice("a:1", named[book].By.Name); book == "a crew's book" && has[0]|has[1] >= last && !n.Kind.IsChange() {
+						t.Errorf("after %s, the crew is not told that it has no booking", strings.Join(l.names, ", "))
+					}
+				}
+			}
+		}
+	}
+}

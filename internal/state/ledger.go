@@ -31,8 +31,11 @@ const (
 
 func (r record) is(flags uint32) bool { return r.bits&flags == flags }
 
-// isBooking reports whether the write made a booking, which may have been cancelled since.
-func (r record) isBooking() bool { return r.is(active) || r.is(known|cancelled) }
+// isBooking reports whether the write made a booking, which may have been cancelled since. A stand-in
+// is not known, and once it has ended only its version tells it from a cancel that came first.
+func (r record) isBooking() bool {
+	return r.is(active) || r.is(cancelled) && (r.is(known) || r.version != 0)
+}
 
 // isDead reports whether the write holds nothing, and never will again.
 func (r record) isDead() bool { return r.bits&(known|active) == known }
