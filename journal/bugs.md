@@ -25,6 +25,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | weak-2 | [A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry](bug-a-write-under-anothers-name-takes-effect-twice-after-a-rollback.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
+| xreach-8 | [A change can go untold where a crew's own writes commit far out of order](bug-a-mark-is-ignored-where-views-disagree.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
 | xvoters-2 | [A snapshot that a restore had passed over won an election, and sound voters dropped their logs](bug-a-passed-over-snapshot-won-an-election.md) |
 
@@ -211,6 +212,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xorder-3 | [Urgent writes that awaited each other each waited afresh for the same lost cancel](bug-urgent-writes-waited-in-turn-for-one-lost-cancel.md) |
 | xorder-4 | [A camp blamed its hub, and kept its holds in force, for another camp's urgent write](bug-a-camp-blamed-its-hub-for-another-camps-urgent-write.md) |
 | xreach-1, xreach-2, xreach-3 | [An early edit made a loser's book final, or left its booking tentative](bug-an-early-edit-made-a-losers-book-final.md) |
+| xreach-4, xreach-5, xreach-6, xreach-7 | [A second seen was taken for an old one, and a change went untold](bug-a-second-seen-was-taken-for-an-old-one.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |

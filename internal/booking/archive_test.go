@@ -575,3 +575,29 @@ func TestAnothersWaitingNoticeLeavesAChangeCommitted(t *testing.T) {
 		{Kind: state.PutNotices, Notices: []state.Notice{{Booking: "a:2", Kind: state.Lost, Cause: state.CauseArchived}}}}}).Encode())
 	equal(t, "changes", anasChanges(view), anasChanges(s.Tables))
 }
+
+// The base has ana's amend, but not the dispatcher's later one that the waiting mark names.
+func TestACampDoesNotGuessThePlaceOfAForgottenVersion(t *testing.T) {
+	for _, seenBefore := range []bool{false, true} {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "A", "A"))
+		s.write(s, "a:2", asking("a:1", "B", "pending"))
+		if seenBefore {
+			s.see(anasChanges(s.Tables)[0].Mark)
+		}
+		s.dispatch("d:1", "a:1", "C")
+		seen := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}}
+		s.dispatch("d:2", "a:1", "A")
+		laptop := s.forgetful(10)
+		camp, voter := laptop.Overlay(), s.Overlay()
+		s.tentatively(camp, "a:3", seen)
+		s.tentatively(voter, "a:3", seen)
+		if got, want := anasChanges(camp), anasChanges(voter); len(got) != 1 || got[0].Kind != state.Archived {
+			equal(t, "changes", got, want)
+		}
+		s.tentatively(camp, "a:4", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(camp)[0].Mark}})
+		equal(t, "changes once that is acknowledged", len(anasChanges(camp)), 0)
+		s.follow(laptop, "a:3", seen)
+		equal(t, "changes once it has committed", anasChanges(laptop), anasChanges(s.Tables))
+	}
+}

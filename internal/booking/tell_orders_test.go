@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -258,20 +259,97 @@ func TestEveryOrderOfCommitTellsTheOwner(t *testing.T) {
 func TestARetryAndASeenBothOutlastAnAmendThatCommitsLate(t *testing.T) {
 	move := asking("a:1", "B", "B")
 	move.By = dispatcher
-	amend := func(tender string, answers ...string) (w word) {
-		for _, answer := range answers {
-			w.name, w.copies = "amend-"+tender, append(w.copies, asking("a:1", tender, answer))
-		}
-		return w
-	}
 	readAfter := func(learnt string) word {
 		return seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:1", Learnt: learnt, Slots: move.Shown.Slots})
 	}
 	s := newTelling(t)
 	s.write(t, "a:1", asking("", "A", "A"))
 	v, g := &sagaView{telling: s, view: s.Overlay()}, saga{}.with("d:1", "moved", move, false)
-	amended := g.say(amend("X", "X", "X")).say(amend("C", "C"))
+	amended := g.say(amendAnswered("X", "X", "X")).say(amendAnswered("C", "C"))
 	amended.stale = false // she reads the mark now
 	v.check(amended.say(readAfter("a:3")))
-	v.check(g.say(readAfter("a:1")).say(amend("C", "C")).say(amend("X", "X", "rejected")))
+	v.check(g.say(readAfter("a:1")).say(amendAnswered("C", "C")).say(amendAnswered("X", "X", "rejected")))
+}
+
+// readAfter returns ana's seen of what a view lists that has these of a saga's writes, in this order.
+func (v *sagaView) readAfter(g saga, order ...int) word {
+	for _, i := range order {
+		v.push(g.writes[i])
+		defer v.pop()
+	}
+	m := anasChanges(v.view)[0].Mark
+	m.Slots = slices.Clone(m.Slots)
+	return seenOf(m)
+}
+
+// see has ana acknowledge that at once.
+func (v *sagaView) see(g saga, order ...int) saga {
+	g.stale = false
+	return g.say(v.readAfter(g, order...))
+}
+
+func amendAnswered(tender string, answers ...string) (w word) {
+	for _, answer := range answers {
+		w.name, w.copies = "amend-"+tender, append(w.copies, asking("a:1", tender, answer))
+	}
+	return w
+}
+
+func (g saga) dispatched(id, tender string) saga {
+	move := asking("a:1", tender, tender)
+	move.By = dispatcher
+	return g.with(id, "moved-"+tender, move, false)
+}
+
+func onAnasBooking(t *testing.T) (*sagaView, saga) {
+	s, book := newTelling(t), asking("", "A", "A")
+	s.write(t, "put:D", putAt("D", 44, -121))
+	s.write(t, "a:1", book)
+	return &sagaView{telling: s, view: s.Overlay()}, saga{slots: book.Shown.Slots}
+}
+
+// Each mark is read in a view of its own, whose order need not be the log's.
+func TestLongerSagasTellTheOwnerInEveryOrder(t *testing.T) {
+	for name, story := range map[string]func(v *sagaView, g saga) saga{
+		"a second seen goes back to the owner's own amend": func(v *sagaView, g saga) saga {
+			g = v.see(g.dispatched("d:1", "B").say(amendAnswered("C", "C")), 1, 0)
+			return v.see(g, 0, 1, 2)
+		},
+		"a second seen is read where another's edit has yet to come": func(v *sagaView, g saga) saga {
+			g = v.see(g.dispatched("d:1", "B").say(amendAnswered("X", "X")), 1, 0)
+			return v.see(g, 1, 2)
+		},
+		"a pending amend passes two seens": func(v *sagaView, g saga) saga {
+			g = v.see(g.dispatched("d:1", "B").dispatched("d:2", "C"), 0)
+			return v.see(g, 0, 2, 1).say(amendAnswered("D", "pending"))
+		},
+		"the mark of a second seen is kept over a pending amend": func(v *sagaView, g saga) saga {
+			g = v.see(g.dispatched("d:1", "B").dispatched("d:2", "C"), 0)
+			kept := v.readAfter(g, 0, 2, 1)
+			return g.say(amendAnswered("X", "pending")).say(kept)
+		},
+		"a retry has the answer of an earlier amend": func(_ *sagaView, g saga) saga {
+			return g.say(amendAnswered("X", "X")).say(amendAnswered("C", "C")).say(amendAnswered("X", "X", "rejected"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v, g := onAnasBooking(t)
+			v.check(story(v, g))
+		})
+	}
+}
+
+// The view where the second mark is read has ignored the first seen. The log has not, and takes that mark for the older one.
+func TestAMarkCountsThoughItsViewIgnoredTheSeenBefore(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = v.see(g.dispatched("d:1", "D").say(amendAnswered("X", "rejected", "X")), 2, 1, 0)
+	g = v.see(g.say(amendAnswered("B", "rejected")), 0, 1, 3, 2, 4)
+	for _, i := range []int{2, 4, 3, 1, 0, 5} {
+		v.push(g.writes[i])
+	}
+	var symptom error
+	if b, _ := v.view.Booking("a:1"); len(anasChanges(v.view)) == 0 && !state.SameSlots(b.Slots, g.slots) {
+		symptom = fmt.Errorf("no change is listed, though ana believes %s and a:1 holds %s", tendersOf(g.slots), tendersOf(b.Slots))
+	}
+	knownbug.Stands(t, "xreach-8", symptom)
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A Notice records what an owner knows of a booking. Most bookings have none: the owner then knows
@@ -202,6 +204,18 @@ type Mark struct {
 	Crew, Incident string
 	// Acknowledged is as in the notice too. Without it, Learnt is an edit of the owner's own.
 	Acknowledged bool
+	// Over is the HashSlots of what had then been acknowledged, or zero if that was in doubt.
+	// It tells a newer mark of an older state from one that is sent again.
+	Over uint32
+}
+
+// HashSlots is the same for lists that are SameSlots.
+func HashSlots(slots []Slot) uint32 {
+	var b []byte
+	for _, s := range slots {
+		b = binary.AppendUvarint(binary.AppendUvarint(AppendText(b, s.Resource), uint64(s.Start)), uint64(s.End))
+	}
+	return uint32(xxhash.Sum64(b))
 }
 
 // Append appends the row of m to b.
@@ -218,6 +232,9 @@ func (m *Mark) Append(b []byte) []byte {
 	}
 	if m.flags()&noticeLabelled != 0 {
 		b = AppendText(AppendText(b, m.Crew), m.Incident)
+	}
+	if m.Acknowledged {
+		b = binary.AppendUvarint(b, uint64(m.Over))
 	}
 	return b
 }
@@ -243,6 +260,9 @@ func (in *RowReader) Mark(m *Mark) {
 	}
 	if flags&noticeLabelled != 0 {
 		m.Crew, m.Incident = in.Text(), in.Text()
+	}
+	if m.Over = 0; m.Acknowledged {
+		m.Over = in.Uint32()
 	}
 	in.Require(flags == m.flags())
 }

@@ -138,6 +138,7 @@ func (p *process) checkAgainstWholeLog() {
 	lacks := func(id string) bool { return p.mayLack(id) || p.turnedAwayBeforeFloor(id) }
 	voter, forgotten, unknowable, letGo := p.whole.Overlay(), map[string]bool{}, map[string]bool{}, map[string]bool{}
 	cancelsForgotten := map[string]bool{} // only a voter knows whether these are rejected
+	unordered := map[string]bool{}        // and which is the later of a mark and the owner's last word
 	p.presumeAsView(voter.Presume)
 	for i := range view.Len() {
 		w, _ := view.Execution(i)
@@ -150,7 +151,9 @@ func (p *process) checkAgainstWholeLog() {
 		}
 		cancelsForgotten[w.ID] = cancelsForgotten[w.ID] || r.Op == booking.Cancel && lacks(r.Booking)
 		for _, m := range r.Marks {
+			known, _ := voter.Notice(m.Booking, r.By.Name)
 			forgotten[m.Booking] = forgotten[m.Booking] || lacks(m.Booking) || lacks(w.ID)
+			unordered[m.Booking] = unordered[m.Booking] || lacks(m.Version) || lacks(m.Learnt) || lacks(known.Learnt)
 			letGo[m.Booking+" "+r.By.Name] = true
 		}
 		if r.Op == booking.Cancel && !r.Shown.Known {
@@ -181,7 +184,7 @@ func (p *process) checkAgainstWholeLog() {
 	// A change is just as at the voter, or says that it is not. That takes a waiting write about a forgotten one.
 	for _, key := range slices.Sorted(maps.Keys(listed)) {
 		c := listed[key]
-		if b, _ := voter.Booking(c.Mark.Booking); c.Kind == state.Archived && (forgotten[c.Mark.Booking] || cancelsForgotten[c.Mark.Booking]) {
+		if b, _ := voter.Booking(c.Mark.Booking); c.Kind == state.Archived && (forgotten[c.Mark.Booking] || cancelsForgotten[c.Mark.Booking] || unordered[c.Mark.Booking]) {
 			if b.By == c.Owner && state.EndOf(b.Slots) > before && !state.SameSlots(b.Slots, c.Mark.Slots) {
 				p.violate("P9", "has the change %+v in its tentative view, but the booking holds %v", c, b.Slots)
 			}
