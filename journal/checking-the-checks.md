@@ -241,11 +241,15 @@ It newly accepts one history, with ids that have no counter and two retries at t
 
 ## After c01a369
 
-A reader who had written none of them took these changes. The verdicts are by reading, but for the last row, and no check was changed in answer. **One excuses too much, and one follows a narrowed promise.**
+A reader who had written none of them took these changes. The verdicts are by reading, but for the last row. **One excused too much, and has been mended. One follows a narrowed promise.**
 
-**The model gives up on too much after a late cancel.** The old check took such a cancel for the owner's last word, which [changes.md](../docs/changes.md#limits) does not promise if the owner has spoken since.
-But the booking now becomes `doubtful` for good, so the model also accepts silence about it, even after a later divert, and P9 forbids that. It should keep what the owner knew, and allow only a listing too many.
-`booking.TestEveryOrderOfCommitTellsTheOwner` and the simulation's own check of owners still look for such silence.
+**The model gave up on too much after a late cancel.** At c01a369 it took such a cancel for the owner's last word, which [changes.md](../docs/changes.md#limits) does not promise if the owner has spoken since.
+The mend of marks-4 made the booking `doubtful` for good, so the model also accepted silence about it, even after a later divert, and P9 forbids that. Commit 9b3a3cac put `spokenSince` in its place, and a third reader took that.
+
+- It is stricter than its parent in every case, and it judges silence just as c01a369 did.
+- It is looser than c01a369 about a change that is listed, rightly. That may be needless, or have the `was` and the kind of either word, since the limits allow both. Its owner, slots and labels are still checked.
+- But that excuse lasted for good, though the owner's next `seen` settles what it knows. It now ends there.
+- The model still doesn't demand a change where the late cancel took effect and the owner's later amend, which left no fence, was answered with slots. Nor did c01a369. `booking.TestEveryOrderOfCommitTellsTheOwner` demands it of one session.
 
 **A write may now pass an urgent one that waits.** `mayPassUrgent` in the simulation and `mayWait` in torture's judge are stricter than when they were first written, but c01a369 had neither excuse.
 It promised that what a write's origin had seen commits first, unless that later write is urgent or sites take turns. The [mend of last-1](bug-urgent-book-passes-a-cancel-that-its-camp-cannot-place.md) gave up some of that, and the limits say so.

@@ -50,7 +50,6 @@ type record struct {
 	cancelledBy []string       // crews that cancelled it before it committed
 	edits       []string       // the ids of its amends and cancels, whatever came of them
 	meddled     bool           // an amend by another than its owner has taken effect
-	spokenSince bool           // its owner had said more before a cancel committed, so a change may go by either
 	answer      client.Outcome // what that write was answered, if it is a book, an amend or a cancel
 	known       knowledge
 }

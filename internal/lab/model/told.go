@@ -30,6 +30,8 @@ type knowledge struct {
 	// foreseen is set if that seen was made after the awaited write, and committed before it. Its mark was read
 	// with that write in view, so the owner has had its first real result, and only other slots must be listed.
 	foreseen bool
+	// spokenSince is set if the owner had said more before a cancel committed. Until it acknowledges a change, that may go by either.
+	spokenSince bool
 }
 
 // A mark is what the owner was given with one. It is fresh if it was read after all that the owner
@@ -88,9 +90,9 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		known.doubtful = true
 	case w.Cancel != nil && outcome == client.Applied && m.followed(subject{booking: id}, e, by): // its session's later amend is the last word
 	case w.Cancel != nil:
-		b.spokenSince = b.spokenSince || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }) || known.acknowledged && m.overtaken(e, by.Name)
+		known.spokenSince = known.spokenSince || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }) || known.acknowledged && m.overtaken(e, by.Name)
 		if answer == client.Applied {
-			*known = knowledge{doubtful: known.doubtful, pending: len(b.slots) > 0, awaited: w.ID}
+			*known = knowledge{doubtful: known.doubtful, spokenSince: known.spokenSince, pending: len(b.slots) > 0, awaited: w.ID}
 		}
 	case outcome == client.Rejected && m.underWay(e.After) && answer != client.Rejected:
 		known.doubtful = true // an earlier amend may follow
@@ -181,7 +183,7 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return fmt.Errorf("it is a booking of %s and holds %v", b.author, b.slots)
 	case b.write.Book != nil && !known.doubtful && len(b.slots) > 0 && (c.Crew != b.write.Book.Crew || c.Incident != b.write.Book.Incident):
 		return fmt.Errorf("it was made as %+v", b.write.Book)
-	case known.doubtful, b.spokenSince:
+	case known.doubtful, known.spokenSince:
 		return nil
 	case !same(was, known.slots):
 		return fmt.Errorf("its owner knows %v", known.slots)
