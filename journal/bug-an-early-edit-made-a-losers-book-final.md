@@ -9,6 +9,7 @@ A test found them by trying every short log with every choice of what the camp h
 
 The view had to choose between a guess and a doubt, since no result said whose the booking was. An amend of somebody else's booking now records its owner, crew and incident, in attribute 3 of its result.
 An early edit always makes its booking final. That keeps the labels of a tentative book only if an early `duplicate` has vouched for it, and otherwise has those that the result gives. `/v1/bookings/{id}` waits for the log while a final booking's book is tentative.
+A view also forgot what a `duplicate` had said if that was its first early result, which seed 31020175 showed with `--owners --seasons --restless`.
 
 `booking.TestAnEarlyEditIsFinalAndHasNoRivalsLabels` and `e2e.TestAFinalBookingDoesNotTakeTheWordsOfARivalsBook` show them. Four tests in `state` that expected a tentative booking now expect a final one without the rival's name.
 It costs those labels and four bytes in each such result at rules level 2. And that read waits for the log even where the waiting book is the winner or its retry, unless the winner's result comes first.

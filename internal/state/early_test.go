@@ -333,6 +333,7 @@ func TestAnEarlyCancelMakesADuplicatesBookingFinal(t *testing.T) {
 		o := withOneBooking(t)
 		equal(t, "shown", o.ApplyEarly(89, 3, 1, "new", (&Result{Outcome: Duplicate, By: "owner"}).Encode()), false)
 		o.Undo(0)
+		o.Reset() // as a replay does before its first step
 		o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: by, Effects: []Effect{book(slotOf("T", 900))}}).Encode())
 		o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: CancelBooking, Booking: "new"}, Effect{Kind: TellOwner, Booking: "new", Change: Cancelled}))
 		b, _ := o.Booking("new")
