@@ -4,8 +4,8 @@ restore-2, voters-5. A majority of the voters was restored while a learner was a
 The new primary sent only what followed the learner's log, so the learner [had nothing to compare](bug-a-learner-that-missed-a-restore-went-astray.md). It applied the proposal, and showed results as final that were not (restore-2).
 Beacons are ordered by their terms too. So after such a restore a laptop ignored the new ones, and backed off from its honest server for bringing none (voters-5).
 
-Both had one cause, and the mend is that no term is used twice. A restored voter that has fetched the camps' commits leaps before it votes: to the time of its start in seconds, times 2^20, plus a random number below that.
-Every majority then has one that has leapt. The time keeps successive restores in order. If a clock is wrong, chance still keeps the terms apart, but for a few times in a million. But their order is lost. Beacons go by that, and so do [elections beside an old snapshot](bug-a-passed-over-snapshot-won-an-election.md).
+Both had one cause, and the mend is that no term is used twice. A restored voter that has fetched the camps' commits leaps before it votes: to the time of its start in seconds, times 2^20, plus 2^16 and a random number below 2^20.
+Every majority then has one that has leapt. The time keeps successive restores in order. If a clock is wrong, chance still keeps the terms apart, but for a few times in a million. But their order is lost. Beacons go by that, and so did [elections beside an old snapshot](bug-a-passed-over-snapshot-won-an-election.md).
 Learners and laptops of release 0.1.0 gain as much, since no message changes.
 
 `TestLearnerThatMissedARestoreAndAnElectionKeepsNoProposalOfThePast`, `TestLearnerThatMissedARestoreAndElectionsAppliesNoProposalOfThePast`, `TestRestoredVotersUseNoTermAgain` and `TestLaptopBelievesTheBeaconsOfRestoredVoters` show it.

@@ -27,7 +27,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's own writes commit far out of order](bug-a-mark-is-ignored-where-views-disagree.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
-| xvoters-2 | [A snapshot that a restore had passed over won an election, and sound voters dropped their logs](bug-a-passed-over-snapshot-won-an-election.md) |
 
 ### Mended, worst first
 
@@ -176,6 +175,9 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | voters-6 | [A voter from a backup that an earlier restore had passed over never caught up](bug-a-backup-that-a-restore-had-passed-over.md) |
 | voters-7 | [Two restored voters of release 0.1.0 forked the log beside one of today](bug-restored-voters-of-the-first-release-forked-the-log.md) |
 | voters-8 | [The removal of a lost voter gave up on a camp's commit beside a restored voter](bug-a-restored-voter-stopped-waiting-for-a-camp.md) |
+| xvoters-2 | [A snapshot that a restore had passed over won an election, and sound voters dropped their logs](bug-a-passed-over-snapshot-won-an-election.md) |
+| voters-9 | [A term that a restore had passed over brought the terms after it back into use](bug-a-passed-over-term-brought-its-successors-back.md) |
+| voters-10 | [A primary of release 0.1.0 let a voter be elected that lacked the camps' commits](bug-a-primary-of-a-release-fed-a-voter-that-lacked-commits.md) |
 | xarchive-1 | [A receipt recalled a booking that the camp had never had](bug-a-receipt-recalled-what-was-never-forgotten.md) |
 | xarchive-6 | [One `seen` had no room to recall all its forgotten bookings](bug-a-seen-has-no-room-to-recall-all.md) |
 | xarchive-9 | [A cover that was lost to its own retry named no breach once the booking had been edited](bug-a-lost-cover-names-no-breach-after-an-edit.md) |

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Checks recovery.pml and restored.pml with Spin: no fork with the whole rule, and a fork without each part
+# Checks recovery.pml, restored.pml and passed.pml with Spin: no fork with the whole rule, and a fork without each part
 # of it. Exits non-zero on any other outcome. Needs spin and a C compiler.
 #
-#   check.sh          the cases below, about three minutes of CPU time
+#   check.sh          the cases below, about four minutes of CPU time
 #   check.sh CASE...  one case, as a line of the table; with -DNAMED it prints how a fork came about
 set -euo pipefail
 
@@ -42,6 +42,15 @@ cases() {
 		fork     LATER_TERM     3      5     -       -        -DRESTORED
 		fork     CATCHING_UP    3      5     -       -        -DRESTORED
 		fork     WITHHOLDING    3      5     -       -        -DRESTORED
+		safe     NOTHING        3      4     -       -        -DRESTORED -DMIXED=1
+		fork     HOLDING_BACK   3      4     -       -        -DRESTORED -DMIXED=1
+		fork     EVERY_VOTER    3      4     -       -        -DRESTORED -DMIXED=1
+		safe     NOTHING        3      2     2       2        -DPASSED_OVER
+		fork     LINEAGE        3      2     2       1        -DPASSED_OVER
+		fork     ASTRAY         3      2     2       1        -DPASSED_OVER
+		fork     SAVING         3      2     2       2        -DPASSED_OVER
+		fork     OWN_LEAP       3      2     2       2        -DPASSED_OVER
+		fork     LEAPING        3      2     2       0        -DPASSED_OVER -DLEARNER=1
 	EOF
 }
 
@@ -60,6 +69,8 @@ check() {
 	local expect=$1 found states file=recovery.pml
 	if [[ " $* " == *' -DRESTORED '* ]]; then
 		file=restored.pml
+	elif [[ " $* " == *' -DPASSED_OVER '* ]]; then
+		file=passed.pml
 	fi
 	scratch=$(mktemp -d)
 	trap 'rm -rf "$scratch"' EXIT

@@ -318,6 +318,9 @@ func (v *voter) Offered() (bayou.CSN, string) {
 }
 
 func (v *voter) CommitAt(of Voter) bayou.CSN {
+	if v.firstRelease {
+		return counterMax // it withholds no entries
+	}
 	for _, peer := range v.voters {
 		if peer.Voter == of && v.links[peer.index].live != 0 {
 			return peer.Commit()

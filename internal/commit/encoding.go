@@ -64,7 +64,7 @@ func marshal(m proto.Message) []byte {
 const nestingMax = 5
 
 func unmarshal(data []byte, m proto.Message) error {
-	return proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: nestingMax}.Unmarshal(data, m)
+	return proto.UnmarshalOptions{RecursionLimit: nestingMax}.Unmarshal(data, m)
 }
 
 // cborBytesMax has room for a roster with removedMax keys.

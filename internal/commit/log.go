@@ -27,10 +27,12 @@ type position struct {
 	Term, Index uint64
 }
 
-// before is Raft's order of how up to date two logs are.
-func (p position) before(q position) bool {
-	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index)) < 0
+// compare is Raft's order of how up to date two logs are.
+func (p position) compare(q position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
+
+func (p position) before(q position) bool { return p.compare(q) < 0 }
 
 // Genesis returns what each founding voter saves when a cluster is created. It is what
 // tells a new voter from one that has lost its disk.
@@ -53,9 +55,10 @@ type raftLog struct {
 	configured Roster // that the library counts by
 
 	// The snapshot stands for all entries up to base. It holds only baseCSN, which the
-	// host's own history has reached, and a roster no older than that at base.
-	base    position
-	baseCSN bayou.CSN
+	// host's own history has reached, a roster no older than that at base, and the lineage.
+	base        position
+	baseCSN     bayou.CSN
+	baseLineage lineage
 
 	appliedBytes int // of the applied entries after base
 }
@@ -142,9 +145,22 @@ func (l *raftLog) empty() bool { return l.base.Index == 0 }
 func (l *raftLog) last() position {
 	index, err := l.LastIndex()
 	must(err)
+	return position{Term: l.termAt(index), Index: index}
+}
+
+func (l *raftLog) termAt(index uint64) uint64 {
 	term, err := l.Term(index)
 	must(err)
-	return position{Term: term, Index: index}
+	return term
+}
+
+// Snapshot adds the lineage, for which the library's storage has no place.
+func (l *raftLog) Snapshot() (*pb.Snapshot, error) {
+	snapshot, err := l.MemoryStorage.Snapshot()
+	if err == nil {
+		setLineage(snapshot, l.baseLineage)
+	}
+	return snapshot, err
 }
 
 func (l *raftLog) entry(index uint64) *pb.Entry {
@@ -203,14 +219,18 @@ func (l *raftLog) rulesOut(p position) bool {
 	return err == nil && term != p.Term && p.Index <= l.hard.GetCommit()
 }
 
-// rulesOutSnapshot also holds for one that stands for all that this log has committed, and yet for fewer commits.
+// rulesOutSnapshot also holds for one that stands for all that this log has committed, and yet for fewer commits or leaps.
 func (l *raftLog) rulesOutSnapshot(s *pb.Snapshot) bool {
 	p, committed := snapshotPosition(s), l.baseCSN
 	for index := l.base.Index + 1; index <= l.hard.GetCommit(); index++ {
 		_, last, _ := proposalIn(l.entry(index))
 		committed = max(committed, last)
 	}
-	return l.rulesOut(p) || p.Index >= l.hard.GetCommit() && snapshotCSN(s) < committed
+	theirs, _ := lineageIn(s) // it was checked on its way in
+	if theirs.Since >= l.termAt(l.hard.GetCommit())+leapMin {
+		theirs.Since = 0 // a log that has leapt past this one gets no credit for the leaps that it doesn't know
+	}
+	return l.rulesOut(p) || p.Index >= l.hard.GetCommit() && (snapshotCSN(s) < committed || theirs.lacksAny(l.committedLeaps()))
 }
 
 // contradicts reports whether this log rules an entry out, or has another in its place and term.
@@ -227,6 +247,7 @@ func (l *raftLog) restore(snapshot *pb.Snapshot) {
 	must(l.ApplySnapshot(snapshot))
 	l.base = snapshotPosition(snapshot)
 	l.baseCSN = snapshotCSN(snapshot)
+	l.baseLineage, _ = lineageIn(snapshot) // it was checked on its way in
 	l.appliedBytes = 0
 }
 
@@ -250,13 +271,13 @@ func (l *raftLog) truncate(from uint64) store.GroupChange {
 	return store.GroupChange{Hard: marshal(l.hard), From: from}
 }
 
-// rewind leaves only the term, and the founding entry, with which all logs begin. It is not for use while the library runs.
-func (l *raftLog) rewind(r Roster) store.GroupChange {
-	change, term := Genesis(r), l.hard.Term
+// rewind leaves only a term, and the founding entry, with which all logs begin. It is not for use while the library runs.
+func (l *raftLog) rewind(r Roster, term uint64) store.GroupChange {
+	change := Genesis(r)
 	change.DropBefore = l.last().Index + 1
 	*l = raftLog{MemoryStorage: raft.NewMemoryStorage(), hard: new(pb.HardState), self: l.self}
 	must(l.load(store.GroupState{Hard: change.Hard, Snapshot: change.Snapshot}))
-	l.hard.Term = term
+	l.hard.Term = &term
 	change.Hard = marshal(l.hard)
 	return change
 }
@@ -299,12 +320,14 @@ func (l *raftLog) compact(applied uint64, r Roster) (change store.GroupChange, n
 	for applied-l.base.Index > appliedEntriesMax/2 || l.appliedBytes > appliedBytesMax/2 {
 		e := l.entry(l.base.Index + 1)
 		_, last, _ := proposalIn(e)
+		l.baseLineage = l.baseLineage.extended(l.base.Term, e.GetTerm())
 		l.base = position{Term: e.GetTerm(), Index: e.GetIndex()}
 		l.baseCSN = max(l.baseCSN, last)
 		l.appliedBytes -= len(e.GetData())
 	}
 	snapshot, err := l.CreateSnapshot(l.base.Index, nil, encodeSnapshot(l.baseCSN, r))
 	must(err)
+	setLineage(snapshot, l.baseLineage)
 	must(l.Compact(l.base.Index))
 	return store.GroupChange{Hard: marshal(l.hard), Snapshot: marshal(snapshot), DropBefore: l.base.Index + 1}, true
 }

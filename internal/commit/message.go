@@ -47,6 +47,28 @@ type answer struct {
 	Confirmed bool
 }
 
+// A testimony is an answer, and the past of the log that it speaks of.
+type testimony struct {
+	answer
+	past past
+}
+
+func decodeTestimony(data []byte) (t testimony, err error) {
+	fixed := min(binary.Size(t.answer), len(data))
+	if t.answer, err = decodeFixed[answer](data[:fixed]); err != nil {
+		return t, err
+	}
+	if t.past.Lineage.Since = t.Last.Term; len(data) > fixed {
+		if err := decodeCBOR(data[fixed:], &t.past); err != nil {
+			return t, err
+		}
+	}
+	if !t.possible() {
+		return t, fmt.Errorf("impossible answer %+v", t.answer)
+	}
+	return t, nil
+}
+
 func (a answer) possible() bool {
 	if a.Term > counterMax || a.Match.Index > counterMax {
 		return false
@@ -100,14 +122,11 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 		}
 		g.stepPoll(from, p)
 	case kindAnswer:
-		a, err := decodeFixed[answer](body)
+		t, err := decodeTestimony(body)
 		if err != nil {
 			return err
 		}
-		if !a.possible() {
-			return fmt.Errorf("impossible answer %+v", a)
-		}
-		g.stepAnswer(from, a)
+		g.stepAnswer(from, t)
 	case kindRequest:
 		var q request
 		if err := decodeCBOR(body, &q); err != nil {
@@ -224,6 +243,9 @@ func checkContent(e *pb.Entry) error {
 func checkSnapshot(s *pb.Snapshot, term uint64) error {
 	if !snapshotPosition(s).possible(term) || len(s.GetData()) < csnSize {
 		return errors.New("malformed snapshot")
+	}
+	if _, err := lineageIn(s); err != nil {
+		return err
 	}
 	_, err := DecodeRoster(s.GetData()[csnSize:])
 	return err

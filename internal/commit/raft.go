@@ -165,8 +165,13 @@ func (g *Group) broadcast(msg []byte) {
 
 func (g *Group) persist(m *pb.Message) {
 	committed := g.log.hard.GetCommit()
+	committedTerm := g.log.termAt(committed)
 	if change, needed := g.log.write(m); needed {
 		g.written = g.host.Save(change)
+	}
+	if g.log.termAt(g.log.hard.GetCommit())-committedTerm >= leapMin {
+		g.written = g.host.Save(g.log.saveHard()) // it must vouch for the leap after a crash too
+		g.restoration.leapSaved = g.written
 	}
 	g.commitRosters(committed) // before the responses, so that they wait until the host has kept it
 	if m.GetSnapshot() != nil {

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"emberline/internal/bayou"
+	"emberline/internal/store"
 )
 
 // Recovery (recovery.go) is safe while only a minority of voters has gone back in time. A voter
@@ -42,8 +44,11 @@ type restoration struct {
 	mark    bayou.CSN // it once had the commits up to here
 	pending bool      // it has not caught up with a primary since the folder went back
 
-	started time.Time
-	leapt   bool // since this start
+	started   time.Time
+	leaptTo   uint64     // the term of its last leap, if it has made one since it started or started over
+	leapSaved store.Mark // once this is durable, the disk says that the log's last leap is committed
+
+	besideFirstRelease bool // a voter of that release has been heard since this start
 
 	doubted, doubtedTerm uint64 // the last leader whose log contradicted this one
 
@@ -64,13 +69,25 @@ func (g *Group) mayElect(candidate uint64) bool {
 	}
 	v, _ := g.roster.withID(candidate)
 	_, reported := g.loss.reportOf(v, g.clock.now)
-	return reported && g.gathered() && g.restoration.leapt
+	return reported && g.gathered() && g.restoration.leaptTo != 0
 }
 
 // gathered reports whether the voters in reach have fetched all that there is to fetch.
 func (g *Group) gathered() bool {
 	allHeard := g.clock.now-g.restoration.ledAt >= gatherAfter+declarationLasts // that are in reach
-	return allHeard && g.gatheringDelay() == ""
+	return allHeard && g.gatheringDelay() == "" && len(g.awaited()) == 0
+}
+
+// awaited lists the voters that must take part although they are out of reach. A primary of release 0.1.0 would
+// give its entries to one that lacks the camps' commits, so beside that release all must have them.
+func (g *Group) awaited() []Voter {
+	if !g.restoration.besideFirstRelease {
+		return nil
+	}
+	return slices.DeleteFunc(g.roster.votersBut(g.loss.lost), func(v Voter) bool {
+		_, heard := g.loss.reportOf(v, g.clock.now)
+		return heard
+	})
 }
 
 // holdsBack reports whether a poll must go unanswered for now. Release 0.1.0 doesn't abstain when it is
@@ -78,14 +95,7 @@ func (g *Group) gathered() bool {
 func (g *Group) holdsBack(poller uint64) bool {
 	v, _ := g.roster.withID(poller)
 	abstains := g.leader == raft.None && g.roster.Votes(g.self) && (g.restoration.pending || g.shortOfMark())
-	if !abstains || !g.host.RunsFirstRelease(v) {
-		return false
-	}
-	// Its primary would give entries to one that lacks the camps' commits, so all must have them.
-	return !g.mayElect(g.self.id()) || slices.ContainsFunc(g.roster.votersBut(g.loss.lost), func(v Voter) bool {
-		_, heard := g.loss.reportOf(v, g.clock.now)
-		return !heard
-	})
+	return abstains && g.host.RunsFirstRelease(v) && !g.mayElect(g.self.id())
 }
 
 const (
@@ -96,12 +106,18 @@ const (
 // leap takes the term from the time, so that it is beyond those of every earlier restore. Chance keeps
 // it apart from them even if the clock is wrong. It would depose a primary, so it comes last.
 func (g *Group) leap() {
-	g.restoration.leapt = true
 	seconds := uint64(min(max(g.restoration.started.Unix(), 0), leapSecondsMax))
-	term := max(g.term, seconds*termsPerSecond) + 1 + g.rand.Uint64N(termsPerSecond)
+	term := max(g.term, seconds*termsPerSecond) + leapMin + g.rand.Uint64N(termsPerSecond)
+	g.restoration.leaptTo = term
 	// The library takes a term only from a message.
 	must(g.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(g.self.id()), To: new(g.self.id()), Term: &term}))
 	g.drain()
+}
+
+// inheritsLeap reports whether the term is a leap beyond the log's, and none of this voter's choosing. It may then
+// have come from a learner or a snapshot that a restore has passed over, and the terms after it may have been used.
+func (g *Group) inheritsLeap() bool {
+	return g.term-g.log.last().Term >= leapMin && g.term != g.restoration.leaptTo
 }
 
 func (g *Group) shortOfMark() bool { return g.host.Commit() < g.restoration.mark }
@@ -113,7 +129,7 @@ func (g *Group) tickRestoration() {
 	}
 	switch {
 	case g.leader != raft.None:
-		r.pending, r.ledAt = r.pending && !g.Current(), now
+		r.pending, r.ledAt = r.pending && (!g.Current() || g.durable < r.leapSaved), now
 	case g.recovering() || !g.Seated() || !r.pending && !g.shortOfMark():
 		r.ledAt = now
 	case now-r.ledAt >= gatherAfter && now >= g.reporter.dueAt:
@@ -121,7 +137,7 @@ func (g *Group) tickRestoration() {
 		g.loss.declare(nil, now)
 		g.broadcast(append([]byte{kindDeclaration}, encodeCBOR([]Voter{})...))
 	}
-	if r.pending && !r.leapt && g.roster.Votes(g.self) && g.Salvaging() && g.gathered() {
+	if r.pending && r.leaptTo == 0 && g.roster.Votes(g.self) && g.Salvaging() && g.gathered() {
 		g.leap()
 	}
 }
@@ -190,7 +206,7 @@ func (g *Group) isAstray(m *pb.Message) bool {
 // keeps its own, and heeds that leader no more, until a majority without it has committed a marker there.
 func (g *Group) doubt(leader, term uint64) {
 	if g.restoration.pending || !g.roster.Votes(g.self) {
-		g.startOver()
+		g.startOver(term)
 		return
 	}
 	g.restoration.doubted, g.restoration.doubtedTerm = leader, term
@@ -201,23 +217,28 @@ func (g *Group) doubting() bool { return g.restoration.doubtedTerm >= max(g.term
 
 func (g *Group) explainDoubt() string {
 	v, _ := g.roster.withID(g.restoration.doubted)
-	return fmt.Sprintf("The log of %s contradicts this voter's. One of the two machines was put back to a snapshot that a restore of the voters had passed over: "+
-		"stop that one, move its data folder aside, and start it again.", v.Name)
+	return explainContradiction(v.Name, "this voter's")
+}
+
+func explainContradiction(name, others string) string {
+	return fmt.Sprintf("The log of %s contradicts %s. One of these machines was put back to a snapshot or backup that a restore of the voters had passed over: "+
+		"stop that one, move its data folder aside, and start it again.", name, others)
 }
 
 func (g *Group) stepStartOver(from uint64) {
 	if from == g.leader && !g.roster.Votes(g.self) {
-		g.startOver()
+		g.startOver(g.term)
 	}
 }
 
 // startOver drops such a log, and leaves the member as if it had been restored to the group's first day. Its commits stay.
-func (g *Group) startOver() {
+// It takes the leader's term, since to go on from a forgotten one would use those after it again.
+func (g *Group) startOver(term uint64) {
 	g.logger.Warn("dropping the group's log, which the voters have forgotten in a restore")
-	g.written = g.host.Save(g.log.rewind(g.roster))
+	g.written = g.host.Save(g.log.rewind(g.roster, term))
 	g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
 	g.leader, g.applied, g.appliable, g.wanted = raft.None, g.log.base, 0, 0
-	g.restoration.pending, g.restoration.doubtedTerm, g.oldFolder = true, 0, true
+	g.restoration.pending, g.restoration.leaptTo, g.restoration.doubtedTerm, g.oldFolder = true, 0, 0, true
 }
 
 // gatheringDelay says what the voters that report still have to fetch, or returns "".
@@ -238,6 +259,8 @@ func (g *Group) explainAbstention() string {
 	delay := cmp.Or(g.gatheringDelay(), "they are about to ask")
 	if !g.majorityLacksPrimary() {
 		delay = "they ask once a majority of them is in reach and has no primary"
+	} else if awaited := g.awaited(); len(awaited) > 0 {
+		delay = "beside release 0.1.0 they also wait for " + strings.Join(names(awaited), " and ")
 	}
 	return fmt.Sprintf("This voter was restored or started empty, so it elects no primary until the voters have every commit that a replica in reach has: %s.", delay)
 }

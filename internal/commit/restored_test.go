@@ -194,6 +194,48 @@ func TestOneRestoredVoterHoldsThoseOfTheFirstReleaseBack(t *testing.T) {
 	}
 }
 
+// A primary of release 0.1.0 gives its first entry to a voter that lacks the camp's commits, which could be elected next.
+func TestBesideTheFirstReleaseEveryVoterFetchesTheCampsCommits(t *testing.T) {
+	c, survivor, others := lostMajority(t)
+	survivor.firstRelease, c.proposing = true, false
+	c.await("the floors", func() bool { return !others[0].group.recovering() && !others[1].group.recovering() })
+	restored, late := others[0], others[1]
+	late.cut(true, c.voters...)
+	late.noFetching, survivor.camp = true, slices.Clone(c.commits)
+	c.run(4 * reconnectTime)
+	why := restored.group.Explain()
+	late.cut(false, c.voters...)
+	c.run(time.Second)
+	if _, err := survivor.group.Begin(HandOver, late.Name); err != nil {
+		t.Fatal(err)
+	}
+	c.run(time.Second)
+	c.mustNotCommit()
+	if !strings.Contains(why, late.Name) {
+		t.Errorf("the restored voter says %q", why)
+	}
+	late.noFetching = false
+	c.heal()
+	c.settle()
+}
+
+// The primary dies for good before it has refilled a voter, which then waits for it until it is declared lost.
+func TestBesideTheFirstReleaseARefilledVoterWaitsForNoLostOne(t *testing.T) {
+	manyRuns(t)
+	for seed := range uint64(8) {
+		c := newCluster(t, 3, seed)
+		lost, followers := c.settle()
+		survivor, wiped := followers[0], followers[1]
+		survivor.firstRelease = true
+		wiped.restore(disk{})
+		c.await("its floor", func() bool { return !wiped.group.recovering() })
+		lost.crash()
+		c.run(4 * reconnectTime)
+		wiped.mustAsk(RemoveLost, lost.Name)
+		c.settle()
+	}
+}
+
 // To hold them back must cost no progress while only a minority has forgotten anything.
 func TestRandomFaultsBesideTheFirstRelease(t *testing.T) {
 	manyRuns(t)
@@ -654,62 +696,6 @@ func TestRestoredVoterWaitsForACampThoughItsCommitsAreProposed(t *testing.T) {
 		restored.campDelay = 0
 		c.settle()
 	}
-}
-
-// One restore went by a clock that was far ahead, and a later one passed over the terms that came of it.
-// So a snapshot from between the two wins an election. The sound voters must keep their logs.
-func TestSnapshotWithLaterTermsThatARestoreHasPassedOverLosesNoCommit(t *testing.T) {
-	manyRuns(t)
-	for seed, forgotten := range []time.Duration{time.Second, 5 * time.Second, 30 * time.Second} {
-		c, old, lost := electPassedOver(t, uint64(seed), forgotten, true)
-		if lost != nil {
-			t.Fatal(lost)
-		}
-		if why := c.voters[(old.index+1)%3].group.Explain(); !strings.Contains(why, old.Name+" contradicts") {
-			t.Errorf("a sound voter says %q", why)
-		}
-		clear(c.terms)
-		old.restore(disk{}) // as it advises
-		c.proposing = true
-		c.settle()
-	}
-	// Here its log begins beyond the end of theirs, which name no commit yet, so they see no contradiction.
-	_, _, lost := electPassedOver(t, 1, 30*time.Second, false)
-	knownbug.Stands(t, "xvoters-2", lost)
-}
-
-// electPassedOver starts all the voters, one of them from such a snapshot, and says whether a primary then lacks commits.
-func electPassedOver(t *testing.T, seed uint64, forgotten time.Duration, busy bool) (c *cluster, old *voter, lost error) {
-	c = newCluster(t, 3, seed)
-	c.settle()
-	early := c.backups()
-	c.wall = simEpoch.AddDate(20, 0, 0).Add
-	c.restoreAll(early)
-	c.settle()
-	c.run(forgotten)
-	late := c.backups()
-	c.run(time.Second)
-	c.wall = simEpoch.Add
-	c.restoreAll(early)
-	if c.proposing = busy; busy {
-		c.commitOneMore()
-	} else {
-		c.run(4 * reconnectTime)
-	}
-	for _, v := range c.voters {
-		v.crash()
-	}
-	old = c.voters[0]
-	old.unnoticed, old.forgetful, old.disk = true, true, late[old.index]
-	c.heal()
-	c.proposing = false
-	for end := c.now + 4*reconnectTime; c.now < end && lost == nil; c.run(simStep) {
-		clear(c.terms) // they have applied other entries in these places
-		if p := c.primary(); p != nil && p.group.CanPropose() && int(p.Commit()) < len(c.commits) {
-			lost = fmt.Errorf("the primary goes on from commit %d of %d", p.Commit(), len(c.commits))
-		}
-	}
-	return c, old, lost
 }
 
 // commitOneMore cuts the power of all voters just as the primary has applied a commit. That is then only in their Raft logs.

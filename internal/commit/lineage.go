@@ -1,0 +1,110 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Raft trusts the later of two logs to have all that the other has committed. But a restore passes over
+// the logs of its day, and a snapshot of a voter's machine can bring one back. Its terms may well be the
+// later ones, since the restored voters had only their clocks to leap by (restored.go).
+//
+// So a log remembers each leap of its terms for ever, and an answer to a poll lists them. No floor is taken
+// from a log that lacks a leap which a voter has committed. Nobody can tell which of the two has been
+// passed over, so it takes a primary's marker or an administrator to go on.
+//
+// model/passed.pml checks these rules.
+
+const (
+	leapMin  = 1 << 16 // a rise in the terms of a log that elections alone don't make
+	leapsMax = 512     // so that an answer stays below cborBytesMax
+)
+
+// A lineage tells which restores a log has come through.
+type lineage struct {
+	_     struct{} `cbor:",toarray"`
+	Since uint64   // leaps up to this term are unknown, since release 0.1.0 keeps none
+	Leaps []uint64 // the terms that they led to
+}
+
+// extended adds an entry's term, given that of the entry before.
+func (l lineage) extended(before, term uint64) lineage {
+	if term-before >= leapMin {
+		l.Leaps = append(slices.Clip(l.Leaps), term)
+	}
+	if len(l.Leaps) > leapsMax {
+		l.Since, l.Leaps = l.Leaps[0], l.Leaps[1:]
+	}
+	return l
+}
+
+func (l lineage) lacksAny(leaps []uint64) bool {
+	return slices.ContainsFunc(leaps, func(term uint64) bool { return term > l.Since && !slices.Contains(l.Leaps, term) })
+}
+
+// lineageUpTo is that of the log's entries up to an index.
+func (l *raftLog) lineageUpTo(index uint64) lineage {
+	found := l.baseLineage
+	for i := l.base.Index; i < index; i++ {
+		found = found.extended(l.termAt(i), l.termAt(i+1))
+	}
+	return found
+}
+
+func (l *raftLog) committedLeaps() []uint64 { return l.lineageUpTo(l.hard.GetCommit()).Leaps }
+
+// A snapshot has its lineage in a field that the library passes on, and release 0.1.0 discards.
+const lineageField protowire.Number = 100
+
+func setLineage(s *pb.Snapshot, l lineage) {
+	if len(l.Leaps) > 0 {
+		s.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, lineageField, protowire.BytesType), encodeCBOR(l)))
+	}
+}
+
+func lineageIn(s *pb.Snapshot) (lineage, error) {
+	l, field := lineage{Since: snapshotPosition(s).Term}, s.ProtoReflect().GetUnknown()
+	if number, _, n := protowire.ConsumeTag(field); number == lineageField {
+		data, _ := protowire.ConsumeBytes(field[n:])
+		if err := decodeCBOR(data, &l); err != nil {
+			return l, fmt.Errorf("lineage: %w", err)
+		}
+	}
+	return l, nil
+}
+
+// A past goes with an answer, if the log has leapt and the poller can read it.
+type past struct {
+	_       struct{} `cbor:",toarray"`
+	Lineage lineage
+	Vouched []uint64 // the leaps that are committed; none if the folder may be from a backup that was passed over
+}
+
+func (g *Group) past() past {
+	p := past{Lineage: g.log.lineageUpTo(g.log.last().Index)}
+	if !g.restoration.pending {
+		p.Vouched = g.log.committedLeaps()
+	}
+	return p
+}
+
+// isPassedOver judges this log by a primary's fresh marker, whose log has all that is committed.
+func (g *Group) isPassedOver(marker testimony) bool {
+	return !g.log.last().before(marker.Last) || marker.past.Lineage.lacksAny(g.log.committedLeaps())
+}
+
+// atOdds names the voter with the latest log, and those that vouch for a leap which it lacks, if any do.
+func (g *Group) atOdds(answers map[uint64]testimony) (latest Voter, others []Voter) {
+	of := func(v Voter) testimony {
+		if v == g.self {
+			return testimony{answer{Last: g.log.last()}, g.past()}
+		}
+		return answers[v.id()]
+	}
+	members := append(g.witnesses(), g.self)
+	latest = slices.MaxFunc(members, func(a, b Voter) int { return of(a).Last.compare(of(b).Last) })
+	return latest, slices.DeleteFunc(members, func(v Voter) bool { return !of(latest).past.Lineage.lacksAny(of(v).past.Vouched) })
+}

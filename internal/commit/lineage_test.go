@@ -1,0 +1,313 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"emberline/internal/store"
+)
+
+// restoredTwice restores all the voters from the same backups twice, the first time by a clock that is off by
+// some years. It returns their disks from between the two, and has yet to let them run after the second.
+func restoredTwice(t *testing.T, size int, seed uint64, years int, forgotten time.Duration) (c *cluster, passedOver []disk) {
+	c = newCluster(t, size, seed)
+	c.settle()
+	early := c.backups()
+	c.wall = simEpoch.AddDate(years, 0, 0).Add
+	c.restoreAll(early)
+	c.settle()
+	c.run(forgotten)
+	passedOver = c.backups()
+	c.run(time.Second)
+	c.wall = simEpoch.Add
+	c.restoreAll(early)
+	return c, passedOver
+}
+
+func (c *cluster) recovered() bool {
+	return !slices.ContainsFunc(c.voters, func(v *voter) bool { return v.group.recovering() })
+}
+
+// putBack leaves the voter stopped, with a disk that it doesn't know to be old.
+func (v *voter) putBack(d disk) {
+	v.crash()
+	v.unnoticed, v.forgetful, v.disk, v.leadTerm = true, true, d, 0
+}
+
+// runBesideAPassedOverLog fails as soon as a primary would give a commit number out again.
+func (c *cluster) runBesideAPassedOverLog(d time.Duration) {
+	c.t.Helper()
+	for end := c.now + d; c.now < end; {
+		clear(c.terms) // it has applied other entries in these places
+		known := len(c.commits)
+		c.run(simStep)
+		if p := c.primary(); p != nil && !c.proposing && p.group.CanPropose() && int(p.Commit()) < known {
+			c.t.Fatalf("the primary goes on from commit %d of %d", p.Commit(), known)
+		}
+	}
+}
+
+// One restore went by a clock that was far ahead, and a later one passed over the terms that came of it.
+// So a snapshot from between the two has the latest log. After 30 s that begins beyond the ends of the others.
+func TestSnapshotWithLaterTermsThatARestoreHasPassedOverLosesNoCommit(t *testing.T) {
+	manyRuns(t)
+	for seed, forgotten := range []time.Duration{time.Second, 5 * time.Second, 30 * time.Second} {
+		for _, busy := range []bool{true, false} {
+			c, late := restoredTwice(t, 3, uint64(seed), 20, forgotten)
+			old := c.voters[0]
+			if c.proposing = busy; busy {
+				c.commitOneMore()
+			} else {
+				c.run(4 * reconnectTime)
+			}
+			for _, v := range c.voters {
+				v.crash()
+			}
+			old.putBack(late[old.index])
+			c.heal()
+			c.proposing = false
+			c.runBesideAPassedOverLog(4 * reconnectTime)
+			for _, v := range c.voters {
+				if why := v.group.Explain(); !strings.Contains(why, old.Name+" contradicts") {
+					t.Errorf("%s says %q", v.name, why)
+				}
+			}
+			old.restore(disk{}) // as it advises
+			c.proposing = true
+			c.settle()
+		}
+	}
+}
+
+// No history shows what is missing: the first commit since the restore is a proposal to all but the voter that is put back.
+func TestPassedOverSnapshotOfThePrimaryUndoesNoCommitThatOnlyItKnewToBeFinal(t *testing.T) {
+	manyRuns(t)
+	for _, lagging := range []bool{false, true} {
+		c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
+		c.proposing = false
+		c.await("the floors", c.recovered)
+		third := slices.MinFunc(c.voters, func(a, b *voter) int { return a.group.log.last().compare(b.group.log.last()) })
+		third.cut(lagging, c.voters...) // it then has nothing to hold against the snapshot
+		c.run(4 * reconnectTime)
+		old, before := c.primary(), c.primary().Commit()
+		old.propose(1)
+		c.await("the commit", func() bool { return old.Commit() > before })
+		for _, v := range c.voters {
+			v.restored = v.group.Restored()
+			v.crash()
+		}
+		old.putBack(late[old.index])
+		c.heal()
+		c.runBesideAPassedOverLog(4 * reconnectTime)
+		old.restore(disk{})
+		c.settle()
+	}
+}
+
+// They lose power in the first moment that one of them no longer counts as restored.
+func TestVoterCountsAsRestoredUntilItsDiskVouchesForTheLeap(t *testing.T) {
+	c, _ := restoredTwice(t, 3, 1, 0, 0)
+	c.proposing, c.syncTime = false, 100*time.Millisecond
+	var first *voter
+	c.await("a voter to catch up", func() bool {
+		if i := slices.IndexFunc(c.voters, func(v *voter) bool { return !v.group.Restored() }); i >= 0 {
+			first = c.voters[i]
+		}
+		return first != nil
+	})
+	if first.restart(); len(first.group.past().Vouched) != 1 {
+		t.Errorf("it vouches for %v", first.group.past().Vouched)
+	}
+}
+
+// Beside a primary it takes no administrator, and the forgotten terms don't come back either.
+func TestPassedOverSnapshotYieldsToAPrimary(t *testing.T) {
+	manyRuns(t)
+	for _, years := range []int{20, -20} {
+		for _, noticed := range []bool{true, false} {
+			c, late := restoredTwice(t, 3, 1, years, 30*time.Second)
+			primary, others := c.settle()
+			old, term := others[0], primary.group.term
+			old.putBack(late[old.index])
+			old.restored = noticed
+			old.start()
+			c.runBesideAPassedOverLog(2 * reconnectTime)
+			if primary, _ = c.settle(); primary.group.term >= term+leapMin {
+				t.Errorf("the term goes from %d to %d", term, primary.group.term)
+			}
+		}
+	}
+}
+
+// The voter that was cut off has the earlier leap alone, and the others know of that only from snapshots.
+func TestLineageComesWithASnapshot(t *testing.T) {
+	manyRuns(t)
+	c := newCluster(t, 3, 1)
+	c.settle()
+	c.restoreAll(c.backups())
+	_, others := c.settle()
+	behind, refilled := others[0], others[1]
+	c.run(time.Second)
+	first := behind.disk
+	c.restoreAll(c.backups())
+	c.settle()
+	c.run(30 * time.Second)
+	refilled.restore(disk{})
+	c.settle()
+	c.run(time.Second)
+	for _, v := range c.voters {
+		v.crash()
+	}
+	behind.putBack(first)
+	c.heal()
+	if got := refilled.group.log.baseLineage; len(got.Leaps) != 2 || got.Since != 1 {
+		t.Errorf("the refilled voter has the lineage %+v", got)
+	}
+	c.settle()
+}
+
+// Release 0.1.0 drops the lineage of a snapshot, which must not look as if its log had lacked those leaps.
+func TestSnapshotWithoutALineageContradictsNoEarlierLeap(t *testing.T) {
+	s := &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: new(uint64(3 * leapMin))}}
+	l, err := lineageIn(s)
+	if err != nil || l.lacksAny([]uint64{leapMin, 3 * leapMin}) || !l.lacksAny([]uint64{4 * leapMin}) {
+		t.Errorf("its lineage is %+v: %v", l, err)
+	}
+}
+
+func TestLongestLineageFitsAnAnswer(t *testing.T) {
+	var l lineage
+	for term := uint64(counterMax - 2*leapsMax*leapMin); term < counterMax; term += leapMin {
+		l = l.extended(term-leapMin, term)
+	}
+	got, err := decodeTestimony(append(encodeFixed(kindAnswer, answer{})[1:], encodeCBOR(past{Lineage: l, Vouched: l.Leaps})...))
+	if err != nil || got.past.Lineage.lacksAny([]uint64{l.Since, l.Leaps[0]}) {
+		t.Errorf("it has %d leaps since %d: %v", len(got.past.Lineage.Leaps), got.past.Lineage.Since, err)
+	}
+}
+
+// A minority keeps being put back to what the second restore has passed over, amid other faults.
+func TestFaultsBesideSnapshotsThatARestoreHasPassedOver(t *testing.T) {
+	manyRuns(t)
+	for seed := range *seeds / 3 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			forgotten := []time.Duration{time.Second, 30 * time.Second}[seed/4%2]
+			c, late := restoredTwice(t, 3+2*int(seed%2), seed, []int{20, -20}[seed/2%2], forgotten)
+			c.proposing = false
+			c.run(4 * reconnectTime)
+			olds := c.voters[:c.tolerance()]
+			for range 30 {
+				v := c.voters[c.rand.IntN(len(c.voters))]
+				if v.group != nil {
+					v.restored = v.group.Restored()
+				}
+				switch c.rand.IntN(7) {
+				case 0:
+					v = olds[c.rand.IntN(len(olds))]
+					v.putBack(late[v.index])
+					v.restored = c.rand.IntN(2) == 0
+					v.start()
+				case 1:
+					v.restart()
+				case 2:
+					v.cut(true, c.voters...)
+				case 3:
+					c.proposing = !c.proposing
+				default:
+					v.mend()
+				}
+				for end := c.now + c.upTo([]time.Duration{100 * time.Millisecond, 2 * time.Second}[c.rand.IntN(2)]); c.now < end; c.run(simStep) {
+					clear(c.terms)
+				}
+			}
+			for _, v := range olds {
+				v.restore(disk{})
+			}
+			c.heal()
+			c.settle()
+		})
+	}
+}
+
+// The snapshot has the term of the first restore, but no entry of that term, so nothing contradicts it.
+func TestTermsThatFollowAPassedOverOneAreNotUsedAgain(t *testing.T) {
+	manyRuns(t)
+	c := newCluster(t, 3, 1)
+	c.settle()
+	early, old := c.backups(), c.voters[0]
+	c.wall = simEpoch.AddDate(20, 0, 0).Add
+	c.restoreAll(early)
+	c.settle()
+	late := early[old.index]
+	late.change(store.GroupChange{Hard: marshal(&pb.HardState{Term: new(c.primary().group.term), Commit: new(uint64(1))})})
+	for range 4 {
+		c.primary().restart()
+		c.settle()
+	}
+	forgotten := c.primary().group.term
+	c.wall = simEpoch.Add
+	c.restoreAll(early)
+	c.settle()
+	old.putBack(late)
+	old.start()
+	c.runBesideAPassedOverLog(reconnectTime)
+	if primary, _ := c.settle(); primary.group.term <= forgotten {
+		t.Errorf("the term is %d, and those up to %d have been used", primary.group.term, forgotten)
+	}
+}
+
+// It is put back in the middle of the second restore, before anybody can vouch for a leap, and is then cut off for a while.
+func TestPassedOverLogThatHasFoundAFloorMisleadsNoVoter(t *testing.T) {
+	manyRuns(t)
+	c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
+	old, others := c.voters[0], c.voters[1:]
+	c.proposing = false
+	c.await("the floors", c.recovered)
+	old.putBack(late[old.index])
+	old.start()
+	old.noFetching, old.camp = true, nil
+	for !c.recovered() {
+		c.runBesideAPassedOverLog(simStep)
+	}
+	old.cut(true, others...)
+	c.runBesideAPassedOverLog(4 * reconnectTime)
+	c.primary().cut(true, others...)
+	c.runBesideAPassedOverLog(time.Second)
+	old.cut(false, others...)
+	c.runBesideAPassedOverLog(reconnectTime)
+	for end := c.now + reconnectTime; !strings.Contains(others[0].group.Explain(), old.Name+" contradicts"); c.runBesideAPassedOverLog(simStep) {
+		if c.now > end {
+			t.Fatalf("a sound voter says %q", others[0].group.Explain())
+		}
+	}
+}
+
+// Nothing keeps such a log from being elected, but the others must not follow it.
+func TestPassedOverSnapshotOfTheFirstReleaseMisleadsNoVoter(t *testing.T) {
+	manyRuns(t)
+	c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
+	c.proposing = false
+	c.run(4 * reconnectTime)
+	for _, v := range c.voters {
+		v.crash()
+	}
+	old, s := c.voters[0], new(pb.Snapshot)
+	d := late[old.index]
+	must(unmarshal(d.group.Snapshot, s))
+	s.ProtoReflect().SetUnknown(nil)
+	d.group.Snapshot = marshal(s)
+	old.putBack(d)
+	old.firstRelease, old.noFetching = true, true
+	c.heal()
+	c.proposing = false
+	c.runBesideAPassedOverLog(4 * reconnectTime)
+	old.restore(disk{})
+	c.proposing, old.noFetching = true, false
+	c.settle()
+}
