@@ -93,6 +93,26 @@ The 13 cases that show the defects of 3a356a2 all passed. Of the 110 reproductio
 The reproductions of replay-1, rules-8 and reads-13 pass, but narrower forms of those bugs are open.
 These runs don't cover what changed after 57cc472, which includes [a mend to early results](bug-a-duplicates-booking-stayed-tentative.md).
 
+## After disk-19 and rules-8, at 81e739d
+
+Somebody who had written no fix ran the saved judge on four new seeds, all on that one commit, at a load of about 25 to 140. Nothing was run twice.
+
+| seed | flags | voters | commits | faults | violations |
+|-|-|-|-|-|-|
+| 993101 | | 3 | 70,664 | 71 | none |
+| 993102 | | 5 | 70,408 | 77 | none |
+| 993103 | `--link thin --flood 20000 --gap 1500ms` | 3 | 121,297 | 93 | none |
+| 993104 | `--archives 3` | 5 | 72,700 | 81 | none |
+
+All settled within 6 s. None reached "17 ... the answer to a retry after pending". The judge allowed 179 writes that were lost with their only disk, and 714 covers that broke as `archived`.
+
+The logs have 99 retries that a voucher gave the site of their covered copy. Each has the slots and the hold that its crew was answered, and all but one, whose booking had been `edited`, committed so.
+At most two of them seem to have been redeemed at the primary, going by their replicas' last status. So these runs say little about that mend.
+
+**Six covers broke in a way that the judge allows, but that the known issues did not name at that commit.** It is a form of rules-8 with the copies in the other order.
+A crew was answered `pending` at an office, and sent the request again at a camp, with its token and `stale=ok`. The camp knew that it was behind the session, and still answered `covered`.
+The office's copy decided the id, so five crews got other slots and one got none. `crew-22:426` of seed 993102 is that one.
+
 ## The simulation's checks of holds
 
 Three of them raised false alarms with `--holds --thief`, which no test combined. `TestSeedsWithOptionsCombined` now does.
