@@ -269,9 +269,9 @@ Neither excuse checks that the urgent write needed to wait. `mayWait` also guard
 | `checkDescribed` is new, and `tailOf` needs no base | Stricter. The second only words a failure |
 | `TestPartsOfACampTakeTheSameCoveredSlot` demands the breach `same_site`, in place of the sweep with holds | As strict. The sweep had to meet it once, and the script must at every run, under the same checks. It fails with a wrong cause planted. The sweep still judges that breach, but met it in none of 1,100 seeds, so it is hardly tried among other faults |
 
-## Summaries, early edits and urgent writes
+## Summaries, early edits, urgent writes and leaps
 
-A reader who had written none of them took the checks that f823822e, e6872ae3 and 53a85f28 changed. The verdicts are by reading.
+A reader who had written none of them took the checks that f823822e, e6872ae3, 53a85f28 and 554e2267 changed. The verdicts are by reading.
 
 | change | verdict |
 |-|-|
@@ -281,3 +281,6 @@ A reader who had written none of them took the checks that f823822e, e6872ae3 an
 | Four tests in `state` expect a final booking without the rival's name | As strict, and right. The tentative booking that they had demanded was itself a bug |
 | `TestAnEarlyEditIsFinalAndHasNoRivalsLabels` is new | It finds no fault with a booking that is missing, and so let [xlate-1](bug-an-early-cancel-undid-a-final-booking.md) through. A second test now demands that booking |
 | `mayPassUrgent` lets a stranger's edit pass, and a book of a slot that the waiting write would fail to leave | Looser, rightly, and the limits say so. The first changes no booking in either order. The second would not get its slot if the wait ended, and the check asks the rules whether that is so |
+| `TestSnapshotWithLaterTermsThatARestoreHasPassedOverLosesNoCommit` has moved to `lineage_test.go` | Stricter. It keeps its three seeds and its check, runs each also idle, which had been the expected failure, and wants every voter to name the contradiction |
+| A simulated voter of 0.1.0 withholds no entries, and `restored.pml` has such voters | Stricter, since that release doesn't. The model's old cases keep their verdicts in `check.sh` |
+| `passed.pml` is new | It puts a voter back only once another has caught up, and has no voter of 0.1.0. So it says nothing of a snapshot that returns while all the others still count as restored |
