@@ -15,5 +15,8 @@ That depends on the waiting writes alone, so the replicas of a camp still agree.
 `bayou.TestACampDoesNotShowItsCoveredBookingLostToItsOwnFallback` and the four tests after it show it. The simulation's plain replay presumes the holds that the view does.
 It checks that each is the cover of a waiting write, and that no dormant hold lets a covered slot go to an uncovered one.
 
-The cost is that such a view replays its tail up to twice, and not in haste, and that readers wait while it starts again. The presumption is wrong if the primary has not put the hold in force, as when there is no primary.
+The cost is that such a view replays its tail once more for each site that it presumes, and not in haste, and that readers wait while it starts again. The presumption is wrong if the primary has not put the hold in force, as when there is no primary.
 Uncovered bookings inside the hold are then shown as kept out, and may commit after all. Their crews are told, as of any tentative result that changes.
+An event stream may repeat a tentative result when such a view is built anew.
+
+At first the mend [covered slots that a waiting write had taken](bug-a-presumption-freed-a-taken-slot-for-a-cover.md), and [replayed the tail once for each hold](bug-each-presumed-hold-replayed-the-tail-again.md).

@@ -199,6 +199,8 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xcovers-2 | [An archive that spared a hold still broke its cover](bug-archive-before-a-hold-broke-a-cover.md) |
 | xcovers-3 | [A cover overlooked a waiting write whose id looked taken](bug-cover-overlooked-a-repeated-id.md) |
 | xcovers-4 | [A camp that reached only a full voter got no hold](bug-stranded-camp-got-no-hold.md) |
+| xcovers-5 | [A presumption freed a taken slot for a cover](bug-a-presumption-freed-a-taken-slot-for-a-cover.md) |
+| xcovers-6 | [Each presumed hold replayed the tail again](bug-each-presumed-hold-replayed-the-tail-again.md) |
 | xearly-1 | [A crew could make every site wait for its costly writes](bug-a-crew-made-every-site-wait.md) |
 | xearly-2 | [A session waited for ever for a write that was never saved](bug-session-waited-for-a-write-that-was-never-saved.md) |
 | xearly-3 | [A new stream passed over a result that its session awaited](bug-new-stream-skipped-an-archived-result.md) |

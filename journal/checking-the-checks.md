@@ -284,3 +284,19 @@ A reader who had written none of them took the checks that f823822e, e6872ae3, 5
 | `TestSnapshotWithLaterTermsThatARestoreHasPassedOverLosesNoCommit` has moved to `lineage_test.go` | Stricter. It keeps its three seeds and its check, runs each also idle, which had been the expected failure, and wants every voter to name the contradiction |
 | A simulated voter of 0.1.0 withholds no entries, and `restored.pml` has such voters | Stricter, since that release doesn't. The model's old cases keep their verdicts in `check.sh` |
 | `passed.pml` is new | It puts a voter back only once another has caught up, and has no voter of 0.1.0. So it says nothing of a snapshot that returns while all the others still count as restored |
+
+## Presumed holds, and vouchers that are passed on
+
+A reader who had written neither took the checks of [disk-19](bug-a-camp-shows-its-covered-booking-lost.md) and [rules-8](bug-cover-lost-to-its-own-retry.md). **One was looser than it had to be, and the seeds hardly reach either mend.**
+In 1,020 seeds with holds, 20 views presumed a hold, and no voucher was redeemed. So `bayou.TestCampsThatPresumeHoldsAgreeInAnyOrderOfDelivery` and `e2e.TestVouchersThatArePassedOnOutlastARestartAndAFailover` now aim at them.
+
+| change | verdict |
+|-|-|
+| The plain replay presumes the holds that the view does | Looser. It took the view's word, and asked only that some waiting write had that cover. So a presumption that was needless, or left over from the order of arrival, passed. `checkPresumptions` now holds a view that is up to date, and has no receipts, to a new replay |
+| `checkCoverIsShown` is new | Stricter. It overlooked a cover that was lost to an outage, and no longer does |
+| The ledger redeems a voucher with the product's own rule | As strict as for any result. It fails if no replica gave that request that cover, and the model judges the logged write against what was sent. It would not notice a good voucher that was left unredeemed; the tests of rules-8 do |
+| `checkRequest` lets a replica that is no voter keep the body as it was signed | Looser, rightly. It allows that one body, with the same hash, and only voters serve bodies in the log |
+| The tests of disk-19 moved to `bayou` | A little looser. The other site's write now records no answer. If it was shown the covered slot, the booking stays but is no longer called covered, as [the API](../docs/api.md#holds) says |
+| `agreeButForCover` also passes over the effect `Contest` | Made by that reader, for [xcovers-5](bug-a-presumption-freed-a-taken-slot-for-a-cover.md). Like the other three it is only a forecast, which plain tables don't keep |
+
+By reading, neither the independent check nor torture's judge objects to a redeemed write. Both compare the request and its author, which don't change, and both already met retries that are logged with the site and the answer of their covered copy.

@@ -8,10 +8,10 @@ import (
 )
 
 // A camp that is cut off can't hear that its hold has come into force, so its view would let other writes take the
-// slots that the hold covers. When that happens, the replay starts again and presumes the hold to be in force.
+// slots that the hold covers. When that happens, the replay starts again and presumes that site's holds to be in force.
 // It goes by the waiting writes alone, and not by its replica's links, so replicas that have the same writes still agree.
 
-// A presumption is a dormant hold that binds all the tentative writes of a replay.
+// A presumption is a dormant hold that binds all the tentative writes of a replay, as do the others of its site.
 type presumption struct {
 	hold   *state.Hold
 	write  *Write // that needed it
@@ -25,8 +25,8 @@ func (r *replay) presume(rules Rules, h *held) bool {
 		r.skipped = r.skipped || h.Seq > p.before[h.Stream] && h.Compare(p.write) < 0
 	}
 	hold := rules.Presumes(r.prepare(), h.Write)
-	// Whatever the rules say, no hold starts the replay again more than once.
-	if hold == nil || slices.ContainsFunc(r.presumed, func(p presumption) bool { return p.hold.ID == hold.ID }) {
+	// Whatever the rules say, no site starts the replay again more than once.
+	if hold == nil || slices.ContainsFunc(r.presumed, func(p presumption) bool { return p.hold.Site == hold.Site }) {
 		return false
 	}
 	r.presumed = append(r.presumed, presumption{hold, h.Write, maps.Clone(r.have)})
@@ -36,7 +36,7 @@ func (r *replay) presume(rules Rules, h *held) bool {
 	return true
 }
 
-// Presumed returns the dormant holds that the tentative view takes to be in force.
+// Presumed returns the dormant holds that the tentative view has needed to be in force, one for each site.
 func (v *View) Presumed() (holds []*state.Hold) {
 	for _, p := range v.shown.presumed {
 		holds = append(holds, p.hold)

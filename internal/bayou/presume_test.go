@@ -2,6 +2,7 @@ package bayou_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -161,5 +162,121 @@ func TestWhatACampPresumesDoesNotDependOnTheOrderOfArrival(t *testing.T) {
 			}
 		}
 		a.expectShown("earlier booked A; late booked A; cancel applied; inside booked A")
+	}
+}
+
+// A write that went up just before the link broke has committed while the hold was dormant, unknown to the camp.
+func TestAPresumptionGivesNoCoverToASlotThatItHasTakenFromAWaitingWrite(t *testing.T) {
+	at := func(start state.Minute, r booking.Request) booking.Request {
+		r.Needs[0].Window = state.Window{Start: start, End: start + 10}
+		return r
+	}
+	a := newAbsence(t, 1)
+	stepping := at(0, wanting("camp", "A"))
+	stepping.Needs[0].Else = []booking.Fallback{{Shift: 10, Until: 30}}
+	a.camp.accept("sent", stepping, noon) // both are answered as pending
+	a.camp.accept("sent-too", stepping, noon)
+	a.blind("inside", wanting("camp", "A"))
+	a.expectShown("sent booked A; sent-too booked A; inside booked A, covered")
+	a.camp.receive(t, bayou.NewPeer(), lateWrite("late", 1, wanting("another camp", "A")))
+	for i, id := range []string{"first", "second", "third"} {
+		a.blind(id, at(state.Minute(10*i), wanting("camp", "A")))
+	}
+	a.expectShown("sent rejected; sent-too rejected; late rejected; inside booked A, covered; first booked A; second booked A; third booked A, covered")
+}
+
+func TestManyHoldsOfOneSiteStartTheReplayAgainOnce(t *testing.T) {
+	const holds = 200
+	a := absence{t, newSite(1, 1), newSite(2, 1)}
+	for i := range holds {
+		put := putT14
+		put.Resource.ID = fmt.Sprint("R", i)
+		a.primary.accept(put.Resource.ID, put, noon)
+		terms := &state.HoldTerms{ID: put.Resource.ID, Site: "camp", Resources: []string{put.Resource.ID}, Window: state.Window{End: 1000}}
+		a.primary.accept(fmt.Sprint("hold:", i), booking.Request{Op: booking.PutHold, By: dispatcher, Hold: terms}, noon)
+	}
+	a.camp.commit(t, mustPropose(t, a.primary))
+	laptop := newSite(9, 1)
+	var late []*bayou.Write
+	for i := range holds {
+		a.blind(fmt.Sprint("inside:", i), wanting("camp", fmt.Sprint("R", i)))
+		late = append(late, laptop.accept(fmt.Sprint("late:", i), wanting("another camp", fmt.Sprint("R", i)), noon))
+	}
+	before := a.camp.view.Counters().Executions
+	a.camp.receive(t, bayou.NewPeer(), late)
+	a.camp.finishReplay()
+	if n, tail := a.camp.view.Counters().Executions-before, uint64(a.camp.view.Len()); n > 2*tail {
+		t.Errorf("a tail of %d writes took %d executions", tail, n)
+	}
+	if id := fmt.Sprint("inside:", holds-1); !a.camp.view.Tentative().Standing(id).Active {
+		t.Errorf("%s is shown as lost", id)
+	}
+}
+
+// The simulation seldom meets a presumption, so here a few slots in the holds of two camps are wanted by all.
+func TestCampsThatPresumeHoldsAgreeInAnyOrderOfDelivery(t *testing.T) {
+	camps, resources, presumed := []string{"east", "west"}, []string{"A", "B", "C", "D"}, 0
+	primary := newSite(1, 1)
+	for _, id := range resources {
+		put := putT14
+		put.Resource.ID = id
+		primary.accept(id, put, noon)
+	}
+	for i, id := range resources[:3] {
+		terms := &state.HoldTerms{ID: "hold-" + id, Site: camps[i%2], Resources: []string{id}, Window: state.Window{End: 1000}}
+		primary.accept(terms.ID, booking.Request{Op: booking.PutHold, By: dispatcher, Hold: terms}, noon)
+	}
+	block := mustPropose(t, primary)
+	results := func(s *site) (all []string) {
+		s.finishReplay()
+		for i := range s.view.Len() {
+			w, result := s.view.Execution(i)
+			all = append(all, w.ID+result)
+		}
+		return all
+	}
+	for seed := range uint64(300) {
+		random, sites := rand.New(rand.NewPCG(seed, 0)), make([]*site, 5)
+		for i := range sites {
+			sites[i] = newSite(bayou.Stream(i+2), []int{1, 1, 2000}[random.IntN(3)])
+			sites[i].commit(t, block)
+		}
+		writers, fresh := sites[:4], sites[4]
+		for n := range 40 {
+			i, id := random.IntN(len(writers)), fmt.Sprint("w", n)
+			s, r := writers[i], wanting(camps[i%2], resources[random.IntN(4)], resources[random.IntN(4)])
+			r.Needs[0].Start = state.Minute(10 * random.IntN(5))
+			r.Needs[0].End, r.SkipHold = r.Needs[0].Start+10, random.IntN(2) == 0
+			if other := writers[random.IntN(len(writers))]; other != s && random.IntN(3) == 0 {
+				other.send(t, s, 1)
+				s.view.Look()
+			}
+			body := r.Encode()
+			if kind := random.IntN(6); kind == 0 {
+				body = (&booking.Request{Op: booking.Cancel, By: dispatcher, Booking: fmt.Sprint("w", random.IntN(n+1))}).Encode()
+			} else if kind > 1 {
+				s.finishReplay()
+				body, _, _ = new(booking.Rules).Offer(s.view.Next(), &bayou.Write{ID: id, Body: body}, booking.Reach(min(kind-2, 2)))
+			}
+			s.Accept(id, body, noon.Add(time.Duration(n+random.IntN(20))*time.Second))
+		}
+		for range 10 {
+			for i, from := range writers {
+				to := writers[(i+1)%len(writers)]
+				from.send(t, to, 1+random.IntN(3))
+				to.view.Look()
+			}
+		}
+		writers[0].send(t, fresh, 100)
+		want := results(fresh)
+		for i, s := range writers {
+			if got := results(s); len(got) != 40 || !slices.Equal(got, want) {
+				t.Fatalf("with seed %d, replica %d shows %q, and a new one %q", seed, i, got, want)
+			}
+		}
+		presumed += len(fresh.view.Presumed())
+	}
+	if presumed < 100 {
+		t.Errorf("only %d holds were presumed", presumed)
 	}
 }

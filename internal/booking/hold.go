@@ -111,10 +111,13 @@ func KeptFrom(r state.Reader, site string, slot state.Slot) bool {
 // holdsObject returns why the holds on a slot keep the request from it, if they do.
 func (m *merge) holdsObject(slot state.Slot) state.Cause {
 	m.work += workPerCheck
+	if m.doubting && m.reader.Contested(slot) {
+		return state.CauseHeld
+	}
 	inside := false
 	for _, h := range m.reader.HoldsOn(slot.Resource, slot.Window) {
 		own := h.Site == m.req.Site
-		if h.Binds() && !(own && m.isShown(slot)) && !slices.Contains(m.req.Divert, h.ID) {
+		if m.binds(h) && !(own && m.isShown(slot)) && !slices.Contains(m.req.Divert, h.ID) {
 			return state.CauseOnHold
 		}
 		inside = inside || h.Contains(slot.Window) && m.offer.reliesOn(h, m.req)
@@ -123,6 +126,11 @@ func (m *merge) holdsObject(slot state.Slot) state.Cause {
 		return state.CauseOwnHold
 	}
 	return state.CauseNone
+}
+
+func (m *merge) binds(h *state.Hold) bool {
+	m.presumes = m.presumes || h.Presumed
+	return h.InForce || h.Presumed && !m.doubting
 }
 
 // isShown is true of any slot while the answer is still being chosen.
@@ -140,7 +148,7 @@ func (m *merge) meetsOwnHold(slot state.Slot) bool {
 // inOwnHold reports whether a slot lies wholly inside such a hold that is in force.
 func (m *merge) inOwnHold(slot state.Slot) bool {
 	return slices.ContainsFunc(m.reader.HoldsOn(slot.Resource, slot.Window), func(h *state.Hold) bool {
-		return h.Site == m.req.Site && h.Binds() && h.Contains(slot.Window)
+		return h.Site == m.req.Site && m.binds(h) && h.Contains(slot.Window)
 	})
 }
 

@@ -37,13 +37,15 @@ type Hold struct {
 // Binds reports whether the hold keeps others out.
 func (h *Hold) Binds() bool { return h.InForce || h.Presumed }
 
-// Presume has a dormant hold bind, unless it has been put again or stood down since it was h. A camp that is
-// cut off can't hear that its hold has come into force. This is for tentative views alone, and no Undo takes it back.
-func (v *view) Presume(h *Hold) {
-	if now := v.holds.get(h.ID); now != nil && now.Opened == h.Opened && !now.Binds() {
-		presumed := *now
-		presumed.Presumed = true
-		v.holds.set(h.ID, &presumed)
+// Presume has the dormant holds of a site bind. A camp that is cut off can't hear that they have
+// come into force, as they do together. This is for tentative views alone, and no Undo takes it back.
+func (v *view) Presume(site string) {
+	for _, h := range v.holds.all() {
+		if h.Site == site && !h.Binds() {
+			presumed := *h
+			presumed.Presumed = true
+			v.holds.set(h.ID, &presumed)
+		}
 	}
 }
 

@@ -219,6 +219,38 @@ func TestACoveredBookingOutlivesItsRetryWhereItsHoldIsUnknown(t *testing.T) {
 	l.user("voter-1").expect("audit", 0)
 }
 
+// The voucher waits on a disk, and is redeemed by a primary that was elected later.
+func TestVouchersThatArePassedOnOutlastARestartAndAFailover(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 3, Camps: 2})
+	l.must(l.Cut("camp-2"))
+	l.user("voter-1").expect(putRidge, 0)
+	l.awaitHold(campServer, true)
+	l.must(l.Cut("camp-1"))
+	const other = "camp-2-server"
+	crew := l.at(campServer)
+	writes := []client.Write{l.bookCovered(crew, 0), l.bookCovered(crew, 1), l.bookCovered(crew, 2)}
+	moved := crew.At(l.replica(other).URL)
+	_, err := moved.SubmitBatch(t.Context(), writes[:2])
+	l.must(err)
+	_, err = moved.Submit(t.Context(), writes[2], client.Urgent())
+	l.must(err)
+	deposed := l.primary()
+	l.must(l.Kill(other))
+	l.must(l.Kill(deposed))
+	l.start(other)
+	l.must(l.Heal("camp-2"))
+	for _, w := range writes {
+		if r := l.final(l.at(other), w.ID); r.Outcome != client.Booked {
+			t.Errorf("after its retry the covered booking is %+v", r)
+		}
+	}
+	l.start(deposed)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	l.awaitChanges(crew, "")
+	l.user(deposed).expect("audit", 0)
+}
+
 const putRidge = "hold put ridge camp-1 2040-08-01T00:00+720h T-22 --always --wait"
 
 func TestACoveredBookingOutlivesItsRetryAfterItsHoldWasEndedAndPutAgain(t *testing.T) {

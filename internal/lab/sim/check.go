@@ -163,6 +163,7 @@ func (p *process) checkTentative() {
 	}
 	plain, have := p.replayReceipts()
 	p.presumeAsView(plain.presume)
+	p.checkPresumptions()
 
 	isCommitted := func(n bayou.Name) bool { return n.Seq == 0 || l.writes[n].commit != 0 && l.writes[n].commit <= at }
 	var previous *bayou.Write

@@ -128,7 +128,7 @@ func (p *process) checkReceiptsKept() {
 type plainState struct {
 	state.Reader
 	apply   func(place bayou.CSN, w *bayou.Write, result string)
-	presume func(*state.Hold)
+	presume func(site string)
 }
 
 // replayReceipts returns the state that the view's receipts should give, taking their results from the
