@@ -217,6 +217,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xorder-4 | [A camp blamed its hub, and kept its holds in force, for another camp's urgent write](bug-a-camp-blamed-its-hub-for-another-camps-urgent-write.md) |
 | xreach-1, xreach-2, xreach-3 | [An early edit made a loser's book final, or left its booking tentative](bug-an-early-edit-made-a-losers-book-final.md) |
 | xreach-4, xreach-5, xreach-6, xreach-7 | [A second seen was taken for an old one, and a change went untold](bug-a-second-seen-was-taken-for-an-old-one.md) |
+| xreach-9 | [A seen that lost its id left its crew counting on a slot](bug-a-seen-that-lost-its-id-told-nothing.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |

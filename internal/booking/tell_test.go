@@ -834,3 +834,16 @@ func TestTheAnswerToARetryIsToldThoughAnEarlierWordCommitsAfterItsFirstCopy(t *t
 		})
 	}
 }
+
+// Ana was answered that her seen was applied, and goes by the tentative move that it names.
+func TestASeenThatLosesItsIDStillMakesAChange(t *testing.T) {
+	s, move := newTelling(t), asking("a:1", "B", "B")
+	move.By = dispatcher
+	s.write(s, "a:1", asking("", "A", "A"))
+	seen := Request{Op: Seen, By: ana, Marks: []state.Mark{s.markAfter("d:1", move)}}
+	s.dispatch("a:2", "", "C")
+	equal(t, "outcome", s.write(s, "a:2", seen).Outcome, state.Conflict)
+	s.expect("moved B>A undone")
+	s.see(anasChanges(s.Tables)[0].Mark)
+	s.expect("")
+}

@@ -30,7 +30,8 @@ type knowledge struct {
 	// foreseen is set if that seen was made after the awaited write, and committed before it. Its mark was read
 	// with that write in view, so the owner has had its first real result, and only other slots must be listed.
 	foreseen bool
-	// spokenSince is set if the owner had said more before a cancel committed. Until it acknowledges a change, that may go by either.
+	// spokenSince is set if the owner had said more before a cancel committed, or has sent a seen that lost its id.
+	// Until it acknowledges a change, that may go by either.
 	spokenSince bool
 }
 
@@ -57,6 +58,13 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	switch {
 	case w.Seen != nil && outcome == client.Applied:
 		m.acknowledge(e, by.Name)
+		return
+	case w.Seen != nil && outcome == client.Conflict:
+		for _, sent := range w.Seen.Marks {
+			if c := m.marks[sent]; c.Owner == by.Name {
+				m.record(c.Booking).known.spokenSince = true
+			}
+		}
 		return
 	case w.Amend != nil:
 		id = w.Amend.Booking
