@@ -26,6 +26,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's own writes commit far out of order](bug-a-mark-is-ignored-where-views-disagree.md) |
+| stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
 
 ### Mended, worst first
@@ -173,6 +174,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | thief-2 | [A stolen camp server could pose as another camp's, and keep its holds from coming into force](bug-server-posed-as-another-camps.md) |
 | thief-3 | [A laptop's false way to the primary hid that its camp was cut off](bug-false-way-hid-a-cut.md) |
 | voters-6 | [A voter from a backup that an earlier restore had passed over never caught up](bug-a-backup-that-a-restore-had-passed-over.md) |
+| stall-1 | [A restored voter looked well before it had the group's log](bug-a-restored-voter-looked-well-too-soon.md) |
 | voters-7 | [Two restored voters of release 0.1.0 forked the log beside one of today](bug-restored-voters-of-the-first-release-forked-the-log.md) |
 | voters-8 | [The removal of a lost voter gave up on a camp's commit beside a restored voter](bug-a-restored-voter-stopped-waiting-for-a-camp.md) |
 | xvoters-2 | [A snapshot that a restore had passed over won an election, and sound voters dropped their logs](bug-a-passed-over-snapshot-won-an-election.md) |

@@ -337,3 +337,8 @@ It excused 175,665 of 1,121,628 writes.
 Each resumed at commit 150,663 or lower, of 1,055,705, and told of every result that we followed, the last after 13.5 s. Those results were in the log by then, so this is not reads-11. The streams had `ahead=true`, so the mend of xthief-4 has no part in it.
 The machine's load was over 200. In those 15 s the camp's server took 0.4 s for the median `status`, and 1 ms afterwards. One stream alone passes a million commits in 0.2 s.
 So we put the failure at this size down to starvation, but have not repeated the run on a quiet machine. The delay grew with the log on any machine.
+
+## The second run of 30 minutes
+
+The same command ran at 6473c4f, on the same machine, and again beside light work on 6 cores. **It failed P7, since commits stopped for good** in its 28th minute, at number 2,556,835.
+A restored voter had called itself well too soon ([stall-1](bug-a-restored-voter-looked-well-too-soon.md)), so `torture` put a second voter's folder back. The two then waited for 2,402 commits that the third held only as proposals ([stall-2](bug-two-restored-voters-wait-for-a-proposal.md)).

@@ -253,7 +253,7 @@ func (g *Group) explainAbstention() string {
 	if g.shortOfMark() {
 		return fmt.Sprintf("This voter's data folder is old: it once had the commits up to %d, and has those up to %d. "+
 			"It elects no primary until it has fetched the rest, so bring a voter or any other replica that has them in reach. "+
-			"If none has them any more, stop this voter and delete identity/mark: those commits are then lost, and their numbers are given out again.",
+			"If none has them any more, stop this voter and delete identity/mark: unless a voter still has them as proposals, those commits are then lost, and their numbers are given out again.",
 			g.restoration.mark, g.host.Commit())
 	}
 	delay := cmp.Or(g.gatheringDelay(), "they are about to ask")

@@ -1,0 +1,57 @@
+package commit
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
+)
+
+// An operator goes on to the next voter's folder once the status of this one names no stall.
+func TestRestoredVoterSaysSoUntilItHasCaughtUpWithTheLog(t *testing.T) {
+	for _, noticed := range []bool{true, false} {
+		c := newCluster(t, 3, 1)
+		_, followers := c.settle()
+		v := followers[0]
+		backup := v.disk
+		c.distance = 50 * time.Millisecond
+		c.run(3 * time.Second)
+		had := v.group.log.last()
+		v.restored = noticed
+		v.restore(backup)
+		c.await("the voter to name no stall", func() bool { return v.group.Explain() == "" })
+		if now := v.group.log.last(); !v.group.Whole() || now.before(had) {
+			t.Errorf("noticed %v: it names no stall with a log up to %v, and had one up to %v", noticed, now, had)
+		}
+	}
+}
+
+// The third voter's log has the commit as a proposal. But a mark has only a number, so that might be a deposed primary's.
+func TestTwoRestoredVotersLetTheThirdCommitWhatAMarkNames(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.settle()
+	var backups []disk
+	for _, v := range c.voters {
+		backups = append(backups, v.disk)
+	}
+	primary, others := c.commitOneMore()
+	last := bayou.CSN(len(c.commits))
+	slices.SortFunc(others, func(a, b *voter) int { return len(a.disk.group.Entries) - len(b.disk.group.Entries) })
+	for _, v := range []*voter{primary, others[0]} {
+		v.disk, v.forgetful, v.restored = backups[v.index], true, true
+	}
+	primary.marked = last
+	c.heal()
+	var symptom error
+	if c.run(time.Minute); c.primary() == nil {
+		symptom = errors.New(primary.group.Explain())
+	}
+	knownbug.Stands(t, "stall-2", symptom)
+
+	primary.marked = 0 // which is the remedy that it names
+	primary.restart()
+	c.settle() // fails if the number goes to another write
+}
