@@ -1,6 +1,6 @@
 # A covered booking was lost to its own retry
 
-rules-8, history-2. **Open** only for a retry that comes without its voucher, as after about 40 later covered answers, or at a replica of 0.1.0, which drops it. A crew was answered `covered`, and sent the same request to an office, or to a laptop of its camp that lacked it. That copy committed first, and the camp's own hold refused it.
+rules-8, history-2. **Open** only for a retry that comes without its voucher, as after about 40 later covered answers, or at a replica of 0.1.0, which drops it, and for an earlier copy of which the covered request shows no sign, as when its answer was lost. A crew was answered `covered`, and sent the same request to an office, or to a laptop of its camp that lacked it. That copy committed first, and the camp's own hold refused it.
 
 Only a write that records its site and the slot as shown may enter a hold, and the second replica knew neither. Now the session token carries a voucher of about 14 bytes for each covered answer, and a replica copies what it says into a retry.
 A voucher has a code that is made with a secret of the hold, so a crew can't make one up. The copy may pass its camp's backlog safely, because [a cover rests on no waiting write](bug-cover-rested-on-another-cover.md).
@@ -20,4 +20,4 @@ Without a voucher no replica can mend it. In one history the camp has covered th
 It could only hold back every write that meets a hold in force, and all that follow it, until the camp returns. And a token of bounded size must drop some voucher, since each names its own request and slots.
 A sender that has kept the covered answer's own token can always send that.
 
-A voucher also [failed once its hold had been ended](bug-a-voucher-died-with-its-hold.md), which is mended.
+A voucher also [failed once its hold had been ended](bug-a-voucher-died-with-its-hold.md), which is mended. So is [a cover for a retry whose token showed that there might be an earlier copy](bug-a-stale-answer-was-called-covered.md).

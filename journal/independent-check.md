@@ -111,7 +111,7 @@ At most two of them seem to have been redeemed at the primary, going by their re
 
 **Six covers broke in a way that the judge allows, but that the known issues did not name at that commit.** It is a form of rules-8 with the copies in the other order.
 A crew was answered `pending` at an office, and sent the request again at a camp, with its token and `stale=ok`. The camp knew that it was behind the session, and still answered `covered`.
-The office's copy decided the id, so five crews got other slots and one got none. `crew-22:426` of seed 993102 is that one.
+The office's copy decided the id, so five crews got other slots and one got none. `crew-22:426` of seed 993102 is that one. That is [check-4](bug-a-stale-answer-was-called-covered.md).
 
 ## The simulation's checks of holds
 

@@ -155,6 +155,10 @@ var liesOfResults = []lie{
 	{"a new id gets 409", neverRefused, func(l liar) { refuse(l.calmWrite(), 409) }},
 	{"a wait ends early", waits, func(l liar) { c := l.calmWrite(); c.Wait, c.Timeout = true, time.Minute }},
 	{"an answer is stale unasked", waits, func(l liar) { c := l.calmWrite(); c.Stale, c.StaleOK = true, false }},
+	{"a stale answer is covered", covered, func(l liar) {
+		c := l.calmWrite()
+		c.Stale, c.StaleOK, c.Results[0].CoveredBy = true, true, "a hold"
+	}},
 	{"an answer lacks the session header", contract, func(l liar) { l.calmWrite().Token = false }},
 }
 

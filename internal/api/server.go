@@ -167,6 +167,8 @@ type call struct {
 	// unread is a session token that could not be decoded, at a route that ignores them, or a
 	// stranger's long one. It is handed back as it came.
 	unread string
+	// garbled is set if a write goes on without some of its session.
+	garbled bool
 }
 
 // A rawAnswer is one that is not a JSON value. It writes itself, headers and all.
@@ -226,6 +228,7 @@ func (s *Server) admit(c *call, rt route) error {
 	if garbled != nil && !rt.writes { // no token stops a booking: it goes on with what could be read
 		return invalid(client.SessionHeader, garbled.Error(), "send the header back exactly as it came, or leave it out to start a new session")
 	}
+	c.garbled = garbled != nil
 	return c.query.parse(c.r.URL.RawQuery)
 }
 

@@ -111,6 +111,9 @@ func (wr *writer) submit(c *call, in *intake) ([]client.Result, error) {
 	sent := c.session.Clone()
 	// A write may be answered from a view that catches up with the session only afterwards.
 	c.stale = c.query.staleOK && wr.node.Reach().Ready && !serves(wr.node, sent, replica.Tentative)
+	for i := range in.subs {
+		in.subs[i].MayRepeat = c.stale || c.garbled || c.r.Header.Get(client.FirstSessionHeader) != ""
+	}
 	accepted, err := wr.submitNamed(c, in, patience)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok && conflict.Foreign {
 		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "the CLIENT of "+quote(conflict.ID)+" is another name's",
@@ -127,7 +130,9 @@ func (wr *writer) submit(c *call, in *intake) ([]client.Result, error) {
 	}
 	results := make([]client.Result, len(accepted))
 	for i := range accepted {
-		results[i] = resultOf(&accepted[i])
+		if results[i] = resultOf(&accepted[i]); c.stale {
+			results[i].CoveredBy = "" // an earlier copy may have a cover here, but the session may have another copy elsewhere
+		}
 	}
 	return results, nil
 }

@@ -158,6 +158,16 @@ func (r *Request) readShown(in *state.RowReader) bool {
 // It returns the write's body with what it is to be shown, and the result that Decide gives for that
 // body. If the write must be answered as pending, as when its body has no room, the result is empty.
 func (rs *Rules) Offer(r state.Reader, w *bayou.Write, reach Reach) (body, result string, work int) {
+	return rs.answer(r, w, reach, true)
+}
+
+// OfferUncovered chooses the same slots as Offer, but claims no cover. It is for a write that may
+// have an earlier copy elsewhere, which would decide its id.
+func (rs *Rules) OfferUncovered(r state.Reader, w *bayou.Write, reach Reach) (body, result string, work int) {
+	return rs.answer(r, w, reach, false)
+}
+
+func (rs *Rules) answer(r state.Reader, w *bayou.Write, reach Reach, mayCover bool) (body, result string, work int) {
 	setting := offer{choosing: true, reach: reach}
 	rs.merge.offer = setting
 	result, work = rs.Decide(r, w)
@@ -170,7 +180,7 @@ func (rs *Rules) Offer(r state.Reader, w *bayou.Write, reach Reach) (body, resul
 		return w.Body, result, work
 	}
 	holds := req.Op.books() && r.HoldCount() > 0
-	if holds {
+	if holds && mayCover {
 		req.Shown.Cover = setting.coverFor(r, req, req.Shown.Slots)
 	}
 	rs.row = req.Append(rs.row[:0])

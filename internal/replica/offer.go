@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -26,11 +27,22 @@ type offers struct {
 	spare int  // work
 	reach booking.Reach
 
+	mayCover bool // nothing suggests an earlier copy that the view lacks
 	vouchers []booking.Voucher
 }
 
 func (sv *Service) offersFor(s *Session, subs []Submission) offers {
-	return offers{sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs), reach: sv.steward.reach(), vouchers: s.Vouchers}
+	return offers{
+		sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs),
+		reach: sv.steward.reach(), mayCover: sv.mayCover(s, subs[0]), vouchers: s.Vouchers,
+	}
+}
+
+// mayCover reports whether the view has all that the client is known to have sent. A token doesn't say which ids those
+// writes had. Nor does it name them once they have committed, so any commit that it has seen may be an earlier copy.
+func (sv *Service) mayCover(s *Session, sub Submission) bool {
+	unseen := func(n bayou.Name) bool { return !sv.db.view.Has(n) }
+	return !sub.MayRepeat && (!sub.StaleOK || sv.canOffer(s, false)) && !slices.ContainsFunc(s.GivenUp, unseen)
 }
 
 func (sv *Service) canOffer(s *Session, staleOK bool) bool {
@@ -121,7 +133,11 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 		defer db.view.Look()
 		return accept(body), answer
 	}
-	body, result, work := db.rules.Offer(view, &bayou.Write{Name: name, ID: id, Body: body}, o.reach)
+	offer := db.rules.OfferUncovered
+	if o.mayCover {
+		offer = db.rules.Offer
+	}
+	body, result, work := offer(view, &bayou.Write{Name: name, ID: id, Body: body}, o.reach)
 	took := o.sv.Now() - began
 	w := accept(body)
 	if o.spare -= work; result == "" {

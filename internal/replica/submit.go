@@ -18,6 +18,9 @@ type Submission struct {
 	StaleOK  bool   // a replica that is behind the session may answer; the same throughout a batch
 	Urgent   bool   // it is to pass the site's backlog; not in a batch
 
+	// MayRepeat denies a write a new cover, since the request shows that it may have a copy elsewhere. It is the same throughout a batch.
+	MayRepeat bool
+
 	// First is the session with which a retry was first sent, if the client says. Not in a batch.
 	First *Session
 }

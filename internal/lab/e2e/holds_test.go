@@ -169,6 +169,71 @@ func TestACoveredBookingOutlivesItsRetryAtAnotherSite(t *testing.T) {
 	l.user("voter-1").expect("audit", 0)
 }
 
+// A copy that the camp has not seen decides the id, so the camp must claim no cover if there is any sign of one.
+func TestACampGivesNoCoverToWhatItsCrewMayHaveSentElsewhere(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	l.user("voter-1").expect(putRidge, 0)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+	camp, office := l.replica(campServer).URL, l.replica("voter-1").URL
+	hour := func(n int) client.Write {
+		start := time.Date(2040, 8, 1, n, 0, 0, 0, time.UTC)
+		return client.Write{ID: fmt.Sprint("e41:", n+1), Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
+	}
+	uncovered := func(how string, r client.Result) {
+		t.Helper()
+		if r.Outcome != client.Booked || r.CoveredBy != "" {
+			t.Errorf("%s, the answer is %+v", how, r)
+		}
+	}
+	for n, c := range []struct {
+		how  string
+		send func(w client.Write) client.Result
+	}{
+		{"after a copy at another camp", func(w client.Write) client.Result {
+			crew := l.at("camp-2-server")
+			l.submit(crew, w)
+			return l.submit(crew.At(camp).AllowStale(func() {}), w)
+		}},
+		{"after giving up on such a copy", func(w client.Write) client.Result {
+			crew := l.at("camp-2-server")
+			l.submit(crew, w)
+			l.must(crew.At(camp).ResetSession(t.Context()))
+			return l.submit(crew.At(camp), w)
+		}},
+		{"with a garbled token", func(w client.Write) client.Result {
+			config := configFor(camp, l.Token)
+			config.Session = "garbled"
+			return l.submit(client.New(config), w)
+		}},
+		{"in a batch, when the token has only the commit of a copy at the office", func(w client.Write) client.Result {
+			crew := l.at("voter-1")
+			l.submit(crew, w)
+			l.final(crew, w.ID)
+			results, err := crew.At(camp).AllowStale(func() {}).SubmitBatch(t.Context(), []client.Write{w})
+			l.must(err)
+			return results[0]
+		}},
+		{"as a declared retry", func(w client.Write) client.Result {
+			r, err := l.at(campServer).Submit(t.Context(), w, client.FirstSentWith("0"))
+			l.must(err)
+			return r
+		}},
+	} {
+		w := hour(n)
+		uncovered(c.how, c.send(w))
+		uncovered(c.how+" and then in a new session", l.submit(l.at(campServer), w))
+	}
+
+	// The covered answer is lost, so the copy at the office has no voucher.
+	w, crew := l.bookCovered(l.at(campServer), 10), l.at(campServer)
+	l.submit(crew.At(office), w)
+	uncovered("between two copies at the camp", l.submit(crew.AllowStale(func() {}), w))
+
+	l.bookCovered(l.at(campServer).AllowStale(func() {}), 11) // the camp is not behind this session
+}
+
 // Otherwise the retry would claim a cover that its replica knows to be broken.
 func TestAVoucherIsNotUsedOnceItsWriteIsFinal(t *testing.T) {
 	l := cutOffWithAHold(t)

@@ -311,6 +311,12 @@ var waitPlants = []plant{
 		bookA(s)
 		s.op(1, "y", Op{Kind: ReadResult, Key: "a", StaleOK: !wrong, Stale: true, Code: http.StatusNotFound})
 	}},
+	{"a stale write is called covered", Covered, "may have sent it before", func(s *script, wrong bool) {
+		answer := tentative("b", Booked, slot(1))
+		answer.CoveredBy = either(wrong, "ridge", "")
+		s.op(1, "y", Op{Kind: Submit, Writes: []client.Write{booking("b", 1)}, StaleOK: true, Stale: true, Code: http.StatusOK, Results: []Result{answer}})
+		s.commit("b", Booked, slot(1))
+	}},
 	{"a stale write costs the token its past", OwnWrites, "does not know", func(s *script, wrong bool) {
 		s.read(1, "x", bookA(s))
 		s.op(1, "y", Op{Kind: Submit, Writes: []client.Write{booking("b", 1)}, StaleOK: true, Stale: true, Code: http.StatusOK, Results: []Result{tentative("b", Booked, slot(1))}})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -139,6 +140,10 @@ func (c *checker) judgeOp(e *Event) {
 	}
 	if op.Stale && !op.StaleOK {
 		c.fail(OwnWrites, e, ids(op.Key), "%s gave a stale answer to a client that had not asked for one", op.Replica)
+		return
+	}
+	if op.Stale && op.Kind == Submit && slices.ContainsFunc(op.Results, func(r Result) bool { return r.CoveredBy != "" }) {
+		c.fail(Covered, e, ids(op.Key), "%s called a write covered, though it was behind a session that may have sent it before", op.Replica)
 		return
 	}
 	if op.Stale {
