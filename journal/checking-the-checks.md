@@ -300,3 +300,9 @@ In 1,020 seeds with holds, 20 views presumed a hold, and no voucher was redeemed
 | `agreeButForCover` also passes over the effect `Contest` | Made by that reader, for [xcovers-5](bug-a-presumption-freed-a-taken-slot-for-a-cover.md). Like the other three it is only a forecast, which plain tables don't keep |
 
 By reading, neither the independent check nor torture's judge objects to a redeemed write. Both compare the request and its author, which don't change, and both already met retries that are logged with the site and the answer of their covered copy.
+
+Another reader took that last row. **`agreeButForCover` is as strict as before.** No result had the effect `Contest` until then, and it is taken out of the tentative result alone, so one in a final result would still be found. Outcomes, slots and all other effects are compared as they were.
+But nothing in the simulation says whether a `Contest` is right. Only the test of xcovers-5 does.
+
+That reader found no fault in xcovers-6 by reading, and one limit of xcovers-5 by trying. A presumption can push one write onto a slot outside the hold, so that a second write fails there before it gets to its need inside the hold. That need's slot is not contested, and gets a cover.
+If both writes committed while the hold was dormant, that cover breaks as `gap`. A late write that takes the outside slot does the same with no presumption at all, so this is the documented exception, and was left.

@@ -313,7 +313,7 @@ var waitPlants = []plant{
 	}},
 	{"a stale write is called covered", Covered, "may have sent it before", func(s *script, wrong bool) {
 		answer := tentative("b", Booked, slot(1))
-		answer.CoveredBy = either(wrong, "ridge", "")
+		answer.CoveredBy = either(wrong, "", "ridge")
 		s.op(1, "y", Op{Kind: Submit, Writes: []client.Write{booking("b", 1)}, StaleOK: true, Stale: true, Code: http.StatusOK, Results: []Result{answer}})
 		s.commit("b", Booked, slot(1))
 	}},
