@@ -47,14 +47,34 @@ func (s *script) dispatcherMoves(id string, hour Minute) Change {
 	return Change{Booking: "a", Kind: "amended", Now: []Slot{slot(hour)}, State: Committed, Mark: id}
 }
 
-// coveredBook has the camp book inside a hold that is in force.
-func (s *script) coveredBook() {
+// campHold gives the camp a hold that is in force.
+func (s *script) campHold() {
 	s.statusOf("camp", "camp", "ridge", 1)
 	s.statusOf("office", "voter", "town", 1)
 	put := &client.PutHold{ID: "h", Site: "ridge", Resources: []string{"T-1"}, Start: Minute(0).Time(), End: Minute(9999).Time(), When: client.Always}
 	s.submit(2, "office", client.Write{ID: "hold", PutHold: put}, tentative("hold", Applied))
 	s.commit("hold", Applied)
+}
+
+// coveredBook has the camp book inside its hold.
+func (s *script) coveredBook() {
+	s.campHold()
 	s.submit(1, "camp", booking("a", 1), Result{ID: "a", State: Tentative, Outcome: Booked, Slots: []Slot{slot(1)}, CoveredBy: "h"})
+}
+
+// twins has an author at each of two replicas send the same book under one id, inside the camp's hold.
+// The winner's gets the slot, and nobody reads the booking. A later write shows whose stream that is.
+func (s *script) twins(first, second, winner string) {
+	s.campHold()
+	for i, at := range []string{first, second} {
+		s.by("crew at "+at, 3+i, at, booking("a", 1), tentative("a", Pending))
+	}
+	s.commit("a", Booked, slot(1))
+	s.flood(5, winner, 1)
+	for i := len(s.log) - 2; i < len(s.log); i++ {
+		s.log[i].Stream = "of " + winner
+	}
+	s.commit("a", Conflict)
 }
 
 func (s *script) divert(names ...string) {
@@ -192,6 +212,10 @@ func TestPromisesOfLevel2(t *testing.T) {
 		{"a covered result is diverted", "", func(s *script) { s.coveredBook(); s.divert("h"); breach(s, client.BreachDiverted) }},
 		{"it names no breach", Covered, func(s *script) { s.coveredBook(); s.divert("h"); breach(s, "") }},
 		{"it names the wrong one", Rules, func(s *script) { s.coveredBook(); s.divert("h"); breach(s, client.BreachReleased) }},
+		{"the site's own twin enters its hold", "", func(s *script) { s.twins("camp", "office", "camp") }},
+		{"though it was sent second", "", func(s *script) { s.twins("office", "camp", "camp") }},
+		{"an outsider's twin enters the hold", Rules, func(s *script) { s.twins("office", "camp", "office") }},
+		{"even one that was sent second", Rules, func(s *script) { s.twins("camp", "office", "office") }},
 		{"a divert enters a hold that it doesn't name", Rules, func(s *script) { s.coveredBook(); s.divert("other"); breach(s, client.BreachDiverted) }},
 		{"a divert displaces a booking that it doesn't name", NoDoubleBook, func(s *script) {
 			s.book(1, "camp", "a", 1)

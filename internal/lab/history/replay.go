@@ -25,7 +25,7 @@ func (c *checker) replayLog() {
 			rules = nil // it no longer follows the log
 		}
 	}
-	refused := refusals{}
+	refused, acceptors := refusals{}, c.acceptors()
 	c.report.Commits = len(c.log)
 	for i, entry := range c.log {
 		commit, result := uint64(i+1), entry.Result
@@ -61,7 +61,7 @@ func (c *checker) replayLog() {
 		}
 		// A write without an operation tells the model only that its id is taken.
 		logged := client.Entry{Position: entry.Position, After: entry.After, Write: &client.Write{ID: r.id}, Result: client.Result{Outcome: Rejected}}
-		if b := c.findWinner(sent, r, result); b != nil {
+		if b := c.findWinner(sent, r, result, acceptors[entry.Stream]); b != nil {
 			c.judgeChange(sent, r, b, result)
 			c.apply(sent, r, b.write, result)
 			if !refused.repeats(r, b.write, result) {
@@ -116,8 +116,9 @@ func (c *checker) replayLater(sent *Event, r *request, commit uint64, result Res
 // findWinner works out from a result which of the writes sent under its id it belongs to, because the log
 // drops the writes themselves. Workloads must give the writes under one id different windows or outcomes, or
 // else read the booking, which has an author and a note. Then only a rejection can fit several, and that
-// changes nothing whichever it was. It returns the write to replay, if any.
-func (c *checker) findWinner(sent *Event, r *request, result Result) *body {
+// changes nothing whichever it was. If the booking could not be read, the replica that accepted the entry
+// tells whose it is, and so from which site. It returns the write to replay, if any.
+func (c *checker) findWinner(sent *Event, r *request, result Result, acceptor string) *body {
 	var fitting []*body
 	for _, b := range r.bodies {
 		if b.copies > 0 && fits(b.write, result) && (r.made == nil || b.made(r.made)) {
@@ -131,10 +132,30 @@ func (c *checker) findWinner(sent *Event, r *request, result Result) *body {
 		r.winner = fitting[0]
 	default:
 		if result.Outcome != Rejected {
-			return fitting[0] // the run ended before the booking was read, but they all ask for these slots
+			// Where even that doesn't tell, the first will do, since they all ask for these slots.
+			return fitting[max(0, slices.IndexFunc(fitting, func(b *body) bool { return r.mayHaveSent(b, acceptor) }))]
 		}
 	}
 	return r.winner
+}
+
+// acceptors names the replica behind each stream of the log that has a write which was sent only once.
+func (c *checker) acceptors() map[string]string {
+	replicas := map[string]string{}
+	for _, entry := range c.log {
+		if replicas[entry.Stream] != "" {
+			continue
+		}
+		if r := c.request(entry.Result.ID); r.copies() == 1 && len(r.acks) == 1 {
+			replicas[entry.Stream] = r.acks[0].replica
+		}
+	}
+	return replicas
+}
+
+// mayHaveSent reports whether the replica acknowledged b, or a copy of b got no answer.
+func (r *request) mayHaveSent(b *body, replica string) bool {
+	return b.acks < b.copies || slices.ContainsFunc(r.acks, func(a ack) bool { return a.body == b && a.replica == replica })
 }
 
 // made reports whether b can be the write that made a booking.
