@@ -342,3 +342,17 @@ So we put the failure at this size down to starvation, but have not repeated the
 
 The same command ran at 6473c4f, on the same machine, and again beside light work on 6 cores. **It failed P7, since commits stopped for good** in its 28th minute, at number 2,556,835.
 A restored voter had called itself well too soon ([stall-1](bug-a-restored-voter-looked-well-too-soon.md)), so `torture` put a second voter's folder back. The two then waited for 2,402 commits that the third held only as proposals ([stall-2](bug-two-restored-voters-wait-for-a-proposal.md)).
+
+It had 1,053 faults and 9,233,027 operations. Of 6,256,916 acknowledged writes it excused 3,818,722, so it too proves nothing about P1. None of its other violations showed a further bug in the store.
+
+**The 429,553 of P1 are writes that still waited.** We worked that set out again from the record, and found every one of them on the disks of all three voters, among 1,150,123 writes that had no commit. No stream there had a gap.
+The earliest was acknowledged at 1,502 s only because every disk that had acknowledged an older waiting write had since been wiped or put back.
+
+**So are the four of P2**, though they were made at 145 s and 261 s. The camps never caught up: between 100 s and the stall, each had its full uplink for at most a quarter of the time, in spells of a few seconds, and only about 150,000 of their writes committed.
+Those went in the order of their stamps, which had got as far as writes made at about 70 s. When the run ended, 302,357 waiting writes still stood before the first of the four, and 159,957 of those had been sent before it.
+The rest had lower stamps because a clock that was 36 hours fast had raised the backlog's, and wiped replicas began again from the true time. That costs fairness, but only about 80,000 passed the four in that way, which is fewer than stood before them by right.
+The four lie on all three voters' disks as well. We did not account for every second of those spells, so the record doesn't show that the uplinks were used as well as they could be.
+
+**The one of the booking rules was the judge's mistake.** Two authors had sent the same book under one id, one from each camp, for a slot in camp 2's hold. Camp 2's committed and rightly got it, and the other was a conflict.
+The judge learns the winner by reading the booking at the end. This run has no such read, so it took the first to be sent, which was the outsider's. It now takes the one that was sent to the replica whose stream the entry is in, and knows that replica from the stream's other writes.
+That also catches an outsider who was sent second and got into the hold, which used to pass (`TestPromisesOfLevel2`). The model stops at its first objection, so the run checked the rules only up to commit 22,452. With the mend it accepts the first 400,000, and we did not judge the rest again.
