@@ -12,5 +12,4 @@ Random stories of up to seven writes found them, with each mark read in a view o
 `TestLongerSagasTellTheOwnerInEveryOrder` shows the first three, and `TestACampDoesNotGuessThePlaceOfAForgottenVersion` the last. The simulation now allows `archived` where a waiting mark or its notice names a forgotten write.
 It costs up to five bytes in such a mark, whose format has changed. An old mark can now bring an acknowledged change back once, if it was read after another `seen`. [Something is left](bug-a-mark-is-ignored-where-views-disagree.md).
 
-In about one story of 30,000, a camp calls a change committed that a voter calls tentative, beside the waiting retry of a forgotten amend. The log has that very change.
-As rarely it lacks one that a voter lists for a forgotten booking, where the owner had cancelled it or knew it to be gone.
+A camp can still [differ from a voter](bug-a-camp-does-not-doubt-what-a-voter-does.md) in two rare ways.

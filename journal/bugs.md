@@ -26,6 +26,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's own writes commit far out of order](bug-a-mark-is-ignored-where-views-disagree.md) |
+| wave-3 | [A camp does not doubt all that a voter does](bug-a-camp-does-not-doubt-what-a-voter-does.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
 
@@ -210,6 +211,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xearly-4 | [A booking was shown as committed with the owner of a tentative book](bug-final-booking-had-a-tentative-owner.md) |
 | xearly-5 | [Voters asked the camps for commits just as they could have elected a primary](bug-voters-asked-the-camps-before-an-election.md) |
 | xids-1 | [A voter with a new key could not pass on the writes that it had kept](bug-a-voter-with-a-new-key-stranded-its-writes.md) |
+| wave-2 | [A camp told an owner that its booking was somebody else's](bug-a-camp-told-an-owner-not-owner.md) |
 | weak-1 | [Receipts of two histories crashed a replica at every start](bug-receipts-of-two-histories-crashed-a-replica.md) |
 | weak-3 | [A primary asked nobody for the hashes that it lacked](bug-a-primary-asked-nobody-for-its-hashes.md) |
 | xids-2 | [A write under another name's id took effect twice across an upgrade](bug-a-write-under-anothers-name-took-effect-twice.md) |
@@ -220,7 +222,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xorder-4 | [A camp blamed its hub, and kept its holds in force, for another camp's urgent write](bug-a-camp-blamed-its-hub-for-another-camps-urgent-write.md) |
 | xreach-1, xreach-2, xreach-3 | [An early edit made a loser's book final, or left its booking tentative](bug-an-early-edit-made-a-losers-book-final.md) |
 | xreach-4, xreach-5, xreach-6, xreach-7 | [A second seen was taken for an old one, and a change went untold](bug-a-second-seen-was-taken-for-an-old-one.md) |
-| xreach-9 | [A seen that lost its id left its crew counting on a slot](bug-a-seen-that-lost-its-id-told-nothing.md) |
+| xreach-9, wave-1 | [A seen that lost its id left its crew counting on a slot](bug-a-seen-that-lost-its-id-told-nothing.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |

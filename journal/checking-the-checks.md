@@ -306,3 +306,20 @@ But nothing in the simulation says whether a `Contest` is right. Only the test o
 
 That reader found no fault in xcovers-6 by reading, and one limit of xcovers-5 by trying. A presumption can push one write onto a slot outside the hold, so that a second write fails there before it gets to its need inside the hold. That need's slot is not contested, and gets a cover.
 If both writes committed while the hold was dormant, that cover breaks as `gap`. A late write that takes the outside slot does the same with no presumption at all, so this is the documented exception, and was left.
+
+## Second seens, and seens that lose their ids
+
+A reader who had written none of them took the checks that e6872ae3, 3a1e6744, 5fe2256d, e8cb5ca0 and 0a564b3b changed. **None excuses a change that goes untold, and none had to be tightened.** But no check had met [wave-1](bug-a-seen-that-lost-its-id-told-nothing.md).
+
+| change | verdict |
+|-|-|
+| `checkAgainstWholeLog` allows `archived` where a waiting mark or its notice names a forgotten write | Looser, rightly, since only a voter knows that order, and [the guide](../docs/changes.md#after-an-archive) says so. The camp must still list all that a voter does, with the right slots in `now`, and the excuse ends when the `seen` commits. It is a little wider than the rules need, as it doesn't ask whether the order matters |
+| The model allows any listing of a booking after a `seen` of it has lost its id | Looser, rightly. Its owner, slots and labels are still checked, silence is judged as before, and the owner's next `seen` ends it. The model doesn't demand that listing; the simulation's check of owners and two tests in `booking` do |
+| `spokenSince` ends with the owner's next `seen` | Stricter. An applied cancel keeps it, as it must, and nothing else has changed |
+| Four tests in `state` expect a final booking without the rival's name | As strict, and right, as the last reader found. Each still compares the owner exactly. Two have gained the `TellOwner` that a real result of somebody else's cancel has |
+| `TestAnEarlyCancelMakesADuplicatesBookingFinal` resets its view | As strict, and nearer to what a replay does |
+
+By reading, the independent check objects to none of the changes that are now listed needlessly. It calls one needless only if nothing but the book has happened, or if the owner has acknowledged a final change and nothing has been sent since.
+Such a mark names the notice's own last word, and so meets none of the new doubts. Its crews lose no id of a `seen`.
+We also tried 3,000 random logs with early results, edits that had lost their ids, and every choice of what a camp has. No row was final that no commit had left so.
+A final booking turned tentative without a waiting edit only where a later result said that it had ended, which [the guide](../docs/changes.md#the-list) allows.

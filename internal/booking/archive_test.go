@@ -2,10 +2,12 @@ package booking
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"emberline/internal/knownbug"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -600,4 +602,46 @@ func TestACampDoesNotGuessThePlaceOfAForgottenVersion(t *testing.T) {
 		s.follow(laptop, "a:3", seen)
 		equal(t, "changes once it has committed", anasChanges(laptop), anasChanges(s.Tables))
 	}
+}
+
+// In both stories a voter doubts what ana knows, by the order of writes that the camp has forgotten.
+func TestACampDoubtsWhatAVoterDoes(t *testing.T) {
+	compare := func(t *testing.T, camp, voter *state.Overlay) {
+		var symptom error
+		if got, want := anasChanges(camp), anasChanges(voter); !reflect.DeepEqual(got, want) && (len(got) == 0 || got[0].Kind != state.Archived) {
+			symptom = fmt.Errorf("the camp lists %+v, and a voter %+v", got, want)
+		}
+		knownbug.Stands(t, "wave-3", symptom)
+	}
+	t.Run("a retry leaves the change committed", func(t *testing.T) {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "A", "A"))
+		s.write(s, "a:3", asking("a:1", "X", "rejected"))
+		s.write(s, "a:2", asking("a:1", "C", "pending"))
+		laptop, w := s.forgetful(10), s.accept("a:3", asking("a:1", "X", "pending"))
+		e := entry{w, s.rules.Repeat(s.Tables, w, true, nil)}
+		s.commits++
+		e.applyTo(s, s.Tables, s.commits)
+		e.applyTo(s, laptop, s.commits)
+		camp, voter, w := laptop.Overlay(), s.Overlay(), s.accept("a:2", asking("a:1", "C", "C"))
+		for _, view := range []*state.Overlay{camp, voter} {
+			view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
+		}
+		compare(t, camp, voter)
+	})
+	t.Run("a seen ends the change of a cancelled booking", func(t *testing.T) {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "A", "A"))
+		s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
+		s.write(s, "a:4", Request{Op: Cancel, By: ana, Booking: "a:1"})
+		laptop := s.forgetful(10)
+		s.follow(laptop, "a:2", asking("a:1", "X", "rejected"))
+		camp, voter, w := laptop.Overlay(), s.Overlay(), s.accept("a:2", asking("a:1", "X", "X"))
+		mark := state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:1", Learnt: "a:2"}
+		for _, view := range []*state.Overlay{camp, voter} {
+			view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
+			s.tentatively(view, "a:3", Request{Op: Seen, By: ana, Marks: []state.Mark{mark}})
+		}
+		compare(t, camp, voter)
+	})
 }

@@ -168,3 +168,21 @@ func TestAnEarlyCancelLeavesAFinalBookingFinal(t *testing.T) {
 		}
 	}
 }
+
+// The camp lacks the book, but the result of an amend says whose the booking is.
+func TestOnlyItsOwnerCancelsABookingThatIsKnownFromAnEarlyAmend(t *testing.T) {
+	named := map[string]sequel{}
+	for _, s := range sequels() {
+		named[s.name] = s
+	}
+	for _, amend := range []string{"ana's amend", "a dispatcher's amend"} {
+		for cancel, want := range map[string][]any{"ana's cancel": {state.Applied, state.CauseNone, true}, "a crew's cancel": {state.Rejected, state.CauseNotOwner, false}} {
+			l := newEarlyLog(t, []sequel{named[amend]})
+			view := l.view(2, 0)
+			res := l.tentatively(view, named[cancel].id, named[cancel].Request)
+			b, _ := view.Booking("a:1")
+			equal(t, cancel+" after "+amend, []any{res.Outcome, res.Cause, b.Cancelled}, want)
+			equal(t, "tentative", b.Tentative, b.Cancelled)
+		}
+	}
+}

@@ -847,3 +847,24 @@ func TestASeenThatLosesItsIDStillMakesAChange(t *testing.T) {
 	s.see(anasChanges(s.Tables)[0].Mark)
 	s.expect("")
 }
+
+// The seen names slots that ana had known before her amend, or other ones. Either way it is her last word.
+func TestASeenThatLosesItsIDOutlastsAnEarlierAmend(t *testing.T) {
+	for _, tender := range []string{"A", "B"} {
+		v, g := onAnasBooking(t)
+		g = v.see(g.say(amendAnswered("C", "C")).dispatched("d:1", tender), 0, 1)
+		seen := g.writes[2]
+		v.push(g.with(seen.ID, "squats", Request{Op: Cancel, By: dispatcher, Booking: "nothing"}, false).writes[3])
+		v.view.Apply(uint64(seen.Stream), seen.Seq, seen.ID, v.rules.Repeat(v.view, seen.Write, false, nil))
+		v.order = append(v.order, seen)
+		v.push(g.writes[1])
+		v.push(g.writes[0])
+		changes := anasChanges(v.view)
+		if len(changes) != 1 {
+			t.Errorf("ana believes %s, a:1 holds C, and no change is listed", tender)
+			continue
+		}
+		v.tentatively(v.view, "a:4", Request{Op: Seen, By: ana, Marks: []state.Mark{changes[0].Mark}})
+		equal(t, "changes once that is acknowledged", len(anasChanges(v.view)), 0)
+	}
+}
