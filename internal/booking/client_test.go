@@ -71,3 +71,14 @@ func TestWhoseNameAnIDHas(t *testing.T) {
 		equal(t, id, state.NamedOwner(id), want)
 	}
 }
+
+// Only a thief's replica, or one of release 0.1.0, accepts such a book. While it waits, the view must list what the log will.
+func TestAViewKnowsThatAWaitingWriteIsTurnedAway(t *testing.T) {
+	s, id := newTelling(t), "x.by=h7:1"
+	view := s.Overlay()
+	s.tentatively(view, id, asking("", "X", "rejected"))
+	s.tentatively(view, "a:2", asking(id, "B", "pending"))
+	equal(t, "changes", len(anasChanges(view)), 1)
+	view.Undo(0)
+	equal(t, "once that is undone", view.TurnedAway(id, ana.Name), uint64(0))
+}

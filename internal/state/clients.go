@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -87,7 +88,24 @@ func (t *Tables) TurnedAway(id, by string) uint64 {
 }
 
 // TurnedAway implements Reader.
-func (o *Overlay) TurnedAway(id, by string) uint64 { return o.base.TurnedAway(id, by) }
+func (o *Overlay) TurnedAway(id, by string) uint64 {
+	if commit := o.base.TurnedAway(id, by); commit != 0 || len(o.turnedAway) == 0 {
+		return commit
+	}
+	return uint64(o.turnedAway[authoredID(id, by)])
+}
+
+func (o *Overlay) noteTurnedAway(c *change) {
+	if !c.isForeign() || o.TurnedAway(c.id, c.By) != 0 {
+		return
+	}
+	if o.turnedAway == nil {
+		o.turnedAway = turnedAway{}
+	}
+	k := authoredID(c.id, c.By)
+	o.turnedAway[k] = math.MaxUint32
+	o.onUndo(func() { delete(o.turnedAway, k) })
+}
 
 func (t *tape) byHash(m map[uint64]uint32) {
 	hashes := slices.Sorted(maps.Keys(m))
