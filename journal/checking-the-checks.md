@@ -323,3 +323,12 @@ By reading, the independent check objects to none of the changes that are now li
 Such a mark names the notice's own last word, and so meets none of the new doubts. Its crews lose no id of a `seen`.
 We also tried 3,000 random logs with early results, edits that had lost their ids, and every choice of what a camp has. No row was final that no commit had left so.
 A final booking turned tentative without a waiting edit only where a later result said that it had ended, which [the guide](../docs/changes.md#the-list) allows.
+
+## Whose write committed, and stale covers
+
+Somebody who had written neither change read these two.
+
+| change | verdict |
+|-|-|
+| Torture's `findWinner` asks which replica accepted the entry | Stricter. It chooses among the same writes as before, and only where it used to guess. Where a copy went unanswered it still guesses the first |
+| Both judges object to a stale answer that is covered | Stricter. Each adds one objection and takes none away |
