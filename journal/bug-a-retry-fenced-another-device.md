@@ -20,8 +20,16 @@ The command line keeps that token with each change until it is final, and sends 
 `TestARetryGuardsAgainstJustWhatItsFirstCopyDid` and `TestARepeatedCommandDoesNotSupersedeAnotherDevicesLaterAmend` show it. It costs one header, and a token in the profile for each waiting change.
 What is left is a sender that doesn't say, a batch, a replica of 0.1.0, and a numbered session. The page's "make it urgent" sends a write again without the header too.
 
-Two ways to mend those were weighed, and not built. An id for each session would change the token, every change, and every fence in the state, with its checkpoint, base and digest. A token that lists which rows its session has changed
-needs no new rule, but must be extended at every write. Both must fall back on today's fence once release 0.1.0 has handed a token back, so neither ends the bug. And a slip in either would let an earlier change undo a later one in silence, where this bug is told.
+Two wider ways were built, and undone. One numbered every session from its first write, so that a fence stopped only writes with that session's id. The other cut every change's fence down to the session's own changes of that row.
+Both spare the phone's amend, and one history defeats both. The tablet's first request is an amend in the camp, whose answer is lost. It then books something there, and amends again at the office, which commits first.
+The earlier amend then undoes the later one in silence, where this bug is told.
 
-No mend can be whole. Let the replica that takes the phone's amend run release 0.1.0. That write, and the token that the tablet has from there, are then the same bytes whether or not the two share a session.
-If they do, and the tablet's amend is new, the phone's must be superseded. If they don't, and it is a retry, the phone's must stand. Among upgraded replicas either of those two ways would mend it, and neither has been tried.
+A narrower way was built too, and not kept. A token remembered its latest 16 answered changes that were still waiting. A retry of one guarded only against what came before it, and against the session's later answered writes to the same thing.
+That spares the phone's amend, but this history defeats it. A program makes two changes of one thing on a laptop, and both are answered. The laptop is cut off, so it sends the first again in the camp, and that answer is lost.
+It writes something else in the camp, and sends the second again at the office. If the office commits first and the camp next, the first change undoes the second in silence. Today's fence keeps the second in all six orders of the three replicas.
+Counters save it only if both ids have one `CLIENT`. A comparison with today's fence over random histories found such a loss only where an answer was lost.
+
+No mend can be whole, even among upgraded replicas, since a token knows only what was answered. Let an amend in the camp come with no token, and let the tablet then write there, and send an amend of its own again at the office.
+The one in the camp may be the phone's later one, which must stand. Or it may be the tablet's own first request, whose answer was lost, and which must not undo the later one. Unless the ids have one `CLIENT`, the camp and the office get the same bytes in both cases.
+The last word matters more. Only the sender can tell the two apart, and it chooses with the header.
+Where the phone's replica already holds the first copy, the phone's amend could record that. This would narrow the bug again without ending it, needs a new field in the log, and has not been tried.
