@@ -16,5 +16,8 @@ A snapshot that lacks a voter's committed leap is a contradiction too, which cov
 The cost is a stall. Without a primary, no voter that starts beside such a snapshot goes on until that machine is started on an empty folder, even if the clocks were right. `status` names both sides, since only an administrator knows which was put back.
 Once a log has leapt, an answer has a tail that 0.1.0 is not sent, and a Raft snapshot a field that 0.1.0 discards. A leap costs one more sync.
 
-Voters of 0.1.0 keep no lineage. One of them that is put back can still commit with a voter that has no entry from after the second restore, or that runs 0.1.0 too.
-The others might keep it out by polling it before they answer its own poll. We have not built that, since it takes two restores and a wrong clock before one upgrade is through.
+Voters of 0.1.0 keep no lineage. One of them that was put back could still commit with a voter that had no entry from after the second restore, or that ran 0.1.0 too. Even with right clocks it acknowledged places that it had committed in its own past.
+So a voter whose log has committed a leap now polls one of 0.1.0 before it answers that one's poll. It stays silent unless the other log ends in the terms of that leap, or before both the leap's term and the last committed place.
+`TestPassedOverSnapshotOfTheFirstReleaseGetsNoAnswer` and `TestPassedOverSnapshotOfTheFirstReleaseAcknowledgesNothing` show it.
+Such a start takes 100 ms longer. A sound voter of 0.1.0 is kept out too, while it has a leap that the other has missed and there is no primary. `status` names it, and its upgrade ends the wait.
+[A primary of 0.1.0 still lets such a machine in](bug-a-primary-of-a-release-lets-a-passed-over-snapshot-in.md).

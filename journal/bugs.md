@@ -12,6 +12,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 
 | id | what went wrong |
 |-|-|
+| xvoters-8 | [A primary of release 0.1.0 lets a snapshot in that a restore has passed over](bug-a-primary-of-a-release-lets-a-passed-over-snapshot-in.md) |
 | replay-1 | [The retry of an earlier amend made a later one from another device fail](bug-a-retry-fenced-another-device.md) |
 | reads-11 | [Events told of an early result 18 s after a waiting client had it](bug-events-told-of-early-results-late.md) |
 | rules-7 | [An archive took a covered booking from a dark camp](bug-archive-took-a-covered-booking.md) |
@@ -177,11 +178,14 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | thief-3 | [A laptop's false way to the primary hid that its camp was cut off](bug-false-way-hid-a-cut.md) |
 | voters-6 | [A voter from a backup that an earlier restore had passed over never caught up](bug-a-backup-that-a-restore-had-passed-over.md) |
 | stall-1 | [A restored voter looked well before it had the group's log](bug-a-restored-voter-looked-well-too-soon.md) |
+| stall-3 | [A voter looked well before its disk had the group's log](bug-a-voter-looked-well-before-its-disk-had-the-log.md) |
 | voters-7 | [Two restored voters of release 0.1.0 forked the log beside one of today](bug-restored-voters-of-the-first-release-forked-the-log.md) |
 | voters-8 | [The removal of a lost voter gave up on a camp's commit beside a restored voter](bug-a-restored-voter-stopped-waiting-for-a-camp.md) |
 | xvoters-2 | [A snapshot that a restore had passed over won an election, and sound voters dropped their logs](bug-a-passed-over-snapshot-won-an-election.md) |
 | voters-9 | [A term that a restore had passed over brought the terms after it back into use](bug-a-passed-over-term-brought-its-successors-back.md) |
 | voters-10 | [A primary of release 0.1.0 let a voter be elected that lacked the camps' commits](bug-a-primary-of-a-release-fed-a-voter-that-lacked-commits.md) |
+| voters-11 | [A snapshot that a restore had passed over could undo the first commits after that restore](bug-the-first-commits-after-a-restore-could-be-undone.md) |
+| voters-12 | [A restored voter that was low on disk didn't hold those of release 0.1.0 back](bug-a-voter-that-was-low-on-disk-held-nobody-back.md) |
 | xarchive-1 | [A receipt recalled a booking that the camp had never had](bug-a-receipt-recalled-what-was-never-forgotten.md) |
 | xarchive-6 | [One `seen` had no room to recall all its forgotten bookings](bug-a-seen-has-no-room-to-recall-all.md) |
 | xarchive-9 | [A cover that was lost to its own retry named no breach once the booking had been edited](bug-a-lost-cover-names-no-breach-after-an-edit.md) |

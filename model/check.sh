@@ -48,7 +48,8 @@ cases() {
 		safe     NOTHING        3      2     2       2        -DPASSED_OVER
 		fork     LINEAGE        3      2     2       1        -DPASSED_OVER
 		fork     ASTRAY         3      2     2       1        -DPASSED_OVER
-		fork     SAVING         3      2     2       2        -DPASSED_OVER
+		fork     VOUCHING       3      2     2       1        -DPASSED_OVER
+		fork     SECOND         3      2     2       1        -DPASSED_OVER
 		fork     OWN_LEAP       3      2     2       2        -DPASSED_OVER
 		fork     LEAPING        3      2     2       0        -DPASSED_OVER -DLEARNER=1
 	EOF

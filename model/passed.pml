@@ -14,9 +14,10 @@
 #define LEAPING    1 /* a restored voter leaps to an unused term before it votes */
 #define ASTRAY     2 /* a member takes nothing from a leader whose log contradicts its commits */
 #define LINEAGE    3 /* no floor is taken from a log that lacks a leap which a voter vouches for */
-#define SAVING     4 /* a voter counts as restored until its disk says that the leap is committed */
+#define VOUCHING   4 /* a voter stands by a committed leap even while it counts as restored */
 #define YIELDING   5 /* a voter drops a log that doesn't fit a fresh marker's */
 #define OWN_LEAP   6 /* a candidate whose term is a leap beyond its log's leaps again */
+#define SECOND     7 /* after a leap nothing is applied until two entries of one term are committed */
 
 #ifndef LEARNER
 #define LEARNER 0
@@ -60,10 +61,9 @@ Member member[MEMBERS];
 byte history[ENTRIES + 1];
 byte passed; /* the first term of the log from before the restore */
 byte elections, restarts;
-bool over;   /* a restored voter other than 0 has caught up */
 
 hidden byte i, j, k, top, latest;
-hidden int lacks, has;
+hidden int lacks, has, news;
 
 #define me   member[self]
 #define peer member[other]
@@ -146,8 +146,10 @@ inline match() {
 }
 
 inline doubt() {
+	has = false;
+	for (j : 1 .. me.commit) { has = has || LEAPS(me, j) && WITHOUT != VOUCHING }
 	if
-	:: me.restored || self >= VOTERS || CONFIRMS -> startOver()
+	:: me.restored && !has || self >= VOTERS || CONFIRMS -> startOver()
 	:: else
 	fi
 }
@@ -158,12 +160,22 @@ inline take(from, to) {
 	noteFloor()
 }
 
+/* Sets news if a leap is committed, and no two entries of one term since. */
+inline weigh() {
+	news = false;
+	for (i : 1 .. me.commit) { news = WITHOUT != SECOND && (LEAPS(me, i) || news && TERM(me.log[i]) != TERM(me.log[i - 1])) }
+}
+
+/* What is not applied yet may be overruled. A passed-over entry counts at once, so that two entries are enough to show a fork. */
 inline commitUpTo(index) {
-	for (i : me.commit + 1 .. index) {
-		history[i] = (history[i] == 0 -> me.log[i] : history[i]);
-		assert(history[i] == me.log[i]) /* FORK */
+	k = me.commit;
+	me.commit = MAX(me.commit, index);
+	weigh();
+	for (i : 1 .. (me.commit > k -> me.commit : 0)) {
+		history[i] = (history[i] == 0 && !news -> me.log[i] : history[i]);
+		assert(history[i] == 0 || history[i] == me.log[i] || news && me.log[i] < PASSED) /* FORK */
 	}
-	me.commit = MAX(me.commit, index)
+	k = 0
 }
 
 proctype alone(byte self) {
@@ -171,7 +183,7 @@ proctype alone(byte self) {
 end:
 	do
 	:: d_step { self < VOTERS && restarts < RESTARTS -> restarts++; me.leapt = false; start(me.term) }
-	:: atomic { self == 0 && over && restarts < RESTARTS ->
+	:: atomic { self == 0 && elections > 0 && restarts < RESTARTS ->
 		choose(length, committed);
 		if
 		:: me.restored = true
@@ -189,7 +201,7 @@ end:
 		}
 		for (i : 0 .. MEMBERS - 1) {
 			if
-			:: (i < VOTERS || i == self) && !member[i].restored && WITHOUT != LINEAGE -> compare(latest, i)
+			:: (i < VOTERS || i == self) && (!member[i].restored || WITHOUT != VOUCHING) && WITHOUT != LINEAGE -> compare(latest, i)
 			:: else
 			fi
 		}
@@ -206,10 +218,11 @@ end:
 	:: d_step { me.role == LEADER && me.commit == me.last && me.last < ENTRIES -> append() }
 	:: d_step { me.role == LEADER && SIZE(me.acks) >= MAJORITY -> commitUpTo(me.last) }
 	:: d_step { me.restored && me.role != RECOVERING && TERM(me.log[me.commit]) == me.term && me.floor == 0 ->
-		me.saved = (WITHOUT == SAVING -> me.saved : me.commit);
-		me.restored = false;
-		me.leapt = false;
-		over = over || self != 0 && self < VOTERS
+		weigh();
+		if
+		:: news
+		:: else -> me.saved = me.commit; me.restored = false; me.leapt = false
+		fi
 	}
 	od
 }

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"emberline/internal/bayou"
 	"emberline/internal/store"
 	"emberline/internal/trust"
@@ -96,6 +98,7 @@ type voter struct {
 	links []link // by the peer's index
 
 	paused     bool
+	witnessing bool // it only answers polls
 	noFetching bool // anti-entropy is not getting through
 	diskFrozen bool
 	leaving    bool // its removal has been asked for
@@ -109,7 +112,7 @@ type voter struct {
 	epoch              uint64 // of the last roster checked
 	leadTerm, proposed uint64 // the last CSN that it has proposed in that term
 
-	firstRelease bool // like 0.1.0, it never counts as restored, and its reports lack Led
+	firstRelease bool // like 0.1.0, it never counts as restored, its reports lack Led, and it knows of no lineage
 
 	marked   bayou.CSN // what its host knows it to have had
 	restored bool      // its host knows that its disk is from a backup
@@ -285,6 +288,9 @@ func (v *voter) Send(to Voter, msg []byte) {
 		r.Led = false
 		msg = append([]byte{kindReport}, encodeCBOR(r)...)
 	}
+	if v.firstRelease && msg[0] == kindAnswer {
+		msg = msg[:1+binary.Size(answer{})]
+	}
 	fmt.Fprint(v.trace, v.now, v.name, to.Name)
 	v.trace.Write(msg)
 	peer := v.voters[slices.IndexFunc(v.voters, func(o *voter) bool { return o.Voter == to })]
@@ -330,7 +336,31 @@ func (v *voter) CommitAt(of Voter) bayou.CSN {
 }
 
 func (v *voter) RunsFirstRelease(of Voter) bool {
-	return slices.ContainsFunc(v.voters, func(peer *voter) bool { return peer.Voter == of && peer.firstRelease })
+	return !v.firstRelease && slices.ContainsFunc(v.voters, func(peer *voter) bool { return peer.Voter == of && peer.firstRelease })
+}
+
+// tookAsFirstRelease takes a marker or a snapshot as release 0.1.0 does, without asking whether a restore has passed over either log.
+func (v *voter) tookAsFirstRelease(from *voter, msg []byte) bool {
+	g := v.group
+	switch {
+	case !v.firstRelease:
+	case msg[0] == kindAnswer && g.recovering():
+		a, err := decodeTestimony(msg[1:])
+		if must(err); a.Confirmed && a.Poll.Incarnation == g.recovery.incarnation {
+			g.join(map[uint64]testimony{from.id(): a})
+			return true
+		}
+	case msg[0] == kindRaft && !g.recovering():
+		m := new(pb.Message)
+		_, n := binary.Uvarint(msg[1:])
+		if must(unmarshal(msg[1+n:], m)); m.GetType() == pb.MsgSnap {
+			m.GetSnapshot().ProtoReflect().SetUnknown(nil)
+			must(g.stepFromLeader(m))
+			g.drain()
+			return true
+		}
+	}
+	return false
 }
 
 func (v *voter) Overtaken(bayou.CSN, []byte) {}
@@ -379,7 +409,7 @@ func (v *voter) step() {
 	if v.firstRelease {
 		v.group.restoration.pending = false
 	}
-	if v.now%simTick == 0 {
+	if v.now%simTick == 0 && !v.witnessing {
 		v.group.Tick(v.now)
 	}
 	for _, peer := range v.voters {
@@ -407,6 +437,9 @@ func (v *voter) receive(peer *voter) {
 		e := l.inbox[0]
 		l.inbox = l.inbox[1:]
 		switch {
+		case e.msg != nil && v.witnessing:
+			must(v.group.Witness(peer.Voter, e.msg))
+		case e.msg != nil && v.tookAsFirstRelease(peer, e.msg):
 		case e.msg != nil:
 			if err := v.group.Step(peer.Voter, e.msg, v.now); err != nil {
 				v.t.Fatalf("%s at %v: %v", v.name, v.now, err)

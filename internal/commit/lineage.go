@@ -3,6 +3,7 @@ package commit
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -21,6 +22,8 @@ import (
 const (
 	leapMin  = 1 << 16 // a rise in the terms of a log that elections alone don't make
 	leapsMax = 512     // so that an answer stays below cborBytesMax
+
+	missedTermsMax = 1 << 8 // that a voter may lag by, and still take another's log for a continuation of its own
 )
 
 // A lineage tells which restores a log has come through.
@@ -56,6 +59,48 @@ func (l *raftLog) lineageUpTo(index uint64) lineage {
 
 func (l *raftLog) committedLeaps() []uint64 { return l.lineageUpTo(l.hard.GetCommit()).Leaps }
 
+// leaptAt returns the term of the last committed leap, or a later one if release 0.1.0 has dropped that, or zero.
+func (l *raftLog) leaptAt() uint64 {
+	found := l.lineageUpTo(l.hard.GetCommit())
+	if term := slices.Max(append(slices.Clip(found.Leaps), found.Since)); term >= leapMin {
+		return term
+	}
+	return 0
+}
+
+// leapIsNews reports whether a leap is committed, but a majority may not know that, and so not vouch for it. They do once
+// two entries of one term are committed, since a leader makes its second only after its first is. Until then nothing is applied.
+func (l *raftLog) leapIsNews(commit uint64) bool {
+	for i := commit; i > l.base.Index; i-- {
+		if rise := l.termAt(i) - l.termAt(i-1); rise == 0 || rise >= leapMin {
+			return rise != 0
+		}
+	}
+	return false
+}
+
+// tickLeap makes that second entry.
+func (g *Group) tickLeap() {
+	if commit := g.log.hard.GetCommit(); g.leading() && !g.handingOver && commit == g.log.last().Index && g.log.leapIsNews(commit) {
+		g.appendEntry(nil)
+		g.drain()
+	}
+}
+
+// awaitsSecondEntry is false under a primary of release 0.1.0, which would not make one.
+func (g *Group) awaitsSecondEntry() bool {
+	leader, _ := g.roster.withID(g.leader)
+	return g.log.leapIsNews(g.log.hard.GetCommit()) && !g.host.RunsFirstRelease(leader)
+}
+
+// hideCommit keeps a member from taking the entries before such a leap for committed while it lacks the leap itself.
+func (g *Group) hideCommit(m *pb.Message) {
+	reaches := m.GetType() == pb.MsgApp && m.GetIndex()+uint64(len(m.GetEntries())) >= m.GetCommit()
+	if m.GetCommit() > 0 && !reaches && g.log.leapIsNews(min(g.raft.BasicStatus().GetCommit(), g.log.last().Index)) {
+		m.Commit = nil
+	}
+}
+
 // A snapshot has its lineage in a field that the library passes on, and release 0.1.0 discards.
 const lineageField protowire.Number = 100
 
@@ -80,15 +125,11 @@ func lineageIn(s *pb.Snapshot) (lineage, error) {
 type past struct {
 	_       struct{} `cbor:",toarray"`
 	Lineage lineage
-	Vouched []uint64 // the leaps that are committed; none if the folder may be from a backup that was passed over
+	Vouched []uint64 // the leaps that are committed, even at a restored voter: it may have helped to commit since
 }
 
 func (g *Group) past() past {
-	p := past{Lineage: g.log.lineageUpTo(g.log.last().Index)}
-	if !g.restoration.pending {
-		p.Vouched = g.log.committedLeaps()
-	}
-	return p
+	return past{Lineage: g.log.lineageUpTo(g.log.last().Index), Vouched: g.log.committedLeaps()}
 }
 
 // isPassedOver judges this log by a primary's fresh marker, whose log has all that is committed.
@@ -107,4 +148,51 @@ func (g *Group) atOdds(answers map[uint64]testimony) (latest Voter, others []Vot
 	members := append(g.witnesses(), g.self)
 	latest = slices.MaxFunc(members, func(a, b Voter) int { return of(a).Last.compare(of(b).Last) })
 	return latest, slices.DeleteFunc(members, func(v Voter) bool { return !of(latest).past.Lineage.lacksAny(of(v).past.Vouched) })
+}
+
+// A voter of release 0.1.0 takes a floor from anybody, so once the log has leapt it is polled before it is answered.
+// It tells only where its log ends.
+type screening struct {
+	told     map[uint64]answer // the last from each voter
+	barred   Voter             // the last whose log did not fit
+	barredAt time.Duration
+}
+
+// screens reports whether a poll must go unanswered, since the poller's log may be one that a restore has passed over.
+func (g *Group) screens(poller uint64, p poll) bool {
+	s := &g.screening
+	v, _ := g.roster.withID(poller)
+	if !g.host.RunsFirstRelease(v) || g.log.leaptAt() == 0 {
+		return false
+	}
+	if a, told := s.told[poller]; told && a.Incarnation == p.Incarnation {
+		if g.log.admits(a.Last) {
+			return false
+		}
+		if s.barred != v {
+			g.logger.Warn("holding back a voter of release 0.1.0 whose log a restore may have passed over", "voter", v.Name)
+		}
+		s.barred, s.barredAt = v, g.clock.now
+	}
+	g.sendPoll(poller)
+	return true
+}
+
+// admits reports whether a log that ends at p can do no harm beside this one, which has committed a leap. Either it
+// has come through that leap and no other, or it can neither win an election nor acknowledge a place that is still open.
+func (l *raftLog) admits(p position) bool {
+	commit := l.hard.GetCommit()
+	if p.Term < l.leaptAt() {
+		return p.Index <= commit
+	}
+	return p.Term <= l.termAt(commit)+missedTermsMax || p.Term == l.last().Term
+}
+
+func (g *Group) barring() bool {
+	return g.screening.barred != Voter{} && g.clock.now-g.screening.barredAt < floorPatience
+}
+
+func (g *Group) explainBarring() string {
+	return fmt.Sprintf("%s runs release 0.1.0, and has a log that a restore of the voters may have passed over, so this voter doesn't answer it. "+
+		"If that machine was put back to a snapshot or backup, stop it, move its data folder aside, and start it again. Otherwise upgrade it.", g.screening.barred.Name)
 }

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"emberline/internal/knownbug"
 	"emberline/internal/store"
 )
 
@@ -288,7 +289,16 @@ func TestPassedOverLogThatHasFoundAFloorMisleadsNoVoter(t *testing.T) {
 	}
 }
 
-// Nothing keeps such a log from being elected, but the others must not follow it.
+// putBackToFirstRelease also keeps it from fetching, so that it goes on from what the disk has.
+func (v *voter) putBackToFirstRelease(d disk) {
+	s := new(pb.Snapshot)
+	must(unmarshal(d.group.Snapshot, s))
+	s.ProtoReflect().SetUnknown(nil)
+	d.group.Snapshot = marshal(s)
+	v.putBack(d)
+	v.firstRelease, v.noFetching = true, true
+}
+
 func TestPassedOverSnapshotOfTheFirstReleaseMisleadsNoVoter(t *testing.T) {
 	manyRuns(t)
 	c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
@@ -297,17 +307,260 @@ func TestPassedOverSnapshotOfTheFirstReleaseMisleadsNoVoter(t *testing.T) {
 	for _, v := range c.voters {
 		v.crash()
 	}
-	old, s := c.voters[0], new(pb.Snapshot)
-	d := late[old.index]
-	must(unmarshal(d.group.Snapshot, s))
-	s.ProtoReflect().SetUnknown(nil)
-	d.group.Snapshot = marshal(s)
-	old.putBack(d)
-	old.firstRelease, old.noFetching = true, true
+	old := c.voters[0]
+	old.putBackToFirstRelease(late[old.index])
 	c.heal()
 	c.proposing = false
 	c.runBesideAPassedOverLog(4 * reconnectTime)
 	old.restore(disk{})
 	c.proposing, old.noFetching = true, false
 	c.settle()
+}
+
+// electWithout ends a restore while some voters are cut off, and returns the primary, which has yet to propose.
+func (c *cluster) electWithout(absent int) (primary *voter, others, away []*voter) {
+	c.t.Helper()
+	c.proposing = false
+	c.await("the floors", c.recovered)
+	away = slices.SortedFunc(slices.Values(c.voters), func(a, b *voter) int { return a.group.log.last().compare(b.group.log.last()) })[:absent]
+	for _, v := range away {
+		v.cut(true, c.voters...)
+	}
+	c.await("a primary", func() bool { return c.primary() != nil && c.primary().group.CanPropose() })
+	primary = c.primary()
+	return primary, slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v == primary || slices.Contains(away, v) }), away
+}
+
+// The third voter would follow it, since it has missed the second restore or runs 0.1.0 too.
+func TestPassedOverSnapshotOfTheFirstReleaseGetsNoAnswer(t *testing.T) {
+	manyRuns(t)
+	for _, missed := range []bool{true, false} {
+		c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
+		_, others, away := c.electWithout(1)
+		sound, third := others[0], away[0]
+		if !missed {
+			third.cut(false, c.voters...)
+		}
+		c.run(reconnectTime)
+		old, before := c.primary(), c.primary().Commit()
+		old.propose(1)
+		c.await("the commit", func() bool { return old.Commit() > before })
+		for _, v := range c.voters {
+			v.restored, v.noFetching = v.group.Restored(), false
+			v.crash()
+		}
+		old.putBackToFirstRelease(late[old.index])
+		old.noFetching, third.firstRelease = false, !missed
+		c.heal()
+		c.proposing = false
+		c.runBesideAPassedOverLog(4 * reconnectTime)
+		if why := sound.group.Explain(); !strings.Contains(why, old.Name+" runs release 0.1.0") {
+			t.Errorf("the sound voter says %q", why)
+		}
+		old.restore(disk{})
+		sound.restart()
+		third.restart()
+		c.proposing = true
+		c.settle()
+	}
+}
+
+// Release 0.1.0 acknowledges every place that it has committed, whatever the primary has there.
+func TestPassedOverSnapshotOfTheFirstReleaseAcknowledgesNothing(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.settle()
+	early := c.backups()
+	c.run(30 * time.Second)
+	late := c.backups()
+	c.restoreAll(early)
+	_, others := c.settle()
+	c.proposing = false
+	old := others[0]
+	old.putBackToFirstRelease(late[old.index])
+	old.start()
+	if c.runBesideAPassedOverLog(time.Second); !old.group.recovering() {
+		t.Errorf("it takes part with a log up to %v, beside the primary's up to %v", old.group.log.last(), c.primary().group.log.last())
+	}
+}
+
+// To be polled first must cost them no progress where no log has been passed over.
+func TestFirstReleaseRestartsAfterARestore(t *testing.T) {
+	manyRuns(t)
+	for seed := range *seeds / 6 {
+		c := newCluster(t, 3, seed)
+		c.settle()
+		c.restoreAll(c.backups())
+		c.settle()
+		c.run(time.Second)
+		c.voters[0].firstRelease, c.voters[1].firstRelease = true, seed%2 == 0
+		for range 10 {
+			for _, v := range c.voters {
+				if c.run(c.upTo(time.Second)); c.rand.IntN(2) == 0 {
+					v.crash()
+				}
+			}
+			c.heal()
+			c.settle()
+		}
+	}
+}
+
+// A primary of that release asks nothing before it lets the other in.
+func TestPassedOverSnapshotBesideAPrimaryOfTheFirstRelease(t *testing.T) {
+	manyRuns(t)
+	c, late := restoredTwice(t, 5, 1, 20, 30*time.Second)
+	primary, others, away := c.electWithout(1)
+	old, sound, missed := others[0], others[1:], away[0]
+	before := primary.Commit()
+	primary.propose(1)
+	c.await("the commit", func() bool { return primary.Commit() > before })
+	for _, v := range c.voters {
+		v.noFetching = true
+	}
+	old.putBackToFirstRelease(late[old.index])
+	primary.firstRelease = true
+	old.cut(true, missed)
+	old.start()
+	for !c.recovered() { // by a marker
+		c.runBesideAPassedOverLog(simStep)
+	}
+	missed.group.restoration.pending = false // as one that was only cut off, and not restored
+	missed.noFetching = false
+	missed.cut(false, old)
+	for _, v := range sound {
+		v.cut(true, c.voters...)
+	}
+	var symptom error
+	for end := c.now + time.Minute; c.now < end && symptom == nil; c.run(simStep) {
+		if clear(c.terms); old.group.CanPropose() && old.Commit() <= before {
+			symptom = fmt.Errorf("the primary goes on from commit %d of %d", old.Commit(), len(c.commits))
+		}
+	}
+	knownbug.Stands(t, "xvoters-8", symptom)
+}
+
+// The other voter has had no time to note that it has caught up.
+func TestPassedOverSnapshotUndoesNoCommitOfVotersThatStillCountAsRestored(t *testing.T) {
+	manyRuns(t)
+	c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
+	old, _, _ := c.electWithout(1)
+	before := old.Commit()
+	old.propose(1)
+	c.await("the commit", func() bool { return old.Commit() > before })
+	for _, v := range c.voters {
+		v.restored = true
+		v.crash()
+	}
+	old.putBack(late[old.index])
+	c.heal()
+	c.proposing = false
+	c.runBesideAPassedOverLog(4 * reconnectTime)
+	old.restore(disk{})
+	c.proposing = true
+	c.settle()
+}
+
+// The restored log ends in a proposal, which the new primary's first entry commits. Only that primary knows so far.
+func TestPassedOverSnapshotUndoesNoCommitThatCameWithTheLeap(t *testing.T) {
+	manyRuns(t)
+	c := newCluster(t, 3, 1)
+	old, others := c.settle()
+	c.proposing = false
+	c.run(time.Second)
+	early, before := c.backups(), old.Commit()
+	old.cut(true, others...)
+	old.propose(1)
+	c.run(100 * time.Millisecond)
+	later := c.backups()
+	c.wall = simEpoch.AddDate(20, 0, 0).Add
+	c.restoreAll(early)
+	c.proposing = false
+	c.run(4 * reconnectTime)
+	passedOver := old.disk
+	c.wall = simEpoch.Add
+	c.restoreAll(later)
+	c.proposing = false
+	c.await("the commit", func() bool { return old.Commit() > before })
+	for _, v := range c.voters {
+		v.restored = v.group.Restored()
+		v.crash()
+	}
+	old.putBack(passedOver)
+	c.heal()
+	c.proposing = false
+	c.runBesideAPassedOverLog(4 * reconnectTime)
+	old.restore(disk{})
+	c.proposing = true
+	c.settle()
+}
+
+// The proposals are so large that they travel one by one, and a voter that starts meanwhile asks for a marker.
+func TestNothingIsFinalAfterARestoreUntilMostDisksVouchForTheLeap(t *testing.T) {
+	manyRuns(t)
+	for seed := range uint64(24) {
+		c := newCluster(t, 5, seed)
+		holder, others := c.settle()
+		c.proposing = false
+		c.run(time.Second)
+		before := len(c.commits)
+		holder.cut(true, others...)
+		c.padding = appendBytesMax
+		for range 4 {
+			holder.propose(1)
+		}
+		c.run(100 * time.Millisecond)
+		c.restoreAll(c.backups())
+		c.proposing, c.syncTime = false, 200*time.Millisecond
+		c.await("a primary", func() bool { return c.primary() != nil })
+		if seed%2 == 0 {
+			others[0].restored = true
+			others[0].restart()
+		}
+		c.await("the commit", func() bool { return len(c.commits) > before })
+		vouching := 0
+		for _, v := range c.voters {
+			l, _, err := loadLog(v.disk.group, v.Voter)
+			must(err)
+			vouching += len(l.committedLeaps())
+		}
+		if vouching < c.roster.majority() {
+			t.Errorf("seed %d: only %d vouch", seed, vouching)
+		}
+	}
+}
+
+// The leader may be a snapshot that found its floor before anybody could vouch, and this voter may have helped to commit since.
+func TestRestoredVoterKeepsALogWithACommittedLeap(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.settle()
+	c.restoreAll(c.backups())
+	primary, others := c.settle()
+	g := others[0].group
+	had := g.log.last()
+	g.restoration.pending = true
+	if g.doubt(primary.id(), g.term+leapMin); g.log.last() != had {
+		t.Errorf("its log goes from %v to %v on a leader's word alone", had, g.log.last())
+	}
+}
+
+// It takes no part, since its disk is nearly full, but its answer would let the other in all the same.
+func TestWitnessHoldsTheFirstReleaseBackToo(t *testing.T) {
+	manyRuns(t)
+	for _, why := range []string{"", "restored", "passed over"} {
+		c, late := restoredTwice(t, 3, 1, 20, time.Second)
+		_, others := c.settle()
+		c.run(time.Second)
+		witness, old := others[0], others[1]
+		if old.crash(); why == "passed over" {
+			old.putBackToFirstRelease(late[old.index])
+		}
+		old.firstRelease, witness.restored, witness.witnessing = true, why == "restored", true
+		witness.restart()
+		old.cut(true, c.primary())
+		old.start()
+		c.runBesideAPassedOverLog(time.Second)
+		if _, answered := old.group.recovery.answers[witness.id()]; answered != (why == "") {
+			t.Errorf("%q: it has an answer: %t", why, answered)
+		}
+	}
 }

@@ -140,7 +140,7 @@ func (g *Group) route(m *pb.Message) {
 	case g.self.id():
 		must(g.raft.Step(m))
 	default:
-		if !g.withholds(m) {
+		if g.hideCommit(m); !g.withholds(m) {
 			g.send(m.GetTo(), encodeRaft(m, g.roster.Epoch))
 		}
 		if m.GetType() == pb.MsgSnap {
@@ -200,7 +200,7 @@ func (g *Group) diskStalled() bool {
 
 // apply hands committed proposals to the host, up to the first that doesn't fit yet.
 func (g *Group) apply() {
-	for g.applied.Index < g.appliable {
+	for g.applied.Index < g.appliable && !g.awaitsSecondEntry() {
 		e := g.log.entry(g.applied.Index + 1)
 		first, last, proposal := proposalIn(e)
 		if first > g.host.Commit()+1 {

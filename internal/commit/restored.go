@@ -202,10 +202,10 @@ func (g *Group) isAstray(m *pb.Message) bool {
 	return false
 }
 
-// doubt settles whose log is the forgotten one. It may be the leader's, so a voter that knows of no restore
-// keeps its own, and heeds that leader no more, until a majority without it has committed a marker there.
+// doubt settles whose log is the forgotten one. It may be the leader's, so a voter that knows of no restore, or has
+// committed a leap, keeps its own, and heeds that leader no more, until a majority without it has committed a marker there.
 func (g *Group) doubt(leader, term uint64) {
-	if g.restoration.pending || !g.roster.Votes(g.self) {
+	if g.restoration.pending && len(g.log.committedLeaps()) == 0 || !g.roster.Votes(g.self) {
 		g.startOver(term)
 		return
 	}

@@ -29,6 +29,47 @@ func TestRestoredVoterSaysSoUntilItHasCaughtUpWithTheLog(t *testing.T) {
 	}
 }
 
+// Until then a power cut would take it back to the old folder.
+func TestRestoredVoterSaysSoUntilTheLogIsOnItsDisk(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	_, followers := c.settle()
+	v := followers[0]
+	backup := v.disk
+	c.run(time.Second)
+	c.proposing = false
+	c.run(time.Second)
+	had := v.group.log.last()
+	c.syncTime, v.unnoticed = 200*time.Millisecond, true
+	v.restore(backup)
+	c.await("the voter to name no stall", func() bool { return v.group.Explain() == "" })
+	if v.restart(); v.group.log.last().before(had) {
+		t.Errorf("it named no stall with a log up to %v on its disk, and had one up to %v", v.group.log.last(), had)
+	}
+}
+
+// No proposal comes to help it along.
+func TestRestoredMemberOfAnIdleGroupStopsNamingAStall(t *testing.T) {
+	for _, firstRelease := range []bool{false, true} {
+		c := newCluster(t, 3, 1)
+		c.enrol("learner").start()
+		c.await("its admission", func() bool { return len(c.roster.Learners) == 1 })
+		c.settle()
+		c.proposing = false
+		for _, v := range c.voters {
+			for _, d := range []disk{v.disk, {}} {
+				for _, o := range c.voters {
+					o.firstRelease = firstRelease && o != v
+				}
+				v.restored = true
+				v.restore(d)
+				c.await("all to name no stall", func() bool {
+					return !slices.ContainsFunc(c.voters, func(o *voter) bool { return o.group.Explain() != "" })
+				})
+			}
+		}
+	}
+}
+
 // The third voter's log has the commit as a proposal. But a mark has only a number, so that might be a deposed primary's.
 func TestTwoRestoredVotersLetTheThirdCommitWhatAMarkNames(t *testing.T) {
 	c := newCluster(t, 3, 1)
