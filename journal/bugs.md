@@ -216,6 +216,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xearly-5 | [Voters asked the camps for commits just as they could have elected a primary](bug-voters-asked-the-camps-before-an-election.md) |
 | xids-1 | [A voter with a new key could not pass on the writes that it had kept](bug-a-voter-with-a-new-key-stranded-its-writes.md) |
 | wave-2 | [A camp told an owner that its booking was somebody else's](bug-a-camp-told-an-owner-not-owner.md) |
+| xwave-1, xwave-2 | [A write that was turned away stayed its crew's last word for ever](bug-a-turned-away-write-stayed-the-last-word.md) |
 | wave-4 | [A view did not know that a waiting write was turned away](bug-a-view-forgot-a-waiting-write-that-was-turned-away.md) |
 | weak-1 | [Receipts of two histories crashed a replica at every start](bug-receipts-of-two-histories-crashed-a-replica.md) |
 | weak-3 | [A primary asked nobody for the hashes that it lacked](bug-a-primary-asked-nobody-for-its-hashes.md) |

@@ -868,3 +868,35 @@ func TestASeenThatLosesItsIDOutlastsAnEarlierAmend(t *testing.T) {
 		equal(t, "changes once that is acknowledged", len(anasChanges(v.view)), 0)
 	}
 }
+
+// The id of ana's write stays free, or is taken much later. A mark that names it must still be outdated by her later ones.
+func TestAWordThatWasTurnedAwayIsNotTheLastForEver(t *testing.T) {
+	for _, op := range []Op{Seen, Amend} {
+		s := newTelling(t)
+		mark := func() state.Mark { return anasChanges(s.Tables)[0].Mark }
+		s.write(s, "a:1", asking("", "A", "A"))
+		s.write(s, "p.q:1", Request{Op: Cancel, By: dispatcher, Booking: "nothing"})
+		s.dispatch("d:1", "a:1", "B")
+		word := asking("a:1", "C", "C")
+		if op == Seen {
+			word = Request{Op: Seen, By: ana, Marks: []state.Mark{mark()}}
+		}
+		equal(t, "cause", s.write(s, "p.q:2", word).Cause, state.CauseForeignID)
+		old := mark()
+		s.see(old)
+		s.expect("")
+		s.dispatch("d:2", "a:1", "C")
+		s.see(mark())
+		s.expect("")
+		s.dispatch("d:3", "a:1", "B")
+		s.see(old)
+		s.write(s, "p.q:2", Request{Op: Cancel, By: dispatcher, Booking: "nothing"})
+		s.see(old)
+		if len(anasChanges(s.Tables)) != 1 {
+			t.Errorf("after her %v, ana believes C, a:1 holds B, and no change is listed", op)
+			continue
+		}
+		s.see(mark())
+		s.expect("")
+	}
+}

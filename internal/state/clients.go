@@ -2,7 +2,6 @@ package state
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -92,18 +91,18 @@ func (o *Overlay) TurnedAway(id, by string) uint64 {
 	if commit := o.base.TurnedAway(id, by); commit != 0 || len(o.turnedAway) == 0 {
 		return commit
 	}
-	return uint64(o.turnedAway[authoredID(id, by)])
+	return o.turnedAway[authoredID(id, by)]
 }
 
-func (o *Overlay) noteTurnedAway(c *change) {
+func (o *Overlay) noteTurnedAway(c *change, at Known) {
 	if !c.isForeign() || o.TurnedAway(c.id, c.By) != 0 {
 		return
 	}
 	if o.turnedAway == nil {
-		o.turnedAway = turnedAway{}
+		o.turnedAway = map[uint64]uint64{}
 	}
 	k := authoredID(c.id, c.By)
-	o.turnedAway[k] = math.MaxUint32
+	o.turnedAway[k] = at.Place()
 	o.onUndo(func() { delete(o.turnedAway, k) })
 }
 

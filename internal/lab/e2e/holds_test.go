@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -438,4 +440,30 @@ func TestACoverThatIsLostToItsOwnRetryNamesItsBreachAfterAnEdit(t *testing.T) {
 		t.Error("the first copy got T-14, and the covered one names no breach")
 	}
 	l.user("voter-1").expect("audit", 0)
+}
+
+// The command line gives Emberline-First-Session only when it repeats an earlier command.
+func TestAnAmendIsCoveredUnlessItMayHaveACopyElsewhere(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	l.user("voter-1").expect(putRidge, 0)
+	crew := l.user(campServer)
+	for n := 1; n <= 3; n++ {
+		crew.expect(fmt.Sprintf("book T-22 2040-08-0%dT06:00-08:00 --id e41:%[1]d --wait", n), 0)
+	}
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+	crew.expect("amend e41:1 T-22 2040-08-01T09:00-10:00", 0, "covered by ridge")
+	crew.expect("amend e41:2 T-22 2040-08-02T09:00-10:00 --stale", 0, "covered by ridge")
+
+	const amend = "amend e41:3 T-22 2040-08-03T09:00-10:00 --id e41:4"
+	away := crew
+	away.replica = "camp-2-server"
+	away.expect(amend, 0)
+	crew.expect(amend+" --stale", 0, "booked T-22", "This may still change")
+
+	crew.expect("reset-session", 0)
+	crew.expect("book T-22 2040-08-04T06:00-08:00", 0, "booked T-22", "This may still change")
+	l.must(os.Remove(filepath.Join(crew.home, "session")))
+	crew.expect("book T-22 2040-08-05T06:00-08:00", 0, "covered by ridge")
 }
