@@ -29,6 +29,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xreach-8 | [A change can go untold where a crew's own writes commit far out of order](bug-a-mark-is-ignored-where-views-disagree.md) |
 | wave-3 | [A camp does not doubt all that a voter does](bug-a-camp-does-not-doubt-what-a-voter-does.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
+| xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
 
 ### Mended, worst first
@@ -184,6 +185,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xvoters-2 | [A snapshot that a restore had passed over won an election, and sound voters dropped their logs](bug-a-passed-over-snapshot-won-an-election.md) |
 | voters-9 | [A term that a restore had passed over brought the terms after it back into use](bug-a-passed-over-term-brought-its-successors-back.md) |
 | voters-10 | [A primary of release 0.1.0 let a voter be elected that lacked the camps' commits](bug-a-primary-of-a-release-fed-a-voter-that-lacked-commits.md) |
+| xvoters-9 | [A passed-over snapshot was elected when only a voter of 0.1.0 had the later leap](bug-a-voter-of-a-release-vouched-for-no-leap.md) |
 | voters-11 | [A snapshot that a restore had passed over could undo the first commits after that restore](bug-the-first-commits-after-a-restore-could-be-undone.md) |
 | voters-12 | [A restored voter that was low on disk didn't hold those of release 0.1.0 back](bug-a-voter-that-was-low-on-disk-held-nobody-back.md) |
 | xarchive-1 | [A receipt recalled a booking that the camp had never had](bug-a-receipt-recalled-what-was-never-forgotten.md) |

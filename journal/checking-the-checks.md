@@ -332,3 +332,21 @@ Somebody who had written neither change read these two.
 |-|-|
 | Torture's `findWinner` asks which replica accepted the entry | Stricter. It chooses among the same writes as before, and only where it used to guess. Where a copy went unanswered it still guesses the first |
 | Both judges object to a stale answer that is covered | Stricter. Each adds one objection and takes none away |
+
+## The first commits after a restore
+
+Somebody who had not written the mend of [voters-11](bug-the-first-commits-after-a-restore-could-be-undone.md) read its changes to the checks.
+
+| change | verdict |
+|-|-|
+| `passed.pml` puts snapshots back from the first election on | Stricter. Every earlier moment is still among them |
+| Its assertion lets an entry that was never applied be overruled | Weaker in form, but it gives up no run that was checked before. With the old assertion added, and snapshots put back only as late as before, the new rules are safe too (2 elections, 2 entries, 2 restarts; 1,076,276 states) |
+| `VOUCHING` and `SECOND` take the place of `SAVING` | Each shows a rule of its own to be needed. The model still saves as before, but no case shows any more that `leapSaved` is needed |
+| The simulated voters of 0.1.0 ignore lineages | Stricter, since they protect the others less. They still make and await the second entry, and still doubt a leader's entries, which the release doesn't. So they prove nothing about a primary of 0.1.0 in an idle group |
+
+No commit reaches a client or a camp from an entry that was never applied. Receipts, early results and anti-entropy come from the history, which a proposal enters only through `Apply`.
+A primary drafts nothing and sends no beacon until it has applied an entry of its term, and `Overtaken` only adds hashes to commits that are there.
+Two things lie outside the model. A roster counts once it is committed, applied or not. And a follower of 0.1.0 doesn't wait for the second entry, so only [its term](bug-a-voter-of-a-release-vouched-for-no-leap.md) stands for what it has applied.
+
+We looked for a wait that never ends. Groups of one, three and five, idle or busy, with learners, changes of voters, and restarts or cuts between the two entries, all went on in 450 runs.
+`TestIdleGroupGoesOnAfterFaultsBetweenTheFirstEntriesOfARestore` keeps some of them. Beside 0.1.0 we found [a fork](bug-a-voter-of-a-release-vouched-for-no-leap.md) and [a stall](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md).

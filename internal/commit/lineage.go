@@ -48,6 +48,12 @@ func (l lineage) lacksAny(leaps []uint64) bool {
 	return slices.ContainsFunc(leaps, func(term uint64) bool { return term > l.Since && !slices.Contains(l.Leaps, term) })
 }
 
+// skips reports whether a log of this lineage that ends in one term has leapt over another, and over the leap that led to it.
+func (l lineage) skips(term, last uint64) bool {
+	leadsThere := func(from uint64) bool { return from <= term && term-from < leapMin }
+	return term >= leapMin && term+leapMin <= last && term >= l.Since+leapMin && !slices.ContainsFunc(l.Leaps, leadsThere)
+}
+
 // lineageUpTo is that of the log's entries up to an index.
 func (l *raftLog) lineageUpTo(index uint64) lineage {
 	found := l.baseLineage
@@ -138,6 +144,7 @@ func (g *Group) isPassedOver(marker testimony) bool {
 }
 
 // atOdds names the voter with the latest log, and those that vouch for a leap which it lacks, if any do.
+// A log that release 0.1.0 has kept can't name its leaps, so the term up to which they are unknown stands for them.
 func (g *Group) atOdds(answers map[uint64]testimony) (latest Voter, others []Voter) {
 	of := func(v Voter) testimony {
 		if v == g.self {
@@ -147,7 +154,11 @@ func (g *Group) atOdds(answers map[uint64]testimony) (latest Voter, others []Vot
 	}
 	members := append(g.witnesses(), g.self)
 	latest = slices.MaxFunc(members, func(a, b Voter) int { return of(a).Last.compare(of(b).Last) })
-	return latest, slices.DeleteFunc(members, func(v Voter) bool { return !of(latest).past.Lineage.lacksAny(of(v).past.Vouched) })
+	whole := of(latest)
+	return latest, slices.DeleteFunc(members, func(v Voter) bool {
+		p := of(v).past
+		return !whole.past.Lineage.lacksAny(p.Vouched) && !whole.past.Lineage.skips(p.Lineage.Since, whole.Last.Term)
+	})
 }
 
 // A voter of release 0.1.0 takes a floor from anybody, so once the log has leapt it is polled before it is answered.

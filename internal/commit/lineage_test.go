@@ -564,3 +564,112 @@ func TestWitnessHoldsTheFirstReleaseBackToo(t *testing.T) {
 		}
 	}
 }
+
+// Nobody proposes, so only the primary's own second entry can end the wait.
+func TestIdleGroupGoesOnAfterFaultsBetweenTheFirstEntriesOfARestore(t *testing.T) {
+	manyRuns(t)
+	for _, size := range []int{1, 3, 5} {
+		for seed := range *seeds / 6 {
+			t.Run(fmt.Sprintf("voters=%d/seed=%d", size, seed), func(t *testing.T) {
+				c := newCluster(t, size, seed)
+				if seed%2 == 0 {
+					c.enrol("learner").start()
+					c.await("its admission", func() bool { return len(c.roster.Learners) == 1 })
+				}
+				for range 2 {
+					c.settle()
+					c.restoreAll(c.backups())
+					c.proposing, c.syncTime = false, c.upTo(80*time.Millisecond)
+					for range c.rand.IntN(4) {
+						c.await("a primary", func() bool { return c.primary() != nil })
+						v := []*voter{c.primary(), c.voters[c.rand.IntN(len(c.voters))]}[c.rand.IntN(2)]
+						c.run(c.upTo(200 * time.Millisecond))
+						if v.restored = v.group.Restored(); c.rand.IntN(2) == 0 {
+							v.crash()
+						}
+						v.cut(true, c.voters...)
+						c.run(c.upTo(time.Second))
+						v.mend()
+						v.restored = false
+					}
+					c.await("all to be current and name no stall", func() bool {
+						return !slices.ContainsFunc(c.voters, func(v *voter) bool { return !v.group.Current() || v.group.Explain() != "" })
+					})
+					c.proposing = true
+				}
+				c.settle()
+			})
+		}
+	}
+}
+
+// The only other voter with the second leap runs release 0.1.0, and so can't name it.
+func TestPassedOverSnapshotWhoseOnlyWitnessRunsTheFirstRelease(t *testing.T) {
+	manyRuns(t)
+	c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
+	old, others, away := c.electWithout(1)
+	witness, missed := others[0], away[0]
+	c.run(reconnectTime)
+	before := old.Commit()
+	old.propose(1)
+	c.await("the commit", func() bool { return old.Commit() > before })
+	for _, v := range c.voters {
+		v.crash()
+	}
+	old.putBack(late[old.index])
+	witness.firstRelease, witness.noFetching = true, true
+	old.noFetching = true
+	c.heal()
+	c.proposing = false
+	for end := c.now + 2*reconnectTime; c.now < end && !c.recovered(); {
+		c.runBesideAPassedOverLog(simStep)
+	}
+	witness.crash()
+	missed.noFetching = false
+	c.runBesideAPassedOverLog(4 * reconnectTime)
+	if why := missed.group.Explain(); !strings.Contains(why, old.Name+" contradicts that of "+witness.Name) {
+		t.Errorf("the third voter says %q", why)
+	}
+	old.restore(disk{})
+	old.noFetching, witness.noFetching = false, false
+	c.heal()
+	c.settle()
+}
+
+// No log has been passed over, but the end of this one looks the same to a voter that has only the first leap.
+func TestPrimaryOfTheFirstReleaseRestartsJustAfterASecondRestore(t *testing.T) {
+	manyRuns(t)
+	for seed := range uint64(20) {
+		c := newCluster(t, 3, seed)
+		c.settle()
+		c.restoreAll(c.backups())
+		c.settle()
+		c.voters[0].firstRelease, c.voters[1].firstRelease = true, true
+		c.restoreAll(c.backups())
+		c.await("a primary", func() bool { return c.primary() != nil })
+		primary := c.primary()
+		if !primary.firstRelease {
+			continue
+		}
+		primary.cut(true, c.voters...)
+		c.run(100 * time.Millisecond)
+		for _, v := range c.voters {
+			v.restored = v.group.Restored()
+			v.crash()
+		}
+		c.heal()
+		before := len(c.commits)
+		var symptom error
+		if c.run(6 * reconnectTime); len(c.commits) == before {
+			symptom = fmt.Errorf("nothing commits: %s", c.voters[2].group.Explain())
+		}
+		knownbug.Stands(t, "xvoters-10", symptom)
+		primary.firstRelease = false
+		for _, v := range c.voters {
+			v.restart()
+		}
+		c.settle()
+		return
+	}
+	t.Fatal("no voter of release 0.1.0 was elected")
+}
