@@ -27,6 +27,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's own writes commit far out of order](bug-a-mark-is-ignored-where-views-disagree.md) |
+| xwave-3 | [An amend that was turned away has no place among its crew's words](bug-a-turned-away-amend-has-no-place.md) |
 | wave-3 | [A camp does not doubt all that a voter does](bug-a-camp-does-not-doubt-what-a-voter-does.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |

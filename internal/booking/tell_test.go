@@ -900,3 +900,46 @@ func TestAWordThatWasTurnedAwayIsNotTheLastForEver(t *testing.T) {
 		s.expect("")
 	}
 }
+
+// Ana's amend under "p.q:2" is turned away, though she was answered that it was booked. Under "r.s:2" it gets its id.
+func TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords(t *testing.T) {
+	for name, story := range map[string]func(s telling, id string) (believed string){
+		"it overtakes an earlier amend": func(s telling, id string) string {
+			earlier := bayou.Name{Stream: 2, Seq: 1}
+			later := asking("a:1", "A", "A")
+			later.After = []bayou.Name{earlier}
+			s.write(s, id, later)
+			s.commit(s, &bayou.Write{Name: earlier, ID: "a:2", Body: new(asking("a:1", "B", "B")).Encode()})
+			return "A"
+		},
+		"its second copy commits before a seen": func(s telling, id string) string {
+			amend := asking("a:1", "A", "A")
+			turnedAway := s.write(s, id, amend).Cause == state.CauseForeignID
+			s.dispatch("d:1", "a:1", "B")
+			mark := anasChanges(s.Tables)[0].Mark
+			if turnedAway {
+				s.write(s, id, amend)
+			} else {
+				s.retry(id, amend)
+			}
+			s.see(mark)
+			s.dispatch("d:2", "a:1", "A")
+			return "B"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			untold := func(id string) error {
+				s := newTelling(t)
+				s.write(s, "a:1", asking("", "A", "A"))
+				s.write(s, "p.q:1", Request{Op: Cancel, By: dispatcher, Booking: "nothing"})
+				believed := story(s, id)
+				if b, _ := s.Tables.Booking("a:1"); len(anasChanges(s.Tables)) == 0 && b.Slots[0].Resource != believed {
+					return fmt.Errorf("no change is listed, though ana believes %s and a:1 holds %s", believed, b.Slots[0].Resource)
+				}
+				return nil
+			}
+			must(t, untold("r.s:2"))
+			knownbug.Stands(t, "xwave-3", untold("p.q:2"))
+		})
+	}
+}
