@@ -26,7 +26,7 @@ func entryOf(r *replica.Record, withBody bool) client.Entry {
 	for i := range r.Effects {
 		if effect := &r.Effects[i]; effect.Kind == state.SwitchHold {
 			e.Switched = &client.SwitchHold{ID: effect.Of, InForce: effect.InForce}
-		} else if effect.Kind == state.AddFence && r.Outcome != state.Rejected || effect.Kind == state.NarrowFence {
+		} else if effect.Kind == state.AddFence && r.Outcome != state.Rejected && r.Outcome != state.Conflict || effect.Kind == state.NarrowFence {
 			for _, p := range effect.Fence.UpTo {
 				e.After = append(e.After, positionOf(bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq}))
 			}

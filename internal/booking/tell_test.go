@@ -901,7 +901,7 @@ func TestAWordThatWasTurnedAwayIsNotTheLastForEver(t *testing.T) {
 	}
 }
 
-// Ana's amend under "p.q:2" is turned away, though she was answered that it was booked. Under "r.s:2" it gets its id.
+// Ana's write under "p.q:2" is turned away, though she was answered that it took effect. Under "r.s:2" it gets its id.
 func TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords(t *testing.T) {
 	for name, story := range map[string]func(s telling, id string) (believed string){
 		"it overtakes an earlier amend": func(s telling, id string) string {
@@ -911,6 +911,21 @@ func TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords(t *testing.T) 
 			s.write(s, id, later)
 			s.commit(s, &bayou.Write{Name: earlier, ID: "a:2", Body: new(asking("a:1", "B", "B")).Encode()})
 			return "A"
+		},
+		"a seen overtakes an earlier amend": func(s telling, id string) string {
+			earlier := bayou.Name{Stream: 2, Seq: 1}
+			s.dispatch("d:1", "a:1", "C")
+			mark := anasChanges(s.Tables)[0].Mark
+			mark.Learnt = "a:2"
+			s.write(s, id, Request{Op: Seen, By: ana, Marks: []state.Mark{mark}, After: []bayou.Name{earlier}})
+			s.commit(s, &bayou.Write{Name: earlier, ID: "a:2", Body: new(asking("a:1", "B", "B")).Encode()})
+			return "C"
+		},
+		"a cancel overtakes an earlier amend": func(s telling, id string) string {
+			s.dispatch("d:1", "a:1", "C")
+			s.write(s, id, Request{Op: Cancel, By: ana, Booking: "a:1"})
+			s.write(s, "a:2", asking("a:1", "B", "B"))
+			return "nothing"
 		},
 		"its second copy commits before a seen": func(s telling, id string) string {
 			amend := asking("a:1", "A", "A")
@@ -933,13 +948,13 @@ func TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords(t *testing.T) 
 				s.write(s, "a:1", asking("", "A", "A"))
 				s.write(s, "p.q:1", Request{Op: Cancel, By: dispatcher, Booking: "nothing"})
 				believed := story(s, id)
-				if b, _ := s.Tables.Booking("a:1"); len(anasChanges(s.Tables)) == 0 && b.Slots[0].Resource != believed {
+				if b, _ := s.Tables.Booking("a:1"); len(anasChanges(s.Tables)) == 0 && len(b.Slots) > 0 && b.Slots[0].Resource != believed {
 					return fmt.Errorf("no change is listed, though ana believes %s and a:1 holds %s", believed, b.Slots[0].Resource)
 				}
 				return nil
 			}
 			must(t, untold("r.s:2"))
-			knownbug.Stands(t, "xwave-3", untold("p.q:2"))
+			must(t, untold("p.q:2"))
 		})
 	}
 }

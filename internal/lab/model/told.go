@@ -65,6 +65,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 				m.record(c.Booking).known.spokenSince = true
 			}
 		}
+		m.noteSeen(e, by.Name)
 		return
 	case w.Amend != nil:
 		id = w.Amend.Booking
@@ -86,6 +87,8 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case outcome == client.Duplicate && w.Cancel != nil && answer == m.record(w.ID).answer: // it says nothing new
 	case repeated && w.Cancel != nil:
 		known.doubtful = known.doubtful || b.write == nil || b.author == by.Name && (answer == client.Rejected || len(known.slots)+len(b.slots) > 0)
+	case outcome == client.Conflict && w.Amend != nil: // it is listed whatever it was answered
+		known.doubtful = true
 	case repeated:
 		known.doubtful = known.doubtful || b.author != by.Name || answer != client.Booked || !same(shown, known.slots)
 	case b.write == nil || b.write.Book == nil:
@@ -137,11 +140,15 @@ func (m *Model) overtaken(e *client.Entry, name string) bool {
 	})
 }
 
-func (m *Model) acknowledge(e *client.Entry, name string) {
-	late := m.overtaken(e, name)
+func (m *Model) noteSeen(e *client.Entry, name string) {
 	if m.underWay(e.After) {
 		m.seens = append(m.seens, lastWord{name, e.Write.ID, e.After})
 	}
+}
+
+func (m *Model) acknowledge(e *client.Entry, name string) {
+	late := m.overtaken(e, name)
+	m.noteSeen(e, name)
 	for _, sent := range e.Write.Seen.Marks {
 		c := m.marks[sent]
 		if b := m.record(c.Booking); c.Owner == name && (b.write == nil || b.author == name) {

@@ -1,0 +1,144 @@
+package booking
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"emberline/internal/state"
+)
+
+var (
+	stories      = flag.Int("stories", 0, "how many random stories of each sort TestRandomStories tells")
+	storiesFrom  = flag.Int("stories-from", 0, "the seed of the first story")
+	storiesShown = flag.Int("stories-shown", 3, "how many of the shortest faults of each sort it prints")
+)
+
+// turnedAwayClient is another name's, which only the primary knows.
+const turnedAwayClient = "p.q:"
+
+type primaryOf struct{ state.Reader }
+
+func (primaryOf) IsForeign(id, _ string) bool { return strings.HasPrefix(id, turnedAwayClient) }
+
+// shuffled applies some writes in a random order, of which the first ones have committed.
+func (v *sagaView) shuffled(rng *rand.Rand, writes []sagaWrite, committed int) {
+	for i, at := range rng.Perm(len(writes)) {
+		if w := writes[at]; i < committed && strings.HasPrefix(w.ID, turnedAwayClient) {
+			result, _ := v.rules.Decide(primaryOf{v.view}, w.Write)
+			v.view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
+			v.order = append(v.order, w)
+		} else {
+			v.push(w)
+		}
+	}
+}
+
+func (v *sagaView) clear() {
+	v.order = v.order[:0]
+	v.view.Undo(0)
+}
+
+// randomStory has up to seven writes. Each of ana's words is under one of these CLIENTs.
+func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
+	type reading struct {
+		word
+		at int
+	}
+	var readings []reading
+	learnt, length := 0, 3+int(seed%5)
+	for step := 1; len(g.writes) < length && step < 30; step++ {
+		rng := rand.New(rand.NewPCG(seed, uint64(step))) // so a change to the rules leaves the other steps as they were
+		say := func(w word) {
+			from, client := len(g.writes), clients[rng.IntN(len(clients))]
+			g = g.say(w)
+			for i := from; i < len(g.writes); i++ {
+				w := &g.writes[i]
+				w.ID, w.story = client+w.ID[2:], client+w.story[2:]
+			}
+		}
+		see := func(r reading) {
+			g.stale, learnt = r.at < learnt, max(learnt, r.at)
+			say(r.word)
+		}
+		switch n := rng.IntN(20); {
+		case n < 3:
+			g = g.dispatched(fmt.Sprint("d:", step), string("ABCD"[rng.IntN(4)]))
+		case n < 4 && rng.IntN(2) == 0:
+			g = g.with(fmt.Sprint("d:", step), "cancelled", Request{Op: Cancel, By: dispatcher, Booking: "a:1"}, false)
+		case n < 10:
+			words := edits(string("ABC"[rng.IntN(3)]), rng.IntN(2) == 0)
+			w := words[rng.IntN(len(words))]
+			if say(w); answerIn(&w.copies[0]) != "rejected" {
+				learnt = step
+			}
+		case n < 18:
+			known := slices.DeleteFunc(slices.Clone(g.writes), func(w sagaWrite) bool { return !w.heard && rng.IntN(3) == 0 })
+			v.shuffled(rng, known, rng.IntN(len(known)+1))
+			if len(anasChanges(v.view)) > 0 {
+				readings = append(readings, reading{v.readAfter(g), step})
+				if n < 16 {
+					see(readings[len(readings)-1])
+				}
+			}
+			v.clear()
+		case len(readings) > 0: // a mark that was kept, or is sent again
+			see(readings[rng.IntN(len(readings))])
+		}
+	}
+	return g
+}
+
+// This is a measure for changes to the rules, and runs only on request. Some orders are untold; see xreach-8.
+func TestRandomStories(t *testing.T) {
+	if *stories == 0 {
+		t.Skip("give -stories")
+	}
+	const orders = 20
+	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "turned away": {"a:", turnedAwayClient}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v, start := onAnasBooking(t)
+			var untold, stuck []string
+			needless := 0
+			for seed := uint64(*storiesFrom); seed < uint64(*storiesFrom+*stories); seed++ {
+				g, rng := v.randomStory(seed, start, clients), rand.New(rand.NewPCG(seed, 0))
+				for range orders {
+					v.shuffled(rng, g.writes, len(g.writes))
+					b, _ := v.view.Booking("a:1")
+					tale := func() string {
+						s := fmt.Sprintf("%d writes, seed %d, believes %s (pending: %t), holds %s", len(g.writes), seed, tendersOf(g.slots), g.pending, tendersOf(b.Slots))
+						for _, w := range v.order {
+							s += "; " + w.story
+						}
+						return s
+					}
+					differs := (g.pending || !state.SameSlots(g.slots, b.Slots)) && (len(b.Slots) > 0 || !g.cancelled)
+					if changes := anasChanges(v.view); len(changes) > 0 {
+						if !differs {
+							needless++
+						}
+						v.push(g.say(seenOf(changes[0].Mark)).writes[len(g.writes)])
+						if len(anasChanges(v.view)) > 0 {
+							stuck = append(stuck, tale())
+						}
+					} else if differs {
+						untold = append(untold, tale())
+					}
+					v.clear()
+				}
+			}
+			t.Logf("%s: of %d orders, %d untold, %d listed needlessly, %d listed though acknowledged", name, orders**stories, len(untold), needless, len(stuck))
+			for _, faults := range [][]string{untold, stuck} {
+				slices.Sort(faults)
+				faults = slices.CompactFunc(faults, func(a, b string) bool { return a[:strings.Index(a, "believes")] == b[:strings.Index(b, "believes")] })
+				for _, tale := range faults[:min(len(faults), *storiesShown)] {
+					t.Log(tale)
+				}
+			}
+		})
+	}
+}
