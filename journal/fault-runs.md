@@ -356,3 +356,10 @@ The four lie on all three voters' disks as well. We did not account for every se
 **The one of the booking rules was the judge's mistake.** Two authors had sent the same book under one id, one from each camp, for a slot in camp 2's hold. Camp 2's committed and rightly got it, and the other was a conflict.
 The judge learns the winner by reading the booking at the end. This run has no such read, so it took the first to be sent, which was the outsider's. It now takes the one that was sent to the replica whose stream the entry is in, and knows that replica from the stream's other writes.
 That also catches an outsider who was sent second and got into the hold, which used to pass (`TestPromisesOfLevel2`). The model stops at its first objection, so the run checked the rules only up to commit 22,452. With the mend it accepts the first 400,000, and we did not judge the rest again.
+
+## The third run of 30 minutes
+
+The same command ran at be5f668, with stall-1 mended, and again beside light work on 6 cores. Commits never stopped. **By our own reckoning it failed P7, and it has no verdict on anything else:** the machine was shut down while the judge was at work, and the record was lost.
+
+It took about 225 s to settle, at 4,917,089 commits. The camps sent 53.9 and 54.0 MB, and fetched 97.2 and 93.8 MB for the 3.7 million commits that each lacked.
+On `geo` that is 216 s up, so both uplinks were full nearly all the time. As in the first run, we infer that they carried the same backlog ([backlog-3](bug-camps-with-one-backlog-each-send-all-of-it.md)). We worked out that the meter would have granted the links about 120 s.

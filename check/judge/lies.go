@@ -145,7 +145,10 @@ var liesOfResults = []lie{
 		l.rewrite(r.first(), func(e *record.Entry) { e.Result.Outcome, e.Result.Slots, e.Result.Cause = "booked", unbooked, "" })
 	}},
 	{"the latest amend is superseded", lastWord, func(l liar) {
-		r := l.single(func(r *request) bool { return r.Amend != nil && r.first().tookEffect() })
+		r := l.single(func(r *request) bool { // the only one, since another might rightly supersede it
+			another := func(o *request) bool { return o != r && o.Amend != nil }
+			return r.Amend != nil && r.first().tookEffect() && !slices.ContainsFunc(l.about[r.Booking()], another)
+		})
 		l.rewrite(r.first(), func(e *record.Entry) {
 			e.Result.Outcome, e.Result.Slots, e.Result.Cause = "rejected", nil, "superseded"
 		})
