@@ -125,7 +125,7 @@ Somebody who had written no fix ran the saved judge on four new seeds, all on th
 | 995104 | `--archives 3` | 5 | 64,127 | 89 | **12 of "20, 42"** |
 
 The twelve are one change, which no voter lists. A dispatcher cancelled `crew-3:428`. Its crew then sent a cancel with `if_version`, which was answered `pending`, and its retries got the final `rejected`.
-That doesn't say that the booking is gone, but the rejected cancel took the dispatcher's off the list. A cancel records no answer but `rejected`, so the crew was taken to know. That is check-5. The same three writes show it at 81e739d too.
+That doesn't say that the booking is gone, but the rejected cancel took the dispatcher's off the list. A cancel records no answer but `rejected`, so the crew was taken to know. That is [check-5](bug-a-rejected-cancel-ended-a-change.md). The same three writes show it at 81e739d too.
 
 All settled within 8 s. None reached "17 ... the answer to a retry after pending", and 995101 did not reach "15 ... sends it again". The stricter judge in `check` found nothing more in these records.
 The judge allowed 292 writes that were lost with their only disk. It allowed 259 covers that broke as `archived`, 45 as `edited`, 7 as `diverted`, 3 as `same_site` and 1 as `released`.
@@ -134,7 +134,7 @@ Two more broke to an earlier copy at an office. Both were retries without any to
 The 13 cases of 3a356a2 all passed. Of the 110 reproductions, 106 passed, and commit-3, upgrade-7, rules-7 and reads-11 stand as before.
 
 The self-test had once missed the lie "the latest amend is superseded", with seed 412633. The lie was then narrowed to a booking's only amend, and all 89 were caught with that seed. **A second reader found that this is less strict:** it no longer exposes a judge that lets any earlier amend supersede a later one.
-Nor is it likely that the old lie was no lie. In the new record, none of its 2,892 places could rightly be superseded. But 173 follow another device's retried amend, and there the judge objects under "19 ... another device", which the self-test counts as a miss. An amend that follows just one, from the same device, avoids those places and exposes that judge.
+Nor is it likely that the old lie was no lie. In the new record, none of its 2,892 places could rightly be superseded. But 173 follow another device's retried amend, and there the judge objects under "19 ... another device", which the self-test counts as a miss. An amend that follows just one, from the same device, avoids those places and exposes that judge. The self-test now takes that one, in the second reader's own words.
 
 ## The simulation's checks of holds
 

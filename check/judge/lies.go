@@ -145,9 +145,10 @@ var liesOfResults = []lie{
 		l.rewrite(r.first(), func(e *record.Entry) { e.Result.Outcome, e.Result.Slots, e.Result.Cause = "booked", unbooked, "" })
 	}},
 	{"the latest amend is superseded", lastWord, func(l liar) {
-		r := l.single(func(r *request) bool { // the only one, since another might rightly supersede it
-			another := func(o *request) bool { return o != r && o.Amend != nil }
-			return r.Amend != nil && r.first().tookEffect() && !slices.ContainsFunc(l.about[r.Booking()], another)
+		r := l.single(func(r *request) bool { // with no other device, whose retry would put the lie under another line
+			others := slices.DeleteFunc(slices.Clone(l.about[r.Booking()]), func(o *request) bool { return o == r || o.Amend == nil })
+			return r.Amend != nil && r.first().tookEffect() && len(others) == 1 && others[0].client() == r.client() && others[0].counter() < r.counter() &&
+				others[0].first() != nil && others[0].first().tookEffect() && others[0].first().Commit < r.first().Commit
 		})
 		l.rewrite(r.first(), func(e *record.Entry) {
 			e.Result.Outcome, e.Result.Slots, e.Result.Cause = "rejected", nil, "superseded"

@@ -958,3 +958,31 @@ func TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords(t *testing.T) 
 		})
 	}
 }
+
+// A cancel doesn't record that it was answered pending, or that its client waited. Its owner may have heard only "rejected".
+func TestARejectedCancelEndsNoChange(t *testing.T) {
+	t.Run("another has cancelled", func(t *testing.T) {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "A", "A"))
+		s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
+		read := anasChanges(s.Tables)[0].Mark
+		equal(t, "cause", s.write(s, "a:2", cancelling(state.Applied)).Cause, state.CauseChanged)
+		s.expect("cancelled A> edited")
+		s.see(read)
+		s.expect("")
+		s.write(s, "a:3", cancelling(state.Applied))
+		s.expect("")
+	})
+	t.Run("the book is yet to come, and loses", func(t *testing.T) {
+		s := newTelling(t)
+		s.dispatch("d:1", "", "A")
+		for i := range CancelsAheadMax {
+			s.write(s, fmt.Sprint("o", i, ":1"), Request{Op: Cancel, By: state.Author{Name: fmt.Sprint("other", i), Rights: ana.Rights}, Booking: "a:1"})
+		}
+		equal(t, "cause", s.write(s, "a:2", cancelling(state.Applied)).Cause, state.CauseCancelsAhead)
+		s.write(s, "a:1", asking("", "A", "A"))
+		equal(t, "changes", len(anasChanges(s.Tables)), 1)
+		s.see(anasChanges(s.Tables)[0].Mark)
+		s.expect("")
+	})
+}
