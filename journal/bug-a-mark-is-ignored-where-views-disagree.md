@@ -1,8 +1,8 @@
 # A change can go untold where a crew's own writes commit far out of order
 
-xreach-8. **Open.** This is what is left of [xreach-4 to xreach-6](bug-a-second-seen-was-taken-for-an-old-one.md). A notice has one last word, and the rules must guess whether a write that comes later was made before it.
+xreach-8. **Open in part.** This is what is left of [xreach-4 to xreach-6](bug-a-second-seen-was-taken-for-an-old-one.md). A notice has one last word, and the rules must guess whether a write that comes later was made before it.
 A crew acknowledges a dispatcher's move, but its view ignores that `seen`, since the lost copy of an amend stands elsewhere there. It then acknowledges what it sees. The log counts the first `seen`, and ignores the second as the older one.
-`TestAMarkCountsThoughItsViewIgnoredTheSeenBefore` shows it, with six writes.
+That case has six writes, and is [mended](#the-mend).
 
 Random stories met 5 such orders in 1.2 million. Each had seven writes about one booking, all from different replicas, and one had no `seen` at all. Where the crew's ids have no common `CLIENT`, three writes can do, and 4 orders in 1,000 did.
 
@@ -15,4 +15,41 @@ A second person's stories had more cancels and lost copies, and left 23 orders o
 - A `seen` that a later one had overtaken ended no doubt. That mended a single story. Both together left 5 orders.
 
 In most of the rest, an earlier cancel or amend commits after a later `seen`, and wipes out what that had acknowledged, or an earlier word replaces an amend whose lost copy came first.
-What is left to try is a notice that keeps the id of the owner's last `seen`, even of one that was ignored, and a mark that repeats that id. Counters would then order those words too. It changes both formats, and does nothing for ids without a common `CLIENT`.
+
+## The mend
+
+A notice now keeps `Said`, the id of its owner's latest write about the booking, even of a `seen` that was ignored. A mark repeats it.
+
+- A mark that was read with that write in view is never ignored for the order of commits. Nor is one whose `seen` has a lower counter. If it looks outdated, the booking is listed.
+- A mark that was read without it can't replace other slots that were acknowledged, and the booking is listed.
+- A cancel that commits after a later `seen` no longer wipes out what that acknowledged.
+
+`TestAMarkCountsThoughItsViewIgnoredTheSeenBefore` shows it. So does `TestAMarkThatIsSentAgainHidesNoLaterOne`, with four writes, which the stories found once they kept marks and sent them again.
+`go test ./internal/booking -run RandomStories -v -stories 30000` counts the orders:
+
+| a crew's ids | orders | untold before | after | listed needlessly before | after |
+|-|-|-|-|-|-|
+| one `CLIENT` | 600,000 | 310 | 2 | 120,101 | 123,568 |
+| one `CLIENT`, other seeds | 3,000,000 | 1,387 | 12 | 606,946 | 623,433 |
+| two `CLIENT`s | 600,000 | 2,146 | 1,828 | 126,913 | 131,028 |
+| half are turned away | 600,000 | 651 | 591 | 183,819 | 185,173 |
+
+In the last two rows about ten orders are untold that had been told.
+
+It costs 3 % more needless listings in these stories. A crew that reads two states of a booking before it acknowledges either has the booking listed once more. An ignored mark now puts its notice again.
+The formats of a mark, of a notice in a result and in a base, and of its columns have changed, all at rules level 2 and link version 2. A mark or a notice is longer by one id where `Said` is not `Learnt`, as after a `seen`. Checkpoints have a new version.
+
+## What is left
+
+With one `CLIENT`, all 14 orders that we read have a second copy of an amend or a cancel, and a `seen` that commits after a later word. `TestAnOldMarkHidesNoAmendAfterALateCopy` has five writes, and is expected to fail.
+With two, three writes still do. A cancel has no session, so nothing in the log tells one that was made before another `CLIENT`'s amend from one that was made after it.
+
+We built these too, and kept none:
+
+- The id of the last `seen` alone, without the edits, left 22 of the 310. With no new field, and only the hash that a mark has, 48 were left.
+- To doubt every mark that was read before the owner's last write, and not only after a `seen`, left half as many with one `CLIENT`. It cost 3 % more, and listed a booking that `TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate` holds to be known.
+- A late copy that leaves the notice acknowledged mended one order of four.
+- For two `CLIENT`s we doubted a duplicate that is behind a fence, and any retry that counters can't place, and let only a higher counter end a doubt. Each mended a fifth to a third, and all three left half, for 8 % more needless listings.
+  The first would also list an ordinary retry that is behind its own fence, and with the last an amend from a second device would not end a change.
+
+A whole mend needs one order of all an owner's words, so a cancel and a lost copy would have to carry their place in the session.

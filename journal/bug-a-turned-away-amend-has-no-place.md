@@ -10,7 +10,7 @@ Now an amend that loses its id always puts the notice in doubt, so its first cop
 A cancel has no session to make a fence of. One that loses its id empties `was`, by which the rules already know that the last word may be a cancel. An amend that is rejected after such a cancel now leaves its fence too.
 
 `booking.TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords` shows both cases, and the first with a `seen` and with a cancel.
-In `TestRandomStories`, with half of a crew's writes turned away, the untold orders fell from 4,581 of 600,000 to 651, and the needless listings rose by 4 %. That is fewer than the 2,146 of a crew with two `CLIENT`s that are both its own.
+In `TestRandomStories`, with half of a crew's writes turned away, the untold orders fell from 4,581 of 600,000 to 651, and the needless listings rose by 4 %. A crew with two `CLIENT`s that are both its own then had 2,146.
 58 of the 651 had been told before. Those that we read have two `CLIENT`s and a lost copy or a late `seen`, which is [xreach-8](bug-a-mark-is-ignored-where-views-disagree.md).
 
 The format of results has changed at rules level 2: a `conflict` may have a fence. An amend that loses its id is listed even if it was answered with the slots that the booking has.

@@ -339,17 +339,40 @@ func TestLongerSagasTellTheOwnerInEveryOrder(t *testing.T) {
 	}
 }
 
-// The view where the second mark is read has ignored the first seen. The log has not, and takes that mark for the older one.
+// untoldAfter applies a saga's writes in one order.
+func (v *sagaView) untoldAfter(g saga, order ...int) error {
+	for _, i := range order {
+		v.push(g.writes[i])
+	}
+	if b, _ := v.view.Booking("a:1"); len(anasChanges(v.view)) == 0 && !state.SameSlots(b.Slots, g.slots) {
+		return fmt.Errorf("no change is listed, though ana believes %s and a:1 holds %s", tendersOf(g.slots), tendersOf(b.Slots))
+	}
+	return nil
+}
+
+// The view where the second mark is read has ignored the first seen. The log has not, and must not take that mark for the older one.
 func TestAMarkCountsThoughItsViewIgnoredTheSeenBefore(t *testing.T) {
 	v, g := onAnasBooking(t)
 	g = v.see(g.dispatched("d:1", "D").say(amendAnswered("X", "rejected", "X")), 2, 1, 0)
 	g = v.see(g.say(amendAnswered("B", "rejected")), 0, 1, 3, 2, 4)
-	for _, i := range []int{2, 4, 3, 1, 0, 5} {
-		v.push(g.writes[i])
-	}
-	var symptom error
-	if b, _ := v.view.Booking("a:1"); len(anasChanges(v.view)) == 0 && !state.SameSlots(b.Slots, g.slots) {
-		symptom = fmt.Errorf("no change is listed, though ana believes %s and a:1 holds %s", tendersOf(g.slots), tendersOf(b.Slots))
-	}
-	knownbug.Stands(t, "xreach-8", symptom)
+	must(t, v.untoldAfter(g, 2, 4, 3, 1, 0, 5))
+}
+
+// Ana acknowledges a move, and then that it is undone in another view. Her first mark is sent again after that.
+func TestAMarkThatIsSentAgainHidesNoLaterOne(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.dispatched("d:1", "D")
+	first := v.readAfter(g, 0)
+	g = v.see(g.say(first), 1)
+	g.stale = true
+	v.check(g.say(first))
+}
+
+// Ana's cancel has two copies. The second commits after her amend, and after a seen of a mark from before that amend.
+func TestAnOldMarkHidesNoAmendAfterALateCopy(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(word{"cancel-if", []Request{cancelling(state.Applied), cancelling(state.Rejected)}})
+	old := v.readAfter(g, 1, 0)
+	g = g.say(old).say(amendAnswered("B", "B")).say(old)
+	knownbug.Stands(t, "xreach-8", v.untoldAfter(g, 1, 4, 3, 0, 2))
 }

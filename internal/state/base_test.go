@@ -145,7 +145,7 @@ func TestABaseDoesNotFollowAChainOfMarks(t *testing.T) {
 			e := Effect{Kind: PutNotices}
 			for ; len(e.Notices) < NoticesMax; n++ {
 				next := fmt.Sprint("made-up-", n)
-				e.Notices, id = append(e.Notices, Notice{Booking: id, Kind: kind, Learnt: next, Acknowledged: true}), next
+				e.Notices, id = append(e.Notices, Notice{Booking: id, Kind: kind, Learnt: next, Said: next, Acknowledged: true}), next
 			}
 			commit(t, s, e)
 		}

@@ -173,6 +173,9 @@ func (v *view) spell(found finding) Change {
 	}
 	if c.Mark.Learnt = c.Mark.Version; noticed {
 		c.Mark.Learnt, c.Mark.Acknowledged = v.names.ids.id(p.learnt), p.Acknowledged
+		if p.said != p.learnt {
+			c.Mark.Said = v.names.ids.id(p.said)
+		}
 	}
 	if !c.Kind.IsChange() {
 		c.Kind, c.Was, c.Cause, c.By = OutOfService, slices.Clone(c.Mark.Slots), CauseOutOfService, v.names.owners.name(out.by)

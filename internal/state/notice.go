@@ -17,7 +17,10 @@ type Notice struct {
 	Was     []Slot // what the owner takes it to hold; left out while the Kind is Unchanged
 	// Learnt is the latest write of whose outcome the owner has learnt. In an effect, it and
 	// Booking are empty for the write's own id.
-	Learnt       string
+	Learnt string
+	// Said is the owner's latest write about the booking, by counters if they can say, even if it taught the owner nothing
+	// or was ignored. A notice that no such write has put has Learnt here. In an effect it is empty for the write's own id.
+	Said         string
 	Unsure       bool    // nobody can say what the owner knows, so even no difference is a change
 	Acknowledged bool    // the owner's last word was a seen, and not an edit
 	Outages      Outages // those that the owner has acknowledged
@@ -129,6 +132,9 @@ const (
 	noticeForgotten
 )
 
+// kindSaid is set beside a notice's kind, for want of a ninth flag, if Said is not Learnt and so follows it.
+const kindSaid = 1 << 7
+
 func (n *Notice) flags() (flags byte) {
 	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != "", n.Learnt == n.Booking, n.Until != 0, len(n.Asked) > 0, n.Forgotten} {
 		if set {
@@ -147,9 +153,16 @@ func (n *Notice) setFlags(flags byte) {
 func (n *Notice) Labelled() bool { return n.Crew != "" || n.Incident != "" }
 
 func (n *Notice) append(b []byte) []byte {
-	b = append(AppendText(b, n.Booking), byte(n.Kind), byte(n.Cause), n.flags())
+	kind := byte(n.Kind)
+	if n.Said != n.Learnt {
+		kind |= kindSaid
+	}
+	b = append(AppendText(b, n.Booking), kind, byte(n.Cause), n.flags())
 	if b = appendSlots(b, n.Was); n.Learnt != n.Booking {
 		b = AppendText(b, n.Learnt)
+	}
+	if n.Said != n.Learnt {
+		b = AppendText(b, n.Said)
 	}
 	if n.Outages != "" {
 		b = AppendText(b, string(n.Outages))
@@ -167,11 +180,17 @@ func (n *Notice) append(b []byte) []byte {
 }
 
 func (in *RowReader) notice(n *Notice) {
-	n.Booking, n.Kind, n.Cause = in.Text(), in.changeKind(), Cause(in.Byte())
-	flags := in.Byte()
+	n.Booking = in.Text()
+	kind, cause, flags := in.Byte(), in.Byte(), in.Byte()
+	n.Kind, n.Cause = ChangeKind(kind&^kindSaid), Cause(cause)
+	in.Require(n.Kind <= Diverted)
 	n.setFlags(flags)
 	if n.Was, n.Learnt = in.anySlots(n.Was), n.Booking; flags&noticeOfBook == 0 {
 		n.Learnt = in.Text()
+	}
+	if n.Said = n.Learnt; kind&kindSaid != 0 {
+		n.Said = in.Text()
+		in.Require(n.Said != n.Learnt)
 	}
 	if flags&noticeOutages != 0 {
 		n.Outages = in.outages()
@@ -198,6 +217,7 @@ type Mark struct {
 	Owner   uint32 // NameHash of its name
 	Version string // of the booking, or the id of a book that was rejected
 	Learnt  string // as in the notice, when the mark was read
+	Said    string // the same, but empty if it is Learnt
 	Outages Outages
 	Slots   []Slot
 	// Crew and Incident go with the slots. If the book is rejected after all, the state has them from nowhere else.
@@ -236,11 +256,20 @@ func (m *Mark) Append(b []byte) []byte {
 	if m.Acknowledged {
 		b = binary.AppendUvarint(b, uint64(m.Over))
 	}
+	if m.Said != "" {
+		b = AppendText(b, m.Said)
+	}
 	return b
 }
 
+// markSaid is a flag of a notice for which a mark has no other use.
+const markSaid = noticeUnsure
+
 func (m *Mark) flags() byte {
 	n := Notice{Booking: m.Booking, Acknowledged: m.Acknowledged, Outages: m.Outages, Crew: m.Crew, Incident: m.Incident}
+	if m.Said != "" {
+		return n.flags()&^noticeOfBook | markSaid
+	}
 	return n.flags() &^ noticeOfBook
 }
 
@@ -263,6 +292,9 @@ func (in *RowReader) Mark(m *Mark) {
 	}
 	if m.Over = 0; m.Acknowledged {
 		m.Over = in.Uint32()
+	}
+	if m.Said = ""; flags&markSaid != 0 {
+		m.Said = in.Text()
 	}
 	in.Require(flags == m.flags())
 }
