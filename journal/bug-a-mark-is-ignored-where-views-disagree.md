@@ -22,6 +22,7 @@ A notice now keeps `Said`, the id of its owner's latest write about the booking,
 
 - A mark that was read with that write in view is never ignored for the order of commits. Nor is one whose `seen` has a lower counter. If it looks outdated, the booking is listed.
 - A mark that was read without it can't replace other slots that were acknowledged, and the booking is listed.
+- Nor does such a mark end a doubt if its `seen` has a lower counter than that write. Without this the mend left a change untold that had been told, as `TestAnOldMarkHidesNoAmendAfterALateCopy` shows.
 - A cancel that commits after a later `seen` no longer wipes out what that acknowledged.
 
 `TestAMarkCountsThoughItsViewIgnoredTheSeenBefore` shows it. So does `TestAMarkThatIsSentAgainHidesNoLaterOne`, with four writes, which the stories found once they kept marks and sent them again.
@@ -29,26 +30,26 @@ A notice now keeps `Said`, the id of its owner's latest write about the booking,
 
 | a crew's ids | orders | untold before | after | listed needlessly before | after |
 |-|-|-|-|-|-|
-| one `CLIENT` | 600,000 | 310 | 2 | 120,101 | 123,568 |
-| one `CLIENT`, other seeds | 3,000,000 | 1,387 | 12 | 606,946 | 623,433 |
-| two `CLIENT`s | 600,000 | 2,146 | 1,828 | 126,913 | 131,028 |
-| half are turned away | 600,000 | 651 | 591 | 183,819 | 185,173 |
+| one `CLIENT` | 600,000 | 310 | 1 | 120,101 | 124,861 |
+| one `CLIENT`, other seeds | 3,000,000 | 1,387 | 3 | 606,946 | 629,935 |
+| two `CLIENT`s | 600,000 | 2,146 | 1,816 | 126,913 | 131,331 |
+| half are turned away | 600,000 | 651 | 590 | 183,819 | 185,366 |
 
-In the last two rows about ten orders are untold that had been told.
+In the last two rows five orders are untold that had been told, and in the first two none.
 
-It costs 3 % more needless listings in these stories. A crew that reads two states of a booking before it acknowledges either has the booking listed once more. An ignored mark now puts its notice again.
+It costs up to 4 % more needless listings in these stories. A crew that reads two states of a booking before it acknowledges either has the booking listed once more. An ignored mark now puts its notice again.
 The formats of a mark, of a notice in a result and in a base, and of its columns have changed, all at rules level 2 and link version 2. A mark or a notice is longer by one id where `Said` is not `Learnt`, as after a `seen`. Checkpoints have a new version.
 
 ## What is left
 
-With one `CLIENT`, all 14 orders that we read have a second copy of an amend or a cancel, and a `seen` that commits after a later word. `TestAnOldMarkHidesNoAmendAfterALateCopy` has five writes, and is expected to fail.
-With two, three writes still do. A cancel has no session, so nothing in the log tells one that was made before another `CLIENT`'s amend from one that was made after it.
+With one `CLIENT`, the four orders have seven writes or more, with a second copy of an amend or a cancel, and a `seen`.
+With two, three writes still do, and `TestALostCopyUnderAnotherClientHidesNoLaterAmend` is expected to fail. A cancel has no session, so nothing in the log tells one that was made before another `CLIENT`'s amend from one that was made after it.
 
 We built these too, and kept none:
 
 - The id of the last `seen` alone, without the edits, left 22 of the 310. With no new field, and only the hash that a mark has, 48 were left.
-- To doubt every mark that was read before the owner's last write, and not only after a `seen`, left half as many with one `CLIENT`. It cost 3 % more, and listed a booking that `TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate` holds to be known.
-- A late copy that leaves the notice acknowledged mended one order of four.
+- To doubt every mark that was read before the owner's last write, and not only after a `seen`, cost 3 % more, mended few orders, and listed a booking that `TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate` holds to be known.
+- A late copy that leaves the notice acknowledged mended one order in a million.
 - For two `CLIENT`s we doubted a duplicate that is behind a fence, and any retry that counters can't place, and let only a higher counter end a doubt. Each mended a fifth to a third, and all three left half, for 8 % more needless listings.
   The first would also list an ordinary retry that is behind its own fence, and with the last an amend from a second device would not end a change.
 

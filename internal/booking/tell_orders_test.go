@@ -374,5 +374,13 @@ func TestAnOldMarkHidesNoAmendAfterALateCopy(t *testing.T) {
 	g = g.say(word{"cancel-if", []Request{cancelling(state.Applied), cancelling(state.Rejected)}})
 	old := v.readAfter(g, 1, 0)
 	g = g.say(old).say(amendAnswered("B", "B")).say(old)
-	knownbug.Stands(t, "xreach-8", v.untoldAfter(g, 1, 4, 3, 0, 2))
+	must(t, v.untoldAfter(g, 1, 4, 3, 0, 2))
+}
+
+// Neither a fence nor a counter says that the lost copy of ana's first amend was made before her second.
+func TestALostCopyUnderAnotherClientHidesNoLaterAmend(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(amendAnswered("C", "C", "C")).say(amendAnswered("X", "X"))
+	g.writes[2].ID = "b:1"
+	knownbug.Stands(t, "xreach-8", v.untoldAfter(g, 2, 1, 0))
 }
