@@ -18,7 +18,9 @@ Nor can a replica tell such a retry by a counter lower than one in the token: ov
 A third attempt lets the sender give both tokens. The header `Emberline-First-Session` only cuts the fence down to what the first copy had, and the answer still honours the present session.
 The command line keeps that token with each change until it is final, and sends it when `--id` repeats the very same write. Go programs have `client.FirstSentWith`.
 `TestARetryGuardsAgainstJustWhatItsFirstCopyDid` and `TestARepeatedCommandDoesNotSupersedeAnotherDevicesLaterAmend` show it. It costs one header, and a token in the profile for each waiting change.
-What is left is a sender that doesn't say, a batch, a replica of 0.1.0, and a numbered session. The page's "make it urgent" sends a write again without the header too.
+What is left is a sender that doesn't say, a batch, a replica of 0.1.0, and a numbered session.
+The page's "Make urgent" sent an amend again without the header, which showed the bug where one address leads to several replicas in turn. It now gives the session as it was at the amend's first answer.
+`demo.TestMakingAnAmendUrgentDoesNotSupersedeAnotherDevicesLaterOne` shows it. It costs a token in the browser's storage for each waiting amend.
 
 Two wider ways were built, and undone. One numbered every session from its first write, so that a fence stopped only writes with that session's id. The other cut every change's fence down to the session's own changes of that row.
 Both spare the phone's amend, and one history defeats both. The tablet's first request is an amend in the camp, whose answer is lost. It then books something there, and amends again at the office, which commits first.

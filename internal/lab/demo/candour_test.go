@@ -488,3 +488,38 @@ func TestAnOldReplicasTokenStandsBesideThePages(t *testing.T) {
 		t.Errorf("the page has forgotten the write that was given up on: its session is %q", session)
 	}
 }
+
+// The tablet has one address, which leads to each camp in turn and then to the office.
+func TestMakingAnAmendUrgentDoesNotSupersedeAnotherDevicesLaterOne(t *testing.T) {
+	const otherCamp = "camp-2"
+	r := newRig(t, cluster.Spec{Voters: 1, Camps: 2, Laptops: 1, Link: "lan"})
+	id := r.write(engine, office, booking("Engine 41", "", "T-14", hour(14), hour(18)))[0].ID
+	r.open(engine, hotshotLaptop).sees("#mine .card.final", "T-14")
+	f := r.newFront(engine, engineLaptop)
+	writeAt := func(replica string) {
+		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(r.url(replica))))
+		f.meddle(meddling{"/v1/writes": func(w http.ResponseWriter, request *http.Request, _ http.Handler) { proxy.ServeHTTP(w, request) }})
+	}
+	tablet := openTab(t, r.browser, f.link)
+	tablet.sees("#mine .card.final", "T-14")
+	r.ok(r.lab.Cut(cutCamp))
+	r.ok(r.lab.Cut(otherCamp))
+	tablet.press("Change")
+	tablet.enter("#needs [name=resource]", "T-22")
+	tablet.press("Save the change")
+	tablet.sees("#mine .card.tentative", "T-22[^]*Make urgent")
+
+	needs := []client.Need{{Resource: "T-31", Start: hour(14), End: hour(18)}}
+	later := r.write(engine, hotshotLaptop, client.Write{Amend: &client.Amend{Booking: id, Needs: needs}})[0].ID
+	writeAt(hotshotLaptop)
+	tablet.book("T-41", "Engine 41")
+	tablet.sees("#done", "T-41")
+	writeAt(office)
+	tablet.press("Make urgent")
+	r.open(engine, office).sees("#mine .card.final", "T-22")
+
+	r.ok(r.lab.Heal(otherCamp))
+	if got := must(r.client(engine, hotshotLaptop).Result(t.Context(), later, client.WaitCommitted(*patience))); got.Outcome != client.Booked {
+		t.Errorf("the later amend is %s as %s", got.Outcome, got.Cause)
+	}
+}

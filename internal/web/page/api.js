@@ -20,7 +20,7 @@ export class Problem extends Error {
 }
 
 // The page of release 0.1.0 keeps its session apart, and until level 2 a rollback may bring that page back.
-const tokens = () => [...new Set([...settings.get('session', []), ...commonShelf.get('session', [])])].filter((each) => each !== OURS);
+export const tokens = () => [...new Set([...settings.get('session', []), ...commonShelf.get('session', [])])].filter((each) => each !== OURS);
 
 // This token asks for nothing. That page replaces it at its first answer, which shows that it has been in use.
 const OURS = '00';
@@ -54,7 +54,7 @@ function noteBehind(missing, stale) {
 async function send(path, params, options) {
   const query = new URLSearchParams(Object.entries({ ...params, stale: settings.get('staleOK') && 'ok' }).filter(([, value]) => value || value === 0));
   const sent = tokens();
-  const headers = { Authorization: `Bearer ${token}`, 'Emberline-Session': sent.join(',') };
+  const headers = { Authorization: `Bearer ${token}`, 'Emberline-Session': sent.join(','), ...options?.headers };
   const response = await fetch(`${path}?${query}`, { signal: AbortSignal.timeout(ANSWER_MS), ...options, headers }).catch(() => {
     throw new Problem(0);
   });
@@ -86,7 +86,7 @@ async function request(path, params, options) {
 }
 
 export const get = (path, params = {}) => request(path, params);
-export const post = (path, body, params = {}) => request(path, params, { method: 'POST', body: JSON.stringify(body) });
+export const post = (path, body, params = {}, headers = {}) => request(path, params, { method: 'POST', body: JSON.stringify(body), headers });
 
 // Release 0.1.0 refuses the field keep. With or without it, a write is the same write.
 export function withoutKeep(write) {
@@ -94,9 +94,9 @@ export function withoutKeep(write) {
   return operation ? { ...write, [operation]: { ...write[operation], keep: undefined } } : write;
 }
 
-export const postWrite = (write, params) => post('/v1/writes', write, params).catch((error) => {
+export const postWrite = (write, params, headers) => post('/v1/writes', write, params, headers).catch((error) => {
   if (!error.field?.endsWith('.keep')) throw error;
-  return post('/v1/writes', withoutKeep(write), params);
+  return post('/v1/writes', withoutKeep(write), params, headers);
 });
 
 // getAll reads a list to its end.
