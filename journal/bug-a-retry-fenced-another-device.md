@@ -9,6 +9,8 @@ A copy that is not behind the fence changes nothing, since it may be a later one
 What is left is a later change at another replica that commits before the first copy does, or whose first copy is at a replica that the session has not heard from since.
 In the first case the log is the same as if there had been no retry, and the phone's amend had been the tablet's own earlier one, which must be superseded. Only an id for each session, in every write and token, could tell them apart.
 The crew is told of it as a change. `TestARetryDoesNotFenceALaterChangeThatCommitsBeforeItsFirstCopy` is expected to fail.
+But unless the ids have one `CLIENT`, an earlier amend of the same session that then takes effect ends that change, since a superseded amend leaves no fence on the notice. `TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded` is expected to fail too.
+A trial with such a fence told of the loss in 266 more of the random histories below, and hid it in none. That fix is left to finish.
 
 A second attempt went to the sender, which alone knows that a write is a retry. The Go, TypeScript and Python libraries now send every attempt of one call with the tokens that the first had, or with the one that has answered those.
 `client.TestARetryGoesWithTheSessionThatItsWriteFirstHad` and its two twins show it. A write now keeps its place among the requests in flight between attempts, so that a header stays bounded. The page sends nothing new while a write is unanswered.
@@ -34,4 +36,14 @@ Counters save it only if both ids have one `CLIENT`. A comparison with today's f
 No mend can be whole, even among upgraded replicas, since a token knows only what was answered. Let an amend in the camp come with no token, and let the tablet then write there, and send an amend of its own again at the office.
 The one in the camp may be the phone's later one, which must stand. Or it may be the tablet's own first request, whose answer was lost, and which must not undo the later one. Unless the ids have one `CLIENT`, the camp and the office get the same bytes in both cases.
 The last word matters more. Only the sender can tell the two apart, and it chooses with the header.
-Where the phone's replica already holds the first copy, the phone's amend could record that. This would narrow the bug again without ending it, needs a new field in the log, and has not been tried.
+
+Where the phone's replica already holds the first copy, the phone's amend could record that. We built this in two forms, and undid both. We compared each with today's fence, on the rules alone, over random histories in every order of commits.
+A history had two devices, three replicas, up to five amends and up to eight writes, with lost answers, retries with and without the header, and ids with and without a common `CLIENT`.
+
+In one form the replica added a hint with the version that the booking had in its view, and that version's fence did not stop the amend. But a retry also sees what was made after it, and this history defeats it, with no lost answer.
+A program makes two amends on a laptop, under ids with no common `CLIENT`. It sends the first again in the camp, which holds both, and then the second again at the office. If the office commits first and the camp next, the first undoes the second in silence. Today it is superseded there.
+
+The other form needed no new field: an amend was not stopped by the fence of the write that its `if_version` names, as every amend from the page does. Such an amend replaces only what it has seen. Of 1,020,000 histories it spared a later amend in 3,383, and ended a silent loss in 98.
+But it made a silent loss in some order of about 19, and today's fence tells the crew in every order of two of those. The spared amend, or one that builds on it, is an earlier word than another that the retry still supersedes, and ends the change that told of that.
+We added a fence on the notice, and also spared nothing while a change was listed. This history defeats even that. The tablet amends in the camp. The phone amends on top of that there, and again on top of its own, whose answer is lost. It sends its first again at a laptop.
+The tablet makes the last amend at that laptop, and sends its first again at the office. The office commits, then the laptop, then the camp. The tablet's last amend is superseded as it is today, but both of the phone's now take effect, and the second ends the change.

@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -130,6 +131,22 @@ func TestARetryDoesNotFenceALaterChangeThatCommitsBeforeItsFirstCopy(t *testing.
 	if res := s.at(neighbour, "phone:1", asking("a:1", "C", "C")); res.Outcome != state.Booked {
 		symptom = fmt.Errorf("the phone's later amend is %s as %s", res.Outcome, res.Cause)
 		s.expect("moved C>B superseded")
+	}
+	knownbug.Stands(t, "replay-1", symptom)
+}
+
+// A session amends three times, with ids that have no counter, and then sends the first again at the office.
+func TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded(t *testing.T) {
+	s, first := newTelling(t), asking("a:1", "B", "B")
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.at(office, "first", first, upTo(laptop, 2), upTo(neighbour, 1))
+	s.at(neighbour, "third", asking("a:1", "A", "A"), upTo(laptop, 2))
+	s.expect("moved A>B superseded")
+	s.at(laptop, "first", first)
+	equal(t, "the second amend", s.at(laptop, "second", asking("a:1", "C", "C")).Outcome, state.Booked)
+	var symptom error
+	if len(anasChanges(s.Tables)) == 0 {
+		symptom = errors.New("the crew counts on A and has C, and no change is listed")
 	}
 	knownbug.Stands(t, "replay-1", symptom)
 }
