@@ -405,38 +405,162 @@ func TestFirstReleaseRestartsAfterARestore(t *testing.T) {
 	}
 }
 
-// A primary of that release asks nothing before it lets the other in.
+// A primary of that release asks nothing before it lets the other in. One of five voters has missed the second restore.
 func TestPassedOverSnapshotBesideAPrimaryOfTheFirstRelease(t *testing.T) {
 	manyRuns(t)
-	c, late := restoredTwice(t, 5, 1, 20, 30*time.Second)
-	primary, others, away := c.electWithout(1)
-	old, sound, missed := others[0], others[1:], away[0]
-	before := primary.Commit()
-	primary.propose(1)
-	c.await("the commit", func() bool { return primary.Commit() > before })
-	for _, v := range c.voters {
-		v.noFetching = true
+	for _, size := range []int{3, 5} {
+		c, late := restoredTwice(t, size, 1, 20, 30*time.Second)
+		primary, others, away := c.electWithout(size / 5)
+		old, sound := others[0], others[1:]
+		before := primary.Commit()
+		primary.propose(1)
+		c.await("the commit", func() bool { return primary.Commit() > before })
+		for _, v := range c.voters {
+			v.noFetching = true
+		}
+		old.putBackToFirstRelease(late[old.index])
+		primary.firstRelease = true
+		old.cut(true, away...)
+		old.start()
+		for end := c.now + reconnectTime; c.now < end && !c.recovered(); {
+			c.runBesideAPassedOverLog(simStep)
+		}
+		if p := c.primary(); p == nil || p.firstRelease || !old.group.recovering() {
+			t.Errorf("of %d voters, none of today has taken the lead and kept it out", size)
+		}
+		for _, missed := range away {
+			missed.group.restoration.pending = false // as one that was only cut off, and not restored
+			missed.noFetching = false
+			missed.cut(false, old)
+		}
+		for _, v := range sound {
+			v.cut(true, c.voters...)
+		}
+		c.runBesideAPassedOverLog(time.Minute)
+		old.restore(disk{})
+		for _, v := range c.voters {
+			v.noFetching = false
+		}
+		c.heal()
+		c.settle()
 	}
-	old.putBackToFirstRelease(late[old.index])
-	primary.firstRelease = true
-	old.cut(true, missed)
-	old.start()
-	for !c.recovered() { // by a marker
-		c.runBesideAPassedOverLog(simStep)
-	}
-	missed.group.restoration.pending = false // as one that was only cut off, and not restored
-	missed.noFetching = false
-	missed.cut(false, old)
-	for _, v := range sound {
-		v.cut(true, c.voters...)
-	}
-	var symptom error
-	for end := c.now + time.Minute; c.now < end && symptom == nil; c.run(simStep) {
-		if clear(c.terms); old.group.CanPropose() && old.Commit() <= before {
-			symptom = fmt.Errorf("the primary goes on from commit %d of %d", old.Commit(), len(c.commits))
+}
+
+// One restore and right clocks are enough: it would acknowledge the places that it has committed in its own past.
+func TestPassedOverSnapshotAcknowledgesNothingToAPrimaryOfTheFirstRelease(t *testing.T) {
+	manyRuns(t)
+	for _, size := range []int{3, 5} {
+		c := newCluster(t, size, 1)
+		c.settle()
+		early := c.backups()
+		c.run(30 * time.Second)
+		late := c.backups()
+		c.restoreAll(early)
+		primary, others := c.settle()
+		c.proposing, primary.firstRelease = false, true
+		old := others[0]
+		old.putBackToFirstRelease(late[old.index])
+		old.cut(true, others[1:]...)
+		old.start()
+		for end := c.now + reconnectTime; c.now < end; c.runBesideAPassedOverLog(simStep) {
+			if !old.group.recovering() {
+				t.Fatalf("it takes part with a log up to %v, beside the primary's up to %v", old.group.log.last(), primary.group.log.last())
+			}
 		}
 	}
-	knownbug.Stands(t, "xvoters-8", symptom)
+}
+
+// To refuse its markers must cost only an election, even if a voter is dead, so that nothing but a marker will do.
+func TestRestartBesideAPrimaryOfTheFirstReleaseAfterARestore(t *testing.T) {
+	manyRuns(t)
+	for seed := range *seeds / 3 {
+		size := 3 + 2*int(seed%2)
+		c := newCluster(t, size, seed)
+		c.settle()
+		c.restoreAll(c.backups())
+		c.settle()
+		c.run(time.Second)
+		primary, others := c.settle()
+		primary.firstRelease = true
+		for _, v := range others {
+			v.firstRelease = c.rand.IntN(2) == 0
+		}
+		if size == 5 {
+			others[1].crash()
+		}
+		c.proposing = seed%4 < 2
+		others[0].restart()
+		took := c.await("all to be current", func() bool {
+			return !slices.ContainsFunc(c.voters, func(v *voter) bool { return v.group != nil && !v.group.Current() })
+		})
+		c.proposing = true
+		before := len(c.commits)
+		if took += c.await("commits", func() bool { return len(c.commits) > before+3*inFlightMax }); took > 3*time.Second {
+			t.Errorf("seed %d: it takes %v", seed, took)
+		}
+	}
+}
+
+// The voter is killed as soon as its disk has the marker. Back in the same term, it would acknowledge that with the next entry.
+func TestRefusedMarkerIsSavedOnlyWithALaterTerm(t *testing.T) {
+	for _, mayCampaign := range []bool{true, false} {
+		c := newCluster(t, 3, 1)
+		c.settle()
+		c.restoreAll(c.backups())
+		primary, others := c.settle()
+		c.proposing, primary.firstRelease = false, true
+		c.run(time.Second)
+		v, last := others[0], primary.group.log.last()
+		if !mayCampaign {
+			v.group.restoration.mark = counterMax
+		}
+		others[1].cut(true, v)
+		others[1].restart()
+		var saved *raftLog
+		c.await("the marker", func() bool {
+			saved, _, _ = loadLog(v.disk.group, v.Voter)
+			return saved.last() != last
+		})
+		if saved.hard.GetTerm() == last.Term {
+			t.Errorf("its disk has %v, and is still in that term", saved.last())
+		}
+	}
+}
+
+// It gets its floor while no log has the second leap, and is cut off until that is committed. Release 0.1.0 then follows it.
+func TestSnapshotThatIsPutBackInTheMiddleOfARestoreBesideTheFirstRelease(t *testing.T) {
+	manyRuns(t)
+	for _, firstRelease := range []bool{true, false} {
+		c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
+		old, others := c.voters[0], c.voters[1:]
+		c.proposing = false
+		c.await("the floors", c.recovered)
+		old.putBack(late[old.index])
+		old.start()
+		old.noFetching, old.camp = true, nil
+		for !c.recovered() {
+			c.runBesideAPassedOverLog(simStep)
+		}
+		old.cut(true, others...)
+		c.runBesideAPassedOverLog(4 * reconnectTime)
+		primary, follower := c.primary(), others[0]
+		if follower == primary {
+			follower = others[1]
+		}
+		before := primary.Commit()
+		primary.propose(1)
+		c.await("the commit", func() bool { return primary.Commit() > before })
+		old.firstRelease, follower.firstRelease = firstRelease, true
+		primary.cut(true, c.voters...)
+		old.cut(false, follower)
+		var symptom error
+		for end := c.now + time.Minute; c.now < end && symptom == nil; c.run(simStep) {
+			if clear(c.terms); old.group.CanPropose() && old.Commit() <= before {
+				symptom = fmt.Errorf("the primary goes on from commit %d of %d", old.Commit(), len(c.commits))
+			}
+		}
+		knownbug.Stands(t, "xvoters-8", symptom)
+	}
 }
 
 // The other voter has had no time to note that it has caught up.

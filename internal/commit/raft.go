@@ -96,6 +96,9 @@ func (g *Group) stepFromLeader(m *pb.Message) error {
 		g.learn(snapshotRoster(snapshot))
 		snapshot.Metadata.ConfState = g.log.confState() // only configure changes that
 	}
+	if i := g.blindMarkerIn(m); i >= 0 {
+		return g.refuseMarker(m, i)
+	}
 	return g.raft.Step(m)
 }
 
@@ -140,7 +143,7 @@ func (g *Group) route(m *pb.Message) {
 	case g.self.id():
 		must(g.raft.Step(m))
 	default:
-		if g.hideCommit(m); !g.withholds(m) {
+		if g.hideCommit(m); !g.withholds(m) && !g.ousting.mutes(m) {
 			g.send(m.GetTo(), encodeRaft(m, g.roster.Epoch))
 		}
 		if m.GetType() == pb.MsgSnap {

@@ -109,9 +109,13 @@ func (g *Group) leap() {
 	seconds := uint64(min(max(g.restoration.started.Unix(), 0), leapSecondsMax))
 	term := max(g.term, seconds*termsPerSecond) + leapMin + g.rand.Uint64N(termsPerSecond)
 	g.restoration.leaptTo = term
-	// The library takes a term only from a message.
-	must(g.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(g.self.id()), To: new(g.self.id()), Term: &term}))
+	g.enterTerm(term)
 	g.drain()
+}
+
+// enterTerm makes up a message, since the library takes a term only from one. It ignores a term that is not higher than its own.
+func (g *Group) enterTerm(term uint64) {
+	must(g.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(g.self.id()), To: new(g.self.id()), Term: &term}))
 }
 
 // inheritsLeap reports whether the term is a leap beyond the log's, and none of this voter's choosing. It may then
