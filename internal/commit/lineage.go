@@ -167,6 +167,9 @@ type screening struct {
 	told     map[uint64]answer // the last from each voter
 	barred   Voter             // the last whose log did not fit
 	barredAt time.Duration
+
+	spared   Voter  // the last that this voter has kept its entries from
+	sparedIn uint64 // and in which term
 }
 
 // screens reports whether a poll must go unanswered, since the poller's log may be one that a restore has passed over.
@@ -197,6 +200,34 @@ func (l *raftLog) admits(p position) bool {
 		return p.Index <= commit
 	}
 	return p.Term <= l.termAt(commit)+missedTermsMax || p.Term == l.last().Term
+}
+
+// spares reports whether a message would overwrite a log of release 0.1.0 that ends after a leap which this leader's
+// lacks. That release follows anybody, and the leader's may be the log that a restore has passed over. It is not,
+// once a majority without such voters has followed it.
+func (g *Group) spares(m *pb.Message) bool {
+	if m.GetType() != pb.MsgApp && m.GetType() != pb.MsgSnap || m.GetTerm() < leapMin || g.log.termAt(g.log.hard.GetCommit()) == m.GetTerm() {
+		return false
+	}
+	v, _ := g.roster.withID(m.GetTo())
+	if !g.host.RunsFirstRelease(v) {
+		return false
+	}
+	s, p := &g.screening, poll{Incarnation: g.recovery.incarnation, Round: m.GetTerm()}
+	a := s.told[v.id()]
+	if a.Poll != p {
+		g.send(v.id(), encodeFixed(kindPoll, p))
+		return true
+	}
+	if !g.past().Lineage.skips(a.Last.Term, m.GetTerm()) {
+		return false
+	}
+	s.spared, s.sparedIn = v, m.GetTerm()
+	return true
+}
+
+func (g *Group) sparing() bool {
+	return g.leading() && g.screening.sparedIn == g.term && g.log.hard.GetCommit() < g.termStart
 }
 
 func (g *Group) barring() bool {

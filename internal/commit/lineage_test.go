@@ -501,7 +501,7 @@ func TestRestartBesideAPrimaryOfTheFirstReleaseAfterARestore(t *testing.T) {
 	}
 }
 
-// The voter is killed as soon as its disk has the marker. Back in the same term, it would acknowledge that with the next entry.
+// A voter that restarted with the marker, and in its term, would acknowledge it along with the next entry.
 func TestRefusedMarkerIsSavedOnlyWithALaterTerm(t *testing.T) {
 	for _, mayCampaign := range []bool{true, false} {
 		c := newCluster(t, 3, 1)
@@ -524,43 +524,58 @@ func TestRefusedMarkerIsSavedOnlyWithALaterTerm(t *testing.T) {
 		if saved.hard.GetTerm() == last.Term {
 			t.Errorf("its disk has %v, and is still in that term", saved.last())
 		}
+		if c.run(3 * time.Second); !others[1].group.recovering() {
+			t.Error("the marker was acknowledged")
+		}
 	}
 }
 
-// It gets its floor while no log has the second leap, and is cut off until that is committed. Release 0.1.0 then follows it.
-func TestSnapshotThatIsPutBackInTheMiddleOfARestoreBesideTheFirstRelease(t *testing.T) {
-	manyRuns(t)
-	for _, firstRelease := range []bool{true, false} {
-		c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
-		old, others := c.voters[0], c.voters[1:]
-		c.proposing = false
-		c.await("the floors", c.recovered)
-		old.putBack(late[old.index])
-		old.start()
-		old.noFetching, old.camp = true, nil
-		for !c.recovered() {
-			c.runBesideAPassedOverLog(simStep)
-		}
-		old.cut(true, others...)
-		c.runBesideAPassedOverLog(4 * reconnectTime)
-		primary, follower := c.primary(), others[0]
-		if follower == primary {
-			follower = others[1]
-		}
-		before := primary.Commit()
-		primary.propose(1)
-		c.await("the commit", func() bool { return primary.Commit() > before })
-		old.firstRelease, follower.firstRelease = firstRelease, true
-		primary.cut(true, c.voters...)
-		old.cut(false, follower)
-		var symptom error
-		for end := c.now + time.Minute; c.now < end && symptom == nil; c.run(simStep) {
-			if clear(c.terms); old.group.CanPropose() && old.Commit() <= before {
-				symptom = fmt.Errorf("the primary goes on from commit %d of %d", old.Commit(), len(c.commits))
-			}
-		}
-		knownbug.Stands(t, "xvoters-8", symptom)
+// putBackInMidRestore returns a voter that got its floor while no log had the second leap, and was cut off until
+// that was committed. It is then alone with a voter of release 0.1.0, and the symptom is that it goes on from its past.
+func putBackInMidRestore(t *testing.T, firstRelease bool) (old *voter, symptom error) {
+	c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
+	old, others := c.voters[0], c.voters[1:]
+	c.proposing = false
+	c.await("the floors", c.recovered)
+	old.putBack(late[old.index])
+	old.start()
+	old.noFetching, old.camp = true, nil
+	for !c.recovered() {
+		c.runBesideAPassedOverLog(simStep)
 	}
+	old.cut(true, others...)
+	c.runBesideAPassedOverLog(4 * reconnectTime)
+	primary, follower := c.primary(), others[0]
+	if follower == primary {
+		follower = others[1]
+	}
+	before := primary.Commit()
+	primary.propose(1)
+	c.await("the commit", func() bool { return primary.Commit() > before })
+	old.firstRelease, follower.firstRelease = firstRelease, true
+	primary.cut(true, c.voters...)
+	old.cut(false, follower)
+	for end := c.now + time.Minute; c.now < end && symptom == nil; c.run(simStep) {
+		if clear(c.terms); old.group.CanPropose() && old.Commit() <= before {
+			symptom = fmt.Errorf("the primary goes on from commit %d of %d", old.Commit(), len(c.commits))
+		}
+	}
+	return old, symptom
+}
+
+func TestSnapshotPutBackInMidRestoreMisleadsNoVoterOfTheFirstRelease(t *testing.T) {
+	manyRuns(t)
+	old, symptom := putBackInMidRestore(t, false)
+	if why := old.group.Explain(); symptom != nil || !strings.Contains(why, "contradicts this voter's") {
+		t.Errorf("it says %q, and the symptom is %v", why, symptom)
+	}
+}
+
+// The two elect and commit without asking the voter of today.
+func TestSnapshotOfTheFirstReleasePutBackInMidRestore(t *testing.T) {
+	manyRuns(t)
+	_, symptom := putBackInMidRestore(t, true)
+	knownbug.Stands(t, "xvoters-8", symptom)
 }
 
 // The other voter has had no time to note that it has caught up.
