@@ -20,4 +20,4 @@ Voters of 0.1.0 keep no lineage. One of them that was put back could still commi
 So a voter whose log has committed a leap now polls one of 0.1.0 before it answers that one's poll. It stays silent unless the other log ends in the terms of that leap, or before both the leap's term and the last committed place.
 `TestPassedOverSnapshotOfTheFirstReleaseGetsNoAnswer` and `TestPassedOverSnapshotOfTheFirstReleaseAcknowledgesNothing` show it.
 Such a start takes 100 ms longer. A sound voter of 0.1.0 is kept out too, while it has a leap that the other has missed and there is no primary. `status` names it, and its upgrade ends the wait.
-[A primary of 0.1.0 still lets such a machine in](bug-a-primary-of-a-release-lets-a-passed-over-snapshot-in.md).
+[A primary of 0.1.0 still let such a machine in](bug-a-primary-of-a-release-lets-a-passed-over-snapshot-in.md), which is mended in part.

@@ -1,12 +1,32 @@
 # A primary of release 0.1.0 lets a snapshot in that a restore has passed over
 
-xvoters-8. **Open.** It is what remains of [xvoters-2](bug-a-passed-over-snapshot-won-an-election.md): after two restores and a wrong clock, a machine that runs 0.1.0 is put back to a snapshot from between them.
-Today's voters no longer answer its poll. But a primary of 0.1.0 gives it a marker, which is all that it needs. It is then elected for its later terms, and gives commit numbers out again if a majority follows it.
-A voter of today that has committed the second leap doesn't. So it takes five voters, of which two run 0.1.0 and a third has missed the second restore. A log that 0.1.0 has compacted has forgotten its leaps, and counts as one that has missed it.
+xvoters-8. **Open in part.** It is what remains of [xvoters-2](bug-a-passed-over-snapshot-won-an-election.md): a machine that runs 0.1.0 is put back to a snapshot that a restore has passed over.
+Today's voters no longer answered its poll. But a primary of 0.1.0 gave it a marker, which is all that it needs. After two restores and a wrong clock it was then elected for its later terms, and gave commit numbers out again.
+After one restore it could acknowledge places that it had committed in its own past.
 
-The third voter sees a leader with a leap that it lacks, which is also what it sees when it comes back to a sound cluster. It could refuse every leader of 0.1.0 with such a leap until that has committed a marker without it.
-But restored voters see the same in their first election, where they may be needed for the majority, so we have not built that.
+## What is mended
 
-If most voters run 0.1.0, no mend is possible. One of them lets the other in, and they elect and commit without us. We are asked only to acknowledge the marker, which is an empty entry like any other, and doesn't say whom it is for.
+A marker doesn't say whom it is for, but a voter can tell that it is one: an empty entry that is not the first of its term. So once the terms have leapt, a voter of today acknowledges no marker to a primary of 0.1.0 (`ousting.go`).
+Unless the others commit it at once, the voter takes the lead, which voids the marker, and then screens whoever polls. One voter of today among three is enough.
+`TestPassedOverSnapshotBesideAPrimaryOfTheFirstRelease`, `TestPassedOverSnapshotAcknowledgesNothingToAPrimaryOfTheFirstRelease` and `TestRefusedMarkerIsSavedOnlyWithALaterTerm` fail without it.
 
-`commit.TestPassedOverSnapshotBesideAPrimaryOfTheFirstRelease` is expected to fail.
+We also found a way in that needs no marker. A machine that is put back in the middle of the second restore gets its floor from everybody, since no log has that leap yet. If it was then cut off for a while, one voter of 0.1.0 later followed it.
+So a new leader whose terms have leapt now polls a voter of 0.1.0 before it sends entries. If that log ends after a leap which its own lacks, it sends none until a majority has followed it without such voters.
+`TestSnapshotPutBackInMidRestoreMisleadsNoVoterOfTheFirstRelease` fails without it.
+
+Neither rule acts in a cluster whose terms have never leapt, or that has no voter of 0.1.0. Otherwise the start of a member beside a primary of 0.1.0 can cost an election, and move the lead to a voter of today.
+That took up to 0.25 s beside the real 0.1.0 on loopback, and 0.9 s in ten simulated runs. A new leader's first entry reaches a voter of 0.1.0 one heartbeat later.
+If that voter holds a leap that was never committed, and is needed because another is down, commits stop, and the leader's `status` says so. No message changes. The model has no voters of 0.1.0, and checks neither rule.
+
+## What is left
+
+- The machine that is put back in the middle of the restore runs 0.1.0 itself, and so does a voter that has the new leap. With three voters, those two elect and commit without us. With five, they need one that has missed the leap.
+  `commit.TestSnapshotOfTheFirstReleasePutBackInMidRestore` shows the first, and is expected to fail. With right clocks, we reason, such a machine can still acknowledge what it doesn't hold.
+- Most voters run 0.1.0, not counting the one that is put back. They commit its marker without us, so no mend is possible.
+
+We built a mend for five voters, and undid it. A voter refused its vote to a candidate of 0.1.0 whose log was a leap ahead of its own. It made an exception for a leap that it had from a marker, from an election,
+or from a poll of all in which no log had another, since otherwise a restore stops whenever the latest backup is at a voter of 0.1.0. That exception defeats it.
+If the voter that will miss the leap restarts just after the other was put back, it takes its floor from that log, trusts it, and the log forks as before.
+It also stopped 6 of 160 simulated first restores in which voters were killed just after each election. Without it, and with the two rules above, that is 1.
+
+We have not built this: beside 0.1.0, nothing would be final after a restore until every voter held the leap, and no voter of today would acknowledge a leap to a primary of 0.1.0. It would change the first election after every such restore.

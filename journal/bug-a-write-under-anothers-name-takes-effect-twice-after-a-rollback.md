@@ -11,3 +11,7 @@ Release 0.1.0 knows a retry only by its id being taken. So the first copy must t
 - **It waits for level 2.** All the later writes of its replica would wait with it.
 
 A cancel that came ahead, in the author's name, would make 0.1.0 reject the retry and leave the id free. But that stops only a book, and the primary would have to make up a write that nobody had signed.
+
+The list is complete. After a rollback of the only voter, none of today's code runs, and 0.1.0 decides the retry from the log alone. If the id is free there, it carries the request out, so the first copy must have had no effect, or must be absent.
+If the id is taken, it is taken for its owner too, since 0.1.0 never frees one. Today's primary could then log the owner's write under another id, but its client, its amends and its cancels all name the first.
+So at level 1 one of three things must give: the owner's id, the write that was accepted, or the rollback. The first two would give without any retry or rollback, and to bar the rollback would break it for every cluster in which one crew had sent such a write.

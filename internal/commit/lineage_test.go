@@ -812,3 +812,37 @@ func TestPrimaryOfTheFirstReleaseRestartsJustAfterASecondRestore(t *testing.T) {
 	}
 	t.Fatal("no voter of release 0.1.0 was elected")
 }
+
+// No log has been passed over, so neither refused markers nor spared logs may cost a commit, or stop them for good.
+func TestFaultsBesideTheFirstReleaseAfterARestore(t *testing.T) {
+	manyRuns(t)
+	for seed := range *seeds / 3 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3+2*int(seed%2), seed)
+			c.settle()
+			c.restoreAll(c.backups())
+			c.settle()
+			c.run(time.Second)
+			c.unbroken = true
+			for _, v := range c.voters[:1+c.rand.IntN(len(c.voters)-1)] {
+				v.firstRelease = true
+			}
+			for range 40 {
+				switch v := c.voters[c.rand.IntN(len(c.voters))]; c.rand.IntN(7) {
+				case 0, 1:
+					v.restart()
+				case 2:
+					v.cut(true, c.voters[c.rand.IntN(len(c.voters)):]...)
+				case 3:
+					c.proposing = !c.proposing
+				default:
+					v.mend()
+				}
+				c.run(c.upTo([]time.Duration{200 * time.Millisecond, time.Second}[c.rand.IntN(2)]))
+			}
+			c.heal()
+			c.settle()
+		})
+	}
+}
