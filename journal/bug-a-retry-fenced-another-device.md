@@ -9,8 +9,8 @@ A copy that is not behind the fence changes nothing, since it may be a later one
 What is left is a later change at another replica that commits before the first copy does, or whose first copy is at a replica that the session has not heard from since.
 In the first case the log is the same as if there had been no retry, and the phone's amend had been the tablet's own earlier one, which must be superseded. Only an id for each session, in every write and token, could tell them apart.
 The crew is told of it as a change. `TestARetryDoesNotFenceALaterChangeThatCommitsBeforeItsFirstCopy` is expected to fail.
-But unless the ids have one `CLIENT`, an earlier amend of the same session that then takes effect ends that change, since a superseded amend leaves no fence on the notice. `TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded` is expected to fail too.
-A trial with such a fence told of the loss in 266 more of the random histories below, and hid it in none. That fix is left to finish.
+Unless the ids had one `CLIENT`, an earlier amend of the same session that then took effect ended that change. A superseded amend now leaves a fence on the notice, which costs its positions in the result. `TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded` shows it.
+A trial with such a fence told of the loss in 266 more of the random histories below, and hid it in none.
 
 A second attempt went to the sender, which alone knows that a write is a retry. The Go, TypeScript and Python libraries now send every attempt of one call with the tokens that the first had, or with the one that has answered those.
 `client.TestARetryGoesWithTheSessionThatItsWriteFirstHad` and its two twins show it. A write now keeps its place among the requests in flight between attempts, so that a header stays bounded. The page sends nothing new while a write is unanswered.

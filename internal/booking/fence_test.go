@@ -1,7 +1,6 @@
 package booking
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -144,11 +143,7 @@ func TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded(t *testing.T) {
 	s.expect("moved A>B superseded")
 	s.at(laptop, "first", first)
 	equal(t, "the second amend", s.at(laptop, "second", asking("a:1", "C", "C")).Outcome, state.Booked)
-	var symptom error
-	if len(anasChanges(s.Tables)) == 0 {
-		symptom = errors.New("the crew counts on A and has C, and no change is listed")
-	}
-	knownbug.Stands(t, "replay-1", symptom)
+	equal(t, "changes listed, while the crew counts on A and has C", len(anasChanges(s.Tables)), 1)
 }
 
 func TestAnEarlierPutDoesNotMakeNewsOfAnAcknowledgedOutage(t *testing.T) {
