@@ -18,11 +18,17 @@ Neither rule acts in a cluster whose terms have never leapt, or that has no vote
 That took up to 0.25 s beside the real 0.1.0 on loopback, and 0.9 s in ten simulated runs. A new leader's first entry reaches a voter of 0.1.0 one heartbeat later.
 If that voter holds a leap that was never committed, and is needed because another is down, commits stop, and the leader's `status` says so. No message changes. The model has no voters of 0.1.0, and checks neither rule.
 
+A second reader found one new bug. If the proposals after a marker filled more than one message, the voter campaigned without the later ones, lost, and ended the next term likewise.
+With one of five voters dead, that made an election every second or two, and kept the restarted voter out, for as long as the load lasted. The voter now keeps the entries that it refuses, and takes them all when it ends the term.
+`TestBusyPrimaryOfTheFirstReleaseIsOustedOnce` fails without that. Some 2,000 runs of random faults beside 0.1.0 showed no fork and no panic, and stalled about as often as without the rules, so both rules stay.
+Terms also leap without a restore, if a voter that has lost its folder finds no primary. With 120 ms between the voters, the election stops commits for up to 1.3 s.
+
 ## What is left
 
 - The machine that is put back in the middle of the restore runs 0.1.0 itself, and so does a voter that has the new leap. With three voters, those two elect and commit without us. With five, they need one that has missed the leap.
   `commit.TestSnapshotOfTheFirstReleasePutBackInMidRestore` shows the first, and is expected to fail. With right clocks, we reason, such a machine can still acknowledge what it doesn't hold.
 - Most voters run 0.1.0, not counting the one that is put back. They commit its marker without us, so no mend is possible.
+- All the voters ran 0.1.0 at the restore. That release makes no leap, so neither rule acts, even after an upgrade. In the simulation the machine was let in, and one voter of 0.1.0 elected it.
 
 We built a mend for five voters, and undid it. A voter refused its vote to a candidate of 0.1.0 whose log was a leap ahead of its own. It made an exception for a leap that it had from a marker, from an election,
 or from a poll of all in which no log had another, since otherwise a restore stops whenever the latest backup is at a voter of 0.1.0. That exception defeats it.

@@ -501,6 +501,28 @@ func TestRestartBesideAPrimaryOfTheFirstReleaseAfterARestore(t *testing.T) {
 	}
 }
 
+// A voter that lacked the proposals after the marker would lose the election, and end the next term likewise.
+func TestBusyPrimaryOfTheFirstReleaseIsOustedOnce(t *testing.T) {
+	manyRuns(t)
+	for seed := range uint64(4) {
+		c := newCluster(t, 5, seed)
+		c.settle()
+		c.restoreAll(c.backups())
+		c.settle()
+		c.distance = time.Duration(seed/2) * 40 * time.Millisecond
+		c.run(time.Second)
+		primary, others := c.settle()
+		primary.firstRelease, others[0].firstRelease, others[1].firstRelease = true, true, seed%2 == 0
+		others[2].crash()
+		c.padding = appendBytesMax / 4
+		c.run(300 * time.Millisecond)
+		others[0].restart()
+		if c.run(3 * time.Second); others[0].group.recovering() {
+			t.Errorf("seed %d: it is still kept out, %d terms later", seed, primary.group.term-others[0].group.log.last().Term)
+		}
+	}
+}
+
 // A voter that restarted with the marker, and in its term, would acknowledge it along with the next entry.
 func TestRefusedMarkerIsSavedOnlyWithALaterTerm(t *testing.T) {
 	for _, mayCampaign := range []bool{true, false} {

@@ -96,8 +96,11 @@ func (g *Group) stepFromLeader(m *pb.Message) error {
 		g.learn(snapshotRoster(snapshot))
 		snapshot.Metadata.ConfState = g.log.confState() // only configure changes that
 	}
-	if i := g.blindMarkerIn(m); i >= 0 {
-		return g.refuseMarker(m, i)
+	if g.isFromBlindPrimary(m) {
+		g.ousting.keepTail(m)
+		if i := openMarkerIn(m); i >= 0 {
+			return g.refuseMarker(m, i)
+		}
 	}
 	return g.raft.Step(m)
 }
