@@ -40,9 +40,22 @@ In the last two rows five orders are untold that had been told, and in the first
 It costs up to 4 % more needless listings in these stories. A crew that reads two states of a booking before it acknowledges either has the booking listed once more. An ignored mark now puts its notice again.
 The formats of a mark, of a notice in a result and in a base, and of its columns have changed, all at rules level 2 and link version 2. A mark or a notice is longer by one id where `Said` is not `Learnt`, as after a `seen`. Checkpoints have a new version.
 
+## A second reader
+
+A second reader found that the mend holds, and that no change stayed once it was acknowledged. But with other seeds, late retries and ids without counters, six writes under one `CLIENT` were enough. Two more marks now end nothing:
+
+- A late copy of an edit made the notice forget that a later `seen` had come. Now a `seen` with a lower counter that is behind another's fence can't replace other slots. `TestAnEarlierSeenHidesNoLaterOneAfterALateCopy` shows it.
+- A `seen` ends no doubt if it is behind the fence of a later amend. `TestAnEarlierSeenHidesNoLaterAmend` shows it, with an order that had been told until a superseded amend left a fence.
+
+Of 2 million orders, 8,750 were untold before the mends of xwave-3 and of this bug, 5,052 after them, and 3,959 now, for 0.6 % more needless listings. None of those has ids that are all of one `CLIENT`, and 48 had been told at first.
+Wider forms of both rules were not kept, since together they list the booking that `TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate` holds to be known.
+
+The mark of a booking whose slot an early result had taken named the book as `Said`, and not the owner's amend. `TestAMarkOfASlotThatAnEarlyResultTookNamesTheOwnersLastWrite` shows it.
+One more cost came to light. A `seen` of some hundreds of bookings with short ids is rejected as `too_large` if it commits after a later one that has a long id and names the same bookings, since each notice spells that id.
+
 ## What is left
 
-With one `CLIENT`, the four orders have seven writes or more, with a second copy of an amend or a cancel, and a `seen`.
+With one `CLIENT`, the orders that are known have seven writes or more, with a `seen`, and most have a second copy of an amend or a cancel.
 With two, three writes still do, and `TestALostCopyUnderAnotherClientHidesNoLaterAmend` is expected to fail. A cancel has no session, so nothing in the log tells one that was made before another `CLIENT`'s amend from one that was made after it.
 
 We built these too, and kept none:

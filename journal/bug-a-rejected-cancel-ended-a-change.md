@@ -9,3 +9,5 @@ Now a cancel that ends up rejected leaves a listed change as it is. One that is 
 `booking.TestARejectedCancelEndsNoChange` shows both, and the model in `lab/model` now demands the first.
 
 The cost is that a crew whose cancel was answered `applied`, and then rejected, is told that somebody else had cancelled the booking. Of 180,000 orders of random stories, 1,317 more were listed needlessly, and 38 fewer were untold. No format changes.
+
+A second reader found no fault in it. No random story left a change that could not be acknowledged, and this change to the model only demands more.

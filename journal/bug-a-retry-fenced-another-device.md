@@ -11,6 +11,8 @@ In the first case the log is the same as if there had been no retry, and the pho
 The crew is told of it as a change. `TestARetryDoesNotFenceALaterChangeThatCommitsBeforeItsFirstCopy` is expected to fail.
 Unless the ids had one `CLIENT`, an earlier amend of the same session that then took effect ended that change. A superseded amend now leaves a fence on the notice, which costs its positions in the result. `TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded` shows it.
 A trial with such a fence told of the loss in 266 more of the random histories below, and hid it in none.
+A second reader found that this fence ended 88 untold orders more than it began, of 2 million random ones, but began 10. A mark that is behind a later amend's fence [now ends no doubt](bug-a-mark-is-ignored-where-views-disagree.md#a-second-reader), which leaves one of those.
+That reader saw no fault in the page's header below, but only read it.
 
 A second attempt went to the sender, which alone knows that a write is a retry. The Go, TypeScript and Python libraries now send every attempt of one call with the tokens that the first had, or with the one that has answered those.
 `client.TestARetryGoesWithTheSessionThatItsWriteFirstHad` and its two twins show it. A write now keeps its place among the requests in flight between attempts, so that a header stays bounded. The page sends nothing new while a write is unanswered.

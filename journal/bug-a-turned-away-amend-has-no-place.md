@@ -20,3 +20,11 @@ We did not keep these:
 - `wordAt` in `doubt` and `repeat` left more orders untold, with the rest of the mend and without it.
 - A fence from a write that has left no notice, as after the answer `rejected`, left half as many again.
 - Without a fence, the doubt can stay until it is acknowledged. That told about as much, but doubled the cost in needless listings, since no later amend ended the change.
+
+A second reader found two faults in the mend, and both are mended.
+
+- A write that lost its id left its fence even if its token or its replica was revoked. With a position far ahead in the crew's stream, a thief could then keep a change from being acknowledged there, or hide the loss of a later amend.
+  He could also use up the room for the fences of the crew's `seen`. A revoked write now leaves none, as `TestARevokedWriteThatLosesItsIDLeavesNoFence` shows.
+- The model in `lab/model` had become less strict. An amend that lost its id, or came after such a `seen`, excused any silence about that booking from then on. Now it only allows a listing. `model.TestAWriteThatLosesItsIDExcusesNoSilence` shows it.
+
+The results of 4,000 random stories, of which 2,718 were conflicts with a fence, went unchanged through columns and checkpoints, and none stopped a view that had it ahead of the log.

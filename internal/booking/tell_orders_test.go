@@ -377,6 +377,25 @@ func TestAnOldMarkHidesNoAmendAfterALateCopy(t *testing.T) {
 	must(t, v.untoldAfter(g, 1, 4, 3, 0, 2))
 }
 
+// The lost copy of ana's amend commits between her two seens, of which the later has come first.
+func TestAnEarlierSeenHidesNoLaterOneAfterALateCopy(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.dispatched("d:1", "B").say(amendAnswered("B", "B", "B")).dispatched("d:2", "C")
+	g = v.see(g, 0, 1, 3)
+	g = v.see(g, 1, 4, 0)
+	must(t, v.untoldAfter(g, 5, 0, 1, 3, 2, 4))
+}
+
+// Ana's ids have no counters. She acknowledges that her booking is gone, and is then answered at another replica that she has B.
+func TestAnEarlierSeenHidesNoLaterAmend(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(word{"cancel-if", []Request{cancelling(state.Applied)}}).say(amendAnswered("X", "pending"))
+	g.writes[0].ID, g.writes[1].ID = "first", "second"
+	g = v.see(g, 0, 1).with("d:1", "cancelled", Request{Op: Cancel, By: dispatcher, Booking: "a:1"}, false).say(amendAnswered("B", "B"))
+	g.writes[2].ID, g.writes[4].ID = "third", "fourth"
+	must(t, v.untoldAfter(g, 4, 1, 0, 3, 2))
+}
+
 // Neither a fence nor a counter says that the lost copy of ana's first amend was made before her second.
 func TestALostCopyUnderAnotherClientHidesNoLaterAmend(t *testing.T) {
 	v, g := onAnasBooking(t)

@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -985,4 +986,58 @@ func TestARejectedCancelEndsNoChange(t *testing.T) {
 		s.see(anasChanges(s.Tables)[0].Mark)
 		s.expect("")
 	})
+}
+
+// A thief's write under a taken id may make a change. But its fence would outrank all that ana says in that stream from then on.
+func TestARevokedWriteThatLosesItsIDLeavesNoFence(t *testing.T) {
+	const anas, forged = 2, 1 << 40
+	stolen, amend := state.Author{Name: ana.Name, Rights: ana.Rights, Token: state.Credential{ID: state.KeyID{7}}}, asking("a:1", "C", "C")
+	start := func(t *testing.T, r Request, after []bayou.Name) telling {
+		s := newTelling(t)
+		s.write(s, "a:1", asking("", "A", "A"))
+		s.dispatch("d:1", "", "B")
+		s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolen.Token.ID}})
+		for r.By = stolen; len(after) > 0; after = after[len(r.After):] {
+			r.After = after[:min(len(after), AfterMax)]
+			w := s.accept("d:1", r)
+			s.commits++
+			entry{w, s.rules.Repeat(s.Tables, w, false, nil)}.applyTo(s, s.Tables, s.commits)
+		}
+		return s
+	}
+	seen := func(s telling) Request {
+		return Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}}
+	}
+	t.Run("she can acknowledge", func(t *testing.T) {
+		s := start(t, amend, []bayou.Name{upTo(anas, forged)})
+		s.at(anas, "a:2", seen(s))
+		s.expect("")
+	})
+	t.Run("she is told of a loss", func(t *testing.T) {
+		s := start(t, amend, []bayou.Name{upTo(anas, forged)})
+		s.write(s, "a:2", seen(s))
+		s.at(anas, "a:3", asking("a:1", "B", "B"))
+		s.expect("moved B>A held")
+	})
+	t.Run("her own fence has room", func(t *testing.T) {
+		var after []bayou.Name
+		for n := range bayou.Stream(state.FencedStreamsMax) {
+			after = append(after, upTo(100+n, forged))
+		}
+		mark := state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "a:1", Learnt: "a:1"}
+		s := start(t, Request{Op: Seen, Marks: []state.Mark{mark}}, after)
+		equal(t, "outcome", s.at(office, "a:2", seen(s), upTo(anas, 1)).Outcome, state.Applied)
+	})
+}
+
+// The camp lists a booking whose slot an early result has taken. Its owner has said nothing since her amend.
+func TestAMarkOfASlotThatAnEarlyResultTookNamesTheOwnersLastWrite(t *testing.T) {
+	s, camp := newTelling(t), newTelling(t)
+	camp.write(t, "a:1", asking("", "A", "A"))
+	camp.write(t, "a:2", asking("a:1", "B", "B"))
+	other, o := asking("", "B", "B"), camp.Overlay()
+	other.By = dispatcher
+	o.ApplyEarly(90, 2, 1, "d:2", s.write(t, "d:2", other).Encode())
+	m := anasChanges(o)[0].Mark
+	equal(t, "what the mark takes ana to have said last", cmp.Or(m.Said, m.Learnt), "a:2")
 }

@@ -96,6 +96,7 @@ func subjectOf(w *client.Write) (s subject, overwrites bool) {
 type lastWord struct {
 	author, id string
 	after      []client.Position
+	lost       bool // it is a seen that has lost its id
 }
 
 // noteLastWord takes a write that has had its effect. It replaces those of its client that guard against nothing more.
@@ -109,7 +110,7 @@ func (m *Model) noteLastWord(e *client.Entry, by *client.Author) {
 	}
 	m.lastWords[s] = append(slices.DeleteFunc(m.lastWords[s], func(l lastWord) bool {
 		return l.author == by.Name && countedBefore(l.id, e.Write.ID) && !slices.ContainsFunc(l.after, beyond)
-	}), lastWord{by.Name, e.Write.ID, e.After})
+	}), lastWord{by.Name, e.Write.ID, e.After, false})
 }
 
 // lastWordsLike returns the last words that a write's own would join.

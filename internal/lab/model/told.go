@@ -30,7 +30,7 @@ type knowledge struct {
 	// foreseen is set if that seen was made after the awaited write, and committed before it. Its mark was read
 	// with that write in view, so the owner has had its first real result, and only other slots must be listed.
 	foreseen bool
-	// spokenSince is set if the owner had said more before a cancel committed, or has sent a seen that lost its id.
+	// spokenSince is set if the owner had said more before a cancel committed, or has sent a seen or an amend that lost its id.
 	// Until it acknowledges a change, that may go by either.
 	spokenSince bool
 }
@@ -65,7 +65,9 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 				m.record(c.Booking).known.spokenSince = true
 			}
 		}
-		m.noteSeen(e, by.Name)
+		if !m.isRevoked(*by) {
+			m.noteSeen(e, by.Name, true)
+		}
 		return
 	case w.Amend != nil:
 		id = w.Amend.Booking
@@ -83,21 +85,22 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	if !repeated {
 		m.record(w.ID).answer = answer
 	}
+	// A seen that has lost its id lets an earlier amend be listed, but excuses no silence.
+	known.spokenSince = known.spokenSince || w.Amend != nil && b.author == by.Name && m.overtaken(e, by.Name)
 	switch {
 	case outcome == client.Duplicate && w.Cancel != nil && answer == m.record(w.ID).answer: // it says nothing new
 	case repeated && w.Cancel != nil:
 		known.doubtful = known.doubtful || b.write == nil || b.author == by.Name && (answer == client.Rejected || len(known.slots)+len(b.slots) > 0)
-	case outcome == client.Conflict && w.Amend != nil: // it is listed whatever it was answered
-		known.doubtful = true
 	case repeated:
 		known.doubtful = known.doubtful || b.author != by.Name || answer != client.Booked || !same(shown, known.slots)
+		known.spokenSince = known.spokenSince || outcome == client.Conflict && w.Amend != nil // it is listed whatever it was answered
 	case b.write == nil || b.write.Book == nil:
 		known.doubtful = true
 	case b.author != by.Name:
 		b.meddled = b.meddled || outcome == client.Booked
 	case m.isRevoked(*by), slices.Contains(causes, client.Superseded), w.Amend != nil && b.cancelled:
 		known.doubtful = true
-	case w.Amend != nil && m.overtaken(e, by.Name):
+	case w.Amend != nil && slices.ContainsFunc(m.seens, func(l lastWord) bool { return !l.lost && m.overtakes(l, e, by.Name) }):
 		known.doubtful = true
 	case w.Cancel != nil && outcome == client.Applied && m.followed(subject{booking: id}, e, by): // its session's later amend is the last word
 	case w.Cancel != nil:
@@ -135,20 +138,22 @@ func answerTo(e *client.Entry) client.Outcome {
 
 // overtaken reports whether a seen that the same session may have made later has committed first.
 func (m *Model) overtaken(e *client.Entry, name string) bool {
-	return slices.ContainsFunc(m.seens, func(l lastWord) bool {
-		return l.author == name && (m.covers(l, e) || countedBefore(e.Write.ID, l.id))
-	})
+	return slices.ContainsFunc(m.seens, func(l lastWord) bool { return m.overtakes(l, e, name) })
 }
 
-func (m *Model) noteSeen(e *client.Entry, name string) {
+func (m *Model) overtakes(l lastWord, e *client.Entry, name string) bool {
+	return l.author == name && (m.covers(l, e) || countedBefore(e.Write.ID, l.id))
+}
+
+func (m *Model) noteSeen(e *client.Entry, name string, lost bool) {
 	if m.underWay(e.After) {
-		m.seens = append(m.seens, lastWord{name, e.Write.ID, e.After})
+		m.seens = append(m.seens, lastWord{name, e.Write.ID, e.After, lost})
 	}
 }
 
 func (m *Model) acknowledge(e *client.Entry, name string) {
 	late := m.overtaken(e, name)
-	m.noteSeen(e, name)
+	m.noteSeen(e, name, false)
 	for _, sent := range e.Write.Seen.Marks {
 		c := m.marks[sent]
 		if b := m.record(c.Booking); c.Owner == name && (b.write == nil || b.author == name) {

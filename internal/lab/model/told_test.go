@@ -1,0 +1,33 @@
+package model_test
+
+import (
+	"testing"
+
+	"emberline/client"
+)
+
+// A write that loses its id may be listed whatever it was answered. That must not excuse silence about a real change.
+func TestAWriteThatLosesItsIDExcusesNoSilence(t *testing.T) {
+	crew := &client.Author{Name: "ana", Rights: "crew"}
+	held, moved, lost := booked(slot("T-2", 1, 2, 0)), booked(slot("T-3", 1, 2, 0)), client.Result{Outcome: client.Conflict}
+	shown := &client.Shown{Outcome: client.Booked, Slots: held.Slots}
+	stay := func(id string) *client.Write { return amend(id, "b", need("T-2", 1, 2)) }
+	for name, story := range map[string][]client.Entry{
+		"an amend": {{By: crew, Write: stay("first"), Shown: shown, Result: lost}},
+		"a seen that overtakes an amend": {
+			{By: crew, Write: &client.Write{ID: "first", Seen: &client.Seen{}}, After: []client.Position{{Stream: "camp", Seq: 1}}, Result: lost},
+			{By: crew, Position: client.Position{Stream: "camp", Seq: 1}, Write: stay("a"), Shown: shown, Result: held},
+		},
+	} {
+		m := taken()
+		story = append([]client.Entry{{By: crew, Write: book("b", need("T-2", 1, 2)), Shown: shown, Result: held}}, story...)
+		for _, e := range append(story, client.Entry{Write: amend("d", "b", need("T-3", 1, 2)), Result: moved}) {
+			if err := m.Commit(e); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+		if booking, _ := m.CheckChanges(nil); booking != "b" { // it names the first that is untold
+			t.Errorf("after %s, the model accepts a list without the move", name)
+		}
+	}
+}
