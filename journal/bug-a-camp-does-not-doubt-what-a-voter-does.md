@@ -1,11 +1,21 @@
-# A camp does not doubt all that a voter does
+# A camp did not doubt all that a voter does
 
-wave-3. **Open.** A camp that has forgotten a season should list a change as a voter does, or give it the kind `archived`. In 9 of 20,000 random stories with an archive it did neither, while the owner's own late writes waited there.
+wave-3. A camp that has forgotten a season should list a change as a voter does, or give it the kind `archived`. It did neither while some late writes of the owner waited there.
 
-- In one, it called a change committed that a voter called tentative. A forgotten amend had been retried, and the camp put it at its base, after another amend. So the waiting retry of that other one looked like an old word. The log has that very change.
-- In the others, it lacked a change that a voter listed for a forgotten booking that had ended. The owner had cancelled that, or acknowledged its end, so the voter's change was a needless one.
+**How it showed.** Random stories with an archive found a change that the camp called committed and a voter tentative, and changes of ended bookings that the camp lacked.
+At e375786a, `emberlab sim --from 5054 --seeds 1 --owners --seasons --holds` found another. A cancel had come ahead of its book, and both were forgotten. A waiting copy of the book made a change in open time, and a waiting amend
+for closed time ended it at the camp. A voter knew by the cancel's counter that the amend was no later word. Later commits change that seed's run, so that it passes without the mend too.
+Stories in which the book too may come late or twice differed about once in 55. In some of those the camp lacked the change of a live booking.
 
-Neither hid a loss, and both end when the waiting writes commit. `booking.TestACampDoubtsWhatAVoterDoes` shows both.
+**Cause.** Whether a word makes or ends a change turns on the owner's other words. The camp decided that by those that it had left, and flagged the notice only if a change came out.
 
-We have tried no mend. The camp could doubt every waiting word about a booking of which it has forgotten anything, but a cut-off crew could then never acknowledge a change of the kind `archived`.
-The voter could doubt less, but that risks hiding a change.
+**Fix.** `booking.doubtForgotten` is the last step of deciding a write at a replica with a base. If the write's meaning may rest on something forgotten, and the booking had a change or its owner may count on open time, it leaves an unsure notice,
+which is listed as `archived`. The exception is a `seen` with the very mark of a change that the camp can describe. What the primary decides is as it was.
+
+**Tests.** `booking.TestACampDoubtsWhatAVoterDoes`, `TestAWaitingAmendEndsNoDoubtAboutAForgottenBooking` and `TestACampListsAsAVoterOrSaysArchivedInRandomStories`, which takes `-stories`.
+Two older tests expected the camp to know better, and now expect `archived`: `TestACampDoesNotGuessThePlaceOfAForgottenVersion` and `TestACampPutsAForgottenVersionAfterItsBook`.
+
+**Cost.** A change of the kind `archived` stays in the list until its acknowledgement has committed, so a cut-off crew can't clear it. More changes have that kind while writes wait.
+A replica with a base makes a few more look-ups for each waiting write, which we have not measured. No format has changed.
+
+**Not tried.** The voter could doubt less, but that risks hiding a change.

@@ -27,7 +27,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's own writes commit far out of order](bug-a-mark-is-ignored-where-views-disagree.md) |
-| wave-3 | [A camp does not doubt all that a voter does](bug-a-camp-does-not-doubt-what-a-voter-does.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
@@ -219,6 +218,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xearly-5 | [Voters asked the camps for commits just as they could have elected a primary](bug-voters-asked-the-camps-before-an-election.md) |
 | xids-1 | [A voter with a new key could not pass on the writes that it had kept](bug-a-voter-with-a-new-key-stranded-its-writes.md) |
 | wave-2 | [A camp told an owner that its booking was somebody else's](bug-a-camp-told-an-owner-not-owner.md) |
+| wave-3 | [A camp did not doubt all that a voter does](bug-a-camp-does-not-doubt-what-a-voter-does.md) |
 | xwave-1, xwave-2 | [A write that was turned away stayed its crew's last word for ever](bug-a-turned-away-write-stayed-the-last-word.md) |
 | xwave-3 | [An amend that was turned away had no place among its crew's words](bug-a-turned-away-amend-has-no-place.md) |
 | wave-4 | [A view did not know that a waiting write was turned away](bug-a-view-forgot-a-waiting-write-that-was-turned-away.md) |

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"emberline/internal/knownbug"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -564,7 +563,9 @@ func TestACampPutsAForgottenVersionAfterItsBook(t *testing.T) {
 	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
 	s.tentatively(camp, "a:2", seen)
 	s.tentatively(voter, "a:2", seen)
-	equal(t, "mark", anasChanges(camp)[0].Mark, anasChanges(voter)[0].Mark)
+	got, want := anasChanges(camp)[0], anasChanges(voter)[0].Mark
+	want.Over = 0 // that amend may have been rejected ahead of the book, so the camp is unsure
+	equal(t, "kind and mark", []any{got.Kind, got.Mark}, []any{state.Archived, want})
 }
 
 // A camp that has forgotten whose an id is can give such a result to a dispatcher's amend, where a voter leaves no notice.
@@ -597,21 +598,22 @@ func TestACampDoesNotGuessThePlaceOfAForgottenVersion(t *testing.T) {
 		if got, want := anasChanges(camp), anasChanges(voter); len(got) != 1 || got[0].Kind != state.Archived {
 			equal(t, "changes", got, want)
 		}
-		s.tentatively(camp, "a:4", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(camp)[0].Mark}})
-		equal(t, "changes once that is acknowledged", len(anasChanges(camp)), 0)
+		again := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(camp)[0].Mark}}
+		s.tentatively(camp, "a:4", again)
+		equal(t, "kind while its acknowledgement waits", anasChanges(camp)[0].Kind, state.Archived)
 		s.follow(laptop, "a:3", seen)
 		equal(t, "changes once it has committed", anasChanges(laptop), anasChanges(s.Tables))
+		s.follow(laptop, "a:4", again)
+		equal(t, "changes once the acknowledgement has committed", len(anasChanges(laptop)), 0)
 	}
 }
 
 // In both stories a voter doubts what ana knows, by the order of writes that the camp has forgotten.
 func TestACampDoubtsWhatAVoterDoes(t *testing.T) {
 	compare := func(t *testing.T, camp, voter *state.Overlay) {
-		var symptom error
 		if got, want := anasChanges(camp), anasChanges(voter); !reflect.DeepEqual(got, want) && (len(got) == 0 || got[0].Kind != state.Archived) {
-			symptom = fmt.Errorf("the camp lists %+v, and a voter %+v", got, want)
+			t.Errorf("the camp lists %+v, and a voter %+v", got, want)
 		}
-		knownbug.Stands(t, "wave-3", symptom)
 	}
 	t.Run("a retry leaves the change committed", func(t *testing.T) {
 		s := newTelling(t)
@@ -644,4 +646,29 @@ func TestACampDoubtsWhatAVoterDoes(t *testing.T) {
 		}
 		compare(t, camp, voter)
 	})
+}
+
+// Ana's cancel came ahead of her book. A voter knows by its counter that the waiting amend is no later word.
+func TestAWaitingAmendEndsNoDoubtAboutAForgottenBooking(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:3", Request{Op: Cancel, By: ana, Booking: "a:1"})
+	s.write(s, "a:1", during(nextWeek, asking("", "A", "rejected")))
+	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
+	for view, want := range map[*state.Overlay]state.ChangeKind{camp: state.Archived, voter: state.Lost} {
+		v, book := sagaView{telling: s, view: view}, during(nextWeek, asking("", "A", "A"))
+		v.push(sagaWrite{Write: s.accept("a:1", book)})
+		v.push(sagaWrite{Write: s.accept("a:2", asking("a:1", "B", "B"))})
+		equal(t, "changes that are "+want.String(), view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 0).Counts[want], 1)
+	}
+}
+
+// The result has brought back all that a voter goes by, so this needs no link.
+func TestACampEndsACommittedChangeOfAForgottenBookingByItsMark(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	laptop := s.forgetful(1000)
+	s.follow(laptop, "a:2", during(nextWeek, asking("a:1", "B", "B")))
+	view := laptop.Overlay()
+	s.tentatively(view, "a:3", Request{Op: Seen, By: ana, Marks: []state.Mark{changesFrom(view, 0)[0].Mark}})
+	equal(t, "changes", len(changesFrom(view, 0)), 0)
 }

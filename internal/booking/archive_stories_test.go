@@ -1,0 +1,108 @@
+package booking
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"emberline/internal/state"
+)
+
+// closedHour is archived in these stories, and theHour is not.
+var closedHour = state.Window{Start: 1, End: 5}
+
+// withBooks adds one or two copies of the book to a story's writes, and moves some of them all to closed time.
+func withBooks(rng *rand.Rand, g saga) []sagaWrite {
+	tender := string("AAX"[rng.IntN(3)])
+	for range 1 + rng.IntN(2) {
+		answer := []string{tender, tender, "pending", "rejected"}[rng.IntN(4)]
+		g = g.with("a:1", "book-"+tender+" "+answer, asking("", tender, answer), true)
+	}
+	closed, oneIn := map[string]bool{}, []int{2, 4, 1000}[rng.IntN(3)]
+	for i, w := range g.writes {
+		if _, ok := closed[w.ID]; !ok {
+			closed[w.ID] = rng.IntN(oneIn) == 0
+		}
+		if r := new(Request); closed[w.ID] && r.Decode(w.Body) == nil && r.Op.books() {
+			*r = during(closedHour, *r)
+			w.Body, g.writes[i].story = r.Encode(), w.story+" (closed)"
+		}
+	}
+	first := g.writes[len(g.writes)-1]
+	rest := g.writes[:len(g.writes)-1]
+	rng.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	if rng.IntN(3) == 0 {
+		return slices.Insert(rest, rng.IntN(len(rest)+1), first)
+	}
+	return slices.Insert(rest, 0, first)
+}
+
+// archivedStory commits some writes, archives, commits some more, and has the rest wait, with what ana
+// acknowledges at the camp. It returns the story up to where the camp's list is neither a voter's nor says archived.
+func archivedStory(t *testing.T, rng *rand.Rand, writes []sagaWrite) (fault []string) {
+	s := newTelling(t)
+	s.write(t, "put:D", putAt("D", 44, -121))
+	var story []string
+	commit := func(writes []sagaWrite, to ...*state.Tables) {
+		for _, w := range writes {
+			result := s.rules.Repeat(s.Tables, w.Write, true, nil)
+			if !s.Standing(w.ID).Taken {
+				result, _ = s.rules.Decide(primaryOf{s.Tables}, w.Write)
+			}
+			s.commits++
+			for _, tables := range to {
+				entry{w.Write, result}.applyTo(t, tables, s.commits)
+			}
+			story = append(story, w.story)
+		}
+	}
+	waiting := 1 + rng.IntN(len(writes)-1)
+	archived := waiting - rng.IntN(2)*rng.IntN(waiting)
+	commit(writes[:archived], s.Tables)
+	laptop := s.forgetful(10)
+	story = append(story, "ARCHIVE")
+	commit(writes[archived:waiting], s.Tables, laptop)
+	story = append(story, "WAITING")
+
+	camp, voter := &sagaView{telling: s, view: laptop.Overlay()}, &sagaView{telling: s, view: s.Overlay()}
+	for left, seens := writes[waiting:], 0; len(left) > 0; {
+		camp.push(left[0])
+		voter.push(left[0])
+		story, left = append(story, left[0].story), left[1:]
+		got, want := anasChanges(camp.view), anasChanges(voter.view)
+		if !reflect.DeepEqual(got, want) && (len(got) == 0 || got[0].Kind != state.Archived) {
+			return append(story, fmt.Sprintf("\n  the camp lists %+v\n  a voter lists %+v", got, want))
+		}
+		if len(got) > 0 && rng.IntN(3) == 0 {
+			seens++
+			seen := seenOf(got[0].Mark)
+			w := s.accept(fmt.Sprint("a:", 100+seens), seen.copies[0])
+			left = slices.Insert(left, 0, sagaWrite{Write: w, story: w.ID + " " + seen.name})
+		}
+	}
+	return nil
+}
+
+func TestACampListsAsAVoterOrSaysArchivedInRandomStories(t *testing.T) {
+	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "turned away": {"a:", turnedAwayClient}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v, start := onAnasBooking(t)
+			var faults [][]string
+			for seed := uint64(*storiesFrom); seed < uint64(*storiesFrom+cmp.Or(*stories, 1000)); seed++ {
+				rng := rand.New(rand.NewPCG(seed, 0))
+				if fault := archivedStory(t, rng, withBooks(rng, v.randomStory(seed, start, clients))); fault != nil {
+					faults = append(faults, fault)
+				}
+			}
+			slices.SortStableFunc(faults, func(a, b []string) int { return len(a) - len(b) })
+			for _, fault := range faults[:min(len(faults), *storiesShown)] {
+				t.Errorf("one of %d faults: %s", len(faults), strings.Join(fault, "; "))
+			}
+		})
+	}
+}
