@@ -672,3 +672,16 @@ func TestACampEndsACommittedChangeOfAForgottenBookingByItsMark(t *testing.T) {
 	s.tentatively(view, "a:3", Request{Op: Seen, By: ana, Marks: []state.Mark{changesFrom(view, 0)[0].Mark}})
 	equal(t, "changes", len(changesFrom(view, 0)), 0)
 }
+
+// Only a voter knows who has the archived slot that the rejected amend was shown.
+func TestTheCauseOfAChangeDoesNotTurnOnAForgottenSlot(t *testing.T) {
+	s := newTelling(t)
+	s.dispatch("d:1", "", "B")
+	s.write(s, "a:1", during(nextWeek, asking("", "A", "A")))
+	s.write(s, "a:2", asking("a:1", "B", "B"))
+	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
+	for _, view := range []*state.Overlay{camp, voter} {
+		s.tentatively(view, "a:3", during(nextWeek, asking("a:1", "C", "rejected")))
+	}
+	equal(t, "changes", changesFrom(camp, nextWeek.Start), changesFrom(voter, nextWeek.Start))
+}

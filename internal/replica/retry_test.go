@@ -172,3 +172,25 @@ func TestAnAnswerThatWasOvertakenIsFollowedByTheChangeAgain(t *testing.T) {
 		}
 	}
 }
+
+// The committed copy may record a rejection, while the crew now takes the booking for cancelled.
+func TestTheRetryOfACommittedCancelThatIsAnsweredAsPendingIsRecorded(t *testing.T) {
+	cancel := cancelOfOld
+	cancel.IfVersion = "other"
+	for _, s := range []*Session{{}, {Commit: 900}} {
+		g, primary := newLaptop(t), newTestPrimary()
+		primary.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
+		primary.Accept("old", byAdmin(bookingT14), time.Unix(1e9, 0))
+		first := primary.Accept("new", through(1, cancel).Body, time.Unix(1e9, 0))
+		g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{first})) })
+		for _, b := range primary.commitAll() {
+			g.commit(b)
+		}
+		g.pass(time.Minute, nil)
+		behind := s.Commit != 0
+		g.submit(s, through(1, cancel))
+		if copies := g.db.log.Uncommitted(); (copies == 1) != behind {
+			t.Errorf("there are %d new copies, and the replica is behind the session: %t", copies, behind)
+		}
+	}
+}

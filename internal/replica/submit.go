@@ -82,7 +82,9 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 				sub.Body = prior.tentative.Body
 			}
 			var recorded string
-			if recorded, ticket.answers[i] = offers.repeat(sub.ID, sub.Body); recorded != sub.Body {
+			recorded, ticket.answers[i] = offers.repeat(sub.ID, sub.Body)
+			// A cancel that is pending has the body that it was sent with, but the committed copy may record a rejection.
+			if recorded != sub.Body || prior.commit != 0 && ticket.answers[i].Unshown && booking.OpOf(sub.Body) == booking.Cancel {
 				prior.same, prior.tentative = false, nil
 			}
 		}
