@@ -181,12 +181,16 @@ func TestTheRetryOfACommittedCancelThatIsAnsweredAsPendingIsRecorded(t *testing.
 		g, primary := newLaptop(t), newTestPrimary()
 		primary.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
 		primary.Accept("old", byAdmin(bookingT14), time.Unix(1e9, 0))
-		first := primary.Accept("new", through(1, cancel).Body, time.Unix(1e9, 0))
-		g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{first})) })
-		for _, b := range primary.commitAll() {
-			g.commit(b)
+		commit := func() {
+			for _, b := range primary.commitAll() {
+				g.commit(b)
+			}
+			g.pass(time.Minute, nil)
 		}
-		g.pass(time.Minute, nil)
+		commit()
+		first := g.db.log.Find(g.submit(new(Session), through(1, cancel)).copies[0])
+		must(primary.Receive(bayou.NewPeer(), []*bayou.Write{first}))
+		commit()
 		behind := s.Commit != 0
 		g.submit(s, through(1, cancel))
 		if copies := g.db.log.Uncommitted(); (copies == 1) != behind {
