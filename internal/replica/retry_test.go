@@ -172,3 +172,29 @@ func TestAnAnswerThatWasOvertakenIsFollowedByTheChangeAgain(t *testing.T) {
 		}
 	}
 }
+
+// The committed copy may record a rejection, while the crew now takes the booking for cancelled.
+func TestTheRetryOfACommittedCancelThatIsAnsweredAsPendingIsRecorded(t *testing.T) {
+	cancel := cancelOfOld
+	cancel.IfVersion = "other"
+	for _, s := range []*Session{{}, {Commit: 900}} {
+		g, primary := newLaptop(t), newTestPrimary()
+		primary.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
+		primary.Accept("old", byAdmin(bookingT14), time.Unix(1e9, 0))
+		commit := func() {
+			for _, b := range primary.commitAll() {
+				g.commit(b)
+			}
+			g.pass(time.Minute, nil)
+		}
+		commit()
+		first := g.db.log.Find(g.submit(new(Session), through(1, cancel)).copies[0])
+		must(primary.Receive(bayou.NewPeer(), []*bayou.Write{first}))
+		commit()
+		behind := s.Commit != 0
+		g.submit(s, through(1, cancel))
+		if copies := g.db.log.Uncommitted(); (copies == 1) != behind {
+			t.Errorf("there are %d new copies, and the replica is behind the session: %t", copies, behind)
+		}
+	}
+}
