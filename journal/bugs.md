@@ -22,6 +22,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
 | disk-22 | [The removal of a lost voter waits for ever for a commit that a camp has archived](bug-the-removal-of-a-lost-voter-waited-for-an-archived-commit.md) |
+| xorder-6 | [An urgent write waits two days for a camp that is gone](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) |
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | weak-2 | [A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry](bug-a-write-under-anothers-name-takes-effect-twice-after-a-rollback.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
