@@ -139,6 +139,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | check-1 | [A voucher was no good once its hold had been ended, or put again](bug-a-voucher-died-with-its-hold.md) |
 | check-2 | [A crew counted on a superseded amend, and its change didn't say so](bug-a-superseded-amend-is-not-told-behind-a-rejected-one.md) |
 | check-3 | [A backup failed when its replica took up a base](bug-a-backup-failed-as-its-replica-took-a-base.md) |
+| xthief-5 | [A revoked token left a change that could not be acknowledged](bug-a-revoked-token-left-a-change-for-good.md) |
 | check-5 | [A crew's rejected cancel took a dispatcher's cancel off its list](bug-a-rejected-cancel-ended-a-change.md) |
 | check-4 | [A camp that was behind a session covered a request which an office already had](bug-a-stale-answer-was-called-covered.md) |
 | cli-3, cli-4, cli-5 | [The silence of `watch` and of an acknowledgement passed for good news](bug-silence-passed-for-good-news.md) |

@@ -1041,3 +1041,26 @@ func TestAMarkOfASlotThatAnEarlyResultTookNamesTheOwnersLastWrite(t *testing.T) 
 	m := anasChanges(o)[0].Mark
 	equal(t, "what the mark takes ana to have said last", cmp.Or(m.Said, m.Learnt), "a:2")
 }
+
+func TestARevokedWriteWithAHighCounterLeavesAChangeThatCanBeAcknowledged(t *testing.T) {
+	s, amend := newTelling(t), asking("a:1", "C", "C")
+	amend.By.Token = state.Credential{ID: state.KeyID{7}}
+	see := func(id string) {
+		s.write(s, id, Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}})
+	}
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: amend.By.Token.ID}})
+	s.write(s, "a:1000000", amend)
+	s.expect("moved C>A token_revoked")
+	see("a:2")
+	s.expect("")
+	s.dispatch("d:1", "a:1", "B")
+	s.expect("amended A>B edited")
+	see("a:3")
+	s.expect("")
+	s.write(s, "a:4", asking("a:1", "C", "C"))
+	s.dispatch("d:2", "a:1", "B")
+	s.expect("amended C>B edited")
+	see("a:5")
+	s.expect("")
+}
