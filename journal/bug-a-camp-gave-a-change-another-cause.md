@@ -11,3 +11,5 @@ wave-6. A camp with a base gave a tentative change the cause `better_choice`, wh
 **Test.** `booking.TestTheCauseOfAChangeDoesNotTurnOnAForgottenSlot`.
 
 **Cost.** That changes some results of rules level 2, which is unreleased. A voter no longer says who has such a slot.
+
+A second reader found no fault by reading: the cause turns only on the season, which is committed state and the same at every replica.

@@ -12,3 +12,5 @@ Its retry reached a replica that had the commit but could not answer from its vi
 **Test.** `replica.TestTheRetryOfACommittedCancelThatIsAnsweredAsPendingIsRecorded`.
 
 **Cost.** Such a retry adds a `duplicate` entry to the log, and the booking may be listed though the crew gets the final result after all.
+
+A second reader would keep the fix. Each retry adds one copy while the replica is behind its session, and none once it is not. The final result is then given as before, though copies wait.

@@ -219,6 +219,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xids-1 | [A voter with a new key could not pass on the writes that it had kept](bug-a-voter-with-a-new-key-stranded-its-writes.md) |
 | wave-2 | [A camp told an owner that its booking was somebody else's](bug-a-camp-told-an-owner-not-owner.md) |
 | wave-3 | [A camp did not doubt all that a voter does](bug-a-camp-does-not-doubt-what-a-voter-does.md) |
+| xseed-1 | [`watch --seen` acknowledged an archived change without end](bug-watch-acknowledged-without-end.md) |
 | wave-5 | [The retry of a rejected cancel was answered `pending`, and nothing recorded that](bug-a-pending-retry-of-a-cancel-was-not-recorded.md) |
 | wave-6 | [A camp gave a change another cause than a voter](bug-a-camp-gave-a-change-another-cause.md) |
 | xwave-1, xwave-2 | [A write that was turned away stayed its crew's last word for ever](bug-a-turned-away-write-stayed-the-last-word.md) |

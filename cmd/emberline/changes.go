@@ -89,5 +89,8 @@ func acknowledgeOwn(ctx context.Context, d *desk, changes []client.Change) error
 	if fmt.Fprintf(os.Stderr, "Acknowledged %d.\n", len(changes)); len(changes) < listed {
 		fmt.Fprintf(os.Stderr, "Only their owners can acknowledge the other %d.\n", listed-len(changes))
 	}
+	if slices.ContainsFunc(changes, func(c client.Change) bool { return c.Kind == client.ChangeArchived }) {
+		fmt.Fprintln(os.Stderr, "An archived change stays listed until the acknowledgement has committed.")
+	}
 	return nil
 }

@@ -217,7 +217,7 @@ func TestPageSaysThatItCannotDescribeAnArchivedChange(t *testing.T) {
 
 	crew := open(engine)
 	crew.sees("#summary.alarm", "1 in doubt")
-	crew.sees("#change-list li", "^IN DOUBT[^]*You had T-14.*has been archived.*Ask the office. It holds nothing since the archived time")
+	crew.sees("#change-list li", "^IN DOUBT[^]*You had T-14.*has been archived.*Ask the office. It holds nothing since the archived time.*stays listed until")
 	crew.sees("#change-list button", "^Rebook with").MustClick()
 	crew.sees("#mine .card", "T-")
 }

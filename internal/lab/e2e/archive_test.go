@@ -18,6 +18,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
+	"emberline/internal/trust"
 )
 
 // The first flightsArchived of bookFlights have ended by seasonEnd.
@@ -329,4 +330,26 @@ func TestANewStreamDoesNotSkipAnArchivedResultThatItsSessionAwaits(t *testing.T)
 		t.Fatalf("the stream has passed over the crew's result: %v", err)
 	}
 	l.must(first()) // it has been told once
+}
+
+// A change of the kind archived outlasts its acknowledgement at a cut-off camp, and each one gives it a new mark.
+func TestWatchDoesNotKeepAcknowledgingAnArchivedChange(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	e41, flight := l.issue("e41", trust.Crew), flightAt("e41:1", seasonEnd.Add(time.Hour))
+	l.submitAll(e41.at("voter-1"), []client.Write{flight, cancelOf("e41:2", flight.ID)})
+	l.awaitForgotten(l.archive("voter-1", seasonEnd), campServer)
+	l.must(l.Cut("camp-1"))
+	l.submit(e41.at(campServer), flight)
+
+	waiting := func() int { return int(l.status(campServer).Tentative) - 1 } // but for the retry
+	next, _ := l.user(campServer).watch("--seen --token " + e41.token)
+	next(`^CHANGED  e41:1 .*archived`)
+	l.awaitStatus(campServer, "acknowledged", func(client.Status) bool { return waiting() > 0 })
+	if time.Sleep(3 * time.Second); waiting() > 2 { // the first may alter what the change says
+		t.Fatalf("%d acknowledgements wait", waiting())
+	}
+	// It has no slots left that the page would offer to rebook again.
+	l.user(campServer).expect("changes --seen --token "+e41.token, 0, "archived +nothing in open time +something or nothing", "stays listed until")
+	l.must(l.Heal("camp-1"))
+	l.awaitChanges(e41.at(campServer), "")
 }

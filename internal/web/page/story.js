@@ -98,7 +98,8 @@ export function storyOf(change) {
     gained && `You now have ${gained}.`,
     !gained && now.length && !change.out_of_service && `You still have ${unitsOf(now)}.`,
     !now.length && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
-    change.out_of_service && `${now.length > 1 ? `One of ${unitsOf(now)}` : unitsOf(now)} is out of service.`);
+    change.out_of_service && `${now.length > 1 ? `One of ${unitsOf(now)}` : unitsOf(now)} is out of service.`,
+    kind === 'archived' && 'Once acknowledged, this stays listed until the office has heard of that.');
 }
 
 // inBrief tells a dispatcher of another's change.
