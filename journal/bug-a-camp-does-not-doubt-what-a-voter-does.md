@@ -23,3 +23,4 @@ A replica with a base makes a few more look-ups for each waiting write, which we
 A second reader would keep the fix, but found that it made `watch --seen` loop ([xseed-1](bug-watch-acknowledged-without-end.md)), which is mended. A booking made after the archive was listed exactly as at a voter in 6,000 stories.
 One that lived through the archive differed in 209 of 1,441, which are stories full of late writes and retries. A `seen` of 500 marks gave a result of 7 KiB.
 The two changed tests are right: each still fails once the code that it guards is taken out, for which the second needs both `ordersForgotten` and the new look at the mark's version to go.
+With `-stories 200000`, the random stories found no fault in any of their three kinds.
