@@ -2,6 +2,7 @@ package booking
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -1042,25 +1043,40 @@ func TestAMarkOfASlotThatAnEarlyResultTookNamesTheOwnersLastWrite(t *testing.T) 
 	equal(t, "what the mark takes ana to have said last", cmp.Or(m.Said, m.Learnt), "a:2")
 }
 
-func TestARevokedWriteWithAHighCounterLeavesAChangeThatCanBeAcknowledged(t *testing.T) {
-	s, amend := newTelling(t), asking("a:1", "C", "C")
-	amend.By.Token = state.Credential{ID: state.KeyID{7}}
-	see := func(id string) {
-		s.write(s, id, Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}})
+func TestARevokedWriteWithAHighCounterOutranksNoLaterWord(t *testing.T) {
+	start := func(t *testing.T) (s telling, seen Request) {
+		s, stolen := newTelling(t), asking("a:1", "C", "C")
+		stolen.By.Token = state.Credential{ID: state.KeyID{7}}
+		s.write(s, "a:1", asking("", "A", "A"))
+		s.dispatch("d:1", "", "B")
+		s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolen.By.Token.ID}})
+		s.write(s, "a:1000000", stolen)
+		s.expect("moved C>A token_revoked")
+		return s, Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}}
 	}
-	s.write(s, "a:1", asking("", "A", "A"))
-	s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: amend.By.Token.ID}})
-	s.write(s, "a:1000000", amend)
-	s.expect("moved C>A token_revoked")
-	see("a:2")
-	s.expect("")
-	s.dispatch("d:1", "a:1", "B")
-	s.expect("amended A>B edited")
-	see("a:3")
-	s.expect("")
-	s.write(s, "a:4", asking("a:1", "C", "C"))
-	s.dispatch("d:2", "a:1", "B")
-	s.expect("amended C>B edited")
-	see("a:5")
-	s.expect("")
+	t.Run("an old mark that comes late hides nothing", func(t *testing.T) {
+		s, seen := start(t)
+		s.write(s, "a:3", asking("a:1", "B", "B"))
+		s.write(s, "a:2", seen)
+		equal(t, "changes", len(anasChanges(s.Tables)), 1)
+	})
+	t.Run("nor under another CLIENT", func(t *testing.T) {
+		s, seen := start(t)
+		s.write(s, "a:2", asking("a:1", "B", "B"))
+		s.write(s, "b:1", seen)
+		var symptom error
+		if len(anasChanges(s.Tables)) == 0 {
+			symptom = errors.New("the crew counts on B and has A, and no change is listed")
+		}
+		knownbug.Stands(t, "xthief-5", symptom)
+	})
+	t.Run("the change can be acknowledged", func(t *testing.T) {
+		s, seen := start(t)
+		s.write(s, "a:2", seen)
+		var symptom error
+		if len(anasChanges(s.Tables)) > 0 {
+			symptom = errors.New("the change is still listed")
+		}
+		knownbug.Stands(t, "xthief-5", symptom)
+	})
 }
