@@ -49,6 +49,7 @@ A second reader found that the mend holds, and that no change stayed once it was
 
 Of 2 million orders, 8,750 were untold before the mends of xwave-3 and of this bug, 5,052 after them, and 3,959 now, for 0.6 % more needless listings. None of those has ids that are all of one `CLIENT`, and 48 had been told at first.
 Wider forms of both rules were not kept, since together they list the booking that `TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate` holds to be known.
+A third reader found no fault in the two rules, which only add doubt: of 300,000 orders with other seeds, 260 were untold with them and 387 without, and no change stayed once it was acknowledged.
 
 The mark of a booking whose slot an early result had taken named the book as `Said`, and not the owner's amend. `TestAMarkOfASlotThatAnEarlyResultTookNamesTheOwnersLastWrite` shows it.
 One more cost came to light. A `seen` of some hundreds of bookings with short ids is rejected as `too_large` if it commits after a later one that has a long id and names the same bookings, since each notice spells that id.

@@ -134,7 +134,30 @@ Two more broke to an earlier copy at an office. Both were retries without any to
 The 13 cases of 3a356a2 all passed. Of the 110 reproductions, 106 passed, and commit-3, upgrade-7, rules-7 and reads-11 stand as before.
 
 The self-test had once missed the lie "the latest amend is superseded", with seed 412633. The lie was then narrowed to a booking's only amend, and all 89 were caught with that seed. **A second reader found that this is less strict:** it no longer exposes a judge that lets any earlier amend supersede a later one.
-Nor is it likely that the old lie was no lie. In the new record, none of its 2,892 places could rightly be superseded. But 173 follow another device's retried amend, and there the judge objects under "19 ... another device", which the self-test counts as a miss. An amend that follows just one, from the same device, avoids those places and exposes that judge. The self-test now takes that one, in the second reader's own words.
+Nor is it likely that the old lie was no lie. In the new record, none of its 2,892 places could rightly be superseded. But 173 follow another device's retried amend, and there the judge objects under "19 ... another device", which the self-test counts as a miss. An amend that follows just one, from the same device, avoids those places and exposes that judge. The self-test now takes that one, in the second reader's own words. It then caught all 89 lies with seed 412633.
+
+## After the last fixes, at f8d013d
+
+Somebody who had written no fix ran the saved judge once more on the seed that had failed, and on five new ones, all on that commit's code, at a load of about 50 to 60. Nothing was run twice, and no run failed.
+
+| seed | flags | voters | commits | faults | violations |
+|-|-|-|-|-|-|
+| 995104 | `--archives 3` | 5 | 63,836 | 89 | none |
+| 996101 | | 3 | 66,138 | 71 | none |
+| 996102 | | 5 | 73,085 | 85 | none |
+| 996103 | `--link thin --flood 20000 --gap 1500ms` | 3 | 104,934 | 91 | none |
+| 996104 | `--archives 3` | 5 | 72,957 | 81 | none |
+| 996105 | `--archives 8 --gap 1s` | 3 | 73,354 | 125 | none |
+
+A seed doesn't fix the timing, so 995104 need not have met the three writes of check-5 again.
+All settled within 6 s. None reached "17 ... the answer to a retry after pending", and 996105 did not reach "15 ... sends it again". The stricter judge in `check` was not run.
+
+The judge allowed 9,206 writes that were lost with their only disk. Of those, 9,091 were tentative at one voter in 996103, which took a flood while its office was cut off, and was wiped four seconds later.
+It allowed 410 covers that broke as `archived`, 55 as `edited`, 12 as `diverted`, 1 as `same_site` and 1 as `released`. One more broke to another copy that had no token, which is the open part of rules-8.
+
+The 13 cases all passed. Of the 110 reproductions, 106 passed, and commit-3, upgrade-7, rules-7 and reads-11 stand as before.
+
+These runs have no thieves. A second reading found that, at this commit, [the mend of xthief-5](bug-a-revoked-token-left-a-change-for-good.md) **can hide a change**.
 
 ## The simulation's checks of holds
 
