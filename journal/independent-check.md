@@ -157,7 +157,17 @@ It allowed 410 covers that broke as `archived`, 55 as `edited`, 12 as `diverted`
 
 The 13 cases all passed. Of the 110 reproductions, 106 passed, and commit-3, upgrade-7, rules-7 and reads-11 stand as before.
 
-These runs have no thieves. A second reading found that, at this commit, [the mend of xthief-5](bug-a-revoked-token-left-a-change-for-good.md) **can hide a change**.
+These runs have no thieves. A second reading found that, at this commit, [the mend of xthief-5](bug-a-revoked-token-left-a-change-for-good.md) **can hide a change**. So 8bd5fff undid it, which is the last change to the product.
+Somebody else who had written no fix then ran four more new seeds on that commit, at a load of about 40 to 55. All settled within 5 s.
+
+| seed | flags | voters | commits | faults | violations |
+|-|-|-|-|-|-|
+| 997101 | | 3 | 74,979 | 77 | none |
+| 997102 | | 5 | 76,302 | 82 | none |
+| 997103 | `--link thin --flood 20000 --gap 1500ms` | 3 | 116,552 | 91 | none |
+| 997104 | `--archives 3` | 5 | 61,383 | 83 | none |
+
+None reached "17 ... the answer to a retry after pending". The judge allowed 316 writes that were lost with their only disk, and 326 covers that broke as `archived`, 40 as `edited`, 6 as `diverted` and 4 as `released`.
 
 ## The simulation's checks of holds
 
