@@ -7,8 +7,8 @@ A cancel records its answer only if that is `rejected` at once. After any other 
 
 Now a cancel that ends up rejected leaves a listed change as it is. One that is rejected before its book has come leaves the notice in doubt, so a book that then loses is listed too.
 `booking.TestARejectedCancelEndsNoChange` shows both, and the model in `lab/model` now demands the first.
-A second reader found no fault in the mend. Another compared the two models on random logs: the new one demands more at 6,202 of 2.1 million steps, and less at 8, as after a second cancel that loses its id.
 
 The cost is that a crew whose cancel was answered `applied`, and then rejected, is told that somebody else had cancelled the booking. Of 180,000 orders of random stories, 1,317 more were listed needlessly, and 38 fewer were untold. No format changes.
 
-A second reader found no fault in it. No random story left a change that could not be acknowledged, and this change to the model only demands more.
+A second reader found no fault in it. No random story left a change that could not be acknowledged.
+Another compared the two models on random logs. The new one demands more at 6,202 of 2.1 million steps, and less at 8, as after a second cancel that loses its id.

@@ -422,7 +422,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 
 The open bugs are [above](#open-in-whole-or-in-part). The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These are left besides.
 
-- **Two runs are still late, or not repeated.** [Twenty camps](separate-machines.md#600-replicas-with-the-second-core) among 600 replicas took 88 s to settle before the fixes. [No 30-minute run of `torture`](fault-runs.md#the-third-run-of-30-minutes) has kept P7.
+- **Two runs are still not clean, or not repeated.** [Twenty camps](separate-machines.md#600-replicas-with-the-second-core) among 600 replicas took 88 s to settle before the fixes. No 30-minute run of `torture` has been clean. In [the last](fault-runs.md#the-fourth-run-of-30-minutes) a laptop paused for 1.5 s, which is not diagnosed.
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
 - A thief can name any site in his writes, and so use up another site's turn at the primary, and book inside its hold. A check against his certificate would not do: a laptop's has no site, because an honest laptop
   that is moved to another camp uses that camp's hold. A camp server's has one, but a stolen server can enrol a laptop. A visitor would need a pass from the camp's server, which may be dead when it arrives.

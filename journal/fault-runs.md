@@ -363,3 +363,17 @@ The same command ran at be5f668, with stall-1 mended, and again beside light wor
 
 It took about 225 s to settle, at 4,917,089 commits. The camps sent 53.9 and 54.0 MB, and fetched 97.2 and 93.8 MB for the 3.7 million commits that each lacked.
 On `geo` that is 216 s up, so both uplinks were full nearly all the time. As in the first run, we infer that they carried the same backlog ([backlog-3](bug-camps-with-one-backlog-each-send-all-of-it.md)). We worked out that the meter would have granted the links about 120 s.
+
+## The fourth run of 30 minutes
+
+The same command ran at 7c9662d, which lacks only the last mends to the list of changes, to `watch` and to elections beside 0.1.0. The machine was not quiet: other work had 16 of its cores, mostly at the lowest priority, and the load was about 45.
+**P1 to P9 held, but it failed "no needless wait" six times.**
+
+| operations | faults | commits | acknowledged | excused | settled in | the links needed |
+|-|-|-|-|-|-|-|
+| 8,942,995 | 1,051 | 5,628,343 | 6,523,710 | 1,957,081 | 373.8 s | 366.7 s |
+
+It excused 30% of the acknowledged writes, so it proves nothing about P1. Nor did it test the 60 s: one camp had 91.7 MB to send, which is over seven times what is promised. That uplink was full to the end. The other camp sent 6.8 MB, so backlog-3 played little part.
+
+The six are one event, in the fourth minute. One laptop answered no write and no read for 1.5 s, while the others went on. Six writes had been sent up to 40 ms before one that was answered just ahead of that pause, and took 1.9 s.
+So they waited with everything else there, and not for their sessions. **We did not find why the laptop paused,** and have no test that shows it. A shared disk or processor could do it, but so could a long step under the replica's lock. The judge is as it was.

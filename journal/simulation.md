@@ -87,6 +87,16 @@ At ff3c4ff one of 5,000 new seeds failed: [parked writes had travelled ahead](bu
 The fault needs a lost history, a neighbour that has the commits, and an offer to a voter between two messages. So a clean sweep of 50,000 says less than we had thought about anything that takes three accidents.
 At ae0db0e, 25,000 new seeds from 25,000,001 all passed, and the slowest settled in 11.25 s. Of 3,000 with a thief one failed P7, for a reason that had nothing to do with him, and 1ab1759 mends it.
 
+### The last sweep
+
+At 7c9662d, 5,040 new seeds ran over the 112 combinations of the flags, and three failed. They showed [wave-5](bug-a-pending-retry-of-a-cancel-was-not-recorded.md) and [wave-6](bug-a-camp-gave-a-change-another-cause.md), which are mended, and [xorder-6](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md), which is open.
+
+Then 10,080 more ran, 90 for each combination: 4,860 at f8d013d, and 5,220 at 8bd5fff, which undid one condition. **Two failed, and still do.**
+
+- `--from 45110050 --owners --restless --squatters --named --movers --thief --seasons` is xorder-6 again.
+- `--from 45030046 --owners --movers --thief --seasons` has a camp list a change as `archived`, where a voter describes it. A retry of the book waits there, and the camp has forgotten the owner's last word, so it can't say which came first.
+  That is what [the mend of wave-3](bug-a-camp-does-not-doubt-what-a-voter-does.md) is meant to do, and nothing is hidden. But the check allows that kind only for a waiting write that itself names a forgotten one. We have not loosened it.
+
 ## Can it fail?
 
 Twelve bugs were planted, one at a time, with 300 seeds each. [A later round](planted-bugs.md) put fifteen to every kind of test.
