@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -92,19 +93,17 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
 	return g
 }
 
-// This is a measure for changes to the rules, and runs only on request. Some orders are untold; see xreach-8.
+// Every change can be acknowledged. The other counts are a measure for changes to the rules, since some orders are untold; see xreach-8.
 func TestRandomStories(t *testing.T) {
-	if *stories == 0 {
-		t.Skip("give -stories")
-	}
 	const orders = 20
+	count := cmp.Or(*stories, 100)
 	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "turned away": {"a:", turnedAwayClient}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			v, start := onAnasBooking(t)
 			var untold, stuck []string
 			needless := 0
-			for seed := uint64(*storiesFrom); seed < uint64(*storiesFrom+*stories); seed++ {
+			for seed := uint64(*storiesFrom); seed < uint64(*storiesFrom+count); seed++ {
 				g, rng := v.randomStory(seed, start, clients), rand.New(rand.NewPCG(seed, 0))
 				for range orders {
 					v.shuffled(rng, g.writes, len(g.writes))
@@ -131,7 +130,10 @@ func TestRandomStories(t *testing.T) {
 					v.clear()
 				}
 			}
-			t.Logf("%s: of %d orders, %d untold, %d listed needlessly, %d listed though acknowledged", name, orders**stories, len(untold), needless, len(stuck))
+			t.Logf("%s: of %d orders, %d untold, %d listed needlessly, %d listed though acknowledged", name, orders*count, len(untold), needless, len(stuck))
+			if len(stuck) > 0 {
+				t.Error("a change stayed listed though it was acknowledged")
+			}
 			for _, faults := range [][]string{untold, stuck} {
 				slices.Sort(faults)
 				faults = slices.CompactFunc(faults, func(a, b string) bool { return a[:strings.Index(a, "believes")] == b[:strings.Index(b, "believes")] })

@@ -105,7 +105,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case w.Cancel != nil && outcome == client.Applied && m.followed(subject{booking: id}, e, by): // its session's later amend is the last word
 	case w.Cancel != nil:
 		known.spokenSince = known.spokenSince || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }) || known.acknowledged && m.overtaken(e, by.Name)
-		if answer == client.Applied && (outcome != client.Rejected || len(b.slots) > 0) { // a rejection doesn't say that it is gone
+		if answer == client.Applied && (outcome != client.Rejected || !b.cancelled) { // a rejection doesn't say that it is gone
 			*known = knowledge{doubtful: known.doubtful, spokenSince: known.spokenSince, pending: len(b.slots) > 0, awaited: w.ID}
 		}
 	case outcome == client.Rejected && m.underWay(e.After) && answer != client.Rejected:
