@@ -11,4 +11,4 @@ Now a cancel that ends up rejected leaves a listed change as it is. One that is 
 The cost is that a crew whose cancel was answered `applied`, and then rejected, is told that somebody else had cancelled the booking. Of 180,000 orders of random stories, 1,317 more were listed needlessly, and 38 fewer were untold. No format changes.
 
 A second reader found no fault in it. No random story left a change that could not be acknowledged.
-Another compared the two models on random logs. The new one demands more at 6,202 of 2.1 million steps, and less at 8, as after a second cancel that loses its id.
+Another compared the two models on random logs. The new one demanded more at 6,202 of 2.1 million steps, and less at 8, as after a second cancel that loses its id. A third reader closed that gap, and the model then demanded less at none of 3 million steps.

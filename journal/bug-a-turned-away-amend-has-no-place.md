@@ -29,4 +29,4 @@ A second reader found two faults in the mend, and both are mended.
 
 The results of 4,000 random stories, of which 2,718 were conflicts with a fence, went unchanged through columns and checkpoints, and none stopped a view that had it ahead of the log.
 
-A third reader ran 300,000 random logs through the model and through that of e375786, and found that this mend excuses no new silence, though the line for [check-5](bug-a-rejected-cancel-ended-a-change.md) does at 8 of 2.1 million steps, the shortest with a second cancel that loses its id.
+A third reader ran 300,000 random logs through the model and through that of e375786, and found that this mend excuses no new silence, though the line for [check-5](bug-a-rejected-cancel-ended-a-change.md) did at 8 of 2.1 million steps, until that was mended.

@@ -33,6 +33,8 @@ type knowledge struct {
 	// spokenSince is set if the owner had said more before a cancel committed, or has sent a seen or an amend that lost its id.
 	// Until it acknowledges a change, that may go by either.
 	spokenSince bool
+	// givenUp is set if the owner's cancel of a cancelled booking was rejected. Another that loses its id adds no doubt.
+	givenUp bool
 }
 
 // A mark is what the owner was given with one. It is fresh if it was read after all that the owner
@@ -90,7 +92,8 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	switch {
 	case outcome == client.Duplicate && w.Cancel != nil && answer == m.record(w.ID).answer: // it says nothing new
 	case repeated && w.Cancel != nil:
-		known.doubtful = known.doubtful || b.write == nil || b.author == by.Name && (answer == client.Rejected || len(known.slots)+len(b.slots) > 0)
+		known.doubtful = known.doubtful || b.write == nil || b.author == by.Name && (answer == client.Rejected || len(b.slots) > 0 || len(known.slots) > 0 && !known.givenUp)
+		known.spokenSince = known.spokenSince || known.givenUp && b.author == by.Name // it must be listed still, but was may be empty
 	case repeated:
 		known.doubtful = known.doubtful || b.author != by.Name || answer != client.Booked || !same(shown, known.slots)
 		known.spokenSince = known.spokenSince || outcome == client.Conflict && w.Amend != nil // it is listed whatever it was answered
@@ -105,7 +108,9 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case w.Cancel != nil && outcome == client.Applied && m.followed(subject{booking: id}, e, by): // its session's later amend is the last word
 	case w.Cancel != nil:
 		known.spokenSince = known.spokenSince || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }) || known.acknowledged && m.overtaken(e, by.Name)
-		if answer == client.Applied && (outcome != client.Rejected || !b.cancelled) { // a rejection doesn't say that it is gone
+		if answer == client.Applied && outcome == client.Rejected && b.cancelled { // a rejection doesn't say that it is gone
+			known.givenUp = true
+		} else if answer == client.Applied {
 			*known = knowledge{doubtful: known.doubtful, spokenSince: known.spokenSince, pending: len(b.slots) > 0, awaited: w.ID}
 		}
 	case outcome == client.Rejected && m.underWay(e.After) && answer != client.Rejected:

@@ -31,3 +31,23 @@ func TestAWriteThatLosesItsIDExcusesNoSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelThatLosesItsIDAfterARejectedOneExcusesNoSilence(t *testing.T) {
+	crew, held := &client.Author{Name: "ana", Rights: "crew"}, booked(slot("T-2", 1, 2, 0))
+	applied, m := client.Result{Outcome: client.Applied}, taken()
+	m.NoteChange(client.Change{Booking: "b", Owner: "ana", Mark: "m", Now: held.Slots}, true)
+	for i, e := range []client.Entry{
+		{By: crew, Write: book("b", need("T-2", 1, 2)), Shown: &client.Shown{Outcome: client.Booked, Slots: held.Slots}, Result: held},
+		{Write: cancel("d", "b"), Result: applied},
+		{By: crew, Write: &client.Write{ID: "c", Cancel: &client.Cancel{Booking: "b", IfVersion: "b"}}, Result: client.Result{Outcome: client.Rejected}},
+		{By: crew, Write: cancel("first", "b"), Result: client.Result{Outcome: client.Conflict}},
+		{By: crew, Write: &client.Write{ID: "s", Seen: &client.Seen{Marks: []string{"m"}}}, Result: applied},
+	} {
+		if err := m.Commit(e); err != nil {
+			t.Fatal(err)
+		}
+		if booking, _ := m.CheckChanges(nil); i > 0 && booking != "b" {
+			t.Errorf("after %s, the model accepts a list without the cancel", e.Write.ID)
+		}
+	}
+}
