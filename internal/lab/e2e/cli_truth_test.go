@@ -179,8 +179,9 @@ func TestWatchOfAllSavesTheSessionBeforeTheEndOfABurst(t *testing.T) {
 	l.must(l.Cut("camp-1"))
 	l.final(office, l.submit(office, bookTender("h7:2")).ID)
 	close(both)
-	next("^h7:1  final")
-	next("^h7:2  final")
+	// Only the proxy was held, so the replica may have told of a write just before its commit.
+	next("^h7:1  final", "^h7:1  TENTATIVE")
+	next("^h7:2  final", "^h7:2  TENTATIVE")
 	u.expect("list --fleet --url "+l.replica(campServer).URL, 7)
 }
 
