@@ -28,7 +28,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's own writes commit far out of order](bug-a-mark-is-ignored-where-views-disagree.md) |
-| xthief-5 | [A revoked write with a high counter outranks a crew's later words](bug-a-revoked-token-left-a-change-for-good.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
@@ -246,6 +245,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xsettle-3 | [One write that a server couldn't take cost every laptop a turn](bug-one-write-cost-every-laptop-a-turn.md) |
 | xthief-1 | [A plain event stream did not say that a slot was lost, though its replica knew](bug-plain-stream-hid-a-lost-slot.md) |
 | xthief-3 | [At rules level 1, a voter that was cut off passed on a stolen voter's writes](bug-at-level-1-a-cut-off-voter-passes-on-stolen-writes.md) |
+| xthief-5 | [A revoked write with a high counter outranked a crew's later words](bug-a-revoked-token-left-a-change-for-good.md) |
 | xthief-4 | [A plain event stream called tentative what its client had just read as final](bug-plain-stream-calls-a-final-result-tentative.md) |
 | xvoters-1, xvoters-2, xvoters-3 | [Restored voters could still fork the log, in three ways](bug-restored-voters-could-still-fork-the-log.md) |
 | xvoters-3 | [A change of the voters was refused on the first word of a new primary](bug-a-refusal-outlived-its-primary.md) |

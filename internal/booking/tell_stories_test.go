@@ -21,6 +21,11 @@ var (
 // turnedAwayClient is another name's, which only the primary knows.
 const turnedAwayClient = "p.q:"
 
+// robbedClient is one under which a thief writes too, with high counters. The stolen token is revoked, and ana has used it herself.
+const robbedClient = "s:"
+
+var stolenToken = state.Credential{ID: state.KeyID{7}}
+
 type primaryOf struct{ state.Reader }
 
 func (primaryOf) IsForeign(id, _ string) bool { return strings.HasPrefix(id, turnedAwayClient) }
@@ -65,7 +70,13 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
 			g.stale, learnt = r.at < learnt, max(learnt, r.at)
 			say(r.word)
 		}
+		robbed := clients[0] == robbedClient
 		switch n := rng.IntN(20); {
+		case robbed && rng.IntN(5) == 0:
+			words := edits(string("ABC"[rng.IntN(3)]), false)
+			w := words[rng.IntN(len(words))]
+			w.copies[0].By.Token = stolenToken
+			g = g.with(fmt.Sprint(robbedClient, 1000+30*rng.IntN(30)+step), "stolen "+w.name+" "+answerIn(&w.copies[0]), w.copies[0], false)
 		case n < 3:
 			g = g.dispatched(fmt.Sprint("d:", step), string("ABCD"[rng.IntN(4)]))
 		case n < 4 && rng.IntN(2) == 0:
@@ -73,6 +84,9 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
 		case n < 10:
 			words := edits(string("ABC"[rng.IntN(3)]), rng.IntN(2) == 0)
 			w := words[rng.IntN(len(words))]
+			if robbed && rng.IntN(4) == 0 {
+				w.name, w.copies[0].By.Token = "revoked "+w.name, stolenToken
+			}
 			if say(w); answerIn(&w.copies[0]) != "rejected" {
 				learnt = step
 			}
@@ -97,10 +111,15 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
 func TestRandomStories(t *testing.T) {
 	const orders = 20
 	count := cmp.Or(*stories, 100)
-	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "turned away": {"a:", turnedAwayClient}} {
+	for name, clients := range map[string][]string{
+		"one client": {"a:"}, "two clients": {"a:", "b:"}, "turned away": {"a:", turnedAwayClient},
+		"robbed": {robbedClient}, "robbed, two clients": {robbedClient, "b:"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			v, start := onAnasBooking(t)
+			v.write(t, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolenToken.ID}})
+			v.view = v.Overlay()
 			var untold, stuck []string
 			needless := 0
 			for seed := uint64(*storiesFrom); seed < uint64(*storiesFrom+count); seed++ {
@@ -120,7 +139,11 @@ func TestRandomStories(t *testing.T) {
 						if !differs {
 							needless++
 						}
-						v.push(g.say(seenOf(changes[0].Mark)).writes[len(g.writes)])
+						last := g.say(seenOf(changes[0].Mark)).writes[len(g.writes)]
+						if clients[0] == robbedClient {
+							last.ID = robbedClient + last.ID[2:]
+						}
+						v.push(last)
 						if len(anasChanges(v.view)) > 0 {
 							stuck = append(stuck, tale())
 						}

@@ -2,7 +2,6 @@ package booking
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -1064,19 +1063,32 @@ func TestARevokedWriteWithAHighCounterOutranksNoLaterWord(t *testing.T) {
 		s, seen := start(t)
 		s.write(s, "a:2", asking("a:1", "B", "B"))
 		s.write(s, "b:1", seen)
-		var symptom error
-		if len(anasChanges(s.Tables)) == 0 {
-			symptom = errors.New("the crew counts on B and has A, and no change is listed")
-		}
-		knownbug.Stands(t, "xthief-5", symptom)
+		s.write(s, "b:2", seen)
+		equal(t, "changes", len(anasChanges(s.Tables)), 1)
 	})
-	t.Run("the change can be acknowledged", func(t *testing.T) {
+	t.Run("the change can be acknowledged, and so can the next", func(t *testing.T) {
 		s, seen := start(t)
 		s.write(s, "a:2", seen)
-		var symptom error
-		if len(anasChanges(s.Tables)) > 0 {
-			symptom = errors.New("the change is still listed")
-		}
-		knownbug.Stands(t, "xthief-5", symptom)
+		equal(t, "changes", len(anasChanges(s.Tables)), 0)
+		s.dispatch("d:2", "a:1", "C")
+		s.write(s, "a:3", seenOf(anasChanges(s.Tables)[0].Mark).copies[0])
+		equal(t, "changes after the next", len(anasChanges(s.Tables)), 0)
 	})
+	t.Run("an earlier amend under another CLIENT doesn't end it", func(t *testing.T) {
+		s, _ := start(t)
+		s.write(s, "b:1", asking("a:1", "A", "A"))
+		equal(t, "changes", len(anasChanges(s.Tables)), 1)
+	})
+}
+
+// The thief's token is good when he writes, so only the crew's acknowledgement shows his counter to be false.
+func TestAChangeCanBeAcknowledgedAfterAThiefsAmendHasTakenEffect(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.write(s, "a:1000000", asking("a:1", "C", "C"))
+	s.dispatch("d:1", "a:1", "B")
+	for _, id := range []string{"a:2", "a:3"} {
+		s.write(s, id, seenOf(anasChanges(s.Tables)[0].Mark).copies[0])
+	}
+	equal(t, "changes", len(anasChanges(s.Tables)), 0)
 }

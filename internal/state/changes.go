@@ -172,7 +172,7 @@ func (v *view) spell(found finding) Change {
 		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || b.Tentative || out.tentative || out.hash != 0 && v.outageIsMixed(k, out)
 	}
 	if c.Mark.Learnt = c.Mark.Version; noticed {
-		c.Mark.Learnt, c.Mark.Acknowledged = v.names.ids.id(p.learnt), p.Acknowledged
+		c.Mark.Learnt, c.Mark.Acknowledged, c.Mark.Trail = v.names.ids.id(p.learnt), p.Acknowledged, p.Trail
 		if p.said != p.learnt {
 			c.Mark.Said = v.names.ids.id(p.said)
 		}

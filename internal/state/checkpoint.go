@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 86
+const checkpointVersion = 87
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 

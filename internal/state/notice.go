@@ -20,7 +20,10 @@ type Notice struct {
 	Learnt string
 	// Said is the owner's latest write about the booking, by counters if they can say, even if it taught the owner nothing
 	// or was ignored. A notice that no such write has put has Learnt here. In an effect it is empty for the write's own id.
-	Said         string
+	Said string
+	// Trail is zero until an edit comes whose order its counter can't be trusted to give, since that or another may be a thief's.
+	// From then on each edit changes it, so a mark that repeats it was read after all of them.
+	Trail        uint64
 	Unsure       bool    // nobody can say what the owner knows, so even no difference is a change
 	Acknowledged bool    // the owner's last word was a seen, and not an edit
 	Outages      Outages // those that the owner has acknowledged
@@ -132,8 +135,11 @@ const (
 	noticeForgotten
 )
 
-// kindSaid is set beside a notice's kind, for want of a ninth flag, if Said is not Learnt and so follows it.
-const kindSaid = 1 << 7
+// These are set beside a notice's kind, for want of more flags.
+const (
+	kindSaid  = 1 << 7 // Said is not Learnt, and so follows it
+	kindTrail = 1 << 6
+)
 
 func (n *Notice) flags() (flags byte) {
 	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != "", n.Learnt == n.Booking, n.Until != 0, len(n.Asked) > 0, n.Forgotten} {
@@ -157,12 +163,18 @@ func (n *Notice) append(b []byte) []byte {
 	if n.Said != n.Learnt {
 		kind |= kindSaid
 	}
+	if n.Trail != 0 {
+		kind |= kindTrail
+	}
 	b = append(AppendText(b, n.Booking), kind, byte(n.Cause), n.flags())
 	if b = appendSlots(b, n.Was); n.Learnt != n.Booking {
 		b = AppendText(b, n.Learnt)
 	}
 	if n.Said != n.Learnt {
 		b = AppendText(b, n.Said)
+	}
+	if n.Trail != 0 {
+		b = binary.AppendUvarint(b, n.Trail)
 	}
 	if n.Outages != "" {
 		b = AppendText(b, string(n.Outages))
@@ -182,7 +194,7 @@ func (n *Notice) append(b []byte) []byte {
 func (in *RowReader) notice(n *Notice) {
 	n.Booking = in.Text()
 	kind, cause, flags := in.Byte(), in.Byte(), in.Byte()
-	n.Kind, n.Cause = ChangeKind(kind&^kindSaid), Cause(cause)
+	n.Kind, n.Cause = ChangeKind(kind&^(kindSaid|kindTrail)), Cause(cause)
 	in.Require(n.Kind <= Diverted)
 	n.setFlags(flags)
 	if n.Was, n.Learnt = in.anySlots(n.Was), n.Booking; flags&noticeOfBook == 0 {
@@ -191,6 +203,10 @@ func (in *RowReader) notice(n *Notice) {
 	if n.Said = n.Learnt; kind&kindSaid != 0 {
 		n.Said = in.Text()
 		in.Require(n.Said != n.Learnt)
+	}
+	if n.Trail = 0; kind&kindTrail != 0 {
+		n.Trail = in.Uint64()
+		in.Require(n.Trail != 0)
 	}
 	if flags&noticeOutages != 0 {
 		n.Outages = in.outages()
@@ -218,6 +234,7 @@ type Mark struct {
 	Version string // of the booking, or the id of a book that was rejected
 	Learnt  string // as in the notice, when the mark was read
 	Said    string // the same, but empty if it is Learnt
+	Trail   uint64 // as in the notice
 	Outages Outages
 	Slots   []Slot
 	// Crew and Incident go with the slots. If the book is rejected after all, the state has them from nowhere else.
@@ -259,18 +276,28 @@ func (m *Mark) Append(b []byte) []byte {
 	if m.Said != "" {
 		b = AppendText(b, m.Said)
 	}
+	if m.Trail != 0 {
+		b = binary.AppendUvarint(b, m.Trail)
+	}
 	return b
 }
 
-// markSaid is a flag of a notice for which a mark has no other use.
-const markSaid = noticeUnsure
+// These are flags of a notice for which a mark has no other use.
+const (
+	markSaid  = noticeUnsure
+	markTrail = noticeUntil
+)
 
 func (m *Mark) flags() byte {
 	n := Notice{Booking: m.Booking, Acknowledged: m.Acknowledged, Outages: m.Outages, Crew: m.Crew, Incident: m.Incident}
+	flags := n.flags() &^ noticeOfBook
 	if m.Said != "" {
-		return n.flags()&^noticeOfBook | markSaid
+		flags |= markSaid
 	}
-	return n.flags() &^ noticeOfBook
+	if m.Trail != 0 {
+		flags |= markTrail
+	}
+	return flags
 }
 
 // Mark reads what Mark.Append wrote, and reuses m.Slots.
@@ -295,6 +322,9 @@ func (in *RowReader) Mark(m *Mark) {
 	}
 	if m.Said = ""; flags&markSaid != 0 {
 		m.Said = in.Text()
+	}
+	if m.Trail = 0; flags&markTrail != 0 {
+		m.Trail = in.Uint64()
 	}
 	in.Require(flags == m.flags())
 }
