@@ -169,6 +169,29 @@ Somebody else who had written no fix then ran four more new seeds on that commit
 
 None reached "17 ... the answer to a retry after pending". The judge allowed 316 writes that were lost with their only disk, and 326 covers that broke as `archived`, 40 as `edited`, 6 as `diverted` and 4 as `released`.
 
+## At 70d766d6
+
+Somebody who had written no fix ran the saved judge on four new seeds, all on that commit, at a load of about 30 to 85. Nothing was run twice, and no run failed. But **the records show a break of promise 17 that the judge leaves out**.
+
+| seed | flags | voters | commits | faults | violations |
+|-|-|-|-|-|-|
+| 998101 | | 3 | 73,162 | 82 | none |
+| 998102 | | 5 | 73,111 | 86 | none |
+| 998103 | `--link thin --flood 20000 --gap 1500ms` | 3 | 130,664 | 100 | none |
+| 998104 | `--archives 3` | 3 | 62,466 | 76 | none |
+
+All settled within 8 s. 998103 did not reach "15 ... sends it again". The judge allowed 372 covers that broke as `archived`, 36 as `edited`, 9 as `released`, 3 as `diverted`, 2 as `same_site`, and 2 to another copy that had no token.
+It allowed 8,266 writes that were lost with their only disk. Of those, 8,137 were at one voter in 998104, which was wiped nine seconds after all voters had restarted, before there was a primary, and two seconds after a flood.
+Another voter was in reach. In a trial by hand, two such voters took 10 s to share their writes.
+
+None reached "17 ... the answer to a retry after pending", and we found no flags that would. That line needs a write with `keep` that is answered `pending` and then tentatively `booked`, all at one replica, and [the mend of history-3](bug-answer-after-pending-was-not-kept.md) gives no such answer.
+The load does try: of 1,424 such retries, 1,203 were `pending` again and the rest were final.
+
+**A retry at another replica can still get an answer that is not kept.** The judge skips a write that went to several replicas. In these records 105 such retries were answered `booked`.
+A copy of the judge without that exception could judge 53, all sent with `stale=ok` and answered as stale. Of those, 36 were kept, 13 had lost their slots, and **4 got other slots although theirs were free**.
+So `crew-33:303` of 998101 was `pending` at a voter, was answered T-4 from 12:00 at a cut-off camp, and committed with T-4 from 11:00. The first copy decides the id, and it records no answer.
+Two of the four were listed as changes, and the other two were cancelled by their crews. Two cut-off camps show it with one write and its retry. At that commit the known issues did not name it, and [the API](../docs/api.md#keep) said that such retries are `pending`.
+
 ## The simulation's checks of holds
 
 Three of them raised false alarms with `--holds --thief`, which no test combined. `TestSeedsWithOptionsCombined` now does.
