@@ -17,6 +17,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | reads-11 | [Events told of an early result 18 s after a waiting client had it](bug-events-told-of-early-results-late.md) |
 | rules-7 | [An archive took a covered booking from a dark camp](bug-archive-took-a-covered-booking.md) |
 | rules-8, history-2 | [A covered booking was lost to its own retry](bug-cover-lost-to-its-own-retry.md) |
+| check-6 | [`keep` didn't hold the answer to a retry at another replica](bug-keep-did-not-hold-a-retry-elsewhere.md) |
 | reads-13 | [A write at a laptop of 0.1.0 makes a session wait for the log](bug-old-laptop-makes-a-session-wait.md) |
 | commit-3 | [While one voter is down, a restart of another stops commits](bug-a-restart-beside-a-dead-voter-stops-commits.md) |
 | upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |

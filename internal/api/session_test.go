@@ -68,7 +68,8 @@ func TestResetKeepsWhatTheReplicaHolds(t *testing.T) {
 	same(t, r.text, `{"dropped":1}`)
 	after := must(kept.server.tokens.decode(r.Header.Get(client.SessionHeader)))
 	same(t, len(after.GivenUp), 1)
-	after.GivenUp = nil
+	same(t, len(after.Unshown), 1)
+	after.GivenUp, after.Unshown = nil, nil
 	same(t, kept.server.tokens.encode(after), before)
 }
 

@@ -53,7 +53,7 @@ func TestATokenWithMoreVouchersThanAnyReplicaGivesIsGarbled(t *testing.T) {
 // A session that is refused for its size never gets the one token that would replace all the others.
 func TestAHeaderHasRoomForTheVouchersOfAllOpenRequests(t *testing.T) {
 	s, session := newVoter(t), vouched(100)
-	session.Commit = 0
+	session.Commit, session.Unshown = 0, make([]uint32, replica.UnshownMax)
 	for i := range 64 {
 		session.Writes = append(session.Writes, bayou.Name{Stream: bayou.Stream(i + 2), Seq: 1000})
 	}

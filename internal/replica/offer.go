@@ -29,12 +29,13 @@ type offers struct {
 
 	mayCover bool // nothing suggests an earlier copy that the view lacks
 	vouchers []booking.Voucher
+	unshown  []uint32 // as in the session
 }
 
 func (sv *Service) offersFor(s *Session, subs []Submission) offers {
 	return offers{
 		sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs),
-		reach: sv.steward.reach(), mayCover: sv.mayCover(s, subs[0]), vouchers: s.Vouchers,
+		reach: sv.steward.reach(), mayCover: sv.mayCover(s, subs[0]), vouchers: s.Vouchers, unshown: s.Unshown,
 	}
 }
 
@@ -132,6 +133,10 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 		body, answer := o.repeat(id, body)
 		defer db.view.Look()
 		return accept(body), answer
+	}
+	if booking.Keeps(body) && slices.Contains(o.unshown, checksumOf(id)) {
+		defer db.view.Look()
+		return accept(booking.AsPending(body, db.level())), Result{Unshown: true}
 	}
 	offer := db.rules.OfferUncovered
 	if o.mayCover {

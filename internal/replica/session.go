@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"hash/crc32"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -19,6 +20,10 @@ type Session struct {
 	Numbering Numbering
 
 	Vouchers []booking.Voucher // of its latest covered answers, while it has writes that may be waiting
+
+	// Unshown has a checksum of the id of each of its latest writes that asked to keep an answer and got none.
+	// A replica that lacks such a write must give its retry none either, since the first copy may decide the id.
+	Unshown []uint32
 }
 
 // Early is the results that a client has been given from receipts, ahead of the log. A replica can
@@ -37,7 +42,7 @@ const givenUpMax = 4096
 
 // Clone returns a session that shares no memory with s.
 func (s Session) Clone() Session {
-	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, slices.Clone(s.GivenUp), s.Numbering, slices.Clone(s.Vouchers)}
+	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, slices.Clone(s.GivenUp), s.Numbering, slices.Clone(s.Vouchers), slices.Clone(s.Unshown)}
 }
 
 // Seen returns what the session has seen, without what it has written.
@@ -57,10 +62,24 @@ func (s *Session) Join(others ...Session) {
 		writes, givenUp = append(writes, o.Writes...), append(givenUp, o.GivenUp...)
 		s.saw(o.Commit)
 		s.sawEarly(o.Early)
+		s.addUnshown(o.Unshown...)
 	}
 	s.joinVouchers(others)
 	s.Writes = joinNames(s.Writes, writes)
 	s.giveUp(givenUp)
+}
+
+// UnshownMax bounds a token too. The oldest are forgotten.
+const UnshownMax = 32
+
+func checksumOf(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
+
+func (s *Session) addUnshown(sums ...uint32) {
+	for _, sum := range sums {
+		if !slices.Contains(s.Unshown, sum) {
+			s.Unshown = append(slices.Clip(s.Unshown[max(len(s.Unshown)+1-UnshownMax, 0):]), sum)
+		}
+	}
 }
 
 // VoucherBytesMax bounds a token too. It is room for about 40 ordinary vouchers, and the oldest are forgotten.

@@ -101,6 +101,8 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 	for i, answer := range ticket.answers {
 		if answer.CoveredBy != "" {
 			s.keep(booking.Vouch(sv.db.log.Tables().Hold(answer.CoveredBy), subs[i].ID, subs[i].Body, answer.Slots, answer.Cause))
+		} else if answer.Unshown && booking.Keeps(subs[i].Body) {
+			s.addUnshown(checksumOf(subs[i].ID))
 		}
 	}
 	ticket.answeredAt = sv.db.view.Cursor()

@@ -55,6 +55,62 @@ func TestKeepGivesACrewWhatItWasShown(t *testing.T) {
 	desk.expect("audit", 0)
 }
 
+// The first copy may decide the id, and it records no answer.
+func TestARetryThatAsksToKeepIsPendingAtAReplicaThatLacksItsFirstCopy(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+	hour := func(n int) client.Write {
+		start := time.Date(2040, 8, 1, n, 0, 0, 0, time.UTC)
+		return client.Write{ID: fmt.Sprint("e41:", n+1), Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
+	}
+	expect := func(how string, c *client.Client, w client.Write, want client.Outcome) {
+		t.Helper()
+		if r := l.submit(c, w); r.Outcome != want {
+			t.Errorf("%s, the answer is %+v", how, r)
+		}
+	}
+	crew := l.at("voter-1")
+	l.submit(crew, hour(0))
+	for n := 1; n <= 3; n++ {
+		expect("at a camp that is behind the session", crew.At(l.replica(campServer).URL), hour(n), client.Pending)
+	}
+	other := crew.At(l.replica("camp-2-server").URL)
+	expect("to a stale retry", other.AllowStale(func() {}), hour(1), client.Pending)
+	expect("to a new stale write", other.AllowStale(func() {}), hour(4), client.Booked)
+	l.must(other.ResetSession(t.Context()))
+	expect("to a retry after giving up on the first copy", other, hour(2), client.Pending)
+	expect("to a new write after that", other, hour(5), client.Booked)
+
+	l.must(l.Heal("camp-1"))
+	l.final(l.at("voter-1"), hour(3).ID)
+	expect("to a retry once it is final", crew.AllowStale(func() {}), hour(3), client.Booked)
+}
+
+// Without the token of the first answer, nothing shows the second camp that there is an earlier copy.
+func TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	const book = "book T-15 2040-08-03T14:00-18:00 --else tender:50km --id e41:1"
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+	l.user(campServer).expect("move T-14 44.4,-121.3", 0)
+	l.user(campServer).expect(book, 0, "TENTATIVE  booked T-22")
+	l.user("camp-2-server").expect(book, 0, "TENTATIVE  booked T-14")
+	l.must(l.Heal("camp-1"))
+	var symptom error
+	if r := l.final(l.at("voter-1"), "e41:1"); r.Slots[0].Resource != "T-14" {
+		symptom = fmt.Errorf("the crew was answered T-14, which is free, and has %s", r.Slots[0].Resource)
+	}
+	l.must(l.Heal("camp-2"))
+	l.settle()
+	if changes, err := client.Collect(l.at("voter-1").Changes(t.Context(), client.Filter{})); err != nil || symptom != nil && len(changes) != 1 {
+		t.Errorf("the crew is told of %+v, with the error %v", changes, err)
+	}
+	knownbug.Stands(t, "check-6", symptom)
+}
+
 func TestDispatchersCommandsInCarriedFiles(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	camp, office := l.user(campServer), l.user("voter-1")
@@ -459,7 +515,7 @@ func TestAnAmendIsCoveredUnlessItMayHaveACopyElsewhere(t *testing.T) {
 	const amend = "amend e41:3 T-22 2040-08-03T09:00-10:00 --id e41:4"
 	away := crew
 	away.replica = "camp-2-server"
-	away.expect(amend, 0)
+	away.expect(amend+" --stale", 0, "booked T-22") // after `pending`, the retry would be pending too
 	crew.expect(amend+" --stale", 0, "booked T-22", "This may still change")
 
 	crew.expect("reset-session", 0)
