@@ -71,7 +71,7 @@ func TestARetryThatAsksToKeepIsPendingAtAReplicaThatLacksItsFirstCopy(t *testing
 			t.Errorf("%s, the answer is %+v", how, r)
 		}
 	}
-	crew := l.at("voter-1")
+	crew := l.at("camp-2-server")
 	l.submit(crew, hour(0))
 	for n := 1; n <= 3; n++ {
 		expect("at a camp that is behind the session", crew.At(l.replica(campServer).URL), hour(n), client.Pending)
@@ -85,7 +85,7 @@ func TestARetryThatAsksToKeepIsPendingAtAReplicaThatLacksItsFirstCopy(t *testing
 
 	l.must(l.Heal("camp-1"))
 	l.final(l.at("voter-1"), hour(3).ID)
-	expect("to a retry once it is final", crew.AllowStale(func() {}), hour(3), client.Booked)
+	expect("to a retry once it is final", crew.At(l.replica("voter-1").URL).AllowStale(func() {}), hour(3), client.Booked)
 }
 
 // Without the token of the first answer, nothing shows the second camp that there is an earlier copy.
