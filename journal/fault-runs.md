@@ -377,3 +377,23 @@ It excused 30% of the acknowledged writes, so it proves nothing about P1. Nor di
 
 The six are one event, in the fourth minute. One laptop answered no write and no read for 1.5 s, while the others went on. Six writes had been sent up to 40 ms before one that was answered just ahead of that pause, and took 1.9 s.
 So they waited with everything else there, and not for their sessions. **We did not find why the laptop paused,** and have no test that shows it. A shared disk or processor could do it, but so could a long step under the replica's lock. The judge is as it was.
+
+## The fifth run of 30 minutes
+
+The same command ran at ebdf4a1. Other work had at most 8 of the 32 cores, at the lowest priority. For four minutes we also read one resource at each replica five times a second, and took its stacks when that was slow. **It failed P7, and nothing else.**
+
+| operations | faults | commits | acknowledged | excused | settled in | the links needed |
+|-|-|-|-|-|-|-|
+| 9,025,372 | 1,045 | 4,695,301 | 6,231,255 | 2,326,851 | 277.6 s | 67.5 s |
+
+It excused 37% of the acknowledged writes, so it proves nothing about P1. The voters lacked 1,513,760 writes, and the camps sent 64.6 and 62.0 MB, which is 259 s on `geo`, and five times the promised size.
+That is over 40 bytes from each camp for every write, so we infer that both sent the same backlog again ([backlog-3](bug-camps-with-one-backlog-each-send-all-of-it.md)), and the meter grants no time for that.
+
+**The pause of the fourth run did not come back,** so we looked for what could cause one. A build that logged every step under a replica's lock of over 250 ms ran the same seed for 7 minutes, without drills, at a load of up to 70.
+It too failed only P7, with 114.6 s where the links needed 63.8, and 27 and 28 MB from the two camps. The long steps were of three kinds:
+
+- A start takes up all waiting writes in one step, which took a laptop up to 1.3 s. The replica gives no outcomes before that, so this is not what the fourth run saw.
+- A batch or a read that replays part of the tail is bounded in work. It took up to 0.55 s at a laptop, and once 1.7 s at a voter.
+- **An urgent write walks all of its replica's waiting writes,** at least twice. That took up to 0.5 s, and is the only such step at a running laptop that grew with the backlog.
+
+So three or four such steps in a row on a starved machine would explain that pause. We can't show that they did, since that run's stacks were not taken. Every request at a replica waits for them alike, and none waits for its session.

@@ -515,7 +515,7 @@ func TestAnAmendIsCoveredUnlessItMayHaveACopyElsewhere(t *testing.T) {
 	const amend = "amend e41:3 T-22 2040-08-03T09:00-10:00 --id e41:4"
 	away := crew
 	away.replica = "camp-2-server"
-	away.expect(amend+" --stale", 0, "booked T-22") // after `pending`, the retry would be pending too
+	away.expect(amend+" --stale", 3, "rejected") // after `pending`, the retry would be pending too
 	crew.expect(amend+" --stale", 0, "booked T-22", "This may still change")
 
 	crew.expect("reset-session", 0)
