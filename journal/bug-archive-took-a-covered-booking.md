@@ -13,3 +13,6 @@ One archive would then stop all commits until the camp returned. A laptop that i
 
 `e2e.TestTheArchiveCommandSparesAHoldThatIsInForce` shows the fix, and `e2e.TestAnArchiveByTheAPISparesAHoldThatIsInForce` what is left.
 The cost is that an administrator must wait for the camp, or end the hold. The row of an archive, which is of level 2, has one more byte.
+
+We then tried it anyway. With `spare_holds` always set, the independent check failed on seed 998301: both of its archives were rejected as `on_hold`, and it reached none of its lines about archived time. We undid that.
+To change the default is therefore a choice between two promises, and needs a new list of them and a check whose archives avoid holds.
