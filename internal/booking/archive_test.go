@@ -648,6 +648,41 @@ func TestACampDoubtsWhatAVoterDoes(t *testing.T) {
 	})
 }
 
+// Ana's last word is the retry of a forgotten amend, and a retry of her book waits. At a voter that renews the change only if
+// the amend had come ahead of the book. A camp is given the same bytes in both cases, so any list but archived is wrong in one.
+func TestACampCannotKnowWhatARetryMeansBesideAForgottenWord(t *testing.T) {
+	var given [2][]string
+	var tentative [2]bool
+	for i, order := range [2][3]string{{"b:1", "a:1", "a:2"}, {"a:2", "a:1", "b:1"}} {
+		s := newTelling(t)
+		book := func(shown string) Request { return during(nextWeek, asking("", "A", shown)) }
+		requests := map[string]Request{"a:1": book("A"), "a:2": asking("a:1", "X", "rejected"), "b:1": asking("", "X", "rejected")}
+		for _, id := range order {
+			s.write(s, id, requests[id])
+		}
+		laptop := s.forgetful(1000)
+		for _, row := range s.Detach().Condense() {
+			given[i] = append(given[i], string(row))
+		}
+		w := s.accept("a:2", asking("a:1", "X", "pending"))
+		e := entry{w, s.rules.Repeat(s.Tables, w, true, nil)}
+		s.commits++
+		e.applyTo(s, s.Tables, s.commits)
+		e.applyTo(s, laptop, s.commits)
+		given[i] = append(given[i], e.result)
+
+		camp, voter, retry := laptop.Overlay(), s.Overlay(), s.accept("a:1", book("pending"))
+		for _, view := range []*state.Overlay{camp, voter} {
+			view.Apply(uint64(retry.Stream), retry.Seq, retry.ID, s.rules.Repeat(view, retry, true, nil))
+		}
+		equal(t, "the kind at the camp", changesFrom(camp, 0)[0].Kind, state.Archived)
+		equal(t, "the kind at a voter", changesFrom(voter, 0)[0].Kind, state.Amended)
+		tentative[i] = changesFrom(voter, 0)[0].Tentative
+	}
+	equal(t, "the base and the result after it", given[0], given[1])
+	equal(t, "whether a voter calls the change tentative", tentative, [2]bool{false, true})
+}
+
 // Ana's cancel came ahead of her book. A voter knows by its counter that the waiting amend is no later word.
 func TestAWaitingAmendEndsNoDoubtAboutAForgottenBooking(t *testing.T) {
 	s := newTelling(t)

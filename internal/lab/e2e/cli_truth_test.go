@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,6 +18,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"emberline/client"
 	"emberline/internal/knownbug"
@@ -183,6 +187,64 @@ func TestWatchOfAllSavesTheSessionBeforeTheEndOfABurst(t *testing.T) {
 	next("^h7:1  final", "^h7:1  TENTATIVE")
 	next("^h7:2  final", "^h7:2  TENTATIVE")
 	u.expect("list --fleet --url "+l.replica(campServer).URL, 7)
+}
+
+// The session can't be saved while its lock is held, so no speed of the machine lets a sound watch print meanwhile.
+func TestWatchOfAllPrintsNothingWhileItCannotSaveTheSession(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u, office := l.user("voter-1"), l.at("voter-1")
+	var following, sent atomic.Bool
+	watch := u.command("watch --all" + l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if r.URL.Path == "/v1/events" && !r.URL.Query().Has("changes") {
+			following.Store(true)
+			w = tappedWriter{w, func(all []byte) { sent.CompareAndSwap(false, bytes.Contains(all, []byte("h7:1"))) }, new(bytes.Buffer)}
+		}
+		replica.ServeHTTP(w, r)
+	}))
+	screen, err := os.Create(filepath.Join(t.TempDir(), "screen"))
+	watch.Stdout = screen
+	l.must(errors.Join(err, watch.Start()))
+	t.Cleanup(func() { _, _, _ = watch.Process.Kill(), watch.Wait(), screen.Close() })
+	printed := func() bool {
+		shown, err := os.ReadFile(screen.Name())
+		l.must(err)
+		return bytes.Contains(shown, []byte("h7:1"))
+	}
+	await := func(what string, done func() bool) {
+		eventually(t, func() error {
+			if !done() {
+				return errors.New("still waiting for " + what)
+			}
+			return nil
+		})
+	}
+
+	await("the stream", following.Load)
+	lock := flock.New(filepath.Join(u.home, "session.lock"))
+	l.must(lock.Lock())
+	defer lock.Close()
+	l.final(office, l.submit(office, bookTender("h7:1")).ID)
+	await("the event", sent.Load)
+	if time.Sleep(time.Second); printed() {
+		t.Fatal("watch has printed a result before it could save the session")
+	}
+	l.must(lock.Unlock())
+	await("the line", printed)
+}
+
+// A tappedWriter shows all that it has passed on of an answer, after each part.
+type tappedWriter struct {
+	http.ResponseWriter
+	tap  func([]byte)
+	body *bytes.Buffer
+}
+
+func (w tappedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w tappedWriter) Write(p []byte) (int, error) {
+	w.body.Write(p)
+	defer w.tap(w.body.Bytes())
+	return w.ResponseWriter.Write(p)
 }
 
 func TestARepeatAfterALostAnswerIsTheSameWrite(t *testing.T) {

@@ -139,6 +139,7 @@ func (p *process) checkAgainstWholeLog() {
 	voter, forgotten, unknowable, letGo := p.whole.Overlay(), map[string]bool{}, map[string]bool{}, map[string]bool{}
 	cancelsForgotten := map[string]bool{} // only a voter knows whether these are rejected
 	unordered := map[string]bool{}        // and which is the later of a mark and the owner's last word
+	retriedBlind := map[string]bool{}     // and whether a book that is retried had committed before that word
 	p.presumeAsView(voter.Presume)
 	for i := range view.Len() {
 		w, _ := view.Execution(i)
@@ -150,6 +151,9 @@ func (p *process) checkAgainstWholeLog() {
 			forgotten[id] = true
 		}
 		cancelsForgotten[w.ID] = cancelsForgotten[w.ID] || r.Op == booking.Cancel && lacks(r.Booking)
+		if last, noticed := voter.Notice(w.ID, r.By.Name); noticed && r.Op == booking.Book && p.mayLackOrder(w.ID, r.By.Name, last.Learnt) {
+			retriedBlind[w.ID+" "+r.By.Name] = true
+		}
 		for _, m := range r.Marks {
 			known, _ := voter.Notice(m.Booking, r.By.Name)
 			forgotten[m.Booking] = forgotten[m.Booking] || lacks(m.Booking) || lacks(w.ID)
@@ -181,10 +185,11 @@ func (p *process) checkAgainstWholeLog() {
 				c, p.wholeAt, p.floor(), l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
 		}
 	}
-	// A change is just as at the voter, or says that it is not. That takes a waiting write about a forgotten one.
+	// A change is just as at the voter, or says that it is not. That takes a waiting write about a forgotten one,
+	// or a retry of a book that waits beside one.
 	for _, key := range slices.Sorted(maps.Keys(listed)) {
 		c := listed[key]
-		if b, _ := voter.Booking(c.Mark.Booking); c.Kind == state.Archived && (forgotten[c.Mark.Booking] || cancelsForgotten[c.Mark.Booking] || unordered[c.Mark.Booking]) {
+		if b, _ := voter.Booking(c.Mark.Booking); c.Kind == state.Archived && (forgotten[c.Mark.Booking] || cancelsForgotten[c.Mark.Booking] || unordered[c.Mark.Booking] || retriedBlind[key]) {
 			if b.By == c.Owner && state.EndOf(b.Slots) > before && !state.SameSlots(b.Slots, c.Mark.Slots) {
 				p.violate("P9", "has the change %+v in its tentative view, but the booking holds %v", c, b.Slots)
 			}
@@ -221,6 +226,16 @@ func (p *process) floor() bayou.CSN { return p.history.Bases().Floor().Commit }
 func (p *process) mayLack(id string) bool {
 	l := p.world.ledger
 	return l.first[id] != 0 && l.first[id] <= p.floor() && !l.seasons[p.floor()].live[id]
+}
+
+// mayLackOrder reports whether the replica may not know if a book had committed before its owner's last word.
+// Both must be from before the base, and that must have had no cause to keep the word.
+func (p *process) mayLackOrder(id, owner, word string) bool {
+	l := p.world.ledger
+	whole := l.seasons[p.floor()].whole
+	b, _ := whole.Booking(id)
+	n, _ := whole.Notice(id, owner)
+	return l.first[id] != 0 && l.first[id] <= p.floor() && p.mayLack(word) && word != b.Version && word != n.Learnt
 }
 
 // maySayArchived reports whether the replica may give that answer to a crew that asks for a write. It can't tell
