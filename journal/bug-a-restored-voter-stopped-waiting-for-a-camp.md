@@ -5,4 +5,4 @@ That is right if the remaining disks are intact. But a restored voter without a 
 
 At first a voter said in its report that it was restored, and then everybody waited. The log still forked if the voter didn't know, as after a snapshot of its whole machine. So the mend of disk-22 was undone, and no release has it.
 
-`TestRestoredVoterWaitsForACampThoughItsCommitsAreProposed` shows both forks. The cost is that disk-22 is open again.
+`TestRestoredVoterWaitsForACampThoughItsCommitsAreProposed` shows both forks. That opened disk-22 again, until it was mended by digests and not by numbers.

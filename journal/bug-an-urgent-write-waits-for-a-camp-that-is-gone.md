@@ -8,4 +8,11 @@ This is the cost of [the mend of last-1](bug-urgent-book-passes-a-cancel-that-it
 A shorter wait would reject that camp's booking for a slot that it had itself freed, which is a wrong final result. A late one is the lesser harm, so we did not keep that.
 The simulation's check is as it was, so such a seed still fails.
 
+**No rule at the voters can mend it.** In seed 45110050 the camp's server is still running with its backlog, and is only never reached again. Until a camp returns, the voters see just the same whether it will or not.
+`sim.TestAnUrgentBookWaitsForItsCancelUnlessThatIsLost` and the test below have the same setup. One demands that the write has not committed after three minutes, and the other that it has after one.
+
+**We also tried to keep such a write from the voters.** The camp queued every urgent book or amend behind any waiting write that could free a slot, and seed 45110050 then passed.
+But one waiting cancel, amend or move of anything then ends all urgent bookings, and the API promises that they pass what they don't depend on. Eight tests of urgent writes failed, so we did not keep it.
+A camp can't narrow that rule, since it doesn't know where a booking is by now. To send the passed writes ahead too would take all that those depend on, which may be the whole backlog. We did not build that.
+
 `sim.TestVotersSettleWithoutTheCampOfAnUrgentBook` is expected to fail.

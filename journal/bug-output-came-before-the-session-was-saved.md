@@ -7,3 +7,5 @@ Printing now takes the desk, and saves its session first. `watch --all` gathers 
 `TestTheSessionIsSavedBeforeAListIsShown` and `TestWatchOfAllSavesTheSessionBeforeTheEndOfABurst` show it. A read costs one more write of the file, and a line of `watch --all` may come 100 ms later.
 
 The second test failed now and then. It held back only a proxy, so the replica could tell of a write in the moment before its commit, as the API allows. It now lets that tentative line come first, and demands all that it did.
+
+That test can't catch a save that comes just after the print. `TestWatchOfAllPrintsNothingWhileItCannotSaveTheSession` does, by holding the session's lock. With the order swapped it fails, and the other passes.

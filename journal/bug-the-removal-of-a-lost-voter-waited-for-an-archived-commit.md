@@ -1,13 +1,18 @@
-# The removal of a lost voter waits for ever for a commit that a camp has archived
+# The removal of a lost voter waited for ever for a commit that a camp had archived
 
-disk-22. **Open.** Before `voters remove --lost` lets them elect, the remaining voters fetch every commit that a camp claims. A camp that has started from a base can't deliver those up to it.
-It takes a follower that stops just after it has saved an archive, while the third voter is down, and then the loss of the primary. Commits stay stopped until that camp is out of reach, although the follower's log has the archive as a proposal.
+disk-22. Before `voters remove --lost` lets them elect, the remaining voters fetch every commit that a camp claims. A camp that has started from a base can't deliver those up to it.
+It took a follower that stopped just after it had saved an archive, while the third voter was down, and then the loss of the primary. Commits stayed stopped until that camp was out of reach, although the follower's log had the archive as a proposal.
 
-**A mend was built, forked the log, and was undone.** A voter that had fetched nothing for 30 s reported the last commit that its log proposed, and nobody waited for a claim that went no further.
-That compared numbers, since a camp doesn't say the digest of its last commit. But a voter that has gone back may have forgotten the primary that overruled those proposals, and they were then
-[committed under the camp's numbers](bug-a-restored-voter-stopped-waiting-for-a-camp.md). An exception for voters that know of their restore left the same fork for those that don't. To guard against these is the whole purpose of the wait.
+**Fix.** A voter that is fetching from the camps now asks such a camp for its base (`replica/salvage.go`). Any part has the digest of the log at the archive, under the signature of a voter that had committed it.
+If the voter's own proposals lead from its last commit to that digest, it takes them just as if the camp had sent them. The rule of when voters may elect is as it was, so they still wait if no log has those proposals.
+A part that fails its check doesn't end the link, since the voters wait for a camp only while they have one.
 
-By numbers alone the two histories look the same: a camp claims commit N and delivers nothing, and a log proposes N. In one that proposal is the camp's commit, and in the other it is not.
-A safe mend must have the camp say its digest, which is a change of the link protocol that we have not made.
+**Tests.** `replica.TestRemovalOfALostVoterBesideACampThatHasArchivedACommit` and `TestVotersTakeTheProposalsUpToACampsBaseAndThenItsCommits` fail without the fix.
+`TestVotersTakeNoOverruledProposalForACampsArchive` forks the log if either the digest or the signature goes unchecked.
 
-`TestRemovalOfALostVoterBesideACampThatHasArchivedACommit` is expected to fail. It also tries [the remedy](../docs/operations.md#a-lost-voter-and-no-primary), and shows that the voters rightly wait if the follower's disk has gone back.
+**Cost.** No message has a new form. A camp now names its base to a voter that lacks the archive, and such a voter may wish for it. That costs the camp's uplink a part or a few, of up to 56 KiB each, once for each link.
+A voter now ignores a part that it hasn't asked for, where it used to hang up. A base that a revoked voter has signed proves nothing, so the voters then wait as before.
+
+**An earlier mend forked the log, and was undone.** A voter that had fetched nothing for 30 s reported the last commit that its log proposed, and nobody waited for a claim that went no further.
+That compared numbers. But a voter that has gone back may have forgotten the primary that overruled those proposals, and they were then [committed under the camp's numbers](bug-a-restored-voter-stopped-waiting-for-a-camp.md).
+Nor would it do for the camp just to say its digest, since a thief can work out that of a proposal which was overruled.

@@ -21,7 +21,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | commit-3 | [While one voter is down, a restart of another stops commits](bug-a-restart-beside-a-dead-voter-stops-commits.md) |
 | upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
-| disk-22 | [The removal of a lost voter waits for ever for a commit that a camp has archived](bug-the-removal-of-a-lost-voter-waited-for-an-archived-commit.md) |
 | xorder-6 | [An urgent write waits two days for a camp that is gone](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) |
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | weak-2 | [A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry](bug-a-write-under-anothers-name-takes-effect-twice-after-a-rollback.md) |
@@ -183,6 +182,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | stall-1 | [A restored voter looked well before it had the group's log](bug-a-restored-voter-looked-well-too-soon.md) |
 | stall-3 | [A voter looked well before its disk had the group's log](bug-a-voter-looked-well-before-its-disk-had-the-log.md) |
 | voters-7 | [Two restored voters of release 0.1.0 forked the log beside one of today](bug-restored-voters-of-the-first-release-forked-the-log.md) |
+| disk-22 | [The removal of a lost voter waited for ever for a commit that a camp had archived](bug-the-removal-of-a-lost-voter-waited-for-an-archived-commit.md) |
 | voters-8 | [The removal of a lost voter gave up on a camp's commit beside a restored voter](bug-a-restored-voter-stopped-waiting-for-a-camp.md) |
 | xvoters-2 | [A snapshot that a restore had passed over won an election, and sound voters dropped their logs](bug-a-passed-over-snapshot-won-an-election.md) |
 | voters-9 | [A term that a restore had passed over brought the terms after it back into use](bug-a-passed-over-term-brought-its-successors-back.md) |

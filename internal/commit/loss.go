@@ -201,6 +201,16 @@ func (g *Group) ShowOvertaken(from, to bayou.CSN) {
 	}
 }
 
+// Proposals returns those in the log that have yet to be applied, and overlap some commits.
+func (g *Group) Proposals(from, to bayou.CSN) (proposals [][]byte) {
+	for index := g.applied.Index + 1; index <= g.log.last().Index; index++ {
+		if first, last, proposal := proposalIn(g.log.entry(index)); first != 0 && first <= to && last >= from {
+			proposals = append(proposals, proposal)
+		}
+	}
+	return proposals
+}
+
 // dropOverruled cuts the log back to before the first proposal whose commit numbers went to
 // other writes. A deposed primary holds such proposals, and ordinarily its successor's log
 // replaces them. That log may be among the lost ones.

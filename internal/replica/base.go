@@ -143,6 +143,12 @@ func (a *archivist) keep(p wire.Part) bool {
 func (a *archivist) offerTo(l *Link, t *antientropy.Terms, source *topology.Peer, links *links) {
 	bases := a.History.Bases()
 	base := bases.Floor()
+	if l.toVoter() { // it takes no base, but may need one as a proof; see salvage.go
+		if !a.isVoter() && l.peer.Greeted() && l.Version >= wire.BasesSince && l.session.Commit() < base.Commit {
+			t.Base, t.Parts = base, base.Parts
+		}
+		return
+	}
 	if a.isVoter() {
 		base = bases.Newest()
 	} else if l.peer.Status().Follow && l.peer != source && l.session.Commit() >= base.Commit {
@@ -161,7 +167,7 @@ func (a *archivist) offerTo(l *Link, t *antientropy.Terms, source *topology.Peer
 // takes reports whether the peer can start from a base. A release that doesn't know the base's level
 // can't, since it must stop at the first effect that it doesn't know, and never skip one.
 func (l *Link) takes(base wire.Base) bool {
-	return !l.toVoter() && l.Version >= wire.BasesSince && l.build.Level >= base.Level
+	return l.Version >= wire.BasesSince && l.build.Level >= base.Level
 }
 
 // leavesBehind reports whether a peer is too old for the base here, and lacks commits that are gone.
@@ -186,7 +192,7 @@ func (a *archivist) wishOf(l *Link, source *topology.Peer, links *links) wire.Ba
 
 // receive believes a part as it would a block with the same signer, and reports whether it was new.
 func (a *archivist) receive(from *Link, p wire.Part) (fresh bool, err error) {
-	if a.isVoter() || p.Level > release.LevelMax {
+	if p.Level > release.LevelMax {
 		return false, errors.New("this replica can't use that base, and has not asked for it")
 	}
 	if err := a.members.sealers.CheckPart(p); err != nil {

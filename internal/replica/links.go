@@ -48,6 +48,7 @@ type Link struct {
 	horizon      bayou.CSN // the commits that a replica which has just started waits for; see startup
 
 	disownedBase   wire.BaseID // the peer's, if a revoked voter has signed it
+	proof          proof       // at a voter
 	askedForHashes string      // the name of the primary under which the peer was last asked
 }
 

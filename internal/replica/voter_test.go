@@ -511,22 +511,12 @@ func TestRemovalOfALostVoterBesideACampThatHasArchivedACommit(t *testing.T) {
 			t.Fatalf("the camp starts from commit %d, and the follower is at %d", camp.History.Bases().Floor().Commit, follower.db.head())
 		}
 		third.call(func() { must(third.voter.group.Begin(commit.RemoveLost, lost.name)) })
-		var symptom error
-		if !n.commits(third, "e41:1", time.Minute) {
-			symptom = errors.New("the voters wait for a commit that the camp can't deliver")
-		} else if !saved {
-			t.Errorf("commits go on when %s", name)
+		if goOn := n.commits(third, "e41:1", time.Minute); goOn != saved {
+			t.Fatalf("commits go on when %s: %t", name, goOn)
 		}
 		if !saved {
 			continue
 		}
-		knownbug.Stands(t, "disk-22", symptom)
-
-		// The guide's remedy is to stop the camp for a while.
-		if n.crash(camp); !n.commits(third, "e41:2", time.Minute) {
-			t.Fatal("commits don't go on without the camp")
-		}
-		n.start(camp)
 		if n.run(30 * time.Second); camp.db.log.Head() != third.db.log.Head() {
 			t.Errorf("the camp is at %+v, and the voters are at %+v", camp.db.log.Head(), third.db.log.Head())
 		}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/commit"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+func archiving(n state.Minute) Submission {
+	return Submission{ID: fmt.Sprint("archive:", int(n)), Body: byAdmin(booking.Request{Op: booking.Archive, Before: n})}
+}
+
+// The follower hears of no commit after the first, and the camp has commits on both sides of its base.
+func TestVotersTakeTheProposalsUpToACampsBaseAndThenItsCommits(t *testing.T) {
+	n := founded(t, threeVoters+"server camp ridge\n")
+	lost, follower, third := n.roles()
+	camp := n.machine("server")
+	n.crash(third)
+	n.cuts[sitesOf("ridge", follower.name)] = true
+	n.run(20 * time.Second)
+	subs := []Submission{{ID: "hq:1", Body: cancelBody}, archiving(1), {ID: "hq:2", Body: cancelBody}, archiving(2), {ID: "hq:3", Body: cancelBody}}
+	lost.submit(new(Session), subs...)
+	for lost.db.head() < 6 {
+		n.run(beat)
+	}
+	n.crash(follower)
+	n.run(5 * time.Second)
+	n.crash(lost)
+	n.crash(camp)
+	clear(n.cuts)
+	for _, m := range []*machine{camp, follower, third} {
+		n.start(m)
+	}
+	if n.run(15 * time.Second); camp.History.Bases().Floor().Commit != 5 || camp.db.head() != 6 || follower.db.head() != 1 {
+		t.Fatalf("setup: the camp has commits %d to %d, and the follower is at %d", camp.History.Bases().Floor().Commit, camp.db.head(), follower.db.head())
+	}
+	third.call(func() { must(third.voter.group.Begin(commit.RemoveLost, lost.name)) })
+	n.mustCommit(third, "e41:1")
+	n.run(10 * time.Second)
+	for _, m := range []*machine{follower, third} {
+		if m.db.log.Head() != camp.db.log.Head() || m.History.Bases().Newest().Commit != 5 {
+			t.Errorf("%s is at %+v with the base %+v, and the camp is at %+v", m.name, m.db.log.Head(), m.History.Bases().Newest(), camp.db.log.Head())
+		}
+		for c := bayou.CSN(2); c <= 6; c++ {
+			if got, want := must(m.History.Hash(c)), m.db.rules.Hash(subs[c-2].Body); got != want {
+				t.Errorf("%s has the hash %x for commit %d, not %x", m.name, got, c, want)
+			}
+		}
+	}
+}
+
+// A deposed primary's log proposes one archive as commit 2, and the camp has started from another. The only other voter
+// that remains has gone back unnoticed. Neither the camp's base nor a thief's word may make that proposal a commit.
+func TestVotersTakeNoOverruledProposalForACampsArchive(t *testing.T) {
+	n := founded(t, threeVoters+"server camp ridge\n")
+	deposed, second, third := n.roles()
+	camp := n.machine("server")
+	n.run(20 * time.Second)
+	backup := third.historyDisk.Clone()
+	for _, site := range []string{second.name, third.name, "ridge"} {
+		n.cuts[sitesOf(site, deposed.name)] = true
+	}
+	deposed.submit(new(Session), archiving(1))
+	n.run(20 * time.Second)
+	n.crash(deposed)
+	second.submit(new(Session), archiving(2))
+	n.run(20 * time.Second)
+	for _, m := range []*machine{second, third, camp} {
+		n.crash(m)
+	}
+	clear(n.cuts)
+	third.historyDisk = *backup
+	for _, m := range []*machine{camp, deposed, third} {
+		n.start(m)
+	}
+	n.run(15 * time.Second)
+	proposals := deposed.voter.group.Proposals(2, 2)
+	if len(proposals) != 1 || camp.History.Bases().Floor().Commit != 2 || third.db.head() != 1 {
+		t.Fatalf("setup: %d proposals, the camp starts from commit %d, and the third voter is at %d", len(proposals), camp.History.Bases().Floor().Commit, third.db.head())
+	}
+	third.call(func() { must(third.voter.group.Begin(commit.RemoveLost, second.name)) })
+	n.run(10 * time.Second)
+	if !deposed.voter.salvaging() || deposed.links.find(func(l *Link) bool { return l.proof.base == camp.History.Bases().Floor().BaseID }) == nil {
+		t.Fatal("setup: the camp's base has not been tried")
+	}
+
+	forged, _, err := camp.History.Bases().Part(camp.History.Bases().Floor().BaseID, 0)
+	camp.must(err)
+	forged.Digest = must(wire.UnpackWithRequests(proposals[0])).Digest
+	deposed.say(deposed.hear(thief, wire.Status{Commit: 2, Hops: 2, Base: forged.BaseID}), forged)
+	if n.commits(third, "e41:1", time.Minute) || deposed.db.head() != 1 {
+		t.Errorf("the deposed primary has gone on to %+v, and the camp is at %+v", deposed.db.log.Head(), camp.db.log.Head())
+	}
+}
