@@ -91,11 +91,33 @@ At ae0db0e, 25,000 new seeds from 25,000,001 all passed, and the slowest settled
 
 At 7c9662d, 5,040 new seeds ran over the 112 combinations of the flags, and three failed. They showed [wave-5](bug-a-pending-retry-of-a-cancel-was-not-recorded.md) and [wave-6](bug-a-camp-gave-a-change-another-cause.md), which are mended, and [xorder-6](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md), which is open.
 
-Then 10,080 more ran, 90 for each combination: 4,860 at f8d013d, and 5,220 at 8bd5fff, which undid one condition. **Two failed, and still do.**
+Then 10,080 more ran, 90 for each combination: 4,860 at f8d013d, and 5,220 at 8bd5fff, which undid one condition. **Two failed.** The mend of disk-22 has changed the runs of both, so use ebdf4a1f to see them.
 
 - `--from 45110050 --owners --restless --squatters --named --movers --thief --seasons` is xorder-6 again.
-- `--from 45030046 --owners --movers --thief --seasons` has a camp list a change as `archived`, where a voter describes it. A retry of the book waits there, and the camp has forgotten the owner's last word, so it can't say which came first.
-  That is what [the mend of wave-3](bug-a-camp-does-not-doubt-what-a-voter-does.md) is meant to do, and nothing is hidden. But the check allows that kind only for a waiting write that itself names a forgotten one. We have not loosened it.
+- `--from 45030046 --owners --movers --thief --seasons` has a camp list a change as `archived`, where a voter describes it. The check was wrong, as follows.
+
+### A retry beside a forgotten word
+
+In that seed a live book and a rejected amend of it committed before an archive, and the base left the amend out. A retry of the amend then committed, and so was the owner's last word. A retry of the book waited at the camp.
+A voter lets that retry renew the change only if the amend had first come ahead of the book.
+
+**The camp can't know that.** `booking.TestACampCannotKnowWhatARetryMeansBesideAForgottenWord` plays both orders. The rows of the base and the result after it are the same bytes in both, but a voter calls the change committed in one and tentative in the other.
+So `archived` is the only list that is right in both. [The guide](../docs/changes.md#after-an-archive) already said that it is enough if a retry waits beside a forgotten edit. The check allowed that kind only for a waiting write that itself names a forgotten one.
+
+**The check now allows one more case** (`mayLackOrder`). The waiting write must be a book whose id had committed by the camp's base. Its author's last word on that booking, by the whole log, must also be from before the base, and be no live booking.
+That word must have been neither the booking's version nor the last word at the archive, since a base keeps those. Only that author's change of that booking is excused, and its slots are still checked. None of this asks what the camp or its base has.
+
+Five bugs that make a camp say `archived` needlessly were planted, and ran under the old check and the new with `--from 48100000 --seeds 30 --owners --seasons`. Both failed the same seeds at the same moments.
+
+| planted | failing seeds, under either check |
+|-|-|
+| doubt a retry though the last word is not forgotten | 2 |
+| doubt every retry of a write from after the base that has a notice | 15 |
+| doubt a retry of a write from before the base that has no notice | 1 |
+| a base leaves out the last word that a notice names | 1 |
+| doubt any write beside a forgotten last word, and not only a retry | **survived** both |
+
+After the mend of disk-22, 400 new seeds ran over ten combinations. One failed, and showed [sweep-1](bug-a-camp-listed-a-change-for-another-crew.md), which is mended.
 
 ## Can it fail?
 

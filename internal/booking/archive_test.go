@@ -683,6 +683,26 @@ func TestACampCannotKnowWhatARetryMeansBesideAForgottenWord(t *testing.T) {
 	equal(t, "whether a voter calls the change tentative", tentative, [2]bool{false, true})
 }
 
+// Two books of different crews have lost one id to a forgotten write. The second still waits.
+func TestAnArchivedChangeIsInTheListOfTheCrewThatAVoterGivesIt(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("a:9", "B", "rejected"))
+	laptop := s.forgetful(1000)
+	first, second := ofEngine41(during(nextWeek, asking("", "A", "pending"))), during(nextWeek, asking("", "B", "pending"))
+	second.Crew = "H7"
+	w := s.accept("a:1", first)
+	e := entry{w, s.rules.Repeat(s.Tables, w, false, nil)}
+	s.commits++
+	e.applyTo(s, s.Tables, s.commits)
+	e.applyTo(s, laptop, s.commits)
+	w = s.accept("a:1", second)
+	for name, view := range map[string]*state.Overlay{"a voter": s.Overlay(), "the camp": laptop.Overlay()} {
+		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
+		list := view.Changes(state.Filter{Labels: state.Labels{Crew: second.Crew}, Window: nextWeek}, 0, state.Cursor{}, 10)
+		equal(t, "that crew's changes at "+name, len(list.Changes), 1)
+	}
+}
+
 // Ana's cancel came ahead of her book. A voter knows by its counter that the waiting amend is no later word.
 func TestAWaitingAmendEndsNoDoubtAboutAForgottenBooking(t *testing.T) {
 	s := newTelling(t)
