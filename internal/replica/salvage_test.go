@@ -75,7 +75,7 @@ func TestVotersTakeNoOverruledProposalForACampsArchive(t *testing.T) {
 		n.crash(m)
 	}
 	clear(n.cuts)
-	third.historyDisk = *backup
+	third.historyDisk = *backup.Clone()
 	for _, m := range []*machine{camp, deposed, third} {
 		n.start(m)
 	}
