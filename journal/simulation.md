@@ -117,7 +117,7 @@ Five bugs that make a camp say `archived` needlessly were planted, and ran under
 | a base leaves out the last word that a notice names | 1 |
 | doubt any write beside a forgotten last word, and not only a retry | **survived** both |
 
-After the mend of disk-22, 400 new seeds ran over ten combinations. One failed, and showed [sweep-1](bug-a-camp-listed-a-change-for-another-crew.md), which is mended.
+After the mend of disk-22, 400 new seeds ran over ten combinations. One failed, and showed [sweep-1](bug-a-camp-listed-a-change-for-another-crew.md), which is mended. After that mend 200 more ran, and passed.
 
 ## Can it fail?
 
