@@ -46,6 +46,7 @@ func withBooks(rng *rand.Rand, g saga) []sagaWrite {
 func archivedStory(t *testing.T, rng *rand.Rand, writes []sagaWrite) (fault []string) {
 	s := newTelling(t)
 	s.write(t, "put:D", putAt("D", 44, -121))
+	revokeStolen(s)
 	var story []string
 	commit := func(writes []sagaWrite, to ...*state.Tables) {
 		for _, w := range writes {
@@ -88,10 +89,12 @@ func archivedStory(t *testing.T, rng *rand.Rand, writes []sagaWrite) (fault []st
 }
 
 func TestACampListsAsAVoterOrSaysArchivedInRandomStories(t *testing.T) {
-	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "turned away": {"a:", turnedAwayClient}} {
+	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "turned away": {"a:", turnedAwayClient}, "robbed": {robbedClient}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			v, start := onAnasBooking(t)
+			revokeStolen(v.telling)
+			v.view = v.Overlay()
 			var faults [][]string
 			for seed := uint64(*storiesFrom); seed < uint64(*storiesFrom+cmp.Or(*stories, 1000)); seed++ {
 				rng := rand.New(rand.NewPCG(seed, 0))

@@ -26,6 +26,10 @@ const robbedClient = "s:"
 
 var stolenToken = state.Credential{ID: state.KeyID{7}}
 
+func revokeStolen(s telling) {
+	s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolenToken.ID}})
+}
+
 type primaryOf struct{ state.Reader }
 
 func (primaryOf) IsForeign(id, _ string) bool { return strings.HasPrefix(id, turnedAwayClient) }
@@ -118,7 +122,7 @@ func TestRandomStories(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			v, start := onAnasBooking(t)
-			v.write(t, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolenToken.ID}})
+			revokeStolen(v.telling)
 			v.view = v.Overlay()
 			var untold, stuck []string
 			needless := 0

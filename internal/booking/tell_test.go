@@ -1092,3 +1092,54 @@ func TestAChangeCanBeAcknowledgedAfterAThiefsAmendHasTakenEffect(t *testing.T) {
 	}
 	equal(t, "changes", len(anasChanges(s.Tables)), 0)
 }
+
+// The thief's counter stays in the notice after the crew has acknowledged. It is no word that outranks a superseded amend.
+func TestAnAcknowledgedTheftHidesNoLaterAmend(t *testing.T) {
+	s, stolen := newTelling(t), asking("a:1", "C", "C")
+	stolen.By.Token = stolenToken
+	s.write(s, "a:1", asking("", "A", "A"))
+	revokeStolen(s)
+	s.write(s, "a:1000000", stolen)
+	s.write(s, "a:2", seenOf(anasChanges(s.Tables)[0].Mark).copies[0])
+	v, g := &sagaView{telling: s, view: s.Overlay()}, saga{words: 1}
+	v.check(g.say(amendAnswered("B", "B")).say(amendAnswered("A", "rejected")))
+}
+
+// The thief's token is good when he writes, and he claims to come after a write that never comes.
+func TestAThiefsFenceKeepsNoChangeListedAndHidesNone(t *testing.T) {
+	for name, stolen := range map[string]Request{
+		"an amend":         asking("a:1", "C", "pending"),
+		"a rejected amend": asking("a:1", "X", "X"),
+		"a seen":           seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "a:1", Learnt: "a:1"}).copies[0],
+	} {
+		for _, id := range []string{"a:1000000", "t:1"} {
+			t.Run(name+" as "+id, func(t *testing.T) {
+				s := newTelling(t)
+				s.write(s, "a:1", asking("", "A", "A"))
+				stolen.After = []bayou.Name{{Stream: s.accept("a:0", stolen).Stream, Seq: 1 << 40}}
+				s.write(s, id, stolen)
+				s.dispatch("d:1", "a:1", "B")
+				for i := 2; i < 5 && len(anasChanges(s.Tables)) > 0; i++ {
+					s.write(s, fmt.Sprint("a:", i), seenOf(anasChanges(s.Tables)[0].Mark).copies[0])
+				}
+				s.expect("")
+				s.write(s, "a:5", asking("a:1", "X", "X"))
+				equal(t, "changes after an amend that has failed", len(anasChanges(s.Tables)), 1)
+			})
+		}
+	}
+}
+
+// Two copies of an amend have other answers. A mark that was read after one says nothing of the other.
+func TestATrailTellsTheCopiesOfAWriteApart(t *testing.T) {
+	v, g := onAnasBooking(t)
+	revokeStolen(v.telling)
+	stolen := asking("a:1", "C", "C")
+	stolen.By.Token = stolenToken
+	v.write(t, "a:1000000", stolen)
+	v.view = v.Overlay()
+	g = g.say(amendAnswered("X", "X", "pending"))
+	if first, second := v.readAfter(g, 0), v.readAfter(g, 1); first.copies[0].Marks[0].Trail == second.copies[0].Marks[0].Trail {
+		t.Error("both copies leave the same trail")
+	}
+}
