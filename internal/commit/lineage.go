@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -148,15 +149,19 @@ func (g *Group) isPassedOver(marker testimony) bool {
 func (g *Group) atOdds(answers map[uint64]testimony) (latest Voter, others []Voter) {
 	of := func(v Voter) testimony {
 		if v == g.self {
-			return testimony{answer{Last: g.log.last()}, g.past()}
+			return testimony{answer{Term: g.log.hard.GetTerm(), Last: g.log.last()}, g.past()}
 		}
 		return answers[v.id()]
 	}
 	members := append(g.witnesses(), g.self)
 	latest = slices.MaxFunc(members, func(a, b Voter) int { return of(a).Last.compare(of(b).Last) })
 	whole := of(latest)
+	unheardOf := g.screening.firstRelease[latest.id()] && whole.Last.Term >= g.lastOwnTerm()+leapMin
 	return latest, slices.DeleteFunc(members, func(v Voter) bool {
 		p := of(v).past
+		if unheardOf && !g.screening.firstRelease[v.id()] && of(v).leaping() {
+			return false
+		}
 		return !whole.past.Lineage.lacksAny(p.Vouched) && !whole.past.Lineage.skips(p.Lineage.Since, whole.Last.Term)
 	})
 }
@@ -164,23 +169,58 @@ func (g *Group) atOdds(answers map[uint64]testimony) (latest Voter, others []Vot
 // A voter of release 0.1.0 takes a floor from anybody, so once the log has leapt it is polled before it is answered.
 // It tells only where its log ends.
 type screening struct {
-	told     map[uint64]answer // the last from each voter
-	barred   Voter             // the last whose log did not fit
-	barredAt time.Duration
+	firstRelease map[uint64]bool   // by voter, as of its last poll or answer, since its link may be down
+	told         map[uint64]answer // the last from each voter, unless it has restarted since
+	barred       Voter             // the last whose log did not fit
+	barredAt     time.Duration
+
+	followedIn map[uint64]uint64 // by member, the last term in which this leader has put off its acknowledgement
 
 	spared   Voter  // the last that this voter has kept its entries from
 	sparedIn uint64 // and in which term
 }
 
-// screens reports whether a poll must go unanswered, since the poller's log may be one that a restore has passed over.
-func (g *Group) screens(poller uint64, p poll) bool {
+func newScreening() screening {
+	return screening{firstRelease: make(map[uint64]bool), told: make(map[uint64]answer), followedIn: make(map[uint64]uint64)}
+}
+
+func (g *Group) noteAnswer(from uint64, a answer) {
+	v, _ := g.roster.withID(from)
+	g.screening.firstRelease[from], g.screening.told[from] = g.host.RunsFirstRelease(v), a
+}
+
+// ignores notes who polls, and reports whether it must go without an answer for now.
+func (g *Group) ignores(poller uint64, p poll) bool {
 	s := &g.screening
 	v, _ := g.roster.withID(poller)
-	if !g.host.RunsFirstRelease(v) || g.log.leaptAt() == 0 {
+	if s.told[poller].Incarnation != p.Incarnation {
+		delete(s.told, poller)
+	}
+	if s.firstRelease[poller] = g.host.RunsFirstRelease(v); !s.firstRelease[poller] {
 		return false
 	}
-	if a, told := s.told[poller]; told && a.Incarnation == p.Incarnation {
-		if g.log.admits(a.Last) {
+	if g.leader == raft.None && g.leaping() {
+		g.pollOthers()
+	}
+	return g.holdsBack(v, p) || g.screens(v)
+}
+
+// screens reports whether a poll must go unanswered, since the poller's log may be one that a restore has passed over.
+func (g *Group) screens(poller Voter) bool {
+	switch {
+	case g.leaping() && g.leader != raft.None:
+		return g.log.last().Term != g.term || g.bars(poller, g.fitsLeap) // the leader's entry is the measure
+	case g.leaping() && slices.ContainsFunc(g.firstReleaseVoters(), func(v Voter) bool { return g.bars(v, g.fitsLeap) }):
+		return true // even if that log is another's, or the poller would take its term and pass that on
+	}
+	return g.log.leaptAt() != 0 && g.bars(poller, g.log.admits)
+}
+
+// bars reports whether a voter has yet to show a log that fits, and if so polls it.
+func (g *Group) bars(v Voter, fits func(position) bool) bool {
+	s := &g.screening
+	if a, told := s.told[v.id()]; told {
+		if fits(a.Last) {
 			return false
 		}
 		if s.barred != v {
@@ -188,7 +228,7 @@ func (g *Group) screens(poller uint64, p poll) bool {
 		}
 		s.barred, s.barredAt = v, g.clock.now
 	}
-	g.sendPoll(poller)
+	g.sendPoll(v.id())
 	return true
 }
 
@@ -210,13 +250,13 @@ func (g *Group) spares(m *pb.Message) bool {
 		return false
 	}
 	v, _ := g.roster.withID(m.GetTo())
-	if !g.host.RunsFirstRelease(v) {
+	if !g.host.RunsFirstRelease(v) || g.isFollowed() {
 		return false
 	}
-	s, p := &g.screening, poll{Incarnation: g.recovery.incarnation, Round: m.GetTerm()}
+	s := &g.screening
 	a := s.told[v.id()]
-	if a.Poll != p {
-		g.send(v.id(), encodeFixed(kindPoll, p))
+	if a.Poll != (poll{Incarnation: g.recovery.incarnation, Round: m.GetTerm()}) {
+		g.pollInTerm(v, m.GetTerm())
 		return true
 	}
 	if !g.past().Lineage.skips(a.Last.Term, m.GetTerm()) {
@@ -226,8 +266,12 @@ func (g *Group) spares(m *pb.Message) bool {
 	return true
 }
 
+func (g *Group) pollInTerm(v Voter, term uint64) {
+	g.send(v.id(), encodeFixed(kindPoll, poll{Incarnation: g.recovery.incarnation, Round: term}))
+}
+
 func (g *Group) sparing() bool {
-	return g.leading() && g.screening.sparedIn == g.term && g.log.hard.GetCommit() < g.termStart
+	return g.leading() && g.screening.sparedIn == g.term && g.log.hard.GetCommit() < g.termStart && !g.isFollowed()
 }
 
 func (g *Group) barring() bool {

@@ -146,7 +146,7 @@ func (g *Group) route(m *pb.Message) {
 	case g.self.id():
 		must(g.raft.Step(m))
 	default:
-		if g.hideCommit(m); !g.withholds(m) && !g.spares(m) && !g.ousting.mutes(m) {
+		if g.hideCommit(m); !g.withholds(m) && !g.spares(m) && !g.ousting.mutes(m) && !g.defers(m) {
 			g.send(m.GetTo(), encodeRaft(m, g.roster.Epoch))
 		}
 		if m.GetType() == pb.MsgSnap {

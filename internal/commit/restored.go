@@ -46,7 +46,7 @@ type restoration struct {
 
 	started   time.Time
 	leaptTo   uint64     // the term of its last leap, if it has made one since it started or started over
-	leapSaved store.Mark // once this is durable, the disk says that the log's last leap is committed
+	leapSaved store.Mark // once this is durable, the disk has that term, and later says that the log's last leap is committed
 
 	besideFirstRelease bool // a voter of that release has been heard since this start
 
@@ -90,12 +90,13 @@ func (g *Group) awaited() []Voter {
 	})
 }
 
-// holdsBack reports whether a poll must go unanswered for now. Release 0.1.0 doesn't abstain when it is
+// holdsBack reports whether a poll from release 0.1.0 must go unanswered for now. That release doesn't abstain when it is
 // restored. But it can't recover without this voter's answer, and meanwhile it fetches like the others.
-func (g *Group) holdsBack(poller uint64) bool {
-	v, _ := g.roster.withID(poller)
+// What it reported before its last start doesn't count, since it may have been put back meanwhile.
+func (g *Group) holdsBack(v Voter, p poll) bool {
 	abstains := g.leader == raft.None && g.roster.Votes(g.self) && (g.restoration.pending || g.shortOfMark())
-	return abstains && g.host.RunsFirstRelease(v) && !g.mayElect(g.self.id())
+	r, _ := g.loss.reportOf(v, g.clock.now)
+	return abstains && (!g.mayElect(g.self.id()) || r.Incarnation != p.Incarnation || g.durable < g.restoration.leapSaved)
 }
 
 const (
@@ -111,6 +112,7 @@ func (g *Group) leap() {
 	g.restoration.leaptTo = term
 	g.enterTerm(term)
 	g.drain()
+	g.restoration.leapSaved = g.written
 }
 
 // enterTerm makes up a message, since the library takes a term only from one. It ignores a term that is not higher than its own.
