@@ -112,7 +112,7 @@ type voter struct {
 	epoch              uint64 // of the last roster checked
 	leadTerm, proposed uint64 // the last CSN that it has proposed in that term
 
-	firstRelease bool // like 0.1.0, it never counts as restored, its reports lack Led, and it knows of no lineage
+	firstRelease bool // like 0.1.0, it never counts as restored or leaps, its reports lack Led, and it knows of no lineage
 
 	marked   bayou.CSN // what its host knows it to have had
 	restored bool      // its host knows that its disk is from a backup
@@ -407,7 +407,7 @@ func (v *voter) propose(count uint64) {
 
 func (v *voter) step() {
 	if v.firstRelease {
-		v.group.restoration.pending = false
+		v.group.restoration.pending, v.group.restoration.leaptTo = false, v.group.term
 	}
 	if v.now%simTick == 0 && !v.witnessing {
 		v.group.Tick(v.now)

@@ -146,6 +146,7 @@ func (g *Group) isPassedOver(marker testimony) bool {
 
 // atOdds names the voter with the latest log, and those that vouch for a leap which it lacks, if any do.
 // A log that release 0.1.0 has kept can't name its leaps, so the term up to which they are unknown stands for them.
+// If it ends a leap beyond all that the voters of today know of, it is at odds with those that are in an open one.
 func (g *Group) atOdds(answers map[uint64]testimony) (latest Voter, others []Voter) {
 	of := func(v Voter) testimony {
 		if v == g.self {
@@ -166,7 +167,7 @@ func (g *Group) atOdds(answers map[uint64]testimony) (latest Voter, others []Vot
 	})
 }
 
-// A voter of release 0.1.0 takes a floor from anybody, so once the log has leapt it is polled before it is answered.
+// A voter of release 0.1.0 takes a floor from anybody, so it is polled before it is answered.
 // It tells only where its log ends.
 type screening struct {
 	firstRelease map[uint64]bool   // by voter, as of its last poll or answer, since its link may be down
@@ -213,7 +214,17 @@ func (g *Group) screens(poller Voter) bool {
 	case g.leaping() && slices.ContainsFunc(g.firstReleaseVoters(), func(v Voter) bool { return g.bars(v, g.fitsLeap) }):
 		return true // even if that log is another's, or the poller would take its term and pass that on
 	}
-	return g.log.leaptAt() != 0 && g.bars(poller, g.log.admits)
+	return g.bars(poller, g.admits)
+}
+
+// admits needs no leap to see that some logs are of another past, as after a restore that release 0.1.0 made alone.
+// A leader has the latest log, and later terms come at later places. Otherwise this voter is behind, which is soon put right.
+func (g *Group) admits(p position) bool {
+	commit := g.log.hard.GetCommit()
+	if g.leading() && g.log.last().before(p) || p.Index <= commit && p.Term > g.log.termAt(commit) {
+		return false
+	}
+	return g.log.leaptAt() == 0 || g.log.admits(p)
 }
 
 // bars reports whether a voter has yet to show a log that fits, and if so polls it.

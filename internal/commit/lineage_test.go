@@ -552,9 +552,9 @@ func TestRefusedMarkerIsSavedOnlyWithALaterTerm(t *testing.T) {
 	}
 }
 
-// putBackInMidRestore returns a voter that got its floor while no log had the second leap, and was cut off until
-// that was committed. It is then alone with a voter of release 0.1.0, and the symptom is that it goes on from its past.
-func putBackInMidRestore(t *testing.T, firstRelease bool) (old *voter, symptom error) {
+// It got its floor while no log had the second leap, and was cut off until that was committed. It is then alone with a voter of release 0.1.0.
+func TestSnapshotPutBackInMidRestoreMisleadsNoVoterOfTheFirstRelease(t *testing.T) {
+	manyRuns(t)
 	c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
 	old, others := c.voters[0], c.voters[1:]
 	c.proposing = false
@@ -574,30 +574,24 @@ func putBackInMidRestore(t *testing.T, firstRelease bool) (old *voter, symptom e
 	before := primary.Commit()
 	primary.propose(1)
 	c.await("the commit", func() bool { return primary.Commit() > before })
-	old.firstRelease, follower.firstRelease = firstRelease, true
+	follower.firstRelease = true
 	primary.cut(true, c.voters...)
 	old.cut(false, follower)
-	for end := c.now + time.Minute; c.now < end && symptom == nil; c.run(simStep) {
-		if clear(c.terms); old.group.CanPropose() && old.Commit() <= before {
-			symptom = fmt.Errorf("the primary goes on from commit %d of %d", old.Commit(), len(c.commits))
-		}
-	}
-	return old, symptom
-}
-
-func TestSnapshotPutBackInMidRestoreMisleadsNoVoterOfTheFirstRelease(t *testing.T) {
-	manyRuns(t)
-	old, symptom := putBackInMidRestore(t, false)
+	symptom := old.goesOnFromItsPast(time.Minute)
 	if why := old.group.Explain(); symptom != nil || !strings.Contains(why, "contradicts this voter's") {
 		t.Errorf("it says %q, and the symptom is %v", why, symptom)
 	}
 }
 
-// The two elect and commit without asking the voter of today.
-func TestSnapshotOfTheFirstReleasePutBackInMidRestore(t *testing.T) {
-	manyRuns(t)
-	_, symptom := putBackInMidRestore(t, true)
-	knownbug.Stands(t, "xvoters-8", symptom)
+// goesOnFromItsPast lets some time pass, and says so if the voter is ever about to give a commit number out again.
+func (v *voter) goesOnFromItsPast(d time.Duration) error {
+	v.proposing = false
+	for end := v.now + d; v.now < end; v.run(simStep) {
+		if clear(v.terms); v.group.CanPropose() && int(v.Commit()) < len(v.commits) {
+			return fmt.Errorf("the primary goes on from commit %d of %d", v.Commit(), len(v.commits))
+		}
+	}
+	return nil
 }
 
 // The other voter has had no time to note that it has caught up.

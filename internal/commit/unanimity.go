@@ -10,12 +10,16 @@ import (
 )
 
 // Until a leap is committed, nobody can screen by it (lineage.go). A machine of release 0.1.0 that is put back to
-// a snapshot just then gets its floor, and keeps it while the others pass its log over. So a voter helps to commit
-// a leap only once every voter of that release has shown that it holds the leap too.
+// a snapshot just then could get its floor, and keep it while the others pass its log over. So while a leap is open,
+// a voter of today keeps two rules:
+//
+//   - It helps to commit the leap only once every voter of that release has shown that it holds the leap too.
+//   - It screens by the logs that the others tell of, since a majority of that release can commit the leap without it.
 
 // leapIsOpen reports whether a term lies a leap beyond all that this log has committed.
 func (l *raftLog) leapIsOpen(term uint64) bool { return term >= l.termAt(l.hard.GetCommit())+leapMin }
 
+// leaping reports whether this voter is in the term of an open leap.
 func (g *Group) leaping() bool { return g.log.leapIsOpen(g.log.hard.GetTerm()) }
 
 func (t testimony) leaping() bool {
@@ -38,7 +42,7 @@ func (g *Group) lastOwnTerm() uint64 {
 	return term
 }
 
-// pollOthers keeps what they have told fresh. Voters of release 0.1.0 may have committed the leap without this one.
+// pollOthers keeps what they have told fresh.
 func (g *Group) pollOthers() {
 	for _, v := range g.witnesses() {
 		g.pollInTerm(v, g.log.hard.GetTerm())
