@@ -138,7 +138,8 @@ func TestSnapshotOfTheFirstReleasePutBackAtTheLeapFetchesTheCampsCommits(t *test
 	old.putBackToFirstRelease(snapshot)
 	old.camp = nil
 	old.start()
-	c.runBesideAPassedOverLog(300 * time.Millisecond)
+	old.group.reporter.dueAt = time.Second // its first report is late
+	c.runBesideAPassedOverLog(700 * time.Millisecond)
 	today.cut(true, c.voters...)
 	if symptom := old.goesOnFromItsPast(4 * reconnectTime); symptom != nil {
 		t.Error(symptom)
@@ -170,6 +171,31 @@ func TestSnapshotOfTheFirstReleaseUndoesNothingThatItCommittedWithoutUs(t *testi
 		symptom := old.goesOnFromItsPast(6 * reconnectTime)
 		if why := today.group.Explain(); symptom != nil || !today.group.Current() && !strings.Contains(why, old.Name) {
 			t.Errorf("after a start of %s, the voter of today says %q, and the symptom is %v", c.voters[restarted].name, why, symptom)
+		}
+		old.emptyAndSettle()
+	}
+}
+
+// With right clocks it can't be elected beside the other's leap, but it has committed the places that come next.
+func TestSnapshotOfTheFirstReleaseThatIsLongerThanALogWithTheLeapGetsNoAnswer(t *testing.T) {
+	manyRuns(t)
+	for _, led := range []bool{false, true} {
+		c, snapshot := restoredBesideFirstRelease(t, 1, 2, false)
+		old, other, today := c.voters[0], c.voters[1], c.voters[2]
+		c.await("the floors", c.recovered)
+		if led { // the voter of today follows a primary that has yet to commit the leap
+			old.cut(true, c.voters...)
+			c.await("a primary", func() bool { return today.group.Leader() != "" })
+		} else { // it has missed all that
+			today.cut(true, c.voters...)
+			c.await("the leap", func() bool { return other.group.log.leaptAt() != 0 })
+			other.crash()
+		}
+		old.putBackToFirstRelease(snapshot)
+		c.heal()
+		c.proposing = false
+		if c.runBesideAPassedOverLog(3 * reconnectTime); !old.group.recovering() {
+			t.Errorf("led: %t; it takes part with a log up to %v, beside one up to %v", led, old.group.log.last(), other.group.log.last())
 		}
 		old.emptyAndSettle()
 	}
