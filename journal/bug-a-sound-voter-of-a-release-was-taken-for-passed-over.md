@@ -8,6 +8,8 @@ We ran 400 simulated groups with some voters of 0.1.0 through two restores each,
 That stopped 36 at the second restore. It stopped 3 at the first, in which voters had leapt more than once: two in this way, and one since a voter of 0.1.0 held a leap that was never committed.
 `status` said so each time, and all went on once those voters were upgraded.
 
+The [later mend of xvoters-8](bug-a-primary-of-a-release-lets-a-passed-over-snapshot-in.md#a-machine-of-010-that-is-put-back-in-the-middle-of-the-restore) doesn't end this. In like runs beside the release's own code, 7 of 1,200 groups stopped with it, and 13 without.
+
 We know no mend. Release 0.1.0 tells only where its log ends, and the voter that would have to judge that has not yet heard of the restore's outcome.
 
 `commit.TestPrimaryOfTheFirstReleaseRestartsJustAfterASecondRestore` is expected to fail.

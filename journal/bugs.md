@@ -253,6 +253,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xvoters-5 | [A restored voter took commits that a stolen voter had sealed after its revocation](bug-a-restored-voter-took-a-stolen-voters-seals.md) |
 | xvoters-6 | [A laptop with the base of a voter that was revoked since was taken for a forger](bug-a-laptop-with-an-old-voters-base-was-taken-for-a-forger.md) |
 | xvoters-7 | [A restored voter that was only cut off took commits without their hashes](bug-a-cut-off-voter-took-commits-without-hashes.md) |
+| xvoters-11 | [A voter kept a floor that no log had any more](bug-a-voter-kept-a-floor-that-no-log-had.md) |
 
 ## Up to 74392d7
 

@@ -185,3 +185,12 @@ func TestEmptyMajorityFoundsNoCluster(t *testing.T) {
 		}
 	}
 }
+
+// A voter that is below its floor and polls again may take the log of a machine that was put back. Once that is emptied, no log has such a term.
+func TestFloorBeyondThePrimarysTermIsAskedForAgain(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	_, others := c.settle()
+	g := others[0].group
+	g.recovery.held, g.recovery.floor.last = false, position{Term: g.term + 5, Index: 2}
+	c.await("it to be current", func() bool { return g.Current() && g.Explain() == "" })
+}
