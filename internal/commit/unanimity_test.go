@@ -63,24 +63,26 @@ func (v *voter) emptyAndSettle() {
 // With a floor, it could be cut off while the others commit, and then be elected by the other voter of its release.
 func TestSnapshotOfTheFirstReleasePutBackInMidRestore(t *testing.T) {
 	manyRuns(t)
-	c, snapshot := restoredBesideFirstRelease(t, 1, 2, true)
-	old, other, today := c.voters[0], c.voters[1], c.voters[2]
-	c.await("a floor", func() bool { return !today.group.recovering() })
-	old.putBackToFirstRelease(snapshot)
-	old.start()
-	for end := c.now + 3*reconnectTime; c.now < end && !c.recovered(); {
-		c.runBesideAPassedOverLog(simStep)
+	for seed := range uint64(6) {
+		c, snapshot := restoredBesideFirstRelease(t, seed, 2, true)
+		old, other, today := c.voters[0], c.voters[1], c.voters[2]
+		c.await("the floors", c.recovered)
+		old.putBackToFirstRelease(snapshot)
+		old.start()
+		for end := c.now + 3*reconnectTime; c.now < end && !c.recovered(); {
+			c.runBesideAPassedOverLog(simStep)
+		}
+		why := today.group.Explain()
+		old.cut(true, c.voters...)
+		c.runBesideAPassedOverLog(4 * reconnectTime)
+		c.proposeIfPossible()
+		today.cut(true, c.voters...)
+		old.cut(false, other)
+		if symptom := old.goesOnFromItsPast(time.Minute); symptom != nil || !strings.Contains(why, old.Name+" runs release 0.1.0") {
+			t.Errorf("seed %d: the voter of today says %q, and the symptom is %v", seed, why, symptom)
+		}
+		old.emptyAndSettle()
 	}
-	why := today.group.Explain()
-	old.cut(true, c.voters...)
-	c.runBesideAPassedOverLog(4 * reconnectTime)
-	c.proposeIfPossible()
-	today.cut(true, c.voters...)
-	old.cut(false, other)
-	if symptom := old.goesOnFromItsPast(time.Minute); symptom != nil || !strings.Contains(why, old.Name+" runs release 0.1.0") {
-		t.Errorf("the voter of today says %q, and the symptom is %v", why, symptom)
-	}
-	old.emptyAndSettle()
 }
 
 // With right clocks nothing is wrong with its log yet. But it would acknowledge places that it has committed in its own past.
