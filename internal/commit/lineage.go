@@ -190,8 +190,9 @@ func (g *Group) noteAnswer(from uint64, a answer) {
 	g.screening.firstRelease[from], g.screening.told[from] = g.host.RunsFirstRelease(v), a
 }
 
-// ignores notes who polls, and reports whether it must go without an answer for now.
-func (g *Group) ignores(poller uint64, p poll) bool {
+// ignores notes who polls, and reports whether it must go without an answer for now. The leader is the one
+// to judge by. A witness has none, since it would not learn that the last, which may be itself, has been deposed.
+func (g *Group) ignores(poller uint64, p poll, leader uint64) bool {
 	s := &g.screening
 	v, _ := g.roster.withID(poller)
 	if s.told[poller].Incarnation != p.Incarnation {
@@ -200,28 +201,28 @@ func (g *Group) ignores(poller uint64, p poll) bool {
 	if s.firstRelease[poller] = g.host.RunsFirstRelease(v); !s.firstRelease[poller] {
 		return false
 	}
-	if g.leader == raft.None && g.leaping() {
+	if leader == raft.None && g.leaping() {
 		g.pollOthers()
 	}
-	return g.holdsBack(v, p) || g.screens(v)
+	return g.holdsBack(v, p) || g.screens(v, leader)
 }
 
 // screens reports whether a poll must go unanswered, since the poller's log may be one that a restore has passed over.
-func (g *Group) screens(poller Voter) bool {
+func (g *Group) screens(poller Voter, leader uint64) bool {
 	switch {
-	case g.leaping() && g.leader != raft.None:
+	case g.leaping() && leader != raft.None:
 		return g.log.last().Term != g.term || g.bars(poller, g.fitsLeap) // the leader's entry is the measure
 	case g.leaping() && slices.ContainsFunc(g.firstReleaseVoters(), func(v Voter) bool { return g.bars(v, g.fitsLeap) }):
 		return true // even if that log is another's, or the poller would take its term and pass that on
 	}
-	return g.bars(poller, g.admits)
+	return g.bars(poller, func(p position) bool { return g.admits(p, leader) })
 }
 
 // admits needs no leap to see that some logs are of another past, as after a restore that release 0.1.0 made alone.
 // A leader has the latest log, and later terms come at later places. Otherwise this voter is behind, which is soon put right.
-func (g *Group) admits(p position) bool {
+func (g *Group) admits(p position, leader uint64) bool {
 	commit := g.log.hard.GetCommit()
-	if g.leading() && g.log.last().before(p) || p.Index <= commit && p.Term > g.log.termAt(commit) {
+	if leader == g.self.id() && g.log.last().before(p) || p.Index <= commit && p.Term > g.log.termAt(commit) {
 		return false
 	}
 	return g.log.leaptAt() == 0 || g.log.admits(p)

@@ -347,3 +347,18 @@ func TestSnapshotBesideAMajorityOfTheFirstRelease(t *testing.T) {
 	old.start()
 	knownbug.Stands(t, "xvoters-8", old.goesOnWithout(today, primary))
 }
+
+// A primary whose disk has run low only answers polls, and so never learns that it has been deposed.
+func TestDeposedWitnessAnswersAVoterOfTheFirstRelease(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	witness, others := c.settle()
+	for _, v := range others {
+		v.firstRelease = true
+	}
+	c.proposing = false
+	c.run(time.Second)
+	witness.witnessing = true
+	c.await("a successor", func() bool { return c.primary() != witness && others[0].group.Current() })
+	others[0].restart()
+	c.await("it to be current", others[0].group.Current)
+}
