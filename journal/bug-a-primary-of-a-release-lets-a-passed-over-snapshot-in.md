@@ -55,6 +55,15 @@ The stalls that remain in the first three rows ended once the voters were upgrad
 The cost is that a machine which is put back during a restore now mostly stays out until it is emptied, and can stop commits until then. That was so in 758 runs of the first row, where it had been 147.
 A voter of 0.1.0 that dies in the second before the first commit stops commits until it is back or declared lost. A restore without faults takes a few heartbeats longer. No message changes.
 
+A second reader ran that harness with other seeds, and with rollbacks, wipes and full disks, and saw no fork and no panic. Without a voter of 0.1.0, 200 runs sent messages of the same sizes at the same times as before.
+It showed one new bug. A primary whose disk has run low only answers polls, and never learns that it has been deposed. It took every later log of 0.1.0 for a snapshot, so one restart stopped commits, in 68 of 200 runs without any restore.
+Such a voter now judges as if it knew of no primary. `TestDeposedWitnessAnswersAVoterOfTheFirstRelease` fails without that.
+
+It also showed more of the cost. The wait for every voter of 0.1.0 can follow the loss of one folder too: with a voter killed just at the election, it stopped 35 of 600 groups.
+Among five it also lasts if such a voter restarts just then while any other is down, and `status` now says what ends that (`TestRestoreSaysWhatEndsTheWaitForARunningVoterOfTheFirstRelease`).
+If the machine that is put back ran today's code when it leapt, the log of a sound voter of 0.1.0 can hold a leap that no voter of today knows of. With the others of today cut off at the election, 49 of 800 groups then stopped until they were upgraded. Before, 15 had stopped and 21 had forked.
+A declaration of loss ends the wait even if the removal is then refused or given up, so declare no machine lost that may come back.
+
 An earlier mend for five voters was built and undone. A voter refused its vote to a candidate of 0.1.0 whose log was a leap ahead of its own. It made an exception for a leap that it had from a marker, from an election,
 or from a poll of all in which no log had another, since otherwise a restore stops whenever the latest backup is at a voter of 0.1.0. That exception defeated it.
 If the voter that would miss the leap restarted just after the other was put back, it took its floor from that log, trusted it, and the log forked as before.

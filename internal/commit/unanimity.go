@@ -101,6 +101,7 @@ func (g *Group) awaitsUnanimity() bool { return len(g.lackingLeap(g.leader, g.te
 
 func (g *Group) explainUnanimity() string {
 	lacking := g.lackingLeap(g.leader, g.term)
-	why := fmt.Sprintf("After a restore, nothing commits until every voter of release 0.1.0 follows the new primary. This voter waits for %s.", strings.Join(names(lacking), " and "))
+	why := fmt.Sprintf("After a restore, or the loss of a voter's folder, nothing commits until every voter of release 0.1.0 follows the new primary. "+
+		"This voter waits for %s. If such a voter is running and the wait lasts, bring the other voters back, or upgrade it.", strings.Join(names(lacking), " and "))
 	return why + g.adviseOnLoss(slices.DeleteFunc(lacking, func(v Voter) bool { return slices.Contains(g.linked, v) }))
 }

@@ -362,3 +362,27 @@ func TestDeposedWitnessAnswersAVoterOfTheFirstRelease(t *testing.T) {
 	others[0].restart()
 	c.await("it to be current", others[0].group.Current)
 }
+
+// No marker is made before the leap is committed, so it needs the answer of the voter that is down.
+func TestRestoreSaysWhatEndsTheWaitForARunningVoterOfTheFirstRelease(t *testing.T) {
+	manyRuns(t)
+	c := newCluster(t, 5, 1)
+	c.settle()
+	first := c.voters[0]
+	first.firstRelease = true
+	c.restoreAll(c.idleBackups())
+	c.await("the floors", c.recovered)
+	first.cut(true, c.voters...)
+	c.await("a primary", func() bool { return c.primary() != nil })
+	primary := c.primary()
+	c.voters[1+primary.index%4].crash()
+	first.cut(false, c.voters...)
+	first.restart()
+	c.run(4 * reconnectTime)
+	if why := primary.group.Explain(); !strings.Contains(why, "waits for "+first.Name) || !strings.Contains(why, "upgrade it") {
+		t.Errorf("the primary says %q", why)
+	}
+	first.firstRelease = false
+	first.restart()
+	c.settle()
+}
