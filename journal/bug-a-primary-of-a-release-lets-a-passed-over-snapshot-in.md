@@ -55,7 +55,8 @@ The stalls that remain in the first three rows ended once the voters were upgrad
 The cost is that a machine which is put back during a restore now mostly stays out until it is emptied, and can stop commits until then. That was so in 758 runs of the first row, where it had been 147.
 A voter of 0.1.0 that dies in the second before the first commit stops commits until it is back or declared lost. A restore without faults takes a few heartbeats longer. No message changes.
 
-A second reader ran that harness with other seeds, and with rollbacks, wipes and full disks, and saw no fork and no panic. Without a voter of 0.1.0, 200 runs sent messages of the same sizes at the same times as before.
+A second reader ran that harness with other seeds, and with rollbacks, wipes and full disks, and saw no panic. Only the last row forked: 10 of 600 runs, and 13 before.
+The third row stalled in 7 of 600, and in 4 before, so neither of those two rows shows a sure gain. Without a voter of 0.1.0, 200 runs sent messages of the same sizes at the same times as before.
 It showed one new bug. A primary whose disk has run low only answers polls, and never learns that it has been deposed. It took every later log of 0.1.0 for a snapshot, so one restart stopped commits, in 68 of 200 runs without any restore.
 Such a voter now judges as if it knew of no primary. `TestDeposedWitnessAnswersAVoterOfTheFirstRelease` fails without that.
 
