@@ -175,7 +175,11 @@ func sessionMarks(after []bayou.Name) (marks string) {
 func (o Op) hintsSession() bool { return o == Book || o == Cancel || o == Seen }
 
 // WithSession returns a body with a hint that says where else its session has such writes, if it has any. An urgent write follows none.
+// A cancel also names them, since its row was released without After.
 func WithSession(body string, after []bayou.Name) string {
+	if len(after) > 0 && OpOf(body) == Cancel {
+		body = withHint(body, tagAfter, string(appendNames(nil, after[max(len(after)-AfterMax, 0):])))
+	}
 	if len(after) == 0 || !OpOf(body).hintsSession() || wishesOf(body)&wishUrgent != 0 {
 		return body
 	}

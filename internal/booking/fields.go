@@ -18,6 +18,7 @@ const (
 	tagShown  = tagWishes + 1   // see appendShown
 	tagSecret = tagWishes + 2   // the bytes
 
+	tagAfter    = 248 // see WithSession. It stays among the Attributes
 	tagVouchers = 249 // see WithVouchers. It stays among the Attributes
 	tagSession  = 250 // see WithSession. It stays among the Attributes
 	tagPassed   = 251 // see passed.go. It stays among the Attributes

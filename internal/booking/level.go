@@ -21,7 +21,7 @@ import (
 // Added fields are attributes, since that is all that the columns of link version 1 carry.
 
 // fieldLevels gives the level of each field by its tag. Zero means that this release doesn't know it.
-var fieldLevels = [256]release.Level{tagNote: 2, tagUntil: 2, tagDivert: 2, tagLeave: 2, tagWishes: 2, tagShown: 2, tagSecret: 2, tagVouchers: 2, tagSession: 2, tagPassed: 2, tagWhose: tellLevel, tagPending: tellLevel}
+var fieldLevels = [256]release.Level{tagNote: 2, tagUntil: 2, tagDivert: 2, tagLeave: 2, tagWishes: 2, tagShown: 2, tagSecret: 2, tagAfter: tellLevel, tagVouchers: 2, tagSession: 2, tagPassed: 2, tagWhose: tellLevel, tagPending: tellLevel}
 
 // levelUnknown is above every level that can be in force.
 const levelUnknown release.Level = math.MaxUint8

@@ -69,11 +69,25 @@ func (r *Request) Append(b []byte) []byte {
 func appendAccepted(b []byte, op Op, site string, after []bayou.Name) []byte {
 	b, start := state.BeginText(state.AppendText(b, site))
 	if op.overwrites() {
-		for _, name := range after {
-			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(name.Stream)), name.Seq)
-		}
+		b = appendNames(b, after)
 	}
 	return state.EndText(b, start)
+}
+
+func appendNames(b []byte, names []bayou.Name) []byte {
+	for _, name := range names {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(name.Stream)), name.Seq)
+	}
+	return b
+}
+
+// readAfter reads what appendNames wrote into r.After, and reports whether that could have made the row.
+func (r *Request) readAfter(row string) bool {
+	in := state.ReadRow(row)
+	for in.Rest() != "" && len(r.After) < AfterMax {
+		r.After = append(r.After, bayou.Name{Stream: bayou.Stream(in.Uint64()), Seq: in.Uint64()})
+	}
+	return in.Done()
 }
 
 // Accepted returns an encoded request with what the accepting replica adds to it: its site and,
@@ -151,15 +165,12 @@ func (r *Request) decode(body string, spare []state.Point) error {
 	row.Author(&r.By)
 	size := len(body) - len(row.Rest())
 	r.Site = row.Text()
-	after := state.ReadRow(row.Text())
+	after := row.Text()
 	size += len(row.Rest()) + 2 // as if Site and After were empty
 	r.Op = Op(row.Byte())
 	in := reader{state.ReadRow(row.Text()), spare}
 	r.Attributes = row.Attributes()
-	for after.Rest() != "" && len(r.After) < AfterMax {
-		r.After = append(r.After, bayou.Name{Stream: bayou.Stream(after.Uint64()), Seq: after.Uint64()})
-	}
-	if !row.Done() || !after.Done() || size > BodyMax || len(r.Site) > NameMax {
+	if !r.readAfter(after) || !row.Done() || size > BodyMax || len(r.Site) > NameMax {
 		return errEnvelope
 	}
 	if operations[r.Op].operation == nil {

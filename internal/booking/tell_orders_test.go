@@ -39,7 +39,7 @@ type word struct {
 }
 
 func (g saga) with(id, story string, r Request, heard bool) saga {
-	w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(10 + len(g.writes)), Seq: 1}, ID: id, Body: r.Encode()}
+	w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(10 + len(g.writes)), Seq: 1}, ID: id, Body: WithSession(r.Encode(), r.After)}
 	if g.writes = append(slices.Clip(g.writes), sagaWrite{w, id + " " + story, heard}); heard {
 		g.session = append(slices.Clip(g.session), w.Name)
 	}
@@ -172,7 +172,7 @@ func tendersOf(slots []state.Slot) (tenders string) {
 }
 
 func seenOf(m state.Mark) word {
-	return word{fmt.Sprintf("seen{%s v=%s l=%s ack=%t}", tendersOf(m.Slots), m.Version, m.Learnt, m.Acknowledged), []Request{{Op: Seen, By: ana, Marks: []state.Mark{m}}}}
+	return word{fmt.Sprintf("seen{%s v=%s l=%s s=%s ack=%t}", tendersOf(m.Slots), m.Version, m.Learnt, m.Said, m.Acknowledged), []Request{{Op: Seen, By: ana, Marks: []state.Mark{m}}}}
 }
 
 // edits returns ana's amends and cancels with every answer, and with one copy or two. X is never to be had.

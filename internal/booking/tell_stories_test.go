@@ -97,7 +97,7 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
 func TestRandomStories(t *testing.T) {
 	const orders = 20
 	count := cmp.Or(*stories, 100)
-	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "turned away": {"a:", turnedAwayClient}} {
+	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "no counters": {"u"}, "turned away": {"a:", turnedAwayClient}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			v, start := onAnasBooking(t)
