@@ -95,7 +95,7 @@ func TestACampListsAsAVoterOrSaysArchivedInRandomStories(t *testing.T) {
 			var faults [][]string
 			for seed := uint64(*storiesFrom); seed < uint64(*storiesFrom+cmp.Or(*stories, 1000)); seed++ {
 				rng := rand.New(rand.NewPCG(seed, 0))
-				if fault := archivedStory(t, rng, withBooks(rng, v.randomStory(seed, start, clients))); fault != nil {
+				if fault := archivedStory(t, rng, withBooks(rng, v.randomStory(seed, start, clients, false))); fault != nil {
 					faults = append(faults, fault)
 				}
 			}

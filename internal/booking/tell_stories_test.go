@@ -15,6 +15,7 @@ import (
 var (
 	stories      = flag.Int("stories", 0, "how many random stories of each sort TestRandomStories tells")
 	storiesFrom  = flag.Int("stories-from", 0, "the seed of the first story")
+	storiesWide  = flag.Bool("stories-wide", false, "the stories have up to ten writes, a seen may have two copies, and the book may commit late")
 	storiesShown = flag.Int("stories-shown", 3, "how many of the shortest faults of each sort it prints")
 )
 
@@ -44,13 +45,16 @@ func (v *sagaView) clear() {
 }
 
 // randomStory has up to seven writes. Each of ana's words is under one of these CLIENTs.
-func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
+func (v *sagaView) randomStory(seed uint64, g saga, clients []string, wide bool) saga {
 	type reading struct {
 		word
 		at int
 	}
 	var readings []reading
 	learnt, length := 0, 3+int(seed%5)
+	if wide {
+		length += 3
+	}
 	for step := 1; len(g.writes) < length && step < 30; step++ {
 		rng := rand.New(rand.NewPCG(seed, uint64(step))) // so a change to the rules leaves the other steps as they were
 		say := func(w word) {
@@ -63,6 +67,9 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
 		}
 		see := func(r reading) {
 			g.stale, learnt = r.at < learnt, max(learnt, r.at)
+			if wide && rng.IntN(3) == 0 {
+				r.copies = slices.Repeat(r.copies, 2)
+			}
 			say(r.word)
 		}
 		switch n := rng.IntN(20); {
@@ -101,10 +108,17 @@ func TestRandomStories(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			v, start := onAnasBooking(t)
+			unbooked := newTelling(t)
+			unbooked.write(t, "put:D", putAt("D", 44, -121))
+			booked, late := v, &sagaView{telling: unbooked, view: unbooked.Overlay()}
 			var untold, stuck []string
 			needless := 0
 			for seed := uint64(*storiesFrom); seed < uint64(*storiesFrom+count); seed++ {
-				g, rng := v.randomStory(seed, start, clients), rand.New(rand.NewPCG(seed, 0))
+				v, g := booked, start
+				if *storiesWide && seed%2 == 0 {
+					v, g = late, g.with("a:1", "book-A", asking("", "A", "A"), true)
+				}
+				g, rng := v.randomStory(seed, g, clients, *storiesWide), rand.New(rand.NewPCG(seed, 0))
 				for range orders {
 					v.shuffled(rng, g.writes, len(g.writes))
 					b, _ := v.view.Booking("a:1")
