@@ -20,7 +20,7 @@ func doubtForgotten(r state.Reader, w *bayou.Write, req *Request, res *state.Res
 			e.keepInDoubt()
 		}
 	}
-	if req.Op != Seen || res.Outcome != state.Applied && res.Outcome != state.Conflict {
+	if req.Op != Seen || res.Outcome == state.Rejected || res.Outcome == state.Duplicate && len(res.Effects) == 0 {
 		return
 	}
 	for i := range req.Marks {
