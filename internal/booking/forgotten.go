@@ -50,8 +50,10 @@ func (e *edit) repeatsBesideForgotten() bool {
 // keepInDoubt passes over an edit only if the booking is known to be another's.
 func (e *edit) keepInDoubt() {
 	until, s := e.promisedUntil(), e.r.Standing(e.id)
-	if _, said := e.answered(); !said && e.req.Op != Book && e.res.Outcome == state.Duplicate {
-		until = state.MinuteMax // as in doubt, if this is the owner's last word
+	_, said := e.answered()
+	repeats := e.res.Outcome.Repeats() || e.r.Forgot(e.w.ID) != state.No
+	if e.req.Op != Book && (!said && e.res.Outcome == state.Duplicate || repeats && len(slippedPast(e.r, e.w, e.req, e.id)) > 0) {
+		until = state.MinuteMax // as in doubt, if this is the owner's last word or its first copy has wiped that out
 	}
 	hint, _ := e.req.Field(tagWhose, tellLevel)
 	unowned := (s.Owner == "" || onlyRepeated(e.r, e.id)) && hint != whoseAnother

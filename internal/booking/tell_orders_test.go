@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -401,5 +400,5 @@ func TestALostCopyUnderAnotherClientHidesNoLaterAmend(t *testing.T) {
 	v, g := onAnasBooking(t)
 	g = g.say(amendAnswered("C", "C", "C")).say(amendAnswered("X", "X"))
 	g.writes[2].ID = "b:1"
-	knownbug.Stands(t, "xreach-8", v.untoldAfter(g, 2, 1, 0))
+	must(t, v.untoldAfter(g, 2, 1, 0))
 }
