@@ -88,14 +88,14 @@ func archivedStory(t *testing.T, rng *rand.Rand, writes []sagaWrite) (fault []st
 }
 
 func TestACampListsAsAVoterOrSaysArchivedInRandomStories(t *testing.T) {
-	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "turned away": {"a:", turnedAwayClient}} {
+	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "no counters": {"u"}, "turned away": {"a:", turnedAwayClient}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			v, start := onAnasBooking(t)
 			var faults [][]string
 			for seed := uint64(*storiesFrom); seed < uint64(*storiesFrom+cmp.Or(*stories, 1000)); seed++ {
 				rng := rand.New(rand.NewPCG(seed, 0))
-				if fault := archivedStory(t, rng, withBooks(rng, v.randomStory(seed, start, clients, false))); fault != nil {
+				if fault := archivedStory(t, rng, withBooks(rng, v.randomStory(seed, start, clients, *storiesWide))); fault != nil {
 					faults = append(faults, fault)
 				}
 			}

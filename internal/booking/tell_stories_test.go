@@ -25,6 +25,9 @@ const turnedAwayClient = "p.q:"
 // robbedClient is one under which a thief writes too, with high counters. The stolen token is revoked, and ana has used it herself.
 const robbedClient = "s:"
 
+// sessionless begins the ids of a crew that has neither counters nor a session, so that nothing orders its words.
+const sessionless = "n"
+
 var stolenToken = state.Credential{ID: state.KeyID{7}}
 
 type primaryOf struct{ state.Reader }
@@ -49,7 +52,7 @@ func (v *sagaView) clear() {
 	v.view.Undo(0)
 }
 
-// randomStory has up to seven writes. Each of ana's words is under one of these CLIENTs.
+// randomStory has about seven writes at most, or ten if it is wide. Each of ana's words is under one of these CLIENTs.
 func (v *sagaView) randomStory(seed uint64, g saga, clients []string, wide bool) saga {
 	type reading struct {
 		word
@@ -64,6 +67,9 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string, wide bool)
 		rng := rand.New(rand.NewPCG(seed, uint64(step))) // so a change to the rules leaves the other steps as they were
 		say := func(w word) {
 			from, client := len(g.writes), clients[rng.IntN(len(clients))]
+			if client == sessionless {
+				g.session = nil
+			}
 			g = g.say(w)
 			for i := from; i < len(g.writes); i++ {
 				w := &g.writes[i]
@@ -114,13 +120,13 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string, wide bool)
 	return g
 }
 
-// Every change can be acknowledged. The other counts are a measure for changes to the rules, since some orders are untold; see xreach-8.
+// Every change is told, and can be acknowledged. Only without a session are some orders untold; see xreach-8.
 func TestRandomStories(t *testing.T) {
 	const orders = 20
 	count := cmp.Or(*stories, 100)
 	for name, clients := range map[string][]string{
 		"one client": {"a:"}, "two clients": {"a:", "b:"}, "no counters": {"u"}, "turned away": {"a:", turnedAwayClient},
-		"robbed": {robbedClient}, "robbed, two clients": {robbedClient, "b:"},
+		"robbed": {robbedClient}, "robbed, two clients": {robbedClient, "b:"}, "no session": {sessionless},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -169,6 +175,9 @@ func TestRandomStories(t *testing.T) {
 				}
 			}
 			t.Logf("%s: of %d orders, %d untold, %d listed needlessly, %d listed though acknowledged", name, orders*count, len(untold), needless, len(stuck))
+			if len(untold) > 0 && clients[0] != sessionless {
+				t.Error("a change went untold")
+			}
 			if len(stuck) > 0 {
 				t.Error("a change stayed listed though it was acknowledged")
 			}
