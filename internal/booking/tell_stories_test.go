@@ -90,6 +90,10 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string, wide bool)
 			w := words[rng.IntN(len(words))]
 			w.copies[0].By.Token = stolenToken
 			g = g.with(fmt.Sprint(robbedClient, 1000+30*rng.IntN(30)+step), "stolen "+w.name+" "+answerIn(&w.copies[0]), w.copies[0], false)
+		case wide && rng.IntN(10) == 0: // so an amend's outcome turns on the order
+			rival := asking("", string("BC"[rng.IntN(2)]), "")
+			rival.By = dispatcher
+			g = g.with(fmt.Sprint("d:", step), "booked-"+rival.Needs[0].Resource, rival, false)
 		case n < 3:
 			g = g.dispatched(fmt.Sprint("d:", step), string("ABCD"[rng.IntN(4)]))
 		case n < 4 && rng.IntN(2) == 0:
