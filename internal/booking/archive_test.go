@@ -564,7 +564,6 @@ func TestACampPutsAForgottenVersionAfterItsBook(t *testing.T) {
 	s.tentatively(camp, "a:2", seen)
 	s.tentatively(voter, "a:2", seen)
 	got, want := anasChanges(camp)[0], anasChanges(voter)[0].Mark
-	want.Over = 0 // that amend may have been rejected ahead of the book, so the camp is unsure
 	equal(t, "kind and mark", []any{got.Kind, got.Mark}, []any{state.Archived, want})
 }
 

@@ -71,7 +71,7 @@ type Request struct {
 	// write in each other stream, unless the replica knows that it has committed. A position in the
 	// session itself may come last, in place of many; see state.SessionSeq.
 	Site  string
-	After []bayou.Name // only if the Op overwrites
+	After []bayou.Name // only if the Op overwrites; Rules.Decide reads a cancel's from its hint
 
 	// Attributes are the fields of later releases, as state.AppendAttribute wrote them; see level.go.
 	Attributes string

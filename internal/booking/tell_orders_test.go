@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -17,6 +19,7 @@ type saga struct {
 	writes  []sagaWrite
 	session []bayou.Name
 	words   int
+	client  string // what her ids begin with, if that is not "a:"
 
 	slots     []state.Slot
 	pending   bool // she awaits a first result
@@ -62,7 +65,7 @@ func (g saga) say(w word) saga {
 	after := g.session
 	for i, r := range w.copies {
 		r.After = after
-		g = g.with(fmt.Sprint("a:", 1+g.words), w.name+" "+answerIn(&r)+strings.Repeat("(lost)", i), r, i == 0)
+		g = g.with(fmt.Sprint(cmp.Or(g.client, "a:"), 1+g.words), w.name+" "+answerIn(&r)+strings.Repeat("(lost)", i), r, i == 0)
 	}
 	switch r := &w.copies[0]; {
 	case r.Op == Seen && !g.stale:
@@ -248,7 +251,9 @@ func TestEveryOrderOfCommitTellsTheOwner(t *testing.T) {
 				for _, r := range others {
 					g = g.with("d:1", name, r, false)
 				}
-				v.unfold(g, writes, 2, true, false)
+				for _, g.client = range []string{"a:", "uncounted-"} {
+					v.unfold(g, writes, 2, true, false)
+				}
 			})
 		}
 	}
@@ -395,10 +400,48 @@ func TestAnEarlierSeenHidesNoLaterAmend(t *testing.T) {
 	must(t, v.untoldAfter(g, 4, 1, 0, 3, 2))
 }
 
-// Neither a fence nor a counter says that the lost copy of ana's first amend was made before her second.
+// Neither a fence nor a counter says that the lost copy of ana's first amend was made before her second. Only its retry does.
 func TestALostCopyUnderAnotherClientHidesNoLaterAmend(t *testing.T) {
 	v, g := onAnasBooking(t)
 	g = g.say(amendAnswered("C", "C", "C")).say(amendAnswered("X", "X"))
 	g.writes[2].ID = "b:1"
 	must(t, v.untoldAfter(g, 2, 1, 0))
+}
+
+// These were untold in some order. The ids have no counters, so only the session orders them.
+func TestASessionOrdersWordsWithoutCounters(t *testing.T) {
+	for name, story := range map[string]func(v *sagaView, g saga) saga{
+		"the lost copy of an amend was rejected, and a cancel commits before its retry": func(_ *sagaView, g saga) saga {
+			return g.say(word{"cancel", []Request{{Op: Cancel, By: ana, Booking: "a:1"}}}).say(amendAnswered("X", "X", "rejected"))
+		},
+		"a failed cancel follows an amend and a seen": func(v *sagaView, g saga) saga {
+			g = v.see(g.say(amendAnswered("B", "pending")), 0)
+			return g.say(amendAnswered("C", "C")).say(word{"cancel-if", []Request{cancelling(state.Applied)}})
+		},
+		"the lost copy of a seen passes a later one": func(v *sagaView, g saga) saga {
+			g = g.dispatched("d:1", "B").dispatched("d:2", "C")
+			first := v.readAfter(g, 0)
+			first.copies = slices.Repeat(first.copies, 2)
+			return v.see(g.say(first), 0, 2, 1)
+		},
+		"two states are read before either is acknowledged": func(v *sagaView, g saga) saga {
+			g = g.dispatched("d:1", "B").dispatched("d:2", "C")
+			return g.say(v.readAfter(g, 0, 1)).say(v.readAfter(g, 1, 0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v, g := onAnasBooking(t)
+			g.client = "uncounted-"
+			v.check(story(v, g))
+		})
+	}
+}
+
+// Ana amends on two devices that share neither a session nor a CLIENT, and each replica lacks the other's write. Had she
+// made the amends the other way round, the log would have the same bytes, and the list would rightly be empty.
+func TestAnAmendOnAnotherDeviceHidesNoLaterOne(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(amendAnswered("C", "C"))
+	g.client, g.session = "b:", nil
+	knownbug.Stands(t, "xreach-8", v.untoldAfter(g.say(amendAnswered("X", "X")), 1, 0))
 }

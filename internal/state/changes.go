@@ -182,9 +182,6 @@ func (v *view) spell(found finding) Change {
 	} else if kind := v.fitting(found, c.Kind); kind != c.Kind || found.tentative && c.Cause == CauseNone {
 		c.Kind, c.Cause, c.By = kind, CauseCatchingUp, ""
 	}
-	if p.Acknowledged && !p.Unsure {
-		c.Mark.Over = HashSlots(c.Was)
-	}
 	if c.By = cmp.Or(c.By, v.blame(k, &c)); p.Forgotten && p.Kind.IsChange() {
 		c.Kind, c.Cause, c.By = Archived, CauseArchived, ""
 	}

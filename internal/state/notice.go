@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // A Notice records what an owner knows of a booking. Most bookings have none: the owner then knows
@@ -18,10 +16,10 @@ type Notice struct {
 	// Learnt is the latest write of whose outcome the owner has learnt. In an effect, it and
 	// Booking are empty for the write's own id.
 	Learnt string
-	// Said is the owner's latest write about the booking, by counters if they can say, even if it taught the owner nothing
+	// Said is the owner's latest write about the booking, by counters or the session if they can say, even if it taught the owner nothing
 	// or was ignored. A notice that no such write has put has Learnt here. In an effect it is empty for the write's own id.
 	Said string
-	// Trail is zero until an edit comes whose order its counter can't be trusted to give, since that or another may be a thief's.
+	// Trail is zero until a write comes whose order nothing can be trusted to give, since it may be a lost copy, or it or another a thief's.
 	// From then on each edit changes it, so a mark that repeats it was read after all of them.
 	Trail        uint64
 	Unsure       bool    // nobody can say what the owner knows, so even no difference is a change
@@ -241,18 +239,6 @@ type Mark struct {
 	Crew, Incident string
 	// Acknowledged is as in the notice too. Without it, Learnt is an edit of the owner's own.
 	Acknowledged bool
-	// Over is the HashSlots of what had then been acknowledged, or zero if that was in doubt.
-	// It tells a newer mark of an older state from one that is sent again.
-	Over uint32
-}
-
-// HashSlots is the same for lists that are SameSlots.
-func HashSlots(slots []Slot) uint32 {
-	var b []byte
-	for _, s := range slots {
-		b = binary.AppendUvarint(binary.AppendUvarint(AppendText(b, s.Resource), uint64(s.Start)), uint64(s.End))
-	}
-	return uint32(xxhash.Sum64(b))
 }
 
 // Append appends the row of m to b.
@@ -269,9 +255,6 @@ func (m *Mark) Append(b []byte) []byte {
 	}
 	if m.flags()&noticeLabelled != 0 {
 		b = AppendText(AppendText(b, m.Crew), m.Incident)
-	}
-	if m.Acknowledged {
-		b = binary.AppendUvarint(b, uint64(m.Over))
 	}
 	if m.Said != "" {
 		b = AppendText(b, m.Said)
@@ -316,9 +299,6 @@ func (in *RowReader) Mark(m *Mark) {
 	}
 	if flags&noticeLabelled != 0 {
 		m.Crew, m.Incident = in.Text(), in.Text()
-	}
-	if m.Over = 0; m.Acknowledged {
-		m.Over = in.Uint32()
 	}
 	if m.Said = ""; flags&markSaid != 0 {
 		m.Said = in.Text()
