@@ -414,15 +414,21 @@ func TestASessionOrdersWordsWithoutCounters(t *testing.T) {
 		"the lost copy of an amend was rejected, and a cancel commits before its retry": func(_ *sagaView, g saga) saga {
 			return g.say(word{"cancel", []Request{{Op: Cancel, By: ana, Booking: "a:1"}}}).say(amendAnswered("X", "X", "rejected"))
 		},
-		"a failed cancel follows an amend and a seen": func(v *sagaView, g saga) saga {
-			g = v.see(g.say(amendAnswered("B", "pending")), 0)
-			return g.say(amendAnswered("C", "C")).say(word{"cancel-if", []Request{cancelling(state.Applied)}})
+		"a failed cancel follows the seen of an amend with two answers": func(v *sagaView, g saga) saga {
+			g = v.see(g.dispatched("d:1", "B").say(amendAnswered("B", "pending", "B")), 1, 2, 0)
+			return g.say(word{"cancel-if", []Request{cancelling(state.Applied)}})
 		},
-		"the lost copy of a seen passes a later one": func(v *sagaView, g saga) saga {
-			g = g.dispatched("d:1", "B").dispatched("d:2", "C")
-			first := v.readAfter(g, 0)
-			first.copies = slices.Repeat(first.copies, 2)
-			return v.see(g.say(first), 0, 2, 1)
+		"the lost copies of two seens pass later ones": func(v *sagaView, g saga) saga {
+			twice := func(w word) word { return word{w.name, slices.Repeat(w.copies, 2)} }
+			g = g.dispatched("d:1", "C").dispatched("d:2", "B")
+			g = g.say(twice(v.readAfter(g, 0)))
+			g = g.say(twice(v.readAfter(g, 0, 2, 1)))
+			return v.see(g, 1, 0, 2, 4)
+		},
+		"a mark shows a cancel that the log rejects, as it was answered": func(_ *sagaView, g saga) saga {
+			g = g.say(amendAnswered("X", "pending")).say(amendAnswered("B", "B")).say(word{"cancel-if", []Request{cancelling(state.Rejected)}})
+			g.stale = false
+			return g.say(seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: g.writes[2].ID, Learnt: g.writes[0].ID, Said: g.writes[2].ID}))
 		},
 		"two states are read before either is acknowledged": func(v *sagaView, g saga) saga {
 			g = g.dispatched("d:1", "B").dispatched("d:2", "C")
