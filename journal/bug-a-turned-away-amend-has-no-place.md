@@ -7,7 +7,7 @@ In each a crew's amend is answered `booked` with the slots that the booking alre
 - A second copy commits after the crew has read a dispatcher's move, and before its `seen`. `doubt` gives an id that is free the last place of all, so the copy counts as a new word and outdates the mark. If the dispatcher then moves the booking back, no change is listed.
 
 Now an amend that loses its id always puts the notice in doubt, so its first copy leaves a trace. It also leaves a fence on the notice, as a rejected amend does, and so does a `seen` that loses its id.
-A cancel has no session to make a fence of. One that loses its id empties `was`, by which the rules already know that the last word may be a cancel. An amend that is rejected after such a cancel now leaves its fence too.
+A cancel then had no session to make a fence of. One that loses its id empties `was`, by which the rules already know that the last word may be a cancel. An amend that is rejected after such a cancel now leaves its fence too.
 
 `booking.TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords` shows both cases, and the first with a `seen` and with a cancel.
 In `TestRandomStories`, with half of a crew's writes turned away, the untold orders fell from 4,581 of 600,000 to 651, and the needless listings rose by 4 %. A crew with two `CLIENT`s that are both its own then had 2,146.

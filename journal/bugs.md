@@ -27,7 +27,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | weak-2 | [A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry](bug-a-write-under-anothers-name-takes-effect-twice-after-a-rollback.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
-| xreach-8 | [A change can go untold where a crew's own writes commit far out of order](bug-a-mark-is-ignored-where-views-disagree.md) |
+| xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |

@@ -24,6 +24,7 @@ type Notice struct {
 	Trail        uint64
 	Unsure       bool    // nobody can say what the owner knows, so even no difference is a change
 	Acknowledged bool    // the owner's last word was a seen, and not an edit
+	Reread       bool    // and its mark was read after another seen, so it is newer than one that was not
 	Outages      Outages // those that the owner has acknowledged
 	// Until is only for a notice that is Unsure. The owner may count on other slots than Was, which end by then,
 	// so the change is not past or archived before. The state never lowers it while the notice stays unsure.
@@ -135,8 +136,9 @@ const (
 
 // These are set beside a notice's kind, for want of more flags.
 const (
-	kindSaid  = 1 << 7 // Said is not Learnt, and so follows it
-	kindTrail = 1 << 6
+	kindSaid   = 1 << 7 // Said is not Learnt, and so follows it
+	kindTrail  = 1 << 6
+	kindReread = 1 << 5
 )
 
 func (n *Notice) flags() (flags byte) {
@@ -163,6 +165,9 @@ func (n *Notice) append(b []byte) []byte {
 	}
 	if n.Trail != 0 {
 		kind |= kindTrail
+	}
+	if n.Reread {
+		kind |= kindReread
 	}
 	b = append(AppendText(b, n.Booking), kind, byte(n.Cause), n.flags())
 	if b = appendSlots(b, n.Was); n.Learnt != n.Booking {
@@ -192,7 +197,7 @@ func (n *Notice) append(b []byte) []byte {
 func (in *RowReader) notice(n *Notice) {
 	n.Booking = in.Text()
 	kind, cause, flags := in.Byte(), in.Byte(), in.Byte()
-	n.Kind, n.Cause = ChangeKind(kind&^(kindSaid|kindTrail)), Cause(cause)
+	n.Kind, n.Cause, n.Reread = ChangeKind(kind&^(kindSaid|kindTrail|kindReread)), Cause(cause), kind&kindReread != 0
 	in.Require(n.Kind <= Diverted)
 	n.setFlags(flags)
 	if n.Was, n.Learnt = in.anySlots(n.Was), n.Booking; flags&noticeOfBook == 0 {

@@ -131,7 +131,7 @@ func oddResults(id string) []state.Result {
 		{Kind: state.PutNotices, Notices: []state.Notice{
 			{Kind: state.Lost, Cause: 255, Was: slots, Crew: id, Unsure: true},
 			{Booking: id, Learnt: id, Was: slices.Concat(slots[1:], slots), Acknowledged: true, Outages: "\x08\x00\x01\x02\xff\xff\xff\xff", Unsure: true, Until: state.MinuteMax},
-			{Booking: "a:10", Learnt: "a:9", Said: "a:11", Trail: 1<<63 | 5, Asked: slots, Forgotten: true},
+			{Booking: "a:10", Learnt: "a:9", Said: "a:11", Trail: 1<<63 | 5, Reread: true, Asked: slots, Forgotten: true},
 		}},
 	}
 	all = append(all, notices...)

@@ -19,7 +19,7 @@ type noticeHead struct {
 	unsure, acknowledged bool
 	outages, labelled    bool
 	until, forgotten     bool
-	trail                bool
+	trail, reread        bool
 	said                 bool // it is not the write's own id
 	slots, asked         uint8
 	choice               uint8 // of the first slot
@@ -52,7 +52,7 @@ func spellNoticeHead(m *model, h noticeHead) noticeHead {
 		kind: small(m, h.kind, state.Diverted), cause: small(m, h.cause, math.MaxUint8),
 		unsure: m.flag(colRare, h.unsure), acknowledged: m.flag(colRare, h.acknowledged),
 		outages: m.flag(colRare, h.outages), labelled: m.flag(colRare, h.labelled), until: m.flag(colRare, h.until),
-		forgotten: m.flag(colRare, h.forgotten), said: m.flag(colRare, h.said), trail: m.flag(colRare, h.trail), asked: small(m, h.asked, state.SlotsMax),
+		forgotten: m.flag(colRare, h.forgotten), said: m.flag(colRare, h.said), trail: m.flag(colRare, h.trail), reread: m.flag(colRare, h.reread), asked: small(m, h.asked, state.SlotsMax),
 		slots: small(m, h.slots, state.SlotsMax), choice: small(m, h.choice, state.ChoiceMax),
 		sameResource: m.flag(colRare, h.sameResource), sameWindow: m.flag(colRare, h.sameWindow),
 	}
@@ -76,7 +76,7 @@ func (m *entryModel) parseNotice(n *state.Notice, earlier string) (h noticeHead,
 	h = noticeHead{
 		booking: refOf(n.Booking, earlier), learnt: refOf(n.Learnt, n.Booking), kind: n.Kind, cause: n.Cause,
 		unsure: n.Unsure, acknowledged: n.Acknowledged, outages: n.Outages != "", labelled: n.Labelled(), until: n.Until != 0, slots: uint8(len(n.Was)),
-		forgotten: n.Forgotten, said: n.Said != "", trail: n.Trail != 0, asked: uint8(len(n.Asked)),
+		forgotten: n.Forgotten, said: n.Said != "", trail: n.Trail != 0, reread: n.Reread, asked: uint8(len(n.Asked)),
 	}
 	if h.booking == refSpelled {
 		target = m.parseTarget(n.Booking)
@@ -98,7 +98,7 @@ func (m *entryModel) notice(n *state.Notice, id, earlier string, from *sender) {
 	}
 	h = m.noticeHeads.code(m.model, colNotice, h, nil, spellNoticeHead).key
 	given := *n
-	*n = state.Notice{Kind: h.kind, Cause: h.cause, Unsure: h.unsure, Acknowledged: h.acknowledged, Forgotten: h.forgotten}
+	*n = state.Notice{Kind: h.kind, Cause: h.cause, Unsure: h.unsure, Acknowledged: h.acknowledged, Reread: h.reread, Forgotten: h.forgotten}
 	n.Was, n.Asked = resize(given.Was, int(h.slots)), resize(given.Asked, int(h.asked))
 	switch h.booking {
 	case refEarlier:
