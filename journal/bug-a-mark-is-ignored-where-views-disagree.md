@@ -89,7 +89,8 @@ These are 200,000 orders of each sort, from `-stories 10000 -stories-from 200000
 With `-stories-wide` a story has up to eleven writes, with lost copies of a `seen`, rivals for a slot, and a book that commits late. None of 2.4 million such orders is untold now.
 That is a search and not a proof. While we built this, each new few million orders showed another case, the last of them one in 2.4 million, and we mended each.
 
-It costs 5 % more needless listings in these stories with one `CLIENT`, and up to a third more without. Where all commits in the order in which it was made, we counted one more in 10,000 stories.
+It costs 5 % more needless listings in these stories with one `CLIENT`, and up to a third more without. Where all commits in the order in which it was made, 10,000 stories have about 12 more.
+Another 140 are of an edit that is answered `rejected` twice and takes effect after all. Its second copy now lists the booking, since the first may have had another answer.
 A cancel is about 11 bytes longer for each other replica where its session has writes waiting. A change that a lost copy may have hidden is never past until it is acknowledged.
 The formats of a mark and of a notice have changed, at rules level 2 and link version 2.
 
