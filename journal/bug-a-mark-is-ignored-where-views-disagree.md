@@ -69,7 +69,7 @@ Three writes were enough without a common `CLIENT`, since a cancel carried no se
 
 - **A cancel names its session's waiting writes**, in a hint of level 2. If it fails it leaves a fence on the notice, and so does a duplicate that leaves a doubt. Without the hint, 28 orders of 480,000 are untold.
 - **A lost copy needs no place of its own.** The session names its retry. If that commits from behind a later word's fence, the first copy may have wiped that word out, so the booking is listed. That goes for a `seen` too.
-- **What nothing places starts a [trail](bug-a-revoked-token-left-a-change-for-good.md).** That is a second copy or an overtaken edit that counters don't order with `Said`, and an ignored mark of other slots. Only a mark that was read after all of those then ends the change.
+- **What nothing places starts a [trail](bug-a-revoked-token-left-a-change-for-good.md).** That is a second copy or an overtaken edit that counters don't order with `Said`, and an ignored mark of other slots. Only a mark that was read after all of those then ends the change. A cancel that loses its id starts none if the booking holds nothing, since a later cancel must still end that change, as seed 7 of `--thief` showed.
 - **A mark ends a doubt only if it was read after the owner's last write, and is ignored only if it is known to be old.** Views differ in the order of states, so the log's order doesn't show that.
   A notice records whether its mark was read after another `seen`, in place of the hash that marks had. A `seen` that is ignored always becomes `Said`.
 
@@ -81,7 +81,7 @@ These are 200,000 orders of each sort, from `-stories 10000 -stories-from 200000
 | one `CLIENT` | 0 | 0 | 43,100 | 45,350 |
 | two `CLIENT`s | 325 | 0 | 45,585 | 53,681 |
 | no counters | 638 | 0 | 47,466 | 59,224 |
-| half are turned away | 98 | 0 | 62,634 | 67,734 |
+| half are turned away | 98 | 0 | 62,634 | 67,714 |
 | one `CLIENT`, and a thief | 6 | 0 | 79,664 | 80,479 |
 | two, and a thief | 67 | 0 | 80,065 | 82,139 |
 | no counters and no session | 7,860 | 4,580 | 38,779 | 51,098 |
