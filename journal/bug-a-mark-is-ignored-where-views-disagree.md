@@ -1,6 +1,7 @@
-# A change can go untold where a crew's own writes commit far out of order
+# A change can go untold where a crew's writes share no session
 
-xreach-8. **Open in part.** This is what is left of [xreach-4 to xreach-6](bug-a-second-seen-was-taken-for-an-old-one.md). A notice has one last word, and the rules must guess whether a write that comes later was made before it.
+xreach-8. **Open in part.** [Within one session](#one-order-of-a-sessions-words) it is mended as far as we can find, and [between sessions](#what-is-left) it is not.
+It began as what was left of [xreach-4 to xreach-6](bug-a-second-seen-was-taken-for-an-old-one.md). A notice has one last word, and the rules must guess whether a write that comes later was made before it.
 A crew acknowledges a dispatcher's move, but its view ignores that `seen`, since the lost copy of an amend stands elsewhere there. It then acknowledges what it sees. The log counts the first `seen`, and ignores the second as the older one.
 That case has six writes, and is [mended](#the-mend).
 
@@ -54,17 +55,57 @@ A third reader found no fault in the two rules, which only add doubt: of 300,000
 The mark of a booking whose slot an early result had taken named the book as `Said`, and not the owner's amend. `TestAMarkOfASlotThatAnEarlyResultTookNamesTheOwnersLastWrite` shows it.
 One more cost came to light. A `seen` of some hundreds of bookings with short ids is rejected as `too_large` if it commits after a later one that has a long id and names the same bookings, since each notice spells that id.
 
+## Attempts that were not kept
+
+- The id of the last `seen` alone, without the edits, left 22 of the 310. With no new field, and only the hash that a mark had, 48 were left.
+- To doubt every mark that was read before the owner's last write, and not only after a `seen` or in doubt, cost 3 % more, mended few orders, and listed a booking that `TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate` holds to be known.
+- A late copy that leaves the notice acknowledged mended one order in a million.
+- For two `CLIENT`s we doubted a duplicate that is behind a fence, and any retry that counters can't place, and let only a higher counter end a doubt. All three left half, for 8 % more needless listings. The first two came back in the next mend.
+- Never to ignore a mark after another `seen` listed a booking again whenever an old list was acknowledged twice, which `api.TestOnlyTheOwnerEndsAChange` forbids.
+
+## One order of a session's words
+
+Three writes were enough without a common `CLIENT`, since a cancel carried no session and a session doesn't name a copy whose answer was lost. Now the session orders an owner's words wherever counters can't.
+
+- **A cancel names its session's waiting writes**, in a hint of level 2. If it fails it leaves a fence on the notice, and so does a duplicate that leaves a doubt. Without the hint, 28 orders of 480,000 are untold.
+- **A lost copy needs no place of its own.** The session names its retry. If that commits from behind a later word's fence, the first copy may have wiped that word out, so the booking is listed. That goes for a `seen` too.
+- **What nothing places starts a [trail](bug-a-revoked-token-left-a-change-for-good.md).** That is a second copy or an overtaken edit that counters don't order with `Said`, and an ignored mark of other slots. Only a mark that was read after all of those then ends the change. A cancel that loses its id starts none if the booking holds nothing, since a later cancel must still end that change, as seed 7 of `--thief` showed.
+- **A mark ends a doubt only if it was read after the owner's last write, and is ignored only if it is known to be old.** Views differ in the order of states, so the log's order doesn't show that.
+  A notice records whether its mark was read after another `seen`, in place of the hash that marks had. A `seen` that is ignored always becomes `Said`.
+
+`TestALostCopyUnderAnotherClientHidesNoLaterAmend`, `TestASessionOrdersWordsWithoutCounters` and `TestEveryOrderOfCommitTellsTheOwner` fail without it. So does `TestRandomStories`, which now demands that every change in a session is told.
+These are 200,000 orders of each sort, from `-stories 10000 -stories-from 200000`:
+
+| a crew's ids | untold before | after | listed needlessly before | after |
+|-|-|-|-|-|
+| one `CLIENT` | 0 | 0 | 43,100 | 45,350 |
+| two `CLIENT`s | 325 | 0 | 45,585 | 53,681 |
+| no counters | 638 | 0 | 47,466 | 59,224 |
+| half are turned away | 98 | 0 | 62,634 | 67,714 |
+| one `CLIENT`, and a thief | 6 | 0 | 79,664 | 80,479 |
+| two, and a thief | 67 | 0 | 80,065 | 82,139 |
+| no counters and no session | 7,860 | 4,580 | 38,779 | 51,098 |
+
+With `-stories-wide` a story has up to eleven writes, with lost copies of a `seen`, rivals for a slot, and a book that commits late. None of 2.4 million such orders is untold now.
+That is a search and not a proof. While we built this, each new few million orders showed another case, the last of them one in 2.4 million, and we mended each.
+
+It costs 5 % more needless listings in these stories with one `CLIENT`, and up to a third more without. Where all commits in the order in which it was made, 10,000 stories have about 12 more.
+Another 140 are of an edit that is answered `rejected` twice and takes effect after all. Its second copy now lists the booking, since the first may have had another answer.
+A cancel is about 11 bytes longer for each other replica where its session has writes waiting. A change that a lost copy may have hidden is never past until it is acknowledged.
+The formats of a mark and of a notice have changed, at rules level 2 and link version 2.
+
+A number in every write, counted by the session, would order a lost copy at once. It would make every crew like the first row, which the fences now do without its bytes.
+
 ## What is left
 
-With one `CLIENT`, the orders that are known have seven writes or more, with a `seen`, and most have a second copy of an amend or a cancel.
-With two, three writes still do, and `TestALostCopyUnderAnotherClientHidesNoLaterAmend` is expected to fail. A cancel has no session, so nothing in the log tells one that was made before another `CLIENT`'s amend from one that was made after it.
+A crew amends on one device and is answered `booked`, but that amend is rejected at commit. An amend from its other device commits next as it was shown, and ends the change.
+That is right if the second was made later, and hides the loss if it was made earlier. The two share no session and no `CLIENT`, and neither replica had the other's write.
+So both histories give the log the same bytes, and no rule or protocol can answer them differently. Only the replicas' clocks differ, and those may be wrong. `TestAnAmendOnAnotherDeviceHidesNoLaterOne` is expected to fail.
 
-We built these too, and kept none:
+The rules could list both histories. We built that in two ways, and measured 50,000 orders without a session, of which 1,193 were untold:
 
-- The id of the last `seen` alone, without the edits, left 22 of the 310. With no new field, and only the hash that a mark has, 48 were left.
-- To doubt every mark that was read before the owner's last write, and not only after a `seen`, cost 3 % more, mended few orders, and listed a booking that `TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate` holds to be known.
-- A late copy that leaves the notice acknowledged mended one order in a million.
-- For two `CLIENT`s we doubted a duplicate that is behind a fence, and any retry that counters can't place, and let only a higher counter end a doubt. Each mended a fifth to a third, and all three left half, for 8 % more needless listings.
-  The first would also list an ordinary retry that is behind its own fence, and with the last an amend from a second device would not end a change.
+- An edit that neither counters nor a fence place after `Said` put the booking in doubt. That left 16 orders. But it listed a second amend from a single device with UUIDs, and needless listings in the order of the story rose from 6,080 to 11,160.
+- Each edit also carried the `Said` of the view that accepted it, which spares the single device. That left 22. But it lists a crew's own edit, which came out as it was answered, whenever another of its devices had just edited the booking.
+  The simulation's model holds that to be no change, and failed 4 seeds of 20. With doubt only for answers that differ about a booking with slots, it still failed seed 47000299 of `--owners`.
 
-A whole mend needs one order of all an owner's words, so a cancel and a lost copy would have to carry their place in the session.
+Neither was kept. To list such an edit we would have to change what a change is, and the model with it.

@@ -10,6 +10,6 @@ Random stories of up to seven writes found them, with each mark read in a view o
 - **xreach-7.** A camp put a forgotten write that a waiting mark named before all that its base had kept. Its change then had another mark or another `was` than a voter's, or was missing. It now has the kind `archived` until the `seen` commits.
 
 `TestLongerSagasTellTheOwnerInEveryOrder` shows the first three, and `TestACampDoesNotGuessThePlaceOfAForgottenVersion` the last. The simulation now allows `archived` where a waiting mark or its notice names a forgotten write.
-It costs up to five bytes in such a mark, whose format has changed. An old mark can now bring an acknowledged change back once, if it was read after another `seen`. [Something is left](bug-a-mark-is-ignored-where-views-disagree.md).
+It costs up to five bytes in such a mark, whose format has changed. An old mark can now bring an acknowledged change back once, if it was read after another `seen`. A flag in the notice has since replaced the hash, and [something is left](bug-a-mark-is-ignored-where-views-disagree.md).
 
 A camp can still [differ from a voter](bug-a-camp-does-not-doubt-what-a-voter-does.md) in two rare ways.

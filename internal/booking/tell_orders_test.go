@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -18,6 +19,7 @@ type saga struct {
 	writes  []sagaWrite
 	session []bayou.Name
 	words   int
+	client  string // what her ids begin with, if that is not "a:"
 
 	slots     []state.Slot
 	pending   bool // she awaits a first result
@@ -39,7 +41,7 @@ type word struct {
 }
 
 func (g saga) with(id, story string, r Request, heard bool) saga {
-	w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(10 + len(g.writes)), Seq: 1}, ID: id, Body: r.Encode()}
+	w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(10 + len(g.writes)), Seq: 1}, ID: id, Body: WithSession(r.Encode(), r.After)}
 	if g.writes = append(slices.Clip(g.writes), sagaWrite{w, id + " " + story, heard}); heard {
 		g.session = append(slices.Clip(g.session), w.Name)
 	}
@@ -63,7 +65,7 @@ func (g saga) say(w word) saga {
 	after := g.session
 	for i, r := range w.copies {
 		r.After = after
-		g = g.with(fmt.Sprint("a:", 1+g.words), w.name+" "+answerIn(&r)+strings.Repeat("(lost)", i), r, i == 0)
+		g = g.with(fmt.Sprint(cmp.Or(g.client, "a:"), 1+g.words), w.name+" "+answerIn(&r)+strings.Repeat("(lost)", i), r, i == 0)
 	}
 	switch r := &w.copies[0]; {
 	case r.Op == Seen && !g.stale:
@@ -172,7 +174,7 @@ func tendersOf(slots []state.Slot) (tenders string) {
 }
 
 func seenOf(m state.Mark) word {
-	return word{fmt.Sprintf("seen{%s v=%s l=%s ack=%t}", tendersOf(m.Slots), m.Version, m.Learnt, m.Acknowledged), []Request{{Op: Seen, By: ana, Marks: []state.Mark{m}}}}
+	return word{fmt.Sprintf("seen{%s v=%s l=%s s=%s ack=%t}", tendersOf(m.Slots), m.Version, m.Learnt, m.Said, m.Acknowledged), []Request{{Op: Seen, By: ana, Marks: []state.Mark{m}}}}
 }
 
 // edits returns ana's amends and cancels with every answer, and with one copy or two. X is never to be had.
@@ -249,7 +251,9 @@ func TestEveryOrderOfCommitTellsTheOwner(t *testing.T) {
 				for _, r := range others {
 					g = g.with("d:1", name, r, false)
 				}
-				v.unfold(g, writes, 2, true, false)
+				for _, g.client = range []string{"a:", "uncounted-"} {
+					v.unfold(g, writes, 2, true, false)
+				}
 			})
 		}
 	}
@@ -396,10 +400,54 @@ func TestAnEarlierSeenHidesNoLaterAmend(t *testing.T) {
 	must(t, v.untoldAfter(g, 4, 1, 0, 3, 2))
 }
 
-// Neither a fence nor a counter says that the lost copy of ana's first amend was made before her second.
+// Neither a fence nor a counter says that the lost copy of ana's first amend was made before her second. Only its retry does.
 func TestALostCopyUnderAnotherClientHidesNoLaterAmend(t *testing.T) {
 	v, g := onAnasBooking(t)
 	g = g.say(amendAnswered("C", "C", "C")).say(amendAnswered("X", "X"))
 	g.writes[2].ID = "b:1"
-	knownbug.Stands(t, "xreach-8", v.untoldAfter(g, 2, 1, 0))
+	must(t, v.untoldAfter(g, 2, 1, 0))
+}
+
+// These were untold in some order. The ids have no counters, so only the session orders them.
+func TestASessionOrdersWordsWithoutCounters(t *testing.T) {
+	for name, story := range map[string]func(v *sagaView, g saga) saga{
+		"the lost copy of an amend was rejected, and a cancel commits before its retry": func(_ *sagaView, g saga) saga {
+			return g.say(word{"cancel", []Request{{Op: Cancel, By: ana, Booking: "a:1"}}}).say(amendAnswered("X", "X", "rejected"))
+		},
+		"a failed cancel follows the seen of an amend with two answers": func(v *sagaView, g saga) saga {
+			g = v.see(g.dispatched("d:1", "B").say(amendAnswered("B", "pending", "B")), 1, 2, 0)
+			return g.say(word{"cancel-if", []Request{cancelling(state.Applied)}})
+		},
+		"the lost copies of two seens pass later ones": func(v *sagaView, g saga) saga {
+			twice := func(w word) word { return word{w.name, slices.Repeat(w.copies, 2)} }
+			g = g.dispatched("d:1", "C").dispatched("d:2", "B")
+			g = g.say(twice(v.readAfter(g, 0)))
+			g = g.say(twice(v.readAfter(g, 0, 2, 1)))
+			return v.see(g, 1, 0, 2, 4)
+		},
+		"a mark shows a cancel that the log rejects, as it was answered": func(_ *sagaView, g saga) saga {
+			g = g.say(amendAnswered("X", "pending")).say(amendAnswered("B", "B")).say(word{"cancel-if", []Request{cancelling(state.Rejected)}})
+			g.stale = false
+			return g.say(seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: g.writes[2].ID, Learnt: g.writes[0].ID, Said: g.writes[2].ID}))
+		},
+		"two states are read before either is acknowledged": func(v *sagaView, g saga) saga {
+			g = g.dispatched("d:1", "B").dispatched("d:2", "C")
+			return g.say(v.readAfter(g, 0, 1)).say(v.readAfter(g, 1, 0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v, g := onAnasBooking(t)
+			g.client = "uncounted-"
+			v.check(story(v, g))
+		})
+	}
+}
+
+// Ana amends on two devices that share neither a session nor a CLIENT, and each replica lacks the other's write. Had she
+// made the amends the other way round, the log would have the same bytes, and the list would rightly be empty.
+func TestAnAmendOnAnotherDeviceHidesNoLaterOne(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(amendAnswered("C", "C"))
+	g.client, g.session = "b:", nil
+	knownbug.Stands(t, "xreach-8", v.untoldAfter(g.say(amendAnswered("X", "X")), 1, 0))
 }

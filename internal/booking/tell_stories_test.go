@@ -15,6 +15,7 @@ import (
 var (
 	stories      = flag.Int("stories", 0, "how many random stories of each sort TestRandomStories tells")
 	storiesFrom  = flag.Int("stories-from", 0, "the seed of the first story")
+	storiesWide  = flag.Bool("stories-wide", false, "the stories have up to ten writes, a seen may have two copies, and the book may commit late")
 	storiesShown = flag.Int("stories-shown", 3, "how many of the shortest faults of each sort it prints")
 )
 
@@ -23,6 +24,9 @@ const turnedAwayClient = "p.q:"
 
 // robbedClient is one under which a thief writes too, with high counters. The stolen token is revoked, and ana has used it herself.
 const robbedClient = "s:"
+
+// sessionless begins the ids of a crew that has neither counters nor a session, so that nothing orders its words.
+const sessionless = "n"
 
 var stolenToken = state.Credential{ID: state.KeyID{7}}
 
@@ -52,18 +56,24 @@ func (v *sagaView) clear() {
 	v.view.Undo(0)
 }
 
-// randomStory has up to seven writes. Each of ana's words is under one of these CLIENTs.
-func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
+// randomStory has about seven writes at most, or ten if it is wide. Each of ana's words is under one of these CLIENTs.
+func (v *sagaView) randomStory(seed uint64, g saga, clients []string, wide bool) saga {
 	type reading struct {
 		word
 		at int
 	}
 	var readings []reading
 	learnt, length := 0, 3+int(seed%5)
+	if wide {
+		length += 3
+	}
 	for step := 1; len(g.writes) < length && step < 30; step++ {
 		rng := rand.New(rand.NewPCG(seed, uint64(step))) // so a change to the rules leaves the other steps as they were
 		say := func(w word) {
 			from, client := len(g.writes), clients[rng.IntN(len(clients))]
+			if client == sessionless {
+				g.session = nil
+			}
 			g = g.say(w)
 			for i := from; i < len(g.writes); i++ {
 				w := &g.writes[i]
@@ -72,6 +82,9 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
 		}
 		see := func(r reading) {
 			g.stale, learnt = r.at < learnt, max(learnt, r.at)
+			if wide && rng.IntN(3) == 0 {
+				r.copies = slices.Repeat(r.copies, 2)
+			}
 			say(r.word)
 		}
 		robbed := clients[0] == robbedClient
@@ -81,6 +94,10 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
 			w := words[rng.IntN(len(words))]
 			w.copies[0].By.Token = stolenToken
 			g = g.with(fmt.Sprint(robbedClient, 1000+30*rng.IntN(30)+step), "stolen "+w.name+" "+answerIn(&w.copies[0]), w.copies[0], false)
+		case wide && rng.IntN(10) == 0: // so an amend's outcome turns on the order
+			rival := asking("", string("BC"[rng.IntN(2)]), "")
+			rival.By = dispatcher
+			g = g.with(fmt.Sprint("d:", step), "booked-"+rival.Needs[0].Resource, rival, false)
 		case n < 3:
 			g = g.dispatched(fmt.Sprint("d:", step), string("ABCD"[rng.IntN(4)]))
 		case n < 4 && rng.IntN(2) == 0:
@@ -111,23 +128,31 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string) saga {
 	return g
 }
 
-// Every change can be acknowledged. The other counts are a measure for changes to the rules, since some orders are untold; see xreach-8.
+// Every change is told, and can be acknowledged. Only without a session are some orders untold; see xreach-8.
 func TestRandomStories(t *testing.T) {
 	const orders = 20
 	count := cmp.Or(*stories, 100)
 	for name, clients := range map[string][]string{
-		"one client": {"a:"}, "two clients": {"a:", "b:"}, "turned away": {"a:", turnedAwayClient},
-		"robbed": {robbedClient}, "robbed, two clients": {robbedClient, "b:"},
+		"one client": {"a:"}, "two clients": {"a:", "b:"}, "no counters": {"u"}, "turned away": {"a:", turnedAwayClient},
+		"robbed": {robbedClient}, "robbed, two clients": {robbedClient, "b:"}, "no session": {sessionless},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			v, start := onAnasBooking(t)
-			revokeStolen(v.telling)
-			v.view = v.Overlay()
+			booked, start := onAnasBooking(t)
+			unbooked := &sagaView{telling: newTelling(t)}
+			unbooked.write(t, "put:D", putAt("D", 44, -121))
+			for _, v := range []*sagaView{booked, unbooked} {
+				revokeStolen(v.telling)
+				v.view = v.Overlay()
+			}
 			var untold, stuck []string
 			needless := 0
 			for seed := uint64(*storiesFrom); seed < uint64(*storiesFrom+count); seed++ {
-				g, rng := v.randomStory(seed, start, clients), rand.New(rand.NewPCG(seed, 0))
+				v, g := booked, start
+				if *storiesWide && seed%2 == 0 {
+					v, g = unbooked, g.with("a:1", "book-A", asking("", "A", "A"), true)
+				}
+				g, rng := v.randomStory(seed, g, clients, *storiesWide), rand.New(rand.NewPCG(seed, 0))
 				for range orders {
 					v.shuffled(rng, g.writes, len(g.writes))
 					b, _ := v.view.Booking("a:1")
@@ -158,6 +183,9 @@ func TestRandomStories(t *testing.T) {
 				}
 			}
 			t.Logf("%s: of %d orders, %d untold, %d listed needlessly, %d listed though acknowledged", name, orders*count, len(untold), needless, len(stuck))
+			if len(untold) > 0 && clients[0] != sessionless {
+				t.Error("a change went untold")
+			}
 			if len(stuck) > 0 {
 				t.Error("a change stayed listed though it was acknowledged")
 			}
