@@ -6,8 +6,17 @@ The first copy decides the id, and had recorded no answer. The judge of [the ind
 [The mend of history-3](bug-answer-after-pending-was-not-kept.md) needed the first copy to be at hand. Now the session token has a checksum of the id of each such write, and any replica answers its retry `pending` until it has the final result.
 `e2e.TestARetryThatAsksToKeepIsPendingAtAReplicaThatLacksItsFirstCopy` fails without that.
 
+A second reader found four faults in that mend. Their tests are in `unshown_test.go` of `internal/replica` and `internal/api`.
+
+- A full list lost its newest writes when the tokens of overlapping requests were joined. It is now joined as vouchers are.
+- A replica with another copy, whose answer had been lost, still gave that answer. Now it is `pending` too, unless the session has a voucher. Such a retry can't be made urgent there, since it would pass a copy that has slots to keep.
+- An urgent retry was judged by the slots that it would have been answered, and so passed a cancel that freed those it got.
+- A replica that stopped during a wait answered `pending` with a token that didn't say so.
+
+The judge in `check/` now holds every retry with the token to this. Two records from before the mend break that 44 and 40 times.
+
 It costs a new part of the token, with four bytes for each of the latest 32 such writes. They stay, since a token doesn't say which of its writes have committed. If the first copy has been lost with its laptop, the retry is still `pending`, and so can't enter a hold. A new id gets an answer.
 
-What is left is a retry without that token, as when the first answer was lost, or after 32 more such writes. The first copy to commit decides, and the crew is told of any difference. `e2e.TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost` is expected to fail.
+What is left is a retry without that token, as when the first answer was lost, or after 32 more such writes. Nor does a token name a write that was `pending` at a replica below rules level 2, and a reset at release 0.1.0 drops the list. The first copy to commit decides, and the crew is told of any difference. `e2e.TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost` is expected to fail.
 No mend can be whole. The second replica gets the same request and token whether or not the first arrived, and must answer a new write. The primary may decide the first copy before the second is even sent, and a final result never changes.
 A replica could answer `pending` to every request that is declared to be a retry. But most of those follow a laptop that was out of reach and has no copy. They would all be shown nothing, and lose their way into their camp's hold, which is worse than a change that is told.

@@ -140,6 +140,13 @@ var liesOfResults = []lie{
 		l.after(s.Call).Results[0].Slots = unbooked
 		s.result.Outcome, s.result.Slots = "pending", nil
 	}},
+	{"another replica answers a retry after pending", pendingAgain, func(l liar) {
+		s := l.single(func(r *request) bool {
+			return wasKept(r) && !r.sends[0].NoSession && r.sends[0].Replica != l.Replicas[0].Name
+		}).sends[0]
+		l.after(s.Call).Replica = l.Replicas[0].Name
+		s.result.Outcome, s.result.Slots = "pending", nil
+	}},
 	{"an earlier amend undoes a later one", lastWord, func(l liar) {
 		r := l.single(func(r *request) bool { return r.Amend != nil && r.first().Result.Cause == "superseded" })
 		l.rewrite(r.first(), func(e *record.Entry) { e.Result.Outcome, e.Result.Slots, e.Result.Cause = "booked", unbooked, "" })

@@ -114,6 +114,7 @@ func TestEarlyResultsOfAnyNumberOfStreamsKeepATokenBounded(t *testing.T) {
 func FuzzExtendedToken(f *testing.F) {
 	f.Add([]byte("\x0be\x05streamid\x01\x09"))
 	f.Add([]byte("\x0cg\x0a\x00streamid\x02\x09streamid\x01"))
+	f.Add([]byte("\x0au\x02sum1sum2\x09streamid\x01"))
 	f.Add([]byte("\x0ccsession!\x05\x01\x01\x09streamid\x01"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		summed := append(append([]byte{tokenVersion | tokenExtended}, codec.tag...), data...)

@@ -24,6 +24,7 @@ const urgentPatience = time.Second
 // and only if that runs out are the writes executed tentatively.
 func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Submission, patience time.Duration) ([]replica.Result, error) {
 	var stored []replica.Result
+	var storedBy *replica.Ticket
 	var ticket *replica.Ticket // it outlives a shell, or the next would store the writes again
 	deadline, before := time.Now().Add(patience), slices.Clone(s.Writes)
 	err := n.acrossShells(ctx, func(sh *shell) (err error) {
@@ -48,11 +49,12 @@ func (n *Node) Submit(ctx context.Context, s *replica.Session, subs []replica.Su
 		}
 		results, err := sh.acknowledge(ctx, s, ticket, deadline, resultPatience-time.Since(began))
 		if results != nil {
-			stored = results
+			stored, storedBy = results, ticket
 		}
 		return err
 	})
 	if stored != nil {
+		storedBy.Told(s, stored)
 		return stored, nil // whatever has gone wrong since, the client must be told of that
 	}
 	s.Doubt(before)

@@ -73,6 +73,21 @@ func (sv *Service) Replaying(s *Session) bool {
 // Lacks reports whether a write would be answered as pending because the replica is behind its session.
 func (sv *Service) Lacks(s *Session) bool { return !sv.holds(s) }
 
+// withholds reports whether a write asks to keep its answer, and the session knows of a copy that may record none.
+// A copy that was sent with a voucher records the covered answer.
+func (o *offers) withholds(id, body string) bool {
+	return booking.Keeps(body) && slices.Contains(o.unshown, checksumOf(id)) && booking.AsCovered(o.sv.db.log.Tables(), o.vouchers, id, body) == ""
+}
+
+// hasAnswered reports whether the view's first copy of a write records an answer.
+func (o *offers) hasAnswered(id string) bool {
+	if !o.open {
+		return false
+	}
+	first, err := o.sv.record(o.sv.db.view.Tentative(), id)
+	return err == nil && booking.AsPending(first.kept.Body, o.sv.db.level()) != first.kept.Body
+}
+
 // repeat answers a write whose id is taken with the result of its first copy, and returns the
 // body with that answer in it. A body that records it already comes back as it is. A final result needs no record,
 // and nor does a later one of a book or an amend that was pending, since that is a change in any case: Results looks it up.
@@ -91,7 +106,7 @@ func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 		case err != nil || !same || first.Pending: // Results has the error or the conflict
 		case first.Commit != 0:
 			return body, first.Result
-		case booking.Keeps(body) && booking.AsPending(first.kept.Body, db.level()) == first.kept.Body:
+		case o.withholds(id, body), booking.Keeps(body) && booking.AsPending(first.kept.Body, db.level()) == first.kept.Body:
 		default:
 			if recorded, first.CoveredBy = booking.AsAnswered(body, first.result); recorded != "" {
 				return recorded, first.Result
@@ -134,7 +149,7 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 		defer db.view.Look()
 		return accept(body), answer
 	}
-	if booking.Keeps(body) && slices.Contains(o.unshown, checksumOf(id)) {
+	if o.withholds(id, body) {
 		defer db.view.Look()
 		return accept(booking.AsPending(body, db.level())), Result{Unshown: true}
 	}
@@ -158,7 +173,7 @@ func (o *offers) preview(sub Submission) (result string) {
 	db := o.sv.db
 	if first, taken := db.view.Tentative().Lookup(sub.ID); !taken {
 		w := &bayou.Write{ID: sub.ID, Body: booking.Accepted(booking.WithHints(sub.Body, db.level()), o.sv.Self.Site, nil)}
-		if o.open {
+		if o.open && !o.withholds(w.ID, w.Body) {
 			_, result, _ = db.rules.Offer(db.view.Tentative(), w, o.reach)
 		}
 		if result == "" { // it will be shown nothing

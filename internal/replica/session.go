@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/release"
 )
 
 // A Session is what a client has seen and done, which any replica must honour.
@@ -62,9 +63,9 @@ func (s *Session) Join(others ...Session) {
 		writes, givenUp = append(writes, o.Writes...), append(givenUp, o.GivenUp...)
 		s.saw(o.Commit)
 		s.sawEarly(o.Early)
-		s.addUnshown(o.Unshown...)
 	}
-	s.joinVouchers(others)
+	s.Vouchers = joinLatest(*s, others, func(o Session) []booking.Voucher { return o.Vouchers }, latestVouchers)
+	s.Unshown = joinLatest(*s, others, func(o Session) []uint32 { return o.Unshown }, latestUnshown)
 	s.Writes = joinNames(s.Writes, writes)
 	s.giveUp(givenUp)
 }
@@ -74,13 +75,14 @@ const UnshownMax = 32
 
 func checksumOf(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
 
-func (s *Session) addUnshown(sums ...uint32) {
-	for _, sum := range sums {
-		if !slices.Contains(s.Unshown, sum) {
-			s.Unshown = append(slices.Clip(s.Unshown[max(len(s.Unshown)+1-UnshownMax, 0):]), sum)
-		}
+// addUnshown notes that a write is answered as pending.
+func (s *Session) addUnshown(sub Submission, level release.Level) {
+	if sum := checksumOf(sub.ID); booking.Shows(level) && booking.Keeps(sub.Body) && !slices.Contains(s.Unshown, sum) {
+		s.Unshown = latestUnshown(append(slices.Clip(s.Unshown), sum))
 	}
 }
+
+func latestUnshown(all []uint32) []uint32 { return all[max(len(all)-UnshownMax, 0):] }
 
 // VoucherBytesMax bounds a token too. It is room for about 40 ordinary vouchers, and the oldest are forgotten.
 const VoucherBytesMax = 560
@@ -93,10 +95,11 @@ func (s *Session) keep(v booking.Voucher) {
 	}
 }
 
-// joinVouchers keeps the vouchers in the order of their answers, so that an old token doesn't push those of a new one out.
-func (s *Session) joinVouchers(others []Session) {
-	if !slices.ContainsFunc(others, func(o Session) bool { return len(o.Vouchers) > 0 }) {
-		return
+// joinLatest joins a bounded list of each session in the order of the answers, so that an old token doesn't push the items of a new one out.
+func joinLatest[T comparable](s Session, others []Session, of func(Session) []T, latest func([]T) []T) []T {
+	kept := of(s)
+	if !slices.ContainsFunc(others, func(o Session) bool { return len(of(o)) > 0 }) {
+		return kept
 	}
 	reached := bayou.Vector{}
 	goesFurther := func(o Session) (further bool) {
@@ -105,14 +108,14 @@ func (s *Session) joinVouchers(others []Session) {
 		}
 		return further
 	}
-	goesFurther(*s)
-	dropped := map[booking.Voucher]bool{} // another token that has one of these doesn't make it new again
+	goesFurther(s)
+	dropped := map[T]bool{} // another token that has one of these doesn't make it new again
 	for _, o := range others {
-		all, at := slices.Clone(s.Vouchers), 0
-		if goesFurther(o) || slices.ContainsFunc(o.Vouchers, func(v booking.Voucher) bool { return slices.Contains(all, v) }) {
+		all, at := slices.Clone(kept), 0
+		if goesFurther(o) || slices.ContainsFunc(of(o), func(v T) bool { return slices.Contains(all, v) }) {
 			at = len(all)
 		}
-		for _, v := range slices.Backward(o.Vouchers) { // each goes before the one that follows it
+		for _, v := range slices.Backward(of(o)) { // each goes before the one that follows it
 			if known := slices.Index(all, v); known >= 0 {
 				at = known
 			} else if dropped[v] {
@@ -121,11 +124,12 @@ func (s *Session) joinVouchers(others []Session) {
 				all = slices.Insert(all, at, v)
 			}
 		}
-		s.Vouchers = latestVouchers(all)
-		for _, v := range all[:len(all)-len(s.Vouchers)] {
+		kept = latest(all)
+		for _, v := range all[:len(all)-len(kept)] {
 			dropped[v] = true
 		}
 	}
+	return kept
 }
 
 func latestVouchers(all []booking.Voucher) []booking.Voucher {

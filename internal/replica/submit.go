@@ -53,6 +53,15 @@ func (r *Ticket) Pending() []Result {
 	return results
 }
 
+// Told adds to a session the writes that are answered as pending in the end. A replica that stops answers so even if their copies record an answer.
+func (r *Ticket) Told(s *Session, results []Result) {
+	for i := range results {
+		if results[i].Pending {
+			s.addUnshown(r.subs[i], r.level)
+		}
+	}
+}
+
 // Submit accepts writes in order, all or none, and adds them to the session. A retry of a write
 // that is committed, or was accepted here, adds nothing to the log unless it has a new answer to record.
 // The shell waits until the ticket is Durable, and then answers with its Results.
@@ -101,8 +110,8 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 	for i, answer := range ticket.answers {
 		if answer.CoveredBy != "" {
 			s.keep(booking.Vouch(sv.db.log.Tables().Hold(answer.CoveredBy), subs[i].ID, subs[i].Body, answer.Slots, answer.Cause))
-		} else if answer.Unshown && booking.Keeps(subs[i].Body) {
-			s.addUnshown(checksumOf(subs[i].ID))
+		} else if answer.Unshown {
+			s.addUnshown(subs[i], ticket.level)
 		}
 	}
 	ticket.answeredAt = sv.db.view.Cursor()
@@ -160,6 +169,10 @@ func (sv *Service) goesAhead(ticket *Ticket, o *offers, prior *priorCopy, s *Ses
 	}
 	if !o.open && backlog.Waiting(sub.ID) && sv.db.log.Tables().HoldCount() > 0 {
 		ticket.queued = booking.CantTellYet // a copy that is shown nothing can't enter a hold, where the first may have its slots
+		return false
+	}
+	if o.withholds(sub.ID, sub.Body) && o.hasAnswered(sub.ID) {
+		ticket.queued = booking.CantTellYet // nor would it keep what the first records
 		return false
 	}
 	// A book that can't be answered is judged on the view that is here. An amend or a cancel may name what that lacks.

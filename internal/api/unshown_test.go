@@ -1,0 +1,63 @@
+package api
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/node"
+	"emberline/internal/replica"
+)
+
+// unshown returns a session after its nth pending answer.
+func unshown(n int) replica.Session {
+	s := replica.Session{Commit: 7, Writes: []bayou.Name{{Stream: 1, Seq: uint64(n)}}}
+	for i := max(n-replica.UnshownMax, 0); i < n; i++ {
+		s.Unshown = append(s.Unshown, uint32(i+1))
+	}
+	return s
+}
+
+// The list never shrinks, so that of an old session is full.
+func TestMergedTokensKeepTheLatestPendingWrites(t *testing.T) {
+	for _, answers := range [][]int{{3}, {100}, {2, 3}, {3, 2}, {100, 101}, {101, 100}, {120, 100, 110}, {100, 200}, {200, 100}} {
+		var tokens []string
+		for _, n := range answers {
+			tokens = append(tokens, codec.encode(unshown(n)))
+		}
+		if got := must(codec.decode(strings.Join(tokens, ","))); !slices.Equal(got.Unshown, unshown(slices.Max(answers)).Unshown) {
+			t.Errorf("the tokens of the answers %v give %v", answers, got.Unshown)
+		}
+	}
+
+	var overlapping []string
+	for n := 101; n <= 105; n++ {
+		s := unshown(100)
+		s.Writes[0].Seq, s.Unshown = uint64(n), append(s.Unshown[1:], uint32(n))
+		overlapping = append(overlapping, codec.encode(s))
+	}
+	same(t, must(codec.decode(strings.Join(overlapping, ","))).Unshown, unshown(105).Unshown)
+}
+
+// Its copy records an answer, but the client never hears that one.
+func TestATokenNamesAWriteThatIsPendingBecauseItsReplicaStops(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	laptop := c.start("laptop", "laptop", node.Config{Join: []string{office.peer}})
+	must(office.At(laptop.url).Resource(ctx, "T-1", client.Timeout(20*time.Second)))
+	office.stop()
+
+	answer := make(chan client.Result)
+	go func() { answer <- must(laptop.Submit(ctx, book("a:1", "T-1", 1, 2), final)) }()
+	watcher := client.New(client.Config{URLs: []string{laptop.url}, Token: laptop.token})
+	for _, err := watcher.Booking(ctx, "a:1"); err != nil; _, err = watcher.Booking(ctx, "a:1") {
+		time.Sleep(10 * time.Millisecond)
+	}
+	must(watcher.Submit(ctx, book("b:1", "T-2", 1, 2), client.WaitCommitted(200*time.Millisecond))) // by then the first is saved
+	laptop.server.Node.Close()
+	same(t, (<-answer).Outcome, client.Pending)
+	same(t, len(must(laptop.server.tokens.decode(laptop.Session())).Unshown), 1)
+}
