@@ -13,10 +13,12 @@ A second reader found four faults in that mend. Their tests are in `unshown_test
 - An urgent retry was judged by the slots that it would have been answered, and so passed a cancel that freed those it got.
 - A replica that stopped during a wait answered `pending` with a token that didn't say so.
 
+A replica that had yet to hear of rules level 2, such as an emptied one, named no write. Now it does at any level, as `e2e.TestARetryThatAsksToKeepIsPendingAfterAFirstCopyAtLevelOne` shows.
+
 The judge in `check/` now holds every retry with the token to this. Two records from before the mend break that 44 and 40 times.
 
 It costs a new part of the token, with four bytes for each of the latest 32 such writes. They stay, since a token doesn't say which of its writes have committed. If the first copy has been lost with its laptop, the retry is still `pending`, and so can't enter a hold. A new id gets an answer.
 
-What is left is a retry without that token, as when the first answer was lost, or after 32 more such writes. Nor does a token name a write that was `pending` at a replica below rules level 2, and a reset at release 0.1.0 drops the list. The first copy to commit decides, and the crew is told of any difference. `e2e.TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost` is expected to fail.
+What is left is a retry without that token, as when the first answer was lost, or after 32 more such writes. Release 0.1.0 adds nothing to the list, and a reset there drops it. The first copy to commit decides, and the crew is told of any difference. `e2e.TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost` is expected to fail.
 No mend can be whole. The second replica gets the same request and token whether or not the first arrived, and must answer a new write. The primary may decide the first copy before the second is even sent, and a final result never changes.
 A replica could answer `pending` to every request that is declared to be a retry. But most of those follow a laptop that was out of reach and has no copy. They would all be shown nothing, and lose their way into their camp's hold, which is worse than a change that is told.

@@ -76,7 +76,9 @@ func (sv *Service) Lacks(s *Session) bool { return !sv.holds(s) }
 // withholds reports whether a write asks to keep its answer, and the session knows of a copy that may record none.
 // A copy that was sent with a voucher records the covered answer.
 func (o *offers) withholds(id, body string) bool {
-	return booking.Keeps(body) && slices.Contains(o.unshown, checksumOf(id)) && booking.AsCovered(o.sv.db.log.Tables(), o.vouchers, id, body) == ""
+	db := o.sv.db
+	return booking.Shows(db.level()) && booking.Keeps(body) && slices.Contains(o.unshown, checksumOf(id)) &&
+		booking.AsCovered(db.log.Tables(), o.vouchers, id, body) == ""
 }
 
 // hasAnswered reports whether the view's first copy of a write records an answer.

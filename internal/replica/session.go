@@ -6,7 +6,6 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/release"
 )
 
 // A Session is what a client has seen and done, which any replica must honour.
@@ -75,9 +74,9 @@ const UnshownMax = 32
 
 func checksumOf(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
 
-// addUnshown notes that a write is answered as pending.
-func (s *Session) addUnshown(sub Submission, level release.Level) {
-	if sum := checksumOf(sub.ID); booking.Shows(level) && booking.Keeps(sub.Body) && !slices.Contains(s.Unshown, sum) {
+// addUnshown notes that a write is answered as pending. It does so at any level, since a replica that is behind may not know the cluster's.
+func (s *Session) addUnshown(sub Submission) {
+	if sum := checksumOf(sub.ID); booking.Keeps(sub.Body) && !slices.Contains(s.Unshown, sum) {
 		s.Unshown = latestUnshown(append(slices.Clip(s.Unshown), sum))
 	}
 }

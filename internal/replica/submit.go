@@ -57,7 +57,7 @@ func (r *Ticket) Pending() []Result {
 func (r *Ticket) Told(s *Session, results []Result) {
 	for i := range results {
 		if results[i].Pending {
-			s.addUnshown(r.subs[i], r.level)
+			s.addUnshown(r.subs[i])
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 		if answer.CoveredBy != "" {
 			s.keep(booking.Vouch(sv.db.log.Tables().Hold(answer.CoveredBy), subs[i].ID, subs[i].Body, answer.Slots, answer.Cause))
 		} else if answer.Unshown {
-			s.addUnshown(subs[i], ticket.level)
+			s.addUnshown(subs[i])
 		}
 	}
 	ticket.answeredAt = sv.db.view.Cursor()
