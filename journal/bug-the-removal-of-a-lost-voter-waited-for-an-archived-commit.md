@@ -9,9 +9,14 @@ A part that fails its check doesn't end the link, since the voters wait for a ca
 
 **Tests.** `replica.TestRemovalOfALostVoterBesideACampThatHasArchivedACommit` and `TestVotersTakeTheProposalsUpToACampsBaseAndThenItsCommits` fail without the fix.
 `TestVotersTakeNoOverruledProposalForACampsArchive` forks the log if either the digest or the signature goes unchecked.
+`e2e.TestLostVoterIsRemovedBesideACampThatHasArchivedACommit` does the first with real processes. On a stalled machine the follower may hear of the commit in time, and the test then passes without showing anything.
 
 **Cost.** No message has a new form. A camp now names its base to a voter that lacks the archive, and such a voter may wish for it. That costs the camp's uplink a part or a few, of up to 56 KiB each, once for each link.
-A voter now ignores a part that it hasn't asked for, where it used to hang up. A base that a revoked voter has signed proves nothing, so the voters then wait as before.
+A voter now ignores a part that it hasn't asked for, where it used to hang up.
+
+**A limit remains.** A base proves nothing if its signer has been removed, and was revoked before the archive, so the voters then wait as before (`TestABaseThatARevokedVoterHasSignedIsNoProof`).
+Whoever has that key can sign the digest of an overruled proposal, and his part is no different from an honest one. The same holds for that key's seals.
+A revocation after the archive doesn't count, since a voter that lacks the archive lacks that too. So an honest signer must have kept its seat past its revocation, and the news of its removal must have outrun that of the archive.
 
 **An earlier mend forked the log, and was undone.** A voter that had fetched nothing for 30 s reported the last commit that its log proposed, and nobody waited for a claim that went no further.
 That compared numbers. But a voter that has gone back may have forgotten the primary that overruled those proposals, and they were then [committed under the camp's numbers](bug-a-restored-voter-stopped-waiting-for-a-camp.md).

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/state"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -96,5 +97,28 @@ func TestVotersTakeNoOverruledProposalForACampsArchive(t *testing.T) {
 	deposed.say(deposed.hear(thief, wire.Status{Commit: 2, Hops: 2, Base: forged.BaseID}), forged)
 	if n.commits(third, "e41:1", time.Minute) || deposed.db.head() != 1 {
 		t.Errorf("the deposed primary has gone on to %+v, and the camp is at %+v", deposed.db.log.Head(), camp.db.log.Head())
+	}
+}
+
+// A thief with a voter's key can sign the digest of any proposal, and no log tells his part from one that the voter made.
+func TestABaseThatARevokedVoterHasSignedIsNoProof(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		g, log := install(t, office, office.Name), newTestPrimary()
+		g.cfg.Roster = commit.Roster{Epoch: 5, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
+		g.cfg.Mark.Commit = someBase.Commit
+		for g.switchOn(); !g.voter.salvaging() && g.now < time.Minute; {
+			g.pass(time.Second, nil)
+		}
+		body := cancelBody
+		if revoked {
+			body = byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: somePrimaryKey}})
+		}
+		log.Accept("ada:1", body, time.Unix(1e9, 0))
+		part := wire.Part{PartHeader: wire.PartHeader{Base: someBase, Sealer: somePrimaryKey}}
+		part.Signature = somePrimary.Sign(part.Statement())
+		l := g.say(g.hear(server, wire.Status{Commit: someBase.Commit, Hops: 2, Base: someBase.BaseID}), wire.Commits{Block: log.commitAll()[0]}, part)
+		if proven := l.proof.committed.Commit != 0; proven == revoked || l.closed || g.wantsProofFrom(l) {
+			t.Errorf("with the signer revoked (%t), the proof is %+v, and the link is closed: %t", revoked, l.proof, l.closed)
+		}
 	}
 }

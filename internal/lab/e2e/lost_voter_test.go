@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/link"
 )
 
 func TestLostVoterIsRemovedAfterAnotherRestarts(t *testing.T) {
@@ -167,5 +169,34 @@ func TestCommitsThatOnlyACampHoldsOutliveALostVoter(t *testing.T) {
 			_, err = l.at(deposed).Submit(t.Context(), bookTender(last.ID))
 			l.expectConflict(err, "a different write")
 		})
+	}
+}
+
+// The follower's link is so slow that it is killed before it hears that the archive is final. The camp has started from the base.
+func TestLostVoterIsRemovedBesideACampThatHasArchivedACommit(t *testing.T) {
+	const camp = "camp-1-server"
+	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
+	lost := l.primary()
+	others := slices.DeleteFunc([]string{"voter-1", "voter-2", "voter-3"}, func(name string) bool { return name == lost })
+	follower, third := others[0], others[1]
+	l.submit(l.at(camp), bookTender("e41:1"))
+	l.settle()
+	l.must(l.SetLink(l.replica(follower).Site, link.Profile{RoundTrip: 400 * time.Millisecond}))
+	l.must(l.Kill(third))
+	archive, err := l.at(lost).Submit(t.Context(), client.Write{ID: "admin:1", Archive: &client.Archive{Before: afternoon}}, client.WaitCommitted(patience))
+	l.must(errors.Join(err, l.Kill(follower)))
+	l.expect(archive, "committed applied")
+	l.awaitForgotten(archive.Commit, camp)
+
+	l.must(l.Kill(lost))
+	l.must(l.SetLink(l.replica(follower).Site, link.Profile{}))
+	l.start(follower, third)
+	l.awaitLinked(follower, third, true)
+	t.Logf("the archive is commit %d, and the follower is at %d", archive.Commit, l.status(follower).Commit)
+	l.must(l.removeLost(third, lost))
+	l.submit(l.at(camp), bookTender("e41:2"))
+	l.settle()
+	if got := l.final(l.at(third), archive.ID); got.Commit != archive.Commit {
+		t.Errorf("the archive was commit %d, and is now %d", archive.Commit, got.Commit)
 	}
 }
