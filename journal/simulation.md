@@ -119,6 +119,8 @@ Five bugs that make a camp say `archived` needlessly were planted, and ran under
 
 After the mend of disk-22, 400 new seeds ran over ten combinations. One failed, and showed [sweep-1](bug-a-camp-listed-a-change-for-another-crew.md), which is mended. After that mend 200 more ran, and passed.
 
+Seed 49000254, with `--thief --owners --seasons`, was once stopped after 8 minutes in `checkFinalRows`. We could not make that happen again. Run alone at 70d766d6, it passes in 70 s, makes 30,633 commits, settles in 9.25 s and never reaches that check.
+
 ## Can it fail?
 
 Twelve bugs were planted, one at a time, with 300 seeds each. [A later round](planted-bugs.md) put fifteen to every kind of test.
