@@ -109,3 +109,21 @@ func TestACampListsAsAVoterOrSaysArchivedInRandomStories(t *testing.T) {
 		})
 	}
 }
+
+// A voter rejects the cancel, whose fence then shows that the lost copy of the amend may have passed it. The camp applies that cancel.
+func TestACampFencesACancelThatAVoterMayReject(t *testing.T) {
+	s := newTelling(t)
+	amend := func(shown string) Request { return during(closedHour, asking("a:1", "X", shown)) }
+	s.write(t, "a:1", during(closedHour, asking("", "A", "rejected")))
+	s.write(t, "first", amend("pending"))
+	g := saga{}.with("first", "retry", amend("X"), true)
+	cancel := cancelling(state.Applied)
+	cancel.After = g.session
+	g = g.with("second", "cancel", cancel, true)
+	for name, view := range map[string]*state.Overlay{"the camp": s.forgetful(10).Overlay(), "a voter": s.Overlay()} {
+		v := &sagaView{telling: s, view: view}
+		v.push(g.writes[1])
+		v.push(g.writes[0])
+		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
+	}
+}

@@ -1143,3 +1143,14 @@ func TestATrailTellsTheCopiesOfAWriteApart(t *testing.T) {
 		t.Error("both copies leave the same trail")
 	}
 }
+
+// Ana acknowledges a move in a view that has a thief's amend, and then amends. The log has her amend before the thief's, and so another trail.
+func TestATrailTakesInTheEditThatLeftNoNotice(t *testing.T) {
+	v, g := onAnasBooking(t)
+	revokeStolen(v.telling)
+	v.view = v.Overlay()
+	stolen := asking("a:1", "X", "pending")
+	stolen.By.Token = stolenToken
+	g = g.with("a:1000000", "stolen", stolen, false).dispatched("d:1", "B")
+	v.check(v.see(g, 0, 1).say(amendAnswered("C", "C")))
+}

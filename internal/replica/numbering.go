@@ -73,9 +73,9 @@ func (s *Session) wroteBefore(w *bayou.Write) {
 		s.wrote(w.Name, false)
 		return
 	}
-	at, overwrites := booking.PlaceInSession(w.Body)
+	at, ordered := booking.PlaceInSession(w.Body)
 	ours := at.Stream == uint64(s.Numbering.ID)
-	if s.wrote(w.Name, ours || !overwrites); ours {
+	if s.wrote(w.Name, ours || !ordered); ours {
 		s.Numbering.Count = max(s.Numbering.Count, at.Seq-state.SessionSeq)
 	}
 }

@@ -81,6 +81,26 @@ func TestAChangeGuardsAgainstEveryWaitingWriteOfItsSession(t *testing.T) {
 	}
 }
 
+// The answer to a cancel is lost, and its retry finds it. The session's next write must still name it, by its number or by its stream.
+func TestANumberedSessionNamesTheCancelThatARetryFinds(t *testing.T) {
+	var s Session
+	for i := range namedMax + 1 {
+		s.wroteNew(bayou.Name{Stream: bayou.Stream(1000 + i), Seq: 1})
+	}
+	unnumbered := s.Clone()
+	s.numberIfLong("first", booking.NumberingLevel)
+	for name, sentWith := range map[string]Session{"numbered": s, "from before the numbering": unnumbered} {
+		none := func(bayou.Name) bool { return false }
+		after, cancel := sentWith.after(none), booking.Request{Op: booking.Cancel, Booking: "e41:1"}
+		w := &bayou.Write{Name: bayou.Name{Stream: 7, Seq: 1}, Body: booking.Accepted(booking.WithSession(cancel.Encode(), after), "camp", after)}
+		s, last := s.Clone(), after[len(after)-1]
+		s.wroteBefore(w)
+		if !slices.ContainsFunc(s.after(none), func(n bayou.Name) bool { return n == w.Name || n.Stream == last.Stream && n.Seq > last.Seq }) {
+			t.Errorf("the next write does not name a cancel that is %s", name)
+		}
+	}
+}
+
 func TestABookSaysWhereElseItsSessionHasWrites(t *testing.T) {
 	g, rules := laptopAfter(t), new(booking.Rules)
 	waiting := &bayou.Write{Name: bayou.Name{Stream: 77, Seq: 1}, ID: "waiting", Body: byAdmin(cancelOfOld)}
