@@ -127,3 +127,19 @@ func TestACampFencesACancelThatAVoterMayReject(t *testing.T) {
 		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
 	}
 }
+
+// The first copy of ana's seen is forgotten. Its retry waits behind the fence of her later amend, which that copy may have passed.
+func TestACampListsTheRetryOfAForgottenSeenAsAVoterDoes(t *testing.T) {
+	s := newTelling(t)
+	s.write(t, "a:1", asking("", "A", "A"))
+	s.dispatch("d:1", "a:1", "B")
+	seen := seenOf(anasChanges(s.Tables)[0].Mark).copies[0]
+	s.write(t, "first", seen)
+	g := saga{client: "uncounted-"}.with("first", "retry", seen, true).say(amendAnswered("C", "C"))
+	for name, view := range map[string]*state.Overlay{"the camp": s.forgetful(10).Overlay(), "a voter": s.Overlay()} {
+		v := &sagaView{telling: s, view: view}
+		v.push(g.writes[1])
+		v.push(g.writes[0])
+		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
+	}
+}

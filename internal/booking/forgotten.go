@@ -20,12 +20,21 @@ func doubtForgotten(r state.Reader, w *bayou.Write, req *Request, res *state.Res
 			e.keepInDoubt()
 		}
 	}
-	if req.Op != Seen || res.Outcome == state.Rejected || res.Outcome == state.Duplicate && len(res.Effects) == 0 {
+	if req.Op != Seen {
+		return
+	}
+	retried := res.Outcome == state.Duplicate || MayRepeatArchived(r, w.ID, res.Cause)
+	if res.Outcome == state.Rejected && !retried {
 		return
 	}
 	for i := range req.Marks {
 		m := &req.Marks[i]
-		if m.Owner != state.NameHash(res.By) {
+		// At a voter a retry counts only where its first copy may have wiped out a later word.
+		if m.Owner != state.NameHash(res.By) || retried && len(slippedPast(r, w, req, m.Booking)) == 0 {
+			continue
+		}
+		if retried && r.Forgot(w.ID) != state.No {
+			keepInDoubt(r, w, res, m.Booking, state.MinuteMax)
 			continue
 		}
 		b, _ := owned(r, m.Booking, res.By)
