@@ -111,7 +111,7 @@ func TestACampListsAsAVoterOrSaysArchivedInRandomStories(t *testing.T) {
 }
 
 // A voter rejects the cancel, whose fence then shows that the lost copy of the amend may have passed it. The camp applies that cancel.
-func TestACampFencesACancelThatAVoterMayReject(t *testing.T) {
+func TestACampListsARetryThoughOnlyAVoterHasTheFenceBeforeIt(t *testing.T) {
 	s := newTelling(t)
 	amend := func(shown string) Request { return during(closedHour, asking("a:1", "X", shown)) }
 	s.write(t, "a:1", during(closedHour, asking("", "A", "rejected")))

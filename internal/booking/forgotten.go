@@ -61,8 +61,10 @@ func (e *edit) keepInDoubt() {
 	until, s := e.promisedUntil(), e.r.Standing(e.id)
 	_, said := e.answered()
 	repeats := e.res.Outcome.Repeats() || e.r.Forgot(e.w.ID) != state.No
-	if e.req.Op != Book && (!said && e.res.Outcome == state.Duplicate || repeats && len(slippedPast(e.r, e.w, e.req, e.id)) > 0) {
-		until = state.MinuteMax // as in doubt, if this is the owner's last word or its first copy has wiped that out
+	n, _ := e.r.Notice(e.id, e.req.By.Name)
+	// As in doubt, this may be the owner's last word, or its first copy may have wiped that out. Only a voter has all the fences that show it.
+	if e.req.Op != Book && (repeats || !said && n.Learnt == e.w.ID) {
+		until = state.MinuteMax
 	}
 	hint, _ := e.req.Field(tagWhose, tellLevel)
 	unowned := (s.Owner == "" || onlyRepeated(e.r, e.id)) && hint != whoseAnother
