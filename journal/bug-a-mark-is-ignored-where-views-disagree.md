@@ -96,11 +96,27 @@ The formats of a mark and of a notice have changed, at rules level 2 and link ve
 
 A number in every write, counted by the session, would order a lost copy at once. It would make every crew like the first row, which the fences now do without its bytes.
 
+### A review
+
+A review with other seeds found three faults, and each has a test that fails without its mend.
+
+- A [numbered session](numbered-sessions.md) didn't count a cancel that a retry had found, so its next write did not name that cancel. `TestANumberedSessionNamesTheCancelThatARetryFinds` shows it.
+- A camp passed over the retry of a forgotten `seen`, which a voter now lists. That was in up to 3 of 100 wide stories. It now says `archived`, as `TestACampListsTheRetryOfAForgottenSeenAsAVoterDoes` shows.
+- A camp lacks the fences that a voter has from edits of a forgotten booking, and so listed nothing for a retry behind one. Now it says `archived` for any waiting retry of such an edit, which a voter may not list at all.
+  The tests are `TestACampListsARetryThoughOnlyAVoterHasTheFenceBeforeIt` and, for a write that a mark has named, `TestACampListsAPendingAmendThatAMarkHasNamed`.
+
+Of 114,000 stories of up to six honest steps that commit in their order, with retries and marks that are sent again, none is untold. Twenty are listed once more than before, each with six steps and an old mark.
+One difference is left in 2 of 100,000 wide stories. A camp that has forgotten who holds an archived slot lists the change as a voter does, but without `by`.
+
 ## What is left
 
 A crew amends on one device and is answered `booked`, but that amend is rejected at commit. An amend from its other device commits next as it was shown, and ends the change.
 That is right if the second was made later, and hides the loss if it was made earlier. The two share no session and no `CLIENT`, and neither replica had the other's write.
 So both histories give the log the same bytes, and no rule or protocol can answer them differently. Only the replicas' clocks differ, and those may be wrong. `TestAnAmendOnAnotherDeviceHidesNoLaterOne` is expected to fail.
+
+One `CLIENT` doesn't help a program that sends no session token, since an edit that comes out as it was shown is not held against counters. Of 60,000 such orders 405 are untold, and 419 were before.
+The log could tell those apart, but we have not tried that. `TestAnAmendWithoutASessionHidesNoLaterOneOfItsClient` is expected to fail too.
+And without a session the mend is not a gain in every story: of 4,000, it tells 131 in all the orders tried that had an untold one, and leaves an order untold in 17 that had none.
 
 The rules could list both histories. We built that in two ways, and measured 50,000 orders without a session, of which 1,193 were untold:
 

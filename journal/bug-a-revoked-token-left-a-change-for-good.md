@@ -20,6 +20,9 @@ And a revoked cancel of a booking that held nothing was listed by voters, but no
 The tests are `TestAnAcknowledgedTheftHidesNoLaterAmend`, `TestAThiefsFenceKeepsNoChangeListedAndHidesNone`, `TestATrailTellsTheCopiesOfAWriteApart` and the robbed stories of `TestACampListsAsAVoterOrSaysArchivedInRandomStories`.
 Nothing tells a cancel with a good token from the crew's own later one, so with a high counter it still hides that an amend has failed. That thief could acknowledge the change as well.
 
+A second review found that a trail which began without a notice took in nothing of the crew's. So a mark from before an amend that had left no notice still had the log's trail, and could hide that amend's change.
+That was one order in 160,000. The trail now begins with the edit that made the booking's version, as `TestATrailTakesInTheEditThatLeftNoNotice` shows.
+
 It costs up to 10 bytes in such a notice and its mark, whose formats have changed at rules level 2 and link version 2, and one byte in memory for every other notice. Checkpoints have a new version.
 A booking with a trail is listed once more if its mark was read in another order of writes than the log's. A revoked write is now listed even if it was answered with the slots that the booking has.
 An honest fence can begin a trail too. That happened in 1 of 100,000 random orders under one `CLIENT`, and in 496 under two.

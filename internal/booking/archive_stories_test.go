@@ -143,3 +143,20 @@ func TestACampListsTheRetryOfAForgottenSeenAsAVoterDoes(t *testing.T) {
 		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
 	}
 }
+
+// Ana has acknowledged a view with the revoked amend, so a voter takes that for her last word, and can't say for what time she waits.
+func TestACampListsAPendingAmendThatAMarkHasNamed(t *testing.T) {
+	s, revoked := newTelling(t), during(closedHour, asking("a:1", "A", "pending"))
+	revokeStolen(s)
+	revoked.By.Token = stolenToken
+	s.write(t, "a:1", during(closedHour, asking("", "A", "A")))
+	s.write(t, "a:2", cancelling(state.Applied))
+	laptop := s.forgetful(10)
+	seen := seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "a:2", Learnt: "a:1000"})
+	e, _ := s.commit(t, s.accept("a:3", seen.copies[0]))
+	e.applyTo(t, laptop, s.commits)
+	for name, view := range map[string]*state.Overlay{"the camp": laptop.Overlay(), "a voter": s.Overlay()} {
+		s.tentatively(view, "a:1000", revoked)
+		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
+	}
+}

@@ -451,3 +451,11 @@ func TestAnAmendOnAnotherDeviceHidesNoLaterOne(t *testing.T) {
 	g.client, g.session = "b:", nil
 	knownbug.Stands(t, "xreach-8", v.untoldAfter(g.say(amendAnswered("X", "X")), 1, 0))
 }
+
+// Ana's program sends no session token, so no fence stands. The counters of its one CLIENT don't make up for that.
+func TestAnAmendWithoutASessionHidesNoLaterOneOfItsClient(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(amendAnswered("C", "C"))
+	g.session = nil
+	knownbug.Stands(t, "xreach-8", v.untoldAfter(g.say(amendAnswered("X", "X")), 1, 0))
+}
