@@ -103,7 +103,7 @@ A review with other seeds found three faults, and each has a test that fails wit
 - A [numbered session](numbered-sessions.md) didn't count a cancel that a retry had found, so its next write did not name that cancel. `TestANumberedSessionNamesTheCancelThatARetryFinds` shows it.
 - A camp passed over the retry of a forgotten `seen`, which a voter now lists. That was in up to 3 of 100 wide stories. It now says `archived`, as `TestACampListsTheRetryOfAForgottenSeenAsAVoterDoes` shows.
 - A camp lacks the fences that a voter has from edits of a forgotten booking, and so listed nothing for a retry behind one. Now it says `archived` for any waiting retry of such an edit, which a voter may not list at all.
-  The tests are `TestACampListsARetryThoughOnlyAVoterHasTheFenceBeforeIt` and, for a write that a mark has named, `TestACampListsAPendingAmendThatAMarkHasNamed`.
+  The tests are `TestACampListsARetryThoughOnlyAVoterHasTheFenceBeforeIt` and, for a revoked amend that a forgotten mark has named, `TestACampListsAPendingAmendThatAMarkHasNamed`.
 
 Of 114,000 stories of up to six honest steps that commit in their order, with retries and marks that are sent again, none is untold. Twenty are listed once more than before, each with six steps and an old mark.
 One difference is left in 2 of 100,000 wide stories. A camp that has forgotten who holds an archived slot lists the change as a voter does, but without `by`.

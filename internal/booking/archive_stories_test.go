@@ -151,10 +151,9 @@ func TestACampListsAPendingAmendThatAMarkHasNamed(t *testing.T) {
 	revoked.By.Token = stolenToken
 	s.write(t, "a:1", during(closedHour, asking("", "A", "A")))
 	s.write(t, "a:2", cancelling(state.Applied))
-	laptop := s.forgetful(10)
 	seen := seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "a:2", Learnt: "a:1000"})
-	e, _ := s.commit(t, s.accept("a:3", seen.copies[0]))
-	e.applyTo(t, laptop, s.commits)
+	s.write(t, "a:3", seen.copies[0])
+	laptop := s.forgetful(10)
 	for name, view := range map[string]*state.Overlay{"the camp": laptop.Overlay(), "a voter": s.Overlay()} {
 		s.tentatively(view, "a:1000", revoked)
 		equal(t, "the changes at "+name, len(anasChanges(view)), 1)

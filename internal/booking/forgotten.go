@@ -59,11 +59,9 @@ func (e *edit) repeatsBesideForgotten() bool {
 // keepInDoubt passes over an edit only if the booking is known to be another's.
 func (e *edit) keepInDoubt() {
 	until, s := e.promisedUntil(), e.r.Standing(e.id)
-	_, said := e.answered()
 	repeats := e.res.Outcome.Repeats() || e.r.Forgot(e.w.ID) != state.No
-	n, _ := e.r.Notice(e.id, e.req.By.Name)
 	// As in doubt, this may be the owner's last word, or its first copy may have wiped that out. Only a voter has all the fences that show it.
-	if e.req.Op != Book && (repeats || !said && n.Learnt == e.w.ID) {
+	if e.req.Op != Book && (repeats || e.revoked() && e.pending()) {
 		until = state.MinuteMax
 	}
 	hint, _ := e.req.Field(tagWhose, tellLevel)
