@@ -109,3 +109,53 @@ func TestACampListsAsAVoterOrSaysArchivedInRandomStories(t *testing.T) {
 		})
 	}
 }
+
+// A voter rejects the cancel, whose fence then shows that the lost copy of the amend may have passed it. The camp applies that cancel.
+func TestACampListsARetryThoughOnlyAVoterHasTheFenceBeforeIt(t *testing.T) {
+	s := newTelling(t)
+	amend := func(shown string) Request { return during(closedHour, asking("a:1", "X", shown)) }
+	s.write(t, "a:1", during(closedHour, asking("", "A", "rejected")))
+	s.write(t, "first", amend("pending"))
+	g := saga{}.with("first", "retry", amend("X"), true)
+	cancel := cancelling(state.Applied)
+	cancel.After = g.session
+	g = g.with("second", "cancel", cancel, true)
+	for name, view := range map[string]*state.Overlay{"the camp": s.forgetful(10).Overlay(), "a voter": s.Overlay()} {
+		v := &sagaView{telling: s, view: view}
+		v.push(g.writes[1])
+		v.push(g.writes[0])
+		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
+	}
+}
+
+// The first copy of ana's seen is forgotten. Its retry waits behind the fence of her later amend, which that copy may have passed.
+func TestACampListsTheRetryOfAForgottenSeenAsAVoterDoes(t *testing.T) {
+	s := newTelling(t)
+	s.write(t, "a:1", asking("", "A", "A"))
+	s.dispatch("d:1", "a:1", "B")
+	seen := seenOf(anasChanges(s.Tables)[0].Mark).copies[0]
+	s.write(t, "first", seen)
+	g := saga{client: "uncounted-"}.with("first", "retry", seen, true).say(amendAnswered("C", "C"))
+	for name, view := range map[string]*state.Overlay{"the camp": s.forgetful(10).Overlay(), "a voter": s.Overlay()} {
+		v := &sagaView{telling: s, view: view}
+		v.push(g.writes[1])
+		v.push(g.writes[0])
+		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
+	}
+}
+
+// Ana has acknowledged a view with the revoked amend, so a voter takes that for her last word, and can't say for what time she waits.
+func TestACampListsAPendingAmendThatAMarkHasNamed(t *testing.T) {
+	s, revoked := newTelling(t), during(closedHour, asking("a:1", "A", "pending"))
+	revokeStolen(s)
+	revoked.By.Token = stolenToken
+	s.write(t, "a:1", during(closedHour, asking("", "A", "A")))
+	s.write(t, "a:2", cancelling(state.Applied))
+	seen := seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "a:2", Learnt: "a:1000"})
+	s.write(t, "a:3", seen.copies[0])
+	laptop := s.forgetful(10)
+	for name, view := range map[string]*state.Overlay{"the camp": laptop.Overlay(), "a voter": s.Overlay()} {
+		s.tentatively(view, "a:1000", revoked)
+		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
+	}
+}

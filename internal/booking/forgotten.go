@@ -20,12 +20,21 @@ func doubtForgotten(r state.Reader, w *bayou.Write, req *Request, res *state.Res
 			e.keepInDoubt()
 		}
 	}
-	if req.Op != Seen || res.Outcome == state.Rejected || res.Outcome == state.Duplicate && len(res.Effects) == 0 {
+	if req.Op != Seen {
+		return
+	}
+	retried := res.Outcome == state.Duplicate || MayRepeatArchived(r, w.ID, res.Cause)
+	if res.Outcome == state.Rejected && !retried {
 		return
 	}
 	for i := range req.Marks {
 		m := &req.Marks[i]
-		if m.Owner != state.NameHash(res.By) {
+		// At a voter a retry counts only where its first copy may have wiped out a later word.
+		if m.Owner != state.NameHash(res.By) || retried && len(slippedPast(r, w, req, m.Booking)) == 0 {
+			continue
+		}
+		if retried && r.Forgot(w.ID) != state.No {
+			keepInDoubt(r, w, res, m.Booking, state.MinuteMax)
 			continue
 		}
 		b, _ := owned(r, m.Booking, res.By)
@@ -50,10 +59,10 @@ func (e *edit) repeatsBesideForgotten() bool {
 // keepInDoubt passes over an edit only if the booking is known to be another's.
 func (e *edit) keepInDoubt() {
 	until, s := e.promisedUntil(), e.r.Standing(e.id)
-	_, said := e.answered()
 	repeats := e.res.Outcome.Repeats() || e.r.Forgot(e.w.ID) != state.No
-	if e.req.Op != Book && (!said && e.res.Outcome == state.Duplicate || repeats && len(slippedPast(e.r, e.w, e.req, e.id)) > 0) {
-		until = state.MinuteMax // as in doubt, if this is the owner's last word or its first copy has wiped that out
+	// As in doubt, this may be the owner's last word, or its first copy may have wiped that out. Only a voter has all the fences that show it.
+	if e.req.Op != Book && (repeats || e.revoked() && e.pending()) {
+		until = state.MinuteMax
 	}
 	hint, _ := e.req.Field(tagWhose, tellLevel)
 	unowned := (s.Owner == "" || onlyRepeated(e.r, e.id)) && hint != whoseAnother
